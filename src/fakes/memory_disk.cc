@@ -41,7 +41,10 @@ tl::unexpected<Error> Missing(const Path& path) {
 class MemoryDisk::Handle final : public File {
  public:
   Handle(MemoryDisk& disk, std::shared_ptr<Inode> inode, Mode mode)
-      : disk_(disk), inode_(std::move(inode)), mode_(mode), boot_(disk.boots_) {}
+      : disk_(disk), inode_(std::move(inode)), mode_(mode), boot_(disk.boots_) {
+    ++disk_.open_files_;
+  }
+  ~Handle() override { --disk_.open_files_; }
 
   Result<> Read(uint64_t offset, MutableBytes out) override {
     const std::lock_guard lock(disk_.mutex_);

@@ -56,6 +56,7 @@ class MemoryDisk final : public Disk {
   // What the files with a name take, in whole blocks.
   uint64_t used() const;
   uint64_t bytes_read() const { return bytes_read_; }
+  int open_files() const { return open_files_; }
 
  private:
   class Handle;
@@ -96,6 +97,7 @@ class MemoryDisk final : public Disk {
   Faults faults_;
   uint64_t boots_ = 0;
   std::atomic<uint64_t> bytes_read_ = 0;
+  std::atomic<int> open_files_ = 0;
   std::set<std::string> directories_;
   Names names_;
   Names durable_names_;

@@ -71,11 +71,6 @@ void Blender::Add(const SentLog::Piece& piece) {
 }
 
 Instant Blender::due() {
-  if (evicted_.exchange(false)) {
-    for (Tap& tap : taps_) {
-      if (!spool_.Holds(tap.last)) tap.cursor = {};
-    }
-  }
   return sent_.With([&](const SentLog& sent) {
     Instant first = Instant::max();
     for (Tap& tap : taps_) {
@@ -116,6 +111,7 @@ std::optional<Blender::Blend> Blender::Next(Instant now, bool thrifty) {
     } else {
       Pour(*tap, until, blend.symbols.size() / limits_.symbol_size, blend);
     }
+    tap->cursor.CloseFile();  // Its next turn may be days away.
   }
   if (blend.symbols.empty()) return std::nullopt;
   const double smallness =
@@ -149,7 +145,6 @@ void Blender::Pour(Tap& tap, uint64_t until, uint32_t room, Blend& blend) {
       filled += place.count;
     }
     tap.offset = after;
-    tap.last = place;
   }
 }
 

@@ -14,7 +14,7 @@ namespace pgdiode {
 // different strands, which lets a receiver take blends apart. If the link cannot carry every strand, they
 // share one blend.
 //
-// Add() and NoteEviction() are thread-safe. The rest is for one thread at a time.
+// Add() is thread-safe. The rest is for one thread at a time.
 class Blender {
  public:
   static constexpr int kStrands = 3;  // And one more for log that is over a day old.
@@ -29,8 +29,6 @@ class Blender {
 
   // In the order of sending.
   void Add(const SentLog::Piece& piece);
-  // A tap keeps its segment's file open, which would keep an evicted one on the disk.
-  void NoteEviction() { evicted_ = true; }
 
   Instant due();
   // Whether the strands have lately had to share, or are about to.
@@ -49,7 +47,6 @@ class Blender {
     std::optional<uint64_t> offset;  // Of the next frame.
     Instant due;
     Spool::Cursor cursor;
-    SymbolRange last;  // The frame that the cursor read last.
   };
 
   void Pour(Tap& tap, uint64_t until, uint32_t room, Blend& blend);
@@ -59,7 +56,6 @@ class Blender {
   const FrameLimits limits_;
   const Instant started_;
   Guarded<SentLog> sent_;
-  std::atomic<bool> evicted_ = false;
   std::vector<Tap> taps_;
   Instant sharing_until_;
   std::array<Instant, 4> rests_until_{};  // For each strand.

@@ -124,6 +124,14 @@ TEST_F(BlenderTest, NothingBeyondItsReachIsBlended) {
     ASSERT_THAT(of_frame, ::testing::Each(::testing::Le(31s)));
 }
 
+TEST_F(BlenderTest, NoTapKeepsAFileOpenBetweenBlends) {
+  Start();
+  Run(2min);
+  ASSERT_TRUE(spool->Sync());
+  ASSERT_GT(symbols_sent, 0);
+  EXPECT_EQ(disk.open_files(), 0);
+}
+
 TEST_F(BlenderTest, TapsStepOverWhatTheSpoolHasLost) {
   Start();
   Run(25s);

@@ -82,7 +82,6 @@ void Repairer::Add(const FrameSpot& frame, Instant now) {
 }
 
 void Repairer::Forget(const SegmentId& id) {
-  if (blender_) blender_->NoteEviction();
   const std::lock_guard lock(mutex_);
   schedule_.Forget(id);
 }

@@ -204,11 +204,10 @@ Result<std::optional<Frame>> Spool::Read(RunId run, uint64_t position, Cursor& c
     SymbolRange from{id, stretch.first, stretch.end - stretch.first, index.symbol_size};
     lock.unlock();
 
-    if (cursor.last_.segment != id) {
-      cursor.file_ = TRY(OpenToRead(id));
-    } else if (stretch.start <= cursor.position_ && cursor.position_ <= position) {
+    const bool same_segment = cursor.last_.segment == id;
+    if (!same_segment || !cursor.file_) cursor.file_ = TRY(OpenToRead(id));
+    if (same_segment && stretch.start <= cursor.position_ && cursor.position_ <= position)
       from = from.Part(cursor.last_.end(), from.end());
-    }
     if (auto frame = cursor.file_ ? WalkTo(*cursor.file_, from, position) : std::nullopt) {
       cursor.last_ = frame->header().place;
       cursor.position_ = frame->header().end;

@@ -35,6 +35,11 @@ class Spool {
 
   // Speeds up reads that follow one another. For one thread at a time.
   class Cursor {
+   public:
+    // Keeps its place. An open file would keep an evicted segment on the disk.
+    void CloseFile() { file_.reset(); }
+
+   private:
     friend class Spool;
     SymbolRange last_;
     uint64_t position_ = 0;  // After `last_`.
