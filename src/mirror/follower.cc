@@ -144,8 +144,9 @@ std::optional<FetchRequest> Follower::Next(const Catalog& catalog, RunId live) {
 Result<> Follower::Offer(const std::vector<Frame>& frames) {
   const std::lock_guard writing(write_mutex_);
   for (const Frame& frame : frames) CompareAtTip(frame);
-  const View before = view();
-  if (frames.empty() || (frames.back().header().end <= before.tip.point.lsn && !before.lost)) return {};
+  if (frames.empty()) return {};
+  if (const std::lock_guard lock(mutex_); frames.back().header().end <= branch_.tip.point.lsn && !lost_)
+    return {};
 
   TRY(RebuildHasher());
   Result<> outcome;

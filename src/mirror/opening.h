@@ -33,7 +33,13 @@ class Opening {
   void Overrule() { cleared_ = announced_ = true; }
 
  private:
+  void HearPlant(const Situation& situation);
+  void HearReceivers(const Situation& situation);
+  std::optional<std::string> OnReceiversWord(const Situation& situation, const Health& health) const;
+  std::optional<std::string> DoubtInSilence(const Situation& situation) const;
   bool MayBeAbandoned(const Situation& situation) const;
+  // Whether the record is first-hand, and not from a receiver's disk, which may be an old one.
+  bool remembered() const { return shown_ && !shown_->restored; }
 
   Instant started_;
   Instant one_silent_at_;  // When a receiver last failed to answer.
