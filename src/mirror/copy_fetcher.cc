@@ -4,35 +4,9 @@ namespace pgdiode {
 namespace {
 
 constexpr size_t kMaxBuffered = 64 << 20;
-constexpr uint64_t kQuickReplay = 1 << 30;  // Of WAL. It takes a few seconds.
 constexpr Duration kFetchWait = 100ms;
 
 }  // namespace
-
-Prospect ProspectOf(const RunSummary& copy, const Outlook& outlook) {
-  const Beacon* beacon = outlook.heard ? &outlook.heard->beacon : nullptr;
-  const bool complete = copy.CompleteCopy();
-  if (!complete && beacon &&
-      (beacon->copy.run != copy.run ||
-       std::max(beacon->copy.first_held, outlook.catalog.EvictedOf(copy.run)) > ReachFrom(copy.held, 0))) {
-    return Prospect::kHopeless;
-  }
-  Intervals log = HeldLog(outlook.catalog.runs, copy.facts.system_id);
-  bool leads_on = true;  // With no word from the plant, any WAL may still come.
-  if (beacon && beacon->plant) {
-    const Interval evicted(0, outlook.catalog.EvictedOf(beacon->run));
-    if (beacon->plant->system_id == copy.facts.system_id) log += beacon->plant->held - evicted;
-    leads_on = ReachFrom(log, copy.facts.log_start) == UINT64_MAX;
-  }
-  if (!leads_on)
-    return complete && Holds(log, copy.facts.log_start) ? Prospect::kDeadEnd : Prospect::kHopeless;
-  return complete && Holds(log, copy.facts.log_start) ? Prospect::kReady : Prospect::kArriving;
-}
-
-bool FarBehind(const RunSummary& copy, const Outlook& outlook) {
-  const Lsn reach = ReachFrom(HeldLog(outlook.catalog.runs, copy.facts.system_id), copy.facts.log_start);
-  return reach - copy.facts.log_start > std::max(kQuickReplay, copy.facts.copy_size);
-}
 
 std::optional<FetchRequest> CopyFetcher::Next(const Catalog& /*catalog*/, RunId /*live*/) {
   const std::lock_guard lock(mutex_);

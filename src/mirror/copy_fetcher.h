@@ -9,17 +9,6 @@
 
 namespace pgdiode {
 
-// How good a start a base copy would give, worst first.
-enum class Prospect {
-  kHopeless,  // Part of it can no longer be had.
-  kDeadEnd,   // It is whole, but the WAL that follows it has a gap.
-  kArriving,
-  kReady,
-};
-Prospect ProspectOf(const RunSummary& copy, const Outlook& outlook);
-// Whether replaying the WAL since a whole copy would take longer than copying a database of its size.
-bool FarBehind(const RunSummary& copy, const Outlook& outlook);
-
 // Pulls one of the plant's base copies from the receivers, in order, even while it is still arriving.
 // Thread-safe.
 class CopyFetcher final : public FrameSink {

@@ -29,32 +29,5 @@ TEST(CopyFetcherTest, YieldsOnlyTheSignedArchiveInOrderAndThenItsBranch) {
   EXPECT_EQ(fetcher.branch().pinned_until, 3 << 20);
 }
 
-TEST(CopyFetcherTest, AProspectNeedsBothTheCopyAndTheWalAfterIt) {
-  const auto prospect = [](uint64_t copied, uint64_t copy_held_from, Lsn log_held_from) {
-    Outlook outlook{HeardBeacon{TestBeacon(1, 1)},
-                    {.runs = {{1, {.system_id = kSystem}, Intervals(Interval(0, 600))}}}};
-    outlook.heard->beacon.copy = {.run = 5, .first_held = copy_held_from};
-    outlook.heard->beacon.plant->held = Intervals(Interval(log_held_from, UINT64_MAX));
-    return ProspectOf({5, {true, kSystem, kNoon, 500, 100}, Intervals(Interval(0, copied))}, outlook);
-  };
-  EXPECT_EQ(prospect(100, 100, 600), Prospect::kReady);
-  EXPECT_EQ(prospect(50, 50, 600), Prospect::kArriving);
-  EXPECT_EQ(prospect(100, 0, 601), Prospect::kDeadEnd);
-  EXPECT_EQ(prospect(50, 51, 600), Prospect::kHopeless);
-}
-
-TEST(CopyFetcherTest, ACopyIsFarBehindOnceTheWalSinceExceedsBothItsSizeAndAGibibyte) {
-  constexpr uint64_t kGiB = 1 << 30;
-  const auto far_behind = [](uint64_t size, Lsn since) {
-    const Outlook outlook{
-        .catalog = {.runs = {{1, {.system_id = kSystem}, Intervals(Interval(0, 500 + since))}}}};
-    return FarBehind({5, {true, kSystem, kNoon, 500, size}}, outlook);
-  };
-  EXPECT_FALSE(far_behind(100, kGiB));
-  EXPECT_TRUE(far_behind(100, kGiB + 1));
-  EXPECT_FALSE(far_behind(9 * kGiB, 9 * kGiB));
-  EXPECT_TRUE(far_behind(9 * kGiB, 9 * kGiB + 1));
-}
-
 }  // namespace
 }  // namespace pgdiode

@@ -4,6 +4,7 @@
 #include "channel/channel.h"
 #include "mirror/copy_fetcher.h"
 #include "mirror/follower.h"
+#include "mirror/seed_order.h"
 #include "mirror_node/pgdata.h"
 #include "postgres/backup_archive.h"
 
@@ -16,20 +17,6 @@ constexpr Duration kShunAfterFailure = 2s;
 constexpr Duration kShunAfterHalt = 1min;
 constexpr Duration kSiblingPatience = 2min;  // It makes a restartpoint first.
 
-// The copies with a given prospect, newest first.
-std::vector<RunId> CopiesThatAre(Prospect prospect, const Outlook& outlook) {
-  std::vector<std::tuple<bool, WallTime, RunId>> ranked;
-  for (const RunSummary& run : outlook.catalog.runs) {
-    if (!run.facts.is_copy || ProspectOf(run, outlook) != prospect) continue;
-    ranked.emplace_back(outlook.heard && outlook.heard->beacon.copy.run == run.run, run.facts.time, run.run);
-  }
-  std::sort(ranked.rbegin(), ranked.rend());
-  std::vector<RunId> copies(ranked.size());
-  std::transform(ranked.begin(), ranked.end(), copies.begin(),
-                 [](const auto& copy) { return std::get<RunId>(copy); });
-  return copies;
-}
-
 // Zero if unknown.
 uint64_t EstimatedSize(RunId copy, const Outlook& outlook) {
   const RunSummary* held = outlook.catalog.Find(copy);
@@ -41,35 +28,31 @@ uint64_t EstimatedSize(RunId copy, const Outlook& outlook) {
 }  // namespace
 
 bool Seeder::Build(const Path& directory, bool must_lead_on, const std::stop_token& stop) {
-  const auto from_copies = [&](Prospect prospect) {
-    for (const RunId copy : CopiesThatAre(prospect, context_.sources.outlook(Now()))) {
-      if (Try("base copy " + FormatRun(copy), directory, [&] { return FromCopy(copy, directory, stop); }))
-        return true;
-    }
-    return false;
-  };
-  const auto from_siblings = [&] {
-    for (const Endpoint& sibling : context_.config.siblings) {
-      if (Try("sibling " + sibling.Text(), directory, [&] { return FromSibling(sibling, directory, stop); }))
-        return true;
-    }
-    return false;
-  };
-  // A reseed may be meant to cure damage that a sibling shares, so it always prefers the plant's own copy.
-  const auto sibling_is_quicker = [&] {
-    const Outlook outlook = context_.sources.outlook(Now());
-    const std::vector<RunId> ready = CopiesThatAre(Prospect::kReady, outlook);
-    return !must_lead_on && !ready.empty() && FarBehind(*outlook.catalog.Find(ready.front()), outlook);
-  };
   do {
     progress_.Set(
-        {"waiting for a base copy that is whole and whose WAL is held. Hint: if the plant is not sending "
-         "one, "
-         "run `pgdiode resend --copy` there"});
-  } while (Sleep(kRetry, stop) && !(sibling_is_quicker() && from_siblings()) &&
-           !from_copies(Prospect::kReady) && !from_siblings() && !from_copies(Prospect::kArriving) &&
-           (must_lead_on || !from_copies(Prospect::kDeadEnd)));
+        {"waiting for a base copy that is whole and whose WAL is held. Hint: if the plant is not "
+         "sending one, run `pgdiode resend --copy` there"});
+  } while (Sleep(kRetry, stop) && !TryEach(directory, must_lead_on, stop));
   return !stop.stop_requested();
+}
+
+// An attempt can take long, so the order is worked out again after each.
+bool Seeder::TryEach(const Path& directory, bool must_lead_on, const std::stop_token& stop) {
+  const auto& siblings = context_.config.siblings;
+  for (std::vector<SeedSource> tried; !stop.stop_requested();) {
+    auto order = SeedOrder(context_.sources.outlook(Now()), siblings.size(), must_lead_on);
+    for (const SeedSource& source : tried) std::erase(order, source);
+    if (order.empty()) break;
+    tried.push_back(order.front());
+    const uint64_t id = order.front().id;
+    if (order.front().kind == SeedSource::Kind::kCopy
+            ? Try("base copy " + FormatRun(id), directory, [&] { return FromCopy(id, directory, stop); })
+            : Try("sibling " + siblings[id].Text(), directory,
+                  [&] { return FromSibling(siblings[id], directory, stop); })) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool Seeder::Try(const std::string& source, const Path& directory, const std::function<Result<>()>& build) {
@@ -120,12 +103,7 @@ Result<> Seeder::FromCopy(RunId copy, const Path& directory, const std::stop_tok
         Count(*piece, size);
         return std::move(*piece);
       }
-      const Outlook outlook = context_.sources.outlook(Now());
-      if (outlook.answering == 0) continue;
-      const RunSummary* held = outlook.catalog.Find(copy);
-      RunSummary rest = held ? *held : RunSummary{copy};
-      rest.held.add(Interval(0, fetcher.position()));
-      if (ProspectOf(rest, outlook) == Prospect::kHopeless) {
+      if (CannotFinish(copy, fetcher.position(), context_.sources.outlook(Now()))) {
         return Fail(fmt::format("it can no longer be completed, after {} MB", fetcher.position() / 1'000'000),
                     "if the plant does not send another by itself, run `pgdiode resend --copy` there");
       }

@@ -6,9 +6,8 @@
 
 namespace pgdiode {
 
-// Builds a database in a directory, from the best source that there is: a whole base copy at the receivers,
-// else a sibling, else a copy that is still arriving. For a first database, a sibling comes before a copy
-// that is far behind. Build() is for one thread at a time. The rest is thread-safe.
+// Builds a database in a directory, from the first source in SeedOrder() that works. Build() is for one
+// thread at a time. The rest is thread-safe.
 class Seeder {
  public:
   explicit Seeder(const MirrorContext& context) : context_(context) {}
@@ -27,6 +26,7 @@ class Seeder {
   Progress progress() const { return progress_.Get(); }
 
  private:
+  bool TryEach(const Path& directory, bool must_lead_on, const std::stop_token& stop);
   bool Try(const std::string& source, const Path& directory, const std::function<Result<>()>& build);
   void Count(const Bytes& piece, uint64_t estimated_bytes = 0);
   Result<> FromCopy(RunId copy, const Path& directory, const std::stop_token& stop);

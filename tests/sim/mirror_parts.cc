@@ -102,9 +102,18 @@ Seeder::Fetching::Fetching(const MirrorContext& context, RunId copy)
 
 std::optional<Seed> Seeder::Step(bool must_lead_on) {
   if (fetching_) return ContinueCopy();
-  if (BeginCopy(Prospect::kReady)) return std::nullopt;
-  if (auto seed = FromSiblings()) return seed;
-  if (!BeginCopy(Prospect::kArriving) && !must_lead_on) BeginCopy(Prospect::kDeadEnd);
+  World& world = context_.world;
+  const uint64_t quick_replay = uint64_t{4} * world.plan.layout.segment_bytes;  // The model's logs are short.
+  for (const SeedSource& source :
+       SeedOrder(context_.sources.outlook(world.now()), siblings_.size(), must_lead_on, quick_replay)) {
+    if (source.kind == SeedSource::Kind::kSibling) {
+      if (auto seed = FromSibling(source.id)) return seed;
+    } else if (Choose(source.id)) {
+      spdlog::info("fetching base copy {}", FormatRun(source.id));
+      fetching_.emplace(context_, source.id);
+      break;
+    }
+  }
   return std::nullopt;
 }
 
@@ -112,23 +121,6 @@ bool Seeder::Choose(uint64_t source) {
   if (context_.world.now() < shunned_until_[source]) return false;
   last_source_ = source;
   return true;
-}
-
-bool Seeder::BeginCopy(Prospect prospect) {
-  const Outlook outlook = context_.sources.outlook(context_.world.now());
-  std::set<std::tuple<bool, WallTime, RunId>, std::greater<>> newest_first;
-  for (const RunSummary& run : outlook.catalog.runs) {
-    if (run.facts.is_copy && ProspectOf(run, outlook) == prospect)
-      newest_first.emplace(outlook.heard && outlook.heard->beacon.copy.run == run.run, run.facts.time,
-                           run.run);
-  }
-  for (const auto& [announced, time, copy] : newest_first) {
-    if (!Choose(copy)) continue;
-    spdlog::info("fetching base copy {}", FormatRun(copy));
-    fetching_.emplace(context_, copy);
-    return true;
-  }
-  return false;
 }
 
 std::optional<Seed> Seeder::ContinueCopy() {
@@ -144,11 +136,7 @@ std::optional<Seed> Seeder::ContinueCopy() {
   }
   if (now - fetching_->progress_at < 1s) return std::nullopt;
   fetching_->progress_at = now;
-  const Outlook outlook = context_.sources.outlook(now);
-  const RunSummary* held = outlook.catalog.Find(fetcher.copy());
-  RunSummary rest = held ? *held : RunSummary{fetcher.copy()};
-  rest.held.add(Interval(0, fetcher.position()));
-  if (outlook.answering > 0 && ProspectOf(rest, outlook) == Prospect::kHopeless) {
+  if (CannotFinish(fetcher.copy(), fetcher.position(), context_.sources.outlook(now))) {
     spdlog::info("base copy {} can no longer be completed", FormatRun(fetcher.copy()));
     ++context_.world.rare[Rare::kCopyAbandoned];
     Shun(2s);
@@ -175,31 +163,29 @@ std::optional<Seed> Seeder::Unpack(const Bytes& archive, const Branch& branch) c
   return std::nullopt;
 }
 
-std::optional<Seed> Seeder::FromSiblings() {
+std::optional<Seed> Seeder::FromSibling(size_t index) {
   World& world = context_.world;
-  for (size_t index = 0; index < siblings_.size(); ++index) {
-    const Replica* sibling = siblings_[index]();
-    if (!sibling || !Choose(index)) continue;
-    const Moment end = sibling->standby.replayed();
-    const WalHistory& wal = world.plant.histories()[end.history];
-    const Lsn start = sibling->standby.database().restart_point;
-    const Branch own = sibling->follower->branch();
-    const Lsn tip = own.tip.point.lsn;
-    auto branch = Branch::Parse(
-        own.Offshoot(SpanHolding(wal.timelines(), start).timeline, start, std::max(end.lsn, tip)).Encode());
-    if (!branch) continue;
-    spdlog::info("copying a sibling, from {} to {}", FormatLsn(start), FormatLsn(end.lsn));
-    ++world.rare[Rare::kSeededFromSibling];
-    Seed seed{*branch, {.copy_end = end, .start = wal.layout().SegmentStart(start), .history = end.history}};
-    Spool::Cursor cursor;
-    for (Lsn at = branch->tip.point.lsn;; at = seed.frames.back().header().end) {
-      const auto frames = sibling->follower->Frames(at, tip, cursor);
-      if (!frames) break;
-      if (frames->empty()) return seed;
-      seed.frames.insert(seed.frames.end(), frames->begin(), frames->end());
-    }
-    Shun(2s);
+  const Replica* sibling = siblings_[index]();
+  if (!sibling || !Choose(index)) return std::nullopt;
+  const Moment end = sibling->standby.replayed();
+  const WalHistory& wal = world.plant.histories()[end.history];
+  const Lsn start = sibling->standby.database().restart_point;
+  const Branch own = sibling->follower->branch();
+  const Lsn tip = own.tip.point.lsn;
+  auto branch = Branch::Parse(
+      own.Offshoot(SpanHolding(wal.timelines(), start).timeline, start, std::max(end.lsn, tip)).Encode());
+  if (!branch) return std::nullopt;
+  spdlog::info("copying a sibling, from {} to {}", FormatLsn(start), FormatLsn(end.lsn));
+  ++world.rare[Rare::kSeededFromSibling];
+  Seed seed{*branch, {.copy_end = end, .start = wal.layout().SegmentStart(start), .history = end.history}};
+  Spool::Cursor cursor;
+  for (Lsn at = branch->tip.point.lsn;; at = seed.frames.back().header().end) {
+    const auto frames = sibling->follower->Frames(at, tip, cursor);
+    if (!frames) break;
+    if (frames->empty()) return seed;
+    seed.frames.insert(seed.frames.end(), frames->begin(), frames->end());
   }
+  Shun(2s);
   return std::nullopt;
 }
 

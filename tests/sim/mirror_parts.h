@@ -3,6 +3,7 @@
 
 #include "mirror/copy_fetcher.h"
 #include "mirror/opening.h"
+#include "mirror/seed_order.h"
 #include "tests/sim/model_standby.h"
 #include "tests/sim/receiver_host.h"
 
@@ -74,9 +75,8 @@ class Seeder {
   };
 
   bool Choose(uint64_t source);
-  bool BeginCopy(Prospect prospect);
   std::optional<Seed> ContinueCopy();
-  std::optional<Seed> FromSiblings();
+  std::optional<Seed> FromSibling(size_t index);
   std::optional<Seed> Unpack(const Bytes& archive, const Branch& branch) const;
 
   const MirrorContext context_;

@@ -1,0 +1,72 @@
+#include "mirror/seed_order.h"
+
+namespace pgdiode {
+namespace {
+
+// The one that the plant is sending comes first, and then the newest.
+std::vector<const RunSummary*> CopiesThatAre(Prospect prospect, const Outlook& outlook) {
+  std::vector<const RunSummary*> copies;
+  for (const RunSummary& run : outlook.catalog.runs) {
+    if (run.facts.is_copy && ProspectOf(run, outlook) == prospect) copies.push_back(&run);
+  }
+  const auto rank = [&](const RunSummary* copy) {
+    return std::tuple(outlook.heard && outlook.heard->beacon.copy.run == copy->run, copy->facts.time,
+                      copy->run);
+  };
+  std::sort(copies.begin(), copies.end(), [&](const auto* a, const auto* b) { return rank(a) > rank(b); });
+  return copies;
+}
+
+uint64_t WalSince(const RunSummary& copy, const Outlook& outlook) {
+  const Lsn start = copy.facts.log_start;
+  return ReachFrom(HeldLog(outlook.catalog.runs, copy.facts.system_id), start) - start;
+}
+
+}  // namespace
+
+Prospect ProspectOf(const RunSummary& copy, const Outlook& outlook) {
+  const Beacon* beacon = outlook.heard ? &outlook.heard->beacon : nullptr;
+  const bool complete = copy.CompleteCopy();
+  if (!complete && beacon &&
+      (beacon->copy.run != copy.run ||
+       std::max(beacon->copy.first_held, outlook.catalog.EvictedOf(copy.run)) > ReachFrom(copy.held, 0))) {
+    return Prospect::kHopeless;
+  }
+  Intervals log = HeldLog(outlook.catalog.runs, copy.facts.system_id);
+  bool leads_on = true;  // With no word from the plant, any WAL may still come.
+  if (beacon && beacon->plant) {
+    const Interval evicted(0, outlook.catalog.EvictedOf(beacon->run));
+    if (beacon->plant->system_id == copy.facts.system_id) log += beacon->plant->held - evicted;
+    leads_on = ReachFrom(log, copy.facts.log_start) == UINT64_MAX;
+  }
+  if (!leads_on)
+    return complete && Holds(log, copy.facts.log_start) ? Prospect::kDeadEnd : Prospect::kHopeless;
+  return complete && Holds(log, copy.facts.log_start) ? Prospect::kReady : Prospect::kArriving;
+}
+
+bool CannotFinish(RunId copy, uint64_t fetched, const Outlook& outlook) {
+  const RunSummary* held = outlook.catalog.Find(copy);
+  RunSummary rest = held ? *held : RunSummary{copy};
+  rest.held.add(Interval(0, fetched));
+  return outlook.answering > 0 && ProspectOf(rest, outlook) == Prospect::kHopeless;
+}
+
+std::vector<SeedSource> SeedOrder(const Outlook& outlook, size_t siblings, bool reseed,
+                                  uint64_t quick_replay) {
+  std::vector<SeedSource> order;
+  const auto add_copies = [&](const std::vector<const RunSummary*>& copies) {
+    for (const RunSummary* copy : copies) order.push_back({SeedSource::Kind::kCopy, copy->run});
+  };
+  const auto ready = CopiesThatAre(Prospect::kReady, outlook);
+  const bool siblings_first =
+      !reseed && !ready.empty() &&
+      WalSince(*ready[0], outlook) > std::max(quick_replay, ready[0]->facts.copy_size);
+  if (!siblings_first) add_copies(ready);
+  for (size_t index = 0; index < siblings; ++index) order.push_back({SeedSource::Kind::kSibling, index});
+  if (siblings_first) add_copies(ready);
+  add_copies(CopiesThatAre(Prospect::kArriving, outlook));
+  if (!reseed) add_copies(CopiesThatAre(Prospect::kDeadEnd, outlook));
+  return order;
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,36 @@
+// Where a mirror gets a new database from.
+#pragma once
+
+#include "mirror/sources.h"
+
+namespace pgdiode {
+
+// How good a start a base copy would give, worst first.
+enum class Prospect {
+  kHopeless,  // Part of it can no longer be had.
+  kDeadEnd,   // It is whole, but the WAL that follows it has a gap.
+  kArriving,
+  kReady,
+};
+Prospect ProspectOf(const RunSummary& copy, const Outlook& outlook);
+// Whether a copy can no longer be completed, by a mirror that has its first `fetched` bytes.
+bool CannotFinish(RunId copy, uint64_t fetched, const Outlook& outlook);
+
+struct SeedSource {
+  enum class Kind { kCopy, kSibling };
+  Kind kind = Kind::kCopy;
+  uint64_t id = 0;  // A copy's run, or a sibling's index.
+
+  bool operator==(const SeedSource&) const = default;
+};
+
+inline constexpr uint64_t kQuickReplay = 1 << 30;  // Of WAL. It takes up to 15 s.
+
+// The sources to try, best first: whole copies, siblings, copies that are still arriving, and copies whose
+// WAL does not reach the present. Siblings come first if the WAL since the best copy exceeds both its size
+// and `quick_replay`. A `reseed` takes no dead end, and never puts siblings first, since it may be meant to
+// cure damage that they share.
+std::vector<SeedSource> SeedOrder(const Outlook& outlook, size_t siblings, bool reseed,
+                                  uint64_t quick_replay = kQuickReplay);
+
+}  // namespace pgdiode
