@@ -81,8 +81,20 @@ check's own random faults had met them.
 | Only `pgdata`, under today's branch | Its replay position was past every beacon's, so it even said `live`, for 12 s | `pgdata` names the base copy that it grew from, and one that differs is built again |
 | The old disk and empty receivers, with the primary stopped but its sender heard. A second check found this one | Repair had brought the abandoned run back, so the receivers seemed not to have been emptied | Receivers with no record are no witness, whatever WAL they hold. A fork that the sender has found counts as a beacon of another branch |
 
-Receivers also saved the record only once a second. They now save before they repeat one that names another run. A `pgdata` from the other side of a fork that grew
-from the *same* copy is still not noticed. That takes a mirror that has followed both sides, and a directory put together by hand.
+Receivers also saved the record only once a second. They now save before they repeat one that names another run.
+
+That left a `pgdata` from the other side of a fork that grew from the *same* copy. It takes a mirror that has followed both sides, and a directory put
+together by hand, so at first the manual only warned of it. But the answer was wrong, so `pgdata` now also names the branch's last run.
+
+| Option | Verdict |
+|---|---|
+| Compare `pg_wal` with the spool | The spool keeps only the WAL since the last restartpoint, and `pg_wal` may be gone |
+| Record the run as the standby reads it | It must never move back when the standby reads old WAL again, and it puts a check on every read |
+| Demand that the run is the branch's last | A crash between the two writes would cost a whole database |
+| Record it whenever the branch gains a run. At a start, the branch must have that run, as far as the standby's files reach | Chosen. It costs one more small write when the sender restarts |
+
+The first version lost a sound database in simulator seed 8513. A sync failed after the new run's name had reached `pgdata`, and the branch was then saved
+without that run. After such a failure, the old name is now put back first.
 
 ## When the database is ahead of its spool
 

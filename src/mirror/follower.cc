@@ -92,9 +92,20 @@ Result<> Follower::Recover() {
   }
 }
 
-void Follower::NoteStandbyHolds(Lsn end) {
-  const std::lock_guard lock(mutex_);
-  if (end > branch_.tip.point.lsn) branch_.pinned_until = std::max(branch_.pinned_until, end);
+Result<bool> Follower::Adopt(const Path& pgdata, const StandbyEnd& end) {
+  const std::scoped_lock lock(write_mutex_, mutex_);
+  const auto origin = TRY(Origin::Load(disk_, pgdata));
+  if (origin && !origin->Fits(branch_, end)) return false;
+  if (origin != Origin::Of(branch_)) {
+    TRY(Save(branch_));  // After a kill, its last leg may be in the page cache alone.
+    TRY(Origin::Of(branch_).Save(disk_, pgdata));
+  }
+  pgdata_ = pgdata;
+  // A damaged spool can leave the tip behind what the standby has been given. That came from the last run on
+  // record, so no other may lead up to there.
+  if (const Lsn held = end(branch_.tip.point.lsn); held > branch_.tip.point.lsn)
+    branch_.pinned_until = std::max(branch_.pinned_until, held);
+  return true;
 }
 
 std::optional<FetchRequest> Follower::Next(const Catalog& catalog, RunId live) {
@@ -187,8 +198,8 @@ Result<> Follower::Commit(Draft draft) {
   };
   TRY(spool_->Sync());
   // Recover() finds frames again only in the runs that are on record.
-  if (std::any_of(draft.frames.begin(), draft.frames.end(),
-                  [&](const auto& frame) { return BeginsLeg(branch_, frame.header); })) {
+  if (run_in_doubt_ || std::any_of(draft.frames.begin(), draft.frames.end(),
+                                   [&](const auto& frame) { return BeginsLeg(branch_, frame.header); })) {
     Branch longer = branch_;
     advance(longer);
     TRY(Save(longer));
@@ -265,8 +276,14 @@ Result<> Follower::Extend(Draft& draft, const Frame& frame) {
   return {};
 }
 
+// In such an order that the origin never names a run that the saved branch lacks.
 Result<> Follower::Save(const Branch& branch) {
+  if (run_in_doubt_ && pgdata_) TRY(Origin::Of(branch_).Save(disk_, *pgdata_));
+  const bool new_run = Origin::Of(branch) != Origin::Of(branch_);
+  run_in_doubt_ |= new_run;
   TRY(Create(disk_, directory_, branch));
+  if (new_run && pgdata_) TRY(Origin::Of(branch).Save(disk_, *pgdata_));
+  run_in_doubt_ = false;
   saved_tip_ = branch.tip.point.lsn;
   return {};
 }

@@ -6,6 +6,7 @@
 #include "base/thread.h"
 #include "mirror/branch.h"
 #include "mirror/frame_sink.h"
+#include "mirror/origin.h"
 #include "standby/wal_feed.h"
 
 namespace pgdiode {
@@ -25,9 +26,9 @@ class Follower final : public FrameSink, public WalFeed {
   // Null if the directory has no sound branch.
   static Result<std::unique_ptr<Follower>> Open(Disk& disk, const Path& directory, const Verifier& verifier);
 
-  // Call before the first Next(). A damaged spool can leave the tip behind what the standby has been given.
-  // That came from the last run on record, so no other may lead up to there.
-  void NoteStandbyHolds(Lsn end);
+  // Call before the first Next(). False if the standby's files may be of another history. Otherwise their
+  // Origin is kept up to date from now on.
+  Result<bool> Adopt(const Path& pgdata, const StandbyEnd& end);
 
   std::optional<FetchRequest> Next(const Catalog& catalog, RunId live) override;
   Result<> Offer(const std::vector<Frame>& frames) override;
@@ -92,6 +93,8 @@ class Follower final : public FrameSink, public WalFeed {
   std::mutex write_mutex_;  // Taken before `mutex_`. Either is enough to read `branch_` or `foreign_`.
   std::optional<LogHasher> hasher_;  // At the tip.
   Lsn saved_tip_ = 0;
+  std::optional<Path> pgdata_;
+  bool run_in_doubt_ = false;  // Recording a new one failed, so the disk may name it or not.
 
   std::mutex read_mutex_;
   Spool::Cursor cursor_;

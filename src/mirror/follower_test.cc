@@ -34,6 +34,9 @@ class FollowerTest : public ::testing::Test {
     EXPECT_TRUE(follower->Offer(frames));
     return tip();
   }
+  bool Adopts(Lsn held) {
+    return follower->Adopt("", [&](Lsn) { return kFirstLsn + held; }).value();
+  }
   Lsn tip() const { return follower->end().lsn - kFirstLsn; }
 
   // How far the standby can read, all of which must be `wal`.
@@ -74,10 +77,62 @@ TEST_F(FollowerTest, AGapIsNeverSkipped) {
 TEST_F(FollowerTest, WhatTheStandbyHoldsBeyondTheTipComesOnlyFromTheRunOnRecord) {
   const std::vector<Frame> forgotten = Cut(1, 1000, 3000);
   ASSERT_EQ(Offer(Cut(1, 0, 1000)), 1000);
-  follower->NoteStandbyHolds(kFirstLsn + 3000);
+  ASSERT_TRUE(Adopts(3000));
   Fork(2000);
   EXPECT_EQ(Offer(Cut(2, 0, 5000)), 1000);
   EXPECT_EQ(Offer(forgotten), 3000);
+}
+
+TEST_F(FollowerTest, AStandbyIsAdoptedOnlyIfTheBranchHasItsRunAsFarAsItsFilesReach) {
+  ASSERT_TRUE(Adopts(0));
+  Offer(Cut(1, 0, 1000));
+  const Origin first = *Origin::Load(disk, "").value();
+  ASSERT_EQ(Offer(Cut(2, 0, 3000)), 3000);
+  EXPECT_EQ(Origin::Load(disk, "").value(), (Origin{first.copy, 2}));
+
+  const auto adopts = [&](const Origin& origin, Lsn held) {
+    CHECK(origin.Save(disk, ""));
+    Reopen();
+    return Adopts(held);
+  };
+  EXPECT_TRUE(adopts({first.copy, 2}, 3000));
+  EXPECT_FALSE(adopts({first.copy + 1, 2}, 3000));
+  EXPECT_FALSE(adopts({first.copy, 3}, 500));
+  EXPECT_FALSE(adopts(first, 1001));
+  EXPECT_TRUE(adopts(first, 1000));
+  EXPECT_EQ(Origin::Load(disk, "").value(), (Origin{first.copy, 2}));
+}
+
+TEST_F(FollowerTest, APowerCutAtAChangeOfRunsNeverCostsTheDatabase) {
+  for (uint64_t calls = 0; tip() < 3000; ++calls) {
+    Begin(NewBranch(1));
+    ASSERT_TRUE(Adopts(0));
+    Offer(Cut(1, 0, 1000));
+    disk.SetFaults({.dies_after = calls});
+    std::ignore = follower->Offer(Cut(2, 0, 3000));
+    const Lsn given = tip();
+    disk.CutPower();
+    disk.SetFaults({});
+    Reopen();
+    ASSERT_TRUE(Adopts(given)) << "after " << calls << " calls";
+    if (given < 3000) Begin(NewBranch(1));
+  }
+}
+
+TEST_F(FollowerTest, AFailedSyncAtAChangeOfRunsNeverCostsTheDatabase) {
+  for (int attempt = 0; attempt < 200; ++attempt) {
+    Begin(NewBranch(1));
+    ASSERT_TRUE(Adopts(0));
+    Offer(Cut(1, 0, 1000));
+    disk.SetFaults({.sync = 0.2});
+    std::ignore = follower->Offer(Cut(2, 0, 3000));
+    disk.SetFaults({});
+    std::ignore = follower->Offer(Cut(1, 0, 2000));
+    ASSERT_TRUE(follower->Maintain(0));
+    const Lsn given = tip();
+    Reopen();
+    ASSERT_TRUE(Adopts(given)) << "attempt " << attempt;
+  }
 }
 
 TEST_F(FollowerTest, ALongBatchIsFedWholeAndCanBeFedAgainFromAnyPosition) {

@@ -2,13 +2,10 @@
 
 #include <bit>
 
-#include "spool/state_file.h"
 #include "standby/held_wal.h"
 
 namespace pgdiode {
 namespace {
-
-constexpr const char* kOriginName = "pgdiode.origin";
 
 // Offsets in pg_control, for PostgreSQL 14 to 18.
 enum class Control : uint8_t {
@@ -25,27 +22,15 @@ Lsn ReadControl(const Path& pgdata, Control field) {
 
 }  // namespace
 
-Result<> MarkOrigin(const Path& pgdata, RunId copy) {
-  Bytes bytes;
-  ByteWriter(bytes).U64(copy);
-  return SaveState(RealDisk(), pgdata / kOriginName, bytes);
-}
-
-Result<bool> HasOtherOrigin(const Path& pgdata, RunId copy) {
-  const auto saved = TRY(LoadState(RealDisk(), pgdata / kOriginName));
-  return saved && ByteReader(*saved).U64() != copy;
-}
-
 Lsn RestartPoint(const Path& pgdata) { return ReadControl(pgdata, Control::kRedo); }
 
-Lsn EndOfStandby(const Path& pgdata, const Branch& branch) {
-  const Lsn from = std::max(branch.tip.point.lsn, RestartPoint(pgdata));
+Lsn EndOfStandby(const Path& pgdata, const WalLayout& layout, Lsn from) {
+  from = std::max(from, RestartPoint(pgdata));
   // PostgreSQL counts the padding after a record, which is a segment's whole rest after a switch.
   const Lsn padded = ReadControl(pgdata, Control::kMinRecoveryPoint);
-  const Lsn padding =
-      branch.layout.SegmentStart(padded) == padded ? branch.layout.segment_bytes : sizeof(Lsn);
+  const Lsn padding = layout.SegmentStart(padded) == padded ? layout.segment_bytes : sizeof(Lsn);
   const Lsn in_files = padded - std::min(padded, padding - 1);
-  return std::max(in_files, EndOfHeldWal(RealDisk(), pgdata / "pg_wal", branch.layout, from));
+  return std::max(in_files, EndOfHeldWal(RealDisk(), pgdata / "pg_wal", layout, from));
 }
 
 }  // namespace pgdiode

@@ -1,21 +1,17 @@
-// What ties a standby's data directory to its branch.
+// Positions in the log, read from a standby's data directory.
 #pragma once
 
 #include "base/disk.h"
-#include "mirror/branch.h"
+#include "wal/lsn.h"
 
 namespace pgdiode {
-
-// Records the plant's base copy that the files grew from. PostgreSQL would not notice if they were swapped
-// for those of the other side of a fork.
-Result<> MarkOrigin(const Path& pgdata, RunId copy);
-Result<bool> HasOtherOrigin(const Path& pgdata, RunId copy);
 
 // Where the standby would begin to replay after a crash, which is also where a copy of it begins. 0 if
 // unknown.
 Lsn RestartPoint(const Path& pgdata);
 
-// How far a stopped standby's pg_wal or data files reach. It never passes what the standby was given.
-Lsn EndOfStandby(const Path& pgdata, const Branch& branch);
+// How far a stopped standby's pg_wal or data files reach, looking at pg_wal from `from`. It never passes
+// what the standby was given.
+Lsn EndOfStandby(const Path& pgdata, const WalLayout& layout, Lsn from);
 
 }  // namespace pgdiode

@@ -15,17 +15,18 @@ Replica::Replica(const MirrorContext& context, Path directory, std::unique_ptr<F
 Result<std::shared_ptr<Replica>> Replica::Start(const MirrorContext& context, const Path& directory,
                                                 const std::optional<Opening>& opening) {
   auto follower = TRY(Follower::Open(RealDisk(), directory, context.config.keys.verifier));
-  if (!follower || !RealDisk().Exists(directory / "pgdata")) return nullptr;
+  const Path pgdata = directory / "pgdata";
+  if (!follower || !RealDisk().Exists(pgdata)) return nullptr;
   const Branch branch = follower->branch();
-  if (TRY(HasOtherOrigin(directory / "pgdata", branch.copy))) {
-    spdlog::warn("{} holds the pgdata of another database, so it is built again", directory.string());
+  if (!TRY(follower->Adopt(pgdata, [&](Lsn from) { return EndOfStandby(pgdata, branch.layout, from); }))) {
+    spdlog::warn("{} holds a pgdata that may be of another history, so it is built again",
+                 directory.string());
     return nullptr;
   }
-  follower->NoteStandbyHolds(EndOfStandby(directory / "pgdata", branch));
   std::shared_ptr<Replica> replica(new Replica(context, directory, std::move(follower), opening));
 
   StandbyConfig config = context.config.standby;
-  config.pgdata = directory / "pgdata";
+  config.pgdata = pgdata;
   config.layout = branch.layout;
   if (!opening) config.port = 0;
   replica->inventory_ = branch.inventory;

@@ -5,7 +5,6 @@
 #include "mirror/copy_fetcher.h"
 #include "mirror/follower.h"
 #include "mirror/seed_order.h"
-#include "mirror_node/pgdata.h"
 #include "postgres/backup_archive.h"
 
 namespace pgdiode {
@@ -113,7 +112,7 @@ Result<> Seeder::FromCopy(RunId copy, const Path& directory, const std::stop_tok
   TRY(UnpackBackup(directory / "pgdata", next));
   while (!TRY(next()).empty()) {
   }
-  TRY(MarkOrigin(directory / "pgdata", fetcher.branch().copy));
+  TRY(Origin::Of(fetcher.branch()).Save(RealDisk(), directory / "pgdata"));
   // The branch is written last. It is what makes the directory a database.
   return Follower::Create(RealDisk(), directory, fetcher.branch());
 }
@@ -133,7 +132,7 @@ Result<> Seeder::FromSibling(const Endpoint& sibling, const Path& directory, con
   while (!ended) TRY(next());
   auto branch = Branch::Parse(TRY(channel->Receive()));
   if (!branch) return Fail("it no longer knows where the WAL for its copy came from");
-  TRY(MarkOrigin(directory / "pgdata", branch->copy));
+  TRY(Origin::Of(*branch).Save(RealDisk(), directory / "pgdata"));
   const auto frames = [&]() -> Result<std::vector<Frame>> { return ParseFrames(TRY(channel->Receive())); };
   return Follower::Create(RealDisk(), directory, *branch, context_.config.keys.verifier, frames);
 }

@@ -181,6 +181,8 @@ Result<> Mirror(const Site& site, const MirrorConfig& config, Diode& diode, cons
                         .first_timeline = expected["timeline"],
                         .tip = {{0, from}}}));
   const auto follower = TRY(Follower::Open(RealDisk(), directory, config.keys.verifier));
+  TRY(RealDisk().MakeDirectories(directory / "pgdata"));
+  TRY(Origin::Of(follower->branch()).Save(RealDisk(), directory / "pgdata"));
   const FetchRequest fetch{run, from, expected["to"], 1s};
   Spool::Cursor cursor;
   TRY(follower->Offer(TRY(diode.receiver().Fetch(fetch, cursor))));

@@ -136,7 +136,10 @@ Result<> MirrorHost::Launch(uint64_t number, bool for_readers) {
   if (const Lsn tip = follower->view().tip.point.lsn; tip < databases_.at(number).end() && !disk_misreads) {
     world().Violation("the standby holds WAL that the branch has forgotten: from {}", FormatLsn(tip));
   }
-  follower->NoteStandbyHolds(databases_.at(number).end());
+  if (!TRY(follower->Adopt(DirectoryOf(number), [&](Lsn) { return databases_.at(number).end(); }))) {
+    world().Violation("a database was not recognised as its branch's own");
+    return Remove(number);
+  }
   if (for_readers) running_->current_number = number;
   (for_readers ? running_->current : running_->staged) =
       std::make_unique<Replica>(running_->context, std::move(follower), databases_.at(number), opening);

@@ -120,6 +120,45 @@ def test_a_pgdata_from_before_the_reseed_is_never_served(start_lab):
     assert_mirrored(h)
 
 
+def test_a_pgdata_from_the_other_side_of_a_fork_is_never_served(start_lab, tmp_path):
+    """Both sides grew from one base copy."""
+    h = start_lab().historian
+    mirror = h.mirrors[0]
+    pgdata = mirror.data_dir / "db-1/pgdata"
+    copy_run(h)
+    write_and_sync(h)
+    stop_plant(h)
+    behind = (mirror, *h.receivers)
+    for node in behind:
+        node.stop()
+    snapshot = Snapshot(h.primary, h.sender, *behind)
+
+    def live_through(era):
+        start_primary(h)
+        for node in (*behind, h.sender):
+            node.start()
+        h.primary.sql(FIVE_COMMITS.replace("{}", era))
+        write_and_sync(h)
+        mirror.stop()
+
+    live_through("old")
+    subprocess.run(["cp", "-a", pgdata, tmp_path], check=True)
+    stop_plant(h)
+    for receiver in h.receivers:
+        receiver.stop()
+    snapshot.restore()
+    live_through("new")
+    write_wal(h.primary, 40)
+
+    shutil.rmtree(pgdata)
+    subprocess.run(["cp", "-a", tmp_path / "pgdata", pgdata], check=True)
+    mirror.start()
+    h.sender.run("resend", "--copy")
+    wait_for(lambda: answer(mirror, "SELECT true"), "the mirror to open", PATIENCE)
+    assert mirror.value("SELECT count(*) FROM ticks WHERE era = 'new'") == 500
+    assert_mirrored(h)
+
+
 @pytest.mark.parametrize("plant", ["heard", "silent"])
 def test_a_disk_from_before_the_reseed_stays_closed(start_lab, plant):
     h = start_lab().historian

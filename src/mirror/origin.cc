@@ -1,0 +1,37 @@
+#include "mirror/origin.h"
+
+#include "spool/state_file.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr const char* kOriginName = "pgdiode.origin";
+
+}  // namespace
+
+Result<std::optional<Origin>> Origin::Load(Disk& disk, const Path& pgdata) {
+  const auto saved = TRY(LoadState(disk, pgdata / kOriginName));
+  if (!saved) return std::nullopt;
+  ByteReader in(*saved);
+  return Origin{in.U64(), in.U64()};
+}
+
+Result<> Origin::Save(Disk& disk, const Path& pgdata) const {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  out.U64(copy);
+  out.U64(run);
+  return SaveState(disk, pgdata / kOriginName, bytes);
+}
+
+bool Origin::Fits(const Branch& branch, const StandbyEnd& end) const {
+  const auto& legs = branch.legs;
+  const auto leg = std::find_if(legs.rbegin(), legs.rend(), [&](const auto& l) { return l.run == run; });
+  if (copy != branch.copy || leg == legs.rend()) return false;
+  if (leg == legs.rbegin()) return true;
+  // The branch left the run here. The record that crosses this place may begin in the segment before.
+  const Lsn left = std::prev(leg)->from;
+  return end(left - std::min<Lsn>(left, branch.layout.segment_bytes)) <= left;
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <functional>
+
+#include "base/disk.h"
+#include "mirror/branch.h"
+
+namespace pgdiode {
+
+// How far a stopped standby's WAL or data files reach. It need not look at WAL before `from`.
+using StandbyEnd = std::function<Lsn(Lsn from)>;
+
+// Which history a standby's files belong to. It is kept among them, because PostgreSQL would not notice if
+// they were swapped for those of the other side of a fork.
+struct Origin {
+  RunId copy = 0;  // The plant's base copy that they grew from.
+  RunId run = 0;   // All that they hold is of this run's history.
+
+  static Origin Of(const Branch& branch) { return {branch.copy, branch.legs.back().run}; }
+  // Nothing if the file is missing or damaged.
+  static Result<std::optional<Origin>> Load(Disk& disk, const Path& pgdata);
+  Result<> Save(Disk& disk, const Path& pgdata) const;
+
+  // Whether the branch is known to continue those files.
+  bool Fits(const Branch& branch, const StandbyEnd& end) const;
+  bool operator==(const Origin&) const = default;
+};
+
+}  // namespace pgdiode
