@@ -61,6 +61,8 @@ Result<> Follower::Destroy(Disk& disk, const Path& directory) {
   return disk.SyncDirectory(directory);
 }
 
+bool Follower::Exists(Disk& disk, const Path& directory) { return disk.Exists(directory / kBranchName); }
+
 Result<std::unique_ptr<Follower>> Follower::Open(Disk& disk, const Path& directory,
                                                  const Verifier& verifier) {
   const auto saved = TRY(LoadState(disk, directory / kBranchName));

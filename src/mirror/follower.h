@@ -23,6 +23,7 @@ class Follower final : public FrameSink, public WalFeed {
                          const std::function<Result<std::vector<Frame>>()>& next);
   // Afterwards the directory has no branch, whatever else is left in it.
   static Result<> Destroy(Disk& disk, const Path& directory);
+  static bool Exists(Disk& disk, const Path& directory);
   // Null if the directory has no sound branch.
   static Result<std::unique_ptr<Follower>> Open(Disk& disk, const Path& directory, const Verifier& verifier);
 

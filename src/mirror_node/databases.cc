@@ -102,7 +102,9 @@ Result<> Databases::Step(const std::stop_token& stop) {
       seeder_.Build(Directory(1), false, stop);
       break;
     case Succession::kLaunchCurrent:
-      return Launch(oldest->second, &Shared::current);
+      // The remains of a replaced one can take long to remove, or refuse to go.
+      return Launch(Follower::Exists(RealDisk(), oldest->second) ? oldest->second : newest->second,
+                    &Shared::current);
     case Succession::kBuildAnother:
       if (!notes.reseeding) seeder_.RejectLast();
       seeder_.Build(Directory(oldest->first + 1), true, stop);

@@ -200,6 +200,21 @@ def test_a_new_mirror_does_not_open_before_its_disk_says_that_it_has(create_lab)
     assert_mirrored(h)
 
 
+def test_a_replaced_database_that_cannot_be_removed_does_not_keep_the_new_one_down(start_lab):
+    h = start_lab(receivers=1).historian
+    (mirror,) = h.mirrors
+    in_the_way = mirror.data_dir / "db-1/in-the-way"
+    (in_the_way / "content").mkdir(parents=True)
+    in_the_way.chmod(0o500)  # So that the mirror cannot remove it.
+    mirror.run("reseed")
+    mirror.wait_until(lambda status: "db-1" in status["trouble"], "report the old database")
+    mirror.stop()
+    mirror.start()
+    assert_mirrored(h)
+    assert in_the_way.exists()
+    in_the_way.chmod(0o700)
+
+
 def test_a_disk_that_stalls_for_2_s_costs_a_receiver_no_packet(create_lab, size):
     lab = create_lab(receivers=1, spool_mb=size(1024, 4096), buffers_mb=size(64, 1024))
     h = lab.historian

@@ -130,7 +130,7 @@ Result<> MirrorHost::Launch(uint64_t number, bool for_readers) {
     opening.emplace(now(), wall(), World::kMaxSkew, running_->notes.reseeded_at, running_->notes.untried);
   auto follower = TRY(Follower::Open(disk(), DirectoryOf(number), world().verifier));
   if (!follower) {
-    disk_losses += disk().Exists(DirectoryOf(number) / "branch");  // It has rotted.
+    disk_losses += Follower::Exists(disk(), DirectoryOf(number));  // It has rotted.
     return Remove(number);
   }
   if (const Lsn tip = follower->view().tip.point.lsn; tip < databases_.at(number).end() && !disk_misreads) {
@@ -187,7 +187,8 @@ Result<> MirrorHost::Manage() {
       run.notes = {.untried = true, .reseeded_at = run.notes.reseeded_at};
       return Build(1, false);
     case Succession::kLaunchCurrent:
-      return Launch(oldest->first, true);
+      return Launch(Follower::Exists(disk(), DirectoryOf(oldest->first)) ? oldest->first : newest->first,
+                    true);
     case Succession::kBuildAnother:
       if (!run.notes.reseeding && !run.building) run.seeder.Shun(kShunAfterHalt);
       return Build(oldest->first + 1, true);
