@@ -96,6 +96,14 @@ together by hand, so at first the manual only warned of it. But the answer was w
 The first version lost a sound database in simulator seed 8513. A sync failed after the new run's name had reached `pgdata`, and the branch was then saved
 without that run. After such a failure, the old name is now put back first.
 
+## One emptied receiver
+
+A review took the simulator's excuse for going back away, to see what it hid. In seed 280200 the plant was silent, the mirror and one receiver had old
+disks, and the other receiver an empty one. The mirror opened on the old record, because only receivers that had *all* been emptied counted as no witness.
+We could have widened the exception in the manual. But an emptied receiver can be seen, and it knows as little as one that is down, for which the mirror
+already waits. So in silence every receiver must now have a record, and the simulator no longer excuses that case. The cost is that a mirror which is
+restarted in silence, to add a receiver, stays closed until the plant is heard.
+
 ## When the database is ahead of its spool
 
 [Seed 20451](simulator.md) made a mirror keep to its run as far as the standby's `pg_wal` reaches. We took damage to both the spool and `pg_wal` for too

@@ -467,6 +467,18 @@ TEST_F(OpeningTest, ReceiversThatHaveAllBeenEmptiedAreNoWitness) {
   EXPECT_EQ(Obstacle(), std::nullopt);
 }
 
+TEST_F(OpeningTest, InSilenceAnotherReceiversRecordDoesNotStandInForAnEmptiedOnes) {
+  Catalog with_record = catalog;
+  with_record.shown = {kNoon, kSystem, 0x1000, 1, true};
+  now += 10s;
+  const Health health = Assess();
+  sources.Note(1, with_record, now, wall());
+  EXPECT_THAT(opening.Obstacle({sources.outlook(now), log, standby, now}, health),
+              Optional(HasSubstr("only the plant can tell")));
+  catalog = with_record;
+  EXPECT_EQ(Obstacle(), std::nullopt);
+}
+
 TEST_F(OpeningTest, AfterALostDiskItDoesNotOpenAtAHoleInSilence) {
   opening = {kStart, kNoon, 5s, kNoon - 1h, true};
   catalog.shown = {kNoon, kSystem, 0x1000, 1};

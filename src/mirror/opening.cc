@@ -42,6 +42,7 @@ void Opening::HearReceivers(const Situation& situation) {
     one_silent_at_ = situation.now;
     return;
   }
+  all_have_record_ |= outlook.with_record == outlook.answering;
   // One that has restarted may have filled a hole just before, too late for the others' records to say so.
   all_remember_ |= remembered() && outlook.remembering == outlook.answering;
   // Without a first-hand record, the receivers' WAL is the only witness. One that has just come back needs
@@ -91,9 +92,10 @@ std::optional<std::string> Opening::DoubtInSilence(const Situation& situation) c
     return "it has lost the database that it showed before, and its receivers have restarted since, so only "
            "the plant can tell how much that was";
   }
-  // Emptied receivers are no witness, whatever repair has brought back. Even a first start looks like that.
-  if (!situation.outlook.catalog.shown)
-    return "its receivers have no record of this mirror, so only the plant can tell how much it has shown";
+  // An emptied receiver may have been the only one to know, whatever repair has brought back. Even a first
+  // start looks like that.
+  if (!all_have_record_ || !situation.outlook.catalog.shown)
+    return "a receiver has no record of this mirror, so only the plant can tell how much it has shown";
   return std::nullopt;
 }
 

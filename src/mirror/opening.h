@@ -46,6 +46,7 @@ class Opening {
   WallTime certain_after_;
   WallTime reports_since_;
   bool untried_;
+  bool all_have_record_ = false;
   bool all_remember_ = false;
   bool cleared_ = false;
   bool announced_ = false;

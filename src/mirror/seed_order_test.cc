@@ -44,6 +44,8 @@ TEST(SeedOrderTest, WholeCopiesComeNewestFirstThenSiblingsThenTheRest) {
   outlook.heard->beacon.plant->held = Intervals(Interval(600, UINT64_MAX));
   EXPECT_THAT(SeedOrder(outlook, 1, false), ElementsAre(Copy(4), Copy(3), kSibling, Copy(5), Copy(2)));
   EXPECT_THAT(SeedOrder(outlook, 0, true), ElementsAre(Copy(4), Copy(3), Copy(5)));
+  outlook.heard->beacon.copy = {.run = 3};  // The plant's clock has been set back.
+  EXPECT_THAT(SeedOrder(outlook, 0, true), ElementsAre(Copy(3), Copy(4)));
 }
 
 TEST(SeedOrderTest, SiblingsComeFirstOnceTheWalSinceACopyExceedsBothItsSizeAndAGibibyte) {

@@ -265,7 +265,7 @@ Catalog Receiver::Describe(const DescribeRequest& request, Instant now) {
   if (kept) shown_[request.mirror] = *request.shown;
   if (known) catalog.shown = shown_[request.mirror];
   lock.unlock();
-  // A new database opens on this reply, so no crash may bring back the record of the one before.
+  // A new database opens on this reply, so a crash should not bring back the record of the one before.
   if (other_run) Save();
   return catalog;
 }

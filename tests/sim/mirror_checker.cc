@@ -15,7 +15,7 @@ void MirrorChecker::CheckProgress() {
   world_.rare[Rare::kReopenedAfterDiskLoss] += lost_disk && shown_.lsn != 0;
   if (!world_.truth.Includes(*visible, shown_)) {
     // No rule can help a mirror that lost its own record if no other is left: the plant has left that
-    // history, or is not heard while the receivers have lost theirs too.
+    // history, or is not heard while the receivers all have old ones.
     const bool switched = ShowedAbandonedHistory() && (may_switch_ || lost_disk);
     if (!switched && !(lost_disk && forgotten_ && !plant_heard_)) {
       world_.Violation("the mirror went back: from {} on history {} to {} on history {}",
@@ -32,13 +32,13 @@ bool MirrorChecker::AnnouncedAbandonedHistory() const {
   return announced && world_.truth.Abandoned(*announced);
 }
 
-// Whether some receiver knows, or may know, how far the mirror had got.
+// Whether some receiver knows how far the mirror had got, or visibly may have known.
 bool MirrorChecker::Witnessed() const {
   for (const auto& host : site_.receivers) {
     if (!host->up()) return true;
     const Catalog catalog = host->receiver()->Describe({mirror_.name()}, world_.now());
     const Intervals held = HeldLog(catalog.runs, world_.plan.layout.system_id);
-    if ((catalog.shown && catalog.shown->lsn >= shown_.lsn) || Holds(held, shown_.lsn - 1)) return true;
+    if (!catalog.shown || catalog.shown->lsn >= shown_.lsn || Holds(held, shown_.lsn - 1)) return true;
   }
   return false;
 }

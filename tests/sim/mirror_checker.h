@@ -50,7 +50,7 @@ class MirrorChecker {
   Moment shown_;
   LogPoint announced_;
   uint64_t disk_losses_ = 0;  // As of `shown_`.
-  bool forgotten_ = false;    // Since then, all receivers have answered at once with no trace of it.
+  bool forgotten_ = false;    // Since then, all receivers have answered at once with an older record.
   bool plant_heard_ = false;  // When the opening rule last let it open.
   bool may_switch_ = false;
 
