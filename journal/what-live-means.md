@@ -94,7 +94,8 @@ together by hand, so at first the manual only warned of it. But the answer was w
 | Record it whenever the branch gains a run. At a start, the branch must have that run, as far as the standby's files reach | Chosen. It costs one more small write when the sender restarts |
 
 The first version lost a sound database in simulator seed 8513. A sync failed after the new run's name had reached `pgdata`, and the branch was then saved
-without that run. After such a failure, the old name is now put back first.
+without that run. After such a failure, the old name is now put back first. The independent check found another hole: a mirror killed while it removed a
+refused database could lose the file that named the history before it lost `branch`, and then served the rest. `branch` now always goes first.
 
 ## One emptied receiver
 
@@ -110,7 +111,9 @@ restarted in silence, to add a receiver, stays closed until the plant is heard.
 rare to matter, until we wrote the test: with an old spool, no `pg_wal` and a forked plant, the mirror replayed the new history onto files of the old one,
 and said `live`. The bound now also takes `minRecoveryPoint` from `pg_control`, which PostgreSQL moves before it writes any page. That position includes the
 padding after a record, which the standby may never have been given, and holding out for bytes that a dead run never had would stop the mirror for good. So
-the most that padding can be is taken off.
+the most that padding can be is taken off. At a segment's end that was the whole segment, since the last record may be a switch. An independent check then
+put a fork inside that segment, removed `pg_wal`, and read 13,699 rows where the primary had 4,600. Now only `pg_wal` can show that there was a switch. Without
+it the mirror assumes the worst, and may halt or build again where it need not.
 
 ## Opening with no first-hand record
 

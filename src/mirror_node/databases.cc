@@ -133,7 +133,7 @@ Result<> Databases::Launch(const Path& directory, Running Shared::*place) {
     opening.emplace(Now(), WallNow(), context_.config.max_skew, notes.reseeded_at, notes.untried);
   }
   auto replica = TRY(Replica::Start(context_, directory, opening));
-  if (!replica) return RealDisk().Remove(directory);
+  if (!replica) return Discard(directory);
   if (place == &Shared::current) current_directory_ = directory;
   shared_.With([&](Shared& shared) { shared.*place = {std::move(replica)}; });
   return {};

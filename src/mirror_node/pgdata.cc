@@ -25,12 +25,13 @@ Lsn ReadControl(const Path& pgdata, Control field) {
 Lsn RestartPoint(const Path& pgdata) { return ReadControl(pgdata, Control::kRedo); }
 
 Lsn EndOfStandby(const Path& pgdata, const WalLayout& layout, Lsn from) {
-  from = std::max(from, RestartPoint(pgdata));
-  // PostgreSQL counts the padding after a record, which is a segment's whole rest after a switch.
-  const Lsn padded = ReadControl(pgdata, Control::kMinRecoveryPoint);
-  const Lsn padding = layout.SegmentStart(padded) == padded ? layout.segment_bytes : sizeof(Lsn);
-  const Lsn in_files = padded - std::min(padded, padding - 1);
-  return std::max(in_files, EndOfHeldWal(RealDisk(), pgdata / "pg_wal", layout, from));
+  const HeldWal held =
+      EndOfHeldWal(RealDisk(), pgdata / "pg_wal", layout, std::max(from, RestartPoint(pgdata)));
+  // PostgreSQL counts the padding after a record, which may not have been given. After a switch that is the
+  // segment's whole rest, but only pg_wal can show where the switch was.
+  const Lsn in_files = ReadControl(pgdata, Control::kMinRecoveryPoint);
+  if (held.padded_end >= in_files) return held.end;
+  return std::max(held.end, in_files - std::min<Lsn>(in_files, sizeof(Lsn) - 1));
 }
 
 }  // namespace pgdiode

@@ -10,8 +10,8 @@ namespace pgdiode {
 // unknown.
 Lsn RestartPoint(const Path& pgdata);
 
-// How far a stopped standby's pg_wal or data files reach, looking at pg_wal from `from`. It never passes
-// what the standby was given.
+// How far a stopped standby's pg_wal or data files reach, looking at pg_wal from `from`. It passes
+// what the standby was given only if a last segment switch is missing from pg_wal.
 Lsn EndOfStandby(const Path& pgdata, const WalLayout& layout, Lsn from);
 
 }  // namespace pgdiode

@@ -7,14 +7,15 @@
 
 namespace pgdiode {
 
-Lsn EndOfHeldWal(Disk& disk, const Path& pg_wal, const WalLayout& layout, Lsn from) {
+HeldWal EndOfHeldWal(Disk& disk, const Path& pg_wal, const WalLayout& layout, Lsn from) {
   constexpr size_t kTimelineDigits = 8;
   std::vector<std::string> names = disk.List(pg_wal).value_or(std::vector<std::string>());
   std::ranges::sort(names, std::greater());
 
-  Lsn end = 0;
-  // The padding after a record may not have been given.
-  const auto note = [&](const WalRecord& record) { end = std::max(end, record.start + record.total_length); };
+  HeldWal held;
+  const auto note = [&](const WalRecord& record) {
+    held = {std::max(held.end, record.start + record.total_length), std::max(held.padded_end, record.end)};
+  };
   RecordScanner scanner(layout, layout.SegmentStart(from));
   Bytes page(layout.page_bytes);
   const auto pass_through = [&](const std::string& name) {
@@ -32,7 +33,7 @@ Lsn EndOfHeldWal(Disk& disk, const Path& pg_wal, const WalLayout& layout, Lsn fr
     // Until that is done, the older file reaches further.
     if (std::ranges::none_of(names,
                              [&](const auto& name) { return name.ends_with(number) && pass_through(name); }))
-      return end;
+      return held;
   }
 }
 

@@ -81,17 +81,17 @@ TEST_F(StandbyTest, ItsFilesTellHowMuchWalItWasGiven) {
   const Lsn given = Ship();
   ASSERT_TRUE(Replays(given));
   standby_.reset();
-  const Lsn held = EndOfHeldWal(RealDisk(), config_.pgdata / "pg_wal", config_.layout, from);
+  const Lsn held = EndOfHeldWal(RealDisk(), config_.pgdata / "pg_wal", config_.layout, from).end;
   EXPECT_LE(held, given);
   EXPECT_GT(held, given - 128);  // A record's length leaves out its padding and any page header.
-  EXPECT_EQ(EndOfHeldWal(RealDisk(), config_.pgdata / "pg_wal", config_.layout, given + (1 << 30)), 0);
+  EXPECT_EQ(EndOfHeldWal(RealDisk(), config_.pgdata / "pg_wal", config_.layout, given + (1 << 30)).end, 0);
 
   // At a switch the walreceiver writes the last segment again, from its start, under the new timeline's name.
   const Path pg_wal = config_.pgdata / "pg_wal";
   const Path begun = pg_wal / config_.layout.FileName(2, given);
   std::ofstream(begun).close();
   std::filesystem::resize_file(begun, config_.layout.segment_bytes);
-  EXPECT_EQ(EndOfHeldWal(RealDisk(), pg_wal, config_.layout, from), held);
+  EXPECT_EQ(EndOfHeldWal(RealDisk(), pg_wal, config_.layout, from).end, held);
 }
 
 TEST_F(StandbyTest, RestartsClosedWhenAnyProcessDies) {

@@ -120,41 +120,60 @@ def test_a_pgdata_from_before_the_reseed_is_never_served(start_lab):
     assert_mirrored(h)
 
 
-def test_a_pgdata_from_the_other_side_of_a_fork_is_never_served(start_lab, tmp_path):
+@pytest.mark.parametrize("trouble", ["none", "pg_wal_lost_after_a_switch", "removal_fails"])
+def test_a_pgdata_from_the_other_side_of_a_fork_is_never_served(start_lab, tmp_path, trouble):
     """Both sides grew from one base copy."""
     h = start_lab().historian
     mirror = h.mirrors[0]
     pgdata = mirror.data_dir / "db-1/pgdata"
     copy_run(h)
+    h.primary.sql("CREATE TABLE of_the_old_side (id int)")
     write_and_sync(h)
-    stop_plant(h)
     behind = (mirror, *h.receivers)
-    for node in behind:
+    for node in (*behind, h.primary):
         node.stop()
-    snapshot = Snapshot(h.primary, h.sender, *behind)
+    snapshot = Snapshot(h.primary, *behind)
 
     def live_through(era):
         start_primary(h)
-        for node in (*behind, h.sender):
+        for node in behind:
             node.start()
         h.primary.sql(FIVE_COMMITS.replace("{}", era))
-        write_and_sync(h)
-        mirror.stop()
+        h.sync(PATIENCE)
 
-    live_through("old")
-    subprocess.run(["cp", "-a", pgdata, tmp_path], check=True)
+    live_through("old")  # In the run that both sides share.
+    h.primary.sql("INSERT INTO of_the_old_side VALUES (1)")
+    h.primary.sql("SELECT pg_switch_wal()")
+    mirror.wait_for_lsn(h.primary.lsn())
+    mirror.stop()
     stop_plant(h)
+    subprocess.run(["cp", "-a", pgdata, tmp_path], check=True)
     for receiver in h.receivers:
         receiver.stop()
     snapshot.restore()
+    h.sender.wipe()
+    h.sender.start()
     live_through("new")
+    mirror.stop()
     write_wal(h.primary, 40)
 
     shutil.rmtree(pgdata)
     subprocess.run(["cp", "-a", tmp_path / "pgdata", pgdata], check=True)
+    for segment in (pgdata / "pg_wal").glob("0*") if trouble == "pg_wal_lost_after_a_switch" else []:
+        segment.unlink()
+    if trouble == "removal_fails":
+        pgdata.chmod(0o500)
+        mirror.start()
+        mirror.wait_until(lambda status: "cannot remove" in status["trouble"], "report the directory")
+        mirror.stop()
+        assert not (
+            pgdata.parent / "branch"
+        ).exists(), "without its origin, what is left could pass for sound"
+        pgdata.chmod(0o700)
     mirror.start()
     h.sender.run("resend", "--copy")
     wait_for(lambda: answer(mirror, "SELECT true"), "the mirror to open", PATIENCE)
+    assert mirror.value("SELECT count(*) FROM of_the_old_side") == 0
     assert mirror.value("SELECT count(*) FROM ticks WHERE era = 'new'") == 500
     assert_mirrored(h)
 
