@@ -2,17 +2,29 @@
 
 #include <malloc.h>
 
+#include <cstdint>
+
+#include "base/clock.h"
 #include "base/scratch.h"
 
 namespace pgdiode {
 
+// glibc maps each block from `mapped_mb` up afresh, and returns the heap's top once `top_mb` of it is free.
+// mallopt() locks only the first arena, so call this while the process has one thread or one arena.
+inline void SetAllocatorThresholds(int mapped_mb, int top_mb) {
+  mallopt(M_MMAP_THRESHOLD, mapped_mb << 20);  // NOLINT(concurrency-mt-unsafe): see above
+  mallopt(M_TRIM_THRESHOLD, top_mb << 20);     // NOLINT(concurrency-mt-unsafe)
+}
+
+// Frames come and go by the thousand. Left to itself, glibc would return their pages to the kernel each time.
+inline void KeepSmallBlocks() { SetAllocatorThresholds(4, 16); }
+// So do repair's blocks at peak, and fresh pages for each would cost a sender an eighth of its CPU.
+inline void KeepLargeBlocks() { SetAllocatorThresholds(32, 256); }
+
 // Call it while the process has one thread.
 inline void TuneAllocator(int arenas) {
-  // Frames come and go by the thousand. Left to itself, glibc would return their pages to the kernel each
-  // time.
-  mallopt(M_MMAP_THRESHOLD, 4 << 20);   // NOLINT(concurrency-mt-unsafe): there is one thread
-  mallopt(M_TRIM_THRESHOLD, 16 << 20);  // NOLINT(concurrency-mt-unsafe)
-  mallopt(M_ARENA_MAX, arenas);         // NOLINT(concurrency-mt-unsafe)
+  KeepSmallBlocks();
+  mallopt(M_ARENA_MAX, arenas);  // NOLINT(concurrency-mt-unsafe): there is one thread
 }
 
 // Each arena keeps what it needed at its own peak. Left to itself, glibc makes eight for each core.
@@ -26,8 +38,40 @@ inline constexpr int kNodeArenas = 1;
 // block in use, so a process would stay as large as its worst moment. Other threads cannot allocate
 // meanwhile, which is about 1 ms for each 10 MB.
 inline void ReturnSpareMemory() {
+  KeepSmallBlocks();
   FreeIdleScratch();
   malloc_trim(0);
 }
+
+// Decides once each `period` what becomes of spare memory. A busy process would fault the same pages back in
+// at once, so it keeps them until a quiet period, or for kLongestKept. That raises its peak, so one that is
+// already large keeps nothing.
+class SpareMemorySchedule {
+ public:
+  static constexpr Duration kLongestKept = 60s;
+  static constexpr std::uint64_t kMostResident = 300'000'000;  // Of the 512 MB that a node may take.
+  enum class Verdict : std::uint8_t { kNotYet, kKeep, kReturn };
+
+  // `cpu` is the CPU time that the process has used so far.
+  SpareMemorySchedule(Duration period, Instant now, Duration cpu)
+      : period_(period), looked_at_(now), returned_at_(now), cpu_(cpu) {}
+
+  Verdict Look(Instant now, Duration cpu, std::uint64_t resident_bytes) {
+    const Duration elapsed = now - looked_at_;
+    if (elapsed < period_) return Verdict::kNotYet;
+    const bool busy = cpu - cpu_ > elapsed / 4;
+    looked_at_ = now;
+    cpu_ = cpu;
+    if (busy && resident_bytes <= kMostResident && now - returned_at_ < kLongestKept) return Verdict::kKeep;
+    returned_at_ = now;
+    return Verdict::kReturn;
+  }
+
+ private:
+  const Duration period_;
+  Instant looked_at_;
+  Instant returned_at_;
+  Duration cpu_;  // At `looked_at_`.
+};
 
 }  // namespace pgdiode

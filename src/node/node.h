@@ -27,7 +27,8 @@ using Loader = std::function<Result<Launch>(const Path& file)>;
 
 // Runs a node for each file until SIGINT or SIGTERM: claims its data directory, starts it, and serves its
 // status and commands. One that fails is loaded and started again while the others run on. Returns an error
-// once all have failed. Memory that they have freed goes back to the kernel within `spare_memory_kept`.
+// once all have failed. Memory that they have freed goes back to the kernel within `spare_memory_kept`, or
+// later if the process is busy.
 Result<> RunNodes(const std::vector<Path>& files, const Loader& load, Duration spare_memory_kept = 1s);
 
 // Commands, for SendCommand(). A resend is followed by two decimal positions.
