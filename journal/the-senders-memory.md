@@ -139,5 +139,51 @@ missed targets that another batch had met. Pairs on those same machines, before 
 | `noise-1200`, `noise-800`, `noise-650` | 562, 687, 7,426 | 537, 671, 10,857 |
 | `pairs`, `storm` | 735, 875 | 1,066, 1,101 |
 
-We did not profile it. The likely causes are the page faults after each trim, and the one arena's lock. The next thing to try is trimming only when
-free memory has stayed high for a while. We kept the change because memory must level off.
+### Where it went
+
+One build picked a variant at its start. Eight 8-core machines each ran every variant of a round, in rotating order. Their speed drifted by
+a quarter, so compare only within a round. Rounds 2 and 3 ran `perf` on the sender for 35 s, and have seven profiles for each variant.
+
+    scripts/bench-lag --case peak --mirrors 1 --spool-mb 768 --retain-seconds 0 --bursts 8 --seed 710    # 710 to 717
+
+| Round | Variant: median and range of 8 runs | Sender's cores | Its page faults a second | % of its CPU in them | Its most MB | p99, ms |
+|---|---|---|---|---|---|---|
+| 1 | Trim each period | 0.59, 0.52 to 0.65 | 10,500 | | 274 | 407, 354 to 474 |
+| 1 | Never trim | 0.55, 0.44 to 0.64 | 5,400 | | 319 | 386, 357 to 552 |
+| 1 | Never, and 8 arenas in receivers and mirrors | 0.55, 0.45 to 0.64 | 6,500 | | 318 | 410, 354 to 609 |
+| 1 | Put it off while busy | 0.58, 0.45 to 0.62 | 6,500 | | 319 | 435, 353 to 501 |
+| 2 | Trim each period | 0.62, 0.49 to 0.66 | 10,900 | 16 to 20 | 251 | 426, 351 to 470 |
+| 2 | Never trim | 0.58, 0.50 to 0.63 | 5,600 | 11 to 17 | 272 | 415, 353 to 475 |
+| 2 | Put it off while busy | 0.58, 0.49 to 0.63 | 6,700 | 11 to 14 | 284 | 414, 357 to 504 |
+| 2 | The same, and never in receivers | 0.57, 0.47 to 0.63 | 6,300 | 12 to 16 | 289 | 404, 356 to 522 |
+| 3 | Trim each period | 0.61, 0.50 to 0.68 | 10,000 | 15 to 21 | 262 | 424, 361 to 479 |
+| 3 | Put it off while busy | 0.58, 0.47 to 0.63 | 6,300 | 12 to 15 | 295 | 427, 346 to 545 |
+| 3 | The same, and keep large blocks | 0.53, 0.41 to 0.56 | 510 | 1 to 2 | 278 | 430, 345 to 474 |
+
+- The trim cost the sender about 6% of its CPU, in the page faults after it. Its own `madvise()` calls were 0.3%.
+- No variant moved p99 or p50 by more than the noise. The receivers' and mirrors' one arena cost nothing that we could see.
+- Without any trim, an eighth of the sender's CPU still went on page faults, nearly all in the repair thread. glibc mapped each block of 4 MB
+  or more afresh. To keep large blocks is to raise that threshold to 32 MB, and the one for the heap's top from 16 to 256.
+
+### What keeping costs
+
+| Sender's most MB | Trim each period | Put it off | And keep large blocks | And only up to 300 MB |
+|---|---|---|---|---|
+| `copy` with 3 GB and one receiver, 7 runs each, and 2 of the last | 311 to 354 | 343 to 392 | 350 to 408 | 317, 356 |
+| The first copies of 100 historians, 2 runs each, and 4 of the last | 438, 444 | 448, 472 | 465, **526** | 405 to 431 |
+
+So a process keeps spare memory and large blocks only while it uses over a quarter of a core and has 300 MB or less resident, and for a minute
+at most. In the soak the sender typically uses 0.14 core, and receivers and mirrors 0.1, so they return memory as before, except in bursts of work.
+
+| The chosen design at peak, in pairs on four machines | Before | After |
+|---|---|---|
+| Sender's cores | 0.49, 0.57, 0.63, 0.55 | 0.40, 0.47, 0.52, 0.50 |
+| p99, ms | 354, 422, 437, 371 | 346, 408, 380, 392 |
+| Sender's most MB | 236, 223, 228, 248 | 296, 245, 274, 296 |
+
+Two more machines ran only the chosen design: 0.42 and 0.58 core, and a p99 of 499 and 482 ms. The second carried only 37 MB/s, and its
+`copy` had a p99 of 612 ms. `--soak 7 --seed 9` broke no promise, but is too short to show whether memory levels off.
+
+Eight cores are too few for 100 historians, and as the mirrors fell minutes behind, the sender kept growing. Before the change it had reached
+471 to 523 MB after three and a half minutes, and was still rising. After the change it reached 566 to 706 MB in five and a half. Above 300 MB both
+trim alike, so we take that for memory in use. We did not find what holds it.
