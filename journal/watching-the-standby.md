@@ -26,6 +26,10 @@ checkpoint record is not counted as owed, since replay cannot begin without that
   then fails on its last, partial page. Only the slower ThreadSanitizer build lost that race. Worse, nothing
   reported it, since the standby was not yet answering questions. Segments of the wrong size are now removed at
   each start, and repeated read failures in the server's log count as a stall.
+- **A kill just after a failover halted the mirror for good.** The walreceiver writes the switch's segment again under the new timeline's name.
+  Stopped halfway, it left a file that PostgreSQL preferred to the whole one, and the server then refused every start. An independent check met it in
+  1 of 45 failovers with random kills. We could remove that file at every start, but its WAL may be needed and gone from the spool. We could scan its
+  records, but a torn page can look whole. So it is compared with the older timeline's file up to the switch, and removed if they differ.
 - **A full disk made a crash loop.** On a 200 MB tmpfs the walreceiver panicked at every start, so readers had
   nothing until space was freed. The mirror now stops sending WAL short of a full disk. In the same experiment
   readers were served throughout, and replay went on once there was room.

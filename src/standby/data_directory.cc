@@ -11,6 +11,7 @@
 #include <iomanip>
 #include <sstream>
 
+#include "standby/held_wal.h"
 #include "standby/process.h"
 #include "standby/programs.h"
 
@@ -249,6 +250,10 @@ Result<Limits> DataDirectory::Prepare(const Limits& at_least, const std::set<std
     if (!history.empty() && disk.Exists(file)) TRY(disk.ReplaceFile(file, history));
   }
   TRY(RemoveEmptyNewestHistories(path() / "pg_wal"));
+  if (const auto history = ParseTimelineHistory(newest, feed.History(newest))) {
+    for (const Path& segment : UnfinishedSwitches(disk, path() / "pg_wal", config_.layout, *history))
+      Discard(segment);
+  }
 
   for (const char* name : {"standby.signal", "pg_ident.conf", "postgresql.auto.conf"})
     TRY(Put(path() / name, ""));

@@ -6,6 +6,22 @@
 #include "wal/record_scanner.h"
 
 namespace pgdiode {
+namespace {
+
+bool BeginAlike(Disk& disk, const Path& one, const Path& other, uint64_t size) {
+  constexpr uint64_t kPiece = 1 << 20;
+  const auto first = disk.Open(one, Disk::Mode::kRead);
+  const auto second = disk.Open(other, Disk::Mode::kRead);
+  if (!first || !second) return false;
+  for (uint64_t at = 0; at < size; at += kPiece) {
+    Bytes a(std::min(kPiece, size - at));
+    Bytes b(a.size());
+    if (!(*first)->Read(at, a) || !(*second)->Read(at, b) || a != b) return false;
+  }
+  return true;
+}
+
+}  // namespace
 
 HeldWal EndOfHeldWal(Disk& disk, const Path& pg_wal, const WalLayout& layout, Lsn from) {
   constexpr size_t kTimelineDigits = 8;
@@ -35,6 +51,23 @@ HeldWal EndOfHeldWal(Disk& disk, const Path& pg_wal, const WalLayout& layout, Ls
                              [&](const auto& name) { return name.ends_with(number) && pass_through(name); }))
       return held;
   }
+}
+
+std::vector<Path> UnfinishedSwitches(Disk& disk, const Path& pg_wal, const WalLayout& layout,
+                                     const std::vector<TimelineSpan>& history) {
+  std::vector<Path> unfinished;
+  for (auto span = history.rbegin(); span != history.rend(); ++span) {
+    const auto file = [&](const TimelineSpan& of) {
+      return pg_wal / layout.FileName(of.timeline, span->begin);
+    };
+    const auto held = [&](const TimelineSpan& of) { return disk.Exists(file(of)); };
+    const auto before = std::find_if(std::next(span), history.rend(), held);
+    if (held(*span) && before != history.rend() &&
+        !BeginAlike(disk, file(*span), file(*before), span->begin % layout.segment_bytes)) {
+      unfinished.push_back(file(*span));
+    }
+  }
+  return unfinished;
 }
 
 }  // namespace pgdiode

@@ -193,6 +193,39 @@ TEST_F(StandbyTest, CrossesTimelineSwitchesInsideOneSegment) {
   EXPECT_FALSE(standby_->Status().stuck);
 }
 
+TEST_F(StandbyTest, StartsAfterBeingKilledWhileItCopiedTheSegmentOfATimelineSwitch) {
+  ASSERT_TRUE(Opens());
+  PostgresOptions options = StandbyOf(plant_);
+  options.settings.insert({{"wal_keep_size", "1GB"}, {"max_prepared_transactions", "2"}});
+  PostgresServer successor(options);
+  plant_.Sql("SELECT pg_switch_wal()");
+  plant_.Sql("SELECT pg_logical_emit_message(true, '', repeat('x', 100000))");
+  ASSERT_TRUE(Mirrors("INSERT INTO t VALUES (1)"));
+  const Lsn held = feed_->end().lsn;
+  standby_.reset();
+  plant_.Stop();
+  successor.Sql("SELECT pg_promote()");
+  successor.Sql("INSERT INTO t VALUES (2)");
+  std::filesystem::copy(plant_.data_directory() / "pg_wal", successor.data_directory() / "pg_wal",
+                        std::filesystem::copy_options::skip_existing);
+  Ship(successor);
+
+  const Path pg_wal = config_.pgdata / "pg_wal";
+  const Path begun = pg_wal / config_.layout.FileName(2, held);
+  for (const Path& name : {Path("00000002.history"), begun.filename()})
+    std::filesystem::copy(successor.data_directory() / "pg_wal" / name, pg_wal);
+  std::filesystem::resize_file(begun, size_t{2} * config_.layout.page_bytes);
+  std::filesystem::resize_file(begun, config_.layout.segment_bytes);
+  ASSERT_TRUE(Opens());
+  EXPECT_EQ(Ask("SELECT sum(n) FROM t"), "3");
+  EXPECT_EQ(standby_->Status().starts, 1);
+
+  standby_.reset();
+  EXPECT_EQ(UnfinishedSwitches(RealDisk(), pg_wal, config_.layout,
+                               ParseTimelineHistory(2, feed_->History(2)).value()),
+            std::vector<Path>());
+}
+
 // The walreceiver fetches histories one by one, and a starting server aims at the last that it finds.
 TEST_F(StandbyTest, StartsAfterFetchingOnlyTheHistoryOfAnAbandonedTimeline) {
   ASSERT_TRUE(Opens());
