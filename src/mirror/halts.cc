@@ -38,11 +38,14 @@ std::optional<Halt> Fork(const Situation& situation, const SenderRuns& runs, con
   if (tip.point.timeline != 0 && Unobtainable(situation, runs, later)) {
     if (beacon.forked_at > tip.time)
       return fork("the sender found that the primary had left the log that it shipped", false);
+    const RunSummary* own = situation.outlook.catalog.Find(situation.log.run);
+    const WallTime written =
+        own ? std::max(tip.time, own->facts.time) : tip.time;  // Its clock may have gone back.
     for (const RunId run : situation.log.foreign) {
       const RunSummary* foreign = situation.outlook.catalog.Find(run);
       // One that ended before our tip was written is of a history that the plant left earlier. One that
       // ended after this beacon had a wrong clock.
-      if (foreign && !outlived.contains(run) && foreign->facts.time > tip.time &&
+      if (foreign && !outlived.contains(run) && foreign->facts.time > written &&
           foreign->facts.time <= beacon.time && Holds(foreign->held, tip.point.lsn))
         return fork("the only WAL at this position contradicts the WAL held here", false);
     }
