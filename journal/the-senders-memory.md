@@ -187,3 +187,25 @@ Two more machines ran only the chosen design: 0.42 and 0.58 core, and a p99 of 4
 Eight cores are too few for 100 historians, and as the mirrors fell minutes behind, the sender kept growing. Before the change it had reached
 471 to 523 MB after three and a half minutes, and was still rising. After the change it reached 566 to 706 MB in five and a half. Above 300 MB both
 trim alike, so we take that for memory in use. We did not find what holds it.
+
+### On fresh seeds
+
+These are alternating pairs on an idle 32-core machine, before (`3acb3e0`) and after (`b5d3b76`).
+
+    scripts/bench-lag --dir /dev/shm/lab --spool-mb 2048 --bursts 20 --seed 3101    # 3101 to 3103
+
+| At peak, with three mirrors | Before | After |
+|---|---|---|
+| p50, ms | 47, 21, 23 | 22, 22, 22 |
+| p99, ms | 509, 348, 353 | 346, 350, 351 |
+| p99.9, ms | 611, 364, 392 | 361, 366, 364 |
+| Worst, ms | 632, 374, 407 | 376, 384, 377 |
+| Sender's cores | 0.79, 0.64, 0.69 | 0.64, 0.65, 0.63 |
+| Sender's most MB | 266, 274, 281 | 326, 312, 337 |
+
+We claim no gain in lag. In the first run before, PostgreSQL's replay also needed 0.99 core, against 0.71 to 0.79 in the other five, so the machine
+was probably slow then. The other two pairs show 0 and 9% less of the sender's CPU, which is less than on 8 cores, and it still misses its 0.6 core. The
+cost is about 50 MB. The sender passes 300 MB at this load, and so trims at times, but we did not measure how often.
+
+On slow 8-core machines at `cb9de97`, `peak`, `faults`, `noise-800`, `noise-650` and `storm` [still miss](../docs/performance.md#lag-in-each-case) their p99 in two or three runs
+of three. So keeping memory does not cure those misses. On 32 cores, where 100 historians keep up, their sender took 415 MB.
