@@ -88,6 +88,7 @@ Six seeds of that range were left open, and fresh ones went on to fail at about 
 | 51032, 68977, 167417, 171684 | The same | An older history bore a later time | Runs that were here while the plant was on our branch, or that are dated in the future, are no evidence |
 | 338617 | The same | The plant's clock went back while it wrote our run, so an abandoned one seemed newer than the tip | Compare with the latest time in our run |
 | 227572 | The same | The plant's clock was three hours slow while it wrote the newer history | Open. Only the clock tells which is newer |
+| 358333 | Went back | The mirror's clock was set back three hours, so a receiver's old disk held what seemed the latest record | Date each record after all that the mirror has made or heard. Keeping the highest position instead would shut a mirror out after every fork |
 | 343789 | Needless halt | The plant's clock was set back beyond the limit, and the receiver lost its sequence numbers. A recorded beacon of a dead run then looked fresher than the real ones | Open. It lasts until the recording is too old |
 
 The first cure for 29350 was wrong. It refused any run whose clock was ahead of the one being heard, so a recording that came first

@@ -10,7 +10,7 @@ namespace pgdiode {
 
 // The most that a mirror can have shown its readers. Receivers remember it for a mirror that loses its disk.
 struct Shown {
-  WallTime at;  // By the mirror's clock.
+  WallTime at;  // By the mirror's RecordClock.
   uint64_t system_id = 0;
   Lsn lsn = 0;
   RunId run = 0;  // One with that WAL. A position alone would not tell the sides of a fork apart.

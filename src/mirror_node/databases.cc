@@ -165,7 +165,7 @@ Result<> Databases::Switch(const Path& from, const Path& to) {
   std::ignore = context_.config.logbook->Flush();  // A failure shows in the status, and is tried again.
   context_.troubles.Set("reseed", "");
   shared_.With([](Shared& shared) {
-    if (shared.notes.reseeding) shared.notes.reseeded_at = WallNow();
+    if (shared.notes.reseeding) shared.notes.reseeded_at = shared.clock.Next(WallNow());
     shared.shown.reset();
   });
   TRY(SaveNotes());
@@ -184,11 +184,13 @@ Databases::Report Databases::Tick(const Outlook& outlook, Instant now) {
       running.health = report.health;
       return report;
     };
+    shared.clock.Hear(shared.notes.reseeded_at);
+    shared.clock.Hear(outlook.catalog);
     Report report{tick(shared.current), tick(shared.staged)};
     shared.open = report.current && report.current->standby.open;
     if (report.current && report.current->cleared) {
       shared.notes.untried = false;
-      shared.shown = report.current->log.ShownAt(WallNow());
+      shared.shown = report.current->log.ShownAt(shared.clock.Next(WallNow()));
     }
     if (!report.current || shared.WantsAnother()) report.building = seeder_.progress();
     if (report.building && shared.obstacle) report.building->doing = shared.obstacle->Text();

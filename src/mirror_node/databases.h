@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mirror/record_clock.h"
 #include "mirror/succession.h"
 #include "mirror_node/replica.h"
 #include "mirror_node/seeder.h"
@@ -42,6 +43,7 @@ class Databases {
     bool untried_on_disk = false;  // Until that is put right, a crash could get the database replaced.
     bool open = false;
     std::optional<Shown> shown;
+    RecordClock clock;
     std::optional<Error> obstacle;  // That keeps a database from starting.
 
     bool WantsAnother() const { return notes.WantAnother(current.health); }

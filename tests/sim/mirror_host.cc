@@ -163,7 +163,7 @@ Result<> MirrorHost::Promote(uint64_t old_number, uint64_t new_number) {
   run.staged.reset();
   run.current.reset();
   world().rare[Rare::kReseeded] += run.notes.reseeding;
-  if (run.notes.reseeding) run.notes.reseeded_at = wall();
+  if (run.notes.reseeding) run.notes.reseeded_at = run.clock.Next(wall());
   run.shown.reset();
   TRY(SaveNotes());
   TRY(Follower::Destroy(disk(), DirectoryOf(old_number)));
@@ -213,11 +213,13 @@ Result<> MirrorHost::Manage() {
 void MirrorHost::Tick() {
   Running& run = *running_;
   const Outlook seen = outlook();
+  run.clock.Hear(run.notes.reseeded_at);
+  run.clock.Hear(seen.catalog);
   if (run.staged) run.staged->Tick(seen, now(), false);
   if (run.current) run.current->Tick(seen, now(), !run.notes.untried && !run.untried_on_disk);
   if (run.current && !run.current->obstacle) {
     run.notes.untried = false;
-    run.shown = run.current->log.ShownAt(wall());
+    run.shown = run.current->log.ShownAt(run.clock.Next(wall()));
   }
   on_tick();
 }

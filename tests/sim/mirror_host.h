@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mirror/record_clock.h"
 #include "mirror/succession.h"
 #include "tests/sim/mirror_parts.h"
 
@@ -46,6 +47,7 @@ class MirrorHost final : public Host {
     uint64_t current_number = 0;
     std::unique_ptr<Replica> staged;
     std::optional<Shown> shown;
+    RecordClock clock;
     bool building = false;
 
     Tasks tasks;
