@@ -90,6 +90,8 @@ Six seeds of that range were left open, and fresh ones went on to fail at about 
 | 227572 | The same | The plant's clock was three hours slow while it wrote the newer history | Open. Only the clock tells which is newer |
 | 358333 | Went back | The mirror's clock was set back three hours, so a receiver's old disk held what seemed the latest record | Date each record after all that the mirror has made or heard. Keeping the highest position instead would shut a mirror out after every fork |
 | 343789 | Needless halt | The plant's clock was set back beyond the limit, and the receiver lost its sequence numbers. A recorded beacon of a dead run then looked fresher than the real ones | Open. It lasts until the recording is too old |
+| 367361 | A gap was called a fork | The sender found a real fork, and found it again from an old disk, while the mirror was stopped on the new side | Open. The cure is a reseed either way |
+| 378773 | Never caught up | The model's operator counts on WAL at the sender that the only receiver has evicted, so it asks for no copy | Open, in the model |
 
 The first cure for 29350 was wrong. It refused any run whose clock was ahead of the one being heard, so a recording that came first
 shut out the real sender for 1.5 s, and seed 87684 was falsely live. The rule now also asks which clock is nearer to ours.
