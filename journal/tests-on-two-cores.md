@@ -34,3 +34,9 @@ the tests' 57 minutes, and the whole comes to about 70. That was a sum. A whole 
 installing: 53 for the end-to-end tests, by which time lint had ended.
 
 With 8 cores or more, lint still runs first, where it takes minutes and reports early. If lint outgrows the tests, clang-tidy 22 is the next step.
+
+## At the release
+
+Lint has now outgrown the tests. In a minimal Debian 12 on 2 cores of a busy machine, the 643 unit tests took 6 minutes and the 269 end-to-end tests 76,
+and all had passed 104 minutes after the start. Lint was then little over half done, by its count of files. We gave it eight jobs for the rest, which took
+6 minutes, so on 2 cores the whole would take about 130. That is beyond CI's 90 minutes, had it only 2 cores. With 32 it takes 15 to 20.
