@@ -48,6 +48,9 @@ struct StandbyStatus {
   std::optional<WallTime> replayed_time;  // The plant's clock at the last commit replayed.
   std::optional<Error> stuck;             // Why replay cannot go on, and the cure.
   uint64_t starts = 0;                    // Counts postmaster starts.
+  // Its files are damaged, or cannot be proven. It admits no readers, and only a new database cures it.
+  std::optional<Error> damage;
+  bool checked = true;  // Its files are fit to seed another mirror.
   std::vector<std::string> warnings;
 };
 
