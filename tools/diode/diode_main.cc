@@ -60,6 +60,7 @@ void AddOptions(CLI::App& app, ProxyOptions& options) {
                   "Shortest pause within such a pair");
   AddMilliseconds(app, "--paired-burst-gap-ms", link.paired_burst_gap, "Longest pause within such a pair");
   app.add_option("--drop-first", link.drop_first, "Lose this many packets at the start");
+  AddMilliseconds(app, "--delay-ms", options.delay, "Every packet takes this long to cross");
   app.add_flag("--start-cut", options.start_cut, "Start with the fibre cut");
 
   Mangling& mangling = options.mangling;
@@ -80,20 +81,23 @@ bool Publish(const nlohmann::json& stats, const std::string& path) {
   return !error;
 }
 
-void Obey(int signal, Proxy& proxy) {
+void Obey(int signal, int value, Proxy& proxy) {
   if (signal == SIGUSR1 || signal == SIGUSR2) {
     proxy.SetCut(signal == SIGUSR1);
     spdlog::info("the fibre is {}", signal == SIGUSR1 ? "cut" : "mended");
   } else if (signal == SIGALRM) {
     proxy.BurstNow();
     spdlog::info("a burst starts on request");
+  } else if (signal == SIGRTMIN && value >= 0) {
+    proxy.SetDelay(std::chrono::milliseconds(value));
+    spdlog::info("packets take {} ms", value);
   }
 }
 
 Result<> Run(const ProxyOptions& options, const std::string& stats_file) {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int signal : {SIGINT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM}) sigaddset(&signals, signal);
+  for (const int signal : {SIGINT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGRTMIN}) sigaddset(&signals, signal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 
   const std::unique_ptr<Proxy> proxy = TRY(Proxy::Start(options));
@@ -110,8 +114,9 @@ Result<> Run(const ProxyOptions& options, const std::string& stats_file) {
   uint64_t reported = 0;
   for (int signal = 0; signal != SIGINT && signal != SIGTERM;) {
     const timespec patience{.tv_nsec = 200'000'000};
-    signal = sigtimedwait(&signals, nullptr, &patience);
-    Obey(signal, *proxy);
+    siginfo_t info{};
+    signal = sigtimedwait(&signals, &info, &patience);
+    Obey(signal, info.si_value.sival_int, *proxy);
     stats = proxy->Stats();
     // A full disk must not take the fibre down with it.
     if (!stats_file.empty()) Publish(stats, stats_file);
@@ -131,7 +136,9 @@ Result<> Run(const ProxyOptions& options, const std::string& stats_file) {
 
 int main(int argc, char** argv) {
   CLI::App app("A lossy one-way UDP proxy. The defaults are the standard link.");
-  app.footer("Signals: USR1 cuts the fibre, USR2 mends it, ALRM starts a burst, TERM stops the proxy.");
+  app.footer(
+      "Signals: USR1 cuts the fibre, USR2 mends it, ALRM starts a burst, TERM stops the proxy.\n"
+      "RTMIN, queued with a number of milliseconds, sets the delay.");
   app.option_defaults()->always_capture_default()->take_last();
   pgdiode::diode::ProxyOptions options;
   std::string stats_file;

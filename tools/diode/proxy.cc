@@ -7,7 +7,7 @@ namespace {
 
 using Fate = LinkModel::Fate;
 
-constexpr size_t kMaxInFlight = 131072;  // Two seconds of full packets at 800 Mbit/s: 200 MB.
+constexpr size_t kMaxBacklogBytes = 200'000'000;  // Two seconds at 800 Mbit/s.
 constexpr size_t kPacketsPerTurn = 128;
 constexpr Duration kTurn = 250us;  // The writer lets this much gather, so that it can send in batches.
 // After a stall the writer hurries, but only this much: dumping its backlog would overflow the receivers.
@@ -39,6 +39,7 @@ Proxy::Proxy(const ProxyOptions& options, UdpInlet inlet, std::vector<UdpOutlet>
       destination_dice_(options.link.seed, 3),
       state_(State{LinkModel(options.link, Now()), Mangler(options.mangling, options.link.seed)}) {
   SetCut(options.start_cut);
+  SetDelay(options.delay);
   reader_ = StartThread("diode-read", [this](const std::stop_token& stop) { ReadLoop(stop); });
   writer_ = StartThread("diode-write", [this](const std::stop_token& stop) { WriteLoop(stop); });
 }
@@ -52,6 +53,21 @@ void Proxy::BurstNow() {
   state_.With([&](State& state) { state.link.BurstNow(Now(), length); });
 }
 
+void Proxy::SetDelay(Duration delay) {
+  state_.With([&](State& state) {
+    state.delay = delay;
+    state.longest_delay = std::max(state.longest_delay, delay);
+    state.delay_changed = Now();
+  });
+  arrivals_.Notify();
+}
+
+// What the queue and the delay hold is no backlog of the proxy's own.
+bool Proxy::HasRoom(const State& state) const {
+  const auto delayed = static_cast<size_t>(Seconds(state.longest_delay) * options_.link.rate_mbit * 1e6 / 8);
+  return state.in_flight_bytes < kMaxBacklogBytes + options_.link.queue_bytes + delayed;
+}
+
 void Proxy::ReadLoop(const std::stop_token& stop) {
   std::vector<Datagram> out;
   const UdpInlet::Handler admit = [&](ByteView payload, Instant arrived) {
@@ -62,13 +78,14 @@ void Proxy::ReadLoop(const std::stop_token& stop) {
       state.wire_bytes += payload.size() + LinkModel::kFramingBytes;
       ++state.fates[passage.fate];
       if (passage.fate != Fate::kDelivered) return;
-      if (state.in_flight.size() >= kMaxInFlight) {
+      if (!HasRoom(state)) {
         ++state.backlog_drops;
         return;
       }
       out.clear();
       state.mangler.Pass({passage.leaves, Bytes(payload.begin(), payload.end())}, out);
       for (Datagram& datagram : out) {
+        state.in_flight_bytes += datagram.bytes.size();
         state.in_flight.emplace_hint(state.in_flight.end(), datagram.due, std::move(datagram.bytes));
       }
     });
@@ -90,13 +107,16 @@ void Proxy::WriteLoop(const std::stop_token& stop) {
     size_t wire_bytes = 0;
     const Instant next_due = state_.With([&](State& state) {
       auto& waiting = state.in_flight;
-      while (!waiting.empty() && waiting.begin()->first <= now && due.size() < kPacketsPerTurn) {
+      while (!waiting.empty() && waiting.begin()->first + state.delay <= now &&
+             due.size() < kPacketsPerTurn) {
         auto packet = waiting.extract(waiting.begin());
-        state.worst_delay = std::max(state.worst_delay, now - packet.key());
+        const Instant was_due = std::max(packet.key() + state.delay, state.delay_changed);
+        state.worst_delay = std::max(state.worst_delay, now - was_due);
+        state.in_flight_bytes -= packet.mapped().size();
         wire_bytes += packet.mapped().size() + LinkModel::kFramingBytes;
         due.push_back(std::move(packet.mapped()));
       }
-      return waiting.empty() ? now + 1s : waiting.begin()->first;
+      return waiting.empty() ? now + 1s : waiting.begin()->first + state.delay;
     });
     if (due.empty()) {
       arrivals_.Wait(seen, next_due, stop);
@@ -137,6 +157,7 @@ nlohmann::json Proxy::Stats() {
       burst_times.push_back(Seconds(start - Instant()));
     return {{"pid", getpid()},
             {"cut", state.link.cut()},
+            {"delay_ms", std::chrono::round<std::chrono::milliseconds>(state.delay).count()},
             {"packets", state.packets},
             {"wire_bytes", state.wire_bytes},
             {"delivered", state.fates[Fate::kDelivered] - state.backlog_drops},

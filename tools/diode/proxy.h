@@ -17,6 +17,7 @@ struct ProxyOptions {
   LinkShape link;
   Mangling mangling;
   double destination_loss_percent = 0;  // Further random loss, drawn for each destination apart.
+  Duration delay{};
   bool start_cut = false;
 };
 
@@ -27,6 +28,8 @@ class Proxy {
 
   void SetCut(bool cut);
   void BurstNow();
+  // Applies to the packets in flight too, so that a change loses none and keeps their order.
+  void SetDelay(Duration delay);
 
   // The fields are listed in docs/lab.md.
   nlohmann::json Stats();
@@ -37,6 +40,10 @@ class Proxy {
     LinkModel link;
     Mangler mangler;
     std::multimap<Instant, Bytes> in_flight;
+    size_t in_flight_bytes = 0;
+    Duration delay{};
+    Duration longest_delay{};
+    Instant delay_changed{};
     std::map<LinkModel::Fate, uint64_t> fates;
     uint64_t packets = 0;
     uint64_t wire_bytes = 0;
@@ -47,6 +54,7 @@ class Proxy {
   };
 
   Proxy(const ProxyOptions& options, UdpInlet inlet, std::vector<UdpOutlet> outlets);
+  bool HasRoom(const State& state) const;
   void ReadLoop(const std::stop_token& stop);
   void WriteLoop(const std::stop_token& stop);
   void Deliver(const std::vector<Bytes>& packets);

@@ -63,6 +63,29 @@ TEST_F(ProxyTest, CarriesNothingWhileCutAndEverythingOnceMended) {
   EXPECT_EQ(right, sent);
 }
 
+TEST_F(ProxyTest, DelaysEveryPacket) {
+  Start({.link = {.loss_percent = 0}, .delay = 300ms});
+  std::vector<Bytes> left;
+  std::vector<Bytes> right;
+  const Instant before = Now();
+  const std::vector<Bytes> sent = Send();
+  Receive(left, right);
+  EXPECT_GE(Now() - before, 300ms);
+  EXPECT_EQ(left, sent);
+}
+
+TEST_F(ProxyTest, EndingADelayLetsGoOfWhatItHeldInOrder) {
+  Start({.link = {.loss_percent = 0}});
+  proxy_->SetDelay(1h);
+  const std::vector<Bytes> sent = Send();
+  while (proxy_->Stats()["packets"] != sent.size()) std::this_thread::sleep_for(1ms);
+  proxy_->SetDelay(0s);
+  std::vector<Bytes> left;
+  std::vector<Bytes> right;
+  EXPECT_EQ(Receive(left, right)["own_drops"], 0);
+  EXPECT_EQ(left, sent);
+}
+
 TEST_F(ProxyTest, LosesSinglePacketsOfABatchAndTheSameForAll) {
   Start({.link = {.loss_percent = 30}});
   Send();

@@ -49,6 +49,7 @@ def add_lab_options(parser: argparse.ArgumentParser) -> None:
         add(flag, type=at_least(least), default=default, metavar="N", help=f"{meaning} ({default})")
     add("--buffers-mb", type=at_least(16), metavar="N", help="each server's shared buffers (sized for peak)")
     add("--pg-bin", default=Options.pg_bin, metavar="DIR", help="PostgreSQL's programs (%(default)s)")
+    add("--no-checksums", dest="checksums", action="store_false", help="a plant without data checksums")
     add("--baseline", action="store_true", help="plain streaming replication in place of pgdiode")
     words: dict[str, Any] = {"type": shlex.split, "action": "extend", "default": [], "metavar": "ARGS"}
     add("--initdb-args", **words, help="such as --initdb-args='--wal-segsize=64'")

@@ -1,5 +1,6 @@
 """The processes that lab.json lists."""
 
+import ctypes
 import http.client
 import json
 import signal
@@ -195,6 +196,14 @@ class Proxy(Daemon):
         """Returns just after a burst has begun."""
         before: int = self._order(signal.SIGALRM)["bursts"]
         wait_for(lambda: int(self.stats()["bursts"]) > before, "a burst to begin", interval=0.002)
+
+    def delay(self, seconds: float) -> None:
+        """Returns once every packet takes this long, also those in flight. None is lost or overtaken."""
+        milliseconds = round(seconds * 1000)
+        ctypes.CDLL(None).sigqueue(self.stats()["pid"], int(signal.SIGRTMIN), ctypes.c_void_p(milliseconds))
+        wait_for(
+            lambda: bool(self.stats()["delay_ms"] == milliseconds), "the delay to be set", interval=0.002
+        )
 
     def _order(self, number: signal.Signals) -> Json:
         stats = self.stats()  # Until it has written some, a signal would kill it.

@@ -20,6 +20,7 @@ class Options:
     # Each server's shared buffers. The default is sized for the peak load.
     buffers_mb: int | None = None
     pg_bin: str = "/usr/lib/postgresql/15/bin"
+    checksums: bool = True  # Whether the plant has data checksums.
     # The mirrors are plain streaming standbys, and there is no pgdiode at all.
     baseline: bool = False
     # Where processes run, if not all on one machine. Keys are like "plant", "receiver-1" or "h2-mirror-3".

@@ -105,7 +105,8 @@ class Primary(Postgres):
                 f"--pgdata={self.home / 'data'}",
                 f"--username={SUPERUSER}",
                 f"--pwfile={self.home / 'password'}",
-                *"--auth=scram-sha-256 --data-checksums --encoding=UTF8 --locale=C --no-sync".split(),
+                *"--auth=scram-sha-256 --encoding=UTF8 --locale=C --no-sync".split(),
+                *self._checksum_flags(),
                 *self._options.initdb_args,
             ]
         )
@@ -131,6 +132,12 @@ class Primary(Postgres):
         for database in ("postgres", "template1"):
             with self.connect(dbname=database) as connection:
                 connection.execute(_GRANTS)
+
+    def _checksum_flags(self) -> list[str]:
+        if self._options.checksums:
+            return ["--data-checksums"]
+        off = "--no-data-checksums"  # From 18 on. Before that, it is the default and has no flag.
+        return [off] if off in self.site.run([self.bin_dir / "initdb", "--help"]).stdout else []
 
     def lsn(self) -> str:
         """The end of the flushed WAL."""
