@@ -127,6 +127,15 @@ TEST_F(BeaconTrackerTest, SkewBeyondTheLimitIsNamedWithItsDirection) {
   EXPECT_THAT(Staleness(tracker.latest(), kStart)->reason, ::testing::HasSubstr("clock is behind ours"));
 }
 
+TEST_F(BeaconTrackerTest, WhenItWasCertainlyMadeAllowsForAClockThatIsAhead) {
+  Hear(1, 1, 10s, 10s);
+  EXPECT_EQ(tracker.latest()->made_after, kStart + 5s);
+  Hear(1, 2, 11s, 71s);
+  EXPECT_EQ(tracker.latest()->made_after, kStart + 6s);
+  Hear(1, 3, 80s, 72s);
+  EXPECT_EQ(tracker.latest()->made_after, std::nullopt);
+}
+
 TEST_F(BeaconTrackerTest, ASenderWithNoPrimarySaysWhy) {
   Beacon beacon = TestBeacon(1, 1);
   beacon.plant.reset();

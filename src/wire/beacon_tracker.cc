@@ -36,6 +36,7 @@ BeaconTracker::Outcome BeaconTracker::Offer(ByteView bytes, Instant at, WallTime
   HeardBeacon heard{std::move(*beacon), Bytes(bytes.begin(), bytes.end()), at, skew, abs(skew) <= max_skew_};
   if (latest_ && !Supersedes(heard, *latest_)) return Outcome::kOld;
   if (heard.timely) heard.delay = Delay(at, skew);
+  if (skew <= max_skew_) heard.made_after = at - std::max(heard.delay, max_skew_ - skew);
   latest_ = std::move(heard);
   return Outcome::kNew;
 }

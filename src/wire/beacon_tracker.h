@@ -16,6 +16,9 @@ struct HeardBeacon {
   bool timely = false;
   // How much longer it was on its way than the quickest of late, whatever the clocks' offset.
   Duration delay{};
+  // It was certainly made after this, even if the plant's clock is ahead by all that is tolerated. Nothing if
+  // that clock is further ahead still. The primary's word in it is older by `beacon.plant->silence`.
+  std::optional<Instant> made_after;
 
   bool Recent(Instant now) const { return now - at <= beacon.silence_limit; }
 };
