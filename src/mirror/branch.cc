@@ -11,6 +11,17 @@ std::optional<std::pair<RunId, Lsn>> Branch::LegAt(Lsn lsn) const {
   return std::pair(std::prev(next)->run, next == legs.end() ? UINT64_MAX : next->from);
 }
 
+bool Branch::BeginsLeg(const FrameHeader& header) const {
+  return LegAt(tip.point.lsn)->first != header.place.segment.run;
+}
+
+void Branch::Advance(const FrameHeader& header, const FrameNotes& notes) {
+  if (BeginsLeg(header)) legs.push_back({header.place.segment.run, tip.point.lsn});
+  if (!notes.history.empty()) histories[header.timeline] = notes.history;
+  if (!notes.inventory.empty()) inventory = notes.inventory;
+  tip = {header.point(), std::max(tip.record_end, header.mark), header.time};
+}
+
 Branch Branch::Offshoot(Timeline timeline, Lsn start, Lsn consistent_at) const {
   Branch offshoot = *this;
   offshoot.pinned_until = std::max({pinned_until, consistent_at, start + 1});

@@ -37,6 +37,11 @@ struct Branch {
   // The leg that holds `lsn`, and where it ends. There is none before the first.
   std::optional<std::pair<RunId, Lsn>> LegAt(Lsn lsn) const;
 
+  // Whether a frame at the tip would be the first from another run.
+  bool BeginsLeg(const FrameHeader& header) const;
+  // Moves the tip to the end of a frame that continues it.
+  void Advance(const FrameHeader& header, const FrameNotes& notes);
+
   // This branch for a new database that needs WAL from `start`, and holds changes up to `consistent_at`.
   Branch Offshoot(Timeline timeline, Lsn start, Lsn consistent_at) const;
 

@@ -183,7 +183,7 @@ TEST_F(FollowerTest, AForkIsRefusedThoughTheLastSegmentIsTheSameInBothHistories)
   const Catalog catalog{.runs = {Summary(2, 0, held + 5000), Summary(3, 0, held + 5000)}};
   EXPECT_EQ(follower->Next(catalog, 2)->from, kFirstLsn + held - 1);
   Offer(same);
-  EXPECT_EQ(follower->Next(catalog, 2)->from, kFirstLsn + held);
+  EXPECT_THAT(follower->view().foreign, IsEmpty());
 
   ASSERT_EQ(write(), held);
   plant.Fill(5000);

@@ -15,7 +15,7 @@ struct Situation {
 
   Lsn tip() const { return log.tip.point.lsn; }
   // Whether frames of the run could continue the branch.
-  bool CanUse(RunId run) const { return log.pinned ? run == log.run : !log.foreign.contains(run); }
+  bool CanUse(RunId run) const { return log.CanUse(run); }
   // The WAL at the receivers that could continue the branch.
   Intervals Offered() const;
   // The plant as the latest beacon describes it, if that is this database cluster.

@@ -1,0 +1,42 @@
+#include "mirror/branch_record.h"
+
+#include "spool/state_file.h"
+
+namespace pgdiode {
+
+Result<std::optional<Branch>> BranchRecord::Load() {
+  const auto saved = TRY(LoadState(disk_, path_));
+  auto branch = saved ? Branch::Parse(*saved) : std::nullopt;
+  if (branch) origin_ = Origin::Of(*branch);
+  return branch;
+}
+
+Result<> BranchRecord::Save(const Branch& branch) {
+  if (in_doubt_ && pgdata_) TRY(origin_.Save(disk_, *pgdata_));
+  const Origin origin = Origin::Of(branch);
+  in_doubt_ |= origin != origin_;
+  TRY(SaveState(disk_, path_, branch.Encode()));
+  if (origin != origin_ && pgdata_) TRY(origin.Save(disk_, *pgdata_));
+  origin_ = origin;
+  in_doubt_ = false;
+  saved_tip_ = branch.tip.point.lsn;
+  return {};
+}
+
+Result<> BranchRecord::Remove() {
+  TRY(disk_.Remove(path_));
+  return disk_.SyncDirectory(path_.parent_path());
+}
+
+Result<bool> BranchRecord::Adopt(const Branch& branch, const Path& pgdata, const StandbyEnd& end) {
+  const auto origin = TRY(Origin::Load(disk_, pgdata));
+  if (origin && !origin->Fits(branch, end)) return false;
+  if (origin != Origin::Of(branch)) {
+    TRY(Save(branch));  // After a kill, its last leg may be in the page cache alone.
+    TRY(Origin::Of(branch).Save(disk_, pgdata));
+  }
+  pgdata_ = pgdata;
+  return true;
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <set>
+
+#include "channel/messages.h"
+#include "mirror/branch.h"
+
+namespace pgdiode {
+
+// The WAL that one of a mirror's databases holds, and what it has found out about other runs.
+struct Holdings {
+  Branch branch;            // As far as it is durable.
+  std::set<RunId> foreign;  // Runs that contradict the branch.
+  // Runs that agree with the branch at its tip, but not far enough back to prove that they are one history.
+  std::set<RunId> unproven;
+  std::optional<Lsn> lost;  // WAL before the tip that is needed again and is no longer here.
+  Lsn read_to = 0;          // By the standby.
+
+  Lsn tip() const { return branch.tip.point.lsn; }
+  bool Refuses(RunId run) const { return foreign.contains(run) || unproven.contains(run); }
+};
+
+// What the rest of the mirror needs to know of that.
+struct LogView {
+  uint64_t system_id = 0;
+  Tip tip;
+  RunId run = 0;        // That the tip came from.
+  bool pinned = false;  // Only `run` can continue it.
+  std::set<RunId> foreign;
+  std::optional<Lsn> lost;
+  std::vector<Branch::Leg> legs;
+  std::set<RunId> unproven;
+
+  static LogView Of(const Holdings& holdings);
+
+  // Whether frames of `other` could continue the branch.
+  bool CanUse(RunId other) const;
+  // Whether the branch is known to hold the WAL of `of` up to `until`.
+  bool Includes(RunId of, Lsn until) const;
+  bool Includes(const Shown& shown) const {
+    return shown.system_id == system_id && Includes(shown.run, shown.lsn);
+  }
+  // What readers can have seen, if they are let in.
+  Shown ShownAt(WallTime at) const { return {at, system_id, tip.record_end, run}; }
+};
+
+}  // namespace pgdiode
