@@ -1,10 +1,12 @@
 #include "postgres/connection.h"
 
+#include <fmt/ranges.h>
 #include <libpq-fe.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <charconv>
 #include <thread>
@@ -15,6 +17,7 @@ namespace {
 using Keywords = std::map<std::string, std::string>;
 
 constexpr auto kStopCheckInterval = 100ms;
+constexpr size_t kMaxWarnings = 64;
 
 Error Stopped() { return {"stopped while waiting for PostgreSQL", "", kStopped}; }
 
@@ -29,24 +32,76 @@ std::string OneLine(const char* message) {
   return boost::trim_copy(line);
 }
 
+// libpq's own complaint would quote the string, password and all.
+tl::unexpected<Error> Malformed() {
+  return Fail(
+      "the connection string is malformed",
+      "write it like \"host=db1 user=pgdiode\", with plain spaces between the words; quote values that "
+      "hold spaces, and in a URI percent-encode the password");
+}
+
+using Options = std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)>;
+
+// Whether `value` has run on into "word=", as it does after a semicolon or a no-break space.
+bool Swallows(std::string_view value, std::string_view word) {
+  const std::string text = boost::to_lower_copy(std::string(value));
+  for (size_t at = text.find(word); at != std::string::npos; at = text.find(word, at + 1)) {
+    const size_t next = text.find_first_of("=_abcdefghijklmnopqrstuvwxyz0123456789", at + word.size());
+    if (next != std::string::npos && text[next] == '=') return true;
+  }
+  return false;
+}
+
+// A bare '@' or '/' in a URI's password puts part of it in the host or port, which errors quote.
+bool BadAddress(std::string_view key, std::string_view value) {
+  if (key == "port") return value.find_first_not_of("0123456789, ") != std::string_view::npos;
+  return key == "host" && !value.starts_with('/') && value.find('@', 1) != std::string_view::npos;
+}
+
+// Errors may quote any value but a secret. So none of those may hold what was meant as another.
+bool Garbled(const PQconninfoOption* options) {
+  for (const PQconninfoOption* option = options; option->keyword; ++option) {
+    if (!option->val || *option->dispchar == '*') continue;
+    const std::string_view key = option->keyword;
+    const std::string_view value = option->val;
+    for (const char* word : {"password", "passwd", "pwd", "secret"}) {
+      if (Swallows(value, word)) return true;
+    }
+    if (key == "options" || key == "oauth_issuer") continue;
+    for (const char* word : {"host", "port", "user", "dbname"}) {
+      if (Swallows(value, word)) return true;
+    }
+    if (value.find("://") != std::string_view::npos || BadAddress(key, value)) return true;
+  }
+  return false;
+}
+
+// Whether it is a URI whose password has a bare '/', which ends the host early.
+bool UriEndsEarly(std::string_view conninfo) {
+  if (!conninfo.starts_with("postgresql://") && !conninfo.starts_with("postgres://")) return false;
+  const size_t path = conninfo.find('/', conninfo.find("://") + 3);
+  const size_t at = conninfo.find('@');
+  return at != std::string_view::npos && path < at && at < conninfo.find('?');
+}
+
 Result<Keywords> ParseConninfo(const std::string& conninfo) {
-  // libpq's own complaint would quote the string, password and all.
-  const auto malformed =
-      Fail("the connection string is malformed",
-           "write it like \"host=db1 user=pgdiode\"; quote values that hold spaces, and in "
-           "a URI percent-encode the password");
-  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> parsed(
-      PQconninfoParse(conninfo.c_str(), nullptr), PQconninfoFree);
-  if (!parsed) return malformed;
+  const Options parsed(PQconninfoParse(conninfo.c_str(), nullptr), PQconninfoFree);
+  if (!parsed || UriEndsEarly(conninfo)) return Malformed();
   Keywords keywords;
   for (const PQconninfoOption* option = parsed.get(); option->keyword; ++option) {
-    if (option->val) keywords[option->keyword] = option->val;
+    if (!option->val) continue;
+    if (BadAddress(option->keyword, option->val)) return Malformed();
+    keywords[option->keyword] = option->val;
   }
-  // A bare '@' or '/' in a URI's password puts part of it in the host or port, which errors quote.
-  const auto value = [&](const char* key) { return keywords.contains(key) ? keywords[key] : ""; };
-  if (value("port").find_first_not_of("0123456789, ") != std::string::npos) return malformed;
-  if (!value("host").starts_with('/') && value("host").find('@', 1) != std::string::npos) return malformed;
   return keywords;
+}
+
+// A service file and the environment can be garbled too.
+tl::unexpected<Error> NotConnected(PGconn* conn) {
+  const Options used(PQconninfo(conn), PQconninfoFree);
+  if (!used || !Garbled(used.get())) return Fail(OneLine(PQerrorMessage(conn)));
+  return Fail("cannot connect, and a connection parameter seems to hold several, so the reason is not shown",
+              "put one parameter on each line of a service file, and one in each PG... environment variable");
 }
 
 Result<Keywords> AllKeywords(const std::string& conninfo, const ConnectOptions& options) {
@@ -99,6 +154,14 @@ Error ServerError(const PGresult* result) {
   return error;
 }
 
+void TakeNotice(void* kept, const PGresult* notice) {
+  spdlog::debug("PostgreSQL says: {}", OneLine(PQresultErrorMessage(notice)));
+  auto& warnings = *static_cast<std::vector<Connection::Warning>*>(kept);
+  const auto field = [&](int code) { return OneLine(PQresultErrorField(notice, code)); };
+  if (field(PG_DIAG_SEVERITY_NONLOCALIZED) == "WARNING" && warnings.size() < kMaxWarnings)
+    warnings.push_back({field(PG_DIAG_MESSAGE_PRIMARY), field(PG_DIAG_SOURCE_FILE)});
+}
+
 Rows RowsOf(const PGresult* result) {
   Rows rows(PQntuples(result));
   for (int row = 0; row < PQntuples(result); ++row) {
@@ -120,6 +183,7 @@ Result<Row> OnlyRow(Rows rows, size_t columns) {
 
 Result<> CheckConninfo(const std::string& conninfo) {
   TRY(ParseConninfo(conninfo));
+  if (Garbled(Options(PQconninfoParse(conninfo.c_str(), nullptr), PQconninfoFree).get())) return Malformed();
   return {};
 }
 
@@ -148,16 +212,13 @@ Result<Connection> Connection::Open(const std::string& conninfo, const ConnectOp
   }
   connection.conn_ = connecting.get();
   PGconn* conn = connection.conn_.get();
-  if (PQstatus(conn) != CONNECTION_OK || PQsetnonblocking(conn, 1) != 0) {
-    return Fail(OneLine(PQerrorMessage(conn)));
-  }
-  PQsetNoticeProcessor(
-      conn, [](void*, const char* notice) { spdlog::debug("PostgreSQL says: {}", OneLine(notice)); },
-      nullptr);
+  if (PQstatus(conn) != CONNECTION_OK || PQsetnonblocking(conn, 1) != 0) return NotConnected(conn);
+  PQsetNoticeReceiver(conn, TakeNotice, connection.warnings_.get());
   connection.keywords_["host"] = PQhost(conn);
   connection.keywords_["hostaddr"] = PQhostaddr(conn);
   connection.keywords_["port"] = PQport(conn);
   connection.server_version_ = PQserverVersion(conn);
+  connection.server_pid_ = PQbackendPID(conn);
   connection.timeout_ = options.timeout;
   connection.stop_ = std::move(stop);
   return connection;
@@ -194,6 +255,18 @@ Result<std::string> Connection::QueryValue(const std::string& sql, const std::ve
 
 Result<> Connection::Send(const std::string& sql, const std::vector<std::string>& params) {
   TRY(Usable());
+  warnings_->clear();
+  // A walsender takes SQL only as simple queries.
+  if (!params.empty() && keywords_.contains("replication") && keywords_["replication"] == "database") {
+    std::vector<std::string> literals;
+    for (const std::string& param : params) {
+      const std::unique_ptr<char, Free> literal(PQescapeLiteral(conn_.get(), param.data(), param.size()));
+      if (!literal) return Fail(OneLine(PQerrorMessage(conn_.get())));
+      literals.emplace_back(literal.get());
+    }
+    return Send(
+        fmt::format("DEALLOCATE ALL; PREPARE q AS {}\n; EXECUTE q({})", sql, fmt::join(literals, ", ")));
+  }
   std::vector<const char*> values;
   values.reserve(params.size());
   for (const std::string& param : params) values.push_back(param.c_str());

@@ -31,7 +31,8 @@ Result<Row> OnlyRow(Rows rows, size_t columns);
 // Reads a whole number in a server's answer.
 Result<int64_t> ParseInteger(std::string_view text);
 
-// Fails if the connection string is malformed. The error never quotes it.
+// Fails if a connection string that a person wrote is malformed, or its words have run together. The error
+// never quotes it.
 Result<> CheckConninfo(const std::string& conninfo);
 
 struct ConnectOptions {
@@ -58,7 +59,15 @@ class Connection {
   // The same for a query that yields exactly one value.
   Result<std::string> QueryValue(const std::string& sql, const std::vector<std::string>& params = {});
 
+  struct Warning {
+    std::string message;
+    std::string source_file;  // In PostgreSQL's source. Unlike the message, it is never translated.
+  };
+  // The first few that the server has given since the last command was sent, if client_min_messages lets it.
+  const std::vector<Warning>& warnings() const { return *warnings_; }
+
   int server_version() const { return server_version_; }  // As server_version_num.
+  int server_pid() const { return server_pid_; }
 
   // The descriptor, if it is of a Unix-domain socket.
   std::optional<int> LocalSocket() const;
@@ -108,10 +117,13 @@ class Connection {
   Result<> WaitOrGiveUp(int events, Duration patience);
   tl::unexpected<Error> Lost();
 
+  // libpq keeps a pointer to it, so it comes before conn_ and does not move.
+  std::unique_ptr<std::vector<Warning>> warnings_ = std::make_unique<std::vector<Warning>>();
   Handle conn_;  // Null once abandoned.
   Error abandoned_;
   std::map<std::string, std::string> keywords_;  // All of them, narrowed to this server.
   int server_version_ = 0;
+  int server_pid_ = 0;
   Duration timeout_{};
   std::stop_token stop_;
   std::unique_ptr<char, Free> copy_message_;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "testing/postgres_server.h"
@@ -44,6 +45,54 @@ TEST(Connection, ErrorsNeverShowThePassword) {
     ASSERT_FALSE(connection);
     EXPECT_THAT(connection.error().Text(), Not(HasSubstr("sesame")));
   }
+}
+
+TEST(Connection, WordsThatHaveRunTogetherAreMalformed) {
+  for (const char* conninfo :
+       {"host=db1\u00a0user=pgdiode\u00a0password=sesame", "host=db1;user=pgdiode;password=sesame",
+        "host=db1 user=pgdiode,Password=sesame", "host=db1 user= password=sesame", "host=db1;user=pgdiode",
+        "sslmode=require;pwd=sesame", "dbname=x\u00a0password\u00a0=\u00a0sesame",
+        "options=-c;password=sesame", "dbname=postgresql://u:sesame@db1",
+        "postgresql://db1/x;password=sesame", "postgresql://u:12/sesame@db1"}) {
+    const Result<> checked = CheckConninfo(conninfo);
+    ASSERT_FALSE(checked) << conninfo;
+    EXPECT_EQ(checked.error().message, "the connection string is malformed");
+  }
+  for (const char* conninfo :
+       {"host=db1 password='a;user=b://c'", "dbname='odd name=x' user=password", "postgresql://u:p@db1/a@b",
+        "options='-c password_encryption=md5' passfile=/etc/passwords", "postgresql://db1/x?user=a@b"}) {
+    EXPECT_TRUE(CheckConninfo(conninfo)) << conninfo;
+  }
+}
+
+TEST(Connection, GarbledServiceFileIsNotQuoted) {
+  const ScratchDirectory directory;
+  const Path file = directory.path() / "services";
+  std::ofstream(file) << "[plant]\nhost=127.0.0.1\nsslmode=require password=sesame\n";
+  setenv("PGSERVICEFILE", file.c_str(), 1);
+  const Error error = Connection::Open("service=plant").error();
+  unsetenv("PGSERVICEFILE");
+  EXPECT_THAT(error.message, HasSubstr("a connection parameter seems to hold several"));
+  EXPECT_THAT(error.Text(), Not(HasSubstr("sesame")));
+}
+
+TEST(Connection, WalsenderTakesParametersAsText) {
+  const PostgresServer server;
+  Connection sql = Connection::Open(server.Conninfo(), {.keywords = {{"replication", "database"}}}).value();
+  const std::string odd = R"(a' b\ $2 "c"); --)";
+  EXPECT_EQ(sql.Query("SELECT 1 / $1", {"0"}).error().code, "22012");
+  EXPECT_EQ(sql.Query("SELECT $1, $2 + 1", {odd, "2"}).value(), (Rows{{odd, "3"}}));
+}
+
+TEST(Connection, KeepsTheWarningsOfTheLastCommand) {
+  const PostgresServer server;
+  Connection sql = Connection::Open(server.Conninfo()).value();
+  ASSERT_TRUE(sql.Query("DROP TABLE IF EXISTS t; COMMIT"));
+  ASSERT_EQ(sql.warnings().size(), 1);
+  EXPECT_EQ(sql.warnings()[0].message, "there is no transaction in progress");
+  EXPECT_EQ(sql.warnings()[0].source_file, "xact.c");
+  ASSERT_TRUE(sql.Query("SELECT 1"));
+  EXPECT_TRUE(sql.warnings().empty());
 }
 
 TEST(Connection, FrozenServerIsGivenUp) {
