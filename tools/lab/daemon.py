@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import threading
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, Self
 
@@ -177,6 +178,15 @@ class Daemon:
         for process in self.processes():
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.resume()
+
+    @contextlib.contextmanager
+    def frozen(self, children: bool = True) -> Iterator[None]:
+        self.pause(children)
+        self.pause(children)  # For any child that was born meanwhile.
+        try:
+            yield
+        finally:
+            self.resume()
 
     def wipe(self) -> None:
         """Loses the disk of a node that is not running."""

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import shutil
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -38,21 +39,23 @@ class BadDisk:
 
 
 class Snapshot:
-    """A node's disk as it was at one moment. A running node stands still while it is taken."""
+    """The disks of some nodes as they were at one moment. Running nodes stand still while it is taken."""
 
-    def __init__(self, node: Daemon) -> None:
-        self._node = node
-        self._copy = node.directory / "snapshot"
-        node.pause()
-        try:
-            subprocess.run(["cp", "-aT", node.data_dir, self._copy], check=True)
-        finally:
-            node.resume()
+    def __init__(self, *nodes: Daemon) -> None:
+        self._nodes = nodes
+        with contextlib.ExitStack() as stack:
+            for node in nodes:
+                shutil.rmtree(node.directory / "snapshot", ignore_errors=True)
+                stack.enter_context(node.frozen())
+            for node in nodes:
+                subprocess.run(["cp", "-aT", node.data_dir, node.directory / "snapshot"], check=True)
 
     def restore(self) -> None:
-        """Once only, while the node is not running."""
-        self._node.wipe()
-        self._copy.rename(self._node.data_dir)
+        """Once only, while the nodes are not running."""
+        for node in self._nodes:
+            node.wipe()
+            (node.directory / "snapshot").rename(node.data_dir)
+            (node.data_dir / "postmaster.pid").unlink(missing_ok=True)
 
 
 def flip_bits(path: Path) -> None:

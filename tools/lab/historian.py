@@ -119,7 +119,9 @@ class Historian:
 
     def sync(self, timeout: float = 60) -> None:
         """Returns once every mirror shows all that the primary had flushed."""
-        lsn = self.primary.lsn()
+        self.wait_for_lsn(self.primary.lsn(), timeout)
+
+    def wait_for_lsn(self, lsn: str, timeout: float = 60) -> None:
         for replica in self.replicas:
             replica.wait_for_lsn(lsn, timeout)
 

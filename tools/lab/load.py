@@ -48,6 +48,7 @@ class Load:
         historian: Historian,
         watch: Sequence[Replica] = (),
         table: str = "readings",
+        dsn: str = "",
         **options: float | str,
     ) -> None:
         stem = historian.primary.site.directory / f"{historian.name}-{table}"
@@ -58,7 +59,7 @@ class Load:
         self._watched = [mirror.name for mirror in watch]
         command = [
             str(build.program("pgdiode-load")),
-            f"--primary={historian.primary.dsn}",
+            f"--primary={dsn or historian.primary.dsn}",
             *(f"--mirror={mirror.dsn}" for mirror in watch),
             f"--table={table}",
             f"--record-file={self._record_file}",

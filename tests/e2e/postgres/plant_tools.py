@@ -1,19 +1,15 @@
 """What a plant's administrators do to it, and what must be true afterwards."""
 
 import contextlib
-import shutil
 import threading
 import time
 
-import psutil
 import psycopg
-from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
-from lab import Primary, compare, ports, wait_for
-from lab.primary import Postgres
+from lab import compare, wait_for
+from lab.disk import Snapshot  # noqa: F401
+from lab.plant import PATIENCE, Spare, fail_over, reload, start, walsender  # noqa: F401
 
-# For what has no promised time, on a small and busy machine.
-PATIENCE = 120
 SMALL_SEGMENTS = ["--wal-segsize=1"]
 
 
@@ -89,61 +85,8 @@ class Reader(Background):
         self.states.add(state)
 
 
-class Spare(Primary):
-    """A streaming standby at the plant, which can take the primary's place."""
-
-    def __init__(self, lab, number):
-        self._historian = lab.historian
-        primary = self._historian.primary
-        first_port = primary.port - primary.port % ports.BLOCK
-        port = first_port + ports.BLOCK - number  # No node of a small lab has it.
-        Postgres.__init__(self, lab.site, f"h1-spare-{number}", first_port, port, lab.options)
-        self.dsn = make_conninfo(primary.dsn, port=port)
-        self.sender_dsn = make_conninfo(primary.sender_dsn, port=port)
-
-        sender = self._historian.sender
-        known = conninfo_to_dict(sender.config()["primary.conninfo"])
-        known.update(host=f"{known['host']},127.0.0.1", port=f"{known['port']},{port}")
-        sender.configure({"primary.conninfo": make_conninfo(**known)})
-
-    def follow(self):
-        self.clone(self._historian.primary)
-        self.start()
-        self.wait_until_ready()
-
-    def catch_up(self):
-        lsn = self._historian.primary.lsn()
-        query = "SELECT pg_last_wal_replay_lsn() >= %s::pg_lsn"
-        wait_for(lambda: self.value(query, lsn), f"{self.name} to replay {lsn}", PATIENCE)
-
-    def promote(self):
-        assert self.value("SELECT pg_promote(true, %s)", PATIENCE)
-        self._historian.primary = self
-
-
-class Snapshot:
-    """The disks of nodes that are not running."""
-
-    def __init__(self, *nodes):
-        self._nodes = nodes
-        for node in nodes:
-            sockets = shutil.ignore_patterns(".s.PGSQL.*")
-            shutil.copytree(node.data_dir, node.directory / "snapshot", symlinks=True, ignore=sockets)
-
-    def restore(self):
-        for node in self._nodes:
-            node.wipe()
-            (node.directory / "snapshot").rename(node.data_dir)
-
-
 def start_primary(historian):
-    historian.primary.start()
-    historian.primary.wait_until_ready()
-
-
-def reload(primary, **settings):
-    primary.configure(settings)
-    primary.sql("SELECT pg_reload_conf()")
+    start(historian.primary)
 
 
 def write_wal(primary, megabytes):
@@ -163,12 +106,6 @@ def drop_slot(primary):
     """For when the sender has stopped."""
     wait_for(lambda: not primary.value("SELECT bool_or(active) FROM pg_replication_slots"), "a free slot")
     primary.sql("SELECT pg_drop_replication_slot('pgdiode')")
-
-
-def walsender(primary):
-    """The primary's process that streams to the sender."""
-    query = "SELECT max(active_pid) FROM pg_replication_slots WHERE slot_name = 'pgdiode'"
-    return psutil.Process(wait_for(lambda: primary.value(query), "the sender to stream", PATIENCE))
 
 
 def answer(database, query, **login):

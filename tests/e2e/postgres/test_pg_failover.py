@@ -10,9 +10,9 @@ from plant_tools import (
     assert_reseed_cures,
     assert_stays_halted,
     copy_run,
+    fail_over,
     rebuild,
     wait_for_break,
-    walsender,
     write_and_sync,
     write_wal,
 )
@@ -28,17 +28,6 @@ def plant(create_lab):
     lab.start()
     lab.wait_until_ready()
     return lab.historian, *spares
-
-
-def fail_over(historian, spare, crash):
-    """The standby has all that was shipped."""
-    if crash:
-        walsender(historian.primary).suspend()
-        spare.catch_up()
-        historian.primary.kill()
-    else:
-        historian.primary.stop()
-    spare.promote()
 
 
 def assert_crossed(historian, timeline, first_copy):
