@@ -2,10 +2,12 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "base/thread.h"
 #include "sender/ledger.h"
 #include "sender/transmitter.h"
+#include "wal/record_scanner.h"
 #include "wire/beacon.h"
 
 namespace pgdiode {
@@ -29,6 +31,7 @@ struct Board {
   Beacon::Copy copy;  // The one being sent, if any.
   // Where the log went on over a new connection, by how much of the copy had been read then.
   std::map<uint64_t, Lsn> reconnections;
+  std::set<Lsn> file_copies;  // Where the log has had such a record since that copy was asked for.
   // That copy, once all of it has left. It counts as sent only when the ledger on disk says so.
   struct FinishedCopy {
     WallTime time;
@@ -62,6 +65,12 @@ struct Shipyard {
   uint64_t quota;
   std::function<RunId()> new_run;
   std::function<void(size_t bytes)> make_room = [](size_t) {};
+
+  // The log's shipper calls this for every record that it reads.
+  void NoteRecord(const WalRecord& record) const {
+    if (CopiesFiles(record.rmid, record.info))
+      board.With([&](Board& b) { b.file_copies.insert(record.start); });
+  }
 
   Result<> Ship(const Frame& frame, Instant now) const {
     make_room(frame.header().place.bytes());

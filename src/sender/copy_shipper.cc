@@ -13,7 +13,11 @@ constexpr uint64_t kMaxInTransit = 64 << 20;  // Of a backup: far more than sock
 
 CopyShipper::CopyShipper(const Shipyard& yard, WallTime wall)
     : yard_(yard),
-      before_(yard.board.With([](Board& board) { return board.reconnections.clear(), board; })),
+      before_(yard.board.With([](Board& board) {
+        board.reconnections.clear();
+        board.file_copies.clear();
+        return board;
+      })),
       writer_(yard.new_run(), yard.transmitter.limits(), yard.signer) {
   // Copies are ordered by this time, so it must grow even if the clock goes back.
   header_.time = std::max(wall, before_.ledger.last_copy_time + 1ms);
@@ -35,6 +39,7 @@ Result<> CopyShipper::Begin(const BackupStart& start) {
       before_.timeline != start.timeline || log_start < before_.plant->cut.lsn) {
     return Fail("the base copy does not belong to the log that is being shipped");
   }
+  start_ = start.start;
   header_.system_id = start.layout.system_id;
   header_.timeline = start.timeline;
   header_.mark = log_start;
@@ -56,8 +61,21 @@ Result<> CopyShipper::CheckRuns() const {
   return {};
 }
 
+Result<> CopyShipper::CheckFileCopies(Lsn until) const {
+  const Lsn first = yard_.board.With([&](const Board& board) {
+    const auto found = board.file_copies.lower_bound(start_);
+    return found == board.file_copies.end() ? UINT64_MAX : *found;
+  });
+  if (first >= until) return {};
+  return Fail(fmt::format("a database was created or moved by copying its files at {}, while the base copy "
+                          "was being taken",
+                          FormatLsn(first)),
+              "another copy follows by itself; put off CREATE DATABASE and ALTER DATABASE SET TABLESPACE");
+}
+
 Result<bool> CopyShipper::HasRoom() const {
   TRY(CheckRuns());
+  TRY(CheckFileCopies(UINT64_MAX));
   // A copy may be larger than the spool. It then advances as its first parts are repaired and evicted.
   // All of it beyond its share must be free to go, in case the log needs the room.
   const auto oldest = yard_.spool.Oldest(writer_.run());
@@ -110,6 +128,7 @@ Result<bool> CopyShipper::Finish(Lsn consistent_at, Instant now) {
   const Board board = yard_.board.Get();
   if (!ended_) {
     TRY(CheckRuns());
+    TRY(CheckFileCopies(consistent_at));
     // A connection that was made while the backup flowed is to the same server. A later one may be to a
     // restored primary, and the log's own check covers only what was shipped.
     for (const auto& [copied, resumed_at] : board.reconnections) {

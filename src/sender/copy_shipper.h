@@ -8,8 +8,9 @@ namespace pgdiode {
 // Turns one base copy into the frames of a run of its own.
 //
 // A copy is only a database together with the WAL written while it was taken. So it names the run that
-// carries that WAL, and gets its last frame only once that run has been sent past the copy's end. A copy that
-// fails is removed from the spool. For one thread at a time.
+// carries that WAL, and gets its last frame only once that run has been sent past the copy's end. It fails if
+// that WAL copies a database's files, which replay would take from the copy, where they may be newer. A copy
+// that fails is removed from the spool. For one thread at a time.
 class CopyShipper {
  public:
   // Make this before asking the primary for the backup.
@@ -31,6 +32,7 @@ class CopyShipper {
 
  private:
   Result<> CheckRuns() const;
+  Result<> CheckFileCopies(Lsn until) const;
   size_t TargetContent() const;
   Result<> Cut(Instant now);
   Result<> Ship(FrameKind kind, const FrameBody& body, Instant now);
@@ -38,6 +40,7 @@ class CopyShipper {
   const Shipyard& yard_;
   const Board before_;
   RunWriter writer_;
+  Lsn start_ = UINT64_MAX;  // Of the copy's replay.
   FrameHeader header_;
   FrameNotes notes_;  // For the next frame.
   Bytes pending_;

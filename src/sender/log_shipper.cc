@@ -173,6 +173,7 @@ Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant n
     const Lsn compared_to = checks_.empty() ? 0 : checks_.back().lsn;
     TRY(Check(event.bytes, wall));
     TRY(cutter_->Add(timeline_, event.bytes, [&](const WalRecord& record) {
+      yard_.NoteRecord(record);
       // Commits and aborts carry the time, in microseconds.
       proven_ |= record.rmid == RecordHeader::kTransaction && record.end <= compared_to;
     }));

@@ -1,7 +1,6 @@
 #include "standby/early_replay.h"
 
-#include <sstream>
-
+#include "standby/control_file.h"
 #include "standby/process.h"
 
 namespace pgdiode {
@@ -10,12 +9,7 @@ namespace {
 constexpr Duration kLookInterval = 500ms;  // Each look goes through all of the machine's processes.
 
 Lsn CheckpointOfCopy(const Path& pgdata) {
-  constexpr std::string_view kField = "CHECKPOINT LOCATION: ";
-  std::istringstream label(RealDisk().ReadFile(pgdata / "backup_label").value_or(""));
-  for (std::string line; std::getline(label, line);) {
-    if (line.starts_with(kField)) return ParseLsn(line.substr(kField.size())).value_or(0);
-  }
-  return 0;
+  return ParseLsn(ReadLabelField(pgdata, "CHECKPOINT LOCATION")).value_or(0);
 }
 
 }  // namespace

@@ -158,6 +158,7 @@ class Supervisor final : public Standby {
     for (const auto& [name, value] : inventory.limits) limits_[name] = std::max(limits_[name], value);
     const std::set<std::string> preload = LibrariesToPreload(inventory);
     limits_ = TRY(directory_.Prepare(limits_, preload, feed_));
+    TRY(file_copies_.Survey(stop));
     TRY(WriteState(shared_.Get()));
 
     const std::shared_ptr<Postmaster> server =
@@ -168,7 +169,8 @@ class Supervisor final : public Standby {
       now.state_owed = true;  // In case it changed after the server had read it.
       return ++now.start;
     });
-    const auto watch = Watch::Start(config_, directory_, *server, limits_, preload, feed_, wake_, stop);
+    const auto watch =
+        Watch::Start(config_, directory_, *server, limits_, preload, feed_, file_copies_, wake_, stop);
     const Result<int> signal = watch ? Follow(*server, **watch, stop) : Fail(watch.error());
     const std::optional<std::string> ended = server->Ended();
     Report({});
@@ -240,6 +242,7 @@ class Supervisor final : public Standby {
 
   // For thread_ alone.
   Limits limits_;
+  FileCopyGuard file_copies_{directory_, config_.layout};
   uint64_t starts_ = 0;
   int failures_ = 0;
   Error last_failure_;

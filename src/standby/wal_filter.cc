@@ -8,6 +8,12 @@ namespace {
 
 constexpr size_t kLeastKeptBytes = 256 << 10;
 
+Bytes Joined(const std::vector<MutableBytes>& parts) {
+  Bytes whole;
+  for (const MutableBytes part : parts) whole.insert(whole.end(), part.begin(), part.end());
+  return whole;
+}
+
 }  // namespace
 
 WalFilter::WalFilter(const WalLayout& layout, int major_version, Lsn scan_from, Lsn send_from)
@@ -26,6 +32,7 @@ Result<std::vector<WalFilter::Piece>> WalFilter::Feed(ByteView next) {
   TRY(scanner_.Feed(next, [&](const WalRecord& record) {
     if (inspected && record.end > released_) inspected = Inspect(record);
     record_end_ = record.end;
+    if (inspected && record.end > released_) MarkLandmark(record);
   }));
   TRY(inspected);
 
@@ -38,6 +45,23 @@ Result<std::vector<WalFilter::Piece>> WalFilter::Feed(ByteView next) {
   return std::exchange(pieces_, {});
 }
 
+Result<> WalFilter::Skim(ByteView next, const std::function<void(const Landmark&)>& on_landmark) {
+  const Result<std::vector<Piece>> pieces = Feed(next);
+  for (const Piece& piece : pieces ? *pieces : pieces_) {
+    if (piece.landmark) on_landmark(*piece.landmark);
+  }
+  if (!pieces) return Fail(pieces.error());
+  return {};
+}
+
+void WalFilter::MarkLandmark(const WalRecord& record) {
+  const std::optional<Landmark::Kind> kind = LandmarkKind(record.rmid, record.info);
+  if (!kind) return;
+  landmark_ = {*kind, record.start, record.end};
+  if (kind != Landmark::Kind::kFileCopy) landmark_->began = WhereItBegan(Joined(Parts(record)));
+  Release(record.end);
+}
+
 Result<> WalFilter::Inspect(const WalRecord& record) {
   const bool tablespace = CreatesTablespace(record.rmid, record.info);
   const bool parameters = ChangesParameters(record.rmid, record.info);
@@ -47,8 +71,7 @@ Result<> WalFilter::Inspect(const WalRecord& record) {
   }
   if (!tablespace && !parameters && !MayChangeCatalogs(record.rmid, record.info)) return {};
   const std::vector<MutableBytes> parts = Parts(record);
-  Bytes whole;
-  for (const MutableBytes part : parts) whole.insert(whole.end(), part.begin(), part.end());
+  Bytes whole = Joined(parts);
 
   if (tablespace) {
     if (!MakeTablespaceInPlace(whole)) {
@@ -91,7 +114,8 @@ void WalFilter::Release(Lsn end) {
                      .bytes = {bytes.begin(), bytes.end()},
                      .record_end = record_end_,
                      .commit = std::exchange(commit_, {}),
-                     .lock_after = std::exchange(lock_after_, {})});
+                     .lock_after = std::exchange(lock_after_, {}),
+                     .landmark = std::exchange(landmark_, {})});
   released_ = end;
 }
 

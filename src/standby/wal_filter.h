@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -27,6 +28,7 @@ class WalFilter {
     // It begins with a record that takes locks or can restart the standby, after the record that ends here.
     // Only the first such record in one Feed() counts.
     std::optional<Lsn> lock_after;
+    std::optional<Landmark> landmark;  // The piece ends with this one, and holds no other.
   };
 
   // A longer record is passed on page by page, unread. A commit of this size lists 500,000 catalog rows.
@@ -38,6 +40,8 @@ class WalFilter {
 
   // Takes the bytes at position(), cut anywhere. Fails if they are not WAL.
   Result<std::vector<Piece>> Feed(ByteView next);
+  // The same for a reader of landmarks alone, who gets those before any bytes that are not WAL too.
+  Result<> Skim(ByteView next, const std::function<void(const Landmark&)>& on_landmark);
   Lsn position() const { return scanner_.position(); }
   // Where the pieces end for good, because the plant went on with wal_level = minimal. A standby that read
   // the next record would die of it, at this start and at every later one.
@@ -45,6 +49,7 @@ class WalFilter {
 
  private:
   Result<> Inspect(const WalRecord& record);
+  void MarkLandmark(const WalRecord& record);
   std::vector<MutableBytes> Parts(const WalRecord& record);
   void Release(Lsn end);
 
@@ -57,6 +62,7 @@ class WalFilter {
   Lsn record_end_ = 0;
   std::optional<CatalogCommit> commit_;  // For the next piece.
   std::optional<Lsn> lock_after_;        // For the next piece.
+  std::optional<Landmark> landmark_;     // For the next piece.
   bool lock_seen_ = false;
   std::optional<Lsn> dead_end_;
   std::vector<Piece> pieces_;

@@ -9,6 +9,7 @@ namespace {
 
 // From access/xlogrecord.h, access/xact.h, catalog/pg_control.h, storage/sinval.h and utils/syscache.h, of
 // versions 14 to 18.
+constexpr uint8_t kShutdownCheckpoint = 0x00, kOnlineCheckpoint = 0x10, kBackupEnd = 0x50;
 constexpr uint8_t kParameterChange = 0x60;
 constexpr uint8_t kShortData = 255, kLongData = 254, kOrigin = 253, kTopLevelXid = 252;
 constexpr uint8_t kTablespaceManager = 5, kStandbyManager = 8;
@@ -87,6 +88,21 @@ bool LowersWalLevel(ByteView record) {
   ByteReader reader(MainData(record));
   reader.Raw(5 * sizeof(uint32_t));  // The five limits.
   return Native32(reader) == 0 && reader.ok();
+}
+
+std::optional<Landmark::Kind> LandmarkKind(uint8_t rmid, uint8_t info) {
+  if (CopiesFiles(rmid, info)) return Landmark::Kind::kFileCopy;
+  if (rmid != RecordHeader::kXlog) return std::nullopt;
+  const uint8_t kind = info & RecordHeader::kKindMask;
+  if (kind == kShutdownCheckpoint || kind == kOnlineCheckpoint) return Landmark::Kind::kCheckpoint;
+  return kind == kBackupEnd ? std::optional(Landmark::Kind::kBackupEnd) : std::nullopt;
+}
+
+Lsn WhereItBegan(ByteView record) {
+  Lsn began = 0;
+  if (const ByteView data = MainData(record); data.size() >= sizeof began)
+    std::memcpy(&began, data.data(), sizeof began);
+  return began;
 }
 
 bool CreatesTablespace(uint8_t rmid, uint8_t info) { return rmid == kTablespaceManager && info >> 4 == 0; }

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/bytes.h"
+#include "wal/lsn.h"
 
 namespace pgdiode {
 
@@ -33,6 +34,18 @@ bool TakesLocks(uint8_t rmid, uint8_t info);
 bool ChangesParameters(uint8_t rmid, uint8_t info);
 // Whether such a record announces wal_level = minimal.
 bool LowersWalLevel(ByteView record);
+
+// A record that bears on whether a file copy can be replayed. See FileCopies.
+struct Landmark {
+  enum class Kind { kFileCopy, kCheckpoint, kBackupEnd };
+  Kind kind = Kind::kFileCopy;
+  Lsn start = 0;
+  Lsn end = 0;
+  Lsn began = 0;  // The checkpoint's redo point, or the backup's start.
+};
+std::optional<Landmark::Kind> LandmarkKind(uint8_t rmid, uint8_t info);
+// For a checkpoint or the end of a backup. 0 if the record is malformed.
+Lsn WhereItBegan(ByteView record);
 
 bool CreatesTablespace(uint8_t rmid, uint8_t info);
 // Empties the record's path, which asks for a plain directory in pg_tblspc, and corrects its CRC. The result

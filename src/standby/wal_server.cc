@@ -81,6 +81,7 @@ class WalServer::Session final : public ReplicationSession {
     // gigabytes on.
     while (replayed_ != 0 && record_end_ > replayed_ + kWindowBytes) TRY(Attend(kSlice));
     while (!HasRoom()) TRY(Attend(kSlice));
+    while (!options_.may_replay(piece)) TRY(Attend(10ms));
     while (piece.lock_after && !options_.may_lock(*piece.lock_after)) TRY(Attend(1ms));
     while (piece.commit && !options_.may_send(*piece.commit)) TRY(Attend(1ms));
     TRY(SendWal(piece.start, piece.bytes));

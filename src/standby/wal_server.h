@@ -25,6 +25,8 @@ class WalServer {
     std::function<bool(const CatalogCommit&)> may_send;
     // The same for a WalFilter::Piece::lock_after.
     std::function<bool(Lsn)> may_lock;
+    // The same for every piece.
+    std::function<bool(const WalFilter::Piece&)> may_replay;
   };
   struct Progress {
     uint64_t streams = 0;  // Counts the times that the standby asked for WAL.

@@ -15,10 +15,11 @@ constexpr Duration kBeforeCure = 10s;
 
 }  // namespace
 
-Watch::Watch(const StandbyConfig& config, const DataDirectory& directory, Postmaster& server, Signal& wake,
-             std::stop_token stop)
+Watch::Watch(const StandbyConfig& config, const DataDirectory& directory, Postmaster& server,
+             FileCopyGuard& file_copies, Signal& wake, std::stop_token stop)
     : directory_(directory),
       server_(server),
+      file_copies_(file_copies),
       stop_(std::move(stop)),
       audit_(config.role == StandbyConfig::kAudit),
       gate_(
@@ -29,9 +30,9 @@ Watch::Watch(const StandbyConfig& config, const DataDirectory& directory, Postma
 
 Result<std::unique_ptr<Watch>> Watch::Start(const StandbyConfig& config, const DataDirectory& directory,
                                             Postmaster& server, Limits limits,
-                                            std::set<std::string> preloaded, WalFeed& feed, Signal& wake,
-                                            std::stop_token stop) {
-  std::unique_ptr<Watch> watch(new Watch(config, directory, server, wake, std::move(stop)));
+                                            std::set<std::string> preloaded, WalFeed& feed,
+                                            FileCopyGuard& file_copies, Signal& wake, std::stop_token stop) {
+  std::unique_ptr<Watch> watch(new Watch(config, directory, server, file_copies, wake, std::move(stop)));
   watch->limits_ = std::move(limits);
   watch->preloaded_ = std::move(preloaded);
   watch->wal_server_ = TRY(WalServer::Start(
@@ -41,7 +42,8 @@ Result<std::unique_ptr<Watch>> Watch::Start(const StandbyConfig& config, const D
        .major_version = directory.major_version(),
        .disk_reserve_bytes = config.disk_reserve_bytes,
        .may_send = [gate = &watch->gate_](const CatalogCommit& commit) { return gate->MaySend(commit); },
-       .may_lock = [audits = &watch->audits_](Lsn position) { return audits->MaySend(position); }},
+       .may_lock = [audits = &watch->audits_](Lsn position) { return audits->MaySend(position); },
+       .may_replay = std::bind_front(&FileCopyGuard::MaySend, &file_copies)},
       feed));
   return watch;
 }
@@ -139,6 +141,7 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   if (!audit_ && reserved_for_ != progress.streams) TRY(ReserveCores(server_.pid(), *session_));
   reserved_for_ = progress.streams;
   TRY(directory_.BlockPromotion());
+  TRY(file_copies_.Tend(replayed, [this] { return ConnectTo(database_); }));
   TRY(CheckInventory(orders.inventory));
   // Until it streams, the server replays what is in pg_wal, and there the gate cannot hold a commit back.
   admitted_ |= orders.admit_at && progress.streams > 0 &&
@@ -226,6 +229,7 @@ Result<StallDetector::Activity> Watch::ReplayActivity() {
 std::optional<Error> Watch::Verdict(const std::optional<std::string>& stall, const Result<>& examined,
                                     const WalServer::Progress& progress) const {
   const std::string at = FormatLsn(status_.replayed);
+  if (auto refusal = file_copies_.refusal()) return refusal;
   if (objection_) return objection_;
   if (progress.IsOverAt(status_.replayed)) {
     return Error{"the plant ran with wal_level = minimal from here on, so its WAL leaves changes out",

@@ -4,6 +4,7 @@
 
 #include "standby/audit_guard.h"
 #include "standby/early_replay.h"
+#include "standby/file_copy_guard.h"
 #include "standby/gate.h"
 #include "standby/shedder.h"
 #include "standby/spell.h"
@@ -29,8 +30,8 @@ class Watch {
   // `limits` and `preloaded` are what the server was started with.
   static Result<std::unique_ptr<Watch>> Start(const StandbyConfig& config, const DataDirectory& directory,
                                               Postmaster& server, Limits limits,
-                                              std::set<std::string> preloaded, WalFeed& feed, Signal& wake,
-                                              std::stop_token stop);
+                                              std::set<std::string> preloaded, WalFeed& feed,
+                                              FileCopyGuard& file_copies, Signal& wake, std::stop_token stop);
 
   // One round of looking and acting. Call again after interval(), or when `wake` is notified.
   std::optional<Restart> Tick(const Orders& orders);
@@ -41,8 +42,8 @@ class Watch {
   const std::string& database() const { return database_; }
 
  private:
-  Watch(const StandbyConfig& config, const DataDirectory& directory, Postmaster& server, Signal& wake,
-        std::stop_token stop);
+  Watch(const StandbyConfig& config, const DataDirectory& directory, Postmaster& server,
+        FileCopyGuard& file_copies, Signal& wake, std::stop_token stop);
 
   Result<Connection> ConnectTo(const std::string& database) const;
   Result<> Examine(const Orders& orders, const WalServer::Progress& progress, StallDetector::Sample& sample);
@@ -55,6 +56,7 @@ class Watch {
 
   const DataDirectory& directory_;
   Postmaster& server_;
+  FileCopyGuard& file_copies_;
   const std::stop_token stop_;
   Limits limits_;
   std::set<std::string> preloaded_;

@@ -29,6 +29,7 @@ struct RecordHeader {
   // Resource managers.
   static constexpr uint8_t kXlog = 0;
   static constexpr uint8_t kTransaction = 1;
+  static constexpr uint8_t kDatabase = 4;
   // In `info`.
   static constexpr uint8_t kKindMask = 0xF0;
   static constexpr uint8_t kSwitch = 0x40;
@@ -52,6 +53,12 @@ static_assert(kShortPageHeaderBytes == 24 && kLongPageHeaderBytes == 40 && kReco
 
 inline size_t PageHeaderBytes(const WalLayout& layout, Lsn page) {
   return layout.SegmentStart(page) == page ? kLongPageHeaderBytes : kShortPageHeaderBytes;
+}
+
+// Whether such a record tells replay to copy a database's directory: CREATE DATABASE with STRATEGY file_copy,
+// which on 14 is the only kind, and ALTER DATABASE SET TABLESPACE. See commands/dbcommands_xlog.h.
+inline bool CopiesFiles(uint8_t rmid, uint8_t info) {
+  return rmid == RecordHeader::kDatabase && (info & RecordHeader::kKindMask) == 0;
 }
 
 // What a whole record's `crc` should be.
