@@ -95,15 +95,10 @@ Result<> WalFilter::Inspect(const WalRecord& record) {
 std::vector<MutableBytes> WalFilter::Parts(const WalRecord& record) {
   std::vector<MutableBytes> parts;
   if (record.start < held_from_) return parts;
-  Lsn at = record.start;
-  for (size_t left = record.total_length; left > 0;) {
-    if (at % layout_.page_bytes == 0) at += PageHeaderBytes(layout_, at);
-    const size_t size = std::min<size_t>(left, layout_.page_bytes - at % layout_.page_bytes);
+  ForEachPart(layout_, record, [&](Lsn at, size_t size) {
     CHECK(at + size <= held_from_ + held_.size());
     parts.push_back(MutableBytes(held_).subspan(at - held_from_, size));
-    at += size;
-    left -= size;
-  }
+  });
   return parts;
 }
 

@@ -23,6 +23,19 @@ struct WalRecord {
   bool operator==(const WalRecord&) const = default;
 };
 
+// Calls `visit(position, size)` for each stretch of the record's bytes between page headers.
+template <typename Visit>
+void ForEachPart(const WalLayout& layout, const WalRecord& record, Visit visit) {
+  Lsn at = record.start;
+  for (size_t left = record.total_length; left > 0;) {
+    if (at % layout.page_bytes == 0) at += PageHeaderBytes(layout, at);
+    const size_t size = std::min<size_t>(left, layout.page_bytes - at % layout.page_bytes);
+    visit(at, size);
+    at += size;
+    left -= size;
+  }
+}
+
 // Finds where records end in the WAL of a 64-bit server with this machine's byte order. It reads only page
 // and record headers, and checks that they fit together. It verifies no CRC. A copy is a cheap snapshot.
 class RecordScanner {
