@@ -15,7 +15,7 @@ constexpr Duration kPatience = 10s;
 bool IsOurs(const std::string& name) {
   const std::string stem = Path(name).stem();
   constexpr std::array kNames = {kCommands, "spool", "scratch", "ledger",
-                                 "state",   "notes", "keys",    "logbook", "setting-names"};
+                                 "state",   "notes", "keys",    "logbook"};
   return name.starts_with("db-") || std::find(kNames.begin(), kNames.end(), stem) != kNames.end();
 }
 

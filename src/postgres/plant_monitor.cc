@@ -25,8 +25,7 @@ PlantMonitor::PlantMonitor(PrimaryConfig config, std::stop_token stop, Connectio
     : config_(std::move(config)),
       stop_(std::move(stop)),
       sql_(std::move(sql)),
-      refresh_due_(Now() + kRefreshInterval),
-      survey_(config_.conninfo, stop_, config_.setting_names) {}
+      refresh_due_(Now() + kRefreshInterval) {}
 
 Result<PlantMonitor> PlantMonitor::Connect(const PrimaryConfig& config, const std::stop_token& stop) {
   return PlantMonitor(config, stop, TRY(Connection::Open(config.conninfo, PlantSession(), stop)));
@@ -44,7 +43,13 @@ Result<PlantHealth> PlantMonitor::Poll() {
   TRY(CheckPlant(sql_));
   TRY(sql_.Query("SELECT pg_current_xact_id()"));
 
-  if (!inventory_ || TRY(survey_.Outdated(sql_))) inventory_ = TRY(survey_.Take(sql_));
+  if (!inventory_) {
+    inventory_ = TRY(survey_.Take(sql_, [this](const std::string& database) {
+      ConnectOptions options = PlantSessionBeside(sql_);
+      options.keywords["dbname"] = database;
+      return Connection::Open(config_.conninfo, options, stop_);
+    }));
+  }
 
   PlantHealth health{.inventory = *inventory_};
   health.slot_limit_bytes = TRY(

@@ -156,7 +156,6 @@ class SenderNode final : public Node {
       sender_->NotePlant(EncodeInventory(health.inventory), health.slot_held_bytes, health.slot_limit_bytes);
       sender_->troubles().Set("monitor", "");
       sender_->troubles().Set("slot", health.warning);
-      sender_->troubles().Set("settings", SettingsTrouble(health.inventory).value_or(Error{}).Text());
     } while (Sleep(1s, stop));
     return Fail("stopping");
   }
