@@ -13,7 +13,7 @@ constexpr uint32_t kWalSegment = 8192;
 // `wal` begins at position 0. Frames hold up to `step` bytes of it.
 inline std::vector<Frame> CutRun(RunId run, ByteView wal, Lsn from, Lsn to, size_t step,
                                  const Signer& signer = PlantSigner()) {
-  LogHasher hasher(kWalSegment, 0, {});
+  LogHasher hasher({.segment_bytes = kWalSegment}, 0, {});
   hasher.Add(wal.first(from));
   TestRun writer{.run = run, .position = from, .signer = signer};
   std::vector<Frame> frames;

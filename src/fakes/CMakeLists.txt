@@ -1,3 +1,3 @@
 if(BUILD_TESTING)
-  pgdiode_library(fakes USES postgres)
+  pgdiode_library(fakes USES postgres wire)
 endif()

@@ -11,6 +11,16 @@ tl::unexpected<Error> Removed(Lsn lsn) {
   return Fail(Error{"the WAL at " + FormatLsn(lsn) + " has already been removed", {}, kWalRemoved});
 }
 
+Bytes Payload(std::mt19937_64& random, size_t bytes, double noise) {
+  Bytes payload(bytes);
+  const auto noisy = static_cast<size_t>(static_cast<double>(bytes) * noise);
+  for (size_t at = 0; at < noisy; at += sizeof(uint64_t)) {
+    const uint64_t word = random();
+    std::memcpy(&payload[at], &word, std::min(sizeof word, noisy - at));
+  }
+  return payload;
+}
+
 }  // namespace
 
 class FakePlant::Stream final : public LogSource {
@@ -107,22 +117,12 @@ WalHistory& FakePlant::Writable() {
   return histories_.back();
 }
 
-Bytes FakePlant::Payload(size_t bytes, double noise) {
-  Bytes payload(bytes);
-  const auto noisy = static_cast<size_t>(static_cast<double>(bytes) * noise);
-  for (size_t at = 0; at < noisy; at += sizeof(uint64_t)) {
-    const uint64_t word = random_();
-    std::memcpy(&payload[at], &word, std::min(sizeof word, noisy - at));
-  }
-  return payload;
-}
-
 void FakePlant::Write(size_t bytes, double noise) {
-  Writable().Append(WalHistory::kHeap, Payload(bytes, noise));
+  Writable().Append(WalHistory::kHeap, Payload(random_, bytes, noise));
 }
 
 Lsn FakePlant::Commit() {
-  Writable().Append(WalHistory::kTransaction, Payload(10, 1));
+  Writable().Append(WalHistory::kTransaction, Payload(random_, 10, 1));
   return flushed();
 }
 
@@ -132,11 +132,19 @@ Lsn FakePlant::Fill(uint64_t bytes, size_t record_bytes, double noise) {
   return flushed();
 }
 
+Lsn FakePlant::Import(uint64_t bytes, double noise) {
+  for (const Lsn end = flushed() + bytes; flushed() < end;) {
+    std::mt19937_64 random(flushed());
+    Writable().Append(WalHistory::kHeap, Payload(random, 900, noise));
+  }
+  return flushed();
+}
+
 void FakePlant::SwitchSegment() { Writable().SwitchSegment(); }
 
 void FakePlant::Checkpoint(uint64_t slot_limit) {
   redo_ = wal().RecordEnd();
-  Writable().Append(WalHistory::kXlog, Payload(88, 0.2));
+  Writable().Append(WalHistory::kXlog, Payload(random_, 88, 0.2));
   if (slot_ && flushed() - std::min(*slot_, flushed()) > slot_limit) DropSlot();
   oldest_ = std::max(oldest_, layout().SegmentStart(std::min(redo_, slot_.value_or(redo_))));
 }
@@ -157,7 +165,7 @@ void FakePlant::Stop() {
 }
 
 void FakePlant::CrashInsideRecord(size_t bytes) {
-  Writable().AppendUnfinished(Payload(bytes, 0.5));
+  Writable().AppendUnfinished(Payload(random_, bytes, 0.5));
   crashing_ = true;
 }
 
@@ -165,7 +173,7 @@ void FakePlant::Start() {
   DropConnections();
   running_ = true;
   crashing_ = false;
-  Writable().Append(WalHistory::kXlog, Payload(16, 1));  // The end of recovery, with its time.
+  Writable().Append(WalHistory::kXlog, Payload(random_, 16, 1));  // The end of recovery, with its time.
 }
 
 void FakePlant::Failover(Lsn lsn, Lsn oldest) {

@@ -23,6 +23,9 @@ class FakePlant {
   Lsn Commit();
   // Writes and commits records of up to `record_bytes` until the WAL has grown by `bytes`. Returns its end.
   Lsn Fill(uint64_t bytes, size_t record_bytes = 500, double noise = 0.3);
+  // Writes about `bytes` of records with no commit. They depend only on where they lie, so two histories can
+  // share them. Returns their end.
+  Lsn Import(uint64_t bytes, double noise = 0.3);
   void SwitchSegment();
   // Recycles the segments before this one that the slot does not keep. A slot that would keep more than
   // `slot_limit` bytes is lost, as under max_slot_wal_keep_size.
@@ -65,7 +68,6 @@ class FakePlant {
   class Stream;
 
   WalHistory& Writable();
-  Bytes Payload(size_t bytes, double noise);
 
   std::mt19937_64 random_;
   std::deque<WalHistory> histories_;

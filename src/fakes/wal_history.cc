@@ -52,7 +52,7 @@ void WalHistory::Append(uint8_t rmid, ByteView payload, uint8_t info) {
   }
   const size_t unit = header.SwitchesSegment() ? layout_.segment_bytes : kRecordAlignment;
   bytes_.resize((bytes_.size() + unit - 1) / unit * unit);
-  records_.push_back({start, end()});
+  records_.push_back({start, end(), EndsTransaction(rmid, info)});
 }
 
 void WalHistory::SwitchSegment() { Append(kXlog, {}, RecordHeader::kSwitch); }
@@ -76,6 +76,21 @@ size_t WalHistory::RecordsUpTo(Lsn lsn) const {
 Lsn WalHistory::RecordEnd(Lsn lsn) const {
   const size_t count = RecordsUpTo(lsn);
   return count == 0 ? begin() : records_[count - 1].end;
+}
+
+Lsn WalHistory::AnchorSegment(Lsn lsn) const {
+  for (size_t i = RecordsUpTo(lsn); i-- > 0;) {
+    const Lsn segment = layout_.SegmentStart(records_[i].start);
+    if (records_[i].commits && segment == layout_.SegmentStart(records_[i].end - 1)) return segment;
+  }
+  return begin();
+}
+
+LogPoint WalHistory::PointAt(Lsn lsn) const {
+  const Lsn from = AnchorSegment(layout_.SegmentStart(lsn - 1));
+  LogHasher hasher(layout_, from, {});
+  hasher.Add(Read(from, std::max(from, lsn)));
+  return hasher.point(SpanHolding(timelines_, lsn - 1).timeline);
 }
 
 WalHistory WalHistory::Fork(Lsn lsn, Timeline timeline) const {

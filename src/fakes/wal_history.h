@@ -2,7 +2,7 @@
 
 #include "base/bytes.h"
 #include "postgres/timeline_history.h"
-#include "wal/headers.h"
+#include "wire/log_digest.h"
 
 namespace pgdiode {
 
@@ -36,6 +36,11 @@ class WalHistory {
   // The end of the last complete record at or before `lsn`, or begin().
   Lsn RecordEnd(Lsn lsn = UINT64_MAX) const;
 
+  // With all that can be known of its anchor.
+  LogPoint PointAt(Lsn lsn) const;
+  // Where the segment begins that has the last commit before `lsn` to count as an anchor, or else begin().
+  Lsn AnchorSegment(Lsn lsn) const;
+
   const std::vector<TimelineSpan>& timelines() const { return timelines_; }
   Timeline timeline() const { return timelines_.back().timeline; }
   std::string HistoryFile(Timeline timeline) const;
@@ -44,6 +49,7 @@ class WalHistory {
   struct Record {
     Lsn start;
     Lsn end;
+    bool commits;
   };
 
   template <typename T>

@@ -13,7 +13,9 @@ constexpr size_t kFirstStep = 512 << 10;
 
 void BranchWriter::Publish() {
   parts_.holdings.With([&](Holdings& held) {
+    if (held.tip() != branch_.tip.point.lsn) held.unproven.clear();
     held.branch = branch_;
+    held.hashed = hasher_.has_value();
     if (held.lost && Holds(parts_.spool.Held(branch_.LegAt(*held.lost)->first), *held.lost))
       held.lost.reset();
   });
@@ -31,6 +33,7 @@ Result<> BranchWriter::Recover() {
   }
   TRY(parts_.spool.Sync());
   Publish();
+  std::ignore = RebuildHasher();  // Save() tries again, and reports it.
   return {};
 }
 
@@ -45,7 +48,6 @@ Result<bool> BranchWriter::Adopt(const Path& pgdata, const StandbyEnd& end) {
 }
 
 Result<> BranchWriter::Offer(const std::vector<Frame>& frames) {
-  for (const Frame& frame : frames) CompareAtTip(frame);
   const bool lost = parts_.holdings.With([](const Holdings& held) { return held.lost.has_value(); });
   if (frames.empty() || (frames.back().header().end <= branch_.tip.point.lsn && !lost)) return {};
 
@@ -61,27 +63,21 @@ Result<> BranchWriter::Offer(const std::vector<Frame>& frames) {
   return outcome;
 }
 
-// A frame that begins a WAL segment vouches for only one segment before it, and on a quiet plant that one can
-// be the same in two histories. The frame that ends there vouches for two.
-void BranchWriter::CompareAtTip(const Frame& frame) {
-  const FrameHeader& header = frame.header();
-  const LogPoint& tip = branch_.tip.point;
-  if (header.end == tip.lsn && tip.timeline != 0 && header.kind == FrameKind::kLog &&
-      header.system_id == branch_.layout.system_id && branch_.BeginsLeg(header) &&
-      header.digest != tip.digest && frame.SignedBy(verifier_)) {
-    Refuse(header.place.segment.run, tip.lsn);
-  }
-}
-
-void BranchWriter::Refuse(RunId run, Lsn tip) {
-  if (parts_.holdings.With([&](Holdings& held) { return held.foreign.insert(run).second; }))
-    spdlog::warn("run {} contradicts the WAL held before {}", FormatRun(run), FormatLsn(tip));
+void BranchWriter::Refuse(RunId run, Kinship kinship) {
+  const bool differs = kinship == Kinship::kDiffers;
+  if (!parts_.holdings.With(
+          [&](Holdings& held) { return (differs ? held.foreign : held.unproven).insert(run).second; }))
+    return;
+  spdlog::log(differs ? spdlog::level::warn : spdlog::level::debug, "run {} {} the WAL held at {}",
+              FormatRun(run), differs ? "contradicts" : "is not proven to continue",
+              FormatLsn(branch_.tip.point.lsn));
 }
 
 Result<> BranchWriter::Commit(Draft draft) {
   TRY(parts_.spool.Sync());
   Branch longer = branch_;
   for (const auto& [header, opened] : draft.frames) longer.Advance(header, opened.notes);
+  longer.tip.point.anchor = draft.tip.anchor;
   // Recover() finds frames again only in the runs that are on record.
   if (record_.in_doubt() || longer.legs.size() > branch_.legs.size()) TRY(record_.Save(longer));
 
@@ -92,23 +88,44 @@ Result<> BranchWriter::Commit(Draft draft) {
   return {};
 }
 
+// Hashes the WAL held from `start`, a segment's first byte, to the tip. Nothing if some of it is not here.
+Result<std::optional<LogHasher>> BranchWriter::Rehash(Lsn start) {
+  std::optional<LogHasher> hasher;
+  Spool::Cursor cursor;
+  for (Lsn at = start; at < branch_.tip.point.lsn; at = hasher->position()) {
+    const auto leg = branch_.LegAt(at);
+    const auto frame = leg ? TRY(parts_.spool.Read(leg->first, at, cursor)) : std::nullopt;
+    if (!frame) return std::nullopt;
+    if (!hasher) hasher.emplace(branch_.layout, start, frame->header().digest.previous);
+    const Frame::Opened opened = TRY(frame->Open());
+    hasher->Add(ByteView(opened.content).subspan(at - frame->header().start));
+    hasher->Learn(opened.notes.earlier);
+  }
+  return hasher;
+}
+
 // After a start the digest is computed afresh from the bytes held. If some are lost, that waits until they
 // are back.
 Result<> BranchWriter::RebuildHasher() {
   const LogPoint& tip = branch_.tip.point;
   if (hasher_ || tip.timeline == 0) return {};
-  const Lsn start = branch_.layout.SegmentStart(tip.lsn);
-  LogHasher hasher(branch_.layout.segment_bytes, start,
-                   start == tip.lsn ? tip.digest.current : tip.digest.previous);
-  while (hasher.position() < tip.lsn) {
-    const auto chunk = TRY(parts_.reader.Read(hasher.position()));
-    if (!chunk) return {};
-    hasher.Add(chunk->bytes);
+  const WalLayout& layout = branch_.layout;
+  const Lsn start = layout.SegmentStart(tip.lsn - 1);
+  auto hasher = TRY(Rehash(start));
+  if (hasher && !hasher->point(tip.timeline).anchor.known() && start >= layout.segment_bytes) {
+    if (auto longer = TRY(Rehash(start - layout.segment_bytes))) hasher.emplace(std::move(*longer));
   }
-  if (start != tip.lsn && hasher.digest() != tip.digest) {
+  if (!hasher && tip.lsn != layout.SegmentStart(tip.lsn)) {
+    // The reader finds the hole, and asks for it.
+    for (Lsn at = start; const auto chunk = TRY(parts_.reader.Read(at));) at += chunk->bytes.size();
+    return {};
+  }
+  if (hasher && hasher->digest() != tip.digest)
     return Fail("this mirror's own WAL does not match its record of it", "run `pgdiode reseed`");
-  }
-  hasher_ = std::move(hasher);
+  if (hasher) branch_.tip.point.anchor = hasher->point(tip.timeline).anchor;
+  // The next segment needs none of this one's bytes.
+  hasher_ = hasher ? std::move(*hasher) : LogHasher(layout, tip.lsn, tip.digest.current);
+  Publish();
   return {};
 }
 
@@ -133,20 +150,30 @@ Result<> BranchWriter::Extend(Draft& draft, const Frame& frame) {
                 "check that this mirror's key file is of the same set as the sender's");
   }
   if (!extends) return parts_.spool.Put(frame);
-  if (tip.timeline == 0) draft.hasher.emplace(branch_.layout.segment_bytes, tip.lsn, header.digest.previous);
+  if (tip.timeline == 0) draft.hasher.emplace(branch_.layout, tip.lsn, header.digest.previous);
   if (!draft.hasher || parts_.holdings.With([&](const Holdings& held) { return held.foreign.contains(run); }))
     return {};
 
   Frame::Opened opened = TRY(frame.Open());
   LogHasher hasher = *draft.hasher;
+  // A commit after the joint is the frame's own, and proves nothing.
+  const Anchor at_joint = hasher.NextAnchor();
   hasher.Add(ByteView(opened.content).subspan(tip.lsn - header.start));
-  if (hasher.digest() != header.digest || header.timeline < tip.timeline) {
-    Refuse(run, tip.lsn);
+  const Kinship kinship =
+      Compare({std::max(header.timeline, tip.timeline), header.end, hasher.digest(), at_joint},
+              {header.timeline, header.end, header.digest, {.earlier = opened.notes.earlier}});
+  // One run is one history.
+  const RunId on_record = draft.frames.empty() || tip.lsn < branch_.pinned_until
+                              ? branch_.LegAt(tip.lsn)->first
+                              : draft.frames.back().header.place.segment.run;
+  if (kinship == Kinship::kDiffers || (kinship == Kinship::kUnproven && run != on_record)) {
+    Refuse(run, kinship);
     return {};
   }
+  hasher.Learn(opened.notes.earlier);
   TRY(parts_.spool.Put(frame));
+  draft.tip = hasher.point(header.timeline);
   draft.hasher = std::move(hasher);
-  draft.tip = header.point();
   draft.frames.push_back({header, std::move(opened)});
   return {};
 }
@@ -156,7 +183,8 @@ Result<> BranchWriter::Save(Lsn keep) {
     branch_.legs.erase(branch_.legs.begin());
     Publish();
   }
-  return branch_.tip.point.lsn == record_.saved_tip() ? Result<>() : record_.Save(branch_);
+  if (branch_.tip.point.lsn != record_.saved_tip()) TRY(record_.Save(branch_));
+  return RebuildHasher();
 }
 
 }  // namespace pgdiode

@@ -6,8 +6,9 @@
 namespace pgdiode {
 
 // Extends a branch. This is where the prefix promise is kept: a frame is accepted only if its signature
-// holds, and the bytes already held, followed by its own, have its digest. It is durable here before it shows
-// in the holdings, so the standby never holds WAL that the branch has forgotten. For one thread at a time.
+// holds, and the bytes already held, followed by its own, have its digest. A frame of another run must also
+// prove that back to a commit. It is durable here before it shows in the holdings, so the standby never holds
+// WAL that the branch has forgotten. For one thread at a time.
 class BranchWriter {
  public:
   struct Parts {
@@ -40,9 +41,9 @@ class BranchWriter {
     std::vector<AcceptedFrame> frames;
   };
 
+  Result<std::optional<LogHasher>> Rehash(Lsn start);
   Result<> RebuildHasher();
-  void CompareAtTip(const Frame& frame);
-  void Refuse(RunId run, Lsn tip);
+  void Refuse(RunId run, Kinship kinship);
   Result<> Extend(Draft& draft, const Frame& frame);
   Result<> Commit(Draft draft);
   void Publish();

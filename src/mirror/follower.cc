@@ -62,17 +62,7 @@ Result<bool> Follower::Adopt(const Path& pgdata, const StandbyEnd& end) {
 }
 
 std::optional<FetchRequest> Follower::Next(const Catalog& catalog, RunId live) {
-  return holdings_.With([&](const Holdings& held) {
-    auto request = NextFetch(held, catalog, live);
-    // For BranchWriter::CompareAtTip().
-    const RunSummary* run = request ? catalog.Find(request->run) : nullptr;
-    const Lsn tip = held.tip();
-    if (run && request->from == tip && run->run != held.branch.LegAt(tip)->first &&
-        tip == held.branch.layout.SegmentStart(tip) && Holds(run->held, tip - 1) && Holds(run->held, tip)) {
-      --request->from;
-    }
-    return request;
-  });
+  return holdings_.With([&](const Holdings& held) { return NextFetch(held, catalog, live); });
 }
 
 Result<> Follower::Offer(const std::vector<Frame>& frames) {

@@ -21,6 +21,7 @@ class FollowerTest : public ::testing::Test {
 
   void Begin(const Branch& branch) {
     disk.Restore({});
+    CHECK(Origin::Of(branch).Save(disk, ""));
     CHECK(Follower::Create(disk, "", branch));
     Reopen();
   }
@@ -166,30 +167,58 @@ TEST_F(FollowerTest, AForkIsRefusedWhetherItOverlapsOrAbutsAndEvenFromTheSegment
   }
 }
 
-TEST_F(FollowerTest, AForkIsRefusedThoughTheLastSegmentIsTheSameInBothHistories) {
+TEST_F(FollowerTest, AForkIsRefusedThoughTheLastSegmentsAreTheSameInBothHistories) {
   const FakePlant::Image image = plant.Snapshot();
   const auto write = [&] {
     plant.Restore(image);
-    plant.SwitchSegment();
     plant.Commit();
-    plant.SwitchSegment();
-    plant.SwitchSegment();
-    return plant.flushed() - kFirstLsn;
+    return plant.Import(5 * kWalSegment) - kFirstLsn;
   };
-  const Lsn held = write();
+  const Lsn end = write();
+  const WalHistory& first = plant.wal();
+  ASSERT_EQ(write(), end);
   plant.Fill(5000);
-  const std::vector<Frame> same = Cut(2, held - 10, held);
-  ASSERT_EQ(Offer(Cut(1, 0, held, 30'000)), held);
-  const Catalog catalog{.runs = {Summary(2, 0, held + 5000), Summary(3, 0, held + 5000)}};
-  EXPECT_EQ(follower->Next(catalog, 2)->from, kFirstLsn + held - 1);
-  Offer(same);
-  EXPECT_THAT(follower->view().foreign, IsEmpty());
+  const Lsn boundary = end - end % kWalSegment;
+  for (const Lsn held : {boundary - kWalSegment + 8, boundary, end}) {
+    for (const bool restart : {false, true}) {
+      const auto cut = [&](RunId run, Lsn from, Lsn to) {
+        return CutLog(first, {.run = run}, Interval(kFirstLsn + from, kFirstLsn + to), 30'000);
+      };
+      Begin(NewBranch(1));
+      ASSERT_EQ(Offer(cut(1, 0, held)), held);
+      if (restart) Reopen();
+      // The commit that follows in the same frame is no proof.
+      EXPECT_EQ(Offer(Cut(2, held, end + 5000, 30'000)), held);
+      EXPECT_THAT(follower->view().foreign, ElementsAre(2));
+      EXPECT_EQ(Offer(cut(3, held, end)), end);
+    }
+  }
+}
 
-  ASSERT_EQ(write(), held);
-  plant.Fill(5000);
-  EXPECT_EQ(follower->Next(catalog, 3)->from, kFirstLsn + held - 1);
-  EXPECT_EQ(Offer(Cut(3, held - 10, held + 5000)), held);
-  EXPECT_THAT(follower->view().foreign, ElementsAre(3));
+TEST_F(FollowerTest, ARunThatIsAlikeBackToNoCommitIsNotJoinedUntilThereIsOne) {
+  const Lsn imported = plant.Import(4 * kWalSegment) - kFirstLsn;
+  const Lsn committed = plant.Commit() - kFirstLsn;
+  plant.Import(5000);
+  const auto bare = [&](RunId run, Lsn from, Lsn to) {
+    return CutLog(original, {.run = run}, Interval(kFirstLsn + from, kFirstLsn + to), 30'000, false);
+  };
+  Offer(Cut(1, 0, imported, 30'000));
+  EXPECT_EQ(Offer(bare(2, imported, committed + 5000)), imported);
+  EXPECT_THAT(follower->view().foreign, IsEmpty());
+  EXPECT_FALSE(follower->view().CanUse(2));
+  EXPECT_EQ(Offer(bare(1, imported, committed)), committed);
+  EXPECT_TRUE(follower->view().CanUse(2));
+  EXPECT_EQ(Offer(bare(2, imported, committed + 5000)), committed + 5000);
+}
+
+TEST_F(FollowerTest, FramesWithNoAnchorAreJoinedAfterARestartIfTheSegmentBeforeHoldsACommit) {
+  plant.SwitchSegment();
+  const Lsn held = plant.Import(5000) - kFirstLsn;
+  const Lsn end = plant.Import(5000) - kFirstLsn;
+  Offer(CutLog(original, {.run = 1}, Interval(kFirstLsn, kFirstLsn + held), 30'000, false));
+  Reopen();
+  EXPECT_EQ(Offer(CutLog(original, {.run = 2}, Interval(kFirstLsn + held, kFirstLsn + end), 30'000, false)),
+            end);
 }
 
 TEST_F(FollowerTest, AForgedFrameIsAnErrorAndBlamesNoRun) {

@@ -19,51 +19,50 @@ std::optional<Interval> Unobtainable(const Situation& situation, const SenderRun
   return Interval(tip, NextAbove(obtainable, tip).value_or(tip));
 }
 
-std::optional<Halt> Fork(const Situation& situation, const SenderRuns& runs, const std::set<RunId>& outlived,
-                         bool later) {
+std::optional<Halt> Fork(const Situation& situation, const SenderRuns& runs, bool later) {
   constexpr const char* kHint =
       "run `pgdiode reseed` here. If the sender was restored too, run `pgdiode resend --copy` on the plant "
       "side first";
   const Beacon& beacon = situation.outlook.heard->beacon;
   const Beacon::Plant& plant = *beacon.plant;
   const Tip& tip = situation.log.tip;
-  const auto fork = [&](const std::string& how, bool contradicted = true) {
-    return Halt{"fork", "the log has forked: " + how, kHint, contradicted};
+  const auto fork = [&](const std::string& how) {
+    return Halt{"fork", "the log has forked: " + how, kHint, true};
   };
   if (plant.system_id != situation.log.system_id)
     return fork("the plant now runs a different database cluster");
   if (situation.log.foreign.contains(beacon.run) && later)
     return fork("the plant's WAL contradicts the WAL held here");
-  // The plant's new history need not overlap this one. It is then enough that nothing continues this one.
-  if (tip.point.timeline != 0 && Unobtainable(situation, runs, later)) {
-    if (beacon.forked_at > tip.time)
-      return fork("the sender found that the primary had left the log that it shipped", false);
-    const RunSummary* own = situation.outlook.catalog.Find(situation.log.run);
-    const WallTime written =
-        own ? std::max(tip.time, own->facts.time) : tip.time;  // Its clock may have gone back.
-    for (const RunId run : situation.log.foreign) {
-      const RunSummary* foreign = situation.outlook.catalog.Find(run);
-      // One that ended before our tip was written is of a history that the plant left earlier. One that
-      // ended after this beacon had a wrong clock.
-      if (foreign && !outlived.contains(run) && foreign->facts.time > written &&
-          foreign->facts.time <= beacon.time && Holds(foreign->held, tip.point.lsn))
-        return fork("the only WAL at this position contradicts the WAL held here", false);
-    }
-  }
+  // The plant's new history need not overlap this one.
+  if (situation.log.Includes(beacon.left.run, beacon.left.lsn) && Unobtainable(situation, runs, later))
+    return fork("the sender found that the primary had left the WAL held here");
   // Frames overtake beacons all the time, so only a later beacon of another run can show that the plant went
   // back.
   if (beacon.run == situation.log.run || !later) return std::nullopt;
   if (plant.flushed < tip.point.lsn && tip.point.timeline != 0)
     return fork("the plant's WAL ends before the WAL held here");
-  if (plant.cut.lsn == tip.point.lsn && plant.cut.timeline != 0 && tip.point.timeline != 0 &&
-      plant.cut != tip.point) {
+  if (Compare(plant.cut, tip.point) == Kinship::kDiffers)
     return fork("the plant's WAL differs from the WAL held here");
-  }
   return std::nullopt;
+}
+
+// Whether an idle plant's new run ends at the tip, with no proof that it is this history.
+bool EndsUnproven(const Situation& situation, bool later) {
+  const LogPoint& cut = situation.plant()->cut;
+  return later && situation.log.hashed && cut.timeline != 0 && cut.lsn == situation.tip() &&
+         !situation.OnBranch();
 }
 
 std::optional<Halt> Gap(const Situation& situation, const SenderRuns& runs, bool later) {
   const auto missing = Unobtainable(situation, runs, later);
+  if ((missing && !situation.log.unproven.empty()) || EndsUnproven(situation, later)) {
+    return Halt{
+        "gap",
+        "the plant's WAL cannot be proven to continue the WAL held here, since what can be compared "
+        "holds no commit",
+        "run `pgdiode reseed` here, after `pgdiode resend --copy` on the plant side unless it has sent a "
+        "newer base copy"};
+  }
   if (!missing) return std::nullopt;
   const Lsn tip = situation.tip();
   const std::string from = FormatLsn(tip);
@@ -74,10 +73,16 @@ std::optional<Halt> Gap(const Situation& situation, const SenderRuns& runs, bool
   const auto present = shipped > tip ? offered.find(shipped - 1) : offered.end();
   const std::string to =
       FormatLsn(std::max(missing->upper(), present == offered.end() ? shipped : present->lower()));
+  const bool rivalled =
+      std::any_of(situation.log.foreign.begin(), situation.log.foreign.end(), [&](RunId run) {
+        const RunSummary* rival = situation.outlook.catalog.Find(run);
+        return rival && Holds(rival->held, tip);
+      });
   return Halt{
       "gap",
-      fmt::format("WAL from {} to {} is missing, and no receiver has its start or can still get that", from,
-                  to),
+      fmt::format("WAL from {} to {} is missing, and no receiver has its start or can still get that{}", from,
+                  to,
+                  rivalled ? ". They hold another history there, so the plant may have been restored" : ""),
       fmt::format("bring it across with `pgdiode export --from {} --to {}` and `pgdiode import`, or run "
                   "`pgdiode reseed` once a newer base copy has come",
                   from, to)};
@@ -92,9 +97,8 @@ Health Halt::At(Lsn lsn) const {
           fmt::format("halted at {}: {}. Earlier data is intact. Hint: {}", FormatLsn(lsn), what, hint)};
 }
 
-std::optional<Halt> LogHalt(const Situation& situation, const SenderRuns& runs,
-                            const std::set<RunId>& outlived, bool later) {
-  const auto fork = Fork(situation, runs, outlived, later);
+std::optional<Halt> LogHalt(const Situation& situation, const SenderRuns& runs, bool later) {
+  const auto fork = Fork(situation, runs, later);
   return fork ? fork : Gap(situation, runs, later);
 }
 

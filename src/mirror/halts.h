@@ -16,11 +16,10 @@ struct Halt {
   Health At(Lsn lsn) const;
 };
 
-// A fork or a gap, if the latest beacon proves one. That beacon must be fresh and tell of a streaming
-// primary. `later` says whether it was made after the mirror's last frame. `outlived` are runs
-// after which the plant was heard on this branch, so that they are older whatever its clock said.
-std::optional<Halt> LogHalt(const Situation& situation, const SenderRuns& runs,
-                            const std::set<RunId>& outlived, bool later);
+// A fork if the plant's history is proven to differ from the WAL held here, and otherwise a gap if nothing
+// can continue that WAL. The latest beacon must be fresh and tell of a streaming primary. `later` says
+// whether it was made after the mirror's last frame.
+std::optional<Halt> LogHalt(const Situation& situation, const SenderRuns& runs, bool later);
 
 std::optional<Health> ReplayHalt(const StandbyStatus& standby);
 

@@ -11,7 +11,8 @@ LogView LogView::Of(const Holdings& holdings) {
           .foreign = holdings.foreign,
           .lost = holdings.lost,
           .legs = branch.legs,
-          .unproven = holdings.unproven};
+          .unproven = holdings.unproven,
+          .hashed = holdings.hashed};
 }
 
 bool LogView::CanUse(RunId other) const {

@@ -14,6 +14,7 @@ struct Holdings {
   // Runs that agree with the branch at its tip, but not far enough back to prove that they are one history.
   std::set<RunId> unproven;
   std::optional<Lsn> lost;  // WAL before the tip that is needed again and is no longer here.
+  bool hashed = false;      // Since the start. Until then the tip has no anchor.
   Lsn read_to = 0;          // By the standby.
 
   Lsn tip() const { return branch.tip.point.lsn; }
@@ -30,6 +31,7 @@ struct LogView {
   std::optional<Lsn> lost;
   std::vector<Branch::Leg> legs;
   std::set<RunId> unproven;
+  bool hashed = false;
 
   static LogView Of(const Holdings& holdings);
 

@@ -50,15 +50,6 @@ void Judge::TrackLag(const Situation& situation) {
   }
 }
 
-// Frames overtake beacons, so this one outlives only the runs that were listed before it was made. A run may
-// be found to contradict the branch long afterwards.
-void Judge::NoteOutlived(const Situation& situation) {
-  outlived_ = std::exchange(listed_, {});
-  outlived_.insert(situation.log.foreign.begin(), situation.log.foreign.end());
-  for (const RunSummary& run : situation.outlook.catalog.runs) listed_.insert(run.run);
-  listed_at_ = situation.now;
-}
-
 void Judge::TrackHalt(const Situation& situation, bool stale) {
   const auto& heard = situation.outlook.heard;
   if (std::exchange(last_tip_, situation.tip()) != situation.tip()) {
@@ -76,8 +67,7 @@ void Judge::TrackHalt(const Situation& situation, bool stale) {
   // Whether the beacon was made after the last frame. That frame may bear the time of a clock that was wrong.
   const Instant made = heard->at - heard->delay;
   const bool later = made - tip_moved_at_ >= (beacon.time > situation.log.tip.time ? 0s : kLiveLimit);
-  if (situation.OnBranch() && made >= listed_at_) NoteOutlived(situation);
-  auto halt = LogHalt(situation, sender_runs_, outlived_, later);
+  auto halt = LogHalt(situation, sender_runs_, later);
   const bool same_run = std::exchange(halt_run_, beacon.run) == beacon.run;
   const bool same_history = std::exchange(halt_forked_at_, beacon.forked_at) == beacon.forked_at;
   if (!halt_) {

@@ -36,7 +36,6 @@ class Judge {
 
   void Backdate(const HeardBeacon& heard);
   void TrackLag(const Situation& situation);
-  void NoteOutlived(const Situation& situation);
   void TrackHalt(const Situation& situation, bool stale);
 
   std::pair<RunId, uint64_t> last_beacon_;
@@ -47,9 +46,6 @@ class Judge {
   RunId halt_run_ = 0;                  // The last that was heard, and when its sender had last found a fork.
   WallTime halt_forked_at_;
   SenderRuns sender_runs_;
-  std::set<RunId> outlived_;
-  std::set<RunId> listed_;  // The receivers' runs at `listed_at_`.
-  Instant listed_at_ = Instant::min();
   Lsn last_tip_ = 0;
   Instant tip_moved_at_;
 };

@@ -19,7 +19,7 @@ class JudgeTest : public ::testing::Test {
 
   WallTime wall() const { return kNoon + (now - kStart); }
   void Reach(Lsn lsn) {
-    log.tip = {{1, lsn}, lsn, kNoon};
+    log.tip = {{1, lsn, {}, {.here = true}}, lsn, kNoon};
     standby.replayed = lsn;
   }
   // What the plant would say now, if its WAL ended at `end`.
@@ -271,27 +271,53 @@ TEST_F(JudgeTest, AnOlderHistoryIsKnownAsSuchBeforeItIsFirstCompared) {
   EXPECT_EQ(Verdict(), "halted gap");
 }
 
-TEST_F(JudgeTest, OnlyARunThatEndedBetweenTheTipAndNowSuggestsAFork) {
+TEST_F(JudgeTest, AnotherHistoryAtTheTipIsNoProofThatThePlantIsOnItWhateverTheClocksSay) {
   catalog.runs.push_back({2, {.system_id = kSystem}, Intervals(Interval(0, 0x2000))});
   log.foreign = {2};
-  for (const auto& [ended, verdict] :
-       {std::pair<Duration, std::string>(1h, "halted gap"), {1s, "halted fork"}}) {
+  for (const Duration ended : {3600s, 1s}) {
     catalog.runs.back().facts.time = kNoon + ended;
     Beacon beacon = Plant(0x4000, 3);
     beacon.plant->held = Intervals(Interval(0x3000, UINT64_MAX));
     Hear(beacon);
-    EXPECT_EQ(Verdict(), verdict);
+    EXPECT_EQ(Verdict(), "halted gap");
+    EXPECT_THAT(Assess().reason, HasSubstr("another history there"));
   }
 }
 
-TEST_F(JudgeTest, AForkThatMayLieBeyondAGapEndsWhenTheWalTurnsUp) {
-  Beacon beacon = Plant(0x4000, 2);
-  beacon.plant->held = Intervals(Interval(0x3000, UINT64_MAX));
-  beacon.forked_at = wall();
-  Hear(beacon);
-  ASSERT_THAT(Assess().reason, HasSubstr("the sender found that the primary had left"));
+TEST_F(JudgeTest, AForkThatMayLieBeyondAGapIsAGapUntilTheWalBeforeItIsHeld) {
+  const auto hear = [&] {
+    Beacon beacon = Plant(0x4000, 2);
+    beacon.plant->held = Intervals(Interval(0x3000, UINT64_MAX));
+    beacon.forked_at = wall();
+    beacon.left = {1, 0x2000};
+    Hear(beacon);
+  };
+  hear();
+  ASSERT_EQ(Verdict(), "halted gap");
   catalog.runs[0].held.add(Interval(0x1000, 0x2000));
   EXPECT_EQ(Verdict(), "catching_up backlog");
+  Reach(0x2000);
+  Assess();
+  now += 100ms;
+  hear();
+  EXPECT_EQ(Verdict(), "halted fork");
+  EXPECT_THAT(Assess().reason, HasSubstr("the sender found that the primary had left"));
+}
+
+TEST_F(JudgeTest, AnIdlePlantsNewRunThatIsAlikeBackToNoCommitIsAGap) {
+  log.tip.point.anchor = {};
+  log.hashed = true;
+  Hear(Plant(0x1000, 2));
+  EXPECT_EQ(Verdict(), "halted gap");
+  EXPECT_THAT(Assess().reason, HasSubstr("cannot be proven"));
+}
+
+TEST_F(JudgeTest, AnIdlePlantsNewRunThatDiffersOnlyBeforeTheDigestIsAFork) {
+  log.tip.point.anchor = {.earlier = LogDigest::Hash{1}};
+  Beacon beacon = Plant(0x1000, 2);
+  beacon.plant->cut.anchor = {.earlier = LogDigest::Hash{2}};
+  Hear(beacon);
+  EXPECT_EQ(Verdict(), "halted fork");
 }
 
 TEST_F(JudgeTest, FramesThatOvertakeABeaconAreNoFork) {

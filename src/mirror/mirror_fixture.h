@@ -21,8 +21,9 @@ inline Branch NewBranch(RunId run, Lsn pinned_until = kFirstLsn + 1) {
 }
 
 // Cuts `range` into frames of `step` bytes, and shorter ones where a WAL segment or a timeline ends.
-inline std::vector<Frame> CutLog(const WalHistory& wal, TestRun run, const Interval& range, size_t step) {
-  LogHasher hasher(kWalSegment, wal.begin(), {});
+inline std::vector<Frame> CutLog(const WalHistory& wal, TestRun run, const Interval& range, size_t step,
+                                 bool with_earlier = true) {
+  LogHasher hasher(wal.layout(), wal.begin(), {});
   hasher.Add(wal.Read(wal.begin(), range.lower()));
   std::vector<Frame> frames;
   for (run.position = range.lower(); run.position < range.upper();) {
@@ -30,11 +31,12 @@ inline std::vector<Frame> CutLog(const WalHistory& wal, TestRun run, const Inter
     const TimelineSpan span = SpanHolding(wal.timelines(), start);
     const Lsn end =
         std::min({start + step, range.upper(), wal.layout().SegmentStart(start) + kWalSegment, span.end});
+    FrameNotes notes{start == span.begin ? wal.HistoryFile(span.timeline) : ""};
+    if (const Anchor anchor = hasher.NextAnchor(); !anchor.here && with_earlier)
+      notes.earlier = anchor.earlier;
     hasher.Add(wal.Read(start, end));
     run.mark = wal.RecordEnd(end);
-    frames.push_back(run.Next(wal.Read(start, end),
-                              {start == span.begin ? wal.HistoryFile(span.timeline) : ""},
-                              {span.timeline, end, hasher.digest()}));
+    frames.push_back(run.Next(wal.Read(start, end), notes, hasher.point(span.timeline)));
     if (end % kWalSegment == 0) run.Segment(0, 0);
   }
   return frames;

@@ -15,7 +15,8 @@ const Beacon::Plant* Situation::plant() const {
 }
 
 bool Situation::OnBranch() const {
-  return plant() && (outlook.heard->beacon.run == log.run || plant()->cut == log.tip.point);
+  return plant() &&
+         (outlook.heard->beacon.run == log.run || Compare(plant()->cut, log.tip.point) == Kinship::kSame);
 }
 
 }  // namespace pgdiode

@@ -20,6 +20,12 @@ Bytes Ledger::Encode() const {
   out.Time(last_break_time);
   out.Time(last_fork_time);
   out.U64(run);
+  left.Write(out);
+  if (log) {
+    log->furthest.anchor.Write(out);
+    out.U64(log->furthest_run);
+    out.U64(log->proof_from);
+  }
   return bytes;
 }
 
@@ -30,6 +36,12 @@ std::optional<Ledger> Ledger::Parse(ByteView bytes) {
   if (in.U8() != 0) log = Log{in.U64(), in.U64(), LogPoint::Read(in)};
   Ledger ledger{clock,     log,       in.U8() != 0, in.U64(),  in.Span(),
                 in.Time(), in.Text(), in.Time(),    in.Time(), in.U64()};
+  ledger.left = Departure::Read(in);
+  if (ledger.log && !in.rest().empty()) {
+    ledger.log->furthest.anchor = Anchor::Read(in);
+    ledger.log->furthest_run = in.U64();
+    ledger.log->proof_from = in.U64();
+  }
   return in.ok() ? std::optional(std::move(ledger)) : std::nullopt;
 }
 

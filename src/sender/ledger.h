@@ -3,8 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "wire/log_digest.h"
-#include "wire/place.h"
+#include "wire/beacon.h"
 
 namespace pgdiode {
 
@@ -16,8 +15,12 @@ struct Ledger {
 
   struct Log {
     uint64_t system_id = 0;
-    Lsn sent = 0;       // Every wave for the WAL before this has left, and its frames are durable.
-    LogPoint furthest;  // The most that may have left.
+    Lsn sent = 0;            // Every wave for the WAL before this has left, and its frames are durable.
+    LogPoint furthest;       // The most that may have left.
+    RunId furthest_run = 0;  // That first reached it.
+    // WAL read from here on reaches back to a commit before `sent`, if any is known. Zero leaves it to the
+    // slot.
+    Lsn proof_from = 0;
   };
   std::optional<Log> log;  // Nothing before the first frame, or after a break.
 
@@ -28,7 +31,8 @@ struct Ledger {
   std::string last_break;  // Why the log last failed to continue.
   WallTime last_break_time;
   WallTime last_fork_time;
-  RunId run = 0;  // The run being written, whose last frames may be further than `log` says.
+  RunId run = 0;   // The run being written, whose last frames may be further than `log` says.
+  Departure left;  // If the last break was a fork.
 
   Bytes Encode() const;
   static std::optional<Ledger> Parse(ByteView bytes);

@@ -17,10 +17,7 @@ WorkPool& SharedPackers() {
 }
 
 LogCutter::LogCutter(const WalLayout& layout, Lsn from, const LogDigest::Hash& previous, Lsn ship_from)
-    : layout_(layout),
-      ship_from_(ship_from),
-      scanner_(layout, from),
-      hasher_(layout.segment_bytes, from, previous) {
+    : layout_(layout), ship_from_(ship_from), scanner_(layout, from), hasher_(layout, from, previous) {
   CHECK(from <= ship_from);
 }
 
@@ -100,7 +97,8 @@ void LogCutter::Split(Lsn end, size_t target) {
   }
 }
 
-Result<Frame> LogCutter::Cut(RunWriter& writer, const FrameNotes& notes, WallTime time) {
+Result<Frame> LogCutter::Cut(RunWriter& writer, FrameNotes notes, WallTime time) {
+  if (const Anchor anchor = hasher_.NextAnchor(); !anchor.here) notes.earlier = anchor.earlier;
   Lsn end = 0;
   const auto pack_next = [&] {
     std::optional<Ahead> next;
@@ -110,8 +108,7 @@ Result<Frame> LogCutter::Cut(RunWriter& writer, const FrameNotes& notes, WallTim
     }
     end = next ? next->end : ChooseEnd(start(), writer.TargetContent());
     CHECK(end > start());
-    return next && notes == FrameNotes{} ? next->body.get()
-                                         : FrameBody(notes, layout_, start(), Content(start(), end));
+    return next ? next->body.get().With(notes) : FrameBody(notes, layout_, start(), Content(start(), end));
   };
   FrameBody body = pack_next();
   while (!writer.Fits(body)) {

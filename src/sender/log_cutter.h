@@ -29,7 +29,7 @@ class LogCutter {
   bool Full(const RunWriter& writer) const { return !ahead_.empty() || FullFrom(start(), writer); }
   bool Unshipped() const { return Pending() > 0; }
   // Only if Ready() or Full().
-  Result<Frame> Cut(RunWriter& writer, const FrameNotes& notes, WallTime time);
+  Result<Frame> Cut(RunWriter& writer, FrameNotes notes, WallTime time);
 
   // Marks out the next few whole frames. If there are several, `packers` begin on them. Cut() packs whichever
   // they have not begun, so a light load wakes no thread, and a busy pool holds nobody up.
@@ -40,6 +40,8 @@ class LogCutter {
 
   Lsn received() const { return scanner_.position(); }
   Lsn record_end() const { return scanner_.record_end(); }
+  // Up to what has been cut.
+  const LogHasher& hasher() const { return hasher_; }
 
  private:
   struct Ahead {
@@ -62,7 +64,7 @@ class LogCutter {
   Lsn ship_from_;
   Timeline timeline_ = 0;
   RecordScanner scanner_;
-  LogHasher hasher_;  // Up to what has been cut.
+  LogHasher hasher_;
   Bytes pending_;
   size_t taken_ = 0;             // Of `pending_`.
   std::deque<Lsn> record_ends_;  // Beyond what has been cut.

@@ -18,12 +18,14 @@ constexpr FrameLimits kLimits{kMinSymbolSize, 6, 10, 50};
 
 // Frames must be the WAL itself, one after another, with the digest that hashing it in one piece gives.
 void ExpectFramesOf(const WalHistory& wal, Lsn from, const std::vector<Frame>& frames) {
-  LogHasher hasher(wal.layout().segment_bytes, wal.begin(), {});
+  LogHasher hasher(wal.layout(), wal.begin(), {});
   hasher.Add(wal.Read(wal.begin(), from));
   for (const Frame& frame : frames) {
     const FrameHeader& header = frame.header();
     ASSERT_EQ(header.start, hasher.position());
     ASSERT_TRUE(wal.Holds(header.start, frame.Open()->content));
+    const Anchor anchor = hasher.NextAnchor();
+    ASSERT_EQ(frame.Notes()->earlier, anchor.here ? std::nullopt : anchor.earlier);
     hasher.Add(wal.Read(header.start, header.end));
     ASSERT_EQ(header.digest, hasher.digest());
     ASSERT_EQ(header.timeline, SpanHolding(wal.timelines(), header.start).timeline);

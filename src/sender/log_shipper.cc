@@ -11,22 +11,18 @@ namespace {
 // life.
 constexpr Duration kSlotMargin = 5s;
 constexpr Duration kInventoryInterval = 60s;
-constexpr Duration kUnsyncedSpan = 1s;  // Of frames that may have been sent, and then lost to a power cut.
 
 // Where to start reading in order to know the digest at `lsn`.
 Lsn DigestStart(const WalLayout& layout, Lsn lsn) {
   return layout.SegmentStart(lsn - 1) - layout.segment_bytes;
 }
 
-// Mirrors take a frame that is older than this for one of the abandoned history. That is not the time now: a
-// sender with an old ledger finds the same fork again, after an earlier run has shipped the new history.
-WallTime AbandonedAt(const Spool& spool, Lsn furthest, WallTime now) {
-  std::optional<WallTime> last;
-  for (const RunSummary& run : spool.Runs()) {
-    if (!run.facts.is_copy && !run.held.empty() && run.held.rbegin()->upper() == furthest)
-      last = std::max(last, std::optional(run.facts.time));
-  }
-  return last ? std::min(now, *last + kUnsyncedSpan) : now;
+// A position after which the primary has none of the WAL that leads to `point`, to judge by its timelines.
+// It is the point's own if they agree.
+Lsn LeftTimeline(const std::vector<TimelineSpan>& spans, const LogPoint& point) {
+  const auto span = std::find_if(spans.begin(), spans.end(),
+                                 [&](const TimelineSpan& each) { return each.timeline == point.timeline; });
+  return span == spans.end() || span->begin >= point.lsn ? point.lsn - 1 : std::min(span->end, point.lsn);
 }
 
 }  // namespace
@@ -36,6 +32,7 @@ LogShipper::LogShipper(const Shipyard& yard) : yard_(yard) { EndRun(); }
 void LogShipper::EndRun() {
   writer_.reset();
   last_cut_.reset();
+  proofs_.clear();
   sent_.clear();
   const RunId run = yard_.new_run();
   yard_.board.With([&](Board& board) {
@@ -45,17 +42,19 @@ void LogShipper::EndRun() {
   });
 }
 
-tl::unexpected<Error> LogShipper::Break(Cause cause, const std::string& reason, WallTime wall) {
+tl::unexpected<Error> LogShipper::Break(const std::string& reason, WallTime wall,
+                                        std::optional<Lsn> forked_by) {
   EndRun();
   cutter_.reset();
-  reach_ = Reach::kAll;
-  const auto log = yard_.board.Get().ledger.log;
-  const WallTime abandoned_at = log ? AbandonedAt(yard_.spool, log->furthest.lsn, wall) : wall;
+  checks_.clear();
+  reach_ = Reach::kAnchor;
   yard_.board.With([&](Board& board) {
-    board.ledger.log.reset();
-    board.ledger.last_break = reason;
-    board.ledger.last_break_time = wall;
-    if (cause == Cause::kFork) board.ledger.last_fork_time = abandoned_at;
+    Ledger& ledger = board.ledger;
+    ledger.left = forked_by && ledger.log ? Departure{ledger.log->furthest_run, *forked_by} : Departure{};
+    ledger.log.reset();
+    ledger.last_break = reason;
+    ledger.last_break_time = wall;
+    if (forked_by) ledger.last_fork_time = wall;
     board.OweCopy();
   });
   return Fail(Error{reason,
@@ -67,7 +66,6 @@ bool LogShipper::HasRoom() const { return yard_.transmitter.progress(Lane::kLog)
 
 LogShipper::Plan LogShipper::MakePlan(const std::optional<Ledger::Log>& log, const Slot& slot) {
   checks_.clear();
-  proven_ = reach_ == Reach::kAll;
   if (!log) {
     // The first segment only feeds the digest. A base copy always begins in a later one.
     const Lsn from = layout_.SegmentStart(slot.restart_lsn);
@@ -76,17 +74,18 @@ LogShipper::Plan LogShipper::MakePlan(const std::optional<Ledger::Log>& log, con
   const LogPoint& furthest = log->furthest;
   checks_.push_back(furthest);
   if (reach_ == Reach::kLastSegment) {
-    // A standby that was promoted may never have had the segment before. Its hash is then taken on trust,
-    // which is sound only if what can be compared is unique to this history.
-    proven_ = furthest.lsn % layout_.segment_bytes == 0;
+    // A standby that was promoted may never have had the segment before. Its hash is then taken on trust, so
+    // only a commit in this one is proof.
+    checks_.back().anchor = {};
     return {layout_.SegmentStart(furthest.lsn - 1), furthest.digest.previous, furthest.lsn};
   }
   if (last_cut_ && last_cut_->lsn < furthest.lsn) checks_.push_front(*last_cut_);
   const Lsn ship_from = last_cut_ ? last_cut_->lsn : log->sent;
-  return {std::min(layout_.SegmentStart(ship_from) - layout_.segment_bytes,
-                   DigestStart(layout_, checks_.front().lsn)),
-          {},
-          ship_from};
+  Lsn from = std::min(layout_.SegmentStart(ship_from) - layout_.segment_bytes,
+                      DigestStart(layout_, checks_.front().lsn));
+  if (reach_ == Reach::kAnchor)
+    from = std::min(from, log->proof_from != 0 ? log->proof_from : layout_.SegmentStart(slot.restart_lsn));
+  return {from, {}, ship_from};
 }
 
 Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers) {
@@ -97,25 +96,28 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
   layout_ = source.layout();
   if (log && log->system_id != layout_.system_id) {
     return Break(
-        Cause::kFork,
         fmt::format("the primary is a different database cluster: its system identifier is {}, not {}",
                     layout_.system_id, log->system_id),
-        wall);
-  }
-  if (log && source.flushed() < log->furthest.lsn) {
-    return Break(Cause::kFork,
-                 fmt::format("the log has forked: the primary's WAL ends at {}, but WAL up to {} was shipped",
-                             FormatLsn(source.flushed()), FormatLsn(log->furthest.lsn)),
-                 wall);
+        wall, 0);
   }
 
   const std::string history = TRY(source.History(source.timeline()));
   const auto spans = TRY(ParseTimelineHistory(source.timeline(), history));
-  if (log && SpanHolding(spans, log->furthest.lsn - 1).timeline != log->furthest.timeline) {
-    return Break(Cause::kFork,
-                 fmt::format("the log has forked: the primary left timeline {} before {}, which was shipped",
-                             log->furthest.timeline, FormatLsn(log->furthest.lsn)),
-                 wall);
+  if (log) {
+    const LogPoint& furthest = log->furthest;
+    const Lsn left = LeftTimeline(spans, furthest);
+    if (source.flushed() < furthest.lsn) {
+      return Break(
+          fmt::format("the log has forked: the primary's WAL ends at {}, but WAL up to {} was shipped",
+                      FormatLsn(source.flushed()), FormatLsn(furthest.lsn)),
+          wall, std::min(source.flushed(), left) + 1);
+    }
+    if (left < furthest.lsn) {
+      return Break(
+          fmt::format("the log has forked: the primary left timeline {} before {}, which was shipped",
+                      furthest.timeline, FormatLsn(furthest.lsn)),
+          wall, left + 1);
+    }
   }
 
   const Plan plan = MakePlan(log, TRY(source.EnsureSlot()));
@@ -124,9 +126,8 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
     writer_.emplace(yard_.board.With([&](Board& b) { return b.log_start = plan.ship_from, b.log_run; }),
                     yard_.transmitter.limits(), yard_.signer);
   }
-  if (log && source.timeline() > log->furthest.timeline) proven_ = true;
   cutter_.emplace(layout_, plan.from, plan.previous, plan.ship_from);
-  checker_.emplace(layout_.segment_bytes, plan.from, plan.previous);
+  checker_.emplace(layout_, plan.from, plan.previous);
 
   yard_.board.With([&](Board& b) {
     b.timeline = source.timeline();
@@ -153,9 +154,14 @@ Result<> LogShipper::Check(ByteView wal, WallTime wall) {
     checker_->Add(wal.first(size));
     wal = wal.subspan(size);
     if (checker_->position() < check.lsn) break;
-    if (checker_->digest() != check.digest) {
-      return Break(Cause::kFork,
-                   fmt::format("the log has forked: the primary's WAL before {} is not what was shipped",
+    const Kinship kinship = Compare(checker_->point(timeline_), check);
+    if (kinship == Kinship::kDiffers) {
+      return Break(fmt::format("the log has forked: the primary's WAL before {} is not what was shipped",
+                               FormatLsn(check.lsn)),
+                   wall, check.lsn);
+    }
+    if (kinship == Kinship::kUnproven) {
+      return Break(fmt::format("the log has a gap: no commit is left before {} to prove it the same WAL",
                                FormatLsn(check.lsn)),
                    wall);
     }
@@ -170,30 +176,20 @@ Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant n
                 "check the disk");
   }
   if (event.kind == StreamEvent::Kind::kData) {
-    const Lsn compared_to = checks_.empty() ? 0 : checks_.back().lsn;
     TRY(Check(event.bytes, wall));
-    TRY(cutter_->Add(timeline_, event.bytes, [&](const WalRecord& record) {
-      yard_.NoteRecord(record);
-      // Commits and aborts carry the time, in microseconds.
-      proven_ |= record.rmid == RecordHeader::kTransaction && record.end <= compared_to;
-    }));
-    if (checks_.empty() && !proven_) {
-      cutter_.reset();
-      return Fail(Error{"too little WAL is left to compare", {}, kWalRemoved});
-    }
+    TRY(cutter_->Add(timeline_, event.bytes, [&](const WalRecord& record) { yard_.NoteRecord(record); }));
   }
   const bool switching = event.kind == StreamEvent::Kind::kTimelineEnd;
   const size_t waits = switching ? SIZE_MAX : event.kind == StreamEvent::Kind::kIdle ? 1 : 0;
   TRY(CutFrames(switching || now >= CutDue(), waits, now, wall));
   if (switching) {
-    if (cutter_->Unshipped())
-      return Break(Cause::kFork, fmt::format("timeline {} ends inside a record", timeline_), wall);
+    if (cutter_->Unshipped()) return Break(fmt::format("timeline {} ends inside a record", timeline_), wall);
     TRY(Stream(source, event.next_timeline, event.next_start));
   }
   if (checks_.empty()) {
-    reach_ = Reach::kAll;
+    reach_ = Reach::kAnchor;
     Publish(source, event.server_end);
-    MoveSlot(source, now);
+    MoveSlot(source, event.server_end, now);
   }
   return {};
 }
@@ -226,17 +222,26 @@ Result<> LogShipper::CutFrames(bool everything, size_t waits, Instant now, WallT
       cutter_.reset();
       return shipped;
     }
-    cut_at_ = now;
-    last_cut_ = frame.header().point();
-    yard_.board.With([&](Board& board) {
-      // Mirrors take a frame that is older than the last fork for one of the abandoned history.
-      board.ledger.last_fork_time = std::min(board.ledger.last_fork_time, wall);
-      auto& log = board.ledger.log;
-      if (!log) log = {layout_.system_id, board.log_start};
-      if (last_cut_->lsn > log->furthest.lsn) log->furthest = *last_cut_;
-    });
+    NoteCut(now);
   }
   return {};
+}
+
+void LogShipper::NoteCut(Instant now) {
+  const LogHasher& hasher = cutter_->hasher();
+  cut_at_ = now;
+  last_cut_ = hasher.point(timeline_);
+  const Lsn proof_from =
+      std::min(DigestStart(layout_, last_cut_->lsn), hasher.anchor_segment().value_or(UINT64_MAX));
+  if (proofs_.empty() || proofs_.back().second != proof_from)
+    proofs_.emplace_back(last_cut_->lsn, proof_from);
+  yard_.board.With([&](Board& board) {
+    auto& log = board.ledger.log;
+    if (!log) log = {layout_.system_id, board.log_start};
+    if (last_cut_->lsn <= log->furthest.lsn) return;
+    log->furthest = *last_cut_;
+    log->furthest_run = writer_->run();
+  });
 }
 
 void LogShipper::Publish(const LogSource& source, Lsn server_end) {
@@ -252,11 +257,21 @@ void LogShipper::Publish(const LogSource& source, Lsn server_end) {
   });
 }
 
-void LogShipper::MoveSlot(LogSource& source, Instant now) {
-  const Lsn durable = yard_.board.With([](const Board& board) { return board.log_durable; });
-  if (durable != 0 && (sent_.empty() || sent_.back().second != durable)) sent_.emplace_back(now, durable);
-  for (; !sent_.empty() && now - sent_.front().first >= kSlotMargin; sent_.pop_front()) {
-    source.Keep(DigestStart(layout_, sent_.front().second));
+void LogShipper::MoveSlot(LogSource& source, Lsn server_end, Instant now) {
+  const uint64_t limit = yard_.board.With([&](Board& board) {
+    if (board.log_durable == 0) return board.slot_limit_bytes;
+    Lsn& proof_from = board.ledger.log->proof_from;
+    for (; !proofs_.empty() && proofs_.front().first <= board.log_durable; proofs_.pop_front())
+      proof_from = proofs_.front().second;
+    if (sent_.empty() || sent_.back().lsn != board.log_durable)
+      sent_.push_back({now, board.log_durable, proof_from});
+    return board.slot_limit_bytes;
+  });
+  for (; !sent_.empty() && now - sent_.front().at >= kSlotMargin; sent_.pop_front()) {
+    const Sent& sent = sent_.front();
+    // One huge transaction must not cost the slot. Without its anchor, the log breaks only if it reconnects.
+    const bool crowded = limit > 0 && server_end > sent.proof_from + limit / 2;
+    source.Keep(crowded ? DigestStart(layout_, sent.lsn) : sent.proof_from);
   }
 }
 
@@ -269,10 +284,12 @@ Error LogShipper::Detach(Error error, Instant now, WallTime wall) {
   if (error.code != kWalRemoved || !log) return error;
 
   // A slot that is lost in mid-stream may have left all that we need, so only a failed comparison counts.
-  if (checks_.empty() && proven_) return error;
-  if (std::exchange(reach_, Reach::kLastSegment) == Reach::kAll) return {error.message, {}, kRetry};
-  return Break(Cause::kGap,
-               fmt::format("the log has a gap: the primary no longer has the WAL around {}",
+  if (checks_.empty()) return error;
+  if (reach_ != Reach::kLastSegment) {
+    reach_ = reach_ == Reach::kAnchor ? Reach::kDigest : Reach::kLastSegment;
+    return {error.message, {}, kRetry};
+  }
+  return Break(fmt::format("the log has a gap: the primary no longer has the WAL around {}",
                            FormatLsn(log->furthest.lsn)),
                wall)
       .value();

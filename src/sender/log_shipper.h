@@ -11,9 +11,9 @@ namespace pgdiode {
 // Turns the primary's WAL into frames, across reconnections, restarts and failovers.
 //
 // One run is one history. So on every connection it reads again the WAL that leads up to what was shipped,
-// and goes on in the same run only if the digest agrees. If the primary contradicts what was shipped, or no
-// longer has the WAL to continue it, that is a break: a new run begins from the slot, and a base copy is
-// owed. For one thread at a time.
+// back to a commit, and goes on only if that proves the same. If the primary contradicts what was shipped, or
+// no longer has the WAL to prove and continue it, that is a break: a new run begins from the slot, and a base
+// copy is owed. For one thread at a time.
 class LogShipper {
  public:
   explicit LogShipper(const Shipyard& yard);
@@ -49,11 +49,12 @@ class LogShipper {
   Instant CutDue() const;
   // Waits for up to `waits` frames that are still being packed.
   Result<> CutFrames(bool everything, size_t waits, Instant now, WallTime wall);
+  void NoteCut(Instant now);
   void Publish(const LogSource& source, Lsn server_end);
-  void MoveSlot(LogSource& source, Instant now);
+  void MoveSlot(LogSource& source, Lsn server_end, Instant now);
   void EndRun();
-  enum class Cause { kGap, kFork };
-  tl::unexpected<Error> Break(Cause cause, const std::string& reason, WallTime wall);
+  // `forked_by` is a position before which the primary is proven to differ from what was shipped.
+  tl::unexpected<Error> Break(const std::string& reason, WallTime wall, std::optional<Lsn> forked_by = {});
 
   const Shipyard& yard_;
 
@@ -63,10 +64,17 @@ class LogShipper {
   std::string noted_inventory_;
   Instant noted_at_;
   Instant cut_at_;
-  std::deque<std::pair<Instant, Lsn>> sent_;  // What the ledger on disk has said lately.
+  std::deque<std::pair<Lsn, Lsn>>
+      proofs_;  // Ends of frames at which Ledger::Log::proof_from changes, and to what.
+  struct Sent {
+    Instant at;
+    Lsn lsn = 0;
+    Lsn proof_from = 0;
+  };
+  std::deque<Sent> sent_;  // What the ledger on disk has said lately.
 
   // How much of the WAL that we would like to read again the primary has turned out to have.
-  enum class Reach { kAll, kLastSegment } reach_ = Reach::kAll;
+  enum class Reach { kAnchor, kDigest, kLastSegment } reach_ = Reach::kAnchor;
 
   // The connection.
   WorkPool* packers_ = nullptr;
@@ -76,7 +84,6 @@ class LogShipper {
   std::optional<LogCutter> cutter_;
   std::optional<LogHasher> checker_;
   std::deque<LogPoint> checks_;  // Shipped points that the stream has yet to pass.
-  bool proven_ = false;          // Whether a match at the last of them rules out a fork.
 };
 
 }  // namespace pgdiode

@@ -31,7 +31,11 @@ Result<std::unique_ptr<Sender>> Sender::Open(Disk& disk, const SenderSettings& s
   if (const Intervals held = spool->Held(ledger.run); ledger.log && !held.empty()) {
     Spool::Cursor cursor;
     const auto last = TRY(spool->Read(ledger.run, held.rbegin()->upper() - 1, cursor));
-    if (last && last->header().end > ledger.log->furthest.lsn) ledger.log->furthest = last->header().point();
+    if (last && last->header().end > ledger.log->furthest.lsn) {
+      ledger.log->furthest = last->header().point();
+      ledger.log->furthest.anchor.earlier = TRY(last->Notes()).earlier;
+      ledger.log->furthest_run = ledger.run;
+    }
   }
   for (const RunSummary& run : spool->Runs()) {
     // The spool clock must not fall behind its stamps, even if the ledger is lost.
@@ -113,6 +117,7 @@ Beacon Sender::Describe(Instant now, WallTime wall) {
                 .spool_bytes = spool_->bytes(),
                 .trouble = troubles_.Text(),
                 .forked_at = board.ledger.last_fork_time,
+                .left = board.ledger.left,
                 .limits = {static_cast<uint64_t>(settings_.budget.bytes_per_second),
                            static_cast<uint32_t>(std::lround(settings_.budget.loss * 1e6)),
                            settings_.budget.burst, settings_.quota},

@@ -173,14 +173,77 @@ TEST_F(SenderTest, ARestoredPrimaryThatHasOvertakenTheLogIsAFork) {
   EXPECT_EQ(sender->yard().spool.Held(run).rbegin()->upper(), shipped);
 }
 
-TEST_F(SenderTest, AForkIsDatedByTheAbandonedLogHoweverLateItIsFound) {
+TEST_F(SenderTest, AForkIsToldByTheFirstWalThatIsKnownToBeAbandoned) {
   const FakePlant::Image image = plant.Snapshot();
   plant.Fill(2000);
   Run(2s);
-  wall += 1h;
+  const RunId run = Describe().run;
   plant.Restore(image);
   Run(2s);
-  EXPECT_EQ(Describe().forked_at, kNoon + 1s);
+  Restart();
+  EXPECT_EQ(Describe().left, (Departure{run, plant.flushed() + 1}));
+}
+
+TEST_F(SenderTest, AForkIsFoundBehindAnIdenticalImport) {
+  const FakePlant::Image image = plant.Snapshot();
+  const auto live = [&] {
+    plant.Restore(image);
+    plant.Commit();
+    return plant.Import(5 * kWalSegment);
+  };
+  const Lsn shipped = live();
+  Run(10s);
+  const RunId run = Describe().run;
+  disk.CutPower();
+  Restart();
+  ASSERT_EQ(live(), shipped);
+  plant.Commit();
+  Run(2s);
+  EXPECT_THAT(ledger().last_break, HasSubstr("the log has forked"));
+  EXPECT_EQ(Describe().left, (Departure{run, shipped}));
+}
+
+TEST_F(SenderTest, TheSlotKeepsTheLastCommitSoThatARestartInAnImportIsNoBreak) {
+  const Lsn anchor = plant.layout().SegmentStart(plant.Commit());
+  plant.Import(5 * kWalSegment);
+  Run(10s);
+  EXPECT_EQ(plant.slot(), anchor);
+  plant.Checkpoint();
+  Restart();
+  Run(1s);
+  EXPECT_EQ(ledger().last_break, "");
+  EXPECT_EQ(Compare(Describe().plant->cut, plant.wal().PointAt(plant.flushed())), Kinship::kSame);
+  plant.Commit();
+  Run(10s);
+  EXPECT_EQ(plant.slot(), plant.layout().SegmentStart(plant.flushed()) - kWalSegment);
+}
+
+TEST_F(SenderTest, AnImportThatWouldCostTheSlotCostsOnlyTheProof) {
+  constexpr uint64_t kLimit = 6 * kWalSegment;
+  sender->NotePlant("{}", 0, kLimit);
+  for (int step = 0; step < 10; ++step) {
+    plant.Import(kWalSegment);
+    Run(7s);
+    plant.Checkpoint(kLimit);
+  }
+  Run(1s);
+  EXPECT_EQ(ledger().last_break, "");
+  plant.DropConnections();
+  Run(1s);
+  EXPECT_THAT(ledger().last_break, HasSubstr("the log has a gap: no commit is left"));
+  EXPECT_EQ(Describe().left, Departure{});
+}
+
+TEST_F(SenderTest, AStandbyWithOnlyTheLastSegmentIsBelievedOnlyIfThatHoldsACommit) {
+  for (const bool commit : {true, false}) {
+    plant.Fill(kWalSegment);
+    plant.SwitchSegment();
+    commit ? plant.Commit() : plant.Import(100);
+    Run(2s);
+    plant.Failover(plant.flushed(), plant.flushed());
+    Run(2s);
+    EXPECT_EQ(ledger().last_break.empty(), commit) << ledger().last_break;
+  }
 }
 
 TEST_F(SenderTest, ALostSlotWithRecycledWalIsAGap) {

@@ -15,8 +15,34 @@ constexpr size_t kPiece = 1 << 20;
 std::string HistoryName(Timeline timeline) { return fmt::format("{:08X}.history", timeline); }
 
 struct WalDirectory {
+  Disk& disk;
+  Path directory;
   WalLayout layout;
   std::vector<TimelineSpan> spans;
+
+  // The segment in which a timeline begins has all its bytes under the new timeline's name.
+  Path PathOf(Lsn start) const {
+    return directory / layout.FileName(SpanHolding(spans, start + layout.segment_bytes - 1).timeline, start);
+  }
+
+  Result<std::string> Read(Lsn start) const {
+    const Path path = PathOf(start);
+    if (!disk.Exists(path))
+      return Fail(path.string() + " is missing", "the range's WAL files are needed, and the one before them");
+    std::string segment = TRY(disk.ReadFile(path, layout.segment_bytes));
+    if (segment.size() != layout.segment_bytes)
+      return Fail(path.string() + " is cut short", "copy it again, uncompressed");
+    return segment;
+  }
+
+  // The last segment before `start` that holds a commit, or else the first of those that lead up to it.
+  Result<Lsn> AnchorSegment(Lsn start) const {
+    for (Lsn at = start - layout.segment_bytes;; at -= layout.segment_bytes) {
+      LogHasher hasher(layout, at, {});
+      hasher.Add(AsBytes(TRY(Read(at))));
+      if (hasher.anchor_segment() || at == 0 || !disk.Exists(PathOf(at - layout.segment_bytes))) return at;
+    }
+  }
 };
 
 Result<WalDirectory> Survey(Disk& disk, const Path& directory) {
@@ -40,7 +66,7 @@ Result<WalDirectory> Survey(Disk& disk, const Path& directory) {
   if (!layout)
     return Fail(directory.string() + " holds no WAL segments", "give a directory of uncompressed WAL files");
   const std::string history = newest == 1 ? "" : TRY(disk.ReadFile(directory / HistoryName(newest)));
-  return WalDirectory{*layout, TRY(ParseTimelineHistory(newest, history))};
+  return WalDirectory{disk, directory, *layout, TRY(ParseTimelineHistory(newest, history))};
 }
 
 }  // namespace
@@ -51,23 +77,14 @@ Result<> FrameWalFiles(Disk& disk, const Path& directory, const Interval& range,
   const WalLayout& layout = wal.layout;
   const Lsn start = layout.SegmentStart(range.lower());
   if (start < 2 * Lsn{layout.segment_bytes}) return Fail("pgdiode never ships a cluster's first WAL segment");
-  LogCutter cutter(layout, start - layout.segment_bytes, {}, start);
+  LogCutter cutter(layout, TRY(wal.AnchorSegment(start)), {}, start);
   Timeline noted = 0;
   std::string segment;
   while (cutter.record_end() < range.upper()) {
     const Lsn at = cutter.received();
     const TimelineSpan span = SpanHolding(wal.spans, at);
     const Lsn segment_end = layout.SegmentStart(at) + layout.segment_bytes;
-    if (at % layout.segment_bytes == 0) {
-      // The segment in which a timeline begins has all its bytes under the new timeline's name.
-      const Path path = directory / layout.FileName(SpanHolding(wal.spans, segment_end - 1).timeline, at);
-      if (!disk.Exists(path))
-        return Fail(path.string() + " is missing",
-                    "the range's WAL files are needed, and the one before them");
-      segment = TRY(disk.ReadFile(path, layout.segment_bytes));
-      if (segment.size() != layout.segment_bytes)
-        return Fail(path.string() + " is cut short", "copy it again, uncompressed");
-    }
+    if (at % layout.segment_bytes == 0) segment = TRY(wal.Read(at));
     // Past the range, go gently: only the record that spans its end is wanted, and the WAL may end soon
     // after.
     const Lsn goal = at < range.upper() ? std::min(range.upper(), at + kPiece) : at + 8 - at % 8;

@@ -25,6 +25,15 @@ Intervals Coarsened(const Intervals& held, uint64_t turn) {
 
 }  // namespace
 
+void Departure::Write(ByteWriter& out) const {
+  out.U64(run);
+  out.U64(lsn);
+}
+
+Departure Departure::Read(ByteReader& in) {
+  return in.rest().empty() ? Departure{} : Departure{in.U64(), in.U64()};
+}
+
 Bytes Beacon::Sign(const Signer& signer) const {
   Bytes bytes;
   ByteWriter out(bytes);
@@ -59,7 +68,13 @@ Bytes Beacon::Sign(const Signer& signer) const {
   out.Span(limits.burst);
   out.U64(limits.spool_quota_bytes);
   out.U64(backlog_bytes);
-  out.Text(trouble.substr(0, kMinSymbolSize - kSignatureSize - sizeof(uint32_t) - bytes.size()));
+  Bytes tail;
+  ByteWriter after(tail);
+  (plant ? plant->cut.anchor : Anchor{}).Write(after);
+  left.Write(after);
+  out.Text(
+      trouble.substr(0, kMinSymbolSize - kSignatureSize - sizeof(uint32_t) - bytes.size() - tail.size()));
+  out.Raw(tail);
   signer.Sign(kPurpose, bytes);
   return bytes;
 }
@@ -82,6 +97,9 @@ std::optional<Beacon> Beacon::Parse(ByteView bytes, const Verifier& verifier) {
   beacon.limits = {in.U64(), in.U32(), in.Span(), in.U64()};
   beacon.backlog_bytes = in.U64();
   beacon.trouble = in.Text();
+  const Anchor anchor = Anchor::Read(in);
+  if (beacon.plant) beacon.plant->cut.anchor = anchor;
+  beacon.left = Departure::Read(in);
   return in.ok() ? std::optional(std::move(beacon)) : std::nullopt;
 }
 

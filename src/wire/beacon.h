@@ -11,6 +11,17 @@
 
 namespace pgdiode {
 
+// Proof of a fork: the primary does not have the WAL that `run` has before `lsn`. No run means none is known.
+struct Departure {
+  RunId run = 0;
+  Lsn lsn = 0;
+
+  void Write(ByteWriter& out) const;
+  // None if no bytes are left.
+  static Departure Read(ByteReader& in);
+  bool operator==(const Departure&) const = default;
+};
+
 struct Beacon {
   RunId run = 0;          // The run that carries the log now.
   uint64_t sequence = 0;  // Orders the beacons of one run.
@@ -48,7 +59,8 @@ struct Beacon {
   uint64_t spool_bytes = 0;
   std::string trouble;  // Empty when all is well.
 
-  WallTime forked_at;  // Just after the last frame of a log that the sender found the primary to have left.
+  WallTime forked_at;  // When the sender last found a fork.
+  Departure left;
 
   // How the sender is set up, which the corporate side has no other way to learn.
   struct Limits {

@@ -24,6 +24,7 @@ Bytes PackNotes(const FrameNotes& notes) {
   out.U32(notes.page_bytes);
   out.U64(notes.log_run);
   out.U64(notes.consistent_at);
+  if (notes.earlier) out.Raw(*notes.earlier);
   Bytes packed;
   ByteWriter(packed).U32(plain.size());
   ByteWriter(packed).Raw(PackPlain(plain));
@@ -38,6 +39,7 @@ Result<FrameNotes> UnpackNotes(ByteView packed) {
   const Bytes plain = TRY(UnpackWal(sized.rest(), 0, size));
   ByteReader in(plain);
   FrameNotes notes{in.Text(), in.Text(), in.U32(), in.U32(), in.U64(), in.U64()};
+  if (!in.rest().empty()) in.Into(notes.earlier.emplace());
   if (!in.ok()) return Fail("a frame's notes are cut short");
   return notes;
 }
@@ -84,6 +86,12 @@ FrameBody::FrameBody(const FrameNotes& notes, size_t content_size, ByteView pack
   ByteWriter out(bytes_);
   out.Sized(PackNotes(notes));
   out.Raw(packed);
+}
+
+FrameBody FrameBody::With(const FrameNotes& notes) const {
+  ByteReader in(bytes_);
+  in.Sized();
+  return {notes, content_size_, in.rest()};
 }
 
 uint32_t FrameBody::Symbols(uint32_t symbol_size) const {
@@ -138,12 +146,16 @@ Bytes Frame::Padded() const {
   return padded;
 }
 
+ByteView Frame::body() const { return bytes().subspan(kHeaderSize, bytes_.size() - kOverhead); }
+
 Result<Frame::Opened> Frame::Open() const {
-  ByteReader body(bytes().subspan(kHeaderSize, bytes_.size() - kOverhead));
+  ByteReader in(body());
   Opened opened;
-  opened.notes = TRY(UnpackNotes(body.Sized()));
-  opened.content = TRY(UnpackWal(body.rest(), header_.start, header_.end - header_.start));
+  opened.notes = TRY(UnpackNotes(in.Sized()));
+  opened.content = TRY(UnpackWal(in.rest(), header_.start, header_.end - header_.start));
   return opened;
 }
+
+Result<FrameNotes> Frame::Notes() const { return UnpackNotes(ByteReader(body()).Sized()); }
 
 }  // namespace pgdiode

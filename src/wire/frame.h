@@ -44,6 +44,8 @@ struct FrameNotes {
   uint32_t page_bytes = 0;
   RunId log_run = 0;
   Lsn consistent_at = 0;  // In a copy's last frame.
+  // Anchor::earlier, in a WAL frame with no commit before it in its segment.
+  std::optional<LogDigest::Hash> earlier;
 
   bool operator==(const FrameNotes&) const = default;
 };
@@ -54,6 +56,8 @@ class FrameBody {
   FrameBody(const FrameNotes& notes, ByteView content);
   // WAL packs far smaller when its structure is known.
   FrameBody(const FrameNotes& notes, const WalLayout& layout, Lsn start, ByteView wal);
+  // The same content, which is not packed again.
+  FrameBody With(const FrameNotes& notes) const;
   // The symbols that the whole frame will take.
   uint32_t Symbols(uint32_t symbol_size) const;
   ByteView bytes() const { return bytes_; }
@@ -92,9 +96,12 @@ class Frame {
     Bytes content;
   };
   Result<Opened> Open() const;
+  Result<FrameNotes> Notes() const;
 
  private:
   Frame(const FrameHeader& header, Bytes bytes) : header_(header), bytes_(std::move(bytes)) {}
+
+  ByteView body() const;
 
   FrameHeader header_;
   Bytes bytes_;

@@ -72,7 +72,7 @@ RC_GTEST_PROP(LogDigestTest, DoesNotDependOnCuts, (const std::vector<uint8_t>& c
     return half;
   };
   const LogDigest::Hash before{9};
-  LogHasher hasher(kSegment, 0, before);
+  LogHasher hasher({.segment_bytes = kSegment}, 0, before);
   for (const size_t cut : cuts) {
     hasher.Add(ByteView(wal).subspan(hasher.position(), cut));
     const size_t end = hasher.position();

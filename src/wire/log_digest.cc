@@ -1,6 +1,31 @@
 #include "wire/log_digest.h"
 
 namespace pgdiode {
+namespace {
+
+constexpr uint8_t kHere = 1;
+constexpr uint8_t kHasEarlier = 2;
+
+LogDigest::Hash FirstHalf(const Sha256& hash) {
+  LogDigest::Hash half{};
+  const Sha256::Value full = hash.value();
+  ByteReader(full).Into(half);
+  return half;
+}
+
+}  // namespace
+
+void Anchor::Write(ByteWriter& out) const {
+  out.U8((here ? kHere : 0) | (earlier ? kHasEarlier : 0));
+  if (earlier) out.Raw(*earlier);
+}
+
+Anchor Anchor::Read(ByteReader& in) {
+  const uint8_t flags = in.rest().empty() ? 0 : in.U8();
+  Anchor anchor{(flags & kHere) != 0};
+  if (flags & kHasEarlier) in.Into(anchor.earlier.emplace());
+  return anchor;
+}
 
 void LogPoint::Write(ByteWriter& out) const {
   out.U32(timeline);
@@ -16,33 +41,73 @@ LogPoint LogPoint::Read(ByteReader& in) {
   return point;
 }
 
-LogHasher::LogHasher(uint32_t segment_bytes, Lsn start, const LogDigest::Hash& previous)
-    : segment_bytes_(segment_bytes),
+Kinship Compare(const LogPoint& a, const LogPoint& b) {
+  if (a.lsn != b.lsn || a.timeline == 0 || b.timeline == 0) return Kinship::kUnproven;
+  const bool both_reach = a.anchor.earlier && b.anchor.earlier;
+  if (a.timeline != b.timeline || a.digest != b.digest ||
+      (both_reach && a.anchor.earlier != b.anchor.earlier))
+    return Kinship::kDiffers;
+  const auto within_digest = [](const Anchor& anchor) {
+    return anchor.here || anchor.earlier == LogDigest::Hash{};
+  };
+  return both_reach || within_digest(a.anchor) || within_digest(b.anchor) ? Kinship::kSame
+                                                                          : Kinship::kUnproven;
+}
+
+bool EndsTransaction(uint8_t rmid, uint8_t info) {
+  // From access/xact.h.
+  constexpr uint8_t kOperationMask = 0x70;
+  constexpr uint8_t kCommit = 0x00, kAbort = 0x20, kCommitPrepared = 0x30, kAbortPrepared = 0x40;
+  const uint8_t operation = info & kOperationMask;
+  return rmid == RecordHeader::kTransaction && (operation == kCommit || operation == kAbort ||
+                                                operation == kCommitPrepared || operation == kAbortPrepared);
+}
+
+LogHasher::LogHasher(const WalLayout& layout, Lsn start, const LogDigest::Hash& previous)
+    : layout_(layout),
       position_(start),
-      segment_end_(start + segment_bytes),
-      previous_(previous) {
-  CHECK(start % segment_bytes == 0);
+      segment_end_(start + layout.segment_bytes),
+      previous_(previous),
+      scanner_(layout, start) {
+  CHECK(start == layout.SegmentStart(start));
 }
 
 void LogHasher::Add(ByteView wal) {
   while (!wal.empty()) {
     if (position_ == segment_end_) {
-      previous_ = digest().current;
+      anchor_ = NextAnchor();
+      previous_ = FirstHalf(current_);
       current_ = Sha256();
-      segment_end_ += segment_bytes_;
+      scanner_ = RecordScanner(layout_, position_);
+      segment_end_ += layout_.segment_bytes;
     }
-    const size_t size = std::min<uint64_t>(wal.size(), segment_end_ - position_);
-    current_.Add(wal.first(size));
-    position_ += size;
-    wal = wal.subspan(size);
+    const ByteView part = wal.first(std::min<uint64_t>(wal.size(), segment_end_ - position_));
+    current_.Add(part);
+    if (!anchor_.here) {
+      // Bytes that are not WAL hold no commit.
+      std::ignore = scanner_.Feed(
+          part, [&](const WalRecord& record) { anchor_.here |= EndsTransaction(record.rmid, record.info); });
+      if (anchor_.here) anchor_segment_ = layout_.SegmentStart(position_);
+    }
+    position_ += part.size();
+    wal = wal.subspan(part.size());
   }
 }
 
-LogDigest LogHasher::digest() const {
-  LogDigest digest{previous_};
-  const Sha256::Value full = current_.value();
-  ByteReader(full).Into(digest.current);
-  return digest;
+void LogHasher::Learn(const std::optional<LogDigest::Hash>& earlier) {
+  if (!anchor_.earlier) anchor_.earlier = earlier;
+}
+
+LogDigest LogHasher::digest() const { return {previous_, FirstHalf(current_)}; }
+
+Anchor LogHasher::NextAnchor() const {
+  if (position_ < segment_end_) return anchor_;
+  if (anchor_.here) return {.earlier = LogDigest::Hash{}};
+  if (!anchor_.earlier) return {};
+  Sha256 chain;
+  chain.Add(*anchor_.earlier);
+  chain.Add(previous_);
+  return {.earlier = FirstHalf(chain)};
 }
 
 }  // namespace pgdiode

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "crypto/sha256.h"
-#include "wal/lsn.h"
+#include "wal/record_scanner.h"
 
 namespace pgdiode {
 
@@ -18,34 +19,75 @@ struct LogDigest {
   bool operator==(const LogDigest&) const = default;
 };
 
-// A position on one particular history of the plant.
+// Two histories can share any length of WAL, but no commit or abort record that was written after they
+// parted: it bears the time in microseconds. This carries a digest back to the last such record. Only one
+// that begins and ends in one segment counts, so that the result does not depend on where reading began.
+struct Anchor {
+  bool here = false;  // This segment is known to hold one before the position.
+  // Zeros if the segment before holds one. Otherwise the hash of that segment's `earlier` and `previous`.
+  // Unknown to whoever began reading after the record.
+  std::optional<LogDigest::Hash> earlier;
+
+  bool known() const { return here || earlier; }
+
+  void Write(ByteWriter& out) const;
+  // Unknown if no bytes are left.
+  static Anchor Read(ByteReader& in);
+  bool operator==(const Anchor&) const = default;
+};
+
+// A position on one particular history of the plant. Only Compare() says whether two are on the same.
 struct LogPoint {
   Timeline timeline = 0;  // Of the last byte before `lsn`.
   Lsn lsn = 0;
   LogDigest digest;
+  Anchor anchor;
 
+  // Without the anchor, which each format keeps apart.
   void Write(ByteWriter& out) const;
   static LogPoint Read(ByteReader& in);
   bool operator==(const LogPoint&) const = default;
 };
 
-// Computes the digest as WAL goes by.
+enum class Kinship {
+  kSame,      // All WAL before them is the same.
+  kDiffers,   // They are two histories.
+  kUnproven,  // They agree as far back as can be compared, but that holds no commit. Or they are not at one
+              // place.
+};
+
+Kinship Compare(const LogPoint& a, const LogPoint& b);
+
+// Whether a record is a commit or an abort, of a prepared transaction or not.
+bool EndsTransaction(uint8_t rmid, uint8_t info);
+
+// Computes the digest and its anchor as WAL goes by.
 class LogHasher {
  public:
   // `start` is the first byte of a WAL segment, and `previous` is the hash of the segment before it.
-  LogHasher(uint32_t segment_bytes, Lsn start, const LogDigest::Hash& previous);
+  LogHasher(const WalLayout& layout, Lsn start, const LogDigest::Hash& previous);
 
   void Add(ByteView wal);
+  // Takes the word of a frame of this history, whose end has just been added.
+  void Learn(const std::optional<LogDigest::Hash>& earlier);
 
   Lsn position() const { return position_; }
   LogDigest digest() const;
+  LogPoint point(Timeline timeline) const { return {timeline, position_, digest(), anchor_}; }
+  // The anchor as of the next byte, which may begin a segment.
+  Anchor NextAnchor() const;
+  // Where the last segment with a commit begins, if one has gone by.
+  std::optional<Lsn> anchor_segment() const { return anchor_segment_; }
 
  private:
-  uint32_t segment_bytes_;
+  WalLayout layout_;
   Lsn position_;
   Lsn segment_end_;
   LogDigest::Hash previous_;
   Sha256 current_;
+  RecordScanner scanner_;  // Of this segment, up to its first commit.
+  Anchor anchor_;
+  std::optional<Lsn> anchor_segment_;
 };
 
 }  // namespace pgdiode

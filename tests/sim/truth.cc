@@ -38,16 +38,15 @@ bool Truth::ForkedSince(const Moment& moment) const {
 }
 
 std::optional<Moment> Truth::Locate(const LogPoint& point) const {
+  std::optional<Moment> alike;
   for (size_t history = plant_.histories().size(); history-- > 0;) {
     const WalHistory& wal = plant_.histories()[history];
     if (point.lsn > wal.end()) continue;
-    const uint32_t segment = wal.layout().segment_bytes;
-    const Lsn from = std::max(wal.begin(), wal.layout().SegmentStart(point.lsn - 1) - segment);
-    LogHasher hasher(segment, from, {});
-    hasher.Add(wal.Read(from, point.lsn));
-    if (hasher.digest() == point.digest) return Moment{history, point.lsn};
+    const Kinship kinship = Compare(wal.PointAt(point.lsn), point);
+    if (kinship == Kinship::kSame) return Moment{history, point.lsn};
+    if (kinship == Kinship::kUnproven && !alike) alike = Moment{history, point.lsn};
   }
-  return std::nullopt;
+  return alike;
 }
 
 }  // namespace pgdiode::sim

@@ -30,7 +30,7 @@ class Truth {
   bool Abandoned(const Moment& moment) const;
   // Whether the plant has forked, at any position, since it passed `moment`.
   bool ForkedSince(const Moment& moment) const;
-  // The newest history that has this digest at this position.
+  // The newest history that is proven to have this point, or else the newest that may.
   std::optional<Moment> Locate(const LogPoint& point) const;
 
   struct Backup {
