@@ -3,24 +3,28 @@
 namespace pgdiode {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kVersion = 2;
 constexpr size_t kMaxNameSize = 256;
 // Far beyond the loss budget a run can have a hole in every other frame. The lowest ones hold up the mirrors.
 constexpr size_t kMaxIntervals = 256;
 
 enum RequestType : uint8_t { kDescribe = 1, kFetch = 2, kStore = 3, kSeed = 4 };
 
-void WriteShown(ByteWriter& out, const std::optional<Shown>& shown) {
-  out.U8(shown ? 1 + shown->restored : 0);
-  if (shown) shown->Write(out);
+void WriteTestimony(ByteWriter& out, const std::optional<Testimony>& testimony) {
+  out.U8(testimony ? 1 + testimony->first_hand.has_value() : 0);
+  if (!testimony) return;
+  testimony->shown.Write(out);
+  if (!testimony->first_hand) return;
+  testimony->first_hand->served.Write(out);
+  out.U32(testimony->first_hand->receivers);
 }
 
-std::optional<Shown> ReadShown(ByteReader& in) {
+std::optional<Testimony> ReadTestimony(ByteReader& in) {
   const uint8_t kind = in.U8();
   if (kind == 0) return std::nullopt;
-  Shown shown = Shown::Read(in);
-  shown.restored = kind == 2;
-  return shown;
+  Testimony testimony{Shown::Read(in)};
+  if (kind == 2) testimony.first_hand = {Shown::Read(in), in.U32()};
+  return testimony;
 }
 
 Intervals Shortened(Intervals held) {
@@ -49,13 +53,18 @@ Bytes EncodeRequest(const Request& request) {
   if (const auto* describe = std::get_if<DescribeRequest>(&request)) {
     out.U8(kDescribe);
     out.Text(describe->mirror);
-    WriteShown(out, describe->shown);
   } else if (const auto* fetch = std::get_if<FetchRequest>(&request)) {
     out.U8(kFetch);
     out.U64(fetch->run);
     out.U64(fetch->from);
     out.U64(fetch->until);
     out.Span(fetch->wait);
+    out.U8(fetch->statement.has_value());
+    if (fetch->statement) {
+      out.Text(fetch->statement->mirror);
+      fetch->statement->shown.Write(out);
+      out.U32(fetch->statement->receivers);
+    }
   } else if (const auto* store = std::get_if<StoreRequest>(&request)) {
     out.U8(kStore);
     out.Raw(EncodeFrames(store->frames));
@@ -74,12 +83,14 @@ Result<Request> ParseRequest(ByteView bytes) {
   std::optional<Request> request;
   switch (in.U8()) {
     case kDescribe:
-      if (DescribeRequest describe{in.Text(), ReadShown(in)}; describe.mirror.size() <= kMaxNameSize)
-        request = describe;
+      if (DescribeRequest describe{in.Text()}; describe.mirror.size() <= kMaxNameSize) request = describe;
       break;
-    case kFetch:
-      request = FetchRequest{in.U64(), in.U64(), in.U64(), in.Span()};
+    case kFetch: {
+      FetchRequest fetch{in.U64(), in.U64(), in.U64(), in.Span()};
+      if (in.U8() != 0) fetch.statement = {in.Text(), Shown::Read(in), in.U32()};
+      if (!fetch.statement || fetch.statement->mirror.size() <= kMaxNameSize) request = fetch;
       break;
+    }
     case kStore:
       request = StoreRequest{TRY(ParseFrames(in.rest()))};
       break;
@@ -108,7 +119,7 @@ Bytes Catalog::Encode() const {
   ByteWriter out(bytes);
   out.Sized(beacon);
   out.Span(beacon_age);
-  WriteShown(out, shown);
+  WriteTestimony(out, testimony);
   out.U8(has_fibre);
   out.U32(evicted.size());
   for (const auto& [run, position] : evicted) {
@@ -126,7 +137,7 @@ Bytes Catalog::Encode() const {
 Result<Catalog> Catalog::Parse(ByteView bytes) {
   ByteReader in(bytes);
   const ByteView beacon = in.Sized();
-  Catalog catalog{Bytes(beacon.begin(), beacon.end()), in.Span(), ReadShown(in)};
+  Catalog catalog{Bytes(beacon.begin(), beacon.end()), in.Span(), ReadTestimony(in)};
   catalog.has_fibre = in.U8() != 0;
   for (uint32_t left = in.U32(); left > 0 && in.ok(); --left) catalog.evicted.insert({in.U64(), in.U64()});
   while (!in.rest().empty()) catalog.runs.push_back({in.U64(), RunFacts::Read(in), ReadIntervals(in)});

@@ -8,26 +8,38 @@
 
 namespace pgdiode {
 
-// The most that a mirror can have shown its readers. Receivers remember it for a mirror that loses its disk.
+// The most that a mirror can have shown its readers, as of some time.
 struct Shown {
   WallTime at;  // By the mirror's RecordClock.
   uint64_t system_id = 0;
   Lsn lsn = 0;
   RunId run = 0;  // One with that WAL. A position alone would not tell the sides of a fork apart.
-  // A receiver read it from a disk that may be old, so the mirror may have shown more.
-  bool restored = false;
 
-  bool Supersedes(const Shown& other) const {
-    return std::pair(at, !restored) > std::pair(other.at, !other.restored);
-  }
   void Write(ByteWriter& out) const;
   static Shown Read(ByteReader& in);
+};
+
+// What a mirror that may be open says of itself with each fetch.
+struct Statement {
+  std::string mirror;
+  Shown shown;
+  uint32_t receivers = 0;  // That it follows.
+};
+
+// What a receiver can say of a mirror.
+struct Testimony {
+  Shown shown;  // From its last statement.
+  // Unless that was read from a disk, which may be an old one.
+  struct FirstHand {
+    Shown served;  // The same, or as far as the reply went.
+    uint32_t receivers = 0;
+  };
+  std::optional<FirstHand> first_hand;
 };
 
 // Asks for a Catalog.
 struct DescribeRequest {
   std::string mirror;  // Empty if no mirror asks.
-  std::optional<Shown> shown;
 };
 
 // Asks for frames of a run, in order from the one that holds `from`, up to `until`, a hole or a few
@@ -37,6 +49,7 @@ struct FetchRequest {
   uint64_t from = 0;
   uint64_t until = UINT64_MAX;
   Duration wait{};  // For the first of them.
+  std::optional<Statement> statement;
 };
 
 // Gives a receiver frames that came on removable media.
@@ -57,7 +70,7 @@ Result<Request> ParseRequest(ByteView bytes);
 struct Catalog {
   Bytes beacon;  // The latest, as signed. Empty if it has heard none.
   Duration beacon_age{};
-  std::optional<Shown> shown;  // By the mirror that asks.
+  std::optional<Testimony> testimony;  // About the mirror that asks.
   std::vector<RunSummary> runs;
   std::map<RunId, uint64_t>
       evicted;  // The positions below which it will not collect a run again; under 0, any WAL.

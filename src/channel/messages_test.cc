@@ -8,7 +8,8 @@ namespace pgdiode {
 namespace {
 
 TEST(MessagesTest, RequestsParseWholeAndNotCutShort) {
-  for (const Request& request : {Request(DescribeRequest{"north-1", Shown{kNoon, 1, 2}}),
+  for (const Request& request : {Request(DescribeRequest{"north-1"}),
+                                 Request(FetchRequest{1, 2, 3, 4ms, {{"north-1", {kNoon, 1, 2}, 3}}}),
                                  Request(FetchRequest{1, 2, 3, 4ms}), Request(SeedRequest{})}) {
     const Bytes bytes = EncodeRequest(request);
     EXPECT_EQ(EncodeRequest(ParseRequest(bytes).value()), bytes);
@@ -18,13 +19,14 @@ TEST(MessagesTest, RequestsParseWholeAndNotCutShort) {
 }
 
 TEST(MessagesTest, ALaterVersionIsRefusedWithTheCure) {
-  EXPECT_EQ(ParseRequest(Bytes{2, 4}).error().Text(),
-            "a request has version 2, and this node speaks version 1. Hint: run the same release on all "
+  EXPECT_EQ(ParseRequest(Bytes{3, 4}).error().Text(),
+            "a request has version 3, and this node speaks version 2. Hint: run the same release on all "
             "corporate-side nodes");
 }
 
 TEST(MessagesTest, AMirrorsNameIsBounded) {
   EXPECT_FALSE(ParseRequest(EncodeRequest(DescribeRequest{std::string(257, 'x')})));
+  EXPECT_FALSE(ParseRequest(EncodeRequest(FetchRequest{.statement = {{std::string(257, 'x')}}})));
 }
 
 TEST(MessagesTest, OneDamagedFrameSpoilsTheBatch) {

@@ -67,6 +67,11 @@ uint64_t CopyFetcher::position() const {
   return position_;
 }
 
+bool CopyFetcher::ended() const {
+  const std::lock_guard lock(mutex_);
+  return ended_;
+}
+
 Branch CopyFetcher::branch() const {
   const std::lock_guard lock(mutex_);
   CHECK(ended_);

@@ -23,6 +23,7 @@ class CopyFetcher final : public FrameSink {
 
   RunId copy() const { return copy_; }
   uint64_t position() const;
+  bool ended() const;  // All of it has been fetched.
   // Once the last piece has been taken.
   Branch branch() const;
 

@@ -5,7 +5,7 @@
 namespace pgdiode {
 
 // Something that pulls frames from all of a mirror's receivers at once, and takes each from whichever has it
-// first. Both methods are called from one thread for each receiver.
+// first. Its methods are called from one thread for each receiver.
 class FrameSink {
  public:
   virtual ~FrameSink() = default;
@@ -13,6 +13,10 @@ class FrameSink {
   virtual std::optional<FetchRequest> Next(const Catalog& catalog, RunId live) = 0;
   // Checks the frames' signatures itself. Those that it already has, or cannot use yet, are ignored.
   virtual Result<> Offer(const std::vector<Frame>& frames) = 0;
+  // Takes a receiver's whole answer, which may be empty.
+  virtual Result<> TakeReply(const FetchRequest& /*request*/, const std::vector<Frame>& frames) {
+    return Offer(frames);
+  }
 };
 
 }  // namespace pgdiode

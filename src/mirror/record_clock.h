@@ -1,23 +1,28 @@
 #pragma once
 
+#include "base/thread.h"
 #include "channel/messages.h"
 
 namespace pgdiode {
 
 // Dates a mirror's records of what it has shown, and its reseeds. They are ordered by date, so no date may
-// precede an earlier one, though the machine's clock is set back and the mirror's disk is lost.
+// precede an earlier one, though the machine's clock is set back and the mirror's disk is lost. Thread-safe.
 class RecordClock {
  public:
-  void Hear(WallTime earlier) { last_ = std::max(last_, earlier); }
-  void Hear(const Catalog& catalog) {
-    if (catalog.shown) Hear(catalog.shown->at);
+  void Hear(WallTime earlier) {
+    last_.With([&](WallTime& last) { last = std::max(last, earlier); });
   }
-  WallTime Next(WallTime wall) { return last_ = std::max(wall, last_ + kStep); }
+  void Hear(const std::optional<Testimony>& testimony) {
+    if (testimony) Hear(testimony->shown.at);
+  }
+  WallTime Next(WallTime wall) {
+    return last_.With([&](WallTime& last) { return last = std::max(wall, last + kStep); });
+  }
 
  private:
   static constexpr Duration kStep = 1us;  // The least that the channel carries.
 
-  WallTime last_;
+  Guarded<WallTime> last_;
 };
 
 }  // namespace pgdiode

@@ -7,21 +7,22 @@
 namespace pgdiode {
 namespace {
 
-Shown OverTheChannel(const Shown& shown) { return *Catalog::Parse(Catalog{.shown = shown}.Encode())->shown; }
+WallTime OverTheChannel(WallTime at) {
+  return Catalog::Parse(Catalog{.testimony = Testimony{{at}}}.Encode())->testimony.value().shown.at;
+}
 
 TEST(RecordClockTest, ARecordSupersedesTheLastThoughTheClockIsSetBack) {
   RecordClock clock;
-  const Shown first = OverTheChannel({clock.Next(kNoon)});
-  EXPECT_EQ(first.at, kNoon);
-  EXPECT_TRUE(OverTheChannel({clock.Next(kNoon - 3h)}).Supersedes(first));
+  const WallTime first = OverTheChannel(clock.Next(kNoon));
+  EXPECT_EQ(first, kNoon);
+  EXPECT_GT(OverTheChannel(clock.Next(kNoon - 3h)), first);
   EXPECT_EQ(clock.Next(kNoon + 1s), kNoon + 1s);
 }
 
 TEST(RecordClockTest, AfterAStartItGoesOnFromTheReceiversRecord) {
-  const Catalog catalog{.shown = Shown{kNoon}};
   RecordClock clock;
-  clock.Hear(catalog);
-  EXPECT_TRUE(OverTheChannel({clock.Next(kNoon - 3h)}).Supersedes(*catalog.shown));
+  clock.Hear(Testimony{{kNoon}});
+  EXPECT_GT(OverTheChannel(clock.Next(kNoon - 3h)), kNoon);
 }
 
 }  // namespace

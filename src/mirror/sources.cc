@@ -49,11 +49,7 @@ Outlook Sources::outlook(Instant now) const {
       for (auto& [run, position] : outlook.catalog.evicted)
         position = std::min(position, source.catalog->EvictedOf(run));
     }
-    outlook.with_record += source.catalog->shown.has_value();
-    outlook.remembering += source.catalog->shown && !source.catalog->shown->restored;
-    std::optional<Shown>& shown = outlook.catalog.shown;
-    if (source.catalog->shown && (!shown || source.catalog->shown->Supersedes(*shown)))
-      shown = source.catalog->shown;
+    outlook.testimonies.emplace_back(source.name, source.catalog->testimony);
     for (const RunSummary& run : source.catalog->runs) {
       RunSummary& merged = runs[run.run];
       merged.run = run.run;

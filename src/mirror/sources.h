@@ -12,8 +12,8 @@ struct Outlook {
   Catalog catalog;                  // Everything that the receivers which answer hold between them.
   std::vector<std::string> silent;  // Those that do not answer, each with the cause.
   size_t answering = 0;
-  size_t with_record = 0;  // Those that have a record of what this mirror has shown.
-  size_t remembering = 0;  // Those that have not restarted since it told them.
+  // What each of those that answer says of this mirror, with its name.
+  std::vector<std::pair<std::string, std::optional<Testimony>>> testimonies;
 };
 
 // Thread-safe.

@@ -1,16 +1,31 @@
 #include "mirror/succession.h"
 
+#include <charconv>
+
 #include "spool/state_file.h"
 
 namespace pgdiode {
 namespace {
 
 constexpr const char* kNotesName = "notes";
+constexpr std::string_view kDatabasePrefix = "db-";
 
 }  // namespace
 
 Path DatabaseDirectory(const Path& data_dir, uint64_t number) {
   return data_dir / fmt::format("{}{}", kDatabasePrefix, number);
+}
+
+Result<std::map<uint64_t, Path>> ListDatabases(Disk& disk, const Path& data_dir) {
+  std::map<uint64_t, Path> numbered;
+  for (const std::string& name : TRY(disk.List(data_dir))) {
+    uint64_t number = 0;
+    if (name.starts_with(kDatabasePrefix))
+      std::from_chars(&name[kDatabasePrefix.size()], name.data() + name.size(), number);
+    if (Path directory = DatabaseDirectory(data_dir, number); name == directory.filename())
+      numbered[number] = std::move(directory);
+  }
+  return numbered;
 }
 
 Result<MirrorNotes> MirrorNotes::Load(Disk& disk, const Path& data_dir) {
@@ -24,7 +39,7 @@ Result<> MirrorNotes::Save(Disk& disk, const Path& data_dir) const {
   Bytes bytes;
   ByteWriter out(bytes);
   out.U8(reseeding);
-  out.U8(untried);
+  out.U8(replaceable);
   out.Time(reseeded_at);
   return SaveState(disk, data_dir / kNotesName, bytes);
 }
@@ -36,10 +51,12 @@ Succession NextInSuccession(const MirrorNotes& notes, size_t databases, bool swi
   if (switched) return Succession::kRemoveReplaced;
   const bool wanted = notes.WantAnother(*current);
   if (databases == 1) return wanted ? Succession::kBuildAnother : Succession::kWait;
-  if (!wanted && !notes.untried) return Succession::kCancelStaged;
+  if (!wanted && !notes.replaceable) return Succession::kCancelStaged;
   if (!staged) return Succession::kLaunchStaged;
   if (staged->DeadEnd()) return Succession::kRejectStaged;
-  return staged->state == State::kLive ? Succession::kSwitch : Succession::kWait;
+  // The old one serves its readers until the new one can serve them better.
+  return staged->state == State::kLive || current->cause == kDamageCause ? Succession::kSwitch
+                                                                         : Succession::kWait;
 }
 
 }  // namespace pgdiode

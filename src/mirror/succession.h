@@ -2,25 +2,31 @@
 // lowest one that is finished serves the readers, and the one after it is a reseed in progress.
 #pragma once
 
+#include <map>
+
 #include "base/disk.h"
 #include "wire/health.h"
 
 namespace pgdiode {
 
-inline constexpr std::string_view kDatabasePrefix = "db-";
+inline constexpr const char* kDamageCause = "damage";  // Of a halt that only another database can end.
+
 Path DatabaseDirectory(const Path& data_dir, uint64_t number);
+inline Path PgdataOf(const Path& database) { return database / "pgdata"; }
+// Their directories, by number.
+Result<std::map<uint64_t, Path>> ListDatabases(Disk& disk, const Path& data_dir);
 
 // What a mirror remembers about its databases across a restart.
 struct MirrorNotes {
   bool reseeding = false;
-  bool untried = false;  // The database was built here and has never been open, so nothing is lost with it.
+  bool replaceable = false;  // The database has never been open, or is damaged, so nothing is lost with it.
   WallTime reseeded_at;
 
   // Blank ones if the file is missing or damaged.
   static Result<MirrorNotes> Load(Disk& disk, const Path& data_dir);
   Result<> Save(Disk& disk, const Path& data_dir) const;
 
-  bool WantAnother(const Health& current) const { return reseeding || (untried && current.DeadEnd()); }
+  bool WantAnother(const Health& current) const { return reseeding || (replaceable && current.DeadEnd()); }
   bool operator==(const MirrorNotes&) const = default;
 };
 

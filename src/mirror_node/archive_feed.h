@@ -4,7 +4,7 @@
 
 #include "channel/client.h"
 #include "mirror/follower.h"
-#include "mirror_node/puller.h"
+#include "node/config.h"
 
 namespace pgdiode {
 

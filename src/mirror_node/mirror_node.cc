@@ -3,15 +3,12 @@
 #include "base/units.h"
 #include "channel/client.h"
 #include "channel/server.h"
-#include "mirror_node/databases.h"
+#include "mirror_node/real_machine.h"
+#include "mirror_node/shared_memory.h"
+#include "mirror_node/transfers.h"
 
 namespace pgdiode {
 namespace {
-
-constexpr Duration kTick = 50ms;
-constexpr Duration kDescribeInterval = 100ms;
-constexpr Duration kSlowAnswer = 1s;  // After this, there is no telling when its beacon came.
-constexpr Duration kFirstWord = 2s;   // Silence is no news until a beacon has had time to come.
 
 std::vector<std::string> Names(const std::vector<Endpoint>& endpoints) {
   std::vector<std::string> names(endpoints.size());
@@ -21,12 +18,16 @@ std::vector<std::string> Names(const std::vector<Endpoint>& endpoints) {
 
 class MirrorNode final : public Node {
  public:
-  explicit MirrorNode(MirrorConfig config)
-      : config_(std::move(config)),
-        sources_(Names(config_.receivers), config_.keys.verifier, config_.max_skew) {}
+  explicit MirrorNode(MirrorConfig config) : config_(std::move(config)), machine_(config_) {}
 
   Result<> Start() {
-    databases_ = TRY(Databases::Start({config_, sources_, troubles_}));
+    TRY(machine_.CheckPostgres());
+    auto memory = OpenBootMemory(config_.name, config_.data_dir);
+    lifecycle_ = TRY(Lifecycle::Open({config_.name, config_.data_dir, Names(config_.receivers),
+                                      Names(config_.siblings), config_.keys.verifier, config_.max_skew},
+                                     machine_, memory ? std::move(*memory) : std::make_unique<BootMemory>()));
+    lifecycle_->context().troubles.Note("memory of this boot", memory);
+    machine_.Serve(lifecycle_->context());
     if (config_.channel) {
       server_ = TRY(ChannelServer::Start(*config_.channel, *config_.keys.channel,
                                          std::bind_front(&MirrorNode::Answer, this)));
@@ -35,7 +36,12 @@ class MirrorNode final : public Node {
     for (size_t index = 0; index < config_.receivers.size(); ++index) {
       threads_.Start("describe", [this, index](const std::stop_token& stop) { Watch(index, stop); });
     }
-    threads_.Every("state", kTick, [this] { Tick(); });
+    threads_.Start("manage", [this](const std::stop_token& stop) {
+      while (Sleep(lifecycle_->Step(), stop)) {
+      }
+    });
+    threads_.Every("notes", Lifecycle::kTick, [this] { lifecycle_->SaveNotes(); });
+    threads_.Every("state", Lifecycle::kTick, [this] { Tick(); });
     return {};
   }
 
@@ -45,62 +51,39 @@ class MirrorNode final : public Node {
   }
 
   void Act(const std::string& command) override {
-    if (command == kReseedCommand) databases_->Reseed();
-    if (command == kOpenCommand) databases_->OverruleOpening();
+    if (command == kReseedCommand) lifecycle_->Reseed();
+    if (command == kOpenCommand) lifecycle_->Overrule();
   }
 
  private:
   void Watch(size_t index, const std::stop_token& stop) {
     ReceiverClient client(config_.receivers[index], *config_.keys.channel, stop);
     do {
-      // The beacon's age is counted from before we asked, so a slow answer cannot make it look younger.
       const Instant asked = Now();
-      auto catalog = client.Describe({config_.name, databases_->shown()});
+      auto catalog = client.Describe({config_.name});
       if (stop.stop_requested()) return;
-      troubles_.Note("receiver " + config_.receivers[index].Text(), catalog);
-      if (catalog) {
-        const WallTime answered = WallNow();
-        if (Now() - asked > kSlowAnswer) catalog->beacon.clear();
-        sources_.Note(index, std::move(*catalog), asked, answered);
-      } else {
-        sources_.NoteFailure(index, catalog.error());
-      }
-    } while (Sleep(kDescribeInterval, stop));
+      lifecycle_->Hear(index, asked, std::move(catalog));
+    } while (Sleep(Lifecycle::kDescribeInterval, stop));
   }
 
   Result<> Answer(const Request& request, Channel& channel, Spool::Cursor& /*cursor*/,
                   const std::stop_token& stop) {
-    if (std::holds_alternative<SeedRequest>(request)) return databases_->SeedSibling(channel, stop);
+    if (std::holds_alternative<SeedRequest>(request))
+      return SeedSibling(TRY(lifecycle_->Lend()), channel, stop);
     return Fail("this is a mirror, not a receiver", "list it under channel.siblings");
-  }
-
-  void NoteHalt(const Health& health) {
-    const std::string cause = health.state == State::kHalted ? health.cause : "";
-    if (std::exchange(halted_by_, cause) == cause) return;
-    config_.logbook->Note(cause.empty() ? "resume" : "halt",
-                          cause.empty() ? fmt::format("the state is now {}", StateName(health.state))
-                                        : fmt::format("{}: {}", cause, health.reason));
   }
 
   void Tick() {
     const Instant now = Now();
-    const Outlook outlook = sources_.outlook(now);
-    const auto [report, staged, building] = databases_->Tick(outlook, now);
-
-    Health health = report ? report->health : Health{State::kStarting, "no_database", building->doing};
-    if (health.state == State::kStale && now - started_ < kFirstWord)
-      health = {State::kStarting, "start", "listening for the plant"};
-    if (health.state == State::kLive && !report->standby.open)
-      health = {State::kCatchingUp, "closed", report->closed_because};
+    const auto [health, outlook, report, building] = lifecycle_->Tick();
     health_log_.Note(health);
-    NoteHalt(health);
 
     Json status = StatusOf(config_.keys, health);
     status["name"] = config_.name;
     status["mirror_role"] = config_.standby.role == StandbyConfig::kLive ? "live" : "audit";
     status["open"] = report && report->standby.open;
     status["closed_because"] = report ? report->closed_because : "it has no database yet";
-    status["trouble"] = troubles_.Text();
+    status["trouble"] = lifecycle_->context().troubles.Text();
     if (report) {
       status["timeline"] = report->log.tip.point.timeline;
       status["received_lsn"] = FormatLsn(report->log.tip.point.lsn);
@@ -113,23 +96,16 @@ class MirrorNode final : public Node {
       status["building"] = {{"doing", building->doing},
                             {"bytes", building->bytes},
                             {"estimated_bytes", building->estimated_bytes}};
-    if (staged) {
-      status["building"]["doing"] =
-          fmt::format("the new database is {}: {}", StateName(staged->health.state), staged->health.reason);
-    }
     status["receivers_answering"] = outlook.answering;
     status["plant"] = ToJson(outlook.heard, now);
     status_.Set({std::move(status), now});
   }
 
   const MirrorConfig config_;
-  const Instant started_ = Now();
-  Sources sources_;
-  Troubles troubles_;
-  std::unique_ptr<Databases> databases_;
+  RealMachine machine_;
+  std::unique_ptr<Lifecycle> lifecycle_;
   Guarded<std::pair<Json, Instant>> status_;
   HealthLog health_log_;
-  std::string halted_by_;  // The cause that the logbook last gave.
   std::unique_ptr<ChannelServer> server_;
   Threads threads_;
 };

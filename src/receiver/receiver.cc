@@ -7,7 +7,6 @@ namespace {
 
 constexpr const char* kStateName = "state";
 constexpr Duration kSweepInterval = 1s;
-constexpr size_t kMaxMirrors = 1024;
 constexpr size_t kMaxWanted = 8;
 constexpr Duration kFibreSilence = 1s;
 constexpr Duration kPeerWait = 100ms;
@@ -25,8 +24,7 @@ Result<std::unique_ptr<Receiver>> Receiver::Open(Disk& disk, const ReceiverSetti
   if (const auto state = TRY(LoadState(disk, settings.data_dir / kStateName))) {
     ByteReader in(*state);
     receiver->beacons_.Restore(in);
-    while (!in.rest().empty())
-      receiver->shown_.insert({in.Text(), Shown::Read(in)}).first->second.restored = true;
+    receiver->testimonies_.Restore(in);
   }
   return receiver;
 }
@@ -53,10 +51,7 @@ Bytes Receiver::EncodeState() const {
   ByteWriter out(bytes);
   const std::lock_guard lock(mutex_);
   beacons_.Save(out);
-  for (const auto& [mirror, shown] : shown_) {
-    out.Text(mirror);
-    shown.Write(out);
-  }
+  testimonies_.Save(out);
   return bytes;
 }
 
@@ -253,25 +248,25 @@ Intervals Receiver::RepairableHoles() const {
 Catalog Receiver::Describe(const DescribeRequest& request, Instant now) {
   Catalog catalog{.runs = spool_->Runs(), .evicted = retention_.FloorPositions()};
   std::erase_if(catalog.runs, [](const RunSummary& run) { return run.held.empty(); });
-  std::unique_lock lock(mutex_);
+  const std::lock_guard lock(mutex_);
   if (const auto& heard = beacons_.latest()) {
     catalog.beacon = heard->bytes;
     catalog.beacon_age = now - heard->at;
   }
   catalog.has_fibre = fibre_heard_.has_value();
-  const bool known = shown_.contains(request.mirror);
-  const bool kept = request.shown && (known || shown_.size() < kMaxMirrors);
-  const bool other_run = kept && (!known || request.shown->run != shown_[request.mirror].run);
-  if (kept) shown_[request.mirror] = *request.shown;
-  if (known) catalog.shown = shown_[request.mirror];
-  lock.unlock();
-  // A new database opens on this reply, so a crash should not bring back the record of the one before.
-  if (other_run) Save();
+  catalog.testimony = testimonies_.About(request.mirror);
   return catalog;
 }
 
 Result<std::vector<Frame>> Receiver::Fetch(const FetchRequest& request, Spool::Cursor& cursor) {
-  return spool_->ReadBatch(request.run, request.from, request.until, cursor);
+  std::vector<Frame> frames = TRY(spool_->ReadBatch(request.run, request.from, request.until, cursor));
+  if (!request.statement) return frames;
+  std::unique_lock lock(mutex_);
+  const bool other_run = testimonies_.Note(*request.statement, frames);
+  lock.unlock();
+  // A new database opens on this reply, so a crash should not bring back the record of the one before.
+  if (other_run) Save();
+  return frames;
 }
 
 std::vector<FetchRequest> Receiver::Wanted(const Catalog& peer, Instant now, WallTime wall) {

@@ -5,6 +5,7 @@
 #include "receiver/link_meter.h"
 #include "receiver/reassembler.h"
 #include "receiver/retention.h"
+#include "receiver/testimonies.h"
 #include "receiver/unblender.h"
 #include "spool/space_limit.h"
 
@@ -126,7 +127,7 @@ class Receiver {
   mutable std::mutex mutex_;
   BeaconTracker beacons_;
   std::optional<Instant> fibre_heard_;
-  std::map<std::string, Shown> shown_;  // By mirror.
+  Testimonies testimonies_;
 };
 
 }  // namespace pgdiode

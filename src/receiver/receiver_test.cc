@@ -100,25 +100,32 @@ TEST_F(ReceiverTest, AFailingDiskIsReportedUntilItWorksAgain) {
   EXPECT_EQ(receiver->troubles().Text(), "");
 }
 
-TEST_F(ReceiverTest, BeaconOrderAndWhatMirrorsHaveShownOutliveAPowerCut) {
+void State(Receiver& receiver, const Shown& shown) {
+  Spool::Cursor cursor;
+  ASSERT_TRUE(receiver.Fetch({.statement = {{"north-1", shown, 3}}}, cursor));
+}
+
+TEST_F(ReceiverTest, BeaconOrderAndWhatMirrorsHaveShownOutliveAPowerCutButNotAsAWitness) {
   Send(TestBeacon(1, 5));
-  receiver->Describe({"north-1", Shown{kNoon, kSystem, 123}}, now);
+  State(*receiver, {kNoon, kSystem, 123});
+  EXPECT_TRUE(receiver->Describe({"north-1"}, now).testimony.value().first_hand);
   Pass(1s);
   disk.CutPower();
   Restart();
   Send(TestBeacon(1, 5));
   EXPECT_FALSE(receiver->beacon());
-  EXPECT_EQ(receiver->Describe({"north-1"}, now).shown.value().lsn, 123);
-  EXPECT_FALSE(receiver->Describe({"north-2"}, now).shown);
+  EXPECT_EQ(receiver->Describe({"north-1"}, now).testimony.value().shown.lsn, 123);
+  EXPECT_FALSE(receiver->Describe({"north-1"}, now).testimony.value().first_hand);
+  EXPECT_FALSE(receiver->Describe({"north-2"}, now).testimony);
 }
 
-TEST_F(ReceiverTest, ARecordOfAnotherRunIsDurableOnceItIsRepeated) {
-  receiver->Describe({"north-1", Shown{kNoon, kSystem, 123, 1}}, now);
+TEST_F(ReceiverTest, ARecordOfAnotherRunIsDurableOnceItIsAnswered) {
+  State(*receiver, {kNoon, kSystem, 123, 1});
   Pass(1s);
-  receiver->Describe({"north-1", Shown{kNoon, kSystem, 100, 2}}, now);
+  State(*receiver, {kNoon + 1s, kSystem, 100, 2});
   disk.CutPower();
   Restart();
-  EXPECT_EQ(receiver->Describe({"north-1"}, now).shown.value().run, 2);
+  EXPECT_EQ(receiver->Describe({"north-1"}, now).testimony.value().shown.run, 2);
 }
 
 TEST_F(ReceiverTest, ScratchOfAnEvictedSegmentIsFreed) {

@@ -114,7 +114,7 @@ def test_losing_two_of_three_receivers_costs_no_wait(start_lab, fault, size):
 
 @pytest.fixture
 def closed_mirror(start_lab):
-    """A mirror that showed row 2 is back with a disk from before that, and can hear nobody."""
+    """A mirror that showed row 2 has rebooted with a disk from before that, and can hear nobody."""
     h = start_lab(commit).historian
     (mirror,) = h.mirrors
     mirror.wait_for_state("live")
@@ -125,6 +125,7 @@ def closed_mirror(start_lab):
     h.proxy.cut()
     for node in (mirror, *h.receivers):
         node.stop()
+    mirror.reboot()
     snapshot.restore()
     mirror.start()
     status = mirror.wait_until(
@@ -144,8 +145,14 @@ def test_a_mirror_stays_closed_until_it_has_all_that_it_showed(closed_mirror):
         mirror.connect()
     for receiver in h.receivers:
         receiver.start()
+    # They have restarted too, so for all that anybody knows their disks are as old as the mirror's.
+    mirror.wait_until(
+        lambda status: "has not been running" in status["closed_because"], "doubt its receivers"
+    )
+    for _ in during(3):
+        assert newest_row(mirror) is None
+    h.proxy.mend()
     assert wait_for(lambda: newest_row(mirror), "the mirror to open") == 2
-    mirror.wait_for_state("stale")
 
 
 def test_receivers_with_empty_disks_do_not_let_a_mirror_go_back(closed_mirror):

@@ -80,11 +80,12 @@ def test_export_and_import_end_a_halt(halted):
         assert "does not hold WAL from" in refusal.stderr and "--wal-dir" in refusal.stderr
 
     # A halt outlasts a restart, and later WAL is never applied across the gap.
-    mirror.kill()
-    mirror.start()
-    commit(h)
-    wait_for_cause(mirror, "halted", "gap")
-    assert wait_for(lambda: newest_row(mirror), "the halted mirror to answer") == 1
+    for go_down in (mirror.kill, mirror.reboot):
+        go_down()
+        mirror.start()
+        commit(h)
+        wait_for_cause(mirror, "halted", "gap")
+        assert wait_for(lambda: newest_row(mirror), "the halted mirror to answer") == 1
 
     assert "Imported WAL" in h.receivers[0].run("import", export(h, missing)).stdout
     assert_mirrored(h)

@@ -188,10 +188,9 @@ TEST_P(Formats, ReceiversSpoolAndState) {
   const auto node = OpenReceiver(RealDisk());
   ExpectServed(*node);
   EXPECT_EQ(node->spool().damage(), 0);
-  const std::optional<Shown> shown = node->Describe({mirror.name}, kStart).shown;
-  ASSERT_TRUE(shown);
-  EXPECT_EQ(std::tie(shown->at, shown->system_id, shown->lsn), std::tie(began, system_id, to));
-  EXPECT_EQ(shown->run, expected["log_run"]);
+  const Shown shown = node->Describe({mirror.name}, kStart).testimony.value().shown;
+  EXPECT_EQ(std::tie(shown.at, shown.system_id, shown.lsn), std::tie(began, system_id, to));
+  EXPECT_EQ(shown.run, expected["log_run"]);
 }
 
 TEST_P(Formats, MirrorsBranchSpoolAndNotes) {
@@ -271,18 +270,25 @@ TEST_P(Formats, ABlendOfOldLogAndNewGivesTheNew) {
   EXPECT_EQ(node->counters().blend_solves, 1);
 }
 
+// They are never stored, so an earlier version's need only be refused.
 TEST_P(Formats, ChannelMessages) {
+  if (GetParam() == "v1") {
+    for (const char* name : {"describe.request", "fetch.request"})
+      EXPECT_EQ(ParseRequest(AsBytes(Read(name))).error().hint,
+                "run the same release on all corporate-side nodes");
+    return;
+  }
   const auto describe = std::get<DescribeRequest>(ParseRequest(AsBytes(Read("describe.request"))).value());
   EXPECT_EQ(describe.mirror, mirror.name);
-  EXPECT_EQ(describe.shown.value().lsn, to);
   const auto fetch = std::get<FetchRequest>(ParseRequest(AsBytes(Read("fetch.request"))).value());
   EXPECT_EQ(std::tie(fetch.run, fetch.from, fetch.until, fetch.wait), std::tuple(log_run, from, to, 1s));
+  EXPECT_EQ(fetch.statement.value().shown.lsn, to);
 
   const Catalog catalog = Catalog::Parse(AsBytes(Read("catalog.reply"))).value();
   ExpectBeacon(Beacon::Parse(catalog.beacon, mirror.keys.verifier).value());
   EXPECT_EQ(HeldLog(catalog.runs, system_id), Intervals(Interval(from, to)));
   EXPECT_TRUE(catalog.Find(copy_run) && catalog.Find(copy_run)->CompleteCopy());
-  EXPECT_EQ(catalog.shown.value().lsn, to);
+  EXPECT_EQ(catalog.testimony.value().first_hand.value().served.lsn, to);
 }
 
 INSTANTIATE_TEST_SUITE_P(Pinned, Formats, ::testing::ValuesIn(Versions()),

@@ -183,14 +183,14 @@ Result<> Mirror(const Site& site, const MirrorConfig& config, Diode& diode, cons
   const auto follower = TRY(Follower::Open(RealDisk(), directory, config.keys.verifier));
   TRY(RealDisk().MakeDirectories(directory / "pgdata"));
   TRY(Origin::Of(follower->branch()).Save(RealDisk(), directory / "pgdata"));
-  const FetchRequest fetch{run, from, expected["to"], 1s};
+  const FetchRequest fetch{
+      run, from, expected["to"], 1s, {{config.name, {kNoon, expected["system_id"], expected["to"], run}, 1}}};
   Spool::Cursor cursor;
   TRY(follower->Offer(TRY(diode.receiver().Fetch(fetch, cursor))));
   TRY(follower->Maintain(from));
   TRY((MirrorNotes{.reseeding = true, .reseeded_at = kNoon}.Save(RealDisk(), config.data_dir)));
 
-  const DescribeRequest describe{config.name, Shown{kNoon, expected["system_id"], expected["to"], run}};
-  diode.receiver().Describe(describe, diode.now());  // The next reply tells of it.
+  const DescribeRequest describe{config.name};
   site.Write("describe.request", AsText(EncodeRequest(describe)));
   site.Write("fetch.request", AsText(EncodeRequest(fetch)));
   site.Write("catalog.reply", AsText(diode.receiver().Describe(describe, diode.now()).Encode()));

@@ -5,8 +5,8 @@ namespace pgdiode::sim {
 Storm::Storm(World& world, Site& site)
     : world_(world), site_(site), dice_(world.plan.seed, 15), tasks_(world.scheduler, world.outside) {
   TakeSnapshots();
-  next_fault_ = world.now() + UpTo(dice_, 6s);
-  if (world.plan.long_outage) Later(3s, [this] { LongOutage(); });
+  next_fault_ = world.now() + world.plan.calm + UpTo(dice_, 6s);
+  if (world.plan.long_outage) Later(world.plan.calm + 3s, [this] { LongOutage(); });
   tasks_.Start([this] { return Step(); });
 }
 
@@ -106,7 +106,8 @@ void Storm::OnLink(Fault fault) {
 }
 
 void Storm::SwapDisk(size_t index, size_t snapshot) {
-  site_.hosts[index]->Kill(AWhile());
+  // It may be the whole machine that comes back, or only its files.
+  dice_.Percent(50) ? site_.hosts[index]->CutPower(AWhile()) : site_.hosts[index]->Kill(AWhile());
   snapshots_[snapshot].disks[index]();
   // An old ledger names WAL that the slot has rightly let go.
   world_.truth.log_may_break |= index == 0 && snapshot != 0;
@@ -174,8 +175,8 @@ void Storm::OnStandby(Fault fault) {
   if (!mirror.current()) return;
   spdlog::info("FAULT {}: {}", mirror.name(),
                fault == Fault::kStandbyCrash ? "its standby crashes" : "replay is stuck");
-  if (fault == Fault::kStandbyCrash) return mirror.current()->standby.Restart();
-  mirror.current()->standby.stuck_until = world_.now() + UpTo(dice_, 3s);
+  if (fault == Fault::kStandbyCrash) return mirror.current()->model.Restart();
+  mirror.current()->model.stuck_until = world_.now() + UpTo(dice_, 3s);
 }
 
 void Storm::RestartPlantIn(Duration delay, std::function<void()> how) {

@@ -14,17 +14,15 @@ void MirrorChecker::CheckProgress() {
   const bool lost_disk = std::exchange(disk_losses_, mirror_.disk_losses) != mirror_.disk_losses;
   world_.rare[Rare::kReopenedAfterDiskLoss] += lost_disk && shown_.lsn != 0;
   if (!world_.truth.Includes(*visible, shown_)) {
-    // No rule can help a mirror that lost its own record if no other is left: the plant has left that
-    // history, or is not heard while the receivers all have old ones.
-    const bool switched = ShowedAbandonedHistory() && (may_switch_ || lost_disk);
-    if (!switched && !(lost_disk && forgotten_ && !plant_heard_)) {
+    // Only the plant may take back what it showed, and then only if an operator agrees or the database is
+    // lost.
+    if (!ShowedAbandonedHistory() || !(may_switch_ || lost_disk)) {
       world_.Violation("the mirror went back: from {} on history {} to {} on history {}",
                        FormatLsn(shown_.lsn), shown_.history, FormatLsn(visible->lsn), visible->history);
     }
     may_switch_ = false;
   }
   shown_ = *visible;
-  forgotten_ = false;
 }
 
 bool MirrorChecker::AnnouncedAbandonedHistory() const {
@@ -32,21 +30,9 @@ bool MirrorChecker::AnnouncedAbandonedHistory() const {
   return announced && world_.truth.Abandoned(*announced);
 }
 
-// Whether some receiver knows how far the mirror had got, or visibly may have known.
-bool MirrorChecker::Witnessed() const {
-  for (const auto& host : site_.receivers) {
-    if (!host->up()) return true;
-    const Catalog catalog = host->receiver()->Describe({mirror_.name()}, world_.now());
-    const Intervals held = HeldLog(catalog.runs, world_.plan.layout.system_id);
-    if (!catalog.shown || catalog.shown->lsn >= shown_.lsn || Holds(held, shown_.lsn - 1)) return true;
-  }
-  return false;
-}
-
 void MirrorChecker::CheckState() {
   const Instant now = world_.now();
-  const Replica* replica = mirror_.current();
-  if (!mirror_.Visible() && shown_.lsn != 0 && !forgotten_) forgotten_ = !Witnessed();
+  const MirrorHost::Serving* replica = mirror_.current();
   // After a pause or a start, it needs time to ask again.
   const bool woke = now - std::exchange(ticked_at_, now) > 100ms;
   if (woke) halt_justified_at_ = now;
@@ -56,10 +42,8 @@ void MirrorChecker::CheckState() {
     log_ = {};
     return;
   }
-  if (!replica->obstacle) announced_ = replica->log.tip.point;
+  if (replica->cleared) announced_ = replica->log.tip.point;
   const State state = replica->health.state;
-  if (std::exchange(was_closed_, replica->obstacle.has_value()))
-    plant_heard_ = state == State::kLive || state == State::kCatchingUp;
   if (mirror_.live() && !world_.truth.CurrentSince(*mirror_.Visible(), now - kLiveLag))
     world_.Violation("falsely live: it shows {}", FormatLsn(mirror_.Visible()->lsn));
 
@@ -75,8 +59,8 @@ void MirrorChecker::CheckState() {
 }
 
 // The furthest that the mirror is bound to: its WAL, or its base copy if that reaches further.
-std::optional<Moment> MirrorChecker::Held(const Replica& replica) const {
-  const Moment copy_end = replica.standby.database().copy_end;
+std::optional<Moment> MirrorChecker::Held(const MirrorHost::Serving& replica) const {
+  const Moment copy_end = replica.model.database().copy_end;
   return replica.log.tip.point.lsn <= copy_end.lsn ? copy_end : world_.truth.Locate(replica.log.tip.point);
 }
 
@@ -111,7 +95,7 @@ bool MirrorChecker::Evicted(Lsn lsn) const {
 }
 
 // Whether the WAL at the mirror's tip is on its way, or can be had for the asking.
-bool MirrorChecker::CanGet(const Replica& replica) const {
+bool MirrorChecker::CanGet(const MirrorHost::Serving& replica) const {
   const Lsn tip = replica.log.tip.point.lsn;
   const auto continues = [&](const RunSummary& run) { return replica.CanUse(run, tip); };
   for (const auto& host : site_.receivers) {
@@ -123,7 +107,7 @@ bool MirrorChecker::CanGet(const Replica& replica) const {
 }
 
 // Whether the sender has always had the WAL at the mirror's tip to repair, and receivers would still take it.
-bool MirrorChecker::Repairable(const Replica& replica) const {
+bool MirrorChecker::Repairable(const MirrorHost::Serving& replica) const {
   const Lsn tip = replica.log.tip.point.lsn;
   if (Evicted(tip)) return false;
   // Where not every run will do, one that will must be in the sender's spool.
@@ -138,13 +122,13 @@ bool MirrorChecker::Repairable(const Replica& replica) const {
   return !Holds(site_.sender.ever_missing(), tip);
 }
 
-void MirrorChecker::CheckHalt(const Replica& replica, bool began) {
+void MirrorChecker::CheckHalt(const MirrorHost::Serving& replica, bool began) {
   const Instant now = world_.now();
   const std::string& cause = replica.health.cause;
   if (began) halt_justified_at_ = now;
   bool justified = true;
   if (cause == "replay") {
-    justified = replica.standby.status().stuck.has_value();
+    justified = replica.standby.stuck.has_value();
   } else {
     if (began) {
       const auto held = Held(replica);
@@ -160,7 +144,7 @@ void MirrorChecker::CheckHalt(const Replica& replica, bool began) {
   if (!justified) world_.Violation("needless halt: {}", replica.health.reason);
 }
 
-void MirrorChecker::CountRarePaths(const Replica& replica) {
+void MirrorChecker::CountRarePaths(const MirrorHost::Serving& replica) {
   RareCounts& rare = world_.rare;
   const Health& health = replica.health;
   const bool halted = health.state == State::kHalted;
@@ -176,8 +160,8 @@ void MirrorChecker::CountRarePaths(const Replica& replica) {
   rare[Rare::kRunsStitched] += log.run != log_.run;
   rare[Rare::kForeignRun] += log.foreign.size() > log_.foreign.size();
   rare[Rare::kOwnWalFetchedAgain] += log_.lost && !log.lost;
-  rare[Rare::kClosedByOpeningRule] += replica.obstacle && replica.standby.status().consistent &&
-                                      replica.standby.status().replayed < shown_.lsn;
+  rare[Rare::kClosedByOpeningRule] +=
+      !replica.cleared && replica.standby.consistent && replica.standby.replayed < shown_.lsn;
   rare[Rare::kStaleByClock] += health.cause == "clock";
 }
 

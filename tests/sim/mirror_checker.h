@@ -26,15 +26,14 @@ class MirrorChecker {
  private:
   void CheckProgress();
   void CheckState();
-  void CheckHalt(const Replica& replica, bool began);
-  void CountRarePaths(const Replica& replica);
+  void CheckHalt(const MirrorHost::Serving& replica, bool began);
+  void CountRarePaths(const MirrorHost::Serving& replica);
   void WatchReceivers(bool woke);
-  bool Witnessed() const;
   bool Reachable(const ReceiverHost& host) const;
   bool Evicted(Lsn lsn) const;
-  bool Repairable(const Replica& replica) const;
-  bool CanGet(const Replica& replica) const;
-  std::optional<Moment> Held(const Replica& replica) const;
+  bool Repairable(const MirrorHost::Serving& replica) const;
+  bool CanGet(const MirrorHost::Serving& replica) const;
+  std::optional<Moment> Held(const MirrorHost::Serving& replica) const;
 
   World& world_;
   Site& site_;
@@ -50,12 +49,9 @@ class MirrorChecker {
   Moment shown_;
   LogPoint announced_;
   uint64_t disk_losses_ = 0;  // As of `shown_`.
-  bool forgotten_ = false;    // Since then, all receivers have answered at once with an older record.
-  bool plant_heard_ = false;  // When the opening rule last let it open.
   bool may_switch_ = false;
 
   // Of the last tick.
-  bool was_closed_ = false;
   std::string halt_;
   bool forked_ = false;           // The halt is on a history that the plant has left.
   bool may_have_forked_ = false;  // The plant has forked since it wrote what the halted mirror holds.

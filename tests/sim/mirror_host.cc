@@ -1,90 +1,159 @@
 #include "tests/sim/mirror_host.h"
 
+#include "mirror/pull.h"
+#include "tests/sim/model_transfers.h"
+
 namespace pgdiode::sim {
 namespace {
 
-constexpr Duration kTick = 50ms;
-constexpr Duration kDescribeInterval = 100ms;
-constexpr Duration kSlowAnswer = 1s;
-constexpr Duration kShunAfterHalt = 1min;
+struct TaskGroup final : Activity {
+  TaskGroup(Scheduler& scheduler, Process& process) : tasks(scheduler, process) {}
+  ~TaskGroup() override { on_end(); }
 
-Path DirectoryOf(uint64_t number) { return DatabaseDirectory(Host::kDataDir, number); }
+  Tasks tasks;
+  std::function<void()> on_end = [] {};
+};
 
 }  // namespace
 
-MirrorHost::MirrorHost(World& world, size_t index, const Receivers& receivers, const Mirrors& all)
-    : Host(world, fmt::format("mirror-{}", index + 1)), receivers_(receivers), all_(all) {}
+class MirrorHost::Model final : public Machine {
+ public:
+  explicit Model(MirrorHost& host) : host_(host), world_(host.world()) {}
 
-MirrorHost::Running::Running(MirrorHost& host, const MirrorNotes& saved)
-    : sources(std::vector<std::string>(host.receivers_.size(), "receiver"), host.world().verifier,
-              World::kMaxSkew),
-      context{host.world(), host, host.process(), host.receivers_, sources},
-      seeder(context, host.Siblings()),
-      notes(saved),
-      saved_notes(saved),
-      untried_on_disk(saved.untried),
-      tasks(host.world().scheduler, host.process()) {}
+  Instant now() const override { return world_.now(); }
+  WallTime wall() const override { return host_.wall(); }
+  Disk& disk() override { return host_.disk(); }
 
-std::vector<Seeder::Sibling> MirrorHost::Siblings() const {
-  std::vector<Seeder::Sibling> siblings;
-  for (const auto& mirror : all_) {
-    if (mirror.get() == this || !world().plan.siblings) continue;
-    siblings.emplace_back([this, &other = *mirror] {
-      const bool answers = !other.paused() && now() >= std::max(isolated_until, other.isolated_until);
-      return answers && other.Visible() && other.current()->health.state != State::kHalted ? other.current()
-                                                                                           : nullptr;
-    });
+  void Log(const std::string& event, const std::string& text, bool /*lasting*/) override {
+    if (event == "discard" && !host_.disk_misreads)
+      world_.Violation("a sound database was given up: {}", text);
+    host_.disk_losses += event == "discard";
+    world_.rare[Rare::kReseeded] += event == "reseed" && host_.reseeding();
   }
-  return siblings;
-}
+
+  Lsn RestartPoint(const Path& pgdata) override { return host_.databases_.at(pgdata).restart_point; }
+  Lsn EndOfStandby(const Path& pgdata, const WalLayout& /*layout*/, Lsn /*from*/) override {
+    return host_.databases_.at(pgdata).end();
+  }
+
+  Result<std::unique_ptr<Standby>> StartStandby(const Path& pgdata, const Branch& branch, WalFeed& feed,
+                                                bool /*for_readers*/) override {
+    Database& database = host_.databases_.at(pgdata);
+    if (const Lsn tip = branch.tip.point.lsn; tip < database.end() && !host_.disk_misreads)
+      world_.Violation("the standby holds WAL that the branch has forgotten: from {}", FormatLsn(tip));
+    return std::make_unique<ModelStandby>(world_, host_.process(), database, feed);
+  }
+
+  Result<std::unique_ptr<Activity>> Attend(Replica& replica) override {
+    auto group = std::make_unique<TaskGroup>(world_.scheduler, host_.process());
+    group->tasks.Every(1s, [&replica] { replica.Maintain(); });
+    if (replica.for_readers()) {
+      host_.for_readers_ = &replica;
+      group->on_end = [this] {
+        host_.for_readers_ = nullptr;
+        host_.serving_.reset();
+      };
+    }
+    return group;
+  }
+
+  std::unique_ptr<Activity> StartPulls(FrameSink& sink) override {
+    auto group = std::make_unique<TaskGroup>(world_.scheduler, host_.process());
+    for (size_t index = 0; index < host_.receivers_.size(); ++index)
+      group->tasks.Start(Puller(index, sink), host_.receivers_[index].get());
+    return group;
+  }
+
+  std::unique_ptr<Transfer> UnpackCopy(CopyFetcher& fetcher, const Path& directory) override {
+    return sim::UnpackCopy(SiteAt(directory), fetcher);
+  }
+
+  std::unique_ptr<Transfer> CopySibling(size_t sibling, const Path& directory) override {
+    return sim::CopySibling(
+        SiteAt(directory), [this, &other = *host_.siblings_[sibling]]() -> Result<Replica::Loan> {
+          if (!other.up() || other.paused() || now() < std::max(host_.isolated_until, other.isolated_until))
+            return Fail("no answer");
+          return other.lifecycle_->Lend();
+        });
+  }
+
+  Scheduler::Step Watcher(size_t index) {
+    return [this, index, client = ClientOf(index), asked = std::optional<Instant>()]() mutable {
+      if (!asked) asked = now();
+      auto catalog = client.Describe({host_.name()});
+      if (!catalog) return client.due();
+      host_.lifecycle_->Hear(index, *std::exchange(asked, std::nullopt), std::move(*catalog));
+      return now() + Lifecycle::kDescribeInterval;
+    };
+  }
+
+ private:
+  Client ClientOf(size_t receiver) { return {world_, host_, *host_.receivers_[receiver]}; }
+  BuildingSite SiteAt(const Path& directory) {
+    return {world_, host_.process(), disk(), directory, host_.databases_[PgdataOf(directory)]};
+  }
+
+  // Wakes the sink, as a topic, after each reply with frames.
+  Scheduler::Step Puller(size_t index, FrameSink& sink) {
+    return [this, &sink, client = ClientOf(index), pull = Pull(host_.lifecycle_->context(), index, sink),
+            request = std::optional<FetchRequest>(), resume_at = Instant()]() mutable {
+      if (now() < resume_at) return resume_at;
+      if (!request) request = pull.Next();
+      if (request) {
+        const auto frames = client.Fetch(*request);
+        if (!frames) return client.due();
+        pull.Take(*std::exchange(request, std::nullopt), *frames);
+        if (*frames && !(*frames)->empty()) world_.scheduler.Wake(dynamic_cast<void*>(&sink));
+      }
+      return resume_at = now() + pull.pause();
+    };
+  }
+
+  MirrorHost& host_;
+  World& world_;
+};
+
+MirrorHost::MirrorHost(World& world, size_t index, const Receivers& receivers, const Mirrors& all)
+    : Host(world, fmt::format("mirror-{}", index + 1)),
+      receivers_(receivers),
+      all_(all),
+      machine_(std::make_unique<Model>(*this)) {}
+
+MirrorHost::~MirrorHost() = default;
 
 Result<> MirrorHost::Boot() {
-  running_ = std::make_unique<Running>(*this, TRY(MirrorNotes::Load(disk(), kDataDir)));
-  Tasks& tasks = running_->tasks;
-  for (size_t index = 0; index < receivers_.size(); ++index) tasks.Start(Watcher(index));
-  tasks.Start([this] {
-    const Result<> managed = Manage();
-    if (!managed) spdlog::warn("database: {}", managed.error().Text());
-    return now() + (managed ? kTick : 1s);
-  });
-  tasks.Every(kTick, [this] { Tick(); });
-  tasks.Every(kTick, [this] { std::ignore = SaveNotes(); });
+  MirrorSettings settings{.name = name(),
+                          .data_dir = kDataDir,
+                          .verifier = world().verifier,
+                          .max_skew = World::kMaxSkew,
+                          // The model's logs are short.
+                          .quick_replay = uint64_t{4} * world().plan.layout.segment_bytes};
+  for (const auto& receiver : receivers_) settings.receivers.push_back(receiver->name());
+  siblings_.clear();
+  for (const auto& mirror : all_) {
+    if (mirror.get() == this || !world().plan.siblings) continue;
+    siblings_.push_back(mirror.get());
+    settings.siblings.push_back(mirror->name());
+  }
+  TRY(memory_.MakeDirectories("/memory"));
+  lifecycle_ = TRY(Lifecycle::Open(settings, *machine_, TRY(BootMemory::Open(memory_, "/memory/shown"))));
+  Tasks& tasks = tasks_.emplace(world().scheduler, process());
+  for (size_t index = 0; index < receivers_.size(); ++index) tasks.Start(machine_->Watcher(index));
+  tasks.Start([this] { return now() + lifecycle_->Step(); });
+  tasks.Every(Lifecycle::kTick, [this] { Tick(); });
+  tasks.Every(Lifecycle::kTick, [this] { lifecycle_->SaveNotes(); });
   return {};
 }
 
-Scheduler::Step MirrorHost::Watcher(size_t index) {
-  return [this, index, client = Client(world(), *this, *receivers_[index]), asked = std::optional<Instant>(),
-          request = DescribeRequest()]() mutable {
-    if (!asked) {
-      asked = now();
-      request = {name(), running_->shown};
-    }
-    auto catalog = client.Describe(request);
-    if (!catalog) return client.due();
-    if (*catalog) {
-      if (now() - *asked > kSlowAnswer) (*catalog)->beacon.clear();
-      running_->sources.Note(index, std::move(**catalog), *asked, wall());
-    } else {
-      running_->sources.NoteFailure(index, catalog->error());
-    }
-    asked.reset();
-    return now() + kDescribeInterval;
-  };
-}
-
-Result<> MirrorHost::SaveNotes() {
-  const MirrorNotes& notes = running_->notes;
-  running_->untried_on_disk |= notes.untried;
-  if (notes == running_->saved_notes && running_->untried_on_disk == notes.untried) return {};
-  TRY(notes.Save(disk(), kDataDir));
-  running_->saved_notes = notes;
-  running_->untried_on_disk = notes.untried;
-  return {};
+void MirrorHost::Halt() {
+  tasks_.reset();
+  lifecycle_.reset();
 }
 
 void MirrorHost::LoseUnsynced() {
   Host::LoseUnsynced();
-  for (auto& [number, database] : databases_) database.wal.resize(database.synced);
+  memory_.Restore({});
+  for (auto& [pgdata, database] : databases_) database.wal.resize(database.synced);
 }
 
 std::function<void()> MirrorHost::SnapshotDisk() {
@@ -95,133 +164,35 @@ std::function<void()> MirrorHost::SnapshotDisk() {
 }
 
 std::optional<Moment> MirrorHost::Visible() const {
-  if (!current() || !current()->standby.status().open) return std::nullopt;
-  return current()->standby.replayed();
-}
-
-void MirrorHost::Reseed() {
-  running_->notes.reseeding = true;
-  std::ignore = SaveNotes();
-}
-
-void MirrorHost::Overrule() {
-  Replica& replica = *running_->current;
-  if (replica.opening) replica.opening->Overrule();
-  replica.overruled = !replica.standby.status().open;
-  replica.admitted_start = 0;
-}
-
-Result<> MirrorHost::Build(uint64_t number, bool must_lead_on) {
-  running_->building = true;
-  auto seed = running_->seeder.Step(must_lead_on);
-  if (!seed) return {};
-  running_->building = false;
-  TRY(disk().Remove(DirectoryOf(number)));
-  TRY(disk().MakeDirectories(DirectoryOf(number)));
-  databases_[number] = std::move(seed->database);
-  if (seed->frames.empty()) return Follower::Create(disk(), DirectoryOf(number), seed->branch);
-  return Follower::Create(disk(), DirectoryOf(number), seed->branch, world().verifier,
-                          [&] { return std::exchange(seed->frames, {}); });
-}
-
-Result<> MirrorHost::Launch(uint64_t number, bool for_readers) {
-  std::optional<Opening> opening;
-  if (for_readers)
-    opening.emplace(now(), wall(), World::kMaxSkew, running_->notes.reseeded_at, running_->notes.untried);
-  auto follower = TRY(Follower::Open(disk(), DirectoryOf(number), world().verifier));
-  if (!follower) {
-    disk_losses += Follower::Exists(disk(), DirectoryOf(number));  // It has rotted.
-    return Remove(number);
-  }
-  if (const Lsn tip = follower->view().tip.point.lsn; tip < databases_.at(number).end() && !disk_misreads) {
-    world().Violation("the standby holds WAL that the branch has forgotten: from {}", FormatLsn(tip));
-  }
-  if (!TRY(follower->Adopt(DirectoryOf(number), [&](Lsn) { return databases_.at(number).end(); }))) {
-    world().Violation("a database was not recognised as its branch's own");
-    return Remove(number);
-  }
-  if (for_readers) running_->current_number = number;
-  (for_readers ? running_->current : running_->staged) =
-      std::make_unique<Replica>(running_->context, std::move(follower), databases_.at(number), opening);
-  return {};
-}
-
-Result<> MirrorHost::Discard(uint64_t number) {
-  TRY(Follower::Destroy(disk(), DirectoryOf(number)));
-  return Remove(number);
-}
-
-Result<> MirrorHost::Remove(uint64_t number) {
-  TRY(disk().Remove(DirectoryOf(number)));
-  databases_.erase(number);
-  return {};
-}
-
-Result<> MirrorHost::Promote(uint64_t old_number, uint64_t new_number) {
-  spdlog::info("the new database is live, and replaces the old one");
-  Running& run = *running_;
-  run.staged.reset();
-  run.current.reset();
-  world().rare[Rare::kReseeded] += run.notes.reseeding;
-  if (run.notes.reseeding) run.notes.reseeded_at = run.clock.Next(wall());
-  run.shown.reset();
-  TRY(SaveNotes());
-  TRY(Follower::Destroy(disk(), DirectoryOf(old_number)));
-  run.notes.reseeding = false;
-  TRY(SaveNotes());
-  return Launch(new_number, true);
-}
-
-Result<> MirrorHost::Manage() {
-  Running& run = *running_;
-  const auto health = [](const auto& replica) {
-    return replica ? std::optional(replica->health) : std::nullopt;
-  };
-  const auto oldest = databases_.begin();
-  const auto newest = databases_.rbegin();
-  const bool switched = databases_.size() > 1 && newest->first == run.current_number;
-  switch (NextInSuccession(run.notes, databases_.size(), switched, health(run.current), health(run.staged))) {
-    case Succession::kWait:
-      break;
-    case Succession::kBuildFirst:
-      run.notes = {.untried = true, .reseeded_at = run.notes.reseeded_at};
-      return Build(1, false);
-    case Succession::kLaunchCurrent:
-      return Launch(Follower::Exists(disk(), DirectoryOf(oldest->first)) ? oldest->first : newest->first,
-                    true);
-    case Succession::kBuildAnother:
-      if (!run.notes.reseeding && !run.building) run.seeder.Shun(kShunAfterHalt);
-      return Build(oldest->first + 1, true);
-    case Succession::kLaunchStaged:
-      return Launch(newest->first, false);
-    case Succession::kRejectStaged:
-      spdlog::warn("a new database was given up: {}", run.staged->health.reason);
-      run.seeder.Shun(kShunAfterHalt);
-      [[fallthrough]];
-    case Succession::kCancelStaged:
-      run.staged.reset();
-      return Discard(newest->first);
-    case Succession::kSwitch:
-      return Promote(oldest->first, newest->first);
-    case Succession::kRemoveReplaced:
-      return Remove(oldest->first);
-  }
-  // A real build runs to its end once it has begun.
-  return run.building && databases_.size() == 1 ? Build(oldest->first + 1, true) : Result<>();
+  if (!serving_ || !serving_->model.Status().open) return std::nullopt;
+  return serving_->model.replayed();
 }
 
 void MirrorHost::Tick() {
-  Running& run = *running_;
-  const Outlook seen = outlook();
-  run.clock.Hear(run.notes.reseeded_at);
-  run.clock.Hear(seen.catalog);
-  if (run.staged) run.staged->Tick(seen, now(), false);
-  if (run.current) run.current->Tick(seen, now(), !run.notes.untried && !run.untried_on_disk);
-  if (run.current && !run.current->obstacle) {
-    run.notes.untried = false;
-    run.shown = run.current->log.ShownAt(run.clock.Next(wall()));
+  Lifecycle::Report report = lifecycle_->Tick();
+  if (report.current) {
+    serving_.emplace(Serving{std::move(*report.current), for_readers_->follower(),
+                             dynamic_cast<ModelStandby&>(for_readers_->standby())});
   }
+  if (spdlog::should_log(spdlog::level::info)) {
+    const std::string state = fmt::format(
+        "{}, {}. {}{}", StateName(report.health.state),
+        Visible()  ? "open"
+        : serving_ ? serving_->closed_because
+                   : "empty",
+        report.health.reason, serving_ && report.building ? " Meanwhile: " + report.building->doing : "");
+    if (std::exchange(logged_, state) != state)
+      spdlog::info("at {}: {}", FormatLsn(serving_ ? serving_->log.tip.point.lsn : 0), state);
+  }
+  world().rare[Rare::kCopyAbandoned] += report.building && lifecycle_->context().troubles.Text().find(
+                                                               "no longer be completed") != std::string::npos;
   on_tick();
+}
+
+bool MirrorHost::Serving::CanUse(const RunSummary& run, Lsn lsn) const {
+  if (run.facts.is_copy || !Holds(run.held, lsn)) return false;
+  if (log.pinned || lsn < log.tip.point.lsn) return run.run == follower.branch().LegAt(lsn)->first;
+  return log.CanUse(run.run);
 }
 
 }  // namespace pgdiode::sim

@@ -1,31 +1,36 @@
 #pragma once
 
-#include "mirror/record_clock.h"
-#include "mirror/succession.h"
-#include "tests/sim/mirror_parts.h"
+#include "mirror/lifecycle.h"
+#include "tests/sim/model_standby.h"
+#include "tests/sim/receiver_host.h"
 
 namespace pgdiode::sim {
 
 class MirrorHost;
 using Mirrors = std::vector<std::unique_ptr<MirrorHost>>;
 
-// The mirror's logic, run as src/mirror_node runs it, with ModelStandby for PostgreSQL.
+// A Lifecycle, on a machine whose threads are tasks and whose PostgreSQL is a ModelStandby.
 class MirrorHost final : public Host {
  public:
   MirrorHost(World& world, size_t index, const Receivers& receivers, const Mirrors& all);
+  ~MirrorHost() override;
 
-  // The database that serves readers, if any.
-  Replica* current() const { return running_ ? running_->current.get() : nullptr; }
+  // The database that serves readers, with what was said of it at the last tick.
+  struct Serving : Replica::Report {
+    Follower& follower;
+    ModelStandby& model;
+
+    // Whether `run` holds the WAL at `lsn`, and the branch may take it from there.
+    bool CanUse(const RunSummary& run, Lsn lsn) const;
+  };
+  const Serving* current() const { return serving_ ? &*serving_ : nullptr; }
   // What a reader would see now, unless the mirror is closed.
   std::optional<Moment> Visible() const;
   // Whether its status says `live`.
   bool live() const { return Visible() && current()->health.state == State::kLive; }
-  bool reseeding() const { return running_ && running_->notes.reseeding; }
-  Outlook outlook() const { return running_->sources.outlook(now()); }
-
-  // The operator's commands.
-  void Reseed();
-  void Overrule();
+  bool reseeding() const { return lifecycle_ && lifecycle_->notes().reseeding; }
+  // Null while it is down.
+  Lifecycle* lifecycle() const { return lifecycle_.get(); }
 
   std::function<void()> SnapshotDisk() override;
 
@@ -34,45 +39,26 @@ class MirrorHost final : public Host {
   std::function<void()> on_tick;
 
  private:
-  struct Running {
-    Running(MirrorHost& host, const MirrorNotes& saved);
-
-    Sources sources;
-    MirrorContext context;
-    Seeder seeder;
-    MirrorNotes notes;
-    MirrorNotes saved_notes;
-    bool untried_on_disk;  // A write that failed may have reached it.
-    std::unique_ptr<Replica> current;
-    uint64_t current_number = 0;
-    std::unique_ptr<Replica> staged;
-    std::optional<Shown> shown;
-    RecordClock clock;
-    bool building = false;
-
-    Tasks tasks;
-  };
+  class Model;
 
   Result<> Boot() override;
-  void Halt() override { running_.reset(); }
+  void Halt() override;
   void AfterStep() override { on_step(); }
   void LoseUnsynced() override;
 
-  std::vector<Seeder::Sibling> Siblings() const;
-  Scheduler::Step Watcher(size_t index);
-  Result<> SaveNotes();
-  Result<> Manage();
-  Result<> Build(uint64_t number, bool must_lead_on);
-  Result<> Launch(uint64_t number, bool for_readers);
-  Result<> Discard(uint64_t number);
-  Result<> Remove(uint64_t number);
-  Result<> Promote(uint64_t old_number, uint64_t new_number);
   void Tick();
 
   const Receivers& receivers_;
   const Mirrors& all_;
-  std::map<uint64_t, Database> databases_;  // By the number of their directory.
-  std::unique_ptr<Running> running_;
+  std::vector<MirrorHost*> siblings_;
+  MemoryDisk memory_;
+  std::map<Path, Database> databases_;  // By their pgdata.
+  Replica* for_readers_ = nullptr;
+  std::optional<Serving> serving_;
+  std::string logged_;
+  const std::unique_ptr<Model> machine_;
+  std::unique_ptr<Lifecycle> lifecycle_;
+  std::optional<Tasks> tasks_;
 };
 
 }  // namespace pgdiode::sim

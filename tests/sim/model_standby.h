@@ -19,25 +19,31 @@ struct Database {
 
 // A hot standby that streams from a WalFeed, flushes, replays and opens when it is told to. It is also where
 // the prefix promise is checked, on every chunk that it is given.
-class ModelStandby {
+class ModelStandby final : public Standby {
  public:
-  ModelStandby(World& world, Database& database, WalFeed& feed)
-      : world_(world), database_(database), feed_(feed) {
+  // It wakes when the feed is woken as a topic.
+  ModelStandby(World& world, Process& process, Database& database, WalFeed& feed)
+      : world_(world), database_(database), feed_(feed), tasks_(world.scheduler, process) {
     Restart();
+    tasks_.Start([this] { return Step(); }, dynamic_cast<void*>(&feed));
   }
 
-  // Returns when to call again, unless the feed grows first.
-  Instant Step();
-  void Restart();
-  void Admit(uint64_t start, Lsn replayed_at_least);
+  StandbyStatus Status() const override { return status_; }
+  void Admit(uint64_t start, Lsn replayed_at_least) override;
+  void Publish(std::string /*state*/, std::string /*reason*/, Instant /*expiry*/) override {}
+  void SetInventory(const Inventory& /*inventory*/) override {}
+  std::string private_conninfo() const override { return ""; }
 
-  const StandbyStatus& status() const { return status_; }
+  void Restart();
+
   const Database& database() const { return database_; }
   Moment replayed() const { return {database_.history, status_.replayed}; }
 
   Instant stuck_until;
 
  private:
+  // Returns when to call again, unless the feed grows first.
+  Instant Step();
   void Receive(const WalFeed::Chunk& chunk);
   bool FindHistory(const WalFeed::Chunk& chunk);
   const WalHistory& wal() const { return world_.plant.histories()[database_.history]; }
@@ -49,6 +55,7 @@ class ModelStandby {
   Instant running_at_;
   Lsn position_ = 0;  // Of the stream.
   std::optional<Lsn> admit_at_;
+  Tasks tasks_;
 };
 
 }  // namespace pgdiode::sim

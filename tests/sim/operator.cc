@@ -18,7 +18,7 @@ Operator::Operator(World& world, Site& site, std::list<MirrorChecker>& checkers)
 
 // Whether a receiver holds the WAL that the mirror needs next, or the sender does and a receiver that hears
 // it has not evicted it.
-bool Operator::Obtainable(const Replica& replica) const {
+bool Operator::Obtainable(const MirrorHost::Serving& replica) const {
   const Lsn lsn = replica.log.lost.value_or(replica.log.tip.point.lsn);
   const auto holds = [&](const RunSummary& run) { return replica.CanUse(run, lsn); };
   for (const auto& host : site_.receivers) {
@@ -56,12 +56,12 @@ bool Operator::CopyComing() const {
 }
 
 Operator::Need Operator::NeedOf(const MirrorHost& mirror, const MirrorChecker& checker) const {
-  const Replica* replica = mirror.current();
+  const MirrorHost::Serving* replica = mirror.current();
   if (!replica || mirror.reseeding()) return CopyComing() ? Need::kNothing : Need::kCopy;
   const std::string& cause = replica->health.cause;
   if (cause == "fork" || ((cause == "gap" || cause == "own_wal_lost") && !Obtainable(*replica)))
     return Need::kReseed;
-  const bool held_back = replica->obstacle.value_or("").starts_with("it has shown readers");
+  const bool held_back = replica->closed_because.starts_with("it has shown readers");
   if (replica->health.state == State::kLive && held_back &&
       (checker.ShowedAbandonedHistory() || checker.AnnouncedAbandonedHistory()))
     return Need::kOverrule;
@@ -79,10 +79,10 @@ void Operator::Visit() {
     checker->AllowSwitch();
     if (need == Need::kReseed) {
       spdlog::info("OPERATOR reseeds {}", mirror.name());
-      mirror.Reseed();
+      mirror.lifecycle()->Reseed();
     } else if (need == Need::kOverrule) {
       spdlog::info("OPERATOR opens {}", mirror.name());
-      mirror.Overrule();
+      mirror.lifecycle()->Overrule();
     } else if (std::has_single_bit(static_cast<unsigned>(visits))) {
       spdlog::info("OPERATOR asks for a base copy for {}", mirror.name());
       site_.sender.sender()->RequestCopy();

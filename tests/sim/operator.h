@@ -16,7 +16,7 @@ class Operator {
   enum class Need { kNothing, kCopy, kReseed, kOverrule };
 
   Need NeedOf(const MirrorHost& mirror, const MirrorChecker& checker) const;
-  bool Obtainable(const Replica& replica) const;
+  bool Obtainable(const MirrorHost::Serving& replica) const;
   bool CopyComing() const;
   void Visit();
 

@@ -52,6 +52,7 @@ Plan Plan::FromSeed(uint64_t seed) {
     if (dice.Percent(share)) plan.faults.push_back(static_cast<Fault>(fault));
   }
   plan.long_outage = plan.sender_quota == least_quota && dice.Percent(15);
+  plan.calm = plan.long_outage || dice.Percent(70) ? 6s : 0s;
   return plan;
 }
 

@@ -65,6 +65,7 @@ struct Plan {
   double noise = 0.3;          // The share of the WAL that cannot be compressed.
   bool idle_after_storm = false;
 
+  Duration calm{};          // Before the first fault, so that mirrors have opened by then.
   Duration storm{};         // For how long faults come.
   Duration fault_gap = 2s;  // The mean time between them.
   std::vector<Fault> faults;

@@ -138,7 +138,7 @@ TEST_F(ScenarioTest, TenIdleMinutesShowNoLag) {
   Start({});
   for (const Instant end = world().now() + 10min; world().now() < end;) {
     ASSERT_TRUE(StaysLive(1s));
-    ASSERT_LT(world().now() - site().mirrors[0]->current()->judge.current()->at, 1500ms);
+    ASSERT_LT(world().now() - site().mirrors[0]->current()->current->at, 1500ms);
   }
 }
 

@@ -19,6 +19,8 @@ struct Batch {
   std::atomic<uint64_t> next_seed;
   std::atomic<uint64_t> failures;
   std::atomic<uint64_t> virtual_seconds;
+  std::atomic<uint64_t> samples_open;
+  std::atomic<uint64_t> samples;
   std::array<std::atomic<uint64_t>, kMaxJobs> running;
   std::array<std::atomic<uint64_t>, kRareNames.size()> seeds_that_ran;
 };
@@ -60,6 +62,8 @@ void Work(Batch& batch, size_t job, uint64_t last) {
     const RareCounts rare = simulation.Finish();
     for (size_t i = 0; i < rare.counts.size(); ++i) batch.seeds_that_ran[i] += rare.counts[i] > 0;
     batch.virtual_seconds += (simulation.world.now() - Scheduler::kStart) / 1s;
+    batch.samples_open += simulation.samples_open;
+    batch.samples += simulation.samples_open + simulation.samples_closed;
     if (simulation.world.violation.empty()) continue;
     ++batch.failures;
     fmt::print("seed {} FAILED: {}\n", seed, simulation.world.violation);
@@ -105,6 +109,8 @@ int RunBatch(uint64_t first, uint64_t last, size_t jobs, bool require_rare_paths
     covered &= seeds > 0;
     fmt::print("{:8}  {}{}\n", seeds, kRareNames[i], seeds > 0 ? "" : "  <- NEVER RAN");
   }
+  fmt::print("While faults came, mirrors were open {:.1f}% of the time.\n",
+             100.0 * static_cast<double>(batch.samples_open) / static_cast<double>(batch.samples));
   fmt::print("{} of {} seeds failed. {:.1f} simulated hours took {:.0f} s.\n", batch.failures.load(),
              last - first + 1, static_cast<double>(batch.virtual_seconds) / 3600, Seconds(Now() - began));
   if (batch.failures > 0) fmt::print("To trace one: pgdiode-sim --seeds SEED\n");

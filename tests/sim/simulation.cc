@@ -46,17 +46,22 @@ bool Simulation::CaughtUp() const {
 void Simulation::RunPlan() {
   {
     const Storm storm(world, site);
+    RunFor(world.plan.calm);
+    Tasks sampler(world.scheduler, world.outside);
+    sampler.Every(100ms, [this] {
+      for (const auto& mirror : site.mirrors) ++(mirror->Visible() ? samples_open : samples_closed);
+    });
     RunFor(world.plan.storm);
   }
   workload.bytes_per_second = world.plan.idle_after_storm ? 0 : 200;
   const Operator on_call(world, site, checkers_);
   if (RunUntil([&] { return CaughtUp(); }, kTimeToHeal)) return;
   for (const auto& mirror : site.mirrors) {
-    const Replica* replica = mirror->current();
+    const MirrorHost::Serving* replica = mirror->current();
     if (mirror->live()) continue;
     world.Violation("never caught up ({}{}{}): {}, {}", replica ? replica->health.cause : "no database",
                     mirror->Visible() ? "" : ", closed", mirror->reseeding() ? ", reseeding" : "",
-                    mirror->name(), replica ? replica->obstacle.value_or(replica->health.reason) : "");
+                    mirror->name(), replica ? replica->closed_because + ". " + replica->health.reason : "");
   }
   world.Violation("never caught up, though every mirror is live");
 }
@@ -80,10 +85,10 @@ void Simulation::LogHoldings() const {
   }
   for (const auto& host : site.mirrors) {
     if (!host->current()) continue;
-    const Follower::View log = host->current()->follower->view();
+    const Follower::View log = host->current()->follower.view();
     spdlog::info("{} is at {} in run {}{}, has replayed {}, and has refused {} runs", host->name(),
                  FormatLsn(log.tip.point.lsn), FormatRun(log.run), log.pinned ? " (pinned)" : "",
-                 FormatLsn(host->current()->standby.status().replayed), log.foreign.size());
+                 FormatLsn(host->current()->standby.replayed), log.foreign.size());
   }
 }
 

@@ -27,6 +27,10 @@ class Simulation {
   Site site{world};
   Workload workload{world};
 
+  // Of each mirror, while faults came.
+  uint64_t samples_open = 0;
+  uint64_t samples_closed = 0;
+
  private:
   std::list<MirrorChecker> checkers_;
 };

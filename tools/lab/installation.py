@@ -16,7 +16,7 @@ import psutil
 from lab import build, fleet, ports, sanitizers
 from lab.daemon import Daemon, end
 from lab.historian import Historian
-from lab.node import Json
+from lab.node import Json, Mirror
 from lab.options import Options
 from lab.primary import READER, SENDER, SUPERUSER, Postgres
 from lab.site import Site
@@ -102,6 +102,7 @@ class Lab:
             for name in programs:
                 lab.site.program(name)
             lab._for_each(Historian.create)
+            lab._reboot_mirrors()  # An earlier lab here may have been killed.
             _write_private(directory / "lab.json", {"historians": [h.describe() for h in lab.historians]})
             page = f"{Daemon.host}:{first_ports[0] + ports.BLOCK - 1}"
             fleet.write_file(lab.fleet_file, page, {h.name: fleet.corporate_side(h) for h in lab.historians})
@@ -172,6 +173,7 @@ class Lab:
         end(processes)
         while orphans := self._servers():
             end(orphans)
+        self._reboot_mirrors()
         self.site.gather()
         self._claims.close()
         # They linger as zombies until init collects them, which in some containers it never does.
@@ -184,6 +186,11 @@ class Lab:
         reports += [report for daemon in self.processes for report in sanitizers.in_output(daemon.log())]
         if reports:
             raise LabError("\n".join(["a sanitizer has reported:", *reports]))
+
+    def _reboot_mirrors(self) -> None:
+        for daemon in self.processes:
+            if isinstance(daemon, Mirror):
+                daemon.reboot()
 
     def _servers(self) -> list[psutil.Process]:
         """PostgreSQL's processes in this lab's data directories, which may have outlived a killed parent."""

@@ -1,6 +1,7 @@
 """The processes that lab.json lists."""
 
 import ctypes
+import hashlib
 import http.client
 import json
 import signal
@@ -130,6 +131,13 @@ class Replica(Daemon, Database):
 class Mirror(Node, Replica):
     def describe(self) -> Json:
         return {**super().describe(), "dsn": self.dsn}
+
+    def reboot(self) -> None:
+        """Kills it if it runs, and loses what its machine's memory knew of it. `start` brings it back."""
+        self.kill()
+        identity = f"{self.home / 'data'}\n{self.config().get('name')}"
+        name = hashlib.sha256(identity.encode()).hexdigest()
+        Path(f"/dev/shm/pgdiode-{self.site.uid}", name).unlink(missing_ok=True)
 
 
 class PlainStandby(Postgres, Replica):

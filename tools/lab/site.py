@@ -30,6 +30,11 @@ class Site:
         """`nodes`, by the path that the lab's programs can follow."""
         return self.nodes.resolve()
 
+    @property
+    def uid(self) -> int:
+        """Of the user that the programs run as."""
+        return self._user.pw_uid if self._user else os.geteuid()
+
     def create(self) -> None:
         if self._can_execute(self.directory):
             self.nodes.mkdir(mode=0o700)

@@ -1,0 +1,240 @@
+#include "mirror/lifecycle.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kSlowAnswer = 1s;  // After this, there is no telling when its beacon came.
+constexpr Duration kFirstWord = 2s;   // Silence is no news until a beacon has had time to come.
+constexpr Duration kPauseAfterFailure = 1s;
+
+}  // namespace
+
+Result<std::unique_ptr<Lifecycle>> Lifecycle::Open(const MirrorSettings& settings, Machine& machine,
+                                                   std::unique_ptr<BootMemory> memory) {
+  const MirrorNotes notes = TRY(MirrorNotes::Load(machine.disk(), settings.data_dir));
+  return std::unique_ptr<Lifecycle>(new Lifecycle(settings, machine, std::move(memory), notes));
+}
+
+Lifecycle::Lifecycle(const MirrorSettings& settings, Machine& machine, std::unique_ptr<BootMemory> memory,
+                     const MirrorNotes& notes)
+    : settings_(settings),
+      machine_(machine),
+      started_(machine.now()),
+      sources_(settings.receivers, settings.verifier, settings.max_skew),
+      context_{settings_, machine, sources_, troubles_},
+      records_{.memory = std::move(memory), .changed_at = started_},
+      saved_notes_(notes),
+      notes_(notes),
+      replaceable_on_disk_(notes.replaceable),
+      seeder_(context_) {
+  records_.clock.Hear(notes.reseeded_at);
+  if (const auto shown = records_.memory->shown()) records_.clock.Hear(shown->at);
+}
+
+void Lifecycle::Hear(size_t receiver, Instant asked, Result<Catalog> catalog) {
+  troubles_.Note("receiver " + settings_.receivers[receiver], catalog);
+  if (!catalog) return sources_.NoteFailure(receiver, catalog.error());
+  records_.clock.Hear(catalog->testimony);
+  // The beacon's age is counted from before we asked, so a slow answer cannot make it look younger.
+  const WallTime answered = machine_.wall();
+  if (machine_.now() - asked > kSlowAnswer) catalog->beacon.clear();
+  sources_.Note(receiver, std::move(*catalog), asked, answered);
+}
+
+MirrorNotes Lifecycle::notes() const {
+  const std::lock_guard lock(mutex_);
+  return notes_;
+}
+
+Result<> Lifecycle::WriteNotes() {
+  return saved_notes_.With([&](MirrorNotes& saved) -> Result<> {
+    std::unique_lock lock(mutex_);
+    const MirrorNotes notes = notes_;
+    replaceable_on_disk_ |= notes.replaceable;  // A write that fails may still reach it.
+    if (notes == saved && replaceable_on_disk_ == notes.replaceable) return {};
+    lock.unlock();
+    TRY(notes.Save(machine_.disk(), settings_.data_dir));
+    saved = notes;
+    lock.lock();
+    replaceable_on_disk_ = notes.replaceable;
+    return {};
+  });
+}
+
+Duration Lifecycle::Step() {
+  const Result<> stepped = Advance();
+  const std::lock_guard lock(mutex_);
+  obstacle_ = stepped ? std::nullopt : std::optional(stepped.error());
+  return troubles_.Note("database", stepped) ? kTick : kPauseAfterFailure;
+}
+
+Result<> Lifecycle::Advance() {
+  std::unique_lock lock(mutex_);
+  const MirrorNotes notes = notes_;
+  const std::optional<Health> current = current_.HealthIfRunning();
+  const std::optional<Health> staged = staged_.HealthIfRunning();
+  lock.unlock();
+  if (current && !notes.reseeding && !notes.replaceable) {
+    seeder_.Cancel();
+    seeder_.AcceptLast();
+  }
+  if (seeder_.Step()) return {};
+
+  Disk& disk = machine_.disk();
+  const std::map<uint64_t, Path> databases = TRY(ListDatabases(disk, settings_.data_dir));
+  const auto oldest = databases.begin();
+  const auto newest = databases.rbegin();
+  const bool switched = databases.size() > 1 && newest->second == current_directory_;
+  switch (NextInSuccession(notes, databases.size(), switched, current, staged)) {
+    case Succession::kWait:
+      break;
+    case Succession::kBuildFirst:
+      if (current)
+        return Fail(settings_.data_dir.string() + " was emptied while the mirror ran", "restart the mirror");
+      lock.lock();
+      notes_ = {.replaceable = true, .reseeded_at = notes_.reseeded_at};
+      lock.unlock();
+      seeder_.Build(DatabaseDirectory(settings_.data_dir, 1), false);
+      break;
+    case Succession::kLaunchCurrent:
+      // The remains of a replaced one can take long to remove, or refuse to go.
+      return Launch(Follower::Exists(disk, oldest->second) ? oldest->second : newest->second, current_);
+    case Succession::kBuildAnother:
+      if (!notes.reseeding) seeder_.RejectLast(*current);
+      // Whatever a first build would take is better than files that nobody may read.
+      seeder_.Build(DatabaseDirectory(settings_.data_dir, oldest->first + 1),
+                    notes.reseeding || current->cause != kDamageCause);
+      break;
+    case Succession::kLaunchStaged:
+      return Launch(newest->second, staged_);
+    case Succession::kRejectStaged:
+      troubles_.Set("reseed",
+                    "a new database was given up, and another source is awaited: " + staged->reason);
+      seeder_.RejectLast(*staged);
+      [[fallthrough]];
+    case Succession::kCancelStaged:
+      Retire(staged_);
+      return Discard(newest->second);
+    case Succession::kSwitch:
+      return Switch(oldest->second, newest->second);
+    case Succession::kRemoveReplaced:
+      return disk.Remove(oldest->second);
+  }
+  return {};
+}
+
+// Starts the database in `directory`, or removes the directory if it holds none.
+Result<> Lifecycle::Launch(const Path& directory, Running& place) {
+  std::optional<Opening> opening;
+  if (&place == &current_)
+    opening = Opening({records_.changed_at, records_.memory->shown(), notes().reseeded_at}, machine_.now());
+  auto replica = TRY(Replica::Start(context_, directory, records_, opening));
+  if (!replica) return Discard(directory);
+  if (opening) current_directory_ = directory;
+  const std::lock_guard lock(mutex_);
+  place = {std::move(replica)};
+  return {};
+}
+
+// Without its branch, a directory is no database, however much of the rest a crash leaves behind.
+Result<> Lifecycle::Discard(const Path& directory) {
+  TRY(Follower::Destroy(machine_.disk(), directory));
+  return machine_.disk().Remove(directory);
+}
+
+// Afterwards its standby is gone, so another can take its port or its directory.
+void Lifecycle::Retire(Running& place) {
+  std::unique_lock lock(mutex_);
+  const Running retired = std::exchange(place, {});
+  lock.unlock();
+}
+
+// The reseed is forgotten only once the old database can no longer come back.
+Result<> Lifecycle::Switch(const Path& from, const Path& to) {
+  Retire(staged_);
+  std::unique_lock lock(mutex_);
+  if (!notes_.reseeding && !notes_.replaceable) return {};  // It has just opened after all.
+  Running retired = std::exchange(current_, {});
+  lock.unlock();
+  retired = {};
+
+  spdlog::info("the new database replaces the old one");
+  machine_.Log("reseed", fmt::format("{} replaces {}", to.filename().string(), from.filename().string()),
+               true);
+  troubles_.Set("reseed", "");
+  lock.lock();
+  if (notes_.reseeding) notes_.reseeded_at = records_.clock.Next(machine_.wall());
+  lock.unlock();
+  TRY(WriteNotes());
+  TRY(Follower::Destroy(machine_.disk(), from));
+  lock.lock();
+  notes_.reseeding = false;
+  lock.unlock();
+  TRY(WriteNotes());
+  return Launch(to, current_);
+}
+
+Lifecycle::Report Lifecycle::Tick() {
+  const Instant now = machine_.now();
+  Report report{.outlook = sources_.outlook(now)};
+  const std::lock_guard lock(mutex_);
+  const auto tick = [&](Running& running) -> std::optional<Replica::Report> {
+    if (!running.replica) return std::nullopt;
+    Replica::Report told =
+        running.replica->Tick(report.outlook, now, notes_.replaceable || replaceable_on_disk_);
+    running.health = told.health;
+    return told;
+  };
+  const auto& current = report.current = tick(current_);
+  const auto staged = tick(staged_);
+  if (current && (current->cleared || current->standby.damage))
+    notes_.replaceable = current->standby.damage.has_value();
+  fit_to_seed_ =
+      current && current->standby.open && current->standby.checked && current->health.state != State::kHalted;
+
+  if (!current || staged || notes_.WantAnother(current_.health)) {
+    std::string& doing = report.building.emplace(seeder_.progress()).doing;
+    if (staged)
+      doing =
+          fmt::format("the new database is {}: {}", StateName(staged->health.state), staged->health.reason);
+    if (obstacle_) doing = obstacle_->Text();
+  }
+  Health& health = report.health;
+  health = current ? current->health : Health{State::kStarting, "no_database", report.building->doing};
+  if (health.state == State::kStale && now - started_ < kFirstWord)
+    health = {State::kStarting, "start", "listening for the plant"};
+  if (health.state == State::kLive && !current->standby.open)
+    health = {State::kCatchingUp, "closed", current->closed_because};
+  LogHalt(health);
+  return report;
+}
+
+void Lifecycle::LogHalt(const Health& health) {
+  const std::string cause = health.state == State::kHalted ? health.cause : "";
+  if (std::exchange(halted_by_, cause) == cause) return;
+  machine_.Log(cause.empty() ? "resume" : "halt",
+               cause.empty() ? fmt::format("the state is now {}", StateName(health.state))
+                             : fmt::format("{}: {}", cause, health.reason),
+               false);
+}
+
+void Lifecycle::Reseed() {
+  std::unique_lock lock(mutex_);
+  // A first build that is still under way is as new as it can be.
+  notes_.reseeding |= current_.replica || !notes_.replaceable;
+  lock.unlock();
+  SaveNotes();
+}
+
+void Lifecycle::Overrule() {
+  const std::lock_guard lock(mutex_);
+  if (current_.replica) current_.replica->Overrule();
+}
+
+Result<Replica::Loan> Lifecycle::Lend() {
+  const std::lock_guard lock(mutex_);
+  if (!current_.replica || !fit_to_seed_) return Fail("it has no sound database to copy");
+  return current_.replica->Lend();
+}
+
+}  // namespace pgdiode

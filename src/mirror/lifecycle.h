@@ -1,0 +1,87 @@
+#pragma once
+
+#include "mirror/replica.h"
+#include "mirror/seeder.h"
+#include "mirror/succession.h"
+
+namespace pgdiode {
+
+// The logic of `pgdiode mirror`, with no sockets, clocks, threads or PostgreSQL of its own. It builds, runs
+// and replaces the mirror's databases, as mirror/succession.h decides. Thread-safe, but each of the calls
+// that are made again and again is for one thread.
+class Lifecycle {
+ public:
+  static constexpr Duration kTick = 50ms;
+  static constexpr Duration kDescribeInterval = 100ms;
+
+  static Result<std::unique_ptr<Lifecycle>> Open(const MirrorSettings& settings, Machine& machine,
+                                                 std::unique_ptr<BootMemory> memory);
+
+  // Call for each receiver, every kDescribeInterval, with its answer to a request that was made at `asked`.
+  void Hear(size_t receiver, Instant asked, Result<Catalog> catalog);
+  // These two wait for disks and for PostgreSQL, so that Tick() never does. Step() says how long to pause
+  // after it, and SaveNotes() is due every kTick.
+  Duration Step();
+  void SaveNotes() { troubles_.Note("notes", WriteNotes()); }
+
+  struct Report {
+    Health health;
+    Outlook outlook;
+    std::optional<Replica::Report> current;
+    std::optional<Seeder::Progress> building;  // While there is no database, or a new one is wanted.
+  };
+  // Call every kTick.
+  Report Tick();
+
+  // An operator's commands.
+  void Reseed();
+  void Overrule();
+
+  // The database in service, for a sibling to copy.
+  Result<Replica::Loan> Lend();
+
+  const MirrorContext& context() const { return context_; }
+  MirrorNotes notes() const;
+
+ private:
+  struct Running {
+    std::unique_ptr<Replica> replica;
+    Health health;
+
+    std::optional<Health> HealthIfRunning() const { return replica ? std::optional(health) : std::nullopt; }
+  };
+
+  Lifecycle(const MirrorSettings& settings, Machine& machine, std::unique_ptr<BootMemory> memory,
+            const MirrorNotes& notes);
+
+  Result<> WriteNotes();
+  Result<> Advance();
+  Result<> Launch(const Path& directory, Running& place);
+  Result<> Discard(const Path& directory);
+  void Retire(Running& place);
+  Result<> Switch(const Path& from, const Path& to);
+  void LogHalt(const Health& health);
+
+  const MirrorSettings settings_;
+  Machine& machine_;
+  const Instant started_;
+  Sources sources_;
+  Troubles troubles_;
+  const MirrorContext context_;
+  Records records_;
+  Guarded<MirrorNotes> saved_notes_;  // Taken before `mutex_`.
+  Path current_directory_;            // Only for Step().
+  std::string halted_by_;             // Only for Tick(): the cause that the logbook last gave.
+
+  mutable std::mutex mutex_;
+  MirrorNotes notes_;
+  bool replaceable_on_disk_;  // Until that is put right, a crash could get the database replaced.
+  bool fit_to_seed_ = false;
+  std::optional<Error> obstacle_;  // That keeps a database from starting.
+  Running current_;
+  Running staged_;
+
+  Seeder seeder_;
+};
+
+}  // namespace pgdiode

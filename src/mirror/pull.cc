@@ -1,0 +1,31 @@
+#include "mirror/pull.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kIdlePause = 10ms;
+constexpr Duration kErrorPause = 100ms;
+
+}  // namespace
+
+std::optional<FetchRequest> Pull::Next() {
+  const auto [catalog, live] = context_.sources.Latest(receiver_);
+  auto request = catalog ? sink_.Next(*catalog, live) : std::nullopt;
+  // If the sink could not use them, there is no hurry to get the same again.
+  const bool repeated =
+      request && request->run != 0 && std::exchange(answered_, {}) == std::pair(request->run, request->from);
+  pause_ = repeated ? kErrorPause : request ? 0s : kIdlePause;
+  return repeated ? std::nullopt : request;
+}
+
+void Pull::Take(const FetchRequest& request, const Result<std::vector<Frame>>& frames) {
+  // Whether a receiver answers is reported by whoever asks for its catalog.
+  pause_ = !frames ? kErrorPause : frames->empty() && request.wait == 0s ? kIdlePause : 0s;
+  if (!frames) return;
+  const Result<> taken = sink_.TakeReply(request, *frames);
+  if (frames->empty()) return;
+  answered_ = {request.run, request.from};
+  context_.troubles.Note("frames from " + context_.settings.receivers[receiver_], taken);
+}
+
+}  // namespace pgdiode

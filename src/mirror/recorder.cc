@@ -1,0 +1,68 @@
+#include "mirror/recorder.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kStatementInterval = 100ms;
+
+}  // namespace
+
+Shown Recorder::Now() { return follower_.view().ShownAt(records_.clock.Next(context_.machine.wall())); }
+
+Result<> Recorder::Remember() {
+  const Lsn tip = follower_.end().lsn;
+  TRY(records_.memory->Write(Now()));
+  records_.changed_at = context_.machine.now();
+  remembered_ = tip;
+  return {};
+}
+
+Result<bool> Recorder::Begin(bool unheard) {
+  const std::lock_guard lock(mutex_);
+  if (remembered_) return true;
+  stating_ = true;
+  // If it has not moved since it was last open, the receivers know as much as they did then.
+  const std::optional<Shown> before = records_.memory->shown();
+  const Follower::View log = follower_.view();
+  const bool known =
+      unstated_offers_ == 0 && before && before->lsn == log.tip.record_end && log.Includes(*before);
+  if (!heard_ && !known && !unheard) return false;
+  TRY(Remember());
+  return true;
+}
+
+std::optional<FetchRequest> Recorder::Next(const Catalog& catalog, RunId live) {
+  auto request = follower_.Next(catalog, live);
+  records_.clock.Hear(catalog.testimony);
+  const std::lock_guard lock(mutex_);
+  if (!stating_) return request;
+  if (unstated_offers_ > 0) return std::nullopt;
+  if (!request) request = FetchRequest{.wait = kStatementInterval};
+  if (!heard_) request->wait = 0s;
+  request->statement = {context_.settings.name, Now(),
+                        static_cast<uint32_t>(context_.settings.receivers.size())};
+  return request;
+}
+
+Result<> Recorder::TakeReply(const FetchRequest& request, const std::vector<Frame>& frames) {
+  const size_t unstated = request.statement ? 0 : 1;
+  {
+    const std::lock_guard lock(mutex_);
+    heard_ |= request.statement.has_value();
+    if (frames.empty() || (unstated && stating_)) return {};
+    unstated_offers_ += unstated;
+  }
+  Result<> offered = follower_.Offer(frames);
+  const std::lock_guard lock(mutex_);
+  unstated_offers_ -= unstated;
+  return offered;
+}
+
+Result<std::optional<WalFeed::Chunk>> Recorder::Read(Lsn from, Instant deadline, std::stop_token stop) {
+  auto chunk = TRY(follower_.Read(from, deadline, std::move(stop)));
+  const std::lock_guard lock(mutex_);
+  if (chunk && remembered_ && chunk->start + chunk->bytes.size() > *remembered_) TRY(Remember());
+  return chunk;
+}
+
+}  // namespace pgdiode

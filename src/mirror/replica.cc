@@ -1,0 +1,116 @@
+#include "mirror/replica.h"
+
+#include "mirror/succession.h"
+
+namespace pgdiode {
+
+Replica::Replica(const MirrorContext& context, Path directory, std::unique_ptr<Follower> follower,
+                 Records& records, const std::optional<Opening>& opening)
+    : context_(context),
+      directory_(std::move(directory)),
+      follower_(std::move(follower)),
+      recorder_(context, *follower_, records),
+      opening_(opening) {}
+
+Replica::~Replica() {
+  recalled_.request_stop();
+  const std::lock_guard returned(lent_);
+}
+
+Result<std::unique_ptr<Replica>> Replica::Start(const MirrorContext& context, const Path& directory,
+                                                Records& records, const std::optional<Opening>& opening) {
+  Machine& machine = context.machine;
+  const Path pgdata = PgdataOf(directory);
+  if (!Follower::Exists(machine.disk(), directory)) return nullptr;
+  const auto discard = [&](std::string_view why) {
+    const std::string text = fmt::format("{} {}", directory.string(), why);
+    spdlog::warn("{}, so it is built again", text);
+    machine.Log("discard", text, true);
+    return nullptr;
+  };
+  auto follower = TRY(Follower::Open(machine.disk(), directory, context.settings.verifier));
+  if (!follower || !machine.disk().Exists(pgdata)) return discard("has lost its branch or its pgdata");
+  const Branch branch = follower->branch();
+  const auto end = [&](Lsn from) { return machine.EndOfStandby(pgdata, branch.layout, from); };
+  if (!TRY(follower->Adopt(pgdata, end))) return discard("holds a pgdata that may be of another history");
+  std::unique_ptr<Replica> replica(new Replica(context, directory, std::move(follower), records, opening));
+  replica->inventory_ = branch.inventory;
+  replica->standby_ = TRY(machine.StartStandby(pgdata, branch, replica->recorder_, opening.has_value()));
+  replica->pulls_ = machine.StartPulls(replica->recorder_);
+  replica->attendance_ = TRY(machine.Attend(*replica));
+  return replica;
+}
+
+void Replica::Maintain() {
+  const Lsn needed =
+      std::min(context_.machine.RestartPoint(PgdataOf(directory_)), standby_->Status().flushed);
+  const bool lent = !std::unique_lock(lent_, std::try_to_lock).owns_lock();
+  context_.troubles.Note("disk", follower_->Maintain(lent ? 0 : needed));
+}
+
+Replica::Report Replica::Tick(const Outlook& outlook, Instant now, bool replaceable) {
+  // In this order, so that the tip covers all that an earlier start of the standby was given.
+  Report report{.standby = standby_->Status()};
+  report.log = follower_->view();
+  const Situation situation{outlook, report.log, report.standby, now};
+  report.health = judge_.Assess(situation);
+  if (const auto& damage = report.standby.damage)
+    report.health = {State::kHalted, kDamageCause, damage->Text()};
+  report.current = judge_.current();
+  standby_->Publish(StateName(report.health.state), report.health.reason,
+                    judge_.Expiry(report.health.state, now));
+
+  if (std::string inventory = follower_->inventory(); inventory != inventory_) {
+    if (const auto parsed = ParseInventory(inventory)) standby_->SetInventory(*parsed);
+    inventory_ = std::move(inventory);
+  }
+
+  if (!opening_) return report;
+  const std::string waiting_for = Admit(situation, report.health, replaceable);
+  if (!report.standby.open) report.closed_because = waiting_for;
+  report.cleared = cleared_;
+  return report;
+}
+
+// Returns why it is closed, in case it is.
+std::string Replica::Admit(const Situation& situation, const Health& health, bool replaceable) {
+  const StandbyStatus& standby = situation.standby;
+  if (standby.damage) return "its files are damaged, so another database is being built";
+  if (!cleared_) {
+    if (auto obstacle = opening_->Obstacle(situation)) return *obstacle;
+    if (replaceable && health.DeadEnd())
+      return "its new database cannot reach the present, so another is being built";
+    cleared_ = true;
+  }
+  const Result<bool> recorded = replaceable ? false : recorder_.Begin(overruled_);
+  context_.troubles.Note("memory", recorded);
+  if (!recorded.value_or(false)) return "it is recording that this database is in use";
+  admitting_ = true;
+  if (std::exchange(admitted_start_, standby.starts) != standby.starts)
+    standby_->Admit(standby.starts, std::exchange(overruled_, false) ? 0 : situation.log.tip.record_end);
+  return standby.stuck ? "its replay has halted" : "it is replaying what it may have shown before";
+}
+
+void Replica::Overrule() {
+  cleared_ = true;
+  overruled_ = !standby_->Status().open;
+  admitted_start_ = 0;
+}
+
+Branch Replica::Offshoot(Timeline timeline, Lsn start, Lsn end) const {
+  const Branch branch = follower_->branch();
+  return branch.Offshoot(timeline, start, std::max(end, branch.tip.point.lsn));
+}
+
+Result<> Replica::SendFrames(const Branch& offshoot,
+                             const std::function<Result<>(const std::vector<Frame>&)>& send) {
+  Spool::Cursor cursor;
+  for (Lsn at = offshoot.tip.point.lsn;;) {
+    const std::vector<Frame> frames = TRY(follower_->Frames(at, offshoot.pinned_until, cursor));
+    TRY(send(frames));
+    if (frames.empty()) return {};
+    at = frames.back().header().end;
+  }
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <shared_mutex>
+
+#include "mirror/judge.h"
+#include "mirror/opening.h"
+#include "mirror/recorder.h"
+
+namespace pgdiode {
+
+// One database of a mirror, running: its branch, its standby, its state and whether it is open. A mirror has
+// two while one is replacing the other. Tick() and Overrule() are for one thread at a time.
+class Replica {
+ public:
+  // With no `opening` it admits no readers. Null if `directory` holds no database that can be trusted.
+  static Result<std::unique_ptr<Replica>> Start(const MirrorContext& context, const Path& directory,
+                                                Records& records, const std::optional<Opening>& opening);
+  // Ends its loans first.
+  ~Replica();
+
+  struct Report {
+    Health health;
+    bool cleared = false;  // By the opening rule.
+    std::string closed_because;
+    Follower::View log;
+    StandbyStatus standby;
+    std::optional<Judge::Current> current;
+  };
+  // Tells the standby its state, and when it may open. One that is `replaceable` stays closed: at a dead end
+  // for good, and otherwise until its owner has seen it cleared.
+  Report Tick(const Outlook& outlook, Instant now, bool replaceable);
+  // An operator's decision.
+  void Overrule();
+
+  // Call each second. It waits for the disk.
+  void Maintain();
+
+  // While a sibling is copying it, it keeps its WAL and is not destroyed.
+  struct Loan {
+    Replica& replica;
+    std::stop_token recalled;
+    std::shared_lock<std::shared_mutex> lock;
+  };
+  Loan Lend() { return {*this, recalled_.get_token(), std::shared_lock(lent_)}; }
+  // The branch for a copy of the standby that needs WAL from `start` to `end`. `send` then gets the frames
+  // of that WAL that are held here, since no receiver may have them any more, and at last none.
+  Branch Offshoot(Timeline timeline, Lsn start, Lsn end) const;
+  Result<> SendFrames(const Branch& offshoot, const std::function<Result<>(const std::vector<Frame>&)>& send);
+
+  const Path& directory() const { return directory_; }
+  bool for_readers() const { return opening_.has_value(); }
+  // Until then, its branch may be one that the plant has left.
+  bool admitting() const { return admitting_; }
+  Follower& follower() const { return *follower_; }
+  Standby& standby() const { return *standby_; }
+
+ private:
+  Replica(const MirrorContext& context, Path directory, std::unique_ptr<Follower> follower, Records& records,
+          const std::optional<Opening>& opening);
+
+  std::string Admit(const Situation& situation, const Health& health, bool replaceable);
+
+  const MirrorContext context_;
+  const Path directory_;
+  const std::unique_ptr<Follower> follower_;
+  Recorder recorder_;
+  Judge judge_;
+  std::optional<Opening> opening_;
+  bool cleared_ = false;
+  bool overruled_ = false;  // Until the standby has been told.
+  std::atomic<bool> admitting_ = false;
+  uint64_t admitted_start_ = 0;
+  std::string inventory_;
+  std::stop_source recalled_;
+  std::shared_mutex lent_;
+  std::unique_ptr<Standby> standby_;
+  std::unique_ptr<Activity> pulls_;
+  std::unique_ptr<Activity> attendance_;
+};
+
+}  // namespace pgdiode

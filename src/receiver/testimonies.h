@@ -1,0 +1,27 @@
+#pragma once
+
+#include <map>
+
+#include "channel/messages.h"
+
+namespace pgdiode {
+
+// What a receiver can say of how much each mirror has shown. A mirror states that with each fetch, and can
+// show no more of this receiver's frames than the reply then gives it.
+class Testimonies {
+ public:
+  static constexpr size_t kMaxMirrors = 1024;
+
+  // Call before `frames` leave. Returns whether the mirror has moved to another run, which is worth a save.
+  bool Note(const Statement& statement, const std::vector<Frame>& frames);
+  std::optional<Testimony> About(const std::string& mirror) const;
+
+  void Save(ByteWriter& out) const;
+  // Takes the rest of `in`. None of it is first-hand.
+  void Restore(ByteReader& in);
+
+ private:
+  std::map<std::string, Testimony> by_mirror_;
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,38 @@
+#include "receiver/testimonies.h"
+
+#include <gtest/gtest.h>
+
+#include "wire/wire_fixture.h"
+
+namespace pgdiode {
+namespace {
+
+TEST(TestimoniesTest, EachStatementReplacesTheLastAndWhatWasServedAfterIt) {
+  const std::vector<Frame> frames = TestRun().Several(2, 1);
+  const FrameHeader& last = frames.back().header();
+  Testimonies testimonies;
+  testimonies.Note({"north-1", {kNoon, kSystem, 0, 77}}, frames);
+  const Shown served = testimonies.About("north-1").value().first_hand.value().served;
+  EXPECT_EQ(std::pair(served.run, served.lsn), std::pair(last.place.segment.run, last.end));
+
+  testimonies.Note({"north-1", {kNoon + 1s, kSystem, 5, 77}}, {});
+  EXPECT_EQ(testimonies.About("north-1").value().first_hand.value().served.lsn, 5);
+}
+
+TEST(TestimoniesTest, AStatementOutOfOrderEndsTheReceiversWord) {
+  Testimonies testimonies;
+  testimonies.Note({"north-1", {kNoon, kSystem, 200, 1}}, {});
+  testimonies.Note({"north-1", {kNoon - 1s, kSystem, 100, 1}}, {});
+  EXPECT_EQ(testimonies.About("north-1").value().shown.lsn, 200);
+  EXPECT_FALSE(testimonies.About("north-1").value().first_hand);
+}
+
+TEST(TestimoniesTest, TheNumberOfMirrorsIsBounded) {
+  Testimonies testimonies;
+  for (size_t i = 0; i <= Testimonies::kMaxMirrors; ++i) testimonies.Note({std::to_string(i), {kNoon}}, {});
+  EXPECT_TRUE(testimonies.About(std::to_string(Testimonies::kMaxMirrors - 1)));
+  EXPECT_FALSE(testimonies.About(std::to_string(Testimonies::kMaxMirrors)));
+}
+
+}  // namespace
+}  // namespace pgdiode

@@ -1,0 +1,22 @@
+// Filling a simulated mirror's directory. What stands for the database's files goes into `database`.
+#pragma once
+
+#include "mirror/lifecycle.h"
+#include "tests/sim/model_standby.h"
+
+namespace pgdiode::sim {
+
+struct BuildingSite {
+  World& world;
+  Process& process;
+  Disk& disk;
+  Path directory;
+  Database& database;
+};
+
+// This is where a base copy is checked against what the plant made.
+std::unique_ptr<Transfer> UnpackCopy(const BuildingSite& site, CopyFetcher& fetcher);
+// `lend` is called once.
+std::unique_ptr<Transfer> CopySibling(const BuildingSite& site, std::function<Result<Replica::Loan>()> lend);
+
+}  // namespace pgdiode::sim
