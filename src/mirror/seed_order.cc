@@ -25,23 +25,7 @@ uint64_t WalSince(const RunSummary& copy, const Outlook& outlook) {
 }  // namespace
 
 Prospect ProspectOf(const RunSummary& copy, const Outlook& outlook) {
-  const Beacon* beacon = outlook.heard ? &outlook.heard->beacon : nullptr;
-  const bool complete = copy.CompleteCopy();
-  if (!complete && beacon &&
-      (beacon->copy.run != copy.run ||
-       std::max(beacon->copy.first_held, outlook.catalog.EvictedOf(copy.run)) > ReachFrom(copy.held, 0))) {
-    return Prospect::kHopeless;
-  }
-  Intervals log = HeldLog(outlook.catalog.runs, copy.facts.system_id);
-  bool leads_on = true;  // With no word from the plant, any WAL may still come.
-  if (beacon && beacon->plant) {
-    const Interval evicted(0, outlook.catalog.EvictedOf(beacon->run));
-    if (beacon->plant->system_id == copy.facts.system_id) log += beacon->plant->held - evicted;
-    leads_on = ReachFrom(log, copy.facts.log_start) == UINT64_MAX;
-  }
-  if (!leads_on)
-    return complete && Holds(log, copy.facts.log_start) ? Prospect::kDeadEnd : Prospect::kHopeless;
-  return complete && Holds(log, copy.facts.log_start) ? Prospect::kReady : Prospect::kArriving;
+  return ProspectOf(copy, outlook.catalog, outlook.heard ? &outlook.heard->beacon : nullptr);
 }
 
 bool CannotFinish(RunId copy, uint64_t fetched, const Outlook& outlook) {

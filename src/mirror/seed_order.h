@@ -1,17 +1,11 @@
 // Where a mirror gets a new database from.
 #pragma once
 
+#include "channel/prospect.h"
 #include "mirror/sources.h"
 
 namespace pgdiode {
 
-// How good a start a base copy would give, worst first.
-enum class Prospect {
-  kHopeless,  // Part of it can no longer be had.
-  kDeadEnd,   // It is whole, but the WAL that follows it has a gap.
-  kArriving,
-  kReady,
-};
 Prospect ProspectOf(const RunSummary& copy, const Outlook& outlook);
 // Whether a copy can no longer be completed, by a mirror that has its first `fetched` bytes.
 bool CannotFinish(RunId copy, uint64_t fetched, const Outlook& outlook);

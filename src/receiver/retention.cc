@@ -1,5 +1,7 @@
 #include "receiver/retention.h"
 
+#include "channel/prospect.h"
+
 namespace pgdiode {
 namespace {
 
@@ -64,18 +66,17 @@ bool Retention::Stranded(const RunSummary& copy) const {
 }
 
 bool Retention::CanSeed() const {
-  const std::vector<RunSummary> runs = spool_.Runs();
-  return std::any_of(runs.begin(), runs.end(), [&](const RunSummary& copy) {
-    const Intervals log = HeldLog(runs, copy.facts.system_id);
-    return copy.CompleteCopy() && Holds(log, copy.facts.log_start);
-  });
+  const Catalog catalog{.runs = spool_.Runs(), .evicted = FloorPositions()};
+  const std::lock_guard lock(mutex_);
+  return BestProspect(catalog, beacon_ ? &*beacon_ : nullptr) == Prospect::kReady;
 }
 
 bool Retention::LostLastCopy() const {
-  std::unique_lock lock(mutex_);
-  const bool evicted = !floors_.empty();
-  lock.unlock();
-  return evicted && !CanSeed();
+  const std::vector<RunSummary> runs = spool_.Runs();
+  const std::lock_guard lock(mutex_);
+  return !floors_.empty() && std::ranges::none_of(runs, [&](const RunSummary& copy) {
+    return copy.CompleteCopy() && Holds(HeldLog(runs, copy.facts.system_id), copy.facts.log_start);
+  });
 }
 
 std::optional<RunSummary> Retention::NextToEvict(uint64_t limit, const std::optional<Beacon>& beacon,
@@ -130,8 +131,9 @@ std::optional<RunSummary> Retention::NextToEvict(uint64_t limit, const std::opti
 // Frames overtake beacons, so a new run may have been evicted as an old one. Repair will bring that back.
 void Retention::NoteCurrent(const Beacon& beacon) {
   const std::lock_guard lock(mutex_);
-  if (std::exchange(current_log_, beacon.run) != beacon.run) floors_.erase(beacon.run);
-  if (std::exchange(current_copy_, beacon.copy.run) != beacon.copy.run) floors_.erase(beacon.copy.run);
+  if (!beacon_ || beacon_->run != beacon.run) floors_.erase(beacon.run);
+  if (!beacon_ || beacon_->copy.run != beacon.copy.run) floors_.erase(beacon.copy.run);
+  beacon_ = beacon;
 }
 
 Result<> Retention::Trim(uint64_t limit, const std::optional<Beacon>& beacon, Instant now, Reason reason) {

@@ -38,9 +38,9 @@ class Retention {
   // Evicts the run last for a while, so that mirrors get to see old WAL that an operator brought.
   void Protect(RunId run, Instant now);
 
-  // Whether an empty mirror could be built from this receiver alone.
+  // Whether an empty mirror could be built from this receiver alone, and reach the present.
   bool CanSeed() const;
-  // Whether it cannot, because the quota has cost it a copy or the WAL after one.
+  // Whether the quota has cost it its last copy, or the first WAL of that.
   bool LostLastCopy() const;
 
  private:
@@ -54,8 +54,7 @@ class Retention {
   mutable std::mutex mutex_;
   std::map<RunId, Floor> floors_;
   std::map<RunId, Instant> protected_until_;
-  RunId current_log_ = 0;  // As the last beacon named them.
-  RunId current_copy_ = 0;
+  std::optional<Beacon> beacon_;  // The last that Trim() was given.
 };
 
 }  // namespace pgdiode
