@@ -29,4 +29,10 @@ bool IsBackupDirectory(std::string_view path) {
   return Matches(path, pattern);
 }
 
+bool HoldsBackupFiles(std::string_view path) {
+  static const std::regex pattern(
+      R"(base|global|pg_tblspc(/\d+)?|pg_xact|pg_commit_ts|pg_multixact(/members|/offsets)?|pg_twophase)");
+  return IsBackupFile(path) || IsBackupDirectory(path) || Matches(path, pattern);
+}
+
 }  // namespace pgdiode

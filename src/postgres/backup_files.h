@@ -9,5 +9,7 @@ namespace pgdiode {
 bool IsBackupFile(std::string_view path);
 // The directories that differ between clusters: those of databases and tablespaces.
 bool IsBackupDirectory(std::string_view path);
+// Whether a copy would be incomplete without this file, or without what this directory holds.
+bool HoldsBackupFiles(std::string_view path);
 
 }  // namespace pgdiode

@@ -115,6 +115,10 @@ class Daemon:
         (process,) = (process for process, title in self.titles().items() if words in title)
         return process
 
+    def set_environment(self, **variables: str) -> None:
+        """For the later starts that are made through this object."""
+        self._environment.update(variables)
+
     def preload(self, library: Path, **variables: str) -> None:
         """Adds a library and its settings to the later starts that are made through this object."""
         libraries = f"{self._environment.get('LD_PRELOAD', '')} {library}".strip()

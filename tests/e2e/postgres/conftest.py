@@ -7,6 +7,7 @@ import functools
 import os
 import re
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -41,3 +42,20 @@ def create_lab(create_lab, pg_bin):
         return lab
 
     return create
+
+
+@pytest.fixture
+def add_tablespace():
+    """They are outside the lab, because PostgreSQL cannot back up one whose path is over 99 bytes."""
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as places:
+
+        def add(historian, name):
+            place = Path(places, f"space of {name}")
+            place.mkdir()
+            historian.primary.site.hand_over(Path(places))
+            historian.primary.sql(f"CREATE TABLESPACE {name} LOCATION '{place}'")
+            historian.primary.sql(
+                f"CREATE TABLE {name} TABLESPACE {name} AS SELECT generate_series(1, 10000)"
+            )
+
+        yield add

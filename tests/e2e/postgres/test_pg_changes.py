@@ -1,8 +1,6 @@
 """Everyday changes on the primary, which the mirror simply follows."""
 
-import tempfile
 import time
-from pathlib import Path
 
 import psycopg
 import pytest
@@ -64,23 +62,6 @@ def test_databases_come_and_go(start_lab):
     assert "halted" not in reader.states
     rebuild(mirror)
     wait_for_answer(mirror, "SELECT count(*) FROM t", 1000, dbname="it's south")
-
-
-@pytest.fixture
-def add_tablespace():
-    """They are outside the lab, because PostgreSQL cannot back up one whose path is over 99 bytes."""
-    with tempfile.TemporaryDirectory(dir="/var/tmp") as places:
-
-        def add(historian, name):
-            place = Path(places, f"space of {name}")
-            place.mkdir()
-            historian.primary.site.hand_over(Path(places))
-            historian.primary.sql(f"CREATE TABLESPACE {name} LOCATION '{place}'")
-            historian.primary.sql(
-                f"CREATE TABLE {name} TABLESPACE {name} AS SELECT generate_series(1, 10000)"
-            )
-
-        yield add
 
 
 def assert_tablespaces_are_inside(mirror, count):
