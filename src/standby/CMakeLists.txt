@@ -1,1 +1,1 @@
-pgdiode_library(standby USES net postgres wal Boost::headers OpenSSL::SSL PkgConfig::seccomp TEST_USES testing)
+pgdiode_library(standby USES integrity net postgres wal Boost::headers OpenSSL::SSL PkgConfig::seccomp TEST_USES testing)

@@ -153,11 +153,13 @@ std::string ProcessTitle(pid_t pid) {
   return title.substr(0, title.find_last_not_of(std::string_view(" \0", 2)) + 1);
 }
 
-Result<std::shared_ptr<Postmaster>> Postmaster::Start(const Path& bin_dir, const Path& pgdata) {
+Result<std::shared_ptr<Postmaster>> Postmaster::Start(const Path& bin_dir, const Path& pgdata,
+                                                      std::function<void(std::string_view)> on_line) {
   const Sandbox sandbox(bin_dir, pgdata);
   Child child = TRY(Spawn({bin_dir / "postgres", "-D", pgdata}, pgdata, &sandbox));
   auto server = std::make_shared<Postmaster>();
   server->pgdata_ = pgdata;
+  server->on_line_ = std::move(on_line);
   server->pid_ = child.pid;
   server->log_thread_ =
       StartThread("standby-log", [self = server.get(), log = std::move(child.output)](
@@ -209,6 +211,7 @@ void Postmaster::RelayLog(const Fd& log, const std::stop_token& stop) {
       const std::string line = text.substr(0, size);
       text.erase(0, text[size] == '\n' ? size + 1 : size);
       if (IsRoutine(line)) continue;
+      on_line_(line);
 
       // The server's own lines start "[pid] LEVEL:", and a session's "[pid] user@database LEVEL:".
       const std::string_view body = std::string_view(line).substr(line.find(' ') + 1);

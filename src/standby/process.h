@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <set>
@@ -34,7 +35,9 @@ std::string ProcessTitle(pid_t pid);
 // A running server in a Sandbox, whose log goes into ours. It does not outlive the thread that started it.
 class Postmaster {
  public:
-  static Result<std::shared_ptr<Postmaster>> Start(const Path& bin_dir, const Path& pgdata);
+  // `on_line` gets each line of that log, on a thread of its own, until Stop().
+  static Result<std::shared_ptr<Postmaster>> Start(const Path& bin_dir, const Path& pgdata,
+                                                   std::function<void(std::string_view)> on_line);
 
   // Safe from any thread, and at any time.
   void Send(int signal);
@@ -53,6 +56,7 @@ class Postmaster {
   void RelayLog(const Fd& log, const std::stop_token& stop);
 
   Path pgdata_;
+  std::function<void(std::string_view)> on_line_;
   pid_t pid_ = 0;
   Guarded<std::optional<std::string>> ended_;
   Guarded<std::string> last_complaint_;

@@ -11,6 +11,12 @@ int64_t NumberAfter(const std::string& text, std::string_view label) {
   return at == std::string::npos ? 0 : std::strtoll(text.c_str() + at + label.size(), nullptr, 10);
 }
 
+Result<int> VersionOfPrograms(const Path& bin_dir) {
+  const std::string text = TRY(RunProgram({bin_dir / "postgres", "-V"}));
+  const int64_t major = NumberAfter(text, "(PostgreSQL) ");
+  return static_cast<int>(major * 10000 + NumberAfter(text, fmt::format("(PostgreSQL) {}.", major)));
+}
+
 Result<Path> FindPrograms(const Path& configured, int major) {
   std::vector<Path> places = {configured};
   if (configured.empty()) {
@@ -21,7 +27,7 @@ Result<Path> FindPrograms(const Path& configured, int major) {
   for (const Path& place : places) {
     std::error_code error;
     const Path bin_dir = std::filesystem::absolute(place, error);
-    const int64_t found = NumberAfter(RunProgram({bin_dir / "postgres", "-V"}).value_or(""), "(PostgreSQL) ");
+    const int found = VersionOfPrograms(bin_dir).value_or(0) / 10000;
     if (found == major) return bin_dir;
     tried.push_back(place.string() + (found > 0 ? fmt::format(" (which has {})", found) : ""));
   }

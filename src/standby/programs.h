@@ -6,6 +6,8 @@
 namespace pgdiode {
 
 Result<Path> FindPrograms(const Path& configured, int major);
+// As in server_version_num.
+Result<int> VersionOfPrograms(const Path& bin_dir);
 // As much of that as can be told before the plant's version is known.
 Result<> CheckBinDir(const Path& configured);
 

@@ -7,8 +7,11 @@
 #include <csignal>
 #include <cstdio>
 
+#include "integrity/take_in.h"
 #include "postgres/watchdog.h"
+#include "standby/custodian.h"
 #include "standby/fitness.h"
+#include "standby/programs.h"
 #include "standby/sandbox.h"
 #include "standby/watch.h"
 
@@ -22,17 +25,20 @@ constexpr Duration kFirstStateWithin = 1s;
 // Starts the postmaster, and starts it again whenever it ends.
 class Supervisor final : public Standby {
  public:
-  Supervisor(StandbyConfig config, DataDirectory directory, const Inventory& inventory, WalFeed& feed)
+  Supervisor(StandbyConfig config, DataDirectory directory, int version, const Inventory& inventory,
+             WalFeed& feed)
       : config_(std::move(config)),
         directory_(std::move(directory)),
-        feed_(feed),
         shared_(Shared(inventory)),
+        custodian_({directory_.path(), config_.layout, version, config_.scrub_within}, feed,
+                   [this] { EndServer(); }),
         publisher_(
             StartThread("standby-state", [this](const std::stop_token& stop) { PublishStates(stop); })),
         thread_(StartThread("standby", [this](const std::stop_token& stop) { Run(stop); })) {}
 
   StandbyStatus Status() const override {
     StandbyStatus status = status_.Get();
+    custodian_.Describe(status);
     // Our own question to a frozen server takes longer to time out than this may take to show.
     if (!status.stuck && Now() - reported_.load() > 1500ms) {
       if (const auto server = shared_.Get().server; server && IsStopped(server->pid())) {
@@ -43,6 +49,7 @@ class Supervisor final : public Standby {
   }
 
   void Admit(uint64_t start, Lsn replayed_at_least) override {
+    replayed_at_least = std::max(replayed_at_least, custodian_.open_from());
     shared_.With([&](Shared& shared) {
       if (start != shared.start || shared.orders.admit_at == replayed_at_least) return;
       shared.orders.admit_at = replayed_at_least;
@@ -71,6 +78,8 @@ class Supervisor final : public Standby {
     const Shared shared = shared_.Get();
     return directory_.Conninfo(shared.orders.inventory->superuser, shared.database);
   }
+
+  Result<Bytes> ExportManifest(const std::stop_token& stop) override { return custodian_.Export(stop); }
 
  private:
   struct Shared {
@@ -137,11 +146,18 @@ class Supervisor final : public Standby {
     return directory_.WriteState(shared.state, shared.reason);
   }
 
+  // No reader may get another answer.
+  void EndServer() {
+    if (const auto server = shared_.Get().server) server->Send(SIGQUIT);
+    wake_.Notify();
+  }
+
   void Run(const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       const Result<> ran = RunOnce(stop);
-      if (ran) continue;
-      if (ran.error().message != last_failure_.message) spdlog::warn("{}", ran.error().Text());
+      if (ran || stop.stop_requested()) continue;
+      if (ran.error().message != last_failure_.message && !custodian_.damaged())
+        spdlog::warn("{}", ran.error().Text());
       last_failure_ = ran.error();
       ++failures_;
       Report({});
@@ -157,18 +173,22 @@ class Supervisor final : public Standby {
       return Fail(*objection);
     for (const auto& [name, value] : inventory.limits) limits_[name] = std::max(limits_[name], value);
     const std::set<std::string> preload = LibrariesToPreload(inventory);
+    TRY(KillServerProcesses(directory_.path()));
+    TRY(custodian_.Clear(stop));
     limits_ = TRY(directory_.Prepare(limits_, preload, feed_));
     TRY(file_copies_.Survey(stop));
     TRY(WriteState(shared_.Get()));
 
     const std::shared_ptr<Postmaster> server =
-        TRY(Postmaster::Start(directory_.bin_dir(), directory_.path()));
+        TRY(Postmaster::Start(directory_.bin_dir(), directory_.path(),
+                              [this](std::string_view line) { custodian_.NoteLogLine(line); }));
     starts_ = shared_.With([&](Shared& now) {
       now.orders.admit_at.reset();
       now.server = server;
       now.state_owed = true;  // In case it changed after the server had read it.
       return ++now.start;
     });
+    custodian_.Guard();
     const auto watch =
         Watch::Start(config_, directory_, *server, limits_, preload, feed_, file_copies_, wake_, stop);
     const Result<int> signal = watch ? Follow(*server, **watch, stop) : Fail(watch.error());
@@ -176,11 +196,13 @@ class Supervisor final : public Standby {
     Report({});
     server->Stop(signal.value_or(SIGQUIT));
     SetWatchdog(nullptr);
+    custodian_.Release();
     if (signal) return {};
     if (!ended) return Fail(signal.error());
 
     const std::string complaint = server->last_complaint();
     directory_.DiscardBlamedSegment(complaint);
+    if (failures_ >= kFailuresUntilStuck) custodian_.NoteRepeatedFailure(complaint);
     return Fail(fmt::format("the standby {}{}", *ended, complaint.empty() ? "" : " after " + complaint),
                 "it is started again by itself; free or repair its disk, or else reseed this mirror");
   }
@@ -193,11 +215,13 @@ class Supervisor final : public Standby {
       TRY(KeepWatchdog(server));
       const uint64_t seen = wake_.count();
       const std::optional<Watch::Restart> restart = watch.Tick(shared_.Get().orders);
+      if (custodian_.damaged()) return SIGQUIT;
       if (const auto ended = server.Ended()) return Fail(*ended);
 
       const StandbyStatus& status = watch.status();
       furthest_ = std::max(furthest_, status.replayed);
       if (!status.consistent) last_unwell = Now();
+      if (status.consistent) custodian_.NoteConsistent();
       if (status.replayed > furthest_before || (status.replayed == furthest_ && Now() - last_unwell > 1s)) {
         failures_ = 0;
         last_failure_ = {};
@@ -232,8 +256,9 @@ class Supervisor final : public Standby {
 
   const StandbyConfig config_;
   const DataDirectory directory_;
-  WalFeed& feed_;
   Guarded<Shared> shared_;
+  Custodian custodian_;
+  WalFeed& feed_ = custodian_.feed();
   Guarded<StandbyStatus> status_;
   std::atomic<Instant> reported_{Now()};
   Signal wake_;
@@ -262,8 +287,13 @@ Result<std::unique_ptr<Standby>> Standby::Start(StandbyConfig config, const Inve
                 "run it as an ordinary user that owns " + config.pgdata.string());
   }
   config.host = Sandbox::ListenAddresses(config.host);
+  // Nothing can be checked without this file, and the plant has signed all that it says.
+  const std::string major = fmt::format("{}\n", inventory.version / 10000);
+  if (WasTakenIn(config.pgdata) && RealDisk().ReadFile(config.pgdata / "PG_VERSION").value_or("") != major)
+    TRY(RealDisk().ReplaceFile(config.pgdata / "PG_VERSION", major));
   DataDirectory directory = TRY(DataDirectory::Open(config));
-  return std::make_unique<Supervisor>(std::move(config), std::move(directory), inventory, feed);
+  const int version = TRY(VersionOfPrograms(directory.bin_dir()));
+  return std::make_unique<Supervisor>(std::move(config), std::move(directory), version, inventory, feed);
 }
 
 }  // namespace pgdiode

@@ -35,6 +35,7 @@ struct StandbyConfig {
   WalLayout layout;
   // With less free space than this, replay waits and readers go on. Unset: 512 MB, or 5% of a small disk.
   std::optional<uint64_t> disk_reserve_bytes;
+  Duration scrub_within = 24h;  // Damage under a running standby is found within this time.
 };
 
 // Error::code of a StandbyStatus::stuck that only a newer base copy can cure.
@@ -50,7 +51,10 @@ struct StandbyStatus {
   uint64_t starts = 0;                    // Counts postmaster starts.
   // Its files are damaged, or cannot be proven. It admits no readers, and only a new database cures it.
   std::optional<Error> damage;
-  bool checked = true;  // Its files are fit to seed another mirror.
+  bool checked = true;   // Its files are fit to seed another mirror.
+  std::string checking;  // What a check of its files is doing, while the standby waits for one.
+  std::optional<WallTime> scrubbed_at;  // When all its files were last found sound.
+  Lsn wal_needed_from = UINT64_MAX;     // By those checks, at its next start.
   std::vector<std::string> warnings;
 };
 
@@ -79,6 +83,11 @@ class Standby {
 
   // A libpq connection string for the superuser on the private socket. It allows replication too.
   virtual std::string private_conninfo() const = 0;
+
+  // For TakeInFromSibling(), with a base backup that has just ended. It waits for the disk and for WAL.
+  virtual Result<Bytes> ExportManifest(const std::stop_token& /*stop*/) {
+    return Fail("it keeps no manifest");
+  }
 };
 
 }  // namespace pgdiode

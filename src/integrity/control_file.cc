@@ -1,0 +1,79 @@
+#include "integrity/control_file.h"
+
+#include "base/thread.h"
+#include "integrity/native.h"
+#include "integrity/page.h"
+
+namespace pgdiode {
+namespace {
+
+// Offsets in catalog/pg_control.h, for PostgreSQL 14 to 18.
+constexpr size_t kVersion = 8, kCatalogVersion = 12, kState = 16, kRedo = 40;
+constexpr size_t kBlockSize = 216, kSegmentBlocks = 220, kChecksumVersion = 252;
+constexpr size_t kSectorBytes = 512;
+constexpr uint32_t kShutDownInRecovery = 2, kInArchiveRecovery = 5;
+constexpr const char* kName = "global/pg_control";
+
+size_t CrcOffset(ByteView bytes) { return LoadNative<uint32_t>(bytes, kVersion) >= 1800 ? 292 : 288; }
+
+Result<ControlFile> ReadOnce(const Path& pgdata) {
+  Disk& disk = RealDisk();
+  if (!disk.Exists(pgdata / kName)) return FailDamaged(fmt::format("{} is missing", kName));
+  // The server puts the label's checkpoint in pg_control before it renames the label.
+  std::optional<std::string> label;
+  if (disk.Exists(pgdata / "backup_label")) label = TRY(disk.ReadFile(pgdata / "backup_label"));
+  return ParseControlFile(AsBytes(TRY(disk.ReadFile(pgdata / kName))), label);
+}
+
+}  // namespace
+
+tl::unexpected<Error> FailDamaged(std::string message) {
+  return Fail(Error{std::move(message), {}, kDamaged});
+}
+
+Result<ControlFile> ParseControlFile(ByteView bytes, std::optional<std::string_view> backup_label) {
+  if (bytes.size() < kSectorBytes ||
+      LoadNative<uint32_t>(bytes, CrcOffset(bytes)) != Crc32c(bytes.first(CrcOffset(bytes)))) {
+    return FailDamaged(fmt::format("{} fails its checksum", kName));
+  }
+  if (LoadNative<uint32_t>(bytes, kBlockSize) != kPageBytes ||
+      LoadNative<uint32_t>(bytes, kSegmentBlocks) != kPagesPerSegment) {
+    return Fail("the plant's PostgreSQL was built with an unusual size of block or segment",
+                "only 8 kB blocks in 1 GB segments can be mirrored");
+  }
+  const auto state = LoadNative<uint32_t>(bytes, kState);
+  ControlFile control{.system_id = LoadNative<uint64_t>(bytes, 0),
+                      .catalog_version = LoadNative<uint32_t>(bytes, kCatalogVersion),
+                      .redo = LoadNative<Lsn>(bytes, kRedo),
+                      .in_recovery = state == kShutDownInRecovery || state == kInArchiveRecovery,
+                      .has_checksums = LoadNative<uint32_t>(bytes, kChecksumVersion) != 0};
+  if (!backup_label) return control;
+
+  constexpr std::string_view kField = "START WAL LOCATION: ";
+  const std::string_view rest = backup_label->substr(backup_label->starts_with(kField) ? kField.size() : 0);
+  const Result<Lsn> start = ParseLsn(rest.substr(0, rest.find(' ')));
+  if (!start) return FailDamaged("backup_label does not say where replay starts");
+  control.redo = *start;
+  control.unstarted_copy = true;
+  return control;
+}
+
+Result<ControlFile> ReadControlFile(const Path& pgdata) {
+  // A read can overlap the server's write.
+  for (int tries = 1;; ++tries, Sleep(20ms, {})) {
+    if (auto control = ReadOnce(pgdata); control || tries == 5) return control;
+  }
+}
+
+Result<> DeclareChecksums(const Path& pgdata) {
+  const auto file = TRY(RealDisk().Open(pgdata / kName, Disk::Mode::kWrite));
+  Bytes bytes(kSectorBytes);
+  TRY(file->Read(0, bytes));
+  TRY(ParseControlFile(bytes, std::nullopt));
+  StoreNative<uint32_t>(bytes, kChecksumVersion, 1);
+  StoreNative(bytes, CrcOffset(bytes), Crc32c(ByteView(bytes).first(CrcOffset(bytes))));
+  TRY(file->Write(0, bytes));
+  return file->Sync();
+}
+
+}  // namespace pgdiode

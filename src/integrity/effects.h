@@ -1,0 +1,98 @@
+// What replaying a WAL record does to a standby's files, in PostgreSQL 14 to 18.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <variant>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace pgdiode {
+
+// Paths are within the data directory. Views last only for the call that gives them.
+namespace effect {
+
+struct Page {
+  enum How {
+    kWritten,      // It gets the record's LSN. Since the plant's last checkpoint, the WAL holds all of it.
+    kMadeVisible,  // Only its header changes, and the WAL may hold nothing else of it.
+    kZeroed,
+    kUnforeseen,  // Its LSN cannot be told from the record.
+  };
+  std::string_view path;
+  uint32_t index = 0;  // In that file.
+  How how = kWritten;
+  std::optional<bool> all_visible;  // If the record decides that.
+  bool whole = false;               // Replay does not read what the file holds.
+};
+// A fork is made, empty.
+struct Fork {
+  std::string path;
+};
+struct Truncation {
+  std::string relation;
+  uint32_t blocks = 0;
+};
+struct Drop {
+  std::string relation;
+};
+// A directory is emptied, and then filled with a copy of `source`, if there is one.
+struct Directory {
+  std::string path;
+  std::string source;
+};
+// In each of those bytes of a log's segment, the bits of `mask` are set from `value`, or cleared if it is
+// empty.
+struct Cells {
+  std::string_view path;
+  uint32_t offset = 0;
+  uint32_t size = 0;
+  uint8_t mask = 0xFF;
+  ByteView value;
+};
+// A log's segments from `from` up to `to` are removed. Their numbers wrap around.
+struct Expiry {
+  std::string_view directory;
+  uint32_t from = 0;
+  uint32_t to = 0;
+};
+struct Whole {
+  std::string path;
+  ByteView content;
+};
+
+}  // namespace effect
+
+using Effect = std::variant<effect::Page, effect::Fork, effect::Truncation, effect::Drop, effect::Directory,
+                            effect::Cells, effect::Expiry, effect::Whole>;
+
+class EffectReader {
+ public:
+  using Sink = std::function<void(const Effect&)>;
+
+  EffectReader(int major_version, uint32_t catalog_version)
+      : major_(major_version), catalog_version_(catalog_version) {}
+
+  // Takes a whole record without page headers. Fails if it is malformed.
+  Result<> Read(ByteView record, const Sink& sink);
+
+ private:
+  class Record;
+
+  std::string DatabasePath(uint32_t tablespace, uint32_t database) const;
+  // The names of files that were written lately, which the next record is likely to write too.
+  const std::string& PagePath(const std::array<uint32_t, 5>& file);
+  const std::string& LogPath(std::string_view directory, uint32_t segment);
+
+  int major_;
+  uint32_t catalog_version_;
+  std::map<std::array<uint32_t, 5>, std::string> page_paths_;
+  std::map<std::string_view, std::pair<uint32_t, std::string>> log_paths_;
+};
+
+// Whether the record ends a checkpoint on the plant, and so lets the standby move its redo point.
+bool IsCheckpoint(ByteView record);
+
+}  // namespace pgdiode

@@ -1,0 +1,48 @@
+#include "integrity/expectation.h"
+
+#include "integrity/page.h"
+
+namespace pgdiode {
+
+void Expectation::Encode(ByteWriter& out) const {
+  out.U8(form);
+  out.U64(written_at);
+  out.U32(tags.size());
+  for (const PageTag tag : tags) out.U16(tag);
+  out.U32(marked.size());
+  for (const auto& [index, mark] : marked) {
+    out.U32(index);
+    out.U64(mark.first);
+    out.U64(mark.last);
+    out.U16(mark.before);
+    out.U8(mark.digest.has_value());
+    out.U32(mark.digest.value_or(0));
+  }
+  out.U32(rotten.size());
+  for (const uint32_t index : rotten) out.U32(index);
+  out.Sized(image);
+  out.U32(digest);
+}
+
+std::optional<Expectation> Expectation::Parse(ByteReader& in) {
+  const uint8_t form = in.U8();
+  Expectation file{.form = static_cast<Form>(form), .written_at = in.U64()};
+  const uint32_t pages = in.U32();
+  if (form > kUnlearned || pages > kPagesPerSegment) return std::nullopt;
+  file.tags.resize(pages);
+  for (PageTag& tag : file.tags) tag = in.U16();
+  for (uint32_t left = in.U32(); left > 0 && in.ok(); --left) {
+    const uint32_t index = in.U32();
+    if (index >= pages) return std::nullopt;
+    Marked& mark = file.marked[index] = {in.U64(), in.U64(), in.U16()};
+    const bool has_digest = in.U8();
+    if (const uint32_t digest = in.U32(); has_digest) mark.digest = digest;
+  }
+  for (uint32_t left = in.U32(); left > 0 && in.ok(); --left) file.rotten.insert(in.U32());
+  const ByteView image = in.Sized();
+  file.image.assign(image.begin(), image.end());
+  file.digest = in.U32();
+  return in.ok() ? std::optional(std::move(file)) : std::nullopt;
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,28 @@
+// How a data directory comes to have page checksums and a Manifest.
+#pragma once
+
+#include <functional>
+#include <stop_token>
+
+#include "base/disk.h"
+
+namespace pgdiode {
+
+// Bytes so far, and in all.
+using OnBytes = std::function<void(uint64_t, uint64_t)>;
+
+// For a plant's base copy that has just been unpacked, or the stopped standby of a release that kept no
+// manifest. It reads every file, and if the pages have no checksums, writes them all. After a crash or a
+// failure, call it again if there is no manifest yet.
+Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_token& stop);
+
+// For a sibling's copy, with the sibling's Manifest::EncodeWhole() from after the copy's end. All its files
+// will be held against that before they are served.
+Result<> TakeInFromSibling(const Path& pgdata, ByteView manifest);
+
+// Whether the directory in this place was ever taken in. The mark lies beside it, so that neither losing the
+// manifest nor putting back older files can pass for an upgrade.
+bool WasTakenIn(const Path& pgdata);
+Result<> MarkTakenIn(const Path& pgdata);
+
+}  // namespace pgdiode
