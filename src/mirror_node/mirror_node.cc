@@ -88,6 +88,8 @@ class MirrorNode final : public Node {
       status["timeline"] = report->log.tip.point.timeline;
       status["received_lsn"] = FormatLsn(report->log.tip.point.lsn);
       status["replayed_lsn"] = FormatLsn(report->standby.replayed);
+      const std::optional<WallTime> data_from = report->standby.replayed_time;
+      status["data_from_ms"] = data_from ? Json(data_from->time_since_epoch() / 1ms) : Json();
       status["lag_seconds"] = report->current ? Json(Seconds(now - report->current->at)) : Json();
       status["current_as_of"] = report->current ? Json(FormatTime(report->current->plant_time)) : Json();
       status["warnings"] = report->standby.warnings;
