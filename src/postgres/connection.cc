@@ -224,6 +224,11 @@ Result<Connection> Connection::Open(const std::string& conninfo, const ConnectOp
   return connection;
 }
 
+bool Connection::is_walsender() const {
+  const auto found = keywords_.find("replication");
+  return found != keywords_.end() && found->second == "database";
+}
+
 std::optional<int> Connection::LocalSocket() const {
   const int fd = PQsocket(conn_.get());
   int domain = 0;
@@ -257,7 +262,7 @@ Result<> Connection::Send(const std::string& sql, const std::vector<std::string>
   TRY(Usable());
   warnings_->clear();
   // A walsender takes SQL only as simple queries.
-  if (!params.empty() && keywords_.contains("replication") && keywords_["replication"] == "database") {
+  if (!params.empty() && is_walsender()) {
     std::vector<std::string> literals;
     for (const std::string& param : params) {
       const std::unique_ptr<char, Free> literal(PQescapeLiteral(conn_.get(), param.data(), param.size()));

@@ -68,6 +68,8 @@ class Connection {
 
   int server_version() const { return server_version_; }  // As server_version_num.
   int server_pid() const { return server_pid_; }
+  // Whether it was opened with replication=database.
+  bool is_walsender() const;
 
   // The descriptor, if it is of a Unix-domain socket.
   std::optional<int> LocalSocket() const;

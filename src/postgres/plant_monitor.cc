@@ -1,6 +1,7 @@
 #include "postgres/plant_monitor.h"
 
 #include "postgres/plant_checks.h"
+#include "postgres/plant_session.h"
 
 namespace pgdiode {
 namespace {
@@ -28,7 +29,8 @@ PlantMonitor::PlantMonitor(PrimaryConfig config, std::stop_token stop, Connectio
       refresh_due_(Now() + kRefreshInterval) {}
 
 Result<PlantMonitor> PlantMonitor::Connect(const PrimaryConfig& config, const std::stop_token& stop) {
-  return PlantMonitor(config, stop, TRY(Connection::Open(config.conninfo, PlantSession(), stop)));
+  return PlantMonitor(config, stop,
+                      TRY(OpenPlantSession(config.conninfo, PlantSession(), Need::kOptional, stop)));
 }
 
 Result<PlantHealth> PlantMonitor::Poll() {
@@ -36,7 +38,7 @@ Result<PlantHealth> PlantMonitor::Poll() {
     // A smart shutdown waits for every session and admits no new one, so no session of ours lasts long.
     const ConnectOptions options = PlantSessionBeside(sql_);
     sql_.Abandon({"the connection to the primary was closed"});
-    sql_ = TRY(Connection::Open(config_.conninfo, options, stop_));
+    sql_ = TRY(OpenPlantSession(config_.conninfo, options, Need::kOptional, stop_));
     refresh_due_ = Now() + kRefreshInterval;
     inventory_.reset();
   }
@@ -47,7 +49,7 @@ Result<PlantHealth> PlantMonitor::Poll() {
     inventory_ = TRY(survey_.Take(sql_, [this](const std::string& database) {
       ConnectOptions options = PlantSessionBeside(sql_);
       options.keywords["dbname"] = database;
-      return Connection::Open(config_.conninfo, options, stop_);
+      return OpenPlantSession(config_.conninfo, options, Need::kOptional, stop_);
     }));
   }
 

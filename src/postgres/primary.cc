@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "postgres/plant_checks.h"
+#include "postgres/plant_session.h"
 
 namespace pgdiode {
 namespace {
@@ -35,6 +36,10 @@ Bytes StatusMessage(Lsn written, Lsn flushed, bool wants_reply) {
   return message;
 }
 
+Error NoWord() {
+  return {"the primary does not say how much of its WAL is confirmed", "check the server and the network"};
+}
+
 }  // namespace
 
 Primary::Primary(PrimaryConfig config, std::stop_token stop, Connection replication,
@@ -47,7 +52,7 @@ Primary::Primary(PrimaryConfig config, std::stop_token stop, Connection replicat
 
 Result<Primary> Primary::Connect(const PrimaryConfig& config, const std::stop_token& stop) {
   TRY(CheckSlotName(config.slot));
-  Connection sql = TRY(Connection::Open(config.conninfo, PlantSession(), stop));
+  Connection sql = TRY(OpenPlantSession(config.conninfo, PlantSession(), Need::kEssential, stop));
   TRY(CheckPlant(sql));
 
   ConnectOptions options{.keywords = sql.ServerKeywords(),
@@ -61,7 +66,7 @@ Result<Primary> Primary::Connect(const PrimaryConfig& config, const std::stop_to
 
 // SQL sessions are short, because a smart shutdown waits for them.
 Result<Connection> Primary::OpenSql() const {
-  return Connection::Open(config_.conninfo, PlantSessionBeside(replication_), stop_);
+  return OpenPlantSession(config_.conninfo, PlantSessionBeside(replication_), Need::kEssential, stop_);
 }
 
 Result<Slot> Primary::EnsureSlot() {
@@ -84,19 +89,26 @@ Result<std::string> Primary::History(Timeline timeline) {
   return TRY(OnlyRow(TRY(replication_.Query(fmt::format("TIMELINE_HISTORY {}", timeline))), 2))[1];
 }
 
+Result<Lsn> Primary::SlotPosition() const {
+  Connection sql = TRY(OpenSql());
+  const std::optional<SlotState> slot = TRY(ReadSlot(sql, config_.slot));
+  if (slot && slot->restart_lsn) return *slot->restart_lsn;
+  return Fail(
+      Error{fmt::format("replication slot \"{}\" is missing or lost", config_.slot), "", kWalRemoved});
+}
+
 Result<> Primary::StartStreaming(Timeline timeline, Lsn start) {
   if (streaming_) TRY(StopStreaming());
   ended_at_start_.reset();
 
   // The server moves the slot to whatever we report, backwards too, so we must know where it is.
-  Connection sql = TRY(OpenSql());
-  const std::optional<SlotState> slot = TRY(ReadSlot(sql, config_.slot));
-  if (!slot || !slot->restart_lsn) {
-    return Fail(
-        Error{fmt::format("replication slot \"{}\" is missing or lost", config_.slot), "", kWalRemoved});
-  }
-  kept_ = *slot->restart_lsn;
+  kept_ = TRY(SlotPosition());
   received_ = start;
+  held_ = {};
+
+  if (!confirmer_) confirmer_ = std::make_unique<Confirmer>(config_.conninfo, replication_, layout());
+  word_ = confirmer_->Await(0, Now() + kGiveUpAfterSilence, stop_);
+  if (word_.end == 0) return replication_.Abandon(word_.error.value_or(NoWord()));
 
   TRY(replication_.Send(fmt::format("START_REPLICATION SLOT \"{}\" PHYSICAL {} TIMELINE {}", config_.slot,
                                     FormatLsn(start), timeline)));
@@ -110,7 +122,7 @@ Result<> Primary::StartStreaming(Timeline timeline, Lsn start) {
   }
   if (reply->kind == Reply::Kind::kCopyBoth) {
     streaming_ = true;
-    status_due_ = last_heard_ = last_said_ = Now();
+    status_due_ = last_heard_ = Now();
     shutdown_check_due_ = Now() + kShutdownCheckInterval;
     return ArmWatchdog();
   }
@@ -161,18 +173,46 @@ Result<StreamEvent> Primary::Read(Instant deadline) {
     TRY(YieldToShutdown(now));
     if (now >= status_due_) TRY(SendStatus(now));
 
-    const CopyMessage message = TRY(replication_.ReadCopy(std::min(deadline, status_due_)));
-    if (message.kind == CopyMessage::Kind::kEnd) return TakeEndOfStream();
-    if (message.kind == CopyMessage::Kind::kData) {
-      last_heard_ = Now();
-      if (const auto event = TRY(TakeMessage(message.bytes))) return *event;
-    } else if (drained_at_ = now; now - last_heard_ > kGiveUpAfterSilence) {
-      return replication_.Abandon(
-          {fmt::format("the primary has been silent for {:.0f} s", Seconds(now - last_heard_)),
-           "check the server and the network"});
+    if (held_.empty()) {
+      const CopyMessage message = TRY(replication_.ReadCopy(std::min(deadline, status_due_)));
+      if (message.kind == CopyMessage::Kind::kEnd) return TakeEndOfStream();
+      if (message.kind == CopyMessage::Kind::kData) {
+        TRY(TakeMessage(message.bytes));
+      } else if (now - last_heard_ > kGiveUpAfterSilence) {
+        return replication_.Abandon(
+            {fmt::format("the primary has been silent for {:.0f} s", Seconds(now - last_heard_)),
+             "check the server and the network"});
+      }
     }
-    if (Now() >= deadline) return StreamEvent{.start = received_, .server_end = server_end_};
+    TRY(AwaitClearance(std::min(deadline, status_due_)));
+    if (!held_.empty() && received_ < word_.limit()) return Release();
+    if (Now() >= deadline) return Event(StreamEvent::Kind::kIdle);
   }
+}
+
+// While WAL is held the socket is not read, so that must not last: the stream is left instead.
+Result<> Primary::AwaitClearance(Instant deadline) {
+  const Instant now = Now();
+  word_ = held_.empty() ? confirmer_->word() : confirmer_->Await(received_, deadline, stop_);
+  if (received_ < word_.limit()) return {};
+  if (word_.error) return replication_.Abandon(*word_.error);
+  if (!held_.empty() && now - last_heard_ > kGiveUpAfterSilence) return replication_.Abandon(NoWord());
+  return {};
+}
+
+StreamEvent Primary::Release() {
+  const ByteView bytes = held_.first(std::min<uint64_t>(held_.size(), word_.limit() - received_));
+  held_ = held_.subspan(bytes.size());
+  StreamEvent event = Event(StreamEvent::Kind::kData);
+  event.bytes = bytes;
+  received_ += bytes.size();
+  return event;
+}
+
+StreamEvent Primary::Event(StreamEvent::Kind kind) const {
+  return {.kind = kind,
+          .start = received_,
+          .server_end = word_.unwatched ? std::max(word_.end, server_end_) : word_.end};
 }
 
 // The slot follows the flush position that we report. But a client with a flush position can be chosen as a
@@ -208,25 +248,20 @@ Result<> Primary::YieldToShutdown(Instant now) {
   return {};
 }
 
-Result<std::optional<StreamEvent>> Primary::TakeMessage(ByteView message) {
+Result<> Primary::TakeMessage(ByteView message) {
+  last_heard_ = Now();
   ByteReader in(message);
   const uint8_t type = in.U8();
   const Lsn start = type == 'w' ? in.U64() : received_;
   server_end_ = std::max(server_end_, in.U64());
-  // A message that comes just after the socket was found empty has not waited, so it gives the clocks'
-  // offset.
-  const Duration offset = last_heard_.time_since_epoch() - in.Span();
-  if (!clock_offset_ || offset < *clock_offset_ || last_heard_ - drained_at_ < 2 * kStatusInterval)
-    clock_offset_ = offset;
-  last_said_ = last_heard_ - (offset - *clock_offset_);
+  in.U64();  // The server's clock.
   if (type == 'k' && in.U8() != 0) status_due_ = Now();
   if (!in.ok() || (type != 'w' && type != 'k') || start != received_) {
     return replication_.Abandon({fmt::format("the primary sent a message of type {} for {} when {} was due",
                                              type, FormatLsn(start), FormatLsn(received_))});
   }
-  if (type == 'k' || in.rest().empty()) return std::nullopt;
-  received_ += in.rest().size();
-  return StreamEvent{StreamEvent::Kind::kData, start, in.rest(), server_end_};
+  if (type == 'w') held_ = in.rest();
+  return {};
 }
 
 Result<StreamEvent> Primary::TakeEndOfStream() {
@@ -245,11 +280,10 @@ Result<StreamEvent> Primary::TakeEndOfStream() {
 
 Result<StreamEvent> Primary::TimelineEnd(Rows rows) const {
   const Row row = TRY(OnlyRow(std::move(rows), 2));
-  return StreamEvent{.kind = StreamEvent::Kind::kTimelineEnd,
-                     .start = received_,
-                     .server_end = server_end_,
-                     .next_timeline = static_cast<Timeline>(TRY(ParseInteger(row[0]))),
-                     .next_start = TRY(ParseLsn(row[1]))};
+  StreamEvent event = Event(StreamEvent::Kind::kTimelineEnd);
+  event.next_timeline = static_cast<Timeline>(TRY(ParseInteger(row[0])));
+  event.next_start = TRY(ParseLsn(row[1]));
+  return event;
 }
 
 }  // namespace pgdiode

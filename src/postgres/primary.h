@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "base/result.h"
+#include "postgres/confirmer.h"
 #include "postgres/connection.h"
 #include "postgres/plant_config.h"
 #include "postgres/replication.h"
@@ -28,15 +29,18 @@ struct StreamEvent {
   enum class Kind { kData, kIdle /* The deadline came. */, kTimelineEnd };
 
   Kind kind = Kind::kIdle;
-  Lsn start = 0;       // Of `bytes`. Data is contiguous from where streaming started.
-  ByteView bytes;      // Valid until the next call.
-  Lsn server_end = 0;  // The end of the server's WAL, as last heard. Set for every kind.
+  Lsn start = 0;   // Of `bytes`. Data is contiguous from where streaming started.
+  ByteView bytes;  // Valid until the next call.
+  // The end of the WAL that may be read. Every commit that had returned by heard() lies before it. Set for
+  // every kind.
+  Lsn server_end = 0;
   // For kTimelineEnd: streaming is over, and can be started again here.
   Timeline next_timeline = 0;
   Lsn next_start = 0;
 };
 
-// The plant's writable server, as the source of WAL. For one thread at a time. After any error, connect anew.
+// The plant's writable server, as the source of WAL. It gives none that a synchronous standby has yet to
+// confirm. For one thread at a time. After any error, connect anew.
 class Primary {
  public:
   // Fails with kUnsafe if the server's version, its settings or the role will not do.
@@ -47,9 +51,8 @@ class Primary {
   Timeline timeline() const { return identity_.timeline; }
   Lsn flushed() const { return identity_.flushed; }
 
-  // When the server sent the last thing that we read, however long that waited.
-  // A quiet one is asked several times a second.
-  Instant heard() const { return last_said_; }
+  // The date of the last event's `server_end`. It is renewed several times a second while all is well.
+  Instant heard() const { return std::min(word_.as_of, last_heard_); }
 
   // Makes the slot if it is missing or lost. Not while streaming.
   Result<Slot> EnsureSlot();
@@ -57,7 +60,7 @@ class Primary {
   Result<std::string> History(Timeline timeline);
 
   // Streams through the slot. If already streaming, it stops that first. This, or a later Read(), fails with
-  // kWalRemoved if the WAL is no longer there.
+  // kWalRemoved if the WAL is no longer there, and with kUnconfirmed if a synchronous standby is away.
   Result<> StartStreaming(Timeline timeline, Lsn start);
   // Returns the next event, by `deadline` at the latest. It also answers the server, so call it at least
   // every few seconds: the server drops a client after 10 s of silence, lest it hold up a shutdown.
@@ -69,12 +72,16 @@ class Primary {
   Primary(PrimaryConfig config, std::stop_token stop, Connection replication, const ServerIdentity& identity);
 
   Result<Connection> OpenSql() const;
+  Result<Lsn> SlotPosition() const;
   Result<> StopStreaming();
   Result<> ArmWatchdog();
   Error NoteRefusal(Error error);
   Result<> SendStatus(Instant now);
   Result<> YieldToShutdown(Instant now);
-  Result<std::optional<StreamEvent>> TakeMessage(ByteView message);
+  Result<> TakeMessage(ByteView message);
+  Result<> AwaitClearance(Instant deadline);
+  StreamEvent Release();
+  StreamEvent Event(StreamEvent::Kind kind) const;
   Result<StreamEvent> TakeEndOfStream();
   Result<StreamEvent> TimelineEnd(Rows rows) const;
 
@@ -86,15 +93,15 @@ class Primary {
   bool streaming_ = false;
   std::unique_ptr<Watchdog> watchdog_;
   std::optional<StreamEvent> ended_at_start_;  // Streaming began at the very end of a timeline.
-  Lsn received_ = 0;
+  std::unique_ptr<Confirmer> confirmer_;
+  Confirmer::Word word_;
+  Lsn received_ = 0;  // And given to the caller.
+  ByteView held_;     // The rest of the last message. What follows it waits in the socket and on the server.
   Lsn server_end_ = 0;
   Lsn keep_ = 0;  // Where the slot should be.
   Lsn kept_ = 0;  // Where it is.
   Instant status_due_;
   Instant last_heard_;
-  Instant last_said_;
-  Instant drained_at_;
-  std::optional<Duration> clock_offset_;  // Ours less the server's.
   Instant shutdown_check_due_;
   std::future<bool> shutting_down_;
 };
