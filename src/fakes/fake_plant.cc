@@ -187,7 +187,17 @@ void FakePlant::Failover(Lsn lsn, Lsn oldest) {
 }
 
 void FakePlant::Restore(const Image& image) {
-  histories_.push_back(histories_.at(image.history).Fork(image.end, 0));
+  Resume(image, histories_.at(image.history).Fork(image.end, 0));
+}
+
+void FakePlant::RestoreAndRepeat(const Image& image) {
+  WalHistory repeated = histories_.at(image.history).Fork(UINT64_MAX, 0);
+  repeated.Retime(image.end, random_());
+  Resume(image, std::move(repeated));
+}
+
+void FakePlant::Resume(const Image& image, WalHistory history) {
+  histories_.push_back(std::move(history));
   oldest_ = image.oldest;
   redo_ = image.redo;
   slot_ = image.slot;

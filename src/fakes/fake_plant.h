@@ -55,6 +55,9 @@ class FakePlant {
   // Goes back to a snapshot, and writes a second history from there on the same timeline.
   void Restore(const Image& image);
 
+  // The same, and then does again all that it did after the snapshot. Only the times of its commits differ.
+  void RestoreAndRepeat(const Image& image);
+
   bool writable() const { return running_ && !crashing_; }
   const WalLayout& layout() const { return wal().layout(); }
   const WalHistory& wal() const { return histories_.back(); }
@@ -68,6 +71,7 @@ class FakePlant {
   class Stream;
 
   WalHistory& Writable();
+  void Resume(const Image& image, WalHistory history);
 
   std::mt19937_64 random_;
   std::deque<WalHistory> histories_;

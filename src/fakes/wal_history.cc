@@ -107,6 +107,16 @@ WalHistory WalHistory::Fork(Lsn lsn, Timeline timeline) const {
   return fork;
 }
 
+void WalHistory::Retime(Lsn lsn, uint64_t time) {
+  for (const Record& record : std::span(records_).subspan(RecordsUpTo(lsn))) {
+    if (!record.commits) continue;
+    Lsn at = record.start + kRecordHeaderBytes;
+    const Lsn page = at - at % layout_.page_bytes;
+    if (page > record.start) at += PageHeaderBytes(layout_, page);
+    std::memcpy(&bytes_[at - begin()], &time, sizeof time);
+  }
+}
+
 ByteView WalHistory::Read(Lsn from, Lsn to) const {
   CHECK(begin() <= from && from <= to && to <= end());
   return ByteView(bytes_).subspan(from - begin(), to - from);

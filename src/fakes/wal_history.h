@@ -26,6 +26,9 @@ class WalHistory {
   // one.
   WalHistory Fork(Lsn lsn, Timeline timeline) const;
 
+  // Gives each commit after `lsn` another time. All else stays as it is, byte for byte.
+  void Retime(Lsn lsn, uint64_t time);
+
   const WalLayout& layout() const { return layout_; }
   Lsn begin() const { return layout_.segment_bytes; }
   Lsn end() const { return begin() + bytes_.size(); }

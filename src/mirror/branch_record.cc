@@ -12,15 +12,22 @@ Result<std::optional<Branch>> BranchRecord::Load() {
 }
 
 Result<> BranchRecord::Save(const Branch& branch) {
-  if (in_doubt_ && pgdata_) TRY(origin_.Save(disk_, *pgdata_));
   const Origin origin = Origin::Of(branch);
-  in_doubt_ |= origin != origin_;
+  // Files that have been put in the standby's place must not be given its origin.
+  if ((in_doubt() || origin != origin_) && !TRY(Owns())) pgdata_.reset();
+  if (in_doubt() && pgdata_) TRY(origin_.Save(disk_, *pgdata_));
+  if (origin != origin_ && std::ranges::count(doubtful_, origin) == 0) doubtful_.push_back(origin);
   TRY(SaveState(disk_, path_, branch.Encode()));
   if (origin != origin_ && pgdata_) TRY(origin.Save(disk_, *pgdata_));
   origin_ = origin;
-  in_doubt_ = false;
+  doubtful_.clear();
   saved_tip_ = branch.tip.point.lsn;
   return {};
+}
+
+Result<bool> BranchRecord::Owns() const {
+  const auto found = pgdata_ ? TRY(Origin::Load(disk_, *pgdata_)) : std::nullopt;
+  return found && (found == origin_ || std::ranges::count(doubtful_, *found) > 0);
 }
 
 Result<> BranchRecord::Remove() {
@@ -30,7 +37,7 @@ Result<> BranchRecord::Remove() {
 
 Result<bool> BranchRecord::Adopt(const Branch& branch, const Path& pgdata, const StandbyEnd& end) {
   const auto origin = TRY(Origin::Load(disk_, pgdata));
-  if (origin && !origin->Fits(branch, end)) return false;
+  if (!origin || !origin->Fits(branch, end)) return false;
   if (origin != Origin::Of(branch)) {
     TRY(Save(branch));  // After a kill, its last leg may be in the page cache alone.
     TRY(Origin::Of(branch).Save(disk_, pgdata));

@@ -18,17 +18,19 @@ class BranchRecord {
 
   // False unless `branch` is known to continue the standby's files. Their origin is then kept up to date.
   Result<bool> Adopt(const Branch& branch, const Path& pgdata, const StandbyEnd& end);
+  // Whether the files that were adopted are still there, to judge by their origin.
+  Result<bool> Owns() const;
 
   // Whether recording a new run failed, so that the disk may name it or not.
-  bool in_doubt() const { return in_doubt_; }
+  bool in_doubt() const { return !doubtful_.empty(); }
   Lsn saved_tip() const { return saved_tip_; }
 
  private:
   Disk& disk_;
   Path path_;
   std::optional<Path> pgdata_;
-  Origin origin_;  // Of the branch, when it was last loaded or saved.
-  bool in_doubt_ = false;
+  Origin origin_;                 // Of the branch, when it was last loaded or saved.
+  std::vector<Origin> doubtful_;  // Whose saving has failed since.
   Lsn saved_tip_ = 0;
 };
 

@@ -17,7 +17,7 @@ struct Origin {
   RunId run = 0;   // All that they hold is of this run's history.
 
   static Origin Of(const Branch& branch) { return {branch.copy, branch.legs.back().run}; }
-  // Nothing if the file is missing or damaged.
+  // Nothing if the file is missing or damaged. The standby's files may then be of any history.
   static Result<std::optional<Origin>> Load(Disk& disk, const Path& pgdata);
   Result<> Save(Disk& disk, const Path& pgdata) const;
 

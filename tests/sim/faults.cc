@@ -222,13 +222,22 @@ void Storm::OnPlant(Fault fault) {
   } else {
     const size_t snapshot = dice_.Below(snapshots_.size());
     const bool with_sender = dice_.Percent(50);
-    spdlog::info("FAULT the plant is restored to {}, {} its sender",
-                 FormatLsn(snapshots_[snapshot].plant.end), with_sender ? "with" : "without");
+    const bool repeats = world_.plan.imports && dice_.Percent(70);
+    spdlog::info("FAULT the plant is restored to {}, {} its sender{}",
+                 FormatLsn(snapshots_[snapshot].plant.end), with_sender ? "with" : "without",
+                 repeats ? ", and does the same again" : "");
     world_.truth.log_may_break = true;
     plant.Stop();
-    RestartPlantIn(down, [this, snapshot, with_sender] {
+    RestartPlantIn(down, [this, snapshot, with_sender, repeats] {
       if (with_sender) SwapDisk(0, snapshot);
-      world_.plant.Restore(snapshots_[snapshot].plant);
+      const FakePlant::Image& image = snapshots_[snapshot].plant;
+      if (!repeats) return world_.plant.Restore(image);
+      const Moment left = world_.truth.present();
+      world_.plant.RestoreAndRepeat(image);
+      world_.rare[Rare::kForkBehindTheDigest] +=
+          world_.truth.Abandoned(left) && left.lsn <= world_.plant.flushed() &&
+          world_.plant.wal().PointAt(left.lsn).digest ==
+              world_.plant.histories()[left.history].PointAt(left.lsn).digest;
     });
   }
   world_.PlantChanged();

@@ -132,14 +132,14 @@ void MirrorChecker::CheckHalt(const MirrorHost::Serving& replica, bool began) {
   } else {
     if (began) {
       const auto held = Held(replica);
-      forked_ = cause == "fork" && held && world_.truth.Abandoned(*held);
-      may_have_forked_ = held && world_.truth.ForkedSince(*held);
+      const bool unproven = replica.health.reason.find("cannot be proven") != std::string::npos;
+      proven_ = held &&
+                (cause == "fork" ? world_.truth.Abandoned(*held)
+                                 : unproven && world_.truth.log_may_break && world_.truth.Anchorless(*held));
     }
-    // A mirror that is stopped by a gap cannot tell whether a later fork lies before its tip or after it.
-    const bool true_cause = cause == "gap" || may_have_forked_;
     if (!CanGet(replica)) halt_justified_at_ = now;
-    justified =
-        forked_ || (true_cause && now - halt_justified_at_ <= kHaltGrace && (!began || !Repairable(replica)));
+    justified = proven_ || (cause == "gap" && now - halt_justified_at_ <= kHaltGrace &&
+                            (!began || !Repairable(replica)));
   }
   if (!justified) world_.Violation("needless halt: {}", replica.health.reason);
 }

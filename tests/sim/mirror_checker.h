@@ -53,8 +53,8 @@ class MirrorChecker {
 
   // Of the last tick.
   std::string halt_;
-  bool forked_ = false;           // The halt is on a history that the plant has left.
-  bool may_have_forked_ = false;  // The plant has forked since it wrote what the halted mirror holds.
+  bool proven_ =
+      false;  // The halt is on a history that the plant has left, or that nothing can be joined to.
   Follower::View log_;
   Instant halt_justified_at_;
   Instant ticked_at_;

@@ -39,8 +39,13 @@ bool Operator::CopyComing() const {
   const Ledger ledger = yard.board.Get().ledger;
   if (ledger.copy_owed) return true;
   RunSummary copy{ledger.last_copy};
-  std::vector<RunSummary> runs = yard.spool.Runs();
+  std::vector<RunSummary> runs;
   for (const auto& host : site_.receivers) {
+    // What a receiver has evicted does not come to it again.
+    for (RunSummary run : host->has_fibre() ? yard.spool.Runs() : std::vector<RunSummary>()) {
+      run.held -= Interval(0, host->receiver()->retention().FloorOf(run.run).position);
+      runs.push_back(std::move(run));
+    }
     for (const RunSummary& run : host->receiver()->spool().Runs()) runs.push_back(run);
     if (host->receiver()->retention().LostLastCopy()) return false;
   }

@@ -53,6 +53,8 @@ Plan Plan::FromSeed(uint64_t seed) {
   }
   plan.long_outage = plan.sender_quota == least_quota && dice.Percent(15);
   plan.calm = plan.long_outage || dice.Percent(70) ? 6s : 0s;
+  plan.imports = dice.Percent(30);
+  if (plan.imports && dice.Percent(50)) plan.faults.push_back(Fault::kPlantRestored);
   return plan;
 }
 

@@ -63,6 +63,8 @@ struct Plan {
   double wal_bytes_per_second = 0;
   Duration write_gap = 200ms;  // The mean time between writes.
   double noise = 0.3;          // The share of the WAL that cannot be compressed.
+  // Segments go by with no commit, and a plant that is restored often does the same again.
+  bool imports = false;
   bool idle_after_storm = false;
 
   Duration calm{};          // Before the first fault, so that mirrors have opened by then.

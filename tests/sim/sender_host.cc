@@ -104,7 +104,11 @@ Result<Instant> SenderHost::Stream() {
   if (!source) {
     source = TRY(world().plant.Connect());
     static WorkPool busy("none", 0);  // Frames are marked out ahead, but threads would spoil determinism.
+    const bool had_slot = world().plant.slot().has_value();
     TRY(log.Attach(*source, wall(), &busy));
+    // A slot that is made in an import comes too late to keep its anchor.
+    const Lsn kept = world().plan.layout.SegmentStart(world().plant.slot().value_or(0));
+    world().truth.log_may_break |= !had_slot && world().plant.wal().AnchorSegment(source->flushed()) < kept;
   }
   const Lsn slot = world().plant.slot().value_or(0);
   const StreamEvent event = TRY(source->Read(now()));
@@ -174,7 +178,8 @@ Result<bool> SenderHost::ContinueCopy() {
     TRY(copy.shipper.Add(ByteView(backup.archive).subspan(std::exchange(copy.read, copy.read + size), size),
                          now()));
   } else if (world().plant.writable()) {
-    world().plant.Commit();
+    // The real record is no commit.
+    world().plan.imports ? world().plant.Import(1) : world().plant.Commit();
     backup.end = world().truth.present();
     world().plant.SwitchSegment();
     world().PlantChanged();

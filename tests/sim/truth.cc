@@ -30,11 +30,9 @@ bool Truth::Abandoned(const Moment& moment) const {
   return false;
 }
 
-bool Truth::ForkedSince(const Moment& moment) const {
-  for (size_t history = 0; history + 1 < plant_.histories().size(); ++history) {
-    if (Includes({history, plant_.histories()[history].end()}, moment)) return true;
-  }
-  return false;
+bool Truth::Anchorless(const Moment& moment) const {
+  const WalHistory& wal = plant_.histories()[moment.history];
+  return wal.AnchorSegment(moment.lsn) < wal.layout().SegmentStart(moment.lsn - 1);
 }
 
 std::optional<Moment> Truth::Locate(const LogPoint& point) const {

@@ -28,8 +28,8 @@ class Truth {
   bool CurrentSince(const Moment& moment, Instant since) const;
   // Whether the plant has been on a history that lacks `moment`, after one that has it.
   bool Abandoned(const Moment& moment) const;
-  // Whether the plant has forked, at any position, since it passed `moment`.
-  bool ForkedSince(const Moment& moment) const;
+  // Whether it takes WAL from before the moment's own segment to prove which history it is on.
+  bool Anchorless(const Moment& moment) const;
   // The newest history that is proven to have this point, or else the newest that may.
   std::optional<Moment> Locate(const LogPoint& point) const;
 

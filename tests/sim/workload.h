@@ -5,7 +5,7 @@
 namespace pgdiode::sim {
 
 // Writes to the plant at the plan's mean rate: small commits, now and then a record larger than a frame or a
-// WAL segment, segment switches, checkpoints and idle spells.
+// WAL segment, segment switches, checkpoints and idle spells. If the plan says so, imports too.
 class Workload {
  public:
   explicit Workload(World& world);
@@ -14,9 +14,13 @@ class Workload {
 
  private:
   Instant Write();
+  bool Import();
 
   World& world_;
   Dice dice_;
+  Instant storm_ends_;
+  Instant import_until_;
+  uint64_t import_left_ = 0;
   Tasks tasks_;
 };
 
