@@ -14,7 +14,7 @@ from history.report import pronounce
 def _named(text: str) -> tuple[str, str]:
     name, colon, dsn = text.partition(":")
     if not colon:
-        raise argparse.ArgumentTypeError(f"{text} is not like NAME:DSN")
+        raise argparse.ArgumentTypeError(f"{text} is not like NAME:ADDRESS")
     return name, dsn
 
 
@@ -26,6 +26,8 @@ def main() -> int:
     add("--mirror", type=_named, action="append", required=True, metavar="NAME:DSN", help="a reader")
     add("--audit", action="append", default=[], metavar="NAME", help="a mirror that may lag")
     add("--strict", metavar="DSN", help="a reader on HAProxy's strict port")
+    add("--ordinary", metavar="DSN", help="a reader on HAProxy's ordinary port")
+    add("--status", type=_named, action="append", default=[], metavar="NAME:URL", help="a node's /status")
     add("--seed", type=int, default=1, help="decides the transactions (1)")
     add("--patience", type=float, default=120, help="seconds to wait for the mirrors at the end (120)")
     add("--out", type=Path, required=True, metavar="FILE", help="the record")
@@ -40,8 +42,9 @@ def main() -> int:
             parser.error(str(error))
     endings = {signal.SIGTERM, signal.SIGINT}
     signal.pthread_sigmask(signal.SIG_BLOCK, endings)
-    with Recorder(args.primary, dict(args.mirror), args.out, args.seed, args.audit, args.strict) as recorder:
-        print("recording", flush=True)
+    extras = (args.audit, args.strict, args.ordinary, dict(args.status))
+    with Recorder(args.primary, dict(args.mirror), args.out, args.seed, *extras) as recorder:
+        print(f"recording in {recorder.schema}", flush=True)
         signal.sigwait(endings)
         recorder.finish(args.patience)
     return 0

@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import itertools
 import os
+import random
 import subprocess
 import sys
 import time
@@ -12,18 +13,24 @@ from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import psycopg
+
 from history import faults, usage
-from history.events import Fault, History, Log, Mishap, Topology, now
+from history.events import Fault, History, Log, Mishap, Role, Topology, now
 from history.judge import Judge
-from history.plan import Role, Step, Storm, draw_plan
+from history.plan import Step, Storm, draw_plan, draw_upheavals, interleave
 from history.report import pronounce
 from history.rotation import Rotation
+from history.scene import Scene
+from history.upheavals import UPHEAVALS
 from lab import Historian, Lab, LabError, Load, Options, arguments, compare, wait_for
 from lab.daemon import Daemon
 from lab.front import Balancer
 from lab.node import Json
+from lab.plant import Spare, with_port
 
 PATIENCE = 120  # Seconds in which every mirror must be live again after a storm.
+_WHOLE_READ_SECONDS = 2.5
 
 # The standard link, with a tenth of its 2% loss turned into damage, and with replays.
 _LINK = "--loss-percent=1.8 --damage-percent=0.1 --truncate-percent=0.1 --replay-percent=1".split()
@@ -42,19 +49,24 @@ def stressed(options: Options) -> Options:
 
 
 @contextlib.contextmanager
-def _recording(historian: Historian, path: Path, seed: int, strict: str | None) -> Iterator[None]:
-    """In a process of its own, so that making faults does not disturb the clients' timing."""
+def _recording(
+    historian: Historian, primary: str, path: Path, seed: int, front: Balancer | None
+) -> Iterator[str]:
+    """Gives its schema. In a process of its own, so that making faults cannot disturb its timing."""
     command = ["setpriv", "--pdeathsig=KILL", sys.executable, "-P", "-m", "history", "record"]
-    command += [f"--primary={historian.primary.dsn}", f"--out={path}", f"--seed={seed}"]
+    command += [f"--primary={primary}", f"--out={path}", f"--seed={seed}"]
     command += [f"--mirror={mirror.name}:{mirror.dsn}" for mirror in historian.mirrors]
     command += [f"--audit={mirror.name}" for mirror in historian.mirrors if mirror.role != "mirror"]
-    command += [f"--strict={strict}"] if strict else []
+    command += [
+        f"--status={node.name}:{node.status_url}" for node in (*historian.receivers, *historian.mirrors)
+    ]
+    command += [f"--strict={front.strict.dsn}", f"--ordinary={front.ordinary.dsn}"] if front else []
     environment = {**os.environ, "PYTHONPATH": str(Path(__file__).parents[1])}
     with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment) as process:
         try:
-            if not process.stdout or not process.stdout.readline():
+            if not process.stdout or not (line := process.stdout.readline()):
                 raise LabError("the recorder did not start")
-            yield
+            yield line.split()[-1].decode()
             process.terminate()
             if process.wait():
                 raise LabError("the recorder failed")
@@ -63,8 +75,13 @@ def _recording(historian: Historian, path: Path, seed: int, strict: str | None) 
 
 
 class Chaos:
-    def __init__(self, lab: Lab, haproxy: bool = False, rotate_keys: bool = False) -> None:
-        """The faults are the first historian's. Any others are its neighbours on the fibre."""
+    def __init__(
+        self, lab: Lab, haproxy: bool = False, rotate_keys: bool = False, spares: bool = False
+    ) -> None:
+        """The faults are the first historian's. Any others are its neighbours on the fibre.
+
+        A switchover needs `spares`.
+        """
         self._lab = lab
         self._haproxy = haproxy
         self._historian = h = lab.historian
@@ -78,19 +95,33 @@ class Chaos:
         self._log = Log(lab.directory / "faults.jsonl")
         self._log.add(Topology(len(h.receivers)))
         self._rotation = Rotation(h, self._log) if rotate_keys else None
+        self._schemas: dict[Historian, str] = {}
+        self._primaries = {each: each.primary.dsn for each in lab.historians}
+        self._spares = [Spare(lab, 1), Spare(lab, 2)] if spares else []
+        for spare in self._spares:
+            self._primaries[h] = with_port(self._primaries[h], spare.port) + " target_session_attrs=primary"
+        if spares:
+            h.sender.stop()
+            h.sender.start()
+
+    def upheavals(self, seed: int, names: Iterable[str], gap: float) -> list[Storm]:
+        return draw_upheavals(seed, self.roles, {name: UPHEAVALS[name].beside for name in names}, gap)
 
     def run(self, storms: Iterable[Storm], wal_mb_s: float) -> History:
         """Leaves record.jsonl and faults.jsonl in the lab's directory, and a record for each neighbour."""
         lab = self._lab
         with contextlib.ExitStack() as stack:
             loads = [
-                stack.enter_context(Load(h, wal_mb_s=wal_mb_s, retain_seconds=20, writers=2))
+                stack.enter_context(
+                    Load(h, dsn=self._primaries[h], wal_mb_s=wal_mb_s, retain_seconds=20, writers=2)
+                )
                 for h in lab.historians
             ]
             self._recover()
             for h in lab.historians:
-                strict = stack.enter_context(Balancer(h)).strict.dsn if self._haproxy else None
-                stack.enter_context(_recording(h, self._record(h), lab.options.seed, strict))
+                front = stack.enter_context(Balancer(h)) if self._haproxy else None
+                recording = _recording(h, self._primaries[h], self._record(h), lab.options.seed, front)
+                self._schemas[h] = stack.enter_context(recording)
             h = self._historian
             stack.enter_context(usage.sampling([h.sender, *h.receivers, *h.mirrors], self._log))
             for number, storm in enumerate(storms, 1):
@@ -117,15 +148,20 @@ class Chaos:
     def _weather(self, number: int, storm: Storm) -> bool:
         """Returns whether every node came through it."""
         began = now()
-        self._rage(storm)
+        if storm.victim:
+            self._heave(storm)
+        else:
+            self._rage(storm)
         calm = now()
-        recovered = self._recover()
+        recovered, count = self._recover(), len(storm.steps) + bool(storm.victim)
         print(
-            f"storm {number} ({storm.name}): {len(storm.steps)} faults in {calm - began:.0f} s, "
+            f"storm {number} ({storm.name}): {count} faults in {calm - began:.0f} s, "
             f"{'all' if recovered else 'NOT'} live {now() - calm:.1f} s later",
             file=sys.stderr,
         )
-        if self._rotation:
+        if storm.victim:
+            time.sleep(_WHOLE_READ_SECONDS)  # Before the next storm can wipe out what this one left.
+        elif self._rotation:
             with self._noting("keys"):
                 self._rotation.settle()
         return recovered
@@ -134,7 +170,7 @@ class Chaos:
     def _noting(self, node: str) -> Iterator[None]:
         try:
             yield
-        except LabError as error:
+        except (LabError, psycopg.Error) as error:
             self._log.add(Mishap(now(), node, str(error)))
 
     def _revive(self, node: Daemon) -> None:
@@ -150,11 +186,29 @@ class Chaos:
             node.start()
             self._log.add(Fault("empty_disk", self.roles[node.name], node.name, start, now()))
 
+    def _heave(self, storm: Storm) -> None:
+        @contextlib.contextmanager
+        def raging() -> Iterator[None]:
+            with ThreadPoolExecutor(1) as pool:
+                raged = pool.submit(self._rage, storm)
+                yield
+                raged.result()
+
+        h = self._historian
+        victim = next(mirror for mirror in h.mirrors if mirror.name == storm.victim)
+        draw = random.Random(storm.seed)
+        scene = Scene(
+            self._lab, self._log, self._schemas[h], self._spares, victim, draw, raging, self._noting
+        )
+        time.sleep(1)  # For the first rows, if this is the first storm.
+        with self._noting(storm.name):
+            UPHEAVALS[storm.name].act(scene)
+
     def _rage(self, storm: Storm) -> None:
         began = now()
 
         def suffer(name: str) -> None:
-            node = self._lab.node(name)
+            node = self._historian.primary if self.roles[name] == "primary" else self._lab.node(name)
             steps = [step for step in storm.steps if step.node == name]
             if any(step.kind == "old_disk" for step in steps):
                 faults.snapshot(node)
@@ -165,7 +219,7 @@ class Chaos:
                 self._inflict(node, step)
 
         def change_a_key() -> None:
-            if self._rotation:
+            if self._rotation and not storm.victim:
                 time.sleep(storm.steps[len(storm.steps) // 2].at)
                 with self._noting("keys"):
                     self._rotation.step()
@@ -206,9 +260,11 @@ class Chaos:
         return True
 
 
-def _storms(args: argparse.Namespace, roles: dict[str, Role]) -> Iterable[Storm]:
+def _storms(args: argparse.Namespace, chaos: Chaos) -> Iterable[Storm]:
+    roles = chaos.roles
     if not args.soak:
-        return draw_plan(args.seed, roles, args.faults, args.storm, args.gap)
+        storms = draw_plan(args.seed, roles, args.faults, args.storm, args.gap)
+        return interleave(storms, chaos.upheavals(args.seed, args.upheavals, args.gap))
     # A process that is killed every minute cannot show a leak.
     survivors = [next(node for node in roles if roles[node] == role) for role in args.survivors]
     plenty = int(2 * args.soak * 60 / args.gap)
@@ -218,10 +274,38 @@ def _storms(args: argparse.Namespace, roles: dict[str, Role]) -> Iterable[Storm]
     )
 
 
+def _run(args: argparse.Namespace) -> int:
+    fibre = {"historians": 1 + args.neighbours, "shared_link": args.neighbours > 0}
+    options = dataclasses.replace(stressed(arguments.lab_options(args)), **fibre)
+    with arguments.lab_directory(args.dir) as directory, Lab.up(directory, options) as lab:
+        haproxy = args.mirrors <= 3 and args.audit_mirrors <= 1
+        chaos = Chaos(lab, haproxy, rotate_keys=True, spares=bool(args.upheavals and not args.soak))
+        history = chaos.run(_storms(args, chaos), args.wal_mb_s)
+        neighbours = {h.name: chaos.neighbour_history(h) for h in lab.historians[1:]}
+    status = pronounce(Judge(history))
+    for name, history in neighbours.items():
+        print(f"\n{name}, on the same fibre")
+        status |= pronounce(Judge(history))
+    return status
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(prog="scripts/chaos", description="See docs/promises.md.")
     add = parser.add_argument
-    add("--faults", type=arguments.at_least(1), default=200, metavar="N", help="how many (200)")
+    add(
+        "--faults",
+        type=arguments.at_least(0),
+        default=200,
+        metavar="N",
+        help="how many, beside upheavals (200)",
+    )
+    names = list(UPHEAVALS)
+    add("--upheavals", nargs="*", choices=names, default=names, metavar="NAME", help="of: %(choices)s (all)")
+    add(
+        "--with-and-without-checksums",
+        action="store_true",
+        help="run twice, the second time with the next seed",
+    )
     add("--storm", type=arguments.at_least(1), default=25, metavar="N", help="faults in each storm (25)")
     add("--gap", type=float, default=2, metavar="SECONDS", help="mean time between faults' starts (2)")
     add("--wal-mb-s", type=float, default=5, metavar="N", help="the load beside the recorded writers (5)")
@@ -236,16 +320,13 @@ def main() -> int:
     if args.baseline or args.receivers < 2 or args.mirrors < 1 or args.gap <= 0:
         parser.error("it needs pgdiode, two receivers, a mirror, and a gap above 0")
 
-    fibre = {"historians": 1 + args.neighbours, "shared_link": args.neighbours > 0}
-    options = dataclasses.replace(stressed(arguments.lab_options(args)), **fibre)
-    with arguments.lab_directory(args.dir) as directory, Lab.up(directory, options) as lab:
-        chaos = Chaos(lab, haproxy=args.mirrors <= 3 and args.audit_mirrors <= 1, rotate_keys=True)
-        history = chaos.run(_storms(args, chaos.roles), args.wal_mb_s)
-        neighbours = {h.name: chaos.neighbour_history(h) for h in lab.historians[1:]}
-    status = pronounce(Judge(history))
-    for name, history in neighbours.items():
-        print(f"\n{name}, on the same fibre")
-        status |= pronounce(Judge(history))
+    if not args.with_and_without_checksums:
+        return _run(args)
+    status = 0
+    for seed, name in enumerate(("with-checksums", "without-checksums"), args.seed):
+        print(f"\n{name}, seed {seed}", flush=True)
+        own = {"seed": seed, "checksums": seed == args.seed, "dir": args.dir and f"{args.dir}/{name}"}
+        status |= _run(argparse.Namespace(**vars(args) | own))
     return status
 
 

@@ -1,15 +1,19 @@
 """SQL clients that write down what they sent and what came back, and judge nothing."""
 
+import contextlib
+import http.client
 import itertools
+import json
 import random
 import threading
 import time
+import urllib.parse
 from typing import Literal
 
 import psycopg
 
 from history import tables
-from history.events import Audit, FailedRead, Log, Read, Write, WriteAttempt, now
+from history.events import Audit, Claim, FailedRead, Log, Read, Write, WriteAttempt, now
 from history.tables import Connection
 
 _RETRY_SECONDS = 0.02  # Short, since a mirror that opens too early is behind only for a moment.
@@ -30,9 +34,11 @@ class Client(threading.Thread):
         self.log = log
         self._dsn = dsn
         self._pause = pause
+        self.connected = 0.0  # When the present connection was asked for.
 
     def run(self) -> None:
         while not self.stopping.is_set():
+            self.connected = now()
             try:
                 with tables.connect(self._dsn) as connection:
                     self.prepare(connection)
@@ -70,7 +76,11 @@ class Writer(Client):
         fate = draw.choices(["commit", "roll back", "hang up"], [90, 8, 2])[0]
         outcome: Literal["committed", "aborted", "unknown"] = "aborted"
         began, commit_sent, error = now(), None, ""
+        branch, after = 0, None
         try:
+            connection.execute("BEGIN")
+            head = (number, sum(itertools.chain(*values)), self._writer)
+            branch, after = connection.execute(tables.ADVANCE_HEAD.format(self.schema), head).fetchall()[0]
             self._fill(connection, number, values)
             if fate == "roll back":
                 time.sleep(0.02)  # Others' commits carry its rows to the mirrors meanwhile.
@@ -88,12 +98,10 @@ class Writer(Client):
             error = _text(failure)
             connection.close()
         rows, totals = [len(each) for each in values], [sum(each) for each in values]
-        self.log.add(Write(self._writer, number, rows, totals, began, commit_sent, now(), outcome, error))
+        times = (began, commit_sent, now())
+        self.log.add(Write(self._writer, number, rows, totals, *times, outcome, error, branch, after))
 
     def _fill(self, connection: Connection, number: int, values: list[list[int]]) -> None:
-        connection.execute("BEGIN")
-        total = sum(itertools.chain(*values))
-        connection.execute(tables.ADVANCE_HEAD.format(self.schema), (number, total, self._writer))
         for table, its_values in zip(tables.TABLES, values):
             insert = tables.INSERT.format(self.schema, table)
             if self._random.random() < 0.05:
@@ -121,11 +129,15 @@ class Reader(Client):
         connection.execute(tables.READER_SETTINGS)
 
     def step(self, connection: Connection) -> None:
+        self.read(connection)
+
+    def read(self, connection: Connection, connected: float = 0) -> None:
         as_of = connection.execute(tables.AS_OF).fetchall()[0][0]
         self._sent = sent = now()
         rows = connection.execute(tables.READ.format(self.schema), (self._since,)).fetchall()
-        state, reason, heads, tallies = rows[0]
-        read = Read(self._mirror, sent, now(), state, reason, self._since, heads, tallies, as_of)
+        state, reason, branch, heads, tallies = rows[0]
+        shown = (self._since, heads, tallies, as_of, branch)
+        read = Read(self._mirror, sent, now(), state, reason, *shown, connected)
         self.log.add(read)
         self.latest, self._last_error, self._sent = read, "", None
         if not self._whole:
@@ -137,6 +149,34 @@ class Reader(Client):
         if _text(error) != self._last_error:
             self._last_error = _text(error)
             self.log.add(FailedRead(self._mirror, sent, error.sqlstate or "", self._last_error))
+
+
+class Visitor(Reader):
+    """Makes a new session for each read."""
+
+    def step(self, connection: Connection) -> None:
+        self.read(connection, self.connected)
+        connection.close()
+
+
+class Onlooker(threading.Thread):
+    """Asks for a node's status five times a second."""
+
+    def __init__(self, node: str, url: str, log: Log) -> None:
+        super().__init__(daemon=True)
+        self.stopping = threading.Event()
+        self._node = node
+        self._url = urllib.parse.urlsplit(url)
+        self._log = log
+
+    def run(self) -> None:
+        while not self.stopping.wait(0.2):
+            sent, connection = now(), http.client.HTTPConnection(self._url.netloc, timeout=2)
+            with contextlib.suppress(OSError, http.client.HTTPException), contextlib.closing(connection):
+                connection.request("GET", self._url.path)
+                status = json.load(connection.getresponse())
+                said = (status["state"], status.get("cause") or "", status.get("lag_seconds"))
+                self._log.add(Claim(self._node, sent, now(), *said))
 
 
 class Auditor(Client):

@@ -8,6 +8,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal, NamedTuple, TypeVar
 
+Role = Literal["primary", "sender", "link", "receiver", "mirror"]
+
 _EPOCH = time.time() - time.monotonic()
 
 
@@ -31,6 +33,8 @@ class Start:
     mirrors: list[str]
     audit_mirrors: list[str]  # Those of `mirrors` that may lag.
     strict_ports: list[str] = field(default_factory=list)  # These lead to any mirror that is fresh.
+    ordinary_ports: list[str] = field(default_factory=list)  # These lead to the freshest that answer.
+    schema: str = ""
 
 
 @dataclass(frozen=True)
@@ -46,6 +50,8 @@ class Write:
     returned: float
     outcome: Literal["committed", "aborted", "unknown"]
     error: str = ""  # Empty unless the primary failed it.
+    branch: int = 0  # The history that it was made in.
+    after: int | None = None  # The writer's last commit in that history, if the primary got to say.
 
 
 @dataclass(frozen=True)
@@ -61,6 +67,8 @@ class Read:
     heads: list[list[int]]  # The row that every transaction updates: its number, and the running total.
     tallies: list[list[list[int]]]  # A Tally for each table.
     as_of: float = 0  # pg_last_xact_replay_timestamp(), asked just before.
+    branch: int = 0  # The history that it shows.
+    connected: float = 0  # When its session was asked for, if it had one of its own.
 
     @property
     def position(self) -> list[int]:
@@ -95,6 +103,18 @@ class WriteAttempt:
 
 
 @dataclass(frozen=True)
+class Claim:
+    """What a receiver's or a mirror's status said."""
+
+    node: str
+    sent: float
+    returned: float
+    state: str
+    cause: str
+    lag_seconds: float | None
+
+
+@dataclass(frozen=True)
 class End:
     """What the primary held once the writers had stopped."""
 
@@ -105,12 +125,23 @@ class End:
 @dataclass(frozen=True)
 class Fault:
     kind: str
-    role: Literal["primary", "sender", "link", "receiver", "mirror"]
+    role: Role
     node: str
     start: float
     end: float
     detail: str = ""
     survivable: bool = True  # If not, WAL was lost for good, and a halt is the right outcome.
+
+
+@dataclass(frozen=True)
+class Branch:
+    """A new history, which began on a copy of the plant's disk. The first has the number 0, and no event."""
+
+    at: float
+    number: int  # Later ones have higher numbers.
+    parent: int
+    heads: list[int]  # Each writer's last commit on that copy.
+    stray: bool = False  # A clone's. The plant went on with the history that it had.
 
 
 @dataclass(frozen=True)
@@ -146,8 +177,8 @@ class Usage:
     disk_mb: float
 
 
-Recorded = Start | Write | Read | FailedRead | Audit | WriteAttempt | End
-Event = Recorded | Fault | Topology | Mishap | KeyChange | Usage
+Recorded = Start | Write | Read | FailedRead | Audit | WriteAttempt | Claim | End
+Event = Recorded | Fault | Branch | Topology | Mishap | KeyChange | Usage
 E = TypeVar("E", bound=Event)
 
 _TYPES = {kind.__name__: kind for kind in Event.__args__}  # type: ignore[attr-defined]

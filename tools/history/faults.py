@@ -6,13 +6,12 @@ import random
 import shutil
 import subprocess
 import time
-from collections.abc import Iterator
 from pathlib import Path
 
 import psutil
 
 from history.plan import Step
-from lab import Primary, Proxy
+from lab import Mirror, Primary, Proxy
 from lab.daemon import Daemon, end
 
 
@@ -20,20 +19,10 @@ def _old_disk(node: Daemon) -> Path:
     return node.directory / "old-disk"
 
 
-@contextlib.contextmanager
-def _frozen(node: Daemon, children: bool = True) -> Iterator[None]:
-    node.pause(children)
-    node.pause(children)  # For any child that was born meanwhile.
-    try:
-        yield
-    finally:
-        node.resume()
-
-
 def snapshot(node: Daemon) -> None:
     """Keeps the disk as it is at this instant, for a later old_disk."""
     shutil.rmtree(_old_disk(node), ignore_errors=True)
-    with _frozen(node):
+    with node.frozen():
         subprocess.run(["cp", "-a", node.data_dir, _old_disk(node)], check=True)
 
 
@@ -99,7 +88,7 @@ def inflict(node: Daemon, step: Step) -> str:
     """Returns, with any details, once the fault is over and the node has been started again."""
     draw = random.Random(step.seed)
     if step.kind in ("freeze", "freeze_supervisor"):
-        with _frozen(node, children=step.kind == "freeze"):
+        with node.frozen(children=step.kind == "freeze"):
             time.sleep(step.seconds)
         return ""
     if step.kind == "kill_postgres":
@@ -114,6 +103,8 @@ def inflict(node: Daemon, step: Step) -> str:
 
     if step.kind == "restart":
         node.stop(120)
+    elif step.kind == "reboot" and isinstance(node, Mirror):
+        node.reboot()
     else:
         node.kill()
     try:

@@ -5,21 +5,21 @@ import itertools
 import math
 import re
 from collections.abc import Iterator
-from dataclasses import dataclass
-from typing import NamedTuple
 
 from history import drift
+from history.claims import Claims
 from history.events import Audit, FailedRead, History, Mishap, Read, Start, Tally, Usage, Write, WriteAttempt
-from history.excuses import Excuses
+from history.excuses import LOST_DISK, Excuses
+from history.service import Service
 from history.spread import percentile
-from history.truth import Commits, Truth
+from history.truth import CLOCK_LIMIT, Commits, Truth, covers
+from history.verdict import Verdict, Violation
 
 LAG_LIMIT = 3.0  # At p99.
 LIVE_LIMIT = 2.5  # A live mirror holds every commit that is this old.
 STALE_LIMIT = 3.0  # From a cut of the fibre until every mirror says so.
 STRICT_LIMIT = 5.0  # The age of any answer through HAProxy's strict port.
 WAKING_LIMIT = 0.25  # A machine that was suspended shows its old state for a moment.
-CLOCK_LIMIT = 0.25  # The most that the primary's clock may differ from the recorder's.
 COMMIT_LIMIT = 2.0  # Far above a commit's usual time, and below most faults' length.
 SHUTDOWN_LIMIT = 30.0
 
@@ -37,27 +37,15 @@ _STOPS_REPLAY = {
 }
 
 
-class Violation(NamedTuple):
-    kind: str
-    node: str
-    at: float
-    text: str
-
-
-@dataclass(frozen=True)
-class Verdict:
-    promise: str
-    evidence: int  # How many events the promise was tested on. With none, nothing was shown.
-    unit: str
-    violations: list[Violation]
-
-
-def _covers(position: list[int], other: list[int]) -> bool:
-    return all(mine >= theirs for mine, theirs in zip(position, other))
+_Shown = tuple[int, list[int]]  # A history, and a position in it.
 
 
 def _union(position: list[int], other: list[int]) -> list[int]:
     return [max(mine, theirs) for mine, theirs in zip(position, other)]
+
+
+def _further(one: _Shown, other: _Shown) -> _Shown:
+    return (one[0], _union(one[1], other[1])) if one[0] == other[0] else max(one, other)
 
 
 def _flaw(commits: Commits, since: int, head: list[int], tallies: list[Tally]) -> tuple[str, str] | None:
@@ -93,6 +81,7 @@ class Judge:
         self.reads = sorted(history.all(Read), key=lambda read: read.returned)
         self.reads_of = {name: [r for r in self.reads if r.mirror == name] for name in self.start.mirrors}
         self.direct_reads = [read for read in self.reads if read.mirror in self.reads_of]
+        self.service = Service(history, self.truth, self.excuses, self.reads)
         self.trends = list(drift.of_usage(history.all(Usage)))
         # By mirror: the lag of every acknowledged commit, and of those that no fault excuses.
         self.all_lags: dict[str, list[float]] = {}
@@ -111,6 +100,7 @@ class Judge:
         live = sum(read.state == "live" for read in self.direct_reads)
         timed = sum(read.as_of > 0 for read in self.reads)
         silent = list(self._reads_in_silence())
+        strict = [read for read in self.reads if read.mirror in self.start.strict_ports]
         due = sum(map(len, self.due_lags.values()))
         return [
             Verdict("prefix", reads, "reads", [*self._prefix(), *self._one_order(), *self._errors()]),
@@ -118,19 +108,24 @@ class Judge:
             Verdict("honest live", live, "reads that said live", list(self._honest_live())),
             Verdict("honest time", timed, "reads that gave a time", list(self._honest_time())),
             Verdict("stale in silence", len(silent), "reads in silence", list(self._stale(silent))),
-            Verdict("strict port", reads - direct, "reads", list(self._strict())),
+            Verdict("strict port", len(strict), "reads", list(self._strict(strict))),
+            *Claims(self.history, self.truth, self.excuses, self.reads_of).verdicts(),
+            *self.service.verdicts(),
             Verdict("audits", len(audits), "long transactions", list(self._audits(audits))),
             Verdict("lag", due, "commits that were due", list(self._lag())),
             Verdict("read-only", attempts, "attempts to write", list(self._read_only())),
             Verdict("plant unharmed", len(self.writes), "transactions", list(self._plant_unharmed())),
-            Verdict("halts", direct, "reads", list(self._halts())),
+            Verdict("halts", direct, "reads", [*self._halts(), *self._leaps()]),
             Verdict("resumes", len(self.start.mirrors), "mirrors", list(self._resumes())),
             Verdict("levels off", len(self.trends), "series", list(self._levels_off())),
         ]
 
     def _prefix(self) -> Iterator[Violation]:
         for read in self.reads:
-            for writer, commits in enumerate(self.truth.writers):
+            if not self.truth.is_of_the_plant(read):
+                yield Violation("another plant", read.mirror, read.sent, f"it shows history {read.branch}")
+                continue
+            for writer, commits in enumerate(self.truth.writers(read)):
                 tallies = [Tally(*tally) for tally in read.tallies[writer]]
                 if flaw := _flaw(commits, read.since[writer], read.heads[writer], tallies):
                     yield Violation(flaw[0], read.mirror, read.sent, f"writer {writer}: {flaw[1]}")
@@ -143,8 +138,9 @@ class Judge:
 
     def _one_order(self) -> Iterator[Violation]:
         """Commits that overlap may take either order, but prefixes of one log all agree on which."""
-        for smaller, larger in itertools.pairwise(sorted(self.reads, key=lambda read: sum(read.position))):
-            if not _covers(larger.position, smaller.position):
+        ordered = sorted(self.reads, key=lambda read: (read.branch, sum(read.position)))
+        for smaller, larger in itertools.pairwise(ordered):
+            if smaller.branch == larger.branch and not covers(larger.position, smaller.position):
                 text = f"no one order has both {larger.position} and {smaller.mirror}'s {smaller.position}"
                 yield Violation("reorder", larger.mirror, larger.sent, text)
 
@@ -158,15 +154,21 @@ class Judge:
         positions = (read.position for read in self.reads_of[mirror])
         return list(itertools.accumulate(positions, _union))
 
-    def _never_back(self) -> Iterator[Violation]:
-        for mirror, reads in self.reads_of.items():
-            furthest, returned = self._furthest(mirror), [read.returned for read in reads]
+    def _with_earlier(self) -> Iterator[tuple[Read, _Shown]]:
+        """Each read, with all that its mirror had shown before it was sent."""
+        for all_reads in self.reads_of.values():
+            reads = [read for read in all_reads if self.truth.is_of_the_plant(read)]
+            furthest = list(itertools.accumulate(((read.branch, read.position) for read in reads), _further))
             for read in reads:
-                earlier = bisect.bisect_left(returned, read.sent)
-                if earlier and not _covers(read.position, furthest[earlier - 1]):
-                    yield Violation(
-                        "back", mirror, read.sent, f"{read.position} after {furthest[earlier - 1]}"
-                    )
+                if earlier := bisect.bisect_left(reads, read.sent, key=lambda read: read.returned):
+                    yield read, furthest[earlier - 1]
+
+    def _never_back(self) -> Iterator[Violation]:
+        for read, (branch, position) in self._with_earlier():
+            if read.branch < branch:
+                yield Violation("back", read.mirror, read.sent, f"history {read.branch} after {branch}")
+            elif read.branch == branch and not covers(read.position, position):
+                yield Violation("back", read.mirror, read.sent, f"{read.position} after {position}")
         for failure in self.history.all(FailedRead):
             reads = self.reads_of.get(failure.mirror, [])
             if failure.sqlstate in _NO_SUCH_TABLE and reads and reads[0].returned < failure.sent:
@@ -191,7 +193,7 @@ class Judge:
                 yield Violation("false time", read.mirror, read.sent, text)
 
     def _reads_in_silence(self) -> Iterator[Read]:
-        for cut in (fault for fault in self.excuses.faults if fault.role == "link"):
+        for cut in (fault for fault in self.excuses.faults if fault.role == "link" and fault.kind != "delay"):
             since = cut.start + STALE_LIMIT
             yield from (read for read in self.direct_reads if since < read.sent and read.returned < cut.end)
 
@@ -202,8 +204,8 @@ class Judge:
             if read.state not in ("stale", "halted") and not excused:
                 yield Violation("not stale", read.mirror, read.sent, f"it says {read.state!r}, with no fibre")
 
-    def _strict(self) -> Iterator[Violation]:
-        for read in (read for read in self.reads if read.mirror in self.start.strict_ports):
+    def _strict(self, reads: list[Read]) -> Iterator[Violation]:
+        for read in reads:
             if (age := read.sent - self.truth.missing_since(read)) > STRICT_LIMIT:
                 yield Violation("too old", read.mirror, read.sent, f"it lacks a commit {age:.2f} s old")
 
@@ -256,8 +258,8 @@ class Judge:
             if (took > COMMIT_LIMIT or write.error) and not excused:
                 yield Violation("delayed", "primary", write.began, write.error or f"one took {took:.2f} s")
         for fault in own:
-            if fault.kind == "restart" and (took := fault.end - fault.start) > SHUTDOWN_LIMIT:
-                yield Violation("held up", "primary", fault.start, f"a clean restart took {took:.0f} s")
+            if fault.kind in ("restart", "switchover") and (took := fault.end - fault.start) > SHUTDOWN_LIMIT:
+                yield Violation("held up", "primary", fault.start, f"a clean {fault.kind} took {took:.0f} s")
 
     def _halt_is_due(self, read: Read) -> bool:
         for fault in self.excuses.felt(read.sent, read.returned):
@@ -266,7 +268,9 @@ class Judge:
                 words and words in read.reason and read.sent < fault.end + STALE_LIMIT
             ):
                 return True
-        return False
+            if fault.node == read.mirror and fault.kind in LOST_DISK and "damage" in read.reason:
+                return True
+        return self.truth.is_abandoned(read)
 
     def _halts(self) -> Iterator[Violation]:
         for read in (read for read in self.direct_reads if read.state == "halted"):
@@ -274,6 +278,19 @@ class Judge:
                 yield Violation("unexplained halt", read.mirror, read.sent, f"no position in {read.reason!r}")
             if not self._halt_is_due(read):
                 yield Violation("needless halt", read.mirror, read.sent, read.reason)
+
+    def _leaps(self) -> Iterator[Violation]:
+        """A mirror gives up a history that it has shown only on its operator's word, or with its disk."""
+        for read, (branch, position) in self._with_earlier():
+            if read.branch > branch and not self.truth.leads_to(branch, position, read.branch):
+                began = self.truth.began(read.branch)
+                if not any(
+                    f.node == read.mirror
+                    and f.kind in ("reseed", *LOST_DISK)
+                    and began < f.start < read.returned
+                    for f in self.excuses.faults
+                ):
+                    yield Violation("leap", read.mirror, read.sent, f"from history {branch} to {read.branch}")
 
     def _resumes(self) -> Iterator[Violation]:
         for mishap in self.history.all(Mishap):

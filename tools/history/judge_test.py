@@ -43,6 +43,7 @@ def broken(*extra, outage=(0, 0), state="stale", reason="", audit=()):
         read(n + 0.5, [outage[0]] * 2, state, reason) if outage[0] < n < outage[1] else read(n + 0.5, [n, n])
         for n in numbers
     ]
+    reads += [dataclasses.replace(each, mirror="port") for each in reads if each.state == "live"]
     writes = [write(writer, n) for writer in (0, 1) for n in numbers]
     frame = [Start(2, ["m"], list(audit), ["port"]), Topology(2), End(SECONDS, [numbers] * 2)]
     verdicts = Judge(History([*frame, *writes, *reads, *extra])).verdicts()

@@ -2,22 +2,24 @@
 
 import contextlib
 import secrets
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Self
 
 import psycopg
 
 from history import tables
-from history.clients import Auditor, Client, Reader, Writer, WriteTester
+from history.clients import Auditor, Client, Onlooker, Reader, Visitor, Writer, WriteTester
 from history.events import End, Log, Start, now
 from lab.waiting import LabError, wait_for
 
 WRITERS = 4
 _STRICT_PORT = "strict port"
+_ORDINARY_PORT = "ordinary port"
+_VISITORS = 3  # On each port. One may hang on a frozen mirror, as any client would.
 
 
-def _stop(clients: Sequence[Client]) -> None:
+def _stop(clients: Sequence[Client | Onlooker]) -> None:
     for client in clients:
         client.stopping.set()
     for client in clients:
@@ -35,25 +37,34 @@ class Recorder:
         seed: int = 1,
         audit: Collection[str] = (),
         strict: str | None = None,
+        ordinary: str | None = None,
+        statuses: Mapping[str, str] | None = None,
     ) -> None:
         self.schema = f"history_{secrets.token_hex(4)}"
         self._primary = primary
         with tables.connect(primary) as connection:
             connection.execute(tables.CREATE.format(self.schema, WRITERS))
         self._log = log = Log(path)
-        log.add(Start(WRITERS, list(mirrors), list(audit), [_STRICT_PORT] if strict else []))
+        ports = ([_STRICT_PORT] if strict else [], [_ORDINARY_PORT] if ordinary else [])
+        log.add(Start(WRITERS, list(mirrors), list(audit), *ports, self.schema))
 
         self._writers = [Writer(primary, self.schema, log, 0.04, i, seed) for i in range(WRITERS)]
         self.readers: dict[str, Reader] = {}
         self._whole_readers: list[Reader] = []
-        others: list[Client] = [Auditor(mirrors[name], self.schema, log, 12, name, WRITERS) for name in audit]
+        others: list[Client | Onlooker] = [Onlooker(name, url, log) for name, url in (statuses or {}).items()]
+        others += [Auditor(mirrors[name], self.schema, log, 12, name, WRITERS) for name in audit]
         if strict:
             others.append(Reader(strict, self.schema, log, 0.02, _STRICT_PORT, WRITERS, whole=False))
+        for name, port in ((_STRICT_PORT, strict), (_ORDINARY_PORT, ordinary)):
+            if port:
+                others += [
+                    Visitor(port, self.schema, log, 0.6, name, WRITERS, False) for _ in range(_VISITORS)
+                ]
         for name, dsn in mirrors.items():
             self.readers[name] = Reader(dsn, self.schema, log, 0.02, name, WRITERS, whole=False)
             self._whole_readers.append(Reader(dsn, self.schema, log, 2, name, WRITERS, whole=True))
             others.append(WriteTester(dsn, self.schema, log, 0.2, name))
-        self._clients: list[Client] = [*self._writers, *self.readers.values(), *self._whole_readers, *others]
+        self._clients = [*others, *self._writers, *self.readers.values(), *self._whole_readers]
         for client in self._clients:
             client.start()
 

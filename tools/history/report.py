@@ -6,8 +6,9 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 
 from history.events import FailedRead, KeyChange
-from history.judge import Judge, Verdict, Violation
+from history.judge import Judge
 from history.spread import percentile
+from history.verdict import Verdict, Violation
 
 _EPISODES_SHOWN = 12
 
@@ -50,7 +51,7 @@ def _verdict(judge: Judge, verdict: Verdict) -> Iterator[str]:
         times = f"{len(episode)} in {last.at - first.at:.2f} s"
         yield f"  {_clock(first.at)} {first.node}: {first.kind} ({times}): {last.text}"
         for fault in judge.excuses.faults:
-            if fault.start <= first.at <= fault.end + 3:
+            if fault.start <= first.at <= fault.end + 3 and fault.kind != "forked":
                 span = f"{_clock(fault.start)} to {_clock(fault.end)}"
                 yield f"      near {fault.kind} of {fault.node}, {span} {fault.detail}".rstrip()
     if len(episodes) > _EPISODES_SHOWN:
@@ -58,7 +59,7 @@ def _verdict(judge: Judge, verdict: Verdict) -> Iterator[str]:
 
 
 def render(judge: Judge, verdicts: list[Verdict]) -> str:
-    faults = [fault for fault in judge.excuses.faults if fault.kind != "snapshot"]
+    faults = [fault for fault in judge.excuses.faults if fault.kind not in ("snapshot", "forked")]
     commits = [write.returned - write.began for write in judge.writes if write.outcome == "committed"]
     lines = [
         f"faults        {_counted(fault.kind for fault in faults)}",
@@ -73,6 +74,7 @@ def render(judge: Judge, verdicts: list[Verdict]) -> str:
         lines.append(f"lag of {mirror}")
         lines.append(f"  when due    {_spread(judge.due_lags.get(mirror, []))}")
         lines.append(f"  throughout  {_spread(lags)}")
+        lines.append(f"  no answer   for {judge.service.longest_silence(mirror):.1f} s at most")
     if judge.trends:
         lines.append("in each third of the run")
         lines += [f"  {trend.node} {trend}" for trend in judge.trends]

@@ -11,7 +11,9 @@ TABLES = ("left_rows", "right_rows")
 # Readers get every right, so that a missing grant cannot be what stops their writes.
 CREATE = """
 CREATE SCHEMA {0};
-CREATE TABLE {0}.heads (writer int PRIMARY KEY, number bigint NOT NULL, total bigint NOT NULL);
+CREATE TABLE {0}.branch AS SELECT 0 AS number;
+CREATE TABLE {0}.heads (
+  writer int PRIMARY KEY, number bigint NOT NULL, total bigint NOT NULL, previous bigint);
 CREATE TABLE {0}.left_rows (
   writer int, number bigint, part int, value bigint NOT NULL, PRIMARY KEY (writer, number, part));
 CREATE TABLE {0}.right_rows (LIKE {0}.left_rows INCLUDING ALL);
@@ -23,7 +25,15 @@ GRANT ALL ON ALL TABLES IN SCHEMA {0} TO PUBLIC;
 GRANT ALL ON ALL SEQUENCES IN SCHEMA {0} TO PUBLIC"""
 
 # It comes first, and its lock makes a transaction wait for a predecessor whose outcome is still open.
-ADVANCE_HEAD = "UPDATE {0}.heads SET number = %s, total = total + %s WHERE writer = %s"
+ADVANCE_HEAD = """
+UPDATE {0}.heads SET previous = number, number = %s, total = total + %s WHERE writer = %s
+RETURNING (SELECT number FROM {0}.branch), previous"""
+
+WHERE_AT = "SELECT (SELECT number FROM {0}.branch), array_agg(number ORDER BY writer) FROM {0}.heads"
+
+MARK_BRANCH = "UPDATE {0}.branch SET number = %s::int"
+
+LATEST_XID = "SELECT xmin::text::bigint FROM {0}.left_rows WHERE writer = 0 ORDER BY number DESC LIMIT 1"
 
 INSERT = """
 INSERT INTO {0}.{1} SELECT %s, %s, part, value FROM unnest(%s::bigint[]) WITH ORDINALITY AS v(value, part)"""
@@ -45,6 +55,7 @@ _TALLY = """(
 READ = f"""
 SELECT coalesce(current_setting('pgdiode.state', true), ''),
        coalesce(current_setting('pgdiode.reason', true), ''),
+       coalesce((SELECT max(number) FROM {{0}}.branch), -1),
        json_agg(ARRAY[coalesce(heads.number, 0), coalesce(heads.total, 0)] ORDER BY place),
        json_agg(ARRAY[{", ".join(_TALLY.format(table) for table in TABLES)}] ORDER BY place)
 FROM unnest(%s::bigint[]) WITH ORDINALITY AS asked(since, place)

@@ -4,8 +4,10 @@ import bisect
 import itertools
 import math
 
-from history.events import End, History, Read, Tally, Write
+from history.events import Branch, End, History, Read, Tally, Write
 from history.tables import TABLES
+
+CLOCK_LIMIT = 0.25  # The most that the primary's clock may differ from the recorder's.
 
 
 class Commits:
@@ -35,28 +37,93 @@ class Commits:
         return self._done_by[bisect.bisect_right(self.numbers, number)]
 
 
+def covers(position: list[int], other: list[int]) -> bool:
+    return all(mine >= theirs for mine, theirs in zip(position, other))
+
+
 class Truth:
-    """The primary's last word settles the unknown outcomes, and nothing else."""
+    """Each history of the plant. The primary's last word settles the last one's unknown outcomes."""
 
     def __init__(self, history: History) -> None:
         self.end = history.only(End)
+        first = Branch(-math.inf, 0, 0, [0] * len(self.end.committed))
+        self._branches = {
+            branch.number: branch for branch in (first, *history.all(Branch)) if not branch.stray
+        }
+        self._last = max(self._branches)
+        writes = sorted(history.all(Write), key=lambda write: write.number)
+        self._writes = [{w.number: w for w in writes if w.writer == i} for i in range(len(first.heads))]
+        self._histories = {
+            number: [Commits(self._committed(branch, i)) for i in range(len(first.heads))]
+            for number, branch in self._branches.items()
+        }
+        self.final_position = [max(commits.numbers, default=0) for commits in self._histories[self._last]]
+        acknowledged = [write for write in writes if write.outcome == "committed"]
+        self._left_at = {
+            number: min((write.returned for write in acknowledged if write.branch > number), default=math.inf)
+            for number in self._branches
+        }
         held = [set(numbers) for numbers in self.end.committed]
-        committed: list[list[Write]] = [[] for _ in held]
-        self.contradicted: list[Write] = []  # The primary told the writer one thing, and holds another.
-        for write in sorted(history.all(Write), key=lambda write: write.number):
-            is_held = write.number in held[write.writer]
-            if write.outcome == "committed" or (write.outcome == "unknown" and is_held):
-                committed[write.writer].append(write)
-            if write.outcome != "unknown" and is_held != (write.outcome == "committed"):
-                self.contradicted.append(write)
-        self.writers = [Commits(writes) for writes in committed]
-        self.final_position = [max(commits.numbers, default=0) for commits in self.writers]
+
+        def is_held(write: Write) -> bool:
+            if write.branch == self._last:
+                return write.number in held[write.writer]
+            return write.number in self._histories[write.branch][write.writer].by_number
+
+        # The primary told the writer one thing, and holds another.
+        self.contradicted = [
+            w for w in writes if w.outcome != "unknown" and is_held(w) != (w.outcome == "committed")
+        ]
+
+    def _chain(self, writer: int, number: int | None) -> list[Write]:
+        """That commit and all before it, as each one's primary named its predecessor."""
+        chain = []
+        while number:
+            chain.append(self._writes[writer][number])
+            number = chain[-1].after
+        return chain[::-1]
+
+    def _committed(self, branch: Branch, writer: int) -> list[Write]:
+        own = [write for write in self._writes[writer].values() if write.branch == branch.number]
+        if branch.number == self._last:
+            held = set(self.end.committed[writer])
+            own = [
+                w for w in own if w.outcome == "committed" or (w.outcome == "unknown" and w.number in held)
+            ]
+            return [*self._chain(writer, branch.heads[writer]), *own]
+        # Nobody can ask that primary any more, so its very last unknown outcome may be either.
+        tips = [w.after if w.outcome == "aborted" else w.number for w in own if w.after is not None]
+        return self._chain(writer, tips[-1] if tips else branch.heads[writer])
+
+    def is_of_the_plant(self, read: Read) -> bool:
+        return read.branch in self._branches
+
+    def writers(self, read: Read) -> list[Commits]:
+        """The commits of the history that `read` shows, or of the plant's last if it shows a clone's."""
+        return self._histories.get(read.branch, self._histories[self._last])
+
+    def began(self, branch: int) -> float:
+        return self._branches[branch].at
+
+    def is_abandoned(self, read: Read) -> bool:
+        """Whether the plant had begun a later history by then."""
+        return any(b.number > read.branch and b.at < read.returned for b in self._branches.values())
+
+    def leads_to(self, branch: int, position: list[int], later: int) -> bool:
+        """Whether the history `later` has all that was at this position."""
+        while later > branch:
+            child = self._branches[later]
+            if child.parent == branch:
+                return covers(child.heads, position)
+            later = child.parent
+        return later == branch
 
     def missing_since(self, read: Read) -> float:
         """When the oldest commit that `read` lacks was known to be done. Infinite if it lacks none."""
-        return min(commits.next_done_by(number) for commits, number in zip(self.writers, read.position))
+        own = (commits.next_done_by(number) for commits, number in zip(self.writers(read), read.position))
+        return min(*own, self._left_at.get(read.branch, math.inf))
 
     def newest_sent(self, read: Read) -> float:
         """When the latest COMMIT that `read` shows was sent."""
-        shown = (commits.by_number.get(number) for commits, number in zip(self.writers, read.position))
+        shown = (commits.by_number.get(number) for commits, number in zip(self.writers(read), read.position))
         return max((write.commit_sent or 0 for write in shown if write), default=0)

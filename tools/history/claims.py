@@ -1,0 +1,74 @@
+"""Holds what each node's status said against what its readers saw, and against the faults."""
+
+import bisect
+from collections.abc import Iterator
+
+from history.events import Claim, History, Read
+from history.excuses import LOST_DISK, RECOVERY_SECONDS, Excuses
+from history.truth import CLOCK_LIMIT, Truth
+from history.verdict import Verdict, Violation
+
+LIVE_STATUS_LIMIT = 2.2 + 0.75  # What `live` allows, and the age at which a status turns stale by itself.
+_NEXT_READ = 1.0  # A later read says too little of what the mirror held.
+
+
+class Claims:
+    def __init__(
+        self, history: History, truth: Truth, excuses: Excuses, reads_of: dict[str, list[Read]]
+    ) -> None:
+        self._claims = history.all(Claim)
+        self._truth = truth
+        self._excuses = excuses
+        self._reads = {name: sorted(reads, key=lambda read: read.sent) for name, reads in reads_of.items()}
+
+    def verdicts(self) -> list[Verdict]:
+        checked, cloned = list(self._with_next_read()), list(self._beside_a_clone())
+        return [
+            Verdict("honest lag", len(checked), "statuses", list(self._honest_lag(checked))),
+            Verdict("two plants", len(cloned), "statuses beside a clone", list(self._named(cloned))),
+            Verdict("no false alarm", len(self._claims), "statuses", list(self._false_alarms())),
+        ]
+
+    def _with_next_read(self) -> Iterator[tuple[Claim, Read]]:
+        """A mirror never goes back, so what that read lacks was lacking when the claim was made."""
+        for claim in self._claims:
+            reads = self._reads.get(claim.node, [])
+            after = bisect.bisect_left(reads, claim.returned, key=lambda read: read.sent)
+            if after < len(reads) and reads[after].sent < claim.returned + _NEXT_READ:
+                yield claim, reads[after]
+
+    def _honest_lag(self, checked: list[tuple[Claim, Read]]) -> Iterator[Violation]:
+        for claim, read in checked:
+            age = claim.sent - self._truth.missing_since(read)
+            if claim.lag_seconds is not None and age > claim.lag_seconds + CLOCK_LIMIT:
+                text = f"it gives a lag of {claim.lag_seconds:.2f} s, and lacks a commit {age:.2f} s old"
+                yield Violation("false lag", claim.node, claim.sent, text)
+            if claim.state == "live" and age > LIVE_STATUS_LIMIT:
+                yield Violation("false live", claim.node, claim.sent, f"it lacks a commit {age:.2f} s old")
+
+    def _beside_a_clone(self) -> Iterator[Claim]:
+        for clone in (fault for fault in self._excuses.faults if fault.kind == "clone"):
+            for claim in self._claims:
+                since = claim.sent - RECOVERY_SECONDS
+                if clone.start < since and claim.returned < clone.end:
+                    felt = self._excuses.felt(claim.sent, claim.sent)
+                    if not any(fault.node == claim.node and since < fault.end for fault in felt):
+                        yield claim
+
+    def _named(self, claims: list[Claim]) -> Iterator[Violation]:
+        for claim in claims:
+            if claim.cause != "two_plants":
+                yield Violation("unnamed clone", claim.node, claim.sent, f"{claim.state} {claim.cause}")
+
+    def _false_alarms(self) -> Iterator[Violation]:
+        for claim in (claim for claim in self._claims if claim.cause in ("two_plants", "damage")):
+            felt = self._excuses.felt(claim.sent, claim.returned)
+            if claim.cause == "two_plants":
+                true = any(fault.kind == "clone" for fault in felt)
+            else:  # A flipped bit can lie unread for any time.
+                latent = [
+                    f for f in self._excuses.faults if f.kind == "flipped_bits" and f.start < claim.sent
+                ]
+                true = any(f.node == claim.node and f.kind in LOST_DISK for f in (*felt, *latent))
+            if not true:
+                yield Violation("false alarm", claim.node, claim.sent, f"{claim.state} {claim.cause}")
