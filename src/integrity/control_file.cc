@@ -1,5 +1,8 @@
 #include "integrity/control_file.h"
 
+#include <bit>
+#include <sstream>
+
 #include "base/thread.h"
 #include "integrity/native.h"
 #include "integrity/page.h"
@@ -8,7 +11,7 @@ namespace pgdiode {
 namespace {
 
 // Offsets in catalog/pg_control.h, for PostgreSQL 14 to 18.
-constexpr size_t kVersion = 8, kCatalogVersion = 12, kState = 16, kRedo = 40;
+constexpr size_t kVersion = 8, kCatalogVersion = 12, kState = 16;
 constexpr size_t kBlockSize = 216, kSegmentBlocks = 220, kChecksumVersion = 252;
 constexpr size_t kSectorBytes = 512;
 constexpr uint32_t kShutDownInRecovery = 2, kInArchiveRecovery = 5;
@@ -27,6 +30,21 @@ Result<ControlFile> ReadOnce(const Path& pgdata) {
 
 }  // namespace
 
+Lsn ReadControlField(const Path& pgdata, ControlField field) {
+  std::array<uint8_t, sizeof(Lsn)> bytes{};
+  const auto file = RealDisk().Open(pgdata / "global" / "pg_control", Disk::Mode::kRead);
+  return file && (*file)->Read(static_cast<uint64_t>(field), bytes) ? std::bit_cast<Lsn>(bytes) : 0;
+}
+
+std::string ReadLabelField(const Path& pgdata, std::string_view name) {
+  const std::string key = std::string(name) + ": ";
+  std::istringstream label(RealDisk().ReadFile(pgdata / "backup_label").value_or(""));
+  for (std::string line; std::getline(label, line);) {
+    if (line.starts_with(key)) return line.substr(key.size(), line.find(' ', key.size()) - key.size());
+  }
+  return {};
+}
+
 tl::unexpected<Error> FailDamaged(std::string message) {
   return Fail(Error{std::move(message), {}, kDamaged});
 }
@@ -44,7 +62,7 @@ Result<ControlFile> ParseControlFile(ByteView bytes, std::optional<std::string_v
   const auto state = LoadNative<uint32_t>(bytes, kState);
   ControlFile control{.system_id = LoadNative<uint64_t>(bytes, 0),
                       .catalog_version = LoadNative<uint32_t>(bytes, kCatalogVersion),
-                      .redo = LoadNative<Lsn>(bytes, kRedo),
+                      .redo = LoadNative<Lsn>(bytes, static_cast<size_t>(ControlField::kRedo)),
                       .in_recovery = state == kShutDownInRecovery || state == kInArchiveRecovery,
                       .has_checksums = LoadNative<uint32_t>(bytes, kChecksumVersion) != 0};
   if (!backup_label) return control;

@@ -10,6 +10,21 @@ namespace pgdiode {
 inline constexpr const char* kDamaged = "damaged";
 tl::unexpected<Error> FailDamaged(std::string message);
 
+// Offsets in pg_control.
+enum class ControlField : uint8_t {
+  kRedo = 40,               // checkPointCopy.redo: where the next start begins its replay.
+  kMinRecoveryPoint = 136,  // How far the changes in the data files may reach.
+  kBackupStart = 152,       // Of a base copy that has been started and is not yet consistent. Otherwise 0.
+  kBackupEnd = 160,         // The same, if the copy is of a standby.
+};
+
+// 0 if it cannot be read.
+Lsn ReadControlField(const Path& pgdata, ControlField field);
+
+// The first word after "`name`: " in backup_label, which a base copy has until its first start. Or nothing.
+std::string ReadLabelField(const Path& pgdata, std::string_view name);
+
+// What the checks of its files need of both, with the CRC verified.
 struct ControlFile {
   uint64_t system_id = 0;
   uint32_t catalog_version = 0;

@@ -9,6 +9,8 @@ namespace pgdiode {
 namespace {
 
 constexpr const char* kName = "pgdiode.stamps";
+constexpr std::array kDataDirectories = {"base",         "global",    "pg_commit_ts",
+                                         "pg_multixact", "pg_tblspc", "pg_xact"};
 constexpr int kMaxDepth = 4;  // pg_tblspc/OID/VERSION/DATABASE.
 
 // Replay makes and removes files and directories meanwhile.
@@ -20,7 +22,8 @@ Result<> Walk(const Path& pgdata, FileStamps& stamps, std::vector<std::pair<std:
   for (const std::string& name : *names) {
     const std::string path = directory + name;
     const bool data = FileName::Of(path).kind != FileName::kOther;
-    if (path == "pg_wal" || path == "lost+found" || path.ends_with("/lost+found")) continue;
+    if (!data && (name == "lost+found" || (depth == 0 && std::ranges::count(kDataDirectories, name) == 0)))
+      continue;
     struct stat info {};
     if (stat((pgdata / path).c_str(), &info) != 0) {
       if (errno == ENOENT || !data) continue;

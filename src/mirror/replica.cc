@@ -42,8 +42,9 @@ Result<std::unique_ptr<Replica>> Replica::Start(const MirrorContext& context, co
 }
 
 void Replica::Maintain() {
-  const Lsn needed =
-      std::min(context_.machine.RestartPoint(PgdataOf(directory_)), standby_->Status().flushed);
+  const StandbyStatus standby = standby_->Status();
+  const Lsn needed = std::min(
+      {context_.machine.RestartPoint(PgdataOf(directory_)), standby.flushed, standby.wal_needed_from});
   const bool lent = !std::unique_lock(lent_, std::try_to_lock).owns_lock();
   context_.troubles.Note("disk", follower_->Maintain(lent ? 0 : needed));
 }
@@ -67,7 +68,9 @@ Replica::Report Replica::Tick(const Outlook& outlook, Instant now, bool replacea
 
   if (!opening_) return report;
   const std::string waiting_for = Admit(situation, report.health, replaceable);
-  if (!report.standby.open) report.closed_because = waiting_for;
+  if (!report.standby.open)
+    report.closed_because =
+        report.standby.checking.empty() || report.standby.damage ? waiting_for : report.standby.checking;
   report.cleared = cleared_;
   return report;
 }

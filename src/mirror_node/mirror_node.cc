@@ -93,6 +93,11 @@ class MirrorNode final : public Node {
       status["lag_seconds"] = report->current ? Json(Seconds(now - report->current->at)) : Json();
       status["current_as_of"] = report->current ? Json(FormatTime(report->current->plant_time)) : Json();
       status["warnings"] = report->standby.warnings;
+      const auto scrubbed = report->standby.scrubbed_at;
+      status["files"] = {
+          {"checked", report->standby.checked},
+          {"scrubbed_at", scrubbed ? Json(FormatTime(*scrubbed)) : Json()},
+          {"scrubbed_seconds_ago", scrubbed ? Json(std::max(0.0, Seconds(WallNow() - *scrubbed))) : Json()}};
     }
     if (building)
       status["building"] = {{"doing", building->doing},

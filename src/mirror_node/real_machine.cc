@@ -3,8 +3,8 @@
 #include "channel/client.h"
 #include "mirror/pull.h"
 #include "mirror_node/archive_feed.h"
-#include "mirror_node/pgdata.h"
 #include "mirror_node/transfers.h"
+#include "standby/pgdata.h"
 #include "standby/programs.h"
 
 namespace pgdiode {

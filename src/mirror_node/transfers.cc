@@ -1,5 +1,6 @@
 #include "mirror_node/transfers.h"
 
+#include "integrity/take_in.h"
 #include "mirror/seeder.h"
 #include "mirror/succession.h"
 #include "postgres/backup_archive.h"
@@ -8,6 +9,22 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kSiblingPatience = 2min;  // It makes a restartpoint first.
+
+Result<> SendInPieces(Channel& channel, ByteView bytes) {
+  constexpr size_t kPieceBytes = 1 << 20;
+  for (size_t at = 0; at < bytes.size(); at += kPieceBytes)
+    TRY(channel.Send(bytes.subspan(at, std::min(kPieceBytes, bytes.size() - at))));
+  return channel.Send({});
+}
+
+Result<Bytes> ReceiveInPieces(Channel& channel) {
+  Bytes whole;
+  for (Bytes piece = TRY(channel.Receive()); !piece.empty(); piece = TRY(channel.Receive())) {
+    if (whole.size() + piece.size() > INT32_MAX) return Fail("its manifest is too large");
+    whole.insert(whole.end(), piece.begin(), piece.end());
+  }
+  return whole;
+}
 
 class TransferThread final : public Transfer {
  public:
@@ -53,6 +70,8 @@ std::unique_ptr<Transfer> StartUnpackingCopy(const MirrorConfig& config, CopyFet
           }
           return Fail("stopping");
         }));
+        TRY(TakeIn(
+            PgdataOf(directory), [](uint64_t, uint64_t) {}, stop));
         return FinishDatabase(RealDisk(), directory, fetcher.branch(), config.keys.verifier);
       });
 }
@@ -65,6 +84,7 @@ std::unique_ptr<Transfer> StartCopyingSibling(const MirrorConfig& config, const 
         channel->SetPatience(kSiblingPatience);
         TRY(channel->Send(EncodeRequest(SeedRequest{})));
         TRY(transfer.Unpack(directory, [&] { return channel->Receive(); }));
+        TRY(TakeInFromSibling(PgdataOf(directory), TRY(ReceiveInPieces(*channel))));
         const auto branch = Branch::Parse(TRY(channel->Receive()));
         if (!branch) return Fail("it no longer knows where the WAL for its copy came from");
         return FinishDatabase(
@@ -86,6 +106,8 @@ Result<> SeedSibling(const Replica::Loan& loan, Channel& channel, const std::sto
   const Lsn end = TRY(StreamBaseBackup(loan.replica.standby().private_conninfo(),
                                        {.max_bytes_per_second = 256 << 20}, begin, send, either.get_token()));
   TRY(channel.Send({}));
+  // Before the branch, so that the frames reach as far as the manifest does.
+  TRY(SendInPieces(channel, TRY(loan.replica.standby().ExportManifest(either.get_token()))));
   const Branch offshoot = loan.replica.Offshoot(start.timeline, start.start, end);
   TRY(channel.Send(offshoot.Encode()));
   return loan.replica.SendFrames(

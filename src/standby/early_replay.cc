@@ -1,6 +1,6 @@
 #include "standby/early_replay.h"
 
-#include "standby/control_file.h"
+#include "integrity/control_file.h"
 #include "standby/process.h"
 
 namespace pgdiode {

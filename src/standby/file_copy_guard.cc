@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "standby/control_file.h"
+#include "integrity/control_file.h"
 
 namespace pgdiode {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <csignal>
 
+#include "integrity/control_file.h"
 #include "postgres/backup_archive.h"
 #include "postgres/base_backup.h"
-#include "standby/control_file.h"
 #include "standby/standby_fixture.h"
 
 namespace pgdiode {

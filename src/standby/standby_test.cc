@@ -311,10 +311,10 @@ TEST_F(StandbyTest, StreamsDamagedWalAgain) {
 }
 
 TEST_F(StandbyTest, ReportsRepeatedCrashesAndRecovers) {
-  std::filesystem::permissions(config_.pgdata / "pg_xact", std::filesystem::perms::none);
+  std::filesystem::permissions(config_.pgdata / "pg_replslot", std::filesystem::perms::none);
   Start();
-  EXPECT_THAT(Stuck(), testing::AllOf(HasSubstr("the standby exited"), HasSubstr("pg_xact")));
-  std::filesystem::permissions(config_.pgdata / "pg_xact", std::filesystem::perms::owner_all);
+  EXPECT_THAT(Stuck(), testing::AllOf(HasSubstr("the standby exited"), HasSubstr("pg_replslot")));
+  std::filesystem::permissions(config_.pgdata / "pg_replslot", std::filesystem::perms::owner_all);
   ASSERT_TRUE(Opens());
   EXPECT_TRUE(Reaches([](const StandbyStatus& status) { return !status.stuck; }));
 }

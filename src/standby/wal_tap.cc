@@ -1,7 +1,6 @@
 #include "standby/wal_tap.h"
 
-#include "standby/control_file.h"
-#include "standby/held_wal.h"
+#include "standby/pgdata.h"
 
 namespace pgdiode {
 
@@ -42,10 +41,6 @@ Lsn WalTap::Given() {
   return kept_.With([](const Kept& kept) { return kept.given; });
 }
 
-Lsn WalTap::Held() {
-  const Lsn redo = ReadControlField(pgdata_, ControlField::kRedo);
-  const Lsn in_files = ReadControlField(pgdata_, ControlField::kMinRecoveryPoint);
-  return std::max(EndOfHeldWal(RealDisk(), pgdata_ / "pg_wal", layout_, redo).end, in_files);
-}
+Lsn WalTap::Held() { return EndOfStandby(pgdata_, layout_, 0); }
 
 }  // namespace pgdiode

@@ -1,6 +1,6 @@
-#include "mirror_node/pgdata.h"
+#include "standby/pgdata.h"
 
-#include "standby/control_file.h"
+#include "integrity/control_file.h"
 #include "standby/held_wal.h"
 
 namespace pgdiode {
