@@ -71,7 +71,10 @@ class Site:
         """Gives a file or a tree to the user that the programs run as."""
         if self._user:
             # Unchecked, since a dying server may still be removing files.
-            subprocess.run(["chown", "-Rhf", f"{self._user.pw_uid}:{self._user.pw_gid}", path])
+            # A mirror checks every file that is touched while it is down, so its own are left alone.
+            chown = ["chown", "-hf", f"{self._user.pw_uid}:{self._user.pw_gid}", "{}", "+"]
+            others = ["find", path, "!", "-uid", str(self._user.pw_uid)]
+            subprocess.run([*others, "-exec", *chown], stderr=subprocess.DEVNULL)
 
     def popen_arguments(self, **variables: str) -> dict[str, Any]:
         environment = {name: value for name, value in os.environ.items() if not name.startswith("PG")}
