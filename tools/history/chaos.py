@@ -243,6 +243,9 @@ class Chaos:
     def _recover(self) -> bool:
         historians = self._lab.historians
         corporate = [node for h in historians for node in (*h.receivers, *h.mirrors)]
+        for h in historians:
+            self._revive(h.primary)
+            h.primary.wait_until_ready()
         goals = {h: h.primary.lsn() for h in historians}
 
         def lagging() -> list[str]:

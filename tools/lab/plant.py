@@ -84,7 +84,8 @@ class Spare(_Relative):
         """Starts it first if need be."""
         if not self.running:
             start(self)
-        assert self.value("SELECT pg_promote(true, %s)", PATIENCE)
+        # Not pg_promote(), whose own snapshot would hold up the replay that it waits for.
+        self.site.run([self.bin_dir / "pg_ctl", "promote", "-D", self.home / "data", f"--timeout={PATIENCE}"])
         self._historian.primary = self
 
 
