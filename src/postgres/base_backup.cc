@@ -1,11 +1,15 @@
 #include "postgres/base_backup.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
 
+#include "postgres/backup_auditor.h"
+#include "postgres/backup_buffer.h"
 #include "postgres/backup_files.h"
 #include "postgres/plant_checks.h"
+#include "postgres/plant_session.h"
 #include "postgres/replication.h"
-#include "postgres/tar.h"
+#include "postgres/watchdog.h"
 
 namespace pgdiode {
 namespace {
@@ -15,10 +19,16 @@ using CopyMessage = Connection::CopyMessage;
 
 constexpr const char* kBackupApplicationName = "pgdiode backup";
 constexpr auto kSilenceLimit = 2min;
+// While we do not read, a command on the server may be waiting for us. None may wait for 5 s.
+constexpr Duration kBreakUnreadAfter = 4s;
+constexpr Duration kQuestionLimit = 2s;
 
 Result<Connection> OpenSource(const std::string& conninfo, const std::stop_token& stop) {
   ConnectOptions options{
-      .keywords = {{"application_name", kBackupApplicationName}, {"target_session_attrs", "primary"}}};
+      .keywords = {{"application_name", kBackupApplicationName}, {"target_session_attrs", "primary"}},
+      // A warning is all that the server says of a file that it skips.
+      .settings = {{"client_min_messages", "warning"},
+                   {"tcp_user_timeout", std::to_string(kBreakUnreadAfter / 1ms)}}};
   if (Result<Connection> primary = OpenReplication(conninfo, options, stop)) return primary;
   options.keywords["target_session_attrs"] = "any";
   return OpenReplication(conninfo, options, stop);
@@ -130,14 +140,19 @@ class Archives {
   bool in_copy_ = false;
 };
 
-Result<> CopyAllowedFiles(Archives& archives, const std::string& prefix, TarWriter& out) {
+// `directory` is empty for the data directory itself.
+Result<> CopyAllowedFiles(Archives& archives, const std::string& directory, BackupAuditor& auditor,
+                          TarWriter& out) {
   TarReader in([&] { return archives.Read(); });
   const auto explained = [&](auto result) {
     if (!result) result.error() = archives.Explain(result.error());
     return result;
   };
-  while (std::optional<TarEntry> entry = TRY(explained(in.Next()))) {
-    entry->path = prefix + entry->path;
+  std::optional<TarEntry> entry = TRY(explained(in.Next()));
+  if (!directory.empty()) TRY(auditor.CheckTablespace(directory, entry));
+  for (; entry; entry = TRY(explained(in.Next()))) {
+    if (!directory.empty()) entry->path = directory + "/" + entry->path;
+    TRY(auditor.CheckEntry(*entry));
     if (entry->kind == TarEntry::Kind::kDirectory && IsBackupDirectory(entry->path)) TRY(out.Add(*entry));
     if (entry->kind != TarEntry::Kind::kFile || !IsBackupFile(entry->path)) continue;
     TRY(out.Add(*entry));
@@ -146,37 +161,100 @@ Result<> CopyAllowedFiles(Archives& archives, const std::string& prefix, TarWrit
   return {};
 }
 
+// Reads the rest of the server's answer, and returns the backup's end.
+Result<Lsn> ReadArchives(Connection& replication, const std::vector<std::string>& directories,
+                         BackupAuditor& auditor, const TarWriter::Sink& sink) {
+  Archives archives(replication);
+  TarWriter out(sink);
+  for (const std::string& directory : directories) {
+    TRY(archives.Begin());
+    TRY(CopyAllowedFiles(archives, directory, auditor, out));
+  }
+  const Lsn end = TRY(ParseLsn(TRY(OnlyRow(TRY(Expect(replication, Reply::Kind::kRows)), 1))[0]));
+  TRY(Expect(replication, Reply::Kind::kEnd));
+  TRY(auditor.CheckWarnings());
+  TRY(out.Finish());
+  return end;
+}
+
+// Whether the server may be waiting for our backup to look at its signals. An ordinary role cannot see that,
+// but it sees the lock that DROP DATABASE, ALTER DATABASE and DROP TABLESPACE hold meanwhile.
+Result<bool> CommandMayWait(const BackupAuditor::Connect& connect) {
+  return TRY(TRY(connect("")).QueryValue(R"(
+      SELECT EXISTS (SELECT FROM pg_locks WHERE mode = 'RowExclusiveLock'
+                        AND relation IN ('pg_database'::regclass, 'pg_tablespace'::regclass))
+          OR EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE wait_event = 'ProcSignalBarrier'))")) ==
+         "t";
+}
+
+// While it lives, the connection is broken if this process freezes. The server's kernel does that for TCP,
+// but has no timeout for a Unix-domain socket.
+Result<std::jthread> BreakIfFrozen(const Connection& replication) {
+  const std::optional<int> socket = replication.LocalSocket();
+  if (!socket) return std::jthread();
+  const std::shared_ptr<Watchdog> watchdog =
+      TRY(Watchdog::Start({.deadline = Now() + kBreakUnreadAfter,
+                           .on_silence = [](int kept) { shutdown(kept, SHUT_RDWR); },
+                           .keep = *socket}));
+  return StartThread("backup-watch", [watchdog](const std::stop_token& stop) {
+    while (Sleep(200ms, stop)) watchdog->Feed(Now() + kBreakUnreadAfter);
+  });
+}
+
 }  // namespace
 
 Result<Lsn> StreamBaseBackup(const std::string& conninfo, const BackupOptions& options,
                              const std::function<Result<>(const BackupStart&)>& on_start,
                              const std::function<Result<>(ByteView)>& on_data, const std::stop_token& stop) {
-  Connection replication = TRY(OpenSource(conninfo, stop));
-  TRY(CheckVersion(replication.server_version()));
+  std::stop_source over;
+  const std::stop_callback pass_on_stop(stop, [&] { over.request_stop(); });
+  Connection replication = TRY(OpenSource(conninfo, over.get_token()));
+  const int version = replication.server_version();
+  TRY(CheckVersion(version));
+  replication.LimitReceiveBuffer(BackupPace::kSipBytes);
+  const BackupAuditor::Connect connect = [&,
+                                          beside = PlantSessionBeside(replication)](const std::string& name) {
+    ConnectOptions session = beside;
+    session.keywords["target_session_attrs"] = "any";
+    if (!name.empty()) session.keywords["dbname"] = name;
+    session.timeout = kQuestionLimit;
+    return OpenPlantSession(conninfo, session, Need::kOptional, over.get_token());
+  };
   BackupStart start{.layout = TRY(IdentifyServer(replication)).layout};
   const CheckpointPlan checkpoint = TRY(PlanCheckpoint(conninfo, replication, options, stop));
 
-  TRY(replication.Send(BackupCommand(replication.server_version(), options, checkpoint.fast)));
+  BackupAuditor auditor(replication, connect);
+  TRY(replication.Send(BackupCommand(version, options, checkpoint.fast)));
+  std::jthread watchdog = TRY(BreakIfFrozen(replication));
   const Row first = TRY(OnlyRow(TRY(Expect(replication, Reply::Kind::kRows, checkpoint.patience)), 2));
   start.start = TRY(ParseLsn(first[0]));
   start.timeline = TRY(ParseInteger(first[1]));
-  std::vector<std::string> prefixes;
+  std::vector<std::string> directories;
+  std::vector<BackupTablespace> tablespaces;
   for (const Row& row : TRY(Expect(replication, Reply::Kind::kRows))) {
     const Row tablespace = TRY(OnlyRow({row}, 3));  // OID (none for the data directory), path and kilobytes.
-    prefixes.push_back(tablespace[0].empty() ? "" : "pg_tblspc/" + tablespace[0] + "/");
+    directories.push_back(tablespace[0].empty() ? "" : "pg_tblspc/" + tablespace[0]);
+    if (!tablespace[0].empty()) tablespaces.push_back({tablespace[0], tablespace[1]});
     start.estimated_bytes += static_cast<uint64_t>(ParseInteger(tablespace[2]).value_or(0)) << 10;
   }
-  TRY(on_start(start));
+  TRY(auditor.Begin(std::move(tablespaces)));
 
-  Archives archives(replication);
-  TarWriter out(on_data);
-  for (const std::string& prefix : prefixes) {
-    TRY(archives.Begin());
-    TRY(CopyAllowedFiles(archives, prefix, out));
-  }
-  const Lsn end = TRY(ParseLsn(TRY(OnlyRow(TRY(Expect(replication, Reply::Kind::kRows)), 1))[0]));
-  TRY(Expect(replication, Reply::Kind::kEnd));
-  TRY(out.Finish());
+  // No command of PostgreSQL 14 waits for a backup.
+  const auto command_may_wait = [&] { return version >= 150000 && CommandMayWait(connect).value_or(true); };
+  BackupBuffer buffer(options.max_bytes_per_second, command_may_wait, over.get_token());
+  Lsn end = 0;
+  const std::jthread reader = StartThread("backup", [&](const std::stop_token& ended) {
+    const std::stop_callback pass_on_end(ended, [&] { over.request_stop(); });
+    const Result<Lsn> read =
+        ReadArchives(replication, directories, auditor, std::bind_front(&BackupBuffer::Put, &buffer));
+    end = read.value_or(0);
+    // Our caller may be blocked, and the server must not be.
+    watchdog = {};
+    if (!read) replication.Abandon(read.error());
+    buffer.End(read ? Result<>() : Fail(read.error()));
+  });
+  TRY(on_start(start));
+  for (Bytes piece; !(piece = TRY(buffer.Take())).empty();) TRY(on_data(piece));
   return end;
 }
 

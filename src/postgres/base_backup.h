@@ -29,12 +29,15 @@ struct BackupStart {
 // Copies a whole cluster, from a primary or a standby, and returns the position that replay must reach before
 // the copy is consistent. The copy holds no WAL, and nothing here keeps that WAL on the server.
 //
+// It fails, naming the file, if the server leaves out anything that a database needs.
+//
 // Of several hosts in `conninfo`, a primary is preferred.
 //
 // `on_start` is called once, then `on_data` with the pieces of one tar archive, for UnpackBackup(). It holds
 // only files that PostgreSQL needs, with each tablespace as a plain directory pg_tblspc/OID, so the copy must
-// run with allow_in_place_tablespaces. The callbacks may block for as long as they like. If one fails, the
-// backup ends with that error.
+// run with allow_in_place_tablespaces. If a callback fails, the backup ends with that error. One that blocks
+// holds up no command on the server: the backup is buffered, and given up once that would take too much
+// memory.
 Result<Lsn> StreamBaseBackup(const std::string& conninfo, const BackupOptions& options,
                              const std::function<Result<>(const BackupStart&)>& on_start,
                              const std::function<Result<>(ByteView)>& on_data, const std::stop_token& stop);

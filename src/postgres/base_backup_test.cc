@@ -1,6 +1,7 @@
 #include "postgres/base_backup.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <thread>
@@ -41,6 +42,17 @@ Copy Take(const std::string& conninfo, const BackupOptions& options = kUnlimited
   EXPECT_TRUE(end) << end.error().Text();
   copy.end = end.value();
   return copy;
+}
+
+std::string Failure(const std::string& conninfo) {
+  const Result<Lsn> end = StreamBaseBackup(conninfo, kUnlimited, IgnoreStart, IgnoreData, {});
+  return end ? "none" : end.error().message;
+}
+
+void LinkBack(const Path& file) {
+  const Path moved = file.string() + ".moved";
+  std::filesystem::rename(file, moved);
+  std::filesystem::create_symlink(moved, file);
 }
 
 // A standby of `primary` that starts from `copy`.
@@ -127,6 +139,59 @@ TEST_F(BaseBackupTest, NothingStrayLeavesThePlant) {
                                   server.scratch_directory().string()}) {
     EXPECT_EQ(AsText(copy.archive).find(text), std::string_view::npos) << text;
   }
+}
+
+TEST_F(BaseBackupTest, LinksThatNoDatabaseNeedsAreNoObstacleAndHideNoneThatIs) {
+  const Path data = server.data_directory();
+  const Path database = data / "base" / server.Sql("SELECT oid FROM pg_database WHERE datname = 'postgres'");
+  const Path template1 = data / "base/1";
+  for (const Path& link : {data / "log", data / "base/99999", data / "global/99999", data / "pg_tblspc/99999",
+                           database / "99999999999999", database / "1259.old", template1 / "99999_vm"}) {
+    std::filesystem::create_symlink("/nonexistent", link);
+  }
+  for (int number = 100000; number < 100200; ++number)
+    std::filesystem::create_symlink("/nonexistent", database / std::to_string(number));
+  ASSERT_EQ(mkfifo((database / "fifo").c_str(), 0600), 0);
+  EXPECT_GT(Take(conninfo).end, 0);
+
+  // Not even its own transaction has shown the catalogs this one yet.
+  Connection session = Connection::Open(server.Conninfo()).value();
+  ASSERT_TRUE(session.Query("BEGIN; CREATE TABLE t (n int)"));
+  const std::string table = session.QueryValue("SELECT pg_relation_filepath('t')").value();
+  LinkBack(data / table);
+  EXPECT_THAT(Failure(conninfo), HasSubstr("is a symbolic link"));
+  ASSERT_TRUE(session.Query("COMMIT"));
+  EXPECT_THAT(Failure(conninfo), HasSubstr("leaves out " + table + ", which is a symbolic link"));
+}
+
+TEST_F(BaseBackupTest, WhatIsLeftOutWithoutAWarningFailsTheCopyToo) {
+  const Path location = AddTablespace("cold");
+  const std::string name = "pg_tblspc/" + server.Sql("SELECT oid FROM pg_tablespace WHERE spcname = 'cold'");
+  std::filesystem::rename(location, server.scratch_directory() / "unmounted");
+  EXPECT_THAT(Failure(conninfo), HasSubstr(name + ", which is a tablespace whose directory is missing"));
+  std::filesystem::rename(server.scratch_directory() / "unmounted", location);
+  LinkBack(server.data_directory() / "global/pg_control");
+  EXPECT_THAT(Failure(conninfo), HasSubstr("leaves out global/pg_control"));
+}
+
+TEST_F(BaseBackupTest, ALinkFailsTheCopyOfAStandbyAndOneThatIsUnderWay) {
+  AddTablespace("cold");
+  server.Sql("CREATE TABLE t TABLESPACE cold AS SELECT 1 AS n");
+  const std::string table = server.Sql("SELECT pg_relation_filepath('t')");
+  const Copy copy = Take(conninfo);
+  PostgresOptions options = Restoring(copy, server);
+  options.settings["max_prepared_transactions"] = "2";
+  const PostgresServer standby(options);
+  LinkBack(standby.data_directory() / table);
+  EXPECT_THAT(Failure(standby.Conninfo("pgdiode")), HasSubstr("leaves out " + table));
+
+  server.Sql("INSERT INTO t SELECT generate_series(1, 500000)");
+  const auto link_now = [&](const BackupStart& /*start*/) -> Result<> {
+    LinkBack(server.data_directory() / "pg_xact/0000");
+    return {};
+  };
+  EXPECT_THAT(StreamBaseBackup(conninfo, kUnlimited, link_now, IgnoreData, {}).error().message,
+              HasSubstr("leaves out pg_xact/0000"));
 }
 
 TEST_F(BaseBackupTest, ReadingIsLimitedToTheRate) {

@@ -154,14 +154,6 @@ Error ServerError(const PGresult* result) {
   return error;
 }
 
-void TakeNotice(void* kept, const PGresult* notice) {
-  spdlog::debug("PostgreSQL says: {}", OneLine(PQresultErrorMessage(notice)));
-  auto& warnings = *static_cast<std::vector<Connection::Warning>*>(kept);
-  const auto field = [&](int code) { return OneLine(PQresultErrorField(notice, code)); };
-  if (field(PG_DIAG_SEVERITY_NONLOCALIZED) == "WARNING" && warnings.size() < kMaxWarnings)
-    warnings.push_back({field(PG_DIAG_MESSAGE_PRIMARY), field(PG_DIAG_SOURCE_FILE)});
-}
-
 Rows RowsOf(const PGresult* result) {
   Rows rows(PQntuples(result));
   for (int row = 0; row < PQntuples(result); ++row) {
@@ -199,6 +191,16 @@ Result<int64_t> ParseInteger(std::string_view text) {
 void Connection::Free::operator()(pg_conn* conn) const { PQfinish(conn); }
 void Connection::Free::operator()(char* message) const { PQfreemem(message); }
 
+void Connection::TakeNotice(void* warnings, const PGresult* notice) {
+  spdlog::debug("PostgreSQL says: {}", OneLine(PQresultErrorMessage(notice)));
+  auto& [first, hear] = *static_cast<Warnings*>(warnings);
+  const auto field = [&](int code) { return OneLine(PQresultErrorField(notice, code)); };
+  const char* message = PQresultErrorField(notice, PG_DIAG_MESSAGE_PRIMARY);
+  if (field(PG_DIAG_SEVERITY_NONLOCALIZED) != "WARNING" || !message) return;
+  if (first.size() < kMaxWarnings) first.push_back({OneLine(message), field(PG_DIAG_SOURCE_FILE)});
+  if (hear) hear(message);
+}
+
 Result<Connection> Connection::Open(const std::string& conninfo, const ConnectOptions& options,
                                     std::stop_token stop) {
   if (stop.stop_requested()) return Fail(Stopped());
@@ -227,6 +229,10 @@ Result<Connection> Connection::Open(const std::string& conninfo, const ConnectOp
 bool Connection::is_walsender() const {
   const auto found = keywords_.find("replication");
   return found != keywords_.end() && found->second == "database";
+}
+
+void Connection::LimitReceiveBuffer(int bytes) {
+  setsockopt(PQsocket(conn_.get()), SOL_SOCKET, SO_RCVBUF, &bytes, sizeof bytes);
 }
 
 std::optional<int> Connection::LocalSocket() const {
@@ -260,7 +266,7 @@ Result<std::string> Connection::QueryValue(const std::string& sql, const std::ve
 
 Result<> Connection::Send(const std::string& sql, const std::vector<std::string>& params) {
   TRY(Usable());
-  warnings_->clear();
+  warnings_->first.clear();
   // A walsender takes SQL only as simple queries.
   if (!params.empty() && is_walsender()) {
     std::vector<std::string> literals;

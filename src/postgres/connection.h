@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <future>
 #include <map>
 #include <memory>
@@ -14,6 +15,7 @@
 #include "base/result.h"
 
 struct pg_conn;
+struct pg_result;
 
 namespace pgdiode {
 
@@ -64,13 +66,17 @@ class Connection {
     std::string source_file;  // In PostgreSQL's source. Unlike the message, it is never translated.
   };
   // The first few that the server has given since the last command was sent, if client_min_messages lets it.
-  const std::vector<Warning>& warnings() const { return *warnings_; }
+  const std::vector<Warning>& warnings() const { return warnings_->first; }
+  // From now on `hear` is given every one of them, word for word, by whichever call reads it.
+  void OnWarning(std::function<void(std::string_view message)> hear) { warnings_->hear = std::move(hear); }
 
   int server_version() const { return server_version_; }  // As server_version_num.
   int server_pid() const { return server_pid_; }
   // Whether it was opened with replication=database.
   bool is_walsender() const;
 
+  // Bounds what the kernel takes in for us over TCP, so that even a small read lets the server send again.
+  void LimitReceiveBuffer(int bytes);
   // The descriptor, if it is of a Unix-domain socket.
   std::optional<int> LocalSocket() const;
 
@@ -110,6 +116,11 @@ class Connection {
     void operator()(char* message) const;
   };
   using Handle = std::unique_ptr<pg_conn, Free>;
+  struct Warnings {
+    std::vector<Warning> first;
+    std::function<void(std::string_view)> hear;
+  };
+  static void TakeNotice(void* warnings, const pg_result* notice);
 
   Connection() = default;
   Result<> Usable();
@@ -120,7 +131,7 @@ class Connection {
   tl::unexpected<Error> Lost();
 
   // libpq keeps a pointer to it, so it comes before conn_ and does not move.
-  std::unique_ptr<std::vector<Warning>> warnings_ = std::make_unique<std::vector<Warning>>();
+  std::unique_ptr<Warnings> warnings_ = std::make_unique<Warnings>();
   Handle conn_;  // Null once abandoned.
   Error abandoned_;
   std::map<std::string, std::string> keywords_;  // All of them, narrowed to this server.

@@ -2,12 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "postgres/backup_pace.h"
+
 namespace pgdiode {
 namespace {
 
 constexpr uint64_t kMaxQueued = 32 << 20;  // Enough to keep the link busy, so the primary is read no faster.
 constexpr size_t kLeastContent = 512;
-constexpr uint64_t kMaxInTransit = 64 << 20;  // Of a backup: far more than sockets hold.
+// Of a backup: what its reader buffers, and far more than sockets hold.
+constexpr uint64_t kMaxInTransit = BackupPace::kMaxBufferedBytes + (64 << 20);
 
 }  // namespace
 
