@@ -151,6 +151,21 @@ TEST_F(WalFilesTest, CoverTheRangeAcrossAFailoverUpToARecordEnd) {
   EXPECT_EQ(frames.back().header().end, end);
 }
 
+TEST_F(WalFilesTest, AreReadBackToTheLastCommitForTheAnchorIfTheyAreThere) {
+  plant.Import(3 * kSegment + 5000);
+  plant.SwitchSegment();
+  const WalHistory& wal = plant.wal();
+  for (Lsn at = 3 * kSegment; at < wal.end(); at += kSegment)
+    ASSERT_TRUE(disk.ReplaceFile(wal.layout().FileName(2, at), AsText(wal.Read(at, at + kSegment))));
+  ASSERT_TRUE(Export(6 * kSegment, 6 * kSegment + 2000));
+  ExpectFramesOf(wal, 6 * kSegment, frames);
+  EXPECT_TRUE(frames.back().Notes()->earlier);
+
+  ASSERT_TRUE(disk.Remove(kLast));
+  ASSERT_TRUE(Export(6 * kSegment, 6 * kSegment + 2000));
+  EXPECT_FALSE(frames.back().Notes()->earlier);
+}
+
 TEST_F(WalFilesTest, AMissingOrShortFileIsNamed) {
   EXPECT_EQ(Export(3 * kSegment, 3 * kSegment + 1).error().message, "000000020000000000000003 is missing");
   ASSERT_TRUE(disk.ReplaceFile(kLast, AsText(plant.wal().Read(2 * kSegment, end - 10))));

@@ -270,7 +270,7 @@ void LogShipper::MoveSlot(LogSource& source, Lsn server_end, Instant now) {
   for (; !sent_.empty() && now - sent_.front().at >= kSlotMargin; sent_.pop_front()) {
     const Sent& sent = sent_.front();
     // One huge transaction must not cost the slot. Without its anchor, the log breaks only if it reconnects.
-    const bool crowded = limit > 0 && server_end > sent.proof_from + limit / 2;
+    const bool crowded = limit > 0 && server_end > sent.proof_from + limit / 4 * 3;
     source.Keep(crowded ? DigestStart(layout_, sent.lsn) : sent.proof_from);
   }
 }
