@@ -12,10 +12,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     run.CompleteCopy();
     Holds(HeldLog(catalog->runs, run.facts.system_id), run.facts.log_start);
   }
-  static const Bytes beacon = TestBeacon(1, 1).Sign(PlantSigner());
-  catalog->beacon = beacon;
+  static const Bytes sound = TestBeacon(1, 1).Sign(PlantSigner());
+  catalog->beacons.resize(1);
+  catalog->beacons[0].beacon = sound;
   BeaconTracker tracker(PlantVerifier(), 5s);
-  catalog->OfferBeacon(tracker, kStart, kNoon);
-  CHECK(Staleness(tracker.latest(), kStart).has_value() == (catalog->beacon_age > 1500ms));
+  catalog->OfferBeacons(tracker, kStart, kNoon);
+  CHECK(Staleness(tracker.latest(), kStart) ||
+        std::max(catalog->beacons[0].age, catalog->beacons[0].held_up) <= 1500ms);
   return 0;
 }

@@ -53,6 +53,7 @@ Bytes EncodeRequest(const Request& request) {
   if (const auto* describe = std::get_if<DescribeRequest>(&request)) {
     out.U8(kDescribe);
     out.Text(describe->mirror);
+    describe->offset.Write(out);
   } else if (const auto* fetch = std::get_if<FetchRequest>(&request)) {
     out.U8(kFetch);
     out.U64(fetch->run);
@@ -83,7 +84,8 @@ Result<Request> ParseRequest(ByteView bytes) {
   std::optional<Request> request;
   switch (in.U8()) {
     case kDescribe:
-      if (DescribeRequest describe{in.Text()}; describe.mirror.size() <= kMaxNameSize) request = describe;
+      if (DescribeRequest describe{in.Text(), ClockOffset::Read(in)}; describe.mirror.size() <= kMaxNameSize)
+        request = describe;
       break;
     case kFetch: {
       FetchRequest fetch{in.U64(), in.U64(), in.U64(), in.Span()};
@@ -110,15 +112,35 @@ const RunSummary* Catalog::Find(RunId run) const {
   return found == runs.end() ? nullptr : &*found;
 }
 
-void Catalog::OfferBeacon(BeaconTracker& tracker, Instant now, WallTime wall) const {
-  if (!beacon.empty()) tracker.Offer(beacon, now - beacon_age, wall - beacon_age);
+void Catalog::TakeBeacons(const BeaconTracker& tracker, Instant now) {
+  offset = tracker.offset();
+  rivals = tracker.rivalry().rivals();
+  disowned = tracker.rivalry().disowned();
+  const auto take = [&](const HeardBeacon& heard) {
+    beacons.push_back({heard.bytes, now - heard.at, heard.held_up});
+  };
+  if (tracker.latest()) take(*tracker.latest());
+  for (const HeardBeacon& other : tracker.Others(now)) take(other);
+}
+
+void Catalog::OfferBeacons(BeaconTracker& tracker, Instant now, WallTime wall) const {
+  tracker.Learn(offset);
+  for (const Heard& heard : beacons)
+    tracker.Offer(heard.beacon, now - heard.age, wall - heard.age, heard.held_up);
 }
 
 Bytes Catalog::Encode() const {
   Bytes bytes;
   ByteWriter out(bytes);
-  out.Sized(beacon);
-  out.Span(beacon_age);
+  out.U32(beacons.size());
+  for (const Heard& heard : beacons) {
+    out.Sized(heard.beacon);
+    out.Span(heard.age);
+    out.Span(heard.held_up);
+  }
+  offset.Write(out);
+  WriteRuns(out, rivals);
+  WriteRuns(out, disowned);
   WriteTestimony(out, testimony);
   out.U8(has_fibre);
   out.U32(evicted.size());
@@ -136,8 +158,15 @@ Bytes Catalog::Encode() const {
 
 Result<Catalog> Catalog::Parse(ByteView bytes) {
   ByteReader in(bytes);
-  const ByteView beacon = in.Sized();
-  Catalog catalog{Bytes(beacon.begin(), beacon.end()), in.Span(), ReadTestimony(in)};
+  Catalog catalog;
+  for (uint32_t left = in.U32(); left > 0 && in.ok(); --left) {
+    const ByteView heard = in.Sized();
+    catalog.beacons.push_back({Bytes(heard.begin(), heard.end()), in.Span(), in.Span()});
+  }
+  catalog.offset = ClockOffset::Read(in);
+  catalog.rivals = ReadRuns(in);
+  catalog.disowned = ReadRuns(in);
+  catalog.testimony = ReadTestimony(in);
   catalog.has_fibre = in.U8() != 0;
   for (uint32_t left = in.U32(); left > 0 && in.ok(); --left) catalog.evicted.insert({in.U64(), in.U64()});
   while (!in.rest().empty()) catalog.runs.push_back({in.U64(), RunFacts::Read(in), ReadIntervals(in)});

@@ -40,6 +40,7 @@ struct Testimony {
 // Asks for a Catalog.
 struct DescribeRequest {
   std::string mirror;  // Empty if no mirror asks.
+  ClockOffset offset;  // The receiver keeps it, unless it knows of a later decision.
 };
 
 // Asks for frames of a run, in order from the one that holds `from`, up to `until`, a hole or a few
@@ -68,18 +69,26 @@ Result<Request> ParseRequest(ByteView bytes);
 
 // What a receiver holds.
 struct Catalog {
-  Bytes beacon;  // The latest, as signed. Empty if it has heard none.
-  Duration beacon_age{};
+  struct Heard {
+    Bytes beacon;  // As signed.
+    Duration age{};
+    Duration held_up{};
+  };
+  std::vector<Heard> beacons;  // The latest, if it has heard any, and then those of other runs that it hears.
   std::optional<Testimony> testimony;  // About the mirror that asks.
   std::vector<RunSummary> runs;
   std::map<RunId, uint64_t>
       evicted;  // The positions below which it will not collect a run again; under 0, any WAL.
   bool has_fibre = true;
+  ClockOffset offset;
+  std::set<RunId> rivals;  // See Rivalry.
+  std::set<RunId> disowned;
 
   const RunSummary* Find(RunId run) const;
   uint64_t EvictedOf(RunId run) const { return evicted.contains(run) ? evicted.at(run) : 0; }
-  // Passes on the beacon, as of when it came off the fibre.
-  void OfferBeacon(BeaconTracker& tracker, Instant now, WallTime wall) const;
+  void TakeBeacons(const BeaconTracker& tracker, Instant now);
+  // Passes on the offset, and the beacons as of when they came off the fibre.
+  void OfferBeacons(BeaconTracker& tracker, Instant now, WallTime wall) const;
 
   Bytes Encode() const;
   static Result<Catalog> Parse(ByteView bytes);

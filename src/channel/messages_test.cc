@@ -46,10 +46,11 @@ TEST(MessagesTest, ACatalogWithManyHolesKeepsBothEndsAndClaimsNothingMore) {
 
 TEST(MessagesTest, ABeaconKeepsItsAgeWhenPassedOn) {
   BeaconTracker tracker(PlantVerifier(), 5s);
-  Catalog::Parse(Catalog{TestBeacon(1, 1).Sign(PlantSigner()), 1h}.Encode())
-      ->OfferBeacon(tracker, kStart + 1h, kNoon + 1h);
+  Catalog::Parse(Catalog{.beacons = {{TestBeacon(1, 1).Sign(PlantSigner()), 1h, 3s}}}.Encode())
+      ->OfferBeacons(tracker, kStart + 1h, kNoon + 1h);
   EXPECT_EQ(tracker.latest()->at, kStart);
   EXPECT_EQ(tracker.latest()->skew, 0s);
+  EXPECT_EQ(tracker.latest()->delay, 3s);
 }
 
 }  // namespace

@@ -13,6 +13,7 @@ namespace pgdiode {
 // A subcommand declares its options on `app`, and returns what to run once they have been parsed.
 using Action = std::function<Result<>()>;
 
+Action DeclareAcceptClock(CLI::App& app);
 Action DeclareCheck(CLI::App& app);
 Action DeclareDisclose(CLI::App& app);
 Action DeclareEnrol(CLI::App& app);

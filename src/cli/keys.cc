@@ -29,7 +29,9 @@ Result<std::optional<Extent>> HandoverPoint(ReceiverClient& receiver, const Veri
   // A frame may have been in the making as the first beacon under the new key was, so the second one counts.
   Bytes first;
   for (const Instant deadline = Now() + kBeaconWait; Now() < deadline; Sleep(100ms, {})) {
-    const Bytes heard = TRY(receiver.Describe({})).beacon;
+    const Catalog catalog = TRY(receiver.Describe({}));
+    if (catalog.beacons.empty()) continue;
+    const Bytes& heard = catalog.beacons.front().beacon;
     const auto beacon = Beacon::Parse(heard, verifier);
     if (!beacon || !beacon->plant || Verifier::ClaimedKey(heard) == old) continue;
     if (first.empty()) first = heard;

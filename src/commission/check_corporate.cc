@@ -28,7 +28,7 @@ class Neighbours {
     const auto answers = AskAll(addresses, [this](const Endpoint& address) {
       auto catalog = ReceiverClient(address, *keys_.channel, {}).Describe({});
       if (catalog)
-        tracker_.With([&](BeaconTracker& tracker) { catalog->OfferBeacon(tracker, Now(), WallNow()); });
+        tracker_.With([&](BeaconTracker& tracker) { catalog->OfferBeacons(tracker, Now(), WallNow()); });
       return catalog;
     });
     const bool any = std::ranges::any_of(answers, [](const auto& answer) { return answer.has_value(); });

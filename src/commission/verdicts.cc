@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "sender/link_limits.h"
+#include "wire/health.h"
 
 namespace pgdiode {
 namespace {
@@ -106,13 +107,8 @@ Checklist JudgeBeacon(const std::optional<HeardBeacon>& heard, std::optional<uin
     found.Add(Finding::kWarning, "plant",
               {"the sender says: " + beacon.trouble, "run `pgdiode check` on the plant side"});
   }
-  if (!heard->timely) {
-    found.Add(
-        Finding::kFailure, "clock",
-        {fmt::format("the plant's clock is {} {} this machine's, so mirrors will not say live",
-                     FormatSeconds(std::abs(Seconds(heard->skew))), heard->skew > 0s ? "ahead of" : "behind"),
-         "give each side a source of time, or raise max_clock_skew_s"});
-  }
+  if (const auto trouble = ClockTrouble(*heard)) found.Add(Finding::kFailure, "clock", *trouble);
+  if (const auto trouble = PlantsTrouble(*heard)) found.Add(Finding::kFailure, "plant", *trouble);
   if (const uint64_t senders = beacon.limits.spool_quota_bytes; quota && *quota < senders) {
     found.Add(
         Finding::kWarning, "quota",

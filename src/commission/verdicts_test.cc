@@ -57,9 +57,11 @@ TEST(JudgeBeacon, SilenceIsUnknownAndNotAFailure) {
 
 TEST(JudgeBeacon, NamesTheClockTheQuotaAndTheSendersTroubleAsText) {
   const HeardBeacon heard{
-      .beacon = {.trouble = "disk\n\x1b[2Jfull", .limits = {.spool_quota_bytes = 64 << 20}}, .skew = -30s};
+      .beacon = {.trouble = "disk\n\x1b[2Jfull", .limits = {.spool_quota_bytes = 64 << 20}},
+      .skew = -30s,
+      .rough_skew = -30s};
   const std::string text = JudgeBeacon(heard, 32 << 20, Instant()).Text();
-  EXPECT_THAT(text, HasSubstr("the plant's clock is 30 s behind this machine's"));
+  EXPECT_THAT(text, HasSubstr("the plant's clock is behind ours by 30 s"));
   EXPECT_THAT(text, HasSubstr("set spool.quota_mb to 64 or more"));
   EXPECT_THAT(text, HasSubstr("the sender says: disk  [2Jfull\n"));
 }

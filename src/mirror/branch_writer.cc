@@ -13,7 +13,10 @@ constexpr size_t kFirstStep = 512 << 10;
 
 void BranchWriter::Publish() {
   parts_.holdings.With([&](Holdings& held) {
-    if (held.tip() != branch_.tip.point.lsn) held.unproven.clear();
+    if (held.tip() != branch_.tip.point.lsn) {
+      held.unproven.clear();
+      held.agreeing.clear();
+    }
     held.branch = branch_;
     held.hashed = hasher_.has_value();
     if (held.lost && Holds(parts_.spool.Held(branch_.LegAt(*held.lost)->first), *held.lost))
@@ -71,6 +74,13 @@ void BranchWriter::Refuse(RunId run, Kinship kinship) {
   spdlog::log(differs ? spdlog::level::warn : spdlog::level::debug, "run {} {} the WAL held at {}",
               FormatRun(run), differs ? "contradicts" : "is not proven to continue",
               FormatLsn(branch_.tip.point.lsn));
+}
+
+bool BranchWriter::MustWait(RunId agreeing) {
+  return parts_.holdings.With([&](Holdings& held) {
+    if (held.keeps_to_run) held.agreeing.insert(agreeing);
+    return held.keeps_to_run;
+  });
 }
 
 Result<> BranchWriter::Commit(Draft draft) {
@@ -170,6 +180,7 @@ Result<> BranchWriter::Extend(Draft& draft, const Frame& frame) {
     Refuse(run, kinship);
     return {};
   }
+  if (run != on_record && MustWait(run)) return {};
   hasher.Learn(opened.notes.earlier);
   TRY(parts_.spool.Put(frame));
   draft.tip = hasher.point(header.timeline);

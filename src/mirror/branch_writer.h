@@ -43,6 +43,7 @@ class BranchWriter {
 
   Result<std::optional<LogHasher>> Rehash(Lsn start);
   Result<> RebuildHasher();
+  bool MustWait(RunId agreeing);
   void Refuse(RunId run, Kinship kinship);
   Result<> Extend(Draft& draft, const Frame& frame);
   Result<> Commit(Draft draft);

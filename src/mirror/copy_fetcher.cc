@@ -8,7 +8,7 @@ constexpr Duration kFetchWait = 100ms;
 
 }  // namespace
 
-std::optional<FetchRequest> CopyFetcher::Next(const Catalog& /*catalog*/, RunId /*live*/) {
+std::optional<FetchRequest> CopyFetcher::Next(const Catalog& /*catalog*/, const LiveRuns& /*runs*/) {
   const std::lock_guard lock(mutex_);
   if (ended_ || buffered_ >= kMaxBuffered) return std::nullopt;
   return FetchRequest{copy_, position_, UINT64_MAX, kFetchWait};

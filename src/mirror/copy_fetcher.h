@@ -15,7 +15,7 @@ class CopyFetcher final : public FrameSink {
  public:
   CopyFetcher(RunId copy, Verifier verifier) : copy_(copy), verifier_(std::move(verifier)) {}
 
-  std::optional<FetchRequest> Next(const Catalog& catalog, RunId live) override;
+  std::optional<FetchRequest> Next(const Catalog& catalog, const LiveRuns& runs) override;
   Result<> Offer(const std::vector<Frame>& frames) override;
 
   // The next piece of the archive, which is empty after the last, or nothing if none came by the deadline.

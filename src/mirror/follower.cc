@@ -61,8 +61,11 @@ Result<bool> Follower::Adopt(const Path& pgdata, const StandbyEnd& end) {
   return writer_.With([&](BranchWriter& writer) { return writer.Adopt(pgdata, end); });
 }
 
-std::optional<FetchRequest> Follower::Next(const Catalog& catalog, RunId live) {
-  return holdings_.With([&](const Holdings& held) { return NextFetch(held, catalog, live); });
+std::optional<FetchRequest> Follower::Next(const Catalog& catalog, const LiveRuns& runs) {
+  return holdings_.With([&](Holdings& held) {
+    held.keeps_to_run = !RunToReach(held, runs);
+    return NextFetch(held, catalog, runs);
+  });
 }
 
 Result<> Follower::Offer(const std::vector<Frame>& frames) {

@@ -24,7 +24,7 @@ class Follower final : public FrameSink, public WalFeed {
   // Origin is kept up to date from now on.
   Result<bool> Adopt(const Path& pgdata, const StandbyEnd& end);
 
-  std::optional<FetchRequest> Next(const Catalog& catalog, RunId live) override;
+  std::optional<FetchRequest> Next(const Catalog& catalog, const LiveRuns& runs) override;
   Result<> Offer(const std::vector<Frame>& frames) override;
 
   End end() override;

@@ -286,7 +286,7 @@ TEST_F(FollowerTest, RottenWalIsFetchedAgainFromTheRunOnRecord) {
                            SymbolOffset(place.first, place.symbol_size) + 120));
   EXPECT_EQ(Feed(original), 1000);
   const FetchRequest request =
-      follower->Next({.runs = {Summary(1, 0, 3000), Summary(2, 0, 9000)}}, 2).value();
+      follower->Next({.runs = {Summary(1, 0, 3000), Summary(2, 0, 9000)}}, {2}).value();
   EXPECT_EQ(std::tie(request.run, request.from), std::tuple(1, kFirstLsn + 1000));
   Offer(frames);
   EXPECT_EQ(Feed(original), 3000);
@@ -296,10 +296,10 @@ TEST_F(FollowerTest, RottenWalIsFetchedAgainFromTheRunOnRecord) {
 TEST_F(FollowerTest, MovesToTheNewestRunBeforeAnOlderOneCanLeadItPastAFork) {
   Offer(Cut(1, 0, 1000));
   const Catalog catalog{.runs = {Summary(1, 0, 9000), Summary(2, 3000, 9000)}};
-  EXPECT_EQ(follower->Next(catalog, 2)->run, 1);
-  EXPECT_EQ(follower->Next(catalog, 2)->until, kFirstLsn + 3000);
+  EXPECT_EQ(follower->Next(catalog, {2})->run, 1);
+  EXPECT_EQ(follower->Next(catalog, {2})->until, kFirstLsn + 3000);
   Offer(Cut(1, 0, 3000));
-  EXPECT_EQ(follower->Next(catalog, 2)->run, 2);
+  EXPECT_EQ(follower->Next(catalog, {2})->run, 2);
 }
 
 TEST_F(FollowerTest, KeepsTheSegmentBeforeWhatTheStandbyHasFlushed) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "channel/messages.h"
+#include "mirror/live_runs.h"
 
 namespace pgdiode {
 
@@ -9,8 +10,8 @@ namespace pgdiode {
 class FrameSink {
  public:
   virtual ~FrameSink() = default;
-  // What to ask of the receiver that holds `catalog`. `live` is the run in the latest beacon, or 0.
-  virtual std::optional<FetchRequest> Next(const Catalog& catalog, RunId live) = 0;
+  // What to ask of the receiver that holds `catalog`.
+  virtual std::optional<FetchRequest> Next(const Catalog& catalog, const LiveRuns& runs) = 0;
   // Checks the frames' signatures itself. Those that it already has, or cannot use yet, are ignored.
   virtual Result<> Offer(const std::vector<Frame>& frames) = 0;
   // Takes a receiver's whole answer, which may be empty.

@@ -23,9 +23,10 @@ void Judge::Backdate(const HeardBeacon& heard) {
 void Judge::TrackLag(const Situation& situation) {
   const auto& heard = situation.outlook.heard;
   const Beacon::Plant* plant = situation.plant();
-  if (plant && heard->timely) {
+  // However late a beacon of our own run is, it gives an honest age.
+  if (plant && (heard->timely || (heard->made_after && heard->beacon.run == situation.log.run))) {
     const std::pair beacon(heard->beacon.run, heard->beacon.sequence);
-    if (beacon.first != last_beacon_.first) Backdate(*heard);
+    if (beacon.first != last_beacon_.first && situation.outlook.plants != Plants::kTwo) Backdate(*heard);
     if (std::exchange(last_beacon_, beacon) != beacon) {
       if (milestones_.size() == kMaxMilestones) milestones_.pop_back();
       milestones_.push_back({{heard->at - heard->delay - plant->silence, heard->beacon.time - plant->silence},
@@ -88,13 +89,18 @@ void Judge::TrackHalt(const Situation& situation, bool stale) {
   if (!same_gap) halt_ = std::move(halt);
 }
 
-Health Judge::Assess(const Situation& situation) {
+Health Judge::Assess(const Situation& given) {
+  const Outlook outlook = given.outlook.For(given.log.run);
+  const Situation situation{outlook, given.log, given.standby, given.now};
   const std::optional<Health> stale = Staleness(situation.outlook.heard, situation.now);
   TrackLag(situation);
-  TrackHalt(situation, stale.has_value());
+  // What a second plant says proves nothing about the first.
+  TrackHalt(situation, stale || outlook.plants != Plants::kOne);
 
-  if (halt_) return halt_->At(situation.tip());
-  if (auto halt = ReplayHalt(situation.standby)) return *halt;
+  if (auto halt = halt_ ? halt_->At(situation.tip()) : ReplayHalt(situation.standby)) {
+    if (stale && stale->cause == kTwoPlantsCause) halt->reason += ". Besides, " + stale->reason;
+    return *halt;
+  }
   if (situation.outlook.answering == 0 && stale) {
     return {State::kStale, "receivers_down", "no receiver answers: " + situation.outlook.silent.front()};
   }

@@ -22,15 +22,16 @@ class JudgeTest : public ::testing::Test {
   // What the plant would say now, if its WAL ended at `end`.
   Beacon Plant(Lsn end, RunId run = 1) { return TestBeacon(run, ++sequence, wall(), end); }
   void Hear(const Beacon& beacon) {
-    catalog.beacon = beacon.Sign(PlantSigner());
+    catalog.beacons = {{beacon.Sign(PlantSigner())}};
     heard_at = now;
   }
 
   Health Assess() {
-    catalog.beacon_age = now - heard_at;
+    for (Catalog::Heard& heard : catalog.beacons) heard.age = now - heard_at;
     for (size_t i = 0; i < answering; ++i) sources.Note(i, catalog, now, wall());
     for (size_t i = answering; i < 2; ++i) sources.NoteFailure(i, {"refused"});
     outlook = sources.outlook(now);
+    outlook.plants = Plants::kOne;  // One beacon stands for several here. two_plants_test.cc counts them.
     return judge.Assess({outlook, log, standby, now});
   }
   std::string Verdict() {
@@ -331,9 +332,10 @@ TEST_F(JudgeTest, ARecordingMakesAMirrorNeitherLiveNorHalted) {
   EXPECT_FALSE(judge.current());
 }
 
-TEST_F(JudgeTest, ARecordingThatSeemedTimelyStopsCountingOnceThePlantIsHeard) {
+TEST_F(JudgeTest, ARecordingThatSeemsTimelyCountsWithItsWholeAge) {
   Hear(TestBeacon(1, ++sequence, wall() - 4s, 0x1000));
-  ASSERT_EQ(Verdict(), "live");
+  ASSERT_EQ(Verdict(), "stale clock");
+  EXPECT_EQ(judge.current()->at, now - 4s);
   now += 100ms;
   Hear(Plant(0x2000, 2));
   EXPECT_NE(Verdict(), "live");

@@ -37,7 +37,7 @@ void Lifecycle::Hear(size_t receiver, Instant asked, Result<Catalog> catalog) {
   records_.clock.Hear(catalog->testimony);
   // The beacon's age is counted from before we asked, so a slow answer cannot make it look younger.
   const WallTime answered = machine_.wall();
-  if (machine_.now() - asked > kSlowAnswer) catalog->beacon.clear();
+  if (machine_.now() - asked > kSlowAnswer) catalog->beacons.clear();
   sources_.Note(receiver, std::move(*catalog), asked, answered);
 }
 
@@ -201,6 +201,9 @@ Lifecycle::Report Lifecycle::Tick() {
   }
   Health& health = report.health;
   health = current ? current->health : Health{State::kStarting, "no_database", report.building->doing};
+  if (const auto stale = Staleness(report.outlook.heard, now);
+      !current && stale && stale->cause == kTwoPlantsCause)
+    health = *stale;
   if (health.state == State::kStale && now - started_ < kFirstWord)
     health = {State::kStarting, "start", "listening for the plant"};
   if (health.state == State::kLive && !current->standby.open)

@@ -17,7 +17,8 @@ class Lifecycle {
   static Result<std::unique_ptr<Lifecycle>> Open(const MirrorSettings& settings, Machine& machine,
                                                  std::unique_ptr<BootMemory> memory);
 
-  // Call for each receiver, every kDescribeInterval, with its answer to a request that was made at `asked`.
+  DescribeRequest Question() const { return {settings_.name, sources_.offset()}; }
+  // Call for each receiver, every kDescribeInterval, with its answer to a Question() that was put at `asked`.
   void Hear(size_t receiver, Instant asked, Result<Catalog> catalog);
   // These two wait for disks and for PostgreSQL, so that Tick() never does. Step() says how long to pause
   // after it, and SaveNotes() is due every kTick.

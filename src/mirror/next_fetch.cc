@@ -6,9 +6,49 @@ namespace {
 constexpr uint64_t kMaxAhead = 1 << 30;  // Of the standby, in WAL bytes. The rest waits at the receivers.
 constexpr Duration kFetchWait = 100ms;
 
+// The runs that stream, less those that are known not to continue the branch.
+std::vector<RunId> Candidates(const Holdings& holdings, const LiveRuns& runs) {
+  std::vector<RunId> candidates;
+  for (const auto& [run, flushed] : runs.streaming) {
+    if (!holdings.foreign.contains(run) && flushed >= holdings.tip()) candidates.push_back(run);
+  }
+  return candidates;
+}
+
+bool OwnRunStreams(const Holdings& holdings, const LiveRuns& runs) {
+  return runs.streaming.contains(holdings.branch.LegAt(holdings.tip())->first);
+}
+
+// A frame that shows whether one of two plants' runs contradicts the branch.
+std::optional<FetchRequest> Probe(const Holdings& holdings, const Catalog& catalog, const LiveRuns& runs) {
+  const auto holds_tip = [&](RunId run) {
+    const RunSummary* summary = catalog.Find(run);
+    return summary && Holds(summary->held, holdings.tip());
+  };
+  if (runs.plants != Plants::kTwo || OwnRunStreams(holdings, runs) ||
+      holds_tip(holdings.branch.LegAt(holdings.tip())->first)) {
+    return std::nullopt;
+  }
+  for (const RunId run : Candidates(holdings, runs)) {
+    if (!holdings.Refuses(run) && !holdings.agreeing.contains(run) && holds_tip(run))
+      return FetchRequest{run, holdings.tip(), holdings.tip() + 1};
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
-std::optional<FetchRequest> NextFetch(const Holdings& holdings, const Catalog& catalog, RunId live) {
+std::optional<RunId> RunToReach(const Holdings& holdings, const LiveRuns& runs) {
+  if (runs.plants == Plants::kOne) return runs.latest;
+  // If only one is heard, the other's sender may be restarting.
+  if (runs.plants == Plants::kUnsure || runs.streaming.size() < 2 || OwnRunStreams(holdings, runs))
+    return std::nullopt;
+  const std::vector<RunId> candidates = Candidates(holdings, runs);
+  return candidates.size() == 1 ? std::optional(candidates.front()) : std::nullopt;
+}
+
+std::optional<FetchRequest> NextFetch(const Holdings& holdings, const Catalog& catalog,
+                                      const LiveRuns& runs) {
   const Branch& branch = holdings.branch;
   const Lsn tip = holdings.tip();
   if (holdings.lost) {
@@ -25,11 +65,18 @@ std::optional<FetchRequest> NextFetch(const Holdings& holdings, const Catalog& c
     return request;
   }
 
+  const std::optional<RunId> to_reach = RunToReach(holdings, runs);
+  if (!to_reach && (runs.plants == Plants::kTwo || OwnRunStreams(holdings, runs)))
+    return Probe(holdings, catalog, runs).value_or(request);
+  const RunId live = to_reach.value_or(runs.latest);
+
   // Runs usually agree. Where they do not, the newest is the one that the plant still writes, so the branch
   // moves to a newer run as soon as it can, before an older one can lead it past a fork.
   const auto rank = [&](const RunSummary& run) { return std::pair(run.run == live, run.facts.time); };
   const auto usable = [&](const RunSummary& run) {
-    return !run.facts.is_copy && run.facts.system_id == branch.layout.system_id && !holdings.Refuses(run.run);
+    return !run.facts.is_copy && run.facts.system_id == branch.layout.system_id &&
+           !holdings.Refuses(run.run) &&
+           (run.run == own || run.run == live || !runs.shunned.contains(run.run));
   };
   const RunSummary* best = catalog.Find(own);
   // The catalog may be older than our tip, so a run that reaches that far needs no entry to go on.
@@ -40,6 +87,7 @@ std::optional<FetchRequest> NextFetch(const Holdings& holdings, const Catalog& c
       best = &run;
   }
   if (!best) return request;
+  if (!to_reach && best->run != own) return std::nullopt;
   request.run = best->run;
   for (const RunSummary& run : catalog.runs) {
     if (usable(run) && rank(run) > rank(*best))

@@ -28,7 +28,8 @@ std::optional<std::string> Opening::Obstacle(const Situation& situation) {
   const auto doubt = ReceiversDoubt(situation);
   if (!doubt) return std::nullopt;
   if (plant_) return "it has yet to catch up with the plant";
-  return "it cannot tell what it has shown before until it hears the plant, since " + *doubt;
+  return fmt::format("it cannot tell what it has shown before until it hears {}, since {}",
+                     situation.outlook.plants == Plants::kTwo ? "only one plant" : "the plant", *doubt);
 }
 
 void Opening::Listen(const Situation& situation) {
@@ -37,6 +38,8 @@ void Opening::Listen(const Situation& situation) {
   }
   const auto& heard = situation.outlook.heard;
   const Beacon::Plant* plant = situation.plant();
+  // Either of two plants may be the one that this mirror has never shown.
+  if (situation.outlook.plants != Plants::kOne) return;
   if (!plant || !heard->made_after || *heard->made_after - plant->silence < past_.changed_at) return;
   if (!plant_ || plant_->first != heard->beacon.run) plant_ = {heard->beacon.run, plant->committed};
 }

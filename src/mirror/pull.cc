@@ -9,8 +9,8 @@ constexpr Duration kErrorPause = 100ms;
 }  // namespace
 
 std::optional<FetchRequest> Pull::Next() {
-  const auto [catalog, live] = context_.sources.Latest(receiver_);
-  auto request = catalog ? sink_.Next(*catalog, live) : std::nullopt;
+  const auto [catalog, runs] = context_.sources.Latest(receiver_);
+  auto request = catalog ? sink_.Next(*catalog, runs) : std::nullopt;
   // If the sink could not use them, there is no hurry to get the same again.
   const bool repeated =
       request && request->run != 0 && std::exchange(answered_, {}) == std::pair(request->run, request->from);

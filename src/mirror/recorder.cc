@@ -31,8 +31,8 @@ Result<bool> Recorder::Begin(bool unheard) {
   return true;
 }
 
-std::optional<FetchRequest> Recorder::Next(const Catalog& catalog, RunId live) {
-  auto request = follower_.Next(catalog, live);
+std::optional<FetchRequest> Recorder::Next(const Catalog& catalog, const LiveRuns& runs) {
+  auto request = follower_.Next(catalog, runs);
   records_.clock.Hear(catalog.testimony);
   const std::lock_guard lock(mutex_);
   if (!stating_) return request;

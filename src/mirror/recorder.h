@@ -27,7 +27,7 @@ class Recorder final : public FrameSink, public WalFeed {
   // It waits for one receiver to have the record, unless `unheard`.
   Result<bool> Begin(bool unheard);
 
-  std::optional<FetchRequest> Next(const Catalog& catalog, RunId live) override;
+  std::optional<FetchRequest> Next(const Catalog& catalog, const LiveRuns& runs) override;
   Result<> Offer(const std::vector<Frame>& frames) override { return follower_.Offer(frames); }
   Result<> TakeReply(const FetchRequest& request, const std::vector<Frame>& frames) override;
 

@@ -38,7 +38,9 @@ bool CannotFinish(RunId copy, uint64_t fetched, const Outlook& outlook) {
 std::vector<SeedSource> SeedOrder(const Outlook& outlook, size_t siblings, bool reseed,
                                   uint64_t quick_replay) {
   std::vector<SeedSource> order;
+  if (outlook.plants == Plants::kUnsure) return order;
   const auto add_copies = [&](const std::vector<const RunSummary*>& copies) {
+    if (outlook.plants == Plants::kTwo) return;
     for (const RunSummary* copy : copies) order.push_back({SeedSource::Kind::kCopy, copy->run});
   };
   const auto ready = CopiesThatAre(Prospect::kReady, outlook);

@@ -93,6 +93,8 @@ void Seeder::TryNext() {
     return;
   }
   tried_.clear();
+  if (outlook.plants == Plants::kTwo)
+    return progress_.Set({"waiting for a sibling, because a base copy could be either of two plants'"});
   progress_.Set(
       {"waiting for a base copy that is whole and whose WAL is held. Hint: if the plant is not "
        "sending one, run `pgdiode resend --copy` there"});

@@ -16,7 +16,8 @@ const Beacon::Plant* Situation::plant() const {
 
 bool Situation::OnBranch() const {
   return plant() &&
-         (outlook.heard->beacon.run == log.run || Compare(plant()->cut, log.tip.point) == Kinship::kSame);
+         (outlook.heard->beacon.run == log.run ||
+          (outlook.plants == Plants::kOne && Compare(plant()->cut, log.tip.point) == Kinship::kSame));
 }
 
 }  // namespace pgdiode

@@ -4,8 +4,23 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kCatalogLife = 3s;
+// Frames overtake beacons. After this long, a run that has brought no beacon is not being sent.
+constexpr Duration kBeaconWait = 1500ms;
+constexpr Duration kListedMemory = 1h;
 
 }  // namespace
+
+Outlook Outlook::For(RunId run) const {
+  Outlook seen = *this;
+  const auto own = std::find_if(seen.others.begin(), seen.others.end(),
+                                [&](const HeardBeacon& other) { return other.beacon.run == run; });
+  if (plants == Plants::kOne || own == seen.others.end()) return seen;
+  std::tie(own->rivals, own->strays) = std::tie(heard->rivals, heard->strays);
+  std::swap(*own, *seen.heard);
+  return seen;
+}
+
+bool Sources::Source::Answers(Instant now) const { return catalog && now - at <= kCatalogLife; }
 
 Sources::Sources(const std::vector<std::string>& receivers, const Verifier& verifier, Duration max_skew)
     : beacons_(verifier, max_skew) {
@@ -18,12 +33,68 @@ void Sources::Note(size_t receiver, Catalog catalog, Instant now, WallTime wall)
   source.catalog = std::make_shared<Catalog>(std::move(catalog));
   source.at = now;
   source.failure = "no answer lately";
-  source.catalog->OfferBeacon(beacons_, now, wall);
+  source.catalog->OfferBeacons(beacons_, now, wall);
+  NoteListed(*source.catalog, now);
+
+  live_ = {.plants = CountPlants(now),
+           .shunned = Told(&Catalog::disowned, beacons_.rivalry().disowned(), now)};
+  const auto& latest = beacons_.latest();
+  if (!latest) return;
+  live_.latest = latest->beacon.run;
+  live_.shunned.insert(latest->strays.begin(), latest->strays.end());
+  std::vector<HeardBeacon> all = beacons_.Others(now);
+  all.push_back(*latest);
+  for (const HeardBeacon& heard : all) {
+    if (heard.beacon.plant && heard.Recent(now) && !latest->strays.contains(heard.beacon.run))
+      live_.streaming[heard.beacon.run] = heard.beacon.plant->flushed;
+  }
 }
 
-std::pair<std::shared_ptr<const Catalog>, RunId> Sources::Latest(size_t receiver) const {
+void Sources::NoteListed(const Catalog& catalog, Instant now) {
+  for (const RunSummary& run : catalog.runs) {
+    if (!run.facts.is_copy) listed_.try_emplace(run.run, Listed{now}).first->second.last = now;
+  }
+  std::erase_if(listed_, [&](const auto& run) { return now - run.second.last > kListedMemory; });
+}
+
+// Two plants may each reach a receiver of their own, so a mirror listens for itself. It takes a receiver's
+// word too, which is older than its own start, unless that receiver has gone deaf while others hear.
+std::set<RunId> Sources::Told(std::set<RunId> Catalog::*runs, std::set<RunId> own, Instant now) const {
+  const auto& heard = beacons_.latest();
+  for (const Source& source : sources_) {
+    if (!source.Answers(now)) continue;
+    const Catalog& told = *source.catalog;
+    const bool deaf = heard && heard->Recent(now) &&
+                      (told.beacons.empty() || told.beacons.front().age > heard->beacon.silence_limit);
+    if (!deaf) own.insert((told.*runs).begin(), (told.*runs).end());
+  }
+  return own;
+}
+
+std::set<RunId> Sources::Rivals(Instant now) const {
+  return Told(&Catalog::rivals, beacons_.rivalry().rivals(), now);
+}
+
+Plants Sources::CountPlants(Instant now) const {
+  if (!Rivals(now).empty()) return Plants::kTwo;
+  const auto& heard = beacons_.latest();
+  Instant appeared = Instant::min();
+  for (const auto& [run, listed] : listed_) {
+    if (!heard || run != heard->beacon.run) appeared = std::max(appeared, listed.first);
+  }
+  const bool sure = heard && heard->Recent(now) ? beacons_.rivalry().Alone(heard->beacon.run, appeared)
+                                                : appeared < now - kBeaconWait;
+  return sure ? Plants::kOne : Plants::kUnsure;
+}
+
+ClockOffset Sources::offset() const {
   const std::lock_guard lock(mutex_);
-  return {sources_[receiver].catalog, beacons_.latest() ? beacons_.latest()->beacon.run : 0};
+  return beacons_.offset();
+}
+
+std::pair<std::shared_ptr<const Catalog>, LiveRuns> Sources::Latest(size_t receiver) const {
+  const std::lock_guard lock(mutex_);
+  return {sources_[receiver].catalog, live_};
 }
 
 void Sources::NoteFailure(size_t receiver, const Error& error) {
@@ -34,11 +105,12 @@ void Sources::NoteFailure(size_t receiver, const Error& error) {
 
 Outlook Sources::outlook(Instant now) const {
   const std::lock_guard lock(mutex_);
-  Outlook outlook{beacons_.latest()};
+  Outlook outlook{.heard = beacons_.latest(), .plants = CountPlants(now), .others = beacons_.Others(now)};
+  if (outlook.heard) outlook.heard->rivals = Rivals(now);
   std::map<RunId, RunSummary> runs;
   size_t with_fibre = 0;
   for (const Source& source : sources_) {
-    if (!source.catalog || now - source.at > kCatalogLife) {
+    if (!source.Answers(now)) {
       outlook.silent.push_back(fmt::format("{} ({})", source.name, source.failure));
       continue;
     }

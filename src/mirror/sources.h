@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "channel/messages.h"
+#include "mirror/live_runs.h"
 
 namespace pgdiode {
 
@@ -14,6 +15,13 @@ struct Outlook {
   size_t answering = 0;
   // What each of those that answer says of this mirror, with its name.
   std::vector<std::pair<std::string, std::optional<Testimony>>> testimonies;
+
+  Plants plants = Plants::kOne;
+  std::vector<HeardBeacon> others;  // The latest beacons of the other runs that are being heard.
+
+  // As a database that follows `run` must see it. Until there is known to be one plant, only that run's own
+  // beacons speak for it.
+  Outlook For(RunId run) const;
 };
 
 // Thread-safe.
@@ -25,8 +33,10 @@ class Sources {
   void NoteFailure(size_t receiver, const Error& error);
 
   Outlook outlook(Instant now) const;
-  // The receiver's latest catalog, or null, and the run that carries the log now, or 0.
-  std::pair<std::shared_ptr<const Catalog>, RunId> Latest(size_t receiver) const;
+  // The receiver's latest catalog, or null, and the runs that carry a log now.
+  std::pair<std::shared_ptr<const Catalog>, LiveRuns> Latest(size_t receiver) const;
+  // To tell the receivers, so that one which was emptied learns it again.
+  ClockOffset offset() const;
 
  private:
   struct Source {
@@ -34,11 +44,24 @@ class Sources {
     std::shared_ptr<const Catalog> catalog;
     Instant at;
     std::string failure = "no answer yet";
+
+    bool Answers(Instant now) const;
   };
+
+  void NoteListed(const Catalog& catalog, Instant now);
+  std::set<RunId> Told(std::set<RunId> Catalog::*runs, std::set<RunId> own, Instant now) const;
+  std::set<RunId> Rivals(Instant now) const;
+  Plants CountPlants(Instant now) const;
 
   mutable std::mutex mutex_;
   std::vector<Source> sources_;
   BeaconTracker beacons_;
+  struct Listed {
+    Instant first;
+    Instant last;
+  };
+  std::map<RunId, Listed> listed_;  // When each run of the log was in a catalog.
+  LiveRuns live_;                   // As of the last catalog.
 };
 
 }  // namespace pgdiode

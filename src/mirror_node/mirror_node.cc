@@ -60,7 +60,7 @@ class MirrorNode final : public Node {
     ReceiverClient client(config_.receivers[index], *config_.keys.channel, stop);
     do {
       const Instant asked = Now();
-      auto catalog = client.Describe({config_.name});
+      auto catalog = client.Describe(lifecycle_->Question());
       if (stop.stop_requested()) return;
       lifecycle_->Hear(index, asked, std::move(catalog));
     } while (Sleep(Lifecycle::kDescribeInterval, stop));

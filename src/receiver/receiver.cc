@@ -6,6 +6,7 @@ namespace pgdiode {
 namespace {
 
 constexpr const char* kStateName = "state";
+constexpr const char* kFindingsName = "findings";
 constexpr Duration kSweepInterval = 1s;
 constexpr size_t kMaxWanted = 8;
 constexpr Duration kFibreSilence = 1s;
@@ -26,6 +27,12 @@ Result<std::unique_ptr<Receiver>> Receiver::Open(Disk& disk, const ReceiverSetti
     receiver->beacons_.Restore(in);
     receiver->testimonies_.Restore(in);
   }
+  if (const auto findings = TRY(LoadState(disk, settings.data_dir / kFindingsName))) {
+    ByteReader in(*findings);
+    receiver->beacons_.RestoreFindings(in);
+  }
+  ByteWriter out(receiver->saved_findings_);
+  receiver->beacons_.SaveFindings(out);
   return receiver;
 }
 
@@ -59,6 +66,20 @@ void Receiver::Save() {
   const std::lock_guard saving(save_mutex_);
   if (auto saved = SaveState(disk_, settings_.data_dir / kStateName, EncodeState()); !saved)
     NoteDiskError(saved.error());
+}
+
+// With clocks that agree and one plant they never change.
+void Receiver::SaveFindings() {
+  const std::lock_guard saving(save_mutex_);
+  Bytes findings;
+  ByteWriter out(findings);
+  std::unique_lock lock(mutex_);
+  beacons_.SaveFindings(out);
+  lock.unlock();
+  if (findings == saved_findings_) return;
+  const auto saved = SaveState(disk_, settings_.data_dir / kFindingsName, findings);
+  if (!saved) NoteDiskError(saved.error());
+  saved_findings_ = saved ? std::move(findings) : Bytes();
 }
 
 void Receiver::Take(std::span<const ByteView> datagrams, Instant at, WallTime wall) {
@@ -222,6 +243,7 @@ void Receiver::Maintain(Instant now) {
     unblender_.With([&](Unblender& unblender) { unblender.Sweep(retention_, now); });
     solve_work_.Notify();
     Save();
+    SaveFindings();
     if (!disk_failed_.exchange(false)) troubles_.Set("disk", "");
   }
   if (now >= scrub_at_) {
@@ -233,6 +255,11 @@ void Receiver::Maintain(Instant now) {
 std::optional<HeardBeacon> Receiver::beacon() const {
   const std::lock_guard lock(mutex_);
   return beacons_.latest();
+}
+
+ClockOffset Receiver::offset() const {
+  const std::lock_guard lock(mutex_);
+  return beacons_.offset();
 }
 
 Intervals Receiver::RepairableHoles() const {
@@ -248,13 +275,13 @@ Intervals Receiver::RepairableHoles() const {
 Catalog Receiver::Describe(const DescribeRequest& request, Instant now) {
   Catalog catalog{.runs = spool_->Runs(), .evicted = retention_.FloorPositions()};
   std::erase_if(catalog.runs, [](const RunSummary& run) { return run.held.empty(); });
-  const std::lock_guard lock(mutex_);
-  if (const auto& heard = beacons_.latest()) {
-    catalog.beacon = heard->bytes;
-    catalog.beacon_age = now - heard->at;
-  }
+  std::unique_lock lock(mutex_);
+  const bool decided = beacons_.Learn(request.offset);
+  catalog.TakeBeacons(beacons_, now);
   catalog.has_fibre = fibre_heard_.has_value();
   catalog.testimony = testimonies_.About(request.mirror);
+  lock.unlock();
+  if (decided) SaveFindings();
   return catalog;
 }
 
@@ -271,7 +298,7 @@ Result<std::vector<Frame>> Receiver::Fetch(const FetchRequest& request, Spool::C
 
 std::vector<FetchRequest> Receiver::Wanted(const Catalog& peer, Instant now, WallTime wall) {
   std::unique_lock lock(mutex_);
-  peer.OfferBeacon(beacons_, now, wall);
+  peer.OfferBeacons(beacons_, now, wall);
   const RunId live = beacons_.latest() ? beacons_.latest()->beacon.run : 0;
   const bool silent = !fibre_heard_ || now - *fibre_heard_ > kFibreSilence;
   lock.unlock();

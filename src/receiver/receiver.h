@@ -14,7 +14,7 @@ namespace pgdiode {
 struct ReceiverSettings {
   Path data_dir;
   uint64_t quota = 0;  // In bytes, for the spool and the scratch files.
-  Duration max_skew = 5s;
+  Duration max_skew = 2s;
 };
 
 // The logic of `pgdiode receive`, with no sockets, clocks or threads of its own.
@@ -80,6 +80,7 @@ class Receiver {
   };
   Counters counters() const { return counters_.Get(); }
   std::optional<HeardBeacon> beacon() const;
+  ClockOffset offset() const;
   LinkMeter meter() const { return meter_.Get(); }
   // The WAL that is missing and that the sender can still repair, with what is merely on its way.
   Intervals RepairableHoles() const;
@@ -103,6 +104,7 @@ class Receiver {
   void NoteDiskError(const Error& error);
   Bytes EncodeState() const;
   void Save();
+  void SaveFindings();
 
   Disk& disk_;
   const ReceiverSettings settings_;
@@ -124,6 +126,7 @@ class Receiver {
   Instant scrub_at_;
 
   std::mutex save_mutex_;  // Taken before `mutex_`.
+  Bytes saved_findings_;
   mutable std::mutex mutex_;
   BeaconTracker beacons_;
   std::optional<Instant> fibre_heard_;

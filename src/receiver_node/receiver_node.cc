@@ -52,6 +52,7 @@ class ReceiverNode final : public Node {
       const Health health = Assess();
       health_log_.Note(health);
       NoteImport();
+      NoteClockAndPlants();
       receiver_->troubles().Set(
           "base copy",
           receiver_->retention().LostLastCopy()
@@ -162,6 +163,17 @@ class ReceiverNode final : public Node {
         fmt::format("WAL from {} has not arrived, and is being repaired", FormatLsn(holes.begin()->lower()))};
   }
 
+  void NoteClockAndPlants() {
+    const ClockOffset offset = receiver_->offset();
+    if (std::exchange(offset_decided_at_, offset.decided_at) != offset.decided_at) {
+      spdlog::info("{}", offset.Describe());
+      config_.logbook->Note("clock", offset.Describe());
+    }
+    const auto heard = receiver_->beacon();
+    const auto trouble = heard ? PlantsTrouble(*heard) : std::nullopt;
+    receiver_->troubles().Set("plants", trouble ? trouble->Text() : "");
+  }
+
   void NoteImport() {
     const Import media = import_.With([](Import& so_far) { return std::exchange(so_far, {}); });
     for (const Interval& range : media.wal) {
@@ -174,7 +186,9 @@ class ReceiverNode final : public Node {
   void Open(const std::stop_token& stop) {
     while (const auto batch = queue_->Take(stop)) {
       const uint64_t missed = receiver_->counters().missed;
-      receiver_->Take(batch->datagrams.Views(), batch->arrived, WallNow() - (Now() - batch->arrived));
+      // In this order, so that a pause in between cannot make a beacon look younger.
+      const Duration waited = Now() - batch->arrived;
+      receiver_->Take(batch->datagrams.Views(), batch->arrived, WallNow() - waited);
       // The kernel counts joined datagrams as one drop, but the gap in the sender's count gives their number.
       if (batch->after_overflow) missed_at_socket_ += std::max(receiver_->counters().missed, missed) - missed;
     }
@@ -246,6 +260,7 @@ class ReceiverNode final : public Node {
   Turnstile& solving_;
   const std::unique_ptr<Receiver> receiver_;
   const std::unique_ptr<Intake::Queue> queue_;  // Null without a fibre. It calls the receiver, so ends first.
+  WallTime offset_decided_at_ = receiver_->offset().decided_at;  // The last that is in the logbook.
   Guarded<HoleWatch> holes_;
   std::atomic<uint64_t> gathered_bytes_ = 0;
   std::atomic<uint64_t> missed_at_socket_ = 0;

@@ -121,7 +121,8 @@ Beacon Sender::Describe(Instant now, WallTime wall) {
                 .limits = {static_cast<uint64_t>(settings_.budget.bytes_per_second),
                            static_cast<uint32_t>(std::lround(settings_.budget.loss * 1e6)),
                            settings_.budget.burst, settings_.quota},
-                .backlog_bytes = transmitter_.progress(Lane::kLog).queued};
+                .backlog_bytes = transmitter_.progress(Lane::kLog).queued,
+                .clock_origin = wall - now.time_since_epoch()};
   if (board.ledger.copy_owed && board.ledger.last_break_time > board.ledger.last_copy_time)
     beacon.trouble = board.ledger.last_break + (beacon.trouble.empty() ? "" : "; ") + beacon.trouble;
   if (beacon.plant) {

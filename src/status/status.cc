@@ -71,6 +71,10 @@ Json ToJson(const std::optional<HeardBeacon>& heard, Instant now) {
   json["heard_seconds_ago"] = Seconds(now - heard->at);
   json["silent"] = !heard->Recent(now);
   json["clock_skew_seconds"] = Seconds(heard->skew);
+  json["clock_offset_seconds"] = heard->offset ? Json(Seconds(*heard->offset)) : Json();
+  json["delay_seconds"] = Seconds(heard->delay);
+  const auto plants = PlantsTrouble(*heard);
+  json["two_plants"] = plants ? plants->Text() : "";
   return json;
 }
 

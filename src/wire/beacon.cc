@@ -72,6 +72,7 @@ Bytes Beacon::Sign(const Signer& signer) const {
   ByteWriter after(tail);
   (plant ? plant->cut.anchor : Anchor{}).Write(after);
   left.Write(after);
+  after.Time(clock_origin);
   out.Text(
       trouble.substr(0, kMinSymbolSize - kSignatureSize - sizeof(uint32_t) - bytes.size() - tail.size()));
   out.Raw(tail);
@@ -100,6 +101,7 @@ std::optional<Beacon> Beacon::Parse(ByteView bytes, const Verifier& verifier) {
   const Anchor anchor = Anchor::Read(in);
   if (beacon.plant) beacon.plant->cut.anchor = anchor;
   beacon.left = Departure::Read(in);
+  if (!in.rest().empty()) beacon.clock_origin = in.Time();
   return in.ok() ? std::optional(std::move(beacon)) : std::nullopt;
 }
 

@@ -72,6 +72,8 @@ struct Beacon {
     double loss() const { return loss_ppm / 1e6; }
   } limits;
   uint64_t backlog_bytes = 0;  // Frames of the log that wait for the link.
+  // `time` less the sender's monotonic clock. It moves only when the clock is set. The epoch if unknown.
+  WallTime clock_origin;
 
   // Shortens `trouble` and coarsens `held` so that the result fits the smallest symbol.
   Bytes Sign(const Signer& signer) const;

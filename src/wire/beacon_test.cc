@@ -17,6 +17,7 @@ TEST(BeaconTest, KeepsEveryField) {
       std::tuple(8, 9, 10, "disk");
   sent.limits = {20, 21, 22ms, 23};
   sent.backlog_bytes = 24;
+  sent.clock_origin = kNoon - 25s;
   sent.plant = {kSystem, 11, 12, 13ms, {14, 15, {{16}, {17}}}, Intervals(Interval(18, 19))};
   const Bytes bytes = sent.Sign(PlantSigner());
   EXPECT_EQ(Beacon::Parse(bytes, PlantVerifier())->Sign(PlantSigner()), bytes);
@@ -119,12 +120,13 @@ TEST_F(BeaconTrackerTest, ARestartDoesNotMakeOldBeaconsNew) {
 }
 
 TEST_F(BeaconTrackerTest, SkewBeyondTheLimitIsNamedWithItsDirection) {
-  Hear(1, 1, 5s, 0s);
+  Hear(1, 1, 1500ms, 0s);
   EXPECT_EQ(Cause(0s), "");
-  Hear(1, 2, 5001ms, 0s);
+  Hear(1, 2, 1501ms, 0s);
   EXPECT_THAT(Staleness(tracker.latest(), kStart)->reason, ::testing::HasSubstr("clock is ahead of ours"));
-  Hear(1, 3, -5001ms, 0s);
-  EXPECT_THAT(Staleness(tracker.latest(), kStart)->reason, ::testing::HasSubstr("clock is behind ours"));
+  Hear(2, 1, 8499ms, 10s);
+  EXPECT_THAT(Staleness(tracker.latest(), kStart + 10s)->reason,
+              ::testing::HasSubstr("clock is behind ours"));
 }
 
 TEST_F(BeaconTrackerTest, WhenItWasCertainlyMadeAllowsForAClockThatIsAhead) {

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "base/result.h"
 #include "wire/beacon_tracker.h"
 
 namespace pgdiode {
@@ -10,6 +11,8 @@ namespace pgdiode {
 enum class State { kStarting, kCatchingUp, kLive, kRepairing, kStale, kHalted };
 
 const char* StateName(State state);
+
+inline constexpr const char* kTwoPlantsCause = "two_plants";
 
 struct Health {
   State state = State::kStarting;
@@ -20,6 +23,11 @@ struct Health {
   // Another base copy could cure this halt. It would not cure most trouble with replay, which may pass.
   bool DeadEnd() const { return state == State::kHalted && (cause != "replay" || needs_newer_copy); }
 };
+
+// Why the beacon's age counts against it, and the cure. Nothing if it is young enough.
+std::optional<Error> ClockTrouble(const HeardBeacon& heard);
+// The same if it is one of two plants', or a second plant may be sending.
+std::optional<Error> PlantsTrouble(const HeardBeacon& heard);
 
 // Why the latest beacon says nothing about the present, if so. That makes a node stale.
 std::optional<Health> Staleness(const std::optional<HeardBeacon>& heard, Instant now);

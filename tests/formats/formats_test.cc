@@ -285,7 +285,7 @@ TEST_P(Formats, ChannelMessages) {
   EXPECT_EQ(fetch.statement.value().shown.lsn, to);
 
   const Catalog catalog = Catalog::Parse(AsBytes(Read("catalog.reply"))).value();
-  ExpectBeacon(Beacon::Parse(catalog.beacon, mirror.keys.verifier).value());
+  ExpectBeacon(Beacon::Parse(catalog.beacons.at(0).beacon, mirror.keys.verifier).value());
   EXPECT_EQ(HeldLog(catalog.runs, system_id), Intervals(Interval(from, to)));
   EXPECT_TRUE(catalog.Find(copy_run) && catalog.Find(copy_run)->CompleteCopy());
   EXPECT_EQ(catalog.testimony.value().first_hand.value().served.lsn, to);

@@ -80,7 +80,7 @@ class MirrorHost::Model final : public Machine {
   Scheduler::Step Watcher(size_t index) {
     return [this, index, client = ClientOf(index), asked = std::optional<Instant>()]() mutable {
       if (!asked) asked = now();
-      auto catalog = client.Describe({host_.name()});
+      auto catalog = client.Describe(host_.lifecycle_->Question());
       if (!catalog) return client.due();
       host_.lifecycle_->Hear(index, *std::exchange(asked, std::nullopt), std::move(*catalog));
       return now() + Lifecycle::kDescribeInterval;

@@ -35,6 +35,7 @@ class Tap:
         self._inlet = socket.socket(type=socket.SOCK_DGRAM)
         self._inlet.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 20)
         self._inlet.bind(_address(listen))
+        self.listen = "{}:{}".format(*self._inlet.getsockname())
         self._inlet.settimeout(0.1)
         self._stopping = False
         self._thread = threading.Thread(target=self._forward, daemon=True)

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "wal/lsn.h"
+#include "wire/place.h"
+
+namespace pgdiode {
+
+// How many plants are sending under the historian's key.
+enum class Plants {
+  kOne,
+  kUnsure,  // A run has just appeared. It may follow a restart of the sender, or be a second plant's.
+  kTwo,
+};
+
+// What the beacons say about which runs a mirror may follow.
+struct LiveRuns {
+  RunId latest = 0;  // The run in the latest beacon, or 0.
+  Plants plants = Plants::kOne;
+  std::map<RunId, Lsn> streaming;  // Each with the end of its primary's WAL. Strays are left out.
+  std::set<RunId> shunned;         // Runs that may be another plant's, whether or not it still sends.
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,223 @@
+// Two plants under one key, from their beacons at a receiver to the run that a mirror follows.
+#include <gmock/gmock.h>
+
+#include "fakes/memory_disk.h"
+#include "mirror/judge.h"
+#include "mirror/mirror_fixture.h"
+#include "mirror/seed_order.h"
+
+namespace pgdiode {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+constexpr Lsn kCloned = 20'000;  // Positions are from kFirstLsn. The histories differ from about here.
+constexpr Lsn kEnd = 60'000;
+
+// The mirror is on run 1, at 1000. Odd runs are the original's, and even ones the clone's.
+class TwoPlantsTest : public ::testing::Test {
+ protected:
+  TwoPlantsTest() {
+    for (const bool clone : {false, true}) {
+      if (clone) plant.Restore({0, kFirstLsn + kCloned, plant.oldest()});
+      while (plant.flushed() < kFirstLsn + kEnd) {
+        plant.Fill(500);
+        plant.Commit();
+      }
+      histories.push_back(&plant.wal());
+    }
+    CHECK(Follower::Create(disk, "", NewBranch(1)));
+    follower = Follower::Open(disk, "", PlantVerifier()).value();
+    Has(1, 0, 1000);
+    Pass(2s, {1});
+  }
+
+  WallTime wall() const { return kNoon + (now - kStart); }
+  void Has(RunId run, Lsn from, Lsn to) {
+    held[run] = Interval(kFirstLsn + from, kFirstLsn + to);
+    written[run] = wall();
+  }
+
+  // Each of `runs` sends a beacon every 200 ms, and the mirror fetches all that it wants.
+  void Pass(Duration time, const std::vector<RunId>& runs) {
+    for (const Instant end = now + time; now < end; now += 200ms) {
+      Instant at = now - 100ms;
+      for (const RunId run : runs) {
+        at += 1ms;
+        Beacon beacon = TestBeacon(run, ++sequence, kNoon + (at - kStart) + errors[run], held[run].upper());
+        beacon.plant->sample.run = spooled;
+        if (waiting.contains(run)) beacon.plant.reset();
+        receiver.Offer(beacon.Sign(PlantSigner()), at, kNoon + (at - kStart));
+      }
+      Catalog catalog;
+      catalog.TakeBeacons(receiver, now);
+      for (const auto& [run, range] : held)
+        catalog.runs.push_back({run, {.system_id = kSystem, .time = written[run]}, Intervals(range)});
+      sources->Note(0, Catalog::Parse(catalog.Encode()).value(), now, wall());
+      for (int turn = 0; turn < 4; ++turn) Fetch();
+      outlook = sources->outlook(now);
+      const LogView log = follower->view();
+      health = judge.Assess({outlook, log, {.consistent = true, .replayed = log.tip.point.lsn}, now});
+      EXPECT_NE(health.state, State::kHalted) << health.reason;
+    }
+  }
+  void Fetch() {
+    const auto [catalog, runs] = sources->Latest(0);
+    const auto request = follower->Next(*catalog, runs);
+    if (!request || !contains(held[request->run], request->from)) return;
+    const Interval range(request->from,
+                         std::min(held[request->run].upper(), std::max(request->until, request->from + 100)));
+    EXPECT_TRUE(
+        follower->Offer(CutLog(*histories[request->run % 2 == 0], {.run = request->run}, range, 1000)));
+  }
+  void RestartCorporateSide() {
+    Bytes saved;
+    ByteWriter out(saved);
+    receiver.SaveFindings(out);
+    receiver = BeaconTracker(PlantVerifier(), 2s);
+    ByteReader in(saved);
+    receiver.RestoreFindings(in);
+    sources.emplace(std::vector<std::string>{"r"}, PlantVerifier(), 2s);
+    judge = {};
+  }
+  std::pair<RunId, Lsn> Tip() const { return {follower->view().run, follower->end().lsn - kFirstLsn}; }
+  static std::pair<RunId, Lsn> At(RunId run, Lsn lsn) { return {run, lsn}; }
+
+  FakePlant plant;
+  std::vector<const WalHistory*> histories;
+  MemoryDisk disk;
+  std::unique_ptr<Follower> follower;
+  Instant now = kStart;
+  uint64_t sequence = 0;
+  std::map<RunId, Interval> held;
+  std::map<RunId, WallTime> written;
+  std::map<RunId, Duration> errors;  // Of their clocks.
+  std::set<RunId> waiting;           // For their primary.
+  RunId spooled = 0;                 // An earlier run that beacons describe.
+  BeaconTracker receiver{PlantVerifier(), 2s};
+  std::optional<Sources> sources{std::in_place, std::vector<std::string>{"r"}, PlantVerifier(), 2s};
+  Outlook outlook;
+  Judge judge;
+  Health health;
+};
+
+TEST_F(TwoPlantsTest, AMirrorNamesThemAndKeepsToItsOwnUntilTheOtherHasGone) {
+  Has(2, 0, kEnd);
+  Pass(2s, {1, 2});
+  EXPECT_EQ(health.cause, "two_plants");
+  EXPECT_THAT(health.reason, HasSubstr("two plants are sending under one key, as runs 0000000000000001 and"));
+  EXPECT_EQ(Tip(), At(1, 1000));
+  Has(1, 0, 30'000);
+  Pass(1s, {1, 2});
+  EXPECT_EQ(Tip(), At(1, 30'000));
+  EXPECT_LT(now - judge.current()->at, 500ms);
+  Pass(9s, {1});
+  EXPECT_EQ(health.cause, "two_plants");
+  Pass(2s, {1});
+  EXPECT_EQ(health.state, State::kLive);
+}
+
+TEST_F(TwoPlantsTest, ARestartIsOnePlantWithinASecondThoughALateBeaconComes) {
+  Has(3, 0, 30'000);
+  Pass(200ms, {3});
+  Pass(200ms, {1, 3});
+  Pass(1s, {3});
+  EXPECT_EQ(Tip(), At(3, 30'000));
+  EXPECT_EQ(health.state, State::kLive);
+}
+
+TEST_F(TwoPlantsTest, FramesThatOvertakeAClonesFirstBeaconFillNoHole) {
+  Has(2, 0, kEnd);
+  Pass(600ms, {});
+  Pass(3s, {2, 1});
+  EXPECT_EQ(Tip(), At(1, 1000));
+}
+
+TEST_F(TwoPlantsTest, WhereEitherCouldGoOnItTakesNeitherUntilOneStops) {
+  Has(2, 0, kEnd);
+  Has(3, 0, kEnd);
+  Pass(1min, {2, 3});
+  EXPECT_EQ(Tip(), At(1, 1000));
+  Pass(5s, {2});  // The original's sender restarts.
+  EXPECT_EQ(Tip(), At(1, 1000));
+  Has(5, 0, kEnd);
+  Pass(5s, {2, 5});
+  RestartCorporateSide();
+  Pass(1min, {});
+  EXPECT_EQ(Tip(), At(1, 1000));
+  Pass(11s, {5});
+  EXPECT_EQ(Tip(), At(5, kEnd));
+}
+
+TEST_F(TwoPlantsTest, WhereOnlyOneContinuesItsWalItTakesThat) {
+  Has(1, 0, 30'000);
+  Has(2, 0, kEnd);
+  Pass(2s, {1, 2});
+  Has(3, 0, kEnd);
+  Pass(3s, {3, 2});
+  EXPECT_EQ(Tip(), At(3, kEnd));
+  EXPECT_EQ(health.cause, "two_plants");
+}
+
+TEST_F(TwoPlantsTest, ACloneThatHasStoppedIsNotTakenForThePlantsNewerRun) {
+  Has(3, 500, 40'000);
+  now += 1s;
+  Has(2, 10'000, kEnd);
+  Pass(3s, {2, 3});
+  Has(5, 35'000, kEnd);
+  Pass(11s, {5});
+  RestartCorporateSide();
+  Pass(3s, {5});
+  EXPECT_EQ(Tip(), At(1, 1000));
+  spooled = 3;
+  Pass(1s, {5});
+  EXPECT_EQ(Tip(), At(5, kEnd));
+}
+
+TEST_F(TwoPlantsTest, ARunWithAWrongClockIsNamedAndStopsNothing) {
+  for (const auto& [stray, error] : {std::pair<RunId, Duration>(2, -1h), {4, 1h}}) {
+    errors[stray] = error;
+    Has(stray, 0, kEnd);
+    Pass(3s, {1, stray});
+    EXPECT_EQ(health.state, State::kLive);
+    EXPECT_THAT(PlantsTrouble(*outlook.heard)->message, HasSubstr(FormatRun(stray) + " is ignored"));
+    Pass(12s, {1});
+    EXPECT_FALSE(PlantsTrouble(*outlook.heard));
+  }
+  Pass(3s, {1, 4});
+  Pass(3s, {4});
+  Has(3, 0, 30'000);
+  Pass(1200ms, {3, 4});
+  EXPECT_EQ(Tip(), At(3, 30'000));
+  EXPECT_EQ(health.state, State::kLive);
+}
+
+TEST_F(TwoPlantsTest, ASenderThatWaitsForItsPrimaryIsNoSecondPlant) {
+  waiting = {2};
+  for (int i = 0; i < 20; ++i) {
+    Pass(200ms, {1, 2});
+    EXPECT_EQ(health.state, State::kLive);
+  }
+}
+
+TEST_F(TwoPlantsTest, AnEmptyMirrorBuildsOnlyFromASibling) {
+  const auto order = [&] {
+    outlook.catalog.runs.push_back(
+        {9,
+         {.is_copy = true, .system_id = kSystem, .log_start = kFirstLsn, .copy_size = 1},
+         Intervals(Interval(0, 1))});
+    return SeedOrder(outlook, 1, false);
+  };
+  const SeedSource sibling{SeedSource::Kind::kSibling, 0};
+  EXPECT_THAT(order(), ElementsAre(SeedSource{SeedSource::Kind::kCopy, 9}, sibling));
+  Has(2, 0, kEnd);
+  Pass(200ms, {1, 2});
+  EXPECT_THAT(order(), IsEmpty());
+  Pass(2s, {1, 2});
+  EXPECT_THAT(order(), ElementsAre(sibling));
+}
+
+}  // namespace
+}  // namespace pgdiode

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "wire/beacon.h"
+
+namespace pgdiode {
+
+// Measures how much longer a run's beacons are on their way than its quickest was. The difference between the
+// clocks cannot show that alone, because a plant's clock that is ahead makes up for a delay.
+class DelayGauge {
+ public:
+  // `at` and `wall` are our two clocks when the beacon came.
+  Duration Measure(const Beacon& beacon, Instant at, WallTime wall);
+
+  // What this run showed holds for another only if that reads the same clock, which has not been set since.
+  DelayGauge HandOver(const Beacon& beacon) const;
+
+  // Across a restart our own clock may have been set. So only a lead over `offset` is kept, which is all that
+  // the difference between the clocks would not show again.
+  void Save(ByteWriter& out, Duration offset) const;
+  static DelayGauge Restore(ByteReader& in, Duration offset);
+
+ private:
+  void AllowFor(Duration step, Duration skew);
+
+  std::optional<Duration> highest_;  // Skew. It is forgotten as fast as clocks can drift.
+  Duration delay_{};
+  WallTime their_origin_;
+  std::optional<std::pair<Instant, WallTime>> last_;  // When a beacon last came, and our clock's origin.
+};
+
+}  // namespace pgdiode

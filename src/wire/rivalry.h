@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "wire/beacon.h"
+
+namespace pgdiode {
+
+// Tells two plants under one key from one plant whose sender has restarted, by whose beacons come when.
+class Rivalry {
+ public:
+  // Two plants are one again after this long without the other. It outlasts a restart of either's sender.
+  static constexpr Duration kLinger = 10s;
+
+  // Takes each new beacon, of any run.
+  void Note(const Beacon& beacon, Instant at, bool timely);
+
+  // Runs that have streamed side by side. Silence does not end that: only hearing one of them alone does.
+  const std::set<RunId>& rivals() const { return rivals_; }
+  // Runs that have been rivals, less those that the plant which was left has since named as its own.
+  const std::set<RunId>& disowned() const { return disowned_; }
+  // Runs with a wrong clock that stream beside one with a right clock. They may be recordings, so they are
+  // named, and stop nothing.
+  std::set<RunId> strays() const;
+  // Whether the run's last few beacons all came after `since`, with none of a possible rival among them.
+  bool Alone(RunId run, Instant since) const;
+
+  void Save(ByteWriter& out) const;
+  void Restore(ByteReader& in);
+
+ private:
+  struct Voice {
+    bool SpeaksOver(const Voice& other) const;
+
+    Instant since;
+    std::deque<Instant> arrivals;  // The last few.
+    WallTime first_time;           // By its own clock.
+    WallTime last_time;
+    bool streams = false;
+    bool timely = false;  // It has been, so a delay or a step does not turn a plant into a recording.
+    bool stray = false;
+  };
+
+  // When a run that may be a rival of this one was last heard.
+  Instant LastOpposed(RunId run) const;
+
+  std::map<RunId, Voice> voices_;  // Heard within kLinger.
+  std::set<RunId> rivals_;
+  std::set<RunId> disowned_;
+};
+
+void WriteRuns(ByteWriter& out, const std::set<RunId>& runs);
+std::set<RunId> ReadRuns(ByteReader& in);
+
+}  // namespace pgdiode

@@ -1,0 +1,163 @@
+"""A plant is cloned with its sender and its key. Every node says so, and no mirror picks one by chance."""
+
+import collections
+import time
+import urllib.request
+
+import psycopg
+import pytest
+from story import assert_mirrored, commit, during, under_load, wait_for_cause, wait_for_row, wait_until_held
+
+from lab import Lab, wait_for
+from lab.historian import Historian
+from lab.node import Mirror, Node
+from lab.plant import Clone
+from lab.tap import Tap
+
+
+@pytest.fixture
+def lab(start_lab) -> Lab:
+    started: Lab = start_lab(receivers=2, mirrors=2)
+    started.historian.primary.sql("CREATE TABLE whose (plant text)")
+    assert_mirrored(started.historian)
+    return started
+
+
+def diverge(h: Historian, clone: Clone) -> None:
+    clone.primary.sql("INSERT INTO whose SELECT 'clone' FROM generate_series(1, 5000)")
+    h.primary.sql("INSERT INTO whose VALUES ('original')")
+
+
+def plants_shown(mirror: Mirror) -> str | None:
+    """None if it does not answer."""
+    try:
+        return str(mirror.value("SELECT coalesce(string_agg(DISTINCT plant, ' '), '') FROM whose"))
+    except psycopg.OperationalError:
+        return None
+
+
+def wait_for_two_plants(*nodes: Node) -> None:
+    for node in nodes:
+        assert "two plants" in wait_for_cause(node, "stale", "two_plants", timeout=30)["reason"]
+
+
+def test_every_node_names_two_plants_and_mirrors_keep_to_theirs(lab):
+    h = lab.historian
+    with under_load(h):
+        with Clone(lab) as clone:
+            diverge(h, clone)
+            wait_for_two_plants(*h.receivers, *h.mirrors)
+            for mirror in h.mirrors:
+                wait_for(lambda: "two plants" in mirror.value("SHOW pgdiode.reason"), "SQL to say so")
+                with urllib.request.urlopen(f"http://{mirror.address(0)}/metrics") as metrics:
+                    assert any(
+                        line.startswith(b"pgdiode_two_plants") and line.endswith(b" 1\n") for line in metrics
+                    )
+
+            # Only the original's next run continues what the mirrors hold.
+            for node in (h.sender, clone.sender):
+                node.kill()
+                node.start()
+                row = commit(h)
+                for mirror in h.mirrors:
+                    wait_for_row(mirror, row)
+                    assert plants_shown(mirror) == "original"
+        for node in (*h.receivers, *h.mirrors):
+            node.wait_for_state("live")
+    assert all("halt" not in mirror.run("logbook").stdout for mirror in h.mirrors)
+
+
+def test_a_mirror_that_was_down_and_an_empty_one_do_not_take_the_clone(lab):
+    h = lab.historian
+    returning, emptied = h.mirrors
+    for mirror in h.mirrors:
+        mirror.kill()
+    emptied.wipe()
+    with Clone(lab) as clone:
+        diverge(h, clone)
+        clone.sender.wait_until(lambda status: status["plant"]["streaming"], "stream")
+        clone.sender.run("resend", "--copy")
+        wait_for(
+            lambda: clone.sender.status()["plant"]["base_copy"]["run"]
+            != h.sender.status()["plant"]["base_copy"]["run"],
+            "the clone's copy",
+        )
+        clone.sender.wait_until(lambda status: not status["plant"]["base_copy"]["owed"], "send its copy")
+
+        emptied.start()
+        wait_for_two_plants(emptied)
+        for _ in during(3):
+            assert "waiting for a sibling" in emptied.status()["building"]["doing"]
+
+        for receiver in h.receivers:
+            receiver.kill()
+        for node in (returning, *h.receivers):
+            node.start()
+        row = commit(h)
+        wait_for_row(returning, row)
+        assert plants_shown(returning) == "original"
+        wait_for(
+            lambda: "was built from sibling" in emptied.run("logbook").stdout, "a build from the sibling"
+        )
+        wait_for_two_plants(*h.mirrors)
+        assert plants_shown(emptied) in (None, "original")
+    assert_mirrored(h)
+
+
+@pytest.mark.parametrize("fibre", ["whole", "cut"])
+def test_a_mirror_that_either_could_continue_waits_until_one_stops(lab, fibre):
+    h = lab.historian
+    h.mirrors[1].kill()
+    mirror = h.mirrors[0]
+    h.sender.stop()
+    mirror.kill()
+    with Clone(lab) as clone:
+        h.sender.start()
+        diverge(h, clone)
+        wait_for_two_plants(*h.receivers)
+        for receiver in h.receivers:
+            wait_until_held(h, receiver)
+        if fibre == "cut":
+            h.proxy.cut()
+            for receiver in h.receivers:
+                wait_for_cause(receiver, "stale", "silence")
+                receiver.kill()
+                receiver.start()
+        mirror.start()
+        wait_for_cause(mirror, "stale", "two_plants" if fibre == "whole" else "silence")
+        held = mirror.status()["received_lsn"]
+        for _ in during(5):
+            assert plants_shown(mirror) in (None, "")
+            assert mirror.status()["received_lsn"] == held
+    h.proxy.mend()
+    wait_for_row(mirror, commit(h))
+    assert plants_shown(mirror) == "original"
+
+
+def test_a_recording_of_another_plant_stops_no_mirror(lab):
+    h = lab.historian
+    mirror = h.mirrors[0]
+    recording: collections.deque[tuple[float, bytes]] = collections.deque()
+    with Tap.replacing(h.proxy) as tap:
+        # No receiver has seen these packets, so only their age tells against them.
+        with Tap(f"{h.sender.host}:0", []) as recorder:
+            recorder.passes = lambda packet: recording.append((time.monotonic(), packet))
+            clone = Clone(lab)
+            clone.sender.configure({"link.to": [recorder.listen]})
+            with clone:
+                diverge(h, clone)
+                clone.sender.wait_until(lambda status: status["plant"]["streaming"], "stream")
+                time.sleep(6)
+        assert_mirrored(h)
+
+        shift = time.monotonic() - recording[0][0]
+        for at, packet in recording:
+            time.sleep(max(0, at + shift - time.monotonic()))
+            tap.send(packet)
+        status = mirror.status()
+        assert "is ignored" in status["plant"]["two_plants"] and status["state"] != "stale", status
+        h.sender.kill()
+        h.sender.start()
+        assert_mirrored(h)
+        assert plants_shown(mirror) == "original"
+        assert "two plants are" not in mirror.log_file.read_text()
