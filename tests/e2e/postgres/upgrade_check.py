@@ -1,0 +1,63 @@
+"""An installation of an earlier release is upgraded under load, one side at a time.
+
+It needs that release's program, so it is not part of the suite:
+
+    PGDIODE_OLD=/path/to/pgdiode pytest tests/e2e/postgres/upgrade_check.py
+"""
+
+import os
+import shutil
+
+import pytest
+from plant_tools import PATIENCE, Reader, Writer, assert_mirrored, copy_run
+
+from lab import Node
+
+
+@pytest.fixture
+def upgrade(monkeypatch):
+    """Nodes run the old program until they are given to `upgrade(nodes, how_they_end)`."""
+    upgraded = set()
+    command = Node.command
+
+    def old_or_new(node):
+        new, *arguments = command(node)
+        old = new.with_name("pgdiode-old")
+        if not old.exists():
+            shutil.copy(os.environ["PGDIODE_OLD"], old)
+        return [new if node.name in upgraded else old, *arguments]
+
+    def restart_as_new(nodes, end):
+        for node in nodes:
+            getattr(node, end)()
+            upgraded.add(node.name)
+        for node in nodes:
+            node.start()
+
+    monkeypatch.setattr(Node, "command", old_or_new)
+    return restart_as_new
+
+
+@pytest.mark.parametrize("end, checksums", [("stop", False), ("kill", True)])
+@pytest.mark.parametrize("first", ["sender", "corporate"])
+def test_an_upgrade_loses_nothing_and_rebuilds_nothing(upgrade, start_lab, first, end, checksums):
+    h = start_lab(receivers=2, mirrors=2, checksums=checksums).historian
+    first_copy = copy_run(h)
+    sides = [[h.sender], [*h.receivers, *h.mirrors]]
+    for side in sides if first == "sender" else reversed(sides):
+        with Writer(h) as writer, Reader(h.mirrors[0]):
+            writer.goes_on(100)
+            upgrade(side, end)
+            writer.goes_on(100)
+            h.sync(PATIENCE)
+            # Its runs must be joined while the sides differ, too.
+            h.sender.kill()
+            h.sender.start()
+            writer.goes_on(100)
+        assert_mirrored(h)
+
+    assert copy_run(h) == first_copy
+    assert "last_break" not in h.sender.status()
+    for mirror in h.mirrors:
+        assert "halted" not in mirror.log()
+        assert mirror.log().count("built a database") == 1
