@@ -49,6 +49,8 @@ Instant Storm::Step() {
       for (size_t index = 0; index < site_.hosts.size(); ++index) {
         if (index == victim || (widespread && dice_.Percent(70))) OnHost(fault, index);
       }
+    } else if (fault == Fault::kSiteRestored) {
+      RestoreSite();
     } else if (fault <= Fault::kReplayStuck) {
       OnStandby(fault);
     } else {
@@ -76,6 +78,20 @@ void Storm::LongOutage() {
     Receiver* receiver = site_.receivers.back()->receiver();
     if (receiver) std::ignore = receiver->Store(media_, Receiver::Origin::kMedia, world_.now());
   });
+}
+
+// The corporate side goes back to one moment, or only its mirrors do, while the plant cannot be heard.
+void Storm::RestoreSite() {
+  const size_t snapshot = snapshots_.size() - 1 - dice_.Below(std::min<size_t>(snapshots_.size(), 3));
+  const size_t first = dice_.Percent(50) ? 1 : 1 + site_.receivers.size();
+  const Duration silence = 3s + UpTo(dice_, 6s);
+  spdlog::info("FAULT the fibre is cut for {:.2f} s, and old disks return from {} on", Seconds(silence),
+               site_.hosts[first]->name());
+  site_.fibre.cut_until = world_.now() + silence;
+  for (size_t index = first; index < site_.hosts.size(); ++index) {
+    site_.hosts[index]->CutPower(UpTo(dice_, 1s));
+    snapshots_[snapshot].disks[index]();
+  }
 }
 
 void Storm::OnLink(Fault fault) {
@@ -171,8 +187,13 @@ void Storm::OnHost(Fault fault, size_t index) {
 }
 
 void Storm::OnStandby(Fault fault) {
-  const MirrorHost& mirror = *site_.mirrors[dice_.Below(site_.mirrors.size())];
+  MirrorHost& mirror = *site_.mirrors[dice_.Below(site_.mirrors.size())];
   if (!mirror.current()) return;
+  if (fault == Fault::kDamage) {
+    spdlog::info("FAULT {}: it finds damage in its files", mirror.name());
+    ++mirror.disk_losses;
+    return mirror.current()->model.FindDamage();
+  }
   spdlog::info("FAULT {}: {}", mirror.name(),
                fault == Fault::kStandbyCrash ? "its standby crashes" : "replay is stuck");
   if (fault == Fault::kStandbyCrash) return mirror.current()->model.Restart();

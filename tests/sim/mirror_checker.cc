@@ -129,6 +129,8 @@ void MirrorChecker::CheckHalt(const MirrorHost::Serving& replica, bool began) {
   bool justified = true;
   if (cause == "replay") {
     justified = replica.standby.stuck.has_value();
+  } else if (cause == kDamageCause) {
+    justified = replica.model.database().damaged;
   } else {
     if (began) {
       const auto held = Held(replica);
@@ -149,9 +151,10 @@ void MirrorChecker::CountRarePaths(const MirrorHost::Serving& replica) {
   const Health& health = replica.health;
   const bool halted = health.state == State::kHalted;
   if (halted && health.cause != halt_) {
-    ++rare[health.cause == "fork"  ? Rare::kHaltedOnFork
-           : health.cause == "gap" ? Rare::kHaltedOnGap
-                                   : Rare::kHaltedOnReplay];
+    ++rare[health.cause == "fork"         ? Rare::kHaltedOnFork
+           : health.cause == "gap"        ? Rare::kHaltedOnGap
+           : health.cause == kDamageCause ? Rare::kHaltedOnDamage
+                                          : Rare::kHaltedOnReplay];
   }
   if (log_.run == 0) return;
   const Follower::View& log = replica.log;

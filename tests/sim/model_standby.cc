@@ -4,11 +4,17 @@ namespace pgdiode::sim {
 
 void ModelStandby::Restart() {
   status_ = {.starts = status_.starts + 1};
+  if (database_.damaged) status_.damage = Error{"a page is damaged"};
   admit_at_.reset();
   running_at_ = world_.now() + UpTo(world_.dice, 300ms);
   // The real one streams whole segments, and the filter before it reads the one before as well.
   const WalLayout& layout = world_.plan.layout;
   position_ = std::max(database_.start, layout.SegmentStart(database_.end()) - layout.segment_bytes);
+}
+
+void ModelStandby::FindDamage() {
+  database_.damaged = true;
+  Restart();
 }
 
 void ModelStandby::Admit(uint64_t start, Lsn replayed_at_least) {
@@ -17,6 +23,7 @@ void ModelStandby::Admit(uint64_t start, Lsn replayed_at_least) {
 
 Instant ModelStandby::Step() {
   const Instant now = world_.now();
+  if (database_.damaged) return Scheduler::kNever;
   if (now < running_at_) return running_at_;
   status_.stuck = now < stuck_until ? std::optional(Error{"replay is stuck"}) : std::nullopt;
 

@@ -13,6 +13,7 @@ struct Database {
   size_t synced = 0;
   Lsn restart_point = start;  // Where replay begins, after a start or in a copy.
   size_t history = 0;         // One that the copy and `wal` both belong to.
+  bool damaged = false;
 
   Lsn end() const { return start + wal.size(); }
 };
@@ -35,6 +36,7 @@ class ModelStandby final : public Standby {
   std::string private_conninfo() const override { return ""; }
 
   void Restart();
+  void FindDamage();
 
   const Database& database() const { return database_; }
   Moment replayed() const { return {database_.history, status_.replayed}; }

@@ -55,6 +55,8 @@ Result<> Unpack(const BuildingSite& site, const Bytes& archive, const Branch& br
 
 Result<> Copy(const BuildingSite& site, Replica& sibling) {
   const auto& standby = dynamic_cast<ModelStandby&>(sibling.standby());
+  // A real standby that stops ends the copies that are being taken of it.
+  if (!standby.Status().consistent) return Fail("its standby is not running");
   const Moment end = standby.replayed();
   const WalHistory& wal = site.world.plant.histories()[end.history];
   const Lsn start = standby.database().restart_point;

@@ -62,7 +62,8 @@ bool Operator::CopyComing() const {
 
 Operator::Need Operator::NeedOf(const MirrorHost& mirror, const MirrorChecker& checker) const {
   const MirrorHost::Serving* replica = mirror.current();
-  if (!replica || mirror.reseeding()) return CopyComing() ? Need::kNothing : Need::kCopy;
+  if (!replica || mirror.reseeding() || replica->standby.damage)
+    return CopyComing() ? Need::kNothing : Need::kCopy;
   const std::string& cause = replica->health.cause;
   if (cause == "fork" || ((cause == "gap" || cause == "own_wal_lost") && !Obtainable(*replica)))
     return Need::kReseed;

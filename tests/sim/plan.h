@@ -26,6 +26,8 @@ enum class Fault {
   kRot,
   kDiskErrors,
   kClockJump,
+  kSiteRestored,
+  kDamage,
   kStandbyCrash,
   kReplayStuck,
   kPlantRestart,

@@ -150,6 +150,31 @@ TEST_F(ScenarioTest, ACutFibreMakesMirrorsStaleWithinThreeSecondsUntilItIsMended
   EXPECT_TRUE(CatchesUp(2min));
 }
 
+// The mirror is taken down at every moment of a fetch, just as the fibre is cut.
+TEST_F(ScenarioTest, InSilenceAMirrorReopensIfOnlyItsProcessOrItsMachineWentDown) {
+  Start({.mirrors = 1, .channel_delay = 20ms, .wal_bytes_per_second = 50e3, .write_gap = 20ms});
+  MirrorHost& mirror = *site().mirrors[0];
+  for (int round = 0; round < 60; ++round) {
+    const auto restore = mirror.SnapshotDisk();
+    simulation->RunFor(UpTo(world().dice, 500ms));
+    site().fibre.cut_until = Instant::max();
+    round % 3 == 0 ? mirror.Kill(100ms) : mirror.CutPower(100ms);
+    if (round % 2 == 0) restore();
+    ASSERT_TRUE(simulation->RunUntil([&] { return mirror.Visible().has_value(); }, 2s)) << round;
+    site().fibre.cut_until = {};
+    ASSERT_TRUE(CatchesUp(1min));
+  }
+}
+
+TEST_F(ScenarioTest, ADamagedDatabaseIsReplacedWithNoOperatorEvenInSilence) {
+  Start({.wal_bytes_per_second = 50e3});
+  site().fibre.cut_until = Instant::max();
+  MirrorHost& mirror = *site().mirrors[0];
+  mirror.current()->model.FindDamage();
+  EXPECT_FALSE(mirror.Visible());
+  EXPECT_TRUE(simulation->RunUntil([&] { return mirror.Visible().has_value(); }, 5s));
+}
+
 TEST_F(ScenarioTest, AnOutageLongerThanTheSpoolHaltsUntilTheWalIsImported) {
   Start({.receivers = 1, .mirrors = 1, .sender_quota = 16'000'000});
   const Lsn last_good = world().plant.flushed();
