@@ -1,5 +1,7 @@
 #include "postgres/backup_omissions.h"
 
+#include <cstring>
+#include <locale>
 #include <regex>
 
 #include "postgres/backup_files.h"
@@ -10,15 +12,18 @@ namespace {
 constexpr const char* kDefaultTablespace = "1663";
 constexpr const char* kGlobalTablespace = "1664";
 
-bool IsAscii(char c) { return static_cast<uint8_t>(c) < 0x80; }
-
-// The path at the start of `text`. A translation closes it with an ASCII quote, or with a mark beyond ASCII,
-// before which French has a space. In an encoding that lacks the mark it becomes '?'.
-std::string_view UpToQuote(std::string_view text) {
-  size_t end = 0;
-  while (end < text.size() && text[end] != '"' && text[end] != '?' && IsAscii(text[end])) ++end;
-  if (end > 0 && end < text.size() && text[end] != '"' && text[end - 1] == ' ') --end;
-  return text.substr(0, end);
+// The end of the path that starts at `start`, from `rest` on. Translations have quotes of their own, which an
+// encoding may turn into anything, such as "<<" or "?". Between those, a name ends at the first character
+// that no needed file has: at worst a stray file is taken for a needed one.
+std::string_view RestOfPath(std::string_view warning, size_t start, size_t rest) {
+  const size_t quote = warning.find('"', rest);
+  if (start > 0 && warning[start - 1] == '"' && quote != std::string_view::npos)
+    return warning.substr(rest, quote - rest);
+  const auto plain = [](char c) { return std::isalnum(c, std::locale::classic()) || std::strchr("_./", c); };
+  size_t end = rest;
+  while (end < warning.size() && warning[end] != '\0' && plain(warning[end])) ++end;
+  while (end > rest && warning[end - 1] == '.') --end;
+  return warning.substr(rest, end - rest);
 }
 
 }  // namespace
@@ -34,12 +39,13 @@ std::optional<std::string> SkippedPath(std::string_view warning,
     }
   }
   if (longest) {
-    const size_t rest = warning.find(longest->location + "/PG_") + longest->location.size();
-    return fmt::format("pg_tblspc/{}{}", longest->oid, UpToQuote(warning.substr(rest)));
+    const size_t start = warning.find(longest->location + "/PG_");
+    return fmt::format("pg_tblspc/{}{}", longest->oid,
+                       RestOfPath(warning, start, start + longest->location.size()));
   }
   const size_t start = warning.find("./");
   if (start == std::string_view::npos || warning.find('/') < start) return std::nullopt;
-  return std::string(UpToQuote(warning.substr(start + 2)));
+  return std::string(RestOfPath(warning, start, start + 2));
 }
 
 FileOwner OwnerOf(std::string_view path) {

@@ -20,13 +20,14 @@ class FileCopyGuardTest : public StandbyTest {
     plant_.Sql("CREATE DATABASE " + name + (inventory_.version >= 150000 ? " STRATEGY file_copy" : ""));
   }
 
-  // Replaces the standby's files with a copy during which `meanwhile` happens.
-  void CopyThePlant(const std::function<void()>& meanwhile) {
+  // Replaces the standby's files with a copy of `source`, during which `meanwhile` happens.
+  void Copy(const std::string& source, const std::function<void()>& meanwhile) {
     Bytes archive;
     const auto begin = [&](const BackupStart& /*start*/) -> Result<> { return meanwhile(), Result<>(); };
     const auto add = [&](ByteView bytes) -> Result<> { return ByteWriter(archive).Raw(bytes), Result<>(); };
-    ASSERT_TRUE(StreamBaseBackup(plant_.Conninfo(), {.max_bytes_per_second = 0}, begin, add, {}));
-    ASSERT_TRUE(RealDisk().Remove(config_.pgdata));
+    ASSERT_TRUE(StreamBaseBackup(source, {.max_bytes_per_second = 0}, begin, add, {}));
+    standby_.reset();
+    config_.pgdata = scratch_.path() / "copy/pgdata";
     ASSERT_TRUE(UnpackBackup(config_.pgdata, [&] { return std::exchange(archive, {}); }));
   }
 
@@ -55,7 +56,7 @@ class FileCopyGuardTest : public StandbyTest {
 
 TEST_F(FileCopyGuardTest, ACopyThatAFileCopyFallsIntoIsRefusedAtEveryStart) {
   Lsn before = 0;
-  CopyThePlant([&] {
+  Copy(plant_.Conninfo(), [&] {
     plant_.Sql("INSERT INTO t SELECT generate_series(1, 100000)");
     before = Ship();
     CopyFiles("during");
@@ -73,9 +74,19 @@ TEST_F(FileCopyGuardTest, ACopyThatAFileCopyFallsIntoIsRefusedAtEveryStart) {
   }
 }
 
+TEST_F(FileCopyGuardTest, SoIsSuchACopyOfAnotherStandby) {
+  ASSERT_TRUE(Opens());
+  Copy(standby_->private_conninfo(), [&] {
+    CopyFiles("during");
+    EXPECT_TRUE(Replays(Ship()));
+  });
+  Start();
+  ExpectRefusal("while this base copy was being taken");
+}
+
 TEST_F(FileCopyGuardTest, FileCopiesJustBeforeAndAfterACopyAreNoObstacle) {
   CopyFiles("before");
-  CopyThePlant([] {});
+  Copy(plant_.Conninfo(), [] {});
   CopyFiles("after");
   Ship();
   EXPECT_TRUE(Opens());

@@ -109,12 +109,13 @@ def move_to_a_tablespace_already_read(primary):
     return "model"
 
 
-def add_ballast(historian, tablespace, tables):
+def add_ballast(historian, tablespace, megabytes):
     """Tablespaces are copied before the data directory, so this keeps a copy from the template for a while."""
-    for number in range(tables):
+    historian.primary.sql("CREATE SCHEMA ballast")
+    for number in range(megabytes // 4):
         historian.primary.sql(
-            f"CREATE TABLE ballast_{number} TABLESPACE {tablespace} AS "
-            "SELECT sha512(random()::text::bytea) FROM generate_series(1, 10000)"
+            f"CREATE TABLE ballast.t{number} WITH (fillfactor = 10) TABLESPACE {tablespace} AS "
+            "SELECT repeat('x', 500) FROM generate_series(1, 512)"
         )
 
 
@@ -130,11 +131,11 @@ def test_a_copy_that_a_file_copy_falls_into_is_taken_again(add_tablespace, creat
     h = lab.historian
     make_template(h)
     add_tablespace(h, "first")
-    add_ballast(h, "first", 48)
+    add_ballast(h, "first", 64)
     lab.start()
     status = h.sender.wait_until(lambda status: status["plant"]["base_copy"]["bytes"], "begin its copy")
     database = change(h.primary)
-    h.primary.sql("TRUNCATE " + ", ".join(f"ballast_{number}" for number in range(48)))
+    h.primary.sql("DROP SCHEMA ballast CASCADE")
 
     assert_first_answer_is_right(h.mirrors[0], database)
     assert "created or moved by copying its files" in h.sender.log()
@@ -180,8 +181,8 @@ def test_a_siblings_copy_that_a_file_copy_falls_into_is_never_opened(add_tablesp
     mirror.wipe()
     copy_run(h)
     add_tablespace(h, "first")
-    add_ballast(h, "first", 48)
-    write_wal(h.primary, 32)
+    add_ballast(h, "first", 160)
+    write_wal(h.primary, 64)
     h.receivers[0].wait_until(lambda status: "base copy" in status["trouble"], "lose its copy")
     h.primary.sql("CHECKPOINT")
     sibling.wait_for_lsn(h.primary.lsn(), PATIENCE)
@@ -194,7 +195,8 @@ def test_a_siblings_copy_that_a_file_copy_falls_into_is_never_opened(add_tablesp
         sibling.wait_for_lsn(h.primary.lsn(), PATIENCE)
         relay.hurry.set()
         assert_first_answer_is_right(mirror, database)
-    assert "while this base copy was being taken" in mirror.log()
+    # From 15 on, the sibling's replay waits for the copy, so the sibling may give that up first.
+    assert "while this base copy was being taken" in mirror.log() or "held up the server" in mirror.log()
     assert_mirrored(h)
 
 
