@@ -21,10 +21,15 @@ std::optional<std::string> Opening::Obstacle(const Situation& situation) {
     if (!plant) return "it cannot tell that its database has the history that it last showed, or the plant's";
   }
   if (plant) return std::nullopt;
-  const auto doubt = ReceiversDoubt(situation).value_or("only the plant is a witness");
+  if (past_.this_boot && log.Includes(*past_.this_boot)) {
+    if (situation.outlook.answering > 0 || situation.now - started_ >= kWaitForAReceiver) return std::nullopt;
+    return "it is listening for its receivers";
+  }
+  const auto doubt = ReceiversDoubt(situation);
+  if (!doubt) return std::nullopt;
   if (plant_) return "it has yet to catch up with the plant";
   return fmt::format("it cannot tell what it has shown before until it hears {}, since {}",
-                     situation.outlook.plants == Plants::kTwo ? "only one plant" : "the plant", doubt);
+                     situation.outlook.plants == Plants::kTwo ? "only one plant" : "the plant", *doubt);
 }
 
 void Opening::Listen(const Situation& situation) {
