@@ -22,7 +22,9 @@ void FileCopies::Note(const Landmark& landmark) {
       }
       break;
     case Landmark::Kind::kBackupEnd:
-      if (landmark.began == began_) files_.copied_until = std::min(files_.copied_until, landmark.end);
+      // A standby's copy may begin where the copy that it grew from did, and so meet that one's end.
+      if (landmark.began == began_ && files_.copied_until == kUntilItsEndRecord)
+        files_.copied_until = landmark.end;
       break;
   }
 }

@@ -31,7 +31,7 @@ TEST(FileCopiesTest, ACopyOfAPrimaryIsRefusedFromItsStartToItsOwnEndRecord) {
 
 TEST(FileCopiesTest, ACopyOfAStandbyIsRefusedUpToItsEnd) {
   const FileCopies::Files copy{.redo = 100, .newest = 200, .copied_until = 200};
-  EXPECT_TRUE(After(copy, {FileCopy(190)}).refusal());
+  EXPECT_TRUE(After(copy, {BackupEnd(100, 150), FileCopy(190)}).refusal());
   EXPECT_FALSE(After(copy, {FileCopy(200), Checkpoint(210, 220)}).refusal());
 }
 
