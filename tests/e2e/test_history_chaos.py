@@ -2,13 +2,15 @@
 
 import dataclasses
 
+import pytest
+
 from history import chaos
 from history.events import Fault, History, now
 from history.judge import Judge
 from history.plan import draw_plan
 from history.recorder import Recorder
 from history.report import render
-from lab import Options, wait_for
+from lab import Options, plant, wait_for
 
 
 def broken(history):
@@ -18,14 +20,33 @@ def broken(history):
     return {violation.kind for verdict in verdicts for violation in verdict.violations}
 
 
-def test_random_faults_leave_the_judge_nothing_to_report(start_lab, size):
+def stressed():
     options = chaos.stressed(Options())
-    changed = {name: getattr(options, name) for name in ("diode_args", "primary_settings", "config")}
-    run = chaos.Chaos(start_lab(mirrors=2, **changed))
+    return {name: getattr(options, name) for name in ("diode_args", "primary_settings", "config")}
+
+
+def test_random_faults_leave_the_judge_nothing_to_report(start_lab, size):
+    run = chaos.Chaos(start_lab(mirrors=2, **stressed()))
     faults = size(24, 200)
     history = run.run(draw_plan(1, run.roles, faults, size(8, 25), gap=1.5), wal_mb_s=size(1, 5))
     assert broken(history) == set()
     assert sum(fault.kind != "snapshot" for fault in history.all(Fault)) == faults
+
+
+@pytest.mark.parametrize(
+    "checksums, upheavals, kinds",
+    [
+        (True, ["fork_in_import_with_sender"], {"fork", "reseed"}),
+        (False, ["synchronous_failover", "pgdata_bits_killed"], {"failover", "pgdata_bits"}),
+    ],
+    ids=["fork", "failover_and_damage"],
+)
+def test_upheavals_leave_the_judge_nothing_to_report(start_lab, checksums, upheavals, kinds):
+    lab = start_lab(receivers=2, mirrors=2, checksums=checksums, **stressed())
+    run = chaos.Chaos(lab, haproxy=True, spares=True)
+    history = run.run(run.upheavals(1, upheavals, gap=1.5), wal_mb_s=1)
+    assert broken(history) == set()
+    assert kinds <= {fault.kind for fault in history.all(Fault)}
 
 
 def test_a_halt_is_accepted_only_if_wal_was_lost_for_good(start_lab, tmp_path):
@@ -36,13 +57,8 @@ def test_a_halt_is_accepted_only_if_wal_was_lost_for_good(start_lab, tmp_path):
         wait_for(lambda: reader.latest and all(reader.latest.position), "the first commits")
         start = now()
         h.sender.stop()
-        wait_for(
-            lambda: not h.primary.value("SELECT active FROM pg_replication_slots"), "the slot to be free"
-        )
-        h.primary.sql("SELECT pg_drop_replication_slot('pgdiode')")
-        for _ in range(4):
-            h.primary.sql("SELECT pg_switch_wal()")
-            h.primary.sql("CHECKPOINT")
+        plant.drop_slot(h.primary)
+        plant.recycle_wal(h.primary)
         h.sender.start()
         loss = Fault("lost_slot", "sender", h.sender.name, start, now(), survivable=False)
         wait_for(lambda: reader.latest.state == "halted", "the mirror to halt")

@@ -40,10 +40,11 @@ def stressed(options: Options) -> Options:
     """Makes checkpoints and base copies frequent, so that faults land in them."""
     sender: Json = {"copy.every_hours": 0.03, **options.config.get("sender", {})}
     mirror: Json = {"postgres.shared_buffers_mb": 128, **options.config.get("mirror", {})}
+    plant = {"shared_buffers": "128MB", "max_wal_size": "256MB", "history.meaning": "the plant's"}
     return dataclasses.replace(
         options,
         diode_args=[*_LINK, *options.diode_args],
-        primary_settings={"shared_buffers": "128MB", "max_wal_size": "256MB", **options.primary_settings},
+        primary_settings={**plant, **options.primary_settings},
         config={**options.config, "sender": sender, "mirror": mirror},
     )
 

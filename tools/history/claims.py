@@ -9,6 +9,8 @@ from history.truth import CLOCK_LIMIT, Truth
 from history.verdict import Verdict, Violation
 
 LIVE_STATUS_LIMIT = 2.2 + 0.75  # What `live` allows, and the age at which a status turns stale by itself.
+# A mirror that says `live` has let a reader in within the strict port's 5 s, or does before one gives up.
+_ADMITTED_BEFORE, _ADMITS_WITHIN = 5.0, 3.0
 _NEXT_READ = 1.0  # A later read says too little of what the mirror held.
 
 
@@ -23,11 +25,24 @@ class Claims:
 
     def verdicts(self) -> list[Verdict]:
         checked, cloned = list(self._with_next_read()), list(self._beside_a_clone())
+        live = [claim for claim in self._claims if claim.state == "live" and claim.node in self._reads]
         return [
+            Verdict("honest health", len(live), "statuses that said live", list(self._admits(live))),
             Verdict("honest lag", len(checked), "statuses", list(self._honest_lag(checked))),
             Verdict("two plants", len(cloned), "statuses beside a clone", list(self._named(cloned))),
             Verdict("no false alarm", len(self._claims), "statuses", list(self._false_alarms())),
         ]
+
+    def _admits(self, claims: list[Claim]) -> Iterator[Violation]:
+        sessions = {
+            name: sorted(read.returned for read in reads if read.connected)
+            for name, reads in self._reads.items()
+        }
+        for claim in (claim for claim in claims if claim.sent < self._truth.end.at):
+            times = sessions[claim.node]
+            first = bisect.bisect_left(times, claim.sent - _ADMITTED_BEFORE)
+            if first == bisect.bisect_right(times, claim.returned + _ADMITS_WITHIN):
+                yield Violation("false health", claim.node, claim.sent, "it says live, and lets no reader in")
 
     def _with_next_read(self) -> Iterator[tuple[Claim, Read]]:
         """A mirror never goes back, so what that read lacks was lacking when the claim was made."""

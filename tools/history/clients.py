@@ -135,8 +135,8 @@ class Reader(Client):
         as_of = connection.execute(tables.AS_OF).fetchall()[0][0]
         self._sent = sent = now()
         rows = connection.execute(tables.READ.format(self.schema), (self._since,)).fetchall()
-        state, reason, branch, heads, tallies = rows[0]
-        shown = (self._since, heads, tallies, as_of, branch)
+        state, reason, branch, meaning, heads, tallies = rows[0]
+        shown = (self._since, heads, tallies, as_of, branch, meaning)
         read = Read(self._mirror, sent, now(), state, reason, *shown, connected)
         self.log.add(read)
         self.latest, self._last_error, self._sent = read, "", None

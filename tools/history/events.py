@@ -34,7 +34,7 @@ class Start:
     audit_mirrors: list[str]  # Those of `mirrors` that may lag.
     strict_ports: list[str] = field(default_factory=list)  # These lead to any mirror that is fresh.
     ordinary_ports: list[str] = field(default_factory=list)  # These lead to the freshest that answer.
-    schema: str = ""
+    meaning: str = ""  # The plant's value of a custom setting, such as a row-security policy might read.
 
 
 @dataclass(frozen=True)
@@ -68,6 +68,7 @@ class Read:
     tallies: list[list[list[int]]]  # A Tally for each table.
     as_of: float = 0  # pg_last_xact_replay_timestamp(), asked just before.
     branch: int = 0  # The history that it shows.
+    meaning: str = ""
     connected: float = 0  # When its session was asked for, if it had one of its own.
 
     @property

@@ -7,8 +7,8 @@ from history.events import Fault, History, Topology
 
 _DAMAGE = {"pgdata_bits", "pgdata_zeroed", "pgdata_truncated", "pgdata_xact", "pgdata_backup"}
 LOST_DISK = {"empty_disk", "old_disk", "flipped_bits", "replaced", *_DAMAGE}
-# From a fork until its operator is done, a mirror is late but open.
-KEEPS_ANSWERING = {"forked", "reseed"}
+# From a fork or a gap until its operator is done, a mirror is late but open.
+KEEPS_ANSWERING = {"stranded", "reseed"}
 # After these, a mirror's machine still remembers what it has shown.
 _SPARE_THE_MACHINE = {
     "kill",
@@ -17,6 +17,7 @@ _SPARE_THE_MACHINE = {
     "kill_postgres",
     "freeze",
     "freeze_supervisor",
+    "freeze_postmaster",
     "snapshot",
 }
 _LEAVE_NO_BACKLOG = {"delay", *KEEPS_ANSWERING}

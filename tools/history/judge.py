@@ -34,6 +34,7 @@ _STOPS_REPLAY = {
     "kill_postgres": "standby",
     "freeze": "stopped by a signal",
     "snapshot": "stopped by a signal",
+    "freeze_postmaster": "halted",
 }
 
 
@@ -104,6 +105,7 @@ class Judge:
         due = sum(map(len, self.due_lags.values()))
         return [
             Verdict("prefix", reads, "reads", [*self._prefix(), *self._one_order(), *self._errors()]),
+            Verdict("same meaning", reads if self.start.meaning else 0, "reads", list(self._meaning())),
             Verdict("never back", direct, "reads", list(self._never_back())),
             Verdict("honest live", live, "reads that said live", list(self._honest_live())),
             Verdict("honest time", timed, "reads that gave a time", list(self._honest_time())),
@@ -148,6 +150,12 @@ class Judge:
         for failure in self.history.all(FailedRead):
             if not _HARMLESS_ERROR.match(failure.sqlstate) and failure.sqlstate not in _NO_SUCH_TABLE:
                 yield Violation("error", failure.mirror, failure.sent, f"{failure.sqlstate}: {failure.error}")
+
+    def _meaning(self) -> Iterator[Violation]:
+        for read in (read for read in self.reads if read.meaning != self.start.meaning):
+            yield Violation(
+                "other setting", read.mirror, read.sent, f"{read.meaning!r}, not {self.start.meaning!r}"
+            )
 
     def _furthest(self, mirror: str) -> list[list[int]]:
         """For each of its reads, all that the mirror had shown once that had returned."""
@@ -270,7 +278,9 @@ class Judge:
                 return True
             if fault.node == read.mirror and fault.kind in LOST_DISK and "damage" in read.reason:
                 return True
-        return self.truth.is_abandoned(read)
+            if fault.node == read.mirror and fault.kind == "stranded" and read.sent < fault.end:
+                return True
+        return False
 
     def _halts(self) -> Iterator[Violation]:
         for read in (read for read in self.direct_reads if read.state == "halted"):

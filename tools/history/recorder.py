@@ -44,9 +44,10 @@ class Recorder:
         self._primary = primary
         with tables.connect(primary) as connection:
             connection.execute(tables.CREATE.format(self.schema, WRITERS))
+            meaning = connection.execute(tables.MEANING).fetchall()[0][0]
         self._log = log = Log(path)
         ports = ([_STRICT_PORT] if strict else [], [_ORDINARY_PORT] if ordinary else [])
-        log.add(Start(WRITERS, list(mirrors), list(audit), *ports, self.schema))
+        log.add(Start(WRITERS, list(mirrors), list(audit), *ports, meaning))
 
         self._writers = [Writer(primary, self.schema, log, 0.04, i, seed) for i in range(WRITERS)]
         self.readers: dict[str, Reader] = {}
@@ -63,6 +64,7 @@ class Recorder:
         for name, dsn in mirrors.items():
             self.readers[name] = Reader(dsn, self.schema, log, 0.02, name, WRITERS, whole=False)
             self._whole_readers.append(Reader(dsn, self.schema, log, 2, name, WRITERS, whole=True))
+            others.append(Visitor(dsn, self.schema, log, 1, name, WRITERS, whole=False))
             others.append(WriteTester(dsn, self.schema, log, 0.2, name))
         self._clients = [*others, *self._writers, *self.readers.values(), *self._whole_readers]
         for client in self._clients:

@@ -35,7 +35,7 @@ def _episodes(violations: list[Violation]) -> list[list[Violation]]:
     for _, alike in itertools.groupby(sorted(violations), key=lambda violation: violation[:2]):
         last = float("-inf")
         for violation in alike:
-            if violation.at - last > 1:
+            if violation.at - last > 3:
                 episodes.append([])
             episodes[-1].append(violation)
             last = violation.at
@@ -51,7 +51,7 @@ def _verdict(judge: Judge, verdict: Verdict) -> Iterator[str]:
         times = f"{len(episode)} in {last.at - first.at:.2f} s"
         yield f"  {_clock(first.at)} {first.node}: {first.kind} ({times}): {last.text}"
         for fault in judge.excuses.faults:
-            if fault.start <= first.at <= fault.end + 3 and fault.kind != "forked":
+            if fault.start <= first.at <= fault.end + 3 and fault.kind != "stranded":
                 span = f"{_clock(fault.start)} to {_clock(fault.end)}"
                 yield f"      near {fault.kind} of {fault.node}, {span} {fault.detail}".rstrip()
     if len(episodes) > _EPISODES_SHOWN:
@@ -59,7 +59,7 @@ def _verdict(judge: Judge, verdict: Verdict) -> Iterator[str]:
 
 
 def render(judge: Judge, verdicts: list[Verdict]) -> str:
-    faults = [fault for fault in judge.excuses.faults if fault.kind not in ("snapshot", "forked")]
+    faults = [fault for fault in judge.excuses.faults if fault.kind not in ("snapshot", "stranded")]
     commits = [write.returned - write.began for write in judge.writes if write.outcome == "committed"]
     lines = [
         f"faults        {_counted(fault.kind for fault in faults)}",

@@ -51,11 +51,14 @@ _TALLY = """(
   SELECT ARRAY[count(*) FILTER (WHERE part = 1), count(*), coalesce(max(number), 0), coalesce(sum(value), 0)]
   FROM {{0}}.{0} WHERE writer = place - 1 AND number >= since)"""
 
+MEANING = "SELECT coalesce(current_setting('history.meaning', true), '')"
+
 # One statement, so one snapshot. current_setting() is SHOW as a function.
 READ = f"""
 SELECT coalesce(current_setting('pgdiode.state', true), ''),
        coalesce(current_setting('pgdiode.reason', true), ''),
        coalesce((SELECT max(number) FROM {{0}}.branch), -1),
+       ({MEANING}),
        json_agg(ARRAY[coalesce(heads.number, 0), coalesce(heads.total, 0)] ORDER BY place),
        json_agg(ARRAY[{", ".join(_TALLY.format(table) for table in TABLES)}] ORDER BY place)
 FROM unnest(%s::bigint[]) WITH ORDINALITY AS asked(since, place)

@@ -105,10 +105,6 @@ class Truth:
     def began(self, branch: int) -> float:
         return self._branches[branch].at
 
-    def is_abandoned(self, read: Read) -> bool:
-        """Whether the plant had begun a later history by then."""
-        return any(b.number > read.branch and b.at < read.returned for b in self._branches.values())
-
     def leads_to(self, branch: int, position: list[int], later: int) -> bool:
         """Whether the history `later` has all that was at this position."""
         while later > branch:

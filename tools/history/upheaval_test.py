@@ -40,7 +40,7 @@ class Record:
     def read(self, name, at, number, branch=0, state="live"):
         count = sum(n <= number for n in self.histories.get(branch, self.histories[0]))
         shown = ([0], [[number, 2 * count]], [[[count, count, number, count]] * 2])
-        return Read(name, at, at + 0.01, state, "at 0/1A", *shown, 0, branch, at if name in PORTS else 0)
+        return Read(name, at, at + 0.01, state, "at 0/1A", *shown, branch=branch, connected=at)
 
     def silence(self, name, since, until):
         self.reads = {(n, at): r for (n, at), r in self.reads.items() if n != name or not since < at < until}
@@ -78,7 +78,7 @@ def test_a_prompt_site_is_cleared():
         (24, [], False),
         (24, [LONG_CUT, fault("kill", "sibling"), fault("kill", "r1"), fault("kill", "r2")], False),
         (24, [fault("kill", start=10, end=11)], False),
-        (24, [fault("forked", end=50), fault("reseed", end=50)], False),
+        (24, [fault("stranded", end=50), fault("reseed", end=50)], False),
         (38, [fault("kill")], True),
         (42, [fault("kill")], False),
         (142, [fault("kill")], False),
@@ -149,6 +149,21 @@ def test_a_status_is_never_younger_than_the_data(state, lag, found):
     assert Record().hold("m", 20, 40, 20).broken(fault("delay", "fibre", 20, 40), claim) == found
 
 
+def test_live_means_that_a_new_reader_gets_in():
+    record, frozen = Record(), fault("freeze_postmaster", end=32)
+    for key, read in record.reads.items():
+        if key[0] == "m" and 20 < read.sent < 32:
+            record.reads[key] = dataclasses.replace(read, connected=0)
+    assert record.broken(frozen, Claim("m", 24, 24.01, "live", "", None)) == set()
+    assert record.broken(frozen, Claim("m", 26, 26.01, "halted", "unanswerable", None)) == set()
+    assert record.broken(frozen, Claim("m", 26, 26.01, "live", "", None)) == {"false health"}
+
+
+def test_a_reader_has_the_plants_settings():
+    record = Record()
+    assert record.broken(dataclasses.replace(record.read("m", 9.3, 9), meaning="x")) == {"other setting"}
+
+
 def test_a_delayed_link_is_not_silent_but_excuses_no_false_live():
     delay = fault("delay", "fibre", 20, 40)
     assert Record().hold("m", 20, 40, 20, state="catching_up").broken(delay) == set()
@@ -180,7 +195,7 @@ def forked():
     for name in ("m", "sibling", "ordinary"):
         record.hold(name, 50, 70, 50, state="halted")
     for mirror in ("m", "sibling"):
-        record.events += [fault("forked", mirror, 50, 70)]
+        record.events += [fault("stranded", mirror, 50, 70)]
     record.events += [fault("reseed", "sibling", 60, 70)]
     return record
 

@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Literal, NamedTuple
 
+import psutil
 import psycopg
 
 from history import damage, tables
@@ -44,14 +45,14 @@ def _reseed(scene: Scene, mirror: Mirror, branch: int) -> None:
         wait_for(moved, "the reseed to end", PATIENCE, interval=0.2)
 
 
-def _cure_fork(scene: Scene, branch: int, sender_knows: bool) -> None:
+def _cure_halt(scene: Scene, branch: int, sender_knows: bool) -> None:
     """As docs/failures.md says. The fibre blinks while only one mirror has been cured."""
     h = scene.historian
     deadline = time.monotonic() + PATIENCE
     for mirror in h.mirrors:
         with scene.noting(mirror.name):
             left = max(0, round(deadline - time.monotonic()))
-            wait_for(lambda: mirror.status().get("state") == "halted", "it to halt at the fork", left, 0.2)
+            wait_for(lambda: mirror.status().get("state") == "halted", "it to halt", left, 0.2)
     if not sender_knows:
         h.sender.run("resend", "--copy")
     first, *others = h.mirrors
@@ -74,7 +75,7 @@ def _fork(scene: Scene, with_sender: bool, imports: bool) -> None:
         time.sleep(scene.draw.uniform(1, 8))
         h.sync(PATIENCE)
 
-    with scene.fault("forked", *h.mirrors):
+    with scene.fault("stranded", *h.mirrors):
         with scene.fault("fork", *stopped) as details:
             if imports:
                 h.primary.stop()
@@ -95,7 +96,21 @@ def _fork(scene: Scene, with_sender: bool, imports: bool) -> None:
                 h.sender.start()
         with scene.storm():
             pass
-        _cure_fork(scene, branch, sender_knows=not with_sender)
+        _cure_halt(scene, branch, sender_knows=not with_sender)
+
+
+def _lost_wal(scene: Scene) -> None:
+    """The primary recycles WAL that the sender never read."""
+    h = scene.historian
+    with scene.fault("stranded", *h.mirrors):
+        with scene.fault("lost_slot", h.sender):
+            h.sender.stop(PATIENCE)
+            plant.drop_slot(h.primary)
+            plant.recycle_wal(h.primary)
+            h.sender.start()
+        with scene.storm():
+            pass
+        _cure_halt(scene, h.primary.value(tables.WHERE_AT.format(scene.schema)), sender_knows=True)
 
 
 def _clone(scene: Scene) -> None:
@@ -193,6 +208,16 @@ def _running_backup(scene: Scene) -> None:
         mirror.start()
 
 
+def _frozen_postmaster(scene: Scene) -> None:
+    """Replay and the open sessions go on, but no new reader gets in."""
+    postmaster = scene.victim.process_titled("/postgres -D")
+    with scene.storm(), scene.fault("freeze_postmaster", scene.victim):
+        postmaster.suspend()
+        time.sleep(12)
+        with contextlib.suppress(psutil.NoSuchProcess):
+            postmaster.resume()
+
+
 def _old_site(scene: Scene) -> None:
     """A mirror and all its receivers return from snapshots while the fibre is cut."""
     nodes = [scene.victim, *scene.historian.receivers]
@@ -242,6 +267,7 @@ def _all() -> Iterator[tuple[str, Upheaval]]:
         for with_sender, suffix in ((False, ""), (True, "_with_sender")):
             act = functools.partial(_fork, with_sender=with_sender, imports=imports)
             yield name + suffix, Upheaval(act, "processes")
+    yield "lost_wal", Upheaval(_lost_wal, "processes")
     yield "clone", Upheaval(_clone, "others")
     yield "switchover", Upheaval(functools.partial(_switchover, synchronous=False), "processes")
     yield "synchronous_failover", Upheaval(functools.partial(_switchover, synchronous=True), "processes")
@@ -252,6 +278,7 @@ def _all() -> Iterator[tuple[str, Upheaval]]:
             act = functools.partial(_damage, kind=kind, killed=killed)
             yield kind + suffix, Upheaval(act, "siblings' disks")
     yield "pgdata_backup", Upheaval(_running_backup, "siblings' disks")
+    yield "frozen_postmaster", Upheaval(_frozen_postmaster, "others")
     yield "old_site", Upheaval(_old_site, "nothing")
     yield "restarts_in_silence", Upheaval(_restarts_in_silence, "nothing")
 

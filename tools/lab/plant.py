@@ -99,6 +99,18 @@ def reload(primary: Primary, **settings: Any) -> None:
     primary.sql("SELECT pg_reload_conf()")
 
 
+def recycle_wal(primary: Primary) -> None:
+    for _ in range(4):
+        primary.sql("SELECT pg_logical_emit_message(true, 'test', ''), pg_switch_wal()")
+        primary.sql("CHECKPOINT")
+
+
+def drop_slot(primary: Primary) -> None:
+    """For when the sender has stopped."""
+    wait_for(lambda: not primary.value("SELECT bool_or(active) FROM pg_replication_slots"), "a free slot")
+    primary.sql("SELECT pg_drop_replication_slot('pgdiode')")
+
+
 def walsender(primary: Primary) -> psutil.Process:
     """The primary's process that streams to the sender."""
     query = "SELECT coalesce(max(active_pid), 0) FROM pg_replication_slots WHERE slot_name = 'pgdiode'"

@@ -8,7 +8,16 @@ import psycopg
 
 from lab import compare, wait_for
 from lab.disk import Snapshot  # noqa: F401
-from lab.plant import PATIENCE, Spare, fail_over, reload, start, walsender  # noqa: F401
+from lab.plant import (  # noqa: F401
+    PATIENCE,
+    Spare,
+    drop_slot,
+    fail_over,
+    recycle_wal,
+    reload,
+    start,
+    walsender,
+)
 
 SMALL_SEGMENTS = ["--wal-segsize=1"]
 
@@ -94,18 +103,6 @@ def write_wal(primary, megabytes):
     noise = "SELECT string_agg(sha512(random()::text::bytea), '') FROM generate_series(1, 16384)"
     for _ in range(megabytes):
         primary.sql(f"SELECT pg_logical_emit_message(true, 'test', ({noise}))")
-
-
-def recycle_wal(primary):
-    for _ in range(4):
-        primary.sql("SELECT pg_logical_emit_message(true, 'test', ''), pg_switch_wal()")
-        primary.sql("CHECKPOINT")
-
-
-def drop_slot(primary):
-    """For when the sender has stopped."""
-    wait_for(lambda: not primary.value("SELECT bool_or(active) FROM pg_replication_slots"), "a free slot")
-    primary.sql("SELECT pg_drop_replication_slot('pgdiode')")
 
 
 def answer(database, query, **login):
