@@ -13,6 +13,7 @@ from history.events import History, Write, now
 from history.judge import COMMIT_LIMIT, LIVE_LIMIT, Judge
 from history.plan import Step
 from history.recorder import WRITERS, Recorder
+from history.service import PORT_LIMIT, SILENCE_LIMIT
 from lab import wait_for
 
 
@@ -222,6 +223,19 @@ def test_a_standby_that_returns_with_an_old_disk(standby, tmp_path):
     recorder.finish(patience=0)
     found = verdicts(tmp_path / "record")
     assert (found["never back"], found["prefix"]) == ({"back"}, set())
+
+
+def test_a_standby_that_falls_silent_behind_a_port_that_is_dead(start_lab, tmp_path):
+    h = start_lab(baseline=True, primary_settings={"pgdiode.state": "live"}).historian
+    node = h.standbys[0]
+    dead = psycopg.conninfo.make_conninfo(node.dsn, port=node.port - 1)  # The lab's, and unused.
+    with Recorder(h.primary.dsn, {"standby": node.dsn}, tmp_path / "record", strict=dead) as recorder:
+        wait_for_read(recorder, "standby")
+        faults.inflict(node, Step(0, "freeze", "mirror", node.name, SILENCE_LIMIT + 1, 0))
+        time.sleep(PORT_LIMIT + 3)
+        recorder.finish()
+    found = verdicts(tmp_path / "record")
+    assert (found["answers"], found["ports answer"]) == ({"no answer"}, {"dead port"})
 
 
 def test_a_standby_that_holds_up_the_primary(standby, tmp_path):

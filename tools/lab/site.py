@@ -73,7 +73,7 @@ class Site:
             # Unchecked, since a dying server may still be removing files.
             # A mirror checks every file that is touched while it is down, so its own are left alone.
             chown = ["chown", "-hf", f"{self._user.pw_uid}:{self._user.pw_gid}", "{}", "+"]
-            others = ["find", path, "!", "-uid", str(self._user.pw_uid)]
+            others: Command = ["find", path, "!", "-uid", str(self._user.pw_uid)]
             subprocess.run([*others, "-exec", *chown], stderr=subprocess.DEVNULL)
 
     def popen_arguments(self, **variables: str) -> dict[str, Any]:
