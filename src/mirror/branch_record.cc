@@ -26,8 +26,11 @@ Result<> BranchRecord::Save(const Branch& branch) {
 }
 
 Result<bool> BranchRecord::Owns() const {
-  const auto found = pgdata_ ? TRY(Origin::Load(disk_, *pgdata_)) : std::nullopt;
-  return found && (found == origin_ || std::ranges::count(doubtful_, *found) > 0);
+  if (!pgdata_) return false;
+  const std::vector<Origin> found = TRY(Origin::Load(disk_, *pgdata_));
+  return !found.empty() && std::all_of(found.begin(), found.end(), [&](const Origin& origin) {
+    return origin == origin_ || std::ranges::count(doubtful_, origin) > 0;
+  });
 }
 
 Result<> BranchRecord::Remove() {
@@ -36,9 +39,10 @@ Result<> BranchRecord::Remove() {
 }
 
 Result<bool> BranchRecord::Adopt(const Branch& branch, const Path& pgdata, const StandbyEnd& end) {
-  const auto origin = TRY(Origin::Load(disk_, pgdata));
-  if (!origin || !origin->Fits(branch, end)) return false;
-  if (origin != Origin::Of(branch)) {
+  const std::vector<Origin> found = TRY(Origin::Load(disk_, pgdata));
+  const auto fits = [&](const Origin& origin) { return origin.Fits(branch, end); };
+  if (found.empty() || !std::all_of(found.begin(), found.end(), fits)) return false;
+  if (found != std::vector(2, Origin::Of(branch))) {
     TRY(Save(branch));  // After a kill, its last leg may be in the page cache alone.
     TRY(Origin::Of(branch).Save(disk_, pgdata));
   }

@@ -26,6 +26,7 @@ class BranchWriter {
   // Call first.
   Result<> Recover();
   Result<bool> Adopt(const Path& pgdata, const StandbyEnd& end);
+  Result<bool> Owns() const { return record_.Owns(); }
   Result<> Offer(const std::vector<Frame>& frames);
 
   // Saves the tip, and forgets the oldest of too many legs if they end before `keep`.

@@ -61,6 +61,10 @@ Result<bool> Follower::Adopt(const Path& pgdata, const StandbyEnd& end) {
   return writer_.With([&](BranchWriter& writer) { return writer.Adopt(pgdata, end); });
 }
 
+Result<bool> Follower::Owns() {
+  return writer_.With([](const BranchWriter& writer) { return writer.Owns(); });
+}
+
 std::optional<FetchRequest> Follower::Next(const Catalog& catalog, const LiveRuns& runs) {
   return holdings_.With([&](Holdings& held) {
     held.keeps_to_run = !RunToReach(held, runs);

@@ -23,6 +23,8 @@ class Follower final : public FrameSink, public WalFeed {
   // Call before the first Next(). False if the standby's files may be of another history. Otherwise their
   // Origin is kept up to date from now on.
   Result<bool> Adopt(const Path& pgdata, const StandbyEnd& end);
+  // Whether those files are still in their place.
+  Result<bool> Owns();
 
   std::optional<FetchRequest> Next(const Catalog& catalog, const LiveRuns& runs) override;
   Result<> Offer(const std::vector<Frame>& frames) override;

@@ -87,9 +87,9 @@ TEST_F(FollowerTest, WhatTheStandbyHoldsBeyondTheTipComesOnlyFromTheRunOnRecord)
 TEST_F(FollowerTest, AStandbyIsAdoptedOnlyIfTheBranchHasItsRunAsFarAsItsFilesReach) {
   ASSERT_TRUE(Adopts(0));
   Offer(Cut(1, 0, 1000));
-  const Origin first = *Origin::Load(disk, "").value();
+  const Origin first = Origin::Load(disk, "")->at(0);
   ASSERT_EQ(Offer(Cut(2, 0, 3000)), 3000);
-  EXPECT_EQ(Origin::Load(disk, "").value(), (Origin{first.copy, 2}));
+  EXPECT_EQ(Origin::Load(disk, "")->at(0), (Origin{first.copy, 2}));
 
   const auto adopts = [&](const Origin& origin, Lsn held) {
     CHECK(origin.Save(disk, ""));
@@ -101,7 +101,7 @@ TEST_F(FollowerTest, AStandbyIsAdoptedOnlyIfTheBranchHasItsRunAsFarAsItsFilesRea
   EXPECT_FALSE(adopts({first.copy, 3}, 500));
   EXPECT_FALSE(adopts(first, 1001));
   EXPECT_TRUE(adopts(first, 1000));
-  EXPECT_EQ(Origin::Load(disk, "").value(), (Origin{first.copy, 2}));
+  EXPECT_EQ(Origin::Load(disk, "")->at(0), (Origin{first.copy, 2}));
 }
 
 TEST_F(FollowerTest, APowerCutAtAChangeOfRunsNeverCostsTheDatabase) {
@@ -219,6 +219,32 @@ TEST_F(FollowerTest, FramesWithNoAnchorAreJoinedAfterARestartIfTheSegmentBeforeH
   Reopen();
   EXPECT_EQ(Offer(CutLog(original, {.run = 2}, Interval(kFirstLsn + held, kFirstLsn + end), 30'000, false)),
             end);
+}
+
+TEST_F(FollowerTest, AStandbyWhoseOriginIsMissingOrDamagedIsNotAdopted) {
+  for (const char* name : {"pgdiode.origin", "pgdiode.history"}) {
+    Begin(NewBranch(1));
+    const std::string own = disk.ReadFile(name).value();
+    ASSERT_TRUE(disk.FlipBit(name, 12));
+    EXPECT_FALSE(Adopts(0));
+    ASSERT_TRUE(disk.Remove(name));
+    EXPECT_FALSE(Adopts(0));
+    ASSERT_TRUE((Origin{7, 8}.Save(disk, "")));
+    ASSERT_TRUE(disk.ReplaceFile(name, own));
+    EXPECT_FALSE(Adopts(0));
+  }
+}
+
+TEST_F(FollowerTest, FilesThatArePutInTheStandbysPlaceAreNeverGivenItsOrigin) {
+  ASSERT_TRUE(Adopts(0));
+  Offer(Cut(1, 0, 1000));
+  EXPECT_TRUE(follower->Owns().value());
+  const Origin other{7, 8};
+  ASSERT_TRUE(other.Save(disk, ""));
+  EXPECT_FALSE(follower->Owns().value());
+  ASSERT_EQ(Offer(Cut(2, 0, 3000)), 3000);
+  EXPECT_FALSE(follower->Owns().value());
+  EXPECT_THAT(Origin::Load(disk, "").value(), ElementsAre(other, other));
 }
 
 TEST_F(FollowerTest, AForgedFrameIsAnErrorAndBlamesNoRun) {

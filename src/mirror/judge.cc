@@ -64,6 +64,13 @@ void Judge::TrackHalt(const Situation& situation, bool stale) {
   if (stale) return;
 
   const Beacon& beacon = heard->beacon;
+  // While our own run streams, another that only seems more timely may be a recording.
+  const auto& others = situation.outlook.others;
+  if (std::any_of(others.begin(), others.end(), [&](const HeardBeacon& other) {
+        return other.beacon.run == situation.log.run && other.beacon.plant;
+      })) {
+    return;
+  }
   sender_runs_.Note(beacon);
   // Whether the beacon was made after the last frame. That frame may bear the time of a clock that was wrong.
   const Instant made = heard->at - heard->delay;

@@ -32,6 +32,7 @@ class JudgeTest : public ::testing::Test {
     for (size_t i = answering; i < 2; ++i) sources.NoteFailure(i, {"refused"});
     outlook = sources.outlook(now);
     outlook.plants = Plants::kOne;  // One beacon stands for several here. two_plants_test.cc counts them.
+    outlook.others.clear();
     return judge.Assess({outlook, log, standby, now});
   }
   std::string Verdict() {

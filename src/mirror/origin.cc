@@ -6,14 +6,21 @@ namespace pgdiode {
 namespace {
 
 constexpr const char* kOriginName = "pgdiode.origin";
+constexpr const char* kTwinName = "pgdiode.history";
 
 }  // namespace
 
-Result<std::optional<Origin>> Origin::Load(Disk& disk, const Path& pgdata) {
-  const auto saved = TRY(LoadState(disk, pgdata / kOriginName));
-  if (!saved) return std::nullopt;
-  ByteReader in(*saved);
-  return Origin{in.U64(), in.U64()};
+Result<std::vector<Origin>> Origin::Load(Disk& disk, const Path& pgdata) {
+  std::vector<Origin> origins;
+  for (const char* name : {kOriginName, kTwinName}) {
+    const auto saved = TRY(LoadState(disk, pgdata / name));
+    if (!saved) return std::vector<Origin>();
+    ByteReader in(*saved);
+    origins.push_back({in.U64(), in.U64()});
+    const bool has_twin = in.U8() != 0;
+    if (!has_twin) break;
+  }
+  return origins;
 }
 
 Result<> Origin::Save(Disk& disk, const Path& pgdata) const {
@@ -21,6 +28,8 @@ Result<> Origin::Save(Disk& disk, const Path& pgdata) const {
   ByteWriter out(bytes);
   out.U64(copy);
   out.U64(run);
+  out.U8(1);
+  TRY(SaveState(disk, pgdata / kTwinName, bytes));
   return SaveState(disk, pgdata / kOriginName, bytes);
 }
 

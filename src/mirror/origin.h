@@ -11,14 +11,16 @@ namespace pgdiode {
 using StandbyEnd = std::function<Lsn(Lsn from)>;
 
 // Which history a standby's files belong to. It is kept among them, because PostgreSQL would not notice if
-// they were swapped for those of the other side of a fork.
+// they were swapped for those of the other side of a fork. And it is kept twice: a backup that has lost it
+// would otherwise inherit the one that it is copied over.
 struct Origin {
   RunId copy = 0;  // The plant's base copy that they grew from.
   RunId run = 0;   // All that they hold is of this run's history.
 
   static Origin Of(const Branch& branch) { return {branch.copy, branch.legs.back().run}; }
-  // Nothing if the file is missing or damaged. The standby's files may then be of any history.
-  static Result<std::optional<Origin>> Load(Disk& disk, const Path& pgdata);
+  // What each of its files says. Nothing if one is missing or damaged: the standby may then be of any
+  // history.
+  static Result<std::vector<Origin>> Load(Disk& disk, const Path& pgdata);
   Result<> Save(Disk& disk, const Path& pgdata) const;
 
   // Whether the branch is known to continue those files.

@@ -41,7 +41,20 @@ Result<std::unique_ptr<Replica>> Replica::Start(const MirrorContext& context, co
   return replica;
 }
 
+// Other files may have been put in the standby's place while the mirror ran.
+Result<> Replica::CheckOrigin() {
+  const uint64_t start = standby_->Status().starts;
+  if (start <= vouched_start_) return {};
+  if (TRY(follower_->Owns())) {
+    vouched_start_ = start;
+  } else {
+    disowned_ = true;
+  }
+  return {};
+}
+
 void Replica::Maintain() {
+  context_.troubles.Note("origin", CheckOrigin());
   const StandbyStatus standby = standby_->Status();
   const Lsn needed = std::min(
       {context_.machine.RestartPoint(PgdataOf(directory_)), standby.flushed, standby.wal_needed_from});
@@ -52,6 +65,7 @@ void Replica::Maintain() {
 Replica::Report Replica::Tick(const Outlook& outlook, Instant now, bool replaceable) {
   // In this order, so that the tip covers all that an earlier start of the standby was given.
   Report report{.standby = standby_->Status()};
+  if (disowned_) report.standby.damage = Error{"its pgdata no longer names this mirror's history"};
   report.log = follower_->view();
   const Situation situation{outlook, report.log, report.standby, now};
   report.health = judge_.Assess(situation);
@@ -79,6 +93,7 @@ Replica::Report Replica::Tick(const Outlook& outlook, Instant now, bool replacea
 std::string Replica::Admit(const Situation& situation, const Health& health, bool replaceable) {
   const StandbyStatus& standby = situation.standby;
   if (standby.damage) return "its files are damaged, so another database is being built";
+  if (standby.starts > vouched_start_) return "it is checking which history its files are of";
   if (!cleared_) {
     if (auto obstacle = opening_->Obstacle(situation)) return *obstacle;
     if (replaceable && health.DeadEnd())

@@ -58,6 +58,7 @@ class Replica {
   Replica(const MirrorContext& context, Path directory, std::unique_ptr<Follower> follower, Records& records,
           const std::optional<Opening>& opening);
 
+  Result<> CheckOrigin();
   std::string Admit(const Situation& situation, const Health& health, bool replaceable);
 
   const MirrorContext context_;
@@ -70,6 +71,10 @@ class Replica {
   bool overruled_ = false;  // Until the standby has been told.
   std::atomic<bool> admitting_ = false;
   uint64_t admitted_start_ = 0;
+  // The last start of the standby after which its files still named this history. Start() vouches for the
+  // first.
+  std::atomic<uint64_t> vouched_start_ = 1;
+  std::atomic<bool> disowned_ = false;
   std::string inventory_;
   std::stop_source recalled_;
   std::shared_mutex lent_;

@@ -128,6 +128,17 @@ TEST_F(TwoPlantsTest, ARestartIsOnePlantWithinASecondThoughALateBeaconComes) {
   EXPECT_EQ(health.state, State::kLive);
 }
 
+TEST_F(TwoPlantsTest, ARecordingOfAnEarlierRunHaltsNothingThoughOnlyItsClockSeemsRight) {
+  Has(3, 0, 500);
+  errors[1] = -8s;
+  RestartCorporateSide();
+  Pass(3s, {1});
+  Pass(200ms, {3});
+  Pass(3s, {1});
+  Pass(5s, {1, 3});
+  EXPECT_EQ(Tip(), At(1, 1000));
+}
+
 TEST_F(TwoPlantsTest, FramesThatOvertakeAClonesFirstBeaconFillNoHole) {
   Has(2, 0, kEnd);
   Pass(600ms, {});

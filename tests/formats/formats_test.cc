@@ -204,8 +204,11 @@ TEST_P(Formats, MirrorsBranchSpoolAndNotes) {
   EXPECT_EQ(std::tie(branch.tip.point.timeline, branch.tip.point.lsn, branch.tip.record_end),
             std::tie(timeline, to, to));
   EXPECT_EQ(branch.LegAt(from)->first, log_run);
-  EXPECT_EQ(Origin::Load(RealDisk(), DatabaseDirectory(mirror.data_dir, 1) / "pgdata").value(),
-            (Origin{copy_run, log_run}));
+  const Path pgdata = DatabaseDirectory(mirror.data_dir, 1) / "pgdata";
+  EXPECT_EQ(Origin::Load(RealDisk(), pgdata)->at(0), (Origin{copy_run, log_run}));
+  EXPECT_TRUE(follower->Adopt(pgdata, [&](Lsn) { return to; }).value());
+  // The next sender's frames can be joined to it.
+  EXPECT_TRUE(branch.tip.point.anchor.known());
   EXPECT_EQ(follower->History(timeline), expected["history"]);
   EXPECT_EQ(ParseInventory(branch.inventory).value(),
             (Inventory{.version = 150004, .superuser = "postgres", .extensions = {{"plpgsql", "1.0"}}}));

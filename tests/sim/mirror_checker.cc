@@ -130,7 +130,7 @@ void MirrorChecker::CheckHalt(const MirrorHost::Serving& replica, bool began) {
   if (cause == "replay") {
     justified = replica.standby.stuck.has_value();
   } else if (cause == kDamageCause) {
-    justified = replica.model.database().damaged;
+    justified = replica.model.database().damaged || mirror_.disk_misreads;  // Its origin can rot.
   } else {
     if (began) {
       const auto held = Held(replica);

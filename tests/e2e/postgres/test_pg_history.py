@@ -1,8 +1,10 @@
 """WAL that is the same on both sides of a fork, and a pgdata that cannot say which side it is from."""
 
 import shutil
+import signal
 import subprocess
 
+import psutil
 import pytest
 from plant_tools import (
     PATIENCE,
@@ -94,8 +96,8 @@ def test_a_crash_of_every_node_in_an_import_is_no_gap(lab, disk):
     assert not (mirror.data_dir / "db-2").exists()
 
 
-@pytest.mark.parametrize("origin", ["missing", "damaged"])
-def test_an_old_pgdata_without_its_origin_is_built_again(lab, tmp_path, origin):
+def reseed_after_a_fork(lab, keep_in):
+    """The mirror ends up showing 222. Returns its pgdata, and the one that it had when it showed 111."""
     h = lab.historian
     mirror = h.mirrors[0]
     snapshot = Snapshot(h.primary)
@@ -111,7 +113,7 @@ def test_an_old_pgdata_without_its_origin_is_built_again(lab, tmp_path, origin):
     h.sync(PATIENCE)
     for node in (mirror, h.sender, h.primary):
         node.stop()
-    subprocess.run(["cp", "-a", mirror.data_dir / "db-1/pgdata", tmp_path], check=True)
+    subprocess.run(["cp", "-a", mirror.data_dir / "db-1/pgdata", keep_in], check=True)
     snapshot.restore()
     mirror.start()
     live_to_see(222)
@@ -119,15 +121,38 @@ def test_an_old_pgdata_without_its_origin_is_built_again(lab, tmp_path, origin):
     mirror.run("reseed")
     wait_for_answer(mirror, VALUE, 222)
     wait_for(lambda: not (mirror.data_dir / "db-1").exists(), "the old database to go", PATIENCE)
-    mirror.stop()
+    return mirror.data_dir / "db-2/pgdata", keep_in / "pgdata"
 
-    pgdata = mirror.data_dir / "db-2/pgdata"
-    shutil.rmtree(pgdata)
-    subprocess.run(["cp", "-a", tmp_path / "pgdata", pgdata], check=True)
-    if origin == "missing":
-        (pgdata / "pgdiode.origin").unlink()
-    else:
-        (pgdata / "pgdiode.origin").write_bytes(bytes(32))
-    mirror.start()
+
+def assert_built_again(historian):
+    mirror = historian.mirrors[0]
     assert wait_for(lambda: answer(mirror, VALUE), "the mirror to open", PATIENCE) == 222
-    assert_mirrored(h)
+    assert_mirrored(historian)
+
+
+@pytest.mark.parametrize("origin", ["missing", "damaged", "of_the_new_one"])
+def test_an_old_pgdata_without_its_origin_is_built_again(lab, tmp_path, origin):
+    mirror = lab.historian.mirrors[0]
+    pgdata, old = reseed_after_a_fork(lab, tmp_path)
+    mirror.stop()
+    file = old / "pgdiode.origin"
+    if origin == "missing":
+        file.unlink()
+    else:
+        file.write_bytes(bytes(32) if origin == "damaged" else (pgdata / file.name).read_bytes())
+    shutil.rmtree(pgdata)
+    subprocess.run(["cp", "-a", old, pgdata], check=True)
+    mirror.start()
+    assert_built_again(lab.historian)
+
+
+def test_an_old_pgdata_that_is_put_back_under_a_running_mirror_is_built_again(lab, tmp_path):
+    mirror = lab.historian.mirrors[0]
+    pgdata, old = reseed_after_a_fork(lab, tmp_path)
+    postmaster = psutil.Process(int((pgdata / "postmaster.pid").read_text().split()[0]))
+    subprocess.run(["cp", "-a", old, pgdata.with_name("old")], check=True)
+    pgdata.rename(pgdata.with_name("new"))
+    pgdata.with_name("old").rename(pgdata)
+    postmaster.send_signal(signal.SIGQUIT)
+    wait_for(lambda: not postmaster.is_running(), "the standby to end", PATIENCE)
+    assert_built_again(lab.historian)
