@@ -30,10 +30,10 @@ last shipped, so a run's name stands for one history. That made three other thin
 
 - **"The previous WAL segment is always there."** A standby made shortly before it is promoted never had it. The sender
   now takes that segment's hash from its ledger if the part that it can compare holds a commit, which carries the time,
-  or if the timeline has advanced.
+  or if the timeline has advanced. The second was [no proof](proof-of-one-history.md), and has gone.
 - **"A fork always shows as an overlap."** After a failover to a standby that was behind, the new slot begins beyond the
   mirror's tip. The end-to-end test saw the mirror call that a gap, and offer an export that could not work. Beacons now
-  carry the time of the last fork that the sender found.
+  carry the time of the last fork that the sender found. That has since become [the WAL that was left](proof-of-one-history.md#fork-or-gap).
 - **"The sender can say what it holds by position."** About 3% of simulator seeds ended with a mirror `repairing` for
   ever, waiting for positions that the sender held only in a run that the mirror had refused. Beacons now say where the
   live run begins, and the mirror discounts what a refused run explains. That halted some mirrors whose own run was

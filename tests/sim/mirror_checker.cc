@@ -130,7 +130,10 @@ void MirrorChecker::CheckHalt(const MirrorHost::Serving& replica, bool began) {
   if (cause == "replay") {
     justified = replica.standby.stuck.has_value();
   } else if (cause == kDamageCause) {
-    justified = replica.model.database().damaged || mirror_.disk_misreads;  // Its origin can rot.
+    // With its origin, the database is lost as surely as with its disk.
+    const bool origin_rotten = mirror_.disk_misreads && !replica.model.database().damaged;
+    mirror_.disk_losses += began && origin_rotten;
+    justified = replica.model.database().damaged || origin_rotten;
   } else {
     if (began) {
       const auto held = Held(replica);
