@@ -222,6 +222,10 @@ void Receiver::MakeRoom(uint64_t bytes) {
 
 void Receiver::Trim(uint64_t limit, Retention::Reason reason, Instant now) {
   const auto heard = beacon();
+  std::unique_lock lock(mutex_);
+  std::vector<Shown> mirrors = testimonies_.Statements();
+  lock.unlock();
+  retention_.NoteMirrors(std::move(mirrors));
   troubles_.Note("eviction",
                  retention_.Trim(limit, heard ? std::optional(heard->beacon) : std::nullopt, now, reason));
 }
@@ -286,6 +290,7 @@ Catalog Receiver::Describe(const DescribeRequest& request, Instant now) {
 }
 
 Result<std::vector<Frame>> Receiver::Fetch(const FetchRequest& request, Spool::Cursor& cursor) {
+  retention_.NoteFetch(request.run, request.from, maintained_at_);
   std::vector<Frame> frames = TRY(spool_->ReadBatch(request.run, request.from, request.until, cursor));
   if (!request.statement) return frames;
   std::unique_lock lock(mutex_);

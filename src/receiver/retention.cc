@@ -16,11 +16,17 @@ enum class Worth {
   kCrowdingNextCopy,  // It is too large to keep whole. Mirrors can still take it as it passes.
   kLog,
   kNextCopy,
+  kNeededLog,
   kProtected,
 };
 
 bool Precedes(const RunSummary& log, uint64_t stop, const RunSummary& copy) {
   return log.facts.system_id != copy.facts.system_id || stop <= copy.facts.log_start;
+}
+
+bool IsAbandoned(const RunSummary& log, const Beacon& beacon) {
+  return log.run != beacon.run && (log.facts.time < beacon.forked_at ||
+                                   (beacon.plant && log.facts.system_id != beacon.plant->system_id));
 }
 
 }  // namespace
@@ -55,7 +61,79 @@ bool Retention::EvictedSince(const SegmentId& id, Instant since) const {
 void Retention::Protect(RunId run, Instant now) {
   const std::lock_guard lock(mutex_);
   protected_until_[run] = now + kProtection;
-  floors_.erase(run);
+  ForgetFloor(run);
+}
+
+void Retention::NoteMirrors(std::vector<Shown> mirrors) {
+  const std::lock_guard lock(mutex_);
+  needs_.NoteMirrors(std::move(mirrors));
+}
+
+void Retention::NoteFetch(RunId run, uint64_t from, Instant now) {
+  const std::lock_guard lock(mutex_);
+  needs_.NoteFetch(run, from, now);
+}
+
+// This and the next two need the lock.
+template <typename Predicate>
+void Retention::ForgetEvictions(Predicate which) {
+  std::erase_if(evictions_, which);
+  evicted_bytes_ = 0;
+  for (const Eviction& eviction : evictions_) evicted_bytes_ += eviction.bytes;
+}
+
+void Retention::ForgetFloor(RunId run) {
+  if (floors_.erase(run) > 0) ForgetEvictions([&](const Eviction& eviction) { return eviction.run == run; });
+}
+
+// Lowers the floors that lie above `from`, unless what was evicted from there on takes more than `room`.
+bool Retention::MakeCollectable(Lsn from, uint64_t room, const Beacon& beacon) {
+  std::map<RunId, Floor> lowered;
+  for (const auto& [run, floor] : floors_) {
+    const bool ours = floor.time != WallTime() && (run == beacon.run || floor.time >= beacon.forked_at);
+    if (ours && floor.position > from) lowered[run] = floor;
+  }
+  if (lowered.empty()) return true;
+  const auto undone = [&](const Eviction& eviction) {
+    return eviction.stop > from && lowered.contains(eviction.run);
+  };
+  uint64_t bytes = 0;
+  for (auto eviction = evictions_.rbegin(); eviction != evictions_.rend(); ++eviction) {
+    if (!undone(*eviction)) continue;
+    if ((bytes += eviction->bytes) > room) return false;
+    lowered[eviction->run] = eviction->before;
+  }
+  if (std::ranges::any_of(lowered, [&](const auto& floor) { return floor.second.position > from; }))
+    return false;
+  ForgetEvictions(undone);
+  for (const auto& [run, floor] : lowered) floors_[run] = floor;
+  std::erase_if(floors_, [](const auto& floor) { return floor.second.position == 0; });
+  return true;
+}
+
+// The lowest position that is needed, and is held or can be had again. For a mirror beyond that hope, the
+// cure is a copy, so it must not crowd copies out.
+Lsn Retention::NeededFrom(uint64_t limit, const Beacon& beacon, Instant now) {
+  std::map<RunId, WallTime> log_times;
+  Intervals held;
+  uint64_t room = limit / 8 * 7;  // Or what comes back would soon go again.
+  for (const RunSummary& run : spool_.Runs()) {
+    if (run.facts.is_copy || run.held.empty()) continue;
+    log_times[run.run] = run.facts.time;
+    if (IsAbandoned(run, beacon)) continue;
+    held += run.held;
+    room -= std::min(room, spool_.RunBytes(run.run));
+  }
+  const std::lock_guard lock(mutex_);
+  for (const auto& [run, floor] : floors_) {
+    if (floor.time != WallTime()) log_times.try_emplace(run, floor.time);
+  }
+  for (const Lsn position : needs_.Positions(log_times, held, beacon, now)) {
+    if (Holds(held, position)) return position;
+    if (beacon.plant && Holds(beacon.plant->held, position) && MakeCollectable(position, room, beacon))
+      return position;
+  }
+  return UINT64_MAX;
 }
 
 // Whether WAL that the copy needs has been evicted. Needs the lock.
@@ -80,7 +158,7 @@ bool Retention::LostLastCopy() const {
 }
 
 std::optional<RunSummary> Retention::NextToEvict(uint64_t limit, const std::optional<Beacon>& beacon,
-                                                 Instant now) const {
+                                                 Lsn needed_from, Instant now) const {
   const std::vector<RunSummary> runs = spool_.Runs();
   const std::lock_guard lock(mutex_);
   const auto age_order = [&](const RunSummary& run) {
@@ -107,6 +185,10 @@ std::optional<RunSummary> Retention::NextToEvict(uint64_t limit, const std::opti
     if (&run == next)
       return spool_.RunBytes(run.run) > limit / 2 ? Worth::kCrowdingNextCopy : Worth::kNextCopy;
     if (run.facts.is_copy) return Worth::kUselessCopy;
+    // A segment with no whole frame yet is a hole that is being filled.
+    if (needed_from != UINT64_MAX && (stop >= needed_from || (stop == 0 && age_order(run).first)) &&
+        !IsAbandoned(run, *beacon))
+      return Worth::kNeededLog;
     if (age_order(run).first && stop == 0) return Worth::kLog;
     if (best &&
         (Precedes(run, stop, *best) || (!age_order(run).first && run.facts.time < best->facts.time))) {
@@ -131,26 +213,41 @@ std::optional<RunSummary> Retention::NextToEvict(uint64_t limit, const std::opti
 // Frames overtake beacons, so a new run may have been evicted as an old one. Repair will bring that back.
 void Retention::NoteCurrent(const Beacon& beacon) {
   const std::lock_guard lock(mutex_);
-  if (!beacon_ || beacon_->run != beacon.run) floors_.erase(beacon.run);
-  if (!beacon_ || beacon_->copy.run != beacon.copy.run) floors_.erase(beacon.copy.run);
+  if (!beacon_ || beacon_->run != beacon.run) ForgetFloor(beacon.run);
+  if (!beacon_ || beacon_->copy.run != beacon.copy.run) ForgetFloor(beacon.copy.run);
   beacon_ = beacon;
+}
+
+Result<> Retention::Evict(const RunSummary& run, const SegmentId& id, uint64_t limit, Instant now) {
+  const SegmentIndex index = spool_.Index(id);
+  const Floor before = FloorOf(run.run);
+  if (index.stop() <= before.position) return spool_.Drop(id);
+  std::unique_lock lock(mutex_);
+  floors_[run.run] = {id.number + 1, index.stop(), run.facts.is_copy ? WallTime() : run.facts.time,
+                      index.stretches.back().end, now};
+  lock.unlock();
+  const uint64_t run_bytes = spool_.RunBytes(run.run);
+  TRY(spool_.Drop(id));
+  const uint64_t bytes = run_bytes - std::min(run_bytes, spool_.RunBytes(run.run));
+  if (run.facts.is_copy) return {};
+  lock.lock();
+  evictions_.push_back({run.run, before, index.stop(), bytes});
+  for (evicted_bytes_ += bytes; evicted_bytes_ > limit; evictions_.pop_front())
+    evicted_bytes_ -= evictions_.front().bytes;
+  return {};
 }
 
 Result<> Retention::Trim(uint64_t limit, const std::optional<Beacon>& beacon, Instant now, Reason reason) {
   const std::lock_guard one_at_a_time(trim_mutex_);
   if (beacon) NoteCurrent(*beacon);
+  // With nothing evicted and nothing to evict, the answer would go unused.
+  const bool idle = spool_.bytes() <= limit && FloorPositions().empty();
+  const Lsn needed_from = beacon && !idle ? NeededFrom(limit, *beacon, now) : UINT64_MAX;
   while (spool_.bytes() > limit) {
-    const auto run = NextToEvict(limit, beacon, now);
+    const auto run = NextToEvict(limit, beacon, needed_from, now);
     const auto victim = run ? spool_.Oldest(run->run) : std::nullopt;
     if (!victim) break;
-    if (const SegmentIndex index = spool_.Index(*victim); index.stop() > 0 && reason == Reason::kQuota) {
-      const std::lock_guard lock(mutex_);
-      Floor& floor = floors_[run->run];
-      if (index.stop() > floor.position)
-        floor = {victim->number + 1, index.stop(), run->facts.is_copy ? WallTime() : run->facts.time,
-                 index.stretches.back().end, now};
-    }
-    TRY(spool_.Drop(*victim));
+    TRY(reason == Reason::kQuota ? Evict(*run, *victim, limit, now) : spool_.Drop(*victim));
   }
   return {};
 }

@@ -1,21 +1,23 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "base/thread.h"
+#include "receiver/log_needs.h"
 #include "spool/spool.h"
 #include "wire/beacon.h"
 
 namespace pgdiode {
 
 // Holds a receiver's quota. It keeps the newest complete base copy and all later WAL for as long as they fit,
-// and after that the newest WAL, which running mirrors need. Thread-safe.
+// and after that the newest WAL. No copy displaces WAL that is still to be read. Thread-safe.
 class Retention {
  public:
   explicit Retention(Spool& spool) : spool_(spool) {}
 
   // Never evicts the segment that the plant is writing. What goes for the quota's sake is not collected
-  // again, unless no beacon had named its run yet.
+  // again, unless no beacon had named its run yet, or it is WAL that turns out to be needed and to fit.
   enum class Reason { kQuota, kDiskFull };
   Result<> Trim(uint64_t limit, const std::optional<Beacon>& beacon, Instant now,
                 Reason reason = Reason::kQuota);
@@ -35,6 +37,10 @@ class Retention {
   // By run, and under 0 the highest for any WAL.
   std::map<RunId, uint64_t> FloorPositions() const;
 
+  // As in LogNeeds.
+  void NoteMirrors(std::vector<Shown> mirrors);
+  void NoteFetch(RunId run, uint64_t from, Instant now);
+
   // Evicts the run last for a while, so that mirrors get to see old WAL that an operator brought.
   void Protect(RunId run, Instant now);
 
@@ -44,15 +50,32 @@ class Retention {
   bool LostLastCopy() const;
 
  private:
+  // A segment of WAL that raised its run's floor.
+  struct Eviction {
+    RunId run = 0;
+    Floor before;
+    Lsn stop = 0;
+    uint64_t bytes = 0;
+  };
+
   void NoteCurrent(const Beacon& beacon);
+  void ForgetFloor(RunId run);
+  Result<> Evict(const RunSummary& run, const SegmentId& id, uint64_t limit, Instant now);
+  template <typename Predicate>
+  void ForgetEvictions(Predicate which);
+  Lsn NeededFrom(uint64_t limit, const Beacon& beacon, Instant now);
+  bool MakeCollectable(Lsn from, uint64_t room, const Beacon& beacon);
   bool Stranded(const RunSummary& copy) const;
-  std::optional<RunSummary> NextToEvict(uint64_t limit, const std::optional<Beacon>& beacon,
+  std::optional<RunSummary> NextToEvict(uint64_t limit, const std::optional<Beacon>& beacon, Lsn needed_from,
                                         Instant now) const;
 
   Spool& spool_;
   std::mutex trim_mutex_;
   mutable std::mutex mutex_;
   std::map<RunId, Floor> floors_;
+  std::deque<Eviction> evictions_;  // The latest, as far as the quota could hold them again.
+  uint64_t evicted_bytes_ = 0;      // Of those.
+  LogNeeds needs_;
   std::map<RunId, Instant> protected_until_;
   std::optional<Beacon> beacon_;  // The last that Trim() was given.
 };

@@ -89,6 +89,51 @@ TEST_F(RetentionTest, ACopyThatWasEvictedBeforeABeaconNamedItIsCollectedAgain) {
   EXPECT_TRUE(retention.Refuses({{kOldCopy, 0}, 0, 1}));
 }
 
+TEST_F(RetentionTest, NoCopyDisplacesWalThatAMirrorLacks) {
+  retention.NoteMirrors({{kNoon, kSystem, starts[1] + 1, kLog}, {kNoon, kSystem, starts[5], kLog}});
+  AddCopy(kOldCopy, 3);
+  AddCopy(kNewCopy, 4, false);
+  EXPECT_THAT(Evict(5), ElementsAre(kLog, kOldCopy, kOldCopy, kNewCopy, kLog));
+}
+
+TEST_F(RetentionTest, NorWalThatBordersAHoleWhichTheSenderCanRepair) {
+  beacon.plant->held = Intervals(Interval(0, UINT64_MAX));
+  ASSERT_TRUE(spool->Drop({kLog, 2}));
+  AddCopy(kNewCopy, 4);
+  EXPECT_THAT(Evict(3), ElementsAre(kLog, kNewCopy, kNewCopy));
+}
+
+TEST_F(RetentionTest, AMirrorThatOnlyACopyCanCureCrowdsNoCopyOut) {
+  beacon.plant->held = Intervals(Interval(starts[0], UINT64_MAX));
+  retention.NoteMirrors({{kNoon, kSystem, starts[0] - 1, kLog}, {kNoon, kSystem + 1, starts[0], kLog}});
+  AddCopy(kNewCopy, 2);
+  EXPECT_THAT(Evict(1), ElementsAre(kLog));
+
+  constexpr RunId kAbandoned = 9;
+  ASSERT_TRUE(spool->Put(TestRun{.run = kAbandoned, .position = starts[1], .time = kNoon - 2h}.Next(1)));
+  beacon.forked_at = kNoon - 1h;
+  retention.NoteMirrors({{kNoon, kSystem, starts[1], kAbandoned}});
+  EXPECT_THAT(Evict(2), ElementsAre(kAbandoned, kLog));
+}
+
+TEST_F(RetentionTest, EvictedWalIsCollectedAgainIfItIsAskedForAndCanBeHadAndFits) {
+  const uint64_t all_wal = spool->bytes();
+  AddCopy(kNewCopy, 3);
+  ASSERT_THAT(Evict(3), ElementsAre(kLog, kLog, kLog));
+  const auto floor_after_asking = [&](uint64_t limit, Lsn repairable_from) {
+    beacon.plant->held = Intervals(Interval(repairable_from, UINT64_MAX));
+    retention.NoteFetch(kLog, starts[1], kStart);
+    CHECK(retention.Trim(limit, beacon, kStart));
+    return retention.FloorOf(kLog).position;
+  };
+  EXPECT_EQ(floor_after_asking(2 * all_wal, starts[2]), starts[3]);
+  EXPECT_EQ(floor_after_asking(spool->bytes(), starts[0]), starts[3]);
+  EXPECT_EQ(floor_after_asking(2 * all_wal, starts[0]), starts[1]);
+  EXPECT_FALSE(retention.Refuses({{kLog, 1}, 0, 1}));
+  EXPECT_TRUE(retention.Refuses({{kLog, 0}, 0, 1}));
+  EXPECT_THAT(Evict(1), ElementsAre(kNewCopy));
+}
+
 TEST_F(RetentionTest, ImportedWalGoesLastForAWhile) {
   ASSERT_TRUE(spool->Put(TestRun{.run = kMedia}.Next(1)));
   retention.Protect(kMedia, kStart);

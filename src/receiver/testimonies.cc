@@ -24,6 +24,13 @@ std::optional<Testimony> Testimonies::About(const std::string& mirror) const {
   return found == by_mirror_.end() ? std::nullopt : std::optional(found->second);
 }
 
+std::vector<Shown> Testimonies::Statements() const {
+  std::vector<Shown> statements;
+  statements.reserve(by_mirror_.size());
+  for (const auto& [mirror, testimony] : by_mirror_) statements.push_back(testimony.shown);
+  return statements;
+}
+
 void Testimonies::Save(ByteWriter& out) const {
   for (const auto& [mirror, testimony] : by_mirror_) {
     out.Text(mirror);

@@ -16,6 +16,9 @@ class Testimonies {
   bool Note(const Statement& statement, const std::vector<Frame>& frames);
   std::optional<Testimony> About(const std::string& mirror) const;
 
+  // The last statement of each.
+  std::vector<Shown> Statements() const;
+
   void Save(ByteWriter& out) const;
   // Takes the rest of `in`. None of it is first-hand.
   void Restore(ByteReader& in);

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "channel/messages.h"
+
+namespace pgdiode {
+
+// Where a receiver's WAL is still to be read. It does no I/O.
+class LogNeeds {
+ public:
+  // The last statement of every mirror that it knows, however long ago that was.
+  void NoteMirrors(std::vector<Shown> mirrors) { mirrors_ = std::move(mirrors); }
+  // A mirror that is closed makes no statement, so whoever is asking counts too, for a few seconds.
+  void NoteFetch(RunId run, uint64_t from, Instant now);
+
+  // Those positions, and where the first hole begins that the sender can repair, in order. It leaves out what
+  // is of a history that the plant has left. `log_times` has the time of every run of WAL that is or was
+  // held.
+  std::vector<Lsn> Positions(const std::map<RunId, WallTime>& log_times, const Intervals& held,
+                             const Beacon& beacon, Instant now);
+
+ private:
+  struct Fetch {
+    uint64_t from = 0;
+    Instant at;
+  };
+
+  std::vector<Shown> mirrors_;
+  std::map<RunId, Fetch> fetches_;  // The lowest of late.
+};
+
+}  // namespace pgdiode
