@@ -27,16 +27,19 @@ inline std::vector<Frame> CutRun(RunId run, ByteView wal, Lsn from, Lsn to, size
   return frames;
 }
 
-inline Bytes ExportOf(const std::vector<Frame>& frames) {
-  Bytes file = ExportHeading("h1");
-  for (const Frame& frame : frames) ByteWriter(file).Raw(frame.bytes());
-  file.push_back(0);
+inline Secret TestExportKey() { return Secret(Bytes(Secret::kSize, 9)); }
+
+inline Bytes ExportOf(const std::vector<Frame>& frames, const std::string& historian = "h1") {
+  ExportWriter writer(historian, TestExportKey(), TestExportKey());
+  Bytes file = writer.heading();
+  for (const Frame& frame : frames) ByteWriter(file).Raw(writer.Add(frame));
+  ByteWriter(file).Raw(writer.End());
   return file;
 }
 
 inline Result<Findings> VerifyNow(Disk& disk, const std::vector<Path>& paths,
                                   const Verifier& verifier = PlantVerifier()) {
-  return Verify(disk, paths, verifier, 3, [](uint64_t, uint64_t) {});
+  return Verify(disk, paths, verifier, TestExportKey(), 3, [](uint64_t, uint64_t) {});
 }
 
 }  // namespace pgdiode

@@ -2,6 +2,8 @@
 
 #include <list>
 
+#include "spool/export_file.h"
+
 namespace pgdiode {
 namespace {
 
@@ -64,8 +66,10 @@ Result<> ReadPassage(Disk& disk, Hashed& passage, SegmentHasher& hasher, const A
     auto file = disk.Open(*span.path, Disk::Mode::kRead);
     if (!file && span.padded && !disk.Exists(*span.path)) break;  // A running node has evicted it.
     TRY(TRY(std::move(file))->Read(span.from, bytes));
+    ExportEntries entries(span.key);
     for (size_t offset = 0; offset < bytes.size();) {
-      const auto frame = Frame::Parse(ByteView(bytes).subspan(offset));
+      const auto [size, frame] =
+          entries.Parse(ByteView(bytes).subspan(offset)).value_or(ExportEntries::Entry{});
       if (!frame || frame->header().start != at)
         return Fail(span.path->string() + " changed while it was being read");
       const FrameHeader& header = frame->header();
@@ -76,7 +80,7 @@ Result<> ReadPassage(Disk& disk, Hashed& passage, SegmentHasher& hasher, const A
                         opened ? "its digest is not that of the WAL up to there" : "cannot be unpacked"));
       }
       at = header.end;
-      offset += span.padded ? header.place.bytes() : frame->bytes().size();
+      offset += span.padded ? header.place.bytes() : size;
     }
     advance(bytes.size());
   }

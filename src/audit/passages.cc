@@ -76,13 +76,9 @@ Result<Survey> SurveySegmentFile(Disk& disk, const Path& path, const Verifier& v
   return survey;
 }
 
-Result<Survey> SurveyExport(Disk& disk, const Path& path, const Verifier& verifier, const Advance& advance) {
-  ExportReader reader = TRY(ExportReader::Open(disk, path));
-  if (reader.historian() != verifier.historian()) {
-    return Fail(fmt::format(R"({} is of historian {:?}, and the keys are those of "{}")", path.string(),
-                            reader.historian(), verifier.historian()),
-                "give --keys that historian's file");
-  }
+Result<Survey> SurveyExport(Disk& disk, const Path& path, const Verifier& verifier, const KeyRing& keys,
+                            const Advance& advance) {
+  ExportReader reader = TRY(ExportReader::Open(disk, path, verifier.historian(), keys));
   Survey survey;
   const auto shared_path = std::make_shared<const Path>(path);
   std::optional<uint64_t> damaged;
@@ -94,7 +90,7 @@ Result<Survey> SurveyExport(Disk& disk, const Path& path, const Verifier& verifi
             fmt::format("{}: bytes {} to {} are no frame", path.string(), *damaged, offset));
         damaged.reset();
       }
-      Take(*frame, {shared_path, false, offset, reader.offset()}, true, verifier, survey);
+      Take(*frame, {shared_path, false, offset, reader.offset(), reader.key()}, true, verifier, survey);
       advance(reader.offset() - offset);
     } else if (!damaged && reader.AtEnd()) {
       more = false;

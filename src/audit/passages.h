@@ -2,6 +2,7 @@
 #pragma once
 
 #include "audit/findings.h"
+#include "crypto/key_ring.h"
 
 namespace pgdiode {
 
@@ -11,6 +12,7 @@ struct Span {
   bool padded = false;  // To whole symbols, as in a spool.
   uint64_t from = 0;
   uint64_t to = 0;
+  std::optional<Secret> key;  // Of a sealed export.
 };
 
 // Signed frames of one run within one WAL segment, with no hole. Memory grows with these, and not with
@@ -36,6 +38,7 @@ struct Survey {
 using Advance = std::function<void(uint64_t bytes)>;
 Result<Survey> SurveySegmentFile(Disk& disk, const Path& path, const Verifier& verifier,
                                  const Advance& advance);
-Result<Survey> SurveyExport(Disk& disk, const Path& path, const Verifier& verifier, const Advance& advance);
+Result<Survey> SurveyExport(Disk& disk, const Path& path, const Verifier& verifier, const KeyRing& keys,
+                            const Advance& advance);
 
 }  // namespace pgdiode

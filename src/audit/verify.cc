@@ -59,8 +59,8 @@ std::vector<Hashed> Joined(std::vector<Passage> passages) {
 
 }  // namespace
 
-Result<Findings> Verify(Disk& disk, const std::vector<Path>& paths, const Verifier& verifier, size_t threads,
-                        const OnProgress& on_progress) {
+Result<Findings> Verify(Disk& disk, const std::vector<Path>& paths, const Verifier& verifier,
+                        const KeyRing& export_keys, size_t threads, const OnProgress& on_progress) {
   const std::vector<Path> files = TRY(FilesOf(disk, paths));
   uint64_t size = 0;
   for (const Path& path : files) {
@@ -73,8 +73,9 @@ Result<Findings> Verify(Disk& disk, const std::vector<Path>& paths, const Verifi
 
   std::vector<Result<Survey>> surveys(files.size());
   InParallel(files.size(), threads, [&](size_t i) {
-    const auto survey = ParseSegmentFileName(files[i].filename()) ? SurveySegmentFile : SurveyExport;
-    surveys[i] = survey(disk, files[i], verifier, advance);
+    surveys[i] = ParseSegmentFileName(files[i].filename())
+                     ? SurveySegmentFile(disk, files[i], verifier, advance)
+                     : SurveyExport(disk, files[i], verifier, export_keys, advance);
   });
   Findings findings;
   std::vector<Passage> found;

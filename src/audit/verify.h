@@ -1,6 +1,7 @@
 #pragma once
 
 #include "audit/findings.h"
+#include "crypto/key_ring.h"
 
 namespace pgdiode {
 
@@ -9,7 +10,7 @@ using OnProgress = std::function<void(uint64_t done, uint64_t total)>;
 
 // Checks every frame in `paths`, taken together as one log. Each is an export, a spool, or a data directory
 // with spools in it. It changes nothing, and trusts only `verifier`.
-Result<Findings> Verify(Disk& disk, const std::vector<Path>& paths, const Verifier& verifier, size_t threads,
-                        const OnProgress& on_progress);
+Result<Findings> Verify(Disk& disk, const std::vector<Path>& paths, const Verifier& verifier,
+                        const KeyRing& export_keys, size_t threads, const OnProgress& on_progress);
 
 }  // namespace pgdiode

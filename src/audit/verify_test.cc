@@ -129,15 +129,16 @@ TEST_F(VerifyTest, RotInASpoolsLastFrameIsDamageThoughItLeavesNoGap) {
 TEST_F(VerifyTest, AnExportIsReadOnBeyondDamageAndMustEndProperly) {
   const std::vector<Frame> frames = CutRun(1, wal, 0, 6'000, 1500);
   Bytes file = ExportOf(frames);
-  const size_t second = ExportHeading("h1").size() + frames[0].bytes().size();
+  constexpr size_t kSeal = 32;  // What each entry adds, and so the whole of the end.
+  const size_t second = ExportOf({frames[0]}).size() - kSeal;
   file[second + 300] ^= 1;
   file.pop_back();
   Write(file);
   const Findings findings = Check({"/media/export"});
-  EXPECT_THAT(findings.damage,
-              ElementsAre(fmt::format("/media/export: bytes {} to {} are no frame", second,
-                                      second + frames[1].bytes().size()),
-                          fmt::format("/media/export: damaged or cut short from byte {} on", file.size())));
+  EXPECT_THAT(findings.damage, ElementsAre(fmt::format("/media/export: bytes {} to {} are no frame", second,
+                                                       second + kSeal + frames[1].bytes().size()),
+                                           fmt::format("/media/export: damaged or cut short from byte {} on",
+                                                       file.size() + 1 - kSeal)));
   EXPECT_EQ(Findings::Gaps(findings.clusters.at(kSystem), {}), Intervals(Interval(1500, 3000)));
 }
 
@@ -152,7 +153,7 @@ TEST_F(VerifyTest, ABaseCopyIsListedButIsNoLog) {
 }
 
 TEST_F(VerifyTest, WhatIsNoEvidenceIsRefusedWithTheCure) {
-  Write(ExportHeading("h2"));
+  Write(ExportOf({}, "h2"));
   EXPECT_THAT(VerifyNow(disk, {"/media/export"}).error().message, HasSubstr(R"(is of historian "h2")"));
   EXPECT_EQ(VerifyNow(disk, {"/media"}).error().message, "/media holds no spool");
   EXPECT_FALSE(VerifyNow(disk, {"/absent"}));

@@ -37,12 +37,23 @@ Result<> FromSpool(const NodeConfig& node, const Interval& range, const Emit& em
               "on the plant side, add --wal-dir with the plant's WAL archive or the primary's pg_wal");
 }
 
+// That of the plant key in use, as far as this side can tell.
+Result<Secret> SealingKey(const Path& key_file) {
+  const KeyFile keys = TRY(KeyFile::Read(key_file));
+  if (const PlantKey* signing = keys.Signing()) return *signing->ExportKey();
+  const auto newest = std::find_if(keys.plant.rbegin(), keys.plant.rend(),
+                                   [](const PlantKey& key) { return key.link.has_value(); });
+  if (newest != keys.plant.rend()) return *newest->ExportKey();
+  return Fail("every plant key is revoked, so there is none to seal an export with", "enrol a new one first");
+}
+
 }  // namespace
 
 Result<> Export(const Path& config, const Interval& range, const Path& wal_dir, const Path& out) {
   const bool on_plant = TRY(ConfiguredRole(config)) == Role::kSender || !wal_dir.empty();
   const NodeConfig node =
       on_plant ? NodeConfig(TRY(LoadSenderConfig(config))) : NodeConfig(TRY(LoadReceiverConfig(config)));
+  const Secret key = TRY(SealingKey(node.keys.file));
   Disk& disk = RealDisk();
   if (disk.Exists(out)) return Fail(out.string() + " exists already", "choose another name");
   const Path draft = out.string() + ".part";
@@ -54,18 +65,19 @@ Result<> Export(const Path& config, const Interval& range, const Path& wal_dir, 
   };
 
   const auto written = [&]() -> Result<> {
-    TRY(append(ExportHeading(node.keys.verifier.historian())));
+    ExportWriter writer(node.keys.verifier.historian(), key);
+    TRY(append(writer.heading()));
     Progress progress("Exporting WAL", length(range));
     uint64_t done = 0;
     const Emit emit = [&](const Frame& frame) {
       progress.Show(done += frame.header().end - frame.header().start);
-      return append(frame.bytes());
+      return append(writer.Add(frame));
     };
     TRY(wal_dir.empty() ? FromSpool(node, range, emit)
                         : FrameWalFiles(disk, wal_dir, range,
                                         RunWriter(std::max<RunId>(RandomNumber(), 1), {}, *node.keys.signer),
                                         WallNow(), emit));
-    TRY(append(Bytes{0}));
+    TRY(append(writer.End()));
     TRY(file->Sync());
     TRY(disk.Rename(draft, out));
     return disk.SyncDirectory(std::filesystem::absolute(out).parent_path());
@@ -73,8 +85,7 @@ Result<> Export(const Path& config, const Interval& range, const Path& wal_dir, 
   if (!written) std::ignore = disk.Remove(draft);
   TRY(written);
   fmt::print(
-      "Wrote WAL from {} to {} ({} bytes). It is signed but not encrypted, so guard it as you would the "
-      "database.\n",
+      "Wrote WAL from {} to {} ({} bytes). It is signed and sealed, so keep it apart from the key files.\n",
       FormatLsnRanges(Intervals(range)), out.string(), size);
   return {};
 }

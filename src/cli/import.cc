@@ -15,12 +15,8 @@ constexpr size_t kBatchBytes = 4 << 20;
 
 Result<> Import(const Path& config_path, const Path& path) {
   const ReceiverConfig config = TRY(LoadReceiverConfig(config_path));
-  ExportReader reader = TRY(ExportReader::Open(RealDisk(), path));
-  if (const std::string& historian = reader.historian(); historian != config.keys.verifier.historian()) {
-    return Fail(fmt::format(R"({} is of historian "{}", and this receiver is for "{}")", path.string(),
-                            historian, config.keys.verifier.historian()));
-  }
-
+  ExportReader reader = TRY(ExportReader::Open(RealDisk(), path, config.keys.verifier.historian(),
+                                               TRY(KeyFile::Read(config.keys.file)).export_keys()));
   ReceiverClient receiver(config.channel, *config.keys.channel, {});
   Intervals imported;
   Progress progress("Importing", reader.size());

@@ -117,6 +117,8 @@ Action DeclareKeys(CLI::App& app) {
                             "The sender's key file for a plant key, or the receivers' for a channel key");
   const auto* activate =
       verb("activate", "Have the sender move to its new key, once that is enrolled", "The sender's key file");
+  const auto* reissue =
+      verb("reissue", "Write the mirrors' and auditors' files again", "The receivers' key file");
 
   auto* revoke = verb("revoke", "Stop accepting a key (corporate side)", "The receivers' key file");
   const auto revocation = std::make_shared<Revocation>();
@@ -137,6 +139,8 @@ Action DeclareKeys(CLI::App& app) {
   return [=]() -> Result<> {
     if (*show) {
       PrintKeys(TRY(KeyFile::Read(*file)));
+    } else if (*reissue) {
+      PrintKeyChange(TRY(Reissue(*file)), "No key has changed.");
     } else if (*activate) {
       PrintKeyChange(
           TRY(ActivatePlantKey(*file)),

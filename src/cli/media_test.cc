@@ -2,6 +2,8 @@
 
 #include "cli/cli_fixture.h"
 #include "cli/lsn_ranges.h"
+#include "keys/key_changes.h"
+#include "spool/export_file.h"
 
 namespace pgdiode {
 namespace {
@@ -33,6 +35,21 @@ TEST_F(MediaTest, WhatIsExportedIsImported) {
   EXPECT_THAT(ExportUpTo(End(1)).error().message, HasSubstr("out exists already"));
 }
 
+TEST_F(MediaTest, AnExportShowsNoFrameAndStillOpensOnceItsKeyIsRevoked) {
+  const Bytes file = ExportUpTo(End(2)).value();
+  for (const Frame& frame : frames)
+    EXPECT_EQ(AsText(file).find(AsText(frame.bytes().subspan(Frame::kHeaderSize, 32))), std::string::npos);
+
+  const Path receivers = site.path() / "h1.receiver.key";
+  ASSERT_TRUE(RevokeKey(receivers, KeyFile::Read(receivers)->plant[0].id(), {UINT64_MAX, UINT64_MAX}));
+  for (const char* name : {"h1.receiver.key", "h1.mirror.key", "h1.auditor.key"}) {
+    const KeyRing keys = KeyFile::Read(site.path() / name)->export_keys();
+    EXPECT_TRUE(ExportReader::Open(RealDisk(), site.path() / "out", "h1", keys)->Next().value()) << name;
+  }
+  EXPECT_THAT(ExportReader::Open(RealDisk(), site.path() / "out", "h1", Secret::Random()).error().message,
+              HasSubstr("is sealed under a key that this key file lacks"));
+}
+
 TEST_F(MediaTest, ARangeWithAHoleIsNamedAndLeavesNoFile) {
   EXPECT_EQ(ExportUpTo(0x10000).error().message,
             "the spool does not hold WAL from " + FormatLsn(End(2)) + " to 0/10000");
@@ -41,7 +58,8 @@ TEST_F(MediaTest, ARangeWithAHoleIsNamedAndLeavesNoFile) {
 
 TEST_F(MediaTest, AFileCutAtOrJustInsideAFrameIsReported) {
   const Bytes file = ExportUpTo(End(2)).value();
-  const size_t last = file.size() - 1 - frames[2].bytes().size();
+  constexpr size_t kSeal = 32;  // What each entry adds, and so the whole of the end.
+  const size_t last = file.size() - 2 * kSeal - frames[2].bytes().size();
   for (const size_t size : {last, last + 1, last + 2}) {
     const Result<> imported = Import(ByteView(file).first(size));
     ASSERT_FALSE(imported);
@@ -56,7 +74,7 @@ TEST_F(MediaTest, AnotherHistoriansExportOrAnotherFileIsRefused) {
   ByteWriter(heading).Text("export");
   ByteWriter(heading).Text("h2");
   EXPECT_THAT(Import(WrapRecord(heading)).error().message,
-              HasSubstr(R"(is of historian "h2", and this receiver is for "h1")"));
+              HasSubstr(R"(is of historian "h2", and the keys are those of "h1")"));
   EXPECT_THAT(Import(AsBytes("notes")).error().message, HasSubstr("is not a pgdiode export"));
 }
 

@@ -154,11 +154,11 @@ struct Options {
 Result<> Run(const Options& options, const std::optional<Interval>& wanted) {
   const KeyFile keys = TRY(KeyFile::Read(options.keys));
   std::optional<Progress> progress;
-  const Findings findings = TRY(
-      Verify(RealDisk(), options.paths, keys.verifier(), options.threads, [&](uint64_t done, uint64_t total) {
-        if (!progress) progress.emplace("Reading each file twice", total);
-        progress->Show(done);
-      }));
+  const Findings findings = TRY(Verify(RealDisk(), options.paths, keys.verifier(), keys.export_keys(),
+                                       options.threads, [&](uint64_t done, uint64_t total) {
+                                         if (!progress) progress.emplace("Reading each file twice", total);
+                                         progress->Show(done);
+                                       }));
   progress.reset();
   const Json report = ToJson(findings, keys, wanted);
   if (options.json) {

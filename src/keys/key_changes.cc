@@ -135,10 +135,14 @@ Result<KeyChange> RotateChannelKey(const Path& receiver_file) {
   });
 }
 
+Result<KeyChange> Reissue(const Path& receiver_file) {
+  return Change(Holder::kReceiver, receiver_file, kCorporate, [](KeyFile&) { return Result<>(); });
+}
+
 Result<KeyChange> RevokeKey(const Path& receiver_file, KeyId id, const Extent& at) {
   return Change(Holder::kReceiver, receiver_file, kCorporate, [&](KeyFile& keys) -> Result<> {
     if (const auto key = std::ranges::find(keys.plant, id, &PlantKey::id); key != keys.plant.end()) {
-      *key = {{key->key, at}};
+      *key = {{key->key, at}, {}, {}, key->ExportKey()};
       return {};
     }
     const auto key = std::ranges::find(keys.channel, id, &ChannelKey::id);

@@ -25,6 +25,8 @@ Result<KeyChange> ActivatePlantKey(const Path& sender_file);
 // Adds the enrolment's keys to those in `directory`. The first also makes a channel key.
 Result<KeyChange> Enrol(const Path& enrolment, const Path& directory);
 Result<KeyChange> RotateChannelKey(const Path& receiver_file);
+// Changes no key.
+Result<KeyChange> Reissue(const Path& receiver_file);
 // A plant key goes on vouching for what it signed up to `at`.
 Result<KeyChange> RevokeKey(const Path& receiver_file, KeyId id, const Extent& at);
 

@@ -28,7 +28,7 @@ constexpr std::array kShares = {
     Share{"receiver", false, true, true, "Keep it secret."},
     Share{"mirror", false, false, true, "Keep it secret."},
     Share{"enrolment", false, true, false, "Keep it secret, and delete it after `pgdiode enrol`."},
-    Share{"auditor", false, false, false, "It holds no secret."},
+    Share{"auditor", false, false, false, "It opens exports, so keep it apart from them."},
 };
 
 const Share& ShareOf(Holder holder) { return kShares.at(static_cast<size_t>(holder)); }
@@ -45,6 +45,7 @@ struct Body {
       Add("public_key", Hex(key.key));
       if (key.signing) Add("signing_key", Hex(key.signing->bytes()));
       if (key.link) Add("link_key", Hex(key.link->bytes()));
+      if (!key.link && key.exports) Add("export_key", Hex(key.exports->bytes()));
       if (!key.revoked_at) continue;
       Add("revoked_in_cluster", std::to_string(key.revoked_at->system_id));
       Add("revoked_after", FormatLsn(key.revoked_at->lsn));
@@ -105,6 +106,7 @@ void ReadKeys(TomlFile& file, const Share& share, KeyFile& keys) {
     key.key = ReadHex<sizeof(PublicKey)>(file, table + "public_key");
     if (share.signing) key.signing = ReadSecret(file, table + "signing_key");
     if (share.link) key.link = ReadSecret(file, table + "link_key");
+    if (!key.link) key.exports = ReadSecret(file, table + "export_key");
     key.revoked_at = ReadRevocation(file, table);
   }
   for (std::string table = "channel.1."; share.channel && file.Has(table + "id");
@@ -211,6 +213,7 @@ KeyFile KeyFile::For(Holder other) const {
   const Share& share = ShareOf(other);
   for (PlantKey& key : file.plant) {
     if (!share.signing) key.signing.reset();
+    key.exports = other == Holder::kEnrolment ? std::nullopt : key.ExportKey();
     // An enrolment that goes astray must not give away the key in use as well.
     if (!share.link || (other == Holder::kEnrolment && &key != &file.plant.back())) key.link.reset();
   }
@@ -229,6 +232,14 @@ const PlantKey* KeyFile::Signing() const {
 
 Verifier KeyFile::verifier() const {
   return {historian, std::vector<Verifier::Key>(plant.begin(), plant.end())};
+}
+
+KeyRing KeyFile::export_keys() const {
+  std::vector<Secret> secrets;
+  for (const PlantKey& key : plant) {
+    if (const auto secret = key.ExportKey()) secrets.push_back(*secret);
+  }
+  return KeyRing(secrets);
 }
 
 std::vector<KeyState> KeyFile::States() const {

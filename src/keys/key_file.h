@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/disk.h"
+#include "crypto/key_ring.h"
 #include "crypto/signature.h"
 
 namespace pgdiode {
@@ -17,7 +18,10 @@ const char* HolderName(Holder holder);
 struct PlantKey : Verifier::Key {
   std::optional<Secret> signing;  // The sender's alone, until it moves on.
   std::optional<Secret> link;     // Until the sender moves on, or the key is revoked.
+  std::optional<Secret> exports;  // Where there is no link key to derive it from.
 
+  // It seals exports, and outlives a revocation so that old ones still open.
+  std::optional<Secret> ExportKey() const { return link ? link->Derive("pgdiode exports", {}) : exports; }
   KeyId id() const { return IdOf(key); }
   // For people to compare. It begins with the id.
   std::string Fingerprint() const;
@@ -66,6 +70,7 @@ struct KeyFile {
   // The key that a sender signs with. Any later one waits its turn.
   const PlantKey* Signing() const;
   Verifier verifier() const;
+  KeyRing export_keys() const;
   std::vector<KeyState> States() const;  // The plant's keys, then the channel's.
 };
 

@@ -32,6 +32,7 @@ class MirrorNode final : public Node {
       server_ = TRY(ChannelServer::Start(*config_.channel, *config_.keys.channel,
                                          std::bind_front(&MirrorNode::Answer, this)));
     }
+    NoteFingerprint();
     Tick();
     for (size_t index = 0; index < config_.receivers.size(); ++index) {
       threads_.Start("describe", [this, index](const std::stop_token& stop) { Watch(index, stop); });
@@ -40,6 +41,7 @@ class MirrorNode final : public Node {
       while (Sleep(lifecycle_->Step(), stop)) {
       }
     });
+    threads_.Every("certificate", 1s, [this] { NoteFingerprint(); });
     threads_.Every("notes", Lifecycle::kTick, [this] { lifecycle_->SaveNotes(); });
     threads_.Every("state", Lifecycle::kTick, [this] { Tick(); });
     return {};
@@ -73,6 +75,11 @@ class MirrorNode final : public Node {
     return Fail("this is a mirror, not a receiver", "list it under channel.siblings");
   }
 
+  // Files that are of no use leave the old certificate in service.
+  void NoteFingerprint() {
+    if (auto fingerprint = Fingerprint(config_.standby.tls)) fingerprint_.Set(std::move(*fingerprint));
+  }
+
   void Tick() {
     const Instant now = Now();
     const auto [health, outlook, report, building] = lifecycle_->Tick();
@@ -81,6 +88,7 @@ class MirrorNode final : public Node {
     Json status = StatusOf(config_.keys, health);
     status["name"] = config_.name;
     status["mirror_role"] = config_.standby.role == StandbyConfig::kLive ? "live" : "audit";
+    status["tls_fingerprint"] = fingerprint_.Get();
     status["open"] = report && report->standby.open;
     status["closed_because"] = report ? report->closed_because : "it has no database yet";
     status["trouble"] = lifecycle_->context().troubles.Text();
@@ -112,6 +120,7 @@ class MirrorNode final : public Node {
   RealMachine machine_;
   std::unique_ptr<Lifecycle> lifecycle_;
   Guarded<std::pair<Json, Instant>> status_;
+  Guarded<std::string> fingerprint_;
   HealthLog health_log_;
   std::unique_ptr<ChannelServer> server_;
   Threads threads_;
@@ -120,7 +129,10 @@ class MirrorNode final : public Node {
 }  // namespace
 
 Result<std::unique_ptr<Node>> StartMirror(const MirrorConfig& config) {
-  auto node = std::make_unique<MirrorNode>(config);
+  MirrorConfig completed = config;
+  if (config.standby.tls.key.empty())
+    completed.standby.tls = TRY(KeepOwnIdentity(config.data_dir, config.name));
+  auto node = std::make_unique<MirrorNode>(std::move(completed));
   TRY(node->Start());
   return node;
 }

@@ -1,7 +1,9 @@
 #include "standby/tls.h"
 
+#include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <spdlog/spdlog.h>
 
 #include <csignal>
 
@@ -59,7 +61,7 @@ std::string Identity(const Key& key, const Certificates& chain) {
   });
 }
 
-std::string SignOwnIdentity() {
+std::string SignOwnIdentity(const std::string& common_name) {
   constexpr int64_t kDay = 86'400;
   const Key key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
   Certificates chain;
@@ -67,7 +69,8 @@ std::string SignOwnIdentity() {
   CHECK(key && own);
   X509_NAME* name = X509_get_subject_name(own);
   CHECK(X509_set_version(own, X509_VERSION_3) && ASN1_INTEGER_set(X509_get_serialNumber(own), 1) &&
-        X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC, AsBytes("pgdiode mirror").data(), -1, -1, 0) &&
+        X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_UTF8, AsBytes(common_name).data(),
+                                   static_cast<int>(common_name.size()), -1, 0) &&
         X509_set_issuer_name(own, name) && X509_gmtime_adj(X509_getm_notBefore(own), -kDay) &&
         X509_gmtime_adj(X509_getm_notAfter(own), 3650 * kDay) && X509_set_pubkey(own, key.get()) &&
         X509_sign(own, key.get(), EVP_sha256()));
@@ -85,7 +88,7 @@ Result<Certificates> LoadCertificates(const Path& path) {
 
 Result<std::string> LoadIdentity(const TlsFiles& files) {
   if (files.key.empty()) {
-    static const std::string own = SignOwnIdentity();
+    static const std::string own = SignOwnIdentity("pgdiode mirror");
     return own;
   }
   const Certificates chain = TRY(LoadCertificates(files.certificate));
@@ -110,6 +113,34 @@ Result<std::string> LoadIdentity(const TlsFiles& files) {
                 "the first certificate must be that of this key, with RSA of 2048 bits or better");
   }
   return identity;
+}
+
+Result<TlsFiles> KeepOwnIdentity(const Path& directory, const std::string& name) {
+  const TlsFiles files{directory / "tls.crt", directory / "tls.key"};
+  Disk& disk = RealDisk();
+  // The key's file holds the certificate too, so that the two cannot be lost apart.
+  const std::string held = disk.Exists(files.key) ? TRY(disk.ReadFile(files.key)) : "";
+  if (!ParseKey(held) ||
+      !ParseCertificates(held).map([](const Certificates& all) { return !all.empty(); }).value_or(false) ||
+      !ServerContext(held)) {
+    TRY(disk.ReplaceFile(files.key, SignOwnIdentity(name)));
+    spdlog::info("signed a new certificate for readers: {}", files.certificate.string());
+  }
+  std::error_code ignored;  // A backup may not keep modes.
+  permissions(files.key, std::filesystem::perms(0600), ignored);
+  const Certificates chain = TRY(LoadCertificates(files.key));
+  const std::string certificate =
+      Written([&](BIO* out) { return PEM_write_bio_X509(out, chain[0].get()) == 1; });
+  if (disk.ReadFile(files.certificate).value_or("") != certificate)
+    TRY(disk.ReplaceFile(files.certificate, certificate));
+  return files;
+}
+
+Result<std::string> Fingerprint(const TlsFiles& files) {
+  const Certificates chain = TRY(ParseCertificates(TRY(LoadIdentity(files))));
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  CHECK(X509_digest(chain[0].get(), EVP_sha256(), digest.data(), nullptr) == 1);
+  return fmt::format("{:02X}", fmt::join(digest, ":"));
 }
 
 Result<Owned<SSL_CTX, SSL_CTX_free>> ServerContext(const std::string& identity) {

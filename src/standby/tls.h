@@ -21,6 +21,12 @@ struct TlsFiles {
 // lasts as long as this process.
 Result<std::string> LoadIdentity(const TlsFiles& files);
 
+// The self-signed identity that `directory` keeps for the mirror `name`. It is made if it is missing or
+// damaged.
+Result<TlsFiles> KeepOwnIdentity(const Path& directory, const std::string& name);
+// The SHA-256 of the certificate, as `openssl x509 -fingerprint -sha256` prints it.
+Result<std::string> Fingerprint(const TlsFiles& files);
+
 // TLS 1.2 or later, with an identity that LoadIdentity() gave.
 Result<Owned<SSL_CTX, SSL_CTX_free>> ServerContext(const std::string& identity);
 

@@ -143,7 +143,7 @@ def test_bad_exports_are_refused_and_a_good_one_still_works(halted):
         (damaged("empty", lambda file: file.write_bytes(b"")), "not a pgdiode export"),
         (h.key_file("receiver"), "not a pgdiode export"),
         (signed_by_another("h2"), 'is of historian "h2"'),
-        (signed_by_another("h1"), "not signed by historian"),
+        (signed_by_another("h1"), "sealed under a key that this key file lacks"),
         (damaged("rotten", flip_bits), "damaged or cut short"),
         (damaged("torn", tear), "damaged or cut short"),
     ):

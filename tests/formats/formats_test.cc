@@ -217,8 +217,9 @@ TEST_P(Formats, MirrorsBranchSpoolAndNotes) {
 }
 
 TEST_P(Formats, Export) {
-  ExportReader reader = ExportReader::Open(RealDisk(), root / "log.export").value();
-  EXPECT_EQ(reader.historian(), "h1");
+  ExportReader reader = ExportReader::Open(RealDisk(), root / "log.export", "h1",
+                                           KeyFile::Read(receiver.keys.file)->export_keys())
+                            .value();
   std::vector<Frame> frames;
   while (auto frame = reader.Next().value()) frames.push_back(std::move(*frame));
   EXPECT_TRUE(reader.AtEnd());
@@ -227,9 +228,10 @@ TEST_P(Formats, Export) {
 
 // This checks signatures and digests, which reading a spool takes on trust.
 TEST_P(Formats, AnAuditorFindsNothingWrong) {
-  const Verifier verifier = KeyFile::Read(root / "h1.auditor.key").value().verifier();
+  const KeyFile keys = KeyFile::Read(root / "h1.auditor.key").value();
   for (const Path& path : {sender.data_dir, receiver.data_dir, mirror.data_dir, root / "log.export"}) {
-    const Findings findings = Verify(RealDisk(), {path}, verifier, 1, [](uint64_t, uint64_t) {}).value();
+    const Findings findings =
+        Verify(RealDisk(), {path}, keys.verifier(), keys.export_keys(), 1, [](uint64_t, uint64_t) {}).value();
     EXPECT_THAT(findings.Faults(Interval(from, to)), IsEmpty()) << path;
     EXPECT_EQ(findings.clusters.at(system_id).wal, Intervals(Interval(from, to))) << path;
   }
