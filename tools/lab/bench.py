@@ -18,6 +18,7 @@ from lab.installation import Lab
 from lab.load import Load, Record
 from lab.meter import Meter
 from lab.node import Json
+from lab.plant import Spare
 from lab.timeline import Timeline
 from lab.waiting import LabError, wait_for
 
@@ -48,6 +49,10 @@ class Benchmark:
         retain_seconds = self._retention() if args.retain_seconds is None else args.retain_seconds
         if args.amcheck:
             compare.install_amcheck(self.historian)
+        if args.synchronous_standby:
+            standby = Spare(self.lab, 1)
+            standby.follow()
+            standby.become_synchronous()
         if args.preload_gb:
             say(f"loading {args.preload_gb:g} GB")
             size_mb = max(1, round(args.preload_gb * 1000))
@@ -104,7 +109,7 @@ class Benchmark:
     def _retention(self) -> int:
         """0 if the disk has room for all readings. Otherwise as many seconds of them as fit."""
         args = self.args
-        servers = 1 + len(self.historian.replicas)
+        servers = 1 + args.synchronous_standby + len(self.historian.replicas)
         wal_mb = (
             args.mean_wal_mb_s * args.expected_seconds * 1.3
         )  # Bursts come at random, so a run can be long.

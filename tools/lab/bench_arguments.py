@@ -58,6 +58,9 @@ def _parser() -> argparse.ArgumentParser:
     add("--preload-gb", type=float, default=0, metavar="N", help="the first copy, made under load, is so big")
     add("--copy-at", type=count, metavar="SECONDS", help="send another base copy then, and wait for its end")
     add("--amcheck", action=argparse.BooleanOptionalAction, help="check every index (on with --preload-gb)")
+    add(
+        "--synchronous-standby", action="store_true", help="the plant's commits wait for a standby of its own"
+    )
     add("--retain-seconds", type=count, metavar="N", help="drop older readings (only if the disk is small)")
     add("--drain-seconds", type=count, default=300, metavar="N", help="wait for mirrors at the end (300)")
     add(
@@ -81,6 +84,8 @@ def parse() -> argparse.Namespace:
         args = parser.parse_args(shlex.split(CASES[args.case].options) + sys.argv[1:])
     if args.baseline and args.copy_at is not None:
         parser.error("plain replication has no sender to ask for a base copy")
+    if args.baseline and args.synchronous_standby:
+        parser.error("plain replication has no sender to wait for a synchronous standby")
     if args.mirrors + args.audit_mirrors == 0:
         parser.error("there must be a mirror to measure")
     if args.bursts is None:
