@@ -16,9 +16,7 @@ namespace pgdiode {
 class BackupBuffer {
  public:
   BackupBuffer(uint64_t bytes_per_second, std::function<bool()> command_may_wait, std::stop_token stop)
-      : command_may_wait_(std::move(command_may_wait)),
-        stop_(std::move(stop)),
-        pace_(bytes_per_second, Now()) {}
+      : command_may_wait_(std::move(command_may_wait)), stop_(std::move(stop)), pace_(bytes_per_second) {}
 
   // For the reader. It returns when the next piece should be read.
   Result<> Put(ByteView piece);

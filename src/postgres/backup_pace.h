@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/clock.h"
 
@@ -10,16 +11,17 @@ namespace pgdiode {
 //
 // DROP DATABASE and the like wait until every server process has looked at its signals. Within a file, which
 // may be 1 GB, a backup looks only when it sleeps for its rate limit: when it has sent an eighth of a
-// second's worth in less time. So we read in gulps that make it sleep. If there is no room for the next one
-// in time, we ask whether a command may be waiting, and gulp anyway if so. Otherwise we only sip, so that the
-// server's kernel does not take us for frozen. It does no I/O.
+// second's worth in less time. So while we hold it back, we keep asking whether a command may be
+// waiting, and if so read a gulp that makes it sleep. Otherwise we sip, so that the server's kernel does not
+// take us for frozen. It does no I/O.
 class BackupPace {
  public:
   static constexpr Duration kLongestPause = 1500ms;
   static constexpr uint64_t kSipBytes = 128 << 10;
+  static constexpr uint64_t kUsualBufferedBytes = 2 << 20;
   static constexpr uint64_t kMaxBufferedBytes = 128 << 20;
 
-  BackupPace(uint64_t bytes_per_second, Instant now);
+  explicit BackupPace(uint64_t bytes_per_second);
 
   enum class Step { kRead, kWait, kAsk, kGiveUp };
   // Of the bytes `read` so far, some have been `passed_on`. After kAsk, call Answer().
@@ -27,12 +29,10 @@ class BackupPace {
   void Answer(bool command_may_wait, uint64_t read);
 
  private:
-  void Allow(uint64_t read, uint64_t bytes, bool resets_pause);
-
   const uint64_t gulp_bytes_;
-  uint64_t until_ = 0;
-  bool resets_pause_ = false;
-  Instant paused_at_;
+  uint64_t until_ = 0;      // The end of a gulp or a sip.
+  uint64_t last_wait_ = 0;  // How much had been read then.
+  std::optional<Instant> held_back_since_;
 };
 
 }  // namespace pgdiode

@@ -26,19 +26,25 @@ class BackupPaceTest : public ::testing::Test {
   }
 
   Instant now;
-  BackupPace pace{64 * kMiB, now};
+  BackupPace pace{64 * kMiB};
   uint64_t read = 0;
   uint64_t passed_on = 0;
 };
 
-TEST_F(BackupPaceTest, AReaderThatMakesRoomInTimeGetsWholeGulpsAndAsksNothing) {
-  for (int round = 0; round < 5; ++round) {
-    EXPECT_EQ(Read(Step::kWait), 18 * kMiB);
-    passed_on += 9 * kMiB;
-    EXPECT_EQ(Read(Step::kWait), 0);
-    now += BackupPace::kLongestPause - 1ms;
-    passed_on = read;
+TEST_F(BackupPaceTest, NothingIsAskedOnceAGulpHasFlowedFreely) {
+  EXPECT_EQ(Read(Step::kWait), BackupPace::kUsualBufferedBytes);
+  for (int round = 0; round < 100; ++round, now += round < 18 ? 10ms : 1s) {
+    passed_on = read += kMiB;
+    EXPECT_EQ(pace.Next(read, passed_on, now), Step::kRead) << round;
   }
+}
+
+TEST_F(BackupPaceTest, ReadingSteadilyButSlowlyIsNotEnough) {
+  for (const Instant due = now + BackupPace::kLongestPause; now < due; now += 10ms) {
+    Read(Step::kWait);
+    passed_on += kMiB / 2;
+  }
+  EXPECT_EQ(Read(Step::kAsk), 0);
 }
 
 TEST_F(BackupPaceTest, WithNoRoomItSipsUnlessACommandMayBeWaiting) {
@@ -50,7 +56,7 @@ TEST_F(BackupPaceTest, WithNoRoomItSipsUnlessACommandMayBeWaiting) {
 
 TEST_F(BackupPaceTest, ItGivesUpRatherThanOutgrowItsMemoryOrKeepACommandWaiting) {
   Read(Step::kWait);
-  for (int round = 0; round < 6; ++round) EXPECT_EQ(AfterAPause(true), 18 * kMiB);
+  for (int round = 0; round < 7; ++round) EXPECT_EQ(AfterAPause(true), 18 * kMiB);
   EXPECT_EQ(AfterAPause(true, Step::kGiveUp), 0);
 }
 
