@@ -64,7 +64,7 @@ Result<Disclosure> SurveyDisclosure(const std::string& conninfo) {
   Disclosure disclosure{
       .roles = TRY(ReadRoles(sql)),
       .subscriptions = TRY(Column(sql, "SELECT subname FROM pg_subscription ORDER BY 1")),
-      .inventory = TRY(PlantSurvey().Take(sql, open)),
+      .inventory = TRY(PlantSurvey(conninfo).Take(sql)),
   };
   for (const Row& row : TRY(sql.Query(R"(
       SELECT datname, CASE WHEN has_database_privilege(oid, 'CONNECT') THEN pg_database_size(oid) END,

@@ -4,10 +4,15 @@
 #include "base/units.h"
 #include "cli/commands.h"
 #include "node/config.h"
+#include "postgres/plant_settings.h"
 #include "text/json.h"
 
 namespace pgdiode {
 namespace {
+
+constexpr const char* kWhyGrants =
+    "to list custom settings from the configuration files and the command line, and to tell which are "
+    "restricted";
 
 // What is so of every plant.
 const Json& Facts() {
@@ -22,10 +27,14 @@ const Json& Facts() {
         "User mappings, foreign servers and subscriptions, with their passwords in the clear",
         "Function bodies, comments, large objects, planner statistics, and settings made with ALTER ROLE or "
         "ALTER DATABASE",
+        "In the inventory, the server-wide settings that belong to a session and that every role may read, "
+        "custom "
+        "ones too, and the restricted ones of extensions that mirrors preload",
         "Commit times, logical decoding messages, restore points, and timelines' history files"}},
       {"not_in_the_log",
        {"The rows of unlogged and temporary tables, though their definitions and statistics cross",
         "Configuration files, pg_hba.conf, TLS keys, server logs, replication slots and any stray file",
+        "The server's own settings, such as archive_command and primary_conninfo",
         "The text of queries, and the sender's configuration, password file and signing key"}},
       {"in_beacons",
        {"The plant's clock, the cluster's system identifier, WAL positions, and whether the primary is "
@@ -86,6 +95,7 @@ Result<Json> Report(const SenderConfig& config, const Path& pgdata, bool every_f
                      {"stay", FileGroups(files, false, every_file)}};
   }
   json["inventory"] = Json::parse(EncodeInventory(plant.inventory));
+  json["grants"] = {{"needed", SettingsGrants("ROLE")}, {"why", kWhyGrants}};
   json.update(Facts());
   return json;
 }
@@ -134,6 +144,7 @@ void Print(const Json& report) {
   }
   fmt::print("\nThe inventory, which crosses every minute:\n");
   for (const auto& [name, value] : report["inventory"].items()) fmt::print("  {}: {}\n", name, Quoted(value));
+  fmt::print("\nThe sender's role needs, {}:\n  {}\n", kWhyGrants, TextAt(report["grants"], "needed"));
   PrintList("Beacons, five a second, carry:", report["in_beacons"], sentence);
   PrintList("Someone who taps the fibre sees:", report["visible_on_the_fibre"], sentence);
 }

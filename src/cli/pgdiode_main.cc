@@ -71,6 +71,9 @@ int Main(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   pgdiode::TuneAllocator(pgdiode::kArenas);
+  // libpq would pass these to every server, where they would hide its own settings.
+  for (const char* name : {"PGCLIENTENCODING", "PGDATESTYLE", "PGGEQO", "PGTZ"})
+    unsetenv(name);  // NOLINT(concurrency-mt-unsafe): there is no other thread yet
   spdlog::set_default_logger(spdlog::stderr_color_mt("pgdiode"));
   spdlog::set_pattern("%Y-%m-%d %T.%e %^%l%$: %v");
   const int status = pgdiode::Main(argc, argv);

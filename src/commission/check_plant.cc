@@ -43,7 +43,7 @@ Result<> Advise(Connection& sql, const PrimaryConfig& config, Checklist& found) 
       TRY(sql.Query(
           "SELECT current_setting('wal_compression'), EXISTS (SELECT FROM pg_roles WHERE rolname = $1),"
           " (SELECT current_setting('max_wal_senders')::int - count(*) FROM pg_stat_replication"
-          "  WHERE application_name <> $2) >= 2",
+          "  WHERE application_name <> $2) >= 3",
           {group, kApplicationName})),
       3));
   if (row[0] != "off") {
@@ -57,15 +57,18 @@ Result<> Advise(Connection& sql, const PrimaryConfig& config, Checklist& found) 
                "create it and grant it to the readers, unless the mirrors set postgres.reader_group"});
   }
   if (row[2] != "t") {
-    found.Add(Finding::kFailure, "primary",
-              {"max_wal_senders leaves fewer than two connections, for the log and for a base copy",
-               "raise max_wal_senders and restart the server"});
+    found.Add(
+        Finding::kFailure, "primary",
+        {"max_wal_senders leaves fewer than three connections: for the log, a base copy and the settings",
+         "raise max_wal_senders and restart the server"});
   }
-  const Inventory inventory = TRY(PlantSurvey().Take(sql, [&](const std::string& database) {
-    ConnectOptions options = PlantSessionBeside(sql);
-    options.keywords["dbname"] = database;
-    return Connection::Open(config.conninfo, options);
-  }));
+  const Inventory inventory = TRY(PlantSurvey(config.conninfo).Take(sql));
+  if (const auto trouble = SettingsTrouble(inventory)) {
+    found.Add(Finding::kFailure, "settings", *trouble);
+  } else {
+    found.Ok("settings", fmt::format("the role sees them all, and {} will cross",
+                                     inventory.settings.size() + inventory.restricted_settings.size()));
+  }
   for (const std::string& unseen : inventory.unseen) {
     if (!unseen.starts_with("database ")) continue;
     found.Add(

@@ -67,18 +67,23 @@ Replica::Report Replica::Tick(const Outlook& outlook, Instant now, bool replacea
   Report report{.standby = standby_->Status()};
   if (disowned_) report.standby.damage = Error{"its pgdata no longer names this mirror's history"};
   report.log = follower_->view();
+  if (std::string inventory = follower_->inventory(); inventory != inventory_) {
+    if (const auto parsed = ParseInventory(inventory)) standby_->SetInventory(*parsed);
+    inventory_ = std::move(inventory);
+    report.standby.adopting = true;
+  }
+
   const Situation situation{outlook, report.log, report.standby, now};
   report.health = judge_.Assess(situation);
+  // Settings that came with a backlog may be as old as it was. A live mirror's are news.
+  if (report.health.state == State::kLive && report.standby.adopting && !live_)
+    report.health = {State::kCatchingUp, "backlog", "it is adopting the plant's settings"};
+  live_ = report.health.state == State::kLive;
   if (const auto& damage = report.standby.damage)
     report.health = {State::kHalted, kDamageCause, damage->Text()};
   report.current = judge_.current();
   standby_->Publish(StateName(report.health.state), report.health.reason,
                     judge_.Expiry(report.health.state, now));
-
-  if (std::string inventory = follower_->inventory(); inventory != inventory_) {
-    if (const auto parsed = ParseInventory(inventory)) standby_->SetInventory(*parsed);
-    inventory_ = std::move(inventory);
-  }
 
   if (!opening_) return report;
   const std::string waiting_for = Admit(situation, report.health, replaceable);
@@ -106,6 +111,7 @@ std::string Replica::Admit(const Situation& situation, const Health& health, boo
   admitting_ = true;
   if (std::exchange(admitted_start_, standby.starts) != standby.starts)
     standby_->Admit(standby.starts, std::exchange(overruled_, false) ? 0 : situation.log.tip.record_end);
+  if (standby.unanswerable) return standby.unanswerable->message;
   return standby.stuck ? "its replay has halted" : "it is replaying what it may have shown before";
 }
 

@@ -76,6 +76,7 @@ class Replica {
   std::atomic<uint64_t> vouched_start_ = 1;
   std::atomic<bool> disowned_ = false;
   std::string inventory_;
+  bool live_ = false;
   std::stop_source recalled_;
   std::shared_mutex lent_;
   std::unique_ptr<Standby> standby_;

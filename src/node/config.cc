@@ -73,8 +73,8 @@ Result<Role> ConfiguredRole(const Path& path) {
 Result<SenderConfig> LoadSenderConfig(const Path& path) {
   TomlFile file = TRY(TomlFile::Load(path));
   const Common common(file);
-  const PrimaryConfig primary{file.Text("primary.conninfo"), file.Text("primary.slot", "pgdiode"),
-                              FromSeconds(file.Number("primary.keep_old_rows_s", 0, 60, 0))};
+  PrimaryConfig primary{file.Text("primary.conninfo"), file.Text("primary.slot", "pgdiode"),
+                        FromSeconds(file.Number("primary.keep_old_rows_s", 0, 60, 0))};
   if (const auto valid = CheckSlotName(primary.slot); !valid)
     file.Complain("primary.slot", "is wrong: " + valid.error().message, valid.error().hint);
   if (const auto valid = CheckConninfo(primary.conninfo); !valid)
@@ -92,7 +92,9 @@ Result<SenderConfig> LoadSenderConfig(const Path& path) {
                                 FromSeconds(file.Number("copy.every_hours", 0, 1e5, 24) * 3600)};
   const BackupOptions backup{
       static_cast<uint64_t>(file.Number("copy.max_mb_per_s", 1, 1024, 64) * kMegabyte)};
-  return SenderConfig{TRY(common.Finish(Role::kSender)), primary, to, settings, backup};
+  const NodeConfig node = TRY(common.Finish(Role::kSender));
+  primary.setting_names = node.data_dir / "setting-names";
+  return SenderConfig{node, primary, to, settings, backup};
 }
 
 Result<ReceiverConfig> LoadReceiverConfig(const Path& path) {

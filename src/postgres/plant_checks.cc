@@ -46,6 +46,8 @@ tl::unexpected<Error> Unsafe(std::string message, std::string hint) {
 ConnectOptions PlantSession() {
   return {.keywords = {{"target_session_attrs", "primary"}, {"replication", "false"}},
           .settings = {{"search_path", "pg_catalog"},
+                       {"role", "none"},
+                       {"standard_conforming_strings", "on"},
                        {"synchronous_commit", "off"},
                        {"default_transaction_read_only", "off"},
                        {"default_transaction_isolation", "read committed"},

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "base/clock.h"
+#include "base/disk.h"
 
 namespace pgdiode {
 
@@ -18,6 +19,7 @@ struct PrimaryConfig {
   std::string slot;  // Lower-case letters, digits and underscores.
   // The named database keeps old versions of rows this long, so that replay need not cancel shorter queries.
   Duration keep_old_rows{};
+  Path setting_names;  // A file in which to remember the names of the server's custom settings. May be empty.
 };
 
 }  // namespace pgdiode

@@ -26,7 +26,8 @@ PlantMonitor::PlantMonitor(PrimaryConfig config, std::stop_token stop, Connectio
     : config_(std::move(config)),
       stop_(std::move(stop)),
       sql_(std::move(sql)),
-      refresh_due_(Now() + kRefreshInterval) {}
+      refresh_due_(Now() + kRefreshInterval),
+      survey_(config_.conninfo, stop_, config_.setting_names) {}
 
 Result<PlantMonitor> PlantMonitor::Connect(const PrimaryConfig& config, const std::stop_token& stop) {
   return PlantMonitor(config, stop,
@@ -45,12 +46,10 @@ Result<PlantHealth> PlantMonitor::Poll() {
   TRY(CheckPlant(sql_));
   TRY(sql_.Query("SELECT pg_current_xact_id()"));
 
-  if (!inventory_) {
-    inventory_ = TRY(survey_.Take(sql_, [this](const std::string& database) {
-      ConnectOptions options = PlantSessionBeside(sql_);
-      options.keywords["dbname"] = database;
-      return OpenPlantSession(config_.conninfo, options, Need::kOptional, stop_);
-    }));
+  if (!inventory_ || TRY(survey_.Outdated(sql_))) {
+    Result<Inventory> taken = survey_.Take(sql_);
+    if (!taken) return sql_.Abandon(taken.error());  // It may be a shutdown that lets in no more sessions.
+    inventory_ = std::move(*taken);
   }
 
   PlantHealth health{.inventory = *inventory_};

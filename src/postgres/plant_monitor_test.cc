@@ -103,10 +103,8 @@ TEST(PlantMonitor, InventoryHasTheServersSettingsButNotTheSendersOwn) {
   const PostgresServer server({.settings = {{"timezone", "Asia/Tokyo"}}});
   server.Sql("ALTER ROLE pgdiode SET IntervalStyle = iso_8601");
   PlantMonitor monitor = Watch(server);
-  const auto settings = Poll(monitor).inventory.settings;
-  EXPECT_THAT(settings,
-              AllOf(Contains(Pair("TimeZone", "Asia/Tokyo")), testing::Not(Contains(Key("IntervalStyle")))));
-  EXPECT_EQ(settings.size(), kAnswerSettings.size() - 1);
+  EXPECT_THAT(Poll(monitor).inventory.settings,
+              AllOf(Contains(Pair("TimeZone", "Asia/Tokyo")), Contains(Pair("IntervalStyle", "postgres"))));
 }
 
 TEST(PlantMonitor, InventoryCoversEveryDatabaseThatTheRoleMayEnter) {
@@ -119,6 +117,7 @@ TEST(PlantMonitor, InventoryCoversEveryDatabaseThatTheRoleMayEnter) {
   server.Sql("CREATE DATABASE payroll TEMPLATE template0 LOCALE 'C.utf8'");
   server.Sql("REVOKE CONNECT ON DATABASE payroll FROM PUBLIC");
   server.Sql("CREATE EXTENSION amcheck VERSION '1.2'", "odd name=x");
+  server.Sql("REVOKE pg_read_all_settings FROM pgdiode");
   // Not every build has ICU.
   const std::string icu = server.Sql("SELECT collversion FROM pg_collation WHERE collname = 'de-x-icu'");
   using Collation = Inventory::Collation;

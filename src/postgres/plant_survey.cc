@@ -1,6 +1,7 @@
 #include "postgres/plant_survey.h"
 
-#include <fmt/ranges.h>
+#include "postgres/plant_checks.h"
+#include "postgres/plant_session.h"
 
 namespace pgdiode {
 namespace {
@@ -32,6 +33,17 @@ constexpr const char* kCollationsInUse = R"(
 constexpr const char* kAnyCollation = R"(
     SELECT 'c', 'C', $1 UNION ALL
     SELECT 'i', 'und', pg_collation_actual_version(oid) FROM pg_collation WHERE collname = 'und-x-icu')";
+
+// The custom settings that functions and row-security policies read by name. Printing a policy would lock its
+// table, so the name is taken from its stored form: the bytes of a constant, after a header of four.
+constexpr const char* kSettingsRead = R"(
+    SELECT name FROM (
+        SELECT m[1] FROM pg_proc, regexp_matches(prosrc, 'current_setting\s*[(]\s*''([^'']+)', 'gi') m
+        WHERE oid >= 16384 AND strpos(lower(prosrc), 'current_setting') > 0
+        UNION SELECT (SELECT string_agg(chr(greatest(byte::int, 1)), '') FROM string_to_table(m[1], ' ') byte)
+        FROM (SELECT DISTINCT polqual::text FROM pg_policy) policies, regexp_matches(polqual,
+            ':funcid (?:2077|3294) [^{]*[{]CONST [^[]*[[] (?:-?\d+ ){4}([\d ]*\d) []]', 'g') m) names (name)
+    WHERE name ~ '^[\w$]+([.][\w$]+)+$')";
 
 Result<> ReadCollations(Connection& sql, const char* query, std::set<Inventory::Collation>& collations,
                         const std::vector<std::string>& params = {}) {
@@ -78,21 +90,6 @@ Result<Inventory> ReadServerFacts(Connection& sql) {
   inventory.tablespaces = TRY(
       ReadNumbers(sql, "SELECT spcname, oid FROM pg_tablespace WHERE spcname !~ '^pg_(default|global)$'"));
 
-  // What is set for our role or database is data, which mirrors have, and says nothing of the others.
-  for (const Row& row : TRY(sql.Query("SELECT name, setting FROM pg_settings WHERE name = ANY ($1) "
-                                      "AND source NOT IN ('database', 'user', 'database user', 'client')",
-                                      {fmt::format("{{{}}}", fmt::join(kAnswerSettings, ","))}))) {
-    inventory.settings[row.at(0)] = row.at(1);
-  }
-
-  const Rows preloaded =
-      TRY(sql.Query("SELECT setting FROM pg_settings WHERE name = 'shared_preload_libraries'"));
-  if (preloaded.empty()) {
-    inventory.unseen.insert("shared_preload_libraries");
-  } else {
-    inventory.preloaded_libraries = preloaded[0].at(0);
-  }
-
   TRY(ReadCollations(sql, kDatabaseLocales, inventory.collations, {TRY(ReadLibcVersion(sql))}));
   if (inventory.version >= 150000) TRY(ReadCollations(sql, kDatabaseProviders, inventory.collations));
   return inventory;
@@ -100,19 +97,25 @@ Result<Inventory> ReadServerFacts(Connection& sql) {
 
 }  // namespace
 
-Result<> PlantSurvey::LookInto(Database& database, const OpenDatabase& open) {
+PlantSurvey::PlantSurvey(const std::string& conninfo, const std::stop_token& stop, const Path& names_file)
+    : conninfo_(conninfo), stop_(stop), settings_(conninfo, stop, names_file) {}
+
+Result<> PlantSurvey::LookInto(Database& database, const Connection& peer) const {
   database.due = Now() + kRetryRefusedDatabase;
-  Connection sql = TRY(open(database.name));
+  ConnectOptions options = PlantSessionBeside(peer);
+  options.keywords["dbname"] = database.name;
+  Connection sql = TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_));
   Database found{.name = database.name, .seen = true, .due = Now()};
   TRY(ReadCollations(sql, kCollationsInUse, found.collations));
   for (const Row& row : TRY(sql.Query("SELECT extname, extversion FROM pg_extension"))) {
     found.extensions.insert({row.at(0), row.at(1)});
   }
+  for (const Row& row : TRY(sql.Query(kSettingsRead))) found.settings_read.insert(row.at(0));
   database = std::move(found);
   return {};
 }
 
-Result<Inventory> PlantSurvey::Take(Connection& sql, const OpenDatabase& open) {
+Result<Inventory> PlantSurvey::Take(Connection& sql) {
   Inventory inventory = TRY(ReadServerFacts(sql));
 
   std::map<std::string, Database> current;
@@ -137,21 +140,24 @@ Result<Inventory> PlantSurvey::Take(Connection& sql, const OpenDatabase& open) {
     Database& database = next->second;
     const bool is_new = database.due == Instant();
     // A database that will not let us in keeps what was last seen of it, and is no reason to stop mirroring.
-    if (const Result<> looked = LookInto(database, open); !looked) {
+    if (const Result<> looked = LookInto(database, sql); !looked) {
       if (looked.error().code == kStopped) return Fail(looked.error());
       if (database.seen) database.due = Now() + 1min;
     }
     if (!is_new || Now() - began > kTimeForNewDatabases) break;
   }
 
+  std::set<std::string> settings_read;
   for (const auto& [oid, database] : databases_) {
+    settings_read.insert(database.settings_read.begin(), database.settings_read.end());
     if (!database.seen) inventory.unseen.insert("database " + database.name);
     inventory.collations.insert(database.collations.begin(), database.collations.end());
     inventory.extensions.insert(database.extensions.begin(), database.extensions.end());
   }
-  if (inventory.unseen.size() > inventory.unseen.count("shared_preload_libraries")) {
+  if (!inventory.unseen.empty()) {
     TRY(ReadCollations(sql, kAnyCollation, inventory.collations, {TRY(ReadLibcVersion(sql))}));
   }
+  TRY(settings_.AddTo(inventory, sql, settings_read));
   return inventory;
 }
 

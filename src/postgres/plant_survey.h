@@ -1,10 +1,10 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <string>
 
 #include "postgres/connection.h"
+#include "postgres/plant_settings.h"
 #include "wal/inventory.h"
 
 namespace pgdiode {
@@ -13,9 +13,14 @@ namespace pgdiode {
 // a pass looks only into new databases and into the known one whose turn it is.
 class PlantSurvey {
  public:
-  using OpenDatabase = std::function<Result<Connection>(const std::string& name)>;
+  // `names_file` is as for PlantSettings.
+  explicit PlantSurvey(const std::string& conninfo, const std::stop_token& stop = {},
+                       const Path& names_file = {});
 
-  Result<Inventory> Take(Connection& sql, const OpenDatabase& open);
+  // The result is at most kMaxInventoryBytes long, unless it is longer even with no settings.
+  Result<Inventory> Take(Connection& sql);
+  // Whether the settings in the last inventory may have changed since. It is cheap.
+  Result<bool> Outdated(Connection& sql) const { return settings_.Outdated(sql); }
 
  private:
   struct Database {
@@ -24,10 +29,14 @@ class PlantSurvey {
     Instant due;  // The epoch for a new one.
     std::set<Inventory::Collation> collations;
     std::set<Inventory::Extension> extensions;
+    std::set<std::string> settings_read;
   };
 
-  static Result<> LookInto(Database& database, const OpenDatabase& open);
+  Result<> LookInto(Database& database, const Connection& peer) const;
 
+  std::string conninfo_;
+  std::stop_token stop_;
+  PlantSettings settings_;
   std::map<std::string, Database> databases_;  // By OID.
 };
 

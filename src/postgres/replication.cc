@@ -13,7 +13,7 @@ Result<Connection> OpenReplication(const std::string& conninfo, ConnectOptions o
   if (!connection && connection.error().code.empty() && connection.error().hint.empty()) {
     connection.error().hint =
         "pg_hba.conf needs a line for this role and the database \"replication\", and max_wal_senders must "
-        "leave room for two more connections";
+        "leave room for three more connections";
   }
   return connection;
 }

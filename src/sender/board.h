@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/thread.h"
+#include "sender/inventory_lease.h"
 #include "sender/ledger.h"
 #include "sender/transmitter.h"
 #include "wal/record_scanner.h"
@@ -25,6 +26,7 @@ struct Board {
   Timeline timeline = 0;  // The primary's, with its history file.
   std::string history;
   std::string inventory;
+  std::optional<InventoryLease> inventory_lease;  // Without one, the inventory never grows old.
 
   uint64_t copy_requests =
       0;              // Counts the reasons for a copy, so that one which comes during a copy stays owed.

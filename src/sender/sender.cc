@@ -105,6 +105,10 @@ void Sender::NotePlant(const std::string& inventory, uint64_t slot_bytes, uint64
   });
 }
 
+void Sender::NoteLease(const InventoryLease& lease) {
+  board_.With([&](Board& board) { board.inventory_lease = lease; });
+}
+
 Beacon Sender::Describe(Instant now, WallTime wall) {
   const Board board = board_.Get();
   Beacon beacon{.run = board.log_run,
@@ -126,7 +130,8 @@ Beacon Sender::Describe(Instant now, WallTime wall) {
   if (board.ledger.copy_owed && board.ledger.last_break_time > board.ledger.last_copy_time)
     beacon.trouble = board.ledger.last_break + (beacon.trouble.empty() ? "" : "; ") + beacon.trouble;
   if (beacon.plant) {
-    beacon.plant->silence = now - board.plant_heard;
+    beacon.plant->silence =
+        now - (board.inventory_lease ? board.inventory_lease->Limit(board.plant_heard) : board.plant_heard);
     beacon.plant->run_start = board.log_start;
     // What is not yet both sent and durable would be read from the slot again, if the spool lost it.
     beacon.plant->held.add(Interval(

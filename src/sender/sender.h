@@ -38,6 +38,8 @@ class Sender {
   // Repairs the WAL in `range` at once.
   void Resend(const Interval& range);
   void NotePlant(const std::string& inventory, uint64_t slot_bytes, uint64_t slot_limit_bytes);
+  // From the first call on, beacons call the plant no fresher than the lease allows.
+  void NoteLease(const InventoryLease& lease);
 
   // The sender as its next beacon would describe it.
   Beacon Describe(Instant now, WallTime wall);

@@ -41,6 +41,7 @@ class SenderNode final : public Node {
         connect_(std::move(connect)),
         outflow_(outflow),
         sender_(std::move(sender)) {
+    sender_->NoteLease(lease_);
     outflow_.link().Attach(sender_->transmitter());
     threads_.Start("log", [this](const std::stop_token& stop) { ShipLog(stop); });
     threads_.Start("copy", [this](const std::stop_token& stop) { ShipCopies(stop); });
@@ -151,12 +152,22 @@ class SenderNode final : public Node {
   // Returns only with an error.
   Result<> Watch(const std::stop_token& stop) {
     PlantMonitor monitor = TRY(PlantMonitor::Connect(config_.primary, stop));
+    std::optional<Inventory> noted;
+    bool changed = false;
     do {
+      const Instant began = Now();
       const PlantHealth health = TRY(monitor.Poll());
+      // Only WAL carries an inventory across, so a new one is followed by a heartbeat at once.
+      changed = std::exchange(noted, health.inventory) != health.inventory;
+      if (!changed) {
+        lease_.Renew(began, Now());
+        sender_->NoteLease(lease_);
+      }
       sender_->NotePlant(EncodeInventory(health.inventory), health.slot_held_bytes, health.slot_limit_bytes);
       sender_->troubles().Set("monitor", "");
       sender_->troubles().Set("slot", health.warning);
-    } while (Sleep(1s, stop));
+      sender_->troubles().Set("settings", SettingsTrouble(health.inventory).value_or(Error{}).Text());
+    } while (Sleep(changed ? 0s : 1s, stop));
     return Fail("stopping");
   }
 
@@ -200,6 +211,7 @@ class SenderNode final : public Node {
   const std::unique_ptr<Sender> sender_;
   Guarded<std::optional<Error>> unsafe_;
   Guarded<std::optional<Error>> fatal_;
+  InventoryLease lease_{Now()};  // For the monitor's thread.
   Threads threads_;
 };
 

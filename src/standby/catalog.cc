@@ -65,12 +65,15 @@ Result<std::map<Oid, PostgresRole>> ReadRoles(Connection& session) {
   return roles;
 }
 
-Result<FunctionAudit> AuditFunctions(Connection& session, const Connect& connect) {
+Result<FunctionAudit> AuditFunctions(Connection& session, const Connect& connect, const Refusals& refusals) {
   Findings findings;
   // A limit of -2 marks a database whose DROP was interrupted.
   for (const Row& row : TRY(session.Query(
            "SELECT datname FROM pg_database WHERE datallowconn AND datconnlimit <> -2 ORDER BY oid"))) {
-    TRY(AuditDatabase(row[0], connect, findings));
+    const Result<> audited = AuditDatabase(row[0], connect, findings);
+    if (audited) continue;
+    if (!refusals.Of(row[0], "")) return Fail(audited.error());
+    findings.audit.skipped.insert(row[0]);
   }
   if (findings.file_writer.empty()) return findings.audit;
   // With dblink, a function in one database reaches the others.

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "postgres/connection.h"
+#include "standby/answerability.h"
 #include "standby/roles.h"
 
 namespace pgdiode {
@@ -17,10 +18,11 @@ using Connect = std::function<Result<Connection>(const std::string& database)>;
 struct FunctionAudit {
   std::set<Oid> dangerous;            // Functions that control the server or reach its files.
   std::map<Oid, std::string> grants;  // As Roles::dangerous_grants.
+  std::set<std::string> skipped;      // Databases.
 };
 
 Result<std::map<Oid, PostgresRole>> ReadRoles(Connection& session);
-// Visits every database that accepts connections.
-Result<FunctionAudit> AuditFunctions(Connection& session, const Connect& connect);
+// Visits every database that accepts connections. One that is closed to readers is skipped if that fails.
+Result<FunctionAudit> AuditFunctions(Connection& session, const Connect& connect, const Refusals& refusals);
 
 }  // namespace pgdiode

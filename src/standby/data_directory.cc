@@ -1,12 +1,13 @@
 #include "standby/data_directory.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <cstdlib>
 #include <iomanip>
 #include <sstream>
@@ -14,6 +15,7 @@
 #include "standby/held_wal.h"
 #include "standby/process.h"
 #include "standby/programs.h"
+#include "standby/roles.h"
 
 namespace pgdiode {
 namespace {
@@ -23,15 +25,32 @@ constexpr const char* kOurs = "pgdiode";
 constexpr const char* kIdentity = "identity.pem";
 constexpr int kWalPort = 1;  // Only names the socket.
 constexpr int kOwnConnections = 8;
+// PostgreSQL keeps those free however many we have already. This many are usually in use.
+constexpr int kOwnConnectionsInUse = 4;
 
 // A string in postgresql.conf.
 std::string Quote(std::string_view text) {
   std::string quoted = "'";
   for (const char c : text) {
     if (c == '\'' || c == '\\') quoted += c;
-    quoted += static_cast<uint8_t>(c) < ' ' ? ' ' : c;
+    quoted += static_cast<uint8_t>(c) < ' ' ? fmt::format("\\{:03o}", int{c}) : std::string(1, c);
   }
   return quoted + "'";
+}
+
+// Quoted, the file still fits one disk block.
+std::string OneLine(std::string_view text, size_t max_bytes = 1800) {
+  std::string line(text.substr(0, max_bytes));
+  std::ranges::replace_if(
+      line, [](uint8_t c) { return c < ' '; }, ' ');
+  return line;
+}
+
+// A role or a database in pg_hba.conf. One whose name cannot be written there can only be refused with all
+// others.
+std::string HbaName(const std::string& name) {
+  if (name.empty() || !FitsHbaFile(name)) return "all";
+  return '"' + boost::replace_all_copy(name, "\"", "\"\"") + '"';
 }
 
 // Replaces a file in one step. Nothing is synced: every start writes these files again. With `keep_spare`,
@@ -76,9 +95,8 @@ Result<> RemoveEmptyNewestHistories(const Path& pg_wal) {
 }
 
 std::string StateSettings(const std::string& state, const std::string& reason) {
-  constexpr size_t kMaxBytes = 1800;  // Quoted, the file still fits one disk block.
-  return fmt::format("pgdiode.state = {}\npgdiode.reason = {}\n", Quote(state.substr(0, 100)),
-                     Quote(reason.substr(0, kMaxBytes)));
+  return fmt::format("pgdiode.state = {}\npgdiode.reason = {}\n", Quote(OneLine(state, 100)),
+                     Quote(OneLine(reason)));
 }
 
 std::string Settings(const StandbyConfig& config, int major, const Limits& limits,
@@ -131,7 +149,7 @@ std::string Settings(const StandbyConfig& config, int major, const Limits& limit
   // Replay needs room for the plant's replication origins.
   set(major >= 18 ? "max_active_replication_origins" : "max_replication_slots", 100);
   if (major >= 15) set("log_checkpoints", "off");
-  if (major >= 17) set("event_triggers", "off");  // A login trigger would run in our own sessions too.
+  if (major >= 17) set("event_triggers", "off");  // Until the plant's value is adopted.
   if (major >= 17) set("allow_alter_system", "off");
 
   set("timezone", "UTC");
@@ -140,7 +158,7 @@ std::string Settings(const StandbyConfig& config, int major, const Limits& limit
   set("log_min_error_statement", "panic");  // Readers' queries are their own business.
   return text +
          fmt::format(
-             "include '{0}/plant.conf'\n"
+             "include '{0}/plant.conf'\ninclude '{0}/refused.conf'\n"
              "include '{0}/state.conf'\ninclude_if_exists '{0}/frozen.conf'\ninclude '{0}/reload.conf'\n",
              kOurs);
 }
@@ -232,7 +250,7 @@ Result<Limits> DataDirectory::Prepare(const Limits& at_least, const std::set<std
   }
 
   // Adopting a higher limit takes a restart, so leave room for the usual ones.
-  Limits limits = {{"max_connections", config_.max_connections + kOwnConnections},
+  Limits limits = {{"max_connections", config_.max_connections + kOwnConnections + kOwnConnectionsInUse},
                    {"max_worker_processes", 32},
                    {"max_wal_senders", 32},
                    {"max_prepared_transactions", 32},
@@ -268,7 +286,7 @@ Result<Limits> DataDirectory::Prepare(const Limits& at_least, const std::set<std
   // A mistake in a renewal must not keep the standby down.
   if (const auto written = WriteIdentity(); !written && !disk.Exists(path() / kOurs / kIdentity))
     return Fail(written.error());
-  TRY(WriteReaders({}));
+  TRY(WriteReaders({}, {}));
   TRY(WritePlantSettings({}));  // A value that this machine lacks would stop the start, and replay with it.
   TRY(WriteReloadMark(0));
   TRY(Put(path() / "postgresql.conf",
@@ -305,18 +323,21 @@ Result<> DataDirectory::WriteState(const std::string& state, const std::string& 
              /*keep_spare=*/true);
 }
 
-Result<> DataDirectory::WriteReaders(const std::vector<std::string>& names) const {
+Result<> DataDirectory::WriteReaders(const std::vector<std::string>& names, const Refusals& refusals) const {
+  TRY(Put(path() / kOurs / "refused.conf",
+          fmt::format("pgdiode.refused = {}\n",
+                      Quote(OneLine(fmt::to_string(fmt::join(refusals.Sentences(), "; ")))))));
   std::string text =
       "# Written by pgdiode. Changes are lost.\nlocal all all trust\nlocal replication all trust\n";
+  for (const auto& [database, role] : refusals.Places())
+    text += fmt::format("host {} {} all reject\n", HbaName(database), HbaName(role));
   for (const std::string& name : names) {
-    text += "hostssl all \"";
-    for (const char c : name) text.append(c == '"' ? 2 : 1, c);
-    text += "\" all scram-sha-256\n";
+    if (FitsHbaFile(name)) text += fmt::format("hostssl all {} all scram-sha-256\n", HbaName(name));
   }
   return Put(path() / "pg_hba.conf", text + "host all all all reject\n");
 }
 
-Result<> DataDirectory::WritePlantSettings(const std::map<std::string, std::string>& settings) const {
+Result<> DataDirectory::WritePlantSettings(const SettingValues& settings) const {
   std::string text;
   for (const auto& [name, value] : settings) text += fmt::format("{} = {}\n", name, Quote(value));
   return Put(path() / kOurs / "plant.conf", text);

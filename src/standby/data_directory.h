@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/fd.h"
+#include "standby/answerability.h"
 #include "standby/standby.h"
 
 namespace pgdiode {
@@ -48,8 +49,8 @@ class DataDirectory {
   // These take effect at the next reload.
   Result<bool> WriteIdentity() const;  // For TLS. Returns whether it has changed.
   Result<> WriteState(const std::string& state, const std::string& reason) const;
-  Result<> WriteReaders(const std::vector<std::string>& names) const;
-  Result<> WritePlantSettings(const std::map<std::string, std::string>& settings) const;
+  Result<> WriteReaders(const std::vector<std::string>& names, const Refusals& refusals) const;
+  Result<> WritePlantSettings(const SettingValues& settings) const;
   Result<> WriteReloadMark(uint64_t mark) const;  // SHOW pgdiode.reload
 
  private:

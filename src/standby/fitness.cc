@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
-#include <boost/algorithm/string/split.hpp>
 #include <clocale>
 
 namespace pgdiode {
@@ -82,47 +81,18 @@ Result<std::optional<Error>> ObjectionOfServer(const Inventory& inventory, Conne
       return std::optional(WrongOrder(collation, icu.empty() ? "none" : icu.back()[0]));
     }
   }
-
-  for (const auto& [name, value] : SettingsToAdopt(inventory)) {
-    if (name == "default_text_search_config") continue;  // Each database may have its own of that name.
-    const Result<Rows> tried = session.Query("SELECT set_config($1, $2, true)", {name, value});
-    if (tried) continue;
-    constexpr std::string_view kInvalidValue = "22023";
-    if (tried.error().code != kInvalidValue) return Fail(tried.error());
-    return std::optional(
-        Error{fmt::format("the plant sets {} to \"{}\", which this machine lacks", name, value),
-              "install that locale or time zone (on Debian: apt install locales-all tzdata)"});
-  }
-
-  const Rows available = TRY(session.Query("SELECT name FROM pg_available_extensions()"));
-  for (const Inventory::Extension& extension : inventory.extensions) {
-    if (std::find(available.begin(), available.end(), Row{extension.name}) == available.end()) {
-      return std::optional(Error{fmt::format("the plant uses extension {} {}, which this machine lacks",
-                                             extension.name, extension.version),
-                                 "install its package for this PostgreSQL version"});
-    }
-  }
   return std::nullopt;
 }
 
-std::map<std::string, std::string> SettingsToAdopt(const Inventory& inventory) {
-  std::map<std::string, std::string> settings = inventory.settings;
-  std::erase_if(settings,
-                [](const auto& setting) { return std::ranges::count(kAnswerSettings, setting.first) == 0; });
-  return settings;
-}
-
-std::set<std::string> LibrariesToPreload(const Inventory& inventory) {
-  std::set<std::string> listed;
-  boost::split(listed, inventory.preloaded_libraries,
-               [](char c) { return c == ',' || c == ' ' || c == '"' || c == '/'; });
-  if (inventory.unseen.contains("shared_preload_libraries"))
-    listed = {"citus", "timescaledb"};  // They insist.
-  std::set<std::string> libraries;
-  for (const Inventory::Extension& extension : inventory.extensions) {
-    if (listed.contains(extension.name)) libraries.insert(extension.name);
+std::optional<std::string> BlamedLibrary(const std::string& complaint,
+                                         const std::set<std::string>& libraries) {
+  for (const std::string& name : libraries) {
+    if (complaint.find(fmt::format("could not access file \"{}\"", name)) != std::string::npos ||
+        complaint.find(fmt::format("/{}.so\"", name)) != std::string::npos) {
+      return name;
+    }
   }
-  return libraries;
+  return std::nullopt;
 }
 
 }  // namespace pgdiode

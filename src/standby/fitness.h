@@ -14,10 +14,8 @@ std::optional<Error> ObjectionOfSystem(const Inventory& inventory, int major_ver
 // Why it cannot, judging by what the running standby has installed. Fails if the standby does not answer.
 Result<std::optional<Error>> ObjectionOfServer(const Inventory& inventory, Connection& session);
 
-// The plant's settings that readers get too.
-std::map<std::string, std::string> SettingsToAdopt(const Inventory& inventory);
-
-// The plant's preloaded libraries that belong to its extensions, whose data or WAL may need them.
-std::set<std::string> LibrariesToPreload(const Inventory& inventory);
+// The one of the preloaded `libraries`, if any, that a server's dying words say it could not load.
+std::optional<std::string> BlamedLibrary(const std::string& complaint,
+                                         const std::set<std::string>& libraries);
 
 }  // namespace pgdiode

@@ -59,22 +59,25 @@ bool Gate::busy() const {
   });
 }
 
-Result<> Gate::Tend(Connection& session, Lsn replayed, bool admit) {
+Result<> Gate::Tend(Connection& session, Lsn replayed, bool admit, const Refusals& refusals) {
   replayed_ = replayed;
   const Shared seen = shared_.With([&](Shared& shared) {
     shared.guarding |= admit;
     return shared;
   });
+  if (replayed >= seen.catalog_commit) last_change_ = seen.catalog_commit;
+  if (std::ranges::any_of(unaudited_, [&](const auto& database) { return !refusals.Of(database, ""); }))
+    audited_at_.reset();
   if (!admit) {
     open_ = false;
-    TRY(Allow(session, {}));
+    TRY(Allow(session, {}, refusals));
   }
   // What we read of the catalogs stays true only if no sensitive commit is on its way.
   if (!seen.guarding || replayed < seen.sensitive_commit) return {};
 
-  if (!audited_at_ || *audited_at_ < seen.grant_commit) return Audit(session, replayed);
+  if (!audited_at_ || *audited_at_ < seen.grant_commit) return Audit(session, replayed, refusals);
   if (*audited_at_ < seen.catalog_commit && Now() >= next_audit_) {
-    const Result<> audited = Audit(session, replayed);
+    const Result<> audited = Audit(session, replayed, refusals);
     if (audited) return {};
     // This one was not needed for safety, and may have met a database that is being dropped.
     spdlog::debug("cannot audit the standby's functions: {}", audited.error().Text());
@@ -97,7 +100,7 @@ Result<> Gate::Tend(Connection& session, Lsn replayed, bool admit) {
     for (const Oid oid : RolesAtRisk(roles_, seen.held->change, directory_.major_version()))
       allowed.erase(oid);
   }
-  TRY(Allow(session, allowed));
+  TRY(Allow(session, allowed, refusals));
   open_ = admit;
   if (release) {
     shared_.With([](Shared& shared) {
@@ -108,12 +111,13 @@ Result<> Gate::Tend(Connection& session, Lsn replayed, bool admit) {
   return {};
 }
 
-Result<> Gate::Audit(Connection& session, Lsn replayed) {
+Result<> Gate::Audit(Connection& session, Lsn replayed, const Refusals& refusals) {
   const Instant began = Now();
-  Result<FunctionAudit> result = AuditFunctions(session, connect_);
+  Result<FunctionAudit> result = AuditFunctions(session, connect_, refusals);
   next_audit_ = Now() + std::max<Duration>(kAuditInterval, 20 * (Now() - began));
   FunctionAudit audit = TRY(std::move(result));
   roles_.dangerous_grants = std::move(audit.grants);
+  unaudited_ = std::move(audit.skipped);
   audited_at_ = replayed;
   roles_read_at_.reset();
   shared_.With([&](Shared& shared) {
@@ -126,8 +130,14 @@ Result<> Gate::Audit(Connection& session, Lsn replayed) {
   return {};
 }
 
-// Afterwards no other role has a session or can begin one.
-Result<> Gate::Allow(Connection& session, const std::map<Oid, std::string>& readers) {
+// Afterwards no other role has a session or can begin one, and none has one where it is refused.
+Result<> Gate::Allow(Connection& session, const std::map<Oid, std::string>& readers,
+                     const Refusals& refusals) {
+  if (refusals.Places() != refused_.Places() || refusals.Sentences() != refused_.Sentences()) {
+    reload_owed_ = true;
+    sweep_owed_ |= !allowed_.empty() && !std::ranges::includes(refused_.Places(), refusals.Places());
+    refused_ = refusals;
+  }
   if (readers != allowed_) {
     reload_owed_ = true;
     sweep_owed_ |= !std::includes(readers.begin(), readers.end(), allowed_.begin(), allowed_.end());
@@ -136,10 +146,7 @@ Result<> Gate::Allow(Connection& session, const std::map<Oid, std::string>& read
   if (reload_owed_) {
     std::vector<std::string> names;
     for (const auto& reader : allowed_) names.push_back(reader.second);
-    TRY(directory_.WriteReaders(names));
-    // Our session may owe the first mark to a reload that began before the file was written. It can owe the
-    // second only to one that began later, and the postmaster accepts nobody during a reload.
-    TRY(Reload(session));
+    TRY(directory_.WriteReaders(names, refused_));
     TRY(Reload(session));
     reload_owed_ = false;
   }
@@ -149,12 +156,16 @@ Result<> Gate::Allow(Connection& session, const std::map<Oid, std::string>& read
 }
 
 Result<> Gate::Reload(Connection& session) {
-  TRY(directory_.WriteReloadMark(++reload_mark_));
-  server_.Send(SIGHUP);
-  const Instant deadline = Now() + kTimeout;
-  while (TRY(session.QueryValue("SHOW pgdiode.reload")) != std::to_string(reload_mark_)) {
-    if (Now() > deadline) return Fail("the postmaster does not reload pg_hba.conf");
-    Sleep(1ms, {});
+  // Our session may owe the first mark to a reload that began before the files were written. It can owe the
+  // second only to one that began later, and the postmaster accepts nobody during a reload.
+  for (int marks = 0; marks < 2; ++marks) {
+    TRY(directory_.WriteReloadMark(++reload_mark_));
+    server_.Send(SIGHUP);
+    const Instant deadline = Now() + kTimeout;
+    while (TRY(session.QueryValue("SHOW pgdiode.reload")) != std::to_string(reload_mark_)) {
+      if (Now() > deadline) return Fail("the postmaster does not reload pg_hba.conf");
+      Sleep(1ms, {});
+    }
   }
   return {};
 }
@@ -171,10 +182,13 @@ Result<> Gate::EndOtherSessions(Connection& session) {
   for (const Instant began = Now();; Sleep(1ms, {})) {
     std::set<pid_t> refused;
     for (const Row& row : TRY(session.Query(
-             "SELECT pid, usesysid, client_addr IS NOT NULL FROM pg_stat_get_activity(NULL) "
+             "SELECT pid, usesysid, client_addr IS NOT NULL, (SELECT datname FROM pg_database WHERE oid = "
+             "datid) "
+             "FROM pg_stat_get_activity(NULL) "
              "WHERE usesysid IS NOT NULL OR backend_type NOT IN ('client backend', 'not initialized')"))) {
       const auto pid = static_cast<pid_t>(TRY(ParseInteger(row[0])));
-      if (row[2] == "t" && !allowed_.contains(ParseInteger(row[1]).value_or(kPublic))) {
+      const auto reader = allowed_.find(ParseInteger(row[1]).value_or(kPublic));
+      if (row[2] == "t" && (reader == allowed_.end() || refused_.Of(row[3], reader->second))) {
         refused.insert(pid);
       } else {
         suspects.erase(pid);

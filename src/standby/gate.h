@@ -27,13 +27,18 @@ class Gate {
   // Call often. `replayed` is a position that replay has reached. Pass `admit` only once the standby takes
   // its WAL from the stream. After a failure, nothing unchecked has been let through, and a later call goes
   // on.
-  Result<> Tend(Connection& session, Lsn replayed, bool admit);
+  Result<> Tend(Connection& session, Lsn replayed, bool admit, const Refusals& refusals);
+  // Afterwards every new session gets what the configuration files held before the call.
+  Result<> Reload(Connection& session);
 
   bool open() const { return open_; }
   // Whether a commit is held back.
   bool holding() const;
   // Whether one is held back or on its way, so that the next Tend() should come soon.
   bool busy() const;
+  const std::map<Oid, std::string>& readers() const { return readers_.names; }
+  // The end of the last commit that changed a catalog, once it has been replayed.
+  Lsn last_change() const { return last_change_; }
   const std::vector<std::string>& warnings() const { return readers_.warnings; }
 
  private:
@@ -49,9 +54,8 @@ class Gate {
     void Pass(const CatalogCommit& commit, bool sensitive, bool grant);
   };
 
-  Result<> Audit(Connection& session, Lsn replayed);
-  Result<> Allow(Connection& session, const std::map<Oid, std::string>& readers);
-  Result<> Reload(Connection& session);
+  Result<> Audit(Connection& session, Lsn replayed, const Refusals& refusals);
+  Result<> Allow(Connection& session, const std::map<Oid, std::string>& readers, const Refusals& refusals);
   Result<> EndOtherSessions(Connection& session);
 
   const DataDirectory& directory_;
@@ -62,13 +66,16 @@ class Gate {
   mutable Guarded<Shared> shared_;
 
   Lsn replayed_ = 0;
+  Lsn last_change_ = 0;
   std::optional<Lsn> audited_at_;
+  std::set<std::string> unaudited_;  // Databases.
   Instant next_audit_;
   std::optional<Lsn> roles_read_at_;
   Instant next_roles_read_;
   Roles roles_;
   Readers readers_;
   std::map<Oid, std::string> allowed_;  // What pg_hba.conf is meant to hold.
+  Refusals refused_;
   bool reload_owed_ = false;
   bool sweep_owed_ = false;
   uint64_t reload_mark_ = 0;

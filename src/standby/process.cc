@@ -101,7 +101,7 @@ bool HasAny(std::string_view line, std::initializer_list<std::string_view> phras
 
 // What our own reloads and probes, and every end of WAL, make the server say.
 bool IsRoutine(std::string_view line) {
-  return HasAny(line, {"LOG:  received SIGHUP", "LOG:  parameter \"pgdiode.", "LOG:  waiting for WAL",
+  return HasAny(line, {"LOG:  received SIGHUP", "LOG:  parameter \"", "LOG:  waiting for WAL",
                        "LOG:  skipping missing configuration file", "FATAL:  the database system is",
                        "DETAIL:  Consistent recovery state has not",
                        "FATAL:  terminating walreceiver process due to administrator command"});
@@ -171,6 +171,9 @@ void Postmaster::Send(int signal) {
   ended_.With([&](const auto& ended) {
     if (!ended) kill(pid_, signal);  // Until it is reaped, the number cannot be another process's.
   });
+  // A stopped postmaster passes nothing on, and its sessions would go on calling themselves live.
+  if (signal != SIGHUP || !IsStopped(pid_)) return;
+  for (const pid_t pid : ServerProcesses(pgdata_)) kill(pid, SIGHUP);
 }
 
 std::optional<std::string> Postmaster::Ended() {

@@ -59,12 +59,6 @@ std::map<uint32_t, std::string> Powers(const Roles& roles) {
   return powers;
 }
 
-// Even in quotes, pg_hba.conf takes a leading slash for a regular expression, and has no way to write a
-// newline.
-bool FitsHbaFile(const std::string& name) {
-  return !name.starts_with('/') && std::none_of(name.begin(), name.end(), [](uint8_t c) { return c < ' '; });
-}
-
 // Finds the (member, role) pairs with this hash by trying each member and grantor.
 std::vector<std::pair<uint32_t, uint32_t>> Explain(uint32_t hash, const Graph& graph,
                                                    const std::set<uint32_t>& grantors) {
@@ -79,6 +73,12 @@ std::vector<std::pair<uint32_t, uint32_t>> Explain(uint32_t hash, const Graph& g
 }
 
 }  // namespace
+
+// Even in quotes, pg_hba.conf takes a leading slash for a regular expression, and has no way to write a
+// newline.
+bool FitsHbaFile(const std::string& name) {
+  return !name.starts_with('/') && std::none_of(name.begin(), name.end(), [](uint8_t c) { return c < ' '; });
+}
 
 Readers ChooseReaders(const Roles& roles, const std::string& group) {
   const auto named = std::find_if(roles.by_oid.begin(), roles.by_oid.end(),

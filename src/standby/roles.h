@@ -33,6 +33,8 @@ struct Readers {
   std::vector<std::string> warnings;
 };
 
+bool FitsHbaFile(const std::string& name);
+
 // The members of `group` that can log in, and that neither have nor can assume any power over the server.
 Readers ChooseReaders(const Roles& roles, const std::string& group);
 

@@ -37,12 +37,15 @@ class Supervisor final : public Standby {
         thread_(StartThread("standby", [this](const std::stop_token& stop) { Run(stop); })) {}
 
   StandbyStatus Status() const override {
+    const Shared shared = shared_.Get();  // First, so that the status is no older.
     StandbyStatus status = status_.Get();
     custodian_.Describe(status);
+    status.adopting = shared.adopted != shared.orders.inventory;
     // Our own question to a frozen server takes longer to time out than this may take to show.
     if (!status.stuck && Now() - reported_.load() > 1500ms) {
-      if (const auto server = shared_.Get().server; server && IsStopped(server->pid())) {
+      if (shared.server && IsStopped(shared.server->pid())) {
         status.stuck = {"the standby has been stopped by a signal", "send its processes SIGCONT"};
+        status.open = false;
       }
     }
     return status;
@@ -86,6 +89,7 @@ class Supervisor final : public Standby {
     explicit Shared(const Inventory& inventory) { orders.inventory = std::make_shared<Inventory>(inventory); }
 
     Watch::Orders orders;
+    std::shared_ptr<const Inventory> adopted;
     uint64_t start = 0;
     std::shared_ptr<Postmaster> server;
     std::shared_ptr<Watchdog> watchdog;
@@ -172,10 +176,11 @@ class Supervisor final : public Standby {
     if (const auto objection = ObjectionOfSystem(inventory, directory_.major_version()))
       return Fail(*objection);
     for (const auto& [name, value] : inventory.limits) limits_[name] = std::max(limits_[name], value);
-    const std::set<std::string> preload = LibrariesToPreload(inventory);
     TRY(KillServerProcesses(directory_.path()));
     TRY(custodian_.Clear(stop));
-    limits_ = TRY(directory_.Prepare(limits_, preload, feed_));
+    Watch::Libraries preload{inventory.LibrariesToPreload(), unloadable_};
+    std::erase_if(preload.loaded, [&](const std::string& name) { return unloadable_.contains(name); });
+    limits_ = TRY(directory_.Prepare(limits_, preload.loaded, feed_));
     TRY(file_copies_.Survey(stop));
     TRY(WriteState(shared_.Get()));
 
@@ -197,12 +202,15 @@ class Supervisor final : public Standby {
     server->Stop(signal.value_or(SIGQUIT));
     SetWatchdog(nullptr);
     custodian_.Release();
+    if (signal) unloadable_.clear();
     if (signal) return {};
     if (!ended) return Fail(signal.error());
 
     const std::string complaint = server->last_complaint();
     directory_.DiscardBlamedSegment(complaint);
     if (failures_ >= kFailuresUntilStuck) custodian_.NoteRepeatedFailure(complaint);
+    // Only the databases that have its extension need it.
+    if (const auto library = BlamedLibrary(complaint, preload.loaded)) unloadable_.insert(*library);
     return Fail(fmt::format("the standby {}{}", *ended, complaint.empty() ? "" : " after " + complaint),
                 "it is started again by itself; free or repair its disk, or else reseed this mirror");
   }
@@ -226,8 +234,11 @@ class Supervisor final : public Standby {
         failures_ = 0;
         last_failure_ = {};
       }
-      shared_.With([&](Shared& shared) { shared.database = watch.database(); });
       Report(status);
+      shared_.With([&](Shared& shared) {
+        shared.database = watch.database();
+        if (!restart) shared.adopted = watch.checked();
+      });
 
       if (restart && (!restart->for_stall || Now() >= next_stall_restart_)) {
         if (restart->for_stall)
@@ -267,6 +278,7 @@ class Supervisor final : public Standby {
 
   // For thread_ alone.
   Limits limits_;
+  std::set<std::string> unloadable_;
   FileCopyGuard file_copies_{directory_, config_.layout};
   uint64_t starts_ = 0;
   int failures_ = 0;

@@ -55,6 +55,11 @@ struct StandbyStatus {
   std::string checking;  // What a check of its files is doing, while the standby waits for one.
   std::optional<WallTime> scrubbed_at;  // When all its files were last found sound.
   Lsn wal_needed_from = UINT64_MAX;     // By those checks, at its next start.
+  // Why no reader can be answered in a database that readers use. Replay goes on. If that is so of all such
+  // databases, it is not `open`.
+  std::optional<Error> unanswerable;
+  bool adopting = false;        // It has yet to act on the last inventory.
+  bool lacks_settings = false;  // The sender is of a release that sends only a few of the plant's settings.
   std::vector<std::string> warnings;
 };
 

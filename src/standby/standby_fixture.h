@@ -86,7 +86,9 @@ class StandbyTest : public testing::Test {
     config_.layout = {
         .system_id = std::stoull(plant_.Sql("SELECT system_identifier FROM pg_control_system()")),
         .segment_bytes = 1 << 20};
-    inventory_ = {.version = std::stoi(plant_.Sql("SHOW server_version_num")), .superuser = "postgres"};
+    inventory_ = {.version = std::stoi(plant_.Sql("SHOW server_version_num")),
+                  .superuser = "postgres",
+                  .all_settings = true};
     feed_.emplace(config_.layout);
     RunPostgresTool("pg_basebackup",
                     {"-d", plant_.Conninfo(), "-D", config_.pgdata, "-Xnone", "-cfast", "-N"})

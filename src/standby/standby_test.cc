@@ -493,12 +493,6 @@ TEST_F(StandbyTest, RefusesAnInventoryThatWouldGiveWrongAnswers) {
       {"by version 2.2", changed([](Inventory& plant) {
          plant.collations = {{"icu", "de", "2.2"}};
        })},
-      {"extension absent 1", changed([](Inventory& plant) {
-         plant.extensions = {{"absent", "1"}};
-       })},
-      {"TimeZone to \"Mars/Olympus\"", changed([](Inventory& plant) {
-         plant.settings = {{"TimeZone", "Mars/Olympus"}};
-       })},
       {"is for vax", changed([](Inventory& plant) { plant.machine = "vax"; })}};
   for (const auto& [words, inventory] : cases) {
     ASSERT_TRUE(Opens());

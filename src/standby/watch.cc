@@ -6,12 +6,14 @@
 
 #include "standby/cores.h"
 #include "standby/fitness.h"
+#include "standby/own_session.h"
 
 namespace pgdiode {
 namespace {
 
 // Long enough for the trouble to be seen and for a passing one to pass.
 constexpr Duration kBeforeCure = 10s;
+constexpr Duration kFrozenAfter = 500ms;  // A debugger may stop it for a moment.
 
 }  // namespace
 
@@ -20,8 +22,10 @@ Watch::Watch(const StandbyConfig& config, const DataDirectory& directory, Postma
     : directory_(directory),
       server_(server),
       file_copies_(file_copies),
+      wake_(wake),
       stop_(std::move(stop)),
       audit_(config.role == StandbyConfig::kAudit),
+      has_port_(config.port != 0),
       gate_(
           directory, server, config.reader_group, [this](const std::string& name) { return ConnectTo(name); },
           wake),
@@ -29,9 +33,9 @@ Watch::Watch(const StandbyConfig& config, const DataDirectory& directory, Postma
       stalls_(ConflictPatience(config.role)) {}
 
 Result<std::unique_ptr<Watch>> Watch::Start(const StandbyConfig& config, const DataDirectory& directory,
-                                            Postmaster& server, Limits limits,
-                                            std::set<std::string> preloaded, WalFeed& feed,
-                                            FileCopyGuard& file_copies, Signal& wake, std::stop_token stop) {
+                                            Postmaster& server, Limits limits, Libraries preloaded,
+                                            WalFeed& feed, FileCopyGuard& file_copies, Signal& wake,
+                                            std::stop_token stop) {
   std::unique_ptr<Watch> watch(new Watch(config, directory, server, file_copies, wake, std::move(stop)));
   watch->limits_ = std::move(limits);
   watch->preloaded_ = std::move(preloaded);
@@ -72,8 +76,8 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   sample.replayed = status_.replayed;
   const std::optional<std::string> stall = stalls_.Observe(sample, Now());
   status_.consistent = session_.has_value();
-  status_.open = gate_.open();
   status_.warnings = gate_.warnings();
+  ReportOnReaders(*orders.inventory);
   if (const auto warning = audit_ ? audits_.warning() : shedder_.warning())
     status_.warnings.push_back(*warning);
   RenewIdentity();
@@ -91,20 +95,7 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
 }
 
 Result<Connection> Watch::ConnectTo(const std::string& database) const {
-  // These override what the plant may have set for the role or the database.
-  return Connection::Open(directory_.Conninfo(superuser_, database),
-                          {.settings = {{"search_path", "pg_catalog"},
-                                        {"role", "none"},
-                                        {"session_preload_libraries", ""},
-                                        {"local_preload_libraries", ""},
-                                        {"default_transaction_isolation", "read committed"},
-                                        {"statement_timeout", "0"},
-                                        {"idle_session_timeout", "0"},
-                                        {"lock_timeout", "100ms"},
-                                        {"log_statement", "none"},
-                                        {"jit", "off"}},
-                           .timeout = 5s},
-                          stop_);
+  return OpenOwnSession(directory_.Conninfo(superuser_, database), directory_.major_version(), stop_);
 }
 
 Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progress,
@@ -149,24 +140,75 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   if (audit_ && admitted_)
     TRY(audits_.Tend(*session_, replayed, sample.activity == StallDetector::Activity::kWaitingForReader));
   if (!audit_ && admitted_) TRY(shedder_.Tend(*session_, progress.record_end, replayed));
-  return gate_.Tend(*session_, replayed, admitted_ && !objection_);
+
+  const bool fit = admitted_ && !objection_ && !adopter_.objection() && !restart_;
+  if (fit && !prober_) prober_.emplace(directory_, wake_);
+  if (prober_) {
+    prober_->Order({superuser_, database_, gate_.open() ? gate_.readers() : std::map<Oid, std::string>(),
+                    preloaded_.unloadable, gate_.last_change() + inventories_});
+  }
+  const auto probed = prober_ ? prober_->report() : nullptr;
+  return gate_.Tend(*session_, replayed, fit && probed, probed ? probed->refusals : Refusals());
+}
+
+void Watch::ReportOnReaders(const Inventory& inventory) {
+  const auto probed = prober_ ? prober_->report() : nullptr;
+  frozen_.Set(IsStopped(server_.pid()));
+  std::optional<Answerability> verdict;
+  if (frozen_.Over(kFrozenAfter)) {
+    verdict = {Error{"the standby's postmaster has been stopped by a signal, so nobody can log in",
+                     fmt::format("send SIGCONT to process {}", server_.pid())},
+               true};
+  } else if (adopter_.objection()) {
+    verdict = {adopter_.objection(), true};
+  } else if (gate_.open() && gate_.readers().empty()) {
+    verdict = {
+        Error{"no role may log in", gate_.warnings().empty() ? "on the plant, grant the readers' group to one"
+                                                             : gate_.warnings().front()},
+        true};
+  } else if (gate_.open() && probed) {
+    verdict = probed->verdict;
+  }
+  status_.open = verdict && !verdict->nobody;
+  // One that is being built has no readers, and must not wait for them.
+  status_.unanswerable = has_port_ && verdict ? verdict->fault : std::nullopt;
+  status_.lacks_settings = has_port_ && !inventory.all_settings;
+  if (!probed) return;
+  std::ranges::copy(probed->refusals.Sentences(), std::back_inserter(status_.warnings));
+  if (verdict) std::ranges::copy(verdict->warnings, std::back_inserter(status_.warnings));
 }
 
 Result<> Watch::CheckInventory(const std::shared_ptr<const Inventory>& inventory) {
-  if (inventory == checked_ && (!objection_ || Now() < next_check_)) return {};
+  // The operator may install what is missing.
+  const bool lacking = objection_ || adopter_.objection() || !preloaded_.unloadable.empty();
+  if (inventory == checked_ && (!lacking || Now() < next_check_)) return {};
   std::optional<Error> objection = ObjectionOfSystem(*inventory, directory_.major_version());
   if (!objection) objection = TRY(ObjectionOfServer(*inventory, *session_));
-  if (auto settings = SettingsToAdopt(*inventory); !objection && settings != adopted_) {
-    TRY(directory_.WritePlantSettings(settings));
-    server_.Send(SIGHUP);
-    adopted_ = std::move(settings);
+  if (!objection) {
+    TRY(CheckLibraries(*inventory));
+    TRY(adopter_.Adopt(*inventory, *session_));
+    if (adopter_.leftover())
+      restart_ = {.reason = "the plant no longer has the setting " + *adopter_.leftover()};
   }
   objection_ = objection;
-  checked_ = inventory;
-  next_check_ = Now() + 5s;  // The operator may install what is missing.
-  for (const std::string& library : LibrariesToPreload(*inventory)) {
-    if (!objection_ && !preloaded_.contains(library))
+  inventories_ += std::exchange(checked_, inventory) != inventory;
+  next_check_ = Now() + 5s;
+  return {};
+}
+
+Result<> Watch::CheckLibraries(const Inventory& inventory) {
+  const std::set<std::string> wanted = inventory.LibrariesToPreload();
+  std::erase_if(preloaded_.unloadable, [&](const std::string& library) { return !wanted.contains(library); });
+  for (const std::string& library : wanted) {
+    if (preloaded_.loaded.contains(library)) continue;
+    const bool installed =
+        !TRY(session_->Query("SELECT FROM pg_available_extensions() WHERE name = $1", {library})).empty();
+    if (!installed) {
+      absent_.insert(library);
+      preloaded_.unloadable.insert(library);
+    } else if (absent_.contains(library) || !preloaded_.unloadable.contains(library)) {
       restart_ = {.reason = "the plant now preloads " + library};
+    }
   }
   return {};
 }

@@ -2,10 +2,12 @@
 
 #include <optional>
 
+#include "standby/adopter.h"
 #include "standby/audit_guard.h"
 #include "standby/early_replay.h"
 #include "standby/file_copy_guard.h"
 #include "standby/gate.h"
+#include "standby/prober.h"
 #include "standby/shedder.h"
 #include "standby/spell.h"
 #include "standby/stall_detector.h"
@@ -20,6 +22,10 @@ class Watch {
     std::shared_ptr<const Inventory> inventory;  // A new object for every change.
     std::optional<Lsn> admit_at;
   };
+  struct Libraries {
+    std::set<std::string> loaded;
+    std::set<std::string> unloadable;  // They stopped an earlier start.
+  };
   // Why the server must be started again.
   struct Restart {
     std::string reason;
@@ -29,9 +35,9 @@ class Watch {
 
   // `limits` and `preloaded` are what the server was started with.
   static Result<std::unique_ptr<Watch>> Start(const StandbyConfig& config, const DataDirectory& directory,
-                                              Postmaster& server, Limits limits,
-                                              std::set<std::string> preloaded, WalFeed& feed,
-                                              FileCopyGuard& file_copies, Signal& wake, std::stop_token stop);
+                                              Postmaster& server, Limits limits, Libraries preloaded,
+                                              WalFeed& feed, FileCopyGuard& file_copies, Signal& wake,
+                                              std::stop_token stop);
 
   // One round of looking and acting. Call again after interval(), or when `wake` is notified.
   std::optional<Restart> Tick(const Orders& orders);
@@ -39,6 +45,8 @@ class Watch {
 
   // All but `starts`.
   const StandbyStatus& status() const { return status_; }
+  // The last inventory that it has acted on.
+  const std::shared_ptr<const Inventory>& checked() const { return checked_; }
   const std::string& database() const { return database_; }
 
  private:
@@ -48,6 +56,8 @@ class Watch {
   Result<Connection> ConnectTo(const std::string& database) const;
   Result<> Examine(const Orders& orders, const WalServer::Progress& progress, StallDetector::Sample& sample);
   Result<> CheckInventory(const std::shared_ptr<const Inventory>& inventory);
+  Result<> CheckLibraries(const Inventory& inventory);
+  void ReportOnReaders(const Inventory& inventory);
   void RenewIdentity();
   Result<> HandlePause();
   Result<StallDetector::Activity> ReplayActivity();
@@ -57,11 +67,15 @@ class Watch {
   const DataDirectory& directory_;
   Postmaster& server_;
   FileCopyGuard& file_copies_;
+  Signal& wake_;
   const std::stop_token stop_;
   Limits limits_;
-  std::set<std::string> preloaded_;
+  Libraries preloaded_;
+  std::set<std::string> absent_;  // Unloadable libraries whose extension was seen not to be installed.
   const bool audit_;
+  const bool has_port_;
   Gate gate_;
+  Adopter adopter_{directory_, [this](Connection& session) { return gate_.Reload(session); }};
   AuditGuard audits_;
   Shedder shedder_;
   StallDetector stalls_;
@@ -72,13 +86,15 @@ class Watch {
   std::string database_ = "postgres";
   std::optional<Connection> session_;
   std::shared_ptr<const Inventory> checked_;
-  std::map<std::string, std::string> adopted_;  // Of the plant's settings.
+  uint64_t inventories_ = 0;
   std::optional<Error> objection_;
   Instant next_check_;
   Instant next_renewal_;
   Result<> renewed_;
   std::optional<uint64_t> reserved_for_;  // The stream whose walreceiver may use every core.
   bool admitted_ = false;
+  std::optional<Prober> prober_;
+  Spell frozen_;
   Spell paused_;
   Spell failing_;
   Spell looping_;

@@ -146,7 +146,10 @@ PostgresServer::PostgresServer(const PostgresOptions& options)
 
   try {
     Start();
-    if (!options.fill) Sql("CREATE ROLE pgdiode LOGIN REPLICATION");
+    if (!options.fill) {
+      Sql("CREATE ROLE pgdiode LOGIN REPLICATION IN ROLE pg_read_all_settings, pg_stat_scan_tables;"
+          "GRANT EXECUTE ON FUNCTION pg_show_all_file_settings(), pg_read_file(text) TO pgdiode");
+    }
   } catch (...) {
     Crash();
     throw;

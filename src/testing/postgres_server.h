@@ -52,7 +52,7 @@ struct PostgresOptions {
 };
 
 // A throw-away server on a free loopback port, running once constructed. It trusts every client, and has the
-// superuser "postgres" and the role "pgdiode", with LOGIN and REPLICATION alone. It does not outlive the
+// superuser "postgres" and the role "pgdiode", with what the set-up guide grants. It does not outlive the
 // thread that started it. Whatever goes wrong here throws, with the server's log, and so fails the test.
 class PostgresServer {
  public:

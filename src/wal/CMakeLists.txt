@@ -1,1 +1,1 @@
-pgdiode_library(wal USES base nlohmann_json::nlohmann_json TEST_USES testing)
+pgdiode_library(wal USES base Boost::headers nlohmann_json::nlohmann_json TEST_USES testing)

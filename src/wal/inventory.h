@@ -1,8 +1,8 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -12,10 +12,11 @@
 
 namespace pgdiode {
 
-// Settings that change what a query means, such as where a day begins or which words match.
-inline constexpr std::array<std::string_view, 8> kAnswerSettings = {
-    "DateStyle",   "IntervalStyle", "TimeZone", "default_text_search_config",
-    "lc_monetary", "lc_numeric",    "lc_time",  "timezone_abbreviations"};
+// With a page of WAL, this much fits in the smallest frame that a link can have, even if it does not
+// compress.
+inline constexpr size_t kMaxInventoryBytes = 32'000;
+
+using SettingValues = std::map<std::string, std::string>;  // By name. Values are bytes, in any encoding.
 
 // What a standby must know of the plant's server to give right answers.
 struct Inventory {
@@ -51,16 +52,29 @@ struct Inventory {
   std::map<std::string, int64_t> architecture;
   std::set<Collation> collations;  // Of all databases.
   std::set<Extension> extensions;  // Of all databases.
-  // The value of shared_preload_libraries. Only members of pg_read_all_settings can read it.
+  // The server-wide shared_, session_ and local_preload_libraries, as one list.
   std::string preloaded_libraries;
-  // Those of kAnswerSettings whose server-wide value the plant's role can see.
-  std::map<std::string, std::string> settings;
+  // The server-wide values in effect of the settings that belong to a session and that any role may read.
+  SettingValues settings;
+  // The same of those that only privileged roles may read, if they belong to one of LibrariesToPreload().
+  SettingValues restricted_settings;
+  std::set<std::string> changed_settings;  // Those of both kinds that may not have their default.
+  bool all_settings = false;               // The sender vouches that none is missing.
+  // If it tried and cannot, why and the cure.
+  std::string settings_trouble;
+  std::string settings_cure;
   std::map<std::string, int64_t> tablespaces;  // OIDs by name, without pg_default and pg_global.
   // What the plant's role could not look into: "shared_preload_libraries", or "database NAME".
   std::set<std::string> unseen;
 
+  // The preloaded libraries that belong to an extension, whose data or WAL may need them.
+  std::set<std::string> LibrariesToPreload() const;
+
   bool operator==(const Inventory&) const = default;
 };
+
+// Why no mirror can open with this inventory, if the sender could not put all settings in it.
+std::optional<Error> SettingsTrouble(const Inventory& inventory);
 
 // Compact JSON. Equal inventories give equal text.
 std::string EncodeInventory(const Inventory& inventory);

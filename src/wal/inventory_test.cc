@@ -29,8 +29,15 @@ TEST(Inventory, NamesNeedNotBeUtf8) {
   EXPECT_EQ(ParseInventory(EncodeInventory({.superuser = "j\xF6rg"})).value().superuser, "j\uFFFDrg");
 }
 
+TEST(Inventory, SettingsKeepEveryByte) {
+  const Inventory inventory{.settings = {{"app.site", "Malm\xF6"}, {"app.\xF6", "Malm\u00F6\n"}},
+                            .restricted_settings = {{"anon.salt", "\xFF"}}};
+  EXPECT_EQ(ParseInventory(EncodeInventory(inventory)).value(), inventory);
+}
+
 TEST(Inventory, MalformedTextIsRefused) {
-  for (const char* text : {"", "{", "[]", "7", R"({"version":"15"})", R"({"collations":[3]})"}) {
+  for (const char* text : {"", "{", "[]", "7", R"({"version":"15"})", R"({"collations":[3]})",
+                           R"({"settings":{"a.b":"\u0000zz"}})"}) {
     EXPECT_FALSE(ParseInventory(text)) << text;
   }
   EXPECT_FALSE(ParseInventory("{\"limits\":" + std::string(200000, '[') + std::string(200000, ']') + "}"));

@@ -13,6 +13,7 @@ enum class State { kStarting, kCatchingUp, kLive, kRepairing, kStale, kHalted };
 const char* StateName(State state);
 
 inline constexpr const char* kTwoPlantsCause = "two_plants";
+inline constexpr const char* kUnanswerableCause = "unanswerable";
 
 struct Health {
   State state = State::kStarting;
@@ -21,7 +22,9 @@ struct Health {
   bool needs_newer_copy = false;  // For cause "replay".
 
   // Another base copy could cure this halt. It would not cure most trouble with replay, which may pass.
-  bool DeadEnd() const { return state == State::kHalted && (cause != "replay" || needs_newer_copy); }
+  bool DeadEnd() const {
+    return state == State::kHalted && cause != kUnanswerableCause && (cause != "replay" || needs_newer_copy);
+  }
 };
 
 // Why the beacon's age counts against it, and the cure. Nothing if it is young enough.

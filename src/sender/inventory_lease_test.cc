@@ -1,0 +1,27 @@
+#include "sender/inventory_lease.h"
+
+#include <gtest/gtest.h>
+
+namespace pgdiode {
+namespace {
+
+constexpr Instant kStart = Instant() + 1h;
+
+TEST(InventoryLease, ThePlantIsNotHeardUntilTheLogCarriesTheFirstInventory) {
+  InventoryLease lease(kStart);
+  EXPECT_LT(lease.Limit(kStart + 1s), kStart);
+  lease.Renew(kStart + 1s, kStart + 2s);
+  EXPECT_LT(lease.Limit(kStart + 1500ms), kStart);
+  EXPECT_EQ(lease.Limit(kStart + 2s), kStart + 2s);
+}
+
+TEST(InventoryLease, ARenewalCostsNoFreshnessAndAMissedOneDoes) {
+  InventoryLease lease(kStart);
+  lease.Renew(kStart, kStart);
+  lease.Renew(kStart + 1s, kStart + 2s);
+  EXPECT_EQ(lease.Limit(kStart + 1500ms), kStart + 1500ms);
+  EXPECT_EQ(lease.Limit(kStart + 1min), kStart + 1s + InventoryLease::kTerm);
+}
+
+}  // namespace
+}  // namespace pgdiode

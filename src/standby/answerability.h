@@ -1,0 +1,47 @@
+// Decides from the Prober's findings whether readers can be answered. No I/O.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace pgdiode {
+
+// Where a reader could be answered wrongly, and so is not let in: the reason, by database and role. An empty
+// name stands for all.
+class Refusals {
+ public:
+  using Place = std::pair<std::string, std::string>;
+
+  void Add(Place place, const Error& why);
+  std::optional<Error> Of(const std::string& database, const std::string& role) const;
+  std::vector<Place> Places() const;
+  std::vector<std::string> Sentences() const;
+
+ private:
+  std::map<Place, Error> reasons_;
+};
+
+struct DatabaseFindings {
+  std::string name;
+  // Something in it is granted by name to a reader, or to a role of which one is a member.
+  bool used = false;
+  // The outcome for each role that was tried. There is none if the plant lets no reader in.
+  std::map<std::string, std::optional<Error>> trials;
+
+  bool Answers() const;
+};
+
+struct Answerability {
+  // Why no reader can be answered in some database that readers use.
+  std::optional<Error> fault;
+  bool nobody = false;  // Nor in any other of those.
+  std::vector<std::string> warnings;
+};
+
+Answerability JudgeFindings(const std::vector<DatabaseFindings>& databases);
+
+}  // namespace pgdiode
