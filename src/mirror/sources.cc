@@ -12,6 +12,9 @@ constexpr Duration kListedMemory = 1h;
 
 Outlook Outlook::For(RunId run) const {
   Outlook seen = *this;
+  std::erase_if(seen.catalog.runs, [&](const RunSummary& held) {
+    return held.run != run && held.run != (heard ? heard->beacon.run : 0) && shunned.contains(held.run);
+  });
   const auto own = std::find_if(seen.others.begin(), seen.others.end(),
                                 [&](const HeardBeacon& other) { return other.beacon.run == run; });
   if (plants == Plants::kOne || own == seen.others.end()) return seen;
@@ -105,7 +108,10 @@ void Sources::NoteFailure(size_t receiver, const Error& error) {
 
 Outlook Sources::outlook(Instant now) const {
   const std::lock_guard lock(mutex_);
-  Outlook outlook{.heard = beacons_.latest(), .plants = CountPlants(now), .others = beacons_.Others(now)};
+  Outlook outlook{.heard = beacons_.latest(),
+                  .plants = CountPlants(now),
+                  .others = beacons_.Others(now),
+                  .shunned = live_.shunned};
   if (outlook.heard) outlook.heard->rivals = Rivals(now);
   std::map<RunId, RunSummary> runs;
   size_t with_fibre = 0;

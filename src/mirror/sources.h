@@ -18,9 +18,10 @@ struct Outlook {
 
   Plants plants = Plants::kOne;
   std::vector<HeardBeacon> others;  // The latest beacons of the other runs that are being heard.
+  std::set<RunId> shunned;          // As in LiveRuns.
 
   // As a database that follows `run` must see it. Until there is known to be one plant, only that run's own
-  // beacons speak for it.
+  // beacons speak for it. WAL that may be another plant's is left out.
   Outlook For(RunId run) const;
 };
 

@@ -20,7 +20,7 @@ class AgeTest : public ::testing::Test {
       crystal += every * drift_ppm / 1'000'000;
       Beacon beacon = TestBeacon(run, ++sequence, kNoon + (now - link - kStart) + plant_error + crystal);
       beacon.clock_origin = kNoon - 1h + plant_error;
-      tracker.Offer(beacon.Sign(PlantSigner()), now, wall());
+      tracker.Offer(beacon.Sign(PlantSigner()), now - rebooted, wall());
     }
   }
   void Accept(Duration offset) {
@@ -45,6 +45,7 @@ class AgeTest : public ::testing::Test {
   Duration link{};
   Duration plant_error{};
   Duration our_error{};
+  Duration rebooted{};  // What our monotonic clock has lost.
   int drift_ppm = 0;
   Duration crystal{};
   BeaconTracker tracker{PlantVerifier(), 2s};
@@ -73,6 +74,26 @@ TEST_F(AgeTest, AClockThatIsAheadHidesNoDelayThroughRestartsOfEitherSide) {
   Hear(2s, 2s);
   EXPECT_NEAR(Age(), 3, 0.01);
   Restart();
+  Hear(1s);
+  EXPECT_NEAR(Age(), 3, 0.01);
+}
+
+TEST_F(AgeTest, OurClockMayBeSetWhileWeAreDown) {
+  our_error = -3h;
+  Hear(2s);
+  Restart();
+  our_error = {};
+  Hear(1s);
+  EXPECT_EQ(Age(), 0);
+}
+
+TEST_F(AgeTest, ARebootDoesNotForgetADelayThatAClockHides) {
+  plant_error = 3s;
+  Hear(2s);
+  link = 3s;
+  Hear(2s);
+  Restart();
+  rebooted = 100h;
   Hear(1s);
   EXPECT_NEAR(Age(), 3, 0.01);
 }

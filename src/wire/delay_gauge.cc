@@ -14,18 +14,23 @@ constexpr Duration kLeastLead = 100ms;
 Duration DelayGauge::Measure(const Beacon& beacon, Instant at, WallTime wall) {
   const Duration skew = beacon.time - wall;
   const WallTime our_origin = wall - at.time_since_epoch();
-  if (!highest_) std::tie(highest_, their_origin_) = std::pair(skew, beacon.clock_origin);
-  if (!last_) last_ = {at, our_origin};
+  const bool ours_moved = abs(our_origin - our_origin_) > kOurJitter;
+  // A reboot moves the origin as well as setting the clock does. So what was restored then holds only if
+  // beacons come as they last did.
+  if (!highest_ || (!last_ && ours_moved && abs(skew + delay_ - *highest_) > kOurJitter)) {
+    highest_ = skew;
+    their_origin_ = beacon.clock_origin;
+  }
+  if (!last_) std::tie(last_, our_origin_) = std::pair(at, our_origin);
 
   Duration step{};
   if (abs(beacon.clock_origin - their_origin_) > kTheirJitter)
     step += beacon.clock_origin - std::exchange(their_origin_, beacon.clock_origin);
-  if (abs(our_origin - last_->second) > kOurJitter)
-    step -= our_origin - std::exchange(last_->second, our_origin);
+  if (abs(our_origin - our_origin_) > kOurJitter) step -= our_origin - std::exchange(our_origin_, our_origin);
   AllowFor(step, skew);
 
-  highest_ = std::max(*highest_ - ClockOffset::Drift(at - last_->first), skew);
-  last_->first = std::max(last_->first, at);
+  highest_ = std::max(*highest_ - ClockOffset::Drift(at - *last_), skew);
+  last_ = std::max(*last_, at);
   return delay_ = *highest_ - skew;
 }
 
@@ -42,15 +47,22 @@ DelayGauge DelayGauge::HandOver(const Beacon& beacon) const {
 }
 
 void DelayGauge::Save(ByteWriter& out, Duration offset) const {
-  out.Span(highest_ ? *highest_ - offset : Duration{});
+  const bool leads = highest_ && *highest_ - offset >= kLeastLead;
+  out.U8(leads);
+  if (!leads) return;
+  out.Span(*highest_ - offset);
+  out.Span(delay_);
   out.Time(their_origin_);
+  out.Time(our_origin_);
 }
 
 DelayGauge DelayGauge::Restore(ByteReader& in, Duration offset) {
   DelayGauge gauge;
-  const Duration lead = in.Span();
-  const WallTime origin = in.Time();
-  if (lead >= kLeastLead) std::tie(gauge.highest_, gauge.their_origin_) = std::pair(offset + lead, origin);
+  if (in.U8() == 0) return gauge;
+  gauge.highest_ = offset + in.Span();
+  gauge.delay_ = in.Span();
+  gauge.their_origin_ = in.Time();
+  gauge.our_origin_ = in.Time();
   return gauge;
 }
 

@@ -14,8 +14,8 @@ class DelayGauge {
   // What this run showed holds for another only if that reads the same clock, which has not been set since.
   DelayGauge HandOver(const Beacon& beacon) const;
 
-  // Across a restart our own clock may have been set. So only a lead over `offset` is kept, which is all that
-  // the difference between the clocks would not show again.
+  // Only a lead over `offset` is kept, which is all that the difference between the clocks would not show
+  // again.
   void Save(ByteWriter& out, Duration offset) const;
   static DelayGauge Restore(ByteReader& in, Duration offset);
 
@@ -25,7 +25,8 @@ class DelayGauge {
   std::optional<Duration> highest_;  // Skew. It is forgotten as fast as clocks can drift.
   Duration delay_{};
   WallTime their_origin_;
-  std::optional<std::pair<Instant, WallTime>> last_;  // When a beacon last came, and our clock's origin.
+  WallTime our_origin_;
+  std::optional<Instant> last_;  // When a beacon last came.
 };
 
 }  // namespace pgdiode

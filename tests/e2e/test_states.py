@@ -134,7 +134,13 @@ def test_a_plant_whose_clock_is_hours_off_is_mirrored_but_never_called_fresh(
     h = lab.historian
     clock.set(hours * HOUR)
     lab.start()
+    # Its beacons could be a recording, so they cannot vouch for a new mirror.
+    assert "accept-clock" in wait_for_cause(h.mirrors[0], "stale", "clock")["reason"]
+    for _ in during(3):
+        assert not h.mirrors[0].answers()
+    h.receivers[0].run("accept-clock")
     lab.wait_until_ready()
+    h.receivers[0].run("accept-clock", "--withdraw")
     assert_flows_but_is_not_fresh(h, direction)
     clock.set(0)
     assert_mirrored(h)

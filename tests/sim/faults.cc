@@ -7,13 +7,20 @@ Storm::Storm(World& world, Site& site)
   TakeSnapshots();
   next_fault_ = world.now() + world.plan.calm + UpTo(dice_, 6s);
   if (world.plan.long_outage) Later(world.plan.calm + 3s, [this] { LongOutage(); });
+  if (world.plan.clone) {
+    Later(world.plan.calm / 2, [this] {
+      spdlog::info("FAULT the plant is cloned");
+      site_.clone.emplace(world_, site_.sender, site_.fibre, site_.receivers);
+    });
+  }
   tasks_.Start([this] { return Step(); });
 }
 
 Storm::~Storm() {
   spdlog::info("FAULTS END");
   Fibre& fibre = site_.fibre;
-  fibre.cut_until = fibre.lossy_until = fibre.forged_until = {};
+  fibre.cut_until = fibre.lossy_until = fibre.forged_until = fibre.delayed_until = {};
+  if (site_.clone) site_.clone->Stop();
   for (Host* host : site_.hosts) host->Mend();
   for (const auto& receiver : site_.receivers) receiver->dark_until = {};
   if (!world_.plant.writable()) world_.plant.Start();
@@ -115,6 +122,10 @@ void Storm::OnLink(Fault fault) {
     ReceiverHost& receiver = *site_.receivers[dice_.Below(site_.receivers.size())];
     receiver.dark_until = until;
     say(receiver.name() + "'s fibre is cut");
+  } else if (fault == Fault::kDelay) {
+    fibre.delay = OneOf<Duration>(dice_, {700ms, 1400ms, 2500ms, 4500ms});
+    fibre.delayed_until = until;
+    say(fmt::format("packets take {:.1f} s", Seconds(fibre.delay)));
   } else {
     fibre.forged_until = until;
     say("forged packets");

@@ -23,7 +23,8 @@ void Fibre::Send(const Datagrams& datagrams) {
     if (passage.fate != LinkModel::Fate::kDelivered || (drop && drop(*packet))) continue;
     if (packet->type == PacketType::kBeacon)
       delivered_beacons_.emplace_back(packet->payload.begin(), packet->payload.end());
-    mangler_.Pass({passage.leaves, Bytes(datagram.begin(), datagram.end())}, arriving);
+    last_leaves_ = std::max(last_leaves_, passage.leaves + (now < delayed_until ? delay : 0s));
+    mangler_.Pass({last_leaves_, Bytes(datagram.begin(), datagram.end())}, arriving);
   }
   for (Datagram& datagram : arriving) {
     const auto bytes = std::make_shared<const Bytes>(std::move(datagram.bytes));

@@ -17,6 +17,8 @@ class Fibre {
   const WireChecker& checker() const { return checker_; }
 
   Instant cut_until;
+  Instant delayed_until;  // Until then, packets take `delay` longer. None is overtaken for that.
+  Duration delay{};
   Instant lossy_until;  // Until then, each receiver loses `extra_loss_percent` more.
   double extra_loss_percent = 0;
   Instant forged_until;  // Until then, someone who has the link key, but not the signing key, adds packets.
@@ -34,6 +36,7 @@ class Fibre {
   WireChecker checker_;
   PacketSealer forger_;
   const Signer forged_signer_{"plant", Secret(Bytes(Secret::kSize, 3))};
+  Instant last_leaves_;
   std::vector<Bytes> delivered_beacons_;
 };
 

@@ -47,8 +47,11 @@ void MirrorChecker::CheckState() {
   if (mirror_.live() && !world_.truth.CurrentSince(*mirror_.Visible(), now - kLiveLag))
     world_.Violation("falsely live: it shows {}", FormatLsn(mirror_.Visible()->lsn));
 
+  if (replica->health.cause == kTwoPlantsCause && !world_.plan.clone)
+    world_.Violation("two plants were named, though there is one");
+
   // The operator and the checks below pass over such runs.
-  if (!replica->log.foreign.empty() && world_.plant.histories().size() == 1)
+  if (!replica->log.foreign.empty() && world_.plant.histories().size() == 1 && !world_.plan.clone)
     world_.Violation("a run was refused, though the plant has had only one history");
 
   CountRarePaths(*replica);
@@ -169,6 +172,7 @@ void MirrorChecker::CountRarePaths(const MirrorHost::Serving& replica) {
   rare[Rare::kClosedByOpeningRule] +=
       !replica.cleared && replica.standby.consistent && replica.standby.replayed < shown_.lsn;
   rare[Rare::kStaleByClock] += health.cause == "clock";
+  rare[Rare::kTwoPlants] += health.cause == kTwoPlantsCause;
 }
 
 }  // namespace pgdiode::sim

@@ -172,7 +172,7 @@ void MirrorHost::Tick() {
   Lifecycle::Report report = lifecycle_->Tick();
   if (report.current) {
     serving_.emplace(Serving{std::move(*report.current), for_readers_->follower(),
-                             dynamic_cast<ModelStandby&>(for_readers_->standby())});
+                             dynamic_cast<ModelStandby&>(for_readers_->standby()), world().truth});
   }
   if (spdlog::should_log(spdlog::level::info)) {
     const std::string state = fmt::format(
@@ -190,7 +190,7 @@ void MirrorHost::Tick() {
 }
 
 bool MirrorHost::Serving::CanUse(const RunSummary& run, Lsn lsn) const {
-  if (run.facts.is_copy || !Holds(run.held, lsn)) return false;
+  if (run.facts.is_copy || truth.clones_runs.contains(run.run) || !Holds(run.held, lsn)) return false;
   if (log.pinned || lsn < log.tip.point.lsn) return run.run == follower.branch().LegAt(lsn)->first;
   return log.CanUse(run.run);
 }

@@ -19,6 +19,7 @@ class MirrorHost final : public Host {
   struct Serving : Replica::Report {
     Follower& follower;
     ModelStandby& model;
+    const Truth& truth;
 
     // Whether `run` holds the WAL at `lsn`, and the branch may take it from there.
     bool CanUse(const RunSummary& run, Lsn lsn) const;

@@ -55,6 +55,13 @@ Plan Plan::FromSeed(uint64_t seed) {
   plan.calm = plan.long_outage || dice.Percent(70) ? 6s : 0s;
   plan.imports = dice.Percent(30);
   if (plan.imports && dice.Percent(50)) plan.faults.push_back(Fault::kPlantRestored);
+  plan.clone = plan.calm > 0s && !plan.long_outage && dice.Percent(10);
+  // With a wrong clock or another history, the original could not be told from the clone.
+  if (plan.clone) {
+    std::erase_if(plan.faults, [](Fault fault) {
+      return fault == Fault::kClockJump || fault == Fault::kFailover || fault == Fault::kPlantRestored;
+    });
+  }
   return plan;
 }
 

@@ -14,6 +14,7 @@ enum class Fault {
   kBurst,
   kOutage,
   kReceiverOutage,
+  kDelay,
   kForgery,
   kPartition,
   kKill,
@@ -76,6 +77,8 @@ struct Plan {
   // Once, the plant writes more than the sender's spool holds while the fibre is cut, and a courier brings
   // it.
   bool long_outage = false;
+  // A clone of the plant and its sender streams beside it, from before the first fault until after the last.
+  bool clone = false;
 };
 
 template <typename T>

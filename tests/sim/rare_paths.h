@@ -39,6 +39,7 @@ enum class Rare {
   kReseeded,
   kPowerCutInMidStep,
   kStaleByClock,
+  kTwoPlants,
   kCount,
 };
 
@@ -73,7 +74,8 @@ inline constexpr std::array<std::string_view, static_cast<size_t>(Rare::kCount)>
     "resumed after a gap",
     "reseed",
     "power cut between two disk calls",
-    "stale because of a clock",
+    "stale because of a clock or a delay",
+    "two plants named",
 };
 
 struct RareCounts {

@@ -27,8 +27,8 @@ Result<> SenderHost::Boot() {
         return std::min(next, now() + 1s);
       },
       &fibre_);
-  tasks_->Start([this] { return ShipLog(); }, &world().plant);
-  tasks_->Start([this] { return ShipCopies(); });
+  tasks_->Start([this] { return ShipLog(); }, &plant_);
+  if (&plant_ == &world().plant) tasks_->Start([this] { return ShipCopies(); });
   tasks_->Start([this, &sender] { return sender.transmitter().Prepare(now()); });
   tasks_->Every(1s, [&sender] { sender.NotePlant("{}", 0, 0); });
   tasks_->Every(Sender::kTick, [this, &sender] {
@@ -102,15 +102,15 @@ Result<Instant> SenderHost::Stream() {
   LogShipper& log = sender()->log();
   std::unique_ptr<LogSource>& source = running_->source;
   if (!source) {
-    source = TRY(world().plant.Connect());
+    source = TRY(plant_.Connect());
     static WorkPool busy("none", 0);  // Frames are marked out ahead, but threads would spoil determinism.
-    const bool had_slot = world().plant.slot().has_value();
+    const bool had_slot = plant_.slot().has_value();
     TRY(log.Attach(*source, wall(), &busy));
     // A slot that is made in an import comes too late to keep its anchor.
-    const Lsn kept = world().plan.layout.SegmentStart(world().plant.slot().value_or(0));
-    world().truth.log_may_break |= !had_slot && world().plant.wal().AnchorSegment(source->flushed()) < kept;
+    const Lsn kept = world().plan.layout.SegmentStart(plant_.slot().value_or(0));
+    world().truth.log_may_break |= !had_slot && plant_.wal().AnchorSegment(source->flushed()) < kept;
   }
-  const Lsn slot = world().plant.slot().value_or(0);
+  const Lsn slot = plant_.slot().value_or(0);
   const StreamEvent event = TRY(source->Read(now()));
   CheckSlot(slot);
   TRY(log.Take(*source, event, now(), wall()));
@@ -120,7 +120,7 @@ Result<Instant> SenderHost::Stream() {
 
 // A sender with an empty disk ships from the segment after the slot's.
 void SenderHost::CheckSlot(Lsn before) {
-  const Lsn slot = world().plant.slot().value_or(0);
+  const Lsn slot = plant_.slot().value_or(0);
   const WalLayout& layout = world().plan.layout;
   if (slot > before && layout.SegmentStart(slot) + layout.segment_bytes > fibre_.checker().sent()) {
     world().Violation("the slot passed what a restart needs: it is at {}, and WAL was sent up to {}",
@@ -146,7 +146,7 @@ Instant SenderHost::ShipCopies() {
 
 // As BASE_BACKUP: a segment switch and a checkpoint, then the files, then a record and another switch.
 Result<> SenderHost::BeginCopy() {
-  FakePlant& plant = world().plant;
+  FakePlant& plant = plant_;
   if (!plant.writable()) return Fail("the server is down");
   running_->copy = std::make_unique<Copy>(sender()->yard(), wall());
   running_->copy->connection = TRY(plant.Connect());
@@ -177,11 +177,11 @@ Result<bool> SenderHost::ContinueCopy() {
     const size_t size = std::min(kCopyPiece, backup.archive.size() - copy.read);
     TRY(copy.shipper.Add(ByteView(backup.archive).subspan(std::exchange(copy.read, copy.read + size), size),
                          now()));
-  } else if (world().plant.writable()) {
+  } else if (plant_.writable()) {
     // The real record is no commit.
-    world().plan.imports ? world().plant.Import(1) : world().plant.Commit();
+    world().plan.imports ? plant_.Import(1) : plant_.Commit();
     backup.end = world().truth.present();
-    world().plant.SwitchSegment();
+    plant_.SwitchSegment();
     world().PlantChanged();
   }
   return false;

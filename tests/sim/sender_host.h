@@ -9,7 +9,10 @@ namespace pgdiode::sim {
 // A Sender, run as src/sender_node runs it.
 class SenderHost final : public Host {
  public:
-  SenderHost(World& world, Fibre& fibre) : Host(world, "sender"), fibre_(fibre) {}
+  SenderHost(World& world, Fibre& fibre) : Host(world, "sender"), fibre_(fibre), plant_(world.plant) {}
+  // For a clone of the plant. It sends no base copy.
+  SenderHost(World& world, Fibre& fibre, FakePlant& clone)
+      : Host(world, "clone"), fibre_(fibre), plant_(clone) {}
 
   // Null while it is down.
   Sender* sender() const { return running_ ? running_->sender.get() : nullptr; }
@@ -51,6 +54,7 @@ class SenderHost final : public Host {
   void CheckSlot(Lsn before);
 
   Fibre& fibre_;
+  FakePlant& plant_;
   Intervals ever_missing_;
   std::optional<Running> running_;
   std::optional<Tasks> tasks_;

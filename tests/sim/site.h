@@ -1,7 +1,7 @@
 #pragma once
 
+#include "tests/sim/clone.h"
 #include "tests/sim/mirror_host.h"
-#include "tests/sim/sender_host.h"
 
 namespace pgdiode::sim {
 
@@ -21,6 +21,7 @@ struct Site {
   SenderHost sender;
   Mirrors mirrors;
   std::vector<Host*> hosts{&sender};
+  std::optional<Clone> clone;
 };
 
 }  // namespace pgdiode::sim

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "fakes/fake_plant.h"
 #include "wire/log_digest.h"
+#include "wire/place.h"
 
 namespace pgdiode::sim {
 
@@ -39,6 +41,7 @@ class Truth {
     Moment end;
   };
   std::deque<Backup> backups;
+  std::set<RunId> clones_runs;
 
   // The plant, or the sender's disk, has done something after which the log need not continue.
   bool log_may_break = false;

@@ -10,7 +10,7 @@ namespace pgdiode::sim {
 
 // What all parts of one run share.
 struct World {
-  static constexpr Duration kMaxSkew = 5s;
+  static constexpr Duration kMaxSkew = 2s;
 
   explicit World(Plan chosen) : plan(std::move(chosen)) { PlantChanged(); }
 

@@ -1,0 +1,34 @@
+#include "tests/sim/clone.h"
+
+namespace pgdiode::sim {
+
+Clone::Clone(World& world, SenderHost& original, const Fibre& originals_fibre, const Receivers& receivers)
+    : world_(world),
+      original_(original),
+      originals_fibre_(originals_fibre),
+      plant_(world.plant),
+      fibre_(world, receivers),
+      sender_(world, fibre_, plant_),
+      tasks_(std::in_place, world.scheduler, world.outside) {
+  sender_.disk().Restore(original.disk().Snapshot());
+  plant_.Write(777, 1);
+  tasks_->Every(50ms, [this] { Step(); });
+}
+
+void Clone::Step() {
+  plant_.Fill(1 + static_cast<uint64_t>(world_.plan.wal_bytes_per_second / 20));
+  world_.scheduler.Wake(&plant_);
+  if (sender_.Obtainable()) world_.truth.clones_runs.insert(sender_.sender()->yard().board.Get().log_run);
+  const Fibre& other = originals_fibre_;
+  std::tie(fibre_.cut_until, fibre_.delayed_until, fibre_.delay, fibre_.lossy_until,
+           fibre_.extra_loss_percent) = std::tie(other.cut_until, other.delayed_until, other.delay,
+                                                 other.lossy_until, other.extra_loss_percent);
+  if (!original_.Obtainable() || original_.paused()) fibre_.cut_until = world_.now() + 100ms;
+}
+
+void Clone::Stop() {
+  tasks_.reset();
+  sender_.Kill(24h);
+}
+
+}  // namespace pgdiode::sim

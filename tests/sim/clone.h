@@ -1,0 +1,28 @@
+#pragma once
+
+#include "tests/sim/sender_host.h"
+
+namespace pgdiode::sim {
+
+// A second plant, with the disks of the first and of its sender as they are now. Its history is no part of
+// the Truth, so a mirror that follows it breaks a promise. A clone that is heard alone is the plant for all
+// that anyone can tell, so this one is silent whenever the original is.
+class Clone {
+ public:
+  Clone(World& world, SenderHost& original, const Fibre& originals_fibre, const Receivers& receivers);
+
+  void Stop();
+
+ private:
+  void Step();
+
+  World& world_;
+  const SenderHost& original_;
+  const Fibre& originals_fibre_;
+  FakePlant plant_;
+  Fibre fibre_;
+  SenderHost sender_;
+  std::optional<Tasks> tasks_;
+};
+
+}  // namespace pgdiode::sim
