@@ -35,6 +35,8 @@ constexpr std::initializer_list<Subcommand> kSubcommands = {
     {"import", DeclareImport, "Give an export to a running receiver"},
     {"reseed", DeclareReseed, "Move a mirror to a newer base copy, keeping the old data until the new works"},
     {"open", DeclareOpen, "Open a closed mirror, even if that shows older data than before"},
+    {"accept-clock", DeclareAcceptClock,
+     "Accept that the plant's clock differs from ours, for all its mirrors"},
     {"verify", DeclareVerify, "Prove that spools and exports are the plant's signed, unbroken log"},
     {"disclose", DeclareDisclose, "Say exactly what leaves the plant (plant side)"},
     {"logbook", DeclareLogbook, "List a node's halts, reseeds, overrides and key changes"},

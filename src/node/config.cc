@@ -44,7 +44,7 @@ uint64_t Quota(TomlFile& file) {
   return static_cast<uint64_t>(file.Number("spool.quota_mb", 16, 1e8) * kMegabyte);
 }
 
-Duration MaxSkew(TomlFile& file) { return FromSeconds(file.Number("max_clock_skew_s", 1, 60, 5)); }
+Duration MaxSkew(TomlFile& file) { return FromSeconds(file.Number("max_clock_skew_s", 1, 60, 2)); }
 
 TlsFiles Tls(TomlFile& file) {
   if (!file.Has("tls.certificate") && !file.Has("tls.key")) return {};
