@@ -21,6 +21,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} of {{ $labels.historian }} has halted ({{ $labels.cause }})."
+      - alert: PgdiodeTwoPlants
+        expr: max by (historian) (pgdiode_two_plants) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Two plants are sending as {{ $labels.historian }}. Stop the clone."
       - alert: PgdiodePlantSilent
         expr: min by (historian) (pgdiode_plant_silence_seconds) >= 30
         for: 1m

@@ -89,6 +89,20 @@ tests:
       - {eval_time: 119m, alertname: PgdiodePrimaryDown}
       - {eval_time: 119m, alertname: PgdiodePlantTrouble}
 
+  - name: the plant is cloned
+    interval: 1m
+    input_series:
+      - series: pgdiode_two_plants{historian="h1", role="receiver", job="pgdiode", instance="r1"}
+        values: 0x59 1x60
+    alert_rule_test:
+      - {eval_time: 59m, alertname: PgdiodeTwoPlants}
+      - eval_time: 61m
+        alertname: PgdiodeTwoPlants
+        exp_alerts:
+          - exp_labels: {severity: critical, historian: h1}
+            exp_annotations:
+              summary: Two plants are sending as h1. Stop the clone.
+
   - name: the primary stops
     interval: 1m
     input_series:

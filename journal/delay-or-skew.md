@@ -1,0 +1,40 @@
+# Delay or skew
+
+## The problem
+
+Age was a beacon's skew against the best of the last 20 s. With 4.5 s of delay in the test diode, a mirror was stale for 20 s and
+then said `live` with `lag_seconds` under 1. The same rule could not help a plant two minutes off: `max_clock_skew_s` stops at 60.
+
+## The rule
+
+A beacon's age on arrival is the larger of two figures: its distance from the accepted offset, in either direction, and how much
+later it is than the quickest of its run.
+
+| Option | Verdict |
+|---|---|
+| Only the distance from the offset | A plant 4 s ahead behind a 4 s delay has no distance at all. `test_age.py` has that case |
+| Remember the highest skew for ever | A clock that was five hours ahead and is put right then looks like five hours of delay |
+| The same, and beacons say when the clock was set | Chosen. It is 8 bytes: the wall clock less the monotonic one. A step moves the memory with it |
+| Follow steps too, now that they can be seen | Not done. A machine that wakes from sleep shows the same step with no change of skew, and a node that was down would miss it |
+
+Following drift at 100 ppm, with no other condition, would absorb a standing delay of 4.5 s in 12.5 hours. So drift is followed
+only while beacons are within 0.1 s of the offset, plus what a silence allows. `age_test.cc` holds a delay for 48 hours.
+The dates of the drift are the plant's, so a beacon that five nodes hear earns one allowance and not five.
+
+An offset that is typed by hand is rarely within 0.1 s of what beacons show, and would never have been followed. The decision
+therefore records the shortfall, which stays age while the level moves.
+
+## A wrong guess
+
+We saved the plant's lead on the receiver's disk and restored it without condition. Simulator seed 239 had a receiver whose own
+clock was 2 s slow, and was put right across a restart: every mirror then blamed the link for the remaining 7 minutes. The saved
+record now has the origin of our own clock too. If that has moved, which a reboot also does, the lead is kept only when beacons
+come as they last did.
+
+## What it costs
+
+Clocks more than 1.5 s apart can no longer be live without an operator, where 5 s used to pass. So the default tolerance fell from
+5 s to 2 s, which is also how long a mirror waits for a beacon that was certainly made after its start.
+
+A new mirror of a plant that is hours off used to open as `stale`. Its beacons are exactly what a recording would be, and no
+disk is a witness any more, so it now waits for `accept-clock`.

@@ -1,0 +1,37 @@
+# Two plants
+
+## The problem
+
+A clone of the plant, with its sender and key, is a second run whose signatures hold. Nodes kept only the latest beacon, and a
+mirror moved to whichever run that named. Four things look like it and must not count: a sender's restart, a late packet, a sender
+that waits for its primary, and a recording.
+
+## What counts
+
+| Test | Rules out |
+|---|---|
+| Both stream, and each has four beacons after the other's first, over at least a second | A restart, a late packet, a waiting sender |
+| Their times overlap by their own clocks | A recording of the run before |
+| Both clocks have been right, or neither | Any other recording |
+
+A clone whose clock is wrong cannot be told from a recording. Stopping for it would let a recording stop every mirror, so it is
+named and ignored. A run that has once been timely stays credible, or a 3 s delay on the original would hand mirrors to the clone.
+
+The verdict ends only when one run has been heard alone for 10 s. We first meant it to end with the other's silence, after 1.5 s,
+but a restart of the original's sender would then leave the clone as the plant. Receivers keep it on disk, since a cut fibre and a
+restart would otherwise leave two runs and no beacon to choose by.
+
+## What a mirror follows
+
+It keeps to its run until another has had four beacons to itself, which makes a sender's restart up to 0.8 s slower. Frames overtake
+beacons, so a run that merely appears in a catalog starts that count again. Once its own run has ended, it compares a frame of
+each rival without taking it, and goes on only if one is left.
+
+Two cases came later than the design:
+
+- A clone that has stopped leaves a run that is newer than the original's earlier ones, and the newest run wins. So runs that were
+  rivals are shunned until the surviving sender's beacons list them in its spool. This came from reading the ranking, not from a failure.
+- In simulator seed 39 the original had a real gap, and only the stopped clone's WAL covered it. The mirror neither took that nor
+  halted. Shunned WAL no longer counts as on offer.
+
+Two senders on one primary are two plants by this rule. The manual never allowed that.
