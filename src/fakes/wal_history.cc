@@ -52,7 +52,7 @@ void WalHistory::Append(uint8_t rmid, ByteView payload, uint8_t info) {
   }
   const size_t unit = header.SwitchesSegment() ? layout_.segment_bytes : kRecordAlignment;
   bytes_.resize((bytes_.size() + unit - 1) / unit * unit);
-  records_.push_back({start, end(), EndsTransaction(rmid, info)});
+  records_.push_back({start, end(), header.EndsTransaction()});
 }
 
 void WalHistory::SwitchSegment() { Append(kXlog, {}, RecordHeader::kSwitch); }

@@ -15,7 +15,7 @@ class Judge {
   static constexpr Duration kLiveLimit = 2200ms;
 
   // Call at least as often as beacons come.
-  Health Assess(const Situation& situation);
+  Health Assess(const Situation& given);
   // When the `state` that Assess() gave at `now` must be withdrawn, if no other has followed it.
   Instant Expiry(State state, Instant now) const;
 

@@ -58,7 +58,8 @@ std::optional<FetchRequest> NextFetch(const Holdings& holdings, const Catalog& c
       return FetchRequest{run, *holdings.lost, std::min(end, tip)};
   }
   if (tip > holdings.read_to + kMaxAhead) return std::nullopt;
-  const auto [own, leg_end] = *branch.LegAt(tip);
+  const RunId own = branch.LegAt(tip)->first;
+  const Lsn leg_end = branch.LegAt(tip)->second;
   FetchRequest request{own, tip, leg_end, kFetchWait};
   if (tip < branch.pinned_until) {
     request.until = std::min(leg_end, branch.pinned_until);

@@ -18,7 +18,8 @@ std::optional<std::string> Opening::Obstacle(const Situation& situation) {
     const bool passed = latest_->at < past_.replaced_at ||
                         (latest_->system_id == log.system_id && situation.tip() >= latest_->lsn);
     if (!passed) return fmt::format("it has shown readers WAL up to {} before", FormatLsn(latest_->lsn));
-    if (!plant) return "it cannot tell that its database has the history that it last showed, or the plant's";
+    if (!plant)
+      return "it cannot tell that its database has the history that it last showed, or the plant's history";
   }
   if (plant) return std::nullopt;
   if (past_.this_boot && log.Includes(*past_.this_boot)) {

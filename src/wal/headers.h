@@ -33,6 +33,12 @@ struct RecordHeader {
   // In `info`.
   static constexpr uint8_t kKindMask = 0xF0;
   static constexpr uint8_t kSwitch = 0x40;
+  // In a transaction record's, from access/xact.h.
+  static constexpr uint8_t kOperationMask = 0x70;
+  static constexpr uint8_t kCommit = 0x00;
+  static constexpr uint8_t kAbort = 0x20;
+  static constexpr uint8_t kCommitPrepared = 0x30;
+  static constexpr uint8_t kAbortPrepared = 0x40;
 
   uint32_t total_length;
   uint32_t xid;
@@ -43,6 +49,10 @@ struct RecordHeader {
   uint32_t crc;
 
   bool SwitchesSegment() const { return rmid == kXlog && (info & kKindMask) == kSwitch; }
+  // Of a prepared transaction or not.
+  bool Commits() const { return Does(kCommit) || Does(kCommitPrepared); }
+  bool EndsTransaction() const { return Commits() || Does(kAbort) || Does(kAbortPrepared); }
+  bool Does(uint8_t operation) const { return rmid == kTransaction && (info & kOperationMask) == operation; }
 };
 
 constexpr size_t kShortPageHeaderBytes = offsetof(PageHeader, layout);

@@ -54,15 +54,6 @@ Kinship Compare(const LogPoint& a, const LogPoint& b) {
                                                                           : Kinship::kUnproven;
 }
 
-bool EndsTransaction(uint8_t rmid, uint8_t info) {
-  // From access/xact.h.
-  constexpr uint8_t kOperationMask = 0x70;
-  constexpr uint8_t kCommit = 0x00, kAbort = 0x20, kCommitPrepared = 0x30, kAbortPrepared = 0x40;
-  const uint8_t operation = info & kOperationMask;
-  return rmid == RecordHeader::kTransaction && (operation == kCommit || operation == kAbort ||
-                                                operation == kCommitPrepared || operation == kAbortPrepared);
-}
-
 LogHasher::LogHasher(const WalLayout& layout, Lsn start, const LogDigest::Hash& previous)
     : layout_(layout),
       position_(start),
@@ -85,8 +76,9 @@ void LogHasher::Add(ByteView wal) {
     current_.Add(part);
     if (!anchor_.here) {
       // Bytes that are not WAL hold no commit.
-      std::ignore = scanner_.Feed(
-          part, [&](const WalRecord& record) { anchor_.here |= EndsTransaction(record.rmid, record.info); });
+      std::ignore = scanner_.Feed(part, [&](const WalRecord& record) {
+        anchor_.here |= RecordHeader{.info = record.info, .rmid = record.rmid}.EndsTransaction();
+      });
       if (anchor_.here) anchor_segment_ = layout_.SegmentStart(position_);
     }
     position_ += part.size();

@@ -58,9 +58,6 @@ enum class Kinship {
 
 Kinship Compare(const LogPoint& a, const LogPoint& b);
 
-// Whether a record is a commit or an abort, of a prepared transaction or not.
-bool EndsTransaction(uint8_t rmid, uint8_t info);
-
 // Computes the digest and its anchor as WAL goes by.
 class LogHasher {
  public:

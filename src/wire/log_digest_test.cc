@@ -64,6 +64,25 @@ RC_GTEST_PROP(AnchorTest, DependsNeitherOnCutsNorOnWhereReadingBegan, (uint32_t 
   }
 }
 
+TEST(AnchorTest, IsChainedAsTheWireFormatSays) {
+  FakePlant plant;
+  plant.Import(3 * kSegment);
+  const WalHistory& wal = plant.wal();
+  const auto hash = [](ByteView first, ByteView second = {}) {
+    Sha256 sha;
+    sha.Add(first);
+    sha.Add(second);
+    LogDigest::Hash half{};
+    std::copy_n(sha.value().begin(), half.size(), half.begin());
+    return half;
+  };
+  LogDigest::Hash earlier{};
+  for (Lsn at = wal.begin(); at < wal.begin() + 3 * kSegment; at += kSegment) {
+    EXPECT_EQ(wal.PointAt(at + kSegment + 1).anchor.earlier, earlier);
+    earlier = hash(earlier, hash(wal.Read(at, at + kSegment)));
+  }
+}
+
 TEST(CompareTest, AnImportProvesNothingWithoutTheCommitBeforeIt) {
   FakePlant plant;
   const FakePlant::Image image = plant.Snapshot();

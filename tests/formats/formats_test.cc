@@ -4,6 +4,8 @@
 
 #include "audit/verify.h"
 #include "fakes/memory_disk.h"
+#include "integrity/manifest_file.h"
+#include "integrity/stamps.h"
 #include "mirror/follower.h"
 #include "mirror/succession.h"
 #include "node/data_dir.h"
@@ -174,6 +176,10 @@ TEST_P(Formats, SendersSpoolAndLedger) {
   ASSERT_TRUE(ledger.log);
   EXPECT_EQ(std::tie(ledger.log->system_id, ledger.log->sent, ledger.log->furthest.lsn),
             std::tie(system_id, to, to));
+  if (GetParam() != "v1") {
+    EXPECT_EQ(ledger.log->furthest_run, log_run);
+    EXPECT_EQ(ledger.log->furthest.anchor, (Anchor{true, LogDigest::Hash{}}));
+  }
   EXPECT_EQ(std::tie(ledger.copy_owed, ledger.last_copy), std::tuple(false, copy_run));
 
   Spool& spool = node->yard().spool;
@@ -214,6 +220,19 @@ TEST_P(Formats, MirrorsBranchSpoolAndNotes) {
             (Inventory{.version = 150004, .superuser = "postgres", .extensions = {{"plpgsql", "1.0"}}}));
   Spool::Cursor cursor;
   ExpectLog(follower->Frames(from, to, cursor).value());
+}
+
+TEST_P(Formats, MirrorsManifestAndStamps) {
+  const Path pgdata = DatabaseDirectory(mirror.data_dir, 1) / "pgdata";
+  ManifestFile file(RealDisk(), pgdata);
+  ASSERT_EQ(file.Exists(), GetParam() != "v1");
+  if (!file.Exists()) return;
+  const Manifest manifest = file.Load().value();
+  EXPECT_EQ(std::tie(manifest.head().system_id, manifest.head().position), std::tie(system_id, to));
+  ASSERT_THAT(manifest.Paths(), ::testing::UnorderedElementsAre("global/pg_filenode.map", "base/1/2"));
+  EXPECT_THAT(manifest.Find("base/1/2")->tags, ElementsAre(kZeroTag, TagOfLsn(to)));
+  EXPECT_EQ(CustodyNotes::Load(RealDisk(), pgdata).value(),
+            (CustodyNotes{.stamps = {{"base/1/2", {3, 4, 5}}}, .settled = to, .scrub_ended = began}));
 }
 
 TEST_P(Formats, Export) {

@@ -3,6 +3,8 @@
 
 #include "cli/media.h"
 #include "fakes/fake_plant.h"
+#include "integrity/manifest_file.h"
+#include "integrity/stamps.h"
 #include "mirror/follower.h"
 #include "mirror/succession.h"
 #include "node/data_dir.h"
@@ -167,6 +169,22 @@ std::vector<Captured> Thinned(const std::vector<Captured>& capture, const KeyRin
   return kept;
 }
 
+// What a mirror knows of its standby's files: a whole manifest, a batch of changes to it, and the stamps.
+Result<> RecordFiles(const Path& pgdata, const Json& expected) {
+  const Lsn to = expected["to"];
+  Manifest manifest({expected["system_id"], expected["from"]});
+  ManifestFile file(RealDisk(), pgdata);
+  manifest.Apply(effect::Whole{"global/pg_filenode.map", AsBytes("map")}, expected["second_part"]);
+  manifest.Advance(expected["second_part"]);
+  TRY(file.Save(manifest));
+  manifest.Apply(effect::Fork{"base/1/2"}, to);
+  manifest.Apply(effect::Page{.path = "base/1/2", .index = 1, .whole = true}, to);
+  manifest.Advance(to);
+  TRY(file.Save(manifest));
+  return CustodyNotes{.stamps = {{"base/1/2", {3, 4, 5}}}, .settled = to, .scrub_ended = kNoon}.Save(
+      RealDisk(), pgdata);
+}
+
 // A mirror follows the receiver, and tells it what it has shown.
 Result<> Mirror(const Site& site, const MirrorConfig& config, Diode& diode, const Json& expected) {
   const RunId run = expected["log_run"];
@@ -183,6 +201,7 @@ Result<> Mirror(const Site& site, const MirrorConfig& config, Diode& diode, cons
   const auto follower = TRY(Follower::Open(RealDisk(), directory, config.keys.verifier));
   TRY(RealDisk().MakeDirectories(directory / "pgdata"));
   TRY(Origin::Of(follower->branch()).Save(RealDisk(), directory / "pgdata"));
+  TRY(RecordFiles(directory / "pgdata", expected));
   const FetchRequest fetch{
       run, from, expected["to"], 1s, {{config.name, {kNoon, expected["system_id"], expected["to"], run}, 1}}};
   Spool::Cursor cursor;

@@ -54,7 +54,7 @@ def kill_the_sender_in_an_import(lab, value):
 
 
 def wait_for_verdict(mirror):
-    return mirror.wait_until(lambda status: status["state"] in ("live", "halted"), "decide", PATIENCE)["state"]
+    return mirror.wait_for_state("live", "halted", timeout=PATIENCE)["state"]
 
 
 @pytest.mark.parametrize("with_sender", [False, True], ids=["alone", "with_sender"])
@@ -147,7 +147,6 @@ def test_an_old_pgdata_without_its_origin_is_built_again(lab, tmp_path, origin):
 
 
 def test_an_old_pgdata_that_is_put_back_under_a_running_mirror_is_built_again(lab, tmp_path):
-    mirror = lab.historian.mirrors[0]
     pgdata, old = reseed_after_a_fork(lab, tmp_path)
     postmaster = psutil.Process(int((pgdata / "postmaster.pid").read_text().split()[0]))
     subprocess.run(["cp", "-a", old, pgdata.with_name("old")], check=True)
