@@ -21,7 +21,9 @@ struct PlantKey : Verifier::Key {
   std::optional<Secret> exports;  // Where there is no link key to derive it from.
 
   // It seals exports, and outlives a revocation so that old ones still open.
-  std::optional<Secret> ExportKey() const { return link ? link->Derive("pgdiode exports", key) : exports; }
+  std::optional<Secret> ExportKey() const {
+    return link ? link->Derive("pgdiode exports", AsBytes("key")) : exports;
+  }
   KeyId id() const { return IdOf(key); }
   // For people to compare. It begins with the id.
   std::string Fingerprint() const;

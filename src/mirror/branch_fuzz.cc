@@ -40,7 +40,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (const uint8_t choice : in.rest().first(std::min<size_t>(in.rest().size(), 12))) {
     std::ignore = follower->Offer({frames[choice % frames.size()]});
     std::ignore = follower->Read(kFirstLsn + choice * 8, kStart - 1000h, {});
-    follower->Next({}, 0);
+    follower->Next({}, {});
     if (choice >= 192) CHECK(follower->Maintain(UINT64_MAX));
     if (choice >= 224) follower = Follower::Open(disk, "", PlantVerifier()).value();
     CHECK(follower);
