@@ -103,6 +103,8 @@ std::string Replica::Admit(const Situation& situation, const Health& health, boo
     if (auto obstacle = opening_->Obstacle(situation)) return *obstacle;
     if (replaceable && health.DeadEnd())
       return "its new database cannot reach the present, so another is being built";
+    // Replay may yet show that its copy cannot be right.
+    if (replaceable && !standby.consistent) return "it is replaying the WAL of its base copy";
     cleared_ = true;
   }
   const Result<bool> recorded = replaceable ? false : recorder_.Begin(overruled_);
