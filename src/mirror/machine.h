@@ -25,13 +25,16 @@ class Transfer : public Activity {
   virtual uint64_t bytes() const = 0;
 };
 
-// Thread-safe.
-class Machine {
+class Clocks {
  public:
-  virtual ~Machine() = default;
-
+  virtual ~Clocks() = default;
   virtual Instant now() const = 0;
   virtual WallTime wall() const = 0;
+};
+
+// Thread-safe.
+class Machine : public Clocks {
+ public:
   virtual Disk& disk() = 0;
   // For the logbook. A `lasting` entry is written before this returns, if it can be.
   virtual void Log(const std::string& event, const std::string& text, bool lasting) = 0;

@@ -6,6 +6,21 @@ namespace {
 // A receiver may know that the mirror has run on another machine since this one's memory was written.
 constexpr Duration kWaitForAReceiver = 1s;
 
+// Whatever the mirror has shown, some receiver was told of it or served it. That may be any of them.
+std::optional<std::string> ReceiversDoubt(const Situation& situation) {
+  const Outlook& outlook = situation.outlook;
+  if (!outlook.silent.empty()) return fmt::format("receiver {} does not answer", outlook.silent.front());
+  for (const auto& [name, testimony] : outlook.testimonies) {
+    if (!testimony || !testimony->first_hand)
+      return fmt::format("receiver {} has not been running since this mirror was last open", name);
+    if (testimony->first_hand->receivers > outlook.answering) return "it had more receivers then";
+    const Shown& served = testimony->first_hand->served;
+    if (!situation.log.Includes(testimony->shown) || !situation.log.Includes(served))
+      return fmt::format("it lacks the WAL up to {} that receiver {} gave it", FormatLsn(served.lsn), name);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<std::string> Opening::Obstacle(const Situation& situation) {
@@ -49,21 +64,6 @@ bool Opening::PlantVouches(const Situation& situation) const {
   if (!plant_ || situation.tip() < plant_->second) return false;
   return situation.log.run == plant_->first ||
          (situation.OnBranch() && situation.outlook.heard->beacon.run == plant_->first);
-}
-
-// Whatever the mirror has shown, some receiver was told of it or served it. That may be any of them.
-std::optional<std::string> Opening::ReceiversDoubt(const Situation& situation) const {
-  const Outlook& outlook = situation.outlook;
-  if (!outlook.silent.empty()) return fmt::format("receiver {} does not answer", outlook.silent.front());
-  for (const auto& [name, testimony] : outlook.testimonies) {
-    if (!testimony || !testimony->first_hand)
-      return fmt::format("receiver {} has not been running since this mirror was last open", name);
-    if (testimony->first_hand->receivers > outlook.answering) return "it had more receivers then";
-    const Shown& served = testimony->first_hand->served;
-    if (!situation.log.Includes(testimony->shown) || !situation.log.Includes(served))
-      return fmt::format("it lacks the WAL up to {} that receiver {} gave it", FormatLsn(served.lsn), name);
-  }
-  return std::nullopt;
 }
 
 }  // namespace pgdiode

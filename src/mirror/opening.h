@@ -25,7 +25,6 @@ class Opening {
  private:
   void Listen(const Situation& situation);
   bool PlantVouches(const Situation& situation) const;
-  std::optional<std::string> ReceiversDoubt(const Situation& situation) const;
 
   Past past_;
   Instant started_;

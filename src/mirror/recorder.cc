@@ -7,12 +7,12 @@ constexpr Duration kStatementInterval = 100ms;
 
 }  // namespace
 
-Shown Recorder::Now() { return follower_.view().ShownAt(records_.clock.Next(context_.machine.wall())); }
+Shown Recorder::Present() { return follower_.view().ShownAt(records_.clock.Next(clocks_.wall())); }
 
 Result<> Recorder::Remember() {
   const Lsn tip = follower_.end().lsn;
-  TRY(records_.memory->Write(Now()));
-  records_.changed_at = context_.machine.now();
+  TRY(records_.memory->Write(Present()));
+  records_.changed_at = clocks_.now();
   remembered_ = tip;
   return {};
 }
@@ -39,8 +39,7 @@ std::optional<FetchRequest> Recorder::Next(const Catalog& catalog, const LiveRun
   if (unstated_offers_ > 0) return std::nullopt;
   if (!request) request = FetchRequest{.wait = kStatementInterval};
   if (!heard_) request->wait = 0s;
-  request->statement = {context_.settings.name, Now(),
-                        static_cast<uint32_t>(context_.settings.receivers.size())};
+  request->statement = {settings_.name, Present(), static_cast<uint32_t>(settings_.receivers.size())};
   return request;
 }
 

@@ -20,8 +20,8 @@ struct Records {
 // Thread-safe.
 class Recorder final : public FrameSink, public WalFeed {
  public:
-  Recorder(const MirrorContext& context, Follower& follower, Records& records)
-      : context_(context), follower_(follower), records_(records) {}
+  Recorder(const MirrorSettings& settings, const Clocks& clocks, Follower& follower, Records& records)
+      : settings_(settings), clocks_(clocks), follower_(follower), records_(records) {}
 
   // Call once the opening rule is met, and then until it returns true. From then on readers may be let in.
   // It waits for one receiver to have the record, unless `unheard`.
@@ -36,10 +36,11 @@ class Recorder final : public FrameSink, public WalFeed {
   Result<std::optional<Chunk>> Read(Lsn from, Instant deadline, std::stop_token stop) override;
 
  private:
-  Shown Now();
+  Shown Present();
   Result<> Remember();
 
-  const MirrorContext context_;
+  const MirrorSettings& settings_;
+  const Clocks& clocks_;
   Follower& follower_;
   Records& records_;
 

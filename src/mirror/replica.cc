@@ -5,12 +5,12 @@
 namespace pgdiode {
 
 Replica::Replica(const MirrorContext& context, Path directory, std::unique_ptr<Follower> follower,
-                 Records& records, const std::optional<Opening>& opening)
+                 Records& records, std::optional<Opening> opening)
     : context_(context),
       directory_(std::move(directory)),
       follower_(std::move(follower)),
-      recorder_(context, *follower_, records),
-      opening_(opening) {}
+      recorder_(context.settings, context.machine, *follower_, records),
+      opening_(std::move(opening)) {}
 
 Replica::~Replica() {
   recalled_.request_stop();

@@ -56,7 +56,7 @@ class Replica {
 
  private:
   Replica(const MirrorContext& context, Path directory, std::unique_ptr<Follower> follower, Records& records,
-          const std::optional<Opening>& opening);
+          std::optional<Opening> opening);
 
   Result<> CheckOrigin();
   std::string Admit(const Situation& situation, const Health& health, bool replaceable);
