@@ -158,8 +158,6 @@ Result<> Custody::Review(const std::stop_token& stop) {
     if (expected != nullptr && !expected->rotten.empty() && rotten_.size() < kMaxRottenNamed)
       rotten_.push_back(fmt::format("page {} of {}", *expected->rotten.begin(), path));
     if (queued.contains(path)) continue;
-    for (const uint32_t page : UnguardedSlices(*manifest_, path)) jobs_.push_back({path, page});
-
     const auto known = notes_.stamps.find(path);
     if (known != notes_.stamps.end() && known->second == stamp) continue;
     const FileStamp before = known != notes_.stamps.end() ? known->second : kAbsent;
@@ -174,6 +172,10 @@ Result<> Custody::Review(const std::stop_token& stop) {
   }
   manifest_->Settle(redo);
   notes_.settled = manifest_->settled();
+  for (const auto& [path, stamp] : files) {
+    if (queued.contains(path)) continue;
+    for (const uint32_t page : UnguardedSlices(*manifest_, path)) jobs_.push_back({path, page});
+  }
   scrub_.Tend(WallNow(), files);
   if (learned_ || checker_->last_checkpoint() > saved_position_) TRY(SaveManifest());
   return SaveNotes();
@@ -188,7 +190,7 @@ Result<> Custody::DoJob(const std::stop_token& stop) {
   learned_ |= !job.stamp;
   if (job.stamp && !checked.more) notes_.stamps[job.path] = *job.stamp;
   if (job.stamp && checked.more) jobs_.push_back({job.path, job.first_page + Slice::kPages, job.stamp});
-  return {};
+  return jobs_.empty() && learned_ ? SaveManifest() : Result<>();
 }
 
 Result<> Custody::Scrub(const std::string& path, const std::stop_token& stop) {
