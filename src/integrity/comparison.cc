@@ -42,9 +42,17 @@ bool IsFinishedMultiXacts(const Manifest& manifest, const Slice& slice, const Fi
          manifest.Find(SegmentOfLog(name.directory, name.segment + 2)) != nullptr;
 }
 
+// A server that starts may add an empty page to a log, with no record.
+uint32_t DigestOf(const Slice& slice) {
+  ByteView bytes = slice.bytes;
+  const bool is_log = FileName::Of(slice.path).kind == FileName::kLog;
+  while (is_log && !bytes.empty() && bytes.back() == 0) bytes = bytes.first(bytes.size() - 1);
+  return Crc32c(bytes);
+}
+
 void LearnDigest(Manifest& manifest, const Slice& slice) {
   Expectation& file = manifest.Edit(slice.path);
-  file = {.form = Expectation::kDigest, .written_at = file.written_at, .digest = Crc32c(slice.bytes)};
+  file = {.form = Expectation::kDigest, .written_at = file.written_at, .digest = DigestOf(slice)};
 }
 
 PageTag TagOf(ByteView page, PageState state) {
@@ -157,7 +165,7 @@ std::optional<Mismatch> CompareSmallFile(Manifest& manifest, const Slice& slice,
   if (busy) return std::nullopt;
   if (file != nullptr && file->form == Expectation::kDigest) {
     if (!slice.file_bytes) return Wrong(slice, "is missing");
-    if (Crc32c(slice.bytes) != file->digest) return Wrong(slice, "has changed");
+    if (DigestOf(slice) != file->digest) return Wrong(slice, "has changed");
   } else if (slice.file_bytes && (file != nullptr || name.directory == kCommitTimes)) {
     LearnDigest(manifest, slice);
   }

@@ -84,12 +84,14 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
   const FileStamps files = TRY(ListFiles());
   FileStamps suspects;
   uint64_t total = 0;
+  size_t trusted = 0;
   for (const auto& [path, stamp] : files) {
     const auto known = notes_.stamps.find(path);
     const Expectation* expected = manifest_->Find(path);
     if (known != notes_.stamps.end() && known->second == stamp &&
         !(redo_moved && expected != nullptr && expected->written_at > notes_.settled) &&
         std::ranges::find(alarms, path, &PageAlarm::path) == alarms.end()) {
+      trusted += stamp != kAbsent;
       continue;
     }
     suspects.emplace(path, stamp);
@@ -116,13 +118,14 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
   for (const PageAlarm& alarm : alarms) TRY(checker_->Check(alarm, FileChecker::Mode::kStopped, stop));
   if (redo_moved) notes_.open_from = manifest_->position();
   notes_.settled = control.redo;
-  if (suspects.size() == files.size()) {
+  if (trusted == 0) {
     notes_.scrub_after.clear();
     notes_.scrub_began = notes_.scrub_ended = WallNow();
   }
   if (!suspects.empty()) {
-    spdlog::info("checked {} of the standby's {} files, {}, in {}", suspects.size(), files.size(),
-                 FormatBytes(static_cast<double>(done)), FormatSeconds(Seconds(Now() - began)));
+    spdlog::info("checked {} of the standby's {} files, {}, in {}", suspects.size(),
+                 suspects.size() + trusted, FormatBytes(static_cast<double>(done)),
+                 FormatSeconds(Seconds(Now() - began)));
   }
   next_review_ = {};
   return {};

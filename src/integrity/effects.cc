@@ -131,6 +131,8 @@ class EffectReader::Record {
   void Describe(const BlockReference& block, ByteView payload) {
     const uint32_t fork = block.flags & 0x0F;
     if (fork != kMainFork && fork != kInitFork) return;
+    // A hint that was logged while full_page_writes was off changes nothing.
+    if (header_.rmid == kXlog && !(block.flags & kHasImage)) return;
     const auto [tablespace, database, number] = block.relation;
     effect::Page page{reader_.PagePath({tablespace, database, number, fork, block.block / kPagesPerSegment}),
                       block.block % kPagesPerSegment};

@@ -24,6 +24,11 @@ void Manifest::Settle(Lsn redo) {
   settled_ = redo;
   for (auto& [path, cuts] : cuts_) std::erase_if(cuts, [&](const Cut& cut) { return cut.lsn <= redo; });
   std::erase_if(cuts_, [](const auto& entry) { return entry.second.empty(); });
+  // A commit names such a file whether or not the plant keeps commit times. One that exists is learned
+  // anyway.
+  for (const std::string& path : PathsIn(kCommitTimes)) {
+    if (Find(path)->form == Expectation::kUnlearned && Find(path)->written_at <= redo) Erase(path);
+  }
   for (auto& [path, file] : files_) {
     if (file.written_at <= redo) file.page_written_at = std::vector<Lsn>();
     file.replaced = std::vector<bool>();
