@@ -84,6 +84,8 @@ constexpr std::initializer_list<Metric> kMetrics = {
     {"mirror", "lag_seconds", "lag_seconds", "It holds every commit that is older than this", Kind::kAge},
     {"mirror", "open", "open", "Whether it admits readers"},
     {"mirror", "warnings", "warnings", "Whether it has warnings about its database", Kind::kNotEmpty},
+    {"mirror", "files.checked", "files_checked", "Whether its files are fit to seed a sibling"},
+    {"mirror", "files.scrubbed_seconds_ago", "scrub_age_seconds", "Since all its files were last found sound"},
     {"mirror", "received_lsn", "received_lsn_bytes", "End of the WAL that it holds"},
     {"mirror", "replayed_lsn", "replayed_lsn_bytes", "End of the WAL that it has replayed"},
     {"mirror", "receivers_answering", "receivers_answering", "Receivers that answer it"},

@@ -5,7 +5,6 @@ import json
 import time
 from pathlib import Path
 
-import psycopg
 import pytest
 from story import (
     assert_mirrored,
@@ -114,18 +113,16 @@ def test_a_mirror_fetches_its_damaged_wal_again(start_lab, harm):
     assert mirror.log().count("built a database") == 1
 
 
-def test_a_rotten_table_page_is_an_error_and_reseed_cures_it(start_lab):
+def test_a_rotten_table_page_is_never_served_and_is_cured_unasked(start_lab):
     h = start_lab(lambda h: h.primary.sql("CREATE TABLE t AS SELECT generate_series(1, 10000) n")).historian
     (mirror,) = h.mirrors
     mirror.stop()
     flip_bits(mirror.data_dir / "db-1/pgdata" / h.primary.value("SELECT pg_relation_filepath('t')"))
     mirror.start()
     wait_for_row(mirror, commit(h))
-    with pytest.raises(psycopg.errors.DataCorrupted):
-        mirror.sql("SELECT sum(n) FROM t")
-    mirror.run("reseed")
+    assert mirror.value("SELECT sum(n) FROM t") == sum(range(10001))
     mirror.wait_until(lambda _: not (mirror.data_dir / "db-1").exists(), "replace its database", timeout=120)
-    assert "invalid page" in mirror.log()
+    assert "fails its checksum" in mirror.log()
     assert_mirrored(h)
 
 
