@@ -114,7 +114,7 @@ def wait_for_right_answer(mirror: Mirror, right: Row | None) -> None:
     def answered() -> bool:
         mirror.require_running()
         answer = ask(mirror)
-        assert answer in (None, right)
+        assert answer in (None, right), f"{answer} for {right}"
         return answer is not None
 
     wait_for(answered, f"{mirror.name} to answer", timeout=180)
@@ -138,5 +138,5 @@ def keeping(mirror: Mirror, right: Row | None) -> Iterator[None]:
     yield
     mirror.start()
     wait_for_right_answer(mirror, right)
-    assert DAMAGE not in mirror.log()
+    assert DAMAGE not in mirror.log(), mirror.log_tail(30)
     assert builds(mirror) == built
