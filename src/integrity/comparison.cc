@@ -36,6 +36,11 @@ void ForEachVisible(const Slice& map, const FileName& name, Visit visit) {
   }
 }
 
+// Replay would not clear a bit beyond the table's end when it adds the page.
+bool MayBeVisible(const Expectation& table, uint32_t index) {
+  return index < table.tags.size() && !(table.tags[index] & kNotAllVisible);
+}
+
 // The WAL has long since moved on from such a segment, and there can be gigabytes of them.
 bool IsFinishedMultiXacts(const Manifest& manifest, const Slice& slice, const FileName& name) {
   return name.directory != kCommitLog && slice.bytes.size() == kLogSegmentBytes &&
@@ -118,8 +123,7 @@ std::optional<Mismatch> CompareMap(const Manifest& manifest, const Slice& slice,
   std::optional<Mismatch> mismatch;
   ForEachVisible(slice, name, [&](const std::string& path, uint32_t index) {
     const Expectation* table = manifest.Find(path);
-    if (table != nullptr && index < table->tags.size() && (table->tags[index] & kNotAllVisible) &&
-        manifest.IsSettled(*table, index) &&
+    if (table != nullptr && !MayBeVisible(*table, index) && manifest.IsSettled(*table, index) &&
         index < manifest.UnsettledFrom(path).value_or(kPagesPerSegment)) {
       mismatch = Wrong(slice, fmt::format("calls page {} of {} all-visible, which it is not", index, path));
     }
@@ -186,8 +190,10 @@ bool Learn(Manifest& manifest, const Slice& slice, Provenance provenance) {
     // Where the plant's own map is wrong, a new copy would be no cure.
     ForEachVisible(slice, name, [&](const std::string& path, uint32_t index) {
       const Expectation* table = manifest.Find(path);
-      if (table != nullptr && index < table->tags.size() && (table->tags[index] & kNotAllVisible))
-        manifest.Edit(path).tags[index] &= ~kNotAllVisible;
+      if (table == nullptr || MayBeVisible(*table, index)) return true;
+      std::vector<PageTag>& tags = manifest.Edit(path).tags;
+      tags.resize(std::max<size_t>(tags.size(), index + 1), kZeroTag);
+      tags[index] &= ~kNotAllVisible;
       return true;
     });
   } else if (name.kind == FileName::kLog && name.directory != kCommitTimes &&

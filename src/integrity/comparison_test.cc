@@ -118,6 +118,25 @@ TEST_F(ComparisonTest, APageThatCannotBeForeseenIsLearnedOnce) {
   EXPECT_NE(Check("base/1/7", Pages({88})), kSound);
 }
 
+TEST_F(ComparisonTest, AMapMayCallNoPageVisibleThatWasChangedOrDoesNotExist) {
+  const auto map = [](uint8_t bits) {
+    Bytes page = Pages({8});
+    page[kPageHeaderBytes] = bits;
+    SetChecksum(page, 0);
+    return page;
+  };
+  Log(effect::Page{"base/1/7", 0, effect::Page::kWritten, true});
+  Log(effect::Page{"base/1/7", 1, effect::Page::kWritten, false});
+  Settle();
+  EXPECT_EQ(Check("base/1/7_vm", map(0x03)), kSound);
+  EXPECT_NE(Check("base/1/7_vm", map(0x04)), kSound);
+  EXPECT_NE(Check("base/1/7_vm", map(0x10)), kSound);
+
+  const Bytes plants = map(0x14);
+  Learn(manifest_, {"base/1/7_vm", 0, kPageBytes, plants}, Provenance::kPlant);
+  EXPECT_EQ(Check("base/1/7_vm", plants), kSound);
+}
+
 TEST_F(ComparisonTest, OnlyCommitsCountInTheCommitLog) {
   const Bytes bit = {0x04};
   Log(effect::Cells{"pg_xact/0000", 1, 1, 0x0C, bit});

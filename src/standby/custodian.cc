@@ -19,7 +19,8 @@ constexpr size_t kMaxAlarms = 100;  // Readers can raise as many as they like.
 }  // namespace
 
 Custodian::Custodian(const Custody::Options& options, WalFeed& feed, std::function<void()> on_damage)
-    : tap_(feed, options.pgdata, options.layout),
+    : scrub_within_(options.scrub_within),
+      tap_(feed, options.pgdata, options.layout),
       on_damage_(std::move(on_damage)),
       custody_(std::make_unique<Custody>(options, tap_)) {}
 
@@ -154,6 +155,8 @@ void Custodian::Describe(StandbyStatus& status) const {
     if (shared.damage) status.open = false;
     if (shared.trouble)
       status.warnings.push_back("its files are not being checked: " + shared.trouble->Text());
+    if (shared.cleared && summary.scrubbed_at && WallNow() - *summary.scrubbed_at > scrub_within_)
+      status.warnings.emplace_back("its scrub is overdue");
     if (summary.unproven) {
       status.warnings.emplace_back(
           "its pages had no checksums before the upgrade, so it seeds no sibling. Hint: run `pgdiode reseed` "

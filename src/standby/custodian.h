@@ -50,6 +50,7 @@ class Custodian {
   Result<Instant> Work(Custody& custody, const std::stop_token& stop);
   void NoteDamage(const std::string& what);
 
+  const Duration scrub_within_;
   WalTap tap_;
   const std::function<void()> on_damage_;
   Guarded<std::unique_ptr<Custody>> custody_;  // Held while the disk works.

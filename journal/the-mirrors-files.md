@@ -1,0 +1,59 @@
+# The mirror's own files
+
+A mirror trusted whatever lay in `pgdata`. With no checksums on the plant, one flipped bit changed a sum. With them, a truncated file,
+a zeroed page, a bit in `pg_xact` or a backup taken while it ran still gave wrong answers and no error.
+
+## What to check against
+
+Only the last was built. The others were reasoned about.
+
+| Option | Verdict |
+|---|---|
+| A digest of each file, taken at a clean stop | Nothing after `kill -9`, and the files that matter are the ones being written |
+| A digest of each MB, read back after each restartpoint | To update a digest we must vouch for the pages beside the one that changed, and its old content is gone. Damage there would be signed in. It also reads all that replay writes |
+| Sizes and the newest LSN of each file, from the WAL | Small, but blind to zeroed pages, and to a backup that read one half of a file early |
+| Compare masked pages with a sibling | Needs a sibling at the same position, and cannot say which of the two is wrong |
+| Two bytes for each page, a hash of its LSN, predicted from the WAL | Chosen. 256 MB for each TB. It needs no reading, and the plant has signed its source |
+
+The risk is a record whose effect we predict wrongly, since that would be an endless rebuild. We read the redo routines of the heap, hash indexes,
+multixacts and relation maps, and `test_pg_files.py` runs every built-in kind of index and of DDL on 14, 15 and 18, and then has every file checked.
+The exceptions are few. Three hash records name a page that they may only lock, the image of an empty page gets no LSN, and before 14.7 and 15.2
+making a page all-visible moves none. Such pages are learned when next read.
+
+To know what changed while it was down, we first thought of a heartbeat and each file's change time. That trusts the clock, and misses a swapped
+directory, whose files keep their times. So each file's inode, size and change time are recorded, and must be equal.
+
+## Checksums that the plant lacks
+
+From the source of 14, 15 and 18, at each use of `DataChecksumsEnabled()` and `XLogHintBitIsNeeded()`:
+
+| Matter | What the standby does | So |
+|---|---|---|
+| Hint bits | In recovery, `MarkBufferDirtyHint` returns without dirtying the page | Hints alone are never written |
+| Page images | A checksum is set when the page is written out | Nothing |
+| File copies | The checksum covers the block number, and not the file | Nothing |
+| Maps | A bad page is read as zeros | Safe, and not a finding |
+| `heap_xlog_visible` | Reads the page, sets a flag and the LSN, and dirties it. The plant logs no image | **The write carries readers' hints in other sectors, so a power cut can tear it, and replay then dies** |
+
+The last also hits a page that the WAL holds whole a little later, since replay reads it first. Giving such pages a fresh checksum would launder rot.
+So a page that will be replaced is blanked, and one that will not is mended only if a CRC without its hints, taken while it was sound, still holds.
+That CRC is saved up to a few seconds after the record, and a tear within that time costs a rebuild. Our first version took it one review too late, which made the test fail by chance.
+
+`pg_checksums` refuses a base copy and a standby that was killed, and cannot check a running one. The server's header comes only with
+`postgresql-server-dev`, which pulls in clang and LLVM. So the 20 lines are written here, and tested against `pg_checksums` in both directions.
+
+## Measurements
+
+PostgreSQL 15 on a 32-core virtual machine with a load average of 35 to 68 from other work, a plant without checksums, and 2.1 GB of WAL at 50 MB/s. CPU seconds for each GB of WAL:
+
+| Build | Replay | Checkpointer | The mirror | Of that, the manifest |
+|---|---|---|---|---|
+| 0.1.0 | 9.39, 9.46 | 0.19, 0.18 | 4.36, 4.14 | |
+| With checksums and the manifest | 9.78, 8.86 | 0.19, 0.18 | 6.22, 5.61 | 1.61, 1.48 |
+
+On that database of 1.7 GB, it answered 0.6 s after a start that followed a clean stop, 1.6 s if every file had been touched, and 26 s after `kill -9`. The check took 5.5 s of
+those, mostly to read the WAL again before replay could begin.
+
+We cut the power 15 times under load, vacuums and drops, by shutting down an ext4 file system on a loop device without flushing its log. Each start checked
+51 to 78 of about 1,000 files in 0.05 to 1.3 s, nothing was rebuilt, and a check of every file passed at the end. No page was torn by that, so tears are only simulated.
+Databases that 0.1.0 had stored, with and without checksums, were upgraded under load and killed six times each during their first start. None was rebuilt.
