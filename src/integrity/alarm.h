@@ -1,9 +1,9 @@
 #pragma once
 
-#include <compare>
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <tuple>
 
 namespace pgdiode {
 
@@ -14,7 +14,10 @@ struct PageAlarm {
 
   // Nothing unless the line names a page of a relation's main or init fork.
   static std::optional<PageAlarm> Parse(std::string_view line);
-  auto operator<=>(const PageAlarm&) const = default;
+  bool operator==(const PageAlarm&) const = default;
+  bool operator<(const PageAlarm& other) const {
+    return std::tie(path, index) < std::tie(other.path, other.index);
+  }
 };
 
 }  // namespace pgdiode

@@ -33,6 +33,11 @@ constexpr uint8_t kMaxBlockId = 32, kShortData = 255, kLongData = 254, kOrigin =
 constexpr uint8_t kHasImage = 0x10, kWillInit = 0x40, kSameRelation = 0x80, kImageHasHole = 0x01;
 constexpr uint32_t kMainFork = 0, kInitFork = 3;
 
+// From access/xact.h and catalog/pg_tablespace.dat.
+constexpr uint32_t kHasDatabase = 1, kHasChildren = 2, kHasFiles = 4, kHasInvalidations = 8;
+constexpr uint32_t kWasPrepared = 16, kHasStatistics = 256;
+constexpr uint32_t kDefaultTablespace = 1663, kGlobalTablespace = 1664;
+
 // Entries in a page of each log, which has 32 pages to a segment.
 constexpr uint32_t kLogPages = 32;
 constexpr uint32_t kXactsPerPage = 32768, kTimesPerPage = 819, kOffsetsPerPage = 2048, kMembersPerPage = 1636;
@@ -171,10 +176,7 @@ class EffectReader::Record {
     return reader_.DatabasePath(Word(), database);
   }
 
-  // From access/xact.h.
   void ReadTransaction() {
-    constexpr uint32_t kHasDatabase = 1, kHasChildren = 2, kHasFiles = 4, kHasInvalidations = 8;
-    constexpr uint32_t kWasPrepared = 16, kHasStatistics = 256;
     const uint8_t operation = kind_ & 0x70;
     const bool commits = operation == 0x00 || operation == 0x30;
     if (!commits && operation != 0x20 && operation != 0x40) return;
@@ -294,9 +296,8 @@ Result<> EffectReader::Read(ByteView record, const Sink& sink) {
 }
 
 std::string EffectReader::DatabasePath(uint32_t tablespace, uint32_t database) const {
-  constexpr uint32_t kDefault = 1663, kGlobal = 1664;
-  if (tablespace == kGlobal) return "global";
-  if (tablespace == kDefault) return fmt::format("base/{}", database);
+  if (tablespace == kGlobalTablespace) return "global";
+  if (tablespace == kDefaultTablespace) return fmt::format("base/{}", database);
   return fmt::format("pg_tblspc/{}/PG_{}_{}/{}", tablespace, major_, catalog_version_, database);
 }
 

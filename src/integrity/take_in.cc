@@ -49,7 +49,8 @@ Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_tok
     total += stamp.bytes;
   }
   std::ranges::reverse(paths);
-  std::ranges::stable_partition(paths, [](std::string_view path) { return !path.ends_with("_vm"); });
+  std::stable_partition(paths.begin(), paths.end(),
+                        [](std::string_view path) { return !path.ends_with("_vm"); });
 
   SliceReader reader(pgdata);
   std::set<std::string> doubtful;

@@ -73,13 +73,13 @@ HARMS = {
 
 
 @pytest.mark.parametrize("harm", HARMS)
-def test_damage_done_while_it_was_down_is_found_before_it_opens(plant, harm):
+def test_damage_done_while_it_was_down_is_found_before_it_opens(plant, harm, size):
     h = plant()
     (mirror,) = h.mirrors
-    for end in (mirror.stop, lambda: kill(mirror)):
+    for end in size([kill], [kill, type(mirror).stop]):
         xid = commit_unhinted(h)
         settle(h)
-        end()
+        end(mirror)
         with mending(mirror, ask(h.primary)):
             HARMS[harm](lambda relation: file_of(h, mirror, relation), pgdata(mirror), xid)
 
@@ -127,7 +127,9 @@ def test_a_backup_that_was_taken_while_it_ran_is_not_served(plant):
 
 def checked_files(mirror):
     """How many each start has checked, and of how many."""
-    return [tuple(map(int, pair)) for pair in re.findall(r"checked (\d+) of the standby's (\d+)", mirror.log())]
+    return [
+        tuple(map(int, pair)) for pair in re.findall(r"checked (\d+) of the standby's (\d+)", mirror.log())
+    ]
 
 
 def test_a_restart_or_a_crash_under_load_costs_no_rebuild_and_little_reading(plant):
@@ -266,7 +268,9 @@ def test_a_page_that_is_rotten_on_the_plant_is_reported_and_causes_no_rebuild(st
     h = start_lab(rot, receivers=1).historian
     (mirror,) = h.mirrors
     for restart in (True, False):
-        mirror.wait_until(lambda status: "the plant's own disk has bad pages" in str(status["warnings"]), "warn")
+        mirror.wait_until(
+            lambda status: "the plant's own disk has bad pages" in str(status["warnings"]), "warn"
+        )
         for _ in during(1):
             with pytest.raises(psycopg.errors.DataCorrupted):
                 mirror.sql("SELECT sum(n) FROM twin")

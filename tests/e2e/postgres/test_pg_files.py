@@ -71,7 +71,9 @@ def test_no_kind_of_change_is_taken_for_damage(start_lab, checksums):
     (mirror,) = h.mirrors
     (h.primary.home / "space").mkdir()
     h.primary.site.hand_over(h.primary.home / "space")
-    h.primary.sql(psycopg.sql.SQL("CREATE TABLESPACE space LOCATION {}").format(str(h.primary.home / "space")))
+    h.primary.sql(
+        psycopg.sql.SQL("CREATE TABLESPACE space LOCATION {}").format(str(h.primary.home / "space"))
+    )
     for line in KINDS_OF_CHANGE.strip().splitlines():
         h.primary.sql(line)
     commit_unhinted(h)
