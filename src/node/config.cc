@@ -128,6 +128,8 @@ Result<MirrorConfig> LoadMirrorConfig(const Path& path) {
       file.Choice("role", {"live", "audit"}) == "live" ? StandbyConfig::kLive : StandbyConfig::kAudit;
   standby.reader_group = file.Text("postgres.reader_group", standby.reader_group);
   standby.shared_buffers_mb = file.Whole("postgres.shared_buffers_mb", 16, 1e7, standby.shared_buffers_mb);
+  standby.scrub_within = FromSeconds(
+      3600 * file.Number("postgres.scrub_hours", 0.001, 720, Seconds(standby.scrub_within) / 3600));
   standby.max_connections =
       static_cast<int>(file.Whole("postgres.max_connections", 1, 10'000, standby.max_connections));
   standby.tls = Tls(file);
