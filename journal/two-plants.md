@@ -23,7 +23,8 @@ restart would otherwise leave two runs and no beacon to choose by.
 
 ## What a mirror follows
 
-It keeps to its run until another has had four beacons to itself, which makes a sender's restart up to 0.8 s slower. Frames overtake
+It keeps to its run until another has had four beacons to itself, which took the median time from a sender's start to a visible commit from 0.27 s to 0.77 s
+(nine restarts each, on a busy 32-core machine). Frames overtake
 beacons, so a run that merely appears in a catalog starts that count again. Once its own run has ended, it compares a frame of
 each rival without taking it, and goes on only if one is left.
 
