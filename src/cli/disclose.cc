@@ -47,7 +47,18 @@ const Json& Facts() {
         "and paths, and quote the server's messages"}},
       {"visible_on_the_fibre",
        {"Packets' sizes and timing, which show how busy the plant is",
-        "Each packet's type, key tag, session, counter and symbol names. All else is encrypted"}}};
+        "Each packet's type, key tag, session, counter and symbol names. All else is encrypted"}},
+      {"written_to_the_plant",
+       {"An empty commit every second, by which mirrors show their age: about 4 MB of WAL and 86,400 "
+        "transaction numbers a day. So the plant is never idle. It skips no checkpoint, and archives a whole "
+        "WAL "
+        "segment at every archive_timeout",
+        "Commits of one empty logical decoding message with the prefix pgdiode, in the sender's database, of "
+        "104 "
+        "bytes or a little more. With a synchronous standby there are 1 to 50 a second. Otherwise there is "
+        "one "
+        "when WAL has stayed unflushed for 0.3 s",
+        "A physical replication slot, and a checkpoint before each base copy. No table, row or setting"}}};
   // NOLINTEND(bugprone-suspicious-missing-comma)
   return facts;
 }
@@ -147,6 +158,7 @@ void Print(const Json& report) {
   fmt::print("\nThe sender's role needs, {}:\n  {}\n", kWhyGrants, TextAt(report["grants"], "needed"));
   PrintList("Beacons, five a second, carry:", report["in_beacons"], sentence);
   PrintList("Someone who taps the fibre sees:", report["visible_on_the_fibre"], sentence);
+  PrintList("The sender writes to the plant:", report["written_to_the_plant"], sentence);
 }
 
 }  // namespace

@@ -32,7 +32,7 @@ constexpr const char* kCommitRightsHint =
 ConnectOptions ConfirmingSession(const Connection& stream) {
   ConnectOptions options = PlantSessionBeside(stream);
   options.settings["synchronous_commit"] = "on";
-  options.settings["client_min_messages"] = "warning";
+  options.settings["client_min_messages"] = "warning";  // Or a cancelled wait would pass for a proof.
   options.settings["statement_timeout"] = std::to_string(kStandbyPatience / 1ms);
   options.timeout = kStandbyPatience + 2s;
   return options;

@@ -223,6 +223,10 @@ Result<Connection> Connection::Open(const std::string& conninfo, const ConnectOp
   connection.server_pid_ = PQbackendPID(conn);
   connection.timeout_ = options.timeout;
   connection.stop_ = std::move(stop);
+  if (connection.server_version_ >= 170000) {
+    for (const auto& [name, value] : options.settings_from_17)
+      TRY(connection.Query("SELECT pg_catalog.set_config($1, $2, false)", {name, value}));
+  }
   return connection;
 }
 

@@ -42,6 +42,8 @@ struct ConnectOptions {
   std::map<std::string, std::string> keywords;
   // Server settings for this session, such as {"statement_timeout", "5s"}.
   std::map<std::string, std::string> settings;
+  // The same for settings that are new in PostgreSQL 17. Older servers would refuse the connection.
+  std::map<std::string, std::string> settings_from_17;
   // How long the server may stay silent when it owes an answer, and how long each host may take to connect.
   Duration timeout = 10s;
 };

@@ -41,21 +41,48 @@ tl::unexpected<Error> Unsafe(std::string message, std::string hint) {
   return Fail(Error{std::move(message), std::move(hint), kUnsafe});
 }
 
+// What to read before setting max_slot_wal_keep_size. Empty if the server has no slot but `ours`.
+Result<std::string> WarnOfOtherSlots(Connection& sql, const std::string& ours) {
+  std::vector<std::string> others;
+  for (const Row& row : TRY(sql.Query(
+           "SELECT slot_name, slot_type, pg_size_pretty(coalesce(pg_current_wal_lsn() - restart_lsn, 0))"
+           " FROM pg_replication_slots WHERE slot_name <> $1 ORDER BY restart_lsn, slot_name",
+           {ours}))) {
+    others.push_back(fmt::format("\"{}\" ({}, holds {})", row.at(0), row.at(1), row.at(2)));
+  }
+  if (others.empty()) return "";
+  return fmt::format(
+      "the limit binds every slot, and the next checkpoint destroys any that is further behind. This server "
+      "also "
+      "has {}. So choose more than any of those will ever hold: ",
+      boost::join(others, ", "));
+}
+
 }  // namespace
 
 ConnectOptions PlantSession() {
-  return {.keywords = {{"target_session_attrs", "primary"}, {"replication", "false"}},
+  return {.keywords = {{"target_session_attrs", "primary"},
+                       {"replication", "false"},
+                       {"client_encoding", "SQL_ASCII"}},  // Names are bytes, which no conversion can refuse.
           .settings = {{"search_path", "pg_catalog"},
                        {"role", "none"},
                        {"standard_conforming_strings", "on"},
                        {"synchronous_commit", "off"},
                        {"default_transaction_read_only", "off"},
                        {"default_transaction_isolation", "read committed"},
+                       {"quote_all_identifiers", "off"},
+                       {"array_nulls", "on"},
+                       {"client_min_messages", "warning"},
+                       {"exit_on_error", "off"},
                        {"jit", "off"},
+                       {"max_parallel_workers_per_gather", "0"},
+                       {"work_mem", "4MB"},
                        {"lock_timeout", "1s"},
                        {"statement_timeout", "8s"},
                        // A smart shutdown waits for every session, even that of a frozen sender.
-                       {"idle_session_timeout", "15s"}}};
+                       {"idle_session_timeout", "15s"},
+                       {"idle_in_transaction_session_timeout", "15s"}},
+          .settings_from_17 = {{"transaction_timeout", "0"}}};
 }
 
 ConnectOptions PlantSessionBeside(const Connection& peer) {
@@ -80,7 +107,7 @@ Result<> CheckSlotName(std::string_view slot) {
                 "use 1 to 63 lower-case letters, digits and underscores");
 }
 
-Result<> CheckPlant(Connection& sql) {
+Result<> CheckPlant(Connection& sql, const std::string& slot) {
   TRY(CheckVersion(sql.server_version()));
   std::string query = "SELECT quote_ident(rolname), rolsuper OR rolreplication";
   for (const Rule& rule : kRules) query += fmt::format(", current_setting('{}')", rule.setting);
@@ -97,7 +124,8 @@ Result<> CheckPlant(Connection& sql) {
   for (const Rule& rule : kRules) {
     if (rule.broken_by(*value)) {
       faults.push_back(fmt::format("{} is '{}', {}", rule.setting, *value, rule.danger));
-      cures.emplace_back(rule.cure);
+      const bool binds_slots = std::string_view(rule.setting) == "max_slot_wal_keep_size";
+      cures.push_back((binds_slots ? TRY(WarnOfOtherSlots(sql, slot)) : "") + rule.cure);
     }
     ++value;
   }

@@ -11,12 +11,13 @@
 namespace pgdiode {
 
 // Options for an SQL session with the writable server that holds nothing for long and waits for no standby.
+// It sets all that our queries depend on, whatever the plant has set for the database or the role.
 ConnectOptions PlantSession();
 // The same, with the very server that `peer` is connected to.
 ConnectOptions PlantSessionBeside(const Connection& peer);
 
 // These fail with kUnsafe. CheckPlant() checks the version, the role and the settings, and names every fault.
-Result<> CheckPlant(Connection& sql);
+Result<> CheckPlant(Connection& sql, const std::string& slot);
 Result<> CheckVersion(int server_version);
 Result<> CheckSlotName(std::string_view slot);
 

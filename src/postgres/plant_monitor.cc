@@ -43,7 +43,7 @@ Result<PlantHealth> PlantMonitor::Poll() {
     refresh_due_ = Now() + kRefreshInterval;
     inventory_.reset();
   }
-  TRY(CheckPlant(sql_));
+  TRY(CheckPlant(sql_, config_.slot));
   TRY(sql_.Query("SELECT pg_current_xact_id()"));
 
   if (!inventory_ || TRY(survey_.Outdated(sql_))) {

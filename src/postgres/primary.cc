@@ -53,7 +53,7 @@ Primary::Primary(PrimaryConfig config, std::stop_token stop, Connection replicat
 Result<Primary> Primary::Connect(const PrimaryConfig& config, const std::stop_token& stop) {
   TRY(CheckSlotName(config.slot));
   Connection sql = TRY(OpenPlantSession(config.conninfo, PlantSession(), Need::kEssential, stop));
-  TRY(CheckPlant(sql));
+  TRY(CheckPlant(sql, config.slot));
 
   ConnectOptions options{.keywords = sql.ServerKeywords(),
                          .settings = {{"wal_sender_timeout", "10s"},
