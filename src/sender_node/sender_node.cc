@@ -4,13 +4,13 @@
 
 #include "base/units.h"
 #include "postgres/plant_monitor.h"
+#include "sender_node/copy_runner.h"
 #include "sender_node/outflow.h"
 
 namespace pgdiode {
 namespace {
 
 constexpr Duration kRetry = 500ms;
-constexpr Duration kLongestCopyRetry = 5min;
 // At peak it frees tens of megabytes that it soon needs again, and each return of them costs page faults.
 constexpr Duration kSpareMemoryKept = 3s;
 
@@ -44,7 +44,9 @@ class SenderNode final : public Node {
     sender_->NoteLease(lease_);
     outflow_.link().Attach(sender_->transmitter());
     threads_.Start("log", [this](const std::stop_token& stop) { ShipLog(stop); });
-    threads_.Start("copy", [this](const std::stop_token& stop) { ShipCopies(stop); });
+    threads_.Start("copy", [this](const std::stop_token& stop) {
+      RunCopies(*sender_, config_.primary.conninfo, config_.backup, config_.settings.budget, stop);
+    });
     threads_.Start("monitor", [this](const std::stop_token& stop) { Monitor(stop); });
     threads_.Start("repair", [this](const std::stop_token& stop) {
       while (Sleep(sender_->transmitter().Prepare(Now()) - Now(), stop)) {
@@ -169,40 +171,6 @@ class SenderNode final : public Node {
       sender_->troubles().Set("settings", SettingsTrouble(health.inventory).value_or(Error{}).Text());
     } while (Sleep(changed ? 0s : 1s, stop));
     return Fail("stopping");
-  }
-
-  void ShipCopies(const std::stop_token& stop) {
-    // Each try costs the plant a checkpoint, so repeated failures are tried ever more rarely.
-    Duration retry = kRetry;
-    while (Sleep(Sender::kTick, stop)) {
-      if (!sender_->CopyDue()) continue;
-      const Result<> sent = ShipCopy(stop);
-      if (stop.stop_requested()) return;
-      if (sent) {
-        sender_->troubles().Set("base copy", "");
-        retry = kRetry;
-      } else {
-        sender_->NoteError("base copy", sent.error());
-        Sleep(std::exchange(retry, std::min(2 * retry, kLongestCopyRetry)), stop);
-      }
-    }
-  }
-
-  Result<> ShipCopy(const std::stop_token& stop) {
-    CopyShipper copy(sender_->yard(), WallNow());
-    const auto until = [&](const auto& done) -> Result<> {
-      while (!TRY(done())) {
-        if (!Sleep(5ms, stop)) return Fail("stopping");
-      }
-      return {};
-    };
-    const auto begin = [&](const BackupStart& start) { return copy.Begin(start); };
-    const auto add = [&](ByteView archive) -> Result<> {
-      TRY(until([&] { return copy.HasRoom(); }));
-      return copy.Add(archive, Now());
-    };
-    const Lsn end = TRY(StreamBaseBackup(config_.primary.conninfo, config_.backup, begin, add, stop));
-    return until([&] { return copy.Finish(end, Now()); });
   }
 
   const SenderConfig config_;
