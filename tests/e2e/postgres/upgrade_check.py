@@ -11,21 +11,26 @@ import shutil
 import pytest
 from plant_tools import PATIENCE, Reader, Writer, assert_mirrored, copy_run
 
-from lab import Node
+from lab import Node, compare
+from lab.site import Site
 
 
 @pytest.fixture
 def upgrade(monkeypatch):
-    """Nodes run the old program until they are given to `upgrade(nodes, how_they_end)`."""
+    """The old program makes the keys, and runs each node until `upgrade(nodes, how_they_end)`."""
     upgraded = set()
-    command = Node.command
+    program, command = Site.program, Node.command
 
-    def old_or_new(node):
-        new, *arguments = command(node)
-        old = new.with_name("pgdiode-old")
+    def old_program(site, name):
+        path = program(site, name)
+        old = path.with_name("pgdiode-old")
         if not old.exists():
             shutil.copy(os.environ["PGDIODE_OLD"], old)
-        return [new if node.name in upgraded else old, *arguments]
+        return old if name == "pgdiode" else path
+
+    def old_or_new(node):
+        old, *arguments = command(node)
+        return [program(node.site, "pgdiode") if node.name in upgraded else old, *arguments]
 
     def restart_as_new(nodes, end):
         for node in nodes:
@@ -34,6 +39,7 @@ def upgrade(monkeypatch):
         for node in nodes:
             node.start()
 
+    monkeypatch.setattr(Site, "program", old_program)
     monkeypatch.setattr(Node, "command", old_or_new)
     return restart_as_new
 
@@ -54,8 +60,10 @@ def test_an_upgrade_loses_nothing_and_rebuilds_nothing(upgrade, start_lab, first
             h.sender.kill()
             h.sender.start()
             writer.goes_on(100)
-        assert_mirrored(h)
+        # Mirrors may be stale until both sides are upgraded, but they lack nothing.
+        assert compare.differences(h, PATIENCE) == []
 
+    assert_mirrored(h)
     assert copy_run(h) == first_copy
     assert "last_break" not in h.sender.status()
     for mirror in h.mirrors:
