@@ -125,6 +125,7 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
   if (!writer_) {
     writer_.emplace(yard_.board.With([&](Board& b) { return b.log_start = plan.ship_from, b.log_run; }),
                     yard_.transmitter.limits(), yard_.signer);
+    overlap_end_ = source.flushed();
   }
   cutter_.emplace(layout_, plan.from, plan.previous, plan.ship_from);
   checker_.emplace(layout_, plan.from, plan.previous);
@@ -211,8 +212,11 @@ Result<> LogShipper::CutFrames(bool everything, size_t waits, Instant now, WallT
     }
     FrameNotes notes;
     if (!last_cut_ || last_cut_->timeline != timeline_) notes.history = history_;
+    // A mirror skips the frames whose WAL it has from an earlier run, and their notes with them.
+    const bool first_news =
+        !last_cut_ || (last_cut_->lsn <= overlap_end_ && cutter_->received() > overlap_end_);
     yard_.board.With([&](const Board& board) {
-      if (last_cut_ && board.inventory == noted_inventory_ && now - noted_at_ < kInventoryInterval) return;
+      if (!first_news && board.inventory == noted_inventory_ && now - noted_at_ < kInventoryInterval) return;
       notes.inventory = noted_inventory_ = board.inventory;
       noted_at_ = now;
     });

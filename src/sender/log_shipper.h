@@ -63,6 +63,7 @@ class LogShipper {
   std::optional<LogPoint> last_cut_;
   std::string noted_inventory_;
   Instant noted_at_;
+  Lsn overlap_end_ = 0;  // No earlier run can have shipped more.
   Instant cut_at_;
   std::deque<std::pair<Lsn, Lsn>>
       proofs_;  // Ends of frames at which Ledger::Log::proof_from changes, and to what.

@@ -97,6 +97,22 @@ class SenderTest : public ::testing::Test {
   std::vector<std::pair<Instant, uint32_t>> repair;
 };
 
+TEST_F(SenderTest, AMirrorThatSkipsWhatIsShippedAgainStillGetsTheInventory) {
+  Run(1s);
+  const Lsn held = plant.Commit();
+  Run(1s);
+  ASSERT_TRUE(disk.Remove(settings.data_dir));
+  Restart();
+  sender->NotePlant("news", 0, 0);
+  Run(1s);
+  plant.Commit();
+  Run(2s);
+  Spool::Cursor cursor;
+  const Frame first_news = sender->yard().spool.Read(Describe().run, held, cursor).value().value();
+  ASSERT_EQ(first_news.header().start, held);
+  EXPECT_EQ(first_news.Open().value().notes.inventory, "news");
+}
+
 TEST_F(SenderTest, RepairAgesOutliveACrashLoop) {
   plant.Commit();
   Run(20s);

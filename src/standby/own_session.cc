@@ -25,6 +25,7 @@ Result<Connection> OpenOwnSession(const std::string& conninfo, int major_version
                                       {"idle_session_timeout", "0"},
                                       {"lock_timeout", "100ms"},
                                       {"lc_messages", "C"},
+                                      {"log_min_error_statement", "panic"},
                                       {"log_statement", "none"},
                                       {"jit", "off"}},
                          .timeout = 5s};
