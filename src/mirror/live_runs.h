@@ -21,6 +21,9 @@ struct LiveRuns {
   Plants plants = Plants::kOne;
   std::map<RunId, Lsn> streaming;  // Each with the end of its primary's WAL. Strays are left out.
   std::set<RunId> shunned;         // Runs that may be another plant's, whether or not it still sends.
+  // The runs that the plant has named as its own, and whether it has yet to name all those in its spool.
+  std::set<RunId> vouched;
+  bool describing = false;
 };
 
 }  // namespace pgdiode

@@ -72,8 +72,12 @@ std::optional<FetchRequest> NextFetch(const Holdings& holdings, const Catalog& c
   const RunId live = to_reach.value_or(runs.latest);
 
   // Runs usually agree. Where they do not, the newest is the one that the plant still writes, so the branch
-  // moves to a newer run as soon as it can, before an older one can lead it past a fork.
-  const auto rank = [&](const RunSummary& run) { return std::pair(run.run == live, run.facts.time); };
+  // moves to a newer run as soon as it can, before an older one can lead it past a fork. A run that
+  // the plant does not know may be a clone's, however new it is.
+  const auto known = [&](RunId run) { return run == live || runs.vouched.contains(run); };
+  const auto rank = [&](const RunSummary& run) {
+    return std::tuple(run.run == live, runs.describing || known(run.run), run.facts.time);
+  };
   const auto usable = [&](const RunSummary& run) {
     return !run.facts.is_copy && run.facts.system_id == branch.layout.system_id &&
            !holdings.Refuses(run.run) &&
@@ -88,7 +92,7 @@ std::optional<FetchRequest> NextFetch(const Holdings& holdings, const Catalog& c
       best = &run;
   }
   if (!best) return request;
-  if (!to_reach && best->run != own) return std::nullopt;
+  if (best->run != own && (!to_reach || (runs.describing && !known(best->run)))) return std::nullopt;
   request.run = best->run;
   for (const RunSummary& run : catalog.runs) {
     if (usable(run) && rank(run) > rank(*best))

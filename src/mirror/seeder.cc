@@ -65,7 +65,7 @@ void Seeder::TryNext() {
   Machine& machine = context_.machine;
   const MirrorSettings& settings = context_.settings;
   const Instant now = machine.now();
-  const Outlook outlook = context_.sources.outlook(now);
+  const Outlook outlook = context_.sources.outlook(now).For(0);
   std::erase_if(shunned_until_, [&](const auto& shunned) { return shunned.second <= now; });
   for (const SeedSource& source :
        SeedOrder(outlook, settings.siblings.size(), must_lead_on_, settings.quick_replay)) {

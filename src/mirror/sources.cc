@@ -38,13 +38,18 @@ void Sources::Note(size_t receiver, Catalog catalog, Instant now, WallTime wall)
   source.failure = "no answer lately";
   source.catalog->OfferBeacons(beacons_, now, wall);
   NoteListed(*source.catalog, now);
+  AdoptRivals(*source.catalog, now);
 
-  live_ = {.plants = CountPlants(now),
-           .shunned = Told(&Catalog::disowned, beacons_.rivalry().disowned(), now)};
+  live_ = {.plants = CountPlants(now), .shunned = beacons_.rivalry().disowned()};
   const auto& latest = beacons_.latest();
   if (!latest) return;
   live_.latest = latest->beacon.run;
   live_.shunned.insert(latest->strays.begin(), latest->strays.end());
+  if (live_.plants == Plants::kOne && latest->Recent(now) && latest->beacon.plant)
+    NoteVouched(latest->beacon);
+  for (const auto& [run, listed] : listed_) {
+    if (listed.vouched) live_.vouched.insert(run);
+  }
   std::vector<HeardBeacon> all = beacons_.Others(now);
   all.push_back(*latest);
   for (const HeardBeacon& heard : all) {
@@ -60,26 +65,27 @@ void Sources::NoteListed(const Catalog& catalog, Instant now) {
   std::erase_if(listed_, [&](const auto& run) { return now - run.second.last > kListedMemory; });
 }
 
-// Two plants may each reach a receiver of their own, so a mirror listens for itself. It takes a receiver's
-// word too, which is older than its own start, unless that receiver has gone deaf while others hear.
-std::set<RunId> Sources::Told(std::set<RunId> Catalog::*runs, std::set<RunId> own, Instant now) const {
-  const auto& heard = beacons_.latest();
-  for (const Source& source : sources_) {
-    if (!source.Answers(now)) continue;
-    const Catalog& told = *source.catalog;
-    const bool deaf = heard && heard->Recent(now) &&
-                      (told.beacons.empty() || told.beacons.front().age > heard->beacon.silence_limit);
-    if (!deaf) own.insert((told.*runs).begin(), (told.*runs).end());
+void Sources::NoteVouched(const Beacon& beacon) {
+  const Beacon::Plant::Sample& sample = beacon.plant->sample;
+  for (const RunId run : {beacon.run, sample.run}) {
+    if (const auto listed = listed_.find(run); listed != listed_.end()) listed->second.vouched = true;
   }
-  return own;
+  if (described_.first != beacon.run) described_ = {beacon.run, {}};
+  if (sample.after < sample.run) described_.second.add(Interval(sample.after, sample.run));
+  live_.describing = ReachFrom(described_.second, 0) != UINT64_MAX;
 }
 
-std::set<RunId> Sources::Rivals(Instant now) const {
-  return Told(&Catalog::rivals, beacons_.rivalry().rivals(), now);
+// Two plants may each reach a receiver of their own, so a mirror listens for itself. It takes a receiver's
+// word too, which is older than its own start, unless that receiver has gone deaf while others hear.
+void Sources::AdoptRivals(const Catalog& catalog, Instant now) {
+  const auto& heard = beacons_.latest();
+  const bool deaf = heard && heard->Recent(now) &&
+                    (catalog.beacons.empty() || catalog.beacons.front().age > heard->beacon.silence_limit);
+  if (!deaf) beacons_.rivalry().Adopt(catalog.rivals, catalog.disowned, now);
 }
 
 Plants Sources::CountPlants(Instant now) const {
-  if (!Rivals(now).empty()) return Plants::kTwo;
+  if (!beacons_.rivalry().rivals().empty()) return Plants::kTwo;
   const auto& heard = beacons_.latest();
   Instant appeared = Instant::min();
   for (const auto& [run, listed] : listed_) {
@@ -112,7 +118,7 @@ Outlook Sources::outlook(Instant now) const {
                   .plants = CountPlants(now),
                   .others = beacons_.Others(now),
                   .shunned = live_.shunned};
-  if (outlook.heard) outlook.heard->rivals = Rivals(now);
+  if (outlook.heard) outlook.heard->rivals = beacons_.rivalry().rivals();
   std::map<RunId, RunSummary> runs;
   size_t with_fibre = 0;
   for (const Source& source : sources_) {

@@ -20,8 +20,8 @@ struct Outlook {
   std::vector<HeardBeacon> others;  // The latest beacons of the other runs that are being heard.
   std::set<RunId> shunned;          // As in LiveRuns.
 
-  // As a database that follows `run` must see it. Until there is known to be one plant, only that run's own
-  // beacons speak for it. WAL that may be another plant's is left out.
+  // As a database that follows `run`, or has none yet for 0, must see it. Until there is known to be one
+  // plant, only that run's own beacons speak for it. WAL that may be another plant's is left out.
   Outlook For(RunId run) const;
 };
 
@@ -50,8 +50,8 @@ class Sources {
   };
 
   void NoteListed(const Catalog& catalog, Instant now);
-  std::set<RunId> Told(std::set<RunId> Catalog::*runs, std::set<RunId> own, Instant now) const;
-  std::set<RunId> Rivals(Instant now) const;
+  void NoteVouched(const Beacon& beacon);
+  void AdoptRivals(const Catalog& catalog, Instant now);
   Plants CountPlants(Instant now) const;
 
   mutable std::mutex mutex_;
@@ -60,9 +60,11 @@ class Sources {
   struct Listed {
     Instant first;
     Instant last;
+    bool vouched = false;
   };
-  std::map<RunId, Listed> listed_;  // When each run of the log was in a catalog.
-  LiveRuns live_;                   // As of the last catalog.
+  std::map<RunId, Listed> listed_;         // When each run of the log was in a catalog.
+  std::pair<RunId, Intervals> described_;  // A run, and the ids that its beacons have covered, less one.
+  LiveRuns live_;                          // As of the last catalog.
 };
 
 }  // namespace pgdiode

@@ -46,8 +46,9 @@ class TwoPlantsTest : public ::testing::Test {
       Instant at = now - 100ms;
       for (const RunId run : runs) {
         at += 1ms;
-        Beacon beacon = TestBeacon(run, ++sequence, kNoon + (at - kStart) + errors[run], held[run].upper());
-        beacon.plant->sample.run = spooled;
+        Beacon beacon =
+            TestBeacon(run, ++sequences[run], kNoon + (at - kStart) + errors[run], held[run].upper());
+        beacon.plant->sample = sample;
         if (waiting.contains(run)) beacon.plant.reset();
         receiver.Offer(beacon.Sign(PlantSigner()), at, kNoon + (at - kStart));
       }
@@ -90,12 +91,12 @@ class TwoPlantsTest : public ::testing::Test {
   MemoryDisk disk;
   std::unique_ptr<Follower> follower;
   Instant now = kStart;
-  uint64_t sequence = 0;
+  std::map<RunId, uint64_t> sequences;
   std::map<RunId, Interval> held;
   std::map<RunId, WallTime> written;
   std::map<RunId, Duration> errors;  // Of their clocks.
   std::set<RunId> waiting;           // For their primary.
-  RunId spooled = 0;                 // An earlier run that beacons describe.
+  Beacon::Plant::Sample sample;      // Of the sender's spool.
   BeaconTracker receiver{PlantVerifier(), 2s};
   std::optional<Sources> sources{std::in_place, std::vector<std::string>{"r"}, PlantVerifier(), 2s};
   Outlook outlook;
@@ -182,9 +183,36 @@ TEST_F(TwoPlantsTest, ACloneThatHasStoppedIsNotTakenForThePlantsNewerRun) {
   RestartCorporateSide();
   Pass(3s, {5});
   EXPECT_EQ(Tip(), At(1, 1000));
-  spooled = 3;
+  sample = {1, 3};
   Pass(1s, {5});
   EXPECT_EQ(Tip(), At(5, kEnd));
+}
+
+TEST_F(TwoPlantsTest, ACloneWhoseBeaconsNobodyRemembersIsNotTakenEither) {
+  Has(1, 0, 40'000);
+  now += 1s;
+  Has(2, 10'000, kEnd);
+  Has(3, 35'000, kEnd);
+  RestartCorporateSide();
+  sample = {0, 1};
+  Pass(3s, {3});
+  EXPECT_EQ(Tip(), At(1, 10'000));
+  sample = {1, UINT64_MAX};
+  Pass(1s, {3});
+  EXPECT_EQ(Tip(), At(3, kEnd));
+}
+
+TEST_F(TwoPlantsTest, UnderHeavyLossARunMustBeAloneForLonger) {
+  Has(3, 0, 30'000);
+  for (int beacons = 1; beacons <= 15; ++beacons) {
+    Pass(200ms, {3});
+    Pass(200ms, {});
+    ++sequences[3];
+    if (beacons == 10) {
+      EXPECT_EQ(Tip(), At(1, 1000));
+    }
+  }
+  EXPECT_EQ(Tip(), At(3, 30'000));
 }
 
 TEST_F(TwoPlantsTest, ARunWithAWrongClockIsNamedAndStopsNothing) {

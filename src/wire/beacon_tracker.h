@@ -47,6 +47,7 @@ class BeaconTracker {
   // The latest beacon of each other run that is being heard.
   std::vector<HeardBeacon> Others(Instant now) const;
   const Rivalry& rivalry() const { return rivalry_; }
+  Rivalry& rivalry() { return rivalry_; }
 
   const ClockOffset& offset() const { return offset_; }
   // Returns whether that is a new decision. Delays are then measured afresh.

@@ -6,7 +6,10 @@ namespace {
 // To pass for alone, a run needs three of its rival's beacons in a row to be lost and none of its own. A
 // burst takes both alike. Each one more makes a sender's restart 200 ms slower.
 constexpr size_t kFewBeacons = 4;
+// Under heavy loss, that is likely. So then it takes this long.
+constexpr Duration kAloneUnderLoss = 5s;
 constexpr Duration kOverlap = 1s;  // No packet is overtaken by this much.
+constexpr Duration kRepeatedWithin = 500ms;
 constexpr size_t kMaxDisowned = 256;
 
 }  // namespace
@@ -21,6 +24,9 @@ void Rivalry::Note(const Beacon& beacon, Instant at, bool timely) {
   Voice& voice = voices_.try_emplace(beacon.run, Voice{.since = at, .first_time = beacon.time}).first->second;
   voice.arrivals.push_back(voice.arrivals.empty() ? at : std::max(at, voice.arrivals.back()));
   if (voice.arrivals.size() > kFewBeacons) voice.arrivals.pop_front();
+  voice.unbroken =
+      std::exchange(voice.sequence, beacon.sequence) + 1 == beacon.sequence ? voice.unbroken + 1 : 1;
+  if (voice.unbroken >= kFewBeacons) voice.unbroken_at = voice.arrivals.front();
   voice.first_time = std::min(voice.first_time, beacon.time);
   voice.last_time = beacon.time;
   voice.streams = beacon.plant.has_value();
@@ -39,16 +45,21 @@ void Rivalry::Note(const Beacon& beacon, Instant at, bool timely) {
   }
   if (!rivals.empty()) {
     std::erase_if(rivals_, [&](RunId run) { return !voices_.contains(run); });
-    rivals_.insert(rivals.begin(), rivals.end());
-    disowned_.merge(rivals);
-    while (disowned_.size() > kMaxDisowned) disowned_.erase(disowned_.begin());
-    return;
+    return Adopt(rivals, rivals, at);
   }
   if (!beacon.plant || !Alone(beacon.run, Instant::min())) return;
-  if (at - std::max(voice.since, LastOpposed(beacon.run)) >= kLinger) rivals_.clear();
+  if (at - std::max(voice.since, LastOpposed(beacon.run)) >= kLinger && adopted_at_ < at - kRepeatedWithin)
+    rivals_.clear();
   if (!rivals_.empty()) return;
   disowned_.erase(beacon.run);
   disowned_.erase(beacon.plant->sample.run);
+}
+
+void Rivalry::Adopt(const std::set<RunId>& rivals, const std::set<RunId>& disowned, Instant now) {
+  if (!rivals.empty()) adopted_at_ = now;
+  rivals_.insert(rivals.begin(), rivals.end());
+  disowned_.insert(disowned.begin(), disowned.end());
+  while (disowned_.size() > kMaxDisowned) disowned_.erase(disowned_.begin());
 }
 
 // A sender that only waits for its primary is no plant, unless it has been one.
@@ -63,9 +74,13 @@ Instant Rivalry::LastOpposed(RunId run) const {
 }
 
 bool Rivalry::Alone(RunId run, Instant since) const {
-  const auto voice = voices_.find(run);
-  return voice != voices_.end() && !voice->second.stray && voice->second.arrivals.size() == kFewBeacons &&
-         voice->second.arrivals.front() > std::max(since, LastOpposed(run));
+  const auto found = voices_.find(run);
+  if (found == voices_.end() || found->second.stray) return false;
+  const Voice& voice = found->second;
+  since = std::max(since, LastOpposed(run));
+  return voice.unbroken_at > since ||
+         (voice.arrivals.size() == kFewBeacons && voice.arrivals.front() > since &&
+          voice.arrivals.back() - std::max(since, voice.since) >= kAloneUnderLoss);
 }
 
 std::set<RunId> Rivalry::strays() const {

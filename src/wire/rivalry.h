@@ -17,6 +17,10 @@ class Rivalry {
   // Takes each new beacon, of any run.
   void Note(const Beacon& beacon, Instant at, bool timely);
 
+  // Takes another node's word. It stands until this one has heard otherwise for itself, and that node has
+  // not repeated it for a while.
+  void Adopt(const std::set<RunId>& rivals, const std::set<RunId>& disowned, Instant now);
+
   // Runs that have streamed side by side. Silence does not end that: only hearing one of them alone does.
   const std::set<RunId>& rivals() const { return rivals_; }
   // Runs that have been rivals, less those that the plant which was left has since named as its own.
@@ -24,7 +28,7 @@ class Rivalry {
   // Runs with a wrong clock that stream beside one with a right clock. They may be recordings, so they are
   // named, and stop nothing.
   std::set<RunId> strays() const;
-  // Whether the run's last few beacons all came after `since`, with none of a possible rival among them.
+  // Whether enough of the run's beacons have come after `since`, and after the last of any possible rival.
   bool Alone(RunId run, Instant since) const;
 
   void Save(ByteWriter& out) const;
@@ -36,7 +40,10 @@ class Rivalry {
 
     Instant since;
     std::deque<Instant> arrivals;  // The last few.
-    WallTime first_time;           // By its own clock.
+    uint64_t sequence = 0;
+    size_t unbroken = 0;                   // How many have come since one was lost.
+    Instant unbroken_at = Instant::min();  // When the last few that came with no loss began.
+    WallTime first_time;                   // By its own clock.
     WallTime last_time;
     bool streams = false;
     bool timely = false;  // It has been, so a delay or a step does not turn a plant into a recording.
@@ -49,6 +56,7 @@ class Rivalry {
   std::map<RunId, Voice> voices_;  // Heard within kLinger.
   std::set<RunId> rivals_;
   std::set<RunId> disowned_;
+  Instant adopted_at_ = Instant::min();
 };
 
 void WriteRuns(ByteWriter& out, const std::set<RunId>& runs);

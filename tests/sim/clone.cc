@@ -23,7 +23,8 @@ void Clone::Step() {
   std::tie(fibre_.cut_until, fibre_.delayed_until, fibre_.delay, fibre_.lossy_until,
            fibre_.extra_loss_percent) = std::tie(other.cut_until, other.delayed_until, other.delay,
                                                  other.lossy_until, other.extra_loss_percent);
-  if (!original_.Obtainable() || original_.paused()) fibre_.cut_until = world_.now() + 100ms;
+  if (!original_.Obtainable() || world_.now() - other.beacon_sent_at > Sender::kTick)
+    fibre_.cut_until = world_.now() + 100ms;
 }
 
 void Clone::Stop() {
