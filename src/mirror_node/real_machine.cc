@@ -3,6 +3,7 @@
 #include "channel/client.h"
 #include "mirror/pull.h"
 #include "mirror_node/archive_feed.h"
+#include "mirror_node/receivers_wal.h"
 #include "mirror_node/transfers.h"
 #include "standby/pgdata.h"
 #include "standby/programs.h"
@@ -49,6 +50,11 @@ Result<std::unique_ptr<Standby>> RealMachine::StartStandby(const Path& pgdata, c
   config.pgdata = pgdata;
   config.layout = branch.layout;
   if (!for_readers) config.port = 0;
+  if (for_readers) {
+    config.wal_ahead = [this, system_id = branch.layout.system_id](const std::stop_token& stop) {
+      return std::make_unique<ReceiversWal>(config_, system_id, stop);
+    };
+  }
   return Standby::Start(config, TRY(ParseInventory(branch.inventory)), feed);
 }
 

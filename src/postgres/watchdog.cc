@@ -16,13 +16,16 @@ namespace {
 constexpr int kFood = 0, kKept = 1;
 
 // Takes the latest deadline that has come, if any does within `wait`. Exits once the other end is closed.
-void Eat(Instant& deadline, Duration wait) {
+void Eat(const Watchdog::Orders& orders, Instant& deadline, Duration wait) {
   pollfd waiting{.fd = kFood, .events = POLLIN};
   const auto wait_ms = std::chrono::ceil<std::chrono::milliseconds>(std::clamp<Duration>(wait, 0s, 1h));
   if (poll(&waiting, 1, static_cast<int>(wait_ms.count())) <= 0) return;
   std::array<Instant, 512> food;
   const ssize_t size = read(kFood, food.data(), sizeof food);
-  if (size < static_cast<ssize_t>(sizeof(Instant))) _exit(0);
+  if (size < static_cast<ssize_t>(sizeof(Instant))) {
+    orders.on_orphaned();
+    _exit(0);
+  }
   deadline = food[size / sizeof(Instant) - 1];
 }
 
@@ -30,10 +33,10 @@ void Eat(Instant& deadline, Duration wait) {
   for (Instant deadline = orders.deadline;;) {
     orders.on_life();
     do {
-      Eat(deadline, deadline - Now());
+      Eat(orders, deadline, deadline - Now());
     } while (Now() < deadline);
     orders.on_silence(kKept);
-    while (Now() >= deadline) Eat(deadline, Duration::max());
+    while (Now() >= deadline) Eat(orders, deadline, Duration::max());
   }
 }
 

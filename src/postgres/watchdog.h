@@ -19,10 +19,11 @@ class Watchdog {
  public:
   // The actions run in a fork of a process with threads, so they may make system calls and nothing else.
   struct Orders {
-    Instant deadline;                          // The first.
-    std::function<void(int kept)> on_silence;  // When the deadline passes.
-    std::function<void()> on_life = [] {};     // At its start, and when it is given more time after that.
-    int keep = -1;                             // The one descriptor that `on_silence` needs, if any.
+    Instant deadline;                           // The first.
+    std::function<void(int kept)> on_silence;   // When the deadline passes.
+    std::function<void()> on_life = [] {};      // At its start, and when it is given more time after that.
+    int keep = -1;                              // The one descriptor that `on_silence` needs, if any.
+    std::function<void()> on_orphaned = [] {};  // If this process dies first.
   };
 
   static Result<std::unique_ptr<Watchdog>> Start(const Orders& orders);

@@ -10,7 +10,7 @@ constexpr size_t kMaxWarnings = 20;
 Error Fault(const DatabaseFindings& database) {
   if (database.trials.empty()) {
     return {fmt::format("no reader may connect to database {}", database.name),
-            "on the plant, check its ALLOW_CONNECTIONS, its CONNECTION LIMIT and who has CONNECT"};
+            "on the plant, check its ALLOW_CONNECTIONS, its CONNECTION LIMIT and its grants to readers"};
   }
   const Error& cause = *database.trials.begin()->second;
   return {fmt::format("no reader can be answered in database {}: {}", database.name, cause.message),

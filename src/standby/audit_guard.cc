@@ -9,11 +9,14 @@ constexpr Duration kBeforeWarning = 5s;
 // Replay looks whether a reader has finished at least once a second.
 constexpr Duration kBeforeDeadlock = 5s;
 
-// Those that can go on come first, and the oldest first among them.
+// Those that can go on come first, and the oldest first among them. One whose client does not read can hold
+// up replay without a transaction, and is the likeliest to.
 constexpr const char* kFirstTransaction =
-    "SELECT pid, usename, date_trunc('second', xact_start), wait_event_type IS NOT DISTINCT FROM 'Lock' "
-    "FROM pg_stat_activity WHERE client_addr IS NOT NULL AND xact_start IS NOT NULL "
-    "ORDER BY 4, xact_start LIMIT 1";
+    "SELECT pid, usename, date_trunc('second', coalesce(xact_start, query_start)), wait_event_type IS NOT "
+    "DISTINCT FROM 'Lock' "
+    "FROM pg_stat_activity WHERE client_addr IS NOT NULL AND (xact_start IS NOT NULL OR $1 AND wait_event = "
+    "'ClientWrite') "
+    "ORDER BY 4, ($1 AND wait_event = 'ClientWrite') IS NOT TRUE, xact_start LIMIT 1";
 
 }  // namespace
 
@@ -33,7 +36,7 @@ Result<> AuditGuard::Tend(Connection& session, Lsn replayed, bool waiting) {
   });
   // Readers are looked at only once replay stands right before the record, so that few can begin in between.
   const bool due = held && replayed >= *held;
-  const Rows rows = due || waiting ? TRY(session.Query(kFirstTransaction)) : Rows();
+  const Rows rows = due || waiting ? TRY(session.Query(kFirstTransaction, {waiting ? "t" : "f"})) : Rows();
   const bool running = !rows.empty() && rows[0][3] == "f";
   held_up_.Set(still && running);
   deadlocked_.Set(still && waiting && !rows.empty() && !running);

@@ -1,5 +1,7 @@
 #include "standby/catalog.h"
 
+#include <fmt/format.h>
+
 namespace pgdiode {
 namespace {
 
@@ -10,6 +12,25 @@ constexpr const char* kDangerousFunctions = R"(
     'pg_promote', 'pg_wal_replay_pause', 'pg_wal_replay_resume', 'pg_reload_conf', 'pg_start_backup',
     'pg_backup_start', 'pg_read_file', 'pg_read_binary_file', 'lo_import', 'lo_export', 'pg_file_write',
     'pg_file_rename', 'pg_file_unlink', 'dblink_connect_u'))";
+
+// These hold password hashes, samples of them, or passwords in the clear. All are closed to PUBLIC.
+constexpr const char* kSecretCatalogs = R"(
+  SELECT relname, a.grantee FROM pg_class c JOIN pg_attribute ON attrelid = c.oid, aclexplode(relacl || attacl) a
+  WHERE relnamespace = 'pg_catalog'::regnamespace AND a.privilege_type = 'SELECT' AND a.grantee <> relowner
+    AND (relname, attname) IN (('pg_authid', 'rolpassword'), ('pg_shadow', 'passwd'), ('pg_statistic', 'stavalues1'),
+      ('pg_user_mapping', 'umoptions'), ('pg_subscription', 'subconninfo')))";
+
+// Owners and grantees, default privileges too. PostgreSQL lists neither PUBLIC nor its predefined roles
+// there.
+constexpr const char* kGrants = R"(
+  SELECT role, oid, datname FROM pg_database JOIN (
+    SELECT DISTINCT refobjid, CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END
+    FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass AND deptype IN ('a', 'o')) grants (role, oid) USING (oid)
+  UNION ALL SELECT NULL, oid, datname FROM pg_database)";
+
+constexpr const char* kGrantees = R"(
+  SELECT DISTINCT refobjid FROM pg_shdepend WHERE deptype = 'a' AND ctid = ANY (ARRAY(
+    SELECT place FROM unnest($1::oid[], $2::tid[]) rows (file, place) WHERE file = pg_relation_filenode('pg_shdepend'))))";
 
 // These may run whatever SQL their caller chooses, as a superuser. No test can tell whether one does.
 constexpr const char* kSuperuserFunctions = R"(
@@ -37,8 +58,11 @@ Result<> AuditDatabase(const std::string& database, const Connect& connect, Find
   for (const Row& row : TRY(session.Query(kDangerousFunctions))) {
     audit.dangerous.insert(TRY(ParseOid(row[0])));
     if (!row[2].empty())
-      audit.grants[TRY(ParseOid(row[2]))] = fmt::format("{} in database {}", row[1], database);
+      audit.grants[TRY(ParseOid(row[2]))] = fmt::format("execute {} in database {}", row[1], database);
   }
+  for (const Row& row : TRY(session.Query(kSecretCatalogs)))
+    audit.grants[TRY(ParseOid(row[1]))] =
+        fmt::format("read passwords in {} of database {}", row[0], database);
   for (const Row& row : TRY(session.Query(kSuperuserFunctions))) {
     findings.superuser_functions[TRY(ParseOid(row[1]))] = fmt::format("{} in database {}", row[0], database);
   }
@@ -65,6 +89,33 @@ Result<std::map<Oid, PostgresRole>> ReadRoles(Connection& session) {
   return roles;
 }
 
+Result<> ReadGrants(Connection& session, Roles& roles) {
+  Roles read;
+  for (const Row& row : TRY(session.Query(kGrants))) {
+    const Oid database = TRY(ParseOid(row[1]));
+    read.databases[database] = row[2];
+    if (!row[0].empty()) read.granted_in[TRY(ParseOid(row[0]))].insert(database);
+  }
+  roles.databases = std::move(read.databases);
+  roles.granted_in = std::move(read.granted_in);
+  return {};
+}
+
+Result<std::set<Oid>> ReadGrantees(Connection& session, const std::vector<SharedRow>& rows) {
+  std::set<Oid> grantees;
+  if (rows.empty()) return grantees;
+  std::vector<uint32_t> files;
+  std::vector<std::string> places;
+  for (const SharedRow& row : rows) {
+    files.push_back(row.file);
+    places.push_back(fmt::format("\"({},{})\"", row.block, row.offset));
+  }
+  const auto array = [](const auto& items) { return fmt::format("{{{}}}", fmt::join(items, ",")); };
+  for (const Row& row : TRY(session.Query(kGrantees, {array(files), array(places)})))
+    grantees.insert(TRY(ParseOid(row[0])));
+  return grantees;
+}
+
 Result<FunctionAudit> AuditFunctions(Connection& session, const Connect& connect, const Refusals& refusals) {
   Findings findings;
   // A limit of -2 marks a database whose DROP was interrupted.
@@ -78,8 +129,9 @@ Result<FunctionAudit> AuditFunctions(Connection& session, const Connect& connect
   if (findings.file_writer.empty()) return findings.audit;
   // With dblink, a function in one database reaches the others.
   for (const auto& [grantee, function] : findings.superuser_functions) {
-    findings.audit.grants[grantee] = fmt::format(
-        "{}, which runs as a superuser and so could write files with {}", function, findings.file_writer);
+    findings.audit.grants[grantee] =
+        fmt::format("execute {}, which runs as a superuser and so could write files with {}", function,
+                    findings.file_writer);
   }
   return findings.audit;
 }

@@ -15,7 +15,6 @@
 #include "standby/held_wal.h"
 #include "standby/process.h"
 #include "standby/programs.h"
-#include "standby/roles.h"
 
 namespace pgdiode {
 namespace {
@@ -146,8 +145,6 @@ std::string Settings(const StandbyConfig& config, int major, const Limits& limit
   set("min_wal_size", std::max<uint64_t>(80, 2 * segment_mb));
   set("max_wal_size", std::max<uint64_t>(2048, 4 * segment_mb));
   set("max_slot_wal_keep_size", 0);
-  // Replay needs room for the plant's replication origins.
-  set(major >= 18 ? "max_active_replication_origins" : "max_replication_slots", 100);
   if (major >= 15) set("log_checkpoints", "off");
   if (major >= 17) set("event_triggers", "off");  // Until the plant's value is adopted.
   if (major >= 17) set("allow_alter_system", "off");
@@ -249,16 +246,9 @@ Result<Limits> DataDirectory::Prepare(const Limits& at_least, const std::set<std
     if (std::filesystem::file_size(segment, error) != config_.layout.segment_bytes) Discard(segment);
   }
 
-  // Adopting a higher limit takes a restart, so leave room for the usual ones.
-  Limits limits = {{"max_connections", config_.max_connections + kOwnConnections + kOwnConnectionsInUse},
-                   {"max_worker_processes", 32},
-                   {"max_wal_senders", 32},
-                   {"max_prepared_transactions", 32},
-                   {"max_locks_per_transaction", 256}};
-  const Limits required = TRY(RequiredLimits());
-  for (auto& [name, value] : limits) {
-    value = std::max({value, required.at(name), at_least.contains(name) ? at_least.at(name) : 0});
-  }
+  Limits limits = ChooseLimits(TRY(RequiredLimits()), at_least,
+                               config_.max_connections + kOwnConnections + kOwnConnectionsInUse,
+                               CountRelations(path()), major_version_);
 
   // The server would fetch missing histories, but never replace one that was damaged.
   const Timeline newest = feed.end().timeline;
@@ -323,7 +313,7 @@ Result<> DataDirectory::WriteState(const std::string& state, const std::string& 
              /*keep_spare=*/true);
 }
 
-Result<> DataDirectory::WriteReaders(const std::vector<std::string>& names, const Refusals& refusals) const {
+Result<> DataDirectory::WriteReaders(const Admissions& admissions, const Refusals& refusals) const {
   TRY(Put(path() / kOurs / "refused.conf",
           fmt::format("pgdiode.refused = {}\n",
                       Quote(OneLine(fmt::to_string(fmt::join(refusals.Sentences(), "; ")))))));
@@ -331,9 +321,13 @@ Result<> DataDirectory::WriteReaders(const std::vector<std::string>& names, cons
       "# Written by pgdiode. Changes are lost.\nlocal all all trust\nlocal replication all trust\n";
   for (const auto& [database, role] : refusals.Places())
     text += fmt::format("host {} {} all reject\n", HbaName(database), HbaName(role));
-  for (const std::string& name : names) {
-    if (FitsHbaFile(name)) text += fmt::format("hostssl all {} all scram-sha-256\n", HbaName(name));
+  std::map<std::string, std::vector<std::string>> databases;  // By role.
+  for (const Admission& admission : admissions) {
+    CHECK(FitsHbaFile(admission.role_name) && FitsHbaFile(admission.database_name));
+    databases[HbaName(admission.role_name)].push_back(HbaName(admission.database_name));
   }
+  for (const auto& [role, names] : databases)
+    text += fmt::format("hostssl {} {} all scram-sha-256\n", fmt::join(names, ","), role);
   return Put(path() / "pg_hba.conf", text + "host all all all reject\n");
 }
 

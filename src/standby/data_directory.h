@@ -7,12 +7,11 @@
 
 #include "base/fd.h"
 #include "standby/answerability.h"
+#include "standby/roles.h"
+#include "standby/room.h"
 #include "standby/standby.h"
 
 namespace pgdiode {
-
-// max_connections and the other settings that a standby must have at least as high as its primary, by name.
-using Limits = std::map<std::string, int64_t>;
 
 // How long replay waits for a query in its way. A century stands for no limit.
 inline Duration ConflictPatience(StandbyConfig::Role role) {
@@ -49,7 +48,7 @@ class DataDirectory {
   // These take effect at the next reload.
   Result<bool> WriteIdentity() const;  // For TLS. Returns whether it has changed.
   Result<> WriteState(const std::string& state, const std::string& reason) const;
-  Result<> WriteReaders(const std::vector<std::string>& names, const Refusals& refusals) const;
+  Result<> WriteReaders(const Admissions& admissions, const Refusals& refusals) const;
   Result<> WritePlantSettings(const SettingValues& settings) const;
   Result<> WriteReloadMark(uint64_t mark) const;  // SHOW pgdiode.reload
 

@@ -5,6 +5,8 @@
 #include "base/thread.h"
 #include "standby/catalog.h"
 #include "standby/data_directory.h"
+#include "standby/login_pause.h"
+#include "standby/lookout.h"
 #include "standby/process.h"
 #include "standby/wal_filter.h"
 
@@ -14,7 +16,8 @@ namespace pgdiode {
 //
 // While anybody may, a commit that changes roles or a dangerous function is not sent to the standby until the
 // roles that it could empower are locked out and their sessions are gone. Those that it left harmless are let
-// back in once it has been replayed.
+// back in once it has been replayed. New connections wait from just before such a commit, or one that could
+// open a database, until pg_hba.conf agrees with it. So whoever has seen the commit can use what it grants.
 class Gate {
  public:
   // Notifies `wake` when Tend() has work.
@@ -27,16 +30,20 @@ class Gate {
   // Call often. `replayed` is a position that replay has reached. Pass `admit` only once the standby takes
   // its WAL from the stream. After a failure, nothing unchecked has been let through, and a later call goes
   // on.
-  Result<> Tend(Connection& session, Lsn replayed, bool admit, const Refusals& refusals);
+  Result<> Tend(Connection& session, Lsn replayed, bool admit, const Refusals& refusals,
+                const std::shared_ptr<const Revocations>& ahead);
   // Afterwards every new session gets what the configuration files held before the call.
   Result<> Reload(Connection& session);
+
+  // Ends the sessions that are not admitted, and logins that do not finish within a moment.
+  Result<> EndOtherSessions(Connection& session);
 
   bool open() const { return open_; }
   // Whether a commit is held back.
   bool holding() const;
   // Whether one is held back or on its way, so that the next Tend() should come soon.
   bool busy() const;
-  const std::map<Oid, std::string>& readers() const { return readers_.names; }
+  const Admissions& admissions() const { return readers_.admissions; }
   // The end of the last commit that changed a catalog, once it has been replayed.
   Lsn last_change() const { return last_change_; }
   const std::vector<std::string>& warnings() const { return readers_.warnings; }
@@ -50,13 +57,20 @@ class Gate {
     Lsn catalog_commit = 0;
     Lsn sensitive_commit = 0;
     Lsn grant_commit = 0;
+    Lsn admission_commit = 0;   // And of the last that may change who has been granted something where.
+    std::set<Oid> open_to_all;  // As in Readers.
+    Instant tended;
+    Instant paused_until;  // Runs ahead by ten times the length of each pause.
 
+    bool MayPause(const CatalogChange& change) const;
     void Pass(const CatalogCommit& commit, bool sensitive, bool grant);
   };
 
   Result<> Audit(Connection& session, Lsn replayed, const Refusals& refusals);
-  Result<> Allow(Connection& session, const std::map<Oid, std::string>& readers, const Refusals& refusals);
-  Result<> EndOtherSessions(Connection& session);
+  Result<> ChooseAnew(Connection& session, Lsn replayed, const Shared& seen, bool urgent);
+  Result<> Release(Connection& session, const Shared& seen, const Refusals& refusals);
+  Result<> Allow(Connection& session, const Admissions& admissions, const Refusals& refusals,
+                 std::unique_ptr<LoginPause> pause = nullptr);
 
   const DataDirectory& directory_;
   Postmaster& server_;
@@ -72,9 +86,12 @@ class Gate {
   Instant next_audit_;
   std::optional<Lsn> roles_read_at_;
   Instant next_roles_read_;
+  std::optional<Lsn> grants_read_at_;
+  Instant next_grants_read_;
+  std::shared_ptr<const Revocations> ahead_;
   Roles roles_;
   Readers readers_;
-  std::map<Oid, std::string> allowed_;  // What pg_hba.conf is meant to hold.
+  Admissions allowed_;  // What pg_hba.conf is meant to hold.
   Refusals refused_;
   bool reload_owed_ = false;
   bool sweep_owed_ = false;

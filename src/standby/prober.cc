@@ -15,9 +15,9 @@ constexpr Duration kPatience = 5s;
 // For each kind of check. What is left over waits for the next round.
 constexpr Duration kTimePerRound = 200ms;
 
-// One reader of each kind that may enter each database. $1 are the readers. The columns after the names are
-// the circumstances, whether a limit of the plant's has at most one connection left, and whether the password
-// works.
+// One reader of each kind that may enter each database. $1 and $2 pair them up. The columns after the names
+// are the circumstances, whether a limit of the plant's has at most one connection left, and whether the
+// password works.
 constexpr const char* kTrials = R"(
     WITH sessions AS MATERIALIZED (SELECT datid, usesysid FROM pg_stat_get_activity(NULL) WHERE datid IS NOT NULL),
     readers AS MATERIALIZED (
@@ -34,6 +34,7 @@ constexpr const char* kTrials = R"(
         FROM pg_database d WHERE datallowconn AND datconnlimit NOT IN (0, -2) AND datname <> 'template1')
     SELECT DISTINCT ON (d.oid, r.kind) datname, rolname, md5(d.kind || r.kind), d.crowded OR r.crowded, ok
     FROM databases d JOIN readers r ON has_database_privilege(r.oid, d.oid, 'CONNECT')
+        JOIN unnest($1::oid[], $2::oid[]) admitted (role, database) ON role = r.oid AND database = d.oid
     ORDER BY d.oid, r.kind, NOT ok, r.oid)";
 
 // Default privileges are copied into every new database, and show nothing.
@@ -60,9 +61,10 @@ constexpr const char* kHasExtension = R"(
         WHEN EXISTS (SELECT FROM pg_available_extension_versions() WHERE name = $1 AND version = $2) THEN true
         ELSE EXISTS (SELECT FROM pg_extension_update_paths($1::name) WHERE source = $2) END)";
 
-std::string OidArray(const std::map<Oid, std::string>& roles) {
+std::string OidArray(const Admissions& admissions, Oid Admission::*field) {
   std::string text;
-  for (const auto& [oid, name] : roles) text += fmt::format("{}{}", text.empty() ? "" : ",", oid);
+  for (const Admission& admission : admissions)
+    text += fmt::format("{}{}", text.empty() ? "" : ",", admission.*field);
   return "{" + text + "}";
 }
 
@@ -152,10 +154,9 @@ Result<Prober::Report> Prober::Round(const Orders& orders, const std::stop_token
   TRY(Inspect(orders, stop));
   Report report{TRY(Refuse())};
   if (orders.readers.empty()) return report;
-  const std::string readers = OidArray(orders.readers);
-  TRY(ListTrials(readers, report.refusals));
+  TRY(ListTrials(orders.readers, report.refusals));
   Try(stop);
-  report.verdict = TRY(Conclude(readers));
+  report.verdict = TRY(Conclude(OidArray(orders.readers, &Admission::role)));
   return report;
 }
 
@@ -238,8 +239,9 @@ Result<Refusals> Prober::Refuse() {
   return refusals;
 }
 
-Result<> Prober::ListTrials(const std::string& readers, const Refusals& refusals) {
-  const Rows rows = TRY(session_->Query(kTrials, {readers}));
+Result<> Prober::ListTrials(const Admissions& readers, const Refusals& refusals) {
+  const Rows rows = TRY(session_->Query(
+      kTrials, {OidArray(readers, &Admission::role), OidArray(readers, &Admission::database)}));
   std::map<std::string, std::map<std::string, Trial>> known;
   for (auto& [name, database] : databases_) known[name] = std::exchange(database.trials, {});
   for (const Row& row : rows) {

@@ -17,10 +17,10 @@ class Prober {
  public:
   struct Orders {
     std::string superuser;
-    std::string home;                    // A database that our own session can enter.
-    std::map<Oid, std::string> readers;  // Those that may log in.
-    std::set<std::string> unloaded;      // Extensions whose library the plant preloads and we could not.
-    uint64_t changes = 0;                // Differs whenever catalogs or settings may have changed.
+    std::string home;  // A database that our own session can enter.
+    Admissions readers;
+    std::set<std::string> unloaded;  // Extensions whose library the plant preloads and we could not.
+    uint64_t changes = 0;            // Differs whenever catalogs or settings may have changed.
   };
   struct Report {
     Refusals refusals;
@@ -60,7 +60,7 @@ class Prober {
   Result<Connection> Enter(const Orders& orders, const std::string& database,
                            const std::stop_token& stop) const;
   Result<> ListDatabases();
-  Result<> ListTrials(const std::string& readers, const Refusals& refusals);
+  Result<> ListTrials(const Admissions& readers, const Refusals& refusals);
   Result<> Inspect(const Orders& orders, const std::stop_token& stop);
   Result<> InspectOne(Connection& session, const Orders& orders);
   Result<Refusals> Refuse();

@@ -14,7 +14,7 @@ Roles Plant() {
 
 TEST(RolesTest, AMissingGroupAdmitsNobodyAndSaysSo) {
   const Readers readers = ChooseReaders(Plant(), "typo");
-  EXPECT_THAT(readers.names, testing::IsEmpty());
+  EXPECT_THAT(readers.admissions, testing::IsEmpty());
   EXPECT_THAT(readers.warnings, testing::ElementsAre(testing::HasSubstr("there is no role typo")));
 }
 

@@ -211,8 +211,13 @@ class Supervisor final : public Standby {
     if (failures_ >= kFailuresUntilStuck) custodian_.NoteRepeatedFailure(complaint);
     // Only the databases that have its extension need it.
     if (const auto library = BlamedLibrary(complaint, preload.loaded)) unloadable_.insert(*library);
+    const std::optional<Shortage> shortage = ShortageIn(complaint, directory_.major_version());
+    // The first time it may have been a reader, whom more room would not stop.
+    if (shortage && !shortage->limit.empty() && failures_ > 0) limits_[shortage->limit] *= 2;
     return Fail(fmt::format("the standby {}{}", *ended, complaint.empty() ? "" : " after " + complaint),
-                "it is started again by itself; free or repair its disk, or else reseed this mirror");
+                shortage
+                    ? shortage->hint
+                    : "it is started again by itself; free or repair its disk, or else reseed this mirror");
   }
 
   // Returns the signal to end the server with, or fails if it has ended.

@@ -36,6 +36,7 @@ struct StandbyConfig {
   // With less free space than this, replay waits and readers go on. Unset: 512 MB, or 5% of a small disk.
   std::optional<uint64_t> disk_reserve_bytes;
   Duration scrub_within = 24h;  // Damage under a running standby is found within this time.
+  OpenWalAhead wal_ahead;       // Where to look for revocations while replay stands still.
 };
 
 // Error::code of a StandbyStatus::stuck that only a newer base copy can cure.

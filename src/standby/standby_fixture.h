@@ -76,6 +76,7 @@ class StandbyTest : public testing::Test {
     plant_.Sql(
         "CREATE ROLE pgdiode_readers; CREATE ROLE alice LOGIN PASSWORD 'secret' IN ROLE pgdiode_readers;"
         "CREATE ROLE bob LOGIN PASSWORD 'secret' IN ROLE pgdiode_readers;"
+        "GRANT CONNECT ON DATABASE postgres TO pgdiode_readers;"
         "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC; CREATE TABLE t (n int)");
     // Too long for a socket address, and awkward in every file that names it.
     config_.pgdata = scratch_.path() / (std::string(110, 'x') + " it's, \\ long");

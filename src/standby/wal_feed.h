@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <memory>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -33,5 +35,15 @@ class WalFeed {
   // The chunk that starts at `from`, which may be any position, or nullopt if none came by the deadline.
   virtual Result<std::optional<Chunk>> Read(Lsn from, Instant deadline, std::stop_token stop) = 0;
 };
+
+// The plant's signed WAL as far as anybody has it, which may be far beyond a WalFeed, and of another history.
+// It is never replayed. For one thread.
+class WalAhead {
+ public:
+  virtual ~WalAhead() = default;
+  // A chunk that starts at `from`, or after a hole that begins there. Nothing if there is none for now.
+  virtual std::optional<WalFeed::Chunk> ReadFrom(Lsn from) = 0;
+};
+using OpenWalAhead = std::function<std::unique_ptr<WalAhead>(const std::stop_token& stop)>;
 
 }  // namespace pgdiode

@@ -69,6 +69,11 @@ Result<> WalFilter::Inspect(const WalRecord& record) {
     Release(record_end_);
     lock_after_ = record_end_;
   }
+  locks_ += LockEntries(record.rmid, record.info, record.total_length);
+  if (on_delete_ && DeletesRow(record.rmid, record.info)) {
+    if (const auto row = DeletedSharedRow(Joined(Parts(record)), major_version_))
+      on_delete_(record.xid, *row);
+  }
   if (!tablespace && !parameters && !MayChangeCatalogs(record.rmid, record.info)) return {};
   const std::vector<MutableBytes> parts = Parts(record);
   Bytes whole = Joined(parts);
@@ -110,7 +115,8 @@ void WalFilter::Release(Lsn end) {
                      .record_end = record_end_,
                      .commit = std::exchange(commit_, {}),
                      .lock_after = std::exchange(lock_after_, {}),
-                     .landmark = std::exchange(landmark_, {})});
+                     .landmark = std::exchange(landmark_, {}),
+                     .locks = std::exchange(locks_, 0)});
   released_ = end;
 }
 

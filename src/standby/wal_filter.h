@@ -29,6 +29,7 @@ class WalFilter {
     // Only the first such record in one Feed() counts.
     std::optional<Lsn> lock_after;
     std::optional<Landmark> landmark;  // The piece ends with this one, and holds no other.
+    uint32_t locks = 0;                // The sum of its records' LockEntries().
   };
 
   // A longer record is passed on page by page, unread. A commit of this size lists 500,000 catalog rows.
@@ -42,6 +43,10 @@ class WalFilter {
   Result<std::vector<Piece>> Feed(ByteView next);
   // The same for a reader of landmarks alone, who gets those before any bytes that are not WAL too.
   Result<> Skim(ByteView next, const std::function<void(const Landmark&)>& on_landmark);
+  // From now on `hear` is told of each row that a transaction deletes from a shared catalog.
+  void OnSharedDelete(std::function<void(uint32_t xid, const SharedRow&)> hear) {
+    on_delete_ = std::move(hear);
+  }
   Lsn position() const { return scanner_.position(); }
   // Where the pieces end for good, because the plant went on with wal_level = minimal. A standby that read
   // the next record would die of it, at this start and at every later one.
@@ -63,7 +68,9 @@ class WalFilter {
   std::optional<CatalogCommit> commit_;  // For the next piece.
   std::optional<Lsn> lock_after_;        // For the next piece.
   std::optional<Landmark> landmark_;     // For the next piece.
+  uint32_t locks_ = 0;                   // For the next piece.
   bool lock_seen_ = false;
+  std::function<void(uint32_t, const SharedRow&)> on_delete_;
   std::optional<Lsn> dead_end_;
   std::vector<Piece> pieces_;
 };

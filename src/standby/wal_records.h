@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "base/bytes.h"
 #include "wal/lsn.h"
@@ -17,7 +18,12 @@ struct CatalogChange {
   std::set<uint32_t> roles;        // Of pg_authid rows, by OID.
   std::set<uint32_t> memberships;  // Of pg_auth_members rows, by member, role and (from 16) grantor.
   std::set<uint32_t> others;
-  bool unknown = false;  // It may change anything.
+  bool unknown = false;        // It may change anything.
+  bool databases = false;      // It may create, alter or drop one.
+  bool grants = false;         // It changes who owns or has been granted something, in pg_shdepend.
+  bool objects = false;        // It creates, redefines or drops something, in pg_depend.
+  uint32_t database = 0;       // In which it ran.
+  std::vector<uint32_t> xids;  // Of the transaction and its subtransactions.
 };
 
 // The hash of a catalog key made of one OID. No two OIDs share one.
@@ -28,8 +34,22 @@ bool MayChangeCatalogs(uint8_t rmid, uint8_t info);
 // Nothing if the commit lists no catalog rows.
 std::optional<CatalogChange> ParseCommit(ByteView record, int major_version);
 
-// Whether replay takes exclusive locks for such a record.
+// Where a row lies, in a catalog that all databases share.
+struct SharedRow {
+  uint32_t file = 0;  // As pg_relation_filenode() gives it.
+  uint32_t block = 0;
+  uint16_t offset = 0;
+
+  auto operator<=>(const SharedRow&) const = default;
+};
+bool DeletesRow(uint8_t rmid, uint8_t info);
+// For such a record. Nothing if the row is of another table.
+std::optional<SharedRow> DeletedSharedRow(ByteView record, int major_version);
+
+// Whether replay takes exclusive locks on tables for such a record.
 bool TakesLocks(uint8_t rmid, uint8_t info);
+// At most how many entries replay needs in the table of locks, for a record of this length.
+uint32_t LockEntries(uint8_t rmid, uint8_t info, uint32_t length);
 
 bool ChangesParameters(uint8_t rmid, uint8_t info);
 // Whether such a record announces wal_level = minimal.

@@ -84,6 +84,7 @@ class WalServer::Session final : public ReplicationSession {
     while (!options_.may_replay(piece)) TRY(Attend(10ms));
     while (piece.lock_after && !options_.may_lock(*piece.lock_after)) TRY(Attend(1ms));
     while (piece.commit && !options_.may_send(*piece.commit)) TRY(Attend(1ms));
+    while (piece.locks > 0 && !options_.has_lock_room(piece)) TRY(Attend(1ms));
     TRY(SendWal(piece.start, piece.bytes));
     record_end_ = piece.record_end;
     progress_.With([&](Progress& progress) {

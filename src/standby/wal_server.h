@@ -27,6 +27,8 @@ class WalServer {
     std::function<bool(Lsn)> may_lock;
     // The same for every piece.
     std::function<bool(const WalFilter::Piece&)> may_replay;
+    // The same for a piece that takes locks, just before it is sent.
+    std::function<bool(const WalFilter::Piece&)> has_lock_room;
   };
   struct Progress {
     uint64_t streams = 0;  // Counts the times that the standby asked for WAL.

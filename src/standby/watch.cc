@@ -7,6 +7,7 @@
 #include "standby/cores.h"
 #include "standby/fitness.h"
 #include "standby/own_session.h"
+#include "standby/replay_wait.h"
 
 namespace pgdiode {
 namespace {
@@ -17,7 +18,7 @@ constexpr Duration kFrozenAfter = 500ms;  // A debugger may stop it for a moment
 
 }  // namespace
 
-Watch::Watch(const StandbyConfig& config, const DataDirectory& directory, Postmaster& server,
+Watch::Watch(const StandbyConfig& config, const DataDirectory& directory, Postmaster& server, WalFeed& feed,
              FileCopyGuard& file_copies, Signal& wake, std::stop_token stop)
     : directory_(directory),
       server_(server),
@@ -30,13 +31,16 @@ Watch::Watch(const StandbyConfig& config, const DataDirectory& directory, Postma
           directory, server, config.reader_group, [this](const std::string& name) { return ConnectTo(name); },
           wake),
       audits_(wake),
+      lock_room_(wake),
+      lookout_(config.layout, directory.major_version(), feed, config.wal_ahead),
       stalls_(ConflictPatience(config.role)) {}
 
 Result<std::unique_ptr<Watch>> Watch::Start(const StandbyConfig& config, const DataDirectory& directory,
                                             Postmaster& server, Limits limits, Libraries preloaded,
                                             WalFeed& feed, FileCopyGuard& file_copies, Signal& wake,
                                             std::stop_token stop) {
-  std::unique_ptr<Watch> watch(new Watch(config, directory, server, file_copies, wake, std::move(stop)));
+  std::unique_ptr<Watch> watch(
+      new Watch(config, directory, server, feed, file_copies, wake, std::move(stop)));
   watch->limits_ = std::move(limits);
   watch->preloaded_ = std::move(preloaded);
   watch->wal_server_ = TRY(WalServer::Start(
@@ -47,13 +51,15 @@ Result<std::unique_ptr<Watch>> Watch::Start(const StandbyConfig& config, const D
        .disk_reserve_bytes = config.disk_reserve_bytes,
        .may_send = [gate = &watch->gate_](const CatalogCommit& commit) { return gate->MaySend(commit); },
        .may_lock = [audits = &watch->audits_](Lsn position) { return audits->MaySend(position); },
-       .may_replay = std::bind_front(&FileCopyGuard::MaySend, &file_copies)},
+       .may_replay = std::bind_front(&FileCopyGuard::MaySend, &file_copies),
+       .has_lock_room = std::bind_front(&LockRoom::MaySend, &watch->lock_room_)},
       feed));
   return watch;
 }
 
 Duration Watch::interval() const {
-  return (gate_.busy() || audits_.holding()) && Now() - last_advance_ < 200ms ? 1ms : 40ms;
+  return (gate_.busy() || audits_.holding() || lock_room_.holding()) && Now() - last_advance_ < 200ms ? 1ms
+                                                                                                      : 40ms;
 }
 
 std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
@@ -80,6 +86,7 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   ReportOnReaders(*orders.inventory);
   if (const auto warning = audit_ ? audits_.warning() : shedder_.warning())
     status_.warnings.push_back(*warning);
+  if (const auto warning = lock_room_.warning()) status_.warnings.push_back(*warning);
   RenewIdentity();
   if (!renewed_) status_.warnings.push_back("the last certificate stays in use: " + renewed_.error().Text());
   status_.stuck = Verdict(stall, examined, progress);
@@ -87,9 +94,13 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   // A server that has once read bad bytes can go on tripping over them after they were streamed afresh.
   looping_.Set(stall && !progress.error && !paused_.Over(0s) &&
                sample.activity != StallDetector::Activity::kStopped);
-  if (failing_.Over(kBeforeCure) && gate_.holding()) {
-    return Restart{.reason = "a change of roles waits, and " + examined.error().message, .at_once = true};
+  if (failing_.Over(kBeforeCure) && (gate_.holding() || lock_room_.holding())) {
+    return Restart{.reason = "a change of roles or a lock waits, and " + examined.error().message,
+                   .at_once = true};
   }
+  // A session that heeds no signal cannot be ended alone.
+  if (looping_.Over(kBeforeCure) && stalls_.readers_overstay())
+    return Restart{.reason = *stall, .at_once = true};
   if (!restart_ && looping_.Over(kBeforeCure)) return Restart{.reason = *stall, .for_stall = true};
   return restart_;
 }
@@ -124,6 +135,7 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   }
   const Lsn replayed = TRY(ParseLsn(row[1]));
   if (replayed > std::exchange(status_.replayed, replayed)) last_advance_ = Now();
+  if (admitted_) TRY(lock_room_.Tend(*session_, replayed));  // Our other queries need room too.
   sample.activity = TRY(ReplayActivity());
   if (!row[2].empty()) status_.replayed_time = WallTime(TRY(ParseInteger(row[2])) * 1us);
   paused_.Set(row[3] == "t");
@@ -140,15 +152,17 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   if (audit_ && admitted_)
     TRY(audits_.Tend(*session_, replayed, sample.activity == StallDetector::Activity::kWaitingForReader));
   if (!audit_ && admitted_) TRY(shedder_.Tend(*session_, progress.record_end, replayed));
+  if (progress.disk_full) TRY(EndLargestSpiller());
 
   const bool fit = admitted_ && !objection_ && !adopter_.objection() && !restart_;
   if (fit && !prober_) prober_.emplace(directory_, wake_);
   if (prober_) {
-    prober_->Order({superuser_, database_, gate_.open() ? gate_.readers() : std::map<Oid, std::string>(),
+    prober_->Order({superuser_, database_, gate_.open() ? gate_.admissions() : Admissions(),
                     preloaded_.unloadable, gate_.last_change() + inventories_});
   }
   const auto probed = prober_ ? prober_->report() : nullptr;
-  return gate_.Tend(*session_, replayed, fit && probed, probed ? probed->refusals : Refusals());
+  return gate_.Tend(*session_, replayed, fit && probed, probed ? probed->refusals : Refusals(),
+                    lookout_.Tend(replayed));
 }
 
 void Watch::ReportOnReaders(const Inventory& inventory) {
@@ -161,7 +175,7 @@ void Watch::ReportOnReaders(const Inventory& inventory) {
                true};
   } else if (adopter_.objection()) {
     verdict = {adopter_.objection(), true};
-  } else if (gate_.open() && gate_.readers().empty()) {
+  } else if (gate_.open() && gate_.admissions().empty()) {
     verdict = {
         Error{"no role may log in", gate_.warnings().empty() ? "on the plant, grant the readers' group to one"
                                                              : gate_.warnings().front()},
@@ -237,35 +251,29 @@ Result<> Watch::HandlePause() {
 }
 
 Result<StallDetector::Activity> Watch::ReplayActivity() {
-  using Activity = StallDetector::Activity;
-  Activity activity = Activity::kWorking;
   // A busy plant never leaves replay still for this long, and the query below is not cheap.
-  if (Now() - last_advance_ < 100ms) return activity;
-  for (const Row& row : TRY(session_->Query(
-           "SELECT pid, backend_type, wait_event_type, wait_event FROM pg_stat_get_activity(NULL) "
-           "WHERE backend_type IN ('startup', 'walreceiver')"))) {
-    const auto pid = static_cast<pid_t>(TRY(ParseInteger(row[0])));
-    if (IsStopped(pid)) return Activity::kStopped;
-    if (row[1] != "startup") continue;
-    // Once its patience is over, replay naps between cancels, and reports no wait event at all.
-    const bool cancelling = row[2].empty() && IsAsleep(pid);
-    if (row[3] == "RecoveryWalStream" || row[3] == "RecoveryRetrieveRetryInterval") {
-      activity = Activity::kWaitingForWal;
-    } else if (cancelling || row[2] == "Lock" || row[2] == "BufferPin" ||
-               row[3].starts_with("RecoveryConflict")) {
-      activity = Activity::kWaitingForReader;
-      // A session whose client does not read its rows ignores the server's cancel. One goes each round, the
-      // likeliest first, until replay moves.
-      if (stalls_.readers_overstay()) {
-        TRY(session_->Query(
-            "SELECT pg_terminate_backend(pid) FROM (SELECT pid FROM pg_stat_get_activity(NULL) "
-            "WHERE wait_event = 'ClientWrite' AND client_addr IS NOT NULL "
-            "ORDER BY pid = ANY (pg_blocking_pids($1)) DESC, xact_start LIMIT 1) oldest",
-            {row[0]}));
-      }
-    }
+  if (Now() - last_advance_ < 100ms) {
+    to_end_ = 1;
+    return StallDetector::Activity::kWorking;
   }
-  return activity;
+  const ReplayWait wait = TRY(AskReplayWait(*session_));
+  if (wait.activity == StallDetector::Activity::kWaitingForReader && stalls_.readers_overstay()) {
+    // Twice as many go each round, until replay moves. A client that never finishes its login is deaf too.
+    if (!TRY(EndDeafSessions(*session_, wait, to_end_))) TRY(gate_.EndOtherSessions(*session_));
+    to_end_ = std::min(2 * to_end_, 1024);
+  }
+  return wait.activity;
+}
+
+Result<> Watch::EndLargestSpiller() {
+  if (Now() < next_spill_check_) return {};
+  next_spill_check_ = Now() + 500ms;
+  if (const auto pid = LargestSpiller(directory_.path())) {
+    spdlog::warn("ending the session in process {}: replay needs the disk that its temporary files take",
+                 *pid);
+    TRY(session_->Query("SELECT pg_terminate_backend($1)", {std::to_string(*pid)}));
+  }
+  return {};
 }
 
 std::optional<Error> Watch::Verdict(const std::optional<std::string>& stall, const Result<>& examined,

@@ -7,6 +7,7 @@
 #include "standby/early_replay.h"
 #include "standby/file_copy_guard.h"
 #include "standby/gate.h"
+#include "standby/lock_room.h"
 #include "standby/prober.h"
 #include "standby/shedder.h"
 #include "standby/spell.h"
@@ -50,7 +51,7 @@ class Watch {
   const std::string& database() const { return database_; }
 
  private:
-  Watch(const StandbyConfig& config, const DataDirectory& directory, Postmaster& server,
+  Watch(const StandbyConfig& config, const DataDirectory& directory, Postmaster& server, WalFeed& feed,
         FileCopyGuard& file_copies, Signal& wake, std::stop_token stop);
 
   Result<Connection> ConnectTo(const std::string& database) const;
@@ -61,6 +62,7 @@ class Watch {
   void RenewIdentity();
   Result<> HandlePause();
   Result<StallDetector::Activity> ReplayActivity();
+  Result<> EndLargestSpiller();
   std::optional<Error> Verdict(const std::optional<std::string>& stall, const Result<>& examined,
                                const WalServer::Progress& progress) const;
 
@@ -78,9 +80,11 @@ class Watch {
   Adopter adopter_{directory_, [this](Connection& session) { return gate_.Reload(session); }};
   AuditGuard audits_;
   Shedder shedder_;
+  LockRoom lock_room_;
+  Lookout lookout_;
   StallDetector stalls_;
   EarlyReplay early_{directory_.path()};
-  std::unique_ptr<WalServer> wal_server_;  // Uses gate_ and audits_.
+  std::unique_ptr<WalServer> wal_server_;  // Uses gate_, audits_ and lock_room_.
 
   std::string superuser_;
   std::string database_ = "postgres";
@@ -90,6 +94,8 @@ class Watch {
   std::optional<Error> objection_;
   Instant next_check_;
   Instant next_renewal_;
+  Instant next_spill_check_;
+  int to_end_ = 1;  // Sessions in replay's way, in the next round.
   Result<> renewed_;
   std::optional<uint64_t> reserved_for_;  // The stream whose walreceiver may use every core.
   bool admitted_ = false;

@@ -1,0 +1,209 @@
+"""Which roles get in, to which databases, and how soon a change on the plant counts."""
+
+import time
+
+import psycopg
+import pytest
+from plant_tools import PATIENCE, Writer, answer, assert_mirrored, wait_for_answer, write_wal
+
+from lab import wait_for
+
+REFUSED = "pg_hba.conf rejects connection"
+
+
+def login(user, dbname="postgres"):
+    return {"user": user, "password": "secret", "dbname": dbname}
+
+
+def add_readers(h, *names):
+    for name in names:
+        h.primary.sql(f"CREATE USER {name} PASSWORD 'secret' IN ROLE pgdiode_readers")
+
+
+def run_in(h, database, sql):
+    with h.primary.connect(dbname=database) as session:
+        session.execute(sql)
+
+
+def assert_refused(mirror, **who):
+    with pytest.raises(psycopg.OperationalError, match=REFUSED):
+        mirror.connect(**who).close()
+
+
+def wait_for_warning(mirror, phrase):
+    wait_for(lambda: phrase in str(mirror.status()["warnings"]), f"a warning with {phrase!r}", 20)
+
+
+def wait_for_end(session):
+    def ended():
+        try:
+            session.execute("SELECT 1")
+        except psycopg.OperationalError:
+            return True
+
+    wait_for(ended, "the session to end", 20)
+
+
+def test_a_role_that_could_read_passwords_is_refused(start_lab):
+    grants = {
+        "everything": "pg_read_all_data",
+        "hashes": "SELECT ON pg_shadow",
+        "mappings": "SELECT ON pg_user_mapping",
+        "subscriptions": "SELECT (subconninfo) ON pg_subscription",
+    }
+
+    def prepare(h):
+        add_readers(h, *grants, "later", "monitor")
+        h.primary.sql("GRANT pg_monitor TO monitor")
+        for user, grant in grants.items():
+            h.primary.sql(f"GRANT {grant} TO {user}")
+
+    h = start_lab(prepare).historian
+    mirror = h.mirrors[0]
+    for user in grants:
+        assert_refused(mirror, **login(user))
+        wait_for_warning(mirror, f"role {user} is refused")
+    assert answer(mirror, "SELECT 1", **login("monitor")) == 1
+
+    with mirror.connect(**login("later")) as session:
+        h.primary.sql("GRANT pg_read_all_data TO later")
+        h.sync(PATIENCE)
+        with pytest.raises(psycopg.OperationalError):
+            session.execute("SELECT rolpassword FROM pg_authid")
+    assert_refused(mirror, **login("later"))
+
+
+def test_a_reader_enters_only_databases_with_a_grant_by_name(start_lab):
+    odd = 'all, "odd" #'
+
+    def prepare(h):
+        add_readers(h, "alice", "bob")
+        h.primary.sql("CREATE ROLE team ROLE alice")
+        for name in ("payroll", "shared", '"all, ""odd"" #"'):
+            h.primary.sql(f"CREATE DATABASE {name} TEMPLATE template0")
+        run_in(h, "payroll", "CREATE TABLE pay (n int); GRANT SELECT ON pay TO PUBLIC")
+        run_in(h, "shared", "CREATE TABLE t (n int); GRANT SELECT (n) ON t TO team")
+        h.primary.sql('GRANT CONNECT ON DATABASE "all, ""odd"" #" TO bob')
+
+    h = start_lab(prepare).historian
+    mirror = h.mirrors[0]
+    for user, own in (("alice", "shared"), ("bob", odd)):
+        for database in ("payroll", "shared", odd):
+            if database == own:
+                assert answer(mirror, "SELECT 1", **login(user, database)) == 1
+            else:
+                assert_refused(mirror, **login(user, database))
+
+    with mirror.connect(**login("alice", "shared")) as inside, mirror.connect(**login("alice")) as elsewhere:
+        run_in(h, "shared", "REVOKE SELECT (n) ON t FROM team")
+        wait_for_end(inside)
+        assert_refused(mirror, **login("alice", "shared"))
+        assert elsewhere.execute("SELECT 1").fetchone() == (1,)
+
+    h.primary.sql("GRANT CONNECT ON DATABASE shared TO alice")
+    wait_for_answer(mirror, "SELECT 1", 1, **login("alice", "shared"))
+    h.primary.sql("ALTER DATABASE shared RENAME TO moved; ALTER DATABASE payroll RENAME TO shared")
+    h.sync(PATIENCE)
+    assert_refused(mirror, **login("alice", "shared"))
+    assert answer(mirror, "SELECT 1", **login("alice", "moved")) == 1
+
+
+def test_a_grant_can_be_used_as_soon_as_its_commit_is_seen(start_lab):
+    h = start_lab().historian
+    mirror = h.mirrors[0]
+    with Writer(h), mirror.connect() as watcher:
+
+        def commit_and_log_in(database, sql, **who):
+            # The mirror gives logins this much rest between changes.
+            time.sleep(0.5)
+            run_in(h, database, sql)
+            replayed = f"SELECT pg_last_wal_replay_lsn() >= '{h.primary.lsn()}'"
+            while not watcher.execute(replayed).fetchone()[0]:
+                pass
+            mirror.connect(**who).close()
+
+        for n in range(3):
+            commit_and_log_in("postgres", f"CREATE DATABASE later{n}", dbname=f"later{n}")
+            new_reader = f"CREATE USER user{n} PASSWORD 'secret' IN ROLE pgdiode_readers"
+            commit_and_log_in("postgres", new_reader, **login(f"user{n}"))
+            h.primary.sql(f"CREATE DATABASE bare{n} TEMPLATE template0")
+            grant = "GRANT USAGE ON SCHEMA public TO pgdiode_readers"
+            commit_and_log_in(f"bare{n}", grant, dbname=f"bare{n}")
+    assert_mirrored(h)
+
+
+def begin_audit(mirror, user):
+    session = mirror.connect(**login(user))
+    session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM ticks")
+    return session
+
+
+def test_a_dropped_user_cannot_hold_back_her_own_end(start_lab):
+    h = start_lab(lambda h: add_readers(h, "alice"), mirrors=0, audit_mirrors=1).historian
+    mirror = h.mirrors[0]
+    session = begin_audit(mirror, "alice")
+    h.primary.sql("TRUNCATE ticks")
+    h.primary.sql("DROP ROLE alice")
+    wait_for_end(session)
+    assert_refused(mirror, **login("alice"))
+    assert_mirrored(h)
+
+
+def test_no_revocation_waits_for_somebody_elses_audit(start_lab):
+    revocations = {
+        "dropped": "DROP ROLE dropped",
+        "barred": "ALTER ROLE barred NOLOGIN",
+        "renewed": "ALTER ROLE renewed PASSWORD 'new'",
+        "expelled": "REVOKE pgdiode_readers FROM expelled",
+        "narrowed": "BEGIN; SAVEPOINT s; REVOKE SELECT ON private FROM team; RELEASE s; COMMIT",
+    }
+
+    def prepare(h):
+        add_readers(h, "auditor", *revocations)
+        h.primary.sql("CREATE DATABASE spare")
+        h.primary.sql(
+            """CREATE ROLE team ROLE narrowed; CREATE TABLE private (n int); GRANT SELECT ON private TO team;
+            CREATE TABLE old (n int); CREATE TABLE heap AS SELECT generate_series(1, 1000)"""
+        )
+
+    h = start_lab(prepare, mirrors=0, audit_mirrors=1).historian
+    mirror = h.mirrors[0]
+    with Writer(h), begin_audit(mirror, "auditor") as audit:
+        sessions = {user: mirror.connect(**login(user)) for user in revocations}
+        for harmless in (
+            "DELETE FROM heap",
+            "VACUUM heap",
+            "DROP TABLE old",
+            "DROP DATABASE spare",
+            "CREATE ROLE newcomers",
+            "GRANT newcomers TO pgdiode_readers",
+            "GRANT SELECT ON ticks TO newcomers",
+            "CHECKPOINT",  # The next change to each page is logged with its image.
+        ):
+            h.primary.sql(harmless)
+        before = h.primary.lsn()
+        for user, revocation in revocations.items():
+            h.primary.sql(revocation)
+            wait_for_end(sessions[user])
+            assert_refused(mirror, **login(user))
+        wait_for_warning(mirror, "role renewed is refused until replay reaches")
+        assert not mirror.has_replayed(before)
+        assert audit.execute("SELECT count(*) FROM heap").fetchone() == (1000,)
+    wait_for_answer(mirror, "SELECT 1", 1, user="renewed", password="new")
+    wait_for_answer(mirror, "SELECT 1", 1, **login("narrowed"))
+    assert_mirrored(h)
+
+
+def test_a_revocation_is_found_beyond_all_the_wal_that_the_mirror_holds(start_lab):
+    options = {"mirrors": 0, "audit_mirrors": 1, "initdb_args": ["--wal-segsize=128"]}
+    h = start_lab(lambda h: add_readers(h, "alice", "auditor"), **options).historian
+    mirror = h.mirrors[0]
+    with begin_audit(mirror, "auditor") as audit:
+        h.primary.sql("TRUNCATE ticks")
+        for _ in range(10):
+            write_wal(h.primary, 1)
+            h.primary.sql("SELECT pg_switch_wal()")
+        h.primary.sql("DROP ROLE alice")
+        wait_for(lambda: answer(mirror, "SELECT 1", **login("alice")) is None, "a refusal", PATIENCE)
+        assert_refused(mirror, **login("alice"))
+        assert audit.execute("SELECT count(*) FROM pg_roles WHERE rolname = 'alice'").fetchone() == (1,)
