@@ -22,7 +22,6 @@ namespace {
 constexpr const char* kOurs = "pgdiode";
 // The sandbox hides the operator's files, so the server gets a copy: one file, to be replaced in one step.
 constexpr const char* kIdentity = "identity.pem";
-constexpr int kWalPort = 1;  // Only names the socket.
 constexpr int kOwnConnections = 8;
 // PostgreSQL keeps those free however many we have already. This many are usually in use.
 constexpr int kOwnConnectionsInUse = 4;
@@ -99,16 +98,16 @@ std::string StateSettings(const std::string& state, const std::string& reason) {
 }
 
 std::string Settings(const StandbyConfig& config, int major, const Limits& limits,
-                     const std::set<std::string>& preload) {
+                     const std::set<std::string>& preload, const std::string& wal_host) {
   std::string text = "# Written by pgdiode at every start. Changes are lost.\n";
   const auto set = [&](std::string_view name, const auto& value) {
     text += fmt::format("{} = {}\n", name, Quote(fmt::to_string(value)));
   };
   set("listen_addresses", config.port != 0 ? config.host : "");
-  // The server works in its data directory, so these are short however long that path is.
+  // The server works in its data directory, so this is short however long that path is.
   set("unix_socket_directories", kOurs);
   set("primary_conninfo",
-      fmt::format("host=/proc/self/cwd/{} port={} user=pgdiode passfile=none", kOurs, kWalPort));
+      fmt::format("host={} port={} user=pgdiode passfile=none", wal_host, WalSocket::kPort));
   set("unix_socket_permissions", "0700");
   set("superuser_reserved_connections", kOwnConnections);
   set("authentication_timeout", "10s");
@@ -178,7 +177,7 @@ Result<DataDirectory> DataDirectory::Open(const StandbyConfig& config) {
   const Path ours = pgdata / kOurs;
   mkdir(ours.c_str(), 0700);
   directory.lock_ = Fd(open(ours.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  // These modes are all that keeps other local users from the sockets.
+  // These modes are all that keeps other local users from the private socket.
   if (!directory.lock_ || chmod(pgdata.c_str(), 0700) != 0 || chmod(ours.c_str(), 0700) != 0) {
     return FailErrno("cannot use " + ours.string(), "the user that runs the mirror must own it");
   }
@@ -189,6 +188,7 @@ Result<DataDirectory> DataDirectory::Open(const StandbyConfig& config) {
       return Fail("another mirror is using " + pgdata.string(), "stop it, or give each its own directory");
     }
   }
+  directory.wal_socket_ = TRY(WalSocket::Listen(pgdata));
   return directory;
 }
 
@@ -212,8 +212,6 @@ std::string DataDirectory::Conninfo(const std::string& user, const std::string& 
 bool DataDirectory::IsReady() const {
   return RealDisk().ReadFile(path() / "postmaster.pid").value_or("").find("\nready") != std::string::npos;
 }
-
-Path DataDirectory::wal_socket() const { return SocketDirectory() / fmt::format(".s.PGSQL.{}", kWalPort); }
 
 Path DataDirectory::dormant_alarm() const { return path() / kOurs / "frozen.off"; }
 Path DataDirectory::active_alarm() const { return path() / kOurs / "frozen.conf"; }
@@ -279,8 +277,8 @@ Result<Limits> DataDirectory::Prepare(const Limits& at_least, const std::set<std
   TRY(WriteReaders({}, {}));
   TRY(WritePlantSettings({}));  // A value that this machine lacks would stop the start, and replay with it.
   TRY(WriteReloadMark(0));
-  TRY(Put(path() / "postgresql.conf",
-          Settings(config_, major_version_, limits, preload) + fmt::format("port = {}\n", port())));
+  TRY(Put(path() / "postgresql.conf", Settings(config_, major_version_, limits, preload, wal_socket_.host()) +
+                                          fmt::format("port = {}\n", port())));
   return limits;
 }
 

@@ -10,6 +10,7 @@
 #include "standby/roles.h"
 #include "standby/room.h"
 #include "standby/standby.h"
+#include "standby/wal_socket.h"
 
 namespace pgdiode {
 
@@ -18,7 +19,8 @@ inline Duration ConflictPatience(StandbyConfig::Role role) {
   return role == StandbyConfig::kLive ? Duration(200ms) : Duration(std::chrono::years(100));
 }
 
-// Every file in the standby's data directory that we write. Its sockets are in the subdirectory "pgdiode".
+// Every file in the standby's data directory that we write. Its private socket is in the subdirectory
+// "pgdiode".
 class DataDirectory {
  public:
   // Takes the directory for this object alone, and finds the programs of its major version.
@@ -27,7 +29,7 @@ class DataDirectory {
   const Path& path() const { return config_.pgdata; }
   const Path& bin_dir() const { return config_.bin_dir; }
   int major_version() const { return major_version_; }
-  Path wal_socket() const;
+  const WalSocket& wal_socket() const { return wal_socket_; }
   // For the private socket. If the path is long, it is good only while this object lives.
   std::string Conninfo(const std::string& user, const std::string& database) const;
   // Settings that replace the published state with `stale`. They count only under the second name.
@@ -58,7 +60,8 @@ class DataDirectory {
 
   StandbyConfig config_;
   int major_version_ = 0;
-  Fd lock_;  // On the sockets' directory.
+  Fd lock_;  // On the socket's directory.
+  WalSocket wal_socket_;
 };
 
 }  // namespace pgdiode

@@ -199,7 +199,7 @@ TEST_F(GateTest, DblinkReachesNeitherThePrivateSocketNorTheNetwork) {
     return Ask(fmt::format("SELECT dblink_connect('{} password=secret')", conninfo));
   };
   EXPECT_THAT(link(fmt::format("host=/proc/self/cwd/pgdiode port={} user=postgres", config_.port)),
-              testing::ContainsRegex("password .*required"));
+              HasSubstr("Permission denied"));
   EXPECT_THAT(link(plant_.Conninfo()), HasSubstr("could not establish connection"));
 }
 

@@ -119,15 +119,18 @@ Result<std::string> RunProgram(const std::vector<std::string>& command) {
   return output;
 }
 
+bool IsServerProcess(pid_t pid, const Path& pgdata) {
+  std::error_code error;
+  return std::filesystem::equivalent(fmt::format("/proc/{}/cwd", pid), pgdata, error) &&
+         ReadProcFile(pid, "comm") == "postgres";
+}
+
 std::set<pid_t> ServerProcesses(const Path& pgdata) {
   std::set<pid_t> pids;
   std::error_code error;
   for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error)) {
     const auto pid = static_cast<pid_t>(std::strtol(entry->path().filename().c_str(), nullptr, 10));
-    if (pid > 0 && std::filesystem::equivalent(entry->path() / "cwd", pgdata, error) &&
-        ReadProcFile(pid, "comm") == "postgres") {
-      pids.insert(pid);
-    }
+    if (pid > 0 && IsServerProcess(pid, pgdata)) pids.insert(pid);
   }
   return pids;
 }

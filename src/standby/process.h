@@ -21,6 +21,7 @@ namespace pgdiode {
 Result<std::string> RunProgram(const std::vector<std::string>& command);
 
 // The PostgreSQL processes of this user that work in `pgdata`, whoever started them.
+bool IsServerProcess(pid_t pid, const Path& pgdata);
 std::set<pid_t> ServerProcesses(const Path& pgdata);
 // Kills them all and waits until they are gone. The caller must own `pgdata`.
 Result<> KillServerProcesses(const Path& pgdata);

@@ -10,6 +10,7 @@
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/un.h>
 
 #include <array>
 #include <cstdlib>
@@ -78,6 +79,8 @@ std::vector<sock_filter> CompileFilter(bool filter_connect) {
       filter && file && seccomp_attr_set(filter.get(), SCMP_FLTATR_ACT_BADARCH, SCMP_ACT_KILL_PROCESS) == 0 &&
       // The C library runs programs with execve().
       seccomp_rule_add_array(filter.get(), SCMP_ACT_ERRNO(EPERM), SCMP_SYS(execve), 0, nullptr) == 0 &&
+      // libpq gives this length for a socket with a path, and less for an abstract one.
+      deny_connect(sizeof(sockaddr_un)) &&
       (!filter_connect || (deny_connect(sizeof(sockaddr_in)) && deny_connect(sizeof(sockaddr_in6)))) &&
       // Sessions must write the server's own files, so no rule about paths can protect those. But before it
       // opens a file that SQL has named for writing, and at no other time, PostgreSQL sets this umask. It

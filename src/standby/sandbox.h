@@ -16,7 +16,7 @@ inline constexpr std::array kLibraryVariables = {"LD_LIBRARY_PATH", "LOCPATH"};
 // What the kernel denies a standby, so that even a superuser's SQL can do no harm in it:
 // - running programs;
 // - COPY TO a file and lo_export(), which kill the process;
-// - opening TCP connections;
+// - connecting by TCP, or to a socket with a path, such as the private one of a mirror of the same user;
 // - with Landlock, from Linux 5.13, files that are neither the system's, PostgreSQL's nor in its data
 // directory.
 class Sandbox {

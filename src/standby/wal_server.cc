@@ -3,7 +3,6 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
-#include <sys/un.h>
 
 #include "standby/replication_session.h"
 
@@ -120,15 +119,6 @@ class WalServer::Session final : public ReplicationSession {
 
 Result<std::unique_ptr<WalServer>> WalServer::Start(Options options, WalFeed& feed) {
   auto server = std::make_unique<WalServer>();
-  sockaddr_un address{.sun_family = AF_UNIX};
-  CHECK(options.socket.native().size() < sizeof address.sun_path);
-  options.socket.native().copy(address.sun_path, sizeof address.sun_path);
-  unlink(address.sun_path);
-  server->listener_ = Fd(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-  if (bind(server->listener_.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 ||
-      listen(server->listener_.get(), 8) != 0) {
-    return FailErrno("cannot make the standby's WAL socket", "check the disk of its data directory");
-  }
   server->options_ = std::move(options);
   server->feed_ = &feed;
   server->thread_ =
@@ -138,12 +128,11 @@ Result<std::unique_ptr<WalServer>> WalServer::Start(Options options, WalFeed& fe
 
 void WalServer::Run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
-    if (!Await(listener_, POLLIN, kSlice)) continue;
-    Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
-    if (!socket) {
-      Sleep(kSlice, stop);
-      continue;
-    }
+    if (!Await(options_.socket->listener(), POLLIN, kSlice)) continue;
+    Result<Fd> accepted = options_.socket->Accept();
+    if (!accepted) Sleep(kSlice, stop);
+    if (!accepted || !*accepted) continue;
+    Fd socket = std::move(*accepted);
     const int buffer_bytes = 2 << 20;  // Room for a whole piece, if the kernel allows it.
     setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &buffer_bytes, sizeof buffer_bytes);
     const Error error = Session(*this, std::move(socket), stop).Serve();

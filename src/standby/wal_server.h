@@ -9,6 +9,7 @@
 #include "base/thread.h"
 #include "standby/wal_feed.h"
 #include "standby/wal_filter.h"
+#include "standby/wal_socket.h"
 
 namespace pgdiode {
 
@@ -16,7 +17,7 @@ namespace pgdiode {
 class WalServer {
  public:
   struct Options {
-    Path socket;
+    const WalSocket* socket = nullptr;
     Path pg_wal;  // The standby's.
     WalLayout layout;
     int major_version = 0;
@@ -55,7 +56,6 @@ class WalServer {
 
   Options options_;
   WalFeed* feed_ = nullptr;
-  Fd listener_;
   Guarded<Progress> progress_;
   std::jthread thread_;
 };

@@ -44,7 +44,7 @@ Result<std::unique_ptr<Watch>> Watch::Start(const StandbyConfig& config, const D
   watch->limits_ = std::move(limits);
   watch->preloaded_ = std::move(preloaded);
   watch->wal_server_ = TRY(WalServer::Start(
-      {.socket = directory.wal_socket(),
+      {.socket = &directory.wal_socket(),
        .pg_wal = directory.path() / "pg_wal",
        .layout = config.layout,
        .major_version = directory.major_version(),
