@@ -1,6 +1,7 @@
 // The sender's checks.
 #include "base/units.h"
 #include "commission/check.h"
+#include "postgres/confirmer.h"
 #include "postgres/plant_checks.h"
 #include "postgres/plant_survey.h"
 #include "postgres/primary.h"
@@ -32,6 +33,20 @@ Result<> CheckSlot(Connection& sql, const std::string& name, bool running, Check
     found.Ok("slot", slot ? fmt::format("\"{}\" holds {} of WAL", name,
                                         FormatBytes(static_cast<double>(slot->held_bytes)))
                           : fmt::format("\"{}\" will be made at the first start", name));
+  }
+  return {};
+}
+
+Result<> CheckConfirming(Connection& sql, Checklist& found) {
+  const std::string standbys = TRY(sql.QueryValue("SHOW synchronous_standby_names"));
+  if (!TRY(MayConfirm(sql))) {
+    found.Add(standbys.empty() ? Finding::kWarning : Finding::kFailure, "commits",
+              {standbys.empty()
+                   ? "the role cannot have WAL flushed, so asynchronous commits may leave mirrors stale"
+                   : "the role cannot learn what the synchronous standby has confirmed",
+               kConfirmingRightsHint});
+  } else if (!standbys.empty()) {
+    found.Ok("commits", fmt::format("WAL is shipped only once it is confirmed by '{}'", standbys));
   }
   return {};
 }
@@ -92,6 +107,7 @@ void CheckPrimary(const PrimaryConfig& config, Checkup& checkup) {
   }
   if (!CheckVersion(sql->server_version())) return;
   found.Expect(CheckSlot(*sql, config.slot, checkup.running, found), "slot");
+  found.Expect(CheckConfirming(*sql, found), "commits");
   found.Expect(Advise(*sql, config, found), "primary");
 }
 

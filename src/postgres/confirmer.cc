@@ -25,10 +25,6 @@ constexpr Duration kTendInterval = 3s;
 constexpr const char* kCommit =
     "DO $$BEGIN PERFORM pg_logical_emit_message(true, 'pgdiode', ''); COMMIT; END$$";
 
-constexpr const char* kCommitRightsHint =
-    "grant the sender's role EXECUTE on pg_logical_emit_message and USAGE on the language plpgsql, in the "
-    "database of primary.conninfo";
-
 ConnectOptions ConfirmingSession(const Connection& stream) {
   ConnectOptions options = PlantSessionBeside(stream);
   options.settings["synchronous_commit"] = "on";
@@ -46,6 +42,14 @@ bool IsRefusal(const Error& error) {
 }
 
 }  // namespace
+
+Result<bool> MayConfirm(Connection& sql) {
+  return TRY(sql.QueryValue(R"(
+      SELECT EXISTS (SELECT FROM pg_language WHERE lanname = 'plpgsql' AND has_language_privilege(oid, 'USAGE'))
+         AND EXISTS (SELECT FROM pg_proc WHERE proname = 'pg_logical_emit_message'
+                     AND proargtypes[2] = 'text'::regtype AND has_function_privilege(oid, 'EXECUTE')))")) ==
+         "t";
+}
 
 Confirmer::Confirmer(std::string conninfo, const Connection& stream, const WalLayout& layout)
     : conninfo_(std::move(conninfo)),
@@ -181,7 +185,7 @@ Result<> Confirmer::Commit(const WalReading& before) {
   if (Result<Rows> done = sql_->Query(kCommit); !done) {
     done.error().message = "cannot make the primary confirm its WAL: " + done.error().message;
     constexpr std::string_view kAccessRuleViolation = "42";
-    if (done.error().code.starts_with(kAccessRuleViolation)) done.error().hint = kCommitRightsHint;
+    if (done.error().code.starts_with(kAccessRuleViolation)) done.error().hint = kConfirmingRightsHint;
     return Fail(done.error());
   }
   // A wait that was cancelled or timed out is a success with a warning. Only the warning that transaction

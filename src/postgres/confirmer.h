@@ -12,6 +12,12 @@ namespace pgdiode {
 // Error::code for WAL that the plant's synchronous standby does not confirm.
 inline constexpr const char* kUnconfirmed = "unconfirmed";
 
+// Whether the role has the rights that a Confirmer's commits need. Every role has, unless they were revoked.
+Result<bool> MayConfirm(Connection& sql);
+inline constexpr const char* kConfirmingRightsHint =
+    "grant the sender's role EXECUTE on pg_logical_emit_message and USAGE on the language plpgsql, in the "
+    "database of primary.conninfo";
+
 // Keeps a Clearance up to date for one stream of WAL, over an SQL session and on a thread of its own.
 //
 // An ordinary role cannot see what a synchronous standby has confirmed. But a synchronous commit returns only

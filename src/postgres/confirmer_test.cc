@@ -185,9 +185,12 @@ TEST_F(AsynchronousPlantTest, CommitsAreFlushedForIt) {
 }
 
 TEST_F(AsynchronousPlantTest, DateStaysTrueIfItMayNotBeFlushed) {
+  Connection sql = Connection::Open(server.Conninfo("pgdiode")).value();
+  EXPECT_TRUE(MayConfirm(sql).value());
   server.Sql("REVOKE EXECUTE ON FUNCTION pg_logical_emit_message(bool, text, text" +
              std::string(std::stoi(server.Sql("SHOW server_version_num")) >= 170000 ? ", bool" : "") +
              ") FROM PUBLIC");
+  EXPECT_FALSE(MayConfirm(sql).value());
   server.Set("wal_writer_delay", "2s");
   ASSERT_TRUE(Start());
   for (int i = 0; i < 2; ++i) TimeToCoverACommit();

@@ -79,6 +79,17 @@ def test_check_names_the_other_slots_before_it_advises_a_limit(create_lab):
         assert advice and '"billing" (logical, holds 12 MB)' in warning and "destroys" in warning
 
 
+def test_check_says_if_the_role_cannot_wait_for_a_synchronous_standby(create_lab):
+    h = create_lab(primary_settings={"synchronous_commit": "local"}).historian
+    h.primary.site.hand_over(h.sender.home)
+    reload(h.primary, synchronous_standby_names="spare")
+    wait_for_answer(h.primary, "SHOW synchronous_standby_names", "spare")
+    assert "once it is confirmed by 'spare'" in h.sender.run("check").stdout
+    h.primary.sql("REVOKE USAGE ON LANGUAGE plpgsql FROM PUBLIC")
+    done = h.sender.run("check", check=False)
+    assert done.returncode == 1 and "USAGE on the language plpgsql" in done.stdout
+
+
 def test_disclose_says_what_the_sender_writes_and_an_idle_plant_pays_no_more(start_lab):
     h = start_lab(primary_settings={"autovacuum": "off"}).historian
     said = " ".join(json.loads(h.sender.run("disclose", "--json").stdout).get("written_to_the_plant", []))
