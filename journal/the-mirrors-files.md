@@ -17,7 +17,8 @@ Only the last was built. The others were reasoned about.
 
 The risk is a record whose effect we predict wrongly, since that would be an endless rebuild. We read the redo routines of the heap, hash indexes,
 multixacts and relation maps, and `test_pg_files.py` runs every built-in kind of index and of DDL on 14, 15 and 18, and then has every file checked.
-The exceptions are few. Three hash records name a page that they may only lock, the image of an empty page gets no LSN, and before 14.7 and 15.2
+Once, we also ran about 60 of each version's own regression scripts on the plant, with and without checksums, and enough transactions and multixacts
+to truncate their logs. Every file was checked six times or more in each of those six runs, with no false alarm. The exceptions to the prediction are few. Three hash records name a page that they may only lock, the image of an empty page gets no LSN, and before 14.7 and 15.2
 making a page all-visible moves none. Such pages are learned when next read.
 
 To know what changed while it was down, we first thought of a heartbeat and each file's change time. That trusts the clock, and misses a swapped

@@ -12,7 +12,7 @@ namespace {
 
 // A crash costs a check of the files that were written since the last review.
 constexpr Duration kLeastBetweenReviews = 2s;
-constexpr int kRestPerReview = 50;  // So that 100,000 files take 2% of a core.
+constexpr int kRestPerWork = 50;  // So that listing or saving 100,000 files takes 2% of the time.
 constexpr Duration kTraceInterval = 50ms;
 constexpr double kJobBytesPerSecond = 128e6;  // They were just written or read, so the cache has most.
 constexpr size_t kMaxRottenNamed = 5;
@@ -149,7 +149,7 @@ Result<> Custody::Review(const std::stop_token& stop) {
   // listing.
   const Lsn redo = TRY(ReadControlFile(options_.pgdata)).redo;
   const FileStamps files = TRY(ListFiles());
-  next_review_ = std::max(next_review_, Now() + (Now() - began) * kRestPerReview);
+  next_review_ = std::max(next_review_, Now() + (Now() - began) * kRestPerWork);
   TRY(checker_->CatchUp(stop));
 
   std::erase_if(notes_.stamps, [&](const auto& known) { return !files.contains(known.first); });
@@ -180,7 +180,7 @@ Result<> Custody::Review(const std::stop_token& stop) {
     for (const uint32_t page : UnguardedSlices(*manifest_, path)) jobs_.push_back({path, page});
   }
   scrub_.Tend(WallNow(), files);
-  if (learned_ || checker_->last_checkpoint() > saved_position_) TRY(SaveManifest());
+  if ((learned_ && Now() >= next_save_) || checker_->last_checkpoint() > saved_position_) TRY(SaveManifest());
   return SaveNotes();
 }
 
@@ -193,7 +193,7 @@ Result<> Custody::DoJob(const std::stop_token& stop) {
   learned_ |= !job.stamp;
   if (job.stamp && !checked.more) notes_.stamps[job.path] = *job.stamp;
   if (job.stamp && checked.more) jobs_.push_back({job.path, job.first_page + Slice::kPages, job.stamp});
-  return jobs_.empty() && learned_ ? SaveManifest() : Result<>();
+  return jobs_.empty() && learned_ && Now() >= next_save_ ? SaveManifest() : Result<>();
 }
 
 Result<> Custody::Scrub(const std::string& path, const std::stop_token& stop) {
@@ -235,7 +235,9 @@ Result<> Custody::Rest(const std::stop_token& stop) {
 }
 
 Result<> Custody::SaveManifest() {
+  const Instant began = Now();
   TRY(file_.Save(*manifest_));
+  next_save_ = Now() + (Now() - began) * kRestPerWork;
   saved_position_ = manifest_->position();
   learned_ = false;
   return {};

@@ -72,6 +72,7 @@ class Custody {
   CustodyNotes saved_notes_;
   Lsn saved_position_ = 0;
   bool learned_ = false;  // Something that the WAL cannot give again is not saved yet.
+  Instant next_save_;     // Of that alone.
   std::vector<std::string> rotten_;
 
   Instant next_review_;

@@ -70,7 +70,7 @@ void Custodian::Release() {
 }
 
 void Custodian::Watch(const std::stop_token& stop) {
-  while (!stop.stop_requested()) {
+  for (std::vector<std::string> logged; !stop.stop_requested(); LogWarnings(logged)) {
     const Result<Instant> next = custody_.With([&](const auto& custody) { return Work(*custody, stop); });
     if (!next && next.error().code == kDamaged) return NoteDamage(next.error().message);
     if (stop.stop_requested()) return;
@@ -90,6 +90,14 @@ Result<Instant> Custodian::Work(Custody& custody, const std::stop_token& stop) {
     shared_.With([&](Shared& shared) { shared.alarms.erase(*alarm); });
   }
   return custody.Work(stop);
+}
+
+void Custodian::LogWarnings(std::vector<std::string>& logged) const {
+  StandbyStatus status;
+  Describe(status);
+  if (status.warnings == logged) return;
+  logged = std::move(status.warnings);
+  if (!logged.empty()) spdlog::warn("{}", fmt::join(logged, "; "));
 }
 
 void Custodian::NoteDamage(const std::string& what) {

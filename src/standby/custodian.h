@@ -48,6 +48,7 @@ class Custodian {
 
   void Watch(const std::stop_token& stop);
   Result<Instant> Work(Custody& custody, const std::stop_token& stop);
+  void LogWarnings(std::vector<std::string>& logged) const;
   void NoteDamage(const std::string& what);
 
   const Duration scrub_within_;

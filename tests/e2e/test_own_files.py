@@ -280,3 +280,4 @@ def test_a_page_that_is_rotten_on_the_plant_is_reported_and_causes_no_rebuild(st
             mirror.start()
             wait_for_row(mirror, commit(h))
     assert builds(mirror) == 1 and DAMAGE not in mirror.log()
+    assert "the plant's own disk has bad pages" in mirror.log()
