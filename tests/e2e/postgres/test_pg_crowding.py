@@ -80,6 +80,8 @@ def test_a_session_that_heeds_no_signal_costs_a_restart_and_no_more(start_lab):
 def test_an_audit_mirror_names_the_client_that_stopped_reading(start_lab):
     h = start_lab(with_spare_databases, mirrors=0, audit_mirrors=1).historian
     mirror = h.mirrors[0]
+    if int(h.primary.value("SHOW server_version_num")) < 150000:
+        pytest.skip("replay of DROP DATABASE waits for no such client")
     with mirror.connect() as auditor, mirror.connect() as watcher:
         auditor.execute("BEGIN; SELECT FROM ticks")
         with contextlib.closing(stop_reading(mirror, watcher, dbname="spare2")) as deaf:
