@@ -203,7 +203,7 @@ def test_damage_under_a_running_mirror_is_found(plant, harm):
         xid = commit_unhinted(h)
         settle(h)
     HARMS[harm](lambda relation: file_of(h, mirror, relation), pgdata(mirror), xid)
-    wait_for(lambda: DAMAGE in mirror.log(), "the damage to be found", timeout=60 * 2)
+    wait_for(lambda: DAMAGE in mirror.log(), "the damage to be found", timeout=120)
     wait_for_right_answer(mirror, ask(h.primary))
     assert builds(mirror) == 2
 

@@ -25,7 +25,7 @@ CREATE TABLE mix (n int, t text, p point, a int[], big text)
 CREATE INDEX ON mix (n); CREATE INDEX ON mix USING hash (n); CREATE INDEX ON mix USING gin (a)
 CREATE INDEX ON mix USING gist (p); CREATE INDEX ON mix USING spgist (t); CREATE INDEX ON mix USING brin (n)
 CREATE EXTENSION IF NOT EXISTS bloom; CREATE INDEX ON mix USING bloom (n)
-INSERT INTO mix SELECT n % 700, md5(n::text), point(n % 97, n), ARRAY[n % 50, n] FROM generate_series(1, 9000) n
+INSERT INTO mix SELECT n % 700, md5(n::text), point(n%97, n), ARRAY[n%50, n] FROM generate_series(1, 9000) n
 UPDATE mix SET big = (SELECT string_agg(md5(k::text), '') FROM generate_series(1, 300) k) WHERE n = 3
 CHECKPOINT
 VACUUM mix
