@@ -51,7 +51,7 @@ TEST_F(StandbyTest, AReadersTemporaryFilesGoWhenReplayNeedsTheDisk) {
   ASSERT_TRUE(Opens());
   const auto sort = [](int kilobytes) {
     return fmt::format(
-        "BEGIN; DECLARE sorted CURSOR FOR SELECT repeat('x', 1000) || n FROM generate_series(1, {}) n ORDER "
+        "BEGIN; DECLARE sorted CURSOR FOR SELECT -n, repeat('x', 1000) FROM generate_series(1, {}) n ORDER "
         "BY 1;"
         "FETCH sorted",
         kilobytes);
@@ -59,6 +59,7 @@ TEST_F(StandbyTest, AReadersTemporaryFilesGoWhenReplayNeedsTheDisk) {
   Connection small = Login("bob").value();
   Connection large = Login("alice").value();
   ASSERT_TRUE(small.Query(sort(10'000)));
+  ASSERT_NE(AskAsSuperuser("SELECT count(*) FROM pg_ls_tmpdir()"), "0");
   std::ignore = large.Query(sort(100'000));
   Ship();
   EXPECT_TRUE(Eventually([&] { return !large.Query("SELECT"); }));
