@@ -13,10 +13,9 @@ TEST(BackupOmissionsTest, ThePathIsFoundBetweenEachKindOfQuote) {
   for (const char* warning :
        {"skipping special file \"./base/5/16384.1\"", "überspringe besondere Datei »./base/5/16384.1«",
         "ignore le fichier spécial « ./base/5/16384.1 »", "\"./base/5/16384.1\" 특수 파일을 건너뜀",
-        "\xFC"
-        "berspringe besondere Datei \xBB./base/5/16384.1\xAB",
-        "Datei ?./base/5/16384.1?", "ueberspringe besondere Datei >>./base/5/16384.1<<",
-        "fichier << ./base/5/16384.1 >>", "plik ,,./base/5/16384.1\"", "unquoted ./base/5/16384.1."}) {
+        "\374berspringe besondere Datei \xBB./base/5/16384.1\xAB", "Datei ?./base/5/16384.1?",
+        "ueberspringe besondere Datei >>./base/5/16384.1<<", "fichier << ./base/5/16384.1 >>",
+        "plik ,,./base/5/16384.1\"", "unquoted ./base/5/16384.1."}) {
     EXPECT_EQ(SkippedPath(warning, {}), "base/5/16384.1") << warning;
   }
   EXPECT_EQ(SkippedPath(Skipping("./base/5/16384 copy"), {}), "base/5/16384 copy");

@@ -98,10 +98,11 @@ bool Retention::MakeCollectable(Lsn from, uint64_t room, const Beacon& beacon) {
     return eviction.stop > from && lowered.contains(eviction.run);
   };
   uint64_t bytes = 0;
-  for (auto eviction = evictions_.rbegin(); eviction != evictions_.rend(); ++eviction) {
-    if (!undone(*eviction)) continue;
-    if ((bytes += eviction->bytes) > room) return false;
-    lowered[eviction->run] = eviction->before;
+  for (const Eviction& eviction : evictions_) {
+    if (!undone(eviction)) continue;
+    if ((bytes += eviction.bytes) > room) return false;
+    Floor& floor = lowered[eviction.run];
+    if (eviction.before.position < floor.position) floor = eviction.before;
   }
   if (std::ranges::any_of(lowered, [&](const auto& floor) { return floor.second.position > from; }))
     return false;

@@ -110,7 +110,7 @@ def move_to_a_tablespace_already_read(primary):
 
 
 def add_ballast(historian, tablespace, megabytes):
-    """Tablespaces are copied before the data directory, so this keeps a copy from the template for a while."""
+    """A primary sends its tablespaces first, so this keeps a copy from the template for a while."""
     historian.primary.sql("CREATE SCHEMA ballast")
     for number in range(megabytes // 4):
         historian.primary.sql(
