@@ -150,7 +150,7 @@ void CheckFibre(const Endpoint& listen, Checkup& checkup) {
   CheckSocketBuffer(found);
 }
 
-void CheckPrograms(const StandbyConfig& standby, const std::optional<Inventory>& plant, Checklist& found) {
+void CheckPrograms(const StandbyConfig& standby, std::optional<Inventory> plant, Checklist& found) {
   if (!plant) {
     found.Add(Finding::kUnknown, "postgres",
               {"no receiver can say yet which version, locales and extensions the plant has",
@@ -159,6 +159,7 @@ void CheckPrograms(const StandbyConfig& standby, const std::optional<Inventory>&
     return;
   }
   const int major = plant->version / 10000;
+  plant->collation_users.clear();  // One database that would be refused is worth a finding.
   if (const auto programs = FindPrograms(standby.bin_dir, major); found.Expect(programs, "postgres"))
     found.Ok("postgres", fmt::format("{} has PostgreSQL {}, as the plant does", programs->string(), major));
   if (const auto objection = ObjectionOfSystem(*plant, major)) {

@@ -13,12 +13,12 @@ constexpr auto kTimeForNewDatabases = 2s;
 
 // Every database needs its libc locales, whichever provider sorts its text. $1 is their version.
 constexpr const char* kDatabaseLocales = R"(
-    SELECT DISTINCT 'c', locale, CASE WHEN locale !~* '^(C|POSIX|C[.].*)$' THEN $1 END
+    SELECT 'c', locale, CASE WHEN locale !~* '^(C|POSIX|C[.].*)$' THEN $1 END, oid
     FROM pg_database, unnest(ARRAY[datcollate::text, datctype::text]) locale)";
 // Catalog columns come and go between versions. Read through JSON, a missing one is NULL.
 constexpr const char* kDatabaseProviders = R"(
     SELECT datlocprovider, coalesce(j->>'datlocale', j->>'daticulocale'),
-           pg_database_collation_actual_version(oid)
+           pg_database_collation_actual_version(oid), oid
     FROM pg_database, to_jsonb(pg_database) j WHERE datlocprovider <> 'c')";
 // pg_depend leaves out built-in collations such as "unicode", so indexes are asked too.
 constexpr const char* kCollationsInUse = R"(
@@ -45,14 +45,22 @@ constexpr const char* kSettingsRead = R"(
             ':funcid (?:2077|3294) [^{]*[{]CONST [^[]*[[] (?:-?\d+ ){4}([\d ]*\d) []]', 'g') m) names (name)
     WHERE name ~ '^[\w$]+([.][\w$]+)+$')";
 
-Result<> ReadCollations(Connection& sql, const char* query, std::set<Inventory::Collation>& collations,
-                        const std::vector<std::string>& params = {}) {
+using CollationUsers = std::map<Inventory::Collation, std::set<int64_t>>;
+
+Inventory::Collation CollationIn(const Row& row) {
   const std::map<std::string, std::string> providers = {{"c", "libc"}, {"i", "icu"}, {"b", "builtin"}};
-  for (const Row& row : TRY(sql.Query(query, params))) {
-    const auto provider = providers.find(row.at(0));
-    collations.insert({provider == providers.end() ? row[0] : provider->second, row.at(1), row.at(2)});
+  const auto provider = providers.find(row.at(0));
+  return {provider == providers.end() ? row[0] : provider->second, row.at(1), row.at(2)};
+}
+
+void AddCollations(Inventory& inventory, const CollationUsers& users) {
+  constexpr int64_t kTemplate = 1;  // What it uses is the whole server's.
+  constexpr size_t kMostListed = 10;
+  for (const auto& [collation, databases] : users) {
+    inventory.collations.insert(collation);
+    if (!databases.contains(kTemplate) && databases.size() <= kMostListed)
+      inventory.collation_users[collation.Key()] = databases;
   }
-  return {};
 }
 
 Result<std::map<std::string, int64_t>> ReadNumbers(Connection& sql, const char* query) {
@@ -89,10 +97,16 @@ Result<Inventory> ReadServerFacts(Connection& sql) {
       WHERE key NOT IN ('bytes_per_wal_segment', 'data_page_checksum_version'))"));
   inventory.tablespaces = TRY(
       ReadNumbers(sql, "SELECT spcname, oid FROM pg_tablespace WHERE spcname !~ '^pg_(default|global)$'"));
-
-  TRY(ReadCollations(sql, kDatabaseLocales, inventory.collations, {TRY(ReadLibcVersion(sql))}));
-  if (inventory.version >= 150000) TRY(ReadCollations(sql, kDatabaseProviders, inventory.collations));
   return inventory;
+}
+
+Result<CollationUsers> ReadDefaultCollations(Connection& sql) {
+  Rows rows = TRY(sql.Query(kDatabaseLocales, {TRY(ReadLibcVersion(sql))}));
+  if (sql.server_version() >= 150000)
+    std::ranges::copy(TRY(sql.Query(kDatabaseProviders)), std::back_inserter(rows));
+  CollationUsers users;
+  for (const Row& row : rows) users[CollationIn(row)].insert(TRY(ParseInteger(row.at(3))));
+  return users;
 }
 
 }  // namespace
@@ -106,7 +120,7 @@ Result<> PlantSurvey::LookInto(Database& database, const Connection& peer) const
   options.keywords["dbname"] = database.name;
   Connection sql = TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_));
   Database found{.name = database.name, .seen = true, .due = Now()};
-  TRY(ReadCollations(sql, kCollationsInUse, found.collations));
+  for (const Row& row : TRY(sql.Query(kCollationsInUse))) found.collations.insert(CollationIn(row));
   for (const Row& row : TRY(sql.Query("SELECT extname, extversion FROM pg_extension"))) {
     found.extensions.insert({row.at(0), row.at(1)});
   }
@@ -118,15 +132,18 @@ Result<> PlantSurvey::LookInto(Database& database, const Connection& peer) const
 Result<Inventory> PlantSurvey::Take(Connection& sql) {
   Inventory inventory = TRY(ReadServerFacts(sql));
 
-  std::map<std::string, Database> current;
+  std::map<int64_t, Database> current;
+  std::set<int64_t> unseen;
   // A limit of -2 marks what is left of an interrupted DROP DATABASE.
   for (const Row& row : TRY(sql.Query("SELECT oid, datname, has_database_privilege(oid, 'CONNECT')"
                                       " FROM pg_database WHERE datallowconn AND datconnlimit <> -2"))) {
+    const int64_t oid = TRY(ParseInteger(row.at(0)));
     if (row.at(2) == "t") {
-      current[row[0]] = databases_[row[0]];
-      current[row[0]].name = row[1];
+      current[oid] = databases_[oid];
+      current[oid].name = row[1];
     } else {
       inventory.unseen.insert("database " + row[1]);
+      unseen.insert(oid);
     }
   }
   databases_ = std::move(current);
@@ -148,15 +165,20 @@ Result<Inventory> PlantSurvey::Take(Connection& sql) {
   }
 
   std::set<std::string> settings_read;
+  CollationUsers users = TRY(ReadDefaultCollations(sql));
   for (const auto& [oid, database] : databases_) {
     settings_read.insert(database.settings_read.begin(), database.settings_read.end());
-    if (!database.seen) inventory.unseen.insert("database " + database.name);
-    inventory.collations.insert(database.collations.begin(), database.collations.end());
+    for (const Inventory::Collation& collation : database.collations) users[collation].insert(oid);
     inventory.extensions.insert(database.extensions.begin(), database.extensions.end());
+    if (database.seen) continue;
+    inventory.unseen.insert("database " + database.name);
+    unseen.insert(oid);
   }
-  if (!inventory.unseen.empty()) {
-    TRY(ReadCollations(sql, kAnyCollation, inventory.collations, {TRY(ReadLibcVersion(sql))}));
+  if (!unseen.empty()) {
+    for (const Row& row : TRY(sql.Query(kAnyCollation, {TRY(ReadLibcVersion(sql))})))
+      users[CollationIn(row)].insert(unseen.begin(), unseen.end());
   }
+  AddCollations(inventory, users);
   TRY(settings_.AddTo(inventory, sql, settings_read));
   return inventory;
 }

@@ -37,7 +37,7 @@ class PlantSurvey {
   std::string conninfo_;
   std::stop_token stop_;
   PlantSettings settings_;
-  std::map<std::string, Database> databases_;  // By OID.
+  std::map<int64_t, Database> databases_;  // By OID.
 };
 
 }  // namespace pgdiode

@@ -9,10 +9,15 @@
 
 namespace pgdiode {
 
-// Why it cannot, judging by the operating system alone.
+// Why it cannot in any database, judging by the operating system alone.
 std::optional<Error> ObjectionOfSystem(const Inventory& inventory, int major_version);
-// Why it cannot, judging by what the running standby has installed. Fails if the standby does not answer.
-Result<std::optional<Error>> ObjectionOfServer(const Inventory& inventory, Connection& session);
+
+struct Objections {
+  std::optional<Error> to_all;
+  std::map<int64_t, Error> to_databases;  // By OID.
+};
+// Why it cannot, judging by the running standby too. Fails if the standby does not answer.
+Result<Objections> ObjectionsOfServer(const Inventory& inventory, Connection& session);
 
 // The one of the preloaded `libraries`, if any, that a server's dying words say it could not load.
 std::optional<std::string> BlamedLibrary(const std::string& complaint,

@@ -103,8 +103,9 @@ Prober::Prober(const DataDirectory& directory, Signal& wake)
 
 void Prober::Order(Orders orders) {
   orders_.With([&](std::optional<Orders>& held) {
-    // Only the opening waits for us.
-    if (!held || held->readers.empty() != orders.readers.empty()) ordered_.Notify();
+    // Only an opening or a closing waits for us.
+    if (!held || held->readers.empty() != orders.readers.empty() || held->unfit.size() != orders.unfit.size())
+      ordered_.Notify();
     held = std::move(orders);
   });
 }
@@ -152,7 +153,7 @@ Result<Prober::Report> Prober::Round(const Orders& orders, const std::stop_token
       database.inspection.due = std::min(database.inspection.due, database.inspection.tried + kAfterFailure);
   }
   TRY(Inspect(orders, stop));
-  Report report{TRY(Refuse())};
+  Report report{TRY(Refuse(orders))};
   if (orders.readers.empty()) return report;
   TRY(ListTrials(orders.readers, report.refusals));
   Try(stop);
@@ -226,8 +227,13 @@ Result<> Prober::InspectOne(Connection& session, const Orders& orders) {
   return {};
 }
 
-Result<Refusals> Prober::Refuse() {
+Result<Refusals> Prober::Refuse(const Orders& orders) {
   Refusals refusals;
+  for (const auto& [oid, why] : orders.unfit) {
+    for (const Row& row : TRY(session_->Query(
+             "SELECT datname FROM pg_database WHERE oid = $1 AND datallowconn", {std::to_string(oid)})))
+      refusals.Add({row.at(0), ""}, why);
+  }
   for (const auto& [name, database] : databases_) {
     if (database.inspection.failure) refusals.Add({name, ""}, *database.inspection.failure);
   }

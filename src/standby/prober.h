@@ -20,6 +20,7 @@ class Prober {
     std::string home;  // A database that our own session can enter.
     Admissions readers;
     std::set<std::string> unloaded;  // Extensions whose library the plant preloads and we could not.
+    std::map<int64_t, Error> unfit;  // Databases that this machine would sort wrongly, by OID.
     uint64_t changes = 0;            // Differs whenever catalogs or settings may have changed.
   };
   struct Report {
@@ -63,7 +64,7 @@ class Prober {
   Result<> ListTrials(const Admissions& readers, const Refusals& refusals);
   Result<> Inspect(const Orders& orders, const std::stop_token& stop);
   Result<> InspectOne(Connection& session, const Orders& orders);
-  Result<Refusals> Refuse();
+  Result<Refusals> Refuse(const Orders& orders);
   void Try(const std::stop_token& stop);
   Result<Answerability> Conclude(const std::string& readers);
   Instant NextDue() const;

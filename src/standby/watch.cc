@@ -158,7 +158,7 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   if (fit && !prober_) prober_.emplace(directory_, wake_);
   if (prober_) {
     prober_->Order({superuser_, database_, gate_.open() ? gate_.admissions() : Admissions(),
-                    preloaded_.unloadable, gate_.last_change() + inventories_});
+                    preloaded_.unloadable, unfit_, gate_.last_change() + inventories_});
   }
   const auto probed = prober_ ? prober_->report() : nullptr;
   return gate_.Tend(*session_, replayed, fit && probed, probed ? probed->refusals : Refusals(),
@@ -185,6 +185,7 @@ void Watch::ReportOnReaders(const Inventory& inventory) {
   }
   status_.open = verdict && !verdict->nobody;
   // One that is being built has no readers, and must not wait for them.
+  if (!status_.unanswerable) status_.unanswerable_from = status_.replayed;
   status_.unanswerable = has_port_ && verdict ? verdict->fault : std::nullopt;
   status_.lacks_settings = has_port_ && !inventory.all_settings;
   if (!probed) return;
@@ -194,10 +195,15 @@ void Watch::ReportOnReaders(const Inventory& inventory) {
 
 Result<> Watch::CheckInventory(const std::shared_ptr<const Inventory>& inventory) {
   // The operator may install what is missing.
-  const bool lacking = objection_ || adopter_.objection() || !preloaded_.unloadable.empty();
+  const bool lacking =
+      objection_ || adopter_.objection() || !unfit_.empty() || !preloaded_.unloadable.empty();
   if (inventory == checked_ && (!lacking || Now() < next_check_)) return {};
   std::optional<Error> objection = ObjectionOfSystem(*inventory, directory_.major_version());
-  if (!objection) objection = TRY(ObjectionOfServer(*inventory, *session_));
+  if (!objection) {
+    Objections objections = TRY(ObjectionsOfServer(*inventory, *session_));
+    objection = std::move(objections.to_all);
+    unfit_ = std::move(objections.to_databases);
+  }
   if (!objection) {
     TRY(CheckLibraries(*inventory));
     TRY(adopter_.Adopt(*inventory, *session_));

@@ -92,6 +92,7 @@ class Watch {
   std::shared_ptr<const Inventory> checked_;
   uint64_t inventories_ = 0;
   std::optional<Error> objection_;
+  std::map<int64_t, Error> unfit_;  // Databases, by OID.
   Instant next_check_;
   Instant next_renewal_;
   Instant next_spill_check_;

@@ -10,8 +10,8 @@ namespace pgdiode {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory::Collation, provider, locale, version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory::Extension, name, version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory, version, superuser, limits, machine, architecture,
-                                                collations, extensions, preloaded_libraries, settings,
-                                                restricted_settings, changed_settings, all_settings,
+                                                collations, collation_users, extensions, preloaded_libraries,
+                                                settings, restricted_settings, changed_settings, all_settings,
                                                 settings_trouble, settings_cure, tablespaces, unseen)
 
 namespace {

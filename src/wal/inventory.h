@@ -28,6 +28,7 @@ struct Inventory {
     // none, as for "C", or if PostgreSQL 14 cannot tell because the locale was installed after initdb.
     std::string version;
 
+    std::string Key() const { return provider + ' ' + locale + ' ' + version; }
     bool operator==(const Collation&) const = default;
     bool operator<(const Collation& other) const {
       return std::tie(provider, locale, version) < std::tie(other.provider, other.locale, other.version);
@@ -51,6 +52,8 @@ struct Inventory {
   // max_data_alignment, database_block_size, float8_pass_by_value (0 or 1) and so on.
   std::map<std::string, int64_t> architecture;
   std::set<Collation> collations;  // Of all databases.
+  // By Collation::Key(), the OIDs of the only databases that may use it. Any may use one that is not here.
+  std::map<std::string, std::set<int64_t>> collation_users;
   std::set<Extension> extensions;  // Of all databases.
   // The server-wide shared_, session_ and local_preload_libraries, as one list.
   std::string preloaded_libraries;
