@@ -105,8 +105,8 @@ std::optional<Halt> LogHalt(const Situation& situation, const SenderRuns& runs, 
 std::optional<Health> ReplayHalt(const StandbyStatus& standby) {
   if (const auto& fault = standby.unanswerable; fault && !standby.stuck) {
     return Health{State::kHalted, kUnanswerableCause,
-                  fmt::format("halted at {}: {}. Replay goes on. Hint: {}", FormatLsn(standby.unanswerable_from),
-                              fault->message, fault->hint)};
+                  fmt::format("halted at {}: {}. Replay goes on. Hint: {}",
+                              FormatLsn(standby.unanswerable_from), fault->message, fault->hint)};
   }
   if (!standby.stuck) return std::nullopt;
   Health halted = Halt{"replay", standby.stuck->message, standby.stuck->hint}.At(standby.replayed);

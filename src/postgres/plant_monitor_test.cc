@@ -133,7 +133,7 @@ TEST(PlantMonitor, InventoryCoversEveryDatabaseThatTheRoleMayEnter) {
   EXPECT_THAT(inventory.unseen, ElementsAre("database payroll", "shared_preload_libraries"));
   EXPECT_EQ(inventory.version, std::stoi(server.Sql("SHOW server_version_num")));
   EXPECT_EQ(inventory.superuser, "postgres");
-  EXPECT_EQ(inventory.limits.size(), 5);
+  EXPECT_EQ(inventory.limits.size(), inventory.version >= 180000 ? 7 : 6);
   EXPECT_EQ(inventory.limits["max_connections"], 77);
   EXPECT_THAT(server.Sql("SELECT version()"), HasSubstr(" on " + inventory.machine + "-"));
   EXPECT_THAT(inventory.architecture,

@@ -88,8 +88,9 @@ Result<Inventory> ReadServerFacts(Connection& sql) {
   inventory.superuser = TRY(sql.QueryValue("SELECT rolname FROM pg_roles WHERE oid = 10"));
   inventory.machine = TRY(sql.QueryValue("SELECT substring(version() FROM ' on ([^-, ]+)')"));
   inventory.limits = TRY(ReadNumbers(sql, R"(
-      SELECT name, current_setting(name) FROM unnest(ARRAY['max_connections', 'max_worker_processes',
-          'max_wal_senders', 'max_prepared_transactions', 'max_locks_per_transaction']) name)"));
+      SELECT name, setting FROM pg_settings WHERE name IN ('max_connections', 'max_worker_processes',
+          'max_wal_senders', 'max_prepared_transactions', 'max_locks_per_transaction',
+          'max_replication_slots', 'max_active_replication_origins'))"));
   // The two that are left out are chosen at initdb, and travel with the data.
   inventory.architecture = TRY(ReadNumbers(sql, R"(
       SELECT key, CASE value WHEN 'true' THEN '1' WHEN 'false' THEN '0' ELSE value END

@@ -59,7 +59,7 @@ struct StandbyStatus {
   // Why no reader can be answered in a database that readers use. Replay goes on. If that is so of all such
   // databases, it is not `open`.
   std::optional<Error> unanswerable;
-  Lsn unanswerable_from = 0;  // What it had replayed when that began.
+  Lsn unanswerable_from = 0;    // What it had replayed when that began.
   bool adopting = false;        // It has yet to act on the last inventory.
   bool lacks_settings = false;  // The sender is of a release that sends only a few of the plant's settings.
   std::vector<std::string> warnings;
