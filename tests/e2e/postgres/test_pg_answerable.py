@@ -1,0 +1,216 @@
+"""Health means that a reader can be answered, and what no reader uses shuts nobody out."""
+
+import contextlib
+import urllib.error
+import urllib.request
+from collections.abc import Callable
+
+import psutil
+import psycopg
+import pytest
+from plant_extras import LOCALE, add_library, add_locale, as_extension
+from plant_tools import PATIENCE, answer, assert_mirrored, reload, wait_for_answer
+
+from lab import Historian, Lab, Mirror, wait_for
+
+StartLab = Callable[..., Lab]
+# A cause must show well within this, even on a small and busy machine.
+NOTICE = 30
+
+
+def health(mirror: Mirror, check: str) -> tuple[int, str]:
+    url = mirror.status_url.removesuffix("/status") + f"/health/{check}"
+    try:
+        with urllib.request.urlopen(url, timeout=10) as reply:
+            return reply.status, reply.read().decode()
+    except urllib.error.HTTPError as refusal:
+        return refusal.code, refusal.read().decode()
+    except urllib.error.URLError as silence:
+        return 0, str(silence)
+
+
+def wait_for_fault(mirror: Mirror, phrase: str, ready: int = 503) -> None:
+    def named() -> bool:
+        replies = [health(mirror, "fresh"), health(mirror, "ready")]
+        return [code for code, _ in replies] == [503, ready] and all(phrase in text for _, text in replies)
+
+    wait_for(named, f"both health checks to name {phrase!r}", NOTICE)
+    status = mirror.status()
+    assert (status["state"], status["cause"]) == ("halted", "unanswerable") and "Hint: " in status["reason"]
+
+
+def wait_for_health(mirror: Mirror, warning: str = "") -> None:
+    def well() -> bool:
+        warnings = " ".join(mirror.status().get("warnings", []))
+        return health(mirror, "fresh")[0] == 200 and (warning in warnings if warning else not warnings)
+
+    wait_for(well, f"the mirror to be live, and to warn of {warning!r}", NOTICE)
+    assert mirror.answers()
+
+
+def in_database(h: Historian, database: str, query: str) -> None:
+    with h.primary.connect(dbname=database) as connection:
+        connection.execute(query)
+
+
+def test_what_keeps_every_reader_from_an_answer_is_named(start_lab: StartLab) -> None:
+    def prepare(h: Historian) -> None:
+        add_library(h.primary, "gauge")
+        h.primary.restart()
+        h.primary.sql("CREATE DATABASE unused")
+
+    h = start_lab(prepare).historian
+    mirror = h.mirrors[0]
+    password = psycopg.conninfo.conninfo_to_dict(mirror.dsn)["password"]
+    cases = [
+        (
+            "DATABASE postgres",
+            "SET default_transaction_isolation = serializable",
+            "RESET ALL",
+            "serializable",
+        ),
+        ("ROLE reader", "SET session_preload_libraries = gauge", "RESET ALL", 'file "gauge"'),
+        ("ROLE reader", "SET default_transaction_isolation = serializable", "RESET ALL", "serializable"),
+        ("DATABASE postgres", "CONNECTION LIMIT 0", "CONNECTION LIMIT -1", "connect to database postgres"),
+        ("ROLE reader", "CONNECTION LIMIT 0", "CONNECTION LIMIT -1", "too many connections"),
+        ("ROLE reader", "PASSWORD NULL", f"PASSWORD '{password}'", "no SCRAM password"),
+        ("ROLE reader", "NOLOGIN", "LOGIN", "no role may log in"),
+        ("ROLE reader", "SET ignore_checksum_failure = on", "RESET ALL", "ignore_checksum_failure"),
+    ]
+    for target, fault, cure, phrase in cases:
+        h.primary.sql(f"ALTER {target} {fault}")
+        wait_for_fault(mirror, phrase)
+        wait_for(lambda: not is_answered(mirror), "readers to go unanswered", NOTICE)
+        h.primary.sql(f"ALTER {target} {cure}")
+        wait_for_health(mirror)
+    assert len(list(mirror.data_dir.glob("db-*"))) == 1
+
+
+def is_answered(mirror: Mirror) -> bool:
+    with contextlib.suppress(psycopg.Error):
+        return mirror.answers()
+    return False
+
+
+def test_a_serializable_server_is_answered_and_one_such_role_shuts_out_no_other(start_lab: StartLab) -> None:
+    h = start_lab(lambda h: reload(h.primary, default_transaction_isolation="serializable")).historian
+    mirror = h.mirrors[0]
+    assert mirror.value("SHOW transaction_isolation") == "repeatable read"
+    h.primary.sql("CREATE ROLE odd LOGIN PASSWORD 'secret' IN ROLE pgdiode_readers")
+    h.primary.sql("ALTER ROLE odd SET default_transaction_isolation = serializable")
+    wait_for_health(mirror, "role odd cannot be answered")
+
+
+def test_a_frozen_postmaster_is_named_even_to_open_sessions(start_lab: StartLab) -> None:
+    mirror = start_lab().historian.mirrors[0]
+    wait_for_health(mirror)
+    pid = next(mirror.data_dir.glob("db-*/pgdata/postmaster.pid")).read_text().split()[0]
+    postmaster = psutil.Process(int(pid))
+    with mirror.connect() as session:
+        postmaster.suspend()
+        try:
+            wait_for(lambda: health(mirror, "ready")[0] == 503, "the mirror not to be ready", NOTICE)
+            code, text = health(mirror, "fresh")
+            assert code == 503 and "stopped by a signal" in text
+            state = "SHOW pgdiode.state"
+            wait_for(lambda: session.execute(state).fetchone() == ("halted",), "SQL to say so", NOTICE)
+        finally:
+            postmaster.resume()
+        wait_for_health(mirror)
+
+
+def test_a_full_mirror_says_so_but_a_readers_own_limit_is_no_fault(start_lab: StartLab) -> None:
+    h = start_lab(
+        primary_settings={"max_connections": 20}, config={"mirror": {"postgres.max_connections": 20}}
+    ).historian
+    mirror = h.mirrors[0]
+    with contextlib.ExitStack() as crowd:
+        sessions = [crowd.enter_context(mirror.connect()) for _ in range(20)]
+
+        def full() -> bool:
+            with contextlib.suppress(psycopg.OperationalError):
+                crowd.enter_context(mirror.connect())
+            return health(mirror, "ready")[0] == 503
+
+        wait_for(full, "the mirror to be full", NOTICE)
+        wait_for_fault(mirror, "postgres.max_connections")
+        assert sessions[0].execute("SELECT 1").fetchone() == (1,)
+    wait_for_health(mirror)
+
+    h.primary.sql("ALTER ROLE reader CONNECTION LIMIT 1")
+    h.sync(PATIENCE)
+    with wait_for(lambda: try_to_connect(mirror), "the one connection", NOTICE) as session:
+        wait_for(lambda: health(mirror, "fresh")[0] == 200, "the mirror to be live", NOTICE)
+        for _ in range(30):
+            session.execute("SELECT pg_sleep(0.1)")
+            assert mirror.status()["cause"] != "unanswerable"
+
+
+def try_to_connect(mirror: Mirror) -> psycopg.Connection[tuple[object, ...]] | None:
+    with contextlib.suppress(psycopg.OperationalError):
+        return mirror.connect()
+    return None
+
+
+def test_an_update_to_a_version_that_the_mirror_lacks_is_named(start_lab: StartLab) -> None:
+    def prepare(h: Historian) -> None:
+        h.primary.sql("CREATE EXTENSION hstore")
+        h.primary.sql("CREATE DATABASE south")
+
+    h = start_lab(prepare).historian
+    mirror = h.mirrors[0]
+    wait_for_health(mirror)
+    with mirror.connect() as session:
+        h.primary.sql(as_extension("hstore", "99"))
+        wait_for_fault(mirror, "extension hstore 99")
+        with pytest.raises(psycopg.OperationalError):
+            wait_for(lambda: not session.execute("SELECT"), "the session to end", NOTICE)
+    # Those who read another database are still served.
+    in_database(h, "south", "CREATE TABLE readings AS SELECT 7")
+    wait_for_fault(mirror, "extension hstore 99", ready=200)
+    wait_for_answer(mirror, "TABLE readings", 7, dbname="south")
+    h.primary.sql("DROP EXTENSION hstore")
+    wait_for_health(mirror)
+
+
+def test_what_an_unused_database_lacks_shuts_out_only_that_database(start_lab: StartLab) -> None:
+    def prepare(h: Historian) -> None:
+        add_library(h.primary, "gauge")
+        h.primary.configure({"shared_preload_libraries": "gauge"})
+        h.primary.restart()
+        h.primary.sql("CREATE DATABASE payroll")
+
+    h = start_lab(prepare).historian
+    mirror = h.mirrors[0]
+    with mirror.connect() as session:
+        in_database(h, "payroll", "CREATE EXTENSION hstore;" + as_extension("gauge", "1"))
+        wait_for_health(mirror, "refused in database payroll: it uses extension gauge 1")
+        assert session.execute("SELECT 1").fetchone() == (1,)
+    for restart in (False, True):
+        if restart:
+            wait_for(
+                lambda: b"gauge" in next(mirror.data_dir.glob("db-*/branch")).read_bytes(), "the inventory"
+            )
+            mirror.stop()
+            mirror.start()
+        wait_for_health(mirror, "extension gauge 1")
+        wait_for(lambda: answer(mirror, "SELECT 1", dbname="payroll") is None, "payroll to be closed", NOTICE)
+        wait_for(
+            lambda: "extension gauge 1" in mirror.value("SHOW pgdiode.refused"), "SQL to say why", NOTICE
+        )
+    in_database(h, "payroll", "DROP EXTENSION gauge")
+    wait_for_answer(mirror, "SELECT 1", 1, dbname="payroll")
+    assert_mirrored(h)
+
+
+def test_so_does_a_locale_that_the_mirror_lacks(start_lab: StartLab, monkeypatch: pytest.MonkeyPatch) -> None:
+    h = start_lab(lambda h: add_locale(h.primary, monkeypatch)).historian
+    mirror = h.mirrors[0]
+    h.primary.sql(f"CREATE DATABASE payroll TEMPLATE template0 LOCALE '{LOCALE}'")
+    wait_for_health(mirror, LOCALE)
+    mirror.stop()
+    mirror.start()
+    # Its standby cannot enter that database, which must hold up neither the opening nor a change of roles.
+    h.primary.sql("CREATE ROLE newcomer LOGIN PASSWORD 'secret' IN ROLE pgdiode_readers")
+    wait_for_answer(mirror, "SELECT 1", 1, user="newcomer", password="secret")
+    wait_for_health(mirror, "refused in database payroll")
