@@ -1,4 +1,4 @@
-// Decides from the Prober's findings whether readers can be answered. No I/O.
+// Decides from the ReaderProber's findings whether readers can be answered. No I/O.
 #pragma once
 
 #include <map>

@@ -8,7 +8,7 @@
 #include "standby/file_copy_guard.h"
 #include "standby/gate.h"
 #include "standby/lock_room.h"
-#include "standby/prober.h"
+#include "standby/reader_prober.h"
 #include "standby/shedder.h"
 #include "standby/spell.h"
 #include "standby/stall_detector.h"
@@ -100,7 +100,7 @@ class Watch {
   Result<> renewed_;
   std::optional<uint64_t> reserved_for_;  // The stream whose walreceiver may use every core.
   bool admitted_ = false;
-  std::optional<Prober> prober_;
+  std::optional<ReaderProber> prober_;
   Spell frozen_;
   Spell paused_;
   Spell failing_;

@@ -1,4 +1,4 @@
-#include "standby/prober.h"
+#include "standby/reader_prober.h"
 
 #include <algorithm>
 
@@ -68,6 +68,12 @@ std::string OidArray(const Admissions& admissions, Oid Admission::*field) {
   return "{" + text + "}";
 }
 
+Result<> AskAQuery(const std::string& conninfo, const std::stop_token& stop) {
+  Connection session = TRY(Connection::Open(conninfo, {.timeout = kPatience}, stop));
+  TRY(session.Query("SELECT 1"));
+  return {};
+}
+
 // The server's own words, and their cure on a mirror.
 Error Explain(const Error& error) {
   constexpr std::string_view kFatal = "FATAL: ";
@@ -89,19 +95,19 @@ Error Explain(const Error& error) {
 
 }  // namespace
 
-void Prober::Check::Note(const Result<>& outcome, Duration valid_for) {
+void ReaderProber::Check::Note(const Result<>& outcome, Duration valid_for) {
   tried = Now();
   failures = outcome ? 0 : std::min(failures + 1, 2);
   if (failures != 1) failure = outcome ? std::nullopt : std::optional(outcome.error());
   due = tried + (outcome ? valid_for : failure ? kAfterFailure : kSecondTry);
 }
 
-Prober::Prober(const DataDirectory& directory, Signal& wake)
+ReaderProber::ReaderProber(const DataDirectory& directory, Signal& wake)
     : directory_(directory),
       wake_(wake),
       thread_(StartThread("standby-prober", [this](const std::stop_token& stop) { Run(stop); })) {}
 
-void Prober::Order(Orders orders) {
+void ReaderProber::Order(Orders orders) {
   orders_.With([&](std::optional<Orders>& held) {
     // Only an opening or a closing waits for us.
     if (!held || held->readers.empty() != orders.readers.empty() || held->unfit.size() != orders.unfit.size())
@@ -110,7 +116,7 @@ void Prober::Order(Orders orders) {
   });
 }
 
-void Prober::Run(const std::stop_token& stop) {
+void ReaderProber::Run(const std::stop_token& stop) {
   Check rounds;
   while (!stop.stop_requested()) {
     const uint64_t seen = ordered_.count();
@@ -136,7 +142,7 @@ void Prober::Run(const std::stop_token& stop) {
   }
 }
 
-Instant Prober::NextDue() const {
+Instant ReaderProber::NextDue() const {
   Instant next = Instant::max();
   for (const auto& [name, database] : databases_) {
     next = std::min(next, database.inspection.due);
@@ -145,7 +151,7 @@ Instant Prober::NextDue() const {
   return next;
 }
 
-Result<Prober::Report> Prober::Round(const Orders& orders, const std::stop_token& stop) {
+Result<ReaderProber::Report> ReaderProber::Round(const Orders& orders, const std::stop_token& stop) {
   if (!session_) session_ = TRY(Enter(orders, orders.home, stop));
   TRY(ListDatabases());
   if (std::exchange(changes_, orders.changes) != orders.changes) {
@@ -161,12 +167,12 @@ Result<Prober::Report> Prober::Round(const Orders& orders, const std::stop_token
   return report;
 }
 
-Result<Connection> Prober::Enter(const Orders& orders, const std::string& database,
-                                 const std::stop_token& stop) const {
+Result<Connection> ReaderProber::Enter(const Orders& orders, const std::string& database,
+                                       const std::stop_token& stop) const {
   return OpenOwnSession(directory_.Conninfo(orders.superuser, database), directory_.major_version(), stop);
 }
 
-Result<> Prober::ListDatabases() {
+Result<> ReaderProber::ListDatabases() {
   const Rows rows =
       TRY(session_->Query("SELECT datname FROM pg_database WHERE datallowconn AND datconnlimit <> -2"));
   std::map<std::string, Database> known = std::exchange(databases_, {});
@@ -174,7 +180,7 @@ Result<> Prober::ListDatabases() {
   return {};
 }
 
-Result<> Prober::Inspect(const Orders& orders, const std::stop_token& stop) {
+Result<> ReaderProber::Inspect(const Orders& orders, const std::stop_token& stop) {
   std::multimap<Instant, std::pair<std::string, Check*>> queue;
   const Instant began = Now();
   for (auto& [name, database] : databases_) {
@@ -191,7 +197,7 @@ Result<> Prober::Inspect(const Orders& orders, const std::stop_token& stop) {
     const Result<> outcome = session ? InspectOne(*session, orders) : Fail(Explain(session.error()));
     // A catalog may be locked for a while, which says nothing.
     if (!outcome && !outcome.error().code.empty()) {
-      if (is_new) return outcome;
+      if (is_new) return Fail(outcome.error());
       check->due = Now() + kAfterFailure;
       continue;
     }
@@ -205,7 +211,7 @@ Result<> Prober::Inspect(const Orders& orders, const std::stop_token& stop) {
 }
 
 // A failure that is no verdict on the database has a code.
-Result<> Prober::InspectOne(Connection& session, const Orders& orders) {
+Result<> ReaderProber::InspectOne(Connection& session, const Orders& orders) {
   const auto ask = [&](const char* query, const Row& params = {}) {
     Result<Rows> rows = session.Query(query, params);
     if (!rows) rows.error().code = "unanswered";
@@ -227,7 +233,7 @@ Result<> Prober::InspectOne(Connection& session, const Orders& orders) {
   return {};
 }
 
-Result<Refusals> Prober::Refuse(const Orders& orders) {
+Result<Refusals> ReaderProber::Refuse(const Orders& orders) {
   Refusals refusals;
   for (const auto& [oid, why] : orders.unfit) {
     for (const Row& row : TRY(session_->Query(
@@ -245,7 +251,7 @@ Result<Refusals> Prober::Refuse(const Orders& orders) {
   return refusals;
 }
 
-Result<> Prober::ListTrials(const Admissions& readers, const Refusals& refusals) {
+Result<> ReaderProber::ListTrials(const Admissions& readers, const Refusals& refusals) {
   const Rows rows = TRY(session_->Query(
       kTrials, {OidArray(readers, &Admission::role), OidArray(readers, &Admission::database)}));
   std::map<std::string, std::map<std::string, Trial>> known;
@@ -266,7 +272,7 @@ Result<> Prober::ListTrials(const Admissions& readers, const Refusals& refusals)
   return {};
 }
 
-void Prober::Try(const std::stop_token& stop) {
+void ReaderProber::Try(const std::stop_token& stop) {
   struct Entry {
     const std::string* database;
     const std::string* role;
@@ -294,11 +300,7 @@ void Prober::Try(const std::stop_token& stop) {
     if (trial->due > began && (sampled || !passed)) continue;
     if (!passed && Now() - began > kTimePerRound) continue;
     sampled |= passed;
-    const Result<> outcome = [&]() -> Result<> {
-      TRY(TRY(Connection::Open(directory_.Conninfo(*role, *database), {.timeout = kPatience}, stop))
-              .Query("SELECT 1"));
-      return {};
-    }();
+    const Result<> outcome = AskAQuery(directory_.Conninfo(*role, *database), stop);
     const bool at_its_limit = !outcome && trial->crowded &&
                               outcome.error().message.find("too many connections") != std::string::npos;
     const bool was_fit = !trial->failure;
@@ -311,7 +313,7 @@ void Prober::Try(const std::stop_token& stop) {
   }
 }
 
-Result<Answerability> Prober::Conclude(const std::string& readers) {
+Result<Answerability> ReaderProber::Conclude(const std::string& readers) {
   std::vector<DatabaseFindings> databases;
   for (const Row& row : TRY(session_->Query("SELECT datname FROM pg_database WHERE datname !~ "
                                             "'^template[01]$' AND datconnlimit <> -2 ORDER BY 1"))) {

@@ -13,7 +13,7 @@ namespace pgdiode {
 // Finds out whether readers can be answered, by doing as they do: about once a second it logs in as one and
 // asks a query. Readers with the same settings and limits count as one. It also looks into each database for
 // what would give wrong answers. It has a thread of its own, since a sick server keeps it waiting.
-class Prober {
+class ReaderProber {
  public:
   struct Orders {
     std::string superuser;
@@ -29,7 +29,7 @@ class Prober {
   };
 
   // `wake` is notified of each report.
-  Prober(const DataDirectory& directory, Signal& wake);
+  ReaderProber(const DataDirectory& directory, Signal& wake);
 
   // It does nothing until the first call.
   void Order(Orders orders);
