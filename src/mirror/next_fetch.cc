@@ -74,7 +74,7 @@ std::optional<FetchRequest> NextFetch(const Holdings& holdings, const Catalog& c
   // Runs usually agree. Where they do not, the newest is the one that the plant still writes, so the branch
   // moves to a newer run as soon as it can, before an older one can lead it past a fork. A run that
   // the plant does not know may be a clone's, however new it is.
-  const auto known = [&](RunId run) { return run == live || runs.vouched.contains(run); };
+  const auto known = [&](RunId run) { return run == own || run == live || runs.vouched.contains(run); };
   const auto rank = [&](const RunSummary& run) {
     return std::tuple(run.run == live, runs.describing || known(run.run), run.facts.time);
   };

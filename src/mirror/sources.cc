@@ -41,6 +41,7 @@ void Sources::Note(size_t receiver, Catalog catalog, Instant now, WallTime wall)
   AdoptRivals(*source.catalog, now);
 
   live_ = {.plants = CountPlants(now), .shunned = beacons_.rivalry().disowned()};
+  live_.describing = live_.plants == Plants::kUnsure;
   const auto& latest = beacons_.latest();
   if (!latest) return;
   live_.latest = latest->beacon.run;

@@ -188,6 +188,18 @@ TEST_F(TwoPlantsTest, ACloneThatHasStoppedIsNotTakenForThePlantsNewerRun) {
   EXPECT_EQ(Tip(), At(5, kEnd));
 }
 
+TEST_F(TwoPlantsTest, ARunThatTheSurvivorOnceNamedIsItsOwnThoughItsSpoolHasDroppedIt) {
+  Has(2, 0, kEnd);
+  Has(3, 0, kEnd);
+  Pass(2s, {2, 3});
+  Has(5, 0, kEnd);
+  sample = {0, 3};
+  Pass(2s, {2, 5});
+  sample = {0, UINT64_MAX};
+  Pass(12s, {5});
+  EXPECT_THAT(receiver.rivalry().disowned(), ElementsAre(2));
+}
+
 TEST_F(TwoPlantsTest, ACloneWhoseBeaconsNobodyRemembersIsNotTakenEither) {
   Has(1, 0, 40'000);
   now += 1s;
@@ -200,6 +212,17 @@ TEST_F(TwoPlantsTest, ACloneWhoseBeaconsNobodyRemembersIsNotTakenEither) {
   sample = {1, UINT64_MAX};
   Pass(1s, {3});
   EXPECT_EQ(Tip(), At(3, kEnd));
+}
+
+TEST_F(TwoPlantsTest, InSilenceANewerRunIsNoReasonToLeaveItsOwn) {
+  Pass(2s, {});
+  receiver = BeaconTracker(PlantVerifier(), 2s);
+  RestartCorporateSide();
+  Has(1, 0, 40'000);
+  now += 1s;
+  Has(2, 10'000, kEnd);
+  Pass(5s, {});
+  EXPECT_EQ(Tip(), At(1, 40'000));
 }
 
 TEST_F(TwoPlantsTest, UnderHeavyLossARunMustBeAloneForLonger) {

@@ -33,6 +33,9 @@ void Rivalry::Note(const Beacon& beacon, Instant at, bool timely) {
   voice.timely |= timely;
   voice.stray &= !timely;
 
+  if (beacon.plant && !rivals_.empty() && disowned_.contains(beacon.plant->sample.run))
+    forebears_[beacon.run].insert(beacon.plant->sample.run);
+
   std::set<RunId> rivals;
   for (auto& [run, other] : voices_) {
     if (run == beacon.run || !voice.SpeaksOver(other) || !other.SpeaksOver(voice)) continue;
@@ -51,8 +54,17 @@ void Rivalry::Note(const Beacon& beacon, Instant at, bool timely) {
   if (at - std::max(voice.since, LastOpposed(beacon.run)) >= kLinger && adopted_at_ < at - kRepeatedWithin)
     rivals_.clear();
   if (!rivals_.empty()) return;
-  disowned_.erase(beacon.run);
-  disowned_.erase(beacon.plant->sample.run);
+  Vouch(beacon.run);
+  Vouch(beacon.plant->sample.run);
+}
+
+void Rivalry::Vouch(RunId run) {
+  for (std::vector<RunId> next{run}; !next.empty();) {
+    disowned_.erase(next.back());
+    const auto named = forebears_.extract(next.back());
+    next.pop_back();
+    if (named) next.insert(next.end(), named.mapped().begin(), named.mapped().end());
+  }
 }
 
 void Rivalry::Adopt(const std::set<RunId>& rivals, const std::set<RunId>& disowned, Instant now) {
@@ -60,6 +72,7 @@ void Rivalry::Adopt(const std::set<RunId>& rivals, const std::set<RunId>& disown
   rivals_.insert(rivals.begin(), rivals.end());
   disowned_.insert(disowned.begin(), disowned.end());
   while (disowned_.size() > kMaxDisowned) disowned_.erase(disowned_.begin());
+  while (forebears_.size() > kMaxDisowned) forebears_.erase(forebears_.begin());
 }
 
 // A sender that only waits for its primary is no plant, unless it has been one.

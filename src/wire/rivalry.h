@@ -53,9 +53,13 @@ class Rivalry {
   // When a run that may be a rival of this one was last heard.
   Instant LastOpposed(RunId run) const;
 
+  void Vouch(RunId run);
+
   std::map<RunId, Voice> voices_;  // Heard within kLinger.
   std::set<RunId> rivals_;
   std::set<RunId> disowned_;
+  // Which disowned runs each run has had in its spool. They may be gone from it by the time that one is left.
+  std::map<RunId, std::set<RunId>> forebears_;
   Instant adopted_at_ = Instant::min();
 };
 

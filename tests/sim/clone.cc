@@ -18,7 +18,8 @@ Clone::Clone(World& world, SenderHost& original, const Fibre& originals_fibre, c
 void Clone::Step() {
   plant_.Fill(1 + static_cast<uint64_t>(world_.plan.wal_bytes_per_second / 20));
   world_.scheduler.Wake(&plant_);
-  if (sender_.Obtainable()) world_.truth.clones_runs.insert(sender_.sender()->yard().board.Get().log_run);
+  if (sender_.Obtainable()) world_.truth.disowned.insert(sender_.sender()->yard().board.Get().log_run);
+  if (original_.Obtainable()) rivals_.insert(original_.sender()->yard().board.Get().log_run);
   const Fibre& other = originals_fibre_;
   std::tie(fibre_.cut_until, fibre_.delayed_until, fibre_.delay, fibre_.lossy_until,
            fibre_.extra_loss_percent) = std::tie(other.cut_until, other.delayed_until, other.delay,
@@ -28,8 +29,18 @@ void Clone::Step() {
 }
 
 void Clone::Stop() {
-  tasks_.reset();
   sender_.Kill(24h);
+  tasks_.emplace(world_.scheduler, world_.outside);
+  // By then the plant has had time to name what its spool holds.
+  tasks_->Start([this, until = world_.now() + 2 * Rivalry::kLinger] {
+    if (const Sender* sender = original_.sender()) {
+      for (const RunId run : rivals_) {
+        if (sender->yard().spool.Held(run).empty() && run != sender->yard().board.Get().log_run)
+          world_.truth.disowned.insert(run);
+      }
+    }
+    return world_.now() < until ? world_.now() + 1s : Scheduler::kNever;
+  });
 }
 
 }  // namespace pgdiode::sim

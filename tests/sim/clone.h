@@ -22,6 +22,7 @@ class Clone {
   FakePlant plant_;
   Fibre fibre_;
   SenderHost sender_;
+  std::set<RunId> rivals_;  // The original's runs meanwhile.
   std::optional<Tasks> tasks_;
 };
 

@@ -190,7 +190,8 @@ void MirrorHost::Tick() {
 }
 
 bool MirrorHost::Serving::CanUse(const RunSummary& run, Lsn lsn) const {
-  if (run.facts.is_copy || truth.clones_runs.contains(run.run) || !Holds(run.held, lsn)) return false;
+  if (run.facts.is_copy || (run.run != log.run && truth.disowned.contains(run.run)) || !Holds(run.held, lsn))
+    return false;
   if (log.pinned || lsn < log.tip.point.lsn) return run.run == follower.branch().LegAt(lsn)->first;
   return log.CanUse(run.run);
 }

@@ -49,7 +49,7 @@ bool Operator::CopyComing() const {
     for (const RunSummary& run : host->receiver()->spool().Runs()) runs.push_back(run);
     if (host->receiver()->retention().LostLastCopy()) return false;
   }
-  std::erase_if(runs, [&](const RunSummary& run) { return world_.truth.clones_runs.contains(run.run); });
+  std::erase_if(runs, [&](const RunSummary& run) { return world_.truth.disowned.contains(run.run); });
   for (const RunSummary& run : runs) {
     if (run.run != copy.run) continue;
     copy.facts.Merge(run.facts);

@@ -41,7 +41,9 @@ class Truth {
     Moment end;
   };
   std::deque<Backup> backups;
-  std::set<RunId> clones_runs;
+  // Runs that no mirror can be expected to move to: a clone's, and those of the original that streamed beside
+  // it and that its sender can no longer name.
+  std::set<RunId> disowned;
 
   // The plant, or the sender's disk, has done something after which the log need not continue.
   bool log_may_break = false;
