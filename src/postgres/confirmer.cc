@@ -172,7 +172,7 @@ Result<> Confirmer::Step() {
   }
   if (!overdue || Now() < flush_allowed_at_) return {};
   if (!first) Publish();
-  const Result<> committed = Commit(reading);
+  Result<> committed = Commit(reading);
   if (committed || !IsRefusal(committed.error())) return committed;
   // With no standby to wait for, all that is lost is freshness, and the word's date says so.
   spdlog::warn("{}", committed.error().Text());

@@ -154,6 +154,19 @@ Error ServerError(const PGresult* result) {
   return error;
 }
 
+// A walsender takes SQL only as simple queries, which have no parameters.
+Result<std::string> AsSimpleQuery(PGconn* conn, const std::string& sql,
+                                  const std::vector<std::string>& params) {
+  std::vector<std::string> literals;
+  for (const std::string& param : params) {
+    const std::unique_ptr<char, decltype(&PQfreemem)> literal(
+        PQescapeLiteral(conn, param.data(), param.size()), PQfreemem);
+    if (!literal) return Fail(OneLine(PQerrorMessage(conn)));
+    literals.emplace_back(literal.get());
+  }
+  return fmt::format("DEALLOCATE ALL; PREPARE q AS {}\n; EXECUTE q({})", sql, fmt::join(literals, ", "));
+}
+
 Rows RowsOf(const PGresult* result) {
   Rows rows(PQntuples(result));
   for (int row = 0; row < PQntuples(result); ++row) {
@@ -271,16 +284,10 @@ Result<std::string> Connection::QueryValue(const std::string& sql, const std::ve
 Result<> Connection::Send(const std::string& sql, const std::vector<std::string>& params) {
   TRY(Usable());
   warnings_->first.clear();
-  // A walsender takes SQL only as simple queries.
   if (!params.empty() && is_walsender()) {
-    std::vector<std::string> literals;
-    for (const std::string& param : params) {
-      const std::unique_ptr<char, Free> literal(PQescapeLiteral(conn_.get(), param.data(), param.size()));
-      if (!literal) return Fail(OneLine(PQerrorMessage(conn_.get())));
-      literals.emplace_back(literal.get());
-    }
-    return Send(
-        fmt::format("DEALLOCATE ALL; PREPARE q AS {}\n; EXECUTE q({})", sql, fmt::join(literals, ", ")));
+    const std::string simple = TRY(AsSimpleQuery(conn_.get(), sql, params));
+    if (!PQsendQuery(conn_.get(), simple.c_str())) return Lost();
+    return Flush();
   }
   std::vector<const char*> values;
   values.reserve(params.size());

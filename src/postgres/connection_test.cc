@@ -69,9 +69,9 @@ TEST(Connection, GarbledServiceFileIsNotQuoted) {
   const ScratchDirectory directory;
   const Path file = directory.path() / "services";
   std::ofstream(file) << "[plant]\nhost=127.0.0.1\nsslmode=require password=sesame\n";
-  setenv("PGSERVICEFILE", file.c_str(), 1);
+  setenv("PGSERVICEFILE", file.c_str(), 1);  // NOLINT(concurrency-mt-unsafe): no other thread runs
   const Error error = Connection::Open("service=plant").error();
-  unsetenv("PGSERVICEFILE");
+  unsetenv("PGSERVICEFILE");  // NOLINT(concurrency-mt-unsafe)
   EXPECT_THAT(error.message, HasSubstr("a connection parameter seems to hold several"));
   EXPECT_THAT(error.Text(), Not(HasSubstr("sesame")));
 }
