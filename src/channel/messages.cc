@@ -54,6 +54,7 @@ Bytes EncodeRequest(const Request& request) {
     out.U8(kDescribe);
     out.Text(describe->mirror);
     describe->offset.Write(out);
+    out.U8(describe->empty);
   } else if (const auto* fetch = std::get_if<FetchRequest>(&request)) {
     out.U8(kFetch);
     out.U64(fetch->run);
@@ -84,7 +85,8 @@ Result<Request> ParseRequest(ByteView bytes) {
   std::optional<Request> request;
   switch (in.U8()) {
     case kDescribe:
-      if (DescribeRequest describe{in.Text(), ClockOffset::Read(in)}; describe.mirror.size() <= kMaxNameSize)
+      if (DescribeRequest describe{in.Text(), ClockOffset::Read(in), in.U8() != 0};
+          describe.mirror.size() <= kMaxNameSize)
         request = describe;
       break;
     case kFetch: {

@@ -82,6 +82,7 @@ Result<> Lifecycle::Advance() {
 
   Disk& disk = machine_.disk();
   const std::map<uint64_t, Path> databases = TRY(ListDatabases(disk, settings_.data_dir));
+  empty_ = databases.empty();
   const auto oldest = databases.begin();
   const auto newest = databases.rbegin();
   const bool switched = databases.size() > 1 && newest->second == current_directory_;

@@ -11,6 +11,7 @@ bool Testimonies::Note(const Statement& statement, const std::vector<Frame>& fra
     held.first_hand.reset();
     return false;
   }
+  empty_.erase(statement.mirror);
   Shown served = shown;
   if (!frames.empty() && frames.back().header().end > shown.lsn) {
     served.lsn = frames.back().header().end;
@@ -24,10 +25,16 @@ std::optional<Testimony> Testimonies::About(const std::string& mirror) const {
   return found == by_mirror_.end() ? std::nullopt : std::optional(found->second);
 }
 
+void Testimonies::NoteEmpty(const std::string& mirror) {
+  if (by_mirror_.contains(mirror)) empty_.insert(mirror);
+}
+
 std::vector<Shown> Testimonies::Statements() const {
   std::vector<Shown> statements;
   statements.reserve(by_mirror_.size());
-  for (const auto& [mirror, testimony] : by_mirror_) statements.push_back(testimony.shown);
+  for (const auto& [mirror, testimony] : by_mirror_) {
+    if (!empty_.contains(mirror)) statements.push_back(testimony.shown);
+  }
   return statements;
 }
 

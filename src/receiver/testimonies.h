@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "channel/messages.h"
 
@@ -16,7 +17,9 @@ class Testimonies {
   bool Note(const Statement& statement, const std::vector<Frame>& frames);
   std::optional<Testimony> About(const std::string& mirror) const;
 
-  // The last statement of each.
+  // Its testimony stands, but until its next statement it reads on from nowhere.
+  void NoteEmpty(const std::string& mirror);
+  // The last statement of each that may read on from there.
   std::vector<Shown> Statements() const;
 
   void Save(ByteWriter& out) const;
@@ -25,6 +28,7 @@ class Testimonies {
 
  private:
   std::map<std::string, Testimony> by_mirror_;
+  std::set<std::string> empty_;  // Of those.
 };
 
 }  // namespace pgdiode

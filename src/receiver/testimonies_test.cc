@@ -27,6 +27,16 @@ TEST(TestimoniesTest, AStatementOutOfOrderEndsTheReceiversWord) {
   EXPECT_FALSE(testimonies.About("north-1").value().first_hand);
 }
 
+TEST(TestimoniesTest, AMirrorThatHasLostItsDatabaseHoldsNoWalBackButIsStillBoundByWhatItShowed) {
+  Testimonies testimonies;
+  testimonies.Note({"north-1", {kNoon, kSystem, 200, 1}}, {});
+  testimonies.NoteEmpty("north-1");
+  EXPECT_TRUE(testimonies.Statements().empty());
+  EXPECT_EQ(testimonies.About("north-1").value().shown.lsn, 200);
+  testimonies.Note({"north-1", {kNoon + 1s, kSystem, 300, 1}}, {});
+  EXPECT_EQ(testimonies.Statements().at(0).lsn, 300);
+}
+
 TEST(TestimoniesTest, TheNumberOfMirrorsIsBounded) {
   Testimonies testimonies;
   for (size_t i = 0; i <= Testimonies::kMaxMirrors; ++i) testimonies.Note({std::to_string(i), {kNoon}}, {});

@@ -226,12 +226,12 @@ Result<> LogShipper::CutFrames(bool everything, size_t waits, Instant now, WallT
       cutter_.reset();
       return shipped;
     }
-    NoteCut(now);
+    NoteCut(now, wall);
   }
   return {};
 }
 
-void LogShipper::NoteCut(Instant now) {
+void LogShipper::NoteCut(Instant now, WallTime wall) {
   const LogHasher& hasher = cutter_->hasher();
   cut_at_ = now;
   last_cut_ = hasher.point(timeline_);
@@ -240,6 +240,8 @@ void LogShipper::NoteCut(Instant now) {
   if (proofs_.empty() || proofs_.back().second != proof_from)
     proofs_.emplace_back(last_cut_->lsn, proof_from);
   yard_.board.With([&](Board& board) {
+    // Receivers keep no room for a run that is older than the last fork, and the clock may have gone back.
+    board.ledger.last_fork_time = std::min(board.ledger.last_fork_time, wall);
     auto& log = board.ledger.log;
     if (!log) log = {layout_.system_id, board.log_start};
     if (last_cut_->lsn <= log->furthest.lsn) return;

@@ -49,7 +49,7 @@ class LogShipper {
   Instant CutDue() const;
   // Waits for up to `waits` frames that are still being packed.
   Result<> CutFrames(bool everything, size_t waits, Instant now, WallTime wall);
-  void NoteCut(Instant now);
+  void NoteCut(Instant now, WallTime wall);
   void Publish(const LogSource& source, Lsn server_end);
   void MoveSlot(LogSource& source, Lsn server_end, Instant now);
   void EndRun();
