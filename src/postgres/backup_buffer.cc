@@ -12,7 +12,10 @@ constexpr Duration kLookInterval = 2ms;
 Result<> BackupBuffer::Put(ByteView piece) {
   if (piece.empty()) return {};
   read_ += piece.size();
-  shared_.With([&](Shared& shared) { shared.pieces.emplace_back(piece.begin(), piece.end()); });
+  shared_.With([&](Shared& shared) {
+    shared.pieces.emplace_back(piece.begin(), piece.end());
+    peak_bytes_ = std::max(peak_bytes_.load(), read_ - shared.taken);
+  });
   put_.Notify();
   while (true) {
     switch (pace_.Next(read_, shared_.With([](const Shared& shared) { return shared.taken; }), Now())) {

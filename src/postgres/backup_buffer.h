@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <optional>
@@ -24,6 +25,8 @@ class BackupBuffer {
 
   // The next piece, or an empty one at the end. The reader's failure comes at once.
   Result<Bytes> Take();
+  // The most that it has held at once.
+  uint64_t peak_bytes() const { return peak_bytes_; }
 
  private:
   struct Shared {
@@ -36,6 +39,7 @@ class BackupBuffer {
   const std::stop_token stop_;
   Guarded<Shared> shared_;
   Signal put_;
+  std::atomic<uint64_t> peak_bytes_ = 0;
 
   // The reader's alone.
   BackupPace pace_;

@@ -205,7 +205,8 @@ Result<std::jthread> BreakIfFrozen(const Connection& replication) {
 
 Result<Lsn> StreamBaseBackup(const std::string& conninfo, const BackupOptions& options,
                              const std::function<Result<>(const BackupStart&)>& on_start,
-                             const std::function<Result<>(ByteView)>& on_data, const std::stop_token& stop) {
+                             const std::function<Result<>(ByteView)>& on_data, const std::stop_token& stop,
+                             uint64_t* peak_buffered_bytes) {
   std::stop_source over;
   const std::stop_callback pass_on_stop(stop, [&] { over.request_stop(); });
   Connection replication = TRY(OpenSource(conninfo, over.get_token()));
@@ -255,6 +256,7 @@ Result<Lsn> StreamBaseBackup(const std::string& conninfo, const BackupOptions& o
   });
   TRY(on_start(start));
   for (Bytes piece; !(piece = TRY(buffer.Take())).empty();) TRY(on_data(piece));
+  if (peak_buffered_bytes) *peak_buffered_bytes = buffer.peak_bytes();
   return end;
 }
 

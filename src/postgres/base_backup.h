@@ -40,6 +40,7 @@ struct BackupStart {
 // memory.
 Result<Lsn> StreamBaseBackup(const std::string& conninfo, const BackupOptions& options,
                              const std::function<Result<>(const BackupStart&)>& on_start,
-                             const std::function<Result<>(ByteView)>& on_data, const std::stop_token& stop);
+                             const std::function<Result<>(ByteView)>& on_data, const std::stop_token& stop,
+                             uint64_t* peak_buffered_bytes = nullptr);
 
 }  // namespace pgdiode

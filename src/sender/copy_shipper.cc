@@ -2,15 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include "postgres/backup_pace.h"
-
 namespace pgdiode {
 namespace {
 
 constexpr uint64_t kMaxQueued = 32 << 20;  // Enough to keep the link busy, so the primary is read no faster.
 constexpr size_t kLeastContent = 512;
-// Of a backup: what its reader buffers, and far more than sockets hold.
-constexpr uint64_t kMaxInTransit = BackupPace::kMaxBufferedBytes + (64 << 20);
+constexpr uint64_t kMaxInTransit = 64 << 20;  // Of a backup: far more than sockets hold.
 
 }  // namespace
 
@@ -126,7 +123,7 @@ Result<> CopyShipper::Ship(FrameKind kind, const FrameBody& body, Instant now) {
   return {};
 }
 
-Result<bool> CopyShipper::Finish(Lsn consistent_at, Instant now) {
+Result<bool> CopyShipper::Finish(Lsn consistent_at, Instant now, uint64_t read_ahead) {
   while (!pending_.empty()) TRY(Cut(now));
   const Board board = yard_.board.Get();
   if (!ended_) {
@@ -135,7 +132,7 @@ Result<bool> CopyShipper::Finish(Lsn consistent_at, Instant now) {
     // A connection that was made while the backup flowed is to the same server. A later one may be to a
     // restored primary, and the log's own check covers only what was shipped.
     for (const auto& [copied, resumed_at] : board.reconnections) {
-      if (resumed_at < consistent_at && header_.end - copied < kMaxInTransit)
+      if (resumed_at < consistent_at && header_.end - copied < kMaxInTransit + read_ahead)
         return Fail("the connection to the primary ended before the base copy's WAL had been read");
     }
     if (board.log_run != before_.log_run || board.log_durable < consistent_at) return false;

@@ -27,8 +27,8 @@ class CopyShipper {
   Result<bool> HasRoom() const;
   Result<> Add(ByteView archive, Instant now);
   // Call after the last Add(), until it returns true: the copy has then been sent in full, and no restart
-  // will send it again.
-  Result<bool> Finish(Lsn consistent_at, Instant now);
+  // will send it again. `read_ahead` is the most that was ever read from the primary and not yet added.
+  Result<bool> Finish(Lsn consistent_at, Instant now, uint64_t read_ahead = 0);
 
  private:
   Result<> CheckRuns() const;

@@ -27,8 +27,9 @@ Result<> ShipCopy(Sender& sender, const std::string& conninfo, const BackupOptio
     attempt.bytes += archive.size();
     return copy.Add(archive, Now());
   };
-  const Lsn end = TRY(StreamBaseBackup(conninfo, options, begin, add, stop));
-  return until([&] { return copy.Finish(end, Now()); });
+  uint64_t read_ahead = 0;
+  const Lsn end = TRY(StreamBaseBackup(conninfo, options, begin, add, stop, &read_ahead));
+  return until([&] { return copy.Finish(end, Now(), read_ahead); });
 }
 
 }  // namespace
