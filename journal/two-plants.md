@@ -28,11 +28,16 @@ It keeps to its run until another has had four beacons to itself, which took the
 beacons, so a run that merely appears in a catalog starts that count again. Once its own run has ended, it compares a frame of
 each rival without taking it, and goes on only if one is left.
 
-Two cases came later than the design:
+These came later than the design, most of them from running the simulator with a clone in every seed that can have one:
 
 - A clone that has stopped leaves a run that is newer than the original's earlier ones, and the newest run wins. So runs that were
   rivals are shunned until the surviving sender's beacons list them in its spool. This came from reading the ranking, not from a failure.
 - In simulator seed 39 the original had a real gap, and only the stopped clone's WAL covered it. The mirror neither took that nor
   halted. Shunned WAL no longer counts as on offer.
+- Remembering rivals is not enough. A clone can stop before it is named, and a receiver's record can rot: six seeds in 5,000 ended on the
+  clone's WAL. So a mirror leaves a run that can go on only for one that the live sender has named, and receivers and mirrors adopt each
+  other's findings. The price is that in silence a mirror that is behind follows its own run past a restore, and later halts on the fork.
+- The last beacon before a silence was as likely the clone's as not, and made its run the live one. It now decides nothing unless that run was alone.
+- Under 50% loss, four beacons of one run in a row are no evidence. They must now have no loss among them, or else span 5 s.
 
 Two senders on one primary are two plants by this rule. The manual never allowed that.

@@ -44,7 +44,9 @@ void Sources::Note(size_t receiver, Catalog catalog, Instant now, WallTime wall)
   live_.describing = live_.plants == Plants::kUnsure;
   const auto& latest = beacons_.latest();
   if (!latest) return;
-  live_.latest = latest->beacon.run;
+  // To have had the last word before a silence makes neither of two runs the plant's.
+  if (latest->Recent(now) || !beacons_.rivalry().Opposed(latest->beacon.run))
+    live_.latest = latest->beacon.run;
   live_.shunned.insert(latest->strays.begin(), latest->strays.end());
   if (live_.plants == Plants::kOne && latest->Recent(now) && latest->beacon.plant)
     NoteVouched(latest->beacon);

@@ -225,6 +225,15 @@ TEST_F(TwoPlantsTest, InSilenceANewerRunIsNoReasonToLeaveItsOwn) {
   EXPECT_EQ(Tip(), At(1, 40'000));
 }
 
+TEST_F(TwoPlantsTest, TheLastWordBeforeASilenceDecidesNothing) {
+  Has(2, 0, kEnd);
+  Pass(600ms, {1, 2});
+  ASSERT_EQ(outlook.heard->beacon.run, 2);
+  Has(1, 0, 40'000);
+  Pass(5s, {});
+  EXPECT_EQ(Tip(), At(1, 40'000));
+}
+
 TEST_F(TwoPlantsTest, UnderHeavyLossARunMustBeAloneForLonger) {
   Has(3, 0, 30'000);
   for (int beacons = 1; beacons <= 15; ++beacons) {

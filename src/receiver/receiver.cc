@@ -302,12 +302,9 @@ Result<std::vector<Frame>> Receiver::Fetch(const FetchRequest& request, Spool::C
 }
 
 std::vector<FetchRequest> Receiver::Wanted(const Catalog& peer, Instant now, WallTime wall) {
-  // A run's frames do not come without what the peer knows against it.
-  std::set<RunId> disowned = peer.disowned;
-  std::erase_if(disowned, [&](RunId run) { return !peer.Find(run) || !spool_->Held(run).empty(); });
   std::unique_lock lock(mutex_);
   peer.OfferBeacons(beacons_, now, wall);
-  beacons_.rivalry().Adopt({}, disowned, now);
+  beacons_.rivalry().Adopt({}, peer.disowned, now);
   const RunId live = beacons_.latest() ? beacons_.latest()->beacon.run : 0;
   const bool silent = !fibre_heard_ || now - *fibre_heard_ > kFibreSilence;
   lock.unlock();

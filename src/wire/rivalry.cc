@@ -30,6 +30,7 @@ void Rivalry::Note(const Beacon& beacon, Instant at, bool timely) {
   voice.first_time = std::min(voice.first_time, beacon.time);
   voice.last_time = beacon.time;
   voice.streams = beacon.plant.has_value();
+  if (voice.streams) voice.streamed_at = voice.arrivals.back();
   voice.timely |= timely;
   voice.stray &= !timely;
 
@@ -60,7 +61,7 @@ void Rivalry::Note(const Beacon& beacon, Instant at, bool timely) {
 
 void Rivalry::Vouch(RunId run) {
   for (std::vector<RunId> next{run}; !next.empty();) {
-    disowned_.erase(next.back());
+    cleared_.insert(disowned_.extract(next.back()));
     const auto named = forebears_.extract(next.back());
     next.pop_back();
     if (named) next.insert(next.end(), named.mapped().begin(), named.mapped().end());
@@ -70,7 +71,10 @@ void Rivalry::Vouch(RunId run) {
 void Rivalry::Adopt(const std::set<RunId>& rivals, const std::set<RunId>& disowned, Instant now) {
   if (!rivals.empty()) adopted_at_ = now;
   rivals_.insert(rivals.begin(), rivals.end());
-  disowned_.insert(disowned.begin(), disowned.end());
+  for (const RunId run : rivals) cleared_.erase(run);
+  std::set_difference(disowned.begin(), disowned.end(), cleared_.begin(), cleared_.end(),
+                      std::inserter(disowned_, disowned_.end()));
+  while (cleared_.size() > kMaxDisowned) cleared_.erase(cleared_.begin());
   while (disowned_.size() > kMaxDisowned) disowned_.erase(disowned_.begin());
   while (forebears_.size() > kMaxDisowned) forebears_.erase(forebears_.begin());
 }
@@ -80,8 +84,8 @@ Instant Rivalry::LastOpposed(RunId run) const {
   const bool timely = voices_.at(run).timely;
   Instant last = Instant::min();
   for (const auto& [other_run, other] : voices_) {
-    if (other_run != run && (other.streams || rivals_.contains(other_run)) && (other.timely || !timely))
-      last = std::max(last, other.arrivals.back());
+    if (other_run != run && (other.timely || !timely))
+      last = std::max(last, rivals_.contains(other_run) ? other.arrivals.back() : other.streamed_at);
   }
   return last;
 }
@@ -94,6 +98,11 @@ bool Rivalry::Alone(RunId run, Instant since) const {
   return voice.unbroken_at > since ||
          (voice.arrivals.size() == kFewBeacons && voice.arrivals.front() > since &&
           voice.arrivals.back() - std::max(since, voice.since) >= kAloneUnderLoss);
+}
+
+bool Rivalry::Opposed(RunId run) const {
+  return disowned_.contains(run) ||
+         (voices_.contains(run) && LastOpposed(run) != Instant::min() && !Alone(run, Instant::min()));
 }
 
 std::set<RunId> Rivalry::strays() const {

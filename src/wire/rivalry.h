@@ -30,6 +30,8 @@ class Rivalry {
   std::set<RunId> strays() const;
   // Whether enough of the run's beacons have come after `since`, and after the last of any possible rival.
   bool Alone(RunId run, Instant since) const;
+  // Whether a possible rival has been heard of late and the run has not been alone since, or it is disowned.
+  bool Opposed(RunId run) const;
 
   void Save(ByteWriter& out) const;
   void Restore(ByteReader& in);
@@ -46,6 +48,7 @@ class Rivalry {
     WallTime first_time;                   // By its own clock.
     WallTime last_time;
     bool streams = false;
+    Instant streamed_at = Instant::min();
     bool timely = false;  // It has been, so a delay or a step does not turn a plant into a recording.
     bool stray = false;
   };
@@ -58,6 +61,7 @@ class Rivalry {
   std::map<RunId, Voice> voices_;  // Heard within kLinger.
   std::set<RunId> rivals_;
   std::set<RunId> disowned_;
+  std::set<RunId> cleared_;  // No longer disowned, whatever other nodes still say.
   // Which disowned runs each run has had in its spool. They may be gone from it by the time that one is left.
   std::map<RunId, std::set<RunId>> forebears_;
   Instant adopted_at_ = Instant::min();
