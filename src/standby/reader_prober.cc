@@ -12,6 +12,7 @@ constexpr Duration kSecondTry = 250ms;
 constexpr Duration kAfterFailure = 2s;  // Each is a line in the log.
 constexpr Duration kAfterSuccess = 20s;
 constexpr Duration kPatience = 5s;
+constexpr const char* kNoVerdict = "no verdict";  // An Error::code.
 // For each kind of check. What is left over waits for the next round.
 constexpr Duration kTimePerRound = 200ms;
 
@@ -93,6 +94,13 @@ Error Explain(const Error& error) {
   return {words, "check what the plant sets for that role and database, and its login triggers"};
 }
 
+// It has a code unless the server itself refused the login.
+Error WhyShutOut(Error error) {
+  if (error.code.empty() && error.message.find("FATAL: ") != std::string::npos) return Explain(error);
+  if (error.code.empty()) error.code = kNoVerdict;
+  return error;
+}
+
 }  // namespace
 
 void ReaderProber::Check::Note(const Result<>& outcome, Duration valid_for) {
@@ -124,13 +132,16 @@ void ReaderProber::Run(const std::stop_token& stop) {
     if (const std::optional<Orders> orders = orders_.Get()) {
       Result<Report> report = Round(*orders, stop);
       if (stop.stop_requested()) return;
-      rounds.Note(report ? Result<>() : Fail(report.error()), kInterval);
+      // The plant may lock a catalog for longer than we wait, and readers do wait.
+      constexpr std::string_view kLockTimeout = "55P03";
+      if (report || report.error().code != kLockTimeout)
+        rounds.Note(report ? Result<>() : Fail(report.error()), kInterval);
       if (!report) session_.reset();
-      if (const auto last = report_.Get(); rounds.failure && last) {
+      if (!report && rounds.failure) {
         const Error cause = Explain(*rounds.failure);
-        report =
-            Report{last->refusals,
-                   Answerability{Error{"the standby does not answer: " + cause.message, cause.hint}, true}};
+        const auto last = report_.Get();
+        report = last ? *last : Report();
+        report->verdict = {Error{"the standby does not answer: " + cause.message, cause.hint}, true};
       }
       if (report) report_.Set(std::make_shared<const Report>(std::move(*report)));
       wake_.Notify();
@@ -159,7 +170,7 @@ Result<ReaderProber::Report> ReaderProber::Round(const Orders& orders, const std
       database.inspection.due = std::min(database.inspection.due, database.inspection.tried + kAfterFailure);
   }
   TRY(Inspect(orders, stop));
-  Report report{TRY(Refuse(orders))};
+  Report report{.inspected = true, .refusals = TRY(Refuse(orders))};
   if (orders.readers.empty()) return report;
   TRY(ListTrials(orders.readers, report.refusals));
   Try(stop);
@@ -192,10 +203,10 @@ Result<> ReaderProber::Inspect(const Orders& orders, const std::stop_token& stop
     const bool is_new = due == Instant();
     if (!is_new && Now() - began > kTimePerRound) break;
     Result<Connection> session = Enter(orders, name, stop);
+    const Result<> outcome = session ? InspectOne(*session, orders) : Fail(WhyShutOut(session.error()));
     // If no database lets us in, it is not this one's fault.
     if (!session) TRY(Enter(orders, orders.home, stop));
-    const Result<> outcome = session ? InspectOne(*session, orders) : Fail(Explain(session.error()));
-    // A catalog may be locked for a while, which says nothing.
+    // A timeout, or a catalog that is locked for a while, says nothing.
     if (!outcome && !outcome.error().code.empty()) {
       if (is_new) return Fail(outcome.error());
       check->due = Now() + kAfterFailure;
@@ -214,7 +225,7 @@ Result<> ReaderProber::Inspect(const Orders& orders, const std::stop_token& stop
 Result<> ReaderProber::InspectOne(Connection& session, const Orders& orders) {
   const auto ask = [&](const char* query, const Row& params = {}) {
     Result<Rows> rows = session.Query(query, params);
-    if (!rows) rows.error().code = "unanswered";
+    if (!rows && rows.error().code.empty()) rows.error().code = kNoVerdict;
     return rows;
   };
   for (const Row& row : TRY(ask("SELECT extname, extversion FROM pg_extension ORDER BY 1"))) {

@@ -24,6 +24,7 @@ class ReaderProber {
     uint64_t changes = 0;            // Differs whenever catalogs or settings may have changed.
   };
   struct Report {
+    bool inspected = false;  // It has looked into every database, so `refusals` is complete.
     Refusals refusals;
     std::optional<Answerability> verdict;  // None while it has no readers to try.
   };
@@ -33,7 +34,7 @@ class ReaderProber {
 
   // It does nothing until the first call.
   void Order(Orders orders);
-  // Null until it has looked into every database.
+  // Null until it has something to say.
   std::shared_ptr<const Report> report() const { return report_.Get(); }
 
  private:

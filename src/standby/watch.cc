@@ -161,8 +161,8 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
                     preloaded_.unloadable, unfit_, gate_.last_change() + inventories_});
   }
   const auto probed = prober_ ? prober_->report() : nullptr;
-  return gate_.Tend(*session_, replayed, fit && probed, probed ? probed->refusals : Refusals(),
-                    lookout_.Tend(replayed));
+  return gate_.Tend(*session_, replayed, fit && probed && probed->inspected,
+                    probed ? probed->refusals : Refusals(), lookout_.Tend(replayed));
 }
 
 void Watch::ReportOnReaders(const Inventory& inventory) {
@@ -180,7 +180,7 @@ void Watch::ReportOnReaders(const Inventory& inventory) {
         Error{"no role may log in", gate_.warnings().empty() ? "on the plant, grant the readers' group to one"
                                                              : gate_.warnings().front()},
         true};
-  } else if (gate_.open() && probed) {
+  } else if (probed && (gate_.open() || !probed->inspected)) {
     verdict = probed->verdict;
   }
   status_.open = verdict && !verdict->nobody;

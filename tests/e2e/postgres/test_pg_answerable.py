@@ -214,3 +214,17 @@ def test_so_does_a_locale_that_the_mirror_lacks(start_lab: StartLab, monkeypatch
     h.primary.sql("CREATE ROLE newcomer LOGIN PASSWORD 'secret' IN ROLE pgdiode_readers")
     wait_for_answer(mirror, "SELECT 1", 1, user="newcomer", password="secret")
     wait_for_health(mirror, "refused in database payroll")
+
+
+def test_a_catalog_that_is_locked_for_a_while_is_no_fault(start_lab: StartLab) -> None:
+    h = start_lab().historian
+    mirror = h.mirrors[0]
+    wait_for_health(mirror)
+    with mirror.connect() as session, h.primary.connect() as plant:
+        plant.execute("CREATE TABLE news ()")  # So that the mirror looks into the database again.
+        with plant.transaction():
+            plant.execute("LOCK pg_shdepend, pg_extension, pg_auth_members NOWAIT")
+            for _ in range(30):
+                session.execute("SELECT pg_sleep(0.1)")
+                assert mirror.status()["cause"] != "unanswerable"
+    wait_for_health(mirror)
