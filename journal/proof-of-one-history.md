@@ -34,6 +34,16 @@ segment has a commit, and notes are added to a packed frame without packing it a
   whenever its spool is half full, and each time it needs the anchor, so letting go early is not free either.
 - Each reconnection inside such a stretch reads it again from the anchor.
 
+## What I got wrong: switchovers
+
+I took a standby with no commit to compare for a rarity, until a failover test halted its mirror once. A primary that archives switches
+segments before its shutdown checkpoint, and the promoted standby's first checkpoint recycles the segment before. So it is a race in every
+such switchover, and `test_a_switchover_that_leaves_no_commit_to_compare` loses it on purpose.
+
+No commit is left then, so nothing meets the rule. The choices were a reseed after an ordinary switchover, slots on every standby
+before it is promoted, or the shutdown checkpoint. I chose the last, for that case alone. Its time is only in seconds, but
+unlike a timed checkpoint's, that second is not set by a timer that a snapshot restores.
+
 ## Fork or gap
 
 A mirror used to say `fork` if the sender had found one later than the mirror's last frame, or if a contradicting run had ended

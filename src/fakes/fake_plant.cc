@@ -6,6 +6,7 @@ namespace pgdiode {
 namespace {
 
 constexpr uint64_t kPagesInMessage = 16;
+constexpr uint8_t kOnlineCheckpoint = 0x10;
 
 tl::unexpected<Error> Removed(Lsn lsn) {
   return Fail(Error{"the WAL at " + FormatLsn(lsn) + " has already been removed", {}, kWalRemoved});
@@ -144,7 +145,7 @@ void FakePlant::SwitchSegment() { Writable().SwitchSegment(); }
 
 void FakePlant::Checkpoint(uint64_t slot_limit) {
   redo_ = wal().RecordEnd();
-  Writable().Append(WalHistory::kXlog, Payload(random_, 88, 0.2));
+  Writable().Append(WalHistory::kXlog, Payload(random_, 88, 0.2), kOnlineCheckpoint);
   if (slot_ && flushed() - std::min(*slot_, flushed()) > slot_limit) DropSlot();
   oldest_ = std::max(oldest_, layout().SegmentStart(std::min(redo_, slot_.value_or(redo_))));
 }

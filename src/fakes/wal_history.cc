@@ -52,7 +52,7 @@ void WalHistory::Append(uint8_t rmid, ByteView payload, uint8_t info) {
   }
   const size_t unit = header.SwitchesSegment() ? layout_.segment_bytes : kRecordAlignment;
   bytes_.resize((bytes_.size() + unit - 1) / unit * unit);
-  records_.push_back({start, end(), header.EndsTransaction()});
+  records_.push_back({start, end(), header.EndsTransaction(), header.ShutsDown()});
 }
 
 void WalHistory::SwitchSegment() { Append(kXlog, {}, RecordHeader::kSwitch); }
@@ -109,7 +109,7 @@ WalHistory WalHistory::Fork(Lsn lsn, Timeline timeline) const {
 
 void WalHistory::Retime(Lsn lsn, uint64_t time) {
   for (const Record& record : std::span(records_).subspan(RecordsUpTo(lsn))) {
-    if (!record.commits) continue;
+    if (!record.commits && !record.shuts_down) continue;
     Lsn at = record.start + kRecordHeaderBytes;
     const Lsn page = at - at % layout_.page_bytes;
     if (page > record.start) at += PageHeaderBytes(layout_, page);

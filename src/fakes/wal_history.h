@@ -26,7 +26,7 @@ class WalHistory {
   // one.
   WalHistory Fork(Lsn lsn, Timeline timeline) const;
 
-  // Gives each commit after `lsn` another time. All else stays as it is, byte for byte.
+  // Gives each commit and shutdown after `lsn` another time. All else stays as it is, byte for byte.
   void Retime(Lsn lsn, uint64_t time);
 
   const WalLayout& layout() const { return layout_; }
@@ -53,6 +53,7 @@ class WalHistory {
     Lsn start;
     Lsn end;
     bool commits;
+    bool shuts_down;
   };
 
   template <typename T>

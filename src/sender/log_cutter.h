@@ -40,6 +40,9 @@ class LogCutter {
 
   Lsn received() const { return scanner_.position(); }
   Lsn record_end() const { return scanner_.record_end(); }
+  // As LogHasher::Learn(), for the first segment.
+  void Learn(const std::optional<LogDigest::Hash>& earlier) { hasher_.Learn(earlier); }
+
   // Up to what has been cut.
   const LogHasher& hasher() const { return hasher_; }
 

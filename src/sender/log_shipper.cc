@@ -129,6 +129,9 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
   }
   cutter_.emplace(layout_, plan.from, plan.previous, plan.ship_from);
   checker_.emplace(layout_, plan.from, plan.previous);
+  const bool on_trust = log && reach_ == Reach::kLastSegment;
+  if (on_trust) cutter_->Learn(log->furthest.anchor.earlier);
+  heir_ = on_trust && SpanHolding(spans, plan.from).timeline < source.timeline();
 
   yard_.board.With([&](Board& b) {
     b.timeline = source.timeline();
@@ -161,7 +164,9 @@ Result<> LogShipper::Check(ByteView wal, WallTime wall) {
                                FormatLsn(check.lsn)),
                    wall, check.lsn);
     }
-    if (kinship == Kinship::kUnproven) {
+    // A primary that archives shuts down in a segment of its own, and that may be all that its heir has kept.
+    // No two histories are shut down at the same position in the same second.
+    if (kinship == Kinship::kUnproven && !(heir_ && checker_->shut_down())) {
       return Break(fmt::format("the log has a gap: no commit is left before {} to prove it the same WAL",
                                FormatLsn(check.lsn)),
                    wall);

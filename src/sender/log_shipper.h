@@ -85,6 +85,7 @@ class LogShipper {
   std::optional<LogCutter> cutter_;
   std::optional<LogHasher> checker_;
   std::deque<LogPoint> checks_;  // Shipped points that the stream has yet to pass.
+  bool heir_ = false;            // Only the segment in which the primary was promoted is left to compare.
 };
 
 }  // namespace pgdiode

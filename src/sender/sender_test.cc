@@ -262,6 +262,20 @@ TEST_F(SenderTest, AStandbyWithOnlyTheLastSegmentIsBelievedOnlyIfThatHoldsACommi
   }
 }
 
+TEST_F(SenderTest, AStandbyWithOnlyTheSegmentOfAShutdownIsBelievedAndItsFramesKeepTheAnchor) {
+  plant.Fill(kWalSegment);
+  plant.SwitchSegment();
+  plant.Start();
+  Run(2s);
+  plant.Failover(plant.flushed(), plant.flushed());
+  Restart();
+  Run(2s);
+  EXPECT_EQ(ledger().last_break, "");
+  Spool::Cursor cursor;
+  const Frame frame = sender->yard().spool.Read(Describe().run, plant.flushed() - 1, cursor)->value();
+  EXPECT_EQ(frame.Notes()->earlier, LogDigest::Hash{});
+}
+
 TEST_F(SenderTest, ALostSlotWithRecycledWalIsAGap) {
   const Lsn shipped = plant.Fill(2000);
   Run(2s);

@@ -32,6 +32,7 @@ struct RecordHeader {
   static constexpr uint8_t kDatabase = 4;
   // In `info`.
   static constexpr uint8_t kKindMask = 0xF0;
+  static constexpr uint8_t kShutdown = 0x00;  // A checkpoint.
   static constexpr uint8_t kSwitch = 0x40;
   // In a transaction record's, from access/xact.h.
   static constexpr uint8_t kOperationMask = 0x70;
@@ -49,6 +50,7 @@ struct RecordHeader {
   uint32_t crc;
 
   bool SwitchesSegment() const { return rmid == kXlog && (info & kKindMask) == kSwitch; }
+  bool ShutsDown() const { return rmid == kXlog && (info & kKindMask) == kShutdown; }
   // Of a prepared transaction or not.
   bool Commits() const { return Does(kCommit) || Does(kCommitPrepared); }
   bool EndsTransaction() const { return Commits() || Does(kAbort) || Does(kAbortPrepared); }

@@ -67,6 +67,7 @@ void LogHasher::Add(ByteView wal) {
   while (!wal.empty()) {
     if (position_ == segment_end_) {
       anchor_ = NextAnchor();
+      shut_down_ = false;
       previous_ = FirstHalf(current_);
       current_ = Sha256();
       scanner_ = RecordScanner(layout_, position_);
@@ -77,7 +78,9 @@ void LogHasher::Add(ByteView wal) {
     if (!anchor_.here) {
       // Bytes that are not WAL hold no commit.
       std::ignore = scanner_.Feed(part, [&](const WalRecord& record) {
-        anchor_.here |= RecordHeader{.info = record.info, .rmid = record.rmid}.EndsTransaction();
+        const RecordHeader header{.info = record.info, .rmid = record.rmid};
+        shut_down_ |= header.ShutsDown() && !anchor_.here;
+        anchor_.here |= header.EndsTransaction();
       });
       if (anchor_.here) anchor_segment_ = layout_.SegmentStart(position_);
     }

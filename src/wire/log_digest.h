@@ -75,6 +75,8 @@ class LogHasher {
   Anchor NextAnchor() const;
   // Where the last segment with a commit begins, if one has gone by.
   std::optional<Lsn> anchor_segment() const { return anchor_segment_; }
+  // Whether this segment holds a shutdown checkpoint before any commit.
+  bool shut_down() const { return shut_down_; }
 
  private:
   WalLayout layout_;
@@ -85,6 +87,7 @@ class LogHasher {
   RecordScanner scanner_;  // Of this segment, up to its first commit.
   Anchor anchor_;
   std::optional<Lsn> anchor_segment_;
+  bool shut_down_ = false;
 };
 
 }  // namespace pgdiode

@@ -62,6 +62,32 @@ def test_a_standby_that_was_made_a_moment_ago_is_promoted(plant):
     assert_crossed(h, 2, first_copy)
 
 
+@pytest.mark.parametrize("away, back", [("pause", "resume"), ("stop", "start")])
+def test_a_switchover_that_leaves_no_commit_to_compare(plant, away, back):
+    """A primary that archives shuts down in a segment of its own, and its heir recycles the one before."""
+    h, spare, _ = plant
+    first_copy = copy_run(h)
+    h.primary.configure({"archive_mode": "on", "archive_command": "true"})
+    h.primary.restart()
+    spare.follow()
+    write_and_sync(h)
+    h.primary.stop()
+    spare.wait_until_ready()
+    h.mirrors[0].wait_for_lsn(spare.value("SELECT pg_last_wal_receive_lsn()::text"))
+    getattr(h.sender, away)()
+    spare.promote()
+
+    def recycled():
+        spare.sql("CHECKPOINT")
+        return spare.value("SELECT min(name) FROM pg_ls_waldir() WHERE length(name) = 24")[8:] == last[8:]
+
+    last = spare.value("SELECT pg_walfile_name(pg_current_wal_lsn())")
+    wait_for(recycled, "the segments with commits to go", PATIENCE)
+    getattr(h.sender, back)()
+    assert h.sender.wait_for_state("live", timeout=PATIENCE).get("last_break") is None
+    assert_crossed(h, 2, first_copy)
+
+
 def test_the_first_copy_of_the_history_is_lost(plant):
     h, spare, _ = plant
     first_copy = copy_run(h)
