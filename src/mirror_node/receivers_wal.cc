@@ -15,14 +15,16 @@ ReceiversWal::ReceiversWal(const MirrorConfig& config, uint64_t system_id, const
 
 std::optional<WalFeed::Chunk> ReceiversWal::ReadFrom(Lsn from) {
   if (!frames_.empty() && frames_.front().header().start != from) frames_.clear();
-  std::optional<Lsn> after_hole;
-  for (size_t tried = 0; frames_.empty() && tried < receivers_.size(); ++tried) {
-    if (!Fetch(from, after_hole) || frames_.empty())
-      std::rotate(receivers_.begin(), receivers_.begin() + 1, receivers_.end());
-  }
-  if (frames_.empty()) {
+  while (frames_.empty()) {
+    std::optional<Lsn> after_hole;
+    for (size_t tried = 0; frames_.empty() && tried < receivers_.size(); ++tried) {
+      if (!Fetch(from, after_hole) || frames_.empty())
+        std::rotate(receivers_.begin(), receivers_.begin() + 1, receivers_.end());
+    }
+    if (!frames_.empty()) break;
     if (!after_hole || hole_.first != from) hole_ = {from, Now()};
-    return Now() - hole_.second > kWaitForRepair ? ReadFrom(*after_hole) : std::nullopt;
+    if (!after_hole || Now() - hole_.second < kWaitForRepair) return std::nullopt;
+    from = *after_hole;
   }
   const Frame frame = std::move(frames_.front());
   frames_.pop_front();

@@ -12,10 +12,9 @@ constexpr Duration kRolesInterval = 1s;
 constexpr Duration kAuditInterval = 2s;  // At the most often, and only while catalogs change.
 constexpr Duration kLoginPatience = 250ms;
 constexpr Duration kTimeout = 2s;
-// In a storm of changes, logins and replay wait for us a tenth of the time at most, after the first half
-// second.
+// In a storm of changes, logins and replay wait for us a tenth of the time at most, after the first 300 ms.
 constexpr int kPauseShare = 10;
-constexpr Duration kPauseCredit = 5s;
+constexpr Duration kPauseCredit = 3s;
 constexpr Duration kTendedWithin = 1s;
 
 template <typename Key>
@@ -137,7 +136,7 @@ Result<> Gate::ChooseAnew(Connection& session, Lsn replayed, const Shared& seen,
   if (!roles_due && !grants_due) return {};
   if (grants_due) {
     const Instant began = Now();
-    const Result<> read = ReadGrants(session, roles_);
+    Result<> read = ReadGrants(session, roles_);
     next_grants_read_ = Now() + kPauseShare * (Now() - began);
     // The plant may have locked the catalog, and its commit may be behind one that we hold.
     if (!read && !grants_read_at_) return read;

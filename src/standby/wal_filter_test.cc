@@ -66,6 +66,17 @@ TEST_F(WalFilterTest, ACommitThatChangesARoleStartsAPiece) {
   EXPECT_EQ(pieces[1].commit->change.roles, std::set{alice});
 }
 
+TEST_F(WalFilterTest, ACommitSharesNoPieceWithLaterLocks) {
+  const Lsn start = config_.layout.SegmentStart(feed_->end().lsn);
+  plant_.Sql("BEGIN; LOCK t; COMMIT; ALTER ROLE alice SUPERUSER; COMMIT; BEGIN; LOCK t; COMMIT");
+  uint32_t locks = 0;
+  for (const WalFilter::Piece& piece : Filter(Wal(start), start, start, 1 << 30)) {
+    EXPECT_FALSE(piece.commit && piece.locks > 0);
+    locks += piece.locks;
+  }
+  EXPECT_GE(locks, 2);
+}
+
 TEST_F(WalFilterTest, RewritesATablespaceRecordAcrossSegmentsTheSameWayEveryTime) {
   ASSERT_TRUE(Opens());
   const Path location = plant_.scratch_directory() / "space";

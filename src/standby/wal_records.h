@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <set>
+#include <tuple>
 #include <vector>
 
 #include "base/bytes.h"
@@ -40,7 +41,9 @@ struct SharedRow {
   uint32_t block = 0;
   uint16_t offset = 0;
 
-  auto operator<=>(const SharedRow&) const = default;
+  bool operator<(const SharedRow& other) const {
+    return std::tie(file, block, offset) < std::tie(other.file, other.block, other.offset);
+  }
 };
 bool DeletesRow(uint8_t rmid, uint8_t info);
 // For such a record. Nothing if the row is of another table.

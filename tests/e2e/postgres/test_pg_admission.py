@@ -4,7 +4,17 @@ import time
 
 import psycopg
 import pytest
-from plant_tools import PATIENCE, Writer, answer, assert_mirrored, wait_for_answer, write_wal
+from plant_tools import (
+    PATIENCE,
+    Writer,
+    answer,
+    assert_mirrored,
+    drop_slot,
+    recycle_wal,
+    wait_for_answer,
+    wait_for_halt,
+    write_wal,
+)
 
 from lab import wait_for
 
@@ -207,3 +217,18 @@ def test_a_revocation_is_found_beyond_all_the_wal_that_the_mirror_holds(start_la
         wait_for(lambda: answer(mirror, "SELECT 1", **login("alice")) is None, "a refusal", PATIENCE)
         assert_refused(mirror, **login("alice"))
         assert audit.execute("SELECT count(*) FROM pg_roles WHERE rolname = 'alice'").fetchone() == (1,)
+
+
+def test_a_mirror_that_has_halted_at_a_gap_still_learns_of_a_revocation(start_lab):
+    h = start_lab(lambda h: add_readers(h, "alice")).historian
+    mirror = h.mirrors[0]
+    h.sender.stop()
+    drop_slot(h.primary)
+    recycle_wal(h.primary)
+    h.sender.start()
+    wait_for_halt(mirror, "gap")
+    session = mirror.connect(**login("alice"))
+    h.primary.sql("DROP ROLE alice")
+    wait_for_end(session)
+    assert_refused(mirror, **login("alice"))
+    assert mirror.value("SHOW pgdiode.state") == "halted"

@@ -13,7 +13,8 @@ ASK_AS_SUPERUSER = """
 CREATE EXTENSION dblink;
 CREATE FUNCTION ask(conninfo text, sql text) RETURNS text SECURITY DEFINER LANGUAGE sql
 AS 'SELECT answer FROM dblink(conninfo, sql) AS t (answer text)';
-CREATE FUNCTION link(conninfo text) RETURNS text SECURITY DEFINER LANGUAGE sql AS 'SELECT dblink_connect(conninfo)'
+CREATE FUNCTION link(conninfo text) RETURNS text SECURITY DEFINER LANGUAGE sql
+AS 'SELECT dblink_connect(conninfo)'
 """
 
 
