@@ -4,7 +4,7 @@
 
 Readers and replay share the standby's table of locks. A reader that finds it full gets an error, but replay dies.
 On 0.1.0, 21 of 64 transactions over 4,000 partitions failed, and one reader's advisory locks killed the standby at the plant's
-next `CREATE TABLE`. So did a plant with over 100 replication origins, at every start.
+next `CREATE TABLE`. A plant with 1,500 replication origins stopped it for good.
 
 ## Sizing is not enough
 
@@ -19,6 +19,9 @@ share stops at 2,048. No size would hold what a reader can ask for.
 | Take as many advisory locks as replay is about to | Chosen. It is exact, and costs in proportion to the need |
 
 A reader can still fill the table in the moment between that and replay. The standby then restarts, and says why.
+
+The test of origins also found that making 3,000 of them ended every session. An origin's number hashes as a function's OID does, so the gate
+took it for a change to a function that it watches. It no longer compares the keys of shared catalogs with those.
 
 ## Waits
 

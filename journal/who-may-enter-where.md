@@ -24,15 +24,16 @@ On 0.1.0 a new database could be entered at once, so that would have been a step
 | Stop the postmaster from just before the commit until the file is written | Chosen. Connections wait in the kernel, and a watchdog ends the pause if we die |
 
 Only commits that touch `pg_shdepend` in a database that some reader cannot enter, or roles or databases, are held. Three sessions
-that made and dropped temporary tables for 12 s, on a lossless link and a busy 32-core virtual machine, one run each:
+that made and dropped temporary tables for 12 s, on a lossless link and a busy 32-core virtual machine, one run each. The machine was
+less busy for the runs of today's build:
 
 | Where | Build | Commits/s | p99 lag | Slowest login |
 |---|---|---|---|---|
 | An open database | 0.1.0 | 885 | 64 ms | 51 ms |
-| An open database | Now | 1,524 | 55 ms | 33 ms |
+| An open database | Now | 3,184 | 33 ms | 19 ms |
 | A closed database | 0.1.0 | 1,313 | 36 ms | 34 ms |
 | A closed database | First version | 1,641 | 252 ms | 255 ms |
-| A closed database | Now | 1,320 | 207 ms | 53 ms |
+| A closed database | Now | 3,431 | 75 ms | 17 ms |
 
 The 255 ms was the pause's own limit. A commit shared its piece of WAL with the next transaction's locks, which waited for the
 thread that was waiting for the commit. Such a piece is now cut in two.

@@ -82,13 +82,18 @@ std::optional<CatalogChange> ParseCommit(ByteView record, int major_version) {
     change.grants |= cache == kUncachedCatalog && key == kSharedDependCatalog;
     change.objects |= cache == kUncachedCatalog && key == kDependCatalog;
     if (cache >= kFirstNonCache) continue;
-    change.databases |= shared && cache > kRoleCache;
+    if (shared && cache > kRoleCache) {
+      change.databases =
+          true;  // Its key, such as the number of a replication origin, could pass for a function's.
+      continue;
+    }
     auto& hashes = cache == kRoleCache         ? change.roles
                    : cache == kMembershipCache ? change.memberships
                                                : change.others;
     hashes.insert(key);
   }
-  if (change.roles.empty() && change.memberships.empty() && change.others.empty() && !change.grants)
+  if (change.roles.empty() && change.memberships.empty() && change.others.empty() && !change.grants &&
+      !change.databases)
     return std::nullopt;
   ByteReader own_xid(record.subspan(offsetof(RecordHeader, xid)));
   change.xids.push_back(Native32(parts & kHasPreparedXid ? reader : own_xid));
