@@ -32,7 +32,8 @@ several costs `live` but not readiness. The strict port is then lost for the sou
 
 PostgreSQL 15, on a shared 32-core machine at a load average of about 40. With 400 readers that each had a setting of their own, 400
 idle sessions, 6 clients reconnecting and 30 reloads of the plant, all 624 samples of the state were `live` and none of 4,526 logins
-failed.
+failed. An idle mirror with its standby used 6.3% of a core over 20 s, against 3.5% for 0.1.0 run beside it. That includes the
+release's other changes.
 
 ## Wrong guesses
 
