@@ -32,6 +32,8 @@ segment has a commit, and notes are added to a packed frame without packing it a
 - The slot keeps the anchor's segment. Held without limit, one large import would lose the slot, which is a certain gap. So it
   lets go at three quarters of `max_slot_wal_keep_size`. I first chose a half. But a sender on a slow link disconnects by design
   whenever its spool is half full, and each time it needs the anchor, so letting go early is not free either.
+- The anchor is kept until the segment after the next commit begins. I first let it go at that commit. In the simulator, a sender with an
+  empty disk then shipped that segment again with no anchor, and a mirror that had stopped short of the commit halted.
 - Each reconnection inside such a stretch reads it again from the anchor.
 
 ## What I got wrong: switchovers

@@ -54,7 +54,7 @@ Bytes EncodeRequest(const Request& request) {
     out.U8(kDescribe);
     out.Text(describe->mirror);
     describe->offset.Write(out);
-    out.U8(describe->empty);
+    out.U8(describe->needs_copy);
   } else if (const auto* fetch = std::get_if<FetchRequest>(&request)) {
     out.U8(kFetch);
     out.U64(fetch->run);

@@ -41,7 +41,8 @@ struct Testimony {
 struct DescribeRequest {
   std::string mirror;  // Empty if no mirror asks.
   ClockOffset offset;  // The receiver keeps it, unless it knows of a later decision.
-  bool empty = false;  // The mirror has no database, so it needs a copy more than the WAL that it last read.
+  // The mirror has no database that can go on, so it needs a copy more than the WAL that it last read.
+  bool needs_copy = false;
 };
 
 // Asks for frames of a run, in order from the one that holds `from`, up to `until`, a hole or a few

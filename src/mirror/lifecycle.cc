@@ -190,6 +190,8 @@ Lifecycle::Report Lifecycle::Tick() {
   const auto staged = tick(staged_);
   if (current && (current->cleared || current->standby.damage))
     notes_.replaceable = current->standby.damage.has_value();
+  given_up_ = current && current_.health.state == State::kHalted && notes_.WantAnother(current_.health);
+  if (current) current_.replica->Rest(given_up_ && current_.health.cause == "fork");
   fit_to_seed_ =
       current && current->standby.open && current->standby.checked && current->health.state != State::kHalted;
 

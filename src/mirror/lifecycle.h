@@ -17,7 +17,7 @@ class Lifecycle {
   static Result<std::unique_ptr<Lifecycle>> Open(const MirrorSettings& settings, Machine& machine,
                                                  std::unique_ptr<BootMemory> memory);
 
-  DescribeRequest Question() const { return {settings_.name, sources_.offset(), empty_}; }
+  DescribeRequest Question() const { return {settings_.name, sources_.offset(), empty_ || given_up_}; }
   // Call for each receiver, every kDescribeInterval, with its answer to a Question() that was put at `asked`.
   void Hear(size_t receiver, Instant asked, Result<Catalog> catalog);
   // These two wait for disks and for PostgreSQL, so that Tick() never does. Step() says how long to pause
@@ -70,10 +70,11 @@ class Lifecycle {
   Troubles troubles_;
   const MirrorContext context_;
   Records records_;
-  Guarded<MirrorNotes> saved_notes_;  // Taken before `mutex_`.
-  Path current_directory_;            // Only for Step().
-  std::string halted_by_;             // Only for Tick(): the cause that the logbook last gave.
-  std::atomic<bool> empty_ = false;   // No database was found on the disk.
+  Guarded<MirrorNotes> saved_notes_;    // Taken before `mutex_`.
+  Path current_directory_;              // Only for Step().
+  std::string halted_by_;               // Only for Tick(): the cause that the logbook last gave.
+  std::atomic<bool> empty_ = false;     // No database was found on the disk.
+  std::atomic<bool> given_up_ = false;  // The one in service has halted, and another is wanted.
 
   mutable std::mutex mutex_;
   MirrorNotes notes_;

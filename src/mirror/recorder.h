@@ -26,6 +26,7 @@ class Recorder final : public FrameSink, public WalFeed {
   // Call once the opening rule is met, and then until it returns true. From then on readers may be let in.
   // It waits for one receiver to have the record, unless `unheard`.
   Result<bool> Begin(bool unheard);
+  void Rest(bool resting) { resting_ = resting; }
 
   std::optional<FetchRequest> Next(const Catalog& catalog, const LiveRuns& runs) override;
   Result<> Offer(const std::vector<Frame>& frames) override { return follower_.Offer(frames); }
@@ -44,6 +45,7 @@ class Recorder final : public FrameSink, public WalFeed {
   Follower& follower_;
   Records& records_;
 
+  std::atomic<bool> resting_ = false;
   std::mutex mutex_;
   bool stating_ = false;
   size_t unstated_offers_ = 0;  // Of frames that no receiver has noted.

@@ -31,6 +31,8 @@ class Replica {
   Report Tick(const Outlook& outlook, Instant now, bool replaceable);
   // An operator's decision.
   void Overrule();
+  // While it rests it asks for no WAL, which receivers would keep for it at the cost of a base copy.
+  void Rest(bool resting) { recorder_.Rest(resting); }
 
   // Call each second. It waits for the disk.
   void Maintain();

@@ -283,7 +283,7 @@ Catalog Receiver::Describe(const DescribeRequest& request, Instant now) {
   const bool decided = beacons_.Learn(request.offset);
   catalog.TakeBeacons(beacons_, now);
   catalog.has_fibre = fibre_heard_.has_value();
-  if (request.empty) testimonies_.NoteEmpty(request.mirror);
+  testimonies_.NoteNeed(request.mirror, request.needs_copy);
   catalog.testimony = testimonies_.About(request.mirror);
   lock.unlock();
   if (decided) SaveFindings();

@@ -11,7 +11,6 @@ bool Testimonies::Note(const Statement& statement, const std::vector<Frame>& fra
     held.first_hand.reset();
     return false;
   }
-  empty_.erase(statement.mirror);
   Shown served = shown;
   if (!frames.empty() && frames.back().header().end > shown.lsn) {
     served.lsn = frames.back().header().end;
@@ -25,15 +24,16 @@ std::optional<Testimony> Testimonies::About(const std::string& mirror) const {
   return found == by_mirror_.end() ? std::nullopt : std::optional(found->second);
 }
 
-void Testimonies::NoteEmpty(const std::string& mirror) {
-  if (by_mirror_.contains(mirror)) empty_.insert(mirror);
+void Testimonies::NoteNeed(const std::string& mirror, bool needs_copy) {
+  needing_copy_.erase(mirror);
+  if (needs_copy && by_mirror_.contains(mirror)) needing_copy_.insert(mirror);
 }
 
 std::vector<Shown> Testimonies::Statements() const {
   std::vector<Shown> statements;
   statements.reserve(by_mirror_.size());
   for (const auto& [mirror, testimony] : by_mirror_) {
-    if (!empty_.contains(mirror)) statements.push_back(testimony.shown);
+    if (!needing_copy_.contains(mirror)) statements.push_back(testimony.shown);
   }
   return statements;
 }

@@ -17,8 +17,8 @@ class Testimonies {
   bool Note(const Statement& statement, const std::vector<Frame>& frames);
   std::optional<Testimony> About(const std::string& mirror) const;
 
-  // Its testimony stands, but until its next statement it reads on from nowhere.
-  void NoteEmpty(const std::string& mirror);
+  // While it needs a copy its testimony stands, but it will not read on from there.
+  void NoteNeed(const std::string& mirror, bool needs_copy);
   // The last statement of each that may read on from there.
   std::vector<Shown> Statements() const;
 
@@ -28,7 +28,7 @@ class Testimonies {
 
  private:
   std::map<std::string, Testimony> by_mirror_;
-  std::set<std::string> empty_;  // Of those.
+  std::set<std::string> needing_copy_;  // Of those.
 };
 
 }  // namespace pgdiode

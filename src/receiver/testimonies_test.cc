@@ -30,10 +30,11 @@ TEST(TestimoniesTest, AStatementOutOfOrderEndsTheReceiversWord) {
 TEST(TestimoniesTest, AMirrorThatHasLostItsDatabaseHoldsNoWalBackButIsStillBoundByWhatItShowed) {
   Testimonies testimonies;
   testimonies.Note({"north-1", {kNoon, kSystem, 200, 1}}, {});
-  testimonies.NoteEmpty("north-1");
+  testimonies.NoteNeed("north-1", true);
   EXPECT_TRUE(testimonies.Statements().empty());
   EXPECT_EQ(testimonies.About("north-1").value().shown.lsn, 200);
   testimonies.Note({"north-1", {kNoon + 1s, kSystem, 300, 1}}, {});
+  testimonies.NoteNeed("north-1", false);
   EXPECT_EQ(testimonies.Statements().at(0).lsn, 300);
 }
 

@@ -229,7 +229,11 @@ TEST_F(SenderTest, TheSlotKeepsTheLastCommitSoThatARestartInAnImportIsNoBreak) {
   Run(1s);
   EXPECT_EQ(ledger().last_break, "");
   EXPECT_EQ(Compare(Describe().plant->cut, plant.wal().PointAt(plant.flushed())), Kinship::kSame);
+  // A sender with an empty disk would ship this segment again, with the WAL before its commit.
   plant.Commit();
+  Run(10s);
+  EXPECT_EQ(plant.slot(), anchor);
+  plant.Fill(kWalSegment);
   Run(10s);
   EXPECT_EQ(plant.slot(), plant.layout().SegmentStart(plant.flushed()) - kWalSegment);
 }

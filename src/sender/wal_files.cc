@@ -40,7 +40,8 @@ struct WalDirectory {
     for (Lsn at = start - layout.segment_bytes;; at -= layout.segment_bytes) {
       LogHasher hasher(layout, at, {});
       hasher.Add(AsBytes(TRY(Read(at))));
-      if (hasher.anchor_segment() || at == 0 || !disk.Exists(PathOf(at - layout.segment_bytes))) return at;
+      if (hasher.point(0).anchor.here || at == 0 || !disk.Exists(PathOf(at - layout.segment_bytes)))
+        return at;
     }
   }
 };

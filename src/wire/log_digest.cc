@@ -66,6 +66,7 @@ LogHasher::LogHasher(const WalLayout& layout, Lsn start, const LogDigest::Hash& 
 void LogHasher::Add(ByteView wal) {
   while (!wal.empty()) {
     if (position_ == segment_end_) {
+      if (anchor_.here) anchor_segment_ = position_ - layout_.segment_bytes;
       anchor_ = NextAnchor();
       shut_down_ = false;
       previous_ = FirstHalf(current_);
@@ -82,7 +83,6 @@ void LogHasher::Add(ByteView wal) {
         shut_down_ |= header.ShutsDown() && !anchor_.here;
         anchor_.here |= header.EndsTransaction();
       });
-      if (anchor_.here) anchor_segment_ = layout_.SegmentStart(position_);
     }
     position_ += part.size();
     wal = wal.subspan(part.size());

@@ -73,7 +73,7 @@ class LogHasher {
   LogPoint point(Timeline timeline) const { return {timeline, position_, digest(), anchor_}; }
   // The anchor as of the next byte, which may begin a segment.
   Anchor NextAnchor() const;
-  // Where the last segment with a commit begins, if one has gone by.
+  // Where to begin reading in order to know `earlier`: the last segment before this one that has a commit.
   std::optional<Lsn> anchor_segment() const { return anchor_segment_; }
   // Whether this segment holds a shutdown checkpoint before any commit.
   bool shut_down() const { return shut_down_; }
