@@ -40,4 +40,6 @@ These came later than the design, most of them from running the simulator with a
 - The last beacon before a silence was as likely the clone's as not, and made its run the live one. It now decides nothing unless that run was alone.
 - Under 50% loss, four beacons of one run in a row are no evidence. They must now have no loss among them, or else span 5 s.
 
+After those, seeds 211001 to 217000 passed with the clone's share in `tests/sim/plan.cc` raised to 100%. Two plants were named in 3,681 of them.
+
 Two senders on one primary are two plants by this rule. The manual never allowed that.
