@@ -80,7 +80,8 @@ Replica::Report Replica::Tick(const Outlook& outlook, Instant now, bool replacea
     report.health = {State::kCatchingUp, "backlog", "it is adopting the plant's settings"};
   live_ = report.health.state == State::kLive;
   if (const auto& damage = report.standby.damage)
-    report.health = {State::kHalted, kDamageCause, damage->Text()};
+    report.health = {State::kHalted, kDamageCause,
+                     fmt::format("halted at {}: {}", FormatLsn(report.log.tip.point.lsn), damage->Text())};
   report.current = judge_.current();
   standby_->Publish(StateName(report.health.state), report.health.reason,
                     judge_.Expiry(report.health.state, now));
