@@ -52,7 +52,7 @@ std::vector<std::string> Refusals::Sentences() const {
 }
 
 Answerability JudgeFindings(const std::vector<DatabaseFindings>& databases) {
-  // Where all is granted to PUBLIC or through pg_read_all_data, there is no telling which matter.
+  // Where readers have only default privileges so far, there is no telling which matter.
   const bool any_used = std::ranges::any_of(databases, &DatabaseFindings::used);
   Answerability verdict{.nobody = true};
   std::optional<Error> lesser;
