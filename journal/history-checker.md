@@ -73,7 +73,7 @@ pool keeps from its busiest moment. Neither was measured. A longer soak that sam
 
 ## What the judge cannot see
 
-- Every storm is survivable, so random faults test only that no mirror halts without cause. A halt for a real gap is judged in one test.
+- Random faults are survivable, so they test only that no mirror halts without cause. Real gaps and forks are [staged](judging-forks-and-silence.md).
 - The chaos link damages, truncates and replays, but does not splice or forge. `test_forgery.py` does.
 - The plant's disk and I/O are not in the record. The tests of the slot and of base copies hold those.
 

@@ -140,6 +140,8 @@ class Chaos:
         """Only faults of the fibre and of the processes that it shares can excuse a neighbour."""
         log = History.load([self._log.path])
         felt = [fault for fault in log.all(Fault) if fault.role in ("sender", "link", "receiver")]
+        # To a neighbour, a clone is only more traffic.
+        felt = [dataclasses.replace(f, kind="flood") if f.kind == "clone" else f for f in felt]
         return History([*History.load([self._record(neighbour)]).events, *log.all(Topology), *felt])
 
     def _record(self, historian: Historian) -> Path:
