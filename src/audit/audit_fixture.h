@@ -12,7 +12,7 @@ constexpr uint32_t kWalSegment = 8192;
 
 // `wal` begins at position 0. Frames hold up to `step` bytes of it.
 inline std::vector<Frame> CutRun(RunId run, ByteView wal, Lsn from, Lsn to, size_t step,
-                                 const Signer& signer = PlantSigner()) {
+                                 const Signer& signer = PlantSigner(), const FrameNotes& notes = {}) {
   LogHasher hasher({.segment_bytes = kWalSegment}, 0, {});
   hasher.Add(wal.first(from));
   TestRun writer{.run = run, .position = from, .signer = signer};
@@ -22,7 +22,7 @@ inline std::vector<Frame> CutRun(RunId run, ByteView wal, Lsn from, Lsn to, size
         wal.subspan(at, std::min<size_t>({step, to - at, kWalSegment - at % kWalSegment}));
     hasher.Add(content);
     if (writer.symbol > 12) std::tie(writer.segment, writer.symbol) = std::pair(writer.segment + 1, 0);
-    frames.push_back(writer.Next(content, {}, {1, hasher.position(), hasher.digest()}));
+    frames.push_back(writer.Next(content, notes, {1, hasher.position(), hasher.digest()}));
   }
   return frames;
 }

@@ -80,6 +80,8 @@ Result<> ReadPassage(Disk& disk, Hashed& passage, SegmentHasher& hasher, const A
                         opened ? "its digest is not that of the WAL up to there" : "cannot be unpacked"));
       }
       at = header.end;
+      if (opened->notes.earlier)
+        std::tie(passage.earlier, passage.earlier_until) = std::pair(opened->notes.earlier, at);
       offset += span.padded ? header.place.bytes() : size;
     }
     advance(bytes.size());
@@ -90,7 +92,7 @@ Result<> ReadPassage(Disk& disk, Hashed& passage, SegmentHasher& hasher, const A
 enum class Meeting { kAgree, kDiffer, kUnknown };
 
 // `later` begins within `earlier`, or at its end.
-Meeting Compare(const Hashed& earlier, const Hashed& later, Lsn at) {
+Meeting CompareDigests(const Hashed& earlier, const Hashed& later, Lsn at) {
   const auto verdict = [](bool same) { return same ? Meeting::kAgree : Meeting::kDiffer; };
   if (earlier.digest.previous != later.digest.previous)
     return verdict(earlier.end == later.start && earlier.digest.current == later.digest.previous);
@@ -99,6 +101,23 @@ Meeting Compare(const Hashed& earlier, const Hashed& later, Lsn at) {
     return verdict(earlier.hashes.at(at) == later.hashes.at(at));
   if (earlier.hashes.contains(later.start) && later.adrift) return Meeting::kDiffer;
   return earlier.run == later.run ? Meeting::kAgree : Meeting::kUnknown;
+}
+
+// Equal digests prove one history only if they reach back to a commit.
+Meeting Compare(const Hashed& first, const Hashed& second, Lsn at) {
+  const Meeting digests = CompareDigests(first, second, at);
+  if (digests != Meeting::kAgree || first.run == second.run) return digests;
+  const auto beyond_digest = [&](const Hashed& passage) {
+    return passage.earlier && *passage.earlier != LogDigest::Hash{} && passage.earlier_until >= at;
+  };
+  const bool same_segment = first.digest.previous == second.digest.previous;
+  if (!first.earlier || !second.earlier)
+    return beyond_digest(second) || (same_segment && beyond_digest(first)) ? Meeting::kUnknown : digests;
+  const bool same = same_segment
+                        ? first.earlier == second.earlier
+                        : !beyond_digest(second) ||
+                              second.earlier == Anchor::Chained(*first.earlier, first.digest.previous);
+  return same ? Meeting::kAgree : Meeting::kDiffer;
 }
 
 }  // namespace

@@ -12,6 +12,9 @@ struct Hashed : Passage {
   // Empty if the WAL from that segment's start is not here.
   std::map<Lsn, LogDigest::Hash> hashes;
   bool adrift = false;  // No WAL that is here leads up to its first frame.
+  // The anchor's, as its frames give it until they pass a commit, and where the last of those ends.
+  std::optional<LogDigest::Hash> earlier;
+  Lsn earlier_until = 0;
 };
 
 // `segment` is all the passages that name one WAL segment, in the order of their starts. Returns the damage.

@@ -34,6 +34,21 @@ struct Evidence {
 
 class VerifyTest : public ::testing::Test, public Evidence {};
 
+TEST(VerifyAnchorsTest, RunsWithEqualDigestsAndNoCommitAreJudgedByWhatCameEarlier) {
+  using Earlier = std::optional<LogDigest::Hash>;
+  const auto check = [](const Earlier& first, const Earlier& second) {
+    Evidence evidence;
+    evidence.Store(CutRun(1, evidence.wal, kWalSegment, 12'000, 1500, PlantSigner(), {.earlier = first}));
+    evidence.Store(CutRun(2, evidence.wal, 11'000, 14'000, 700, PlantSigner(), {.earlier = second}));
+    const Findings findings = evidence.Check();
+    return findings.forks.empty() ? findings.unproven.empty() ? "same" : "unproven" : "fork";
+  };
+  EXPECT_STREQ(check({{1}}, {{1}}), "same");
+  EXPECT_STREQ(check({{1}}, {{2}}), "fork");
+  EXPECT_STREQ(check({}, {{2}}), "unproven");
+  EXPECT_STREQ(check({}, LogDigest::Hash{}), "same");
+}
+
 TEST_F(VerifyTest, RunsThatOverlapOrMeetAreOneLogHoweverTheyAreCut) {
   Store(CutRun(1, wal, 0, 20'000, 1500));
   Store(CutRun(2, wal, 7'001, 30'000, 777));

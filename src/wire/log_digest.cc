@@ -15,6 +15,13 @@ LogDigest::Hash FirstHalf(const Sha256& hash) {
 
 }  // namespace
 
+LogDigest::Hash Anchor::Chained(const LogDigest::Hash& earlier, const LogDigest::Hash& previous) {
+  Sha256 chain;
+  chain.Add(earlier);
+  chain.Add(previous);
+  return FirstHalf(chain);
+}
+
 void Anchor::Write(ByteWriter& out) const {
   out.U8((here ? kHere : 0) | (earlier ? kHasEarlier : 0));
   if (earlier) out.Raw(*earlier);
@@ -99,10 +106,7 @@ Anchor LogHasher::NextAnchor() const {
   if (position_ < segment_end_) return anchor_;
   if (anchor_.here) return {.earlier = LogDigest::Hash{}};
   if (!anchor_.earlier) return {};
-  Sha256 chain;
-  chain.Add(*anchor_.earlier);
-  chain.Add(previous_);
-  return {.earlier = FirstHalf(chain)};
+  return {.earlier = Anchor::Chained(*anchor_.earlier, previous_)};
 }
 
 }  // namespace pgdiode

@@ -28,6 +28,9 @@ struct Anchor {
   // Unknown to whoever began reading after the record.
   std::optional<LogDigest::Hash> earlier;
 
+  // The `earlier` of the next segment, if this one holds no such record.
+  static LogDigest::Hash Chained(const LogDigest::Hash& earlier, const LogDigest::Hash& previous);
+
   bool known() const { return here || earlier; }
 
   void Write(ByteWriter& out) const;
