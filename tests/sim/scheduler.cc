@@ -11,8 +11,12 @@ void Scheduler::Wake(const void* topic, Instant when) {
   }
 }
 
-bool Scheduler::RunOne(Instant limit) {
+void Scheduler::Sweep() {
   if (std::exchange(some_ended_, false)) std::erase_if(tasks_, [](const Task& task) { return !task.owner; });
+}
+
+bool Scheduler::RunOne(Instant limit) {
+  Sweep();
   size_t next = 0;
   Instant due = kNever;
   for (size_t i = 0; i < tasks_.size(); ++i) {

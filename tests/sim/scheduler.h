@@ -32,6 +32,8 @@ class Scheduler {
   void Wake(const void* topic, Instant when = {});
   // Runs the next step, unless it is due after `limit`. Time then stands at `limit`.
   bool RunOne(Instant limit);
+  // Frees the steps of tasks that have ended. Not from within a step.
+  void Sweep();
 
  private:
   friend class Tasks;

@@ -25,6 +25,12 @@ Simulation::Simulation(Plan plan) : world(std::move(plan)) {
   for (const auto& mirror : site.mirrors) checkers_.emplace_back(world, site, *mirror);
 }
 
+// The steps of one host hold files of another's disk, so all go before any disk does.
+Simulation::~Simulation() {
+  Finish();
+  world.scheduler.Sweep();
+}
+
 bool Simulation::RunUntil(const std::function<bool()>& done, Duration limit) {
   const Instant deadline = world.now() + limit;
   while (world.violation.empty() && !done()) {

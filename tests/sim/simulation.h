@@ -9,6 +9,7 @@ namespace pgdiode::sim {
 class Simulation {
  public:
   explicit Simulation(Plan plan);
+  ~Simulation();
 
   // Each stops early at a violation.
   void RunFor(Duration duration);
