@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/algorithm/string.hpp>
+#include <charconv>
 
 #include "postgres/plant_checks.h"
 #include "postgres/plant_session.h"
@@ -23,17 +24,18 @@ constexpr const char* kStamp = R"(
            quote_ident(session_user), quote_ident(current_database()),
            extract(epoch FROM pg_conf_load_time()), extract(epoch FROM pg_postmaster_start_time()))";
 
-// Every name that the files or the command line may set. Each argument is in quotes.
+// All that the files and then the command line may set, as written. Each argument is in quotes.
 constexpr const char* kNamed = R"(
-    SELECT name FROM pg_show_all_file_settings() WHERE name IS NOT NULL
-    UNION SELECT replace(m[1], '-', '_')
-    FROM regexp_matches(pg_read_file('postmaster.opts'), '"(?:--|-c)?([^-"=\s][^"=\s]*)=', 'g') m)";
+    (SELECT name, coalesce(setting, '') FROM pg_show_all_file_settings() WHERE name IS NOT NULL ORDER BY seqno)
+    UNION ALL SELECT replace(m[1], '-', '_'), m[2]
+    FROM regexp_matches(pg_read_file('postmaster.opts'), '"(?:--|-c)?([^-"=\s][^"=\s]*)=([^"]*)', 'g') m)";
 
-// The server's own settings configure no answer, and their text is commands, paths and passwords. Only an
-// extension's switches and numbers are taken from among them.
+// The server's own settings configure no answer, and their text is commands, paths and passwords. Only its
+// name, and an extension's switches and numbers, are taken from among them.
 constexpr const char* kListed = R"(
     SELECT name, source <> 'default', context,
            context IN ('user', 'superuser') OR name ~ '[.]' AND (vartype <> 'string' OR context ~ 'backend')
+           OR name = 'cluster_name', vartype = 'real'
     FROM pg_settings)";
 
 constexpr std::array kPreloadSettings = {"shared_preload_libraries", "session_preload_libraries",
@@ -48,6 +50,14 @@ Result<std::string> Show(Connection& replication, const std::string& name) {
   const std::string quoted =
       boost::replace_all_copy(boost::replace_all_copy(name, "\"", "\"\""), ".", "\".\"");
   return replication.QueryValue("SHOW \"" + quoted + "\"");
+}
+
+// SHOW rounds a real to six digits. It has more if it was written with more, and has not been edited since.
+std::string Unrounded(const std::string& shown, const std::string& written) {
+  double value = 0;
+  const char* end = written.data() + written.size();
+  const bool whole = std::from_chars(written.data(), end, value).ptr == end && !written.empty();
+  return whole && fmt::format("{:g}", value) == shown ? written : shown;
 }
 
 // Drops the extensions' and custom settings, so that the log can go on.
@@ -130,10 +140,11 @@ Result<> PlantSettings::Read(Connection& sql, bool granted) {
   // is another that looks for those in effect.
   ConnectOptions options = PlantSessionBeside(sql);
   options.keywords["client_encoding"] = "SQL_ASCII";
+  SettingValues written;
   if (granted) {
     for (const Row& row :
          TRY(TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_)).Query(kNamed)))
-      named.insert(Folded(row.at(0)));
+      written[*named.insert(Folded(row.at(0))).first] = row.at(1);
   }
   Settings settings =
       TRY(List(TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_)), named, granted));
@@ -144,12 +155,13 @@ Result<> PlantSettings::Read(Connection& sql, bool granted) {
   Connection replication = TRY(OpenReplication(conninfo_, options, stop_));
   SettingValues shown;
   for (const Row& row : TRY(replication.Query("SHOW ALL"))) shown[row.at(0)] = row.at(1);
+  shown["application_name"] = written["application_name"];  // Every connection of ours overrides it.
   for (auto at = settings.begin(); at != settings.end();) {
     const Result<std::string> value =
         shown.contains(at->first) ? Result<std::string>(shown[at->first]) : Show(replication, at->first);
     constexpr std::string_view kUndefined = "42704";  // Only our own role or database has it.
     if (!value && value.error().code != kUndefined) return Fail(value.error());
-    if (value) at->second.value = *value;
+    if (value) at->second.value = at->second.real ? Unrounded(*value, written[Folded(at->first)]) : *value;
     at = value ? std::next(at) : settings.erase(at);
   }
   // Unless it is set, each database has its own.
@@ -180,7 +192,8 @@ Result<PlantSettings::Settings> PlantSettings::List(Connection sql, const std::s
     unlisted.erase(Folded(name));
     const bool wanted = granted ? row.at(3) == "t" || read_by_sql_.contains(name)
                                 : row.at(2) == "user" && !IsCustom(name);  // None of those is restricted.
-    if (wanted) settings[name] = {.restricted = granted, .changed = row.at(1) == "t"};
+    if (wanted)
+      settings[name] = {.restricted = granted, .changed = row.at(1) == "t", .real = row.at(4) == "t"};
   }
   if (!granted) return settings;
 

@@ -35,6 +35,7 @@ class PlantSettings {
     std::string value;
     bool restricted = false;  // An ordinary role may not read it.
     bool changed = false;
+    bool real = false;
   };
   using Settings = std::map<std::string, Setting>;
 

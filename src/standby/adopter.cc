@@ -28,6 +28,10 @@ Result<> Adopter::Adopt(const Inventory& inventory, Connection& session) {
     return {};
   }
 
+  if (TRY(session.QueryValue("SELECT current_setting($1)", {kClusterName})) != ClusterName(inventory)) {
+    leftover_ = kClusterName;
+    return {};
+  }
   for (const std::string& name : custom_) {
     if (!choice.values.contains(name)) leftover_ = name;
   }

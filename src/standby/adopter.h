@@ -17,7 +17,8 @@ class Adopter {
   Result<> Adopt(const Inventory& inventory, Connection& session);
 
   const std::optional<Error>& objection() const { return objection_; }
-  // A custom setting that the plant has no more. To a reload it would stay, as an empty string and not NULL.
+  // A setting that only a restart can bring into line: the cluster name, or a custom one that the plant has
+  // no more. To a reload that would stay, as an empty string and not NULL.
   const std::optional<std::string>& leftover() const { return leftover_; }
 
  private:

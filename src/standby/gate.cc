@@ -253,7 +253,7 @@ Result<> Gate::EndOtherSessions(Connection& session) {
   std::set<pid_t> suspects = ServerProcesses(directory_.path());
   std::erase_if(suspects, [&](pid_t pid) {
     return pid == server_.pid() ||
-           ProcessTitle(pid) == "postgres: stats collector";  // Version 14 lists it nowhere.
+           ProcessTitle(pid).ends_with(": stats collector");  // Version 14 lists it nowhere.
   });
   std::set<pid_t> told;
   for (const Instant began = Now();; Sleep(1ms, {})) {

@@ -22,6 +22,7 @@ constexpr std::array kServerSettings = {
     "transaction_deferrable",      "transaction_isolation", "transaction_read_only"};
 
 bool IsServers(const std::string& name, const SettingKind& kind) {
+  if (name == "application_name" || name == kClusterName) return false;  // Labels, which a policy may read.
   if (name.find('.') != std::string::npos) return kind.context == "postmaster" || kind.context == "internal";
   // A time limit changes no answer, and the plant's would cut audits short.
   return (kind.context != "user" && kind.context != "superuser") || name.ends_with("_timeout") ||
@@ -48,6 +49,11 @@ bool IsOurs(std::string_view name) {
 }
 
 }  // namespace
+
+std::string ClusterName(const Inventory& inventory) {
+  const auto found = inventory.settings.find(kClusterName);
+  return found == inventory.settings.end() ? "" : found->second;
+}
 
 SettingsChoice ChooseSettings(const Inventory& inventory, const std::map<std::string, SettingKind>& known) {
   SettingsChoice choice{.objection = SettingsTrouble(inventory)};

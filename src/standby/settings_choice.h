@@ -16,6 +16,10 @@ struct SettingsChoice {
   std::optional<Error> objection;  // Some setting that could change an answer is not among them.
 };
 
+// The one setting of the plant's that a standby must start with.
+inline constexpr const char* kClusterName = "cluster_name";
+std::string ClusterName(const Inventory& inventory);
+
 // Takes every setting, known to us or not, but those that are about running a server.
 SettingsChoice ChooseSettings(const Inventory& inventory, const std::map<std::string, SettingKind>& known);
 

@@ -13,6 +13,7 @@
 #include "standby/fitness.h"
 #include "standby/programs.h"
 #include "standby/sandbox.h"
+#include "standby/settings_choice.h"
 #include "standby/watch.h"
 
 namespace pgdiode {
@@ -181,6 +182,7 @@ class Supervisor final : public Standby {
     Watch::Libraries preload{inventory.LibrariesToPreload(), unloadable_};
     std::erase_if(preload.loaded, [&](const std::string& name) { return unloadable_.contains(name); });
     limits_ = TRY(directory_.Prepare(limits_, preload.loaded, feed_));
+    TRY(directory_.WritePlantSettings({{kClusterName, ClusterName(inventory)}}));
     TRY(file_copies_.Survey(stop));
     TRY(WriteState(shared_.Get()));
 

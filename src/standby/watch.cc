@@ -208,7 +208,7 @@ Result<> Watch::CheckInventory(const std::shared_ptr<const Inventory>& inventory
     TRY(CheckLibraries(*inventory));
     TRY(adopter_.Adopt(*inventory, *session_));
     if (adopter_.leftover())
-      restart_ = {.reason = "the plant no longer has the setting " + *adopter_.leftover()};
+      restart_ = {.reason = "the plant has removed or changed the setting " + *adopter_.leftover()};
   }
   objection_ = objection;
   inventories_ += std::exchange(checked_, inventory) != inventory;

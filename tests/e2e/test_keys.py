@@ -76,7 +76,8 @@ class Keeper:
 
     def _note_secrets(self):
         for file in self.directory.glob("*.key"):
-            self.secrets |= set(re.findall(r'(?:signing|link|channel|export)_key = "(\w+)"', file.read_text()))
+            text = file.read_text()
+            self.secrets |= set(re.findall(r'(?:signing|link|channel|export)_key = "(\w+)"', text))
 
 
 def start_thief(keeper, keys):

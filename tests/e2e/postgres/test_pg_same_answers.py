@@ -88,6 +88,25 @@ def test_every_source_of_a_setting_counts_and_the_senders_own_do_not(
     assert {query: answer(h.mirrors[0], query) for query in expected} == expected
 
 
+def test_the_servers_labels_and_every_digit_of_a_real_cross(start_lab: StartLab) -> None:
+    def prepare(h: Historian) -> None:
+        h.primary.sql("CREATE EXTENSION pg_trgm")
+        labels = {"application_name": "hmi", "cluster_name": "north"}
+        trigrams = {"shared_preload_libraries": "pg_trgm", "pg_trgm.similarity_threshold": "0.3333334"}
+        h.primary.configure(labels | trigrams)
+        h.primary.restart()
+
+    h = start_lab(prepare).historian
+    query = (
+        "SELECT concat_ws(' ', current_setting('application_name'), current_setting('cluster_name'), "
+        "similarity_op('abc', 'abd'))"
+    )
+    assert first_answer(h.mirrors[0], query) == on_plant(h, query) == "hmi north f"
+    h.primary.configure({"cluster_name": "south"})
+    h.primary.restart()
+    wait_for_answer(h.mirrors[0], query, "hmi south f")
+
+
 def test_a_mirror_follows_what_is_in_effect_and_never_opens_on_less(start_lab: StartLab) -> None:
     h = start_lab(lambda h: h.primary.sql(TABLES)).historian
     mirror, primary = h.mirrors[0], h.primary
