@@ -43,7 +43,7 @@ Receiver::Receiver(Disk& disk, ReceiverSettings settings, std::unique_ptr<Spool>
       settings_(std::move(settings)),
       verifier_(verifier),
       spool_(std::move(spool)),
-      retention_(*spool_),
+      retention_(*spool_, SpaceLimit(settings_.quota).target()),
       opener_(link_key),
       reassembler_(std::move(reassembler)),
       unblender_(std::move(unblender)),

@@ -20,6 +20,9 @@ enum class Worth {
   kProtected,
 };
 
+// How much WAL is worth collecting again under a limit. Any more would soon go again.
+uint64_t Collectable(uint64_t limit) { return limit / 8 * 7; }
+
 bool Precedes(const RunSummary& log, uint64_t stop, const RunSummary& copy) {
   return log.facts.system_id != copy.facts.system_id || stop <= copy.facts.log_start;
 }
@@ -117,7 +120,7 @@ bool Retention::MakeCollectable(Lsn from, uint64_t room, const Beacon& beacon) {
 Lsn Retention::NeededFrom(uint64_t limit, const Beacon& beacon, Instant now) {
   std::map<RunId, WallTime> log_times;
   Intervals held;
-  uint64_t room = limit / 8 * 7;  // Or what comes back would soon go again.
+  uint64_t room = Collectable(limit);
   for (const RunSummary& run : spool_.Runs()) {
     if (run.facts.is_copy || run.held.empty()) continue;
     log_times[run.run] = run.facts.time;
@@ -248,7 +251,10 @@ Result<> Retention::Trim(uint64_t limit, const std::optional<Beacon>& beacon, In
     const auto run = NextToEvict(limit, beacon, needed_from, now);
     const auto victim = run ? spool_.Oldest(run->run) : std::nullopt;
     if (!victim) break;
-    TRY(reason == Reason::kQuota ? Evict(*run, *victim, limit, now) : spool_.Drop(*victim));
+    // A mirror halts below a floor, so needed WAL gets none that a later pass would take back.
+    const bool comes_back = !run->facts.is_copy && spool_.Index(*victim).stop() > needed_from &&
+                            !IsAbandoned(*run, *beacon) && spool_.bytes() <= Collectable(capacity_);
+    TRY(reason == Reason::kQuota && !comes_back ? Evict(*run, *victim, limit, now) : spool_.Drop(*victim));
   }
   return {};
 }

@@ -14,7 +14,8 @@ namespace pgdiode {
 // and after that the newest WAL. No copy displaces WAL that is still to be read. Thread-safe.
 class Retention {
  public:
-  explicit Retention(Spool& spool) : spool_(spool) {}
+  // `capacity` is what the spool may hold when nothing else takes room. A lower limit is taken to pass.
+  Retention(Spool& spool, uint64_t capacity) : spool_(spool), capacity_(capacity) {}
 
   // Never evicts the segment that the plant is writing. What goes for the quota's sake is not collected
   // again, unless no beacon had named its run yet, or it is WAL that turns out to be needed and to fit.
@@ -70,6 +71,7 @@ class Retention {
                                         Instant now) const;
 
   Spool& spool_;
+  const uint64_t capacity_;
   std::mutex trim_mutex_;
   mutable std::mutex mutex_;
   std::map<RunId, Floor> floors_;

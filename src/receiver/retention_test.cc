@@ -47,7 +47,7 @@ class RetentionTest : public ::testing::Test {
 
   MemoryDisk disk;
   const std::unique_ptr<Spool> spool = Spool::Open(disk, "/spool", PlantVerifier()).value();
-  Retention retention{*spool};
+  Retention retention{*spool, 0};
   Beacon beacon = TestBeacon(kLog, 1);
   std::vector<Lsn> starts;
 };
@@ -132,6 +132,16 @@ TEST_F(RetentionTest, EvictedWalIsCollectedAgainIfItIsAskedForAndCanBeHadAndFits
   EXPECT_FALSE(retention.Refuses({{kLog, 1}, 0, 1}));
   EXPECT_TRUE(retention.Refuses({{kLog, 0}, 0, 1}));
   EXPECT_THAT(Evict(1), ElementsAre(kNewCopy));
+}
+
+TEST_F(RetentionTest, NeededWalThatGivesWayToAPassingShortageIsNeverSaidToBeEvicted) {
+  Retention roomy(*spool, 2 * spool->bytes());
+  beacon.plant->held = Intervals(Interval(0, UINT64_MAX));
+  roomy.NoteFetch(kLog, starts[1], kStart);
+  ASSERT_TRUE(roomy.Trim(spool->bytes() / 2, beacon, kStart));
+  ASSERT_FALSE(Holds(spool->Held(kLog), starts[1]));
+  EXPECT_EQ(roomy.FloorOf(kLog).position, starts[1]);
+  EXPECT_FALSE(roomy.Refuses({{kLog, 1}, 0, 1}));
 }
 
 TEST_F(RetentionTest, ImportedWalGoesLastForAWhile) {
