@@ -67,6 +67,8 @@ struct Shipyard {
   uint64_t quota;
   std::function<RunId()> new_run;
   std::function<void(size_t bytes)> make_room = [](size_t) {};
+  // Whether the quota leaves room for the largest frame, once all that may be evicted has been.
+  std::function<bool()> frame_fits = [] { return true; };
 
   // The log's shipper calls this for every record that it reads.
   void NoteRecord(const WalRecord& record) const {

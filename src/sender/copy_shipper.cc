@@ -89,7 +89,8 @@ Result<bool> CopyShipper::HasRoom() const {
               !yard_.transmitter.Evictable(Lane::kCopy, last_beyond);
   }
   yard_.transmitter.SetCopyWaitsForRepair(crowded);
-  return !crowded && yard_.transmitter.progress(Lane::kCopy).queued < std::min(kMaxQueued, yard_.quota / 8);
+  return !crowded && yard_.transmitter.progress(Lane::kCopy).queued < std::min(kMaxQueued, yard_.quota / 8) &&
+         yard_.frame_fits();
 }
 
 size_t CopyShipper::TargetContent() const {
@@ -124,7 +125,10 @@ Result<> CopyShipper::Ship(FrameKind kind, const FrameBody& body, Instant now) {
 }
 
 Result<bool> CopyShipper::Finish(Lsn consistent_at, Instant now, uint64_t read_ahead) {
-  while (!pending_.empty()) TRY(Cut(now));
+  while (!pending_.empty()) {
+    if (!yard_.frame_fits()) return false;
+    TRY(Cut(now));
+  }
   const Board board = yard_.board.Get();
   if (!ended_) {
     TRY(CheckRuns());

@@ -62,7 +62,9 @@ tl::unexpected<Error> LogShipper::Break(const std::string& reason, WallTime wall
                     kRetry});
 }
 
-bool LogShipper::HasRoom() const { return yard_.transmitter.progress(Lane::kLog).queued < yard_.quota / 4; }
+bool LogShipper::HasRoom() const {
+  return yard_.transmitter.progress(Lane::kLog).queued < yard_.quota / 4 && yard_.frame_fits();
+}
 
 LogShipper::Plan LogShipper::MakePlan(const std::optional<Ledger::Log>& log, const Slot& slot) {
   checks_.clear();
@@ -210,7 +212,7 @@ Result<> LogShipper::CutFrames(bool everything, size_t waits, Instant now, WallT
   while (cutter_->Full(*writer_) || (everything && cutter_->Ready())) {
     if (packers_) cutter_->PackAhead(*writer_, *packers_);
     if (cutter_->Packing() && waits-- == 0) break;
-    if (yard_.transmitter.progress(Lane::kLog).queued > yard_.quota / 2) {
+    if (yard_.transmitter.progress(Lane::kLog).queued > yard_.quota / 2 || !yard_.frame_fits()) {
       return Fail(
           "the log outruns the link, and half the spool is waiting: the rest waits in the primary's slot",
           "raise link.rate_mbit or spool.quota_mb");

@@ -66,7 +66,8 @@ Sender::Sender(Disk& disk, SenderSettings settings, std::unique_ptr<Spool> spool
             [random] { return std::max<RunId>(random(), 1); },
             [this](size_t bytes) {
               if (spool_->bytes() + bytes > space_.ceiling()) Trim(space_.target() - bytes);
-            }},
+            },
+            [this] { return FrameFits(); }},
       log_(yard_),
       space_(settings_.quota),
       scrub_at_(now + Spool::kScrubInterval) {}
@@ -222,6 +223,14 @@ Result<> Sender::DropOldCopies() {
     for (const SegmentId& id : spool_->Segments(run.run)) TRY(transmitter_.Evict(id));
   }
   return {};
+}
+
+bool Sender::FrameFits() {
+  const FrameLimits& limits = transmitter_.limits();
+  const uint64_t largest = uint64_t{limits.segment_symbols} * limits.symbol_size;
+  const uint64_t limit = space_.ceiling() - std::min(largest, space_.ceiling() / 2);
+  if (spool_->bytes() > limit) Trim(limit);
+  return spool_->bytes() <= limit;
 }
 
 void Sender::Trim(uint64_t limit) {

@@ -57,6 +57,7 @@ class Sender {
   Result<> Save();
   void SaveOrReport();
   Result<> DropOldCopies();
+  bool FrameFits();
   void Trim(uint64_t limit);
   std::optional<SegmentId> NextToEvict() const;
 

@@ -304,6 +304,23 @@ TEST_F(SenderTest, TheQuotaCostsTheOldestWalAndTheBeaconSaysSo) {
   EXPECT_EQ(Describe().plant->held, Intervals(Interval(oldest, UINT64_MAX)));
 }
 
+TEST_F(SenderTest, ACopyAndABacklogThatCannotBeEvictedStayWithinTheQuotaTogether) {
+  settings.quota = 4 << 20;
+  Restart();
+  sender->NotePlant("{}", 0, 0);
+  Run(1s);
+  // The copy may be given a piece of any size, and none of it has been repaired.
+  CopyShipper copy(sender->yard(), kNoon);
+  ASSERT_TRUE(copy.Begin({.layout = plant.layout(), .timeline = 1, .start = plant.flushed()}));
+  ASSERT_TRUE(copy.Add(Noise(settings.quota / 2, 1), now));
+  const Lsn end = plant.Fill(settings.quota, 2000, 1);
+  while (Stream()) ASSERT_LE(disk.used(), settings.quota);
+  EXPECT_FALSE(sender->log().HasRoom());
+  EXPECT_FALSE(copy.HasRoom().value());
+  Run(30s);
+  EXPECT_TRUE(Holds(Spooled(), end - 1));
+}
+
 TEST_F(SenderTest, ACopyStaysOwedUntilItAndItsWalAreSentInFull) {
   sender->NotePlant("{}", 0, 0);
   Run(1s);
