@@ -109,6 +109,16 @@ bool MirrorChecker::CanGet(const MirrorHost::Serving& replica) const {
   return false;
 }
 
+// Whether the run is in truth of a history that lacks `tip`. The mirror may not have seen it yet.
+bool MirrorChecker::Contradicts(Spool& spool, RunId run, const LogPoint& tip) const {
+  if (tip.timeline == 0 || world_.plant.histories().size() == 1) return false;
+  Spool::Cursor cursor;
+  const auto frame = spool.Read(run, tip.lsn, cursor).value_or(std::nullopt);
+  const auto theirs = frame ? world_.truth.Locate(frame->header().point()) : std::nullopt;
+  return theirs &&
+         Compare(world_.plant.histories()[theirs->history].PointAt(tip.lsn), tip) == Kinship::kDiffers;
+}
+
 // Whether the sender has always had the WAL at the mirror's tip to repair, and receivers would still take it.
 bool MirrorChecker::Repairable(const MirrorHost::Serving& replica) const {
   const Lsn tip = replica.log.tip.point.lsn;
@@ -117,9 +127,11 @@ bool MirrorChecker::Repairable(const MirrorHost::Serving& replica) const {
   if (replica.log.pinned || world_.truth.log_may_break) {
     const Sender* sender = site_.sender.sender();
     if (!sender) return false;
-    const std::vector<RunSummary> runs = sender->yard().spool.Runs();
-    if (std::none_of(runs.begin(), runs.end(),
-                     [&](const RunSummary& run) { return replica.CanUse(run, tip); }))
+    Spool& spool = sender->yard().spool;
+    const std::vector<RunSummary> runs = spool.Runs();
+    if (std::none_of(runs.begin(), runs.end(), [&](const RunSummary& run) {
+          return replica.CanUse(run, tip) && !Contradicts(spool, run.run, replica.log.tip.point);
+        }))
       return false;
   }
   return !Holds(site_.sender.ever_missing(), tip);

@@ -31,6 +31,7 @@ class MirrorChecker {
   void WatchReceivers(bool woke);
   bool Reachable(const ReceiverHost& host) const;
   bool Evicted(Lsn lsn) const;
+  bool Contradicts(Spool& spool, RunId run, const LogPoint& tip) const;
   bool Repairable(const MirrorHost::Serving& replica) const;
   bool CanGet(const MirrorHost::Serving& replica) const;
   std::optional<Moment> Held(const MirrorHost::Serving& replica) const;
