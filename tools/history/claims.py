@@ -4,7 +4,7 @@ import bisect
 from collections.abc import Iterator
 
 from history.events import Claim, History, Read
-from history.excuses import LOST_DISK, RECOVERY_SECONDS, Excuses
+from history.excuses import DAMAGED, RECOVERY_SECONDS, Excuses
 from history.truth import CLOCK_LIMIT, Truth
 from history.verdict import Verdict, Violation
 
@@ -76,14 +76,16 @@ class Claims:
                 yield Violation("unnamed clone", claim.node, claim.sent, f"{claim.state} {claim.cause}")
 
     def _false_alarms(self) -> Iterator[Violation]:
-        for claim in (claim for claim in self._claims if claim.cause in ("two_plants", "damage")):
+        for claim in (claim for claim in self._claims if claim.cause in ("two_plants", "fork", "damage")):
             felt = self._excuses.felt(claim.sent, claim.returned)
             if claim.cause == "two_plants":
                 true = any(fault.kind == "clone" for fault in felt)
+            elif claim.cause == "fork":
+                true = any((fault.kind, fault.detail) == ("stranded", "fork") for fault in felt)
             else:  # A flipped bit can lie unread for any time.
                 latent = [
                     f for f in self._excuses.faults if f.kind == "flipped_bits" and f.start < claim.sent
                 ]
-                true = any(f.node == claim.node and f.kind in LOST_DISK for f in (*felt, *latent))
+                true = any(f.node == claim.node and f.kind in DAMAGED for f in (*felt, *latent))
             if not true:
                 yield Violation("false alarm", claim.node, claim.sent, f"{claim.state} {claim.cause}")

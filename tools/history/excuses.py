@@ -6,8 +6,9 @@ import math
 from history.events import Fault, History, Topology
 
 _DAMAGE = {"pgdata_bits", "pgdata_zeroed", "pgdata_truncated", "pgdata_xact", "pgdata_backup"}
-LOST_DISK = {"empty_disk", "old_disk", "flipped_bits", "replaced", *_DAMAGE}
-# From a fork or a gap until its operator is done, a mirror is late but open.
+DAMAGED = {"flipped_bits", *_DAMAGE}
+LOST_DISK = {"empty_disk", "old_disk", "replaced", *DAMAGED}
+# From a fork or a gap until its operator is done, a mirror is late but open. The detail says which it was.
 KEEPS_ANSWERING = {"stranded", "reseed"}
 # After these, a mirror's machine still remembers what it has shown.
 _SPARE_THE_MACHINE = {

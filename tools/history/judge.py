@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from history import drift
 from history.claims import Claims
 from history.events import Audit, FailedRead, History, Mishap, Read, Start, Tally, Usage, Write, WriteAttempt
-from history.excuses import LOST_DISK, Excuses
+from history.excuses import DAMAGED, LOST_DISK, Excuses
 from history.service import Service
 from history.spread import percentile
 from history.truth import CLOCK_LIMIT, Commits, Truth, covers
@@ -34,8 +34,12 @@ _STOPS_REPLAY = {
     "kill_postgres": "standby",
     "freeze": "stopped by a signal",
     "snapshot": "stopped by a signal",
-    "freeze_postmaster": "halted",
+    "freeze_postmaster": "stopped by a signal",
+    **dict.fromkeys(DAMAGED, "its database cannot be trusted"),
 }
+# What a stranded mirror may say. A fork that it cannot prove is a gap, but a gap is never a fork.
+_GAP = ("is missing", "cannot be proven to continue")
+_STRANDED_BY = {"gap": _GAP, "fork": (*_GAP, "the log has forked")}
 
 
 _Shown = tuple[int, list[int]]  # A history, and a position in it.
@@ -276,10 +280,9 @@ class Judge:
                 words and words in read.reason and read.sent < fault.end + STALE_LIMIT
             ):
                 return True
-            if fault.node == read.mirror and fault.kind in LOST_DISK and "damage" in read.reason:
-                return True
             if fault.node == read.mirror and fault.kind == "stranded" and read.sent < fault.end:
-                return True
+                if any(words in read.reason for words in _STRANDED_BY[fault.detail]):
+                    return True
         return False
 
     def _halts(self) -> Iterator[Violation]:

@@ -37,19 +37,19 @@ class Record:
             for at in (tick / 2 + 0.25 for tick in range(2, 2 * SECONDS + 1)):
                 self.reads[name, at] = self.read(name, at, int(at), int(bool(fork) and at > fork + 1))
 
-    def read(self, name, at, number, branch=0, state="live"):
+    def read(self, name, at, number, branch=0, state="live", reason=""):
         count = sum(n <= number for n in self.histories.get(branch, self.histories[0]))
         shown = ([0], [[number, 2 * count]], [[[count, count, number, count]] * 2])
-        return Read(name, at, at + 0.01, state, "at 0/1A", *shown, branch=branch, connected=at)
+        return Read(name, at, at + 0.01, state, reason, *shown, branch=branch, connected=at)
 
     def silence(self, name, since, until):
         self.reads = {(n, at): r for (n, at), r in self.reads.items() if n != name or not since < at < until}
         return self
 
-    def hold(self, name, since, until, number, branch=0, state="stale"):
+    def hold(self, name, since, until, number, branch=0, state="stale", reason="at 0/1A: the log has forked"):
         for n, at in self.reads:
             if n == name and since < at < until:
-                self.reads[n, at] = self.read(name, at, number, branch, state)
+                self.reads[n, at] = self.read(name, at, number, branch, state, reason)
         return self
 
     def broken(self, *extra, promises=None):
@@ -179,8 +179,11 @@ def test_two_plants_are_named_when_there_are_two_and_only_then():
     assert Record().broken(named) == {"false alarm"}
 
 
-@pytest.mark.parametrize("kind, found", [("pgdata_xact", set()), ("kill", {"false alarm"})])
-def test_a_crash_is_no_damage(kind, found):
+@pytest.mark.parametrize(
+    "kind, found",
+    [("pgdata_xact", set()), *((kind, {"false alarm"}) for kind in ("kill", "old_disk", "empty_disk"))],
+)
+def test_a_crash_or_an_old_disk_is_no_damage(kind, found):
     assert Record().broken(fault(kind), Claim("m", 22, 22.01, "halted", "damage", None)) == found
 
 
@@ -189,13 +192,13 @@ def test_a_clones_rows_are_never_shown():
     assert Record().hold("m", 30, 31, 20, branch=1).broken(clone, promises=["prefix"]) == {"another plant"}
 
 
-def forked():
+def forked(cause="fork"):
     """Both mirrors halt on the old history at 50, and are reseeded by 70."""
     record = Record(fork=50).silence("strict", 50, 70)
     for name in ("m", "sibling", "ordinary"):
         record.hold(name, 50, 70, 50, state="halted")
     for mirror in ("m", "sibling"):
-        record.events += [fault("stranded", mirror, 50, 70)]
+        record.events += [dataclasses.replace(fault("stranded", mirror, 50, 70), detail=cause)]
     record.events += [fault("reseed", "sibling", 60, 70)]
     return record
 
@@ -226,6 +229,31 @@ def test_the_old_history_is_neither_live_nor_ever_shown_again():
 def test_the_new_history_on_top_of_the_old_is_no_prefix():
     assert "phantom" in forked().hold("m", 55, 56, 55, branch=0).broken(RESEED)
     assert "phantom" in forked().hold("m", 69, 70, 45, branch=1).broken(RESEED)
+
+
+def test_a_stranded_mirror_names_no_more_than_is_so():
+    def saying(reason):
+        return forked().hold("m", 55, 56, 50, state="halted", reason=f"at 0/1A: {reason}").broken(RESEED)
+
+    assert saying("WAL is missing") == set()
+    assert saying("replay is paused") == {"needless halt"}
+    claim = Claim("m", 55, 55.01, "halted", "fork", None)
+    assert forked().broken(RESEED, claim) == set()
+    assert forked("gap").broken(RESEED, claim) == {"needless halt", "false alarm"}
+
+
+@pytest.mark.parametrize(
+    "kind, reason, found",
+    [
+        ("pgdata_bits", "its database cannot be trusted", set()),
+        ("old_disk", "its database cannot be trusted", {"needless halt"}),
+        ("freeze_postmaster", "stopped by a signal", set()),
+        ("freeze_postmaster", "WAL is missing", {"needless halt"}),
+    ],
+)
+def test_a_halt_names_the_mirrors_own_fault(kind, reason, found):
+    record = Record().hold("m", 21, 22, 21, state="halted", reason=f"halted at 0/1A: {reason}")
+    assert record.broken(fault(kind)) == found
 
 
 def test_a_halt_on_the_new_history_is_needless():

@@ -75,7 +75,8 @@ def _fork(scene: Scene, with_sender: bool, imports: bool) -> None:
         time.sleep(scene.draw.uniform(1, 8))
         h.sync(PATIENCE)
 
-    with scene.fault("stranded", *h.mirrors):
+    with scene.fault("stranded", *h.mirrors) as cause:
+        cause.append("fork")
         with scene.fault("fork", *stopped) as details:
             if imports:
                 h.primary.stop()
@@ -102,7 +103,8 @@ def _fork(scene: Scene, with_sender: bool, imports: bool) -> None:
 def _lost_wal(scene: Scene) -> None:
     """The primary recycles WAL that the sender never read."""
     h = scene.historian
-    with scene.fault("stranded", *h.mirrors):
+    with scene.fault("stranded", *h.mirrors) as cause:
+        cause.append("gap")
         with scene.fault("lost_slot", h.sender):
             h.sender.stop(PATIENCE)
             plant.drop_slot(h.primary)
