@@ -200,6 +200,23 @@ TEST_F(SenderTest, AForkIsToldByTheFirstWalThatIsKnownToBeAbandoned) {
   EXPECT_EQ(Describe().left, (Departure{run, plant.flushed() + 1}));
 }
 
+// Receivers take a run whose frames are older than `forked_at` to be abandoned.
+TEST_F(SenderTest, AForkIsDatedAfterTheAbandonedLogAndNoLaterThanTheNewOne) {
+  const FakePlant::Image image = plant.Snapshot();
+  plant.Fill(2000);
+  Run(2s);
+  EXPECT_EQ(Describe().forked_at, WallTime());
+  wall += 1h;
+  plant.Restore(image);
+  Run(2s);
+  EXPECT_EQ(Describe().forked_at, kNoon + 1h);
+  wall -= 10min;
+  plant.Fill(2 * kWalSegment);
+  Run(2s);
+  Restart();
+  EXPECT_EQ(Describe().forked_at, kNoon + 50min);
+}
+
 TEST_F(SenderTest, AForkIsFoundBehindAnIdenticalImport) {
   const FakePlant::Image image = plant.Snapshot();
   const auto live = [&] {

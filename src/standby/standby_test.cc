@@ -506,6 +506,19 @@ TEST_F(StandbyTest, RefusesAnInventoryThatWouldGiveWrongAnswers) {
   }
 }
 
+TEST_F(StandbyTest, ATimeZoneThatThisMachineLacksClosesItUntilThePlantDropsIt) {
+  ASSERT_TRUE(Opens());
+  Inventory martian = inventory_;
+  martian.settings["TimeZone"] = "Mars/Olympus";
+  standby_->SetInventory(martian);
+  ASSERT_TRUE(Eventually([&] { return standby_->Status().unanswerable.has_value(); }));
+  EXPECT_THAT(standby_->Status().unanswerable->message, HasSubstr("TimeZone to \"Mars/Olympus\""));
+  EXPECT_FALSE(standby_->Status().open);
+  EXPECT_FALSE(Login("alice"));
+  standby_->SetInventory(inventory_);
+  EXPECT_TRUE(Eventually([&] { return Ask("SELECT 1") == "1"; }));
+}
+
 TEST_F(StandbyTest, AQueryMeansWhatItDoesOnThePlant) {
   inventory_.settings = {{"TimeZone", "Asia/Tokyo"},
                          {"DateStyle", "ISO, DMY"},
