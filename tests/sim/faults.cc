@@ -177,9 +177,7 @@ void Storm::OnHost(Fault fault, size_t index) {
       ail({.capacity = host.disk().used() + dice_.Below(50'000)});
       return say("full disk");
     case Fault::kRot:
-      for (uint64_t left = 1 + dice_.Below(8); left > 0; --left) host.disk().FlipRandomBit();
-      host.disk_misreads = true;
-
+      host.Rot(1 + dice_.Below(8));
       if (dice_.Percent(50)) host.Kill(20ms);
       return say("flipped bits");
     case Fault::kDiskErrors: {

@@ -53,6 +53,11 @@ std::function<void()> Host::SnapshotDisk() {
   };
 }
 
+void Host::Rot(uint64_t bits) {
+  for (; bits > 0; --bits) disk_.FlipRandomBit();
+  disk_misreads = true;
+}
+
 void Host::Mend() {
   disk_.SetFaults({});
   clock_error = {};

@@ -24,6 +24,7 @@ class Host {
   void Pause(Duration duration) { process_.paused_until = world_.now() + duration; }
   // Returns what puts the disk back as it is now. Call that while the host is down.
   virtual std::function<void()> SnapshotDisk();
+  virtual void Rot(uint64_t bits);
   // Starts or wakes it at once, and mends its disk, clock and network.
   void Mend();
 

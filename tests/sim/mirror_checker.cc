@@ -67,6 +67,11 @@ std::optional<Moment> MirrorChecker::Held(const MirrorHost::Serving& replica) co
   return replica.log.tip.point.lsn <= copy_end.lsn ? copy_end : world_.truth.Locate(replica.log.tip.point);
 }
 
+bool MirrorChecker::AnchorBeforeSlot(const MirrorHost::Serving& replica) const {
+  const auto held = Held(replica);
+  return held && world_.truth.AnchorBeforeSlot(*held);
+}
+
 bool MirrorChecker::Reachable(const ReceiverHost& host) const {
   return host.up() && !host.paused() && world_.now() >= std::max(host.isolated_until, mirror_.isolated_until);
 }
@@ -124,7 +129,7 @@ bool MirrorChecker::Repairable(const MirrorHost::Serving& replica) const {
   const Lsn tip = replica.log.tip.point.lsn;
   if (Evicted(tip)) return false;
   // Where not every run will do, one that will must be in the sender's spool.
-  if (replica.log.pinned || world_.truth.log_may_break) {
+  if (replica.log.pinned || world_.truth.log_may_break || AnchorBeforeSlot(replica)) {
     const Sender* sender = site_.sender.sender();
     if (!sender) return false;
     Spool& spool = sender->yard().spool;
@@ -146,16 +151,16 @@ void MirrorChecker::CheckHalt(const MirrorHost::Serving& replica, bool began) {
     justified = replica.standby.stuck.has_value();
   } else if (cause == kDamageCause) {
     // With its origin, the database is lost as surely as with its disk.
-    const bool origin_rotten = mirror_.disk_misreads && !replica.model.database().damaged;
+    const bool origin_rotten = !replica.model.database().damaged && mirror_.OriginRotten();
     mirror_.disk_losses += began && origin_rotten;
     justified = replica.model.database().damaged || origin_rotten;
   } else {
     if (began) {
       const auto held = Held(replica);
       const bool unproven = replica.health.reason.find("cannot be proven") != std::string::npos;
-      proven_ = held &&
-                (cause == "fork" ? world_.truth.Abandoned(*held)
-                                 : unproven && world_.truth.log_may_break && world_.truth.Anchorless(*held));
+      proven_ = held && (cause == "fork" ? world_.truth.Abandoned(*held)
+                                         : unproven && world_.truth.Anchorless(*held) &&
+                                               (world_.truth.log_may_break || AnchorBeforeSlot(replica)));
     }
     if (!CanGet(replica)) halt_justified_at_ = now;
     justified = proven_ || (cause == "gap" && now - halt_justified_at_ <= kHaltGrace &&

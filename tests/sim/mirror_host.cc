@@ -25,7 +25,7 @@ class MirrorHost::Model final : public Machine {
   Disk& disk() override { return host_.disk(); }
 
   void Log(const std::string& event, const std::string& text, bool /*lasting*/) override {
-    if (event == "discard" && !host_.disk_misreads)
+    if (event == "discard" && !host_.Rotten(text.substr(0, text.find(' ')) + "/"))
       world_.Violation("a sound database was given up: {}", text);
     host_.disk_losses += event == "discard";
     world_.rare[Rare::kReseeded] += event == "reseed" && host_.reseeding();
@@ -161,6 +161,32 @@ std::function<void()> MirrorHost::SnapshotDisk() {
     restore();
     databases_ = databases;
   };
+}
+
+// The files that say which history a database is of, as they are on the disk, whatever ails it.
+std::set<MirrorHost::FileContent> MirrorHost::Identities() {
+  MemoryDisk sound;
+  sound.Restore(disk().Snapshot());
+  std::set<FileContent> files;
+  for (const auto& [pgdata, database] : databases_) {
+    for (const Path& path :
+         {pgdata / "pgdiode.origin", pgdata / "pgdiode.history", pgdata.parent_path() / "branch"}) {
+      if (const auto content = sound.ReadFile(path)) files.emplace(path, *content);
+    }
+  }
+  return files;
+}
+
+void MirrorHost::Rot(uint64_t bits) {
+  const std::set<FileContent> before = Identities();
+  Host::Rot(bits);
+  std::ranges::set_difference(Identities(), before, std::inserter(rotten_, rotten_.end()));
+}
+
+bool MirrorHost::Rotten(const std::string& part) {
+  return std::ranges::any_of(Identities(), [&](const FileContent& file) {
+    return file.first.find(part) != std::string::npos && rotten_.contains(file);
+  });
 }
 
 std::optional<Moment> MirrorHost::Visible() const {

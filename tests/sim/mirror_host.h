@@ -34,6 +34,9 @@ class MirrorHost final : public Host {
   Lifecycle* lifecycle() const { return lifecycle_.get(); }
 
   std::function<void()> SnapshotDisk() override;
+  void Rot(uint64_t bits) override;
+  // Whether a file that names a pgdata's history holds a flipped bit now.
+  bool OriginRotten() { return Rotten("/pgdiode."); }
 
   // Called after each step, and after each time that it has judged its state.
   std::function<void()> on_step;
@@ -41,6 +44,7 @@ class MirrorHost final : public Host {
 
  private:
   class Model;
+  using FileContent = std::pair<std::string, std::string>;
 
   Result<> Boot() override;
   void Halt() override;
@@ -48,12 +52,15 @@ class MirrorHost final : public Host {
   void LoseUnsynced() override;
 
   void Tick();
+  std::set<FileContent> Identities();
+  bool Rotten(const std::string& part);
 
   const Receivers& receivers_;
   const Mirrors& all_;
   std::vector<MirrorHost*> siblings_;
   MemoryDisk memory_;
   std::map<Path, Database> databases_;  // By their pgdata.
+  std::set<FileContent> rotten_;
   Replica* for_readers_ = nullptr;
   std::optional<Serving> serving_;
   std::string logged_;

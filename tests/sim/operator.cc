@@ -16,21 +16,40 @@ Operator::Operator(World& world, Site& site, std::list<MirrorChecker>& checkers)
   tasks_.Every(1s, [this] { Visit(); });
 }
 
-// Whether a receiver holds the WAL that the mirror needs next, or the sender does and a receiver that hears
-// it has not evicted it.
-bool Operator::Obtainable(const MirrorHost::Serving& replica) const {
-  const Lsn lsn = replica.log.lost.value_or(replica.log.tip.point.lsn);
-  const auto holds = [&](const RunSummary& run) { return replica.CanUse(run, lsn); };
-  for (const auto& host : site_.receivers) {
-    for (const RunSummary& run : host->receiver()->spool().Runs()) {
-      if (holds(run)) return true;
-    }
-    if (!host->has_fibre()) continue;
-    for (const RunSummary& run : site_.sender.sender()->yard().spool.Runs()) {
-      if (holds(run) && lsn >= host->receiver()->retention().FloorOf(run.run).position) return true;
+// What the receiver holds, and what can still come to it from the sender. That includes evicted WAL from
+// `from` on, if it fits beside the WAL that is held.
+std::vector<RunSummary> Operator::Reaches(const ReceiverHost& host, Lsn from) const {
+  Receiver& receiver = *host.receiver();
+  std::vector<RunSummary> runs = receiver.spool().Runs();
+  if (!host.has_fibre()) return runs;
+  const Spool& sent = site_.sender.sender()->yard().spool;
+  const auto floor = [&](const RunSummary& run) { return receiver.retention().FloorOf(run.run).position; };
+  uint64_t bytes = 0;
+  for (const RunSummary& run : runs) bytes += run.facts.is_copy ? 0 : receiver.spool().RunBytes(run.run);
+  const uint64_t symbol_size = site_.sender.sender()->transmitter().limits().symbol_size;
+  for (const RunSummary& run : sent.Runs()) {
+    if (run.facts.is_copy) continue;
+    for (const SegmentId& id : sent.Segments(run.run)) {
+      const SegmentIndex index = sent.Index(id);
+      if (index.stop() > from && index.stretches.front().start < floor(run))
+        bytes += index.stretches.back().end * symbol_size + 2 * MemoryDisk::kBlockBytes;
     }
   }
-  return false;
+  const bool fits = bytes <= world_.plan.receiver_quota / 4 * 3;
+  for (RunSummary run : sent.Runs()) {
+    if (run.facts.is_copy || !fits) run.held -= Interval(0, floor(run));
+    runs.push_back(std::move(run));
+  }
+  return runs;
+}
+
+// Whether the WAL that the mirror needs next is at a receiver, or should come to one.
+bool Operator::Obtainable(const MirrorHost::Serving& replica) const {
+  const Lsn lsn = replica.log.lost.value_or(replica.log.tip.point.lsn);
+  return std::ranges::any_of(site_.receivers, [&](const auto& host) {
+    return std::ranges::any_of(Reaches(*host, lsn),
+                               [&](const RunSummary& run) { return replica.CanUse(run, lsn); });
+  });
 }
 
 // Whether the plant's last base copy, or one that is owed, should give a live mirror with no help.
@@ -39,14 +58,12 @@ bool Operator::CopyComing() const {
   const Ledger ledger = yard.board.Get().ledger;
   if (ledger.copy_owed) return true;
   RunSummary copy{ledger.last_copy};
+  for (const RunSummary& run : yard.spool.Runs()) {
+    if (run.run == copy.run) copy.facts = run.facts;
+  }
   std::vector<RunSummary> runs;
   for (const auto& host : site_.receivers) {
-    // What a receiver has evicted does not come to it again.
-    for (RunSummary run : host->has_fibre() ? yard.spool.Runs() : std::vector<RunSummary>()) {
-      run.held -= Interval(0, host->receiver()->retention().FloorOf(run.run).position);
-      runs.push_back(std::move(run));
-    }
-    for (const RunSummary& run : host->receiver()->spool().Runs()) runs.push_back(run);
+    std::ranges::move(Reaches(*host, copy.facts.log_start), std::back_inserter(runs));
     if (host->receiver()->retention().LostLastCopy()) return false;
   }
   std::erase_if(runs, [&](const RunSummary& run) { return world_.truth.disowned.contains(run.run); });

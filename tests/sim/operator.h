@@ -16,6 +16,7 @@ class Operator {
   enum class Need { kNothing, kCopy, kReseed, kOverrule };
 
   Need NeedOf(const MirrorHost& mirror, const MirrorChecker& checker) const;
+  std::vector<RunSummary> Reaches(const ReceiverHost& host, Lsn from) const;
   bool Obtainable(const MirrorHost::Serving& replica) const;
   bool CopyComing() const;
   void Visit();

@@ -52,10 +52,11 @@ Plan Plan::FromSeed(uint64_t seed) {
     if (dice.Percent(share)) plan.faults.push_back(static_cast<Fault>(fault));
   }
   plan.long_outage = plan.sender_quota == least_quota && dice.Percent(15);
-  plan.calm = plan.long_outage || dice.Percent(70) ? 6s : 0s;
+  // In all, half of the seeds have faults from the start.
+  plan.calm = plan.long_outage || dice.Percent(46) ? 6s : 0s;
   plan.imports = dice.Percent(30);
   if (plan.imports && dice.Percent(50)) plan.faults.push_back(Fault::kPlantRestored);
-  plan.clone = plan.calm > 0s && !plan.long_outage && dice.Percent(10);
+  plan.clone = plan.calm > 0s && !plan.long_outage && dice.Percent(15);
   // With a wrong clock or another history, the original could not be told from the clone.
   if (plan.clone) {
     std::erase_if(plan.faults, [](Fault fault) {

@@ -84,6 +84,7 @@ Instant SenderHost::ShipLog() {
     ++world().rare[Rare::kLogWaitsInSlot];
     return running_->connect_at = now() + kRetry;
   }
+  const auto shipped = sender()->ledger().log;
   const auto next = Stream();
   if (next) return *next;
 
@@ -93,7 +94,10 @@ Instant SenderHost::ShipLog() {
   const std::string reason = sender()->yard().board.Get().ledger.last_break;
   if (reason == error.message) {
     ++world().rare[Rare::kSenderBreak];
-    if (!world().truth.log_may_break) world().Violation("needless break in the log: {}", reason);
+    const Truth& truth = world().truth;
+    const bool unprovable = shipped && reason.find("no commit is left") != std::string::npos &&
+                            plant_.wal().AnchorSegment(shipped->furthest.lsn) < truth.slot_made_in;
+    if (!truth.log_may_break && !unprovable) world().Violation("needless break in the log: {}", reason);
   }
   return running_->connect_at = now() + (error.code == LogShipper::kRetry ? 10ms : kRetry);
 }
@@ -106,9 +110,8 @@ Result<Instant> SenderHost::Stream() {
     static WorkPool busy("none", 0);  // Frames are marked out ahead, but threads would spoil determinism.
     const bool had_slot = plant_.slot().has_value();
     TRY(log.Attach(*source, wall(), &busy));
-    // A slot that is made in an import comes too late to keep its anchor.
-    const Lsn kept = world().plan.layout.SegmentStart(plant_.slot().value_or(0));
-    world().truth.log_may_break |= !had_slot && plant_.wal().AnchorSegment(source->flushed()) < kept;
+    if (!had_slot && &plant_ == &world().plant)
+      world().truth.slot_made_in = world().plan.layout.SegmentStart(plant_.slot().value_or(0));
   }
   const Lsn slot = plant_.slot().value_or(0);
   const StreamEvent event = TRY(source->Read(now()));

@@ -35,6 +35,10 @@ bool Truth::Anchorless(const Moment& moment) const {
   return wal.AnchorSegment(moment.lsn) < wal.layout().SegmentStart(moment.lsn - 1);
 }
 
+bool Truth::AnchorBeforeSlot(const Moment& moment) const {
+  return plant_.histories()[moment.history].AnchorSegment(moment.lsn) < slot_made_in;
+}
+
 std::optional<Moment> Truth::Locate(const LogPoint& point) const {
   std::optional<Moment> alike;
   for (size_t history = plant_.histories().size(); history-- > 0;) {

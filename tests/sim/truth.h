@@ -32,6 +32,8 @@ class Truth {
   bool Abandoned(const Moment& moment) const;
   // Whether it takes WAL from before the moment's own segment to prove which history it is on.
   bool Anchorless(const Moment& moment) const;
+  // Whether that WAL is older than the slot, as when the slot was made in an import.
+  bool AnchorBeforeSlot(const Moment& moment) const;
   // The newest history that is proven to have this point, or else the newest that may.
   std::optional<Moment> Locate(const LogPoint& point) const;
 
@@ -47,6 +49,7 @@ class Truth {
 
   // The plant, or the sender's disk, has done something after which the log need not continue.
   bool log_may_break = false;
+  Lsn slot_made_in = 0;  // The first segment that the slot kept.
 
  private:
   const FakePlant& plant_;

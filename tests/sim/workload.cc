@@ -6,7 +6,7 @@ Workload::Workload(World& world)
     : bytes_per_second(world.plan.wal_bytes_per_second),
       world_(world),
       dice_(world.plan.seed, 14),
-      storm_ends_(world.now() + world.plan.storm),
+      storm_ends_(world.now() + world.plan.calm + world.plan.storm),
       tasks_(world.scheduler, world.outside) {
   tasks_.Start([this] { return Write(); });
 }
@@ -15,7 +15,7 @@ Workload::Workload(World& world)
 bool Workload::Import() {
   const uint64_t segment = world_.plan.layout.segment_bytes;
   if (world_.now() >= import_until_) {
-    // In the calm they would only slow the run down.
+    // After the faults they would only slow the run down.
     if (world_.now() > storm_ends_ || !dice_.Percent(100 * Seconds(world_.plan.write_gap) / 3)) return false;
     import_until_ = world_.now() + UpTo(dice_, 12s);
     import_left_ = 2 * segment + dice_.Below(3 * segment);
