@@ -114,6 +114,15 @@ Seeds 230,001 to 280,000 ran after all these cures, and two failed.
   After a restart it trusted that record, and opened at a hole. We had let a first start open in silence, as there is nothing to go back from.
   But a site that has lost every disk looks the same, so now that waits for the plant too.
 
+Two more faults of the product showed in later runs, as of 5224602.
+
+- In 517015, 80% loss and forged packets left so many segments half rebuilt that their scratch space took three quarters of each receiver's quota.
+  Making room evicted the WAL that the mirrors needed, and the next pass, 28 ms later on one receiver, made it collectable again. A mirror asked in
+  between and halted. Lowering the floor at the end of the same pass would leave a shorter window, since another thread answers mirrors. So needed WAL
+  now gets no floor at all while the spool is small enough for a later pass to take that floor back.
+- In 530052 the sender's log held half of the quota and two segments more, and a copy its share and one segment more. A segment may be a sixteenth
+  of the quota, so the sum passed it and nothing could be evicted. Smaller shares would rest on the same kind of sum, so both shippers now ask whether a frame fits.
+
 ## Where the simulator was wrong
 
 - It let a standby's restart point equal its replay position at a segment's first byte. A sibling copied from there had no
@@ -127,3 +136,5 @@ Seeds 230,001 to 280,000 ran after all these cures, and two failed.
 - Its operator waited for repair to reach a receiver that has no fibre, after all the others had evicted the WAL (14131, 27111, 28689, 31476).
 - It took the rotten tail of the sender's live run for WAL that was yet to be cut, and called the halt needless (68052, 74775).
 - Its operator would not open a mirror that had told its receivers of a history, but had never got to show it, before the plant left that history (120763).
+- It called a gap halt needless because the sender held a run that the mirror had not refused (537500). That run was 124 ms old, had not crossed the link, and
+  was of another history. A run now counts as a repair unless the plant's true WAL shows that it contradicts the mirror's.
