@@ -107,6 +107,52 @@ TEST_F(AgeTest, AClockThatIsSetForwardDuringADelayDoesNotHideIt) {
   EXPECT_NEAR(Age(), 4, 0.01);
 }
 
+TEST_F(AgeTest, AClockThatIsSetWhileTheSenderIsDownHidesNoDelay) {
+  Hear(2s);
+  link = 4s;
+  Hear(2s);
+  plant_error = 4s;
+  ++run;
+  Hear(3s);
+  EXPECT_NEAR(Age(), 4, 0.01);
+}
+
+TEST_F(AgeTest, ASmallStepBackOfOurClockHidesNoDelay) {
+  Hear(2s);
+  link = 2400ms;
+  Hear(2s);
+  our_error = -1s;
+  Hear(2s);
+  EXPECT_NEAR(Age(), 2.4, 0.01);
+}
+
+TEST_F(AgeTest, AStepThatIsUndoneDuringARestartLeavesNoDelayBehind) {
+  Hear(2s);
+  link = 1400ms;
+  our_error = -2s;
+  Hear(2s);
+  Restart();
+  link = our_error = {};
+  Hear(2s);
+  EXPECT_NEAR(Age(), 0, 0.01);
+}
+
+TEST_F(AgeTest, NoDecisionForgetsADelayUnlessItSaysThatThereIsNone) {
+  plant_error = 4s;
+  Hear(2s);
+  link = 4s;
+  Hear(2s);
+  tracker.Learn(tracker.offset().Withdrawing(wall()));
+  Hear(1s);
+  EXPECT_NEAR(Age(), 4, 0.01);
+  for (int times = 0; times < 2; ++times) {
+    Accept(tracker.latest()->skew + tracker.latest()->held_up);
+    EXPECT_NEAR(Age(), 4, 0.01);
+  }
+  Accept(0s);
+  EXPECT_NEAR(Age(), 0, 0.01);
+}
+
 TEST_F(AgeTest, AStepCountsUntilItIsUndone) {
   for (Duration* error : {&plant_error, &our_error}) {
     for (const Duration step : std::initializer_list<Duration>{-3s, 3s, 5h, -5h}) {

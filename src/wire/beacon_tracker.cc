@@ -84,8 +84,9 @@ std::vector<HeardBeacon> BeaconTracker::Others(Instant now) const {
 
 bool BeaconTracker::Learn(const ClockOffset& offset) {
   if (!offset_.Merge(offset)) return false;
-  restored_gauge_ = {};
-  for (auto& [id, run] : runs_) run.gauge = {};
+  if (!offset_.accepted) return true;
+  restored_gauge_.Accept(offset_.value);
+  for (auto& [id, run] : runs_) run.gauge.Accept(offset_.value);
   return true;
 }
 

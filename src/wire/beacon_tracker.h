@@ -50,7 +50,7 @@ class BeaconTracker {
   Rivalry& rivalry() { return rivalry_; }
 
   const ClockOffset& offset() const { return offset_; }
-  // Returns whether that is a new decision. Delays are then measured afresh.
+  // Returns whether that is a new decision.
   bool Learn(const ClockOffset& offset);
 
   // The sequence numbers seen so far, so that a restart does not make old beacons new.

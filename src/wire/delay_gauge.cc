@@ -6,27 +6,37 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kTheirJitter = 50ms;  // Between the sender's readings of its two clocks.
-constexpr Duration kOurJitter = 1100ms;  // A beacon that is passed on is dated to within a second.
+// A beacon that is passed on is dated to within a second. That only ever makes our clock's origin look later.
+constexpr Duration kOurJitter = 1100ms;
 constexpr Duration kLeastLead = 100ms;
+// A reboot moves the origin of a clock forward by all the time that the machine had been up.
+constexpr Duration kLeastUptime = 1min;
 
 }  // namespace
+
+bool SameClock(WallTime origin, WallTime other) {
+  return origin != WallTime() && abs(origin - other) <= kTheirJitter;
+}
 
 Duration DelayGauge::Measure(const Beacon& beacon, Instant at, WallTime wall) {
   const Duration skew = beacon.time - wall;
   const WallTime our_origin = wall - at.time_since_epoch();
-  const bool ours_moved = abs(our_origin - our_origin_) > kOurJitter;
-  // A reboot moves the origin as well as setting the clock does. So what was restored then holds only if
-  // beacons come as they last did.
-  if (!highest_ || (!last_ && ours_moved && abs(skew + delay_ - *highest_) > kOurJitter)) {
+  // Across a restart, a large move of the origin may be a reboot as well as a setting of the clock. So what
+  // was restored then holds only if beacons come as they last did.
+  const bool maybe_rebooted = !last_ && abs(our_origin - our_origin_) >= kLeastUptime;
+  if (!highest_ || (maybe_rebooted && abs(skew + delay_ - *highest_) > kOurJitter)) {
     highest_ = skew;
     their_origin_ = beacon.clock_origin;
+    our_origin_ = our_origin;
   }
-  if (!last_) std::tie(last_, our_origin_) = std::pair(at, our_origin);
+  if (maybe_rebooted) our_origin_ = our_origin;
+  if (!last_) last_ = at;
 
   Duration step{};
   if (abs(beacon.clock_origin - their_origin_) > kTheirJitter)
     step += beacon.clock_origin - std::exchange(their_origin_, beacon.clock_origin);
-  if (abs(our_origin - our_origin_) > kOurJitter) step -= our_origin - std::exchange(our_origin_, our_origin);
+  if (our_origin - our_origin_ > kOurJitter || our_origin_ - our_origin > kTheirJitter)
+    step -= our_origin - std::exchange(our_origin_, our_origin);
   AllowFor(step, skew);
 
   highest_ = std::max(*highest_ - ClockOffset::Drift(at - *last_), skew);
@@ -41,9 +51,15 @@ void DelayGauge::AllowFor(Duration step, Duration skew) {
 }
 
 DelayGauge DelayGauge::HandOver(const Beacon& beacon) const {
-  const bool same_clock =
-      their_origin_ != WallTime() && abs(beacon.clock_origin - their_origin_) <= kTheirJitter;
-  return same_clock ? *this : DelayGauge();
+  const bool same_boot =
+      their_origin_ != WallTime() && abs(beacon.clock_origin - their_origin_) < kLeastUptime;
+  return same_boot ? *this : DelayGauge();
+}
+
+void DelayGauge::Accept(Duration offset) {
+  if (!highest_ || *highest_ <= offset) return;
+  delay_ -= std::min(delay_, *highest_ - offset);
+  highest_ = offset;
 }
 
 void DelayGauge::Save(ByteWriter& out, Duration offset) const {

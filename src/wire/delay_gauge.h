@@ -4,6 +4,9 @@
 
 namespace pgdiode {
 
+// Whether beacons with these origins read one clock, which has not been set between them.
+bool SameClock(WallTime origin, WallTime other);
+
 // Measures how much longer a run's beacons are on their way than its quickest was. The difference between the
 // clocks cannot show that alone, because a plant's clock that is ahead makes up for a delay.
 class DelayGauge {
@@ -11,7 +14,10 @@ class DelayGauge {
   // `at` and `wall` are our two clocks when the beacon came.
   Duration Measure(const Beacon& beacon, Instant at, WallTime wall);
 
-  // What this run showed holds for another only if that reads the same clock, which has not been set since.
+  // An operator says how far the plant's clock is ahead. Only what fell short of that was a delay.
+  void Accept(Duration offset);
+
+  // What this run showed holds for another only if that reads the same clock, with no reboot between.
   DelayGauge HandOver(const Beacon& beacon) const;
 
   // Only a lead over `offset` is kept, which is all that the difference between the clocks would not show
