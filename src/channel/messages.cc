@@ -3,6 +3,10 @@
 namespace pgdiode {
 namespace {
 
+// A catalog's flags.
+constexpr uint8_t kHasFibre = 1;
+constexpr uint8_t kAttests = 2;
+
 constexpr uint8_t kVersion = 2;
 constexpr size_t kMaxNameSize = 256;
 // Far beyond the loss budget a run can have a hole in every other frame. The lowest ones hold up the mirrors.
@@ -118,6 +122,7 @@ void Catalog::TakeBeacons(const BeaconTracker& tracker, Instant now) {
   offset = tracker.offset();
   rivals = tracker.rivalry().rivals();
   disowned = tracker.rivalry().disowned();
+  attested = tracker.rivalry().attested();
   const auto take = [&](const HeardBeacon& heard) {
     beacons.push_back({heard.bytes, now - heard.at, heard.held_up});
   };
@@ -144,7 +149,8 @@ Bytes Catalog::Encode() const {
   WriteRuns(out, rivals);
   WriteRuns(out, disowned);
   WriteTestimony(out, testimony);
-  out.U8(has_fibre);
+  out.U8((has_fibre ? kHasFibre : 0) | kAttests);
+  WriteRuns(out, attested);
   out.U32(evicted.size());
   for (const auto& [run, position] : evicted) {
     out.U64(run);
@@ -169,7 +175,9 @@ Result<Catalog> Catalog::Parse(ByteView bytes) {
   catalog.rivals = ReadRuns(in);
   catalog.disowned = ReadRuns(in);
   catalog.testimony = ReadTestimony(in);
-  catalog.has_fibre = in.U8() != 0;
+  const uint8_t flags = in.U8();
+  catalog.has_fibre = (flags & kHasFibre) != 0;
+  if ((flags & kAttests) != 0) catalog.attested = ReadRuns(in);
   for (uint32_t left = in.U32(); left > 0 && in.ok(); --left) catalog.evicted.insert({in.U64(), in.U64()});
   while (!in.rest().empty()) catalog.runs.push_back({in.U64(), RunFacts::Read(in), ReadIntervals(in)});
   if (!in.ok()) return Fail("a catalog is cut short");

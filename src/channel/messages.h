@@ -85,6 +85,7 @@ struct Catalog {
   ClockOffset offset;
   std::set<RunId> rivals;  // See Rivalry.
   std::set<RunId> disowned;
+  std::set<RunId> attested;
 
   const RunSummary* Find(RunId run) const;
   uint64_t EvictedOf(RunId run) const { return evicted.contains(run) ? evicted.at(run) : 0; }

@@ -24,6 +24,10 @@ struct LiveRuns {
   // The runs that the plant has named as its own, and whether it has yet to name all those in its spool.
   std::set<RunId> vouched;
   bool describing = false;
+  // Runs that nobody has attested, and the WAL that the plant can still repair in each run that it has named.
+  // Nothing while it is not heard.
+  std::set<RunId> unattested;
+  std::optional<std::map<RunId, Intervals>> repairable;
 };
 
 }  // namespace pgdiode

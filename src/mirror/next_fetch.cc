@@ -36,6 +36,14 @@ std::optional<FetchRequest> Probe(const Holdings& holdings, const Catalog& catal
   return std::nullopt;
 }
 
+// Whether the plant has been heard, and has no WAL left that could continue the branch at this receiver.
+bool BeyondRepair(const Holdings& holdings, const Catalog& catalog, const LiveRuns& runs) {
+  return runs.repairable && std::ranges::none_of(*runs.repairable, [&](const auto& run) {
+           return !holdings.Refuses(run.first) && Holds(run.second, holdings.tip()) &&
+                  holdings.tip() >= catalog.EvictedOf(run.first);
+         });
+}
+
 }  // namespace
 
 std::optional<RunId> RunToReach(const Holdings& holdings, const LiveRuns& runs) {
@@ -78,7 +86,11 @@ std::optional<FetchRequest> NextFetch(const Holdings& holdings, const Catalog& c
   const auto rank = [&](const RunSummary& run) {
     return std::tuple(run.run == live, runs.describing || known(run.run), run.facts.time);
   };
+  // A run that nobody has attested is waited for while the plant may yet name it, and else is the last
+  // resort.
+  const bool any_run = runs.describing || BeyondRepair(holdings, catalog, runs);
   const auto usable = [&](const RunSummary& run) {
+    if (!known(run.run) && runs.unattested.contains(run.run) && !any_run) return false;
     return !run.facts.is_copy && run.facts.system_id == branch.layout.system_id &&
            !holdings.Refuses(run.run) &&
            (run.run == own || run.run == live || !runs.shunned.contains(run.run));

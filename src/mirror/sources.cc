@@ -42,10 +42,13 @@ void Sources::Note(size_t receiver, Catalog catalog, Instant now, WallTime wall)
 
   live_ = {.plants = CountPlants(now), .shunned = beacons_.rivalry().disowned()};
   live_.describing = live_.plants == Plants::kUnsure;
+  NoteUnattested();
   const auto& latest = beacons_.latest();
   if (!latest) return;
   // To have had the last word before a silence makes neither of two runs the plant's.
-  if (latest->Recent(now) || !beacons_.rivalry().Opposed(latest->beacon.run))
+  const Rivalry& rivalry = beacons_.rivalry();
+  if (latest->Recent(now) ||
+      (rivalry.attested().contains(latest->beacon.run) && !rivalry.Opposed(latest->beacon.run)))
     live_.latest = latest->beacon.run;
   live_.shunned.insert(latest->strays.begin(), latest->strays.end());
   if (live_.plants == Plants::kOne && latest->Recent(now) && latest->beacon.plant)
@@ -68,13 +71,36 @@ void Sources::NoteListed(const Catalog& catalog, Instant now) {
   std::erase_if(listed_, [&](const auto& run) { return now - run.second.last > kListedMemory; });
 }
 
+// It is on the receivers' word that a mirror catches up in silence, or takes what was imported.
+void Sources::NoteUnattested() {
+  Rivalry& rivalry = beacons_.rivalry();
+  std::map<RunId, bool> is_copy;
+  for (const Source& source : sources_) {
+    if (!source.catalog) continue;
+    rivalry.Attest(source.catalog->attested);
+    for (const RunSummary& run : source.catalog->runs) is_copy[run.run] = run.facts.is_copy;
+  }
+  rivalry.KeepAttested([&](RunId run) { return is_copy.contains(run) || listed_.contains(run); });
+  for (const auto& [run, copy] : is_copy) {
+    if (!rivalry.attested().contains(run)) (copy ? live_.shunned : live_.unattested).insert(run);
+  }
+}
+
 void Sources::NoteVouched(const Beacon& beacon) {
   const Beacon::Plant::Sample& sample = beacon.plant->sample;
   for (const RunId run : {beacon.run, sample.run}) {
     if (const auto listed = listed_.find(run); listed != listed_.end()) listed->second.vouched = true;
   }
-  if (described_.first != beacon.run) described_ = {beacon.run, {}};
-  if (sample.after < sample.run) described_.second.add(Interval(sample.after, sample.run));
+  if (described_.first != beacon.run) {
+    described_ = {beacon.run, {}};
+    repairable_.clear();
+  }
+  if (sample.after < sample.run) {
+    described_.second.add(Interval(sample.after, sample.run));
+    repairable_.erase(repairable_.upper_bound(sample.after), repairable_.lower_bound(sample.run));
+    repairable_[sample.run] = sample.held & beacon.plant->held;
+  }
+  live_.repairable = repairable_;
   live_.describing = ReachFrom(described_.second, 0) != UINT64_MAX;
 }
 

@@ -18,7 +18,7 @@ struct Outlook {
 
   Plants plants = Plants::kOne;
   std::vector<HeardBeacon> others;  // The latest beacons of the other runs that are being heard.
-  std::set<RunId> shunned;          // As in LiveRuns.
+  std::set<RunId> shunned;          // As in LiveRuns, and base copies that nobody has attested.
 
   // As a database that follows `run`, or has none yet for 0, must see it. Until there is known to be one
   // plant, only that run's own beacons speak for it. WAL that may be another plant's is left out.
@@ -51,6 +51,7 @@ class Sources {
 
   void NoteListed(const Catalog& catalog, Instant now);
   void NoteVouched(const Beacon& beacon);
+  void NoteUnattested();
   void AdoptRivals(const Catalog& catalog, Instant now);
   Plants CountPlants(Instant now) const;
 
@@ -64,6 +65,7 @@ class Sources {
   };
   std::map<RunId, Listed> listed_;         // When each run of the log was in a catalog.
   std::pair<RunId, Intervals> described_;  // A run, and the ids that its beacons have covered, less one.
+  std::map<RunId, Intervals> repairable_;  // What those beacons said of each run.
   LiveRuns live_;                          // As of the last catalog.
 };
 

@@ -16,7 +16,8 @@ using ::testing::IsEmpty;
 constexpr Lsn kCloned = 20'000;  // Positions are from kFirstLsn. The histories differ from about here.
 constexpr Lsn kEnd = 60'000;
 
-// The mirror is on run 1, at 1000. Odd runs are the original's, and even ones the clone's.
+// The mirror is on run 1, at 1000. Odd runs are the original's, and even ones the clone's. From 11 they are
+// copies.
 class TwoPlantsTest : public ::testing::Test {
  protected:
   TwoPlantsTest() {
@@ -46,8 +47,10 @@ class TwoPlantsTest : public ::testing::Test {
       Instant at = now - 100ms;
       for (const RunId run : runs) {
         at += 1ms;
-        Beacon beacon =
-            TestBeacon(run, ++sequences[run], kNoon + (at - kStart) + errors[run], held[run].upper());
+        Beacon beacon = TestBeacon(run, ++sequences[run], kNoon + (at - kStart) + errors[run] - delays[run],
+                                   held[run].upper());
+        beacon.clock_origin = kNoon - 24h + errors[run];
+        beacon.copy.run = copies[run];
         beacon.plant->sample = sample;
         if (waiting.contains(run)) beacon.plant.reset();
         receiver.Offer(beacon.Sign(PlantSigner()), at, kNoon + (at - kStart));
@@ -55,7 +58,7 @@ class TwoPlantsTest : public ::testing::Test {
       Catalog catalog;
       catalog.TakeBeacons(receiver, now);
       for (const auto& [run, range] : held)
-        catalog.runs.push_back({run, {.system_id = kSystem, .time = written[run]}, Intervals(range)});
+        catalog.runs.push_back({run, {run > 10, kSystem, written[run]}, Intervals(range)});
       sources->Note(0, Catalog::Parse(catalog.Encode()).value(), now, wall());
       for (int turn = 0; turn < 4; ++turn) Fetch();
       outlook = sources->outlook(now);
@@ -95,8 +98,10 @@ class TwoPlantsTest : public ::testing::Test {
   std::map<RunId, Interval> held;
   std::map<RunId, WallTime> written;
   std::map<RunId, Duration> errors;  // Of their clocks.
-  std::set<RunId> waiting;           // For their primary.
-  Beacon::Plant::Sample sample;      // Of the sender's spool.
+  std::map<RunId, Duration> delays;
+  std::map<RunId, RunId> copies;  // That each run names.
+  std::set<RunId> waiting;        // For their primary.
+  Beacon::Plant::Sample sample;   // Of the sender's spool.
   BeaconTracker receiver{PlantVerifier(), 2s};
   std::optional<Sources> sources{std::in_place, std::vector<std::string>{"r"}, PlantVerifier(), 2s};
   Outlook outlook;
@@ -247,9 +252,9 @@ TEST_F(TwoPlantsTest, UnderHeavyLossARunMustBeAloneForLonger) {
   EXPECT_EQ(Tip(), At(3, 30'000));
 }
 
-TEST_F(TwoPlantsTest, ARunWithAWrongClockIsNamedAndStopsNothing) {
-  for (const auto& [stray, error] : {std::pair<RunId, Duration>(2, -1h), {4, 1h}}) {
-    errors[stray] = error;
+TEST_F(TwoPlantsTest, ARecordingIsNamedAndStopsNothing) {
+  for (const auto& [stray, delay] : {std::pair<RunId, Duration>(2, 1h), {4, 5s}}) {
+    delays[stray] = delay;
     Has(stray, 0, kEnd);
     Pass(3s, {1, stray});
     EXPECT_EQ(health.state, State::kLive);
@@ -263,6 +268,80 @@ TEST_F(TwoPlantsTest, ARunWithAWrongClockIsNamedAndStopsNothing) {
   Pass(1200ms, {3, 4});
   EXPECT_EQ(Tip(), At(3, 30'000));
   EXPECT_EQ(health.state, State::kLive);
+}
+
+TEST_F(TwoPlantsTest, ACloneIsASecondPlantWhicheverClockIsWrong) {
+  RunId clone = 0;
+  for (const bool originals : {false, true}) {
+    for (const Duration error : {-1h, 1h}) {
+      Has(clone += 2, 0, kEnd);
+      errors = {{originals ? 1 : clone, error}};
+      receiver = BeaconTracker(PlantVerifier(), 2s);
+      RestartCorporateSide();
+      Pass(15s, {clone, 1});
+      EXPECT_EQ(health.cause, "two_plants");
+      EXPECT_EQ(Tip(), At(1, 1000));
+    }
+  }
+}
+
+TEST_F(TwoPlantsTest, ADelayDoesNotMakeTheOriginalsNextRunARecording) {
+  Has(2, 0, kEnd);
+  Pass(2s, {1, 2});
+  Has(3, 0, kEnd);
+  delays = {{2, 2500ms}, {3, 2500ms}};
+  Pass(30s, {2, 3});
+  EXPECT_EQ(health.cause, "two_plants");
+  EXPECT_EQ(Tip(), At(1, 1000));
+}
+
+TEST_F(TwoPlantsTest, ASilenceIsNoTimeAlone) {
+  Has(2, 0, kEnd);
+  Pass(2s, {1, 2});
+  Pass(1s, {2});
+  Pass(9s, {});
+  Pass(2s, {2});
+  EXPECT_EQ(health.cause, "two_plants");
+  EXPECT_EQ(Tip(), At(1, 1000));
+}
+
+TEST_F(TwoPlantsTest, ARunThatNobodyAttestsFillsNoHoleInSilenceNorOneThatThePlantCanRepair) {
+  Has(2, 0, kEnd);
+  receiver = BeaconTracker(PlantVerifier(), 2s);
+  RestartCorporateSide();
+  Pass(5s, {});
+  EXPECT_EQ(Tip(), At(1, 1000));
+  sample = {0, 1, Intervals(Interval(kFirstLsn, kFirstLsn + kEnd))};
+  Has(3, 50'000, kEnd);
+  Pass(2s, {3});
+  sample = {1, UINT64_MAX};
+  Pass(2s, {3});
+  EXPECT_EQ(Tip(), At(1, 1000));
+}
+
+TEST_F(TwoPlantsTest, InSilenceItCatchesUpOverRunsThatWereHeardAloneOrImported) {
+  Has(3, 2000, 30'000);
+  Pass(2s, {3});
+  RestartCorporateSide();
+  Has(5, 0, 2500);
+  Pass(3s, {});
+  EXPECT_EQ(Tip(), At(1, 1000));
+  receiver.rivalry().Attest({5});
+  Pass(1s, {});
+  EXPECT_EQ(Tip(), At(3, 30'000));
+}
+
+TEST_F(TwoPlantsTest, ACopyIsOfferedOnlyOnceAPlantThatIsAloneHasNamedIt) {
+  Has(2, 0, kEnd);
+  Has(11, 0, 1);
+  Has(12, 0, 1);
+  copies = {{1, 11}, {2, 12}};
+  Pass(2s, {});
+  EXPECT_FALSE(outlook.For(0).catalog.Find(11));
+  Pass(3s, {1, 2});
+  Pass(12s, {1});
+  EXPECT_TRUE(outlook.For(0).catalog.Find(11));
+  EXPECT_FALSE(outlook.For(0).catalog.Find(12));
 }
 
 TEST_F(TwoPlantsTest, ASenderThatWaitsForItsPrimaryIsNoSecondPlant) {

@@ -68,12 +68,13 @@ void Receiver::Save() {
     NoteDiskError(saved.error());
 }
 
-// With clocks that agree and one plant they never change.
+// With clocks that agree and one plant, they change only as runs come and go.
 void Receiver::SaveFindings() {
   const std::lock_guard saving(save_mutex_);
   Bytes findings;
   ByteWriter out(findings);
   std::unique_lock lock(mutex_);
+  beacons_.rivalry().KeepAttested([&](RunId run) { return !spool_->Held(run).empty(); });
   beacons_.SaveFindings(out);
   lock.unlock();
   if (findings == saved_findings_) return;
@@ -306,6 +307,7 @@ std::vector<FetchRequest> Receiver::Wanted(const Catalog& peer, Instant now, Wal
   std::unique_lock lock(mutex_);
   peer.OfferBeacons(beacons_, now, wall);
   beacons_.rivalry().Adopt({}, peer.disowned, now);
+  beacons_.rivalry().Attest(peer.attested);
   const RunId live = beacons_.latest() ? beacons_.latest()->beacon.run : 0;
   const bool silent = !fibre_heard_ || now - *fibre_heard_ > kFibreSilence;
   lock.unlock();
@@ -350,7 +352,19 @@ Result<> Receiver::Store(const std::vector<Frame>& frames, Origin origin, Instan
         [&](Counters& c) { (origin == Origin::kPeer ? c.frames_from_peers : c.frames_from_media) += !held; });
     frames_stored_.Notify();
   }
-  return origin == Origin::kMedia ? spool_->Sync() : Result<>();
+  if (origin != Origin::kMedia) return {};
+  Attest(frames);
+  return spool_->Sync();
+}
+
+// The plant never names a run that was made for an export. Whoever imports it speaks for it.
+void Receiver::Attest(const std::vector<Frame>& frames) {
+  std::set<RunId> runs;
+  for (const Frame& frame : frames) runs.insert(frame.header().place.segment.run);
+  std::unique_lock lock(mutex_);
+  beacons_.rivalry().Attest(runs);
+  lock.unlock();
+  SaveFindings();
 }
 
 }  // namespace pgdiode

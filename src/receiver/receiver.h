@@ -105,6 +105,7 @@ class Receiver {
   Bytes EncodeState() const;
   void Save();
   void SaveFindings();
+  void Attest(const std::vector<Frame>& frames);
 
   Disk& disk_;
   const ReceiverSettings settings_;

@@ -47,8 +47,7 @@ std::optional<Error> PlantsTrouble(const HeardBeacon& heard) {
     return Error{"two plants are sending under one key, as runs " + named(heard.rivals), kHint};
   if (heard.strays.empty()) return std::nullopt;
   return Error{
-      fmt::format("two plants may be sending under one key. Run {} is ignored, because it has a wrong "
-                  "clock or is a recording",
+      fmt::format("two plants may be sending under one key. Run {} is ignored, because it is a recording",
                   named(heard.strays)),
       kHint};
 }

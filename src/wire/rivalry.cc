@@ -1,5 +1,7 @@
 #include "wire/rivalry.h"
 
+#include "wire/delay_gauge.h"
+
 namespace pgdiode {
 namespace {
 
@@ -19,18 +21,44 @@ bool Rivalry::Voice::SpeaksOver(const Voice& other) const {
          arrivals.back() >= std::max(since, other.since) + kOverlap;
 }
 
+bool Rivalry::Voice::SharesClock(const Voice& other) const {
+  return SameClock(clock_origin, other.clock_origin);
+}
+
+// Of two that speak over each other. All that a run said was said before the next one began, however late it
+// comes. But two clocks prove no order, so then it is enough that both stream as only a live sender does.
+bool Rivalry::Voice::Rivals(const Voice& other) const {
+  const bool overlap = last_time > other.first_time && other.last_time > first_time;
+  if (SharesClock(other)) return overlap;
+  return (overlap && timely == other.timely) || (unbroken_at > other.since && other.unbroken_at > since);
+}
+
+void Rivalry::Voice::Hear(const Beacon& beacon, Instant at) {
+  if (arrivals.empty() || at - arrivals.back() > beacon.silence_limit) steady_since = at;
+  arrivals.push_back(arrivals.empty() ? at : std::max(at, arrivals.back()));
+  if (arrivals.size() > kFewBeacons) arrivals.pop_front();
+  unbroken = std::exchange(sequence, beacon.sequence) + 1 == beacon.sequence ? unbroken + 1 : 1;
+  if (unbroken >= kFewBeacons) unbroken_at = arrivals.front();
+  first_time = std::min(first_time, beacon.time);
+  last_time = beacon.time;
+  clock_origin = beacon.clock_origin;
+  streams = beacon.plant.has_value();
+  if (streams) streamed_at = arrivals.back();
+}
+
+// A wrong clock proves nothing, since it may be the original's. Only the same clock can show that a run is
+// old.
+bool Rivalry::IsRecording(RunId run, RunId beside) const {
+  const Voice& old = voices_.at(run);
+  const Voice& live = voices_.at(beside);
+  return rivals_.empty() && !attested_.contains(run) && !old.timely && live.timely && old.SharesClock(live) &&
+         (live.last_time - old.last_time) - (live.arrivals.back() - old.arrivals.back()) > kOverlap;
+}
+
 void Rivalry::Note(const Beacon& beacon, Instant at, bool timely) {
   std::erase_if(voices_, [&](const auto& voice) { return at - voice.second.arrivals.back() > kLinger; });
   Voice& voice = voices_.try_emplace(beacon.run, Voice{.since = at, .first_time = beacon.time}).first->second;
-  voice.arrivals.push_back(voice.arrivals.empty() ? at : std::max(at, voice.arrivals.back()));
-  if (voice.arrivals.size() > kFewBeacons) voice.arrivals.pop_front();
-  voice.unbroken =
-      std::exchange(voice.sequence, beacon.sequence) + 1 == beacon.sequence ? voice.unbroken + 1 : 1;
-  if (voice.unbroken >= kFewBeacons) voice.unbroken_at = voice.arrivals.front();
-  voice.first_time = std::min(voice.first_time, beacon.time);
-  voice.last_time = beacon.time;
-  voice.streams = beacon.plant.has_value();
-  if (voice.streams) voice.streamed_at = voice.arrivals.back();
+  voice.Hear(beacon, at);
   voice.timely |= timely;
   voice.stray &= !timely;
 
@@ -40,11 +68,13 @@ void Rivalry::Note(const Beacon& beacon, Instant at, bool timely) {
   std::set<RunId> rivals;
   for (auto& [run, other] : voices_) {
     if (run == beacon.run || !voice.SpeaksOver(other) || !other.SpeaksOver(voice)) continue;
-    if (voice.timely != other.timely) {
-      (voice.timely ? other : voice).stray = true;
-    } else if (voice.last_time > other.first_time && other.last_time > voice.first_time) {
-      // All that a run said was said before the next one began, however late it comes.
+    if (IsRecording(run, beacon.run)) {
+      other.stray = true;
+    } else if (IsRecording(beacon.run, run)) {
+      voice.stray = true;
+    } else if (voice.Rivals(other)) {
       rivals.insert({run, beacon.run});
+      voice.stray = other.stray = false;
     }
   }
   if (!rivals.empty()) {
@@ -52,15 +82,22 @@ void Rivalry::Note(const Beacon& beacon, Instant at, bool timely) {
     return Adopt(rivals, rivals, at);
   }
   if (!beacon.plant || !Alone(beacon.run, Instant::min())) return;
-  if (at - std::max(voice.since, LastOpposed(beacon.run)) >= kLinger && adopted_at_ < at - kRepeatedWithin)
+  if (at - std::max(voice.steady_since, LastOpposed(beacon.run)) >= kLinger &&
+      adopted_at_ < at - kRepeatedWithin)
     rivals_.clear();
   if (!rivals_.empty()) return;
   Vouch(beacon.run);
   Vouch(beacon.plant->sample.run);
+  Vouch(beacon.copy.run);
+}
+
+void Rivalry::KeepAttested(const std::function<bool(RunId)>& held) {
+  std::erase_if(attested_, [&](RunId run) { return !voices_.contains(run) && !held(run); });
 }
 
 void Rivalry::Vouch(RunId run) {
   for (std::vector<RunId> next{run}; !next.empty();) {
+    attested_.insert(next.back());
     cleared_.insert(disowned_.extract(next.back()));
     const auto named = forebears_.extract(next.back());
     next.pop_back();
@@ -81,10 +118,9 @@ void Rivalry::Adopt(const std::set<RunId>& rivals, const std::set<RunId>& disown
 
 // A sender that only waits for its primary is no plant, unless it has been one.
 Instant Rivalry::LastOpposed(RunId run) const {
-  const bool timely = voices_.at(run).timely;
   Instant last = Instant::min();
   for (const auto& [other_run, other] : voices_) {
-    if (other_run != run && (other.timely || !timely))
+    if (other_run != run && !IsRecording(other_run, run))
       last = std::max(last, rivals_.contains(other_run) ? other.arrivals.back() : other.streamed_at);
   }
   return last;
@@ -116,11 +152,13 @@ std::set<RunId> Rivalry::strays() const {
 void Rivalry::Save(ByteWriter& out) const {
   WriteRuns(out, rivals_);
   WriteRuns(out, disowned_);
+  WriteRuns(out, attested_);
 }
 
 void Rivalry::Restore(ByteReader& in) {
   rivals_ = ReadRuns(in);
   disowned_ = ReadRuns(in);
+  if (!in.rest().empty()) attested_ = ReadRuns(in);
 }
 
 void WriteRuns(ByteWriter& out, const std::set<RunId>& runs) {
