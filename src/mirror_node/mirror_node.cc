@@ -93,6 +93,7 @@ class MirrorNode final : public Node {
     status["closed_because"] = report ? report->closed_because : "it has no database yet";
     status["trouble"] = lifecycle_->context().troubles.Text();
     if (report) {
+      status["run"] = FormatRun(report->log.run);
       status["timeline"] = report->log.tip.point.timeline;
       status["received_lsn"] = FormatLsn(report->log.tip.point.lsn);
       status["replayed_lsn"] = FormatLsn(report->standby.replayed);

@@ -20,11 +20,12 @@ struct FreshnessMark {
   Lsn replayed = 0;
   int64_t data_from_ms = 0;  // The plant's clock at the last commit, or 0 if none was replayed since a start.
   int64_t lag_ms = kUnknownLag;
+  uint32_t run = 0;  // A hash of the one that its WAL came from, or 0.
 
   static constexpr int64_t kUnknownLag = 999'999'999'999;
 
   static FreshnessMark Of(const Json& status);
-  // One word: the four fields in decimal, with dots between them.
+  // One word: the five fields in decimal, with dots between them.
   std::string Text() const;
 };
 

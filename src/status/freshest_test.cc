@@ -46,6 +46,13 @@ TEST(FreshestTest, NeitherAForkNorAClockThatWasSetBackFavoursTheOlderMirror) {
   EXPECT_THAT(Verdicts({before_the_step, Mark(900, -3'600'000, 4000)}), ElementsAre(false, true));
 }
 
+TEST(FreshestTest, OnOneRunThePositionDecidesWhateverTheClocksSay) {
+  FreshnessMark halted = Mark(500, 600'000, 14'000);
+  FreshnessMark following = Mark(900, -600'000, 600'000);
+  halted.run = following.run = 3;
+  EXPECT_THAT(Verdicts({halted, following}), ElementsAre(false, true));
+}
+
 TEST(FreshestTest, OnlyWholeAndRecentAnswersAboutTheSameHistorianCount) {
   const FreshnessMark own = Mark(100, 0);
   const std::string ahead = Mark(900, 60'000).Text();
