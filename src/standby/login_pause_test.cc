@@ -31,22 +31,23 @@ class LoginPauseTest : public testing::Test {
     siginfo_t info{};
     return Eventually([&] { return waitid(P_PID, server_, &info, how | WNOHANG) == 0 && info.si_pid != 0; });
   }
-
-  const pid_t server_ = Begin([] {});
-};
-
-TEST_F(LoginPauseTest, EndsByItselfIfItsOwnerFreezesOrDies) {
-  for (const int fate : {SIGSTOP, SIGKILL}) {
+  void ExpectToOutlive(int fate) {
     const pid_t owner = Begin([&] {
       const std::unique_ptr<LoginPause> held = LoginPause::Begin(server_);
       while (!IsStopped(server_)) continue;
       raise(fate);
     });
-    EXPECT_TRUE(Changes(WCONTINUED)) << fate;
+    EXPECT_TRUE(Changes(WCONTINUED));
     EXPECT_FALSE(IsStopped(server_));
     End(owner);
   }
-}
+
+  const pid_t server_ = Begin([] {});
+};
+
+// Each has a server of its own, or the last owner's watchdog could cancel the next one's stop.
+TEST_F(LoginPauseTest, EndsByItselfIfItsOwnerFreezes) { ExpectToOutlive(SIGSTOP); }
+TEST_F(LoginPauseTest, EndsByItselfIfItsOwnerDies) { ExpectToOutlive(SIGKILL); }
 
 TEST_F(LoginPauseTest, LeavesAServerThatSomebodyElseHasStopped) {
   kill(server_, SIGSTOP);
