@@ -97,6 +97,13 @@ Result<Lsn> Primary::SlotPosition() const {
       Error{fmt::format("replication slot \"{}\" is missing or lost", config_.slot), "", kWalRemoved});
 }
 
+Result<> Primary::ProveInService() {
+  if (!confirmer_) confirmer_ = std::make_unique<Confirmer>(config_.conninfo, replication_, layout());
+  word_ = confirmer_->Await(0, Now() + kGiveUpAfterSilence, stop_);
+  if (word_.end == 0) return replication_.Abandon(word_.error.value_or(NoWord()));
+  return {};
+}
+
 Result<> Primary::StartStreaming(Timeline timeline, Lsn start) {
   if (streaming_) TRY(StopStreaming());
   ended_at_start_.reset();
@@ -106,9 +113,7 @@ Result<> Primary::StartStreaming(Timeline timeline, Lsn start) {
   received_ = start;
   held_ = {};
 
-  if (!confirmer_) confirmer_ = std::make_unique<Confirmer>(config_.conninfo, replication_, layout());
-  word_ = confirmer_->Await(0, Now() + kGiveUpAfterSilence, stop_);
-  if (word_.end == 0) return replication_.Abandon(word_.error.value_or(NoWord()));
+  TRY(ProveInService());
 
   TRY(replication_.Send(fmt::format("START_REPLICATION SLOT \"{}\" PHYSICAL {} TIMELINE {}", config_.slot,
                                     FormatLsn(start), timeline)));

@@ -59,6 +59,9 @@ class Primary {
   // A timeline's history file, for ParseTimelineHistory(). Empty for timeline 1. Not while streaming.
   Result<std::string> History(Timeline timeline);
 
+  // Fails if its commits wait for a synchronous standby that does not confirm them.
+  Result<> ProveInService();
+
   // Streams through the slot. If already streaming, it stops that first. This, or a later Read(), fails with
   // kWalRemoved if the WAL is no longer there, and with kUnconfirmed if a synchronous standby is away.
   Result<> StartStreaming(Timeline timeline, Lsn start);

@@ -96,11 +96,16 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
   if (yard_.transmitter.Broken(board.log_run)) EndRun();
   const std::optional<Ledger::Log>& log = board.ledger.log;
   layout_ = source.layout();
+  // A primary that was deposed may boot again. While it can commit nothing, it is not the plant.
+  const auto fork = [&](const std::string& reason, Lsn forked_by) -> Result<> {
+    TRY(source.ProveInService());
+    return Break(reason, wall, forked_by);
+  };
   if (log && log->system_id != layout_.system_id) {
-    return Break(
+    return fork(
         fmt::format("the primary is a different database cluster: its system identifier is {}, not {}",
                     layout_.system_id, log->system_id),
-        wall, 0);
+        0);
   }
 
   const std::string history = TRY(source.History(source.timeline()));
@@ -109,16 +114,15 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
     const LogPoint& furthest = log->furthest;
     const Lsn left = LeftTimeline(spans, furthest);
     if (source.flushed() < furthest.lsn) {
-      return Break(
+      return fork(
           fmt::format("the log has forked: the primary's WAL ends at {}, but WAL up to {} was shipped",
                       FormatLsn(source.flushed()), FormatLsn(furthest.lsn)),
-          wall, std::min(source.flushed(), left) + 1);
+          std::min(source.flushed(), left) + 1);
     }
     if (left < furthest.lsn) {
-      return Break(
-          fmt::format("the log has forked: the primary left timeline {} before {}, which was shipped",
-                      furthest.timeline, FormatLsn(furthest.lsn)),
-          wall, left + 1);
+      return fork(fmt::format("the log has forked: the primary left timeline {} before {}, which was shipped",
+                              furthest.timeline, FormatLsn(furthest.lsn)),
+                  left + 1);
     }
   }
 

@@ -14,6 +14,8 @@ class LogSource {
   virtual Lsn flushed() const = 0;
   virtual Result<Slot> EnsureSlot() = 0;
   virtual Result<std::string> History(Timeline timeline) = 0;
+  // Fails if its commits wait for a standby that does not answer.
+  virtual Result<> ProveInService() { return {}; }
   virtual Result<> StartStreaming(Timeline timeline, Lsn start) = 0;
   virtual Result<StreamEvent> Read(Instant deadline) = 0;
   virtual void Keep(Lsn lsn) = 0;

@@ -23,6 +23,7 @@ class PrimarySource final : public LogSource {
   Lsn flushed() const override { return primary_.flushed(); }
   Result<Slot> EnsureSlot() override { return primary_.EnsureSlot(); }
   Result<std::string> History(Timeline timeline) override { return primary_.History(timeline); }
+  Result<> ProveInService() override { return primary_.ProveInService(); }
   Result<> StartStreaming(Timeline timeline, Lsn start) override {
     return primary_.StartStreaming(timeline, start);
   }

@@ -16,6 +16,7 @@ from plant_tools import (
 )
 
 from lab import wait_for
+from lab.plant import fail_over, start
 
 LIVE_LIMIT_S = 3
 AWAY = "synchronous standby does not confirm"
@@ -62,6 +63,23 @@ def test_a_failover_to_a_synchronous_standby_that_was_cut_off_is_no_fork(create_
         writer.goes_on()
     assert_mirrored(h)
     assert reader.eras == {"old"} and "halted" not in reader.states
+    assert copy_run(h) == first_copy and "last_break" not in h.sender.status()
+
+
+def test_a_deposed_primary_that_boots_again_and_confirms_nothing_is_no_fork(create_lab):
+    h, spare = start_with_synchronous_standby(create_lab)
+    mirror, first_copy, deposed = h.mirrors[0], copy_run(h), h.primary
+    fail_over(h, spare, crash=True)
+    h.primary.sql("INSERT INTO ticks DEFAULT VALUES")
+    assert_mirrored(h)
+    start(deposed)
+    h.sender.stop()
+    h.sender.start()
+    wait_for_trouble(h.sender, AWAY)
+    deposed.kill()
+    h.primary.sql("INSERT INTO ticks DEFAULT VALUES")
+    assert_mirrored(h)
+    assert "halted" not in mirror.log()
     assert copy_run(h) == first_copy and "last_break" not in h.sender.status()
 
 
