@@ -24,9 +24,12 @@ uint32_t MemoryInfo(const Fd& socket, int field) {
 // The kernel stamps datagrams by the wall clock.
 Instant ToInstant(const timespec& stamp) {
   const WallTime arrived(std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec));
-  // If we are preempted between these two readings the packet seems older, even than the one before it.
-  const Instant now = Now();
-  return now - std::max<Duration>(WallNow() - arrived, 0s);
+  for (;;) {
+    const Instant now = Now();
+    const Duration age = WallNow() - arrived;
+    // A pause between those two readings would make the packet seem older.
+    if (age < 10ms || Now() - now < 1ms) return now - std::max<Duration>(age, 0s);
+  }
 }
 
 // How many leading datagrams can go in one segmented send: all of one size, but for a shorter last one.

@@ -9,6 +9,8 @@ namespace pgdiode {
 namespace {
 
 constexpr size_t kBatchCost = 256;  // Beside its datagrams.
+// A batch is dated by its first packet. A beacon that is dated too early makes all later ones look delayed.
+constexpr Duration kLongestBatch = 10ms;
 // Packets that are not urgent gather for this long, or until opening them would hold up one that is.
 constexpr Duration kLongestDoze = 50ms;
 constexpr size_t kMostDozingBytes = 48'000;
@@ -62,7 +64,7 @@ void Intake::Deal(ByteView datagram, Instant arrived) {
     }
     const bool after_overflow =
         std::exchange(queue.overflows_, inlet_.overflows_before()) != inlet_.overflows_before();
-    if (after_overflow) queue.Flush();
+    if (after_overflow || arrived - queue.filling_.arrived > kLongestBatch) queue.Flush();
     Batch& batch = queue.filling_;
     const bool begins = batch.datagrams.sizes.empty();
     if (begins) batch.arrived = arrived;

@@ -105,6 +105,28 @@ TEST_F(IntakeTest, PacketsThatAreNotUrgentStillWakeTheReader) {
   }
 }
 
+TEST_F(IntakeTest, PacketsThatWaitedInTheSocketKeepTheirOwnTimes) {
+  Bytes datagram{1, static_cast<uint8_t>(PacketType::kBeacon)};
+  ByteWriter(datagram).U32(kNorth);
+  datagram.resize(1000);
+  std::mutex stall;
+  north.WakeFor([&](ByteView) {
+    const std::lock_guard lock(stall);
+    return true;
+  });
+  std::vector<Instant> sent;
+  for (const std::lock_guard lock(stall); sent.size() < 3; Sleep(100ms, {})) {
+    sent.push_back(Now());
+    ASSERT_TRUE(outlet.Send(std::array{ByteView(datagram)}));
+  }
+  for (const Instant at : sent) {
+    const Intake::Batch batch = north.Take({}).value();
+    ASSERT_EQ(batch.datagrams.sizes.size(), 1);
+    EXPECT_GT(batch.arrived, at - 20ms);
+  }
+  north.WakeFor({});
+}
+
 TEST_F(IntakeTest, AStopRequestEndsTheWait) {
   const std::jthread taker([&](const std::stop_token& stop) { EXPECT_FALSE(north.Take(stop)); });
 }
