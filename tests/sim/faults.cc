@@ -8,7 +8,7 @@ Storm::Storm(World& world, Site& site)
   next_fault_ = world.now() + world.plan.calm + UpTo(dice_, 6s);
   if (world.plan.long_outage) Later(world.plan.calm + 3s, [this] { LongOutage(); });
   if (world.plan.clone) {
-    Later(world.plan.calm / 2, [this] {
+    Later(world.plan.cloned_at, [this] {
       spdlog::info("FAULT the plant is cloned");
       site_.clone.emplace(world_, site_.sender, site_.fibre, site_.receivers);
     });

@@ -57,11 +57,12 @@ Plan Plan::FromSeed(uint64_t seed) {
   plan.imports = dice.Percent(30);
   if (plan.imports && dice.Percent(50)) plan.faults.push_back(Fault::kPlantRestored);
   plan.clone = plan.calm > 0s && !plan.long_outage && dice.Percent(15);
-  // With a wrong clock or another history, the original could not be told from the clone.
+  // With another history, the original could not be told from the clone.
   if (plan.clone) {
-    std::erase_if(plan.faults, [](Fault fault) {
-      return fault == Fault::kClockJump || fault == Fault::kFailover || fault == Fault::kPlantRestored;
-    });
+    plan.cloned_at = OneOf<Duration>(dice, {100ms, 3s, 3s});
+    plan.clones_clock_error = OneOf<Duration>(dice, {0s, 0s, 0s, 8s, 3h}) * OneOf(dice, {-1, 1});
+    std::erase_if(plan.faults,
+                  [](Fault fault) { return fault == Fault::kFailover || fault == Fault::kPlantRestored; });
   }
   return plan;
 }

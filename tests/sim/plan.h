@@ -79,6 +79,8 @@ struct Plan {
   bool long_outage = false;
   // A clone of the plant and its sender streams beside it, from before the first fault until after the last.
   bool clone = false;
+  Duration cloned_at{};  // If early, empty mirrors have both plants' first copies to choose from.
+  Duration clones_clock_error{};
 };
 
 template <typename T>

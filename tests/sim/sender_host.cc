@@ -28,7 +28,7 @@ Result<> SenderHost::Boot() {
       },
       &fibre_);
   tasks_->Start([this] { return ShipLog(); }, &plant_);
-  if (&plant_ == &world().plant) tasks_->Start([this] { return ShipCopies(); });
+  tasks_->Start([this] { return ShipCopies(); });
   tasks_->Start([this, &sender] { return sender.transmitter().Prepare(now()); });
   tasks_->Every(1s, [&sender] { sender.NotePlant("{}", 0, 0); });
   tasks_->Every(Sender::kTick, [this, &sender] {
@@ -158,9 +158,10 @@ Result<> SenderHost::BeginCopy() {
   plant.Checkpoint();
   world().PlantChanged();
 
-  auto& backups = world().truth.backups;
+  const bool clone = &plant != &world().plant;
+  auto& backups = clone ? clones_backups_ : world().truth.backups;
   Bytes archive;
-  ByteWriter(archive).U64(backups.size());
+  ByteWriter(archive).U64(clone ? UINT64_MAX : backups.size());
   std::mt19937_64 random(backups.size());
   while (archive.size() < world().plan.copy_bytes) ByteWriter(archive).U64(random());
   running_->copy->backup = &backups.emplace_back(Truth::Backup{std::move(archive), start});
@@ -183,7 +184,7 @@ Result<bool> SenderHost::ContinueCopy() {
   } else if (plant_.writable()) {
     // The real record is no commit.
     world().plan.imports ? plant_.Import(1) : plant_.Commit();
-    backup.end = world().truth.present();
+    backup.end = {plant_.histories().size() - 1, plant_.wal().RecordEnd()};
     plant_.SwitchSegment();
     world().PlantChanged();
   }

@@ -10,7 +10,7 @@ namespace pgdiode::sim {
 class SenderHost final : public Host {
  public:
   SenderHost(World& world, Fibre& fibre) : Host(world, "sender"), fibre_(fibre), plant_(world.plant) {}
-  // For a clone of the plant. It sends no base copy.
+  // For a clone of the plant. Its base copies are no part of the Truth.
   SenderHost(World& world, Fibre& fibre, FakePlant& clone)
       : Host(world, "clone"), fibre_(fibre), plant_(clone) {}
 
@@ -55,6 +55,7 @@ class SenderHost final : public Host {
 
   Fibre& fibre_;
   FakePlant& plant_;
+  std::deque<Truth::Backup> clones_backups_;
   Intervals ever_missing_;
   std::optional<Running> running_;
   std::optional<Tasks> tasks_;
