@@ -38,3 +38,13 @@ Clocks more than 1.5 s apart can no longer be live without an operator, where 5 
 
 A new mirror of a plant that is hours off used to open as `stale`. Its beacons are exactly what a recording would be, and no
 disk is a witness any more, so it now waits for `accept-clock`.
+
+## What the memory of a delay got wrong
+
+| Case | Result | Now |
+|---|---|---|
+| Our clock is put right by 2 s during a restart, as a 1.4 s delay ends (simulator seed 532166 at 5224602) | Taken for a reboot: a false delay of 2 s, for hours | A move of under a minute is a step, since a reboot moves a clock's origin by the whole uptime |
+| The plant's clock is set 4 s forward while the sender is down, under a 4 s delay | `live` at 4 s old | The same rule |
+| A second `accept-clock`, or `--withdraw` | Each decision forgot the delay: `live` at 4 s old | A decision only caps the lead at the accepted offset |
+| Our clock steps back 1 s under a 2.4 s delay | Taken for jitter: `live` at 2.4 s old | Passing a beacon on can only move our origin forward, so a move back is a step |
+| A receiver is paused for 4 s | A backlog of beacons shared the first one's time: a false delay of 2 s | A batch spans 10 ms at most |

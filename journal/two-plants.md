@@ -12,10 +12,15 @@ that waits for its primary, and a recording.
 |---|---|
 | Both stream, and each has four beacons after the other's first, over at least a second | A restart, a late packet, a waiting sender |
 | Their times overlap by their own clocks | A recording of the run before |
-| Both clocks have been right, or neither | Any other recording |
+| Neither is behind the other by one and the same clock | A recording made since the plant's machine started |
 
-A clone whose clock is wrong cannot be told from a recording. Stopping for it would let a recording stop every mirror, so it is
-named and ignored. A run that has once been timely stays credible, or a 3 s delay on the original would hand mirrors to the clone.
+Where the two read different clocks, overlap proves nothing, so four beacons of each with no loss are enough.
+
+We first ignored any run with a wrong clock beside one with a right clock, so that no recording could stop a mirror. That preferred the
+clone whenever the original's clock was the wrong one. In simulator seed 532038 at 5224602, a 2.5 s delay made each new run of the original
+look wrong, while the clone had once been right. The clone then passed for alone, and two rebuilt mirrors followed it. We had
+guessed that they took the clone's base copy, but it was the original's. Now a recording of another machine, which receivers never heard, makes
+mirrors `stale` while it plays. Whoever can play it can also cut the fibre.
 
 The verdict ends only when one run has been heard alone for 10 s. We first meant it to end with the other's silence, after 1.5 s,
 but a restart of the original's sender would then leave the clone as the plant. Receivers keep it on disk, since a cut fibre and a
@@ -41,5 +46,17 @@ These came later than the design, most of them from running the simulator with a
 - Under 50% loss, four beacons of one run in a row are no evidence. They must now have no loss among them, or else span 5 s.
 
 After those, seeds 211001 to 217000 passed with the clone's share in `tests/sim/plan.cc` raised to 100%. Two plants were named in 3,681 of them.
+
+## When the record is lost
+
+In seed 46681 at 5224602 a receiver's findings rotted, and a new mirror filled a hole from the stopped clone's run. A list of bad runs fails open.
+So receivers now also list the good ones: those that a plant named while alone, and those that were imported. Only the receivers can
+keep that list, because the sender names only what its spool holds, and never names an export.
+
+A run on neither list is still taken when the plant is heard and cannot repair the mirror's next WAL. Refusing it always would cost a reseed for a
+mirror that is behind over an upgrade from 0.1.0, whose receivers kept no list. `docs/limits.md` has the case that this leaves.
+
+The simulated clone had been silenced by one lost beacon of the original, which hid the very loss that the rules are for. It now outlasts 9 s of that,
+sends a base copy, may start before any mirror is built, and meets wrong clocks.
 
 Two senders on one primary are two plants by this rule. The manual never allowed that.

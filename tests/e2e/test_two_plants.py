@@ -9,6 +9,7 @@ import pytest
 from story import assert_mirrored, commit, during, under_load, wait_for_cause, wait_for_row, wait_until_held
 
 from lab import Lab, wait_for
+from lab.clock import WrongClock
 from lab.historian import Historian
 from lab.node import Mirror, Node
 from lab.plant import Clone
@@ -132,6 +133,29 @@ def test_a_mirror_that_either_could_continue_waits_until_one_stops(lab, fibre):
     h.proxy.mend()
     wait_for_row(mirror, commit(h))
     assert plants_shown(mirror) == "original"
+
+
+@pytest.mark.parametrize("whose", ["original", "clone"])
+def test_a_wrong_clock_does_not_choose_between_them(lab, whose):
+    h = lab.historian
+    clone = Clone(lab)
+    clock = WrongClock(h.sender if whose == "original" else clone.sender)
+    clock.set(-120)
+    try:
+        h.sender.kill()
+        h.sender.start()
+        row = commit(h)
+        for mirror in h.mirrors:
+            wait_for_row(mirror, row)
+        with clone:
+            diverge(h, clone)
+            wait_for_two_plants(*h.receivers, *h.mirrors)
+            row = commit(h)
+            for mirror in h.mirrors:
+                wait_for_row(mirror, row)
+                assert plants_shown(mirror) == "original"
+    finally:
+        clock.remove_leftovers()
 
 
 def test_a_recording_of_another_plant_stops_no_mirror(lab):
