@@ -57,6 +57,7 @@ A run on neither list is still taken when the plant is heard and cannot repair t
 mirror that is behind over an upgrade from 0.1.0, whose receivers kept no list. `docs/limits.md` has the case that this leaves.
 
 The simulated clone had been silenced by one lost beacon of the original, which hid the very loss that the rules are for. It now outlasts 9 s of that,
-sends a base copy, may start before any mirror is built, and meets wrong clocks.
+sends a base copy, may start before any mirror is built, and meets wrong clocks. Seed 610745, with a clone in every seed that can have one, then showed
+that a delay which ends delivers beacons in a lump, so that the clone passed for alone. Four beacons must now span half a second.
 
 Two senders on one primary are two plants by this rule. The manual never allowed that.

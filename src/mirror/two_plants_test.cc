@@ -295,6 +295,14 @@ TEST_F(TwoPlantsTest, ADelayDoesNotMakeTheOriginalsNextRunARecording) {
   EXPECT_EQ(Tip(), At(1, 1000));
 }
 
+TEST_F(TwoPlantsTest, BeaconsThatComeInALumpAreNoTimeAlone) {
+  Has(2, 0, kEnd);
+  Pass(200ms, {1, 1, 1, 1, 1, 2, 2, 2, 2, 2});
+  Pass(5s, {});
+  EXPECT_FALSE(receiver.rivalry().attested().contains(2));
+  EXPECT_EQ(Tip(), At(1, 1000));
+}
+
 TEST_F(TwoPlantsTest, ASilenceIsNoTimeAlone) {
   Has(2, 0, kEnd);
   Pass(2s, {1, 2});

@@ -8,6 +8,8 @@ namespace {
 // To pass for alone, a run needs three of its rival's beacons in a row to be lost and none of its own. A
 // burst takes both alike. Each one more makes a sender's restart 200 ms slower.
 constexpr size_t kFewBeacons = 4;
+// A queue lets go of one sender's beacons in a lump, and then of the other's. Those do not count.
+constexpr Duration kFewBeaconsTake = 500ms;
 // Under heavy loss, that is likely. So then it takes this long.
 constexpr Duration kAloneUnderLoss = 5s;
 constexpr Duration kOverlap = 1s;  // No packet is overtaken by this much.
@@ -38,7 +40,8 @@ void Rivalry::Voice::Hear(const Beacon& beacon, Instant at) {
   arrivals.push_back(arrivals.empty() ? at : std::max(at, arrivals.back()));
   if (arrivals.size() > kFewBeacons) arrivals.pop_front();
   unbroken = std::exchange(sequence, beacon.sequence) + 1 == beacon.sequence ? unbroken + 1 : 1;
-  if (unbroken >= kFewBeacons) unbroken_at = arrivals.front();
+  if (unbroken >= kFewBeacons && arrivals.back() - arrivals.front() >= kFewBeaconsTake)
+    unbroken_at = arrivals.front();
   first_time = std::min(first_time, beacon.time);
   last_time = beacon.time;
   clock_origin = beacon.clock_origin;
