@@ -138,3 +138,5 @@ Two more faults of the product showed in later runs, as of 5224602.
 - Its operator would not open a mirror that had told its receivers of a history, but had never got to show it, before the plant left that history (120763).
 - It called a gap halt needless because the sender held a run that the mirror had not refused (537500). That run was 124 ms old, had not crossed the link, and
   was of another history. A run now counts as a repair unless the plant's true WAL shows that it contradicts the mirror's.
+- When its operator was first made to wait for evicted WAL that fits, it also waited for WAL of a history that the plant had left (1110100 at dfb29b7). Receivers
+  keep no room for that on purpose, since it leads only to the fork.

@@ -36,8 +36,11 @@ std::vector<RunSummary> Operator::Reaches(const ReceiverHost& host, Lsn from) co
     }
   }
   const bool fits = bytes <= world_.plan.receiver_quota / 4 * 3;
+  const Board board = site_.sender.sender()->yard().board.Get();
   for (RunSummary run : sent.Runs()) {
-    if (run.facts.is_copy || !fits) run.held -= Interval(0, floor(run));
+    // Receivers keep no room for what was shipped before a fork.
+    const bool left = run.run != board.log_run && run.facts.time < board.ledger.last_fork_time;
+    if (run.facts.is_copy || left || !fits) run.held -= Interval(0, floor(run));
     runs.push_back(std::move(run));
   }
   return runs;
