@@ -19,7 +19,7 @@ run 2 ms at a time until 40 MB have gone out, so the fork does not depend on how
 
 ## The limits
 
-All were set from the manual before any run, and none has been changed since.
+All were set from the manual before any run, and none has been changed since. The excuses for a halt were later narrowed to the cause that each fault can have.
 
 | Limit | From |
 |---|---|
@@ -48,6 +48,11 @@ silence is never seen, so the excuse depends on what the mirror lost.
 
 *ports answer* and *no false alarm* held there. The first breaks on a real server behind a dead port in `test_history_checker.py`,
 and the second only on made-up records.
+
+## What it found in the new code
+
+A mirror whose postmaster was frozen said `halted` and named no position. That broke *halts* in seeds 33 and 51, and the mirror's reason was mended.
+No run has shown a wrong row, a step back or a silence beyond its allowance.
 
 ## Wrong guesses
 
