@@ -1,4 +1,4 @@
-# Two plants
+#Two plants
 
 ## The problem
 
@@ -59,5 +59,7 @@ mirror that is behind over an upgrade from 0.1.0, whose receivers kept no list. 
 The simulated clone had been silenced by one lost beacon of the original, which hid the very loss that the rules are for. It now outlasts 9 s of that,
 sends a base copy, may start before any mirror is built, and meets wrong clocks. Seed 610745, with a clone in every seed that can have one, then showed
 that a delay which ends delivers beacons in a lump, so that the clone passed for alone. Four beacons must now span half a second.
+In seed 612171 the receivers had lost their findings, and heard both for 0.6 s before a burst hid the original. Two runs that have taken turns now
+keep each other from being alone for 10 s, though they were never named. Our first try demanded that their times overlap, and the seed still failed.
 
 Two senders on one primary are two plants by this rule. The manual never allowed that.

@@ -303,6 +303,14 @@ TEST_F(TwoPlantsTest, BeaconsThatComeInALumpAreNoTimeAlone) {
   EXPECT_EQ(Tip(), At(1, 1000));
 }
 
+TEST_F(TwoPlantsTest, ABurstThatHidesTheOriginalBeforeTheyAreNamedDecidesNothing) {
+  Has(2, 0, kEnd);
+  errors[2] = 1s;
+  Pass(400ms, {2, 1});
+  Pass(5s, {2});
+  EXPECT_EQ(Tip(), At(1, 1000));
+}
+
 TEST_F(TwoPlantsTest, ASilenceIsNoTimeAlone) {
   Has(2, 0, kEnd);
   Pass(2s, {1, 2});

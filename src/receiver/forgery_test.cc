@@ -114,6 +114,16 @@ TEST_F(ForgeryTest, AWholeFrameUnderAnotherSignatureIsNeverStoredEvenByARestart)
   ExpectRepairToHeal();
 }
 
+TEST_F(ForgeryTest, OnlyASignedImportAttestsItsRun) {
+  const auto attested = [&] { return receiver->Describe({}, now).attested.contains(1); };
+  ASSERT_TRUE(receiver->Store({frames[0]}, Receiver::Origin::kPeer, now));
+  EXPECT_FALSE(receiver->Store({TestRun{.signer = Impostor()}.Next(3)}, Receiver::Origin::kMedia, now));
+  EXPECT_FALSE(attested());
+  ASSERT_TRUE(receiver->Store({frames[0]}, Receiver::Origin::kMedia, now));
+  Restart();
+  EXPECT_TRUE(attested());
+}
+
 TEST_F(ForgeryTest, ASignedFrameSealedForAnotherPlaceIsNotStored) {
   TestBlock moved(frames[0]);
   for (const SymbolRange& place : {frames[1].header().place, SymbolRange{{2, 0}, 0, 2, kMinSymbolSize}}) {

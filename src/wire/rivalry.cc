@@ -27,10 +27,20 @@ bool Rivalry::Voice::SharesClock(const Voice& other) const {
   return SameClock(clock_origin, other.clock_origin);
 }
 
+bool Rivalry::Voice::Overlaps(const Voice& other) const {
+  return last_time > other.first_time && other.last_time > first_time;
+}
+
+// One late beacon may follow a restart, and so may any number that are earlier by the same clock.
+bool Rivalry::Voice::TookTurnsWith(const Voice& other) const {
+  return streamed_at > other.since && arrivals.size() > 1 && arrivals[arrivals.size() - 2] > other.since &&
+         (Overlaps(other) || !SharesClock(other));
+}
+
 // Of two that speak over each other. All that a run said was said before the next one began, however late it
 // comes. But two clocks prove no order, so then it is enough that both stream as only a live sender does.
 bool Rivalry::Voice::Rivals(const Voice& other) const {
-  const bool overlap = last_time > other.first_time && other.last_time > first_time;
+  const bool overlap = Overlaps(other);
   if (SharesClock(other)) return overlap;
   return (overlap && timely == other.timely) || (unbroken_at > other.since && other.unbroken_at > since);
 }
@@ -133,6 +143,11 @@ bool Rivalry::Alone(RunId run, Instant since) const {
   const auto found = voices_.find(run);
   if (found == voices_.end() || found->second.stray) return false;
   const Voice& voice = found->second;
+  // One that took turns with it, too briefly to be named, stands against it for as long as it is remembered.
+  for (const auto& [other_run, other] : voices_) {
+    if (other_run != run && rivals_.empty() && other.TookTurnsWith(voice) && !IsRecording(other_run, run))
+      return false;
+  }
   since = std::max(since, LastOpposed(run));
   return voice.unbroken_at > since ||
          (voice.arrivals.size() == kFewBeacons && voice.arrivals.front() > since &&

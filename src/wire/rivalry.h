@@ -46,6 +46,8 @@ class Rivalry {
     void Hear(const Beacon& beacon, Instant at);
     bool SpeaksOver(const Voice& other) const;
     bool SharesClock(const Voice& other) const;
+    bool Overlaps(const Voice& other) const;
+    bool TookTurnsWith(const Voice& other) const;
     bool Rivals(const Voice& other) const;
 
     Instant since;
