@@ -24,6 +24,23 @@ making a page all-visible moves none. Such pages are learned when next read.
 To know what changed while it was down, we first thought of a heartbeat and each file's change time. That trusts the clock, and misses a swapped
 directory, whose files keep their times. So each file's inode, size and change time are recorded, and must be equal.
 
+## Files that hold no rows
+
+An independent check got seven kinds of wrong answer from damage done while the mirror was down: `pg_twophase` emptied, an older `pg_control`, an older
+visibility map, an abort bit in `pg_xact`, a zeroed multixact offset, a zeroed `pg_commit_ts`, and an older page under WAL without full pages. All came from two
+guesses of the first design: that what replay writes again comes out right, and that only commits count in `pg_xact`. A start also asks it which transactions
+have aborted, and drops those from its snapshot.
+
+- `pg_twophase` is written from the manifest and not compared. The server itself removes its files at a start, for transactions that are stale or too new,
+  before it has been given the WAL that explains why, so a comparison would rebuild sound mirrors.
+- A visibility map's doubtful bits are cleared and not judged, for the same reason: a base copy's map can be ahead of replay. A clear bit costs only speed.
+- For WAL without full pages, calling any changed file damage would have rebuilt a sound mirror after `kill -9`. The manifest keeps each such page's tags since the restartpoint instead.
+- The first version of the test under load crashed the plant, not the mirror: PostgreSQL panics at `COMMIT PREPARED` of a transaction from before
+  `track_commit_timestamp` was switched on, if its page of times does not exist.
+- That test then left a standby failing at every start with `read too few bytes` in `pg_commit_ts`. `pg_control` had the setting on, but replay began before the switch.
+  A start now sets it off again in that case, and the WAL sets it on at the right place. The checkpoint's `oldestCommitTsXid` was tried as the sign, but stays set
+  after the setting goes off, so the manifest records the switch.
+
 ## Checksums that the plant lacks
 
 From the source of 14, 15 and 18, at each use of `DataChecksumsEnabled()` and `XLogHintBitIsNeeded()`:

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/thread.h"
-#include "integrity/control_file.h"
 
 namespace pgdiode {
 namespace {
@@ -14,13 +13,14 @@ constexpr Duration kBetweenLooks = 50ms;
 
 }  // namespace
 
-FileChecker::FileChecker(Path pgdata, Manifest& manifest, const WalTracer::Server& server, Lsn redo,
-                         WitnessWal& wal)
+FileChecker::FileChecker(Path pgdata, Manifest& manifest, const WalTracer::Server& server,
+                         const ControlFile& control, WitnessWal& wal)
     : pgdata_(std::move(pgdata)),
       manifest_(manifest),
       server_(server),
+      control_(control),
       wal_(wal),
-      tracer_(std::in_place, manifest, server, redo) {}
+      tracer_(std::in_place, manifest, server, control.redo) {}
 
 Result<> FileChecker::TraceTo(Lsn target, const std::stop_token& stop) {
   while (tracer_->position() < std::max(target, manifest_.position())) {
@@ -46,8 +46,8 @@ Result<bool> FileChecker::Mend(const Slice& slice) {
   const auto file = TRY(RealDisk().Open(pgdata_ / slice.path, Disk::Mode::kWrite));
   for (const auto& [index, page] : pages) TRY(file->Write(uint64_t{index} * kPageBytes, page));
   TRY(file->Sync());
-  spdlog::info("{} had {} torn pages from page {} on, which the WAL makes good", slice.path, pages.size(),
-               pages.begin()->first);
+  spdlog::info("{} had {} torn or doubtful pages from page {} on, which were made good", slice.path,
+               pages.size(), pages.begin()->first);
   return true;
 }
 
@@ -55,12 +55,19 @@ Result<FileChecker::Checked> FileChecker::Check(std::string_view path, uint32_t 
                                                 const std::stop_token& stop) {
   const FileName name = FileName::Of(path);
   if (name.kind == FileName::kFreeSpaceMap) return Checked{};  // No answer depends on it.
+  if (name.kind == FileName::kCache) {
+    if (mode == Mode::kScrub) TRY(RealDisk().Remove(pgdata_ / path));  // As each start does.
+    return Checked{};
+  }
   const auto from = mode == Mode::kScrub ? SliceReader::From::kDisk : SliceReader::From::kCache;
   for (int look = 1;; ++look) {
     Slice slice = TRY(reader_.Read(path, first_page, from));
     TRY(CatchUp(stop));
     if (mode == Mode::kStopped && TRY(Mend(slice))) slice = TRY(reader_.Read(path, first_page, from));
-    const std::optional<std::string> mismatch = Compare(manifest_, slice);
+    std::optional<std::string> mismatch = Compare(manifest_, slice);
+    // Replay puts any other page right that is too new, but would copy this one into another database.
+    if (!mismatch && mode == Mode::kStopped && manifest_.CopiesAgain() && !control_.within_copy)
+      mismatch = FindPageBeyond(slice, control_.reach);
     if (!mismatch) {
       const uint64_t pages =
           std::max<uint64_t>(slice.file_bytes.value_or(0) / kPageBytes, ExpectedPages(manifest_, path));

@@ -3,6 +3,7 @@
 #include <stop_token>
 
 #include "integrity/alarm.h"
+#include "integrity/control_file.h"
 #include "integrity/slice_reader.h"
 #include "integrity/wal_tracer.h"
 
@@ -27,7 +28,8 @@ inline constexpr const char* kWalMissing = "WAL missing";
 class FileChecker {
  public:
   // `manifest` and `wal` must outlive this.
-  FileChecker(Path pgdata, Manifest& manifest, const WalTracer::Server& server, Lsn redo, WitnessWal& wal);
+  FileChecker(Path pgdata, Manifest& manifest, const WalTracer::Server& server, const ControlFile& control,
+              WitnessWal& wal);
 
   Result<> CatchUp(const std::stop_token& stop) { return TraceTo(wal_.Given(), stop); }
   Lsn last_checkpoint() const { return tracer_->last_checkpoint(); }
@@ -52,6 +54,7 @@ class FileChecker {
   const Path pgdata_;
   Manifest& manifest_;
   const WalTracer::Server server_;
+  const ControlFile control_;  // As the standby last left it.
   WitnessWal& wal_;
   std::optional<WalTracer> tracer_;
   SliceReader reader_{pgdata_};

@@ -42,17 +42,13 @@ bool MayBeVisible(const Expectation& table, uint32_t index) {
 }
 
 // The WAL has long since moved on from such a segment, and there can be gigabytes of them.
-bool IsFinishedMultiXacts(const Manifest& manifest, const Slice& slice, const FileName& name) {
+bool IsFinishedSegment(const Manifest& manifest, const Slice& slice, const FileName& name) {
   return name.directory != kCommitLog && slice.bytes.size() == kLogSegmentBytes &&
          manifest.Find(SegmentOfLog(name.directory, name.segment + 2)) != nullptr;
 }
 
-// A server that starts may add an empty page to a log, with no record.
 uint32_t DigestOf(const Slice& slice) {
-  ByteView bytes = slice.bytes;
-  const bool is_log = FileName::Of(slice.path).kind == FileName::kLog;
-  while (is_log && !bytes.empty() && bytes.back() == 0) bytes = bytes.first(bytes.size() - 1);
-  return Crc32c(bytes);
+  return FileName::Of(slice.path).kind == FileName::kLog ? DigestOfLog(slice.bytes) : Crc32c(slice.bytes);
 }
 
 void LearnDigest(Manifest& manifest, const Slice& slice) {
@@ -62,6 +58,20 @@ void LearnDigest(Manifest& manifest, const Slice& slice) {
 
 PageTag TagOf(ByteView page, PageState state) {
   return state == PageState::kZero ? kZeroTag : TagOfLsn(PageLsn(page));
+}
+
+bool IsSettledPage(const Manifest& manifest, const Expectation* table, const std::string& path,
+                   uint32_t index) {
+  return table != nullptr && manifest.IsSettled(*table, index) && !table->steps.contains(index) &&
+         index < manifest.UnsettledFrom(path).value_or(kPagesPerSegment);
+}
+
+bool IsOnItsWay(const Expectation& file, uint32_t index, PageTag found) {
+  const auto steps = file.steps.find(index);
+  if (steps == file.steps.end() || index >= file.tags.size()) return false;
+  const auto fits = [&](PageTag tag) { return tag == found || tag == kUnlearnedTag; };
+  return fits(file.tags[index] & ~kNotAllVisible) ||
+         std::ranges::any_of(steps->second, fits, &Expectation::Step::before);
 }
 
 std::optional<Mismatch> ComparePages(Manifest& manifest, const Slice& slice, const FileName& name) {
@@ -76,6 +86,9 @@ std::optional<Mismatch> ComparePages(Manifest& manifest, const Slice& slice, con
   // Only its first segment makes a relation exist.
   if (!slice.file_bytes && known != nullptr && name.segment == 0 && !manifest.IsBusy(slice.path))
     return Wrong(slice, "is missing");
+  if (slice.file_bytes && known == nullptr && !cut && name.fork != name.relation &&
+      manifest.Find(name.relation))
+    return Wrong(slice, "is not the plant's, and would have a start empty its relation");
 
   for (uint32_t index = slice.first_page; index < slice.first_page + Slice::kPages; ++index) {
     if (!is_settled(index) || file.rotten.contains(index)) continue;
@@ -90,6 +103,7 @@ std::optional<Mismatch> ComparePages(Manifest& manifest, const Slice& slice, con
     if (state == PageState::kInvalid) return wrong("fails its checksum");
     const PageTag expected = index < file.tags.size() ? file.tags[index] & ~kNotAllVisible : kZeroTag;
     const PageTag found = TagOf(page, state);
+    if (IsOnItsWay(file, index, found)) continue;
     if (marked && state == PageState::kSound &&
         (found == mark->second.before || mark->second.before == kUnlearnedTag ||
          (PageLsn(page) >= mark->second.first && PageLsn(page) <= mark->second.last))) {
@@ -111,20 +125,36 @@ std::optional<Mismatch> ComparePages(Manifest& manifest, const Slice& slice, con
     const std::string next_path = SegmentOfFork(name.fork, name.segment + 1);
     const Expectation* next = manifest.Find(next_path);
     for (uint32_t index = 0; next != nullptr && index < next->tags.size(); ++index) {
-      if (index >= manifest.UnsettledFrom(next_path).value_or(kPagesPerSegment)) break;
-      if ((next->tags[index] & ~kNotAllVisible) != kZeroTag && manifest.IsSettled(*next, index))
+      if ((next->tags[index] & ~kNotAllVisible) != kZeroTag &&
+          IsSettledPage(manifest, next, next_path, index))
         return Wrong(slice, "ends too soon, and hides the rest of its relation");
     }
   }
   return std::nullopt;
 }
 
+std::map<uint32_t, Bytes> ClearDoubtfulBits(const Manifest& manifest, const Slice& map,
+                                            const FileName& name) {
+  std::map<uint32_t, Bytes> cleared;
+  ForEachVisible(map, name, [&](const std::string& path, uint32_t index) {
+    const Expectation* table = manifest.Find(path);
+    if ((table != nullptr && MayBeVisible(*table, index)) || IsSettledPage(manifest, table, path, index))
+      return true;
+    const uint32_t block = FileName::Of(path).segment * kPagesPerSegment + index;
+    const ByteView before = map.Page(block / kPagesPerMapPage);
+    Bytes& page = cleared.try_emplace(block / kPagesPerMapPage, before.begin(), before.end()).first->second;
+    page[kPageHeaderBytes + block % kPagesPerMapPage / 4] &= ~(3 << block % 4 * 2);
+    return true;
+  });
+  for (auto& [index, page] : cleared) SetChecksum(page, index);
+  return cleared;
+}
+
 std::optional<Mismatch> CompareMap(const Manifest& manifest, const Slice& slice, const FileName& name) {
   std::optional<Mismatch> mismatch;
   ForEachVisible(slice, name, [&](const std::string& path, uint32_t index) {
     const Expectation* table = manifest.Find(path);
-    if (table != nullptr && !MayBeVisible(*table, index) && manifest.IsSettled(*table, index) &&
-        index < manifest.UnsettledFrom(path).value_or(kPagesPerSegment)) {
+    if (table != nullptr && !MayBeVisible(*table, index) && IsSettledPage(manifest, table, path, index)) {
       mismatch = Wrong(slice, fmt::format("calls page {} of {} all-visible, which it is not", index, path));
     }
     return !mismatch;
@@ -144,12 +174,9 @@ std::optional<Mismatch> CompareImage(const Expectation& file, const Slice& slice
   for (size_t at = 0; at < kLogSegmentBytes; at += 4) {
     const auto want = LoadNative<uint32_t>(expected, at);
     const auto have = LoadNative<uint32_t>(found, at);
-    // Of a transaction's four states, only "committed" shows its rows, and a crash logs no abort.
-    const auto committed = [](uint32_t states) { return states & ~(states >> 1) & 0x55555555; };
-    if (name.directory == kCommitLog ? committed(want) == committed(have) : want == have) continue;
+    if (want == have) continue;
     // Minor releases differ in whether they write the offset of the next multixact ahead of its record.
-    if (name.directory == kMultiOffsets &&
-        (want == 0 || (have == 0 && (at == 0 || LoadNative<uint32_t>(found, at - 4) != 0)))) {
+    if (name.directory == kMultiOffsets && (want == 0 || (have == 0 && file.early.contains(at)))) {
       continue;
     }
     return Wrong(slice,
@@ -163,7 +190,7 @@ std::optional<Mismatch> CompareSmallFile(Manifest& manifest, const Slice& slice,
   const bool busy = manifest.IsBusy(slice.path);
   if (file != nullptr && file->form == Expectation::kImage) {
     auto mismatch = CompareImage(*file, slice, name);
-    if (!mismatch && !busy && IsFinishedMultiXacts(manifest, slice, name)) LearnDigest(manifest, slice);
+    if (!mismatch && !busy && IsFinishedSegment(manifest, slice, name)) LearnDigest(manifest, slice);
     return mismatch;
   }
   if (busy) return std::nullopt;
@@ -196,8 +223,7 @@ bool Learn(Manifest& manifest, const Slice& slice, Provenance provenance) {
       tags[index] &= ~kNotAllVisible;
       return true;
     });
-  } else if (name.kind == FileName::kLog && name.directory != kCommitTimes &&
-             !IsFinishedMultiXacts(manifest, slice, name)) {
+  } else if (name.kind == FileName::kLog && !IsFinishedSegment(manifest, slice, name)) {
     manifest.Edit(slice.path) = {.form = Expectation::kImage,
                                  .image = {slice.bytes.begin(), slice.bytes.end()}};
   } else if (name.kind == FileName::kLog || name.kind == FileName::kWhole) {
@@ -234,6 +260,7 @@ std::optional<Mismatch> Compare(Manifest& manifest, const Slice& slice) {
 std::map<uint32_t, Bytes> MendTornPages(const Manifest& manifest, const Slice& slice) {
   std::map<uint32_t, Bytes> mended;
   const FileName name = FileName::Of(slice.path);
+  if (name.kind == FileName::kVisibilityMap) return ClearDoubtfulBits(manifest, slice, name);
   if (name.kind != FileName::kPages || !manifest.IsBusy(slice.path)) return mended;
   const Expectation* known = manifest.Find(slice.path);
   const Expectation& file = known != nullptr ? *known : kNothing;
@@ -252,6 +279,18 @@ std::map<uint32_t, Bytes> MendTornPages(const Manifest& manifest, const Slice& s
     }
   }
   return mended;
+}
+
+std::optional<Mismatch> FindPageBeyond(const Slice& slice, Lsn reach) {
+  const FileName name = FileName::Of(slice.path);
+  if (name.kind != FileName::kPages) return std::nullopt;
+  for (uint32_t index = slice.first_page; index < slice.first_page + PagesIn(slice); ++index) {
+    const ByteView page = slice.Page(index);
+    if (PageLsn(page) > reach &&
+        StateOfPage(page, name.segment * kPagesPerSegment + index) == PageState::kSound)
+      return Wrong(slice, fmt::format("is newer than global/pg_control at page {}", index));
+  }
+  return std::nullopt;
 }
 
 std::set<uint32_t> UnguardedSlices(const Manifest& manifest, std::string_view path) {

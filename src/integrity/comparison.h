@@ -39,7 +39,13 @@ std::optional<std::string> Compare(Manifest& manifest, const Slice& slice);
 // page that it only makes all-visible, unless it has checksums itself. These are the slice's invalid pages
 // that can be made sound without vouching for anything unproven, as they should be written. Only for a
 // stopped standby, whose manifest has been rewound and has not settled since.
+//
+// Of a visibility map, they are its pages without the bits that Compare() cannot judge, since replay writes
+// their table's pages but need not clear them. A clear bit is always safe.
 std::map<uint32_t, Bytes> MendTornPages(const Manifest& manifest, const Slice& slice);
+
+// A standby moves ControlFile::reach before it writes a page, so one beyond that is from another time.
+std::optional<std::string> FindPageBeyond(const Slice& slice, Lsn reach);
 
 // The first pages of the slices that Compare() must see, if MendTornPages() is to know them.
 std::set<uint32_t> UnguardedSlices(const Manifest& manifest, std::string_view path);

@@ -137,15 +137,128 @@ TEST_F(ComparisonTest, AMapMayCallNoPageVisibleThatWasChangedOrDoesNotExist) {
   EXPECT_EQ(Check("base/1/7_vm", plants), kSound);
 }
 
-TEST_F(ComparisonTest, OnlyCommitsCountInTheCommitLog) {
+TEST_F(ComparisonTest, EveryStateCountsInTheCommitLog) {
   const Bytes bit = {0x04};
   Log(effect::Cells{"pg_xact/0000", 1, 1, 0x0C, bit});
   EXPECT_EQ(Check("pg_xact/0000", {0, 0}), kSound);
   EXPECT_NE(Check("pg_xact/0000", {0, 0x01}), kSound);
   Settle();
-  EXPECT_EQ(Check("pg_xact/0000", {0xAA, 0xA6}), kSound);
+  EXPECT_EQ(Check("pg_xact/0000", {0, 0x04}), kSound);
+  EXPECT_NE(Check("pg_xact/0000", {0, 0x06}), kSound) << "a start would not count it as running";
   EXPECT_NE(Check("pg_xact/0000", {0, 0}), kSound);
   EXPECT_NE(Check("pg_xact/0000", {0, 0x0C}), kSound);
+}
+
+TEST_F(ComparisonTest, AMapsBitIsClearedIfReplayWritesItsPageAndMightLeaveIt) {
+  for (const uint32_t index : {0, 1, 2})
+    Log(effect::Page{"base/1/7", index, effect::Page::kWritten, index == 0});
+  Settle();
+  for (const uint32_t index : {0, 1}) Write("base/1/7", index);
+  Bytes map = Pages({8});
+  map[kPageHeaderBytes] = 0x3F;
+  SetChecksum(map, 0);
+  const Bytes mended = MendTornPages(manifest_, {"base/1/7_vm", 0, kPageBytes, map}).at(0);
+  EXPECT_EQ(mended[kPageHeaderBytes], 0x33);
+  EXPECT_THAT(Check("base/1/7_vm", mended), Optional(testing::HasSubstr("calls page 2")));
+}
+
+TEST_F(ComparisonTest, WithoutFullPageWritesAPageMustBeAsSomeUnsettledRecordFindsOrLeavesIt) {
+  const auto change = [&] { return Log(effect::Page{"base/1/7", 0}); };
+  const Lsn old = Write("base/1/7", 0);
+  const Lsn before = change();
+  Settle();
+  const Lsn visible = Write("base/1/7", 0, effect::Page::kMadeVisible);
+  Log(effect::FullPageWrites{false});
+  const Lsn first = change();
+  Log(effect::FullPageWrites{true});
+  const Lsn second = change();
+  const Bytes stored = manifest_.EncodeWhole();
+  ASSERT_TRUE(manifest_.Merge(stored));
+  for (const Lsn lsn : {before, visible, first, second}) EXPECT_EQ(Check("base/1/7", Pages({lsn})), kSound);
+  EXPECT_NE(Check("base/1/7", Pages({old})), kSound);
+  manifest_.Settle(first);
+  EXPECT_EQ(Check("base/1/7", Pages({first})), kSound);
+  EXPECT_NE(Check("base/1/7", Pages({visible})), kSound);
+  Write("base/1/7", 0);
+  EXPECT_EQ(Check("base/1/7", Pages({old})), kSound);
+}
+
+TEST_F(ComparisonTest, OnlyAnOffsetWhoseOwnRecordHasNotComeMayBeMissing) {
+  const char* path = "pg_multixact/offsets/0000";
+  const auto set = [&](uint8_t multi, bool early) {
+    const Bytes offset = {static_cast<uint8_t>(multi + 1), 0, 0, 0};
+    Log(effect::Cells{path, multi * 4U, 4, 0xFF, offset, early});
+  };
+  for (const uint8_t multi : {1, 0}) {
+    set(multi, false);
+    set(multi + 1, true);
+  }
+  Settle();
+  ASSERT_TRUE(manifest_.Merge(manifest_.EncodeWhole()));
+  EXPECT_EQ(Check(path, {1, 0, 0, 0, 2, 0, 0, 0, 3}), kSound);
+  EXPECT_EQ(Check(path, {1, 0, 0, 0, 2, 0, 0, 0, 0}), kSound);
+  EXPECT_NE(Check(path, {1, 0, 0, 0, 0, 0, 0, 0, 3}), kSound);
+}
+
+TEST_F(ComparisonTest, AStrayInitForkIsDamage) {
+  Write("base/1/7", 0);
+  Settle();
+  EXPECT_NE(Check("base/1/7_init", {}), kSound);
+  EXPECT_EQ(Compare(manifest_, {"base/1/7_init"}), kSound);
+  Log(effect::Fork{"base/1/8_init"});
+  Settle();
+  EXPECT_EQ(Check("base/1/8_init", {}), kSound);
+}
+
+TEST_F(ComparisonTest, CommitTimesAreForeseenFromTheFirstSegmentThatTheWalBegins) {
+  const Bytes time = {1, 2, 3};
+  Log(effect::Cells{"pg_commit_ts/0000", 0, 3, 0xFF, time});
+  for (const char* path : {"pg_commit_ts/0001", "pg_commit_ts/0003"}) {
+    Log(effect::Cells{path, 0, kPageBytes});
+    Log(effect::Cells{path, 0, 3, 0xFF, time});
+  }
+  Settle();
+  EXPECT_EQ(Compare(manifest_, {"pg_commit_ts/0000"}), kSound) << "the plant may keep none";
+  EXPECT_TRUE(manifest_.Find("pg_commit_ts/0001")->image.empty());
+  Log(effect::Cells{"pg_commit_ts/0003", 10, 3, 0xFF, time});
+  for (const char* path : {"pg_commit_ts/0001", "pg_commit_ts/0003"}) {
+    EXPECT_EQ(Check(path, time), kSound);
+    EXPECT_NE(Check(path, {1, 2, 4}), kSound);
+  }
+  Log(effect::Expiry{kCommitTimes, 0, 2});
+  EXPECT_EQ(Check("pg_commit_ts/0001", time), kSound);
+  Settle();
+  EXPECT_EQ(Compare(manifest_, {"pg_commit_ts/0001"}), kSound);
+}
+
+TEST_F(ComparisonTest, AStartGetsTheTransactionsPreparedBeforeItsRedoPointAndNotYetFinished) {
+  const auto prepare = [&](uint32_t xid) {
+    Bytes state(16);
+    StoreNative(state, 8, xid);
+    return Log(effect::Prepared{state});
+  };
+  const auto files = [&](Lsn redo, Lsn reach, int major = 16) {
+    Manifest stored;
+    CHECK(stored.Merge(manifest_.EncodeChanges()));
+    return stored.prepared().Files({.redo = redo, .reach = reach, .next_xid = 0x5'00000002}, major);
+  };
+  using testing::ElementsAre, testing::Key;
+  prepare(0xFFFFFFFE);
+  prepare(6);
+  const Lsn redo = prepare(7);
+  Log(effect::Finished{6});
+  const Lsn checkpoint = Log(effect::Checkpoint{});
+  prepare(8);
+  const Lsn finished = Log(effect::Finished{7});
+  EXPECT_THAT(files(redo, checkpoint), ElementsAre(Key("00000007"), Key("FFFFFFFE")));
+  EXPECT_THAT(files(redo, finished, 17), ElementsAre(Key("00000004FFFFFFFE")));
+  Settle();
+  EXPECT_THAT(files(end_, 0), ElementsAre(Key("00000008"), Key("FFFFFFFE")));
+
+  Bytes file = files(end_, 0).at("00000008");
+  EXPECT_TRUE(PreparedTransactions().Learn(file));
+  file[3] ^= 1;
+  EXPECT_FALSE(PreparedTransactions().Learn(file));
 }
 
 TEST_F(ComparisonTest, ALogExpiresAcrossItsWraparound) {

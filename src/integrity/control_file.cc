@@ -11,7 +11,8 @@ namespace pgdiode {
 namespace {
 
 // Offsets in catalog/pg_control.h, for PostgreSQL 14 to 18.
-constexpr size_t kVersion = 8, kCatalogVersion = 12, kState = 16;
+constexpr size_t kVersion = 8, kCatalogVersion = 12, kState = 16, kFullPageWrites = 56, kNextXid = 64;
+constexpr size_t kCommitTimesKept = 200;
 constexpr size_t kBlockSize = 216, kSegmentBlocks = 220, kChecksumVersion = 252;
 constexpr size_t kSectorBytes = 512;
 constexpr uint32_t kShutDownInRecovery = 2, kInArchiveRecovery = 5;
@@ -26,6 +27,18 @@ Result<ControlFile> ReadOnce(const Path& pgdata) {
   std::optional<std::string> label;
   if (disk.Exists(pgdata / "backup_label")) label = TRY(disk.ReadFile(pgdata / "backup_label"));
   return ParseControlFile(AsBytes(TRY(disk.ReadFile(pgdata / kName))), label);
+}
+
+template <typename T>
+Result<> SetField(const Path& pgdata, size_t offset, T value) {
+  const auto file = TRY(RealDisk().Open(pgdata / kName, Disk::Mode::kWrite));
+  Bytes bytes(kSectorBytes);
+  TRY(file->Read(0, bytes));
+  TRY(ParseControlFile(bytes, std::nullopt));
+  StoreNative(bytes, offset, value);
+  StoreNative(bytes, CrcOffset(bytes), Crc32c(ByteView(bytes).first(CrcOffset(bytes))));
+  TRY(file->Write(0, bytes));
+  return file->Sync();
 }
 
 }  // namespace
@@ -60,11 +73,18 @@ Result<ControlFile> ParseControlFile(ByteView bytes, std::optional<std::string_v
                 "only 8 kB blocks in 1 GB segments can be mirrored");
   }
   const auto state = LoadNative<uint32_t>(bytes, kState);
-  ControlFile control{.system_id = LoadNative<uint64_t>(bytes, 0),
-                      .catalog_version = LoadNative<uint32_t>(bytes, kCatalogVersion),
-                      .redo = LoadNative<Lsn>(bytes, static_cast<size_t>(ControlField::kRedo)),
-                      .in_recovery = state == kShutDownInRecovery || state == kInArchiveRecovery,
-                      .has_checksums = LoadNative<uint32_t>(bytes, kChecksumVersion) != 0};
+  ControlFile control{
+      .system_id = LoadNative<uint64_t>(bytes, 0),
+      .catalog_version = LoadNative<uint32_t>(bytes, kCatalogVersion),
+      .redo = LoadNative<Lsn>(bytes, static_cast<size_t>(ControlField::kRedo)),
+      .reach = LoadNative<Lsn>(bytes, static_cast<size_t>(ControlField::kMinRecoveryPoint)),
+      .next_xid = LoadNative<uint64_t>(bytes, kNextXid),
+      .in_recovery = state == kShutDownInRecovery || state == kInArchiveRecovery,
+      .has_checksums = LoadNative<uint32_t>(bytes, kChecksumVersion) != 0,
+      .within_copy =
+          backup_label || LoadNative<Lsn>(bytes, static_cast<size_t>(ControlField::kBackupStart)) != 0,
+      .full_page_writes = bytes[kFullPageWrites] != 0,
+      .keeps_commit_times = bytes[kCommitTimesKept] != 0};
   if (!backup_label) return control;
 
   constexpr std::string_view kField = "START WAL LOCATION: ";
@@ -83,15 +103,12 @@ Result<ControlFile> ReadControlFile(const Path& pgdata) {
   }
 }
 
-Result<> DeclareChecksums(const Path& pgdata) {
-  const auto file = TRY(RealDisk().Open(pgdata / kName, Disk::Mode::kWrite));
-  Bytes bytes(kSectorBytes);
-  TRY(file->Read(0, bytes));
-  TRY(ParseControlFile(bytes, std::nullopt));
-  StoreNative<uint32_t>(bytes, kChecksumVersion, 1);
-  StoreNative(bytes, CrcOffset(bytes), Crc32c(ByteView(bytes).first(CrcOffset(bytes))));
-  TRY(file->Write(0, bytes));
-  return file->Sync();
+Result<> SyncControlFile(const Path& pgdata) {
+  return TRY(RealDisk().Open(pgdata / kName, Disk::Mode::kRead))->Sync();
 }
+
+Result<> DeclareChecksums(const Path& pgdata) { return SetField<uint32_t>(pgdata, kChecksumVersion, 1); }
+
+Result<> SuspendCommitTimes(const Path& pgdata) { return SetField<uint8_t>(pgdata, kCommitTimesKept, 0); }
 
 }  // namespace pgdiode

@@ -28,10 +28,15 @@ std::string ReadLabelField(const Path& pgdata, std::string_view name);
 struct ControlFile {
   uint64_t system_id = 0;
   uint32_t catalog_version = 0;
-  Lsn redo = 0;  // Replay starts here. All that came before is in the files.
+  Lsn redo = 0;           // Replay starts here. All that came before is in the files.
+  Lsn reach = 0;          // Replay gets at least this far before anybody can read.
+  uint64_t next_xid = 0;  // At its checkpoint, with the epoch.
   bool unstarted_copy = false;
   bool in_recovery = false;
   bool has_checksums = false;
+  bool within_copy = false;  // Replay has yet to reach the copy's end, and `reach` may be too low.
+  bool full_page_writes = true;
+  bool keeps_commit_times = false;  // As far as replay has got.
 };
 
 // Both fail with kDamaged if the bytes are not such a file.
@@ -39,7 +44,13 @@ Result<ControlFile> ParseControlFile(ByteView bytes, std::optional<std::string_v
 // Safe while the standby runs.
 Result<ControlFile> ReadControlFile(const Path& pgdata);
 
+// What was read of it before then outlives a power cut.
+Result<> SyncControlFile(const Path& pgdata);
+
 // For a stopped standby whose pages all have checksums. One sector changes, so a crash cannot tear it.
 Result<> DeclareChecksums(const Path& pgdata);
+// For a stopped standby whose replay will meet the record that switches them on. It would otherwise keep
+// times for the commits before that, on pages that no record makes, and fail at every start.
+Result<> SuspendCommitTimes(const Path& pgdata);
 
 }  // namespace pgdiode

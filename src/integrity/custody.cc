@@ -70,11 +70,12 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
     return FailDamaged("global/pg_control is another cluster's");
   if (!control.in_recovery && !control.unstarted_copy)
     return FailDamaged("global/pg_control is not a standby's");
+  if (control.redo < notes_.settled) return FailDamaged("global/pg_control is older than the other files");
   // Last of all, so that a crash while pages were getting theirs left a directory that any release can start.
   if (!control.has_checksums) TRY(DeclareChecksums(options_.pgdata));
   checker_.emplace(options_.pgdata, *manifest_,
-                   WalTracer::Server{options_.layout, options_.version, control.catalog_version},
-                   control.redo, wal_);
+                   WalTracer::Server{options_.layout, options_.version, control.catalog_version}, control,
+                   wal_);
   jobs_.clear();
 
   progress("it is looking for files that changed while it was down");
@@ -112,11 +113,17 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
       more = checked.more;
     }
     notes_.stamps[path] = stamp;
-    // Their unsettled pages were not looked at, and may be wrong or too new until replay has written them.
-    notes_.open_from = manifest_->position();
   }
   for (const PageAlarm& alarm : alarms) TRY(checker_->Check(alarm, FileChecker::Mode::kStopped, stop));
-  if (redo_moved) notes_.open_from = manifest_->position();
+  const Lsn switched_on = manifest_->head().commit_times_from.value_or(0);
+  if (control.keeps_commit_times && switched_on > control.redo && switched_on <= control.reach)
+    TRY(SuspendCommitTimes(options_.pgdata));
+  TRY(WritePreparedFiles(RealDisk(), options_.pgdata,
+                         manifest_->prepared().Files(control, options_.version / 10000)));
+  // Unsettled pages were not looked at, and may be wrong or too new until replay has written them.
+  if (redo_moved || !suspects.empty()) notes_.open_from = std::max(notes_.open_from, manifest_->position());
+  open_from_ = notes_.open_from;
+  if (redo_moved) TRY(SyncControlFile(options_.pgdata));
   notes_.settled = control.redo;
   if (trusted == 0) {
     notes_.scrub_after.clear();
@@ -147,7 +154,7 @@ Result<> Custody::Review(const std::stop_token& stop) {
   next_review_ = began + kLeastBetweenReviews;
   // In this order: the listing shows all that the restartpoint wrote, and the WAL explains all of the
   // listing.
-  const Lsn redo = TRY(ReadControlFile(options_.pgdata)).redo;
+  const ControlFile control = TRY(ReadControlFile(options_.pgdata));
   const FileStamps files = TRY(ListFiles());
   next_review_ = std::max(next_review_, Now() + (Now() - began) * kRestPerWork);
   TRY(checker_->CatchUp(stop));
@@ -173,7 +180,10 @@ Result<> Custody::Review(const std::stop_token& stop) {
       jobs_.push_back({path, 0, stamp});
     }
   }
-  manifest_->Settle(redo);
+  if (control.redo > notes_.settled) TRY(SyncControlFile(options_.pgdata));
+  manifest_->Settle(control.redo);
+  // An older pg_control would let readers in while some pages are ahead of the rest.
+  notes_.open_from = std::max(notes_.open_from, control.reach);
   notes_.settled = manifest_->settled();
   for (const auto& [path, stamp] : files) {
     if (queued.contains(path)) continue;
@@ -251,8 +261,7 @@ Result<> Custody::SaveNotes() {
 }
 
 Custody::Summary Custody::summary() const {
-  return {notes_.open_from, saved_position_, manifest_ && manifest_->head().unproven, notes_.scrub_ended,
-          rotten_};
+  return {open_from_, saved_position_, manifest_ && manifest_->head().unproven, notes_.scrub_ended, rotten_};
 }
 
 }  // namespace pgdiode

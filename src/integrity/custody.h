@@ -70,6 +70,7 @@ class Custody {
   std::optional<FileChecker> checker_;
   CustodyNotes notes_;
   CustodyNotes saved_notes_;
+  Lsn open_from_ = 0;  // For this start. That of the notes moves on, for the next.
   Lsn saved_position_ = 0;
   bool learned_ = false;  // Something that the WAL cannot give again is not saved yet.
   Instant next_save_;     // Of that alone.

@@ -35,7 +35,8 @@ constexpr uint32_t kMainFork = 0, kInitFork = 3;
 
 // From access/xact.h and catalog/pg_tablespace.dat.
 constexpr uint32_t kHasDatabase = 1, kHasChildren = 2, kHasFiles = 4, kHasInvalidations = 8;
-constexpr uint32_t kWasPrepared = 16, kHasStatistics = 256;
+constexpr uint32_t kWasPrepared = 16, kHasOrigin = 32, kHasStatistics = 256;
+constexpr uint8_t kCommitted = 1, kAborted = 2;  // From access/clog.h.
 constexpr uint32_t kDefaultTablespace = 1663, kGlobalTablespace = 1664;
 
 // Entries in a page of each log, which has 32 pages to a segment.
@@ -78,10 +79,11 @@ class EffectReader::Record {
     if (header_.rmid == kClog) ReadCommitLog();
     if (header_.rmid == kMultiXact) ReadMultiXact();
     if (header_.rmid == kRelationMap) ReadRelationMap();
-    // Commit times are truncated, or switched on or off.
-    if ((header_.rmid == kCommitTs && kind_ == 0x10) || (header_.rmid == kXlog && kind_ == 0x60))
-      sink_(effect::Directory{std::string(kCommitTimes)});
-    if (header_.rmid == kCommitTs && kind_ == 0) ZeroPage(kCommitTimes, Word());
+    if (header_.rmid == kXlog && kind_ <= 0x10) sink_(effect::Checkpoint{});
+    if (header_.rmid == kXlog && kind_ == 0x60) ReadParameters();
+    if (header_.rmid == kXlog && kind_ == 0x80) sink_(effect::FullPageWrites{in_.U8() != 0});
+    if (header_.rmid == kCommitTs && kind_ == 0x00) ZeroPage(kCommitTimes, Word());
+    if (header_.rmid == kCommitTs && kind_ == 0x10) Expire(kCommitTimes, Word(), kTimesPerPage);
     return in_.ok();
   }
 
@@ -98,8 +100,10 @@ class EffectReader::Record {
         main_bytes = id == kShortData ? in_.U8() : Word();
         break;
       }
-      if (id == kOrigin || id == kTopLevelXid) {
-        in_.Raw(id == kOrigin ? 2 : 4);
+      if (id == kOrigin) {
+        origin_ = ReadNative<uint16_t>(in_);
+      } else if (id == kTopLevelXid) {
+        in_.Raw(4);
       } else if (id > kMaxBlockId || blocks_.size() > kMaxBlockId) {
         return false;
       } else {
@@ -179,31 +183,48 @@ class EffectReader::Record {
   void ReadTransaction() {
     const uint8_t operation = kind_ & 0x70;
     const bool commits = operation == 0x00 || operation == 0x30;
+    if (operation == 0x10) sink_(effect::Prepared{in_.rest()});
     if (!commits && operation != 0x20 && operation != 0x40) return;
-    in_.Raw(8);  // The time.
+    auto time = ReadNative<uint64_t>(in_);
     const uint32_t parts = kind_ & 0x80 ? Word() : 0;
     const auto count = [&](uint32_t part) -> size_t { return parts & part ? Word() : 0; };
     if (parts & kHasDatabase) in_.Raw(8);
     ByteReader children(in_.Raw(count(kHasChildren) * 4));
     for (size_t files = count(kHasFiles); files > 0 && in_.ok(); --files) sink_(effect::Drop{Relation()});
-    if (!commits) return;
     in_.Raw(count(kHasStatistics) * (reader_.major_ >= 18 ? 16 : 12));
     in_.Raw(count(kHasInvalidations) * 16);
-    Commit(parts & kWasPrepared ? Word() : header_.xid);
-    while (!children.rest().empty()) Commit(ReadNative(children));
+    const uint32_t xid = parts & kWasPrepared ? Word() : header_.xid;
+    if (parts & kWasPrepared) sink_(effect::Finished{xid});
+    // The time at its origin comes last, and takes the place of the plant's.
+    if ((parts & kHasOrigin) && in_.rest().size() >= sizeof time)
+      time = LoadNative<uint64_t>(in_.rest().last(sizeof time), 0);
+    const uint8_t state = commits ? kCommitted : kAborted;
+    End(xid, state, time);
+    while (!children.rest().empty()) End(ReadNative(children), state, time);
   }
 
-  void Commit(uint32_t xid) {
+  void End(uint32_t xid, uint8_t state, uint64_t time) {
     const uint32_t shift = xid % 4 * 2;
-    Write(kCommitLog, xid / kXactsPerPage, xid % kXactsPerPage / 4, BytesOf(static_cast<uint8_t>(1 << shift)),
-          3 << shift);
-    Write(kCommitTimes, xid / kTimesPerPage, 0, {});
+    Write(kCommitLog, xid / kXactsPerPage, xid % kXactsPerPage / 4,
+          BytesOf(static_cast<uint8_t>(state << shift)), 3 << shift);
+    if (state != kCommitted) return;
+    std::array<uint8_t, sizeof time + sizeof origin_> entry{};
+    StoreNative(entry, 0, time);
+    StoreNative(entry, sizeof time, origin_);
+    Write(kCommitTimes, xid / kTimesPerPage, xid % kTimesPerPage * entry.size(), entry);
   }
 
-  void Write(std::string_view log, uint32_t page, uint32_t offset, ByteView value, uint8_t mask = 0xFF) {
+  // From xl_parameter_change in access/xlog_internal.h.
+  void ReadParameters() {
+    in_.Raw(25);
+    sink_(effect::CommitTimes{in_.U8() != 0});
+  }
+
+  void Write(std::string_view log, uint32_t page, uint32_t offset, ByteView value, uint8_t mask = 0xFF,
+             bool early = false) {
     sink_(effect::Cells{reader_.LogPath(log, page / kLogPages),
                         static_cast<uint32_t>(page % kLogPages * kPageBytes + offset),
-                        static_cast<uint32_t>(value.size()), mask, value});
+                        static_cast<uint32_t>(value.size()), mask, value, early});
   }
 
   void ZeroPage(std::string_view log, uint32_t page) {
@@ -227,19 +248,20 @@ class EffectReader::Record {
     if (kind_ == 0x00) ZeroPage(kMultiOffsets, Word());
     if (kind_ == 0x10) ZeroPage(kMultiMembers, Word());
     if (kind_ == 0x20) {
-      const auto set_offset = [&](uint32_t multi, uint32_t offset) {
-        Write(kMultiOffsets, multi / kOffsetsPerPage, multi % kOffsetsPerPage * 4, BytesOf(offset));
+      const auto set_offset = [&](uint32_t multi, uint32_t offset, bool early) {
+        Write(kMultiOffsets, multi / kOffsetsPerPage, multi % kOffsetsPerPage * 4, BytesOf(offset), 0xFF,
+              early);
       };
       const uint32_t multi = Word();
       uint32_t member = Word();
-      set_offset(multi, member);
+      set_offset(multi, member, /*early=*/false);
       for (uint32_t left = Word(); left > 0 && in_.ok(); --left, ++member) {
         const uint32_t page = member / kMembersPerPage;
         const uint32_t group = member % kMembersPerPage / 4 * 20;
         Write(kMultiMembers, page, group + 4 + member % 4 * 4, BytesOf(Word()));
         Write(kMultiMembers, page, group + member % 4, BytesOf(static_cast<uint8_t>(Word())));
       }
-      set_offset(std::max(multi + 1, 1U), std::max(member, 1U));
+      set_offset(std::max(multi + 1, 1U), std::max(member, 1U), /*early=*/true);
     }
     if (kind_ == 0x30) {
       in_.Raw(8);
@@ -287,6 +309,7 @@ class EffectReader::Record {
   const RecordHeader header_;
   const uint8_t kind_;
   ByteReader in_;
+  uint16_t origin_ = 0;  // Of logical replication.
   boost::container::static_vector<BlockReference, kMaxBlockId + 1> blocks_;
 };
 

@@ -16,7 +16,7 @@ namespace effect {
 
 struct Page {
   enum How {
-    kWritten,      // It gets the record's LSN. Since the plant's last checkpoint, the WAL holds all of it.
+    kWritten,      // It gets the record's LSN.
     kMadeVisible,  // Only its header changes, and the WAL may hold nothing else of it.
     kZeroed,
     kUnforeseen,  // Its LSN cannot be told from the record.
@@ -51,6 +51,7 @@ struct Cells {
   uint32_t size = 0;
   uint8_t mask = 0xFF;
   ByteView value;
+  bool early = false;  // A later record writes them, and only some minor releases do so for this one too.
 };
 // A log's segments from `from` up to `to` are removed. Their numbers wrap around.
 struct Expiry {
@@ -62,11 +63,26 @@ struct Whole {
   std::string path;
   ByteView content;
 };
+// A transaction is prepared, and later committed or rolled back.
+struct Prepared {
+  ByteView state;
+};
+struct Finished {
+  uint32_t xid = 0;
+};
+struct Checkpoint {};
+struct CommitTimes {
+  bool on = false;
+};
+struct FullPageWrites {
+  bool on = true;
+};
 
 }  // namespace effect
 
 using Effect = std::variant<effect::Page, effect::Fork, effect::Truncation, effect::Drop, effect::Directory,
-                            effect::Cells, effect::Expiry, effect::Whole>;
+                            effect::Cells, effect::Expiry, effect::Whole, effect::Prepared, effect::Finished,
+                            effect::Checkpoint, effect::CommitTimes, effect::FullPageWrites>;
 
 class EffectReader {
  public:

@@ -21,6 +21,9 @@ inline PageTag TagOfLsn(Lsn lsn) {
   return static_cast<PageTag>(2 + ((lsn * 0x9E3779B97F4A7C15) >> 32) % (kNotAllVisible - 2));
 }
 
+// A server that starts may add an empty page to a log, with no record, so zeros at its end do not count.
+uint32_t DigestOfLog(ByteView segment);
+
 struct Expectation {
   enum Form : uint8_t {
     kTags,       // Of a relation's pages.
@@ -36,6 +39,11 @@ struct Expectation {
     PageTag before = kZeroTag;
     std::optional<uint32_t> digest;  // DigestWithoutHints(), once the page has been seen sound.
   };
+  // A record that changes a page which the WAL may not give whole first, since full_page_writes was off.
+  struct Step {
+    Lsn lsn = 0;
+    PageTag before = kZeroTag;
+  };
   // Bits of an image that a record writes.
   struct Span {
     Lsn lsn = 0;
@@ -48,6 +56,9 @@ struct Expectation {
   Lsn written_at = 0;  // The end of the last record that writes it.
   std::vector<PageTag> tags;
   std::map<uint32_t, Marked> marked;
+  std::map<uint32_t, std::vector<Step>>
+      steps;                  // The unsettled ones. The file has the page from before one, or after all.
+  std::set<uint32_t> early;   // Where the image has a word that the file may still lack.
   std::set<uint32_t> rotten;  // Pages that came so from the plant.
   Bytes image;
   uint32_t digest = 0;

@@ -19,6 +19,7 @@ struct FileName {
     kFreeSpaceMap,
     kLog,    // A segment in one of the four directories above.
     kWhole,  // Small, and only ever written whole.
+    kCache,  // Of the catalog. It has no checksum, and the server makes it again if it is gone.
   };
 
   // The views point into `path`.

@@ -10,11 +10,13 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   std::ignore = ParseControlFile(bytes, AsText(bytes));
   PageAlarm::Parse(AsText(bytes));
   FileName::Of(AsText(bytes));
+  PreparedTransactions().Learn(bytes);
   if (const auto notes = CustodyNotes::Parse(bytes)) CHECK(CustodyNotes::Parse(notes->Encode()) == notes);
 
   Bytes page(bytes.begin(), bytes.end());
   page.resize(kPageBytes);
   if (Manifest manifest; manifest.Merge(bytes)) {
+    manifest.prepared().Files({.redo = 8}, 18);
     for (const std::string& path : manifest.Paths()) {
       const Slice slice{path, 0, kPageBytes, page};
       Compare(manifest, slice);

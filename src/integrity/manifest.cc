@@ -1,8 +1,14 @@
 #include "integrity/manifest.h"
 
+#include "integrity/native.h"
 #include "integrity/page.h"
 
 namespace pgdiode {
+namespace {
+
+constexpr uint8_t kUnproven = 1, kNoFullPageWrites = 2, kKeepsCommitTimes = 4;  // Of a stored head.
+
+}  // namespace
 
 void Manifest::Rewind(Lsn redo) {
   cuts_.clear();
@@ -11,6 +17,7 @@ void Manifest::Rewind(Lsn redo) {
     file.page_written_at.clear();
     file.unsettled_spans.clear();
   }
+  prepared_.NoteCheckpoint(redo);
   settled_ = 0;
   Settle(redo);
 }
@@ -24,11 +31,8 @@ void Manifest::Settle(Lsn redo) {
   settled_ = redo;
   for (auto& [path, cuts] : cuts_) std::erase_if(cuts, [&](const Cut& cut) { return cut.lsn <= redo; });
   std::erase_if(cuts_, [](const auto& entry) { return entry.second.empty(); });
-  // A commit names such a file whether or not the plant keeps commit times. One that exists is learned
-  // anyway.
-  for (const std::string& path : PathsIn(kCommitTimes)) {
-    if (Find(path)->form == Expectation::kUnlearned && Find(path)->written_at <= redo) Erase(path);
-  }
+  prepared_.Settle(redo);
+  SettleCommitTimes();
   for (auto& [path, file] : files_) {
     if (file.written_at <= redo) file.page_written_at = std::vector<Lsn>();
     file.replaced = std::vector<bool>();
@@ -36,7 +40,47 @@ void Manifest::Settle(Lsn redo) {
     file.unsettled_spans.shrink_to_fit();
     if (std::erase_if(file.marked, [&](const auto& mark) { return mark.second.last <= redo; }) > 0)
       changed_.insert(path);
+    if (!file.steps.empty()) changed_.insert(path);
+    for (auto& [index, steps] : file.steps)
+      std::erase_if(steps, [&](const Expectation::Step& step) { return step.lsn <= redo; });
+    std::erase_if(file.steps, [](const auto& entry) { return entry.second.empty(); });
   }
+}
+
+void Manifest::SettleCommitTimes() {
+  for (const std::string& path : PathsIn(kCommitTimes)) {
+    const Expectation& file = *Find(path);
+    if (file.written_at > settled_) continue;
+    if (file.form == Expectation::kUnlearned) {
+      // A commit names such a file whether or not the plant keeps commit times. One that exists is learned
+      // anyway.
+      Erase(path);
+    } else if (file.form == Expectation::kImage &&
+               Find(SegmentOfLog(kCommitTimes, FileName::Of(path).segment + 2)) != nullptr) {
+      Edit(path) = {
+          .form = Expectation::kDigest, .written_at = file.written_at, .digest = DigestOfLog(file.image)};
+    }
+  }
+}
+
+// What the file may hold of a page that replay reads, until this record is settled.
+void Manifest::NoteHistory(Expectation& file, const effect::Page& page, Lsn end) const {
+  const PageTag before = file.tags[page.index] & ~kNotAllVisible;
+  if (page.how != effect::Page::kMadeVisible) file.rotten.erase(page.index);
+  if (page.whole) {
+    file.steps.erase(page.index);
+  } else if (!head_.full_page_writes || file.steps.contains(page.index)) {
+    std::vector<Expectation::Step>& steps = file.steps[page.index];
+    if (const auto mark = file.marked.find(page.index); mark != file.marked.end()) {
+      steps.push_back({mark->second.first, mark->second.before});
+      steps.push_back({mark->second.last, TagOfLsn(mark->second.first)});
+    }
+    steps.push_back({end, before});
+  } else if (page.how == effect::Page::kMadeVisible) {
+    file.marked.try_emplace(page.index, Expectation::Marked{end, end, before}).first->second.last = end;
+    return;
+  }
+  file.marked.erase(page.index);
 }
 
 void Manifest::Do(const effect::Page& page, Lsn end) {
@@ -49,13 +93,7 @@ void Manifest::Do(const effect::Page& page, Lsn end) {
       Edit(SegmentOfFork(name.fork, segment)).written_at = end;
     if (page.index >= file->tags.size()) file->tags.resize(page.index + 1, kZeroTag);
     PageTag& tag = file->tags[page.index];
-    if (page.how == effect::Page::kMadeVisible) {
-      const PageTag before = tag & ~kNotAllVisible;
-      file->marked.try_emplace(page.index, Expectation::Marked{end, end, before}).first->second.last = end;
-    } else {
-      file->marked.erase(page.index);
-      file->rotten.erase(page.index);
-    }
+    NoteHistory(*file, page, end);
     const bool all_visible = page.all_visible.value_or(!(tag & kNotAllVisible));
     tag = page.how == effect::Page::kZeroed       ? kZeroTag
           : page.how == effect::Page::kUnforeseen ? kUnlearnedTag
@@ -65,6 +103,7 @@ void Manifest::Do(const effect::Page& page, Lsn end) {
   }
   if (end <= settled_ || (page.how == effect::Page::kMadeVisible && file->marked.contains(page.index)))
     return;
+  if (!page.whole && file->steps.contains(page.index)) return;
   if (page.index >= file->replaced.size()) file->replaced.resize(page.index + 1);
   if (page.whole) file->replaced[page.index] = true;
   if (page.index >= file->page_written_at.size()) file->page_written_at.resize(page.index + 1);
@@ -87,6 +126,7 @@ void Manifest::Do(const effect::Truncation& truncation, Lsn end) {
   Expectation& file = Edit(path);
   file.tags.resize(std::min<size_t>(file.tags.size(), pages));
   file.marked.erase(file.marked.lower_bound(pages), file.marked.end());
+  file.steps.erase(file.steps.lower_bound(pages), file.steps.end());
   file.rotten.erase(file.rotten.lower_bound(pages), file.rotten.end());
   file.written_at = end;
 }
@@ -100,6 +140,7 @@ void Manifest::Do(const effect::Drop& drop, Lsn end) {
 
 void Manifest::Do(const effect::Directory& directory, Lsn end) {
   NoteCut(directory.path, 0, end);
+  if (!directory.source.empty()) last_copy_ = std::max(last_copy_, end);
   if (!IsNew(end)) return;
   for (const std::string& path : PathsIn(directory.path)) Erase(path);
   if (directory.source.empty()) return;
@@ -115,15 +156,20 @@ void Manifest::Do(const effect::Directory& directory, Lsn end) {
 
 void Manifest::Do(const effect::Cells& cells, Lsn end) {
   if (IsNew(end)) {
-    const bool existed = Find(cells.path) != nullptr;
+    const Expectation* known = Find(cells.path);
+    const bool blank =
+        known == nullptr || (known->form == Expectation::kDigest && known->digest == Crc32c({}));
     Expectation& file = Edit(cells.path);
-    // Whether commit times are kept at all is not in the record.
-    if (!existed && !cells.path.starts_with(kCommitTimes)) file.form = Expectation::kImage;
+    // A commit does not say whether commit times are kept, but only then is a segment of them begun.
+    if (blank && (!cells.path.starts_with(kCommitTimes) || (cells.offset == 0 && cells.value.empty())))
+      file.form = Expectation::kImage;
     if (file.form != Expectation::kImage) file.form = Expectation::kUnlearned;
     file.written_at = end;
     if (file.form != Expectation::kImage) return;
     const size_t pages = (cells.offset + cells.size + kPageBytes - 1) / kPageBytes;
     if (file.image.size() < pages * kPageBytes) file.image.resize(pages * kPageBytes);
+    if (!cells.early) file.early.erase(cells.offset);
+    if (cells.early && LoadNative<uint32_t>(file.image, cells.offset) == 0) file.early.insert(cells.offset);
     for (size_t i = 0; i < cells.size; ++i) {
       uint8_t& byte = file.image[cells.offset + i];
       byte = (byte & ~cells.mask) | (cells.value.empty() ? 0 : cells.value[i] & cells.mask);
@@ -135,6 +181,8 @@ void Manifest::Do(const effect::Cells& cells, Lsn end) {
 }
 
 void Manifest::Do(const effect::Expiry& expiry, Lsn end) {
+  // Or a segment that replay has yet to remove would be learned again.
+  if (expiry.directory == kCommitTimes) NoteCut(kCommitTimes, 0, end);
   if (!IsNew(end)) return;
   for (const std::string& path : PathsIn(expiry.directory)) {
     if (FileName::Of(path).segment - expiry.from < expiry.to - expiry.from) Erase(path);
@@ -145,6 +193,28 @@ void Manifest::Do(const effect::Whole& whole, Lsn end) {
   NoteCut(whole.path, 0, end);
   if (IsNew(end))
     Edit(whole.path) = {.form = Expectation::kDigest, .written_at = end, .digest = Crc32c(whole.content)};
+}
+
+void Manifest::Do(const effect::Prepared& prepared, Lsn end) {
+  if (IsNew(end)) prepared_.Prepare(prepared.state, end);
+}
+
+void Manifest::Do(const effect::Finished& finished, Lsn end) {
+  if (IsNew(end)) prepared_.Finish(finished.xid, end);
+}
+
+void Manifest::Do(const effect::Checkpoint& /*checkpoint*/, Lsn end) { prepared_.NoteCheckpoint(end); }
+
+void Manifest::Do(const effect::FullPageWrites& setting, Lsn end) {
+  if (IsNew(end)) head_.full_page_writes = setting.on;
+}
+
+void Manifest::Do(const effect::CommitTimes& setting, Lsn end) {
+  if (IsNew(end) && setting.on != head_.commit_times_from.has_value())
+    head_.commit_times_from = setting.on ? std::optional(end) : std::nullopt;
+  // A start may replay the commits before it with either setting.
+  if (setting.on) return NoteCut(kCommitTimes, 0, end);
+  Do(effect::Directory{std::string(kCommitTimes)}, end);
 }
 
 const Expectation* Manifest::Find(std::string_view path) const {
@@ -209,7 +279,13 @@ Bytes Manifest::Encode(const std::vector<std::string>& paths) const {
   ByteWriter out(bytes);
   out.U64(head_.system_id);
   out.U64(head_.position);
-  out.U8(head_.unproven);
+  out.U8((head_.unproven ? kUnproven : 0) | (head_.full_page_writes ? 0 : kNoFullPageWrites) |
+         (head_.commit_times_from ? kKeepsCommitTimes : 0));
+  if (head_.commit_times_from) out.U64(*head_.commit_times_from);
+  if (!prepared_.empty()) {
+    out.Text(kPreparedDirectory);
+    prepared_.Encode(out);
+  }
   for (const std::string& path : paths) {
     const Expectation* file = Find(path);
     out.Text(path);
@@ -224,9 +300,18 @@ Bytes Manifest::EncodeChanges() const { return Encode({changed_.begin(), changed
 
 bool Manifest::Merge(ByteView encoded) {
   ByteReader in(encoded);
-  head_ = {in.U64(), in.U64(), in.U8() != 0};
+  head_ = {in.U64(), in.U64()};
+  const uint8_t flags = in.U8();
+  head_.unproven = flags & kUnproven;
+  head_.full_page_writes = !(flags & kNoFullPageWrites);
+  if (flags & kKeepsCommitTimes) head_.commit_times_from = in.U64();
+  prepared_ = {};
   while (!in.rest().empty()) {
     const std::string path = in.Text();
+    if (path == kPreparedDirectory) {
+      prepared_.Parse(in);
+      continue;
+    }
     files_.erase(path);
     if (in.U8() == 0) continue;
     std::optional<Expectation> file = Expectation::Parse(in);

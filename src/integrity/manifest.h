@@ -7,6 +7,7 @@
 #include "integrity/effects.h"
 #include "integrity/expectation.h"
 #include "integrity/file_name.h"
+#include "integrity/prepared.h"
 
 namespace pgdiode {
 
@@ -19,8 +20,10 @@ class Manifest {
  public:
   struct Head {
     uint64_t system_id = 0;
-    Lsn position = 0;       // The end of the last record applied.
-    bool unproven = false;  // Its pages got their checksums after they had lain on a mirror's disk.
+    Lsn position = 0;              // The end of the last record applied.
+    bool unproven = false;         // Its pages got their checksums after they had lain on a mirror's disk.
+    bool full_page_writes = true;  // On the plant, at that position.
+    std::optional<Lsn> commit_times_from;  // While the plant keeps them. 0 if it did so before the copy.
   };
 
   Manifest() = default;
@@ -43,6 +46,7 @@ class Manifest {
   // For what is learned from the file itself.
   Expectation& Edit(std::string_view path);
   std::vector<std::string> Paths() const;
+  PreparedTransactions& prepared() { return prepared_; }
 
   // From which page on the file is unsettled because it, or its directory, was made, cut or removed.
   std::optional<uint32_t> UnsettledFrom(std::string_view path) const;
@@ -51,6 +55,9 @@ class Manifest {
   }
   // Whether replay may be writing the file.
   bool IsBusy(std::string_view path) const;
+
+  // Whether a start would copy a database's files again, as they are then.
+  bool CopiesAgain() const { return last_copy_ > settled_; }
 
   // Applying what these give, in order, to an empty manifest makes this one.
   Bytes EncodeWhole() const;
@@ -78,6 +85,13 @@ class Manifest {
   void Do(const effect::Cells& cells, Lsn end);
   void Do(const effect::Expiry& expiry, Lsn end);
   void Do(const effect::Whole& whole, Lsn end);
+  void Do(const effect::Prepared& prepared, Lsn end);
+  void Do(const effect::Finished& finished, Lsn end);
+  void Do(const effect::Checkpoint& checkpoint, Lsn end);
+  void Do(const effect::FullPageWrites& setting, Lsn end);
+  void Do(const effect::CommitTimes& setting, Lsn end);
+  void NoteHistory(Expectation& file, const effect::Page& page, Lsn end) const;
+  void SettleCommitTimes();
 
   bool IsNew(Lsn end) const { return end > head_.position; }
   Expectation* FindMutable(std::string_view path);
@@ -89,7 +103,9 @@ class Manifest {
 
   Head head_;
   Lsn settled_ = 0;
+  Lsn last_copy_ = 0;
   ByPath<Expectation> files_;
+  PreparedTransactions prepared_;
   ByPath<std::vector<Cut>> cuts_;  // Unsettled ones, by a fork's, a file's or a directory's path.
   std::unordered_set<std::string, Hash, std::equal_to<>> changed_;
 };

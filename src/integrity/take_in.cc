@@ -33,6 +33,16 @@ Result<> WriteBack(const Path& file, bool wait) {
   return {};
 }
 
+Result<> LearnPrepared(const Path& pgdata, PreparedTransactions& prepared) {
+  const Path directory = pgdata / kPreparedDirectory;
+  for (const std::string& name : TRY(RealDisk().List(directory))) {
+    if (name.find_first_not_of("0123456789ABCDEF") != std::string::npos) continue;
+    if (!prepared.Learn(AsBytes(TRY(RealDisk().ReadFile(directory / name, UINT32_MAX)))))
+      return FailDamaged(fmt::format("{}/{} fails its checksum", kPreparedDirectory, name));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_token& stop) {
@@ -40,11 +50,16 @@ Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_tok
   const Provenance provenance = control.unstarted_copy ? Provenance::kPlant : Provenance::kInherited;
   Manifest manifest({.system_id = control.system_id,
                      .position = control.redo,
-                     .unproven = provenance == Provenance::kInherited && !control.has_checksums});
+                     .unproven = provenance == Provenance::kInherited && !control.has_checksums,
+                     .full_page_writes = control.full_page_writes,
+                     .commit_times_from = control.keeps_commit_times ? std::optional<Lsn>(0) : std::nullopt});
+  TRY(LearnPrepared(pgdata, manifest.prepared()));
   const FileStamps files = TRY(ReadStamps(pgdata));
   std::vector<std::string_view> paths;
   uint64_t total = 0;
   for (const auto& [path, stamp] : files) {
+    // Replay would not write to what is left of those.
+    if (!control.keeps_commit_times && path.starts_with(kCommitTimes)) continue;
     paths.push_back(path);
     total += stamp.bytes;
   }
@@ -83,6 +98,7 @@ Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_tok
 
 Result<> TakeInFromSibling(const Path& pgdata, ByteView manifest) {
   if (!Manifest().Merge(manifest)) return Fail("it sent no manifest of its files");
+  TRY(CustodyNotes::Discard(RealDisk(), pgdata));
   TRY(ManifestFile(RealDisk(), pgdata).Replace(manifest));
   return MarkTakenIn(pgdata);
 }

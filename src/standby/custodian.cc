@@ -126,7 +126,7 @@ void Custodian::NoteRepeatedFailure(const std::string& complaint) {
   // Files that the server checks itself, and directories that are gone. Its WAL is simply streamed again.
   static const std::regex of_its_files(
       "references to invalid pages|two-phase state|checksum does not match value stored in file|replication "
-      "checkpoint has wrong|backup_label|could not (open|access|create) .*No such file");
+      "checkpoint has wrong|backup_label|too few bytes|could not (open|access|create) .*No such file");
   if (complaint.find("pg_wal") != std::string::npos || !std::regex_search(complaint, of_its_files)) return;
   NoteDamage("the standby keeps failing with " + complaint);
   shared_.With([](Shared& shared) { shared.condemned = true; });

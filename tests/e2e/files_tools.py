@@ -2,7 +2,8 @@
 
 import contextlib
 import os
-from collections.abc import Iterator
+import subprocess
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import psycopg
@@ -140,3 +141,10 @@ def keeping(mirror: Mirror, right: Row | None) -> Iterator[None]:
     wait_for_right_answer(mirror, right)
     assert DAMAGE not in mirror.log(), mirror.log_tail(30)
     assert builds(mirror) == built
+
+
+def recheck(historian: Historian, mirror: Mirror, end: Callable[[Mirror], object]) -> None:
+    """Has every file checked."""
+    with keeping(mirror, ask(historian.primary)):
+        end(mirror)
+        subprocess.run(["find", pgdata(mirror), "-type", "f", "-exec", "touch", "{}", "+"], check=True)

@@ -1,7 +1,5 @@
 """What each version's replay does to its files is foreseen exactly, so sound files raise no alarm."""
 
-import subprocess
-
 import psycopg
 import pytest
 from files_tools import (
@@ -15,7 +13,7 @@ from files_tools import (
     kill,
     mending,
     overwrite,
-    pgdata,
+    recheck,
     settle,
 )
 from plant_tools import assert_mirrored
@@ -55,13 +53,6 @@ CREATE DATABASE gone
 DROP DATABASE gone
 TRUNCATE late
 """
-
-
-def recheck(h, mirror, end):
-    """Has every file checked."""
-    with keeping(mirror, ask(h.primary)):
-        end(mirror)
-        subprocess.run(["find", pgdata(mirror), "-type", "f", "-exec", "touch", "{}", "+"], check=True)
 
 
 @pytest.mark.parametrize("checksums", [False, True])
