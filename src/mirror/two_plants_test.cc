@@ -348,12 +348,16 @@ TEST_F(TwoPlantsTest, InSilenceItCatchesUpOverRunsThatWereHeardAloneOrImported) 
 }
 
 TEST_F(TwoPlantsTest, ACopyIsOfferedOnlyOnceAPlantThatIsAloneHasNamedIt) {
-  Has(2, 0, kEnd);
+  Has(2, 50'000, kEnd);
   Has(11, 0, 1);
   Has(12, 0, 1);
   copies = {{1, 11}, {2, 12}};
   Pass(2s, {});
   EXPECT_FALSE(outlook.For(0).catalog.Find(11));
+  receiver = BeaconTracker(PlantVerifier(), 2s);
+  RestartCorporateSide();
+  Pass(1600ms, {2});  // The original's beacons are lost.
+  EXPECT_FALSE(outlook.For(0).catalog.Find(12));
   Pass(3s, {1, 2});
   Pass(12s, {1});
   EXPECT_TRUE(outlook.For(0).catalog.Find(11));

@@ -12,6 +12,8 @@ constexpr size_t kFewBeacons = 4;
 constexpr Duration kFewBeaconsTake = 500ms;
 // Under heavy loss, that is likely. So then it takes this long.
 constexpr Duration kAloneUnderLoss = 5s;
+// A mirror with no database has no WAL to check a run against, and cannot open much sooner anyway.
+constexpr Duration kAloneForACopy = 2s;
 constexpr Duration kOverlap = 1s;  // No packet is overtaken by this much.
 constexpr Duration kRepeatedWithin = 500ms;
 constexpr size_t kMaxDisowned = 256;
@@ -95,13 +97,12 @@ void Rivalry::Note(const Beacon& beacon, Instant at, bool timely) {
     return Adopt(rivals, rivals, at);
   }
   if (!beacon.plant || !Alone(beacon.run, Instant::min())) return;
-  if (at - std::max(voice.steady_since, LastOpposed(beacon.run)) >= kLinger &&
-      adopted_at_ < at - kRepeatedWithin)
-    rivals_.clear();
+  const Duration alone_for = at - std::max(voice.steady_since, LastOpposed(beacon.run));
+  if (alone_for >= kLinger && adopted_at_ < at - kRepeatedWithin) rivals_.clear();
   if (!rivals_.empty()) return;
   Vouch(beacon.run);
   Vouch(beacon.plant->sample.run);
-  Vouch(beacon.copy.run);
+  if (alone_for >= kAloneForACopy) Vouch(beacon.copy.run);
 }
 
 void Rivalry::KeepAttested(const std::function<bool(RunId)>& held) {
