@@ -76,7 +76,9 @@ void Receiver::SaveFindings() {
   std::unique_lock lock(mutex_);
   beacons_.rivalry().KeepAttested([&](RunId run) { return !spool_->Held(run).empty(); });
   beacons_.SaveFindings(out);
+  std::set<RunId> disowned = beacons_.rivalry().disowned();
   lock.unlock();
+  retention_.Disown(std::move(disowned));
   if (findings == saved_findings_) return;
   const auto saved = SaveState(disk_, settings_.data_dir / kFindingsName, findings);
   if (!saved) NoteDiskError(saved.error());

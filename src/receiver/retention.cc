@@ -61,6 +61,11 @@ bool Retention::EvictedSince(const SegmentId& id, Instant since) const {
   return id.number < floor.segment && (id.number + 1 < floor.segment || since <= floor.at);
 }
 
+void Retention::Disown(std::set<RunId> runs) {
+  const std::lock_guard lock(mutex_);
+  disowned_ = std::move(runs);
+}
+
 void Retention::Protect(RunId run, Instant now) {
   const std::lock_guard lock(mutex_);
   protected_until_[run] = now + kProtection;
@@ -94,7 +99,7 @@ bool Retention::MakeCollectable(Lsn from, uint64_t room, const Beacon& beacon) {
   std::map<RunId, Floor> lowered;
   for (const auto& [run, floor] : floors_) {
     const bool ours = floor.time != WallTime() && (run == beacon.run || floor.time >= beacon.forked_at);
-    if (ours && floor.position > from) lowered[run] = floor;
+    if (ours && !disowned_.contains(run) && floor.position > from) lowered[run] = floor;
   }
   if (lowered.empty()) return true;
   const auto undone = [&](const Eviction& eviction) {

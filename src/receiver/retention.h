@@ -44,6 +44,8 @@ class Retention {
 
   // Evicts the run last for a while, so that mirrors get to see old WAL that an operator brought.
   void Protect(RunId run, Instant now);
+  // Runs that may be a clone's. What was evicted of them is not collected again, so it needs no room.
+  void Disown(std::set<RunId> runs);
 
   // Whether an empty mirror could be built from this receiver alone, and reach the present.
   bool CanSeed() const;
@@ -79,6 +81,7 @@ class Retention {
   uint64_t evicted_bytes_ = 0;      // Of those.
   LogNeeds needs_;
   std::map<RunId, Instant> protected_until_;
+  std::set<RunId> disowned_;
   std::optional<Beacon> beacon_;  // The last that Trim() was given.
 };
 

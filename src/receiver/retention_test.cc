@@ -128,6 +128,9 @@ TEST_F(RetentionTest, EvictedWalIsCollectedAgainIfItIsAskedForAndCanBeHadAndFits
   };
   EXPECT_EQ(floor_after_asking(2 * all_wal, starts[2]), starts[3]);
   EXPECT_EQ(floor_after_asking(spool->bytes(), starts[0]), starts[3]);
+  retention.Disown({kLog});
+  EXPECT_EQ(floor_after_asking(2 * all_wal, starts[0]), starts[3]);
+  retention.Disown({});
   EXPECT_EQ(floor_after_asking(2 * all_wal, starts[0]), starts[1]);
   EXPECT_FALSE(retention.Refuses({{kLog, 1}, 0, 1}));
   EXPECT_TRUE(retention.Refuses({{kLog, 0}, 0, 1}));
