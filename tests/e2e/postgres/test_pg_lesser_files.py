@@ -7,6 +7,7 @@ import threading
 import psycopg
 import pytest
 from files_tools import (
+    PAGE,
     ask,
     commit_unhinted,
     file_of,
@@ -175,7 +176,7 @@ def test_a_page_that_the_wal_does_not_give_whole_is_checked_though_replay_writes
 
     settle(h)
     path = file_of(h, mirror, "twin")
-    old = path.read_bytes()
+    old = path.read_bytes()[:PAGE]
     change = "UPDATE samples SET value = value + 1 WHERE id % 50 = 0"
     without_full_pages(change, "DELETE FROM twin WHERE n = 1", "CHECKPOINT", "VACUUM samples", change)
     recheck(h, mirror, kill)
