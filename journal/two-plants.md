@@ -62,6 +62,7 @@ that a delay which ends delivers beacons in a lump, so that the clone passed for
 In seed 612171 the receivers had lost their findings, and heard both for 0.6 s before a burst hid the original. Two runs that have taken turns now
 keep each other from being alone for 10 s, though they were never named. Our first try demanded that their times overlap, and the seed still failed.
 In seed 642088 an emptied receiver's first second, under 20% loss, let the clone's copy through. A copy now counts only once its sender has been alone for 2 s.
-No such wait is proof: to nodes that remember nothing, a clone that is heard alone is the plant.
+No such wait is proof: to nodes that remember nothing, a clone that is heard alone is the plant. Seed 660749 was that case: two bursts hid the original
+from an emptied receiver for 2 s. So the simulated clone outlasts lost beacons only while every receiver that listens has the two on record.
 
 Two senders on one primary are two plants by this rule. The manual never allowed that.

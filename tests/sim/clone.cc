@@ -27,11 +27,10 @@ void Clone::Step() {
   std::tie(fibre_.cut_until, fibre_.delayed_until, fibre_.delay, fibre_.lossy_until,
            fibre_.extra_loss_percent) = std::tie(other.cut_until, other.delayed_until, other.delay,
                                                  other.lossy_until, other.extra_loss_percent);
-  named_ |= std::ranges::all_of(receivers_, [](const auto& host) {
-    const auto heard = host->up() ? host->receiver()->beacon() : std::nullopt;
-    return heard && !heard->rivals.empty();
+  const bool named = std::ranges::all_of(receivers_, [&](const auto& host) {
+    return !host->up() || !host->has_fibre() || !host->receiver()->Describe({}, world_.now()).rivals.empty();
   });
-  const Duration longest_alone = named_ ? Rivalry::kLinger - 1s : Sender::kTick;
+  const Duration longest_alone = named ? Rivalry::kLinger - 1s : Sender::kTick;
   if (!original_.Obtainable() || original_.paused() || world_.now() - other.beacon_sent_at > longest_alone)
     fibre_.cut_until = world_.now() + 100ms;
 }
