@@ -99,7 +99,8 @@ bool Retention::MakeCollectable(Lsn from, uint64_t room, const Beacon& beacon) {
   std::map<RunId, Floor> lowered;
   for (const auto& [run, floor] : floors_) {
     const bool ours = floor.time != WallTime() && (run == beacon.run || floor.time >= beacon.forked_at);
-    if (ours && !disowned_.contains(run) && floor.position > from) lowered[run] = floor;
+    const bool gone = sender_ends_.contains(run) && sender_ends_.at(run) <= from;
+    if (ours && !gone && !disowned_.contains(run) && floor.position > from) lowered[run] = floor;
   }
   if (lowered.empty()) return true;
   const auto undone = [&](const Eviction& eviction) {
@@ -224,6 +225,13 @@ void Retention::NoteCurrent(const Beacon& beacon) {
   const std::lock_guard lock(mutex_);
   if (!beacon_ || beacon_->run != beacon.run) ForgetFloor(beacon.run);
   if (!beacon_ || beacon_->copy.run != beacon.copy.run) ForgetFloor(beacon.copy.run);
+  if (beacon_ && beacon_->run != beacon.run) sender_ends_.clear();
+  for (const auto& [run, floor] : floors_) {
+    if (!beacon.plant || run == beacon.run) continue;
+    const Beacon::Plant::Sample& sample = beacon.plant->sample;
+    if (run <= sample.after || run > sample.run) continue;
+    sender_ends_[run] = run == sample.run && !sample.held.empty() ? sample.held.rbegin()->upper() : 0;
+  }
   beacon_ = beacon;
 }
 

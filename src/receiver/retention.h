@@ -77,8 +77,9 @@ class Retention {
   std::mutex trim_mutex_;
   mutable std::mutex mutex_;
   std::map<RunId, Floor> floors_;
-  std::deque<Eviction> evictions_;  // The latest, as far as the quota could hold them again.
-  uint64_t evicted_bytes_ = 0;      // Of those.
+  std::deque<Eviction> evictions_;    // The latest, as far as the quota could hold them again.
+  uint64_t evicted_bytes_ = 0;        // Of those.
+  std::map<RunId, Lsn> sender_ends_;  // Where the sender's part of an older run with a floor ends, or 0.
   LogNeeds needs_;
   std::map<RunId, Instant> protected_until_;
   std::set<RunId> disowned_;

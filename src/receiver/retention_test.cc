@@ -147,6 +147,23 @@ TEST_F(RetentionTest, NeededWalThatGivesWayToAPassingShortageIsNeverSaidToBeEvic
   EXPECT_FALSE(roomy.Refuses({{kLog, 1}, 0, 1}));
 }
 
+TEST_F(RetentionTest, EvictedWalThatTheSenderDoesNotHoldTakesNoRoomFromWalThatItDoes) {
+  constexpr RunId kClone = 9;
+  const uint64_t all_wal = spool->bytes();
+  for (TestRun log{.run = kClone, .position = starts[5], .time = kNoon}; log.segment < 6;)
+    ASSERT_TRUE(spool->Put(log.Segment(1, 2)[0]));
+  Evict(8);
+  ASSERT_EQ(retention.FloorOf(kLog).position, starts[2]);
+  beacon.plant->held = Intervals(Interval(0, UINT64_MAX));
+  retention.NoteFetch(kLog, starts[1], kStart);
+  ASSERT_TRUE(retention.Trim(all_wal * 3 / 2, beacon, kStart));
+  ASSERT_EQ(retention.FloorOf(kLog).position, starts[2]);
+
+  beacon.plant->sample = {kLog, UINT64_MAX};
+  ASSERT_TRUE(retention.Trim(all_wal * 3 / 2, beacon, kStart));
+  EXPECT_EQ(retention.FloorOf(kLog).position, starts[1]);
+}
+
 TEST_F(RetentionTest, ImportedWalGoesLastForAWhile) {
   ASSERT_TRUE(spool->Put(TestRun{.run = kMedia}.Next(1)));
   retention.Protect(kMedia, kStart);
