@@ -168,6 +168,18 @@ TEST_F(AgeTest, AStepCountsUntilItIsUndone) {
   }
 }
 
+TEST_F(AgeTest, OurClockGoingBackHidesNoDelayThatBeganInTheSameSilence) {
+  Hear(5s);
+  our_error = -2s;
+  link = 2500ms;
+  Hear(5s);
+  EXPECT_NEAR(Age(), 2.5, 0.01);
+  link = {};
+  our_error = {};
+  Hear(5s);
+  EXPECT_NEAR(Age(), 0, 0.01);
+}
+
 TEST_F(AgeTest, APlantThatWakesFromSleepIsNotLate) {
   Hear(2s);
   Beacon beacon = TestBeacon(1, 99, wall() + 1h);

@@ -35,8 +35,11 @@ Duration DelayGauge::Measure(const Beacon& beacon, Instant at, WallTime wall) {
   Duration step{};
   if (abs(beacon.clock_origin - their_origin_) > kTheirJitter)
     step += beacon.clock_origin - std::exchange(their_origin_, beacon.clock_origin);
-  if (our_origin - our_origin_ > kOurJitter || our_origin_ - our_origin > kTheirJitter)
-    step -= our_origin - std::exchange(our_origin_, our_origin);
+  if (our_origin - our_origin_ > kOurJitter) step -= our_origin - std::exchange(our_origin_, our_origin);
+  // No sleep moves an origin back, so this is our clock being set, and it hides no delay that began
+  // meanwhile.
+  if (our_origin_ - our_origin > kTheirJitter)
+    *highest_ += std::exchange(our_origin_, our_origin) - our_origin;
   AllowFor(step, skew);
 
   highest_ = std::max(*highest_ - ClockOffset::Drift(at - *last_), skew);
