@@ -75,3 +75,15 @@ those, mostly to read the WAL again before replay could begin.
 We cut the power 15 times under load, vacuums and drops, by shutting down an ext4 file system on a loop device without flushing its log. Each start checked
 51 to 78 of about 1,000 files in 0.05 to 1.3 s, nothing was rebuilt, and a check of every file passed at the end. No page was torn by that, so tears are only simulated.
 Databases that 0.1.0 had stored, with and without checksums, were upgraded under load and killed six times each during their first start. None was rebuilt.
+
+## Lag at peak, with all the new checks
+
+`scripts/bench-lag --dir /dev/shm/lab --spool-mb 2048 --bursts 12`, in turn with 0.1.0 on an idle 32-core machine. The p99 is in ms.
+
+| Seeds | Commit | p99 | Mirror's cores | 0.1.0's p99 | Its cores |
+|---|---|---|---|---|---|
+| 4400 to 4402 | 5224602 | 349, 608, 368 | 0.44 to 0.45 | 536, 374, 385 | 0.29 to 0.30 |
+| 4500 to 4502 | ced1390 | 352, 422, 348 | 0.43 to 0.45 | 989, 408, 375 | 0.28 to 0.33 |
+
+The 608 and the 989 were the runs that waited longest for their host's CPU. So the tail has not moved either way. The median is about 3 ms higher,
+and the mirror's process takes 0.15 core more, of which the manifest explains half.
