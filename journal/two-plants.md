@@ -66,3 +66,6 @@ No such wait is proof: to nodes that remember nothing, a clone that is heard alo
 from an emptied receiver for 2 s. So the simulated clone outlasts lost beacons only while every receiver that listens has the two on record.
 
 Two senders on one primary are two plants by this rule. The manual never allowed that.
+
+Seed 3009345 at 564cf89 is still open. A trace of `Rivalry::Vouch` showed that no receiver vouched for the clone. The new mirror did so itself, from the beacons
+that their catalogs passed on. Taking a copy only on a receiver's word may cure it, and has not been tried.
