@@ -79,9 +79,11 @@ Replica::Report Replica::Tick(const Outlook& outlook, Instant now, bool replacea
   if (report.health.state == State::kLive && report.standby.adopting && !live_)
     report.health = {State::kCatchingUp, "backlog", "it is adopting the plant's settings"};
   live_ = report.health.state == State::kLive;
-  if (const auto& damage = report.standby.damage)
+  if (const auto& damage = report.standby.damage) {
+    if (!damaged_at_) damaged_at_ = report.log.tip.point.lsn;  // The tip moves on, and a reason must not.
     report.health = {State::kHalted, kDamageCause,
-                     fmt::format("halted at {}: {}", FormatLsn(report.log.tip.point.lsn), damage->Text())};
+                     fmt::format("halted at {}: {}", FormatLsn(*damaged_at_), damage->Text())};
+  }
   report.current = judge_.current();
   standby_->Publish(StateName(report.health.state), report.health.reason,
                     judge_.Expiry(report.health.state, now));

@@ -73,6 +73,7 @@ class Replica {
   bool overruled_ = false;  // Until the standby has been told.
   std::atomic<bool> admitting_ = false;
   uint64_t admitted_start_ = 0;
+  std::optional<Lsn> damaged_at_;
   // The last start of the standby after which its files still named this history. Start() vouches for the
   // first.
   std::atomic<uint64_t> vouched_start_ = 1;
