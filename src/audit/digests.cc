@@ -7,12 +7,6 @@
 namespace pgdiode {
 namespace {
 
-LogDigest::Hash Half(const Sha256& hash) {
-  LogDigest::Hash half{};
-  ByteReader(hash.value()).Into(half);
-  return half;
-}
-
 // Hashes the passages of one WAL segment. Each goes on from the segment's start, or from a hash that an
 // earlier one left at its first position.
 class SegmentHasher {
@@ -28,11 +22,11 @@ class SegmentHasher {
     Lsn at = header.start;
     for (auto mark = marks_.upper_bound(at); mark != marks_.end() && *mark <= header.end; at = *mark++) {
       hash_->Add(wal.subspan(at - header.start, *mark - at));
-      passage.hashes[*mark] = Half(*hash_);
+      passage.hashes[*mark] = LogDigest::HashOf(*hash_);
       left_.emplace(*mark, *hash_);
     }
     hash_->Add(wal.subspan(at - header.start));
-    if (Half(*hash_) == header.digest.current) return true;
+    if (LogDigest::HashOf(*hash_) == header.digest.current) return true;
     hash_.reset();
     return false;
   }
@@ -42,9 +36,9 @@ class SegmentHasher {
     const auto leads_here = [&](const Sha256& before) {
       Sha256 after = before;
       after.Add(wal);
-      if (Half(after) != header.digest.current) return false;
+      if (LogDigest::HashOf(after) != header.digest.current) return false;
       hash_.emplace(before);
-      passage.hashes[passage.start] = Half(before);
+      passage.hashes[passage.start] = LogDigest::HashOf(before);
       return true;
     };
     hash_.reset();

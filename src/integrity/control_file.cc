@@ -45,7 +45,7 @@ Result<> SetField(const Path& pgdata, size_t offset, T value) {
 
 Lsn ReadControlField(const Path& pgdata, ControlField field) {
   std::array<uint8_t, sizeof(Lsn)> bytes{};
-  const auto file = RealDisk().Open(pgdata / "global" / "pg_control", Disk::Mode::kRead);
+  const auto file = RealDisk().Open(pgdata / kName, Disk::Mode::kRead);
   return file && (*file)->Read(static_cast<uint64_t>(field), bytes) ? std::bit_cast<Lsn>(bytes) : 0;
 }
 

@@ -33,7 +33,6 @@ Result<bool> Recorder::Begin(bool unheard) {
 
 std::optional<FetchRequest> Recorder::Next(const Catalog& catalog, const LiveRuns& runs) {
   auto request = resting_ ? std::nullopt : follower_.Next(catalog, runs);
-  records_.clock.Hear(catalog.testimony);
   const std::lock_guard lock(mutex_);
   if (!stating_) return request;
   if (unstated_offers_ > 0) return std::nullopt;

@@ -6,20 +6,20 @@ namespace {
 constexpr uint8_t kHere = 1;
 constexpr uint8_t kHasEarlier = 2;
 
-LogDigest::Hash FirstHalf(const Sha256& hash) {
+}  // namespace
+
+LogDigest::Hash LogDigest::HashOf(const Sha256& hash) {
   LogDigest::Hash half{};
   const Sha256::Value full = hash.value();
   ByteReader(full).Into(half);
   return half;
 }
 
-}  // namespace
-
 LogDigest::Hash Anchor::Chained(const LogDigest::Hash& earlier, const LogDigest::Hash& previous) {
   Sha256 chain;
   chain.Add(earlier);
   chain.Add(previous);
-  return FirstHalf(chain);
+  return LogDigest::HashOf(chain);
 }
 
 void Anchor::Write(ByteWriter& out) const {
@@ -76,7 +76,7 @@ void LogHasher::Add(ByteView wal) {
       if (anchor_.here) anchor_segment_ = position_ - layout_.segment_bytes;
       anchor_ = NextAnchor();
       shut_down_ = false;
-      previous_ = FirstHalf(current_);
+      previous_ = LogDigest::HashOf(current_);
       current_ = Sha256();
       scanner_ = RecordScanner(layout_, position_);
       segment_end_ += layout_.segment_bytes;
@@ -100,7 +100,7 @@ void LogHasher::Learn(const std::optional<LogDigest::Hash>& earlier) {
   if (!anchor_.earlier) anchor_.earlier = earlier;
 }
 
-LogDigest LogHasher::digest() const { return {previous_, FirstHalf(current_)}; }
+LogDigest LogHasher::digest() const { return {previous_, LogDigest::HashOf(current_)}; }
 
 Anchor LogHasher::NextAnchor() const {
   if (position_ < segment_end_) return anchor_;

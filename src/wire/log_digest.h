@@ -12,6 +12,7 @@ namespace pgdiode {
 // of a WAL segment belongs to the segment that it ends.
 struct LogDigest {
   using Hash = std::array<uint8_t, 16>;  // The first half of a SHA-256.
+  static Hash HashOf(const Sha256& hash);
 
   Hash previous{};  // Of the whole WAL segment before.
   Hash current{};   // Of this WAL segment, up to the position.
