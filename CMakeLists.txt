@@ -22,7 +22,8 @@ include(CTest)
 include(cmake/Dependencies.cmake)
 include(cmake/Targets.cmake)
 
-file(GLOB parts CONFIGURE_DEPENDS src/*/CMakeLists.txt tools/*/CMakeLists.txt tests/*/CMakeLists.txt)
+file(GLOB parts CONFIGURE_DEPENDS src/*/CMakeLists.txt src/*/*/CMakeLists.txt tools/*/CMakeLists.txt
+     tests/*/CMakeLists.txt)
 foreach(part IN LISTS parts)
   cmake_path(GET part PARENT_PATH directory)
   add_subdirectory(${directory})

@@ -4,29 +4,33 @@ if(PGDIODE_FUZZ)
   add_custom_target(fuzzers)
 endif()
 
-# pgdiode_library(NAME [USES libraries...] [TEST_USES libraries...])
+# pgdiode_library(NAME [PARTS directories...] [USES libraries...] [TEST_USES libraries...])
 #
-# Makes the static library NAME from the directory's sources, and the program NAME_test from its *_test.cc.
+# Makes the static library NAME from the sources in the directory and its PARTS, and the program NAME_test from their *_test.cc.
 # Files named *_main.cc, *_bench.cc and *_fuzz.cc are programs of their own and are left out.
 #
 # With PGDIODE_FUZZ, each FOO_fuzz.cc becomes the libFuzzer program fuzzers/NAME_FOO. Other builds only compile
 # it, which keeps it from rotting and shows it to clang-tidy.
 function(pgdiode_library name)
-  cmake_parse_arguments(arg "" "" "USES;TEST_USES" ${ARGN})
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  cmake_parse_arguments(arg "" "" "PARTS;USES;TEST_USES" ${ARGN})
+  list(TRANSFORM arg_PARTS APPEND /*.cc)
+  file(GLOB files CONFIGURE_DEPENDS *.cc ${arg_PARTS})
+  set(sources ${files})
   list(FILTER sources EXCLUDE REGEX "_(test|main|bench|fuzz)\\.cc$")
   add_library(${name} STATIC ${sources})
   target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name} PUBLIC ${arg_USES})
 
-  file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
+  set(tests ${files})
+  list(FILTER tests INCLUDE REGEX "_test\\.cc$")
   if(BUILD_TESTING AND tests)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test ${name} ${arg_TEST_USES} GTest::gmock_main ${RAPIDCHECK})
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES ENVIRONMENT RC_PARAMS=seed=1)
   endif()
 
-  file(GLOB fuzzers CONFIGURE_DEPENDS *_fuzz.cc)
+  set(fuzzers ${files})
+  list(FILTER fuzzers INCLUDE REGEX "_fuzz\\.cc$")
   if(NOT BUILD_TESTING)
     return()
   endif()

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "testing/postgres_server.h"
+#include "tests/testing/postgres_server.h"
 
 namespace pgdiode {
 namespace {

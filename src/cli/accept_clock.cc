@@ -1,8 +1,8 @@
 #include <thread>
 
-#include "channel/client.h"
 #include "cli/commands.h"
-#include "node/config.h"
+#include "link/channel/client.h"
+#include "ops/node/config.h"
 
 namespace pgdiode {
 namespace {

@@ -1,4 +1,4 @@
-#include "commission/check.h"
+#include "ops/commission/check.h"
 
 #include <atomic>
 #include <csignal>

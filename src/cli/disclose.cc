@@ -1,11 +1,11 @@
 #include <fmt/ranges.h>
 
-#include "audit/disclosure.h"
+#include "base/text/json.h"
 #include "base/units.h"
 #include "cli/commands.h"
-#include "node/config.h"
-#include "postgres/plant_settings.h"
-#include "text/json.h"
+#include "ops/audit/disclosure.h"
+#include "ops/node/config.h"
+#include "postgres/client/plant_settings.h"
 
 namespace pgdiode {
 namespace {

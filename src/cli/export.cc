@@ -2,9 +2,9 @@
 #include "cli/lsn_ranges.h"
 #include "cli/media.h"
 #include "cli/progress.h"
-#include "node/config.h"
+#include "link/spool/export_file.h"
+#include "ops/node/config.h"
 #include "sender/wal_files.h"
-#include "spool/export_file.h"
 
 namespace pgdiode {
 namespace {

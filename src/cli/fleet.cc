@@ -4,7 +4,7 @@
 #include "base/signals.h"
 #include "base/thread.h"
 #include "cli/commands.h"
-#include "fleet/monitor.h"
+#include "ops/fleet/monitor.h"
 
 namespace pgdiode {
 namespace {

@@ -1,10 +1,10 @@
-#include "channel/client.h"
 #include "cli/commands.h"
 #include "cli/lsn_ranges.h"
 #include "cli/media.h"
 #include "cli/progress.h"
-#include "node/config.h"
-#include "spool/export_file.h"
+#include "link/channel/client.h"
+#include "link/spool/export_file.h"
+#include "ops/node/config.h"
 
 namespace pgdiode {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "keys/key_changes.h"
+#include "ops/keys/key_changes.h"
 
 namespace pgdiode {
 

@@ -1,10 +1,10 @@
-#include "keys/keys.h"
+#include "ops/keys/keys.h"
 
 #include <charconv>
 
-#include "channel/client.h"
 #include "cli/commands.h"
 #include "cli/key_report.h"
+#include "link/channel/client.h"
 
 namespace pgdiode {
 namespace {

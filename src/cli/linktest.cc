@@ -1,13 +1,13 @@
 #include <thread>
 
+#include "base/crypto/secret.h"
+#include "base/net/udp.h"
 #include "base/signals.h"
 #include "base/units.h"
 #include "cli/commands.h"
-#include "commission/link_report.h"
-#include "commission/prober.h"
-#include "commission/route.h"
-#include "crypto/secret.h"
-#include "net/udp.h"
+#include "ops/commission/link_report.h"
+#include "ops/commission/prober.h"
+#include "ops/commission/route.h"
 
 namespace pgdiode {
 namespace {

@@ -1,10 +1,10 @@
-#include "audit/logbook.h"
+#include "ops/audit/logbook.h"
 
 #include <fmt/ranges.h>
 
+#include "base/text/json.h"
+#include "base/text/toml_file.h"
 #include "cli/commands.h"
-#include "text/json.h"
-#include "text/toml_file.h"
 
 namespace pgdiode {
 namespace {

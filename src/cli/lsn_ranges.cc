@@ -1,6 +1,6 @@
 #include "cli/lsn_ranges.h"
 
-#include "wal/lsn.h"
+#include "postgres/wal/lsn.h"
 
 namespace pgdiode {
 

@@ -1,4 +1,4 @@
-#include "cli/cli_fixture.h"
+#include "tests/fixtures/cli_fixture.h"
 
 using namespace pgdiode;
 

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
-#include "cli/cli_fixture.h"
 #include "cli/lsn_ranges.h"
-#include "keys/key_changes.h"
-#include "spool/export_file.h"
+#include "link/spool/export_file.h"
+#include "ops/keys/key_changes.h"
+#include "tests/fixtures/cli_fixture.h"
 
 namespace pgdiode {
 namespace {

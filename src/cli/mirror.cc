@@ -2,7 +2,7 @@
 
 #include "base/allocator.h"
 #include "cli/commands.h"
-#include "mirror_node/mirror_node.h"
+#include "mirror/node/mirror_node.h"
 
 namespace pgdiode {
 

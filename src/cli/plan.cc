@@ -1,5 +1,5 @@
 #include "cli/commands.h"
-#include "commission/forecast_report.h"
+#include "ops/commission/forecast_report.h"
 #include "sender/link_limits.h"
 
 namespace pgdiode {

@@ -1,7 +1,7 @@
 #include "base/allocator.h"
 #include "cli/commands.h"
 #include "cli/config_files.h"
-#include "receiver_node/receiver_node.h"
+#include "receiver/node/receiver_node.h"
 
 namespace pgdiode {
 

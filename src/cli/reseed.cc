@@ -1,6 +1,6 @@
 #include "cli/commands.h"
-#include "node/data_dir.h"
-#include "node/node.h"
+#include "ops/node/data_dir.h"
+#include "ops/node/node.h"
 
 namespace pgdiode {
 

@@ -1,7 +1,7 @@
 #include "cli/commands.h"
 #include "cli/lsn_ranges.h"
-#include "node/data_dir.h"
-#include "node/node.h"
+#include "ops/node/data_dir.h"
+#include "ops/node/node.h"
 
 namespace pgdiode {
 namespace {

@@ -1,7 +1,7 @@
 #include "base/allocator.h"
 #include "cli/commands.h"
 #include "cli/config_files.h"
-#include "sender_node/sender_node.h"
+#include "sender/node/sender_node.h"
 
 namespace pgdiode {
 

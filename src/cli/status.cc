@@ -1,7 +1,7 @@
 #include "cli/commands.h"
-#include "fleet/reports.h"
-#include "fleet/summary.h"
-#include "fleet/table.h"
+#include "ops/fleet/reports.h"
+#include "ops/fleet/summary.h"
+#include "ops/fleet/table.h"
 
 namespace pgdiode {
 namespace {

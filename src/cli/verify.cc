@@ -1,12 +1,12 @@
-#include "audit/verify.h"
+#include "ops/audit/verify.h"
 
 #include <fmt/ranges.h>
 
+#include "base/text/json.h"
 #include "base/units.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
-#include "keys/key_file.h"
-#include "text/json.h"
+#include "ops/keys/key_file.h"
 
 namespace pgdiode {
 namespace {

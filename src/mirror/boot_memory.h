@@ -2,7 +2,7 @@
 
 #include "base/disk.h"
 #include "base/thread.h"
-#include "channel/messages.h"
+#include "link/channel/messages.h"
 
 namespace pgdiode {
 

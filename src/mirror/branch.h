@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "wire/frame.h"
+#include "link/wire/frame.h"
 
 namespace pgdiode {
 

@@ -1,8 +1,8 @@
 #include <spdlog/spdlog.h>
 
-#include "fakes/memory_disk.h"
 #include "mirror/follower.h"
-#include "mirror/mirror_fixture.h"
+#include "tests/fakes/memory_disk.h"
+#include "tests/fixtures/mirror_fixture.h"
 
 using namespace pgdiode;
 

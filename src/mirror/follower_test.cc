@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
-#include "fakes/memory_disk.h"
-#include "mirror/mirror_fixture.h"
+#include "tests/fakes/memory_disk.h"
+#include "tests/fixtures/mirror_fixture.h"
 
 namespace pgdiode {
 namespace {

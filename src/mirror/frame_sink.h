@@ -1,6 +1,6 @@
 #pragma once
 
-#include "channel/messages.h"
+#include "link/channel/messages.h"
 #include "mirror/live_runs.h"
 
 namespace pgdiode {

@@ -1,8 +1,8 @@
 // Why a mirror cannot go on.
 #pragma once
 
+#include "link/plants/health.h"
 #include "mirror/sender_runs.h"
-#include "wire/health.h"
 
 namespace pgdiode {
 

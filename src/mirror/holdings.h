@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "channel/messages.h"
+#include "link/channel/messages.h"
 #include "mirror/branch.h"
 
 namespace pgdiode {

@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
-#include "wal/lsn.h"
-#include "wire/place.h"
+#include "link/wire/place.h"
+#include "postgres/wal/lsn.h"
 
 namespace pgdiode {
 

@@ -1,11 +1,11 @@
-// All that a mirror's lifecycle needs from outside itself. src/mirror_node gives it threads, sockets and
+// All that a mirror's lifecycle needs from outside itself. src/mirror/node gives it threads, sockets and
 // PostgreSQL, and the simulator gives it models of them.
 #pragma once
 
 #include "base/troubles.h"
 #include "mirror/copy_fetcher.h"
 #include "mirror/seed_order.h"
-#include "standby/standby.h"
+#include "postgres/standby/standby.h"
 
 namespace pgdiode {
 

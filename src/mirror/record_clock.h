@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/thread.h"
-#include "channel/messages.h"
+#include "link/channel/messages.h"
 
 namespace pgdiode {
 

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "fakes/memory_disk.h"
-#include "mirror/mirror_fixture.h"
+#include "tests/fakes/memory_disk.h"
+#include "tests/fixtures/mirror_fixture.h"
 
 namespace pgdiode {
 namespace {

@@ -1,7 +1,7 @@
 // Where a mirror gets a new database from.
 #pragma once
 
-#include "channel/prospect.h"
+#include "link/channel/prospect.h"
 #include "mirror/sources.h"
 
 namespace pgdiode {

@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "link/plants/health.h"
 #include "mirror/machine.h"
-#include "wire/health.h"
 
 namespace pgdiode {
 

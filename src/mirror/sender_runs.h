@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "link/wire/beacon.h"
 #include "mirror/situation.h"
-#include "wire/beacon.h"
 
 namespace pgdiode {
 

@@ -2,7 +2,7 @@
 
 #include <mutex>
 
-#include "channel/messages.h"
+#include "link/channel/messages.h"
 #include "mirror/live_runs.h"
 
 namespace pgdiode {

@@ -2,7 +2,7 @@
 
 #include <charconv>
 
-#include "spool/state_file.h"
+#include "link/spool/state_file.h"
 
 namespace pgdiode {
 namespace {

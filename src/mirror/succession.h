@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/disk.h"
-#include "wire/health.h"
+#include "link/plants/health.h"
 
 namespace pgdiode {
 

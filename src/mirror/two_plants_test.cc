@@ -1,10 +1,10 @@
 // Two plants under one key, from their beacons at a receiver to the run that a mirror follows.
 #include <gmock/gmock.h>
 
-#include "fakes/memory_disk.h"
 #include "mirror/judge.h"
-#include "mirror/mirror_fixture.h"
 #include "mirror/seed_order.h"
+#include "tests/fakes/memory_disk.h"
+#include "tests/fixtures/mirror_fixture.h"
 
 namespace pgdiode {
 namespace {

@@ -1,6 +1,6 @@
 #include "receiver/blend_job.h"
 
-#include "coding/raptorq.h"
+#include "codec/coding/raptorq.h"
 
 namespace pgdiode {
 namespace {

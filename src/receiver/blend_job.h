@@ -1,7 +1,7 @@
 #pragma once
 
+#include "link/wire/recipe.h"
 #include "receiver/solve_job.h"
-#include "wire/recipe.h"
 
 namespace pgdiode {
 

@@ -1,7 +1,7 @@
 // What can be done to a receiver from the fibre, without the link key and with it.
 #include <gmock/gmock.h>
 
-#include "receiver/receiver_fixture.h"
+#include "tests/fixtures/receiver_fixture.h"
 
 namespace pgdiode {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "channel/messages.h"
+#include "link/channel/messages.h"
 
 namespace pgdiode {
 

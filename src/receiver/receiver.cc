@@ -1,6 +1,6 @@
 #include "receiver/receiver.h"
 
-#include "spool/state_file.h"
+#include "link/spool/state_file.h"
 
 namespace pgdiode {
 namespace {

@@ -1,13 +1,13 @@
 #pragma once
 
 #include "base/troubles.h"
-#include "channel/messages.h"
+#include "link/channel/messages.h"
+#include "link/spool/space_limit.h"
 #include "receiver/link_meter.h"
 #include "receiver/reassembler.h"
 #include "receiver/retention.h"
 #include "receiver/testimonies.h"
 #include "receiver/unblender.h"
-#include "spool/space_limit.h"
 
 namespace pgdiode {
 

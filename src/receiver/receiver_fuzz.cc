@@ -1,4 +1,4 @@
-#include "receiver/receiver_fixture.h"
+#include "tests/fixtures/receiver_fixture.h"
 
 using namespace pgdiode;
 

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
-#include "receiver/receiver_fixture.h"
+#include "tests/fixtures/receiver_fixture.h"
 
 namespace pgdiode {
 namespace {

@@ -1,6 +1,6 @@
 #include "receiver/retention.h"
 
-#include "channel/prospect.h"
+#include "link/channel/prospect.h"
 
 namespace pgdiode {
 namespace {

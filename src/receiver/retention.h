@@ -4,9 +4,9 @@
 #include <map>
 
 #include "base/thread.h"
+#include "link/spool/spool.h"
+#include "link/wire/beacon.h"
 #include "receiver/log_needs.h"
-#include "spool/spool.h"
-#include "wire/beacon.h"
 
 namespace pgdiode {
 

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "fakes/memory_disk.h"
-#include "wire/wire_fixture.h"
+#include "tests/fakes/memory_disk.h"
+#include "tests/fixtures/wire_fixture.h"
 
 namespace pgdiode {
 namespace {

@@ -1,7 +1,7 @@
 #include "receiver/solve_job.h"
 
-#include "coding/raptorq.h"
-#include "coding/reed_solomon.h"
+#include "codec/coding/raptorq.h"
+#include "codec/coding/reed_solomon.h"
 
 namespace pgdiode {
 namespace {

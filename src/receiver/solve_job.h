@@ -1,7 +1,7 @@
 #pragma once
 
-#include "spool/spool.h"
-#include "wire/packet.h"
+#include "link/spool/spool.h"
+#include "link/wire/packet.h"
 
 namespace pgdiode {
 

@@ -1,5 +1,5 @@
-#include "receiver/receiver_fixture.h"
-#include "spool/state_file.h"
+#include "link/spool/state_file.h"
+#include "tests/fixtures/receiver_fixture.h"
 
 using namespace pgdiode;
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "channel/messages.h"
+#include "link/channel/messages.h"
 
 namespace pgdiode {
 

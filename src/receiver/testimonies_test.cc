@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "wire/wire_fixture.h"
+#include "tests/fixtures/wire_fixture.h"
 
 namespace pgdiode {
 namespace {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "receiver/receiver_fixture.h"
+#include "tests/fixtures/receiver_fixture.h"
 
 namespace pgdiode {
 namespace {

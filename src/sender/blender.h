@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/thread.h"
+#include "link/spool/run_writer.h"
+#include "link/wire/recipe.h"
 #include "sender/sent_log.h"
-#include "spool/run_writer.h"
-#include "wire/recipe.h"
 
 namespace pgdiode {
 

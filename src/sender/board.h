@@ -5,11 +5,11 @@
 #include <set>
 
 #include "base/thread.h"
+#include "link/wire/beacon.h"
+#include "postgres/wal/record_scanner.h"
 #include "sender/inventory_lease.h"
 #include "sender/ledger.h"
 #include "sender/transmitter.h"
-#include "wal/record_scanner.h"
-#include "wire/beacon.h"
 
 namespace pgdiode {
 

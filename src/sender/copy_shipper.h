@@ -1,6 +1,6 @@
 #pragma once
 
-#include "postgres/base_backup.h"
+#include "postgres/client/base_backup.h"
 #include "sender/board.h"
 
 namespace pgdiode {

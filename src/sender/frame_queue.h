@@ -3,7 +3,7 @@
 #include <deque>
 #include <optional>
 
-#include "wire/frame.h"
+#include "link/wire/frame.h"
 
 namespace pgdiode {
 

@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "wire/beacon.h"
+#include "link/wire/beacon.h"
 
 namespace pgdiode {
 

@@ -1,7 +1,7 @@
 // The ranges of a LinkBudget, for whatever reads or proposes one.
 #pragma once
 
-#include "wire/packet.h"
+#include "link/wire/packet.h"
 
 namespace pgdiode {
 

@@ -4,8 +4,8 @@
 
 #include <list>
 
-#include "fakes/memory_disk.h"
-#include "wire/wire_fixture.h"
+#include "tests/fakes/memory_disk.h"
+#include "tests/fixtures/wire_fixture.h"
 
 namespace pgdiode {
 namespace {

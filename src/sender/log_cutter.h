@@ -4,8 +4,8 @@
 #include <future>
 
 #include "base/work_pool.h"
-#include "spool/run_writer.h"
-#include "wal/record_scanner.h"
+#include "link/spool/run_writer.h"
+#include "postgres/wal/record_scanner.h"
 
 namespace pgdiode {
 

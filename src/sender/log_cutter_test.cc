@@ -3,10 +3,10 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
-#include "fakes/fake_plant.h"
-#include "fakes/memory_disk.h"
 #include "sender/wal_files.h"
-#include "wire/wire_fixture.h"
+#include "tests/fakes/fake_plant.h"
+#include "tests/fakes/memory_disk.h"
+#include "tests/fixtures/wire_fixture.h"
 
 namespace pgdiode {
 namespace {

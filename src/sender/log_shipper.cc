@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "postgres/timeline_history.h"
+#include "postgres/client/timeline_history.h"
 
 namespace pgdiode {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "postgres/primary.h"
+#include "postgres/client/primary.h"
 
 namespace pgdiode {
 

@@ -2,7 +2,7 @@
 
 #include <boost/math/distributions/negative_binomial.hpp>
 
-#include "coding/reed_solomon.h"
+#include "codec/coding/reed_solomon.h"
 
 namespace pgdiode {
 namespace {

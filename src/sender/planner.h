@@ -3,8 +3,8 @@
 #include <array>
 #include <vector>
 
-#include "spool/run_writer.h"
-#include "wire/packet.h"
+#include "link/spool/run_writer.h"
+#include "link/wire/packet.h"
 
 namespace pgdiode {
 

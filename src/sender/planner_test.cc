@@ -6,7 +6,7 @@
 #include <cmath>
 
 #include "sender/wave_queue.h"
-#include "wire/wire_fixture.h"
+#include "tests/fixtures/wire_fixture.h"
 
 namespace pgdiode {
 namespace {

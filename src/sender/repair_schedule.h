@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/clock.h"
-#include "wire/place.h"
+#include "link/wire/place.h"
 
 namespace pgdiode {
 

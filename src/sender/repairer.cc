@@ -1,6 +1,6 @@
 #include "sender/repairer.h"
 
-#include "coding/raptorq.h"
+#include "codec/coding/raptorq.h"
 
 namespace pgdiode {
 namespace {

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/troubles.h"
+#include "link/spool/space_limit.h"
 #include "sender/copy_shipper.h"
 #include "sender/log_shipper.h"
-#include "spool/space_limit.h"
 
 namespace pgdiode {
 

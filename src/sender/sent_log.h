@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "base/clock.h"
-#include "wire/place.h"
+#include "link/wire/place.h"
 
 namespace pgdiode {
 

@@ -1,6 +1,6 @@
 #include "sender/transmitter.h"
 
-#include "coding/reed_solomon.h"
+#include "codec/coding/reed_solomon.h"
 
 namespace pgdiode {
 namespace {

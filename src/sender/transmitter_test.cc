@@ -4,9 +4,9 @@
 
 #include <list>
 
-#include "fakes/memory_disk.h"
 #include "sender/link.h"
-#include "wire/wire_fixture.h"
+#include "tests/fakes/memory_disk.h"
+#include "tests/fixtures/wire_fixture.h"
 
 namespace pgdiode {
 namespace {

@@ -3,7 +3,7 @@
 #include <bit>
 #include <charconv>
 
-#include "postgres/timeline_history.h"
+#include "postgres/client/timeline_history.h"
 #include "sender/log_cutter.h"
 
 namespace pgdiode {

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "base/intervals.h"
-#include "spool/run_writer.h"
+#include "link/spool/run_writer.h"
 
 namespace pgdiode {
 

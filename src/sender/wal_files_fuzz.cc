@@ -1,7 +1,7 @@
-#include "fakes/memory_disk.h"
-#include "fakes/wal_history.h"
 #include "sender/wal_files.h"
-#include "wire/wire_fixture.h"
+#include "tests/fakes/memory_disk.h"
+#include "tests/fakes/wal_history.h"
+#include "tests/fixtures/wire_fixture.h"
 
 using namespace pgdiode;
 

@@ -2,19 +2,19 @@
 // cure is in the code and never in a fixture.
 #include <gmock/gmock.h>
 
-#include "audit/verify.h"
-#include "fakes/memory_disk.h"
-#include "integrity/manifest_file.h"
-#include "integrity/stamps.h"
+#include "codec/packing/pack_wal.h"
+#include "link/spool/export_file.h"
 #include "mirror/follower.h"
 #include "mirror/succession.h"
-#include "node/data_dir.h"
-#include "node/key_watch.h"
-#include "packing/pack_wal.h"
-#include "spool/export_file.h"
+#include "ops/audit/verify.h"
+#include "ops/node/data_dir.h"
+#include "ops/node/key_watch.h"
+#include "postgres/files/manifest_file.h"
+#include "postgres/files/stamps.h"
+#include "postgres/wal/inventory.h"
+#include "tests/fakes/memory_disk.h"
+#include "tests/fixtures/wire_fixture.h"
 #include "tests/formats/capture.h"
-#include "wal/inventory.h"
-#include "wire/wire_fixture.h"
 
 namespace pgdiode {
 namespace {

@@ -2,19 +2,19 @@
 #include <fstream>
 
 #include "cli/media.h"
-#include "fakes/fake_plant.h"
-#include "integrity/manifest_file.h"
-#include "integrity/stamps.h"
+#include "codec/packing/pack_wal.h"
 #include "mirror/follower.h"
 #include "mirror/succession.h"
-#include "node/data_dir.h"
-#include "node/key_watch.h"
-#include "node/node_fixture.h"
-#include "packing/pack_wal.h"
+#include "ops/node/data_dir.h"
+#include "ops/node/key_watch.h"
+#include "postgres/files/manifest_file.h"
+#include "postgres/files/stamps.h"
+#include "postgres/wal/inventory.h"
 #include "sender/link.h"
+#include "tests/fakes/fake_plant.h"
+#include "tests/fixtures/node_fixture.h"
+#include "tests/fixtures/wire_fixture.h"
 #include "tests/formats/capture.h"
-#include "wal/inventory.h"
-#include "wire/wire_fixture.h"
 
 namespace pgdiode {
 namespace {

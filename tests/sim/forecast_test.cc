@@ -1,5 +1,5 @@
 // Holds `pgdiode plan` to what the real sender, receiver and mirror do.
-#include "commission/forecast.h"
+#include "ops/commission/forecast.h"
 
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>

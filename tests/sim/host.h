@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fakes/memory_disk.h"
+#include "tests/fakes/memory_disk.h"
 #include "tests/sim/world.h"
 
 namespace pgdiode::sim {

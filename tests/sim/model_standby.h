@@ -1,6 +1,6 @@
 #pragma once
 
-#include "standby/standby.h"
+#include "postgres/standby/standby.h"
 #include "tests/sim/world.h"
 
 namespace pgdiode::sim {

@@ -3,9 +3,9 @@
 #include <string>
 #include <vector>
 
+#include "postgres/wal/lsn.h"
 #include "sender/planner.h"
 #include "tools/diode/mangler.h"
-#include "wal/lsn.h"
 
 namespace pgdiode::sim {
 

@@ -8,7 +8,7 @@ namespace pgdiode::sim {
 class ReceiverHost;
 using Receivers = std::vector<std::unique_ptr<ReceiverHost>>;
 
-// A Receiver, run as src/receiver_node runs it.
+// A Receiver, run as src/receiver/node runs it.
 class ReceiverHost final : public Host {
  public:
   ReceiverHost(World& world, size_t index, const Receivers& all);

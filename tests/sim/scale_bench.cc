@@ -5,10 +5,10 @@
 
 #include <CLI/CLI.hpp>
 
-#include "fakes/fake_plant.h"
 #include "receiver/receiver.h"
 #include "sender/sender.h"
-#include "wire/wire_fixture.h"
+#include "tests/fakes/fake_plant.h"
+#include "tests/fixtures/wire_fixture.h"
 
 namespace pgdiode {
 namespace {

@@ -6,7 +6,7 @@
 
 namespace pgdiode::sim {
 
-// A Sender, run as src/sender_node runs it.
+// A Sender, run as src/sender/node runs it.
 class SenderHost final : public Host {
  public:
   SenderHost(World& world, Fibre& fibre) : Host(world, "sender"), fibre_(fibre), plant_(world.plant) {}

@@ -3,9 +3,9 @@
 #include <map>
 #include <set>
 
-#include "fakes/fake_plant.h"
-#include "wire/log_digest.h"
-#include "wire/place.h"
+#include "link/wire/log_digest.h"
+#include "link/wire/place.h"
+#include "tests/fakes/fake_plant.h"
 
 namespace pgdiode::sim {
 

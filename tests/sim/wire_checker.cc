@@ -1,6 +1,6 @@
 #include "tests/sim/wire_checker.h"
 
-#include "wire/frame.h"
+#include "link/wire/frame.h"
 
 namespace pgdiode::sim {
 

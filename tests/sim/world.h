@@ -1,6 +1,6 @@
 #pragma once
 
-#include "crypto/signature.h"
+#include "base/crypto/signature.h"
 #include "tests/sim/plan.h"
 #include "tests/sim/rare_paths.h"
 #include "tests/sim/scheduler.h"

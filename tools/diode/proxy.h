@@ -5,8 +5,8 @@
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
 
+#include "base/net/udp.h"
 #include "base/thread.h"
-#include "net/udp.h"
 #include "tools/diode/mangler.h"
 
 namespace pgdiode::diode {

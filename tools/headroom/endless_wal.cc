@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "packing/flat_wal.h"
+#include "codec/packing/flat_wal.h"
 
 namespace pgdiode::headroom {
 namespace {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "base/disk.h"
-#include "wal/headers.h"
+#include "postgres/wal/headers.h"
 
 namespace pgdiode::headroom {
 

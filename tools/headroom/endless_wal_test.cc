@@ -4,8 +4,8 @@
 
 #include <fstream>
 
-#include "testing/postgres_server.h"
-#include "wal/record_scanner.h"
+#include "postgres/wal/record_scanner.h"
+#include "tests/testing/postgres_server.h"
 
 namespace pgdiode::headroom {
 namespace {

@@ -5,8 +5,8 @@
 #include <iostream>
 
 #include "base/allocator.h"
-#include "channel/client.h"
-#include "sender_node/sender_node.h"
+#include "link/channel/client.h"
+#include "sender/node/sender_node.h"
 #include "tools/headroom/paced_source.h"
 
 namespace pgdiode::headroom {

@@ -2,11 +2,11 @@
 // so a seed gives the same figures on any machine. The log is noise, in the amounts that packed WAL has.
 #include <CLI/CLI.hpp>
 
-#include "fakes/memory_disk.h"
 #include "receiver/receiver.h"
 #include "sender/link.h"
+#include "tests/fakes/memory_disk.h"
+#include "tests/fixtures/wire_fixture.h"
 #include "tools/diode/link_model.h"
-#include "wire/wire_fixture.h"
 
 namespace pgdiode {
 namespace {

@@ -1,0 +1,152 @@
+#include "base/http/poller.h"
+
+#include <deque>
+#include <future>
+
+#include "base/http/beast.h"
+
+namespace pgdiode {
+namespace {
+
+// One server's cycle: look up, connect, ask, read, wait. A connection is kept for the next round.
+class Target {
+ public:
+  Target(asio::io_context& io, const PollPlan& plan, const Endpoint& server,
+         std::function<void(Result<std::string>)> heard)
+      : plan_(plan), server_(server), heard_(std::move(heard)), socket_(io), timer_(io), pause_(io) {
+    request_.target(plan.path);
+    request_.method(http::verb::get);
+    request_.set(http::field::host, server.Text());
+    Begin();
+  }
+
+ private:
+  // NOLINTBEGIN(misc-no-recursion): each step only schedules the next
+  void Begin() {
+    began_ = Now();
+    timer_.expires_after(plan_.patience);
+    timer_.async_wait(Then([this](const ErrorCode&) {
+      Finish(Fail(fmt::format("no answer within {:g} s", Seconds(plan_.patience))));
+    }));
+    reused_ = socket_.is_open();
+    reused_ ? Ask() : Find();
+  }
+
+  void Find() {
+    ErrorCode is_name;
+    if (const auto ip = asio::ip::make_address(server_.host, is_name); !is_name)
+      return Connect({ip, server_.port});
+    if (!lookup_.valid()) {
+      std::packaged_task<Result<Address>()> task([server = server_] { return Address::Resolve(server); });
+      lookup_ = task.get_future();
+      std::thread(std::move(task)).detach();  // It cannot be interrupted, and must not be waited for.
+    }
+    if (lookup_.wait_for(0s) != std::future_status::ready) {
+      pause_.expires_after(5ms);
+      return pause_.async_wait(Then([this](const ErrorCode&) { Find(); }));
+    }
+    const Result<Address> address = lookup_.get();
+    if (!address) return Finish(Fail(address.error()));
+    Tcp::endpoint endpoint;
+    std::memcpy(endpoint.data(), address->get(), address->size);
+    Connect(endpoint);
+  }
+
+  void Connect(const Tcp::endpoint& endpoint) {
+    socket_.async_connect(endpoint, Then([this](const ErrorCode& error) { error ? Failed(error) : Ask(); }));
+  }
+
+  void Ask() {
+    http::async_write(socket_, request_,
+                      Then([this](const ErrorCode& error) { error ? Failed(error) : Read(); }));
+  }
+
+  void Read() {
+    // The operation keeps these, since it may be abandoned at the deadline.
+    struct Reading {
+      boost::beast::flat_buffer buffer{64 << 10};
+      http::response_parser<http::string_body> parser;
+    };
+    const auto reading = std::make_shared<Reading>();
+    reading->parser.body_limit(plan_.max_bytes);
+    reading->buffer.reserve(8 << 10);
+    const Handler read = Then([this, reading](const ErrorCode& error) {
+      error ? Failed(error) : Answered(reading->parser.release());
+    });
+    // In one step, Beast 1.74 would overlook the limit.
+    http::async_read_header(
+        socket_, reading->buffer, reading->parser, Then([this, reading, read](const ErrorCode& error) {
+          error ? Failed(error) : http::async_read(socket_, reading->buffer, reading->parser, Handler(read));
+        }));
+  }
+
+  void Answered(http::response<http::string_body> response) {
+    if (!response.keep_alive()) Close();
+    if (response.result_int() != 200)
+      return Finish(Fail(fmt::format("it answers with HTTP status {}", response.result_int())));
+    Finish(std::move(response.body()));
+  }
+
+  void Failed(const ErrorCode& error) {
+    Close();
+    // A server may close a connection that it has kept.
+    std::exchange(reused_, false) ? Find() : Finish(Fail(error.message()));
+  }
+
+  void Finish(Result<std::string> body) {
+    ++round_;
+    if (!body || !plan_.interval) Close();
+    heard_(std::move(body));
+    timer_.cancel();
+    if (!plan_.interval) return;
+    timer_.expires_at(began_ + *plan_.interval);
+    timer_.async_wait(Then([this](const ErrorCode&) { Begin(); }));
+  }
+
+  // Makes a handler that does nothing once its round is over.
+  struct Handler {
+    const Target* target;
+    uint64_t round;
+    std::function<void(const ErrorCode&)> step;
+
+    void operator()(const ErrorCode& error, size_t /*bytes*/ = 0) const {
+      if (round == target->round_) step(error);
+    }
+  };
+  Handler Then(std::function<void(const ErrorCode&)> step) const { return {this, round_, std::move(step)}; }
+  // NOLINTEND(misc-no-recursion)
+
+  void Close() {
+    ErrorCode ignored;
+    socket_.close(ignored);
+  }
+
+  const PollPlan& plan_;
+  const Endpoint server_;
+  const std::function<void(Result<std::string>)> heard_;
+  http::request<http::empty_body> request_;
+  Tcp::socket socket_;
+  asio::steady_timer timer_;
+  asio::steady_timer pause_;
+  std::future<Result<Address>> lookup_;
+  uint64_t round_ = 0;
+  Instant began_;
+  bool reused_ = false;
+};
+
+}  // namespace
+
+void PollHttp(const PollPlan& plan, const std::function<void(size_t, Result<std::string>)>& heard,
+              const std::stop_token& stop) {
+  asio::io_context io(1);
+  std::deque<Target> targets;
+  for (const Endpoint& server : plan.servers) {
+    targets.emplace_back(io, plan, server, [&heard, index = targets.size()](Result<std::string> body) {
+      heard(index, std::move(body));
+    });
+  }
+  const std::stop_callback on_stop(stop, [&] { io.stop(); });
+  io.run();
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,167 @@
+#include "base/net/udp.h"
+
+#include <linux/sock_diag.h>
+#include <netinet/in.h>
+#include <netinet/udp.h>
+#include <poll.h>
+
+#include <cstring>
+
+namespace pgdiode {
+namespace {
+
+constexpr int kBatchesPerRead = 64;
+constexpr size_t kMaxBatchPackets = 64;  // The kernel's limits on one segmented send.
+constexpr size_t kMaxBatchBytes = 65507;
+
+uint32_t MemoryInfo(const Fd& socket, int field) {
+  std::array<uint32_t, SK_MEMINFO_VARS> info{};
+  socklen_t size = sizeof info;
+  CHECK(getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, info.data(), &size) == 0);
+  return info.at(field);
+}
+
+// The kernel stamps datagrams by the wall clock.
+Instant ToInstant(const timespec& stamp) {
+  const WallTime arrived(std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec));
+  for (;;) {
+    const Instant now = Now();
+    const Duration age = WallNow() - arrived;
+    // A pause between those two readings would make the packet seem older.
+    if (age < 10ms || Now() - now < 1ms) return now - std::max<Duration>(age, 0s);
+  }
+}
+
+// How many leading datagrams can go in one segmented send: all of one size, but for a shorter last one.
+size_t BatchLength(std::span<const ByteView> datagrams) {
+  const size_t size = datagrams[0].size();
+  if (size == 0) return 1;
+  const size_t limit = std::min({datagrams.size(), kMaxBatchPackets, kMaxBatchBytes / size});
+  size_t length = 1;
+  while (length < limit && datagrams[length].size() == size) ++length;
+  if (length < limit && !datagrams[length].empty() && datagrams[length].size() < size) ++length;
+  return length;
+}
+
+bool IsMulticast(const Address& address) {
+  if (address.storage.ss_family == AF_INET6) {
+    return IN6_IS_ADDR_MULTICAST(&reinterpret_cast<const sockaddr_in6*>(address.get())->sin6_addr);
+  }
+  return IN_MULTICAST(ntohl(reinterpret_cast<const sockaddr_in*>(address.get())->sin_addr.s_addr));
+}
+
+}  // namespace
+
+// The socket stays unconnected, so not even an ICMP error from the far side reaches it.
+Result<UdpOutlet> UdpOutlet::Open(const Endpoint& to) {
+  const Address address = TRY(Address::Resolve(to));
+  Fd fd = TRY(address.OpenSocket(SOCK_DGRAM));
+  SetOption(fd, SOL_SOCKET, SO_BROADCAST, 1);
+  SetOption(fd, SOL_SOCKET, SO_RCVBUF, 0);
+  return UdpOutlet(std::move(fd), address, to.Text());
+}
+
+Result<> UdpOutlet::Send(std::span<const ByteView> datagrams) const {
+  Result<> outcome;
+  while (!datagrams.empty()) {
+    const auto batch = datagrams.first(BatchLength(datagrams));
+    datagrams = datagrams.subspan(batch.size());
+    if (batch.size() > 1 && SendTogether(batch)) continue;
+    // Not every route can segment.
+    for (const ByteView& datagram : batch) {
+      if (!SendTogether({&datagram, 1}) && outcome)
+        outcome = FailErrno("cannot send to " + name_, "check the link and its route");
+    }
+  }
+  return outcome;
+}
+
+bool UdpOutlet::SendTogether(std::span<const ByteView> datagrams) const {
+  std::array<iovec, kMaxBatchPackets> parts{};
+  for (size_t i = 0; i < datagrams.size(); ++i) {
+    parts[i] = {const_cast<uint8_t*>(datagrams[i].data()), datagrams[i].size()};
+  }
+  msghdr message{.msg_name = const_cast<sockaddr*>(address_.get()),
+                 .msg_namelen = address_.size,
+                 .msg_iov = parts.data(),
+                 .msg_iovlen = datagrams.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(uint16_t))> control{};
+  if (datagrams.size() > 1) {
+    message.msg_control = control.data();
+    message.msg_controllen = control.size();
+    cmsghdr* item = CMSG_FIRSTHDR(&message);
+    item->cmsg_len = CMSG_LEN(sizeof(uint16_t));
+    item->cmsg_level = SOL_UDP;
+    item->cmsg_type = UDP_SEGMENT;
+    const auto size = static_cast<uint16_t>(datagrams[0].size());
+    std::memcpy(CMSG_DATA(item), &size, sizeof size);
+  }
+  return sendmsg(socket_.get(), &message, 0) >= 0;
+}
+
+Result<> UdpInlet::Suffices(size_t buffer_bytes) {
+  constexpr size_t kLeast = 8 << 20;  // About 50 ms at 800 Mbit/s, with the kernel's overhead.
+  if (buffer_bytes >= kLeast) return {};
+  return Fail(fmt::format("the kernel allows a socket buffer of {} bytes, and a fast link needs {}",
+                          buffer_bytes, kLeast),
+              fmt::format("sysctl net.core.rmem_max={}", kWantedBuffer / 2));
+}
+
+Result<UdpInlet> UdpInlet::Open(const Endpoint& listen) {
+  const Address address = TRY(Address::Resolve(listen));
+  Fd fd = TRY(address.OpenSocket(SOCK_DGRAM));
+  constexpr int kAsked = kWantedBuffer / 2;  // The kernel doubles it.
+  if (!SetOption(fd, SOL_SOCKET, SO_RCVBUFFORCE, kAsked)) SetOption(fd, SOL_SOCKET, SO_RCVBUF, kAsked);
+  SetOption(fd, SOL_UDP, UDP_GRO, 1);  // Without it datagrams come singly, which is only slower.
+  if (!SetOption(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1)) return FailErrno("cannot turn on packet timestamps");
+  SetOption(fd, SOL_SOCKET, SO_RXQ_OVFL, 1);
+  if (IsMulticast(address)) {
+    SetOption(fd, SOL_SOCKET, SO_REUSEADDR, 1);
+    const int level = address.storage.ss_family == AF_INET6 ? IPPROTO_IPV6 : IPPROTO_IP;
+    if (!SetOption(fd, level, MCAST_JOIN_GROUP, group_req{0, address.storage})) {
+      return FailErrno("cannot join multicast group " + listen.host,
+                       "add a route for the group to the fibre's interface");
+    }
+  }
+  TRY(Bind(fd, address, listen));
+  return UdpInlet(std::move(fd));
+}
+
+void UdpInlet::Wait(std::chrono::milliseconds patience) const {
+  pollfd watched{.fd = socket_.get(), .events = POLLIN};
+  poll(&watched, 1, static_cast<int>(patience.count()));
+}
+
+bool UdpInlet::Read(const Handler& handle) {
+  for (int batch = 0; batch < kBatchesPerRead; ++batch) {
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec)) + 2 * CMSG_SPACE(sizeof(int))> control{};
+    iovec space{buffer_.data(), buffer_.size()};
+    msghdr message{
+        .msg_iov = &space, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+    const ssize_t received = recvmsg(socket_.get(), &message, MSG_DONTWAIT);
+    if (received < 0) return true;
+
+    int datagram_bytes = static_cast<int>(received);
+    timespec stamp{};
+    for (cmsghdr* item = CMSG_FIRSTHDR(&message); item != nullptr; item = CMSG_NXTHDR(&message, item)) {
+      if (item->cmsg_level == SOL_UDP && item->cmsg_type == UDP_GRO) {
+        std::memcpy(&datagram_bytes, CMSG_DATA(item), sizeof datagram_bytes);
+      } else if (item->cmsg_level == SOL_SOCKET && item->cmsg_type == SCM_TIMESTAMPNS) {
+        std::memcpy(&stamp, CMSG_DATA(item), sizeof stamp);
+      } else if (item->cmsg_level == SOL_SOCKET && item->cmsg_type == SO_RXQ_OVFL) {
+        std::memcpy(&overflows_before_, CMSG_DATA(item), sizeof overflows_before_);
+      }
+    }
+    const Instant arrived = ToInstant(stamp);
+    ByteReader rest(ByteView(buffer_).first(received));
+    do {
+      handle(rest.Raw(std::min<size_t>(datagram_bytes, rest.rest().size())), arrived);
+    } while (!rest.rest().empty());
+  }
+  return false;
+}
+
+size_t UdpInlet::buffer_bytes() const { return MemoryInfo(socket_, SK_MEMINFO_RCVBUF); }
+uint64_t UdpInlet::overflows() const { return MemoryInfo(socket_, SK_MEMINFO_DROPS); }
+
+}  // namespace pgdiode

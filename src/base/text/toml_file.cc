@@ -1,0 +1,190 @@
+#include "base/text/toml_file.h"
+
+#include <fmt/ranges.h>
+#include <toml++/toml.h>
+
+#include <boost/algorithm/string/predicate.hpp>
+#include <cmath>
+#include <regex>
+#include <set>
+#include <sstream>
+
+namespace pgdiode {
+namespace {
+
+// A misspelt name, and no part of a secret that was pasted in the wrong place.
+bool IsWords(const std::string& key) {
+  static const std::regex words(R"(([a-z_]+\.(\d{1,3}\.)?)?[a-z_-]*[g-z_][a-z_-]*)", std::regex::icase);
+  return key.size() <= 40 && std::regex_match(key, words);
+}
+
+}  // namespace
+
+struct TomlFile::State {
+  Path path;
+  bool secret;
+  toml::table table;
+  std::set<std::string> asked;
+  std::optional<Error> problem;
+
+  const toml::node* Find(const std::string& key) {
+    asked.insert(key);
+    return table.at_path(key).node();
+  }
+
+  std::string Where(const toml::node* node) const {
+    return node ? fmt::format("{}, line {}", path.string(), node->source().begin.line) : path.string();
+  }
+
+  // ", not 12", to end a complaint.
+  std::string Given(const toml::node& node) const {
+    if (secret || node.is_table() || node.is_array()) return "";
+    std::ostringstream text;
+    node.visit([&](const auto& value) { text << value; });
+    return ", not " + text.str();
+  }
+
+  Result<> CheckAllAsked() const {
+    std::vector<std::pair<std::string, const toml::table*>> tables{{"", &table}};
+    while (!tables.empty()) {
+      const auto [prefix, next] = tables.back();
+      tables.pop_back();
+      for (const auto& [name, node] : *next) {
+        const std::string key = prefix + std::string(name.str());
+        if (asked.contains(key) && node.is_array_of_tables()) {
+          for (size_t i = 0; i < node.as_array()->size(); ++i)
+            tables.emplace_back(fmt::format("{}[{}].", key, i), (*node.as_array())[i].as_table());
+        }
+        if (asked.contains(key) && name.str().find('.') == std::string_view::npos) continue;
+        if (node.is_table()) {
+          tables.emplace_back(key + ".", node.as_table());
+          continue;
+        }
+        // Of many like tables, only this one's keys are worth listing.
+        std::vector<std::string> known;
+        for (const std::string& each : asked) {
+          if (prefix.ends_with("].") ? each.starts_with(prefix) : each.find('[') == std::string::npos)
+            known.push_back(each);
+        }
+        return Fail(fmt::format("{}: {} is not a key of this file", Where(&node),
+                                secret && !IsWords(key) ? "this" : '"' + key + '"'),
+                    fmt::format("its keys are {}", fmt::join(known, ", ")));
+      }
+    }
+    return {};
+  }
+};
+
+TomlFile::TomlFile(std::unique_ptr<State> state) : state_(std::move(state)) {}
+TomlFile::TomlFile(TomlFile&&) noexcept = default;
+TomlFile::~TomlFile() = default;
+
+Result<TomlFile> TomlFile::Load(const Path& path, bool secret) {
+  const std::string text = TRY(RealDisk().ReadFile(path));
+  try {
+    return TomlFile(std::make_unique<State>(State{path, secret, toml::parse(text)}));
+  } catch (const toml::parse_error& error) {
+    return Fail(
+        fmt::format("{}, line {}: {}", path.string(), error.source().begin.line,
+                    secret ? "this is not TOML" : error.description()),
+        "the file must be TOML in UTF-8, with text in double quotes, and only plain blanks and line ends");
+  }
+}
+
+void TomlFile::Complain(const std::string& key, const std::string& problem, const std::string& hint) {
+  if (!state_->problem)
+    state_->problem = Error{fmt::format("{}: {} {}", state_->Where(state_->Find(key)), key, problem), hint};
+}
+
+bool TomlFile::Has(const std::string& key) const { return state_->Find(key) != nullptr; }
+
+std::string TomlFile::Text(const std::string& key, const std::optional<std::string>& fallback) {
+  const toml::node* node = state_->Find(key);
+  if (!node && !fallback) Complain(key, "is missing");
+  if (!node) return fallback.value_or("");
+  if (!node->is_string()) Complain(key, "must be text in double quotes" + state_->Given(*node));
+  std::string text = node->value_or(std::string());
+  if (text.empty() && !fallback) Complain(key, "must not be empty");
+  if (text.find('\0') != std::string::npos) Complain(key, "must not hold a zero byte");
+  return text;
+}
+
+std::string TomlFile::Choice(const std::string& key, const std::vector<std::string>& choices) {
+  const std::string text = Text(key, choices.front());
+  for (const std::string& choice : choices) {
+    if (boost::iequals(text, choice)) return choice;
+  }
+  Complain(key, fmt::format("must be \"{}\"{}", fmt::join(choices, "\" or \""),
+                            state_->Given(*state_->Find(key))));
+  return choices.front();
+}
+
+double TomlFile::Number(const std::string& key, double least, double most, std::optional<double> fallback) {
+  const toml::node* node = state_->Find(key);
+  if (!node && !fallback) Complain(key, "is missing");
+  if (!node) return fallback.value_or(least);
+  const std::optional<double> number = node->value<double>();
+  if (number && *number >= least && *number <= most) return *number;
+  Complain(key, fmt::format("must be a number from {} to {}{}", least, most, state_->Given(*node)),
+           node->is_string() ? "write it with no quotes and no unit" : "");
+  return least;
+}
+
+uint64_t TomlFile::Whole(const std::string& key, double least, double most, std::optional<double> fallback) {
+  const double number = Number(key, least, most, fallback);
+  if (number != std::floor(number))
+    Complain(key, "must be a whole number" + state_->Given(*state_->Find(key)));
+  return static_cast<uint64_t>(number);
+}
+
+Path TomlFile::FilePath(const std::string& key) {
+  return std::filesystem::absolute(state_->path).parent_path() / Text(key);
+}
+
+Endpoint TomlFile::ParseAddress(const std::string& key, const std::string& text) {
+  const auto endpoint = Endpoint::Parse(text);
+  if (!endpoint) Complain(key, "is wrong: " + endpoint.error().message, endpoint.error().hint);
+  return endpoint.value_or(Endpoint{});
+}
+
+Endpoint TomlFile::Address(const std::string& key) { return ParseAddress(key, Text(key)); }
+
+std::optional<Endpoint> TomlFile::OptionalAddress(const std::string& key) {
+  return Has(key) ? std::optional(Address(key)) : std::nullopt;
+}
+
+std::vector<Endpoint> TomlFile::Addresses(const std::string& key, size_t least) {
+  const toml::node* node = state_->Find(key);
+  if (node && !node->is_array()) return {Address(key)};
+  std::vector<Endpoint> endpoints;
+  std::set<std::string> seen;
+  for (size_t i = 0; node && i < node->as_array()->size(); ++i) {
+    const toml::node& item = (*node->as_array())[i];
+    if (!item.is_string()) Complain(key, "must list addresses in double quotes" + state_->Given(item));
+    endpoints.push_back(ParseAddress(key, item.value_or(std::string())));
+    if (!seen.insert(endpoints.back().Text()).second)
+      Complain(key, "lists " + endpoints.back().Text() + " twice");
+  }
+  if (endpoints.size() < least)
+    Complain(key, "must list at least one address", "write it like [\"10.0.0.2:6181\"]");
+  return endpoints;
+}
+
+size_t TomlFile::CountTables(const std::string& key) {
+  const toml::node* node = state_->Find(key);
+  if (node && node->is_array_of_tables()) return node->as_array()->size();
+  if (node) Complain(key, fmt::format("must be written as [[{}]], with two pairs of brackets", key));
+  return 0;
+}
+
+Result<> TomlFile::Finish() const {
+  TRY(state_->CheckAllAsked());
+  return FirstProblem();
+}
+
+Result<> TomlFile::FirstProblem() const {
+  if (state_->problem) return Fail(*state_->problem);
+  return {};
+}
+
+}  // namespace pgdiode

@@ -1,1 +1,0 @@
-pgdiode_library(channel USES spool net OpenSSL::SSL TEST_USES fakes)

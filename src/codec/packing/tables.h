@@ -1,0 +1,15 @@
+// Stores any byte string as a Plan says. Nothing here knows about WAL.
+#pragma once
+
+#include "base/result.h"
+#include "codec/packing/payload.h"
+#include "codec/packing/plan.h"
+
+namespace pgdiode::packing {
+
+// Fails unless the plan covers `bytes` exactly.
+Result<> WriteTables(const Plan& plan, ByteView bytes, Payload& out);
+// Fills `bytes`, or fails.
+Result<> ReadTables(ByteReader& in, MutableBytes bytes);
+
+}  // namespace pgdiode::packing

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "link/channel/channel.h"
+#include "link/channel/messages.h"
+
+namespace pgdiode {
+
+// Asks one receiver. It connects when it must, so an error needs no more than a later try. For one thread at
+// a time.
+class ReceiverClient {
+ public:
+  ReceiverClient(Endpoint receiver, KeyRing keys, std::stop_token stop)
+      : receiver_(std::move(receiver)), keys_(std::move(keys)), stop_(std::move(stop)) {}
+
+  Result<Catalog> Describe(const DescribeRequest& request) { return Catalog::Parse(TRY(Ask(request))); }
+  Result<std::vector<Frame>> Fetch(const FetchRequest& request) { return ParseFrames(TRY(Ask(request))); }
+  Result<> Store(std::vector<Frame> frames) {
+    TRY(Ask(StoreRequest{std::move(frames)}));
+    return {};
+  }
+
+ private:
+  Result<Bytes> Ask(const Request& request) {
+    // The end of a channel under an outgoing key is no failure.
+    if (channel_ && !channel_->UnderPreferredKey()) {
+      if (auto reply = AskOnce(request)) return reply;
+    }
+    return AskOnce(request);
+  }
+
+  Result<Bytes> AskOnce(const Request& request) {
+    auto channel = channel_ ? std::move(channel_) : TRY(Channel::Connect(receiver_, keys_, stop_));
+    TRY(channel->Send(EncodeRequest(request)));
+    Bytes reply = TRY(channel->Receive());
+    channel_ = std::move(channel);
+    return reply;
+  }
+
+  Endpoint receiver_;
+  KeyRing keys_;
+  std::stop_token stop_;
+  std::unique_ptr<Channel> channel_;
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,204 @@
+#include "link/channel/messages.h"
+
+namespace pgdiode {
+namespace {
+
+// A catalog's flags.
+constexpr uint8_t kHasFibre = 1;
+constexpr uint8_t kAttests = 2;
+
+constexpr uint8_t kVersion = 2;
+constexpr size_t kMaxNameSize = 256;
+// Far beyond the loss budget a run can have a hole in every other frame. The lowest ones hold up the mirrors.
+constexpr size_t kMaxIntervals = 256;
+
+enum RequestType : uint8_t { kDescribe = 1, kFetch = 2, kStore = 3, kSeed = 4 };
+
+void WriteTestimony(ByteWriter& out, const std::optional<Testimony>& testimony) {
+  out.U8(testimony ? 1 + testimony->first_hand.has_value() : 0);
+  if (!testimony) return;
+  testimony->shown.Write(out);
+  if (!testimony->first_hand) return;
+  testimony->first_hand->served.Write(out);
+  out.U32(testimony->first_hand->receivers);
+}
+
+std::optional<Testimony> ReadTestimony(ByteReader& in) {
+  const uint8_t kind = in.U8();
+  if (kind == 0) return std::nullopt;
+  Testimony testimony{Shown::Read(in)};
+  if (kind == 2) testimony.first_hand = {Shown::Read(in), in.U32()};
+  return testimony;
+}
+
+Intervals Shortened(Intervals held) {
+  if (held.iterative_size() > kMaxIntervals) {
+    held.subtract(Interval(std::next(held.begin(), kMaxIntervals / 2)->lower(),
+                           std::prev(held.end(), kMaxIntervals / 2)->lower()));
+  }
+  return held;
+}
+
+}  // namespace
+
+void Shown::Write(ByteWriter& out) const {
+  out.Time(at);
+  out.U64(system_id);
+  out.U64(lsn);
+  out.U64(run);
+}
+
+Shown Shown::Read(ByteReader& in) { return {in.Time(), in.U64(), in.U64(), in.U64()}; }
+
+Bytes EncodeRequest(const Request& request) {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  out.U8(kVersion);
+  if (const auto* describe = std::get_if<DescribeRequest>(&request)) {
+    out.U8(kDescribe);
+    out.Text(describe->mirror);
+    describe->offset.Write(out);
+    out.U8(describe->needs_copy);
+  } else if (const auto* fetch = std::get_if<FetchRequest>(&request)) {
+    out.U8(kFetch);
+    out.U64(fetch->run);
+    out.U64(fetch->from);
+    out.U64(fetch->until);
+    out.Span(fetch->wait);
+    out.U8(fetch->statement.has_value());
+    if (fetch->statement) {
+      out.Text(fetch->statement->mirror);
+      fetch->statement->shown.Write(out);
+      out.U32(fetch->statement->receivers);
+    }
+  } else if (const auto* store = std::get_if<StoreRequest>(&request)) {
+    out.U8(kStore);
+    out.Raw(EncodeFrames(store->frames));
+  } else {
+    out.U8(kSeed);
+  }
+  return bytes;
+}
+
+Result<Request> ParseRequest(ByteView bytes) {
+  ByteReader in(bytes);
+  if (const uint8_t version = in.U8(); version != kVersion) {
+    return Fail(fmt::format("a request has version {}, and this node speaks version {}", version, kVersion),
+                "run the same release on all corporate-side nodes");
+  }
+  std::optional<Request> request;
+  switch (in.U8()) {
+    case kDescribe:
+      if (DescribeRequest describe{in.Text(), ClockOffset::Read(in), in.U8() != 0};
+          describe.mirror.size() <= kMaxNameSize)
+        request = describe;
+      break;
+    case kFetch: {
+      FetchRequest fetch{in.U64(), in.U64(), in.U64(), in.Span()};
+      if (in.U8() != 0) fetch.statement = {in.Text(), Shown::Read(in), in.U32()};
+      if (!fetch.statement || fetch.statement->mirror.size() <= kMaxNameSize) request = fetch;
+      break;
+    }
+    case kStore:
+      request = StoreRequest{TRY(ParseFrames(in.rest()))};
+      break;
+    case kSeed:
+      request = SeedRequest{};
+      break;
+    default:
+      break;
+  }
+  if (!request || !in.ok()) return Fail("a request is malformed");
+  return std::move(*request);
+}
+
+const RunSummary* Catalog::Find(RunId run) const {
+  const auto found =
+      std::find_if(runs.begin(), runs.end(), [&](const RunSummary& r) { return r.run == run; });
+  return found == runs.end() ? nullptr : &*found;
+}
+
+void Catalog::TakeBeacons(const BeaconTracker& tracker, Instant now) {
+  offset = tracker.offset();
+  rivals = tracker.rivalry().rivals();
+  disowned = tracker.rivalry().disowned();
+  attested = tracker.rivalry().attested();
+  const auto take = [&](const HeardBeacon& heard) {
+    beacons.push_back({heard.bytes, now - heard.at, heard.held_up});
+  };
+  if (tracker.latest()) take(*tracker.latest());
+  for (const HeardBeacon& other : tracker.Others(now)) take(other);
+}
+
+void Catalog::OfferBeacons(BeaconTracker& tracker, Instant now, WallTime wall) const {
+  tracker.Learn(offset);
+  for (const Heard& heard : beacons)
+    tracker.Offer(heard.beacon, now - heard.age, wall - heard.age, heard.held_up);
+}
+
+Bytes Catalog::Encode() const {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  out.U32(beacons.size());
+  for (const Heard& heard : beacons) {
+    out.Sized(heard.beacon);
+    out.Span(heard.age);
+    out.Span(heard.held_up);
+  }
+  offset.Write(out);
+  WriteRuns(out, rivals);
+  WriteRuns(out, disowned);
+  WriteTestimony(out, testimony);
+  out.U8((has_fibre ? kHasFibre : 0) | kAttests);
+  WriteRuns(out, attested);
+  out.U32(evicted.size());
+  for (const auto& [run, position] : evicted) {
+    out.U64(run);
+    out.U64(position);
+  }
+  for (const RunSummary& run : runs) {
+    out.U64(run.run);
+    run.facts.Write(out);
+    WriteIntervals(out, Shortened(run.held));
+  }
+  return bytes;
+}
+
+Result<Catalog> Catalog::Parse(ByteView bytes) {
+  ByteReader in(bytes);
+  Catalog catalog;
+  for (uint32_t left = in.U32(); left > 0 && in.ok(); --left) {
+    const ByteView heard = in.Sized();
+    catalog.beacons.push_back({Bytes(heard.begin(), heard.end()), in.Span(), in.Span()});
+  }
+  catalog.offset = ClockOffset::Read(in);
+  catalog.rivals = ReadRuns(in);
+  catalog.disowned = ReadRuns(in);
+  catalog.testimony = ReadTestimony(in);
+  const uint8_t flags = in.U8();
+  catalog.has_fibre = (flags & kHasFibre) != 0;
+  if ((flags & kAttests) != 0) catalog.attested = ReadRuns(in);
+  for (uint32_t left = in.U32(); left > 0 && in.ok(); --left) catalog.evicted.insert({in.U64(), in.U64()});
+  while (!in.rest().empty()) catalog.runs.push_back({in.U64(), RunFacts::Read(in), ReadIntervals(in)});
+  if (!in.ok()) return Fail("a catalog is cut short");
+  return catalog;
+}
+
+Bytes EncodeFrames(const std::vector<Frame>& frames) {
+  Bytes bytes;
+  for (const Frame& frame : frames) ByteWriter(bytes).Raw(frame.bytes());
+  return bytes;
+}
+
+Result<std::vector<Frame>> ParseFrames(ByteView bytes) {
+  std::vector<Frame> frames;
+  while (!bytes.empty()) {
+    auto frame = Frame::Parse(bytes);
+    if (!frame) return Fail("a frame is damaged");
+    bytes = bytes.subspan(frame->bytes().size());
+    frames.push_back(std::move(*frame));
+  }
+  return frames;
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,104 @@
+// What corporate-side nodes say to each other. docs/wire-format.md has the layouts.
+#pragma once
+
+#include <variant>
+
+#include "link/plants/beacon_tracker.h"
+#include "link/spool/spool.h"
+
+namespace pgdiode {
+
+// The most that a mirror can have shown its readers, as of some time.
+struct Shown {
+  WallTime at;  // By the mirror's RecordClock.
+  uint64_t system_id = 0;
+  Lsn lsn = 0;
+  RunId run = 0;  // One with that WAL. A position alone would not tell the sides of a fork apart.
+
+  void Write(ByteWriter& out) const;
+  static Shown Read(ByteReader& in);
+};
+
+// What a mirror that may be open says of itself with each fetch.
+struct Statement {
+  std::string mirror;
+  Shown shown;
+  uint32_t receivers = 0;  // That it follows.
+};
+
+// What a receiver can say of a mirror.
+struct Testimony {
+  Shown shown;  // From its last statement.
+  // Unless that was read from a disk, which may be an old one.
+  struct FirstHand {
+    Shown served;  // The same, or as far as the reply went.
+    uint32_t receivers = 0;
+  };
+  std::optional<FirstHand> first_hand;
+};
+
+// Asks for a Catalog.
+struct DescribeRequest {
+  std::string mirror;  // Empty if no mirror asks.
+  ClockOffset offset;  // The receiver keeps it, unless it knows of a later decision.
+  // The mirror has no database that can go on, so it needs a copy more than the WAL that it last read.
+  bool needs_copy = false;
+};
+
+// Asks for frames of a run, in order from the one that holds `from`, up to `until`, a hole or a few
+// megabytes.
+struct FetchRequest {
+  RunId run = 0;
+  uint64_t from = 0;
+  uint64_t until = UINT64_MAX;
+  Duration wait{};  // For the first of them.
+  std::optional<Statement> statement;
+};
+
+// Gives a receiver frames that came on removable media.
+struct StoreRequest {
+  std::vector<Frame> frames;
+};
+
+// Asks a mirror for a base copy of its own standby. The replies are the archive's pieces, an empty one, a
+// Branch, batches of the frames that the copy needs, and an empty one.
+struct SeedRequest {};
+
+using Request = std::variant<DescribeRequest, FetchRequest, StoreRequest, SeedRequest>;
+
+Bytes EncodeRequest(const Request& request);
+Result<Request> ParseRequest(ByteView bytes);
+
+// What a receiver holds.
+struct Catalog {
+  struct Heard {
+    Bytes beacon;  // As signed.
+    Duration age{};
+    Duration held_up{};
+  };
+  std::vector<Heard> beacons;  // The latest, if it has heard any, and then those of other runs that it hears.
+  std::optional<Testimony> testimony;  // About the mirror that asks.
+  std::vector<RunSummary> runs;
+  std::map<RunId, uint64_t>
+      evicted;  // The positions below which it will not collect a run again; under 0, any WAL.
+  bool has_fibre = true;
+  ClockOffset offset;
+  std::set<RunId> rivals;  // See Rivalry.
+  std::set<RunId> disowned;
+  std::set<RunId> attested;
+
+  const RunSummary* Find(RunId run) const;
+  uint64_t EvictedOf(RunId run) const { return evicted.contains(run) ? evicted.at(run) : 0; }
+  void TakeBeacons(const BeaconTracker& tracker, Instant now);
+  // Passes on the offset, and the beacons as of when they came off the fibre.
+  void OfferBeacons(BeaconTracker& tracker, Instant now, WallTime wall) const;
+
+  Bytes Encode() const;
+  static Result<Catalog> Parse(ByteView bytes);
+};
+
+// Frames one after another. Parsing checks their checksums, but not their signatures.
+Bytes EncodeFrames(const std::vector<Frame>& frames);
+Result<std::vector<Frame>> ParseFrames(ByteView bytes);
+
+}  // namespace pgdiode

@@ -1,0 +1,57 @@
+#include "link/channel/messages.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/fixtures/wire_fixture.h"
+
+namespace pgdiode {
+namespace {
+
+TEST(MessagesTest, RequestsParseWholeAndNotCutShort) {
+  for (const Request& request : {Request(DescribeRequest{"north-1"}),
+                                 Request(FetchRequest{1, 2, 3, 4ms, {{"north-1", {kNoon, 1, 2}, 3}}}),
+                                 Request(FetchRequest{1, 2, 3, 4ms}), Request(SeedRequest{})}) {
+    const Bytes bytes = EncodeRequest(request);
+    EXPECT_EQ(EncodeRequest(ParseRequest(bytes).value()), bytes);
+    for (size_t size = 1; size < bytes.size(); ++size)
+      EXPECT_EQ(ParseRequest(ByteView(bytes).first(size)).error().message, "a request is malformed");
+  }
+}
+
+TEST(MessagesTest, ALaterVersionIsRefusedWithTheCure) {
+  EXPECT_EQ(ParseRequest(Bytes{3, 4}).error().Text(),
+            "a request has version 3, and this node speaks version 2. Hint: run the same release on all "
+            "corporate-side nodes");
+}
+
+TEST(MessagesTest, AMirrorsNameIsBounded) {
+  EXPECT_FALSE(ParseRequest(EncodeRequest(DescribeRequest{std::string(257, 'x')})));
+  EXPECT_FALSE(ParseRequest(EncodeRequest(FetchRequest{.statement = {{std::string(257, 'x')}}})));
+}
+
+TEST(MessagesTest, OneDamagedFrameSpoilsTheBatch) {
+  Bytes bytes = EncodeFrames(TestRun().Several(2, 1));
+  EXPECT_EQ(ParseFrames(bytes)->size(), 2);
+  bytes.back() ^= 1;
+  EXPECT_EQ(ParseFrames(bytes).error().message, "a frame is damaged");
+}
+
+TEST(MessagesTest, ACatalogWithManyHolesKeepsBothEndsAndClaimsNothingMore) {
+  RunSummary run{1};
+  for (uint64_t at = 0; at < 10'000; at += 2) run.held.add(Interval(at, at + 1));
+  const Intervals told = Catalog::Parse(Catalog{.runs = {run}}.Encode())->Find(1)->held;
+  EXPECT_EQ(told.iterative_size(), 256);
+  EXPECT_TRUE((told - run.held).empty() && Holds(told, 0) && Holds(told, 9998));
+}
+
+TEST(MessagesTest, ABeaconKeepsItsAgeWhenPassedOn) {
+  BeaconTracker tracker(PlantVerifier(), 5s);
+  Catalog::Parse(Catalog{.beacons = {{TestBeacon(1, 1).Sign(PlantSigner()), 1h, 3s}}}.Encode())
+      ->OfferBeacons(tracker, kStart + 1h, kNoon + 1h);
+  EXPECT_EQ(tracker.latest()->at, kStart);
+  EXPECT_EQ(tracker.latest()->skew, 0s);
+  EXPECT_EQ(tracker.latest()->delay, 3s);
+}
+
+}  // namespace
+}  // namespace pgdiode

@@ -1,0 +1,28 @@
+#include "link/channel/messages.h"
+#include "tests/fixtures/wire_fixture.h"
+
+using namespace pgdiode;
+
+namespace {
+
+void Examine(ByteView bytes) {
+  const auto request = ParseRequest(bytes);
+  if (!request) return;
+  const Bytes encoded = EncodeRequest(*request);
+  CHECK(EncodeRequest(ParseRequest(encoded).value()) == encoded);
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  Examine({data, size});
+  // Frames have checksums, so a request to store them is made by editing a sound one.
+  static const Frame sound = TestRun().Next(1);
+  Bytes frame = Copy(sound.bytes());
+  ApplyEdits({data, size}, frame);
+  FixChecksum(frame);
+  Bytes store = EncodeRequest(StoreRequest{{sound}});
+  ByteWriter(store).Raw(frame);
+  Examine(store);
+  return 0;
+}

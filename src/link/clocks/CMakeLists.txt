@@ -1,0 +1,1 @@
+pgdiode_library(clocks USES wire)

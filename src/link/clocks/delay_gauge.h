@@ -1,0 +1,38 @@
+#pragma once
+
+#include "link/wire/beacon.h"
+
+namespace pgdiode {
+
+// Whether beacons with these origins read one clock, which has not been set between them.
+bool SameClock(WallTime origin, WallTime other);
+
+// Measures how much longer a run's beacons are on their way than its quickest was. The difference between the
+// clocks cannot show that alone, because a plant's clock that is ahead makes up for a delay.
+class DelayGauge {
+ public:
+  // `at` and `wall` are our two clocks when the beacon came.
+  Duration Measure(const Beacon& beacon, Instant at, WallTime wall);
+
+  // An operator says how far the plant's clock is ahead. Only what fell short of that was a delay.
+  void Accept(Duration offset);
+
+  // What this run showed holds for another only if that reads the same clock, with no reboot between.
+  DelayGauge HandOver(const Beacon& beacon) const;
+
+  // Only a lead over `offset` is kept, which is all that the difference between the clocks would not show
+  // again.
+  void Save(ByteWriter& out, Duration offset) const;
+  static DelayGauge Restore(ByteReader& in, Duration offset);
+
+ private:
+  void AllowFor(Duration step, Duration skew);
+
+  std::optional<Duration> highest_;  // Skew. It is forgotten as fast as clocks can drift.
+  Duration delay_{};
+  WallTime their_origin_;
+  WallTime our_origin_;
+  std::optional<Instant> last_;  // When a beacon last came.
+};
+
+}  // namespace pgdiode

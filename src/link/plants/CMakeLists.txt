@@ -1,0 +1,1 @@
+pgdiode_library(plants USES clocks TEST_USES fakes)

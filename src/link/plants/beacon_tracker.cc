@@ -1,0 +1,117 @@
+#include "link/plants/beacon_tracker.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr size_t kMaxRuns = 256;
+constexpr Duration kSkewJitter = 50ms;  // Between the beacons of two runs that share a clock.
+
+// Runs have no order of their own. One that is still heard gives way only to a timely beacon that is later,
+// and no further from our clock. A recording of a run whose clock was ahead would be later too. A sender that
+// has no primary gives way to one that has.
+bool Supersedes(const HeardBeacon& next, const HeardBeacon& held) {
+  if (next.beacon.run == held.beacon.run || !held.Recent(next.at)) return true;
+  if (!next.timely || !held.timely) return next.timely;
+  if (next.beacon.plant.has_value() != held.beacon.plant.has_value()) return next.beacon.plant.has_value();
+  return next.beacon.time > held.beacon.time && next.delay <= held.delay + kSkewJitter;
+}
+
+}  // namespace
+
+BeaconTracker::Outcome BeaconTracker::Offer(ByteView bytes, Instant at, WallTime wall, Duration held_up) {
+  for (const auto& [id, run] : runs_) {
+    if (AsText(bytes) == AsText(run.heard.bytes)) return Outcome::kOld;
+  }
+  auto beacon = Beacon::Parse(bytes, verifier_);
+  if (!beacon) return Outcome::kForged;
+  if (!Admit(*beacon)) return Outcome::kOld;
+
+  std::erase_if(runs_, [&](const auto& run) {
+    return run.first != latest_->beacon.run && at - run.second.heard.at > Rivalry::kLinger;
+  });
+  const HeardBeacon& heard = Date(std::move(*beacon), bytes, at, wall, held_up);
+  rivalry_.Note(heard.beacon, at, heard.timely);
+  const bool supersedes = !latest_ || Supersedes(heard, *latest_);
+  if (supersedes) latest_ = heard;
+  latest_->rivals = rivalry_.rivals();
+  latest_->strays = rivalry_.strays();
+  return supersedes ? Outcome::kNew : Outcome::kOld;
+}
+
+bool BeaconTracker::Admit(const Beacon& beacon) {
+  const auto seen =
+      std::find_if(seen_.begin(), seen_.end(), [&](const Seen& s) { return s.run == beacon.run; });
+  if (seen != seen_.end()) {
+    if (beacon.sequence <= seen->sequence) return false;
+    seen_.erase(seen);
+  }
+  seen_.push_back({beacon.run, beacon.sequence});
+  if (seen_.size() > kMaxRuns) seen_.pop_front();
+  return true;
+}
+
+const HeardBeacon& BeaconTracker::Date(Beacon beacon, ByteView bytes, Instant at, WallTime wall,
+                                       Duration held_up) {
+  if (!runs_.contains(beacon.run)) runs_.emplace(beacon.run, Run{gauge().HandOver(beacon)});
+  auto& [gauge, heard] = runs_.at(beacon.run);
+  const Duration skew = beacon.time - wall;
+  const Duration measured = gauge.Measure(beacon, at, wall);
+  offset_.Follow(beacon.time, skew, skew + measured);
+
+  const Duration ahead = skew - offset_.value;
+  held_up = std::max(held_up, measured);
+  heard = {.beacon = std::move(beacon),
+           .bytes = Bytes(bytes.begin(), bytes.end()),
+           .at = at,
+           .skew = skew,
+           .timely = abs(ahead) <= max_skew_,
+           .delay = std::max(abs(ahead), held_up),
+           .held_up = held_up,
+           .rough_skew =
+               abs(skew - heard.rough_skew) < 900ms ? heard.rough_skew : round<std::chrono::seconds>(skew)};
+  if (ahead <= max_skew_) heard.made_after = at - std::max(held_up, max_skew_ - ahead);
+  if (offset_.accepted) heard.offset = offset_.value;
+  return heard;
+}
+
+std::vector<HeardBeacon> BeaconTracker::Others(Instant now) const {
+  std::vector<HeardBeacon> others;
+  for (const auto& [id, run] : runs_) {
+    if (id != latest_->beacon.run && run.heard.Recent(now)) others.push_back(run.heard);
+  }
+  return others;
+}
+
+bool BeaconTracker::Learn(const ClockOffset& offset) {
+  if (!offset_.Merge(offset)) return false;
+  if (!offset_.accepted) return true;
+  restored_gauge_.Accept(offset_.value);
+  for (auto& [id, run] : runs_) run.gauge.Accept(offset_.value);
+  return true;
+}
+
+void BeaconTracker::Save(ByteWriter& out) const {
+  out.U32(seen_.size());
+  for (const Seen& seen : seen_) {
+    out.U64(seen.run);
+    out.U64(seen.sequence);
+  }
+}
+
+void BeaconTracker::Restore(ByteReader& in) {
+  for (uint32_t left = in.U32(); left > 0 && in.ok(); --left) seen_.push_back({in.U64(), in.U64()});
+}
+
+void BeaconTracker::SaveFindings(ByteWriter& out) const {
+  offset_.Write(out);
+  gauge().Save(out, offset_.value);
+  rivalry_.Save(out);
+}
+
+void BeaconTracker::RestoreFindings(ByteReader& in) {
+  offset_ = ClockOffset::Read(in);
+  restored_gauge_ = DelayGauge::Restore(in, offset_.value);
+  rivalry_.Restore(in);
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,69 @@
+#include "link/plants/health.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kPlantSilenceLimit = 2s;
+
+Health Stale(std::string cause, std::string reason) {
+  return {State::kStale, std::move(cause), std::move(reason)};
+}
+
+}  // namespace
+
+const char* StateName(State state) {
+  constexpr std::array kNames = {"starting", "catching_up", "live", "repairing", "stale", "halted"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
+std::optional<Error> ClockTrouble(const HeardBeacon& heard) {
+  if (heard.timely && heard.delay <= heard.beacon.silence_limit) return std::nullopt;
+  const int64_t skew = heard.rough_skew.count();
+  if (heard.held_up > heard.beacon.silence_limit) {
+    return Error{"beacons come later than they did, so the link is holding packets up",
+                 fmt::format("check the link's queue and the sender's link.rate_mbit. If it was a clock that "
+                             "moved, run `pgdiode accept-clock --seconds={}` with this node's --config",
+                             skew)};
+  }
+  const bool behind = heard.skew < heard.offset.value_or(0s);
+  return Error{fmt::format("the plant's clock is {} ours by {} s{}{}. That counts as the age of the data, "
+                           "which still flows",
+                           skew > 0 ? "ahead of" : "behind", std::abs(skew),
+                           heard.offset ? ", which is not the offset that was accepted" : "",
+                           behind ? ", or else the link is holding packets up" : ""),
+               "set both clocks, or check that they do differ by so much and run `pgdiode accept-clock` with "
+               "this node's --config"};
+}
+
+std::optional<Error> PlantsTrouble(const HeardBeacon& heard) {
+  const auto named = [](const std::set<RunId>& runs) {
+    std::string text;
+    for (const RunId run : runs) text += (text.empty() ? "" : " and ") + FormatRun(run);
+    return text;
+  };
+  constexpr const char* kHint =
+      "find the clone of the plant by the run in its sender's status, and stop that";
+  if (!heard.rivals.empty())
+    return Error{"two plants are sending under one key, as runs " + named(heard.rivals), kHint};
+  if (heard.strays.empty()) return std::nullopt;
+  return Error{
+      fmt::format("two plants may be sending under one key. Run {} is ignored, because it is a recording",
+                  named(heard.strays)),
+      kHint};
+}
+
+std::optional<Health> Staleness(const std::optional<HeardBeacon>& heard, Instant now) {
+  if (!heard || !heard->Recent(now)) {
+    return Stale("silence", "nothing is heard from the plant: the fibre is cut, or the sender is down");
+  }
+  const Beacon& beacon = heard->beacon;
+  if (!heard->rivals.empty()) return Stale(kTwoPlantsCause, PlantsTrouble(*heard)->Text());
+  if (const auto trouble = ClockTrouble(*heard)) return Stale("clock", trouble->Text());
+  if (!beacon.plant || beacon.plant->silence > kPlantSilenceLimit) {
+    return Stale("plant_down", "the sender is heard, but gets no WAL from the primary" +
+                                   (beacon.trouble.empty() ? "" : " (" + beacon.trouble + ")"));
+  }
+  return std::nullopt;
+}
+
+}  // namespace pgdiode

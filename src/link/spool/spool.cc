@@ -1,0 +1,383 @@
+#include "link/spool/spool.h"
+
+#include <spdlog/spdlog.h>
+
+namespace pgdiode {
+namespace {
+
+constexpr size_t kBatchBytes = 4 << 20;
+
+// Follows frame headers from `from`, which begins a frame, to the frame that holds `position`.
+std::optional<Frame> WalkTo(File& file, SymbolRange from, uint64_t position) {
+  std::array<uint8_t, Frame::kHeaderSize> start{};
+  while (from.count > 0 && file.Read(SymbolOffset(from.first, from.symbol_size), start)) {
+    const auto header = Frame::Peek(start);
+    if (!header || header->place.count > from.count) break;
+    if (header->end <= position) {
+      from = from.Part(from.first + header->place.count, from.end());
+      continue;
+    }
+    Bytes bytes(size_t{header->place.count} * from.symbol_size);
+    if (header->start > position || !file.Read(SymbolOffset(from.first, from.symbol_size), bytes)) break;
+    return FrameAt(from, bytes);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Intervals HeldLog(const std::vector<RunSummary>& runs, uint64_t system_id) {
+  Intervals held;
+  for (const RunSummary& run : runs) {
+    if (!run.facts.is_copy && run.facts.system_id == system_id) held += run.held;
+  }
+  return held;
+}
+
+Result<std::unique_ptr<Spool>> Spool::Open(Disk& disk, const Path& directory, const Verifier& verifier) {
+  TRY(disk.MakeDirectories(directory));
+  std::unique_ptr<Spool> spool(new Spool(disk, directory, verifier));
+  for (const std::string& name : TRY(disk.List(directory))) {
+    if (const auto id = ParseSegmentFileName(name)) TRY(spool->Load(*id));
+  }
+  return spool;
+}
+
+Result<> Spool::Load(const SegmentId& id) {
+  const auto file = TRY(OpenToRead(id));
+  if (!file) return {};
+  const SegmentIndex index = TRY(ReadSegmentIndex(*file, PathOf(id))).value_or(SegmentIndex{});
+  const uint64_t size = TRY(file->Size());
+  const auto found = ScanSegment(*file, id, index, verifier_);
+
+  const std::lock_guard lock(mutex_);
+  Grow(id, 0, size);
+  runs_[id.run].segments[id.number].index = {index.symbol_size, index.facts, index.stamps};
+  if (!index.stretches.empty()) runs_[id.run].facts.Merge(index.facts);
+  SetStretches(id, index.stretches);
+  if (!found) {
+    spdlog::error("{}", found.error().Text());
+    ++damage_;
+    return {};
+  }
+  // After a kill, these frames may be in the page cache alone.
+  if (!found->empty()) Touch(id);
+  for (const FrameHeader& header : *found) AddFrame(header);
+  return {};
+}
+
+// Null if the file is gone.
+Result<std::shared_ptr<File>> Spool::OpenToRead(const SegmentId& id) {
+  auto file = disk_.Open(PathOf(id), Disk::Mode::kRead);
+  if (!file && !disk_.Exists(PathOf(id))) return nullptr;
+  return file;
+}
+
+const Spool::Segment* Spool::Find(const SegmentId& id) const {
+  const auto run = runs_.find(id.run);
+  if (run == runs_.end()) return nullptr;
+  const auto segment = run->second.segments.find(id.number);
+  return segment == run->second.segments.end() ? nullptr : &segment->second;
+}
+
+Spool::Segment& Spool::Touch(const SegmentId& id) {
+  const auto [segment, created] = runs_[id.run].segments.try_emplace(id.number);
+  directory_changed_ |= created;
+  if (!unsynced_.contains(id)) unsynced_[id].before = segment->second.index.stretches;
+  return segment->second;
+}
+
+// The file is sparse, so it costs the blocks that have been written, and its header's.
+void Spool::Grow(const SegmentId& id, uint64_t from, uint64_t to) {
+  constexpr uint64_t kBlock = 4096;
+  Run& run = runs_[id.run];
+  Segment& segment = run.segments[id.number];
+  segment.blocks.add(Interval(0, 1)).add(Interval(from / kBlock, (to + kBlock - 1) / kBlock));
+  const uint64_t more = segment.blocks.size() * kBlock - segment.bytes;
+  segment.bytes += more;
+  run.bytes += more;
+  bytes_ += more;
+}
+
+void Spool::AddFrame(const FrameHeader& header) {
+  const SegmentId& id = header.place.segment;
+  Run& run = runs_[id.run];
+  SegmentIndex& index = run.segments[id.number].index;
+  run.by_stop.erase(index.stop());
+  index.Add(header);
+  run.by_stop[index.stop()] = id.number;
+  run.facts.Merge(index.facts);
+  run.held.add(Interval(header.start, header.end));
+}
+
+void Spool::SetStretches(const SegmentId& id, std::vector<Stretch> stretches) {
+  Run& run = runs_[id.run];
+  SegmentIndex& index = run.segments[id.number].index;
+  run.by_stop.erase(index.stop());
+  for (const Stretch& stretch : index.stretches) run.held.subtract(Interval(stretch.start, stretch.stop));
+  index.stretches = std::move(stretches);
+  for (const Stretch& stretch : index.stretches) run.held.add(Interval(stretch.start, stretch.stop));
+  if (!index.stretches.empty()) run.by_stop[index.stop()] = id.number;
+}
+
+Result<> Spool::Put(const Frame& frame) {
+  if (Holds(frame.header().place)) return {};
+  return Write(frame.header().place, frame.bytes(), &frame.header());
+}
+
+Result<> Spool::PutLoose(const SymbolRange& range, ByteView symbols) {
+  return Write(range, symbols, nullptr);
+}
+
+Result<> Spool::Write(const SymbolRange& range, ByteView bytes, const FrameHeader* header) {
+  const SegmentId& id = range.segment;
+  std::unique_lock lock(mutex_);
+  if (const Segment* segment = Find(id); segment && !header && !segment->index.stretches.empty()) {
+    // Loose symbols are unsigned, so they must never land on a frame.
+    const SegmentIndex& index = segment->index;
+    if (index.symbol_size != range.symbol_size || index.Overlaps(range.first, range.end())) return {};
+  }
+  const bool existed = Find(id) != nullptr;
+  const auto open = unsynced_.find(id);
+  std::shared_ptr<File> file = open == unsynced_.end() ? nullptr : open->second.file;
+  lock.unlock();
+
+  if (!file) file = TRY(disk_.Open(PathOf(id), Disk::Mode::kWrite));
+  auto written = file->Write(SymbolOffset(range.first, range.symbol_size), bytes);
+
+  lock.lock();
+  if (existed && !Find(id)) return written;  // It was dropped meanwhile.
+  Touch(id);
+  unsynced_[id].file = file;
+  Grow(id, SymbolOffset(range.first, range.symbol_size), SymbolOffset(range.end(), range.symbol_size));
+  if (written && header) AddFrame(*header);
+  return written;
+}
+
+Result<> Spool::Sync() {
+  const std::lock_guard one_at_a_time(sync_mutex_);
+  std::unique_lock lock(mutex_);
+  const std::map<SegmentId, Unsynced> unsynced = std::exchange(unsynced_, {});
+  std::map<SegmentId, SegmentIndex> indexes;
+  for (const auto& entry : unsynced) indexes[entry.first] = Find(entry.first)->index;
+  const bool directory_changed = std::exchange(directory_changed_, false);
+  lock.unlock();
+
+  Result<> outcome = directory_changed ? disk_.SyncDirectory(directory_) : Result<>();
+  const bool directory_failed = !outcome;
+  for (const auto& [id, segment] : unsynced) {
+    auto synced = SyncSegment(id, segment, indexes[id]);
+    if (synced && !directory_failed) continue;
+    if (!synced) outcome = std::move(synced);
+    lock.lock();
+    if (Find(id)) SetStretches(id, segment.before);
+    if (unsynced_.contains(id)) unsynced_[id].before = segment.before;
+    lock.unlock();
+  }
+  lock.lock();
+  directory_changed_ |= directory_failed;
+  return outcome;
+}
+
+// The index is written after the frames that it lists are durable. It need not be durable itself, but for
+// its stamps, which no scan could find again.
+Result<> Spool::SyncSegment(const SegmentId& id, const Unsynced& unsynced, const SegmentIndex& index) {
+  if (!unsynced.file && !disk_.Exists(PathOf(id))) return {};
+  const auto file = unsynced.file ? unsynced.file : TRY(disk_.Open(PathOf(id), Disk::Mode::kWrite));
+  TRY(file->Sync());
+  TRY(WriteSegmentIndex(*file, index));
+  return unsynced.stamped ? file->Sync() : Result<>();
+}
+
+Result<std::optional<Frame>> Spool::Read(RunId run, uint64_t position, Cursor& cursor) {
+  // A second try follows a rescan, which steps over the damage that stopped the first.
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    std::unique_lock lock(mutex_);
+    const auto held = runs_.find(run);
+    if (held == runs_.end() || !pgdiode::Holds(held->second.held, position)) break;
+    const auto by_stop = held->second.by_stop.upper_bound(position);
+    if (by_stop == held->second.by_stop.end()) break;
+    const SegmentId id{run, by_stop->second};
+    const SegmentIndex& index = Find(id)->index;
+    const Stretch stretch = *std::partition_point(index.stretches.begin(), index.stretches.end(),
+                                                  [&](const Stretch& s) { return s.stop <= position; });
+    SymbolRange from{id, stretch.first, stretch.end - stretch.first, index.symbol_size};
+    lock.unlock();
+
+    const bool same_segment = cursor.last_.segment == id;
+    if (!same_segment || !cursor.file_) cursor.file_ = TRY(OpenToRead(id));
+    if (same_segment && stretch.start <= cursor.position_ && cursor.position_ <= position)
+      from = from.Part(cursor.last_.end(), from.end());
+    if (auto frame = cursor.file_ ? WalkTo(*cursor.file_, from, position) : std::nullopt) {
+      cursor.last_ = frame->header().place;
+      cursor.position_ = frame->header().end;
+      return frame;
+    }
+    // A cursor's file may have been dropped and made again since it was opened.
+    if (std::exchange(cursor, {}).last_.segment == id) {
+      --attempt;
+    } else {
+      Rescan(id);
+    }
+  }
+  return std::nullopt;
+}
+
+Result<std::vector<Frame>> Spool::ReadBatch(RunId run, uint64_t from, uint64_t until, Cursor& cursor) {
+  std::vector<Frame> frames;
+  for (size_t bytes = 0; from < until && bytes < kBatchBytes;) {
+    auto frame = TRY(Read(run, from, cursor));
+    if (!frame) break;
+    from = frame->header().end;
+    // A frame of zeros is tiny, but is still work for whoever opens it.
+    bytes += std::max<size_t>(frame->bytes().size(), (from - frame->header().start) / 4);
+    frames.push_back(std::move(*frame));
+  }
+  return frames;
+}
+
+Result<Spool::Block> Spool::ReadBlock(const SymbolRange& range) {
+  const SegmentIndex index = Index(range.segment);
+  const auto misfit = Fail(Error{"a range does not begin and end where frames do", {}, kBadRange});
+  if (!index.stretches.empty() && index.symbol_size != range.symbol_size) return misfit;
+  Block block{Bytes(range.bytes()), index.Symbols() & Interval(range.first, range.end())};
+  const auto file = TRY(OpenToRead(range.segment));
+  const auto read =
+      file ? file->Read(SymbolOffset(range.first, range.symbol_size), block.symbols) : Result<>();
+  bool sound = read.has_value();
+  for (const Interval& held : block.held) {
+    const SymbolRange part = range.Part(held.lower(), held.upper());
+    const size_t offset = size_t{part.first - range.first} * range.symbol_size;
+    sound = sound && CleanFrames(part, MutableBytes(block.symbols).subspan(offset, part.bytes()));
+  }
+  if (sound) return block;
+  Rescan(range.segment);
+  TRY(read);
+  if (boost::icl::contains(Index(range.segment).Symbols(), block.held)) return misfit;
+  return Fail(PathOf(range.segment).string() + " is damaged", "check the disk");
+}
+
+void Spool::Rescan(const SegmentId& id) {
+  const Intervals before = Index(id).Symbols();
+  const auto file = OpenToRead(id);
+  if (!file) return;
+  const auto scan = [&](const SegmentIndex& known) {
+    std::vector<FrameHeader> none;
+    return *file ? ScanSegment(**file, id, known, verifier_).value_or(none) : none;
+  };
+  SegmentIndex sound;
+  for (const FrameHeader& header : scan({})) sound.Add(header);
+  const size_t lost = (before - sound.Symbols()).size();
+  if (lost == 0) return;
+
+  std::unique_lock lock(mutex_);
+  if (!Find(id)) return;
+  Touch(id);
+  SetStretches(id, sound.stretches);
+  unsynced_[id].before.clear();
+  ++damage_;
+  lock.unlock();
+  spdlog::error("{} is damaged: {} of its {} symbols are lost, and will not be served", PathOf(id).string(),
+                lost, before.size());
+
+  const std::vector<FrameHeader> stored_meanwhile = scan(sound);
+  lock.lock();
+  if (!Find(id)) return;
+  Touch(id);
+  for (const FrameHeader& header : stored_meanwhile) AddFrame(header);
+}
+
+void Spool::ScrubNext() {
+  std::unique_lock lock(mutex_);
+  if (runs_.empty()) return;
+  auto run = runs_.lower_bound(scrubbed_.run);
+  if (run != runs_.end() && run->first == scrubbed_.run &&
+      run->second.segments.rbegin()->first > scrubbed_.number) {
+    scrubbed_.number = run->second.segments.upper_bound(scrubbed_.number)->first;
+  } else {
+    run = runs_.upper_bound(scrubbed_.run);
+    if (run == runs_.end()) run = runs_.begin();
+    scrubbed_ = {run->first, run->second.segments.begin()->first};
+  }
+  const SegmentIndex& index = Find(scrubbed_)->index;
+  if (index.stretches.empty()) return;
+  const SymbolRange all{scrubbed_, 0, index.stretches.back().end, index.symbol_size};
+  lock.unlock();
+  std::ignore = ReadBlock(all);  // It reports and forgets whatever is damaged.
+}
+
+bool Spool::Holds(const SymbolRange& range) const {
+  const std::lock_guard lock(mutex_);
+  const Segment* segment = Find(range.segment);
+  return segment && segment->index.Holds(range.first, range.end());
+}
+
+SegmentIndex Spool::Index(const SegmentId& id) const {
+  const std::lock_guard lock(mutex_);
+  const Segment* segment = Find(id);
+  return segment ? segment->index : SegmentIndex{};
+}
+
+std::vector<SegmentId> Spool::Segments(RunId run) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<SegmentId> ids;
+  if (!runs_.contains(run)) return ids;
+  for (const auto& segment : runs_.at(run).segments) ids.push_back({run, segment.first});
+  return ids;
+}
+
+std::vector<RunSummary> Spool::Runs() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<RunSummary> summaries;
+  summaries.reserve(runs_.size());
+  for (const auto& [id, run] : runs_) summaries.push_back({id, run.facts, run.held});
+  return summaries;
+}
+
+Intervals Spool::Held(RunId run) const {
+  const std::lock_guard lock(mutex_);
+  return runs_.contains(run) ? runs_.at(run).held : Intervals();
+}
+
+uint64_t Spool::RunBytes(RunId run) const {
+  const std::lock_guard lock(mutex_);
+  return runs_.contains(run) ? runs_.at(run).bytes : 0;
+}
+
+std::optional<SegmentId> Spool::Oldest(RunId run) const {
+  const std::lock_guard lock(mutex_);
+  if (!runs_.contains(run)) return std::nullopt;
+  return SegmentId{run, runs_.at(run).segments.begin()->first};
+}
+
+std::optional<SegmentId> Spool::Newest(RunId run) const {
+  const std::lock_guard lock(mutex_);
+  if (!runs_.contains(run)) return std::nullopt;
+  return SegmentId{run, runs_.at(run).segments.rbegin()->first};
+}
+
+void Spool::Stamp(const SegmentId& id, const Stamps& stamps) {
+  const std::lock_guard lock(mutex_);
+  if (!Find(id)) return;
+  Stamps& held = Touch(id).index.stamps;
+  unsynced_[id].stamped |= stamps.repaired > held.repaired || held.sent == 0s;
+  held = {std::max(held.sent, stamps.sent), std::max(held.repaired, stamps.repaired)};
+}
+
+Result<> Spool::Drop(const SegmentId& id) {
+  {
+    const std::lock_guard lock(mutex_);
+    const Segment* segment = Find(id);
+    if (!segment) return {};
+    SetStretches(id, {});
+    Run& run = runs_[id.run];
+    run.bytes -= segment->bytes;
+    bytes_ -= segment->bytes;
+    run.segments.erase(id.number);
+    if (run.segments.empty()) runs_.erase(id.run);
+    unsynced_.erase(id);
+  }
+  return disk_.Remove(PathOf(id));
+}
+
+}  // namespace pgdiode

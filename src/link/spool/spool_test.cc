@@ -1,0 +1,228 @@
+#include "link/spool/spool.h"
+
+#include <gmock/gmock.h>
+
+#include "base/thread.h"
+#include "link/spool/state_file.h"
+#include "tests/fakes/memory_disk.h"
+#include "tests/fixtures/wire_fixture.h"
+
+namespace pgdiode {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+class SpoolTest : public ::testing::Test {
+ protected:
+  SpoolTest() { Reopen(); }
+
+  void Reopen() { spool = Spool::Open(disk, "/spool", PlantVerifier()).value(); }
+  void Put(const std::vector<size_t>& which) {
+    for (const size_t i : which) ASSERT_TRUE(spool->Put(frames[i]));
+  }
+  // Which of `frames` can be read.
+  std::vector<size_t> Readable() {
+    std::vector<size_t> found;
+    Spool::Cursor cursor;
+    for (size_t i = 0; i < frames.size(); ++i) {
+      const auto frame = spool->Read(1, frames[i].header().end - 1, cursor).value();
+      if (!frame) continue;
+      EXPECT_EQ(Copy(frame->bytes()), Copy(frames[i].bytes()));
+      found.push_back(i);
+    }
+    return found;
+  }
+  uint64_t Offset(size_t frame) const {
+    return SymbolOffset(frames[frame].header().place.first, kMinSymbolSize);
+  }
+
+  MemoryDisk disk;
+  std::unique_ptr<Spool> spool;
+  TestRun run;
+  std::vector<Frame> frames = run.Segment(4, 3);
+  const SegmentId id{1, 0};
+  const Path path = "/spool" / Path(SegmentFileName(id));
+};
+
+TEST_F(SpoolTest, ClosingAHoleJoinsWhatLiesBeyondIt) {
+  Put({3, 0, 2});
+  EXPECT_THAT(Readable(), ElementsAre(0, 2, 3));
+  EXPECT_EQ(ReachFrom(spool->Held(1), 0), frames[0].header().end);
+  Put({1, 1});
+  EXPECT_EQ(ReachFrom(spool->Held(1), 0), frames[3].header().end);
+}
+
+TEST_F(SpoolTest, FramesFoundAfterAKillAreMadeDurableByTheNextSync) {
+  Put({0, 2});
+  Reopen();
+  ASSERT_TRUE(spool->Sync());
+  disk.CutPower(MemoryDisk::Unsynced::kForgotten);
+  Reopen();
+  EXPECT_THAT(Readable(), ElementsAre(0, 2));
+}
+
+TEST_F(SpoolTest, WhereverThePowerFailsSyncedFramesStayAndNoTornOneIsClaimed) {
+  for (int segment = 0; segment < 2; ++segment) {
+    for (const Frame& frame : run.Segment(4, 3)) frames.push_back(frame);
+  }
+  std::mt19937 random(1);
+  for (int round = 0; round < 100; ++round) {
+    disk.Restore({});
+    Reopen();
+    disk.SetFaults({.dies_after = random() % 40});
+    std::set<size_t> put;
+    std::set<size_t> synced;
+    for (int step = 0; step < 20; ++step) {
+      if (const size_t i = random() % frames.size(); spool->Put(frames[i])) put.insert(i);
+      if (random() % 4 == 0 && !disk.dead() && spool->Sync()) synced = put;
+    }
+    disk.CutPower();
+    Reopen();
+    ASSERT_THAT(Readable(), ::testing::IsSupersetOf(synced)) << "round " << round;
+    ASSERT_EQ(spool->damage(), 0) << "round " << round;
+  }
+}
+
+TEST_F(SpoolTest, AFailedSyncForgetsWhatWasNotDurableSoThatItIsWrittenAgain) {
+  Put({0});
+  ASSERT_TRUE(spool->Sync());
+  Put({1});
+  disk.SetFaults({.sync = 1});
+  EXPECT_FALSE(spool->Sync());
+  EXPECT_THAT(Readable(), ElementsAre(0));
+  disk.SetFaults({});
+  Put({1});
+  ASSERT_TRUE(spool->Sync());
+  disk.CutPower(MemoryDisk::Unsynced::kForgotten);
+  Reopen();
+  EXPECT_THAT(Readable(), ElementsAre(0, 1));
+}
+
+TEST_F(SpoolTest, AFrameThatDoesNotFitTheDiskIsNotHeld) {
+  disk.SetFaults({.capacity = 0});
+  EXPECT_EQ(spool->Put(frames[0]).error().code, kDiskFull);
+  EXPECT_FALSE(spool->Holds(frames[0].header().place));
+}
+
+TEST_F(SpoolTest, RotCostsOneFrameWhichCanBeStoredAgain) {
+  Put({0, 1, 2, 3});
+  for (size_t at = 0; at < frames[1].bytes().size(); at += at < Frame::kHeaderSize ? 1 : 97) {
+    const uint64_t damage = spool->damage();
+    ASSERT_TRUE(disk.FlipBit(path, Offset(1) + at));
+    ASSERT_THAT(Readable(), ElementsAre(0, 2, 3)) << at;
+    ASSERT_FALSE(spool->Holds(frames[1].header().place)) << at;
+    ASSERT_EQ(spool->damage(), damage + 1) << at;
+    Put({1});
+  }
+  EXPECT_THAT(Readable(), ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(SpoolTest, TheScrubFindsRotThatNobodyHasRead) {
+  Put({0, 1});
+  ASSERT_TRUE(spool->Put(run.Next(1)));
+  ASSERT_TRUE(disk.FlipBit(path, Offset(1) + 200));
+  spool->ScrubNext();
+  spool->ScrubNext();
+  EXPECT_EQ(spool->damage(), 1);
+  EXPECT_FALSE(spool->Holds(frames[1].header().place));
+}
+
+TEST_F(SpoolTest, RotInPaddingNeverReachesACode) {
+  Put({0, 1});
+  ASSERT_TRUE(disk.FlipBit(path, Offset(1) - 1));
+  const TestBlock block({frames.data(), 2});
+  EXPECT_EQ(spool->ReadBlock(block.range)->symbols, block.source);
+}
+
+TEST_F(SpoolTest, ARottenIndexCostsNothing) {
+  Put({0, 1, 3});
+  ASSERT_TRUE(spool->Sync());
+  ASSERT_TRUE(disk.FlipBit(path, 20));
+  Reopen();
+  EXPECT_THAT(Readable(), ElementsAre(0, 1, 3));
+}
+
+TEST_F(SpoolTest, MoreHolesThanTheIndexCanListCostNothing) {
+  const std::vector<Frame> many = run.Several(500, 1);
+  for (size_t i = 0; i < many.size(); i += 2) ASSERT_TRUE(spool->Put(many[i]));
+  ASSERT_TRUE(spool->Sync());
+  Reopen();
+  EXPECT_EQ(spool->Held(1).iterative_size(), 250);
+}
+
+TEST_F(SpoolTest, AFileThatWasDeletedBecomesAHole) {
+  Put({0});
+  ASSERT_TRUE(spool->Sync() && disk.Remove(path));
+  EXPECT_THAT(Readable(), ElementsAre());
+  Put({0});
+  EXPECT_THAT(Readable(), ElementsAre(0));
+}
+
+TEST_F(SpoolTest, LooseSymbolsNeverLandOnAFrame) {
+  Put({1});
+  const Bytes junk(kMaxSymbolSize, 0xEE);
+  ASSERT_TRUE(spool->PutLoose({id, 4, 1, kMinSymbolSize}, ByteView(junk).first(kMinSymbolSize)));
+  ASSERT_TRUE(spool->PutLoose({id, 1, 1, kMaxSymbolSize}, junk));
+  EXPECT_THAT(Readable(), ElementsAre(1));
+}
+
+TEST_F(SpoolTest, AScanTakesNoFrameThatIsForgedOrOutOfPlace) {
+  const Frame forged = TestRun{.signer = Impostor()}.Next(3);
+  ASSERT_TRUE(spool->PutLoose(forged.header().place, forged.Padded()));
+  ASSERT_TRUE(spool->PutLoose(frames[1].header().place, frames[2].Padded()));
+  ASSERT_TRUE(spool->PutLoose(frames[3].header().place, frames[3].Padded()));
+  Reopen();
+  EXPECT_EQ(spool->Held(1), Intervals(Interval(frames[3].header().start, frames[3].header().end)));
+}
+
+TEST_F(SpoolTest, ALaterFormatIsRefusedAndLeftAlone) {
+  Bytes record = WrapRecord({});
+  ++record[7];
+  FixChecksum(record);
+  ASSERT_TRUE(disk.ReplaceFile(path, AsText(record)));
+  EXPECT_THAT(Spool::Open(disk, "/spool", PlantVerifier()).error().message,
+              HasSubstr(path.string() + " has format version 2"));
+  EXPECT_EQ(disk.ReadFile(path).value(), AsText(record));
+}
+
+TEST_F(SpoolTest, StampsOnlyGrowAndOutliveARestart) {
+  Put({0});
+  spool->Stamp(id, {5s, 9s});
+  spool->Stamp(id, {6s, 7s});
+  ASSERT_TRUE(spool->Sync());
+  Reopen();
+  EXPECT_EQ(spool->Index(id).stamps.sent, 6s);
+  EXPECT_EQ(spool->Index(id).stamps.repaired, 9s);
+}
+
+TEST_F(SpoolTest, ACursorOutlivesTheFileThatItRead) {
+  Put({0});
+  Spool::Cursor cursor;
+  ASSERT_TRUE(spool->Read(1, 0, cursor).value());
+  ASSERT_TRUE(spool->Drop({1, 0}));
+  EXPECT_EQ(spool->bytes() + disk.used(), 0);
+  Put({0, 1});
+  EXPECT_TRUE(spool->Read(1, frames[1].header().start, cursor).value());
+  EXPECT_EQ(spool->damage(), 0);
+}
+
+// A hole that showed for a moment could halt a mirror, or let a loose symbol land on a frame.
+TEST_F(SpoolTest, SoundFramesStayHeldWhileOthersAreWrittenSyncedAndFoundRotten) {
+  Put({0, 1, 2, 3});
+  std::atomic<int> misses = 0;
+  {
+    Threads threads;
+    threads.Every("sync", 1ms, [&] { EXPECT_TRUE(spool->Sync()); });
+    threads.Every("ask", 0s, [&] { misses += !spool->Holds(frames[0].header().place); });
+    for (int round = 0; round < 100; ++round) {
+      ASSERT_TRUE(disk.FlipBit(path, Offset(2) + 200));
+      spool->ScrubNext();
+      Put({2});
+    }
+  }
+  EXPECT_EQ(misses, 0);
+}
+
+}  // namespace
+}  // namespace pgdiode

@@ -1,0 +1,108 @@
+#include "link/wire/beacon.h"
+
+#include <random>
+
+namespace pgdiode {
+namespace {
+
+constexpr uint8_t kVersion = 1;
+constexpr std::string_view kPurpose = "pgdiode beacon";
+constexpr size_t kMaxHeld = 4;
+
+// Leaves the newest gap open, and others in turn, so that each is told of sooner or later. To leave out a
+// range instead would halt a mirror that can still be repaired.
+Intervals Coarsened(const Intervals& held, uint64_t turn) {
+  if (held.iterative_size() <= kMaxHeld) return held;
+  Intervals coarse(hull(held));
+  const Intervals gaps = coarse - held;
+  coarse -= *gaps.rbegin();
+  for (size_t i = 0; i < kMaxHeld - 2; ++i) {
+    coarse -= *std::next(gaps.begin(),
+                         static_cast<ptrdiff_t>((turn * (kMaxHeld - 2) + i) % (gaps.iterative_size() - 1)));
+  }
+  return coarse;
+}
+
+}  // namespace
+
+void Departure::Write(ByteWriter& out) const {
+  out.U64(run);
+  out.U64(lsn);
+}
+
+Departure Departure::Read(ByteReader& in) {
+  return in.rest().empty() ? Departure{} : Departure{in.U64(), in.U64()};
+}
+
+Bytes Beacon::Sign(const Signer& signer) const {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  out.U8(kVersion);
+  out.U64(run);
+  out.U64(sequence);
+  out.Time(time);
+  out.Span(silence_limit);
+  out.U8(plant.has_value());
+  if (plant) {
+    out.U64(plant->system_id);
+    out.U64(plant->flushed);
+    out.U64(plant->committed);
+    out.Span(plant->silence);
+    plant->cut.Write(out);
+    WriteIntervals(out, Coarsened(plant->held, sequence));
+    out.U64(plant->run_start);
+    out.U64(plant->sample.after);
+    out.U64(plant->sample.run);
+    // A run's turn comes at regular steps, which must not always meet the same gaps.
+    WriteIntervals(out, Coarsened(plant->sample.held, std::minstd_rand(sequence)() >> 8));
+  }
+  out.U64(copy.run);
+  out.U8(copy.owed);
+  for (const uint64_t number :
+       {copy.first_held, copy.bytes, copy.estimated_bytes, slot_bytes, slot_limit_bytes, spool_bytes}) {
+    out.U64(number);
+  }
+  out.Time(forked_at);
+  out.U64(limits.link_bytes_per_second);
+  out.U32(limits.loss_ppm);
+  out.Span(limits.burst);
+  out.U64(limits.spool_quota_bytes);
+  out.U64(backlog_bytes);
+  Bytes tail;
+  ByteWriter after(tail);
+  (plant ? plant->cut.anchor : Anchor{}).Write(after);
+  left.Write(after);
+  after.Time(clock_origin);
+  out.Text(
+      trouble.substr(0, kMinSymbolSize - kSignatureSize - sizeof(uint32_t) - bytes.size() - tail.size()));
+  out.Raw(tail);
+  signer.Sign(kPurpose, bytes);
+  return bytes;
+}
+
+std::optional<Beacon> Beacon::Parse(ByteView bytes, const Verifier& verifier) {
+  if (!verifier.Verify(kPurpose, bytes)) return std::nullopt;
+  ByteReader in(bytes.first(bytes.size() - kSignatureSize));
+  if (in.U8() != kVersion) return std::nullopt;
+  Beacon beacon{in.U64(), in.U64(), in.Time(), in.Span()};
+  if (in.U8() != 0) {
+    beacon.plant =
+        Plant{in.U64(),           in.U64(),          in.U64(), in.Span(),
+              LogPoint::Read(in), ReadIntervals(in), in.U64(), {in.U64(), in.U64(), ReadIntervals(in)}};
+  }
+  beacon.copy = {in.U64(), in.U8() != 0, in.U64(), in.U64(), in.U64()};
+  beacon.slot_bytes = in.U64();
+  beacon.slot_limit_bytes = in.U64();
+  beacon.spool_bytes = in.U64();
+  beacon.forked_at = in.Time();
+  beacon.limits = {in.U64(), in.U32(), in.Span(), in.U64()};
+  beacon.backlog_bytes = in.U64();
+  beacon.trouble = in.Text();
+  const Anchor anchor = Anchor::Read(in);
+  if (beacon.plant) beacon.plant->cut.anchor = anchor;
+  beacon.left = Departure::Read(in);
+  if (!in.rest().empty()) beacon.clock_origin = in.Time();
+  return in.ok() ? std::optional(std::move(beacon)) : std::nullopt;
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,95 @@
+// A packet is one sealed datagram. docs/wire-format.md has the layout.
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "base/crypto/aead.h"
+#include "base/crypto/key_ring.h"
+#include "base/result.h"
+#include "link/wire/place.h"
+#include "link/wire/replay_window.h"
+
+namespace pgdiode {
+
+enum class PacketType : uint8_t {
+  kBeacon = 1,
+  kFragment = 2,  // Of one frame: a source symbol if id < range.count, else Reed-Solomon parity.
+  kFountain = 3,  // A RaptorQ repair symbol for the range.
+  kBlend = 4,     // The same for a blend, which the range names: see recipe.h.
+  kRecipe = 5,    // What that blend is made of.
+};
+
+struct Packet {
+  PacketType type = PacketType::kBeacon;
+  SymbolRange range;  // All zero in a beacon.
+  uint32_t id = 0;
+  ByteView payload;  // A whole symbol, or a beacon.
+};
+
+constexpr size_t kPacketOverhead = 62;
+constexpr size_t kFramingBytes = 66;  // Ethernet with its preamble and gap, IPv4 and UDP.
+
+// By its header alone, which proves nothing. The link key's tag lets a receiver tell historians' packets
+// apart on a shared fibre without trying their seals. A datagram that is too short to be a packet has none.
+std::optional<KeyId> ClaimedKeyTag(ByteView datagram);
+bool ClaimsToBeFountain(ByteView datagram);
+// With no payload. Only for a datagram that has a key tag.
+Packet ClaimedPacket(ByteView datagram);
+
+// Drawn at random at each start. Each session has its own key, so no restart or restored disk reuses a nonce.
+using SessionId = std::array<uint8_t, 12>;
+
+// Uses the preferred key of the ring.
+class PacketSealer {
+ public:
+  PacketSealer(KeyRing link_keys, const SessionId& session);
+
+  // Appends the datagram to `out`, and returns its size.
+  size_t Seal(const Packet& packet, Bytes& out);
+
+ private:
+  KeyRing keys_;
+  SessionId session_;
+  uint64_t version_ = 0;  // Of the ring, when the next two were taken from it.
+  KeyId key_tag_ = 0;
+  std::optional<Aead> aead_;
+  uint64_t counter_ = 0;  // Goes on across keys, so even one that comes back meets no nonce twice.
+};
+
+enum class Rejection { kMalformed, kOtherKey, kOtherVersion, kBadSeal, kReplayed };
+
+// Accepts any key of the ring.
+class PacketOpener {
+ public:
+  explicit PacketOpener(KeyRing link_keys) : keys_(std::move(link_keys)) {}
+
+  // The payload is valid until the next call. Nothing changes here unless the seal holds.
+  tl::expected<Packet, Rejection> Open(ByteView datagram);
+
+  // Packets that were sealed between those that we opened, and that we never saw whole.
+  uint64_t missed() const;
+
+ private:
+  struct Session {
+    KeyId key_tag;
+    SessionId id;
+    Aead aead;
+    ReplayWindow window;
+    uint64_t interruptions = 0;  // Its packets that came between another session's.
+
+    // The gaps between stray packets of an old session are not loss.
+    uint64_t missed() const { return 2 * interruptions > window.admitted() ? 0 : window.skipped(); }
+  };
+
+  const Secret* FindKey(KeyId tag);
+
+  KeyRing keys_;
+  uint64_t version_ = 0;  // Of the ring, when `in_force_` was taken from it.
+  std::vector<KeyRing::Key> in_force_;
+  std::list<Session> sessions_;  // The most recently heard comes first.
+  uint64_t missed_before_ = 0;   // In sessions that are forgotten.
+  std::array<uint8_t, kMaxSymbolSize> payload_{};
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,141 @@
+#include "mirror/node/mirror_node.h"
+
+#include "base/units.h"
+#include "link/channel/client.h"
+#include "link/channel/server.h"
+#include "mirror/node/real_machine.h"
+#include "mirror/node/shared_memory.h"
+#include "mirror/node/transfers.h"
+
+namespace pgdiode {
+namespace {
+
+std::vector<std::string> Names(const std::vector<Endpoint>& endpoints) {
+  std::vector<std::string> names(endpoints.size());
+  std::transform(endpoints.begin(), endpoints.end(), names.begin(), std::mem_fn(&Endpoint::Text));
+  return names;
+}
+
+class MirrorNode final : public Node {
+ public:
+  explicit MirrorNode(MirrorConfig config) : config_(std::move(config)), machine_(config_) {}
+
+  Result<> Start() {
+    TRY(machine_.CheckPostgres());
+    auto memory = OpenBootMemory(config_.name, config_.data_dir);
+    lifecycle_ = TRY(Lifecycle::Open({config_.name, config_.data_dir, Names(config_.receivers),
+                                      Names(config_.siblings), config_.keys.verifier, config_.max_skew},
+                                     machine_, memory ? std::move(*memory) : std::make_unique<BootMemory>()));
+    lifecycle_->context().troubles.Note("memory of this boot", memory);
+    machine_.Serve(lifecycle_->context());
+    if (config_.channel) {
+      server_ = TRY(ChannelServer::Start(*config_.channel, *config_.keys.channel,
+                                         std::bind_front(&MirrorNode::Answer, this)));
+    }
+    NoteFingerprint();
+    Tick();
+    for (size_t index = 0; index < config_.receivers.size(); ++index) {
+      threads_.Start("describe", [this, index](const std::stop_token& stop) { Watch(index, stop); });
+    }
+    threads_.Start("manage", [this](const std::stop_token& stop) {
+      while (Sleep(lifecycle_->Step(), stop)) {
+      }
+    });
+    threads_.Every("certificate", 1s, [this] { NoteFingerprint(); });
+    threads_.Every("notes", Lifecycle::kTick, [this] { lifecycle_->SaveNotes(); });
+    threads_.Every("state", Lifecycle::kTick, [this] { Tick(); });
+    return {};
+  }
+
+  Json Status() override {
+    auto [status, at] = status_.Get();
+    return Aged(std::move(status), Now() - at);
+  }
+
+  void Act(const std::string& command) override {
+    if (command == kReseedCommand) lifecycle_->Reseed();
+    if (command == kOpenCommand) lifecycle_->Overrule();
+  }
+
+ private:
+  void Watch(size_t index, const std::stop_token& stop) {
+    ReceiverClient client(config_.receivers[index], *config_.keys.channel, stop);
+    do {
+      const Instant asked = Now();
+      auto catalog = client.Describe(lifecycle_->Question());
+      if (stop.stop_requested()) return;
+      lifecycle_->Hear(index, asked, std::move(catalog));
+    } while (Sleep(Lifecycle::kDescribeInterval, stop));
+  }
+
+  Result<> Answer(const Request& request, Channel& channel, Spool::Cursor& /*cursor*/,
+                  const std::stop_token& stop) {
+    if (std::holds_alternative<SeedRequest>(request))
+      return SeedSibling(TRY(lifecycle_->Lend()), channel, stop);
+    return Fail("this is a mirror, not a receiver", "list it under channel.siblings");
+  }
+
+  // Files that are of no use leave the old certificate in service.
+  void NoteFingerprint() {
+    if (auto fingerprint = Fingerprint(config_.standby.tls)) fingerprint_.Set(std::move(*fingerprint));
+  }
+
+  void Tick() {
+    const Instant now = Now();
+    const auto [health, outlook, report, building] = lifecycle_->Tick();
+    health_log_.Note(health);
+
+    Json status = StatusOf(config_.keys, health);
+    status["name"] = config_.name;
+    status["mirror_role"] = config_.standby.role == StandbyConfig::kLive ? "live" : "audit";
+    status["tls_fingerprint"] = fingerprint_.Get();
+    status["open"] = report && report->standby.open;
+    status["closed_because"] = report ? report->closed_because : "it has no database yet";
+    status["trouble"] = lifecycle_->context().troubles.Text();
+    if (report) {
+      status["run"] = FormatRun(report->log.run);
+      status["timeline"] = report->log.tip.point.timeline;
+      status["received_lsn"] = FormatLsn(report->log.tip.point.lsn);
+      status["replayed_lsn"] = FormatLsn(report->standby.replayed);
+      const std::optional<WallTime> data_from = report->standby.replayed_time;
+      status["data_from_ms"] = data_from ? Json(data_from->time_since_epoch() / 1ms) : Json();
+      status["lag_seconds"] = report->current ? Json(Seconds(now - report->current->at)) : Json();
+      status["current_as_of"] = report->current ? Json(FormatTime(report->current->plant_time)) : Json();
+      status["warnings"] = report->standby.warnings;
+      const auto scrubbed = report->standby.scrubbed_at;
+      status["files"] = {
+          {"checked", report->standby.checked},
+          {"scrubbed_at", scrubbed ? Json(FormatTime(*scrubbed)) : Json()},
+          {"scrubbed_seconds_ago", scrubbed ? Json(std::max(0.0, Seconds(WallNow() - *scrubbed))) : Json()}};
+    }
+    if (building)
+      status["building"] = {{"doing", building->doing},
+                            {"bytes", building->bytes},
+                            {"estimated_bytes", building->estimated_bytes}};
+    status["receivers_answering"] = outlook.answering;
+    status["plant"] = ToJson(outlook.heard, now);
+    status_.Set({std::move(status), now});
+  }
+
+  const MirrorConfig config_;
+  RealMachine machine_;
+  std::unique_ptr<Lifecycle> lifecycle_;
+  Guarded<std::pair<Json, Instant>> status_;
+  Guarded<std::string> fingerprint_;
+  HealthLog health_log_;
+  std::unique_ptr<ChannelServer> server_;
+  Threads threads_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Node>> StartMirror(const MirrorConfig& config) {
+  MirrorConfig completed = config;
+  if (config.standby.tls.key.empty())
+    completed.standby.tls = TRY(KeepOwnIdentity(config.data_dir, config.name));
+  auto node = std::make_unique<MirrorNode>(std::move(completed));
+  TRY(node->Start());
+  return node;
+}
+
+}  // namespace pgdiode

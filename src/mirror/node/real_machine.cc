@@ -1,0 +1,98 @@
+#include "mirror/node/real_machine.h"
+
+#include "link/channel/client.h"
+#include "mirror/node/archive_feed.h"
+#include "mirror/node/receivers_wal.h"
+#include "mirror/node/transfers.h"
+#include "mirror/pull.h"
+#include "postgres/standby/process/pgdata.h"
+#include "postgres/standby/process/programs.h"
+
+namespace pgdiode {
+namespace {
+
+struct Services final : Activity {
+  std::unique_ptr<TcpServer> archive;
+  Threads threads;
+};
+
+}  // namespace
+
+Result<> RealMachine::CheckPostgres() const {
+  const StandbyConfig& standby = config_.standby;
+  TRY(CheckBinDir(standby.bin_dir));
+  // The port may still be held by the standby of a mirror that was killed, which the new one will end.
+  for (const auto& database : TRY(ListDatabases(RealDisk(), config_.data_dir))) {
+    if (RealDisk().Exists(PgdataOf(database.second) / "postmaster.pid")) return {};
+  }
+  for (const Instant deadline = Now() + 10s;; Sleep(100ms, {})) {
+    const auto free = Listen({standby.host, standby.port});
+    if (free) return {};
+    if (Now() > deadline)
+      return Fail(free.error().message, "set postgres.listen to an address of this machine, and a free port");
+  }
+}
+
+void RealMachine::Log(const std::string& event, const std::string& text, bool lasting) {
+  config_.logbook->Note(event, text);
+  if (lasting) std::ignore = config_.logbook->Flush();  // A failure shows in the status, and is tried again.
+}
+
+Lsn RealMachine::RestartPoint(const Path& pgdata) { return pgdiode::RestartPoint(pgdata); }
+
+Lsn RealMachine::EndOfStandby(const Path& pgdata, const WalLayout& layout, Lsn from) {
+  return pgdiode::EndOfStandby(pgdata, layout, from);
+}
+
+Result<std::unique_ptr<Standby>> RealMachine::StartStandby(const Path& pgdata, const Branch& branch,
+                                                           WalFeed& feed, bool for_readers) {
+  StandbyConfig config = config_.standby;
+  config.pgdata = pgdata;
+  config.layout = branch.layout;
+  if (!for_readers) config.port = 0;
+  if (for_readers) {
+    config.wal_ahead = [this, system_id = branch.layout.system_id](const std::stop_token& stop) {
+      return std::make_unique<ReceiversWal>(config_, system_id, stop);
+    };
+  }
+  return Standby::Start(config, TRY(ParseInventory(branch.inventory)), feed);
+}
+
+Result<std::unique_ptr<Activity>> RealMachine::Attend(Replica& replica) {
+  auto services = std::make_unique<Services>();
+  if (replica.for_readers() && config_.archive) {
+    const auto open = [this, &replica](const std::stop_token& stop) -> Result<std::unique_ptr<WalFeed>> {
+      if (!replica.admitting()) return Fail("this mirror is not open yet", "its status says why");
+      return std::make_unique<ArchiveFeed>(config_, replica.follower(), stop);
+    };
+    const Branch branch = replica.follower().branch();
+    const int major_version = TRY(ParseInventory(branch.inventory)).version / 10000;
+    services->archive =
+        TRY(StartArchiveServer(*config_.archive, config_.standby.tls, {branch.layout, major_version, open}));
+  }
+  services->threads.Every("disk", 1s, [&replica] { replica.Maintain(); });
+  return services;
+}
+
+std::unique_ptr<Activity> RealMachine::StartPulls(FrameSink& sink) {
+  auto services = std::make_unique<Services>();
+  for (size_t index = 0; index < config_.receivers.size(); ++index) {
+    services->threads.Start("pull", [this, index, &sink](const std::stop_token& stop) {
+      ReceiverClient client(config_.receivers[index], *config_.keys.channel, stop);
+      for (Pull pull(*context_, index, sink); Sleep(pull.pause(), stop);) {
+        if (const auto request = pull.Next()) pull.Take(*request, client.Fetch(*request));
+      }
+    });
+  }
+  return services;
+}
+
+std::unique_ptr<Transfer> RealMachine::UnpackCopy(CopyFetcher& fetcher, const Path& directory) {
+  return StartUnpackingCopy(config_, fetcher, directory);
+}
+
+std::unique_ptr<Transfer> RealMachine::CopySibling(size_t sibling, const Path& directory) {
+  return StartCopyingSibling(config_, config_.siblings[sibling], directory);
+}
+
+}  // namespace pgdiode

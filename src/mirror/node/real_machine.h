@@ -1,0 +1,38 @@
+#pragma once
+
+#include "mirror/lifecycle.h"
+#include "ops/node/config.h"
+
+namespace pgdiode {
+
+// This machine's threads, sockets, clocks and PostgreSQL, for a mirror's lifecycle.
+class RealMachine final : public Machine {
+ public:
+  explicit RealMachine(const MirrorConfig& config) : config_(config) {}
+
+  // Mistakes that would otherwise show only once a base copy had come.
+  Result<> CheckPostgres() const;
+  // Call before the lifecycle's first step.
+  void Serve(const MirrorContext& context) { context_ = &context; }
+
+  Instant now() const override { return Now(); }
+  WallTime wall() const override { return WallNow(); }
+  Disk& disk() override { return RealDisk(); }
+  void Log(const std::string& event, const std::string& text, bool lasting) override;
+
+  Lsn RestartPoint(const Path& pgdata) override;
+  Lsn EndOfStandby(const Path& pgdata, const WalLayout& layout, Lsn from) override;
+  Result<std::unique_ptr<Standby>> StartStandby(const Path& pgdata, const Branch& branch, WalFeed& feed,
+                                                bool for_readers) override;
+  Result<std::unique_ptr<Activity>> Attend(Replica& replica) override;
+
+  std::unique_ptr<Activity> StartPulls(FrameSink& sink) override;
+  std::unique_ptr<Transfer> UnpackCopy(CopyFetcher& fetcher, const Path& directory) override;
+  std::unique_ptr<Transfer> CopySibling(size_t sibling, const Path& directory) override;
+
+ private:
+  const MirrorConfig& config_;
+  const MirrorContext* context_ = nullptr;
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,117 @@
+#include "mirror/node/transfers.h"
+
+#include "mirror/seeder.h"
+#include "mirror/succession.h"
+#include "postgres/client/backup_archive.h"
+#include "postgres/files/take_in.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kSiblingPatience = 2min;  // It makes a restartpoint first.
+
+Result<> SendInPieces(Channel& channel, ByteView bytes) {
+  constexpr size_t kPieceBytes = 1 << 20;
+  for (size_t at = 0; at < bytes.size(); at += kPieceBytes)
+    TRY(channel.Send(bytes.subspan(at, std::min(kPieceBytes, bytes.size() - at))));
+  return channel.Send({});
+}
+
+Result<Bytes> ReceiveInPieces(Channel& channel) {
+  Bytes whole;
+  for (Bytes piece = TRY(channel.Receive()); !piece.empty(); piece = TRY(channel.Receive())) {
+    if (whole.size() + piece.size() > INT32_MAX) return Fail("its manifest is too large");
+    whole.insert(whole.end(), piece.begin(), piece.end());
+  }
+  return whole;
+}
+
+class TransferThread final : public Transfer {
+ public:
+  using Body = std::function<Result<>(TransferThread&, const std::stop_token&)>;
+
+  explicit TransferThread(Body body)
+      : thread_(StartThread("build", [this, body = std::move(body)](const std::stop_token& stop) {
+          outcome_.Set(body(*this, stop));
+        })) {}
+
+  std::optional<Result<>> outcome() const override { return outcome_.Get(); }
+  uint64_t bytes() const override { return bytes_; }
+
+  // `next` gives an archive's pieces, and then an empty one.
+  Result<> Unpack(const Path& directory, const std::function<Result<Bytes>()>& next) {
+    bool ended = false;
+    const auto counted = [&]() -> Result<Bytes> {
+      Bytes piece = ended ? Bytes() : TRY(next());
+      ended = piece.empty();
+      bytes_ += piece.size();
+      return piece;
+    };
+    TRY(UnpackBackup(PgdataOf(directory), counted));
+    while (!ended) TRY(counted());
+    return {};
+  }
+
+ private:
+  Guarded<std::optional<Result<>>> outcome_;
+  std::atomic<uint64_t> bytes_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<Transfer> StartUnpackingCopy(const MirrorConfig& config, CopyFetcher& fetcher,
+                                             const Path& directory) {
+  return std::make_unique<TransferThread>(
+      [&config, &fetcher, directory](TransferThread& transfer, const std::stop_token& stop) -> Result<> {
+        TRY(transfer.Unpack(directory, [&]() -> Result<Bytes> {
+          while (!stop.stop_requested()) {
+            if (auto piece = fetcher.Take(Now() + 1s, stop)) return std::move(*piece);
+          }
+          return Fail("stopping");
+        }));
+        TRY(TakeIn(
+            PgdataOf(directory), [](uint64_t, uint64_t) {}, stop));
+        return FinishDatabase(RealDisk(), directory, fetcher.branch(), config.keys.verifier);
+      });
+}
+
+std::unique_ptr<Transfer> StartCopyingSibling(const MirrorConfig& config, const Endpoint& sibling,
+                                              const Path& directory) {
+  return std::make_unique<TransferThread>(
+      [&config, sibling, directory](TransferThread& transfer, const std::stop_token& stop) -> Result<> {
+        const auto channel = TRY(Channel::Connect(sibling, *config.keys.channel, stop));
+        channel->SetPatience(kSiblingPatience);
+        TRY(channel->Send(EncodeRequest(SeedRequest{})));
+        TRY(transfer.Unpack(directory, [&] { return channel->Receive(); }));
+        TRY(TakeInFromSibling(PgdataOf(directory), TRY(ReceiveInPieces(*channel))));
+        const auto branch = Branch::Parse(TRY(channel->Receive()));
+        if (!branch) return Fail("it no longer knows where the WAL for its copy came from");
+        return FinishDatabase(
+            RealDisk(), directory, *branch, config.keys.verifier,
+            [&]() -> Result<std::vector<Frame>> { return ParseFrames(TRY(channel->Receive())); });
+      });
+}
+
+Result<> SeedSibling(const Replica::Loan& loan, Channel& channel, const std::stop_token& stop) {
+  std::stop_source either;
+  const std::stop_callback on_stop(stop, [&] { either.request_stop(); });
+  const std::stop_callback on_recall(loan.recalled, [&] { either.request_stop(); });
+  BackupStart start;
+  const auto begin = [&](const BackupStart& begun) -> Result<> {
+    start = begun;
+    return {};
+  };
+  const auto send = [&](ByteView piece) { return piece.empty() ? Result<>() : channel.Send(piece); };
+  const Lsn end = TRY(StreamBaseBackup(loan.replica.standby().private_conninfo(),
+                                       {.max_bytes_per_second = 256 << 20}, begin, send, either.get_token()));
+  TRY(channel.Send({}));
+  // Before the branch, so that the frames reach as far as the manifest does.
+  TRY(SendInPieces(channel, TRY(loan.replica.standby().ExportManifest(either.get_token()))));
+  const Branch offshoot = loan.replica.Offshoot(start.timeline, start.start, end);
+  TRY(channel.Send(offshoot.Encode()));
+  return loan.replica.SendFrames(
+      offshoot, [&](const std::vector<Frame>& frames) { return channel.Send(EncodeFrames(frames)); });
+}
+
+}  // namespace pgdiode

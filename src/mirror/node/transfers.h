@@ -1,0 +1,19 @@
+// Moving a database's files: from the plant's base copy, and between siblings.
+#pragma once
+
+#include "link/channel/channel.h"
+#include "mirror/replica.h"
+#include "ops/node/config.h"
+
+namespace pgdiode {
+
+// Each runs on a thread of its own, and makes `directory` a database.
+std::unique_ptr<Transfer> StartUnpackingCopy(const MirrorConfig& config, CopyFetcher& fetcher,
+                                             const Path& directory);
+std::unique_ptr<Transfer> StartCopyingSibling(const MirrorConfig& config, const Endpoint& sibling,
+                                              const Path& directory);
+
+// Answers a SeedRequest.
+Result<> SeedSibling(const Replica::Loan& loan, Channel& channel, const std::stop_token& stop);
+
+}  // namespace pgdiode

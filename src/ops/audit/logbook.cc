@@ -1,0 +1,79 @@
+#include "ops/audit/logbook.h"
+
+#include <boost/algorithm/hex.hpp>
+
+#include "base/crypto/sha256.h"
+#include "base/text/json.h"
+#include "base/units.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr size_t kMaxWaiting = 10'000;  // While the disk refuses them. Later ones are dropped.
+constexpr size_t kMaxText = 4096;
+constexpr size_t kTail = 64 << 10;  // Holds any line, however much of its text needs escaping.
+
+// A copy may have been saved with other line ends.
+std::string HashOf(std::string_view line) {
+  if (line.ends_with('\r')) line.remove_suffix(1);
+  Sha256 hash;
+  hash.Add(AsBytes(line));
+  return boost::algorithm::hex_lower(std::string(AsText(hash.value())));
+}
+
+}  // namespace
+
+void Logbook::Note(const std::string& event, const std::string& text) {
+  waiting_.With([&](std::deque<Entry>& waiting) {
+    if (waiting.size() < kMaxWaiting)
+      waiting.push_back({FormatTime(WallNow()), event, text.substr(0, kMaxText)});
+  });
+}
+
+Result<> Logbook::Flush() {
+  const std::lock_guard one_at_a_time(flush_mutex_);
+  const std::deque<Entry> entries = waiting_.Get();
+  if (entries.empty()) return {};
+  // Entries are rare, so the end of the file is read each time, whatever the last try left there.
+  const auto file = TRY(disk_.Open(path_, Disk::Mode::kWrite));
+  const uint64_t size = TRY(file->Size());
+  Bytes tail(std::min<uint64_t>(size, kTail));
+  TRY(file->Read(size - tail.size(), tail));
+  std::string_view last = AsText(tail);
+  std::string lines = last.empty() || last.ends_with('\n') ? "" : "\n";
+  if (last.ends_with('\n')) last.remove_suffix(1);
+  std::string previous = HashOf(last.substr(last.rfind('\n') + 1));
+  for (const Entry& entry : entries) {
+    const std::string line =
+        Dump({{"time", entry.time}, {"event", entry.event}, {"text", entry.text}, {"previous", previous}});
+    previous = HashOf(std::string_view(line).substr(0, line.size() - 1));
+    lines += line;
+  }
+  TRY(file->Write(size, AsBytes(lines)));
+  TRY(file->Sync());
+  TRY(disk_.SyncDirectory(path_.parent_path()));
+  waiting_.With([&](std::deque<Entry>& waiting) {
+    waiting.erase(waiting.begin(), waiting.begin() + std::ssize(entries));
+  });
+  return {};
+}
+
+Logbook::Contents Logbook::Parse(std::string_view text) {
+  Contents contents{.head = HashOf("")};
+  for (size_t number = 1; !text.empty(); ++number) {
+    const std::string_view line = text.substr(0, text.find('\n'));
+    text.remove_prefix(std::min(text.size(), line.size() + 1));
+    const Json json = Json::parse(line.substr(0, kTail), nullptr, false);
+    const auto field = [&](const char* name) { return TextAt(json, name); };
+    if (field("previous").empty()) {
+      contents.torn.push_back(number);
+    } else {
+      contents.entries.push_back({field("time"), field("event"), field("text")});
+      if (field("previous") != contents.head) contents.altered.push_back(number - 1);
+    }
+    contents.head = HashOf(line);
+  }
+  return contents;
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,68 @@
+#include "ops/audit/logbook.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/fakes/memory_disk.h"
+#include "tests/testing/text_edits.h"
+
+namespace pgdiode {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+Logbook::Contents ReadFrom(Disk& disk) { return Logbook::Parse(disk.ReadFile("/data/logbook").value()); }
+
+TEST(LogbookTest, WhatWasFlushedOutlivesPowerCutsAndTheChainStaysWhole) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    MemoryDisk disk(seed);
+    ASSERT_TRUE(disk.MakeDirectories("/data"));
+    std::vector<std::string> flushed;
+    for (uint64_t life = 0; life < 12; ++life) {
+      disk.SetFaults({.write = 0.2, .dies_after = (seed + life) % 7});
+      Logbook logbook(disk, "/data");
+      const std::string text = fmt::format("{} {}", life, std::string(700, 'x'));
+      logbook.Note("halt", text);
+      if (logbook.Flush()) flushed.push_back(text);
+      disk.CutPower();
+    }
+    disk.SetFaults({});
+    if (flushed.empty()) continue;
+    const Logbook::Contents contents = ReadFrom(disk);
+    for (const std::string& text : flushed)
+      EXPECT_EQ(std::ranges::count(contents.entries, text, &Logbook::Entry::text), 1) << seed;
+    EXPECT_THAT(contents.altered, IsEmpty()) << seed;
+  }
+}
+
+TEST(LogbookTest, EntriesWaitForAFullDisk) {
+  MemoryDisk disk;
+  ASSERT_TRUE(disk.MakeDirectories("/data"));
+  Logbook logbook(disk, "/data");
+  disk.SetFaults({.capacity = 0});
+  logbook.Note("halt", "two\nlines \xff");
+  EXPECT_EQ(logbook.Flush().error().code, kDiskFull);
+  disk.SetFaults({});
+  logbook.Note("resume", "");
+  ASSERT_TRUE(logbook.Flush());
+  const auto entries = ReadFrom(disk).entries;
+  ASSERT_EQ(entries.size(), 2);
+  EXPECT_EQ(entries[0].text, "two\nlines \uFFFD");
+  EXPECT_EQ(entries[1].event, "resume");
+}
+
+TEST(LogbookTest, AChangedOrRemovedLineShows) {
+  MemoryDisk disk;
+  ASSERT_TRUE(disk.MakeDirectories("/data"));
+  Logbook logbook(disk, "/data");
+  for (const char* text : {"one", "two", "three"}) logbook.Note("override", text);
+  ASSERT_TRUE(logbook.Flush());
+  const std::string text = disk.ReadFile("/data/logbook").value();
+  EXPECT_THAT(Logbook::Parse(text).altered, IsEmpty());
+  EXPECT_THAT(Logbook::Parse(Replaced(text, "two", "2")).altered, ElementsAre(2));
+  EXPECT_THAT(Logbook::Parse(text.substr(text.find('\n') + 1)).altered, ElementsAre(0));
+  EXPECT_NE(Logbook::Parse(Replaced(text, "three", "3")).head, Logbook::Parse(text).head);
+}
+
+}  // namespace
+}  // namespace pgdiode

@@ -1,0 +1,110 @@
+#include "ops/audit/verify.h"
+
+#include "ops/audit/digests.h"
+
+namespace pgdiode {
+namespace {
+
+// Calls `work` for each index below `count`, in roughly that order.
+void InParallel(size_t count, size_t threads, const std::function<void(size_t)>& work) {
+  std::atomic<size_t> next = 0;
+  Threads workers;
+  for (size_t i = 0; i < std::min(threads, count); ++i) {
+    workers.Start("verify", [&](const std::stop_token&) {
+      for (size_t index = 0; (index = next++) < count;) work(index);
+    });
+  }
+}
+
+// A spool, a sender's or receiver's data directory, or a mirror's.
+Result<std::vector<Path>> SegmentFilesIn(Disk& disk, const Path& top) {
+  std::vector<Path> files;
+  std::vector<Path> directories{top};
+  while (!directories.empty()) {
+    const Path directory = directories.back();
+    directories.pop_back();
+    for (const std::string& name : TRY(disk.List(directory))) {
+      if (ParseSegmentFileName(name)) files.push_back(directory / name);
+      if (name == "spool" || name.starts_with("db-")) directories.push_back(directory / name);
+    }
+  }
+  if (files.empty())
+    return Fail(top.string() + " holds no spool", "give a node's data_dir, its spool, or an export");
+  return files;
+}
+
+Result<std::vector<Path>> FilesOf(Disk& disk, const std::vector<Path>& paths) {
+  std::vector<Path> files;
+  for (const Path& path : paths) {
+    std::error_code unknown;
+    const bool directory = disk.List(path) || is_directory(path, unknown);
+    if (!directory) TRY(disk.Open(path, Disk::Mode::kRead));
+    for (const Path& file : directory ? TRY(SegmentFilesIn(disk, path)) : std::vector{path})
+      files.push_back(file);
+  }
+  return files;
+}
+
+// Those of one WAL segment come together, in the order of their starts.
+std::vector<Hashed> Joined(std::vector<Passage> passages) {
+  std::ranges::sort(passages, {}, [](const Passage& p) { return std::tie(p.system_id, p.run, p.start); });
+  std::vector<Hashed> joined;
+  for (Passage& passage : passages) {
+    if (joined.empty() || !joined.back().Extend(passage)) joined.push_back({std::move(passage)});
+  }
+  std::ranges::sort(joined, {},
+                    [](const Hashed& p) { return std::tie(p.system_id, p.digest.previous, p.start); });
+  return joined;
+}
+
+}  // namespace
+
+Result<Findings> Verify(Disk& disk, const std::vector<Path>& paths, const Verifier& verifier,
+                        const KeyRing& export_keys, size_t threads, const OnProgress& on_progress) {
+  const std::vector<Path> files = TRY(FilesOf(disk, paths));
+  uint64_t size = 0;
+  for (const Path& path : files) {
+    if (const auto file = disk.Open(path, Disk::Mode::kRead)) size += (*file)->Size().value_or(0);
+  }
+  Guarded<uint64_t> done;
+  const Advance advance = [&](uint64_t bytes) {
+    done.With([&](uint64_t& sum) { on_progress(sum += bytes, 2 * size); });
+  };
+
+  std::vector<Result<Survey>> surveys(files.size());
+  InParallel(files.size(), threads, [&](size_t i) {
+    surveys[i] = ParseSegmentFileName(files[i].filename())
+                     ? SurveySegmentFile(disk, files[i], verifier, advance)
+                     : SurveyExport(disk, files[i], verifier, export_keys, advance);
+  });
+  Findings findings;
+  std::vector<Passage> found;
+  for (Result<Survey>& result : surveys) {
+    Survey survey = TRY(std::move(result));
+    findings.Merge(survey.findings);
+    std::ranges::move(survey.passages, std::back_inserter(found));
+  }
+
+  std::vector<Hashed> passages = Joined(std::move(found));
+  std::vector<std::span<Hashed>> segments;
+  uint64_t left = 0;
+  for (Hashed& passage : passages) {
+    if (segments.empty() || segments.back()[0].system_id != passage.system_id ||
+        segments.back()[0].digest.previous != passage.digest.previous) {
+      segments.emplace_back(&passage, 0);
+    }
+    segments.back() = {segments.back().data(), segments.back().size() + 1};
+    for (const Span& span : passage.spans) left += span.to - span.from;
+  }
+  advance(size - std::min(size, left));  // Base copies and holes need no second reading.
+  // In the order of the log, which is how the files lie, and how a running node would evict them.
+  std::ranges::sort(segments, {}, [](std::span<Hashed> s) { return std::pair(s[0].system_id, s[0].start); });
+  std::vector<std::vector<std::string>> damage(segments.size());
+  InParallel(segments.size(), threads,
+             [&](size_t i) { damage[i] = HashSegment(disk, segments[i], advance); });
+  for (const auto& some : damage) findings.damage.insert(findings.damage.end(), some.begin(), some.end());
+  CompareRuns(std::move(passages), findings);
+  return findings;
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,28 @@
+// Tests all that a node can reach, whether or not it is running. Nothing is written, and nothing crosses the
+// fibre.
+#pragma once
+
+#include "ops/commission/verdicts.h"
+#include "ops/node/config.h"
+
+namespace pgdiode {
+
+struct Checkup {
+  Checklist found;
+  bool running = false;
+  std::optional<SpaceNeed> space;  // To judge together with others on this machine.
+};
+
+Checkup CheckNode(const Path& config_file);
+
+// The parts that depend on the role. Each adds to `checkup`.
+void CheckSender(const SenderConfig& config, Checkup& checkup);
+void CheckReceiver(const ReceiverConfig& config, Checkup& checkup);
+void CheckMirror(const MirrorConfig& config, Checkup& checkup);
+
+// Notes that the data directory may come to hold `bytes`.
+void NeedSpace(const NodeConfig& config, uint64_t bytes, Checkup& checkup);
+// Whether the node could listen there by TCP. If it is running, it has shown that already.
+void CheckPort(const char* key, const std::optional<Endpoint>& address, Checkup& checkup);
+
+}  // namespace pgdiode

@@ -1,0 +1,135 @@
+// The sender's checks.
+#include "base/units.h"
+#include "ops/commission/check.h"
+#include "postgres/client/confirmer.h"
+#include "postgres/client/plant_checks.h"
+#include "postgres/client/plant_survey.h"
+#include "postgres/client/primary.h"
+
+namespace pgdiode {
+namespace {
+
+Result<> CheckSlot(Connection& sql, const std::string& name, bool running, Checklist& found) {
+  const std::optional<SlotState> slot = TRY(ReadSlot(sql, name));
+  const Row row =
+      TRY(OnlyRow(TRY(sql.Query("SELECT count(*) < current_setting('max_replication_slots')::int,"
+                                " max(active_pid) FILTER (WHERE slot_name = $1) FROM pg_replication_slots",
+                                {name})),
+                  2));
+  if (!slot && row[0] != "t") {
+    return Fail(fmt::format("slot \"{}\" cannot be made, because all replication slots are taken", name),
+                "drop one that is unused, or raise max_replication_slots and restart the server");
+  }
+  if (!running && !row[1].empty()) {
+    return Fail(
+        fmt::format("slot \"{}\" is in use by process {}, and this sender is not running", name, row[1]),
+        "give each sender a primary.slot of its own");
+  }
+  if (slot && !slot->restart_lsn) {
+    found.Add(Finding::kWarning, "slot",
+              {fmt::format("slot \"{}\" has lost its WAL, so the sender will send a new base copy", name),
+               "reseed any mirror that halts, and raise max_slot_wal_keep_size"});
+  } else {
+    found.Ok("slot", slot ? fmt::format("\"{}\" holds {} of WAL", name,
+                                        FormatBytes(static_cast<double>(slot->held_bytes)))
+                          : fmt::format("\"{}\" will be made at the first start", name));
+  }
+  return {};
+}
+
+Result<> CheckConfirming(Connection& sql, Checklist& found) {
+  const std::string standbys = TRY(sql.QueryValue("SHOW synchronous_standby_names"));
+  if (!TRY(MayConfirm(sql))) {
+    found.Add(standbys.empty() ? Finding::kWarning : Finding::kFailure, "commits",
+              {standbys.empty()
+                   ? "the role cannot have WAL flushed, so asynchronous commits may leave mirrors stale"
+                   : "the role cannot learn what the synchronous standby has confirmed",
+               kConfirmingRightsHint});
+  } else if (!standbys.empty()) {
+    found.Ok("commits", fmt::format("WAL is shipped only once it is confirmed by '{}'", standbys));
+  }
+  return {};
+}
+
+// What the sender can work without, but should not.
+Result<> Advise(Connection& sql, const PrimaryConfig& config, Checklist& found) {
+  const std::string group = StandbyConfig().reader_group;
+  const Row row = TRY(OnlyRow(
+      TRY(sql.Query(
+          "SELECT current_setting('wal_compression'), EXISTS (SELECT FROM pg_roles WHERE rolname = $1),"
+          " (SELECT current_setting('max_wal_senders')::int - count(*) FROM pg_stat_replication"
+          "  WHERE application_name <> $2) >= 3",
+          {group, kApplicationName})),
+      3));
+  if (row[0] != "off") {
+    found.Add(Finding::kWarning, "primary",
+              {"wal_compression is on, which doubles a checkpoint's cost on the link",
+               "set wal_compression = off and reload"});
+  }
+  if (row[1] != "t") {
+    found.Add(Finding::kWarning, "readers",
+              {fmt::format("there is no role {}, and only its members can log in to a mirror", group),
+               "create it and grant it to the readers, unless the mirrors set postgres.reader_group"});
+  }
+  if (row[2] != "t") {
+    found.Add(
+        Finding::kFailure, "primary",
+        {"max_wal_senders leaves fewer than three connections: for the log, a base copy and the settings",
+         "raise max_wal_senders and restart the server"});
+  }
+  const Inventory inventory = TRY(PlantSurvey(config.conninfo).Take(sql));
+  if (const auto trouble = SettingsTrouble(inventory)) {
+    found.Add(Finding::kFailure, "settings", *trouble);
+  } else {
+    found.Ok("settings", fmt::format("the role sees them all, and {} will cross",
+                                     inventory.settings.size() + inventory.restricted_settings.size()));
+  }
+  for (const std::string& unseen : inventory.unseen) {
+    if (!unseen.starts_with("database ")) continue;
+    found.Add(
+        Finding::kWarning, "primary",
+        {fmt::format("the role cannot look into {}, so mirrors cannot check its collations and extensions",
+                     unseen),
+         "admit the role in pg_hba.conf, and grant it CONNECT"});
+  }
+  return {};
+}
+
+void CheckPrimary(const PrimaryConfig& config, Checkup& checkup) {
+  Checklist& found = checkup.found;
+  auto sql = Connection::Open(config.conninfo, PlantSession());
+  if (!found.Expect(sql, "primary", "check primary.conninfo, the password and pg_hba.conf")) return;
+  if (found.Expect(Primary::Connect(config, {}), "primary",
+                   "pg_hba.conf must admit the role to replication")) {
+    found.Ok("primary",
+             fmt::format("PostgreSQL {}.{} admits the role to replication, and its settings are safe",
+                         sql->server_version() / 10000, sql->server_version() % 10000));
+  }
+  if (!CheckVersion(sql->server_version())) return;
+  found.Expect(CheckSlot(*sql, config.slot, checkup.running, found), "slot");
+  found.Expect(CheckConfirming(*sql, found), "commits");
+  found.Expect(Advise(*sql, config, found), "primary");
+}
+
+Result<Checklist> CheckDestination(const Endpoint& to, const LinkBudget& budget) {
+  const uint32_t payload = TRY(LargestPayload(to));
+  return JudgeRoute(to, TRY(FindRoute(to)), payload, budget);
+}
+
+}  // namespace
+
+void CheckSender(const SenderConfig& config, Checkup& checkup) {
+  NeedSpace(config, config.settings.quota, checkup);
+  CheckPrimary(config.primary, checkup);
+  for (const Endpoint& to : config.to) {
+    const auto judged = CheckDestination(to, config.settings.budget);
+    if (checkup.found.Expect(judged, "route", "correct link.to")) checkup.found.Add(*judged);
+  }
+  checkup.found.Add(
+      Finding::kUnknown, "far side",
+      {"nothing here can tell whether packets arrive, whether a receiver has these keys, or how "
+       "much the link loses",
+       "run `pgdiode linktest` across the diode, and `pgdiode check` on the corporate side"});
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,252 @@
+#include "ops/commission/forecast.h"
+
+#include <cmath>
+#include <deque>
+
+#include "link/spool/space_limit.h"
+#include "sender/link_limits.h"
+#include "sender/transmitter.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr uint64_t kAmpleQuota = uint64_t{1} << 40;
+constexpr uint64_t kLeastQuota = 256 << 20;  // With less, segments shrink, and repair costs more.
+// The steady lag is read once the planner's slowest average has settled, and well before the checkpoint.
+constexpr Duration kSettled = 45s;
+constexpr Duration kSteadyFor = 5s;
+constexpr Duration kCheckpoint = 60s;
+constexpr Duration kEnd = 90s;
+// Frames are full from this rate on, so a faster log behaves as this one would on a link that is as much
+// slower.
+constexpr double kFastestLog = 25e6;
+constexpr double kLeastCommit = 200;   // Bytes of WAL. A frame holds at least one.
+constexpr double kFloodSeconds = 0.5;  // The time constant with which page images fall off.
+// Blends that are shared come apart only as other taps leave the hole. The simulator takes 1.1 to 1.6 times
+// the outage.
+constexpr double kSharedHealing = 2;
+// Taps of one strand can be in a long hole at once. The simulator has taken up to 24% longer than the taps
+// say.
+constexpr double kClashMargin = 1.25;
+constexpr double kLeastGain = 0.01;
+constexpr double kAmpleLink = 40;  // Times the log, or 1 Mbit/s: more than anything needs.
+
+double LogRate(const Demand& demand) { return demand.wal_bytes_per_second / demand.packing; }
+
+double PacketBytes(size_t symbol_bytes) {
+  return static_cast<double>(symbol_bytes + kPacketOverhead + kFramingBytes);
+}
+
+struct FrameSize {
+  double seconds = 0;  // Until the next.
+  uint32_t symbols = 0;
+  size_t symbol_bytes = 0;  // That travel.
+
+  double WireBytes(uint32_t packets) const { return packets * PacketBytes(symbol_bytes); }
+};
+
+// When the plant writes `surge` times its usual WAL.
+FrameSize NextFrame(const Planner& planner, const Demand& demand, double surge) {
+  const FrameLimits& limits = planner.limits();
+  constexpr double kOverhead = Frame::kHeaderSize + kSignatureSize;
+  const double room = limits.target_symbols * limits.symbol_size - kOverhead - 1;
+  const double rate = LogRate(demand) * surge;
+  const double seconds = std::min(
+      std::max(Seconds(planner.frame_interval()), kLeastCommit / demand.wal_bytes_per_second), room / rate);
+  const double bytes = kOverhead + rate * seconds;
+  return {seconds, static_cast<uint32_t>(std::ceil(bytes / limits.symbol_size)),
+          std::min<size_t>(limits.symbol_size, static_cast<size_t>(bytes))};
+}
+
+// A steady log and one checkpoint, through the real planner and a queue that is served in the transmitter's
+// order. Frames are only sizes here, so a minute takes milliseconds.
+class Rehearsal {
+ public:
+  Rehearsal(const Demand& demand, const LinkBudget& link)
+      : demand_(demand), link_(link), planner_(link, kAmpleQuota) {}
+
+  // Nothing if even the cheapest waves are too much for the link.
+  std::optional<LagForecast> Run(Duration length) {
+    for (const Instant end(length); now_ < end;) {
+      while (next_cut_ <= now_) Cut();
+      const Duration overdue = seconds_.empty() ? -1s : now_ - seconds_.front().due;
+      if (overdue >= Transmitter::kMaxLateness || (overdue >= 0s && frames_.empty())) {
+        Send(seconds_.front().size.WireBytes(seconds_.front().wave));
+        NoteBurstLag(seconds_.front().written, now_);
+        seconds_.pop_front();
+      } else if (!frames_.empty()) {
+        Admit(std::max<Duration>(overdue, 0s));
+      } else {
+        now_ = seconds_.empty() ? next_cut_ : std::min(next_cut_, seconds_.front().due);
+      }
+    }
+    if (steady_frames_ == 0 || least_load_ > Planner::kSustainableLoad) return std::nullopt;
+    lag_.usual /= steady_frames_;
+    return lag_;
+  }
+
+ private:
+  struct Waiting {
+    Instant written;  // Its middle byte.
+    FrameSize size;
+    uint32_t wave = 0;  // These two are a second wave's.
+    Instant due;
+  };
+
+  static bool Steady(Instant at) { return at >= Instant(kSettled) && at < Instant(kSettled + kSteadyFor); }
+
+  void Cut() {
+    const double since = Seconds(next_cut_ - Instant(kCheckpoint));
+    const double flood =
+        since < 0 ? 0 : demand_.checkpoint_seconds / kFloodSeconds * std::exp(-since / kFloodSeconds);
+    const FrameSize size = NextFrame(planner_, demand_, 1 + flood);
+    frames_.push_back({next_cut_ - std::min(planner_.frame_interval(), FromSeconds(size.seconds)) / 2, size});
+    const size_t wire_bytes = planner_.WireBytes(size.symbols, size.symbol_bytes);
+    backlog_ += wire_bytes;
+    planner_.NoteFrame(wire_bytes, next_cut_);
+    if (Steady(next_cut_)) least_load_ += Load(size, planner_.Cheapest(size.symbols));
+    next_cut_ += FromSeconds(size.seconds);
+  }
+
+  void Admit(Duration overdue) {
+    const Waiting frame = frames_.front();
+    frames_.pop_front();
+    backlog_ -= planner_.WireBytes(frame.size.symbols, frame.size.symbol_bytes);
+    const Waves waves = planner_.Live(frame.size.symbols, backlog_, overdue, now_);
+    Send(frame.size.WireBytes(waves.whole ? waves.size : waves.symbols()));
+    const Instant rebuilt = now_ + (waves.whole || waves.count < 2 ? 0s : (waves.count - 2) * waves.gap);
+    if (waves.whole) {
+      seconds_.push_back({frame.written, frame.size, waves.size, now_ + waves.gap});
+    } else {
+      NoteBurstLag(frame.written, rebuilt + waves.gap);
+    }
+    if (!Steady(frame.written)) return;
+    ++steady_frames_;
+    lag_.waves = waves;
+    lag_.usual += rebuilt - frame.written;
+    lag_.load += Load(frame.size, waves);
+  }
+
+  double Load(const FrameSize& size, const Waves& waves) const {
+    return size.WireBytes(waves.symbols()) / (link_.bytes_per_second * Seconds(kSteadyFor));
+  }
+
+  void Send(double wire_bytes) {
+    now_ += FromSeconds(wire_bytes / (link_.bytes_per_second * Planner::kSustainableLoad));
+  }
+
+  void NoteBurstLag(Instant written, Instant rebuilt) {
+    if (Steady(written)) lag_.in_burst = std::max(lag_.in_burst, rebuilt - written);
+    if (written >= Instant(kSettled)) lag_.worst = std::max(lag_.worst, rebuilt - written);
+  }
+
+  const Demand demand_;
+  const LinkBudget link_;
+  Planner planner_;
+  Instant now_;
+  Instant next_cut_;
+  std::deque<Waiting> frames_;
+  std::deque<Waiting> seconds_;  // Second whole waves.
+  uint64_t backlog_ = 0;
+  int steady_frames_ = 0;
+  double least_load_ = 0;
+  LagForecast lag_;
+};
+
+std::optional<LagForecast> Rehearse(Demand demand, LinkBudget link, Duration length) {
+  const double slowed = std::max(1.0, LogRate(demand) / kFastestLog);
+  demand.wal_bytes_per_second /= slowed;
+  link.bytes_per_second /= slowed;
+  return Rehearsal(demand, link).Run(length);
+}
+
+// How long a hole waits for its blends, over the outage's length. It holds log of every age up to that, and
+// each waits for its next tap.
+double RepairRatio(Repair repair, Duration outage) {
+  if (repair == Repair::kShared) return kSharedHealing;
+  const std::vector<Duration> taps = Blender::TapAges();
+  const auto next = std::lower_bound(taps.begin() + 1, taps.end() - 1, outage);
+  return (Seconds(*next) / Seconds(*std::prev(next)) - 1) * kClashMargin;
+}
+
+// A blend is of a second or two of log, or of a whole segment.
+std::pair<uint32_t, Waves> UsualBlend(const Demand& demand, const LinkBudget& link) {
+  const Planner planner(link, kAmpleQuota);
+  const double symbols =
+      SpooledRate(demand, link) * Seconds(Blender::kLongestRest) / planner.limits().symbol_size;
+  const auto size = static_cast<uint32_t>(std::min<double>(symbols, planner.limits().segment_symbols));
+  return {size, Repairer::BlendWaves(planner.Cheapest(size))};
+}
+
+}  // namespace
+
+std::optional<LagForecast> ForecastLag(const Demand& demand, const LinkBudget& link) {
+  return Rehearse(demand, link, kEnd);
+}
+
+double SpooledRate(const Demand& demand, const LinkBudget& link) {
+  const Planner planner(link, kAmpleQuota);
+  const FrameSize size = NextFrame(planner, demand, 1);
+  return size.symbols * planner.limits().symbol_size / size.seconds;
+}
+
+Repair ForecastRepair(const Demand& demand, const LinkBudget& link) {
+  const auto lag = Rehearse(demand, link, kCheckpoint);
+  if (!lag) return Repair::kOverrun;
+  const Planner planner(link, kAmpleQuota);
+  const auto [size, waves] = UsualBlend(demand, link);
+  const double packets = SpooledRate(demand, link) / planner.limits().symbol_size * waves.symbols() / size;
+  const double blends = (Planner::kSustainableLoad - lag->load) * link.bytes_per_second /
+                        (packets * PacketBytes(planner.limits().symbol_size));
+  return blends >= Blender::kStrands ? Repair::kAmple : blends >= 1 ? Repair::kShared : Repair::kStarved;
+}
+
+// From the top down, since a faster link can leave less to spare: the planner then spends it on lag.
+std::map<Repair, double> LeastRates(const Demand& demand, LinkBudget link) {
+  std::map<Repair, double> least;
+  Repair worst = Repair::kAmple;
+  for (link.bytes_per_second =
+           std::clamp(kAmpleLink * LogRate(demand), kAmpleLink * kMbit, kMostMbit * kMbit);
+       link.bytes_per_second >= kLeastMbit * kMbit; link.bytes_per_second /= 1.05) {
+    worst = std::min(worst, ForecastRepair(demand, link));
+    if (worst == Repair::kOverrun) break;
+    for (const Repair level : {Repair::kStarved, Repair::kShared, Repair::kAmple}) {
+      if (worst >= level) least[level] = link.bytes_per_second;
+    }
+  }
+  return least;
+}
+
+DiskForecast ForecastDisks(const Demand& demand, const LinkBudget& link) {
+  const double rate = SpooledRate(demand, link);
+  const double reach = static_cast<double>(Repairer::BlendReach(kAmpleQuota)) / kAmpleQuota;
+  const double usable = static_cast<double>(SpaceLimit(kAmpleQuota).target()) / kAmpleQuota;
+  // The oldest byte of a hole must still be within reach, and have a tap ahead of it, until its repair ends.
+  const Duration oldest = Blender::TapAges().back();
+  const double needed = 1 + RepairRatio(ForecastRepair(demand, link), oldest);
+  const double bytes_per_second_dark = rate * needed / reach;
+  DiskForecast disks{demand.sender_quota};
+  if (disks.sender_quota == 0) {
+    disks.sender_quota =
+        std::max(kLeastQuota, static_cast<uint64_t>(bytes_per_second_dark * Seconds(demand.outage)) + 1);
+  }
+  disks.longest_outage = FromSeconds(
+      std::min(static_cast<double>(disks.sender_quota) / bytes_per_second_dark, Seconds(oldest) / needed));
+  const double seeding =
+      2 * demand.database_bytes / demand.copy_packing + rate * Seconds(demand.copy_interval);
+  disks.receiver_quota = std::max(disks.sender_quota, static_cast<uint64_t>(seeding / usable));
+  return disks;
+}
+
+std::optional<Healing> ForecastHealing(const Demand& demand, const LinkBudget& link, Duration outage) {
+  const Repair repair = ForecastRepair(demand, link);
+  if (repair < Repair::kShared) return std::nullopt;
+  const Duration wait = FromSeconds(Seconds(outage) * RepairRatio(repair, outage));
+  const Waves waves = UsualBlend(demand, link).second;
+  Healing healing{wait + Blender::kLongestRest + (waves.count - 1) * waves.gap};
+  if (const double gain = demand.replay_bytes_per_second / demand.wal_bytes_per_second - 1; gain > kLeastGain)
+    healing.live = healing.hole_closed + FromSeconds(Seconds(outage + healing.hole_closed) / gain);
+  return healing;
+}
+
+}  // namespace pgdiode

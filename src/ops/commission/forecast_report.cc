@@ -1,0 +1,88 @@
+#include "ops/commission/forecast_report.h"
+
+#include <cmath>
+#include <set>
+
+#include "base/units.h"
+#include "sender/link_limits.h"
+
+namespace pgdiode {
+namespace {
+
+std::string Line(std::string_view name, std::string_view value) {
+  return fmt::format("  {:32}{}\n", name, value);
+}
+std::string Time(Duration duration) {
+  return duration < 1s ? fmt::format("{} ms", duration / 1ms) : FormatSeconds(Seconds(duration));
+}
+
+std::string Quota(uint64_t bytes) {
+  return fmt::format("{} ({})", (bytes + (1 << 20) - 1) >> 20, FormatBytes(static_cast<double>(bytes)));
+}
+
+std::string LagSection(const Demand& demand, const LinkBudget& link) {
+  const std::string title = "Lag, to which the machines add 10 to 30 ms\n";
+  const auto lag = ForecastLag(demand, link);
+  if (!lag) return title + Line("Grows without end", "the link cannot carry this log");
+  const Waves& waves = lag->waves;
+  return title + Line("Usually", Time(lag->usual)) +
+         (link.burst > 0s ? Line("In a burst", Time(lag->in_burst)) : "") +
+         Line("At worst, after a checkpoint", Time(lag->worst)) +
+         Line("Live frames take",
+              fmt::format("{:.0f}% of the link, in {} {}wave{}", 100 * std::min(lag->load, 1.0), waves.count,
+                          waves.whole ? "whole " : "", waves.count > 1 ? "s" : ""));
+}
+
+std::string OutageSection(const Demand& demand, const LinkBudget& link, Duration longest) {
+  std::string text = "Outages\n";
+  if (ForecastRepair(demand, link) < Repair::kShared) {
+    return text + Line("While this load lasts", "an outage may not heal: the link has too little to spare") +
+           Line("Once it falls", fmt::format("up to {} heals by itself", Time(longest)));
+  }
+  text += Line("Longest that heals by itself", Time(longest));
+  for (const Duration outage :
+       std::set<Duration>{20s, 10min, std::chrono::round<std::chrono::seconds>(longest)}) {
+    const auto healing = outage <= longest + 1s ? ForecastHealing(demand, link, outage) : std::nullopt;
+    if (!healing) continue;
+    text += Line(
+        "One of " + Time(outage),
+        fmt::format("is repaired within {}, and {}", Time(healing->hole_closed),
+                    healing->live ? "replayed within " + Time(*healing->live) : "replay never catches up"));
+  }
+  return text;
+}
+
+std::string DiskSection(const Demand& demand, const LinkBudget& link, const DiskForecast& disks) {
+  return "Disks\n" + Line("An hour of log in a spool", FormatBytes(SpooledRate(demand, link) * 3600)) +
+         Line("Sender's spool.quota_mb", Quota(disks.sender_quota)) +
+         Line("Receiver's spool.quota_mb",
+              Quota(disks.receiver_quota) + (demand.database_bytes > 0 ? "" : ", and two base copies")) +
+         Line("Mirror", fmt::format("{}, and three times the plant's max_wal_size",
+                                    demand.database_bytes > 0
+                                        ? FormatBytes(2 * demand.database_bytes + kMirrorWorkingBytes)
+                                        : "twice the database, " + FormatBytes(kMirrorWorkingBytes))) +
+         Line("max_slot_wal_keep_size",
+              FormatBytes(demand.wal_bytes_per_second * 3600) + " for each hour that the sender may be down");
+}
+
+std::string LinkSection(const Demand& demand, const LinkBudget& link) {
+  const std::map<Repair, double> rates = LeastRates(demand, link);
+  const auto least = [&](const char* name, Repair level) {
+    return Line(name, rates.contains(level)
+                          ? fmt::format("{:.0f} Mbit/s or more", std::ceil(rates.at(level) / kMbit))
+                          : "more than a sender can send");
+  };
+  return "The link that this log needs\n" + least("To keep up", Repair::kStarved) +
+         least("To heal under this load", Repair::kShared) + least("To heal at full speed", Repair::kAmple);
+}
+
+}  // namespace
+
+std::string ForecastReport(const Demand& demand, const LinkBudget& link) {
+  const DiskForecast disks = ForecastDisks(demand, link);
+  return fmt::format("{}\n{}\n{}\n{}", LagSection(demand, link),
+                     OutageSection(demand, link, disks.longest_outage), DiskSection(demand, link, disks),
+                     LinkSection(demand, link));
+}
+
+}  // namespace pgdiode

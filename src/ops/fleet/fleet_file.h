@@ -1,0 +1,28 @@
+// The fleet file lists each historian's nodes by their status_listen addresses. It holds no keys.
+#pragma once
+
+#include "base/text/toml_file.h"
+
+namespace pgdiode {
+
+struct Fleet {
+  static constexpr size_t kMaxNodes = 4000;
+
+  struct Member {
+    std::string historian;  // Empty if any will do, and so is the role then.
+    std::string role;
+    Endpoint address;
+  };
+
+  std::optional<Endpoint> listen;
+  std::vector<Member> members;  // A historian's are together: senders, then receivers, then mirrors.
+};
+
+// Tells a fleet file from a node's configuration.
+inline bool IsFleetFile(const TomlFile& file) { return !file.Has("key_file"); }
+Result<Fleet> ReadFleet(TomlFile& file);
+
+// "http://host:port/status", or just "host:port".
+Result<Endpoint> ParseStatusUrl(std::string_view url);
+
+}  // namespace pgdiode

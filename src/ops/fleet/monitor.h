@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+
+#include "base/http/server.h"
+#include "ops/fleet/history.h"
+#include "ops/fleet/reports.h"
+#include "ops/fleet/summary.h"
+
+namespace pgdiode {
+
+// The logic of `pgdiode fleet`: it keeps each node's latest report and each historian's past, and answers the
+// page's requests. It takes the time as an argument, and is for one thread at a time.
+class Monitor {
+ public:
+  static constexpr Duration kPollInterval = 1s;
+  static constexpr Duration kTick = 500ms;
+
+  explicit Monitor(Fleet fleet);
+
+  void Note(size_t member, Json report, Instant now);
+  // Takes a snapshot, once every node has been asked. Call every kTick.
+  void Tick(Instant now);
+  HttpResponse Answer(std::string_view path, Instant now);
+
+ private:
+  struct Heard {
+    Report report;
+    Instant at;
+  };
+  struct Past {
+    size_t number = 0;  // In the fleet file, from 0.
+    std::map<std::string, History> spans;
+  };
+
+  std::optional<Json> Render(std::string_view path) const;
+  Json Targets() const;
+
+  const Fleet fleet_;
+  std::vector<Heard> heard_;
+  std::map<std::string, Past> pasts_;  // By historian.
+  std::optional<FleetSnapshot> snapshot_;
+  Instant snapshot_at_;
+  // Of this snapshot, by path, so that a hundred screens cost what one does.
+  std::map<std::string, std::string, std::less<>> rendered_;
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,52 @@
+// What the nodes' reports add up to. docs/monitoring.md describes the fields.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <span>
+
+#include "base/text/json.h"
+
+namespace pgdiode {
+
+// The nodes' states and two more, worst first. A degraded historian is live, but has problems.
+inline constexpr std::array<std::string_view, 8> kFleetStates = {
+    "unreachable", "halted", "stale", "repairing", "starting", "catching_up", "degraded", "live"};
+
+// The place of a report's or a summary's state in kFleetStates. A state that is not there counts as the
+// worst.
+size_t RankOf(const Json& described);
+
+using Report = std::shared_ptr<const Json>;
+
+// A mirror's name, or another node's role and address.
+std::string NameOf(const Json& report);
+
+// Sums up one historian's reports, of which there must be at least one.
+Json Summarize(std::span<const Report> reports);
+
+// The whole fleet at one moment. The table, the JSON and the page are all views of it.
+class FleetSnapshot {
+ public:
+  struct Historian {
+    Json summary;
+    std::vector<Report> reports;
+
+    // The summary, with each node's whole report.
+    Json InFull() const;
+  };
+
+  // Each historian's reports must be together.
+  explicit FleetSnapshot(std::span<const Report> reports);
+
+  // Worst first, and otherwise in the order given.
+  const std::vector<Historian>& historians() const { return historians_; }
+  // The fleet's time and state, with `view` of each historian.
+  Json ToJson(const std::function<Json(const Historian&)>& view = &Historian::InFull) const;
+
+ private:
+  std::string time_;
+  std::vector<Historian> historians_;
+};
+
+}  // namespace pgdiode

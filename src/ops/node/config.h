@@ -1,0 +1,53 @@
+// docs/configuration.md describes each key.
+#pragma once
+
+#include "base/net/endpoint.h"
+#include "ops/audit/logbook.h"
+#include "ops/keys/keys.h"
+#include "postgres/client/plant_config.h"
+#include "postgres/standby/feed/archive_server.h"
+#include "postgres/standby/standby.h"
+#include "receiver/receiver.h"
+#include "sender/sender.h"
+
+namespace pgdiode {
+
+struct NodeConfig {
+  Keys keys;
+  Path data_dir;
+  std::optional<Endpoint> status_listen;
+  std::shared_ptr<Logbook> logbook = std::make_shared<Logbook>(RealDisk(), data_dir);
+};
+
+struct SenderConfig : NodeConfig {
+  PrimaryConfig primary;
+  std::vector<Endpoint> to;
+  SenderSettings settings;
+  BackupOptions backup;
+};
+
+struct ReceiverConfig : NodeConfig {
+  std::optional<Endpoint> link;
+  Endpoint channel;
+  std::vector<Endpoint> peers;
+  ReceiverSettings settings;
+};
+
+struct MirrorConfig : NodeConfig {
+  std::string name;
+  std::vector<Endpoint> receivers;
+  std::optional<Endpoint> channel;
+  std::vector<Endpoint> siblings;
+  Duration max_skew{};
+  StandbyConfig standby;  // Without a directory or a layout.
+  std::optional<ArchiveConfig> archive;
+};
+
+// The role of the node that a configuration file is for, as its key file says.
+Result<Role> ConfiguredRole(const Path& path);
+
+Result<SenderConfig> LoadSenderConfig(const Path& path);
+Result<ReceiverConfig> LoadReceiverConfig(const Path& path);
+Result<MirrorConfig> LoadMirrorConfig(const Path& path);
+
+}  // namespace pgdiode

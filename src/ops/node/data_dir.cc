@@ -1,0 +1,104 @@
+#include "ops/node/data_dir.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "link/spool/state_file.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr const char* kCommands = "commands";
+constexpr const char* kOwner = "owner";
+constexpr Duration kPatience = 10s;
+
+bool IsOurs(const std::string& name) {
+  const std::string stem = Path(name).stem();
+  constexpr std::array kNames = {kCommands, "spool", "scratch", "ledger",       "state",
+                                 "notes",   "keys",  "logbook", "setting-names"};
+  return name.starts_with("db-") || std::find(kNames.begin(), kNames.end(), stem) != kNames.end();
+}
+
+template <typename Done>
+bool WaitUntil(Duration patience, Done done) {
+  for (const Instant deadline = Now() + patience; !done(); Sleep(10ms, {})) {
+    if (Now() > deadline) return false;
+  }
+  return true;
+}
+
+std::string Owner(const NodeConfig& config) {
+  return fmt::format("a {} of historian \"{}\"", RoleName(config.keys.role),
+                     config.keys.verifier.historian());
+}
+
+}  // namespace
+
+Result<bool> VetDataDir(const NodeConfig& config) {
+  Disk& disk = RealDisk();
+  const Path& directory = config.data_dir;
+  if (const auto saved = TRY(LoadState(disk, directory / kOwner))) {
+    if (AsText(*saved) == Owner(config)) return true;
+    return Fail(
+        fmt::format("{} belongs to {}, and this is {}", directory.string(), AsText(*saved), Owner(config)),
+        "give each node a data_dir of its own. Nothing was changed");
+  }
+  std::vector<std::string> names = TRY(disk.List(directory));
+  std::erase(names, "lost+found");
+  std::erase(names, std::string(kOwner) + ".new");
+  if (!names.empty() && !disk.Exists(directory / kOwner) &&
+      !(disk.Exists(directory / kCommands) && std::all_of(names.begin(), names.end(), IsOurs))) {
+    return Fail(directory.string() + " holds files that are not pgdiode's",
+                "use an empty directory. Nothing was changed");
+  }
+  return false;
+}
+
+// A node that starts at this very moment waits for the lock.
+bool DataDirInUse(const Path& data_dir) {
+  const Fd lock(open(data_dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return lock && flock(lock.get(), LOCK_SH | LOCK_NB) != 0;
+}
+
+Result<Fd> ClaimDataDir(const NodeConfig& config) {
+  Disk& disk = RealDisk();
+  const Path& directory = config.data_dir;
+  if (!disk.Exists(directory)) TRY(disk.MakeDirectories(directory));
+  Fd lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock) return FailErrno("cannot open " + directory.string());
+  // A process that was just killed can take a moment to let go.
+  if (!WaitUntil(3s, [&] { return flock(lock.get(), LOCK_EX | LOCK_NB) == 0; })) {
+    if (errno != EWOULDBLOCK)
+      return FailErrno("cannot lock " + directory.string(), "use a local file system");
+    return Fail(directory.string() + " is in use by another pgdiode process",
+                "give each node a data_dir of its own");
+  }
+
+  if (!TRY(VetDataDir(config))) TRY(SaveState(disk, directory / kOwner, AsBytes(Owner(config))));
+  TRY(disk.MakeDirectories(directory / kCommands));
+  // One that was left behind must not take effect at some later start.
+  TakeCommands(directory, [](const std::string&) {});
+  return lock;
+}
+
+Result<> SendCommand(const Path& data_dir, const std::string& command) {
+  Disk& disk = RealDisk();
+  const Path path = data_dir / kCommands / command;
+  const auto not_running =
+      Fail("no node is running in " + data_dir.string(), "start it, and run this on its machine");
+  if (!disk.Exists(path.parent_path())) return not_running;
+  TRY(disk.Open(path, Disk::Mode::kWrite));
+  if (WaitUntil(kPatience, [&] { return !disk.Exists(path); })) return {};
+  TRY(disk.Remove(path));
+  return not_running;
+}
+
+void TakeCommands(const Path& data_dir, const std::function<void(const std::string&)>& act) {
+  for (const std::string& command :
+       RealDisk().List(data_dir / kCommands).value_or(std::vector<std::string>())) {
+    act(command);
+    std::ignore = RealDisk().Remove(data_dir / kCommands / command);
+  }
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,143 @@
+#include "ops/node/key_watch.h"
+
+#include "link/spool/state_file.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kInterval = 500ms;
+constexpr Duration kStrangerMemory = 5s;
+
+const KeyState* Find(const std::vector<KeyState>& keys, const KeyState& wanted) {
+  const auto found = std::ranges::find(keys, wanted.Name(), &KeyState::Name);
+  return found == keys.end() ? nullptr : &*found;
+}
+
+}  // namespace
+
+Result<> KeyWatch::Recall() {
+  const Bytes saved = TRY(LoadState(RealDisk(), config_.data_dir / kFileName)).value_or(Bytes());
+  for (ByteReader in(saved); !in.rest().empty();)
+    saved_.push_back({in.Text(), in.Text(), in.Text(), in.Text()});
+  known_ = saved_;
+  return Check(config_.keys.states, false);
+}
+
+Result<std::unique_ptr<KeyWatch>> KeyWatch::Start(const NodeConfig& config) {
+  std::unique_ptr<KeyWatch> watch(new KeyWatch(config));
+  TRY(watch->Recall());
+  watch->Adopt(config.keys.states);
+  watch->troubles_.Note("logbook", watch->Save());
+  return watch;
+}
+
+Result<> KeyWatch::Check(const std::vector<KeyState>& next, bool running) const {
+  const std::string file = config_.keys.file.string();
+  for (const KeyState& was : known_) {
+    const KeyState* now = Find(next, was);
+    if (was.state == KeyState::kRevoked) {
+      if (!now || now->state == KeyState::kRevoked) continue;
+      return Fail(fmt::format("{} accepts {}, which has been revoked", file, was.Name()),
+                  "this is an old copy of the file, so use the latest");
+    }
+    // A sender that went on under other keys would leave frames in its log that no mirror accepts.
+    if (was.state == KeyState::kSigning && (!now || now->state == KeyState::kNext)) {
+      return Fail(
+          fmt::format(
+              "{} was last signed for by {}, and {} is older or has the keys of another `pgdiode keygen`",
+              config_.data_dir.string(), was.Name(), file),
+          "put the earlier key file back and run `pgdiode keys rotate` on it, or empty data_dir. Nothing was "
+          "changed");
+    }
+    if (running && !now) {
+      return Fail(
+          fmt::format("{} lacks {}, so it is an old copy or of another installation", file, was.Name()),
+          "use the latest file. If this one is meant, restart the node");
+    }
+  }
+  return {};
+}
+
+void KeyWatch::Adopt(const std::vector<KeyState>& next) {
+  const auto note = [&](const std::string& text) {
+    spdlog::info("{}", text);
+    config_.logbook->Note("key", text);
+  };
+  std::vector<KeyState> known = next;
+  for (const KeyState& was : known_) {
+    if (Find(next, was)) continue;
+    if (was.state == KeyState::kRevoked) {
+      known.push_back(was);
+    } else {
+      note(was.Name() + " is gone from the key file");
+    }
+  }
+  for (const KeyState& key : next) {
+    if (const KeyState* was = Find(known_, key); !was || *was != key) note(key.Text());
+  }
+  known_ = std::move(known);
+  in_force_.Set(next);
+}
+
+Result<> KeyWatch::Reload(const std::function<void()>& changed) {
+  const Keys& keys = config_.keys;
+  const Keys next = TRY(LoadKeys(keys.file));
+  if (next.role != keys.role || next.verifier.historian() != keys.verifier.historian()) {
+    return Fail(fmt::format("{} is now for a {} of historian \"{}\"", keys.file.string(), RoleName(next.role),
+                            next.verifier.historian()),
+                "put this node's file back");
+  }
+  const bool same_links = !keys.link || keys.link->tags() == next.link->tags();
+  if (next.states == in_force_.Get() && same_links) return {};
+  TRY(Check(next.states, true));
+  keys.Replace(next);
+  changed();
+  Adopt(next.states);
+  return {};
+}
+
+// The logbook comes first, so a crash may repeat an entry but cannot lose one.
+Result<> KeyWatch::Save() {
+  TRY(config_.logbook->Flush());
+  if (known_ == saved_) return {};
+  Bytes bytes;
+  for (const KeyState& key : known_) {
+    for (const std::string& field : {key.kind, key.id, key.state, key.until}) ByteWriter(bytes).Text(field);
+  }
+  TRY(SaveState(RealDisk(), config_.data_dir / kFileName, bytes));
+  saved_ = known_;
+  return {};
+}
+
+void KeyWatch::Poll(Instant now, const std::function<void()>& changed) {
+  if (now >= due_) {
+    due_ = now + kInterval;
+    const Result<> reloaded = Reload(changed);
+    troubles_.Set("key file", reloaded ? "" : "the keys in use stay, since " + reloaded.error().Text());
+    const Verifier& verifier = config_.keys.verifier;
+    if (const auto stranger = verifier.TakeStranger(); stranger && !verifier.Find(*stranger)) {
+      stranger_until_ = now + kStrangerMemory;
+      troubles_.Set("keys",
+                    fmt::format("something signed by key {} has come, which {} lacks. Hint: if the plant "
+                                "has a new key, run `pgdiode enrol` and copy the new file here",
+                                FormatKeyId(*stranger), config_.keys.file.string()));
+    } else if (now >= stranger_until_) {
+      troubles_.Set("keys", "");
+    }
+  }
+  troubles_.Note("logbook", Save());
+}
+
+void KeyWatch::Describe(Json& status) const {
+  status["keys"] = Json::array();
+  for (const KeyState& key : in_force_.Get()) {
+    status["keys"].push_back({{"kind", key.kind}, {"id", key.id}, {"state", key.state}});
+    if (!key.until.empty()) status["keys"].back()["until_lsn"] = key.until;
+  }
+  if (const std::string ours = troubles_.Text(); !ours.empty()) {
+    const std::string others = status.value("trouble", "");
+    status["trouble"] = others.empty() ? ours : others + "; " + ours;
+  }
+}
+
+}  // namespace pgdiode

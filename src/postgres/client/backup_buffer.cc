@@ -1,0 +1,58 @@
+#include "postgres/client/backup_buffer.h"
+
+#include "postgres/client/connection.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kLookInterval = 2ms;
+
+}  // namespace
+
+Result<> BackupBuffer::Put(ByteView piece) {
+  if (piece.empty()) return {};
+  read_ += piece.size();
+  shared_.With([&](Shared& shared) {
+    shared.pieces.emplace_back(piece.begin(), piece.end());
+    peak_bytes_ = std::max(peak_bytes_.load(), read_ - shared.taken);
+  });
+  put_.Notify();
+  while (true) {
+    switch (pace_.Next(read_, shared_.With([](const Shared& shared) { return shared.taken; }), Now())) {
+      case BackupPace::Step::kRead:
+        return {};
+      case BackupPace::Step::kWait:
+        if (!Sleep(kLookInterval, stop_)) return Fail(Error{"stopped during a base copy", "", kStopped});
+        break;
+      case BackupPace::Step::kAsk:
+        pace_.Answer(command_may_wait_(), read_);
+        break;
+      case BackupPace::Step::kGiveUp:
+        return Fail("the base copy had to wait for so long that it would have held up the server",
+                    "it is tried again; if this recurs, lower copy.max_mb_per_s or raise link.rate_mbit");
+    }
+  }
+}
+
+void BackupBuffer::End(Result<> outcome) {
+  shared_.With([&](Shared& shared) { shared.outcome = std::move(outcome); });
+  put_.Notify();
+}
+
+Result<Bytes> BackupBuffer::Take() {
+  while (true) {
+    const uint64_t seen = put_.count();
+    auto next = shared_.With([](Shared& shared) -> std::optional<Result<Bytes>> {
+      if (shared.outcome && !*shared.outcome) return Fail(shared.outcome->error());
+      if (shared.pieces.empty()) return shared.outcome ? std::optional(Result<Bytes>()) : std::nullopt;
+      Bytes piece = std::move(shared.pieces.front());
+      shared.pieces.pop_front();
+      shared.taken += piece.size();
+      return piece;
+    });
+    if (next) return std::move(*next);
+    put_.Wait(seen, Now() + 1h);  // A stop request ends the reader, which then says so.
+  }
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,263 @@
+#include "postgres/client/base_backup.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include "postgres/client/backup_auditor.h"
+#include "postgres/client/backup_buffer.h"
+#include "postgres/client/backup_files.h"
+#include "postgres/client/plant_checks.h"
+#include "postgres/client/plant_session.h"
+#include "postgres/client/replication.h"
+#include "postgres/client/watchdog.h"
+
+namespace pgdiode {
+namespace {
+
+using Reply = Connection::Reply;
+using CopyMessage = Connection::CopyMessage;
+
+constexpr const char* kBackupApplicationName = "pgdiode backup";
+constexpr auto kSilenceLimit = 2min;
+// While we do not read, a command on the server may be waiting for us. None may wait for 5 s.
+constexpr Duration kBreakUnreadAfter = 4s;
+constexpr Duration kQuestionLimit = 2s;
+
+Result<Connection> OpenSource(const std::string& conninfo, const std::stop_token& stop) {
+  ConnectOptions options{
+      .keywords = {{"application_name", kBackupApplicationName}, {"target_session_attrs", "primary"}},
+      // A warning is all that the server says of a file that it skips.
+      .settings = {{"client_min_messages", "warning"},
+                   {"tcp_user_timeout", std::to_string(kBreakUnreadAfter / 1ms)}}};
+  if (Result<Connection> primary = OpenReplication(conninfo, options, stop)) return primary;
+  options.keywords["target_session_attrs"] = "any";
+  return OpenReplication(conninfo, options, stop);
+}
+
+// A backup begins with a checkpoint, during which the server says nothing.
+struct CheckpointPlan {
+  bool fast = true;
+  Duration patience = 15min;
+};
+
+// A fast checkpoint writes all dirty buffers at once. A spread one takes minutes even for a few megabytes. So
+// it is fast unless the burst could be large.
+Result<CheckpointPlan> PlanCheckpoint(const std::string& conninfo, Connection& replication,
+                                      const BackupOptions& options, const std::stop_token& stop) {
+  // A standby has no commits to delay.
+  if (TRY(replication.QueryValue("SHOW in_hot_standby")) == "on") {
+    return CheckpointPlan{};
+  }
+  // Pages enter the WAL when they are first changed after a checkpoint, so the WAL since then estimates the
+  // dirty buffers, of which there cannot be more than shared_buffers.
+  Connection sql = TRY(Connection::Open(conninfo, PlantSessionBeside(replication), stop));
+  const Row row = TRY(OnlyRow(TRY(sql.Query(R"(
+      SELECT least(pg_current_wal_lsn() - redo_lsn, pg_size_bytes(current_setting('shared_buffers'))),
+             (SELECT setting FROM pg_settings WHERE name = 'checkpoint_timeout'),
+             (SELECT count(*) FROM pg_stat_activity WHERE application_name = $1 AND wait_event ~ '^Checkpoint')
+      FROM pg_control_checkpoint())",
+                                            {kBackupApplicationName})),
+                              3));
+  const uint64_t dirty_bytes = TRY(ParseInteger(row[0]));
+  if (dirty_bytes <= options.max_checkpoint_burst_bytes) return CheckpointPlan{};
+
+  // A server process that waits for a checkpoint does not notice that its client has gone. A sender in a
+  // crash loop must not use up max_wal_senders with those.
+  if (row[2] != "0") {
+    return Fail("an earlier base copy is still waiting for the server's checkpoint", "try again after it");
+  }
+  spdlog::info("the base copy waits for a spread checkpoint of up to {} MB, which may take {} s",
+               dirty_bytes >> 20, row[1]);
+  // One that is under way must end before ours begins.
+  return CheckpointPlan{false, 15min + 2 * std::chrono::seconds(TRY(ParseInteger(row[1])))};
+}
+
+// Checksums are left to whoever reads a page. Checking them here would fail the whole copy, at its end and
+// on every retry, for one bad page or one stray file, while the mirror is meant to equal the primary.
+std::string BackupCommand(int server_version, const BackupOptions& options, bool fast) {
+  const uint64_t kilobytes = std::clamp<uint64_t>(options.max_bytes_per_second >> 10, 32, 1 << 20);
+  const std::string rate = options.max_bytes_per_second ? fmt::format("MAX_RATE {}", kilobytes) : "";
+  if (server_version < 150000) {
+    return fmt::format("BASE_BACKUP LABEL 'pgdiode' PROGRESS NOWAIT NOVERIFY_CHECKSUMS {} {}",
+                       fast ? "FAST" : "", rate);
+  }
+  return fmt::format(
+      "BASE_BACKUP (LABEL 'pgdiode', PROGRESS, WAIT false, VERIFY_CHECKSUMS false, CHECKPOINT '{}'{}{})",
+      fast ? "fast" : "spread", rate.empty() ? "" : ", ", rate);
+}
+
+Result<Rows> Expect(Connection& replication, Reply::Kind kind, Duration patience = kSilenceLimit) {
+  Reply reply = TRY(replication.NextReply(patience));
+  if (reply.kind != kind) return Fail("the server's answer to BASE_BACKUP is out of order");
+  return std::move(reply.rows);
+}
+
+// The tar archives in the server's answer, one for each tablespace. PostgreSQL 14 gives each a COPY of its
+// own. Later versions use one COPY, whose messages begin with a type.
+class Archives {
+ public:
+  explicit Archives(Connection& replication)
+      : replication_(replication), typed_(replication.server_version() >= 150000) {}
+
+  // Moves to the next archive, once the current one has been read to its end.
+  Result<> Begin() {
+    if (!in_copy_) {
+      TRY(Expect(replication_, Reply::Kind::kCopyOut));
+      in_copy_ = true;
+      if (typed_ && !TRY(Read()).empty()) return Fail("the server sent backup data outside any archive");
+    }
+    return {};
+  }
+
+  // The next piece of the current archive, or an empty one at its end.
+  Result<ByteView> Read() {
+    while (in_copy_) {
+      const CopyMessage message = TRY(replication_.ReadCopy(Now() + kSilenceLimit));
+      if (message.kind == CopyMessage::Kind::kNone) return Fail("the server went silent during a base copy");
+      if (message.kind == CopyMessage::Kind::kEnd) {
+        in_copy_ = false;
+      } else if (!typed_) {
+        return message.bytes;
+      } else if (message.bytes[0] == 'n') {
+        break;
+      } else if (message.bytes[0] == 'd' && message.bytes.size() > 1) {
+        return message.bytes.subspan(1);
+      }
+    }
+    return ByteView();
+  }
+
+  // Given that an archive was cut short, finds out whether the server says why.
+  Error Explain(const Error& error) {
+    if (in_copy_) return error;
+    const Result<Reply> reply = replication_.NextReply();
+    return reply ? error : reply.error();
+  }
+
+ private:
+  Connection& replication_;
+  bool typed_;
+  bool in_copy_ = false;
+};
+
+// `directory` is empty for the data directory itself.
+Result<> CopyAllowedFiles(Archives& archives, const std::string& directory, BackupAuditor& auditor,
+                          TarWriter& out) {
+  TarReader in([&] { return archives.Read(); });
+  const auto explained = [&](auto result) {
+    if (!result) result.error() = archives.Explain(result.error());
+    return result;
+  };
+  std::optional<TarEntry> entry = TRY(explained(in.Next()));
+  if (!directory.empty()) TRY(auditor.CheckTablespace(directory, entry));
+  for (; entry; entry = TRY(explained(in.Next()))) {
+    if (!directory.empty()) entry->path = directory + "/" + entry->path;
+    TRY(auditor.CheckEntry(*entry));
+    if (entry->kind == TarEntry::Kind::kDirectory && IsBackupDirectory(entry->path)) TRY(out.Add(*entry));
+    if (entry->kind != TarEntry::Kind::kFile || !IsBackupFile(entry->path)) continue;
+    TRY(out.Add(*entry));
+    for (ByteView bytes; !(bytes = TRY(explained(in.Read()))).empty();) TRY(out.Write(bytes));
+  }
+  return {};
+}
+
+// Reads the rest of the server's answer, and returns the backup's end.
+Result<Lsn> ReadArchives(Connection& replication, const std::vector<std::string>& directories,
+                         BackupAuditor& auditor, const TarWriter::Sink& sink) {
+  Archives archives(replication);
+  TarWriter out(sink);
+  for (const std::string& directory : directories) {
+    TRY(archives.Begin());
+    TRY(CopyAllowedFiles(archives, directory, auditor, out));
+  }
+  const Lsn end = TRY(ParseLsn(TRY(OnlyRow(TRY(Expect(replication, Reply::Kind::kRows)), 1))[0]));
+  TRY(Expect(replication, Reply::Kind::kEnd));
+  TRY(auditor.CheckWarnings());
+  TRY(out.Finish());
+  return end;
+}
+
+// Whether the server may be waiting for our backup to look at its signals. An ordinary role cannot see that,
+// but it sees the lock that DROP DATABASE, ALTER DATABASE and DROP TABLESPACE hold meanwhile.
+Result<bool> CommandMayWait(const BackupAuditor::Connect& connect) {
+  return TRY(TRY(connect("")).QueryValue(R"(
+      SELECT EXISTS (SELECT FROM pg_locks WHERE mode = 'RowExclusiveLock'
+                        AND relation IN ('pg_database'::regclass, 'pg_tablespace'::regclass))
+          OR EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE wait_event = 'ProcSignalBarrier'))")) ==
+         "t";
+}
+
+// While it lives, the connection is broken if this process freezes. The server's kernel does that for TCP,
+// but has no timeout for a Unix-domain socket.
+Result<std::jthread> BreakIfFrozen(const Connection& replication) {
+  const std::optional<int> socket = replication.LocalSocket();
+  if (!socket) return std::jthread();
+  const std::shared_ptr<Watchdog> watchdog =
+      TRY(Watchdog::Start({.deadline = Now() + kBreakUnreadAfter,
+                           .on_silence = [](int kept) { shutdown(kept, SHUT_RDWR); },
+                           .keep = *socket}));
+  return StartThread("backup-watch", [watchdog](const std::stop_token& stop) {
+    while (Sleep(200ms, stop)) watchdog->Feed(Now() + kBreakUnreadAfter);
+  });
+}
+
+}  // namespace
+
+Result<Lsn> StreamBaseBackup(const std::string& conninfo, const BackupOptions& options,
+                             const std::function<Result<>(const BackupStart&)>& on_start,
+                             const std::function<Result<>(ByteView)>& on_data, const std::stop_token& stop,
+                             uint64_t* peak_buffered_bytes) {
+  std::stop_source over;
+  const std::stop_callback pass_on_stop(stop, [&] { over.request_stop(); });
+  Connection replication = TRY(OpenSource(conninfo, over.get_token()));
+  const int version = replication.server_version();
+  TRY(CheckVersion(version));
+  replication.LimitReceiveBuffer(BackupPace::kSipBytes);
+  const BackupAuditor::Connect connect = [&,
+                                          beside = PlantSessionBeside(replication)](const std::string& name) {
+    ConnectOptions session = beside;
+    session.keywords["target_session_attrs"] = "any";
+    if (!name.empty()) session.keywords["dbname"] = name;
+    session.timeout = kQuestionLimit;
+    return OpenPlantSession(conninfo, session, Need::kOptional, over.get_token());
+  };
+  BackupStart start{.layout = TRY(IdentifyServer(replication)).layout};
+  const CheckpointPlan checkpoint = TRY(PlanCheckpoint(conninfo, replication, options, stop));
+
+  BackupAuditor auditor(replication, connect);
+  TRY(replication.Send(BackupCommand(version, options, checkpoint.fast)));
+  std::jthread watchdog = TRY(BreakIfFrozen(replication));
+  const Row first = TRY(OnlyRow(TRY(Expect(replication, Reply::Kind::kRows, checkpoint.patience)), 2));
+  start.start = TRY(ParseLsn(first[0]));
+  start.timeline = TRY(ParseInteger(first[1]));
+  std::vector<std::string> directories;
+  std::vector<BackupTablespace> tablespaces;
+  for (const Row& row : TRY(Expect(replication, Reply::Kind::kRows))) {
+    const Row tablespace = TRY(OnlyRow({row}, 3));  // OID (none for the data directory), path and kilobytes.
+    directories.push_back(tablespace[0].empty() ? "" : "pg_tblspc/" + tablespace[0]);
+    if (!tablespace[0].empty()) tablespaces.push_back({tablespace[0], tablespace[1]});
+    start.estimated_bytes += static_cast<uint64_t>(ParseInteger(tablespace[2]).value_or(0)) << 10;
+  }
+  TRY(auditor.Begin(std::move(tablespaces)));
+
+  // No command of PostgreSQL 14 waits for a backup.
+  const auto command_may_wait = [&] { return version >= 150000 && CommandMayWait(connect).value_or(true); };
+  BackupBuffer buffer(options.max_bytes_per_second, command_may_wait, over.get_token());
+  Lsn end = 0;
+  const std::jthread reader = StartThread("backup", [&](const std::stop_token& ended) {
+    const std::stop_callback pass_on_end(ended, [&] { over.request_stop(); });
+    const Result<Lsn> read =
+        ReadArchives(replication, directories, auditor, std::bind_front(&BackupBuffer::Put, &buffer));
+    end = read.value_or(0);
+    // Our caller may be blocked, and the server must not be.
+    watchdog = {};
+    if (!read) replication.Abandon(read.error());
+    buffer.End(read ? Result<>() : Fail(read.error()));
+  });
+  TRY(on_start(start));
+  for (Bytes piece; !(piece = TRY(buffer.Take())).empty();) TRY(on_data(piece));
+  if (peak_buffered_bytes) *peak_buffered_bytes = buffer.peak_bytes();
+  return end;
+}
+
+}  // namespace pgdiode

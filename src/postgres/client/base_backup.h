@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <stop_token>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "postgres/wal/lsn.h"
+
+namespace pgdiode {
+
+struct BackupOptions {
+  // The server reads no faster than this. 0 means no limit.
+  uint64_t max_bytes_per_second = 64 << 20;
+  // A copy begins with a checkpoint. If that may have more than this to write, a primary spreads it over
+  // minutes, as it does its own.
+  uint64_t max_checkpoint_burst_bytes = uint64_t{2} << 30;
+};
+
+struct BackupStart {
+  WalLayout layout;
+  Timeline timeline = 0;
+  Lsn start = 0;  // Replay begins here.
+  uint64_t estimated_bytes = 0;
+};
+
+// Copies a whole cluster, from a primary or a standby, and returns the position that replay must reach before
+// the copy is consistent. The copy holds no WAL, and nothing here keeps that WAL on the server.
+//
+// It fails, naming the file, if the server leaves out anything that a database needs.
+//
+// Of several hosts in `conninfo`, a primary is preferred.
+//
+// `on_start` is called once, then `on_data` with the pieces of one tar archive, for UnpackBackup(). It holds
+// only files that PostgreSQL needs, with each tablespace as a plain directory pg_tblspc/OID, so the copy must
+// run with allow_in_place_tablespaces. If a callback fails, the backup ends with that error. One that blocks
+// holds up no command on the server: the backup is buffered, and given up once that would take too much
+// memory.
+Result<Lsn> StreamBaseBackup(const std::string& conninfo, const BackupOptions& options,
+                             const std::function<Result<>(const BackupStart&)>& on_start,
+                             const std::function<Result<>(ByteView)>& on_data, const std::stop_token& stop,
+                             uint64_t* peak_buffered_bytes = nullptr);
+
+}  // namespace pgdiode

@@ -1,0 +1,208 @@
+#include "postgres/client/confirmer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "postgres/client/plant_checks.h"
+#include "postgres/client/plant_session.h"
+
+namespace pgdiode {
+namespace {
+
+// However busy the plant, it is asked at most 200 times a second, or given 50 commits.
+constexpr Duration kAskSpacing = 5ms;
+constexpr Duration kCommitSpacing = 20ms;
+constexpr Duration kIdleInterval = 200ms;
+// The WAL writer takes 200 ms by default, and may be told to take 10 s.
+constexpr Duration kFlushAfter = 300ms;
+constexpr Duration kRetryRefusedFlush = 30s;  // Each refusal is a line in the plant's log.
+// A session that waits for a standby does not notice that its client has gone. It holds up a smart shutdown,
+// DROP DATABASE and vacuum, so the server itself must end the wait.
+constexpr Duration kStandbyPatience = 4s;
+constexpr Duration kTendInterval = 3s;
+
+// A commit waits only if its transaction wrote WAL, and a message is the one record that any role may write
+// without leaving a dead row. statement_timeout covers a commit only inside a statement, hence the block.
+constexpr const char* kCommit =
+    "DO $$BEGIN PERFORM pg_logical_emit_message(true, 'pgdiode', ''); COMMIT; END$$";
+
+ConnectOptions ConfirmingSession(const Connection& stream) {
+  ConnectOptions options = PlantSessionBeside(stream);
+  options.settings["synchronous_commit"] = "on";
+  options.settings["client_min_messages"] = "warning";  // Or a cancelled wait would pass for a proof.
+  options.settings["statement_timeout"] = std::to_string(kStandbyPatience / 1ms);
+  options.timeout = kStandbyPatience + 2s;
+  return options;
+}
+
+// Whether the server would not commit, as against the session having been cut or cancelled.
+bool IsRefusal(const Error& error) {
+  constexpr std::string_view kOperatorIntervention = "57";
+  constexpr size_t kSqlstateLength = 5;
+  return error.code.size() == kSqlstateLength && !error.code.starts_with(kOperatorIntervention);
+}
+
+}  // namespace
+
+Result<bool> MayConfirm(Connection& sql) {
+  return TRY(sql.QueryValue(R"(
+      SELECT EXISTS (SELECT FROM pg_language WHERE lanname = 'plpgsql' AND has_language_privilege(oid, 'USAGE'))
+         AND EXISTS (SELECT FROM pg_proc WHERE proname = 'pg_logical_emit_message'
+                     AND proargtypes[2] = 'text'::regtype AND has_function_privilege(oid, 'EXECUTE')))")) ==
+         "t";
+}
+
+Confirmer::Confirmer(std::string conninfo, const Connection& stream, const WalLayout& layout)
+    : conninfo_(std::move(conninfo)),
+      options_(ConfirmingSession(stream)),
+      stream_pid_(stream.server_pid()),
+      clearance_(layout, Now() - 24h),
+      thread_(StartThread("confirm", [this](const std::stop_token& stop) { Run(stop); })) {}
+
+Confirmer::Word Confirmer::Await(Lsn lsn, Instant deadline, const std::stop_token& stop) {
+  while (true) {
+    const uint64_t seen = published_.count();
+    Word word = word_.Get();
+    if (word.limit() > lsn || word.error || stop.stop_requested()) return word;
+    if (wanted_.exchange(lsn + 1) != lsn + 1) wants_.Notify();
+    if (Now() >= deadline) return word;
+    published_.Wait(seen, deadline, stop);
+  }
+}
+
+void Confirmer::Run(const std::stop_token& stop) {
+  Error error;
+  bool closing = false;
+  // A session that was ended is replaced, unless that has just been done.
+  for (bool again = true; again;) {
+    const Instant began = Now();
+    const Result<> opened = Open(stop);
+    const Result<> followed = opened ? Follow(stop) : opened;
+    if (stop.stop_requested()) return;
+    closing = followed || IsShuttingDown(stop);
+    if (!closing) error = followed.error();
+    again = !closing && opened && error.code != kUnconfirmed && Now() - began > 1s;
+  }
+  sql_.reset();
+  word_.With([&](Word& word) {
+    word.unwatched = closing && has_standby_ == false;
+    if (!word.unwatched) word.error = closing ? Error{"the primary is shutting down"} : error;
+  });
+  published_.Notify();
+}
+
+bool Confirmer::IsShuttingDown(const std::stop_token& stop) const {
+  if (!sql_) return false;
+  std::future<bool> refuses = sql_->RefusesClients();
+  while (refuses.wait_for(100ms) != std::future_status::ready) {
+    if (stop.stop_requested()) return false;
+  }
+  return refuses.get();
+}
+
+Result<> Confirmer::Open(const std::stop_token& stop) {
+  if (sql_) sql_->Abandon({"the connection to the primary was closed"});
+  return Adopt(TRY(OpenPlantSession(conninfo_, options_, Need::kEssential, stop)));
+}
+
+// After a failover, the same address may lead to another server than the one that still streams.
+Result<> Confirmer::Adopt(Connection sql) {
+  if (TRY(sql.Query("SELECT FROM pg_stat_replication WHERE pid = $1 AND application_name = $2",
+                    {std::to_string(stream_pid_), kApplicationName}))
+          .empty()) {
+    return Fail("the server that answers at the primary's address is not the one that streams WAL");
+  }
+  sql_ = std::move(sql);
+  tend_at_ = Now() + kTendInterval;
+  return {};
+}
+
+// Returns with no error if the server is shutting down.
+Result<> Confirmer::Follow(const std::stop_token& stop) {
+  while (true) {
+    const Instant began = Now();
+    TRY(Step());
+    Publish();
+    TRY(TendSession(stop));
+    if (shutting_down_.valid() && shutting_down_.wait_for(0s) == std::future_status::ready &&
+        shutting_down_.get()) {
+      return {};
+    }
+    Sleep(began + (has_standby_ == true ? kCommitSpacing : kAskSpacing) - Now(), stop);
+    const uint64_t seen = wants_.count();
+    if (std::max(wanted_.load(), flushed_) <= clearance_.end())
+      wants_.Wait(seen, began + kIdleInterval, stop);
+  }
+}
+
+// A smart shutdown waits for every session, and tells none of them. And a walsender is only borrowed.
+Result<> Confirmer::TendSession(const std::stop_token& stop) {
+  if (Now() < tend_at_) return {};
+  tend_at_ = Now() + kTendInterval;
+  if (!shutting_down_.valid()) shutting_down_ = sql_->RefusesClients();
+  if (!sql_->is_walsender()) return {};
+  Result<Connection> ordinary = Connection::Open(conninfo_, options_, stop);
+  return ordinary ? Adopt(std::move(*ordinary)) : Result<>();
+}
+
+Result<WalReading> Confirmer::ReadPositions() {
+  const Instant asked = Now();
+  const Row row =
+      TRY(OnlyRow(TRY(sql_->Query("SELECT pg_current_wal_insert_lsn(), pg_current_wal_flush_lsn()")), 2));
+  flushed_ = TRY(ParseLsn(row[1]));
+  return WalReading{asked, TRY(ParseLsn(row[0])), flushed_};
+}
+
+Result<> Confirmer::Step() {
+  const bool first = clearance_.end() == 0;
+  const WalReading reading = TRY(ReadPositions());
+  clearance_.Note(reading);
+  if (reading.flushed > clearance_.end()) {
+    // A session takes in a reload between commands. So this answer is no older than the reading.
+    has_standby_ = !TRY(sql_->QueryValue("SHOW synchronous_standby_names")).empty();
+    if (!*has_standby_) clearance_.Clear(reading.flushed);
+  }
+
+  const std::optional<Instant> since = clearance_.waiting_since();
+  const bool overdue = since && (first || Now() - *since >= kFlushAfter);
+  if (*has_standby_) {
+    // Two senders on one plant would otherwise answer each other's commits at full speed.
+    const bool slight = reading.inserted - clearance_.end() < Clearance::kLoneCommitBytes &&
+                        Now() - committed_at_ < kIdleInterval;
+    return overdue || (reading.flushed > clearance_.end() && !slight) ? Commit(reading) : Result<>();
+  }
+  if (!overdue || Now() < flush_allowed_at_) return {};
+  if (!first) Publish();
+  Result<> committed = Commit(reading);
+  if (committed || !IsRefusal(committed.error())) return committed;
+  // With no standby to wait for, all that is lost is freshness, and the word's date says so.
+  spdlog::warn("{}", committed.error().Text());
+  flush_allowed_at_ = Now() + kRetryRefusedFlush;
+  return {};
+}
+
+Result<> Confirmer::Commit(const WalReading& before) {
+  committed_at_ = Now();
+  if (Result<Rows> done = sql_->Query(kCommit); !done) {
+    done.error().message = "cannot make the primary confirm its WAL: " + done.error().message;
+    constexpr std::string_view kAccessRuleViolation = "42";
+    if (done.error().code.starts_with(kAccessRuleViolation)) done.error().hint = kConfirmingRightsHint;
+    return Fail(done.error());
+  }
+  // A wait that was cancelled or timed out is a success with a warning. Only the warning that transaction
+  // numbers are running out is known to be no such thing.
+  for (const Connection::Warning& warning : sql_->warnings()) {
+    if (warning.source_file == "varsup.c") continue;
+    if (warning.source_file != "syncrep.c") return Fail("the primary warns of a commit: " + warning.message);
+    return Fail(Error{"its synchronous standby does not confirm new WAL, so none is shipped",
+                      "bring the standby back, or take it out of synchronous_standby_names", kUnconfirmed});
+  }
+  clearance_.NoteCommit(before, TRY(ReadPositions()));
+  return {};
+}
+
+void Confirmer::Publish() {
+  word_.Set({.end = clearance_.end(), .as_of = clearance_.as_of()});
+  published_.Notify();
+}
+
+}  // namespace pgdiode

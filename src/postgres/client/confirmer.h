@@ -1,0 +1,77 @@
+#pragma once
+
+#include <atomic>
+#include <optional>
+
+#include "base/thread.h"
+#include "postgres/client/clearance.h"
+#include "postgres/client/connection.h"
+
+namespace pgdiode {
+
+// Error::code for WAL that the plant's synchronous standby does not confirm.
+inline constexpr const char* kUnconfirmed = "unconfirmed";
+
+// Whether the role has the rights that a Confirmer's commits need. Every role has, unless they were revoked.
+Result<bool> MayConfirm(Connection& sql);
+inline constexpr const char* kConfirmingRightsHint =
+    "grant the sender's role EXECUTE on pg_logical_emit_message and USAGE on the language plpgsql, in the "
+    "database of primary.conninfo";
+
+// Keeps a Clearance up to date for one stream of WAL, over an SQL session and on a thread of its own.
+//
+// An ordinary role cannot see what a synchronous standby has confirmed. But a synchronous commit returns only
+// once all the WAL before it is confirmed, so it makes one whenever there is new WAL. That also flushes the
+// commits of a plant that does not wait for its own disk. Any other plant is only asked where its WAL ends.
+class Confirmer {
+ public:
+  // `stream` is the replication connection. Only the server at its other end is believed.
+  Confirmer(std::string conninfo, const Connection& stream, const WalLayout& layout);
+
+  struct Word {
+    Lsn end = 0;    // As Clearance::end(). 0 until the server has first answered.
+    Instant as_of;  // As Clearance::as_of().
+    // The server is shutting down, and has no synchronous standby. So the rest of its WAL may leave too.
+    bool unwatched = false;
+    std::optional<Error> error;  // Why there will be no later word.
+
+    Lsn limit() const { return unwatched ? UINT64_MAX : end; }
+  };
+  Word word() const { return word_.Get(); }
+  // Returns once WAL at `lsn` may leave, or never will, or at `deadline`. The server must have flushed it.
+  Word Await(Lsn lsn, Instant deadline, const std::stop_token& stop);
+
+ private:
+  void Run(const std::stop_token& stop);
+  bool IsShuttingDown(const std::stop_token& stop) const;
+  Result<> Open(const std::stop_token& stop);
+  Result<> Follow(const std::stop_token& stop);
+  Result<> Step();
+  Result<> Commit(const WalReading& before);
+  Result<WalReading> ReadPositions();
+  Result<> TendSession(const std::stop_token& stop);
+  Result<> Adopt(Connection sql);
+  void Publish();
+
+  const std::string conninfo_;
+  const ConnectOptions options_;
+  const int stream_pid_;
+
+  // For the thread alone.
+  std::optional<Connection> sql_;
+  Clearance clearance_;
+  std::optional<bool> has_standby_;  // As synchronous_standby_names last was.
+  Lsn flushed_ = 0;
+  Instant committed_at_;
+  Instant flush_allowed_at_;
+  Instant tend_at_;
+  std::future<bool> shutting_down_;
+
+  Guarded<Word> word_;
+  Signal published_;
+  std::atomic<Lsn> wanted_ = 0;
+  Signal wants_;
+  std::jthread thread_;
+};
+
+}  // namespace pgdiode

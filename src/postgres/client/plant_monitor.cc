@@ -1,0 +1,82 @@
+#include "postgres/client/plant_monitor.h"
+
+#include "postgres/client/plant_checks.h"
+#include "postgres/client/plant_session.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr auto kRefreshInterval = 5s;
+
+std::string SlotWarning(const std::string& name, const SlotState& slot, uint64_t limit_bytes) {
+  if (!slot.restart_lsn) {
+    return fmt::format("replication slot \"{}\" is lost, so the server no longer keeps WAL for the sender",
+                       name);
+  }
+  if (slot.held_bytes < limit_bytes / 2) return "";
+  return fmt::format(
+      "replication slot \"{}\" holds {} MB of WAL, and max_slot_wal_keep_size is {} MB. Beyond that the "
+      "server discards WAL that has not been sent, and the mirrors need a new base copy",
+      name, slot.held_bytes >> 20, limit_bytes >> 20);
+}
+
+}  // namespace
+
+PlantMonitor::PlantMonitor(PrimaryConfig config, std::stop_token stop, Connection sql)
+    : config_(std::move(config)),
+      stop_(std::move(stop)),
+      sql_(std::move(sql)),
+      refresh_due_(Now() + kRefreshInterval),
+      survey_(config_.conninfo, stop_, config_.setting_names) {}
+
+Result<PlantMonitor> PlantMonitor::Connect(const PrimaryConfig& config, const std::stop_token& stop) {
+  return PlantMonitor(config, stop,
+                      TRY(OpenPlantSession(config.conninfo, PlantSession(), Need::kOptional, stop)));
+}
+
+Result<PlantHealth> PlantMonitor::Poll() {
+  if (Now() >= refresh_due_) {
+    // A smart shutdown waits for every session and admits no new one, so no session of ours lasts long.
+    const ConnectOptions options = PlantSessionBeside(sql_);
+    sql_.Abandon({"the connection to the primary was closed"});
+    sql_ = TRY(OpenPlantSession(config_.conninfo, options, Need::kOptional, stop_));
+    refresh_due_ = Now() + kRefreshInterval;
+    inventory_.reset();
+  }
+  TRY(CheckPlant(sql_, config_.slot));
+  TRY(sql_.Query("SELECT pg_current_xact_id()"));
+
+  if (!inventory_ || TRY(survey_.Outdated(sql_))) {
+    Result<Inventory> taken = survey_.Take(sql_);
+    if (!taken) return sql_.Abandon(taken.error());  // It may be a shutdown that lets in no more sessions.
+    inventory_ = std::move(*taken);
+  }
+
+  PlantHealth health{.inventory = *inventory_};
+  health.slot_limit_bytes = TRY(
+      ParseInteger(TRY(sql_.QueryValue("SELECT pg_size_bytes(current_setting('max_slot_wal_keep_size'))"))));
+  if (const std::optional<SlotState> slot = TRY(ReadSlot(sql_, config_.slot))) {
+    health.slot_held_bytes = slot->held_bytes;
+    health.warning = SlotWarning(config_.slot, *slot, health.slot_limit_bytes);
+  }
+  if (const auto kept = KeepOldRows(); !kept && health.warning.empty())
+    health.warning = "cannot keep old rows for the mirrors' queries: " + kept.error().message;
+  return health;
+}
+
+// Two sleeping queries overlap, so that one of them is always old enough. Each ends by itself, whatever
+// becomes of the sender, which feedback on the slot would not.
+Result<> PlantMonitor::KeepOldRows() {
+  if (config_.keep_old_rows == 0s || Now() < sleeper_due_) return {};
+  if (sleepers_.size() == 2) sleepers_.pop_front();
+  ConnectOptions options = PlantSessionBeside(sql_);
+  options.settings["statement_timeout"] = "0";
+  options.settings["client_connection_check_interval"] = "200ms";  // It ends when we hang up.
+  Connection sleeper = TRY(Connection::Open(config_.conninfo, options, stop_));
+  TRY(sleeper.Send(fmt::format("SELECT pg_sleep({})", Seconds(2 * (config_.keep_old_rows + 1s)))));
+  sleepers_.push_back(std::move(sleeper));
+  sleeper_due_ = Now() + config_.keep_old_rows;
+  return {};
+}
+
+}  // namespace pgdiode

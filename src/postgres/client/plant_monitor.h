@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <stop_token>
+#include <string>
+
+#include "base/result.h"
+#include "postgres/client/connection.h"
+#include "postgres/client/plant_config.h"
+#include "postgres/client/plant_survey.h"
+#include "postgres/wal/inventory.h"
+
+namespace pgdiode {
+
+struct PlantHealth {
+  Inventory inventory;
+  uint64_t slot_held_bytes = 0;   // WAL written since the slot's position. 0 if there is no slot.
+  uint64_t slot_limit_bytes = 0;  // max_slot_wal_keep_size.
+  std::string warning;            // As from half the limit on, and once the slot is lost.
+};
+
+// Watches the plant's writable server over a connection of its own. For one thread at a time.
+class PlantMonitor {
+ public:
+  static Result<PlantMonitor> Connect(const PrimaryConfig& config, const std::stop_token& stop);
+
+  // Call about once a second. Commits an empty transaction, so that an idle plant's mirrors can show how old
+  // they are. Fails with kUnsafe if a setting has become unsafe. After any error, connect anew.
+  Result<PlantHealth> Poll();
+
+ private:
+  PlantMonitor(PrimaryConfig config, std::stop_token stop, Connection sql);
+
+  Result<> KeepOldRows();
+
+  PrimaryConfig config_;
+  std::stop_token stop_;
+  Connection sql_;
+  Instant refresh_due_;
+  PlantSurvey survey_;
+  std::optional<Inventory> inventory_;
+  std::deque<Connection> sleepers_;  // Each holds a snapshot. The oldest comes first.
+  Instant sleeper_due_;
+};
+
+}  // namespace pgdiode

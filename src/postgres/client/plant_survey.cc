@@ -1,0 +1,187 @@
+#include "postgres/client/plant_survey.h"
+
+#include "postgres/client/plant_checks.h"
+#include "postgres/client/plant_session.h"
+
+namespace pgdiode {
+namespace {
+
+// Each refusal is a line in the plant's log.
+constexpr auto kRetryRefusedDatabase = 10min;
+// New databases beyond these wait for the next pass, so that the heartbeat is not held up for long.
+constexpr auto kTimeForNewDatabases = 2s;
+
+// Every database needs its libc locales, whichever provider sorts its text. $1 is their version.
+constexpr const char* kDatabaseLocales = R"(
+    SELECT 'c', locale, CASE WHEN locale !~* '^(C|POSIX|C[.].*)$' THEN $1 END, oid
+    FROM pg_database, unnest(ARRAY[datcollate::text, datctype::text]) locale)";
+// Catalog columns come and go between versions. Read through JSON, a missing one is NULL.
+constexpr const char* kDatabaseProviders = R"(
+    SELECT datlocprovider, coalesce(j->>'datlocale', j->>'daticulocale'),
+           pg_database_collation_actual_version(oid), oid
+    FROM pg_database, to_jsonb(pg_database) j WHERE datlocprovider <> 'c')";
+// pg_depend leaves out built-in collations such as "unicode", so indexes are asked too.
+constexpr const char* kCollationsInUse = R"(
+    SELECT collprovider, coalesce(j->>'colllocale', j->>'colliculocale', j->>'collcollate'),
+           pg_collation_actual_version(oid)
+    FROM pg_collation, to_jsonb(pg_collation) j
+    WHERE collprovider <> 'd' AND oid IN (
+        SELECT refobjid FROM pg_depend WHERE refclassid = 'pg_collation'::regclass AND deptype <> 'p'
+        UNION SELECT unnest(indcollation::oid[]) FROM pg_index))";
+
+// What a database that we cannot look into may be using. $1 is the version of libc's locales.
+constexpr const char* kAnyCollation = R"(
+    SELECT 'c', 'C', $1 UNION ALL
+    SELECT 'i', 'und', pg_collation_actual_version(oid) FROM pg_collation WHERE collname = 'und-x-icu')";
+
+// The custom settings that functions and row-security policies read by name. Printing a policy would lock its
+// table, so the name is taken from its stored form: the bytes of a constant, after a header of four.
+constexpr const char* kSettingsRead = R"(
+    SELECT name FROM (
+        SELECT m[1] FROM pg_proc, regexp_matches(prosrc, 'current_setting\s*[(]\s*''([^'']+)', 'gi') m
+        WHERE oid >= 16384 AND strpos(lower(prosrc), 'current_setting') > 0
+        UNION SELECT (SELECT string_agg(chr(greatest(byte::int, 1)), '') FROM string_to_table(m[1], ' ') byte)
+        FROM (SELECT DISTINCT polqual::text FROM pg_policy) policies, regexp_matches(polqual,
+            ':funcid (?:2077|3294) [^{]*[{]CONST [^[]*[[] (?:-?\d+ ){4}([\d ]*\d) []]', 'g') m) names (name)
+    WHERE name ~ '^[\w$]+([.][\w$]+)+$')";
+
+using CollationUsers = std::map<Inventory::Collation, std::set<int64_t>>;
+
+Inventory::Collation CollationIn(const Row& row) {
+  const std::map<std::string, std::string> providers = {{"c", "libc"}, {"i", "icu"}, {"b", "builtin"}};
+  const auto provider = providers.find(row.at(0));
+  return {provider == providers.end() ? row[0] : provider->second, row.at(1), row.at(2)};
+}
+
+void AddCollations(Inventory& inventory, const CollationUsers& users) {
+  constexpr int64_t kTemplate = 1;  // What it uses is the whole server's.
+  constexpr size_t kMostListed = 10;
+  for (const auto& [collation, databases] : users) {
+    inventory.collations.insert(collation);
+    if (!databases.contains(kTemplate) && databases.size() <= kMostListed)
+      inventory.collation_users[collation.Key()] = databases;
+  }
+}
+
+Result<std::map<std::string, int64_t>> ReadNumbers(Connection& sql, const char* query) {
+  std::map<std::string, int64_t> numbers;
+  for (const Row& row : TRY(sql.Query(query))) numbers[row.at(0)] = TRY(ParseInteger(row.at(1)));
+  return numbers;
+}
+
+// All of glibc's locales have its version. PostgreSQL 14 tells it only for a named collation, and there is
+// none for a locale that was installed after initdb.
+Result<std::string> ReadLibcVersion(Connection& sql) {
+  if (sql.server_version() >= 150000) {
+    const std::string version = TRY(sql.QueryValue(
+        "SELECT max(pg_database_collation_actual_version(oid)) FROM pg_database WHERE datlocprovider = 'c'"));
+    if (!version.empty()) return version;
+  }
+  return sql.QueryValue(
+      "SELECT pg_collation_actual_version(min(oid)) FROM pg_collation"
+      " WHERE collprovider = 'c' AND collcollate !~* '^(C|POSIX|C[.].*)$'");
+}
+
+Result<Inventory> ReadServerFacts(Connection& sql) {
+  Inventory inventory;
+  inventory.version = sql.server_version();
+  inventory.superuser = TRY(sql.QueryValue("SELECT rolname FROM pg_roles WHERE oid = 10"));
+  inventory.machine = TRY(sql.QueryValue("SELECT substring(version() FROM ' on ([^-, ]+)')"));
+  inventory.limits = TRY(ReadNumbers(sql, R"(
+      SELECT name, setting FROM pg_settings WHERE name IN ('max_connections', 'max_worker_processes',
+          'max_wal_senders', 'max_prepared_transactions', 'max_locks_per_transaction',
+          'max_replication_slots', 'max_active_replication_origins'))"));
+  // The two that are left out are chosen at initdb, and travel with the data.
+  inventory.architecture = TRY(ReadNumbers(sql, R"(
+      SELECT key, CASE value WHEN 'true' THEN '1' WHEN 'false' THEN '0' ELSE value END
+      FROM pg_control_init() facts, jsonb_each_text(to_jsonb(facts))
+      WHERE key NOT IN ('bytes_per_wal_segment', 'data_page_checksum_version'))"));
+  inventory.tablespaces = TRY(
+      ReadNumbers(sql, "SELECT spcname, oid FROM pg_tablespace WHERE spcname !~ '^pg_(default|global)$'"));
+  return inventory;
+}
+
+Result<CollationUsers> ReadDefaultCollations(Connection& sql) {
+  Rows rows = TRY(sql.Query(kDatabaseLocales, {TRY(ReadLibcVersion(sql))}));
+  if (sql.server_version() >= 150000)
+    std::ranges::copy(TRY(sql.Query(kDatabaseProviders)), std::back_inserter(rows));
+  CollationUsers users;
+  for (const Row& row : rows) users[CollationIn(row)].insert(TRY(ParseInteger(row.at(3))));
+  return users;
+}
+
+}  // namespace
+
+PlantSurvey::PlantSurvey(const std::string& conninfo, const std::stop_token& stop, const Path& names_file)
+    : conninfo_(conninfo), stop_(stop), settings_(conninfo, stop, names_file) {}
+
+Result<> PlantSurvey::LookInto(Database& database, const Connection& peer) const {
+  database.due = Now() + kRetryRefusedDatabase;
+  ConnectOptions options = PlantSessionBeside(peer);
+  options.keywords["dbname"] = database.name;
+  Connection sql = TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_));
+  Database found{.name = database.name, .seen = true, .due = Now()};
+  for (const Row& row : TRY(sql.Query(kCollationsInUse))) found.collations.insert(CollationIn(row));
+  for (const Row& row : TRY(sql.Query("SELECT extname, extversion FROM pg_extension"))) {
+    found.extensions.insert({row.at(0), row.at(1)});
+  }
+  for (const Row& row : TRY(sql.Query(kSettingsRead))) found.settings_read.insert(row.at(0));
+  database = std::move(found);
+  return {};
+}
+
+Result<Inventory> PlantSurvey::Take(Connection& sql) {
+  Inventory inventory = TRY(ReadServerFacts(sql));
+
+  std::map<int64_t, Database> current;
+  std::set<int64_t> unseen;
+  // A limit of -2 marks what is left of an interrupted DROP DATABASE.
+  for (const Row& row : TRY(sql.Query("SELECT oid, datname, has_database_privilege(oid, 'CONNECT')"
+                                      " FROM pg_database WHERE datallowconn AND datconnlimit <> -2"))) {
+    const int64_t oid = TRY(ParseInteger(row.at(0)));
+    if (row.at(2) == "t") {
+      current[oid] = databases_[oid];
+      current[oid].name = row[1];
+    } else {
+      inventory.unseen.insert("database " + row[1]);
+      unseen.insert(oid);
+    }
+  }
+  databases_ = std::move(current);
+
+  const Instant began = Now();
+  while (true) {
+    const auto next =
+        std::min_element(databases_.begin(), databases_.end(),
+                         [](const auto& a, const auto& b) { return a.second.due < b.second.due; });
+    if (next == databases_.end() || next->second.due >= began) break;
+    Database& database = next->second;
+    const bool is_new = database.due == Instant();
+    // A database that will not let us in keeps what was last seen of it, and is no reason to stop mirroring.
+    if (const Result<> looked = LookInto(database, sql); !looked) {
+      if (looked.error().code == kStopped) return Fail(looked.error());
+      if (database.seen) database.due = Now() + 1min;
+    }
+    if (!is_new || Now() - began > kTimeForNewDatabases) break;
+  }
+
+  std::set<std::string> settings_read;
+  CollationUsers users = TRY(ReadDefaultCollations(sql));
+  for (const auto& [oid, database] : databases_) {
+    settings_read.insert(database.settings_read.begin(), database.settings_read.end());
+    for (const Inventory::Collation& collation : database.collations) users[collation].insert(oid);
+    inventory.extensions.insert(database.extensions.begin(), database.extensions.end());
+    if (database.seen) continue;
+    inventory.unseen.insert("database " + database.name);
+    unseen.insert(oid);
+  }
+  if (!unseen.empty()) {
+    for (const Row& row : TRY(sql.Query(kAnyCollation, {TRY(ReadLibcVersion(sql))})))
+      users[CollationIn(row)].insert(unseen.begin(), unseen.end());
+  }
+  AddCollations(inventory, users);
+  TRY(settings_.AddTo(inventory, sql, settings_read));
+  return inventory;
+}
+
+}  // namespace pgdiode

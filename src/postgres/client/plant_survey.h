@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "postgres/client/connection.h"
+#include "postgres/client/plant_settings.h"
+#include "postgres/wal/inventory.h"
+
+namespace pgdiode {
+
+// Takes a server's inventory again and again, at little cost. Each database needs a connection of its own, so
+// a pass looks only into new databases and into the known one whose turn it is.
+class PlantSurvey {
+ public:
+  // `names_file` is as for PlantSettings.
+  explicit PlantSurvey(const std::string& conninfo, const std::stop_token& stop = {},
+                       const Path& names_file = {});
+
+  // The result is at most kMaxInventoryBytes long, unless it is longer even with no settings.
+  Result<Inventory> Take(Connection& sql);
+  // Whether the settings in the last inventory may have changed since. It is cheap.
+  Result<bool> Outdated(Connection& sql) const { return settings_.Outdated(sql); }
+
+ private:
+  struct Database {
+    std::string name;
+    bool seen = false;
+    Instant due;  // The epoch for a new one.
+    std::set<Inventory::Collation> collations;
+    std::set<Inventory::Extension> extensions;
+    std::set<std::string> settings_read;
+  };
+
+  Result<> LookInto(Database& database, const Connection& peer) const;
+
+  std::string conninfo_;
+  std::stop_token stop_;
+  PlantSettings settings_;
+  std::map<int64_t, Database> databases_;  // By OID.
+};
+
+}  // namespace pgdiode

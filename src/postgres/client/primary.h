@@ -1,0 +1,112 @@
+#pragma once
+
+#include <future>
+#include <optional>
+#include <stop_token>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+#include "base/result.h"
+#include "postgres/client/confirmer.h"
+#include "postgres/client/connection.h"
+#include "postgres/client/plant_config.h"
+#include "postgres/client/replication.h"
+#include "postgres/client/watchdog.h"
+#include "postgres/wal/lsn.h"
+
+namespace pgdiode {
+
+// Error::code for WAL that the server no longer has.
+inline constexpr const char* kWalRemoved = "58P01";
+
+struct Slot {
+  Lsn restart_lsn = 0;   // The slot keeps the WAL from the start of this position's segment.
+  bool created = false;  // It was missing or lost, so earlier WAL may be gone.
+};
+
+struct StreamEvent {
+  enum class Kind { kData, kIdle /* The deadline came. */, kTimelineEnd };
+
+  Kind kind = Kind::kIdle;
+  Lsn start = 0;   // Of `bytes`. Data is contiguous from where streaming started.
+  ByteView bytes;  // Valid until the next call.
+  // The end of the WAL that may be read. Every commit that had returned by heard() lies before it. Set for
+  // every kind.
+  Lsn server_end = 0;
+  // For kTimelineEnd: streaming is over, and can be started again here.
+  Timeline next_timeline = 0;
+  Lsn next_start = 0;
+};
+
+// The plant's writable server, as the source of WAL. It gives none that a synchronous standby has yet to
+// confirm. For one thread at a time. After any error, connect anew.
+class Primary {
+ public:
+  // Fails with kUnsafe if the server's version, its settings or the role will not do.
+  static Result<Primary> Connect(const PrimaryConfig& config, const std::stop_token& stop);
+
+  // These three are as of connecting.
+  const WalLayout& layout() const { return identity_.layout; }
+  Timeline timeline() const { return identity_.timeline; }
+  Lsn flushed() const { return identity_.flushed; }
+
+  // The date of the last event's `server_end`. It is renewed several times a second while all is well.
+  Instant heard() const { return std::min(word_.as_of, last_heard_); }
+
+  // Makes the slot if it is missing or lost. Not while streaming.
+  Result<Slot> EnsureSlot();
+  // A timeline's history file, for ParseTimelineHistory(). Empty for timeline 1. Not while streaming.
+  Result<std::string> History(Timeline timeline);
+
+  // Fails if its commits wait for a synchronous standby that does not confirm them.
+  Result<> ProveInService();
+
+  // Streams through the slot. If already streaming, it stops that first. This, or a later Read(), fails with
+  // kWalRemoved if the WAL is no longer there, and with kUnconfirmed if a synchronous standby is away.
+  Result<> StartStreaming(Timeline timeline, Lsn start);
+  // Returns the next event, by `deadline` at the latest. It also answers the server, so call it at least
+  // every few seconds: the server drops a client after 10 s of silence, lest it hold up a shutdown.
+  Result<StreamEvent> Read(Instant deadline);
+  // Lets the server recycle the WAL before `lsn`. The slot never moves back, nor beyond what has been read.
+  void Keep(Lsn lsn) { keep_ = std::max(keep_, lsn); }
+
+ private:
+  Primary(PrimaryConfig config, std::stop_token stop, Connection replication, const ServerIdentity& identity);
+
+  Result<Connection> OpenSql() const;
+  Result<Lsn> SlotPosition() const;
+  Result<> StopStreaming();
+  Result<> ArmWatchdog();
+  Error NoteRefusal(Error error);
+  Result<> SendStatus(Instant now);
+  Result<> YieldToShutdown(Instant now);
+  Result<> TakeMessage(ByteView message);
+  Result<> AwaitClearance(Instant deadline);
+  StreamEvent Release();
+  StreamEvent Event(StreamEvent::Kind kind) const;
+  Result<StreamEvent> TakeEndOfStream();
+  Result<StreamEvent> TimelineEnd(Rows rows) const;
+
+  PrimaryConfig config_;
+  std::stop_token stop_;
+  Connection replication_;
+  ServerIdentity identity_;
+
+  bool streaming_ = false;
+  std::unique_ptr<Watchdog> watchdog_;
+  std::optional<StreamEvent> ended_at_start_;  // Streaming began at the very end of a timeline.
+  std::unique_ptr<Confirmer> confirmer_;
+  Confirmer::Word word_;
+  Lsn received_ = 0;  // And given to the caller.
+  ByteView held_;     // The rest of the last message. What follows it waits in the socket and on the server.
+  Lsn server_end_ = 0;
+  Lsn keep_ = 0;  // Where the slot should be.
+  Lsn kept_ = 0;  // Where it is.
+  Instant status_due_;
+  Instant last_heard_;
+  Instant shutdown_check_due_;
+  std::future<bool> shutting_down_;
+};
+
+}  // namespace pgdiode

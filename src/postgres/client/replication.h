@@ -1,0 +1,24 @@
+// What streaming WAL and taking a base backup have in common.
+#pragma once
+
+#include <stop_token>
+#include <string>
+
+#include "postgres/client/connection.h"
+#include "postgres/wal/lsn.h"
+
+namespace pgdiode {
+
+// Opens a physical replication connection.
+Result<Connection> OpenReplication(const std::string& conninfo, ConnectOptions options,
+                                   const std::stop_token& stop);
+
+struct ServerIdentity {
+  WalLayout layout;
+  Timeline timeline = 0;
+  Lsn flushed = 0;
+};
+
+Result<ServerIdentity> IdentifyServer(Connection& replication);
+
+}  // namespace pgdiode

@@ -1,0 +1,96 @@
+#include "postgres/files/checker.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/thread.h"
+
+namespace pgdiode {
+namespace {
+
+// A read can overlap a write of the same page, and see half of it.
+constexpr int kLooks = 3;
+constexpr Duration kBetweenLooks = 50ms;
+
+}  // namespace
+
+FileChecker::FileChecker(Path pgdata, Manifest& manifest, const WalTracer::Server& server,
+                         const ControlFile& control, WitnessWal& wal)
+    : pgdata_(std::move(pgdata)),
+      manifest_(manifest),
+      server_(server),
+      control_(control),
+      wal_(wal),
+      tracer_(std::in_place, manifest, server, control.redo) {}
+
+Result<> FileChecker::TraceTo(Lsn target, const std::stop_token& stop) {
+  while (tracer_->position() < std::max(target, manifest_.position())) {
+    if (stop.stop_requested()) return Fail("stopping");
+    const Lsn from = tracer_->position();
+    const Result<Bytes> bytes = wal_.ReadAt(from, stop);
+    Result<> fed = bytes && bytes->empty() ? Fail("it has not come") : Result<>();
+    if (!bytes) fed = Fail(bytes.error());
+    if (fed && !(fed = tracer_->Feed(*bytes))) tracer_.emplace(manifest_, server_, manifest_.settled());
+    if (!fed) {
+      return Fail(Error{fmt::format("its files cannot be checked without the WAL at {}: {}", FormatLsn(from),
+                                    fed.error().message),
+                        {},
+                        kWalMissing});
+    }
+  }
+  return {};
+}
+
+Result<bool> FileChecker::Mend(const Slice& slice) {
+  const std::map<uint32_t, Bytes> pages = MendTornPages(manifest_, slice);
+  if (pages.empty()) return false;
+  const auto file = TRY(RealDisk().Open(pgdata_ / slice.path, Disk::Mode::kWrite));
+  for (const auto& [index, page] : pages) TRY(file->Write(uint64_t{index} * kPageBytes, page));
+  TRY(file->Sync());
+  spdlog::info("{} had {} torn or doubtful pages from page {} on, which were made good", slice.path,
+               pages.size(), pages.begin()->first);
+  return true;
+}
+
+Result<FileChecker::Checked> FileChecker::Check(std::string_view path, uint32_t first_page, Mode mode,
+                                                const std::stop_token& stop) {
+  const FileName name = FileName::Of(path);
+  if (name.kind == FileName::kFreeSpaceMap) return Checked{};  // No answer depends on it.
+  if (name.kind == FileName::kCache) {
+    if (mode == Mode::kScrub) TRY(RealDisk().Remove(pgdata_ / path));  // As each start does.
+    return Checked{};
+  }
+  const auto from = mode == Mode::kScrub ? SliceReader::From::kDisk : SliceReader::From::kCache;
+  for (int look = 1;; ++look) {
+    Slice slice = TRY(reader_.Read(path, first_page, from));
+    TRY(CatchUp(stop));
+    if (mode == Mode::kStopped && TRY(Mend(slice))) slice = TRY(reader_.Read(path, first_page, from));
+    std::optional<std::string> mismatch = Compare(manifest_, slice);
+    // Replay puts any other page right that is too new, but would copy this one into another database.
+    if (!mismatch && mode == Mode::kStopped && manifest_.CopiesAgain() && !control_.within_copy)
+      mismatch = FindPageBeyond(slice, control_.reach);
+    if (!mismatch) {
+      const uint64_t pages =
+          std::max<uint64_t>(slice.file_bytes.value_or(0) / kPageBytes, ExpectedPages(manifest_, path));
+      return Checked{slice.bytes.size(), name.has_pages() && first_page + Slice::kPages <
+                                                                 std::min<uint64_t>(pages, kPagesPerSegment)};
+    }
+    if (look == kLooks) return FailDamaged(*mismatch);
+    if (look == 1) TRY(TraceTo(wal_.Held(), stop));
+    Sleep(kBetweenLooks, stop);
+  }
+}
+
+Result<> FileChecker::Check(const PageAlarm& alarm, Mode mode, const std::stop_token& stop) {
+  const uint32_t first_page = alarm.index - alarm.index % Slice::kPages;
+  TRY(Check(alarm.path, first_page, mode, stop));
+  const Expectation* file = manifest_.Find(alarm.path);
+  if (file == nullptr || file->rotten.contains(alarm.index)) return {};
+  const uint32_t block = FileName::Of(alarm.path).segment * kPagesPerSegment + alarm.index;
+  for (int look = 1; look <= kLooks; ++look, Sleep(kBetweenLooks, stop)) {
+    const Slice slice = TRY(reader_.Read(alarm.path, first_page, SliceReader::From::kCache));
+    if (StateOfPage(slice.Page(alarm.index), block) != PageState::kInvalid) return {};
+  }
+  return FailDamaged(fmt::format("{} fails its checksum at page {}", alarm.path, alarm.index));
+}
+
+}  // namespace pgdiode

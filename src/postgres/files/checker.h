@@ -1,0 +1,63 @@
+#pragma once
+
+#include <stop_token>
+
+#include "postgres/files/alarm.h"
+#include "postgres/files/control_file.h"
+#include "postgres/files/slice_reader.h"
+#include "postgres/files/wal_tracer.h"
+
+namespace pgdiode {
+
+// The plant's WAL, and how much of it the standby has had.
+class WitnessWal {
+ public:
+  virtual ~WitnessWal() = default;
+  // Some bytes from there on, or none if they do not come soon.
+  virtual Result<Bytes> ReadAt(Lsn from, const std::stop_token& stop) = 0;
+  // The end of what the standby has been given. It is too low while lost WAL is fetched again.
+  virtual Lsn Given() = 0;
+  // The same by the standby's own files, which is slow to find out.
+  virtual Lsn Held() = 0;
+};
+
+// An Error::code.
+inline constexpr const char* kWalMissing = "WAL missing";
+
+// Keeps a Manifest level with the standby, and holds files against it. What is wrong fails with kDamaged.
+class FileChecker {
+ public:
+  // `manifest` and `wal` must outlive this.
+  FileChecker(Path pgdata, Manifest& manifest, const WalTracer::Server& server, const ControlFile& control,
+              WitnessWal& wal);
+
+  Result<> CatchUp(const std::stop_token& stop) { return TraceTo(wal_.Given(), stop); }
+  Lsn last_checkpoint() const { return tracer_->last_checkpoint(); }
+
+  enum class Mode {
+    kStopped,  // The standby is, so torn pages are mended.
+    kChanged,
+    kScrub,
+  };
+  struct Checked {
+    uint64_t bytes = 0;
+    bool more = false;  // The file has further slices.
+  };
+  Result<Checked> Check(std::string_view path, uint32_t first_page, Mode mode, const std::stop_token& stop);
+  // Also fails for a page that is unsettled, since the standby has tripped over it.
+  Result<> Check(const PageAlarm& alarm, Mode mode, const std::stop_token& stop);
+
+ private:
+  Result<> TraceTo(Lsn target, const std::stop_token& stop);
+  Result<bool> Mend(const Slice& slice);
+
+  const Path pgdata_;
+  Manifest& manifest_;
+  const WalTracer::Server server_;
+  const ControlFile control_;  // As the standby last left it.
+  WitnessWal& wal_;
+  std::optional<WalTracer> tracer_;
+  SliceReader reader_{pgdata_};
+};
+
+}  // namespace pgdiode

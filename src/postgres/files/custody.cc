@@ -1,0 +1,267 @@
+#include "postgres/files/custody.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/thread.h"
+#include "base/units.h"
+#include "postgres/files/control_file.h"
+#include "postgres/files/take_in.h"
+
+namespace pgdiode {
+namespace {
+
+// A crash costs a check of the files that were written since the last review.
+constexpr Duration kLeastBetweenReviews = 2s;
+constexpr int kRestPerWork = 50;  // So that listing or saving 100,000 files takes 2% of the time.
+constexpr Duration kTraceInterval = 50ms;
+constexpr double kJobBytesPerSecond = 128e6;  // They were just written or read, so the cache has most.
+constexpr size_t kMaxRottenNamed = 5;
+// Longer than a tick of the clock that stamps files, so that the next change gets another stamp.
+constexpr Duration kStampTick = 20ms;
+
+// Stands for a file that the manifest has and the disk lacks.
+constexpr FileStamp kAbsent;
+
+}  // namespace
+
+template <typename T>
+Result<T> Custody::Remember(Result<T> result) {
+  if (result || result.error().code != kDamaged || !notes_.damage.empty()) return result;
+  notes_.damage = result.error().message;
+  // Without its notes, the next start checks everything.
+  if (!SaveNotes()) std::ignore = CustodyNotes::Discard(RealDisk(), options_.pgdata);
+  return result;
+}
+
+Result<> Custody::Clear(const std::set<PageAlarm>& alarms, const OnProgress& progress,
+                        const std::stop_token& stop) {
+  if (!notes_.damage.empty()) return FailDamaged(notes_.damage);
+  if (!manifest_) TRY(Load(progress, stop));
+  if (!notes_.damage.empty()) return FailDamaged(notes_.damage);
+  return Remember(CheckStopped(alarms, progress, stop));
+}
+
+Result<> Custody::Load(const OnProgress& progress, const std::stop_token& stop) {
+  if (!file_.Exists()) {
+    if (WasTakenIn(options_.pgdata))
+      return FailDamaged("pgdiode.manifest is missing, so nothing can be checked");
+    const auto report = [&](uint64_t bytes, uint64_t total) {
+      progress("it is reading all of its files once, to know them: " + FormatProgress(bytes, total));
+    };
+    TRY(TakeIn(options_.pgdata, report, stop));
+  }
+  TRY(MarkTakenIn(options_.pgdata));
+  saved_notes_ = notes_ = TRY(CustodyNotes::Load(RealDisk(), options_.pgdata));
+  manifest_ = TRY(file_.Load());
+  saved_position_ = manifest_->position();
+  return {};
+}
+
+Result<FileStamps> Custody::ListFiles() const {
+  FileStamps files = TRY(ReadStamps(options_.pgdata));
+  for (std::string& path : manifest_->Paths()) files.emplace(std::move(path), kAbsent);
+  return files;
+}
+
+Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgress& progress,
+                               const std::stop_token& stop) {
+  const ControlFile control = TRY(ReadControlFile(options_.pgdata));
+  if (control.system_id != manifest_->head().system_id)
+    return FailDamaged("global/pg_control is another cluster's");
+  if (!control.in_recovery && !control.unstarted_copy)
+    return FailDamaged("global/pg_control is not a standby's");
+  if (control.redo < notes_.settled) return FailDamaged("global/pg_control is older than the other files");
+  // Last of all, so that a crash while pages were getting theirs left a directory that any release can start.
+  if (!control.has_checksums) TRY(DeclareChecksums(options_.pgdata));
+  checker_.emplace(options_.pgdata, *manifest_,
+                   WalTracer::Server{options_.layout, options_.version, control.catalog_version}, control,
+                   wal_);
+  jobs_.clear();
+
+  progress("it is looking for files that changed while it was down");
+  // A restartpoint that we did not see may be one that these files never had.
+  const bool redo_moved = control.redo != notes_.settled;
+  if (redo_moved) TRY(checker_->CatchUp(stop));
+  const FileStamps files = TRY(ListFiles());
+  FileStamps suspects;
+  uint64_t total = 0;
+  size_t trusted = 0;
+  for (const auto& [path, stamp] : files) {
+    const auto known = notes_.stamps.find(path);
+    const Expectation* expected = manifest_->Find(path);
+    if (known != notes_.stamps.end() && known->second == stamp &&
+        !(redo_moved && expected != nullptr && expected->written_at > notes_.settled) &&
+        std::ranges::find(alarms, path, &PageAlarm::path) == alarms.end()) {
+      trusted += stamp != kAbsent;
+      continue;
+    }
+    suspects.emplace(path, stamp);
+    notes_.stamps.erase(path);
+    total += stamp.bytes;
+  }
+
+  const Instant began = Now();
+  uint64_t done = 0;
+  for (const auto& [path, stamp] : suspects) {
+    for (uint32_t page = 0, more = 1; more; page += Slice::kPages) {
+      if (stop.stop_requested()) return Fail("stopping");
+      progress(fmt::format("it is checking {} files that changed while it was down, or just before: {}",
+                           suspects.size(), FormatProgress(done, total)));
+      const FileChecker::Checked checked =
+          TRY(checker_->Check(path, page, FileChecker::Mode::kStopped, stop));
+      done += checked.bytes;
+      more = checked.more;
+    }
+    notes_.stamps[path] = stamp;
+  }
+  for (const PageAlarm& alarm : alarms) TRY(checker_->Check(alarm, FileChecker::Mode::kStopped, stop));
+  const Lsn switched_on = manifest_->head().commit_times_from.value_or(0);
+  if (control.keeps_commit_times && switched_on > control.redo && switched_on <= control.reach)
+    TRY(SuspendCommitTimes(options_.pgdata));
+  TRY(WritePreparedFiles(RealDisk(), options_.pgdata,
+                         manifest_->prepared().Files(control, options_.version / 10000)));
+  // Unsettled pages were not looked at, and may be wrong or too new until replay has written them.
+  if (redo_moved || !suspects.empty()) notes_.open_from = std::max(notes_.open_from, manifest_->position());
+  open_from_ = notes_.open_from;
+  if (redo_moved) TRY(SyncControlFile(options_.pgdata));
+  notes_.settled = control.redo;
+  if (trusted == 0) {
+    notes_.scrub_after.clear();
+    notes_.scrub_began = notes_.scrub_ended = WallNow();
+  }
+  if (!suspects.empty()) {
+    spdlog::info("checked {} of the standby's {} files, {}, in {}", suspects.size(),
+                 suspects.size() + trusted, FormatBytes(static_cast<double>(done)),
+                 FormatSeconds(Seconds(Now() - began)));
+  }
+  next_review_ = {};
+  return {};
+}
+
+Result<Instant> Custody::Work(const std::stop_token& stop) {
+  return Remember([&]() -> Result<Instant> {
+    TRY(checker_->CatchUp(stop));
+    if (Now() >= next_review_) TRY(Review(stop));
+    if (!jobs_.empty() && Now() >= next_job_) TRY(DoJob(stop));
+    if (const std::string* path = scrub_.Next(Now())) TRY(Scrub(*path, stop));
+    return std::min({Now() + kTraceInterval, scrub_.ready_at(), jobs_.empty() ? Instant::max() : next_job_});
+  }());
+}
+
+// Stamps the files that replay has written, queues a check of the others that have changed, and saves.
+Result<> Custody::Review(const std::stop_token& stop) {
+  const Instant began = Now();
+  next_review_ = began + kLeastBetweenReviews;
+  // In this order: the listing shows all that the restartpoint wrote, and the WAL explains all of the
+  // listing.
+  const ControlFile control = TRY(ReadControlFile(options_.pgdata));
+  const FileStamps files = TRY(ListFiles());
+  next_review_ = std::max(next_review_, Now() + (Now() - began) * kRestPerWork);
+  TRY(checker_->CatchUp(stop));
+
+  std::erase_if(notes_.stamps, [&](const auto& known) { return !files.contains(known.first); });
+  std::set<std::string> queued;
+  for (const Job& job : jobs_) queued.insert(job.path);
+  rotten_.clear();
+  for (const auto& [path, stamp] : files) {
+    const Expectation* expected = manifest_->Find(path);
+    if (expected != nullptr && !expected->rotten.empty() && rotten_.size() < kMaxRottenNamed)
+      rotten_.push_back(fmt::format("page {} of {}", *expected->rotten.begin(), path));
+    if (queued.contains(path)) continue;
+    const auto known = notes_.stamps.find(path);
+    if (known != notes_.stamps.end() && known->second == stamp) continue;
+    const FileStamp before = known != notes_.stamps.end() ? known->second : kAbsent;
+    const bool only_written =
+        before == kAbsent || (before.inode == stamp.inode && before.bytes <= stamp.bytes);
+    // A small file is as quickly checked as trusted.
+    if (only_written && stamp.bytes > Slice::kBytes && manifest_->IsBusy(path)) {
+      notes_.stamps[path] = stamp;
+    } else {
+      jobs_.push_back({path, 0, stamp});
+    }
+  }
+  if (control.redo > notes_.settled) TRY(SyncControlFile(options_.pgdata));
+  manifest_->Settle(control.redo);
+  // An older pg_control would let readers in while some pages are ahead of the rest.
+  notes_.open_from = std::max(notes_.open_from, control.reach);
+  notes_.settled = manifest_->settled();
+  for (const auto& [path, stamp] : files) {
+    if (queued.contains(path)) continue;
+    for (const uint32_t page : UnguardedSlices(*manifest_, path)) jobs_.push_back({path, page});
+  }
+  scrub_.Tend(WallNow(), files);
+  if ((learned_ && Now() >= next_save_) || checker_->last_checkpoint() > saved_position_) TRY(SaveManifest());
+  return SaveNotes();
+}
+
+Result<> Custody::DoJob(const std::stop_token& stop) {
+  Job job = std::move(jobs_.front());
+  jobs_.pop_front();
+  const FileChecker::Checked checked =
+      TRY(checker_->Check(job.path, job.first_page, FileChecker::Mode::kChanged, stop));
+  next_job_ = Now() + FromSeconds(static_cast<double>(checked.bytes) / kJobBytesPerSecond);
+  learned_ |= !job.stamp;
+  if (job.stamp && !checked.more) notes_.stamps[job.path] = *job.stamp;
+  if (job.stamp && checked.more) jobs_.push_back({job.path, job.first_page + Slice::kPages, job.stamp});
+  return jobs_.empty() && learned_ && Now() >= next_save_ ? SaveManifest() : Result<>();
+}
+
+Result<> Custody::Scrub(const std::string& path, const std::stop_token& stop) {
+  const FileChecker::Checked checked =
+      TRY(checker_->Check(path, scrub_page_, FileChecker::Mode::kScrub, stop));
+  scrub_.Spend(Now(), checked.bytes);
+  scrub_page_ = checked.more ? scrub_page_ + Slice::kPages : 0;
+  if (!checked.more) scrub_.FinishFile(WallNow());
+  return {};
+}
+
+Result<> Custody::Answer(const PageAlarm& alarm, const std::stop_token& stop) {
+  return Remember(checker_->Check(alarm, FileChecker::Mode::kChanged, stop));
+}
+
+Result<Bytes> Custody::Export(const std::stop_token& stop) {
+  TRY(checker_->CatchUp(stop));
+  // The sibling finds any damage that we have not. If we did not look too, it would ask us again.
+  scrub_.Hurry();
+  return manifest_->EncodeWhole();
+}
+
+Result<> Custody::Rest(const std::stop_token& stop) {
+  if (!notes_.damage.empty()) return {};
+  jobs_.clear();
+  learned_ |= manifest_->position() != saved_position_;
+  TRY(Remember(Review(stop)));
+  // What is quick to check now saves the next start from reading the WAL before it can begin.
+  while (!jobs_.empty() && !stop.stop_requested()) {
+    if (const Job& job = jobs_.front(); job.stamp && job.stamp->bytes > Slice::kBytes) {
+      jobs_.pop_front();
+    } else {
+      TRY(Remember(DoJob(stop)));
+    }
+  }
+  Sleep(kStampTick, {});
+  if (learned_) TRY(SaveManifest());
+  return SaveNotes();
+}
+
+Result<> Custody::SaveManifest() {
+  const Instant began = Now();
+  TRY(file_.Save(*manifest_));
+  next_save_ = Now() + (Now() - began) * kRestPerWork;
+  saved_position_ = manifest_->position();
+  learned_ = false;
+  return {};
+}
+
+Result<> Custody::SaveNotes() {
+  if (notes_ == saved_notes_) return {};
+  TRY(notes_.Save(RealDisk(), options_.pgdata));
+  saved_notes_ = notes_;
+  return {};
+}
+
+Custody::Summary Custody::summary() const {
+  return {open_from_, saved_position_, manifest_ && manifest_->head().unproven, notes_.scrub_ended, rotten_};
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,86 @@
+#pragma once
+
+#include "postgres/files/checker.h"
+#include "postgres/files/manifest_file.h"
+#include "postgres/files/scrub_plan.h"
+
+namespace pgdiode {
+
+// One rule for a standby's files: one that has changed other than by our own standby is held against the
+// manifest before it is served, and a scrub does the same for all the rest.
+//
+// Damage fails a call with kDamaged, and every later Clear() too, in this process or another. For one thread
+// at a time.
+class Custody {
+ public:
+  struct Options {
+    Path pgdata;
+    WalLayout layout;
+    int version = 0;  // Of the standby's programs, as in server_version_num.
+    Duration scrub_within;
+  };
+  struct Summary {
+    Lsn open_from = 0;        // Nobody may read until replay has got this far.
+    Lsn wal_needed_from = 0;  // By the next start.
+    bool unproven = false;    // As in Manifest::Head.
+    std::optional<WallTime> scrubbed_at;
+    std::vector<std::string> rotten;  // Where pages are bad on the plant too.
+  };
+  using OnProgress = std::function<void(std::string)>;
+
+  // `wal` must outlive this.
+  Custody(Options options, WitnessWal& wal) : options_(std::move(options)), wal_(wal) {}
+
+  // Before each start of the standby, which must not start unless it succeeds. The rest need it to have.
+  Result<> Clear(const std::set<PageAlarm>& alarms, const OnProgress& progress, const std::stop_token& stop);
+  // While it runs. Returns when to call again.
+  Result<Instant> Work(const std::stop_token& stop);
+  Result<> Answer(const PageAlarm& alarm, const std::stop_token& stop);
+  // The manifest, for a copy of the files that has just ended.
+  Result<Bytes> Export(const std::stop_token& stop);
+  // Once it has stopped. After a failure, the next start has more to check.
+  Result<> Rest(const std::stop_token& stop);
+
+  Summary summary() const;
+
+ private:
+  struct Job {
+    std::string path;
+    uint32_t first_page = 0;
+    std::optional<FileStamp>
+        stamp;  // What the rest of the file earns. Without one, only this slice is checked.
+  };
+
+  Result<> Load(const OnProgress& progress, const std::stop_token& stop);
+  Result<> CheckStopped(const std::set<PageAlarm>& alarms, const OnProgress& progress,
+                        const std::stop_token& stop);
+  Result<FileStamps> ListFiles() const;
+  Result<> Review(const std::stop_token& stop);
+  Result<> DoJob(const std::stop_token& stop);
+  Result<> Scrub(const std::string& path, const std::stop_token& stop);
+  Result<> SaveManifest();
+  Result<> SaveNotes();
+  template <typename T>
+  Result<T> Remember(Result<T> result);
+
+  const Options options_;
+  WitnessWal& wal_;
+  ManifestFile file_{RealDisk(), options_.pgdata};
+  std::optional<Manifest> manifest_;
+  std::optional<FileChecker> checker_;
+  CustodyNotes notes_;
+  CustodyNotes saved_notes_;
+  Lsn open_from_ = 0;  // For this start. That of the notes moves on, for the next.
+  Lsn saved_position_ = 0;
+  bool learned_ = false;  // Something that the WAL cannot give again is not saved yet.
+  Instant next_save_;     // Of that alone.
+  std::vector<std::string> rotten_;
+
+  Instant next_review_;
+  std::deque<Job> jobs_;
+  Instant next_job_;
+  ScrubPlan scrub_{options_.scrub_within, notes_};
+  uint32_t scrub_page_ = 0;
+};
+
+}  // namespace pgdiode

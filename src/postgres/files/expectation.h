@@ -1,0 +1,75 @@
+// What one of a standby's files must hold.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "base/bytes.h"
+#include "postgres/wal/lsn.h"
+
+namespace pgdiode {
+
+// Two bytes stand for each page of a relation. The low 15 bits are a hash of its LSN, or one of the first two
+// of these. A page's own checksum ties the rest of it to that LSN and to its place.
+using PageTag = uint16_t;
+inline constexpr PageTag kZeroTag = 0;
+inline constexpr PageTag kUnlearnedTag = 1;  // Any page that PostgreSQL accepts, until one has been seen.
+inline constexpr PageTag kNotAllVisible = 0x8000;  // The visibility map must not say otherwise.
+
+inline PageTag TagOfLsn(Lsn lsn) {
+  return static_cast<PageTag>(2 + ((lsn * 0x9E3779B97F4A7C15) >> 32) % (kNotAllVisible - 2));
+}
+
+// A server that starts may add an empty page to a log, with no record, so zeros at its end do not count.
+uint32_t DigestOfLog(ByteView segment);
+
+struct Expectation {
+  enum Form : uint8_t {
+    kTags,       // Of a relation's pages.
+    kImage,      // Its very bytes, followed by any number of zeros.
+    kDigest,     // Their CRC-32C.
+    kUnlearned,  // Nothing, until it has been seen at rest.
+  };
+  // A page that was made all-visible by records that do not hold it. Replay reads it from the file, where it
+  // may or may not have that change yet.
+  struct Marked {
+    Lsn first = 0;
+    Lsn last = 0;
+    PageTag before = kZeroTag;
+    std::optional<uint32_t> digest;  // DigestWithoutHints(), once the page has been seen sound.
+  };
+  // A record that changes a page which the WAL may not give whole first, since full_page_writes was off.
+  struct Step {
+    Lsn lsn = 0;
+    PageTag before = kZeroTag;
+  };
+  // Bits of an image that a record writes.
+  struct Span {
+    Lsn lsn = 0;
+    uint32_t offset = 0;
+    uint16_t size = 0;
+    uint8_t mask = 0;
+  };
+
+  Form form = kTags;
+  Lsn written_at = 0;  // The end of the last record that writes it.
+  std::vector<PageTag> tags;
+  std::map<uint32_t, Marked> marked;
+  std::map<uint32_t, std::vector<Step>>
+      steps;                  // The unsettled ones. The file has the page from before one, or after all.
+  std::set<uint32_t> early;   // Where the image has a word that the file may still lack.
+  std::set<uint32_t> rotten;  // Pages that came so from the plant.
+  Bytes image;
+  uint32_t digest = 0;
+
+  // Not stored, since the WAL after the redo point gives them again.
+  std::vector<Lsn> page_written_at;  // Empty while no page is unsettled.
+  std::vector<bool> replaced;        // Pages that a record holds whole. True only until the redo point moves.
+  std::vector<Span> unsettled_spans;
+
+  void Encode(ByteWriter& out) const;
+  static std::optional<Expectation> Parse(ByteReader& in);
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,28 @@
+#include "postgres/files/alarm.h"
+#include "postgres/files/comparison.h"
+#include "postgres/files/control_file.h"
+#include "postgres/files/stamps.h"
+
+// Everything that is read from a standby's directory or its log.
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace pgdiode;
+  const ByteView bytes(data, size);
+  std::ignore = ParseControlFile(bytes, AsText(bytes));
+  PageAlarm::Parse(AsText(bytes));
+  FileName::Of(AsText(bytes));
+  PreparedTransactions().Learn(bytes);
+  if (const auto notes = CustodyNotes::Parse(bytes)) CHECK(CustodyNotes::Parse(notes->Encode()) == notes);
+
+  Bytes page(bytes.begin(), bytes.end());
+  page.resize(kPageBytes);
+  if (Manifest manifest; manifest.Merge(bytes)) {
+    manifest.prepared().Files({.redo = 8}, 18);
+    for (const std::string& path : manifest.Paths()) {
+      const Slice slice{path, 0, kPageBytes, page};
+      Compare(manifest, slice);
+      MendTornPages(manifest, slice);
+    }
+  }
+  if (DigestWithoutHints(page)) RestoreVisiblePage(page, 1, 8);
+  return 0;
+}

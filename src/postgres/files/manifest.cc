@@ -1,0 +1,325 @@
+#include "postgres/files/manifest.h"
+
+#include "postgres/files/native.h"
+#include "postgres/files/page.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr uint8_t kUnproven = 1, kNoFullPageWrites = 2, kKeepsCommitTimes = 4;  // Of a stored head.
+
+}  // namespace
+
+void Manifest::Rewind(Lsn redo) {
+  cuts_.clear();
+  for (auto& [path, file] : files_) {
+    file.replaced.clear();
+    file.page_written_at.clear();
+    file.unsettled_spans.clear();
+  }
+  prepared_.NoteCheckpoint(redo);
+  settled_ = 0;
+  Settle(redo);
+}
+
+void Manifest::Apply(const Effect& effect, Lsn end) {
+  if (IsNew(end) || end > settled_) std::visit([&](const auto& one) { Do(one, end); }, effect);
+}
+
+void Manifest::Settle(Lsn redo) {
+  if (redo <= settled_) return;
+  settled_ = redo;
+  for (auto& [path, cuts] : cuts_) std::erase_if(cuts, [&](const Cut& cut) { return cut.lsn <= redo; });
+  std::erase_if(cuts_, [](const auto& entry) { return entry.second.empty(); });
+  prepared_.Settle(redo);
+  SettleCommitTimes();
+  for (auto& [path, file] : files_) {
+    if (file.written_at <= redo) file.page_written_at = std::vector<Lsn>();
+    file.replaced = std::vector<bool>();
+    std::erase_if(file.unsettled_spans, [&](const Expectation::Span& span) { return span.lsn <= redo; });
+    file.unsettled_spans.shrink_to_fit();
+    if (std::erase_if(file.marked, [&](const auto& mark) { return mark.second.last <= redo; }) > 0)
+      changed_.insert(path);
+    if (!file.steps.empty()) changed_.insert(path);
+    for (auto& [index, steps] : file.steps)
+      std::erase_if(steps, [&](const Expectation::Step& step) { return step.lsn <= redo; });
+    std::erase_if(file.steps, [](const auto& entry) { return entry.second.empty(); });
+  }
+}
+
+void Manifest::SettleCommitTimes() {
+  for (const std::string& path : PathsIn(kCommitTimes)) {
+    const Expectation& file = *Find(path);
+    if (file.written_at > settled_) continue;
+    if (file.form == Expectation::kUnlearned) {
+      // A commit names such a file whether or not the plant keeps commit times. One that exists is learned
+      // anyway.
+      Erase(path);
+    } else if (file.form == Expectation::kImage &&
+               Find(SegmentOfLog(kCommitTimes, FileName::Of(path).segment + 2)) != nullptr) {
+      Edit(path) = {
+          .form = Expectation::kDigest, .written_at = file.written_at, .digest = DigestOfLog(file.image)};
+    }
+  }
+}
+
+// What the file may hold of a page that replay reads, until this record is settled.
+void Manifest::NoteHistory(Expectation& file, const effect::Page& page, Lsn end) const {
+  const PageTag before = file.tags[page.index] & ~kNotAllVisible;
+  if (page.how != effect::Page::kMadeVisible) file.rotten.erase(page.index);
+  if (page.whole) {
+    file.steps.erase(page.index);
+  } else if (!head_.full_page_writes || file.steps.contains(page.index)) {
+    std::vector<Expectation::Step>& steps = file.steps[page.index];
+    if (const auto mark = file.marked.find(page.index); mark != file.marked.end()) {
+      steps.push_back({mark->second.first, mark->second.before});
+      steps.push_back({mark->second.last, TagOfLsn(mark->second.first)});
+    }
+    steps.push_back({end, before});
+  } else if (page.how == effect::Page::kMadeVisible) {
+    file.marked.try_emplace(page.index, Expectation::Marked{end, end, before}).first->second.last = end;
+    return;
+  }
+  file.marked.erase(page.index);
+}
+
+void Manifest::Do(const effect::Page& page, Lsn end) {
+  Expectation* file = IsNew(end) ? &Edit(page.path) : FindMutable(page.path);
+  if (file == nullptr) return;
+  if (IsNew(end)) {
+    // Replay fills a relation with zeros up to the page that it writes.
+    const FileName name = file->tags.empty() ? FileName::Of(page.path) : FileName();
+    for (uint32_t segment = name.segment; segment-- > 0 && !Find(SegmentOfFork(name.fork, segment));)
+      Edit(SegmentOfFork(name.fork, segment)).written_at = end;
+    if (page.index >= file->tags.size()) file->tags.resize(page.index + 1, kZeroTag);
+    PageTag& tag = file->tags[page.index];
+    NoteHistory(*file, page, end);
+    const bool all_visible = page.all_visible.value_or(!(tag & kNotAllVisible));
+    tag = page.how == effect::Page::kZeroed       ? kZeroTag
+          : page.how == effect::Page::kUnforeseen ? kUnlearnedTag
+                                                  : TagOfLsn(end);
+    if (!all_visible) tag |= kNotAllVisible;
+    file->written_at = end;
+  }
+  if (end <= settled_ || (page.how == effect::Page::kMadeVisible && file->marked.contains(page.index)))
+    return;
+  if (!page.whole && file->steps.contains(page.index)) return;
+  if (page.index >= file->replaced.size()) file->replaced.resize(page.index + 1);
+  if (page.whole) file->replaced[page.index] = true;
+  if (page.index >= file->page_written_at.size()) file->page_written_at.resize(page.index + 1);
+  file->page_written_at[page.index] = end;
+}
+
+void Manifest::Do(const effect::Fork& fork, Lsn end) {
+  NoteCut(fork.path, 0, end);
+  if (IsNew(end)) Edit(fork.path).written_at = end;
+}
+
+void Manifest::Do(const effect::Truncation& truncation, Lsn end) {
+  NoteCut(truncation.relation, truncation.blocks, end);
+  if (!IsNew(end)) return;
+  const uint32_t segment = truncation.blocks / kPagesPerSegment;
+  const uint32_t pages = truncation.blocks % kPagesPerSegment;
+  EraseSegments(truncation.relation, segment + 1);
+  const std::string path = SegmentOfFork(truncation.relation, segment);
+  if (Find(path) == nullptr) return;
+  Expectation& file = Edit(path);
+  file.tags.resize(std::min<size_t>(file.tags.size(), pages));
+  file.marked.erase(file.marked.lower_bound(pages), file.marked.end());
+  file.steps.erase(file.steps.lower_bound(pages), file.steps.end());
+  file.rotten.erase(file.rotten.lower_bound(pages), file.rotten.end());
+  file.written_at = end;
+}
+
+void Manifest::Do(const effect::Drop& drop, Lsn end) {
+  for (const std::string& fork : {drop.relation, drop.relation + "_init"}) {
+    NoteCut(fork, 0, end);
+    if (IsNew(end)) EraseSegments(fork, 0);
+  }
+}
+
+void Manifest::Do(const effect::Directory& directory, Lsn end) {
+  NoteCut(directory.path, 0, end);
+  if (!directory.source.empty()) last_copy_ = std::max(last_copy_, end);
+  if (!IsNew(end)) return;
+  for (const std::string& path : PathsIn(directory.path)) Erase(path);
+  if (directory.source.empty()) return;
+  for (const std::string& path : PathsIn(directory.source)) {
+    const Expectation& from = *Find(path);
+    Edit(directory.path + path.substr(directory.source.size())) = {.form = from.form,
+                                                                   .written_at = end,
+                                                                   .tags = from.tags,
+                                                                   .rotten = from.rotten,
+                                                                   .digest = from.digest};
+  }
+}
+
+void Manifest::Do(const effect::Cells& cells, Lsn end) {
+  if (IsNew(end)) {
+    const Expectation* known = Find(cells.path);
+    const bool blank =
+        known == nullptr || (known->form == Expectation::kDigest && known->digest == Crc32c({}));
+    Expectation& file = Edit(cells.path);
+    // A commit does not say whether commit times are kept, but only then is a segment of them begun.
+    if (blank && (!cells.path.starts_with(kCommitTimes) || (cells.offset == 0 && cells.value.empty())))
+      file.form = Expectation::kImage;
+    if (file.form != Expectation::kImage) file.form = Expectation::kUnlearned;
+    file.written_at = end;
+    if (file.form != Expectation::kImage) return;
+    const size_t pages = (cells.offset + cells.size + kPageBytes - 1) / kPageBytes;
+    if (file.image.size() < pages * kPageBytes) file.image.resize(pages * kPageBytes);
+    if (!cells.early) file.early.erase(cells.offset);
+    if (cells.early && LoadNative<uint32_t>(file.image, cells.offset) == 0) file.early.insert(cells.offset);
+    for (size_t i = 0; i < cells.size; ++i) {
+      uint8_t& byte = file.image[cells.offset + i];
+      byte = (byte & ~cells.mask) | (cells.value.empty() ? 0 : cells.value[i] & cells.mask);
+    }
+  }
+  if (Expectation* file = FindMutable(cells.path);
+      file && file->form == Expectation::kImage && end > settled_)
+    file->unsettled_spans.push_back({end, cells.offset, static_cast<uint16_t>(cells.size), cells.mask});
+}
+
+void Manifest::Do(const effect::Expiry& expiry, Lsn end) {
+  // Or a segment that replay has yet to remove would be learned again.
+  if (expiry.directory == kCommitTimes) NoteCut(kCommitTimes, 0, end);
+  if (!IsNew(end)) return;
+  for (const std::string& path : PathsIn(expiry.directory)) {
+    if (FileName::Of(path).segment - expiry.from < expiry.to - expiry.from) Erase(path);
+  }
+}
+
+void Manifest::Do(const effect::Whole& whole, Lsn end) {
+  NoteCut(whole.path, 0, end);
+  if (IsNew(end))
+    Edit(whole.path) = {.form = Expectation::kDigest, .written_at = end, .digest = Crc32c(whole.content)};
+}
+
+void Manifest::Do(const effect::Prepared& prepared, Lsn end) {
+  if (IsNew(end)) prepared_.Prepare(prepared.state, end);
+}
+
+void Manifest::Do(const effect::Finished& finished, Lsn end) {
+  if (IsNew(end)) prepared_.Finish(finished.xid, end);
+}
+
+void Manifest::Do(const effect::Checkpoint& /*checkpoint*/, Lsn end) { prepared_.NoteCheckpoint(end); }
+
+void Manifest::Do(const effect::FullPageWrites& setting, Lsn end) {
+  if (IsNew(end)) head_.full_page_writes = setting.on;
+}
+
+void Manifest::Do(const effect::CommitTimes& setting, Lsn end) {
+  if (IsNew(end) && setting.on != head_.commit_times_from.has_value())
+    head_.commit_times_from = setting.on ? std::optional(end) : std::nullopt;
+  // A start may replay the commits before it with either setting.
+  if (setting.on) return NoteCut(kCommitTimes, 0, end);
+  Do(effect::Directory{std::string(kCommitTimes)}, end);
+}
+
+const Expectation* Manifest::Find(std::string_view path) const {
+  const auto found = files_.find(path);
+  return found == files_.end() ? nullptr : &found->second;
+}
+
+Expectation* Manifest::FindMutable(std::string_view path) { return const_cast<Expectation*>(Find(path)); }
+
+Expectation& Manifest::Edit(std::string_view path) {
+  if (!changed_.contains(path)) changed_.emplace(path);
+  Expectation* file = FindMutable(path);
+  return file != nullptr ? *file : files_[std::string(path)];
+}
+
+std::vector<std::string> Manifest::Paths() const {
+  std::vector<std::string> paths;
+  paths.reserve(files_.size());
+  for (const auto& [path, file] : files_) paths.push_back(path);
+  return paths;
+}
+
+std::vector<std::string> Manifest::PathsIn(std::string_view directory) const {
+  std::vector<std::string> paths;
+  for (const auto& [path, file] : files_) {
+    if (path.starts_with(directory) && path[directory.size()] == '/') paths.push_back(path);
+  }
+  return paths;
+}
+
+void Manifest::NoteCut(std::string_view path, uint32_t block, Lsn end) {
+  if (end > settled_) cuts_[std::string(path)].push_back({end, block});
+}
+
+void Manifest::Erase(const std::string& path) {
+  files_.erase(path);
+  changed_.insert(path);
+}
+
+void Manifest::EraseSegments(const std::string& fork, uint32_t from) {
+  for (; Find(SegmentOfFork(fork, from)) != nullptr; ++from) Erase(SegmentOfFork(fork, from));
+}
+
+std::optional<uint32_t> Manifest::UnsettledFrom(std::string_view path) const {
+  const FileName name = FileName::Of(path);
+  if (cuts_.contains(name.directory)) return 0;
+  const auto cuts = cuts_.find(name.has_pages() ? name.fork : path);
+  if (cuts == cuts_.end()) return std::nullopt;
+  const uint64_t block = std::ranges::min(cuts->second, {}, &Cut::block).block;
+  const uint64_t first = name.has_pages() ? uint64_t{name.segment} * kPagesPerSegment : 0;
+  if (block >= first + kPagesPerSegment) return std::nullopt;
+  return block - std::min(block, first);
+}
+
+bool Manifest::IsBusy(std::string_view path) const {
+  const Expectation* file = Find(path);
+  return (file != nullptr && file->written_at > settled_) || UnsettledFrom(path);
+}
+
+Bytes Manifest::Encode(const std::vector<std::string>& paths) const {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  out.U64(head_.system_id);
+  out.U64(head_.position);
+  out.U8((head_.unproven ? kUnproven : 0) | (head_.full_page_writes ? 0 : kNoFullPageWrites) |
+         (head_.commit_times_from ? kKeepsCommitTimes : 0));
+  if (head_.commit_times_from) out.U64(*head_.commit_times_from);
+  if (!prepared_.empty()) {
+    out.Text(kPreparedDirectory);
+    prepared_.Encode(out);
+  }
+  for (const std::string& path : paths) {
+    const Expectation* file = Find(path);
+    out.Text(path);
+    out.U8(file != nullptr);
+    if (file != nullptr) file->Encode(out);
+  }
+  return bytes;
+}
+
+Bytes Manifest::EncodeWhole() const { return Encode(Paths()); }
+Bytes Manifest::EncodeChanges() const { return Encode({changed_.begin(), changed_.end()}); }
+
+bool Manifest::Merge(ByteView encoded) {
+  ByteReader in(encoded);
+  head_ = {in.U64(), in.U64()};
+  const uint8_t flags = in.U8();
+  head_.unproven = flags & kUnproven;
+  head_.full_page_writes = !(flags & kNoFullPageWrites);
+  if (flags & kKeepsCommitTimes) head_.commit_times_from = in.U64();
+  prepared_ = {};
+  while (!in.rest().empty()) {
+    const std::string path = in.Text();
+    if (path == kPreparedDirectory) {
+      prepared_.Parse(in);
+      continue;
+    }
+    files_.erase(path);
+    if (in.U8() == 0) continue;
+    std::optional<Expectation> file = Expectation::Parse(in);
+    // A sibling may have written it, so no path in it may lead out of the data directory.
+    if (!file || path.starts_with('/') || path.find("..") != std::string::npos) return false;
+    files_.emplace(path, std::move(*file));
+  }
+  return in.ok();
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <string>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "postgres/files/effects.h"
+#include "postgres/files/expectation.h"
+#include "postgres/files/file_name.h"
+#include "postgres/files/prepared.h"
+
+namespace pgdiode {
+
+// What a standby's files must hold once it has replayed the WAL up to position(). It is learned once, from a
+// base copy, and from then on follows the plant's signed WAL and not the files.
+//
+// What was written after the standby's redo point is *unsettled*: the files may not have it yet, and the next
+// start writes it again whatever they hold. All else is settled, and must be on the disk. It does no I/O.
+class Manifest {
+ public:
+  struct Head {
+    uint64_t system_id = 0;
+    Lsn position = 0;              // The end of the last record applied.
+    bool unproven = false;         // Its pages got their checksums after they had lain on a mirror's disk.
+    bool full_page_writes = true;  // On the plant, at that position.
+    std::optional<Lsn> commit_times_from;  // While the plant keeps them. 0 if it did so before the copy.
+  };
+
+  Manifest() = default;
+  explicit Manifest(const Head& head) : head_(head), settled_(head.position) {}
+
+  const Head& head() const { return head_; }
+  Lsn position() const { return head_.position; }
+  Lsn settled() const { return settled_; }
+
+  // Begins again with nothing unsettled. The records after `redo` must follow, even those already applied.
+  void Rewind(Lsn redo);
+  // Give each effect of the record that ends at `end`, and then Advance(end).
+  void Apply(const Effect& effect, Lsn end);
+  void Advance(Lsn end) { head_.position = std::max(head_.position, end); }
+  // The standby's redo point has moved.
+  void Settle(Lsn redo);
+
+  // Null if no such file is expected.
+  const Expectation* Find(std::string_view path) const;
+  // For what is learned from the file itself.
+  Expectation& Edit(std::string_view path);
+  std::vector<std::string> Paths() const;
+  PreparedTransactions& prepared() { return prepared_; }
+
+  // From which page on the file is unsettled because it, or its directory, was made, cut or removed.
+  std::optional<uint32_t> UnsettledFrom(std::string_view path) const;
+  bool IsSettled(const Expectation& file, uint32_t page) const {
+    return page >= file.page_written_at.size() || file.page_written_at[page] <= settled_;
+  }
+  // Whether replay may be writing the file.
+  bool IsBusy(std::string_view path) const;
+
+  // Whether a start would copy a database's files again, as they are then.
+  bool CopiesAgain() const { return last_copy_ > settled_; }
+
+  // Applying what these give, in order, to an empty manifest makes this one.
+  Bytes EncodeWhole() const;
+  Bytes EncodeChanges() const;
+  void ForgetChanges() { changed_.clear(); }
+  // False, with the manifest in no useful state, if they are malformed.
+  [[nodiscard]] bool Merge(ByteView encoded);
+
+ private:
+  struct Hash : std::hash<std::string_view> {
+    using is_transparent = void;
+  };
+  template <typename T>
+  using ByPath = std::unordered_map<std::string, T, Hash, std::equal_to<>>;
+  struct Cut {
+    Lsn lsn = 0;
+    uint32_t block = 0;
+  };
+
+  void Do(const effect::Page& page, Lsn end);
+  void Do(const effect::Fork& fork, Lsn end);
+  void Do(const effect::Truncation& truncation, Lsn end);
+  void Do(const effect::Drop& drop, Lsn end);
+  void Do(const effect::Directory& directory, Lsn end);
+  void Do(const effect::Cells& cells, Lsn end);
+  void Do(const effect::Expiry& expiry, Lsn end);
+  void Do(const effect::Whole& whole, Lsn end);
+  void Do(const effect::Prepared& prepared, Lsn end);
+  void Do(const effect::Finished& finished, Lsn end);
+  void Do(const effect::Checkpoint& checkpoint, Lsn end);
+  void Do(const effect::FullPageWrites& setting, Lsn end);
+  void Do(const effect::CommitTimes& setting, Lsn end);
+  void NoteHistory(Expectation& file, const effect::Page& page, Lsn end) const;
+  void SettleCommitTimes();
+
+  bool IsNew(Lsn end) const { return end > head_.position; }
+  Expectation* FindMutable(std::string_view path);
+  void NoteCut(std::string_view path, uint32_t block, Lsn end);
+  void Erase(const std::string& path);
+  void EraseSegments(const std::string& fork, uint32_t from);
+  std::vector<std::string> PathsIn(std::string_view directory) const;
+  Bytes Encode(const std::vector<std::string>& paths) const;
+
+  Head head_;
+  Lsn settled_ = 0;
+  Lsn last_copy_ = 0;
+  ByPath<Expectation> files_;
+  PreparedTransactions prepared_;
+  ByPath<std::vector<Cut>> cuts_;  // Unsettled ones, by a fork's, a file's or a directory's path.
+  std::unordered_set<std::string, Hash, std::equal_to<>> changed_;
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+
+#include "postgres/files/stamps.h"
+
+namespace pgdiode {
+
+// When a scrub reads which file. A pass begins every half `period` and takes a third of one, so damage just
+// behind a pass is found within the period. Its progress is in the notes. It does no I/O.
+class ScrubPlan {
+ public:
+  static constexpr double kLeastBytesPerSecond = 4e6;
+  static constexpr double kHurriedBytesPerSecond = 64e6;
+
+  // `notes` must outlive this.
+  ScrubPlan(Duration period, CustodyNotes& notes) : period_(period), notes_(notes) {}
+
+  // Begins or resumes a pass, if one is due and none is running. `files` are all that it must cover.
+  void Tend(WallTime now, const FileStamps& files);
+  // The next pass begins now, and is quick.
+  void Hurry();
+
+  // The file to read now, or null.
+  const std::string* Next(Instant now) const;
+  void Spend(Instant now, uint64_t bytes);
+  void FinishFile(WallTime now);
+  Instant ready_at() const { return paths_.empty() ? Instant::max() : ready_at_; }
+
+ private:
+  const Duration period_;
+  CustodyNotes& notes_;
+  std::deque<std::string> paths_;
+  double bytes_per_second_ = kLeastBytesPerSecond;
+  bool hurried_ = false;
+  Instant ready_at_;
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,112 @@
+#include "postgres/files/take_in.h"
+
+#include <fcntl.h>
+
+#include "base/fd.h"
+#include "postgres/files/control_file.h"
+#include "postgres/files/manifest_file.h"
+#include "postgres/files/slice_reader.h"
+#include "postgres/files/stamps.h"
+
+namespace pgdiode {
+namespace {
+
+Path MarkOf(const Path& pgdata) { return pgdata.string() + ".kept"; }
+
+// Only two bytes of each page change, so a torn write does no harm.
+Result<> AddChecksums(const Path& pgdata, const Slice& slice, MutableBytes pages) {
+  const uint32_t first_block = FileName::Of(slice.path).segment * kPagesPerSegment + slice.first_page;
+  bool changed = false;
+  for (uint32_t i = 0; i < pages.size() / kPageBytes; ++i)
+    changed |= SetChecksum(pages.subspan(i * kPageBytes, kPageBytes), first_block + i);
+  if (!changed) return {};
+  return TRY(RealDisk().Open(pgdata / slice.path, Disk::Mode::kWrite))
+      ->Write(slice.first_page * kPageBytes, pages);
+}
+
+// The disk works on many files at once, where a sync of each as it is done would wait for one after another.
+Result<> WriteBack(const Path& file, bool wait) {
+  const Fd fd(open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!fd || (wait && fsync(fd.get()) != 0))
+    return FailErrno("cannot sync " + file.string(), "check the disk");
+  if (!wait) sync_file_range(fd.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+  return {};
+}
+
+Result<> LearnPrepared(const Path& pgdata, PreparedTransactions& prepared) {
+  const Path directory = pgdata / kPreparedDirectory;
+  for (const std::string& name : TRY(RealDisk().List(directory))) {
+    if (name.find_first_not_of("0123456789ABCDEF") != std::string::npos) continue;
+    if (!prepared.Learn(AsBytes(TRY(RealDisk().ReadFile(directory / name, UINT32_MAX)))))
+      return FailDamaged(fmt::format("{}/{} fails its checksum", kPreparedDirectory, name));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_token& stop) {
+  const ControlFile control = TRY(ReadControlFile(pgdata));
+  const Provenance provenance = control.unstarted_copy ? Provenance::kPlant : Provenance::kInherited;
+  Manifest manifest({.system_id = control.system_id,
+                     .position = control.redo,
+                     .unproven = provenance == Provenance::kInherited && !control.has_checksums,
+                     .full_page_writes = control.full_page_writes,
+                     .commit_times_from = control.keeps_commit_times ? std::optional<Lsn>(0) : std::nullopt});
+  TRY(LearnPrepared(pgdata, manifest.prepared()));
+  const FileStamps files = TRY(ReadStamps(pgdata));
+  std::vector<std::string_view> paths;
+  uint64_t total = 0;
+  for (const auto& [path, stamp] : files) {
+    // Replay would not write to what is left of those.
+    if (!control.keeps_commit_times && path.starts_with(kCommitTimes)) continue;
+    paths.push_back(path);
+    total += stamp.bytes;
+  }
+  std::ranges::reverse(paths);
+  std::stable_partition(paths.begin(), paths.end(),
+                        [](std::string_view path) { return !path.ends_with("_vm"); });
+
+  SliceReader reader(pgdata);
+  std::set<std::string> doubtful;
+  uint64_t done = 0;
+  for (const std::string_view path : paths) {
+    const bool has_pages = FileName::Of(path).has_pages();
+    for (uint32_t page = 0; page < kPagesPerSegment; page += Slice::kPages) {
+      if (stop.stop_requested()) return Fail("stopping");
+      const Slice slice = TRY(reader.Read(path, page, SliceReader::From::kCache));
+      if (has_pages && !control.has_checksums)
+        TRY(AddChecksums(pgdata, slice, reader.buffer().first(slice.bytes.size())));
+      if (!Learn(manifest, slice, provenance)) doubtful.emplace(path);
+      progress(done += slice.bytes.size(), total);
+      if (!has_pages || slice.bytes.size() < Slice::kBytes) break;
+    }
+    if (!control.has_checksums) TRY(WriteBack(pgdata / path, /*wait=*/false));
+  }
+  for (const std::string_view path : paths) {
+    if (!control.has_checksums) TRY(WriteBack(pgdata / path, /*wait=*/true));
+  }
+
+  const WallTime now = WallNow();
+  CustodyNotes notes{
+      .stamps = TRY(ReadStamps(pgdata)), .settled = control.redo, .scrub_began = now, .scrub_ended = now};
+  for (const std::string& path : doubtful) notes.stamps.erase(path);
+  TRY(notes.Save(RealDisk(), pgdata));
+  TRY(ManifestFile(RealDisk(), pgdata).Save(manifest));
+  return MarkTakenIn(pgdata);
+}
+
+Result<> TakeInFromSibling(const Path& pgdata, ByteView manifest) {
+  if (!Manifest().Merge(manifest)) return Fail("it sent no manifest of its files");
+  TRY(CustodyNotes::Discard(RealDisk(), pgdata));
+  TRY(ManifestFile(RealDisk(), pgdata).Replace(manifest));
+  return MarkTakenIn(pgdata);
+}
+
+bool WasTakenIn(const Path& pgdata) { return RealDisk().Exists(MarkOf(pgdata)); }
+
+Result<> MarkTakenIn(const Path& pgdata) {
+  return WasTakenIn(pgdata) ? Result<>() : RealDisk().ReplaceFile(MarkOf(pgdata), "");
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,139 @@
+#include "postgres/standby/access/catalog.h"
+
+#include <fmt/format.h>
+
+namespace pgdiode {
+namespace {
+
+// Each is closed to PUBLIC when it is made, so only an explicit grant opens it.
+constexpr const char* kDangerousFunctions = R"(
+  SELECT p.oid, p.proname, a.grantee FROM pg_proc p LEFT JOIN aclexplode(p.proacl) a ON true
+  WHERE p.proacl IS NOT NULL AND p.proname IN (
+    'pg_promote', 'pg_wal_replay_pause', 'pg_wal_replay_resume', 'pg_reload_conf', 'pg_start_backup',
+    'pg_backup_start', 'pg_read_file', 'pg_read_binary_file', 'lo_import', 'lo_export', 'pg_file_write',
+    'pg_file_rename', 'pg_file_unlink', 'dblink_connect_u'))";
+
+// These hold password hashes, samples of them, or passwords in the clear. All are closed to PUBLIC.
+constexpr const char* kSecretCatalogs = R"(
+  SELECT relname, a.grantee FROM pg_class c JOIN pg_attribute ON attrelid = c.oid, aclexplode(relacl || attacl) a
+  WHERE relnamespace = 'pg_catalog'::regnamespace AND a.privilege_type = 'SELECT' AND a.grantee <> relowner
+    AND (relname, attname) IN (('pg_authid', 'rolpassword'), ('pg_shadow', 'passwd'), ('pg_statistic', 'stavalues1'),
+      ('pg_user_mapping', 'umoptions'), ('pg_subscription', 'subconninfo')))";
+
+// Owners and grantees, default privileges too. PostgreSQL lists neither PUBLIC nor its predefined roles
+// there.
+constexpr const char* kGrants = R"(
+  SELECT role, oid, datname FROM pg_database JOIN (
+    SELECT DISTINCT refobjid, CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END
+    FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass AND deptype IN ('a', 'o')) grants (role, oid) USING (oid)
+  UNION ALL SELECT NULL, oid, datname FROM pg_database)";
+
+constexpr const char* kGrantees = R"(
+  SELECT DISTINCT refobjid FROM pg_shdepend WHERE deptype = 'a' AND ctid = ANY (ARRAY(
+    SELECT place FROM unnest($1::oid[], $2::tid[]) rows (file, place) WHERE file = pg_relation_filenode('pg_shdepend'))))";
+
+// These may run whatever SQL their caller chooses, as a superuser. No test can tell whether one does.
+constexpr const char* kSuperuserFunctions = R"(
+  SELECT p.oid::regprocedure, a.grantee FROM pg_proc p JOIN pg_authid owner ON owner.oid = p.proowner
+    JOIN pg_language l ON l.oid = p.prolang, aclexplode(coalesce(p.proacl, acldefault('f', p.proowner))) a
+  WHERE p.prosecdef AND owner.rolsuper AND p.prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype)
+    AND l.lanname NOT IN ('c', 'internal') AND a.grantee <> p.proowner)";
+
+// The ways for a superuser's SQL to write a file that the Sandbox cannot tell from the server's own work.
+constexpr const char* kFileWriters = R"(
+  SELECT 'language ' || lanname FROM pg_language WHERE lanispl AND NOT lanpltrusted
+  UNION ALL SELECT 'extension adminpack' FROM pg_extension WHERE extname = 'adminpack')";
+
+struct Findings {
+  FunctionAudit audit;
+  std::map<Oid, std::string> superuser_functions;  // One for each role that may call any.
+  std::string file_writer;
+};
+
+Result<Oid> ParseOid(const std::string& text) { return static_cast<Oid>(TRY(ParseInteger(text))); }
+
+Result<> AuditDatabase(const std::string& database, const Connect& connect, Findings& findings) {
+  FunctionAudit& audit = findings.audit;
+  Connection session = TRY(connect(database));
+  for (const Row& row : TRY(session.Query(kDangerousFunctions))) {
+    audit.dangerous.insert(TRY(ParseOid(row[0])));
+    if (!row[2].empty())
+      audit.grants[TRY(ParseOid(row[2]))] = fmt::format("execute {} in database {}", row[1], database);
+  }
+  for (const Row& row : TRY(session.Query(kSecretCatalogs)))
+    audit.grants[TRY(ParseOid(row[1]))] =
+        fmt::format("read passwords in {} of database {}", row[0], database);
+  for (const Row& row : TRY(session.Query(kSuperuserFunctions))) {
+    findings.superuser_functions[TRY(ParseOid(row[1]))] = fmt::format("{} in database {}", row[0], database);
+  }
+  for (const Row& row : TRY(session.Query(kFileWriters)))
+    findings.file_writer = fmt::format("{} in database {}", row[0], database);
+  return {};
+}
+
+}  // namespace
+
+Result<std::map<Oid, PostgresRole>> ReadRoles(Connection& session) {
+  std::map<Oid, PostgresRole> roles;
+  for (const Row& row : TRY(session.Query(
+           "SELECT r.oid, r.rolname, r.rolcanlogin, r.rolsuper, r.rolreplication, m.admin_option, m.roleid "
+           "FROM pg_authid r LEFT JOIN pg_auth_members m ON m.member = r.oid"))) {
+    PostgresRole& role = roles[TRY(ParseOid(row[0]))];
+    role.name = row[1];
+    role.login = row[2] == "t";
+    role.superuser = row[3] == "t";
+    role.replication = row[4] == "t";
+    role.admin |= row[5] == "t";
+    if (!row[6].empty()) role.member_of.insert(TRY(ParseOid(row[6])));
+  }
+  return roles;
+}
+
+Result<> ReadGrants(Connection& session, Roles& roles) {
+  Roles read;
+  for (const Row& row : TRY(session.Query(kGrants))) {
+    const Oid database = TRY(ParseOid(row[1]));
+    read.databases[database] = row[2];
+    if (!row[0].empty()) read.granted_in[TRY(ParseOid(row[0]))].insert(database);
+  }
+  roles.databases = std::move(read.databases);
+  roles.granted_in = std::move(read.granted_in);
+  return {};
+}
+
+Result<std::set<Oid>> ReadGrantees(Connection& session, const std::vector<SharedRow>& rows) {
+  std::set<Oid> grantees;
+  if (rows.empty()) return grantees;
+  std::vector<uint32_t> files;
+  std::vector<std::string> places;
+  for (const SharedRow& row : rows) {
+    files.push_back(row.file);
+    places.push_back(fmt::format("\"({},{})\"", row.block, row.offset));
+  }
+  const auto array = [](const auto& items) { return fmt::format("{{{}}}", fmt::join(items, ",")); };
+  for (const Row& row : TRY(session.Query(kGrantees, {array(files), array(places)})))
+    grantees.insert(TRY(ParseOid(row[0])));
+  return grantees;
+}
+
+Result<FunctionAudit> AuditFunctions(Connection& session, const Connect& connect, const Refusals& refusals) {
+  Findings findings;
+  // A limit of -2 marks a database whose DROP was interrupted.
+  for (const Row& row : TRY(session.Query(
+           "SELECT datname FROM pg_database WHERE datallowconn AND datconnlimit <> -2 ORDER BY oid"))) {
+    const Result<> audited = AuditDatabase(row[0], connect, findings);
+    if (audited) continue;
+    if (!refusals.Of(row[0], "")) return Fail(audited.error());
+    findings.audit.skipped.insert(row[0]);
+  }
+  if (findings.file_writer.empty()) return findings.audit;
+  // With dblink, a function in one database reaches the others.
+  for (const auto& [grantee, function] : findings.superuser_functions) {
+    findings.audit.grants[grantee] =
+        fmt::format("execute {}, which runs as a superuser and so could write files with {}", function,
+                    findings.file_writer);
+  }
+  return findings.audit;
+}
+
+}  // namespace pgdiode

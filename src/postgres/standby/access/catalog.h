@@ -1,0 +1,32 @@
+// What we ask the standby about the plant's roles and functions.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+
+#include "postgres/client/connection.h"
+#include "postgres/standby/access/answerability.h"
+#include "postgres/standby/access/roles.h"
+
+namespace pgdiode {
+
+// Opens a superuser's session in a database.
+using Connect = std::function<Result<Connection>(const std::string& database)>;
+
+struct FunctionAudit {
+  std::set<Oid> dangerous;            // Functions that control the server or reach its files.
+  std::map<Oid, std::string> grants;  // As Roles::dangerous_grants.
+  std::set<std::string> skipped;      // Databases.
+};
+
+Result<std::map<Oid, PostgresRole>> ReadRoles(Connection& session);
+// Sets `databases` and `granted_in`, unless it fails.
+Result<> ReadGrants(Connection& session, Roles& roles);
+// The roles that those of `rows` which are in pg_shdepend grant something to.
+Result<std::set<Oid>> ReadGrantees(Connection& session, const std::vector<SharedRow>& rows);
+// Visits every database that accepts connections. One that is closed to readers is skipped if that fails.
+Result<FunctionAudit> AuditFunctions(Connection& session, const Connect& connect, const Refusals& refusals);
+
+}  // namespace pgdiode

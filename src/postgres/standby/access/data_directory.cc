@@ -1,0 +1,342 @@
+#include "postgres/standby/access/data_directory.h"
+
+#include <fcntl.h>
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
+#include <cstdlib>
+#include <iomanip>
+#include <sstream>
+
+#include "postgres/standby/process/held_wal.h"
+#include "postgres/standby/process/process.h"
+#include "postgres/standby/process/programs.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr const char* kOurs = "pgdiode";
+// The sandbox hides the operator's files, so the server gets a copy: one file, to be replaced in one step.
+constexpr const char* kIdentity = "identity.pem";
+constexpr int kOwnConnections = 8;
+// PostgreSQL keeps those free however many we have already. This many are usually in use.
+constexpr int kOwnConnectionsInUse = 4;
+
+// A string in postgresql.conf.
+std::string Quote(std::string_view text) {
+  std::string quoted = "'";
+  for (const char c : text) {
+    if (c == '\'' || c == '\\') quoted += c;
+    quoted += static_cast<uint8_t>(c) < ' ' ? fmt::format("\\{:03o}", int{c}) : std::string(1, c);
+  }
+  return quoted + "'";
+}
+
+// Quoted, the file still fits one disk block.
+std::string OneLine(std::string_view text, size_t max_bytes = 1800) {
+  std::string line(text.substr(0, max_bytes));
+  std::ranges::replace_if(
+      line, [](uint8_t c) { return c < ' '; }, ' ');
+  return line;
+}
+
+// A role or a database in pg_hba.conf. One whose name cannot be written there can only be refused with all
+// others.
+std::string HbaName(const std::string& name) {
+  if (name.empty() || !FitsHbaFile(name)) return "all";
+  return '"' + boost::replace_all_copy(name, "\"", "\"\"") + '"';
+}
+
+// Replaces a file in one step. Nothing is synced: every start writes these files again. With `keep_spare`,
+// the old file's blocks take the next version, so that a full disk can still be reported.
+Result<> Put(const Path& path, std::string_view text, bool keep_spare = false) {
+  const Path next = path.string() + ".next";
+  const Fd file(open(next.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  const auto size = static_cast<ssize_t>(text.size());
+  if (file && write(file.get(), text.data(), text.size()) == size && ftruncate(file.get(), size) == 0) {
+    if (keep_spare && renameat2(AT_FDCWD, next.c_str(), AT_FDCWD, path.c_str(), RENAME_EXCHANGE) == 0)
+      return {};
+    if (rename(next.c_str(), path.c_str()) == 0) return {};
+  }
+  return FailErrno("cannot write " + path.string(), "free some space on that disk, or repair it");
+}
+
+std::vector<Path> Segments(const Path& pgdata) {
+  std::vector<Path> segments;
+  for (const std::string& name : RealDisk().List(pgdata / "pg_wal").value_or(std::vector<std::string>())) {
+    if (name.size() == 24) segments.push_back(pgdata / "pg_wal" / name);
+  }
+  return segments;
+}
+
+void Discard(const Path& segment) {
+  if (!RealDisk().Remove(segment)) return;
+  spdlog::warn("removed the standby's WAL segment {}, to stream it again", segment.filename().string());
+}
+
+// The walreceiver fetches histories one by one, and gets an empty one for a timeline that the plant
+// abandoned. A server that starts with such a one as its newest aims at that timeline, and replays nothing.
+Result<> RemoveEmptyNewestHistories(const Path& pg_wal) {
+  std::vector<std::string> names = TRY(RealDisk().List(pg_wal));
+  std::ranges::reverse(names);
+  for (const std::string& name : names) {
+    if (!name.ends_with(".history")) continue;
+    std::error_code error;
+    if (std::filesystem::file_size(pg_wal / name, error) != 0) break;
+    TRY(RealDisk().Remove(pg_wal / name));
+  }
+  return {};
+}
+
+std::string StateSettings(const std::string& state, const std::string& reason) {
+  return fmt::format("pgdiode.state = {}\npgdiode.reason = {}\n", Quote(OneLine(state, 100)),
+                     Quote(OneLine(reason)));
+}
+
+std::string Settings(const StandbyConfig& config, int major, const Limits& limits,
+                     const std::set<std::string>& preload, const std::string& wal_host) {
+  std::string text = "# Written by pgdiode at every start. Changes are lost.\n";
+  const auto set = [&](std::string_view name, const auto& value) {
+    text += fmt::format("{} = {}\n", name, Quote(fmt::to_string(value)));
+  };
+  set("listen_addresses", config.port != 0 ? config.host : "");
+  // The server works in its data directory, so this is short however long that path is.
+  set("unix_socket_directories", kOurs);
+  set("primary_conninfo",
+      fmt::format("host={} port={} user=pgdiode passfile=none", wal_host, WalSocket::kPort));
+  set("unix_socket_permissions", "0700");
+  set("superuser_reserved_connections", kOwnConnections);
+  set("authentication_timeout", "10s");
+  set("ssl", "on");
+  for (const char* name : {"ssl_cert_file", "ssl_key_file"})
+    set(name, Path(kOurs).append(kIdentity).string());
+  for (const auto& [name, value] : limits) set(name, value);
+  set("shared_preload_libraries", fmt::join(preload, ","));
+
+  set("hot_standby", "on");
+  set("restart_after_crash", "off");        // It would reopen by itself, with older data.
+  set("recovery_end_command", "exit 126");  // Kills a promoted server before it accepts a write.
+  set("allow_in_place_tablespaces", "on");
+  set("wal_retrieve_retry_interval", "100ms");
+  set("wal_receiver_timeout", 0);  // We cannot go away without closing the socket.
+  const bool audit = config.role == StandbyConfig::kAudit;
+  const int64_t patience = audit ? -1 : ConflictPatience(config.role) / 1ms;
+  set("max_standby_streaming_delay", patience);
+  set("max_standby_archive_delay", patience);
+  set("idle_in_transaction_session_timeout", audit ? "8h" : "10min");
+  set("client_connection_check_interval", "5s");
+  set("temp_file_limit", "4GB");
+
+  set("shared_buffers", fmt::format("{}MB", config.shared_buffers_mb));
+  set("wal_init_zero", "off");  // Or each new segment is written twice while replay waits.
+  set("bgwriter_lru_maxpages", 0);
+  // The plant logs full pages, so replay reads only pages that it wrote lately, which the kernel still has.
+  if (major >= 15) set("recovery_prefetch", "off");
+  // A restartpoint needs a checkpoint from the plant. Following each soon keeps pg_wal and crash recovery
+  // short.
+  set("checkpoint_timeout", "1min");
+  // PostgreSQL does not start unless both are at least two segments.
+  const uint64_t segment_mb = config.layout.segment_bytes >> 20;
+  set("min_wal_size", std::max<uint64_t>(80, 2 * segment_mb));
+  set("max_wal_size", std::max<uint64_t>(2048, 4 * segment_mb));
+  set("max_slot_wal_keep_size", 0);
+  if (major >= 15) set("log_checkpoints", "off");
+  if (major >= 17) set("event_triggers", "off");  // Until the plant's value is adopted.
+  if (major >= 17) set("allow_alter_system", "off");
+
+  set("timezone", "UTC");
+  set("lc_messages", "C");
+  set("log_line_prefix", "[%p] %q%u@%d ");
+  set("log_min_error_statement", "panic");  // Readers' queries are their own business.
+  return text +
+         fmt::format(
+             "include '{0}/plant.conf'\ninclude '{0}/refused.conf'\n"
+             "include '{0}/state.conf'\ninclude_if_exists '{0}/frozen.conf'\ninclude '{0}/reload.conf'\n",
+             kOurs);
+}
+
+}  // namespace
+
+Result<DataDirectory> DataDirectory::Open(const StandbyConfig& config) {
+  DataDirectory directory;
+  directory.config_ = config;
+  std::error_code error;
+  const Path pgdata = directory.config_.pgdata = std::filesystem::absolute(config.pgdata, error);
+  const std::string version = TRY(RealDisk().ReadFile(pgdata / "PG_VERSION"));
+  const int major = directory.major_version_ = static_cast<int>(NumberAfter(version, ""));
+  if (major < 14 || major > 18) {
+    return Fail(
+        fmt::format("{} is of PostgreSQL {}, and only 14 to 18 can be mirrored", pgdata.string(), major));
+  }
+  directory.config_.bin_dir = TRY(FindPrograms(config.bin_dir, major));
+
+  const Path ours = pgdata / kOurs;
+  mkdir(ours.c_str(), 0700);
+  directory.lock_ = Fd(open(ours.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  // These modes are all that keeps other local users from the private socket.
+  if (!directory.lock_ || chmod(pgdata.c_str(), 0700) != 0 || chmod(ours.c_str(), 0700) != 0) {
+    return FailErrno("cannot use " + ours.string(), "the user that runs the mirror must own it");
+  }
+  // A mirror that was killed a moment ago may still be dying.
+  for (const Instant deadline = Now() + 1s; flock(directory.lock_.get(), LOCK_EX | LOCK_NB) != 0;
+       Sleep(10ms, {})) {
+    if (Now() > deadline) {
+      return Fail("another mirror is using " + pgdata.string(), "stop it, or give each its own directory");
+    }
+  }
+  directory.wal_socket_ = TRY(WalSocket::Listen(pgdata));
+  return directory;
+}
+
+Path DataDirectory::SocketDirectory() const {
+  // A socket's whole path has at most 107 bytes, and libpq takes a comma for a list of hosts.
+  const std::string plain = path() / kOurs;
+  if (plain.size() <= 90 && plain.find(',') == std::string::npos) return plain;
+  return fmt::format("/proc/{}/fd/{}", getpid(), lock_.get());
+}
+
+std::string DataDirectory::Conninfo(const std::string& user, const std::string& database) const {
+  const auto quote = [](const std::string& value) {
+    std::ostringstream quoted;
+    quoted << std::quoted(value, '\'');
+    return quoted.str();
+  };
+  return fmt::format("host={} port={} user={} dbname={}", quote(SocketDirectory()), port(), quote(user),
+                     quote(database));
+}
+
+bool DataDirectory::IsReady() const {
+  return RealDisk().ReadFile(path() / "postmaster.pid").value_or("").find("\nready") != std::string::npos;
+}
+
+Path DataDirectory::dormant_alarm() const { return path() / kOurs / "frozen.off"; }
+Path DataDirectory::active_alarm() const { return path() / kOurs / "frozen.conf"; }
+
+Result<Limits> DataDirectory::RequiredLimits() const {
+  const std::string control = TRY(RunProgram({bin_dir() / "pg_controldata", "-D", path()}));
+  if (control.find("CRC checksum does not match") != std::string::npos) {
+    return Fail("global/pg_control is damaged in " + path().string(), "reseed this mirror");
+  }
+  return Limits{{"max_connections", NumberAfter(control, "max_connections setting:")},
+                {"max_worker_processes", NumberAfter(control, "max_worker_processes setting:")},
+                {"max_wal_senders", NumberAfter(control, "max_wal_senders setting:")},
+                {"max_prepared_transactions", NumberAfter(control, "max_prepared_xacts setting:")},
+                {"max_locks_per_transaction", NumberAfter(control, "max_locks_per_xact setting:")}};
+}
+
+Result<Limits> DataDirectory::Prepare(const Limits& at_least, const std::set<std::string>& preload,
+                                      WalFeed& feed) const {
+  Disk& disk = RealDisk();
+  TRY(KillServerProcesses(path()));
+  // After a power cut, a lock file may be empty or name a stranger's process.
+  for (const char* name : {"postmaster.pid", "recovery.signal", "promote"}) {
+    TRY(disk.Remove(path() / name));
+  }
+  TRY(disk.Remove(path() / kOurs / fmt::format(".s.PGSQL.{}.lock", port())));
+  TRY(disk.MakeDirectories(path() / "pg_wal"));
+  // The walreceiver would fill a short segment without extending it to whole pages, which replay cannot read.
+  for (const Path& segment : Segments(path())) {
+    std::error_code error;
+    if (std::filesystem::file_size(segment, error) != config_.layout.segment_bytes) Discard(segment);
+  }
+
+  Limits limits = ChooseLimits(TRY(RequiredLimits()), at_least,
+                               config_.max_connections + kOwnConnections + kOwnConnectionsInUse,
+                               CountRelations(path()), major_version_);
+
+  // The server would fetch missing histories, but never replace one that was damaged.
+  const Timeline newest = feed.end().timeline;
+  for (Timeline timeline = 2; timeline <= newest; ++timeline) {
+    const std::string history = feed.History(timeline);
+    const Path file = path() / "pg_wal" / fmt::format("{:08X}.history", timeline);
+    if (!history.empty() && disk.Exists(file)) TRY(disk.ReplaceFile(file, history));
+  }
+  TRY(RemoveEmptyNewestHistories(path() / "pg_wal"));
+  if (const auto history = ParseTimelineHistory(newest, feed.History(newest))) {
+    for (const Path& segment : UnfinishedSwitches(disk, path() / "pg_wal", config_.layout, *history))
+      Discard(segment);
+  }
+
+  for (const char* name : {"standby.signal", "pg_ident.conf", "postgresql.auto.conf"})
+    TRY(Put(path() / name, ""));
+  // ALTER SYSTEM needs a file of this name. A superuser's function could send that command through dblink.
+  const Path scratch = path() / "postgresql.auto.conf.tmp";
+  TRY(disk.Remove(scratch));
+  TRY(disk.MakeDirectories(scratch));
+  TRY(disk.Remove(active_alarm()));
+  TRY(Put(dormant_alarm(),
+          StateSettings("stale",
+                        "the pgdiode process of this mirror does not respond, so nothing new is replayed")));
+  // A mistake in a renewal must not keep the standby down.
+  if (const auto written = WriteIdentity(); !written && !disk.Exists(path() / kOurs / kIdentity))
+    return Fail(written.error());
+  TRY(WriteReaders({}, {}));
+  TRY(WritePlantSettings({}));  // A value that this machine lacks would stop the start, and replay with it.
+  TRY(WriteReloadMark(0));
+  TRY(Put(path() / "postgresql.conf", Settings(config_, major_version_, limits, preload, wal_socket_.host()) +
+                                          fmt::format("port = {}\n", port())));
+  return limits;
+}
+
+void DataDirectory::DiscardBlamedSegment(const std::string& complaint) const {
+  if (complaint.find("could not") == std::string::npos) return;
+  for (const Path& segment : Segments(path())) {
+    if (complaint.find(segment.filename()) != std::string::npos) Discard(segment);
+  }
+}
+
+Result<> DataDirectory::BlockPromotion() const {
+  // Promotion needs a file of this name. Through a link to itself, it can be neither made nor found.
+  const Path link = path() / "promote";
+  std::error_code error;
+  if (std::filesystem::read_symlink(link, error) == "promote") return {};
+  if (symlink("promote", link.c_str()) != 0) return FailErrno("cannot make " + link.string());
+  return {};
+}
+
+Result<bool> DataDirectory::WriteIdentity() const {
+  const std::string identity = TRY(LoadIdentity(config_.tls));
+  const Path file = path() / kOurs / kIdentity;
+  if (RealDisk().ReadFile(file).value_or("") == identity) return false;
+  TRY(Put(file, identity));
+  return true;
+}
+
+Result<> DataDirectory::WriteState(const std::string& state, const std::string& reason) const {
+  return Put(path() / kOurs / "state.conf", StateSettings(state, reason),
+             /*keep_spare=*/true);
+}
+
+Result<> DataDirectory::WriteReaders(const Admissions& admissions, const Refusals& refusals) const {
+  TRY(Put(path() / kOurs / "refused.conf",
+          fmt::format("pgdiode.refused = {}\n",
+                      Quote(OneLine(fmt::to_string(fmt::join(refusals.Sentences(), "; ")))))));
+  std::string text =
+      "# Written by pgdiode. Changes are lost.\nlocal all all trust\nlocal replication all trust\n";
+  for (const auto& [database, role] : refusals.Places())
+    text += fmt::format("host {} {} all reject\n", HbaName(database), HbaName(role));
+  std::map<std::string, std::vector<std::string>> databases;  // By role.
+  for (const Admission& admission : admissions) {
+    CHECK(FitsHbaFile(admission.role_name) && FitsHbaFile(admission.database_name));
+    databases[HbaName(admission.role_name)].push_back(HbaName(admission.database_name));
+  }
+  for (const auto& [role, names] : databases)
+    text += fmt::format("hostssl {} {} all scram-sha-256\n", fmt::join(names, ","), role);
+  return Put(path() / "pg_hba.conf", text + "host all all all reject\n");
+}
+
+Result<> DataDirectory::WritePlantSettings(const SettingValues& settings) const {
+  std::string text;
+  for (const auto& [name, value] : settings) text += fmt::format("{} = {}\n", name, Quote(value));
+  return Put(path() / kOurs / "plant.conf", text);
+}
+
+Result<> DataDirectory::WriteReloadMark(uint64_t mark) const {
+  return Put(path() / kOurs / "reload.conf", fmt::format("pgdiode.reload = {}\n", mark));
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/fd.h"
+#include "postgres/standby/access/answerability.h"
+#include "postgres/standby/access/roles.h"
+#include "postgres/standby/access/standby_config.h"
+#include "postgres/standby/process/room.h"
+#include "postgres/standby/process/wal_socket.h"
+#include "postgres/wal/inventory.h"
+
+namespace pgdiode {
+
+// How long replay waits for a query in its way. A century stands for no limit.
+inline Duration ConflictPatience(StandbyConfig::Role role) {
+  return role == StandbyConfig::kLive ? Duration(200ms) : Duration(std::chrono::years(100));
+}
+
+// Every file in the standby's data directory that we write. Its private socket is in the subdirectory
+// "pgdiode".
+class DataDirectory {
+ public:
+  // Takes the directory for this object alone, and finds the programs of its major version.
+  static Result<DataDirectory> Open(const StandbyConfig& config);
+
+  const Path& path() const { return config_.pgdata; }
+  const Path& bin_dir() const { return config_.bin_dir; }
+  int major_version() const { return major_version_; }
+  const WalSocket& wal_socket() const { return wal_socket_; }
+  // For the private socket. If the path is long, it is good only while this object lives.
+  std::string Conninfo(const std::string& user, const std::string& database) const;
+  // Settings that replace the published state with `stale`. They count only under the second name.
+  Path dormant_alarm() const;
+  Path active_alarm() const;
+  // Whether the server has said that it accepts connections.
+  bool IsReady() const;
+
+  // What the WAL replayed so far demands.
+  Result<Limits> RequiredLimits() const;
+  // Readies a start with no readers allowed, whatever the last server left. Returns the limits that it set.
+  Result<Limits> Prepare(const Limits& at_least, const std::set<std::string>& preload, WalFeed& feed) const;
+  // Removes the WAL segment, if any, that the server's dying words blame, so that it is streamed again.
+  void DiscardBlamedSegment(const std::string& complaint) const;
+  // Makes pg_promote() and pg_ctl promote fail. Each start undoes this.
+  Result<> BlockPromotion() const;
+
+  // These take effect at the next reload.
+  Result<bool> WriteIdentity() const;  // For TLS. Returns whether it has changed.
+  Result<> WriteState(const std::string& state, const std::string& reason) const;
+  Result<> WriteReaders(const Admissions& admissions, const Refusals& refusals) const;
+  Result<> WritePlantSettings(const SettingValues& settings) const;
+  Result<> WriteReloadMark(uint64_t mark) const;  // SHOW pgdiode.reload
+
+ private:
+  Path SocketDirectory() const;
+  uint16_t port() const { return config_.port != 0 ? config_.port : 5432; }
+
+  StandbyConfig config_;
+  int major_version_ = 0;
+  Fd lock_;  // On the socket's directory.
+  WalSocket wal_socket_;
+};
+
+}  // namespace pgdiode

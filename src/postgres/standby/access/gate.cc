@@ -1,0 +1,293 @@
+#include "postgres/standby/access/gate.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <csignal>
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kRolesInterval = 1s;
+constexpr Duration kAuditInterval = 2s;  // At the most often, and only while catalogs change.
+constexpr Duration kLoginPatience = 250ms;
+constexpr Duration kTimeout = 2s;
+// In a storm of changes, logins and replay wait for us a tenth of the time at most, after the first 300 ms.
+constexpr int kPauseShare = 10;
+constexpr Duration kPauseCredit = 3s;
+constexpr Duration kTendedWithin = 1s;
+
+template <typename Key>
+std::vector<Key> Keys(const std::map<Key, Lsn>& entries) {
+  std::vector<Key> keys;
+  keys.reserve(entries.size());
+  for (const auto& entry : entries) keys.push_back(entry.first);
+  return keys;
+}
+
+}  // namespace
+
+Gate::Gate(const DataDirectory& directory, Postmaster& server, std::string reader_group, Connect connect,
+           Signal& wake)
+    : directory_(directory),
+      server_(server),
+      reader_group_(std::move(reader_group)),
+      connect_(std::move(connect)),
+      wake_(wake) {}
+
+void Gate::Shared::Pass(const CatalogCommit& commit, bool sensitive, bool grant) {
+  catalog_commit = std::max(catalog_commit, commit.end);
+  if (sensitive) sensitive_commit = std::max(sensitive_commit, commit.end);
+  if (grant) grant_commit = std::max(grant_commit, commit.end);
+  if (commit.change.grants || commit.change.databases || commit.change.unknown)
+    admission_commit = std::max(admission_commit, commit.end);
+}
+
+// A database may take the name of an open one, so a change to any is always worth a pause.
+bool Gate::Shared::MayPause(const CatalogChange& change) const {
+  return Now() < tended + kTendedWithin && (change.databases || paused_until < Now() + kPauseCredit);
+}
+
+bool Gate::MaySend(const CatalogCommit& commit) {
+  return shared_.With([&](Shared& shared) {
+    const CatalogChange& change = commit.change;
+    const bool grant =
+        change.unknown || std::any_of(shared.watched.begin(), shared.watched.end(),
+                                      [&](uint32_t hash) { return change.others.contains(hash); });
+    const bool opens = change.databases || (change.grants && !shared.open_to_all.contains(change.database));
+    const bool sensitive =
+        grant || !change.roles.empty() || !change.memberships.empty() || (opens && shared.MayPause(change));
+    if (!shared.guarding || !sensitive || commit.end <= shared.sensitive_commit) {
+      shared.Pass(commit, sensitive, grant);
+      if (shared.held && shared.held->end == commit.end) shared.held.reset();
+      return true;
+    }
+    if (!shared.held) {
+      shared.held = commit;
+      shared.held->change.unknown = grant;  // The record does not say to whom.
+      wake_.Notify();
+    }
+    return false;
+  });
+}
+
+bool Gate::holding() const {
+  return shared_.With([](const Shared& shared) { return shared.held.has_value(); });
+}
+
+bool Gate::busy() const {
+  return shared_.With([&](const Shared& shared) {
+    return shared.held || (shared.guarding && shared.sensitive_commit > replayed_);
+  });
+}
+
+Result<> Gate::Tend(Connection& session, Lsn replayed, bool admit, const Refusals& refusals,
+                    const std::shared_ptr<const Revocations>& ahead) {
+  replayed_ = replayed;
+  if (std::exchange(ahead_, ahead) != ahead) roles_read_at_.reset();
+  const Shared seen = shared_.With([&](Shared& shared) {
+    shared.guarding |= admit;
+    return shared;
+  });
+  if (replayed >= seen.catalog_commit) last_change_ = seen.catalog_commit;
+  if (std::ranges::any_of(unaudited_, [&](const auto& database) { return !refusals.Of(database, ""); }))
+    audited_at_.reset();
+  if (!admit) {
+    open_ = false;
+    TRY(Allow(session, {}, refusals));
+  }
+  // What we read of the catalogs stays true only if no sensitive commit is on its way.
+  if (!seen.guarding || replayed < seen.sensitive_commit) return {};
+
+  if (!audited_at_ || *audited_at_ < seen.grant_commit) return Audit(session, replayed, refusals);
+  if (*audited_at_ < seen.catalog_commit && Now() >= next_audit_) {
+    const Result<> audited = Audit(session, replayed, refusals);
+    if (audited) return {};
+    // This one was not needed for safety, and may have met a database that is being dropped.
+    spdlog::debug("cannot audit the standby's functions: {}", audited.error().Text());
+  }
+  TRY(ChooseAnew(session, replayed, seen, /*urgent=*/false));
+
+  Admissions allowed = admit ? readers_.admissions : Admissions();
+  // Nobody is turned away until replay stands right before the commit.
+  const bool release = seen.held && replayed >= seen.held->after;
+  // Newcomers wait for a gap, so that a script that makes 400 readers does not cost 400 reloads.
+  if (release && open_ && !seen.MayPause({}))
+    std::erase_if(allowed, [&](const Admission& admission) { return !allowed_.contains(admission); });
+  if (release && replayed < seen.held->end) {
+    const std::set<Oid> at_risk = RolesAtRisk(roles_, seen.held->change, directory_.major_version());
+    std::erase_if(allowed, [&](const Admission& admission) { return at_risk.contains(admission.role); });
+  }
+  TRY(Allow(session, allowed, refusals));
+  open_ = admit;
+  shared_.With([](Shared& shared) { shared.tended = Now(); });
+  return release ? Release(session, seen, refusals) : Result<>();
+}
+
+// Reads what has changed. Unless it is `urgent`, the grants may be a moment old, since there can be very
+// many.
+Result<> Gate::ChooseAnew(Connection& session, Lsn replayed, const Shared& seen, bool urgent) {
+  const bool roles_due =
+      !roles_read_at_ || *roles_read_at_ < seen.sensitive_commit || Now() >= next_roles_read_;
+  // What was revoked ahead of replay must not come back for that moment.
+  urgent |= !roles_.revoked.empty();
+  const bool grants_due = !grants_read_at_ || (*grants_read_at_ < std::min(replayed, seen.admission_commit) &&
+                                               (urgent || Now() >= next_grants_read_));
+  if (!roles_due && !grants_due) return {};
+  if (grants_due) {
+    const Instant began = Now();
+    Result<> read = ReadGrants(session, roles_);
+    next_grants_read_ = Now() + kPauseShare * (Now() - began);
+    // The plant may have locked the catalog, and its commit may be behind one that we hold.
+    if (!read && !grants_read_at_) return read;
+    if (read) grants_read_at_ = replayed;
+  }
+  if (roles_due) {
+    roles_.by_oid = TRY(ReadRoles(session));
+    CatalogChange change;
+    for (const uint32_t role : Keys(ahead_->roles)) change.roles.insert(role);
+    for (const uint32_t membership : Keys(ahead_->memberships)) change.memberships.insert(membership);
+    std::set<Oid> revoked = TRY(ReadGrantees(session, Keys(ahead_->rows)));
+    revoked.merge(RolesRevoked(roles_, change, directory_.major_version()));
+    roles_.revoked = std::move(revoked);
+    roles_read_at_ = replayed;
+    next_roles_read_ = Now() + kRolesInterval;
+  }
+  readers_ = ChooseReaders(roles_, reader_group_);
+  shared_.With([&](Shared& shared) { shared.open_to_all = readers_.open_to_all; });
+  return {};
+}
+
+// Lets the held commit go. If it can, it keeps logins waiting until pg_hba.conf has followed.
+Result<> Gate::Release(Connection& session, const Shared& seen, const Refusals& refusals) {
+  const CatalogCommit& commit = *seen.held;
+  const Instant began = Now();
+  // After one that is unknown, we must log in ourselves to look at the functions.
+  const bool pausing =
+      open_ && !commit.change.unknown && replayed_ < commit.end && seen.MayPause(commit.change);
+  std::unique_ptr<LoginPause> pause = pausing ? LoginPause::Begin(server_.pid()) : nullptr;
+  const Shared passed = shared_.With([&](Shared& shared) {
+    shared.Pass(commit, /*sensitive=*/true, /*grant=*/commit.change.unknown);
+    if (shared.held && shared.held->end == commit.end) shared.held.reset();
+    return shared;
+  });
+  if (!pause) return {};
+
+  Lsn replayed = replayed_;
+  while (replayed < commit.end && Now() < began + LoginPause::kLongest / 2) {
+    Sleep(200us, {});
+    replayed = TRY(ParseLsn(TRY(session.QueryValue("SELECT pg_last_wal_replay_lsn()"))));
+  }
+  if (replayed >= commit.end) {
+    TRY(ChooseAnew(session, replayed, passed, /*urgent=*/true));
+    TRY(Allow(session, readers_.admissions, refusals, std::move(pause)));
+  }
+  shared_.With([&](Shared& shared) {
+    shared.paused_until = std::max(shared.paused_until, began) + kPauseShare * (Now() - began);
+  });
+  wake_.Notify();
+  return {};
+}
+
+Result<> Gate::Audit(Connection& session, Lsn replayed, const Refusals& refusals) {
+  const Instant began = Now();
+  Result<FunctionAudit> result = AuditFunctions(session, connect_, refusals);
+  next_audit_ = Now() + std::max<Duration>(kAuditInterval, 20 * (Now() - began));
+  FunctionAudit audit = TRY(std::move(result));
+  roles_.dangerous_grants = std::move(audit.grants);
+  unaudited_ = std::move(audit.skipped);
+  audited_at_ = replayed;
+  roles_read_at_.reset();
+  shared_.With([&](Shared& shared) {
+    const size_t known = shared.watched.size();
+    for (const Oid oid : audit.dangerous) shared.watched.insert(HashOid(oid));
+    // Any commit that is already on its way may touch a function that was not watched then.
+    if (shared.watched.size() > known) shared.grant_commit = shared.sensitive_commit = shared.catalog_commit;
+  });
+  wake_.Notify();
+  return {};
+}
+
+// Afterwards no other role has a session or can begin one, and none has one where it is refused.
+Result<> Gate::Allow(Connection& session, const Admissions& admissions, const Refusals& refusals,
+                     std::unique_ptr<LoginPause> pause) {
+  if (refusals.Places() != refused_.Places() || refusals.Sentences() != refused_.Sentences()) {
+    reload_owed_ = true;
+    sweep_owed_ |= !allowed_.empty() && !std::ranges::includes(refused_.Places(), refusals.Places());
+    refused_ = refusals;
+  }
+  if (admissions != allowed_) {
+    reload_owed_ = true;
+    sweep_owed_ |= !std::includes(admissions.begin(), admissions.end(), allowed_.begin(), allowed_.end());
+    allowed_ = admissions;
+  }
+  if (reload_owed_) TRY(directory_.WriteReaders(allowed_, refused_));
+  // The postmaster attends to a signal before it accepts a connection.
+  if (reload_owed_ && pause) kill(server_.pid(), SIGHUP);
+  pause.reset();
+  if (reload_owed_) TRY(Reload(session));
+  reload_owed_ = false;
+  if (sweep_owed_) TRY(EndOtherSessions(session));
+  sweep_owed_ = false;
+  return {};
+}
+
+Result<> Gate::Reload(Connection& session) {
+  // Our session may owe the first mark to a reload that began before the files were written. It can owe the
+  // second only to one that began later, and the postmaster accepts nobody during a reload.
+  for (int marks = 0; marks < 2; ++marks) {
+    TRY(directory_.WriteReloadMark(++reload_mark_));
+    server_.Send(SIGHUP);
+    const Instant deadline = Now() + kTimeout;
+    while (TRY(session.QueryValue("SHOW pgdiode.reload")) != std::to_string(reload_mark_)) {
+      if (Now() > deadline) return Fail("the postmaster does not reload pg_hba.conf");
+      Sleep(1ms, {});
+    }
+  }
+  return {};
+}
+
+Result<> Gate::EndOtherSessions(Connection& session) {
+  // A process that is still logging in goes by the rules from before the reload, and is nobody's yet. So
+  // every process that exists now must prove harmless or end.
+  std::set<pid_t> suspects = ServerProcesses(directory_.path());
+  std::erase_if(suspects, [&](pid_t pid) {
+    return pid == server_.pid() ||
+           ProcessTitle(pid).ends_with(": stats collector");  // Version 14 lists it nowhere.
+  });
+  std::set<pid_t> told;
+  for (const Instant began = Now();; Sleep(1ms, {})) {
+    std::set<pid_t> refused;
+    for (const Row& row : TRY(session.Query(
+             "SELECT pid, usesysid, client_addr IS NOT NULL, datid FROM pg_stat_get_activity(NULL) "
+             "WHERE usesysid IS NOT NULL OR backend_type NOT IN ('client backend', 'not initialized')"))) {
+      const auto pid = static_cast<pid_t>(TRY(ParseInteger(row[0])));
+      const Admission wanted{static_cast<Oid>(ParseInteger(row[1]).value_or(kPublic)),
+                             static_cast<Oid>(ParseInteger(row[3]).value_or(0))};
+      const auto found = allowed_.lower_bound(wanted);
+      const bool admitted = found != allowed_.end() && found->role == wanted.role &&
+                            found->database == wanted.database &&
+                            !refused_.Of(found->database_name, found->role_name);
+      if (row[2] == "t" && !admitted) {
+        refused.insert(pid);
+      } else {
+        suspects.erase(pid);
+      }
+    }
+    const std::set<pid_t> alive = ServerProcesses(directory_.path());
+    std::erase_if(suspects, [&](pid_t pid) { return !alive.contains(pid); });
+    if (suspects.empty()) return {};
+    if (Now() > began + kTimeout) {
+      return Fail(fmt::format("the session in process {} does not end", *suspects.begin()));
+    }
+    for (const pid_t pid : suspects) {
+      if ((refused.contains(pid) || Now() > began + kLoginPatience) && told.insert(pid).second) {
+        spdlog::info("ending the standby's session in process {}, {}", pid,
+                     refused.contains(pid) ? "whose rights may have changed" : "which is slow to log in");
+        kill(pid, SIGTERM);
+      }
+    }
+  }
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <optional>
+
+#include "base/thread.h"
+#include "postgres/standby/access/catalog.h"
+#include "postgres/standby/access/data_directory.h"
+#include "postgres/standby/access/login_pause.h"
+#include "postgres/standby/access/lookout.h"
+#include "postgres/standby/feed/wal_filter.h"
+#include "postgres/standby/process/process.h"
+
+namespace pgdiode {
+
+// Decides who may log in to one postmaster, which starts closed.
+//
+// While anybody may, a commit that changes roles or a dangerous function is not sent to the standby until the
+// roles that it could empower are locked out and their sessions are gone. Those that it left harmless are let
+// back in once it has been replayed. New connections wait from just before such a commit, or one that could
+// open a database, until pg_hba.conf agrees with it. So whoever has seen the commit can use what it grants.
+class Gate {
+ public:
+  // Notifies `wake` when Tend() has work.
+  Gate(const DataDirectory& directory, Postmaster& server, std::string reader_group, Connect connect,
+       Signal& wake);
+
+  // For WalServer. The only method that another thread may call.
+  bool MaySend(const CatalogCommit& commit);
+
+  // Call often. `replayed` is a position that replay has reached. Pass `admit` only once the standby takes
+  // its WAL from the stream. After a failure, nothing unchecked has been let through, and a later call goes
+  // on.
+  Result<> Tend(Connection& session, Lsn replayed, bool admit, const Refusals& refusals,
+                const std::shared_ptr<const Revocations>& ahead);
+  // Afterwards every new session gets what the configuration files held before the call.
+  Result<> Reload(Connection& session);
+
+  // Ends the sessions that are not admitted, and logins that do not finish within a moment.
+  Result<> EndOtherSessions(Connection& session);
+
+  bool open() const { return open_; }
+  // Whether a commit is held back.
+  bool holding() const;
+  // Whether one is held back or on its way, so that the next Tend() should come soon.
+  bool busy() const;
+  const Admissions& admissions() const { return readers_.admissions; }
+  // The end of the last commit that changed a catalog, once it has been replayed.
+  Lsn last_change() const { return last_change_; }
+  const std::vector<std::string>& warnings() const { return readers_.warnings; }
+
+ private:
+  struct Shared {
+    bool guarding = false;
+    std::set<uint32_t> watched;  // Hashes of the dangerous functions.
+    std::optional<CatalogCommit> held;
+    // The ends of the last commits let through, of three kinds that each include the next.
+    Lsn catalog_commit = 0;
+    Lsn sensitive_commit = 0;
+    Lsn grant_commit = 0;
+    Lsn admission_commit = 0;   // And of the last that may change who has been granted something where.
+    std::set<Oid> open_to_all;  // As in Readers.
+    Instant tended;
+    Instant paused_until;  // Runs ahead by ten times the length of each pause.
+
+    bool MayPause(const CatalogChange& change) const;
+    void Pass(const CatalogCommit& commit, bool sensitive, bool grant);
+  };
+
+  Result<> Audit(Connection& session, Lsn replayed, const Refusals& refusals);
+  Result<> ChooseAnew(Connection& session, Lsn replayed, const Shared& seen, bool urgent);
+  Result<> Release(Connection& session, const Shared& seen, const Refusals& refusals);
+  Result<> Allow(Connection& session, const Admissions& admissions, const Refusals& refusals,
+                 std::unique_ptr<LoginPause> pause = nullptr);
+
+  const DataDirectory& directory_;
+  Postmaster& server_;
+  const std::string reader_group_;
+  const Connect connect_;
+  Signal& wake_;
+  mutable Guarded<Shared> shared_;
+
+  Lsn replayed_ = 0;
+  Lsn last_change_ = 0;
+  std::optional<Lsn> audited_at_;
+  std::set<std::string> unaudited_;  // Databases.
+  Instant next_audit_;
+  std::optional<Lsn> roles_read_at_;
+  Instant next_roles_read_;
+  std::optional<Lsn> grants_read_at_;
+  Instant next_grants_read_;
+  std::shared_ptr<const Revocations> ahead_;
+  Roles roles_;
+  Readers readers_;
+  Admissions allowed_;  // What pg_hba.conf is meant to hold.
+  Refusals refused_;
+  bool reload_owed_ = false;
+  bool sweep_owed_ = false;
+  uint64_t reload_mark_ = 0;
+  bool open_ = false;
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,277 @@
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <netinet/in.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+
+#include "base/fd.h"
+#include "tests/fixtures/standby_fixture.h"
+
+namespace pgdiode {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+constexpr const char* kRefused = "pg_hba.conf rejects connection";
+// Tries a power as fast as the server can, and answers only once it has it.
+constexpr const char* kTryForever = R"(
+  DO $$ BEGIN LOOP
+    BEGIN PERFORM set_config('role', 'postgres', true); RETURN; EXCEPTION WHEN insufficient_privilege THEN END;
+    BEGIN PERFORM pg_read_file('PG_VERSION'); RETURN; EXCEPTION WHEN insufficient_privilege THEN END;
+    COMMIT;
+  END LOOP; END $$)";
+
+constexpr const char* kRunAsSuperuser =
+    "CREATE FUNCTION run(sql text) RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; "
+    "END'";
+
+int64_t LandlockVersion() { return syscall(SYS_landlock_create_ruleset, nullptr, 0, 1); }
+
+class GateTest : public StandbyTest {
+ protected:
+  bool Admits(const std::string& user) const {
+    return Eventually([&] { return Ask("SELECT 1", user) == "1"; });
+  }
+
+  // `empower` is run on the plant while alice tries to use it, and bob minds his own business.
+  void ExpectAliceGainsNothing(const std::string& empower) {
+    SCOPED_TRACE(empower);
+    ASSERT_TRUE(Admits("alice"));
+    Connection old_session = Login("alice").value();
+    ASSERT_TRUE(old_session.Send(kTryForever));
+    Connection bystander = Login("bob").value();
+    std::jthread logins([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        EXPECT_NE(Ask("SELECT left(pg_read_file('PG_VERSION'), 1)"), "1");
+        EXPECT_EQ(Ask("SELECT 1", "bob"), "1");
+      }
+    });
+    ASSERT_TRUE(Mirrors(empower));
+    EXPECT_FALSE(old_session.Finish());
+    EXPECT_THAT(Ask("SELECT 1"), HasSubstr(kRefused));
+    EXPECT_EQ(Answer(bystander, "SELECT 1"), "1");
+  }
+};
+
+TEST_F(GateTest, AdmitsOnlyOrdinaryMembersOfTheGroup) {
+  const std::map<std::string, std::string> refused = {{"outsider", ""},
+                                                      {"root", "SUPERUSER IN ROLE pgdiode_readers"},
+                                                      {"heir", "NOINHERIT IN ROLE pgdiode_readers, root"},
+                                                      {"streamer", "REPLICATION IN ROLE pgdiode_readers"},
+                                                      {"runner", "IN ROLE bob, pg_execute_server_program"},
+                                                      {"/.*", "IN ROLE pgdiode_readers"}};
+  plant_.Sql("ALTER ROLE postgres PASSWORD 'secret'");
+  for (const char* name : {"outsider", "root", "heir", "streamer", "runner", "/.*"}) {
+    plant_.Sql(fmt::format("CREATE USER \"{}\" PASSWORD 'secret' {}", name, refused.at(name)));
+  }
+  plant_.Sql(
+      R"(CREATE USER "all" PASSWORD 'secret' IN ROLE bob; CREATE USER "a"",b #" PASSWORD 'secret' IN ROLE bob)");
+  Ship();
+  ASSERT_TRUE(Opens());
+  for (const char* name : {"alice", "all", "a\",b #"}) EXPECT_EQ(Ask("SELECT 1", name), "1");
+  for (const auto& role : refused) EXPECT_THAT(Ask("SELECT 1", role.first), HasSubstr(kRefused));
+  EXPECT_THAT(Ask("SELECT 1", "postgres"), HasSubstr(kRefused));
+  EXPECT_THAT(standby_->Status().warnings, Contains(HasSubstr("role heir is refused")));
+  EXPECT_FALSE(Connection::Open(
+      fmt::format("host=127.0.0.1 port={} dbname=postgres user=alice password=x", config_.port)));
+}
+
+TEST_F(GateTest, AReaderMadePowerfulGainsNothing) {
+  plant_.Sql("CREATE ROLE team ROLE alice; CREATE ROLE manager; GRANT postgres TO manager WITH ADMIN OPTION");
+  Ship();
+  ASSERT_TRUE(Opens());
+  const std::vector<std::pair<std::string, std::string>> changes = {
+      {"ALTER ROLE alice SUPERUSER", "ALTER ROLE alice NOSUPERUSER"},
+      {"GRANT postgres TO alice", "REVOKE postgres FROM alice"},
+      {"GRANT postgres TO team GRANTED BY manager", "REVOKE postgres FROM team GRANTED BY manager"},
+      {"CREATE ROLE fresh IN ROLE postgres; GRANT fresh TO alice", "DROP ROLE fresh"},
+      {"UPDATE pg_authid SET rolsuper = true WHERE rolname = 'alice'", "ALTER ROLE alice NOSUPERUSER"},
+      {"BEGIN; SAVEPOINT s; DROP TABLE t; ALTER ROLE alice SUPERUSER; RELEASE s; COMMIT",
+       "ALTER ROLE alice NOSUPERUSER"}};
+  for (const auto& [empower, undo] : changes) {
+    ExpectAliceGainsNothing(empower);
+    ASSERT_TRUE(Mirrors(undo));
+  }
+  ASSERT_TRUE(Mirrors("BEGIN; ALTER ROLE alice SUPERUSER; PREPARE TRANSACTION 'p'"));
+  ExpectAliceGainsNothing("COMMIT PREPARED 'p'");
+  EXPECT_EQ(standby_->Status().starts, 1);
+}
+
+TEST_F(GateTest, ARoleThatWasSetAndThenRevokedGainsNothing) {
+  plant_.Sql("CREATE ROLE team ROLE alice");
+  Ship();
+  ASSERT_TRUE(Opens());
+  Connection session = Login("alice").value();
+  ASSERT_TRUE(session.Query("SET ROLE team"));
+  plant_.Sql("REVOKE team FROM alice");
+  ASSERT_TRUE(Mirrors("ALTER ROLE team SUPERUSER"));
+  EXPECT_FALSE(session.Query("SELECT pg_read_file('PG_VERSION')"));
+  EXPECT_TRUE(Admits("alice"));
+}
+
+TEST_F(GateTest, EverydayChangesDisturbNobody) {
+  ASSERT_TRUE(Opens());
+  Connection session = Login("alice").value();
+  for (const char* sql :
+       {"CREATE USER carol PASSWORD 'secret' IN ROLE pgdiode_readers", "CREATE ROLE team",
+        "GRANT team TO pgdiode_readers", "ALTER ROLE bob PASSWORD 'secret'", "DROP ROLE bob",
+        "CREATE DATABASE more", "CREATE FUNCTION f() RETURNS int RETURN 1", "ANALYZE"}) {
+    ASSERT_TRUE(Mirrors(sql));
+    EXPECT_EQ(Answer(session, "SELECT 1"), "1") << sql;
+  }
+  EXPECT_TRUE(Admits("carol"));
+}
+
+TEST_F(GateTest, AGrantOfADangerousFunctionGainsNothing) {
+  ASSERT_TRUE(Opens());
+  Connection session = Login("alice").value();
+  ASSERT_TRUE(session.Send(kTryForever));
+  ASSERT_TRUE(Mirrors("GRANT EXECUTE ON FUNCTION pg_read_file(text) TO alice"));
+  EXPECT_FALSE(session.Finish());
+  EXPECT_TRUE(Admits("bob"));
+  EXPECT_THAT(Ask("SELECT 1"), HasSubstr(kRefused));
+  ASSERT_TRUE(Mirrors("GRANT EXECUTE ON FUNCTION pg_promote TO PUBLIC"));
+  EXPECT_THAT(Ask("SELECT 1", "bob"), HasSubstr(kRefused));
+  EXPECT_TRUE(Reaches([](const StandbyStatus& status) {
+    return testing::Value(status.warnings,
+                          Contains(HasSubstr("PUBLIC may execute pg_promote in database postgres")));
+  }));
+}
+
+TEST_F(GateTest, ASuperusersFunctionCanNeitherPromoteNorRunPrograms) {
+  ASSERT_TRUE(Opens());
+  ASSERT_TRUE(Mirrors(kRunAsSuperuser));
+  EXPECT_THAT(Ask("SELECT run('INSERT INTO t VALUES (1)')"), HasSubstr("read-only transaction"));
+  EXPECT_THAT(Ask("SELECT run('SELECT pg_promote()')"), HasSubstr("could not create file \"promote\""));
+  EXPECT_THAT(Ask("SELECT run('COPY t TO PROGRAM ''touch ran''')"), HasSubstr("could not execute command"));
+  EXPECT_FALSE(RunPostgresTool("pg_ctl", {"promote", "-D", config_.pgdata}));
+  EXPECT_EQ(Ask("SELECT pg_is_in_recovery()"), "t");
+}
+
+TEST_F(GateTest, ASuperusersFunctionCannotWriteFiles) {
+  ASSERT_TRUE(Opens());
+  plant_.Sql("SELECT lo_from_bytea(4242, 'spoilt')");
+  ASSERT_TRUE(Mirrors(kRunAsSuperuser));
+  uint64_t start = 1;
+  for (const char* sql : {"COPY t TO '/proc/self/cwd/victim'", "SELECT lo_export(4242, 'victim')"}) {
+    EXPECT_NE(Ask(fmt::format("SELECT run($${}$$)", sql)), "");
+    ASSERT_FALSE(RealDisk().Exists(config_.pgdata / "victim")) << sql;
+    ASSERT_TRUE(Opens(++start));
+  }
+  EXPECT_THAT(AskAsSuperuser("ALTER SYSTEM SET work_mem = 100"),
+              testing::ContainsRegex("could not open file|not allowed"));
+}
+
+TEST_F(GateTest, ASuperusersFunctionCannotReadTheMirrorsKey) {
+  ASSERT_TRUE(Opens());
+  ASSERT_TRUE(Mirrors(kRunAsSuperuser));
+  const Path key = scratch_.path() / "mirror.key";
+  ASSERT_TRUE(RealDisk().ReplaceFile(key, "secret"));
+  const bool hidden = LandlockVersion() >= 1 && !key.string().starts_with("/dev/shm/");
+  EXPECT_THAT(Ask(fmt::format("SELECT run($$SELECT pg_read_file('{}')$$)", key.string())),
+              HasSubstr(hidden ? "Permission denied" : ""));
+}
+
+TEST_F(GateTest, ASuperusersFunctionShutsItsCallersOutOnlyBesideAnUntrustedLanguage) {
+  plant_.Sql(kRunAsSuperuser);
+  plant_.Sql("REVOKE EXECUTE ON FUNCTION run FROM PUBLIC; GRANT EXECUTE ON FUNCTION run TO alice");
+  Ship();
+  ASSERT_TRUE(Opens());
+  EXPECT_EQ(Ask("SELECT run('SELECT')"), "");
+  ASSERT_TRUE(Mirrors("CREATE LANGUAGE risky HANDLER plpgsql_call_handler"));
+  EXPECT_TRUE(Reaches([](const StandbyStatus& status) {
+    return testing::Value(status.warnings, Contains(HasSubstr("could write files with language risky")));
+  }));
+  EXPECT_THAT(Ask("SELECT 1"), HasSubstr(kRefused));
+  EXPECT_EQ(Ask("SELECT 1", "bob"), "1");
+  ASSERT_TRUE(Mirrors("REVOKE EXECUTE ON FUNCTION run FROM alice"));
+  EXPECT_TRUE(Admits("alice"));
+}
+
+TEST_F(GateTest, DblinkReachesNeitherThePrivateSocketNorTheNetwork) {
+  ASSERT_TRUE(Opens());
+  ASSERT_TRUE(Mirrors("CREATE EXTENSION dblink"));
+  const auto link = [&](const std::string& conninfo) {
+    return Ask(fmt::format("SELECT dblink_connect('{} password=secret')", conninfo));
+  };
+  EXPECT_THAT(link(fmt::format("host=/proc/self/cwd/pgdiode port={} user=postgres", config_.port)),
+              HasSubstr("Permission denied"));
+  EXPECT_THAT(link(plant_.Conninfo()), HasSubstr("could not establish connection"));
+}
+
+TEST_F(GateTest, DblinkDoesNotReachTheNetworkOnAKernelWithoutLandlock) {
+  config_.host = "localhost";
+  // The filter binds this thread, and those that the standby starts from it.
+  std::jthread([&] {
+    std::array<sock_filter, 4> rules = {
+        {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_landlock_create_ruleset, 0, 1),
+         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOSYS),
+         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+    const sock_fprog filter{.len = rules.size(), .filter = rules.data()};
+    CHECK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+          prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0);
+    Start();
+  }).join();
+  ASSERT_TRUE(Opens());
+  ASSERT_TRUE(Mirrors("CREATE EXTENSION dblink"));
+  EXPECT_THAT(AskAsSuperuser("SHOW listen_addresses"), HasSubstr("127.0.0.1"));
+  EXPECT_THAT(Ask(fmt::format("SELECT dblink_connect('{} password=secret')", plant_.Conninfo())),
+              HasSubstr("Permission denied"));
+}
+
+TEST_F(GateTest, APromotionForcedFromTheShellNeverBecomesWritable) {
+  ASSERT_TRUE(Opens());
+  Connection session = Login("alice").value();
+  ASSERT_TRUE(session.Send("DO $$ BEGIN WHILE pg_is_in_recovery() LOOP END LOOP; END $$"));
+  ASSERT_TRUE(RealDisk().ReplaceFile(config_.pgdata / "promote", ""));
+  kill(ProcessOf("postmaster"), SIGUSR1);
+  EXPECT_FALSE(session.Finish());
+  EXPECT_THAT(Stuck(), HasSubstr("reseed"));
+  standby_->Admit(standby_->Status().starts, 0);
+  EXPECT_FALSE(Eventually([&] { return standby_->Status().open; }, 300ms));
+}
+
+TEST_F(GateTest, WorksWhileReadersHoldEveryConnection) {
+  ASSERT_TRUE(Opens());
+  std::vector<Connection> sessions;
+  for (Result<Connection> session = Login("alice"); session; session = Login("bob")) {
+    sessions.push_back(std::move(*session));
+  }
+  EXPECT_GE(sessions.size(), config_.max_connections - 2);  // The last two may be our own.
+  EXPECT_EQ(AskAsSuperuser("SELECT 1"), "1");
+  ASSERT_TRUE(Mirrors("ALTER ROLE alice SUPERUSER"));
+  EXPECT_FALSE(sessions.front().Query("SELECT 1"));
+  EXPECT_TRUE(sessions.back().Query("SELECT 1"));
+}
+
+TEST_F(GateTest, ALoginThatBeganBeforeTheChangeCannotFinishAfterIt) {
+  ASSERT_TRUE(Opens());
+  const Fd client(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const sockaddr_in address{
+      .sin_family = AF_INET, .sin_port = htons(config_.port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  ASSERT_EQ(connect(client.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+  using namespace std::string_view_literals;
+  std::array<char, 1000> answer{};
+  ASSERT_EQ(write(client.get(), "\0\0\0\x08\x04\xd2\x16\x2f", 8), 8);  // Asks for TLS.
+  ASSERT_EQ(read(client.get(), answer.data(), 1), 1);
+  const Owned<SSL_CTX, SSL_CTX_free> context(SSL_CTX_new(TLS_client_method()));
+  const Owned<SSL, SSL_free> tls(SSL_new(context.get()));
+  ASSERT_TRUE(SSL_set_fd(tls.get(), client.get()) == 1 && SSL_connect(tls.get()) == 1);
+  const std::string_view hello = "\0\0\0\x26\0\3\0\0user\0alice\0database\0postgres\0\0"sv;
+  ASSERT_EQ(SSL_write(tls.get(), hello.data(), hello.size()), 0x26);
+  ASSERT_GT(SSL_read(tls.get(), answer.data(), answer.size()), 0);
+  ASSERT_EQ(answer[0], 'R');  // It asks for the password.
+
+  ASSERT_TRUE(Mirrors("ALTER ROLE alice SUPERUSER"));
+  ssize_t size = 0;
+  while ((size = recv(client.get(), answer.data(), answer.size(), MSG_DONTWAIT)) > 0) continue;
+  EXPECT_EQ(size, 0);
+}
+
+}  // namespace
+}  // namespace pgdiode

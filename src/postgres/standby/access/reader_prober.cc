@@ -1,0 +1,349 @@
+#include "postgres/standby/access/reader_prober.h"
+
+#include <algorithm>
+
+#include "postgres/standby/process/own_session.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kInterval = 1s;
+constexpr Duration kSecondTry = 250ms;
+constexpr Duration kAfterFailure = 2s;  // Each is a line in the log.
+constexpr Duration kAfterSuccess = 20s;
+constexpr Duration kPatience = 5s;
+constexpr const char* kNoVerdict = "no verdict";  // An Error::code.
+// For each kind of check. What is left over waits for the next round.
+constexpr Duration kTimePerRound = 200ms;
+
+// One reader of each kind that may enter each database. $1 and $2 pair them up. The columns after the names
+// are the circumstances, whether a limit of the plant's has at most one connection left, and whether the
+// password works.
+constexpr const char* kTrials = R"(
+    WITH sessions AS MATERIALIZED (SELECT datid, usesysid FROM pg_stat_get_activity(NULL) WHERE datid IS NOT NULL),
+    readers AS MATERIALIZED (
+        SELECT oid, rolname, coalesce(rolpassword LIKE 'SCRAM%', false) AND coalesce(rolvaliduntil > now(), true) ok,
+            rolconnlimit || ARRAY(SELECT setdatabase::text || setconfig::text FROM pg_db_role_setting
+                                  WHERE setrole = r.oid ORDER BY 1)::text AS kind,
+            rolconnlimit > 0 AND rolconnlimit <= 1 + (SELECT count(*) FROM sessions WHERE usesysid = r.oid) crowded
+        FROM pg_authid r WHERE oid = ANY ($1::oid[])),
+    databases AS MATERIALIZED (
+        SELECT oid, datname,
+            oid || ARRAY(SELECT setconfig::text FROM pg_db_role_setting
+                         WHERE setrole = 0 AND setdatabase IN (0, d.oid) ORDER BY 1)::text AS kind,
+            datconnlimit > 0 AND datconnlimit <= 1 + (SELECT count(*) FROM sessions WHERE datid = d.oid) crowded
+        FROM pg_database d WHERE datallowconn AND datconnlimit NOT IN (0, -2) AND datname <> 'template1')
+    SELECT DISTINCT ON (d.oid, r.kind) datname, rolname, md5(d.kind || r.kind), d.crowded OR r.crowded, ok
+    FROM databases d JOIN readers r ON has_database_privilege(r.oid, d.oid, 'CONNECT')
+        JOIN unnest($1::oid[], $2::oid[]) admitted (role, database) ON role = r.oid AND database = d.oid
+    ORDER BY d.oid, r.kind, NOT ok, r.oid)";
+
+// Default privileges are copied into every new database, and show nothing.
+constexpr const char* kUsed = R"(
+    WITH RECURSIVE grantees (oid) AS (
+        SELECT unnest($1::oid[]) UNION SELECT roleid FROM pg_auth_members, grantees WHERE member = grantees.oid)
+    SELECT datname FROM pg_database WHERE oid IN (
+        SELECT CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END FROM pg_shdepend
+        WHERE refclassid = 'pg_authid'::regclass AND refobjid IN (SELECT oid FROM grantees)
+            AND classid <> 'pg_default_acl'::regclass))";
+
+// What is set for a role or a database outranks our own configuration. These would pass damage on to readers,
+// or hide the mirror's state from them.
+constexpr const char* kForbiddenSettings = R"(
+    SELECT datname, rolname, name FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase
+        LEFT JOIN pg_authid r ON r.oid = setrole, unnest(setconfig) setting, lower(split_part(setting, '=', 1)) name
+    WHERE name IN ('pgdiode.state', 'pgdiode.reason')
+        OR name IN ('ignore_checksum_failure', 'zero_damaged_pages') AND setting ~* '=(t|y|on|1)')";
+
+// An old version may have no script of its own any more, but its successor's library still serves it.
+constexpr const char* kHasExtension = R"(
+    SELECT CASE WHEN NOT EXISTS (SELECT FROM pg_available_extensions() WHERE name = $1) THEN false
+        WHEN EXISTS (SELECT FROM pg_available_extensions() WHERE name = $1 AND default_version = $2) THEN true
+        WHEN EXISTS (SELECT FROM pg_available_extension_versions() WHERE name = $1 AND version = $2) THEN true
+        ELSE EXISTS (SELECT FROM pg_extension_update_paths($1::name) WHERE source = $2) END)";
+
+std::string OidArray(const Admissions& admissions, Oid Admission::*field) {
+  std::string text;
+  for (const Admission& admission : admissions)
+    text += fmt::format("{}{}", text.empty() ? "" : ",", admission.*field);
+  return "{" + text + "}";
+}
+
+Result<> AskAQuery(const std::string& conninfo, const std::stop_token& stop) {
+  Connection session = TRY(Connection::Open(conninfo, {.timeout = kPatience}, stop));
+  TRY(session.Query("SELECT 1"));
+  return {};
+}
+
+// The server's own words, and their cure on a mirror.
+Error Explain(const Error& error) {
+  constexpr std::string_view kFatal = "FATAL: ";
+  const size_t fatal = error.message.find(kFatal);
+  const std::string words = error.message.substr(fatal == std::string::npos ? 0 : fatal + kFatal.size());
+  const std::map<std::string_view, const char*> cures = {
+      {"serializable",
+       "on the plant, set default_transaction_isolation = 'repeatable read' for the readers' roles"},
+      {"connection slots", "raise postgres.max_connections, or end some sessions"},
+      {"too many clients", "raise postgres.max_connections, or end some sessions"},
+      {"could not access file", "install that library on this machine"},
+      {"could not load library", "install that library on this machine"},
+      {"timeout expired", "check the standby's disk and processes"}};
+  for (const auto& [sign, cure] : cures) {
+    if (words.find(sign) != std::string::npos) return {words, cure};
+  }
+  return {words, "check what the plant sets for that role and database, and its login triggers"};
+}
+
+// It has a code unless the server itself refused the login.
+Error WhyShutOut(Error error) {
+  if (error.code.empty() && error.message.find("FATAL: ") != std::string::npos) return Explain(error);
+  if (error.code.empty()) error.code = kNoVerdict;
+  return error;
+}
+
+}  // namespace
+
+void ReaderProber::Check::Note(const Result<>& outcome, Duration valid_for) {
+  tried = Now();
+  failures = outcome ? 0 : std::min(failures + 1, 2);
+  if (failures != 1) failure = outcome ? std::nullopt : std::optional(outcome.error());
+  due = tried + (outcome ? valid_for : failure ? kAfterFailure : kSecondTry);
+}
+
+ReaderProber::ReaderProber(const DataDirectory& directory, Signal& wake)
+    : directory_(directory),
+      wake_(wake),
+      thread_(StartThread("standby-prober", [this](const std::stop_token& stop) { Run(stop); })) {}
+
+void ReaderProber::Order(Orders orders) {
+  orders_.With([&](std::optional<Orders>& held) {
+    // Only an opening or a closing waits for us.
+    if (!held || held->readers.empty() != orders.readers.empty() || held->unfit.size() != orders.unfit.size())
+      ordered_.Notify();
+    held = std::move(orders);
+  });
+}
+
+void ReaderProber::Run(const std::stop_token& stop) {
+  Check rounds;
+  while (!stop.stop_requested()) {
+    const uint64_t seen = ordered_.count();
+    const Instant began = Now();
+    if (const std::optional<Orders> orders = orders_.Get()) {
+      Result<Report> report = Round(*orders, stop);
+      if (stop.stop_requested()) return;
+      // The plant may lock a catalog for longer than we wait, and readers do wait.
+      constexpr std::string_view kLockTimeout = "55P03";
+      if (report || report.error().code != kLockTimeout)
+        rounds.Note(report ? Result<>() : Fail(report.error()), kInterval);
+      if (!report) session_.reset();
+      if (!report && rounds.failure) {
+        const Error cause = Explain(*rounds.failure);
+        const auto last = report_.Get();
+        report = last ? *last : Report();
+        report->verdict = {Error{"the standby does not answer: " + cause.message, cause.hint}, true};
+      }
+      if (report) report_.Set(std::make_shared<const Report>(std::move(*report)));
+      wake_.Notify();
+    }
+    const Instant next = std::clamp(std::min(rounds.due, NextDue()), began + kSecondTry, began + kInterval);
+    // However many roles and databases there are, we take at most a fifth of a core.
+    const Duration rest = std::min<Duration>(4 * (Now() - began), 2s);
+    ordered_.Wait(seen, std::max(next, Now() + rest), stop);
+  }
+}
+
+Instant ReaderProber::NextDue() const {
+  Instant next = Instant::max();
+  for (const auto& [name, database] : databases_) {
+    next = std::min(next, database.inspection.due);
+    for (const auto& [role, trial] : database.trials) next = std::min(next, trial.due);
+  }
+  return next;
+}
+
+Result<ReaderProber::Report> ReaderProber::Round(const Orders& orders, const std::stop_token& stop) {
+  if (!session_) session_ = TRY(Enter(orders, orders.home, stop));
+  TRY(ListDatabases());
+  if (std::exchange(changes_, orders.changes) != orders.changes) {
+    for (auto& [name, database] : databases_)
+      database.inspection.due = std::min(database.inspection.due, database.inspection.tried + kAfterFailure);
+  }
+  TRY(Inspect(orders, stop));
+  Report report{.inspected = true, .refusals = TRY(Refuse(orders))};
+  if (orders.readers.empty()) return report;
+  TRY(ListTrials(orders.readers, report.refusals));
+  Try(stop);
+  report.verdict = TRY(Conclude(OidArray(orders.readers, &Admission::role)));
+  return report;
+}
+
+Result<Connection> ReaderProber::Enter(const Orders& orders, const std::string& database,
+                                       const std::stop_token& stop) const {
+  return OpenOwnSession(directory_.Conninfo(orders.superuser, database), directory_.major_version(), stop);
+}
+
+Result<> ReaderProber::ListDatabases() {
+  const Rows rows =
+      TRY(session_->Query("SELECT datname FROM pg_database WHERE datallowconn AND datconnlimit <> -2"));
+  std::map<std::string, Database> known = std::exchange(databases_, {});
+  for (const Row& row : rows) databases_[row.at(0)] = std::move(known[row.at(0)]);
+  return {};
+}
+
+Result<> ReaderProber::Inspect(const Orders& orders, const std::stop_token& stop) {
+  std::multimap<Instant, std::pair<std::string, Check*>> queue;
+  const Instant began = Now();
+  for (auto& [name, database] : databases_) {
+    if (database.inspection.due <= began)
+      queue.insert({database.inspection.due, {name, &database.inspection}});
+  }
+  for (const auto& [due, entry] : queue) {
+    const auto& [name, check] = entry;
+    const bool is_new = due == Instant();
+    if (!is_new && Now() - began > kTimePerRound) break;
+    Result<Connection> session = Enter(orders, name, stop);
+    const Result<> outcome = session ? InspectOne(*session, orders) : Fail(WhyShutOut(session.error()));
+    // If no database lets us in, it is not this one's fault.
+    if (!session) TRY(Enter(orders, orders.home, stop));
+    // A timeout, or a catalog that is locked for a while, says nothing.
+    if (!outcome && !outcome.error().code.empty()) {
+      if (is_new) return Fail(outcome.error());
+      check->due = Now() + kAfterFailure;
+      continue;
+    }
+    if (session || is_new) check->failures = 1;  // That is proof enough.
+    const bool was_fit = !check->failure;
+    check->Note(outcome, kAfterSuccess);
+    if (was_fit == !check->failure) continue;
+    for (auto& [role, trial] : databases_[name].trials) trial.due = Instant();
+  }
+  return {};
+}
+
+// A failure that is no verdict on the database has a code.
+Result<> ReaderProber::InspectOne(Connection& session, const Orders& orders) {
+  const auto ask = [&](const char* query, const Row& params = {}) {
+    Result<Rows> rows = session.Query(query, params);
+    if (!rows && rows.error().code.empty()) rows.error().code = kNoVerdict;
+    return rows;
+  };
+  for (const Row& row : TRY(ask("SELECT extname, extversion FROM pg_extension ORDER BY 1"))) {
+    const std::pair extension(row.at(0), row.at(1));
+    if (!have_.contains(extension) && TRY(ask(kHasExtension, row)) != Rows{{"t"}}) {
+      return Fail(fmt::format("it uses extension {} {}, which this machine lacks", row[0], row[1]),
+                  "install the plant's release of its package for this PostgreSQL version");
+    }
+    have_.insert(extension);
+    if (orders.unloaded.contains(row[0])) {
+      return Fail(
+          fmt::format("the plant preloads the library of its extension {}, which does not load here", row[0]),
+          "the log says why. Repair it, and restart the mirror");
+    }
+  }
+  return {};
+}
+
+Result<Refusals> ReaderProber::Refuse(const Orders& orders) {
+  Refusals refusals;
+  for (const auto& [oid, why] : orders.unfit) {
+    for (const Row& row : TRY(session_->Query(
+             "SELECT datname FROM pg_database WHERE oid = $1 AND datallowconn", {std::to_string(oid)})))
+      refusals.Add({row.at(0), ""}, why);
+  }
+  for (const auto& [name, database] : databases_) {
+    if (database.inspection.failure) refusals.Add({name, ""}, *database.inspection.failure);
+  }
+  for (const Row& row : TRY(session_->Query(kForbiddenSettings))) {
+    refusals.Add({row.at(0), row.at(1)},
+                 {fmt::format("the plant sets {} there, which would hide a fault of this mirror", row.at(2)),
+                  "on the plant, RESET it with ALTER ROLE or ALTER DATABASE"});
+  }
+  return refusals;
+}
+
+Result<> ReaderProber::ListTrials(const Admissions& readers, const Refusals& refusals) {
+  const Rows rows = TRY(session_->Query(
+      kTrials, {OidArray(readers, &Admission::role), OidArray(readers, &Admission::database)}));
+  std::map<std::string, std::map<std::string, Trial>> known;
+  for (auto& [name, database] : databases_) known[name] = std::exchange(database.trials, {});
+  for (const Row& row : rows) {
+    const auto database = databases_.find(row.at(0));
+    if (database == databases_.end()) continue;
+    Trial& trial = database->second.trials[row.at(1)] = std::move(known[row[0]][row[1]]);
+    if (std::exchange(trial.circumstances, row.at(2)) != row[2]) trial.due = Instant();
+    trial.crowded = row.at(3) == "t";
+    trial.hopeless = refusals.Of(row[0], row[1]);
+    // Our socket asks for no password.
+    if (!trial.hopeless && row.at(4) != "t") {
+      trial.hopeless = Error{fmt::format("role {} has no SCRAM password that is still valid", row[1]),
+                             "on the plant, give it one while password_encryption is scram-sha-256"};
+    }
+  }
+  return {};
+}
+
+void ReaderProber::Try(const std::stop_token& stop) {
+  struct Entry {
+    const std::string* database;
+    const std::string* role;
+    Trial* trial;
+  };
+  std::vector<Entry> queue;
+  const Instant began = Now();
+  for (auto& [name, database] : databases_) {
+    for (auto& [role, trial] : database.trials) {
+      // The plant's own limit may be in use to the last connection. Those readers are being answered.
+      const bool in_the_way = trial.crowded && trial.due != Instant() && trial.failures == 0;
+      if (trial.hopeless || in_the_way) {
+        if (trial.due <= began) trial.due = began + kInterval;
+      } else {
+        queue.push_back({&name, &role, &trial});
+      }
+    }
+  }
+  std::ranges::sort(queue, {}, [](const Entry& entry) { return entry.trial->due; });
+  // One that passed is tried in every round, since whatever ails the whole server will show in it.
+  bool sampled = false;
+  for (const auto& [database, role, trial] : queue) {
+    if (sampled && Now() - began > kTimePerRound) break;
+    const bool passed = trial->failures == 0;
+    if (trial->due > began && (sampled || !passed)) continue;
+    if (!passed && Now() - began > kTimePerRound) continue;
+    sampled |= passed;
+    const Result<> outcome = AskAQuery(directory_.Conninfo(*role, *database), stop);
+    const bool at_its_limit = !outcome && trial->crowded &&
+                              outcome.error().message.find("too many connections") != std::string::npos;
+    const bool was_fit = !trial->failure;
+    trial->Note(outcome || at_its_limit ? Result<>() : Fail(Explain(outcome.error())), kAfterSuccess);
+    if (outcome ? was_fit : !passed) continue;
+    // The others may have changed alike.
+    for (const Entry& other : queue) {
+      if (other.trial->tried < began) other.trial->due = std::min(other.trial->due, began);
+    }
+  }
+}
+
+Result<Answerability> ReaderProber::Conclude(const std::string& readers) {
+  std::vector<DatabaseFindings> databases;
+  for (const Row& row : TRY(session_->Query("SELECT datname FROM pg_database WHERE datname !~ "
+                                            "'^template[01]$' AND datconnlimit <> -2 ORDER BY 1"))) {
+    DatabaseFindings& findings = databases.emplace_back(DatabaseFindings{row.at(0)});
+    if (const auto database = databases_.find(row[0]); database != databases_.end()) {
+      for (const auto& [role, trial] : database->second.trials)
+        findings.trials[role] = trial.hopeless ? trial.hopeless : trial.failure;
+    }
+  }
+  // This reads a row for each grant, and matters only when some database does not answer.
+  if (const Instant began = Now();
+      began >= used_due_ && !std::ranges::all_of(databases, &DatabaseFindings::Answers)) {
+    const Rows used = TRY(session_->Query(kUsed, {readers}));
+    used_.clear();
+    for (const Row& row : used) used_.insert(row.at(0));
+    used_due_ = Now() + 50 * (Now() - began);
+  }
+  for (DatabaseFindings& database : databases) database.used = used_.contains(database.name);
+  return JudgeFindings(databases);
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <optional>
+
+#include "base/thread.h"
+#include "postgres/client/connection.h"
+#include "postgres/standby/access/answerability.h"
+#include "postgres/standby/access/data_directory.h"
+#include "postgres/standby/access/roles.h"
+
+namespace pgdiode {
+
+// Finds out whether readers can be answered, by doing as they do: about once a second it logs in as one and
+// asks a query. Readers with the same settings and limits count as one. It also looks into each database for
+// what would give wrong answers. It has a thread of its own, since a sick server keeps it waiting.
+class ReaderProber {
+ public:
+  struct Orders {
+    std::string superuser;
+    std::string home;  // A database that our own session can enter.
+    Admissions readers;
+    std::set<std::string> unloaded;  // Extensions whose library the plant preloads and we could not.
+    std::map<int64_t, Error> unfit;  // Databases that this machine would sort wrongly, by OID.
+    uint64_t changes = 0;            // Differs whenever catalogs or settings may have changed.
+  };
+  struct Report {
+    bool inspected = false;  // It has looked into every database, so `refusals` is complete.
+    Refusals refusals;
+    std::optional<Answerability> verdict;  // None while it has no readers to try.
+  };
+
+  // `wake` is notified of each report.
+  ReaderProber(const DataDirectory& directory, Signal& wake);
+
+  // It does nothing until the first call.
+  void Order(Orders orders);
+  // Null until it has something to say.
+  std::shared_ptr<const Report> report() const { return report_.Get(); }
+
+ private:
+  // Something that is tried again and again. It fails only twice in a row, since replay may end any session.
+  struct Check {
+    Instant due;
+    Instant tried;
+    int failures = 0;
+    std::optional<Error> failure;
+
+    void Note(const Result<>& outcome, Duration valid_for);
+  };
+  struct Trial : Check {
+    std::string circumstances;  // The settings and limits that it was last tried under.
+    bool crowded = false;       // It would take the last connection that the role or the database may have.
+    std::optional<Error> hopeless;
+  };
+  struct Database {
+    Check inspection;
+    std::map<std::string, Trial> trials;  // By role.
+  };
+
+  void Run(const std::stop_token& stop);
+  Result<Report> Round(const Orders& orders, const std::stop_token& stop);
+  Result<Connection> Enter(const Orders& orders, const std::string& database,
+                           const std::stop_token& stop) const;
+  Result<> ListDatabases();
+  Result<> ListTrials(const Admissions& readers, const Refusals& refusals);
+  Result<> Inspect(const Orders& orders, const std::stop_token& stop);
+  Result<> InspectOne(Connection& session, const Orders& orders);
+  Result<Refusals> Refuse(const Orders& orders);
+  void Try(const std::stop_token& stop);
+  Result<Answerability> Conclude(const std::string& readers);
+  Instant NextDue() const;
+
+  const DataDirectory& directory_;
+  Signal& wake_;
+  Signal ordered_;
+  Guarded<std::optional<Orders>> orders_;
+  Guarded<std::shared_ptr<const Report>> report_;
+
+  // For thread_ alone.
+  std::optional<Connection> session_;
+  std::map<std::string, Database> databases_;           // Those that accept connections.
+  std::set<std::pair<std::string, std::string>> have_;  // Extensions and versions that this machine has.
+  std::set<std::string> used_;                          // Databases, as DatabaseFindings::used.
+  Instant used_due_;
+  uint64_t changes_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,71 @@
+// Decides which of the plant's roles may read the mirror. No I/O.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "postgres/standby/feed/wal_records.h"
+
+namespace pgdiode {
+
+using Oid = uint32_t;
+inline constexpr Oid kPublic = 0;  // Every role is a member of it.
+
+struct PostgresRole {
+  std::string name;
+  bool login = false;
+  bool superuser = false;
+  bool replication = false;
+  bool admin = false;  // It may grant some role to others.
+  std::set<Oid> member_of;
+};
+
+struct Roles {
+  std::map<Oid, PostgresRole> by_oid;
+  std::map<Oid, std::string> dangerous_grants;  // Something that the role, or kPublic, must not do.
+  std::map<Oid, std::string> databases;
+  std::map<Oid, std::set<Oid>>
+      granted_in;         // The databases where a role owns or was granted anything, by name.
+  std::set<Oid> revoked;  // Roles that lose something in a commit that is not yet replayed.
+};
+
+// One reader may enter one database.
+struct Admission {
+  Oid role = 0;
+  Oid database = 0;
+  std::string role_name;
+  std::string database_name;
+
+  bool operator==(const Admission&) const = default;
+  bool operator<(const Admission& other) const {
+    return std::tie(role, database, role_name, database_name) <
+           std::tie(other.role, other.database, other.role_name, other.database_name);
+  }
+};
+using Admissions = std::set<Admission>;
+
+struct Readers {
+  Admissions admissions;
+  std::set<Oid> open_to_all;  // Databases in which no grant could let a further reader in.
+  std::vector<std::string> warnings;
+};
+
+bool FitsHbaFile(const std::string& name);
+
+// The members of `group` that can log in, and that neither have nor can assume any power over the server.
+// Each may enter the databases in which something has been granted to it, or to a role of which it is a
+// member.
+Readers ChooseReaders(const Roles& roles, const std::string& group);
+
+// The roles that `change`, which has yet to be replayed, may give such power or take a membership from. It
+// may name too many, but never too few.
+std::set<Oid> RolesAtRisk(const Roles& roles, const CatalogChange& change, int major_version);
+
+// The roles that `change` alters or drops, or whose membership it may end.
+std::set<Oid> RolesRevoked(const Roles& roles, const CatalogChange& change, int major_version);
+
+}  // namespace pgdiode

@@ -1,0 +1,38 @@
+// What a mirror's operator decides about its standby.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/clock.h"
+#include "base/disk.h"
+#include "postgres/standby/feed/wal_feed.h"
+#include "postgres/standby/process/tls.h"
+#include "postgres/wal/lsn.h"
+
+namespace pgdiode {
+
+struct StandbyConfig {
+  enum Role {
+    kLive,   // Replay wins: a query in its way is cancelled within a fraction of a second.
+    kAudit,  // Long queries win, and replay waits for them.
+  };
+
+  Path pgdata;   // An unpacked base copy, or what an earlier Standby left.
+  Path bin_dir;  // Empty: look for the plant's major version in the usual places.
+  std::string host = "127.0.0.1";
+  uint16_t port = 0;  // 0: no TCP, and so no readers.
+  TlsFiles tls;
+  Role role = kLive;
+  std::string reader_group = "pgdiode_readers";  // A role made on the plant.
+  uint64_t shared_buffers_mb = 1024;
+  int max_connections = 500;  // For readers.
+  WalLayout layout;
+  // With less free space than this, replay waits and readers go on. Unset: 512 MB, or 5% of a small disk.
+  std::optional<uint64_t> disk_reserve_bytes;
+  Duration scrub_within = 24h;  // Damage under a running standby is found within this time.
+  OpenWalAhead wal_ahead;       // Where to look for revocations while replay stands still.
+};
+
+}  // namespace pgdiode

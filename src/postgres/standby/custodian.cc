@@ -1,0 +1,183 @@
+#include "postgres/standby/custodian.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <regex>
+
+#include "postgres/files/control_file.h"
+
+namespace pgdiode {
+namespace {
+
+// A receiver may need this long to start and to give it again.
+constexpr Duration kPatienceForWal = 1min;
+constexpr Duration kPatienceAtStop = 3s;
+constexpr Duration kAfterTrouble = 1s;
+constexpr size_t kMaxAlarms = 100;  // Readers can raise as many as they like.
+
+}  // namespace
+
+Custodian::Custodian(const Custody::Options& options, WalFeed& feed, std::function<void()> on_damage)
+    : scrub_within_(options.scrub_within),
+      tap_(feed, options.pgdata, options.layout),
+      on_damage_(std::move(on_damage)),
+      custody_(std::make_unique<Custody>(options, tap_)) {}
+
+Result<> Custodian::Clear(const std::stop_token& stop) {
+  const Shared before = shared_.Get();
+  if (before.condemned) return Fail(*before.damage);
+  const auto progress = [&](std::string doing) {
+    shared_.With([&](Shared& shared) { shared.checking = std::move(doing); });
+  };
+  Result<> cleared = custody_.With([&](const auto& custody) -> Result<> {
+    std::string missing;
+    for (Instant deadline;; Sleep(100ms, stop)) {
+      Result<> result = custody->Clear(before.alarms, progress, stop);
+      shared_.With([&](Shared& shared) { shared.summary = custody->summary(); });
+      if (result || result.error().code != kWalMissing || stop.stop_requested()) return result;
+      if (std::exchange(missing, result.error().message) != result.error().message)
+        deadline = Now() + kPatienceForWal;
+      if (Now() > deadline) return FailDamaged(missing);
+      progress(missing);
+    }
+  });
+  progress("");
+  if (!cleared) {
+    if (cleared.error().code == kDamaged) NoteDamage(cleared.error().message);
+    return cleared;
+  }
+  shared_.With([](Shared& shared) { shared = {.summary = std::move(shared.summary)}; });
+  return {};
+}
+
+void Custodian::Guard() {
+  shared_.With([](Shared& shared) { shared.cleared = true; });
+  thread_ = StartThread("standby-files", [this](const std::stop_token& stop) { Watch(stop); });
+}
+
+void Custodian::Release() {
+  shared_.With([](Shared& shared) { shared.cleared = shared.consistent = false; });
+  thread_ = {};
+  Signal done;
+  const std::jthread resting = StartThread("standby-files", [&](const std::stop_token& stop) {
+    const Result<> rested = custody_.With([&](const auto& custody) { return custody->Rest(stop); });
+    if (!rested)
+      spdlog::info("the next start will have more of its files to check: {}", rested.error().message);
+    done.Notify();
+  });
+  done.Wait(0, Now() + kPatienceAtStop);
+}
+
+void Custodian::Watch(const std::stop_token& stop) {
+  for (std::vector<std::string> logged; !stop.stop_requested(); LogWarnings(logged)) {
+    const Result<Instant> next = custody_.With([&](const auto& custody) { return Work(*custody, stop); });
+    if (!next && next.error().code == kDamaged) return NoteDamage(next.error().message);
+    if (stop.stop_requested()) return;
+    shared_.With([&](Shared& shared) { shared.trouble = next ? std::nullopt : std::optional(next.error()); });
+    Sleep(next ? std::max<Duration>(*next - Now(), 100us) : kAfterTrouble, stop);
+  }
+}
+
+Result<Instant> Custodian::Work(Custody& custody, const std::stop_token& stop) {
+  const std::optional<PageAlarm> alarm = shared_.With([&](Shared& shared) -> std::optional<PageAlarm> {
+    shared.summary = custody.summary();
+    if (!shared.consistent || shared.alarms.empty()) return std::nullopt;
+    return *shared.alarms.begin();
+  });
+  if (alarm) {
+    TRY(custody.Answer(*alarm, stop));
+    shared_.With([&](Shared& shared) { shared.alarms.erase(*alarm); });
+  }
+  return custody.Work(stop);
+}
+
+void Custodian::LogWarnings(std::vector<std::string>& logged) const {
+  StandbyStatus status;
+  Describe(status);
+  if (status.warnings == logged) return;
+  logged = std::move(status.warnings);
+  if (!logged.empty()) spdlog::warn("{}", fmt::join(logged, "; "));
+}
+
+void Custodian::NoteDamage(const std::string& what) {
+  const Error damage{"its database cannot be trusted: " + what,
+                     "it builds a new one by itself; check this machine's disk, and what else writes there"};
+  const bool news = shared_.With([&](Shared& shared) {
+    return std::exchange(shared.damage, damage).value_or(Error{}).message != damage.message;
+  });
+  on_damage_();
+  if (news) spdlog::error("{}", damage.Text());
+}
+
+void Custodian::NoteLogLine(std::string_view line) {
+  const std::optional<PageAlarm> alarm = PageAlarm::Parse(line);
+  if (!alarm) return;
+  shared_.With([&](Shared& shared) {
+    if (shared.alarms.size() < kMaxAlarms) shared.alarms.insert(*alarm);
+  });
+}
+
+void Custodian::NoteConsistent() {
+  shared_.With([](Shared& shared) { shared.consistent = true; });
+}
+
+void Custodian::NoteRepeatedFailure(const std::string& complaint) {
+  // Files that the server checks itself, and directories that are gone. Its WAL is simply streamed again.
+  static const std::regex of_its_files(
+      "references to invalid pages|two-phase state|checksum does not match value stored in file|replication "
+      "checkpoint has wrong|backup_label|too few bytes|could not (open|access|create) .*No such file");
+  if (complaint.find("pg_wal") != std::string::npos || !std::regex_search(complaint, of_its_files)) return;
+  NoteDamage("the standby keeps failing with " + complaint);
+  shared_.With([](Shared& shared) { shared.condemned = true; });
+}
+
+Result<Bytes> Custodian::Export(const std::stop_token& stop) {
+  const auto fit = [&] {
+    StandbyStatus status;
+    Describe(status);
+    return status.checked;
+  };
+  // Clear() can hold the custody for hours, and may have begun between these two looks.
+  const auto unfit = Fail("its files are not checked");
+  if (!fit()) return unfit;
+  return custody_.With([&](const auto& custody) { return fit() ? custody->Export(stop) : unfit; });
+}
+
+bool Custodian::damaged() const {
+  return shared_.With([](const Shared& shared) { return shared.damage.has_value(); });
+}
+
+Lsn Custodian::open_from() const {
+  return shared_.With([](const Shared& shared) { return shared.summary.open_from; });
+}
+
+void Custodian::Describe(StandbyStatus& status) const {
+  shared_.With([&](const Shared& shared) {
+    const Custody::Summary& summary = shared.summary;
+    status.damage = shared.damage;
+    status.checked = shared.cleared && !shared.damage && !shared.trouble && !summary.unproven;
+    status.checking = shared.checking;
+    status.scrubbed_at = summary.scrubbed_at;
+    status.wal_needed_from = summary.wal_needed_from;
+    if (shared.damage) status.open = false;
+    if (shared.trouble)
+      status.warnings.push_back("its files are not being checked: " + shared.trouble->Text());
+    if (shared.cleared && summary.scrubbed_at && WallNow() - *summary.scrubbed_at > scrub_within_)
+      status.warnings.emplace_back("its scrub is overdue");
+    if (summary.unproven) {
+      status.warnings.emplace_back(
+          "its pages had no checksums before the upgrade, so it seeds no sibling. Hint: run `pgdiode reseed` "
+          "when it suits you");
+    }
+    // Until then, they may be pages that the copy read while they were being written.
+    if (shared.consistent && !summary.rotten.empty()) {
+      status.warnings.push_back(fmt::format(
+          "the plant's own disk has bad pages, which readers cannot read here either: {}. Hint: repair or "
+          "rewrite those relations on the plant",
+          fmt::join(summary.rotten, ", ")));
+    }
+  });
+}
+
+}  // namespace pgdiode

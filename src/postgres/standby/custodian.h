@@ -1,0 +1,62 @@
+#pragma once
+
+#include "postgres/files/custody.h"
+#include "postgres/standby/feed/wal_tap.h"
+#include "postgres/standby/standby.h"
+
+namespace pgdiode {
+
+// Runs the Custody of one data directory around each start of its standby, and says what it finds.
+class Custodian {
+ public:
+  // `on_damage` may be called from any thread.
+  Custodian(const Custody::Options& options, WalFeed& feed, std::function<void()> on_damage);
+
+  // The standby must get its WAL from here.
+  WalFeed& feed() { return tap_; }
+
+  // For the supervisor's thread. The standby may start only if Clear() succeeds. Guard() follows its start,
+  // and Release() its end.
+  Result<> Clear(const std::stop_token& stop);
+  void Guard();
+  void Release();
+
+  // The rest are for any thread.
+  void NoteLogLine(std::string_view line);
+  // Until then, a bad page that the standby meets may only be torn.
+  void NoteConsistent();
+  // The standby keeps dying with these words. That counts as damage if only its files can explain them.
+  void NoteRepeatedFailure(const std::string& complaint);
+  Result<Bytes> Export(const std::stop_token& stop);
+
+  bool damaged() const;
+  Lsn open_from() const;
+  // Fills in the fields that are about its files.
+  void Describe(StandbyStatus& status) const;
+
+ private:
+  struct Shared {
+    Custody::Summary summary;
+    std::string checking;
+    std::optional<Error> damage;
+    std::optional<Error> trouble;  // Why the checks cannot go on.
+    std::set<PageAlarm> alarms;
+    bool cleared = false;
+    bool consistent = false;
+    bool condemned = false;
+  };
+
+  void Watch(const std::stop_token& stop);
+  Result<Instant> Work(Custody& custody, const std::stop_token& stop);
+  void LogWarnings(std::vector<std::string>& logged) const;
+  void NoteDamage(const std::string& what);
+
+  const Duration scrub_within_;
+  WalTap tap_;
+  const std::function<void()> on_damage_;
+  Guarded<std::unique_ptr<Custody>> custody_;  // Held while the disk works.
+  mutable Guarded<Shared> shared_;
+  std::jthread thread_;
+};
+
+}  // namespace pgdiode

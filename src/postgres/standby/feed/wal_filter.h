@@ -1,0 +1,78 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "postgres/standby/feed/wal_records.h"
+#include "postgres/wal/record_scanner.h"
+
+namespace pgdiode {
+
+struct CatalogCommit {
+  Lsn after = 0;  // The end of the record before it.
+  Lsn end = 0;
+  CatalogChange change;
+};
+
+// Turns the plant's WAL into what the standby is sent: tablespaces are moved into its own directory, and a
+// commit that changes the catalogs starts a new piece, so that it can be held back. It does no I/O.
+class WalFilter {
+ public:
+  // Ends at a record end or a page boundary, and starts where the last piece ended.
+  struct Piece {
+    Lsn start = 0;
+    Bytes bytes;
+    Lsn record_end = 0;                   // Replay can get this far once it has the piece.
+    std::optional<CatalogCommit> commit;  // The piece completes this one, and no other.
+    // It begins with a record that takes locks or can restart the standby, after the record that ends here.
+    // Only the first such record in one Feed() counts.
+    std::optional<Lsn> lock_after;
+    std::optional<Landmark> landmark;  // The piece ends with this one, and holds no other.
+    uint32_t locks = 0;                // The sum of its records' LockEntries().
+  };
+
+  // A longer record is passed on page by page, unread. A commit of this size lists 500,000 catalog rows.
+  static constexpr size_t kMaxHeldBytes = 8 << 20;
+
+  // Reads from `scan_from` and yields pieces from `send_from`. Both start a segment. A record that begins
+  // before `scan_from` is passed on unread.
+  WalFilter(const WalLayout& layout, int major_version, Lsn scan_from, Lsn send_from);
+
+  // Takes the bytes at position(), cut anywhere. Fails if they are not WAL.
+  Result<std::vector<Piece>> Feed(ByteView next);
+  // The same for a reader of landmarks alone, who gets those before any bytes that are not WAL too.
+  Result<> Skim(ByteView next, const std::function<void(const Landmark&)>& on_landmark);
+  // From now on `hear` is told of each row that a transaction deletes from a shared catalog.
+  void OnSharedDelete(std::function<void(uint32_t xid, const SharedRow&)> hear) {
+    on_delete_ = std::move(hear);
+  }
+  Lsn position() const { return scanner_.position(); }
+  // Where the pieces end for good, because the plant went on with wal_level = minimal. A standby that read
+  // the next record would die of it, at this start and at every later one.
+  std::optional<Lsn> dead_end() const { return dead_end_; }
+
+ private:
+  Result<> Inspect(const WalRecord& record);
+  void MarkLandmark(const WalRecord& record);
+  std::vector<MutableBytes> Parts(const WalRecord& record);
+  void Release(Lsn end);
+
+  WalLayout layout_;
+  int major_version_;
+  RecordScanner scanner_;
+  Bytes held_;  // From held_from_ to position().
+  Lsn held_from_;
+  Lsn released_;
+  Lsn record_end_ = 0;
+  std::optional<CatalogCommit> commit_;  // For the next piece.
+  std::optional<Lsn> lock_after_;        // For the next piece.
+  std::optional<Landmark> landmark_;     // For the next piece.
+  uint32_t locks_ = 0;                   // For the next piece.
+  bool lock_seen_ = false;
+  std::function<void(uint32_t, const SharedRow&)> on_delete_;
+  std::optional<Lsn> dead_end_;
+  std::vector<Piece> pieces_;
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,134 @@
+#include "postgres/standby/feed/wal_filter.h"
+
+#include <random>
+
+#include "tests/fixtures/standby_fixture.h"
+
+namespace pgdiode {
+namespace {
+
+class WalFilterTest : public StandbyTest {
+ protected:
+  // The plant's WAL from a segment's start to its end.
+  Bytes Wal(Lsn from) {
+    Bytes wal;
+    Ship();
+    while (const auto chunk = feed_->Read(from + wal.size(), Now(), {}).value()) {
+      wal.insert(wal.end(), chunk->bytes.begin(), chunk->bytes.end());
+    }
+    return wal;
+  }
+  std::vector<WalFilter::Piece> Filter(ByteView wal, Lsn scan_from, Lsn send_from, size_t largest_cut) {
+    WalFilter filter(config_.layout, inventory_.version / 10000, scan_from, send_from);
+    std::vector<WalFilter::Piece> all;
+    while (!wal.empty()) {
+      const size_t size = std::min(wal.size(), 1 + random_() % largest_cut);
+      const std::vector<WalFilter::Piece> pieces = filter.Feed(wal.first(size)).value();
+      all.insert(all.end(), pieces.begin(), pieces.end());
+      wal = wal.subspan(size);
+    }
+    return all;
+  }
+  static Bytes Joined(const std::vector<WalFilter::Piece>& pieces) {
+    Bytes all;
+    for (const WalFilter::Piece& piece : pieces)
+      all.insert(all.end(), piece.bytes.begin(), piece.bytes.end());
+    return all;
+  }
+  Lsn InsertPosition() const { return ParseLsn(plant_.Sql("SELECT pg_current_wal_insert_lsn()")).value(); }
+
+ private:
+  std::mt19937_64 random_{1};
+};
+
+TEST_F(WalFilterTest, PassesOrdinaryWalUnchangedAndCutsItOnlyWhereTheStandbyAllows) {
+  const Lsn start = config_.layout.SegmentStart(feed_->end().lsn);
+  plant_.Sql("INSERT INTO t SELECT generate_series(1, 20000); SELECT pg_switch_wal()");
+  plant_.Sql("SELECT pg_logical_emit_message(true, '', repeat('x', 10000000))");
+  const Bytes wal = Wal(start);
+  const auto pieces = Filter(wal, start, start, 100'000);
+  EXPECT_TRUE(Joined(pieces) == wal);
+  for (const WalFilter::Piece& piece : pieces) {
+    const Lsn end = piece.start + piece.bytes.size();
+    EXPECT_TRUE(end == piece.record_end || end % 8192 == 0) << FormatLsn(end);
+    EXPECT_FALSE(piece.commit);
+  }
+}
+
+TEST_F(WalFilterTest, ACommitThatChangesARoleStartsAPiece) {
+  const Lsn start = config_.layout.SegmentStart(feed_->end().lsn);
+  plant_.Sql("ALTER ROLE alice SUPERUSER");
+  const uint32_t alice = HashOid(std::stoul(plant_.Sql("SELECT 'alice'::regrole::oid")));
+  const auto pieces = Filter(Wal(start), start, start, 1 << 30);
+  ASSERT_EQ(pieces.size(), 2);
+  ASSERT_TRUE(pieces[1].commit);
+  EXPECT_EQ(pieces[1].commit->after, pieces[1].start);
+  EXPECT_EQ(pieces[1].commit->change.roles, std::set{alice});
+}
+
+TEST_F(WalFilterTest, ACommitSharesNoPieceWithLaterLocks) {
+  const Lsn start = config_.layout.SegmentStart(feed_->end().lsn);
+  plant_.Sql("BEGIN; LOCK t; COMMIT; ALTER ROLE alice SUPERUSER; COMMIT; BEGIN; LOCK t; COMMIT");
+  uint32_t locks = 0;
+  for (const WalFilter::Piece& piece : Filter(Wal(start), start, start, 1 << 30)) {
+    EXPECT_FALSE(piece.commit && piece.locks > 0);
+    locks += piece.locks;
+  }
+  EXPECT_GE(locks, 2);
+}
+
+TEST_F(WalFilterTest, RewritesATablespaceRecordAcrossSegmentsTheSameWayEveryTime) {
+  ASSERT_TRUE(Opens());
+  const Path location = plant_.scratch_directory() / "space";
+  std::filesystem::create_directory(location);
+  const std::string create = fmt::format("CREATE TABLESPACE space LOCATION '{}'", location.string());
+  const auto find_record = [&](Lsn from, ByteView wal) {
+    Lsn found = 0;
+    EXPECT_TRUE(RecordScanner(config_.layout, from).Feed(wal, [&](const WalRecord& record) {
+      if (CreatesTablespace(record.rmid, record.info)) found = record.start;
+    }));
+    return found;
+  };
+
+  // Pad the log so that the record's CRC lands in one segment and its path in the next. The padding comes
+  // from the last round, and is off while the records before it vary.
+  int64_t padding = 1'040'000;
+  Lsn start = 0;
+  Bytes wal;
+  for (int round = 0;; ++round) {
+    ASSERT_LT(round, 20);
+    plant_.Sql("DROP TABLESPACE IF EXISTS space");
+    plant_.Sql("SELECT pg_switch_wal()");
+    start = config_.layout.SegmentStart(InsertPosition());
+    plant_.Sql(fmt::format("SELECT pg_logical_emit_message(false, '', repeat('x', {}))", padding));
+    plant_.Sql(create);
+    wal = Wal(start);
+    const auto miss = static_cast<int64_t>(start + (1 << 20) - 24 - find_record(start, wal));
+    if (miss == 0) break;
+    padding += miss;
+  }
+
+  const Bytes sent = Joined(Filter(wal, start, start, 50));
+  EXPECT_FALSE(sent == wal);
+  EXPECT_TRUE(Joined(Filter(wal, start, start, 1 << 30)) == sent);
+  // A new stream from the second segment reads the first from pg_wal, where it is already rewritten.
+  std::copy_n(sent.begin(), 1 << 20, wal.begin());
+  EXPECT_TRUE(Joined(Filter(wal, start, start + (1 << 20), 5000)) ==
+              Bytes(sent.begin() + (1 << 20), sent.end()));
+
+  ASSERT_TRUE(Replays(feed_->end().lsn));
+  standby_.reset();
+  std::filesystem::remove(config_.pgdata / "pg_wal" / config_.layout.FileName(1, start + (1 << 20)));
+  plant_.Sql("CREATE TABLE u TABLESPACE space AS SELECT 7 AS n");
+  Ship();
+  ASSERT_TRUE(Opens());
+  EXPECT_EQ(Ask("SELECT n FROM u"), "7");
+}
+
+TEST(WalRecordsTest, AMalformedCommitMayChangeAnything) {
+  EXPECT_TRUE(ParseCommit({}, 15)->unknown);
+  EXPECT_TRUE(ParseCommit(Bytes(100, 0xff), 15)->unknown);
+}
+
+}  // namespace
+}  // namespace pgdiode

@@ -1,0 +1,78 @@
+// The kinds of WAL record that the mirror looks into. Each function takes a whole record, from its own
+// header on, without page headers.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <tuple>
+#include <vector>
+
+#include "base/bytes.h"
+#include "postgres/wal/lsn.h"
+
+namespace pgdiode {
+
+// What a commit changes in the catalogs. A commit record lists the cache entries that sessions must forget,
+// each as a hash of the row's key.
+struct CatalogChange {
+  std::set<uint32_t> roles;        // Of pg_authid rows, by OID.
+  std::set<uint32_t> memberships;  // Of pg_auth_members rows, by member, role and (from 16) grantor.
+  std::set<uint32_t> others;
+  bool unknown = false;        // It may change anything.
+  bool databases = false;      // It may create, alter or drop one.
+  bool grants = false;         // It changes who owns or has been granted something, in pg_shdepend.
+  bool objects = false;        // It creates, redefines or drops something, in pg_depend.
+  uint32_t database = 0;       // In which it ran.
+  std::vector<uint32_t> xids;  // Of the transaction and its subtransactions.
+};
+
+// The hash of a catalog key made of one OID. No two OIDs share one.
+uint32_t HashOid(uint32_t oid);
+
+// Whether a record with this header is a commit that may list cache entries.
+bool MayChangeCatalogs(uint8_t rmid, uint8_t info);
+// Nothing if the commit lists no catalog rows.
+std::optional<CatalogChange> ParseCommit(ByteView record, int major_version);
+
+// Where a row lies, in a catalog that all databases share.
+struct SharedRow {
+  uint32_t file = 0;  // As pg_relation_filenode() gives it.
+  uint32_t block = 0;
+  uint16_t offset = 0;
+
+  bool operator<(const SharedRow& other) const {
+    return std::tie(file, block, offset) < std::tie(other.file, other.block, other.offset);
+  }
+};
+bool DeletesRow(uint8_t rmid, uint8_t info);
+// For such a record. Nothing if the row is of another table.
+std::optional<SharedRow> DeletedSharedRow(ByteView record, int major_version);
+
+// Whether replay takes exclusive locks on tables for such a record.
+bool TakesLocks(uint8_t rmid, uint8_t info);
+// At most how many entries replay needs in the table of locks, for a record of this length.
+uint32_t LockEntries(uint8_t rmid, uint8_t info, uint32_t length);
+
+bool ChangesParameters(uint8_t rmid, uint8_t info);
+// Whether such a record announces wal_level = minimal.
+bool LowersWalLevel(ByteView record);
+
+// A record that bears on whether a file copy can be replayed. See FileCopies.
+struct Landmark {
+  enum class Kind { kFileCopy, kCheckpoint, kBackupEnd };
+  Kind kind = Kind::kFileCopy;
+  Lsn start = 0;
+  Lsn end = 0;
+  Lsn began = 0;  // The checkpoint's redo point, or the backup's start.
+};
+std::optional<Landmark::Kind> LandmarkKind(uint8_t rmid, uint8_t info);
+// For a checkpoint or the end of a backup. 0 if the record is malformed.
+Lsn WhereItBegan(ByteView record);
+
+bool CreatesTablespace(uint8_t rmid, uint8_t info);
+// Empties the record's path, which asks for a plain directory in pg_tblspc, and corrects its CRC. The result
+// depends on neither the old CRC nor the path's first byte. Returns false if the record is malformed.
+bool MakeTablespaceInPlace(MutableBytes record);
+
+}  // namespace pgdiode

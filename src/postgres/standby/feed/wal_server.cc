@@ -1,0 +1,148 @@
+#include "postgres/standby/feed/wal_server.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include "postgres/standby/feed/replication_session.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kSlice = ReplicationSession::kSlice;
+
+}  // namespace
+
+class WalServer::Session final : public ReplicationSession {
+ public:
+  Session(WalServer& server, Fd socket, std::stop_token stop)
+      : ReplicationSession(std::move(socket), server.options_.layout, server.options_.major_version,
+                           std::move(stop)),
+        options_(server.options_),
+        feed_(*server.feed_),
+        progress_(server.progress_) {}
+
+ private:
+  WalFeed& feed() override { return feed_; }
+
+  // No position is too far ahead to ask for, since we wait for it.
+  WalFeed::End Identify() override { return {feed_.end().timeline, ~Lsn{0}}; }
+
+  void NoteProgress(const ClientMessage& message) override {
+    replayed_ = message.replayed;
+    progress_.With([&](Progress& progress) {
+      progress.flushed = message.flushed;
+      progress.replayed = message.replayed;
+    });
+  }
+
+  Result<> Stream(Timeline timeline, Lsn start) override {
+    progress_.With([](Progress& progress) {
+      ++progress.streams;
+      progress.streaming = true;
+    });
+    record_end_ = 0;
+    WalFilter filter = FilterFrom(timeline, start);
+    while (true) {
+      TRY(Attend(0ms));
+      const auto chunk = TRY(feed_.Read(filter.position(), Now() + kSlice, stop_));
+      if (!chunk) continue;
+      CHECK(chunk->start == filter.position());
+      if (chunk->timeline > timeline) return EndTimeline(chunk->timeline, chunk->start);
+      for (const WalFilter::Piece& piece : TRY(filter.Feed(chunk->bytes))) TRY(SendPiece(piece));
+      if (!filter.dead_end()) continue;
+      progress_.With([&](Progress& progress) { progress.dead_end = filter.dead_end(); });
+      while (true) TRY(Attend(kSlice));
+    }
+  }
+
+  // A record that we must read or change may straddle `start`. If replay needs that record, its first part is
+  // in the standby's own pg_wal.
+  WalFilter FilterFrom(Timeline timeline, Lsn start) const {
+    const Lsn before = start - options_.layout.segment_bytes;
+    for (; timeline > 0; --timeline) {
+      const auto file =
+          RealDisk().Open(options_.pg_wal / options_.layout.FileName(timeline, before), Disk::Mode::kRead);
+      if (!file) continue;
+      WalFilter filter(options_.layout, options_.major_version, before, start);
+      Bytes bytes(1 << 20);  // The smallest segment size.
+      while (filter.position() < start) {
+        if (!(*file)->Read(filter.position() - before, bytes) || !filter.Feed(bytes)) break;
+        if (filter.position() == start) return filter;
+      }
+      break;
+    }
+    return {options_.layout, options_.major_version, start, start};
+  }
+
+  Result<> SendPiece(const WalFilter::Piece& piece) {
+    // A new standby reports no position until it has read its copy's checkpoint record, which may be
+    // gigabytes on.
+    while (replayed_ != 0 && record_end_ > replayed_ + kWindowBytes) TRY(Attend(kSlice));
+    while (!HasRoom()) TRY(Attend(kSlice));
+    while (!options_.may_replay(piece)) TRY(Attend(10ms));
+    while (piece.lock_after && !options_.may_lock(*piece.lock_after)) TRY(Attend(1ms));
+    while (piece.commit && !options_.may_send(*piece.commit)) TRY(Attend(1ms));
+    while (piece.locks > 0 && !options_.has_lock_room(piece)) TRY(Attend(1ms));
+    TRY(SendWal(piece.start, piece.bytes));
+    record_end_ = piece.record_end;
+    progress_.With([&](Progress& progress) {
+      if (record_end_ <= progress.record_end) return;
+      progress.record_end = record_end_;
+      progress.error.reset();
+    });
+    return {};
+  }
+
+  // A standby that runs out of disk dies. One that gets no more WAL goes on answering.
+  bool HasRoom() {
+    std::error_code error;
+    const std::filesystem::space_info disk = std::filesystem::space(options_.pg_wal, error);
+    const uint64_t reserve =
+        options_.disk_reserve_bytes.value_or(std::min<uint64_t>(512 << 20, disk.capacity / 20));
+    std::optional<Error> full;
+    if (!error && disk.available < reserve) {
+      full = {fmt::format("the disk of {} has less than {} MB free", options_.pg_wal.parent_path().string(),
+                          reserve >> 20),
+              "free some space or enlarge it, and replay goes on by itself"};
+    }
+    progress_.With([&](Progress& progress) { progress.disk_full = full; });
+    return !full;
+  }
+
+  const Options& options_;
+  WalFeed& feed_;
+  Guarded<Progress>& progress_;
+  Lsn record_end_ = 0;
+  Lsn replayed_ = 0;
+};
+
+Result<std::unique_ptr<WalServer>> WalServer::Start(Options options, WalFeed& feed) {
+  auto server = std::make_unique<WalServer>();
+  server->options_ = std::move(options);
+  server->feed_ = &feed;
+  server->thread_ =
+      StartThread("standby-wal", [self = server.get()](const std::stop_token& stop) { self->Run(stop); });
+  return server;
+}
+
+void WalServer::Run(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    if (!Await(options_.socket->listener(), POLLIN, kSlice)) continue;
+    Result<Fd> accepted = options_.socket->Accept();
+    if (!accepted) Sleep(kSlice, stop);
+    if (!accepted || !*accepted) continue;
+    Fd socket = std::move(*accepted);
+    const int buffer_bytes = 2 << 20;  // Room for a whole piece, if the kernel allows it.
+    setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &buffer_bytes, sizeof buffer_bytes);
+    const Error error = Session(*this, std::move(socket), stop).Serve();
+    progress_.With([&](Progress& progress) {
+      progress.streaming = false;
+      if (error.code == kHungUp || stop.stop_requested()) return;
+      if (!progress.error) spdlog::warn("cannot send WAL to the standby: {}", error.Text());
+      progress.error = error;
+    });
+  }
+}
+
+}  // namespace pgdiode

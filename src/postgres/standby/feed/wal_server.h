@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/disk.h"
+#include "base/fd.h"
+#include "base/thread.h"
+#include "postgres/standby/feed/wal_feed.h"
+#include "postgres/standby/feed/wal_filter.h"
+#include "postgres/standby/process/wal_socket.h"
+
+namespace pgdiode {
+
+// Plays the primary to one postmaster's walreceiver, on a thread of its own.
+class WalServer {
+ public:
+  struct Options {
+    const WalSocket* socket = nullptr;
+    Path pg_wal;  // The standby's.
+    WalLayout layout;
+    int major_version = 0;
+    std::optional<uint64_t> disk_reserve_bytes;  // As in StandbyConfig.
+    // Asked again and again until it returns true. Only then is the commit sent.
+    std::function<bool(const CatalogCommit&)> may_send;
+    // The same for a WalFilter::Piece::lock_after.
+    std::function<bool(Lsn)> may_lock;
+    // The same for every piece.
+    std::function<bool(const WalFilter::Piece&)> may_replay;
+    // The same for a piece that takes locks, just before it is sent.
+    std::function<bool(const WalFilter::Piece&)> has_lock_room;
+  };
+  struct Progress {
+    uint64_t streams = 0;  // Counts the times that the standby asked for WAL.
+    bool streaming = false;
+    Lsn record_end = 0;  // Of the last complete record ever sent.
+    Lsn flushed = 0;
+    Lsn replayed = 0;
+    std::optional<Error> error;      // Of the feed or its bytes, until WAL flows again.
+    std::optional<Error> disk_full;  // While WAL waits for room.
+    std::optional<Lsn> dead_end;     // As in WalFilter.
+
+    bool IsOverAt(Lsn position) const { return dead_end && position >= *dead_end; }
+  };
+
+  // How far WAL is sent ahead of replay, which bounds pg_wal while replay waits: 5 s at 50 MB/s.
+  static constexpr Lsn kWindowBytes = 256 << 20;
+
+  static Result<std::unique_ptr<WalServer>> Start(Options options, WalFeed& feed);
+  Progress progress() const { return progress_.Get(); }
+
+ private:
+  class Session;
+  void Run(const std::stop_token& stop);
+
+  Options options_;
+  WalFeed* feed_ = nullptr;
+  Guarded<Progress> progress_;
+  std::jthread thread_;
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,39 @@
+#include "postgres/standby/process/own_session.h"
+
+namespace pgdiode {
+namespace {
+
+// A value that the session has set outranks a reload too. The first two sources are this machine's.
+constexpr const char* kPinAllOthers = R"(
+    SELECT count(set_config(
+        name, CASE WHEN source IN ('default', 'environment variable') THEN setting ELSE boot_val END, false))
+    FROM pg_settings WHERE context IN ('user', 'superuser') AND source NOT IN ('client', 'override')
+        AND boot_val IS NOT NULL AND strpos(name, '.') = 0 AND NOT starts_with(name, 'transaction_'))";
+
+}  // namespace
+
+Result<Connection> OpenOwnSession(const std::string& conninfo, int major_version,
+                                  const std::stop_token& stop) {
+  // Those that act before the first query has ended, and those whose default does not suit us.
+  ConnectOptions options{.settings = {{"search_path", "pg_catalog"},
+                                      {"role", "none"},
+                                      {"session_preload_libraries", ""},
+                                      {"local_preload_libraries", ""},
+                                      {"timescaledb.disable_load", "on"},
+                                      {"default_transaction_isolation", "read committed"},
+                                      {"statement_timeout", "0"},
+                                      {"idle_session_timeout", "0"},
+                                      {"lock_timeout", "100ms"},
+                                      {"lc_messages", "C"},
+                                      {"log_min_error_statement", "panic"},
+                                      {"log_statement", "none"},
+                                      {"jit", "off"}},
+                         .timeout = 5s};
+  options.keywords["client_encoding"] = "SQL_ASCII";
+  if (major_version >= 17) options.settings.insert({{"event_triggers", "off"}, {"transaction_timeout", "0"}});
+  Connection session = TRY(Connection::Open(conninfo, options, stop));
+  TRY(session.Query(kPinAllOthers));
+  return session;
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "postgres/client/connection.h"
+
+namespace pgdiode {
+
+// Opens a superuser's session on a standby. Nothing that the plant sets for its server, a role or a database
+// reaches it, then or later: it has PostgreSQL's defaults, sees only pg_catalog, passes text on as bytes, and
+// waits 100 ms for a lock.
+Result<Connection> OpenOwnSession(const std::string& conninfo, int major_version,
+                                  const std::stop_token& stop);
+
+}  // namespace pgdiode

@@ -1,0 +1,259 @@
+#include "postgres/standby/process/process.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <csignal>
+#include <cstdlib>
+#include <cstring>
+#include <fstream>
+
+#include "postgres/client/watchdog.h"
+#include "postgres/standby/process/sandbox.h"
+
+namespace pgdiode {
+namespace {
+
+std::vector<char*> Pointers(std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (std::string& text : strings) pointers.push_back(text.data());
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+struct Child {
+  pid_t pid;
+  Fd output;
+};
+
+// The child starts in `directory`, and gets SIGQUIT, PostgreSQL's immediate shutdown, when this thread ends.
+Result<Child> Spawn(std::vector<std::string> command, const Path& directory, const Sandbox* sandbox) {
+  std::vector<std::string> environment = {"LC_ALL=C"};  // No PG* variable of ours may reach it.
+  for (const char* name : kLibraryVariables) {
+    if (const char* value = secure_getenv(name)) environment.push_back(fmt::format("{}={}", name, value));
+  }
+  const std::vector<char*> arguments = Pointers(command);
+  const std::vector<char*> variables = Pointers(environment);
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return FailErrno("cannot make a pipe");
+  Fd output(ends[0]);
+  const Fd input(ends[1]);
+  // While we are frozen it loses its log, rather than its ears: a blocked postmaster would not reload.
+  fcntl(input.get(), F_SETFL, O_NONBLOCK);
+
+  const pid_t parent = getpid();
+  const pid_t pid = ForkWithSignalsBlocked();
+  if (pid < 0) return FailErrno("cannot start " + command[0]);
+  if (pid > 0) return Child{pid, std::move(output)};
+
+  setsid();  // Ctrl-C is for us to handle.
+  for (const int number : {SIGINT, SIGQUIT, SIGTERM}) signal(number, SIG_DFL);
+  signal(SIGHUP, SIG_IGN);  // A reload may come before the server has set its handler.
+  sigset_t signals;
+  sigemptyset(&signals);
+  pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+  prctl(PR_SET_PDEATHSIG, SIGQUIT);
+  dup2(input.get(), STDOUT_FILENO);
+  dup2(input.get(), STDERR_FILENO);
+  dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
+  if (sandbox != nullptr && !sandbox->Enter()) {
+    constexpr std::string_view kWhy = "[pgdiode] FATAL:  the kernel refuses its seccomp or Landlock rules\n";
+    _exit(write(STDERR_FILENO, kWhy.data(), kWhy.size()) > 0 ? 1 : 127);
+  }
+  closefrom(3);
+  if (getppid() == parent && chdir(directory.c_str()) == 0) {
+    syscall(SYS_execveat, AT_FDCWD, arguments[0], arguments.data(), variables.data(), 0);
+  }
+  _exit(127);
+}
+
+// Appends what `fd` yields next. Returns false at its end.
+bool ReadMore(const Fd& fd, std::string& text) {
+  std::array<char, 8192> buffer;
+  const ssize_t size = read(fd.get(), buffer.data(), buffer.size());
+  if (size > 0) text.append(buffer.data(), size);
+  return size > 0 || (size < 0 && errno == EINTR);
+}
+
+std::string DescribeExit(int status) {
+  return WIFEXITED(status) ? fmt::format("exited with status {}", WEXITSTATUS(status))
+                           : fmt::format("was killed by signal {}", WTERMSIG(status));
+}
+
+std::string ReadProcFile(pid_t pid, const char* name) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/{}", pid, name)), line);
+  return line;
+}
+
+bool HasAny(std::string_view line, std::initializer_list<std::string_view> phrases) {
+  for (const std::string_view phrase : phrases) {
+    if (line.find(phrase) != std::string_view::npos) return true;
+  }
+  return false;
+}
+
+// What our own reloads and probes, and every end of WAL, make the server say.
+bool IsRoutine(std::string_view line) {
+  return HasAny(line, {"LOG:  received SIGHUP", "LOG:  parameter \"", "LOG:  waiting for WAL",
+                       "LOG:  skipping missing configuration file", "FATAL:  the database system is",
+                       "DETAIL:  Consistent recovery state has not",
+                       "FATAL:  terminating walreceiver process due to administrator command"});
+}
+
+}  // namespace
+
+Result<std::string> RunProgram(const std::vector<std::string>& command) {
+  const Child child = TRY(Spawn(command, "/", nullptr));
+  std::string output;
+  while (ReadMore(child.output, output)) continue;
+  int status = 0;
+  while (waitpid(child.pid, &status, 0) < 0 && errno == EINTR) continue;
+  if (status != 0) return Fail(fmt::format("{} {}: {}", command[0], DescribeExit(status), output));
+  return output;
+}
+
+bool IsServerProcess(pid_t pid, const Path& pgdata) {
+  std::error_code error;
+  return std::filesystem::equivalent(fmt::format("/proc/{}/cwd", pid), pgdata, error) &&
+         ReadProcFile(pid, "comm") == "postgres";
+}
+
+std::set<pid_t> ServerProcesses(const Path& pgdata) {
+  std::set<pid_t> pids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error)) {
+    const auto pid = static_cast<pid_t>(std::strtol(entry->path().filename().c_str(), nullptr, 10));
+    if (pid > 0 && IsServerProcess(pid, pgdata)) pids.insert(pid);
+  }
+  return pids;
+}
+
+Result<> KillServerProcesses(const Path& pgdata) {
+  for (const Instant deadline = Now() + 3s;; Sleep(10ms, {})) {
+    const std::set<pid_t> pids = ServerProcesses(pgdata);
+    if (pids.empty()) return {};
+    if (Now() > deadline) {
+      return Fail(fmt::format("process {} of the last standby does not end", *pids.begin()),
+                  "check whether the disk of " + pgdata.string() + " hangs");
+    }
+    for (const pid_t pid : pids) kill(pid, SIGKILL);
+  }
+}
+
+bool IsStopped(pid_t pid) { return HasAny(ReadProcFile(pid, "stat"), {") T ", ") t "}); }
+
+bool IsAsleep(pid_t pid) { return HasAny(ReadProcFile(pid, "stat"), {") S "}); }
+
+std::string ProcessTitle(pid_t pid) {
+  const std::string title = ReadProcFile(pid, "cmdline");
+  return title.substr(0, title.find_last_not_of(std::string_view(" \0", 2)) + 1);
+}
+
+Result<std::shared_ptr<Postmaster>> Postmaster::Start(const Path& bin_dir, const Path& pgdata,
+                                                      std::function<void(std::string_view)> on_line) {
+  const Sandbox sandbox(bin_dir, pgdata);
+  Child child = TRY(Spawn({bin_dir / "postgres", "-D", pgdata}, pgdata, &sandbox));
+  auto server = std::make_shared<Postmaster>();
+  server->pgdata_ = pgdata;
+  server->on_line_ = std::move(on_line);
+  server->pid_ = child.pid;
+  server->log_thread_ =
+      StartThread("standby-log", [self = server.get(), log = std::move(child.output)](
+                                     const std::stop_token& stop) { self->RelayLog(log, stop); });
+  return server;
+}
+
+void Postmaster::Send(int signal) {
+  ended_.With([&](const auto& ended) {
+    if (!ended) kill(pid_, signal);  // Until it is reaped, the number cannot be another process's.
+  });
+  // A stopped postmaster passes nothing on, and its sessions would go on calling themselves live.
+  if (signal != SIGHUP || !IsStopped(pid_)) return;
+  for (const pid_t pid : ServerProcesses(pgdata_)) kill(pid, SIGHUP);
+}
+
+std::optional<std::string> Postmaster::Ended() {
+  return ended_.With([&](std::optional<std::string>& ended) {
+    int status = 0;
+    if (!ended && waitpid(pid_, &status, WNOHANG) != 0) ended = DescribeExit(status);
+    return ended;
+  });
+}
+
+void Postmaster::Stop(int signal) {
+  const auto ask = [&](int how, Duration patience) {
+    Send(how);
+    Send(SIGCONT);
+    for (const Instant deadline = Now() + patience; !Ended() && Now() < deadline;) Sleep(5ms, {});
+  };
+  if (signal != SIGQUIT) ask(signal, 10s);
+  ask(SIGQUIT, 1s);
+  // A busy session does not notice that its postmaster has died, and would go on answering.
+  if (const Result<> killed = KillServerProcesses(pgdata_); !killed)
+    spdlog::error("{}", killed.error().Text());
+  ask(SIGKILL, 1s);
+  log_thread_ = {};
+}
+
+void Postmaster::RelayLog(const Fd& log, const std::stop_token& stop) {
+  constexpr size_t kMaxLineBytes = 2000;
+  constexpr int kMaxLinesPerSecond = 100;  // Readers can make errors as fast as they like.
+  std::string text;
+  Instant second_end;
+  int lines = 0;
+  bool just_complained = false;
+  while (true) {
+    pollfd waiting{.fd = log.get(), .events = POLLIN};
+    if (poll(&waiting, 1, 100) > 0 ? !ReadMore(log, text) : stop.stop_requested()) return;
+    while (text.find('\n') != std::string::npos || text.size() > kMaxLineBytes) {
+      const size_t size = std::min(text.find('\n'), kMaxLineBytes);
+      const std::string line = text.substr(0, size);
+      text.erase(0, text[size] == '\n' ? size + 1 : size);
+      if (IsRoutine(line)) continue;
+      on_line_(line);
+
+      // The server's own lines start "[pid] LEVEL:", and a session's "[pid] user@database LEVEL:".
+      const std::string_view body = std::string_view(line).substr(line.find(' ') + 1);
+      const bool own = line.starts_with('[') && line.find('@') > line.rfind(":  ");
+      const bool fatal = own && (body.starts_with("FATAL:  ") || body.starts_with("PANIC:  "));
+      const bool logged = own && body.starts_with("LOG:  ");
+      const bool failed_read =
+          logged && HasAny(body, {"invalid ", "incorrect ", "could not read from", "unexpected "});
+      failed_reads_ += failed_read;
+      const bool trouble = failed_read || (logged && HasAny(body, {"forked off", "terminated by signal"}));
+      if (logged && HasAny(body, {"Bad system call"})) {
+        spdlog::warn(
+            "a session tried to write a file, so the standby starts again. Hint: on the plant, revoke "
+            "EXECUTE on "
+            "the SECURITY DEFINER function that allows this");
+      }
+      last_complaint_.With([&](std::string& last) {
+        if (just_complained && body.starts_with("DETAIL:  "))
+          last += fmt::format(":{}", body.substr(std::strlen("DETAIL: ")));
+        just_complained =
+            (fatal || trouble) && !last.starts_with("PANIC");  // All that follows one is its effect.
+        if (just_complained) last = body;
+      });
+      if (Now() > second_end) {
+        if (lines > kMaxLinesPerSecond)
+          spdlog::info("postgres: {} lines left out", lines - kMaxLinesPerSecond);
+        second_end = Now() + 1s;
+        lines = 0;
+      }
+      if (fatal) {
+        spdlog::warn("postgres {}", line);
+      } else if (++lines <= kMaxLinesPerSecond) {
+        spdlog::info("postgres {}", line);
+      }
+    }
+  }
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,151 @@
+#include "postgres/standby/process/sandbox.h"
+
+#include <fcntl.h>
+#include <fmt/ranges.h>
+#include <linux/landlock.h>
+#include <linux/seccomp.h>
+#include <netdb.h>
+#include <seccomp.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/un.h>
+
+#include <array>
+#include <cstdlib>
+#include <set>
+#include <sstream>
+
+#include "base/owned.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr uint64_t kRead = LANDLOCK_ACCESS_FS_READ_FILE;
+constexpr uint64_t kWrite = LANDLOCK_ACCESS_FS_WRITE_FILE;
+constexpr uint64_t kArrange = LANDLOCK_ACCESS_FS_REMOVE_DIR | LANDLOCK_ACCESS_FS_REMOVE_FILE |
+                              LANDLOCK_ACCESS_FS_MAKE_DIR | LANDLOCK_ACCESS_FS_MAKE_REG |
+                              LANDLOCK_ACCESS_FS_MAKE_SOCK | LANDLOCK_ACCESS_FS_MAKE_SYM;
+// Debian 12's headers lack the latter.
+constexpr uint64_t kMove = LANDLOCK_ACCESS_FS_REFER, kConnectTcp = 2;
+
+// Not all of /etc, since key files are kept there.
+constexpr std::array kSystem = {"/usr",
+                                "/lib",
+                                "/lib64",
+                                "/proc",
+                                "/sys",
+                                "/dev/random",
+                                "/dev/urandom",
+                                "/etc/gai.conf",
+                                "/etc/group",
+                                "/etc/host.conf",
+                                "/etc/hosts",
+                                "/etc/localtime",
+                                "/etc/passwd",
+                                "/etc/pki",
+                                "/etc/resolv.conf",
+                                "/etc/ssl",
+                                "/etc/ld.so.cache",
+                                "/etc/locale.alias",
+                                "/etc/nsswitch.conf",
+                                "/etc/crypto-policies"};
+
+// A path that does not exist needs no rule.
+void Allow(const Fd& ruleset, const Path& path, uint64_t access) {
+  const Fd place(open(path.c_str(), O_PATH | O_CLOEXEC));
+  const landlock_path_beneath_attr rule{.allowed_access = access, .parent_fd = place.get()};
+  if (place) syscall(SYS_landlock_add_rule, ruleset.get(), LANDLOCK_RULE_PATH_BENEATH, &rule, 0);
+}
+
+int64_t LandlockVersion() {
+  return syscall(SYS_landlock_create_ruleset, nullptr, 0, LANDLOCK_CREATE_RULESET_VERSION);
+}
+
+// Empty if it cannot be made. Calls by another architecture's convention kill the process.
+std::vector<sock_filter> CompileFilter(bool filter_connect) {
+  const Owned<void, seccomp_release> filter(seccomp_init(SCMP_ACT_ALLOW));
+  const auto on_argument = [&](uint32_t action, int call, uint32_t index, uint32_t value) {
+    const scmp_arg_cmp is{.arg = index, .op = SCMP_CMP_MASKED_EQ, .datum_a = UINT32_MAX, .datum_b = value};
+    return seccomp_rule_add_array(filter.get(), action, call, 1, &is) == 0;
+  };
+  // A filter cannot read an address, but its length tells the family.
+  const auto deny_connect = [&](uint32_t length) {
+    return on_argument(SCMP_ACT_ERRNO(EACCES), SCMP_SYS(connect), 2, length);
+  };
+  const Fd file(memfd_create("filter", MFD_CLOEXEC));
+  const bool written =
+      filter && file && seccomp_attr_set(filter.get(), SCMP_FLTATR_ACT_BADARCH, SCMP_ACT_KILL_PROCESS) == 0 &&
+      // The C library runs programs with execve().
+      seccomp_rule_add_array(filter.get(), SCMP_ACT_ERRNO(EPERM), SCMP_SYS(execve), 0, nullptr) == 0 &&
+      // libpq gives this length for a socket with a path, and less for an abstract one.
+      deny_connect(sizeof(sockaddr_un)) &&
+      (!filter_connect || (deny_connect(sizeof(sockaddr_in)) && deny_connect(sizeof(sockaddr_in6)))) &&
+      // Sessions must write the server's own files, so no rule about paths can protect those. But before it
+      // opens a file that SQL has named for writing, and at no other time, PostgreSQL sets this umask. It
+      // does not look at the result, so an error would not stop it.
+      on_argument(SCMP_ACT_KILL_PROCESS, SCMP_SYS(umask), 0, S_IWGRP | S_IWOTH) &&
+      seccomp_export_bpf(filter.get(), file.get()) == 0;
+  std::vector<sock_filter> rules(BPF_MAXINSNS);
+  const ssize_t size = written ? pread(file.get(), rules.data(), rules.size() * sizeof(sock_filter), 0) : 0;
+  rules.resize(size > 0 ? size / sizeof(sock_filter) : 0);
+  return rules;
+}
+
+// seccomp_load() allocates, so it cannot be called between fork and exec. The kernel refuses an empty filter.
+bool LoadFilter(const std::vector<sock_filter>& rules) {
+  const sock_fprog filter{.len = static_cast<uint16_t>(rules.size()),
+                          .filter = const_cast<sock_filter*>(rules.data())};
+  // Without SPEC_ALLOW, kernels before 5.16 slow the process down against speculation attacks.
+  return syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW, &filter) == 0 ||
+         prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0;
+}
+
+}  // namespace
+
+bool Sandbox::FiltersConnect() { return LandlockVersion() < 4; }
+
+std::string Sandbox::ListenAddresses(const std::string& host) {
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (!FiltersConnect() || host == "*" || getaddrinfo(host.c_str(), nullptr, &hints, &found) != 0)
+    return host;
+  const Owned<addrinfo, freeaddrinfo> owned(found);
+  std::set<std::string> addresses;
+  for (std::array<char, NI_MAXHOST> text; found != nullptr; found = found->ai_next) {
+    if (getnameinfo(found->ai_addr, found->ai_addrlen, text.data(), text.size(), nullptr, 0,
+                    NI_NUMERICHOST) == 0)
+      addresses.insert(text.data());
+  }
+  return fmt::to_string(fmt::join(addresses, ","));
+}
+
+Sandbox::Sandbox(const Path& bin_dir, const Path& pgdata) : filter_(CompileFilter(FiltersConnect())) {
+  const int64_t version = LandlockVersion();
+  const uint64_t everything = kRead | kWrite | kArrange | (version >= 2 ? kMove : 0);
+  const std::array<uint64_t, 2> handled = {everything, FiltersConnect() ? 0 : kConnectTcp};
+  ruleset_ = Fd(static_cast<int>(syscall(SYS_landlock_create_ruleset, handled.data(), sizeof handled, 0)));
+  has_landlock_ = version >= 1;
+  if (!ruleset_) return;  // If that is for want of descriptors or memory, Enter() fails.
+
+  for (const char* path : kSystem) Allow(ruleset_, path, kRead);
+  std::error_code error;
+  Allow(ruleset_, std::filesystem::canonical(bin_dir / "postgres", error).parent_path().parent_path(), kRead);
+  for (const char* name : kLibraryVariables) {
+    const char* value = secure_getenv(name);
+    std::istringstream paths(value != nullptr ? value : "");
+    for (std::string path; std::getline(paths, path, ':');) Allow(ruleset_, path, kRead);
+  }
+  Allow(ruleset_, "/dev/null", kRead | kWrite);
+  // An operator may have linked pg_wal to another disk.
+  for (const Path& path : {pgdata, pgdata / "pg_wal", Path("/dev/shm")}) Allow(ruleset_, path, everything);
+}
+
+bool Sandbox::Enter() const {
+  umask(S_IRWXG | S_IRWXO);  // Code that reads the umask sets it back to what it was.
+  return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 && LoadFilter(filter_) &&
+         (!has_landlock_ || syscall(SYS_landlock_restrict_self, ruleset_.get(), 0) == 0);
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,66 @@
+#include "postgres/standby/process/stall_detector.h"
+
+#include <gtest/gtest.h>
+
+namespace pgdiode {
+namespace {
+
+using Activity = StallDetector::Activity;
+constexpr Duration kNever = 2h;
+
+// How long the same picture takes to count as stuck.
+Duration TimeToAlarm(StallDetector::Sample sample, Duration patience = 200ms, Duration step = 50ms) {
+  StallDetector detector(patience);
+  sample.streams = 1;
+  for (Duration time{}; time < kNever; time += step) {
+    if (detector.Observe(sample, Instant(1h) + time)) return time;
+  }
+  return kNever;
+}
+
+TEST(StallDetectorTest, IdlingOverAFlushedRecordIsStuckWithinTwoSeconds) {
+  EXPECT_LT(TimeToAlarm({.activity = Activity::kWaitingForWal, .record_end = 9, .flushed = 9, .replayed = 5}),
+            2s);
+  EXPECT_LT(TimeToAlarm({.activity = Activity::kWaitingForWal, .streaming = false}), 2s);
+  EXPECT_LT(TimeToAlarm({.activity = Activity::kStopped}), 2s);
+}
+
+TEST(StallDetectorTest, AnIdlePlantOrHalfARecordIsNeverStuck) {
+  EXPECT_EQ(TimeToAlarm({.activity = Activity::kWaitingForWal, .record_end = 5, .flushed = 9, .replayed = 5}),
+            kNever);
+}
+
+TEST(StallDetectorTest, ALongRecordOrASlowDiskGetsMinutes) {
+  EXPECT_GT(TimeToAlarm({.activity = Activity::kWorking, .record_end = 9, .flushed = 9, .replayed = 5}),
+            9min);
+  EXPECT_GT(TimeToAlarm({.activity = Activity::kWaitingForWal, .record_end = 9, .flushed = 7, .replayed = 5}),
+            9min);
+}
+
+TEST(StallDetectorTest, AStandbyThatSleepsBeforeItAnswersIsStuckOnlyIfItCouldGoOn) {
+  EXPECT_LT(TimeToAlarm({.activity = Activity::kAsleep, .streaming = false}), 21s);
+  EXPECT_LT(TimeToAlarm({.activity = Activity::kAsleep, .record_end = 9, .flushed = 9}), 21s);
+  EXPECT_EQ(TimeToAlarm({.activity = Activity::kAsleep, .flushed = 9}), kNever);
+}
+
+TEST(StallDetectorTest, AReaderGetsTheRolesPatience) {
+  const StallDetector::Sample blocked{.activity = Activity::kWaitingForReader, .record_end = 9, .flushed = 9};
+  EXPECT_LT(TimeToAlarm(blocked, 200ms), 3s);
+  EXPECT_GT(TimeToAlarm(blocked, 1h), 1h);
+}
+
+TEST(StallDetectorTest, OurOwnDelayIsNoEvidence) {
+  EXPECT_GT(TimeToAlarm({.activity = Activity::kWaitingForWal, .streaming = false}, 200ms, 5s), 30s);
+}
+
+TEST(StallDetectorTest, ReconnectingWithoutProgressIsStuckUntilReplayMoves) {
+  StallDetector detector(200ms);
+  StallDetector::Sample sample;
+  Instant now(1h);
+  for (; !detector.Observe(sample, now); now += 100ms) ASSERT_LT(++sample.streams, 10);
+  ++sample.replayed;
+  EXPECT_FALSE(detector.Observe(sample, now));
+}
+
+}  // namespace
+}  // namespace pgdiode

@@ -1,0 +1,31 @@
+#include "postgres/standby/readers/cores.h"
+
+#include <algorithm>
+
+namespace pgdiode {
+
+cpu_set_t ReadersCores(const cpu_set_t& all) {
+  cpu_set_t rest = all;
+  // At 50 MB/s, replay and the processes that feed it use a little over one core.
+  for (int core = 0, owed = std::min(CPU_COUNT(&all) / 4, 2); owed > 0; ++core) {
+    if (CPU_ISSET(core, &rest)) --owed;
+    CPU_CLR(core, &rest);
+  }
+  return rest;
+}
+
+// If the kernel refuses, the mirror is only slower under load.
+Result<> ReserveCores(pid_t postmaster, Connection& session) {
+  cpu_set_t all;
+  if (sched_getaffinity(0, sizeof all, &all) != 0) return {};
+  const cpu_set_t rest = ReadersCores(all);
+  sched_setaffinity(postmaster, sizeof rest, &rest);
+  for (const Row& row :
+       TRY(session.Query("SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid() "
+                         "OR backend_type IN ('startup', 'walreceiver')"))) {
+    sched_setaffinity(static_cast<pid_t>(TRY(ParseInteger(row[0]))), sizeof all, &all);
+  }
+  return {};
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,113 @@
+#include "postgres/standby/readers/fitness.h"
+
+#include <gnu/libc-version.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
+#include <clocale>
+
+namespace pgdiode {
+namespace {
+
+bool HasLocale(const std::string& name) {
+  locale_t locale = newlocale(LC_COLLATE_MASK | LC_CTYPE_MASK, name.c_str(), nullptr);
+  if (locale == nullptr) return false;
+  freelocale(locale);
+  return true;
+}
+
+// These sort by bytes everywhere, so PostgreSQL gives them no version.
+bool SortsByBytes(const std::string& locale) {
+  return boost::iequals(locale, "C") || boost::iequals(locale, "POSIX") || boost::istarts_with(locale, "C.");
+}
+
+Error WrongOrder(const Inventory::Collation& collation, const std::string& here) {
+  return {
+      fmt::format("the plant sorts {} locale \"{}\" by version {}, but this machine has {}, so text indexes "
+                  "could give wrong rows",
+                  collation.provider, collation.locale, collation.version, here),
+      "run the mirror on the same operating system release as the plant"};
+}
+
+std::optional<Error> ObjectionToLibc(const Inventory::Collation& collation) {
+  if (collation.provider != "libc") return std::nullopt;
+  // musl has no version, and sorts "en_US" by bytes.
+  if (collation.version.empty() && !SortsByBytes(collation.locale)) {
+    return Error{fmt::format("the plant cannot tell how it sorts libc locale \"{}\", so text indexes could "
+                             "give wrong rows here",
+                             collation.locale),
+                 "if its system has glibc, run SELECT pg_import_system_collations('pg_catalog') in the "
+                 "sender's database. Otherwise, as on Alpine, its databases need the C locale"};
+  }
+  if (!HasLocale(collation.locale)) {
+    return Error{fmt::format("the plant uses locale \"{}\", which this machine lacks", collation.locale),
+                 "install it (on Debian: apt install locales-all), then restart the mirror"};
+  }
+  if (!collation.version.empty() && collation.version != gnu_get_libc_version()) {
+    return WrongOrder(collation, gnu_get_libc_version());
+  }
+  return std::nullopt;
+}
+
+// ICU has endless locale names, but few versions: one for the root order and one for all that adjust it.
+// `versions` keeps this machine's from one call to the next.
+Result<std::optional<Error>> ObjectionToIcu(const Inventory::Collation& collation, Connection& session,
+                                            Rows& versions) {
+  if (collation.provider != "icu" || collation.version.empty()) return std::nullopt;
+  if (versions.empty()) {
+    const Result<Rows> found = session.Query(
+        "SELECT DISTINCT pg_collation_actual_version(oid) FROM pg_collation WHERE collprovider = 'i' ORDER "
+        "BY 1");
+    if (found || found.error().code != "0A000") versions = TRY(found);  // Else it was built without ICU.
+  }
+  if (std::ranges::count(versions, Row{collation.version}) > 0) return std::nullopt;
+  return std::optional(WrongOrder(collation, versions.empty() ? "none" : versions.back()[0]));
+}
+
+}  // namespace
+
+std::optional<Error> ObjectionOfSystem(const Inventory& inventory, int major_version) {
+  if (inventory.version / 10000 != major_version) {
+    return Error{fmt::format("the plant runs PostgreSQL {}, but this copy is of {}",
+                             inventory.version / 10000, major_version),
+                 "reseed this mirror from a new base copy"};
+  }
+  for (const Inventory::Collation& collation : inventory.collations) {
+    if (inventory.collation_users.contains(collation.Key())) continue;
+    if (auto objection = ObjectionToLibc(collation)) return objection;
+  }
+  return std::nullopt;
+}
+
+Result<Objections> ObjectionsOfServer(const Inventory& inventory, Connection& session) {
+  const std::string built = TRY(session.QueryValue("SELECT version()"));
+  if (built.find(" on " + inventory.machine) == std::string::npos) {
+    return Objections{
+        Error{fmt::format("the plant's server is for {}, but this one is {}", inventory.machine, built),
+              "run the mirror on the same kind of processor as the plant"}};
+  }
+  Objections objections;
+  Rows icu;
+  for (const Inventory::Collation& collation : inventory.collations) {
+    std::optional<Error> objection = ObjectionToLibc(collation);
+    if (!objection) objection = TRY(ObjectionToIcu(collation, session, icu));
+    if (!objection) continue;
+    const auto users = inventory.collation_users.find(collation.Key());
+    if (users == inventory.collation_users.end()) return Objections{objection};
+    for (const int64_t oid : users->second) objections.to_databases.emplace(oid, *objection);
+  }
+  return objections;
+}
+
+std::optional<std::string> BlamedLibrary(const std::string& complaint,
+                                         const std::set<std::string>& libraries) {
+  for (const std::string& name : libraries) {
+    if (complaint.find(fmt::format("could not access file \"{}\"", name)) != std::string::npos ||
+        complaint.find(fmt::format("/{}.so\"", name)) != std::string::npos) {
+      return name;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,26 @@
+// Whether this machine can give the plant's answers.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "postgres/client/connection.h"
+#include "postgres/wal/inventory.h"
+
+namespace pgdiode {
+
+// Why it cannot in any database, judging by the operating system alone.
+std::optional<Error> ObjectionOfSystem(const Inventory& inventory, int major_version);
+
+struct Objections {
+  std::optional<Error> to_all;
+  std::map<int64_t, Error> to_databases;  // By OID.
+};
+// Why it cannot, judging by the running standby too. Fails if the standby does not answer.
+Result<Objections> ObjectionsOfServer(const Inventory& inventory, Connection& session);
+
+// The one of the preloaded `libraries`, if any, that a server's dying words say it could not load.
+std::optional<std::string> BlamedLibrary(const std::string& complaint,
+                                         const std::set<std::string>& libraries);
+
+}  // namespace pgdiode

@@ -1,0 +1,318 @@
+#include "postgres/standby/standby.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <cstdio>
+
+#include "postgres/client/watchdog.h"
+#include "postgres/files/take_in.h"
+#include "postgres/standby/custodian.h"
+#include "postgres/standby/process/programs.h"
+#include "postgres/standby/process/sandbox.h"
+#include "postgres/standby/readers/fitness.h"
+#include "postgres/standby/readers/settings_choice.h"
+#include "postgres/standby/watch.h"
+
+namespace pgdiode {
+namespace {
+
+// One crash may be bad luck, and so may two.
+constexpr int kFailuresUntilStuck = 3;
+constexpr Duration kFirstStateWithin = 1s;
+
+// Starts the postmaster, and starts it again whenever it ends.
+class Supervisor final : public Standby {
+ public:
+  Supervisor(StandbyConfig config, DataDirectory directory, int version, const Inventory& inventory,
+             WalFeed& feed)
+      : config_(std::move(config)),
+        directory_(std::move(directory)),
+        shared_(Shared(inventory)),
+        custodian_({directory_.path(), config_.layout, version, config_.scrub_within}, feed,
+                   [this] { EndServer(); }),
+        publisher_(
+            StartThread("standby-state", [this](const std::stop_token& stop) { PublishStates(stop); })),
+        thread_(StartThread("standby", [this](const std::stop_token& stop) { Run(stop); })) {}
+
+  StandbyStatus Status() const override {
+    const Shared shared = shared_.Get();  // First, so that the status is no older.
+    StandbyStatus status = status_.Get();
+    custodian_.Describe(status);
+    status.adopting = shared.adopted != shared.orders.inventory;
+    // Our own question to a frozen server takes longer to time out than this may take to show.
+    if (!status.stuck && Now() - reported_.load() > 1500ms) {
+      if (shared.server && IsStopped(shared.server->pid())) {
+        status.stuck = {"the standby has been stopped by a signal", "send its processes SIGCONT"};
+        status.open = false;
+      }
+    }
+    return status;
+  }
+
+  void Admit(uint64_t start, Lsn replayed_at_least) override {
+    replayed_at_least = std::max(replayed_at_least, custodian_.open_from());
+    shared_.With([&](Shared& shared) {
+      if (start != shared.start || shared.orders.admit_at == replayed_at_least) return;
+      shared.orders.admit_at = replayed_at_least;
+      wake_.Notify();
+    });
+  }
+
+  void Publish(std::string state, std::string reason, Instant expiry) override {
+    shared_.With([&](Shared& shared) {
+      shared.state_owed |= shared.state != state || shared.reason != reason;
+      shared.state = std::move(state);
+      shared.reason = std::move(reason);
+      shared.expiry = expiry;
+      published_.Notify();
+    });
+  }
+
+  void SetInventory(const Inventory& inventory) override {
+    shared_.With([&](Shared& shared) {
+      if (inventory != *shared.orders.inventory)
+        shared.orders.inventory = std::make_shared<Inventory>(inventory);
+    });
+  }
+
+  std::string private_conninfo() const override {
+    const Shared shared = shared_.Get();
+    return directory_.Conninfo(shared.orders.inventory->superuser, shared.database);
+  }
+
+  Result<Bytes> ExportManifest(const std::stop_token& stop) override { return custodian_.Export(stop); }
+
+ private:
+  struct Shared {
+    explicit Shared(const Inventory& inventory) { orders.inventory = std::make_shared<Inventory>(inventory); }
+
+    Watch::Orders orders;
+    std::shared_ptr<const Inventory> adopted;
+    uint64_t start = 0;
+    std::shared_ptr<Postmaster> server;
+    std::shared_ptr<Watchdog> watchdog;
+    std::string database = "postgres";
+    std::string state = "starting";
+    std::string reason;
+    Instant expiry;
+    bool state_owed = false;  // The server may not know the state and the reason.
+  };
+
+  // Has a thread of its own, so that nothing that the standby does can keep readers from the truth.
+  void PublishStates(const std::stop_token& stop) {
+    Instant expiry;  // Of what the server may be saying.
+    for (uint64_t seen = 0; !stop.stop_requested(); Sleep(20ms, stop)) {
+      published_.Wait(seen, Now() + 1h, stop);
+      if (published_.count() == seen) continue;
+      seen = published_.count();
+      const Shared news = shared_.With([](Shared& shared) {
+        Shared before = shared;
+        shared.state_owed = false;
+        return before;
+      });
+      if (news.state_owed) {
+        // If we freeze now, the server may be left with either state.
+        expiry = std::min(expiry, news.expiry);
+        if (news.watchdog && expiry == news.expiry) news.watchdog->Feed(expiry);
+        if (!WriteState(news)) {
+          shared_.With([](Shared& shared) { shared.state_owed = true; });
+          continue;
+        }
+        if (news.server) news.server->Send(SIGHUP);
+      }
+      expiry = news.expiry;
+      if (news.watchdog) news.watchdog->Feed(expiry);
+    }
+  }
+
+  // It only renames a file, which needs no disk space and cannot race with our own writing.
+  Result<> KeepWatchdog(const Postmaster& server) {
+    if (const auto running = shared_.Get().watchdog; running && running->alive()) return {};
+    const Path dormant = directory_.dormant_alarm();
+    const Path active = directory_.active_alarm();
+    const auto announce = [&](const Path& from, const Path& to) {
+      if (rename(from.c_str(), to.c_str()) == 0) kill(server.pid(), SIGHUP);
+    };
+    SetWatchdog(TRY(Watchdog::Start({.deadline = Now() + kFirstStateWithin,
+                                     .on_silence = [&](int /*kept*/) { announce(dormant, active); },
+                                     .on_life = [&] { announce(active, dormant); }})));
+    return {};
+  }
+
+  void SetWatchdog(std::shared_ptr<Watchdog> watchdog) {
+    shared_.With([&](Shared& shared) { shared.watchdog.swap(watchdog); });
+  }
+
+  Result<> WriteState(const Shared& shared) {
+    const std::lock_guard lock(state_file_);
+    return directory_.WriteState(shared.state, shared.reason);
+  }
+
+  // No reader may get another answer.
+  void EndServer() {
+    if (const auto server = shared_.Get().server) server->Send(SIGQUIT);
+    wake_.Notify();
+  }
+
+  void Run(const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      const Result<> ran = RunOnce(stop);
+      if (ran || stop.stop_requested()) continue;
+      if (ran.error().message != last_failure_.message && !custodian_.damaged())
+        spdlog::warn("{}", ran.error().Text());
+      last_failure_ = ran.error();
+      ++failures_;
+      Report({});
+      Sleep(std::min<Duration>(50ms * (1 << std::min(failures_ - 1, 6)), 2s), stop);
+    }
+  }
+
+  // Succeeds if it was we who ended the server.
+  Result<> RunOnce(const std::stop_token& stop) {
+    const Shared shared = shared_.Get();
+    const Inventory& inventory = *shared.orders.inventory;
+    if (const auto objection = ObjectionOfSystem(inventory, directory_.major_version()))
+      return Fail(*objection);
+    for (const auto& [name, value] : inventory.limits) limits_[name] = std::max(limits_[name], value);
+    TRY(KillServerProcesses(directory_.path()));
+    TRY(custodian_.Clear(stop));
+    Watch::Libraries preload{inventory.LibrariesToPreload(), unloadable_};
+    std::erase_if(preload.loaded, [&](const std::string& name) { return unloadable_.contains(name); });
+    limits_ = TRY(directory_.Prepare(limits_, preload.loaded, feed_));
+    TRY(directory_.WritePlantSettings({{kClusterName, ClusterName(inventory)}}));
+    TRY(file_copies_.Survey(stop));
+    TRY(WriteState(shared_.Get()));
+
+    const std::shared_ptr<Postmaster> server =
+        TRY(Postmaster::Start(directory_.bin_dir(), directory_.path(),
+                              [this](std::string_view line) { custodian_.NoteLogLine(line); }));
+    starts_ = shared_.With([&](Shared& now) {
+      now.orders.admit_at.reset();
+      now.server = server;
+      now.state_owed = true;  // In case it changed after the server had read it.
+      return ++now.start;
+    });
+    custodian_.Guard();
+    const auto watch =
+        Watch::Start(config_, directory_, *server, limits_, preload, feed_, file_copies_, wake_, stop);
+    const Result<int> signal = watch ? Follow(*server, **watch, stop) : Fail(watch.error());
+    const std::optional<std::string> ended = server->Ended();
+    Report({});
+    server->Stop(signal.value_or(SIGQUIT));
+    SetWatchdog(nullptr);
+    custodian_.Release();
+    if (signal) unloadable_.clear();
+    if (signal) return {};
+    if (!ended) return Fail(signal.error());
+
+    const std::string complaint = server->last_complaint();
+    directory_.DiscardBlamedSegment(complaint);
+    if (failures_ >= kFailuresUntilStuck) custodian_.NoteRepeatedFailure(complaint);
+    // Only the databases that have its extension need it.
+    if (const auto library = BlamedLibrary(complaint, preload.loaded)) unloadable_.insert(*library);
+    const std::optional<Shortage> shortage = ShortageIn(complaint, directory_.major_version());
+    // The first time it may have been a reader, whom more room would not stop.
+    if (shortage && !shortage->limit.empty() && failures_ > 0) limits_[shortage->limit] *= 2;
+    return Fail(fmt::format("the standby {}{}", *ended, complaint.empty() ? "" : " after " + complaint),
+                shortage
+                    ? shortage->hint
+                    : "it is started again by itself; free or repair its disk, or else reseed this mirror");
+  }
+
+  // Returns the signal to end the server with, or fails if it has ended.
+  Result<int> Follow(Postmaster& server, Watch& watch, const std::stop_token& stop) {
+    const Lsn furthest_before = furthest_;
+    Instant last_unwell = Now();
+    while (!stop.stop_requested()) {
+      TRY(KeepWatchdog(server));
+      const uint64_t seen = wake_.count();
+      const std::optional<Watch::Restart> restart = watch.Tick(shared_.Get().orders);
+      if (custodian_.damaged()) return SIGQUIT;
+      if (const auto ended = server.Ended()) return Fail(*ended);
+
+      const StandbyStatus& status = watch.status();
+      furthest_ = std::max(furthest_, status.replayed);
+      if (!status.consistent) last_unwell = Now();
+      if (status.consistent) custodian_.NoteConsistent();
+      if (status.replayed > furthest_before || (status.replayed == furthest_ && Now() - last_unwell > 1s)) {
+        failures_ = 0;
+        last_failure_ = {};
+      }
+      Report(status);
+      shared_.With([&](Shared& shared) {
+        shared.database = watch.database();
+        if (!restart) shared.adopted = watch.checked();
+      });
+
+      if (restart && (!restart->for_stall || Now() >= next_stall_restart_)) {
+        if (restart->for_stall)
+          next_stall_restart_ = Now() + 5min;  // It may be no cure, and it ends all sessions.
+        spdlog::warn("restarting the standby: {}", restart->reason);
+        return restart->at_once ? SIGQUIT : SIGINT;
+      }
+      wake_.Wait(seen, Now() + watch.interval(), stop);
+    }
+    return SIGINT;
+  }
+
+  void Report(StandbyStatus status) {
+    status.starts = starts_;
+    if (!status.stuck && failures_ >= kFailuresUntilStuck) status.stuck = last_failure_;
+    const StandbyStatus before = status_.Get();
+    if (status.open != before.open)
+      spdlog::info("the standby is {} readers", status.open ? "open to" : "closed to");
+    for (const std::string& warning : status.warnings) {
+      if (std::count(before.warnings.begin(), before.warnings.end(), warning) == 0)
+        spdlog::warn("{}", warning);
+    }
+    status_.Set(std::move(status));
+    reported_ = Now();
+  }
+
+  const StandbyConfig config_;
+  const DataDirectory directory_;
+  Guarded<Shared> shared_;
+  Custodian custodian_;
+  WalFeed& feed_ = custodian_.feed();
+  Guarded<StandbyStatus> status_;
+  std::atomic<Instant> reported_{Now()};
+  Signal wake_;
+  Signal published_;
+  std::mutex state_file_;
+
+  // For thread_ alone.
+  Limits limits_;
+  std::set<std::string> unloadable_;
+  FileCopyGuard file_copies_{directory_, config_.layout};
+  uint64_t starts_ = 0;
+  int failures_ = 0;
+  Error last_failure_;
+  Lsn furthest_ = 0;
+  Instant next_stall_restart_;
+
+  std::jthread publisher_;
+  std::jthread thread_;  // The postmaster's parent.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Standby>> Standby::Start(StandbyConfig config, const Inventory& inventory,
+                                                WalFeed& feed) {
+  if (geteuid() == 0) {
+    return Fail("a mirror cannot run as root, because PostgreSQL refuses to",
+                "run it as an ordinary user that owns " + config.pgdata.string());
+  }
+  config.host = Sandbox::ListenAddresses(config.host);
+  // Nothing can be checked without this file, and the plant has signed all that it says.
+  const std::string major = fmt::format("{}\n", inventory.version / 10000);
+  if (WasTakenIn(config.pgdata) && RealDisk().ReadFile(config.pgdata / "PG_VERSION").value_or("") != major)
+    TRY(RealDisk().ReplaceFile(config.pgdata / "PG_VERSION", major));
+  DataDirectory directory = TRY(DataDirectory::Open(config));
+  const int version = TRY(VersionOfPrograms(directory.bin_dir()));
+  return std::make_unique<Supervisor>(std::move(config), std::move(directory), version, inventory, feed);
+}
+
+}  // namespace pgdiode

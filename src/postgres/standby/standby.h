@@ -1,0 +1,78 @@
+// A stock PostgreSQL hot standby: configured, run, fed with WAL and guarded by this process.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/disk.h"
+#include "base/result.h"
+#include "postgres/standby/access/standby_config.h"
+#include "postgres/standby/feed/wal_feed.h"
+#include "postgres/wal/inventory.h"
+#include "postgres/wal/lsn.h"
+
+namespace pgdiode {
+
+// Error::code of a StandbyStatus::stuck that only a newer base copy can cure.
+inline constexpr const char* kNeedsNewerCopy = "needs a newer copy";
+
+struct StandbyStatus {
+  bool consistent = false;  // It answers our own connection.
+  bool open = false;        // It admits readers.
+  Lsn flushed = 0;          // The end of the WAL on its disk, or 0 while that is unknown.
+  Lsn replayed = 0;         // The end of the last record replayed since this start, or 0 while unknown.
+  std::optional<WallTime> replayed_time;  // The plant's clock at the last commit replayed.
+  std::optional<Error> stuck;             // Why replay cannot go on, and the cure.
+  uint64_t starts = 0;                    // Counts postmaster starts.
+  // Its files are damaged, or cannot be proven. It admits no readers, and only a new database cures it.
+  std::optional<Error> damage;
+  bool checked = true;   // Its files are fit to seed another mirror.
+  std::string checking;  // What a check of its files is doing, while the standby waits for one.
+  std::optional<WallTime> scrubbed_at;  // When all its files were last found sound.
+  Lsn wal_needed_from = UINT64_MAX;     // By those checks, at its next start.
+  // Why no reader can be answered in a database that readers use. Replay goes on. If that is so of all such
+  // databases, it is not `open`.
+  std::optional<Error> unanswerable;
+  Lsn unanswerable_from = 0;    // What it had replayed when that began.
+  bool adopting = false;        // It has yet to act on the last inventory.
+  bool lacks_settings = false;  // The sender is of a release that sends only a few of the plant's settings.
+  std::vector<std::string> warnings;
+};
+
+// All methods are safe to call from any thread, and none waits for PostgreSQL.
+class Standby {
+ public:
+  // Returns at once. Fails on what no retry can cure, such as running as root or a missing PostgreSQL.
+  // `feed` must outlive the result.
+  static Result<std::unique_ptr<Standby>> Start(StandbyConfig config, const Inventory& inventory,
+                                                WalFeed& feed);
+  // Stops PostgreSQL, cleanly if it can, within a bounded time.
+  virtual ~Standby() = default;
+
+  // At most about 100 ms old.
+  virtual StandbyStatus Status() const = 0;
+
+  // Lets readers in once replay has reached `replayed_at_least`, for postmaster start number `start` only.
+  // Every start begins closed. A later call replaces the target, but never closes an open standby.
+  virtual void Admit(uint64_t start, Lsn replayed_at_least) = 0;
+
+  // Sets what SHOW pgdiode.state and SHOW pgdiode.reason say, in existing sessions too. From `expiry` on they
+  // say `stale`, even if this whole process is frozen.
+  virtual void Publish(std::string state, std::string reason, Instant expiry) = 0;
+
+  virtual void SetInventory(const Inventory& inventory) = 0;
+
+  // A libpq connection string for the superuser on the private socket. It allows replication too.
+  virtual std::string private_conninfo() const = 0;
+
+  // For TakeInFromSibling(), with a base backup that has just ended. It waits for the disk and for WAL.
+  virtual Result<Bytes> ExportManifest(const std::stop_token& /*stop*/) {
+    return Fail("it keeps no manifest");
+  }
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,322 @@
+#include "postgres/standby/watch.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "postgres/standby/process/own_session.h"
+#include "postgres/standby/readers/cores.h"
+#include "postgres/standby/readers/fitness.h"
+#include "postgres/standby/readers/replay_wait.h"
+
+namespace pgdiode {
+namespace {
+
+// Long enough for the trouble to be seen and for a passing one to pass.
+constexpr Duration kBeforeCure = 10s;
+constexpr Duration kFrozenAfter = 500ms;  // A debugger may stop it for a moment.
+
+}  // namespace
+
+Watch::Watch(const StandbyConfig& config, const DataDirectory& directory, Postmaster& server, WalFeed& feed,
+             FileCopyGuard& file_copies, Signal& wake, std::stop_token stop)
+    : directory_(directory),
+      server_(server),
+      file_copies_(file_copies),
+      wake_(wake),
+      stop_(std::move(stop)),
+      audit_(config.role == StandbyConfig::kAudit),
+      has_port_(config.port != 0),
+      gate_(
+          directory, server, config.reader_group, [this](const std::string& name) { return ConnectTo(name); },
+          wake),
+      audits_(wake),
+      lock_room_(wake),
+      lookout_(config.layout, directory.major_version(), feed, config.wal_ahead),
+      stalls_(ConflictPatience(config.role)) {}
+
+Result<std::unique_ptr<Watch>> Watch::Start(const StandbyConfig& config, const DataDirectory& directory,
+                                            Postmaster& server, Limits limits, Libraries preloaded,
+                                            WalFeed& feed, FileCopyGuard& file_copies, Signal& wake,
+                                            std::stop_token stop) {
+  std::unique_ptr<Watch> watch(
+      new Watch(config, directory, server, feed, file_copies, wake, std::move(stop)));
+  watch->limits_ = std::move(limits);
+  watch->preloaded_ = std::move(preloaded);
+  watch->wal_server_ = TRY(WalServer::Start(
+      {.socket = &directory.wal_socket(),
+       .pg_wal = directory.path() / "pg_wal",
+       .layout = config.layout,
+       .major_version = directory.major_version(),
+       .disk_reserve_bytes = config.disk_reserve_bytes,
+       .may_send = [gate = &watch->gate_](const CatalogCommit& commit) { return gate->MaySend(commit); },
+       .may_lock = [audits = &watch->audits_](Lsn position) { return audits->MaySend(position); },
+       .may_replay = std::bind_front(&FileCopyGuard::MaySend, &file_copies),
+       .has_lock_room = std::bind_front(&LockRoom::MaySend, &watch->lock_room_)},
+      feed));
+  return watch;
+}
+
+Duration Watch::interval() const {
+  return (gate_.busy() || audits_.holding() || lock_room_.holding()) && Now() - last_advance_ < 200ms ? 1ms
+                                                                                                      : 40ms;
+}
+
+std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
+  const WalServer::Progress progress = wal_server_->progress();
+  status_.flushed = progress.flushed;
+  if (!session_) status_.replayed = std::max(status_.replayed, progress.replayed);
+  superuser_ = orders.inventory->superuser;
+
+  StallDetector::Sample sample{.streaming = progress.streaming,
+                               .streams = progress.streams,
+                               .record_end = progress.record_end,
+                               .flushed = progress.flushed,
+                               .failed_reads = server_.failed_reads()};
+  const Instant began = Now();
+  const Result<> examined = Examine(orders, progress, sample);
+  if (!examined && session_ && !session_->Query("SELECT")) session_.reset();
+  failing_.Set(!examined, began);
+
+  if (!session_) early_.Describe(sample);
+  sample.replayed = status_.replayed;
+  const std::optional<std::string> stall = stalls_.Observe(sample, Now());
+  status_.consistent = session_.has_value();
+  status_.warnings = gate_.warnings();
+  ReportOnReaders(*orders.inventory);
+  if (const auto warning = audit_ ? audits_.warning() : shedder_.warning())
+    status_.warnings.push_back(*warning);
+  if (const auto warning = lock_room_.warning()) status_.warnings.push_back(*warning);
+  RenewIdentity();
+  if (!renewed_) status_.warnings.push_back("the last certificate stays in use: " + renewed_.error().Text());
+  status_.stuck = Verdict(stall, examined, progress);
+
+  // A server that has once read bad bytes can go on tripping over them after they were streamed afresh.
+  looping_.Set(stall && !progress.error && !paused_.Over(0s) &&
+               sample.activity != StallDetector::Activity::kStopped);
+  if (failing_.Over(kBeforeCure) && (gate_.holding() || lock_room_.holding())) {
+    return Restart{.reason = "a change of roles or a lock waits, and " + examined.error().message,
+                   .at_once = true};
+  }
+  // A session that heeds no signal cannot be ended alone.
+  if (looping_.Over(kBeforeCure) && stalls_.readers_overstay())
+    return Restart{.reason = *stall, .at_once = true};
+  if (!restart_ && looping_.Over(kBeforeCure)) return Restart{.reason = *stall, .for_stall = true};
+  return restart_;
+}
+
+Result<Connection> Watch::ConnectTo(const std::string& database) const {
+  return OpenOwnSession(directory_.Conninfo(superuser_, database), directory_.major_version(), stop_);
+}
+
+Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progress,
+                        StallDetector::Sample& sample) {
+  if (!session_) {
+    if (!directory_.IsReady()) return {};
+    Result<Connection> opened = ConnectTo("postgres");
+    database_ = opened ? "postgres" : "template1";  // The plant may have dropped either.
+    if (!opened) {
+      Result<Connection> other = ConnectTo(database_);
+      if (!other) return Fail(opened.error());
+      opened = std::move(other);
+    }
+    session_ = std::move(*opened);
+    reserved_for_.reset();
+  }
+
+  const Row row = TRY(
+      OnlyRow(TRY(session_->Query("SELECT pg_is_in_recovery(), pg_last_wal_replay_lsn(), "
+                                  "(extract(epoch FROM pg_last_xact_replay_timestamp()) * 1000000)::int8, "
+                                  "CASE WHEN pg_is_in_recovery() THEN pg_is_wal_replay_paused() END")),
+              4));
+  if (row[0] != "t") {
+    restart_ = {.reason = "it has left recovery", .at_once = true};
+    return {};
+  }
+  const Lsn replayed = TRY(ParseLsn(row[1]));
+  if (replayed > std::exchange(status_.replayed, replayed)) last_advance_ = Now();
+  if (admitted_) TRY(lock_room_.Tend(*session_, replayed));  // Our other queries need room too.
+  sample.activity = TRY(ReplayActivity());
+  if (!row[2].empty()) status_.replayed_time = WallTime(TRY(ParseInteger(row[2])) * 1us);
+  paused_.Set(row[3] == "t");
+  if (row[3] == "t") TRY(HandlePause());
+
+  if (!audit_ && reserved_for_ != progress.streams) TRY(ReserveCores(server_.pid(), *session_));
+  reserved_for_ = progress.streams;
+  TRY(directory_.BlockPromotion());
+  TRY(file_copies_.Tend(replayed, [this] { return ConnectTo(database_); }));
+  TRY(CheckInventory(orders.inventory));
+  // Until it streams, the server replays what is in pg_wal, and there the gate cannot hold a commit back.
+  admitted_ |= orders.admit_at && progress.streams > 0 &&
+               (replayed >= *orders.admit_at || progress.IsOverAt(replayed));
+  if (audit_ && admitted_)
+    TRY(audits_.Tend(*session_, replayed, sample.activity == StallDetector::Activity::kWaitingForReader));
+  if (!audit_ && admitted_) TRY(shedder_.Tend(*session_, progress.record_end, replayed));
+  if (progress.disk_full) TRY(EndLargestSpiller());
+
+  const bool fit = admitted_ && !objection_ && !adopter_.objection() && !restart_;
+  if (fit && !prober_) prober_.emplace(directory_, wake_);
+  if (prober_) {
+    prober_->Order({superuser_, database_, gate_.open() ? gate_.admissions() : Admissions(),
+                    preloaded_.unloadable, unfit_, gate_.last_change() + inventories_});
+  }
+  const auto probed = prober_ ? prober_->report() : nullptr;
+  return gate_.Tend(*session_, replayed, fit && probed && probed->inspected,
+                    probed ? probed->refusals : Refusals(), lookout_.Tend(replayed));
+}
+
+void Watch::ReportOnReaders(const Inventory& inventory) {
+  const auto probed = prober_ ? prober_->report() : nullptr;
+  frozen_.Set(IsStopped(server_.pid()));
+  std::optional<Answerability> verdict;
+  if (frozen_.Over(kFrozenAfter)) {
+    verdict = {Error{"the standby's postmaster has been stopped by a signal, so nobody can log in",
+                     fmt::format("send SIGCONT to process {}", server_.pid())},
+               true};
+  } else if (adopter_.objection()) {
+    verdict = {adopter_.objection(), true};
+  } else if (gate_.open() && gate_.admissions().empty()) {
+    verdict = {
+        Error{"no role may log in", gate_.warnings().empty() ? "on the plant, grant the readers' group to one"
+                                                             : gate_.warnings().front()},
+        true};
+  } else if (probed && (gate_.open() || !probed->inspected)) {
+    verdict = probed->verdict;
+  }
+  status_.open = verdict && !verdict->nobody;
+  // One that is being built has no readers, and must not wait for them.
+  if (!status_.unanswerable) status_.unanswerable_from = status_.replayed;
+  status_.unanswerable = has_port_ && verdict ? verdict->fault : std::nullopt;
+  status_.lacks_settings = has_port_ && !inventory.all_settings;
+  if (!probed) return;
+  std::ranges::copy(probed->refusals.Sentences(), std::back_inserter(status_.warnings));
+  if (verdict) std::ranges::copy(verdict->warnings, std::back_inserter(status_.warnings));
+}
+
+Result<> Watch::CheckInventory(const std::shared_ptr<const Inventory>& inventory) {
+  // The operator may install what is missing.
+  const bool lacking =
+      objection_ || adopter_.objection() || !unfit_.empty() || !preloaded_.unloadable.empty();
+  if (inventory == checked_ && (!lacking || Now() < next_check_)) return {};
+  std::optional<Error> objection = ObjectionOfSystem(*inventory, directory_.major_version());
+  if (!objection) {
+    Objections objections = TRY(ObjectionsOfServer(*inventory, *session_));
+    objection = std::move(objections.to_all);
+    unfit_ = std::move(objections.to_databases);
+  }
+  if (!objection) {
+    TRY(CheckLibraries(*inventory));
+    TRY(adopter_.Adopt(*inventory, *session_));
+    if (adopter_.leftover())
+      restart_ = {.reason = "the plant has removed or changed the setting " + *adopter_.leftover()};
+  }
+  objection_ = objection;
+  inventories_ += std::exchange(checked_, inventory) != inventory;
+  next_check_ = Now() + 5s;
+  return {};
+}
+
+Result<> Watch::CheckLibraries(const Inventory& inventory) {
+  const std::set<std::string> wanted = inventory.LibrariesToPreload();
+  std::erase_if(preloaded_.unloadable, [&](const std::string& library) { return !wanted.contains(library); });
+  for (const std::string& library : wanted) {
+    if (preloaded_.loaded.contains(library)) continue;
+    const bool installed =
+        !TRY(session_->Query("SELECT FROM pg_available_extensions() WHERE name = $1", {library})).empty();
+    if (!installed) {
+      absent_.insert(library);
+      preloaded_.unloadable.insert(library);
+    } else if (absent_.contains(library) || !preloaded_.unloadable.contains(library)) {
+      restart_ = {.reason = "the plant now preloads " + library};
+    }
+  }
+  return {};
+}
+
+void Watch::RenewIdentity() {
+  if (Now() < next_renewal_) return;
+  next_renewal_ = Now() + 2s;
+  const Result<bool> changed = directory_.WriteIdentity();
+  renewed_ = changed ? Result<>() : Fail(changed.error());
+  if (!changed.value_or(false)) return;
+  spdlog::info("new connections get the new certificate");
+  server_.Send(SIGHUP);
+}
+
+Result<> Watch::HandlePause() {
+  // Replay pauses itself at a limit that is higher than ours, once it has put that in pg_control.
+  for (const auto& [name, value] : TRY(directory_.RequiredLimits())) {
+    if (value > limits_.at(name))
+      restart_ = {.reason = fmt::format("the plant raised {} to {}", name, value)};
+  }
+  if (!restart_ && paused_.Over(kBeforeCure)) {
+    spdlog::warn("resuming the standby's replay, which somebody paused");
+    TRY(session_->Query("SELECT pg_wal_replay_resume()"));
+  }
+  return {};
+}
+
+Result<StallDetector::Activity> Watch::ReplayActivity() {
+  // A busy plant never leaves replay still for this long, and the query below is not cheap.
+  if (Now() - last_advance_ < 100ms) {
+    to_end_ = 1;
+    return StallDetector::Activity::kWorking;
+  }
+  const ReplayWait wait = TRY(AskReplayWait(*session_));
+  if (wait.activity == StallDetector::Activity::kWaitingForReader && stalls_.readers_overstay()) {
+    // Twice as many go each round, until replay moves. A client that never finishes its login is deaf too.
+    if (!TRY(EndDeafSessions(*session_, wait, to_end_))) TRY(gate_.EndOtherSessions(*session_));
+    to_end_ = std::min(2 * to_end_, 1024);
+  }
+  return wait.activity;
+}
+
+Result<> Watch::EndLargestSpiller() {
+  if (Now() < next_spill_check_) return {};
+  next_spill_check_ = Now() + 500ms;
+  if (const auto pid = LargestSpiller(directory_.path())) {
+    spdlog::warn("ending the session in process {}: replay needs the disk that its temporary files take",
+                 *pid);
+    TRY(session_->Query("SELECT pg_terminate_backend($1)", {std::to_string(*pid)}));
+  }
+  return {};
+}
+
+std::optional<Error> Watch::Verdict(const std::optional<std::string>& stall, const Result<>& examined,
+                                    const WalServer::Progress& progress) const {
+  const std::string at = FormatLsn(status_.replayed);
+  if (auto refusal = file_copies_.refusal()) return refusal;
+  if (objection_) return objection_;
+  if (progress.IsOverAt(status_.replayed)) {
+    return Error{"the plant ran with wal_level = minimal from here on, so its WAL leaves changes out",
+                 "run `pgdiode resend --copy` on the plant side, and then `pgdiode reseed` here",
+                 kNeedsNewerCopy};
+  }
+  if (paused_.Over(0s) && !restart_) {
+    return Error{
+        "replay was paused at " + at,
+        "it resumes within 10 s; find out who calls pg_wal_replay_pause(), and revoke that on the plant"};
+  }
+  if (const auto& cause = stall && progress.error ? progress.error : progress.disk_full) {
+    return Error{fmt::format("replay is stuck at {}: {}", at, cause->message),
+                 cause->hint.empty() ? "if this lasts, reseed this mirror" : cause->hint};
+  }
+  if (stall) {
+    const std::string complaint = server_.last_complaint();
+    return Error{fmt::format("replay is stuck at {}: {}{}", at, *stall,
+                             complaint.empty() ? "" : "; its last complaint was " + complaint),
+                 "check the standby's disk and processes; if they are sound, reseed this mirror"};
+  }
+  if (failing_.Over(2s)) {
+    return Error{
+        "cannot check the standby: " + examined.error().message,
+        !examined.error().hint.empty() && session_
+            ? examined.error().hint
+            : fmt::format("check the standby's disk and processes, and that on the plant the role {} has "
+                          "LOGIN and the database postgres or template1 exists",
+                          superuser_)};
+  }
+  return std::nullopt;
+}
+
+}  // namespace pgdiode

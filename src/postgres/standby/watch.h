@@ -1,0 +1,114 @@
+#pragma once
+
+#include <optional>
+
+#include "postgres/standby/access/gate.h"
+#include "postgres/standby/access/reader_prober.h"
+#include "postgres/standby/feed/wal_server.h"
+#include "postgres/standby/file_copy_guard.h"
+#include "postgres/standby/process/early_replay.h"
+#include "postgres/standby/process/spell.h"
+#include "postgres/standby/process/stall_detector.h"
+#include "postgres/standby/readers/adopter.h"
+#include "postgres/standby/readers/audit_guard.h"
+#include "postgres/standby/readers/lock_room.h"
+#include "postgres/standby/readers/shedder.h"
+#include "postgres/standby/standby.h"
+
+namespace pgdiode {
+
+// Looks after one postmaster, from its start to its end: feeds it, guards it and reports on it.
+class Watch {
+ public:
+  struct Orders {
+    std::shared_ptr<const Inventory> inventory;  // A new object for every change.
+    std::optional<Lsn> admit_at;
+  };
+  struct Libraries {
+    std::set<std::string> loaded;
+    std::set<std::string> unloadable;  // They stopped an earlier start.
+  };
+  // Why the server must be started again.
+  struct Restart {
+    std::string reason;
+    bool at_once = false;  // No reader may get another answer.
+    bool for_stall = false;
+  };
+
+  // `limits` and `preloaded` are what the server was started with.
+  static Result<std::unique_ptr<Watch>> Start(const StandbyConfig& config, const DataDirectory& directory,
+                                              Postmaster& server, Limits limits, Libraries preloaded,
+                                              WalFeed& feed, FileCopyGuard& file_copies, Signal& wake,
+                                              std::stop_token stop);
+
+  // One round of looking and acting. Call again after interval(), or when `wake` is notified.
+  std::optional<Restart> Tick(const Orders& orders);
+  Duration interval() const;
+
+  // All but `starts`.
+  const StandbyStatus& status() const { return status_; }
+  // The last inventory that it has acted on.
+  const std::shared_ptr<const Inventory>& checked() const { return checked_; }
+  const std::string& database() const { return database_; }
+
+ private:
+  Watch(const StandbyConfig& config, const DataDirectory& directory, Postmaster& server, WalFeed& feed,
+        FileCopyGuard& file_copies, Signal& wake, std::stop_token stop);
+
+  Result<Connection> ConnectTo(const std::string& database) const;
+  Result<> Examine(const Orders& orders, const WalServer::Progress& progress, StallDetector::Sample& sample);
+  Result<> CheckInventory(const std::shared_ptr<const Inventory>& inventory);
+  Result<> CheckLibraries(const Inventory& inventory);
+  void ReportOnReaders(const Inventory& inventory);
+  void RenewIdentity();
+  Result<> HandlePause();
+  Result<StallDetector::Activity> ReplayActivity();
+  Result<> EndLargestSpiller();
+  std::optional<Error> Verdict(const std::optional<std::string>& stall, const Result<>& examined,
+                               const WalServer::Progress& progress) const;
+
+  const DataDirectory& directory_;
+  Postmaster& server_;
+  FileCopyGuard& file_copies_;
+  Signal& wake_;
+  const std::stop_token stop_;
+  Limits limits_;
+  Libraries preloaded_;
+  std::set<std::string> absent_;  // Unloadable libraries whose extension was seen not to be installed.
+  const bool audit_;
+  const bool has_port_;
+  Gate gate_;
+  Adopter adopter_{directory_, [this](Connection& session) { return gate_.Reload(session); }};
+  AuditGuard audits_;
+  Shedder shedder_;
+  LockRoom lock_room_;
+  Lookout lookout_;
+  StallDetector stalls_;
+  EarlyReplay early_{directory_.path()};
+  std::unique_ptr<WalServer> wal_server_;  // Uses gate_, audits_ and lock_room_.
+
+  std::string superuser_;
+  std::string database_ = "postgres";
+  std::optional<Connection> session_;
+  std::shared_ptr<const Inventory> checked_;
+  uint64_t inventories_ = 0;
+  std::optional<Error> objection_;
+  std::map<int64_t, Error> unfit_;  // Databases, by OID.
+  Instant next_check_;
+  Instant next_renewal_;
+  Instant next_spill_check_;
+  int to_end_ = 1;  // Sessions in replay's way, in the next round.
+  Result<> renewed_;
+  std::optional<uint64_t> reserved_for_;  // The stream whose walreceiver may use every core.
+  bool admitted_ = false;
+  std::optional<ReaderProber> prober_;
+  Spell frozen_;
+  Spell paused_;
+  Spell failing_;
+  Spell looping_;
+  Instant last_advance_;
+  std::optional<Restart> restart_;
+  StandbyStatus status_;
+};
+
+}  // namespace pgdiode

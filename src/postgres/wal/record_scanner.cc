@@ -1,0 +1,139 @@
+#include "postgres/wal/record_scanner.h"
+
+#include <bit>
+#include <cstring>
+
+namespace pgdiode {
+namespace {
+
+Lsn RoundUp(Lsn lsn, uint64_t power_of_two) { return (lsn + power_of_two - 1) & ~(power_of_two - 1); }
+
+}  // namespace
+
+RecordScanner::RecordScanner(const WalLayout& layout, Lsn start)
+    : layout_(layout), start_(start), position_(start), record_end_(start) {
+  if (!std::has_single_bit(layout.page_bytes) || !std::has_single_bit(layout.segment_bytes) ||
+      layout.page_bytes <= kLongPageHeaderBytes || layout.segment_bytes < layout.page_bytes) {
+    Reject(start, fmt::format("no server has pages of {} bytes in segments of {}", layout.page_bytes,
+                              layout.segment_bytes));
+  } else if (layout.SegmentStart(start) != start) {
+    Reject(start, "this is not the start of a segment");
+  }
+}
+
+Result<> RecordScanner::Feed(ByteView next, const OnRecord& on_record) {
+  while (!next.empty() && !error_) {
+    const size_t offset = position_ & (layout_.page_bytes - 1);
+    ByteView in_page = next.first(std::min(next.size(), layout_.page_bytes - offset));
+    next = next.subspan(in_page.size());
+    // The pages that follow a segment switch have no headers.
+    if (part_ != Part::kPadding) in_page = TakePageHeader(in_page);
+    while (!in_page.empty() && !error_) in_page = TakeRecord(in_page, on_record);
+  }
+  if (error_) return Fail(*error_);
+  return {};
+}
+
+ByteView RecordScanner::TakePageHeader(ByteView bytes) {
+  const size_t offset = position_ & (layout_.page_bytes - 1);
+  const Lsn page = position_ - offset;
+  const size_t size = PageHeaderBytes(layout_, page);
+  if (offset >= size) return bytes;
+  const size_t count = std::min(bytes.size(), size - offset);
+  std::memcpy(&page_header_[offset], bytes.data(), count);
+  position_ += count;
+  if (offset + count == size) EnterPage(page);
+  return bytes.subspan(count);
+}
+
+void RecordScanner::EnterPage(Lsn page) {
+  const auto header = std::bit_cast<PageHeader>(page_header_);
+  if (header.address != page) return Reject(page, "the page says that it is " + FormatLsn(header.address));
+  if (PageHeaderBytes(layout_, page) == kLongPageHeaderBytes && header.layout != layout_) {
+    return Reject(page, fmt::format("the segment is from system {} with {}-byte segments, not {} with {}",
+                                    header.layout.system_id, header.layout.segment_bytes, layout_.system_id,
+                                    layout_.segment_bytes));
+  }
+
+  const uint32_t continued = (header.flags & PageHeader::kContinuesRecord) ? header.remaining_length : 0;
+  const uint32_t owed = taken_ > 0 ? record_.total_length - taken_ : 0;
+  if (header.flags & PageHeader::kAbandonsRecord) {
+    part_ = Part::kHeader;
+    taken_ = 0;
+  } else if (page == start_ && continued > 0) {
+    record_.total_length = continued;
+    part_ = Part::kBody;
+  } else if (continued != owed) {
+    Reject(page, fmt::format("the page continues a record for {} bytes, but {} are due", continued, owed));
+  }
+}
+
+ByteView RecordScanner::TakeRecord(ByteView bytes, const OnRecord& on_record) {
+  size_t count = 0;
+  if (part_ == Part::kHeader) {
+    if (taken_ == 0) record_ = {.start = position_};
+    count = std::min(bytes.size(), kRecordHeaderBytes - taken_);
+    std::memcpy(&header_[taken_], bytes.data(), count);
+    // Alignment keeps the length on the record's first page, so it is known before the next page's header.
+    record_.total_length = std::bit_cast<RecordHeader>(header_).total_length;
+    taken_ += count;
+    position_ += count;
+    if (taken_ == kRecordHeaderBytes) ReadRecordHeader();
+  }
+  if (part_ == Part::kBody) {
+    const size_t body = std::min<size_t>(bytes.size() - count, record_.total_length - taken_);
+    taken_ += body;
+    position_ += body;
+    count += body;
+    if (taken_ == record_.total_length) {
+      BeginPadding(RecordHeader{.info = record_.info, .rmid = record_.rmid}.SwitchesSegment());
+    }
+  }
+  if (part_ == Part::kPadding) {
+    const size_t padding = std::min<uint64_t>(bytes.size() - count, record_.end - position_);
+    position_ += padding;
+    count += padding;
+    if (position_ == record_.end) {
+      record_end_ = record_.end;
+      previous_start_ = record_.start;
+      part_ = Part::kHeader;
+      taken_ = 0;
+      if (on_record && record_.start != 0) on_record(record_);
+    }
+  }
+  return bytes.subspan(count);
+}
+
+void RecordScanner::ReadRecordHeader() {
+  const auto header = std::bit_cast<RecordHeader>(header_);
+  // A switch record can itself straddle two segments. If we began with its tail, only the zeros after that
+  // tell us so, and the whole of this segment is its padding.
+  const Lsn first_record = start_ + kLongPageHeaderBytes;
+  if (header.total_length == 0 && record_.start > first_record &&
+      record_.start < first_record + kRecordHeaderBytes) {
+    record_ = {};
+    return BeginPadding(true);
+  }
+  if (header.total_length < kRecordHeaderBytes) {
+    return Reject(record_.start, fmt::format("a record claims to have {} bytes", header.total_length));
+  }
+  if (previous_start_ != 0 && header.previous != previous_start_) {
+    return Reject(record_.start, fmt::format("a record follows the one at {}, but names {}",
+                                             FormatLsn(previous_start_), FormatLsn(header.previous)));
+  }
+  record_.xid = header.xid;
+  record_.rmid = header.rmid;
+  record_.info = header.info;
+  part_ = Part::kBody;
+}
+
+void RecordScanner::BeginPadding(bool to_segment_end) {
+  record_.end = RoundUp(position_, to_segment_end ? layout_.segment_bytes : kRecordAlignment);
+  part_ = Part::kPadding;
+}
+
+void RecordScanner::Reject(Lsn at, std::string_view why) {
+  error_ = Error{fmt::format("invalid WAL at {}: {}", FormatLsn(at), why)};
+}
+
+}  // namespace pgdiode

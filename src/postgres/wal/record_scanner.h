@@ -1,0 +1,87 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "postgres/wal/headers.h"
+
+namespace pgdiode {
+
+struct WalRecord {
+  Lsn start = 0;
+  Lsn end = 0;                // As RecordScanner::record_end().
+  uint32_t total_length = 0;  // With the record's own header, but without page headers or padding.
+  uint32_t xid = 0;
+  uint8_t rmid = 0;  // The resource manager.
+  uint8_t info = 0;
+
+  bool operator==(const WalRecord&) const = default;
+};
+
+// Calls `visit(position, size)` for each stretch of the record's bytes between page headers.
+template <typename Visit>
+void ForEachPart(const WalLayout& layout, const WalRecord& record, Visit visit) {
+  Lsn at = record.start;
+  for (size_t left = record.total_length; left > 0;) {
+    if (at % layout.page_bytes == 0) at += PageHeaderBytes(layout, at);
+    const size_t size = std::min<size_t>(left, layout.page_bytes - at % layout.page_bytes);
+    visit(at, size);
+    at += size;
+    left -= size;
+  }
+}
+
+// Finds where records end in the WAL of a 64-bit server with this machine's byte order. It reads only page
+// and record headers, and checks that they fit together. It verifies no CRC. A copy is a cheap snapshot.
+class RecordScanner {
+ public:
+  using OnRecord = std::function<void(const WalRecord&)>;
+
+  // `start` is the first byte of a segment.
+  RecordScanner(const WalLayout& layout, Lsn start);
+
+  // Takes the bytes at position(), cut anywhere, and reports each record that they complete. Two kinds are
+  // never reported: one that began before `start`, and one that a crash left unfinished.
+  // Fails if the bytes are not this cluster's WAL at this position. So does every later call.
+  Result<> Feed(ByteView next, const OnRecord& on_record = {});
+
+  // The end of what has been fed.
+  Lsn position() const { return position_; }
+  // The end of the last complete record, even one that began before `start`, as pg_last_wal_replay_lsn()
+  // gives it after replay. A record is complete once its padding has been fed, which for a segment switch is
+  // the rest of the segment. So this is never beyond position(). It is `start` until a record ends.
+  Lsn record_end() const { return record_end_; }
+
+ private:
+  enum class Part { kHeader, kBody, kPadding };
+
+  // Each takes what it can of `bytes`, which lie within one page, and returns the rest.
+  ByteView TakePageHeader(ByteView bytes);
+  ByteView TakeRecord(ByteView bytes, const OnRecord& on_record);
+
+  void EnterPage(Lsn page);
+  void ReadRecordHeader();
+  void BeginPadding(bool to_segment_end);
+  void Reject(Lsn at, std::string_view why);
+
+  WalLayout layout_;
+  Lsn start_;
+  Lsn position_;
+  Lsn record_end_;
+  std::optional<Error> error_;
+  std::array<uint8_t, kLongPageHeaderBytes> page_header_{};
+
+  // The record at position_. Its start is 0 if it began before start_.
+  WalRecord record_;
+  Part part_ = Part::kHeader;
+  uint32_t taken_ = 0;  // Of record_.total_length.
+  std::array<uint8_t, kRecordHeaderBytes> header_{};
+  Lsn previous_start_ = 0;  // Of the last complete record, or 0 if unknown.
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,19 @@
+#include "postgres/wal/record_scanner.h"
+
+// The outcome must not depend on how the bytes are cut. Tiny pages bring every boundary within reach.
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  constexpr pgdiode::WalLayout kLayout{.segment_bytes = 256, .page_bytes = 64};
+  std::vector<pgdiode::WalRecord> at_once;
+  pgdiode::RecordScanner whole(kLayout, kLayout.segment_bytes);
+  const bool valid =
+      whole.Feed({data, size}, [&](const auto& record) { at_once.push_back(record); }).has_value();
+
+  std::vector<pgdiode::WalRecord> by_byte;
+  pgdiode::RecordScanner cut(kLayout, kLayout.segment_bytes);
+  for (size_t i = 0; i < size; ++i) {
+    if (!cut.Feed({data + i, 1}, [&](const auto& record) { by_byte.push_back(record); })) break;
+    CHECK(cut.record_end() <= cut.position());
+  }
+  CHECK(cut.Feed({}).has_value() == valid && by_byte == at_once && cut.record_end() == whole.record_end());
+  return 0;
+}

@@ -1,0 +1,314 @@
+#include "receiver/node/receiver_node.h"
+
+#include <fmt/ranges.h>
+
+#include "link/channel/client.h"
+#include "link/channel/server.h"
+#include "receiver/hole_watch.h"
+#include "receiver/node/intake.h"
+#include "receiver/node/turnstile.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr int kSolvers = 3;  // In the whole process. Each needs about 60 MB for a whole segment.
+constexpr Duration kLongestSolve = 1s;
+constexpr Duration kLongestWait = 1s;
+
+// Null if nothing has come lately, since a dead fibre has no loss to measure.
+Json Measured(const LinkMeter::Recent& recent, const std::optional<HeardBeacon>& heard) {
+  if (recent.bytes_per_second == 0) return nullptr;
+  return {{"loss_ratio", recent.loss()},
+          {"over_budget", heard && recent.Exceeds(heard->beacon.limits.loss())},
+          {"longest_gap_seconds", Seconds(recent.longest_gap)},
+          {"bytes_per_second", std::round(recent.bytes_per_second)}};
+}
+
+class ReceiverNode final : public Node {
+ public:
+  ReceiverNode(ReceiverConfig config, std::unique_ptr<Intake::Queue> queue, Turnstile& solving,
+               std::unique_ptr<Receiver> receiver)
+      : config_(std::move(config)),
+        solving_(solving),
+        receiver_(std::move(receiver)),
+        queue_(std::move(queue)) {
+    if (queue_) queue_->WakeFor(std::bind_front(&Receiver::Awaits, receiver_.get()));
+  }
+
+  Result<> Start() {
+    server_ = TRY(ChannelServer::Start(config_.channel, *config_.keys.channel,
+                                       std::bind_front(&ReceiverNode::Answer, this)));
+    if (queue_) threads_.Start("open", [this](const std::stop_token& stop) { Open(stop); });
+    for (int i = 0; i < kSolvers; ++i)
+      threads_.Start("solve", [this](const std::stop_token& stop) { Solve(stop); });
+    for (const Endpoint& peer : config_.peers) {
+      threads_.Start("peer", [this, peer](const std::stop_token& stop) { FollowPeer(peer, stop); });
+    }
+    threads_.Every("disk", Receiver::kTick, [this] {
+      receiver_->Maintain(Now());
+      gathered_bytes_ = receiver_->ScratchBytes();  // It can wait for the disk, which Status() must not.
+    });
+    threads_.Every("health", Receiver::kTick, [this] {
+      const Health health = Assess();
+      health_log_.Note(health);
+      NoteImport();
+      NoteClockAndPlants();
+      receiver_->troubles().Set(
+          "base copy",
+          receiver_->retention().LostLastCopy()
+              ? "the quota cannot hold a base copy and all later WAL, so this receiver cannot "
+                "build a new mirror. Hint: raise spool.quota_mb, or lower the sender's copy.every_hours"
+              : "");
+    });
+    return {};
+  }
+
+  void TakeUpKeys() override {
+    if (queue_) queue_->Want(config_.keys.link->tags());
+  }
+
+  Json Status() override {
+    const Receiver::Counters counters = Counted();
+    const uint64_t socket_drops =
+        queue_ ? std::max<uint64_t>(queue_->intake().socket_drops(), missed_at_socket_) : 0;
+    const uint64_t queue_drops = queue_ ? queue_->drops() : 0;
+    const auto heard = receiver_->beacon();
+    const LinkMeter meter = receiver_->meter();
+    const Health health = Assess();
+    Json status = StatusOf(config_.keys, health);
+    status["trouble"] = receiver_->troubles().Text();
+    status["link"] = {{"has_fibre", queue_ != nullptr},
+                      {"packets", counters.packets},
+                      {"wire_bytes", meter.wire_bytes()},
+                      {"lost", counters.missed - std::min(counters.missed, socket_drops + queue_drops)},
+                      {"unneeded", counters.unneeded},
+                      {"queued_bytes", queue_ ? queue_->bytes() : 0},
+                      {"recent", Measured(meter.recent(Now()), heard)}};
+    status["holes"] = Holes(health);
+    status["drops"] = {{"socket", socket_drops},          {"queue", queue_drops},
+                       {"malformed", counters.malformed}, {"other_version", counters.other_version},
+                       {"other_key", counters.other_key}, {"bad_seal", counters.bad_seal},
+                       {"replayed", counters.replayed},   {"bad_frame", counters.bad_frame},
+                       {"disk", counters.disk_errors}};
+    status["repair"] = {{"live_frames", counters.frames_live},
+                        {"fountain_solves", counters.fountain_solves},
+                        {"blend_solves", counters.blend_solves},
+                        {"fountain_retries", counters.fountain_retries},
+                        {"largest_solve_symbols", counters.largest_solve},
+                        {"most_open_segments", counters.most_open_segments},
+                        {"frames_from_peers", counters.frames_from_peers},
+                        {"frames_from_media", counters.frames_from_media}};
+    Json held = Json::array();
+    if (heard && heard->beacon.plant) {
+      for (const Interval& range : HeldLog(receiver_->spool().Runs(), heard->beacon.plant->system_id)) {
+        if (held.size() < 100) held.push_back({FormatLsn(range.lower()), FormatLsn(range.upper())});
+      }
+    }
+    status["spool"] = {{"bytes", receiver_->spool().bytes()},
+                       {"quota_bytes", config_.settings.quota},
+                       {"damage", receiver_->spool().damage()},
+                       {"can_seed", receiver_->retention().CanSeed()},
+                       {"copy_bytes", heard ? length(receiver_->spool().Held(heard->beacon.copy.run)) : 0},
+                       {"wal", held}};
+    status["channel"] = {{"refused", server_->refused()}};
+    status["plant"] = ToJson(heard, Now());
+    return status;
+  }
+
+ private:
+  // With what came to the socket and was for no historian.
+  Receiver::Counters Counted() const {
+    Receiver::Counters counters = receiver_->counters();
+    if (!queue_) return counters;
+    const uint64_t malformed = queue_->intake().malformed();
+    const uint64_t unwanted = queue_->intake().unwanted();
+    counters.packets += malformed + unwanted;
+    counters.malformed += malformed;
+    counters.other_key += unwanted;
+    return counters;
+  }
+
+  // Null unless there is a fresh beacon to tell what is missing.
+  Json Holes(const Health& health) {
+    if (health.state != State::kLive && health.state != State::kRepairing) return nullptr;
+    const Intervals holes = health.state == State::kRepairing ? receiver_->RepairableHoles() : Intervals();
+    return {{"count", holes.iterative_size()},
+            {"bytes", length(holes)},
+            {"gathered_bytes", holes.empty() ? 0 : gathered_bytes_.load()}};
+  }
+
+  Health Assess() {
+    const Instant now = Now();
+    const auto heard = receiver_->beacon();
+    if (!heard && now - started_ < 2s) return {State::kStarting, "start", "listening for the plant"};
+    if (auto stale = Staleness(heard, now)) {
+      const Receiver::Counters counters = Counted();
+      if (stale->cause == "silence" && counters.other_key > other_keys_when_heard_) {
+        stale->reason +=
+            ". Packets come under another key. Hint: unless they are another historian's, run `pgdiode "
+            "enrol` on "
+            "the enrolment from the sender's `pgdiode keygen` or `pgdiode keys rotate`";
+      }
+      if (stale->cause == "silence" && counters.other_version > 0) {
+        stale->reason +=
+            ". Packets have come in a format that this release cannot read. Hint: upgrade the receivers";
+      }
+      return *stale;
+    }
+    other_keys_when_heard_ = Counted().other_key;
+    const Intervals holes = receiver_->RepairableHoles();
+    if (!holes_.With([&](HoleWatch& watch) { return watch.Lasting(holes, now); })) return {State::kLive};
+    return {
+        State::kRepairing, "hole",
+        fmt::format("WAL from {} has not arrived, and is being repaired", FormatLsn(holes.begin()->lower()))};
+  }
+
+  void NoteClockAndPlants() {
+    const ClockOffset offset = receiver_->offset();
+    if (std::exchange(offset_decided_at_, offset.decided_at) != offset.decided_at) {
+      spdlog::info("{}", offset.Describe());
+      config_.logbook->Note("clock", offset.Describe());
+    }
+    const auto heard = receiver_->beacon();
+    const auto trouble = heard ? PlantsTrouble(*heard) : std::nullopt;
+    receiver_->troubles().Set("plants", trouble ? trouble->Text() : "");
+  }
+
+  void NoteImport() {
+    const Import media = import_.With([](Import& so_far) { return std::exchange(so_far, {}); });
+    for (const Interval& range : media.wal) {
+      config_.logbook->Note("import",
+                            fmt::format("WAL from {} to {}, signed by plant key {}", FormatLsn(range.lower()),
+                                        FormatLsn(range.upper()), fmt::join(media.keys, " and ")));
+    }
+  }
+
+  void Open(const std::stop_token& stop) {
+    while (const auto batch = queue_->Take(stop)) {
+      const uint64_t missed = receiver_->counters().missed;
+      // In this order, so that a pause in between cannot make a beacon look younger.
+      const Duration waited = Now() - batch->arrived;
+      receiver_->Take(batch->datagrams.Views(), batch->arrived, WallNow() - waited);
+      // The kernel counts joined datagrams as one drop, but the gap in the sender's count gives their number.
+      if (batch->after_overflow) missed_at_socket_ += std::max(receiver_->counters().missed, missed) - missed;
+    }
+  }
+
+  void Solve(const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      const uint64_t seen = receiver_->solve_work().count();
+      if (!solving_.Pass([this] { return receiver_->Solve(); }))
+        receiver_->solve_work().Wait(seen, Now() + 1h, stop);
+    }
+  }
+
+  Result<> Answer(const Request& request, Channel& channel, Spool::Cursor& cursor,
+                  const std::stop_token& stop) {
+    if (const auto* describe = std::get_if<DescribeRequest>(&request)) {
+      return channel.Send(receiver_->Describe(*describe, Now()).Encode());
+    }
+    if (const auto* store = std::get_if<StoreRequest>(&request)) {
+      TRY(receiver_->Store(store->frames, Receiver::Origin::kMedia, Now()));
+      import_.With([&](Import& media) {
+        for (const Frame& frame : store->frames) {
+          media.wal.add(Interval(frame.header().start, frame.header().end));
+          media.keys.insert(FormatKeyId(frame.key()));
+        }
+      });
+      return channel.Send({});
+    }
+    const auto* fetch = std::get_if<FetchRequest>(&request);
+    if (!fetch) return Fail("this is a receiver, not a mirror", "list it under channel.receivers");
+    for (const Instant deadline = Now() + std::min(fetch->wait, kLongestWait);;) {
+      const uint64_t seen = receiver_->frames_stored().count();
+      const std::vector<Frame> frames = TRY(receiver_->Fetch(*fetch, cursor));
+      if (!frames.empty() || Now() >= deadline || stop.stop_requested())
+        return channel.Send(EncodeFrames(frames));
+      receiver_->frames_stored().Wait(seen, deadline, stop);
+    }
+  }
+
+  void FollowPeer(const Endpoint& peer, const std::stop_token& stop) {
+    ReceiverClient client(peer, *config_.keys.channel, stop);
+    for (Duration pause{}; Sleep(pause, stop);) {
+      const auto busy = FillFrom(client);
+      if (!stop.stop_requested()) receiver_->troubles().Note("peer " + peer.Text(), busy);
+      pause = busy.value_or(false) ? 0s : Receiver::kPeerInterval;
+    }
+  }
+
+  // Returns whether there may be more to get at once.
+  Result<bool> FillFrom(ReceiverClient& client) {
+    const Catalog catalog = TRY(client.Describe({}));
+    bool busy = false;
+    for (const FetchRequest& request : receiver_->Wanted(catalog, Now(), WallNow())) {
+      const std::vector<Frame> frames = TRY(client.Fetch(request));
+      TRY(receiver_->Store(frames, Receiver::Origin::kPeer, Now()));
+      busy |= request.wait > 0s || !frames.empty();
+    }
+    return busy;
+  }
+
+  // What has come on removable media, and is not yet in the logbook.
+  struct Import {
+    Intervals wal;
+    std::set<std::string> keys;
+  };
+
+  const ReceiverConfig config_;
+  const Instant started_ = Now();
+  Turnstile& solving_;
+  const std::unique_ptr<Receiver> receiver_;
+  const std::unique_ptr<Intake::Queue> queue_;  // Null without a fibre. It calls the receiver, so ends first.
+  WallTime offset_decided_at_ = receiver_->offset().decided_at;  // The last that is in the logbook.
+  Guarded<HoleWatch> holes_;
+  std::atomic<uint64_t> gathered_bytes_ = 0;
+  std::atomic<uint64_t> missed_at_socket_ = 0;
+  std::atomic<uint64_t> other_keys_when_heard_ = 0;
+  Guarded<Import> import_;
+  HealthLog health_log_;
+  std::unique_ptr<ChannelServer> server_;
+  Threads threads_;
+};
+
+// What the receivers in one process share.
+class ReceiverHost {
+ public:
+  Result<std::unique_ptr<Node>> Start(const ReceiverConfig& config) {
+    // The socket comes first, so that what arrives while the spool is being read is kept.
+    std::unique_ptr<Intake::Queue> queue;
+    if (config.link)
+      queue = std::make_unique<Intake::Queue>(*TRY(IntakeAt(*config.link)), config.keys.link->tags());
+    auto receiver =
+        TRY(Receiver::Open(RealDisk(), config.settings, *config.keys.link, config.keys.verifier, Now()));
+    auto node = std::make_unique<ReceiverNode>(config, std::move(queue), solving_, std::move(receiver));
+    TRY(node->Start());
+    return node;
+  }
+
+ private:
+  Result<Intake*> IntakeAt(const Endpoint& listen) {
+    const std::lock_guard lock(mutex_);
+    if (const auto found = intakes_.find(listen.Text()); found != intakes_.end()) return &found->second;
+    UdpInlet inlet = TRY(UdpInlet::Open(listen));
+    if (const auto ample = UdpInlet::Suffices(inlet.buffer_bytes()); !ample)
+      spdlog::warn("{}", ample.error().Text());
+    return &intakes_.try_emplace(listen.Text(), std::move(inlet)).first->second;
+  }
+
+  std::mutex mutex_;
+  std::map<std::string, Intake> intakes_;
+  Turnstile solving_{kSolvers, kLongestSolve};
+};
+
+}  // namespace
+
+Result<> RunReceivers(const std::vector<Path>& files) {
+  ReceiverHost host;
+  return RunNodes(files, [&](const Path& file) -> Result<Launch> {
+    const ReceiverConfig config = TRY(LoadReceiverConfig(file));
+    return Launch{config, [&host, config] { return host.Start(config); }};
+  });
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,81 @@
+#include "sender/node/outflow.h"
+
+#include <sys/prctl.h>
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kFailureMemory = 1s;
+
+// The first key in which two [link] tables differ, if any. Both have as many addresses.
+const char* Difference(const LinkBudget& a, const LinkBudget& b) {
+  if (a.bytes_per_second != b.bytes_per_second) return "link.rate_mbit";
+  if (a.loss != b.loss) return "link.loss_percent";
+  if (a.burst != b.burst) return "link.burst_ms";
+  return a.max_payload != b.max_payload ? "link.max_payload_bytes" : nullptr;
+}
+
+}  // namespace
+
+Outflow::Outflow(const LinkBudget& budget, std::vector<UdpOutlet> outlets)
+    : link_(budget),
+      outlets_(std::move(outlets)),
+      thread_(StartThread("link", [this](const std::stop_token& stop) { Transmit(stop); })) {}
+
+void Outflow::Transmit(const std::stop_token& stop) {
+  prctl(PR_SET_TIMERSLACK, 10'000);  // The pacer's bucket fills in 600 us at 800 Mbit/s.
+  Datagrams batch;
+  while (!stop.stop_requested()) {
+    const uint64_t seen = link_.work().count();
+    const Instant next = link_.Poll(Now(), batch);
+    const std::vector<ByteView> datagrams = batch.Views();
+    for (const UdpOutlet& outlet : outlets_) {
+      if (const auto sent = outlet.Send(datagrams); !sent) {
+        ++send_errors_;
+        if (Outcome()) failure_.Set(sent);
+        failed_at_ = Now();
+      }
+    }
+    batch.Clear();
+    // Waking for each new frame would break a full link's batches into ever more, and smaller, ones.
+    if (link_.full()) {
+      Sleep(next - Now(), stop);
+    } else {
+      link_.work().Wait(seen, std::min(next, Now() + 1s), stop);
+    }
+  }
+}
+
+Result<> Outflow::Outcome() const {
+  return Now() - failed_at_.load() < kFailureMemory ? failure_.Get() : Result<>();
+}
+
+Result<Outflow*> Outflows::For(const Path& file, const SenderConfig& config) {
+  // Two names for one address are still one fibre.
+  std::set<std::string> addresses;
+  for (const Endpoint& to : config.to) {
+    const Address address = TRY(Address::Resolve(to));
+    addresses.emplace(reinterpret_cast<const char*>(address.get()), address.size);
+  }
+  const LinkBudget& budget = config.settings.budget;
+  const std::lock_guard lock(mutex_);
+  for (Fibre& fibre : fibres_) fibre.files.erase(file);  // Its node is down, and the file may have changed.
+  fibres_.remove_if([](const Fibre& fibre) { return fibre.files.empty(); });
+  for (Fibre& fibre : fibres_) {
+    if (std::ranges::find_first_of(addresses, fibre.addresses) == addresses.end()) continue;
+    if (const char* key = addresses != fibre.addresses ? "link.to" : Difference(budget, fibre.budget)) {
+      return Fail(Error{fmt::format("{} and {} send to the same address, and differ in {}",
+                                    fibre.files.begin()->string(), file.string(), key),
+                        "give historians on one fibre the same [link] table, with the whole fibre's rate",
+                        kDisagreement});
+    }
+    fibre.files.insert(file);
+    return fibre.outflow.get();
+  }
+  std::vector<UdpOutlet> outlets;
+  for (const Endpoint& to : config.to) outlets.push_back(TRY(UdpOutlet::Open(to)));
+  fibres_.push_back({addresses, budget, {file}, std::make_unique<Outflow>(budget, std::move(outlets))});
+  return fibres_.back().outflow.get();
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <list>
+
+#include "base/net/udp.h"
+#include "ops/node/config.h"
+#include "sender/link.h"
+
+namespace pgdiode {
+
+// Puts a link's packets on the fibre, from a thread that does nothing else.
+class Outflow {
+ public:
+  Outflow(const LinkBudget& budget, std::vector<UdpOutlet> outlets);
+
+  Link& link() { return link_; }
+  uint64_t send_errors() const { return send_errors_; }
+  // An error from a failed send until a second has passed without another.
+  Result<> Outcome() const;
+
+ private:
+  void Transmit(const std::stop_token& stop);
+
+  Link link_;
+  const std::vector<UdpOutlet> outlets_;
+  std::atomic<uint64_t> send_errors_ = 0;
+  Guarded<Result<>> failure_;
+  std::atomic<Instant> failed_at_;
+  std::jthread thread_;
+};
+
+// The fibres of one process. Senders with the same link.to share one. Thread-safe.
+class Outflows {
+ public:
+  static constexpr const char* kDisagreement = "link disagreement";  // An Error::code.
+
+  // Refuses a sender that has an address in common with an earlier one, unless all of [link] is the same.
+  // `file` is where `config` came from.
+  Result<Outflow*> For(const Path& file, const SenderConfig& config);
+
+ private:
+  struct Fibre {
+    std::set<std::string> addresses;
+    LinkBudget budget;
+    std::set<Path> files;  // Those that use it.
+    std::unique_ptr<Outflow> outflow;
+  };
+
+  std::mutex mutex_;
+  std::list<Fibre> fibres_;
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,222 @@
+#include "sender/node/sender_node.h"
+
+#include <sstream>
+
+#include "base/units.h"
+#include "postgres/client/plant_monitor.h"
+#include "sender/node/copy_runner.h"
+#include "sender/node/outflow.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kRetry = 500ms;
+// At peak it frees tens of megabytes that it soon needs again, and each return of them costs page faults.
+constexpr Duration kSpareMemoryKept = 3s;
+
+class PrimarySource final : public LogSource {
+ public:
+  explicit PrimarySource(Primary primary) : primary_(std::move(primary)) {}
+
+  const WalLayout& layout() const override { return primary_.layout(); }
+  Timeline timeline() const override { return primary_.timeline(); }
+  Lsn flushed() const override { return primary_.flushed(); }
+  Result<Slot> EnsureSlot() override { return primary_.EnsureSlot(); }
+  Result<std::string> History(Timeline timeline) override { return primary_.History(timeline); }
+  Result<> ProveInService() override { return primary_.ProveInService(); }
+  Result<> StartStreaming(Timeline timeline, Lsn start) override {
+    return primary_.StartStreaming(timeline, start);
+  }
+  Result<StreamEvent> Read(Instant deadline) override { return primary_.Read(deadline); }
+  void Keep(Lsn lsn) override { primary_.Keep(lsn); }
+  Instant heard() const override { return primary_.heard(); }
+
+ private:
+  Primary primary_;
+};
+
+class SenderNode final : public Node {
+ public:
+  SenderNode(SenderConfig config, ConnectLog connect, Outflow& outflow, std::unique_ptr<Sender> sender)
+      : config_(std::move(config)),
+        connect_(std::move(connect)),
+        outflow_(outflow),
+        sender_(std::move(sender)) {
+    sender_->NoteLease(lease_);
+    outflow_.link().Attach(sender_->transmitter());
+    threads_.Start("log", [this](const std::stop_token& stop) { ShipLog(stop); });
+    threads_.Start("copy", [this](const std::stop_token& stop) {
+      RunCopies(*sender_, config_.primary.conninfo, config_.backup, config_.settings.budget, stop);
+    });
+    threads_.Start("monitor", [this](const std::stop_token& stop) { Monitor(stop); });
+    threads_.Start("repair", [this](const std::stop_token& stop) {
+      while (Sleep(sender_->transmitter().Prepare(Now()) - Now(), stop)) {
+      }
+    });
+    threads_.Every("beacon", Sender::kTick, [this] {
+      sender_->troubles().Note("link", outflow_.Outcome());
+      sender_->Announce(Now(), WallNow());
+    });
+    threads_.Every("disk", Sender::kTick, [this] { sender_->Maintain(Now()); });
+  }
+
+  ~SenderNode() override { outflow_.link().Detach(sender_->transmitter()); }
+
+  Json Status() override {
+    const Beacon beacon = sender_->Describe(Now(), WallNow());
+    const Transmitter::Counters counters = sender_->transmitter().counters();
+    const uint64_t backlog = sender_->transmitter().progress(Lane::kLog).queued;
+    Health health{State::kLive, "", beacon.trouble};
+    if (!beacon.plant) {
+      health = beacon.trouble.empty() ? Health{State::kStarting, "start", "connecting to the primary"}
+                                      : Health{State::kStale, "plant_down", beacon.trouble};
+    } else if (static_cast<double>(backlog) > config_.settings.budget.bytes_per_second) {
+      health = {State::kCatchingUp, "backlog", "more than a second of WAL waits for the link"};
+    }
+    Json status = StatusOf(config_.keys, health);
+    status["plant"] = ToJson(beacon);
+    if (const Ledger ledger = sender_->ledger(); !ledger.last_break.empty()) {
+      status["last_break"] = {{"time", FormatTime(ledger.last_break_time)}, {"reason", ledger.last_break}};
+    }
+    const size_t copies = config_.to.size();
+    status["link"] = {{"packets", counters.packets * copies},
+                      {"wire_bytes", counters.wire_bytes * copies},
+                      {"live_bytes", counters.live_bytes * copies},
+                      {"repair_bytes", counters.repair_bytes * copies},
+                      {"copy_bytes", counters.copy_bytes * copies},
+                      {"backlog_bytes", backlog},
+                      {"copy_repair_bytes", counters.copy_repair_bytes * copies},
+                      {"send_errors", outflow_.send_errors()}};
+    status["spool"] = {{"bytes", beacon.spool_bytes},
+                       {"quota_bytes", config_.settings.quota},
+                       {"damage", sender_->yard().spool.damage()}};
+    return status;
+  }
+
+  void Act(const std::string& command) override {
+    std::istringstream words(command);
+    std::string verb;
+    Lsn from = 0;
+    Lsn to = 0;
+    words >> verb >> from >> to;
+    if (verb == kCopyCommand) sender_->RequestCopy();
+    if (verb == kResendCommand) sender_->Resend(Interval(from, to));
+  }
+
+  std::optional<Error> Fatal() override { return fatal_.Get(); }
+
+ private:
+  void ShipLog(const std::stop_token& stop) {
+    LogShipper& log = sender_->log();
+    while (!stop.stop_requested()) {
+      Error error;
+      if (log.HasRoom()) {
+        const WallTime last_break = sender_->ledger().last_break_time;
+        const Error cause = Stream(stop).error();
+        error = log.Detach(cause, Now(), WallNow());
+        if (const Ledger ledger = sender_->ledger(); ledger.last_break_time != last_break)
+          config_.logbook->Note("break", ledger.last_break);
+        if (!stop.stop_requested()) sender_->NoteError("primary", error);
+      }
+      // A sender that has shipped before must stay up to repair that, and to say what is wrong.
+      if (error.code == kUnsafe && sender_->yard().spool.bytes() == 0) fatal_.Set(error);
+      if (error.code != LogShipper::kRetry) Sleep(kRetry, stop);
+    }
+  }
+
+  // Returns only with an error.
+  Result<> Stream(const std::stop_token& stop) {
+    LogShipper& log = sender_->log();
+    const std::unique_ptr<LogSource> source = TRY(connect_(config_.primary, stop));
+    unsafe_.Set(std::nullopt);
+    TRY(log.Attach(*source, WallNow(), &SharedPackers()));
+    for (bool reported = false;;) {
+      const StreamEvent event = TRY(source->Read(std::min(log.deadline(), Now() + 100ms)));
+      TRY(log.Take(*source, event, Now(), WallNow()));
+      if (const auto unsafe = unsafe_.Get()) return Fail(*unsafe);
+      if (stop.stop_requested()) return Fail("stopping");
+      if (!reported && log.streaming()) {
+        sender_->troubles().Set("primary", "");
+        reported = true;
+      }
+    }
+  }
+
+  void Monitor(const std::stop_token& stop) {
+    do {
+      const Error error = Watch(stop).error();
+      if (error.code == kUnsafe) unsafe_.Set(error);
+      // While the log is down too, its error says it all.
+      const bool streaming = sender_->Describe(Now(), WallNow()).plant.has_value();
+      if (!stop.stop_requested()) sender_->troubles().Set("monitor", streaming ? error.Text() : "");
+    } while (Sleep(kRetry, stop));
+  }
+
+  // Returns only with an error.
+  Result<> Watch(const std::stop_token& stop) {
+    PlantMonitor monitor = TRY(PlantMonitor::Connect(config_.primary, stop));
+    std::optional<Inventory> noted;
+    bool changed = false;
+    do {
+      const Instant began = Now();
+      const PlantHealth health = TRY(monitor.Poll());
+      // Only WAL carries an inventory across, so a new one is followed by a heartbeat at once.
+      changed = std::exchange(noted, health.inventory) != health.inventory;
+      if (!changed) {
+        lease_.Renew(began, Now());
+        sender_->NoteLease(lease_);
+      }
+      sender_->NotePlant(EncodeInventory(health.inventory), health.slot_held_bytes, health.slot_limit_bytes);
+      sender_->troubles().Set("monitor", "");
+      sender_->troubles().Set("slot", health.warning);
+      sender_->troubles().Set("settings", SettingsTrouble(health.inventory).value_or(Error{}).Text());
+    } while (Sleep(changed ? 0s : 1s, stop));
+    return Fail("stopping");
+  }
+
+  const SenderConfig config_;
+  const ConnectLog connect_;
+  Outflow& outflow_;
+  const std::unique_ptr<Sender> sender_;
+  Guarded<std::optional<Error>> unsafe_;
+  Guarded<std::optional<Error>> fatal_;
+  InventoryLease lease_{Now()};  // For the monitor's thread.
+  Threads threads_;
+};
+
+// When two files disagree about their fibre, nothing says which is right, so neither may start. Any other
+// error stops only its own historian, later.
+Result<> CheckAgreement(const std::vector<Path>& files) {
+  Outflows trial;
+  for (const Path& file : files) {
+    const auto config = LoadSenderConfig(file);
+    if (!config) continue;
+    if (const auto found = trial.For(file, *config); !found && found.error().code == Outflows::kDisagreement)
+      return Fail(found.error());
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<LogSource>> ConnectPrimary(const PrimaryConfig& config, const std::stop_token& stop) {
+  return std::make_unique<PrimarySource>(TRY(Primary::Connect(config, stop)));
+}
+
+Result<> RunSenders(const std::vector<Path>& files, const ConnectLog& connect) {
+  TRY(CheckAgreement(files));
+  Outflows outflows;
+  const Loader load = [&](const Path& file) -> Result<Launch> {
+    SenderConfig config = TRY(LoadSenderConfig(file));
+    config.settings.budget.historians = files.size();
+    return Launch{config, [&, file, config]() -> Result<std::unique_ptr<Node>> {
+                    Outflow& outflow = *TRY(outflows.For(file, config));
+                    auto sender = TRY(Sender::Open(RealDisk(), config.settings, *config.keys.link,
+                                                   *config.keys.signer, RandomNumber, Now()));
+                    return std::make_unique<SenderNode>(config, connect, outflow, std::move(sender));
+                  }};
+  };
+  return RunNodes(files, load, kSpareMemoryKept);
+}
+
+}  // namespace pgdiode

@@ -1,1 +1,0 @@
-pgdiode_library(wire USES coding crypto_suite wal packing TEST_USES fakes)

@@ -1,0 +1,208 @@
+#include "tests/fakes/fake_plant.h"
+
+#include <cstring>
+
+namespace pgdiode {
+namespace {
+
+constexpr uint64_t kPagesInMessage = 16;
+constexpr uint8_t kOnlineCheckpoint = 0x10;
+
+tl::unexpected<Error> Removed(Lsn lsn) {
+  return Fail(Error{"the WAL at " + FormatLsn(lsn) + " has already been removed", {}, kWalRemoved});
+}
+
+Bytes Payload(std::mt19937_64& random, size_t bytes, double noise) {
+  Bytes payload(bytes);
+  const auto noisy = static_cast<size_t>(static_cast<double>(bytes) * noise);
+  for (size_t at = 0; at < noisy; at += sizeof(uint64_t)) {
+    const uint64_t word = random();
+    std::memcpy(&payload[at], &word, std::min(sizeof word, noisy - at));
+  }
+  return payload;
+}
+
+}  // namespace
+
+class FakePlant::Stream final : public LogSource {
+ public:
+  explicit Stream(FakePlant& plant)
+      : plant_(plant),
+        wal_(plant.wal()),
+        connection_(plant.connections_),
+        timeline_(wal_.timeline()),
+        flushed_(wal_.end()) {}
+
+  const WalLayout& layout() const override { return wal_.layout(); }
+  Timeline timeline() const override { return timeline_; }
+  Lsn flushed() const override { return flushed_; }
+  Instant heard() const override { return heard_; }
+  void Keep(Lsn lsn) override { keep_ = std::max(keep_, lsn); }
+
+  Result<Slot> EnsureSlot() override {
+    TRY(Alive());
+    const bool created = !plant_.slot_;
+    if (created) plant_.slot_ = plant_.redo_;
+    return Slot{*plant_.slot_, created};
+  }
+
+  Result<std::string> History(Timeline timeline) override {
+    TRY(Alive());
+    return wal_.HistoryFile(timeline);
+  }
+
+  Result<> StartStreaming(Timeline timeline, Lsn start) override {
+    TRY(Alive());
+    if (!plant_.slot_) return Fail("the replication slot does not exist");
+    const auto& spans = wal_.timelines();
+    const auto span = std::find_if(spans.begin(), spans.end(),
+                                   [&](const TimelineSpan& each) { return each.timeline == timeline; });
+    if (span == spans.end() || start > std::min(span->end, wal_.end())) {
+      return Fail(
+          fmt::format("{} on timeline {} is not in this server's history", FormatLsn(start), timeline));
+    }
+    span_ = span - spans.begin();
+    position_ = start;
+    return {};
+  }
+
+  Result<StreamEvent> Read(Instant deadline) override {
+    TRY(Alive());
+    CHECK(span_.has_value());
+    heard_ = deadline;
+    plant_.slot_ = std::max(*plant_.slot_, std::min(keep_, position_));
+    const Lsn timeline_end = wal_.timelines()[*span_].end;
+    const Lsn available = std::min(timeline_end, wal_.end());
+    StreamEvent event{.start = position_, .server_end = wal_.end()};
+    if (position_ == timeline_end) {
+      event.kind = StreamEvent::Kind::kTimelineEnd;
+      event.next_timeline = wal_.timelines()[*std::exchange(span_, {}) + 1].timeline;
+      event.next_start = position_;
+    } else if (position_ < available) {
+      if (position_ < plant_.oldest_) return Removed(position_);
+      const uint64_t page = layout().page_bytes;
+      position_ = std::min(available, (position_ / page + kPagesInMessage) * page);
+      const ByteView bytes = wal_.Read(event.start, position_);
+      message_.assign(bytes.begin(), bytes.end());
+      event.kind = StreamEvent::Kind::kData;
+      event.bytes = message_;
+    }
+    return event;
+  }
+
+ private:
+  Result<> Alive() const {
+    if (connection_ != plant_.connections_) return Fail("the server closed the connection");
+    return {};
+  }
+
+  FakePlant& plant_;
+  const WalHistory& wal_;
+  uint64_t connection_;
+  Timeline timeline_;
+  Lsn flushed_;
+  std::optional<size_t> span_;  // The timeline being streamed.
+  Lsn position_ = 0;
+  Lsn keep_ = 0;
+  Instant heard_;
+  Bytes message_;
+};
+
+FakePlant::FakePlant(const WalLayout& layout, uint64_t seed)
+    : random_(seed), histories_{WalHistory(layout)}, oldest_(wal().begin()), redo_(oldest_) {
+  Commit();
+}
+
+WalHistory& FakePlant::Writable() {
+  CHECK(writable());
+  return histories_.back();
+}
+
+void FakePlant::Write(size_t bytes, double noise) {
+  Writable().Append(WalHistory::kHeap, Payload(random_, bytes, noise));
+}
+
+Lsn FakePlant::Commit() {
+  Writable().Append(WalHistory::kTransaction, Payload(random_, 10, 1));
+  return flushed();
+}
+
+Lsn FakePlant::Fill(uint64_t bytes, size_t record_bytes, double noise) {
+  for (const Lsn end = flushed() + bytes; flushed() < end; Commit())
+    Write(1 + random_() % record_bytes, noise);
+  return flushed();
+}
+
+Lsn FakePlant::Import(uint64_t bytes, double noise) {
+  for (const Lsn end = flushed() + bytes; flushed() < end;) {
+    std::mt19937_64 random(flushed());
+    Writable().Append(WalHistory::kHeap, Payload(random, 900, noise));
+  }
+  return flushed();
+}
+
+void FakePlant::SwitchSegment() { Writable().SwitchSegment(); }
+
+void FakePlant::Checkpoint(uint64_t slot_limit) {
+  redo_ = wal().RecordEnd();
+  Writable().Append(WalHistory::kXlog, Payload(random_, 88, 0.2), kOnlineCheckpoint);
+  if (slot_ && flushed() - std::min(*slot_, flushed()) > slot_limit) DropSlot();
+  oldest_ = std::max(oldest_, layout().SegmentStart(std::min(redo_, slot_.value_or(redo_))));
+}
+
+Result<std::unique_ptr<LogSource>> FakePlant::Connect() {
+  if (!running_) return Fail("the server refused the connection");
+  return std::make_unique<Stream>(*this);
+}
+
+void FakePlant::DropSlot() {
+  slot_.reset();
+  DropConnections();
+}
+
+void FakePlant::Stop() {
+  running_ = false;
+  DropConnections();
+}
+
+void FakePlant::CrashInsideRecord(size_t bytes) {
+  Writable().AppendUnfinished(Payload(random_, bytes, 0.5));
+  crashing_ = true;
+}
+
+void FakePlant::Start() {
+  DropConnections();
+  running_ = true;
+  crashing_ = false;
+  Writable().Append(WalHistory::kXlog, Payload(random_, 16, 1));  // The end of recovery, with its time.
+}
+
+void FakePlant::Failover(Lsn lsn, Lsn oldest) {
+  Timeline newest = 0;
+  for (const WalHistory& history : histories_) newest = std::max(newest, history.timeline());
+  histories_.push_back(wal().Fork(lsn, newest + 1));
+  redo_ = flushed();
+  oldest_ = layout().SegmentStart(std::min(std::max(oldest, oldest_), redo_));
+  slot_.reset();
+  Start();
+}
+
+void FakePlant::Restore(const Image& image) {
+  Resume(image, histories_.at(image.history).Fork(image.end, 0));
+}
+
+void FakePlant::RestoreAndRepeat(const Image& image) {
+  WalHistory repeated = histories_.at(image.history).Fork(UINT64_MAX, 0);
+  repeated.Retime(image.end, random_());
+  Resume(image, std::move(repeated));
+}
+
+void FakePlant::Resume(const Image& image, WalHistory history) {
+  histories_.push_back(std::move(history));
+  oldest_ = image.oldest;
+  redo_ = image.redo;
+  slot_ = image.slot;
+  Start();
+}
+
+}  // namespace pgdiode

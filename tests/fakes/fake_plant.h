@@ -1,0 +1,86 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <random>
+
+#include "sender/log_source.h"
+#include "tests/fakes/wal_history.h"
+
+namespace pgdiode {
+
+// A primary with one replication slot. All that it writes is flushed at once. It must outlive its
+// connections. For one thread.
+class FakePlant {
+ public:
+  static constexpr WalLayout kSmallLayout{.system_id = 7001, .segment_bytes = 64 << 10, .page_bytes = 1024};
+
+  explicit FakePlant(const WalLayout& layout = kSmallLayout, uint64_t seed = 1);
+
+  // Writes a record with a payload of `bytes`, of which the share `noise` cannot be compressed.
+  void Write(size_t bytes, double noise = 0.3);
+  // Writes a commit record that no other history has, and returns its end.
+  Lsn Commit();
+  // Writes and commits records of up to `record_bytes` until the WAL has grown by `bytes`. Returns its end.
+  Lsn Fill(uint64_t bytes, size_t record_bytes = 500, double noise = 0.3);
+  // Writes about `bytes` of records with no commit. They depend only on where they lie, so two histories can
+  // share them. Returns their end.
+  Lsn Import(uint64_t bytes, double noise = 0.3);
+  void SwitchSegment();
+  // Recycles the segments before this one that the slot does not keep. A slot that would keep more than
+  // `slot_limit` bytes is lost, as under max_slot_wal_keep_size.
+  void Checkpoint(uint64_t slot_limit = UINT64_MAX);
+
+  // Fails while the plant is stopped. Read() never waits, and takes its deadline for the time.
+  Result<std::unique_ptr<LogSource>> Connect();
+  void DropConnections() { ++connections_; }
+  void DropSlot();
+
+  void Stop();
+  // Flushes the first pages of a record of `bytes`, and takes no more writes. Connections can still read
+  // them, until Stop() or Start().
+  void CrashInsideRecord(size_t bytes);
+  void Start();
+  // A standby that has the WAL up to `lsn` is promoted. It has no slot, and no segment before `oldest`'s.
+  void Failover(Lsn lsn, Lsn oldest = 0);
+
+  struct Image {
+    size_t history = 0;
+    Lsn end = 0;
+    Lsn oldest = 0;
+    Lsn redo = 0;
+    std::optional<Lsn> slot;
+  };
+  Image Snapshot() const { return {histories_.size() - 1, wal().RecordEnd(), oldest_, redo_, slot_}; }
+  // Goes back to a snapshot, and writes a second history from there on the same timeline.
+  void Restore(const Image& image);
+
+  // The same, and then does again all that it did after the snapshot. Only the times of its commits differ.
+  void RestoreAndRepeat(const Image& image);
+
+  bool writable() const { return running_ && !crashing_; }
+  const WalLayout& layout() const { return wal().layout(); }
+  const WalHistory& wal() const { return histories_.back(); }
+  // Every history so far, with recycled WAL too. The last is the current one.
+  const std::deque<WalHistory>& histories() const { return histories_; }
+  Lsn flushed() const { return wal().end(); }
+  Lsn oldest() const { return oldest_; }  // Of the WAL that has not been recycled.
+  std::optional<Lsn> slot() const { return slot_; }
+
+ private:
+  class Stream;
+
+  WalHistory& Writable();
+  void Resume(const Image& image, WalHistory history);
+
+  std::mt19937_64 random_;
+  std::deque<WalHistory> histories_;
+  Lsn oldest_;
+  Lsn redo_;  // Of the last checkpoint. A new slot begins here.
+  std::optional<Lsn> slot_;
+  bool running_ = true;
+  bool crashing_ = false;
+  uint64_t connections_ = 0;  // Connections made under an earlier value are dead.
+};
+
+}  // namespace pgdiode
