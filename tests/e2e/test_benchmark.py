@@ -1,7 +1,10 @@
 """The lag benchmark, on a small lab. Its figures are not judged here, only that it takes them."""
 
 import json
+import os
 import subprocess
+import tempfile
+from pathlib import Path
 
 from lab import build
 
@@ -12,8 +15,11 @@ def test_a_case_gives_its_targets_and_a_trace_with_every_commit(tmp_path):
     lab = "--mirrors 1 --receivers 1 --link-mbit 100 --spool-mb 256 --diode-args=--burst-mean-gap-ms=3000"
     files = ["--dir", tmp_path / "lab", "--json", figures, "--trace", trace]
     command = [build.CHECKOUT / "scripts/bench-lag", *options.split(), *lab.split(), *files]
-    done = subprocess.run(command, capture_output=True, text=True)
-    assert done.returncode == 0, done.stdout + done.stderr
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as disk:
+        os.chmod(disk, 0o711)
+        done = subprocess.run([*command, f"--place=h1-mirror-1={disk}"], capture_output=True, text=True)
+        assert done.returncode == 0, done.stdout + done.stderr
+        assert Path(disk, "h1-mirror-1/data/pgdata/PG_VERSION").exists()
 
     result, timeline = json.loads(figures.read_text()), json.loads(trace.read_text())
     worst = result["lag_ms"]["worst mirror"]

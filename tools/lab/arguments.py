@@ -57,6 +57,7 @@ def add_lab_options(parser: argparse.ArgumentParser) -> None:
     pairs: dict[str, Any] = {"type": assignment, "action": "append", "default": []}
     add("--primary-setting", **pairs, metavar="NAME=VALUE", help="for postgresql.conf")
     add("--set", **pairs, metavar="WHO.KEY=VALUE", help="for a role or a node: sender.spool.quota_mb=64")
+    add("--place", **pairs, metavar="NODE=DIR", help="keep a node's files in DIR/NODE, as on a slower disk")
 
 
 def lab_options(args: argparse.Namespace) -> Options:
@@ -67,7 +68,7 @@ def lab_options(args: argparse.Namespace) -> Options:
     names = {field.name for field in dataclasses.fields(Options)}
     plain = {name: value for name, value in vars(args).items() if name in names}
     settings = {name: "" if value is None else value for name, value in args.primary_setting}
-    return Options(**plain, config=config, primary_settings=settings)
+    return Options(**plain, config=config, primary_settings=settings, places=dict(args.place))
 
 
 @contextlib.contextmanager

@@ -1,6 +1,7 @@
 """scripts/bench-lag: times every commit from the primary to each mirror, and checks the mirrors."""
 
 import argparse
+import contextlib
 import json
 import re
 import shutil
@@ -237,7 +238,11 @@ class Benchmark:
             name: {"cores": seconds / elapsed, "peak_mb": self.meter.peak_mb[name]}
             for name, seconds in self.meter.cpu_seconds.items()
         }
-        return {"drops": {name: counts for name, counts in drops.items() if counts}, "processes": processes}
+        return {
+            "drops": {name: counts for name, counts in drops.items() if counts},
+            "processes": processes,
+            "disks": self.meter.disks,
+        }
 
     def _check_contents(self) -> list[str]:
         say("comparing the mirrors with the primary")
@@ -264,9 +269,13 @@ class Benchmark:
 def main() -> int:
     args = bench_arguments.parse()
     build.program("pgdiode-load")
-    with arguments.lab_directory(args.dir) as directory:
-        with Lab.create(directory, arguments.lab_options(args)) as lab:
-            result = Benchmark(lab, args).run()
+    with contextlib.ExitStack() as held:
+        directory = held.enter_context(arguments.lab_directory(args.dir))
+        if args.running:
+            lab = Lab(directory)
+        else:
+            lab = held.enter_context(Lab.create(directory, arguments.lab_options(args)))
+        result = Benchmark(lab, args).run()
     if args.json:
         args.json.write_text(json.dumps(result, indent=2) + "\n")
     print(report.text(result))

@@ -36,6 +36,7 @@ def _parser() -> argparse.ArgumentParser:
         help="options and targets, as below; other options overrule it",
     )
     add("--dir", help="keep the lab there (a temporary directory, removed afterwards)")
+    add("--running", action="store_true", help="measure the lab that is up in --dir, and leave it up")
     add(
         "--wal-mb-s",
         type=lambda rate: _phases(f"1:{rate}"),
@@ -82,6 +83,8 @@ def parse() -> argparse.Namespace:
     args = parser.parse_args()
     if args.case:
         args = parser.parse_args(shlex.split(CASES[args.case].options) + sys.argv[1:])
+    if args.running and not args.dir:
+        parser.error("--running needs --dir")
     if args.baseline and args.copy_at is not None:
         parser.error("plain replication has no sender to ask for a base copy")
     if args.baseline and args.synchronous_standby:

@@ -71,7 +71,7 @@ class Daemon:
     @property
     def home(self) -> Path:
         """`directory`, by the path that the process itself can follow."""
-        return self.site.home / self.directory.name
+        return (self.site.home / self.directory.name).resolve()
 
     @property
     def here(self) -> bool:

@@ -13,7 +13,7 @@ from typing import Self
 
 import psutil
 
-from lab import build, fleet, ports, sanitizers
+from lab import build, fleet, places, ports, sanitizers
 from lab.daemon import Daemon, end
 from lab.historian import Historian
 from lab.node import Json, Mirror
@@ -101,6 +101,8 @@ class Lab:
             lab.site.hand_over(lab.site.home)
             for name in programs:
                 lab.site.program(name)
+            for name, place in options.places.items():
+                places.move(lab.node(name), place)
             lab._for_each(Historian.create)
             lab._reboot_mirrors()  # An earlier lab here may have been killed.
             _write_private(directory / "lab.json", {"historians": [h.describe() for h in lab.historians]})
@@ -194,11 +196,12 @@ class Lab:
 
     def _servers(self) -> list[psutil.Process]:
         """PostgreSQL's processes in this lab's data directories, which may have outlived a killed parent."""
-        home = self.site.home
+        homes = [self.site.home, *(self.node(name).home for name in self.options.places)]
         return [
             process
             for process in psutil.process_iter(["name", "cwd"])
-            if process.info["name"] == "postgres" and Path(process.info["cwd"] or "/").is_relative_to(home)
+            if process.info["name"] == "postgres"
+            and any(map(Path(process.info["cwd"] or "/").is_relative_to, homes))
         ]
 
     def _for_each(self, step: Callable[[Historian], object]) -> None:
@@ -209,9 +212,15 @@ class Lab:
         known = {"sender", "receiver", "mirror", "audit-mirror", *(daemon.name for daemon in self.daemons)}
         if unknown := set(self.options.config) - known:
             raise LabError(f"settings for {', '.join(sorted(unknown))} name neither a role nor a node")
-        places = {node.name for h in self.historians for node in (*h.receivers, *h.mirrors)}
-        places |= {f"{historian.name}-plant" for historian in self.historians}
-        if unknown := set(self.options.hosts) - places - {place.partition("-")[2] for place in places}:
+        for name in self.options.places:
+            self.node(name)
+        machines = {node.name for h in self.historians for node in (*h.receivers, *h.mirrors)}
+        machines |= {f"{historian.name}-plant" for historian in self.historians}
+        if (
+            unknown := set(self.options.hosts)
+            - machines
+            - {machine.partition("-")[2] for machine in machines}
+        ):
             raise LabError(f"no host can be given for {', '.join(sorted(unknown))}. Try plant or receiver-1")
 
     @classmethod

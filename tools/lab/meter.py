@@ -9,9 +9,9 @@ from typing import Any
 
 import psutil
 
-from lab import toml
+from lab import places, toml
 from lab.daemon import Daemon
-from lab.node import Json, Node, Proxy
+from lab.node import Json, Node, Proxy, Replica
 from lab.primary import Postgres
 
 
@@ -23,6 +23,7 @@ class Meter:
         self.status: dict[str, Json] = {}  # The latest, likewise.
         self.cpu_seconds: dict[str, float] = {}
         self.peak_mb: dict[str, float] = {}
+        self.disks: dict[str, Counter[str]] = {}  # By mirror, the traffic of the device that it is on.
         self._last: dict[Hashable, float] = {}
         self._known: set[str] = set()
         self._first_times: Any = None
@@ -47,6 +48,8 @@ class Meter:
             self.sample_processes(daemon.name, processes[:1])
             if processes[1:]:
                 self.sample_processes(f"{daemon.name} postgres", processes[1:])
+        if isinstance(daemon, Replica):
+            self._sample_replica(daemon)
         status: Json = {}
         if isinstance(daemon, Node):
             status = daemon.status(timeout=1)
@@ -76,6 +79,16 @@ class Meter:
                 peak_kb = max(peak_kb, kb["VmHWM"])
         self.peak_mb[name] = max(self.peak_mb.get(name, 0), max(peak_kb, private_kb + shared_kb) * 1024 / 1e6)
         self._known.add(name)
+
+    def _sample_replica(self, replica: Replica) -> None:
+        replay = [p for p, title in replica.titles().items() if re.search(": (startup|walreceiver) ", title)]
+        self.sample_processes(f"{replica.name} replay in postgres", replay)
+        group = f"{replica.name} disk"
+        for key, value in places.disk_counters(replica.home).items():
+            self.disks.setdefault(replica.name, Counter())[key] += int(
+                self._growth(group, (group, key), value)
+            )
+        self._known.add(group)
 
     def _growth(self, group: str, key: Hashable, value: float) -> float:
         """A process that appears after its group's first sample has counted up from nothing."""

@@ -25,6 +25,8 @@ class Options:
     baseline: bool = False
     # Where processes run, if not all on one machine. Keys are like "plant", "receiver-1" or "h2-mirror-3".
     hosts: dict[str, str] = field(default_factory=dict)
+    # By node name, a directory on another disk for that node's files.
+    places: dict[str, str] = field(default_factory=dict)
     initdb_args: list[str] = field(default_factory=list)
     diode_args: list[str] = field(default_factory=list)
     primary_settings: dict[str, Any] = field(default_factory=dict)

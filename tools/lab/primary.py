@@ -98,7 +98,7 @@ class Primary(Postgres):
 
     def create(self) -> None:
         """Makes an empty server with its roles, and leaves it running."""
-        self.directory.mkdir()
+        self.directory.mkdir(exist_ok=True)
         (self.directory / "password").write_text(self._passwords[SUPERUSER])
         self.site.hand_over(self.home)
         self.site.run(

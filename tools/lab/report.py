@@ -39,9 +39,9 @@ def _rounded(verdict: Json) -> Json:
 
 def text(result: Json) -> str:
     """The figure that matters comes last."""
-    lines = [f"{'process':28}{'cores':>8}{'peak MB':>10}"]
+    lines = [f"{'process':36}{'cores':>8}{'peak MB':>10}"]
     for name, used in result["processes"].items():
-        lines.append(f"{name:28}{used['cores']:8.2f}{used['peak_mb']:10.0f}")
+        lines.append(f"{name:36}{used['cores']:8.2f}{used['peak_mb']:10.0f}")
     lines.append("machine: {busy:.1f} of {cores} cores busy, {stolen:.2f} stolen".format(**result["machine"]))
     lines.append("")
     for name, drops in result["drops"].items():
@@ -58,6 +58,12 @@ def text(result: Json) -> str:
     if wire := result["wire_bytes"]:
         rate, share = wire * 8 / 1e6 / result["seconds"], wire / result["wal_bytes"]
         lines.append(f"wire: {wire} bytes, {rate:.0f} Mbit/s, {share:.2f} for each byte of WAL")
+    for name, disk in result["disks"].items():
+        read, written, requests = (disk[key] / result["seconds"] for key in ("read", "written", "requests"))
+        lines.append(
+            f"{name}'s disk: {read / 1e6:.0f} MB/s read, {written / 1e6:.0f} written, {requests:.0f} IOPS, "
+            f"{disk['written'] / result['wal_bytes']:.2f} written for each byte of WAL"
+        )
     if "healed_s" in result:
         lines.append(f"healed {result['healed_s']:.1f} s after the fibre was mended")
     if copy := result.get("copy"):
