@@ -19,7 +19,7 @@ def test_a_case_gives_its_targets_and_a_trace_with_every_commit(tmp_path):
         os.chmod(disk, 0o711)
         done = subprocess.run([*command, f"--place=h1-mirror-1={disk}"], capture_output=True, text=True)
         assert done.returncode == 0, done.stdout + done.stderr
-        assert Path(disk, "h1-mirror-1/data/pgdata/PG_VERSION").exists()
+        assert Path(disk, "h1-mirror-1/data/db-1/pgdata/PG_VERSION").exists()
 
     result, timeline = json.loads(figures.read_text()), json.loads(trace.read_text())
     worst = result["lag_ms"]["worst mirror"]
