@@ -48,3 +48,20 @@ disk is a witness any more, so it now waits for `accept-clock`.
 | A second `accept-clock`, or `--withdraw` | Each decision forgot the delay: `live` at 4 s old | A decision only caps the lead at the accepted offset |
 | Our clock steps back 1 s under a 2.4 s delay | Taken for jitter: `live` at 2.4 s old | Passing a beacon on can only move our origin forward, so a move back is a step |
 | A receiver is paused for 4 s | A backlog of beacons shared the first one's time: a false delay of 2 s | A batch spans 10 ms at most |
+
+## A step and a delay between the same two beacons
+
+Simulator seed 3017690 set the plant's clock 2 s forward, and 5 ms later began a delay of 2.5 s. A mirror was `live` on data 3 s old.
+The beacon did show the step. But a step forward was believed only as far as the skew followed it, because a sleep and a reboot move a clock's origin too.
+
+| Option | Verdict |
+|---|---|
+| Believe every step | A reboot becomes a delay as long as the uptime before it, which fades at 0.36 s an hour |
+| Believe it within a run, and measure the origin against `CLOCK_BOOTTIME` | Cures the seed and leaves sleep harmless. The same two faults around a restart of the sender still hide the delay |
+| That, and beacons name the boot | Chosen. It is 8 bytes, and replaces the guess that a move of under a minute is no reboot |
+
+A virtual machine that is frozen stops even `CLOCK_BOOTTIME`, and sets its clock when it wakes. Nothing tells that from a step and a delay. Below a
+minute we now take the side that is never wrong, at the cost of an `accept-clock`. From a minute on it is taken for a frozen machine, since no link queues for so long.
+
+Receivers used to save the highest skew only if the plant led, so a step and a delay while they were down stayed hidden. Saving it always showed a
+fault that had lain unseen: drift was not allowed for across a restart, and a day at 80 ppm came back as 6.9 s of delay. The plant's uptime is now saved with it.

@@ -126,8 +126,7 @@ Beacon Sender::Describe(Instant now, WallTime wall) {
                 .limits = {static_cast<uint64_t>(settings_.budget.bytes_per_second),
                            static_cast<uint32_t>(std::lround(settings_.budget.loss * 1e6)),
                            settings_.budget.burst, settings_.quota},
-                .backlog_bytes = transmitter_.progress(Lane::kLog).queued,
-                .clock_origin = wall - now.time_since_epoch()};
+                .backlog_bytes = transmitter_.progress(Lane::kLog).queued};
   if (board.ledger.copy_owed && board.ledger.last_break_time > board.ledger.last_copy_time)
     beacon.trouble = board.ledger.last_break + (beacon.trouble.empty() ? "" : "; ") + beacon.trouble;
   if (beacon.plant) {
@@ -157,9 +156,11 @@ Beacon Sender::Describe(Instant now, WallTime wall) {
   return beacon;
 }
 
-void Sender::Announce(Instant now, WallTime wall) {
+void Sender::Announce(Instant now, WallTime wall, const BootInfo& boot) {
   Beacon beacon = Describe(now, wall);
   beacon.sequence = ++beacons_;
+  beacon.clock_origin = wall - (now.time_since_epoch() + boot.slept);
+  beacon.boot = boot.id;
   transmitter_.SendBeacon(beacon.Sign(signer_));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/troubles.h"
+#include "link/clocks/this_boot.h"
 #include "link/spool/space_limit.h"
 #include "sender/copy_shipper.h"
 #include "sender/log_shipper.h"
@@ -43,7 +44,7 @@ class Sender {
 
   // The sender as its next beacon would describe it.
   Beacon Describe(Instant now, WallTime wall);
-  void Announce(Instant now, WallTime wall);
+  void Announce(Instant now, WallTime wall, const BootInfo& boot = {});
 
   // Makes the spool and the ledger durable, and holds the quota. It waits for the disk.
   void Maintain(Instant now);

@@ -87,9 +87,9 @@ def test_nodes_that_start_behind_a_delay_count_it(start_lab):
 def test_a_queue_that_fills_slowly_counts_as_age(start_lab, size):
     h = start_lab(receivers=1).historian
     assert_mirrored(h)
-    steps = size(16, 160)
+    steps = size(12, 80)
     for step in range(1, steps + 1):
-        h.proxy.delay(2.4 * step / steps)
+        h.proxy.delay(4 * step / steps)
         assert_honest(h, 2)
     wait_for_cause(h.mirrors[0], "stale", "clock")
 

@@ -34,7 +34,7 @@ Result<> SenderHost::Boot() {
   tasks_->Every(Sender::kTick, [this, &sender] {
     if (const auto obtainable = Obtainable())
       ever_missing_ += Intervals(Interval(0, UINT64_MAX)) - *obtainable;
-    sender.Announce(now(), wall());
+    sender.Announce(now(), wall(), {.id = 1});
   });
   tasks_->Every(Sender::kTick, [this] { Maintain(); });
   return {};

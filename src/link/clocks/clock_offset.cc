@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kJitter = 100ms;  // Further from the offset than this, a beacon was delayed.
 constexpr Duration kCredit = 10s;    // Beacons that were delayed save up this much time to drift in.
 
+}  // namespace
+
 void WriteSigned(ByteWriter& out, Duration duration) {
   out.U8(duration < 0s);
   out.Span(abs(duration));
@@ -21,8 +23,6 @@ Duration ReadSigned(ByteReader& in) {
   const Duration size = std::min<Duration>(in.Span(), std::chrono::microseconds(int64_t{1} << 50));
   return negative ? -size : size;
 }
-
-}  // namespace
 
 ClockOffset ClockOffset::Accepting(Duration offset, Duration shown, WallTime wall,
                                    WallTime plant_time) const {

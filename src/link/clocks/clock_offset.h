@@ -6,6 +6,9 @@
 
 namespace pgdiode {
 
+void WriteSigned(ByteWriter& out, Duration duration);
+Duration ReadSigned(ByteReader& in);
+
 // How far an operator says that the plant's clock is ahead of the corporate side's, and how that has drifted
 // since. Nodes pass it to each other in any order, and come to agree.
 struct ClockOffset {

@@ -8,9 +8,12 @@ namespace {
 constexpr Duration kTheirJitter = 50ms;  // Between the sender's readings of its two clocks.
 // A beacon that is passed on is dated to within a second. That only ever makes our clock's origin look later.
 constexpr Duration kOurJitter = 1100ms;
-constexpr Duration kLeastLead = 100ms;
-// A reboot moves the origin of a clock forward by all the time that the machine had been up.
-constexpr Duration kLeastUptime = 1min;
+// A reboot or a sleep moves the origin of a clock forward by all the time that the clock has not counted. No
+// link holds packets for so long.
+constexpr Duration kLongMove = 1min;
+
+// What begins a saved gauge.
+enum class Saved : uint8_t { kNothing, kLead, kSkewAndBoot };
 
 }  // namespace
 
@@ -21,16 +24,22 @@ bool SameClock(WallTime origin, WallTime other) {
 Duration DelayGauge::Measure(const Beacon& beacon, Instant at, WallTime wall) {
   const Duration skew = beacon.time - wall;
   const WallTime our_origin = wall - at.time_since_epoch();
-  // Across a restart, a large move of the origin may be a reboot as well as a setting of the clock. So what
-  // was restored then holds only if beacons come as they last did.
-  const bool maybe_rebooted = !last_ && abs(our_origin - our_origin_) >= kLeastUptime;
-  if (!highest_ || (maybe_rebooted && abs(skew + delay_ - *highest_) > kOurJitter)) {
+  // A long move of our origin is a reboot or a sleep if beacons come as they last did. Otherwise it is a
+  // setting of the clock, and across a restart it may be both.
+  const bool moved_far = abs(our_origin - our_origin_) >= kLongMove;
+  const bool as_before = highest_ && abs(skew + delay_ - *highest_) <= kOurJitter;
+  const bool afresh = !highest_ || (moved_far && !last_ && !as_before);
+  if (afresh) {
     highest_ = skew;
     their_origin_ = beacon.clock_origin;
-    our_origin_ = our_origin;
   }
-  if (maybe_rebooted) our_origin_ = our_origin;
-  if (!last_) last_ = at;
+  if (afresh || (moved_far && as_before && (!last_ || our_origin > our_origin_))) our_origin_ = our_origin;
+  // Only the plant's uptime tells for how long the clocks have drifted while we were down.
+  const Duration their_uptime = beacon.time - beacon.clock_origin;
+  if (!last_)
+    last_ = at - (boot_ != 0 && !afresh ? std::max<Duration>(their_uptime - their_uptime_, 0s) : 0s);
+  boot_ = beacon.boot;
+  their_uptime_ = their_uptime;
 
   Duration step{};
   if (abs(beacon.clock_origin - their_origin_) > kTheirJitter)
@@ -47,16 +56,18 @@ Duration DelayGauge::Measure(const Beacon& beacon, Instant at, WallTime wall) {
   return delay_ = *highest_ - skew;
 }
 
-// Setting a clock changes no delay. A machine that wakes from sleep looks like a clock that was set forward,
-// though its skew stays.
+// Setting a clock moves the skew with it, and what the skew falls short of that is a delay that began
+// meanwhile. If that comes to a minute, the machine was frozen, clocks and all, and was then put right.
 void DelayGauge::AllowFor(Duration step, Duration skew) {
-  highest_ = step < 0s ? *highest_ + step : std::clamp(skew + delay_, *highest_, *highest_ + step);
+  const Duration unchanged = skew + delay_;
+  const bool frozen = step > 0s && *highest_ + step - unchanged >= kLongMove;
+  highest_ = frozen ? std::max(*highest_, unchanged) : *highest_ + step;
 }
 
 DelayGauge DelayGauge::HandOver(const Beacon& beacon) const {
-  const bool same_boot =
-      their_origin_ != WallTime() && abs(beacon.clock_origin - their_origin_) < kLeastUptime;
-  return same_boot ? *this : DelayGauge();
+  const bool known = boot_ != 0 && beacon.boot != 0;
+  return (known ? beacon.boot == boot_ : SameClock(their_origin_, beacon.clock_origin)) ? *this
+                                                                                        : DelayGauge();
 }
 
 void DelayGauge::Accept(Duration offset) {
@@ -65,23 +76,29 @@ void DelayGauge::Accept(Duration offset) {
   highest_ = offset;
 }
 
+// Rounded, so that it does not change with every beacon.
 void DelayGauge::Save(ByteWriter& out, Duration offset) const {
-  const bool leads = highest_ && *highest_ - offset >= kLeastLead;
-  out.U8(leads);
-  if (!leads) return;
-  out.Span(*highest_ - offset);
-  out.Span(delay_);
+  out.U8(static_cast<uint8_t>(highest_ ? Saved::kSkewAndBoot : Saved::kNothing));
+  if (!highest_) return;
+  WriteSigned(out, floor<std::chrono::milliseconds>(*highest_ - offset));
+  out.Span(delay_ / kTheirJitter * kTheirJitter);
   out.Time(their_origin_);
   out.Time(our_origin_);
+  out.U64(boot_);
+  out.Span(floor<std::chrono::minutes>(their_uptime_));
 }
 
 DelayGauge DelayGauge::Restore(ByteReader& in, Duration offset) {
   DelayGauge gauge;
-  if (in.U8() == 0) return gauge;
-  gauge.highest_ = offset + in.Span();
+  const auto saved = static_cast<Saved>(in.U8());
+  if (saved == Saved::kNothing) return gauge;
+  gauge.highest_ = offset + (saved == Saved::kLead ? in.Span() : ReadSigned(in));
   gauge.delay_ = in.Span();
   gauge.their_origin_ = in.Time();
   gauge.our_origin_ = in.Time();
+  if (saved == Saved::kLead) return gauge;
+  gauge.boot_ = in.U64();
+  gauge.their_uptime_ = in.Span();
   return gauge;
 }
 

@@ -20,8 +20,6 @@ class DelayGauge {
   // What this run showed holds for another only if that reads the same clock, with no reboot between.
   DelayGauge HandOver(const Beacon& beacon) const;
 
-  // Only a lead over `offset` is kept, which is all that the difference between the clocks would not show
-  // again.
   void Save(ByteWriter& out, Duration offset) const;
   static DelayGauge Restore(ByteReader& in, Duration offset);
 
@@ -30,6 +28,8 @@ class DelayGauge {
 
   std::optional<Duration> highest_;  // Skew. It is forgotten as fast as clocks can drift.
   Duration delay_{};
+  uint64_t boot_ = 0;  // Of the sender's machine.
+  Duration their_uptime_{};
   WallTime their_origin_;
   WallTime our_origin_;
   std::optional<Instant> last_;  // When a beacon last came.

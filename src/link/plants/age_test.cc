@@ -19,7 +19,8 @@ class AgeTest : public ::testing::Test {
       now += every;
       crystal += every * drift_ppm / 1'000'000;
       Beacon beacon = TestBeacon(run, ++sequence, kNoon + (now - link - kStart) + plant_error + crystal);
-      beacon.clock_origin = kNoon - 1h + plant_error;
+      beacon.clock_origin = kNoon - 1h + plant_error + uncounted;
+      beacon.boot = boot;
       tracker.Offer(beacon.Sign(PlantSigner()), now - rebooted, wall());
     }
   }
@@ -45,7 +46,9 @@ class AgeTest : public ::testing::Test {
   Duration link{};
   Duration plant_error{};
   Duration our_error{};
-  Duration rebooted{};  // What our monotonic clock has lost.
+  Duration rebooted{};   // What our monotonic clock has lost.
+  Duration uncounted{};  // What the plant's uptime has lost.
+  uint64_t boot = 1;
   int drift_ppm = 0;
   Duration crystal{};
   BeaconTracker tracker{PlantVerifier(), 2s};
@@ -115,6 +118,50 @@ TEST_F(AgeTest, AClockThatIsSetWhileTheSenderIsDownHidesNoDelay) {
   ++run;
   Hear(3s);
   EXPECT_NEAR(Age(), 4, 0.01);
+}
+
+TEST_F(AgeTest, AClockThatIsSetForwardAsADelayBeginsDoesNotHideIt) {
+  for (const bool restarts : {false, true}) {
+    link = plant_error = {};
+    Hear(2s);
+    link = 2500ms;
+    plant_error = 2s;
+    if (restarts) {
+      ++run;
+      Restart();
+    }
+    Hear(2s);
+    EXPECT_NEAR(Age(), 2.5, 0.06) << restarts;
+  }
+}
+
+TEST_F(AgeTest, AClockThatIsSetByHoursWhileTheSenderIsDownHidesNoDelay) {
+  plant_error = -3h;
+  Hear(2s);
+  link = plant_error = 4s;
+  ++run;
+  Hear(3s);
+  EXPECT_NEAR(Age(), 4, 0.01);
+}
+
+TEST_F(AgeTest, OurMachineDoesNotForgetADelayInItsSleep) {
+  plant_error = 3s;
+  Hear(2s);
+  link = 3s;
+  Hear(2s);
+  now += 2min;
+  rebooted = 2min;
+  Hear(1s);
+  EXPECT_NEAR(Age(), 3, 0.01);
+}
+
+TEST_F(AgeTest, APlantThatRebootsSoonAfterItBootedIsNotLate) {
+  Hear(2s);
+  uncounted = 30s;
+  ++boot;
+  ++run;
+  Hear(3s);
+  EXPECT_EQ(Age(), 0);
 }
 
 TEST_F(AgeTest, ASmallStepBackOfOurClockHidesNoDelay) {

@@ -73,6 +73,7 @@ Bytes Beacon::Sign(const Signer& signer) const {
   (plant ? plant->cut.anchor : Anchor{}).Write(after);
   left.Write(after);
   after.Time(clock_origin);
+  after.U64(boot);
   out.Text(
       trouble.substr(0, kMinSymbolSize - kSignatureSize - sizeof(uint32_t) - bytes.size() - tail.size()));
   out.Raw(tail);
@@ -102,6 +103,7 @@ std::optional<Beacon> Beacon::Parse(ByteView bytes, const Verifier& verifier) {
   if (beacon.plant) beacon.plant->cut.anchor = anchor;
   beacon.left = Departure::Read(in);
   if (!in.rest().empty()) beacon.clock_origin = in.Time();
+  if (!in.rest().empty()) beacon.boot = in.U64();
   return in.ok() ? std::optional(std::move(beacon)) : std::nullopt;
 }
 

@@ -72,8 +72,10 @@ struct Beacon {
     double loss() const { return loss_ppm / 1e6; }
   } limits;
   uint64_t backlog_bytes = 0;  // Frames of the log that wait for the link.
-  // `time` less the sender's monotonic clock. It moves only when the clock is set. The epoch if unknown.
+  // `time` less the machine's uptime. Within one boot it moves only when the clock is set. The epoch if
+  // unknown.
   WallTime clock_origin;
+  uint64_t boot = 0;  // Names the boot of the sender's machine. Zero if unknown.
 
   // Shortens `trouble` and coarsens `held` so that the result fits the smallest symbol.
   Bytes Sign(const Signer& signer) const;

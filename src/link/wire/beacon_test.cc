@@ -18,6 +18,7 @@ TEST(BeaconTest, KeepsEveryField) {
   sent.limits = {20, 21, 22ms, 23};
   sent.backlog_bytes = 24;
   sent.clock_origin = kNoon - 25s;
+  sent.boot = 26;
   sent.plant = {kSystem, 11, 12, 13ms, {14, 15, {{16}, {17}}}, Intervals(Interval(18, 19))};
   const Bytes bytes = sent.Sign(PlantSigner());
   EXPECT_EQ(Beacon::Parse(bytes, PlantVerifier())->Sign(PlantSigner()), bytes);

@@ -55,7 +55,7 @@ class SenderNode final : public Node {
     });
     threads_.Every("beacon", Sender::kTick, [this] {
       sender_->troubles().Note("link", outflow_.Outcome());
-      sender_->Announce(Now(), WallNow());
+      sender_->Announce(Now(), WallNow(), ThisBoot());
     });
     threads_.Every("disk", Sender::kTick, [this] { sender_->Maintain(Now()); });
   }
