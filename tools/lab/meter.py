@@ -69,7 +69,7 @@ class Meter:
         for process in processes:
             with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError, ProcessLookupError):
                 times = process.cpu_times()
-                used = self._growth(name, process, times.user + times.system)
+                used = self._growth(name, (name, process), times.user + times.system)
                 self.cpu_seconds[name] = self.cpu_seconds.get(name, 0) + used
                 # Not smaps, whose walk through the page tables would hold the process up.
                 status = Path(f"/proc/{process.pid}/status").read_text()
