@@ -7,6 +7,7 @@
 #include "postgres/files/file_name.h"
 #include "postgres/files/native.h"
 #include "postgres/files/page.h"
+#include "postgres/files/page_image.h"
 #include "postgres/wal/headers.h"
 
 namespace pgdiode {
@@ -50,7 +51,7 @@ struct BlockReference {
   uint32_t block = 0;
   uint16_t image_bytes = 0;
   bool has_hole = false;
-  bool compressed = false;
+  ImageCompression compression = ImageCompression::kNone;
   bool restores_image = false;
   size_t payload_offset = 0;
 };
@@ -124,9 +125,11 @@ class EffectReader::Record {
       in_.Raw(2);
       const uint8_t info = in_.U8();
       block.has_hole = info & kImageHasHole;
-      block.compressed = info & (reader_.major_ >= 15 ? 0x1C : 0x02);
+      if (info & (reader_.major_ >= 15 ? 0x04 : 0x02)) block.compression = ImageCompression::kPglz;
+      if (info & 0x08) block.compression = ImageCompression::kLz4;
+      if (info & 0x10) block.compression = ImageCompression::kZstd;
       block.restores_image = info & (reader_.major_ >= 15 ? 0x02 : 0x04);
-      if (block.has_hole && block.compressed) in_.Raw(2);
+      if (block.has_hole && block.compression != ImageCompression::kNone) in_.Raw(2);
     }
     if (!(block.flags & kSameRelation)) {
       block.relation = {Word(), Word(), Word()};
@@ -137,11 +140,26 @@ class EffectReader::Record {
     blocks_.push_back(block);
   }
 
+  // No other resource manager of PostgreSQL's names a page that it leaves as it is. See hash_xlog.c.
+  bool OnlyLocks(const BlockReference& block) const {
+    constexpr uint8_t kMove = 0x70, kSqueeze = 0x80, kDelete = 0x90;
+    if (block.id == 0)
+      return kind_ == kMove || kind_ == kSqueeze || kind_ == kDelete;  // The bucket's first page.
+    if (block.id != 1 || kind_ != kSqueeze || reader_.major_ < 17) return false;
+    ByteReader squeeze = in_;
+    squeeze.Raw(8);
+    const bool gets_tuples = ReadNative<uint16_t>(squeeze) > 0;
+    squeeze.Raw(1);
+    const bool gets_link = squeeze.U8() != 0;
+    return !gets_tuples && !gets_link;
+  }
+
   void Describe(const BlockReference& block, ByteView payload) {
     const uint32_t fork = block.flags & 0x0F;
     if (fork != kMainFork && fork != kInitFork) return;
     // A hint that was logged while full_page_writes was off changes nothing.
     if (header_.rmid == kXlog && !(block.flags & kHasImage)) return;
+    if (header_.rmid == kHash && !block.restores_image && OnlyLocks(block)) return;
     const auto [tablespace, database, number] = block.relation;
     effect::Page page{reader_.PagePath({tablespace, database, number, fork, block.block / kPagesPerSegment}),
                       block.block % kPagesPerSegment};
@@ -156,16 +174,11 @@ class EffectReader::Record {
       page.all_visible = true;
       if (!block.restores_image) page.how = effect::Page::kMadeVisible;
     }
-    // Three records of hash indexes name pages that they may only lock.
-    const bool may_only_lock = header_.rmid == kHash && kind_ >= 0x70 && kind_ <= 0x90 && block.id <= 1;
-    if ((may_only_lock && !block.restores_image) || header_.rmid >= kFirstCustom)
-      page.how = effect::Page::kUnforeseen;
-    // The image of a page of zeros gets no LSN. Compressed, it takes about 100 bytes at most.
-    if (block.restores_image && !block.has_hole) {
-      if (block.compressed && block.image_bytes < 256) page.how = effect::Page::kUnforeseen;
-      if (block.image_bytes == kPageBytes && StateOfPage(payload.first(kPageBytes), 0) == PageState::kZero)
-        page.how = effect::Page::kZeroed;
-    }
+    // Only an extension's own code knows what it does with a page.
+    if (header_.rmid >= kFirstCustom) page.how = effect::Page::kUnforeseen;
+    if (block.restores_image && !block.has_hole &&
+        IsBlankImage(payload.first(block.image_bytes), block.compression))
+      page.how = effect::Page::kZeroed;
     sink_(page);
   }
 
