@@ -5,18 +5,45 @@
 #include "link/channel/client.h"
 #include "link/spool/export_file.h"
 #include "ops/node/config.h"
+#include "postgres/wal/wal_prover.h"
 
 namespace pgdiode {
 namespace {
 
 constexpr size_t kBatchBytes = 4 << 20;
 
+Result<ExportReader> OpenExport(const ReceiverConfig& config, const Path& path) {
+  return ExportReader::Open(RealDisk(), path, config.keys.verifier.historian(),
+                            TRY(KeyFile::Read(config.keys.file)).export_keys());
+}
+
+// Before any of it is stored, since a record can span frames and a receiver takes nothing back.
+Result<> RefuseRot(const ReceiverConfig& config, const Path& path) {
+  ExportReader reader = TRY(OpenExport(config, path));
+  Progress progress("Checking", reader.size());
+  std::map<RunId, WalProver> provers;
+  while (const auto frame = TRY(reader.Next())) {
+    const FrameHeader& header = frame->header();
+    // The receiver has its own words for those.
+    if (header.kind != FrameKind::kLog || !frame->SignedBy(config.keys.verifier)) continue;
+    const Frame::Opened opened = TRY(frame->Open());
+    if (auto sound = provers[header.place.segment.run].Add(header.timeline, header.start, opened.content);
+        !sound) {
+      return Fail(fmt::format("{} was made from damaged WAL, so nothing was imported: {}", path.string(),
+                              sound.error().message),
+                  "export it again, from sound WAL files");
+    }
+    progress.Show(reader.offset());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> Import(const Path& config_path, const Path& path) {
   const ReceiverConfig config = TRY(LoadReceiverConfig(config_path));
-  ExportReader reader = TRY(ExportReader::Open(RealDisk(), path, config.keys.verifier.historian(),
-                                               TRY(KeyFile::Read(config.keys.file)).export_keys()));
+  TRY(RefuseRot(config, path));
+  ExportReader reader = TRY(OpenExport(config, path));
   ReceiverClient receiver(config.channel, *config.keys.channel, {});
   Intervals imported;
   Progress progress("Importing", reader.size());

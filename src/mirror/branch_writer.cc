@@ -58,7 +58,7 @@ Result<> BranchWriter::Offer(const std::vector<Frame>& frames) {
   Result<> outcome;
   auto frame = frames.begin();
   for (size_t step = kFirstStep; outcome && frame != frames.end(); step *= 2) {
-    Draft draft{branch_.tip.point, hasher_};
+    Draft draft{branch_.tip.point, hasher_, prover_};
     for (const Lsn until = draft.tip.lsn + step; outcome && frame != frames.end() && draft.tip.lsn < until;)
       outcome = Extend(draft, *frame++);
     TRY(Commit(std::move(draft)));
@@ -74,6 +74,15 @@ void BranchWriter::Refuse(RunId run, Kinship kinship) {
   spdlog::log(differs ? spdlog::level::warn : spdlog::level::debug, "run {} {} the WAL held at {}",
               FormatRun(run), differs ? "contradicts" : "is not proven to continue",
               FormatLsn(branch_.tip.point.lsn));
+}
+
+// All that follows in that run has the digests of the damaged WAL.
+void BranchWriter::RefuseRot(RunId run, const Error& rot) {
+  parts_.holdings.With([&](Holdings& held) {
+    held.foreign.insert(run);
+    held.rotten.insert(run);
+  });
+  spdlog::warn("run {} was signed from damaged WAL on the plant side: {}", FormatRun(run), rot.message);
 }
 
 bool BranchWriter::MustWait(RunId agreeing) {
@@ -93,6 +102,7 @@ Result<> BranchWriter::Commit(Draft draft) {
 
   branch_ = std::move(longer);
   hasher_ = std::move(draft.hasher);
+  prover_ = std::move(draft.prover);
   parts_.reader.Expect(std::move(draft.frames));
   Publish();
   return {};
@@ -108,7 +118,9 @@ Result<std::optional<LogHasher>> BranchWriter::Rehash(Lsn start) {
     if (!frame) return std::nullopt;
     if (!hasher) hasher.emplace(branch_.layout, start, frame->header().digest.previous);
     const Frame::Opened opened = TRY(frame->Open());
-    hasher->Add(ByteView(opened.content).subspan(at - frame->header().start));
+    const ByteView wal = ByteView(opened.content).subspan(at - frame->header().start);
+    hasher->Add(wal);
+    std::ignore = prover_.Add(frame->header().timeline, at, wal);  // Only what comes next can be refused.
     hasher->Learn(opened.notes.earlier);
   }
   return hasher;
@@ -168,7 +180,8 @@ Result<> BranchWriter::Extend(Draft& draft, const Frame& frame) {
   LogHasher hasher = *draft.hasher;
   // A commit after the joint is the frame's own, and proves nothing.
   const Anchor at_joint = hasher.NextAnchor();
-  hasher.Add(ByteView(opened.content).subspan(tip.lsn - header.start));
+  const ByteView wal = ByteView(opened.content).subspan(tip.lsn - header.start);
+  hasher.Add(wal);
   const Kinship kinship =
       Compare({std::max(header.timeline, tip.timeline), header.end, hasher.digest(), at_joint},
               {header.timeline, header.end, header.digest, {.earlier = opened.notes.earlier}});
@@ -181,8 +194,14 @@ Result<> BranchWriter::Extend(Draft& draft, const Frame& frame) {
     return {};
   }
   if (run != on_record && MustWait(run)) return {};
+  WalProver prover = draft.prover;
+  if (const Result<> sound = prover.Add(header.timeline, tip.lsn, wal); !sound) {
+    RefuseRot(run, sound.error());
+    return {};
+  }
   hasher.Learn(opened.notes.earlier);
   TRY(parts_.spool.Put(frame));
+  draft.prover = std::move(prover);
   draft.tip = hasher.point(header.timeline);
   draft.hasher = std::move(hasher);
   draft.frames.push_back({header, std::move(opened)});

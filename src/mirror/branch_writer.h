@@ -2,13 +2,14 @@
 
 #include "mirror/branch_reader.h"
 #include "mirror/branch_record.h"
+#include "postgres/wal/wal_prover.h"
 
 namespace pgdiode {
 
 // Extends a branch. This is where the prefix promise is kept: a frame is accepted only if its signature
-// holds, and the bytes already held, followed by its own, have its digest. A frame of another run must also
-// prove that back to a commit. It is durable here before it shows in the holdings, so the standby never holds
-// WAL that the branch has forgotten. For one thread at a time.
+// holds, its records pass their CRCs, and the bytes already held, followed by its own, have its digest. A
+// frame of another run must also prove that back to a commit. It is durable here before it shows in the
+// holdings, so the standby never holds WAL that the branch has forgotten. For one thread at a time.
 class BranchWriter {
  public:
   struct Parts {
@@ -39,6 +40,7 @@ class BranchWriter {
   struct Draft {
     LogPoint tip;
     std::optional<LogHasher> hasher;
+    WalProver prover;
     std::vector<AcceptedFrame> frames;
   };
 
@@ -46,6 +48,7 @@ class BranchWriter {
   Result<> RebuildHasher();
   bool MustWait(RunId agreeing);
   void Refuse(RunId run, Kinship kinship);
+  void RefuseRot(RunId run, const Error& rot);
   Result<> Extend(Draft& draft, const Frame& frame);
   Result<> Commit(Draft draft);
   void Publish();
@@ -55,6 +58,7 @@ class BranchWriter {
   Verifier verifier_;
   Branch branch_;
   std::optional<LogHasher> hasher_;  // At the tip.
+  WalProver prover_;                 // The same.
 };
 
 }  // namespace pgdiode

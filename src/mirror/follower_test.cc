@@ -146,6 +146,21 @@ TEST_F(FollowerTest, ALongBatchIsFedWholeAndCanBeFedAgainFromAnyPosition) {
   EXPECT_EQ(tip(), kLength);
 }
 
+TEST_F(FollowerTest, WalThatWasSignedRottenIsRefusedAndASoundRunIsTakenInItsPlace) {
+  const Lsn rot = original.RecordEnd(kFirstLsn + 9000);
+  const Lsn sound = original.RecordEnd(rot - 1);
+  WalHistory rotten = original;
+  const_cast<uint8_t&>(rotten.Read(sound, rot)[offsetof(RecordHeader, crc)]) ^= 1;
+  Offer(Cut(1, 0, 3000));
+  Offer(CutLog(rotten, {.run = 2}, Interval(kFirstLsn + 2000, sound), 1000));
+  EXPECT_EQ(Offer(CutLog(rotten, {.run = 2}, Interval(sound, rot + 5000), 5000)), sound - kFirstLsn);
+  EXPECT_THAT(follower->view().rotten, ElementsAre(2));
+  // Though the sound one is the older.
+  EXPECT_EQ(follower->Next({.runs = {Summary(1, 0, 20000), Summary(2, 2000, 20000)}}, {1})->run, 1);
+  Offer(Cut(1, 3000, 20000));
+  EXPECT_EQ(Feed(original), 20000);
+}
+
 TEST_F(FollowerTest, AnOverlappingRunWithOtherCutsContinuesTheBranch) {
   Offer(Cut(1, 0, 3000));
   EXPECT_EQ(Offer(Cut(2, 500, 2 * kWalSegment, 7000)), 2 * kWalSegment);

@@ -31,6 +31,12 @@ std::optional<Halt> Fork(const Situation& situation, const SenderRuns& runs, boo
   };
   if (plant.system_id != situation.log.system_id)
     return fork("the plant now runs a different database cluster");
+  if (situation.log.rotten.contains(beacon.run)) {
+    return Halt{
+        "fork", "the sender signed WAL that was damaged on the plant",
+        "upgrade the sender, run `pgdiode resend --copy` on the plant side, and then `pgdiode reseed` here",
+        true};
+  }
   if (situation.log.foreign.contains(beacon.run) && later)
     return fork("the plant's WAL contradicts the WAL held here");
   // The plant's new history need not overlap this one.
@@ -73,16 +79,19 @@ std::optional<Halt> Gap(const Situation& situation, const SenderRuns& runs, bool
   const auto present = shipped > tip ? offered.find(shipped - 1) : offered.end();
   const std::string to =
       FormatLsn(std::max(missing->upper(), present == offered.end() ? shipped : present->lower()));
-  const bool rivalled =
-      std::any_of(situation.log.foreign.begin(), situation.log.foreign.end(), [&](RunId run) {
-        const RunSummary* rival = situation.outlook.catalog.Find(run);
-        return rival && Holds(rival->held, tip);
-      });
+  const auto holds_tip = [&](RunId run) {
+    const RunSummary* rival = situation.outlook.catalog.Find(run);
+    return rival && Holds(rival->held, tip);
+  };
+  const char* const besides = std::ranges::any_of(situation.log.rotten, holds_tip)
+                                  ? ". What they hold there was signed from damaged WAL files"
+                              : std::ranges::any_of(situation.log.foreign, holds_tip)
+                                  ? ". They hold another history there, so the plant may have been restored"
+                                  : "";
   return Halt{
       "gap",
       fmt::format("WAL from {} to {} is missing, and no receiver has its start or can still get that{}", from,
-                  to,
-                  rivalled ? ". They hold another history there, so the plant may have been restored" : ""),
+                  to, besides),
       fmt::format("bring it across with `pgdiode export --from {} --to {}` and `pgdiode import`, or run "
                   "`pgdiode reseed` once a newer base copy has come",
                   from, to)};

@@ -12,7 +12,8 @@ LogView LogView::Of(const Holdings& holdings) {
           .lost = holdings.lost,
           .legs = branch.legs,
           .unproven = holdings.unproven,
-          .hashed = holdings.hashed};
+          .hashed = holdings.hashed,
+          .rotten = holdings.rotten};
 }
 
 bool LogView::CanUse(RunId other) const {

@@ -11,6 +11,7 @@ namespace pgdiode {
 struct Holdings {
   Branch branch;            // As far as it is durable.
   std::set<RunId> foreign;  // Runs that contradict the branch.
+  std::set<RunId> rotten;   // Those of them that were signed from damaged WAL, and are no history at all.
   // Runs that agree with the branch at its tip, but not far enough back to prove that they are one history.
   std::set<RunId> unproven;
   // While a second plant may be sending, other runs are compared with the branch, but do not extend it.
@@ -35,6 +36,7 @@ struct LogView {
   std::vector<Branch::Leg> legs;
   std::set<RunId> unproven;
   bool hashed = false;
+  std::set<RunId> rotten;
 
   static LogView Of(const Holdings& holdings);
 

@@ -97,7 +97,7 @@ std::optional<FetchRequest> NextFetch(const Holdings& holdings, const Catalog& c
   };
   const RunSummary* best = catalog.Find(own);
   // The catalog may be older than our tip, so a run that reaches that far needs no entry to go on.
-  if (best && own != live && !Holds(best->held, tip)) best = nullptr;
+  if (best && ((own != live && !Holds(best->held, tip)) || holdings.rotten.contains(own))) best = nullptr;
   for (const RunSummary& run : catalog.runs) {
     if (!usable(run) || !Holds(run.held, tip)) continue;
     if (!best || rank(run) > rank(*best) || (!Holds(best->held, tip) && NextAbove(best->held, tip)))

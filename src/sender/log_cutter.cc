@@ -25,6 +25,7 @@ Result<> LogCutter::Add(Timeline timeline, ByteView wal, const RecordScanner::On
   CHECK(timeline == timeline_ || Pending() == 0);
   timeline_ = timeline;
   const Lsn at = received();
+  scanner_.Prove(timeline);
   auto fed = scanner_.Feed(wal, [&](const WalRecord& record) {
     if (record.end > ship_from_) {
       record_ends_.push_back(record.end);
@@ -34,7 +35,11 @@ Result<> LogCutter::Add(Timeline timeline, ByteView wal, const RecordScanner::On
     if (on_record) on_record(record);
   });
   // The records that were complete before invalid WAL can still be cut.
-  if (!fed) wal = wal.first(std::max(record_end(), at) - at);
+  if (!fed) {
+    wal = wal.first(std::max(record_end(), at) - at);
+    fed.error().hint = fmt::format("nothing from there on was signed. Put a sound copy of {} in its place",
+                                   layout_.FileName(timeline, received() - 1));
+  }
   const size_t unshipped = std::min<uint64_t>(wal.size(), ship_from_ - std::min(ship_from_, at));
   hasher_.Add(wal.first(unshipped));
   if (taken_ >= Pending()) {
@@ -47,14 +52,19 @@ Result<> LogCutter::Add(Timeline timeline, ByteView wal, const RecordScanner::On
   return fed;
 }
 
+Lsn LogCutter::CuttableEnd() const {
+  const Lsn end = start() + Pending();
+  return end > record_end() + kMaxHeldBytes ? end : record_end();
+}
+
 bool LogCutter::FullFrom(Lsn from, const RunWriter& writer) const {
-  return start() + Pending() - from >= std::max<size_t>(writer.TargetContent(), layout_.page_bytes);
+  return CuttableEnd() >= from + std::max<size_t>(writer.TargetContent(), layout_.page_bytes);
 }
 
 Lsn LogCutter::ChooseEnd(Lsn from, size_t target) const {
   const Lsn next_page = from - from % layout_.page_bytes + layout_.page_bytes;
   const Lsn segment_end = layout_.SegmentStart(from) + layout_.segment_bytes;
-  const Lsn limit = std::min({std::max(from + target, next_page), segment_end, start() + Pending()});
+  const Lsn limit = std::min({std::max(from + target, next_page), segment_end, CuttableEnd()});
   if (limit == segment_end && record_end() >= segment_end) return limit;
   // The scanner reports no record that began before the stream did, but it knows where that one ends.
   if (from < record_end() && record_end() <= limit) return record_end();

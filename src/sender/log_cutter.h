@@ -13,10 +13,14 @@ namespace pgdiode {
 WorkPool& SharedPackers();
 
 // Cuts a stream of WAL into frames. A frame ends at a record's end. Only at the end of a WAL segment, or
-// inside a record larger than a frame, does it end at a page boundary. An unfinished record is otherwise held
-// back: no mirror could replay it, and a failover that drops it is then no fork.
+// inside a record larger than a frame, does it end at a page boundary. Nothing is signed that fails
+// RecordScanner::Prove(), so an unfinished record is held back. No mirror could replay it, and a failover
+// that drops it is then no fork.
 class LogCutter {
  public:
+  // Of an unfinished record. A longer one is cut as it comes, but its end only once its CRC holds.
+  static constexpr size_t kMaxHeldBytes = 32 << 20;
+
   // The stream begins at `from`, a segment's first byte, and `previous` is the hash of the segment before it.
   // WAL before `ship_from` only feeds the digest.
   LogCutter(const WalLayout& layout, Lsn from, const LogDigest::Hash& previous, Lsn ship_from);
@@ -58,6 +62,7 @@ class LogCutter {
   ByteView Content(Lsn from, Lsn to) const {
     return ByteView(pending_).subspan(taken_ + from - start(), to - from);
   }
+  Lsn CuttableEnd() const;
   bool FullFrom(Lsn from, const RunWriter& writer) const;
   Lsn ChooseEnd(Lsn from, size_t target) const;
   Ahead MarkOut(Lsn from, Lsn to) const;

@@ -110,6 +110,26 @@ TEST_F(LogCutterTest, InvalidWalLeavesOnlySoundFramesToCut) {
   EXPECT_FALSE(cutter.Unshipped());
 }
 
+// Whatever the size of its record, and whether or not a CRC covers it.
+RC_GTEST_FIXTURE_PROP(LogCutterTest, RottenWalIsNeverSigned, (uint32_t seed)) {
+  std::mt19937 dice(seed);
+  const Lsn end = plant.Fill(2 * kLayout.segment_bytes, 20'000);
+  plant.Fill(3 * kLayout.page_bytes);
+  Bytes bytes = Copy(wal.Read(wal.begin(), wal.end()));
+  // Half of the time in the first bytes of a page, but not of the first: there is nothing to hold those
+  // against.
+  size_t at = kLayout.page_bytes + dice() % (end - wal.begin() - kLayout.page_bytes);
+  if (dice() % 2) at -= at % kLayout.page_bytes - dice() % 40;
+  bytes[at] ^= 0x10 << dice() % 4;
+  Result<> added;
+  for (size_t from = 0; added && from < bytes.size(); from += 500) {
+    added = cutter.Add(1, ByteView(bytes).subspan(from, std::min<size_t>(500, bytes.size() - from)));
+    Cut(true);
+  }
+  ExpectFramesOf(wal, wal.begin(), frames);
+  RC_ASSERT(cutter.record_end() <= wal.begin() + at);
+}
+
 TEST_F(LogCutterTest, NotesTooLargeForAnyFrameAreAnError) {
   ASSERT_TRUE(cutter.Add(1, wal.Read(wal.begin(), wal.end())));
   EXPECT_EQ(cutter.Cut(writer, {.inventory = std::string(AsText(Noise(7000, 1)))}, kNoon).error().message,

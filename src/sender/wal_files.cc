@@ -14,6 +14,17 @@ constexpr size_t kPiece = 1 << 20;
 
 std::string HistoryName(Timeline timeline) { return fmt::format("{:08X}.history", timeline); }
 
+// Zeros follow a segment switch, unless the plant crashed as it wrote them over an older file's pages. Rot
+// there harms no replay, but the digest would contradict the plant's.
+bool IsSoundTail(const WalLayout& layout, ByteView segment, size_t from) {
+  for (size_t page = segment.size() - layout.page_bytes; page >= from; page -= layout.page_bytes) {
+    if (std::ranges::equal(segment.subspan(page, sizeof PageHeader::magic),
+                           segment.first(sizeof PageHeader::magic)))
+      return true;
+  }
+  return std::ranges::none_of(segment.subspan(from), std::identity());
+}
+
 struct WalDirectory {
   Disk& disk;
   Path directory;
@@ -89,8 +100,20 @@ Result<> FrameWalFiles(Disk& disk, const Path& directory, const Interval& range,
     // Past the range, go gently: only the record that spans its end is wanted, and the WAL may end soon
     // after.
     const Lsn goal = at < range.upper() ? std::min(range.upper(), at + kPiece) : at + 8 - at % 8;
-    TRY(cutter.Add(span.timeline, AsBytes(segment).subspan(at % layout.segment_bytes,
-                                                           std::min({goal, segment_end, span.end}) - at)));
+    std::optional<Lsn> tail;
+    const auto note_switch = [&](const WalRecord& record) {
+      if (RecordHeader{.info = record.info, .rmid = record.rmid}.SwitchesSegment())
+        ForEachPart(layout, record, [&](Lsn part, size_t size) { tail = part + size; });
+    };
+    TRY(cutter.Add(
+        span.timeline,
+        AsBytes(segment).subspan(at % layout.segment_bytes, std::min({goal, segment_end, span.end}) - at),
+        note_switch));
+    if (const Lsn first = layout.SegmentStart(at);
+        tail && !IsSoundTail(layout, AsBytes(segment), *tail - first)) {
+      return Fail(fmt::format("{} is damaged after its last record", wal.PathOf(first).string()),
+                  "put a sound copy in its place");
+    }
 
     const bool last = cutter.received() == span.end || cutter.record_end() >= range.upper();
     while (cutter.Full(writer) || (last && cutter.Ready())) {

@@ -33,11 +33,12 @@ void WalHistory::BeginPage(uint32_t remaining) {
 }
 
 void WalHistory::Append(uint8_t rmid, ByteView payload, uint8_t info) {
-  const RecordHeader header{.total_length = static_cast<uint32_t>(sizeof header + payload.size()),
-                            .previous = records_.empty() ? 0 : records_.back().start,
-                            .info = info,
-                            .rmid = rmid,
-                            .crc = Crc32c(payload)};
+  RecordHeader header{.total_length = static_cast<uint32_t>(sizeof header + payload.size()),
+                      .previous = records_.empty() ? 0 : records_.back().start,
+                      .info = info,
+                      .rmid = rmid};
+  header.crc =
+      Crc32c({reinterpret_cast<const uint8_t*>(&header), offsetof(RecordHeader, crc)}, Crc32c(payload));
   if (end() % layout_.page_bytes == 0) BeginPage(0);
   const Lsn start = end();
   uint32_t remaining = header.total_length;
@@ -110,10 +111,17 @@ WalHistory WalHistory::Fork(Lsn lsn, Timeline timeline) const {
 void WalHistory::Retime(Lsn lsn, uint64_t time) {
   for (const Record& record : std::span(records_).subspan(RecordsUpTo(lsn))) {
     if (!record.commits && !record.shuts_down) continue;
-    Lsn at = record.start + kRecordHeaderBytes;
-    const Lsn page = at - at % layout_.page_bytes;
-    if (page > record.start) at += PageHeaderBytes(layout_, page);
-    std::memcpy(&bytes_[at - begin()], &time, sizeof time);
+    WalRecord whole{.start = record.start};
+    std::memcpy(&whole.total_length, &bytes_[record.start - begin()], sizeof whole.total_length);
+    Bytes joined;
+    ForEachPart(layout_, whole, [&](Lsn at, size_t size) { ByteWriter(joined).Raw(Read(at, at + size)); });
+    std::memcpy(&joined[kRecordHeaderBytes], &time,
+                std::min(sizeof time, joined.size() - kRecordHeaderBytes));
+    const uint32_t crc = RecordCrc(joined);
+    std::memcpy(&joined[offsetof(RecordHeader, crc)], &crc, sizeof crc);
+    ByteReader changed(joined);
+    ForEachPart(layout_, whole,
+                [&](Lsn at, size_t size) { std::ranges::copy(changed.Raw(size), &bytes_[at - begin()]); });
   }
 }
 

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "link/spool/export_file.h"
+#include "postgres/wal/wal_prover.h"
 
 namespace pgdiode {
 namespace {
@@ -55,6 +56,8 @@ class SegmentHasher {
 Result<> ReadPassage(Disk& disk, Hashed& passage, SegmentHasher& hasher, const Advance& advance) {
   Lsn at = passage.start;
   Bytes bytes;
+  WalProver prover;
+  Result<> sound;
   for (const Span& span : passage.spans) {
     bytes.resize(span.to - span.from);
     auto file = disk.Open(*span.path, Disk::Mode::kRead);
@@ -73,6 +76,7 @@ Result<> ReadPassage(Disk& disk, Hashed& passage, SegmentHasher& hasher, const A
             fmt::format("{}: the frame at {} is signed, but {}", span.path->string(), FormatLsn(at),
                         opened ? "its digest is not that of the WAL up to there" : "cannot be unpacked"));
       }
+      if (sound) sound = prover.Add(header.timeline, at, opened->content);
       at = header.end;
       if (opened->notes.earlier)
         std::tie(passage.earlier, passage.earlier_until) = std::pair(opened->notes.earlier, at);
@@ -80,7 +84,8 @@ Result<> ReadPassage(Disk& disk, Hashed& passage, SegmentHasher& hasher, const A
     }
     advance(bytes.size());
   }
-  return {};
+  if (sound) return {};
+  return Fail(fmt::format("run {} is signed, but holds {}", FormatRun(passage.run), sound.error().message));
 }
 
 enum class Meeting { kAgree, kDiffer, kUnknown };

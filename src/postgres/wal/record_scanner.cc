@@ -1,5 +1,6 @@
 #include "postgres/wal/record_scanner.h"
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 
@@ -55,6 +56,9 @@ void RecordScanner::EnterPage(Lsn page) {
                                     layout_.segment_bytes));
   }
 
+  if (proving_ && !IsSound(header)) return Reject(page, "the page's header is damaged");
+  last_page_ = header;
+
   const uint32_t continued = (header.flags & PageHeader::kContinuesRecord) ? header.remaining_length : 0;
   const uint32_t owed = taken_ > 0 ? record_.total_length - taken_ : 0;
   if (header.flags & PageHeader::kAbandonsRecord) {
@@ -66,6 +70,17 @@ void RecordScanner::EnterPage(Lsn page) {
   } else if (continued != owed) {
     Reject(page, fmt::format("the page continues a record for {} bytes, but {} are due", continued, owed));
   }
+}
+
+// No CRC covers a page's header.
+bool RecordScanner::IsSound(const PageHeader& header) const {
+  const PageHeader& before = last_page_ ? *last_page_ : header;
+  const bool first = layout_.SegmentStart(header.address) == header.address;
+  return header.magic == before.magic && header.timeline >= before.timeline && header.timeline <= proving_ &&
+         header.flags < 2 * PageHeader::kAbandonsRecord &&
+         first == ((header.flags & PageHeader::kLong) != 0) &&
+         (header.remaining_length == 0 || (header.flags & PageHeader::kContinuesRecord)) &&
+         header.padding == 0;
 }
 
 ByteView RecordScanner::TakeRecord(ByteView bytes, const OnRecord& on_record) {
@@ -82,15 +97,19 @@ ByteView RecordScanner::TakeRecord(ByteView bytes, const OnRecord& on_record) {
   }
   if (part_ == Part::kBody) {
     const size_t body = std::min<size_t>(bytes.size() - count, record_.total_length - taken_);
+    if (proving_) crc_ = Crc32c(bytes.subspan(count, body), crc_);
     taken_ += body;
     position_ += body;
     count += body;
-    if (taken_ == record_.total_length) {
-      BeginPadding(RecordHeader{.info = record_.info, .rmid = record_.rmid}.SwitchesSegment());
-    }
+    if (taken_ == record_.total_length) EndBody();
   }
   if (part_ == Part::kPadding) {
     const size_t padding = std::min<uint64_t>(bytes.size() - count, record_.end - position_);
+    // A crash can leave an older file's bytes after a switch.
+    if (proving_ && !switches_ && std::ranges::any_of(bytes.subspan(count, padding), std::identity())) {
+      Reject(position_, "the bytes between two records are damaged");
+      return {};
+    }
     position_ += padding;
     count += padding;
     if (position_ == record_.end) {
@@ -124,11 +143,22 @@ void RecordScanner::ReadRecordHeader() {
   record_.xid = header.xid;
   record_.rmid = header.rmid;
   record_.info = header.info;
+  crc_ = 0;
   part_ = Part::kBody;
+}
+
+void RecordScanner::EndBody() {
+  if (proving_ && record_.start != 0 &&
+      Crc32c(ByteView(header_).first(offsetof(RecordHeader, crc)), crc_) !=
+          std::bit_cast<RecordHeader>(header_).crc) {
+    return Reject(record_.start, "the record fails its CRC");
+  }
+  BeginPadding(RecordHeader{.info = record_.info, .rmid = record_.rmid}.SwitchesSegment());
 }
 
 void RecordScanner::BeginPadding(bool to_segment_end) {
   record_.end = RoundUp(position_, to_segment_end ? layout_.segment_bytes : kRecordAlignment);
+  switches_ = to_segment_end;
   part_ = Part::kPadding;
 }
 

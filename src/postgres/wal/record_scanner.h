@@ -36,14 +36,18 @@ void ForEachPart(const WalLayout& layout, const WalRecord& record, Visit visit) 
   }
 }
 
-// Finds where records end in the WAL of a 64-bit server with this machine's byte order. It reads only page
-// and record headers, and checks that they fit together. It verifies no CRC. A copy is a cheap snapshot.
+// Finds where records end in the WAL of a 64-bit server with this machine's byte order. It checks that the
+// headers of pages and records fit together, and after Prove() all the rest. A copy is a cheap snapshot.
 class RecordScanner {
  public:
   using OnRecord = std::function<void(const WalRecord&)>;
 
   // `start` is the first byte of a segment.
   RecordScanner(const WalLayout& layout, Lsn start);
+
+  // From the first call on, which must precede Feed(), rot fails it too: a record's CRC, or any byte between
+  // records that is not as a server writes it. No page may be of a later timeline than `timeline`.
+  void Prove(Timeline timeline) { proving_ = timeline; }
 
   // Takes the bytes at position(), cut anywhere, and reports each record that they complete. Two kinds are
   // never reported: one that began before `start`, and one that a crash left unfinished.
@@ -65,7 +69,9 @@ class RecordScanner {
   ByteView TakeRecord(ByteView bytes, const OnRecord& on_record);
 
   void EnterPage(Lsn page);
+  bool IsSound(const PageHeader& header) const;
   void ReadRecordHeader();
+  void EndBody();
   void BeginPadding(bool to_segment_end);
   void Reject(Lsn at, std::string_view why);
 
@@ -75,11 +81,15 @@ class RecordScanner {
   Lsn record_end_;
   std::optional<Error> error_;
   std::array<uint8_t, kLongPageHeaderBytes> page_header_{};
+  std::optional<Timeline> proving_;
+  std::optional<PageHeader> last_page_;
 
   // The record at position_. Its start is 0 if it began before start_.
   WalRecord record_;
   Part part_ = Part::kHeader;
-  uint32_t taken_ = 0;  // Of record_.total_length.
+  uint32_t taken_ = 0;     // Of record_.total_length.
+  uint32_t crc_ = 0;       // Of the body so far.
+  bool switches_ = false;  // The padding is the rest of the segment.
   std::array<uint8_t, kRecordHeaderBytes> header_{};
   Lsn previous_start_ = 0;  // Of the last complete record, or 0 if unknown.
 };
