@@ -101,7 +101,7 @@ def test_a_file_from_an_earlier_time_is_found(plant, tmp_path, stale):
     h.primary.sql("DELETE FROM samples WHERE id BETWEEN 1000 AND 1500")  # No file's size changes.
     settle(h)
     kill(mirror)
-    with mending(mirror, ask(h.primary)):
+    with (keeping if stale == "map" else mending)(mirror, ask(h.primary)):  # A map's bits are just cleared.
         path.rename(tmp_path / "replaced") if path.is_file() else shutil.rmtree(path)
         earlier.rename(path)
 

@@ -13,6 +13,13 @@ constexpr Duration kBetweenLooks = 50ms;
 
 }  // namespace
 
+Result<> WritePages(const Path& path, const std::map<uint32_t, Bytes>& pages) {
+  if (pages.empty()) return {};
+  const auto file = TRY(RealDisk().Open(path, Disk::Mode::kWrite));
+  for (const auto& [index, page] : pages) TRY(file->Write(uint64_t{index} * kPageBytes, page));
+  return file->Sync();
+}
+
 FileChecker::FileChecker(Path pgdata, Manifest& manifest, const WalTracer::Server& server,
                          const ControlFile& control, WitnessWal& wal)
     : pgdata_(std::move(pgdata)),
@@ -43,9 +50,7 @@ Result<> FileChecker::TraceTo(Lsn target, const std::stop_token& stop) {
 Result<bool> FileChecker::Mend(const Slice& slice) {
   const std::map<uint32_t, Bytes> pages = MendTornPages(manifest_, slice);
   if (pages.empty()) return false;
-  const auto file = TRY(RealDisk().Open(pgdata_ / slice.path, Disk::Mode::kWrite));
-  for (const auto& [index, page] : pages) TRY(file->Write(uint64_t{index} * kPageBytes, page));
-  TRY(file->Sync());
+  TRY(WritePages(pgdata_ / slice.path, pages));
   spdlog::info("{} had {} torn or doubtful pages from page {} on, which were made good", slice.path,
                pages.size(), pages.begin()->first);
   return true;
@@ -59,25 +64,54 @@ Result<FileChecker::Checked> FileChecker::Check(std::string_view path, uint32_t 
     if (mode == Mode::kScrub) TRY(RealDisk().Remove(pgdata_ / path));  // As each start does.
     return Checked{};
   }
+  const Slice slice = TRY(ReadAndCompare(reader_, path, first_page, mode, stop));
+  const uint64_t pages =
+      std::max<uint64_t>(slice.file_bytes.value_or(0) / kPageBytes, ExpectedPages(manifest_, path));
+  Checked checked{slice.bytes.size(), name.has_pages() && first_page + Slice::kPages <
+                                                              std::min<uint64_t>(pages, kPagesPerSegment)};
+  if (name.kind != FileName::kVisibilityMap) return checked;
+  if (mode != Mode::kTooEarly) checked.wrong_bits = TRY(JudgeMap(slice, mode, stop));
+  if (mode == Mode::kTooEarly || mode == Mode::kStopped) TRY(Mend(slice));
+  return checked;
+}
+
+Result<Slice> FileChecker::ReadAndCompare(SliceReader& reader, std::string_view path, uint32_t first_page,
+                                          Mode mode, const std::stop_token& stop) {
   const auto from = mode == Mode::kScrub ? SliceReader::From::kDisk : SliceReader::From::kCache;
+  const bool may_be_torn =
+      (mode == Mode::kTooEarly || mode == Mode::kStopped) && FileName::Of(path).kind == FileName::kPages;
   for (int look = 1;; ++look) {
-    Slice slice = TRY(reader_.Read(path, first_page, from));
+    Slice slice = TRY(reader.Read(path, first_page, from));
     TRY(CatchUp(stop));
-    if (mode == Mode::kStopped && TRY(Mend(slice))) slice = TRY(reader_.Read(path, first_page, from));
+    if (may_be_torn && TRY(Mend(slice))) slice = TRY(reader.Read(path, first_page, from));
+    if (mode == Mode::kTooEarly) return slice;
     std::optional<std::string> mismatch = Compare(manifest_, slice);
     // Replay puts any other page right that is too new, but would copy this one into another database.
     if (!mismatch && mode == Mode::kStopped && manifest_.CopiesAgain() && !control_.within_copy)
       mismatch = FindPageBeyond(slice, control_.reach);
-    if (!mismatch) {
-      const uint64_t pages =
-          std::max<uint64_t>(slice.file_bytes.value_or(0) / kPageBytes, ExpectedPages(manifest_, path));
-      return Checked{slice.bytes.size(), name.has_pages() && first_page + Slice::kPages <
-                                                                 std::min<uint64_t>(pages, kPagesPerSegment)};
-    }
+    if (!mismatch) return slice;
     if (look == kLooks) return FailDamaged(*mismatch);
     if (look == 1) TRY(TraceTo(wal_.Held(), stop));
     Sleep(kBetweenLooks, stop);
   }
+}
+
+// The table's own pages have the last word on whether they are all-visible.
+Result<FileChecker::WrongBits> FileChecker::JudgeMap(const Slice& map, Mode mode,
+                                                     const std::stop_token& stop) {
+  WrongBits wrong = WrongBits::kNone;
+  std::string path;
+  uint32_t slice_start = 0;
+  for (const DoubtfulBit& bit : FindDoubtfulBits(manifest_, map)) {
+    if (path.empty() || bit.block - slice_start >= Slice::kPages) {
+      slice_start = bit.block - bit.block % Slice::kPages;
+      path = SegmentOfFork(FileName::Of(map.path).relation, bit.block / kPagesPerSegment);
+      TRY(ReadAndCompare(table_reader_, path, slice_start % kPagesPerSegment, mode, stop));
+    }
+    if (IsDoubtful(manifest_, path, bit.block % kPagesPerSegment))
+      wrong = std::max(wrong, bit.plants ? WrongBits::kPlants : WrongBits::kOurs);
+  }
+  return wrong;
 }
 
 Result<> FileChecker::Check(const PageAlarm& alarm, Mode mode, const std::stop_token& stop) {

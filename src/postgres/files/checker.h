@@ -21,6 +21,9 @@ class WitnessWal {
   virtual Lsn Held() = 0;
 };
 
+// Writes what MendTornPages() gave, and syncs it.
+Result<> WritePages(const Path& path, const std::map<uint32_t, Bytes>& pages);
+
 // An Error::code.
 inline constexpr const char* kWalMissing = "WAL missing";
 
@@ -35,13 +38,21 @@ class FileChecker {
   Lsn last_checkpoint() const { return tracer_->last_checkpoint(); }
 
   enum class Mode {
-    kStopped,  // The standby is, so torn pages are mended.
+    kStopped,   // The standby is, so torn pages are mended and doubtful visibility bits are cleared.
+    kTooEarly,  // The same, but it has yet to become consistent, so nothing is compared.
     kChanged,
     kScrub,
+  };
+  // Where a visibility map calls a page all-visible that is not.
+  enum class WrongBits {
+    kNone,
+    kPlants,  // Its WAL gave the map so, and its own index-only scans are as wrong as ours.
+    kOurs,
   };
   struct Checked {
     uint64_t bytes = 0;
     bool more = false;  // The file has further slices.
+    WrongBits wrong_bits = WrongBits::kNone;
   };
   Result<Checked> Check(std::string_view path, uint32_t first_page, Mode mode, const std::stop_token& stop);
   // Also fails for a page that is unsettled, since the standby has tripped over it.
@@ -49,6 +60,9 @@ class FileChecker {
 
  private:
   Result<> TraceTo(Lsn target, const std::stop_token& stop);
+  Result<Slice> ReadAndCompare(SliceReader& reader, std::string_view path, uint32_t first_page, Mode mode,
+                               const std::stop_token& stop);
+  Result<WrongBits> JudgeMap(const Slice& map, Mode mode, const std::stop_token& stop);
   Result<bool> Mend(const Slice& slice);
 
   const Path pgdata_;
@@ -58,6 +72,7 @@ class FileChecker {
   WitnessWal& wal_;
   std::optional<WalTracer> tracer_;
   SliceReader reader_{pgdata_};
+  SliceReader table_reader_{pgdata_};  // While the other holds its map.
 };
 
 }  // namespace pgdiode

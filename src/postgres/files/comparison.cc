@@ -7,7 +7,6 @@
 namespace pgdiode {
 namespace {
 
-constexpr uint32_t kPagesPerMapPage = (kPageBytes - kPageHeaderBytes) * 4;
 constexpr size_t kLogSegmentBytes = 32 * kPageBytes;
 const Expectation kNothing;
 
@@ -17,8 +16,7 @@ Mismatch Wrong(const Slice& slice, std::string_view how) { return fmt::format("{
 
 uint32_t PagesIn(const Slice& slice) { return slice.bytes.size() / kPageBytes; }
 
-// Calls `visit(path, index)` for each page of the table that the map calls visible or frozen, until it is
-// false.
+// Calls `visit(path, block)` for each page of the table that the map calls visible or frozen.
 template <typename Visit>
 void ForEachVisible(const Slice& map, const FileName& name, Visit visit) {
   std::string path;
@@ -31,14 +29,14 @@ void ForEachVisible(const Slice& map, const FileName& name, Visit visit) {
       const uint32_t block = index * kPagesPerMapPage + i;
       if (std::exchange(segment, block / kPagesPerSegment) != block / kPagesPerSegment)
         path = SegmentOfFork(name.relation, segment);
-      if (!visit(path, block % kPagesPerSegment)) return;
+      visit(path, block);
     }
   }
 }
 
 // Replay would not clear a bit beyond the table's end when it adds the page.
-bool MayBeVisible(const Expectation& table, uint32_t index) {
-  return index < table.tags.size() && !(table.tags[index] & kNotAllVisible);
+bool MayBeVisible(const Expectation* table, uint32_t index) {
+  return table != nullptr && index < table->tags.size() && !(table->tags[index] & kNotAllVisible);
 }
 
 // The WAL has long since moved on from such a segment, and there can be gigabytes of them.
@@ -117,6 +115,9 @@ std::optional<Mismatch> ComparePages(Manifest& manifest, const Slice& slice, con
                    : state == PageState::kZero                ? "holds only zeros"
                                                               : "is not as the plant's WAL left it");
     }
+    // The WAL does not say this of a page that it gives as an image.
+    if (IsAllVisible(page) && !MayBeVisible(known, index) && !marked)
+      manifest.Edit(slice.path).tags[index] &= ~kNotAllVisible;
   }
 
   // The server sees no further than the first segment that is not full.
@@ -136,30 +137,14 @@ std::optional<Mismatch> ComparePages(Manifest& manifest, const Slice& slice, con
 std::map<uint32_t, Bytes> ClearDoubtfulBits(const Manifest& manifest, const Slice& map,
                                             const FileName& name) {
   std::map<uint32_t, Bytes> cleared;
-  ForEachVisible(map, name, [&](const std::string& path, uint32_t index) {
-    const Expectation* table = manifest.Find(path);
-    if ((table != nullptr && MayBeVisible(*table, index)) || IsSettledPage(manifest, table, path, index))
-      return true;
-    const uint32_t block = FileName::Of(path).segment * kPagesPerSegment + index;
+  ForEachVisible(map, name, [&](const std::string& path, uint32_t block) {
+    if (MayBeVisible(manifest.Find(path), block % kPagesPerSegment)) return;
     const ByteView before = map.Page(block / kPagesPerMapPage);
     Bytes& page = cleared.try_emplace(block / kPagesPerMapPage, before.begin(), before.end()).first->second;
     page[kPageHeaderBytes + block % kPagesPerMapPage / 4] &= ~(3 << block % 4 * 2);
-    return true;
   });
   for (auto& [index, page] : cleared) SetChecksum(page, index);
   return cleared;
-}
-
-std::optional<Mismatch> CompareMap(const Manifest& manifest, const Slice& slice, const FileName& name) {
-  std::optional<Mismatch> mismatch;
-  ForEachVisible(slice, name, [&](const std::string& path, uint32_t index) {
-    const Expectation* table = manifest.Find(path);
-    if (table != nullptr && !MayBeVisible(*table, index) && IsSettledPage(manifest, table, path, index)) {
-      mismatch = Wrong(slice, fmt::format("calls page {} of {} all-visible, which it is not", index, path));
-    }
-    return !mismatch;
-  });
-  return mismatch;
 }
 
 std::optional<Mismatch> CompareImage(const Expectation& file, const Slice& slice, const FileName& name) {
@@ -213,17 +198,7 @@ ByteView Slice::Page(uint32_t index) const {
 
 bool Learn(Manifest& manifest, const Slice& slice, Provenance provenance) {
   const FileName name = FileName::Of(slice.path);
-  if (name.kind == FileName::kVisibilityMap) {
-    // Where the plant's own map is wrong, a new copy would be no cure.
-    ForEachVisible(slice, name, [&](const std::string& path, uint32_t index) {
-      const Expectation* table = manifest.Find(path);
-      if (table == nullptr || MayBeVisible(*table, index)) return true;
-      std::vector<PageTag>& tags = manifest.Edit(path).tags;
-      tags.resize(std::max<size_t>(tags.size(), index + 1), kZeroTag);
-      tags[index] &= ~kNotAllVisible;
-      return true;
-    });
-  } else if (name.kind == FileName::kLog && !IsFinishedSegment(manifest, slice, name)) {
+  if (name.kind == FileName::kLog && !IsFinishedSegment(manifest, slice, name)) {
     manifest.Edit(slice.path) = {.form = Expectation::kImage,
                                  .image = {slice.bytes.begin(), slice.bytes.end()}};
   } else if (name.kind == FileName::kLog || name.kind == FileName::kWhole) {
@@ -251,10 +226,31 @@ bool Learn(Manifest& manifest, const Slice& slice, Provenance provenance) {
 std::optional<Mismatch> Compare(Manifest& manifest, const Slice& slice) {
   const FileName name = FileName::Of(slice.path);
   if (name.kind == FileName::kPages) return ComparePages(manifest, slice, name);
-  if (name.kind == FileName::kVisibilityMap) return CompareMap(manifest, slice, name);
   if (name.kind == FileName::kLog || name.kind == FileName::kWhole)
     return CompareSmallFile(manifest, slice, name);
   return std::nullopt;
+}
+
+bool IsDoubtful(const Manifest& manifest, const std::string& table_path, uint32_t index) {
+  const Expectation* table = manifest.Find(table_path);
+  return !MayBeVisible(table, index) && IsSettledPage(manifest, table, table_path, index);
+}
+
+std::vector<DoubtfulBit> FindDoubtfulBits(const Manifest& manifest, const Slice& map) {
+  const FileName name = FileName::Of(map.path);
+  const Expectation* relation = manifest.Find(name.relation);
+  const auto& images = (relation != nullptr ? *relation : kNothing).map_images;
+  std::vector<DoubtfulBit> bits;
+  ForEachVisible(map, name, [&](const std::string& path, uint32_t block) {
+    if (!IsDoubtful(manifest, path, block % kPagesPerSegment)) return;
+    const auto image = images.find(block / kPagesPerMapPage);
+    if (image == images.end()) return bits.push_back({block});
+    const bool has_image = PageLsn(map.Page(image->first)) >= image->second.lsn;
+    // The standby has replaced this page, and has yet to write it.
+    if (!has_image && image->second.lsn > manifest.settled()) return;
+    bits.push_back({block, has_image && !image->second.cleared_since[block % kPagesPerMapPage]});
+  });
+  return bits;
 }
 
 std::map<uint32_t, Bytes> MendTornPages(const Manifest& manifest, const Slice& slice) {

@@ -26,8 +26,8 @@ enum class Provenance {
   kInherited,  // An earlier release ran a standby on them.
 };
 
-// Adds the slice to the manifest as it is. Give each relation's main fork before its visibility map, and a
-// log's segments in falling order. Returns false if it holds a page that must still be compared.
+// Adds the slice to the manifest as it is. Give a log's segments in falling order. Returns false if it holds
+// a page that must still be compared.
 bool Learn(Manifest& manifest, const Slice& slice, Provenance provenance);
 
 // The first way in which the slice is wrong. It must have been read after the standby reached the manifest's
@@ -35,13 +35,22 @@ bool Learn(Manifest& manifest, const Slice& slice, Provenance provenance);
 // learned.
 std::optional<std::string> Compare(Manifest& manifest, const Slice& slice);
 
+// A visibility map calls a settled page of its table all-visible, and the manifest does not. That is never
+// damage, since a clear bit is always safe. The page may bear it out, which Compare() then learns.
+struct DoubtfulBit {
+  uint32_t block = 0;   // Of the table.
+  bool plants = false;  // It came so in the WAL.
+};
+bool IsDoubtful(const Manifest& manifest, const std::string& table_path, uint32_t index);
+std::vector<DoubtfulBit> FindDoubtfulBits(const Manifest& manifest, const Slice& map);
+
 // A crash can tear a page that replay must read before the WAL gives it whole: the plant logs no image of a
 // page that it only makes all-visible, unless it has checksums itself. These are the slice's invalid pages
 // that can be made sound without vouching for anything unproven, as they should be written. Only for a
 // stopped standby, whose manifest has been rewound and has not settled since.
 //
-// Of a visibility map, they are its pages without the bits that Compare() cannot judge, since replay writes
-// their table's pages but need not clear them. A clear bit is always safe.
+// Of a visibility map, they are its pages without the bits that the manifest does not vouch for, settled or
+// not. Replay need not clear those.
 std::map<uint32_t, Bytes> MendTornPages(const Manifest& manifest, const Slice& slice);
 
 // A standby moves ControlFile::reach before it writes a page, so one beyond that is from another time.

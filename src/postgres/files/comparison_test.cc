@@ -119,8 +119,8 @@ TEST_F(ComparisonTest, APageThatCannotBeForeseenIsLearnedOnce) {
 }
 
 TEST_F(ComparisonTest, AMapMayCallNoPageVisibleThatWasChangedOrDoesNotExist) {
-  const auto map = [](uint8_t bits) {
-    Bytes page = Pages({8});
+  const auto map = [&](uint8_t bits) {
+    Bytes page = Pages({end_});
     page[kPageHeaderBytes] = bits;
     SetChecksum(page, 0);
     return page;
@@ -128,13 +128,27 @@ TEST_F(ComparisonTest, AMapMayCallNoPageVisibleThatWasChangedOrDoesNotExist) {
   Log(effect::Page{"base/1/7", 0, effect::Page::kWritten, true});
   Log(effect::Page{"base/1/7", 1, effect::Page::kWritten, false});
   Settle();
-  EXPECT_EQ(Check("base/1/7_vm", map(0x03)), kSound);
-  EXPECT_NE(Check("base/1/7_vm", map(0x04)), kSound);
-  EXPECT_NE(Check("base/1/7_vm", map(0x10)), kSound);
+  using Bits = std::map<uint32_t, bool>;  // And whether each is the plant's.
+  const auto doubtful = [&](const Bytes& page) {
+    Bits bits;
+    for (const DoubtfulBit& bit : FindDoubtfulBits(manifest_, {"base/1/7_vm", 0, kPageBytes, page}))
+      bits[bit.block] = bit.plants;
+    return bits;
+  };
+  EXPECT_EQ(doubtful(map(0x03)), Bits());
+  const Bytes old = map(0x17);
+  EXPECT_EQ(doubtful(old), (Bits{{1, false}, {2, false}}));
 
-  const Bytes plants = map(0x14);
-  Learn(manifest_, {"base/1/7_vm", 0, kPageBytes, plants}, Provenance::kPlant);
-  EXPECT_EQ(Check("base/1/7_vm", plants), kSound);
+  Log(effect::MapImage{"base/1/7", 0});
+  const Bytes given = map(0x17);
+  EXPECT_EQ(doubtful(old), Bits()) << "the standby has yet to write the image";
+  for (const uint32_t index : {0, 1}) Log(effect::Page{"base/1/7", index, effect::Page::kWritten, false});
+  Settle();
+  EXPECT_EQ(doubtful(old), (Bits{{0, false}, {1, false}, {2, false}}));
+  EXPECT_EQ(doubtful(given), (Bits{{0, false}, {1, true}, {2, true}}));
+  Log(effect::Truncation{"base/1/7", 2});
+  Settle();
+  EXPECT_EQ(doubtful(given), (Bits{{0, false}, {1, true}, {2, false}}));
 }
 
 TEST_F(ComparisonTest, EveryStateCountsInTheCommitLog) {
@@ -149,7 +163,7 @@ TEST_F(ComparisonTest, EveryStateCountsInTheCommitLog) {
   EXPECT_NE(Check("pg_xact/0000", {0, 0x0C}), kSound);
 }
 
-TEST_F(ComparisonTest, AMapsBitIsClearedIfReplayWritesItsPageAndMightLeaveIt) {
+TEST_F(ComparisonTest, AStartClearsEachBitThatTheManifestDoesNotVouchFor) {
   for (const uint32_t index : {0, 1, 2})
     Log(effect::Page{"base/1/7", index, effect::Page::kWritten, index == 0});
   Settle();
@@ -158,8 +172,7 @@ TEST_F(ComparisonTest, AMapsBitIsClearedIfReplayWritesItsPageAndMightLeaveIt) {
   map[kPageHeaderBytes] = 0x3F;
   SetChecksum(map, 0);
   const Bytes mended = MendTornPages(manifest_, {"base/1/7_vm", 0, kPageBytes, map}).at(0);
-  EXPECT_EQ(mended[kPageHeaderBytes], 0x33);
-  EXPECT_THAT(Check("base/1/7_vm", mended), Optional(testing::HasSubstr("calls page 2")));
+  EXPECT_EQ(mended[kPageHeaderBytes], 0x03);
 }
 
 TEST_F(ComparisonTest, WithoutFullPageWritesAPageMustBeAsSomeUnsettledRecordFindsOrLeavesIt) {

@@ -77,6 +77,14 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
                    WalTracer::Server{options_.layout, options_.version, control.catalog_version}, control,
                    wal_);
   jobs_.clear();
+  owed_.clear();
+  plants_maps_.clear();
+  restart_for_.clear();
+  within_copy_ = control.within_copy;
+  // Until replay touches a copy, it is what the manifest was learned from, or older than a sibling's
+  // manifest.
+  const bool too_early = control.within_copy && !control.unstarted_copy;
+  const auto mode = too_early ? FileChecker::Mode::kTooEarly : FileChecker::Mode::kStopped;
 
   progress("it is looking for files that changed while it was down");
   // A restartpoint that we did not see may be one that these files never had.
@@ -107,14 +115,13 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
       if (stop.stop_requested()) return Fail("stopping");
       progress(fmt::format("it is checking {} files that changed while it was down, or just before: {}",
                            suspects.size(), FormatProgress(done, total)));
-      const FileChecker::Checked checked =
-          TRY(checker_->Check(path, page, FileChecker::Mode::kStopped, stop));
+      const FileChecker::Checked checked = TRY(checker_->Check(path, page, mode, stop));
       done += checked.bytes;
       more = checked.more;
     }
-    notes_.stamps[path] = stamp;
+    (too_early ? owed_ : notes_.stamps)[path] = stamp;
   }
-  for (const PageAlarm& alarm : alarms) TRY(checker_->Check(alarm, FileChecker::Mode::kStopped, stop));
+  for (const PageAlarm& alarm : alarms) TRY(checker_->Check(alarm, mode, stop));
   const Lsn switched_on = manifest_->head().commit_times_from.value_or(0);
   if (control.keeps_commit_times && switched_on > control.redo && switched_on <= control.reach)
     TRY(SuspendCommitTimes(options_.pgdata));
@@ -123,13 +130,17 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
   // Unsettled pages were not looked at, and may be wrong or too new until replay has written them.
   if (redo_moved || !suspects.empty()) notes_.open_from = std::max(notes_.open_from, manifest_->position());
   open_from_ = notes_.open_from;
+  if (!owed_.empty()) {
+    open_from_ = std::numeric_limits<Lsn>::max();
+    restart_for_ = "it has become consistent, so files that changed while it was down can now be checked";
+  }
   if (redo_moved) TRY(SyncControlFile(options_.pgdata));
   notes_.settled = control.redo;
-  if (trusted == 0) {
+  if (trusted == 0 && !too_early) {
     notes_.scrub_after.clear();
     notes_.scrub_began = notes_.scrub_ended = WallNow();
   }
-  if (!suspects.empty()) {
+  if (!suspects.empty() && !too_early) {
     spdlog::info("checked {} of the standby's {} files, {}, in {}", suspects.size(),
                  suspects.size() + trusted, FormatBytes(static_cast<double>(done)),
                  FormatSeconds(Seconds(Now() - began)));
@@ -142,6 +153,7 @@ Result<Instant> Custody::Work(const std::stop_token& stop) {
   return Remember([&]() -> Result<Instant> {
     TRY(checker_->CatchUp(stop));
     if (Now() >= next_review_) TRY(Review(stop));
+    if (within_copy_) return Now() + kTraceInterval;
     if (!jobs_.empty() && Now() >= next_job_) TRY(DoJob(stop));
     if (const std::string* path = scrub_.Next(Now())) TRY(Scrub(*path, stop));
     return std::min({Now() + kTraceInterval, scrub_.ready_at(), jobs_.empty() ? Instant::max() : next_job_});
@@ -158,7 +170,9 @@ Result<> Custody::Review(const std::stop_token& stop) {
   const FileStamps files = TRY(ListFiles());
   next_review_ = std::max(next_review_, Now() + (Now() - began) * kRestPerWork);
   TRY(checker_->CatchUp(stop));
+  within_copy_ = control.within_copy;
 
+  std::erase_if(plants_maps_, [&](const std::string& path) { return !files.contains(path); });
   std::erase_if(notes_.stamps, [&](const auto& known) { return !files.contains(known.first); });
   std::set<std::string> queued;
   for (const Job& job : jobs_) queued.insert(job.path);
@@ -168,14 +182,15 @@ Result<> Custody::Review(const std::stop_token& stop) {
     if (expected != nullptr && !expected->rotten.empty() && rotten_.size() < kMaxRottenNamed)
       rotten_.push_back(fmt::format("page {} of {}", *expected->rotten.begin(), path));
     if (queued.contains(path)) continue;
-    const auto known = notes_.stamps.find(path);
-    if (known != notes_.stamps.end() && known->second == stamp) continue;
-    const FileStamp before = known != notes_.stamps.end() ? known->second : kAbsent;
+    FileStamps& stamps = StampsFor(path);
+    const auto known = stamps.find(path);
+    if (known != stamps.end() && known->second == stamp) continue;
+    const FileStamp before = known != stamps.end() ? known->second : kAbsent;
     const bool only_written =
         before == kAbsent || (before.inode == stamp.inode && before.bytes <= stamp.bytes);
     // A small file is as quickly checked as trusted.
-    if (only_written && stamp.bytes > Slice::kBytes && manifest_->IsBusy(path)) {
-      notes_.stamps[path] = stamp;
+    if (only_written && (within_copy_ || stamp.bytes > Slice::kBytes) && manifest_->IsBusy(path)) {
+      stamps[path] = stamp;
     } else {
       jobs_.push_back({path, 0, stamp});
     }
@@ -194,21 +209,38 @@ Result<> Custody::Review(const std::stop_token& stop) {
   return SaveNotes();
 }
 
+// A running standby may hold a map's page in memory, so only a start can clear a bit. That ends every
+// session, which the plant must not be able to do to all mirrors at once. So its own wrong bits wait for the
+// next.
+Result<FileChecker::Checked> Custody::CheckRunning(const std::string& path, uint32_t first_page,
+                                                   FileChecker::Mode mode, const std::stop_token& stop) {
+  const FileChecker::Checked checked = TRY(checker_->Check(path, first_page, mode, stop));
+  if (first_page == 0) plants_maps_.erase(path);
+  if (checked.wrong_bits == FileChecker::WrongBits::kNone) return checked;
+  owed_.try_emplace(path);
+  notes_.stamps.erase(path);
+  if (checked.wrong_bits == FileChecker::WrongBits::kPlants) {
+    plants_maps_.insert(path);
+  } else {
+    restart_for_ = path + " calls a page all-visible that is not, and a start clears such bits";
+  }
+  return checked;
+}
+
 Result<> Custody::DoJob(const std::stop_token& stop) {
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
   const FileChecker::Checked checked =
-      TRY(checker_->Check(job.path, job.first_page, FileChecker::Mode::kChanged, stop));
+      TRY(CheckRunning(job.path, job.first_page, FileChecker::Mode::kChanged, stop));
   next_job_ = Now() + FromSeconds(static_cast<double>(checked.bytes) / kJobBytesPerSecond);
   learned_ |= !job.stamp;
-  if (job.stamp && !checked.more) notes_.stamps[job.path] = *job.stamp;
+  if (job.stamp && !checked.more) StampsFor(job.path)[job.path] = *job.stamp;
   if (job.stamp && checked.more) jobs_.push_back({job.path, job.first_page + Slice::kPages, job.stamp});
   return jobs_.empty() && learned_ && Now() >= next_save_ ? SaveManifest() : Result<>();
 }
 
 Result<> Custody::Scrub(const std::string& path, const std::stop_token& stop) {
-  const FileChecker::Checked checked =
-      TRY(checker_->Check(path, scrub_page_, FileChecker::Mode::kScrub, stop));
+  const FileChecker::Checked checked = TRY(CheckRunning(path, scrub_page_, FileChecker::Mode::kScrub, stop));
   scrub_.Spend(Now(), checked.bytes);
   scrub_page_ = checked.more ? scrub_page_ + Slice::kPages : 0;
   if (!checked.more) scrub_.FinishFile(WallNow());
@@ -232,7 +264,7 @@ Result<> Custody::Rest(const std::stop_token& stop) {
   learned_ |= manifest_->position() != saved_position_;
   TRY(Remember(Review(stop)));
   // What is quick to check now saves the next start from reading the WAL before it can begin.
-  while (!jobs_.empty() && !stop.stop_requested()) {
+  while (!within_copy_ && !jobs_.empty() && !stop.stop_requested()) {
     if (const Job& job = jobs_.front(); job.stamp && job.stamp->bytes > Slice::kBytes) {
       jobs_.pop_front();
     } else {
@@ -261,7 +293,9 @@ Result<> Custody::SaveNotes() {
 }
 
 Custody::Summary Custody::summary() const {
-  return {open_from_, saved_position_, manifest_ && manifest_->head().unproven, notes_.scrub_ended, rotten_};
+  return {open_from_,         saved_position_, manifest_ && manifest_->head().unproven,
+          notes_.scrub_ended, rotten_,         {plants_maps_.begin(), plants_maps_.end()},
+          restart_for_};
 }
 
 }  // namespace pgdiode

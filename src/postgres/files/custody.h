@@ -7,7 +7,8 @@
 namespace pgdiode {
 
 // One rule for a standby's files: one that has changed other than by our own standby is held against the
-// manifest before it is served, and a scrub does the same for all the rest.
+// manifest before it is served, and a scrub does the same for all the rest. A base copy's files were read at
+// different times, so from the start of its replay until it is consistent, nothing is compared.
 //
 // Damage fails a call with kDamaged, and every later Clear() too, in this process or another. For one thread
 // at a time.
@@ -24,7 +25,9 @@ class Custody {
     Lsn wal_needed_from = 0;  // By the next start.
     bool unproven = false;    // As in Manifest::Head.
     std::optional<WallTime> scrubbed_at;
-    std::vector<std::string> rotten;  // Where pages are bad on the plant too.
+    std::vector<std::string> rotten;       // Where pages are bad on the plant too.
+    std::vector<std::string> plants_maps;  // Visibility maps that are wrong on the plant too.
+    std::string restart_for;  // Why the standby must be stopped and cleared again, once it is consistent.
   };
   using OnProgress = std::function<void(std::string)>;
 
@@ -56,8 +59,11 @@ class Custody {
                         const std::stop_token& stop);
   Result<FileStamps> ListFiles() const;
   Result<> Review(const std::stop_token& stop);
+  Result<FileChecker::Checked> CheckRunning(const std::string& path, uint32_t first_page,
+                                            FileChecker::Mode mode, const std::stop_token& stop);
   Result<> DoJob(const std::stop_token& stop);
   Result<> Scrub(const std::string& path, const std::stop_token& stop);
+  FileStamps& StampsFor(const std::string& path) { return owed_.contains(path) ? owed_ : notes_.stamps; }
   Result<> SaveManifest();
   Result<> SaveNotes();
   template <typename T>
@@ -75,6 +81,12 @@ class Custody {
   bool learned_ = false;  // Something that the WAL cannot give again is not saved yet.
   Instant next_save_;     // Of that alone.
   std::vector<std::string> rotten_;
+  bool within_copy_ = false;
+  std::string restart_for_;
+  // Files that the next start must check, whatever becomes of them. Their stamps are here and not in the
+  // notes.
+  FileStamps owed_;
+  std::set<std::string> plants_maps_;
 
   Instant next_review_;
   std::deque<Job> jobs_;

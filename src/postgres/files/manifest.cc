@@ -86,6 +86,12 @@ void Manifest::NoteHistory(Expectation& file, const effect::Page& page, Lsn end)
 void Manifest::Do(const effect::Page& page, Lsn end) {
   Expectation* file = IsNew(end) ? &Edit(page.path) : FindMutable(page.path);
   if (file == nullptr) return;
+  const bool was_visible = page.index < file->tags.size() && !(file->tags[page.index] & kNotAllVisible);
+  if (page.all_visible == false && (was_visible || !IsNew(end))) {
+    const FileName name = FileName::Of(page.path);
+    const uint32_t block = name.segment * kPagesPerSegment + page.index;
+    NoteCleared(name.relation, block, block + 1);
+  }
   if (IsNew(end)) {
     // Replay fills a relation with zeros up to the page that it writes.
     const FileName name = file->tags.empty() ? FileName::Of(page.path) : FileName();
@@ -110,6 +116,22 @@ void Manifest::Do(const effect::Page& page, Lsn end) {
   file->page_written_at[page.index] = end;
 }
 
+void Manifest::Do(const effect::MapImage& image, Lsn end) {
+  if (Expectation* table = FindMutable(image.relation)) table->map_images[image.index] = {end};
+}
+
+void Manifest::NoteCleared(std::string_view relation, uint32_t first_block, uint32_t end_block) {
+  Expectation* table = FindMutable(relation);
+  if (table == nullptr) return;
+  for (auto image = table->map_images.lower_bound(first_block / kPagesPerMapPage);
+       image != table->map_images.end() && image->first <= end_block / kPagesPerMapPage; ++image) {
+    const uint64_t start = uint64_t{image->first} * kPagesPerMapPage;
+    const uint64_t end = std::min<uint64_t>(end_block, start + kPagesPerMapPage);
+    for (uint64_t block = std::max<uint64_t>(first_block, start); block < end; ++block)
+      image->second.cleared_since.set(block - start);
+  }
+}
+
 void Manifest::Do(const effect::Fork& fork, Lsn end) {
   NoteCut(fork.path, 0, end);
   if (IsNew(end)) Edit(fork.path).written_at = end;
@@ -117,6 +139,7 @@ void Manifest::Do(const effect::Fork& fork, Lsn end) {
 
 void Manifest::Do(const effect::Truncation& truncation, Lsn end) {
   NoteCut(truncation.relation, truncation.blocks, end);
+  NoteCleared(truncation.relation, truncation.blocks, UINT32_MAX);
   if (!IsNew(end)) return;
   const uint32_t segment = truncation.blocks / kPagesPerSegment;
   const uint32_t pages = truncation.blocks % kPagesPerSegment;

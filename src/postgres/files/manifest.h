@@ -90,6 +90,8 @@ class Manifest {
   void Do(const effect::Checkpoint& checkpoint, Lsn end);
   void Do(const effect::FullPageWrites& setting, Lsn end);
   void Do(const effect::CommitTimes& setting, Lsn end);
+  void Do(const effect::MapImage& image, Lsn end);
+  void NoteCleared(std::string_view relation, uint32_t first_block, uint32_t end_block);
   void NoteHistory(Expectation& file, const effect::Page& page, Lsn end) const;
   void SettleCommitTimes();
 

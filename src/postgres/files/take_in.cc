@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "base/fd.h"
+#include "postgres/files/checker.h"
 #include "postgres/files/control_file.h"
 #include "postgres/files/manifest_file.h"
 #include "postgres/files/slice_reader.h"
@@ -33,6 +34,27 @@ Result<> WriteBack(const Path& file, bool wait) {
   return {};
 }
 
+// The plant may cut or drop a relation between the readings of two of its files. The server sees no further
+// than the first that is not full, so replay would neither cut nor drop the rest. Any page of theirs that
+// still counts was written after the shorter one was read, and so is in the WAL.
+Result<> RemoveHiddenSegments(const Path& pgdata) {
+  const FileStamps files = TRY(ReadStamps(pgdata));
+  const auto is_full = [&](const std::string& path) {
+    const auto found = files.find(path);
+    return found != files.end() && found->second.bytes >= uint64_t{kPagesPerSegment} * kPageBytes;
+  };
+  for (const auto& [path, stamp] : files) {
+    const FileName name = FileName::Of(path);
+    if (!name.has_pages()) continue;
+    uint32_t full = 0;
+    while (full < name.segment && is_full(SegmentOfFork(name.fork, full))) ++full;
+    if (full == name.segment) continue;
+    TRY(RealDisk().Remove(pgdata / path));
+    TRY(RealDisk().SyncDirectory(pgdata / name.directory));
+  }
+  return {};
+}
+
 Result<> LearnPrepared(const Path& pgdata, PreparedTransactions& prepared) {
   const Path directory = pgdata / kPreparedDirectory;
   for (const std::string& name : TRY(RealDisk().List(directory))) {
@@ -54,6 +76,7 @@ Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_tok
                      .full_page_writes = control.full_page_writes,
                      .commit_times_from = control.keeps_commit_times ? std::optional<Lsn>(0) : std::nullopt});
   TRY(LearnPrepared(pgdata, manifest.prepared()));
+  if (control.unstarted_copy) TRY(RemoveHiddenSegments(pgdata));
   const FileStamps files = TRY(ReadStamps(pgdata));
   std::vector<std::string_view> paths;
   uint64_t total = 0;
@@ -78,6 +101,8 @@ Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_tok
       if (has_pages && !control.has_checksums)
         TRY(AddChecksums(pgdata, slice, reader.buffer().first(slice.bytes.size())));
       if (!Learn(manifest, slice, provenance)) doubtful.emplace(path);
+      // A bit that the plant set after it read the table's page comes again in the WAL.
+      if (path.ends_with("_vm")) TRY(WritePages(pgdata / path, MendTornPages(manifest, slice)));
       progress(done += slice.bytes.size(), total);
       if (!has_pages || slice.bytes.size() < Slice::kBytes) break;
     }
@@ -98,6 +123,7 @@ Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_tok
 
 Result<> TakeInFromSibling(const Path& pgdata, ByteView manifest) {
   if (!Manifest().Merge(manifest)) return Fail("it sent no manifest of its files");
+  TRY(RemoveHiddenSegments(pgdata));
   TRY(CustodyNotes::Discard(RealDisk(), pgdata));
   TRY(ManifestFile(RealDisk(), pgdata).Replace(manifest));
   return MarkTakenIn(pgdata);

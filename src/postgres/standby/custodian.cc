@@ -152,6 +152,11 @@ Lsn Custodian::open_from() const {
   return shared_.With([](const Shared& shared) { return shared.summary.open_from; });
 }
 
+std::string Custodian::restart_for() const {
+  return shared_.With(
+      [](const Shared& shared) { return shared.consistent ? shared.summary.restart_for : ""; });
+}
+
 void Custodian::Describe(StandbyStatus& status) const {
   shared_.With([&](const Shared& shared) {
     const Custody::Summary& summary = shared.summary;
@@ -169,6 +174,13 @@ void Custodian::Describe(StandbyStatus& status) const {
       status.warnings.emplace_back(
           "its pages had no checksums before the upgrade, so it seeds no sibling. Hint: run `pgdiode reseed` "
           "when it suits you");
+    }
+    if (!summary.plants_maps.empty()) {
+      status.warnings.push_back(
+          fmt::format("the plant's own visibility maps are wrong, so index-only scans can show deleted rows, "
+                      "there and here: "
+                      "{}. Hint: run VACUUM (DISABLE_PAGE_SKIPPING) on those tables on the plant",
+                      fmt::join(summary.plants_maps, ", ")));
     }
     // Until then, they may be pages that the copy read while they were being written.
     if (shared.consistent && !summary.rotten.empty()) {

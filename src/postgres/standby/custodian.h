@@ -31,6 +31,8 @@ class Custodian {
 
   bool damaged() const;
   Lsn open_from() const;
+  // Why the standby must now be stopped, so that Clear() can run again. Or empty.
+  std::string restart_for() const;
   // Fills in the fields that are about its files.
   void Describe(StandbyStatus& status) const;
 

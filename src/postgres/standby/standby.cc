@@ -247,6 +247,10 @@ class Supervisor final : public Standby {
         if (!restart) shared.adopted = watch.checked();
       });
 
+      if (const std::string reason = custodian_.restart_for(); !reason.empty()) {
+        spdlog::warn("restarting the standby: {}", reason);
+        return SIGINT;
+      }
       if (restart && (!restart->for_stall || Now() >= next_stall_restart_)) {
         if (restart->for_stall)
           next_stall_restart_ = Now() + 5min;  // It may be no cure, and it ends all sessions.

@@ -1,12 +1,10 @@
 """A base copy that cannot be right is never opened."""
 
 import contextlib
-import socket
 import subprocess
-import threading
-import time
 
 import pytest
+from copy_tools import SlowRelay, add_ballast
 from plant_tools import (
     PATIENCE,
     answer,
@@ -109,16 +107,6 @@ def move_to_a_tablespace_already_read(primary):
     return "model"
 
 
-def add_ballast(historian, tablespace, megabytes):
-    """A primary sends its tablespaces first, so this keeps a copy from the template for a while."""
-    historian.primary.sql("CREATE SCHEMA ballast")
-    for number in range(megabytes // 4):
-        historian.primary.sql(
-            f"CREATE TABLE ballast.t{number} WITH (fillfactor = 10) TABLESPACE {tablespace} AS "
-            "SELECT repeat('x', 500) FROM generate_series(1, 512)"
-        )
-
-
 def assert_first_answer_is_right(mirror, database):
     assert (
         wait_for(lambda: answer(mirror, VALUE, dbname=database), f"an answer in {database}", PATIENCE) == 100
@@ -141,37 +129,6 @@ def test_a_copy_that_a_file_copy_falls_into_is_taken_again(add_tablespace, creat
     assert "created or moved by copying its files" in h.sender.log()
     assert copy_run(h) != status["plant"]["base_copy"]["run"]
     assert_mirrored(h)
-
-
-class SlowRelay:
-    """Passes TCP connections on, at about 2 MB/s until `hurry` is set."""
-
-    def __init__(self, target):
-        host, port = target.split(":")
-        self._target = (host, int(port))
-        self._listener = socket.create_server(("127.0.0.1", 0))
-        self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
-        self.hurry = threading.Event()
-        threading.Thread(target=self._accept, daemon=True).start()
-
-    def close(self):
-        self._listener.shutdown(socket.SHUT_RDWR)
-        self._listener.close()
-
-    def _accept(self):
-        with contextlib.suppress(OSError):
-            while True:
-                ends = self._listener.accept()[0], socket.create_connection(self._target)
-                for source, sink in (ends, ends[::-1]):
-                    threading.Thread(target=self._pump, args=(source, sink), daemon=True).start()
-
-    def _pump(self, source, sink):
-        with contextlib.suppress(OSError), source:
-            while data := source.recv(65536):
-                sink.sendall(data)
-                if not self.hurry.is_set():
-                    time.sleep(len(data) / 2e6)
-            sink.shutdown(socket.SHUT_RDWR)
 
 
 def test_a_siblings_copy_that_a_file_copy_falls_into_is_never_opened(add_tablespace, start_lab):
