@@ -182,6 +182,15 @@ TEST_F(FollowerTest, AForkIsRefusedWhetherItOverlapsOrAbutsAndEvenFromTheSegment
   }
 }
 
+TEST_F(FollowerTest, ABranchAsksForWalOnlyUntilItFindsThatThePlantHasLeftIt) {
+  Offer(Cut(1, 0, 3000));
+  Fork(1000);
+  const Catalog catalog{.runs = {Summary(2, 9000, 10'000)}};
+  EXPECT_TRUE(follower->Next(catalog, {.latest = 2}));
+  Offer(Cut(2, 2000, 5000));
+  EXPECT_FALSE(follower->Next(catalog, {.latest = 2}));
+}
+
 TEST_F(FollowerTest, AForkIsRefusedThoughTheLastSegmentsAreTheSameInBothHistories) {
   const FakePlant::Image image = plant.Snapshot();
   const auto write = [&] {

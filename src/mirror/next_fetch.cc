@@ -36,6 +36,11 @@ std::optional<FetchRequest> Probe(const Holdings& holdings, const Catalog& catal
   return std::nullopt;
 }
 
+bool CannotContinue(const Holdings& holdings, const Catalog& catalog, RunId run) {
+  const RunSummary* summary = catalog.Find(run);
+  return holdings.Refuses(run) || (summary && summary->facts.system_id != holdings.branch.layout.system_id);
+}
+
 // Whether the plant has been heard, and has no WAL left that could continue the branch at this receiver.
 bool BeyondRepair(const Holdings& holdings, const Catalog& catalog, const LiveRuns& runs) {
   return runs.repairable && std::ranges::none_of(*runs.repairable, [&](const auto& run) {
@@ -103,7 +108,8 @@ std::optional<FetchRequest> NextFetch(const Holdings& holdings, const Catalog& c
     if (!best || rank(run) > rank(*best) || (!Holds(best->held, tip) && NextAbove(best->held, tip)))
       best = &run;
   }
-  if (!best) return request;
+  // Receivers keep room for whoever asks, and a branch that the plant has left needs that room for a copy.
+  if (!best) return CannotContinue(holdings, catalog, live) ? std::nullopt : std::optional(request);
   if (best->run != own && (!to_reach || (runs.describing && !known(best->run)))) return std::nullopt;
   request.run = best->run;
   for (const RunSummary& run : catalog.runs) {

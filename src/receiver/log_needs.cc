@@ -23,8 +23,9 @@ std::vector<Lsn> LogNeeds::Positions(const std::map<RunId, WallTime>& log_times,
     if (!abandoned(mirror.run) && (!beacon.plant || mirror.system_id == beacon.plant->system_id))
       positions.push_back(mirror.lsn);
   }
+  // One that asks may be before the fork, or cannot tell until it has the plant's WAL at its own position.
   for (const auto& [run, fetch] : fetches_) {
-    if (log_times.contains(run) && !abandoned(run)) positions.push_back(fetch.from);
+    if (log_times.contains(run)) positions.push_back(fetch.from);
   }
   if (beacon.plant && !held.empty()) {
     const Intervals holes = (beacon.plant->held & hull(held)) - held;

@@ -14,8 +14,8 @@ class LogNeeds {
   // A mirror that is closed makes no statement, so whoever is asking counts too, for a few seconds.
   void NoteFetch(RunId run, uint64_t from, Instant now);
 
-  // Those positions, and where the first hole begins that the sender can repair, in order. It leaves out what
-  // is of a history that the plant has left. `log_times` has the time of every run of WAL that is or was
+  // Those positions, and where the first hole begins that the sender can repair, in order. It leaves out
+  // statements from before the plant's last fork. `log_times` has the time of every run of WAL that is or was
   // held.
   std::vector<Lsn> Positions(const std::map<RunId, WallTime>& log_times, const Intervals& held,
                              const Beacon& beacon, Instant now);

@@ -116,6 +116,19 @@ TEST_F(RetentionTest, AMirrorThatOnlyACopyCanCureCrowdsNoCopyOut) {
   EXPECT_THAT(Evict(2), ElementsAre(kAbandoned, kLog));
 }
 
+TEST_F(RetentionTest, EvictedWalIsCollectedAgainForAMirrorThatAsksOnARunFromBeforeAFork) {
+  constexpr RunId kAbandoned = 9;
+  const uint64_t all_wal = spool->bytes();
+  ASSERT_TRUE(spool->Put(TestRun{.run = kAbandoned, .position = starts[0], .time = kNoon - 2h}.Next(1)));
+  beacon.forked_at = kNoon - 1h;
+  beacon.plant->held = Intervals(Interval(starts[0], UINT64_MAX));
+  AddCopy(kNewCopy, 3);
+  ASSERT_THAT(Evict(4), ElementsAre(kAbandoned, kLog, kLog, kLog));
+  retention.NoteFetch(kAbandoned, starts[1], kStart);
+  ASSERT_TRUE(retention.Trim(2 * all_wal, beacon, kStart));
+  EXPECT_EQ(retention.FloorOf(kLog).position, starts[1]);
+}
+
 TEST_F(RetentionTest, EvictedWalIsCollectedAgainIfItIsAskedForAndCanBeHadAndFits) {
   const uint64_t all_wal = spool->bytes();
   AddCopy(kNewCopy, 3);
