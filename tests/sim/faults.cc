@@ -137,7 +137,7 @@ void Storm::SwapDisk(size_t index, size_t snapshot) {
   dice_.Percent(50) ? site_.hosts[index]->CutPower(AWhile()) : site_.hosts[index]->Kill(AWhile());
   snapshots_[snapshot].disks[index]();
   // An old ledger names WAL that the slot has rightly let go.
-  world_.truth.log_may_break |= index == 0 && snapshot != 0;
+  world_.truth.upset |= index == 0 && snapshot != 0;
 }
 
 void Storm::OnHost(Fault fault, size_t index) {
@@ -228,7 +228,7 @@ void Storm::OnPlant(Fault fault) {
     sender->Resend(Interval(0, UINT64_MAX));
   } else if (fault == Fault::kLostSlot) {
     spdlog::info("FAULT the slot is lost");
-    world_.truth.log_may_break = true;
+    world_.truth.upset = true;
     plant.DropSlot();
     plant.Fill(dice_.Below(2 * plant.layout().segment_bytes) + 1);
     plant.Checkpoint();
@@ -245,10 +245,12 @@ void Storm::OnPlant(Fault fault) {
     const Lsn lsn = std::max(plant.flushed() - dice_.Below(OneOf(dice_, {1, 1, 5000})), plant.oldest() + 100);
     const Lsn oldest = dice_.Percent(50) ? 0 : lsn - dice_.Below(plant.layout().segment_bytes);
     spdlog::info("FAULT failover at {} of {}", FormatLsn(lsn), FormatLsn(plant.flushed()));
-    world_.truth.log_may_break = true;
     plant.CrashInsideRecord(dice_.Below(10'000));
     Later(UpTo(dice_, down), [&plant] { plant.Stop(); });
-    RestartPlantIn(down, [&plant, lsn, oldest] { plant.Failover(lsn, oldest); });
+    RestartPlantIn(down, [this, lsn, oldest] {
+      world_.plant.Failover(lsn, oldest);
+      world_.truth.upset = true;
+    });
   } else {
     const size_t snapshot = dice_.Below(snapshots_.size());
     const bool with_sender = dice_.Percent(50);
@@ -256,9 +258,9 @@ void Storm::OnPlant(Fault fault) {
     spdlog::info("FAULT the plant is restored to {}, {} its sender{}",
                  FormatLsn(snapshots_[snapshot].plant.end), with_sender ? "with" : "without",
                  repeats ? ", and does the same again" : "");
-    world_.truth.log_may_break = true;
     plant.Stop();
     RestartPlantIn(down, [this, snapshot, with_sender, repeats] {
+      world_.truth.upset = true;
       if (with_sender) SwapDisk(0, snapshot);
       const FakePlant::Image& image = snapshots_[snapshot].plant;
       if (!repeats) return world_.plant.Restore(image);

@@ -67,9 +67,9 @@ std::optional<Moment> MirrorChecker::Held(const MirrorHost::Serving& replica) co
   return replica.log.tip.point.lsn <= copy_end.lsn ? copy_end : world_.truth.Locate(replica.log.tip.point);
 }
 
-bool MirrorChecker::AnchorBeforeSlot(const MirrorHost::Serving& replica) const {
+bool MirrorChecker::MayBreak(const MirrorHost::Serving& replica) const {
   const auto held = Held(replica);
-  return held && world_.truth.AnchorBeforeSlot(*held);
+  return held && (world_.truth.MayBreakAt(*held) || world_.truth.AnchorBeforeSlot(*held));
 }
 
 bool MirrorChecker::Reachable(const ReceiverHost& host) const {
@@ -129,7 +129,7 @@ bool MirrorChecker::Repairable(const MirrorHost::Serving& replica) const {
   const Lsn tip = replica.log.tip.point.lsn;
   if (Evicted(tip)) return false;
   // Where not every run will do, one that will must be in the sender's spool.
-  if (replica.log.pinned || world_.truth.log_may_break || AnchorBeforeSlot(replica)) {
+  if (replica.log.pinned || MayBreak(replica)) {
     const Sender* sender = site_.sender.sender();
     if (!sender) return false;
     Spool& spool = sender->yard().spool;
@@ -159,8 +159,7 @@ void MirrorChecker::CheckHalt(const MirrorHost::Serving& replica, bool began) {
       const auto held = Held(replica);
       const bool unproven = replica.health.reason.find("cannot be proven") != std::string::npos;
       proven_ = held && (cause == "fork" ? world_.truth.Abandoned(*held)
-                                         : unproven && world_.truth.Anchorless(*held) &&
-                                               (world_.truth.log_may_break || AnchorBeforeSlot(replica)));
+                                         : unproven && world_.truth.Anchorless(*held) && MayBreak(replica));
     }
     if (!CanGet(replica)) halt_justified_at_ = now;
     justified = proven_ || (cause == "gap" && now - halt_justified_at_ <= kHaltGrace &&

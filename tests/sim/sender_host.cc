@@ -97,7 +97,12 @@ Instant SenderHost::ShipLog() {
     const Truth& truth = world().truth;
     const bool unprovable = shipped && reason.find("no commit is left") != std::string::npos &&
                             plant_.wal().AnchorSegment(shipped->furthest.lsn) < truth.slot_made_in;
-    if (!truth.log_may_break && !unprovable) world().Violation("needless break in the log: {}", reason);
+    // The ledger's furthest point may lie beyond what it has sent, and the primary must have both.
+    const auto furthest = shipped ? truth.Locate(shipped->furthest) : std::nullopt;
+    const bool due = shipped && (furthest ? truth.MayBreakAt(*furthest) ||
+                                                truth.MayBreakAt({furthest->history, shipped->sent})
+                                          : plant_.histories().size() > 1);
+    if (!due && !unprovable) world().Violation("needless break in the log: {}", reason);
   }
   return running_->connect_at = now() + (error.code == LogShipper::kRetry ? 10ms : kRetry);
 }
@@ -109,6 +114,12 @@ Result<Instant> SenderHost::Stream() {
     source = TRY(plant_.Connect());
     static WorkPool busy("none", 0);  // Frames are marked out ahead, but threads would spoil determinism.
     const bool had_slot = plant_.slot().has_value();
+    if (Truth& truth = world().truth; truth.upset && &plant_ == &world().plant) {
+      truth.NoteLossBefore(plant_.slot().value_or(plant_.flushed()));
+      truth.upset = !had_slot;
+    }
+    if (const auto shipped = sender()->ledger().log; shipped && &plant_ == &world().plant)
+      world().truth.resumes_from = shipped->sent;
     TRY(log.Attach(*source, wall(), &busy));
     if (!had_slot && &plant_ == &world().plant)
       world().truth.slot_made_in = world().plan.layout.SegmentStart(plant_.slot().value_or(0));

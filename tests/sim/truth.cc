@@ -39,6 +39,17 @@ bool Truth::AnchorBeforeSlot(const Moment& moment) const {
   return plant_.histories()[moment.history].AnchorSegment(moment.lsn) < slot_made_in;
 }
 
+bool Truth::MayBreakAt(const Moment& moment) const {
+  const WalHistory& wal = plant_.histories()[moment.history];
+  const Lsn proof_from = std::min(wal.AnchorSegment(moment.lsn),
+                                  wal.layout().SegmentStart(moment.lsn - 1) - wal.layout().segment_bytes);
+  return Abandoned(moment) || std::ranges::any_of(losses_, [&](const Moment& loss) {
+           const bool felt =
+               moment.history <= loss.history || Includes(moment, loss) || Includes(loss, moment);
+           return felt && proof_from < loss.lsn;
+         });
+}
+
 std::optional<Moment> Truth::Locate(const LogPoint& point) const {
   std::optional<Moment> alike;
   for (size_t history = plant_.histories().size(); history-- > 0;) {

@@ -34,6 +34,11 @@ class Truth {
   bool Anchorless(const Moment& moment) const;
   // Whether that WAL is older than the slot, as when the slot was made in an import.
   bool AnchorBeforeSlot(const Moment& moment) const;
+  // Such a fault has left the plant with no sure WAL before `lsn`.
+  void NoteLossBefore(Lsn lsn) { losses_.push_back({present().history, lsn}); }
+  // Whether the log need not continue from `moment`: the plant has left it, or a fault has cost the WAL that
+  // would prove it. No fault excuses a break in WAL that was written well after it.
+  bool MayBreakAt(const Moment& moment) const;
   // The newest history that is proven to have this point, or else the newest that may.
   std::optional<Moment> Locate(const LogPoint& point) const;
 
@@ -47,13 +52,16 @@ class Truth {
   // it and that its sender can no longer name.
   std::set<RunId> disowned;
 
-  // The plant, or the sender's disk, has done something after which the log need not continue.
-  bool log_may_break = false;
-  Lsn slot_made_in = 0;  // The first segment that the slot kept.
+  // A fault has cost the plant its slot or its history, or the sender its place in the log. What that cost is
+  // known only once the sender has a slot again.
+  bool upset = false;
+  Lsn resumes_from = UINT64_MAX;  // What the sender knew to be both sent and durable when it last connected.
+  Lsn slot_made_in = 0;           // The first segment that the slot kept.
 
  private:
   const FakePlant& plant_;
   std::vector<std::pair<Instant, Moment>> past_;
+  std::vector<Moment> losses_;
   mutable std::map<std::pair<size_t, size_t>, Lsn> agree_to_;  // As far as has been compared.
 };
 

@@ -55,7 +55,9 @@ void WireChecker::CheckContinuity(const Packet& packet) {
   const auto header = Frame::Peek(packet.payload);
   if (!header) return world_.Violation("a frame does not begin with its header");
   if (header->kind != FrameKind::kLog) return;
-  if (sent_ != 0 && header->start > sent_ && !world_.truth.log_may_break)
+  const Truth& truth = world_.truth;
+  if (sent_ != 0 && header->start > sent_ &&
+      !truth.MayBreakAt({truth.present().history, std::min(sent_, truth.resumes_from)}))
     world_.Violation("the sender skipped WAL: from {} to {}", FormatLsn(sent_), FormatLsn(header->start));
   sent_ = std::max(sent_, header->end);
 }

@@ -1,0 +1,47 @@
+// Seeds that once failed. Each must still meet the faults that made it fail, or it would pass for nothing.
+#include <gmock/gmock.h>
+#include <spdlog/sinks/ostream_sink.h>
+
+#include <sstream>
+
+#include "tests/sim/simulation.h"
+
+namespace pgdiode::sim {
+namespace {
+
+// If a change to the simulator's draws loses one of `events`, find another seed that has them all.
+void ExpectToPassThrough(uint64_t seed, std::initializer_list<std::string_view> events) {
+  std::ostringstream stream;
+  const auto usual = spdlog::default_logger();
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::ostream_sink_st>(stream)));
+  {
+    Simulation simulation(Plan::FromSeed(seed));
+    simulation.RunPlan();
+    EXPECT_EQ(simulation.world.violation, "");
+  }
+  spdlog::set_default_logger(usual);
+
+  const std::string log = stream.str();
+  size_t at = 0;
+  for (const std::string_view event : events) {
+    at = log.find(event, at);
+    ASSERT_NE(at, std::string::npos) << "the seed no longer has: " << event;
+  }
+}
+
+TEST(PinnedScenarioTest, AClockThatIsSetForwardAsADelayBeginsMakesNoMirrorLiveOnOldData) {
+  ExpectToPassThrough(3017690, {"live, open", "FAULT sender: clock off by 2 s (4.64 s)",
+                                "FAULT packets take 2.5 s for 12.67 s", "FAULT sender: crash loop (2.01 s)"});
+}
+
+TEST(PinnedScenarioTest, AMirrorWhoseOldDiskForgotAForkFindsItAgainInEvictedWal) {
+  ExpectToPassThrough(7143163,
+                      {"FAULT the fibre is cut while the plant writes more than the spool holds",
+                       "FAULT the plant is restored to 0/10050, without its sender",
+                       "the plant's WAL ends before the WAL held here", "old disks return from receiver-1 on",
+                       "FAULTS END", "contradicts the WAL held at 0/155F70", "OPERATOR reseeds mirror-1"});
+}
+
+}  // namespace
+}  // namespace pgdiode::sim
