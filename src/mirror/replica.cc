@@ -78,6 +78,8 @@ Replica::Report Replica::Tick(const Outlook& outlook, Instant now, bool replacea
   // Settings that came with a backlog may be as old as it was. A live mirror's are news.
   if (report.health.state == State::kLive && report.standby.adopting && !live_)
     report.health = {State::kCatchingUp, "backlog", "it is adopting the plant's settings"};
+  if (report.health.state == State::kCatchingUp && !report.standby.awaiting.empty())
+    report.health = {State::kCatchingUp, "closed", report.standby.awaiting};
   live_ = report.health.state == State::kLive;
   if (const auto& damage = report.standby.damage) {
     if (!damaged_at_) damaged_at_ = report.log.tip.point.lsn;  // The tip moves on, and a reason must not.
@@ -116,6 +118,7 @@ std::string Replica::Admit(const Situation& situation, const Health& health, boo
   admitting_ = true;
   if (std::exchange(admitted_start_, standby.starts) != standby.starts)
     standby_->Admit(standby.starts, std::exchange(overruled_, false) ? 0 : situation.log.tip.record_end);
+  if (!standby.awaiting.empty()) return standby.awaiting;
   if (standby.unanswerable) return standby.unanswerable->message;
   return standby.stuck ? "its replay has halted" : "it is replaying what it may have shown before";
 }

@@ -14,7 +14,7 @@ import pyodbc
 import pytest
 from certificates import issue, present
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
-from story import commit, wait_for_row
+from story import commit, during, wait_for_row
 
 from lab import front, wait_for
 from lab.daemon import Daemon
@@ -115,6 +115,38 @@ def test_each_port_of_haproxy_leads_where_it_says(start_lab):
             ports.send_signal(signal.SIGUSR2)
             front.oldest_answer(strict, 0)
         wait_to_reach(ports.strict, one, two)
+
+
+def test_full_mirrors_refuse_only_newcomers(start_lab, size):
+    room = size(25, 500)
+    h = start_lab(
+        mirrors=2,
+        primary_settings={"max_connections": 20},
+        config={"mirror": {"postgres.max_connections": room}},
+    ).historian
+    with Balancer(h) as ports, contextlib.ExitStack() as held:
+        wait_to_reach(ports.strict, *h.mirrors)
+        sessions = [held.enter_context(ports.strict.connect()) for _ in range(size(4, 40))]
+        sessions += [held.enter_context(ports.ordinary.connect()) for _ in range(size(40, 900))]
+        refusals = []
+
+        def full(mirror):
+            try:
+                sessions.append(held.enter_context(ports.strict.connect()))
+            except psycopg.OperationalError as refusal:
+                refusals.append(str(refusal))
+            sessions[0].execute("SELECT")
+            return "newcomers are refused" in str(mirror.status()["warnings"])
+
+        for mirror in h.mirrors:
+            wait_for(lambda: full(mirror), f"{mirror.name} to be full", PATIENCE)
+        for _ in during(3):
+            full(h.mirrors[0])
+        assert refusals and all("connection slots" in refusal for refusal in refusals)
+        assert len(sessions) >= 2 * room
+        for session in sessions:
+            session.execute("SELECT")
+    assert not any("state is halted" in mirror.log() for mirror in h.mirrors)
 
 
 def how_fresh(port, state):

@@ -34,8 +34,9 @@ struct StandbyStatus {
   std::string checking;  // What a check of its files is doing, while the standby waits for one.
   std::optional<WallTime> scrubbed_at;  // When all its files were last found sound.
   Lsn wal_needed_from = UINT64_MAX;     // By those checks, at its next start.
-  // Why no reader can be answered in a database that readers use. Replay goes on. If that is so of all such
-  // databases, it is not `open`.
+  // What keeps readers out for now, and will pass by itself or once the plant moves on. Usually empty.
+  std::string awaiting;
+  // Why no reader at all can be answered, so that it is not `open`. Replay goes on.
   std::optional<Error> unanswerable;
   Lsn unanswerable_from = 0;    // What it had replayed when that began.
   bool adopting = false;        // It has yet to act on the last inventory.

@@ -77,6 +77,7 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   const Result<> examined = Examine(orders, progress, sample);
   if (!examined && session_ && !session_->Query("SELECT")) session_.reset();
   failing_.Set(!examined, began);
+  faulty_.Set(!examined && !Passes(SetbackIn(examined.error())), began);
 
   if (!session_) early_.Describe(sample);
   sample.replayed = status_.replayed;
@@ -171,22 +172,29 @@ void Watch::ReportOnReaders(const Inventory& inventory) {
   std::optional<Answerability> verdict;
   if (frozen_.Over(kFrozenAfter)) {
     verdict = {Error{"the standby's postmaster has been stopped by a signal, so nobody can log in",
-                     fmt::format("send SIGCONT to process {}", server_.pid())},
-               true};
+                     fmt::format("send SIGCONT to process {}", server_.pid())}};
   } else if (adopter_.objection()) {
-    verdict = {adopter_.objection(), true};
+    verdict = {adopter_.objection()};
   } else if (gate_.open() && gate_.admissions().empty()) {
-    verdict = {
-        Error{"no role may log in", gate_.warnings().empty() ? "on the plant, grant the readers' group to one"
-                                                             : gate_.warnings().front()},
-        true};
+    verdict = {Error{"no role may log in", gate_.warnings().empty()
+                                               ? "on the plant, grant the readers' group to one"
+                                               : gate_.warnings().front()}};
   } else if (probed && (gate_.open() || !probed->inspected)) {
     verdict = probed->verdict;
   }
-  status_.open = verdict && !verdict->nobody;
+  status_.open = verdict && !verdict->fault;
+  status_.awaiting = verdict && verdict->slow ? verdict->fault->Text() : "";
+  // Consistency is all else that a standby waits for before it accepts connections.
+  no_snapshot_.Set(!session_ && server_.consistent() && !directory_.IsReady());
+  if (no_snapshot_.Over(1s)) {
+    status_.awaiting =
+        "PostgreSQL lets nobody in, because a transaction with over 64 subtransactions was open on the plant "
+        "at the checkpoint that it started from. Hint: end that transaction. The mirror opens within about "
+        "15 s of that";
+  }
   // One that is being built has no readers, and must not wait for them.
   if (!status_.unanswerable) status_.unanswerable_from = status_.replayed;
-  status_.unanswerable = has_port_ && verdict ? verdict->fault : std::nullopt;
+  status_.unanswerable = has_port_ && verdict && !verdict->slow ? verdict->fault : std::nullopt;
   status_.lacks_settings = has_port_ && !inventory.all_settings;
   if (!probed) return;
   std::ranges::copy(probed->refusals.Sentences(), std::back_inserter(status_.warnings));
@@ -307,7 +315,7 @@ std::optional<Error> Watch::Verdict(const std::optional<std::string>& stall, con
                              complaint.empty() ? "" : "; its last complaint was " + complaint),
                  "check the standby's disk and processes; if they are sound, reseed this mirror"};
   }
-  if (failing_.Over(2s)) {
+  if (faulty_.Over(2s) || (failing_.Over(kSlowestAnswer) && SetbackIn(examined.error()) == Setback::kSlow)) {
     return Error{
         "cannot check the standby: " + examined.error().message,
         !examined.error().hint.empty() && session_

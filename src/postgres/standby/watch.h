@@ -4,6 +4,7 @@
 
 #include "postgres/standby/access/gate.h"
 #include "postgres/standby/access/reader_prober.h"
+#include "postgres/standby/access/setback.h"
 #include "postgres/standby/feed/wal_server.h"
 #include "postgres/standby/file_copy_guard.h"
 #include "postgres/standby/process/early_replay.h"
@@ -105,6 +106,8 @@ class Watch {
   Spell frozen_;
   Spell paused_;
   Spell failing_;
+  Spell faulty_;  // It fails for a cause that does not pass by itself.
+  Spell no_snapshot_;
   Spell looping_;
   Instant last_advance_;
   std::optional<Restart> restart_;

@@ -1,4 +1,4 @@
-"""Health means that a reader can be answered, and what no reader uses shuts nobody out."""
+"""Health means that a reader can be answered, and trouble that only some meet shuts out no other."""
 
 import contextlib
 import urllib.error
@@ -29,10 +29,10 @@ def health(mirror: Mirror, check: str) -> tuple[int, str]:
         return 0, str(silence)
 
 
-def wait_for_fault(mirror: Mirror, phrase: str, ready: int = 503) -> None:
+def wait_for_fault(mirror: Mirror, phrase: str) -> None:
     def named() -> bool:
         replies = [health(mirror, "fresh"), health(mirror, "ready")]
-        return [code for code, _ in replies] == [503, ready] and all(phrase in text for _, text in replies)
+        return [code for code, _ in replies] == [503, 503] and all(phrase in text for _, text in replies)
 
     wait_for(named, f"both health checks to name {phrase!r}", NOTICE)
     status = mirror.status()
@@ -119,24 +119,9 @@ def test_a_frozen_postmaster_is_named_even_to_open_sessions(start_lab: StartLab)
         wait_for_health(mirror)
 
 
-def test_a_full_mirror_says_so_but_a_readers_own_limit_is_no_fault(start_lab: StartLab) -> None:
-    h = start_lab(
-        primary_settings={"max_connections": 20}, config={"mirror": {"postgres.max_connections": 20}}
-    ).historian
+def test_a_readers_own_limit_is_no_fault(start_lab: StartLab) -> None:
+    h = start_lab().historian
     mirror = h.mirrors[0]
-    with contextlib.ExitStack() as crowd:
-        sessions = [crowd.enter_context(mirror.connect()) for _ in range(20)]
-
-        def full() -> bool:
-            with contextlib.suppress(psycopg.OperationalError):
-                crowd.enter_context(mirror.connect())
-            return health(mirror, "ready")[0] == 503
-
-        wait_for(full, "the mirror to be full", NOTICE)
-        wait_for_fault(mirror, "postgres.max_connections")
-        assert sessions[0].execute("SELECT 1").fetchone() == (1,)
-    wait_for_health(mirror)
-
     h.primary.sql("ALTER ROLE reader CONNECTION LIMIT 1")
     h.sync(PATIENCE)
     with wait_for(lambda: try_to_connect(mirror), "the one connection", NOTICE) as session:
@@ -167,10 +152,36 @@ def test_an_update_to_a_version_that_the_mirror_lacks_is_named(start_lab: StartL
             wait_for(lambda: not session.execute("SELECT"), "the session to end", NOTICE)
     # Those who read another database are still served.
     in_database(h, "south", "CREATE TABLE readings AS SELECT 7")
-    wait_for_fault(mirror, "extension hstore 99", ready=200)
+    assert "extension hstore 99" in str(mirror.wait_for_state("live", timeout=NOTICE)["warnings"])
     wait_for_answer(mirror, "TABLE readings", 7, dbname="south")
     h.primary.sql("DROP EXTENSION hstore")
     wait_for_health(mirror)
+
+
+def test_the_trouble_of_a_side_database_is_its_readers_alone(start_lab: StartLab) -> None:
+    def prepare(h: Historian) -> None:
+        h.primary.sql("CREATE DATABASE side")
+        h.primary.sql("REVOKE CONNECT ON DATABASE side FROM PUBLIC")
+        h.primary.sql("CREATE ROLE sider LOGIN PASSWORD 'secret' IN ROLE pgdiode_readers")
+        h.primary.sql("GRANT CONNECT ON DATABASE side TO sider")
+        in_database(h, "side", "CREATE EXTENSION hstore; CREATE TABLE readings AS SELECT 7")
+
+    h = start_lab(prepare).historian
+    mirror = h.mirrors[0]
+    sider = {"user": "sider", "password": "secret", "dbname": "side"}
+    wait_for_answer(mirror, "TABLE readings", 7, **sider)
+    for fault, cure, warning in [
+        ("ALTER ROLE sider VALID UNTIL 'yesterday'", "ALTER ROLE sider VALID UNTIL 'infinity'", "role sider"),
+        (as_extension("hstore", "99"), "DROP EXTENSION hstore", "extension hstore 99"),
+    ]:
+        with mirror.connect() as session:
+            in_database(h, "side", fault)
+            wait_for_health(mirror, warning)
+            wait_for(lambda: answer(mirror, "SELECT 1", **sider) is None, "its reader to be refused", NOTICE)
+            assert session.execute("SELECT 1").fetchone() == (1,)
+        in_database(h, "side", cure)
+        wait_for_answer(mirror, "TABLE readings", 7, **sider)
+    assert "state is halted" not in mirror.log()
 
 
 def test_what_an_unused_database_lacks_shuts_out_only_that_database(start_lab: StartLab) -> None:
@@ -226,5 +237,57 @@ def test_a_catalog_that_is_locked_for_a_while_is_no_fault(start_lab: StartLab) -
             plant.execute("LOCK pg_shdepend, pg_extension, pg_auth_members NOWAIT")
             for _ in range(30):
                 session.execute("SELECT pg_sleep(0.1)")
-                assert mirror.status()["cause"] != "unanswerable"
+                assert mirror.status()["state"] != "halted"
     wait_for_health(mirror)
+
+
+def test_nor_is_a_conflict_that_cancels_the_mirrors_own_queries(start_lab: StartLab) -> None:
+    def prepare(h: Historian) -> None:
+        h.primary.sql("DROP TABLE ticks")  # So that the trouble is every reader's.
+        h.primary.sql("CREATE DATABASE history")
+        h.primary.sql("REVOKE CONNECT ON DATABASE history FROM PUBLIC")  # The sender would hold rows back.
+        h.primary.sql("GRANT CONNECT ON DATABASE history TO reader")
+        for table in tables:
+            in_database(h, "history", f"CREATE TABLE {table} AS SELECT 0")
+
+    tables = ["one", "two", "three"]
+    h = start_lab(prepare).historian
+    mirror = h.mirrors[0]
+    waiting = "SELECT max(pid) FROM pg_stat_activity WHERE usename = 'reader' AND wait_event_type = 'Lock'"
+    with (
+        h.primary.connect() as elder,
+        h.primary.connect(dbname="history") as locker,
+        h.primary.connect(dbname="history") as writer,
+        elder.transaction(),
+    ):
+        elder.execute(
+            "SELECT pg_current_xact_id()"
+        )  # Every snapshot on the mirror is now older than the deletes.
+        writer.execute("VACUUM one")  # So that it has its catalogs before one is locked.
+        for table in tables:
+            writer.execute(f"DELETE FROM {table}")
+        with locker.transaction():
+            locker.execute("LOCK pg_type")  # A new session's first query waits for it, with a snapshot.
+            for table in tables:
+                probe = wait_for(lambda: mirror.value(waiting), "the mirror to ask a query", NOTICE)
+                writer.execute(f"VACUUM (TRUNCATE false) {table}")
+                wait_for(lambda: mirror.value(waiting) != probe, "that to be cancelled", NOTICE)
+    assert mirror.log().count("canceling statement due to conflict with recovery") >= len(tables)
+    mirror.wait_for_state("live", timeout=NOTICE)
+    assert "state is halted" not in mirror.log()
+
+
+def test_a_start_that_waits_for_the_plants_subtransactions_says_so(start_lab: StartLab) -> None:
+    h = start_lab().historian
+    mirror = h.mirrors[0]
+    with h.primary.connect() as plant, plant.transaction():
+        for _ in range(70):
+            plant.execute("SAVEPOINT s; INSERT INTO ticks DEFAULT VALUES")
+        h.primary.sql("CHECKPOINT")
+        h.sync(PATIENCE)
+        mirror.stop()
+        mirror.start()
+        status = mirror.wait_until(lambda s: "64 subtransactions" in s["reason"], "name the cause", NOTICE)
+        assert status["state"] == "catching_up" and status["closed_because"] == status["reason"]
+    h.primary.sql("CHECKPOINT")  # It tells which transactions run, as the plant does every 15 s anyway.
+    wait_for_answer(mirror, "SELECT count(*) FROM ticks", 70)

@@ -52,18 +52,15 @@ std::vector<std::string> Refusals::Sentences() const {
 }
 
 Answerability JudgeFindings(const std::vector<DatabaseFindings>& databases) {
-  // Where readers have only default privileges so far, there is no telling which matter.
-  const bool any_used = std::ranges::any_of(databases, &DatabaseFindings::used);
-  Answerability verdict{.nobody = true};
-  std::optional<Error> lesser;
+  // An empty database, as `postgres` often is, does not make up for one that holds the data.
+  const bool any_tables = std::ranges::any_of(databases, &DatabaseFindings::has_tables);
+  Answerability verdict;
+  bool answered = false;
+  const DatabaseFindings* blamed = nullptr;
   for (const DatabaseFindings& database : databases) {
-    const bool matters = database.used || !any_used;
-    if (database.Answers()) {
-      verdict.nobody &= !matters;
-    } else if (database.used && !database.trials.empty()) {
-      if (!verdict.fault) verdict.fault = Fault(database);
-    } else if (matters && (!lesser || !database.trials.empty())) {
-      lesser = Fault(database);  // A database that the plant has shut is no fault while another answers.
+    if (database.has_tables || !any_tables) {
+      answered |= database.Answers();
+      if (!blamed || (blamed->trials.empty() && !database.trials.empty())) blamed = &database;
     }
     for (const auto& [role, failure] : database.trials) {
       if (failure && verdict.warnings.size() < kMaxWarnings) {
@@ -72,8 +69,9 @@ Answerability JudgeFindings(const std::vector<DatabaseFindings>& databases) {
       }
     }
   }
-  if (verdict.nobody && !verdict.fault)
-    verdict.fault = lesser.value_or(Error{"there is no database for readers", "create one on the plant"});
+  if (!answered)
+    verdict.fault =
+        blamed ? Fault(*blamed) : Error{"there is no database for readers", "create one on the plant"};
   return verdict;
 }
 

@@ -27,8 +27,7 @@ class Refusals {
 
 struct DatabaseFindings {
   std::string name;
-  // Something in it is granted by name to a reader, or to a role of which one is a member.
-  bool used = false;
+  bool has_tables = false;
   // The outcome for each role that was tried. There is none if the plant lets no reader in.
   std::map<std::string, std::optional<Error>> trials;
 
@@ -36,9 +35,9 @@ struct DatabaseFindings {
 };
 
 struct Answerability {
-  // Why no reader can be answered in some database that readers use.
+  // Why no reader at all can be answered. Trouble that only some readers or databases meet is a warning.
   std::optional<Error> fault;
-  bool nobody = false;  // Nor in any other of those.
+  bool slow = false;  // The fault is only that the server takes its time.
   std::vector<std::string> warnings;
 };
 

@@ -8,30 +8,25 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
-DatabaseFindings Sound(const char* name, bool used) { return {name, used, {{"alice", std::nullopt}}}; }
-DatabaseFindings Broken(const char* name, bool used) {
-  return {name, used, {{"alice", Error{"it is broken"}}}};
+DatabaseFindings Sound(const char* name, bool has_tables) {
+  return {name, has_tables, {{"alice", std::nullopt}}};
 }
-DatabaseFindings Shut(const char* name, bool used) { return {name, used}; }
+DatabaseFindings Broken(const char* name, bool has_tables) {
+  return {name, has_tables, {{"alice", Error{"it is broken"}}}};
+}
+DatabaseFindings Shut(const char* name, bool has_tables) { return {name, has_tables}; }
 
-TEST(Answerability, ADatabaseThatNoReaderUsesIsOnlyAWarning) {
-  const Answerability verdict = JudgeFindings({Sound("history", true), Broken("payroll", false)});
+TEST(Answerability, OneDatabaseOfTwoIsOnlyAWarning) {
+  const Answerability verdict = JudgeFindings({Sound("history", true), Broken("payroll", true)});
   EXPECT_FALSE(verdict.fault);
   EXPECT_THAT(verdict.warnings, ElementsAre(HasSubstr("database payroll: it is broken")));
 }
 
-TEST(Answerability, NorDoesItMakeUpForOneThatTheyUse) {
+TEST(Answerability, AnEmptyDatabaseDoesNotMakeUpForTheOneWithTheData) {
   for (const DatabaseFindings& history : {Broken("history", true), Shut("history", true)}) {
     const Answerability verdict = JudgeFindings({history, Sound("postgres", false)});
     EXPECT_THAT(verdict.fault.value().message, HasSubstr("database history"));
-    EXPECT_TRUE(verdict.nobody);
   }
-}
-
-TEST(Answerability, OneOfTwoThatTheyUseIsAFaultButLeavesTheOther) {
-  const Answerability verdict = JudgeFindings({Sound("north", true), Broken("south", true)});
-  EXPECT_THAT(verdict.fault.value().message, HasSubstr("database south: it is broken"));
-  EXPECT_FALSE(verdict.nobody);
 }
 
 TEST(Answerability, OneThatThePlantHasShutIsNoFaultWhileAnotherAnswers) {
@@ -46,7 +41,7 @@ TEST(Answerability, OneRoleOfTwoIsOnlyAWarning) {
   EXPECT_THAT(verdict.warnings, ElementsAre(HasSubstr("role alice")));
 }
 
-TEST(Answerability, WithNoGrantByNameAnyDatabaseWillDo) {
+TEST(Answerability, WithNoTableAnywhereAnyDatabaseWillDo) {
   EXPECT_FALSE(JudgeFindings({Broken("a", false), Sound("b", false)}).fault);
   EXPECT_THAT(JudgeFindings({Broken("a", false), Shut("b", false)}).fault.value().message,
               HasSubstr("it is broken"));

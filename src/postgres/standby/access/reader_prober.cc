@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "postgres/standby/access/setback.h"
 #include "postgres/standby/process/own_session.h"
 
 namespace pgdiode {
@@ -12,6 +13,7 @@ constexpr Duration kSecondTry = 250ms;
 constexpr Duration kAfterFailure = 2s;  // Each is a line in the log.
 constexpr Duration kAfterSuccess = 20s;
 constexpr Duration kPatience = 5s;
+constexpr Duration kFullFor = 5s;
 constexpr const char* kNoVerdict = "no verdict";  // An Error::code.
 // For each kind of check. What is left over waits for the next round.
 constexpr Duration kTimePerRound = 200ms;
@@ -38,14 +40,8 @@ constexpr const char* kTrials = R"(
         JOIN unnest($1::oid[], $2::oid[]) admitted (role, database) ON role = r.oid AND database = d.oid
     ORDER BY d.oid, r.kind, NOT ok, r.oid)";
 
-// Default privileges are copied into every new database, and show nothing.
-constexpr const char* kUsed = R"(
-    WITH RECURSIVE grantees (oid) AS (
-        SELECT unnest($1::oid[]) UNION SELECT roleid FROM pg_auth_members, grantees WHERE member = grantees.oid)
-    SELECT datname FROM pg_database WHERE oid IN (
-        SELECT CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END FROM pg_shdepend
-        WHERE refclassid = 'pg_authid'::regclass AND refobjid IN (SELECT oid FROM grantees)
-            AND classid <> 'pg_default_acl'::regclass))";
+constexpr const char* kHasTables =
+    "SELECT FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'm', 'f') LIMIT 1";
 
 // What is set for a role or a database outranks our own configuration. These would pass damage on to readers,
 // or hide the mirror's state from them.
@@ -83,8 +79,6 @@ Error Explain(const Error& error) {
   const std::map<std::string_view, const char*> cures = {
       {"serializable",
        "on the plant, set default_transaction_isolation = 'repeatable read' for the readers' roles"},
-      {"connection slots", "raise postgres.max_connections, or end some sessions"},
-      {"too many clients", "raise postgres.max_connections, or end some sessions"},
       {"could not access file", "install that library on this machine"},
       {"could not load library", "install that library on this machine"},
       {"timeout expired", "check the standby's disk and processes"}};
@@ -94,9 +88,14 @@ Error Explain(const Error& error) {
   return {words, "check what the plant sets for that role and database, and its login triggers"};
 }
 
-// It has a code unless the server itself refused the login.
+// After any other setback, what was last found stands.
+bool TellsOfServer(Setback setback) { return setback == Setback::kOther || setback == Setback::kSlow; }
+
+// It has a code unless the server refused the login because of the database.
 Error WhyShutOut(Error error) {
-  if (error.code.empty() && error.message.find("FATAL: ") != std::string::npos) return Explain(error);
+  if (error.code.empty() && SetbackIn(error) == Setback::kOther &&
+      error.message.find("FATAL: ") != std::string::npos)
+    return Explain(error);
   if (error.code.empty()) error.code = kNoVerdict;
   return error;
 }
@@ -132,18 +131,16 @@ void ReaderProber::Run(const std::stop_token& stop) {
     if (const std::optional<Orders> orders = orders_.Get()) {
       Result<Report> report = Round(*orders, stop);
       if (stop.stop_requested()) return;
-      // The plant may lock a catalog for longer than we wait, and readers do wait.
-      constexpr std::string_view kLockTimeout = "55P03";
-      if (report || report.error().code != kLockTimeout)
+      if (report || TellsOfServer(SetbackIn(report.error())))
         rounds.Note(report ? Result<>() : Fail(report.error()), kInterval);
-      if (!report) session_.reset();
+      if (!report && session_ && !session_->Query("SELECT")) session_.reset();
       if (!report && rounds.failure) {
         const Error cause = Explain(*rounds.failure);
         const auto last = report_.Get();
         report = last ? *last : Report();
-        report->verdict = {Error{"the standby does not answer: " + cause.message, cause.hint}, true};
+        report->verdict = {Error{"the standby does not answer: " + cause.message, cause.hint}};
       }
-      if (report) report_.Set(std::make_shared<const Report>(std::move(*report)));
+      if (report) Publish(std::move(*report));
       wake_.Notify();
     }
     const Instant next = std::clamp(std::min(rounds.due, NextDue()), began + kSecondTry, began + kInterval);
@@ -151,6 +148,14 @@ void ReaderProber::Run(const std::stop_token& stop) {
     const Duration rest = std::min<Duration>(4 * (Now() - began), 2s);
     ordered_.Wait(seen, std::max(next, Now() + rest), stop);
   }
+}
+
+void ReaderProber::Publish(Report report) {
+  std::optional<Answerability>& verdict = report.verdict;
+  const bool slow = verdict && verdict->fault && SetbackIn(*verdict->fault) == Setback::kSlow;
+  slow_.Set(slow);
+  if (slow) verdict->slow = !slow_.Over(kSlowestAnswer);
+  report_.Set(std::make_shared<const Report>(std::move(report)));
 }
 
 Instant ReaderProber::NextDue() const {
@@ -174,7 +179,7 @@ Result<ReaderProber::Report> ReaderProber::Round(const Orders& orders, const std
   if (orders.readers.empty()) return report;
   TRY(ListTrials(orders.readers, report.refusals));
   Try(stop);
-  report.verdict = TRY(Conclude(OidArray(orders.readers, &Admission::role)));
+  report.verdict = TRY(Conclude());
   return report;
 }
 
@@ -203,10 +208,11 @@ Result<> ReaderProber::Inspect(const Orders& orders, const std::stop_token& stop
     const bool is_new = due == Instant();
     if (!is_new && Now() - began > kTimePerRound) break;
     Result<Connection> session = Enter(orders, name, stop);
-    const Result<> outcome = session ? InspectOne(*session, orders) : Fail(WhyShutOut(session.error()));
+    const Result<> outcome =
+        session ? InspectOne(*session, orders, databases_[name]) : Fail(WhyShutOut(session.error()));
     // If no database lets us in, it is not this one's fault.
-    if (!session) TRY(Enter(orders, orders.home, stop));
-    // A timeout, or a catalog that is locked for a while, says nothing.
+    if (!session && SetbackIn(session.error()) == Setback::kOther) TRY(Enter(orders, orders.home, stop));
+    // Nor is a timeout, a full server, or a catalog that is locked for a while.
     if (!outcome && !outcome.error().code.empty()) {
       if (is_new) return Fail(outcome.error());
       check->due = Now() + kAfterFailure;
@@ -222,12 +228,13 @@ Result<> ReaderProber::Inspect(const Orders& orders, const std::stop_token& stop
 }
 
 // A failure that is no verdict on the database has a code.
-Result<> ReaderProber::InspectOne(Connection& session, const Orders& orders) {
+Result<> ReaderProber::InspectOne(Connection& session, const Orders& orders, Database& database) {
   const auto ask = [&](const char* query, const Row& params = {}) {
     Result<Rows> rows = session.Query(query, params);
     if (!rows && rows.error().code.empty()) rows.error().code = kNoVerdict;
     return rows;
   };
+  database.has_tables = !TRY(ask(kHasTables)).empty();
   for (const Row& row : TRY(ask("SELECT extname, extversion FROM pg_extension ORDER BY 1"))) {
     const std::pair extension(row.at(0), row.at(1));
     if (!have_.contains(extension) && TRY(ask(kHasExtension, row)) != Rows{{"t"}}) {
@@ -312,6 +319,12 @@ void ReaderProber::Try(const std::stop_token& stop) {
     if (!passed && Now() - began > kTimePerRound) continue;
     sampled |= passed;
     const Result<> outcome = AskAQuery(directory_.Conninfo(*role, *database), stop);
+    const Setback setback = outcome ? Setback::kOther : SetbackIn(outcome.error());
+    if (setback == Setback::kFull) full_until_ = Now() + kFullFor;
+    if (!TellsOfServer(setback)) {
+      trial->due = Now() + kAfterFailure;
+      continue;
+    }
     const bool at_its_limit = !outcome && trial->crowded &&
                               outcome.error().message.find("too many connections") != std::string::npos;
     const bool was_fit = !trial->failure;
@@ -324,26 +337,24 @@ void ReaderProber::Try(const std::stop_token& stop) {
   }
 }
 
-Result<Answerability> ReaderProber::Conclude(const std::string& readers) {
+Result<Answerability> ReaderProber::Conclude() {
   std::vector<DatabaseFindings> databases;
   for (const Row& row : TRY(session_->Query("SELECT datname FROM pg_database WHERE datname !~ "
                                             "'^template[01]$' AND datconnlimit <> -2 ORDER BY 1"))) {
-    DatabaseFindings& findings = databases.emplace_back(DatabaseFindings{row.at(0)});
+    DatabaseFindings& findings = databases.emplace_back(DatabaseFindings{row.at(0), /*has_tables=*/true});
     if (const auto database = databases_.find(row[0]); database != databases_.end()) {
+      findings.has_tables = database->second.has_tables;
       for (const auto& [role, trial] : database->second.trials)
         findings.trials[role] = trial.hopeless ? trial.hopeless : trial.failure;
     }
   }
-  // This reads a row for each grant, and matters only when some database does not answer.
-  if (const Instant began = Now();
-      began >= used_due_ && !std::ranges::all_of(databases, &DatabaseFindings::Answers)) {
-    const Rows used = TRY(session_->Query(kUsed, {readers}));
-    used_.clear();
-    for (const Row& row : used) used_.insert(row.at(0));
-    used_due_ = Now() + 50 * (Now() - began);
+  Answerability verdict = JudgeFindings(databases);
+  if (Now() < full_until_) {
+    verdict.warnings.emplace_back(
+        "every connection is taken, so newcomers are refused. Hint: raise postgres.max_connections, or add a "
+        "mirror");
   }
-  for (DatabaseFindings& database : databases) database.used = used_.contains(database.name);
-  return JudgeFindings(databases);
+  return verdict;
 }
 
 }  // namespace pgdiode

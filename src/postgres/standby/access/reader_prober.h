@@ -7,6 +7,7 @@
 #include "postgres/standby/access/answerability.h"
 #include "postgres/standby/access/data_directory.h"
 #include "postgres/standby/access/roles.h"
+#include "postgres/standby/process/spell.h"
 
 namespace pgdiode {
 
@@ -38,7 +39,7 @@ class ReaderProber {
   std::shared_ptr<const Report> report() const { return report_.Get(); }
 
  private:
-  // Something that is tried again and again. It fails only twice in a row, since replay may end any session.
+  // Something that is tried again and again. It fails only twice in a row, since any session may be ended.
   struct Check {
     Instant due;
     Instant tried;
@@ -54,6 +55,7 @@ class ReaderProber {
   };
   struct Database {
     Check inspection;
+    bool has_tables = true;               // Unless it was seen to have none.
     std::map<std::string, Trial> trials;  // By role.
   };
 
@@ -64,10 +66,11 @@ class ReaderProber {
   Result<> ListDatabases();
   Result<> ListTrials(const Admissions& readers, const Refusals& refusals);
   Result<> Inspect(const Orders& orders, const std::stop_token& stop);
-  Result<> InspectOne(Connection& session, const Orders& orders);
+  Result<> InspectOne(Connection& session, const Orders& orders, Database& database);
   Result<Refusals> Refuse(const Orders& orders);
   void Try(const std::stop_token& stop);
-  Result<Answerability> Conclude(const std::string& readers);
+  Result<Answerability> Conclude();
+  void Publish(Report report);
   Instant NextDue() const;
 
   const DataDirectory& directory_;
@@ -80,8 +83,8 @@ class ReaderProber {
   std::optional<Connection> session_;
   std::map<std::string, Database> databases_;           // Those that accept connections.
   std::set<std::pair<std::string, std::string>> have_;  // Extensions and versions that this machine has.
-  std::set<std::string> used_;                          // Databases, as DatabaseFindings::used.
-  Instant used_due_;
+  Instant full_until_;                                  // The server was lately seen to be full.
+  Spell slow_;
   uint64_t changes_ = 0;
   std::jthread thread_;
 };

@@ -227,6 +227,7 @@ void Postmaster::RelayLog(const Fd& log, const std::stop_token& stop) {
       const bool failed_read =
           logged && HasAny(body, {"invalid ", "incorrect ", "could not read from", "unexpected "});
       failed_reads_ += failed_read;
+      if (logged && body.starts_with("LOG:  consistent recovery state reached")) consistent_ = true;
       const bool trouble = failed_read || (logged && HasAny(body, {"forked off", "terminated by signal"}));
       if (logged && HasAny(body, {"Bad system call"})) {
         spdlog::warn(

@@ -48,6 +48,8 @@ class Postmaster {
   void Stop(int signal);
 
   pid_t pid() const { return pid_; }
+  // Whether it has said that replay has reached a consistent state.
+  bool consistent() const { return consistent_; }
   // The last line that the server itself, rather than a session, logged about a failure.
   std::string last_complaint() const { return last_complaint_.Get(); }
   // How often it has said that it cannot read its WAL. Once is usual at each start.
@@ -62,6 +64,7 @@ class Postmaster {
   Guarded<std::optional<std::string>> ended_;
   Guarded<std::string> last_complaint_;
   std::atomic<uint64_t> failed_reads_ = 0;
+  std::atomic<bool> consistent_ = false;
   std::jthread log_thread_;
 };
 
