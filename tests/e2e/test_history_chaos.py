@@ -4,7 +4,7 @@ import dataclasses
 
 import pytest
 
-from history import chaos
+from history import chaos, first_copy
 from history.events import Fault, History, now
 from history.judge import Judge
 from history.plan import draw_plan
@@ -47,6 +47,14 @@ def test_upheavals_leave_the_judge_nothing_to_report(start_lab, checksums, uphea
     history = run.run(run.upheavals(1, upheavals, gap=1.5), wal_mb_s=1)
     assert broken(history) == set()
     assert kinds <= {fault.kind for fault in history.all(Fault)}
+
+
+def test_a_first_copy_of_a_churning_plant_raises_no_alarm(create_lab, size):
+    seed, seconds = 2, size(6, 60)  # With upserts, and without checksums.
+    variant = first_copy.Variant.of(seed, seconds)
+    options = first_copy.options_for(Options(seed=seed, receivers=1, mirrors=1), variant)
+    lab = create_lab(**dataclasses.asdict(options))
+    assert broken(first_copy.FirstCopy(lab, variant, seconds, wal_mb_s=size(2, 30)).run()) == set()
 
 
 def test_a_halt_is_accepted_only_if_wal_was_lost_for_good(start_lab, tmp_path):

@@ -4,9 +4,7 @@ import argparse
 import contextlib
 import dataclasses
 import itertools
-import os
 import random
-import subprocess
 import sys
 import time
 from collections.abc import Iterable, Iterator
@@ -15,10 +13,11 @@ from pathlib import Path
 
 import psycopg
 
-from history import faults, usage
+from history import faults, first_copy, usage
 from history.events import Fault, History, Log, Mishap, Role, Topology, now
 from history.judge import Judge
 from history.plan import Step, Storm, draw_plan, draw_upheavals, interleave
+from history.recording import recording
 from history.report import pronounce
 from history.rotation import Rotation
 from history.scene import Scene
@@ -47,32 +46,6 @@ def stressed(options: Options) -> Options:
         primary_settings={**plant, **options.primary_settings},
         config={**options.config, "sender": sender, "mirror": mirror},
     )
-
-
-@contextlib.contextmanager
-def _recording(
-    historian: Historian, primary: str, path: Path, seed: int, front: Balancer | None
-) -> Iterator[str]:
-    """Gives its schema. In a process of its own, so that making faults cannot disturb its timing."""
-    command = ["setpriv", "--pdeathsig=KILL", sys.executable, "-P", "-m", "history", "record"]
-    command += [f"--primary={primary}", f"--out={path}", f"--seed={seed}"]
-    command += [f"--mirror={mirror.name}:{mirror.dsn}" for mirror in historian.mirrors]
-    command += [f"--audit={mirror.name}" for mirror in historian.mirrors if mirror.role != "mirror"]
-    command += [
-        f"--status={node.name}:{node.status_url}" for node in (*historian.receivers, *historian.mirrors)
-    ]
-    command += [f"--strict={front.strict.dsn}", f"--ordinary={front.ordinary.dsn}"] if front else []
-    environment = {**os.environ, "PYTHONPATH": str(Path(__file__).parents[1])}
-    with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment) as process:
-        try:
-            if not process.stdout or not (line := process.stdout.readline()):
-                raise LabError("the recorder did not start")
-            yield line.split()[-1].decode()
-            process.terminate()
-            if process.wait():
-                raise LabError("the recorder failed")
-        finally:
-            process.kill()
 
 
 class Chaos:
@@ -121,8 +94,8 @@ class Chaos:
             self._recover()
             for h in lab.historians:
                 front = stack.enter_context(Balancer(h)) if self._haproxy else None
-                recording = _recording(h, self._primaries[h], self._record(h), lab.options.seed, front)
-                self._schemas[h] = stack.enter_context(recording)
+                recorder = recording(h, self._primaries[h], self._record(h), lab.options.seed, front)
+                self._schemas[h] = stack.enter_context(recorder)
             h = self._historian
             stack.enter_context(usage.sampling([h.sender, *h.receivers, *h.mirrors], self._log))
             for number, storm in enumerate(storms, 1):
@@ -295,6 +268,21 @@ def _run(args: argparse.Namespace) -> int:
     return status
 
 
+def _first_copies(args: argparse.Namespace) -> int:
+    broken = []
+    for seed in range(args.seed, args.seed + args.first_copies):
+        variant = first_copy.Variant.of(seed, args.copy_seconds)
+        options = first_copy.options_for(dataclasses.replace(arguments.lab_options(args), seed=seed), variant)
+        print(f"\nseed {seed}: {variant}", flush=True)
+        with arguments.lab_directory(args.dir and f"{args.dir}/{seed}") as directory:
+            with Lab.create(directory, options) as lab:
+                history = first_copy.FirstCopy(lab, variant, args.copy_seconds, args.wal_mb_s).run()
+        if pronounce(Judge(history)):
+            broken.append(seed)
+    print(f"\n{len(broken)} of {args.first_copies} first copies broke a verdict: {broken}")
+    return int(bool(broken))
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(prog="scripts/chaos", description="See docs/promises.md.")
     add = parser.add_argument
@@ -314,14 +302,24 @@ def main() -> int:
     )
     add("--storm", type=arguments.at_least(1), default=25, metavar="N", help="faults in each storm (25)")
     add("--gap", type=float, default=2, metavar="SECONDS", help="mean time between faults' starts (2)")
-    add("--wal-mb-s", type=float, default=5, metavar="N", help="the load beside the recorded writers (5)")
+    add("--wal-mb-s", type=float, metavar="N", help="the load beside the recorded writers (5, or 30)")
+    add("--first-copies", type=arguments.at_least(1), metavar="N", help="no storms, but so many new labs")
+    add(
+        "--copy-seconds", type=arguments.at_least(1), default=60, metavar="N", help="for each first copy (60)"
+    )
     add("--neighbours", type=arguments.at_least(0), default=0, metavar="N", help="others on the fibre (0)")
     add("--soak", type=arguments.at_least(1), metavar="MINUTES", help="go on this long, whatever --faults is")
     lasting = ["sender", "receiver", "mirror"]
     add("--survivors", nargs="*", choices=lasting, default=lasting, help="a soak ends no first one of these")
     add("--dir", help="keep the lab, its logs and the record here")
     arguments.add_lab_options(parser)
-    parser.set_defaults(spool_mb=512)
+    if parser.parse_args().first_copies:
+        parser.set_defaults(wal_mb_s=30, receivers=1, mirrors=1)
+        args = parser.parse_args()
+        if args.baseline or args.mirrors < 1:
+            parser.error("it needs pgdiode and a mirror")
+        return _first_copies(args)
+    parser.set_defaults(wal_mb_s=5, spool_mb=512)
     args = parser.parse_args()
     if args.baseline or args.receivers < 2 or args.mirrors < 1 or args.gap <= 0:
         parser.error("it needs pgdiode, two receivers, a mirror, and a gap above 0")

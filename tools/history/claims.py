@@ -3,7 +3,7 @@
 import bisect
 from collections.abc import Iterator
 
-from history.events import Claim, History, Read
+from history.events import Alarm, Claim, History, Read
 from history.excuses import DAMAGED, RECOVERY_SECONDS, Excuses
 from history.truth import CLOCK_LIMIT, Truth
 from history.verdict import Verdict, Violation
@@ -19,6 +19,7 @@ class Claims:
         self, history: History, truth: Truth, excuses: Excuses, reads_of: dict[str, list[Read]]
     ) -> None:
         self._claims = history.all(Claim)
+        self._alarms = history.all(Alarm)
         self._truth = truth
         self._excuses = excuses
         self._reads = {name: sorted(reads, key=lambda read: read.sent) for name, reads in reads_of.items()}
@@ -76,6 +77,7 @@ class Claims:
                 yield Violation("unnamed clone", claim.node, claim.sent, f"{claim.state} {claim.cause}")
 
     def _false_alarms(self) -> Iterator[Violation]:
+        yield from (Violation("needless alarm", alarm.node, alarm.at, alarm.text) for alarm in self._alarms)
         for claim in (claim for claim in self._claims if claim.cause in ("two_plants", "fork", "damage")):
             felt = self._excuses.felt(claim.sent, claim.returned)
             if claim.cause == "two_plants":

@@ -160,6 +160,15 @@ class Mishap:
 
 
 @dataclass(frozen=True)
+class Alarm:
+    """A halt, a rebuild or a warning on a mirror, in a run that made no fault that could explain one."""
+
+    at: float
+    node: str
+    text: str
+
+
+@dataclass(frozen=True)
 class KeyChange:
     at: float
     key: str
@@ -179,7 +188,7 @@ class Usage:
 
 
 Recorded = Start | Write | Read | FailedRead | Audit | WriteAttempt | Claim | End
-Event = Recorded | Fault | Branch | Topology | Mishap | KeyChange | Usage
+Event = Recorded | Fault | Branch | Topology | Mishap | Alarm | KeyChange | Usage
 E = TypeVar("E", bound=Event)
 
 _TYPES = {kind.__name__: kind for kind in Event.__args__}  # type: ignore[attr-defined]

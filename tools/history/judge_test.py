@@ -6,6 +6,7 @@ import pytest
 
 from history import drift
 from history.events import (
+    Alarm,
     Audit,
     End,
     FailedRead,
@@ -56,6 +57,12 @@ def fault(role, node, start=20, end=30, kind="kill"):
 
 def test_a_prompt_mirror_is_cleared():
     assert broken() == set()
+
+
+def test_no_fault_excuses_an_alarm():
+    assert broken(Alarm(25, "m", "build: db-2"), fault("mirror", "m", kind="empty_disk")) == {
+        "needless alarm"
+    }
 
 
 def test_overlapping_commits_may_take_either_order_but_not_both():

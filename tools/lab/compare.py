@@ -44,11 +44,18 @@ def contents(database: Database) -> dict[str, Row]:
     }
 
 
-def differences(historian: Historian, timeout: float = 60) -> list[str]:
+def _in(server: Database, name: str) -> Database:
+    database = Database()
+    database.dsn = psycopg.conninfo.make_conninfo(server.dsn, dbname=name)
+    return database
+
+
+def differences(historian: Historian, timeout: float = 60, database: str = "postgres") -> list[str]:
     """Waits for the mirrors to catch up, and says where their tables differ from the primary's."""
     historian.sync(timeout)
     with ThreadPoolExecutor() as pool:
-        expected, *copies = pool.map(contents, list[Database]([historian.primary, *historian.replicas]))
+        servers = list[Database]([historian.primary, *historian.replicas])
+        expected, *copies = pool.map(contents, (_in(server, database) for server in servers))
     return [
         f"{mirror.name}: {table} has (rows, digest) {copy.get(table)}, not {expected.get(table)}"
         for mirror, copy in zip(historian.replicas, copies)
