@@ -1,12 +1,13 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <set>
 
 #include "base/thread.h"
 #include "link/wire/beacon.h"
-#include "postgres/wal/record_scanner.h"
+#include "postgres/wal/commit_record.h"
 #include "sender/inventory_lease.h"
 #include "sender/ledger.h"
 #include "sender/transmitter.h"
@@ -27,6 +28,8 @@ struct Board {
   std::string history;
   std::string inventory;
   std::optional<InventoryLease> inventory_lease;  // Without one, the inventory never grows old.
+  std::set<uint32_t> changed_databases;  // Whose catalogs the log has changed since their rights were read.
+  std::deque<Bytes> rights_pieces;       // Each waits for a WAL frame to carry it.
 
   uint64_t copy_requests =
       0;              // Counts the reasons for a copy, so that one which comes during a copy stays owed.

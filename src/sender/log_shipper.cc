@@ -189,7 +189,11 @@ Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant n
   }
   if (event.kind == StreamEvent::Kind::kData) {
     TRY(Check(event.bytes, wall));
-    TRY(cutter_->Add(timeline_, event.bytes, [&](const WalRecord& record) { yard_.NoteRecord(record); }));
+    TRY(cutter_->Add(timeline_, event.bytes, [&, from = cutter_->received()](const WalRecord& record) {
+      yard_.NoteRecord(record);
+      if (const auto database = ChangedDatabase(layout_, record, from, event.bytes))
+        yard_.board.With([&](Board& board) { board.changed_databases.insert(*database); });
+    }));
   }
   const bool switching = event.kind == StreamEvent::Kind::kTimelineEnd;
   const size_t waits = switching ? SIZE_MAX : event.kind == StreamEvent::Kind::kIdle ? 1 : 0;
@@ -230,6 +234,13 @@ Result<> LogShipper::CutFrames(bool everything, size_t waits, Instant now, WallT
       if (!first_news && board.inventory == noted_inventory_ && now - noted_at_ < kInventoryInterval) return;
       notes.inventory = noted_inventory_ = board.inventory;
       noted_at_ = now;
+    });
+    yard_.board.With([&](Board& board) {
+      if (!notes.inventory.empty() || board.rights_pieces.empty() || !last_cut_ ||
+          last_cut_->lsn < overlap_end_)
+        return;
+      notes.rights = std::move(board.rights_pieces.front());
+      board.rights_pieces.pop_front();
     });
     const Frame frame = TRY(cutter_->Cut(*writer_, notes, wall));
     if (auto shipped = yard_.Ship(frame, now); !shipped) {

@@ -1,6 +1,7 @@
 #include "link/wire/frame.h"
 
 #include "codec/coding/reed_solomon.h"
+#include "codec/packing/aside.h"
 #include "codec/packing/pack_wal.h"
 
 namespace pgdiode {
@@ -28,6 +29,7 @@ Bytes PackNotes(const FrameNotes& notes) {
   Bytes packed;
   ByteWriter(packed).U32(plain.size());
   ByteWriter(packed).Raw(PackPlain(plain));
+  if (!notes.rights.empty()) AppendAside(packed, notes.rights);
   return packed;
 }
 
@@ -41,6 +43,7 @@ Result<FrameNotes> UnpackNotes(ByteView packed) {
   FrameNotes notes{in.Text(), in.Text(), in.U32(), in.U32(), in.U64(), in.U64()};
   if (!in.rest().empty()) in.Into(notes.earlier.emplace());
   if (!in.ok()) return Fail("a frame's notes are cut short");
+  ByteWriter(notes.rights).Raw(FindAside(sized.rest()));
   return notes;
 }
 

@@ -46,6 +46,7 @@ struct FrameNotes {
   Lsn consistent_at = 0;  // In a copy's last frame.
   // Anchor::earlier, in a WAL frame with no commit before it in its segment.
   std::optional<LogDigest::Hash> earlier;
+  Bytes rights;  // A piece of a report of the readers' rights, in some WAL frames.
 
   bool operator==(const FrameNotes&) const = default;
 };

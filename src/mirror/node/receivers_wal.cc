@@ -30,6 +30,10 @@ std::optional<WalFeed::Chunk> ReceiversWal::ReadFrom(Lsn from) {
   frames_.pop_front();
   Result<Frame::Opened> opened = frame.Open();
   if (!opened) return std::nullopt;
+  if (std::optional<RightsReport> report = assembler_.Add(opened->notes.rights)) {
+    report->merge(rights_);
+    rights_ = std::move(*report);
+  }
   Bytes& bytes = opened->content;
   bytes.erase(bytes.begin(), bytes.begin() + static_cast<ptrdiff_t>(from - frame.header().start));
   return WalFeed::Chunk{frame.header().timeline, from, std::move(bytes)};

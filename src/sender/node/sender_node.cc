@@ -6,6 +6,7 @@
 #include "postgres/client/plant_monitor.h"
 #include "sender/node/copy_runner.h"
 #include "sender/node/outflow.h"
+#include "sender/node/rights_reporter.h"
 
 namespace pgdiode {
 namespace {
@@ -49,6 +50,9 @@ class SenderNode final : public Node {
       RunCopies(*sender_, config_.primary.conninfo, config_.backup, config_.settings.budget, stop);
     });
     threads_.Start("monitor", [this](const std::stop_token& stop) { Monitor(stop); });
+    threads_.Start("rights", [this](const std::stop_token& stop) {
+      ReportRights(*sender_, config_.primary.conninfo, stop);
+    });
     threads_.Start("repair", [this](const std::stop_token& stop) {
       while (Sleep(sender_->transmitter().Prepare(Now()) - Now(), stop)) {
       }

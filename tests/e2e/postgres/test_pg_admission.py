@@ -1,5 +1,6 @@
 """Which roles get in, to which databases, and how soon a change on the plant counts."""
 
+import contextlib
 import time
 
 import psycopg
@@ -16,7 +17,7 @@ from plant_tools import (
     write_wal,
 )
 
-from lab import wait_for
+from lab import LabError, wait_for
 
 REFUSED = "pg_hba.conf rejects connection"
 
@@ -44,14 +45,16 @@ def wait_for_warning(mirror, phrase):
     wait_for(lambda: phrase in str(mirror.status()["warnings"]), f"a warning with {phrase!r}", 20)
 
 
-def wait_for_end(session):
-    def ended():
-        try:
-            session.execute("SELECT 1")
-        except psycopg.OperationalError:
-            return True
+def has_ended(session):
+    try:
+        session.execute("SELECT 1")
+    except psycopg.OperationalError:
+        return True
+    return False
 
-    wait_for(ended, "the session to end", 20)
+
+def wait_for_end(session):
+    wait_for(lambda: has_ended(session), "the session to end", 20)
 
 
 def test_a_role_that_could_read_passwords_is_refused(start_lab):
@@ -173,6 +176,7 @@ def test_no_revocation_waits_for_somebody_elses_audit(start_lab):
         h.primary.sql("CREATE DATABASE spare")
         h.primary.sql(
             """CREATE ROLE team ROLE narrowed; CREATE TABLE private (n int); GRANT SELECT ON private TO team;
+            REVOKE SELECT ON private FROM pgdiode_readers; GRANT SELECT ON private TO reader;
             CREATE TABLE old (n int); CREATE TABLE heap AS SELECT generate_series(1, 1000)"""
         )
 
@@ -202,6 +206,143 @@ def test_no_revocation_waits_for_somebody_elses_audit(start_lab):
     wait_for_answer(mirror, "SELECT 1", 1, user="renewed", password="new")
     wait_for_answer(mirror, "SELECT 1", 1, **login("narrowed"))
     assert_mirrored(h)
+
+
+def assert_shut_out(mirror, sessions, databases=None):
+    """Names all who are still in, if any are. `databases` has those whose database is not postgres."""
+    with contextlib.suppress(LabError):
+        wait_for(lambda: all(map(has_ended, sessions.values())), "the sessions to end", 20)
+    assert [user for user, session in sessions.items() if not has_ended(session)] == []
+    for user in sessions:
+        assert_refused(mirror, **login(user, (databases or {}).get(user, "postgres")))
+
+
+def test_what_takes_nothing_from_a_reader_ends_no_audit(start_lab):
+    policy = "CREATE POLICY few ON guarded TO auditor USING (n < 5)"
+
+    def prepare(h):
+        add_readers(h, "auditor", "witness")
+        h.primary.sql(
+            f"""CREATE ROLE team ROLE auditor; CREATE TABLE open (n int); GRANT SELECT ON open TO PUBLIC;
+            CREATE TABLE noted (n int); GRANT SELECT (n), INSERT ON noted TO auditor;
+            REVOKE ALL ON noted FROM pgdiode_readers;
+            CREATE TABLE guarded (n int); ALTER TABLE guarded ENABLE ROW LEVEL SECURITY; {policy};
+            CREATE TABLE private (n int); REVOKE ALL ON private FROM pgdiode_readers;
+            GRANT SELECT ON private TO witness"""
+        )
+
+    h = start_lab(prepare, mirrors=0, audit_mirrors=1).historian
+    mirror = h.mirrors[0]
+    with Writer(h), begin_audit(mirror, "auditor") as audit:
+        witness = mirror.connect(**login("witness"))
+        h.primary.sql("TRUNCATE open")
+        before = h.primary.lsn()
+        tables = "ticks, open, guarded"
+        for harmless in (
+            f"REVOKE ALL ON {tables} FROM pgdiode_readers; GRANT SELECT ON {tables} TO pgdiode_readers",
+            "REVOKE team FROM auditor; GRANT team TO auditor",
+            "REVOKE SELECT ON open FROM PUBLIC",  # The readers' group has it too.
+            "REVOKE INSERT ON noted FROM auditor",
+            "REVOKE ALL ON noted FROM auditor; CREATE ROLE clerks ROLE auditor; GRANT SELECT ON noted TO clerks",
+            f"DROP POLICY few ON guarded; {policy}; CREATE POLICY more ON guarded USING (n = 9)",
+        ):
+            h.primary.sql(f"BEGIN; {harmless}; COMMIT")
+        # Once this has counted, so has all before it.
+        h.primary.sql("REVOKE SELECT ON private FROM witness")
+        assert_shut_out(mirror, {"witness": witness})
+        assert audit.execute("SELECT count(*) FROM noted").fetchone() == (0,)
+        assert answer(mirror, "SELECT 1", **login("auditor")) == 1
+
+        h.primary.sql("GRANT SELECT ON private TO witness")
+        wait_for_answer(mirror, "SELECT count(*) FROM private", 0, **login("witness"))
+        assert not mirror.has_replayed(before)
+
+
+def own_table(name):
+    return f"""CREATE TABLE {name} (n int, secret int); REVOKE ALL ON {name} FROM pgdiode_readers;
+        GRANT SELECT, INSERT ON {name} TO {name}"""
+
+
+def test_every_kind_of_lost_right_shuts_its_reader_out_behind_an_audit(start_lab):
+    # Each reader has a table of its own name.
+    losses = {
+        "early": "",
+        "together": "REVOKE team FROM bystander; REVOKE ALL ON together FROM together",
+        "owning": "REVOKE ALL ON owning FROM owning",
+        "disowned": "ALTER TABLE disowned OWNER TO postgres",
+        "partly": "REVOKE SELECT ON partly FROM partly",
+        "narrowed": "REVOKE SELECT ON narrowed FROM narrowed; GRANT SELECT (n) ON narrowed TO narrowed",
+        "mixed": "CREATE TABLE other (n int); REVOKE ALL ON mixed FROM mixed",
+        "filtered": "ALTER TABLE filtered ENABLE ROW LEVEL SECURITY",
+        "stricter": "ALTER POLICY few ON stricter USING (n < 2)",
+        "vacuumed": "REVOKE ALL ON vacuumed FROM vacuumed",
+    }
+
+    def prepare(h):
+        add_readers(h, "auditor", "bystander", "anybody", *losses)
+        h.primary.sql("CREATE ROLE team ROLE bystander;" + ";".join(map(own_table, losses)))
+        h.primary.sql(
+            """ALTER TABLE owning OWNER TO owning; ALTER TABLE disowned OWNER TO disowned;
+            ALTER TABLE stricter ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON stricter USING (n < 5)"""
+        )
+        h.primary.sql("CREATE DATABASE side TEMPLATE template0")
+        h.primary.sql("GRANT CONNECT ON DATABASE side TO anybody")
+        run_in(h, "side", "CREATE TABLE open (n int); GRANT SELECT ON open TO PUBLIC")
+
+    h = start_lab(prepare, mirrors=0, audit_mirrors=1).historian
+    mirror = h.mirrors[0]
+    with Writer(h), h.primary.connect() as early:
+        early.execute("BEGIN; REVOKE ALL ON early FROM early")
+        h.primary.sql("SELECT pg_switch_wal()")
+        h.sync(PATIENCE)
+        audit = begin_audit(mirror, "auditor")
+        sessions = {user: mirror.connect(**login(user)) for user in losses}
+        sessions["anybody"] = mirror.connect(**login("anybody", "side"))
+        elsewhere = mirror.connect(**login("anybody"))
+        h.primary.sql("TRUNCATE mixed")
+        before = h.primary.lsn()
+
+        early.execute("COMMIT")
+        run_in(h, "side", "REVOKE SELECT ON open FROM PUBLIC")
+        for user, loss in losses.items():
+            if user == "vacuumed":
+                h.primary.sql("VACUUM FULL pg_shdepend")
+            h.primary.sql(f"BEGIN; {loss}; COMMIT")
+        assert_shut_out(mirror, sessions, {"anybody": "side"})
+        assert not has_ended(audit) and not has_ended(elsewhere)
+        assert not mirror.has_replayed(before)
+        audit.close()
+    wait_for_answer(mirror, "SELECT count(n) FROM narrowed", 0, **login("narrowed"))
+
+
+def test_a_revocation_counts_though_the_sender_was_away_or_may_not_enter(start_lab):
+    def prepare(h):
+        add_readers(h, "auditor", "unseen", "missed", "spared")
+        h.primary.sql(own_table("missed"))
+        h.primary.sql("CREATE DATABASE closed TEMPLATE template0")
+        h.primary.sql("REVOKE CONNECT ON DATABASE closed FROM PUBLIC")
+        h.primary.sql("GRANT CONNECT ON DATABASE closed TO unseen, spared; CREATE ROLE maker")
+        run_in(
+            h, "closed", f"{own_table('unseen')}; {own_table('spared')}; ALTER TABLE spared OWNER TO maker"
+        )
+
+    h = start_lab(prepare, mirrors=0, audit_mirrors=1).historian
+    mirror = h.mirrors[0]
+    with begin_audit(mirror, "auditor") as audit:
+        sessions = {
+            "missed": mirror.connect(**login("missed")),
+            "unseen": mirror.connect(**login("unseen", "closed")),
+        }
+        spared = mirror.connect(**login("spared", "closed"))
+        h.primary.sql("TRUNCATE missed")
+        before = h.primary.lsn()
+        h.sender.stop()
+        h.primary.sql("REVOKE SELECT ON missed FROM missed")
+        run_in(h, "closed", "DROP TABLE spared; REVOKE ALL ON unseen FROM unseen")
+        h.sender.start()
+        assert_shut_out(mirror, sessions, {"unseen": "closed"})
+        assert not has_ended(audit) and not has_ended(spared)
+        assert not mirror.has_replayed(before)
 
 
 def test_a_revocation_is_found_beyond_all_the_wal_that_the_mirror_holds(start_lab):

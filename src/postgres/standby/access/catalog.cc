@@ -28,10 +28,6 @@ constexpr const char* kGrants = R"(
     FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass AND deptype IN ('a', 'o')) grants (role, oid) USING (oid)
   UNION ALL SELECT NULL, oid, datname FROM pg_database)";
 
-constexpr const char* kGrantees = R"(
-  SELECT DISTINCT refobjid FROM pg_shdepend WHERE deptype = 'a' AND ctid = ANY (ARRAY(
-    SELECT place FROM unnest($1::oid[], $2::tid[]) rows (file, place) WHERE file = pg_relation_filenode('pg_shdepend'))))";
-
 // These may run whatever SQL their caller chooses, as a superuser. No test can tell whether one does.
 constexpr const char* kSuperuserFunctions = R"(
   SELECT p.oid::regprocedure, a.grantee FROM pg_proc p JOIN pg_authid owner ON owner.oid = p.proowner
@@ -99,21 +95,6 @@ Result<> ReadGrants(Connection& session, Roles& roles) {
   roles.databases = std::move(read.databases);
   roles.granted_in = std::move(read.granted_in);
   return {};
-}
-
-Result<std::set<Oid>> ReadGrantees(Connection& session, const std::vector<SharedRow>& rows) {
-  std::set<Oid> grantees;
-  if (rows.empty()) return grantees;
-  std::vector<uint32_t> files;
-  std::vector<std::string> places;
-  for (const SharedRow& row : rows) {
-    files.push_back(row.file);
-    places.push_back(fmt::format("\"({},{})\"", row.block, row.offset));
-  }
-  const auto array = [](const auto& items) { return fmt::format("{{{}}}", fmt::join(items, ",")); };
-  for (const Row& row : TRY(session.Query(kGrantees, {array(files), array(places)})))
-    grantees.insert(TRY(ParseOid(row[0])));
-  return grantees;
 }
 
 Result<FunctionAudit> AuditFunctions(Connection& session, const Connect& connect, const Refusals& refusals) {

@@ -24,8 +24,6 @@ struct FunctionAudit {
 Result<std::map<Oid, PostgresRole>> ReadRoles(Connection& session);
 // Sets `databases` and `granted_in`, unless it fails.
 Result<> ReadGrants(Connection& session, Roles& roles);
-// The roles that those of `rows` which are in pg_shdepend grant something to.
-Result<std::set<Oid>> ReadGrantees(Connection& session, const std::vector<SharedRow>& rows);
 // Visits every database that accepts connections. One that is closed to readers is skipped if that fails.
 Result<FunctionAudit> AuditFunctions(Connection& session, const Connect& connect, const Refusals& refusals);
 

@@ -17,14 +17,6 @@ constexpr int kPauseShare = 10;
 constexpr Duration kPauseCredit = 3s;
 constexpr Duration kTendedWithin = 1s;
 
-template <typename Key>
-std::vector<Key> Keys(const std::map<Key, Lsn>& entries) {
-  std::vector<Key> keys;
-  keys.reserve(entries.size());
-  for (const auto& entry : entries) keys.push_back(entry.first);
-  return keys;
-}
-
 }  // namespace
 
 Gate::Gate(const DataDirectory& directory, Postmaster& server, std::string reader_group, Connect connect,
@@ -130,7 +122,7 @@ Result<> Gate::ChooseAnew(Connection& session, Lsn replayed, const Shared& seen,
   const bool roles_due =
       !roles_read_at_ || *roles_read_at_ < seen.sensitive_commit || Now() >= next_roles_read_;
   // What was revoked ahead of replay must not come back for that moment.
-  urgent |= !roles_.revoked.empty();
+  urgent |= !roles_.revoked.empty() || !roles_.losses.empty();
   const bool grants_due = !grants_read_at_ || (*grants_read_at_ < std::min(replayed, seen.admission_commit) &&
                                                (urgent || Now() >= next_grants_read_));
   if (!roles_due && !grants_due) return {};
@@ -145,15 +137,22 @@ Result<> Gate::ChooseAnew(Connection& session, Lsn replayed, const Shared& seen,
   if (roles_due) {
     roles_.by_oid = TRY(ReadRoles(session));
     CatalogChange change;
-    for (const uint32_t role : Keys(ahead_->roles)) change.roles.insert(role);
-    for (const uint32_t membership : Keys(ahead_->memberships)) change.memberships.insert(membership);
-    std::set<Oid> revoked = TRY(ReadGrantees(session, Keys(ahead_->rows)));
-    revoked.merge(RolesRevoked(roles_, change, directory_.major_version()));
-    roles_.revoked = std::move(revoked);
+    for (const auto& role : ahead_->roles) change.roles.insert(role.first);
+    if (ahead_->unreported) {
+      for (const auto& membership : ahead_->memberships) change.memberships.insert(membership.first);
+    }
+    roles_.revoked = RolesRevoked(roles_, change, directory_.major_version());
+    roles_.losses =
+        TRY(losses_.Find(session, connect_, roles_, ahead_->rights, std::min(replayed, seen.catalog_commit)));
     roles_read_at_ = replayed;
     next_roles_read_ = Now() + kRolesInterval;
   }
   readers_ = ChooseReaders(roles_, reader_group_);
+  if (ahead_->unreported) {
+    readers_.warnings.emplace_back(
+        "the sender has not reported the readers' rights since the plant's catalogs changed, so a revoked "
+        "privilege counts only once it is replayed: see the sender's status, or upgrade it");
+  }
   shared_.With([&](Shared& shared) { shared.open_to_all = readers_.open_to_all; });
   return {};
 }

@@ -7,6 +7,7 @@
 #include "postgres/standby/access/data_directory.h"
 #include "postgres/standby/access/login_pause.h"
 #include "postgres/standby/access/lookout.h"
+#include "postgres/standby/access/losses.h"
 #include "postgres/standby/feed/wal_filter.h"
 #include "postgres/standby/process/process.h"
 
@@ -89,6 +90,7 @@ class Gate {
   std::optional<Lsn> grants_read_at_;
   Instant next_grants_read_;
   std::shared_ptr<const Revocations> ahead_;
+  LossFinder losses_;
   Roles roles_;
   Readers readers_;
   Admissions allowed_;  // What pg_hba.conf is meant to hold.

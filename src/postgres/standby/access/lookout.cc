@@ -8,7 +8,11 @@ namespace {
 constexpr Duration kStillWithWal = 500ms;  // More than a conflict costs on a live mirror.
 constexpr Duration kStillWithout = 3s;     // The plant commits each second, so this mirror may have halted.
 constexpr Duration kPollInterval = 200ms;
-constexpr size_t kMaxOpenTransactions = 10'000;  // Those that abort are never heard of again.
+constexpr Duration kReportDue = 5s;
+
+size_t ForgetUpTo(std::map<uint32_t, Lsn>& found, Lsn position) {
+  return std::erase_if(found, [&](const auto& entry) { return entry.second <= position; });
+}
 
 }  // namespace
 
@@ -33,14 +37,16 @@ std::shared_ptr<const Revocations> Lookout::Tend(Lsn replayed) {
     }
     shared.look_from = looking ? std::optional(layout_.SegmentStart(replayed)) : std::nullopt;
 
+    Revocations& found = shared.found;
+    shared.awaited.erase(shared.awaited.begin(), shared.awaited.upper_bound(replayed));
+    const bool unreported = !shared.awaited.empty() && now > shared.awaited.begin()->second + kReportDue;
+    shared.changed |= std::exchange(found.unreported, unreported) != unreported;
     if (!moved && !shared.changed) return;
-    const auto forget = [&](auto& found) {
-      return std::erase_if(found, [&](const auto& entry) { return entry.second <= replayed; });
-    };
     const size_t forgotten =
-        forget(shared.found.roles) + forget(shared.found.memberships) + forget(shared.found.rows);
+        ForgetUpTo(found.roles, replayed) + ForgetUpTo(found.memberships, replayed) +
+        std::erase_if(found.rights, [&](const auto& entry) { return entry.second.at <= replayed; });
     if (std::exchange(shared.changed, false) || forgotten > 0)
-      published_ = std::make_shared<Revocations>(shared.found);
+      published_ = std::make_shared<Revocations>(found);
   });
   return published_;
 }
@@ -52,19 +58,14 @@ void Lookout::Run(const OpenWalAhead& open, const std::stop_token& stop) {
     if (from && (!filter_ || filter_->position() < *from)) BeginAt(*from);
     if (const auto chunk = from ? wal->ReadFrom(filter_->position()) : std::nullopt) {
       Scan(*chunk);
+      Note(wal->TakeRights());
     } else {
       Sleep(kPollInterval, stop);
     }
   }
 }
 
-void Lookout::BeginAt(Lsn segment) {
-  filter_.emplace(layout_, major_version_, segment, segment);
-  filter_->OnSharedDelete([this](uint32_t xid, const SharedRow& row) {
-    if (deleted_.size() > kMaxOpenTransactions) deleted_.erase(deleted_.begin());
-    deleted_[xid].push_back(row);
-  });
-}
+void Lookout::BeginAt(Lsn segment) { filter_.emplace(layout_, major_version_, segment, segment); }
 
 // After a hole or a fork, records can be found again only from the start of a segment.
 void Lookout::Scan(const WalFeed::Chunk& chunk) {
@@ -83,16 +84,6 @@ void Lookout::Scan(const WalFeed::Chunk& chunk) {
 
 void Lookout::Note(const CatalogCommit& commit) {
   const CatalogChange& change = commit.change;
-  std::vector<SharedRow> rows;
-  for (const uint32_t xid : change.xids) {
-    if (const auto own = deleted_.extract(xid))
-      rows.insert(rows.end(), own.mapped().begin(), own.mapped().end());
-  }
-  // The grants on what is dropped go with it, and that revokes nothing. A table or the like shows in
-  // pg_depend, and a database or tablespace as a row of a second shared catalog.
-  const bool revokes =
-      change.grants && !change.objects &&
-      std::ranges::all_of(rows, [&](const SharedRow& row) { return row.file == rows[0].file; });
   shared_.With([&](Shared& shared) {
     const auto note = [&](const auto& keys, auto& found) {
       for (const auto& key : keys) found[key] = commit.end;
@@ -100,7 +91,23 @@ void Lookout::Note(const CatalogCommit& commit) {
     };
     note(change.roles, shared.found.roles);
     note(change.memberships, shared.found.memberships);
-    if (revokes) note(rows, shared.found.rows);
+    // Commits that are found together are awaited as one.
+    Instant found = Now();
+    if (!shared.awaited.empty() && found < shared.awaited.rbegin()->second + kPollInterval)
+      found = shared.awaited.extract(std::prev(shared.awaited.end())).mapped();
+    shared.awaited.emplace(commit.end, found);
+  });
+}
+
+void Lookout::Note(RightsReport report) {
+  if (report.empty()) return;
+  shared_.With([&](Shared& shared) {
+    if (const auto end = report.extract(kEndOfReport)) {
+      ForgetUpTo(shared.found.memberships, end.mapped().at);
+      shared.awaited.erase(shared.awaited.begin(), shared.awaited.upper_bound(end.mapped().at));
+    }
+    for (auto& [securable, holders] : report) shared.found.rights[securable] = std::move(holders);
+    shared.changed = true;
   });
 }
 

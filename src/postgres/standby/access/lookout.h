@@ -10,11 +10,13 @@
 
 namespace pgdiode {
 
-// What commits that have yet to be replayed may take away. Each is kept with the end of the last such commit.
+// What is known of the log that has yet to be replayed. Each entry goes once replay has reached its position.
 struct Revocations {
-  std::map<uint32_t, Lsn> roles;  // As in CatalogChange.
-  std::map<uint32_t, Lsn> memberships;
-  std::map<SharedRow, Lsn> rows;  // Deleted by a change of privileges. Those of pg_shdepend were grants.
+  RightsReport rights;  // The sender's latest word on each.
+  // As in CatalogChange, with the end of the last such commit. The sender cannot see a password change.
+  std::map<uint32_t, Lsn> roles;
+  std::map<uint32_t, Lsn> memberships;  // Those changed since the last report.
+  bool unreported = false;              // The catalogs have changed, and the report of it is overdue.
 };
 
 // Reads on in the plant's WAL while replay stands still, so that no revocation has to wait for it.
@@ -32,10 +34,12 @@ class Lookout {
     Lsn position = 0;
     Revocations found;
     bool changed = false;
+    std::map<Lsn, Instant> awaited;  // Commits that no report covers yet, and when each was found.
   };
 
   void Run(const OpenWalAhead& open, const std::stop_token& stop);
   void BeginAt(Lsn segment);
+  void Note(RightsReport report);
   void Scan(const WalFeed::Chunk& chunk);
   void Note(const CatalogCommit& commit);
 
@@ -53,7 +57,6 @@ class Lookout {
 
   // For thread_ alone.
   std::optional<WalFilter> filter_;
-  std::map<uint32_t, std::vector<SharedRow>> deleted_;  // By transactions that have not committed.
   std::jthread thread_;
 };
 

@@ -11,8 +11,6 @@ namespace {
 constexpr Oid kBootstrapSuperuser = 10;
 
 // Roles are known by HashOid() here, since that is all that a commit tells of one that it creates.
-using Graph = std::map<uint32_t, std::set<uint32_t>>;
-
 Graph Memberships(const Roles& roles) {
   Graph graph;
   for (const auto& [oid, role] : roles.by_oid) {
@@ -21,19 +19,6 @@ Graph Memberships(const Roles& roles) {
     for (const Oid parent : role.member_of) parents.insert(HashOid(parent));
   }
   return graph;
-}
-
-// The role and all that it is a member of. Whether it inherits or must use SET ROLE makes no difference.
-std::set<uint32_t> Reach(const Graph& graph, Oid oid) {
-  std::set<uint32_t> reached;
-  for (std::vector<uint32_t> next{HashOid(oid)}; !next.empty();) {
-    const auto parents = graph.find(next.back());
-    const bool fresh = reached.insert(next.back()).second;
-    next.pop_back();
-    if (fresh && parents != graph.end())
-      next.insert(next.end(), parents->second.begin(), parents->second.end());
-  }
-  return reached;
 }
 
 // A list of the harmless ones, so that a role which a later PostgreSQL adds is refused. pg_read_all_data is
@@ -84,6 +69,18 @@ std::set<uint32_t> Grantors(const Roles& roles, int major_version) {
 
 }  // namespace
 
+std::set<uint32_t> Reach(const Graph& graph, uint32_t role) {
+  std::set<uint32_t> reached;
+  for (std::vector<uint32_t> next{role}; !next.empty();) {
+    const auto parents = graph.find(next.back());
+    const bool fresh = reached.insert(next.back()).second;
+    next.pop_back();
+    if (fresh && parents != graph.end())
+      next.insert(next.end(), parents->second.begin(), parents->second.end());
+  }
+  return reached;
+}
+
 // Even in quotes, pg_hba.conf takes a leading slash for a regular expression, and has no way to write a
 // newline.
 bool FitsHbaFile(const std::string& name) {
@@ -106,7 +103,7 @@ Readers ChooseReaders(const Roles& roles, const std::string& group) {
   Readers readers;
   for (const auto& database : roles.databases) readers.open_to_all.insert(database.first);
   for (const auto& [oid, role] : roles.by_oid) {
-    const std::set<uint32_t> reach = Reach(graph, oid);
+    const std::set<uint32_t> reach = Reach(graph, HashOid(oid));
     if (!role.login || !reach.contains(HashOid(named->first))) continue;
     std::string objection = FitsHbaFile(role.name) ? "" : "pg_hba.conf cannot hold its name";
     std::set<Oid> databases;
@@ -125,13 +122,21 @@ Readers ChooseReaders(const Roles& roles, const std::string& group) {
     if (!objection.empty()) {
       readers.warnings.push_back(
           fmt::format("role {} is refused until this is changed on the plant: {}", role.name, objection));
-    } else if (std::ranges::any_of(roles.revoked, [&](Oid lost) { return reach.contains(HashOid(lost)); })) {
-      readers.warnings.push_back(
-          fmt::format("role {} is refused until replay reaches the plant's change to its rights", role.name));
-    } else {
-      for (const Oid database : databases)
-        readers.admissions.insert({oid, database, role.name, roles.databases.at(database)});
+      continue;
     }
+    const bool everywhere =
+        roles.losses.contains({oid, 0}) ||
+        std::ranges::any_of(roles.revoked, [&](Oid lost) { return reach.contains(HashOid(lost)); });
+    const auto shut_out = [&, reader = oid](Oid database) {
+      return everywhere || roles.losses.contains({reader, database});
+    };
+    if (std::erase_if(databases, shut_out) > 0) {
+      readers.warnings.push_back(
+          fmt::format("role {} is refused{} until replay reaches the plant's change to its rights", role.name,
+                      databases.empty() ? "" : " in some databases"));
+    }
+    for (const Oid database : databases)
+      readers.admissions.insert({oid, database, role.name, roles.databases.at(database)});
   }
   return readers;
 }
@@ -157,7 +162,7 @@ std::set<Oid> RolesAtRisk(const Roles& roles, const CatalogChange& change, int m
 
   std::set<Oid> at_risk;
   for (const auto& role : roles.by_oid) {
-    for (const uint32_t reached : Reach(after, role.first)) {
+    for (const uint32_t reached : Reach(after, HashOid(role.first))) {
       if (suspects.contains(reached)) at_risk.insert(role.first);
     }
   }

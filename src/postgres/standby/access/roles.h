@@ -9,11 +9,17 @@
 #include <vector>
 
 #include "postgres/standby/feed/wal_records.h"
+#include "postgres/wal/rights.h"
 
 namespace pgdiode {
 
-using Oid = uint32_t;
-inline constexpr Oid kPublic = 0;  // Every role is a member of it.
+// For each role, those of which it is a direct member.
+using Graph = std::map<uint32_t, std::set<uint32_t>>;
+// The role and all that it is a member of. Whether it inherits or must use SET ROLE makes no difference.
+std::set<uint32_t> Reach(const Graph& graph, uint32_t role);
+
+// Each is a role, and a database in which the plant has taken a right from it, or 0 for all.
+using Losses = std::set<std::pair<Oid, Oid>>;
 
 struct PostgresRole {
   std::string name;
@@ -30,7 +36,8 @@ struct Roles {
   std::map<Oid, std::string> databases;
   std::map<Oid, std::set<Oid>>
       granted_in;         // The databases where a role owns or was granted anything, by name.
-  std::set<Oid> revoked;  // Roles that lose something in a commit that is not yet replayed.
+  std::set<Oid> revoked;  // Roles that a commit alters or drops which is not yet replayed.
+  Losses losses;          // Likewise ahead of replay.
 };
 
 // One reader may enter one database.

@@ -9,7 +9,7 @@
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "base/result.h"
-#include "postgres/wal/lsn.h"
+#include "postgres/wal/rights.h"
 
 namespace pgdiode {
 
@@ -43,6 +43,8 @@ class WalAhead {
   virtual ~WalAhead() = default;
   // A chunk that starts at `from`, or after a hole that begins there. Nothing if there is none for now.
   virtual std::optional<WalFeed::Chunk> ReadFrom(Lsn from) = 0;
+  // What the sender has reported along with the chunks since the last call.
+  virtual RightsReport TakeRights() = 0;
 };
 using OpenWalAhead = std::function<std::unique_ptr<WalAhead>(const std::stop_token& stop)>;
 

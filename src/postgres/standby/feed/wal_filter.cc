@@ -72,10 +72,6 @@ Result<> WalFilter::Inspect(const WalRecord& record) {
   const uint32_t locks = LockEntries(record.rmid, record.info, record.total_length);
   if (locks > 0 && commit_) Release(record_end_);  // A commit must not wait for what follows it.
   locks_ += locks;
-  if (on_delete_ && DeletesRow(record.rmid, record.info)) {
-    if (const auto row = DeletedSharedRow(Joined(Parts(record)), major_version_))
-      on_delete_(record.xid, *row);
-  }
   if (!tablespace && !parameters && !MayChangeCatalogs(record.rmid, record.info)) return {};
   const std::vector<MutableBytes> parts = Parts(record);
   Bytes whole = Joined(parts);

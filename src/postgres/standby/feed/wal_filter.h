@@ -43,10 +43,6 @@ class WalFilter {
   Result<std::vector<Piece>> Feed(ByteView next);
   // The same for a reader of landmarks alone, who gets those before any bytes that are not WAL too.
   Result<> Skim(ByteView next, const std::function<void(const Landmark&)>& on_landmark);
-  // From now on `hear` is told of each row that a transaction deletes from a shared catalog.
-  void OnSharedDelete(std::function<void(uint32_t xid, const SharedRow&)> hear) {
-    on_delete_ = std::move(hear);
-  }
   Lsn position() const { return scanner_.position(); }
   // Where the pieces end for good, because the plant went on with wal_level = minimal. A standby that read
   // the next record would die of it, at this start and at every later one.
@@ -70,7 +66,6 @@ class WalFilter {
   std::optional<Landmark> landmark_;     // For the next piece.
   uint32_t locks_ = 0;                   // For the next piece.
   bool lock_seen_ = false;
-  std::function<void(uint32_t, const SharedRow&)> on_delete_;
   std::optional<Lsn> dead_end_;
   std::vector<Piece> pieces_;
 };

@@ -5,11 +5,9 @@
 #include <cstdint>
 #include <optional>
 #include <set>
-#include <tuple>
-#include <vector>
 
 #include "base/bytes.h"
-#include "postgres/wal/lsn.h"
+#include "postgres/wal/commit_record.h"
 
 namespace pgdiode {
 
@@ -19,35 +17,17 @@ struct CatalogChange {
   std::set<uint32_t> roles;        // Of pg_authid rows, by OID.
   std::set<uint32_t> memberships;  // Of pg_auth_members rows, by member, role and (from 16) grantor.
   std::set<uint32_t> others;
-  bool unknown = false;        // It may change anything.
-  bool databases = false;      // It may create, alter or drop one.
-  bool grants = false;         // It changes who owns or has been granted something, in pg_shdepend.
-  bool objects = false;        // It creates, redefines or drops something, in pg_depend.
-  uint32_t database = 0;       // In which it ran.
-  std::vector<uint32_t> xids;  // Of the transaction and its subtransactions.
+  bool unknown = false;    // It may change anything.
+  bool databases = false;  // It may create, alter or drop one.
+  bool grants = false;     // It changes who owns or has been granted something, in pg_shdepend.
+  uint32_t database = 0;   // In which it ran.
 };
 
 // The hash of a catalog key made of one OID. No two OIDs share one.
 uint32_t HashOid(uint32_t oid);
 
-// Whether a record with this header is a commit that may list cache entries.
-bool MayChangeCatalogs(uint8_t rmid, uint8_t info);
 // Nothing if the commit lists no catalog rows.
 std::optional<CatalogChange> ParseCommit(ByteView record, int major_version);
-
-// Where a row lies, in a catalog that all databases share.
-struct SharedRow {
-  uint32_t file = 0;  // As pg_relation_filenode() gives it.
-  uint32_t block = 0;
-  uint16_t offset = 0;
-
-  bool operator<(const SharedRow& other) const {
-    return std::tie(file, block, offset) < std::tie(other.file, other.block, other.offset);
-  }
-};
-bool DeletesRow(uint8_t rmid, uint8_t info);
-// For such a record. Nothing if the row is of another table.
-std::optional<SharedRow> DeletedSharedRow(ByteView record, int major_version);
 
 // Whether replay takes exclusive locks on tables for such a record.
 bool TakesLocks(uint8_t rmid, uint8_t info);

@@ -3,10 +3,7 @@
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   pgdiode::Bytes record(data, data + size);
-  for (const int major_version : {14, 15, 18}) {
-    pgdiode::ParseCommit(record, major_version);
-    pgdiode::DeletedSharedRow(record, major_version);
-  }
+  for (const int major_version : {14, 15, 18}) pgdiode::ParseCommit(record, major_version);
   pgdiode::LowersWalLevel(record);
   pgdiode::WhereItBegan(record);
   if (pgdiode::MakeTablespaceInPlace(record)) {

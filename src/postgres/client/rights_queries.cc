@@ -1,0 +1,84 @@
+#include "postgres/client/rights_queries.h"
+
+#include <fmt/format.h>
+
+#include <sstream>
+
+namespace pgdiode {
+namespace {
+
+// Each row is a Securable's three fields, and then three words for each Right. Only catalogs are read, so no
+// lock on a table can hold these up.
+
+// The options of a membership are new in version 16. Read through JSON, a missing column is NULL.
+constexpr const char* kShared = R"(
+  WITH named AS (
+    SELECT CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END AS db, objid, deptype, refobjid
+    FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass AND deptype IN ('a', 'o'))
+  SELECT oid, 'c', oid, (SELECT string_agg(' r 0 ' || grantee, '')
+    FROM aclexplode(coalesce(datacl, acldefault('d', datdba))) WHERE privilege_type = 'CONNECT') FROM pg_database
+  UNION ALL SELECT oid, 'e', oid, string_agg(' r 0 ' || refobjid, '')
+    FROM pg_database LEFT JOIN (SELECT DISTINCT db, refobjid FROM named) n ON db = oid GROUP BY oid
+  UNION ALL SELECT oid, 'u', oid, (
+    SELECT string_agg(concat(CASE deptype WHEN 'o' THEN ' o ' ELSE ' r ' END, objid, ' ', refobjid), '')
+    FROM named WHERE db = oid) FROM pg_database WHERE oid = ANY ('{{{}}}')
+  UNION ALL SELECT 0, 'l', 0, string_agg(concat(' r ', oid, ' ', oid), '') FROM pg_roles WHERE rolcanlogin
+  UNION ALL SELECT 0, 'm', oid, (SELECT string_agg(concat(' ', kind, ' ', roleid, ' ', member), '')
+    FROM pg_auth_members m, to_jsonb(m) j,
+      LATERAL (VALUES ('m', true), ('i', (j->'inherit_option')::bool), ('s', (j->'set_option')::bool)) o (kind, held)
+    WHERE member = r.oid AND held) FROM pg_roles r)";
+
+// A policy's stored form tells where each word stood in the command, which is no part of its meaning.
+constexpr const char* kObjects = R"(
+  SELECT {}, kind, oid, concat(more, (SELECT string_agg(' r 0 ' || grantee, '')
+    FROM aclexplode(coalesce(acl, acldefault(kind::"char", owner))) WHERE privilege_type = privilege))
+  FROM (
+    SELECT 'r', oid, relacl, relowner, 'SELECT', concat(columns,
+      CASE WHEN relrowsecurity THEN concat(' x 0 0', CASE WHEN relforcerowsecurity THEN ' x 1 ' || relowner END, policies) END)
+    FROM pg_class LEFT JOIN (
+      SELECT attrelid, string_agg(concat(' r ', attnum & 65535, ' ', grantee), '') FROM pg_attribute, aclexplode(attacl)
+      WHERE attacl IS NOT NULL AND privilege_type = 'SELECT' GROUP BY 1) a (oid, columns) USING (oid)
+    LEFT JOIN (
+      SELECT polrelid, string_agg(concat(CASE WHEN polpermissive THEN ' p ' ELSE ' x ' END,
+        hashtext(regexp_replace(concat(polqual), ':(\w*location|list_start|list_end|stmt_len) -?\d+', '', 'g') COLLATE "C")
+          & 4294967295, ' ', role), '')
+      FROM pg_policy, unnest(polroles) role WHERE polcmd IN ('r', '*') GROUP BY 1) p (oid, policies) USING (oid)
+    WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relpersistence <> 't'
+    UNION ALL SELECT 'n', oid, nspacl, nspowner, 'USAGE', '' FROM pg_namespace
+    UNION ALL SELECT 'f', oid, proacl, proowner, 'EXECUTE', '' FROM pg_proc
+    UNION ALL SELECT 'L', oid, lomacl, lomowner, 'SELECT', '' FROM pg_largeobject_metadata
+  ) objects (kind, oid, acl, owner, privilege, more) WHERE {})";
+
+Result<RightsReport> Read(Connection& sql, const std::string& query) {
+  RightsReport report;
+  for (const Row& row : TRY(sql.Query(query))) {
+    const Securable securable{static_cast<Oid>(TRY(ParseInteger(row.at(0)))),
+                              static_cast<Securable::Kind>(row.at(1).at(0)),
+                              static_cast<Oid>(TRY(ParseInteger(row.at(2))))};
+    std::set<Right>& rights = report[securable].rights;
+    std::istringstream words(row.at(3));
+    char kind = 0;
+    for (Right right; words >> kind >> right.part >> right.role; rights.insert(right))
+      right.kind = static_cast<Right::Kind>(kind);
+  }
+  return report;
+}
+
+}  // namespace
+
+Result<RightsReport> ReadSharedRights(Connection& sql, const std::set<Oid>& outlined) {
+  return Read(sql, fmt::format(kShared, fmt::join(outlined, ",")));
+}
+
+Result<RightsReport> ReadObjectRights(Connection& sql, Oid database, const std::set<Oid>& only) {
+  const std::string which = only.empty() ? "acl IS NOT NULL OR oid >= 16384 AND kind <> 'L'"
+                                         : fmt::format("oid = ANY ('{{{}}}')", fmt::join(only, ","));
+  return Read(sql, fmt::format(kObjects, database, which));
+}
+
+bool IsInOwnDatabase(Securable::Kind kind) {
+  return kind == Securable::kRelation || kind == Securable::kSchema || kind == Securable::kFunction ||
+         kind == Securable::kLargeObject;
+}
+
+}  // namespace pgdiode

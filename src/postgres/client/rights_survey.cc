@@ -1,0 +1,95 @@
+#include "postgres/client/rights_survey.h"
+
+#include "base/thread.h"
+#include "postgres/client/plant_checks.h"
+#include "postgres/client/plant_session.h"
+#include "postgres/client/rights_queries.h"
+#include "postgres/wal/commit_record.h"
+
+namespace pgdiode {
+namespace {
+
+// A commit is in the WAL a moment before other sessions see it.
+constexpr Duration kUntilVisible = 50ms;
+// After a failure to enter a database. Each refusal is a line in the plant's log.
+constexpr std::array<Duration, 3> kRetries = {2s, 1min, 10min};
+
+// No reader can enter a database in which no role is named. A limit of -2 marks an interrupted DROP DATABASE.
+constexpr const char* kDatabases = R"(
+  SELECT oid, datname, has_database_privilege(oid, 'CONNECT') FROM pg_database
+  WHERE datallowconn AND datconnlimit <> -2 AND oid IN (
+    SELECT CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END FROM pg_shdepend))";
+
+}  // namespace
+
+RightsSurvey::RightsSurvey(std::string conninfo, std::stop_token stop)
+    : conninfo_(std::move(conninfo)), stop_(std::move(stop)) {}
+
+bool RightsSurvey::retry_due() const {
+  return std::ranges::any_of(databases_, [](const auto& database) {
+    return database.second.failures > 0 && Now() >= database.second.retry_at;
+  });
+}
+
+Result<RightsReport> RightsSurvey::Enter(Oid oid, const std::string& name, const Connection& peer) const {
+  ConnectOptions options = PlantSessionBeside(peer);
+  options.keywords["dbname"] = name;
+  Connection sql = TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_));
+  return ReadObjectRights(sql, oid);
+}
+
+Result<RightsReport> RightsSurvey::Read(const std::set<Oid>& changed) {
+  for (auto& [oid, database] : databases_)
+    database.changed |= changed.contains(oid) || changed.contains(kAnyDatabase);
+  const Instant began = Now();
+  Connection sql = TRY(OpenPlantSession(conninfo_, PlantSession(), Need::kOptional, stop_));
+  const Row first = TRY(OnlyRow(TRY(sql.Query("SELECT pg_current_wal_insert_lsn(), current_database()")), 2));
+  const Lsn position = TRY(ParseLsn(first[0]));
+  Sleep(kUntilVisible, stop_);
+
+  RightsReport found;
+  std::map<Oid, Database> current;
+  std::set<Oid> outlined;
+  std::set<Oid> unread;  // What was last found in these stands.
+  for (const Row& row : TRY(sql.Query(kDatabases))) {
+    const auto oid = static_cast<Oid>(TRY(ParseInteger(row.at(0))));
+    Database& database = current[oid];
+    if (row.at(2) != "t") {
+      outlined.insert(oid);
+      continue;
+    }
+    database = databases_[oid];
+    if (database.changed && Now() >= database.retry_at) {
+      Result<RightsReport> read = row[1] == first[1] ? ReadObjectRights(sql, oid) : Enter(oid, row[1], sql);
+      if (read) {
+        found.merge(*read);
+        database = {.changed = false};
+        continue;
+      }
+      database.retry_at = Now() + kRetries[std::min<size_t>(database.failures++, kRetries.size() - 1)];
+    }
+    unread.insert(oid);
+    if (database.failures > 1) outlined.insert(oid);
+  }
+  found.merge(TRY(ReadSharedRights(sql, outlined)));
+  cost_ = Now() - began - kUntilVisible;
+
+  RightsReport news;
+  for (auto& [securable, holders] : found) {
+    holders.at = position;
+    const auto before = known_.find(securable);
+    const bool differs = before == known_.end() || before->second.rights != holders.rights;
+    if (fresh_.erase(securable) > 0 || differs) news[securable] = holders;
+    if (differs) fresh_.insert(securable);
+  }
+  std::erase_if(known_, [&](const auto& entry) {
+    return !IsInOwnDatabase(entry.first.kind) || !unread.contains(entry.first.database);
+  });
+  known_.merge(found);
+  std::erase_if(fresh_, [&](const Securable& securable) { return !known_.contains(securable); });
+  databases_ = std::move(current);
+  news[kEndOfReport].at = position;
+  return news;
+}
+
+}  // namespace pgdiode

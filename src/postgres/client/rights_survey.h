@@ -1,0 +1,42 @@
+#pragma once
+
+#include "postgres/client/connection.h"
+#include "postgres/wal/rights.h"
+
+namespace pgdiode {
+
+// Keeps up with who may read what on the plant. It holds no session between two readings, and enters only the
+// databases whose catalogs have changed.
+class RightsSurvey {
+ public:
+  RightsSurvey(std::string conninfo, std::stop_token stop);
+
+  // Reads the shared catalogs, and those of new databases and of `changed`, which may hold kAnyDatabase.
+  // Returns the entries that differ from what this reading or the one before found. So each change is given
+  // twice: the first reading can see a commit that lies beyond its own position. It ends with kEndOfReport.
+  Result<RightsReport> Read(const std::set<Oid>& changed);
+
+  // Everything, each entry as of its last reading.
+  const RightsReport& known() const { return known_; }
+  Duration cost() const { return cost_; }  // How long the plant worked on the last reading.
+  // Whether a database that did not let us in is due for another try.
+  bool retry_due() const;
+
+ private:
+  struct Database {
+    bool changed = true;
+    int failures = 0;  // In a row.
+    Instant retry_at;
+  };
+
+  Result<RightsReport> Enter(Oid oid, const std::string& name, const Connection& peer) const;
+
+  const std::string conninfo_;
+  const std::stop_token stop_;
+  std::map<Oid, Database> databases_;
+  RightsReport known_;
+  std::set<Securable> fresh_;  // Changed at their last reading.
+  Duration cost_{};
+};
+
+}  // namespace pgdiode

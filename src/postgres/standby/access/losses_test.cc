@@ -1,0 +1,46 @@
+#include "postgres/standby/access/losses.h"
+
+#include <gmock/gmock.h>
+
+namespace pgdiode {
+namespace {
+
+constexpr Oid kGroup = 20, kAlice = 21, kBob = 22, kDatabase = 5;
+
+Losses Compare(std::set<Right> before, std::set<Right> after, Securable::Kind kind = Securable::kRelation) {
+  const Roles roles{
+      .by_oid = {{kGroup, {}}, {kAlice, {.login = true, .member_of = {kGroup}}}, {kBob, {.login = true}}}};
+  const Securable securable{kDatabase, kind, 100};
+  return FindLosses(roles, {{securable, {0, std::move(before)}}}, {{securable, {0, std::move(after)}}});
+}
+
+Right Use(Oid role, uint32_t part = 0) { return {Right::kUse, part, role}; }
+Losses Of(Oid role) { return {{role, kDatabase}}; }
+
+TEST(LossesTest, ARightCountsWhoeverPassesItOn) {
+  EXPECT_EQ(Compare({Use(kPublic)}, {Use(kGroup)}), Of(kBob));
+  EXPECT_EQ(Compare({Use(kGroup)}, {Use(kBob)}), Of(kAlice));
+  EXPECT_EQ(Compare({Use(kAlice), Use(kBob)}, {Use(kPublic)}), Losses());
+}
+
+TEST(LossesTest, ATableCoversItsColumnsButNotTheReverse) {
+  EXPECT_EQ(Compare({Use(kAlice, 1), Use(kBob)}, {Use(kAlice), Use(kBob, 1)}), Of(kBob));
+}
+
+TEST(LossesTest, RowSecurityCountsOnlyWhereItMayHideMore) {
+  const Right enabled{Right::kRestrict, 0, kPublic};
+  const Right permit{Right::kPermit, 7, kPublic};
+  EXPECT_EQ(Compare({Use(kAlice)}, {Use(kAlice), enabled}), Of(kAlice));
+  EXPECT_EQ(Compare({Use(kAlice), enabled, permit}, {Use(kAlice), enabled}), Of(kAlice));
+  EXPECT_EQ(Compare({Use(kAlice), enabled}, {Use(kAlice), enabled, permit}), Losses());
+  EXPECT_EQ(Compare({Use(kAlice), enabled, permit}, {Use(kAlice)}), Losses());
+  EXPECT_EQ(Compare({Use(kPublic), enabled}, {Use(kPublic), enabled, {Right::kRestrict, 7, kBob}}), Of(kBob));
+}
+
+TEST(LossesTest, InAnOutlineOnlyWhatIsKnownToBeDroppedIsExcused) {
+  EXPECT_EQ(Compare({{Right::kOwn, 1, kGroup}, Use(kAlice, 1), Use(kBob, 2)}, {}, Securable::kOutline),
+            Of(kBob));
+}
+
+}  // namespace
+}  // namespace pgdiode

@@ -1,0 +1,45 @@
+#include "postgres/wal/commit_record.h"
+
+#include "postgres/wal/native.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr uint8_t kShortData = 255, kLongData = 254, kOrigin = 253, kTopLevelXid = 252;
+constexpr uint8_t kHasInfo = 0x80;
+constexpr uint32_t kHasInvalidations = 8;
+// The time, the flags, the database and its tablespace, and a list of one cache entry.
+constexpr size_t kLeastCatalogCommit = 8 + 4 + 8 + 4 + 16;
+
+}  // namespace
+
+ByteView MainData(ByteView record) {
+  ByteReader reader(record);
+  reader.Raw(kRecordHeaderBytes);
+  uint8_t id = reader.U8();
+  for (; id == kOrigin || id == kTopLevelXid; id = reader.U8()) reader.Raw(id == kOrigin ? 2 : 4);
+  const size_t size = id == kShortData ? reader.U8() : id == kLongData ? ReadNative(reader) : 0;
+  return size == reader.rest().size() ? reader.rest() : ByteView();
+}
+
+bool MayChangeCatalogs(uint8_t rmid, uint8_t info) {
+  return RecordHeader{.info = info, .rmid = rmid}.Commits() && (info & kHasInfo);
+}
+
+std::optional<uint32_t> ChangedDatabase(const WalLayout& layout, const WalRecord& record, Lsn from,
+                                        ByteView wal) {
+  if (!MayChangeCatalogs(record.rmid, record.info) ||
+      record.total_length < kRecordHeaderBytes + kLeastCatalogCommit) {
+    return std::nullopt;
+  }
+  if (record.start < from) return kAnyDatabase;
+  Bytes whole;
+  ForEachPart(layout, record,
+              [&](Lsn at, size_t size) { ByteWriter(whole).Raw(wal.subspan(at - from, size)); });
+  const ByteView data = MainData(whole);
+  if (data.size() < kLeastCatalogCommit || !(LoadNative<uint32_t>(data, 8) & kHasInvalidations))
+    return std::nullopt;
+  return LoadNative<uint32_t>(data, 12);
+}
+
+}  // namespace pgdiode
