@@ -3,9 +3,12 @@
 #include <fstream>
 #include <future>
 
+#include "base/http/poller.h"
 #include "base/net/udp.h"
+#include "base/text/json.h"
 #include "base/units.h"
 #include "link/channel/client.h"
+#include "link/plants/health.h"
 #include "ops/commission/check.h"
 #include "ops/commission/forecast.h"
 #include "postgres/standby/process/programs.h"
@@ -199,6 +202,20 @@ void CheckTls(const TlsFiles& tls, Checklist& found) {
   }
 }
 
+// Only the running mirror knows what keeps its standby from answering.
+void CheckState(const Endpoint& status_listen, Checklist& found) {
+  PollHttp({{status_listen}, "/status", 2s}, [&](size_t /*index*/, const Result<std::string>& answer) {
+    const Json status = Json::parse(answer.value_or(""), nullptr, /*allow_exceptions=*/false);
+    if (TextAt(status, "state") != StateName(State::kHalted)) return;
+    constexpr std::string_view kHint = ". Hint: ";
+    const std::string reason = TextAt(status, "reason");
+    const size_t hint = reason.find(kHint);
+    found.Add(Finding::kFailure, "state",
+              {reason.substr(0, hint),
+               hint == std::string::npos ? "see `pgdiode status`" : reason.substr(hint + kHint.size())});
+  });
+}
+
 }  // namespace
 
 void CheckReceiver(const ReceiverConfig& config, Checkup& checkup) {
@@ -219,6 +236,7 @@ void CheckMirror(const MirrorConfig& config, Checkup& checkup) {
   CheckPort("channel.listen", config.channel, checkup);
   if (config.archive) CheckPort("archive.listen", config.archive->listen, checkup);
   CheckTls(config.standby.tls, found);
+  if (checkup.running && config.status_listen) CheckState(*config.status_listen, found);
   Neighbours neighbours(config.keys, config.max_skew);
   neighbours.AskReceivers("receiver", config.receivers, true, found);
   neighbours.GreetSiblings(config.siblings, found);

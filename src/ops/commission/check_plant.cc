@@ -58,9 +58,10 @@ Result<> Advise(Connection& sql, const PrimaryConfig& config, Checklist& found) 
       TRY(sql.Query(
           "SELECT current_setting('wal_compression'), EXISTS (SELECT FROM pg_roles WHERE rolname = $1),"
           " (SELECT current_setting('max_wal_senders')::int - count(*) FROM pg_stat_replication"
-          "  WHERE application_name <> $2) >= 3",
+          "  WHERE application_name <> $2) >= 3,"
+          " EXISTS (SELECT FROM pg_roles WHERE rolsuper AND rolcanlogin)",
           {group, kApplicationName})),
-      3));
+      4));
   if (row[0] != "off") {
     found.Add(Finding::kWarning, "primary",
               {"wal_compression is on, which doubles a checkpoint's cost on the link",
@@ -76,6 +77,11 @@ Result<> Advise(Connection& sql, const PrimaryConfig& config, Checklist& found) 
         Finding::kFailure, "primary",
         {"max_wal_senders leaves fewer than three connections: for the log, a base copy and the settings",
          "raise max_wal_senders and restart the server"});
+  }
+  if (row[3] != "t") {
+    found.Add(Finding::kFailure, "superuser",
+              {"no superuser may log in, and a mirror needs one to check its standby",
+               "give one LOGIN. It needs no password, and pg_hba.conf can go on rejecting it"});
   }
   const Inventory inventory = TRY(PlantSurvey(config.conninfo).Take(sql));
   if (const auto trouble = SettingsTrouble(inventory)) {

@@ -85,7 +85,9 @@ Result<std::string> ReadLibcVersion(Connection& sql) {
 Result<Inventory> ReadServerFacts(Connection& sql) {
   Inventory inventory;
   inventory.version = sql.server_version();
-  inventory.superuser = TRY(sql.QueryValue("SELECT rolname FROM pg_roles WHERE oid = 10"));
+  inventory.superuser =
+      TRY(sql.QueryValue("SELECT rolname FROM pg_roles WHERE rolsuper OR oid = 10 ORDER BY NOT (rolsuper AND "
+                         "rolcanlogin), oid LIMIT 1"));
   inventory.machine = TRY(sql.QueryValue("SELECT substring(version() FROM ' on ([^-, ]+)')"));
   inventory.limits = TRY(ReadNumbers(sql, R"(
       SELECT name, setting FROM pg_settings WHERE name IN ('max_connections', 'max_worker_processes',

@@ -80,14 +80,17 @@ class Supervisor final : public Standby {
 
   std::string private_conninfo() const override {
     const Shared shared = shared_.Get();
-    return directory_.Conninfo(shared.orders.inventory->superuser, shared.database);
+    return directory_.Conninfo(shared.orders.superuser, shared.database);
   }
 
   Result<Bytes> ExportManifest(const std::stop_token& stop) override { return custodian_.Export(stop); }
 
  private:
   struct Shared {
-    explicit Shared(const Inventory& inventory) { orders.inventory = std::make_shared<Inventory>(inventory); }
+    explicit Shared(const Inventory& inventory) {
+      orders.inventory = std::make_shared<Inventory>(inventory);
+      orders.superuser = inventory.superuser;
+    }
 
     Watch::Orders orders;
     std::shared_ptr<const Inventory> adopted;
@@ -178,6 +181,7 @@ class Supervisor final : public Standby {
       return Fail(*objection);
     for (const auto& [name, value] : inventory.limits) limits_[name] = std::max(limits_[name], value);
     TRY(KillServerProcesses(directory_.path()));
+    TRY(directory_.KeepPrivate());
     TRY(custodian_.Clear(stop));
     Watch::Libraries preload{inventory.LibrariesToPreload(), unloadable_};
     std::erase_if(preload.loaded, [&](const std::string& name) { return unloadable_.contains(name); });
@@ -244,6 +248,7 @@ class Supervisor final : public Standby {
       Report(status);
       shared_.With([&](Shared& shared) {
         shared.database = watch.database();
+        if (status.consistent) shared.orders.superuser = watch.superuser();
         if (!restart) shared.adopted = watch.checked();
       });
 

@@ -16,6 +16,14 @@ namespace {
 constexpr Duration kBeforeCure = 10s;
 constexpr Duration kFrozenAfter = 500ms;  // A debugger may stop it for a moment.
 
+Error NoSuperuser(const std::string& last) {
+  return {"no superuser may log in, and the mirror needs one to check its standby",
+          fmt::format(
+              "on the plant, give LOGIN to {} or another superuser. It needs no password, and the plant's "
+              "pg_hba.conf can go on rejecting it",
+              last)};
+}
+
 }  // namespace
 
 Watch::Watch(const StandbyConfig& config, const DataDirectory& directory, Postmaster& server, WalFeed& feed,
@@ -66,7 +74,6 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   const WalServer::Progress progress = wal_server_->progress();
   status_.flushed = progress.flushed;
   if (!session_) status_.replayed = std::max(status_.replayed, progress.replayed);
-  superuser_ = orders.inventory->superuser;
 
   StallDetector::Sample sample{.streaming = progress.streaming,
                                .streams = progress.streams,
@@ -110,20 +117,50 @@ Result<Connection> Watch::ConnectTo(const std::string& database) const {
   return OpenOwnSession(directory_.Conninfo(superuser_, database), directory_.major_version(), stop_);
 }
 
+Result<> Watch::OpenSession(const Orders& orders) {
+  std::optional<Error> failure;
+  for (const std::string& role : std::set{orders.inventory->superuser, orders.superuser}) {
+    for (const char* database : {"postgres", "template1"}) {  // The plant may have dropped either.
+      superuser_ = role;
+      Result<Connection> opened = ConnectTo(database);
+      if (opened) {
+        session_ = std::move(*opened);
+        database_ = database;
+        reserved_for_.reset();
+        return {};
+      }
+      if (!failure || SetbackIn(*failure) == Setback::kNoLogin) failure = opened.error();
+    }
+  }
+  return Fail(*failure);
+}
+
+// Our own session outlives what keeps new ones out.
+Result<> Watch::KeepAWayIn() {
+  if (Now() < next_way_in_ && !failing_.Over(0s)) return {};
+  next_way_in_ = Now() + 1s;
+  // From version 15 on, every new session needs those files, for its statistics.
+  if (directory_.major_version() >= 15 &&
+      (HasLostSharedMemory(server_.pid()) || HasLostSharedMemory(session_->server_pid()))) {
+    restart_ = {.reason =
+                    "its files in /dev/shm were removed. Hint: run the mirror as a system user, or set "
+                    "RemoveIPC=no in logind.conf",
+                .at_once = true};
+  }
+  if (const Result<std::string> found = FindSuperuser(*session_)) {  // The plant may have locked the catalog.
+    no_superuser_ = found->empty();
+    if (!no_superuser_) superuser_ = *found;
+  }
+  return directory_.KeepPrivate();
+}
+
 Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progress,
                         StallDetector::Sample& sample) {
   if (!session_) {
     if (!directory_.IsReady()) return {};
-    Result<Connection> opened = ConnectTo("postgres");
-    database_ = opened ? "postgres" : "template1";  // The plant may have dropped either.
-    if (!opened) {
-      Result<Connection> other = ConnectTo(database_);
-      if (!other) return Fail(opened.error());
-      opened = std::move(other);
-    }
-    session_ = std::move(*opened);
-    reserved_for_.reset();
+    TRY(OpenSession(orders));
   }
+  TRY(KeepAWayIn());
 
   const Row row = TRY(
       OnlyRow(TRY(session_->Query("SELECT pg_is_in_recovery(), pg_last_wal_replay_lsn(), "
@@ -173,6 +210,8 @@ void Watch::ReportOnReaders(const Inventory& inventory) {
   if (frozen_.Over(kFrozenAfter)) {
     verdict = {Error{"the standby's postmaster has been stopped by a signal, so nobody can log in",
                      fmt::format("send SIGCONT to process {}", server_.pid())}};
+  } else if (session_ && no_superuser_) {
+    verdict = {NoSuperuser(superuser_)};
   } else if (adopter_.objection()) {
     verdict = {adopter_.objection()};
   } else if (gate_.open() && gate_.admissions().empty()) {
@@ -315,14 +354,15 @@ std::optional<Error> Watch::Verdict(const std::optional<std::string>& stall, con
                              complaint.empty() ? "" : "; its last complaint was " + complaint),
                  "check the standby's disk and processes; if they are sound, reseed this mirror"};
   }
+  // Replay may have yet to reach the role that the plant names.
+  if (!examined && SetbackIn(examined.error()) == Setback::kNoLogin)
+    return faulty_.Over(kBeforeCure) ? std::optional(NoSuperuser(superuser_)) : std::nullopt;
   if (faulty_.Over(2s) || (failing_.Over(kSlowestAnswer) && SetbackIn(examined.error()) == Setback::kSlow)) {
-    return Error{
-        "cannot check the standby: " + examined.error().message,
-        !examined.error().hint.empty() && session_
-            ? examined.error().hint
-            : fmt::format("check the standby's disk and processes, and that on the plant the role {} has "
-                          "LOGIN and the database postgres or template1 exists",
-                          superuser_)};
+    return Error{"cannot check the standby: " + examined.error().message,
+                 !examined.error().hint.empty() && session_
+                     ? examined.error().hint
+                     : "check the standby's disk and processes, and that on the plant the database postgres "
+                       "or template1 exists"};
   }
   return std::nullopt;
 }

@@ -24,6 +24,8 @@ class Watch {
   struct Orders {
     std::shared_ptr<const Inventory> inventory;  // A new object for every change.
     std::optional<Lsn> admit_at;
+    std::string
+        superuser;  // One that an earlier start logged in as. The inventory's may be newer than replay.
   };
   struct Libraries {
     std::set<std::string> loaded;
@@ -51,12 +53,15 @@ class Watch {
   // The last inventory that it has acted on.
   const std::shared_ptr<const Inventory>& checked() const { return checked_; }
   const std::string& database() const { return database_; }
+  const std::string& superuser() const { return superuser_; }
 
  private:
   Watch(const StandbyConfig& config, const DataDirectory& directory, Postmaster& server, WalFeed& feed,
         FileCopyGuard& file_copies, Signal& wake, std::stop_token stop);
 
   Result<Connection> ConnectTo(const std::string& database) const;
+  Result<> OpenSession(const Orders& orders);
+  Result<> KeepAWayIn();
   Result<> Examine(const Orders& orders, const WalServer::Progress& progress, StallDetector::Sample& sample);
   Result<> CheckInventory(const std::shared_ptr<const Inventory>& inventory);
   Result<> CheckLibraries(const Inventory& inventory);
@@ -89,6 +94,8 @@ class Watch {
   std::unique_ptr<WalServer> wal_server_;  // Uses gate_, audits_ and lock_room_.
 
   std::string superuser_;
+  bool no_superuser_ = false;  // None may log in any more, so our session is the last.
+  Instant next_way_in_;
   std::string database_ = "postgres";
   std::optional<Connection> session_;
   std::shared_ptr<const Inventory> checked_;

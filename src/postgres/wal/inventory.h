@@ -45,7 +45,7 @@ struct Inventory {
   };
 
   int version = 0;                        // As server_version_num.
-  std::string superuser;                  // The bootstrap superuser's name.
+  std::string superuser;                  // The oldest that may log in, if any may.
   std::map<std::string, int64_t> limits;  // max_connections and the others that a standby must match.
   std::string machine;                    // The processor that the server was built for, such as "x86_64".
   // What is fixed when the server is built, under the column names of pg_control_init():

@@ -1,9 +1,11 @@
 """Health means that a reader can be answered, and trouble that only some meet shuts out no other."""
 
 import contextlib
+import subprocess
 import urllib.error
 import urllib.request
 from collections.abc import Callable
+from pathlib import Path
 
 import psutil
 import psycopg
@@ -291,3 +293,67 @@ def test_a_start_that_waits_for_the_plants_subtransactions_says_so(start_lab: St
         assert status["state"] == "catching_up" and status["closed_because"] == status["reason"]
     h.primary.sql("CHECKPOINT")  # It tells which transactions run, as the plant does every 15 s anyway.
     wait_for_answer(mirror, "SELECT count(*) FROM ticks", 70)
+
+
+def test_files_that_are_removed_from_dev_shm_heal(start_lab: StartLab) -> None:
+    h = start_lab().historian
+    mirror = h.mirrors[0]
+    with mirror.connect() as session:
+        session.execute("SELECT count(*) FROM pg_stats")  # Its statistics outgrow the first shared memory.
+        backend = psutil.Process(session.info.backend_pid)
+        # Only its own, though systemd would remove all of the user's.
+        files = {Path(m.path) for m in backend.memory_maps() if m.path.startswith("/dev/shm/PostgreSQL.")}
+    assert files
+    for file in files:
+        file.unlink()
+    assert_mirrored(h)
+    wait_for_health(mirror)
+    assert "state is halted" not in mirror.log()
+
+
+def test_so_does_a_chmod_that_lets_the_group_in(start_lab: StartLab) -> None:
+    h = start_lab().historian
+    mirror = h.mirrors[0]
+    pgdata = next(mirror.data_dir.glob("db-*/pgdata"))
+
+    def chmod() -> None:
+        subprocess.run(["chmod", "-Rf", "g+rwX", mirror.data_dir])  # Files come and go meanwhile.
+
+    mirror.stop()
+    chmod()
+    mirror.start()
+    wait_for_health(mirror)
+    with mirror.connect() as session:
+        chmod()
+        # The socket in there asks the superuser for no password.
+        wait_for(lambda: not (pgdata / "pgdiode").stat().st_mode & 0o077, "the group to be shut out", NOTICE)
+        assert session.execute("SELECT 1").fetchone() == (1,)
+    mirror.process_titled("startup").kill()
+    assert_mirrored(h)
+    assert "state is halted" not in mirror.log() and len(list(mirror.data_dir.glob("db-*"))) == 1
+
+
+def test_any_superuser_that_may_log_in_will_do(start_lab: StartLab) -> None:
+    h = start_lab().historian
+    mirror = h.mirrors[0]
+    with h.primary.connect() as plant, mirror.connect() as session:
+        plant.execute("CREATE ROLE dba SUPERUSER LOGIN; ALTER ROLE postgres NOLOGIN")
+        plant.execute("CREATE DATABASE south")  # The mirror must enter that to check it.
+        wait_for_answer(mirror, "SELECT 1", 1, dbname="south")
+        assert session.execute("SELECT 1").fetchone() == (1,)
+        wait_for(lambda: b'"dba"' in next(mirror.data_dir.glob("db-*/branch")).read_bytes(), "the inventory")
+        mirror.stop()
+        mirror.start()
+        wait_for_health(mirror)
+        assert "state is halted" not in mirror.log()
+
+        plant.execute("ALTER ROLE dba NOLOGIN")
+        wait_for_fault(mirror, "give LOGIN to dba")
+        for node in (h.sender, mirror):
+            checked = node.run("check", check=False)
+            assert checked.returncode == 1 and "no superuser may log in" in checked.stdout
+        mirror.stop()
+        mirror.start()
+        mirror.wait_until(lambda status: "give LOGIN to" in status["reason"], "give the cure", NOTICE)
+        plant.execute("ALTER ROLE postgres LOGIN")
+    assert_mirrored(h)

@@ -289,6 +289,18 @@ void DataDirectory::DiscardBlamedSegment(const std::string& complaint) const {
   }
 }
 
+Result<> DataDirectory::KeepPrivate() const {
+  for (const Path& entry : {path(), path() / kOurs, path() / kOurs / kIdentity}) {
+    struct stat facts {};
+    if (stat(entry.c_str(), &facts) != 0 || (facts.st_mode & (S_IRWXG | S_IRWXO)) == 0) continue;
+    if (chmod(entry.c_str(), facts.st_mode & S_IRWXU) != 0)
+      return FailErrno("cannot close " + entry.string() + " to others",
+                       "the user that runs the mirror must own it");
+    spdlog::warn("closed {} to other users again", entry.string());
+  }
+  return {};
+}
+
 Result<> DataDirectory::BlockPromotion() const {
   // Promotion needs a file of this name. Through a link to itself, it can be neither made nor found.
   const Path link = path() / "promote";

@@ -47,6 +47,8 @@ class DataDirectory {
   void DiscardBlamedSegment(const std::string& complaint) const;
   // Makes pg_promote() and pg_ctl promote fail. Each start undoes this.
   Result<> BlockPromotion() const;
+  // Undoes a chmod that would let others reach the private socket, or make PostgreSQL refuse its files.
+  Result<> KeepPrivate() const;
 
   // These take effect at the next reload.
   Result<bool> WriteIdentity() const;  // For TLS. Returns whether it has changed.

@@ -36,4 +36,9 @@ Result<Connection> OpenOwnSession(const std::string& conninfo, int major_version
   return session;
 }
 
+Result<std::string> FindSuperuser(Connection& session) {
+  return session.QueryValue(
+      "SELECT (SELECT rolname FROM pg_authid WHERE rolsuper AND rolcanlogin ORDER BY oid LIMIT 1)");
+}
+
 }  // namespace pgdiode

@@ -10,4 +10,7 @@ namespace pgdiode {
 Result<Connection> OpenOwnSession(const std::string& conninfo, int major_version,
                                   const std::stop_token& stop);
 
+// The oldest superuser that may log in, as the server of `session` has it. Empty if there is none.
+Result<std::string> FindSuperuser(Connection& session);
+
 }  // namespace pgdiode

@@ -151,6 +151,14 @@ bool IsStopped(pid_t pid) { return HasAny(ReadProcFile(pid, "stat"), {") T ", ")
 
 bool IsAsleep(pid_t pid) { return HasAny(ReadProcFile(pid, "stat"), {") S "}); }
 
+bool HasLostSharedMemory(pid_t pid) {
+  std::ifstream maps(fmt::format("/proc/{}/maps", pid));
+  for (std::string line; std::getline(maps, line);) {
+    if (line.ends_with(" (deleted)") && HasAny(line, {" /dev/shm/PostgreSQL."})) return true;
+  }
+  return false;
+}
+
 std::string ProcessTitle(pid_t pid) {
   const std::string title = ReadProcFile(pid, "cmdline");
   return title.substr(0, title.find_last_not_of(std::string_view(" \0", 2)) + 1);

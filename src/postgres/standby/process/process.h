@@ -30,6 +30,8 @@ Result<> KillServerProcesses(const Path& pgdata);
 bool IsStopped(pid_t pid);
 // Whether it waits for something other than the processor or a disk.
 bool IsAsleep(pid_t pid);
+// Whether a file of PostgreSQL's in /dev/shm that it uses has been removed, as systemd does at a logout.
+bool HasLostSharedMemory(pid_t pid);
 // Its name in ps, such as "postgres: checkpointer".
 std::string ProcessTitle(pid_t pid);
 
