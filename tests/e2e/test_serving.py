@@ -4,6 +4,7 @@ import contextlib
 import datetime
 import glob
 import http.client
+import os
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -147,6 +148,28 @@ def test_full_mirrors_refuse_only_newcomers(start_lab, size):
         for session in sessions:
             session.execute("SELECT")
     assert not any("state is halted" in mirror.log() for mirror in h.mirrors)
+
+
+def test_a_restart_that_waits_for_its_disk_is_catching_up(create_lab):
+    lab = create_lab(receivers=1)
+    h, mirror = lab.historian, lab.historian.mirrors[0]
+    libraries = lab.site.home / "libraries"
+    libraries.mkdir()
+    mirror.set_environment(LD_LIBRARY_PATH=str(libraries))
+    lab.start()
+    lab.wait_until_ready()
+
+    # The next walreceiver hangs as it reads this library, until the pipe is opened.
+    slow = libraries / "libpq.so.5"
+    os.mkfifo(slow)
+    mirror.process_titled("startup").kill()
+    wait_for(lambda: mirror.log().count("ready to accept read-only") == 2, "the standby to start again")
+    for _ in during(4):
+        assert mirror.status()["state"] != "halted"
+    assert not mirror.status()["open"]
+    with slow.rename(libraries / "pipe").open("wb"):
+        pass
+    wait_for_row(mirror, commit(h))
 
 
 def how_fresh(port, state):

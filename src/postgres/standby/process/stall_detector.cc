@@ -18,13 +18,15 @@ std::optional<std::string> StallDetector::Observe(const Sample& sample, Instant 
 
   if (owing && stall_.due == 0) stall_.due = sample.record_end;
   const bool could_go_on = !sample.streaming || (owing && sample.flushed >= stall_.due);
+  // Its first walreceiver has libraries to read, from a disk that the start itself keeps busy.
+  const bool starting = sample.streams == 0;
   if (sample.activity == Activity::kStopped) {
     stall_.stopped += elapsed;
-  } else if (sample.activity == Activity::kWaitingForReader) {
+  } else if (sample.activity == Activity::kWaitingForReader && !starting) {
     stall_.blocked += elapsed;
-  } else if (sample.activity == Activity::kWaitingForWal && could_go_on) {
+  } else if (sample.activity == Activity::kWaitingForWal && could_go_on && !starting) {
     stall_.idle += elapsed;
-  } else if (sample.activity == Activity::kAsleep && could_go_on) {
+  } else if (sample.activity != Activity::kWorking && could_go_on) {
     stall_.asleep += elapsed;
   } else if (owing) {
     stall_.working += elapsed;  // One record can copy a whole database, and one fsync can take long.

@@ -43,6 +43,16 @@ TEST(StallDetectorTest, AStandbyThatSleepsBeforeItAnswersIsStuckOnlyIfItCouldGoO
   EXPECT_EQ(TimeToAlarm({.activity = Activity::kAsleep, .flushed = 9}), kNever);
 }
 
+TEST(StallDetectorTest, AStandbyThatHasYetToAskForWalGetsAsLong) {
+  for (const Activity activity : {Activity::kWaitingForWal, Activity::kWaitingForReader}) {
+    StallDetector detector(200ms);
+    Duration time{};
+    while (!detector.Observe({.activity = activity, .streaming = false}, Instant(1h) + time)) time += 50ms;
+    EXPECT_GT(time, 19s);
+    EXPECT_LT(time, 21s);
+  }
+}
+
 TEST(StallDetectorTest, AReaderGetsTheRolesPatience) {
   const StallDetector::Sample blocked{.activity = Activity::kWaitingForReader, .record_end = 9, .flushed = 9};
   EXPECT_LT(TimeToAlarm(blocked, 200ms), 3s);
