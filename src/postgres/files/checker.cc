@@ -61,7 +61,8 @@ Result<FileChecker::Checked> FileChecker::Check(std::string_view path, uint32_t 
   const FileName name = FileName::Of(path);
   if (name.kind == FileName::kFreeSpaceMap) return Checked{};  // No answer depends on it.
   if (name.kind == FileName::kCache) {
-    if (mode == Mode::kScrub) TRY(RealDisk().Remove(pgdata_ / path));  // As each start does.
+    // Nothing tells a new one from an old one, so each is removed when it is found, as by a start.
+    TRY(RealDisk().Remove(pgdata_ / path));
     return Checked{};
   }
   const Slice slice = TRY(ReadAndCompare(reader_, path, first_page, mode, stop));
@@ -69,6 +70,7 @@ Result<FileChecker::Checked> FileChecker::Check(std::string_view path, uint32_t 
       std::max<uint64_t>(slice.file_bytes.value_or(0) / kPageBytes, ExpectedPages(manifest_, path));
   Checked checked{slice.bytes.size(), name.has_pages() && first_page + Slice::kPages <
                                                               std::min<uint64_t>(pages, kPagesPerSegment)};
+  if (mode == Mode::kChanged) checked.went_back = ratchet_.WentBack(manifest_, slice);
   if (name.kind != FileName::kVisibilityMap) return checked;
   if (mode != Mode::kTooEarly) checked.wrong_bits = TRY(JudgeMap(slice, mode, stop));
   if (mode == Mode::kTooEarly || mode == Mode::kStopped) TRY(Mend(slice));

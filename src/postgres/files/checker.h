@@ -4,6 +4,7 @@
 
 #include "postgres/files/alarm.h"
 #include "postgres/files/control_file.h"
+#include "postgres/files/ratchet.h"
 #include "postgres/files/slice_reader.h"
 #include "postgres/files/wal_tracer.h"
 
@@ -37,6 +38,8 @@ class FileChecker {
   Result<> CatchUp(const std::stop_token& stop) { return TraceTo(wal_.Given(), stop); }
   Lsn last_checkpoint() const { return tracer_->last_checkpoint(); }
 
+  Ratchet& ratchet() { return ratchet_; }
+
   enum class Mode {
     kStopped,   // The standby is, so torn pages are mended and doubtful visibility bits are cleared.
     kTooEarly,  // The same, but it has yet to become consistent, so nothing is compared.
@@ -53,6 +56,7 @@ class FileChecker {
     uint64_t bytes = 0;
     bool more = false;  // The file has further slices.
     WrongBits wrong_bits = WrongBits::kNone;
+    bool went_back = false;  // It has lost something that only a start writes again.
   };
   Result<Checked> Check(std::string_view path, uint32_t first_page, Mode mode, const std::stop_token& stop);
   // Also fails for a page that is unsettled, since the standby has tripped over it.
@@ -71,6 +75,7 @@ class FileChecker {
   const ControlFile control_;  // As the standby last left it.
   WitnessWal& wal_;
   std::optional<WalTracer> tracer_;
+  Ratchet ratchet_;
   SliceReader reader_{pgdata_};
   SliceReader table_reader_{pgdata_};  // While the other holds its map.
 };

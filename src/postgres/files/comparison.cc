@@ -45,13 +45,14 @@ bool IsFinishedSegment(const Manifest& manifest, const Slice& slice, const FileN
          manifest.Find(SegmentOfLog(name.directory, name.segment + 2)) != nullptr;
 }
 
-uint32_t DigestOf(const Slice& slice) {
-  return FileName::Of(slice.path).kind == FileName::kLog ? DigestOfLog(slice.bytes) : Crc32c(slice.bytes);
+void LearnImage(Manifest& manifest, const Slice& slice) {
+  manifest.Edit(slice.path) = {.form = Expectation::kImage,
+                               .image = {slice.bytes.begin(), slice.bytes.end()}};
 }
 
 void LearnDigest(Manifest& manifest, const Slice& slice) {
   Expectation& file = manifest.Edit(slice.path);
-  file = {.form = Expectation::kDigest, .written_at = file.written_at, .digest = DigestOf(slice)};
+  file = {.form = Expectation::kDigest, .written_at = file.written_at, .digest = DigestOfLog(slice.bytes)};
 }
 
 PageTag TagOf(ByteView page, PageState state) {
@@ -170,21 +171,63 @@ std::optional<Mismatch> CompareImage(const Expectation& file, const Slice& slice
   return std::nullopt;
 }
 
-std::optional<Mismatch> CompareSmallFile(Manifest& manifest, const Slice& slice, const FileName& name) {
+// By its bytes: pg_filenode.map ends with its own CRC, so the CRC of the whole is the same for every version.
+std::optional<Mismatch> CompareWhole(Manifest& manifest, const Slice& slice) {
+  const Expectation* file = manifest.Find(slice.path);
+  if (file == nullptr || manifest.IsBusy(slice.path)) return std::nullopt;
+  if (!slice.file_bytes) return Wrong(slice, "is missing");
+  const bool has_image = file->form == Expectation::kImage;  // A manifest of format 2 has only that CRC.
+  if (has_image ? !std::ranges::equal(slice.bytes, file->image) : Crc32c(slice.bytes) != file->digest)
+    return Wrong(slice, "has changed");
+  if (!has_image) LearnImage(manifest, slice);
+  return std::nullopt;
+}
+
+// For a segment of commit times that is not known whole. It must have the settled commits that are known, and
+// without any of those, be what it was.
+std::optional<Mismatch> CompareKnownCommits(const Expectation& file, const Slice& slice) {
+  constexpr size_t kEntryBytes = 10;
+  std::set<size_t> unsettled;
+  for (const Expectation::Span& span : file.unsettled_spans) unsettled.insert(span.offset);
+  Bytes rest(slice.bytes.begin(), slice.bytes.end());
+  rest.resize(std::max(rest.size(), file.image.size()));
+  for (size_t page = 0; page < file.image.size(); page += kPageBytes) {
+    for (size_t at = page; at + kEntryBytes <= std::min(page + kPageBytes, file.image.size());
+         at += kEntryBytes) {
+      const ByteView known = ByteView(file.image).subspan(at, kEntryBytes);
+      if (std::ranges::none_of(known, std::identity())) continue;
+      const MutableBytes found = MutableBytes(rest).subspan(at, kEntryBytes);
+      if (!unsettled.contains(at) && !std::ranges::equal(known, found))
+        return Wrong(slice, fmt::format("contradicts the plant's WAL at byte {}", at));
+      std::ranges::fill(found, 0);
+    }
+  }
+  if (file.form == Expectation::kDigest && DigestOfLog(rest) != file.digest)
+    return Wrong(slice, "has changed");
+  return std::nullopt;
+}
+
+std::optional<Mismatch> CompareLog(Manifest& manifest, const Slice& slice, const FileName& name) {
   const Expectation* file = manifest.Find(slice.path);
   const bool busy = manifest.IsBusy(slice.path);
   if (file != nullptr && file->form == Expectation::kImage) {
-    auto mismatch = CompareImage(*file, slice, name);
-    if (!mismatch && !busy && IsFinishedSegment(manifest, slice, name)) LearnDigest(manifest, slice);
-    return mismatch;
+    if (auto mismatch = CompareImage(*file, slice, name); mismatch || busy) return mismatch;
+    // A word that the file has once had at rest, it must keep.
+    const auto is_there = [&](uint32_t at) {
+      return at + 4 <= slice.bytes.size() && LoadNative<uint32_t>(slice.bytes, at) != 0;
+    };
+    if (std::ranges::any_of(file->early, is_there)) std::erase_if(manifest.Edit(slice.path).early, is_there);
+    if (IsFinishedSegment(manifest, slice, name)) LearnDigest(manifest, slice);
+    return std::nullopt;
   }
-  if (busy) return std::nullopt;
-  if (file != nullptr && file->form == Expectation::kDigest) {
-    if (!slice.file_bytes) return Wrong(slice, "is missing");
-    if (DigestOf(slice) != file->digest) return Wrong(slice, "has changed");
-  } else if (slice.file_bytes && (file != nullptr || name.directory == kCommitTimes)) {
+  if (manifest.UnsettledFrom(slice.path)) return std::nullopt;
+  if (file != nullptr) {
+    if (!slice.file_bytes && !busy && file->form == Expectation::kDigest) return Wrong(slice, "is missing");
+    if (auto mismatch = CompareKnownCommits(*file, slice)) return mismatch;
+    if (file->form == Expectation::kDigest && file->image.empty()) return std::nullopt;
+  }
+  if (!busy && slice.file_bytes && (file != nullptr || name.directory == kCommitTimes))
     LearnDigest(manifest, slice);
-  }
   return std::nullopt;
 }
 
@@ -198,10 +241,10 @@ ByteView Slice::Page(uint32_t index) const {
 
 bool Learn(Manifest& manifest, const Slice& slice, Provenance provenance) {
   const FileName name = FileName::Of(slice.path);
-  if (name.kind == FileName::kLog && !IsFinishedSegment(manifest, slice, name)) {
-    manifest.Edit(slice.path) = {.form = Expectation::kImage,
-                                 .image = {slice.bytes.begin(), slice.bytes.end()}};
-  } else if (name.kind == FileName::kLog || name.kind == FileName::kWhole) {
+  if (name.kind == FileName::kWhole ||
+      (name.kind == FileName::kLog && !IsFinishedSegment(manifest, slice, name))) {
+    LearnImage(manifest, slice);
+  } else if (name.kind == FileName::kLog) {
     LearnDigest(manifest, slice);
   }
   if (name.kind != FileName::kPages) return true;
@@ -226,14 +269,17 @@ bool Learn(Manifest& manifest, const Slice& slice, Provenance provenance) {
 std::optional<Mismatch> Compare(Manifest& manifest, const Slice& slice) {
   const FileName name = FileName::Of(slice.path);
   if (name.kind == FileName::kPages) return ComparePages(manifest, slice, name);
-  if (name.kind == FileName::kLog || name.kind == FileName::kWhole)
-    return CompareSmallFile(manifest, slice, name);
+  if (name.kind == FileName::kLog) return CompareLog(manifest, slice, name);
+  if (name.kind == FileName::kWhole) return CompareWhole(manifest, slice);
   return std::nullopt;
 }
 
 bool IsDoubtful(const Manifest& manifest, const std::string& table_path, uint32_t index) {
   const Expectation* table = manifest.Find(table_path);
-  return !MayBeVisible(table, index) && IsSettledPage(manifest, table, table_path, index);
+  // However busy the page is, the map must have had the record that cleared its bit.
+  return table != nullptr && !MayBeVisible(table, index) &&
+         (index >= table->hidden_at.size() || table->hidden_at[index] <= manifest.settled()) &&
+         index < manifest.UnsettledFrom(table_path).value_or(kPagesPerSegment);
 }
 
 std::vector<DoubtfulBit> FindDoubtfulBits(const Manifest& manifest, const Slice& map) {

@@ -77,6 +77,10 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
                    WalTracer::Server{options_.layout, options_.version, control.catalog_version}, control,
                    wal_);
   jobs_.clear();
+  // As in a base copy. The server would overwrite what is there, at some later time.
+  for (const std::string& name :
+       RealDisk().List(options_.pgdata / kSubtransactions).value_or(std::vector<std::string>()))
+    TRY(RealDisk().Remove(options_.pgdata / kSubtransactions / name));
   owed_.clear();
   plants_maps_.clear();
   restart_for_.clear();
@@ -171,6 +175,7 @@ Result<> Custody::Review(const std::stop_token& stop) {
   next_review_ = std::max(next_review_, Now() + (Now() - began) * kRestPerWork);
   TRY(checker_->CatchUp(stop));
   within_copy_ = control.within_copy;
+  checker_->ratchet().Tend(*manifest_, control, files);
 
   std::erase_if(plants_maps_, [&](const std::string& path) { return !files.contains(path); });
   std::erase_if(notes_.stamps, [&](const auto& known) { return !files.contains(known.first); });
@@ -182,6 +187,12 @@ Result<> Custody::Review(const std::stop_token& stop) {
     if (expected != nullptr && !expected->rotten.empty() && rotten_.size() < kMaxRottenNamed)
       rotten_.push_back(fmt::format("page {} of {}", *expected->rotten.begin(), path));
     if (queued.contains(path)) continue;
+    // What was unsettled when a small file was checked has yet to be compared.
+    if (control.redo > notes_.settled && stamp.bytes <= Slice::kBytes &&
+        (manifest_->IsBusy(path) ||
+         (path.ends_with("_vm") && manifest_->IsBusy(FileName::Of(path).relation)))) {
+      notes_.stamps.erase(path);
+    }
     FileStamps& stamps = StampsFor(path);
     const auto known = stamps.find(path);
     if (known != stamps.end() && known->second == stamp) continue;
@@ -196,7 +207,7 @@ Result<> Custody::Review(const std::stop_token& stop) {
     }
   }
   if (control.redo > notes_.settled) TRY(SyncControlFile(options_.pgdata));
-  manifest_->Settle(control.redo);
+  manifest_->Settle(control.redo, control.within_copy);
   // An older pg_control would let readers in while some pages are ahead of the rest.
   notes_.open_from = std::max(notes_.open_from, control.reach);
   notes_.settled = manifest_->settled();
@@ -215,6 +226,8 @@ Result<> Custody::Review(const std::stop_token& stop) {
 Result<FileChecker::Checked> Custody::CheckRunning(const std::string& path, uint32_t first_page,
                                                    FileChecker::Mode mode, const std::stop_token& stop) {
   const FileChecker::Checked checked = TRY(checker_->Check(path, first_page, mode, stop));
+  if (checked.went_back)
+    restart_for_ = path + " has gone back to an earlier state, and a start writes it again";
   if (first_page == 0) plants_maps_.erase(path);
   if (checked.wrong_bits == FileChecker::WrongBits::kNone) return checked;
   owed_.try_emplace(path);
@@ -261,7 +274,6 @@ Result<Bytes> Custody::Export(const std::stop_token& stop) {
 Result<> Custody::Rest(const std::stop_token& stop) {
   if (!notes_.damage.empty()) return {};
   jobs_.clear();
-  learned_ |= manifest_->position() != saved_position_;
   TRY(Remember(Review(stop)));
   // What is quick to check now saves the next start from reading the WAL before it can begin.
   while (!within_copy_ && !jobs_.empty() && !stop.stop_requested()) {
@@ -272,7 +284,7 @@ Result<> Custody::Rest(const std::stop_token& stop) {
     }
   }
   Sleep(kStampTick, {});
-  if (learned_) TRY(SaveManifest());
+  TRY(SaveManifest());
   return SaveNotes();
 }
 

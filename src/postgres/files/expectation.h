@@ -68,12 +68,15 @@ struct Expectation {
       steps;                  // The unsettled ones. The file has the page from before one, or after all.
   std::set<uint32_t> early;   // Where the image has a word that the file may still lack.
   std::set<uint32_t> rotten;  // Pages that came so from the plant.
-  Bytes image;
+  Bytes
+      image;  // In another form than kImage, of a segment of commit times: just the commits that came since.
   uint32_t digest = 0;
 
   // Not stored, since the WAL after the redo point gives them again.
   std::vector<Lsn> page_written_at;  // Empty while no page is unsettled.
-  std::vector<bool> replaced;        // Pages that a record holds whole. True only until the redo point moves.
+  std::vector<Lsn>
+      hidden_at;  // When each last ceased, or may have ceased, to be all-visible. Empty likewise.
+  std::vector<bool> replaced;  // Pages that a record holds whole. True only until the redo point moves.
   std::vector<Span> unsettled_spans;
   // Of a relation's first file. Not stored, since a start clears the bits that these would explain.
   std::map<uint32_t, MapImage> map_images;

@@ -19,9 +19,11 @@ FileName FileName::Of(std::string_view path) {
   const size_t start = slash == std::string_view::npos ? 0 : slash + 1;
   const std::string_view name = path.substr(start);
   FileName file{.directory = path.substr(0, start == 0 ? 0 : slash)};
-  for (const std::string_view log : {kCommitLog, kCommitTimes, kMultiOffsets, kMultiMembers}) {
+  for (const std::string_view log :
+       {kCommitLog, kCommitTimes, kMultiOffsets, kMultiMembers, kSubtransactions}) {
     if (file.directory != log) continue;
-    if (IsNumber(name, 16, file.segment) && path == SegmentOfLog(log, file.segment)) file.kind = kLog;
+    if (IsNumber(name, 16, file.segment) && path == SegmentOfLog(log, file.segment))
+      file.kind = log == kSubtransactions ? kParents : kLog;
     return file;
   }
   if (name == "PG_VERSION" || name == "pg_filenode.map") file.kind = kWhole;

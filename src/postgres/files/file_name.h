@@ -8,6 +8,7 @@
 namespace pgdiode {
 
 inline constexpr std::string_view kCommitLog = "pg_xact", kCommitTimes = "pg_commit_ts";
+inline constexpr std::string_view kSubtransactions = "pg_subtrans";
 inline constexpr std::string_view kMultiOffsets = "pg_multixact/offsets",
                                   kMultiMembers = "pg_multixact/members";
 
@@ -17,9 +18,10 @@ struct FileName {
     kPages,  // A relation's main fork, or its init fork.
     kVisibilityMap,
     kFreeSpaceMap,
-    kLog,    // A segment in one of the four directories above.
-    kWhole,  // Small, and only ever written whole.
-    kCache,  // Of the catalog. It has no checksum, and the server makes it again if it is gone.
+    kLog,      // A segment in one of the directories above, but for the next.
+    kParents,  // A segment of pg_subtrans, which each start makes afresh.
+    kWhole,    // Small, and only ever written whole.
+    kCache,    // Of the catalog. It has no checksum, and the server makes it again if it is gone.
   };
 
   // The views point into `path`.

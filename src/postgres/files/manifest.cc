@@ -15,26 +15,30 @@ void Manifest::Rewind(Lsn redo) {
   for (auto& [path, file] : files_) {
     file.replaced.clear();
     file.page_written_at.clear();
+    file.hidden_at.clear();
     file.unsettled_spans.clear();
   }
   prepared_.NoteCheckpoint(redo);
   settled_ = 0;
-  Settle(redo);
+  Settle(redo, /*within_copy=*/true);  // For all we know.
 }
 
 void Manifest::Apply(const Effect& effect, Lsn end) {
   if (IsNew(end) || end > settled_) std::visit([&](const auto& one) { Do(one, end); }, effect);
 }
 
-void Manifest::Settle(Lsn redo) {
+void Manifest::Settle(Lsn redo, bool within_copy) {
   if (redo <= settled_) return;
   settled_ = redo;
   for (auto& [path, cuts] : cuts_) std::erase_if(cuts, [&](const Cut& cut) { return cut.lsn <= redo; });
   std::erase_if(cuts_, [](const auto& entry) { return entry.second.empty(); });
   prepared_.Settle(redo);
-  SettleCommitTimes();
+  SettleCommitTimes(within_copy);
   for (auto& [path, file] : files_) {
-    if (file.written_at <= redo) file.page_written_at = std::vector<Lsn>();
+    if (file.written_at <= redo) {
+      file.page_written_at = std::vector<Lsn>();
+      file.hidden_at = std::vector<Lsn>();
+    }
     file.replaced = std::vector<bool>();
     std::erase_if(file.unsettled_spans, [&](const Expectation::Span& span) { return span.lsn <= redo; });
     file.unsettled_spans.shrink_to_fit();
@@ -47,15 +51,15 @@ void Manifest::Settle(Lsn redo) {
   }
 }
 
-void Manifest::SettleCommitTimes() {
+void Manifest::SettleCommitTimes(bool within_copy) {
   for (const std::string& path : PathsIn(kCommitTimes)) {
     const Expectation& file = *Find(path);
     if (file.written_at > settled_) continue;
-    if (file.form == Expectation::kUnlearned) {
+    if (file.form == Expectation::kUnlearned && file.image.empty()) {
       // A commit names such a file whether or not the plant keeps commit times. One that exists is learned
       // anyway.
       Erase(path);
-    } else if (file.form == Expectation::kImage &&
+    } else if (file.form == Expectation::kImage && !within_copy &&
                Find(SegmentOfLog(kCommitTimes, FileName::Of(path).segment + 2)) != nullptr) {
       Edit(path) = {
           .form = Expectation::kDigest, .written_at = file.written_at, .digest = DigestOfLog(file.image)};
@@ -91,6 +95,8 @@ void Manifest::Do(const effect::Page& page, Lsn end) {
     const FileName name = FileName::Of(page.path);
     const uint32_t block = name.segment * kPagesPerSegment + page.index;
     NoteCleared(name.relation, block, block + 1);
+    if (page.index >= file->hidden_at.size()) file->hidden_at.resize(page.index + 1);
+    file->hidden_at[page.index] = end;
   }
   if (IsNew(end)) {
     // Replay fills a relation with zeros up to the page that it writes.
@@ -173,6 +179,7 @@ void Manifest::Do(const effect::Directory& directory, Lsn end) {
                                                                    .written_at = end,
                                                                    .tags = from.tags,
                                                                    .rotten = from.rotten,
+                                                                   .image = from.image,
                                                                    .digest = from.digest};
   }
 }
@@ -180,15 +187,22 @@ void Manifest::Do(const effect::Directory& directory, Lsn end) {
 void Manifest::Do(const effect::Cells& cells, Lsn end) {
   if (IsNew(end)) {
     const Expectation* known = Find(cells.path);
-    const bool blank =
-        known == nullptr || (known->form == Expectation::kDigest && known->digest == Crc32c({}));
+    const bool blank = known == nullptr || (known->form == Expectation::kDigest &&
+                                            known->digest == Crc32c({}) && known->image.empty());
     Expectation& file = Edit(cells.path);
     // A commit does not say whether commit times are kept, but only then is a segment of them begun.
     if (blank && (!cells.path.starts_with(kCommitTimes) || (cells.offset == 0 && cells.value.empty())))
       file.form = Expectation::kImage;
-    if (file.form != Expectation::kImage) file.form = Expectation::kUnlearned;
+    const bool was_seen_at_rest = file.form == Expectation::kDigest && file.written_at > 0;
     file.written_at = end;
-    if (file.form != Expectation::kImage) return;
+    if (file.form != Expectation::kImage) {
+      // The commits since then are known, and so are those since the plant began to keep times. But a base
+      // copy's file may have had this one already, or be from before that.
+      const bool known_commit = cells.path.starts_with(kCommitTimes) && !cells.value.empty() &&
+                                (was_seen_at_rest || head_.commit_times_from > Lsn{0});
+      if (!known_commit || !was_seen_at_rest) file.form = Expectation::kUnlearned;
+      if (!known_commit) return;
+    }
     const size_t pages = (cells.offset + cells.size + kPageBytes - 1) / kPageBytes;
     if (file.image.size() < pages * kPageBytes) file.image.resize(pages * kPageBytes);
     if (!cells.early) file.early.erase(cells.offset);
@@ -198,8 +212,7 @@ void Manifest::Do(const effect::Cells& cells, Lsn end) {
       byte = (byte & ~cells.mask) | (cells.value.empty() ? 0 : cells.value[i] & cells.mask);
     }
   }
-  if (Expectation* file = FindMutable(cells.path);
-      file && file->form == Expectation::kImage && end > settled_)
+  if (Expectation* file = FindMutable(cells.path); file && !file->image.empty() && end > settled_)
     file->unsettled_spans.push_back({end, cells.offset, static_cast<uint16_t>(cells.size), cells.mask});
 }
 
@@ -215,7 +228,9 @@ void Manifest::Do(const effect::Expiry& expiry, Lsn end) {
 void Manifest::Do(const effect::Whole& whole, Lsn end) {
   NoteCut(whole.path, 0, end);
   if (IsNew(end))
-    Edit(whole.path) = {.form = Expectation::kDigest, .written_at = end, .digest = Crc32c(whole.content)};
+    Edit(whole.path) = {.form = Expectation::kImage,
+                        .written_at = end,
+                        .image = {whole.content.begin(), whole.content.end()}};
 }
 
 void Manifest::Do(const effect::Prepared& prepared, Lsn end) {

@@ -38,8 +38,8 @@ class Manifest {
   // Give each effect of the record that ends at `end`, and then Advance(end).
   void Apply(const Effect& effect, Lsn end);
   void Advance(Lsn end) { head_.position = std::max(head_.position, end); }
-  // The standby's redo point has moved.
-  void Settle(Lsn redo);
+  // The standby's redo point has moved. Within a base copy, the files may hold what the WAL has yet to give.
+  void Settle(Lsn redo, bool within_copy = false);
 
   // Null if no such file is expected.
   const Expectation* Find(std::string_view path) const;
@@ -93,7 +93,7 @@ class Manifest {
   void Do(const effect::MapImage& image, Lsn end);
   void NoteCleared(std::string_view relation, uint32_t first_block, uint32_t end_block);
   void NoteHistory(Expectation& file, const effect::Page& page, Lsn end) const;
-  void SettleCommitTimes();
+  void SettleCommitTimes(bool within_copy);
 
   bool IsNew(Lsn end) const { return end > head_.position; }
   Expectation* FindMutable(std::string_view path);
