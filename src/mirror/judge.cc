@@ -112,13 +112,8 @@ Health Judge::Assess(const Situation& given) {
     return {State::kStale, "receivers_down", "no receiver answers: " + situation.outlook.silent.front()};
   }
   if (stale) return *stale;
-  if (current_ && current_->at >= halted_at_ && situation.now - current_->at <= kLiveLimit) {
-    if (!situation.standby.lacks_settings) return {State::kLive};
-    return {
-        State::kStale, "settings",
-        "the data is current, but the sender is too old to send all the settings that can change an answer. "
-        "Hint: make the grants that the changelog names, and upgrade the sender"};
-  }
+  if (current_ && current_->at >= halted_at_ && situation.now - current_->at <= kLiveLimit)
+    return {State::kLive};
 
   if (situation.log.lost) {
     return {State::kRepairing, "own_wal_lost",

@@ -12,15 +12,17 @@ TEST(InventoryLease, ThePlantIsNotHeardUntilTheLogCarriesTheFirstInventory) {
   EXPECT_LT(lease.Limit(kStart + 1s), kStart);
   lease.Renew(kStart + 1s, kStart + 2s);
   EXPECT_LT(lease.Limit(kStart + 1500ms), kStart);
-  EXPECT_EQ(lease.Limit(kStart + 2s), kStart + 2s);
+  EXPECT_EQ(lease.Limit(kStart + 2s), kStart + 1s);
 }
 
-TEST(InventoryLease, ARenewalCostsNoFreshnessAndAMissedOneDoes) {
+TEST(InventoryLease, ThePlantIsNeverHeardLaterThanItsSettingsWereSeen) {
   InventoryLease lease(kStart);
   lease.Renew(kStart, kStart);
+  lease.Extend(kStart + 800ms);
   lease.Renew(kStart + 1s, kStart + 2s);
-  EXPECT_EQ(lease.Limit(kStart + 1500ms), kStart + 1500ms);
-  EXPECT_EQ(lease.Limit(kStart + 1min), kStart + 1s + InventoryLease::kTerm);
+  EXPECT_EQ(lease.Limit(kStart + 500ms), kStart + 500ms);
+  EXPECT_EQ(lease.Limit(kStart + 1500ms), kStart + 800ms);
+  EXPECT_EQ(lease.Limit(kStart + 1min), kStart + 1s);
 }
 
 }  // namespace

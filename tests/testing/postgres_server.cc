@@ -148,7 +148,7 @@ PostgresServer::PostgresServer(const PostgresOptions& options)
     Start();
     if (!options.fill) {
       Sql("CREATE ROLE pgdiode LOGIN REPLICATION IN ROLE pg_read_all_settings, pg_stat_scan_tables;"
-          "GRANT EXECUTE ON FUNCTION pg_show_all_file_settings(), pg_read_file(text) TO pgdiode");
+          "GRANT EXECUTE ON FUNCTION pg_show_all_file_settings() TO pgdiode");
     }
   } catch (...) {
     Crash();

@@ -14,8 +14,8 @@ constexpr Duration kPatience = 10s;
 
 bool IsOurs(const std::string& name) {
   const std::string stem = Path(name).stem();
-  constexpr std::array kNames = {kCommands, "spool", "scratch", "ledger",       "state",
-                                 "notes",   "keys",  "logbook", "setting-names"};
+  constexpr std::array kNames = {kCommands, "spool", "scratch", "ledger",        "state",
+                                 "notes",   "keys",  "logbook", "setting-names", "time-zones"};
   return name.starts_with("db-") || std::find(kNames.begin(), kNames.end(), stem) != kNames.end();
 }
 

@@ -5,6 +5,7 @@
 #include <boost/algorithm/string.hpp>
 #include <charconv>
 
+#include "postgres/client/local_server.h"
 #include "postgres/client/plant_checks.h"
 #include "postgres/client/plant_session.h"
 #include "postgres/client/replication.h"
@@ -19,16 +20,13 @@ constexpr const char* kOrdinaryRole = "pg_stat_scan_tables";
 // $1 is kOrdinaryRole.
 constexpr const char* kStamp = R"(
     SELECT pg_has_role('pg_read_all_settings', 'USAGE') AND pg_has_role($1, 'MEMBER')
-           AND has_function_privilege('pg_show_all_file_settings()', 'EXECUTE')
-           AND has_function_privilege('pg_read_file(text)', 'EXECUTE'),
+           AND has_function_privilege('pg_show_all_file_settings()', 'EXECUTE'),
            quote_ident(session_user), quote_ident(current_database()),
            extract(epoch FROM pg_conf_load_time()), extract(epoch FROM pg_postmaster_start_time()))";
 
-// All that the files and then the command line may set, as written. Each argument is in quotes.
-constexpr const char* kNamed = R"(
-    (SELECT name, coalesce(setting, '') FROM pg_show_all_file_settings() WHERE name IS NOT NULL ORDER BY seqno)
-    UNION ALL SELECT replace(m[1], '-', '_'), m[2]
-    FROM regexp_matches(pg_read_file('postmaster.opts'), '"(?:--|-c)?([^-"=\s][^"=\s]*)=([^"]*)', 'g') m)";
+// All that the files may set, as written.
+constexpr const char* kNamed =
+    "SELECT name, setting FROM pg_show_all_file_settings() WHERE name IS NOT NULL ORDER BY seqno";
 
 // The server's own settings configure no answer, and their text is commands, paths and passwords. Only its
 // name, and an extension's switches and numbers, are taken from among them.
@@ -60,14 +58,27 @@ std::string Unrounded(const std::string& shown, const std::string& written) {
   return whole && fmt::format("{:g}", value) == shown ? written : shown;
 }
 
-// Drops the extensions' and custom settings, so that the log can go on.
+// The names and values in arguments such as -cNAME=VALUE, --NAME=VALUE, and NAME=VALUE after -c.
+Rows SettingsIn(const std::vector<std::string>& command) {
+  Rows settings;
+  for (std::string_view argument : command) {
+    if (argument.starts_with("--") || argument.starts_with("-c")) argument.remove_prefix(2);
+    if (const size_t equals = argument.find('='); equals != std::string_view::npos) {
+      settings.push_back({boost::replace_all_copy(std::string(argument.substr(0, equals)), "-", "_"),
+                          std::string(argument.substr(equals + 1))});
+    }
+  }
+  return settings;
+}
+
+}  // namespace
+
 void FitInFrame(Inventory& inventory) {
   const size_t size = EncodeInventory(inventory).size();
   if (size <= kMaxInventoryBytes) return;
   SettingValues all = inventory.settings;
   all.merge(std::exchange(inventory.restricted_settings, {}));
   const auto largest = std::ranges::max_element(all, {}, [](const auto& one) { return one.second.size(); });
-  inventory.all_settings = false;
   inventory.changed_settings.clear();
   inventory.settings_trouble =
       fmt::format("they make the inventory {} bytes long, and its limit is {}", size, kMaxInventoryBytes);
@@ -79,12 +90,10 @@ void FitInFrame(Inventory& inventory) {
                 [](const auto& one) { return IsCustom(one.first) || one.second.size() > kLongestKept; });
 }
 
-}  // namespace
-
 std::string SettingsGrants(std::string_view role) {
   return fmt::format(
       "GRANT pg_read_all_settings, {1} TO {0}; "
-      "GRANT EXECUTE ON FUNCTION pg_show_all_file_settings(), pg_read_file(text) TO {0}",
+      "GRANT EXECUTE ON FUNCTION pg_show_all_file_settings() TO {0}",
       role, kOrdinaryRole);
 }
 
@@ -109,6 +118,11 @@ Result<> PlantSettings::AddTo(Inventory& inventory, Connection& sql,
 
   inventory.preloaded_libraries = preloaded_.value_or("");
   if (!preloaded_) inventory.unseen.insert(kPreloadSettings[0]);
+  if (!inventory.unseen.empty() && !inventory.preloaded_libraries.empty()) {
+    for (const Row& row : TRY(sql.Query("SELECT name FROM pg_available_extensions()"))) {
+      if (inventory.Preloads(row.at(0))) inventory.possible_extensions.insert(row[0]);
+    }
+  }
   const std::set<std::string> loaded = inventory.LibrariesToPreload();
   for (const auto& [name, setting] : settings_) {
     if (!setting.restricted) {
@@ -120,8 +134,6 @@ Result<> PlantSettings::AddTo(Inventory& inventory, Connection& sql,
     }
     if (setting.changed) inventory.changed_settings.insert(name);
   }
-  inventory.all_settings = granted;
-  FitInFrame(inventory);
   if (!granted) {
     inventory.settings_trouble = fmt::format("role {} lacks the grants to see them", stamp[1]);
     inventory.settings_cure =
@@ -142,9 +154,9 @@ Result<> PlantSettings::Read(Connection& sql, bool granted) {
   options.keywords["client_encoding"] = "SQL_ASCII";
   SettingValues written;
   if (granted) {
-    for (const Row& row :
-         TRY(TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_)).Query(kNamed)))
-      written[*named.insert(Folded(row.at(0))).first] = row.at(1);
+    Rows rows = TRY(TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_)).Query(kNamed));
+    std::ranges::copy(SettingsIn(TRY(FindLocalServer(sql)).command), std::back_inserter(rows));
+    for (const Row& row : rows) written[*named.insert(Folded(row.at(0))).first] = row.at(1);
   }
   Settings settings =
       TRY(List(TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_)), named, granted));

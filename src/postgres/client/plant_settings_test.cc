@@ -45,7 +45,7 @@ TEST(PlantSettings, NothingThatIsSetForTheSenderHidesTheServersValue) {
       "ALTER ROLE pgdiode SET app.tenant = own; ALTER DATABASE postgres SET extra_float_digits = 0;"
       "ALTER ROLE ALL SET array_nulls = off; ALTER ROLE pgdiode SET app.private = own");
   const Inventory inventory = Survey(server, {}, " options='-c bytea_output=hex' client_encoding=LATIN2");
-  EXPECT_TRUE(inventory.all_settings);
+  EXPECT_FALSE(SettingsTrouble(inventory));
   EXPECT_THAT(inventory.settings, IsSupersetOf({Pair("search_path", "hist, public"),
                                                 Pair("app.tenant", "north"), Pair("bytea_output", "escape"),
                                                 Pair("extra_float_digits", "1"), Pair("array_nulls", "on")}));
@@ -100,23 +100,20 @@ TEST(PlantSettings, EachMissingGrantIsNamedAndItsCureWorks) {
   const PostgresServer server(
       {.settings = {{"timezone", "Asia/Tokyo"}, {"dynamic_library_path", "$libdir:/secret"}}});
   for (const char* grant :
-       {"pg_read_all_settings", "pg_stat_scan_tables", "EXECUTE ON FUNCTION pg_read_file(text)",
-        "EXECUTE ON FUNCTION pg_show_all_file_settings()"}) {
+       {"pg_read_all_settings", "pg_stat_scan_tables", "EXECUTE ON FUNCTION pg_show_all_file_settings()"}) {
     server.Sql(fmt::format("REVOKE {} FROM pgdiode", grant));
     const Inventory inventory = Survey(server);
-    EXPECT_FALSE(inventory.all_settings);
     EXPECT_THAT(SettingsTrouble(inventory).value().hint, HasSubstr(SettingsGrants("pgdiode")));
     EXPECT_THAT(inventory.settings, Contains(Pair("TimeZone", "Asia/Tokyo")));
     EXPECT_THAT(EncodeInventory(inventory), Not(HasSubstr("secret")));
     server.Sql(SettingsGrants("pgdiode"));
-    EXPECT_TRUE(Survey(server).all_settings);
+    EXPECT_FALSE(SettingsTrouble(Survey(server)));
   }
 }
 
 TEST(PlantSettings, TooManyAreRefusedAndTheRestOfTheInventoryFits) {
   const PostgresServer server({.settings = {{"app.huge", std::string(kMaxInventoryBytes, 'x')}}});
   const Inventory inventory = Survey(server);
-  EXPECT_FALSE(inventory.all_settings);
   EXPECT_THAT(SettingsTrouble(inventory).value().Text(),
               AllOf(HasSubstr("limit is 32000"), HasSubstr("app.huge")));
   EXPECT_LT(EncodeInventory(inventory).size(), kMaxInventoryBytes);

@@ -1,5 +1,6 @@
 #include "postgres/client/plant_survey.h"
 
+#include "postgres/client/local_server.h"
 #include "postgres/client/plant_checks.h"
 #include "postgres/client/plant_session.h"
 
@@ -8,8 +9,8 @@ namespace {
 
 // Each refusal is a line in the plant's log.
 constexpr auto kRetryRefusedDatabase = 10min;
-// New databases beyond these wait for the next pass, so that the heartbeat is not held up for long.
-constexpr auto kTimeForNewDatabases = 2s;
+// New databases beyond these wait for the next pass, since mirrors age while a pass lasts.
+constexpr auto kTimeForNewDatabases = 1s;
 
 // Every database needs its libc locales, whichever provider sorts its text. $1 is their version.
 constexpr const char* kDatabaseLocales = R"(
@@ -34,14 +35,17 @@ constexpr const char* kAnyCollation = R"(
     SELECT 'c', 'C', $1 UNION ALL
     SELECT 'i', 'und', pg_collation_actual_version(oid) FROM pg_collation WHERE collname = 'und-x-icu')";
 
-// The custom settings that functions and row-security policies read by name. Printing a policy would lock its
-// table, so the name is taken from its stored form: the bytes of a constant, after a header of four.
+// The custom settings that functions, views and row-security policies read by name. Printing a policy would
+// lock its table, so the name is taken from its stored form: the bytes of a constant, after a header of four.
 constexpr const char* kSettingsRead = R"(
     SELECT name FROM (
         SELECT m[1] FROM pg_proc, regexp_matches(prosrc, 'current_setting\s*[(]\s*''([^'']+)', 'gi') m
         WHERE oid >= 16384 AND strpos(lower(prosrc), 'current_setting') > 0
         UNION SELECT (SELECT string_agg(chr(greatest(byte::int, 1)), '') FROM string_to_table(m[1], ' ') byte)
-        FROM (SELECT DISTINCT polqual::text FROM pg_policy) policies, regexp_matches(polqual,
+        FROM (SELECT polqual::text FROM pg_policy UNION SELECT prosqlbody::text FROM pg_proc WHERE oid >= 16384
+              UNION SELECT ev_action::text FROM pg_rewrite
+              WHERE oid >= 16384 AND ev_action::text LIKE ANY ('{%:funcid 2077 %,%:funcid 3294 %}')) trees (tree),
+            regexp_matches(tree,
             ':funcid (?:2077|3294) [^{]*[{]CONST [^[]*[[] (?:-?\d+ ){4}([\d ]*\d) []]', 'g') m) names (name)
     WHERE name ~ '^[\w$]+([.][\w$]+)+$')";
 
@@ -115,7 +119,10 @@ Result<CollationUsers> ReadDefaultCollations(Connection& sql) {
 }  // namespace
 
 PlantSurvey::PlantSurvey(const std::string& conninfo, const std::stop_token& stop, const Path& names_file)
-    : conninfo_(conninfo), stop_(stop), settings_(conninfo, stop, names_file) {}
+    : conninfo_(conninfo),
+      stop_(stop),
+      settings_(conninfo, stop, names_file),
+      zones_(names_file.empty() ? Path() : names_file.parent_path() / "time-zones") {}
 
 Result<> PlantSurvey::LookInto(Database& database, const Connection& peer) const {
   database.due = Now() + kRetryRefusedDatabase;
@@ -183,6 +190,9 @@ Result<Inventory> PlantSurvey::Take(Connection& sql) {
   }
   AddCollations(inventory, users);
   TRY(settings_.AddTo(inventory, sql, settings_read));
+  TRY(zones_.AddTo(inventory, sql));
+  inventory.dictionary_digests = PackDigests(dictionaries_.Take(TRY(FindLocalServer(sql)).dictionaries));
+  FitInFrame(inventory);
   return inventory;
 }
 

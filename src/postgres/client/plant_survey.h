@@ -5,6 +5,7 @@
 
 #include "postgres/client/connection.h"
 #include "postgres/client/plant_settings.h"
+#include "postgres/client/zone_survey.h"
 #include "postgres/wal/inventory.h"
 
 namespace pgdiode {
@@ -13,7 +14,7 @@ namespace pgdiode {
 // a pass looks only into new databases and into the known one whose turn it is.
 class PlantSurvey {
  public:
-  // `names_file` is as for PlantSettings.
+  // `names_file` is as for PlantSettings. The ZoneSurvey keeps its file beside that.
   explicit PlantSurvey(const std::string& conninfo, const std::stop_token& stop = {},
                        const Path& names_file = {});
 
@@ -37,6 +38,8 @@ class PlantSurvey {
   std::string conninfo_;
   std::stop_token stop_;
   PlantSettings settings_;
+  ZoneSurvey zones_;
+  FileDigests dictionaries_;
   std::map<int64_t, Database> databases_;  // By OID.
 };
 

@@ -13,7 +13,7 @@
 #include "postgres/standby/process/programs.h"
 #include "postgres/standby/process/sandbox.h"
 #include "postgres/standby/readers/fitness.h"
-#include "postgres/standby/readers/settings_choice.h"
+#include "postgres/standby/access/settings_choice.h"
 #include "postgres/standby/watch.h"
 
 namespace pgdiode {

@@ -38,9 +38,8 @@ struct StandbyStatus {
   std::string awaiting;
   // Why no reader at all can be answered, so that it is not `open`. Replay goes on.
   std::optional<Error> unanswerable;
-  Lsn unanswerable_from = 0;    // What it had replayed when that began.
-  bool adopting = false;        // It has yet to act on the last inventory.
-  bool lacks_settings = false;  // The sender is of a release that sends only a few of the plant's settings.
+  Lsn unanswerable_from = 0;  // What it had replayed when that began.
+  bool adopting = false;      // It has yet to act on the last inventory.
   std::vector<std::string> warnings;
 };
 

@@ -91,7 +91,8 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   const std::optional<std::string> stall = stalls_.Observe(sample, Now());
   status_.consistent = session_.has_value();
   status_.warnings = gate_.warnings();
-  ReportOnReaders(*orders.inventory);
+  ReportOnReaders();
+  if (const auto warning = adopter_.warning()) status_.warnings.push_back(*warning);
   if (const auto warning = audit_ ? audits_.warning() : shedder_.warning())
     status_.warnings.push_back(*warning);
   if (const auto warning = lock_room_.warning()) status_.warnings.push_back(*warning);
@@ -183,7 +184,13 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   reserved_for_ = progress.streams;
   TRY(directory_.BlockPromotion());
   TRY(file_copies_.Tend(replayed, [this] { return ConnectTo(database_); }));
+  if (const auto deaf = TRY(adopter_.Tend(*session_))) {
+    restart_ = {.reason = *deaf, .at_once = true};
+    return {};
+  }
   TRY(CheckInventory(orders.inventory));
+  if (!restart_ && adopter_.leftover())
+    restart_ = {.reason = "the plant has removed or changed the setting " + *adopter_.leftover()};
   // Until it streams, the server replays what is in pg_wal, and there the gate cannot hold a commit back.
   admitted_ |= orders.admit_at && progress.streams > 0 &&
                (replayed >= *orders.admit_at || progress.IsOverAt(replayed));
@@ -203,7 +210,7 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
                     probed ? probed->refusals : Refusals(), lookout_.Tend(replayed));
 }
 
-void Watch::ReportOnReaders(const Inventory& inventory) {
+void Watch::ReportOnReaders() {
   const auto probed = prober_ ? prober_->report() : nullptr;
   frozen_.Set(IsStopped(server_.pid()));
   std::optional<Answerability> verdict;
@@ -234,7 +241,6 @@ void Watch::ReportOnReaders(const Inventory& inventory) {
   // One that is being built has no readers, and must not wait for them.
   if (!status_.unanswerable) status_.unanswerable_from = status_.replayed;
   status_.unanswerable = has_port_ && verdict && !verdict->slow ? verdict->fault : std::nullopt;
-  status_.lacks_settings = has_port_ && !inventory.all_settings;
   if (!probed) return;
   std::ranges::copy(probed->refusals.Sentences(), std::back_inserter(status_.warnings));
   if (verdict) std::ranges::copy(verdict->warnings, std::back_inserter(status_.warnings));
@@ -254,8 +260,6 @@ Result<> Watch::CheckInventory(const std::shared_ptr<const Inventory>& inventory
   if (!objection) {
     TRY(CheckLibraries(*inventory));
     TRY(adopter_.Adopt(*inventory, *session_));
-    if (adopter_.leftover())
-      restart_ = {.reason = "the plant has removed or changed the setting " + *adopter_.leftover()};
   }
   objection_ = objection;
   inventories_ += std::exchange(checked_, inventory) != inventory;

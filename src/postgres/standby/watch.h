@@ -65,7 +65,7 @@ class Watch {
   Result<> Examine(const Orders& orders, const WalServer::Progress& progress, StallDetector::Sample& sample);
   Result<> CheckInventory(const std::shared_ptr<const Inventory>& inventory);
   Result<> CheckLibraries(const Inventory& inventory);
-  void ReportOnReaders(const Inventory& inventory);
+  void ReportOnReaders();
   void RenewIdentity();
   Result<> HandlePause();
   Result<StallDetector::Activity> ReplayActivity();

@@ -11,7 +11,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory::Collation, provider, 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory::Extension, name, version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory, version, superuser, limits, machine, architecture,
                                                 collations, collation_users, extensions, preloaded_libraries,
-                                                settings, restricted_settings, changed_settings, all_settings,
+                                                settings, restricted_settings, changed_settings,
+                                                possible_extensions, zones, zone_digests, dictionary_digests,
                                                 settings_trouble, settings_cure, tablespaces, unseen)
 
 namespace {
@@ -41,15 +42,18 @@ Inventory Recoded(Inventory inventory, std::string (*recode)(const std::string&)
 
 }  // namespace
 
-std::set<std::string> Inventory::LibrariesToPreload() const {
+bool Inventory::Preloads(const std::string& library) const {
   std::set<std::string> listed;
   boost::split(listed, preloaded_libraries,
                [](char c) { return c == ',' || c == ' ' || c == '"' || c == '/'; });
   if (unseen.contains("shared_preload_libraries")) listed = {"citus", "timescaledb"};  // They insist.
-  std::set<std::string> libraries;
+  return listed.contains(library) || listed.contains(library + ".so");
+}
+
+std::set<std::string> Inventory::LibrariesToPreload() const {
+  std::set<std::string> libraries = possible_extensions;
   for (const Extension& extension : extensions) {
-    if (listed.contains(extension.name) || listed.contains(extension.name + ".so"))
-      libraries.insert(extension.name);
+    if (Preloads(extension.name)) libraries.insert(extension.name);
   }
   return libraries;
 }

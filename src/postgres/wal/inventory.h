@@ -55,6 +55,8 @@ struct Inventory {
   // By Collation::Key(), the OIDs of the only databases that may use it. Any may use one that is not here.
   std::map<std::string, std::set<int64_t>> collation_users;
   std::set<Extension> extensions;  // Of all databases.
+  // Preloaded libraries whose extension may be installed in a database that is unseen.
+  std::set<std::string> possible_extensions;
   // The server-wide shared_, session_ and local_preload_libraries, as one list.
   std::string preloaded_libraries;
   // The server-wide values in effect of the settings that belong to a session and that any role may read.
@@ -62,14 +64,19 @@ struct Inventory {
   // The same of those that only privileged roles may read, if they belong to one of LibrariesToPreload().
   SettingValues restricted_settings;
   std::set<std::string> changed_settings;  // Those of both kinds that may not have their default.
-  bool all_settings = false;               // The sender vouches that none is missing.
-  // If it tried and cannot, why and the cure.
+  // If the sender cannot give them all, why and the cure.
   std::string settings_trouble;
   std::string settings_cure;
+  // By name, the rules of the time zones that the server, its databases and its roles are set to.
+  std::map<std::string, std::string> zones;
+  // Packed digests of all time zones, and of all dictionaries' files. The latter is empty if they are unseen.
+  std::string zone_digests;
+  std::string dictionary_digests;
   std::map<std::string, int64_t> tablespaces;  // OIDs by name, without pg_default and pg_global.
   // What the plant's role could not look into: "shared_preload_libraries", or "database NAME".
   std::set<std::string> unseen;
 
+  bool Preloads(const std::string& library) const;
   // The preloaded libraries that belong to an extension, whose data or WAL may need them.
   std::set<std::string> LibrariesToPreload() const;
 

@@ -174,8 +174,20 @@ class SenderNode final : public Node {
       sender_->troubles().Set("monitor", "");
       sender_->troubles().Set("slot", health.warning);
       sender_->troubles().Set("settings", SettingsTrouble(health.inventory).value_or(Error{}).Text());
-    } while (Sleep(changed ? 0s : 1s, stop));
+      if (!changed) TRY(ExtendLease(monitor, Now() + 1s, stop));
+    } while (!stop.stop_requested());
     return Fail("stopping");
+  }
+
+  // Returns early if the settings may have changed.
+  Result<> ExtendLease(PlantMonitor& monitor, Instant until, const std::stop_token& stop) {
+    do {
+      const Instant began = Now();
+      if (TRY(monitor.Outdated())) break;
+      lease_.Extend(began);
+      sender_->NoteLease(lease_);
+    } while (Sleep(std::min(InventoryLease::kInterval, until - Now()), stop) && Now() < until);
+    return {};
   }
 
   const SenderConfig config_;

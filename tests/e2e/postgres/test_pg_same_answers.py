@@ -27,7 +27,7 @@ COUNT = "SELECT count(*) FROM readings"
 SITES = "SELECT coalesce(string_agg(site, ',' ORDER BY site), '') FROM sites"
 GRANTS = (
     "GRANT pg_read_all_settings, pg_stat_scan_tables TO pgdiode; "
-    "GRANT EXECUTE ON FUNCTION pg_show_all_file_settings(), pg_read_file(text) TO pgdiode"
+    "GRANT EXECUTE ON FUNCTION pg_show_all_file_settings() TO pgdiode"
 )
 
 
@@ -295,3 +295,53 @@ def test_a_login_trigger_runs_for_readers_as_on_the_plant(start_lab: StartLab) -
 
     h = start_lab(prepare).historian
     assert answer(h.mirrors[0], SITES) == on_plant(h, SITES) == "south"
+
+
+def test_an_extension_is_preloaded_though_the_sender_cannot_enter_its_database(start_lab: StartLab) -> None:
+    def prepare(h: Historian) -> None:
+        h.primary.configure({"shared_preload_libraries": "pg_stat_statements"})
+        h.primary.restart()
+        h.primary.sql("CREATE DATABASE historian")
+        with h.primary.connect(dbname="historian") as historian:
+            historian.execute(
+                "REVOKE CONNECT ON DATABASE historian FROM PUBLIC; CREATE EXTENSION pg_stat_statements;"
+                "GRANT CONNECT ON DATABASE historian TO pgdiode_readers"
+            )
+
+    mirror = start_lab(prepare).historian.mirrors[0]
+    assert answer(mirror, "SELECT count(*) > 0 FROM pg_stat_statements", dbname="historian")
+
+
+def test_a_lost_or_malformed_file_of_settings_hides_no_change_of_state(start_lab: StartLab) -> None:
+    h = start_lab(lambda h: h.primary.sql(TABLES), primary_settings={"search_path": "hist, public"}).historian
+    mirror = h.mirrors[0]
+    wait_for_answer(mirror, "SHOW pgdiode.state", "live")
+    (ours,) = mirror.data_dir.glob("db-*/**/plant.conf")
+    with mirror.connect() as session:
+
+        def told() -> Any:
+            return session.execute(f"SELECT current_setting('pgdiode.state'), ({COUNT})").fetchone()
+
+        ours.unlink()
+        (ours.parent.parent / "postgresql.auto.conf").write_text("'")
+        h.sender.stop()
+        mirror.wait_for_state("stale", timeout=PATIENCE)
+        wait_for(lambda: told() == ("stale", 1000), "the session to be told", 10)
+    # This one is not the mirror's to write, so only reading back shows the trouble.
+    (ours.parent / "frozen.conf").write_text("'")
+    h.sender.start()
+    wait_for_answer(mirror, "SHOW pgdiode.state", "live")
+
+
+def test_a_setting_is_no_older_than_live_allows(start_lab: StartLab) -> None:
+    h = start_lab(lambda h: h.primary.sql(TABLES), primary_settings={"max_wal_senders": 3}).historian
+    mirror = h.mirrors[0]
+    copy_run(h)
+    wait_for_answer(mirror, "SHOW pgdiode.state", "live")
+    # These keep the sender from reading the new value, while WAL goes on.
+    with h.primary.connect(replication="database"), h.primary.connect(replication="database"), Writer(h):
+        reload(h.primary, search_path="hist, public")
+        wait_for(lambda: on_plant(h, COUNT) == 1000, "the reload", PATIENCE)
+        time.sleep(LIVE_LIMIT_S + 1)
+        assert answer(mirror, f"SELECT current_setting('pgdiode.state') || ({COUNT})") != "live3"
+    wait_for_answer(mirror, COUNT, 1000)

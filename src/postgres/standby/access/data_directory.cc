@@ -22,6 +22,7 @@ namespace {
 constexpr const char* kOurs = "pgdiode";
 // The sandbox hides the operator's files, so the server gets a copy: one file, to be replaced in one step.
 constexpr const char* kIdentity = "identity.pem";
+constexpr std::string_view kShadow = "shadow:";  // As process/preload/shadow_files.cc looks for them.
 constexpr int kOwnConnections = 8;
 // PostgreSQL keeps those free however many we have already. This many are usually in use.
 constexpr int kOwnConnectionsInUse = 4;
@@ -232,6 +233,7 @@ Result<Limits> DataDirectory::Prepare(const Limits& at_least, const std::set<std
                                       WalFeed& feed) const {
   Disk& disk = RealDisk();
   TRY(KillServerProcesses(path()));
+  written_->Set({});
   // After a power cut, a lock file may be empty or name a stranger's process.
   for (const char* name : {"postmaster.pid", "recovery.signal", "promote"}) {
     TRY(disk.Remove(path() / name));
@@ -262,23 +264,25 @@ Result<Limits> DataDirectory::Prepare(const Limits& at_least, const std::set<std
   }
 
   for (const char* name : {"standby.signal", "pg_ident.conf", "postgresql.auto.conf"})
-    TRY(Put(path() / name, ""));
+    TRY(Write(path() / name, ""));
   // ALTER SYSTEM needs a file of this name. A superuser's function could send that command through dblink.
   const Path scratch = path() / "postgresql.auto.conf.tmp";
   TRY(disk.Remove(scratch));
   TRY(disk.MakeDirectories(scratch));
   TRY(disk.Remove(active_alarm()));
-  TRY(Put(dormant_alarm(),
-          StateSettings("stale",
-                        "the pgdiode process of this mirror does not respond, so nothing new is replayed")));
+  TRY(Write(dormant_alarm(),
+            StateSettings(
+                "stale", "the pgdiode process of this mirror does not respond, so nothing new is replayed")));
   // A mistake in a renewal must not keep the standby down.
   if (const auto written = WriteIdentity(); !written && !disk.Exists(path() / kOurs / kIdentity))
     return Fail(written.error());
   TRY(WriteReaders({}, {}));
   TRY(WritePlantSettings({}));  // A value that this machine lacks would stop the start, and replay with it.
+  TRY(WriteShadows({}));
   TRY(WriteReloadMark(0));
-  TRY(Put(path() / "postgresql.conf", Settings(config_, major_version_, limits, preload, wal_socket_.host()) +
-                                          fmt::format("port = {}\n", port())));
+  TRY(Write(path() / "postgresql.conf",
+            Settings(config_, major_version_, limits, preload, wal_socket_.host()) +
+                fmt::format("port = {}\n", port())));
   return limits;
 }
 
@@ -314,19 +318,20 @@ Result<bool> DataDirectory::WriteIdentity() const {
   const std::string identity = TRY(LoadIdentity(config_.tls));
   const Path file = path() / kOurs / kIdentity;
   if (RealDisk().ReadFile(file).value_or("") == identity) return false;
-  TRY(Put(file, identity));
+  TRY(Write(file, identity));
   return true;
 }
 
 Result<> DataDirectory::WriteState(const std::string& state, const std::string& reason) const {
-  return Put(path() / kOurs / "state.conf", StateSettings(state, reason),
-             /*keep_spare=*/true);
+  std::ignore = RestoreFiles();  // Restore() will say why not.
+  return Write(path() / kOurs / "state.conf", StateSettings(state, reason),
+               /*keep_spare=*/true);
 }
 
 Result<> DataDirectory::WriteReaders(const Admissions& admissions, const Refusals& refusals) const {
-  TRY(Put(path() / kOurs / "refused.conf",
-          fmt::format("pgdiode.refused = {}\n",
-                      Quote(OneLine(fmt::to_string(fmt::join(refusals.Sentences(), "; ")))))));
+  TRY(Write(path() / kOurs / "refused.conf",
+            fmt::format("pgdiode.refused = {}\n",
+                        Quote(OneLine(fmt::to_string(fmt::join(refusals.Sentences(), "; ")))))));
   std::string text =
       "# Written by pgdiode. Changes are lost.\nlocal all all trust\nlocal replication all trust\n";
   for (const auto& [database, role] : refusals.Places())
@@ -338,17 +343,59 @@ Result<> DataDirectory::WriteReaders(const Admissions& admissions, const Refusal
   }
   for (const auto& [role, names] : databases)
     text += fmt::format("hostssl {} {} all scram-sha-256\n", fmt::join(names, ","), role);
-  return Put(path() / "pg_hba.conf", text + "host all all all reject\n");
+  return Write(path() / "pg_hba.conf", text + "host all all all reject\n");
 }
 
 Result<> DataDirectory::WritePlantSettings(const SettingValues& settings) const {
   std::string text;
   for (const auto& [name, value] : settings) text += fmt::format("{} = {}\n", name, Quote(value));
-  return Put(path() / kOurs / "plant.conf", text);
+  return Write(path() / kOurs / "plant.conf", text);
+}
+
+Result<> DataDirectory::WriteShadows(const std::map<std::string, std::string>& files) const {
+  std::set<std::string> names;
+  for (const auto& [name, text] : files) {
+    const auto added = names.insert(std::string(kShadow) + boost::replace_all_copy(name, "/", ":"));
+    TRY(Write(path() / kOurs / *added.first, text));
+  }
+  for (const std::string& name : TRY(RealDisk().List(path() / kOurs))) {
+    if (!name.starts_with(kShadow) || names.contains(name)) continue;
+    written_->With([&](Written& written) { written.files.erase(path() / kOurs / name); });
+    TRY(RealDisk().Remove(path() / kOurs / name));
+  }
+  return {};
+}
+
+Result<> DataDirectory::Write(const Path& path, const std::string& text, bool keep_spare) const {
+  return written_->With([&](Written& written) -> Result<> {
+    TRY(Put(path, text, keep_spare));
+    written.files[path] = text;
+    return {};
+  });
+}
+
+Result<> DataDirectory::RestoreFiles() const {
+  return written_->With([&](Written& written) -> Result<> {
+    for (const auto& [file, text] : written.files) {
+      if (RealDisk().ReadFile(file) == text) continue;
+      if (file == dormant_alarm() && RealDisk().Exists(active_alarm())) continue;
+      mkdir(file.parent_path().c_str(), 0700);
+      TRY(Put(file, text));
+      spdlog::warn("wrote {} again, since it was changed or removed", file.string());
+      written.restored = true;
+    }
+    return {};
+  });
+}
+
+Result<bool> DataDirectory::Restore() const {
+  TRY(RestoreFiles());
+  return written_->With([](Written& written) { return std::exchange(written.restored, false); });
 }
 
 Result<> DataDirectory::WriteReloadMark(uint64_t mark) const {
-  return Put(path() / kOurs / "reload.conf", fmt::format("pgdiode.reload = {}\n", mark));
+  std::ignore = RestoreFiles();
+  return Write(path() / kOurs / "reload.conf", fmt::format("pgdiode.reload = {}\n", mark));
 }
 
 }  // namespace pgdiode

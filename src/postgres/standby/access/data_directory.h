@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/fd.h"
+#include "base/thread.h"
 #include "postgres/standby/access/answerability.h"
 #include "postgres/standby/access/roles.h"
 #include "postgres/standby/access/standby_config.h"
@@ -56,8 +57,22 @@ class DataDirectory {
   Result<> WriteReaders(const Admissions& admissions, const Refusals& refusals) const;
   Result<> WritePlantSettings(const SettingValues& settings) const;
   Result<> WriteReloadMark(uint64_t mark) const;  // SHOW pgdiode.reload
+  // What the server reads in place of "zone/NAME" or "dictionary/NAME", from now on. An empty one is an
+  // error.
+  Result<> WriteShadows(const std::map<std::string, std::string>& files) const;
+
+  // Writes again whichever of our files is no longer as we wrote it, since one that is missing or malformed
+  // voids every reload. Returns whether any has been since the last call.
+  Result<bool> Restore() const;
 
  private:
+  struct Written {
+    std::map<Path, std::string> files;
+    bool restored = false;
+  };
+
+  Result<> Write(const Path& path, const std::string& text, bool keep_spare = false) const;
+  Result<> RestoreFiles() const;
   Path SocketDirectory() const;
   uint16_t port() const { return config_.port != 0 ? config_.port : 5432; }
 
@@ -65,6 +80,7 @@ class DataDirectory {
   int major_version_ = 0;
   Fd lock_;  // On the socket's directory.
   WalSocket wal_socket_;
+  std::unique_ptr<Guarded<Written>> written_ = std::make_unique<Guarded<Written>>();
 };
 
 }  // namespace pgdiode

@@ -266,6 +266,7 @@ Result<Refusals> ReaderProber::Refuse(const Orders& orders) {
                  {fmt::format("the plant sets {} there, which would hide a fault of this mirror", row.at(2)),
                   "on the plant, RESET it with ALTER ROLE or ALTER DATABASE"});
   }
+  TRY(role_settings_.Refuse(*session_, refusals));
   return refusals;
 }
 

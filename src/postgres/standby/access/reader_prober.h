@@ -6,6 +6,7 @@
 #include "postgres/client/connection.h"
 #include "postgres/standby/access/answerability.h"
 #include "postgres/standby/access/data_directory.h"
+#include "postgres/standby/access/role_settings.h"
 #include "postgres/standby/access/roles.h"
 #include "postgres/standby/process/spell.h"
 
@@ -85,6 +86,7 @@ class ReaderProber {
   std::set<std::pair<std::string, std::string>> have_;  // Extensions and versions that this machine has.
   Instant full_until_;                                  // The server was lately seen to be full.
   Spell slow_;
+  RoleSettings role_settings_;
   uint64_t changes_ = 0;
   std::jthread thread_;
 };

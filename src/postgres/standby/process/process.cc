@@ -38,6 +38,10 @@ Result<Child> Spawn(std::vector<std::string> command, const Path& directory, con
   for (const char* name : kLibraryVariables) {
     if (const char* value = secure_getenv(name)) environment.push_back(fmt::format("{}={}", name, value));
   }
+  // A server finds our library as its first descriptor after the standard ones.
+  constexpr int kLibrary = 3;
+  const Fd library = sandbox != nullptr ? TRY(Sandbox::ShadowLibrary()) : Fd();
+  if (library) environment.push_back(fmt::format("LD_PRELOAD=/proc/self/fd/{}", kLibrary));
   const std::vector<char*> arguments = Pointers(command);
   const std::vector<char*> variables = Pointers(environment);
   std::array<int, 2> ends{};
@@ -66,7 +70,8 @@ Result<Child> Spawn(std::vector<std::string> command, const Path& directory, con
     constexpr std::string_view kWhy = "[pgdiode] FATAL:  the kernel refuses its seccomp or Landlock rules\n";
     _exit(write(STDERR_FILENO, kWhy.data(), kWhy.size()) > 0 ? 1 : 127);
   }
-  closefrom(3);
+  const bool preloads = library && dup2(library.get(), kLibrary) >= 0 && fcntl(kLibrary, F_SETFD, 0) == 0;
+  closefrom(preloads ? kLibrary + 1 : kLibrary);
   if (getppid() == parent && chdir(directory.c_str()) == 0) {
     syscall(SYS_execveat, AT_FDCWD, arguments[0], arguments.data(), variables.data(), 0);
   }

@@ -18,6 +18,10 @@
 #include <sstream>
 
 #include "base/owned.h"
+#include "postgres/client/server_files.h"
+
+asm(".pushsection .rodata\nkShadowFiles: .incbin \"" SHADOW_FILES "\"\nkShadowFilesEnd:\n.popsection");
+extern "C" const char kShadowFiles[], kShadowFilesEnd[];
 
 namespace pgdiode {
 namespace {
@@ -50,7 +54,8 @@ constexpr std::array kSystem = {"/usr",
                                 "/etc/ld.so.cache",
                                 "/etc/locale.alias",
                                 "/etc/nsswitch.conf",
-                                "/etc/crypto-policies"};
+                                "/etc/crypto-policies",
+                                "/var/cache/postgresql/dicts"};
 
 // A path that does not exist needs no rule.
 void Allow(const Fd& ruleset, const Path& path, uint64_t access) {
@@ -131,7 +136,13 @@ Sandbox::Sandbox(const Path& bin_dir, const Path& pgdata) : filter_(CompileFilte
 
   for (const char* path : kSystem) Allow(ruleset_, path, kRead);
   std::error_code error;
-  Allow(ruleset_, std::filesystem::canonical(bin_dir / "postgres", error).parent_path().parent_path(), kRead);
+  const Path programs = std::filesystem::canonical(bin_dir / "postgres", error).parent_path();
+  Allow(ruleset_, programs.parent_path(), kRead);
+  // A dictionary may be a link to anywhere.
+  const Path dictionaries = DictionaryDirectory(programs);
+  Allow(ruleset_, dictionaries, kRead);
+  for (const std::string& name : RealDisk().List(dictionaries).value_or(std::vector<std::string>()))
+    Allow(ruleset_, dictionaries / name, kRead);
   for (const char* name : kLibraryVariables) {
     const char* value = secure_getenv(name);
     std::istringstream paths(value != nullptr ? value : "");
@@ -140,6 +151,14 @@ Sandbox::Sandbox(const Path& bin_dir, const Path& pgdata) : filter_(CompileFilte
   Allow(ruleset_, "/dev/null", kRead | kWrite);
   // An operator may have linked pg_wal to another disk.
   for (const Path& path : {pgdata, pgdata / "pg_wal", Path("/dev/shm")}) Allow(ruleset_, path, everything);
+}
+
+Result<Fd> Sandbox::ShadowLibrary() {
+  Fd file(memfd_create("pgdiode-shadow-files", MFD_CLOEXEC));
+  const ssize_t size = &kShadowFilesEnd[0] - &kShadowFiles[0];
+  if (!file || write(file.get(), kShadowFiles, size) != size)
+    return FailErrno("cannot make a file in memory");
+  return file;
 }
 
 bool Sandbox::Enter() const {

@@ -1,8 +1,11 @@
 #include "postgres/standby/readers/adopter.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include "postgres/standby/readers/settings_choice.h"
+#include "postgres/client/zone_survey.h"
+#include "postgres/standby/access/settings_choice.h"
+#include "postgres/standby/process/own_session.h"
 
 namespace pgdiode {
 namespace {
@@ -13,6 +16,20 @@ constexpr const char* kRejected = R"(
     SELECT name FROM pg_show_all_file_settings() WHERE error IS NOT NULL AND sourcefile LIKE '%/plant.conf'
         AND name <> 'default_text_search_config')";
 
+// A file that is missing or malformed, or a name that is unknown, voids the whole reload.
+constexpr const char* kVoid = R"(
+    SELECT concat_ws(': ', sourcefile, error) FROM pg_show_all_file_settings()
+    WHERE name IS NULL AND error NOT LIKE '%without restarting%' OR error LIKE 'unrecognized%')";
+
+// The directories of its time zones and its dictionaries.
+constexpr const char* kDirectories = R"(
+    SELECT coalesce(substring(options.setting FROM '--with-system-tzdata=([^'']+)'), share.setting || '/timezone'),
+           share.setting || '/tsearch_data'
+    FROM pg_config() options, pg_config() share WHERE options.name = 'CONFIGURE' AND share.name = 'SHAREDIR')";
+
+// It is there only for a server that reads our files.
+constexpr const char* kProofZone = "pgdiode";
+
 }  // namespace
 
 Adopter::Adopter(const DataDirectory& directory, std::function<Result<>(Connection&)> reload)
@@ -22,7 +39,10 @@ Result<> Adopter::Adopt(const Inventory& inventory, Connection& session) {
   std::map<std::string, SettingKind> known;
   for (const Row& row : TRY(session.Query("SELECT name, context, category FROM pg_settings")))
     known[row.at(0)] = {row.at(1), row.at(2)};
-  const SettingsChoice choice = ChooseSettings(inventory, known);
+  SettingsChoice choice = ChooseSettings(inventory, known);
+  inventory_ = inventory;
+  TRY(Shade(session));
+  if (!choice.objection) choice.objection = unshaded_;
   if (choice.objection || choice.values == adopted_) {
     objection_ = choice.objection;
     return {};
@@ -39,6 +59,7 @@ Result<> Adopter::Adopt(const Inventory& inventory, Connection& session) {
     if (!known.contains(name)) custom_.insert(name);
   }
   adopted_.reset();
+  has_zones_ = true;
   TRY(directory_.WritePlantSettings(choice.values));
   std::optional<Error> objection;
   SettingValues taken = choice.values;
@@ -51,9 +72,7 @@ Result<> Adopter::Adopt(const Inventory& inventory, Connection& session) {
     objection =
         Error{fmt::format("the plant sets {} to {}, which this machine lacks or refuses", name,
                           open == inventory.settings.end() ? "a restricted value" : '"' + open->second + '"'),
-              "install that locale or time zone (on Debian: apt install locales-all tzdata), or the plant's "
-              "release of "
-              "PostgreSQL or the extension"};
+              kCureOfRejection};
   }
   if (taken != choice.values) TRY(directory_.WritePlantSettings(taken));
   if (objection) objection_ = objection;  // It stands if the reload fails.
@@ -63,6 +82,67 @@ Result<> Adopter::Adopt(const Inventory& inventory, Connection& session) {
   adopted_ = choice.values;
   spdlog::info("the standby has adopted {} of the plant's settings", taken.size());
   return {};
+}
+
+Result<std::optional<std::string>> Adopter::Tend(Connection& session) {
+  if (Now() < due_) return std::nullopt;
+  due_ = Now() + 1s;
+  const Result<bool> restored = directory_.Restore();
+  for (const Row& row : TRY(session.Query(kVoid))) return "it rejects its configuration: " + row.at(0);
+  if (restored.value_or(false)) TRY(reload_(session));
+  if (inventory_ && !unshaded_) TRY(Shade(session));
+  if (unshaded_) objection_ = unshaded_;
+  return std::nullopt;
+}
+
+std::optional<std::string> Adopter::warning() const {
+  if (!shaded_ || shaded_->withheld.empty()) return std::nullopt;
+  constexpr size_t kMostNamed = 10;
+  const std::span names(shaded_->withheld);
+  return fmt::format(
+      "queries fail if they need a time zone or dictionary that is not as the plant's: {}{}. Hint: install "
+      "the "
+      "plant's release of tzdata, or copy its files of tsearch_data",
+      fmt::join(names.first(std::min(names.size(), kMostNamed)), ", "),
+      names.size() > kMostNamed ? fmt::format(" and {} more", names.size() - kMostNamed) : "");
+}
+
+Result<> Adopter::Shade(Connection& session) {
+  if (!shadows_) {
+    const Row directories = TRY(OnlyRow(TRY(session.Query(kDirectories)), 2));
+    shadows_.emplace(directories[0], directories[1]);
+  }
+  Shadows::Choice choice = shadows_->Choose(*inventory_);
+  choice.files[fmt::format("zone/{}", kProofZone)] = kProofZone;
+  if (choice == shaded_) return {};
+  shaded_.reset();
+  TRY(directory_.WriteShadows(choice.files));
+  unshaded_ = TRY(ReadBack(choice, session));
+  if (!unshaded_) shaded_ = std::move(choice);
+  return {};
+}
+
+Result<std::optional<Error>> Adopter::ReadBack(const Shadows::Choice& choice, Connection& session) {
+  if (choice.differs && TRY(session.QueryValue("SELECT pg_read_file('/zoneinfo/' || $1, 0, 99, true)",
+                                               {kProofZone})) != kProofZone) {
+    return Error{
+        "this machine's time zones or dictionaries are not the plant's, and the standby did not load "
+        "the library that would replace them",
+        "install the plant's release of tzdata, and copy its files of tsearch_data"};
+  }
+  // A session keeps the rules that it has read once.
+  const std::string database = TRY(session.QueryValue("SELECT current_database()"));
+  Connection fresh = TRY(
+      OpenOwnSession(directory_.Conninfo(inventory_->superuser, database), directory_.major_version(), {}));
+  for (const auto& [name, rules] : inventory_->zones) {
+    if (!choice.files.contains("zone/" + name) || EncodeZone(TRY(AskZone(fresh, name))) == rules) continue;
+    if (!has_zones_) {
+      return Error{fmt::format("the standby does not take the plant's rules for the time zone {}", name),
+                   "install the plant's release of tzdata"};
+    }
+    leftover_ = "TimeZone";
+  }
+  return std::nullopt;
 }
 
 }  // namespace pgdiode

@@ -4,10 +4,12 @@
 
 #include "postgres/client/connection.h"
 #include "postgres/standby/access/data_directory.h"
+#include "postgres/standby/readers/shadows.h"
 
 namespace pgdiode {
 
-// Gives one postmaster the plant's settings, which it starts without.
+// Gives one postmaster the plant's settings and time zones, which it starts without, and sees that it keeps
+// them.
 class Adopter {
  public:
   // `reload` returns once every new session would get what the files hold now.
@@ -15,17 +17,31 @@ class Adopter {
 
   // Afterwards new sessions have the inventory's settings, unless there is an objection.
   Result<> Adopt(const Inventory& inventory, Connection& session);
+  // Follows changes to this machine's files. Call it often. Yields why the server can take no reload, if so:
+  // it then tells readers an old state.
+  Result<std::optional<std::string>> Tend(Connection& session);
 
   const std::optional<Error>& objection() const { return objection_; }
-  // A setting that only a restart can bring into line: the cluster name, or a custom one that the plant has
-  // no more. To a reload that would stay, as an empty string and not NULL.
+  std::optional<std::string> warning() const;
+  // A setting that only a restart can bring into line: the cluster name, a time zone whose old rules the
+  // postmaster has cached, or a custom one that the plant has no more. To a reload that would stay, as an
+  // empty string and not NULL.
   const std::optional<std::string>& leftover() const { return leftover_; }
 
  private:
+  Result<> Shade(Connection& session);
+  Result<std::optional<Error>> ReadBack(const Shadows::Choice& choice, Connection& session);
+
   const DataDirectory& directory_;
   const std::function<Result<>(Connection&)> reload_;
   std::optional<SettingValues> adopted_;  // If the server has taken all that it had to.
   std::set<std::string> custom_;
+  std::optional<Inventory> inventory_;
+  std::optional<Shadows> shadows_;
+  std::optional<Shadows::Choice> shaded_;  // If the server has been seen to read them.
+  std::optional<Error> unshaded_;          // Why it does not.
+  bool has_zones_ = false;                 // The postmaster may have cached some.
+  Instant due_;
   std::optional<Error> objection_;
   std::optional<std::string> leftover_;
 };

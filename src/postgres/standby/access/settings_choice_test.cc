@@ -1,4 +1,4 @@
-#include "postgres/standby/readers/settings_choice.h"
+#include "postgres/standby/access/settings_choice.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "postgres/standby/readers/settings_choice.h"
+#include "postgres/standby/access/settings_choice.h"
 
 #include <algorithm>
 #include <array>
@@ -21,16 +21,6 @@ constexpr std::array kServerSettings = {
     "extension_control_path",      "lc_messages",           "temp_tablespaces",
     "transaction_deferrable",      "transaction_isolation", "transaction_read_only"};
 
-bool IsServers(const std::string& name, const SettingKind& kind) {
-  if (name == "application_name" || name == kClusterName) return false;  // Labels, which a policy may read.
-  if (name.find('.') != std::string::npos) return kind.context == "postmaster" || kind.context == "internal";
-  // A time limit changes no answer, and the plant's would cut audits short.
-  return (kind.context != "user" && kind.context != "superuser") || name.ends_with("_timeout") ||
-         std::ranges::count(kServerSettings, name) > 0 ||
-         std::ranges::any_of(kServerCategories,
-                             [&](const char* one) { return kind.category.starts_with(one); });
-}
-
 // The file's syntax has no quotes for a name. One mistake in it would void every reload.
 bool IsWritableCustomName(std::string_view name) {
   const auto is_word = [](std::string_view word) {
@@ -49,6 +39,16 @@ bool IsOurs(std::string_view name) {
 }
 
 }  // namespace
+
+bool IsServers(const std::string& name, const SettingKind& kind) {
+  if (name == "application_name" || name == kClusterName) return false;  // Labels, which a policy may read.
+  if (name.find('.') != std::string::npos) return kind.context == "postmaster" || kind.context == "internal";
+  // A time limit changes no answer, and the plant's would cut audits short.
+  return (kind.context != "user" && kind.context != "superuser") || name.ends_with("_timeout") ||
+         std::ranges::count(kServerSettings, name) > 0 ||
+         std::ranges::any_of(kServerCategories,
+                             [&](const char* one) { return kind.category.starts_with(one); });
+}
 
 std::string ClusterName(const Inventory& inventory) {
   const auto found = inventory.settings.find(kClusterName);

@@ -20,6 +20,13 @@ struct SettingsChoice {
 inline constexpr const char* kClusterName = "cluster_name";
 std::string ClusterName(const Inventory& inventory);
 
+inline constexpr const char* kCureOfRejection =
+    "install that locale or time zone (on Debian: apt install locales-all tzdata), or the plant's release of "
+    "PostgreSQL or the extension";
+
+// Whether it is about running a server, and so changes no answer.
+bool IsServers(const std::string& name, const SettingKind& kind);
+
 // Takes every setting, known to us or not, but those that are about running a server.
 SettingsChoice ChooseSettings(const Inventory& inventory, const std::map<std::string, SettingKind>& known);
 

@@ -1,0 +1,60 @@
+#include "postgres/client/local_server.h"
+
+#include <fstream>
+
+#include "postgres/client/server_files.h"
+
+namespace pgdiode {
+namespace {
+
+std::vector<std::string> Fields(const Path& file, char separator) {
+  std::vector<std::string> fields;
+  std::ifstream in(file);
+  for (std::string field; std::getline(in, field, separator);) fields.push_back(field);
+  return fields;
+}
+
+// Its directory in /proc. In another container the session's number may be a stranger's, so its title must
+// name this connection.
+std::optional<Path> FindPostmaster(int session, const std::string& client) {
+  const Path process = fmt::format("/proc/{}", session);
+  const std::vector<std::string> title = Fields(process / "cmdline", '\0');
+  if (title.empty() || !title[0].starts_with("postgres: ") || title[0].find(client) == std::string::npos)
+    return std::nullopt;
+  constexpr std::string_view kParent = "PPid:\t";
+  for (const std::string& line : Fields(process / "status", '\n')) {
+    if (line.starts_with(kParent)) return Path("/proc") / line.substr(kParent.size());
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<LocalServer> FindLocalServer(Connection& sql) {
+  const Row row = TRY(OnlyRow(TRY(sql.Query(R"(
+      SELECT inet_server_addr() IS NOT DISTINCT FROM inet_client_addr() OR inet_client_addr() << '127.0.0.0/8',
+             coalesce('(' || inet_client_port() || ')', '[local]'))")),
+                              2));
+  LocalServer server;
+  if (row[0] != "t") return server;
+  const int major = sql.server_version() / 10000;
+  std::vector<Path> places = {fmt::format("/usr/lib/postgresql/{}/bin", major),
+                              fmt::format("/usr/pgsql-{}/bin", major), "/usr/local/pgsql/bin"};
+  if (const auto postmaster = FindPostmaster(sql.server_pid(), row[1])) {
+    server.command = Fields(*postmaster / "cmdline", '\0');
+    // Only its own user sees the files as it does.
+    std::error_code error;
+    const Path program = std::filesystem::read_symlink(*postmaster / "exe", error);
+    if (!error) {
+      places = {*postmaster / "root" / program.parent_path().relative_path()};
+    } else if (!server.command.empty() && server.command[0].starts_with('/')) {
+      places.insert(places.begin(), Path(server.command[0]).parent_path());
+    }
+  }
+  for (const Path& place : places) {
+    if (server.dictionaries.empty()) server.dictionaries = DictionaryDirectory(place);
+  }
+  return server;
+}
+
+}  // namespace pgdiode

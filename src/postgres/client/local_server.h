@@ -1,0 +1,17 @@
+// What any user of a machine can see of a server on it, with no right in the database.
+#pragma once
+
+#include "base/disk.h"
+#include "postgres/client/connection.h"
+
+namespace pgdiode {
+
+// All is empty for a server on another machine.
+struct LocalServer {
+  std::vector<std::string> command;  // The postmaster's. Empty too if other users' processes are hidden.
+  Path dictionaries;
+};
+
+Result<LocalServer> FindLocalServer(Connection& sql);
+
+}  // namespace pgdiode

@@ -1,0 +1,68 @@
+#include "postgres/client/server_files.h"
+
+#include <sys/stat.h>
+
+namespace pgdiode {
+namespace {
+
+constexpr size_t kPackedSize = 8;
+
+std::string Packed(uint32_t digest) { return fmt::format("{:08x}", digest); }
+
+}  // namespace
+
+uint32_t DigestOf(std::string_view name, std::string_view content) {
+  return Crc32c(AsBytes(content), Crc32c(AsBytes(name)));
+}
+
+std::string PackDigests(const Digests& digests) {
+  std::string packed;
+  for (const auto& [name, digest] : digests) packed += Packed(digest);
+  return packed;
+}
+
+std::set<std::string> Unmatched(const Digests& own, std::string_view packed) {
+  std::set<std::string_view> theirs;
+  for (size_t at = 0; at < packed.size(); at += kPackedSize) theirs.insert(packed.substr(at, kPackedSize));
+  std::set<std::string> names;
+  for (const auto& [name, digest] : own) {
+    if (!packed.empty() && !theirs.contains(Packed(digest))) names.insert(name);
+  }
+  return names;
+}
+
+Path DictionaryDirectory(const Path& bin_dir) {
+  const Path prefix = bin_dir.parent_path();
+  const Path debian = "../../../share/postgresql" / prefix.filename();
+  for (const Path& share : {Path("share"), Path("share/postgresql"), Path("share/pgsql"), debian}) {
+    if (const Path place = (prefix / share / "tsearch_data").lexically_normal(); RealDisk().Exists(place))
+      return place;
+  }
+  return {};
+}
+
+Digests FileDigests::Take(const Path& directory) {
+  Digests digests;
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator at(directory, error), end; !error && at != end;
+       at.increment(error)) {
+    const std::string name = at->path().native().substr((directory / "").native().size());
+    // Time zones are there twice more: as they are, and with leap seconds, which PostgreSQL refuses.
+    if (name == "posix" || name == "right") at.disable_recursion_pending();
+    struct stat file {};
+    if (stat(at->path().c_str(), &file) != 0 || !S_ISREG(file.st_mode)) continue;
+    const std::array<int64_t, 4> stamp = {static_cast<int64_t>(file.st_ino), file.st_size,
+                                          file.st_ctim.tv_sec, file.st_ctim.tv_nsec};
+    Known& known = known_[name];
+    if (known.stamp != stamp) {
+      Result<std::string> content = RealDisk().ReadFile(at->path());
+      if (!content) continue;
+      const std::optional<std::string> essence = essence_(std::move(*content));
+      known = {stamp, essence ? std::optional(DigestOf(name, *essence)) : std::nullopt};
+    }
+    if (known.digest) digests[name] = *known.digest;
+  }
+  return digests;
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,47 @@
+// The files beside a server's programs that its answers depend on, and digests by which to compare them.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/disk.h"
+
+namespace pgdiode {
+
+using Digests = std::map<std::string, uint32_t>;  // By name.
+
+uint32_t DigestOf(std::string_view name, std::string_view content);
+// Eight characters for each. Names are left out, since each digest covers its own.
+std::string PackDigests(const Digests& digests);
+// The names of those of `own` that are not among `packed`. None if nothing is known, and `packed` is empty.
+std::set<std::string> Unmatched(const Digests& own, std::string_view packed);
+
+// Where the server in `bin_dir` has its stop words and other dictionaries. Empty if that is not found.
+Path DictionaryDirectory(const Path& bin_dir);
+
+// Keeps digests of the files under a directory, and reads only those that have changed.
+class FileDigests {
+ public:
+  // What counts of a file's content. Nothing for a file that is to be left out.
+  using Essence = std::function<std::optional<std::string>(std::string content)>;
+
+  explicit FileDigests(Essence essence = [](std::string content) { return content; })
+      : essence_(std::move(essence)) {}
+
+  // Names are relative to `directory`. Files that cannot be read are left out.
+  Digests Take(const Path& directory);
+
+ private:
+  struct Known {
+    std::array<int64_t, 4> stamp{};  // It changes with the file.
+    std::optional<uint32_t> digest;
+  };
+
+  Essence essence_;
+  std::map<std::string, Known> known_;
+};
+
+}  // namespace pgdiode

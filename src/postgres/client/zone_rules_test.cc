@@ -1,0 +1,36 @@
+#include "postgres/client/zone_rules.h"
+
+#include <gtest/gtest.h>
+
+#include "postgres/client/plant_checks.h"
+#include "postgres/client/zone_survey.h"
+#include "tests/testing/postgres_server.h"
+
+namespace pgdiode {
+namespace {
+
+const Path kZones = "/usr/share/zoneinfo";
+
+TEST(ZoneRules, SqlFindsWhatTheFileSaysAndAMadeFileSaysTheSame) {
+  const PostgresServer server;
+  Connection sql = Connection::Open(server.Conninfo(), PlantSession()).value();
+  for (const char* name : {"UTC", "CET", "Africa/Casablanca", "America/Nuuk", "Asia/Jerusalem",
+                           "Australia/Lord_Howe", "Europe/Dublin", "Pacific/Chatham"}) {
+    const std::string file = RealDisk().ReadFile(kZones / name).value();
+    const ZoneRules asked = AskZone(sql, name).value();
+    EXPECT_EQ(EncodeZone(AsFound(ParseZoneFile(file).value(), kGridForRules)), EncodeZone(asked)) << name;
+    EXPECT_EQ(ParseZone(EncodeZone(asked)), asked) << name;
+    EXPECT_EQ(AsFound(ParseZoneFile(MakeZoneFile(asked, file)).value(), kGridForRules), asked) << name;
+  }
+}
+
+TEST(ZoneRules, MalformedInputIsRejected) {
+  const std::string file = RealDisk().ReadFile(kZones / "Europe/Berlin").value();
+  EXPECT_FALSE(ParseZoneFile(file.substr(0, file.size() / 2)));
+  EXPECT_FALSE(ParseZoneFile(file + "A1B,M13.1.1,M1.1.1\n"));
+  for (const char* text : {"", "x", "0 3600", "0 0 UTC,0 1 A", "0 0 UTC,9223372036854775807 1 A"})
+    EXPECT_FALSE(ParseZone(text)) << text;
+}
+
+}  // namespace
+}  // namespace pgdiode

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "postgres/client/connection.h"
+#include "postgres/client/server_files.h"
+#include "postgres/client/zone_rules.h"
+#include "postgres/wal/inventory.h"
+
+namespace pgdiode {
+
+// The rules that a session has for a zone, as found on kGridForRules.
+Result<ZoneRules> AskZone(Connection& sql, const std::string& name);
+
+// Finds a server's rules for time zones through SQL, so wherever it runs and whatever it has cached. All its
+// zones take a second, so after the first call each looks at a few. `memory` is a file that spares a restart
+// that second. It may be empty.
+class ZoneSurvey {
+ public:
+  explicit ZoneSurvey(Path memory);
+
+  // Needs the inventory's settings.
+  Result<> AddTo(Inventory& inventory, Connection& sql);
+
+ private:
+  Result<> ListZones(Connection& sql);
+  Result<> Digest(Connection& sql, const std::vector<std::string>& names);
+
+  Path memory_;
+  Digests digests_;
+  std::vector<std::string> to_do_;  // In this round.
+};
+
+}  // namespace pgdiode
