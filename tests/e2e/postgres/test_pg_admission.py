@@ -86,6 +86,29 @@ def test_a_role_that_could_read_passwords_is_refused(start_lab):
     assert_refused(mirror, **login("later"))
 
 
+def test_an_open_session_never_reads_passwords_by_a_new_grant(start_lab):
+    grants = {"viewer": "SELECT ON pg_shadow", "picker": "SELECT (rolpassword) ON pg_authid"}
+    queries = {"viewer": "SELECT passwd FROM pg_shadow", "picker": "SELECT rolpassword FROM pg_authid"}
+    h = start_lab(lambda h: add_readers(h, *grants)).historian
+    mirror = h.mirrors[0]
+    with mirror.connect() as bystander:
+        h.primary.sql("VACUUM ANALYZE pg_authid, pg_statistic, pg_user_mapping, pg_subscription")
+        h.sync(PATIENCE)
+        assert not has_ended(bystander)
+    for user, grant in grants.items():
+        wait_for_answer(mirror, "SELECT 1", 1, **login(user))
+        with mirror.connect(**login(user)) as session:
+            # The routine check of functions has then just run.
+            h.primary.sql(f"CREATE TABLE before_{user} ()")
+            h.sync(PATIENCE)
+            h.primary.sql(f"GRANT {grant} TO {user}")
+            deadline = time.monotonic() + PATIENCE
+            with pytest.raises(psycopg.OperationalError):
+                while time.monotonic() < deadline:
+                    with contextlib.suppress(psycopg.errors.InsufficientPrivilege):
+                        assert not session.execute(queries[user]).fetchall()
+
+
 def test_a_reader_enters_only_databases_with_a_grant_by_name(start_lab):
     odd = 'all, "odd" #'
 

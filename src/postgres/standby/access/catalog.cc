@@ -15,8 +15,9 @@ constexpr const char* kDangerousFunctions = R"(
 
 // These hold password hashes, samples of them, or passwords in the clear. All are closed to PUBLIC.
 constexpr const char* kSecretCatalogs = R"(
-  SELECT relname, a.grantee FROM pg_class c JOIN pg_attribute ON attrelid = c.oid, aclexplode(relacl || attacl) a
-  WHERE relnamespace = 'pg_catalog'::regnamespace AND a.privilege_type = 'SELECT' AND a.grantee <> relowner
+  SELECT relname, a.grantee, c.oid, relkind FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
+    LEFT JOIN aclexplode(relacl || attacl) a ON a.privilege_type = 'SELECT' AND a.grantee <> relowner
+  WHERE relnamespace = 'pg_catalog'::regnamespace
     AND (relname, attname) IN (('pg_authid', 'rolpassword'), ('pg_shadow', 'passwd'), ('pg_statistic', 'stavalues1'),
       ('pg_user_mapping', 'umoptions'), ('pg_subscription', 'subconninfo')))";
 
@@ -56,9 +57,12 @@ Result<> AuditDatabase(const std::string& database, const Connect& connect, Find
     if (!row[2].empty())
       audit.grants[TRY(ParseOid(row[2]))] = fmt::format("execute {} in database {}", row[1], database);
   }
-  for (const Row& row : TRY(session.Query(kSecretCatalogs)))
-    audit.grants[TRY(ParseOid(row[1]))] =
-        fmt::format("read passwords in {} of database {}", row[0], database);
+  for (const Row& row : TRY(session.Query(kSecretCatalogs))) {
+    (row[3] == "v" ? audit.dangerous : audit.secret_tables).insert(TRY(ParseOid(row[2])));
+    if (!row[1].empty())
+      audit.grants[TRY(ParseOid(row[1]))] =
+          fmt::format("read passwords in {} of database {}", row[0], database);
+  }
   for (const Row& row : TRY(session.Query(kSuperuserFunctions))) {
     findings.superuser_functions[TRY(ParseOid(row[1]))] = fmt::format("{} in database {}", row[0], database);
   }

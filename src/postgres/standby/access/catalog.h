@@ -16,7 +16,8 @@ namespace pgdiode {
 using Connect = std::function<Result<Connection>(const std::string& database)>;
 
 struct FunctionAudit {
-  std::set<Oid> dangerous;            // Functions that control the server or reach its files.
+  std::set<Oid> dangerous;  // Functions that control the server or reach its files, and views of secrets.
+  std::set<Oid> secret_tables;
   std::map<Oid, std::string> grants;  // As Roles::dangerous_grants.
   std::set<std::string> skipped;      // Databases.
 };

@@ -43,9 +43,11 @@ bool Gate::Shared::MayPause(const CatalogChange& change) const {
 bool Gate::MaySend(const CatalogCommit& commit) {
   return shared_.With([&](Shared& shared) {
     const CatalogChange& change = commit.change;
+    const auto touches = [&](const std::set<uint32_t>& hashes) {
+      return std::ranges::any_of(hashes, [&](uint32_t hash) { return change.others.contains(hash); });
+    };
     const bool grant =
-        change.unknown || std::any_of(shared.watched.begin(), shared.watched.end(),
-                                      [&](uint32_t hash) { return change.others.contains(hash); });
+        change.unknown || touches(shared.watched) || (change.grants && touches(shared.secret_tables));
     const bool opens = change.databases || (change.grants && !shared.open_to_all.contains(change.database));
     const bool sensitive =
         grant || !change.roles.empty() || !change.memberships.empty() || (opens && shared.MayPause(change));
@@ -200,6 +202,7 @@ Result<> Gate::Audit(Connection& session, Lsn replayed, const Refusals& refusals
   shared_.With([&](Shared& shared) {
     const size_t known = shared.watched.size();
     for (const Oid oid : audit.dangerous) shared.watched.insert(HashOid(oid));
+    for (const Oid oid : audit.secret_tables) shared.secret_tables.insert(HashOid(oid));
     // Any commit that is already on its way may touch a function that was not watched then.
     if (shared.watched.size() > known) shared.grant_commit = shared.sensitive_commit = shared.catalog_commit;
   });

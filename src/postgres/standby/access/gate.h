@@ -52,7 +52,9 @@ class Gate {
  private:
   struct Shared {
     bool guarding = false;
-    std::set<uint32_t> watched;  // Hashes of the dangerous functions.
+    std::set<uint32_t> watched;  // Hashes of FunctionAudit::dangerous.
+    // And of its secret tables. A vacuum names these too, so they count only in a commit that changes grants.
+    std::set<uint32_t> secret_tables;
     std::optional<CatalogCommit> held;
     // The ends of the last commits let through, of three kinds that each include the next.
     Lsn catalog_commit = 0;

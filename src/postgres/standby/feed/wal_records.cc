@@ -17,6 +17,7 @@ constexpr uint32_t kHasDatabase = 1, kHasSubtransactions = 2, kHasFiles = 4, kHa
 constexpr uint32_t kHasStatistics = 256;
 constexpr size_t kInvalidationBytes = 16;
 constexpr uint8_t kMembershipCache = 8, kRoleCache = 11, kFirstNonCache = 128;
+constexpr uint8_t kRelation = 254;
 constexpr uint8_t kUncachedCatalog = 251;  // The message names a catalog instead of a row.
 constexpr uint32_t kSharedDependCatalog = 1214;
 
@@ -47,6 +48,7 @@ std::optional<CatalogChange> ParseCommit(ByteView record, int major_version) {
     const bool shared = ReadNative(message) == 0;
     const uint32_t key = ReadNative(message);
     change.grants |= cache == kUncachedCatalog && key == kSharedDependCatalog;
+    if (cache == kRelation) change.others.insert(HashOid(key));
     if (cache >= kFirstNonCache) continue;
     if (shared && cache > kRoleCache) {
       change.databases =

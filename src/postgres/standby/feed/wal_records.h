@@ -16,11 +16,11 @@ namespace pgdiode {
 struct CatalogChange {
   std::set<uint32_t> roles;        // Of pg_authid rows, by OID.
   std::set<uint32_t> memberships;  // Of pg_auth_members rows, by member, role and (from 16) grantor.
-  std::set<uint32_t> others;
-  bool unknown = false;    // It may change anything.
-  bool databases = false;  // It may create, alter or drop one.
-  bool grants = false;     // It changes who owns or has been granted something, in pg_shdepend.
-  uint32_t database = 0;   // In which it ran.
+  std::set<uint32_t> others;       // With HashOid() of each relation whose definition or rights may change.
+  bool unknown = false;            // It may change anything.
+  bool databases = false;          // It may create, alter or drop one.
+  bool grants = false;             // It changes who owns or has been granted something, in pg_shdepend.
+  uint32_t database = 0;           // In which it ran.
 };
 
 // The hash of a catalog key made of one OID. No two OIDs share one.
