@@ -266,7 +266,7 @@ def test_what_takes_nothing_from_a_reader_ends_no_audit(start_lab):
             "REVOKE team FROM auditor; GRANT team TO auditor",
             "REVOKE SELECT ON open FROM PUBLIC",  # The readers' group has it too.
             "REVOKE INSERT ON noted FROM auditor",
-            "REVOKE ALL ON noted FROM auditor; CREATE ROLE clerks ROLE auditor; GRANT SELECT ON noted TO clerks",
+            "REVOKE ALL ON noted FROM auditor; CREATE ROLE desk ROLE auditor; GRANT SELECT ON noted TO desk",
             f"DROP POLICY few ON guarded; {policy}; CREATE POLICY more ON guarded USING (n = 9)",
         ):
             h.primary.sql(f"BEGIN; {harmless}; COMMIT")

@@ -9,7 +9,8 @@ import os
 import shutil
 
 import pytest
-from plant_tools import PATIENCE, Reader, Writer, assert_mirrored, copy_run
+from plant_tools import PATIENCE, Reader, Writer, assert_mirrored, copy_run, wait_for_answer
+from test_pg_admission import add_readers, begin_audit, has_ended, wait_for_end, wait_for_warning
 
 from lab import Node, compare
 from lab.site import Site
@@ -69,3 +70,20 @@ def test_an_upgrade_loses_nothing_and_rebuilds_nothing(upgrade, start_lab, first
     for mirror in h.mirrors:
         assert "halted" not in mirror.log()
         assert mirror.log().count("built a database") == 1
+
+
+def test_a_sender_that_reports_no_rights_is_named_and_memberships_still_count(upgrade, start_lab):
+    h = start_lab(lambda h: add_readers(h, "auditor", "alice"), mirrors=0, audit_mirrors=1).historian
+    mirror = h.mirrors[0]
+    upgrade([*h.receivers, mirror], "stop")
+    wait_for_answer(mirror, "SELECT 1", 1)
+    with begin_audit(mirror, "auditor") as audit:
+        alice = begin_audit(mirror, "alice")
+        h.primary.sql("TRUNCATE ticks")
+        h.primary.sql("REVOKE pgdiode_readers FROM alice")
+        wait_for_end(alice)
+        wait_for_warning(mirror, "the sender has not reported the readers' rights")
+        assert not has_ended(audit)
+        h.primary.sql("REVOKE SELECT ON ticks FROM pgdiode_readers")
+        upgrade([h.sender], "stop")
+        wait_for_end(audit)
