@@ -49,7 +49,7 @@ thread that was waiting for the commit. Such a piece is now cut in two.
 A commit names the roles that it changes, but a `GRANT` and a `REVOKE` look alike in it. A `REVOKE` also deletes a row of `pg_shdepend`,
 and the standby, being behind, can still tell whose row lies at that place. Dropping a table deletes such rows too, so commits that
 touch `pg_depend` are left out. We forgot that `DROP DATABASE` does the same without `pg_depend`: it locked out every reader in the
-tests of another subject. A revocation that is mixed with other changes of the schema therefore still waits for replay.
+tests of another subject. A revocation that was mixed with other changes of the schema therefore waited for replay. [Reports](rights-by-report.md) replaced this rule.
 
 ## A neighbour's socket
 
