@@ -1,9 +1,9 @@
-"""WAL that has rotted on the plant side is not signed. If an earlier release signed it, it is not replayed."""
+"""WAL that has rotted on the plant side is not signed."""
 
 import shutil
 
 from files_tools import DAMAGE, PAGE, builds, flip
-from story import assert_mirrored, commit, during, newest_row, position, wait_for_cause
+from story import assert_mirrored, commit, during, newest_row
 
 from lab import wait_for
 

@@ -34,6 +34,9 @@ constexpr uint8_t kMaxBlockId = 32, kShortData = 255, kLongData = 254, kOrigin =
 constexpr uint8_t kHasImage = 0x10, kWillInit = 0x40, kSameRelation = 0x80, kImageHasHole = 0x01;
 constexpr uint32_t kMainFork = 0, kMapFork = 2, kInitFork = 3;
 
+// From access/hash_xlog.h.
+constexpr uint8_t kMove = 0x70, kSqueeze = 0x80, kDelete = 0x90;
+
 // From access/xact.h and catalog/pg_tablespace.dat.
 constexpr uint32_t kHasDatabase = 1, kHasChildren = 2, kHasFiles = 4, kHasInvalidations = 8;
 constexpr uint32_t kWasPrepared = 16, kHasOrigin = 32, kHasStatistics = 256;
@@ -142,7 +145,6 @@ class EffectReader::Record {
 
   // No other resource manager of PostgreSQL's names a page that it leaves as it is. See hash_xlog.c.
   bool OnlyLocks(const BlockReference& block) const {
-    constexpr uint8_t kMove = 0x70, kSqueeze = 0x80, kDelete = 0x90;
     if (block.id == 0)
       return kind_ == kMove || kind_ == kSqueeze || kind_ == kDelete;  // The bucket's first page.
     if (block.id != 1 || kind_ != kSqueeze || reader_.major_ < 17) return false;

@@ -5,11 +5,14 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   constexpr pgdiode::WalLayout kLayout{.segment_bytes = 256, .page_bytes = 64};
   std::vector<pgdiode::WalRecord> at_once;
   pgdiode::RecordScanner whole(kLayout, kLayout.segment_bytes);
+  const bool proves = size % 2 == 1;
+  if (proves) whole.Prove(1);
   const bool valid =
       whole.Feed({data, size}, [&](const auto& record) { at_once.push_back(record); }).has_value();
 
   std::vector<pgdiode::WalRecord> by_byte;
   pgdiode::RecordScanner cut(kLayout, kLayout.segment_bytes);
+  if (proves) cut.Prove(1);
   for (size_t i = 0; i < size; ++i) {
     if (!cut.Feed({data + i, 1}, [&](const auto& record) { by_byte.push_back(record); })) break;
     CHECK(cut.record_end() <= cut.position());

@@ -70,6 +70,7 @@ class RecordScannerTest : public ::testing::Test {
       ASSERT_FALSE(expected.empty());
       for (const size_t longest : {7, 300, 100000}) {
         RecordScanner scanner(layout, from);
+        scanner.Prove(1);
         Summary found;
         while (scanner.position() < end) {
           const auto piece = std::string_view(wal).substr(scanner.position() - start, 1 + random() % longest);
@@ -136,6 +137,7 @@ TEST_F(RecordScannerTest, SwitchRecordMayStraddleTwoSegments) {
   const Lsn tail = start + wal.size() - 2 * kSegment;
   for (const Lsn from : {start, tail}) {
     RecordScanner scanner(layout, from);
+    scanner.Prove(1);
     ASSERT_TRUE(scanner.Feed(AsBytes(wal).subspan(from - start, tail + kSegment - from)));
     EXPECT_EQ(scanner.record_end(), tail + kSegment);
     ASSERT_TRUE(scanner.Feed(AsBytes(wal).last(kSegment)));

@@ -1,4 +1,4 @@
-"""Pages whose LSN takes more than a record's header to foresee. Sound ones pass, and an older one is found."""
+"""Pages whose LSN takes more than a record's header to foresee. Sound ones pass, and older ones do not."""
 
 from files_tools import PAGE, ask, file_of, fill, kill, mending, overwrite, recheck, settle
 
