@@ -19,10 +19,10 @@ class InventoryLease {
   void Renew(Instant checked, Instant committed) {
     from_ = committed;
     earlier_ = until_;
-    until_ = checked;
+    Extend(checked);
   }
   // Nothing has changed from the last renewal up to `checked`.
-  void Extend(Instant checked) { until_ = checked; }
+  void Extend(Instant checked) { until_ = std::max(until_, checked); }
   // Given that the log covers all commits up to `heard`.
   Instant Limit(Instant heard) const { return std::min(heard, heard >= from_ ? until_ : earlier_); }
 

@@ -34,7 +34,7 @@ Result<PlantMonitor> PlantMonitor::Connect(const PrimaryConfig& config, const st
                       TRY(OpenPlantSession(config.conninfo, PlantSession(), Need::kOptional, stop)));
 }
 
-Result<PlantHealth> PlantMonitor::Poll() {
+Result<PlantHealth> PlantMonitor::Poll(const std::function<void()>& meanwhile) {
   if (Now() >= refresh_due_) {
     // A smart shutdown waits for every session and admits no new one, so no session of ours lasts long.
     const ConnectOptions options = PlantSessionBeside(sql_);
@@ -47,7 +47,7 @@ Result<PlantHealth> PlantMonitor::Poll() {
   TRY(sql_.Query("SELECT pg_current_xact_id()"));
 
   if (!inventory_ || TRY(survey_.Outdated(sql_))) {
-    Result<Inventory> taken = survey_.Take(sql_);
+    Result<Inventory> taken = survey_.Take(sql_, meanwhile);
     if (!taken) return sql_.Abandon(taken.error());  // It may be a shutdown that lets in no more sessions.
     inventory_ = std::move(*taken);
   }

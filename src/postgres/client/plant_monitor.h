@@ -28,7 +28,8 @@ class PlantMonitor {
 
   // Call about once a second. Commits an empty transaction, so that an idle plant's mirrors can show how old
   // they are. Fails with kUnsafe if a setting has become unsafe. After any error, connect anew.
-  Result<PlantHealth> Poll();
+  // `meanwhile` is as for PlantSurvey, and may call Outdated().
+  Result<PlantHealth> Poll(const std::function<void()>& meanwhile = [] {});
   // Whether the settings that Poll() gave may have changed since. It is cheap.
   Result<bool> Outdated() { return survey_.Outdated(sql_); }
 

@@ -67,16 +67,18 @@ TEST(PlantSettings, AnEditCountsOnlyOnceItIsReloaded) {
 TEST(PlantSettings, ACustomSettingOutlastsItsLine) {
   PostgresServer server;
   const Path names = server.scratch_directory() / "names";
-  Append(server, "postgresql.auto.conf", "app.seen = 1\napp.in_policy = 2\napp.in_function = 3\n");
+  Append(server, "postgresql.auto.conf",
+         "app.seen = 1\napp.in_policy = 2\napp.in_function = 3\napp.in_view = 4\n");
   Reload(server);
   server.Sql(
       "CREATE TABLE t (n text); CREATE POLICY p ON t USING (n = current_setting('app.in_policy', true));"
+      "CREATE VIEW v AS SELECT current_setting('app.in_view');"
       "CREATE FUNCTION f() RETURNS text LANGUAGE sql AS $$SELECT Current_Setting ('app.in_function')$$");
   Survey(server, names);
   std::ofstream(server.data_directory() / "postgresql.auto.conf").close();
   EXPECT_THAT(Survey(server, names).settings, Contains(Pair("app.seen", "1")));
-  EXPECT_THAT(Survey(server).settings,
-              IsSupersetOf({Pair("app.in_policy", "2"), Pair("app.in_function", "3")}));
+  EXPECT_THAT(Survey(server).settings, IsSupersetOf({Pair("app.in_policy", "2"), Pair("app.in_function", "3"),
+                                                     Pair("app.in_view", "4")}));
   Reload(server);
   EXPECT_THAT(Survey(server, names).settings, Contains(Pair("app.seen", "")));
   server.Stop();
@@ -109,6 +111,19 @@ TEST(PlantSettings, EachMissingGrantIsNamedAndItsCureWorks) {
     server.Sql(SettingsGrants("pgdiode"));
     EXPECT_FALSE(SettingsTrouble(Survey(server)));
   }
+}
+
+TEST(PlantSettings, CanBeWatchedWhileASlowDatabaseIsSurveyed) {
+  const PostgresServer server;
+  server.Sql("CREATE DATABASE side");
+  Connection holder = Connection::Open(server.Conninfo("postgres", "side")).value();
+  ASSERT_TRUE(holder.Query("BEGIN; LOCK pg_extension"));
+  Connection sql = Connection::Open(server.Conninfo("pgdiode"), PlantSession()).value();
+  const char* waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+  bool seen = false;
+  ASSERT_TRUE(
+      PlantSurvey(server.Conninfo("pgdiode")).Take(sql, [&] { seen |= sql.QueryValue(waiting) == "1"; }));
+  EXPECT_TRUE(seen);
 }
 
 TEST(PlantSettings, TooManyAreRefusedAndTheRestOfTheInventoryFits) {

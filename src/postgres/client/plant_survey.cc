@@ -1,5 +1,7 @@
 #include "postgres/client/plant_survey.h"
 
+#include <future>
+
 #include "postgres/client/local_server.h"
 #include "postgres/client/plant_checks.h"
 #include "postgres/client/plant_session.h"
@@ -9,8 +11,9 @@ namespace {
 
 // Each refusal is a line in the plant's log.
 constexpr auto kRetryRefusedDatabase = 10min;
-// New databases beyond these wait for the next pass, since mirrors age while a pass lasts.
+// New databases beyond these wait for the next pass, so that the heartbeat is not held up for long.
 constexpr auto kTimeForNewDatabases = 1s;
+constexpr auto kMeanwhileInterval = 200ms;
 
 // Every database needs its libc locales, whichever provider sorts its text. $1 is their version.
 constexpr const char* kDatabaseLocales = R"(
@@ -124,9 +127,8 @@ PlantSurvey::PlantSurvey(const std::string& conninfo, const std::stop_token& sto
       settings_(conninfo, stop, names_file),
       zones_(names_file.empty() ? Path() : names_file.parent_path() / "time-zones") {}
 
-Result<> PlantSurvey::LookInto(Database& database, const Connection& peer) const {
+Result<> PlantSurvey::LookInto(Database& database, ConnectOptions options) const {
   database.due = Now() + kRetryRefusedDatabase;
-  ConnectOptions options = PlantSessionBeside(peer);
   options.keywords["dbname"] = database.name;
   Connection sql = TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_));
   Database found{.name = database.name, .seen = true, .due = Now()};
@@ -139,7 +141,7 @@ Result<> PlantSurvey::LookInto(Database& database, const Connection& peer) const
   return {};
 }
 
-Result<Inventory> PlantSurvey::Take(Connection& sql) {
+Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>& meanwhile) {
   Inventory inventory = TRY(ReadServerFacts(sql));
 
   std::map<int64_t, Database> current;
@@ -166,8 +168,13 @@ Result<Inventory> PlantSurvey::Take(Connection& sql) {
     if (next == databases_.end() || next->second.due >= began) break;
     Database& database = next->second;
     const bool is_new = database.due == Instant();
+    auto look = std::async(std::launch::async, &PlantSurvey::LookInto, this, std::ref(database),
+                           PlantSessionBeside(sql));
+    do {
+      meanwhile();
+    } while (look.wait_for(kMeanwhileInterval) != std::future_status::ready);
     // A database that will not let us in keeps what was last seen of it, and is no reason to stop mirroring.
-    if (const Result<> looked = LookInto(database, sql); !looked) {
+    if (const Result<> looked = look.get(); !looked) {
       if (looked.error().code == kStopped) return Fail(looked.error());
       if (database.seen) database.due = Now() + 1min;
     }

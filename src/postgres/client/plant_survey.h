@@ -19,7 +19,10 @@ class PlantSurvey {
                        const Path& names_file = {});
 
   // The result is at most kMaxInventoryBytes long, unless it is longer even with no settings.
-  Result<Inventory> Take(Connection& sql);
+  // A large catalog takes seconds. So it calls `meanwhile`, which may use `sql`, before and while it looks
+  // into one.
+  Result<Inventory> Take(
+      Connection& sql, const std::function<void()>& meanwhile = [] {});
   // Whether the settings in the last inventory may have changed since. It is cheap.
   Result<bool> Outdated(Connection& sql) const { return settings_.Outdated(sql); }
 
@@ -33,7 +36,7 @@ class PlantSurvey {
     std::set<std::string> settings_read;
   };
 
-  Result<> LookInto(Database& database, const Connection& peer) const;
+  Result<> LookInto(Database& database, ConnectOptions options) const;
 
   std::string conninfo_;
   std::stop_token stop_;

@@ -35,7 +35,7 @@ Path DictionaryDirectory(const Path& bin_dir) {
   const Path prefix = bin_dir.parent_path();
   const Path debian = "../../../share/postgresql" / prefix.filename();
   for (const Path& share : {Path("share"), Path("share/postgresql"), Path("share/pgsql"), debian}) {
-    if (const Path place = (prefix / share / "tsearch_data").lexically_normal(); RealDisk().Exists(place))
+    if (Path place = (prefix / share / "tsearch_data").lexically_normal(); RealDisk().Exists(place))
       return place;
   }
   return {};
@@ -55,9 +55,9 @@ Digests FileDigests::Take(const Path& directory) {
                                           file.st_ctim.tv_sec, file.st_ctim.tv_nsec};
     Known& known = known_[name];
     if (known.stamp != stamp) {
-      Result<std::string> content = RealDisk().ReadFile(at->path());
+      const Result<std::string> content = RealDisk().ReadFile(at->path());
       if (!content) continue;
-      const std::optional<std::string> essence = essence_(std::move(*content));
+      const std::optional<std::string> essence = essence_(*content);
       known = {stamp, essence ? std::optional(DigestOf(name, *essence)) : std::nullopt};
     }
     if (known.digest) digests[name] = *known.digest;

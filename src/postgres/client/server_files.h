@@ -26,9 +26,9 @@ Path DictionaryDirectory(const Path& bin_dir);
 class FileDigests {
  public:
   // What counts of a file's content. Nothing for a file that is to be left out.
-  using Essence = std::function<std::optional<std::string>(std::string content)>;
+  using Essence = std::function<std::optional<std::string>(const std::string& content)>;
 
-  explicit FileDigests(Essence essence = [](std::string content) { return content; })
+  explicit FileDigests(Essence essence = [](const std::string& content) { return content; })
       : essence_(std::move(essence)) {}
 
   // Names are relative to `directory`. Files that cannot be read are left out.

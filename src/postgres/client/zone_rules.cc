@@ -35,7 +35,9 @@ std::string Footer(std::string_view file) {
 // Of [-]h[:mm[:ss]].
 int32_t ClockSeconds(const std::string& text) {
   std::istringstream in(text);
-  int32_t hours = 0, minutes = 0, seconds = 0;
+  int32_t hours = 0;
+  int32_t minutes = 0;
+  int32_t seconds = 0;
   char colon = 0;
   in >> hours >> colon >> minutes >> colon >> seconds;
   return (std::abs(hours) * 3600 + minutes * 60 + seconds) * (text.starts_with('-') ? -1 : 1);
@@ -71,7 +73,8 @@ bool AddLaterYears(ZoneRules& rules, const std::string& footer) {
   const int32_t winter = -ClockSeconds(part[2]);
   const int32_t summer = part[4].matched ? -ClockSeconds(part[4]) : winter + 3600;
   const auto clock = [&](int index) { return part[index].matched ? ClockSeconds(part[index]) : 7200; };
-  const int64_t begin = clock(6) - winter, end = clock(8) - summer;
+  const int64_t begin = clock(6) - winter;
+  const int64_t end = clock(8) - summer;
   ZoneRules later;
   for (std::chrono::year year{1970}; year <= std::chrono::year{2100}; ++year) {
     later.push_back({DayStart(part[5], year) + begin, summer, part[3]});
@@ -180,7 +183,9 @@ std::optional<ZoneRules> ParseZoneFile(std::string_view file) {
 }
 
 std::string MakeZoneFile(const ZoneRules& rules, std::string_view similar) {
-  Bytes times, kind_of_time, kinds;
+  Bytes times;
+  Bytes kind_of_time;
+  Bytes kinds;
   std::string names;
   std::vector<std::tuple<int32_t, bool, std::string>> known;
   for (size_t i = 0; i < rules.size(); ++i) {

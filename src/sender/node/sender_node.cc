@@ -160,10 +160,12 @@ class SenderNode final : public Node {
   Result<> Watch(const std::stop_token& stop) {
     PlantMonitor monitor = TRY(PlantMonitor::Connect(config_.primary, stop));
     std::optional<Inventory> noted;
-    bool changed = false;
+    bool changed = true;
     do {
       const Instant began = Now();
-      const PlantHealth health = TRY(monitor.Poll());
+      const PlantHealth health = TRY(monitor.Poll([&] {
+        if (!changed) ExtendLease(monitor);
+      }));
       // Only WAL carries an inventory across, so a new one is followed by a heartbeat at once.
       changed = std::exchange(noted, health.inventory) != health.inventory;
       if (!changed) {
@@ -174,20 +176,20 @@ class SenderNode final : public Node {
       sender_->troubles().Set("monitor", "");
       sender_->troubles().Set("slot", health.warning);
       sender_->troubles().Set("settings", SettingsTrouble(health.inventory).value_or(Error{}).Text());
-      if (!changed) TRY(ExtendLease(monitor, Now() + 1s, stop));
+      for (Duration rest = 1s; !changed && rest > 0s && ExtendLease(monitor);
+           rest -= InventoryLease::kInterval)
+        Sleep(InventoryLease::kInterval, stop);
     } while (!stop.stop_requested());
     return Fail("stopping");
   }
 
-  // Returns early if the settings may have changed.
-  Result<> ExtendLease(PlantMonitor& monitor, Instant until, const std::stop_token& stop) {
-    do {
-      const Instant began = Now();
-      if (TRY(monitor.Outdated())) break;
-      lease_.Extend(began);
-      sender_->NoteLease(lease_);
-    } while (Sleep(std::min(InventoryLease::kInterval, until - Now()), stop) && Now() < until);
-    return {};
+  // Returns false if the settings may have changed, or cannot be seen.
+  bool ExtendLease(PlantMonitor& monitor) {
+    const Instant began = Now();
+    if (monitor.Outdated().value_or(true)) return false;
+    lease_.Extend(began);
+    sender_->NoteLease(lease_);
+    return true;
   }
 
   const SenderConfig config_;

@@ -175,7 +175,7 @@ Result<ReaderProber::Report> ReaderProber::Round(const Orders& orders, const std
       database.inspection.due = std::min(database.inspection.due, database.inspection.tried + kAfterFailure);
   }
   TRY(Inspect(orders, stop));
-  Report report{.inspected = true, .refusals = TRY(Refuse(orders))};
+  Report report{.inspected = true, .refusals = TRY(Refuse(orders, stop))};
   if (orders.readers.empty()) return report;
   TRY(ListTrials(orders.readers, report.refusals));
   Try(stop);
@@ -251,7 +251,7 @@ Result<> ReaderProber::InspectOne(Connection& session, const Orders& orders, Dat
   return {};
 }
 
-Result<Refusals> ReaderProber::Refuse(const Orders& orders) {
+Result<Refusals> ReaderProber::Refuse(const Orders& orders, const std::stop_token& stop) {
   Refusals refusals;
   for (const auto& [oid, why] : orders.unfit) {
     for (const Row& row : TRY(session_->Query(
@@ -266,7 +266,8 @@ Result<Refusals> ReaderProber::Refuse(const Orders& orders) {
                  {fmt::format("the plant sets {} there, which would hide a fault of this mirror", row.at(2)),
                   "on the plant, RESET it with ALTER ROLE or ALTER DATABASE"});
   }
-  TRY(role_settings_.Refuse(*session_, refusals));
+  TRY(role_settings_.Refuse(
+      *session_, [&] { return Enter(orders, orders.home, stop); }, refusals));
   return refusals;
 }
 

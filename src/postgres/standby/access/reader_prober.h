@@ -68,7 +68,7 @@ class ReaderProber {
   Result<> ListTrials(const Admissions& readers, const Refusals& refusals);
   Result<> Inspect(const Orders& orders, const std::stop_token& stop);
   Result<> InspectOne(Connection& session, const Orders& orders, Database& database);
-  Result<Refusals> Refuse(const Orders& orders);
+  Result<Refusals> Refuse(const Orders& orders, const std::stop_token& stop);
   void Try(const std::stop_token& stop);
   Result<Answerability> Conclude();
   void Publish(Report report);

@@ -24,14 +24,19 @@ bool IsRejection(const Error& error) {
 
 }  // namespace
 
-Result<> RoleSettings::Refuse(Connection& session, Refusals& refusals) {
+Result<> RoleSettings::Refuse(Connection& session, const std::function<Result<Connection>()>& connect,
+                              Refusals& refusals) {
   decltype(tried_) current;
+  std::optional<Result<Connection>> fresh;
   for (const Row& row : TRY(session.Query(kSettings))) {
-    const std::string &name = row.at(2), &value = row.at(3);
+    const std::string& name = row.at(2);
+    const std::string& value = row.at(3);
     if (!row.at(4).empty() && IsServers(name, {row[4], row.at(5)})) continue;
     Outcome& outcome = tried_[{name, value}];
     if (Now() >= outcome.due) {
-      const Result<Rows> set = session.Query("SELECT set_config($1, $2, true)", {name, value});
+      if (!fresh) fresh = connect();
+      Connection& trial = *fresh ? **fresh : session;  // The server may be full.
+      const Result<Rows> set = trial.Query("SELECT set_config($1, $2, true)", {name, value});
       if (!set && set.error().code.empty()) return Fail(set.error());
       outcome = {!set && IsRejection(set.error()) ? std::optional(set.error()) : std::nullopt,
                  Now() + kTryAgainAfter};

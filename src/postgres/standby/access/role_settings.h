@@ -9,8 +9,10 @@ namespace pgdiode {
 // goes on with another value. This tries each such setting.
 class RoleSettings {
  public:
-  // Adds the roles and databases that would get other answers.
-  Result<> Refuse(Connection& session, Refusals& refusals);
+  // Adds the roles and databases that would get other answers. `connect` opens a new session, since an old
+  // one keeps the time zones that it has read.
+  Result<> Refuse(Connection& session, const std::function<Result<Connection>()>& connect,
+                  Refusals& refusals);
 
  private:
   struct Outcome {

@@ -10,12 +10,15 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
 #include <climits>
 #include <cstring>
 #include <initializer_list>
 
 namespace {
+
+using Buffer = std::array<char, PATH_MAX>;
 
 // What follows `directory` in `path`, if it is there.
 const char* After(const char* path, const char* directory) {
@@ -24,7 +27,7 @@ const char* After(const char* path, const char* directory) {
 }
 
 // The file to open in place of `path`. Null, with errno set, if there is none.
-const char* Choose(const char* path, char (&shadow)[PATH_MAX]) {
+const char* Choose(const char* path, Buffer& buffer) {
   if (path == nullptr || path[0] != '/' || strlen(path) > PATH_MAX / 2) return path;
   const char* prefix = "pgdiode/shadow:dictionary:";
   const char* name = After(path, "/tsearch_data/");
@@ -34,6 +37,7 @@ const char* Choose(const char* path, char (&shadow)[PATH_MAX]) {
     name = After(path, zones);
   }
   if (name == nullptr) return path;
+  char* const shadow = buffer.data();
   char* end = stpcpy(shadow, prefix);
   for (; *name != '\0'; ++name) *end++ = *name == '/' ? ':' : *name;
   *end = '\0';
@@ -52,13 +56,13 @@ const char* Choose(const char* path, char (&shadow)[PATH_MAX]) {
 extern "C" {
 
 int open(const char* path, int flags, unsigned mode) {
-  char shadow[PATH_MAX];
+  Buffer shadow;
   const char* chosen = Choose(path, shadow);
   return chosen == nullptr ? -1 : static_cast<int>(syscall(SYS_openat, AT_FDCWD, chosen, flags, mode));
 }
 
 void* fopen(const char* path, const char* mode) {
-  char shadow[PATH_MAX];
+  Buffer shadow;
   const char* chosen = Choose(path, shadow);
   if (chosen == nullptr) return nullptr;
   return reinterpret_cast<decltype(&fopen)>(dlsym(RTLD_NEXT, "fopen"))(chosen, mode);
