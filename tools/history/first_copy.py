@@ -1,4 +1,4 @@
-"""Takes a plant's first base copy while it churns. No disk has a fault, so every alarm or rebuild is false."""
+"""Takes a first base copy while the plant churns. No disk has a fault, so any alarm or rebuild is false."""
 
 import contextlib
 import dataclasses
