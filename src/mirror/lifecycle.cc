@@ -73,10 +73,11 @@ Result<> Lifecycle::Advance() {
   const MirrorNotes notes = notes_;
   const std::optional<Health> current = current_.HealthIfRunning();
   const std::optional<Health> staged = staged_.HealthIfRunning();
+  const bool open = open_;
   lock.unlock();
   if (current && !notes.reseeding && !notes.replaceable) {
     seeder_.Cancel();
-    seeder_.AcceptLast();
+    if (open) seeder_.AcceptLast();
   }
   if (seeder_.Step()) return {};
 
@@ -192,8 +193,8 @@ Lifecycle::Report Lifecycle::Tick() {
     notes_.replaceable = current->standby.damage.has_value();
   given_up_ = current && current_.health.state == State::kHalted && notes_.WantAnother(current_.health);
   if (current) current_.replica->Rest(given_up_ && current_.health.cause == "fork");
-  fit_to_seed_ =
-      current && current->standby.open && current->standby.checked && current->health.state != State::kHalted;
+  open_ = current && current->standby.open;
+  fit_to_seed_ = open_ && current->standby.checked && current->health.state != State::kHalted;
 
   if (!current || staged || notes_.WantAnother(current_.health)) {
     std::string& doing = report.building.emplace(seeder_.progress()).doing;

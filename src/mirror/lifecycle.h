@@ -79,6 +79,7 @@ class Lifecycle {
   mutable std::mutex mutex_;
   MirrorNotes notes_;
   bool replaceable_on_disk_;  // Until that is put right, a crash could get the database replaced.
+  bool open_ = false;
   bool fit_to_seed_ = false;
   std::optional<Error> obstacle_;  // That keeps a database from starting.
   Running current_;

@@ -53,9 +53,13 @@ void Seeder::Cancel() {
 }
 
 void Seeder::RejectLast(const Health& dead_end) {
+  // The same copy and the same WAL would only bring the same damage a third time.
+  const std::string damage =
+      dead_end.cause == kDamageCause ? dead_end.reason.substr(dead_end.reason.find(':') + 1) : "";
+  const bool came_back = std::exchange(last_damage_, damage) == damage && !damage.empty();
   if (last_source_.empty()) return;
   // A sibling's next copy may differ, and WAL that was missing may turn up.
-  const bool for_good = dead_end.needs_newer_copy && last_kind_ == SeedSource::Kind::kCopy;
+  const bool for_good = (dead_end.needs_newer_copy || came_back) && last_kind_ == SeedSource::Kind::kCopy;
   shunned_until_[std::exchange(last_source_, "")] =
       for_good ? Instant::max() : context_.machine.now() + kShunAfterHalt;
 }

@@ -27,7 +27,7 @@ class Seeder {
   // The last source gave a database that came to a dead end, so it is passed over.
   void RejectLast(const Health& dead_end);
   // It gave one that opened, so it is not to blame for what happens later.
-  void AcceptLast() { last_source_.clear(); }
+  void AcceptLast() { last_source_ = last_damage_ = ""; }
 
   struct Progress {
     std::string doing;
@@ -57,6 +57,7 @@ class Seeder {
   std::optional<Attempt> attempt_;
   std::string last_source_;
   SeedSource::Kind last_kind_{};
+  std::string last_damage_;
   std::map<std::string, Instant> shunned_until_;
   Guarded<Progress> progress_;
 };

@@ -12,7 +12,7 @@ constexpr size_t kMaxNameSize = 256;
 // Far beyond the loss budget a run can have a hole in every other frame. The lowest ones hold up the mirrors.
 constexpr size_t kMaxIntervals = 256;
 
-enum RequestType : uint8_t { kDescribe = 1, kFetch = 2, kStore = 3, kSeed = 4 };
+enum RequestType : uint8_t { kDescribe = 1, kFetch = 2, kStore = 3, kSeed = 4, kUpkeep = 6 };
 
 void WriteTestimony(ByteWriter& out, const std::optional<Testimony>& testimony) {
   out.U8(testimony ? 1 + testimony->first_hand.has_value() : 0);
@@ -75,7 +75,7 @@ Bytes EncodeRequest(const Request& request) {
     out.U8(kStore);
     out.Raw(EncodeFrames(store->frames));
   } else {
-    out.U8(kSeed);
+    out.U8(std::holds_alternative<SeedRequest>(request) ? kSeed : kUpkeep);
   }
   return bytes;
 }
@@ -102,6 +102,9 @@ Result<Request> ParseRequest(ByteView bytes) {
     case kStore:
       request = StoreRequest{TRY(ParseFrames(in.rest()))};
       break;
+    case kUpkeep:
+      request = UpkeepRequest{};
+      break;
     case kSeed:
       request = SeedRequest{};
       break;
@@ -110,6 +113,23 @@ Result<Request> ParseRequest(ByteView bytes) {
   }
   if (!request || !in.ok()) return Fail("a request is malformed");
   return std::move(*request);
+}
+
+Bytes Upkeep::Encode() const {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  out.U8(restarting);
+  out.Text(damage);
+  for (const std::string& mistake : mistakes) out.Text(mistake);
+  return bytes;
+}
+
+Result<Upkeep> Upkeep::Parse(ByteView bytes) {
+  ByteReader in(bytes);
+  Upkeep upkeep{in.U8() != 0, in.Text()};
+  while (in.ok() && !in.rest().empty()) upkeep.mistakes.push_back(in.Text());
+  if (!in.ok()) return Fail("a sibling's upkeep is malformed");
+  return upkeep;
 }
 
 const RunSummary* Catalog::Find(RunId run) const {

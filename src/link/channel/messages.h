@@ -64,7 +64,10 @@ struct StoreRequest {
 // Branch, batches of the frames that the copy needs, and an empty one.
 struct SeedRequest {};
 
-using Request = std::variant<DescribeRequest, FetchRequest, StoreRequest, SeedRequest>;
+// Asks a mirror for its Upkeep.
+struct UpkeepRequest {};
+
+using Request = std::variant<DescribeRequest, FetchRequest, StoreRequest, SeedRequest, UpkeepRequest>;
 
 Bytes EncodeRequest(const Request& request);
 Result<Request> ParseRequest(ByteView bytes);
@@ -95,6 +98,16 @@ struct Catalog {
 
   Bytes Encode() const;
   static Result<Catalog> Parse(ByteView bytes);
+};
+
+// What a mirror is doing about its own files, so that its siblings need not all do the same at once.
+struct Upkeep {
+  bool restarting = false;
+  std::string damage;                 // What it is rebuilding for, if anything.
+  std::vector<std::string> mistakes;  // What a rebuild brought back.
+
+  Bytes Encode() const;
+  static Result<Upkeep> Parse(ByteView bytes);
 };
 
 // Frames one after another. Parsing checks their checksums, but not their signatures.

@@ -72,6 +72,8 @@ class MirrorNode final : public Node {
                   const std::stop_token& stop) {
     if (std::holds_alternative<SeedRequest>(request))
       return SeedSibling(TRY(lifecycle_->Lend()), channel, stop);
+    if (std::holds_alternative<UpkeepRequest>(request))
+      return channel.Send(machine_.siblings().upkeep().Encode());
     return Fail("this is a mirror, not a receiver", "list it under channel.siblings");
   }
 

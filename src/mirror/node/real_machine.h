@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mirror/lifecycle.h"
+#include "mirror/node/siblings.h"
 #include "ops/node/config.h"
 
 namespace pgdiode {
@@ -14,6 +15,7 @@ class RealMachine final : public Machine {
   Result<> CheckPostgres() const;
   // Call before the lifecycle's first step.
   void Serve(const MirrorContext& context) { context_ = &context; }
+  const Siblings& siblings() const { return siblings_; }
 
   Instant now() const override { return Now(); }
   WallTime wall() const override { return WallNow(); }
@@ -32,6 +34,7 @@ class RealMachine final : public Machine {
 
  private:
   const MirrorConfig& config_;
+  Siblings siblings_{config_.siblings, *config_.keys.channel};
   const MirrorContext* context_ = nullptr;
 };
 

@@ -58,6 +58,7 @@ Result<bool> FileChecker::Mend(const Slice& slice) {
 
 Result<FileChecker::Checked> FileChecker::Check(std::string_view path, uint32_t first_page, Mode mode,
                                                 const std::stop_token& stop) {
+  finding_.reset();
   const FileName name = FileName::Of(path);
   if (name.kind == FileName::kFreeSpaceMap) return Checked{};  // No answer depends on it.
   if (name.kind == FileName::kCache) {
@@ -92,7 +93,11 @@ Result<Slice> FileChecker::ReadAndCompare(SliceReader& reader, std::string_view 
     if (!mismatch && mode == Mode::kStopped && manifest_.CopiesAgain() && !control_.within_copy)
       mismatch = FindPageBeyond(slice, control_.reach);
     if (!mismatch) return slice;
-    if (look == kLooks) return FailDamaged(*mismatch);
+    if (look == kLooks) {
+      finding_ = {std::string(path), *mismatch,
+                  static_cast<uint32_t>(slice.file_bytes.value_or(0) / kPageBytes), manifest_.settled()};
+      return FailDamaged(*mismatch);
+    }
     if (look == 1) TRY(TraceTo(wal_.Held(), stop));
     Sleep(kBetweenLooks, stop);
   }
@@ -111,7 +116,7 @@ Result<FileChecker::WrongBits> FileChecker::JudgeMap(const Slice& map, Mode mode
       TRY(ReadAndCompare(table_reader_, path, slice_start % kPagesPerSegment, mode, stop));
     }
     if (IsDoubtful(manifest_, path, bit.block % kPagesPerSegment))
-      wrong = std::max(wrong, bit.plants ? WrongBits::kPlants : WrongBits::kOurs);
+      wrong = std::max(wrong, bit.unsettled ? WrongBits::kUnsettled : WrongBits::kSettled);
   }
   return wrong;
 }

@@ -4,6 +4,7 @@
 
 #include "postgres/files/alarm.h"
 #include "postgres/files/control_file.h"
+#include "postgres/files/peers.h"
 #include "postgres/files/ratchet.h"
 #include "postgres/files/slice_reader.h"
 #include "postgres/files/wal_tracer.h"
@@ -49,8 +50,8 @@ class FileChecker {
   // Where a visibility map calls a page all-visible that is not.
   enum class WrongBits {
     kNone,
-    kPlants,  // Its WAL gave the map so, and its own index-only scans are as wrong as ours.
-    kOurs,
+    kUnsettled,  // As in DoubtfulBit.
+    kSettled,
   };
   struct Checked {
     uint64_t bytes = 0;
@@ -61,6 +62,8 @@ class FileChecker {
   Result<Checked> Check(std::string_view path, uint32_t first_page, Mode mode, const std::stop_token& stop);
   // Also fails for a page that is unsettled, since the standby has tripped over it.
   Result<> Check(const PageAlarm& alarm, Mode mode, const std::stop_token& stop);
+  // Why the last check failed with kDamaged, if that rests on the manifest.
+  const std::optional<FileFinding>& finding() const { return finding_; }
 
  private:
   Result<> TraceTo(Lsn target, const std::stop_token& stop);
@@ -74,6 +77,7 @@ class FileChecker {
   const WalTracer::Server server_;
   const ControlFile control_;  // As the standby last left it.
   WitnessWal& wal_;
+  std::optional<FileFinding> finding_;
   std::optional<WalTracer> tracer_;
   Ratchet ratchet_;
   SliceReader reader_{pgdata_};

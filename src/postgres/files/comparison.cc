@@ -7,6 +7,7 @@
 namespace pgdiode {
 namespace {
 
+constexpr uint32_t kPagesPerMapPage = (kPageBytes - kPageHeaderBytes) * 4;
 constexpr size_t kLogSegmentBytes = 32 * kPageBytes;
 const Expectation kNothing;
 
@@ -256,7 +257,9 @@ bool Learn(Manifest& manifest, const Slice& slice, Provenance provenance) {
     const ByteView page = slice.Page(index);
     const PageState state = StateOfPage(page, name.segment * kPagesPerSegment + index);
     if (state != PageState::kInvalid) {
-      file.tags[index] = TagOf(page, state) | (IsAllVisible(page) ? 0 : kNotAllVisible);
+      // Zeros may stand for an all-visible page that the plant had yet to write.
+      file.tags[index] =
+          TagOf(page, state) | (IsAllVisible(page) || state == PageState::kZero ? 0 : kNotAllVisible);
       continue;
     }
     file.tags[index] = kUnlearnedTag;
@@ -283,18 +286,10 @@ bool IsDoubtful(const Manifest& manifest, const std::string& table_path, uint32_
 }
 
 std::vector<DoubtfulBit> FindDoubtfulBits(const Manifest& manifest, const Slice& map) {
-  const FileName name = FileName::Of(map.path);
-  const Expectation* relation = manifest.Find(name.relation);
-  const auto& images = (relation != nullptr ? *relation : kNothing).map_images;
   std::vector<DoubtfulBit> bits;
-  ForEachVisible(map, name, [&](const std::string& path, uint32_t block) {
-    if (!IsDoubtful(manifest, path, block % kPagesPerSegment)) return;
-    const auto image = images.find(block / kPagesPerMapPage);
-    if (image == images.end()) return bits.push_back({block});
-    const bool has_image = PageLsn(map.Page(image->first)) >= image->second.lsn;
-    // The standby has replaced this page, and has yet to write it.
-    if (!has_image && image->second.lsn > manifest.settled()) return;
-    bits.push_back({block, has_image && !image->second.cleared_since[block % kPagesPerMapPage]});
+  ForEachVisible(map, FileName::Of(map.path), [&](const std::string& path, uint32_t block) {
+    if (IsDoubtful(manifest, path, block % kPagesPerSegment))
+      bits.push_back({block, PageLsn(map.Page(block / kPagesPerMapPage)) > manifest.settled()});
   });
   return bits;
 }

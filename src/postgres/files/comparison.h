@@ -38,8 +38,8 @@ std::optional<std::string> Compare(Manifest& manifest, const Slice& slice);
 // A visibility map calls a settled page of its table all-visible, and the manifest does not. That is never
 // damage, since a clear bit is always safe. The page may bear it out, which Compare() then learns.
 struct DoubtfulBit {
-  uint32_t block = 0;   // Of the table.
-  bool plants = false;  // It came so in the WAL.
+  uint32_t block = 0;      // Of the table.
+  bool unsettled = false;  // The map's page is, so replay would bring the bit back after a start.
 };
 bool IsDoubtful(const Manifest& manifest, const std::string& table_path, uint32_t index);
 std::vector<DoubtfulBit> FindDoubtfulBits(const Manifest& manifest, const Slice& map);

@@ -128,27 +128,34 @@ TEST_F(ComparisonTest, AMapMayCallNoPageVisibleThatWasChangedOrDoesNotExist) {
   Log(effect::Page{"base/1/7", 0, effect::Page::kWritten, true});
   Log(effect::Page{"base/1/7", 1, effect::Page::kWritten, false});
   Settle();
-  using Bits = std::map<uint32_t, bool>;  // And whether each is the plant's.
+  using Bits = std::map<uint32_t, bool>;  // And whether each is unsettled.
   const auto doubtful = [&](const Bytes& page) {
     Bits bits;
     for (const DoubtfulBit& bit : FindDoubtfulBits(manifest_, {"base/1/7_vm", 0, kPageBytes, page}))
-      bits[bit.block] = bit.plants;
+      bits[bit.block] = bit.unsettled;
     return bits;
   };
   EXPECT_EQ(doubtful(map(0x03)), Bits());
   const Bytes old = map(0x17);
   EXPECT_EQ(doubtful(old), (Bits{{1, false}, {2, false}}));
 
-  Log(effect::MapImage{"base/1/7", 0});
-  const Bytes given = map(0x17);
-  EXPECT_EQ(doubtful(old), Bits()) << "the standby has yet to write the image";
-  for (const uint32_t index : {0, 1}) Log(effect::Page{"base/1/7", index, effect::Page::kWritten, false});
+  Write("base/1/8", 0);
+  const Bytes given = map(0x04);
+  EXPECT_EQ(doubtful(given), (Bits{{1, true}}));
   Settle();
-  EXPECT_EQ(doubtful(old), (Bits{{0, false}, {1, false}, {2, false}}));
-  EXPECT_EQ(doubtful(given), (Bits{{0, false}, {1, true}, {2, true}}));
-  Log(effect::Truncation{"base/1/7", 2});
+  EXPECT_EQ(doubtful(given), (Bits{{1, false}}));
+}
+
+TEST_F(ComparisonTest, WhatIsUnlearnedIsTakenAsNextSeenAndThenHeldToThat) {
+  for (const char* path : {"base/1/7", "base/1/8", "base/1/9"}) Write(path, 0);
   Settle();
-  EXPECT_EQ(doubtful(given), (Bits{{0, false}, {1, true}, {2, false}}));
+  manifest_.Unlearn("base/1/7", 2);
+  manifest_.Unlearn("base/1/8", 0);
+  EXPECT_EQ(Check("base/1/7", Pages({80, 88})), kSound);
+  EXPECT_NE(Check("base/1/7", Pages({80})), kSound);
+  EXPECT_EQ(Compare(manifest_, {"base/1/8"}), kSound);
+  EXPECT_NE(Compare(manifest_, {"base/1/9"}), kSound);
+  EXPECT_NE(Check("base/1/9", Pages({80}, 1)), kSound);
 }
 
 TEST_F(ComparisonTest, EveryStateCountsInTheCommitLog) {

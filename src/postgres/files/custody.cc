@@ -28,6 +28,8 @@ template <typename T>
 Result<T> Custody::Remember(Result<T> result) {
   if (result || result.error().code != kDamaged || !notes_.damage.empty()) return result;
   notes_.damage = result.error().message;
+  if (options_.peers != nullptr && checker_ && checker_->finding())
+    options_.peers->NoteDamage(*checker_->finding());
   // Without its notes, the next start checks everything.
   if (!SaveNotes()) std::ignore = CustodyNotes::Discard(RealDisk(), options_.pgdata);
   return result;
@@ -82,8 +84,9 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
        RealDisk().List(options_.pgdata / kSubtransactions).value_or(std::vector<std::string>()))
     TRY(RealDisk().Remove(options_.pgdata / kSubtransactions / name));
   owed_.clear();
-  plants_maps_.clear();
+  wrong_maps_.clear();
   restart_for_.clear();
+  disputed_.reset();
   within_copy_ = control.within_copy;
   // Until replay touches a copy, it is what the manifest was learned from, or older than a sibling's
   // manifest.
@@ -95,6 +98,7 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
   const bool redo_moved = control.redo != notes_.settled;
   if (redo_moved) TRY(checker_->CatchUp(stop));
   const FileStamps files = TRY(ListFiles());
+  TRY(CheckLastDamage(control, files, stop));
   FileStamps suspects;
   uint64_t total = 0;
   size_t trusted = 0;
@@ -137,6 +141,10 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
   if (!owed_.empty()) {
     open_from_ = std::numeric_limits<Lsn>::max();
     restart_for_ = "it has become consistent, so files that changed while it was down can now be checked";
+    on_trial_ = false;
+  } else if (on_trial_) {
+    open_from_ = std::numeric_limits<Lsn>::max();
+    restart_for_ = "before it opens, it is checked for what was wrong with the last database";
   }
   if (redo_moved) TRY(SyncControlFile(options_.pgdata));
   notes_.settled = control.redo;
@@ -153,10 +161,69 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
   return {};
 }
 
+// A database that replaces a damaged one stays closed until it has been checked in the same place, with a
+// restartpoint as late. To get that, it replays up to the present and is restarted.
+Result<> Custody::CheckLastDamage(const ControlFile& control, const FileStamps& files,
+                                  const std::stop_token& stop) {
+  const std::optional<FileFinding> last =
+      options_.peers != nullptr ? options_.peers->last_damage() : std::nullopt;
+  // After a fork, say, the present may be earlier.
+  on_trial_ = last && (control.within_copy || (control.redo < last->settled && !on_trial_));
+  if (!last || on_trial_) return {};
+  const auto known = notes_.stamps.find(last->path);
+  const auto found = files.find(last->path);
+  const FileStamp now = found != files.end() ? found->second : kAbsent;
+  // Otherwise it is checked as any other that has changed.
+  if (now == (known != notes_.stamps.end() ? known->second : kAbsent)) {
+    for (uint32_t page = 0, more = 1; more; page += Slice::kPages)
+      more = TRY(CheckOwnWork(last->path, page, FileChecker::Mode::kStopped, stop)).more;
+  }
+  options_.peers->Conclude(/*came_back=*/false);
+  return {};
+}
+
+// For a file that nothing but our standby seems to have written, so that the manifest may be what is wrong.
+Result<FileChecker::Checked> Custody::CheckOwnWork(const std::string& path, uint32_t first_page,
+                                                   FileChecker::Mode mode, const std::stop_token& stop) {
+  Result<FileChecker::Checked> checked = checker_->Check(path, first_page, mode, stop);
+  if (checked || options_.peers == nullptr || !checker_->finding()) return checked;
+  const FileFinding finding = *checker_->finding();
+  if (const auto last = options_.peers->last_damage()) {
+    if (last->what != finding.what) return checked;
+    Unlearn(finding);
+    checked = checker_->Check(path, first_page, mode, stop);
+    if (checked) options_.peers->Conclude(/*came_back=*/true);
+    return checked;
+  }
+  TRY(Consult(finding, stop));
+  return checker_->Check(path, first_page, mode, stop);
+}
+
+// Succeeds if the finding was a mistake.
+Result<> Custody::Consult(const FileFinding& finding, const std::stop_token& stop) {
+  const Peers::Verdict verdict = options_.peers->Consult(finding, stop);
+  if (verdict == Peers::Verdict::kBeingTried) {
+    disputed_ = finding;
+    return Fail(finding.what + ", and a sibling that has found the same is rebuilding",
+                "if that cures it, this mirror rebuilds next");
+  }
+  if (verdict == Peers::Verdict::kMistake) Unlearn(finding);
+  disputed_.reset();
+  return verdict == Peers::Verdict::kDamage ? FailDamaged(finding.what) : Result<>();
+}
+
+void Custody::Unlearn(const FileFinding& finding) {
+  manifest_->Unlearn(finding.path, finding.file_pages);
+  mistake_ = finding.what;
+  learned_ = true;
+  scrub_.Hurry();
+}
+
 Result<Instant> Custody::Work(const std::stop_token& stop) {
   return Remember([&]() -> Result<Instant> {
     TRY(checker_->CatchUp(stop));
     if (Now() >= next_review_) TRY(Review(stop));
+    if (disputed_) TRY(Consult(FileFinding(*disputed_), stop));
     if (within_copy_) return Now() + kTraceInterval;
     if (!jobs_.empty() && Now() >= next_job_) TRY(DoJob(stop));
     if (const std::string* path = scrub_.Next(Now())) TRY(Scrub(*path, stop));
@@ -177,7 +244,7 @@ Result<> Custody::Review(const std::stop_token& stop) {
   within_copy_ = control.within_copy;
   checker_->ratchet().Tend(*manifest_, control, files);
 
-  std::erase_if(plants_maps_, [&](const std::string& path) { return !files.contains(path); });
+  std::erase_if(wrong_maps_, [&](const std::string& path) { return !files.contains(path); });
   std::erase_if(notes_.stamps, [&](const auto& known) { return !files.contains(known.first); });
   std::set<std::string> queued;
   for (const Job& job : jobs_) queued.insert(job.path);
@@ -203,7 +270,7 @@ Result<> Custody::Review(const std::stop_token& stop) {
     if (only_written && (within_copy_ || stamp.bytes > Slice::kBytes) && manifest_->IsBusy(path)) {
       stamps[path] = stamp;
     } else {
-      jobs_.push_back({path, 0, stamp});
+      jobs_.push_back({path, 0, stamp, !only_written || (known != stamps.end() && !manifest_->IsBusy(path))});
     }
   }
   if (control.redo > notes_.settled) TRY(SyncControlFile(options_.pgdata));
@@ -220,23 +287,21 @@ Result<> Custody::Review(const std::stop_token& stop) {
   return SaveNotes();
 }
 
-// A running standby may hold a map's page in memory, so only a start can clear a bit. That ends every
-// session, which the plant must not be able to do to all mirrors at once. So its own wrong bits wait for the
-// next.
+// A running standby may hold a map's page in memory, so only a start can clear a bit. Until then the map
+// earns no stamp, so each review and that start check it.
 Result<FileChecker::Checked> Custody::CheckRunning(const std::string& path, uint32_t first_page,
-                                                   FileChecker::Mode mode, const std::stop_token& stop) {
-  const FileChecker::Checked checked = TRY(checker_->Check(path, first_page, mode, stop));
+                                                   FileChecker::Mode mode, bool touched,
+                                                   const std::stop_token& stop) {
+  const FileChecker::Checked checked = TRY(touched ? checker_->Check(path, first_page, mode, stop)
+                                                   : CheckOwnWork(path, first_page, mode, stop));
   if (checked.went_back)
     restart_for_ = path + " has gone back to an earlier state, and a start writes it again";
-  if (first_page == 0) plants_maps_.erase(path);
+  if (first_page == 0) wrong_maps_.erase(path);
   if (checked.wrong_bits == FileChecker::WrongBits::kNone) return checked;
-  owed_.try_emplace(path);
+  wrong_maps_.insert(path);
   notes_.stamps.erase(path);
-  if (checked.wrong_bits == FileChecker::WrongBits::kPlants) {
-    plants_maps_.insert(path);
-  } else {
+  if (checked.wrong_bits == FileChecker::WrongBits::kSettled)
     restart_for_ = path + " calls a page all-visible that is not, and a start clears such bits";
-  }
   return checked;
 }
 
@@ -244,16 +309,19 @@ Result<> Custody::DoJob(const std::stop_token& stop) {
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
   const FileChecker::Checked checked =
-      TRY(CheckRunning(job.path, job.first_page, FileChecker::Mode::kChanged, stop));
+      TRY(CheckRunning(job.path, job.first_page, FileChecker::Mode::kChanged, job.touched, stop));
   next_job_ = Now() + FromSeconds(static_cast<double>(checked.bytes) / kJobBytesPerSecond);
   learned_ |= !job.stamp;
-  if (job.stamp && !checked.more) StampsFor(job.path)[job.path] = *job.stamp;
-  if (job.stamp && checked.more) jobs_.push_back({job.path, job.first_page + Slice::kPages, job.stamp});
+  if (job.stamp && !checked.more && !wrong_maps_.contains(job.path))
+    StampsFor(job.path)[job.path] = *job.stamp;
+  if (job.stamp && checked.more)
+    jobs_.push_back({job.path, job.first_page + Slice::kPages, job.stamp, job.touched});
   return jobs_.empty() && learned_ && Now() >= next_save_ ? SaveManifest() : Result<>();
 }
 
 Result<> Custody::Scrub(const std::string& path, const std::stop_token& stop) {
-  const FileChecker::Checked checked = TRY(CheckRunning(path, scrub_page_, FileChecker::Mode::kScrub, stop));
+  const FileChecker::Checked checked =
+      TRY(CheckRunning(path, scrub_page_, FileChecker::Mode::kScrub, /*touched=*/false, stop));
   scrub_.Spend(Now(), checked.bytes);
   scrub_page_ = checked.more ? scrub_page_ + Slice::kPages : 0;
   if (!checked.more) scrub_.FinishFile(WallNow());
@@ -276,7 +344,7 @@ Result<> Custody::Rest(const std::stop_token& stop) {
   jobs_.clear();
   TRY(Remember(Review(stop)));
   // What is quick to check now saves the next start from reading the WAL before it can begin.
-  while (!within_copy_ && !jobs_.empty() && !stop.stop_requested()) {
+  while (!within_copy_ && !disputed_ && !jobs_.empty() && !stop.stop_requested()) {
     if (const Job& job = jobs_.front(); job.stamp && job.stamp->bytes > Slice::kBytes) {
       jobs_.pop_front();
     } else {
@@ -306,8 +374,8 @@ Result<> Custody::SaveNotes() {
 
 Custody::Summary Custody::summary() const {
   return {open_from_,         saved_position_, manifest_ && manifest_->head().unproven,
-          notes_.scrub_ended, rotten_,         {plants_maps_.begin(), plants_maps_.end()},
-          restart_for_};
+          notes_.scrub_ended, rotten_,         {wrong_maps_.begin(), wrong_maps_.end()},
+          mistake_,           restart_for_,    on_trial_};
 }
 
 }  // namespace pgdiode

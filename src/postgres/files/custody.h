@@ -19,15 +19,18 @@ class Custody {
     WalLayout layout;
     int version = 0;  // Of the standby's programs, as in server_version_num.
     Duration scrub_within;
+    Peers* peers = nullptr;
   };
   struct Summary {
     Lsn open_from = 0;        // Nobody may read until replay has got this far.
     Lsn wal_needed_from = 0;  // By the next start.
     bool unproven = false;    // As in Manifest::Head.
     std::optional<WallTime> scrubbed_at;
-    std::vector<std::string> rotten;       // Where pages are bad on the plant too.
-    std::vector<std::string> plants_maps;  // Visibility maps that are wrong on the plant too.
+    std::vector<std::string> rotten;      // Where pages are bad on the plant too.
+    std::vector<std::string> wrong_maps;  // Visibility maps with bits that a start has yet to clear.
+    std::string mistake;                  // A finding that a rebuild brought back, here or on a sibling.
     std::string restart_for;  // Why the standby must be stopped and cleared again, once it is consistent.
+    bool restart_when_current = false;  // Not before it has replayed as far as it would have to for opening.
   };
   using OnProgress = std::function<void(std::string)>;
 
@@ -51,7 +54,8 @@ class Custody {
     std::string path;
     uint32_t first_page = 0;
     std::optional<FileStamp>
-        stamp;  // What the rest of the file earns. Without one, only this slice is checked.
+        stamp;             // What the rest of the file earns. Without one, only this slice is checked.
+    bool touched = false;  // The WAL does not explain why it changed.
   };
 
   Result<> Load(const OnProgress& progress, const std::stop_token& stop);
@@ -59,8 +63,14 @@ class Custody {
                         const std::stop_token& stop);
   Result<FileStamps> ListFiles() const;
   Result<> Review(const std::stop_token& stop);
+  Result<> CheckLastDamage(const ControlFile& control, const FileStamps& files, const std::stop_token& stop);
   Result<FileChecker::Checked> CheckRunning(const std::string& path, uint32_t first_page,
+                                            FileChecker::Mode mode, bool touched,
+                                            const std::stop_token& stop);
+  Result<FileChecker::Checked> CheckOwnWork(const std::string& path, uint32_t first_page,
                                             FileChecker::Mode mode, const std::stop_token& stop);
+  Result<> Consult(const FileFinding& finding, const std::stop_token& stop);
+  void Unlearn(const FileFinding& finding);
   Result<> DoJob(const std::stop_token& stop);
   Result<> Scrub(const std::string& path, const std::stop_token& stop);
   FileStamps& StampsFor(const std::string& path) { return owed_.contains(path) ? owed_ : notes_.stamps; }
@@ -83,10 +93,12 @@ class Custody {
   std::vector<std::string> rotten_;
   bool within_copy_ = false;
   std::string restart_for_;
-  // Files that the next start must check, whatever becomes of them. Their stamps are here and not in the
-  // notes.
+  bool on_trial_ = false;  // This start only replays, so that the next can look for the last damage.
+  std::optional<FileFinding> disputed_;  // While a sibling rebuilds for the same.
+  std::string mistake_;
+  // Files that a start could not check yet. Their stamps are kept out of the notes, so that the next does.
   FileStamps owed_;
-  std::set<std::string> plants_maps_;
+  std::set<std::string> wrong_maps_;
 
   Instant next_review_;
   std::deque<Job> jobs_;

@@ -32,7 +32,7 @@ enum Manager : uint8_t {
 // From access/xlogrecord.h.
 constexpr uint8_t kMaxBlockId = 32, kShortData = 255, kLongData = 254, kOrigin = 253, kTopLevelXid = 252;
 constexpr uint8_t kHasImage = 0x10, kWillInit = 0x40, kSameRelation = 0x80, kImageHasHole = 0x01;
-constexpr uint32_t kMainFork = 0, kMapFork = 2, kInitFork = 3;
+constexpr uint32_t kMainFork = 0, kInitFork = 3;
 
 // From access/hash_xlog.h.
 constexpr uint8_t kMove = 0x70, kSqueeze = 0x80, kDelete = 0x90;
@@ -159,8 +159,6 @@ class EffectReader::Record {
   void Describe(const BlockReference& block, ByteView payload) {
     const uint32_t fork = block.flags & 0x0F;
     const auto [tablespace, database, number] = block.relation;
-    if (fork == kMapFork && block.restores_image)
-      sink_(effect::MapImage{reader_.PagePath({tablespace, database, number, kMainFork, 0}), block.block});
     if (fork != kMainFork && fork != kInitFork) return;
     // A hint that was logged while full_page_writes was off changes nothing.
     if (header_.rmid == kXlog && !(block.flags & kHasImage)) return;

@@ -27,11 +27,6 @@ struct Page {
   std::optional<bool> all_visible;  // If the record decides that.
   bool whole = false;               // Replay does not read what the file holds.
 };
-// A page of the relation's visibility map is replaced by the plant's.
-struct MapImage {
-  std::string_view relation;
-  uint32_t index = 0;
-};
 // A fork is made, empty.
 struct Fork {
   std::string path;
@@ -85,10 +80,9 @@ struct FullPageWrites {
 
 }  // namespace effect
 
-using Effect =
-    std::variant<effect::Page, effect::Fork, effect::Truncation, effect::Drop, effect::Directory,
-                 effect::Cells, effect::Expiry, effect::Whole, effect::Prepared, effect::Finished,
-                 effect::Checkpoint, effect::CommitTimes, effect::FullPageWrites, effect::MapImage>;
+using Effect = std::variant<effect::Page, effect::Fork, effect::Truncation, effect::Drop, effect::Directory,
+                            effect::Cells, effect::Expiry, effect::Whole, effect::Prepared, effect::Finished,
+                            effect::Checkpoint, effect::CommitTimes, effect::FullPageWrites>;
 
 class EffectReader {
  public:

@@ -1,13 +1,12 @@
 // What one of a standby's files must hold.
 #pragma once
 
-#include <bitset>
 #include <map>
 #include <optional>
 #include <set>
 
 #include "base/bytes.h"
-#include "postgres/files/page.h"
+#include "postgres/wal/lsn.h"
 
 namespace pgdiode {
 
@@ -17,8 +16,6 @@ using PageTag = uint16_t;
 inline constexpr PageTag kZeroTag = 0;
 inline constexpr PageTag kUnlearnedTag = 1;  // Any page that PostgreSQL accepts, until one has been seen.
 inline constexpr PageTag kNotAllVisible = 0x8000;  // The visibility map must not say otherwise.
-
-inline constexpr uint32_t kPagesPerMapPage = (kPageBytes - kPageHeaderBytes) * 4;
 
 inline PageTag TagOfLsn(Lsn lsn) {
   return static_cast<PageTag>(2 + ((lsn * 0x9E3779B97F4A7C15) >> 32) % (kNotAllVisible - 2));
@@ -54,11 +51,6 @@ struct Expectation {
     uint16_t size = 0;
     uint8_t mask = 0;
   };
-  // The last time that the WAL gave a page of the relation's visibility map whole.
-  struct MapImage {
-    Lsn lsn = 0;
-    std::bitset<kPagesPerMapPage> cleared_since;
-  };
 
   Form form = kTags;
   Lsn written_at = 0;  // The end of the last record that writes it.
@@ -78,8 +70,6 @@ struct Expectation {
       hidden_at;  // When each last ceased, or may have ceased, to be all-visible. Empty likewise.
   std::vector<bool> replaced;  // Pages that a record holds whole. True only until the redo point moves.
   std::vector<Span> unsettled_spans;
-  // Of a relation's first file. Not stored, since a start clears the bits that these would explain.
-  std::map<uint32_t, MapImage> map_images;
 
   void Encode(ByteWriter& out) const;
   static std::optional<Expectation> Parse(ByteReader& in);

@@ -92,9 +92,6 @@ void Manifest::Do(const effect::Page& page, Lsn end) {
   if (file == nullptr) return;
   const bool was_visible = page.index < file->tags.size() && !(file->tags[page.index] & kNotAllVisible);
   if (page.all_visible == false && (was_visible || !IsNew(end))) {
-    const FileName name = FileName::Of(page.path);
-    const uint32_t block = name.segment * kPagesPerSegment + page.index;
-    NoteCleared(name.relation, block, block + 1);
     if (page.index >= file->hidden_at.size()) file->hidden_at.resize(page.index + 1);
     file->hidden_at[page.index] = end;
   }
@@ -122,22 +119,6 @@ void Manifest::Do(const effect::Page& page, Lsn end) {
   file->page_written_at[page.index] = end;
 }
 
-void Manifest::Do(const effect::MapImage& image, Lsn end) {
-  if (Expectation* table = FindMutable(image.relation)) table->map_images[image.index] = {end};
-}
-
-void Manifest::NoteCleared(std::string_view relation, uint32_t first_block, uint32_t end_block) {
-  Expectation* table = FindMutable(relation);
-  if (table == nullptr) return;
-  for (auto image = table->map_images.lower_bound(first_block / kPagesPerMapPage);
-       image != table->map_images.end() && image->first <= end_block / kPagesPerMapPage; ++image) {
-    const uint64_t start = uint64_t{image->first} * kPagesPerMapPage;
-    const uint64_t end = std::min<uint64_t>(end_block, start + kPagesPerMapPage);
-    for (uint64_t block = std::max<uint64_t>(first_block, start); block < end; ++block)
-      image->second.cleared_since.set(block - start);
-  }
-}
-
 void Manifest::Do(const effect::Fork& fork, Lsn end) {
   NoteCut(fork.path, 0, end);
   if (IsNew(end)) Edit(fork.path).written_at = end;
@@ -145,7 +126,6 @@ void Manifest::Do(const effect::Fork& fork, Lsn end) {
 
 void Manifest::Do(const effect::Truncation& truncation, Lsn end) {
   NoteCut(truncation.relation, truncation.blocks, end);
-  NoteCleared(truncation.relation, truncation.blocks, UINT32_MAX);
   if (!IsNew(end)) return;
   const uint32_t segment = truncation.blocks / kPagesPerSegment;
   const uint32_t pages = truncation.blocks % kPagesPerSegment;
@@ -266,6 +246,21 @@ Expectation& Manifest::Edit(std::string_view path) {
   if (!changed_.contains(path)) changed_.emplace(path);
   Expectation* file = FindMutable(path);
   return file != nullptr ? *file : files_[std::string(path)];
+}
+
+void Manifest::Unlearn(const std::string& path, uint32_t file_pages) {
+  const FileName::Kind kind = FileName::Of(path).kind;
+  if (kind == FileName::kLog) {
+    Edit(path) = {.form = Expectation::kUnlearned, .written_at = head_.position};
+  } else if (kind != FileName::kPages || (file_pages == 0 && !IsBusy(path))) {
+    Erase(path);
+  } else if (std::vector<PageTag>& tags = Edit(path).tags; tags.size() < file_pages) {
+    tags.resize(std::min(file_pages, kPagesPerSegment), kNotAllVisible);
+  }
+  for (auto& [name, file] : files_) {
+    for (PageTag& tag : file.tags) tag = (tag & kNotAllVisible) | kUnlearnedTag;
+    changed_.insert(name);
+  }
 }
 
 std::vector<std::string> Manifest::Paths() const {

@@ -45,6 +45,9 @@ class Manifest {
   const Expectation* Find(std::string_view path) const;
   // For what is learned from the file itself.
   Expectation& Edit(std::string_view path);
+  // It has been wrong about that file, which has so many pages. That file, and every page's LSN, are learned
+  // again as they are next seen.
+  void Unlearn(const std::string& path, uint32_t file_pages);
   std::vector<std::string> Paths() const;
   PreparedTransactions& prepared() { return prepared_; }
 
@@ -90,8 +93,6 @@ class Manifest {
   void Do(const effect::Checkpoint& checkpoint, Lsn end);
   void Do(const effect::FullPageWrites& setting, Lsn end);
   void Do(const effect::CommitTimes& setting, Lsn end);
-  void Do(const effect::MapImage& image, Lsn end);
-  void NoteCleared(std::string_view relation, uint32_t first_block, uint32_t end_block);
   void NoteHistory(Expectation& file, const effect::Page& page, Lsn end) const;
   void SettleCommitTimes(bool within_copy);
 

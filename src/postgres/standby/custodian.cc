@@ -20,6 +20,7 @@ constexpr size_t kMaxAlarms = 100;  // Readers can raise as many as they like.
 
 Custodian::Custodian(const Custody::Options& options, WalFeed& feed, std::function<void()> on_damage)
     : scrub_within_(options.scrub_within),
+      peers_(options.peers),
       tap_(feed, options.pgdata, options.layout),
       on_damage_(std::move(on_damage)),
       custody_(std::make_unique<Custody>(options, tap_)) {}
@@ -75,6 +76,7 @@ void Custodian::Watch(const std::stop_token& stop) {
     if (!next && next.error().code == kDamaged) return NoteDamage(next.error().message);
     if (stop.stop_requested()) return;
     shared_.With([&](Shared& shared) { shared.trouble = next ? std::nullopt : std::optional(next.error()); });
+    TendRestart(stop);
     Sleep(next ? std::max<Duration>(*next - Now(), 100us) : kAfterTrouble, stop);
   }
 }
@@ -90,6 +92,19 @@ Result<Instant> Custodian::Work(Custody& custody, const std::stop_token& stop) {
     shared_.With([&](Shared& shared) { shared.alarms.erase(*alarm); });
   }
   return custody.Work(stop);
+}
+
+// A restart ends every session, and its cause may be on the plant. So mirrors that are open take turns.
+void Custodian::TendRestart(const std::stop_token& stop) {
+  const Shared now = shared_.Get();
+  if (now.may_restart || !now.consistent) return;
+  if (now.summary.restart_for.empty()) {
+    if (now.open && peers_ != nullptr) peers_->EndTurn();
+    return;
+  }
+  if (now.summary.restart_when_current && (!now.present || now.replayed < *now.present)) return;
+  if (now.open && peers_ != nullptr && !peers_->TakeTurn(stop)) return;
+  shared_.With([](Shared& shared) { shared.may_restart = true; });
 }
 
 void Custodian::LogWarnings(std::vector<std::string>& logged) const {
@@ -118,8 +133,12 @@ void Custodian::NoteLogLine(std::string_view line) {
   });
 }
 
-void Custodian::NoteConsistent() {
-  shared_.With([](Shared& shared) { shared.consistent = true; });
+void Custodian::NoteStatus(const StandbyStatus& status) {
+  shared_.With([&](Shared& shared) {
+    shared.consistent |= status.consistent;
+    shared.open = status.open;
+    shared.replayed = status.replayed;
+  });
 }
 
 void Custodian::NoteRepeatedFailure(const std::string& complaint) {
@@ -148,13 +167,16 @@ bool Custodian::damaged() const {
   return shared_.With([](const Shared& shared) { return shared.damage.has_value(); });
 }
 
-Lsn Custodian::open_from() const {
-  return shared_.With([](const Shared& shared) { return shared.summary.open_from; });
+Lsn Custodian::OpenFrom(Lsn wanted) {
+  return shared_.With([&](Shared& shared) {
+    shared.present = wanted;
+    return std::max(wanted, shared.summary.open_from);
+  });
 }
 
 std::string Custodian::restart_for() const {
   return shared_.With(
-      [](const Shared& shared) { return shared.consistent ? shared.summary.restart_for : ""; });
+      [](const Shared& shared) { return shared.may_restart ? shared.summary.restart_for : ""; });
 }
 
 void Custodian::Describe(StandbyStatus& status) const {
@@ -175,12 +197,17 @@ void Custodian::Describe(StandbyStatus& status) const {
           "its pages had no checksums before the upgrade, so it seeds no sibling. Hint: run `pgdiode reseed` "
           "when it suits you");
     }
-    if (!summary.plants_maps.empty()) {
+    if (!summary.wrong_maps.empty()) {
       status.warnings.push_back(
-          fmt::format("the plant's own visibility maps are wrong, so index-only scans can show deleted rows, "
-                      "there and here: "
-                      "{}. Hint: run VACUUM (DISABLE_PAGE_SKIPPING) on those tables on the plant",
-                      fmt::join(summary.plants_maps, ", ")));
+          fmt::format("index-only scans can show deleted rows until it has cleared wrong bits in {}. Hint: "
+                      "if every mirror "
+                      "says so, run VACUUM (DISABLE_PAGE_SKIPPING) on those tables on the plant",
+                      fmt::join(summary.wrong_maps, ", ")));
+    }
+    if (!summary.mistake.empty()) {
+      status.warnings.push_back(fmt::format(
+          "a rebuild has shown that this is no damage, but pgdiode's mistake: {}. Hint: report it",
+          summary.mistake));
     }
     // Until then, they may be pages that the copy read while they were being written.
     if (shared.consistent && !summary.rotten.empty()) {

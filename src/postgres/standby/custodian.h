@@ -23,14 +23,15 @@ class Custodian {
 
   // The rest are for any thread.
   void NoteLogLine(std::string_view line);
-  // Until then, a bad page that the standby meets may only be torn.
-  void NoteConsistent();
+  // Until it is consistent, a bad page that it meets may only be torn.
+  void NoteStatus(const StandbyStatus& status);
   // The standby keeps dying with these words. That counts as damage if only its files can explain them.
   void NoteRepeatedFailure(const std::string& complaint);
   Result<Bytes> Export(const std::stop_token& stop);
 
   bool damaged() const;
-  Lsn open_from() const;
+  // Readers may come in once replay has got to `wanted`, or as much further as this returns.
+  Lsn OpenFrom(Lsn wanted);
   // Why the standby must now be stopped, so that Clear() can run again. Or empty.
   std::string restart_for() const;
   // Fills in the fields that are about its files.
@@ -45,15 +46,21 @@ class Custodian {
     std::set<PageAlarm> alarms;
     bool cleared = false;
     bool consistent = false;
+    bool open = false;
+    Lsn replayed = 0;
+    std::optional<Lsn> present;  // As far as this start must replay before it could open.
+    bool may_restart = false;
     bool condemned = false;
   };
 
   void Watch(const std::stop_token& stop);
   Result<Instant> Work(Custody& custody, const std::stop_token& stop);
+  void TendRestart(const std::stop_token& stop);
   void LogWarnings(std::vector<std::string>& logged) const;
   void NoteDamage(const std::string& what);
 
   const Duration scrub_within_;
+  Peers* const peers_;
   WalTap tap_;
   const std::function<void()> on_damage_;
   Guarded<std::unique_ptr<Custody>> custody_;  // Held while the disk works.

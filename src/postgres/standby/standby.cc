@@ -31,7 +31,7 @@ class Supervisor final : public Standby {
       : config_(std::move(config)),
         directory_(std::move(directory)),
         shared_(Shared(inventory)),
-        custodian_({directory_.path(), config_.layout, version, config_.scrub_within}, feed,
+        custodian_({directory_.path(), config_.layout, version, config_.scrub_within, config_.peers}, feed,
                    [this] { EndServer(); }),
         publisher_(
             StartThread("standby-state", [this](const std::stop_token& stop) { PublishStates(stop); })),
@@ -53,7 +53,7 @@ class Supervisor final : public Standby {
   }
 
   void Admit(uint64_t start, Lsn replayed_at_least) override {
-    replayed_at_least = std::max(replayed_at_least, custodian_.open_from());
+    replayed_at_least = custodian_.OpenFrom(replayed_at_least);
     shared_.With([&](Shared& shared) {
       if (start != shared.start || shared.orders.admit_at == replayed_at_least) return;
       shared.orders.admit_at = replayed_at_least;
@@ -240,7 +240,7 @@ class Supervisor final : public Standby {
       const StandbyStatus& status = watch.status();
       furthest_ = std::max(furthest_, status.replayed);
       if (!status.consistent) last_unwell = Now();
-      if (status.consistent) custodian_.NoteConsistent();
+      custodian_.NoteStatus(status);
       if (status.replayed > furthest_before || (status.replayed == furthest_ && Now() - last_unwell > 1s)) {
         failures_ = 0;
         last_failure_ = {};

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import struct
 import subprocess
 
 import psutil
@@ -166,6 +167,13 @@ def test_a_database_that_is_made_during_the_copy_is_no_damage(create_lab, add_ta
     assert "restarting the standby" not in mirror.log()
 
 
+def on_the_stopped_plant(primary, change):
+    primary.stop()
+    change()
+    primary.start()
+    primary.wait_until_ready()
+
+
 def table_whose_second_file_is_read_first(primary):
     """Its first file is a hole but for one row, and its second has 32 MB. Returns its name and that file."""
     for n in range(100):  # The order of a directory's files is the file system's choice.
@@ -184,10 +192,7 @@ def table_whose_second_file_is_read_first(primary):
             break
         primary.sql(f"DROP TABLE {table}")
     primary.sql(f"INSERT INTO {table} VALUES ('first')")
-    primary.stop()
-    os.truncate(first, SEGMENT)
-    primary.start()
-    primary.wait_until_ready()
+    on_the_stopped_plant(primary, lambda: os.truncate(first, SEGMENT))
     primary.sql(f"INSERT INTO {table} SELECT repeat('x', 500) FROM generate_series(1, 4096)")
     return table, second
 
@@ -230,39 +235,79 @@ def map_of(table):
     return table.with_name(f"{table.name}_vm")
 
 
+def one_is_open(mirrors):
+    """Twice round, since one may open and another close between two questions."""
+    return any(mirror.answers() for mirror in [*mirrors, *mirrors])
+
+
 @either_plant
-def test_a_wrong_visibility_map_from_the_plant_ends_no_session(start_lab, checksums, size):
+def test_mirrors_take_turns_to_clear_a_wrong_bit_from_the_plant(start_lab, checksums, size):
     h = start_lab(fill, checksums=checksums, mirrors=size(2, 3)).historian
     path = map_of(h.primary.data_dir / h.primary.value("SELECT pg_relation_filepath('samples')"))
     h.primary.sql("CHECKPOINT")
     old = path.read_bytes()
     h.primary.sql("DELETE FROM samples WHERE id = 1")
     right = ask(h.primary)
-    h.primary.stop()
-    overwrite(path, 0, old)
-    h.primary.start()
-    h.primary.wait_until_ready()
+    on_the_stopped_plant(h.primary, lambda: overwrite(path, 0, old))
 
-    with contextlib.ExitStack() as stack:
-        sessions = [stack.enter_context(mirror.connect()) for mirror in h.mirrors]
-        for _ in range(2):
-            h.primary.sql("UPDATE samples SET value = value WHERE id = 100000")
-            h.primary.sql("VACUUM samples")  # This ships the map's page.
-            h.primary.sql("UPDATE samples SET value = value WHERE id = 2")
-            settle(h)
-            for mirror, session in zip(h.mirrors, sessions):
-                mirror.wait_until(
-                    lambda status: "visibility maps are wrong" in str(status["warnings"])
-                    or DAMAGE in mirror.log(),
-                    "judge the map",
-                )
-                assert DAMAGE not in mirror.log()
-                session.execute("SELECT 1")
+    def all_are_right():
+        assert one_is_open(h.mirrors)
+        assert not any(DAMAGE in mirror.log() for mirror in h.mirrors)
+        return all(ask(mirror) == right for mirror in h.mirrors)
 
-    mirror = h.mirrors[0]
-    mirror.stop()
-    mirror.start()
-    wait_for_right_answer(mirror, right)
+    for shipped in range(1, size(1, 3) + 1):
+        h.primary.sql("UPDATE samples SET value = value WHERE id = 100000")
+        h.primary.sql("VACUUM samples")  # This ships the map's page.
+        h.sync()
+        assert all(ask(mirror) != right for mirror in h.mirrors)
+        settle(h)
+        wait_for(all_are_right, "every mirror to clear the bit", PATIENCE)
+        for mirror in h.mirrors:
+            assert builds(mirror) == 1 and mirror.log().count("restarting the standby") == shipped
+
+
+def test_what_a_rebuild_brings_back_closes_one_mirror_once(start_lab, size):
+    """Replay skips a record for a page whose LSN is ahead of the WAL, and the manifest does not know that."""
+
+    def put_a_page_ahead(h):
+        fill(h)
+        path = h.primary.data_dir / h.primary.value("SELECT pg_relation_filepath('twin')")
+        ahead = struct.pack("=II", 0, position(h.primary.lsn())[1] + (80 << 20))
+        on_the_stopped_plant(h.primary, lambda: overwrite(path, 0, ahead))
+
+    config = {"mirror": {"postgres.scrub_hours": 0.003}}
+    h = start_lab(put_a_page_ahead, checksums=False, mirrors=size(2, 3), config=config).historian
+    h.primary.sql("VACUUM twin")
+    for _ in range(6):
+        h.primary.sql("INSERT INTO late VALUES (1); SELECT pg_switch_wal()")
+
+    def all_know():
+        assert one_is_open(h.mirrors)
+        return all("pgdiode's mistake" in mirror.log() and mirror.answers() for mirror in h.mirrors)
+
+    settle(h)
+    wait_for(all_know, "every mirror to see the mistake", PATIENCE)
+    for mirror in h.mirrors:
+        wait_for_right_answer(mirror, ask(h.primary))
+    assert sum(builds(mirror) for mirror in h.mirrors) == len(h.mirrors) + 1
+
+
+def test_the_same_damage_on_every_mirror_is_mended_on_each_in_turn(start_lab):
+    h = start_lab(fill, mirrors=2, config={"mirror": {"postgres.scrub_hours": 0.003}}).historian
+    settle(h)
+    h.primary.sql("UPDATE samples SET value = value WHERE id = 100000")  # So replay may have written it.
+    h.sync()
+    for mirror in h.mirrors:
+        overwrite(file_of(h, mirror, "samples"), 7 * PAGE, bytes(PAGE))
+
+    def all_are_rebuilt():
+        assert one_is_open(h.mirrors)
+        return all(builds(mirror) == 2 for mirror in h.mirrors)
+
+    wait_for(all_are_rebuilt, "every mirror to rebuild", PATIENCE)
+    for mirror in h.mirrors:
+        wait_for_right_answer(mirror, ask(h.primary))
+        assert "mistake" not in mirror.log()
 
 
 def test_a_map_that_goes_stale_under_a_running_mirror_costs_a_restart_and_no_rebuild(start_lab):

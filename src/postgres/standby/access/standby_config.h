@@ -13,6 +13,8 @@
 
 namespace pgdiode {
 
+class Peers;
+
 struct StandbyConfig {
   enum Role {
     kLive,   // Replay wins: a query in its way is cancelled within a fraction of a second.
@@ -33,6 +35,7 @@ struct StandbyConfig {
   std::optional<uint64_t> disk_reserve_bytes;
   Duration scrub_within = 24h;  // Damage under a running standby is found within this time.
   OpenWalAhead wal_ahead;       // Where to look for revocations while replay stands still.
+  Peers* peers = nullptr;       // If there are any. They must outlive the standby.
 };
 
 }  // namespace pgdiode
