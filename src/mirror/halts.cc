@@ -27,13 +27,13 @@ std::optional<Halt> Fork(const Situation& situation, const SenderRuns& runs, boo
   const Beacon::Plant& plant = *beacon.plant;
   const Tip& tip = situation.log.tip;
   const auto fork = [&](const std::string& how) {
-    return Halt{"fork", "the log has forked: " + how, kHint, true};
+    return Halt{Halt::kFork, "the log has forked: " + how, kHint, true};
   };
   if (plant.system_id != situation.log.system_id)
     return fork("the plant now runs a different database cluster");
   if (situation.log.rotten.contains(beacon.run)) {
     return Halt{
-        "fork", "the sender signed WAL that was damaged on the plant",
+        Halt::kFork, "the sender signed WAL that was damaged on the plant",
         "upgrade the sender, run `pgdiode resend --copy` on the plant side, and then `pgdiode reseed` here",
         true};
   }
@@ -63,7 +63,7 @@ std::optional<Halt> Gap(const Situation& situation, const SenderRuns& runs, bool
   const auto missing = Unobtainable(situation, runs, later);
   if ((missing && !situation.log.unproven.empty()) || EndsUnproven(situation, later)) {
     return Halt{
-        "gap",
+        Halt::kGap,
         "the plant's WAL cannot be proven to continue the WAL held here, since what can be compared "
         "holds no commit",
         "run `pgdiode reseed` here, after `pgdiode resend --copy` on the plant side unless it has sent a "
@@ -89,7 +89,7 @@ std::optional<Halt> Gap(const Situation& situation, const SenderRuns& runs, bool
                                   ? ". They hold another history there, so the plant may have been restored"
                                   : "";
   return Halt{
-      "gap",
+      Halt::kGap,
       fmt::format("WAL from {} to {} is missing, and no receiver has its start or can still get that{}", from,
                   to, besides),
       fmt::format("bring it across with `pgdiode export --from {} --to {}` and `pgdiode import`, or run "
@@ -100,9 +100,10 @@ std::optional<Halt> Gap(const Situation& situation, const SenderRuns& runs, bool
 }  // namespace
 
 Health Halt::At(Lsn lsn) const {
+  const char* name = cause == kGap ? "gap" : cause == kFork ? "fork" : "replay";
   // A standby has no position until it has replayed something.
-  if (lsn == 0) return {State::kHalted, cause, fmt::format("halted as it started: {}. Hint: {}", what, hint)};
-  return {State::kHalted, cause,
+  if (lsn == 0) return {State::kHalted, name, fmt::format("halted as it started: {}. Hint: {}", what, hint)};
+  return {State::kHalted, name,
           fmt::format("halted at {}: {}. Earlier data is intact. Hint: {}", FormatLsn(lsn), what, hint)};
 }
 
@@ -118,7 +119,7 @@ std::optional<Health> ReplayHalt(const StandbyStatus& standby) {
                               FormatLsn(standby.unanswerable_from), fault->message, fault->hint)};
   }
   if (!standby.stuck) return std::nullopt;
-  Health halted = Halt{"replay", standby.stuck->message, standby.stuck->hint}.At(standby.replayed);
+  Health halted = Halt{Halt::kReplay, standby.stuck->message, standby.stuck->hint}.At(standby.replayed);
   halted.needs_newer_copy = standby.stuck->code == kNeedsNewerCopy;
   return halted;
 }

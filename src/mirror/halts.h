@@ -7,7 +7,9 @@
 namespace pgdiode {
 
 struct Halt {
-  std::string cause;
+  enum Cause { kGap, kFork, kReplay };
+
+  Cause cause = kReplay;
   std::string what;
   std::string hint;
   // The plant's history is known to differ from the WAL held here, and so from whatever continues that WAL.

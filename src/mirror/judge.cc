@@ -92,7 +92,7 @@ void Judge::TrackHalt(const Situation& situation, bool stale) {
   // A beacon has room for only some of the sender's gaps, and within one run none of them closes.
   if (same_run && !halt) return;
   // An operator may already be acting on the range that was named.
-  const bool same_gap = same_run && halt->cause == "gap" && halt_->cause == "gap";
+  const bool same_gap = same_run && halt->cause == Halt::kGap && halt_->cause == Halt::kGap;
   if (!same_gap) halt_ = std::move(halt);
 }
 
