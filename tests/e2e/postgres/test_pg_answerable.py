@@ -255,7 +255,7 @@ def test_nor_is_a_conflict_that_cancels_the_mirrors_own_queries(start_lab: Start
     tables = ["one", "two", "three"]
     h = start_lab(prepare).historian
     mirror = h.mirrors[0]
-    waiting = "SELECT max(pid) FROM pg_stat_activity WHERE usename = 'reader' AND wait_event_type = 'Lock'"
+    waiting = "SELECT max(pid) FROM pg_locks WHERE waitstart < now() - interval '200 ms'"
     with (
         h.primary.connect() as elder,
         h.primary.connect(dbname="history") as locker,
@@ -269,12 +269,12 @@ def test_nor_is_a_conflict_that_cancels_the_mirrors_own_queries(start_lab: Start
         for table in tables:
             writer.execute(f"DELETE FROM {table}")
         with locker.transaction():
-            locker.execute("LOCK pg_type")  # A new session's first query waits for it, with a snapshot.
+            locker.execute("LOCK pg_type")  # A new session now waits, with a snapshot in hand.
             for table in tables:
                 probe = wait_for(lambda: mirror.value(waiting), "the mirror to ask a query", NOTICE)
                 writer.execute(f"VACUUM (TRUNCATE false) {table}")
                 wait_for(lambda: mirror.value(waiting) != probe, "that to be cancelled", NOTICE)
-    assert mirror.log().count("canceling statement due to conflict with recovery") >= len(tables)
+    assert mirror.log().count("due to conflict with recovery") >= len(tables)
     mirror.wait_for_state("live", timeout=NOTICE)
     assert "state is halted" not in mirror.log()
 

@@ -322,16 +322,18 @@ void ReaderProber::Try(const std::stop_token& stop) {
     sampled |= passed;
     const Result<> outcome = AskAQuery(directory_.Conninfo(*role, *database), stop);
     const Setback setback = outcome ? Setback::kOther : SetbackIn(outcome.error());
-    if (setback == Setback::kFull) full_until_ = Now() + kFullFor;
-    if (!TellsOfServer(setback)) {
+    if (setback == Setback::kInTheWay || setback == Setback::kNoLogin) {
       trial->due = Now() + kAfterFailure;
       continue;
     }
-    const bool at_its_limit = !outcome && trial->crowded &&
-                              outcome.error().message.find("too many connections") != std::string::npos;
+    // Where every connection is taken, readers are being answered.
+    if (setback == Setback::kFull) full_until_ = Now() + kFullFor;
+    const bool at_its_limit = setback == Setback::kFull ||
+                              (!outcome && trial->crowded &&
+                               outcome.error().message.find("too many connections") != std::string::npos);
     const bool was_fit = !trial->failure;
     trial->Note(outcome || at_its_limit ? Result<>() : Fail(Explain(outcome.error())), kAfterSuccess);
-    if (outcome ? was_fit : !passed) continue;
+    if (outcome || at_its_limit ? was_fit : !passed) continue;
     // The others may have changed alike.
     for (const Entry& other : queue) {
       if (other.trial->tried < began) other.trial->due = std::min(other.trial->due, began);
