@@ -27,6 +27,7 @@ the client outranks them. They are not refused either, since a client that asks 
 If any answering database made a mirror healthy, an empty `postgres` would hide a broken `historian`. If every one had to answer, a
 database that nobody reads would take all mirrors off the balancer. So only those with a grant to a reader count, and one broken among
 several costs `live` but not readiness. The strict port is then lost for the sound database too.
+That was a mistake, and [a simpler rule](whose-trouble-it-is.md) replaced it.
 
 ## Measured
 
