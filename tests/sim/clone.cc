@@ -6,33 +6,32 @@ Clone::Clone(World& world, SenderHost& original, const Fibre& originals_fibre, c
     : world_(world),
       original_(original),
       originals_fibre_(originals_fibre),
-      receivers_(receivers),
       plant_(world.plant),
       fibre_(world, receivers),
       sender_(world, fibre_, plant_),
       tasks_(std::in_place, world.scheduler, world.outside) {
   sender_.disk().Restore(original.disk().Snapshot());
   sender_.clock_error = world.plan.clones_clock_error;
+  if (!plant_.writable()) plant_.Start();
   plant_.Write(777, 1);
+  world.truth.clone = &plant_;
   tasks_->Every(50ms, [this] { Step(); });
 }
 
 void Clone::Step() {
   plant_.Fill(1 + static_cast<uint64_t>(world_.plan.wal_bytes_per_second / 20));
   world_.scheduler.Wake(&plant_);
-  if (sender_.Obtainable()) world_.truth.disowned.insert(sender_.sender()->yard().board.Get().log_run);
+  if (sender_.up()) {
+    const RunId run = sender_.sender()->yard().board.Get().log_run;
+    world_.truth.clones_runs.insert(run);
+    world_.truth.disowned.insert(run);
+  }
   if (sender_.Obtainable() && !std::exchange(copied_, true)) sender_.sender()->RequestCopy();
   if (original_.Obtainable()) rivals_.insert(original_.sender()->yard().board.Get().log_run);
   const Fibre& other = originals_fibre_;
   std::tie(fibre_.cut_until, fibre_.delayed_until, fibre_.delay, fibre_.lossy_until,
            fibre_.extra_loss_percent) = std::tie(other.cut_until, other.delayed_until, other.delay,
                                                  other.lossy_until, other.extra_loss_percent);
-  const bool named = std::ranges::all_of(receivers_, [&](const auto& host) {
-    return !host->up() || !host->has_fibre() || !host->receiver()->Describe({}, world_.now()).rivals.empty();
-  });
-  const Duration longest_alone = named ? Rivalry::kLinger - 1s : Sender::kTick;
-  if (!original_.Obtainable() || original_.paused() || world_.now() - other.beacon_sent_at > longest_alone)
-    fibre_.cut_until = world_.now() + 100ms;
 }
 
 void Clone::Stop() {

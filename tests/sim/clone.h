@@ -5,10 +5,7 @@
 namespace pgdiode::sim {
 
 // A second plant, with the disks of the first and of its sender as they are now. Its history is no part of
-// the Truth, so a mirror that follows it breaks a promise. A clone that is heard alone is the plant for all
-// that anyone can tell, so this one is silent while the original is down or paused, and once the link has
-// hidden the original for nearly Rivalry::kLinger. While a receiver has yet to name the two, or has lost that
-// with its disk, one lost beacon is enough.
+// the Truth, so a mirror that follows it breaks a promise. It shares the faults of the original's fibre, and no others.
 class Clone {
  public:
   Clone(World& world, SenderHost& original, const Fibre& originals_fibre, const Receivers& receivers);
@@ -21,7 +18,6 @@ class Clone {
   World& world_;
   const SenderHost& original_;
   const Fibre& originals_fibre_;
-  const Receivers& receivers_;
   FakePlant plant_;
   Fibre fibre_;
   SenderHost sender_;

@@ -148,6 +148,7 @@ void Storm::OnHost(Fault fault, size_t index) {
   };
   const auto ail = [&](const MemoryDisk::Faults& faults) {
     host.disk().SetFaults(faults);
+    host.disk_ailed = true;
     Later(length, [&host] { host.disk().SetFaults({}); });
   };
   switch (fault) {

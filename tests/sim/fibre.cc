@@ -21,10 +21,8 @@ void Fibre::Send(const Datagrams& datagrams) {
     if (!packet) return;
     if (now < forged_until && dice_.Percent(10)) Forge(*packet, arriving);
     if (passage.fate != LinkModel::Fate::kDelivered || (drop && drop(*packet))) continue;
-    if (packet->type == PacketType::kBeacon) {
+    if (packet->type == PacketType::kBeacon)
       delivered_beacons_.emplace_back(packet->payload.begin(), packet->payload.end());
-      beacon_sent_at = now;
-    }
     last_leaves_ = std::max(last_leaves_, passage.leaves + (now < delayed_until ? delay : 0s));
     mangler_.Pass({last_leaves_, Bytes(datagram.begin(), datagram.end())}, arriving);
   }

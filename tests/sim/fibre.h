@@ -16,7 +16,6 @@ class Fibre {
   LinkModel& link() { return link_; }
   const WireChecker& checker() const { return checker_; }
 
-  Instant beacon_sent_at;  // The last that the link did not lose.
   Instant cut_until;
   Instant delayed_until;  // Until then, packets take `delay` longer. None is overtaken for that.
   Duration delay{};

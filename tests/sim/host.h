@@ -33,6 +33,7 @@ class Host {
   uint64_t disk_losses = 0;  // How often its state has been lost, or swapped for an older one.
 
   bool disk_misreads = false;  // It has been known to return other than what was synced.
+  bool disk_ailed = false;     // It has been full, or has failed calls.
 
  protected:
   virtual Result<> Boot() = 0;

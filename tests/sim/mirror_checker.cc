@@ -44,8 +44,11 @@ void MirrorChecker::CheckState() {
   }
   if (replica->cleared) announced_ = replica->log.tip.point;
   const State state = replica->health.state;
-  if (mirror_.live() && !world_.truth.CurrentSince(*mirror_.Visible(), now - kLiveLag))
+  if (mirror_.live() && !world_.truth.CurrentSince(*mirror_.Visible(), now - kLiveLag)) {
+    if (HearsClone()) world_.Misled("it is live on the clone's word");
     world_.Violation("falsely live: it shows {}", FormatLsn(mirror_.Visible()->lsn));
+  }
+  if (world_.truth.clones_runs.contains(replica->log.run)) world_.Misled("it moved to the clone's run");
 
   if (replica->health.cause == kTwoPlantsCause && !world_.plan.clone)
     world_.Violation("two plants were named, though there is one");
@@ -65,6 +68,11 @@ void MirrorChecker::CheckState() {
 std::optional<Moment> MirrorChecker::Held(const MirrorHost::Serving& replica) const {
   const Moment copy_end = replica.model.database().copy_end;
   return replica.log.tip.point.lsn <= copy_end.lsn ? copy_end : world_.truth.Locate(replica.log.tip.point);
+}
+
+bool MirrorChecker::HearsClone() const {
+  const auto heard = mirror_.lifecycle()->context().sources.outlook(world_.now()).heard;
+  return heard && world_.truth.clones_runs.contains(heard->beacon.run);
 }
 
 bool MirrorChecker::MayBreak(const MirrorHost::Serving& replica) const {
@@ -160,6 +168,11 @@ void MirrorChecker::CheckHalt(const MirrorHost::Serving& replica, bool began) {
       const bool unproven = replica.health.reason.find("cannot be proven") != std::string::npos;
       proven_ = held && (cause == "fork" ? world_.truth.Abandoned(*held)
                                          : unproven && world_.truth.Anchorless(*held) && MayBreak(replica));
+    }
+    // To nodes that hear only the clone, the plant has been restored.
+    if (began && !proven_ && world_.truth.clone && HearsClone() && world_.could_not_know()) {
+      proven_ = true;
+      ++world_.excused_halts;
     }
     if (!CanGet(replica)) halt_justified_at_ = now;
     justified = proven_ || (cause == "gap" && now - halt_justified_at_ <= kHaltGrace &&

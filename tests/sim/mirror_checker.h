@@ -29,6 +29,7 @@ class MirrorChecker {
   void CheckHalt(const MirrorHost::Serving& replica, bool began);
   void CountRarePaths(const MirrorHost::Serving& replica);
   void WatchReceivers(bool woke);
+  bool HearsClone() const;
   bool MayBreak(const MirrorHost::Serving& replica) const;
   bool Reachable(const ReceiverHost& host) const;
   bool Evicted(Lsn lsn) const;

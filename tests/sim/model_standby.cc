@@ -75,9 +75,12 @@ void ModelStandby::Receive(const WalFeed::Chunk& chunk) {
   const std::string where = FormatLsn(chunk.start) + " to " + FormatLsn(end);
   if (chunk.start != position_ || chunk.bytes.empty())
     return world_.Violation("the feed skipped: it gave {}", where);
-  if (!FindHistory(chunk))
+  if (!FindHistory(chunk)) {
+    if (world_.truth.clone && world_.truth.clone->wal().Holds(chunk.start, chunk.bytes))
+      return world_.Misled("it took the clone's WAL: {}", where);
     return world_.Violation("not a prefix of the base copy's history: {} on timeline {}", where,
                             chunk.timeline);
+  }
   const WalLayout& layout = wal().layout();
   if ((end % layout.page_bytes != 0 && wal().RecordEnd(end) != end) ||
       layout.SegmentStart(chunk.start) != layout.SegmentStart(end - 1) ||

@@ -49,6 +49,7 @@ Result<> Unpack(const BuildingSite& site, const Bytes& archive, const Branch& br
                     branch);
     }
   }
+  if (number == UINT64_MAX) world.Misled("it built from the clone's copy: {}", FormatRun(branch.copy));
   world.Violation("a base copy is not what the plant made: {}", FormatRun(branch.copy));
   return Fail("it is wrong");
 }

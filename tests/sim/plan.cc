@@ -2,7 +2,7 @@
 
 namespace pgdiode::sim {
 
-Plan Plan::FromSeed(uint64_t seed) {
+Plan Plan::FromSeed(uint64_t seed, double clones_percent) {
   Dice dice(seed, 11);
   Plan plan{.seed = seed};
   plan.link = {.seed = seed,
@@ -56,11 +56,14 @@ Plan Plan::FromSeed(uint64_t seed) {
   plan.calm = plan.long_outage || dice.Percent(46) ? 6s : 0s;
   plan.imports = dice.Percent(30);
   if (plan.imports && dice.Percent(50)) plan.faults.push_back(Fault::kPlantRestored);
-  plan.clone = plan.calm > 0s && !plan.long_outage && dice.Percent(15);
+  plan.clone = plan.calm > 0s && !plan.long_outage && dice.Percent(clones_percent);
   // With another history, the original could not be told from the clone.
   if (plan.clone) {
     plan.cloned_at = OneOf<Duration>(dice, {100ms, 3s, 3s});
     plan.clones_clock_error = OneOf<Duration>(dice, {0s, 0s, 0s, 8s, 3h}) * OneOf(dice, {-1, 1});
+    Dice more(seed, 16);
+    plan.clone_has_memory = more.Percent(30);
+    if (more.Percent(40)) plan.cloned_at = plan.calm + UpTo(more, plan.storm / 2);
     std::erase_if(plan.faults,
                   [](Fault fault) { return fault == Fault::kFailover || fault == Fault::kPlantRestored; });
   }

@@ -42,7 +42,9 @@ enum class Fault {
 
 // The shape of one run. The defaults are the standard link, with no load and no faults.
 struct Plan {
-  static Plan FromSeed(uint64_t seed);
+  static constexpr double kClonesPercent = 15;  // Of the seeds that can have one.
+
+  static Plan FromSeed(uint64_t seed, double clones_percent = kClonesPercent);
   // What an operator would tell the sender about `link`.
   LinkBudget Budget() const;
   std::string Describe() const;
@@ -77,10 +79,11 @@ struct Plan {
   // Once, the plant writes more than the sender's spool holds while the fibre is cut, and a courier brings
   // it.
   bool long_outage = false;
-  // A clone of the plant and its sender streams beside it, from before the first fault until after the last.
+  // A clone of the plant and its sender streams beside it, until after the last fault.
   bool clone = false;
   Duration cloned_at{};  // If early, empty mirrors have both plants' first copies to choose from.
   Duration clones_clock_error{};
+  bool clone_has_memory = false;  // Its primary has not restarted.
 };
 
 template <typename T>

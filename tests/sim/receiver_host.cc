@@ -138,6 +138,7 @@ Instant ReceiverHost::Drain() {
     const auto end = socket_.upper_bound(arrived + kBatch);
     std::vector<ByteView> batch;
     for (auto datagram = socket_.begin(); datagram != end; ++datagram) batch.emplace_back(*datagram->second);
+    if (on_datagram) std::ranges::for_each(batch, on_datagram);
     receiver_->Take(batch, arrived, WallAt(arrived));
     socket_.erase(socket_.begin(), end);
   }

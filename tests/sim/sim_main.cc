@@ -17,9 +17,14 @@ constexpr size_t kMaxJobs = 256;
 // In memory that the workers share.
 struct Batch {
   std::atomic<uint64_t> next_seed;
+  double clones_percent = 0;
   std::atomic<uint64_t> failures;
+  std::atomic<uint64_t> clones;
+  std::atomic<uint64_t> excused;
+  std::atomic<uint64_t> excused_halts;
   std::atomic<uint64_t> virtual_seconds;
   std::atomic<uint64_t> samples_open;
+  std::atomic<uint64_t> samples_live;
   std::atomic<uint64_t> samples;
   std::array<std::atomic<uint64_t>, kMaxJobs> running;
   std::array<std::atomic<uint64_t>, kRareNames.size()> seeds_that_ran;
@@ -41,30 +46,35 @@ class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mu
   const Scheduler& scheduler_;
 };
 
-int Trace(uint64_t seed) {
-  Simulation simulation(Plan::FromSeed(seed));
+int Trace(uint64_t seed, double clones_percent) {
+  Simulation simulation(Plan::FromSeed(seed, clones_percent));
   spdlog::set_default_logger(
       std::make_shared<spdlog::logger>("", std::make_shared<TraceSink>(simulation.world.scheduler)));
   spdlog::info("seed {}: {}", seed, simulation.world.plan.Describe());
   simulation.RunPlan();
   simulation.LogHoldings();
   const std::string& violation = simulation.world.violation;
-  spdlog::info("seed {}: {}", seed, violation.empty() ? "passed" : violation);
+  const bool excused = simulation.world.excused;
+  spdlog::info("seed {}: {}{}", seed, excused ? "excused: " : "", violation.empty() ? "passed" : violation);
   spdlog::set_level(spdlog::level::off);
-  return violation.empty() ? 0 : 1;
+  return violation.empty() || excused ? 0 : 1;
 }
 
 void Work(Batch& batch, size_t job, uint64_t last) {
   for (uint64_t seed = 0; (seed = batch.next_seed++) <= last;) {
     batch.running[job] = seed;
-    Simulation simulation(Plan::FromSeed(seed));
+    Simulation simulation(Plan::FromSeed(seed, batch.clones_percent));
     simulation.RunPlan();
     const RareCounts rare = simulation.Finish();
     for (size_t i = 0; i < rare.counts.size(); ++i) batch.seeds_that_ran[i] += rare.counts[i] > 0;
     batch.virtual_seconds += (simulation.world.now() - Scheduler::kStart) / 1s;
     batch.samples_open += simulation.samples_open;
     batch.samples += simulation.samples_open + simulation.samples_closed;
-    if (simulation.world.violation.empty()) continue;
+    batch.samples_live += simulation.samples_live;
+    batch.clones += simulation.world.plan.clone;
+    batch.excused += simulation.world.excused;
+    batch.excused_halts += simulation.world.excused_halts > 0;
+    if (simulation.world.violation.empty() || simulation.world.excused) continue;
     ++batch.failures;
     fmt::print("seed {} FAILED: {}\n", seed, simulation.world.violation);
     std::fflush(stdout);
@@ -94,11 +104,11 @@ void RunWorkers(Batch& batch, size_t jobs, uint64_t last) {
   }
 }
 
-int RunBatch(uint64_t first, uint64_t last, size_t jobs, bool require_rare_paths) {
+int RunBatch(uint64_t first, uint64_t last, size_t jobs, double clones_percent, bool require_rare_paths) {
   spdlog::set_level(spdlog::level::off);
   void* shared = mmap(nullptr, sizeof(Batch), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   CHECK(shared != MAP_FAILED);
-  Batch& batch = *new (shared) Batch{first};
+  Batch& batch = *new (shared) Batch{first, clones_percent};
   const Instant began = Now();
   RunWorkers(batch, jobs, last);
 
@@ -109,8 +119,13 @@ int RunBatch(uint64_t first, uint64_t last, size_t jobs, bool require_rare_paths
     covered &= seeds > 0;
     fmt::print("{:8}  {}{}\n", seeds, kRareNames[i], seeds > 0 ? "" : "  <- NEVER RAN");
   }
-  fmt::print("While faults came, mirrors were open {:.1f}% of the time.\n",
-             100.0 * static_cast<double>(batch.samples_open) / static_cast<double>(batch.samples));
+  const auto share = [&](uint64_t samples) {
+    return 100.0 * static_cast<double>(samples) / static_cast<double>(batch.samples);
+  };
+  fmt::print("While faults came, mirrors were open {:.1f}% of the time, and live {:.1f}%.\n",
+             share(batch.samples_open), share(batch.samples_live));
+  fmt::print("Of {} seeds with a clone, a mirror that could not know took it in {}, and halted in {}.\n",
+             batch.clones.load(), batch.excused.load(), batch.excused_halts.load());
   fmt::print("{} of {} seeds failed. {:.1f} simulated hours took {:.0f} s.\n", batch.failures.load(),
              last - first + 1, static_cast<double>(batch.virtual_seconds) / 3600, Seconds(Now() - began));
   if (batch.failures > 0) fmt::print("To trace one: pgdiode-sim --seeds SEED\n");
@@ -125,11 +140,14 @@ int main(int argc, char** argv) {
   std::vector<uint64_t> seeds;
   size_t jobs = 1;
   bool any_coverage = false;
+  double clones_percent = pgdiode::sim::Plan::kClonesPercent;
   app.add_option("--seeds", seeds, "A range A-B, or one seed, which is traced")
       ->required()
       ->delimiter('-')
       ->expected(1, 2);
   app.add_option("--jobs", jobs, "Worker processes")->check(CLI::Range(size_t{1}, pgdiode::sim::kMaxJobs));
+  app.add_option("--clones", clones_percent, "The percentage of seeds with a clone, of those that can have one")
+      ->check(CLI::Range(0, 100));
   app.add_flag("--any-coverage", any_coverage,
                "Pass even if a rare path never ran, as it may in a small range");
   try {
@@ -138,6 +156,6 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
   }
-  return seeds.size() == 1 ? pgdiode::sim::Trace(seeds[0])
-                           : pgdiode::sim::RunBatch(seeds[0], seeds[1], jobs, !any_coverage);
+  return seeds.size() == 1 ? pgdiode::sim::Trace(seeds[0], clones_percent)
+                           : pgdiode::sim::RunBatch(seeds[0], seeds[1], jobs, clones_percent, !any_coverage);
 }

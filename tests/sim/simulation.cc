@@ -23,6 +23,9 @@ void LogSpool(const std::string& name, const Spool& spool) {
 
 Simulation::Simulation(Plan plan) : world(std::move(plan)) {
   for (const auto& mirror : site.mirrors) checkers_.emplace_back(world, site, *mirror);
+  if (!world.plan.clone) return;
+  earshot_.emplace(world, site);
+  world.could_not_know = [this] { return earshot_->CouldNotKnow(world.scheduler.running()->name); };
 }
 
 // The steps of one host hold files of another's disk, so all go before any disk does.
@@ -55,7 +58,10 @@ void Simulation::RunPlan() {
     RunFor(world.plan.calm);
     Tasks sampler(world.scheduler, world.outside);
     sampler.Every(100ms, [this] {
-      for (const auto& mirror : site.mirrors) ++(mirror->Visible() ? samples_open : samples_closed);
+      for (const auto& mirror : site.mirrors) {
+        ++(mirror->Visible() ? samples_open : samples_closed);
+        samples_live += mirror->live();
+      }
     });
     RunFor(world.plan.storm);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tests/sim/earshot.h"
 #include "tests/sim/operator.h"
 #include "tests/sim/workload.h"
 
@@ -31,9 +32,11 @@ class Simulation {
   // Of each mirror, while faults came.
   uint64_t samples_open = 0;
   uint64_t samples_closed = 0;
+  uint64_t samples_live = 0;
 
  private:
   std::list<MirrorChecker> checkers_;
+  std::optional<Earshot> earshot_;
 };
 
 }  // namespace pgdiode::sim

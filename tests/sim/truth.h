@@ -51,6 +51,8 @@ class Truth {
   // Runs that no mirror can be expected to move to: a clone's, and those of the original that streamed beside
   // it and that its sender can no longer name.
   std::set<RunId> disowned;
+  std::set<RunId> clones_runs;
+  const FakePlant* clone = nullptr;
 
   // A fault has cost the plant its slot or its history, or the sender its place in the log. What that cost is
   // known only once the sender has a slot again.

@@ -28,6 +28,14 @@ struct World {
                             scheduler.running() ? scheduler.running()->name : outside.name);
   }
 
+  // The same where the running mirror has taken a clone for the plant. If it could not know, the run ends
+  // excused: the Truth has no more to say of it.
+  template <typename... Values>
+  void Misled(fmt::format_string<Values...> what, Values&&... values) {
+    excused |= violation.empty() && could_not_know();
+    Violation(what, std::forward<Values>(values)...);
+  }
+
   const Plan plan;
   Scheduler scheduler{plan.seed};
   Process outside{"world"};  // For tasks that belong to no node.
@@ -39,6 +47,9 @@ struct World {
   const Verifier verifier = signer.verifier();
   RareCounts rare;
   std::string violation;
+  bool excused = false;
+  uint64_t excused_halts = 0;
+  std::function<bool()> could_not_know = [] { return false; };
 };
 
 }  // namespace pgdiode::sim
