@@ -1,8 +1,5 @@
-#include <thread>
-
 #include "cli/commands.h"
-#include "link/channel/client.h"
-#include "ops/node/config.h"
+#include "cli/receivers.h"
 
 namespace pgdiode {
 namespace {
@@ -15,53 +12,11 @@ struct Options {
   bool withdraw = false;
 };
 
-struct Side {
-  Keys keys;
-  std::vector<Endpoint> receivers;
-};
-
-Result<Side> SideOf(const Path& path) {
-  const Role role = TRY(ConfiguredRole(path));
-  if (role == Role::kSender)
-    return Fail("the plant's clock is accepted on the corporate side",
-                "give a receiver's or a mirror's file");
-  if (role == Role::kMirror) {
-    MirrorConfig config = TRY(LoadMirrorConfig(path));
-    return Side{config.keys, config.receivers};
-  }
-  ReceiverConfig config = TRY(LoadReceiverConfig(path));
-  config.peers.insert(config.peers.begin(), config.channel);
-  return Side{config.keys, config.peers};
-}
-
-// Keeps the receivers that answer, and gives `tracker` what they hear.
-Result<std::vector<Endpoint>> Listen(const Side& side, Duration how_long, BeaconTracker& tracker) {
-  std::vector<Endpoint> answering;
-  Error failure;
-  for (const Endpoint& address : side.receivers) {
-    if (const auto catalog = ReceiverClient(address, *side.keys.channel, {}).Describe({})) {
-      answering.push_back(address);
-      tracker.Learn(catalog->offset);
-    } else {
-      failure = catalog.error();
-    }
-  }
-  if (answering.empty()) return Fail("no receiver answers: " + failure.message, "start one, and try again");
-  for (const Instant until = Now() + how_long; Now() < until; std::this_thread::sleep_for(100ms)) {
-    for (const Endpoint& address : answering) {
-      if (const auto catalog = ReceiverClient(address, *side.keys.channel, {}).Describe({})) {
-        const Instant now = Now();
-        catalog->OfferBeacons(tracker, now, WallNow());
-      }
-    }
-  }
-  return answering;
-}
-
 Result<ClockOffset> Decide(const Options& options, const BeaconTracker& tracker) {
   if (options.withdraw) return tracker.offset().Withdrawing(WallNow());
   const auto& heard = tracker.latest();
-  const bool measured = heard && heard->Recent(Now()) && tracker.rivalry().Alone(heard->beacon.run, {}) &&
+  const bool measured = heard && heard->Recent(Now()) &&
+                        !tracker.rivalry().Opposed(Now()).contains(heard->beacon.run) &&
                         heard->strays.empty();
   if (!measured && !options.seconds) {
     return Fail("the offset cannot be measured, because no plant is heard, or more than one",
@@ -74,19 +29,13 @@ Result<ClockOffset> Decide(const Options& options, const BeaconTracker& tracker)
 }
 
 Result<> AcceptClock(const Path& path, const Options& options) {
-  const Side side = TRY(SideOf(path));
-  BeaconTracker tracker(side.keys.verifier, {});
-  const auto receivers = TRY(Listen(side, options.withdraw ? 0s : kListenFor, tracker));
+  Receivers receivers = TRY(Receivers::Of(path));
+  BeaconTracker tracker(receivers.verifier(), {});
+  TRY(receivers.Listen(options.withdraw ? 0s : kListenFor, tracker));
   const ClockOffset offset = TRY(Decide(options, tracker));
-  size_t told = 0;
-  for (const Endpoint& address : receivers) {
-    const auto reply = ReceiverClient(address, *side.keys.channel, {}).Describe({.offset = offset});
-    told += reply && reply->offset.decided_at == offset.decided_at;
-  }
-  if (told == 0) return Fail("no receiver took the decision", "check that one is running, and try again");
-  fmt::print(
-      "For historian \"{}\", {}.\n{} of {} receivers have this, and pass it to their peers and mirrors.\n",
-      side.keys.verifier.historian(), offset.Describe(), told, side.receivers.size());
+  TRY(receivers.Tell(
+      {.offset = offset}, [&](const Catalog& reply) { return reply.offset.decided_at == offset.decided_at; },
+      offset.Describe()));
   if (abs(offset.standing) >= 100ms)
     fmt::print("Beacons differ from that by {:.1f} s, which counts as their age.\n",
                Seconds(abs(offset.standing)));

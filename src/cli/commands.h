@@ -25,6 +25,7 @@ Action DeclareKeys(CLI::App& app);
 Action DeclareLinktest(CLI::App& app);
 Action DeclareLogbook(CLI::App& app);
 Action DeclareMirror(CLI::App& app);
+Action DeclareNamePlant(CLI::App& app);
 Action DeclareOpen(CLI::App& app);
 Action DeclarePlan(CLI::App& app);
 Action DeclareReceive(CLI::App& app);

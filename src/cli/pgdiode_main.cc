@@ -37,6 +37,7 @@ constexpr std::initializer_list<Subcommand> kSubcommands = {
     {"open", DeclareOpen, "Open a closed mirror, even if that shows older data than before"},
     {"accept-clock", DeclareAcceptClock,
      "Accept that the plant's clock differs from ours, for all its mirrors"},
+    {"name-plant", DeclareNamePlant, "Say which of two plants under one key is the real one"},
     {"verify", DeclareVerify, "Prove that spools and exports are the plant's signed, unbroken log"},
     {"disclose", DeclareDisclose, "Say exactly what leaves the plant (plant side)"},
     {"logbook", DeclareLogbook, "List a node's halts, reseeds, overrides and key changes"},

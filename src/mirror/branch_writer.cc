@@ -13,10 +13,7 @@ constexpr size_t kFirstStep = 512 << 10;
 
 void BranchWriter::Publish() {
   parts_.holdings.With([&](Holdings& held) {
-    if (held.tip() != branch_.tip.point.lsn) {
-      held.unproven.clear();
-      held.agreeing.clear();
-    }
+    if (held.tip() != branch_.tip.point.lsn) held.unproven.clear();
     held.branch = branch_;
     held.hashed = hasher_.has_value();
     if (held.lost && Holds(parts_.spool.Held(branch_.LegAt(*held.lost)->first), *held.lost))
@@ -83,13 +80,6 @@ void BranchWriter::RefuseRot(RunId run, const Error& rot) {
     held.rotten.insert(run);
   });
   spdlog::warn("run {} was signed from damaged WAL on the plant side: {}", FormatRun(run), rot.message);
-}
-
-bool BranchWriter::MustWait(RunId agreeing) {
-  return parts_.holdings.With([&](Holdings& held) {
-    if (held.keeps_to_run) held.agreeing.insert(agreeing);
-    return held.keeps_to_run;
-  });
 }
 
 Result<> BranchWriter::Commit(Draft draft) {
@@ -193,7 +183,6 @@ Result<> BranchWriter::Extend(Draft& draft, const Frame& frame) {
     Refuse(run, kinship);
     return {};
   }
-  if (run != on_record && MustWait(run)) return {};
   WalProver prover = draft.prover;
   if (const Result<> sound = prover.Add(header.timeline, tip.lsn, wal); !sound) {
     RefuseRot(run, sound.error());

@@ -46,7 +46,6 @@ class BranchWriter {
 
   Result<std::optional<LogHasher>> Rehash(Lsn start);
   Result<> RebuildHasher();
-  bool MustWait(RunId agreeing);
   void Refuse(RunId run, Kinship kinship);
   void RefuseRot(RunId run, const Error& rot);
   Result<> Extend(Draft& draft, const Frame& frame);

@@ -8,9 +8,10 @@ constexpr Duration kFetchWait = 100ms;
 
 }  // namespace
 
-std::optional<FetchRequest> CopyFetcher::Next(const Catalog& /*catalog*/, const LiveRuns& /*runs*/) {
+std::optional<FetchRequest> CopyFetcher::Next(const Catalog& /*catalog*/, const LiveRuns& runs) {
   const std::lock_guard lock(mutex_);
-  if (ended_ || buffered_ >= kMaxBuffered) return std::nullopt;
+  if (ended_ || buffered_ >= kMaxBuffered || runs.roll.contested() || !runs.roll.Vouched(copy_))
+    return std::nullopt;
   return FetchRequest{copy_, position_, UINT64_MAX, kFetchWait};
 }
 

@@ -66,10 +66,7 @@ Result<bool> Follower::Owns() {
 }
 
 std::optional<FetchRequest> Follower::Next(const Catalog& catalog, const LiveRuns& runs) {
-  return holdings_.With([&](Holdings& held) {
-    held.keeps_to_run = !RunToReach(held, runs);
-    return NextFetch(held, catalog, runs);
-  });
+  return holdings_.With([&](const Holdings& held) { return NextFetch(held, catalog, runs); });
 }
 
 Result<> Follower::Offer(const std::vector<Frame>& frames) {

@@ -14,12 +14,9 @@ struct Holdings {
   std::set<RunId> rotten;   // Those of them that were signed from damaged WAL, and are no history at all.
   // Runs that agree with the branch at its tip, but not far enough back to prove that they are one history.
   std::set<RunId> unproven;
-  // While a second plant may be sending, other runs are compared with the branch, but do not extend it.
-  bool keeps_to_run = false;
-  std::set<RunId> agreeing;  // Those that could have.
-  std::optional<Lsn> lost;   // WAL before the tip that is needed again and is no longer here.
-  bool hashed = false;       // Since the start. Until then the tip has no anchor.
-  Lsn read_to = 0;           // By the standby.
+  std::optional<Lsn> lost;  // WAL before the tip that is needed again and is no longer here.
+  bool hashed = false;      // Since the start. Until then the tip has no anchor.
+  Lsn read_to = 0;          // By the standby.
 
   Lsn tip() const { return branch.tip.point.lsn; }
   bool Refuses(RunId run) const { return foreign.contains(run) || unproven.contains(run); }

@@ -76,6 +76,10 @@ void Judge::TrackHalt(const Situation& situation, bool stale) {
   const Instant made = heard->at - heard->delay;
   const bool later = made - tip_moved_at_ >= (beacon.time > situation.log.tip.time ? 0s : kLiveLimit);
   auto halt = LogHalt(situation, sender_runs_, later);
+  // The plant may yet vouch for the run that has the next WAL.
+  if (halt && !halt->contradicted && !sender_runs_.AllDescribed() &&
+      Holds(situation.outlook.withheld, situation.tip()))
+    halt.reset();
   const bool same_run = std::exchange(halt_run_, beacon.run) == beacon.run;
   const bool same_history = std::exchange(halt_forked_at_, beacon.forked_at) == beacon.forked_at;
   if (!halt_) {

@@ -28,6 +28,7 @@ class JudgeTest : public ::testing::Test {
 
   Health Assess() {
     for (Catalog::Heard& heard : catalog.beacons) heard.age = now - heard_at;
+    for (const RunSummary& run : catalog.runs) catalog.roll.Vouch(run.run);
     for (size_t i = 0; i < answering; ++i) sources.Note(i, catalog, now, wall());
     for (size_t i = answering; i < 2; ++i) sources.NoteFailure(i, {"refused"});
     outlook = sources.outlook(now);

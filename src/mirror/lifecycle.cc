@@ -12,7 +12,9 @@ constexpr Duration kPauseAfterFailure = 1s;
 Result<std::unique_ptr<Lifecycle>> Lifecycle::Open(const MirrorSettings& settings, Machine& machine,
                                                    std::unique_ptr<BootMemory> memory) {
   const MirrorNotes notes = TRY(MirrorNotes::Load(machine.disk(), settings.data_dir));
-  return std::unique_ptr<Lifecycle>(new Lifecycle(settings, machine, std::move(memory), notes));
+  std::unique_ptr<Lifecycle> lifecycle(new Lifecycle(settings, machine, std::move(memory), notes));
+  lifecycle->sources_.Recall(TRY(lifecycle->roll_file_.With(std::mem_fn(&RollFile::Load))));
+  return lifecycle;
 }
 
 Lifecycle::Lifecycle(const MirrorSettings& settings, Machine& machine, std::unique_ptr<BootMemory> memory,
@@ -24,6 +26,7 @@ Lifecycle::Lifecycle(const MirrorSettings& settings, Machine& machine, std::uniq
       context_{settings_, machine, sources_, troubles_},
       records_{.memory = std::move(memory), .changed_at = started_},
       saved_notes_(notes),
+      roll_file_(RollFile(machine.disk(), settings.data_dir)),
       notes_(notes),
       replaceable_on_disk_(notes.replaceable),
       seeder_(context_) {
@@ -59,6 +62,11 @@ Result<> Lifecycle::WriteNotes() {
     replaceable_on_disk_ = notes.replaceable;
     return {};
   });
+}
+
+void Lifecycle::SaveNotes() {
+  troubles_.Note("notes", WriteNotes());
+  troubles_.Note("roll", roll_file_.With([&](RollFile& file) { return file.Save(sources_.roll()); }));
 }
 
 Duration Lifecycle::Step() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "link/plants/roll_file.h"
 #include "mirror/replica.h"
 #include "mirror/seeder.h"
 #include "mirror/succession.h"
@@ -17,13 +18,15 @@ class Lifecycle {
   static Result<std::unique_ptr<Lifecycle>> Open(const MirrorSettings& settings, Machine& machine,
                                                  std::unique_ptr<BootMemory> memory);
 
-  DescribeRequest Question() const { return {settings_.name, sources_.offset(), empty_ || given_up_}; }
+  DescribeRequest Question() const {
+    return {settings_.name, sources_.offset(), empty_ || given_up_, sources_.roll()};
+  }
   // Call for each receiver, every kDescribeInterval, with its answer to a Question() that was put at `asked`.
   void Hear(size_t receiver, Instant asked, Result<Catalog> catalog);
   // These two wait for disks and for PostgreSQL, so that Tick() never does. Step() says how long to pause
   // after it, and SaveNotes() is due every kTick.
   Duration Step();
-  void SaveNotes() { troubles_.Note("notes", WriteNotes()); }
+  void SaveNotes();
 
   struct Report {
     Health health;
@@ -70,7 +73,8 @@ class Lifecycle {
   Troubles troubles_;
   const MirrorContext context_;
   Records records_;
-  Guarded<MirrorNotes> saved_notes_;    // Taken before `mutex_`.
+  Guarded<MirrorNotes> saved_notes_;  // Taken before `mutex_`.
+  Guarded<RollFile> roll_file_;
   Path current_directory_;              // Only for Step().
   std::string halted_by_;               // Only for Tick(): the cause that the logbook last gave.
   std::atomic<bool> empty_ = false;     // No database was found on the disk.

@@ -29,6 +29,7 @@ Prospect ProspectOf(const RunSummary& copy, const Outlook& outlook) {
 }
 
 bool CannotFinish(RunId copy, uint64_t fetched, const Outlook& outlook) {
+  if (outlook.shunned.contains(copy)) return true;
   const RunSummary* held = outlook.catalog.Find(copy);
   RunSummary rest = held ? *held : RunSummary{copy};
   rest.held.add(Interval(0, fetched));
@@ -38,9 +39,9 @@ bool CannotFinish(RunId copy, uint64_t fetched, const Outlook& outlook) {
 std::vector<SeedSource> SeedOrder(const Outlook& outlook, size_t siblings, bool reseed,
                                   uint64_t quick_replay) {
   std::vector<SeedSource> order;
-  if (outlook.plants == Plants::kUnsure) return order;
+  if (outlook.plants == Plants::kTwo || (outlook.plants == Plants::kUnsure && !outlook.others.empty()))
+    return order;
   const auto add_copies = [&](const std::vector<const RunSummary*>& copies) {
-    if (outlook.plants == Plants::kTwo) return;
     for (const RunSummary* copy : copies) order.push_back({SeedSource::Kind::kCopy, copy->run});
   };
   const auto ready = CopiesThatAre(Prospect::kReady, outlook);

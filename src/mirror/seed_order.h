@@ -7,7 +7,8 @@
 namespace pgdiode {
 
 Prospect ProspectOf(const RunSummary& copy, const Outlook& outlook);
-// Whether a copy can no longer be completed, by a mirror that has its first `fetched` bytes.
+// Whether nobody vouches for a copy any more, or it can no longer be completed by a mirror that has its first
+// `fetched` bytes.
 bool CannotFinish(RunId copy, uint64_t fetched, const Outlook& outlook);
 
 struct SeedSource {
@@ -23,7 +24,7 @@ inline constexpr uint64_t kQuickReplay = 1 << 30;  // Of WAL. It takes up to 15 
 // The sources to try, best first: whole copies, siblings, copies that are still arriving, and copies whose
 // WAL does not reach the present. Siblings come first if the WAL since the best copy exceeds both its size
 // and `quick_replay`. A `reseed` takes no dead end, and never puts siblings first, since it may be meant to
-// cure damage that they share. While two plants are heard no copy will do, since it could be either's.
+// cure damage that they share. Between two plants nothing will do, since it could be either's.
 std::vector<SeedSource> SeedOrder(const Outlook& outlook, size_t siblings, bool reseed,
                                   uint64_t quick_replay = kQuickReplay);
 

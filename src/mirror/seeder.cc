@@ -98,7 +98,7 @@ void Seeder::TryNext() {
   }
   tried_.clear();
   if (outlook.plants == Plants::kTwo)
-    return progress_.Set({"waiting for a sibling, because a base copy could be either of two plants'"});
+    return progress_.Set({"waiting for an operator to name one of two plants"});
   progress_.Set(
       {"waiting for a base copy that is whole and whose WAL is held. Hint: if the plant is not "
        "sending one, run `pgdiode resend --copy` there"});

@@ -21,8 +21,7 @@ void SenderRuns::Note(const Beacon& beacon) {
 
 Intervals SenderRuns::Usable(const Situation& situation) const {
   const Follower::View& log = situation.log;
-  const bool known = log.pinned ? log.run == live_ || Holds(described_, log.run - 1)
-                                : ReachFrom(described_, 0) == UINT64_MAX;
+  const bool known = log.pinned ? log.run == live_ || Holds(described_, log.run - 1) : AllDescribed();
   if (!known) return Intervals(Interval(0, UINT64_MAX));
   Intervals usable;
   if (situation.CanUse(live_)) usable = Intervals(Interval(live_start_, UINT64_MAX)) - live_lost_;

@@ -13,6 +13,7 @@ class SenderRuns {
   // The beacon must tell of a streaming primary.
   void Note(const Beacon& beacon);
 
+  bool AllDescribed() const { return ReachFrom(described_, 0) == UINT64_MAX; }
   // The WAL in the runs that could continue the branch. It may overstate, but never understates: until every
   // such run has been described, it is all WAL.
   Intervals Usable(const Situation& situation) const;

@@ -18,10 +18,11 @@ struct Outlook {
 
   Plants plants = Plants::kOne;
   std::vector<HeardBeacon> others;  // The latest beacons of the other runs that are being heard.
-  std::set<RunId> shunned;          // As in LiveRuns, and base copies that nobody has attested.
+  std::set<RunId> shunned;          // The runs in the catalog that nobody vouches for.
+  Intervals withheld;               // The WAL that For() has left out.
 
   // As a database that follows `run`, or has none yet for 0, must see it. Until there is known to be one
-  // plant, only that run's own beacons speak for it. WAL that may be another plant's is left out.
+  // plant, only that run's own beacons speak for it. Shunned runs are left out.
   Outlook For(RunId run) const;
 };
 
@@ -36,8 +37,11 @@ class Sources {
   Outlook outlook(Instant now) const;
   // The receiver's latest catalog, or null, and the runs that carry a log now.
   std::pair<std::shared_ptr<const Catalog>, LiveRuns> Latest(size_t receiver) const;
-  // To tell the receivers, so that one which was emptied learns it again.
+  // To tell the receivers, so that one which was emptied learns them again.
   ClockOffset offset() const;
+  Roll roll() const;
+  // Takes what this mirror knew before its start.
+  void Recall(const Roll& roll);
 
  private:
   struct Source {
@@ -49,24 +53,13 @@ class Sources {
     bool Answers(Instant now) const;
   };
 
-  void NoteListed(const Catalog& catalog, Instant now);
-  void NoteVouched(const Beacon& beacon);
-  void NoteUnattested();
-  void AdoptRivals(const Catalog& catalog, Instant now);
+  LiveRuns Survey(Instant now) const;
   Plants CountPlants(Instant now) const;
 
   mutable std::mutex mutex_;
   std::vector<Source> sources_;
   BeaconTracker beacons_;
-  struct Listed {
-    Instant first;
-    Instant last;
-    bool vouched = false;
-  };
-  std::map<RunId, Listed> listed_;         // When each run of the log was in a catalog.
-  std::pair<RunId, Intervals> described_;  // A run, and the ids that its beacons have covered, less one.
-  std::map<RunId, Intervals> repairable_;  // What those beacons said of each run.
-  LiveRuns live_;                          // As of the last catalog.
+  LiveRuns live_;  // As of the last catalog.
 };
 
 }  // namespace pgdiode

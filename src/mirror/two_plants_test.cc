@@ -16,8 +16,8 @@ using ::testing::IsEmpty;
 constexpr Lsn kCloned = 20'000;  // Positions are from kFirstLsn. The histories differ from about here.
 constexpr Lsn kEnd = 60'000;
 
-// The mirror is on run 1, at 1000. Odd runs are the original's, and even ones the clone's. From 11 they are
-// copies.
+// The mirror is on run 1, at 1000. Odd runs are the original's, and even ones the clone's, in another life.
+// From 11 they are copies.
 class TwoPlantsTest : public ::testing::Test {
  protected:
   TwoPlantsTest() {
@@ -32,7 +32,7 @@ class TwoPlantsTest : public ::testing::Test {
     CHECK(Follower::Create(disk, "", NewBranch(1)));
     follower = Follower::Open(disk, "", PlantVerifier()).value();
     Has(1, 0, 1000);
-    Pass(2s, {1});
+    Pass(3s, {1});
   }
 
   WallTime wall() const { return kNoon + (now - kStart); }
@@ -52,6 +52,8 @@ class TwoPlantsTest : public ::testing::Test {
         beacon.clock_origin = kNoon - 24h + errors[run];
         beacon.copy.run = copies[run];
         beacon.plant->sample = sample;
+        beacon.plant->run_start = run_start;
+        beacon.plant->life = lives.contains(run) ? lives[run] : 100 + run % 2;
         if (waiting.contains(run)) beacon.plant.reset();
         receiver.Offer(beacon.Sign(PlantSigner()), at, kNoon + (at - kStart));
       }
@@ -76,13 +78,20 @@ class TwoPlantsTest : public ::testing::Test {
     EXPECT_TRUE(
         follower->Offer(CutLog(*histories[request->run % 2 == 0], {.run = request->run}, range, 1000)));
   }
+  void Name(RunId run) { receiver.Learn(receiver.Naming(FormatRun(run), now, wall()).value()); }
+  void EmptyCorporateSide() {
+    receiver = BeaconTracker(PlantVerifier(), 2s);
+    RestartCorporateSide();
+  }
   void RestartCorporateSide() {
+    const Roll roll = receiver.rivalry().roll();
     Bytes saved;
     ByteWriter out(saved);
     receiver.SaveFindings(out);
     receiver = BeaconTracker(PlantVerifier(), 2s);
     ByteReader in(saved);
     receiver.RestoreFindings(in);
+    receiver.Learn(roll);
     sources.emplace(std::vector<std::string>{"r"}, PlantVerifier(), 2s);
     judge = {};
   }
@@ -99,9 +108,11 @@ class TwoPlantsTest : public ::testing::Test {
   std::map<RunId, WallTime> written;
   std::map<RunId, Duration> errors;  // Of their clocks.
   std::map<RunId, Duration> delays;
+  std::map<RunId, Life> lives;
   std::map<RunId, RunId> copies;  // That each run names.
   std::set<RunId> waiting;        // For their primary.
-  Beacon::Plant::Sample sample;   // Of the sender's spool.
+  Lsn run_start = 0;
+  Beacon::Plant::Sample sample;  // Of the sender's spool.
   BeaconTracker receiver{PlantVerifier(), 2s};
   std::optional<Sources> sources{std::in_place, std::vector<std::string>{"r"}, PlantVerifier(), 2s};
   Outlook outlook;
@@ -109,29 +120,113 @@ class TwoPlantsTest : public ::testing::Test {
   Health health;
 };
 
-TEST_F(TwoPlantsTest, AMirrorNamesThemAndKeepsToItsOwnUntilTheOtherHasGone) {
+TEST_F(TwoPlantsTest, AMirrorNamesThemAndKeepsToItsOwnUntilAnOperatorNamesOne) {
   Has(2, 0, kEnd);
   Pass(2s, {1, 2});
   EXPECT_EQ(health.cause, "two_plants");
-  EXPECT_THAT(health.reason, HasSubstr("two plants are sending under one key, as runs 0000000000000001 and"));
+  EXPECT_THAT(health.reason, HasSubstr("two plants have sent under one key, as runs 0000000000000001 and"));
   EXPECT_EQ(Tip(), At(1, 1000));
   Has(1, 0, 30'000);
   Pass(1s, {1, 2});
   EXPECT_EQ(Tip(), At(1, 30'000));
   EXPECT_LT(now - judge.current()->at, 500ms);
-  Pass(9s, {1});
+  Pass(1min, {1});
   EXPECT_EQ(health.cause, "two_plants");
-  Pass(2s, {1});
+  Name(1);
+  Pass(400ms, {1});
   EXPECT_EQ(health.state, State::kLive);
 }
 
 TEST_F(TwoPlantsTest, ARestartIsOnePlantWithinASecondThoughALateBeaconComes) {
   Has(3, 0, 30'000);
   Pass(200ms, {3});
+  delays[1] = 300ms;
   Pass(200ms, {1, 3});
   Pass(1s, {3});
   EXPECT_EQ(Tip(), At(3, 30'000));
   EXPECT_EQ(health.state, State::kLive);
+}
+
+TEST_F(TwoPlantsTest, ARestartedOrSpareSenderIsFollowedFromItsFirstBeacon) {
+  for (const auto& [run, end] : {std::pair<RunId, Lsn>(3, 30'000), {5, kEnd}}) {
+    errors[5] = 300ms;
+    Pass(400ms, {});
+    Has(run, 0, end);
+    Pass(200ms, {run});
+    EXPECT_EQ(Tip(), At(run, end));
+  }
+}
+
+TEST_F(TwoPlantsTest, ARestartOrASpareThatIsHeardOverTwoPathsIsOnePlant) {
+  RunId old = 1;
+  for (const Duration spares_clock : {0ms, 300ms}) {
+    for (const Duration slower_by : {1400ms, 6000ms}) {
+      const RunId next = old + 2;
+      errors[next] = errors[old] + spares_clock;
+      delays[old] = slower_by;
+      sequences[old] += 100;
+      Pass(slower_by, {});
+      Has(next, 0, next * 5000);
+      Pass(slower_by, {next, old});
+      EXPECT_NE(health.cause, "two_plants");
+      Pass(2200ms, {next});
+      EXPECT_EQ(Tip(), At(next, next * 5000));
+      EXPECT_EQ(health.state, State::kLive);
+      old = next;
+    }
+  }
+}
+
+TEST_F(TwoPlantsTest, ACloneWithThePlantsMemoryIsASecondPlantWhateverItsClock) {
+  RunId clone = 0;
+  for (const Duration error : {0ms, 300ms, -8000ms, 3'600'000ms}) {
+    lives[clone += 2] = 101;
+    errors[clone] = error;
+    Has(clone, 0, kEnd);
+    Pass(2s, {clone, 1});
+    EXPECT_EQ(health.cause, "two_plants") << error / 1ms;
+    Pass(5s, {clone});
+    EXPECT_EQ(Tip(), At(1, 1000));
+    Pass(200ms, {1});
+    Name(1);
+    Pass(1s, {clone, 1});
+    EXPECT_EQ(health.state, State::kLive);
+  }
+}
+
+TEST_F(TwoPlantsTest, ACloneThatIsBarredStopsNothingAndIsNotTakenEvenAlone) {
+  Has(2, 0, kEnd);
+  Pass(2s, {1, 2});
+  Name(1);
+  Has(4, 0, kEnd);  // Its sender restarts.
+  Pass(3s, {1, 4});
+  EXPECT_EQ(health.state, State::kLive);
+  EXPECT_THAT(PlantsTrouble(*outlook.heard)->message, HasSubstr(FormatRun(4) + " is ignored"));
+  RestartCorporateSide();
+  Pass(1min, {4});
+  EXPECT_EQ(health.cause, "silence");
+  EXPECT_EQ(Tip(), At(1, 1000));
+}
+
+TEST_F(TwoPlantsTest, IfTheCloneIsNamedTheOriginalIsFollowedOnlyUpToIt) {
+  Has(2, 10'000, kEnd);
+  Pass(2s, {1, 2});
+  Name(2);
+  run_start = kFirstLsn + 10'000;
+  sample = {0, 1};
+  Has(1, 0, kEnd);
+  Pass(2s, {1, 2});
+  EXPECT_EQ(Tip(), At(2, kEnd));
+  EXPECT_THAT(receiver.Naming("7", now, wall()).error().message, HasSubstr("Heard now: " + FormatRun(1)));
+}
+
+TEST_F(TwoPlantsTest, APlantThatComesBackAfterAnotherWasHeardAloneMakesTwo) {
+  Pass(1min, {});
+  Has(2, 50'000, kEnd);
+  Pass(1min, {2});
+  Pass(1min, {});
+  Pass(1s, {1});
+  EXPECT_EQ(health.cause, "two_plants");
 }
 
 TEST_F(TwoPlantsTest, ARecordingOfAnEarlierRunHaltsNothingThoughOnlyItsClockSeemsRight) {
@@ -152,7 +247,7 @@ TEST_F(TwoPlantsTest, FramesThatOvertakeAClonesFirstBeaconFillNoHole) {
   EXPECT_EQ(Tip(), At(1, 1000));
 }
 
-TEST_F(TwoPlantsTest, WhereEitherCouldGoOnItTakesNeitherUntilOneStops) {
+TEST_F(TwoPlantsTest, WhereEitherCouldGoOnItTakesNeitherUntilOneIsNamed) {
   Has(2, 0, kEnd);
   Has(3, 0, kEnd);
   Pass(1min, {2, 3});
@@ -165,10 +260,13 @@ TEST_F(TwoPlantsTest, WhereEitherCouldGoOnItTakesNeitherUntilOneStops) {
   Pass(1min, {});
   EXPECT_EQ(Tip(), At(1, 1000));
   Pass(11s, {5});
+  EXPECT_EQ(Tip(), At(1, 1000));
+  Name(5);
+  Pass(200ms, {5});
   EXPECT_EQ(Tip(), At(5, kEnd));
 }
 
-TEST_F(TwoPlantsTest, WhereOnlyOneContinuesItsWalItTakesThat) {
+TEST_F(TwoPlantsTest, BetweenTwoPlantsItFollowsItsOwnThroughARestartOfTheSender) {
   Has(1, 0, 30'000);
   Has(2, 0, kEnd);
   Pass(2s, {1, 2});
@@ -184,25 +282,15 @@ TEST_F(TwoPlantsTest, ACloneThatHasStoppedIsNotTakenForThePlantsNewerRun) {
   Has(2, 10'000, kEnd);
   Pass(3s, {2, 3});
   Has(5, 35'000, kEnd);
-  Pass(11s, {5});
+  lives[5] = 301;
+  Pass(1s, {5});
+  Name(5);
   RestartCorporateSide();
   Pass(3s, {5});
   EXPECT_EQ(Tip(), At(1, 1000));
   sample = {1, 3};
   Pass(1s, {5});
   EXPECT_EQ(Tip(), At(5, kEnd));
-}
-
-TEST_F(TwoPlantsTest, ARunThatTheSurvivorOnceNamedIsItsOwnThoughItsSpoolHasDroppedIt) {
-  Has(2, 0, kEnd);
-  Has(3, 0, kEnd);
-  Pass(2s, {2, 3});
-  Has(5, 0, kEnd);
-  sample = {0, 3};
-  Pass(2s, {2, 5});
-  sample = {0, UINT64_MAX};
-  Pass(12s, {5});
-  EXPECT_THAT(receiver.rivalry().disowned(), ElementsAre(2));
 }
 
 TEST_F(TwoPlantsTest, ACloneWhoseBeaconsNobodyRemembersIsNotTakenEither) {
@@ -213,16 +301,12 @@ TEST_F(TwoPlantsTest, ACloneWhoseBeaconsNobodyRemembersIsNotTakenEither) {
   RestartCorporateSide();
   sample = {0, 1};
   Pass(3s, {3});
-  EXPECT_EQ(Tip(), At(1, 10'000));
-  sample = {1, UINT64_MAX};
-  Pass(1s, {3});
   EXPECT_EQ(Tip(), At(3, kEnd));
 }
 
 TEST_F(TwoPlantsTest, InSilenceANewerRunIsNoReasonToLeaveItsOwn) {
   Pass(2s, {});
-  receiver = BeaconTracker(PlantVerifier(), 2s);
-  RestartCorporateSide();
+  EmptyCorporateSide();
   Has(1, 0, 40'000);
   now += 1s;
   Has(2, 10'000, kEnd);
@@ -239,8 +323,9 @@ TEST_F(TwoPlantsTest, TheLastWordBeforeASilenceDecidesNothing) {
   EXPECT_EQ(Tip(), At(1, 40'000));
 }
 
-TEST_F(TwoPlantsTest, UnderHeavyLossARunMustBeAloneForLonger) {
+TEST_F(TwoPlantsTest, ANewLifeMustBeHeardAloneTenTimesHoweverManyAreLost) {
   Has(3, 0, 30'000);
+  lives[3] = 301;
   for (int beacons = 1; beacons <= 15; ++beacons) {
     Pass(200ms, {3});
     Pass(200ms, {});
@@ -276,8 +361,7 @@ TEST_F(TwoPlantsTest, ACloneIsASecondPlantWhicheverClockIsWrong) {
     for (const Duration error : {-1h, 1h}) {
       Has(clone += 2, 0, kEnd);
       errors = {{originals ? 1 : clone, error}};
-      receiver = BeaconTracker(PlantVerifier(), 2s);
-      RestartCorporateSide();
+      EmptyCorporateSide();
       Pass(15s, {clone, 1});
       EXPECT_EQ(health.cause, "two_plants");
       EXPECT_EQ(Tip(), At(1, 1000));
@@ -299,7 +383,7 @@ TEST_F(TwoPlantsTest, BeaconsThatComeInALumpAreNoTimeAlone) {
   Has(2, 0, kEnd);
   Pass(200ms, {1, 1, 1, 1, 1, 2, 2, 2, 2, 2});
   Pass(5s, {});
-  EXPECT_FALSE(receiver.rivalry().attested().contains(2));
+  EXPECT_FALSE(receiver.rivalry().roll().Vouched(2));
   EXPECT_EQ(Tip(), At(1, 1000));
 }
 
@@ -321,10 +405,9 @@ TEST_F(TwoPlantsTest, ASilenceIsNoTimeAlone) {
   EXPECT_EQ(Tip(), At(1, 1000));
 }
 
-TEST_F(TwoPlantsTest, ARunThatNobodyAttestsFillsNoHoleInSilenceNorOneThatThePlantCanRepair) {
+TEST_F(TwoPlantsTest, ARunThatNobodyVouchesForFillsNoHole) {
   Has(2, 0, kEnd);
-  receiver = BeaconTracker(PlantVerifier(), 2s);
-  RestartCorporateSide();
+  EmptyCorporateSide();
   Pass(5s, {});
   EXPECT_EQ(Tip(), At(1, 1000));
   sample = {0, 1, Intervals(Interval(kFirstLsn, kFirstLsn + kEnd))};
@@ -342,7 +425,7 @@ TEST_F(TwoPlantsTest, InSilenceItCatchesUpOverRunsThatWereHeardAloneOrImported) 
   Has(5, 0, 2500);
   Pass(3s, {});
   EXPECT_EQ(Tip(), At(1, 1000));
-  receiver.rivalry().Attest({5});
+  receiver.rivalry().Vouch(5);
   Pass(1s, {});
   EXPECT_EQ(Tip(), At(3, 30'000));
 }
@@ -354,12 +437,12 @@ TEST_F(TwoPlantsTest, ACopyIsOfferedOnlyOnceAPlantThatIsAloneHasNamedIt) {
   copies = {{1, 11}, {2, 12}};
   Pass(2s, {});
   EXPECT_FALSE(outlook.For(0).catalog.Find(11));
-  receiver = BeaconTracker(PlantVerifier(), 2s);
-  RestartCorporateSide();
+  EmptyCorporateSide();
   Pass(1600ms, {2});  // The original's beacons are lost.
   EXPECT_FALSE(outlook.For(0).catalog.Find(12));
   Pass(3s, {1, 2});
-  Pass(12s, {1});
+  Name(1);
+  Pass(200ms, {1});
   EXPECT_TRUE(outlook.For(0).catalog.Find(11));
   EXPECT_FALSE(outlook.For(0).catalog.Find(12));
 }
@@ -372,7 +455,7 @@ TEST_F(TwoPlantsTest, ASenderThatWaitsForItsPrimaryIsNoSecondPlant) {
   }
 }
 
-TEST_F(TwoPlantsTest, AnEmptyMirrorBuildsOnlyFromASibling) {
+TEST_F(TwoPlantsTest, AnEmptyMirrorBuildsFromNothing) {
   const auto order = [&] {
     outlook.catalog.runs.push_back(
         {9,
@@ -386,7 +469,7 @@ TEST_F(TwoPlantsTest, AnEmptyMirrorBuildsOnlyFromASibling) {
   Pass(200ms, {1, 2});
   EXPECT_THAT(order(), IsEmpty());
   Pass(2s, {1, 2});
-  EXPECT_THAT(order(), ElementsAre(sibling));
+  EXPECT_THAT(order(), IsEmpty());
 }
 
 }  // namespace

@@ -114,14 +114,14 @@ TEST_F(ForgeryTest, AWholeFrameUnderAnotherSignatureIsNeverStoredEvenByARestart)
   ExpectRepairToHeal();
 }
 
-TEST_F(ForgeryTest, OnlyASignedImportAttestsItsRun) {
-  const auto attested = [&] { return receiver->Describe({}, now).attested.contains(1); };
+TEST_F(ForgeryTest, OnlyASignedImportVouchesForItsRun) {
+  const auto vouched = [&] { return receiver->roll().Vouched(1); };
   ASSERT_TRUE(receiver->Store({frames[0]}, Receiver::Origin::kPeer, now));
   EXPECT_FALSE(receiver->Store({TestRun{.signer = Impostor()}.Next(3)}, Receiver::Origin::kMedia, now));
-  EXPECT_FALSE(attested());
+  EXPECT_FALSE(vouched());
   ASSERT_TRUE(receiver->Store({frames[0]}, Receiver::Origin::kMedia, now));
   Restart();
-  EXPECT_TRUE(attested());
+  EXPECT_TRUE(vouched());
 }
 
 TEST_F(ForgeryTest, ASignedFrameSealedForAnotherPlaceIsNotStored) {

@@ -27,10 +27,10 @@ Result<std::unique_ptr<Receiver>> Receiver::Open(Disk& disk, const ReceiverSetti
     receiver->beacons_.Restore(in);
     receiver->testimonies_.Restore(in);
   }
-  if (const auto findings = TRY(LoadState(disk, settings.data_dir / kFindingsName))) {
-    ByteReader in(*findings);
-    receiver->beacons_.RestoreFindings(in);
-  }
+  const Bytes findings = TRY(LoadState(disk, settings.data_dir / kFindingsName)).value_or(Bytes());
+  ByteReader in(findings);
+  if (!findings.empty()) receiver->beacons_.RestoreFindings(in);
+  TRY(receiver->LoadRoll(in));
   ByteWriter out(receiver->saved_findings_);
   receiver->beacons_.SaveFindings(out);
   return receiver;
@@ -51,7 +51,26 @@ Receiver::Receiver(Disk& disk, ReceiverSettings settings, std::unique_ptr<Spool>
       maintained_at_(now),
       sweep_at_(now),
       scrub_at_(now + Spool::kScrubInterval),
+      roll_file_(disk, settings_.data_dir),
       beacons_(verifier, settings_.max_skew) {}
+
+// Formats 1 and 2 had a state and no roll. What they stored is vouched for, except the runs that format 2
+// listed after its findings: the rivals, and then those that had been.
+Result<> Receiver::LoadRoll(ByteReader& old_findings) {
+  Roll roll = TRY(roll_file_.Load());
+  if (!roll_file_.Exists() && disk_.Exists(settings_.data_dir / kStateName)) {
+    std::set<RunId> doubted;
+    for (uint32_t left = old_findings.U32(); left > 0 && old_findings.ok(); --left)
+      roll.NoteRival({old_findings.U64()});
+    for (uint32_t left = old_findings.U32(); left > 0 && old_findings.ok(); --left)
+      doubted.insert(old_findings.U64());
+    for (const RunSummary& run : spool_->Runs()) {
+      if (!doubted.contains(run.run)) roll.Vouch(run.run);
+    }
+  }
+  beacons_.Learn(roll);
+  return {};
+}
 
 Bytes Receiver::EncodeState() const {
   Bytes bytes;
@@ -64,6 +83,7 @@ Bytes Receiver::EncodeState() const {
 
 void Receiver::Save() {
   const std::lock_guard saving(save_mutex_);
+  if (!roll_file_.Exists()) return;  // See LoadRoll().
   if (auto saved = SaveState(disk_, settings_.data_dir / kStateName, EncodeState()); !saved)
     NoteDiskError(saved.error());
 }
@@ -74,11 +94,12 @@ void Receiver::SaveFindings() {
   Bytes findings;
   ByteWriter out(findings);
   std::unique_lock lock(mutex_);
-  beacons_.rivalry().KeepAttested([&](RunId run) { return !spool_->Held(run).empty(); });
+  beacons_.rivalry().KeepVouched([&](RunId run) { return !spool_->Held(run).empty(); }, maintained_at_);
   beacons_.SaveFindings(out);
-  std::set<RunId> disowned = beacons_.rivalry().disowned();
+  const Roll roll = beacons_.rivalry().roll();
   lock.unlock();
-  retention_.Disown(std::move(disowned));
+  retention_.Disown(roll.Disowned());
+  if (const auto saved = roll_file_.Save(roll); !saved) return NoteDiskError(saved.error());
   if (findings == saved_findings_) return;
   const auto saved = SaveState(disk_, settings_.data_dir / kFindingsName, findings);
   if (!saved) NoteDiskError(saved.error());
@@ -249,8 +270,8 @@ void Receiver::Maintain(Instant now) {
     });
     unblender_.With([&](Unblender& unblender) { unblender.Sweep(retention_, now); });
     solve_work_.Notify();
-    Save();
     SaveFindings();
+    Save();
     if (!disk_failed_.exchange(false)) troubles_.Set("disk", "");
   }
   if (now >= scrub_at_) {
@@ -269,6 +290,11 @@ ClockOffset Receiver::offset() const {
   return beacons_.offset();
 }
 
+Roll Receiver::roll() const {
+  const std::lock_guard lock(mutex_);
+  return beacons_.rivalry().roll();
+}
+
 Intervals Receiver::RepairableHoles() const {
   const auto heard = beacon();
   if (!heard || !heard->beacon.plant) return {};
@@ -283,7 +309,8 @@ Catalog Receiver::Describe(const DescribeRequest& request, Instant now) {
   Catalog catalog{.runs = spool_->Runs(), .evicted = retention_.FloorPositions()};
   std::erase_if(catalog.runs, [](const RunSummary& run) { return run.held.empty(); });
   std::unique_lock lock(mutex_);
-  const bool decided = beacons_.Learn(request.offset);
+  bool decided = beacons_.Learn(request.offset);
+  decided |= beacons_.Learn(request.roll);
   catalog.TakeBeacons(beacons_, now);
   catalog.has_fibre = fibre_heard_.has_value();
   testimonies_.NoteNeed(request.mirror, request.needs_copy);
@@ -308,8 +335,6 @@ Result<std::vector<Frame>> Receiver::Fetch(const FetchRequest& request, Spool::C
 std::vector<FetchRequest> Receiver::Wanted(const Catalog& peer, Instant now, WallTime wall) {
   std::unique_lock lock(mutex_);
   peer.OfferBeacons(beacons_, now, wall);
-  beacons_.rivalry().Adopt({}, peer.disowned, now);
-  beacons_.rivalry().Attest(peer.attested);
   const RunId live = beacons_.latest() ? beacons_.latest()->beacon.run : 0;
   const bool silent = !fibre_heard_ || now - *fibre_heard_ > kFibreSilence;
   lock.unlock();
@@ -355,16 +380,14 @@ Result<> Receiver::Store(const std::vector<Frame>& frames, Origin origin, Instan
     frames_stored_.Notify();
   }
   if (origin != Origin::kMedia) return {};
-  Attest(frames);
+  Vouch(frames);
   return spool_->Sync();
 }
 
 // The plant never names a run that was made for an export. Whoever imports it speaks for it.
-void Receiver::Attest(const std::vector<Frame>& frames) {
-  std::set<RunId> runs;
-  for (const Frame& frame : frames) runs.insert(frame.header().place.segment.run);
+void Receiver::Vouch(const std::vector<Frame>& frames) {
   std::unique_lock lock(mutex_);
-  beacons_.rivalry().Attest(runs);
+  for (const Frame& frame : frames) beacons_.rivalry().Vouch(frame.header().place.segment.run);
   lock.unlock();
   SaveFindings();
 }

@@ -2,6 +2,7 @@
 
 #include "base/troubles.h"
 #include "link/channel/messages.h"
+#include "link/plants/roll_file.h"
 #include "link/spool/space_limit.h"
 #include "receiver/link_meter.h"
 #include "receiver/reassembler.h"
@@ -81,6 +82,7 @@ class Receiver {
   Counters counters() const { return counters_.Get(); }
   std::optional<HeardBeacon> beacon() const;
   ClockOffset offset() const;
+  Roll roll() const;
   LinkMeter meter() const { return meter_.Get(); }
   // The WAL that is missing and that the sender can still repair, with what is merely on its way.
   Intervals RepairableHoles() const;
@@ -105,7 +107,8 @@ class Receiver {
   Bytes EncodeState() const;
   void Save();
   void SaveFindings();
-  void Attest(const std::vector<Frame>& frames);
+  Result<> LoadRoll(ByteReader& old_findings);
+  void Vouch(const std::vector<Frame>& frames);
 
   Disk& disk_;
   const ReceiverSettings settings_;
@@ -128,6 +131,7 @@ class Receiver {
 
   std::mutex save_mutex_;  // Taken before `mutex_`.
   Bytes saved_findings_;
+  RollFile roll_file_;
   mutable std::mutex mutex_;
   BeaconTracker beacons_;
   std::optional<Instant> fibre_heard_;

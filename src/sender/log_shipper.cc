@@ -280,6 +280,7 @@ void LogShipper::Publish(const LogSource& source, Lsn server_end) {
         .flushed = std::max(server_end, cutter_->received()),
         .committed = cutter_->received() >= server_end ? cutter_->record_end() : server_end,
         .cut = board.ledger.log ? board.ledger.log->furthest : LogPoint{0, board.log_start},
+        .life = source.life(),
     };
     board.plant_heard = heard;
   });

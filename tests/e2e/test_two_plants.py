@@ -1,4 +1,4 @@
-"""A plant is cloned with its sender and its key. Every node says so, and no mirror picks one by chance."""
+"""A plant is cloned with its sender and its key. Every node says so, and only an operator picks one."""
 
 import collections
 import time
@@ -42,6 +42,11 @@ def wait_for_two_plants(*nodes: Node) -> None:
         assert "two plants" in wait_for_cause(node, "stale", "two_plants", timeout=30)["reason"]
 
 
+def name_the_original(h: Historian) -> None:
+    run = h.sender.wait_until(lambda status: status["plant"]["streaming"], "stream")["plant"]["run"]
+    assert "2 of 2 receivers" in h.receivers[0].run("name-plant", run).stdout
+
+
 def test_every_node_names_two_plants_and_mirrors_keep_to_theirs(lab):
     h = lab.historian
     with under_load(h):
@@ -55,7 +60,7 @@ def test_every_node_names_two_plants_and_mirrors_keep_to_theirs(lab):
                         line.startswith(b"pgdiode_two_plants") and line.endswith(b" 1\n") for line in metrics
                     )
 
-            # Only the original's next run continues what the mirrors hold.
+            # A sender that restarts names the same life of its primary.
             for node in (h.sender, clone.sender):
                 node.kill()
                 node.start()
@@ -63,8 +68,20 @@ def test_every_node_names_two_plants_and_mirrors_keep_to_theirs(lab):
                 for mirror in h.mirrors:
                     wait_for_row(mirror, row)
                     assert plants_shown(mirror) == "original"
-        for node in (*h.receivers, *h.mirrors):
-            node.wait_for_state("live")
+
+            refused = h.mirrors[0].run("name-plant", "7", check=False)
+            assert refused.returncode == 1 and 'run "7" is not heard to stream' in refused.stderr
+            name_the_original(h)
+            clone.sender.kill()
+            clone.sender.start()
+            clone.sender.wait_until(lambda status: status["plant"]["streaming"], "stream")
+            ignored = clone.sender.status()["plant"]["run"]
+            for node in (*h.receivers, *h.mirrors):
+                node.wait_until(
+                    lambda status: status["state"] == "live" and ignored in status["plant"]["two_plants"],
+                    "be live beside the clone",
+                )
+    assert "an operator has named the plant" in h.receivers[1].run("logbook").stdout
     assert all("halt" not in mirror.run("logbook").stdout for mirror in h.mirrors)
 
 
@@ -88,7 +105,7 @@ def test_a_mirror_that_was_down_and_an_empty_one_do_not_take_the_clone(lab):
         emptied.start()
         wait_for_two_plants(emptied)
         for _ in during(3):
-            assert "waiting for a sibling" in emptied.status()["building"]["doing"]
+            assert "waiting for an operator" in emptied.status()["building"]["doing"]
 
         for receiver in h.receivers:
             receiver.kill()
@@ -97,16 +114,18 @@ def test_a_mirror_that_was_down_and_an_empty_one_do_not_take_the_clone(lab):
         row = commit(h)
         wait_for_row(returning, row)
         assert plants_shown(returning) == "original"
-        wait_for(
-            lambda: "was built from sibling" in emptied.run("logbook").stdout, "a build from the sibling"
-        )
         wait_for_two_plants(*h.mirrors)
-        assert plants_shown(emptied) in (None, "original")
+        assert "was built" not in emptied.run("logbook").stdout
+
+        # The clone's copy is the newer, and it goes on sending.
+        name_the_original(h)
+        wait_for_row(emptied, commit(h))
+        assert plants_shown(emptied) == "original"
     assert_mirrored(h)
 
 
 @pytest.mark.parametrize("fibre", ["whole", "cut"])
-def test_a_mirror_that_either_could_continue_waits_until_one_stops(lab, fibre):
+def test_a_mirror_that_either_could_continue_waits_until_one_is_named(lab, fibre):
     h = lab.historian
     h.mirrors[1].kill()
     mirror = h.mirrors[0]
@@ -131,8 +150,52 @@ def test_a_mirror_that_either_could_continue_waits_until_one_stops(lab, fibre):
             assert plants_shown(mirror) in (None, "")
             assert mirror.status()["received_lsn"] == held
     h.proxy.mend()
+    wait_for_two_plants(mirror)
+    name_the_original(h)
     wait_for_row(mirror, commit(h))
     assert plants_shown(mirror) == "original"
+
+
+def test_one_mirror_remembers_two_plants_for_receivers_that_lose_their_disks(lab):
+    h = lab.historian
+    witness, emptied = h.mirrors
+    with Clone(lab) as clone:
+        diverge(h, clone)
+        wait_for_two_plants(witness)
+        h.sender.kill()
+        for node in (*h.receivers, emptied):
+            node.kill()
+            node.wipe()
+        witness.stop()
+        for node in (witness, *h.receivers, emptied):
+            node.start()
+        clone.sender.run("resend", "--copy")
+        for receiver in h.receivers:
+            receiver.wait_until(
+                lambda status: status["plant"] and status["plant"]["base_copy"]["run"], "hear"
+            )
+        wait_for_two_plants(*h.receivers, emptied)
+        clone.sender.wait_until(lambda status: not status["plant"]["base_copy"]["owed"], "send its copy")
+        for _ in during(3):
+            assert plants_shown(emptied) is None
+    h.sender.start()
+    name_the_original(h)
+    wait_for_row(emptied, commit(h))
+    assert plants_shown(emptied) == "original"
+
+
+def test_mirrors_that_are_on_the_other_plant_halt_when_the_clone_is_named(lab):
+    h = lab.historian
+    mirror = h.mirrors[0]
+    with Clone(lab) as clone:
+        diverge(h, clone)
+        wait_for(lambda: plants_shown(mirror) == "original", "the original's row")
+        wait_for_two_plants(*h.receivers)
+        mirror.run("name-plant", clone.sender.status()["plant"]["run"])
+        wait_for_cause(mirror, "halted", "fork")
+        clone.sender.run("resend", "--copy")
+        mirror.run("reseed")
+        wait_for(lambda: plants_shown(mirror) == "clone", "the reseed")
 
 
 @pytest.mark.parametrize("whose", ["original", "clone"])
@@ -184,4 +247,4 @@ def test_a_recording_of_another_plant_stops_no_mirror(lab):
         h.sender.start()
         assert_mirrored(h)
         assert plants_shown(mirror) == "original"
-        assert "two plants are" not in mirror.log_file.read_text()
+        assert "two plants have" not in mirror.log_file.read_text()

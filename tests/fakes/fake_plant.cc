@@ -31,11 +31,13 @@ class FakePlant::Stream final : public LogSource {
         wal_(plant.wal()),
         connection_(plant.connections_),
         timeline_(wal_.timeline()),
-        flushed_(wal_.end()) {}
+        flushed_(wal_.end()),
+        life_(plant.life_) {}
 
   const WalLayout& layout() const override { return wal_.layout(); }
   Timeline timeline() const override { return timeline_; }
   Lsn flushed() const override { return flushed_; }
+  uint64_t life() const override { return life_; }
   Instant heard() const override { return heard_; }
   void Keep(Lsn lsn) override { keep_ = std::max(keep_, lsn); }
 
@@ -101,6 +103,7 @@ class FakePlant::Stream final : public LogSource {
   uint64_t connection_;
   Timeline timeline_;
   Lsn flushed_;
+  uint64_t life_;
   std::optional<size_t> span_;  // The timeline being streamed.
   Lsn position_ = 0;
   Lsn keep_ = 0;
@@ -172,6 +175,7 @@ void FakePlant::CrashInsideRecord(size_t bytes) {
 
 void FakePlant::Start() {
   DropConnections();
+  ++life_;
   running_ = true;
   crashing_ = false;
   Writable().Append(WalHistory::kXlog, Payload(random_, 16, 1));  // The end of recovery, with its time.

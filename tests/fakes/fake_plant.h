@@ -41,6 +41,8 @@ class FakePlant {
   // them, until Stop() or Start().
   void CrashInsideRecord(size_t bytes);
   void Start();
+  // For a copy of the plant that was started from its disks: none of its lives is one of the original's.
+  void PartLives() { life_ += 1000; }
   // A standby that has the WAL up to `lsn` is promoted. It has no slot, and no segment before `oldest`'s.
   void Failover(Lsn lsn, Lsn oldest = 0);
 
@@ -78,6 +80,7 @@ class FakePlant {
   Lsn oldest_;
   Lsn redo_;  // Of the last checkpoint. A new slot begins here.
   std::optional<Lsn> slot_;
+  uint64_t life_ = 1;
   bool running_ = true;
   bool crashing_ = false;
   uint64_t connections_ = 0;  // Connections made under an earlier value are dead.

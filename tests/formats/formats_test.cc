@@ -194,6 +194,7 @@ TEST_P(Formats, ReceiversSpoolAndState) {
   const auto node = OpenReceiver(RealDisk());
   ExpectServed(*node);
   EXPECT_EQ(node->spool().damage(), 0);
+  EXPECT_TRUE(node->roll().Vouched(log_run) && node->roll().Vouched(copy_run));
   const Shown shown = node->Describe({mirror.name}, kStart).testimony.value().shown;
   EXPECT_EQ(std::tie(shown.at, shown.system_id, shown.lsn), std::tie(began, system_id, to));
   EXPECT_EQ(shown.run, expected["log_run"]);
@@ -302,23 +303,9 @@ TEST_P(Formats, ABlendOfOldLogAndNewGivesTheNew) {
 
 // They are never stored, so an earlier version's need only be refused.
 TEST_P(Formats, ChannelMessages) {
-  if (GetParam() == "v1") {
-    for (const char* name : {"describe.request", "fetch.request"})
-      EXPECT_EQ(ParseRequest(AsBytes(Read(name))).error().hint,
-                "run the same release on all corporate-side nodes");
-    return;
-  }
-  const auto describe = std::get<DescribeRequest>(ParseRequest(AsBytes(Read("describe.request"))).value());
-  EXPECT_EQ(describe.mirror, mirror.name);
-  const auto fetch = std::get<FetchRequest>(ParseRequest(AsBytes(Read("fetch.request"))).value());
-  EXPECT_EQ(std::tie(fetch.run, fetch.from, fetch.until, fetch.wait), std::tuple(log_run, from, to, 1s));
-  EXPECT_EQ(fetch.statement.value().shown.lsn, to);
-
-  const Catalog catalog = Catalog::Parse(AsBytes(Read("catalog.reply"))).value();
-  ExpectBeacon(Beacon::Parse(catalog.beacons.at(0).beacon, mirror.keys.verifier).value());
-  EXPECT_EQ(HeldLog(catalog.runs, system_id), Intervals(Interval(from, to)));
-  EXPECT_TRUE(catalog.Find(copy_run) && catalog.Find(copy_run)->CompleteCopy());
-  EXPECT_EQ(catalog.testimony.value().first_hand.value().served.lsn, to);
+  for (const char* name : {"describe.request", "fetch.request"})
+    EXPECT_EQ(ParseRequest(AsBytes(Read(name))).error().hint,
+              "run the same release on all corporate-side nodes");
 }
 
 INSTANTIATE_TEST_SUITE_P(Pinned, Formats, ::testing::ValuesIn(Versions()),

@@ -12,6 +12,7 @@ Clone::Clone(World& world, SenderHost& original, const Fibre& originals_fibre, c
       tasks_(std::in_place, world.scheduler, world.outside) {
   sender_.disk().Restore(original.disk().Snapshot());
   sender_.clock_error = world.plan.clones_clock_error;
+  if (!world.plan.clone_has_memory || !plant_.writable()) plant_.PartLives();
   if (!plant_.writable()) plant_.Start();
   plant_.Write(777, 1);
   world.truth.clone = &plant_;
@@ -38,7 +39,7 @@ void Clone::Stop() {
   sender_.Kill(24h);
   tasks_.emplace(world_.scheduler, world_.outside);
   // By then the plant has had time to name what its spool holds.
-  tasks_->Start([this, until = world_.now() + 2 * Rivalry::kLinger] {
+  tasks_->Start([this, until = world_.now() + 20s] {
     if (const Sender* sender = original_.sender()) {
       for (const RunId run : rivals_) {
         if (sender->yard().spool.Held(run).empty() && run != sender->yard().board.Get().log_run)

@@ -5,11 +5,14 @@
 namespace pgdiode::sim {
 
 // A second plant, with the disks of the first and of its sender as they are now. Its history is no part of
-// the Truth, so a mirror that follows it breaks a promise. It shares the faults of the original's fibre, and no others.
+// the Truth, so a mirror that follows it breaks a promise. It shares the faults of the original's fibre, and
+// no others.
 class Clone {
  public:
   Clone(World& world, SenderHost& original, const Fibre& originals_fibre, const Receivers& receivers);
 
+  // It must have started.
+  Sender& sender() const { return *sender_.sender(); }
   void Stop();
 
  private:

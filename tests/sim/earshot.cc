@@ -24,7 +24,9 @@ Earshot::Earshot(World& world, Site& site)
 void Earshot::Hear(size_t receiver, ByteView datagram) {
   // What the forger plays again says nothing of who is sending now. It uses a session of zeros.
   constexpr size_t kSessionAt = 6;
-  if (!ClaimedKeyTag(datagram) || std::ranges::equal(datagram.subspan(kSessionAt, sizeof(SessionId)), SessionId{})) return;
+  if (!ClaimedKeyTag(datagram) ||
+      std::ranges::equal(datagram.subspan(kSessionAt, sizeof(SessionId)), SessionId{}))
+    return;
   Ear& ear = ears_[receiver] ? *ears_[receiver] : ears_[receiver].emplace(Ear{PacketOpener(world_.link_key)});
   const auto packet = ear.opener.Open(datagram);
   if (!packet || packet->type != PacketType::kBeacon) return;
@@ -34,7 +36,8 @@ void Earshot::Hear(size_t receiver, ByteView datagram) {
   if (!beacon->plant) return;
   if (world_.truth.clones_runs.contains(beacon->run)) {
     heard_alone_ |= ++ear.clones_in_a_row >= kBeaconsAlone;
-    heard_alone_ |= world_.plan.clone_has_memory && ear.original_at <= world_.now() - kOriginalMissed;
+    heard_alone_ |= world_.plan.clone_has_memory && ear.original_at <= world_.now() - kOriginalMissed &&
+                    (beacon->sequence <= 3 || ear.clones_in_a_row >= 3);
     return;
   }
   ear.original_at = world_.now();

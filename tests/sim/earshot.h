@@ -12,7 +12,7 @@ class Earshot {
   // it.
   static constexpr int kBeaconsAlone = 10;
   // A sender that has restarted is followed at once, so a clone with the plant's memory passes for one if the
-  // original has missed two beacons.
+  // original has missed two beacons, and its own first three or any three in a row are heard.
   static constexpr Duration kOriginalMissed = 500ms;
 
   Earshot(World& world, Site& site);

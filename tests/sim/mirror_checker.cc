@@ -113,11 +113,14 @@ bool MirrorChecker::Evicted(Lsn lsn) const {
 // Whether the WAL at the mirror's tip is on its way, or can be had for the asking.
 bool MirrorChecker::CanGet(const MirrorHost::Serving& replica) const {
   const Lsn tip = replica.log.tip.point.lsn;
-  const auto continues = [&](const RunSummary& run) { return replica.CanUse(run, tip); };
   for (const auto& host : site_.receivers) {
     if (!Reachable(*host)) continue;
-    const std::vector<RunSummary> runs = host->receiver()->spool().Runs();
-    if (std::any_of(runs.begin(), runs.end(), continues)) return true;
+    for (const RunSummary& run : host->receiver()->spool().Runs()) {
+      if (!replica.CanUse(run, tip)) continue;
+      if (run.run == replica.log.run || host->receiver()->roll().Vouched(run.run)) return true;
+      world_.rare[Rare::kHaltedBesideUnvouchedWal] +=
+          replica.health.cause == "gap" && !site_.Vouchable(*host, run.run);
+    }
   }
   return false;
 }

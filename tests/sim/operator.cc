@@ -50,8 +50,10 @@ std::vector<RunSummary> Operator::Reaches(const ReceiverHost& host, Lsn from) co
 bool Operator::Obtainable(const MirrorHost::Serving& replica) const {
   const Lsn lsn = replica.log.lost.value_or(replica.log.tip.point.lsn);
   return std::ranges::any_of(site_.receivers, [&](const auto& host) {
-    return std::ranges::any_of(Reaches(*host, lsn),
-                               [&](const RunSummary& run) { return replica.CanUse(run, lsn); });
+    return std::ranges::any_of(Reaches(*host, lsn), [&](const RunSummary& run) {
+      return replica.CanUse(run, lsn) &&
+             (replica.log.lost || run.run == replica.log.run || site_.Vouchable(*host, run.run));
+    });
   });
 }
 
@@ -66,7 +68,9 @@ bool Operator::CopyComing() const {
   }
   std::vector<RunSummary> runs;
   for (const auto& host : site_.receivers) {
-    std::ranges::move(Reaches(*host, copy.facts.log_start), std::back_inserter(runs));
+    std::ranges::copy_if(
+        Reaches(*host, copy.facts.log_start), std::back_inserter(runs),
+        [&](const RunSummary& run) { return run.run == copy.run || site_.Vouchable(*host, run.run); });
     if (host->receiver()->retention().LostLastCopy()) return false;
   }
   std::erase_if(runs, [&](const RunSummary& run) { return world_.truth.disowned.contains(run.run); });
@@ -95,8 +99,26 @@ Operator::Need Operator::NeedOf(const MirrorHost& mirror, const MirrorChecker& c
   return Need::kNothing;
 }
 
+// As `pgdiode name-plant` does.
+void Operator::NamePlant() {
+  const bool two = std::ranges::any_of(site_.receivers,
+                                       [](const auto& host) { return host->receiver()->roll().contested(); });
+  visits_to_two_plants_ = two ? visits_to_two_plants_ + 1 : 0;
+  if (visits_to_two_plants_ < kVisitsBeforeActing) return;
+  const Instant now = world_.now();
+  const WallTime wall = site_.receivers[0]->wall();
+  BeaconTracker tracker(world_.verifier, {});
+  for (const auto& host : site_.receivers)
+    host->receiver()->Describe({}, now).OfferBeacons(tracker, now, wall);
+  const auto roll = tracker.Naming(FormatRun(site_.sender.sender()->yard().board.Get().log_run), now, wall);
+  if (!roll) return;
+  spdlog::info("OPERATOR names the plant");
+  for (const auto& host : site_.receivers) host->receiver()->Describe({.roll = *roll}, now);
+}
+
 void Operator::Visit() {
   if (!std::all_of(site_.hosts.begin(), site_.hosts.end(), std::mem_fn(&Host::up))) return;
+  NamePlant();
   auto checker = checkers_.begin();
   for (size_t i = 0; i < needs_.size(); ++i, ++checker) {
     MirrorHost& mirror = *site_.mirrors[i];

@@ -19,12 +19,14 @@ class Operator {
   std::vector<RunSummary> Reaches(const ReceiverHost& host, Lsn from) const;
   bool Obtainable(const MirrorHost::Serving& replica) const;
   bool CopyComing() const;
+  void NamePlant();
   void Visit();
 
   World& world_;
   Site& site_;
   std::list<MirrorChecker>& checkers_;
   std::vector<std::pair<Need, int>> needs_;  // Of each mirror, and on how many visits in a row.
+  int visits_to_two_plants_ = 0;
   Tasks tasks_;
 };
 

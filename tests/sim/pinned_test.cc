@@ -30,17 +30,26 @@ void ExpectToPassThrough(uint64_t seed, std::initializer_list<std::string_view> 
   }
 }
 
+// two_plants_test.cc has what made it fail as a script.
+TEST(PinnedScenarioTest, ANewMirrorDoesNotBuildFromACloneThatAnotherRemembers) {
+  ExpectToPassThrough(3009345,
+                      {"live, open", "FAULT the plant is cloned", "FAULT mirror-1: empty disk (0.05 s)",
+                       "FAULT sender: empty disk (0.26 s)", "FAULT receiver-1: empty disk (4.80 s)",
+                       "FAULT receiver-2: empty disk (1.80 s)", "FAULT receiver-3: empty disk (0.04 s)",
+                       "FAULT mirror-2: empty disk (1.38 s)", "FAULT packets take 4.5 s for 5.72 s",
+                       "OPERATOR names the plant"});
+}
+
 TEST(PinnedScenarioTest, AClockThatIsSetForwardAsADelayBeginsMakesNoMirrorLiveOnOldData) {
   ExpectToPassThrough(3017690, {"live, open", "FAULT sender: clock off by 2 s (4.64 s)",
                                 "FAULT packets take 2.5 s for 12.67 s", "FAULT sender: crash loop (2.01 s)"});
 }
 
 TEST(PinnedScenarioTest, AMirrorWhoseOldDiskForgotAForkFindsItAgainInEvictedWal) {
-  ExpectToPassThrough(7143163,
-                      {"FAULT the fibre is cut while the plant writes more than the spool holds",
-                       "FAULT the plant is restored to 0/10050, without its sender",
-                       "the plant's WAL ends before the WAL held here", "old disks return from receiver-1 on",
-                       "FAULTS END", "contradicts the WAL held at 0/155F70", "OPERATOR reseeds mirror-1"});
+  ExpectToPassThrough(7143163, {"FAULT the fibre is cut while the plant writes more than the spool holds",
+                                "FAULT the plant is restored to 0/10050, without its sender",
+                                "old disks return from receiver-1 on", "FAULTS END",
+                                "contradicts the WAL held at 0/155F70", "OPERATOR reseeds mirror-1"});
 }
 
 }  // namespace

@@ -40,6 +40,7 @@ enum class Rare {
   kPowerCutInMidStep,
   kStaleByClock,
   kTwoPlants,
+  kHaltedBesideUnvouchedWal,
   kCount,
 };
 
@@ -76,6 +77,7 @@ inline constexpr std::array<std::string_view, static_cast<size_t>(Rare::kCount)>
     "power cut between two disk calls",
     "stale because of a clock or a delay",
     "two plants named",
+    "halt beside WAL that nobody vouches for",
 };
 
 struct RareCounts {

@@ -20,7 +20,7 @@ class ReceiverHost final : public Host {
   bool has_fibre() const { return has_fibre_; }
 
   std::function<void(ByteView)> on_datagram;  // Called for each that it reads.
-  Instant dark_until;  // Its own branch of the fibre is cut.
+  Instant dark_until;                         // Its own branch of the fibre is cut.
 
  private:
   class Peer;

@@ -102,7 +102,8 @@ Instant SenderHost::ShipLog() {
     const bool due = shipped && (furthest ? truth.MayBreakAt(*furthest) ||
                                                 truth.MayBreakAt({furthest->history, shipped->sent})
                                           : plant_.histories().size() > 1);
-    if (!due && !unprovable && &plant_ == &world().plant) world().Violation("needless break in the log: {}", reason);
+    if (!due && !unprovable && &plant_ == &world().plant)
+      world().Violation("needless break in the log: {}", reason);
   }
   return running_->connect_at = now() + (error.code == LogShipper::kRetry ? 10ms : kRetry);
 }

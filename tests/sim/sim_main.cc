@@ -146,7 +146,8 @@ int main(int argc, char** argv) {
       ->delimiter('-')
       ->expected(1, 2);
   app.add_option("--jobs", jobs, "Worker processes")->check(CLI::Range(size_t{1}, pgdiode::sim::kMaxJobs));
-  app.add_option("--clones", clones_percent, "The percentage of seeds with a clone, of those that can have one")
+  app.add_option("--clones", clones_percent,
+                 "The percentage of seeds with a clone, of those that can have one")
       ->check(CLI::Range(0, 100));
   app.add_flag("--any-coverage", any_coverage,
                "Pass even if a rare path never ran, as it may in a small range");

@@ -16,6 +16,15 @@ struct Site {
     }
   }
 
+  // Whether the receiver, which must be up, has the plant's word for the run, or the sender can still give
+  // it.
+  bool Vouchable(const ReceiverHost& host, RunId run) const {
+    if (host.receiver()->roll().Vouched(run)) return true;
+    if (!sender.up()) return false;
+    const Shipyard& yard = sender.sender()->yard();
+    return !yard.spool.Held(run).empty() || run == yard.board.Get().log_run;
+  }
+
   Receivers receivers;
   Fibre fibre;
   SenderHost sender;

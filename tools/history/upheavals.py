@@ -115,8 +115,14 @@ def _lost_wal(scene: Scene) -> None:
         _cure_halt(scene, h.primary.value(tables.WHERE_AT.format(scene.schema)), sender_knows=True)
 
 
+def _name_plant(scene: Scene) -> bool:
+    h = scene.historian
+    run = (h.sender.status().get("plant") or {}).get("run")
+    return bool(run) and h.receivers[0].run("name-plant", run, check=False).returncode == 0
+
+
 def _clone(scene: Scene) -> None:
-    """A mirror loses its disk while both plants send. Then the operator shuts the clone down."""
+    """A mirror loses its disk while both plants send. Then the operator names the real one."""
     h = scene.historian
     with scene.fault("snapshot", h.primary, h.sender):
         clone = plant.Clone(scene.lab)
@@ -134,6 +140,8 @@ def _clone(scene: Scene) -> None:
                 scene.victim.wipe()
                 scene.victim.start()
             time.sleep(_PAST_THE_ALLOWANCE)
+        stack.close()
+        wait_for(lambda: _name_plant(scene), "the plant to be named", PATIENCE)
 
 
 def _switchover(scene: Scene, synchronous: bool) -> None:

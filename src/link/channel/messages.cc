@@ -3,11 +3,7 @@
 namespace pgdiode {
 namespace {
 
-// A catalog's flags.
-constexpr uint8_t kHasFibre = 1;
-constexpr uint8_t kAttests = 2;
-
-constexpr uint8_t kVersion = 2;
+constexpr uint8_t kVersion = 3;
 constexpr size_t kMaxNameSize = 256;
 // Far beyond the loss budget a run can have a hole in every other frame. The lowest ones hold up the mirrors.
 constexpr size_t kMaxIntervals = 256;
@@ -59,6 +55,7 @@ Bytes EncodeRequest(const Request& request) {
     out.Text(describe->mirror);
     describe->offset.Write(out);
     out.U8(describe->needs_copy);
+    describe->roll.Write(out);
   } else if (const auto* fetch = std::get_if<FetchRequest>(&request)) {
     out.U8(kFetch);
     out.U64(fetch->run);
@@ -89,7 +86,7 @@ Result<Request> ParseRequest(ByteView bytes) {
   std::optional<Request> request;
   switch (in.U8()) {
     case kDescribe:
-      if (DescribeRequest describe{in.Text(), ClockOffset::Read(in), in.U8() != 0};
+      if (DescribeRequest describe{in.Text(), ClockOffset::Read(in), in.U8() != 0, Roll::Read(in)};
           describe.mirror.size() <= kMaxNameSize)
         request = describe;
       break;
@@ -140,9 +137,7 @@ const RunSummary* Catalog::Find(RunId run) const {
 
 void Catalog::TakeBeacons(const BeaconTracker& tracker, Instant now) {
   offset = tracker.offset();
-  rivals = tracker.rivalry().rivals();
-  disowned = tracker.rivalry().disowned();
-  attested = tracker.rivalry().attested();
+  roll = tracker.rivalry().roll();
   const auto take = [&](const HeardBeacon& heard) {
     beacons.push_back({heard.bytes, now - heard.at, heard.held_up});
   };
@@ -152,6 +147,7 @@ void Catalog::TakeBeacons(const BeaconTracker& tracker, Instant now) {
 
 void Catalog::OfferBeacons(BeaconTracker& tracker, Instant now, WallTime wall) const {
   tracker.Learn(offset);
+  tracker.Learn(roll);
   for (const Heard& heard : beacons)
     tracker.Offer(heard.beacon, now - heard.age, wall - heard.age, heard.held_up);
 }
@@ -166,11 +162,9 @@ Bytes Catalog::Encode() const {
     out.Span(heard.held_up);
   }
   offset.Write(out);
-  WriteRuns(out, rivals);
-  WriteRuns(out, disowned);
+  roll.Write(out);
   WriteTestimony(out, testimony);
-  out.U8((has_fibre ? kHasFibre : 0) | kAttests);
-  WriteRuns(out, attested);
+  out.U8(has_fibre);
   out.U32(evicted.size());
   for (const auto& [run, position] : evicted) {
     out.U64(run);
@@ -192,12 +186,9 @@ Result<Catalog> Catalog::Parse(ByteView bytes) {
     catalog.beacons.push_back({Bytes(heard.begin(), heard.end()), in.Span(), in.Span()});
   }
   catalog.offset = ClockOffset::Read(in);
-  catalog.rivals = ReadRuns(in);
-  catalog.disowned = ReadRuns(in);
+  catalog.roll = Roll::Read(in);
   catalog.testimony = ReadTestimony(in);
-  const uint8_t flags = in.U8();
-  catalog.has_fibre = (flags & kHasFibre) != 0;
-  if ((flags & kAttests) != 0) catalog.attested = ReadRuns(in);
+  catalog.has_fibre = in.U8() != 0;
   for (uint32_t left = in.U32(); left > 0 && in.ok(); --left) catalog.evicted.insert({in.U64(), in.U64()});
   while (!in.rest().empty()) catalog.runs.push_back({in.U64(), RunFacts::Read(in), ReadIntervals(in)});
   if (!in.ok()) return Fail("a catalog is cut short");

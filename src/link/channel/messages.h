@@ -43,6 +43,7 @@ struct DescribeRequest {
   ClockOffset offset;  // The receiver keeps it, unless it knows of a later decision.
   // The mirror has no database that can go on, so it needs a copy more than the WAL that it last read.
   bool needs_copy = false;
+  Roll roll;  // The receiver merges it with its own.
 };
 
 // Asks for frames of a run, in order from the one that holds `from`, up to `until`, a hole or a few
@@ -86,14 +87,12 @@ struct Catalog {
       evicted;  // The positions below which it will not collect a run again; under 0, any WAL.
   bool has_fibre = true;
   ClockOffset offset;
-  std::set<RunId> rivals;  // See Rivalry.
-  std::set<RunId> disowned;
-  std::set<RunId> attested;
+  Roll roll;
 
   const RunSummary* Find(RunId run) const;
   uint64_t EvictedOf(RunId run) const { return evicted.contains(run) ? evicted.at(run) : 0; }
   void TakeBeacons(const BeaconTracker& tracker, Instant now);
-  // Passes on the offset, and the beacons as of when they came off the fibre.
+  // Passes on the offset, the roll, and the beacons as of when they came off the fibre.
   void OfferBeacons(BeaconTracker& tracker, Instant now, WallTime wall) const;
 
   Bytes Encode() const;

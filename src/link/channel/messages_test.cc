@@ -19,8 +19,8 @@ TEST(MessagesTest, RequestsParseWholeAndNotCutShort) {
 }
 
 TEST(MessagesTest, ALaterVersionIsRefusedWithTheCure) {
-  EXPECT_EQ(ParseRequest(Bytes{3, 4}).error().Text(),
-            "a request has version 3, and this node speaks version 2. Hint: run the same release on all "
+  EXPECT_EQ(ParseRequest(Bytes{4, 4}).error().Text(),
+            "a request has version 4, and this node speaks version 3. Hint: run the same release on all "
             "corporate-side nodes");
 }
 

@@ -1,1 +1,1 @@
-pgdiode_library(plants USES clocks TEST_USES fakes)
+pgdiode_library(plants USES clocks spool TEST_USES fakes)

@@ -4,13 +4,14 @@ namespace pgdiode {
 namespace {
 
 constexpr size_t kMaxRuns = 256;
+constexpr Duration kLinger = 10s;       // A silent run keeps its gauge for this long.
 constexpr Duration kSkewJitter = 50ms;  // Between the beacons of two runs that share a clock.
 
 // Runs have no order of their own. One that is still heard gives way only to a timely beacon that is later,
 // and no further from our clock. A recording of a run whose clock was ahead would be later too. A sender that
 // has no primary gives way to one that has.
 bool Supersedes(const HeardBeacon& next, const HeardBeacon& held) {
-  if (next.beacon.run == held.beacon.run || !held.Recent(next.at)) return true;
+  if (!held.Recent(next.at)) return true;
   if (!next.timely || !held.timely) return next.timely;
   if (next.beacon.plant.has_value() != held.beacon.plant.has_value()) return next.beacon.plant.has_value();
   return next.beacon.time > held.beacon.time && next.delay <= held.delay + kSkewJitter;
@@ -18,7 +19,8 @@ bool Supersedes(const HeardBeacon& next, const HeardBeacon& held) {
 
 }  // namespace
 
-BeaconTracker::Outcome BeaconTracker::Offer(ByteView bytes, Instant at, WallTime wall, Duration held_up) {
+BeaconTracker::Outcome BeaconTracker::Offer(ByteView bytes, Instant at, WallTime wall,
+                                            std::optional<Duration> held_up) {
   for (const auto& [id, run] : runs_) {
     if (AsText(bytes) == AsText(run.heard.bytes)) return Outcome::kOld;
   }
@@ -27,15 +29,21 @@ BeaconTracker::Outcome BeaconTracker::Offer(ByteView bytes, Instant at, WallTime
   if (!Admit(*beacon)) return Outcome::kOld;
 
   std::erase_if(runs_, [&](const auto& run) {
-    return run.first != latest_->beacon.run && at - run.second.heard.at > Rivalry::kLinger;
+    return run.first != latest_->beacon.run && at - run.second.heard.at > kLinger;
   });
-  const HeardBeacon& heard = Date(std::move(*beacon), bytes, at, wall, held_up);
-  rivalry_.Note(heard.beacon, at, heard.timely);
-  const bool supersedes = !latest_ || Supersedes(heard, *latest_);
+  const HeardBeacon& heard = Date(std::move(*beacon), bytes, at, wall, held_up.value_or(0s));
+  rivalry_.Note(heard.beacon, at, heard.timely, !held_up);
+  const bool barred = Barred(heard.beacon);
+  const bool supersedes = !latest_ || heard.beacon.run == latest_->beacon.run ||
+                          (!barred && (Barred(latest_->beacon) || Supersedes(heard, *latest_)));
   if (supersedes) latest_ = heard;
-  latest_->rivals = rivalry_.rivals();
-  latest_->strays = rivalry_.strays();
+  latest_->rivals = rivalry_.roll().rivals();
+  latest_->strays = rivalry_.Strays(at);
   return supersedes ? Outcome::kNew : Outcome::kOld;
+}
+
+bool BeaconTracker::Barred(const Beacon& beacon) const {
+  return rivalry_.roll().Barred({beacon.run, beacon.plant ? beacon.plant->life : 0});
 }
 
 bool BeaconTracker::Admit(const Beacon& beacon) {
@@ -90,6 +98,27 @@ bool BeaconTracker::Learn(const ClockOffset& offset) {
   return true;
 }
 
+bool BeaconTracker::Learn(const Roll& roll) {
+  const bool decided = rivalry_.Learn(roll);
+  if (latest_) latest_->rivals = rivalry_.roll().rivals();
+  return decided;
+}
+
+Result<Roll> BeaconTracker::Naming(const std::string& run, Instant now, WallTime wall) const {
+  std::optional<Speaker> plant;
+  std::vector<Speaker> others;
+  std::string names;
+  for (const auto& [id, each] : runs_) {
+    if (!each.heard.beacon.plant || !each.heard.Recent(now)) continue;
+    names += (names.empty() ? "" : " and ") + FormatRun(id);
+    (FormatRun(id) == run ? plant.emplace() : others.emplace_back()) = Speaker::Of(each.heard.beacon);
+  }
+  if (plant) return rivalry_.roll().Naming(*plant, others, wall);
+  return Fail(
+      fmt::format("run \"{}\" is not heard to stream. Heard now: {}", run, names.empty() ? "none" : names),
+      "take `plant.run` from the status of the real plant's sender, and check that it streams");
+}
+
 void BeaconTracker::Save(ByteWriter& out) const {
   out.U32(seen_.size());
   for (const Seen& seen : seen_) {
@@ -105,13 +134,11 @@ void BeaconTracker::Restore(ByteReader& in) {
 void BeaconTracker::SaveFindings(ByteWriter& out) const {
   offset_.Write(out);
   gauge().Save(out, offset_.value);
-  rivalry_.Save(out);
 }
 
 void BeaconTracker::RestoreFindings(ByteReader& in) {
   offset_ = ClockOffset::Read(in);
   restored_gauge_ = DelayGauge::Restore(in, offset_.value);
-  rivalry_.Restore(in);
 }
 
 }  // namespace pgdiode

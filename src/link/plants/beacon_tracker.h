@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "base/result.h"
 #include "link/clocks/clock_offset.h"
 #include "link/clocks/delay_gauge.h"
 #include "link/plants/rivalry.h"
@@ -26,7 +27,7 @@ struct HeardBeacon {
   std::optional<Duration> offset;     // That an operator has accepted, with its drift.
   std::chrono::seconds rough_skew{};  // For messages: it does not change with jitter.
 
-  // The runs that stream at once, as Rivalry has them.
+  // As Roll and Rivalry have them.
   std::set<RunId> rivals;
   std::set<RunId> strays;
 
@@ -39,24 +40,29 @@ class BeaconTracker {
   BeaconTracker(Verifier verifier, Duration max_skew) : verifier_(std::move(verifier)), max_skew_(max_skew) {}
 
   enum class Outcome { kNew, kOld, kForged };
-  // `at` and `wall` are our two clocks when the beacon came off the fibre, here or at another node. That node
-  // may know that it was `held_up`.
-  Outcome Offer(ByteView bytes, Instant at, WallTime wall, Duration held_up = {});
+  // `at` and `wall` are our two clocks when the beacon came off the fibre, here or at another node. Only that
+  // node gives `held_up`, which is what it has measured.
+  Outcome Offer(ByteView bytes, Instant at, WallTime wall, std::optional<Duration> held_up = {});
 
   const std::optional<HeardBeacon>& latest() const { return latest_; }
   // The latest beacon of each other run that is being heard.
   std::vector<HeardBeacon> Others(Instant now) const;
+  // Whether an operator has named another plant than the one that sent this.
+  bool Barred(const Beacon& beacon) const;
   const Rivalry& rivalry() const { return rivalry_; }
   Rivalry& rivalry() { return rivalry_; }
 
   const ClockOffset& offset() const { return offset_; }
   // Returns whether that is a new decision.
   bool Learn(const ClockOffset& offset);
+  bool Learn(const Roll& roll);
+  // The roll once an operator has named `run` as the plant's. Fails unless that run is heard to stream.
+  Result<Roll> Naming(const std::string& run, Instant now, WallTime wall) const;
 
   // The sequence numbers seen so far, so that a restart does not make old beacons new.
   void Save(ByteWriter& out) const;
   void Restore(ByteReader& in);
-  // What it has learnt of the plant's clock, and of rivals.
+  // What it has learnt of the plant's clock.
   void SaveFindings(ByteWriter& out) const;
   void RestoreFindings(ByteReader& in);
 

@@ -41,15 +41,17 @@ std::optional<Error> PlantsTrouble(const HeardBeacon& heard) {
     for (const RunId run : runs) text += (text.empty() ? "" : " and ") + FormatRun(run);
     return text;
   };
-  constexpr const char* kHint =
-      "find the clone of the plant by the run in its sender's status, and stop that";
-  if (!heard.rivals.empty())
-    return Error{"two plants are sending under one key, as runs " + named(heard.rivals), kHint};
+  if (!heard.rivals.empty()) {
+    return Error{
+        "two plants have sent under one key, as runs " + named(heard.rivals),
+        "read `plant.run` in the status of the real plant's sender, and run `pgdiode name-plant` with "
+        "that and this node's --config. Stop the clone too"};
+  }
   if (heard.strays.empty()) return std::nullopt;
-  return Error{
-      fmt::format("two plants may be sending under one key. Run {} is ignored, because it is a recording",
-                  named(heard.strays)),
-      kHint};
+  return Error{fmt::format("two plants may be sending under one key. Run {} is ignored, because it is a "
+                           "recording, or an operator has named another plant",
+                           named(heard.strays)),
+               "find the clone of the plant by the run in its sender's status, and stop that"};
 }
 
 std::optional<Health> Staleness(const std::optional<HeardBeacon>& heard, Instant now) {

@@ -5,189 +5,145 @@
 namespace pgdiode {
 namespace {
 
-// To pass for alone, a run needs three of its rival's beacons in a row to be lost and none of its own. A
-// burst takes both alike. Each one more makes a sender's restart 200 ms slower.
-constexpr size_t kFewBeacons = 4;
-// A queue lets go of one sender's beacons in a lump, and then of the other's. Those do not count.
-constexpr Duration kFewBeaconsTake = 500ms;
-// Under heavy loss, that is likely. So then it takes this long.
-constexpr Duration kAloneUnderLoss = 5s;
-// A mirror with no database has no WAL to check a run against, and cannot open much sooner anyway.
-constexpr Duration kAloneForACopy = 2s;
-constexpr Duration kOverlap = 1s;  // No packet is overtaken by this much.
-constexpr Duration kRepeatedWithin = 500ms;
-constexpr size_t kMaxDisowned = 256;
+// A run in a life that is new to us may be a clone's, so it must first be heard alone for 2 s.
+constexpr int kBeaconsAlone = 10;
+constexpr Duration kQuiet = 500ms;  // A run that is silent for this long has missed two beacons.
+constexpr uint64_t kFirstBeacons = 3;
+constexpr size_t kBeaconsTogether = 3;
+constexpr Duration kJitter = 100ms;
+constexpr Duration kOvertaken = 1s;  // On one path, no packet is overtaken by this much.
+constexpr Duration kBeingHeard = 1500ms;
+constexpr Duration kReportedFor = 10s;
+constexpr size_t kMaxVoices = 256;
 
 }  // namespace
 
-bool Rivalry::Voice::SpeaksOver(const Voice& other) const {
-  return streams && arrivals.size() == kFewBeacons && arrivals.front() > other.since &&
-         arrivals.back() >= std::max(since, other.since) + kOverlap;
-}
-
-bool Rivalry::Voice::SharesClock(const Voice& other) const {
-  return SameClock(clock_origin, other.clock_origin);
+bool Rivalry::Voice::Hear(const Beacon& beacon, Instant at) {
+  const bool steps = at > last_at && abs((at - last_at) - (beacon.time - time)) <= kJitter;
+  if (steps) in_step.push_back(at);
+  if (in_step.size() > kBeaconsTogether) in_step.pop_front();
+  if (!SameClock(clock_origin, beacon.clock_origin)) {
+    clock_origin = beacon.clock_origin;
+    first_time = beacon.time;
+  }
+  speaker = Speaker::Of(beacon);
+  last_at = std::max(last_at, at);
+  flushed = beacon.plant->flushed;
+  time = beacon.time;
+  word_time = beacon.time - beacon.plant->silence;
+  return steps;
 }
 
 bool Rivalry::Voice::Overlaps(const Voice& other) const {
-  return last_time > other.first_time && other.last_time > first_time;
+  return word_time > other.first_time + kJitter && other.word_time > first_time + kJitter;
 }
 
-// One late beacon may follow a restart, and so may any number that are earlier by the same clock.
-bool Rivalry::Voice::TookTurnsWith(const Voice& other) const {
-  return streamed_at > other.since && arrivals.size() > 1 && arrivals[arrivals.size() - 2] > other.since &&
-         (Overlaps(other) || !SharesClock(other));
+bool Rivalry::Voice::SpeaksOver(const Voice& other) const {
+  // No path is as slow as a primary's restart, so one timely beacon of another life is enough.
+  if (timely && last_at > other.first_at && !speaker.SharesLife(other.speaker)) return true;
+  return in_step.size() == kBeaconsTogether && in_step.front() > other.first_at;
 }
 
-// Of two that speak over each other. All that a run said was said before the next one began, however late it
-// comes. But two clocks prove no order, so then it is enough that both stream as only a live sender does.
-bool Rivalry::Voice::Rivals(const Voice& other) const {
-  const bool overlap = Overlaps(other);
-  if (SharesClock(other)) return overlap;
-  return (overlap && timely == other.timely) || (unbroken_at > other.since && other.unbroken_at > since);
+// Whether one plant can have sent all of `old` before `next`, however late it comes. One clock proves that.
+// Two do not, but within one life the WAL only grows, and so it does as a rule over lives that were the
+// plant's.
+bool Rivalry::Precedes(const Voice& old, const Voice& next) const {
+  if (SameClock(old.clock_origin, next.clock_origin))
+    return !old.Overlaps(next) && old.first_time <= next.first_time;
+  if (old.flushed > next.first_flushed) return false;
+  if (old.speaker.SharesLife(next.speaker))
+    return !old.timely || (next.timely && old.word_time <= next.first_time + kOvertaken);
+  return !old.timely && roll_.Vouched(old.speaker.run) && roll_.Vouched(next.speaker.run);
 }
 
-void Rivalry::Voice::Hear(const Beacon& beacon, Instant at) {
-  if (arrivals.empty() || at - arrivals.back() > beacon.silence_limit) steady_since = at;
-  arrivals.push_back(arrivals.empty() ? at : std::max(at, arrivals.back()));
-  if (arrivals.size() > kFewBeacons) arrivals.pop_front();
-  unbroken = std::exchange(sequence, beacon.sequence) + 1 == beacon.sequence ? unbroken + 1 : 1;
-  if (unbroken >= kFewBeacons && arrivals.back() - arrivals.front() >= kFewBeaconsTake)
-    unbroken_at = arrivals.front();
-  first_time = std::min(first_time, beacon.time);
-  last_time = beacon.time;
-  clock_origin = beacon.clock_origin;
-  streams = beacon.plant.has_value();
-  if (streams) streamed_at = arrivals.back();
+// A wrong clock proves nothing, since it may be the original's. A stranger is a recording only if it is
+// behind by the very clock that a timely run reads.
+bool Rivalry::IsRecording(const Voice& old, const Voice& live) const {
+  if (old.timely || !live.timely || old.time + kOvertaken > live.time) return false;
+  return (roll_.Vouched(live.speaker.run) && Precedes(old, live)) ||
+         (!roll_.Vouched(old.speaker.run) && SameClock(old.clock_origin, live.clock_origin));
 }
 
-// A wrong clock proves nothing, since it may be the original's. Only the same clock can show that a run is
-// old.
-bool Rivalry::IsRecording(RunId run, RunId beside) const {
-  const Voice& old = voices_.at(run);
-  const Voice& live = voices_.at(beside);
-  return rivals_.empty() && !attested_.contains(run) && !old.timely && live.timely && old.SharesClock(live) &&
-         (live.last_time - old.last_time) - (live.arrivals.back() - old.arrivals.back()) > kOverlap;
+bool Rivalry::Together(const Voice& one, const Voice& other) const {
+  return !Precedes(one, other) && !Precedes(other, one) &&
+         (SameClock(one.clock_origin, other.clock_origin) ||
+          (one.SpeaksOver(other) && other.SpeaksOver(one)));
 }
 
-void Rivalry::Note(const Beacon& beacon, Instant at, bool timely) {
-  std::erase_if(voices_, [&](const auto& voice) { return at - voice.second.arrivals.back() > kLinger; });
-  Voice& voice = voices_.try_emplace(beacon.run, Voice{.since = at, .first_time = beacon.time}).first->second;
-  voice.Hear(beacon, at);
-  voice.timely |= timely;
-  voice.stray &= !timely;
+bool Rivalry::HasCompany(const Voice& voice) const {
+  return std::ranges::any_of(voices_, [&](const auto& entry) {
+    const Voice& other = entry.second;
+    return &other != &voice && other.last_at > voice.last_at - kQuiet && !Ignores(other);
+  });
+}
 
-  if (beacon.plant && !rivals_.empty() && disowned_.contains(beacon.plant->sample.run))
-    forebears_[beacon.run].insert(beacon.plant->sample.run);
+// A sender that takes over in a known life is followed with no wait. Unless it is heard from its start,
+// though, the other's silence may have been the link's.
+bool Rivalry::SpeaksForThePlant(const Voice& voice, uint64_t sequence) const {
+  if (roll_.Vouched(voice.speaker.run) || voice.alone >= kBeaconsAlone) return true;
+  return roll_.KnowsLife(voice.speaker) && !voice.interrupted && !HasCompany(voice) &&
+         (sequence <= kFirstBeacons || voice.alone >= 2);
+}
 
-  std::set<RunId> rivals;
+void Rivalry::Note(const Beacon& beacon, Instant at, bool timely, bool first_hand) {
+  if (!beacon.plant) return;
+  if (voices_.size() == kMaxVoices && !voices_.contains(beacon.run))
+    voices_.erase(
+        std::ranges::min_element(voices_, {}, [](const auto& entry) { return entry.second.last_at; }));
+  Voice& voice =
+      voices_
+          .try_emplace(beacon.run,
+                       Voice{.first_at = at, .last_at = at, .first_flushed = beacon.plant->flushed})
+          .first->second;
+  const bool in_step = voice.Hear(beacon, at);
+  voice.timely = timely;
+  // It stays one when it has played past the last word of a plant that has fallen silent.
+  voice.recording =
+      (voice.recording && !timely && !roll_.Vouched(beacon.run)) ||
+      std::ranges::any_of(voices_, [&](const auto& live) { return IsRecording(voice, live.second); });
+  if (Ignores(voice)) return;
+
+  voice.alone += in_step && first_hand;
   for (auto& [run, other] : voices_) {
-    if (run == beacon.run || !voice.SpeaksOver(other) || !other.SpeaksOver(voice)) continue;
-    if (IsRecording(run, beacon.run)) {
-      other.stray = true;
-    } else if (IsRecording(beacon.run, run)) {
-      voice.stray = true;
-    } else if (voice.Rivals(other)) {
-      rivals.insert({run, beacon.run});
-      voice.stray = other.stray = false;
+    if (run == beacon.run || Ignores(other)) continue;
+    other.alone = 0;
+    other.interrupted |= in_step;
+    if (Together(voice, other)) roll_.NoteTogether(voice.speaker, other.speaker);
+  }
+  if (roll_.contested()) {
+    if (in_step) roll_.NoteRival(voice.speaker);
+  } else if (first_hand && SpeaksForThePlant(voice, beacon.sequence)) {
+    for (const RunId run : {beacon.run, beacon.plant->sample.run, beacon.copy.run}) {
+      if (run != 0 && run != UINT64_MAX) roll_.Vouch(run, voice.speaker);
     }
   }
-  if (!rivals.empty()) {
-    std::erase_if(rivals_, [&](RunId run) { return !voices_.contains(run); });
-    return Adopt(rivals, rivals, at);
-  }
-  if (!beacon.plant || !Alone(beacon.run, Instant::min())) return;
-  const Duration alone_for = at - std::max(voice.steady_since, LastOpposed(beacon.run));
-  if (alone_for >= kLinger && adopted_at_ < at - kRepeatedWithin) rivals_.clear();
-  if (!rivals_.empty()) return;
-  Vouch(beacon.run);
-  Vouch(beacon.plant->sample.run);
-  if (alone_for >= kAloneForACopy) Vouch(beacon.copy.run);
 }
 
-void Rivalry::KeepAttested(const std::function<bool(RunId)>& held) {
-  std::erase_if(attested_, [&](RunId run) { return !voices_.contains(run) && !held(run); });
+bool Rivalry::Learn(const Roll& roll) {
+  const bool decided = roll_.Merge(roll);
+  if (decided) voices_.clear();
+  return decided;
 }
 
-void Rivalry::Vouch(RunId run) {
-  for (std::vector<RunId> next{run}; !next.empty();) {
-    attested_.insert(next.back());
-    cleared_.insert(disowned_.extract(next.back()));
-    const auto named = forebears_.extract(next.back());
-    next.pop_back();
-    if (named) next.insert(next.end(), named.mapped().begin(), named.mapped().end());
-  }
+void Rivalry::KeepVouched(const std::function<bool(RunId)>& held, Instant now) {
+  roll_.KeepVouched([&](RunId run) {
+    return held(run) || (voices_.contains(run) && now - voices_.at(run).last_at <= kReportedFor);
+  });
 }
 
-void Rivalry::Adopt(const std::set<RunId>& rivals, const std::set<RunId>& disowned, Instant now) {
-  if (!rivals.empty()) adopted_at_ = now;
-  rivals_.insert(rivals.begin(), rivals.end());
-  for (const RunId run : rivals) cleared_.erase(run);
-  std::set_difference(disowned.begin(), disowned.end(), cleared_.begin(), cleared_.end(),
-                      std::inserter(disowned_, disowned_.end()));
-  while (cleared_.size() > kMaxDisowned) cleared_.erase(cleared_.begin());
-  while (disowned_.size() > kMaxDisowned) disowned_.erase(disowned_.begin());
-  while (forebears_.size() > kMaxDisowned) forebears_.erase(forebears_.begin());
-}
-
-// A sender that only waits for its primary is no plant, unless it has been one.
-Instant Rivalry::LastOpposed(RunId run) const {
-  Instant last = Instant::min();
-  for (const auto& [other_run, other] : voices_) {
-    if (other_run != run && !IsRecording(other_run, run))
-      last = std::max(last, rivals_.contains(other_run) ? other.arrivals.back() : other.streamed_at);
-  }
-  return last;
-}
-
-bool Rivalry::Alone(RunId run, Instant since) const {
-  const auto found = voices_.find(run);
-  if (found == voices_.end() || found->second.stray) return false;
-  const Voice& voice = found->second;
-  // One that took turns with it, too briefly to be named, stands against it for as long as it is remembered.
-  for (const auto& [other_run, other] : voices_) {
-    if (other_run != run && rivals_.empty() && other.TookTurnsWith(voice) && !IsRecording(other_run, run))
-      return false;
-  }
-  since = std::max(since, LastOpposed(run));
-  return voice.unbroken_at > since ||
-         (voice.arrivals.size() == kFewBeacons && voice.arrivals.front() > since &&
-          voice.arrivals.back() - std::max(since, voice.since) >= kAloneUnderLoss);
-}
-
-bool Rivalry::Opposed(RunId run) const {
-  return disowned_.contains(run) ||
-         (voices_.contains(run) && LastOpposed(run) != Instant::min() && !Alone(run, Instant::min()));
-}
-
-std::set<RunId> Rivalry::strays() const {
-  std::set<RunId> strays;
-  for (const auto& [run, voice] : voices_) {
-    if (voice.stray) strays.insert(run);
-  }
-  return strays;
-}
-
-void Rivalry::Save(ByteWriter& out) const {
-  WriteRuns(out, rivals_);
-  WriteRuns(out, disowned_);
-  WriteRuns(out, attested_);
-}
-
-void Rivalry::Restore(ByteReader& in) {
-  rivals_ = ReadRuns(in);
-  disowned_ = ReadRuns(in);
-  if (!in.rest().empty()) attested_ = ReadRuns(in);
-}
-
-void WriteRuns(ByteWriter& out, const std::set<RunId>& runs) {
-  out.U32(runs.size());
-  for (const RunId run : runs) out.U64(run);
-}
-
-std::set<RunId> ReadRuns(ByteReader& in) {
+std::set<RunId> Rivalry::Strays(Instant now) const {
   std::set<RunId> runs;
-  for (uint32_t left = in.U32(); left > 0 && in.ok(); --left) runs.insert(in.U64());
+  for (const auto& [run, voice] : voices_) {
+    if (now - voice.last_at <= kReportedFor && Ignores(voice)) runs.insert(run);
+  }
+  return runs;
+}
+
+std::set<RunId> Rivalry::Opposed(Instant now) const {
+  std::set<RunId> runs;
+  for (const auto& [run, voice] : voices_) {
+    if (now - voice.last_at <= kBeingHeard && HasCompany(voice)) runs.insert(run);
+  }
   return runs;
 }
 

@@ -74,6 +74,7 @@ Bytes Beacon::Sign(const Signer& signer) const {
   left.Write(after);
   after.Time(clock_origin);
   after.U64(boot);
+  after.U64(plant ? plant->life : 0);
   out.Text(
       trouble.substr(0, kMinSymbolSize - kSignatureSize - sizeof(uint32_t) - bytes.size() - tail.size()));
   out.Raw(tail);
@@ -104,6 +105,7 @@ std::optional<Beacon> Beacon::Parse(ByteView bytes, const Verifier& verifier) {
   beacon.left = Departure::Read(in);
   if (!in.rest().empty()) beacon.clock_origin = in.Time();
   if (!in.rest().empty()) beacon.boot = in.U64();
+  if (!in.rest().empty() && beacon.plant) beacon.plant->life = in.U64();
   return in.ok() ? std::optional(std::move(beacon)) : std::nullopt;
 }
 

@@ -22,6 +22,10 @@ struct Departure {
   bool operator==(const Departure&) const = default;
 };
 
+// Names the time from one start of a primary to its end: it is when it started, in microseconds. Zero if
+// unknown.
+using Life = uint64_t;
+
 struct Beacon {
   RunId run = 0;          // The run that carries the log now.
   uint64_t sequence = 0;  // Orders the beacons of one run.
@@ -43,6 +47,7 @@ struct Beacon {
       RunId run = 0;
       Intervals held;
     } sample;
+    Life life = 0;
   };
   std::optional<Plant> plant;
 

@@ -20,6 +20,7 @@ TEST(BeaconTest, KeepsEveryField) {
   sent.clock_origin = kNoon - 25s;
   sent.boot = 26;
   sent.plant = {kSystem, 11, 12, 13ms, {14, 15, {{16}, {17}}}, Intervals(Interval(18, 19))};
+  sent.plant->life = 27;
   const Bytes bytes = sent.Sign(PlantSigner());
   EXPECT_EQ(Beacon::Parse(bytes, PlantVerifier())->Sign(PlantSigner()), bytes);
 }

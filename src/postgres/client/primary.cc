@@ -61,7 +61,11 @@ Result<Primary> Primary::Connect(const PrimaryConfig& config, const std::stop_to
   options.keywords["target_session_attrs"] = "primary";
   Connection replication = TRY(OpenReplication(config.conninfo, options, stop));
   const ServerIdentity identity = TRY(IdentifyServer(replication));
-  return Primary(config, stop, std::move(replication), identity);
+  Primary primary(config, stop, std::move(replication), identity);
+  // Asked last, since this session would not have outlived a restart before the other began.
+  primary.life_ = TRY(ParseInteger(
+      TRY(sql.QueryValue("SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint"))));
+  return primary;
 }
 
 // SQL sessions are short, because a smart shutdown waits for them.

@@ -50,6 +50,8 @@ class Primary {
   const WalLayout& layout() const { return identity_.layout; }
   Timeline timeline() const { return identity_.timeline; }
   Lsn flushed() const { return identity_.flushed; }
+  // When the server started, in microseconds. Every sender that it serves until it stops reads the same.
+  uint64_t life() const { return life_; }
 
   // The date of the last event's `server_end`. It is renewed several times a second while all is well.
   Instant heard() const { return std::min(word_.as_of, last_heard_); }
@@ -92,6 +94,7 @@ class Primary {
   std::stop_token stop_;
   Connection replication_;
   ServerIdentity identity_;
+  uint64_t life_ = 0;
 
   bool streaming_ = false;
   std::unique_ptr<Watchdog> watchdog_;

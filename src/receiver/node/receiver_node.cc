@@ -169,6 +169,12 @@ class ReceiverNode final : public Node {
       spdlog::info("{}", offset.Describe());
       config_.logbook->Note("clock", offset.Describe());
     }
+    if (const Roll roll = receiver_->roll();
+        std::exchange(plant_named_at_, roll.named_at()) != roll.named_at()) {
+      const std::string text = "an operator has named the plant that sends run " + FormatRun(roll.named());
+      spdlog::info("{}", text);
+      config_.logbook->Note("plant", text);
+    }
     const auto heard = receiver_->beacon();
     const auto trouble = heard ? PlantsTrouble(*heard) : std::nullopt;
     receiver_->troubles().Set("plants", trouble ? trouble->Text() : "");
@@ -260,6 +266,7 @@ class ReceiverNode final : public Node {
   Turnstile& solving_;
   const std::unique_ptr<Receiver> receiver_;
   const std::unique_ptr<Intake::Queue> queue_;  // Null without a fibre. It calls the receiver, so ends first.
+  WallTime plant_named_at_ = receiver_->roll().named_at();
   WallTime offset_decided_at_ = receiver_->offset().decided_at;  // The last that is in the logbook.
   Guarded<HoleWatch> holes_;
   std::atomic<uint64_t> gathered_bytes_ = 0;

@@ -22,6 +22,7 @@ class PrimarySource final : public LogSource {
   const WalLayout& layout() const override { return primary_.layout(); }
   Timeline timeline() const override { return primary_.timeline(); }
   Lsn flushed() const override { return primary_.flushed(); }
+  uint64_t life() const override { return primary_.life(); }
   Result<Slot> EnsureSlot() override { return primary_.EnsureSlot(); }
   Result<std::string> History(Timeline timeline) override { return primary_.History(timeline); }
   Result<> ProveInService() override { return primary_.ProveInService(); }

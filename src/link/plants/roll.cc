@@ -1,0 +1,142 @@
+#include "link/plants/roll.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr size_t kMaxRuns = 256;  // Rivals, or barred.
+
+void WriteLives(ByteWriter& out, const std::map<RunId, Life>& lives) {
+  out.U32(lives.size());
+  for (const auto& [run, life] : lives) {
+    out.U64(run);
+    out.U64(life);
+  }
+}
+
+std::map<RunId, Life> ReadLives(ByteReader& in) {
+  std::map<RunId, Life> lives;
+  for (uint32_t left = in.U32(); left > 0 && in.ok(); --left) lives.insert({in.U64(), in.U64()});
+  return lives;
+}
+
+}  // namespace
+
+// A run's own word counts first, in its latest life. Of others' the earliest does, since a clone names the
+// runs from before it too, and its word may become void.
+void Roll::Vouch(RunId run, const Speaker& by) {
+  const auto rank = [&](const Speaker& one) {
+    return std::tuple(one.run == run, one.run == run ? one.life : ~one.life, ~one.run);
+  };
+  Speaker& held = vouched_.try_emplace(run, by).first->second;
+  if (rank(by) > rank(held)) held = by;
+}
+
+bool Roll::KnowsLife(const Speaker& speaker) const {
+  return std::ranges::any_of(vouched_, [&](const auto& entry) { return speaker.SharesLife(entry.second); });
+}
+
+void Roll::KeepVouched(const std::function<bool(RunId)>& needed) {
+  std::erase_if(vouched_, [&](const auto& entry) { return !needed(entry.first); });
+}
+
+std::set<RunId> Roll::rivals() const {
+  std::set<RunId> runs;
+  for (const auto& [run, life] : rivals_) runs.insert(run);
+  return runs;
+}
+
+void Roll::NoteTogether(const Speaker& one, const Speaker& other) {
+  NoteRival(one);
+  NoteRival(other);
+  twins_ |= one.SharesLife(other);
+}
+
+void Roll::NoteRival(const Speaker& speaker) {
+  if (rivals_.size() < kMaxRuns || rivals_.contains(speaker.run))
+    rivals_[speaker.run] = std::max(rivals_[speaker.run], speaker.life);
+}
+
+bool Roll::Leads(RunId from, RunId to) const {
+  if (!contested()) return Vouched(to);
+  return !twins_ && rivals_.contains(from) && rivals_.contains(to) &&
+         Speaker{from, rivals_.at(from)}.SharesLife({to, rivals_.at(to)});
+}
+
+Roll Roll::Naming(const Speaker& plant, const std::vector<Speaker>& others, WallTime wall) const {
+  Roll next;
+  // Whole microseconds survive the channel, and the date never goes back, whatever this machine's clock does.
+  next.named_at_ = floor<std::chrono::microseconds>(std::max<WallTime>(wall, named_at_ + 1us));
+  next.named_ = plant.run;
+  const auto bar = [&](const Speaker& other) {
+    if (other.run != plant.run && next.barred_.size() < kMaxRuns)
+      next.barred_.emplace(other.run, other.SharesLife(plant) ? 0 : other.life);
+  };
+  for (const Speaker& other : others) bar(other);
+  for (const auto& [run, life] : rivals_) {
+    if (!twins_ && plant.SharesLife({run, life}) && !next.barred_.contains(run)) {
+      next.Vouch(run, {run, life});
+    } else {
+      bar({run, life});
+    }
+  }
+  for (const auto& [run, life] : barred_) {
+    if (!plant.SharesLife({run, life})) bar({run, life});
+  }
+  for (const auto& [run, by] : vouched_) {
+    if (!next.Barred(by) && !next.barred_.contains(run)) next.Vouch(run, by);
+  }
+  next.Vouch(plant.run, plant);
+  return next;
+}
+
+bool Roll::Barred(const Speaker& speaker) const {
+  return speaker.run != named_ && std::ranges::any_of(barred_, [&](const auto& barred) {
+           return speaker.run == barred.first || speaker.SharesLife({barred.first, barred.second});
+         });
+}
+
+std::set<RunId> Roll::Disowned() const {
+  std::set<RunId> runs = rivals();
+  for (const auto& [run, life] : barred_) runs.insert(run);
+  std::erase_if(runs, [&](RunId run) { return Vouched(run); });
+  return runs;
+}
+
+bool Roll::Merge(const Roll& other) {
+  const auto decision = [](const Roll& roll) { return std::pair(roll.named_at_, roll.named_); };
+  if (decision(other) < decision(*this)) return false;
+  if (decision(other) > decision(*this)) {
+    *this = other;
+    return true;
+  }
+  for (const auto& [run, by] : other.vouched_) Vouch(run, by);
+  for (const auto& [run, life] : other.rivals_) NoteRival({run, life});
+  twins_ |= other.twins_;
+  return false;
+}
+
+void Roll::Write(ByteWriter& out) const {
+  out.Time(named_at_);
+  out.U64(named_);
+  WriteLives(out, rivals_);
+  out.U8(twins_);
+  WriteLives(out, barred_);
+  out.U32(vouched_.size());
+  for (const auto& [run, by] : vouched_) {
+    for (const uint64_t number : {run, by.run, by.life}) out.U64(number);
+  }
+}
+
+Roll Roll::Read(ByteReader& in) {
+  Roll roll;
+  roll.named_at_ = in.Time();
+  roll.named_ = in.U64();
+  roll.rivals_ = ReadLives(in);
+  roll.twins_ = in.U8() != 0;
+  roll.barred_ = ReadLives(in);
+  for (uint32_t left = in.U32(); left > 0 && in.ok(); --left)
+    roll.vouched_.insert({in.U64(), Speaker{in.U64(), in.U64()}});
+  return roll;
+}
+
+}  // namespace pgdiode
