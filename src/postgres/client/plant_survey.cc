@@ -141,6 +141,10 @@ Result<> PlantSurvey::LookInto(Database& database, ConnectOptions options) const
   return {};
 }
 
+Result<bool> PlantSurvey::Outdated(Connection& sql) {
+  return TRY(settings_.Outdated(sql)) || dictionary_files_.Take(dictionaries_) != dictionary_digests_;
+}
+
 Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>& meanwhile) {
   Inventory inventory = TRY(ReadServerFacts(sql));
 
@@ -198,7 +202,9 @@ Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>
   AddCollations(inventory, users);
   TRY(settings_.AddTo(inventory, sql, settings_read));
   TRY(zones_.AddTo(inventory, sql));
-  inventory.dictionary_digests = PackDigests(dictionaries_.Take(TRY(FindLocalServer(sql)).dictionaries));
+  dictionaries_ = TRY(FindLocalServer(sql)).dictionaries;
+  dictionary_digests_ = dictionary_files_.Take(dictionaries_);
+  inventory.dictionary_digests = PackDigests(dictionary_digests_);
   FitInFrame(inventory);
   return inventory;
 }

@@ -23,8 +23,8 @@ class PlantSurvey {
   // into one.
   Result<Inventory> Take(
       Connection& sql, const std::function<void()>& meanwhile = [] {});
-  // Whether the settings in the last inventory may have changed since. It is cheap.
-  Result<bool> Outdated(Connection& sql) const { return settings_.Outdated(sql); }
+  // Whether the settings or dictionaries in the last inventory may have changed since. It is cheap.
+  Result<bool> Outdated(Connection& sql);
 
  private:
   struct Database {
@@ -42,7 +42,9 @@ class PlantSurvey {
   std::stop_token stop_;
   PlantSettings settings_;
   ZoneSurvey zones_;
-  FileDigests dictionaries_;
+  Path dictionaries_;
+  FileDigests dictionary_files_;
+  Digests dictionary_digests_;             // As in the last inventory.
   std::map<int64_t, Database> databases_;  // By OID.
 };
 

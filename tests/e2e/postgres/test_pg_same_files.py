@@ -130,10 +130,19 @@ def test_localtime_is_the_plants_and_only_differing_dictionaries_fail(start_lab,
     same = (DAY, "SELECT ts_lexize('plant', 'xfmr')", "SELECT to_tsvector('german', 'die Pumpen')::text")
     assert [answer(mirror, query) for query in same] == [636, ["transformer"], "'pump':2"]
     assert [on_plant(h, query) for query in same] == [636, ["transformer"], "'pump':2"]
-    for query in ("SELECT to_tsquery('english', 'pump & trip')", "SELECT unaccent('a')"):
+    search = "SELECT to_tsquery('english', 'pump & trip')::text"
+    for query in (search, "SELECT unaccent('a')"):
         assert fails(mirror, query) and on_plant(h, query)
     status = mirror.wait_for_state("live", timeout=PATIENCE)
     assert "as the plant's: english.stop, unaccent.rules. Hint" in " ".join(status["warnings"])
+
+    # The cure needs no restart, and an edit on the plant is followed.
+    plants, own = (daemon.home / "own-tsearch_data" for daemon in (h.primary, mirror))
+    shutil.copy(plants / "english.stop", own)
+    wait_for(lambda: not fails(mirror, search), "the stop words to be offered", PATIENCE)
+    assert answer(mirror, search) == on_plant(h, search) == "'trip'"
+    (plants / "german.stop").write_text("pumpen\n")
+    wait_for(lambda: fails(mirror, same[2]), "the edit to be seen", PATIENCE)
 
 
 def test_only_the_role_whose_setting_is_rejected_here_is_refused(start_lab, monkeypatch):
