@@ -68,6 +68,11 @@ uint64_t CopyFetcher::position() const {
   return position_;
 }
 
+Lsn CopyFetcher::log_start() const {
+  const std::lock_guard lock(mutex_);
+  return branch_.tip.point.lsn;
+}
+
 bool CopyFetcher::ended() const {
   const std::lock_guard lock(mutex_);
   return ended_;

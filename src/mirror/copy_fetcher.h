@@ -23,7 +23,8 @@ class CopyFetcher final : public FrameSink {
 
   RunId copy() const { return copy_; }
   uint64_t position() const;
-  bool ended() const;  // All of it has been fetched.
+  Lsn log_start() const;  // The redo point of the copy, once its first piece has been taken.
+  bool ended() const;     // All of it has been fetched.
   // Once the last piece has been taken.
   Branch branch() const;
 

@@ -5,8 +5,8 @@
 
 namespace pgdiode {
 
-// Asks one receiver. It connects when it must, so an error needs no more than a later try. For one thread at
-// a time.
+// Asks one receiver, or a sibling. It connects when it must, so an error needs no more than a later try. For
+// one thread at a time.
 class ReceiverClient {
  public:
   ReceiverClient(Endpoint receiver, KeyRing keys, std::stop_token stop)
@@ -18,6 +18,7 @@ class ReceiverClient {
     TRY(Ask(StoreRequest{std::move(frames)}));
     return {};
   }
+  Result<Bytes> Digest(const DigestRequest& request) { return Ask(request); }
 
  private:
   Result<Bytes> Ask(const Request& request) {

@@ -8,7 +8,7 @@ constexpr size_t kMaxNameSize = 256;
 // Far beyond the loss budget a run can have a hole in every other frame. The lowest ones hold up the mirrors.
 constexpr size_t kMaxIntervals = 256;
 
-enum RequestType : uint8_t { kDescribe = 1, kFetch = 2, kStore = 3, kSeed = 4, kUpkeep = 6 };
+enum RequestType : uint8_t { kDescribe = 1, kFetch = 2, kStore = 3, kSeed = 4, kDigest = 5, kUpkeep = 6 };
 
 void WriteTestimony(ByteWriter& out, const std::optional<Testimony>& testimony) {
   out.U8(testimony ? 1 + testimony->first_hand.has_value() : 0);
@@ -71,6 +71,11 @@ Bytes EncodeRequest(const Request& request) {
   } else if (const auto* store = std::get_if<StoreRequest>(&request)) {
     out.U8(kStore);
     out.Raw(EncodeFrames(store->frames));
+  } else if (const auto* digest = std::get_if<DigestRequest>(&request)) {
+    out.U8(kDigest);
+    out.Text(digest->path);
+    out.U32(digest->first_page);
+    out.U8(digest->disputed);
   } else {
     out.U8(std::holds_alternative<SeedRequest>(request) ? kSeed : kUpkeep);
   }
@@ -104,6 +109,10 @@ Result<Request> ParseRequest(ByteView bytes) {
       break;
     case kSeed:
       request = SeedRequest{};
+      break;
+    case kDigest:
+      if (DigestRequest digest{in.Text(), in.U32(), in.U8() != 0}; digest.path.size() <= kMaxNameSize)
+        request = digest;
       break;
     default:
       break;

@@ -65,10 +65,18 @@ struct StoreRequest {
 // Branch, batches of the frames that the copy needs, and an empty one.
 struct SeedRequest {};
 
+// Asks a mirror for the digests of the pages in a MiB of one of its files. The reply is Evidence.
+struct DigestRequest {
+  std::string path;
+  uint32_t first_page = 0;
+  bool disputed = false;  // The asker has found a difference there.
+};
+
 // Asks a mirror for its Upkeep.
 struct UpkeepRequest {};
 
-using Request = std::variant<DescribeRequest, FetchRequest, StoreRequest, SeedRequest, UpkeepRequest>;
+using Request =
+    std::variant<DescribeRequest, FetchRequest, StoreRequest, SeedRequest, DigestRequest, UpkeepRequest>;
 
 Bytes EncodeRequest(const Request& request);
 Result<Request> ParseRequest(ByteView bytes);

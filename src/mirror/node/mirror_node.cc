@@ -16,6 +16,17 @@ std::vector<std::string> Names(const std::vector<Endpoint>& endpoints) {
   return names;
 }
 
+void AddProof(const Prover::Report& report, Json& status) {
+  for (const std::string& warning : report.warnings) status["warnings"].push_back(warning);
+  Json& files = status["files"];
+  if (!report.undisputed) files["checked"] = false;
+  const std::optional<ProofNotes::Proof>& proof = report.proof;
+  files["proved_at"] = proof ? Json(FormatTime(proof->at)) : Json();
+  files["proved_seconds_ago"] = proof ? Json(std::max(0.0, Seconds(WallNow() - proof->at))) : Json();
+  files["proved_by"] = proof ? Json(proof->by_plant ? "plant" : "siblings") : Json();
+  files["proved_pages"] = proof ? proof->pages : 0;
+}
+
 class MirrorNode final : public Node {
  public:
   explicit MirrorNode(MirrorConfig config) : config_(std::move(config)), machine_(config_) {}
@@ -28,6 +39,7 @@ class MirrorNode final : public Node {
                                      machine_, memory ? std::move(*memory) : std::make_unique<BootMemory>()));
     lifecycle_->context().troubles.Note("memory of this boot", memory);
     machine_.Serve(lifecycle_->context());
+    prover_.emplace(config_, *lifecycle_);
     if (config_.channel) {
       server_ = TRY(ChannelServer::Start(*config_.channel, *config_.keys.channel,
                                          std::bind_front(&MirrorNode::Answer, this)));
@@ -41,6 +53,8 @@ class MirrorNode final : public Node {
       while (Sleep(lifecycle_->Step(), stop)) {
       }
     });
+    threads_.Start("prove-siblings", std::bind_front(&Prover::CompareWithSiblings, &*prover_));
+    threads_.Start("prove-copies", std::bind_front(&Prover::CompareWithCopies, &*prover_));
     threads_.Every("certificate", 1s, [this] { NoteFingerprint(); });
     threads_.Every("notes", Lifecycle::kTick, [this] { lifecycle_->SaveNotes(); });
     threads_.Every("state", Lifecycle::kTick, [this] { Tick(); });
@@ -71,7 +85,9 @@ class MirrorNode final : public Node {
   Result<> Answer(const Request& request, Channel& channel, Spool::Cursor& /*cursor*/,
                   const std::stop_token& stop) {
     if (std::holds_alternative<SeedRequest>(request))
-      return SeedSibling(TRY(lifecycle_->Lend()), channel, stop);
+      return SeedSibling(TRY(lifecycle_->Lend()), *prover_, channel, stop);
+    if (const auto* digest = std::get_if<DigestRequest>(&request))
+      return channel.Send(TRY(prover_->Answer(*digest)).Encode());
     if (std::holds_alternative<UpkeepRequest>(request))
       return channel.Send(machine_.siblings().upkeep().Encode());
     return Fail("this is a mirror, not a receiver", "list it under channel.siblings");
@@ -86,6 +102,7 @@ class MirrorNode final : public Node {
     const Instant now = Now();
     const auto [health, outlook, report, building] = lifecycle_->Tick();
     health_log_.Note(health);
+    const Prover::Report proof = prover_->Tick(report && report->standby.damage);
 
     Json status = StatusOf(config_.keys, health);
     status["name"] = config_.name;
@@ -109,6 +126,7 @@ class MirrorNode final : public Node {
           {"checked", report->standby.checked},
           {"scrubbed_at", scrubbed ? Json(FormatTime(*scrubbed)) : Json()},
           {"scrubbed_seconds_ago", scrubbed ? Json(std::max(0.0, Seconds(WallNow() - *scrubbed))) : Json()}};
+      AddProof(proof, status);
     }
     if (building)
       status["building"] = {{"doing", building->doing},
@@ -122,6 +140,7 @@ class MirrorNode final : public Node {
   const MirrorConfig config_;
   RealMachine machine_;
   std::unique_ptr<Lifecycle> lifecycle_;
+  std::optional<Prover> prover_;
   Guarded<std::pair<Json, Instant>> status_;
   Guarded<std::string> fingerprint_;
   HealthLog health_log_;

@@ -85,6 +85,7 @@ std::unique_ptr<Transfer> StartCopyingSibling(const MirrorConfig& config, const 
         TRY(channel->Send(EncodeRequest(SeedRequest{})));
         TRY(transfer.Unpack(directory, [&] { return channel->Receive(); }));
         TRY(TakeInFromSibling(PgdataOf(directory), TRY(ReceiveInPieces(*channel))));
+        TRY(MarkInherited(directory));
         const auto branch = Branch::Parse(TRY(channel->Receive()));
         if (!branch) return Fail("it no longer knows where the WAL for its copy came from");
         return FinishDatabase(
@@ -93,18 +94,30 @@ std::unique_ptr<Transfer> StartCopyingSibling(const MirrorConfig& config, const 
       });
 }
 
-Result<> SeedSibling(const Replica::Loan& loan, Channel& channel, const std::stop_token& stop) {
+Result<> SeedSibling(const Replica::Loan& loan, Prover& prover, Channel& channel,
+                     const std::stop_token& stop) {
+  TRY(prover.CheckUndisputed());
   std::stop_source either;
   const std::stop_callback on_stop(stop, [&] { either.request_stop(); });
   const std::stop_callback on_recall(loan.recalled, [&] { either.request_stop(); });
   BackupStart start;
+  std::optional<TransferThread> vouching;
   const auto begin = [&](const BackupStart& begun) -> Result<> {
     start = begun;
+    // Now that the backup's restartpoint has put its pages on the disk.
+    vouching.emplace(
+        [&prover](TransferThread& /*thread*/, const std::stop_token& own) { return prover.Vouch(own); });
     return {};
   };
-  const auto send = [&](ByteView piece) { return piece.empty() ? Result<>() : channel.Send(piece); };
+  const auto send = [&](ByteView piece) -> Result<> {
+    if (vouching) TRY(vouching->outcome().value_or(Result<>()));
+    return piece.empty() ? Result<>() : channel.Send(piece);
+  };
   const Lsn end = TRY(StreamBaseBackup(loan.replica.standby().private_conninfo(),
                                        {.max_bytes_per_second = 256 << 20}, begin, send, either.get_token()));
+  // Zeros after the archive's end keep the sibling waiting.
+  while (!vouching->outcome()) TRY(Sleep(50ms, either.get_token()) ? send(Bytes(512)) : Fail("stopping"));
+  TRY(*vouching->outcome());
   TRY(channel.Send({}));
   // Before the branch, so that the frames reach as far as the manifest does.
   TRY(SendInPieces(channel, TRY(loan.replica.standby().ExportManifest(either.get_token()))));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "link/channel/channel.h"
+#include "mirror/node/prover.h"
 #include "mirror/replica.h"
 #include "ops/node/config.h"
 
@@ -13,7 +14,8 @@ std::unique_ptr<Transfer> StartUnpackingCopy(const MirrorConfig& config, CopyFet
 std::unique_ptr<Transfer> StartCopyingSibling(const MirrorConfig& config, const Endpoint& sibling,
                                               const Path& directory);
 
-// Answers a SeedRequest.
-Result<> SeedSibling(const Replica::Loan& loan, Channel& channel, const std::stop_token& stop);
+// Answers a SeedRequest. The copy ends only once `prover` has vouched for its pages.
+Result<> SeedSibling(const Replica::Loan& loan, Prover& prover, Channel& channel,
+                     const std::stop_token& stop);
 
 }  // namespace pgdiode

@@ -86,6 +86,7 @@ constexpr std::initializer_list<Metric> kMetrics = {
     {"mirror", "warnings", "warnings", "Whether it has warnings about its database", Kind::kNotEmpty},
     {"mirror", "files.checked", "files_checked", "Whether its files are fit to seed a sibling"},
     {"mirror", "files.scrubbed_seconds_ago", "scrub_age_seconds", "Since all its files were last found sound"},
+    {"mirror", "files.proved_seconds_ago", "proof_age_seconds", "Since its pages last matched another machine's"},
     {"mirror", "received_lsn", "received_lsn_bytes", "End of the WAL that it holds"},
     {"mirror", "replayed_lsn", "replayed_lsn_bytes", "End of the WAL that it has replayed"},
     {"mirror", "receivers_answering", "receivers_answering", "Receivers that answer it"},

@@ -339,6 +339,8 @@ Result<Bytes> Custody::Export(const std::stop_token& stop) {
   return manifest_->EncodeWhole();
 }
 
+void Custody::Condemn(const std::string& what) { std::ignore = Remember<void>(FailDamaged(what)); }
+
 Result<> Custody::Rest(const std::stop_token& stop) {
   if (!notes_.damage.empty()) return {};
   jobs_.clear();

@@ -44,6 +44,8 @@ class Custody {
   Result<> Answer(const PageAlarm& alarm, const std::stop_token& stop);
   // The manifest, for a copy of the files that has just ended.
   Result<Bytes> Export(const std::stop_token& stop);
+  // Records damage that was found by other means.
+  void Condemn(const std::string& what);
   // Once it has stopped. After a failure, the next start has more to check.
   Result<> Rest(const std::stop_token& stop);
 

@@ -7,15 +7,17 @@ constexpr uint64_t kBytesToOpen = 64 << 10;  // What a file costs the disk, howe
 
 }  // namespace
 
+bool ScrubPlan::IsDue(WallTime now) const {
+  if (!paths_.empty()) return false;
+  const auto began = notes_.scrub_began;
+  const bool finished = notes_.scrub_after.empty() && began && notes_.scrub_ended >= began;
+  // A clock that was set back must not put it off.
+  return hurried_ || !finished || now < *began || now >= *began + period_ / 2;
+}
+
 void ScrubPlan::Tend(WallTime now, const FileStamps& files) {
-  if (!paths_.empty()) return;
-  if (notes_.scrub_after.empty()) {
-    // A clock that was set back must not put it off.
-    const auto began = notes_.scrub_began;
-    const bool finished = began && notes_.scrub_ended >= began;
-    if (!hurried_ && finished && now >= *began && now < *began + period_ / 2) return;
-    notes_.scrub_began = now;
-  }
+  if (!IsDue(now)) return;
+  if (notes_.scrub_after.empty()) notes_.scrub_began = now;
   uint64_t bytes = 0;
   for (const auto& [path, stamp] : files) {
     bytes += stamp.bytes + kBytesToOpen;

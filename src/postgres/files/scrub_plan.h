@@ -18,6 +18,8 @@ class ScrubPlan {
 
   // Begins or resumes a pass, if one is due and none is running. `files` are all that it must cover.
   void Tend(WallTime now, const FileStamps& files);
+  // Whether Tend() would, so that the files need to be listed.
+  bool IsDue(WallTime now) const;
   // The next pass begins now, and is quick.
   void Hurry();
 

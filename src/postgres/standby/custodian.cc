@@ -163,6 +163,11 @@ Result<Bytes> Custodian::Export(const std::stop_token& stop) {
   return custody_.With([&](const auto& custody) { return fit() ? custody->Export(stop) : unfit; });
 }
 
+void Custodian::Condemn(const std::string& what) {
+  custody_.With([&](const auto& custody) { custody->Condemn(what); });
+  NoteDamage(what);
+}
+
 bool Custodian::damaged() const {
   return shared_.With([](const Shared& shared) { return shared.damage.has_value(); });
 }

@@ -28,6 +28,7 @@ class Custodian {
   // The standby keeps dying with these words. That counts as damage if only its files can explain them.
   void NoteRepeatedFailure(const std::string& complaint);
   Result<Bytes> Export(const std::stop_token& stop);
+  void Condemn(const std::string& what);
 
   bool damaged() const;
   // Readers may come in once replay has got to `wanted`, or as much further as this returns.

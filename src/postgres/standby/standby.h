@@ -73,6 +73,8 @@ class Standby {
   virtual Result<Bytes> ExportManifest(const std::stop_token& /*stop*/) {
     return Fail("it keeps no manifest");
   }
+  // Others have shown that its files are wrong, which is damage like any other. It waits for the disk.
+  virtual void Condemn(const std::string& /*what*/) {}
 };
 
 }  // namespace pgdiode

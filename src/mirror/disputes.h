@@ -1,0 +1,47 @@
+#pragma once
+
+#include "mirror/verdict.h"
+
+namespace pgdiode {
+
+// The pieces of one database that a witness has contradicted, with what each has said. What a sibling said
+// stands while it is down, so that losing it does not clear us. It does no I/O.
+class Disputes {
+ public:
+  static constexpr size_t kMaxPieces = 1024;  // 7 kB for each witness of each. A later pass finds any more.
+
+  // A sibling says that it has found a difference, so the piece is to be heard.
+  void Open(const Piece& piece);
+  bool Has(const Piece& piece) const { return disputes_.contains(piece); }
+
+  struct Hearing {
+    Piece piece;
+    bool hearsay = false;  // We have seen no difference ourselves.
+  };
+  // The one that has waited longest for a hearing.
+  std::optional<Hearing> Due(Instant now) const;
+
+  // Adds what `heard` say to what was said before. The dispute ends if nothing is left against us.
+  Verdict Hear(const Piece& piece, const Evidence& ours, Witnesses heard, const Standing& standing,
+               Instant now);
+
+  // Both name the first few ranges, or are empty.
+  std::string InDoubt() const;
+  std::string WrongOnPlant() const;
+
+ private:
+  struct Dispute {
+    Instant due;
+    Witnesses witnesses;
+    Verdict verdict;
+  };
+
+  std::string Name(const std::function<Intervals(const Verdict&)>& pages_of) const;
+
+  std::map<Piece, Dispute> disputes_;
+};
+
+// Such as "page 130 of base/5/16384", or "pages 3-7, 9 of base/5/16384".
+std::string FormatPages(const Piece& piece, const Intervals& pages);
+
+}  // namespace pgdiode

@@ -1,0 +1,22 @@
+// Holds a mirror's pages against one of the plant's base copies, as it passes. Nothing of the copy is stored.
+#pragma once
+
+#include "mirror/node/own_pages.h"
+
+namespace pgdiode {
+
+struct CopyFindings {
+  uint64_t same_pages = 0;
+  std::map<Piece, Evidence> pieces;  // The plant's, of those that seemed to differ or were asked for.
+};
+
+// An Error::code: another try with this copy would do no better.
+inline constexpr const char* kCopyOfNoUse = "copy of no use";
+
+// Returns once the findings can be weighed: the copy has ended and is proven to be of this history, and, if
+// torn pages cannot be told by their checksums, the standby's files have passed its end.
+Result<CopyFindings> CompareWithCopy(const MirrorContext& context, const OwnPages& own, RunId copy,
+                                     const std::function<bool(const Piece&)>& asked_for,
+                                     const std::stop_token& stop);
+
+}  // namespace pgdiode

@@ -1,0 +1,61 @@
+#include "mirror/node/own_pages.h"
+
+#include "postgres/client/backup_files.h"
+#include "postgres/files/control_file.h"
+#include "postgres/files/slice_reader.h"
+
+namespace pgdiode {
+namespace {
+
+static_assert(Slice::kPages == kPagesPerPiece);
+constexpr const char* kInheritedName = "inherited";
+
+}  // namespace
+
+Result<> MarkInherited(const Path& directory) {
+  return RealDisk().ReplaceFile(directory / kInheritedName, "");
+}
+
+Result<OwnPages::Database> OwnPages::Describe(Replica& replica) {
+  const Path pgdata = PgdataOf(replica.directory());
+  const Branch branch = replica.follower().branch();
+  const ControlFile control = TRY(ReadControlFile(pgdata));
+  if (control.redo < branch.pinned_until) return Fail("it has made no restartpoint since its copy ended");
+  return Database{pgdata,
+                  branch.layout.system_id,
+                  {branch.copy, branch.pinned_until, RealDisk().Exists(replica.directory() / kInheritedName)},
+                  EndsOfRuns(branch),
+                  control.redo,
+                  branch.tip.point.lsn,
+                  branch.legs.back().run};
+}
+
+Result<FileStamps> OwnPages::ListMainForks() const {
+  FileStamps files = TRY(ReadStamps(TRY(Describe()).pgdata));
+  std::erase_if(files, [](const auto& file) { return !IsMainFork(file.first) || file.second.bytes == 0; });
+  return files;
+}
+
+Result<Evidence> OwnPages::Read(const Piece& piece) const {
+  // A sibling may have chosen it.
+  if (!IsBackupFile(piece.path) || !IsMainFork(piece.path) || piece.first_page >= kPagesPerSegment ||
+      piece.first_page % kPagesPerPiece != 0) {
+    return Fail("that is no piece of a table or an index");
+  }
+  const Replica::Loan loan = TRY(lifecycle_.Lend());
+  Database database = TRY(Describe(loan.replica));  // First, so that the file has all up to its redo point.
+  SliceReader reader(database.pgdata);
+  const Slice slice = TRY(reader.Read(piece.path, piece.first_page, SliceReader::From::kDisk));
+  return Evidence{.lineage = database.lineage,
+                  .history = std::move(database.history),
+                  .reading = PieceReading::Of(slice.bytes, piece.first_block(), database.redo)};
+}
+
+Result<> OwnPages::Condemn(const Lineage& which, const std::string& why) const {
+  const Replica::Loan loan = TRY(lifecycle_.Lend());
+  if (TRY(Describe(loan.replica)).lineage != which) return Fail("its database has been replaced");
+  loan.replica.standby().Condemn(why);
+  return {};
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "mirror/lifecycle.h"
+#include "mirror/witness.h"
+#include "postgres/files/stamps.h"
+
+namespace pgdiode {
+
+// Records in a new database's directory that it is built from a sibling.
+Result<> MarkInherited(const Path& directory);
+
+// The database that is in service, as a witness. Each call fails unless it is open, sound, and has made a
+// restartpoint since its copy ended: until then its files can hold pages that the copy tore. Thread-safe.
+class OwnPages {
+ public:
+  struct Database {
+    Path pgdata;
+    uint64_t system_id = 0;
+    Lineage lineage;
+    RunEnds history;
+    Lsn redo = 0;
+    Lsn tip = 0;
+    RunId run = 0;  // The one that it follows.
+  };
+
+  explicit OwnPages(Lifecycle& lifecycle) : lifecycle_(lifecycle) {}
+
+  Result<Database> Describe() const { return Describe(TRY(lifecycle_.Lend()).replica); }
+  Result<FileStamps> ListMainForks() const;
+  // From the disk, past the page cache.
+  Result<Evidence> Read(const Piece& piece) const;
+  // Ends every session, and has another database built. Fails if `which` has been replaced already.
+  Result<> Condemn(const Lineage& which, const std::string& why) const;
+
+ private:
+  static Result<Database> Describe(Replica& replica);
+
+  Lifecycle& lifecycle_;
+};
+
+}  // namespace pgdiode

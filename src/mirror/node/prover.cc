@@ -1,0 +1,263 @@
+#include "mirror/node/prover.h"
+
+#include "mirror/node/copy_comparison.h"
+#include "postgres/files/scrub_plan.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kIdle = 250ms;  // Also between hearings, each of which reads a MiB on every mirror.
+constexpr Duration kSiblingRest = 1s;
+constexpr Duration kAfterFailedCopy = 10s;
+constexpr Duration kBetweenSaves = 1min;
+
+}  // namespace
+
+// One database's passes with its siblings, a piece at a time.
+class Prover::Pass {
+ public:
+  // Every page is read for its siblings' passes too, so its own come half as often as the scrub's.
+  Pass(Prover& prover, const ProofNotes& notes)
+      : prover_(prover), notes_(notes), plan_(2 * prover.config_.standby.scrub_within, notes_.pass) {
+    if (notes.database.inherited && !notes.pass.scrub_began) plan_.Hurry();
+  }
+
+  const Lineage& database() const { return notes_.database; }
+
+  // Returns when to call again.
+  Result<Instant> Step(SiblingPanel& panel) {
+    if (plan_.IsDue(WallNow())) plan_.Tend(WallNow(), TRY(prover_.own_.ListMainForks()));
+    const std::string* path = plan_.Next(Now());
+    if (path == nullptr) return plan_.ready_at();
+    const auto found = TRY(prover_.Examine({*path, page_}, panel, SiblingPanel::Whom::kOneStranger));
+    if (!found.answered) return Now() + kSiblingRest;
+    notes_.pass_pages += found.same_pages;
+    plan_.Spend(Now(), found.pages * kPageBytes);
+    page_ = found.more ? page_ + kPagesPerPiece : 0;
+    if (!found.more) FinishFile();
+    return plan_.ready_at();
+  }
+
+ private:
+  void FinishFile() {
+    plan_.FinishFile(WallNow());
+    const bool ended = notes_.pass.scrub_after.empty();
+    if (ended) prover_.NoteProof(database(), /*by_plant=*/false, std::exchange(notes_.pass_pages, 0));
+    if (!ended && Now() < next_save_) return;
+    next_save_ = Now() + kBetweenSaves;
+    prover_.EditNotes(database(), [&](ProofNotes& notes) {
+      notes.pass = notes_.pass;
+      notes.pass_pages = notes_.pass_pages;
+    });
+  }
+
+  Prover& prover_;
+  ProofNotes notes_;
+  ScrubPlan plan_;
+  uint32_t page_ = 0;
+  Instant next_save_ = Now() + kBetweenSaves;
+};
+
+Prover::Prover(const MirrorConfig& config, Lifecycle& lifecycle)
+    : config_(config),
+      context_(lifecycle.context()),
+      own_(lifecycle),
+      state_({ProofNotes::Load(RealDisk(), config.data_dir).value_or(ProofNotes{})}) {}
+
+// What was found of another database is forgotten.
+Result<OwnPages::Database> Prover::FollowDatabase() {
+  const OwnPages::Database database = TRY(own_.Describe());
+  state_.With([&](State& state) {
+    const ProofNotes& notes = state.notes;
+    if (notes.database == database.lineage) return;
+    state = {
+        {database.system_id, notes.system_id == database.system_id ? notes.yielded_at : 0, database.lineage}};
+  });
+  return database;
+}
+
+void Prover::EditNotes(const Lineage& database, const std::function<void(ProofNotes&)>& edit) {
+  const std::lock_guard one_at_a_time(saving_);
+  const ProofNotes edited = state_.With([&](State& state) {
+    if (state.notes.database == database) edit(state.notes);
+    return state.notes;
+  });
+  context_.troubles.Note("notes of proofs", edited.Save(RealDisk(), config_.data_dir));
+}
+
+void Prover::NoteProof(const Lineage& database, bool by_plant, uint64_t pages) {
+  if (pages == 0 || !CheckUndisputed()) return;
+  EditNotes(database, [&](ProofNotes& notes) { notes.proof = {WallNow(), by_plant, pages}; });
+}
+
+Result<Prover::Examined> Prover::Examine(const Piece& piece, SiblingPanel& panel, SiblingPanel::Whom whom) {
+  const Evidence ours = TRY(own_.Read(piece));
+  const size_t pages = ours.reading.pages.size();
+  Examined found{.pages = pages,
+                 .more = pages == kPagesPerPiece && piece.first_page + pages < kPagesPerSegment};
+  Witnesses heard{.siblings = panel.Ask(piece, ours, whom)};
+  Comparison all;
+  for (const auto& [index, theirs] : heard.siblings) {
+    found.answered |= !theirs.retracted;
+    const Comparison one = Compare(ours, theirs);
+    all = {all.same + one.same, all.different + one.different};
+  }
+  found.same_pages = boost::icl::length(all.same - all.different);
+  if (!all.different.empty()) TRY(Hear(piece, panel, SiblingPanel::Whom::kAllInDispute, std::move(heard)));
+  return found;
+}
+
+Result<> Prover::Hear(const Piece& piece, SiblingPanel& panel, SiblingPanel::Whom whom, Witnesses heard) {
+  const OwnPages::Database database = TRY(FollowDatabase());
+  const Evidence ours = TRY(own_.Read(piece));
+  for (auto& [index, evidence] : panel.Ask(piece, ours, whom)) heard.siblings[index] = std::move(evidence);
+  const Verdict verdict = state_.With([&](State& state) {
+    if (state.notes.database != ours.lineage) return Verdict{};
+    const Standing standing{config_.siblings.empty(), state.notes.yielded_at};
+    return state.disputes.Hear(piece, ours, std::move(heard), standing, Now());
+  });
+  if (verdict.ours_wrong.empty()) return {};
+  TRY(own_.Condemn(
+      ours.lineage,
+      fmt::format("{} differs from what {}", FormatPages(piece, verdict.ours_wrong),
+                  config_.siblings.empty() ? "the plant's copy holds" : "two other machines agree on")));
+  EditNotes(ours.lineage, [&](ProofNotes& notes) { notes.yielded_at = database.tip; });
+  return Fail("its database is damaged");
+}
+
+void Prover::CompareWithSiblings(const std::stop_token& stop) {
+  SiblingPanel panel(config_, kSiblingRest, stop);
+  std::optional<Pass> pass;
+  Instant next_hearing;
+  const auto step = [&]() -> Result<Instant> {
+    const Lineage database = TRY(FollowDatabase()).lineage;
+    const auto due = state_.With([](const State& state) { return state.disputes.Due(Now()); });
+    if (due && Now() >= next_hearing) {
+      next_hearing = Now() + kIdle;
+      TRY(Hear(due->piece, panel,
+               due->hearsay ? SiblingPanel::Whom::kAll : SiblingPanel::Whom::kAllInDispute));
+    }
+    if (config_.siblings.empty()) return Instant::max();
+    if (!pass || pass->database() != database)
+      pass.emplace(*this, state_.With([](const State& state) { return state.notes; }));
+    return pass->Step(panel);
+  };
+  while (Sleep(std::min(step().value_or(Instant::max()), Now() + kIdle) - Now(), stop)) {
+  }
+}
+
+void Prover::CompareWithCopies(const std::stop_token& stop) {
+  SiblingPanel panel(config_, kSiblingRest, stop);
+  std::pair<Lineage, RunId> done;
+  while (Sleep(kIdle, stop)) {
+    const Result<OwnPages::Database> database = FollowDatabase();
+    const RunId copy = database ? NewestCopy(*database) : 0;
+    if (copy == 0 || copy == database->lineage.copy || done == std::pair(database->lineage, copy)) continue;
+    if (copy == state_.With([](const State& state) { return state.notes.compared_copy; })) continue;
+    const Result<> compared = CompareWith(copy, database->lineage, panel, stop);
+    if (!compared && !stop.stop_requested())
+      spdlog::info("its pages were not compared with base copy {}: {}", FormatRun(copy),
+                   compared.error().message);
+    if (compared || compared.error().code == kCopyOfNoUse) {
+      done = {database->lineage, copy};
+    } else {
+      Sleep(kAfterFailedCopy, stop);
+    }
+  }
+}
+
+// 0 if there is none that can be had whole.
+RunId Prover::NewestCopy(const OwnPages::Database& database) const {
+  const Outlook outlook = context_.sources.outlook(Now()).For(database.run);
+  const RunSummary* newest = nullptr;
+  for (const RunSummary& run : outlook.catalog.runs) {
+    if (run.facts.is_copy && run.facts.system_id == database.system_id &&
+        (newest == nullptr || run.facts.log_start > newest->facts.log_start) &&
+        !CannotFinish(run.run, 0, outlook))
+      newest = &run;
+  }
+  return newest != nullptr ? newest->run : 0;
+}
+
+Result<> Prover::CompareWith(RunId copy, const Lineage& database, SiblingPanel& panel,
+                             const std::stop_token& stop) {
+  const auto disputed = [&](const Piece& piece) {
+    return state_.With([&](const State& state) { return state.disputes.Has(piece); });
+  };
+  CopyFindings findings = TRY(CompareWithCopy(context_, own_, copy, disputed, stop));
+  for (auto& [piece, plants] : findings.pieces)
+    TRY(Hear(piece, panel, SiblingPanel::Whom::kAll, {.plant = std::move(plants)}));
+  // Disputes are not saved, so a start must find them again.
+  if (state_.With([](const State& state) {
+        return !(state.disputes.InDoubt() + state.disputes.WrongOnPlant()).empty();
+      }))
+    return {};
+  EditNotes(database, [&](ProofNotes& notes) { notes.compared_copy = copy; });
+  NoteProof(database, /*by_plant=*/true, findings.same_pages);
+  spdlog::info("{} pages are the same as in base copy {}", findings.same_pages, FormatRun(copy));
+  return {};
+}
+
+Result<Evidence> Prover::Answer(const DigestRequest& request) {
+  if (damaged_) return Evidence{.retracted = true};
+  const Piece piece{request.path, request.first_page};
+  Evidence evidence = TRY(own_.Read(piece));
+  if (request.disputed) state_.With([&](State& state) { state.disputes.Open(piece); });
+  return evidence;
+}
+
+Result<> Prover::CheckUndisputed() const {
+  const std::string pages = state_.With([](const State& state) { return state.disputes.InDoubt(); });
+  if (pages.empty()) return {};
+  return Fail(fmt::format("another machine holds other bytes in {}, and nothing shows yet which is right. It "
+                          "seeds no sibling meanwhile",
+                          pages),
+              "start any sibling that is down, or run `pgdiode resend --copy` on the plant");
+}
+
+Result<> Prover::Vouch(const std::stop_token& stop) {
+  // With no restartpoint since its own copy, the sibling replays all that this database has.
+  if (!FollowDatabase()) return CheckUndisputed();
+  SiblingPanel panel(config_, 1min, stop);
+  for (const auto& [path, stamp] : TRY(own_.ListMainForks())) {
+    Examined found{.more = true};
+    for (Piece piece{path}; found.more; piece.first_page += kPagesPerPiece) {
+      if (stop.stop_requested()) return Fail("stopping");
+      found = TRY(Examine(piece, panel, SiblingPanel::Whom::kAll));
+      TRY(CheckUndisputed());
+      if (!found.answered) return {};
+    }
+  }
+  return {};
+}
+
+Prover::Report Prover::Tick(bool damaged) {
+  damaged_ = damaged;
+  Report report = state_.With([&](State& state) {
+    // Its successor may take a while to have anything to compare.
+    if (damaged) {
+      state.disputes = {};
+      state.notes.proof.reset();
+    }
+    Report told{state.notes.proof};
+    if (const std::string pages = state.disputes.WrongOnPlant(); !pages.empty()) {
+      told.warnings.push_back(
+          fmt::format("the plant's own disk differs from its mirrors, which agree, in {}. Hint: check that "
+                      "disk, and repair "
+                      "those relations on the plant from a mirror's rows",
+                      pages));
+    }
+    return told;
+  });
+  if (const Result<> undisputed = CheckUndisputed(); !undisputed) {
+    report.undisputed = false;
+    report.warnings.push_back(undisputed.error().Text());
+  }
+  for (const std::string& warning : report.warnings) {
+    if (std::ranges::count(logged_, warning) == 0) spdlog::warn("{}", warning);
+  }
+  logged_ = report.warnings;
+  return report;
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "mirror/disputes.h"
+#include "mirror/node/sibling_panel.h"
+#include "mirror/proof_notes.h"
+
+namespace pgdiode {
+
+// Proves the content of a mirror's pages by its siblings' and by the plant's base copies, and gives the
+// database up if it is outvoted. docs/proof.md has the rules. Thread-safe.
+class Prover {
+ public:
+  // Both must outlive this.
+  Prover(const MirrorConfig& config, Lifecycle& lifecycle);
+
+  // Each needs a thread of its own, and returns on a stop request.
+  void CompareWithSiblings(const std::stop_token& stop);
+  void CompareWithCopies(const std::stop_token& stop);
+
+  Result<Evidence> Answer(const DigestRequest& request);
+  // Fails if a page is in doubt, so that the database may not seed a sibling.
+  Result<> CheckUndisputed() const;
+  // The same, after it has compared all pages with every sibling that answers.
+  Result<> Vouch(const std::stop_token& stop);
+
+  struct Report {
+    std::optional<ProofNotes::Proof> proof;
+    bool undisputed = true;
+    std::vector<std::string> warnings;
+  };
+  // Call often, with whether the database in service is known to be damaged.
+  Report Tick(bool damaged);
+
+ private:
+  struct State {
+    ProofNotes notes;
+    Disputes disputes;
+  };
+  struct Examined {
+    size_t pages = 0;
+    bool more = false;      // The file goes on.
+    bool answered = false;  // By a sibling.
+    size_t same_pages = 0;
+  };
+  class Pass;
+
+  Result<OwnPages::Database> FollowDatabase();
+  void EditNotes(const Lineage& database, const std::function<void(ProofNotes&)>& edit);
+  void NoteProof(const Lineage& database, bool by_plant, uint64_t pages);
+  Result<Examined> Examine(const Piece& piece, SiblingPanel& panel, SiblingPanel::Whom whom);
+  Result<> Hear(const Piece& piece, SiblingPanel& panel, SiblingPanel::Whom whom, Witnesses heard = {});
+  RunId NewestCopy(const OwnPages::Database& database) const;
+  Result<> CompareWith(RunId copy, const Lineage& database, SiblingPanel& panel, const std::stop_token& stop);
+
+  const MirrorConfig& config_;
+  const MirrorContext& context_;
+  const OwnPages own_;
+  std::atomic<bool> damaged_ = false;
+  std::mutex saving_;  // Taken before `state_`.
+  mutable Guarded<State> state_;
+  std::vector<std::string> logged_;  // Only for Tick().
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,49 @@
+// What a sibling, or the plant's copy, says of a piece of a file. docs/wire-format.md has the layout.
+#pragma once
+
+#include "mirror/branch.h"
+#include "postgres/files/page_proof.h"
+
+namespace pgdiode {
+
+// A MiB of a main fork's file.
+struct Piece {
+  std::string path;
+  uint32_t first_page = 0;
+
+  uint32_t first_block() const;
+  auto operator<=>(const Piece&) const = default;
+};
+
+// Where a database's pages came from.
+struct Lineage {
+  RunId copy = 0;          // The plant's base copy that it grew from.
+  Lsn built_at = 0;        // Branch::pinned_until.
+  bool inherited = false;  // It was built from a sibling.
+
+  // Whether one may have got its pages from the other, or both from a third.
+  bool IsKinOf(const Lineage& other) const { return copy == other.copy && (inherited || other.inherited); }
+  bool operator==(const Lineage&) const = default;
+};
+
+// How far a database has followed each of its latest runs.
+using RunEnds = std::map<RunId, Lsn>;
+RunEnds EndsOfRuns(const Branch& branch);
+// Up to where the two are proven to be one history. A run is never of two.
+Lsn SharedTo(const RunEnds& one, const RunEnds& other);
+
+struct Evidence {
+  bool retracted = false;  // Its database is damaged, so nothing that it said before counts.
+  Lineage lineage;         // Blank for the plant.
+  RunEnds history;
+  PieceReading reading;
+
+  Bytes Encode() const;
+  static std::optional<Evidence> Parse(ByteView bytes);
+};
+
+inline Comparison Compare(const Evidence& ours, const Evidence& theirs) {
+  return ComparePieces(ours.reading, theirs.reading, SharedTo(ours.history, theirs.history));
+}
+
+}  // namespace pgdiode

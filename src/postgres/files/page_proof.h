@@ -1,0 +1,40 @@
+// A page that the WAL has not changed between two readings has the same masked bytes, on the plant and on
+// every mirror. This says which pages of two readings that covers, and which of them differ. It does no I/O.
+#pragma once
+
+#include "base/intervals.h"
+#include "postgres/files/page_mask.h"
+
+namespace pgdiode {
+
+struct PageReading {
+  Lsn lsn = 0;
+  PageDigest digest{};
+  bool all_visible = false;
+  bool sound = false;  // It has the right checksum, so it is not torn.
+};
+
+// What one machine's disk held of a piece of a main fork.
+struct PieceReading {
+  // A redo point from before the reading. A page is as it was from its own LSN up to here.
+  Lsn complete_to = 0;
+  // If its server has no checksums: no change beyond here can have been under way. Otherwise 0.
+  Lsn torn_until = 0;
+  std::vector<std::optional<PageReading>> pages;  // Nothing for one that has no mask.
+
+  static PieceReading Of(ByteView piece, uint32_t first_block, Lsn complete_to);
+  void Write(ByteWriter& out) const;
+  // Of a mirror, so it has checksums.
+  static std::optional<PieceReading> Read(ByteReader& in);
+};
+
+// Pages, counted from the start of the piece. The readings prove nothing of the rest.
+struct Comparison {
+  Intervals same;
+  Intervals different;
+};
+
+// `ours` is a standby's. The two are known to be of one history up to `shared_to`.
+Comparison ComparePieces(const PieceReading& ours, const PieceReading& theirs, Lsn shared_to);
+
+}  // namespace pgdiode

@@ -1,0 +1,160 @@
+"""A disk loses a write, and the page is changed again, so that its checksum and LSN are right.
+
+Only its siblings and the plant's copies can show that a mirror's page is wrong, or that the plant's is.
+"""
+
+import pytest
+from files_tools import DAMAGE, PAGE, ask, builds, file_of, fill, overwrite, settle, wait_for_right_answer
+from story import commit, during, wait_for_copy, wait_for_row, write
+
+from lab import wait_for
+
+SCRUB_OFTEN = {"mirror": {"postgres.scrub_hours": 0.001}}
+IN_DOUBT = "nothing shows yet which is right"
+PLANT_WRONG = "the plant's own disk differs from its mirrors"
+
+
+def fill_loosely(h):
+    """With room on the first page, the plant does not prune it, which would hide the lost deletions."""
+    fill(h)
+    h.primary.sql("UPDATE samples SET id = id + 200000 WHERE id BETWEEN 120 AND 185")
+    h.primary.sql("VACUUM samples")
+
+
+@pytest.fixture
+def plant(start_lab):
+    def start(**options):
+        h = start_lab(
+            fill_loosely, **{"receivers": 1, "checksums": False, "buffers_mb": 16, **options}
+        ).historian
+        wait_for_copy(h)
+        settle(h)
+        return h
+
+    return start
+
+
+def count(database):
+    return database.value("SELECT count(*) FROM samples")
+
+
+def lose_a_write(h, path):
+    """The file at `path` misses the deletion of 100 rows, and then gets that of one more on the same page."""
+
+    def change_and_evict(command):
+        before = path.read_bytes()[:PAGE]
+        h.primary.sql(command)
+        # Until the page has left every server's buffers, with no checkpoint that would log it whole again.
+        for _ in range(2):
+            h.primary.sql("INSERT INTO filler SELECT generate_series(1, 25000)")
+        h.sync()
+        assert path.read_bytes()[:PAGE] != before
+        return before
+
+    h.primary.sql("CREATE TABLE filler (n int) WITH (autovacuum_enabled = off, fillfactor = 10)")
+    h.primary.sql("ALTER TABLE filler ADD wide char(400) DEFAULT ''")
+    change_and_evict(
+        "UPDATE samples SET value = value WHERE id = 100000; SELECT FROM samples WHERE id = 1 FOR UPDATE"
+    )
+    overwrite(path, 0, change_and_evict("DELETE FROM samples WHERE id BETWEEN 1 AND 100"))
+    h.primary.sql("DELETE FROM samples WHERE id = 101")
+    h.primary.sql("DROP TABLE filler")
+    h.sync()
+
+
+def harm(h, mirror):
+    lose_a_write(h, file_of(h, mirror, "samples"))
+    assert (count(mirror), count(h.primary)) == (99_999, 99_899)
+
+
+def send_a_copy(h):
+    before = wait_for_copy(h)
+    h.sender.run("resend", "--copy")
+    wait_for(lambda: wait_for_copy(h) != before, "another copy")
+    h.primary.sql("CHECKPOINT")
+    return wait_for_copy(h)
+
+
+def warned(mirror, words):
+    return mirror.wait_until(lambda status: words in str(status.get("warnings")), f"warn that {words}")
+
+
+def assert_mended(h, mirror):
+    wait_for(lambda: "page 0 of base/" in mirror.log() and DAMAGE in mirror.log(), "the page to be found")
+    wait_for_right_answer(mirror, ask(h.primary))
+    assert [builds(other) for other in h.mirrors] == [1 + (other is mirror) for other in h.mirrors]
+    assert [DAMAGE in other.log() for other in h.mirrors] == [other is mirror for other in h.mirrors]
+
+
+def test_a_mirror_yields_to_two_siblings(plant):
+    h = plant(mirrors=3, config=SCRUB_OFTEN)
+    harm(h, h.mirrors[0])
+    settle(h)
+    assert_mended(h, h.mirrors[0])
+    for mirror in h.mirrors[1:]:
+        proof = mirror.wait_until(lambda status: status["files"]["proved_at"], "prove its pages")["files"]
+        assert proof["proved_by"] == "siblings" and proof["proved_pages"] > 1000
+
+
+@pytest.mark.parametrize("checksums", [False, True])
+def test_a_lone_mirror_yields_to_the_plants_copy(plant, checksums):
+    h = plant(checksums=checksums)
+    (mirror,) = h.mirrors
+    harm(h, mirror)
+    settle(h)
+    send_a_copy(h)
+    if not checksums:  # A torn page can then be told only once the files have passed the end of the copy.
+        settle(h)
+    assert_mended(h, mirror)
+
+
+def test_of_two_that_differ_neither_yields_or_seeds_until_the_plants_copy_decides(plant):
+    h = plant(mirrors=2, checksums=True, config=SCRUB_OFTEN)
+    harm(h, h.mirrors[0])
+    settle(h)
+    for mirror in h.mirrors:
+        assert not warned(mirror, IN_DOUBT)["files"]["checked"]
+    assert not any(DAMAGE in mirror.log() for mirror in h.mirrors)
+    send_a_copy(h)
+    assert_mended(h, h.mirrors[0])
+    h.mirrors[1].wait_until(
+        lambda status: status["files"]["checked"] and not status["warnings"], "be cleared"
+    )
+
+
+def test_a_sibling_does_not_inherit_a_lost_write(plant):
+    h = plant(mirrors=3, checksums=True, spool_mb=64)
+    harmed, sound, empty = h.mirrors
+    for _ in range(8):  # Until no receiver has the base copy.
+        write(h, 12)
+        h.sync()
+    harm(h, harmed)
+    settle(h)
+    empty.stop()
+    empty.wipe()
+    empty.start()
+    right = ask(h.primary)
+
+    def refused():
+        assert ask(empty) in (None, right)
+        return IN_DOUBT in harmed.log()
+
+    wait_for(refused, "the source to find the difference")
+    for _ in during(2):
+        refused()
+    assert DAMAGE not in sound.log()
+
+
+def test_mirrors_that_agree_against_the_plant_report_it_and_mend_nothing(plant):
+    h = plant(mirrors=2, checksums=True, primary_settings={"shared_buffers": "16MB"})
+    lose_a_write(h, h.primary.data_dir / h.primary.value("SELECT pg_relation_filepath('samples')"))
+    assert count(h.primary) == 99_999
+    settle(h)
+    send_a_copy(h)
+    for mirror in h.mirrors:
+        status = warned(mirror, PLANT_WRONG)
+        assert "page 0 of base/" in str(status["warnings"]) and status["files"]["checked"]
+    row = commit(h)
+    for mirror in h.mirrors:
+        wait_for_row(mirror, row)
+        assert (count(mirror), builds(mirror)) == (99_899, 1) and DAMAGE not in mirror.log()
