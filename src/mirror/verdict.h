@@ -12,7 +12,7 @@ struct Witnesses {
 
 // Pages, counted from the start of the piece. Where only a sibling is wrong, that is for it to find.
 struct Verdict {
-  Intervals ours_wrong;   // Two witnesses agree against us, and fewer are for us.
+  Intervals ours_wrong;   // More witnesses agree against us than with us.
   Intervals in_doubt;     // Nothing decides it yet.
   Intervals plant_wrong;  // Mirrors that did not get the page from each other agree against the plant.
 

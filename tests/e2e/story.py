@@ -75,6 +75,14 @@ def wait_for_copy(historian):
     return status["plant"]["base_copy"]["run"]
 
 
+def send_a_copy(historian):
+    """Returns its run, once it has been sent."""
+    before = wait_for_copy(historian)
+    historian.sender.run("resend", "--copy")
+    wait_for(lambda: wait_for_copy(historian) != before, "another base copy")
+    return wait_for_copy(historian)
+
+
 def position(lsn):
     return [int(half, 16) for half in lsn.split("/")]
 

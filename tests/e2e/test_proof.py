@@ -5,7 +5,7 @@ Only its siblings and the plant's copies can show that a mirror's page is wrong,
 
 import pytest
 from files_tools import DAMAGE, PAGE, ask, builds, file_of, fill, overwrite, settle, wait_for_right_answer
-from story import commit, during, wait_for_copy, wait_for_row, write
+from story import commit, during, send_a_copy, wait_for_copy, wait_for_row, write
 
 from lab import wait_for
 
@@ -67,14 +67,6 @@ def harm(h, mirror):
     assert (count(mirror), count(h.primary)) == (99_999, 99_899)
 
 
-def send_a_copy(h):
-    before = wait_for_copy(h)
-    h.sender.run("resend", "--copy")
-    wait_for(lambda: wait_for_copy(h) != before, "another copy")
-    h.primary.sql("CHECKPOINT")
-    return wait_for_copy(h)
-
-
 def warned(mirror, words):
     return mirror.wait_until(lambda status: words in str(status.get("warnings")), f"warn that {words}")
 
@@ -97,7 +89,7 @@ def test_a_mirror_yields_to_two_siblings(plant):
 
 
 @pytest.mark.parametrize("checksums", [False, True])
-def test_a_lone_mirror_yields_to_the_plants_copy(plant, checksums):
+def test_a_lone_mirror_is_built_again_from_the_plants_copy(plant, checksums):
     h = plant(checksums=checksums)
     (mirror,) = h.mirrors
     harm(h, mirror)
@@ -105,7 +97,10 @@ def test_a_lone_mirror_yields_to_the_plants_copy(plant, checksums):
     send_a_copy(h)
     if not checksums:  # A torn page can then be told only once the files have passed the end of the copy.
         settle(h)
-    assert_mended(h, mirror)
+    right = ask(h.primary)
+    wait_for(lambda: ask(mirror) == right, "the plant's answer")
+    assert "other bytes in page 0 of base/" in mirror.log() and builds(mirror) == 2
+    mirror.wait_until(lambda status: status["state"] == "live" and not status["warnings"], "be well")
 
 
 def test_of_two_that_differ_neither_yields_or_seeds_until_the_plants_copy_decides(plant):

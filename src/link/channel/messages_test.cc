@@ -10,7 +10,8 @@ namespace {
 TEST(MessagesTest, RequestsParseWholeAndNotCutShort) {
   for (const Request& request : {Request(DescribeRequest{"north-1"}),
                                  Request(FetchRequest{1, 2, 3, 4ms, {{"north-1", {kNoon, 1, 2}, 3}}}),
-                                 Request(FetchRequest{1, 2, 3, 4ms}), Request(SeedRequest{})}) {
+                                 Request(FetchRequest{1, 2, 3, 4ms}), Request(SeedRequest{}),
+                                 Request(DigestRequest{"base/5/16384", 128, true})}) {
     const Bytes bytes = EncodeRequest(request);
     EXPECT_EQ(EncodeRequest(ParseRequest(bytes).value()), bytes);
     for (size_t size = 1; size < bytes.size(); ++size)

@@ -20,7 +20,7 @@ Result<OwnPages::Database> OwnPages::Describe(Replica& replica) {
   const Path pgdata = PgdataOf(replica.directory());
   const Branch branch = replica.follower().branch();
   const ControlFile control = TRY(ReadControlFile(pgdata));
-  if (control.redo < branch.pinned_until) return Fail("it has made no restartpoint since its copy ended");
+
   return Database{pgdata,
                   branch.layout.system_id,
                   {branch.copy, branch.pinned_until, RealDisk().Exists(replica.directory() / kInheritedName)},
@@ -44,6 +44,7 @@ Result<Evidence> OwnPages::Read(const Piece& piece) const {
   }
   const Replica::Loan loan = TRY(lifecycle_.Lend());
   Database database = TRY(Describe(loan.replica));  // First, so that the file has all up to its redo point.
+  if (!database.readable()) return Fail("it has made no restartpoint since its copy ended");
   SliceReader reader(database.pgdata);
   const Slice slice = TRY(reader.Read(piece.path, piece.first_page, SliceReader::From::kDisk));
   return Evidence{.lineage = database.lineage,

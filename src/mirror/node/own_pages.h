@@ -9,8 +9,7 @@ namespace pgdiode {
 // Records in a new database's directory that it is built from a sibling.
 Result<> MarkInherited(const Path& directory);
 
-// The database that is in service, as a witness. Each call fails unless it is open, sound, and has made a
-// restartpoint since its copy ended: until then its files can hold pages that the copy tore. Thread-safe.
+// The database that is in service, as a witness. Each call fails unless it is open and sound. Thread-safe.
 class OwnPages {
  public:
   struct Database {
@@ -21,6 +20,9 @@ class OwnPages {
     Lsn redo = 0;
     Lsn tip = 0;
     RunId run = 0;  // The one that it follows.
+
+    // Until a restartpoint after its copy's end, its files can hold pages that the copy tore.
+    bool readable() const { return redo >= lineage.built_at; }
   };
 
   explicit OwnPages(Lifecycle& lifecycle) : lifecycle_(lifecycle) {}
@@ -31,6 +33,8 @@ class OwnPages {
   Result<Evidence> Read(const Piece& piece) const;
   // Ends every session, and has another database built. Fails if `which` has been replaced already.
   Result<> Condemn(const Lineage& which, const std::string& why) const;
+  // Has another built while this one goes on serving.
+  void Replace() const { lifecycle_.Reseed(); }
 
  private:
   static Result<Database> Describe(Replica& replica);

@@ -117,12 +117,16 @@ Result<> Prover::Hear(const Piece& piece, SiblingPanel& panel, SiblingPanel::Who
     return state.disputes.Hear(piece, ours, std::move(heard), standing, Now());
   });
   if (verdict.ours_wrong.empty()) return {};
-  TRY(own_.Condemn(
-      ours.lineage,
-      fmt::format("{} differs from what {}", FormatPages(piece, verdict.ours_wrong),
-                  config_.siblings.empty() ? "the plant's copy holds" : "two other machines agree on")));
+  const std::string pages = FormatPages(piece, verdict.ours_wrong);
+  if (config_.siblings.empty()) {
+    // The plant may be the one at fault, and that must not close every mirror that has no siblings.
+    spdlog::warn("the plant's copy holds other bytes in {}, so a new database is built from it", pages);
+    own_.Replace();
+  } else {
+    TRY(own_.Condemn(ours.lineage, "two other machines agree on other bytes in " + pages));
+  }
   EditNotes(ours.lineage, [&](ProofNotes& notes) { notes.yielded_at = database.tip; });
-  return Fail("its database is damaged");
+  return Fail("its database is given up");
 }
 
 void Prover::CompareWithSiblings(const std::stop_token& stop) {
@@ -130,7 +134,8 @@ void Prover::CompareWithSiblings(const std::stop_token& stop) {
   std::optional<Pass> pass;
   Instant next_hearing;
   const auto step = [&]() -> Result<Instant> {
-    const Lineage database = TRY(FollowDatabase()).lineage;
+    const OwnPages::Database database = TRY(FollowDatabase());
+    if (!database.readable()) return Instant::max();
     const auto due = state_.With([](const State& state) { return state.disputes.Due(Now()); });
     if (due && Now() >= next_hearing) {
       next_hearing = Now() + kIdle;
@@ -138,7 +143,7 @@ void Prover::CompareWithSiblings(const std::stop_token& stop) {
                due->hearsay ? SiblingPanel::Whom::kAll : SiblingPanel::Whom::kAllInDispute));
     }
     if (config_.siblings.empty()) return Instant::max();
-    if (!pass || pass->database() != database)
+    if (!pass || pass->database() != database.lineage)
       pass.emplace(*this, state_.With([](const State& state) { return state.notes; }));
     return pass->Step(panel);
   };
@@ -151,7 +156,7 @@ void Prover::CompareWithCopies(const std::stop_token& stop) {
   std::pair<Lineage, RunId> done;
   while (Sleep(kIdle, stop)) {
     const Result<OwnPages::Database> database = FollowDatabase();
-    const RunId copy = database ? NewestCopy(*database) : 0;
+    const RunId copy = database && database->readable() ? NewestCopy(*database) : 0;
     if (copy == 0 || copy == database->lineage.copy || done == std::pair(database->lineage, copy)) continue;
     if (copy == state_.With([](const State& state) { return state.notes.compared_copy; })) continue;
     const Result<> compared = CompareWith(copy, database->lineage, panel, stop);
@@ -212,12 +217,14 @@ Result<> Prover::CheckUndisputed() const {
   return Fail(fmt::format("another machine holds other bytes in {}, and nothing shows yet which is right. It "
                           "seeds no sibling meanwhile",
                           pages),
-              "start any sibling that is down, or run `pgdiode resend --copy` on the plant");
+              config_.siblings.empty()
+                  ? "unless a new database is being built already, run `pgdiode reseed`"
+                  : "start any sibling that is down, or run `pgdiode resend --copy` on the plant");
 }
 
 Result<> Prover::Vouch(const std::stop_token& stop) {
   // With no restartpoint since its own copy, the sibling replays all that this database has.
-  if (!FollowDatabase()) return CheckUndisputed();
+  if (!TRY(FollowDatabase()).readable()) return {};
   SiblingPanel panel(config_, 1min, stop);
   for (const auto& [path, stamp] : TRY(own_.ListMainForks())) {
     Examined found{.more = true};

@@ -1,0 +1,99 @@
+#include "mirror/verdict.h"
+
+#include <gtest/gtest.h>
+
+#include "mirror/disputes.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr Lineage kBuilt{.copy = 7, .built_at = 1500};
+constexpr Lineage kHeir{.copy = 7, .built_at = 2500, .inherited = true};
+
+Evidence Holding(uint8_t content, const Lineage& lineage = kBuilt, Lsn lsn = 2000) {
+  return {.lineage = lineage,
+          .history = {{1, 9000}},
+          .reading = {.complete_to = 8000, .pages = {PageReading{lsn, {content}, false, true}}}};
+}
+
+std::string Outcome(const Witnesses& witnesses, const Standing& standing = {},
+                    const Evidence& ours = Holding(1)) {
+  const Verdict verdict = Weigh(ours, witnesses, standing);
+  return std::string(verdict.ours_wrong.empty() ? "" : "ours") + (verdict.in_doubt.empty() ? "" : "doubt") +
+         (verdict.plant_wrong.empty() ? "" : "plant");
+}
+
+TEST(VerdictTest, AMirrorYieldsOnlyToTwoThatAgree) {
+  EXPECT_EQ(Outcome({.siblings = {{0, Holding(2)}, {1, Holding(2)}}}), "ours");
+  EXPECT_EQ(Outcome({Holding(2), {{0, Holding(2)}}}), "ours");
+  EXPECT_EQ(Outcome({.siblings = {{0, Holding(2)}}}), "doubt");
+  EXPECT_EQ(Outcome({.siblings = {{0, Holding(2)}, {1, Holding(3)}}}), "doubt");
+  EXPECT_EQ(Outcome({Holding(2)}), "doubt") << "its siblings are down";
+  EXPECT_EQ(Outcome({Holding(2), {{0, Holding(2)}, {1, Holding(1)}}}), "doubt");
+  EXPECT_EQ(Outcome({.siblings = {{0, Holding(2)}, {1, Holding(1)}}}), "");
+  EXPECT_EQ(Outcome({Holding(1), {{0, Holding(2)}}}), "");
+}
+
+TEST(VerdictTest, MirrorsThatAgreeAgainstThePlantReportIt) {
+  EXPECT_EQ(Outcome({Holding(2), {{0, Holding(1)}}}), "plant");
+}
+
+TEST(VerdictTest, AMirrorWithNoSiblingsYieldsToThePlant) {
+  EXPECT_EQ(Outcome({Holding(2)}, {.alone = true}), "ours");
+  EXPECT_EQ(Outcome({Holding(1)}, {.alone = true}), "");
+}
+
+TEST(VerdictTest, NoPageCostsTwoDatabases) {
+  EXPECT_EQ(Outcome({Holding(2)}, {.alone = true, .yielded_at = 2000}), "doubt");
+  EXPECT_EQ(Outcome({Holding(2)}, {.alone = true, .yielded_at = 1999}), "ours");
+}
+
+TEST(VerdictTest, AnInheritedPageIsNoSecondWitness) {
+  EXPECT_EQ(Outcome({.siblings = {{0, Holding(2)}, {1, Holding(2, kHeir)}}}), "doubt");
+  EXPECT_EQ(Outcome({Holding(2), {{0, Holding(1, kHeir)}}}), "doubt");
+
+  Witnesses later{.siblings = {{0, Holding(2, kBuilt, 3000)}, {1, Holding(2, kHeir, 3000)}}};
+  EXPECT_EQ(Outcome(later, {}, Holding(1, kBuilt, 3000)), "ours") << "each replayed it for itself";
+  later.siblings[1].reading.pages[0]->all_visible = true;
+  EXPECT_EQ(Outcome(later, {}, Holding(1, kBuilt, 3000)), "doubt");
+}
+
+TEST(VerdictTest, WitnessesOfAnotherHistoryHaveNoVote) {
+  Evidence forked = Holding(2);
+  forked.history = {{1, 1900}, {2, 9000}};
+  EXPECT_EQ(Outcome({forked, {{0, forked}, {1, forked}}}), "");
+}
+
+TEST(WitnessTest, TwoBranchesAreOneHistoryAsFarAsBothFollowedARun) {
+  const Branch one{.legs = {{1, 0}, {2, 500}, {3, 2000}}, .tip = {{1, 900}}};
+  EXPECT_EQ(EndsOfRuns(one), (RunEnds{{1, 500}, {2, 900}}));
+  EXPECT_EQ(SharedTo(EndsOfRuns(one), {{1, 700}, {4, 990}}), 500);
+  EXPECT_EQ(SharedTo(EndsOfRuns(one), {{2, 800}}), 800);
+  EXPECT_EQ(SharedTo(EndsOfRuns(one), {{3, 3000}}), 0);
+}
+
+TEST(WitnessTest, EvidenceThatIsCutShortIsRefused) {
+  const Bytes bytes = Holding(5, kHeir).Encode();
+  EXPECT_EQ(Evidence::Parse(bytes).value().lineage, kHeir);
+  EXPECT_EQ(Compare(Holding(5), *Evidence::Parse(bytes)).same.size(), 1);
+  for (size_t size = 0; size < bytes.size(); ++size)
+    EXPECT_FALSE(Evidence::Parse(ByteView(bytes).first(size)));
+}
+
+TEST(DisputesTest, WhatASiblingSaidStandsUntilItIsRetracted) {
+  const Piece piece{"base/5/16384", 128};
+  const Instant now = Instant() + 1h;
+  Disputes disputes;
+  disputes.Open(piece);
+  EXPECT_TRUE(disputes.Due(now).value().hearsay);
+  disputes.Hear(piece, Holding(1), {.siblings = {{0, Holding(2)}}}, {}, now);
+  EXPECT_FALSE(disputes.Due(now));
+  EXPECT_FALSE(disputes.Due(now + 1min).value().hearsay);
+  disputes.Hear(piece, Holding(1), {}, {}, now);
+  EXPECT_EQ(disputes.InDoubt(), "page 128 of base/5/16384");
+  disputes.Hear(piece, Holding(1), {.siblings = {{0, {.retracted = true}}}}, {}, now);
+  EXPECT_FALSE(disputes.Has(piece));
+}
+
+}  // namespace
+}  // namespace pgdiode
