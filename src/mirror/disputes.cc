@@ -28,7 +28,7 @@ Verdict Disputes::Hear(const Piece& piece, const Evidence& ours, Witnesses heard
   if (heard.plant) dispute.witnesses.plant = std::move(heard.plant);
   // A retraction holds no pages.
   for (auto& [index, evidence] : heard.siblings) dispute.witnesses.siblings[index] = std::move(evidence);
-  const Verdict verdict = dispute.verdict = Weigh(ours, dispute.witnesses, standing);
+  Verdict verdict = dispute.verdict = Weigh(ours, dispute.witnesses, standing);
   dispute.due =
       now + (verdict.in_doubt.empty() && verdict.ours_wrong.empty() ? kAgainOfPlant : kAgainInDoubt);
   if (verdict.empty() || disputes_.size() > kMaxPieces) disputes_.erase(piece);

@@ -12,7 +12,9 @@ struct Piece {
   uint32_t first_page = 0;
 
   uint32_t first_block() const;
-  auto operator<=>(const Piece&) const = default;
+  bool operator<(const Piece& other) const {
+    return std::tie(path, first_page) < std::tie(other.path, other.first_page);
+  }
 };
 
 // Where a database's pages came from.
