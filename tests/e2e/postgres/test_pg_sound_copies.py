@@ -140,11 +140,12 @@ def test_a_copy_of_three_minutes_under_load_opens(create_lab, add_tablespace, ch
     h = lab.historian
     fill(h)
     add_tablespace(h, "first")
-    add_ballast(h, "first", 160)
+    add_ballast(h, "first", 140)
     with SmallTables(h.primary), Load(h, [], wal_mb_s=30) as load:
         lab.start()
-        h.sender.wait_until(lambda status: status["plant"]["base_copy"]["bytes"] > 160e6, "copy", 600)
+        h.sender.wait_until(lambda status: status["plant"]["base_copy"]["bytes"] > 140e6, "copy", 600)
         load.finish()
+        h.primary.sql("DROP TABLE readings")  # Or copying that would take an hour.
         wait_until_open(h.mirrors[0])
     assert_sound(h)
 
