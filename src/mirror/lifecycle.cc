@@ -166,6 +166,7 @@ Result<> Lifecycle::Switch(const Path& from, const Path& to) {
   if (!notes_.reseeding && !notes_.replaceable) return {};  // It has just opened after all.
   Running retired = std::exchange(current_, {});
   lock.unlock();
+  if (retired.replica) retired.replica->standby().Abandon();  // Readers have no answer from here on.
   retired = {};
 
   spdlog::info("the new database replaces the old one");

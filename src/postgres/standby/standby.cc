@@ -9,11 +9,11 @@
 
 #include "postgres/client/watchdog.h"
 #include "postgres/files/take_in.h"
+#include "postgres/standby/access/settings_choice.h"
 #include "postgres/standby/custodian.h"
 #include "postgres/standby/process/programs.h"
 #include "postgres/standby/process/sandbox.h"
 #include "postgres/standby/readers/fitness.h"
-#include "postgres/standby/access/settings_choice.h"
 #include "postgres/standby/watch.h"
 
 namespace pgdiode {
@@ -70,6 +70,8 @@ class Supervisor final : public Standby {
       published_.Notify();
     });
   }
+
+  void Abandon() override { abandoned_ = true; }
 
   void SetInventory(const Inventory& inventory) override {
     shared_.With([&](Shared& shared) {
@@ -206,8 +208,9 @@ class Supervisor final : public Standby {
     const Result<int> signal = watch ? Follow(*server, **watch, stop) : Fail(watch.error());
     const std::optional<std::string> ended = server->Ended();
     Report({});
-    server->Stop(signal.value_or(SIGQUIT));
+    server->Stop(abandoned_ ? SIGQUIT : signal.value_or(SIGQUIT));
     SetWatchdog(nullptr);
+    if (abandoned_ && stop.stop_requested()) return {};
     custodian_.Release();
     if (signal) unloadable_.clear();
     if (signal) return {};
@@ -289,6 +292,7 @@ class Supervisor final : public Standby {
   WalFeed& feed_ = custodian_.feed();
   Guarded<StandbyStatus> status_;
   std::atomic<Instant> reported_{Now()};
+  std::atomic<bool> abandoned_ = false;
   Signal wake_;
   Signal published_;
   std::mutex state_file_;

@@ -64,6 +64,9 @@ class Standby {
   // say `stale`, even if this whole process is frozen.
   virtual void Publish(std::string state, std::string reason, Instant expiry) = 0;
 
+  // Its files are about to be removed, so its end need not wait for anything to be written.
+  virtual void Abandon() {}
+
   virtual void SetInventory(const Inventory& inventory) = 0;
 
   // A libpq connection string for the superuser on the private socket. It allows replication too.

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "postgres/client/base_backup.h"
+#include "postgres/files/control_file.h"
 #include "postgres/standby/process/held_wal.h"
 #include "postgres/standby/process/process.h"
 #include "tests/fixtures/standby_fixture.h"
@@ -129,6 +130,19 @@ TEST_F(StandbyTest, DiesWithUsAndStartsStraightAfter) {
   }
   ASSERT_TRUE(Opens());
   EXPECT_EQ(standby_->Status().starts, 1);
+  EXPECT_EQ(Ask("SELECT count(*) FROM t"), "1");
+}
+
+TEST_F(StandbyTest, OneThatIsAbandonedEndsWithNoRestartpointAndCanStillStartAgain) {
+  ASSERT_TRUE(Opens());
+  plant_.Sql("INSERT INTO t VALUES (1)");
+  plant_.Sql("CHECKPOINT");
+  ASSERT_TRUE(Replays(Ship()));
+  const Lsn redo = ReadControlField(config_.pgdata, ControlField::kRedo);
+  standby_->Abandon();
+  standby_.reset();
+  EXPECT_EQ(ReadControlField(config_.pgdata, ControlField::kRedo), redo);
+  ASSERT_TRUE(Opens());
   EXPECT_EQ(Ask("SELECT count(*) FROM t"), "1");
 }
 
