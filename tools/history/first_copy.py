@@ -77,12 +77,10 @@ class FirstCopy:
 
     def run(self) -> History:
         h, seed, record = self._historian, self._lab.options.seed, self._lab.directory / "record.jsonl"
-        rows = self._variant.table_mb * _ROWS_PER_MB
-        h.primary.sql(
-            f"""CREATE TABLE doomed WITH (fillfactor = 10)
-            AS SELECT id, repeat('x', 150) AS note FROM generate_series(1, {rows}) id"""
-        )
+        # Whichever way a directory is listed, the copy reaches the busy tables only after a large one.
+        self._fill("doomed", self._variant.table_mb)
         churn = Churn(h.primary, seed, self._variant.upserts)
+        self._fill("ballast", _SMALL_MB)
         h.primary.sql("CHECKPOINT")
         megabytes = h.primary.value("SELECT sum(pg_database_size(oid))::float / 1e6 FROM pg_database")
         h.sender.configure({"copy.max_mb_per_s": math.ceil(megabytes / self._seconds)})
@@ -116,6 +114,12 @@ class FirstCopy:
         for alarm in self._alarms.values():
             self._log.add(alarm)
         return History.load([record, self._log.path])
+
+    def _fill(self, table: str, megabytes: int) -> None:
+        self._historian.primary.sql(
+            f"""CREATE TABLE {table} WITH (fillfactor = 10)
+            AS SELECT id, repeat('x', 150) AS note FROM generate_series(1, {megabytes * _ROWS_PER_MB}) id"""
+        )
 
     def _until_open(self, churn: Churn) -> None:
         h, draw = self._historian, self._draw
