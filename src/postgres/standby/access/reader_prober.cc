@@ -91,6 +91,13 @@ Error Explain(const Error& error) {
 // After any other setback, what was last found stands.
 bool TellsOfServer(Setback setback) { return setback == Setback::kOther || setback == Setback::kSlow; }
 
+// Replay may drop a database after we have listed it. One that has only lost its directory is still listed.
+bool WasDropped(const Error& error) {
+  const auto says = [&](const char* words) { return error.message.find(words) != std::string::npos; };
+  return says("cannot connect to invalid database") ||
+         (says("FATAL: database ") && says("does not exist") && !says("subdirectory"));
+}
+
 // It has a code unless the server refused the login because of the database.
 Error WhyShutOut(Error error) {
   if (error.code.empty() && SetbackIn(error) == Setback::kOther &&
@@ -208,6 +215,7 @@ Result<> ReaderProber::Inspect(const Orders& orders, const std::stop_token& stop
     const bool is_new = due == Instant();
     if (!is_new && Now() - began > kTimePerRound) break;
     Result<Connection> session = Enter(orders, name, stop);
+    if (!session && WasDropped(session.error())) continue;
     const Result<> outcome =
         session ? InspectOne(*session, orders, databases_[name]) : Fail(WhyShutOut(session.error()));
     // If no database lets us in, it is not this one's fault.
@@ -322,7 +330,8 @@ void ReaderProber::Try(const std::stop_token& stop) {
     sampled |= passed;
     const Result<> outcome = AskAQuery(directory_.Conninfo(*role, *database), stop);
     const Setback setback = outcome ? Setback::kOther : SetbackIn(outcome.error());
-    if (setback == Setback::kInTheWay || setback == Setback::kNoLogin) {
+    if (setback == Setback::kInTheWay || setback == Setback::kNoLogin ||
+        (!outcome && WasDropped(outcome.error()))) {
       trial->due = Now() + kAfterFailure;
       continue;
     }
