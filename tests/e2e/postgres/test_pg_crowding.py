@@ -97,6 +97,7 @@ def add_partitions(h):
     h.primary.sql(
         """DO $$ BEGIN FOR n IN 1..4000 LOOP
             EXECUTE format('CREATE TABLE day%s PARTITION OF days FOR VALUES IN (%1$s)', n);
+            IF n % 1000 = 0 THEN COMMIT; END IF;  -- The plant's own table of locks has no room for all.
         END LOOP; END $$"""
     )
 

@@ -13,6 +13,7 @@ from plant_tools import PATIENCE, Reader, Writer, assert_mirrored, copy_run, wai
 from test_pg_admission import add_readers, begin_audit, has_ended, wait_for_end, wait_for_warning
 
 from lab import Node, compare
+from lab.primary import Primary
 from lab.site import Site
 
 
@@ -20,7 +21,11 @@ from lab.site import Site
 def upgrade(monkeypatch):
     """The old program makes the keys, and runs each node until `upgrade(nodes, how_they_end)`."""
     upgraded = set()
-    program, command = Site.program, Node.command
+    program, command, create = Site.program, Node.command, Primary.create
+
+    def create_as_old_guide(primary):
+        create(primary)
+        primary.sql("GRANT EXECUTE ON FUNCTION pg_read_file(text) TO pgdiode")
 
     def old_program(site, name):
         path = program(site, name)
@@ -40,6 +45,7 @@ def upgrade(monkeypatch):
         for node in nodes:
             node.start()
 
+    monkeypatch.setattr(Primary, "create", create_as_old_guide)
     monkeypatch.setattr(Site, "program", old_program)
     monkeypatch.setattr(Node, "command", old_or_new)
     return restart_as_new
