@@ -3,6 +3,8 @@
 Only its siblings and the plant's copies can show that a mirror's page is wrong, or that the plant's is.
 """
 
+import concurrent.futures
+
 import pytest
 from files_tools import DAMAGE, PAGE, ask, builds, file_of, fill, overwrite, settle, wait_for_right_answer
 from story import commit, during, send_a_copy, wait_for_copy, wait_for_row, write
@@ -36,6 +38,10 @@ def plant(start_lab):
 
 def count(database):
     return database.value("SELECT count(*) FROM samples")
+
+
+def file_on_plant(h):
+    return h.primary.data_dir / h.primary.value("SELECT pg_relation_filepath('samples')")
 
 
 def lose_a_write(h, path):
@@ -142,7 +148,7 @@ def test_a_sibling_does_not_inherit_a_lost_write(plant):
 
 def test_mirrors_that_agree_against_the_plant_report_it_and_mend_nothing(plant):
     h = plant(mirrors=2, checksums=True, primary_settings={"shared_buffers": "16MB"})
-    lose_a_write(h, h.primary.data_dir / h.primary.value("SELECT pg_relation_filepath('samples')"))
+    lose_a_write(h, file_on_plant(h))
     assert count(h.primary) == 99_999
     settle(h)
     send_a_copy(h)
@@ -153,3 +159,38 @@ def test_mirrors_that_agree_against_the_plant_report_it_and_mend_nothing(plant):
     for mirror in h.mirrors:
         wait_for_row(mirror, row)
         assert (count(mirror), builds(mirror)) == (99_899, 1) and DAMAGE not in mirror.log()
+
+
+def test_a_write_that_the_plant_lost_neither_closes_a_lone_mirror_nor_rebuilds_it_twice(plant):
+    h = plant(checksums=True, primary_settings={"shared_buffers": "16MB"})
+    (mirror,) = h.mirrors
+    lose_a_write(h, file_on_plant(h))
+    assert count(h.primary) == 99_999
+    settle(h)
+    send_a_copy(h)
+    right = ask(h.primary)
+    wait_for(lambda: ask(mirror) == right, "the plant's answer")
+    settle(h)
+    proven = f"pages are the same as in base copy {send_a_copy(h)}"
+    wait_for(lambda: proven in mirror.log(), "the proof")
+    assert builds(mirror) == 2 and DAMAGE not in mirror.log()
+
+
+def test_a_page_that_the_copy_read_while_it_was_written_is_no_difference(plant):
+    h = plant(config={"sender": {"copy.max_mb_per_s": 12}})
+    (mirror,) = h.mirrors
+    # The plant keeps the true page in its buffers, and has no checksum to tell the two apart.
+    count(h.primary)
+    settle(h)
+    overwrite(file_on_plant(h), PAGE - 8, b"half new")
+    reading = "SELECT count(*) FROM pg_stat_progress_basebackup WHERE phase LIKE 'streaming%%'"
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        copy = pool.submit(send_a_copy, h)
+        wait_for(lambda: h.primary.value(reading), "the copy to begin")
+        h.primary.sql("DELETE FROM samples WHERE id = 1")
+        assert h.primary.value(reading)
+    assert file_on_plant(h).read_bytes()[:PAGE].endswith(b"half new")
+    settle(h)
+    wait_for(lambda: f"pages are the same as in base copy {copy.result()}" in mirror.log(), "the proof")
+    mirror.wait_until(lambda status: status["files"]["proved_by"] == "plant", "give the proof in its status")
+    assert "other bytes" not in mirror.log()

@@ -9,6 +9,7 @@ namespace {
 
 // Above the pace at which a plant is read, so that it keeps up with a copy that no receiver can hold whole.
 constexpr double kBytesPerSecond = 96e6;
+constexpr Duration kPatience = 12h;  // An audit can hold replay back for long.
 constexpr size_t kPieceBytes = kPagesPerPiece * kPageBytes;
 
 class CopyComparison {
@@ -22,19 +23,18 @@ class CopyComparison {
         fetcher_(copy, context.settings.verifier) {}
 
   Result<CopyFindings> Run() {
-    const Lineage database = TRY(own_.Describe()).lineage;
+    database_ = TRY(own_.Describe()).lineage;
     TRY(ReadArchive());
     const Branch copy = fetcher_.branch();
     const Lsn end = copy.pinned_until;
     const RunEnds history = {{copy.legs.front().run, end}};
     const bool may_be_torn = !has_checksums_ && !findings_.pieces.empty();
-    for (;; TRY(Pause(200ms))) {
-      const Result<OwnPages::Database> now = own_.Describe();
-      if (!now || now->tip < end) continue;
-      if (now->lineage != database) return Fail("its database has been replaced");
-      if (SharedTo(now->history, history) < end) return OfNoUse("it is not proven to be of this history");
-      if (!may_be_torn || now->redo >= end) break;
-    }
+    const OwnPages::Database reached =
+        TRY(Await([&](const OwnPages::Database& now) -> Result<OwnPages::Database> {
+          if ((may_be_torn ? now.redo : now.tip) < end) return Fail("it has not passed the copy's end");
+          return now;
+        }));
+    if (SharedTo(reached.history, history) < end) return OfNoUse("it is not proven to be of this history");
     for (auto& [piece, evidence] : findings_.pieces) {
       evidence.history = history;
       evidence.reading.torn_until = has_checksums_ ? 0 : end;
@@ -48,6 +48,18 @@ class CopyComparison {
   }
 
   Result<> Pause(Duration duration) const { return Sleep(duration, stop_) ? Result<>() : Fail("stopping"); }
+
+  // Until `attempt` succeeds. A restart of the standby must not cost the hours that a copy takes.
+  template <typename Attempt>
+  std::invoke_result_t<Attempt, const OwnPages::Database&> Await(Attempt attempt) const {
+    for (const Instant deadline = Now() + kPatience;; TRY(Pause(200ms))) {
+      const Result<OwnPages::Database> now = own_.Describe();
+      if (now && now->lineage != database_) return OfNoUse("its database has been replaced");
+      auto outcome = now ? attempt(*now) : Fail(now.error());
+      if (outcome) return outcome;
+      if (Now() > deadline) return OfNoUse(outcome.error().message);
+    }
+  }
 
   Result<ByteView> Pull() {
     while (!stop_.stop_requested()) {
@@ -63,7 +75,7 @@ class CopyComparison {
     TarReader tar([this] { return Pull(); });
     while (const std::optional<TarEntry> entry = TRY(tar.Next())) {
       if (entry->kind != TarEntry::Kind::kFile) continue;
-      if (IsMainFork(entry->path)) {
+      if (IsProvable(entry->path)) {
         TRY(ForEachPiece(tar, entry->path, std::bind_front(&CopyComparison::Compare, this)));
       } else if (entry->path == "global/pg_control") {
         TRY(ForEachPiece(tar, entry->path, [this](const Piece& /*piece*/, ByteView bytes) -> Result<> {
@@ -97,7 +109,8 @@ class CopyComparison {
     for (std::optional<PageReading>& page : trusted.pages) {
       if (page) page->sound = true;
     }
-    const Comparison found = ComparePieces(TRY(own_.Read(piece)).reading, trusted, UINT64_MAX);
+    const Evidence ours = TRY(Await([&](const OwnPages::Database& /*now*/) { return own_.Read(piece); }));
+    const Comparison found = ComparePieces(ours.reading, trusted, UINT64_MAX);
     findings_.same_pages += boost::icl::length(found.same);
     if ((!found.different.empty() || asked_for_(piece)) && findings_.pieces.size() < Disputes::kMaxPieces)
       findings_.pieces.emplace(piece, theirs);
@@ -109,6 +122,7 @@ class CopyComparison {
   const std::function<bool(const Piece&)>& asked_for_;
   const std::stop_token& stop_;
   CopyFetcher fetcher_;
+  Lineage database_;
   Bytes pulled_;
   bool has_checksums_ = false;
   CopyFindings findings_;

@@ -12,6 +12,8 @@ constexpr const char* kInheritedName = "inherited";
 
 }  // namespace
 
+bool IsProvable(std::string_view path) { return IsMainFork(path) && IsBackupFile(path); }
+
 Result<> MarkInherited(const Path& directory) {
   return RealDisk().ReplaceFile(directory / kInheritedName, "");
 }
@@ -32,13 +34,13 @@ Result<OwnPages::Database> OwnPages::Describe(Replica& replica) {
 
 Result<FileStamps> OwnPages::ListMainForks() const {
   FileStamps files = TRY(ReadStamps(TRY(Describe()).pgdata));
-  std::erase_if(files, [](const auto& file) { return !IsMainFork(file.first) || file.second.bytes == 0; });
+  std::erase_if(files, [](const auto& file) { return !IsProvable(file.first) || file.second.bytes == 0; });
   return files;
 }
 
 Result<Evidence> OwnPages::Read(const Piece& piece) const {
   // A sibling may have chosen it.
-  if (!IsBackupFile(piece.path) || !IsMainFork(piece.path) || piece.first_page >= kPagesPerSegment ||
+  if (!IsProvable(piece.path) || piece.first_page >= kPagesPerSegment ||
       piece.first_page % kPagesPerPiece != 0) {
     return Fail("that is no piece of a table or an index");
   }

@@ -6,6 +6,9 @@
 
 namespace pgdiode {
 
+// Whether it is a main fork's file, and nothing else that only looks like one.
+bool IsProvable(std::string_view path);
+
 // Records in a new database's directory that it is built from a sibling.
 Result<> MarkInherited(const Path& directory);
 

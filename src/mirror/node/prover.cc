@@ -126,7 +126,7 @@ Result<> Prover::Hear(const Piece& piece, SiblingPanel& panel, SiblingPanel::Who
     TRY(own_.Condemn(ours.lineage, "two other machines agree on other bytes in " + pages));
   }
   EditNotes(ours.lineage, [&](ProofNotes& notes) { notes.yielded_at = database.tip; });
-  return Fail("its database is given up");
+  return Fail(Error{"its database is given up", {}, kCopyOfNoUse});
 }
 
 void Prover::CompareWithSiblings(const std::stop_token& stop) {
@@ -177,8 +177,7 @@ RunId Prover::NewestCopy(const OwnPages::Database& database) const {
   const RunSummary* newest = nullptr;
   for (const RunSummary& run : outlook.catalog.runs) {
     if (run.facts.is_copy && run.facts.system_id == database.system_id &&
-        (newest == nullptr || run.facts.log_start > newest->facts.log_start) &&
-        !CannotFinish(run.run, 0, outlook))
+        (newest == nullptr || run.facts.time > newest->facts.time) && !CannotFinish(run.run, 0, outlook))
       newest = &run;
   }
   return newest != nullptr ? newest->run : 0;
