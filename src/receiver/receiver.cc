@@ -116,6 +116,10 @@ void Receiver::Take(std::span<const ByteView> datagrams, Instant at, WallTime wa
       TakePacket(*packet, at, wall, counted);
       continue;
     }
+    if (packet.error() == Rejection::kReplayed && !opener_.replayed_beacon().empty()) {
+      const std::lock_guard lock(mutex_);
+      beacons_.CheckReplay(opener_.replayed_beacon());
+    }
     counted.malformed += packet.error() == Rejection::kMalformed;
     counted.other_version += packet.error() == Rejection::kOtherVersion;
     counted.other_key += packet.error() == Rejection::kOtherKey;

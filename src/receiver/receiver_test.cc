@@ -105,6 +105,33 @@ void State(Receiver& receiver, const Shown& shown) {
   ASSERT_TRUE(receiver.Fetch({.statement = {{"north-1", shown, 3}}}, cursor));
 }
 
+TEST_F(ReceiverTest, ASenderThatIsClonedWithItsMemoryIsTwoPlantsAndARecordingOfItIsNot) {
+  const auto beacon = [](PacketSealer& from, uint64_t sequence, Lsn end) {
+    return Sealed(from,
+                  {PacketType::kBeacon, {}, 0, TestBeacon(1, sequence, kNoon, end).Sign(PlantSigner())});
+  };
+  PacketSealer original(LinkKey(), {5});
+  PacketSealer clone(LinkKey(), {5});
+  const Bytes first = beacon(original, 1, 100);
+  for (const Bytes& datagram : {first, beacon(original, 2, 200), first}) Deliver(datagram);
+  EXPECT_FALSE(receiver->roll().contested());
+  Deliver(beacon(clone, 1, 150));
+  EXPECT_THAT(receiver->beacon()->rivals, ::testing::ElementsAre(1));
+  EXPECT_EQ(receiver->counters().replayed, 2);
+}
+
+TEST_F(ReceiverTest, ASpoolWhoseRollIsDamagedIsNotTakenForThatOfAnEarlierRelease) {
+  ASSERT_TRUE(receiver->Store(TestRun().Segment(1, 2), Receiver::Origin::kPeer, now));
+  receiver->Maintain(now += 2s);
+  const auto reopened = [&] {
+    return Receiver::Open(disk, {"/data", 1 << 30}, LinkKey(), PlantVerifier(), now).value()->roll();
+  };
+  ASSERT_TRUE(disk.FlipBit("/data/roll", 20));
+  EXPECT_FALSE(reopened().Vouched(1));
+  ASSERT_TRUE(disk.Remove("/data/roll"));
+  EXPECT_TRUE(reopened().Vouched(1));
+}
+
 TEST_F(ReceiverTest, BeaconOrderAndWhatMirrorsHaveShownOutliveAPowerCutButNotAsAWitness) {
   Send(TestBeacon(1, 5));
   State(*receiver, {kNoon, kSystem, 123});

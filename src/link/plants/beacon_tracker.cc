@@ -4,6 +4,7 @@ namespace pgdiode {
 namespace {
 
 constexpr size_t kMaxRuns = 256;
+constexpr size_t kMaxSaid = 18'000;     // An hour's beacons, in 288 kB.
 constexpr Duration kLinger = 10s;       // A silent run keeps its gauge for this long.
 constexpr Duration kSkewJitter = 50ms;  // Between the beacons of two runs that share a clock.
 
@@ -26,7 +27,10 @@ BeaconTracker::Outcome BeaconTracker::Offer(ByteView bytes, Instant at, WallTime
   }
   auto beacon = Beacon::Parse(bytes, verifier_);
   if (!beacon) return Outcome::kForged;
-  if (!Admit(*beacon)) return Outcome::kOld;
+  if (!Admit(*beacon)) {
+    Compare(*beacon, bytes);
+    return Outcome::kOld;
+  }
 
   std::erase_if(runs_, [&](const auto& run) {
     return run.first != latest_->beacon.run && at - run.second.heard.at > kLinger;
@@ -40,6 +44,20 @@ BeaconTracker::Outcome BeaconTracker::Offer(ByteView bytes, Instant at, WallTime
   latest_->rivals = rivalry_.roll().rivals();
   latest_->strays = rivalry_.Strays(at);
   return supersedes ? Outcome::kNew : Outcome::kOld;
+}
+
+void BeaconTracker::CheckReplay(ByteView bytes) {
+  if (const auto beacon = Beacon::Parse(bytes, verifier_)) Compare(*beacon, bytes);
+}
+
+void BeaconTracker::Compare(const Beacon& beacon, ByteView bytes) {
+  const auto run = runs_.find(beacon.run);
+  if (run == runs_.end() || !beacon.plant || Barred(beacon)) return;
+  const auto& said = run->second.said;
+  const auto same = std::ranges::lower_bound(said, std::pair(beacon.sequence, 0U));
+  if (same == said.end() || same->first != beacon.sequence || same->second == Crc32c(bytes)) return;
+  rivalry_.NoteSplit(Speaker::Of(beacon));
+  latest_->rivals = rivalry_.roll().rivals();
 }
 
 bool BeaconTracker::Barred(const Beacon& beacon) const {
@@ -61,7 +79,9 @@ bool BeaconTracker::Admit(const Beacon& beacon) {
 const HeardBeacon& BeaconTracker::Date(Beacon beacon, ByteView bytes, Instant at, WallTime wall,
                                        Duration held_up) {
   if (!runs_.contains(beacon.run)) runs_.emplace(beacon.run, Run{gauge().HandOver(beacon)});
-  auto& [gauge, heard] = runs_.at(beacon.run);
+  auto& [gauge, heard, said] = runs_.at(beacon.run);
+  said.emplace_back(beacon.sequence, Crc32c(bytes));
+  if (said.size() > kMaxSaid) said.pop_front();
   const Duration skew = beacon.time - wall;
   const Duration measured = gauge.Measure(beacon, at, wall);
   offset_.Follow(beacon.time, skew, skew + measured);

@@ -43,6 +43,9 @@ class BeaconTracker {
   // `at` and `wall` are our two clocks when the beacon came off the fibre, here or at another node. Only that
   // node gives `held_up`, which is what it has measured.
   Outcome Offer(ByteView bytes, Instant at, WallTime wall, std::optional<Duration> held_up = {});
+  // A sender that is cloned with its memory goes on in the same run, and one of the two seems to be a replay.
+  // But no recording holds a second beacon of the same number.
+  void CheckReplay(ByteView bytes);
 
   const std::optional<HeardBeacon>& latest() const { return latest_; }
   // The latest beacon of each other run that is being heard.
@@ -74,9 +77,11 @@ class BeaconTracker {
   struct Run {
     DelayGauge gauge;
     HeardBeacon heard;
+    std::deque<std::pair<uint64_t, uint32_t>> said;  // The numbers and checksums of its latest beacons.
   };
 
   bool Admit(const Beacon& beacon);
+  void Compare(const Beacon& beacon, ByteView bytes);
   const HeardBeacon& Date(Beacon beacon, ByteView bytes, Instant at, WallTime wall, Duration held_up);
   const DelayGauge& gauge() const { return latest_ ? runs_.at(latest_->beacon.run).gauge : restored_gauge_; }
 

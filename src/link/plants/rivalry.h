@@ -13,6 +13,8 @@ class Rivalry {
   // Takes each new beacon, of any run. A node hears only some of those that others pass on, so it vouches
   // only for what it has heard `first_hand`.
   void Note(const Beacon& beacon, Instant at, bool timely, bool first_hand);
+  // Two plants send the one run.
+  void NoteSplit(const Speaker& speaker) { roll_.NoteTogether(speaker, speaker); }
 
   const Roll& roll() const { return roll_; }
   // Takes another node's word. Returns whether it brings an operator's new decision.

@@ -120,7 +120,10 @@ tl::expected<Packet, Rejection> PacketOpener::Open(ByteView datagram) {
     return tl::unexpected(Rejection::kBadSeal);
   }
   const bool latest = sessions_.empty() || &*session == &sessions_.front();
-  if (!session->window.Admit(counter, latest)) return tl::unexpected(Rejection::kReplayed);
+  if (!session->window.Admit(counter, latest)) {
+    replayed_beacon_bytes_ = packet.type == PacketType::kBeacon ? size : 0;
+    return tl::unexpected(Rejection::kReplayed);
+  }
   session->interruptions += !latest;
   sessions_.splice(sessions_.begin(), unproven.empty() ? sessions_ : unproven, session);
   if (sessions_.size() > kMaxSessions) {

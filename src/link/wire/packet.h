@@ -67,6 +67,10 @@ class PacketOpener {
   // The payload is valid until the next call. Nothing changes here unless the seal holds.
   tl::expected<Packet, Rejection> Open(ByteView datagram);
 
+  // After kReplayed, the payload if the packet was a beacon, and otherwise nothing. Valid until the next
+  // call.
+  ByteView replayed_beacon() const { return ByteView(payload_).first(replayed_beacon_bytes_); }
+
   // Packets that were sealed between those that we opened, and that we never saw whole.
   uint64_t missed() const;
 
@@ -89,6 +93,7 @@ class PacketOpener {
   std::vector<KeyRing::Key> in_force_;
   std::list<Session> sessions_;  // The most recently heard comes first.
   uint64_t missed_before_ = 0;   // In sessions that are forgotten.
+  size_t replayed_beacon_bytes_ = 0;
   std::array<uint8_t, kMaxSymbolSize> payload_{};
 };
 
