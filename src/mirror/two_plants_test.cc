@@ -355,6 +355,15 @@ TEST_F(TwoPlantsTest, ARecordingIsNamedAndStopsNothing) {
   EXPECT_EQ(health.state, State::kLive);
 }
 
+TEST_F(TwoPlantsTest, ARecordingFromBeforeThePlantsMachineLastStartedIsNoSecondPlant) {
+  errors[7] = -1h;
+  lives[7] = 1;
+  Has(7, 0, 500);
+  Pass(5s, {1, 7});
+  EXPECT_EQ(health.state, State::kLive);
+  EXPECT_THAT(PlantsTrouble(*outlook.heard)->message, HasSubstr(FormatRun(7) + " is ignored"));
+}
+
 TEST_F(TwoPlantsTest, ACloneIsASecondPlantWhicheverClockIsWrong) {
   RunId clone = 0;
   for (const bool originals : {false, true}) {

@@ -45,23 +45,25 @@ bool Rivalry::Voice::SpeaksOver(const Voice& other) const {
 }
 
 // Whether one plant can have sent all of `old` before `next`, however late it comes. One clock proves that.
-// Two do not, but within one life the WAL only grows, and so it does as a rule over lives that were the
-// plant's.
+// Two do not, but a plant's WAL only grows, and what it sent before its primary restarted is long overdue.
 bool Rivalry::Precedes(const Voice& old, const Voice& next) const {
   if (SameClock(old.clock_origin, next.clock_origin))
     return !old.Overlaps(next) && old.first_time <= next.first_time;
   if (old.flushed > next.first_flushed) return false;
   if (old.speaker.SharesLife(next.speaker))
     return !old.timely || (next.timely && old.word_time <= next.first_time + kOvertaken);
-  return !old.timely && roll_.Vouched(old.speaker.run) && roll_.Vouched(next.speaker.run);
+  return !old.timely && old.time < next.first_time && roll_.Vouched(next.speaker.run);
 }
 
-// A wrong clock proves nothing, since it may be the original's. A stranger is a recording only if it is
-// behind by the very clock that a timely run reads.
+// A wrong clock proves nothing, since it may be the original's. A recording is of the plant's past, or is
+// behind by the very clock that a timely run reads. Then it stays one when it plays past that run's last
+// word.
 bool Rivalry::IsRecording(const Voice& old, const Voice& live) const {
-  if (old.timely || !live.timely || old.time + kOvertaken > live.time) return false;
-  return (roll_.Vouched(live.speaker.run) && Precedes(old, live)) ||
-         (!roll_.Vouched(old.speaker.run) && SameClock(old.clock_origin, live.clock_origin));
+  if (old.timely || &old == &live) return false;
+  const bool behind = live.timely && old.time + kOvertaken <= live.time;
+  if (!roll_.Vouched(old.speaker.run) && SameClock(old.clock_origin, live.clock_origin))
+    return behind || old.recording;
+  return behind && roll_.Vouched(live.speaker.run) && Precedes(old, live);
 }
 
 bool Rivalry::Together(const Voice& one, const Voice& other) const {
@@ -97,9 +99,7 @@ void Rivalry::Note(const Beacon& beacon, Instant at, bool timely, bool first_han
           .first->second;
   const bool in_step = voice.Hear(beacon, at);
   voice.timely = timely;
-  // It stays one when it has played past the last word of a plant that has fallen silent.
   voice.recording =
-      (voice.recording && !timely && !roll_.Vouched(beacon.run)) ||
       std::ranges::any_of(voices_, [&](const auto& live) { return IsRecording(voice, live.second); });
   if (Ignores(voice)) return;
 
