@@ -201,8 +201,7 @@ void Storm::OnStandby(Fault fault) {
   if (!mirror.current()) return;
   if (fault == Fault::kDamage) {
     spdlog::info("FAULT {}: it finds damage in its files", mirror.name());
-    ++mirror.disk_losses;
-    return mirror.current()->model.FindDamage();
+    return mirror.current()->model.FindDamage(++mirror.disk_losses);
   }
   spdlog::info("FAULT {}: {}", mirror.name(),
                fault == Fault::kStandbyCrash ? "its standby crashes" : "replay is stuck");

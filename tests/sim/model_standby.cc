@@ -4,7 +4,7 @@ namespace pgdiode::sim {
 
 void ModelStandby::Restart() {
   status_ = {.starts = status_.starts + 1};
-  if (database_.damaged) status_.damage = Error{"a page is damaged"};
+  if (database_.damaged) status_.damage = Error{fmt::format("page {} is damaged", database_.damaged_page)};
   admit_at_.reset();
   running_at_ = world_.now() + UpTo(world_.dice, 300ms);
   // The real one streams whole segments, and the filter before it reads the one before as well.
@@ -12,7 +12,8 @@ void ModelStandby::Restart() {
   position_ = std::max(database_.start, layout.SegmentStart(database_.end()) - layout.segment_bytes);
 }
 
-void ModelStandby::FindDamage() {
+void ModelStandby::FindDamage(uint64_t page) {
+  if (!database_.damaged) database_.damaged_page = page;
   database_.damaged = true;
   Restart();
 }

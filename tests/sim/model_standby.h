@@ -14,6 +14,7 @@ struct Database {
   Lsn restart_point = start;  // Where replay begins, after a start or in a copy.
   size_t history = 0;         // One that the copy and `wal` both belong to.
   bool damaged = false;
+  uint64_t damaged_page = 0;
 
   Lsn end() const { return start + wal.size(); }
 };
@@ -36,7 +37,8 @@ class ModelStandby final : public Standby {
   std::string private_conninfo() const override { return ""; }
 
   void Restart();
-  void FindDamage();
+  // To a mirror, damage to the same page twice running came with its base copy.
+  void FindDamage(uint64_t page = 0);
 
   const Database& database() const { return database_; }
   Moment replayed() const { return {database_.history, status_.replayed}; }
