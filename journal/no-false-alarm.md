@@ -10,7 +10,7 @@ We first took all of it for comparing too early. Only the first row is.
 | Case | Cause | Rule |
 |---|---|---|
 | A long copy under load | Its files are ahead of the manifest until replay passes its end, and the standby makes restartpoints before then | Compare nothing until `pg_control` says that it is consistent |
-| `CREATE DATABASE` during the copy | The new pages were still in the plant's memory, so the copy had zeros, learned as "not all-visible". Their images in the WAL do not correct that | A page's own flag outranks the manifest, and a doubtful bit is cleared |
+| `CREATE DATABASE` during the copy | The new pages were still in the plant's memory, so the copy had zeros, learned as "not all-visible". Their images in the WAL do not correct that. It shows once a vacuum after a checkpoint ships a catalog's map, since replay of the creation leaves the maps empty | A page's own flag outranks the manifest, and a doubtful bit is cleared |
 | A large table is dropped, or cut by a vacuum | The copy had its second file, and the first was gone or short. Replay removed a file that the manifest kept, or the reverse | Leave out any segment behind one that is not full. What still counts of it is in the WAL |
 
 Options for the first, of which only the last was built:

@@ -74,11 +74,12 @@ def halfway_through_replay(lab, add_tablespace):
         with before_the_copy_reaches_base(lab, add_tablespace):
             h.primary.sql("UPDATE samples SET value = 1 WHERE id = 1")
             h.primary.sql("INSERT INTO samples SELECT n, 1 FROM generate_series(100001, 101000) n")
+            h.primary.sql("INSERT INTO late VALUES (1)")
             h.primary.sql("VACUUM twin")
             h.primary.sql("CHECKPOINT")
             checkpoint = position(h.primary.lsn())
             write_wal(h.primary, 24)
-            h.primary.sql("VACUUM samples")
+            h.primary.sql("VACUUM samples, late")
             h.primary.sql("DELETE FROM twin WHERE n = 1")
             h.primary.sql("CHECKPOINT")
         mirror.wait_until(
@@ -162,7 +163,8 @@ def test_a_database_that_is_made_during_the_copy_is_no_damage(create_lab, add_ta
     wait_until_open(mirror)
     with h.primary.connect(dbname="fresh") as fresh:
         fresh.execute("CREATE TABLE t AS SELECT generate_series(1, 1000) n")
-        fresh.execute("VACUUM")
+        fresh.execute("CHECKPOINT")
+        fresh.execute("VACUUM")  # This ships the maps of the catalogs that have changed.
     assert_sound(h)
     wait_for_answer(mirror, "SELECT count(*) FROM t", 1000, dbname="fresh")
     assert "restarting the standby" not in mirror.log()
