@@ -25,7 +25,7 @@ groups:
         expr: max by (historian) (pgdiode_two_plants) == 1
         labels: {severity: critical}
         annotations:
-          summary: "Two plants are sending as {{ $labels.historian }}. Stop the clone."
+          summary: "Two plants are sending as {{ $labels.historian }}. Name the real one, and stop the clone."
       - alert: PgdiodePlantSilent
         expr: min by (historian) (pgdiode_plant_silence_seconds) >= 30
         for: 1m

@@ -101,7 +101,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, historian: h1}
             exp_annotations:
-              summary: Two plants are sending as h1. Stop the clone.
+              summary: Two plants are sending as h1. Name the real one, and stop the clone.
 
   - name: the primary stops
     interval: 1m
