@@ -126,6 +126,8 @@ def test_of_two_that_differ_neither_yields_or_seeds_until_the_plants_copy_decide
 def test_a_sibling_does_not_inherit_a_lost_write(plant):
     h = plant(mirrors=3, checksums=True, spool_mb=64)
     harmed, sound, empty = h.mirrors
+    for mirror in h.mirrors:  # The next pass is a day away, so only the seeding can find it.
+        mirror.wait_until(lambda status: status["files"]["proved_at"], "end its first pass")
     for _ in range(8):  # Until no receiver has the base copy.
         write(h, 12)
         h.sync()
