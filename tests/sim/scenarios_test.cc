@@ -193,6 +193,38 @@ TEST_F(ScenarioTest, AnOutageLongerThanTheSpoolHaltsUntilTheWalIsImported) {
   EXPECT_TRUE(CatchesUp(5s));
 }
 
+// Seed 7143163, in steps. The sender names only its last run as forked, and the mirror is on an earlier one.
+TEST_F(ScenarioTest, AMirrorThatMissedAForkFindsItInWalThatWasEvicted) {
+  Start({.receivers = 1,
+         .mirrors = 1,
+         .sender_quota = 32'000'000,
+         .receiver_quota = 16'000'000,
+         .copy_bytes = 5'000'000});
+  const FakePlant::Image image = world().plant.Snapshot();
+  const Lsn tip = Write(3 << 20);
+  ASSERT_TRUE(CatchesUp(1min));
+  site().mirrors[0]->Kill(1h);
+  site().sender.Kill(1s);
+  Write(100'000);
+  simulation->RunFor(10s);
+
+  world().plant.Restore(image);
+  world().truth.upset = true;
+  world().PlantChanged();
+  simulation->RunFor(10s);
+  Write(9 << 20);
+  for (int copies = 0; copies < 2; ++copies) {
+    simulation->RunFor(10s);
+    site().sender.sender()->RequestCopy();
+  }
+  simulation->RunFor(10s);
+  ASSERT_GT(receiver().retention().FloorOf(receiver().beacon()->beacon.run).position, tip);
+
+  site().mirrors[0]->Mend();
+  EXPECT_TRUE(
+      simulation->RunUntil([&] { return site().mirrors[0]->current() && health().cause == "fork"; }, 7min));
+}
+
 TEST(OutageScenarioTest, UnderSteadyLoadAnOutageHealsInAsLongAgain) {
   spdlog::set_level(spdlog::level::off);
   for (const Duration length : {20s, 45s, 300s}) {
