@@ -13,7 +13,13 @@ and its later copies went to mirrors whose disks had just been spoilt, which exc
 Statuses are polled five times a second, and a halt can be briefer, so the logbook is read too. Each seed draws half of the 24 kinds of change, as the simulator draws its faults.
 
 On 6020584, five of seeds 1 to 9 broke. All four without checksums said `damage` (`ends too soon`, `holds only zeros`), and seed 5 halted as `unanswerable` when replay cancelled our own
-probe. No seed with checksums found the fault of the visibility maps, and a copy of 6 s finds nothing. So the form in CI only keeps the tool working.
+probe. A copy of 6 s finds nothing, so the form in CI only keeps the tool working.
+
+It never found the fault of the visibility maps. We guessed that the busy tables were copied too early, and put a large table on either side of them.
+Two copies with about 7 GB of WAL each still passed. That fault is held by `test_pg_sound_copies.py`, which stops replay at the right place.
+
+After the fixes, 41 copies gave no `damage` and no rebuild. Four gave a false warning of a kind that nobody had seen: replay dropped a database between
+the prober's listing of it and its login, and the status said that readers were refused there.
 
 ## Seed 7143163: closed on a gap
 

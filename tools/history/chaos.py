@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import dataclasses
+import functools
 import itertools
 import random
 import sys
@@ -11,13 +12,11 @@ from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import psycopg
-
 from history import faults, first_copy, usage
 from history.events import Fault, History, Log, Mishap, Role, Topology, now
 from history.judge import Judge
 from history.plan import Step, Storm, draw_plan, draw_upheavals, interleave
-from history.recording import recording
+from history.recording import noting, recording
 from history.report import pronounce
 from history.rotation import Rotation
 from history.scene import Scene
@@ -67,6 +66,7 @@ class Chaos:
         self.roles.update({receiver.name: "receiver" for receiver in h.receivers})
         self.roles.update({mirror.name: "mirror" for mirror in h.mirrors})
         self._log = Log(lab.directory / "faults.jsonl")
+        self._noting = functools.partial(noting, self._log)
         self._log.add(Topology(len(h.receivers)))
         self._rotation = Rotation(h, self._log) if rotate_keys else None
         self._schemas: dict[Historian, str] = {}
@@ -141,13 +141,6 @@ class Chaos:
             with self._noting("keys"):
                 self._rotation.settle()
         return recovered
-
-    @contextlib.contextmanager
-    def _noting(self, node: str) -> Iterator[None]:
-        try:
-            yield
-        except (LabError, psycopg.Error) as error:
-            self._log.add(Mishap(now(), node, str(error)))
 
     def _revive(self, node: Daemon) -> None:
         """A node that died unasked has broken a promise. The run goes on, to find what else does."""

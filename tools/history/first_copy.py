@@ -11,13 +11,11 @@ import sys
 import time
 from collections.abc import Iterator
 
-import psycopg
-
 from history import faults
 from history.churn import Churn
 from history.events import Alarm, Fault, History, Log, Mishap, Topology, now
 from history.plan import Step
-from history.recording import recording
+from history.recording import noting, recording
 from lab import Lab, LabError, Load, Mirror, Options, compare, wait_for
 from lab.plant import PATIENCE
 
@@ -92,7 +90,7 @@ class FirstCopy:
                 Load(h, wal_mb_s=self._wal_mb_s, retain_seconds=_RETAIN_SECONDS, writers=2)
             )
             self._lab.start()
-            with self._noting("mirrors"), churn:
+            with noting(self._log, "mirrors"), churn:
                 try:
                     self._until_open(churn)
                 finally:
@@ -106,7 +104,7 @@ class FirstCopy:
             load.finish()
         print(", ".join(f"{count} {kind}" for kind, count in sorted(churn.done.items())), file=sys.stderr)
         if not self._alarmed():
-            with self._noting("mirrors"):
+            with noting(self._log, "mirrors"):
                 for database in churn.databases:
                     for difference in compare.differences(h, PATIENCE, database):
                         self._log.add(Mishap(now(), "mirrors", f"{database}: {difference}"))
@@ -177,10 +175,3 @@ class FirstCopy:
             for alarm in (*_logged_alarms(mirror), *warnings):
                 self._alarms.setdefault((alarm.node, alarm.text), alarm)
         return bool(self._alarms)
-
-    @contextlib.contextmanager
-    def _noting(self, node: str) -> Iterator[None]:
-        try:
-            yield
-        except (LabError, psycopg.Error) as error:
-            self._log.add(Mishap(now(), node, str(error)))

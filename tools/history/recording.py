@@ -1,4 +1,4 @@
-"""Runs the recorder against a lab."""
+"""Records what happens in a lab."""
 
 import contextlib
 import os
@@ -7,6 +7,9 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
+import psycopg
+
+from history.events import Log, Mishap, now
 from lab import Historian, LabError
 from lab.front import Balancer
 
@@ -35,3 +38,12 @@ def recording(
                 raise LabError("the recorder failed")
         finally:
             process.kill()
+
+
+@contextlib.contextmanager
+def noting(log: Log, node: str) -> Iterator[None]:
+    """A failure in the block is this node's mishap, and the run goes on."""
+    try:
+        yield
+    except (LabError, psycopg.Error) as error:
+        log.add(Mishap(now(), node, str(error)))

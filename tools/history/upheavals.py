@@ -117,7 +117,7 @@ def _lost_wal(scene: Scene) -> None:
 
 def _name_plant(scene: Scene) -> bool:
     h = scene.historian
-    run = (h.sender.status().get("plant") or {}).get("run")
+    run = (h.sender.status().get("plant") or {}).get("run") or ""
     return bool(run) and h.receivers[0].run("name-plant", run, check=False).returncode == 0
 
 
