@@ -16,7 +16,7 @@ On 6020584, five of seeds 1 to 9 broke. All four without checksums said `damage`
 probe. A copy of 6 s finds nothing, so the form in CI only keeps the tool working.
 
 It never found the fault of the visibility maps. We guessed that the busy tables were copied too early, and put a large table on either side of them.
-Two copies with about 7 GB of WAL each still passed. That fault is held by `test_pg_sound_copies.py`, which stops replay at the right place.
+Two copies with about 7 GB of WAL each still opened with no alarm. That fault is held by `test_pg_sound_copies.py`, which stops replay at the right place.
 
 After the fixes, 41 copies gave no `damage` and no rebuild. Four gave a false warning of a kind that nobody had seen: replay dropped a database between
 the prober's listing of it and its login, and the status said that readers were refused there.

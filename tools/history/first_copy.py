@@ -151,7 +151,8 @@ class FirstCopy:
         if touching:
             mirror.kill()
             for path in mirror.data_dir.glob("db-*/pgdata/*/**/*"):
-                os.utime(path)
+                with contextlib.suppress(FileNotFoundError):  # Its standby may still be ending.
+                    os.utime(path)
             mirror.start()
         else:
             faults.inflict(mirror, Step(0, kind, "mirror", mirror.name, self._draw.random(), 0))
