@@ -51,3 +51,13 @@ at half that pace, and whoever finds a difference has the others look.
 ## Wrong guesses
 
 The first test saw no damage. The page was full, so the plant pruned it at the next read, and replay of that removed the very rows whose deletion had been lost.
+
+The test of seeding passed with the source's check switched off, because the first pass found the page sooner. It now waits for that pass to end.
+
+## Under load
+
+With passes every 14 s, `scripts/chaos --faults 60 --audit-mirrors 1 --set mirror.postgres.scrub_hours=0.004` kept every verdict and no mirror reported a difference:
+seed 8201 without checksums, with forks, and seed 8202 with checksums, a clone and lost WAL.
+
+`scripts/bench-lag --receivers 1 --mirrors 2 --seconds 70 --wal-mb-s 20 --primary-setting checkpoint_timeout=30`, on 8 cores with all files in memory, gave a p99
+of 343 and 831 ms with the default pace, and 346 and 382 ms with `postgres.scrub_hours = 0.01`. So no cost showed above the noise. A slow disk was not measured.

@@ -84,12 +84,15 @@ def test_a_busy_plant_and_its_mirrors_prove_each_other(start_lab, checksums, siz
             for _ in range(size(1, 20)):
                 copy = send_a_copy(h)
                 settle(h)
+                begun = {mirror: mirror.status()["files"]["proved_at"] for mirror in h.mirrors}
                 for mirror in h.mirrors:
                     wait_for(
                         lambda: f"pages are the same as in base copy {copy}" in mirror.log(), "the proof"
                     )
-                    earlier = mirror.status()["files"]["proved_at"]
-                    assert proof_after(mirror, "siblings", earlier)["proved_pages"] > 2000
+                # The pass that ends next may have begun before the tables were on both disks.
+                ended = {mirror: proof_after(mirror, "siblings", begun[mirror]) for mirror in h.mirrors}
+                for mirror in h.mirrors:
+                    assert proof_after(mirror, "siblings", ended[mirror]["proved_at"])["proved_pages"] > 2000
         finally:
             done.set()
             holder.execute("SELECT pg_advisory_unlock(1)")
