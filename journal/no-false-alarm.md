@@ -53,3 +53,6 @@ Our first version gave its verdict before it had opened, so the next mirror clos
 
 The test needs a real mistake. Replay skips a record for a page whose LSN is ahead of the WAL, and a plant without checksums logs no image when it makes a page all-visible.
 The manifest does not know that, and we have left it so.
+
+Two more first guesses failed. Ruling out a base copy for good after the same damage twice left 3 of 1,500 simulator seeds closed, where it was two true faults; the pause now grows instead.
+And a new mirror that found damage in a sibling's copy said that it was rebuilding for it. That sibling then waited for the verdict, and seeded nobody, so neither moved.

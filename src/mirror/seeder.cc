@@ -53,15 +53,16 @@ void Seeder::Cancel() {
 }
 
 void Seeder::RejectLast(const Health& dead_end) {
-  // The same copy and the same WAL would only bring the same damage a third time.
   const std::string damage =
       dead_end.cause == kDamageCause ? dead_end.reason.substr(dead_end.reason.find(':') + 1) : "";
-  const bool came_back = std::exchange(last_damage_, damage) == damage && !damage.empty();
+  repeats_ = std::exchange(last_damage_, damage) == damage && !damage.empty() ? repeats_ + 1 : 0;
   if (last_source_.empty()) return;
   // A sibling's next copy may differ, and WAL that was missing may turn up.
-  const bool for_good = (dead_end.needs_newer_copy || came_back) && last_kind_ == SeedSource::Kind::kCopy;
+  const bool for_good = dead_end.needs_newer_copy && last_kind_ == SeedSource::Kind::kCopy;
+  // Damage that keeps coming back is likely to lie in the source, but a bad disk may yet be replaced.
+  const Duration pause = kShunAfterHalt * (1 << std::clamp(2 * (repeats_ - 2), 0, 10));
   shunned_until_[std::exchange(last_source_, "")] =
-      for_good ? Instant::max() : context_.machine.now() + kShunAfterHalt;
+      for_good ? Instant::max() : context_.machine.now() + pause;
 }
 
 // An attempt can take long, so the order is worked out again after each.

@@ -58,6 +58,7 @@ class Seeder {
   std::string last_source_;
   SeedSource::Kind last_kind_{};
   std::string last_damage_;
+  int repeats_ = 0;  // Of that damage, with no database opening in between.
   std::map<std::string, Instant> shunned_until_;
   Guarded<Progress> progress_;
 };

@@ -28,7 +28,8 @@ template <typename T>
 Result<T> Custody::Remember(Result<T> result) {
   if (result || result.error().code != kDamaged || !notes_.damage.empty()) return result;
   notes_.damage = result.error().message;
-  if (options_.peers != nullptr && checker_ && checker_->finding())
+  // What came with a sibling's copy is that sibling's damage, so it must not wait for our verdict.
+  if (options_.peers != nullptr && !within_copy_ && checker_ && checker_->finding())
     options_.peers->NoteDamage(*checker_->finding());
   // Without its notes, the next start checks everything.
   if (!SaveNotes()) std::ignore = CustodyNotes::Discard(RealDisk(), options_.pgdata);
