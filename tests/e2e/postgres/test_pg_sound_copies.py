@@ -261,6 +261,7 @@ def test_mirrors_take_turns_to_clear_a_wrong_bit_from_the_plant(start_lab, check
     for shipped in range(1, size(1, 3) + 1):
         h.primary.sql("UPDATE samples SET value = value WHERE id = 100000")
         h.primary.sql("VACUUM samples")  # This ships the map's page.
+        h.primary.sql("UPDATE twin SET n = n WHERE n = 1")  # A vacuum does not flush its WAL.
         h.sync()
         assert all(ask(mirror) != right for mirror in h.mirrors)
         settle(h)
