@@ -364,6 +364,16 @@ TEST_F(TwoPlantsTest, ARecordingFromBeforeThePlantsMachineLastStartedIsNoSecondP
   EXPECT_THAT(PlantsTrouble(*outlook.heard)->message, HasSubstr(FormatRun(7) + " is ignored"));
 }
 
+TEST_F(TwoPlantsTest, ACloneThatPassedForThePlantIsNoRecordingOnceTheOriginalIsBack) {
+  errors[2] = -1h;
+  Has(2, 50'000, 55'000);
+  Pass(3s, {2});
+  ASSERT_TRUE(receiver.rivalry().roll().Vouched(2));
+  Has(3, 0, kEnd);
+  Pass(2s, {2, 3});
+  EXPECT_EQ(health.cause, "two_plants");
+}
+
 TEST_F(TwoPlantsTest, ACloneIsASecondPlantWhicheverClockIsWrong) {
   RunId clone = 0;
   for (const bool originals : {false, true}) {

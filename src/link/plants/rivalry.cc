@@ -39,8 +39,9 @@ bool Rivalry::Voice::Overlaps(const Voice& other) const {
 }
 
 bool Rivalry::Voice::SpeaksOver(const Voice& other) const {
+  if (in_step.empty()) return false;
   // No path is as slow as a primary's restart, so one timely beacon of another life is enough.
-  if (timely && last_at > other.first_at && !speaker.SharesLife(other.speaker)) return true;
+  if (timely && in_step.back() > other.first_at + kJitter && !speaker.SharesLife(other.speaker)) return true;
   return in_step.size() == kBeaconsTogether && in_step.front() > other.first_at;
 }
 
@@ -49,10 +50,10 @@ bool Rivalry::Voice::SpeaksOver(const Voice& other) const {
 bool Rivalry::Precedes(const Voice& old, const Voice& next) const {
   if (SameClock(old.clock_origin, next.clock_origin))
     return !old.Overlaps(next) && old.first_time <= next.first_time;
-  if (old.flushed > next.first_flushed) return false;
-  if (old.speaker.SharesLife(next.speaker))
-    return !old.timely || (next.timely && old.word_time <= next.first_time + kOvertaken);
-  return !old.timely && old.time < next.first_time && roll_.Vouched(next.speaker.run);
+  if (old.wrong_clock || old.flushed > next.first_flushed || old.word_time > next.first_time + kOvertaken)
+    return false;
+  if (old.speaker.SharesLife(next.speaker)) return !old.timely || next.timely;
+  return !old.timely && roll_.Vouched(next.speaker.run);
 }
 
 // A wrong clock proves nothing, since it may be the original's. A recording is of the plant's past, or is
@@ -113,6 +114,7 @@ void Rivalry::Note(const Beacon& beacon, Instant at, bool timely, bool first_han
   if (roll_.contested()) {
     if (in_step) roll_.NoteRival(voice.speaker);
   } else if (first_hand && SpeaksForThePlant(voice, beacon.sequence)) {
+    if (!HasCompany(voice)) voice.wrong_clock = !timely;
     for (const RunId run : {beacon.run, beacon.plant->sample.run, beacon.copy.run}) {
       if (run != 0 && run != UINT64_MAX) roll_.Vouch(run, voice.speaker);
     }

@@ -47,6 +47,7 @@ class Rivalry {
     bool timely = false;
     bool interrupted = false;  // Another voice has been heard since its first.
     bool recording = false;
+    bool wrong_clock = false;  // It has spoken for the plant while untimely, so that is no sign of age.
     // By its own clock, since that was last set.
     WallTime clock_origin;
     WallTime first_time;
