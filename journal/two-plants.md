@@ -1,71 +1,73 @@
-#Two plants
+# Two plants
 
 ## The problem
 
-A clone of the plant, with its sender and key, is a second run whose signatures hold. Nodes kept only the latest beacon, and a
-mirror moved to whichever run that named. Four things look like it and must not count: a sender's restart, a late packet, a sender
-that waits for its primary, and a recording.
+A clone of the plant, with its sender and key, is a second run whose signatures hold. Nodes once kept only the latest beacon, and a
+mirror moved to whichever run that named. Five things look like a clone and must not count: a sender's restart, the same heard over a slower
+path, a spare sender, a sender that waits for its primary, and a recording.
 
-## What counts
+## The first rule, which lost
 
-| Test | Rules out |
-|---|---|
-| Both stream, and each has four beacons after the other's first, over at least a second | A restart, a late packet, a waiting sender |
-| Their times overlap by their own clocks | A recording of the run before |
-| Neither is behind the other by one and the same clock | A recording made since the plant's machine started |
+It is last seen at `09a9666`. Two runs that spoke over each other for a second were rivals, until one had been alone for 10 s. So timers chose the plant.
+Each seed that fooled them added a list or a wait:
 
-Where the two read different clocks, overlap proves nothing, so four beacons of each with no loss are enough.
+| Seed | What happened | What was added |
+|---|---|---|
+| 39 | Only the stopped clone's WAL covered a real gap | A list of disowned runs |
+| 46681 | That list rotted, and a list of bad runs fails open | A list of good ones, though any run was still a last resort |
+| 532038 | A delay made the original's clock look wrong, and the clone's was right | No preference for the right clock |
+| 610745 | A delay ended, and the clone's beacons came in a lump | Four beacons must span half a second |
+| 612171, 642088 | Emptied receivers heard little of the original | Two more waits |
+| 660749 | The same | Nothing. The simulated clone was silenced instead |
 
-We first ignored any run with a wrong clock beside one with a right clock, so that no recording could stop a mirror. That preferred the
-clone whenever the original's clock was the wrong one. In simulator seed 532038 at 5224602, a 2.5 s delay made each new run of the original
-look wrong, while the clone had once been right. The clone then passed for alone, and two rebuilt mirrors followed it. We had
-guessed that they took the clone's base copy, but it was the original's. Now a recording of another machine, which receivers never heard, makes
-mirrors `stale` while it plays. Whoever can play it can also cut the fibre.
+That came to 14 collections of runs, and seed 3009345 still built from the clone. We guessed that a copy should be taken only on a receiver's word.
+Tried, that moved the wrong answer from 21.8 s to 22.4 s. What the trace really shows is that one mirror knew of both plants all along, and had no way to tell the
+emptied receivers or its sibling.
 
-The verdict ends only when one run has been heard alone for 10 s. We first meant it to end with the other's silence, after 1.5 s,
-but a restart of the original's sender would then leave the clone as the plant. Receivers keep it on disk, since a cut fibre and a
-restart would otherwise leave two runs and no beacon to choose by.
+## The rule that we kept
 
-## What a mirror follows
+- Beacons name the life of their primary. A run in a known life is the plant at once. A new life must be heard alone for ten beacons.
+- Only receivers vouch, and only for what they heard themselves. Mirrors take nothing else, and there is no last resort.
+- Once two plants have streamed together, nothing but an operator ends it.
+- All of that is one `Roll`. Every node keeps it on disk and passes it on, mirrors too. The later decision wins, and within a decision all findings add up.
 
-It keeps to its run until another has had four beacons to itself, which took the median time from a sender's start to a visible commit from 0.27 s to 0.77 s
-(nine restarts each, on a busy 32-core machine). Frames overtake
-beacons, so a run that merely appears in a catalog starts that count again. Once its own run has ended, it compares a frame of
-each rival without taking it, and goes on only if one is left.
+Waits count beacons that come as long after the last as they were made, and not seconds. That one test replaced the rules on lumps, loss and silence.
 
-These came later than the design, most of them from running the simulator with a clone in every seed that can have one:
+## Both on the same seeds
 
-- A clone that has stopped leaves a run that is newer than the original's earlier ones, and the newest run wins. So runs that were
-  rivals are shunned until the surviving sender's beacons list them in its spool. This came from reading the ranking, not from a failure.
-- In simulator seed 39 the original had a real gap, and only the stopped clone's WAL covered it. The mirror neither took that nor
-  halted. Shunned WAL no longer counts as on offer.
-- Remembering rivals is not enough. A clone can stop before it is named, and a receiver's record can rot: six seeds in 5,000 ended on the
-  clone's WAL. So a mirror leaves a run that can go on only for one that the live sender has named, and receivers and mirrors adopt each
-  other's findings. The price is that in silence a mirror that is behind follows its own run past a restore, and later halts on the fork.
-- The last beacon before a silence was as likely the clone's as not, and made its run the live one. It now decides nothing unless that run was alone.
-- Under 50% loss, four beacons of one run in a row are no evidence. They must now have no loss among them, or else span 5 s.
+`pgdiode-sim --seeds 5000001-5012000 --clones 100`, of which 5,102 have a clone. The clone is never silenced. It starts amid the faults in 40%, and has the primary's memory in 30%.
+The checker works out from the sockets what each mirror could have known.
 
-After those, seeds 211001 to 217000 passed with the clone's share in `tests/sim/plan.cc` raised to 100%. Two plants were named in 3,681 of them.
+| | Timers, `09a9666` | Lives and an operator, `5ff1b2f` |
+|---|---|---|
+| Wrong answers that a node could have known of | 113 | 0 |
+| Wrong answers that none could | 123 | 165 |
+| Needless halts | 18 | 0 |
+| Halts on a clone that was heard alone | 9 | 14 |
+| Halts on a gap beside WAL that nobody vouches for | None, since it was taken | 67 |
+| Two plants named where there was one | 0 | 0 |
+| Open, and live, while faults came | 57.4%, 21.0% | 56.7%, 20.5% |
+| Simulated hours until every mirror was live again | 97.6 | 89.0 |
+| From a sender's start to a visible commit, median of nine on a busy machine | 0.77 s | 0.58 s |
+| Lines in `rivalry`, `roll`, `sources`, `live_runs` and `next_fetch` | 700 | 739 |
 
-## When the record is lost
+The second wins on wrong answers, 165 to 236, and that comes first. We expected it to be shorter too, and it is not: with the command and the roll's file, `src` grew
+by 233 lines. Telling a recording or a slow path from a clone takes as much code whoever has the last word. Its price is the 67 halts, and an operator's visit.
+In those that we traced, a restored plant's run ended within 2 s, and its sender then lost its disk. Another 14 and 13 seeds failed through a fault of the simulator, mended in `48063cd`.
 
-In seed 46681 at 5224602 a receiver's findings rotted, and a new mirror filled a hole from the stopped clone's run. A list of bad runs fails open.
-So receivers now also list the good ones: those that a plant named while alone, and those that were imported. Only the receivers can
-keep that list, because the sender names only what its spool holds, and never names an export.
+Following a known life at once is a real trade. In a draft, waiting ten beacons for every run gave 148 wrong answers for 169, none of them knowable, and mirrors were live
+for 19.6% of the time for 20.6%. We kept the quick path: senders restart often, and it misleads only if a clone has the primary's memory and starts while the original is silent.
 
-A run on neither list is still taken when the plant is heard and cannot repair the mirror's next WAL. Refusing it always would cost a reseed for a
-mirror that is behind over an upgrade from 0.1.0, whose receivers kept no list. `docs/limits.md` has the case that this leaves.
+## What we got wrong on the way
 
-The simulated clone had been silenced by one lost beacon of the original, which hid the very loss that the rules are for. It now outlasts 9 s of that,
-sends a base copy, may start before any mirror is built, and meets wrong clocks. Seed 610745, with a clone in every seed that can have one, then showed
-that a delay which ends delivers beacons in a lump, so that the clone passed for alone. Four beacons must now span half a second.
-In seed 612171 the receivers had lost their findings, and heard both for 0.6 s before a burst hid the original. Two runs that have taken turns now
-keep each other from being alone for 10 s, though they were never named. Our first try demanded that their times overlap, and the seed still failed.
-In seed 642088 an emptied receiver's first second, under 20% loss, let the clone's copy through. A copy now counts only once its sender has been alone for 2 s.
-No such wait is proof: to nodes that remember nothing, a clone that is heard alone is the plant. Seed 660749 was that case: two bursts hid the original
-from an emptied receiver for 2 s. So the simulated clone outlasts lost beacons only while every receiver that listens has the two on record.
+- We gave a spare sender with another clock 5 s to be a late echo. An idle original and its twin then went unnamed, and one burst chose the twin. The two clocks
+  must now agree within a second on the order.
+- We compared runs in pairs. An original in a crash loop never had three beacons in one run, so a beacon of another life now counts by itself. That gave false alarms,
+  from a lump (seed 8016451) and from one replayed beacon (8043577), so it must be in step and 100 ms late.
+- A run that is behind in both its clock and its WAL passed for the plant's past, even if it had just been taken for the plant (8017811).
+- A sender that is cloned with its memory has the same run and the same packet counter, so no comparison of runs could see it. Its beacons were dropped as replays.
+  They are now compared with the last hour's: two signed beacons of one number are proof. The simulator does not have this case.
+- Seed 3009345 passes under the first rule too once the clone may speak, though its faults are the same: a few packets move, and the luck changes. So it is also pinned as a script,
+  `ForgottenCloneScenarioTest`, which fails there.
 
-Two senders on one primary are two plants by this rule. The manual never allowed that.
-
-Seed 3009345 at 564cf89 is still open. A trace of `Rivalry::Vouch` showed that no receiver vouched for the clone. The new mirror did so itself, from the beacons
-that their catalogs passed on. Taking a copy only on a receiver's word may cure it, and has not been tried.
+No wait is proof. To nodes that have heard no other, a clone that is heard alone is the plant. `docs/limits.md` has what that leaves.
