@@ -1,5 +1,5 @@
 pgdiode_library(standby PARTS process feed access readers
-                USES integrity net postgres wal Boost::headers OpenSSL::SSL PkgConfig::seccomp TEST_USES testing)
+                USES integrity net postgres replay wal Boost::headers OpenSSL::SSL PkgConfig::seccomp TEST_USES testing)
 
 # It runs inside PostgreSQL, so it takes none of our options, such as sanitizers. Our program carries it.
 set(shadow_files ${CMAKE_CURRENT_BINARY_DIR}/shadow_files.so)

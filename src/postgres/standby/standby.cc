@@ -11,6 +11,7 @@
 #include "postgres/files/take_in.h"
 #include "postgres/standby/access/settings_choice.h"
 #include "postgres/standby/custodian.h"
+#include "postgres/standby/process/fast_replay.h"
 #include "postgres/standby/process/programs.h"
 #include "postgres/standby/process/sandbox.h"
 #include "postgres/standby/readers/fitness.h"
@@ -194,7 +195,7 @@ class Supervisor final : public Standby {
     TRY(WriteState(shared_.Get()));
 
     const std::shared_ptr<Postmaster> server =
-        TRY(Postmaster::Start(directory_.bin_dir(), directory_.path(),
+        TRY(Postmaster::Start(directory_.bin_dir(), directory_.path(), ChooseFastReplay(),
                               [this](std::string_view line) { custodian_.NoteLogLine(line); }));
     starts_ = shared_.With([&](Shared& now) {
       now.orders.admit_at.reset();
@@ -228,6 +229,16 @@ class Supervisor final : public Standby {
                 shortage
                     ? shortage->hint
                     : "it is started again by itself; free or repair its disk, or else reseed this mirror");
+  }
+
+  // Anew for each start, since PostgreSQL may have been upgraded meanwhile.
+  std::string_view ChooseFastReplay() {
+    const Result<std::string_view> library =
+        FastReplayLibrary(directory_.bin_dir(), directory_.major_version());
+    const std::string why = library ? "" : library.error().Text();
+    if (!why.empty() && why != slow_because_) spdlog::info("{}", why);
+    slow_because_ = why;
+    return library.value_or("");
   }
 
   // Returns the signal to end the server with, or fails if it has ended.
@@ -273,6 +284,7 @@ class Supervisor final : public Standby {
 
   void Report(StandbyStatus status) {
     status.starts = starts_;
+    status.slow_because = slow_because_;
     if (!status.stuck && failures_ >= kFailuresUntilStuck) status.stuck = last_failure_;
     const StandbyStatus before = status_.Get();
     if (status.open != before.open)
@@ -301,6 +313,7 @@ class Supervisor final : public Standby {
   Limits limits_;
   std::set<std::string> unloadable_;
   FileCopyGuard file_copies_{directory_, config_.layout};
+  std::string slow_because_;
   uint64_t starts_ = 0;
   int failures_ = 0;
   Error last_failure_;

@@ -41,6 +41,7 @@ struct StandbyStatus {
   Lsn unanswerable_from = 0;  // What it had replayed when that began.
   bool adopting = false;      // It has yet to act on the last inventory.
   std::vector<std::string> warnings;
+  std::string slow_because;  // Why it replays at stock speed, if it does.
 };
 
 // All methods are safe to call from any thread, and none waits for PostgreSQL.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -27,21 +28,37 @@ std::vector<char*> Pointers(std::vector<std::string>& strings) {
   return pointers;
 }
 
+// Its descriptor's number is `lowest` or more.
+Result<Fd> FileInMemory(std::string_view bytes, int lowest) {
+  const Fd file(memfd_create("pgdiode-library", MFD_CLOEXEC));
+  const bool written = file && write(file.get(), bytes.data(), bytes.size()) == std::ssize(bytes);
+  Fd moved(written ? fcntl(file.get(), F_DUPFD_CLOEXEC, lowest) : -1);
+  if (!moved) return FailErrno("cannot make a file in memory");
+  return moved;
+}
+
 struct Child {
   pid_t pid;
   Fd output;
 };
 
 // The child starts in `directory`, and gets SIGQUIT, PostgreSQL's immediate shutdown, when this thread ends.
-Result<Child> Spawn(std::vector<std::string> command, const Path& directory, const Sandbox* sandbox) {
+Result<Child> Spawn(std::vector<std::string> command, const Path& directory, const Sandbox* sandbox,
+                    const std::vector<std::string_view>& libraries) {
   std::vector<std::string> environment = {"LC_ALL=C"};  // No PG* variable of ours may reach it.
   for (const char* name : kLibraryVariables) {
     if (const char* value = secure_getenv(name)) environment.push_back(fmt::format("{}={}", name, value));
   }
-  // A server finds our library as its first descriptor after the standard ones.
-  constexpr int kLibrary = 3;
-  const Fd library = sandbox != nullptr ? TRY(Sandbox::ShadowLibrary()) : Fd();
-  if (library) environment.push_back(fmt::format("LD_PRELOAD=/proc/self/fd/{}", kLibrary));
+  // The child finds the libraries as its first descriptors after the standard ones.
+  constexpr int kFirstInherited = 3;
+  const int end_of_inherited = kFirstInherited + static_cast<int>(libraries.size());
+  std::vector<Fd> inherited;
+  std::string preload = "LD_PRELOAD=";
+  for (const std::string_view library : libraries) {
+    preload += fmt::format("/proc/self/fd/{} ", kFirstInherited + inherited.size());
+    inherited.push_back(TRY(FileInMemory(library, end_of_inherited)));
+  }
+  environment.push_back(preload);
   const std::vector<char*> arguments = Pointers(command);
   const std::vector<char*> variables = Pointers(environment);
   std::array<int, 2> ends{};
@@ -70,8 +87,10 @@ Result<Child> Spawn(std::vector<std::string> command, const Path& directory, con
     constexpr std::string_view kWhy = "[pgdiode] FATAL:  the kernel refuses its seccomp or Landlock rules\n";
     _exit(write(STDERR_FILENO, kWhy.data(), kWhy.size()) > 0 ? 1 : 127);
   }
-  const bool preloads = library && dup2(library.get(), kLibrary) >= 0 && fcntl(kLibrary, F_SETFD, 0) == 0;
-  closefrom(preloads ? kLibrary + 1 : kLibrary);
+  for (int number = kFirstInherited; const Fd& file : inherited) {
+    if (dup2(file.get(), number++) < 0) _exit(127);
+  }
+  closefrom(end_of_inherited);
   if (getppid() == parent && chdir(directory.c_str()) == 0) {
     syscall(SYS_execveat, AT_FDCWD, arguments[0], arguments.data(), variables.data(), 0);
   }
@@ -114,8 +133,9 @@ bool IsRoutine(std::string_view line) {
 
 }  // namespace
 
-Result<std::string> RunProgram(const std::vector<std::string>& command) {
-  const Child child = TRY(Spawn(command, "/", nullptr));
+Result<std::string> RunProgram(const std::vector<std::string>& command,
+                               const std::vector<std::string_view>& libraries) {
+  const Child child = TRY(Spawn(command, "/", nullptr, libraries));
   std::string output;
   while (ReadMore(child.output, output)) continue;
   int status = 0;
@@ -170,9 +190,12 @@ std::string ProcessTitle(pid_t pid) {
 }
 
 Result<std::shared_ptr<Postmaster>> Postmaster::Start(const Path& bin_dir, const Path& pgdata,
+                                                      std::string_view fast_replay,
                                                       std::function<void(std::string_view)> on_line) {
   const Sandbox sandbox(bin_dir, pgdata);
-  Child child = TRY(Spawn({bin_dir / "postgres", "-D", pgdata}, pgdata, &sandbox));
+  std::vector<std::string_view> libraries = {Sandbox::ShadowLibrary()};
+  if (!fast_replay.empty()) libraries.push_back(fast_replay);
+  Child child = TRY(Spawn({bin_dir / "postgres", "-D", pgdata}, pgdata, &sandbox, libraries));
   auto server = std::make_shared<Postmaster>();
   server->pgdata_ = pgdata;
   server->on_line_ = std::move(on_line);

@@ -153,13 +153,7 @@ Sandbox::Sandbox(const Path& bin_dir, const Path& pgdata) : filter_(CompileFilte
   for (const Path& path : {pgdata, pgdata / "pg_wal", Path("/dev/shm")}) Allow(ruleset_, path, everything);
 }
 
-Result<Fd> Sandbox::ShadowLibrary() {
-  Fd file(memfd_create("pgdiode-shadow-files", MFD_CLOEXEC));
-  const ssize_t size = &kShadowFilesEnd[0] - &kShadowFiles[0];
-  if (!file || write(file.get(), kShadowFiles, size) != size)
-    return FailErrno("cannot make a file in memory");
-  return file;
-}
+std::string_view Sandbox::ShadowLibrary() { return {&kShadowFiles[0], &kShadowFilesEnd[0]}; }
 
 bool Sandbox::Enter() const {
   umask(S_IRWXG | S_IRWXO);  // Code that reads the umask sets it back to what it was.

@@ -30,8 +30,8 @@ class Sandbox {
   // false if the kernel refuses. Safe between fork and exec.
   bool Enter() const;
 
-  // A file in memory with the library of preload/shadow_files.cc, for LD_PRELOAD.
-  static Result<Fd> ShadowLibrary();
+  // The library of preload/shadow_files.cc, for LD_PRELOAD.
+  static std::string_view ShadowLibrary();
 
  private:
   // Before Linux 6.7, Landlock cannot deny TCP, so seccomp does. That denies connected UDP too.

@@ -1,0 +1,50 @@
+# One library for each PostgreSQL from 15 to 18 whose headers are here. Our program carries them all.
+set(PGDIODE_PG_BINS "$ENV{PGDIODE_PG_BINS}" CACHE STRING "PostgreSQL's bin directories besides Debian's, with colons")
+string(REPLACE ":" ";" bins "${PGDIODE_PG_BINS}")
+set(named)
+foreach(bin IN LISTS bins)
+  execute_process(COMMAND ${bin}/pg_config --includedir-server OUTPUT_VARIABLE found OUTPUT_STRIP_TRAILING_WHITESPACE)
+  list(APPEND named ${found})
+endforeach()
+file(GLOB debians CONFIGURE_DEPENDS /usr/include/postgresql/*/server)
+
+# Headers that were configured on an older C library ask for this one, which <locale.h> has since absorbed.
+file(CONFIGURE OUTPUT xlocale.h CONTENT "#include <locale.h>\n")
+
+set(carried "")
+set(libraries)
+foreach(headers IN LISTS named debians)
+  if(NOT EXISTS ${headers}/postgres.h)
+    continue()
+  endif()
+  file(STRINGS ${headers}/pg_config.h major REGEX "define PG_MAJORVERSION_NUM")
+  string(REGEX MATCH "[0-9]+" major "${major}")
+  set(name pgdiode-replay-${major})
+  if(major LESS 15 OR major GREATER 18 OR TARGET ${name})
+    continue()
+  endif()
+  message(STATUS "Faster replay for PostgreSQL ${major}, from ${headers}")
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${headers}/pg_config.h)
+
+  add_library(${name} MODULE hooks.cc cache_warmer.cc disk_watch.cc guesses.cc huge_pages.cc)
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(${name} SYSTEM PRIVATE ${headers} ${CMAKE_CURRENT_BINARY_DIR})
+  # It runs inside PostgreSQL, so it takes none of our options, such as sanitizers.
+  set_target_properties(${name} PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}
+    COMPILE_OPTIONS "-O2;-Wall;-Wextra;-Wno-missing-field-initializers;-fno-exceptions;-fno-strict-aliasing"
+    LINK_OPTIONS "LINKER:--as-needed,-z,now" CXX_VISIBILITY_PRESET hidden)
+  if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+    target_compile_options(${name} PRIVATE -flto)
+  endif()
+  list(APPEND libraries ${name})
+  string(APPEND carried "CARRY(${major}, \"${PROJECT_BINARY_DIR}/${name}.so\")\n")
+endforeach()
+
+file(CONFIGURE OUTPUT carried.inc CONTENT "${carried}")
+add_library(replay STATIC carried.cc)
+target_include_directories(replay PUBLIC ${PROJECT_SOURCE_DIR}/src PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+list(TRANSFORM libraries REPLACE ".+" "${PROJECT_BINARY_DIR}/\\0.so" OUTPUT_VARIABLE files)
+set_source_files_properties(carried.cc PROPERTIES OBJECT_DEPENDS "${files}")
+if(libraries)
+  add_dependencies(replay ${libraries})
+endif()

@@ -1,0 +1,28 @@
+// Puts what replay uses of shared memory on 2 MB pages, which spares it a walk of the page tables for each
+// record. MADV_COLLAPSE, from Linux 6.1, needs no privilege and no setting. Where it fails, nothing changes.
+#pragma once
+
+#include "postgres/replay/server.h"
+
+namespace pgdiode::replay {
+
+inline constexpr size_t kHugePageBytes = 2 << 20;
+
+class HugePages {
+ public:
+  // Covers the buffers' headers.
+  void Start();
+  // Covers the buffer and its neighbours. Memory is taken only as buffers come into use, so a quiet mirror
+  // stays small.
+  void Cover(Buffer buffer);
+
+ private:
+  bool Collapse(uintptr_t piece);
+
+  uintptr_t first_piece_ = 0;
+  bool* covered_ = nullptr;
+  // Each try may make the kernel compact memory, while replay waits.
+  int failures_left_ = 32;
+};
+
+}  // namespace pgdiode::replay

@@ -1,0 +1,91 @@
+"""The library that speeds up replay changes no file, and a mirror that cannot use it is only slower."""
+
+import re
+from pathlib import Path
+
+import pytest
+from plant_tools import PATIENCE, wait_for_answer
+from test_pg_same_files import own_copy
+
+from lab.recorded_wal import OURS, STOCK, Recording, compare
+
+LOOKS_AHEAD = "pgdiode looks ahead in the WAL"
+
+# Every kind of index, and files that shrink, go, and come back, under pages that the library has guesses for.
+WORKLOAD = """
+CREATE TABLE t (id int PRIMARY KEY, tag int, words text[], spot point, note text)
+CREATE INDEX ON t (tag, id); CREATE INDEX ON t (tag); CREATE INDEX ON t USING hash (id)
+CREATE INDEX ON t USING gin (words); CREATE INDEX ON t USING gist (spot)
+CREATE INDEX ON t USING spgist (spot); CREATE INDEX ON t USING brin (id)
+INSERT INTO t SELECT n, n % 97, ARRAY[n % 13, n % 7], point(n % 101, n), md5(n::text) FROM generate_series(1, 15000) n
+CHECKPOINT
+UPDATE t SET note = (SELECT string_agg(md5(n::text), '') FROM generate_series(id, id + 400) n) WHERE id % 100 = 0
+UPDATE t SET note = 'hot' WHERE id % 5 = 1
+BEGIN; SELECT FROM t WHERE id < 500 FOR SHARE; SAVEPOINT s; UPDATE t SET tag = 0 WHERE id < 200; ROLLBACK
+INSERT INTO t (id) SELECT generate_series(14000, 16000) ON CONFLICT (id) DO UPDATE SET tag = -1
+DELETE FROM t WHERE id > 9000
+VACUUM (FREEZE, ANALYZE) t
+INSERT INTO t (id, tag) SELECT n, n % 5 FROM generate_series(20000, 26000) n
+CREATE TABLE wide (key uuid PRIMARY KEY, filler text)
+INSERT INTO wide SELECT gen_random_uuid(), repeat('x', 200) FROM generate_series(1, 40000)
+SELECT pg_switch_wal()
+CREATE TABLE gone AS SELECT * FROM wide; TRUNCATE gone; INSERT INTO gone SELECT * FROM wide LIMIT 900
+CREATE UNLOGGED TABLE scratch (id int PRIMARY KEY); DROP TABLE gone
+CREATE DATABASE copied STRATEGY file_copy
+DROP DATABASE copied
+CREATE DATABASE logged
+CLUSTER t USING t_pkey
+VACUUM FULL pg_class
+DELETE FROM wide WHERE key < '80000000-0000-0000-0000-000000000000'
+VACUUM wide
+"""
+
+
+def major(primary):
+    return int(primary.value("SHOW server_version_num")) // 10000
+
+
+def test_its_files_equal_a_stock_standbys(create_lab):
+    lab = create_lab(baseline=True, mirrors=0)
+    primary = lab.historian.primary
+    if major(primary) < 15:
+        pytest.skip("there is no library for PostgreSQL 14")
+    recording = Recording(primary, lab.options)
+    with primary.connect() as session:
+        for statement in WORKLOAD.strip().splitlines():
+            session.execute(statement)
+    recording.finish()
+
+    with recording.standby("stock", [], STOCK) as stock:
+        recording.replay(stock)
+        # With the fewer buffers, guesses go out of date all the time.
+        for buffers in ("64MB", "1MB"):
+            settings = {**OURS, "shared_buffers": buffers}
+            with recording.standby(f"ours-{buffers}", recording.libraries(), settings) as ours:
+                recording.replay(ours)
+                assert LOOKS_AHEAD in ours.log()
+                files, unequal = compare(stock, ours)
+                assert files > 1000 and unequal == []
+
+
+def test_a_mirror_uses_it_only_in_the_build_that_it_fits(start_lab, pg_bin, monkeypatch):
+    h = start_lab(mirrors=1).historian
+    mirror = h.mirrors[0]
+
+    def slow_because(rows):
+        h.primary.sql("INSERT INTO ticks (era) VALUES ('one')")
+        wait_for_answer(mirror, "SELECT count(*) FROM ticks", rows)
+        return mirror.wait_for_state("live", timeout=PATIENCE)["slow_because"]
+
+    if major(h.primary) < 15:
+        assert "the plant runs PostgreSQL 14" in slow_because(1)
+        return
+    assert slow_because(1) == "" and mirror.log().count(LOOKS_AHEAD) == 1
+
+    mirror.stop()
+    program = own_copy(mirror, Path(pg_bin), monkeypatch) / "postgres"
+    program.write_bytes(re.sub(b", compiled by ", b", Compiled by ", program.read_bytes()))
+    mirror.start()
+    why = slow_because(2)
+    assert f"slower than it could be, because pgdiode fits only {h.primary.value('SELECT version()')}" in why
+    assert why in mirror.log() and mirror.log().count(LOOKS_AHEAD) == 1

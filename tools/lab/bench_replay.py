@@ -1,0 +1,143 @@
+"""scripts/bench-replay: replays recorded WAL on a stock standby and on one like a mirror's, in turn.
+
+It gives the speed of each, and fails unless their files are equal byte for byte.
+"""
+
+import argparse
+import itertools
+import random
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+from lab import arguments
+from lab.historian import Historian
+from lab.installation import Lab
+from lab.load import Load
+from lab.options import Options
+from lab.recorded_wal import OURS, STOCK, Cost, Recording, compare
+from lab.waiting import wait_for
+
+_WRITERS = 4
+_TAGS = 20_000
+
+_UPSERT_TABLES = """
+CREATE TABLE samples (tag int, ts timestamptz, value float8);
+CREATE INDEX ON samples (tag, ts);
+CREATE INDEX ON samples (ts);
+CREATE TABLE latest (tag int PRIMARY KEY, ts timestamptz, value float8);
+"""
+_UPSERT = """
+WITH new AS (
+  INSERT INTO samples SELECT tag, clock_timestamp(), random() FROM generate_series({0}, {0} + 999) tag RETURNING *
+)
+INSERT INTO latest SELECT * FROM new ON CONFLICT (tag) DO UPDATE SET ts = excluded.ts, value = excluded.value
+"""
+_ACCOUNT_TABLES = """
+CREATE TABLE accounts AS SELECT id, 0 AS balance, repeat('x', 80) AS filler FROM generate_series(0, 2999999) id;
+CREATE UNIQUE INDEX ON accounts (id);
+CREATE TABLE transfers (id uuid PRIMARY KEY, account int);
+"""
+_TRANSFER = """
+WITH changed AS (
+  UPDATE accounts SET balance = balance + 1
+  WHERE id = ANY (ARRAY(SELECT floor(random() * 750000)::int * 4 + {0} FROM generate_series(1, 200))) RETURNING id
+)
+INSERT INTO transfers SELECT gen_random_uuid(), id FROM changed
+"""
+
+# Each prepares the plant, and returns a function that writes until it is told that there is enough WAL.
+Enough = Callable[[], bool]
+Writer = Callable[[Enough], None]
+
+
+def readings(historian: Historian) -> Writer:
+    """COPY into a table with an index on (tag, ts), as in the other benchmarks."""
+
+    def write(enough: Enough) -> None:
+        with Load(historian, wal_mb_s=1000) as load:
+            wait_for(lambda: load.progress() and enough(), "the WAL to be written", 3600, interval=0.2)
+            load.finish()
+
+    return write
+
+
+def _repeat(historian: Historian, statement: Callable[[int], str]) -> Writer:
+    def write_as(writer: int, enough: Enough) -> None:
+        with historian.primary.connect() as session:
+            for count in itertools.count():
+                if count % 100 == 0 and enough():
+                    return
+                session.execute(statement(writer))
+
+    def write(enough: Enough) -> None:
+        with ThreadPoolExecutor(_WRITERS) as pool:
+            list(pool.map(write_as, range(_WRITERS), [enough] * _WRITERS))
+
+    return write
+
+
+def upserts(historian: Historian) -> Writer:
+    """INSERT with two indexes, and an UPSERT into a table of the latest values."""
+    historian.primary.sql(_UPSERT_TABLES)
+    return _repeat(
+        historian, lambda writer: _UPSERT.format(random.randrange(writer * 1000, _TAGS, _WRITERS * 1000))
+    )
+
+
+def scattered(historian: Historian) -> Writer:
+    """UPDATE of random rows, and INSERT of random keys. It has many page images."""
+    historian.primary.sql(_ACCOUNT_TABLES)
+    return _repeat(historian, _TRANSFER.format)
+
+
+_SHAPES = {shape.__name__: shape for shape in (readings, upserts, scattered)}
+
+
+def record(lab: Lab, shape: str, gigabytes: float) -> Recording:
+    primary = lab.historian.primary
+    write = _SHAPES[shape](lab.historian)
+    recording, start = Recording(primary, lab.options), primary.lsn()
+    write(lambda: bool(primary.value("SELECT pg_current_wal_lsn() - %s", start) > gigabytes * 1e9))
+    recording.finish()
+    return recording
+
+
+def show(shape: str, name: str, cost: Cost, stock: Cost) -> None:
+    per_gb = [seconds / cost.wal_bytes * 1e9 for seconds in cost.cpu_seconds.values()]
+    speed = f"{cost.wal_bytes / cost.seconds / 1e6:8.0f}{stock.seconds / cost.seconds:8.2f}"
+    print(f"{shape:12}{name:8}{speed}" + "".join(f"{value:13.2f}" for value in per_gb), flush=True)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="scripts/bench-replay", description=__doc__)
+    add = parser.add_argument
+    add("--dir", help="for the servers, which need four times the WAL's size; try /dev/shm/replay")
+    add("--shape", nargs="+", choices=_SHAPES, default=list(_SHAPES))
+    add("--wal-gb", type=float, default=3)
+    add("--runs", type=arguments.at_least(1), default=3)
+    add("--pg-bin", default=Options.pg_bin)
+    add("--buffers-mb", type=arguments.at_least(32), default=1024)
+    args = parser.parse_args()
+    options = Options(baseline=True, mirrors=0, pg_bin=args.pg_bin, buffers_mb=args.buffers_mb)
+
+    print(f"{'':36}{'core-seconds for each GB of WAL':>39}")
+    print(f"{'':20}{'MB/s':>8}{'times':>8}{'startup':>13}{'walreceiver':>13}{'others':>13}")
+    for shape in args.shape:
+        with arguments.lab_directory(args.dir) as directory, Lab.create(directory, options) as lab:
+            recording = record(lab, shape, args.wal_gb)
+            for _ in range(args.runs):
+                with recording.standby("stock", [], STOCK) as stock:
+                    stock_cost = recording.replay(stock)
+                    show(shape, "stock", stock_cost, stock_cost)
+                    with recording.standby("ours", recording.libraries(), OURS) as ours:
+                        show(shape, "ours", recording.replay(ours), stock_cost)
+                        _, unequal = compare(stock, ours)
+                if unequal:
+                    print("These files differ:", *unequal)
+                    return 1
+    print("The files were equal after every run.")
+    return 0
+
+
+if __name__ == "__main__":
+    arguments.run(main)

@@ -1,0 +1,135 @@
+"""Records a plant's WAL once, and replays it on standbys with and without pgdiode's libraries."""
+
+import contextlib
+import filecmp
+import os
+import shutil
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from lab import ports
+from lab.options import Options
+from lab.primary import Postgres, Primary
+from lab.site import Site
+from lab.waiting import wait_for
+
+# Those of a mirror's settings that bear on replay.
+STOCK = {
+    "wal_init_zero": "off",
+    "bgwriter_lru_maxpages": 0,
+    "checkpoint_timeout": "1min",
+    "max_wal_size": "2GB",
+}
+OURS = {
+    **STOCK,
+    "bgwriter_delay": "10ms",
+    "bgwriter_lru_maxpages": 5000,
+    "bgwriter_flush_after": 0,
+}
+# Everything that replay writes, but for pg_control.
+_REPLAYED = ("base", "global", "pg_xact", "pg_multixact", "pg_commit_ts", "pg_twophase", "pg_tblspc")
+
+
+@dataclass(frozen=True)
+class Cost:
+    wal_bytes: int
+    seconds: float
+    cpu_seconds: dict[str, float]  # By process: "startup", "walreceiver" and "others".
+
+
+class Recording:
+    """A copy of `primary` as it is now. What it then writes, until `finish`, can be replayed many times."""
+
+    def __init__(self, primary: Primary, options: Options) -> None:
+        self._primary, self._options = primary, options
+        self._site: Site = primary.site
+        self._major = int(primary.value("SHOW server_version_num")) // 10000
+        primary.sql("ALTER SYSTEM SET max_slot_wal_keep_size = -1")
+        primary.sql("SELECT pg_reload_conf()")
+        self._base = self._server("base")
+        self._base.clone(primary)  # Its slot keeps the WAL.
+        self._start = self._end = primary.lsn()
+
+    def finish(self) -> None:
+        """Nothing more may change a page, or two replays would differ."""
+        self._primary.sql("ALTER SYSTEM SET autovacuum = off")
+        self._primary.restart()  # Its checkpoint lets a standby write out every page when it stops.
+        self._end = self._primary.lsn()
+
+    def libraries(self) -> list[Path]:
+        names = [f"pgdiode-replay-{self._major}.so"] * (self._major >= 15)
+        return [self._site.program(name) for name in names]
+
+    @contextlib.contextmanager
+    def standby(self, name: str, libraries: list[Path], settings: dict[str, Any]) -> Iterator[Postgres]:
+        """A server that is ready to start. Its files are removed at the end."""
+        server = self._server(name)
+        try:
+            shutil.copytree(self._base.data_dir, server.data_dir)
+            connection = f"primary_conninfo = '{self._primary.sender_dsn} application_name={name}'\n"
+            (server.data_dir / "postgresql.auto.conf").write_text(connection)
+            server.configure({"recovery_prefetch": "off"} if self._major >= 15 else {})
+            server.configure(settings)
+            for library in libraries:
+                server.preload(library)
+            yield server
+        finally:
+            server.kill()
+            server.wipe()
+
+    def replay(self, server: Postgres) -> Cost:
+        """Runs it to the end of the WAL, and stops it. No session enters it, since one would set hint bits."""
+        with self._primary.connect() as plant:
+
+            def position() -> int | None:
+                server.require_running()
+                query = "SELECT replay_lsn - %s FROM pg_stat_replication WHERE application_name = %s"
+                row = plant.execute(query, (self._end, server.name)).fetchone()
+                return None if row is None or row[0] is None else int(row[0])
+
+            server.start()
+            began = time.monotonic()
+            wait_for(lambda: position() is not None, f"{server.name} to connect", 600)
+            while (position() or 0) < 0 or position() is None:
+                time.sleep(0.01)
+            seconds = time.monotonic() - began
+        cpu = {"startup": 0.0, "walreceiver": 0.0, "others": 0.0}
+        for process, title in server.titles().items():
+            cpu[next((name for name in cpu if name in title), "others")] += sum(process.cpu_times()[:2])
+        server.stop(timeout=600)
+        shutil.rmtree((server.data_dir / "pg_wal").resolve())
+        wal_bytes = int(self._primary.value("SELECT %s::pg_lsn - %s::pg_lsn", self._end, self._start))
+        return Cost(wal_bytes, seconds, cpu)
+
+    def _server(self, name: str) -> Postgres:
+        return Postgres(
+            self._site, name, self._primary.port, self._primary.port + ports.BLOCK - 2, self._options
+        )
+
+
+def _replayed_files(server: Postgres) -> set[Path]:
+    return {
+        Path(directory, name).relative_to(server.data_dir)
+        for top in _REPLAYED
+        for directory, _, names in os.walk(server.data_dir / top, followlinks=True)
+        for name in names
+        if name != "pg_control"
+    }
+
+
+def compare(one: Postgres, other: Postgres) -> tuple[int, list[str]]:
+    """How many files two stopped standbys have, and those that differ by a byte or that one lacks."""
+
+    def equal(path: Path) -> bool:
+        first, second = one.data_dir / path, other.data_dir / path
+        # A free-space map is a hint that no standby reads. Stock ones, too, lose changes to it by eviction.
+        if path.name.endswith("_fsm"):
+            return first.stat().st_size == second.stat().st_size
+        return filecmp.cmp(first, second, shallow=False)
+
+    ones, others = _replayed_files(one), _replayed_files(other)
+    unequal = {path for path in ones & others if not equal(path)}
+    return len(ones | others), sorted(map(str, unequal | (ones ^ others)))
