@@ -85,8 +85,12 @@ LogShipper::Plan LogShipper::MakePlan(const std::optional<Ledger::Log>& log, con
   const Lsn ship_from = last_cut_ ? last_cut_->lsn : log->sent;
   Lsn from = std::min(layout_.SegmentStart(ship_from) - layout_.segment_bytes,
                       DigestStart(layout_, checks_.front().lsn));
-  if (reach_ == Reach::kAnchor)
-    from = std::min(from, log->proof_from != 0 ? log->proof_from : layout_.SegmentStart(slot.restart_lsn));
+  // The ledger's anchor may be gone, and a later commit still lie in what a new slot keeps.
+  const Lsn kept = layout_.SegmentStart(slot.restart_lsn);
+  if (reach_ == Reach::kSlot && (kept >= from || kept <= log->proof_from || log->proof_from == 0))
+    reach_ = Reach::kDigest;
+  if (reach_ != Reach::kDigest)
+    from = std::min(from, reach_ == Reach::kAnchor && log->proof_from != 0 ? log->proof_from : kept);
   return {from, {}, ship_from};
 }
 
@@ -315,7 +319,7 @@ Error LogShipper::Detach(Error error, Instant now, WallTime wall) {
   // A slot that is lost in mid-stream may have left all that we need, so only a failed comparison counts.
   if (checks_.empty()) return error;
   if (reach_ != Reach::kLastSegment) {
-    reach_ = reach_ == Reach::kAnchor ? Reach::kDigest : Reach::kLastSegment;
+    reach_ = static_cast<Reach>(static_cast<int>(reach_) + 1);
     return {error.message, {}, kRetry};
   }
   return Break(fmt::format("the log has a gap: the primary no longer has the WAL around {}",

@@ -75,7 +75,7 @@ class LogShipper {
   std::deque<Sent> sent_;  // What the ledger on disk has said lately.
 
   // How much of the WAL that we would like to read again the primary has turned out to have.
-  enum class Reach { kAnchor, kDigest, kLastSegment } reach_ = Reach::kAnchor;
+  enum class Reach { kAnchor, kSlot, kDigest, kLastSegment } reach_ = Reach::kAnchor;
 
   // The connection.
   WorkPool* packers_ = nullptr;
