@@ -40,6 +40,11 @@ TEST(PinnedScenarioTest, ANewMirrorDoesNotBuildFromACloneThatAnotherRemembers) {
                        "OPERATOR names the plant"});
 }
 
+TEST(PinnedScenarioTest, ASenderWhoseAnchorIsGoneFindsAnotherInWhatItsNewSlotKeeps) {
+  ExpectToPassThrough(8014331, {"FAULT the slot is lost", "has already been removed",
+                                "FAULT the plant restarts", "the WAL at 0/80000 has already been removed"});
+}
+
 TEST(PinnedScenarioTest, AClockThatIsSetForwardAsADelayBeginsMakesNoMirrorLiveOnOldData) {
   ExpectToPassThrough(3017690, {"live, open", "FAULT sender: clock off by 2 s (4.64 s)",
                                 "FAULT packets take 2.5 s for 12.67 s", "FAULT sender: crash loop (2.01 s)"});

@@ -41,6 +41,7 @@ bool Truth::AnchorBeforeSlot(const Moment& moment) const {
 
 bool Truth::MayBreakAt(const Moment& moment) const {
   const WalHistory& wal = plant_.histories()[moment.history];
+  if (moment.lsn > wal.end()) return true;  // The plant has gone back from there.
   const Lsn proof_from = std::min(wal.AnchorSegment(moment.lsn),
                                   wal.layout().SegmentStart(moment.lsn - 1) - wal.layout().segment_bytes);
   return Abandoned(moment) || std::ranges::any_of(losses_, [&](const Moment& loss) {
