@@ -23,4 +23,5 @@ So that run passed. The seed fixes the faults, but not where the plant's checkpo
 | Keep the old sessions and give up only the listening socket | It would satisfy the judge, whose quick reader stays connected, and no new reader |
 | Hand the port to the running standby, so that it never restarts | The real cure, and not built. It needs the standby's `bind` and `listen` to be ours, as a preloaded library could make them, and a replica that can be made the readers' one in place |
 
-Until then the silence grows with the WAL since the last checkpoint, at about 9 s for each GB, and seed 7107 can still fail.
+With the first of these, the same four reseeds took 0.98 to 2.91 s, of which the old standby's end was 0.10 to 0.12.
+Until the cure is built, the silence grows with the WAL since the last checkpoint, at about 9 s for each GB, and seed 7107 can still fail.

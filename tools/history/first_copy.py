@@ -20,6 +20,7 @@ from lab import Lab, LabError, Load, Mirror, Options, compare, wait_for
 from lab.plant import PATIENCE
 
 _RETAIN_SECONDS = 10
+_VISIT_SECONDS = 3  # The judge wants a new reader let in this soon after a mirror says that it is live.
 _SMALL_MB, _TWO_FILES_MB = 100, 1200
 _LEAST_SECONDS_FOR_TWO_FILES = 30
 _ROWS_PER_MB = 128 * 4  # At a fillfactor of 10, which makes a large table cheaply.
@@ -140,7 +141,7 @@ class FirstCopy:
         """A mistake that was learnt from the copy may show only at a later check."""
         churn.may_copy_files = True
         for touching in (False, True):
-            time.sleep(self._draw.uniform(0, self._seconds / 10))
+            time.sleep(_VISIT_SECONDS + self._draw.uniform(0, self._seconds / 10))
             for mirror in self._historian.mirrors:
                 self._restart(mirror, touching)
             self._until_live(PATIENCE)
