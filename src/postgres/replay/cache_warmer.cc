@@ -12,7 +12,10 @@ constexpr uint32 kGuessDistance = 18, kHeaderDistance = 12, kPlaceDistance = 6;
 constexpr XLogRecPtr kMostBytesAhead = 64 << 10;
 constexpr uint32 kLineBytes = 64;
 
-void Fetch(const void* address) { __builtin_prefetch(address, /*for writing*/ 1); }
+void Fetch(const void* address) {
+  __builtin_prefetch(address, /*for writing*/ 1);
+  asm volatile("");  // Or GCC finds that a loop of prefetches has no effect, and deletes it.
+}
 
 void FetchRange(const char* page, uint32 from, uint32 to) {
   to = std::min<uint32>(to, BLCKSZ);
