@@ -11,6 +11,9 @@ namespace {
 // life.
 constexpr Duration kSlotMargin = 5s;
 constexpr Duration kInventoryInterval = 60s;
+// A frame takes in all the WAL that the primary has ready, so frames grow when the sender is busy. But it
+// does not wait for a stream that has stalled for this long.
+constexpr Duration kLongestPause = 5ms;
 
 // Where to start reading in order to know the digest at `lsn`.
 Lsn DigestStart(const WalLayout& layout, Lsn lsn) {
@@ -198,6 +201,7 @@ Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant n
       if (const auto database = ChangedDatabase(layout_, record, from, event.bytes))
         yard_.board.With([&](Board& board) { board.changed_databases.insert(*database); });
     }));
+    gather_until_ = cutter_->received() < event.server_end ? now + kLongestPause : now;
   }
   const bool switching = event.kind == StreamEvent::Kind::kTimelineEnd;
   const size_t waits = switching ? SIZE_MAX : event.kind == StreamEvent::Kind::kIdle ? 1 : 0;
@@ -217,7 +221,7 @@ Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant n
 Instant LogShipper::deadline() const { return cutter_ && cutter_->Full(*writer_) ? cut_at_ : CutDue(); }
 
 Instant LogShipper::CutDue() const {
-  return cutter_ && cutter_->Ready() ? cut_at_ + yard_.transmitter.frame_interval() : Instant::max();
+  return cutter_ && cutter_->Ready() ? std::max(cuts_.next(), gather_until_) : Instant::max();
 }
 
 Result<> LogShipper::CutFrames(bool everything, size_t waits, Instant now, WallTime wall) {
@@ -260,6 +264,7 @@ Result<> LogShipper::CutFrames(bool everything, size_t waits, Instant now, WallT
 void LogShipper::NoteCut(Instant now, WallTime wall) {
   const LogHasher& hasher = cutter_->hasher();
   cut_at_ = now;
+  cuts_.Spend(now, yard_.transmitter.frame_interval());
   last_cut_ = hasher.point(timeline_);
   const Lsn proof_from =
       std::min(DigestStart(layout_, last_cut_->lsn), hasher.anchor_segment().value_or(UINT64_MAX));

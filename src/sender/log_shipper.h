@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/allowance.h"
 #include "sender/board.h"
 #include "sender/log_cutter.h"
 #include "sender/log_source.h"
@@ -65,6 +66,8 @@ class LogShipper {
   Instant noted_at_;
   Lsn overlap_end_ = 0;  // No earlier run can have shipped more.
   Instant cut_at_;
+  Allowance cuts_{10ms};
+  Instant gather_until_;  // While the primary has more WAL for us than has come.
   std::deque<std::pair<Lsn, Lsn>>
       proofs_;  // Ends of frames at which Ledger::Log::proof_from changes, and to what.
   struct Sent {

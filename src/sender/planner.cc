@@ -15,7 +15,10 @@ constexpr double kThirdWaveLoad = 0.7;  // A third whole wave is booked while th
 constexpr double kLeastSlack = 0.02;
 constexpr double kRoomToSpare = 0.1;
 constexpr double kDrainSeconds = 0.5;  // A queue that the slack drains this soon is as good as none.
-constexpr Duration kShortestInterval = 10ms;
+// A frame costs each process on its way 0.1 to 0.3 ms of CPU, and a sender cannot see the far side run short.
+// So it keeps to 1,000 frames a second, or 100 for each historian if that is more.
+constexpr Duration kShortestInterval = 1ms;
+constexpr size_t kMostSharers = 10;
 constexpr Duration kLongestInterval = 50ms;
 
 }  // namespace
@@ -24,7 +27,8 @@ Planner::Planner(const LinkBudget& budget, uint64_t spool_quota)
     : budget_(budget),
       share_(budget.bytes_per_second),
       gap_(budget.burst + kGapMargin),
-      frame_interval_(kShortestInterval) {
+      shortest_interval_(kShortestInterval * std::min(budget.historians, kMostSharers)),
+      frame_interval_(shortest_interval_) {
   enough_.push_back(0);
   // Three half waves must fit in one block. Whole waves need not, since each can repeat another's symbols.
   while (3 * ((enough_.back() + 1) / 2) <= kMaxReedSolomonSymbols) enough_.push_back(Enough(enough_.size()));
@@ -140,7 +144,8 @@ Waves Planner::Live(uint32_t source_symbols, uint64_t backlog, Duration overdue,
   Decay(now);
   const double threefold = 3 * (RecentRate() + static_cast<double>(backlog) / rates_[1].seconds) / share_;
   const double pressure = std::clamp(2 * threefold / kThirdWaveLoad - 1, 0.0, 1.0);
-  frame_interval_ = kShortestInterval + FromSeconds(pressure * Seconds(kLongestInterval - kShortestInterval));
+  frame_interval_ =
+      shortest_interval_ + FromSeconds(pressure * pressure * Seconds(kLongestInterval - shortest_interval_));
   Choose(backlog, overdue, now);
   if (budget_.burst > 0s && waves_ == 2 && threefold <= kThirdWaveLoad)
     return {3, Enough(source_symbols), gap_, true};

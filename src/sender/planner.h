@@ -51,7 +51,7 @@ class Planner {
   Waves Live(uint32_t source_symbols, uint64_t backlog, Duration overdue, Instant now);
   // The fewest symbols that still meet the loss budget: for base copies and repair.
   Waves Cheapest(uint32_t symbols_needed) const { return CheapestOf(symbols_needed, kMaxWaves); }
-  // How long to gather WAL between frames. Tiny frames are costly to protect, so it grows with the load.
+  // The least time between frames, on average. Tiny frames are costly to protect, so it grows with the load.
   Duration frame_interval() const { return frame_interval_; }
 
  private:
@@ -83,6 +83,7 @@ class Planner {
   Instant rates_at_;
   uint32_t waves_ = 2;  // Not counting a third whole one.
   Instant keep_until_;
+  Duration shortest_interval_;
   Duration frame_interval_;
 };
 

@@ -57,7 +57,7 @@ TEST(PlannerTest, LoadTradesLagForBandwidthAndQuietTradesItBack) {
   const Waves quiet = planner.Live(100, 0, 0s, now);
   EXPECT_TRUE(quiet.whole);
   EXPECT_EQ(quiet.count, 3);
-  EXPECT_EQ(planner.frame_interval(), 10ms);
+  EXPECT_EQ(planner.frame_interval(), 1ms);
 
   for (const auto& [load, waves] : {std::pair(0.45, 2), {0.62, 3}, {0.69, 4}, {0.75, 5}, {0.8, 6}}) {
     Carry(planner, load, 100s, now);
