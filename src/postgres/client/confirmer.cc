@@ -8,9 +8,10 @@
 namespace pgdiode {
 namespace {
 
-// However busy the plant, it is asked at most 200 times a second, or given 50 commits.
-constexpr Duration kAskSpacing = 5ms;
-constexpr Duration kCommitSpacing = 20ms;
+// The plant is asked once for each flush of its own, at once. But however busy it is, that stays within 1,000
+// questions a second, or 250 commits.
+constexpr Duration kAskSpacing = 1ms;
+constexpr Duration kCommitSpacing = 4ms;
 constexpr Duration kIdleInterval = 200ms;
 // The WAL writer takes 200 ms by default, and may be told to take 10 s.
 constexpr Duration kFlushAfter = 300ms;
@@ -24,6 +25,10 @@ constexpr Duration kTendInterval = 3s;
 // without leaving a dead row. statement_timeout covers a commit only inside a statement, hence the block.
 constexpr const char* kCommit =
     "DO $$BEGIN PERFORM pg_logical_emit_message(true, 'pgdiode', ''); COMMIT; END$$";
+
+constexpr const char* kReading =
+    "SELECT pg_current_wal_insert_lsn(), pg_current_wal_flush_lsn(), "
+    "current_setting('synchronous_standby_names')";
 
 ConnectOptions ConfirmingSession(const Connection& stream) {
   ConnectOptions options = PlantSessionBeside(stream);
@@ -58,12 +63,12 @@ Confirmer::Confirmer(std::string conninfo, const Connection& stream, const WalLa
       clearance_(layout, Now() - 24h),
       thread_(StartThread("confirm", [this](const std::stop_token& stop) { Run(stop); })) {}
 
-Confirmer::Word Confirmer::Await(Lsn lsn, Instant deadline, const std::stop_token& stop) {
+Confirmer::Word Confirmer::Await(Lsn lsn, Lsn flushed, Instant deadline, const std::stop_token& stop) {
   while (true) {
     const uint64_t seen = published_.count();
     Word word = word_.Get();
     if (word.limit() > lsn || word.error || stop.stop_requested()) return word;
-    if (wanted_.exchange(lsn + 1) != lsn + 1) wants_.Notify();
+    if (wanted_.exchange(flushed) != flushed) wants_.Notify();
     if (Now() >= deadline) return word;
     published_.Wait(seen, deadline, stop);
   }
@@ -127,7 +132,8 @@ Result<> Confirmer::Follow(const std::stop_token& stop) {
         shutting_down_.get()) {
       return {};
     }
-    Sleep(began + (has_standby_ == true ? kCommitSpacing : kAskSpacing) - Now(), stop);
+    steps_.Spend(began, has_standby_ == true ? kCommitSpacing : kAskSpacing);
+    if (const Duration rest = steps_.next() - Now(); rest > 0s) Sleep(rest, stop);
     const uint64_t seen = wants_.count();
     if (std::max(wanted_.load(), flushed_) <= clearance_.end())
       wants_.Wait(seen, began + kIdleInterval, stop);
@@ -146,18 +152,21 @@ Result<> Confirmer::TendSession(const std::stop_token& stop) {
 
 Result<WalReading> Confirmer::ReadPositions() {
   const Instant asked = Now();
-  const Row row =
-      TRY(OnlyRow(TRY(sql_->Query("SELECT pg_current_wal_insert_lsn(), pg_current_wal_flush_lsn()")), 2));
+  const Row row = TRY(OnlyRow(TRY(sql_->Query(kReading)), 3));
   flushed_ = TRY(ParseLsn(row[1]));
+  has_standby_ = !row[2].empty();
   return WalReading{asked, TRY(ParseLsn(row[0])), flushed_};
 }
 
 Result<> Confirmer::Step() {
   const bool first = clearance_.end() == 0;
+  // A session takes in a reload between commands. So its word that there is no standby holds only for WAL
+  // that was flushed before the command, and what has been flushed meanwhile takes another.
+  const Lsn flushed_before = std::max(wanted_.load(), flushed_);
   const WalReading reading = TRY(ReadPositions());
   clearance_.Note(reading);
-  if (reading.flushed > clearance_.end()) {
-    // A session takes in a reload between commands. So this answer is no older than the reading.
+  if (!*has_standby_) clearance_.Clear(flushed_before);
+  if (!*has_standby_ && reading.flushed > clearance_.end()) {
     has_standby_ = !TRY(sql_->QueryValue("SHOW synchronous_standby_names")).empty();
     if (!*has_standby_) clearance_.Clear(reading.flushed);
   }
@@ -195,6 +204,11 @@ Result<> Confirmer::Commit(const WalReading& before) {
     if (warning.source_file != "syncrep.c") return Fail("the primary warns of a commit: " + warning.message);
     return Fail(Error{"its synchronous standby does not confirm new WAL, so none is shipped",
                       "bring the standby back, or take it out of synchronous_standby_names", kUnconfirmed});
+  }
+  // The stream need not wait for the next reading, unless it has no date yet.
+  if (word().end != 0) {
+    clearance_.Clear(before.flushed);
+    Publish();
   }
   clearance_.NoteCommit(before, TRY(ReadPositions()));
   return {};

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <optional>
 
+#include "base/allowance.h"
 #include "base/thread.h"
 #include "postgres/client/clearance.h"
 #include "postgres/client/connection.h"
@@ -38,8 +39,9 @@ class Confirmer {
     Lsn limit() const { return unwatched ? UINT64_MAX : end; }
   };
   Word word() const { return word_.Get(); }
-  // Returns once WAL at `lsn` may leave, or never will, or at `deadline`. The server must have flushed it.
-  Word Await(Lsn lsn, Instant deadline, const std::stop_token& stop);
+  // Returns once WAL at `lsn` may leave, or never will, or at `deadline`. The server has said that it has
+  // `flushed` more than that.
+  Word Await(Lsn lsn, Lsn flushed, Instant deadline, const std::stop_token& stop);
 
  private:
   void Run(const std::stop_token& stop);
@@ -62,6 +64,7 @@ class Confirmer {
   Clearance clearance_;
   std::optional<bool> has_standby_;  // As synchronous_standby_names last was.
   Lsn flushed_ = 0;
+  Allowance steps_{20ms};
   Instant committed_at_;
   Instant flush_allowed_at_;
   Instant tend_at_;
@@ -69,7 +72,7 @@ class Confirmer {
 
   Guarded<Word> word_;
   Signal published_;
-  std::atomic<Lsn> wanted_ = 0;
+  std::atomic<Lsn> wanted_ = 0;  // Flushed, by the stream's word.
   Signal wants_;
   std::jthread thread_;
 };

@@ -223,7 +223,7 @@ TEST_F(ConfirmerTest, AnotherServerAtTheSameAddressIsNotBelieved) {
   // As far as the confirmer can tell, that is what a stream which the server does not list means.
   const Connection stream = Connection::Open(server.Conninfo("pgdiode")).value();
   Confirmer confirmer(server.Conninfo("pgdiode"), stream, {});
-  const Confirmer::Word word = confirmer.Await(0, Now() + 60s, {});
+  const Confirmer::Word word = confirmer.Await(0, 1, Now() + 60s, {});
   EXPECT_EQ(word.limit(), 0);
   EXPECT_THAT(word.error.value_or(Error{}).message, HasSubstr("is not the one that streams"));
 }

@@ -103,7 +103,7 @@ Result<Lsn> Primary::SlotPosition() const {
 
 Result<> Primary::ProveInService() {
   if (!confirmer_) confirmer_ = std::make_unique<Confirmer>(config_.conninfo, replication_, layout());
-  word_ = confirmer_->Await(0, Now() + kGiveUpAfterSilence, stop_);
+  word_ = confirmer_->Await(0, server_end_, Now() + kGiveUpAfterSilence, stop_);
   if (word_.end == 0) return replication_.Abandon(word_.error.value_or(NoWord()));
   return {};
 }
@@ -202,7 +202,7 @@ Result<StreamEvent> Primary::Read(Instant deadline) {
 // While WAL is held the socket is not read, so that must not last: the stream is left instead.
 Result<> Primary::AwaitClearance(Instant deadline) {
   const Instant now = Now();
-  word_ = held_.empty() ? confirmer_->word() : confirmer_->Await(received_, deadline, stop_);
+  word_ = held_.empty() ? confirmer_->word() : confirmer_->Await(received_, server_end_, deadline, stop_);
   if (received_ < word_.limit()) return {};
   if (word_.error) return replication_.Abandon(*word_.error);
   if (!held_.empty() && now - last_heard_ > kGiveUpAfterSilence) return replication_.Abandon(NoWord());
