@@ -21,16 +21,31 @@ void Link::Detach(Transmitter& transmitter) {
   std::erase_if(members_, [&](const Member& member) { return member.transmitter == &transmitter; });
 }
 
+// They take only what no third wave, repair of a log or base copy would use.
+uint32_t Link::RoomForEarlyWaves() const {
+  double spare = Planner::kSustainableLoad * bytes_per_second_;
+  double wave = 0;
+  for (const Member& member : members_) {
+    if (member.need.copy_waits) return 0;
+    spare -= member.need.wants.ample;
+    wave += member.need.wants.wave;
+  }
+  uint32_t count = 0;
+  while (count < Planner::kMaxEarlyWaves && (count + 1) * wave <= spare) ++count;
+  return count;
+}
+
 // Tells each member what it would get if it asked for everything: the others keep what they want, up to as
 // much as it gets itself.
 void Link::ShareOut() {
   std::vector<double> wants;
   wants.reserve(members_.size());
-  for (const Member& member : members_) wants.push_back(member.need.rate);
+  for (const Member& member : members_) wants.push_back(member.need.wants.quick);
   std::ranges::sort(wants);
   const auto everybody = static_cast<double>(members_.size());
+  const uint32_t early_waves = RoomForEarlyWaves();
   for (const Member& member : members_) {
-    const auto own = std::ranges::lower_bound(wants, member.need.rate);
+    const auto own = std::ranges::lower_bound(wants, member.need.wants.quick);
     double left = bytes_per_second_;
     double unsated = everybody;
     for (auto want = wants.begin(); want != wants.end() && *want <= left / unsated; ++want) {
@@ -38,7 +53,8 @@ void Link::ShareOut() {
       left -= *want;
       --unsated;
     }
-    member.transmitter->SetShare({.attainable = left / unsated, .equal = bytes_per_second_ / everybody});
+    member.transmitter->SetShare(
+        {.attainable = left / unsated, .equal = bytes_per_second_ / everybody, .early_waves = early_waves});
   }
 }
 

@@ -30,6 +30,7 @@ class Link {
     std::array<uint64_t, kClaims> served{};  // Bytes, under each claim.
   };
 
+  uint32_t RoomForEarlyWaves() const;
   void ShareOut();
   Member* Next();
 

@@ -9,8 +9,16 @@ namespace {
 
 // At 200 frames a second, about one frame that met a burst is left to the fountain every two days.
 constexpr double kFailureChance = 1e-6;
-constexpr double kLeastLoss = 0.001;    // No fibre is perfect.
-constexpr Duration kGapMargin = 20ms;   // For queues on the way, which can bring waves closer together.
+constexpr double kEarlyFailureChance = 3e-3;  // It costs only the wait for the next wave.
+constexpr double kLeastLoss = 0.001;          // No fibre is perfect.
+constexpr Duration kGapMargin = 20ms;         // For queues on the way, which can bring waves closer together.
+// That margin, if a third wave follows: the time that the pacer's largest batch takes, and a late thread.
+constexpr double kBatchBytes = 64e3;
+constexpr Duration kNarrowMargin = 4ms;
+// The standard link's bursts catch 3% of commits, so the worst 1% are those in a burst's first third. Early
+// waves are for the frames of that part.
+constexpr double kLongWait = 2.0 / 3;   // Of a burst.
+constexpr double kRepairCost = 4.5;     // Times the log's symbols: three strands of blends.
 constexpr double kThirdWaveLoad = 0.7;  // A third whole wave is booked while the live share stays below this.
 constexpr double kLeastSlack = 0.02;
 constexpr double kRoomToSpare = 0.1;
@@ -33,6 +41,8 @@ Planner::Planner(const LinkBudget& budget, uint64_t spool_quota)
   // Three half waves must fit in one block. Whole waves need not, since each can repeat another's symbols.
   while (3 * ((enough_.back() + 1) / 2) <= kMaxReedSolomonSymbols) enough_.push_back(Enough(enough_.size()));
   limits_.max_symbols = enough_.size() - 2;
+  early_.push_back(0);
+  while (early_.size() < enough_.size()) early_.push_back(Enough(early_.size(), kEarlyFailureChance));
   limits_.target_symbols = limits_.max_symbols * 7 / 8;
   limits_.symbol_size = std::min<uint32_t>(kMaxSymbolSize, (budget.max_payload - kPacketOverhead) / 64 * 64);
   // A segment is the unit of eviction and of repair, so it must be small beside the quota and the link.
@@ -48,9 +58,12 @@ Planner::Planner(const LinkBudget& budget, uint64_t spool_quota)
 
 // How many symbols to send so that `needed` of them outlive random loss.
 uint32_t Planner::Enough(uint32_t needed) const {
-  if (needed < enough_.size()) return enough_[needed];
+  return needed < enough_.size() ? enough_[needed] : Enough(needed, kFailureChance);
+}
+
+uint32_t Planner::Enough(uint32_t needed, double failure_chance) const {
   const boost::math::negative_binomial losses(needed, 1 - std::max(budget_.loss, kLeastLoss));
-  return needed + static_cast<uint32_t>(quantile(complement(losses, kFailureChance)));
+  return needed + static_cast<uint32_t>(quantile(complement(losses, failure_chance)));
 }
 
 size_t Planner::WireBytes(const Frame& frame) const {
@@ -76,13 +89,17 @@ Waves Planner::CheapestOf(uint32_t needed, uint32_t max_waves) const {
 
 void Planner::Decay(Instant now) {
   if (now <= rates_at_) return;
-  for (Rate& rate : rates_) rate.bytes *= std::exp(-Seconds(now - rates_at_) / rate.seconds);
+  const auto decay = [&](Rate& rate) { rate.bytes *= std::exp(-Seconds(now - rates_at_) / rate.seconds); };
+  std::ranges::for_each(rates_, decay);
+  decay(symbols_);
   rates_at_ = now;
 }
 
-double Planner::WantedRate(Instant now) {
+Planner::Wants Planner::wants(Instant now) {
   Decay(now);
-  return (budget_.burst > 0s ? 2 : 1) * RecentRate();
+  const double wave = RecentRate();
+  const bool bursts = budget_.burst > 0s;
+  return {wave, (bursts ? 2 : 1) * wave, (bursts ? 3 : 1) * wave + kRepairCost * symbols_.bytes};
 }
 
 void Planner::NoteFrame(size_t wire_bytes, Instant now) {
@@ -147,9 +164,18 @@ Waves Planner::Live(uint32_t source_symbols, uint64_t backlog, Duration overdue,
   frame_interval_ =
       shortest_interval_ + FromSeconds(pressure * pressure * Seconds(kLongestInterval - shortest_interval_));
   Choose(backlog, overdue, now);
-  if (budget_.burst > 0s && waves_ == 2 && threefold <= kThirdWaveLoad)
-    return {3, Enough(source_symbols), gap_, true};
-  return CheapestOf(source_symbols, waves_);
+  symbols_.bytes += source_symbols * limits_.symbol_size / symbols_.seconds;
+  if (budget_.burst == 0s || waves_ > 2 || threefold > kThirdWaveLoad)
+    return CheapestOf(source_symbols, waves_);
+  const Duration margin = kNarrowMargin + FromSeconds(kBatchBytes / budget_.bytes_per_second);
+  return {3, Enough(source_symbols), gap_, true, std::max<Duration>(kGapMargin - margin, 0s)};
+}
+
+EarlyWaves Planner::Early(uint32_t source_symbols, const Waves& live, uint32_t count) const {
+  if (!live.whole || live.count < 3) return {};
+  const Duration long_wait = FromSeconds(kLongWait * Seconds(budget_.burst));
+  const Duration step = (live.gap - live.haste - long_wait) / (count + 1);
+  return {{count, early_.at(source_symbols), step, true}, long_wait + step};
 }
 
 }  // namespace pgdiode

@@ -24,8 +24,17 @@ struct Waves {
   Duration gap{};     // From the end of one wave to the start of the next.
   // Any one wave suffices, so the later ones matter only after a burst. Three outlive any two bursts.
   bool whole = false;
+  // With a third wave to fall back on, the second follows the burst this much more closely.
+  Duration haste{};
 
   uint32_t symbols() const { return count * size; }
+};
+
+// Copies of a whole wave that go between the first and the second. They add no protection. But a frame that
+// is lost late in a burst need not wait for the whole gap.
+struct EarlyWaves {
+  Waves waves{.count = 0};
+  Duration after{};  // From the end of the frame's first wave to the start of these.
 };
 
 // Chooses the waves that would bring a frame soonest through a burst, counting the queue that they would
@@ -33,6 +42,8 @@ struct Waves {
 class Planner {
  public:
   static constexpr double kSustainableLoad = 0.96;  // The rest is for repair, and the pacer's margin.
+  // The first takes 50 ms off the standard link's p99 and the second 15. A third would take 8.
+  static constexpr uint32_t kMaxEarlyWaves = 2;
 
   Planner(const LinkBudget& budget, uint64_t spool_quota);
 
@@ -43,12 +54,19 @@ class Planner {
 
   // The bytes a second that this historian can have of a link that it shares.
   void SetShare(double bytes_per_second) { share_ = bytes_per_second; }
-  // What two whole waves of each frame would take at the recent rate.
-  double WantedRate(Instant now);
+  // In bytes a second, at the recent rate.
+  struct Wants {
+    double wave = 0;   // One whole wave of each frame.
+    double quick = 0;  // As many as a burst calls for.
+    double ample = 0;  // A third as well, and all of the log's repair.
+  };
+  Wants wants(Instant now);
 
   void NoteFrame(size_t wire_bytes, Instant now);
   // For a live frame, with `backlog` wire bytes waiting behind it, and second waves `overdue`.
   Waves Live(uint32_t source_symbols, uint64_t backlog, Duration overdue, Instant now);
+  // Up to `count`, for a frame that was given `live`.
+  EarlyWaves Early(uint32_t source_symbols, const Waves& live, uint32_t count) const;
   // The fewest symbols that still meet the loss budget: for base copies and repair.
   Waves Cheapest(uint32_t symbols_needed) const { return CheapestOf(symbols_needed, kMaxWaves); }
   // The least time between frames, on average. Tiny frames are costly to protect, so it grows with the load.
@@ -66,6 +84,7 @@ class Planner {
   };
 
   uint32_t Enough(uint32_t needed) const;
+  uint32_t Enough(uint32_t needed, double failure_chance) const;
   Waves CheapestOf(uint32_t needed, uint32_t max_waves) const;
   double Cost(uint32_t waves) const;
   double Slack() const;
@@ -78,8 +97,10 @@ class Planner {
   double share_;
   Duration gap_;
   std::vector<uint32_t> enough_;  // Enough(), for all that a frame can need.
+  std::vector<uint32_t> early_;   // The same for an early wave.
   FrameLimits limits_;
   std::array<Rate, 3> rates_{{{1}, {4}, {16}}};
+  Rate symbols_{8};  // The frames' own symbols, which is what repair repeats.
   Instant rates_at_;
   uint32_t waves_ = 2;  // Not counting a third whole one.
   Instant keep_until_;

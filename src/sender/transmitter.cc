@@ -17,6 +17,10 @@ constexpr double kCopyWeight = 20;
 constexpr double kLogRepairWeight = 2;
 constexpr double kShortRepairWeight = 40;
 constexpr double kCopyRepairWeight = 0.5;
+constexpr Duration kLatestEarlyWave = 30ms;  // The next wave is then as near.
+// The link's thread is not woken for a wave until it is this late, so that most leave with something else.
+constexpr Duration kEarlyWavePatience = 2ms;
+constexpr Duration kPatience = 20ms;  // For third waves, repair and copies.
 constexpr Duration kPrepareRetry = 10ms;
 constexpr double kRepairRetryBytes = 64e3;  // Of the link, so that a slow one is not asked as often.
 
@@ -74,7 +78,8 @@ void Transmitter::Join(std::shared_ptr<Signal> work, Subtotal::Total copy_repair
 void Transmitter::SetShare(const Share& share) {
   const std::lock_guard lock(mutex_);
   planner_.SetShare(share.attainable);
-  floor_base_ = std::max(share.equal, std::min(share.attainable, planner_.WantedRate(asked_at_)));
+  floor_base_ = std::max(share.equal, std::min(share.attainable, planner_.wants(asked_at_).quick));
+  early_count_ = share.early_waves;
 }
 
 std::array<Transmitter::Flow*, 3> Transmitter::Background() {
@@ -87,12 +92,17 @@ bool Transmitter::HasWork(const Flow& flow, Instant now) const {
          (&flow == &copy.fresh && copy.frames.Ready() && flow.waves.bytes() < kMaxBookedBytes);
 }
 
+bool Transmitter::CopyWaits() const {
+  return Of(Lane::kCopy).frames.Ready() || Of(Lane::kCopy).repair.weight == kCopyWeight;
+}
+
 Transmitter::Choice Transmitter::Pick(Instant now) {
   LaneState& log = Of(Lane::kLog);
   if (!beacon_.empty()) return {nullptr, Claim::kLive};
   if (log.fresh.waves.due() <= now) return {&log.fresh, Claim::kLive};
   if (second_waves_.waves.due() <= now - kMaxLateness) return {&second_waves_, Claim::kLive};
   while (third_waves_.waves.due() <= now - kMaxLateness) log.frames.Finish(third_waves_.waves.Take().range);
+  while (early_waves_.waves.due() <= now - kLatestEarlyWave) early_waves_.waves.Take();
   Flow* least_served = nullptr;
   for (Flow* flow : Background()) {
     if (!HasWork(*flow, now)) continue;
@@ -102,22 +112,27 @@ Transmitter::Choice Transmitter::Pick(Instant now) {
   }
   if (log.frames.Ready()) return {&log.fresh, Claim::kLive};
   if (second_waves_.waves.due() <= now) return {&second_waves_, Claim::kLive};
-  if (third_waves_.waves.due() <= now) return {&third_waves_, Claim::kThirdWave};
+  if (early_waves_.waves.due() <= now) return {&early_waves_, Claim::kSpareWave};
+  if (third_waves_.waves.due() <= now) return {&third_waves_, Claim::kSpareWave};
   return {least_served, least_served ? Claim::kBackground : Claim::kNone};
 }
 
 Transmitter::Need Transmitter::Ask(Instant now) {
   const std::lock_guard lock(mutex_);
   const double seconds = Seconds(now - std::exchange(asked_at_, now));
-  Instant due =
-      std::min({Of(Lane::kLog).fresh.waves.due(), second_waves_.waves.due(), third_waves_.waves.due()});
+  Instant due = std::min(Of(Lane::kLog).fresh.waves.due(), second_waves_.waves.due());
+  const auto wake_for = [&](const Flow& flow, Duration patience) {
+    due = std::min(due - patience, flow.waves.due()) + patience;
+  };
+  wake_for(early_waves_, kEarlyWavePatience);
+  wake_for(third_waves_, kPatience);
   for (Flow* flow : Background()) {
-    due = std::min(due, flow->waves.due());
+    wake_for(*flow, kPatience);
     const double rate = flow->floor * floor_base_;
     if (HasWork(*flow, now))
       flow->credit = std::min(flow->credit + rate * seconds, rate * 2 * kForbearanceSeconds);
   }
-  return {Pick(now).claim, due, planner_.WantedRate(now)};
+  return {Pick(now).claim, due, planner_.wants(now), CopyWaits()};
 }
 
 size_t Transmitter::Send(Claim claim, size_t bytes, Pacer& pacer, Instant now, Datagrams& out) {
@@ -144,13 +159,16 @@ void Transmitter::Admit(Lane which, Instant now) {
   const Waves waves = which == Lane::kLog
                           ? planner_.Live(place.count, lane.frames.waiting_wire_bytes(), overdue, now)
                           : planner_.Cheapest(place.count);
-  const size_t bytes = std::min<size_t>(waves.symbols(), kMaxReedSolomonSymbols) * place.symbol_size;
+  // Each whole wave suffices alone, so all can be the same symbols.
+  const size_t bytes =
+      size_t{waves.whole ? waves.size : std::min<uint32_t>(waves.symbols(), kMaxReedSolomonSymbols)} *
+      place.symbol_size;
   symbols.reserve(bytes);  // Left to itself, a vector would double.
   symbols.resize(bytes);
   ReedSolomonEncode(ByteView(symbols).first(place.bytes()), place.symbol_size, place.count,
                     MutableBytes(symbols).subspan(place.bytes()));
   WaveBlock block{PacketType::kFragment, place, waves, 0, std::move(symbols)};
-  if (which == Lane::kCopy && waves.symbols() <= kMaxReedSolomonSymbols) {
+  if (which == Lane::kCopy && !waves.whole && waves.symbols() <= kMaxReedSolomonSymbols) {
     block.MakeWaves([&](uint32_t id, MutableBytes wave) {
       std::ranges::copy(ByteView(block.symbols).subspan(size_t{id} * place.symbol_size, wave.size()),
                         wave.begin());
@@ -188,11 +206,24 @@ void Transmitter::Rebook(Flow& flow, WaveBlock block, Instant now) {
   const uint32_t done = block.sent / waves.size;
   LaneState& copy = Of(Lane::kCopy);
   LaneState& lane = &flow == &copy.fresh || &flow == &copy.repair ? copy : Of(Lane::kLog);
+  if (&flow == &early_waves_) {
+    if (done < waves.count) flow.waves.Add(std::move(block), now + waves.gap);
+    return;
+  }
   if (done == waves.count || (done + 1 == waves.count && now < block.spare_before))
     return &flow == &lane.repair ? lane.repairer.Finish(block) : lane.frames.Finish(block.range);
   const bool live = &lane != &copy && &flow != &lane.repair;
   Flow& next = !(live && waves.whole) ? flow : done == 1 ? second_waves_ : third_waves_;
-  next.waves.Add(std::move(block), now + waves.gap);
+  if (&next == &second_waves_) BookEarlyWaves(block, now);
+  next.waves.Add(std::move(block), now + waves.gap - (done == 1 ? waves.haste : 0s));
+}
+
+void Transmitter::BookEarlyWaves(const WaveBlock& block, Instant now) {
+  const EarlyWaves early = planner_.Early(block.range.count, block.waves, early_count_);
+  if (early.waves.count == 0) return;
+  const ByteView symbols = ByteView(block.symbols).first(size_t{early.waves.size} * block.range.symbol_size);
+  early_waves_.waves.Add({block.type, block.range, early.waves, 0, {symbols.begin(), symbols.end()}},
+                         now + early.after);
 }
 
 void Transmitter::LoadFrames(LaneState& lane) {
@@ -243,7 +274,7 @@ Instant Transmitter::Prepare(Instant now) {
     LoadFrames(lane);
     std::unique_lock lock(mutex_);
     Of(Lane::kLog).repair.weight = repair_is_short ? kShortRepairWeight : kLogRepairWeight;
-    const bool copy_waits = Of(Lane::kCopy).frames.Ready() || Of(Lane::kCopy).repair.weight == kCopyWeight;
+    const bool copy_waits = CopyWaits();
     if (!lane.frames.all_loaded()) next = std::min(next, now + kPrepareRetry);
     lock.unlock();
     const bool booked = BookRepair(lane, copy_waits, now);
@@ -298,7 +329,8 @@ Duration Transmitter::frame_interval() const {
 Transmitter::Counters Transmitter::counters() const {
   const std::lock_guard lock(mutex_);
   Counters counters = counters_;
-  counters.live_bytes = Of(Lane::kLog).fresh.wire_bytes + second_waves_.wire_bytes + third_waves_.wire_bytes;
+  counters.live_bytes = Of(Lane::kLog).fresh.wire_bytes + second_waves_.wire_bytes + early_waves_.wire_bytes +
+                        third_waves_.wire_bytes;
   counters.copy_bytes = Of(Lane::kCopy).fresh.wire_bytes;
   counters.copy_repair_bytes = Of(Lane::kCopy).repair.wire_bytes;
   counters.repair_bytes = Of(Lane::kLog).repair.wire_bytes + counters.copy_repair_bytes;

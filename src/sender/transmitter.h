@@ -12,13 +12,13 @@
 namespace pgdiode {
 
 // What a historian wants the link for, the most urgent first.
-enum class Claim { kLive, kThirdWave, kBackground, kNone };
+enum class Claim { kLive, kSpareWave, kBackground, kNone };
 constexpr size_t kClaims = static_cast<size_t>(Claim::kNone);
 
 // Makes one historian's packets, in this order: beacons; booked waves without which a live frame cannot be
-// rebuilt; new live frames; their second and third whole waves, which matter only after a burst; repair and
-// base copies. But a second wave waits a second at most, and repair and copies each keep a small share
-// whatever the load. A Link decides when. Thread-safe.
+// rebuilt; new live frames; their second, early and third whole waves, which matter only after a burst;
+// repair and base copies. But a second wave waits a second at most, and repair and copies each keep a small
+// share whatever the load. A Link decides when. Thread-safe.
 class Transmitter {
  public:
   // A second wave that is this late goes ahead of new frames, lest it meet the next burst. A third is given
@@ -68,12 +68,14 @@ class Transmitter {
 
   struct Need {
     Claim claim = Claim::kNone;
-    Instant due;      // With no claim, when there will be one.
-    double rate = 0;  // The bytes a second that would give its live frames their quickest waves.
+    Instant due;  // With no claim, when to ask again.
+    Planner::Wants wants;
+    bool copy_waits = false;
   };
   struct Share {  // In bytes a second.
     double attainable = 0;
     double equal = 0;
+    uint32_t early_waves = 0;  // That the link has room for.
   };
   void Join(std::shared_ptr<Signal> work, Subtotal::Total copy_repair);
   void SetShare(const Share& share);
@@ -104,10 +106,12 @@ class Transmitter {
   const LaneState& Of(Lane lane) const { return lanes_[static_cast<size_t>(lane)]; }
   std::array<Flow*, 3> Background();
   bool HasWork(const Flow& flow, Instant now) const;
+  bool CopyWaits() const;
   Choice Pick(Instant now);
   void Admit(Lane which, Instant now);
   size_t Emit(Flow* flow, Instant now, Datagrams& out);
   void Rebook(Flow& flow, WaveBlock block, Instant now);
+  void BookEarlyWaves(const WaveBlock& block, Instant now);
   void LoadFrames(LaneState& lane);
   bool BookRepair(LaneState& lane, bool copy_waits, Instant now);
   void CountCopyRepair();
@@ -127,7 +131,9 @@ class Transmitter {
   Bytes beacon_;
   std::array<LaneState, 2> lanes_;
   Flow second_waves_;
+  Flow early_waves_;
   Flow third_waves_;
+  uint32_t early_count_ = 0;
   std::set<RunId> broken_;
   double floor_base_;  // The bytes a second that floors are a part of.
   double served_ = 0;  // That of the background flow served last.

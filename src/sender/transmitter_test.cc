@@ -2,8 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <bitset>
 #include <list>
 
+#include "codec/coding/reed_solomon.h"
 #include "sender/link.h"
 #include "tests/fakes/memory_disk.h"
 #include "tests/fixtures/wire_fixture.h"
@@ -13,66 +15,101 @@ namespace {
 
 constexpr Instant kOrigin(1h);
 constexpr uint32_t kSymbols = 40;
+constexpr size_t kWave = 48;  // With the parity that random loss calls for.
 
-// Offers a link of 1 MB/s one frame, and the rest of `frames` at once when that has begun to leave. Returns
-// when each one's packets left.
-std::map<SymbolRange, std::vector<Instant>> Flood(size_t frames) {
+struct Departure {
+  Instant at;
+  uint32_t id = 0;
+};
+
+// Offers a link one frame, and the rest of `frames` when that has begun to leave, `spacing` apart. Returns
+// each one's packets.
+std::map<SymbolRange, std::vector<Departure>> Flood(size_t frames, double bytes_per_second = 1e6,
+                                                    Duration spacing = 0s) {
   MemoryDisk disk;
   const auto spool = Spool::Open(disk, "/spool", PlantVerifier()).value();
-  const LinkBudget budget{.bytes_per_second = 1e6, .max_payload = kMinSymbolSize + kPacketOverhead};
+  const LinkBudget budget{.bytes_per_second = bytes_per_second,
+                          .max_payload = kMinSymbolSize + kPacketOverhead};
   Transmitter transmitter(budget, 1 << 30, *spool, LinkKey(), {}, kOrigin, kOrigin);
   Link link(budget);
   link.Attach(transmitter);
   Datagrams batch;
-  for (const Frame& frame : TestRun().Several(frames, kSymbols)) {
-    EXPECT_TRUE(spool->Put(frame));
-    transmitter.Enqueue(frame, kOrigin);
-    link.Poll(kOrigin, batch);
-  }
-  std::map<SymbolRange, std::vector<Instant>> left;
+  const std::vector<Frame> offered = TestRun().Several(frames, kSymbols);
+  auto frame = offered.begin();
+  Instant offer_at = kOrigin;
+  std::map<SymbolRange, std::vector<Departure>> left;
   PacketOpener opener(LinkKey());
   for (Instant now = kOrigin; now < kOrigin + 30s;) {
+    for (; frame != offered.end() && offer_at <= now; ++frame, offer_at += spacing) {
+      EXPECT_TRUE(spool->Put(*frame));
+      transmitter.Enqueue(*frame, now);
+      link.Poll(now, batch);
+    }
     const Instant prepare = transmitter.Prepare(now);
     const Instant next = link.Poll(now, batch);
     for (const ByteView datagram : batch.Views()) {
       const Packet packet = opener.Open(datagram).value();
-      if (packet.type == PacketType::kFragment) left[packet.range].push_back(now);
+      if (packet.type == PacketType::kFragment) left[packet.range].push_back({now, packet.id});
     }
     batch.Clear();
-    now = std::min(prepare, next);
+    now = std::min({prepare, next, frame == offered.end() ? next : offer_at});
   }
   return left;
 }
 
-TEST(TransmitterTest, AQuietLinkSendsThreeWholeWavesABurstApart) {
-  const std::vector<Instant> times = Flood(1).begin()->second;
-  const size_t wave = times.size() / 3;
-  ASSERT_GT(wave, kSymbols);
-  for (const int gap : {1, 2}) {
-    const Duration pause = times[gap * wave] - times[gap * wave - 1];
-    EXPECT_GE(pause, 320ms);
-    EXPECT_LE(pause, 330ms);
+// A pause of more than the pacer's 10 ms ends a wave.
+std::vector<std::span<const Departure>> SplitIntoWaves(std::span<const Departure> packets) {
+  std::vector<std::span<const Departure>> waves;
+  for (size_t first = 0, next = 1; next <= packets.size(); ++next) {
+    if (next < packets.size() && packets[next].at - packets[next - 1].at <= 15ms) continue;
+    waves.push_back(packets.subspan(first, next - first));
+    first = next;
   }
+  return waves;
+}
+
+double MsBetween(std::span<const Departure> wave, std::span<const Departure> later) {
+  return 1000 * Seconds(later.front().at - wave.back().at);
+}
+
+TEST(TransmitterTest, AQuietLinkSendsThreeWholeWavesABurstApartAndTwoEarlyOnes) {
+  const auto left = Flood(1, 100e6);
+  const auto waves = SplitIntoWaves(left.begin()->second);
+  ASSERT_EQ(waves.size(), 5);
+  for (const auto wave : waves) EXPECT_GT(wave.size(), kSymbols);
+  EXPECT_NEAR(MsBetween(waves[0], waves[1]), 236, 3);
+  EXPECT_NEAR(MsBetween(waves[0], waves[2]), 273, 3);
+  EXPECT_NEAR(MsBetween(waves[0], waves[3]), 305, 1);
+  EXPECT_NEAR(MsBetween(waves[3], waves[4]), 330, 10);
+}
+
+TEST(TransmitterTest, EarlyWavesLeaveTheLinkToRepair) {
+  // Three waves of one frame a second fit in 0.25 MB/s, and its repair does not fit beside them.
+  const auto left = Flood(20, 0.25e6, 1s);
+  EXPECT_EQ(left.rbegin()->second.size(), 3 * kWave);
 }
 
 TEST(TransmitterTest, AFloodGoesAheadOfTheSecondWaveOfAFrameBeforeIt) {
   const auto left = Flood(14);  // Over half a second, so that the second wave falls due meanwhile.
-  const std::vector<Instant>& first = left.begin()->second;
-  const size_t wave = first.size() / 3;
-  ASSERT_GT(wave, kSymbols);
-  EXPECT_GT(left.rbegin()->second[0], first[wave - 1] + 320ms);
-  EXPECT_LE(left.rbegin()->second[kSymbols / 2], first[wave]);
+  const std::vector<Departure>& first = left.begin()->second;
+  ASSERT_EQ(first.size(), 3 * kWave);
+  EXPECT_GT(left.rbegin()->second[0].at, first[kWave - 1].at + 320ms);
+  EXPECT_LE(left.rbegin()->second[kSymbols / 2].at, first[kWave].at);
 }
 
 TEST(TransmitterTest, EveryFrameOutlivesABurstAtAnyMomentHoweverLargeTheFlood) {
-  for (const size_t frames : {1, 5, 14, 30, 200}) {
-    const auto left = Flood(frames);
-    ASSERT_EQ(left.size(), frames);
-    for (const auto& frame : left) {
-      const std::vector<Instant>& times = frame.second;
-      for (auto first = times.begin(); first != times.end(); ++first) {
-        const size_t lost = std::upper_bound(first, times.end(), *first + 300ms) - first;
-        ASSERT_GE(times.size() - lost, kSymbols + 7) << frames << " frames";
+  for (const double rate : {1e6, 100e6}) {
+    for (const size_t frames : {1, 5, 14, 30, 200}) {
+      const auto left = Flood(frames, rate);
+      ASSERT_EQ(left.size(), frames);
+      for (const auto& [range, packets] : left) {
+        for (const Departure& first : packets) {
+          std::bitset<kMaxReedSolomonSymbols> arrived;
+          for (const Departure& packet : packets) {
+            if (&packet < &first || packet.at > first.at + 300ms) arrived.set(packet.id);
+          }
+          ASSERT_GE(arrived.count(), kSymbols + 7) << frames << " frames";
+        }
       }
     }
   }
