@@ -21,8 +21,9 @@ constexpr double kLongWait = 2.0 / 3;   // Of a burst.
 constexpr double kRepairCost = 4.5;     // Times the log's symbols: three strands of blends.
 constexpr double kThirdWaveLoad = 0.7;  // A third whole wave is booked while the live share stays below this.
 constexpr double kLeastSlack = 0.02;
+constexpr double kRipple = 1.1;  // A steady load is up to this much above its shortest average.
 constexpr double kRoomToSpare = 0.1;
-constexpr double kDrainSeconds = 0.5;  // A queue that the slack drains this soon is as good as none.
+constexpr double kDrainSeconds = 1;  // A queue that the slack drains this soon is as good as none.
 // A frame costs each process on its way 0.1 to 0.3 ms of CPU, and a sender cannot see the far side run short.
 // So it keeps to 1,000 frames a second, or 100 for each historian if that is more.
 constexpr Duration kShortestInterval = 1ms;
@@ -91,6 +92,7 @@ void Planner::Decay(Instant now) {
   if (now <= rates_at_) return;
   const auto decay = [&](Rate& rate) { rate.bytes *= std::exp(-Seconds(now - rates_at_) / rate.seconds); };
   std::ranges::for_each(rates_, decay);
+  decay(latest_);
   decay(symbols_);
   rates_at_ = now;
 }
@@ -104,7 +106,9 @@ Planner::Wants Planner::wants(Instant now) {
 
 void Planner::NoteFrame(size_t wire_bytes, Instant now) {
   Decay(now);
-  for (Rate& rate : rates_) rate.bytes += static_cast<double>(wire_bytes) / rate.seconds;
+  const auto add = [&](Rate& rate) { rate.bytes += static_cast<double>(wire_bytes) / rate.seconds; };
+  std::ranges::for_each(rates_, add);
+  add(latest_);
 }
 
 // The seconds of the link that each wire byte takes, once it is spread over `waves`.
@@ -124,36 +128,46 @@ double Planner::Slack() const {
   return kLeastSlack;
 }
 
-// What `waves` would cost the stream, in seconds of lag, when `queue` seconds of the link wait already. It
-// does not depend on the frame at hand, since every later frame waits for the slowest.
-double Planner::Harm(uint32_t waves, double queue, Duration overdue) const {
+// What `waves` would cost the stream, in seconds of lag, when `queue` seconds of the link have been waiting
+// for `stood`. It does not depend on the frame at hand, since every later frame waits for the slowest.
+double Planner::Harm(uint32_t waves, double queue, Duration stood, Duration overdue) const {
   const double cost = Cost(waves);
-  // A load is taken to last twice as long as it has, so a checkpoint's flood weighs little, and a slight
-  // overload that does not end weighs much.
-  double growth = 0;
-  for (const Rate& rate : rates_)
-    growth = std::max(growth, (rate.bytes * cost - kSustainableLoad) * 2 * rate.seconds);
+  // A rate counts only as far as it still holds. A flood that has ended is in the queue, and counts there
+  // alone.
+  const auto load = [&](const Rate& rate) { return std::min(rate.bytes, kRipple * latest_.bytes) * cost; };
+  // The longer an overload has lasted, the longer it is taken to last. So a slight one that does not end
+  // weighs much.
+  double growth = std::max(0.0, (load(rates_[0]) - kSustainableLoad) * rates_[0].seconds);
+  for (const Rate& rate : {rates_[1], rates_[2]})
+    growth = std::max(growth, (load(rate) - kSustainableLoad) * 2 * rate.seconds);
   // Second whole waves give way, so all of a queue falls on half of the traffic, and a burst waits for them.
-  if (waves == 2) growth = 2 * growth + Seconds(overdue);
-  // Whatever is sent now keeps the queue there for longer, and each commit meanwhile waits in it. A short one
-  // is let be: a change to quicker waves makes that much, since the last of the slower ones are still to go.
-  const double prolonging = std::max(0.0, queue - Seconds(gap_) / 2) * rates_[0].bytes * cost / Slack();
-  return (waves - 1) * Seconds(gap_) + growth + prolonging;
+  // They are also the first to show a step in load.
+  if (waves == 2) growth = 2 * growth + (load(latest_) > kSustainableLoad ? Seconds(overdue) : 0);
+  // Whatever is sent now keeps the queue there for longer. It is taken to stand for as long again, unless it
+  // would drain sooner. A short one is let be: a change to quicker waves makes that much, since the last of
+  // the slower ones are still to go.
+  const double lasting = std::max(load(rates_[1]), load(rates_[2]));
+  const double draining = std::max(0.0, queue - Seconds(gap_)) * cost * share_ /
+                          std::max(kSustainableLoad - lasting, kLeastSlack);
+  const double prolonging = lasting * std::min(Seconds(stood), draining);
+  return (waves - 1) * Seconds(gap_) + queue * cost * share_ + growth + prolonging;
 }
 
 // One slow frame delays the stream as much as many do. So slower waves are kept until they have cleared the
 // queue, and are given up a step at a time unless there is room to spare.
 void Planner::Choose(uint64_t backlog, Duration overdue, Instant now) {
-  const double queue = (static_cast<double>(backlog) + Seconds(overdue) * rates_[0].bytes) / share_;
+  const double queue = static_cast<double>(backlog) / share_;
+  if (queue < Seconds(gap_) || !queued_at_) queued_at_ = now;
+  const auto harm = [&](uint32_t waves) { return Harm(waves, queue, now - *queued_at_, overdue); };
   uint32_t best = 2;
   for (uint32_t waves = 3; waves <= kMaxWaves; ++waves) {
-    if (Harm(waves, queue, overdue) < Harm(best, queue, overdue)) best = waves;
+    if (harm(waves) < harm(best)) best = waves;
   }
   if (best < waves_) {
     if (now < keep_until_ || queue > Slack() * kDrainSeconds) return;
     if (Slack() < kRoomToSpare) best = waves_ - 1;
   }
-  if (best != waves_) keep_until_ = now + (best - 1) * gap_;
+  if (best != waves_) keep_until_ = now + (best - 1) * gap_ / 2;
   waves_ = best;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <vector>
 
 #include "link/spool/run_writer.h"
@@ -88,7 +89,7 @@ class Planner {
   Waves CheapestOf(uint32_t needed, uint32_t max_waves) const;
   double Cost(uint32_t waves) const;
   double Slack() const;
-  double Harm(uint32_t waves, double queue, Duration overdue) const;
+  double Harm(uint32_t waves, double queue, Duration stood, Duration overdue) const;
   void Choose(uint64_t backlog, Duration overdue, Instant now);
   double RecentRate() const { return rates_[1].bytes; }
   void Decay(Instant now);
@@ -100,10 +101,12 @@ class Planner {
   std::vector<uint32_t> early_;   // The same for an early wave.
   FrameLimits limits_;
   std::array<Rate, 3> rates_{{{1}, {4}, {16}}};
+  Rate latest_{0.12};
   Rate symbols_{8};  // The frames' own symbols, which is what repair repeats.
   Instant rates_at_;
   uint32_t waves_ = 2;  // Not counting a third whole one.
   Instant keep_until_;
+  std::optional<Instant> queued_at_;  // When the queue was last short.
   Duration shortest_interval_;
   Duration frame_interval_;
 };

@@ -76,11 +76,31 @@ TEST(PlannerTest, AFloodKeepsWholeWavesAndALongBacklogTakesTheCheapest) {
   EXPECT_EQ(planner.Live(100, 1000e6, 0s, now).symbols(), planner.Cheapest(100).symbols());
 }
 
+TEST(PlannerTest, AFloodNeverGetsSlowerWavesOnABetterLink) {
+  for (const double flood_bytes : {8e6, 16e6, 26e6}) {
+    uint32_t most_parts = UINT32_MAX;
+    for (double rate = 12e6; rate <= 100e6; rate += 1e6) {
+      Planner planner({.bytes_per_second = rate}, kQuota);
+      Instant now = kStart;
+      Carry(planner, 0.08, 60s, now);
+      planner.NoteFrame(static_cast<size_t>(flood_bytes), now);
+      Carry(planner, 0.08, 500ms, now);
+      const auto backlog = static_cast<uint64_t>(std::max(0.0, flood_bytes + 4e6 - rate / 2));
+      const Waves waves = planner.Live(100, backlog, 0s, now);
+      const uint32_t parts = waves.whole ? 1 : waves.count - 1;
+      EXPECT_LE(parts, most_parts) << flood_bytes << " bytes at " << rate;
+      most_parts = parts;
+    }
+  }
+}
+
 TEST(PlannerTest, AQueueThatLittleSlackWouldDrainSlowlyIsClearedByCheaperWaves) {
   Planner planner({}, kQuota);
   Instant now = kStart;
   Carry(planner, 0.62, 100s, now);
   EXPECT_EQ(planner.Live(100, 10e6, 0s, now).count, 3);
+  EXPECT_EQ(planner.Live(100, 40e6, 0s, now).count, 3);  // It may be a flood's.
+  Carry(planner, 0.62, 5s, now);
   const uint32_t draining = planner.Live(100, 40e6, 0s, now).count;
   EXPECT_GT(draining, 3);
 
