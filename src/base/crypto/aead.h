@@ -1,9 +1,8 @@
 #pragma once
 
-#include <openssl/evp.h>
+#include <memory>
 
 #include "base/crypto/secret.h"
-#include "base/owned.h"
 
 namespace pgdiode {
 
@@ -12,17 +11,28 @@ class Aead {
  public:
   static constexpr size_t kTagSize = 16;
 
-  explicit Aead(const Secret& key);
+  // All give the same bytes. The fastest is ipsec-mb on an x86-64 processor with AVX2, and otherwise OpenSSL.
+  enum class Library { kFastest, kOpenSsl };
+  explicit Aead(const Secret& key, Library library = Library::kFastest);
 
   // `sealed` is kTagSize longer than `plain`. `bound` is authenticated, but not encrypted or copied.
   void Seal(uint64_t counter, ByteView bound, ByteView plain, MutableBytes sealed);
   // On failure `plain` holds garbage.
   [[nodiscard]] bool Open(uint64_t counter, ByteView bound, ByteView sealed, MutableBytes plain);
 
- private:
-  void Transform(uint64_t counter, bool encrypt, ByteView bound, ByteView in, uint8_t* out);
+  // One library's cipher, with its key.
+  class Cipher {
+   public:
+    using Nonce = std::array<uint8_t, 12>;
+    using Tag = std::array<uint8_t, kTagSize>;
 
-  Owned<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context_{EVP_CIPHER_CTX_new()};
+    virtual ~Cipher() = default;
+    virtual Tag Encrypt(const Nonce& nonce, ByteView bound, ByteView in, uint8_t* out) = 0;
+    virtual bool Decrypt(const Nonce& nonce, ByteView bound, ByteView in, uint8_t* out, Tag tag) = 0;
+  };
+
+ private:
+  std::unique_ptr<Cipher> cipher_;
 };
 
 }  // namespace pgdiode

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <boost/algorithm/hex.hpp>
+#include <numeric>
 
 namespace pgdiode {
 namespace {
@@ -32,6 +33,33 @@ TEST(AeadTest, OpensOnlyWithTheSameKeyCounterAndBoundBytes) {
   EXPECT_FALSE(aead.Open(7, AsBytes("there"), sealed, opened));
   EXPECT_TRUE(aead.Open(7, AsBytes("here"), sealed, opened));
   EXPECT_EQ(opened, plain);
+}
+
+TEST(AeadTest, BothLibrariesSealAlikeAndRefuseAnyChangedByte) {
+  const Secret key = Secret::Random();
+  Aead fastest(key);
+  Aead openssl(key, Aead::Library::kOpenSsl);
+  for (size_t size = 0; size <= 1500; ++size) {
+    Bytes plain(size);
+    std::iota(plain.begin(), plain.end(), size);
+    const Bytes bound(size % 67, 5);
+    const uint64_t counter = size << 29;
+    Bytes sealed(size + Aead::kTagSize);
+    Bytes same = sealed;
+    fastest.Seal(counter, bound, plain, sealed);
+    openssl.Seal(counter, bound, plain, same);
+    ASSERT_EQ(sealed, same) << size;
+    for (Aead* aead : {&fastest, &openssl}) {
+      Bytes opened(size);
+      ASSERT_TRUE(aead->Open(counter, bound, sealed, opened));
+      ASSERT_EQ(opened, plain);
+      for (const size_t at : {size / 2, size + size % Aead::kTagSize}) {
+        Bytes changed = sealed;
+        changed[at] ^= 1;
+        ASSERT_FALSE(aead->Open(counter, bound, changed, opened));
+      }
+    }
+  }
 }
 
 TEST(SecretTest, EachPurposeAndSaltDerivesItsOwnKey) {
