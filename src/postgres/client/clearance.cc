@@ -25,7 +25,6 @@ void Clearance::Clear(Lsn lsn) {
 // The server does not say where the commit ended. But if it did not clear itself, each would call for
 // another.
 void Clearance::NoteCommit(const WalReading& before, const WalReading& after) {
-  Note(after);
   Clear(after.inserted - before.inserted < kLoneCommitBytes ? after.flushed : RecordEnd(before.inserted));
 }
 

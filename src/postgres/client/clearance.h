@@ -29,7 +29,7 @@ class Clearance {
   void Note(const WalReading& reading);
   // The WAL before `lsn` is flushed, and no synchronous standby has yet to confirm it.
   void Clear(Lsn lsn);
-  // A synchronous commit of ours was confirmed between these two readings.
+  // A synchronous commit of ours was confirmed between these two readings, which have been noted.
   void NoteCommit(const WalReading& before, const WalReading& after);
 
   Lsn end() const { return end_; }

@@ -46,7 +46,9 @@ TEST(Clearance, CommitClearsItselfOnlyIfNoOtherRecordFitsBesideIt) {
     Clearance clearance({}, At(0));
     const WalReading before{At(1), 1000, 960};
     clearance.Note(before);
-    clearance.NoteCommit(before, {At(2), before.inserted + written, before.inserted + written});
+    const WalReading after{At(2), before.inserted + written, before.inserted + written};
+    clearance.Note(after);
+    clearance.NoteCommit(before, after);
     EXPECT_EQ(clearance.end(), end);
     EXPECT_EQ(clearance.as_of(), At(end == 1000 ? 1 : 2));
   }

@@ -12,6 +12,7 @@ namespace {
 // questions a second, or 250 commits.
 constexpr Duration kAskSpacing = 1ms;
 constexpr Duration kCommitSpacing = 4ms;
+constexpr Duration kPromptAnswer = 2ms;
 constexpr Duration kIdleInterval = 200ms;
 // The WAL writer takes 200 ms by default, and may be told to take 10 s.
 constexpr Duration kFlushAfter = 300ms;
@@ -68,20 +69,42 @@ Confirmer::Word Confirmer::Await(Lsn lsn, Lsn flushed, Instant deadline, const s
     const uint64_t seen = published_.count();
     Word word = word_.Get();
     if (word.limit() > lsn || word.error || stop.stop_requested()) return word;
-    if (wanted_.exchange(flushed) != flushed) wants_.Notify();
+    if (wanted_.exchange(flushed) != flushed) {
+      // The thread meets the same error, and knows what to do about it.
+      std::ignore = AskInPassing();
+      if (word = word_.Get(); word.limit() > lsn) return word;
+      wants_.Notify();
+    }
     if (Now() >= deadline) return word;
     published_.Wait(seen, deadline, stop);
   }
 }
 
+// If more WAL has been flushed meanwhile, a second question clears that too, so that a busy sender makes
+// larger frames.
+Result<> Confirmer::AskInPassing() {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock || !sql_ || question_ || has_standby_ != false || steps_.next() > Now()) return {};
+  for (int round = 0; round < 2 && std::max(wanted_.load(), flushed_) > clearance_.end(); ++round) {
+    TRY(Ask());
+    if (!TRY(sql_->Answers(Now() + kPromptAnswer))) break;
+    const WalReading reading = TRY(ReadPositions());
+    if (*has_standby_) break;
+    steps_.Spend(reading.asked, kAskSpacing);
+    Publish();
+  }
+  return {};
+}
+
 void Confirmer::Run(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
   Error error;
   bool closing = false;
   // A session that was ended is replaced, unless that has just been done.
   for (bool again = true; again;) {
     const Instant began = Now();
     const Result<> opened = Open(stop);
-    const Result<> followed = opened ? Follow(stop) : opened;
+    const Result<> followed = opened ? Follow(lock, stop) : opened;
     if (stop.stop_requested()) return;
     closing = followed || IsShuttingDown(stop);
     if (!closing) error = followed.error();
@@ -117,12 +140,13 @@ Result<> Confirmer::Adopt(Connection sql) {
     return Fail("the server that answers at the primary's address is not the one that streams WAL");
   }
   sql_ = std::move(sql);
+  question_.reset();
   tend_at_ = Now() + kTendInterval;
   return {};
 }
 
 // Returns with no error if the server is shutting down.
-Result<> Confirmer::Follow(const std::stop_token& stop) {
+Result<> Confirmer::Follow(std::unique_lock<std::mutex>& lock, const std::stop_token& stop) {
   while (true) {
     const Instant began = Now();
     TRY(Step());
@@ -133,10 +157,13 @@ Result<> Confirmer::Follow(const std::stop_token& stop) {
       return {};
     }
     steps_.Spend(began, has_standby_ == true ? kCommitSpacing : kAskSpacing);
-    if (const Duration rest = steps_.next() - Now(); rest > 0s) Sleep(rest, stop);
     const uint64_t seen = wants_.count();
-    if (std::max(wanted_.load(), flushed_) <= clearance_.end())
+    if (std::max(wanted_.load(), flushed_) <= clearance_.end()) {
+      lock.unlock();
       wants_.Wait(seen, began + kIdleInterval, stop);
+      lock.lock();
+    }
+    if (const Duration rest = steps_.next() - Now(); rest > 0s) Sleep(rest, stop);
   }
 }
 
@@ -150,26 +177,30 @@ Result<> Confirmer::TendSession(const std::stop_token& stop) {
   return ordinary ? Adopt(std::move(*ordinary)) : Result<>();
 }
 
+Result<> Confirmer::Ask() {
+  question_ = {Now(), std::max(wanted_.load(), flushed_)};
+  return sql_->Send(kReading);
+}
+
+// Asks, unless that has been done, and takes in the answer.
 Result<WalReading> Confirmer::ReadPositions() {
-  const Instant asked = Now();
-  const Row row = TRY(OnlyRow(TRY(sql_->Query(kReading)), 3));
-  flushed_ = TRY(ParseLsn(row[1]));
+  if (!question_) TRY(Ask());
+  const Question question = *std::exchange(question_, std::nullopt);
+  const Row row = TRY(OnlyRow(TRY(sql_->Finish()), 3));
+  const WalReading reading{question.asked, TRY(ParseLsn(row[0])), TRY(ParseLsn(row[1]))};
+  flushed_ = reading.flushed;
   has_standby_ = !row[2].empty();
-  return WalReading{asked, TRY(ParseLsn(row[0])), flushed_};
+  clearance_.Note(reading);
+  // A session takes in a reload between commands. So its word that there is no standby holds only for WAL
+  // that was flushed before the command.
+  if (!*has_standby_) clearance_.Clear(question.flushed_before);
+  return reading;
 }
 
 Result<> Confirmer::Step() {
   const bool first = clearance_.end() == 0;
-  // A session takes in a reload between commands. So its word that there is no standby holds only for WAL
-  // that was flushed before the command, and what has been flushed meanwhile takes another.
-  const Lsn flushed_before = std::max(wanted_.load(), flushed_);
-  const WalReading reading = TRY(ReadPositions());
-  clearance_.Note(reading);
-  if (!*has_standby_) clearance_.Clear(flushed_before);
-  if (!*has_standby_ && reading.flushed > clearance_.end()) {
-    has_standby_ = !TRY(sql_->QueryValue("SHOW synchronous_standby_names")).empty();
-    if (!*has_standby_) clearance_.Clear(reading.flushed);
-  }
+  WalReading reading = TRY(ReadPositions());
+  if (!*has_standby_ && reading.flushed > clearance_.end()) reading = TRY(ReadPositions());
 
   const std::optional<Instant> since = clearance_.waiting_since();
   const bool overdue = since && (first || Now() - *since >= kFlushAfter);

@@ -19,7 +19,8 @@ inline constexpr const char* kConfirmingRightsHint =
     "grant the sender's role EXECUTE on pg_logical_emit_message and USAGE on the language plpgsql, in the "
     "database of primary.conninfo";
 
-// Keeps a Clearance up to date for one stream of WAL, over an SQL session and on a thread of its own.
+// Keeps a Clearance up to date for one stream of WAL, over an SQL session and on a thread of its own. But a
+// question that is answered at once is asked by the thread that awaits it, which saves two wake-ups a commit.
 //
 // An ordinary role cannot see what a synchronous standby has confirmed. But a synchronous commit returns only
 // once all the WAL before it is confirmed, so it makes one whenever there is new WAL. That also flushes the
@@ -44,12 +45,19 @@ class Confirmer {
   Word Await(Lsn lsn, Lsn flushed, Instant deadline, const std::stop_token& stop);
 
  private:
+  struct Question {
+    Instant asked;
+    Lsn flushed_before = 0;
+  };
+
+  Result<> AskInPassing();
   void Run(const std::stop_token& stop);
   bool IsShuttingDown(const std::stop_token& stop) const;
   Result<> Open(const std::stop_token& stop);
-  Result<> Follow(const std::stop_token& stop);
+  Result<> Follow(std::unique_lock<std::mutex>& lock, const std::stop_token& stop);
   Result<> Step();
   Result<> Commit(const WalReading& before);
+  Result<> Ask();
   Result<WalReading> ReadPositions();
   Result<> TendSession(const std::stop_token& stop);
   Result<> Adopt(Connection sql);
@@ -59,8 +67,9 @@ class Confirmer {
   const ConnectOptions options_;
   const int stream_pid_;
 
-  // For the thread alone.
+  std::mutex mutex_;  // For these. The thread holds it unless it is idle.
   std::optional<Connection> sql_;
+  std::optional<Question> question_;  // Whose answer has yet to be read.
   Clearance clearance_;
   std::optional<bool> has_standby_;  // As synchronous_standby_names last was.
   Lsn flushed_ = 0;

@@ -219,6 +219,20 @@ TEST_F(ConfirmerTest, DateStandsStillWhileTheSessionHangsAndTheStreamAnswers) {
   kill(session, SIGCONT);
 }
 
+TEST_F(ConfirmerTest, WalWaitsForAHungSessionAndTheReaderDoesNot) {
+  ASSERT_TRUE(Start());
+  ASSERT_TRUE(ReadUntil([&] { return server.Sql(fmt::format("SELECT count(*) {}", kOurSessions)) == "1"; }));
+  const pid_t session = std::stoi(server.Sql(fmt::format("SELECT pid {}", kOurSessions)));
+  ASSERT_TRUE(ReadTo(Write("on")));
+  kill(session, SIGSTOP);
+  const Lsn written = Write("on");
+  // A read that waited for the session would return only after its timeout, and with the WAL.
+  for (int i = 0; i < 5; ++i) EXPECT_TRUE(ReadFor(20ms));
+  EXPECT_LT(end, written);
+  kill(session, SIGCONT);
+  EXPECT_TRUE(ReadTo(written));
+}
+
 TEST_F(ConfirmerTest, AnotherServerAtTheSameAddressIsNotBelieved) {
   // As far as the confirmer can tell, that is what a stream which the server does not list means.
   const Connection stream = Connection::Open(server.Conninfo("pgdiode")).value();

@@ -300,6 +300,14 @@ Result<> Connection::Send(const std::string& sql, const std::vector<std::string>
   return Flush();
 }
 
+Result<bool> Connection::Answers(Instant deadline) {
+  TRY(Usable());
+  while (PQisBusy(conn_.get())) {
+    if (!TRY(Wait(POLLIN, deadline))) return false;
+  }
+  return true;
+}
+
 Result<Connection::Reply> Connection::NextReply(std::optional<Duration> patience) {
   TRY(Usable());
   std::optional<Error> error;

@@ -101,6 +101,9 @@ class Connection {
   };
 
   Result<> Send(const std::string& sql, const std::vector<std::string>& params = {});
+  // Waits until NextReply() has something at hand. Returns false, with no harm done, if the deadline came
+  // first.
+  Result<bool> Answers(Instant deadline);
   // `patience` replaces the usual timeout. A server's error ends the command.
   Result<Reply> NextReply(std::optional<Duration> patience = {});
   // Reads the remaining replies, and returns the last rows among them.
