@@ -28,7 +28,7 @@ uint32_t Link::RoomForEarlyWaves() const {
   for (const Member& member : members_) {
     if (member.need.copy_waits) return 0;
     spare -= member.need.wants.ample;
-    wave += member.need.wants.wave;
+    wave += member.need.wants.early;
   }
   uint32_t count = 0;
   while (count < Planner::kMaxEarlyWaves && (count + 1) * wave <= spare) ++count;

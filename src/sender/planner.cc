@@ -18,7 +18,7 @@ constexpr Duration kNarrowMargin = 4ms;
 // The standard link's bursts catch 3% of commits, so the worst 1% are those in a burst's first third. Early
 // waves are for the frames of that part.
 constexpr double kLongWait = 2.0 / 3;   // Of a burst.
-constexpr double kRepairCost = 4.5;     // Times the log's symbols: three strands of blends.
+constexpr double kRepairCost = 4.4;     // Times the log's symbols: three strands of blends.
 constexpr double kThirdWaveLoad = 0.7;  // A third whole wave is booked while the live share stays below this.
 constexpr double kLeastSlack = 0.02;
 constexpr double kRipple = 1.1;  // A steady load is up to this much above its shortest average.
@@ -94,6 +94,7 @@ void Planner::Decay(Instant now) {
   std::ranges::for_each(rates_, decay);
   decay(latest_);
   decay(symbols_);
+  decay(early_rate_);
   rates_at_ = now;
 }
 
@@ -101,7 +102,7 @@ Planner::Wants Planner::wants(Instant now) {
   Decay(now);
   const double wave = RecentRate();
   const bool bursts = budget_.burst > 0s;
-  return {wave, (bursts ? 2 : 1) * wave, (bursts ? 3 : 1) * wave + kRepairCost * symbols_.bytes};
+  return {early_rate_.bytes, (bursts ? 2 : 1) * wave, (bursts ? 3 : 1) * wave + kRepairCost * symbols_.bytes};
 }
 
 void Planner::NoteFrame(size_t wire_bytes, Instant now) {
@@ -179,6 +180,9 @@ Waves Planner::Live(uint32_t source_symbols, uint64_t backlog, Duration overdue,
       shortest_interval_ + FromSeconds(pressure * pressure * Seconds(kLongestInterval - shortest_interval_));
   Choose(backlog, overdue, now);
   symbols_.bytes += source_symbols * limits_.symbol_size / symbols_.seconds;
+  early_rate_.bytes += static_cast<double>(early_.at(source_symbols) *
+                                           (limits_.symbol_size + kPacketOverhead + kFramingBytes)) /
+                       early_rate_.seconds;
   if (budget_.burst == 0s || waves_ > 2 || threefold > kThirdWaveLoad)
     return CheapestOf(source_symbols, waves_);
   const Duration margin = kNarrowMargin + FromSeconds(kBatchBytes / budget_.bytes_per_second);

@@ -57,8 +57,8 @@ class Planner {
   void SetShare(double bytes_per_second) { share_ = bytes_per_second; }
   // In bytes a second, at the recent rate.
   struct Wants {
-    double wave = 0;   // One whole wave of each frame.
-    double quick = 0;  // As many as a burst calls for.
+    double early = 0;  // One early wave of each frame.
+    double quick = 0;  // As many whole ones as a burst calls for.
     double ample = 0;  // A third as well, and all of the log's repair.
   };
   Wants wants(Instant now);
@@ -103,6 +103,7 @@ class Planner {
   std::array<Rate, 3> rates_{{{1}, {4}, {16}}};
   Rate latest_{0.12};
   Rate symbols_{8};  // The frames' own symbols, which is what repair repeats.
+  Rate early_rate_{4};
   Instant rates_at_;
   uint32_t waves_ = 2;  // Not counting a third whole one.
   Instant keep_until_;
