@@ -43,7 +43,7 @@ void Link::ShareOut() {
   for (const Member& member : members_) wants.push_back(member.need.wants.quick);
   std::ranges::sort(wants);
   const auto everybody = static_cast<double>(members_.size());
-  const uint32_t early_waves = RoomForEarlyWaves();
+  early_waves_ = RoomForEarlyWaves();
   for (const Member& member : members_) {
     const auto own = std::ranges::lower_bound(wants, member.need.wants.quick);
     double left = bytes_per_second_;
@@ -54,7 +54,7 @@ void Link::ShareOut() {
       --unsated;
     }
     member.transmitter->SetShare(
-        {.attainable = left / unsated, .equal = bytes_per_second_ / everybody, .early_waves = early_waves});
+        {.attainable = left / unsated, .equal = bytes_per_second_ / everybody, .early_waves = early_waves_});
   }
 }
 
@@ -72,10 +72,17 @@ Link::Member* Link::Next() {
   return next;
 }
 
+// Whether live frames or a copy would suffer if a little of the link went unused.
+bool Link::Needed() const {
+  return early_waves_ == 0 || std::ranges::any_of(members_, [](const Member& member) {
+           return member.need.claim == Claim::kLive;
+         });
+}
+
 Instant Link::Poll(Instant now, Datagrams& out) {
   const std::lock_guard lock(mutex_);
   full_ = true;
-  if (!pacer_.Ready(now)) return pacer_.NextReady();
+  if (!pacer_.Ready(now)) return pacer_.NextReady(Needed());
   for (Member& member : members_) member.need = member.transmitter->Ask(now);
   if (now >= share_out_at_) {
     ShareOut();
@@ -95,7 +102,7 @@ Instant Link::Poll(Instant now, Datagrams& out) {
     member->served[claim] += member->transmitter->Send(member->need.claim, turn, pacer_, now, out);
     member->need = member->transmitter->Ask(now);
   }
-  return pacer_.NextReady();
+  return pacer_.NextReady(Needed());
 }
 
 }  // namespace pgdiode

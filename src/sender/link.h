@@ -33,6 +33,7 @@ class Link {
   uint32_t RoomForEarlyWaves() const;
   void ShareOut();
   Member* Next();
+  bool Needed() const;
 
   const double bytes_per_second_;
   const Subtotal::Total copy_repair_ = Subtotal::NewTotal();
@@ -44,6 +45,7 @@ class Link {
   std::vector<Member> members_;
   std::array<uint64_t, kClaims> served_{};  // Those of the members that were served last.
   Instant share_out_at_;
+  uint32_t early_waves_ = 0;
 };
 
 }  // namespace pgdiode

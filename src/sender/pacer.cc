@@ -43,8 +43,8 @@ void Pacer::Sent(size_t wire_bytes, Instant now) {
   window_bytes_ += bytes;
 }
 
-Instant Pacer::NextReady() const {
-  const double headroom = std::min(depth_ / 2, rate_ * Seconds(kLateWaking));
+Instant Pacer::NextReady(bool needed) const {
+  const double headroom = std::min(depth_ / 2, rate_ * Seconds(kLateWaking)) / (needed ? 1 : 3);
   const Instant refilled = now_ + FromSeconds((depth_ - headroom - tokens_) / rate_);
   return window_bytes_ < window_limit_ ? refilled : std::max(refilled, window_.front().at + kWindow);
 }

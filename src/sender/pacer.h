@@ -17,7 +17,8 @@ class Pacer {
   bool Ready(Instant now);
   void Sent(size_t wire_bytes, Instant now);
   // When to try again after Ready() said no: late enough for a batch to be worth a system call.
-  Instant NextReady() const;
+  // Unless the link is `needed` in full, it leaves less time for waking late, and so makes larger batches.
+  Instant NextReady(bool needed = true) const;
 
  private:
   struct Batch {

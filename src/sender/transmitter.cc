@@ -19,7 +19,8 @@ constexpr double kShortRepairWeight = 40;
 constexpr double kCopyRepairWeight = 0.5;
 constexpr Duration kLatestEarlyWave = 30ms;  // The next wave is then as near.
 // The link's thread is not woken for a wave until it is this late, so that most leave with something else.
-constexpr Duration kEarlyWavePatience = 2ms;
+constexpr Duration kSecondWavePatience = 1ms;
+constexpr Duration kEarlyWavePatience = 4ms;
 constexpr Duration kPatience = 20ms;  // For third waves, repair and copies.
 constexpr Duration kPrepareRetry = 10ms;
 constexpr double kRepairRetryBytes = 64e3;  // Of the link, so that a slow one is not asked as often.
@@ -120,10 +121,11 @@ Transmitter::Choice Transmitter::Pick(Instant now) {
 Transmitter::Need Transmitter::Ask(Instant now) {
   const std::lock_guard lock(mutex_);
   const double seconds = Seconds(now - std::exchange(asked_at_, now));
-  Instant due = std::min(Of(Lane::kLog).fresh.waves.due(), second_waves_.waves.due());
+  Instant due = Of(Lane::kLog).fresh.waves.due();
   const auto wake_for = [&](const Flow& flow, Duration patience) {
     due = std::min(due - patience, flow.waves.due()) + patience;
   };
+  wake_for(second_waves_, kSecondWavePatience);
   wake_for(early_waves_, kEarlyWavePatience);
   wake_for(third_waves_, kPatience);
   for (Flow* flow : Background()) {
@@ -207,7 +209,7 @@ void Transmitter::Rebook(Flow& flow, WaveBlock block, Instant now) {
   LaneState& copy = Of(Lane::kCopy);
   LaneState& lane = &flow == &copy.fresh || &flow == &copy.repair ? copy : Of(Lane::kLog);
   if (&flow == &early_waves_) {
-    if (done < waves.count) flow.waves.Add(std::move(block), now + waves.gap);
+    if (done < waves.count) flow.waves.Add(std::move(block), now + waves.gap - kEarlyWavePatience / 2);
     return;
   }
   if (done == waves.count || (done + 1 == waves.count && now < block.spare_before))
@@ -223,7 +225,7 @@ void Transmitter::BookEarlyWaves(const WaveBlock& block, Instant now) {
   if (early.waves.count == 0) return;
   const ByteView symbols = ByteView(block.symbols).first(size_t{early.waves.size} * block.range.symbol_size);
   early_waves_.waves.Add({block.type, block.range, early.waves, 0, {symbols.begin(), symbols.end()}},
-                         now + early.after);
+                         now + early.after - kEarlyWavePatience / 2);
 }
 
 void Transmitter::LoadFrames(LaneState& lane) {
