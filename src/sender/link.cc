@@ -26,9 +26,9 @@ uint32_t Link::RoomForEarlyWaves() const {
   double spare = Planner::kSustainableLoad * bytes_per_second_;
   double wave = 0;
   for (const Member& member : members_) {
-    if (member.need.copy_waits) return 0;
-    spare -= member.need.wants.ample;
-    wave += member.need.wants.early;
+    if (member.wants.more) return 0;
+    spare -= member.wants.ample;
+    wave += member.wants.early;
   }
   uint32_t count = 0;
   while (count < Planner::kMaxEarlyWaves && (count + 1) * wave <= spare) ++count;
@@ -37,15 +37,16 @@ uint32_t Link::RoomForEarlyWaves() const {
 
 // Tells each member what it would get if it asked for everything: the others keep what they want, up to as
 // much as it gets itself.
-void Link::ShareOut() {
+void Link::ShareOut(Instant now) {
+  for (Member& member : members_) member.wants = member.transmitter->wants(now);
   std::vector<double> wants;
   wants.reserve(members_.size());
-  for (const Member& member : members_) wants.push_back(member.need.wants.quick);
+  for (const Member& member : members_) wants.push_back(member.wants.quick);
   std::ranges::sort(wants);
   const auto everybody = static_cast<double>(members_.size());
   early_waves_ = RoomForEarlyWaves();
   for (const Member& member : members_) {
-    const auto own = std::ranges::lower_bound(wants, member.need.wants.quick);
+    const auto own = std::ranges::lower_bound(wants, member.wants.quick);
     double left = bytes_per_second_;
     double unsated = everybody;
     for (auto want = wants.begin(); want != wants.end() && *want <= left / unsated; ++want) {
@@ -85,7 +86,7 @@ Instant Link::Poll(Instant now, Datagrams& out) {
   if (!pacer_.Ready(now)) return pacer_.NextReady(Needed());
   for (Member& member : members_) member.need = member.transmitter->Ask(now);
   if (now >= share_out_at_) {
-    ShareOut();
+    ShareOut(now);
     share_out_at_ = now + kShareInterval;
   }
   const auto turn = static_cast<size_t>(bytes_per_second_ * Seconds(kTurn));

@@ -27,11 +27,12 @@ class Link {
   struct Member {
     Transmitter* transmitter = nullptr;
     Transmitter::Need need;
+    Transmitter::Wants wants;
     std::array<uint64_t, kClaims> served{};  // Bytes, under each claim.
   };
 
   uint32_t RoomForEarlyWaves() const;
-  void ShareOut();
+  void ShareOut(Instant now);
   Member* Next();
   bool Needed() const;
 

@@ -76,6 +76,11 @@ void Transmitter::Join(std::shared_ptr<Signal> work, Subtotal::Total copy_repair
   copy_repair_.Join(std::move(copy_repair));
 }
 
+Transmitter::Wants Transmitter::wants(Instant now) {
+  const std::lock_guard lock(mutex_);
+  return {planner_.wants(now), CopyWaits() || Of(Lane::kLog).repair.weight == kShortRepairWeight};
+}
+
 void Transmitter::SetShare(const Share& share) {
   const std::lock_guard lock(mutex_);
   planner_.SetShare(share.attainable);
@@ -134,7 +139,7 @@ Transmitter::Need Transmitter::Ask(Instant now) {
     if (HasWork(*flow, now))
       flow->credit = std::min(flow->credit + rate * seconds, rate * 2 * kForbearanceSeconds);
   }
-  return {Pick(now).claim, due, planner_.wants(now), CopyWaits()};
+  return {Pick(now).claim, due};
 }
 
 size_t Transmitter::Send(Claim claim, size_t bytes, Pacer& pacer, Instant now, Datagrams& out) {

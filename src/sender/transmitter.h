@@ -69,8 +69,9 @@ class Transmitter {
   struct Need {
     Claim claim = Claim::kNone;
     Instant due;  // With no claim, when to ask again.
-    Planner::Wants wants;
-    bool copy_waits = false;
+  };
+  struct Wants : Planner::Wants {
+    bool more = false;  // Its log's repair or its base copy is short of link.
   };
   struct Share {  // In bytes a second.
     double attainable = 0;
@@ -79,6 +80,7 @@ class Transmitter {
   };
   void Join(std::shared_ptr<Signal> work, Subtotal::Total copy_repair);
   void SetShare(const Share& share);
+  Wants wants(Instant now);
   Need Ask(Instant now);
   // Appends packets while `claim` holds and the pacer allows, until `bytes` are passed. Returns their bytes.
   size_t Send(Claim claim, size_t bytes, Pacer& pacer, Instant now, Datagrams& out);
