@@ -1,4 +1,4 @@
-"""scripts/bench-replay: replays recorded WAL on a stock standby and on one like a mirror's, in turn.
+"""scripts/bench-replay: replays recorded WAL on a stock standby and on one like a mirror's, side by side.
 
 It gives the speed of each, and fails unless their files are equal byte for byte.
 """
@@ -15,7 +15,7 @@ from lab.installation import Lab
 from lab.load import Load
 from lab.options import Options
 from lab.recorded_wal import OURS, STOCK, Cost, Recording, compare
-from lab.waiting import wait_for
+from lab.waiting import LabError, wait_for
 
 _WRITERS = 4
 _TAGS = 20_000
@@ -102,39 +102,45 @@ def record(lab: Lab, shape: str, gigabytes: float) -> Recording:
     return recording
 
 
-def show(shape: str, name: str, cost: Cost, stock: Cost) -> None:
-    per_gb = [seconds / cost.wal_bytes * 1e9 for seconds in cost.cpu_seconds.values()]
-    speed = f"{cost.wal_bytes / cost.seconds / 1e6:8.0f}{stock.seconds / cost.seconds:8.2f}"
-    print(f"{shape:12}{name:8}{speed}" + "".join(f"{value:13.2f}" for value in per_gb), flush=True)
+def show(shape: str, name: str, cost: Cost, stock: Cost, rate: float | None) -> None:
+    speed = cost.wal_bytes / cost.seconds / 1e6
+    outcome = 1000 * cost.backlog_p99_bytes / rate if rate else stock.seconds / cost.seconds
+    per_gb = "".join(f"{seconds / cost.wal_bytes * 1e9:13.2f}" for seconds in cost.cpu_seconds.values())
+    print(f"{shape:12}{name:8}{speed:6.0f}{outcome:10.{0 if rate else 2}f}{per_gb}", flush=True)
+
+
+def race(recording: Recording, shape: str, rate: float | None) -> None:
+    with recording.standby("stock", [], STOCK) as stock:
+        with recording.standby("ours", recording.libraries(), OURS) as ours, ThreadPoolExecutor() as pool:
+            costs = list(pool.map(recording.replay, (stock, ours), (rate, rate)))
+            for server, cost in zip((stock, ours), costs):
+                show(shape, server.name, cost, costs[0], rate)
+            if unequal := compare(stock, ours)[1]:
+                raise LabError(f"these files differ: {', '.join(unequal)}")
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="scripts/bench-replay", description=__doc__)
     add = parser.add_argument
-    add("--dir", help="for the servers, which need four times the WAL's size; try /dev/shm/replay")
+    add("--dir", help="for the servers, which need six times the WAL's size; try /dev/shm/replay")
     add("--shape", nargs="+", choices=_SHAPES, default=list(_SHAPES))
     add("--wal-gb", type=float, default=3)
+    add("--wal-mb-s", type=float, help="deliver the WAL at this rate and give the lag, not as a backlog")
     add("--runs", type=arguments.at_least(1), default=3)
     add("--pg-bin", default=Options.pg_bin)
     add("--buffers-mb", type=arguments.at_least(32), default=1024)
     args = parser.parse_args()
     options = Options(baseline=True, mirrors=0, pg_bin=args.pg_bin, buffers_mb=args.buffers_mb)
+    rate = args.wal_mb_s and args.wal_mb_s * 1e6
 
     print(f"{'':36}{'core-seconds for each GB of WAL':>39}")
-    print(f"{'':20}{'MB/s':>8}{'times':>8}{'startup':>13}{'walreceiver':>13}{'others':>13}")
+    outcome = "p99 ms" if rate else "times"
+    print(f"{'':20}{'MB/s':>6}{outcome:>10}{'startup':>13}{'walreceiver':>13}{'others':>13}")
     for shape in args.shape:
         with arguments.lab_directory(args.dir) as directory, Lab.create(directory, options) as lab:
             recording = record(lab, shape, args.wal_gb)
             for _ in range(args.runs):
-                with recording.standby("stock", [], STOCK) as stock:
-                    stock_cost = recording.replay(stock)
-                    show(shape, "stock", stock_cost, stock_cost)
-                    with recording.standby("ours", recording.libraries(), OURS) as ours:
-                        show(shape, "ours", recording.replay(ours), stock_cost)
-                        _, unequal = compare(stock, ours)
-                if unequal:
-                    print("These files differ:", *unequal)
-                    return 1
+                race(recording, shape, rate)
     print("The files were equal after every run.")
     return 0
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import filecmp
+import itertools
 import os
 import shutil
 import time
@@ -12,12 +13,14 @@ from typing import Any
 
 from lab import ports
 from lab.options import Options
+from lab.pacer import paced
 from lab.primary import Postgres, Primary
 from lab.site import Site
 from lab.waiting import wait_for
 
 # Those of a mirror's settings that bear on replay.
 STOCK = {
+    "wal_receiver_status_interval": 1,  # Only so that the end is seen.
     "wal_init_zero": "off",
     "bgwriter_lru_maxpages": 0,
     "checkpoint_timeout": "1min",
@@ -38,6 +41,7 @@ class Cost:
     wal_bytes: int
     seconds: float
     cpu_seconds: dict[str, float]  # By process: "startup", "walreceiver" and "others".
+    backlog_p99_bytes: int  # Received, and not yet replayed.
 
 
 class Recording:
@@ -46,6 +50,7 @@ class Recording:
     def __init__(self, primary: Primary, options: Options) -> None:
         self._primary, self._options = primary, options
         self._site: Site = primary.site
+        self._ports = itertools.cycle(range(primary.port + 1, primary.port + ports.BLOCK))
         self._major = int(primary.value("SHOW server_version_num")) // 10000
         primary.sql("ALTER SYSTEM SET max_slot_wal_keep_size = -1")
         primary.sql("SELECT pg_reload_conf()")
@@ -69,8 +74,7 @@ class Recording:
         server = self._server(name)
         try:
             shutil.copytree(self._base.data_dir, server.data_dir)
-            connection = f"primary_conninfo = '{self._primary.sender_dsn} application_name={name}'\n"
-            (server.data_dir / "postgresql.auto.conf").write_text(connection)
+            self._aim(server, self._primary.port)
             server.configure({"recovery_prefetch": "off"} if self._major >= 15 else {})
             server.configure(settings)
             for library in libraries:
@@ -80,21 +84,24 @@ class Recording:
             server.kill()
             server.wipe()
 
-    def replay(self, server: Postgres) -> Cost:
-        """Runs it to the end of the WAL, and stops it. No session enters it, since one would set hint bits."""
-        with self._primary.connect() as plant:
+    def replay(self, server: Postgres, bytes_per_second: float | None = None) -> Cost:
+        """Runs it to the end of the WAL, and stops it. No session enters, since one would set hint bits."""
+        query = """SELECT replay_lsn >= %s, (write_lsn - replay_lsn)::bigint FROM pg_stat_replication
+                   WHERE application_name = %s AND write_lsn - replay_lsn IS NOT NULL"""
+        backlogs: list[int] = []
+        with self._primary.connect() as plant, contextlib.ExitStack() as stack:
 
-            def position() -> int | None:
+            def done() -> bool:
                 server.require_running()
-                query = "SELECT replay_lsn - %s FROM pg_stat_replication WHERE application_name = %s"
-                row = plant.execute(query, (self._end, server.name)).fetchone()
-                return None if row is None or row[0] is None else int(row[0])
+                rows = plant.execute(query, (self._end, server.name)).fetchall()
+                backlogs.extend(backlog for _, backlog in rows)
+                return any(at_end for at_end, _ in rows)
 
+            if bytes_per_second:
+                self._aim(server, stack.enter_context(paced(self._primary.port, bytes_per_second)))
             server.start()
             began = time.monotonic()
-            wait_for(lambda: position() is not None, f"{server.name} to connect", 600)
-            while (position() or 0) < 0 or position() is None:
-                time.sleep(0.01)
+            wait_for(done, f"{server.name} to replay the WAL", 3600)
             seconds = time.monotonic() - began
         cpu = {"startup": 0.0, "walreceiver": 0.0, "others": 0.0}
         for process, title in server.titles().items():
@@ -102,12 +109,14 @@ class Recording:
         server.stop(timeout=600)
         shutil.rmtree((server.data_dir / "pg_wal").resolve())
         wal_bytes = int(self._primary.value("SELECT %s::pg_lsn - %s::pg_lsn", self._end, self._start))
-        return Cost(wal_bytes, seconds, cpu)
+        return Cost(wal_bytes, seconds, cpu, sorted(backlogs)[len(backlogs) * 99 // 100])
+
+    def _aim(self, server: Postgres, port: int) -> None:
+        connection = f"{self._primary.sender_dsn} port={port} application_name={server.name}"
+        (server.data_dir / "postgresql.auto.conf").write_text(f"primary_conninfo = '{connection}'\n")
 
     def _server(self, name: str) -> Postgres:
-        return Postgres(
-            self._site, name, self._primary.port, self._primary.port + ports.BLOCK - 2, self._options
-        )
+        return Postgres(self._site, name, self._primary.port, next(self._ports), self._options)
 
 
 def _replayed_files(server: Postgres) -> set[Path]:

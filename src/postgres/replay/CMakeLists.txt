@@ -11,6 +11,7 @@ file(GLOB debians CONFIGURE_DEPENDS /usr/include/postgresql/*/server)
 # Headers that were configured on an older C library ask for this one, which <locale.h> has since absorbed.
 file(CONFIGURE OUTPUT xlocale.h CONTENT "#include <locale.h>\n")
 
+file(GLOB sources CONFIGURE_DEPENDS library/*.cc)
 set(carried "")
 set(libraries)
 foreach(headers IN LISTS named debians)
@@ -26,7 +27,7 @@ foreach(headers IN LISTS named debians)
   message(STATUS "Faster replay for PostgreSQL ${major}, from ${headers}")
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${headers}/pg_config.h)
 
-  add_library(${name} MODULE hooks.cc cache_warmer.cc disk_watch.cc guesses.cc huge_pages.cc)
+  add_library(${name} MODULE ${sources})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/src)
   target_include_directories(${name} SYSTEM PRIVATE ${headers} ${CMAKE_CURRENT_BINARY_DIR})
   # It runs inside PostgreSQL, so it takes none of our options, such as sanitizers.
@@ -41,8 +42,8 @@ foreach(headers IN LISTS named debians)
 endforeach()
 
 file(CONFIGURE OUTPUT carried.inc CONTENT "${carried}")
-add_library(replay STATIC carried.cc)
-target_include_directories(replay PUBLIC ${PROJECT_SOURCE_DIR}/src PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+pgdiode_library(replay TEST_USES base)
+target_include_directories(replay PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 list(TRANSFORM libraries REPLACE ".+" "${PROJECT_BINARY_DIR}/\\0.so" OUTPUT_VARIABLE files)
 set_source_files_properties(carried.cc PROPERTIES OBJECT_DEPENDS "${files}")
 if(libraries)

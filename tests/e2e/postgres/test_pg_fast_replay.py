@@ -7,6 +7,7 @@ import pytest
 from plant_tools import PATIENCE, wait_for_answer
 from test_pg_same_files import own_copy
 
+from lab import wait_for
 from lab.recorded_wal import OURS, STOCK, Recording, compare
 
 LOOKS_AHEAD = "pgdiode looks ahead in the WAL"
@@ -29,6 +30,9 @@ INSERT INTO t (id, tag) SELECT n, n % 5 FROM generate_series(20000, 26000) n
 CREATE TABLE wide (key uuid PRIMARY KEY, filler text)
 INSERT INTO wide SELECT gen_random_uuid(), repeat('x', 200) FROM generate_series(1, 40000)
 SELECT pg_switch_wal()
+CREATE TABLE runs (n int, word text GENERATED ALWAYS AS (repeat('x', n % 50)) STORED)
+CREATE INDEX ON runs ((n % 300), n); CREATE INDEX ON runs (word, n); CREATE INDEX ON runs ((n % 3))
+COPY runs (n) FROM PROGRAM 'seq 20000'
 CREATE TABLE gone AS SELECT * FROM wide; TRUNCATE gone; INSERT INTO gone SELECT * FROM wide LIMIT 900
 CREATE UNLOGGED TABLE scratch (id int PRIMARY KEY); DROP TABLE gone
 CREATE DATABASE copied STRATEGY file_copy
@@ -45,12 +49,16 @@ def major(primary):
     return int(primary.value("SHOW server_version_num")) // 10000
 
 
-def test_its_files_equal_a_stock_standbys(create_lab):
+@pytest.fixture
+def plant(create_lab):
     lab = create_lab(baseline=True, mirrors=0)
-    primary = lab.historian.primary
-    if major(primary) < 15:
+    if major(lab.historian.primary) < 15:
         pytest.skip("there is no library for PostgreSQL 14")
-    recording = Recording(primary, lab.options)
+    return lab.historian.primary, Recording(lab.historian.primary, lab.options)
+
+
+def test_its_files_equal_a_stock_standbys(plant):
+    primary, recording = plant
     with primary.connect() as session:
         for statement in WORKLOAD.strip().splitlines():
             session.execute(statement)
@@ -66,6 +74,33 @@ def test_its_files_equal_a_stock_standbys(create_lab):
                 assert LOOKS_AHEAD in ours.log()
                 files, unequal = compare(stock, ours)
                 assert files > 1000 and unequal == []
+
+
+def test_replay_stops_just_before_a_bad_record_in_a_run_of_inserts(plant):
+    primary, recording = plant
+    primary.sql("CREATE TABLE runs (n int PRIMARY KEY)")
+    start = primary.lsn()
+    primary.sql("COPY runs FROM PROGRAM 'seq 300'")
+    end = primary.lsn()
+    recording.finish()
+    dump = [primary.bin_dir / "pg_waldump", "-p", primary.home / "data/pg_wal", "-s", start, "-e", end]
+    inserts = re.findall(r"lsn: (\S+),.*INSERT_LEAF", primary.site.run(dump).stdout)
+    places = [
+        primary.sql("SELECT %s::pg_lsn::text, * FROM pg_walfile_name_offset(%s)", at, at)[0]
+        for at in inserts[20:200]
+    ]
+    bad, segment, offset = next(place for place in places if 2000 < place[2] % 8192 < 6000)
+    with (primary.data_dir / "pg_wal" / segment).open("r+b") as file:
+        file.seek(offset + 54)  # The tuple's key.
+        file.write(b"\xff\xff")
+
+    with recording.standby("ours", recording.libraries(), OURS) as ours:
+        ours.start()
+        complaint = f"incorrect resource manager data checksum in record at {bad}"
+        wait_for(lambda: complaint in ours.log(), "the complaint")
+        ours.dsn = f"{primary.dsn} port={ours.port}"
+        ours.wait_until_ready()
+        assert ours.value("SELECT pg_last_wal_replay_lsn()::text") == bad
 
 
 def test_a_mirror_uses_it_only_in_the_build_that_it_fits(start_lab, pg_bin, monkeypatch):

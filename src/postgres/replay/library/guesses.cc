@@ -1,11 +1,11 @@
-#include "postgres/replay/guesses.h"
+#include "postgres/replay/library/guesses.h"
 
 #include <sys/mman.h>
 
 #include <algorithm>
 #include <bit>
 
-#include "postgres/replay/huge_pages.h"
+#include "postgres/replay/library/huge_pages.h"
 
 namespace pgdiode::replay {
 
@@ -20,12 +20,14 @@ void Guesses::Start() {
   mask_ = places - 1;
 }
 
-Buffer Guesses::Learn(BufferTag tag) const {
+Buffer Guesses::Learn(const DecodedBkpBlock& block) const {
+  BufferTag tag;
+  SetTag(tag, block);
   const uint32 hash = BufTableHashCode(&tag);
   LWLockAcquire(BufMappingPartitionLock(hash), LW_SHARED);
   const Buffer buffer = BufTableLookup(&tag, hash) + 1;  // It gives -1 for none, and counts from 0.
   LWLockRelease(BufMappingPartitionLock(hash));
-  return For(tag) = buffer;
+  return For(block) = buffer;
 }
 
 }  // namespace pgdiode::replay

@@ -17,6 +17,7 @@ extern "C" {
 #include <catalog/pg_control.h>
 #include <executor/instrument.h>
 #include <miscadmin.h>
+#include <access/xlogutils.h>
 #include <storage/buf_internals.h>
 #include <utils/guc.h>
 #include <utils/memutils.h>
@@ -24,23 +25,21 @@ extern "C" {
 
 namespace pgdiode::replay {
 
-inline BufferTag TagOf(const DecodedBkpBlock& block) {
-  BufferTag tag;
 #if PG_VERSION_NUM >= 160000
+inline auto& FileOf(auto& block) { return block.rlocator; }
+inline uint32 FileNumberOf(const DecodedBkpBlock& block) { return block.rlocator.relNumber; }
+inline uint32 FileNumberOf(const BufferTag& tag) { return tag.relNumber; }
+inline void SetTag(BufferTag& tag, const DecodedBkpBlock& block) {
   InitBufferTag(&tag, &block.rlocator, block.forknum, block.blkno);
+}
 #else
+inline auto& FileOf(auto& block) { return block.rnode; }
+inline uint32 FileNumberOf(const DecodedBkpBlock& block) { return block.rnode.relNode; }
+inline uint32 FileNumberOf(const BufferTag& tag) { return tag.rnode.relNode; }
+inline void SetTag(BufferTag& tag, const DecodedBkpBlock& block) {
   INIT_BUFFERTAG(tag, block.rnode, block.forknum, block.blkno);
-#endif
-  return tag;
 }
-
-inline uint32 FileNumberOf(const BufferTag& tag) {
-#if PG_VERSION_NUM >= 160000
-  return tag.relNumber;
-#else
-  return tag.rnode.relNode;
 #endif
-}
 
 inline BufferDesc* HeaderOf(Buffer buffer) { return GetBufferDescriptor(buffer - 1); }
 inline char* PageOf(Buffer buffer) { return BufferBlocks + static_cast<size_t>(buffer - 1) * BLCKSZ; }

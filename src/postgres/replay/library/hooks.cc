@@ -8,10 +8,10 @@
 #include <array>
 #include <string_view>
 
-#include "postgres/replay/cache_warmer.h"
-#include "postgres/replay/disk_watch.h"
-#include "postgres/replay/guesses.h"
-#include "postgres/replay/huge_pages.h"
+#include "postgres/replay/library/disk_watch.h"
+#include "postgres/replay/library/guesses.h"
+#include "postgres/replay/library/huge_pages.h"
+#include "postgres/replay/library/lookahead.h"
 
 namespace pgdiode::replay {
 namespace {
@@ -23,7 +23,8 @@ constexpr uint32 kLeastUsageForHint = 3;
 std::array<void (*)(XLogReaderState*), RM_N_BUILTIN_IDS> stock_redo;
 Guesses guesses;
 HugePages huge_pages;
-CacheWarmer warmer;
+Lookahead lookahead;
+StandIn stand_in;
 DiskWatch disk_watch;
 bool started = false;
 
@@ -34,10 +35,9 @@ uint64 GiveHints(DecodedXLogRecord& record) {
     DecodedBkpBlock& block = record.blocks[id];
     if (!block.in_use || block.forknum != MAIN_FORKNUM) continue;
     block.prefetch_buffer = InvalidBuffer;  // The hints of recovery_prefetch ignore the usage count.
-    const BufferTag tag = TagOf(block);
-    const Buffer guess = guesses.For(tag);
-    if (guess == InvalidBuffer || HeaderOf(guess)->tag.blockNum != tag.blockNum ||
-        FileNumberOf(HeaderOf(guess)->tag) != FileNumberOf(tag)) {
+    const Buffer guess = guesses.For(block);
+    if (guess == InvalidBuffer || HeaderOf(guess)->tag.blockNum != block.blkno ||
+        FileNumberOf(HeaderOf(guess)->tag) != FileNumberOf(block)) {
       unknown |= uint64{1} << id;
     } else if (BUF_STATE_GET_USAGECOUNT(pg_atomic_read_u32(&HeaderOf(guess)->state)) >= kLeastUsageForHint) {
       block.prefetch_buffer = guess;
@@ -46,25 +46,69 @@ uint64 GiveHints(DecodedXLogRecord& record) {
   return unknown;
 }
 
-void Redo(XLogReaderState* reader) {
-  DecodedXLogRecord& record = *reader->record;
-  if (started) {
-    warmer.Advance(*reader, guesses, disk_watch.Tick(*reader));
-  } else {  // Like PostgreSQL, we do not read past the first record before it is replayed.
-    MemoryContext before = MemoryContextSwitchTo(TopMemoryContext);
-    guesses.Start();
-    huge_pages.Start();
-    MemoryContextSwitchTo(before);
-    started = true;
-    ereport(LOG, errmsg_internal("pgdiode looks ahead in the WAL"), errhidecontext(true));
-  }
+void RedoWithHints(XLogReaderState& reader) {
+  DecodedXLogRecord& record = *reader.record;
   uint64 unknown = GiveHints(record);
-  stock_redo[record.header.xl_rmid](reader);
+  stock_redo[record.header.xl_rmid](&reader);
   for (int id = 0; unknown != 0; ++id, unknown >>= 1) {
     if ((unknown & 1) == 0) continue;
-    const Buffer buffer = guesses.Learn(TagOf(record.blocks[id]));
+    const Buffer buffer = guesses.Learn(record.blocks[id]);
     if (buffer != InvalidBuffer) huge_pages.Cover(buffer);
   }
+}
+
+void Start() {
+  MemoryContext before = MemoryContextSwitchTo(TopMemoryContext);
+  guesses.Start();
+  huge_pages.Start();
+  stand_in.Start();
+  MemoryContextSwitchTo(before);
+  started = true;
+  ereport(LOG, errmsg_internal("pgdiode looks ahead in the WAL"), errhidecontext(true));
+}
+
+void MakeCurrent(XLogReaderState& reader, DecodedXLogRecord* record) {
+  reader.record = record;
+  reader.ReadRecPtr = record->lsn;
+  reader.EndRecPtr = record->next_lsn;
+}
+
+#ifdef X_DIRECT
+void Direct(const TakenInsert& t) {
+  DecodedBkpBlock b; b.forknum = MAIN_FORKNUM; b.blkno = t.insert.block; memcpy(&FileOf(b), t.insert.file.data(), 12);
+  Buffer g = guesses.For(b);
+  bool ok = g && HeaderOf(g)->tag.blockNum == b.blkno && FileNumberOf(HeaderOf(g)->tag) == FileNumberOf(b);
+  if (!ok || BUF_STATE_GET_USAGECOUNT(pg_atomic_read_u32(&HeaderOf(g)->state)) < 3) g = 0;
+  Buffer buf = XLogReadBufferExtended(FileOf(b), MAIN_FORKNUM, b.blkno, RBM_NORMAL, g);
+  if (!buf) return;
+  if (!ok) guesses.For(b) = buf;
+  LockBuffer(buf, BUFFER_LOCK_EXCLUSIVE);
+  Page p = PageOf(buf);
+  XLogRecPtr end = t.lsn + MAXALIGN(t.insert.record_bytes());
+  if (end > PageGetLSN(p)) {
+    if (!PageAddItem(p, (Item)t.insert.tuple.data(), t.insert.tuple_bytes, t.insert.place, false, false)) abort();
+    PageSetLSN(p, end);
+    MarkBufferDirty(buf);
+  }
+  UnlockReleaseBuffer(buf);
+}
+#endif
+
+void Redo(XLogReaderState* reader) {
+  DecodedXLogRecord* const record = reader->record;
+  if (started) {
+    while (TakenInsert* taken = lookahead.Advance(*reader, guesses, disk_watch.Tick(*reader))) {
+#ifdef X_DIRECT
+      Direct(*taken); continue;
+#endif
+      MakeCurrent(*reader, stand_in.For(*taken));
+      RedoWithHints(*reader);
+      MakeCurrent(*reader, record);
+    }
+  } else {
+    Start();  // Like PostgreSQL, we do not read past the first record before it is replayed.
+  }
+  RedoWithHints(*reader);
 }
 
 // Whether the running program has this string among its constants.

@@ -1,4 +1,4 @@
-#include "postgres/replay/huge_pages.h"
+#include "postgres/replay/library/huge_pages.h"
 
 #include <sys/mman.h>
 #include <sys/syscall.h>

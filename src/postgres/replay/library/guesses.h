@@ -2,7 +2,7 @@
 // misses that cannot be foreseen. A guess may be out of date, or another page's: PostgreSQL checks it.
 #pragma once
 
-#include "postgres/replay/server.h"
+#include "postgres/replay/library/server.h"
 
 namespace pgdiode::replay {
 
@@ -11,12 +11,11 @@ class Guesses {
   void Start();
 
   // InvalidBuffer, or some shared buffer.
-  Buffer& For(const BufferTag& tag) const {
-    return table_[(FileNumberOf(tag) * 0x9E3779B1U + tag.blockNum) & mask_];
-  }
+  Buffer& For(uint32 file, BlockNumber block) const { return table_[(file * 0x9E3779B1U + block) & mask_]; }
+  Buffer& For(const DecodedBkpBlock& block) const { return For(FileNumberOf(block), block.blkno); }
 
   // Asks PostgreSQL.
-  Buffer Learn(BufferTag tag) const;
+  Buffer Learn(const DecodedBkpBlock& block) const;
 
  private:
   Buffer* table_ = nullptr;
