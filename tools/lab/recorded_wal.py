@@ -20,7 +20,6 @@ from lab.waiting import wait_for
 
 # Those of a mirror's settings that bear on replay.
 STOCK = {
-    "wal_receiver_status_interval": 1,  # Only so that the end is seen.
     "wal_init_zero": "off",
     "bgwriter_lru_maxpages": 0,
     "checkpoint_timeout": "1min",
@@ -76,7 +75,7 @@ class Recording:
             shutil.copytree(self._base.data_dir, server.data_dir)
             self._aim(server, self._primary.port)
             server.configure({"recovery_prefetch": "off"} if self._major >= 15 else {})
-            server.configure(settings)
+            server.configure({"wal_receiver_status_interval": 1, **settings})
             for library in libraries:
                 server.preload(library)
             yield server

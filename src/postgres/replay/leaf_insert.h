@@ -41,8 +41,8 @@ inline bool ParseLeafInsert(std::span<const uint8_t> wal, LeafInsert& insert) {
   uint32_t length = 0;
   load(0, length);
   load(26, insert.tuple_bytes);
-  if (insert.tuple_bytes == 0 || insert.tuple_bytes > insert.tuple.size() || length != insert.record_bytes() ||
-      length > wal.size())
+  if (insert.tuple_bytes == 0 || insert.tuple_bytes > insert.tuple.size() ||
+      length != insert.record_bytes() || length > wal.size())
     return false;
   load(4, insert.transaction);
   load(8, insert.previous);

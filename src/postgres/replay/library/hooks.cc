@@ -1,12 +1,12 @@
 // The entry of the library that speeds up replay. docs/replay.md has the design.
 //
 // The loader puts it into the postmaster, where it wraps the functions that replay tables and indexes.
-// PostgreSQL still applies every record itself, in order. We change no page, and no shared structure.
+// PostgreSQL's own functions still apply every record, in order. We write nothing to shared memory.
 #include <link.h>
 #include <unistd.h>
 
 #include <array>
-#include <string_view>
+#include <span>
 
 #include "postgres/replay/library/disk_watch.h"
 #include "postgres/replay/library/guesses.h"
@@ -73,34 +73,10 @@ void MakeCurrent(XLogReaderState& reader, DecodedXLogRecord* record) {
   reader.EndRecPtr = record->next_lsn;
 }
 
-#ifdef X_DIRECT
-void Direct(const TakenInsert& t) {
-  DecodedBkpBlock b; b.forknum = MAIN_FORKNUM; b.blkno = t.insert.block; memcpy(&FileOf(b), t.insert.file.data(), 12);
-  Buffer g = guesses.For(b);
-  bool ok = g && HeaderOf(g)->tag.blockNum == b.blkno && FileNumberOf(HeaderOf(g)->tag) == FileNumberOf(b);
-  if (!ok || BUF_STATE_GET_USAGECOUNT(pg_atomic_read_u32(&HeaderOf(g)->state)) < 3) g = 0;
-  Buffer buf = XLogReadBufferExtended(FileOf(b), MAIN_FORKNUM, b.blkno, RBM_NORMAL, g);
-  if (!buf) return;
-  if (!ok) guesses.For(b) = buf;
-  LockBuffer(buf, BUFFER_LOCK_EXCLUSIVE);
-  Page p = PageOf(buf);
-  XLogRecPtr end = t.lsn + MAXALIGN(t.insert.record_bytes());
-  if (end > PageGetLSN(p)) {
-    if (!PageAddItem(p, (Item)t.insert.tuple.data(), t.insert.tuple_bytes, t.insert.place, false, false)) abort();
-    PageSetLSN(p, end);
-    MarkBufferDirty(buf);
-  }
-  UnlockReleaseBuffer(buf);
-}
-#endif
-
 void Redo(XLogReaderState* reader) {
   DecodedXLogRecord* const record = reader->record;
   if (started) {
     while (TakenInsert* taken = lookahead.Advance(*reader, guesses, disk_watch.Tick(*reader))) {
-#ifdef X_DIRECT
-      Direct(*taken); continue;
-#endif
       MakeCurrent(*reader, stand_in.For(*taken));
       RedoWithHints(*reader);
       MakeCurrent(*reader, record);
@@ -113,20 +89,17 @@ void Redo(XLogReaderState* reader) {
 
 // Whether the running program has this string among its constants.
 bool ProgramHas(const char* text) {
-  std::string_view wanted(text, strlen(text) + 1);
   const auto search = [](dl_phdr_info* program, size_t /*size*/, void* argument) {
-    const auto [bytes, size] = std::pair(static_cast<std::string_view*>(argument)->data(),
-                                         static_cast<std::string_view*>(argument)->size());
-    for (int i = 0; i < program->dlpi_phnum; ++i) {
-      const auto& part = program->dlpi_phdr[i];
+    const char* const wanted = *static_cast<const char**>(argument);
+    for (const auto& part : std::span(program->dlpi_phdr, program->dlpi_phnum)) {
       if (part.p_type != PT_LOAD || (part.p_flags & (PF_R | PF_W)) != PF_R) continue;
       // NOLINTNEXTLINE(performance-no-int-to-ptr)
-      if (memmem(reinterpret_cast<void*>(program->dlpi_addr + part.p_vaddr), part.p_filesz, bytes, size))
-        return 1;
+      const void* const bytes = reinterpret_cast<void*>(program->dlpi_addr + part.p_vaddr);
+      if (memmem(bytes, part.p_filesz, wanted, strlen(wanted) + 1) != nullptr) return 1;
     }
     return -1;  // The first object is the program, and the libraries do not count.
   };
-  return dl_iterate_phdr(search, &wanted) == 1;
+  return dl_iterate_phdr(search, &text) == 1;
 }
 
 [[gnu::constructor]] void Install() {

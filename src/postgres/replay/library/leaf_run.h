@@ -1,6 +1,7 @@
 // A COPY writes long runs of leaf inserts. PostgreSQL spends as long on reading, decoding and announcing each
-// as on applying it. So we take such a run from the reader's page, and have the reader go on at the run's last
-// record. When that one's turn comes, the others are applied first, in order, by PostgreSQL's own function.
+// as on applying it. So we take such a run from the reader's page, and have the reader go on at the run's
+// last record. When that one's turn comes, the others are applied first, in order, by PostgreSQL's own
+// function.
 //
 // To the rest of the server the run is one long record. It has published the run's end as its position, for
 // minRecoveryPoint, before any page changes, and calls nothing replayed before all are.

@@ -3,19 +3,11 @@
 namespace pgdiode::replay {
 namespace {
 
-#ifndef X_D
-#define X_D 6
-#endif
-#ifndef X_RUN
-#define X_RUN 64
-#endif
-// In steps ahead of replay. A record takes about 100 ns, and a miss up to 400.
-#ifndef X_B
-#define X_B 16
-#endif
-constexpr uint32 kPlaceDistance = X_D, kHeaderDistance = X_D + 4, kHeaderBatch = X_B;
-constexpr uint32 kGuessDistance = kHeaderDistance + kHeaderBatch + 4;
-constexpr uint32 kLongestRun = X_RUN;
+// In steps ahead of replay. A record takes 100 to 300 ns, and a miss up to 400.
+constexpr uint32 kPlaceDistance = 6, kHeaderDistance = 10, kGuessDistance = 30;
+// A prefetch holds up the processor until its address is translated. Side by side, they wait together.
+constexpr uint32 kHeaderBatch = 16;
+constexpr uint32 kLongestRun = 128;
 // Records that visit no page, or the same one, would otherwise let the queue grow out of the cache.
 constexpr XLogRecPtr kMostBytesAhead = 64 << 10;
 

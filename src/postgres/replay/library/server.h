@@ -17,7 +17,6 @@ extern "C" {
 #include <catalog/pg_control.h>
 #include <executor/instrument.h>
 #include <miscadmin.h>
-#include <access/xlogutils.h>
 #include <storage/buf_internals.h>
 #include <utils/guc.h>
 #include <utils/memutils.h>

@@ -47,10 +47,8 @@ void Visit::Classify(const DecodedXLogRecord& record, int block_id) {
     } else {
       use = Use::kWhole;
     }
-#ifndef X_NOPRUNE
   } else if (record.header.xl_rmid == RM_HEAP2_ID && (kind & XLOG_HEAP_OPMASK) < XLOG_HEAP2_VISIBLE) {
     use = Use::kWhole;  // Pruning, vacuuming or freezing.
-#endif
   } else if (record.header.xl_rmid == RM_HEAP_ID) {
     switch (kind & XLOG_HEAP_OPMASK) {
       case XLOG_HEAP_DELETE:
@@ -75,9 +73,6 @@ void Visit::FetchHeaders() {
   page = PageOf(buffer);
   Fetch(HeaderOf(buffer));
   Fetch(page);
-#ifndef X_NOHALF
-  Fetch(page + BLCKSZ - 1);  // For its address alone: to the processor, this may be another page.
-#endif
   if (use == Use::kChange) Fetch(page + OffsetOfLinePointer(item));
 }
 
