@@ -5,11 +5,15 @@
 namespace pgdiode {
 
 Action DeclareReseed(CLI::App& app) {
-  return [config = AddConfigOption(app, "mirror's")]() -> Result<> {
-    TRY(SendCommand(TRY(LoadMirrorConfig(Value(config))).data_dir, kReseedCommand));
-    fmt::print(
-        "The mirror will build a new database, and answer from the old one until the new one is live. "
-        "`pgdiode status` shows its progress.\n");
+  const auto* config = AddConfigOption(app, "mirror's");
+  const auto* cancel = app.add_flag("--cancel")->description("Keep the old database, and remove the new one");
+  return [=]() -> Result<> {
+    TRY(SendCommand(TRY(LoadMirrorConfig(Value(config))).data_dir,
+                    *cancel ? kCancelReseedCommand : kReseedCommand));
+    fmt::print("{} `pgdiode status` shows its progress.\n",
+               *cancel ? "The mirror will keep its database, unless it has replaced that already."
+                       : "The mirror will patch its database or build a new one, and answer from the old one "
+                         "meanwhile.");
     return {};
   };
 }

@@ -6,16 +6,19 @@
 namespace pgdiode {
 namespace {
 
-// A range of WAL, or else a base copy.
-Result<> Resend(const Path& config_path, const std::optional<Interval>& range) {
+// A base copy, or a patch unless `since` is 0.
+Result<> SendCopy(const Path& config_path, Lsn since) {
+  const Path data_dir = TRY(LoadSenderConfig(config_path)).data_dir;
+  TRY(SendCommand(data_dir, fmt::format("{} {}", kCopyCommand, since)));
+  fmt::print("The sender will send a {}. `pgdiode status` shows its progress.\n",
+             since == 0 ? "new base copy" : "patch");
+  return {};
+}
+
+Result<> Resend(const Path& config_path, const Interval& range) {
   const SenderConfig config = TRY(LoadSenderConfig(config_path));
-  if (!range) {
-    TRY(SendCommand(config.data_dir, kCopyCommand));
-    fmt::print("The sender will send a new base copy. `pgdiode status` shows its progress.\n");
-    return {};
-  }
-  TRY(SendCommand(config.data_dir, fmt::format("{} {} {}", kResendCommand, range->lower(), range->upper())));
-  Intervals missing(*range);
+  TRY(SendCommand(config.data_dir, fmt::format("{} {} {}", kResendCommand, range.lower(), range.upper())));
+  Intervals missing(range);
   for (const RunSummary& run :
        TRY(Spool::Open(RealDisk(), config.data_dir / "spool", config.keys.verifier))->Runs()) {
     if (!run.facts.is_copy) missing -= run.held;
@@ -27,7 +30,7 @@ Result<> Resend(const Path& config_path, const std::optional<Interval>& range) {
         "use `pgdiode export --wal-dir` with the plant's WAL archive, or `pgdiode resend --copy` and "
         "`pgdiode reseed`");
   }
-  fmt::print("The sender is sending WAL from {} again.\n", FormatLsnRanges(Intervals(*range)));
+  fmt::print("The sender is sending WAL from {} again.\n", FormatLsnRanges(Intervals(range)));
   return {};
 }
 
@@ -37,9 +40,16 @@ Action DeclareResend(CLI::App& app) {
   const auto* config = AddConfigOption(app, "sender's");
   const RangeOptions range(app);
   const auto* copy = app.add_flag("--copy")->description("A new base copy")->excludes(range.from);
+  const auto* since =
+      app.add_option("--since")
+          ->description("A patch, for mirrors whose files hold all changes before this position")
+          ->type_name("LSN")
+          ->excludes(range.from)
+          ->excludes("--copy");
   return [=]() -> Result<> {
-    if (!*copy && !*range.from) return Fail("say what to resend", "give --copy, or --from and --to");
-    return Resend(Value(config), *copy ? std::nullopt : std::optional(TRY(range.Parse())));
+    if (*copy || *since) return SendCopy(Value(config), *since ? TRY(ParseLsn(Value(since))) : 0);
+    if (!*range.from) return Fail("say what to resend", "give --copy, --since, or --from and --to");
+    return Resend(Value(config), TRY(range.Parse()));
   };
 }
 

@@ -8,41 +8,72 @@ constexpr Duration kFetchWait = 100ms;
 
 }  // namespace
 
+CopyFetcher::CopyFetcher(std::vector<RunSummary> passes, Verifier verifier)
+    : passes_(std::move(passes)), verifier_(std::move(verifier)) {}
+
+uint64_t CopyFetcher::EndOf(size_t pass) const {
+  return pass + 1 < passes_.size() ? passes_[pass + 1].facts.basis.parent_bytes : UINT64_MAX;
+}
+
+std::vector<RunSummary> CopyFetcher::PassesAfter(uint64_t bytes) const {
+  std::vector<RunSummary> begun;
+  for (size_t pass = 0; pass < passes_.size(); ++pass) {
+    const uint64_t from = ReachFrom(passes_[pass].held, 0);
+    const uint64_t rest = EndOf(pass) - std::min(from, EndOf(pass));
+    begun.emplace_back(passes_[pass]).held.add(Interval(0, from + std::min(bytes, rest)));
+    if (bytes < rest) break;
+    bytes -= rest;
+  }
+  return begun;
+}
+
+// The last pass names the earlier ones under its signature, so whoever vouches for it vouches for them.
 std::optional<FetchRequest> CopyFetcher::Next(const Catalog& /*catalog*/, const LiveRuns& runs) {
   const std::lock_guard lock(mutex_);
-  if (ended_ || buffered_ >= kMaxBuffered || runs.roll.contested() || !runs.roll.Vouched(copy_))
+  if (ended_ || buffered_ >= kMaxBuffered || runs.roll.contested() || !runs.roll.Vouched(copy()))
     return std::nullopt;
-  return FetchRequest{copy_, position_, UINT64_MAX, kFetchWait};
+  const std::vector<RunSummary> begun = PassesAfter(position_);
+  return FetchRequest{begun.back().run, ReachFrom(begun.back().held, 0), EndOf(begun.size() - 1), kFetchWait};
 }
 
 Result<> CopyFetcher::Offer(const std::vector<Frame>& frames) {
   const std::lock_guard one_at_a_time(offer_mutex_);
   for (const Frame& frame : frames) {
     const FrameHeader& header = frame.header();
-    if (header.place.segment.run != copy_ || header.kind == FrameKind::kLog || header.start != position())
+    const std::vector<RunSummary> begun = PassesAfter(position());
+    const RunSummary& pass = begun.back();
+    const uint64_t from = ReachFrom(pass.held, 0);
+    if (header.place.segment.run != pass.run || header.kind == FrameKind::kLog || header.start > from ||
+        header.end <= from)
       continue;
     if (!frame.SignedBy(verifier_)) {
-      return Fail(fmt::format("a frame of base copy {} is not signed by historian \"{}\"", FormatRun(copy_),
-                              verifier_.historian()));
+      return Fail(fmt::format("a frame of base copy {} is not signed by historian \"{}\"",
+                              FormatRun(pass.run), verifier_.historian()));
     }
+    if (pass.facts.is_copy &&
+        (CopyBasis::Of(header) != pass.facts.basis || header.mark != pass.facts.log_start))
+      return Fail(fmt::format("base copy {} is not what a receiver said it is", FormatRun(pass.run)));
     Frame::Opened opened = TRY(frame.Open());
+    opened.content.resize(std::min(header.end, EndOf(begun.size() - 1)) - header.start);
+    opened.content.erase(opened.content.begin(),
+                         opened.content.begin() + static_cast<ptrdiff_t>(from - header.start));
     const FrameNotes& notes = opened.notes;
 
     const std::lock_guard lock(mutex_);
-    if (header.start == 0) {
+    if (pass.run == copy() && (header.start == 0 || notes.log_run != 0)) {
       branch_ = {.layout = {header.system_id, notes.segment_bytes, notes.page_bytes},
-                 .copy = copy_,
+                 .copy = copy(),
                  .legs = {{notes.log_run, header.mark}},
                  .first_timeline = header.timeline,
                  .tip = {{0, header.mark}},
                  .histories = {{header.timeline, notes.history}},
                  .inventory = notes.inventory};
     }
-    ended_ = header.kind == FrameKind::kCopyEnd;
+    ended_ = pass.run == copy() && header.kind == FrameKind::kCopyEnd;
     branch_.pinned_until = notes.consistent_at;
-    position_ = header.end;
+    position_ += opened.content.size();
     buffered_ += opened.content.size();
-    pieces_.push_back(std::move(opened.content));
+    stretches_.push_back(std::move(opened.content));
     changed_.Notify();
   }
   return {};
@@ -51,16 +82,16 @@ Result<> CopyFetcher::Offer(const std::vector<Frame>& frames) {
 std::optional<Bytes> CopyFetcher::Take(Instant deadline, const std::stop_token& stop) {
   const uint64_t seen = changed_.count();
   std::unique_lock lock(mutex_);
-  if (pieces_.empty() && !ended_) {
+  if (stretches_.empty() && !ended_) {
     lock.unlock();
     changed_.Wait(seen, deadline, stop);
     lock.lock();
   }
-  if (pieces_.empty()) return ended_ ? std::optional(Bytes()) : std::nullopt;
-  Bytes piece = std::move(pieces_.front());
-  pieces_.pop_front();
-  buffered_ -= piece.size();
-  return piece;
+  if (stretches_.empty()) return ended_ ? std::optional(Bytes()) : std::nullopt;
+  Bytes stretch = std::move(stretches_.front());
+  stretches_.pop_front();
+  buffered_ -= stretch.size();
+  return stretch;
 }
 
 uint64_t CopyFetcher::position() const {

@@ -82,12 +82,13 @@ Result<> Lifecycle::Advance() {
   const std::optional<Health> current = current_.HealthIfRunning();
   const std::optional<Health> staged = staged_.HealthIfRunning();
   const bool open = open_;
+  seeder_.SetPatient(current ? patient_ : std::nullopt);
   lock.unlock();
   if (current && !notes.reseeding && !notes.replaceable) {
     seeder_.Cancel();
     if (open) seeder_.AcceptLast();
   }
-  if (seeder_.Step()) return {};
+  if (seeder_.Step()) return seeder_.PatchIsReady() ? Patch() : Result<>();
 
   Disk& disk = machine_.disk();
   const std::map<uint64_t, Path> databases = TRY(ListDatabases(disk, settings_.data_dir));
@@ -113,7 +114,7 @@ Result<> Lifecycle::Advance() {
       if (!notes.reseeding) seeder_.RejectLast(*current);
       // Whatever a first build would take is better than files that nobody may read.
       seeder_.Build(DatabaseDirectory(settings_.data_dir, oldest->first + 1),
-                    notes.reseeding || current->cause != kDamageCause);
+                    notes.reseeding || current->cause != kDamageCause, oldest->second);
       break;
     case Succession::kLaunchStaged:
       return Launch(newest->second, staged_);
@@ -159,6 +160,26 @@ void Lifecycle::Retire(Running& place) {
   lock.unlock();
 }
 
+Result<> Lifecycle::NoteReseeded() {
+  std::unique_lock lock(mutex_);
+  if (notes_.reseeding) notes_.reseeded_at = records_.clock.Next(machine_.wall());
+  lock.unlock();
+  return WriteNotes();
+}
+
+// If the patch is refused after all, the database is started again. Otherwise none is left, and the next
+// build finds its files in the workshop. So does one after a crash.
+Result<> Lifecycle::Patch() {
+  std::unique_lock lock(mutex_);
+  if (!patient_ || !notes_.WantAnother(current_.health)) return {};
+  patient_.reset();
+  Running retired = std::exchange(current_, {});
+  lock.unlock();
+  retired = {};
+  TRY(seeder_.TakePatient([this] { return NoteReseeded(); }));
+  return machine_.disk().Exists(PgdataOf(current_directory_)) ? Result<>() : Discard(current_directory_);
+}
+
 // The reseed is forgotten only once the old database can no longer come back.
 Result<> Lifecycle::Switch(const Path& from, const Path& to) {
   Retire(staged_);
@@ -173,10 +194,7 @@ Result<> Lifecycle::Switch(const Path& from, const Path& to) {
   machine_.Log("reseed", fmt::format("{} replaces {}", to.filename().string(), from.filename().string()),
                true);
   troubles_.Set("reseed", "");
-  lock.lock();
-  if (notes_.reseeding) notes_.reseeded_at = records_.clock.Next(machine_.wall());
-  lock.unlock();
-  TRY(WriteNotes());
+  TRY(NoteReseeded());
   TRY(Follower::Destroy(machine_.disk(), from));
   lock.lock();
   notes_.reseeding = false;
@@ -200,6 +218,16 @@ Lifecycle::Report Lifecycle::Tick() {
   const auto staged = tick(staged_);
   if (current && (current->cleared || current->standby.damage))
     notes_.replaceable = current->standby.damage.has_value();
+  // Where it has met another history, its pages may hold hints that the plant's would not.
+  const bool at_gap = current && current_.health.state == State::kHalted && current_.health.cause == "gap" &&
+                      current->log.foreign.empty();
+  notes_.reseeding |= at_gap && settings_.skips_gaps && current->log.unproven.empty() && !notes_.replaceable;
+  patient_.reset();
+  if (at_gap && !current->log.pinned) {
+    patient_ = {PgdataOf(current_.replica->directory()), current_.replica->standby().private_conninfo(),
+                current->log.system_id, current->log.tip.point.lsn,
+                current->standby.consistent && current->standby.replayed >= current->log.tip.record_end};
+  }
   given_up_ = current && current_.health.state == State::kHalted && notes_.WantAnother(current_.health);
   if (current) current_.replica->Rest(given_up_ && current_.health.cause == "fork");
   open_ = current && current->standby.open;
@@ -238,6 +266,13 @@ void Lifecycle::Reseed() {
   std::unique_lock lock(mutex_);
   // A first build that is still under way is as new as it can be.
   notes_.reseeding |= current_.replica || !notes_.replaceable;
+  lock.unlock();
+  SaveNotes();
+}
+
+void Lifecycle::CancelReseed() {
+  std::unique_lock lock(mutex_);
+  if (current_.replica) notes_.reseeding = false;
   lock.unlock();
   SaveNotes();
 }

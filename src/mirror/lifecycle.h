@@ -39,6 +39,8 @@ class Lifecycle {
 
   // An operator's commands.
   void Reseed();
+  // The old database stays, unless the new one is already taking its place.
+  void CancelReseed();
   void Overrule();
 
   // The database in service, for a sibling to copy.
@@ -64,6 +66,8 @@ class Lifecycle {
   Result<> Discard(const Path& directory);
   void Retire(Running& place);
   Result<> Switch(const Path& from, const Path& to);
+  Result<> NoteReseeded();
+  Result<> Patch();
   void LogHalt(const Health& health);
 
   const MirrorSettings settings_;
@@ -86,6 +90,7 @@ class Lifecycle {
   bool open_ = false;
   bool fit_to_seed_ = false;
   std::optional<Error> obstacle_;  // That keeps a database from starting.
+  std::optional<Patient> patient_;
   Running current_;
   Running staged_;
 

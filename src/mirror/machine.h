@@ -5,6 +5,7 @@
 #include "base/troubles.h"
 #include "mirror/copy_fetcher.h"
 #include "mirror/seed_order.h"
+#include "mirror/workshop.h"
 #include "postgres/standby/standby.h"
 
 namespace pgdiode {
@@ -23,6 +24,22 @@ class Transfer : public Activity {
   // Nothing while it goes on.
   virtual std::optional<Result<>> outcome() const = 0;
   virtual uint64_t bytes() const = 0;
+};
+
+// A database that is halted at a gap.
+struct Patient {
+  Path pgdata;
+  std::string conninfo;  // For a superuser.
+  uint64_t system_id = 0;
+  Lsn tip = 0;
+  bool replayed = false;  // All that it holds.
+};
+
+// Stores a patch in the workshop, and checks it against a patient's files, which it only reads.
+class PatchCheck : public Transfer {
+ public:
+  // After a good outcome, once the standby has stopped: whether the check still holds.
+  virtual Result<> Confirm() const = 0;
 };
 
 class Clocks {
@@ -54,6 +71,16 @@ class Machine : public Clocks {
   // These two end with FinishDatabase().
   virtual std::unique_ptr<Transfer> UnpackCopy(CopyFetcher& fetcher, const Path& directory) = 0;
   virtual std::unique_ptr<Transfer> CopySibling(size_t sibling, const Path& directory) = 0;
+
+  // For copies in pieces. The first leaves the workshop stocked, and the last delivers it.
+  virtual std::unique_ptr<Transfer> Assemble(const Workshop& workshop, CopyFetcher& fetcher) = 0;
+  virtual std::unique_ptr<PatchCheck> CheckPatch(const Workshop& workshop, CopyFetcher& fetcher,
+                                                 const Patient& patient) = 0;
+  virtual std::unique_ptr<Transfer> Finish(const Workshop& workshop, const Path& directory) = 0;
+
+  // Of the disk that has the databases.
+  virtual uint64_t FreeBytes() = 0;
+  virtual uint64_t SizeOf(const Path& pgdata) = 0;
 };
 
 struct MirrorSettings {
@@ -64,6 +91,10 @@ struct MirrorSettings {
   Verifier verifier;
   Duration max_skew{};
   uint64_t quick_replay = kQuickReplay;
+  // It reseeds by itself when it is halted at a gap, which saves the wait for an operator. That is off
+  // because the WAL of the gap is then passed over unasked. Turn it on where being current matters more than
+  // a whole archive. See journal/copies-that-resume-and-patch.md.
+  bool skips_gaps = false;
 };
 
 // What the parts of a running mirror share.

@@ -4,10 +4,12 @@ namespace pgdiode {
 namespace {
 
 // The one that the plant is sending comes first, and then the newest.
-std::vector<const RunSummary*> CopiesThatAre(Prospect prospect, const Outlook& outlook) {
+std::vector<const RunSummary*> CopiesThatAre(Prospect prospect, const Outlook& outlook,
+                                             bool patches = false) {
   std::vector<const RunSummary*> copies;
   for (const RunSummary& run : outlook.catalog.runs) {
-    if (run.facts.is_copy && ProspectOf(run, outlook) == prospect) copies.push_back(&run);
+    if (run.facts.is_copy && run.facts.is_patch() == patches && ProspectOf(run, outlook) == prospect)
+      copies.push_back(&run);
   }
   const auto rank = [&](const RunSummary* copy) {
     return std::tuple(outlook.heard && outlook.heard->beacon.copy.run == copy->run, copy->facts.time,
@@ -53,6 +55,19 @@ std::vector<SeedSource> SeedOrder(const Outlook& outlook, size_t siblings, bool 
   if (siblings_first) add_copies(ready);
   add_copies(CopiesThatAre(Prospect::kArriving, outlook));
   if (!reseed) add_copies(CopiesThatAre(Prospect::kDeadEnd, outlook));
+  return order;
+}
+
+std::vector<SeedSource> PatchOrder(const Outlook& outlook, uint64_t system_id, Lsn tip) {
+  std::vector<SeedSource> order;
+  if (outlook.plants != Plants::kOne) return order;
+  for (const Prospect prospect : {Prospect::kReady, Prospect::kArriving}) {
+    for (const RunSummary* patch : CopiesThatAre(prospect, outlook, /*patches=*/true)) {
+      const RunFacts& facts = patch->facts;
+      if (facts.system_id == system_id && facts.basis.since <= tip && tip <= facts.log_start)
+        order.push_back({SeedSource::Kind::kPatch, patch->run});
+    }
+  }
   return order;
 }
 

@@ -12,9 +12,9 @@ Prospect ProspectOf(const RunSummary& copy, const Outlook& outlook);
 bool CannotFinish(RunId copy, uint64_t fetched, const Outlook& outlook);
 
 struct SeedSource {
-  enum class Kind { kCopy, kSibling };
+  enum class Kind { kCopy, kSibling, kPatch };
   Kind kind = Kind::kCopy;
-  uint64_t id = 0;  // A copy's run, or a sibling's index.
+  uint64_t id = 0;  // A copy's or a patch's run, or a sibling's index.
 
   bool operator==(const SeedSource&) const = default;
 };
@@ -27,5 +27,8 @@ inline constexpr uint64_t kQuickReplay = 1 << 30;  // Of WAL. It takes up to 15 
 // cure damage that they share. Between two plants nothing will do, since it could be either's.
 std::vector<SeedSource> SeedOrder(const Outlook& outlook, size_t siblings, bool reseed,
                                   uint64_t quick_replay = kQuickReplay);
+
+// The patches that would bring a database with WAL up to `tip` to the present, best first.
+std::vector<SeedSource> PatchOrder(const Outlook& outlook, uint64_t system_id, Lsn tip);
 
 }  // namespace pgdiode

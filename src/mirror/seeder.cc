@@ -3,6 +3,8 @@
 #include "base/units.h"
 #include "mirror/follower.h"
 #include "mirror/succession.h"
+#include "postgres/files/control_file.h"
+#include "postgres/files/copy_piece.h"
 
 namespace pgdiode {
 namespace {
@@ -11,11 +13,23 @@ constexpr Duration kLogInterval = 10s;
 constexpr Duration kStalledAfter = 1s;
 constexpr Duration kShunAfterFailure = 2s;
 constexpr Duration kShunAfterHalt = 1min;
+constexpr const char* kAnotherPass = "another pass";  // An Error::code: the plant is sending one.
+
+uint64_t BytesOf(const std::vector<RunSummary>& passes) {
+  uint64_t bytes = 0;
+  for (const RunSummary& pass : passes) bytes += ReachFrom(pass.held, 0);
+  return bytes;
+}
 
 // Zero if unknown.
 uint64_t EstimatedSize(RunId copy, const Outlook& outlook) {
   const RunSummary* held = outlook.catalog.Find(copy);
-  if (held && held->facts.copy_size > 0) return held->facts.copy_size;
+  if (held && held->facts.is_patch()) return held->facts.copy_size;
+  if (held && held->facts.copy_size > 0) {
+    uint64_t bytes = held->facts.copy_size;
+    for (const EarlierPass& pass : EarlierPasses(*held, outlook.catalog.runs)) bytes += pass.bytes;
+    return bytes;
+  }
   return outlook.heard && outlook.heard->beacon.copy.run == copy ? outlook.heard->beacon.copy.estimated_bytes
                                                                  : 0;
 }
@@ -30,8 +44,9 @@ Result<> FinishDatabase(Disk& disk, const Path& directory, const Branch& branch,
                 : Follower::Create(disk, directory, branch);
 }
 
-void Seeder::Build(const Path& directory, bool must_lead_on) {
+void Seeder::Build(const Path& directory, bool must_lead_on, const std::optional<Path>& beside) {
   if (directory_) return;
+  beside_bytes_ = beside ? std::optional(context_.machine.SizeOf(PgdataOf(*beside))) : std::nullopt;
   directory_ = directory;
   must_lead_on_ = must_lead_on;
   tried_.clear();
@@ -46,10 +61,16 @@ bool Seeder::Step() {
   return directory_.has_value();
 }
 
-void Seeder::Cancel() {
+void Seeder::Stop() {
   attempt_.reset();
   directory_.reset();
+}
+
+void Seeder::Cancel() {
+  Stop();
+  context_.troubles.Note("progress", workshop_.Clear());
   context_.troubles.Set("building", "");
+  context_.troubles.Set("room", "");
 }
 
 void Seeder::RejectLast(const Health& dead_end) {
@@ -58,11 +79,57 @@ void Seeder::RejectLast(const Health& dead_end) {
   repeats_ = std::exchange(last_damage_, damage) == damage && !damage.empty() ? repeats_ + 1 : 0;
   if (last_source_.empty()) return;
   // A sibling's next copy may differ, and WAL that was missing may turn up.
-  const bool for_good = dead_end.needs_newer_copy && last_kind_ == SeedSource::Kind::kCopy;
+  const bool for_good = dead_end.needs_newer_copy && last_kind_ != SeedSource::Kind::kSibling;
   // Damage that keeps coming back is likely to lie in the source, but a bad disk may yet be replaced.
   const Duration pause = kShunAfterHalt * (1 << std::clamp(2 * (repeats_ - 2), 0, 10));
   shunned_until_[std::exchange(last_source_, "")] =
       for_good ? Instant::max() : context_.machine.now() + pause;
+}
+
+// What has been fetched of `passes` counts as held, whether or not a receiver still has it.
+Outlook Seeder::OutlookWith(const std::vector<RunSummary>& passes) const {
+  Outlook outlook = context_.sources.outlook(context_.machine.now());
+  AddPasses(passes, outlook.catalog.runs);
+  return outlook;
+}
+
+// A full disk would halt the database in service. A patch needs room only for what has changed.
+Result<> Seeder::CheckRoom(const SeedSource& source, const Outlook& outlook,
+                           const Workshop::Notes& notes) const {
+  if (!beside_bytes_) return {};
+  const uint64_t needed =
+      source.kind == SeedSource::Kind::kSibling ? *beside_bytes_ : EstimatedSize(source.id, outlook);
+  uint64_t room = context_.machine.FreeBytes();
+  if (room < needed && source.kind == SeedSource::Kind::kCopy && !notes.passes.empty())
+    room += context_.machine.SizeOf(workshop_.pgdata());
+  if (room >= needed) return {};
+  return Fail(fmt::format("a new database needs {} beside the old one, and the disk has {}",
+                          FormatBytes(static_cast<double>(needed)), FormatBytes(static_cast<double>(room))),
+              "make room, or run `pgdiode reseed --cancel`");
+}
+
+Result<> Seeder::Start(const SeedSource& source, const std::vector<RunSummary>& passes) {
+  Machine& machine = context_.machine;
+  Attempt& attempt = *attempt_;
+  TRY(machine.disk().Remove(*directory_));
+  const bool in_workshop = !passes.empty() && passes.back().facts.basis.pieces;
+  if (in_workshop && passes.front().held.empty()) TRY(workshop_.Clear());
+  TRY(in_workshop ? workshop_.Make() : machine.disk().MakeDirectories(*directory_));
+  if (source.kind == SeedSource::Kind::kSibling) {
+    attempt.transfer = machine.CopySibling(source.id, *directory_);
+    return {};
+  }
+  attempt.fetcher = std::make_unique<CopyFetcher>(passes, context_.settings.verifier);
+  attempt.pulls = machine.StartPulls(*attempt.fetcher);
+  if (source.kind == SeedSource::Kind::kPatch) {
+    std::unique_ptr<PatchCheck> check = machine.CheckPatch(workshop_, *attempt.fetcher, *patient_);
+    attempt.check = check.get();
+    attempt.transfer = std::move(check);
+  } else {
+    attempt.transfer = in_workshop ? machine.Assemble(workshop_, *attempt.fetcher)
+                                   : machine.UnpackCopy(*attempt.fetcher, *directory_);
+  }
+  return {};
 }
 
 // An attempt can take long, so the order is worked out again after each.
@@ -70,39 +137,94 @@ void Seeder::TryNext() {
   Machine& machine = context_.machine;
   const MirrorSettings& settings = context_.settings;
   const Instant now = machine.now();
-  const Outlook outlook = context_.sources.outlook(now).For(0);
   std::erase_if(shunned_until_, [&](const auto& shunned) { return shunned.second <= now; });
-  for (const SeedSource& source :
-       SeedOrder(outlook, settings.siblings.size(), must_lead_on_, settings.quick_replay)) {
-    const bool copy = source.kind == SeedSource::Kind::kCopy;
+  // A disk that fails for a moment must not cost what the workshop holds.
+  const Result<Workshop::Notes> notes = workshop_.Load();
+  if (!context_.troubles.Note("progress", notes)) return;
+  if (workshop_.Stocked(*notes)) {
+    last_source_ = "base copy " + FormatRun(notes->branch->copy);
+    last_kind_ = SeedSource::Kind::kCopy;
+    if (shunned_until_.contains(last_source_)) return;
+    progress_.With([&](Progress& progress) { progress.doing = "finishing a database from " + last_source_; });
+    attempt_.emplace(Attempt{.finishing = true});
+    if (const Result<> cleared = machine.disk().Remove(*directory_); !cleared) return Conclude(cleared);
+    attempt_->transfer = machine.Finish(workshop_, *directory_);
+    return;
+  }
+
+  const Outlook outlook = OutlookWith(notes->passes).For(0);
+  std::vector<SeedSource> order;
+  if (patient_) order = PatchOrder(outlook, patient_->system_id, patient_->tip);
+  if (!order.empty() && !patient_->replayed) return progress_.Set({"waiting for replay to reach the gap"});
+  std::ranges::copy(SeedOrder(outlook, settings.siblings.size(), must_lead_on_, settings.quick_replay),
+                    std::back_inserter(order));
+  Result<> room;
+  for (const SeedSource& source : order) {
+    const bool copy = source.kind != SeedSource::Kind::kSibling;
     const std::string name =
         copy ? "base copy " + FormatRun(source.id) : "sibling " + settings.siblings[source.id];
-    if (shunned_until_.contains(name) || std::count(tried_.begin(), tried_.end(), source) > 0) continue;
+    if (shunned_until_.contains(name)) continue;
+    if (Result<> fits = CheckRoom(source, outlook, *notes); !fits) {
+      room = std::move(fits);
+      continue;
+    }
+    std::vector<RunSummary> passes;
+    if (copy) passes = PassesToFetch(*outlook.catalog.Find(source.id), outlook.catalog.runs, notes->passes);
+    if ((copy && passes.empty()) || std::count(tried_.begin(), tried_.end(), source) > 0) continue;
     tried_.push_back(source);
+    context_.troubles.Note("room", room);
     last_source_ = name;
     last_kind_ = source.kind;
+    const uint64_t kept = copy && !passes.front().held.empty() ? BytesOf(notes->passes) : 0;
+    if (kept > 0) spdlog::info("going on with {}: {} MB are here already", name, kept / 1'000'000);
     progress_.With([&](Progress& progress) {
-      progress = {progress.doing.empty() ? "starting to build" : progress.doing, 0,
+      progress = {progress.doing.empty() ? "starting to build" : progress.doing, kept,
                   copy ? EstimatedSize(source.id, outlook) : 0};
     });
-    Attempt& attempt = attempt_.emplace(Attempt{.advanced_at = now, .logged_at = now});
-    Result<> cleared = machine.disk().Remove(*directory_);
-    if (cleared) cleared = machine.disk().MakeDirectories(*directory_);
-    if (!cleared) return Conclude(cleared);
-    if (copy) {
-      attempt.fetcher = std::make_unique<CopyFetcher>(source.id, settings.verifier);
-      attempt.pulls = machine.StartPulls(*attempt.fetcher);
-    }
-    attempt.transfer = copy ? machine.UnpackCopy(*attempt.fetcher, *directory_)
-                            : machine.CopySibling(source.id, *directory_);
+    attempt_.emplace(Attempt{.kept_bytes = kept, .advanced_at = now, .logged_at = now});
+    if (const Result<> started = Start(source, passes); !started) Conclude(started);
     return;
   }
   tried_.clear();
+  context_.troubles.Note("room", room);
+  if (!room) return progress_.Set({"it does not begin, because " + room.error().Text()});
   if (outlook.plants == Plants::kTwo)
     return progress_.Set({"waiting for an operator to name one of two plants"});
   progress_.Set(
-      {"waiting for a base copy that is whole and whose WAL is held. Hint: if the plant is not "
-       "sending one, run `pgdiode resend --copy` there"});
+      {fmt::format("waiting for a base copy that is whole and whose WAL is held. Hint: if the plant is not "
+                   "sending one, run "
+                   "`pgdiode resend --copy` there{}",
+                   patient_ ? fmt::format(", or `pgdiode resend --since {}` for a patch",
+                                          FormatLsn(machine.RestartPoint(patient_->pgdata)))
+                            : "")});
+}
+
+// Once the files are patched there is no way back, so their WAL must be more than promised.
+Result<bool> Seeder::HasWalOfPatch() const {
+  const Branch branch = attempt_->fetcher->branch();
+  const Outlook outlook = OutlookWith(attempt_->fetcher->PassesAfter(attempt_->fetcher->position()));
+  const RunSummary* log = outlook.catalog.Find(branch.legs.front().run);
+  if (log && ReachFrom(log->held, branch.legs.front().from) >= branch.pinned_until) return true;
+  if (outlook.answering == 0 || ProspectOf(*outlook.catalog.Find(branch.copy), outlook) > Prospect::kDeadEnd)
+    return false;
+  return Fail("its WAL can no longer be had");
+}
+
+Result<> Seeder::TakePatient(const std::function<Result<>()>& before) {
+  if (const Result<> confirmed = attempt_->check->Confirm(); !confirmed) {
+    Conclude(confirmed);
+    Stop();
+    return {};
+  }
+  const Branch branch = attempt_->fetcher->branch();
+  const Patient patient = *std::exchange(patient_, std::nullopt);
+  Stop();
+  const std::string text = fmt::format("{} patches the database in place, from {} to {}", last_source_,
+                                       FormatLsn(patient.tip), FormatLsn(branch.pinned_until));
+  spdlog::info("{}", text);
+  context_.machine.Log("reseed", text, true);
+  TRY(before());
+  return workshop_.TakeForPatching(patient.pgdata, branch);
 }
 
 std::optional<Result<>> Seeder::Watch() {
@@ -111,36 +233,63 @@ std::optional<Result<>> Seeder::Watch() {
   auto outcome = attempt.transfer->outcome();
   if (const uint64_t bytes = attempt.transfer->bytes(); std::exchange(attempt.bytes, bytes) != bytes) {
     attempt.advanced_at = now;
-    const Progress latest{"building a database from " + last_source_, bytes, progress().estimated_bytes};
+    const Progress latest{"building a database from " + last_source_, attempt.kept_bytes + bytes,
+                          progress().estimated_bytes};
     progress_.Set(latest);
     if (now - attempt.logged_at >= kLogInterval) {
       attempt.logged_at = now;
       spdlog::info("{}: {}", latest.doing, FormatProgress(latest.bytes, latest.estimated_bytes));
     }
   }
+  if (outcome && *outcome && attempt.check) {
+    const Result<bool> has_wal = HasWalOfPatch();
+    if (!has_wal) return Fail(has_wal.error());
+    attempt.patch_is_ready = *has_wal;
+    return patient_ ? std::nullopt
+                    : std::optional<Result<>>(Fail("the database is no longer halted at a gap"));
+  }
   if (outcome || !attempt.fetcher || now - attempt.advanced_at < kStalledAfter) return outcome;
   const CopyFetcher& fetcher = *attempt.fetcher;
-  if (fetcher.ended() || !CannotFinish(fetcher.copy(), fetcher.position(), context_.sources.outlook(now)))
+  const Outlook outlook = OutlookWith(fetcher.PassesAfter(fetcher.position()));
+  if (fetcher.ended() || !CannotFinish(fetcher.copy(), 0, outlook)) return std::nullopt;
+  // The plant may have gone on in another pass, which its first frame will tell.
+  const Beacon::Copy sending = outlook.heard ? outlook.heard->beacon.copy : Beacon::Copy{};
+  const RunSummary* next = outlook.catalog.Find(sending.run);
+  const bool known = next != nullptr && next->facts.is_copy;
+  if (fetcher.basis().pieces && !known && sending.estimated_bytes > 0 && sending.first_held == 0)
     return std::nullopt;
-  return Fail(fmt::format("it can no longer be completed, after {} MB", fetcher.position() / 1'000'000),
-              "if the plant does not send another by itself, run `pgdiode resend --copy` there");
+  const bool goes_on = known && std::ranges::count(EarlierPasses(*next, outlook.catalog.runs), fetcher.copy(),
+                                                   &EarlierPass::run) > 0;
+  return Fail(Error{fmt::format("it can no longer be completed, after {} MB", fetcher.position() / 1'000'000),
+                    "if the plant does not send another by itself, run `pgdiode resend --copy` there",
+                    goes_on ? kAnotherPass : ""});
 }
 
 void Seeder::Conclude(const Result<>& outcome) {
   Machine& machine = context_.machine;
   const uint64_t bytes = attempt_->bytes;
+  const bool finishing = attempt_->finishing;
+  const bool assembled = attempt_->fetcher && attempt_->fetcher->basis().pieces;
   attempt_.reset();
+  if (outcome && assembled) return;  // The workshop is stocked, and finishing it is the next attempt.
   if (outcome) {
-    spdlog::info("built a database from {}: {} MB", last_source_, bytes / 1'000'000);
+    spdlog::info("built a database from {}: {} MB", last_source_, progress().bytes / 1'000'000);
     machine.Log("build", fmt::format("{} was built from {}", directory_->filename().string(), last_source_),
                 false);
     return Cancel();
   }
+  const std::string& code = outcome.error().code;
+  const bool for_good = (assembled || finishing) && (code == kMisfit || code == kDamaged);
   // A sibling that is down, or is itself empty, is no news.
-  if (bytes > 0 || outcome.error().code == kDiskFull)
-    context_.troubles.Set("building", last_source_ + ": " + outcome.error().Text());
-  std::ignore = machine.disk().Remove(*directory_);
-  shunned_until_[last_source_] = machine.now() + kShunAfterFailure;
+  if ((bytes > 0 && code != kAnotherPass) || finishing || for_good || code == kDiskFull) {
+    const Error error = WithHint(outcome, for_good ? "run `pgdiode resend --copy` on the plant" : "").error();
+    context_.troubles.Set("building", last_source_ + ": " + error.Text());
+  }
+  if (!finishing) std::ignore = machine.disk().Remove(*directory_);
+  // What fills a disk may be what halts the database in service.
+  if (for_good || (code == kDiskFull && !finishing && (beside_bytes_ || !assembled)))
+    std::ignore = workshop_.Clear();
+  shunned_until_[last_source_] = for_good ? Instant::max() : machine.now() + kShunAfterFailure;
 }
 
 }  // namespace pgdiode

@@ -15,14 +15,24 @@ Result<> FinishDatabase(Disk& disk, const Path& directory, const Branch& branch,
 // for one thread at a time.
 class Seeder {
  public:
-  explicit Seeder(const MirrorContext& context) : context_(context) {}
+  explicit Seeder(const MirrorContext& context)
+      : context_(context), workshop_(context.machine.disk(), context.settings.data_dir) {}
 
   // Begins to build, unless it is building. With `must_lead_on`, it passes over a copy whose WAL does not
-  // reach the present.
-  void Build(const Path& directory, bool must_lead_on);
+  // reach the present. It takes no source that the disk cannot hold beside the database in `beside`.
+  void Build(const Path& directory, bool must_lead_on, const std::optional<Path>& beside = {});
+  // The database in service, for as long as it could be patched instead.
+  void SetPatient(std::optional<Patient> patient) { patient_ = std::move(patient); }
   // Call often. Returns whether it is building, and so has a directory that is not yet a database.
   bool Step();
+  // Throws away what it has built.
   void Cancel();
+
+  // Whether it holds a patch that fits the patient, and the receivers hold the WAL that makes it consistent.
+  bool PatchIsReady() const { return patient_ && attempt_ && attempt_->patch_is_ready; }
+  // Then call this, once the standby has stopped. It calls `before` and takes the files, unless they turn out
+  // not to fit. Either way the build is over, and the next one finishes the patch.
+  Result<> TakePatient(const std::function<Result<>()>& before);
 
   // The last source gave a database that came to a dead end, so it is passed over.
   void RejectLast(const Health& dead_end);
@@ -41,17 +51,29 @@ class Seeder {
     std::unique_ptr<CopyFetcher> fetcher;  // Unless it is from a sibling.
     std::unique_ptr<Activity> pulls;
     std::unique_ptr<Transfer> transfer;
+    const PatchCheck* check = nullptr;  // The same, for a patch.
+    bool patch_is_ready = false;
+    bool finishing = false;   // What is in the workshop.
+    uint64_t kept_bytes = 0;  // From earlier attempts.
     uint64_t bytes = 0;
     Instant advanced_at;
     Instant logged_at;
   };
 
   void TryNext();
+  Outlook OutlookWith(const std::vector<RunSummary>& passes) const;
+  Result<> CheckRoom(const SeedSource& source, const Outlook& outlook, const Workshop::Notes& notes) const;
+  Result<> Start(const SeedSource& source, const std::vector<RunSummary>& passes);
+  Result<bool> HasWalOfPatch() const;
+  void Stop();
   std::optional<Result<>> Watch();
   void Conclude(const Result<>& outcome);
 
   const MirrorContext context_;
+  const Workshop workshop_;
   std::optional<Path> directory_;
+  std::optional<uint64_t> beside_bytes_;
+  std::optional<Patient> patient_;
   bool must_lead_on_ = false;
   std::vector<SeedSource> tried_;  // In this round.
   std::optional<Attempt> attempt_;

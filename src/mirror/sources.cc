@@ -9,7 +9,13 @@ constexpr Duration kCatalogLife = 3s;
 
 Outlook Outlook::For(RunId run) const {
   Outlook seen = *this;
+  std::set<RunId> built_on;  // A pass that is vouched for names its earlier ones under its signature.
+  for (const RunSummary& held : catalog.runs) {
+    if (shunned.contains(held.run)) continue;
+    for (const EarlierPass& pass : EarlierPasses(held, catalog.runs)) built_on.insert(pass.run);
+  }
   std::erase_if(seen.catalog.runs, [&](const RunSummary& held) {
+    if (built_on.contains(held.run)) return false;
     if (held.run == run || held.run == (heard ? heard->beacon.run : 0) || !shunned.contains(held.run))
       return false;
     if (!held.facts.is_copy) seen.withheld += held.held;

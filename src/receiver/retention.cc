@@ -27,6 +27,22 @@ bool Precedes(const RunSummary& log, uint64_t stop, const RunSummary& copy) {
   return log.facts.system_id != copy.facts.system_id || stop <= copy.facts.log_start;
 }
 
+// Whether the runs hold all that an empty mirror needs of this copy.
+bool IsWhole(const RunSummary& copy, const std::vector<RunSummary>& runs) {
+  return copy.CompleteCopy() && !copy.facts.is_patch() &&
+         std::ranges::all_of(EarlierPasses(copy, runs), [](const EarlierPass& pass) {
+           return pass.held && ReachFrom(pass.held->held, 0) >= pass.bytes;
+         });
+}
+
+// The copy's run, if any, and those that it builds on.
+std::set<RunId> PassesOf(const RunSummary* copy, const std::vector<RunSummary>& runs) {
+  if (copy == nullptr) return {};
+  std::set<RunId> passes = {copy->run};
+  for (const EarlierPass& pass : EarlierPasses(*copy, runs)) passes.insert(pass.run);
+  return passes;
+}
+
 bool IsAbandoned(const RunSummary& log, const Beacon& beacon) {
   return log.run != beacon.run && (log.facts.time < beacon.forked_at ||
                                    (beacon.plant && log.facts.system_id != beacon.plant->system_id));
@@ -163,7 +179,7 @@ bool Retention::LostLastCopy() const {
   const std::vector<RunSummary> runs = spool_.Runs();
   const std::lock_guard lock(mutex_);
   return !floors_.empty() && std::ranges::none_of(runs, [&](const RunSummary& copy) {
-    return copy.CompleteCopy() && Holds(HeldLog(runs, copy.facts.system_id), copy.facts.log_start);
+    return IsWhole(copy, runs) && Holds(HeldLog(runs, copy.facts.system_id), copy.facts.log_start);
   });
 }
 
@@ -176,24 +192,31 @@ std::optional<RunSummary> Retention::NextToEvict(uint64_t limit, const std::opti
     return std::pair(current, run.held.empty() ? WallTime::max() : run.facts.time);
   };
   const RunSummary* best = nullptr;  // The newest complete copy.
-  const RunSummary* next = nullptr;  // A newer one that is still arriving.
+  const RunSummary* next = nullptr;  // A newer one that is still arriving, or a patch.
   for (const RunSummary& run : runs) {
     // A copy that has lost its start is of use only to a mirror that takes it as it is sent.
     const bool being_sent = beacon && beacon->copy.run == run.run && beacon->copy.bytes > 0;
-    if (!run.facts.is_copy || Stranded(run) || (floors_.contains(run.run) && !being_sent)) continue;
-    const RunSummary*& newest = run.CompleteCopy() ? best : next;
+    if (!run.facts.is_copy || Stranded(run)) continue;
+    if (!being_sent &&
+        std::ranges::any_of(PassesOf(&run, runs), [&](RunId pass) { return floors_.contains(pass); }))
+      continue;
+    const RunSummary*& newest = IsWhole(run, runs) ? best : next;
     if (!newest || age_order(run) > age_order(*newest)) newest = &run;
   }
   if (best && next && age_order(*next) < age_order(*best)) next = nullptr;
+  const std::set<RunId> best_passes = PassesOf(best, runs);
+  const std::set<RunId> next_passes = PassesOf(next, runs);
+  uint64_t next_bytes = 0;
+  for (const RunId pass : next_passes) next_bytes += spool_.RunBytes(pass);
 
   const auto worth = [&](const RunSummary& run, uint64_t stop) {
     // An import may not leave the live log without room.
     if (protected_until_.contains(run.run) && now < protected_until_.at(run.run) &&
         spool_.RunBytes(run.run) < limit / 4 * 3)
       return Worth::kProtected;
-    if (&run == best) return Worth::kBestCopy;
-    if (&run == next)
-      return spool_.RunBytes(run.run) > limit / 2 ? Worth::kCrowdingNextCopy : Worth::kNextCopy;
+    if (best_passes.contains(run.run)) return Worth::kBestCopy;
+    if (next_passes.contains(run.run))
+      return next_bytes > limit / 2 ? Worth::kCrowdingNextCopy : Worth::kNextCopy;
     if (run.facts.is_copy) return Worth::kUselessCopy;
     // A segment with no whole frame yet is a hole that is being filled.
     if (needed_from != UINT64_MAX && (stop >= needed_from || (stop == 0 && age_order(run).first)) &&

@@ -1,1 +1,1 @@
-pgdiode_library(sender USES plants spool postgres TEST_USES fakes)
+pgdiode_library(sender USES integrity plants spool postgres TEST_USES fakes)

@@ -34,6 +34,8 @@ struct Board {
   uint64_t copy_requests =
       0;              // Counts the reasons for a copy, so that one which comes during a copy stays owed.
   Beacon::Copy copy;  // The one being sent, if any.
+  uint64_t copy_durable = 0;  // How much of it the spool has synced.
+  uint64_t copy_read = 0;     // Of the plant's files, for it.
   // Where the log went on over a new connection, by how much of the copy had been read then.
   std::map<uint64_t, Lsn> reconnections;
   std::set<Lsn> file_copies;  // Where the log has had such a record since that copy was asked for.
@@ -41,20 +43,59 @@ struct Board {
   struct FinishedCopy {
     WallTime time;
     uint64_t requests = 0;  // `copy_requests` when it began.
+    Lsn start = 0;
+    bool patch = false;
   };
   std::optional<FinishedCopy> finished_copy;
+
+  std::map<Lsn, Lsn> checkpoints;  // The redo points of those that may not have been sent, by their ends.
+  uint64_t patch_from_bytes = 0;   // After a gap, a smaller database is sent whole.
 
   uint64_t slot_bytes = 0;
   uint64_t slot_limit_bytes = 0;
 
   void OweCopy() {
     ledger.copy_owed = true;
+    ledger.copies.patch_since = 0;
+    ledger.copies.resumable = false;
     ++copy_requests;
+  }
+
+  bool OwesWholeCopy() const { return ledger.copy_owed && ledger.copies.patch_since == 0; }
+
+  // A whole copy that is owed serves as well.
+  void OwePatch(Lsn since) {
+    if (OwesWholeCopy()) return;
+    if (ledger.copy_owed) since = std::min(since, ledger.copies.patch_since);
+    OweCopy();
+    ledger.copies.patch_since = since;
+  }
+
+  // Only a whole copy serves every mirror, empty ones too, so it is sent unless a patch saves much.
+  void OweAfterBreak(bool forked) {
+    Ledger::Copies& copies = ledger.copies;
+    const Lsn redo = std::exchange(copies.redo, 0);
+    checkpoints.clear();
+    if (!forked && redo != 0 && !OwesWholeCopy() && copies.whole_bytes >= patch_from_bytes)
+      return OwePatch(redo);
+    OweCopy();
+    copies.needed_at = ledger.clock;
+  }
+
+  void NoteSent(Lsn sent) {
+    ledger.log->sent = sent;
+    for (; !checkpoints.empty() && checkpoints.begin()->first <= sent; checkpoints.erase(checkpoints.begin()))
+      ledger.copies.redo = checkpoints.begin()->second;
   }
 
   void EnterFinishedCopy() {
     ledger.last_copy = copy.run;
-    ledger.last_copy_clock = ledger.clock;
+    ledger.copies.last_passes = std::exchange(ledger.copies.passes, {});
+    if (!finished_copy->patch) {
+      ledger.last_copy_clock = ledger.clock;
+      ledger.copies.whole_start = finished_copy->start;
+      ledger.copies.whole_bytes = copy_read;
+    }
     ledger.last_copy_time = finished_copy->time;
     ledger.copy_owed = copy_requests != finished_copy->requests;
     finished_copy.reset();
@@ -73,8 +114,9 @@ struct Shipyard {
   // Whether the quota leaves room for the largest frame, once all that may be evicted has been.
   std::function<bool()> frame_fits = [] { return true; };
 
-  // The log's shipper calls this for every record that it reads.
-  void NoteRecord(const WalRecord& record) const {
+  // The log's shipper calls this for every record that it reads, with a checkpoint's redo point.
+  void NoteRecord(const WalRecord& record, std::optional<Lsn> redo = {}) const {
+    if (redo) board.With([&](Board& b) { b.checkpoints[record.end] = *redo; });
     if (CopiesFiles(record.rmid, record.info))
       board.With([&](Board& b) { b.file_copies.insert(record.start); });
   }

@@ -26,6 +26,7 @@ CopyShipper::CopyShipper(const Shipyard& yard, WallTime wall)
 CopyShipper::~CopyShipper() {
   const bool sent = yard_.board.With([&](Board& board) {
     board.copy = {};
+    board.copy_durable = board.copy_read = 0;
     board.finished_copy.reset();
     return board.ledger.last_copy == writer_.run();
   });
@@ -33,7 +34,7 @@ CopyShipper::~CopyShipper() {
   if (!sent) yard_.transmitter.Break(Lane::kCopy, writer_.run());
 }
 
-Result<> CopyShipper::Begin(const BackupStart& start) {
+Result<> CopyShipper::Begin(const BackupStart& start, const CopyBasis& basis) {
   const Lsn log_start = start.layout.SegmentStart(start.start);
   if (!before_.plant || before_.plant->system_id != start.layout.system_id ||
       before_.timeline != start.timeline || log_start < before_.plant->cut.lsn) {
@@ -45,11 +46,21 @@ Result<> CopyShipper::Begin(const BackupStart& start) {
   header_.mark = log_start;
   notes_ = {before_.history, before_.inventory, start.layout.segment_bytes, start.layout.page_bytes,
             before_.log_run};
-  yard_.board.With(
-      [&](Board& board) { board.copy = {.run = writer_.run(), .estimated_bytes = start.estimated_bytes}; });
+  basis.PutIn(header_);
+  yard_.board.With([&](Board& board) {
+    board.copy = {.run = writer_.run(), .estimated_bytes = start.estimated_bytes};
+    Ledger::Copies& copies = board.ledger.copies;
+    while (!copies.passes.empty() && copies.passes.back() != basis.parent) copies.passes.pop_back();
+    copies.passes.push_back(writer_.run());
+    copies.resumable = basis.pieces && basis.since == 0 && board.copy_requests == before_.copy_requests;
+  });
   spdlog::info("sending base copy {} of about {} MB, from WAL position {}", FormatRun(writer_.run()),
                start.estimated_bytes / 1'000'000, FormatLsn(start.start));
   return {};
+}
+
+void CopyShipper::NoteRead(uint64_t bytes) {
+  yard_.board.With([&](Board& board) { board.copy_read += bytes; });
 }
 
 Result<> CopyShipper::CheckRuns() const {
@@ -97,16 +108,18 @@ size_t CopyShipper::TargetContent() const {
   return std::clamp(writer_.TargetContent(), kLeastContent, yard_.transmitter.limits().copy_content);
 }
 
-Result<> CopyShipper::Add(ByteView archive, Instant now) {
-  pending_.reserve(TargetContent() + archive.size());  // Left to itself, a vector would double.
-  ByteWriter(pending_).Raw(archive);
+Result<> CopyShipper::Add(ByteView bytes, Instant now) {
+  pending_.reserve(TargetContent() + bytes.size());  // Left to itself, a vector would double.
+  ByteWriter(pending_).Raw(bytes);
+  // A later pass may take long to fill a frame, and until it does mirrors do not know what it builds on.
+  if (header_.end == 0 && CopyBasis::Of(header_).parent != 0) TRY(Cut(now));
   while (pending_.size() >= TargetContent()) TRY(Cut(now));
   return {};
 }
 
 Result<> CopyShipper::Cut(Instant now) {
   const size_t size = std::min(pending_.size(), TargetContent());
-  const FrameBody body(notes_, ByteView(pending_).first(size));
+  const FrameBody body(header_.end == 0 ? notes_ : FrameNotes{}, ByteView(pending_).first(size));
   if (!writer_.Fits(body)) {  // The next try is smaller.
     return size > kLeastContent ? Result<>() : Fail("the plant's inventory does not fit in one frame");
   }
@@ -118,7 +131,6 @@ Result<> CopyShipper::Ship(FrameKind kind, const FrameBody& body, Instant now) {
   header_.kind = kind;
   header_.start = header_.end;
   header_.end += body.content_size();
-  notes_ = {};
   TRY(yard_.Ship(writer_.Sign(header_, body), now));
   yard_.board.With([&](Board& board) { board.copy.bytes = header_.end; });
   return {};
@@ -142,10 +154,11 @@ Result<bool> CopyShipper::Finish(Lsn consistent_at, Instant now, uint64_t read_a
     if (board.log_run != before_.log_run || board.log_durable < consistent_at) return false;
     if (board.timeline != header_.timeline)
       return Fail("the primary changed while the base copy was being taken");
-    const Bytes padding(
-        kLeastContent);  // A frame needs content, and a tar archive may end in any number of zeros.
+    // A frame needs content. The notes come again, for a mirror that has restarted since the first frame.
     notes_.consistent_at = consistent_at;
-    TRY(Ship(FrameKind::kCopyEnd, FrameBody(notes_, padding), now));
+    const FrameBody last(notes_, Bytes(kLeastContent));
+    if (!writer_.Fits(last)) return Fail("the plant's inventory does not fit in one frame");
+    TRY(Ship(FrameKind::kCopyEnd, last, now));
     ended_ = true;
   }
   if (board.ledger.last_copy == writer_.run()) {
@@ -156,7 +169,9 @@ Result<bool> CopyShipper::Finish(Lsn consistent_at, Instant now, uint64_t read_a
   if (yard_.transmitter.Broken(writer_.run())) TRY(CheckRuns());
   const auto progress = yard_.transmitter.progress(Lane::kCopy);
   if (progress.run == writer_.run() && progress.sent >= header_.end) {
-    yard_.board.With([&](Board& b) { b.finished_copy = {header_.time, before_.copy_requests}; });
+    yard_.board.With([&](Board& b) {
+      b.finished_copy = {header_.time, before_.copy_requests, start_, CopyBasis::Of(header_).since != 0};
+    });
   }
   return false;
 }

@@ -1,6 +1,20 @@
 #include "sender/ledger.h"
 
 namespace pgdiode {
+namespace {
+
+void WriteRuns(ByteWriter& out, const std::vector<RunId>& runs) {
+  out.U16(runs.size());
+  for (const RunId run : runs) out.U64(run);
+}
+
+std::vector<RunId> ReadRuns(ByteReader& in) {
+  std::vector<RunId> runs(in.U16());
+  for (RunId& run : runs) run = in.U64();
+  return runs;
+}
+
+}  // namespace
 
 Bytes Ledger::Encode() const {
   Bytes bytes;
@@ -26,6 +40,14 @@ Bytes Ledger::Encode() const {
     out.U64(log->furthest_run);
     out.U64(log->proof_from);
   }
+  out.U64(copies.patch_since);
+  WriteRuns(out, copies.passes);
+  out.U8(copies.resumable);
+  WriteRuns(out, copies.last_passes);
+  out.Span(copies.needed_at);
+  out.U64(copies.whole_start);
+  out.U64(copies.whole_bytes);
+  out.U64(copies.redo);
   return bytes;
 }
 
@@ -42,6 +64,9 @@ std::optional<Ledger> Ledger::Parse(ByteView bytes) {
     ledger.log->furthest_run = in.U64();
     ledger.log->proof_from = in.U64();
   }
+  if (!in.rest().empty())
+    ledger.copies = {in.U64(),  ReadRuns(in), in.U8() != 0, ReadRuns(in),
+                     in.Span(), in.U64(),     in.U64(),     in.U64()};
   return in.ok() ? std::optional(std::move(ledger)) : std::nullopt;
 }
 

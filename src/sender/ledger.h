@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "link/wire/beacon.h"
 
@@ -25,14 +26,25 @@ struct Ledger {
   std::optional<Log> log;  // Nothing before the first frame, or after a break.
 
   bool copy_owed = true;
-  RunId last_copy = 0;  // The last one that was sent in full.
-  Duration last_copy_clock{};
+  RunId last_copy = 0;         // The last one that was sent in full.
+  Duration last_copy_clock{};  // Of the last that was no patch.
   WallTime last_copy_time;
   std::string last_break;  // Why the log last failed to continue.
   WallTime last_break_time;
   WallTime last_fork_time;
   RunId run = 0;   // The run being written, whose last frames may be further than `log` says.
   Departure left;  // If the last break was a fork.
+
+  struct Copies {
+    Lsn patch_since = 0;             // Unless zero, the copy that is owed may be a patch.
+    std::vector<RunId> passes;       // Of the copy under way.
+    bool resumable = false;          // No reason for a fresh one has come since the first of those.
+    std::vector<RunId> last_passes;  // Of `last_copy`.
+    Duration needed_at{};            // By the spool clock: when mirrors last came to need a whole copy.
+    Lsn whole_start = 0;             // Of the last whole copy.
+    uint64_t whole_bytes = 0;
+    Lsn redo = 0;  // Of the last checkpoint that was sent. A standby's files can be no newer throughout.
+  } copies;
 
   Bytes Encode() const;
   static std::optional<Ledger> Parse(ByteView bytes);

@@ -58,7 +58,7 @@ tl::unexpected<Error> LogShipper::Break(const std::string& reason, WallTime wall
     ledger.last_break = reason;
     ledger.last_break_time = wall;
     if (forked_by) ledger.last_fork_time = wall;
-    board.OweCopy();
+    board.OweAfterBreak(forked_by.has_value());
   });
   return Fail(Error{reason,
                     "a new base copy follows by itself; then run `pgdiode reseed` on each mirror that halts",
@@ -197,7 +197,7 @@ Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant n
   if (event.kind == StreamEvent::Kind::kData) {
     TRY(Check(event.bytes, wall));
     TRY(cutter_->Add(timeline_, event.bytes, [&, from = cutter_->received()](const WalRecord& record) {
-      yard_.NoteRecord(record);
+      yard_.NoteRecord(record, RedoPoint(layout_, record, from, event.bytes));
       if (const auto database = ChangedDatabase(layout_, record, from, event.bytes))
         yard_.board.With([&](Board& board) { board.changed_databases.insert(*database); });
     }));

@@ -8,6 +8,7 @@ namespace pgdiode {
 namespace {
 
 constexpr const char* kLedgerName = "ledger";
+constexpr const char* kSentFilesName = "sent-files";
 
 SessionId DrawSession(const std::function<uint64_t()>& random) {
   Bytes bytes;
@@ -20,6 +21,12 @@ SessionId DrawSession(const std::function<uint64_t()>& random) {
 
 Lane LaneOf(const RunSummary& run) { return run.facts.is_copy ? Lane::kCopy : Lane::kLog; }
 
+// Whether the run is a pass of the copy that is being sent, or that will go on.
+bool IsUnderWay(const Board& board, RunId run) {
+  const Ledger::Copies& copies = board.ledger.copies;
+  return (board.copy.run != 0 || copies.resumable) && std::ranges::count(copies.passes, run) > 0;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Sender>> Sender::Open(Disk& disk, const SenderSettings& settings,
@@ -28,6 +35,7 @@ Result<std::unique_ptr<Sender>> Sender::Open(Disk& disk, const SenderSettings& s
   auto spool = TRY(Spool::Open(disk, settings.data_dir / "spool", signer.verifier()));
   const auto saved = TRY(LoadState(disk, settings.data_dir / kLedgerName));
   Ledger ledger = (saved ? Ledger::Parse(*saved) : std::nullopt).value_or(Ledger{});
+  if (ledger.last_copy == 0 && ledger.copies.needed_at == 0s) ledger.copies.needed_at = ledger.clock;
   if (const Intervals held = spool->Held(ledger.run); ledger.log && !held.empty()) {
     Spool::Cursor cursor;
     const auto last = TRY(spool->Read(ledger.run, held.rbegin()->upper() - 1, cursor));
@@ -55,7 +63,7 @@ Sender::Sender(Disk& disk, SenderSettings settings, std::unique_ptr<Spool> spool
       signer_(std::move(signer)),
       clock_origin_(now - ledger.clock),
       spool_(std::move(spool)),
-      board_(Board{ledger}),
+      board_(Board{.ledger = ledger, .patch_from_bytes = settings_.patch_from_bytes}),
       transmitter_(settings_.budget, settings_.quota, *spool_, link_key, DrawSession(random), clock_origin_,
                    now),
       yard_{board_,
@@ -72,18 +80,25 @@ Sender::Sender(Disk& disk, SenderSettings settings, std::unique_ptr<Spool> spool
       space_(settings_.quota),
       scrub_at_(now + Spool::kScrubInterval) {}
 
-bool Sender::CopyDue() {
+bool Sender::CopyDue(WallTime wall, bool its_turn) {
+  const Ledger last = ledger();
+  // A mirror may refuse a later pass, and no repair would cure that.
+  const bool repairable = last.copies.last_passes.size() <= 1 && Holds(spool_->Held(last.last_copy), 0);
   return board_.With([&](Board& board) {
     const Ledger& ledger = board.ledger;
-    const Duration interval = settings_.copy_interval;
-    if (interval > 0s && ledger.clock - ledger.last_copy_clock >= interval && !ledger.copy_owed)
+    if (!ledger.copy_owed && board.plant && (its_turn || settings_.copy_schedule.interval) &&
+        settings_.copy_schedule.Due(ledger, board.plant->flushed, repairable, wall))
       board.OweCopy();
     return ledger.copy_owed && board.plant && !board.inventory.empty();
   });
 }
 
-void Sender::RequestCopy() {
-  board_.With([](Board& board) { board.OweCopy(); });
+std::unique_ptr<CopyPass> Sender::NewCopyPass(WallTime wall) const {
+  return std::make_unique<CopyPass>(yard_, disk_, settings_.data_dir / kSentFilesName, wall);
+}
+
+void Sender::RequestCopy(Lsn since) {
+  board_.With([&](Board& board) { since == 0 ? board.OweCopy() : board.OwePatch(since); });
   SaveOrReport();
 }
 
@@ -147,7 +162,9 @@ Beacon Sender::Describe(Instant now, WallTime wall) {
       std::tie(beacon.plant->sample.run, beacon.plant->sample.held) =
           std::tie(runs[turn].run, runs[turn].held);
   }
-  if (beacon.copy.run == 0) beacon.copy.run = board.ledger.last_copy;
+  const Ledger::Copies& copies = board.ledger.copies;
+  const bool paused = copies.resumable && !copies.passes.empty();
+  if (beacon.copy.run == 0) beacon.copy.run = paused ? copies.passes.back() : board.ledger.last_copy;
   beacon.copy.owed = board.ledger.copy_owed;
   const Intervals copy = spool_->Held(beacon.copy.run);
   beacon.copy.first_held = !copy.empty()         ? copy.begin()->lower()
@@ -204,12 +221,14 @@ Result<> Sender::Save() {
   }
   const bool advanced =
       board.ledger.log && progress.run == board.log_run && !transmitter_.Broken(progress.run);
-  if (advanced) board.ledger.log->sent = progress.sent;
-  const bool copied = board.finished_copy && !transmitter_.Broken(board.copy.run);
+  if (advanced) board.NoteSent(progress.sent);
+  const bool broken = transmitter_.Broken(board.copy.run);
+  const bool copied = board.finished_copy && !broken;
   if (copied) board.EnterFinishedCopy();
   TRY(SaveState(disk_, settings_.data_dir / kLedgerName, board.ledger.Encode()));
   board_.With([&](Board& b) {
-    if (advanced && b.log_run == board.log_run) b.log_durable = b.ledger.log->sent = progress.sent;
+    if (advanced && b.log_run == board.log_run) b.NoteSent(b.log_durable = progress.sent);
+    if (b.copy.run == board.copy.run && !broken) b.copy_durable = board.copy.bytes;
     if (copied && b.copy.run == board.copy.run) b.EnterFinishedCopy();
   });
   return {};
@@ -220,7 +239,9 @@ Result<> Sender::DropOldCopies() {
   const std::vector<RunSummary> runs = spool_->Runs();
   const Board board = board_.Get();
   for (const RunSummary& run : runs) {
-    if (!run.facts.is_copy || run.run == board.copy.run || run.run == board.ledger.last_copy) continue;
+    if (!run.facts.is_copy || IsUnderWay(board, run.run) || run.run == board.ledger.last_copy ||
+        std::ranges::count(board.ledger.copies.last_passes, run.run) > 0)
+      continue;
     for (const SegmentId& id : spool_->Segments(run.run)) TRY(transmitter_.Evict(id));
   }
   return {};
@@ -247,13 +268,15 @@ std::optional<SegmentId> Sender::NextToEvict() const {
   std::optional<SegmentId> victim;
   std::pair<bool, Duration> victim_rank;
   const Board board = board_.Get();
-  for (const RunSummary& run : spool_->Runs()) {
+  const std::vector<RunSummary> runs = spool_->Runs();
+  uint64_t copies_bytes = 0;
+  for (const RunSummary& run : runs) copies_bytes += run.facts.is_copy ? spool_->RunBytes(run.run) : 0;
+  for (const RunSummary& run : runs) {
     const auto oldest = spool_->Oldest(run.run);
     if (!oldest) continue;
-    const bool crowding =
-        run.facts.is_copy && spool_->RunBytes(run.run) >= CopyShipper::Share(settings_.quota);
+    const bool crowding = run.facts.is_copy && copies_bytes >= CopyShipper::Share(settings_.quota);
     const bool being_written = run.run == board.log_run && oldest == spool_->Newest(run.run);
-    const bool superseded = run.facts.is_copy && board.copy.run != 0 && run.run != board.copy.run;
+    const bool superseded = run.facts.is_copy && board.copy.run != 0 && !IsUnderWay(board, run.run);
     if (being_written || (!superseded && !transmitter_.Evictable(LaneOf(run), *oldest))) continue;
     const std::pair rank(!crowding, spool_->Index(*oldest).stamps.sent);
     if (!victim || rank < victim_rank) std::tie(victim, victim_rank) = std::pair(oldest, rank);

@@ -3,7 +3,8 @@
 #include "base/troubles.h"
 #include "link/clocks/this_boot.h"
 #include "link/spool/space_limit.h"
-#include "sender/copy_shipper.h"
+#include "sender/copy_pass.h"
+#include "sender/copy_schedule.h"
 #include "sender/log_shipper.h"
 
 namespace pgdiode {
@@ -11,12 +12,13 @@ namespace pgdiode {
 struct SenderSettings {
   Path data_dir;
   LinkBudget budget;
-  uint64_t quota = 0;            // Of the spool, in bytes.
-  Duration copy_interval = 24h;  // Zero for no scheduled copies.
+  uint64_t quota = 0;  // Of the spool, in bytes.
+  CopySchedule copy_schedule;
+  uint64_t patch_from_bytes = 1'000'000'000;  // After a gap, a smaller database is sent whole.
 };
 
 // The logic of `pgdiode send`, with no sockets, clocks or threads of its own. Its caller runs these side by
-// side: log() against the primary, a CopyShipper whenever CopyDue(), the transmitter's Prepare(), the
+// side: log() against the primary, a CopyPass whenever CopyDue(), the transmitter's Prepare(), the
 // Poll() of a Link that the transmitter is attached to, and, each every kTick, Announce() and Maintain().
 class Sender {
  public:
@@ -33,9 +35,11 @@ class Sender {
   Ledger ledger() const { return board_.Get().ledger; }
   Troubles& troubles() { return troubles_; }
 
-  bool CopyDue();
-  // Waits for the disk, so that the request outlives a crash.
-  void RequestCopy();
+  // Without `its_turn`, a copy that would merely pay does not fall due.
+  bool CopyDue(WallTime wall = {}, bool its_turn = true);
+  std::unique_ptr<CopyPass> NewCopyPass(WallTime wall) const;
+  // Waits for the disk, so that the request outlives a crash. With `since`, a patch will do.
+  void RequestCopy(Lsn since = 0);
   // Repairs the WAL in `range` at once.
   void Resend(const Interval& range);
   void NotePlant(const std::string& inventory, uint64_t slot_bytes, uint64_t slot_limit_bytes);

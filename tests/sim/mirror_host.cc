@@ -68,6 +68,24 @@ class MirrorHost::Model final : public Machine {
     return sim::UnpackCopy(SiteAt(directory), fetcher);
   }
 
+  std::unique_ptr<Transfer> Assemble(const Workshop& workshop, CopyFetcher& fetcher) override {
+    return sim::Assemble({world_, host_.process(), disk(), {}, unbuilt_}, workshop, fetcher);
+  }
+
+  // A simulated plant is far too small to be patched.
+  std::unique_ptr<PatchCheck> CheckPatch(const Workshop& /*workshop*/, CopyFetcher& /*fetcher*/,
+                                         const Patient& /*patient*/) override {
+    CHECK(false);
+    return nullptr;
+  }
+
+  std::unique_ptr<Transfer> Finish(const Workshop& workshop, const Path& directory) override {
+    return FinishAssembly(SiteAt(directory), workshop);
+  }
+
+  uint64_t FreeBytes() override { return UINT64_MAX; }
+  uint64_t SizeOf(const Path& /*pgdata*/) override { return world_.plan.copy_bytes; }
+
   std::unique_ptr<Transfer> CopySibling(size_t sibling, const Path& directory) override {
     return sim::CopySibling(
         SiteAt(directory), [this, &other = *host_.siblings_[sibling]]() -> Result<Replica::Loan> {
@@ -88,6 +106,8 @@ class MirrorHost::Model final : public Machine {
   }
 
  private:
+  Database unbuilt_;
+
   Client ClientOf(size_t receiver) { return {world_, host_, *host_.receivers_[receiver]}; }
   BuildingSite SiteAt(const Path& directory) {
     return {world_, host_.process(), disk(), directory, host_.databases_[PgdataOf(directory)]};

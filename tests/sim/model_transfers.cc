@@ -1,5 +1,9 @@
 #include "tests/sim/model_transfers.h"
 
+#include "link/spool/state_file.h"
+#include "postgres/files/control_file.h"
+#include "tests/sim/model_files.h"
+
 namespace pgdiode::sim {
 namespace {
 
@@ -11,7 +15,7 @@ class ModelTransfer final : public Transfer {
   ModelTransfer(const BuildingSite& site, Step step, const void* topic)
       : tasks_(site.world.scheduler, site.process) {
     tasks_.Start(
-        [this, step = std::move(step)] {
+        [this, step = std::move(step)]() mutable {
           if (!outcome_) outcome_ = step(archive_);
           return Scheduler::kNever;
         },
@@ -54,6 +58,53 @@ Result<> Unpack(const BuildingSite& site, const Bytes& archive, const Branch& br
   return Fail("it is wrong");
 }
 
+// A real mirror's checks find rot later. Here a record's checksum stands in for them.
+Result<Bytes> LoadFile(Disk& disk, const Workshop& workshop, const std::string& path) {
+  const auto saved = TRY(LoadState(disk, workshop.pgdata() / Path(path).filename()));
+  return saved ? Result<Bytes>(*saved) : FailDamaged(path + " is lost");
+}
+
+Result<> PutPiece(const BuildingSite& site, const Workshop& workshop, const CopyPiece& piece) {
+  Bytes file;
+  if (piece.left_out.any()) {
+    file = TRY(LoadFile(site.disk, workshop, piece.path));
+    if (!piece.CheckAgainst(file)) site.world.Violation("a later pass does not fit: {}", piece.path);
+    ++site.world.rare[Rare::kBuiltOnEarlierPass];
+  }
+  file.resize(piece.size());
+  TRY(piece.ForEachStretch([&](size_t at, ByteView bytes) {
+    std::ranges::copy(bytes, &file[at]);
+    return Result<>();
+  }));
+  TRY(site.disk.MakeDirectories(workshop.pgdata()));
+  TRY(site.disk.SyncDirectory(workshop.pgdata().parent_path()));
+  return SaveState(site.disk, workshop.pgdata() / Path(piece.path).filename(), file);
+}
+
+// Returns whether the listing has come.
+Result<bool> PutPieces(const BuildingSite& site, const Workshop& workshop, const CopyFetcher& fetcher,
+                       CopyParser& parser) {
+  while (const std::optional<CopyRecord> record = TRY(parser.Next())) {
+    const auto* piece = std::get_if<CopyPiece>(&*record);
+    if (piece == nullptr) return true;
+    TRY(PutPiece(site, workshop, *piece));
+    Workshop::Notes notes = TRY(workshop.Load());
+    AddPasses(fetcher.PassesAfter(parser.position()), notes.passes);
+    TRY(workshop.Save(notes));
+  }
+  return false;
+}
+
+Result<> Deliver(const BuildingSite& site, const Workshop& workshop) {
+  const std::optional<Branch> branch = TRY(workshop.Load()).branch;
+  if (!branch) return FailDamaged("the notes of its progress are lost");
+  Bytes archive;
+  for (size_t number = 0; archive.size() < site.world.plan.copy_bytes; ++number)
+    ByteWriter(archive).Raw(TRY(LoadFile(site.disk, workshop, PathOfFile(number))));
+  TRY(workshop.Clear());
+  return Unpack(site, archive, *branch);
+}
+
 Result<> Copy(const BuildingSite& site, Replica& sibling) {
   const auto& standby = dynamic_cast<ModelStandby&>(sibling.standby());
   // A real standby that stops ends the copies that are being taken of it.
@@ -87,6 +138,29 @@ std::unique_ptr<Transfer> UnpackCopy(const BuildingSite& site, CopyFetcher& fetc
     return std::nullopt;
   };
   return std::make_unique<ModelTransfer>(site, step, static_cast<FrameSink*>(&fetcher));
+}
+
+std::unique_ptr<Transfer> Assemble(const BuildingSite& site, const Workshop& workshop, CopyFetcher& fetcher) {
+  spdlog::info("fetching the pieces of base copy {}", FormatRun(fetcher.copy()));
+  site.world.rare[Rare::kBuildResumed] += !fetcher.PassesAfter(0).front().held.empty();
+  const auto step = [site, &workshop, &fetcher, parser = CopyParser(),
+                     listed = false](Bytes& fetched) mutable -> std::optional<Result<>> {
+    while (const auto stretch = fetcher.Take({}, {})) {
+      if (stretch->empty()) return workshop.Save({.branch = fetcher.branch()});
+      ByteWriter(fetched).Raw(*stretch);
+      parser.Add(*stretch);
+      const Result<bool> put = listed ? true : PutPieces(site, workshop, fetcher, parser);
+      if (!put) return Fail(put.error());
+      listed = *put;
+    }
+    return std::nullopt;
+  };
+  return std::make_unique<ModelTransfer>(site, step, static_cast<FrameSink*>(&fetcher));
+}
+
+std::unique_ptr<Transfer> FinishAssembly(const BuildingSite& site, const Workshop& workshop) {
+  const auto step = [site, &workshop](Bytes& /*archive*/) { return std::optional(Deliver(site, workshop)); };
+  return std::make_unique<ModelTransfer>(site, step, nullptr);
 }
 
 std::unique_ptr<Transfer> CopySibling(const BuildingSite& site, std::function<Result<Replica::Loan>()> lend) {

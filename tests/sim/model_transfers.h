@@ -16,6 +16,9 @@ struct BuildingSite {
 
 // This is where a base copy is checked against what the plant made.
 std::unique_ptr<Transfer> UnpackCopy(const BuildingSite& site, CopyFetcher& fetcher);
+// The same for a copy in pieces, in two steps. The model keeps those on the disk.
+std::unique_ptr<Transfer> Assemble(const BuildingSite& site, const Workshop& workshop, CopyFetcher& fetcher);
+std::unique_ptr<Transfer> FinishAssembly(const BuildingSite& site, const Workshop& workshop);
 // `lend` is called once.
 std::unique_ptr<Transfer> CopySibling(const BuildingSite& site, std::function<Result<Replica::Loan>()> lend);
 

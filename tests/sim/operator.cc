@@ -68,9 +68,11 @@ bool Operator::CopyComing() const {
   }
   std::vector<RunSummary> runs;
   for (const auto& host : site_.receivers) {
-    std::ranges::copy_if(
-        Reaches(*host, copy.facts.log_start), std::back_inserter(runs),
-        [&](const RunSummary& run) { return run.run == copy.run || site_.Vouchable(*host, run.run); });
+    std::ranges::copy_if(Reaches(*host, copy.facts.log_start), std::back_inserter(runs),
+                         [&](const RunSummary& run) {
+                           return std::ranges::count(ledger.copies.last_passes, run.run) > 0 ||
+                                  run.run == copy.run || site_.Vouchable(*host, run.run);
+                         });
     if (host->receiver()->retention().LostLastCopy()) return false;
   }
   std::erase_if(runs, [&](const RunSummary& run) { return world_.truth.disowned.contains(run.run); });
@@ -78,6 +80,11 @@ bool Operator::CopyComing() const {
     if (run.run != copy.run) continue;
     copy.facts.Merge(run.facts);
     copy.held += run.held;
+  }
+  for (const EarlierPass& pass : EarlierPasses(copy, runs)) {
+    Intervals held;
+    for (const RunSummary& run : runs) held += run.run == pass.run ? run.held : Intervals();
+    if (ReachFrom(held, 0) < pass.bytes) return false;
   }
   const Intervals log = HeldLog(runs, copy.facts.system_id);
   return copy.CompleteCopy() && !log.empty() &&

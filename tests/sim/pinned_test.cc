@@ -16,7 +16,9 @@ void ExpectToPassThrough(uint64_t seed, std::initializer_list<std::string_view> 
   spdlog::set_default_logger(
       std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::ostream_sink_st>(stream)));
   {
-    Simulation simulation(Plan::FromSeed(seed));
+    Plan plan = Plan::FromSeed(seed);
+    plan.pieces = false;  // As when these seeds failed.
+    Simulation simulation(plan);
     simulation.RunPlan();
     EXPECT_EQ(simulation.world.violation, "");
   }

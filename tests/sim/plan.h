@@ -64,6 +64,7 @@ struct Plan {
   WalLayout layout{.system_id = 7001, .segment_bytes = 1 << 20, .page_bytes = 8192};
   uint64_t copy_bytes = 100'000;
   Duration copy_interval{};
+  bool pieces = false;  // Otherwise a copy is one archive, as earlier releases sent and spools still hold.
 
   double wal_bytes_per_second = 0;
   Duration write_gap = 200ms;  // The mean time between writes.

@@ -1,10 +1,13 @@
 #include "tests/sim/sender_host.h"
 
+#include "tests/sim/model_files.h"
+
 namespace pgdiode::sim {
 namespace {
 
 constexpr Duration kRetry = 500ms;
 constexpr Duration kLongestCopyRetry = 5min;
+constexpr Duration kSlowCopy = 2s;
 constexpr size_t kCopyPiece = 32 << 10;
 
 }  // namespace
@@ -12,7 +15,7 @@ constexpr size_t kCopyPiece = 32 << 10;
 Result<> SenderHost::Boot() {
   const Plan& plan = world().plan;
   const auto random = [this] { return world().dice.Below(UINT64_MAX); };
-  auto opened = TRY(Sender::Open(disk(), {kDataDir, plan.Budget(), plan.sender_quota, plan.copy_interval},
+  auto opened = TRY(Sender::Open(disk(), {kDataDir, plan.Budget(), plan.sender_quota, {plan.copy_interval}},
                                  world().link_key, world().signer, random, now()));
   Sender& sender = *opened;
   running_ = Running{.sender = std::move(opened), .copy_retry = kRetry};
@@ -147,6 +150,7 @@ Instant SenderHost::ShipCopies() {
   if (!running_->copy && !sender()->CopyDue()) return now() + 50ms;
   const auto sent = ContinueCopy();
   if (sent && !*sent) return now() + 5ms;
+  if (!sent && running_->copy && running_->copy->pass) running_->copy->pass->Abandon(now());
   running_->copy.reset();
   if (sent) {
     world().rare[Rare::kCopyLargerThanSpool] += world().plan.copy_bytes > world().plan.sender_quota;
@@ -163,7 +167,12 @@ Instant SenderHost::ShipCopies() {
 Result<> SenderHost::BeginCopy() {
   FakePlant& plant = plant_;
   if (!plant.writable()) return Fail("the server is down");
-  running_->copy = std::make_unique<Copy>(sender()->yard(), wall());
+  Copy& copy = *(running_->copy = std::make_unique<Copy>());
+  if (world().plan.pieces) {
+    copy.pass = sender()->NewCopyPass(wall());
+  } else {
+    copy.shipper = std::make_unique<CopyShipper>(sender()->yard(), wall());
+  }
   running_->copy->connection = TRY(plant.Connect());
   plant.SwitchSegment();
   const Lsn start = plant.flushed();
@@ -176,23 +185,30 @@ Result<> SenderHost::BeginCopy() {
   ByteWriter(archive).U64(clone ? UINT64_MAX : backups.size());
   std::mt19937_64 random(backups.size());
   while (archive.size() < world().plan.copy_bytes) ByteWriter(archive).U64(random());
+  if (copy.pass) MakePages(archive, backups.empty() ? nullptr : &backups.back(), random);
   running_->copy->backup = &backups.emplace_back(Truth::Backup{std::move(archive), start});
-  return running_->copy->shipper.Begin(
-      {plant.layout(), plant.wal().timeline(), start, world().plan.copy_bytes});
+  const BackupStart begun{plant.layout(), plant.wal().timeline(), start, world().plan.copy_bytes};
+  return copy.pass ? copy.pass->Begin(begun) : copy.shipper->Begin(begun);
 }
 
 Result<bool> SenderHost::ContinueCopy() {
   if (!running_->copy) TRY(BeginCopy());
   Copy& copy = *running_->copy;
   Truth::Backup& backup = *copy.backup;
-  if (backup.end.lsn != 0) return copy.shipper.Finish(backup.end.lsn, now());
+  if (backup.end.lsn != 0)
+    return copy.pass ? copy.pass->Finish(backup.end.lsn, now()) : copy.shipper->Finish(backup.end.lsn, now());
 
   TRY(copy.connection->History(1));  // It fails if the plant has restarted.
-  if (copy.read < backup.archive.size()) {
-    if (!TRY(copy.shipper.HasRoom())) return false;
+  if (copy.pass && copy.read < CountFiles(backup.archive)) {
+    // Slowly, so that faults fall in the middle.
+    if (!TRY(copy.pass->HasRoom(now())) || now() < copy.read_at) return false;
+    copy.read_at = now() + kSlowCopy / CountFiles(backup.archive);
+    TRY(copy.pass->Add(FileOf(backup.archive, copy.read++), now()));
+  } else if (copy.shipper && copy.read < backup.archive.size()) {
+    if (!TRY(copy.shipper->HasRoom())) return false;
     const size_t size = std::min(kCopyPiece, backup.archive.size() - copy.read);
-    TRY(copy.shipper.Add(ByteView(backup.archive).subspan(std::exchange(copy.read, copy.read + size), size),
-                         now()));
+    TRY(copy.shipper->Add(ByteView(backup.archive).subspan(std::exchange(copy.read, copy.read + size), size),
+                          now()));
   } else if (plant_.writable()) {
     // The real record is no commit.
     world().plan.imports ? plant_.Import(1) : plant_.Commit();

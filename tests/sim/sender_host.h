@@ -25,12 +25,12 @@ class SenderHost final : public Host {
 
  private:
   struct Copy {
-    Copy(const Shipyard& yard, WallTime wall) : shipper(yard, wall) {}
-
-    CopyShipper shipper;
+    std::unique_ptr<CopyPass> pass;
+    std::unique_ptr<CopyShipper> shipper;  // Instead, for one archive.
     std::unique_ptr<LogSource> connection;
     Truth::Backup* backup = nullptr;
-    size_t read = 0;
+    size_t read = 0;  // Files, or bytes of the archive.
+    Instant read_at;
   };
   struct Running {
     std::unique_ptr<Sender> sender;

@@ -14,7 +14,15 @@ bool HasWalBeyond(Lsn reach, const RunSummary& copy, const Catalog& catalog) {
 }  // namespace
 
 Prospect ProspectOf(const RunSummary& copy, const Catalog& catalog, const Beacon* beacon) {
-  const bool complete = copy.CompleteCopy();
+  bool complete = copy.CompleteCopy();
+  for (const EarlierPass& pass : EarlierPasses(copy, catalog.runs)) {
+    const uint64_t reach = pass.held ? ReachFrom(pass.held->held, 0) : 0;
+    if (reach >= pass.bytes) continue;
+    // The sender evicts the passes in their order.
+    if (catalog.EvictedOf(pass.run) > reach || (beacon && beacon->copy.first_held > 0))
+      return Prospect::kHopeless;
+    complete = false;
+  }
   if (!complete && beacon &&
       (beacon->copy.run != copy.run ||
        std::max(beacon->copy.first_held, catalog.EvictedOf(copy.run)) > ReachFrom(copy.held, 0))) {
@@ -37,7 +45,7 @@ Prospect ProspectOf(const RunSummary& copy, const Catalog& catalog, const Beacon
 Prospect BestProspect(const Catalog& catalog, const Beacon* beacon) {
   Prospect best = Prospect::kHopeless;
   for (const RunSummary& run : catalog.runs) {
-    if (run.facts.is_copy) best = std::max(best, ProspectOf(run, catalog, beacon));
+    if (run.facts.is_copy && !run.facts.is_patch()) best = std::max(best, ProspectOf(run, catalog, beacon));
   }
   return best;
 }

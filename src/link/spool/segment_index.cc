@@ -4,6 +4,7 @@ namespace pgdiode {
 namespace {
 
 constexpr size_t kMaxSavedStretches = 200;  // Of 20 bytes each, in a header of 4,096.
+constexpr uint8_t kPieces = 2;              // A run's kind. 0 is WAL, and 1 a copy in one tar archive.
 
 // The first stretch that ends after `symbol`.
 template <typename Stretches>
@@ -16,24 +17,37 @@ auto After(Stretches& stretches, uint32_t symbol) {
 
 RunFacts RunFacts::Of(const FrameHeader& header) {
   const bool is_copy = header.kind != FrameKind::kLog;
-  return {is_copy, header.system_id, header.time, is_copy ? header.mark : 0,
-          header.kind == FrameKind::kCopyEnd ? header.end : 0};
+  return {is_copy,
+          header.system_id,
+          header.time,
+          is_copy ? header.mark : 0,
+          header.kind == FrameKind::kCopyEnd ? header.end : 0,
+          CopyBasis::Of(header)};
 }
 
 void RunFacts::Merge(const RunFacts& other) {
-  *this = {other.is_copy, other.system_id, std::max(time, other.time), other.log_start,
-           std::max(copy_size, other.copy_size)};
+  *this = {other.is_copy,
+           other.system_id,
+           std::max(time, other.time),
+           other.log_start,
+           std::max(copy_size, other.copy_size),
+           other.basis};
 }
 
 void RunFacts::Write(ByteWriter& out) const {
-  out.U8(is_copy);
+  out.U8(basis.pieces ? kPieces : static_cast<uint8_t>(is_copy));
   out.U64(system_id);
   out.Time(time);
   out.U64(log_start);
   out.U64(copy_size);
+  if (basis.pieces) basis.Write(out);
 }
 
-RunFacts RunFacts::Read(ByteReader& in) { return {in.U8() != 0, in.U64(), in.Time(), in.U64(), in.U64()}; }
+RunFacts RunFacts::Read(ByteReader& in) {
+  const uint8_t kind = in.U8();
+  return {kind != 0, in.U64(), in.Time(),
+          in.U64(),  in.U64(), kind == kPieces ? CopyBasis::Read(in) : CopyBasis{}};
+}
 
 void SegmentIndex::Add(const FrameHeader& header) {
   const SymbolRange& place = header.place;

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/intervals.h"
-#include "link/wire/frame.h"
+#include "link/wire/copy_basis.h"
 
 namespace pgdiode {
 
@@ -14,7 +14,9 @@ struct RunFacts {
   WallTime time;           // The latest in any frame.
   Lsn log_start = 0;       // For a copy: the first WAL that it needs.
   uint64_t copy_size = 0;  // For a copy, once its last frame is here.
+  CopyBasis basis;
 
+  bool is_patch() const { return basis.since != 0; }
   static RunFacts Of(const FrameHeader& header);
   void Merge(const RunFacts& other);
   void Write(ByteWriter& out) const;

@@ -26,6 +26,18 @@ std::optional<Frame> WalkTo(File& file, SymbolRange from, uint64_t position) {
 
 }  // namespace
 
+std::vector<EarlierPass> EarlierPasses(const RunSummary& copy, const std::vector<RunSummary>& runs) {
+  std::vector<EarlierPass> passes;
+  // A catalog is input, so its passes may form a ring.
+  for (const RunSummary* pass = &copy; pass && pass->facts.basis.parent != 0; pass = passes.back().held) {
+    const CopyBasis& basis = pass->facts.basis;
+    const auto found = std::ranges::find(runs, basis.parent, &RunSummary::run);
+    const bool known = found != runs.end() && found->facts.is_copy && passes.size() < runs.size();
+    passes.push_back({basis.parent, basis.parent_bytes, known ? &*found : nullptr});
+  }
+  return passes;
+}
+
 Intervals HeldLog(const std::vector<RunSummary>& runs, uint64_t system_id) {
   Intervals held;
   for (const RunSummary& run : runs) {

@@ -17,6 +17,15 @@ struct RunSummary {
   bool CompleteCopy() const { return facts.copy_size > 0 && ReachFrom(held, 0) == facts.copy_size; }
 };
 
+// The passes that a copy builds on, newest first, each with the bytes of it that are needed. The last is null
+// if `runs` lack it.
+struct EarlierPass {
+  RunId run = 0;
+  uint64_t bytes = 0;
+  const RunSummary* held = nullptr;
+};
+std::vector<EarlierPass> EarlierPasses(const RunSummary& copy, const std::vector<RunSummary>& runs);
+
 // All the WAL of one cluster that `runs` hold.
 Intervals HeldLog(const std::vector<RunSummary>& runs, uint64_t system_id);
 

@@ -3,6 +3,7 @@
 #include "mirror/disputes.h"
 #include "postgres/client/tar.h"
 #include "postgres/files/control_file.h"
+#include "postgres/files/copy_piece.h"
 
 namespace pgdiode {
 namespace {
@@ -72,19 +73,30 @@ class CopyComparison {
 
   Result<> ReadArchive() {
     const std::unique_ptr<Activity> pulls = context_.machine.StartPulls(fetcher_);
+    const Outlook outlook = context_.sources.outlook(Now());
+    const RunSummary* held = outlook.catalog.Find(fetcher_.copy());
+    if (held == nullptr) return Fail("no receiver has it now");
+    if (held->facts.basis.pieces) {
+      const auto pull = [this]() -> Result<Bytes> { return TRY(Pull()), std::move(pulled_); };
+      TRY(ReadPieces(pull, [this](CopyPiece& piece, uint64_t /*position*/) {
+        if (piece.left_out.any()) return Result<>(OfNoUse("it leaves pages out"));
+        return piece.bytes.empty() ? Result<>()
+                                   : Visit({piece.path, piece.index * kPagesPerPiece}, piece.bytes);
+      }));
+      return {};
+    }
     TarReader tar([this] { return Pull(); });
     while (const std::optional<TarEntry> entry = TRY(tar.Next())) {
-      if (entry->kind != TarEntry::Kind::kFile) continue;
-      if (IsProvable(entry->path)) {
-        TRY(ForEachPiece(tar, entry->path, std::bind_front(&CopyComparison::Compare, this)));
-      } else if (entry->path == "global/pg_control") {
-        TRY(ForEachPiece(tar, entry->path, [this](const Piece& /*piece*/, ByteView bytes) -> Result<> {
-          has_checksums_ = TRY(ParseControlFile(bytes, std::nullopt)).has_checksums;
-          return {};
-        }));
-      }
+      if (entry->kind == TarEntry::Kind::kFile)
+        TRY(ForEachPiece(tar, entry->path, std::bind_front(&CopyComparison::Visit, this)));
     }
     return {};
+  }
+
+  Result<> Visit(const Piece& piece, ByteView bytes) {
+    if (piece.path == "global/pg_control")
+      has_checksums_ = TRY(ParseControlFile(bytes, std::nullopt)).has_checksums;
+    return IsMainFork(piece.path) ? Compare(piece, bytes) : Result<>();
   }
 
   static Result<> ForEachPiece(TarReader& tar, const std::string& path,

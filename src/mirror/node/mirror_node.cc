@@ -34,9 +34,10 @@ class MirrorNode final : public Node {
   Result<> Start() {
     TRY(machine_.CheckPostgres());
     auto memory = OpenBootMemory(config_.name, config_.data_dir);
-    lifecycle_ = TRY(Lifecycle::Open({config_.name, config_.data_dir, Names(config_.receivers),
-                                      Names(config_.siblings), config_.keys.verifier, config_.max_skew},
-                                     machine_, memory ? std::move(*memory) : std::make_unique<BootMemory>()));
+    lifecycle_ = TRY(
+        Lifecycle::Open({config_.name, config_.data_dir, Names(config_.receivers), Names(config_.siblings),
+                         config_.keys.verifier, config_.max_skew, kQuickReplay, config_.skips_gaps},
+                        machine_, memory ? std::move(*memory) : std::make_unique<BootMemory>()));
     lifecycle_->context().troubles.Note("memory of this boot", memory);
     machine_.Serve(lifecycle_->context());
     prover_.emplace(config_, *lifecycle_);
@@ -68,6 +69,7 @@ class MirrorNode final : public Node {
 
   void Act(const std::string& command) override {
     if (command == kReseedCommand) lifecycle_->Reseed();
+    if (command == kCancelReseedCommand) lifecycle_->CancelReseed();
     if (command == kOpenCommand) lifecycle_->Overrule();
   }
 

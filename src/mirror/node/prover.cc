@@ -176,7 +176,7 @@ RunId Prover::NewestCopy(const OwnPages::Database& database) const {
   const Outlook outlook = context_.sources.outlook(Now()).For(database.run);
   const RunSummary* newest = nullptr;
   for (const RunSummary& run : outlook.catalog.runs) {
-    if (run.facts.is_copy && run.facts.system_id == database.system_id &&
+    if (run.facts.is_copy && run.facts.basis.stands_alone() && run.facts.system_id == database.system_id &&
         (newest == nullptr || run.facts.time > newest->facts.time) && !CannotFinish(run.run, 0, outlook))
       newest = &run;
   }

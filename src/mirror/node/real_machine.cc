@@ -2,9 +2,11 @@
 
 #include "link/channel/client.h"
 #include "mirror/node/archive_feed.h"
+#include "mirror/node/assembly.h"
 #include "mirror/node/receivers_wal.h"
 #include "mirror/node/transfers.h"
 #include "mirror/pull.h"
+#include "postgres/files/stamps.h"
 #include "postgres/standby/process/pgdata.h"
 #include "postgres/standby/process/programs.h"
 
@@ -94,6 +96,30 @@ std::unique_ptr<Transfer> RealMachine::UnpackCopy(CopyFetcher& fetcher, const Pa
 
 std::unique_ptr<Transfer> RealMachine::CopySibling(size_t sibling, const Path& directory) {
   return StartCopyingSibling(config_, config_.siblings[sibling], directory);
+}
+
+std::unique_ptr<Transfer> RealMachine::Assemble(const Workshop& workshop, CopyFetcher& fetcher) {
+  return StartAssembling(workshop, fetcher);
+}
+
+std::unique_ptr<PatchCheck> RealMachine::CheckPatch(const Workshop& workshop, CopyFetcher& fetcher,
+                                                    const Patient& patient) {
+  return StartCheckingPatch(workshop, fetcher, patient);
+}
+
+std::unique_ptr<Transfer> RealMachine::Finish(const Workshop& workshop, const Path& directory) {
+  return StartFinishing(workshop, config_.keys.verifier, directory);
+}
+
+uint64_t RealMachine::FreeBytes() {
+  std::error_code error;  // What is unknown counts as plenty.
+  return std::filesystem::space(config_.data_dir, error).available;
+}
+
+uint64_t RealMachine::SizeOf(const Path& pgdata) {
+  uint64_t bytes = 0;
+  for (const auto& [path, stamp] : ReadStamps(pgdata).value_or(FileStamps())) bytes += stamp.bytes;
+  return bytes;
 }
 
 }  // namespace pgdiode

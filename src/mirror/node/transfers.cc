@@ -1,5 +1,6 @@
 #include "mirror/node/transfers.h"
 
+#include "mirror/node/transfer_thread.h"
 #include "mirror/seeder.h"
 #include "mirror/succession.h"
 #include "postgres/client/backup_archive.h"
@@ -26,37 +27,12 @@ Result<Bytes> ReceiveInPieces(Channel& channel) {
   return whole;
 }
 
-class TransferThread final : public Transfer {
- public:
-  using Body = std::function<Result<>(TransferThread&, const std::stop_token&)>;
-
-  explicit TransferThread(Body body)
-      : thread_(StartThread("build", [this, body = std::move(body)](const std::stop_token& stop) {
-          outcome_.Set(body(*this, stop));
-        })) {}
-
-  std::optional<Result<>> outcome() const override { return outcome_.Get(); }
-  uint64_t bytes() const override { return bytes_; }
-
-  // `next` gives an archive's pieces, and then an empty one.
-  Result<> Unpack(const Path& directory, const std::function<Result<Bytes>()>& next) {
-    bool ended = false;
-    const auto counted = [&]() -> Result<Bytes> {
-      Bytes piece = ended ? Bytes() : TRY(next());
-      ended = piece.empty();
-      bytes_ += piece.size();
-      return piece;
-    };
-    TRY(UnpackBackup(PgdataOf(directory), counted));
-    while (!ended) TRY(counted());
-    return {};
+Result<> Unpack(const Path& directory, const std::function<Result<Bytes>()>& next) {
+  TRY(UnpackBackup(PgdataOf(directory), next));
+  while (!TRY(next()).empty()) {
   }
-
- private:
-  Guarded<std::optional<Result<>>> outcome_;
-  std::atomic<uint64_t> bytes_ = 0;
-  std::jthread thread_;
-};
+  return {};
+}
 
 }  // namespace
 
@@ -64,12 +40,7 @@ std::unique_ptr<Transfer> StartUnpackingCopy(const MirrorConfig& config, CopyFet
                                              const Path& directory) {
   return std::make_unique<TransferThread>(
       [&config, &fetcher, directory](TransferThread& transfer, const std::stop_token& stop) -> Result<> {
-        TRY(transfer.Unpack(directory, [&]() -> Result<Bytes> {
-          while (!stop.stop_requested()) {
-            if (auto piece = fetcher.Take(Now() + 1s, stop)) return std::move(*piece);
-          }
-          return Fail("stopping");
-        }));
+        TRY(Unpack(directory, transfer.Counting(fetcher, stop)));
         TRY(TakeIn(
             PgdataOf(directory), [](uint64_t, uint64_t) {}, stop));
         return FinishDatabase(RealDisk(), directory, fetcher.branch(), config.keys.verifier);
@@ -83,7 +54,7 @@ std::unique_ptr<Transfer> StartCopyingSibling(const MirrorConfig& config, const 
         const auto channel = TRY(Channel::Connect(sibling, *config.keys.channel, stop));
         channel->SetPatience(kSiblingPatience);
         TRY(channel->Send(EncodeRequest(SeedRequest{})));
-        TRY(transfer.Unpack(directory, [&] { return channel->Receive(); }));
+        TRY(Unpack(directory, transfer.Counting([&] { return channel->Receive(); })));
         TRY(TakeInFromSibling(PgdataOf(directory), TRY(ReceiveInPieces(*channel))));
         TRY(MarkInherited(directory));
         const auto branch = Branch::Parse(TRY(channel->Receive()));

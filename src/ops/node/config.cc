@@ -88,8 +88,15 @@ Result<SenderConfig> LoadSenderConfig(const Path& path) {
       FromSeconds(file.Number("link.burst_ms", 0, 1000 * Seconds(kLongestBurst), 300) / 1000),
       static_cast<uint32_t>(file.Whole("link.max_payload_bytes", kLeastPayload, kMostPayload, 1472)),
   };
-  const SenderSettings settings{common.data_dir(), budget, Quota(file),
-                                FromSeconds(file.Number("copy.every_hours", 0, 1e5, 24) * 3600)};
+  CopySchedule schedule{.from_hour = static_cast<int>(file.Whole("copy.from_hour", 0, 23, 0)),
+                        .until_hour = static_cast<int>(file.Whole("copy.until_hour", 1, 24, 24))};
+  if (schedule.from_hour == schedule.until_hour)
+    file.Complain("copy.until_hour", "must differ from copy.from_hour");
+  if (file.Has("copy.every_hours"))
+    schedule.interval = FromSeconds(file.Number("copy.every_hours", 0, 1e5) * 3600);
+  const SenderSettings settings{
+      common.data_dir(), budget, Quota(file), schedule,
+      static_cast<uint64_t>(file.Number("copy.patch_from_mb", 0, 1e9, 1000) * kMegabyte)};
   const BackupOptions backup{
       static_cast<uint64_t>(file.Number("copy.max_mb_per_s", 1, 1024, 64) * kMegabyte)};
   const NodeConfig node = TRY(common.Finish(Role::kSender));
@@ -134,8 +141,16 @@ Result<MirrorConfig> LoadMirrorConfig(const Path& path) {
       static_cast<int>(file.Whole("postgres.max_connections", 1, 10'000, standby.max_connections));
   standby.tls = Tls(file);
   const std::optional<ArchiveConfig> archive = Archive(file);
-  return MirrorConfig{
-      TRY(common.Finish(Role::kMirror)), name, receivers, channel, siblings, max_skew, standby, archive};
+  const bool skips_gaps = file.Choice("at_a_gap", {"halt", "reseed"}) == "reseed";
+  return MirrorConfig{TRY(common.Finish(Role::kMirror)),
+                      name,
+                      receivers,
+                      channel,
+                      siblings,
+                      max_skew,
+                      standby,
+                      archive,
+                      skips_gaps};
 }
 
 }  // namespace pgdiode

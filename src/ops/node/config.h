@@ -41,6 +41,7 @@ struct MirrorConfig : NodeConfig {
   Duration max_skew{};
   StandbyConfig standby;  // Without a directory or a layout.
   std::optional<ArchiveConfig> archive;
+  bool skips_gaps = false;
 };
 
 // The role of the node that a configuration file is for, as its key file says.

@@ -31,10 +31,12 @@ using Loader = std::function<Result<Launch>(const Path& file)>;
 // later if the process is busy.
 Result<> RunNodes(const std::vector<Path>& files, const Loader& load, Duration spare_memory_kept = 1s);
 
-// Commands, for SendCommand(). A resend is followed by two decimal positions.
+// Commands, for SendCommand(). A resend is followed by two decimal positions, and a copy by one if a patch
+// will do.
 inline constexpr const char* kCopyCommand = "copy";
 inline constexpr const char* kResendCommand = "resend";
 inline constexpr const char* kReseedCommand = "reseed";
+inline constexpr const char* kCancelReseedCommand = "cancel-reseed";
 inline constexpr const char* kOpenCommand = "open";
 
 }  // namespace pgdiode

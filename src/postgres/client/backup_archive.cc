@@ -118,6 +118,8 @@ class TreeWriter {
 
 }  // namespace
 
+std::span<const char* const> StandardDirectories() { return kDirectories; }
+
 Result<> UnpackBackup(const Path& pgdata, const std::function<Result<Bytes>()>& next) {
   Disk& disk = RealDisk();
   TRY(disk.MakeDirectories(pgdata));

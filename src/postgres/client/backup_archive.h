@@ -8,6 +8,9 @@
 
 namespace pgdiode {
 
+// Those that every data directory has, whether or not a copy has files in them.
+std::span<const char* const> StandardDirectories();
+
 // Unpacks what StreamBaseBackup() made into `pgdata`, which must be missing or empty. `next` gives the
 // archive piece by piece, then an empty piece; if it fails, so does this, with that error.
 //

@@ -205,8 +205,18 @@ Result<std::jthread> BreakIfFrozen(const Connection& replication) {
 
 Result<Lsn> StreamBaseBackup(const std::string& conninfo, const BackupOptions& options,
                              const std::function<Result<>(const BackupStart&)>& on_start,
-                             const std::function<Result<>(ByteView)>& on_data, const std::stop_token& stop,
-                             uint64_t* peak_buffered_bytes) {
+                             const std::function<Result<>(ByteView)>& on_data, const std::stop_token& stop) {
+  const auto pass_on = [&](const TarReader::Source& source) -> Result<> {
+    for (ByteView piece; !(piece = TRY(source())).empty();) TRY(on_data(piece));
+    return {};
+  };
+  return ReadBaseBackup(conninfo, options, on_start, pass_on, stop);
+}
+
+Result<Lsn> ReadBaseBackup(const std::string& conninfo, const BackupOptions& options,
+                           const std::function<Result<>(const BackupStart&)>& on_start,
+                           const std::function<Result<>(const TarReader::Source&)>& read,
+                           const std::stop_token& stop, uint64_t* peak_buffered_bytes) {
   std::stop_source over;
   const std::stop_callback pass_on_stop(stop, [&] { over.request_stop(); });
   Connection replication = TRY(OpenSource(conninfo, over.get_token()));
@@ -246,16 +256,17 @@ Result<Lsn> StreamBaseBackup(const std::string& conninfo, const BackupOptions& o
   Lsn end = 0;
   const std::jthread reader = StartThread("backup", [&](const std::stop_token& ended) {
     const std::stop_callback pass_on_end(ended, [&] { over.request_stop(); });
-    const Result<Lsn> read =
+    const Result<Lsn> whole =
         ReadArchives(replication, directories, auditor, std::bind_front(&BackupBuffer::Put, &buffer));
-    end = read.value_or(0);
+    end = whole.value_or(0);
     // Our caller may be blocked, and the server must not be.
     watchdog = {};
-    if (!read) replication.Abandon(read.error());
-    buffer.End(read ? Result<>() : Fail(read.error()));
+    if (!whole) replication.Abandon(whole.error());
+    buffer.End(whole ? Result<>() : Fail(whole.error()));
   });
   TRY(on_start(start));
-  for (Bytes piece; !(piece = TRY(buffer.Take())).empty();) TRY(on_data(piece));
+  Bytes piece;
+  TRY(read([&]() -> Result<ByteView> { return piece = TRY(buffer.Take()); }));
   if (peak_buffered_bytes) *peak_buffered_bytes = buffer.peak_bytes();
   return end;
 }

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "postgres/client/tar.h"
 #include "postgres/wal/lsn.h"
 
 namespace pgdiode {
@@ -40,7 +41,12 @@ struct BackupStart {
 // memory.
 Result<Lsn> StreamBaseBackup(const std::string& conninfo, const BackupOptions& options,
                              const std::function<Result<>(const BackupStart&)>& on_start,
-                             const std::function<Result<>(ByteView)>& on_data, const std::stop_token& stop,
-                             uint64_t* peak_buffered_bytes = nullptr);
+                             const std::function<Result<>(ByteView)>& on_data, const std::stop_token& stop);
+
+// The same, for a caller that pulls the archive. `read` is called once, and must read it to its end.
+Result<Lsn> ReadBaseBackup(const std::string& conninfo, const BackupOptions& options,
+                           const std::function<Result<>(const BackupStart&)>& on_start,
+                           const std::function<Result<>(const TarReader::Source&)>& read,
+                           const std::stop_token& stop, uint64_t* peak_buffered_bytes = nullptr);
 
 }  // namespace pgdiode

@@ -1,1 +1,1 @@
-pgdiode_library(integrity USES spool wal Boost::headers PkgConfig::zstd TEST_USES fakes testing)
+pgdiode_library(integrity USES postgres spool wal Boost::headers PkgConfig::zstd TEST_USES fakes testing)

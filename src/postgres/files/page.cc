@@ -85,6 +85,18 @@ Lsn PageLsn(ByteView page) {
 
 bool IsAllVisible(ByteView page) { return Field(page, kFlags) & kAllVisible; }
 
+bool HasChecksum(ByteView page) { return Field(page, kChecksum) != 0; }
+
+void SetAllVisible(MutableBytes page, bool all_visible) {
+  StoreNative<uint16_t>(page, kFlags, (Field(page, kFlags) & ~kAllVisible) | (all_visible ? kAllVisible : 0));
+}
+
+void ForgetHints(MutableBytes page) {
+  const auto header = LoadNative<std::array<uint8_t, kPageHeaderBytes>>(page, 0);
+  ClearHints(page);
+  StoreNative(page, 0, header);
+}
+
 std::optional<uint32_t> DigestWithoutHints(ByteView page) {
   auto copy = LoadNative<std::array<uint8_t, kPageBytes>>(page, 0);
   return ClearHints(copy) ? std::optional(Crc32c(copy)) : std::nullopt;

@@ -20,7 +20,11 @@ PageState StateOfPage(ByteView page, uint32_t block);
 bool SetChecksum(MutableBytes page, uint32_t block);
 
 Lsn PageLsn(ByteView page);
+bool HasChecksum(ByteView page);  // Right or wrong. No checksum is zero.
 bool IsAllVisible(ByteView page);
+// These two leave the checksum stale. Only a table's page has hints.
+void SetAllVisible(MutableBytes page, bool all_visible);
+void ForgetHints(MutableBytes page);
 
 // Covers a table's page but for its LSN, checksum, flags and the hints that readers set. Nothing if it is not
 // laid out as a table's page.

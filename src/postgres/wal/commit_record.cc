@@ -10,6 +10,14 @@ constexpr uint8_t kHasInfo = 0x80;
 constexpr uint32_t kHasInvalidations = 8;
 // The time, the flags, the database and its tablespace, and a list of one cache entry.
 constexpr size_t kLeastCatalogCommit = 8 + 4 + 8 + 4 + 16;
+constexpr uint8_t kOnlineCheckpoint = 0x10;
+
+Bytes Gather(const WalLayout& layout, const WalRecord& record, Lsn from, ByteView wal) {
+  Bytes whole;
+  ForEachPart(layout, record,
+              [&](Lsn at, size_t size) { ByteWriter(whole).Raw(wal.subspan(at - from, size)); });
+  return whole;
+}
 
 }  // namespace
 
@@ -33,13 +41,22 @@ std::optional<uint32_t> ChangedDatabase(const WalLayout& layout, const WalRecord
     return std::nullopt;
   }
   if (record.start < from) return kAnyDatabase;
-  Bytes whole;
-  ForEachPart(layout, record,
-              [&](Lsn at, size_t size) { ByteWriter(whole).Raw(wal.subspan(at - from, size)); });
+  const Bytes whole = Gather(layout, record, from, wal);
   const ByteView data = MainData(whole);
   if (data.size() < kLeastCatalogCommit || !(LoadNative<uint32_t>(data, 8) & kHasInvalidations))
     return std::nullopt;
   return LoadNative<uint32_t>(data, 12);
+}
+
+std::optional<Lsn> RedoPoint(const WalLayout& layout, const WalRecord& record, Lsn from, ByteView wal) {
+  const uint8_t kind = record.info & RecordHeader::kKindMask;
+  if (record.rmid != RecordHeader::kXlog || record.start < from ||
+      (kind != RecordHeader::kShutdown && kind != kOnlineCheckpoint)) {
+    return std::nullopt;
+  }
+  const Bytes whole = Gather(layout, record, from, wal);
+  const ByteView data = MainData(whole);
+  return data.size() < sizeof(Lsn) ? std::nullopt : std::optional(LoadNative<Lsn>(data, 0));
 }
 
 }  // namespace pgdiode

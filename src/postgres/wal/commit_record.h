@@ -19,4 +19,7 @@ inline constexpr uint32_t kAnyDatabase = 0;
 std::optional<uint32_t> ChangedDatabase(const WalLayout& layout, const WalRecord& record, Lsn from,
                                         ByteView wal);
 
+// The redo point, if the record is a checkpoint and `wal` holds all of it.
+std::optional<Lsn> RedoPoint(const WalLayout& layout, const WalRecord& record, Lsn from, ByteView wal);
+
 }  // namespace pgdiode

@@ -9,9 +9,25 @@ namespace {
 // Few databases compress further. A higher rate would only make BackupPace's gulps larger.
 constexpr double kMostCompression = 8;
 
-Result<> ShipCopy(Sender& sender, const std::string& conninfo, const BackupOptions& options,
+Result<> AddFile(TarReader& tar, const TarEntry& file, const std::function<Result<>(CopyPiece)>& add) {
+  ByteView rest;
+  for (uint32_t index = 0; index == 0 || int64_t{index} * int64_t{CopyPiece::kBytes} < file.size; ++index) {
+    CopyPiece piece{file.path, static_cast<uint64_t>(file.size), index};
+    piece.bytes.reserve(piece.size());
+    while (piece.bytes.size() < piece.size()) {
+      if (rest.empty() && (rest = TRY(tar.Read())).empty())
+        return Fail("the backup ends within " + file.path);
+      const size_t size = std::min(rest.size(), piece.size() - piece.bytes.size());
+      ByteWriter(piece.bytes).Raw(rest.first(size));
+      rest = rest.subspan(size);
+    }
+    TRY(add(std::move(piece)));
+  }
+  return {};
+}
+
+Result<> ShipCopy(CopyPass& copy, const std::string& conninfo, const BackupOptions& options,
                   CopyRetry::Attempt& attempt, const std::stop_token& stop) {
-  CopyShipper copy(sender.yard(), WallNow());
   const auto until = [&](const auto& done) -> Result<> {
     while (!TRY(done())) {
       if (!Sleep(5ms, stop)) return Fail("stopping");
@@ -22,13 +38,21 @@ Result<> ShipCopy(Sender& sender, const std::string& conninfo, const BackupOptio
     attempt.estimated_bytes = start.estimated_bytes;
     return copy.Begin(start);
   };
-  const auto add = [&](ByteView archive) -> Result<> {
-    TRY(until([&] { return copy.HasRoom(); }));
-    attempt.bytes += archive.size();
-    return copy.Add(archive, Now());
+  const auto add = [&](CopyPiece piece) -> Result<> {
+    TRY(until([&] { return copy.HasRoom(Now()); }));
+    attempt.bytes += piece.size();
+    return copy.Add(std::move(piece), Now());
+  };
+  const auto read = [&](const TarReader::Source& source) -> Result<> {
+    TarReader tar(source);
+    while (const std::optional<TarEntry> entry = TRY(tar.Next())) {
+      if (entry->kind == TarEntry::Kind::kDirectory) copy.AddDirectory(entry->path);
+      if (entry->kind == TarEntry::Kind::kFile) TRY(AddFile(tar, *entry, add));
+    }
+    return {};
   };
   uint64_t read_ahead = 0;
-  const Lsn end = TRY(StreamBaseBackup(conninfo, options, begin, add, stop, &read_ahead));
+  const Lsn end = TRY(ReadBaseBackup(conninfo, options, begin, read, stop, &read_ahead));
   return until([&] { return copy.Finish(end, Now(), read_ahead); });
 }
 
@@ -43,11 +67,18 @@ void RunCopies(Sender& sender, const std::string& conninfo, BackupOptions option
   };
   CopyRetry retry;
   while (Sleep(Sender::kTick, stop)) {
-    if (!sender.CopyDue()) continue;
+    // The process's historians share a link. A copy that is owed goes ahead without the turn.
+    static std::mutex turns;
+    std::unique_lock turn(turns, std::try_to_lock);
+    if (!sender.CopyDue(WallNow(), turn.owns_lock())) continue;
     const uint64_t requests_before = requests();
     const Instant began = Now();
     CopyRetry::Attempt attempt;
-    Result<> sent = ShipCopy(sender, conninfo, options, attempt, stop);
+    auto pass = sender.NewCopyPass(WallNow());
+    Result<> sent = ShipCopy(*pass, conninfo, options, attempt, stop);
+    if (!sent) pass->Abandon(Now());
+    pass.reset();
+    turn = {};
     if (stop.stop_requested()) return;
     if (sent) {
       sender.troubles().Set("base copy", "");

@@ -104,7 +104,7 @@ class SenderNode final : public Node {
     Lsn from = 0;
     Lsn to = 0;
     words >> verb >> from >> to;
-    if (verb == kCopyCommand) sender_->RequestCopy();
+    if (verb == kCopyCommand) sender_->RequestCopy(from);
     if (verb == kResendCommand) sender_->Resend(Interval(from, to));
   }
 

@@ -1,0 +1,101 @@
+#include "mirror/node/assembly.h"
+
+#include "mirror/node/transfer_thread.h"
+#include "postgres/client/connection.h"
+#include "postgres/files/control_file.h"
+#include "postgres/files/patch.h"
+#include "postgres/files/piece_writer.h"
+#include "postgres/files/take_in.h"
+
+namespace pgdiode {
+namespace {
+
+// A restart fetches again what came in this time, and a small spool may hold little more.
+constexpr Duration kSaveInterval = 500ms;
+constexpr Duration kRestartpointPatience = 30min;
+
+Result<> Assemble(const Workshop& workshop, CopyFetcher& fetcher, const CopySource& source) {
+  Workshop::Notes notes = TRY(workshop.Load());
+  PieceWriter writer(workshop.pgdata());
+  Instant save_at = Now() + kSaveInterval;
+  const auto put = [&](CopyPiece& piece, uint64_t position) -> Result<> {
+    if (piece.left_out.any()) TRY(piece.Settle(TRY(ReadPlaceOf(piece, workshop.pgdata())), UINT64_MAX));
+    TRY(writer.Put(piece));
+    if (Now() < save_at) return {};
+    TRY(writer.Sync());
+    AddPasses(fetcher.PassesAfter(position), notes.passes);
+    save_at = Now() + kSaveInterval;
+    return workshop.Save(notes);
+  };
+  const CopyListing listing = TRY(ReadPieces(source, put));
+  TRY(writer.Finish(listing));
+  notes.branch = fetcher.branch();
+  return workshop.Save(notes);
+}
+
+// Only a restartpoint puts all of a standby's changes in its files. A clean stop does not.
+Result<> FlushUpTo(Lsn since, const Patient& patient, const std::stop_token& stop) {
+  if (TRY(ReadControlFile(patient.pgdata)).redo >= since) return {};
+  Connection session = TRY(Connection::Open(patient.conninfo, {}, stop));
+  TRY(session.Send("CHECKPOINT"));
+  TRY(session.NextReply(kRestartpointPatience));
+  const Lsn redo = TRY(ReadControlFile(patient.pgdata)).redo;
+  if (redo >= since) return {};
+  return Fail(
+      Error{fmt::format("it is for files that hold all changes before {}, and these hold those before {}",
+                        FormatLsn(since), FormatLsn(redo)),
+            fmt::format("run `pgdiode resend --since {}` on the plant", FormatLsn(redo)), kMisfit});
+}
+
+class RealPatchCheck final : public PatchCheck {
+ public:
+  RealPatchCheck(const Workshop& workshop, CopyFetcher& fetcher, const Patient& patient)
+      : fetcher_(fetcher),
+        thread_([this, &workshop, patient](TransferThread& thread, const std::stop_token& stop) -> Result<> {
+          const Lsn since = fetcher_.basis().since;
+          TRY(FlushUpTo(since, patient, stop));
+          patch_ = TRY(
+              CheckedPatch::Store(thread.Counting(fetcher_, stop), since, patient.pgdata, workshop.patch()));
+          return {};
+        }) {}
+
+  std::optional<Result<>> outcome() const override { return thread_.outcome(); }
+  uint64_t bytes() const override { return thread_.bytes(); }
+  Result<> Confirm() const override { return patch_.Confirm(fetcher_.log_start()); }
+
+ private:
+  CopyFetcher& fetcher_;
+  CheckedPatch patch_;
+  TransferThread thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<Transfer> StartAssembling(const Workshop& workshop, CopyFetcher& fetcher) {
+  return std::make_unique<TransferThread>([&](TransferThread& thread, const std::stop_token& stop) {
+    return Assemble(workshop, fetcher, thread.Counting(fetcher, stop));
+  });
+}
+
+std::unique_ptr<PatchCheck> StartCheckingPatch(const Workshop& workshop, CopyFetcher& fetcher,
+                                               const Patient& patient) {
+  return std::make_unique<RealPatchCheck>(workshop, fetcher, patient);
+}
+
+std::unique_ptr<Transfer> StartFinishing(const Workshop& workshop, const Verifier& verifier,
+                                         const Path& directory) {
+  return std::make_unique<TransferThread>(
+      [&workshop, &verifier, directory](TransferThread& /*thread*/, const std::stop_token& stop) -> Result<> {
+        Workshop::Notes notes = TRY(workshop.Load());
+        if (!notes.branch) return FailDamaged("the notes of its progress are lost");
+        if (std::exchange(notes.patching, false)) {
+          TRY(ApplyPatch(workshop.patch(), workshop.pgdata(), stop));
+          TRY(workshop.Save(notes));
+        }
+        const OnBytes ignore = [](uint64_t, uint64_t) {};
+        if (!WasTakenIn(workshop.pgdata())) TRY(TakeIn(workshop.pgdata(), ignore, stop));
+        return workshop.Deliver(*notes.branch, verifier, directory);
+      });
+}
+
+}  // namespace pgdiode

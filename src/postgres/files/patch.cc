@@ -1,0 +1,95 @@
+#include "postgres/files/patch.h"
+
+#include "postgres/files/control_file.h"
+#include "postgres/files/file_name.h"
+#include "postgres/files/piece_writer.h"
+
+namespace pgdiode {
+namespace {
+
+// A file that is written twice within one tick of its file system's clock keeps its stamp.
+constexpr Duration kStampTick = 2s;
+
+tl::unexpected<Error> Misfit(std::string message) { return Fail(Error{std::move(message), {}, kMisfit}); }
+
+bool IsCommitLog(const CopyPiece& piece) { return FileName::Of(piece.path).directory == kCommitLog; }
+
+// Hints are outside the digests. A transaction that spans a fork may have ended one way here and another on
+// the plant, and then hints here would show rows that the plant lacks.
+Result<> CheckOutcomes(const CopyPiece& piece, ByteView own) {
+  constexpr int kCommitted = 1, kAborted = 2;  // From access/clog.h, which has two bits for a transaction.
+  for (size_t at = 0; at < own.size(); ++at) {
+    for (int shift = 0; shift < 8 && own[at] != piece.bytes[at]; shift += 2) {
+      const int ours = own[at] >> shift & 3;
+      if ((ours == kCommitted || ours == kAborted) && ours != (piece.bytes[at] >> shift & 3))
+        return Misfit(
+            fmt::format("by {}, a transaction that ended here did not end so on the plant", piece.path));
+    }
+  }
+  return {};
+}
+
+CopySource SourceOf(const std::shared_ptr<File>& file) {
+  return [file, at = uint64_t{0}]() mutable -> Result<Bytes> {
+    Bytes bytes(std::min<uint64_t>(4 * CopyPiece::kBytes, TRY(file->Size()) - at));
+    TRY(file->Read(std::exchange(at, at + bytes.size()), bytes));
+    return bytes;
+  };
+}
+
+}  // namespace
+
+Result<CheckedPatch> CheckedPatch::Store(const CopySource& source, Lsn since, const Path& pgdata,
+                                         const Path& file) {
+  CheckedPatch patch;
+  patch.pgdata_ = pgdata;
+  patch.file_ = file;
+  const uint64_t recent_ns = (WallNow() - kStampTick).time_since_epoch() / 1ns;
+  patch.settled_ = TRY(ReadStamps(pgdata));
+  std::erase_if(patch.settled_, [&](const auto& stamp) { return stamp.second.changed_ns >= recent_ns; });
+
+  TRY(RealDisk().Remove(file));
+  const auto out = TRY(RealDisk().Open(file, Disk::Mode::kWrite));
+  uint64_t size = 0;
+  const auto append = [&](const Bytes& record) {
+    return out->Write(std::exchange(size, size + record.size()), record);
+  };
+  const CopyListing listing =
+      TRY(ReadPieces(source, [&](CopyPiece& piece, uint64_t /*position*/) -> Result<> {
+        if (IsCommitLog(piece)) TRY(CheckOutcomes(piece, TRY(ReadPlaceOf(piece, pgdata))));
+        if (piece.left_out.any()) TRY(piece.Settle(TRY(ReadPlaceOf(piece, pgdata)), since));
+        return append(piece.Encode());
+      }));
+  TRY(append(listing.Encode()));
+  TRY(out->Sync());
+  TRY(RealDisk().SyncDirectory(file.parent_path()));
+  return patch;
+}
+
+Result<> CheckedPatch::Confirm(Lsn start) const {
+  if (const Lsn reach = TRY(ReadControlFile(pgdata_)).reach; reach > start)
+    return Misfit(
+        fmt::format("it begins at {}, and replay here has reached {}", FormatLsn(start), FormatLsn(reach)));
+  const FileStamps now = TRY(ReadStamps(pgdata_));
+  const auto unchanged = [&](const std::string& path) {
+    return settled_.contains(path) && now.contains(path) && settled_.at(path) == now.at(path);
+  };
+  const auto check = [&](CopyPiece& piece, uint64_t /*position*/) -> Result<> {
+    if (unchanged(piece.path) || (piece.left_out.none() && !IsCommitLog(piece))) return {};
+    const Bytes own = TRY(ReadPlaceOf(piece, pgdata_));
+    return IsCommitLog(piece) ? CheckOutcomes(piece, own) : piece.CheckAgainst(own);
+  };
+  TRY(ReadPieces(SourceOf(TRY(RealDisk().Open(file_, Disk::Mode::kRead))), check));
+  return {};
+}
+
+Result<> ApplyPatch(const Path& file, const Path& pgdata, const std::stop_token& stop) {
+  if (!RealDisk().Exists(file)) return FailDamaged(file.string() + " is missing");
+  PieceWriter writer(pgdata);
+  const auto put = [&](CopyPiece& piece, uint64_t /*position*/) {
+    return stop.stop_requested() ? Fail("stopping") : writer.Put(piece);
+  };
+  return writer.Finish(TRY(ReadPieces(SourceOf(TRY(RealDisk().Open(file, Disk::Mode::kRead))), put)));
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,32 @@
+// Bringing a standby's files up to date in place, with a copy that leaves out the pages that they have.
+#pragma once
+
+#include <stop_token>
+
+#include "postgres/files/copy_piece.h"
+#include "postgres/files/stamps.h"
+
+namespace pgdiode {
+
+// A patch that has been checked against a standby's files, and stored. Afterwards those differ from a fresh
+// copy only in hints, so a wrong base costs a refusal, with the code kMisfit, and never an answer.
+class CheckedPatch {
+ public:
+  // It only reads `pgdata`, whose standby may run, once that has made a restartpoint at or after `since`.
+  static Result<CheckedPatch> Store(const CopySource& source, Lsn since, const Path& pgdata,
+                                    const Path& file);
+
+  // Call once the standby has stopped. It checks again the files that may have changed meanwhile, and that
+  // they hold nothing from after `start`, where the patch's own WAL begins.
+  Result<> Confirm(Lsn start) const;
+
+ private:
+  Path pgdata_;
+  Path file_;
+  FileStamps settled_;  // Of the files that had been at rest for a while when the check began.
+};
+
+// Nobody may start the standby between the first call and its success. After a crash, call it again.
+Result<> ApplyPatch(const Path& file, const Path& pgdata, const std::stop_token& stop);
+
+}  // namespace pgdiode

@@ -1,0 +1,156 @@
+#include "sender/copy_pass.h"
+
+#include <spdlog/spdlog.h>
+
+#include "link/spool/state_file.h"
+#include "postgres/files/file_name.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr size_t kMaxPasses = 256;  // A copy that has been interrupted so often begins afresh.
+constexpr size_t kStepBytes = 32 << 10;
+// A save writes some 30 bytes for each file, so this keeps saves to 0.3 MB/s.
+constexpr Duration kSaveInterval = 200ms, kSaveIntervalPerFile = 100us;
+
+}  // namespace
+
+Bytes SentFiles::Encode() const {
+  Bytes encoded;
+  ByteWriter out(encoded);
+  out.U64(run);
+  out.U64(bytes);
+  out.U64(base);
+  out.U32(directories.size());
+  for (const auto& [path, since] : directories) {
+    out.Text(path);
+    out.U64(since);
+  }
+  for (const auto& [path, count] : pieces) {
+    out.Text(path);
+    out.U32(count);
+  }
+  return encoded;
+}
+
+std::optional<SentFiles> SentFiles::Parse(ByteView bytes) {
+  ByteReader in(bytes);
+  SentFiles sent{in.U64(), in.U64(), in.U64()};
+  for (uint32_t left = in.U32(); left > 0 && in.ok(); --left) sent.directories.insert({in.Text(), in.U64()});
+  while (!in.rest().empty()) sent.pieces.insert({in.Text(), in.U32()});
+  return in.ok() ? std::optional(std::move(sent)) : std::nullopt;
+}
+
+CopyPass::CopyPass(const Shipyard& yard, Disk& disk, Path file, WallTime wall)
+    : yard_(yard), disk_(disk), file_(std::move(file)), shipper_(yard, wall) {
+  if (const auto saved = LoadState(disk_, file_).value_or(std::nullopt))
+    sent_ = SentFiles::Parse(*saved).value_or(SentFiles{});
+}
+
+Result<> CopyPass::Begin(const BackupStart& start) {
+  const Ledger::Copies& copies = shipper_.ledger().copies;
+  start_ = start.start;
+  if (copies.resumable && copies.passes.size() < kMaxPasses &&
+      std::ranges::count(copies.passes, sent_.run) > 0) {
+    basis_.parent = sent_.run;
+    basis_.parent_bytes = sent_.bytes;
+    spdlog::info("base copy {} goes on in another pass, which leaves out the pages that were sent",
+                 FormatRun(sent_.run));
+  } else {
+    basis_.since = copies.patch_since;
+    sent_ = {.base = start.start, .directories = std::move(sent_.directories)};
+    if (basis_.since != 0)
+      spdlog::info("the next base copy is a patch, for mirrors that have reached {}",
+                   FormatLsn(basis_.since));
+  }
+  return shipper_.Begin(start, basis_);
+}
+
+Lsn CopyPass::BaseOf(const CopyPiece& piece) const {
+  if (basis_.since == 0) {
+    const auto found = sent_.pieces.find(piece.path);
+    return found != sent_.pieces.end() && piece.index < found->second ? sent_.base : 0;
+  }
+  // A database that was made by copying files has pages that look older than it is. A sender that knows of
+  // none leaves that to the digests.
+  const std::string directory(FileName::Of(piece.path).directory);
+  const auto found = sent_.directories.find(directory);
+  const bool old = directory == "global" || sent_.directories.empty() ||
+                   (found != sent_.directories.end() && found->second <= basis_.since);
+  return old ? basis_.since : 0;
+}
+
+// A piece counts once its frames are durable, so that they can be repaired. And the log must have been
+// shipped past every commit that its hints can tell of: the plant may yet lose later ones, and no fork would
+// be seen.
+void CopyPass::SaveProgress(Instant now, bool at_once) {
+  if (unsafe_.empty() || (now < save_at_ && !at_once)) return;
+  save_at_ = now + kSaveInterval + kSaveIntervalPerFile * sent_.pieces.size();
+  const Board board = yard_.board.Get();
+  if (board.log_run != shipper_.log_run()) return;
+  for (Unsafe& piece : unsafe_) {
+    if (!piece.committed && board.plant && board.plant_heard > piece.read_at)
+      piece.committed = board.plant->committed;
+  }
+  const size_t before = unsafe_.size();
+  for (; !unsafe_.empty(); unsafe_.pop_front()) {
+    const Unsafe& piece = unsafe_.front();
+    if (piece.end > board.copy_durable || piece.committed.value_or(UINT64_MAX) > board.log_durable) break;
+    uint32_t& count = sent_.pieces[piece.path];
+    count = std::max(count, piece.index + 1);
+    sent_.run = board.copy.run;
+    sent_.bytes = piece.end;
+  }
+  // A disk that fails is reported by the ledger.
+  if (unsafe_.size() < before) std::ignore = SaveState(disk_, file_, sent_.Encode());
+}
+
+// A piece may be larger than a small spool's room, so it goes in steps.
+Result<bool> CopyPass::Drain(Instant now) {
+  SaveProgress(now, /*at_once=*/false);
+  while (shipped_ < unshipped_.size()) {
+    if (!TRY(shipper_.HasRoom())) return false;
+    const ByteView step =
+        ByteView(unshipped_).subspan(shipped_, std::min(kStepBytes, unshipped_.size() - shipped_));
+    TRY(shipper_.Add(step, now));
+    shipped_ += step.size();
+  }
+  return true;
+}
+
+Result<bool> CopyPass::HasRoom(Instant now) { return Drain(now); }
+
+Result<> CopyPass::Add(CopyPiece piece, Instant now) {
+  CHECK(shipped_ == unshipped_.size());
+  listing_.files[piece.path] = piece.file_bytes;
+  shipper_.NoteRead(piece.size());
+  piece.LeaveOutBefore(BaseOf(piece));
+  unshipped_ = piece.Encode();
+  shipped_ = 0;
+  position_ += unshipped_.size();
+  // A patch begins again: its later pass would build on pages that are not yet in a mirror's files.
+  if (basis_.since == 0) unsafe_.push_back({piece.path, piece.index, position_, now});
+  TRY(Drain(now));
+  return {};
+}
+
+Result<bool> CopyPass::Finish(Lsn consistent_at, Instant now, uint64_t read_ahead) {
+  if (!TRY(Drain(now))) return false;
+  if (!std::exchange(listed_, true)) {
+    unshipped_ = listing_.Encode();
+    shipped_ = 0;
+    if (!TRY(Drain(now))) return false;
+  }
+  if (!TRY(shipper_.Finish(consistent_at, now, read_ahead))) return false;
+  SentFiles known;
+  for (const std::string& path : listing_.directories) {
+    const auto found = sent_.directories.find(path);
+    known.directories[path] = sent_.directories.empty()          ? 0
+                              : found == sent_.directories.end() ? start_
+                                                                 : std::min(start_, found->second);
+  }
+  std::ignore = SaveState(disk_, file_, known.Encode());
+  return true;
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "postgres/files/copy_piece.h"
+#include "sender/copy_shipper.h"
+
+namespace pgdiode {
+
+// What a sender remembers of the plant's files. To lose it costs bytes on the link and nothing else.
+struct SentFiles {
+  // The copy under way: its first pass began at `base`, and these pieces lie in the first `bytes` of `run`
+  // or in the passes before it.
+  RunId run = 0;
+  uint64_t bytes = 0;
+  Lsn base = 0;
+  std::map<std::string, uint32_t> pieces;  // How many, by path.
+  // Each database's directory, with the start of the first copy that had it. Zero for those that this sender
+  // found there, which may be of any age.
+  std::map<std::string, Lsn> directories;
+
+  Bytes Encode() const;
+  static std::optional<SentFiles> Parse(ByteView bytes);
+};
+
+// One reading of the plant's files, sent as pieces. It leaves out the pages that mirrors have: from passes
+// that were interrupted, or, in a patch, from the log. For one thread at a time.
+class CopyPass {
+ public:
+  // Make this before asking the primary for the backup. SentFiles are kept in `file`.
+  CopyPass(const Shipyard& yard, Disk& disk, Path file, WallTime wall);
+
+  Result<> Begin(const BackupStart& start);
+  // As in CopyShipper. It also saves the progress, and so may wait for the disk.
+  Result<bool> HasRoom(Instant now);
+  void AddDirectory(const std::string& path) { listing_.directories.insert(path); }
+  // Takes each file's pieces whole and in order.
+  Result<> Add(CopyPiece piece, Instant now);
+  Result<bool> Finish(Lsn consistent_at, Instant now, uint64_t read_ahead = 0);
+  // After a failure. Saves all that a later pass can build on.
+  void Abandon(Instant now) { SaveProgress(now, /*at_once=*/true); }
+
+ private:
+  // A piece that a later pass cannot build on yet.
+  struct Unsafe {
+    std::string path;
+    uint32_t index = 0;
+    uint64_t end = 0;  // In the run.
+    Instant read_at;
+    std::optional<Lsn> committed;  // The plant's commits, as of a time after that.
+  };
+
+  Lsn BaseOf(const CopyPiece& piece) const;
+  void SaveProgress(Instant now, bool at_once);
+  Result<bool> Drain(Instant now);
+
+  const Shipyard& yard_;
+  Disk& disk_;
+  const Path file_;
+  CopyShipper shipper_;
+  CopyBasis basis_{.pieces = true};
+  Lsn start_ = 0;
+  SentFiles sent_;
+  std::deque<Unsafe> unsafe_;
+  uint64_t position_ = 0;
+  Instant save_at_;
+  CopyListing listing_;
+  bool listed_ = false;
+  Bytes unshipped_;
+  size_t shipped_ = 0;  // Of those.
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,30 @@
+#include "sender/copy_schedule.h"
+
+namespace pgdiode {
+namespace {
+
+// A small, busy database outweighs itself within minutes, and each copy costs its plant a checkpoint.
+constexpr Duration kLeastInterval = 24h;
+// An outage costs at most a few times its length, and the repeats of a year are a handful.
+constexpr int kAgeGrowth = 4;
+constexpr Duration kFirstRepeat = 10min;
+
+}  // namespace
+
+bool CopySchedule::Due(const Ledger& ledger, Lsn flushed, bool repairable, WallTime wall) const {
+  const Duration age = ledger.clock - ledger.last_copy_clock;
+  if (interval) return *interval > 0s && age >= *interval;
+
+  // Nothing says whether the copy arrived. While the spool holds it, repair stands in for a repeat.
+  const Ledger::Copies& copies = ledger.copies;
+  const Duration waited = ledger.last_copy_clock - copies.needed_at;
+  if (copies.needed_at > 0s && !repairable && age >= std::max(kFirstRepeat, (kAgeGrowth - 1) * waited))
+    return true;
+
+  const auto hour = static_cast<int>(wall.time_since_epoch() / 1h % 24);
+  const bool allowed = from_hour <= until_hour ? from_hour <= hour && hour < until_hour
+                                               : from_hour <= hour || hour < until_hour;
+  return allowed && age >= kLeastInterval && flushed >= copies.whole_start + copies.whole_bytes;
+}
+
+}  // namespace pgdiode

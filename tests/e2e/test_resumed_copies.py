@@ -1,0 +1,73 @@
+"""A first copy outlives the restart of any node, and a reseed can be refused or cancelled."""
+
+import pytest
+from story import assert_mirrored, commit, under_load, wait_for_copy
+
+from lab import compare, copies
+
+MEGABYTES = 60
+
+
+def slow_first_copy(create_lab, config=None, **options):
+    config = {"sender": {"copy.max_mb_per_s": 12}, **(config or {})}
+    lab = create_lab(receivers=1, config=config, **options)
+    commit(lab.historian)
+    copies.add_history(lab.historian, MEGABYTES)
+    compare.install_amcheck(lab.historian)
+    lab.start()
+    return lab.historian
+
+
+@pytest.mark.parametrize("checksums", [True, False])
+def test_a_copy_goes_on_after_the_sender_and_the_primary_have_crashed(create_lab, checksums):
+    h = slow_first_copy(create_lab, checksums=checksums)
+    (mirror,) = h.mirrors
+    copies.interrupt(h, "sender", 0.6)
+    h.primary.sql("UPDATE history SET value = -1 WHERE n % 5000 = 0")
+    h.sender.wait_until(lambda status: copies.copy_of(status).get("bytes", 0) > 20e6, "get further")
+    h.primary.restart(crash=True)
+    h.primary.sql("DELETE FROM history WHERE n % 7000 = 0")
+    assert_mirrored(h)
+    assert h.sender.log().count("goes on in another pass") >= 2
+    assert compare.corruption(mirror) == []
+
+    # The receiver has kept every pass.
+    mirror.stop()
+    mirror.wipe()
+    mirror.start()
+    assert_mirrored(h)
+    assert h.receivers[0].status()["spool"]["can_seed"]
+
+
+def test_a_mirror_keeps_what_it_has_built_of_a_copy_that_no_spool_holds(create_lab):
+    h = slow_first_copy(create_lab, {"receiver": {"spool.quota_mb": 32}})
+    (mirror,) = h.mirrors
+    mirror.wait_until(lambda status: status.get("building", {}).get("bytes", 0) > 75e6, "have most of it")
+    mirror.kill()
+    mirror.start()
+    assert_mirrored(h)
+    assert "MB are here already" in mirror.log()
+    assert h.sender.log().count("sending base copy") == 1
+    assert not h.receivers[0].status()["spool"]["can_seed"]
+
+
+def test_a_reseed_can_be_cancelled(start_lab):
+    config = {"sender": {"copy.max_mb_per_s": 2}}
+    h = start_lab(commit, receivers=1).historian
+    (receiver,), (mirror,) = h.receivers, h.mirrors
+    wait_for_copy(h)
+    for node in (h.sender, receiver):
+        node.stop()
+    h.sender.configure(config["sender"])
+    receiver.wipe()
+    for node in (h.sender, receiver):
+        node.start()
+    h.sender.run("resend", "--copy")
+    with under_load(h):
+        mirror.run("reseed")
+        mirror.wait_until(lambda status: status.get("building", {}).get("bytes"), "begin to build")
+        mirror.run("reseed", "--cancel")
+        mirror.wait_until(lambda status: not status.get("building"), "give that up")
+    assert [path.name for path in mirror.data_dir.glob("db-*")] == ["db-1"]
+    assert not (mirror.data_dir / "building").exists()
+    assert mirror.log().count("built a database") == 1
