@@ -39,7 +39,7 @@ struct Patient {
 class PatchCheck : public Transfer {
  public:
   // After a good outcome, once the standby has stopped: whether the check still holds.
-  virtual Result<> Confirm() const = 0;
+  virtual Result<> Confirm() = 0;
 };
 
 class Clocks {

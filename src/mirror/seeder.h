@@ -51,7 +51,7 @@ class Seeder {
     std::unique_ptr<CopyFetcher> fetcher;  // Unless it is from a sibling.
     std::unique_ptr<Activity> pulls;
     std::unique_ptr<Transfer> transfer;
-    const PatchCheck* check = nullptr;  // The same, for a patch.
+    PatchCheck* check = nullptr;  // The same, for a patch.
     bool patch_is_ready = false;
     bool finishing = false;   // What is in the workshop.
     uint64_t kept_bytes = 0;  // From earlier attempts.

@@ -50,6 +50,7 @@ CopyPass::CopyPass(const Shipyard& yard, Disk& disk, Path file, WallTime wall)
 Result<> CopyPass::Begin(const BackupStart& start) {
   const Ledger::Copies& copies = shipper_.ledger().copies;
   start_ = start.start;
+  unsummed_ = !start.has_checksums;
   if (copies.resumable && copies.passes.size() < kMaxPasses &&
       std::ranges::count(copies.passes, sent_.run) > 0) {
     basis_.parent = sent_.run;
@@ -124,6 +125,7 @@ Result<> CopyPass::Add(CopyPiece piece, Instant now) {
   CHECK(shipped_ == unshipped_.size());
   listing_.files[piece.path] = piece.file_bytes;
   shipper_.NoteRead(piece.size());
+  piece.unsummed = unsummed_;
   piece.LeaveOutBefore(BaseOf(piece));
   unshipped_ = piece.Encode();
   shipped_ = 0;

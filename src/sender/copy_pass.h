@@ -58,6 +58,7 @@ class CopyPass {
   CopyShipper shipper_;
   CopyBasis basis_{.pieces = true};
   Lsn start_ = 0;
+  bool unsummed_ = false;
   SentFiles sent_;
   std::deque<Unsafe> unsafe_;
   uint64_t position_ = 0;

@@ -14,12 +14,14 @@ namespace {
 constexpr Duration kSaveInterval = 500ms;
 constexpr Duration kRestartpointPatience = 30min;
 
-Result<> Assemble(const Workshop& workshop, CopyFetcher& fetcher, const CopySource& source) {
+Result<> WritePieces(const Workshop& workshop, CopyFetcher& fetcher, const CopySource& source,
+                     KnownTags& result) {
+  KnownTags known;
   Workshop::Notes notes = TRY(workshop.Load());
   PieceWriter writer(workshop.pgdata());
   Instant save_at = Now() + kSaveInterval;
   const auto put = [&](CopyPiece& piece, uint64_t position) -> Result<> {
-    if (piece.left_out.any()) TRY(piece.Settle(TRY(ReadPlaceOf(piece, workshop.pgdata())), UINT64_MAX));
+    TRY(SettlePiece(piece, workshop.pgdata(), UINT64_MAX, known));
     TRY(writer.Put(piece));
     if (Now() < save_at) return {};
     TRY(writer.Sync());
@@ -29,6 +31,7 @@ Result<> Assemble(const Workshop& workshop, CopyFetcher& fetcher, const CopySour
   };
   const CopyListing listing = TRY(ReadPieces(source, put));
   TRY(writer.Finish(listing));
+  result = std::move(known);
   notes.branch = fetcher.branch();
   return workshop.Save(notes);
 }
@@ -49,8 +52,9 @@ Result<> FlushUpTo(Lsn since, const Patient& patient, const std::stop_token& sto
 
 class RealPatchCheck final : public PatchCheck {
  public:
-  RealPatchCheck(const Workshop& workshop, CopyFetcher& fetcher, const Patient& patient)
+  RealPatchCheck(const Workshop& workshop, CopyFetcher& fetcher, const Patient& patient, KnownTags& known)
       : fetcher_(fetcher),
+        known_(known),
         thread_([this, &workshop, patient](TransferThread& thread, const std::stop_token& stop) -> Result<> {
           const Lsn since = fetcher_.basis().since;
           TRY(FlushUpTo(since, patient, stop));
@@ -61,31 +65,36 @@ class RealPatchCheck final : public PatchCheck {
 
   std::optional<Result<>> outcome() const override { return thread_.outcome(); }
   uint64_t bytes() const override { return thread_.bytes(); }
-  Result<> Confirm() const override { return patch_.Confirm(fetcher_.log_start()); }
+  Result<> Confirm() override {
+    known_ = TRY(patch_.Confirm(fetcher_.log_start()));
+    return {};
+  }
 
  private:
   CopyFetcher& fetcher_;
+  KnownTags& known_;
   CheckedPatch patch_;
   TransferThread thread_;
 };
 
 }  // namespace
 
-std::unique_ptr<Transfer> StartAssembling(const Workshop& workshop, CopyFetcher& fetcher) {
+std::unique_ptr<Transfer> Assembly::Assemble(const Workshop& workshop, CopyFetcher& fetcher) {
   return std::make_unique<TransferThread>([&](TransferThread& thread, const std::stop_token& stop) {
-    return Assemble(workshop, fetcher, thread.Counting(fetcher, stop));
+    return WritePieces(workshop, fetcher, thread.Counting(fetcher, stop), known_);
   });
 }
 
-std::unique_ptr<PatchCheck> StartCheckingPatch(const Workshop& workshop, CopyFetcher& fetcher,
-                                               const Patient& patient) {
-  return std::make_unique<RealPatchCheck>(workshop, fetcher, patient);
+std::unique_ptr<PatchCheck> Assembly::CheckPatch(const Workshop& workshop, CopyFetcher& fetcher,
+                                                 const Patient& patient) {
+  return std::make_unique<RealPatchCheck>(workshop, fetcher, patient, known_);
 }
 
-std::unique_ptr<Transfer> StartFinishing(const Workshop& workshop, const Verifier& verifier,
-                                         const Path& directory) {
+std::unique_ptr<Transfer> Assembly::Finish(const Workshop& workshop, const Verifier& verifier,
+                                           const Path& directory) {
   return std::make_unique<TransferThread>(
-      [&workshop, &verifier, directory](TransferThread& /*thread*/, const std::stop_token& stop) -> Result<> {
+      [this, &workshop, &verifier, directory](TransferThread& /*thread*/,
+                                              const std::stop_token& stop) -> Result<> {
         Workshop::Notes notes = TRY(workshop.Load());
         if (!notes.branch) return FailDamaged("the notes of its progress are lost");
         if (std::exchange(notes.patching, false)) {
@@ -93,7 +102,8 @@ std::unique_ptr<Transfer> StartFinishing(const Workshop& workshop, const Verifie
           TRY(workshop.Save(notes));
         }
         const OnBytes ignore = [](uint64_t, uint64_t) {};
-        if (!WasTakenIn(workshop.pgdata())) TRY(TakeIn(workshop.pgdata(), ignore, stop));
+        if (!WasTakenIn(workshop.pgdata()))
+          TRY(TakeIn(workshop.pgdata(), ignore, stop, std::exchange(known_, {})));
         return workshop.Deliver(*notes.branch, verifier, directory);
       });
 }

@@ -1,14 +1,21 @@
-// The work in a mirror's Workshop, on real files. Each Transfer is as Machine describes it.
 #pragma once
 
 #include "mirror/machine.h"
+#include "postgres/files/known_tags.h"
 
 namespace pgdiode {
 
-std::unique_ptr<Transfer> StartAssembling(const Workshop& workshop, CopyFetcher& fetcher);
-std::unique_ptr<PatchCheck> StartCheckingPatch(const Workshop& workshop, CopyFetcher& fetcher,
-                                               const Patient& patient);
-std::unique_ptr<Transfer> StartFinishing(const Workshop& workshop, const Verifier& verifier,
-                                         const Path& directory);
+// The work in a mirror's Workshop, on real files. Each step is as Machine describes it, and must have ended
+// before the next begins.
+class Assembly {
+ public:
+  std::unique_ptr<Transfer> Assemble(const Workshop& workshop, CopyFetcher& fetcher);
+  std::unique_ptr<PatchCheck> CheckPatch(const Workshop& workshop, CopyFetcher& fetcher,
+                                         const Patient& patient);
+  std::unique_ptr<Transfer> Finish(const Workshop& workshop, const Verifier& verifier, const Path& directory);
+
+ private:
+  KnownTags known_;  // Of what last stocked the workshop. After a restart, all its files are read instead.
+};
 
 }  // namespace pgdiode

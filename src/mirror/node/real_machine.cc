@@ -2,7 +2,6 @@
 
 #include "link/channel/client.h"
 #include "mirror/node/archive_feed.h"
-#include "mirror/node/assembly.h"
 #include "mirror/node/receivers_wal.h"
 #include "mirror/node/transfers.h"
 #include "mirror/pull.h"
@@ -99,16 +98,16 @@ std::unique_ptr<Transfer> RealMachine::CopySibling(size_t sibling, const Path& d
 }
 
 std::unique_ptr<Transfer> RealMachine::Assemble(const Workshop& workshop, CopyFetcher& fetcher) {
-  return StartAssembling(workshop, fetcher);
+  return assembly_.Assemble(workshop, fetcher);
 }
 
 std::unique_ptr<PatchCheck> RealMachine::CheckPatch(const Workshop& workshop, CopyFetcher& fetcher,
                                                     const Patient& patient) {
-  return StartCheckingPatch(workshop, fetcher, patient);
+  return assembly_.CheckPatch(workshop, fetcher, patient);
 }
 
 std::unique_ptr<Transfer> RealMachine::Finish(const Workshop& workshop, const Path& directory) {
-  return StartFinishing(workshop, config_.keys.verifier, directory);
+  return assembly_.Finish(workshop, config_.keys.verifier, directory);
 }
 
 uint64_t RealMachine::FreeBytes() {

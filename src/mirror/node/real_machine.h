@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mirror/lifecycle.h"
+#include "mirror/node/assembly.h"
 #include "mirror/node/siblings.h"
 #include "ops/node/config.h"
 
@@ -42,6 +43,7 @@ class RealMachine final : public Machine {
   const MirrorConfig& config_;
   Siblings siblings_{config_.siblings, *config_.keys.channel};
   const MirrorContext* context_ = nullptr;
+  Assembly assembly_;
 };
 
 }  // namespace pgdiode

@@ -232,6 +232,7 @@ Result<Lsn> ReadBaseBackup(const std::string& conninfo, const BackupOptions& opt
     return OpenPlantSession(conninfo, session, Need::kOptional, over.get_token());
   };
   BackupStart start{.layout = TRY(IdentifyServer(replication)).layout};
+  start.has_checksums = TRY(replication.QueryValue("SHOW data_checksums")) != "off";
   const CheckpointPlan checkpoint = TRY(PlanCheckpoint(conninfo, replication, options, stop));
 
   BackupAuditor auditor(replication, connect);

@@ -25,6 +25,7 @@ struct BackupStart {
   Timeline timeline = 0;
   Lsn start = 0;  // Replay begins here.
   uint64_t estimated_bytes = 0;
+  bool has_checksums = true;
 };
 
 // Copies a whole cluster, from a primary or a standby, and returns the position that replay must reach before

@@ -240,6 +240,11 @@ ByteView Slice::Page(uint32_t index) const {
   return offset + kPageBytes <= bytes.size() ? bytes.subspan(offset, kPageBytes) : kZeros;
 }
 
+// Zeros may stand for an all-visible page that the plant had yet to write.
+PageTag TagOfCopiedPage(ByteView page, PageState state) {
+  return TagOf(page, state) | (IsAllVisible(page) || state == PageState::kZero ? 0 : kNotAllVisible);
+}
+
 bool Learn(Manifest& manifest, const Slice& slice, Provenance provenance) {
   const FileName name = FileName::Of(slice.path);
   if (name.kind == FileName::kWhole ||
@@ -257,9 +262,7 @@ bool Learn(Manifest& manifest, const Slice& slice, Provenance provenance) {
     const ByteView page = slice.Page(index);
     const PageState state = StateOfPage(page, name.segment * kPagesPerSegment + index);
     if (state != PageState::kInvalid) {
-      // Zeros may stand for an all-visible page that the plant had yet to write.
-      file.tags[index] =
-          TagOf(page, state) | (IsAllVisible(page) || state == PageState::kZero ? 0 : kNotAllVisible);
+      file.tags[index] = TagOfCopiedPage(page, state);
       continue;
     }
     file.tags[index] = kUnlearnedTag;

@@ -26,6 +26,9 @@ enum class Provenance {
   kInherited,  // An earlier release ran a standby on them.
 };
 
+// What Learn() makes of a page that is not invalid.
+PageTag TagOfCopiedPage(ByteView page, PageState state);
+
 // Adds the slice to the manifest as it is. Give a log's segments in falling order. Returns false if it holds
 // a page that must still be compared.
 bool Learn(Manifest& manifest, const Slice& slice, Provenance provenance);

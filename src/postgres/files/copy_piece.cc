@@ -8,6 +8,7 @@ namespace pgdiode {
 namespace {
 
 enum class Kind : uint8_t { kPiece = 1, kListing = 2 };
+constexpr uint8_t kLeavesOut = 1, kUnsummed = 2;
 constexpr size_t kHeadBytes = 5;
 constexpr size_t kMaxPieceRecord = CopyPiece::kBytes + 1024;
 constexpr size_t kMaxListingRecord = 128 << 20;  // Three million files.
@@ -48,7 +49,9 @@ tl::unexpected<Error> Foreign(std::string_view path) {
 
 Result<CopyRecord> ParsePiece(ByteReader in) {
   CopyPiece piece{in.Text(), in.U64(), in.U32()};
-  if (in.U8() != 0) {
+  const uint8_t flags = in.U8();
+  piece.unsummed = (flags & kUnsummed) != 0;
+  if ((flags & kLeavesOut) != 0) {
     piece.left_out = ReadMap(in);
     piece.all_visible = ReadMap(in);
     in.Into(piece.digest);
@@ -118,8 +121,13 @@ Result<> CopyPiece::CheckAgainst(ByteView own) const {
 
 Result<> CopyPiece::Settle(ByteView own, Lsn base) {
   TRY(CheckAgainst(own));
-  if (left_out.none()) return {};
   const uint32_t first = first_block();
+  if (unsummed && FileName::Of(path).has_pages()) {
+    for (uint32_t i = 0, carried = 0; i < size() / kPageBytes; ++i) {
+      if (!left_out[i]) SetChecksum(PageOf(MutableBytes(bytes), carried++), first + i);
+    }
+  }
+  if (left_out.none()) return {};
   const PieceMap before = left_out;
   ByteReader carried(bytes);
   Bytes settled;
@@ -164,7 +172,7 @@ Bytes CopyPiece::Encode() const {
   out.Text(path);
   out.U64(file_bytes);
   out.U32(index);
-  out.U8(left_out.any() ? 1 : 0);
+  out.U8((left_out.any() ? kLeavesOut : 0) | (unsummed ? kUnsummed : 0));
   if (left_out.any()) {
     WriteMap(out, left_out);
     WriteMap(out, all_visible);

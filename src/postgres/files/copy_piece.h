@@ -21,7 +21,8 @@ struct CopyPiece {
 
   std::string path;
   uint64_t file_bytes = 0;
-  uint32_t index = 0;  // In its file. An empty file has one piece, which is empty.
+  uint32_t index = 0;     // In its file. An empty file has one piece, which is empty.
+  bool unsummed = false;  // The plant keeps no checksums.
   PieceMap left_out;
   PieceMap all_visible;  // Which of those pages are. A plant without checksums moves no LSN to mark one.
   PageDigest digest{};   // Of those pages.
@@ -36,8 +37,9 @@ struct CopyPiece {
   // Fails with kMisfit unless `own`, which is this piece's place in the reader's file, has the pages that are
   // left out.
   Result<> CheckAgainst(ByteView own) const;
-  // The same, and then takes in those of them that the reader must write again: with the plant's mark of
-  // visibility, with a checksum, and without hints if they changed here at or after `base`.
+  // The same, and then readies it for writing. Its pages get checksums if the plant keeps none, and it takes
+  // in those left out that the reader must write again: with the plant's mark of visibility, with a checksum,
+  // and without hints if they changed here at or after `base`.
   Result<> Settle(ByteView own, Lsn base);
   // Calls `visit(offset in the piece, bytes)` for each stretch that is not left out.
   Result<> ForEachStretch(const std::function<Result<>(size_t, ByteView)>& visit) const;

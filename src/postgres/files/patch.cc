@@ -57,7 +57,7 @@ Result<CheckedPatch> CheckedPatch::Store(const CopySource& source, Lsn since, co
   const CopyListing listing =
       TRY(ReadPieces(source, [&](CopyPiece& piece, uint64_t /*position*/) -> Result<> {
         if (IsCommitLog(piece)) TRY(CheckOutcomes(piece, TRY(ReadPlaceOf(piece, pgdata))));
-        if (piece.left_out.any()) TRY(piece.Settle(TRY(ReadPlaceOf(piece, pgdata)), since));
+        TRY(SettlePiece(piece, pgdata, since, patch.known_));
         return append(piece.Encode());
       }));
   TRY(append(listing.Encode()));
@@ -66,7 +66,7 @@ Result<CheckedPatch> CheckedPatch::Store(const CopySource& source, Lsn since, co
   return patch;
 }
 
-Result<> CheckedPatch::Confirm(Lsn start) const {
+Result<KnownTags> CheckedPatch::Confirm(Lsn start) {
   if (const Lsn reach = TRY(ReadControlFile(pgdata_)).reach; reach > start)
     return Misfit(
         fmt::format("it begins at {}, and replay here has reached {}", FormatLsn(start), FormatLsn(reach)));
@@ -76,11 +76,12 @@ Result<> CheckedPatch::Confirm(Lsn start) const {
   };
   const auto check = [&](CopyPiece& piece, uint64_t /*position*/) -> Result<> {
     if (unchanged(piece.path) || (piece.left_out.none() && !IsCommitLog(piece))) return {};
+    known_.Forget(piece.path);
     const Bytes own = TRY(ReadPlaceOf(piece, pgdata_));
     return IsCommitLog(piece) ? CheckOutcomes(piece, own) : piece.CheckAgainst(own);
   };
   TRY(ReadPieces(SourceOf(TRY(RealDisk().Open(file_, Disk::Mode::kRead))), check));
-  return {};
+  return std::move(known_);
 }
 
 Result<> ApplyPatch(const Path& file, const Path& pgdata, const std::stop_token& stop) {

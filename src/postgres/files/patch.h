@@ -3,7 +3,7 @@
 
 #include <stop_token>
 
-#include "postgres/files/copy_piece.h"
+#include "postgres/files/known_tags.h"
 #include "postgres/files/stamps.h"
 
 namespace pgdiode {
@@ -18,11 +18,13 @@ class CheckedPatch {
 
   // Call once the standby has stopped. It checks again the files that may have changed meanwhile, and that
   // they hold nothing from after `start`, where the patch's own WAL begins.
-  Result<> Confirm(Lsn start) const;
+  // Returns what TakeIn() can be told of the patched files.
+  Result<KnownTags> Confirm(Lsn start);
 
  private:
   Path pgdata_;
   Path file_;
+  KnownTags known_;
   FileStamps settled_;  // Of the files that had been at rest for a while when the check began.
 };
 

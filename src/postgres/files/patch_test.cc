@@ -202,7 +202,7 @@ TEST_F(PatchTest, HintsThatNoFileOfOutcomesCoversAreDropped) {
 }
 
 TEST_F(PatchTest, WhatTheStandbyWritesAfterTheCheckIsCheckedToo) {
-  const CheckedPatch patch = Check().value();
+  CheckedPatch patch = Check().value();
   CHECK(RealDisk().Open(pgdata_ / kTable, Disk::Mode::kWrite).value()->Write(0, Pages(1, kBase, 9)));
   EXPECT_EQ(patch.Confirm(UINT64_MAX).error().code, kMisfit);
 }

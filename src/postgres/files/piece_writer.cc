@@ -22,6 +22,13 @@ Result<Bytes> ReadPlaceOf(const CopyPiece& piece, const Path& pgdata) {
   return own;
 }
 
+Result<> SettlePiece(CopyPiece& piece, const Path& pgdata, Lsn base, KnownTags& known) {
+  const Bytes own = piece.left_out.any() ? TRY(ReadPlaceOf(piece, pgdata)) : Bytes();
+  TRY(piece.Settle(own, base));
+  known.Note(piece, own);
+  return {};
+}
+
 // Whatever made a directory may have crashed before it synced its name.
 Result<> PieceWriter::MakeDirectory(const Path& relative) {
   Path path = pgdata_;

@@ -67,7 +67,7 @@ Result<> LearnPrepared(const Path& pgdata, PreparedTransactions& prepared) {
 
 }  // namespace
 
-Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_token& stop) {
+Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_token& stop, KnownTags known) {
   const ControlFile control = TRY(ReadControlFile(pgdata));
   const Provenance provenance = control.unstarted_copy ? Provenance::kPlant : Provenance::kInherited;
   Manifest manifest({.system_id = control.system_id,
@@ -95,8 +95,16 @@ Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_tok
   uint64_t done = 0;
   for (const std::string_view path : paths) {
     const bool has_pages = FileName::Of(path).has_pages();
+    const std::vector<PageTag> tags = known.Take(path);
+    const bool same_size = tags.size() * kPageBytes == files.at(std::string(path)).bytes;
     for (uint32_t page = 0; page < kPagesPerSegment; page += Slice::kPages) {
       if (stop.stop_requested()) return Fail("stopping");
+      if (same_size && page < tags.size() && tags[page] != kUnlearnedTag) {
+        const size_t count = std::min<size_t>(Slice::kPages, tags.size() - page);
+        std::ranges::copy(std::span(tags).subspan(page, count), std::back_inserter(manifest.Edit(path).tags));
+        if (count < Slice::kPages) break;
+        continue;
+      }
       const Slice slice = TRY(reader.Read(path, page, SliceReader::From::kCache));
       if (has_pages && !control.has_checksums)
         TRY(AddChecksums(pgdata, slice, reader.buffer().first(slice.bytes.size())));

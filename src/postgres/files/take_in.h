@@ -5,6 +5,7 @@
 #include <stop_token>
 
 #include "base/disk.h"
+#include "postgres/files/known_tags.h"
 
 namespace pgdiode {
 
@@ -12,9 +13,10 @@ namespace pgdiode {
 using OnBytes = std::function<void(uint64_t, uint64_t)>;
 
 // For a plant's base copy that has just been unpacked, or the stopped standby of a release that kept no
-// manifest. It reads every file, and if the pages have no checksums, writes them all. After a crash or a
-// failure, call it again if there is no manifest yet.
-Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_token& stop);
+// manifest. It reads all that is not `known`, and if those pages have no checksums, writes them. After a
+// crash or a failure, call it again if there is no manifest yet.
+Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_token& stop,
+                KnownTags known = {});
 
 // For a sibling's copy, with the sibling's Manifest::EncodeWhole() from after the copy's end. All its files
 // will be held against that before they are served.
