@@ -4,7 +4,7 @@
 
 #include "postgres/files/alarm.h"
 #include "postgres/files/manifest_file.h"
-#include "postgres/files/native.h"
+#include "postgres/wal/native.h"
 #include "tests/fakes/memory_disk.h"
 
 namespace pgdiode {

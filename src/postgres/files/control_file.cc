@@ -4,8 +4,8 @@
 #include <sstream>
 
 #include "base/thread.h"
-#include "postgres/files/native.h"
 #include "postgres/files/page.h"
+#include "postgres/wal/native.h"
 
 namespace pgdiode {
 namespace {

@@ -5,10 +5,10 @@
 #include <boost/container/static_vector.hpp>
 
 #include "postgres/files/file_name.h"
-#include "postgres/files/native.h"
 #include "postgres/files/page.h"
 #include "postgres/files/page_image.h"
 #include "postgres/wal/headers.h"
+#include "postgres/wal/native.h"
 
 namespace pgdiode {
 namespace {

@@ -1,7 +1,7 @@
 #include "postgres/files/manifest.h"
 
-#include "postgres/files/native.h"
 #include "postgres/files/page.h"
+#include "postgres/wal/native.h"
 
 namespace pgdiode {
 namespace {

@@ -1,6 +1,6 @@
 #include "postgres/files/page.h"
 
-#include "postgres/files/native.h"
+#include "postgres/wal/native.h"
 
 namespace pgdiode {
 namespace {

@@ -1,7 +1,7 @@
 #include "postgres/files/page_mask.h"
 
 #include "postgres/files/file_name.h"
-#include "postgres/files/native.h"
+#include "postgres/wal/native.h"
 
 namespace pgdiode {
 namespace {

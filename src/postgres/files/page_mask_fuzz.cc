@@ -1,5 +1,5 @@
-#include "postgres/files/native.h"
 #include "postgres/files/page_mask.h"
+#include "postgres/wal/native.h"
 
 using namespace pgdiode;
 

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "postgres/files/native.h"
 #include "postgres/files/stamps.h"
+#include "postgres/wal/native.h"
 #include "tests/testing/postgres_server.h"
 
 namespace pgdiode {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "postgres/files/native.h"
+#include "postgres/wal/native.h"
 
 namespace pgdiode {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "postgres/files/native.h"
+#include "postgres/wal/native.h"
 
 namespace pgdiode {
 namespace {

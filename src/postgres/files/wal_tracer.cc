@@ -1,6 +1,6 @@
 #include "postgres/files/wal_tracer.h"
 
-#include "postgres/files/native.h"
+#include "postgres/wal/native.h"
 
 namespace pgdiode {
 

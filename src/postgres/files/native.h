@@ -1,3 +1,0 @@
-#pragma once
-
-#include "postgres/wal/native.h"
