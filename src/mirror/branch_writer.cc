@@ -14,6 +14,7 @@ constexpr size_t kFirstStep = 512 << 10;
 void BranchWriter::Publish() {
   parts_.holdings.With([&](Holdings& held) {
     if (held.tip() != branch_.tip.point.lsn) held.unproven.clear();
+    held.anchor_lost = anchor_lost_;
     held.branch = branch_;
     held.hashed = hasher_.has_value();
     if (held.lost && Holds(parts_.spool.Held(branch_.LegAt(*held.lost)->first), *held.lost))
@@ -48,7 +49,7 @@ Result<bool> BranchWriter::Adopt(const Path& pgdata, const StandbyEnd& end) {
 }
 
 Result<> BranchWriter::Offer(const std::vector<Frame>& frames) {
-  const bool lost = parts_.holdings.With([](const Holdings& held) { return held.lost.has_value(); });
+  const bool lost = parts_.holdings.With([](const Holdings& held) { return held.lost || held.anchor_lost; });
   if (frames.empty() || (frames.back().header().end <= branch_.tip.point.lsn && !lost)) return {};
 
   TRY(RebuildHasher());
@@ -59,6 +60,12 @@ Result<> BranchWriter::Offer(const std::vector<Frame>& frames) {
     for (const Lsn until = draft.tip.lsn + step; outcome && frame != frames.end() && draft.tip.lsn < until;)
       outcome = Extend(draft, *frame++);
     TRY(Commit(std::move(draft)));
+  }
+  if (anchor_lost_ && anchor_lost_ != FirstHole()) {
+    hasher_.reset();
+    anchor_lost_.reset();
+    parts_.holdings.With([](Holdings& held) { held.unproven.clear(); });
+    TRY(RebuildHasher());
   }
   return outcome;
 }
@@ -90,6 +97,7 @@ Result<> BranchWriter::Commit(Draft draft) {
   // Recover() finds frames again only in the runs that are on record.
   if (record_.in_doubt() || longer.legs.size() > branch_.legs.size()) TRY(record_.Save(longer));
 
+  if (!draft.frames.empty()) anchor_lost_.reset();
   branch_ = std::move(longer);
   hasher_ = std::move(draft.hasher);
   prover_ = std::move(draft.prover);
@@ -116,6 +124,20 @@ Result<std::optional<LogHasher>> BranchWriter::Rehash(Lsn start) {
   return hasher;
 }
 
+// In the WAL that is always kept: the tip's segment, and the one before.
+std::optional<Lsn> BranchWriter::FirstHole() const {
+  const Lsn tip = branch_.tip.point.lsn;
+  const Lsn segment = branch_.layout.SegmentStart(tip);
+  for (Lsn at = segment - std::min<Lsn>(segment, branch_.layout.segment_bytes); at < tip;) {
+    const auto leg = branch_.LegAt(at);
+    if (!leg) break;
+    const Lsn reach = ReachFrom(parts_.spool.Held(leg->first), at);
+    if (reach == at) return at;
+    at = std::min(reach, leg->second);
+  }
+  return std::nullopt;
+}
+
 // After a start the digest is computed afresh from the bytes held. If some are lost, that waits until they
 // are back.
 Result<> BranchWriter::RebuildHasher() {
@@ -137,6 +159,7 @@ Result<> BranchWriter::RebuildHasher() {
   if (hasher) branch_.tip.point.anchor = hasher->point(tip.timeline).anchor;
   // The next segment needs none of this one's bytes.
   hasher_ = hasher ? std::move(*hasher) : LogHasher(layout, tip.lsn, tip.digest.current);
+  if (!hasher_->NextAnchor().known()) anchor_lost_ = FirstHole();
   Publish();
   return {};
 }

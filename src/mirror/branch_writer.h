@@ -45,6 +45,7 @@ class BranchWriter {
   };
 
   Result<std::optional<LogHasher>> Rehash(Lsn start);
+  std::optional<Lsn> FirstHole() const;
   Result<> RebuildHasher();
   void Refuse(RunId run, Kinship kinship);
   void RefuseRot(RunId run, const Error& rot);
@@ -58,6 +59,7 @@ class BranchWriter {
   Branch branch_;
   std::optional<LogHasher> hasher_;  // At the tip.
   WalProver prover_;                 // The same.
+  std::optional<Lsn> anchor_lost_;   // As in Holdings.
 };
 
 }  // namespace pgdiode

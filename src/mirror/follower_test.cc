@@ -343,6 +343,38 @@ TEST_F(FollowerTest, RottenWalIsFetchedAgainFromTheRunOnRecord) {
   EXPECT_FALSE(follower->view().lost);
 }
 
+// Seed 9008462. The standby needs none of that WAL, but it holds the commit that proves the next run.
+TEST_F(FollowerTest, RottenWalIsFetchedAgainIfTheProofOfAnotherRunNeedsIt) {
+  plant.SwitchSegment();
+  const Lsn boundary = plant.flushed() - kFirstLsn;
+  const Lsn end = plant.Import(5000) - kFirstLsn;
+  for (const Lsn held : {boundary, boundary + 1000}) {
+    const auto bare = [&](RunId run, Lsn from, Lsn to) {
+      return CutLog(original, {.run = run}, Interval(kFirstLsn + from, kFirstLsn + to), 30'000, false);
+    };
+    Begin(NewBranch(1));
+    const std::vector<Frame> frames = bare(1, 0, held);
+    Offer(frames);
+    ASSERT_TRUE(follower->Maintain(0));
+    const Lsn rot = kFirstLsn + boundary - kWalSegment;
+    const SymbolRange place =
+        std::ranges::find(frames, rot, [](const Frame& frame) { return frame.header().start; })
+            ->header()
+            .place;
+    ASSERT_TRUE(disk.FlipBit("spool" / Path(SegmentFileName(place.segment)),
+                             SymbolOffset(place.first, place.symbol_size) + 120));
+    Reopen();
+    ASSERT_EQ(Offer(bare(2, held, end)), held);
+
+    const Catalog catalog{.runs = {Summary(1, 0, held), Summary(2, held, end)}};
+    const FetchRequest request = follower->Next(catalog, {2}).value_or(FetchRequest());
+    EXPECT_EQ(std::tie(request.run, request.from), std::tuple(1, rot));
+    Offer(frames);
+    EXPECT_EQ(follower->Next(catalog, {2}).value_or(FetchRequest()).run, 2);
+    EXPECT_EQ(Offer(bare(2, held, end)), end);
+  }
+}
+
 TEST_F(FollowerTest, MovesToTheNewestRunBeforeAnOlderOneCanLeadItPastAFork) {
   Offer(Cut(1, 0, 1000));
   const Catalog catalog{.runs = {Summary(1, 0, 9000), Summary(2, 3000, 9000)}};

@@ -15,8 +15,10 @@ struct Holdings {
   // Runs that agree with the branch at its tip, but not far enough back to prove that they are one history.
   std::set<RunId> unproven;
   std::optional<Lsn> lost;  // WAL before the tip that is needed again and is no longer here.
-  bool hashed = false;      // Since the start. Until then the tip has no anchor.
-  Lsn read_to = 0;          // By the standby.
+  // The same for WAL that only the tip's anchor needs. The branch can go on without it.
+  std::optional<Lsn> anchor_lost;
+  bool hashed = false;  // Since the start. Until then the tip has no anchor.
+  Lsn read_to = 0;      // By the standby.
 
   Lsn tip() const { return branch.tip.point.lsn; }
   bool Refuses(RunId run) const { return foreign.contains(run) || unproven.contains(run); }

@@ -17,11 +17,11 @@ std::optional<FetchRequest> NextFetch(const Holdings& holdings, const Catalog& c
                                       const LiveRuns& runs) {
   const Branch& branch = holdings.branch;
   const Lsn tip = holdings.tip();
-  if (holdings.lost) {
-    const auto [run, end] = *branch.LegAt(*holdings.lost);
-    const RunSummary* summary = catalog.Find(run);
-    if (summary && Holds(summary->held, *holdings.lost))
-      return FetchRequest{run, *holdings.lost, std::min(end, tip)};
+  for (const std::optional<Lsn>& lost : {holdings.lost, holdings.anchor_lost}) {
+    const auto leg = lost ? branch.LegAt(*lost) : std::nullopt;
+    const RunSummary* summary = leg ? catalog.Find(leg->first) : nullptr;
+    if (summary && Holds(summary->held, *lost))
+      return FetchRequest{leg->first, *lost, std::min(leg->second, tip)};
   }
   if (tip > holdings.read_to + kMaxAhead) return std::nullopt;
   const RunId own = branch.LegAt(tip)->first;
