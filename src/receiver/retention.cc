@@ -172,7 +172,7 @@ bool Retention::Stranded(const RunSummary& copy) const {
 bool Retention::CanSeed() const {
   const Catalog catalog{.runs = spool_.Runs(), .evicted = FloorPositions()};
   const std::lock_guard lock(mutex_);
-  return BestProspect(catalog, beacon_ ? &*beacon_ : nullptr) == Prospect::kReady;
+  return plants_word_ && BestProspect(catalog, &*plants_word_) == Prospect::kReady;
 }
 
 bool Retention::LostLastCopy() const {
@@ -256,6 +256,7 @@ void Retention::NoteCurrent(const Beacon& beacon) {
     sender_ends_[run] = run == sample.run && !sample.held.empty() ? sample.held.rbegin()->upper() : 0;
   }
   beacon_ = beacon;
+  if (beacon.plant) plants_word_ = beacon;
 }
 
 Result<> Retention::Evict(const RunSummary& run, const SegmentId& id, uint64_t limit, Instant now) {

@@ -47,7 +47,8 @@ class Retention {
   // Runs that may be a clone's. What was evicted of them is not collected again, so it needs no room.
   void Disown(std::set<RunId> runs);
 
-  // Whether an empty mirror could be built from this receiver alone, and reach the present.
+  // Whether an empty mirror could be built from this receiver alone, and reach the present. Only the plant
+  // can tell of a gap after the last WAL held, so this is false until it has been heard.
   bool CanSeed() const;
   // Whether the quota has cost it its last copy, or the first WAL of that.
   bool LostLastCopy() const;
@@ -83,7 +84,8 @@ class Retention {
   LogNeeds needs_;
   std::map<RunId, Instant> protected_until_;
   std::set<RunId> disowned_;
-  std::optional<Beacon> beacon_;  // The last that Trim() was given.
+  std::optional<Beacon> beacon_;       // The last that Trim() was given.
+  std::optional<Beacon> plants_word_;  // The last of those that said what the sender holds.
 };
 
 }  // namespace pgdiode

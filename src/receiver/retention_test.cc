@@ -61,6 +61,24 @@ TEST_F(RetentionTest, TheNewestCopyAndItsWalOutlastOlderOnes) {
   EXPECT_EQ(retention.FloorOf(kLog).position, starts[2]);
 }
 
+// The plant may have told it of a gap before it restarted, though no WAL from beyond that had come.
+TEST_F(RetentionTest, ItClaimsToSeedOnlyOnThePlantsWord) {
+  AddCopy(kNewCopy, 2);
+  EXPECT_FALSE(retention.CanSeed());
+  const auto hear = [&](const Beacon& word) {
+    CHECK(retention.Trim(UINT64_MAX, word, kStart));
+    return retention.CanSeed();
+  };
+  Beacon gap = beacon;
+  gap.plant->held = Intervals(Interval(1 << 30, UINT64_MAX));
+  Beacon without_primary = beacon;
+  without_primary.plant.reset();
+  EXPECT_TRUE(hear(beacon));
+  EXPECT_TRUE(hear(without_primary));
+  EXPECT_FALSE(hear(gap));
+  EXPECT_FALSE(hear(without_primary));
+}
+
 TEST_F(RetentionTest, ACopyThatHasLostItsStartGoesBeforeAnyNeededWal) {
   AddCopy(kNewCopy, 0);
   EXPECT_THAT(Evict(3), ElementsAre(kNewCopy, kNewCopy, kLog));
