@@ -5,8 +5,8 @@
 #include <random>
 
 #include "postgres/files/control_file.h"
-#include "postgres/files/native.h"
 #include "postgres/files/piece_writer.h"
+#include "postgres/wal/native.h"
 #include "tests/testing/postgres_server.h"
 
 namespace pgdiode {
