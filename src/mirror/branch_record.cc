@@ -38,7 +38,7 @@ Result<> BranchRecord::Remove() {
   return disk_.SyncDirectory(path_.parent_path());
 }
 
-Result<bool> BranchRecord::Adopt(const Branch& branch, const Path& pgdata, const StandbyEnd& end) {
+Result<bool> BranchRecord::Adopt(const Branch& branch, const Path& pgdata, Lsn end) {
   const std::vector<Origin> found = TRY(Origin::Load(disk_, pgdata));
   const auto fits = [&](const Origin& origin) { return origin.Fits(branch, end); };
   if (found.empty() || !std::all_of(found.begin(), found.end(), fits)) return false;

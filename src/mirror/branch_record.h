@@ -17,7 +17,7 @@ class BranchRecord {
   Result<> Remove();
 
   // False unless `branch` is known to continue the standby's files. Their origin is then kept up to date.
-  Result<bool> Adopt(const Branch& branch, const Path& pgdata, const StandbyEnd& end);
+  Result<bool> Adopt(const Branch& branch, const Path& pgdata, Lsn end);
   // Whether the files that were adopted are still there, to judge by their origin.
   Result<bool> Owns() const;
 

@@ -6,7 +6,7 @@ namespace pgdiode {
 namespace {
 
 constexpr size_t kMaxLegs = 1024;
-// Replay should begin on a batch while the rest is being checked. Each step costs an fsync, so they double.
+// Replay should begin on a batch while the rest is being checked. Each step has a fixed cost, so they double.
 constexpr size_t kFirstStep = 512 << 10;
 
 }  // namespace
@@ -32,18 +32,17 @@ Result<> BranchWriter::Recover() {
     if (!frame || frame->header().end > leg_end) break;
     branch_.Advance(frame->header(), TRY(frame->Open()).notes);
   }
-  TRY(parts_.spool.Sync());
   Publish();
-  std::ignore = RebuildHasher();  // Save() tries again, and reports it.
+  TRY(parts_.keeper.Sync());
+  std::ignore = RebuildHasher();  // Tend() tries again, and reports it.
   return {};
 }
 
-Result<bool> BranchWriter::Adopt(const Path& pgdata, const StandbyEnd& end) {
-  if (!TRY(record_.Adopt(branch_, pgdata, end))) return false;
+Result<bool> BranchWriter::Adopt(const Path& pgdata, Lsn end) {
+  if (!TRY(parts_.keeper.Adopt(branch_, pgdata, end))) return false;
   // A damaged spool can leave the tip behind what the standby has been given. That came from the last run on
   // record, so no other may lead up to there.
-  if (const Lsn held = end(branch_.tip.point.lsn); held > branch_.tip.point.lsn)
-    branch_.pinned_until = std::max(branch_.pinned_until, held);
+  if (end > branch_.tip.point.lsn) branch_.pinned_until = std::max(branch_.pinned_until, end);
   Publish();
   return true;
 }
@@ -90,12 +89,10 @@ void BranchWriter::RefuseRot(RunId run, const Error& rot) {
 }
 
 Result<> BranchWriter::Commit(Draft draft) {
-  TRY(parts_.spool.Sync());
   Branch longer = branch_;
   for (const auto& [header, opened] : draft.frames) longer.Advance(header, opened.notes);
   longer.tip.point.anchor = draft.tip.anchor;
-  // Recover() finds frames again only in the runs that are on record.
-  if (record_.in_doubt() || longer.legs.size() > branch_.legs.size()) TRY(record_.Save(longer));
+  TRY(parts_.keeper.Admit(longer, longer.legs.size() > branch_.legs.size()));
 
   if (!draft.frames.empty()) anchor_lost_.reset();
   branch_ = std::move(longer);
@@ -220,12 +217,11 @@ Result<> BranchWriter::Extend(Draft& draft, const Frame& frame) {
   return {};
 }
 
-Result<> BranchWriter::Save(Lsn keep) {
+Result<> BranchWriter::Tend(Lsn keep) {
   if (branch_.legs.size() > kMaxLegs && branch_.legs[1].from <= keep) {
     branch_.legs.erase(branch_.legs.begin());
     Publish();
   }
-  if (branch_.tip.point.lsn != record_.saved_tip()) TRY(record_.Save(branch_));
   return RebuildHasher();
 }
 

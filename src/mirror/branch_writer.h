@@ -1,42 +1,36 @@
 #pragma once
 
+#include "mirror/branch_keeper.h"
 #include "mirror/branch_reader.h"
-#include "mirror/branch_record.h"
 #include "postgres/wal/wal_prover.h"
 
 namespace pgdiode {
 
 // Extends a branch. This is where the prefix promise is kept: a frame is accepted only if its signature
 // holds, its records pass their CRCs, and the bytes already held, followed by its own, have its digest. A
-// frame of another run must also prove that back to a commit. It is durable here before it shows in the
-// holdings, so the standby never holds WAL that the branch has forgotten. For one thread at a time.
+// frame of another run must also prove that back to a commit. For one thread at a time.
 class BranchWriter {
  public:
   struct Parts {
     Spool& spool;
     Guarded<Holdings>& holdings;
     BranchReader& reader;
+    BranchKeeper& keeper;
     Signal& changed;  // When the holdings have more to read.
   };
-  BranchWriter(const Parts& parts, BranchRecord record, Branch branch, Verifier verifier)
-      : parts_(parts),
-        record_(std::move(record)),
-        verifier_(std::move(verifier)),
-        branch_(std::move(branch)) {}
+  BranchWriter(const Parts& parts, Branch branch, Verifier verifier)
+      : parts_(parts), verifier_(std::move(verifier)), branch_(std::move(branch)) {}
 
   // Call first.
   Result<> Recover();
-  Result<bool> Adopt(const Path& pgdata, const StandbyEnd& end);
-  Result<bool> Owns() const { return record_.Owns(); }
+  Result<bool> Adopt(const Path& pgdata, Lsn end);
   Result<> Offer(const std::vector<Frame>& frames);
 
-  // Saves the tip, and forgets the oldest of too many legs if they end before `keep`.
-  Result<> Save(Lsn keep);
-  // Recover() would begin here.
-  Lsn saved_tip() const { return record_.saved_tip(); }
+  // Call now and then. It forgets the oldest of too many legs if they end before `keep`.
+  Result<> Tend(Lsn keep);
 
  private:
-  // Frames that extend the branch, which count only once they are durable.
+  // Frames that extend the branch, which count only once the keeper has admitted them.
   struct Draft {
     LogPoint tip;
     std::optional<LogHasher> hasher;
@@ -54,7 +48,6 @@ class BranchWriter {
   void Publish();
 
   Parts parts_;
-  BranchRecord record_;
   Verifier verifier_;
   Branch branch_;
   std::optional<LogHasher> hasher_;  // At the tip.

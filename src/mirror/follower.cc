@@ -54,16 +54,14 @@ Follower::Follower(BranchRecord record, Branch branch, std::unique_ptr<Spool> sp
     : spool_(std::move(spool)),
       holdings_(Holdings{.branch = branch, .read_to = branch.tip.point.lsn}),
       reader_(*spool_, holdings_),
-      writer_(BranchWriter({*spool_, holdings_, reader_, changed_}, std::move(record), std::move(branch),
-                           verifier)) {}
+      keeper_(*spool_, holdings_, std::move(record), branch.tip.point.lsn),
+      writer_(BranchWriter({*spool_, holdings_, reader_, keeper_, changed_}, std::move(branch), verifier)) {}
 
-Result<bool> Follower::Adopt(const Path& pgdata, const StandbyEnd& end) {
+Result<bool> Follower::Adopt(const Path& pgdata, Lsn end) {
   return writer_.With([&](BranchWriter& writer) { return writer.Adopt(pgdata, end); });
 }
 
-Result<bool> Follower::Owns() {
-  return writer_.With([](const BranchWriter& writer) { return writer.Owns(); });
-}
+Result<bool> Follower::Owns() { return keeper_.Owns(); }
 
 std::optional<FetchRequest> Follower::Next(const Catalog& catalog, const LiveRuns& runs) {
   return holdings_.With([&](const Holdings& held) { return NextFetch(held, catalog, runs); });
@@ -80,13 +78,9 @@ Result<> Follower::Maintain(Lsn needed) {
     return std::pair(segment - std::min<Lsn>(segment, layout.segment_bytes), held.branch.legs.back().run);
   });
   // Nothing after the tip that was saved before may go, since a restart could begin there.
-  Lsn drop_before = keep;
-  auto saved = writer_.With([&](BranchWriter& writer) {
-    const Lsn before = writer.saved_tip();
-    auto result = writer.Save(drop_before);
-    drop_before = std::min(drop_before, before);
-    return result;
-  });
+  const Lsn drop_before = std::min(keep, keeper_.saved_tip());
+  const Result<> tended = writer_.With([&](BranchWriter& writer) { return writer.Tend(drop_before); });
+  const Result<> saved = keeper_.Save();
   for (const RunSummary& run : spool_->Runs()) {
     for (const SegmentId& id : spool_->Segments(run.run)) {
       const uint64_t stop = spool_->Index(id).stop();
@@ -94,7 +88,7 @@ Result<> Follower::Maintain(Lsn needed) {
       TRY(spool_->Drop(id));
     }
   }
-  return saved;
+  return saved ? tended : saved;
 }
 
 Result<std::optional<WalFeed::Chunk>> Follower::Read(Lsn from, Instant deadline, std::stop_token stop) {

@@ -6,8 +6,8 @@
 namespace pgdiode {
 
 // The WAL of one of a mirror's databases, between the receivers and the standby. It joins the parts that
-// choose frames (NextFetch), check and store them (BranchWriter) and give them out (BranchReader).
-// Thread-safe.
+// choose frames (NextFetch), check and store them (BranchWriter), make them durable (BranchKeeper) and give
+// them out (BranchReader). Thread-safe.
 class Follower final : public FrameSink, public WalFeed {
  public:
   static Result<> Create(Disk& disk, const Path& directory, const Branch& branch);
@@ -22,7 +22,7 @@ class Follower final : public FrameSink, public WalFeed {
 
   // Call before the first Next(). False if the standby's files may be of another history. Otherwise their
   // Origin is kept up to date from now on.
-  Result<bool> Adopt(const Path& pgdata, const StandbyEnd& end);
+  Result<bool> Adopt(const Path& pgdata, Lsn end);
   // Whether those files are still in their place.
   Result<bool> Owns();
 
@@ -32,8 +32,9 @@ class Follower final : public FrameSink, public WalFeed {
   End end() override;
   std::string History(Timeline timeline) override;
   Result<std::optional<Chunk>> Read(Lsn from, Instant deadline, std::stop_token stop) override;
+  Result<> Sync() override { return keeper_.Sync(); }
 
-  // Call about once a second. Drops the WAL that is over a segment older than `needed`.
+  // Call about once a second. Saves the tip, and drops the WAL that is over a segment older than `needed`.
   Result<> Maintain(Lsn needed);
   // The next few frames of the branch, for a sibling. None if they are no longer here.
   Result<std::vector<Frame>> Frames(Lsn from, Lsn until, Spool::Cursor& cursor);
@@ -50,7 +51,8 @@ class Follower final : public FrameSink, public WalFeed {
   mutable Guarded<Holdings> holdings_;
   Signal changed_;
   BranchReader reader_;
-  Guarded<BranchWriter> writer_;  // Taken before `holdings_`, and held while the disk works.
+  BranchKeeper keeper_;
+  Guarded<BranchWriter> writer_;  // Taken before `holdings_`.
 };
 
 }  // namespace pgdiode

@@ -35,9 +35,7 @@ class FollowerTest : public ::testing::Test {
     EXPECT_TRUE(follower->Offer(frames));
     return tip();
   }
-  bool Adopts(Lsn held) {
-    return follower->Adopt("", [&](Lsn) { return kFirstLsn + held; }).value();
-  }
+  bool Adopts(Lsn held) { return follower->Adopt("", kFirstLsn + held).value(); }
   Lsn tip() const { return follower->end().lsn - kFirstLsn; }
 
   // How far the standby can read, all of which must be `wal`.
@@ -304,27 +302,48 @@ TEST_F(FollowerTest, AFailoverBringsItsHistoryFile) {
   EXPECT_EQ(follower->History(2), plant.wal().HistoryFile(2));
 }
 
-TEST_F(FollowerTest, NothingIsShownThatIsNotDurable) {
+TEST_F(FollowerTest, AfterAFailedSyncNothingMoreIsShownUntilItsFramesAreDurable) {
+  const std::vector<Frame> frames = Cut(1, 0, 3000);
+  ASSERT_EQ(Offer({frames[0]}), 1000);
   disk.SetFaults({.sync = 1});
-  EXPECT_FALSE(follower->Offer(Cut(1, 0, 2000)));
-  EXPECT_EQ(Feed(original), 0);
+  EXPECT_EQ(Offer({frames[1]}), 2000);  // It has not waited for the disk.
+  EXPECT_FALSE(follower->Sync());
+  EXPECT_FALSE(follower->Offer({frames[2]}));
   disk.SetFaults({});
-  EXPECT_EQ(Offer(Cut(1, 0, 2000)), 2000);
+  EXPECT_FALSE(follower->Sync());
+  EXPECT_FALSE(follower->Offer({frames[2]}));
+  EXPECT_EQ(tip(), 2000);
+  EXPECT_EQ(follower->Next({.runs = {Summary(1, 0, 3000)}}, {1})->from, kFirstLsn);
+  EXPECT_EQ(Offer(frames), 3000);
+  disk.CutPower();
+  Reopen();
+  EXPECT_EQ(Feed(original), 3000);
 }
 
-RC_GTEST_FIXTURE_PROP(FollowerTest, TheTipNeverGoesBackWhereverThePowerFails, (uint32_t seed)) {
+TEST_F(FollowerTest, ANewRunIsDurableBeforeAnyOfItIsShown) {
+  Offer(Cut(1, 0, 1000));
+  ASSERT_EQ(Offer(Cut(2, 0, 3000)), 3000);
+  disk.CutPower(MemoryDisk::Unsynced::kForgotten);
+  Reopen();
+  EXPECT_EQ(follower->view().run, 2);
+  EXPECT_EQ(Feed(original), 3000);
+}
+
+RC_GTEST_FIXTURE_PROP(FollowerTest, WhatWasSyncedStaysWhereverThePowerFails, (uint32_t seed)) {
   std::mt19937 random(seed);
   const std::array runs = {Cut(1, 0, 90'000, 9000), Cut(2, 0, 90'000, 13'000)};
+  Lsn synced = 0;
   for (int life = 0; life < 6; ++life) {
     disk.SetFaults({.dies_after = random() % 25});
     for (const Frame& frame : runs.at(life % 2)) {
-      if (!follower->Offer({frame}) || (random() % 3 == 0 && !follower->Maintain(0))) break;
+      if (!follower->Offer({frame})) break;
+      const auto next = random() % 4;
+      if (next == 0 ? follower->Maintain(0).has_value() : next == 1 && follower->Sync()) synced = tip();
     }
-    const Lsn shown = tip();
     disk.CutPower();
     Reopen();
-    RC_ASSERT(tip() >= shown);
-    RC_ASSERT(Feed(original) == tip());
+    RC_ASSERT(tip() >= synced);
+    RC_ASSERT(Feed(original) == tip());  // So the saved tip was not ahead of the frames.
   }
 }
 

@@ -9,7 +9,7 @@ namespace pgdiode {
 
 // The WAL that one of a mirror's databases holds, and what it has found out about other runs.
 struct Holdings {
-  Branch branch;            // As far as it is durable.
+  Branch branch;            // Its last frames may not be durable yet.
   std::set<RunId> foreign;  // Runs that contradict the branch.
   std::set<RunId> rotten;   // Those of them that were signed from damaged WAL, and are no history at all.
   // Runs that agree with the branch at its tip, but not far enough back to prove that they are one history.

@@ -58,8 +58,8 @@ class Machine : public Clocks {
 
   // Where the standby would begin to replay after a crash. 0 if unknown.
   virtual Lsn RestartPoint(const Path& pgdata) = 0;
-  // How far a stopped standby's WAL or data files reach. It need not look at WAL before `from`.
-  virtual Lsn EndOfStandby(const Path& pgdata, const WalLayout& layout, Lsn from) = 0;
+  // How much WAL a stopped standby is known to have had.
+  virtual Lsn EndOfStandby(const Path& pgdata) = 0;
   // `feed` outlives the result.
   virtual Result<std::unique_ptr<Standby>> StartStandby(const Path& pgdata, const Branch& branch,
                                                         WalFeed& feed, bool for_readers) = 0;

@@ -33,14 +33,11 @@ Result<> Origin::Save(Disk& disk, const Path& pgdata) const {
   return SaveState(disk, pgdata / kOriginName, bytes);
 }
 
-bool Origin::Fits(const Branch& branch, const StandbyEnd& end) const {
+bool Origin::Fits(const Branch& branch, Lsn end) const {
   const auto& legs = branch.legs;
   const auto leg = std::find_if(legs.rbegin(), legs.rend(), [&](const auto& l) { return l.run == run; });
   if (copy != branch.copy || leg == legs.rend()) return false;
-  if (leg == legs.rbegin()) return true;
-  // The branch left the run here. The record that crosses this place may begin in the segment before.
-  const Lsn left = std::prev(leg)->from;
-  return end(left - std::min<Lsn>(left, branch.layout.segment_bytes)) <= left;
+  return leg == legs.rbegin() || end <= std::prev(leg)->from;  // The branch left the run there.
 }
 
 }  // namespace pgdiode

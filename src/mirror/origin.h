@@ -1,14 +1,9 @@
 #pragma once
 
-#include <functional>
-
 #include "base/disk.h"
 #include "mirror/branch.h"
 
 namespace pgdiode {
-
-// How far a stopped standby's WAL or data files reach. It need not look at WAL before `from`.
-using StandbyEnd = std::function<Lsn(Lsn from)>;
 
 // Which history a standby's files belong to. It is kept among them, because PostgreSQL would not notice if
 // they were swapped for those of the other side of a fork. And it is kept twice: a backup that has lost it
@@ -23,8 +18,8 @@ struct Origin {
   static Result<std::vector<Origin>> Load(Disk& disk, const Path& pgdata);
   Result<> Save(Disk& disk, const Path& pgdata) const;
 
-  // Whether the branch is known to continue those files.
-  bool Fits(const Branch& branch, const StandbyEnd& end) const;
+  // Whether the branch is known to continue those files, which have had WAL up to `end`.
+  bool Fits(const Branch& branch, Lsn end) const;
   bool operator==(const Origin&) const = default;
 };
 

@@ -33,6 +33,11 @@ Result<bool> Recorder::Begin(bool unheard) {
 
 std::optional<FetchRequest> Recorder::Next(const Catalog& catalog, const LiveRuns& runs) {
   auto request = resting_ ? std::nullopt : follower_.Next(catalog, runs);
+  if (const Lsn until = reclaim_until_; request && request->from < until) {
+    const Follower::View log = follower_.view();
+    if (request->run != log.run && request->from >= log.tip.point.lsn)
+      request = {log.run, log.tip.point.lsn, until, request->wait};
+  }
   const std::lock_guard lock(mutex_);
   if (!stating_) return request;
   if (unstated_offers_ > 0) return std::nullopt;

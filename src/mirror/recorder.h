@@ -2,6 +2,7 @@
 
 #include "mirror/boot_memory.h"
 #include "mirror/follower.h"
+#include "mirror/lost_tail.h"
 #include "mirror/machine.h"
 #include "mirror/record_clock.h"
 
@@ -27,6 +28,10 @@ class Recorder final : public FrameSink, public WalFeed {
   // It waits for one receiver to have the record, unless `unheard`.
   Result<bool> Begin(bool unheard);
   void Rest(bool resting) { resting_ = resting; }
+  void Expect(const LostTail& tail) {
+    awaits_ = tail.awaits();
+    reclaim_until_ = tail.reclaim_until();
+  }
 
   std::optional<FetchRequest> Next(const Catalog& catalog, const LiveRuns& runs) override;
   Result<> Offer(const std::vector<Frame>& frames) override { return follower_.Offer(frames); }
@@ -35,6 +40,8 @@ class Recorder final : public FrameSink, public WalFeed {
   End end() override { return follower_.end(); }
   std::string History(Timeline timeline) override { return follower_.History(timeline); }
   Result<std::optional<Chunk>> Read(Lsn from, Instant deadline, std::stop_token stop) override;
+  Result<> Sync() override { return follower_.Sync(); }
+  bool Awaits() override { return awaits_; }
 
  private:
   Shown Present();
@@ -46,6 +53,8 @@ class Recorder final : public FrameSink, public WalFeed {
   Records& records_;
 
   std::atomic<bool> resting_ = false;
+  std::atomic<bool> awaits_ = true;
+  std::atomic<Lsn> reclaim_until_ = 0;
   std::mutex mutex_;
   bool stating_ = false;
   size_t unstated_offers_ = 0;  // Of frames that no receiver has noted.

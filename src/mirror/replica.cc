@@ -10,7 +10,10 @@ Replica::Replica(const MirrorContext& context, Path directory, std::unique_ptr<F
       directory_(std::move(directory)),
       follower_(std::move(follower)),
       recorder_(context.settings, context.machine, *follower_, records),
-      opening_(std::move(opening)) {}
+      opening_(std::move(opening)),
+      lost_tail_(follower_->end().lsn, opening_ && !records.memory->shown(), context.machine.now()) {
+  recorder_.Expect(lost_tail_);
+}
 
 Replica::~Replica() {
   recalled_.request_stop();
@@ -31,8 +34,8 @@ Result<std::unique_ptr<Replica>> Replica::Start(const MirrorContext& context, co
   auto follower = TRY(Follower::Open(machine.disk(), directory, context.settings.verifier));
   if (!follower || !machine.disk().Exists(pgdata)) return discard("has lost its branch or its pgdata");
   const Branch branch = follower->branch();
-  const auto end = [&](Lsn from) { return machine.EndOfStandby(pgdata, branch.layout, from); };
-  if (!TRY(follower->Adopt(pgdata, end))) return discard("holds a pgdata that may be of another history");
+  if (!TRY(follower->Adopt(pgdata, machine.EndOfStandby(pgdata))))
+    return discard("holds a pgdata that may be of another history");
   std::unique_ptr<Replica> replica(new Replica(context, directory, std::move(follower), records, opening));
   replica->inventory_ = branch.inventory;
   replica->standby_ = TRY(machine.StartStandby(pgdata, branch, replica->recorder_, opening.has_value()));
@@ -86,6 +89,8 @@ Replica::Report Replica::Tick(const Outlook& outlook, Instant now, bool replacea
     report.health = {State::kHalted, kDamageCause,
                      fmt::format("halted at {}: {}", FormatLsn(*damaged_at_), damage->Text())};
   }
+  lost_tail_.Observe(situation, report.health);
+  recorder_.Expect(lost_tail_);
   report.current = judge_.current();
   standby_->Publish(StateName(report.health.state), report.health.reason,
                     judge_.Expiry(report.health.state, now));
@@ -106,6 +111,7 @@ std::string Replica::Admit(const Situation& situation, const Health& health, boo
   if (standby.starts > vouched_start_) return "it is checking which history its files are of";
   if (!cleared_) {
     if (auto obstacle = opening_->Obstacle(situation)) return *obstacle;
+    lost_tail_.RuleOut();
     if (replaceable && health.DeadEnd())
       return "its new database cannot reach the present, so another is being built";
     // Replay may yet show that its copy cannot be right.
@@ -125,6 +131,7 @@ std::string Replica::Admit(const Situation& situation, const Health& health, boo
 
 void Replica::Overrule() {
   cleared_ = true;
+  lost_tail_.RuleOut();
   overruled_ = !standby_->Status().open;
   admitted_start_ = 0;
 }

@@ -69,6 +69,7 @@ class Replica {
   Recorder recorder_;
   Judge judge_;
   std::optional<Opening> opening_;
+  LostTail lost_tail_;
   bool cleared_ = false;
   bool overruled_ = false;  // Until the standby has been told.
   std::atomic<bool> admitting_ = false;

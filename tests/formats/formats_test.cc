@@ -213,7 +213,7 @@ TEST_P(Formats, MirrorsBranchSpoolAndNotes) {
   EXPECT_EQ(branch.LegAt(from)->first, log_run);
   const Path pgdata = DatabaseDirectory(mirror.data_dir, 1) / "pgdata";
   EXPECT_EQ(Origin::Load(RealDisk(), pgdata)->at(0), (Origin{copy_run, log_run}));
-  EXPECT_TRUE(follower->Adopt(pgdata, [&](Lsn) { return to; }).value());
+  EXPECT_TRUE(follower->Adopt(pgdata, to).value());
   // The next sender's frames can be joined to it.
   EXPECT_TRUE(branch.tip.point.anchor.known());
   EXPECT_EQ(follower->History(timeline), expected["history"]);

@@ -32,9 +32,7 @@ class MirrorHost::Model final : public Machine {
   }
 
   Lsn RestartPoint(const Path& pgdata) override { return host_.databases_.at(pgdata).restart_point; }
-  Lsn EndOfStandby(const Path& pgdata, const WalLayout& /*layout*/, Lsn /*from*/) override {
-    return host_.databases_.at(pgdata).end();
-  }
+  Lsn EndOfStandby(const Path& pgdata) override { return host_.databases_.at(pgdata).end(); }
 
   Result<std::unique_ptr<Standby>> StartStandby(const Path& pgdata, const Branch& branch, WalFeed& feed,
                                                 bool /*for_readers*/) override {
@@ -173,7 +171,10 @@ void MirrorHost::Halt() {
 void MirrorHost::LoseUnsynced() {
   Host::LoseUnsynced();
   memory_.Restore({});
-  for (auto& [pgdata, database] : databases_) database.wal.resize(database.synced);
+  for (auto& [pgdata, database] : databases_) {
+    world().rare[Rare::kUnsyncedWalLost] += database.wal.size() > database.synced;
+    database.wal.resize(database.synced);
+  }
 }
 
 std::function<void()> MirrorHost::SnapshotDisk() {

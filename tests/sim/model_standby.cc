@@ -7,9 +7,8 @@ void ModelStandby::Restart() {
   if (database_.damaged) status_.damage = Error{fmt::format("page {} is damaged", database_.damaged_page)};
   admit_at_.reset();
   running_at_ = world_.now() + UpTo(world_.dice, 300ms);
-  // The real one streams whole segments, and the filter before it reads the one before as well.
-  const WalLayout& layout = world_.plan.layout;
-  position_ = std::max(database_.start, layout.SegmentStart(database_.end()) - layout.segment_bytes);
+  // The real one keeps no WAL, and streams whole segments.
+  position_ = std::max(database_.start, world_.plan.layout.SegmentStart(database_.restart_point));
 }
 
 void ModelStandby::FindDamage(uint64_t page) {
@@ -30,17 +29,20 @@ Instant ModelStandby::Step() {
 
   // Replay trails the flush, and the flush trails the stream, by a step each.
   const Lsn replayable = wal().RecordEnd(status_.flushed);
-  if (!status_.stuck && replayable > database_.start) {
+  if (!status_.stuck && replayable > std::max(database_.start, database_.restart_point - 1)) {
     const Lsn done = std::max(status_.replayed, database_.restart_point);
     status_.replayed = world_.dice.Percent(50) ? replayable : wal().RecordEnd(done + (replayable - done) / 2);
   }
   status_.consistent = status_.replayed >= database_.copy_end.lsn;
-  // A restart point lies before a checkpoint record that has been replayed.
-  if (status_.consistent && world_.dice.Percent(2))
-    database_.restart_point = std::max(database_.restart_point, wal().RecordEnd(status_.replayed - 1));
+  // Now and then it writes pages, or makes a restart point before a checkpoint record that it has replayed.
+  // Either takes a write of pg_control, which waits for the feed.
+  if (world_.dice.Percent(5) && feed_.Sync()) {
+    database_.synced = std::max<size_t>(database_.synced, position_ - database_.start);
+    if (status_.consistent && world_.dice.Percent(40))
+      database_.restart_point = std::max(database_.restart_point, wal().RecordEnd(status_.replayed - 1));
+  }
   status_.open |= status_.consistent && admit_at_ && status_.replayed >= *admit_at_;
-  database_.synced = database_.wal.size();
-  bool busy = std::exchange(status_.flushed, database_.end()) != database_.end() ||
+  bool busy = std::exchange(status_.flushed, position_) != position_ ||
               (!status_.stuck && replayable > std::max(status_.replayed, database_.start));
 
   for (int left = 16; left > 0; --left) {

@@ -41,9 +41,7 @@ void RealMachine::Log(const std::string& event, const std::string& text, bool la
 
 Lsn RealMachine::RestartPoint(const Path& pgdata) { return pgdiode::RestartPoint(pgdata); }
 
-Lsn RealMachine::EndOfStandby(const Path& pgdata, const WalLayout& layout, Lsn from) {
-  return pgdiode::EndOfStandby(pgdata, layout, from);
-}
+Lsn RealMachine::EndOfStandby(const Path& pgdata) { return pgdiode::EndOfStandby(pgdata); }
 
 Result<std::unique_ptr<Standby>> RealMachine::StartStandby(const Path& pgdata, const Branch& branch,
                                                            WalFeed& feed, bool for_readers) {

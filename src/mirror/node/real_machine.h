@@ -24,7 +24,7 @@ class RealMachine final : public Machine {
   void Log(const std::string& event, const std::string& text, bool lasting) override;
 
   Lsn RestartPoint(const Path& pgdata) override;
-  Lsn EndOfStandby(const Path& pgdata, const WalLayout& layout, Lsn from) override;
+  Lsn EndOfStandby(const Path& pgdata) override;
   Result<std::unique_ptr<Standby>> StartStandby(const Path& pgdata, const Branch& branch, WalFeed& feed,
                                                 bool for_readers) override;
   Result<std::unique_ptr<Activity>> Attend(Replica& replica) override;

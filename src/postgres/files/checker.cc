@@ -84,6 +84,7 @@ Result<Slice> FileChecker::ReadAndCompare(SliceReader& reader, std::string_view 
   const bool may_be_torn =
       (mode == Mode::kTooEarly || mode == Mode::kStopped) && FileName::Of(path).kind == FileName::kPages;
   for (int look = 1;; ++look) {
+    const bool awaits = wal_.Awaits();
     Slice slice = TRY(reader.Read(path, first_page, from));
     TRY(CatchUp(stop));
     if (may_be_torn && TRY(Mend(slice))) slice = TRY(reader.Read(path, first_page, from));
@@ -93,6 +94,11 @@ Result<Slice> FileChecker::ReadAndCompare(SliceReader& reader, std::string_view 
     if (!mismatch && mode == Mode::kStopped && manifest_.CopiesAgain() && !control_.within_copy)
       mismatch = FindPageBeyond(slice, control_.reach);
     if (!mismatch) return slice;
+    // Replay changes files other than pages without a word in pg_control, and a power cut may have kept that.
+    if (mode == Mode::kStopped && awaits) {
+      return Fail(Error{
+          fmt::format("{}, which WAL that has yet to come back may explain", *mismatch), {}, kWalMissing});
+    }
     if (look == kLooks) {
       finding_ = {std::string(path), *mismatch,
                   static_cast<uint32_t>(slice.file_bytes.value_or(0) / kPageBytes), manifest_.settled()};

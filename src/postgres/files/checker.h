@@ -19,8 +19,11 @@ class WitnessWal {
   virtual Result<Bytes> ReadAt(Lsn from, const std::stop_token& stop) = 0;
   // The end of what the standby has been given. It is too low while lost WAL is fetched again.
   virtual Lsn Given() = 0;
-  // The same by the standby's own files, which is slow to find out.
+  // The same by the standby's own files.
   virtual Lsn Held() = 0;
+  // As in WalFeed.
+  virtual Result<> Sync() = 0;
+  virtual bool Awaits() = 0;
 };
 
 // Writes what MendTornPages() gave, and syncs it.

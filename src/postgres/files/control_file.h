@@ -12,6 +12,7 @@ tl::unexpected<Error> FailDamaged(std::string message);
 
 // Offsets in pg_control.
 enum class ControlField : uint8_t {
+  kCheckpoint = 32,         // The record of the last restartpoint's checkpoint.
   kRedo = 40,               // checkPointCopy.redo: where the next start begins its replay.
   kMinRecoveryPoint = 136,  // How far the changes in the data files may reach.
   kBackupStart = 152,       // Of a base copy that has been started and is not yet consistent. Otherwise 0.

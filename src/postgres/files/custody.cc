@@ -361,6 +361,7 @@ Result<> Custody::Rest(const std::stop_token& stop) {
 
 Result<> Custody::SaveManifest() {
   const Instant began = Now();
+  TRY(wal_.Sync());
   TRY(file_.Save(*manifest_));
   next_save_ = Now() + (Now() - began) * kRestPerWork;
   saved_position_ = manifest_->position();
@@ -370,6 +371,7 @@ Result<> Custody::SaveManifest() {
 
 Result<> Custody::SaveNotes() {
   if (notes_ == saved_notes_) return {};
+  if (notes_.open_from > saved_notes_.open_from && notes_.damage.empty()) TRY(wal_.Sync());
   TRY(notes_.Save(RealDisk(), options_.pgdata));
   saved_notes_ = notes_;
   return {};

@@ -1,10 +1,11 @@
-pgdiode_library(standby PARTS process feed access readers
+pgdiode_library(standby PARTS process feed access readers storage
                 USES integrity net postgres replay wal Boost::headers OpenSSL::SSL PkgConfig::seccomp TEST_USES testing)
 
 # It runs inside PostgreSQL, so it takes none of our options, such as sanitizers. Our program carries it.
 set(shadow_files ${CMAKE_CURRENT_BINARY_DIR}/shadow_files.so)
-add_custom_command(OUTPUT ${shadow_files} DEPENDS process/preload/shadow_files.cc
-                   COMMAND ${CMAKE_CXX_COMPILER} -O2 -Wall -s -shared -fPIC -fno-exceptions -fno-builtin -Wl,--as-needed
-                           -o ${shadow_files} ${CMAKE_CURRENT_SOURCE_DIR}/process/preload/shadow_files.cc)
+file(GLOB preload CONFIGURE_DEPENDS process/preload/*.cc)
+add_custom_command(OUTPUT ${shadow_files} DEPENDS ${preload} process/preload/board.h process/preload/storage_calls.h
+                   COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -O2 -Wall -s -shared -fPIC -fno-exceptions -fno-builtin
+                           -Wl,--as-needed -o ${shadow_files} ${preload})
 set_source_files_properties(process/sandbox.cc PROPERTIES OBJECT_DEPENDS ${shadow_files}
                             COMPILE_DEFINITIONS SHADOW_FILES="${shadow_files}")

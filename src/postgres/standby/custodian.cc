@@ -10,7 +10,7 @@
 namespace pgdiode {
 namespace {
 
-// A receiver may need this long to start and to give it again.
+// For WAL that no receiver is known to have. One may need this long to start.
 constexpr Duration kPatienceForWal = 1min;
 constexpr Duration kPatienceAtStop = 3s;
 constexpr Duration kAfterTrouble = 1s;
@@ -21,7 +21,7 @@ constexpr size_t kMaxAlarms = 100;  // Readers can raise as many as they like.
 Custodian::Custodian(const Custody::Options& options, WalFeed& feed, std::function<void()> on_damage)
     : scrub_within_(options.scrub_within),
       peers_(options.peers),
-      tap_(feed, options.pgdata, options.layout),
+      tap_(feed, options.pgdata),
       on_damage_(std::move(on_damage)),
       custody_(std::make_unique<Custody>(options, tap_)) {}
 
@@ -37,7 +37,7 @@ Result<> Custodian::Clear(const std::stop_token& stop) {
       Result<> result = custody->Clear(before.alarms, progress, stop);
       shared_.With([&](Shared& shared) { shared.summary = custody->summary(); });
       if (result || result.error().code != kWalMissing || stop.stop_requested()) return result;
-      if (std::exchange(missing, result.error().message) != result.error().message)
+      if (std::exchange(missing, result.error().message) != result.error().message || tap_.Awaits())
         deadline = Now() + kPatienceForWal;
       if (Now() > deadline) return FailDamaged(missing);
       progress(missing);

@@ -117,9 +117,11 @@ TEST_F(FileCopyGuardTest, ReplayPassesAFileCopysCheckpointOnlyWithARestartpoint)
 TEST_F(FileCopyGuardTest, FilesThatACrashLeftAheadOfAFileCopyAreRefused) {
   CopyFiles("child");  // Its commit moves the minimum recovery point.
   ReplayUnguarded();
-  Start();
-  ExpectRefusal("crashed before its next restartpoint");
-  EXPECT_EQ(standby_->Status().starts, 0);
+  for (int start = 0; start < 3; ++start) {  // No restartpoint erases the evidence.
+    Start();
+    ExpectRefusal("crashed before its next restartpoint");
+    standby_.reset();
+  }
 }
 
 }  // namespace

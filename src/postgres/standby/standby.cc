@@ -31,6 +31,7 @@ class Supervisor final : public Standby {
              WalFeed& feed)
       : config_(std::move(config)),
         directory_(std::move(directory)),
+        own_feed_(feed),
         shared_(Shared(inventory)),
         custodian_({directory_.path(), config_.layout, version, config_.scrub_within, config_.peers}, feed,
                    [this] { EndServer(); }),
@@ -189,14 +190,16 @@ class Supervisor final : public Standby {
     TRY(custodian_.Clear(stop));
     Watch::Libraries preload{inventory.LibrariesToPreload(), unloadable_};
     std::erase_if(preload.loaded, [&](const std::string& name) { return unloadable_.contains(name); });
-    limits_ = TRY(directory_.Prepare(limits_, preload.loaded, feed_));
+    limits_ = TRY(directory_.Prepare(limits_, preload.loaded));
     TRY(directory_.WritePlantSettings({{kClusterName, ClusterName(inventory)}}));
-    TRY(file_copies_.Survey(stop));
+    TRY(file_copies_.Begin());
+    const std::unique_ptr<Storage> storage =
+        TRY(Storage::Open(directory_.path(), config_.layout, own_feed_, stop));
     TRY(WriteState(shared_.Get()));
 
-    const std::shared_ptr<Postmaster> server =
-        TRY(Postmaster::Start(directory_.bin_dir(), directory_.path(), ChooseFastReplay(),
-                              [this](std::string_view line) { custodian_.NoteLogLine(line); }));
+    const std::shared_ptr<Postmaster> server = TRY(
+        Postmaster::Start(directory_.bin_dir(), directory_.path(), ChooseFastReplay(), storage->descriptors(),
+                          [this](std::string_view line) { custodian_.NoteLogLine(line); }));
     starts_ = shared_.With([&](Shared& now) {
       now.orders.admit_at.reset();
       now.server = server;
@@ -204,9 +207,9 @@ class Supervisor final : public Standby {
       return ++now.start;
     });
     custodian_.Guard();
-    const auto watch =
-        Watch::Start(config_, directory_, *server, limits_, preload, feed_, file_copies_, wake_, stop);
-    const Result<int> signal = watch ? Follow(*server, **watch, stop) : Fail(watch.error());
+    const auto watch = Watch::Start(config_, directory_, *server, limits_, preload, feed_, *storage,
+                                    file_copies_, wake_, stop);
+    const Result<int> signal = watch ? Follow(*server, **watch, *storage, stop) : Fail(watch.error());
     const std::optional<std::string> ended = server->Ended();
     Report({});
     server->Stop(abandoned_ ? SIGQUIT : signal.value_or(SIGQUIT));
@@ -218,7 +221,6 @@ class Supervisor final : public Standby {
     if (!ended) return Fail(signal.error());
 
     const std::string complaint = server->last_complaint();
-    directory_.DiscardBlamedSegment(complaint);
     if (failures_ >= kFailuresUntilStuck) custodian_.NoteRepeatedFailure(complaint);
     // Only the databases that have its extension need it.
     if (const auto library = BlamedLibrary(complaint, preload.loaded)) unloadable_.insert(*library);
@@ -242,11 +244,12 @@ class Supervisor final : public Standby {
   }
 
   // Returns the signal to end the server with, or fails if it has ended.
-  Result<int> Follow(Postmaster& server, Watch& watch, const std::stop_token& stop) {
+  Result<int> Follow(Postmaster& server, Watch& watch, const Storage& storage, const std::stop_token& stop) {
     const Lsn furthest_before = furthest_;
     Instant last_unwell = Now();
     while (!stop.stop_requested()) {
       TRY(KeepWatchdog(server));
+      TRY(storage.Check());
       const uint64_t seen = wake_.count();
       const std::optional<Watch::Restart> restart = watch.Tick(shared_.Get().orders);
       if (custodian_.damaged()) return SIGQUIT;
@@ -299,6 +302,7 @@ class Supervisor final : public Standby {
 
   const StandbyConfig config_;
   const DataDirectory directory_;
+  WalFeed& own_feed_;  // For what is not the standby's stream.
   Guarded<Shared> shared_;
   Custodian custodian_;
   WalFeed& feed_ = custodian_.feed();
@@ -312,7 +316,7 @@ class Supervisor final : public Standby {
   // For thread_ alone.
   Limits limits_;
   std::set<std::string> unloadable_;
-  FileCopyGuard file_copies_{directory_, config_.layout};
+  FileCopyGuard file_copies_{directory_.path()};
   std::string slow_because_;
   uint64_t starts_ = 0;
   int failures_ = 0;

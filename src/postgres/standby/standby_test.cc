@@ -7,7 +7,7 @@
 
 #include "postgres/client/base_backup.h"
 #include "postgres/files/control_file.h"
-#include "postgres/standby/process/held_wal.h"
+#include "postgres/standby/process/pgdata.h"
 #include "postgres/standby/process/process.h"
 #include "tests/fixtures/standby_fixture.h"
 
@@ -75,24 +75,18 @@ TEST_F(StandbyTest, AStateExpiresAtItsOwnTimeAndNotItsForerunners) {
 
 TEST_F(StandbyTest, ItsFilesTellHowMuchWalItWasGiven) {
   ASSERT_TRUE(Opens());
-  const Lsn from = feed_->end().lsn;
   plant_.Sql("SELECT pg_logical_emit_message(true, '', repeat('x', 3000000))");
   plant_.Sql("SELECT pg_switch_wal()");
   plant_.Sql("INSERT INTO t VALUES (1)");
   const Lsn given = Ship();
   ASSERT_TRUE(Replays(given));
+  standby_->Abandon();  // So that pg_control does not tell.
   standby_.reset();
-  const Lsn held = EndOfHeldWal(RealDisk(), config_.pgdata / "pg_wal", config_.layout, from).end;
-  EXPECT_LE(held, given);
-  EXPECT_GT(held, given - 128);  // A record's length leaves out its padding and any page header.
-  EXPECT_EQ(EndOfHeldWal(RealDisk(), config_.pgdata / "pg_wal", config_.layout, given + (1 << 30)).end, 0);
+  EXPECT_EQ(EndOfStandby(config_.pgdata), given);
 
-  // At a switch the walreceiver writes the last segment again, from its start, under the new timeline's name.
-  const Path pg_wal = config_.pgdata / "pg_wal";
-  const Path begun = pg_wal / config_.layout.FileName(2, given);
-  std::ofstream(begun).close();
-  std::filesystem::resize_file(begun, config_.layout.segment_bytes);
-  EXPECT_EQ(EndOfHeldWal(RealDisk(), pg_wal, config_.layout, from).end, held);
+  const auto note = RealDisk().Open(config_.pgdata / "pg_wal/pgdiode.given", Disk::Mode::kWrite).value();
+  ASSERT_TRUE(note->Write(0, AsBytes("1")));
+  EXPECT_LT(EndOfStandby(config_.pgdata), given);
 }
 
 TEST_F(StandbyTest, RestartsClosedWhenAnyProcessDies) {
@@ -233,11 +227,6 @@ TEST_F(StandbyTest, StartsAfterBeingKilledWhileItCopiedTheSegmentOfATimelineSwit
   ASSERT_TRUE(Opens());
   EXPECT_EQ(Ask("SELECT sum(n) FROM t"), "3");
   EXPECT_EQ(standby_->Status().starts, 1);
-
-  standby_.reset();
-  EXPECT_EQ(UnfinishedSwitches(RealDisk(), pg_wal, config_.layout,
-                               ParseTimelineHistory(2, feed_->History(2)).value()),
-            std::vector<Path>());
 }
 
 // The walreceiver fetches histories one by one, and a starting server aims at the last that it finds.
@@ -312,6 +301,10 @@ TEST_F(StandbyTest, StreamsDamagedWalAgain) {
   const Lsn first = feed_->end().lsn;
   ASSERT_TRUE(Mirrors("INSERT INTO t SELECT generate_series(1, 100000)"));
   standby_.reset();
+  // As a release that kept pg_wal on the disk has left it.
+  std::filesystem::copy(
+      plant_.data_directory() / "pg_wal", config_.pgdata / "pg_wal",
+      std::filesystem::copy_options::recursive | std::filesystem::copy_options::overwrite_existing);
   const auto segment = [&](Lsn n) {
     return config_.pgdata / "pg_wal" / config_.layout.FileName(1, first + (n << 20));
   };

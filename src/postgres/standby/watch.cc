@@ -45,22 +45,25 @@ Watch::Watch(const StandbyConfig& config, const DataDirectory& directory, Postma
 
 Result<std::unique_ptr<Watch>> Watch::Start(const StandbyConfig& config, const DataDirectory& directory,
                                             Postmaster& server, Limits limits, Libraries preloaded,
-                                            WalFeed& feed, FileCopyGuard& file_copies, Signal& wake,
-                                            std::stop_token stop) {
+                                            WalFeed& feed, Storage& storage, FileCopyGuard& file_copies,
+                                            Signal& wake, std::stop_token stop) {
   std::unique_ptr<Watch> watch(
       new Watch(config, directory, server, feed, file_copies, wake, std::move(stop)));
   watch->limits_ = std::move(limits);
   watch->preloaded_ = std::move(preloaded);
   watch->wal_server_ = TRY(WalServer::Start(
       {.socket = &directory.wal_socket(),
-       .pg_wal = directory.path() / "pg_wal",
+       .pgdata = directory.path(),
+       .given_before = storage.given_before(),
        .layout = config.layout,
        .major_version = directory.major_version(),
        .disk_reserve_bytes = config.disk_reserve_bytes,
        .may_send = [gate = &watch->gate_](const CatalogCommit& commit) { return gate->MaySend(commit); },
        .may_lock = [audits = &watch->audits_](Lsn position) { return audits->MaySend(position); },
        .may_replay = std::bind_front(&FileCopyGuard::MaySend, &file_copies),
-       .has_lock_room = std::bind_front(&LockRoom::MaySend, &watch->lock_room_)},
+       .has_lock_room = std::bind_front(&LockRoom::MaySend, &watch->lock_room_),
+       .on_send = std::bind_front(&Storage::Expect, &storage),
+       .on_replayed = std::bind_front(&Storage::NoteReplayed, &storage)},
       feed));
   return watch;
 }
@@ -191,9 +194,7 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   TRY(CheckInventory(orders.inventory));
   if (!restart_ && adopter_.leftover())
     restart_ = {.reason = "the plant has removed or changed the setting " + *adopter_.leftover()};
-  // Until it streams, the server replays what is in pg_wal, and there the gate cannot hold a commit back.
-  admitted_ |= orders.admit_at && progress.streams > 0 &&
-               (replayed >= *orders.admit_at || progress.IsOverAt(replayed));
+  admitted_ |= orders.admit_at && (replayed >= *orders.admit_at || progress.IsOverAt(replayed));
   if (audit_ && admitted_)
     TRY(audits_.Tend(*session_, replayed, sample.activity == StallDetector::Activity::kWaitingForReader));
   if (!audit_ && admitted_) TRY(shedder_.Tend(*session_, progress.record_end, replayed));

@@ -15,6 +15,7 @@
 #include "postgres/standby/readers/lock_room.h"
 #include "postgres/standby/readers/shedder.h"
 #include "postgres/standby/standby.h"
+#include "postgres/standby/storage/storage.h"
 
 namespace pgdiode {
 
@@ -41,8 +42,8 @@ class Watch {
   // `limits` and `preloaded` are what the server was started with.
   static Result<std::unique_ptr<Watch>> Start(const StandbyConfig& config, const DataDirectory& directory,
                                               Postmaster& server, Limits limits, Libraries preloaded,
-                                              WalFeed& feed, FileCopyGuard& file_copies, Signal& wake,
-                                              std::stop_token stop);
+                                              WalFeed& feed, Storage& storage, FileCopyGuard& file_copies,
+                                              Signal& wake, std::stop_token stop);
 
   // One round of looking and acting. Call again after interval(), or when `wake` is notified.
   std::optional<Restart> Tick(const Orders& orders);

@@ -12,7 +12,6 @@
 #include <iomanip>
 #include <sstream>
 
-#include "postgres/standby/process/held_wal.h"
 #include "postgres/standby/process/process.h"
 #include "postgres/standby/process/programs.h"
 
@@ -66,33 +65,6 @@ Result<> Put(const Path& path, std::string_view text, bool keep_spare = false) {
   return FailErrno("cannot write " + path.string(), "free some space on that disk, or repair it");
 }
 
-std::vector<Path> Segments(const Path& pgdata) {
-  std::vector<Path> segments;
-  for (const std::string& name : RealDisk().List(pgdata / "pg_wal").value_or(std::vector<std::string>())) {
-    if (name.size() == 24) segments.push_back(pgdata / "pg_wal" / name);
-  }
-  return segments;
-}
-
-void Discard(const Path& segment) {
-  if (!RealDisk().Remove(segment)) return;
-  spdlog::warn("removed the standby's WAL segment {}, to stream it again", segment.filename().string());
-}
-
-// The walreceiver fetches histories one by one, and gets an empty one for a timeline that the plant
-// abandoned. A server that starts with such a one as its newest aims at that timeline, and replays nothing.
-Result<> RemoveEmptyNewestHistories(const Path& pg_wal) {
-  std::vector<std::string> names = TRY(RealDisk().List(pg_wal));
-  std::ranges::reverse(names);
-  for (const std::string& name : names) {
-    if (!name.ends_with(".history")) continue;
-    std::error_code error;
-    if (std::filesystem::file_size(pg_wal / name, error) != 0) break;
-    TRY(RealDisk().Remove(pg_wal / name));
-  }
-  return {};
-}
-
 std::string StateSettings(const std::string& state, const std::string& reason) {
   return fmt::format("pgdiode.state = {}\npgdiode.reason = {}\n", Quote(OneLine(state, 100)),
                      Quote(OneLine(reason)));
@@ -119,11 +91,13 @@ std::string Settings(const StandbyConfig& config, int major, const Limits& limit
   set("shared_preload_libraries", fmt::join(preload, ","));
 
   set("hot_standby", "on");
-  set("restart_after_crash", "off");        // It would reopen by itself, with older data.
+  // It would save our own start, but reopen with older data. So it is never on.
+  set("restart_after_crash", "off");
   set("recovery_end_command", "exit 126");  // Kills a promoted server before it accepts a write.
   set("allow_in_place_tablespaces", "on");
   set("wal_retrieve_retry_interval", "100ms");
-  set("wal_receiver_timeout", 0);  // We cannot go away without closing the socket.
+  // It finds a primary that has gone silent. We cannot go away without closing the socket, so it is never on.
+  set("wal_receiver_timeout", 0);
   const bool audit = config.role == StandbyConfig::kAudit;
   const int64_t patience = audit ? -1 : ConflictPatience(config.role) / 1ms;
   set("max_standby_streaming_delay", patience);
@@ -133,20 +107,38 @@ std::string Settings(const StandbyConfig& config, int major, const Limits& limit
   set("temp_file_limit", "4GB");
 
   set("shared_buffers", fmt::format("{}MB", config.shared_buffers_mb));
-  set("wal_init_zero", "off");  // Or each new segment is written twice while replay waits.
-  set("bgwriter_lru_maxpages", 0);
-  // The plant logs full pages, so replay reads only pages that it wrote lately, which the kernel still has.
+  // The background writer cleans buffers ahead of replay, which would otherwise write a page for each that it
+  // reads or adds.
+  set("bgwriter_delay", "10ms");
+  set("bgwriter_lru_maxpages", 5000);
+  // These would have PostgreSQL start the writing of its pages, which a plain server needs to keep the
+  // kernel's backlog short. They queue single pages and wait for none, so here WriteBack does it. Turn them
+  // on only without that. See journal/disk-off-the-live-path.md.
+  for (const char* name : {"bgwriter_flush_after", "checkpoint_flush_after", "backend_flush_after"})
+    set(name, 0);
+  // These two make a later fsync of pg_wal cheaper. Its segments are in memory, where Storage reuses them,
+  // and one that overflows to the disk would be written twice. Turn them on if pg_wal ever goes back there.
+  // See the same.
+  set("wal_init_zero", "off");
+  set("wal_recycle", "off");
+  // It makes replay 4 times as fast while pages come from a slow disk. But the plant logs full pages, so
+  // replay usually reads only what it wrote lately, and then its hints let readers push out the pages that
+  // replay needs. Turn it on only while replay waits for reads. See journal/standby-settings.md.
   if (major >= 15) set("recovery_prefetch", "off");
-  // A restartpoint needs a checkpoint from the plant. Following each soon keeps pg_wal and crash recovery
-  // short.
+  // A restartpoint needs a checkpoint from the plant. It is spread over this time, and no amount of WAL
+  // hurries it.
   set("checkpoint_timeout", "1min");
-  // PostgreSQL does not start unless both are at least two segments.
-  const uint64_t segment_mb = config.layout.segment_bytes >> 20;
-  set("min_wal_size", std::max<uint64_t>(80, 2 * segment_mb));
-  set("max_wal_size", std::max<uint64_t>(2048, 4 * segment_mb));
-  set("max_slot_wal_keep_size", 0);
+  set("max_wal_size", "1TB");
+  // PostgreSQL does not start unless it is at least two segments.
+  set("min_wal_size", std::max<uint64_t>(80, 2 * (config.layout.segment_bytes >> 20)));
+  set("max_slot_wal_keep_size", 0);  // A slot would keep WAL for a client. Only the archive port serves any.
+  // It tells how long each restartpoint took, in two lines a minute that no operator acts on. Turn it on to
+  // study a disk, as for journal/disk-off-the-live-path.md.
   if (major >= 15) set("log_checkpoints", "off");
-  if (major >= 17) set("event_triggers", "off");  // Until the plant's value is adopted.
+  // A login trigger of the plant's must not run before the mirror has looked at it. The plant's value
+  // follows.
+  if (major >= 17) set("event_triggers", "off");
+  // ALTER SYSTEM would let a superuser's function change any of this, so it is never on.
   if (major >= 17) set("allow_alter_system", "off");
 
   set("timezone", "UTC");
@@ -229,8 +221,7 @@ Result<Limits> DataDirectory::RequiredLimits() const {
                 {"max_locks_per_transaction", NumberAfter(control, "max_locks_per_xact setting:")}};
 }
 
-Result<Limits> DataDirectory::Prepare(const Limits& at_least, const std::set<std::string>& preload,
-                                      WalFeed& feed) const {
+Result<Limits> DataDirectory::Prepare(const Limits& at_least, const std::set<std::string>& preload) const {
   Disk& disk = RealDisk();
   TRY(KillServerProcesses(path()));
   written_->Set({});
@@ -239,29 +230,10 @@ Result<Limits> DataDirectory::Prepare(const Limits& at_least, const std::set<std
     TRY(disk.Remove(path() / name));
   }
   TRY(disk.Remove(path() / kOurs / fmt::format(".s.PGSQL.{}.lock", port())));
-  TRY(disk.MakeDirectories(path() / "pg_wal"));
-  // The walreceiver would fill a short segment without extending it to whole pages, which replay cannot read.
-  for (const Path& segment : Segments(path())) {
-    std::error_code error;
-    if (std::filesystem::file_size(segment, error) != config_.layout.segment_bytes) Discard(segment);
-  }
 
   Limits limits = ChooseLimits(TRY(RequiredLimits()), at_least,
                                config_.max_connections + kOwnConnections + kOwnConnectionsInUse,
                                CountRelations(path()), major_version_);
-
-  // The server would fetch missing histories, but never replace one that was damaged.
-  const Timeline newest = feed.end().timeline;
-  for (Timeline timeline = 2; timeline <= newest; ++timeline) {
-    const std::string history = feed.History(timeline);
-    const Path file = path() / "pg_wal" / fmt::format("{:08X}.history", timeline);
-    if (!history.empty() && disk.Exists(file)) TRY(disk.ReplaceFile(file, history));
-  }
-  TRY(RemoveEmptyNewestHistories(path() / "pg_wal"));
-  if (const auto history = ParseTimelineHistory(newest, feed.History(newest))) {
-    for (const Path& segment : UnfinishedSwitches(disk, path() / "pg_wal", config_.layout, *history))
-      Discard(segment);
-  }
 
   for (const char* name : {"standby.signal", "pg_ident.conf", "postgresql.auto.conf"})
     TRY(Write(path() / name, ""));
@@ -284,13 +256,6 @@ Result<Limits> DataDirectory::Prepare(const Limits& at_least, const std::set<std
             Settings(config_, major_version_, limits, preload, wal_socket_.host()) +
                 fmt::format("port = {}\n", port())));
   return limits;
-}
-
-void DataDirectory::DiscardBlamedSegment(const std::string& complaint) const {
-  if (complaint.find("could not") == std::string::npos) return;
-  for (const Path& segment : Segments(path())) {
-    if (complaint.find(segment.filename()) != std::string::npos) Discard(segment);
-  }
 }
 
 Result<> DataDirectory::KeepPrivate() const {

@@ -14,7 +14,8 @@
 namespace pgdiode {
 
 // Verified WAL, as one linear sequence of bytes by LSN. It is kept from the start of the segment before
-// StandbyStatus::flushed (or from the base copy's first segment) onwards. Safe to use from several threads.
+// the standby's restartpoint (or from the base copy's first segment) onwards. Safe to use from several
+// threads.
 class WalFeed {
  public:
   struct End {
@@ -34,6 +35,12 @@ class WalFeed {
   virtual std::string History(Timeline timeline) = 0;
   // The chunk that starts at `from`, which may be any position, or nullopt if none came by the deadline.
   virtual Result<std::optional<Chunk>> Read(Lsn from, Instant deadline, std::stop_token stop) = 0;
+
+  // Afterwards a power cut takes none of the WAL that has been read. Nothing that rests on it may be made
+  // durable before.
+  virtual Result<> Sync() { return {}; }
+  // Whether WAL that an earlier start may have had is missing, and can still come back.
+  virtual bool Awaits() { return false; }
 };
 
 // The plant's signed WAL as far as anybody has it, which may be far beyond a WalFeed, and of another history.

@@ -45,15 +45,6 @@ Result<std::vector<WalFilter::Piece>> WalFilter::Feed(ByteView next) {
   return std::exchange(pieces_, {});
 }
 
-Result<> WalFilter::Skim(ByteView next, const std::function<void(const Landmark&)>& on_landmark) {
-  const Result<std::vector<Piece>> pieces = Feed(next);
-  for (const Piece& piece : pieces ? *pieces : pieces_) {
-    if (piece.landmark) on_landmark(*piece.landmark);
-  }
-  if (!pieces) return Fail(pieces.error());
-  return {};
-}
-
 void WalFilter::MarkLandmark(const WalRecord& record) {
   const std::optional<Landmark::Kind> kind = LandmarkKind(record.rmid, record.info);
   if (!kind) return;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <vector>
 
@@ -41,8 +40,6 @@ class WalFilter {
 
   // Takes the bytes at position(), cut anywhere. Fails if they are not WAL.
   Result<std::vector<Piece>> Feed(ByteView next);
-  // The same for a reader of landmarks alone, who gets those before any bytes that are not WAL too.
-  Result<> Skim(ByteView next, const std::function<void(const Landmark&)>& on_landmark);
   Lsn position() const { return scanner_.position(); }
   // Where the pieces end for good, because the plant went on with wal_level = minimal. A standby that read
   // the next record would die of it, at this start and at every later one.

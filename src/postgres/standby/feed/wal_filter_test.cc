@@ -111,14 +111,12 @@ TEST_F(WalFilterTest, RewritesATablespaceRecordAcrossSegmentsTheSameWayEveryTime
   const Bytes sent = Joined(Filter(wal, start, start, 50));
   EXPECT_FALSE(sent == wal);
   EXPECT_TRUE(Joined(Filter(wal, start, start, 1 << 30)) == sent);
-  // A new stream from the second segment reads the first from pg_wal, where it is already rewritten.
-  std::copy_n(sent.begin(), 1 << 20, wal.begin());
+  // A new stream from the second segment reads the first again.
   EXPECT_TRUE(Joined(Filter(wal, start, start + (1 << 20), 5000)) ==
               Bytes(sent.begin() + (1 << 20), sent.end()));
 
   ASSERT_TRUE(Replays(feed_->end().lsn));
   standby_.reset();
-  std::filesystem::remove(config_.pgdata / "pg_wal" / config_.layout.FileName(1, start + (1 << 20)));
   plant_.Sql("CREATE TABLE u TABLESPACE space AS SELECT 7 AS n");
   Ship();
   ASSERT_TRUE(Opens());

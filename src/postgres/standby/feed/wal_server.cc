@@ -29,7 +29,8 @@ class WalServer::Session final : public ReplicationSession {
   WalFeed::End Identify() override { return {feed_.end().timeline, ~Lsn{0}}; }
 
   void NoteProgress(const ClientMessage& message) override {
-    replayed_ = message.replayed;
+    replayed_ = std::max(replayed_, message.replayed);
+    options_.on_replayed(message.replayed);
     progress_.With([&](Progress& progress) {
       progress.flushed = message.flushed;
       progress.replayed = message.replayed;
@@ -37,12 +38,21 @@ class WalServer::Session final : public ReplicationSession {
   }
 
   Result<> Stream(Timeline timeline, Lsn start) override {
-    progress_.With([](Progress& progress) {
-      ++progress.streams;
+    const Lsn first = progress_.With([&](Progress& progress) {
+      if (progress.streams++ == 0) progress.first_start = start;
       progress.streaming = true;
+      return progress.first_start;
     });
     record_end_ = 0;
-    WalFilter filter = FilterFrom(timeline, start);
+    timeline_ = timeline;
+    // The standby reports no position before it has read its checkpoint's record, which may be in this
+    // segment.
+    const Lsn segment_bytes = options_.layout.segment_bytes;
+    replayed_ = std::max(replayed_, start + segment_bytes);
+    // A record that we must read or change may straddle `start`. Replay needs none from before the first
+    // stream.
+    WalFilter filter(options_.layout, options_.major_version, start > first ? start - segment_bytes : start,
+                     start);
     while (true) {
       TRY(Attend(0ms));
       const auto chunk = TRY(feed_.Read(filter.position(), Now() + kSlice, stop_));
@@ -56,34 +66,16 @@ class WalServer::Session final : public ReplicationSession {
     }
   }
 
-  // A record that we must read or change may straddle `start`. If replay needs that record, its first part is
-  // in the standby's own pg_wal.
-  WalFilter FilterFrom(Timeline timeline, Lsn start) const {
-    const Lsn before = start - options_.layout.segment_bytes;
-    for (; timeline > 0; --timeline) {
-      const auto file =
-          RealDisk().Open(options_.pg_wal / options_.layout.FileName(timeline, before), Disk::Mode::kRead);
-      if (!file) continue;
-      WalFilter filter(options_.layout, options_.major_version, before, start);
-      Bytes bytes(1 << 20);  // The smallest segment size.
-      while (filter.position() < start) {
-        if (!(*file)->Read(filter.position() - before, bytes) || !filter.Feed(bytes)) break;
-        if (filter.position() == start) return filter;
-      }
-      break;
-    }
-    return {options_.layout, options_.major_version, start, start};
-  }
-
   Result<> SendPiece(const WalFilter::Piece& piece) {
-    // A new standby reports no position until it has read its copy's checkpoint record, which may be
-    // gigabytes on.
-    while (replayed_ != 0 && record_end_ > replayed_ + kWindowBytes) TRY(Attend(kSlice));
-    while (!HasRoom()) TRY(Attend(kSlice));
+    const Lsn end = piece.start + piece.bytes.size();
+    while (record_end_ > replayed_ + kWindowBytes) TRY(Attend(kSlice));
+    // What was replayed before has its room already.
+    while (piece.start >= options_.given_before && !HasRoom()) TRY(Attend(kSlice));
     while (!options_.may_replay(piece)) TRY(Attend(10ms));
     while (piece.lock_after && !options_.may_lock(*piece.lock_after)) TRY(Attend(1ms));
     while (piece.commit && !options_.may_send(*piece.commit)) TRY(Attend(1ms));
     while (piece.locks > 0 && !options_.has_lock_room(piece)) TRY(Attend(1ms));
+    options_.on_send(timeline_, piece.start, end);
     TRY(SendWal(piece.start, piece.bytes));
     record_end_ = piece.record_end;
     progress_.With([&](Progress& progress) {
@@ -97,13 +89,12 @@ class WalServer::Session final : public ReplicationSession {
   // A standby that runs out of disk dies. One that gets no more WAL goes on answering.
   bool HasRoom() {
     std::error_code error;
-    const std::filesystem::space_info disk = std::filesystem::space(options_.pg_wal, error);
+    const std::filesystem::space_info disk = std::filesystem::space(options_.pgdata, error);
     const uint64_t reserve =
         options_.disk_reserve_bytes.value_or(std::min<uint64_t>(512 << 20, disk.capacity / 20));
     std::optional<Error> full;
     if (!error && disk.available < reserve) {
-      full = {fmt::format("the disk of {} has less than {} MB free", options_.pg_wal.parent_path().string(),
-                          reserve >> 20),
+      full = {fmt::format("the disk of {} has less than {} MB free", options_.pgdata.string(), reserve >> 20),
               "free some space or enlarge it, and replay goes on by itself"};
     }
     progress_.With([&](Progress& progress) { progress.disk_full = full; });
@@ -113,6 +104,7 @@ class WalServer::Session final : public ReplicationSession {
   const Options& options_;
   WalFeed& feed_;
   Guarded<Progress>& progress_;
+  Timeline timeline_ = 0;
   Lsn record_end_ = 0;
   Lsn replayed_ = 0;
 };

@@ -18,7 +18,8 @@ class WalServer {
  public:
   struct Options {
     const WalSocket* socket = nullptr;
-    Path pg_wal;  // The standby's.
+    Path pgdata;
+    Lsn given_before = 0;  // To earlier starts.
     WalLayout layout;
     int major_version = 0;
     std::optional<uint64_t> disk_reserve_bytes;  // As in StandbyConfig.
@@ -30,11 +31,15 @@ class WalServer {
     std::function<bool(const WalFilter::Piece&)> may_replay;
     // The same for a piece that takes locks, just before it is sent.
     std::function<bool(const WalFilter::Piece&)> has_lock_room;
+    // Told of WAL just before it is sent, and of how far replay has got.
+    std::function<void(Timeline, Lsn from, Lsn until)> on_send;
+    std::function<void(Lsn)> on_replayed;
   };
   struct Progress {
     uint64_t streams = 0;  // Counts the times that the standby asked for WAL.
     bool streaming = false;
-    Lsn record_end = 0;  // Of the last complete record ever sent.
+    Lsn first_start = 0;  // Of the first of those streams.
+    Lsn record_end = 0;   // Of the last complete record ever sent.
     Lsn flushed = 0;
     Lsn replayed = 0;
     std::optional<Error> error;      // Of the feed or its bytes, until WAL flows again.

@@ -4,8 +4,8 @@
 
 namespace pgdiode {
 
-WalTap::WalTap(WalFeed& feed, Path pgdata, const WalLayout& layout)
-    : feed_(feed), pgdata_(std::move(pgdata)), layout_(layout), kept_({.given = feed.end().lsn}) {}
+WalTap::WalTap(WalFeed& feed, Path pgdata)
+    : feed_(feed), pgdata_(std::move(pgdata)), kept_({.given = feed.end().lsn}) {}
 
 Result<std::optional<WalFeed::Chunk>> WalTap::Read(Lsn from, Instant deadline, std::stop_token stop) {
   const std::optional<Chunk> chunk = TRY(feed_.Read(from, deadline, std::move(stop)));
@@ -41,6 +41,6 @@ Lsn WalTap::Given() {
   return kept_.With([](const Kept& kept) { return kept.given; });
 }
 
-Lsn WalTap::Held() { return EndOfStandby(pgdata_, layout_, 0); }
+Lsn WalTap::Held() { return EndOfStandby(pgdata_); }
 
 }  // namespace pgdiode

@@ -16,11 +16,14 @@ class WalTap final : public WalFeed, public WitnessWal {
   static constexpr size_t kMaxKeptBytes = 64
                                           << 20;  // Over a second at 50 MB/s. More is read from `feed` again.
 
-  WalTap(WalFeed& feed, Path pgdata, const WalLayout& layout);
+  WalTap(WalFeed& feed, Path pgdata);
 
   End end() override { return feed_.end(); }
   std::string History(Timeline timeline) override { return feed_.History(timeline); }
   Result<std::optional<Chunk>> Read(Lsn from, Instant deadline, std::stop_token stop) override;
+
+  Result<> Sync() override { return feed_.Sync(); }
+  bool Awaits() override { return feed_.Awaits(); }
 
   Result<Bytes> ReadAt(Lsn from, const std::stop_token& stop) override;
   Lsn Given() override;
@@ -35,7 +38,6 @@ class WalTap final : public WalFeed, public WitnessWal {
 
   WalFeed& feed_;
   const Path pgdata_;
-  const WalLayout layout_;
   Guarded<Kept> kept_;
 };
 

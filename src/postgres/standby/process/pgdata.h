@@ -6,12 +6,15 @@
 
 namespace pgdiode {
 
-// Where the standby would begin to replay after a crash, which is also where a copy of it begins. 0 if
+// Where the standby would begin to replay, even after a power cut. A copy of it begins there too. 0 if
 // unknown.
 Lsn RestartPoint(const Path& pgdata);
 
-// How far a stopped standby's pg_wal or data files reach, looking at pg_wal from `from`. It passes
-// what the standby was given only if a last segment switch is missing from pg_wal.
-Lsn EndOfStandby(const Path& pgdata, const WalLayout& layout, Lsn from);
+// Notes that the standby has been given the WAL up to there. It counts until the machine restarts, since
+// after that the mirror itself may have lost the last of it.
+Result<> NoteGiven(const Path& pgdata, Lsn given);
+
+// How far a standby's data files reach, or that note. It never passes what the standby was given.
+Lsn EndOfStandby(const Path& pgdata);
 
 }  // namespace pgdiode

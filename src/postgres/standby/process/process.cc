@@ -15,6 +15,7 @@
 #include <fstream>
 
 #include "postgres/client/watchdog.h"
+#include "postgres/standby/process/preload/board.h"
 #include "postgres/standby/process/sandbox.h"
 
 namespace pgdiode {
@@ -44,14 +45,14 @@ struct Child {
 
 // The child starts in `directory`, and gets SIGQUIT, PostgreSQL's immediate shutdown, when this thread ends.
 Result<Child> Spawn(std::vector<std::string> command, const Path& directory, const Sandbox* sandbox,
-                    const std::vector<std::string_view>& libraries) {
+                    const std::vector<std::string_view>& libraries, const std::vector<int>& shared = {}) {
   std::vector<std::string> environment = {"LC_ALL=C"};  // No PG* variable of ours may reach it.
   for (const char* name : kLibraryVariables) {
     if (const char* value = secure_getenv(name)) environment.push_back(fmt::format("{}={}", name, value));
   }
   // The child finds the libraries as its first descriptors after the standard ones.
   constexpr int kFirstInherited = 3;
-  const int end_of_inherited = kFirstInherited + static_cast<int>(libraries.size());
+  const int end_of_inherited = StandbyBoard::kFd + static_cast<int>(shared.size());
   std::vector<Fd> inherited;
   std::string preload = "LD_PRELOAD=";
   for (const std::string_view library : libraries) {
@@ -59,6 +60,12 @@ Result<Child> Spawn(std::vector<std::string> command, const Path& directory, con
     inherited.push_back(TRY(FileInMemory(library, end_of_inherited)));
   }
   environment.push_back(preload);
+  // The shared ones follow, from StandbyBoard::kFd on.
+  inherited.resize(StandbyBoard::kFd - kFirstInherited);
+  for (const int fd : shared) {
+    if (!inherited.emplace_back(fcntl(fd, F_DUPFD_CLOEXEC, end_of_inherited)))
+      return FailErrno("cannot start " + command[0]);
+  }
   const std::vector<char*> arguments = Pointers(command);
   const std::vector<char*> variables = Pointers(environment);
   std::array<int, 2> ends{};
@@ -88,7 +95,9 @@ Result<Child> Spawn(std::vector<std::string> command, const Path& directory, con
     _exit(write(STDERR_FILENO, kWhy.data(), kWhy.size()) > 0 ? 1 : 127);
   }
   for (int number = kFirstInherited; const Fd& file : inherited) {
-    if (dup2(file.get(), number++) < 0) _exit(127);
+    if (!file) close(number);
+    if (file && dup2(file.get(), number) < 0) _exit(127);
+    ++number;
   }
   closefrom(end_of_inherited);
   if (getppid() == parent && chdir(directory.c_str()) == 0) {
@@ -191,11 +200,12 @@ std::string ProcessTitle(pid_t pid) {
 
 Result<std::shared_ptr<Postmaster>> Postmaster::Start(const Path& bin_dir, const Path& pgdata,
                                                       std::string_view fast_replay,
+                                                      const std::vector<int>& shared,
                                                       std::function<void(std::string_view)> on_line) {
   const Sandbox sandbox(bin_dir, pgdata);
   std::vector<std::string_view> libraries = {Sandbox::ShadowLibrary()};
   if (!fast_replay.empty()) libraries.push_back(fast_replay);
-  Child child = TRY(Spawn({bin_dir / "postgres", "-D", pgdata}, pgdata, &sandbox, libraries));
+  Child child = TRY(Spawn({bin_dir / "postgres", "-D", pgdata}, pgdata, &sandbox, libraries, shared));
   auto server = std::make_shared<Postmaster>();
   server->pgdata_ = pgdata;
   server->on_line_ = std::move(on_line);

@@ -16,6 +16,8 @@
 #include <cstring>
 #include <initializer_list>
 
+#include "storage_calls.h"
+
 namespace {
 
 using Buffer = std::array<char, PATH_MAX>;
@@ -58,13 +60,14 @@ extern "C" {
 int open(const char* path, int flags, unsigned mode) {
   Buffer shadow;
   const char* chosen = Choose(path, shadow);
-  return chosen == nullptr ? -1 : static_cast<int>(syscall(SYS_openat, AT_FDCWD, chosen, flags, mode));
+  return chosen == nullptr ? -1 : pgdiode::OpenInStorage(chosen, flags, mode);
 }
 
 void* fopen(const char* path, const char* mode) {
   Buffer shadow;
   const char* chosen = Choose(path, shadow);
   if (chosen == nullptr) return nullptr;
+  if (pgdiode::IsNeedless(chosen)) chosen = "/dev/null";
   return reinterpret_cast<decltype(&fopen)>(dlsym(RTLD_NEXT, "fopen"))(chosen, mode);
 }
 

@@ -1,0 +1,53 @@
+// The page of memory that a mirror shares with the library in its standby. storage/storage.h says what for.
+// The library links with nothing but the C library, so all of this is inline.
+#pragma once
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <climits>
+#include <cstdint>
+#include <cstdlib>
+#include <ctime>
+
+namespace pgdiode {
+
+struct StandbyBoard {
+  // The descriptors under which the server inherits this page, and the memory of each slot.
+  static constexpr int kFd = 8, kFirstSlotFd = kFd + 1;
+  static constexpr size_t kMaxSlots = 64;
+
+  // A WAL segment, by the two parts of its file's name.
+  struct Segment {
+    std::atomic<uint32_t> timeline;  // 0 for none.
+    std::atomic<uint64_t> number;
+  };
+  static uint64_t NumberIn(const char* name) { return strtoull(name + 8, nullptr, 16); }
+
+  // What each slot holds. It changes only under an exclusive flock() of that slot's memory.
+  std::array<Segment, kMaxSlots> slots;
+  // Segments with lower numbers may have left memory. The server can ask for one to be put on the disk.
+  std::atomic<uint64_t> spent_before;
+  Segment wanted;
+
+  // The server takes the next number of `asked`, and waits until `answered` has reached it. All WAL that it
+  // had been sent is then durable, and what was `wanted` has been seen to.
+  std::atomic<uint32_t> asked;
+  std::atomic<uint32_t> answered;
+  std::atomic<bool> failing;  // The last try to answer met a failure of the disk.
+};
+
+// Waits while `word` is `value`, in any process, for less than a second.
+inline void AwaitChange(const std::atomic<uint32_t>& word, uint32_t value, int64_t milliseconds) {
+  const timespec limit{.tv_sec = 0, .tv_nsec = milliseconds * 1'000'000};
+  syscall(SYS_futex, &word, FUTEX_WAIT, value, &limit);
+}
+
+inline void AnnounceChange(const std::atomic<uint32_t>& word) {
+  syscall(SYS_futex, &word, FUTEX_WAKE, INT_MAX);
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,112 @@
+// The standby's side of storage/storage.h. The server works in its data directory, and names files from
+// there.
+#include "storage_calls.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <cstring>
+#include <string_view>
+
+#include "board.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr std::string_view kWal = "pg_wal/";
+constexpr size_t kNameLength = 24;
+constexpr size_t kTimelineLength = 8;
+
+StandbyBoard* board = nullptr;
+
+// The postmaster's children inherit the mapping.
+[[gnu::constructor]] void MapBoard() {
+  if (fcntl(StandbyBoard::kFd, F_GETFD) < 0) return;  // No mirror has started this server.
+  void* page = mmap(nullptr, sizeof(StandbyBoard), PROT_READ | PROT_WRITE, MAP_SHARED, StandbyBoard::kFd, 0);
+  if (page == MAP_FAILED) _exit(127);
+  board = static_cast<StandbyBoard*>(page);
+}
+
+int Open(const char* path, int flags, unsigned mode = 0) {
+  return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, flags, mode));
+}
+
+// A frozen mirror must not hold up its readers. Its spool is on this file system, so we can do without it.
+bool SyncedWithoutMirror() {
+  if (board->failing || access("pgdiode/frozen.conf", F_OK) != 0) return false;
+  const int here = Open(".", O_RDONLY | O_CLOEXEC);
+  const bool synced = syncfs(here) == 0;
+  close(here);
+  return synced;
+}
+
+void Ask(bool only_to_sync) {
+  const uint32_t ticket = ++board->asked;
+  AnnounceChange(board->asked);
+  for (int round = 0;; ++round) {
+    const uint32_t answered = board->answered;
+    if (static_cast<int32_t>(answered - ticket) >= 0) return;
+    if (only_to_sync && round > 2 && SyncedWithoutMirror()) return;
+    AwaitChange(board->answered, answered, 100);
+  }
+}
+
+// The shared lock keeps the slot from being used for another segment until the file is closed.
+int OpenSlot(size_t slot, int flags) {
+  std::array<char, 32> path{};
+  snprintf(path.data(), path.size(), "/proc/self/fd/%zu", StandbyBoard::kFirstSlotFd + slot);
+  const int file = Open(path.data(), flags);
+  while (file >= 0 && flock(file, LOCK_SH) != 0 && errno == EINTR) {
+  }
+  return file;
+}
+
+int OpenSegment(const char* path, int flags, unsigned mode) {
+  const char* name = path + kWal.size();
+  std::array<char, kTimelineLength + 1> digits{};
+  memcpy(digits.data(), name, kTimelineLength);
+  const auto timeline = static_cast<uint32_t>(strtoul(digits.data(), nullptr, 16));
+  const uint64_t number = StandbyBoard::NumberIn(name);
+
+  for (size_t slot = 0; slot < StandbyBoard::kMaxSlots; ++slot) {
+    const auto holds = [&held = board->slots[slot], timeline, number] {
+      return held.timeline == timeline && held.number == number;
+    };
+    if (!holds()) continue;
+    const int file = OpenSlot(slot, flags);
+    if (file < 0 || holds()) return file;
+    close(file);
+  }
+  // Another process may overwrite our wish with its own.
+  for (int tries = 3;; --tries) {
+    const int file = Open(path, flags, mode);
+    if (file >= 0 || errno != ENOENT || number >= board->spent_before || tries == 0) return file;
+    board->wanted.number = number;
+    board->wanted.timeline = timeline;
+    Ask(/*only_to_sync=*/false);
+  }
+}
+
+}  // namespace
+
+int OpenInStorage(const char* path, int flags, unsigned mode) {
+  const std::string_view name = path;
+  if (board == nullptr) return Open(path, flags, mode);
+  if (name.starts_with(kWal) && name.size() == kWal.size() + kNameLength &&
+      strspn(path + kWal.size(), "0123456789ABCDEF") == kNameLength) {
+    return OpenSegment(path, flags, mode);
+  }
+  if ((flags & O_ACCMODE) != O_RDONLY && name.ends_with("global/pg_control")) Ask(/*only_to_sync=*/true);
+  return Open(path, flags, mode);
+}
+
+// The walreceiver makes one for each segment, for an archiver that a mirror never has.
+bool IsNeedless(const char* path) {
+  const std::string_view name = path;
+  return name.starts_with("pg_wal/archive_status/") && name.ends_with(".done");
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,164 @@
+#include "postgres/standby/storage/storage.h"
+
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include <csignal>
+
+#include "postgres/files/control_file.h"
+#include "postgres/standby/process/process.h"
+#include "tests/fixtures/standby_fixture.h"
+
+namespace pgdiode {
+namespace {
+
+using testing::IsEmpty;
+
+class StorageTest : public StandbyTest {
+ protected:
+  // In pieces, which replay can pass one by one.
+  void Write(int megabytes) const {
+    plant_.Sql(fmt::format(
+        "SELECT pg_logical_emit_message(true, '', repeat('x', 100000)) FROM generate_series(1, {})",
+        10 * megabytes));
+  }
+  Lsn Control(ControlField field) const { return ReadControlField(config_.pgdata, field); }
+
+  std::vector<std::string> SegmentsOnDisk() const {
+    std::vector<std::string> names = RealDisk().List(config_.pgdata / "pg_wal").value();
+    std::erase_if(names, [](const std::string& name) { return name.size() != 24; });
+    return names;
+  }
+  uint64_t BytesInMemory() const {
+    uint64_t bytes = 0;
+    for (size_t slot = 0; slot < StandbyBoard::kMaxSlots; ++slot) {
+      struct stat file {};
+      const std::string path =
+          fmt::format("/proc/{}/fd/{}", ProcessOf("postmaster"), StandbyBoard::kFirstSlotFd + slot);
+      EXPECT_EQ(stat(path.c_str(), &file), 0);
+      bytes += file.st_blocks * 512;
+    }
+    return bytes;
+  }
+};
+
+TEST_F(StorageTest, WalIsInMemoryAndAQuietStandbyKeepsOneSegment) {
+  ASSERT_TRUE(Opens());
+  Write(30);
+  ASSERT_TRUE(Mirrors("INSERT INTO t VALUES (1)"));
+  EXPECT_THAT(SegmentsOnDisk(), IsEmpty());
+  EXPECT_THAT(RealDisk().List(config_.pgdata / "pg_wal/archive_status").value(), IsEmpty());
+  EXPECT_TRUE(Eventually([&] { return BytesInMemory() <= config_.layout.segment_bytes; }));
+  EXPECT_GT(BytesInMemory(), 0);
+}
+
+TEST_F(StorageTest, ARecordLargerThanTheMemoryOverflowsToTheDisk) {
+  ASSERT_TRUE(Opens());
+  plant_.Sql("SELECT pg_logical_emit_message(true, '', repeat('x', 80000000))");
+  ASSERT_TRUE(Mirrors("INSERT INTO t VALUES (1)"));
+  EXPECT_THAT(SegmentsOnDisk(), testing::Not(IsEmpty()));
+  EXPECT_EQ(Ask("SELECT count(*) FROM t"), "1");
+  EXPECT_EQ(standby_->Status().starts, 1);
+}
+
+TEST_F(StorageTest, AStartReplaysBeforeItHasBeenSentAllUpToItsCheckpoint) {
+  ASSERT_TRUE(Opens());
+  // The plant spreads this checkpoint over minutes, until it is told to hurry.
+  plant_.Sql("INSERT INTO t SELECT generate_series(1, 100000)");
+  const std::string function =
+      inventory_.version >= 150000 ? "pg_backup_start('', false)" : "pg_start_backup('', false, false)";
+  Connection slow = Connection::Open(plant_.Conninfo()).value();
+  ASSERT_TRUE(slow.Send("SELECT " + function));
+  ASSERT_TRUE(Eventually([&] {
+    return plant_.Sql("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'CheckpointWriteDelay'") ==
+           "1";
+  }));
+  Write(10);
+  plant_.Set("checkpoint_completion_target", "0");
+  plant_.Sql("SELECT pg_reload_conf()");
+  ASSERT_TRUE(slow.Finish());
+  ASSERT_TRUE(Replays(Ship()));
+  standby_.reset();
+  const Lsn redo = Control(ControlField::kRedo);
+  const Lsn checkpoint = Control(ControlField::kCheckpoint);
+  ASSERT_GT(checkpoint, redo + (8 << 20));
+
+  // Half way there, the stream stands still.
+  Signal released;
+  feed_->Tamper([&](WalFeed::Chunk& chunk) {
+    if (chunk.start > redo + (4 << 20) && chunk.start < redo + (5 << 20)) released.Wait(0, Now() + 1min);
+  });
+  Start();
+  EXPECT_TRUE(Reaches([&](const StandbyStatus& status) { return status.replayed > redo + (3 << 20); }));
+  released.Notify();
+  ASSERT_TRUE(Opens());
+  EXPECT_EQ(Ask("SELECT count(*) FROM t"), "100000");
+  EXPECT_THAT(SegmentsOnDisk(), IsEmpty());
+  standby_.reset();
+}
+
+TEST_F(StorageTest, ARestartpointFindsAPreparedTransactionWhoseWalHasLeftMemory) {
+  ASSERT_TRUE(Opens());
+  plant_.Sql("BEGIN; INSERT INTO t VALUES (7); PREPARE TRANSACTION 'late'");
+  Write(5);
+  const Lsn before = Ship();
+  ASSERT_TRUE(Replays(before));
+  ASSERT_TRUE(Eventually([&] { return BytesInMemory() <= config_.layout.segment_bytes; }));
+  ASSERT_TRUE(Mirrors("CHECKPOINT"));
+  EXPECT_EQ(AskAsSuperuser("CHECKPOINT"), "");
+  EXPECT_GE(Control(ControlField::kRedo), before);
+  standby_.reset();
+  ASSERT_TRUE(Opens());
+  ASSERT_TRUE(Mirrors("COMMIT PREPARED 'late'"));
+  EXPECT_EQ(Ask("SELECT n FROM t"), "7");
+}
+
+TEST_F(StorageTest, NeitherPgControlNorTheManifestGetsAheadOfTheDurableWal) {
+  ASSERT_TRUE(Opens());
+  standby_.reset();
+  ASSERT_TRUE(Opens());
+  feed_->FailSyncs(true);
+  const Lsn durable = feed_->end().lsn;
+  const auto manifest = [&] { return RealDisk().ReadFile(config_.pgdata / "pgdiode.manifest").value(); };
+  const std::string before = manifest();
+  plant_.Sql("INSERT INTO t VALUES (1)");
+  ASSERT_TRUE(Mirrors("CHECKPOINT"));
+  EXPECT_EQ(Ask("SELECT count(*) FROM t"), "1");  // Readers do not wait.
+
+  Connection session = Connection::Open(standby_->private_conninfo()).value();
+  ASSERT_TRUE(session.Send("CHECKPOINT"));
+  ASSERT_TRUE(Reaches([](const StandbyStatus& status) { return !status.warnings.empty(); }));
+  EXPECT_LE(Control(ControlField::kMinRecoveryPoint), durable);
+  EXPECT_LT(Control(ControlField::kRedo), durable);
+  EXPECT_TRUE(manifest() == before);
+
+  feed_->FailSyncs(false);
+  ASSERT_TRUE(session.Finish());
+  EXPECT_GT(Control(ControlField::kRedo), durable);
+  EXPECT_TRUE(Eventually([&] { return manifest() != before; }));
+}
+
+TEST_F(StorageTest, FilesThatAreAheadOfWalWhichCanComeBackAreNoDamage) {
+  plant_.Sql("CREATE DATABASE gone");
+  plant_.Sql("CHECKPOINT");
+  Ship();
+  ASSERT_TRUE(Opens());
+  standby_.reset();
+  const WalFeed::End durable = feed_->end();
+  const Path files =
+      config_.pgdata / "base" / plant_.Sql("SELECT oid FROM pg_database WHERE datname = 'gone'");
+  // The power failed just after replay had removed them, and took that record from the mirror.
+  plant_.Sql("DROP DATABASE gone");
+  std::filesystem::remove_all(files);
+  feed_->SetAwaits(true);
+  Start();
+  ASSERT_TRUE(Reaches([](const StandbyStatus& status) {
+    return status.damage || status.checking.find("has yet to come back") != std::string::npos;
+  }));
+  EXPECT_FALSE(standby_->Status().damage);
+  ASSERT_GT(Ship(), durable.lsn);
+  EXPECT_TRUE(Opens());
+}
+
+}  // namespace
+}  // namespace pgdiode

@@ -1,0 +1,59 @@
+#include "postgres/standby/storage/write_back.h"
+
+#include <fcntl.h>
+
+#include "base/fd.h"
+#include "postgres/files/stamps.h"
+
+namespace pgdiode {
+namespace {
+
+// Neighbouring pages that are written meanwhile go in one request.
+constexpr Duration kRest = 2s;
+constexpr int kRestPerListing = 20;  // For a database of 100,000 files.
+
+}  // namespace
+
+WriteBack::WriteBack(Path pgdata)
+    : pgdata_(std::move(pgdata)),
+      thread_(StartThread("standby-write", [this](const std::stop_token& stop) { Run(stop); })) {}
+
+void WriteBack::Run(const std::stop_token& stop) {
+  std::optional<FileStamps> before;
+  for (Duration rest{}; Sleep(rest, stop);) {
+    const Instant began = Now();
+    Result<FileStamps> files = ReadStamps(pgdata_);  // The checks of the files report a failure.
+    rest = std::max(kRest, (Now() - began) * kRestPerListing);
+    if (!files) continue;
+    for (const auto& [path, stamp] : *files) {
+      if (!before) break;
+      const auto known = before->find(path);
+      if (known == before->end() || known->second != stamp) WriteFile(pgdata_ / path, stamp.bytes, stop);
+    }
+    before = std::move(*files);
+  }
+}
+
+void WriteBack::WriteFile(const Path& path, uint64_t bytes, const std::stop_token& stop) {
+  constexpr unsigned kWriteAndWait =
+      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  for (uint64_t at = 0; file && at < bytes && !stop.stop_requested(); at += kPieceBytes) {
+    ++begun_;
+    const bool failed = sync_file_range(file.get(), static_cast<off_t>(at), kPieceBytes, kWriteAndWait) != 0;
+    // Some sandboxes lack the call.
+    if (failed && errno != ENOSYS && errno != EPERM)
+      outcome_.Set(FailErrno("cannot write " + path.string(), "free some space on that disk, or repair it"));
+    ended_.Notify();
+    if (failed) return;
+  }
+}
+
+Result<> WriteBack::AwaitPieces(uint64_t count, const std::stop_token& stop) const {
+  for (uint64_t ended = 0; (ended = ended_.count()) < count; ended_.Wait(ended, Now() + 1h, stop)) {
+    if (stop.stop_requested()) return Fail("stopping");
+  }
+  return outcome_.Get();
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/disk.h"
+#include "base/thread.h"
+
+namespace pgdiode {
+
+// Writes a standby's changed files to the disk all the time, one short piece after another. Left alone, the
+// kernel and the restartpoint's fsync queue gigabytes at once, and whatever needs the disk next waits for
+// seconds. This makes nothing durable.
+class WriteBack {
+ public:
+  static constexpr uint64_t kPieceBytes =
+      2 << 20;  // 16 ms at 125 MiB/s, or 85 ms of single pages at 3,000 IOPS.
+
+  explicit WriteBack(Path pgdata);
+
+  // The kernel may report a failed write only once, and to us. So the server's own fsync proves nothing until
+  // the pieces that were begun before it have ended well.
+  uint64_t pieces_begun() const { return begun_; }
+  Result<> AwaitPieces(uint64_t count, const std::stop_token& stop) const;
+
+ private:
+  void Run(const std::stop_token& stop);
+  void WriteFile(const Path& path, uint64_t bytes, const std::stop_token& stop);
+
+  const Path pgdata_;
+  std::atomic<uint64_t> begun_ = 0;
+  Signal ended_;  // Counts pieces.
+  Guarded<Result<>> outcome_;
+  std::jthread thread_;
+};
+
+}  // namespace pgdiode
