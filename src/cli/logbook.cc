@@ -2,14 +2,15 @@
 
 #include <fmt/ranges.h>
 
+#include <fstream>
+
 #include "base/text/json.h"
+#include "base/text/printable.h"
 #include "base/text/toml_file.h"
 #include "cli/commands.h"
 
 namespace pgdiode {
 namespace {
-
-constexpr uint64_t kMaxBytes = 1 << 30;
 
 // Needs no key, so that an auditor can run it.
 Result<Path> Locate(const std::string& config, const Path& given) {
@@ -25,26 +26,30 @@ Result<Path> Locate(const std::string& config, const Path& given) {
 }
 
 Result<> Show(const Path& path, bool as_json) {
-  const Logbook::Contents book = Logbook::Parse(
-      TRY(WithHint(RealDisk().ReadFile(path, kMaxBytes),
-                   "a node begins its logbook at its first start, and only its user can read it")));
-  if (book.entries.empty()) return Fail(path.string() + " is not a logbook, or has no entry");
-  if (as_json) {
-    Json entries = Json::array();
-    for (const auto& [time, event, text] : book.entries)
-      entries.push_back({{"time", time}, {"event", event}, {"text", text}});
-    const Json all = {{"entries", entries},
-                      {"torn_lines", book.torn},
-                      {"altered_lines", book.altered},
-                      {"head", book.head}};
-    fmt::print("{}", Dump(all, 2));
-  } else {
-    for (const auto& [time, event, text] : book.entries) {
-      std::string line = fmt::format("{}  {:<8}  {}", time, event, text);
-      std::ranges::replace_if(
-          line, [](unsigned char c) { return std::iscntrl(c); }, ' ');
-      fmt::print("{}\n", line);
+  std::ifstream file(path);
+  if (!file) {
+    return FailErrno("cannot open " + path.string(),
+                     "a node begins its logbook at its first start, and only its user can read it");
+  }
+  size_t entries = 0;
+  const Logbook::Contents book = Logbook::Read(file, [&](const Logbook::Entry& entry) {
+    const auto& [time, event, text] = entry;
+    if (as_json) {
+      fmt::print("{}{}", entries == 0 ? R"({"entries": [)" : ",",
+                 Dump({{"time", time}, {"event", event}, {"text", text}}, 2));
+    } else {
+      fmt::print("{}\n", Printable(fmt::format("{}  {:<8}  {}", time, event, text)));
     }
+    ++entries;
+  });
+  if (file.bad()) return FailErrno("cannot read " + path.string());
+  if (entries == 0) return Fail(path.string() + " is not a logbook, or has no entry");
+  if (book.faults() == Logbook::kMaxFaults)
+    return Fail(fmt::format("{} has over {} lines that are torn or altered", path.string(), book.faults()));
+  if (as_json) {
+    fmt::print("], \"torn_lines\": [{}], \"altered_lines\": [{}], \"head\": \"{}\"}}\n",
+               fmt::join(book.torn, ", "), fmt::join(book.altered, ", "), book.head);
+  } else {
     for (const size_t line : book.torn)
       fmt::print("Line {} is no whole entry, as after a crash or a full disk.\n", line);
     fmt::print("The last line's SHA-256 is {}.\n", book.head);

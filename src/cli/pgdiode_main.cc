@@ -1,8 +1,7 @@
-#include <spdlog/sinks/stdout_color_sinks.h>
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include "base/allocator.h"
+#include "base/text/printable.h"
 #include "cli/commands.h"
 
 #ifdef __SANITIZE_ADDRESS__
@@ -77,8 +76,7 @@ int main(int argc, char** argv) {
   // libpq would pass these to every server, where they would hide its own settings.
   for (const char* name : {"PGCLIENTENCODING", "PGDATESTYLE", "PGGEQO", "PGTZ"})
     unsetenv(name);  // NOLINT(concurrency-mt-unsafe): there is no other thread yet
-  spdlog::set_default_logger(spdlog::stderr_color_mt("pgdiode"));
-  spdlog::set_pattern("%Y-%m-%d %T.%e %^%l%$: %v");
+  pgdiode::StartLog();
   const int status = pgdiode::Main(argc, argv);
   // An abandoned attempt to connect may still be inside libpq, and exit() would free OpenSSL under it.
   std::ignore = std::fflush(stdout);

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <cmath>
 #include <regex>
@@ -11,6 +12,11 @@
 
 namespace pgdiode {
 namespace {
+
+constexpr uint64_t kMaxBytes = 2 << 20;
+// Each dot of a key is a table within a table, and the parser recurses through those with no limit of its
+// own.
+constexpr int kMaxDotsInALine = 250;
 
 // A misspelt name, and no part of a secret that was pasted in the wrong place.
 bool IsWords(const std::string& key) {
@@ -80,7 +86,14 @@ TomlFile::TomlFile(TomlFile&&) noexcept = default;
 TomlFile::~TomlFile() = default;
 
 Result<TomlFile> TomlFile::Load(const Path& path, bool secret) {
-  const std::string text = TRY(RealDisk().ReadFile(path));
+  const std::string text = TRY(RealDisk().ReadFile(path, kMaxBytes));
+  std::istringstream lines(text);
+  std::string line;
+  for (size_t number = 1; std::getline(lines, line); ++number) {
+    if (std::ranges::count(line, '.') <= kMaxDotsInALine) continue;
+    return Fail(fmt::format("{}, line {}: it has over {} dots", path.string(), number, kMaxDotsInALine),
+                "break a long list into several lines");
+  }
   try {
     return TomlFile(std::make_unique<State>(State{path, secret, toml::parse(text)}));
   } catch (const toml::parse_error& error) {

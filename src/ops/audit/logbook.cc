@@ -1,6 +1,7 @@
 #include "ops/audit/logbook.h"
 
 #include <boost/algorithm/hex.hpp>
+#include <sstream>
 
 #include "base/crypto/sha256.h"
 #include "base/text/json.h"
@@ -59,16 +60,23 @@ Result<> Logbook::Flush() {
 }
 
 Logbook::Contents Logbook::Parse(std::string_view text) {
+  std::istringstream lines{std::string(text)};
+  std::vector<Entry> entries;
+  Contents contents = Read(lines, [&](Entry entry) { entries.push_back(std::move(entry)); });
+  contents.entries = std::move(entries);
+  return contents;
+}
+
+Logbook::Contents Logbook::Read(std::istream& lines, const std::function<void(Entry)>& each) {
   Contents contents{.head = HashOf("")};
-  for (size_t number = 1; !text.empty(); ++number) {
-    const std::string_view line = text.substr(0, text.find('\n'));
-    text.remove_prefix(std::min(text.size(), line.size() + 1));
+  std::string line;
+  for (size_t number = 1; contents.faults() < kMaxFaults && std::getline(lines, line); ++number) {
     const Json json = Json::parse(line.substr(0, kTail), nullptr, false);
     const auto field = [&](const char* name) { return TextAt(json, name); };
     if (field("previous").empty()) {
       contents.torn.push_back(number);
     } else {
-      contents.entries.push_back({field("time"), field("event"), field("text")});
+      each({field("time"), field("event"), field("text")});
       if (field("previous") != contents.head) contents.altered.push_back(number - 1);
     }
     contents.head = HashOf(line);

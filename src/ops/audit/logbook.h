@@ -3,6 +3,8 @@
 #pragma once
 
 #include <deque>
+#include <functional>
+#include <iosfwd>
 
 #include "base/disk.h"
 #include "base/thread.h"
@@ -32,8 +34,14 @@ class Logbook {
     std::vector<size_t> torn;     // Lines that a crash or a full disk cut short.
     std::vector<size_t> altered;  // Lines that are not what the next one remembers.
     std::string head;             // The hash of the last line, which vouches for them all.
+
+    size_t faults() const { return torn.size() + altered.size(); }
   };
   static Contents Parse(std::string_view text);
+  // The same for a logbook of any size: its entries go to `each`, and are not kept. It stops early in a file
+  // with kMaxFaults lines that are torn or altered.
+  static Contents Read(std::istream& lines, const std::function<void(Entry)>& each);
+  static constexpr size_t kMaxFaults = 100'000;
 
  private:
   Disk& disk_;

@@ -63,7 +63,7 @@ TEST(JudgeBeacon, NamesTheClockTheQuotaAndTheSendersTroubleAsText) {
   const std::string text = JudgeBeacon(heard, 32 << 20, Instant()).Text();
   EXPECT_THAT(text, HasSubstr("the plant's clock is behind ours by 30 s"));
   EXPECT_THAT(text, HasSubstr("set spool.quota_mb to 64 or more"));
-  EXPECT_THAT(text, HasSubstr("the sender says: disk  [2Jfull\n"));
+  EXPECT_THAT(text, HasSubstr("the sender says: disk\\u000a\\u001b[2Jfull\n"));
 }
 
 }  // namespace

@@ -105,7 +105,7 @@ TEST(ReportTest, OnlyTheNodeThatWasMeantIsBelieved) {
   const std::string deep = std::string(100'000, '[') + std::string(100'000, ']');
   for (const std::string& junk : {std::string("<html>"), std::string("7"), deep})
     EXPECT_EQ(reason(junk), "something answers that is not a pgdiode node");
-  EXPECT_LT(Dump(ReportOf({}, R"({"role": "mirror", "state": "live", "x": )" + deep + "}")).size(), 200);
+  EXPECT_EQ(reason(R"({"role": "mirror", "state": "live", "x": )" + deep + "}"), reason(deep));
 }
 
 TEST(TableTest, NothingThatANodeSaysCanCommandTheTerminal) {

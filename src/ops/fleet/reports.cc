@@ -5,7 +5,30 @@
 namespace pgdiode {
 namespace {
 
-constexpr int kMaxDepth = 10;  // Copying and printing JSON recurse.
+constexpr int kMaxDepth = 20;            // Copying and printing JSON recurse.
+constexpr size_t kMaxKeys = 1000;        // Of one object, in which each is found by a linear search.
+constexpr size_t kMaxObjects = 500'000;  // And arrays. A node's status has under 100.
+
+// Whether it is small enough to be parsed quickly. This builds nothing.
+bool IsModest(const std::string& text) {
+  struct TooLarge {};
+  std::array<size_t, kMaxDepth + 1> keys{};  // Of the open object at each depth.
+  size_t objects = 0;
+  const auto count = [&](int depth, Json::parse_event_t event, const Json&) {
+    using Event = Json::parse_event_t;
+    if (event == Event::key && ++keys.at(depth - 1) > kMaxKeys) throw TooLarge();
+    if (event != Event::object_start && event != Event::array_start) return false;
+    if (depth > kMaxDepth || ++objects > kMaxObjects) throw TooLarge();
+    keys.at(depth) = 0;
+    return false;
+  };
+  try {
+    std::ignore = Json::parse(text, count, /*allow_exceptions=*/false);
+    return true;
+  } catch (const TooLarge&) {
+    return false;
+  }
+}
 
 Json Unreachable(const Fleet::Member& member, const char* cause, const std::string& reason) {
   return {{"role", member.role},    {"historian", member.historian},
@@ -17,8 +40,7 @@ Json Unreachable(const Fleet::Member& member, const char* cause, const std::stri
 
 Json ReportOf(const Fleet::Member& member, const Result<std::string>& answer) {
   if (!answer) return Unreachable(member, "no_answer", answer.error().message);
-  const auto shallow = [](int depth, Json::parse_event_t, const Json&) { return depth <= kMaxDepth; };
-  Json status = Json::parse(*answer, shallow, /*allow_exceptions=*/false);
+  Json status = IsModest(*answer) ? Json::parse(*answer, nullptr, /*allow_exceptions=*/false) : Json();
   const std::string role = TextAt(status, "role");
   const std::string historian = TextAt(status, "historian");
   if (role.empty() || TextAt(status, "state").empty())

@@ -4,6 +4,7 @@
 
 #include <boost/locale/encoding_utf.hpp>
 
+#include "base/text/printable.h"
 #include "base/units.h"
 #include "ops/fleet/summary.h"
 
@@ -12,19 +13,8 @@ namespace {
 
 using Row = std::vector<std::string>;
 
-// Controls, and the marks that break or reorder a line, are written as escapes.
-std::u32string Printable(const std::string& text) {
-  std::u32string printable;
-  for (const char32_t c : boost::locale::conv::utf_to_utf<char32_t>(text)) {
-    if (c < 0x20 || (c >= 0x7f && c < 0xa0) || (c >= 0x200b && c < 0x2010) || (c >= 0x2028 && c < 0x202f) ||
-        (c >= 0x2066 && c < 0x206a)) {
-      const std::string escape = fmt::format("\\u{:04x}", static_cast<uint32_t>(c));
-      printable.append(escape.begin(), escape.end());
-    } else {
-      printable += c;
-    }
-  }
-  return printable;
+std::u32string Characters(const std::string& text) {
+  return boost::locale::conv::utf_to_utf<char32_t>(Printable(text));
 }
 
 // All output goes through here.
@@ -34,12 +24,12 @@ std::string Aligned(const std::vector<Row>& rows) {
   for (const Row& row : rows) {
     widths.resize(std::max(widths.size(), row.size()));
     for (size_t i = 0; i < row.size(); ++i)
-      widths[i] = std::max(widths[i], std::min(Printable(row[i]).size(), kWidest));
+      widths[i] = std::max(widths[i], std::min(Characters(row[i]).size(), kWidest));
   }
   std::u32string text;
   for (const Row& row : rows) {
     for (size_t i = 0; i < row.size(); ++i) {
-      std::u32string cell = Printable(row[i]);
+      std::u32string cell = Characters(row[i]);
       if (i + 1 < row.size()) cell.resize(std::max(cell.size(), widths[i]) + 2, U' ');
       text += cell;
     }

@@ -1,6 +1,5 @@
 #include "ops/node/node.h"
 
-#include <spdlog/pattern_formatter.h>
 #include <systemd/sd-daemon.h>
 #include <unistd.h>
 
@@ -125,20 +124,6 @@ class Tenant {
   std::jthread thread_;
 };
 
-class OwnerFlag final : public spdlog::custom_flag_formatter {
- public:
-  void format(const spdlog::details::log_msg&, const std::tm&, spdlog::memory_buf_t& out) override {
-    if (!thread_owner.empty()) fmt::format_to(std::back_inserter(out), "[{}] ", thread_owner);
-  }
-  std::unique_ptr<custom_flag_formatter> clone() const override { return std::make_unique<OwnerFlag>(); }
-};
-
-void NameHistoriansInTheLog() {
-  auto formatter = std::make_unique<spdlog::pattern_formatter>();
-  formatter->add_flag<OwnerFlag>('*').set_pattern("%Y-%m-%d %T.%e %^%l%$: %*%v");
-  spdlog::set_formatter(std::move(formatter));
-}
-
 // What all the threads of this process have used.
 Duration CpuTime() {
   timespec used{};
@@ -159,10 +144,7 @@ std::uint64_t ResidentBytes() {
 Result<> RunNodes(const std::vector<Path>& files, const Loader& load, Duration spare_memory_kept) {
   const sigset_t ending = BlockEndingSignals();
   const bool alone = files.size() == 1;
-  if (!alone) {
-    NameHistoriansInTheLog();
-    AllowManyFiles();
-  }
+  if (!alone) AllowManyFiles();
 
   std::list<Tenant> tenants;
   for (const Path& file : files) tenants.emplace_back(file, load, alone);
