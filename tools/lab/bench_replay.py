@@ -4,10 +4,14 @@ It gives the speed of each, and fails unless their files are equal byte for byte
 """
 
 import argparse
+import contextlib
 import itertools
 import random
-from collections.abc import Callable
+import tempfile
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+
+import psutil
 
 from lab import arguments
 from lab.historian import Historian
@@ -109,10 +113,25 @@ def show(shape: str, name: str, cost: Cost, stock: Cost, rate: float | None) -> 
     print(f"{shape:12}{name:8}{speed:6.0f}{outcome:10.{0 if rate else 2}f}{per_gb}", flush=True)
 
 
-def race(recording: Recording, shape: str, rate: float | None) -> None:
+@contextlib.contextmanager
+def full_page_cache() -> Iterator[None]:
+    """Leaves no memory free, as on a machine that has run for a while.
+
+    A virtual machine may give free memory back to its host, and getting it again costs more than replay does.
+    """
+    with tempfile.TemporaryFile(dir="/var/tmp", buffering=0) as holes:
+        holes.truncate(psutil.virtual_memory().free)
+        buffer = bytearray(1 << 20)
+        while holes.readinto(buffer):
+            pass
+        yield
+
+
+def race(recording: Recording, shape: str, rate: float | None, fill_cache: bool) -> None:
     with recording.standby("stock", [], STOCK) as stock:
         with recording.standby("ours", recording.libraries(), OURS) as ours, ThreadPoolExecutor() as pool:
-            costs = list(pool.map(recording.replay, (stock, ours), (rate, rate)))
+            with full_page_cache() if fill_cache else contextlib.nullcontext():
+                costs = list(pool.map(recording.replay, (stock, ours), (rate, rate)))
             for server, cost in zip((stock, ours), costs):
                 show(shape, server.name, cost, costs[0], rate)
             if unequal := compare(stock, ours)[1]:
@@ -126,6 +145,7 @@ def main() -> int:
     add("--shape", nargs="+", choices=_SHAPES, default=list(_SHAPES))
     add("--wal-gb", type=float, default=3)
     add("--wal-mb-s", type=float, help="deliver the WAL at this rate and give the lag, not as a backlog")
+    add("--fill-cache", action="store_true", help="first fill free memory; for virtual machines")
     add("--runs", type=arguments.at_least(1), default=3)
     add("--pg-bin", default=Options.pg_bin)
     add("--buffers-mb", type=arguments.at_least(32), default=1024)
@@ -140,7 +160,7 @@ def main() -> int:
         with arguments.lab_directory(args.dir) as directory, Lab.create(directory, options) as lab:
             recording = record(lab, shape, args.wal_gb)
             for _ in range(args.runs):
-                race(recording, shape, rate)
+                race(recording, shape, rate, args.fill_cache)
     print("The files were equal after every run.")
     return 0
 

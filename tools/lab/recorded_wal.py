@@ -18,12 +18,13 @@ from lab.primary import Postgres, Primary
 from lab.site import Site
 from lab.waiting import wait_for
 
-# Those of a mirror's settings that bear on replay.
+# Those of a mirror's settings that bear on replay. The stock standby has all but the background writer,
+# which gains it nothing.
 STOCK = {
     "wal_init_zero": "off",
     "bgwriter_lru_maxpages": 0,
     "checkpoint_timeout": "1min",
-    "max_wal_size": "2GB",
+    "max_wal_size": "1TB",
 }
 OURS = {
     **STOCK,
@@ -64,7 +65,7 @@ class Recording:
         self._end = self._primary.lsn()
 
     def libraries(self) -> list[Path]:
-        names = [f"pgdiode-replay-{self._major}.so"] * (self._major >= 15)
+        names = ["pgdiode-shim.so"] + [f"pgdiode-replay-{self._major}.so"] * (self._major >= 15)
         return [self._site.program(name) for name in names]
 
     @contextlib.contextmanager

@@ -2,7 +2,7 @@ pgdiode_library(standby PARTS process feed access readers storage
                 USES integrity net postgres replay wal Boost::headers OpenSSL::SSL PkgConfig::seccomp TEST_USES testing)
 
 # It runs inside PostgreSQL, so it takes none of our options, such as sanitizers. Our program carries it.
-set(shadow_files ${CMAKE_CURRENT_BINARY_DIR}/shadow_files.so)
+set(shadow_files ${PROJECT_BINARY_DIR}/pgdiode-shim.so)
 file(GLOB preload CONFIGURE_DEPENDS process/preload/*.cc)
 add_custom_command(OUTPUT ${shadow_files} DEPENDS ${preload} process/preload/board.h process/preload/storage_calls.h
                    COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -O2 -Wall -s -shared -fPIC -fno-exceptions -fno-builtin
