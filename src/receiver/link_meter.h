@@ -27,6 +27,8 @@ class LinkMeter {
   };
   Recent recent(Instant now) const;
   uint64_t wire_bytes() const { return wire_bytes_; }
+  uint64_t missed() const { return missed_; }
+  Instant last() const { return last_; }  // When a packet came.
 
  private:
   static constexpr Duration kStep = 5s;

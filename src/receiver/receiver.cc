@@ -44,7 +44,7 @@ Receiver::Receiver(Disk& disk, ReceiverSettings settings, std::unique_ptr<Spool>
       verifier_(verifier),
       spool_(std::move(spool)),
       retention_(*spool_, SpaceLimit(settings_.quota).target()),
-      opener_(link_key),
+      openers_{PacketOpener(link_key), PacketOpener(link_key)},
       reassembler_(std::move(reassembler)),
       unblender_(std::move(unblender)),
       space_(settings_.quota),
@@ -106,19 +106,20 @@ void Receiver::SaveFindings() {
   saved_findings_ = saved ? std::move(findings) : Bytes();
 }
 
-void Receiver::Take(std::span<const ByteView> datagrams, Instant at, WallTime wall) {
+void Receiver::Take(std::span<const ByteView> datagrams, Instant at, WallTime wall, size_t fibre) {
+  PacketOpener& opener = openers_.at(fibre);
   Counters counted;
   for (const ByteView datagram : datagrams) {
-    const auto packet = opener_.Open(datagram);
+    const auto packet = opener.Open(datagram);
     if (packet) {
-      meter_.With(
-          [&](LinkMeter& meter) { meter.Note(datagram.size() + kFramingBytes, opener_.missed(), at); });
+      meters_.at(fibre).With(
+          [&](LinkMeter& meter) { meter.Note(datagram.size() + kFramingBytes, opener.missed(), at); });
       TakePacket(*packet, at, wall, counted);
       continue;
     }
-    if (packet.error() == Rejection::kReplayed && !opener_.replayed_beacon().empty()) {
+    if (packet.error() == Rejection::kReplayed && !opener.replayed_beacon().empty()) {
       const std::lock_guard lock(mutex_);
-      beacons_.CheckReplay(opener_.replayed_beacon());
+      beacons_.CheckReplay(opener.replayed_beacon());
     }
     counted.malformed += packet.error() == Rejection::kMalformed;
     counted.other_version += packet.error() == Rejection::kOtherVersion;
@@ -128,7 +129,7 @@ void Receiver::Take(std::span<const ByteView> datagrams, Instant at, WallTime wa
   }
   counters_.With([&](Counters& total) {
     total.packets += datagrams.size();
-    total.missed = opener_.missed();
+    total.missed = openers_[0].missed() + openers_[1].missed();
     for (const auto field :
          {&Counters::unneeded, &Counters::malformed, &Counters::other_version, &Counters::other_key,
           &Counters::bad_seal, &Counters::replayed, &Counters::bad_frame}) {

@@ -31,8 +31,9 @@ class Receiver {
                                                 const KeyRing& link_key, const Verifier& verifier,
                                                 Instant now);
 
-  // For one thread at a time. `at` and `wall` are when the datagrams arrived. Live frames are rebuilt here.
-  void Take(std::span<const ByteView> datagrams, Instant at, WallTime wall);
+  // For one thread at a time. `at` and `wall` are when the datagrams arrived. Live frames are rebuilt here,
+  // from whatever either fibre brings.
+  void Take(std::span<const ByteView> datagrams, Instant at, WallTime wall, size_t fibre = 0);
 
   // Everything below is thread-safe.
 
@@ -83,7 +84,7 @@ class Receiver {
   std::optional<HeardBeacon> beacon() const;
   ClockOffset offset() const;
   Roll roll() const;
-  LinkMeter meter() const { return meter_.Get(); }
+  LinkMeter meter(size_t fibre = 0) const { return meters_.at(fibre).Get(); }
   // The WAL that is missing and that the sender can still repair, with what is merely on its way.
   Intervals RepairableHoles() const;
   // The symbols that wait on disk until there are enough to solve.
@@ -115,11 +116,11 @@ class Receiver {
   const Verifier verifier_;
   std::unique_ptr<Spool> spool_;
   Retention retention_;
-  PacketOpener opener_;
+  std::array<PacketOpener, 2> openers_;  // One for each fibre, so that a twin is no replay.
   Guarded<Reassembler> reassembler_;
   Guarded<Unblender> unblender_;
   Guarded<Counters> counters_;
-  Guarded<LinkMeter> meter_;
+  std::array<Guarded<LinkMeter>, 2> meters_;
   Troubles troubles_;
   Signal solve_work_;
   Signal frames_stored_;

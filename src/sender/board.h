@@ -51,6 +51,9 @@ struct Board {
   std::map<Lsn, Lsn> checkpoints;  // The redo points of those that may not have been sent, by their ends.
   uint64_t patch_from_bytes = 0;   // After a gap, a smaller database is sent whole.
 
+  bool spare = false;    // See Duty.
+  Lsn partner_sent = 0;  // How far the sender that works says that it has sent the log.
+
   uint64_t slot_bytes = 0;
   uint64_t slot_limit_bytes = 0;
 

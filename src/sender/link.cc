@@ -83,14 +83,15 @@ bool Link::Needed() const {
 Instant Link::Poll(Instant now, Datagrams& out) {
   const std::lock_guard lock(mutex_);
   full_ = true;
-  if (!pacer_.Ready(now)) return pacer_.NextReady(Needed());
+  Pacer& pacer = now < lease_until_.load() ? pacer_ : trickle_;
+  if (!pacer.Ready(now)) return pacer.NextReady(Needed());
   for (Member& member : members_) member.need = member.transmitter->Ask(now);
   if (now >= share_out_at_) {
     ShareOut(now);
     share_out_at_ = now + kShareInterval;
   }
   const auto turn = static_cast<size_t>(bytes_per_second_ * Seconds(kTurn));
-  while (pacer_.Ready(now)) {
+  while (pacer.Ready(now)) {
     Member* member = Next();
     if (!member) {
       Instant due = Instant::max();
@@ -100,10 +101,10 @@ Instant Link::Poll(Instant now, Datagrams& out) {
     }
     const auto claim = static_cast<size_t>(member->need.claim);
     served_[claim] = member->served[claim];
-    member->served[claim] += member->transmitter->Send(member->need.claim, turn, pacer_, now, out);
+    member->served[claim] += member->transmitter->Send(member->need.claim, turn, pacer, now, out);
     member->need = member->transmitter->Ask(now);
   }
-  return pacer_.NextReady(Needed());
+  return pacer.NextReady(Needed());
 }
 
 }  // namespace pgdiode

@@ -9,8 +9,16 @@ namespace pgdiode {
 // that one historian does can delay the live frames of another that stays within its share. Thread-safe.
 class Link {
  public:
+  // The part of its budget that a sender uses without a lease. Two senders each leave twice that unused.
+  static constexpr double kTrickle = 0.01;
+
   explicit Link(const LinkBudget& budget)
-      : bytes_per_second_(budget.bytes_per_second), pacer_(budget.bytes_per_second) {}
+      : bytes_per_second_(budget.bytes_per_second),
+        pacer_(budget.bytes_per_second),
+        trickle_(kTrickle * budget.bytes_per_second) {}
+
+  // The whole budget is ours only until then. See Duty.
+  void SetLease(Instant until) { lease_until_ = until; }
 
   // A transmitter must be detached before it is destroyed, unless the link is never polled again.
   void Attach(Transmitter& transmitter);
@@ -40,9 +48,11 @@ class Link {
   const Subtotal::Total copy_repair_ = Subtotal::NewTotal();
   const std::shared_ptr<Signal> work_ = std::make_shared<Signal>();
   std::atomic<bool> full_ = false;
+  std::atomic<Instant> lease_until_ = Instant::max();
 
   std::mutex mutex_;
   Pacer pacer_;
+  Pacer trickle_;
   std::vector<Member> members_;
   std::array<uint64_t, kClaims> served_{};  // Those of the members that were served last.
   Instant share_out_at_;

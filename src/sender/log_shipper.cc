@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "postgres/client/timeline_history.h"
+#include "sender/spare_run.h"
 
 namespace pgdiode {
 namespace {
@@ -37,9 +38,9 @@ void LogShipper::EndRun() {
   last_cut_.reset();
   proofs_.clear();
   sent_.clear();
-  const RunId run = yard_.new_run();
+  const RunId random = yard_.new_run();
   yard_.board.With([&](Board& board) {
-    board.ledger.run = board.log_run = run;
+    board.ledger.run = board.log_run = RunIdentity(random, board.spare);
     board.log_durable = 0;
     board.plant.reset();
   });

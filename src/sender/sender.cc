@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "link/spool/state_file.h"
+#include "sender/spare_run.h"
 
 namespace pgdiode {
 namespace {
@@ -85,6 +86,7 @@ bool Sender::CopyDue(WallTime wall, bool its_turn) {
   // A mirror may refuse a later pass, and no repair would cure that.
   const bool repairable = last.copies.last_passes.size() <= 1 && Holds(spool_->Held(last.last_copy), 0);
   return board_.With([&](Board& board) {
+    if (board.spare || IsSpareRun(board.log_run)) return false;
     const Ledger& ledger = board.ledger;
     if (!ledger.copy_owed && board.plant && (its_turn || settings_.copy_schedule.interval) &&
         settings_.copy_schedule.Due(ledger, board.plant->flushed, repairable, wall))
@@ -174,9 +176,12 @@ Beacon Sender::Describe(Instant now, WallTime wall) {
 }
 
 void Sender::Announce(Instant now, WallTime wall, const BootInfo& boot) {
-  Beacon beacon = Describe(now, wall);
+  Announce(Describe(now, wall), now, boot);
+}
+
+void Sender::Announce(Beacon beacon, Instant now, const BootInfo& boot) {
   beacon.sequence = ++beacons_;
-  beacon.clock_origin = wall - (now.time_since_epoch() + boot.slept);
+  beacon.clock_origin = beacon.time - (now.time_since_epoch() + boot.slept);
   beacon.boot = boot.id;
   transmitter_.SendBeacon(beacon.Sign(signer_));
 }
@@ -211,7 +216,7 @@ void Sender::SaveOrReport() {
 // so.
 Result<> Sender::Save() {
   const std::lock_guard lock(save_mutex_);
-  const Transmitter::Progress progress = transmitter_.progress(Lane::kLog);
+  Transmitter::Progress progress = transmitter_.progress(Lane::kLog);
   Board board = board_.Get();
   if (auto synced = spool_->Sync(); !synced) {
     board = board_.Get();
@@ -221,6 +226,8 @@ Result<> Sender::Save() {
   }
   const bool advanced =
       board.ledger.log && progress.run == board.log_run && !transmitter_.Broken(progress.run);
+  if (advanced && IsSpareRun(progress.run))
+    progress.sent = std::max(board.ledger.log->sent, std::min(progress.sent, board.partner_sent));
   if (advanced) board.NoteSent(progress.sent);
   const bool broken = transmitter_.Broken(board.copy.run);
   const bool copied = board.finished_copy && !broken;

@@ -49,6 +49,9 @@ class Sender {
   // The sender as its next beacon would describe it.
   Beacon Describe(Instant now, WallTime wall);
   void Announce(Instant now, WallTime wall, const BootInfo& boot = {});
+  void Announce(Beacon beacon, Instant now, const BootInfo& boot);
+  // Only before the first beacon of a run.
+  void CountBeaconsAnew() { beacons_ = 0; }
 
   // Makes the spool and the ledger durable, and holds the quota. It waits for the disk.
   void Maintain(Instant now);

@@ -1,6 +1,7 @@
 #include "sender/transmitter.h"
 
 #include "codec/coding/reed_solomon.h"
+#include "sender/spare_run.h"
 
 namespace pgdiode {
 namespace {
@@ -187,16 +188,20 @@ void Transmitter::Admit(Lane which, Instant now) {
 }
 
 size_t Transmitter::Emit(Flow* flow, Instant now, Datagrams& out) {
-  out.sizes.push_back(
-      sealer_.Seal(flow ? flow->waves.Peek() : Packet{PacketType::kBeacon, {}, 0, beacon_}, out.bytes));
-  const size_t wire_bytes = out.sizes.back() + kFramingBytes;
-  ++counters_.packets;
-  counters_.wire_bytes += wire_bytes;
+  const Packet packet = flow ? flow->waves.Peek() : Packet{PacketType::kBeacon, {}, 0, beacon_};
+  size_t wire_bytes = packet.payload.size() + kPacketOverhead + kFramingBytes;
+  if (!muted_ && packet.type == PacketType::kFragment && IsSpareRun(packet.range.segment.run)) {
+    wire_bytes = 0;  // It was booked before this sender took over, and the new run has the same WAL.
+  } else if (!muted_) {
+    wire_bytes = out.sizes.emplace_back(sealer_.Seal(packet, out.bytes)) + kFramingBytes;
+    ++counters_.packets;
+    counters_.wire_bytes += wire_bytes;
+    if (flow) flow->wire_bytes += wire_bytes;
+  }
   if (!flow) {
     beacon_.clear();
     return wire_bytes;
   }
-  flow->wire_bytes += wire_bytes;
   if (flow->weight > 0) {
     flow->credit = std::max(flow->credit - static_cast<double>(wire_bytes), 0.0);
     flow->served += static_cast<double>(wire_bytes) / flow->weight;

@@ -32,6 +32,8 @@ class Transmitter {
   // A frame that is in the spool. Each lane sends its frames in order.
   void Enqueue(const Frame& frame, Instant now);
   void SendBeacon(Bytes beacon);
+  // While muted, it keeps to its schedule, but makes no packets and counts none.
+  void Mute(bool muted) { muted_ = muted; }
 
   // Reads frames that wait in the spool, and encodes a range for repair if one is due and the link can use
   // it. That waits for the disk, so it belongs on a thread of its own. Returns when to call again.
@@ -122,6 +124,8 @@ class Transmitter {
   Spool& spool_;
   const Instant clock_origin_;
   const Duration repair_retry_;
+
+  std::atomic<bool> muted_ = false;
 
   mutable std::mutex mutex_;
   std::shared_ptr<Signal> work_ = std::make_shared<Signal>();

@@ -47,6 +47,8 @@ def add_lab_options(parser: argparse.ArgumentParser) -> None:
     ):
         flag, default = "--" + name.replace("_", "-"), getattr(Options, name)
         add(flag, type=at_least(least), default=default, metavar="N", help=f"{meaning} ({default})")
+    add("--senders", type=int, choices=(1, 2), default=1, help="2 gives each historian a spare sender (1)")
+    add("--fibres", type=int, choices=(1, 2), default=1, help="fibres for each historian (1)")
     add("--buffers-mb", type=at_least(16), metavar="N", help="each server's shared buffers (sized for peak)")
     add("--pg-bin", default=Options.pg_bin, metavar="DIR", help="PostgreSQL's programs (%(default)s)")
     add("--no-checksums", dest="checksums", action="store_false", help="a plant without data checksums")
@@ -54,6 +56,7 @@ def add_lab_options(parser: argparse.ArgumentParser) -> None:
     words: dict[str, Any] = {"type": shlex.split, "action": "extend", "default": [], "metavar": "ARGS"}
     add("--initdb-args", **words, help="such as --initdb-args='--wal-segsize=64'")
     add("--diode-args", **words, help="such as --diode-args='--loss-percent=5'; see pgdiode-diode --help")
+    add("--diode2-args", **words, help="more of those, for the second fibre alone")
     pairs: dict[str, Any] = {"type": assignment, "action": "append", "default": []}
     add("--primary-setting", **pairs, metavar="NAME=VALUE", help="for postgresql.conf")
     add("--set", **pairs, metavar="WHO.KEY=VALUE", help="for a role or a node: sender.spool.quota_mb=64")

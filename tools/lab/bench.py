@@ -196,9 +196,11 @@ class Benchmark:
         for fault in self.faults:
             begun, undone, now = fault.begun, fault.undone, time.monotonic()
             fault.advance(self.lab, elapsed)
-            if fault.action == "cut" and fault.begun != begun:
+            if fault.action != "cut" or self.historian.proxies[1:]:
+                continue
+            if fault.begun != begun:
                 timeline.note("cut", now)
-            if fault.action == "cut" and fault.undone != undone:
+            if fault.undone != undone:
                 timeline.note("mend", now)
 
     def _awaits_copy(self, elapsed: float) -> bool:

@@ -68,6 +68,14 @@ CASES = {
         "--fault kill:h1-receiver-1@10 --fault freeze:h1-receiver-2@20",
         _PEAK_LAG,
     ),
+    "spare": Case(
+        "peak, while two senders are killed and frozen in turn",
+        "--senders 2 --seconds 80 --fault kill:h1-sender@10+5 --fault freeze:h1-sender-2@30+5 "
+        "--fault freeze:h1-sender@50+5 --fault kill:h1-sender-2@70",
+        [_lag("worst", 3000)],
+    ),
+    "fibres": Case("peak on two fibres", "--fibres 2", [_lag("p99", 80)]),
+    "one-fibre": Case("the same with one cut", "--fibres 2 --fault cut:h1-proxy-2@0", [_lag("p99", 500)]),
     "thin-300": Case("peak on 300 Mbit/s", "--link-mbit 300", [_lag("p99", 3000)]),
     "thin-200": Case("peak on 200 Mbit/s", "--link-mbit 200", [_lag("p99", 3000)]),
     "tags": Case("peak with 50,000 tags", "--tags 50000", [_lag("p99", 1500)]),

@@ -9,9 +9,11 @@ from lab.options import Options
 from lab.primary import READER, Primary
 from lab.site import Site
 from lab.sql import local_dsn
-from lab.waiting import LabError
+from lab.waiting import LabError, wait_for
 
 Member = Node | Proxy | PlainStandby
+
+_LINK_TABLES = ("link", "link2")
 
 
 class Historian:
@@ -39,7 +41,16 @@ class Historian:
             receiver.host = self._host(receiver.name)
         fibres = [receiver.address(2) for receiver in self.receivers]
         self.proxy = Proxy(site, f"{self.name}-proxy", first_port, f"{Daemon.host}:{first_port + 2}", fibres)
-        self.primary.host = self.sender.host = self.proxy.host = self._host(f"{self.name}-plant")
+        # A second sender and fibre take the numbers of those ports again, with TCP for UDP or the reverse.
+        self._spares = [Node(site, f"{self.name}-sender-2", first_port, "sender", first_port + 2)]
+        del self._spares[options.senders - 1 :]
+        self.proxies = [self.proxy]
+        if options.fibres == 2:
+            fibres = [receiver.address(1) for receiver in self.receivers]
+            listen = f"{Daemon.host}:{first_port + 1}"
+            self.proxies.append(Proxy(site, f"{self.name}-proxy-2", first_port, listen, fibres))
+        for daemon in (self.primary, *self.senders, *self.proxies):
+            daemon.host = self._host(f"{self.name}-plant")
 
         self.mirrors: list[Mirror] = []  # The live ones first.
         self.standbys: list[PlainStandby] = []
@@ -56,10 +67,28 @@ class Historian:
 
     def share_link(self, first: "Historian") -> None:
         """Puts it on `first`'s fibre: one sender process, one proxy, and one process for each receiver."""
+        if self._spares:
+            raise LabError("a sender for several historians cannot have a spare")
         self.sender.join(first.sender)
-        self.proxy.join(first.proxy)
+        for proxy, host_proxy in zip(self.proxies, first.proxies):
+            proxy.join(host_proxy)
         for receiver, host in zip(self.receivers, first.receivers):
             receiver.join(host)
+
+    @property
+    def senders(self) -> list[Node]:
+        """`sender`, which works at first, and any spare."""
+        return [self.sender, *self._spares]
+
+    def wait_for_spare(self, timeout: float = 60) -> tuple[Node, Node]:
+        """Returns the sender that works and the spare, once both are ready."""
+
+        def roles() -> tuple[Node, Node] | None:
+            states = {sender.status().get("state"): sender for sender in self.senders}
+            working = states.get("live") or states.get("catching_up")
+            return (working, states["spare"]) if working and "spare" in states else None
+
+        return wait_for(roles, f"one sender of {self.name} to work and the other to wait", timeout)
 
     @property
     def replicas(self) -> list[Replica]:
@@ -70,17 +99,19 @@ class Historian:
     def nodes(self) -> list[Member]:
         if self._options.baseline:
             return [*self.standbys]
-        return [self.sender, self.proxy, *self.receivers, *self.mirrors]
+        return [*self.senders, *self.proxies, *self.receivers, *self.mirrors]
 
     def key_file(self, kind: str) -> Path:
         """`kind` is sender, receiver or mirror."""
         return self._site.home / "keys" / f"{self.name}.{kind}.key"
 
     def describe(self) -> Json:
+        links = [{"listen": proxy.listen, "to": proxy.to} for proxy in self.proxies]
         return {
             "name": self.name,
             "primary_dsn": self.primary.dsn,
-            "link": {"listen": self.proxy.listen, "to": self.proxy.to},
+            "link": links[0],
+            **({"links": links} if links[1:] else {}),
             "nodes": [node.describe() for node in self.nodes],
         }
 
@@ -95,8 +126,11 @@ class Historian:
             [self._site.program("pgdiode"), "enrol", keys / f"{self.name}.enrolment", "--out", keys]
         )
         if self.proxy is self.proxy.group[0]:
-            self.proxy.create(self._options, self._seed)
-        self._configure(self.sender, "sender", self._sender_settings())
+            for i, proxy in enumerate(self.proxies):
+                proxy.create(self._options, self._seed + (i << 48))
+                proxy.configure(*self._options.diode2_args * i)
+        for sender in self.senders:
+            self._configure(sender, "sender", self._sender_settings(sender))
         for receiver in self.receivers:
             self._configure(receiver, "receiver", self._receiver_settings(receiver))
         for mirror in self.mirrors:
@@ -108,14 +142,19 @@ class Historian:
             if not standby.data_dir.exists():
                 standby.clone(self.primary)
         for node in self.nodes:
-            if node is not self.sender and node.here and not node.running:
+            if node not in self.senders and node.here and not node.running:
                 node.start()
-        if not self._options.baseline and self.sender.here and not self.sender.running:
-            self.proxy.stats()
+        for sender in self.senders:
+            if self._options.baseline or not sender.here or sender.running:
+                continue
+            for proxy in self.proxies:
+                proxy.stats()
             for receiver in self.receivers:
                 for member in receiver.group:
                     member.wait_for_state()
-            self.sender.start()
+            sender.start()
+            if self._spares:  # The first to come works.
+                sender.wait_for_state()
 
     def sync(self, timeout: float = 60) -> None:
         """Returns once every mirror shows all that the primary had flushed."""
@@ -141,20 +180,23 @@ class Historian:
         for scope in (node.role, node.name):
             node.configure(self._options.config.get(scope, {}))
 
-    def _sender_settings(self) -> Json:
-        return {
+    def _sender_settings(self, sender: Node) -> Json:
+        slot, other = ("pgdiode", "pgdiode_2") if sender is self.sender else ("pgdiode_2", "pgdiode")
+        settings: Json = {
             "primary.conninfo": self.primary.sender_dsn,
-            "primary.slot": "pgdiode",
-            "link.to": [self.proxy.listen],
-            "link.rate_mbit": self._options.link_mbit,
-            "link.loss_percent": 2,
-            "link.burst_ms": 300,
+            "primary.slot": slot,
+            "primary.partner_slot": other if self._spares else None,
             "spool.quota_mb": self._options.spool_mb,
         }
+        for table, proxy in zip(_LINK_TABLES, self.proxies):
+            rate = self._options.link_mbit
+            settings[table] = {"to": [proxy.listen], "rate_mbit": rate, "loss_percent": 2, "burst_ms": 300}
+        return settings
 
     def _receiver_settings(self, receiver: Node) -> Json:
+        number = self.receivers.index(receiver)
         return {
-            "link.listen": self.proxy.to[self.receivers.index(receiver)],
+            **{f"{table}.listen": proxy.to[number] for table, proxy in zip(_LINK_TABLES, self.proxies)},
             "channel.listen": _channel(receiver),
             "channel.peers": [_channel(peer) for peer in self.receivers if peer is not receiver],
             "spool.quota_mb": self._options.spool_mb,

@@ -68,6 +68,8 @@ class Lab:
                 lab._for_each(prepare)
             lab.start()
             lab.wait_until_ready(timeout)
+            if options.senders == 2 and not options.baseline:
+                lab._for_each(Historian.wait_for_spare)
             on_failure.pop_all()
         return lab
 

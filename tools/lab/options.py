@@ -11,6 +11,8 @@ class Options:
     historians: int = 1
     # All historians cross one fibre, through one sender process and one process for each receiver.
     shared_link: bool = False
+    senders: int = 1  # Or 2, of which one is the spare.
+    fibres: int = 1  # Or 2, each with a proxy of its own.
     receivers: int = 3
     mirrors: int = 3
     audit_mirrors: int = 0
@@ -29,6 +31,7 @@ class Options:
     places: dict[str, str] = field(default_factory=dict)
     initdb_args: list[str] = field(default_factory=list)
     diode_args: list[str] = field(default_factory=list)
+    diode2_args: list[str] = field(default_factory=list)  # For the second fibre, after `diode_args`.
     primary_settings: dict[str, Any] = field(default_factory=dict)
     # By role or node name, then by dotted key: {"sender": {"spool.quota_mb": 64}}. None removes a key.
     config: dict[str, dict[str, Any]] = field(default_factory=dict)

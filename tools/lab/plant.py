@@ -59,8 +59,8 @@ class Spare(_Relative):
 
     def __init__(self, lab: Lab, number: int) -> None:
         super().__init__(lab, f"h1-spare-{number}", number)
-        sender = lab.historian.sender
-        sender.configure({"primary.conninfo": with_port(sender.config()["primary.conninfo"], self.port)})
+        for sender in lab.historian.senders:
+            sender.configure({"primary.conninfo": with_port(sender.config()["primary.conninfo"], self.port)})
 
     def follow(self) -> None:
         self.wipe()
@@ -108,7 +108,9 @@ def recycle_wal(primary: Primary) -> None:
 def drop_slot(primary: Primary) -> None:
     """For when the sender has stopped."""
     wait_for(lambda: not primary.value("SELECT bool_or(active) FROM pg_replication_slots"), "a free slot")
-    primary.sql("SELECT pg_drop_replication_slot('pgdiode')")
+    primary.sql(
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name ~ '^pgdiode(_2)?$'"
+    )
 
 
 def walsender(primary: Primary) -> psutil.Process:

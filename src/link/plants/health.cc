@@ -12,7 +12,7 @@ Health Stale(std::string cause, std::string reason) {
 }  // namespace
 
 const char* StateName(State state) {
-  constexpr std::array kNames = {"starting", "catching_up", "live", "repairing", "stale", "halted"};
+  constexpr std::array kNames = {"starting", "catching_up", "live", "repairing", "stale", "halted", "spare"};
   return kNames.at(static_cast<size_t>(state));
 }
 

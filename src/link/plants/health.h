@@ -8,7 +8,7 @@
 
 namespace pgdiode {
 
-enum class State { kStarting, kCatchingUp, kLive, kRepairing, kStale, kHalted };
+enum class State { kStarting, kCatchingUp, kLive, kRepairing, kStale, kHalted, kSpare /* Only a sender. */ };
 
 const char* StateName(State state);
 

@@ -223,6 +223,7 @@ void CheckReceiver(const ReceiverConfig& config, Checkup& checkup) {
   NeedSpace(config, config.settings.quota, checkup);
   CheckPort("channel.listen", config.channel, checkup);
   if (config.link) CheckFibre(*config.link, checkup);
+  if (config.link2) CheckFibre(*config.link2, checkup);
   Neighbours neighbours(config.keys, config.settings.max_skew);
   if (checkup.running) neighbours.AskReceivers("channel", {config.channel}, true, found);
   if (config.link && !neighbours.beacon()) CheckReversePathFilter(found);

@@ -1,6 +1,7 @@
 #include "ops/fleet/summary.h"
 
 #include <algorithm>
+#include <cfloat>
 #include <cmath>
 
 #include "base/units.h"
@@ -35,6 +36,8 @@ const Json& Representative(Reports reports) {
 Json PlantOf(Reports reports) {
   Json plant = At(Highest(reports,
                           [](const Json& r) {
+                            // A spare sender says what no receiver hears, so it counts only if alone.
+                            if (Is(r, "state", "spare")) return -DBL_MAX;
                             return At(r, "plant").is_object()
                                        ? -NumberAt(r, "plant.heard_seconds_ago").value_or(0)
                                        : -HUGE_VAL;
@@ -72,7 +75,8 @@ Json ProblemsOf(Reports reports, const Json& representative, const Json& plant) 
       ordered, {}, [&](const Report& r) { return std::pair(r.get() != &representative, RankOf(*r)); });
   Problems problems;
   for (const Report& r : ordered) {
-    if (Is(*r, "state", "live") || (IsAudit(*r) && Is(*r, "cause", "backlog"))) continue;
+    if (Is(*r, "state", "live") || Is(*r, "state", "spare") || (IsAudit(*r) && Is(*r, "cause", "backlog")))
+      continue;
     const std::string state = TextAt(*r, "state");
     const std::string reason = TextAt(*r, "reason");
     problems.Add(NameOf(*r), reason.empty()                    ? state

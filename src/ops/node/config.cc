@@ -3,6 +3,7 @@
 #include "base/text/toml_file.h"
 #include "postgres/client/connection.h"
 #include "postgres/client/plant_checks.h"
+#include "sender/link.h"
 #include "sender/link_limits.h"
 
 namespace pgdiode {
@@ -44,6 +45,24 @@ uint64_t Quota(TomlFile& file) {
   return static_cast<uint64_t>(file.Number("spool.quota_mb", 16, 1e8) * kMegabyte);
 }
 
+// Reads a sender's [link] or [link2], and adds its addresses to `all`.
+LinkBudget Fibre(TomlFile& file, const std::string& table, std::vector<Endpoint>& all) {
+  const std::vector<Endpoint> to = file.Addresses(table + ".to", 1);
+  for (const Endpoint& address : to) {
+    if (std::ranges::count(all, address.Text(), &Endpoint::Text) > 0)
+      file.Complain(table + ".to", "has an address of link.to", "give each fibre its own");
+  }
+  all.insert(all.end(), to.begin(), to.end());
+  // Each destination gets its own copy of every packet.
+  const double copies = static_cast<double>(std::max<size_t>(to.size(), 1));
+  return {
+      file.Number(table + ".rate_mbit", kLeastMbit, kMostMbit) * kMbit / copies,
+      file.Number(table + ".loss_percent", 0, 100 * kMostLoss, 2) / 100,
+      FromSeconds(file.Number(table + ".burst_ms", 0, 1000 * Seconds(kLongestBurst), 300) / 1000),
+      static_cast<uint32_t>(file.Whole(table + ".max_payload_bytes", kLeastPayload, kMostPayload, 1472)),
+  };
+}
+
 Duration MaxSkew(TomlFile& file) { return FromSeconds(file.Number("max_clock_skew_s", 1, 60, 2)); }
 
 TlsFiles Tls(TomlFile& file) {
@@ -79,15 +98,23 @@ Result<SenderConfig> LoadSenderConfig(const Path& path) {
     file.Complain("primary.slot", "is wrong: " + valid.error().message, valid.error().hint);
   if (const auto valid = CheckConninfo(primary.conninfo); !valid)
     file.Complain("primary.conninfo", "is malformed", valid.error().hint);
-  const std::vector<Endpoint> to = file.Addresses("link.to", 1);
-  // Each destination gets its own copy of every packet.
-  const double copies = static_cast<double>(std::max<size_t>(to.size(), 1));
-  const LinkBudget budget{
-      file.Number("link.rate_mbit", kLeastMbit, kMostMbit) * kMbit / copies,
-      file.Number("link.loss_percent", 0, 100 * kMostLoss, 2) / 100,
-      FromSeconds(file.Number("link.burst_ms", 0, 1000 * Seconds(kLongestBurst), 300) / 1000),
-      static_cast<uint32_t>(file.Whole("link.max_payload_bytes", kLeastPayload, kMostPayload, 1472)),
-  };
+  std::vector<Endpoint> to;
+  LinkBudget budget = Fibre(file, "link", to);
+  // Both fibres carry the same packets, and either must do alone.
+  if (file.Has("link2")) {
+    const LinkBudget second = Fibre(file, "link2", to);
+    budget = {std::min(budget.bytes_per_second, second.bytes_per_second), std::max(budget.loss, second.loss),
+              std::max(budget.burst, second.burst), std::min(budget.max_payload, second.max_payload)};
+  }
+  if (file.Has("primary.partner_slot")) {
+    primary.partner_slot = file.Text("primary.partner_slot");
+    if (const auto valid = CheckSlotName(primary.partner_slot); !valid)
+      file.Complain("primary.partner_slot", "is wrong: " + valid.error().message, valid.error().hint);
+    if (primary.partner_slot == primary.slot)
+      file.Complain("primary.partner_slot", "is this sender's own slot",
+                    "give each sender a slot, and name the other's here");
+    budget.bytes_per_second *= 1 - 2 * Link::kTrickle;
+  }
   CopySchedule schedule{.from_hour = static_cast<int>(file.Whole("copy.from_hour", 0, 23, 0)),
                         .until_hour = static_cast<int>(file.Whole("copy.until_hour", 1, 24, 24))};
   if (schedule.from_hour == schedule.until_hour)
@@ -112,8 +139,11 @@ Result<ReceiverConfig> LoadReceiverConfig(const Path& path) {
   const std::vector<Endpoint> peers = file.Addresses("channel.peers", 0);
   if (!link && peers.empty())
     file.Complain("link.listen", "is missing", "only a receiver with channel.peers can do without a fibre");
+  const auto link2 = file.OptionalAddress("link2.listen");
+  if (link2 && (!link || link->Text() == link2->Text()))
+    file.Complain("link2.listen", "needs another address in link.listen", "give each fibre its own");
   const ReceiverSettings settings{common.data_dir(), Quota(file), MaxSkew(file)};
-  return ReceiverConfig{TRY(common.Finish(Role::kReceiver)), link, channel, peers, settings};
+  return ReceiverConfig{TRY(common.Finish(Role::kReceiver)), link, channel, peers, settings, link2};
 }
 
 Result<MirrorConfig> LoadMirrorConfig(const Path& path) {

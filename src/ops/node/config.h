@@ -21,7 +21,7 @@ struct NodeConfig {
 
 struct SenderConfig : NodeConfig {
   PrimaryConfig primary;
-  std::vector<Endpoint> to;
+  std::vector<Endpoint> to;  // Of both fibres.
   SenderSettings settings;
   BackupOptions backup;
 };
@@ -31,6 +31,7 @@ struct ReceiverConfig : NodeConfig {
   Endpoint channel;
   std::vector<Endpoint> peers;
   ReceiverSettings settings;
+  std::optional<Endpoint> link2;  // Only beside `link`.
 };
 
 struct MirrorConfig : NodeConfig {

@@ -145,7 +145,7 @@ std::string Metrics(const Json& status) {
   std::string about;
   for (const char* key : {"version", "name", "mirror_role"}) about += Label(key, TextAt(status, key));
   out.Add("info", "What the node is", 1, about);
-  for (int i = 0; i <= static_cast<int>(State::kHalted); ++i) {
+  for (int i = 0; i <= static_cast<int>(role == "sender" ? State::kSpare : State::kHalted); ++i) {
     const char* state = StateName(static_cast<State>(i));
     out.Add("state", "1 for the node's state", TextAt(status, "state") == state, Label("state", state));
   }

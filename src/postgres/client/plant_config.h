@@ -20,6 +20,7 @@ struct PrimaryConfig {
   // The named database keeps old versions of rows this long, so that replay need not cancel shorter queries.
   Duration keep_old_rows{};
   Path setting_names;  // A file in which to remember the names of the server's custom settings. May be empty.
+  std::string partner_slot;  // That of the historian's other sender, if it has two.
 };
 
 }  // namespace pgdiode

@@ -80,11 +80,18 @@ Result<Slot> Primary::EnsureSlot() {
   if (slot && slot->restart_lsn) return Slot{*slot->restart_lsn, false};
 
   if (slot) TRY(sql.Query("SELECT pg_drop_replication_slot($1)", {config_.slot}));
-  const std::string start =
-      TRY(sql.QueryValue("SELECT lsn FROM pg_create_physical_replication_slot($1, true)", {config_.slot}));
+  // A spare must have all that its partner has yet to send, so its slot begins where the partner's is.
+  const std::optional<SlotState> partner =
+      config_.partner_slot.empty() ? std::nullopt : TRY(ReadSlot(sql, config_.partner_slot));
+  TRY(partner && partner->restart_lsn
+          ? sql.Query("SELECT pg_copy_physical_replication_slot($1, $2, false)",
+                      {config_.partner_slot, config_.slot})
+          : sql.Query("SELECT pg_create_physical_replication_slot($1, true)", {config_.slot}));
+  const Lsn start = TRY(ReadSlot(sql, config_.slot)).value_or(SlotState{}).restart_lsn.value_or(0);
+  if (start == 0) return Fail(fmt::format("replication slot \"{}\" was lost as it was made", config_.slot));
   spdlog::info("{} replication slot \"{}\" at {}", slot ? "replaced the lost" : "created", config_.slot,
-               start);
-  return Slot{TRY(ParseLsn(start)), true};
+               FormatLsn(start));
+  return Slot{start, true};
 }
 
 Result<std::string> Primary::History(Timeline timeline) {
@@ -125,7 +132,8 @@ Result<> Primary::StartStreaming(Timeline timeline, Lsn start) {
   if (!reply) {
     constexpr std::string_view kObjectInUse = "55006";
     if (reply.error().code == kObjectInUse) {
-      reply.error().hint = "a sender that has died lets go within 10 s; two senders need a slot each";
+      reply.error().hint =
+          "a sender that has died lets go within 10 s; a spare needs its own slot, and primary.partner_slot";
     }
     return Fail(NoteRefusal(reply.error()));
   }

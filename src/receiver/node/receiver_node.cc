@@ -5,7 +5,7 @@
 #include "link/channel/client.h"
 #include "link/channel/server.h"
 #include "receiver/hole_watch.h"
-#include "receiver/node/intake.h"
+#include "receiver/node/fibres.h"
 #include "receiver/node/turnstile.h"
 
 namespace pgdiode {
@@ -15,30 +15,19 @@ constexpr int kSolvers = 3;  // In the whole process. Each needs about 60 MB for
 constexpr Duration kLongestSolve = 1s;
 constexpr Duration kLongestWait = 1s;
 
-// Null if nothing has come lately, since a dead fibre has no loss to measure.
-Json Measured(const LinkMeter::Recent& recent, const std::optional<HeardBeacon>& heard) {
-  if (recent.bytes_per_second == 0) return nullptr;
-  return {{"loss_ratio", recent.loss()},
-          {"over_budget", heard && recent.Exceeds(heard->beacon.limits.loss())},
-          {"longest_gap_seconds", Seconds(recent.longest_gap)},
-          {"bytes_per_second", std::round(recent.bytes_per_second)}};
-}
-
 class ReceiverNode final : public Node {
  public:
-  ReceiverNode(ReceiverConfig config, std::unique_ptr<Intake::Queue> queue, Turnstile& solving,
+  ReceiverNode(ReceiverConfig config, std::vector<Fibres::Inlet> inlets, Turnstile& solving,
                std::unique_ptr<Receiver> receiver)
       : config_(std::move(config)),
         solving_(solving),
         receiver_(std::move(receiver)),
-        queue_(std::move(queue)) {
-    if (queue_) queue_->WakeFor(std::bind_front(&Receiver::Awaits, receiver_.get()));
-  }
+        fibres_(*receiver_, std::move(inlets)) {}
 
   Result<> Start() {
     server_ = TRY(ChannelServer::Start(config_.channel, *config_.keys.channel,
                                        std::bind_front(&ReceiverNode::Answer, this)));
-    if (queue_) threads_.Start("open", [this](const std::stop_token& stop) { Open(stop); });
+    fibres_.Start(threads_);
     for (int i = 0; i < kSolvers; ++i)
       threads_.Start("solve", [this](const std::stop_token& stop) { Solve(stop); });
     for (const Endpoint& peer : config_.peers) {
@@ -52,6 +41,7 @@ class ReceiverNode final : public Node {
       const Health health = Assess();
       health_log_.Note(health);
       NoteImport();
+      receiver_->troubles().Set("fibre", fibres_.Trouble(Now()));
       NoteClockAndPlants();
       receiver_->troubles().Set(
           "base copy",
@@ -63,32 +53,20 @@ class ReceiverNode final : public Node {
     return {};
   }
 
-  void TakeUpKeys() override {
-    if (queue_) queue_->Want(config_.keys.link->tags());
-  }
+  void TakeUpKeys() override { fibres_.Want(config_.keys.link->tags()); }
 
   Json Status() override {
-    const Receiver::Counters counters = Counted();
-    const uint64_t socket_drops =
-        queue_ ? std::max<uint64_t>(queue_->intake().socket_drops(), missed_at_socket_) : 0;
-    const uint64_t queue_drops = queue_ ? queue_->drops() : 0;
+    const Receiver::Counters counters = fibres_.Counted();
     const auto heard = receiver_->beacon();
-    const LinkMeter meter = receiver_->meter();
     const Health health = Assess();
     Json status = StatusOf(config_.keys, health);
     status["trouble"] = receiver_->troubles().Text();
-    status["link"] = {{"has_fibre", queue_ != nullptr},
-                      {"packets", counters.packets},
-                      {"wire_bytes", meter.wire_bytes()},
-                      {"lost", counters.missed - std::min(counters.missed, socket_drops + queue_drops)},
-                      {"unneeded", counters.unneeded},
-                      {"queued_bytes", queue_ ? queue_->bytes() : 0},
-                      {"recent", Measured(meter.recent(Now()), heard)}};
+    status["link"] = fibres_.Status(Now());
     status["holes"] = Holes(health);
-    status["drops"] = {{"socket", socket_drops},          {"queue", queue_drops},
-                       {"malformed", counters.malformed}, {"other_version", counters.other_version},
-                       {"other_key", counters.other_key}, {"bad_seal", counters.bad_seal},
-                       {"replayed", counters.replayed},   {"bad_frame", counters.bad_frame},
+    status["drops"] = {{"socket", fibres_.socket_drops()}, {"queue", fibres_.queue_drops()},
+                       {"malformed", counters.malformed},  {"other_version", counters.other_version},
+                       {"other_key", counters.other_key},  {"bad_seal", counters.bad_seal},
+                       {"replayed", counters.replayed},    {"bad_frame", counters.bad_frame},
                        {"disk", counters.disk_errors}};
     status["repair"] = {{"live_frames", counters.frames_live},
                         {"fountain_solves", counters.fountain_solves},
@@ -116,18 +94,6 @@ class ReceiverNode final : public Node {
   }
 
  private:
-  // With what came to the socket and was for no historian.
-  Receiver::Counters Counted() const {
-    Receiver::Counters counters = receiver_->counters();
-    if (!queue_) return counters;
-    const uint64_t malformed = queue_->intake().malformed();
-    const uint64_t unwanted = queue_->intake().unwanted();
-    counters.packets += malformed + unwanted;
-    counters.malformed += malformed;
-    counters.other_key += unwanted;
-    return counters;
-  }
-
   // Null unless there is a fresh beacon to tell what is missing.
   Json Holes(const Health& health) {
     if (health.state != State::kLive && health.state != State::kRepairing) return nullptr;
@@ -142,7 +108,7 @@ class ReceiverNode final : public Node {
     const auto heard = receiver_->beacon();
     if (!heard && now - started_ < 2s) return {State::kStarting, "start", "listening for the plant"};
     if (auto stale = Staleness(heard, now)) {
-      const Receiver::Counters counters = Counted();
+      const Receiver::Counters counters = fibres_.Counted();
       if (stale->cause == "silence" && counters.other_key > other_keys_when_heard_) {
         stale->reason +=
             ". Packets come under another key. Hint: unless they are another historian's, run `pgdiode "
@@ -155,7 +121,7 @@ class ReceiverNode final : public Node {
       }
       return *stale;
     }
-    other_keys_when_heard_ = Counted().other_key;
+    other_keys_when_heard_ = fibres_.Counted().other_key;
     const Intervals holes = receiver_->RepairableHoles();
     if (!holes_.With([&](HoleWatch& watch) { return watch.Lasting(holes, now); })) return {State::kLive};
     return {
@@ -186,17 +152,6 @@ class ReceiverNode final : public Node {
       config_.logbook->Note("import",
                             fmt::format("WAL from {} to {}, signed by plant key {}", FormatLsn(range.lower()),
                                         FormatLsn(range.upper()), fmt::join(media.keys, " and ")));
-    }
-  }
-
-  void Open(const std::stop_token& stop) {
-    while (const auto batch = queue_->Take(stop)) {
-      const uint64_t missed = receiver_->counters().missed;
-      // In this order, so that a pause in between cannot make a beacon look younger.
-      const Duration waited = Now() - batch->arrived;
-      receiver_->Take(batch->datagrams.Views(), batch->arrived, WallNow() - waited);
-      // The kernel counts joined datagrams as one drop, but the gap in the sender's count gives their number.
-      if (batch->after_overflow) missed_at_socket_ += std::max(receiver_->counters().missed, missed) - missed;
     }
   }
 
@@ -265,12 +220,11 @@ class ReceiverNode final : public Node {
   const Instant started_ = Now();
   Turnstile& solving_;
   const std::unique_ptr<Receiver> receiver_;
-  const std::unique_ptr<Intake::Queue> queue_;  // Null without a fibre. It calls the receiver, so ends first.
+  Fibres fibres_;  // It calls the receiver, so ends first.
   WallTime plant_named_at_ = receiver_->roll().named_at();
   WallTime offset_decided_at_ = receiver_->offset().decided_at;  // The last that is in the logbook.
   Guarded<HoleWatch> holes_;
   std::atomic<uint64_t> gathered_bytes_ = 0;
-  std::atomic<uint64_t> missed_at_socket_ = 0;
   std::atomic<uint64_t> other_keys_when_heard_ = 0;
   Guarded<Import> import_;
   HealthLog health_log_;
@@ -283,12 +237,15 @@ class ReceiverHost {
  public:
   Result<std::unique_ptr<Node>> Start(const ReceiverConfig& config) {
     // The socket comes first, so that what arrives while the spool is being read is kept.
-    std::unique_ptr<Intake::Queue> queue;
-    if (config.link)
-      queue = std::make_unique<Intake::Queue>(*TRY(IntakeAt(*config.link)), config.keys.link->tags());
+    std::vector<Fibres::Inlet> inlets;
+    for (const std::optional<Endpoint>& listen : {config.link, config.link2}) {
+      if (!listen) continue;
+      Intake& intake = *TRY(IntakeAt(*listen));
+      inlets.push_back({*listen, std::make_unique<Intake::Queue>(intake, config.keys.link->tags())});
+    }
     auto receiver =
         TRY(Receiver::Open(RealDisk(), config.settings, *config.keys.link, config.keys.verifier, Now()));
-    auto node = std::make_unique<ReceiverNode>(config, std::move(queue), solving_, std::move(receiver));
+    auto node = std::make_unique<ReceiverNode>(config, std::move(inlets), solving_, std::move(receiver));
     TRY(node->Start());
     return node;
   }

@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "postgres/client/plant_monitor.h"
 #include "sender/node/copy_runner.h"
+#include "sender/node/duty_runner.h"
 #include "sender/node/outflow.h"
 #include "sender/node/rights_reporter.h"
 
@@ -45,6 +46,12 @@ class SenderNode final : public Node {
         outflow_(outflow),
         sender_(std::move(sender)) {
     sender_->NoteLease(lease_);
+    if (!config_.primary.partner_slot.empty()) {
+      duty_.emplace(*sender_, outflow_.link(), Now());
+      threads_.Start("duty", [this](const std::stop_token& stop) {
+        RunDuty(*duty_, sender_->troubles(), config_.primary, stop);
+      });
+    }
     outflow_.link().Attach(sender_->transmitter());
     threads_.Start("log", [this](const std::stop_token& stop) { ShipLog(stop); });
     threads_.Start("copy", [this](const std::stop_token& stop) {
@@ -60,7 +67,7 @@ class SenderNode final : public Node {
     });
     threads_.Every("beacon", Sender::kTick, [this] {
       sender_->troubles().Note("link", outflow_.Outcome());
-      sender_->Announce(Now(), WallNow(), ThisBoot());
+      Announce();
     });
     threads_.Every("disk", Sender::kTick, [this] { sender_->Maintain(Now()); });
   }
@@ -72,9 +79,12 @@ class SenderNode final : public Node {
     const Transmitter::Counters counters = sender_->transmitter().counters();
     const uint64_t backlog = sender_->transmitter().progress(Lane::kLog).queued;
     Health health{State::kLive, "", beacon.trouble};
-    if (!beacon.plant) {
+    const Duty::Role role = duty_ ? duty_->role(Now()) : Duty::Role::kWorking;
+    if (!beacon.plant || role == Duty::Role::kCutOff) {
       health = beacon.trouble.empty() ? Health{State::kStarting, "start", "connecting to the primary"}
                                       : Health{State::kStale, "plant_down", beacon.trouble};
+    } else if (role == Duty::Role::kSpare) {
+      health.state = State::kSpare;
     } else if (static_cast<double>(backlog) > config_.settings.budget.bytes_per_second) {
       health = {State::kCatchingUp, "backlog", "more than a second of WAL waits for the link"};
     }
@@ -104,28 +114,39 @@ class SenderNode final : public Node {
     Lsn from = 0;
     Lsn to = 0;
     words >> verb >> from >> to;
-    if (verb == kCopyCommand) sender_->RequestCopy(from);
+    if (verb == kCopyCommand) duty_ ? duty_->RequestCopy(from) : sender_->RequestCopy(from);
     if (verb == kResendCommand) sender_->Resend(Interval(from, to));
   }
 
   std::optional<Error> Fatal() override { return fatal_.Get(); }
 
  private:
+  void Announce() {
+    const std::lock_guard lock(announce_mutex_);
+    // In this order, so that a pause in between cannot date a beacon after its lease.
+    const WallTime wall = WallNow();
+    duty_ ? duty_->Announce(Now(), wall, ThisBoot()) : sender_->Announce(Now(), wall, ThisBoot());
+  }
+
+  uint64_t Term() const { return duty_ ? duty_->terms().count() : 0; }
+
   void ShipLog(const std::stop_token& stop) {
     LogShipper& log = sender_->log();
     while (!stop.stop_requested()) {
       Error error;
-      if (log.HasRoom()) {
+      const uint64_t term = Term();
+      if (log.HasRoom() && (!duty_ || duty_->role(Now()) != Duty::Role::kCutOff)) {
         const WallTime last_break = sender_->ledger().last_break_time;
         const Error cause = Stream(stop).error();
         error = log.Detach(cause, Now(), WallNow());
         if (const Ledger ledger = sender_->ledger(); ledger.last_break_time != last_break)
           config_.logbook->Note("break", ledger.last_break);
-        if (!stop.stop_requested()) sender_->NoteError("primary", error);
+        if (!stop.stop_requested() && term == Term()) sender_->NoteError("primary", error);
       }
       // A sender that has shipped before must stay up to repair that, and to say what is wrong.
       if (error.code == kUnsafe && sender_->yard().spool.bytes() == 0) fatal_.Set(error);
-      if (error.code != LogShipper::kRetry) Sleep(kRetry, stop);
+      if (error.code == LogShipper::kRetry) continue;
+      duty_ ? duty_->terms().Wait(term, Now() + kRetry, stop) : void(Sleep(kRetry, stop));
     }
   }
 
@@ -143,6 +164,7 @@ class SenderNode final : public Node {
       if (!reported && log.streaming()) {
         sender_->troubles().Set("primary", "");
         reported = true;
+        Announce();  // Mirrors follow a new run only once a beacon has named it.
       }
     }
   }
@@ -197,6 +219,8 @@ class SenderNode final : public Node {
   const ConnectLog connect_;
   Outflow& outflow_;
   const std::unique_ptr<Sender> sender_;
+  std::optional<Duty> duty_;  // Only if it has a partner.
+  std::mutex announce_mutex_;
   Guarded<std::optional<Error>> unsafe_;
   Guarded<std::optional<Error>> fatal_;
   InventoryLease lease_{Now()};  // For the monitor's thread.
@@ -228,6 +252,12 @@ Result<> RunSenders(const std::vector<Path>& files, const ConnectLog& connect) {
   const Loader load = [&](const Path& file) -> Result<Launch> {
     SenderConfig config = TRY(LoadSenderConfig(file));
     config.settings.budget.historians = files.size();
+    // Each plant would choose by itself, and so both machines could use the whole fibre.
+    if (files.size() > 1 && !config.primary.partner_slot.empty()) {
+      return Fail(
+          fmt::format("{}: a sender for several historians cannot have a spare", file.string()),
+          "remove primary.partner_slot, or give this historian a process and a share of the rate of its own");
+    }
     return Launch{config, [&, file, config]() -> Result<std::unique_ptr<Node>> {
                     Outflow& outflow = *TRY(outflows.For(file, config));
                     auto sender = TRY(Sender::Open(RealDisk(), config.settings, *config.keys.link,

@@ -1,0 +1,85 @@
+#pragma once
+
+#include "postgres/client/roster.h"
+#include "sender/link.h"
+#include "sender/sender.h"
+
+namespace pgdiode {
+
+// Decides whether a sender that has a partner works or is the spare, and makes it behave so. It does no I/O.
+//
+// The senders stand in line on the plant's Roster, and the first works. Each reading in which it is first
+// lets it use the link for kLease. It begins only when it has been first for that long, so the lease of any
+// other has run out. No two clocks are compared.
+//
+// The spare does all that the other does, with a slot and a spool of its own, except that its packets go
+// nowhere, and that it counts as sent only what the other says has been. So to take over is to restart warm.
+// Each change of role begins a run: one that spoke both before and after another would be a second plant.
+// Thread-safe.
+class Duty {
+ public:
+  static constexpr Duration kInterval = 100ms;  // Between readings.
+  static constexpr Duration kLease = 500ms;
+
+  enum class Role {
+    kWorking,
+    kSpare,
+    // It has no lease, and has not seen the other take over: the primary may be down. It says so, and repairs
+    // what it has, at Link::kTrickle.
+    kCutOff,
+  };
+
+  Duty(Sender& sender, Link& link, Instant now);
+
+  // What to post next. Empty until it has a place in the line, which takes one reading.
+  Bytes Notice(Instant now);
+  // The answer to a post that began at `asked`. Returns when to post again.
+  Instant Take(const Roster::Reading& reading, Instant asked, Instant now);
+  // The roster's session has ended, and its place in the line with it.
+  void Leave();
+
+  Role role(Instant now) const;
+  // Signals each change between working and being the spare. It breaks the run, so the log attaches anew.
+  const Signal& terms() const { return terms_; }
+
+  // These stand in for the Sender's.
+  void Announce(Instant now, WallTime wall, const BootInfo& boot);
+  void RequestCopy(Lsn since = 0);
+
+ private:
+  struct Standing {
+    uint16_t place = 0;
+    bool ready = false;  // It streams, and the primary is heard.
+    bool owes_copy = false;
+    bool asks_for_copy = false;
+    Lsn sent = 0;
+    RunId last_copy = 0;
+    WallTime last_copy_time;  // Rounded up to a second.
+    Lsn copy_pays_from = 0;   // See CopySchedule. Rounded down.
+
+    Bytes Encode() const;
+    static std::optional<Standing> Parse(ByteView bytes);
+  };
+
+  Instant Lead(Instant asked, Instant now);
+  void Follow(const Standing& first);
+  void BeginTerm(bool spare);
+
+  Sender& sender_;
+  Link& link_;
+  Signal terms_;
+
+  mutable std::mutex mutex_;
+  std::optional<uint16_t> place_;
+  std::optional<Instant> first_since_;
+  bool leads_ = false;  // It has worked since then.
+  bool spare_ = false;
+  bool asks_for_copy_ = false;
+  Instant lease_until_;
+  Instant began_at_;  // To work.
+  Instant yield_at_;
+  Instant backed_at_;  // When another sender was last ready.
+  RunId announced_ = 0;
+};
+
+}  // namespace pgdiode
