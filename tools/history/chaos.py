@@ -15,7 +15,7 @@ from pathlib import Path
 from history import faults, first_copy, usage
 from history.events import Fault, History, Log, Mishap, Role, Topology, now
 from history.judge import Judge
-from history.plan import Step, Storm, draw_plan, draw_upheavals, interleave
+from history.plan import ONE_OF_TWO, Step, Storm, draw_plan, draw_twin_storm, draw_upheavals, interleave
 from history.recording import noting, recording
 from history.report import pronounce
 from history.rotation import Rotation
@@ -29,6 +29,9 @@ from lab.plant import Spare, with_port
 
 PATIENCE = 120  # Seconds in which every mirror must be live again after a storm.
 _WHOLE_READ_SECONDS = 2.5
+_TWINS_REST_SECONDS = 2  # For a spare that has just come back to catch up.
+# These take hold of the one process that streams.
+_FOR_ONE_SENDER = ("fork_in_import", "fork_in_import_with_sender")
 
 # The standard link, with a tenth of its 2% loss turned into damage, and with replays.
 _LINK = "--loss-percent=1.8 --damage-percent=0.1 --truncate-percent=0.1 --replay-percent=1".split()
@@ -60,11 +63,13 @@ class Chaos:
         self._historian = h = lab.historian
         self.roles: dict[str, Role] = {
             h.primary.name: "primary",
-            h.sender.name: "sender",
+            **{sender.name: "sender" for sender in h.senders},
             h.proxy.name: "link",
         }
         self.roles.update({receiver.name: "receiver" for receiver in h.receivers})
         self.roles.update({mirror.name: "mirror" for mirror in h.mirrors})
+        self.twins: dict[str, Role] = {sender.name: "sender" for sender in h.senders if h.senders[1:]}
+        self.twins.update({proxy.name: "link" for proxy in h.proxies if h.proxies[1:]})
         self._log = Log(lab.directory / "faults.jsonl")
         self._noting = functools.partial(noting, self._log)
         self._log.add(Topology(len(h.receivers)))
@@ -74,9 +79,9 @@ class Chaos:
         self._spares = [Spare(lab, 1), Spare(lab, 2)] if spares else []
         for spare in self._spares:
             self._primaries[h] = with_port(self._primaries[h], spare.port) + " target_session_attrs=primary"
-        if spares:
-            h.sender.stop()
-            h.sender.start()
+        for sender in h.senders if spares else ():
+            sender.stop()
+            sender.start()
 
     def upheavals(self, seed: int, names: Iterable[str], gap: float) -> list[Storm]:
         return draw_upheavals(seed, self.roles, {name: UPHEAVALS[name].beside for name in names}, gap)
@@ -97,7 +102,7 @@ class Chaos:
                 recorder = recording(h, self._primaries[h], self._record(h), lab.options.seed, front)
                 self._schemas[h] = stack.enter_context(recorder)
             h = self._historian
-            stack.enter_context(usage.sampling([h.sender, *h.receivers, *h.mirrors], self._log))
+            stack.enter_context(usage.sampling([*h.senders, *h.receivers, *h.mirrors], self._log))
             for number, storm in enumerate(storms, 1):
                 if not self._weather(number, storm):
                     break
@@ -126,6 +131,8 @@ class Chaos:
         began = now()
         if storm.victim:
             self._heave(storm)
+        elif storm.name == ONE_OF_TWO:
+            self._strike_twins(storm)
         else:
             self._rage(storm)
         calm = now()
@@ -198,10 +205,18 @@ class Chaos:
             list(pool.map(suffer, self.roles))
             changed.result()
 
+    def _strike_twins(self, storm: Storm) -> None:
+        for step in storm.steps:
+            with self._noting("senders"):
+                if self._historian.senders[1:]:
+                    self._historian.wait_for_spare()
+            time.sleep(_TWINS_REST_SECONDS)
+            self._inflict(self._lab.node(step.node), step)
+
     def _inflict(self, node: Daemon, step: Step) -> None:
         start, detail = now(), ""
         with self._noting(node.name):
-            detail = faults.inflict(node, step)
+            detail = faults.inflict(node, step, self._historian.proxies[1:] if step.role == "link" else ())
         end = now()
         if (
             step.role == "link"
@@ -236,7 +251,10 @@ def _storms(args: argparse.Namespace, chaos: Chaos) -> Iterable[Storm]:
     roles = chaos.roles
     if not args.soak:
         storms = draw_plan(args.seed, roles, args.faults, args.storm, args.gap)
-        return interleave(storms, chaos.upheavals(args.seed, args.upheavals, args.gap))
+        names = [name for name in args.upheavals if args.senders == 1 or name not in _FOR_ONE_SENDER]
+        # It comes first, while no earlier fault can excuse a late commit.
+        first = [draw_twin_storm(args.seed, chaos.twins, args.storm)] if chaos.twins else []
+        return first + interleave(storms, chaos.upheavals(args.seed, names, args.gap))
     # A process that is killed every minute cannot show a leak.
     survivors = [next(node for node in roles if roles[node] == role) for role in args.survivors]
     plenty = int(2 * args.soak * 60 / args.gap)

@@ -8,7 +8,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal, NamedTuple, TypeVar
 
-Role = Literal["primary", "sender", "link", "receiver", "mirror"]
+# A twin is one of two senders or fibres while the other is sound. Its faults excuse nothing.
+Role = Literal["primary", "sender", "link", "receiver", "mirror", "twin"]
 
 _EPOCH = time.time() - time.monotonic()
 

@@ -6,6 +6,7 @@ import random
 import shutil
 import subprocess
 import time
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import psutil
@@ -84,8 +85,22 @@ def _while_down(node: Daemon, step: Step, draw: random.Random) -> str:
     return flip_bits(node, draw) if step.kind == "flipped_bits" else ""
 
 
-def inflict(node: Daemon, step: Step) -> str:
-    """Returns, with any details, once the fault is over and the node has been started again."""
+@contextlib.contextmanager
+def cut(fibres: Sequence[Proxy]) -> Iterator[None]:
+    for fibre in fibres:
+        fibre.cut()
+    try:
+        yield
+    finally:
+        for fibre in fibres:
+            fibre.mend()
+
+
+def inflict(node: Daemon, step: Step, beside: Sequence[Proxy] = ()) -> str:
+    """Returns, with any details, once the fault is over and the node has been started again.
+
+    A cut takes the fibres `beside` too.
+    """
     draw = random.Random(step.seed)
     if step.kind in ("freeze", "freeze_supervisor"):
         with node.frozen(children=step.kind == "freeze"):
@@ -96,9 +111,8 @@ def inflict(node: Daemon, step: Step) -> str:
     if step.kind == "flipped_bits" and draw.random() < 0.5:
         return "while running: " + flip_bits(node, draw)
     if isinstance(node, Proxy):
-        node.cut()
-        time.sleep(step.seconds)
-        node.mend()
+        with cut([node, *beside]):
+            time.sleep(step.seconds)
         return ""
 
     if step.kind == "restart":

@@ -22,6 +22,7 @@ KINDS: dict[Role, tuple[str, ...]] = {
 _LEAVE_IT_RUNNING = ("freeze", "freeze_supervisor", "cut")
 _OF_A_PROCESS = ["kill", "restart", "freeze", "crash_loop"]
 _BESIDE_AN_UPHEAVAL = 3  # Faults.
+ONE_OF_TWO = "one of two"
 
 
 @dataclass(frozen=True)
@@ -115,6 +116,16 @@ def draw_upheavals(seed: int, nodes: dict[str, Role], beside: Mapping[str, str],
         count = _BESIDE_AN_UPHEAVAL if menu and beside[name] != "nothing" else 0
         storms.append(Storm(name, _steps(draw, nodes, menu, count, gap), victim, draw.getrandbits(32)))
     return storms
+
+
+def draw_twin_storm(seed: int, twins: dict[str, Role], faults: int) -> Storm:
+    """Faults for one of two senders or fibres at a time. Each waits until the last has been mended."""
+    draw = random.Random(f"twins {seed}")
+    steps = []
+    for node in draw.choices(list(twins), k=faults):
+        kind = draw.choice([kind for kind in KINDS[twins[node]] if kind != "old_disk"])
+        steps.append(Step(0, kind, "twin", node, draw.uniform(0, 6), draw.getrandbits(32)))
+    return Storm(ONE_OF_TWO, steps)
 
 
 def interleave(storms: list[Storm], others: list[Storm]) -> list[Storm]:

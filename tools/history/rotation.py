@@ -52,7 +52,7 @@ class Rotation:
         new = self._newest("plant")
         yield _Awaited(corporate, new, "accepted")
         self._run("keys", "activate", plant_file)
-        yield _Awaited([h.sender], new, "signing")
+        yield _Awaited(h.senders, new, "signing")
         self._revoke_plant_key(old)
         yield _Awaited(corporate, old, "revoked")
 

@@ -11,7 +11,7 @@ from typing import Literal, NamedTuple
 import psutil
 import psycopg
 
-from history import damage, tables
+from history import damage, faults, tables
 from history.excuses import RECOVERY_SECONDS
 from history.scene import Scene
 from lab import LabError, Mirror, plant, wait_for
@@ -24,13 +24,8 @@ _PAST_THE_ALLOWANCE = RECOVERY_SECONDS + 7  # A fault this long cannot hide a no
 
 @contextlib.contextmanager
 def _cut(scene: Scene) -> Iterator[None]:
-    proxy = scene.historian.proxy
-    proxy.cut()
-    try:
-        with scene.fault("cut", proxy):
-            yield
-    finally:
-        proxy.mend()
+    with faults.cut(scene.historian.proxies), scene.fault("cut", scene.historian.proxy):
+        yield
 
 
 def _reseed(scene: Scene, mirror: Mirror, branch: int) -> None:
@@ -67,8 +62,8 @@ def _cure_halt(scene: Scene, branch: int, sender_knows: bool) -> None:
 def _fork(scene: Scene, with_sender: bool, imports: bool) -> None:
     """With `imports`, both sides begin with one differing commit, and go on the same byte for byte."""
     h = scene.historian
-    restored = [h.primary, h.sender] if with_sender else [h.primary]
-    stopped = [h.primary, h.sender] if with_sender or imports else [h.primary]
+    restored = [h.primary, *h.senders] if with_sender else [h.primary]
+    stopped = [h.primary, *h.senders] if with_sender or imports else [h.primary]
     if not imports:
         with scene.fault("snapshot", *restored):
             snapshot = Snapshot(*restored)
@@ -93,8 +88,8 @@ def _fork(scene: Scene, with_sender: bool, imports: bool) -> None:
                 if imports:
                     details.append(f"imports at {old_wal} and {plant.import_rows(server)}")
             plant.start(h.primary)
-            if h.sender in stopped:
-                h.sender.start()
+            for sender in stopped[1:]:
+                sender.start()
         with scene.storm():
             pass
         _cure_halt(scene, branch, sender_knows=not with_sender)
@@ -105,11 +100,13 @@ def _lost_wal(scene: Scene) -> None:
     h = scene.historian
     with scene.fault("stranded", *h.mirrors) as cause:
         cause.append("gap")
-        with scene.fault("lost_slot", h.sender):
-            h.sender.stop(PATIENCE)
+        with scene.fault("lost_slot", *h.senders):
+            for sender in h.senders:
+                sender.stop(PATIENCE)
             plant.drop_slot(h.primary)
             plant.recycle_wal(h.primary)
-            h.sender.start()
+            for sender in h.senders:
+                sender.start()
         with scene.storm():
             pass
         _cure_halt(scene, h.primary.value(tables.WHERE_AT.format(scene.schema)), sender_knows=True)
@@ -117,7 +114,8 @@ def _lost_wal(scene: Scene) -> None:
 
 def _name_plant(scene: Scene) -> bool:
     h = scene.historian
-    run = (h.sender.status().get("plant") or {}).get("run") or ""
+    sender = h.wait_for_spare()[0] if h.senders[1:] else h.sender
+    run = (sender.status().get("plant") or {}).get("run") or ""
     return bool(run) and h.receivers[0].run("name-plant", run, check=False).returncode == 0
 
 
@@ -163,14 +161,16 @@ def _switchover(scene: Scene, synchronous: bool) -> None:
 
 def _delay(scene: Scene, rising_for: int) -> None:
     """A longer path delays all at once. A queue fills by degrees, and so makes no silence."""
-    proxy = scene.historian.proxy
+    proxies = scene.historian.proxies
     steps = 10 * rising_for + 1
-    with scene.fault("delay", proxy), scene.storm():
+    with scene.fault("delay", proxies[0]), scene.storm():
         for step in range(1, steps + 1):
-            proxy.delay(4.5 * step / steps)
+            for proxy in proxies:
+                proxy.delay(4.5 * step / steps)
             time.sleep(0.1)
         time.sleep(25)  # Longer than a mirror may remember what the delay used to be.
-        proxy.delay(0)
+        for proxy in proxies:
+            proxy.delay(0)
 
 
 def _write_out(scene: Scene, restart: bool) -> None:
