@@ -329,6 +329,19 @@ TEST_F(FollowerTest, ANewRunIsDurableBeforeAnyOfItIsShown) {
   EXPECT_EQ(Feed(original), 3000);
 }
 
+TEST_F(FollowerTest, NoMoreThanTheBoundIsGivenOutUnsynced) {
+  const auto spool = Spool::Open(disk, "other", PlantVerifier()).value();
+  Branch branch = NewBranch(1);
+  Guarded<Holdings> holdings(Holdings{.branch = branch});
+  BranchKeeper keeper(*spool, holdings, BranchRecord(disk, "other"), kFirstLsn);
+  ASSERT_TRUE(spool->Put(Cut(1, 0, 1000)[0]));
+  disk.SetFaults({.sync = 1});
+  branch.tip.point.lsn = kFirstLsn + BranchKeeper::kMaxUnsynced;
+  EXPECT_TRUE(keeper.Admit(branch, /*new_run=*/false));
+  ++branch.tip.point.lsn;
+  EXPECT_FALSE(keeper.Admit(branch, /*new_run=*/false));
+}
+
 RC_GTEST_FIXTURE_PROP(FollowerTest, WhatWasSyncedStaysWhereverThePowerFails, (uint32_t seed)) {
   std::mt19937 random(seed);
   const std::array runs = {Cut(1, 0, 90'000, 9000), Cut(2, 0, 90'000, 13'000)};

@@ -123,7 +123,7 @@ std::string Settings(const StandbyConfig& config, int major, const Limits& limit
   set("wal_recycle", "off");
   // It makes replay 4 times as fast while pages come from a slow disk. But the plant logs full pages, so
   // replay usually reads only what it wrote lately, and then its hints let readers push out the pages that
-  // replay needs. Turn it on only while replay waits for reads. See journal/standby-settings.md.
+  // replay needs. Turn it on only while replay waits for reads. See journal/from-commit-to-visible.md.
   if (major >= 15) set("recovery_prefetch", "off");
   // A restartpoint needs a checkpoint from the plant. It is spread over this time, and no amount of WAL
   // hurries it.

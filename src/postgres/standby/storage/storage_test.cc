@@ -1,9 +1,12 @@
 #include "postgres/standby/storage/storage.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "postgres/files/control_file.h"
 #include "postgres/standby/process/process.h"
@@ -136,6 +139,47 @@ TEST_F(StorageTest, NeitherPgControlNorTheManifestGetsAheadOfTheDurableWal) {
   ASSERT_TRUE(session.Finish());
   EXPECT_GT(Control(ControlField::kRedo), durable);
   EXPECT_TRUE(Eventually([&] { return manifest() != before; }));
+}
+
+TEST_F(StorageTest, TheStandbyDoesWithoutAMirrorThatIsFrozen) {
+  ASSERT_TRUE(Opens());
+  const std::string conninfo = standby_->private_conninfo();
+  standby_.reset();
+  plant_.Sql("INSERT INTO t VALUES (1)");
+  plant_.Sql("CHECKPOINT");
+  const Lsn end = Ship();
+  const pid_t mirror = fork();
+  if (mirror == 0) {
+    if (Opens()) raise(SIGSTOP);
+    _exit(1);
+  }
+  waitpid(mirror, nullptr, WUNTRACED);
+  const Lsn before = Control(ControlField::kRedo);
+  // The path of its socket is too long to name.
+  const Fd sockets(open((config_.pgdata / "pgdiode").c_str(), O_RDONLY));
+  auto session = Connection::Open(fmt::format("{} host=/proc/self/fd/{}", conninfo, sockets.get()), {.timeout = 60s});
+  EXPECT_TRUE(session && session->Query("CHECKPOINT"));
+  EXPECT_GT(Control(ControlField::kRedo), before);
+  EXPECT_LE(Control(ControlField::kMinRecoveryPoint), end);
+  kill(mirror, SIGKILL);
+  waitpid(mirror, nullptr, 0);
+  EXPECT_TRUE(KillServerProcesses(config_.pgdata));
+}
+
+TEST_F(StorageTest, ANewPageIsNotWrittenAsZerosFirst) {
+  ASSERT_TRUE(Opens());
+  const auto written = [&] {
+    std::ifstream file(fmt::format("/proc/{}/io", ProcessOf("startup")));
+    std::string name;
+    uint64_t bytes = 0;
+    while (file >> name >> bytes && name != "wchar:") continue;
+    return bytes;
+  };
+  const uint64_t before = written();
+  ASSERT_TRUE(Mirrors("INSERT INTO t SELECT generate_series(1, 200000)"));
+  ASSERT_GT(std::stoi(Ask("SELECT pg_relation_size('t')")), 6 << 20);
+  EXPECT_LT(written() - before, 2 << 20);
+  EXPECT_EQ(Ask("SELECT count(*) FROM t"), "200000");
 }
 
 TEST_F(StorageTest, FilesThatAreAheadOfWalWhichCanComeBackAreNoDamage) {
