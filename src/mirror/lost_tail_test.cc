@@ -14,7 +14,8 @@ class LostTailTest : public ::testing::Test {
   }
   void Hear(RunId run, Lsn served) {
     outlook.answering = 1;
-    outlook.testimonies = {{"r1", Testimony{{.lsn = served - 100, .run = run}, {{{.lsn = served, .run = run}}}}}};
+    outlook.testimonies = {
+        {"r1", Testimony{{.lsn = served - 100, .run = run}, {{{.lsn = served, .run = run}}}}}};
   }
   LostTail& Observed(const Health& health = {State::kCatchingUp}) {
     tail.Observe({outlook, log, standby, now}, health);

@@ -121,9 +121,9 @@ std::string Settings(const StandbyConfig& config, int major, const Limits& limit
   // See the same.
   set("wal_init_zero", "off");
   set("wal_recycle", "off");
-  // It makes replay 4 times as fast while pages come from a slow disk. But the plant logs full pages, so
-  // replay usually reads only what it wrote lately, and then its hints let readers push out the pages that
-  // replay needs. Turn it on only while replay waits for reads. See journal/from-commit-to-visible.md.
+  // It makes replay 4 times as fast while pages come from a slow disk. Otherwise its hints let readers push
+  // out the pages that replay needs. So the replay library turns it on while replay waits for reads. See
+  // journal/looking-ahead.md.
   if (major >= 15) set("recovery_prefetch", "off");
   // A restartpoint needs a checkpoint from the plant. It is spread over this time, and no amount of WAL
   // hurries it.

@@ -157,7 +157,8 @@ TEST_F(StorageTest, TheStandbyDoesWithoutAMirrorThatIsFrozen) {
   const Lsn before = Control(ControlField::kRedo);
   // The path of its socket is too long to name.
   const Fd sockets(open((config_.pgdata / "pgdiode").c_str(), O_RDONLY));
-  auto session = Connection::Open(fmt::format("{} host=/proc/self/fd/{}", conninfo, sockets.get()), {.timeout = 60s});
+  auto session =
+      Connection::Open(fmt::format("{} host=/proc/self/fd/{}", conninfo, sockets.get()), {.timeout = 60s});
   EXPECT_TRUE(session && session->Query("CHECKPOINT"));
   EXPECT_GT(Control(ControlField::kRedo), before);
   EXPECT_LE(Control(ControlField::kMinRecoveryPoint), end);
