@@ -73,19 +73,19 @@ Lsn LogCutter::ChooseEnd(Lsn from, size_t target) const {
   return has_record ? *std::prev(beyond) : limit - limit % layout_.page_bytes;
 }
 
-LogCutter::Ahead LogCutter::MarkOut(Lsn from, Lsn to) const {
+LogCutter::Ahead LogCutter::MarkOut(Lsn from, Lsn to, Effort effort) const {
   CHECK(to > from);
   const ByteView content = Content(from, to);
   return {to, std::async(std::launch::deferred,
-                         [layout = layout_, from, wal = Bytes(content.begin(), content.end())] {
-                           return FrameBody({}, layout, from, wal);
+                         [layout = layout_, from, effort, wal = Bytes(content.begin(), content.end())] {
+                           return FrameBody({}, layout, from, wal, effort);
                          })};
 }
 
 void LogCutter::PackAhead(const RunWriter& writer, WorkPool& packers) {
   for (Lsn from = ahead_.empty() ? start() : ahead_.back().end;
        ahead_.size() < kMaxAhead && FullFrom(from, writer); from = ahead_.back().end) {
-    ahead_.push_back(MarkOut(from, ChooseEnd(from, writer.TargetContent())));
+    ahead_.push_back(MarkOut(from, ChooseEnd(from, writer.TargetContent()), writer.effort()));
   }
   if (ahead_.size() < 2) return;
   for (Ahead& frame : ahead_) {
@@ -99,11 +99,11 @@ bool LogCutter::Packing() const {
 }
 
 // Marks out smaller frames in place of the next one, which ends at `end`. Those after it stay as they are.
-void LogCutter::Split(Lsn end, size_t target) {
+void LogCutter::Split(Lsn end, size_t target, Effort effort) {
   auto place = ahead_.begin();
   for (Lsn from = start(); from < end;) {
     const Lsn to = std::min(end, ChooseEnd(from, target));
-    place = std::next(ahead_.insert(place, MarkOut(std::exchange(from, to), to)));
+    place = std::next(ahead_.insert(place, MarkOut(std::exchange(from, to), to, effort)));
   }
 }
 
@@ -118,7 +118,8 @@ Result<Frame> LogCutter::Cut(RunWriter& writer, FrameNotes notes, WallTime time)
     }
     end = next ? next->end : ChooseEnd(start(), writer.TargetContent());
     CHECK(end > start());
-    return next ? next->body.get().With(notes) : FrameBody(notes, layout_, start(), Content(start(), end));
+    return next ? next->body.get().With(notes)
+                : FrameBody(notes, layout_, start(), Content(start(), end), writer.effort());
   };
   FrameBody body = pack_next();
   while (!writer.Fits(body)) {
@@ -129,9 +130,9 @@ Result<Frame> LogCutter::Cut(RunWriter& writer, FrameNotes notes, WallTime time)
                   "raise link.max_payload_bytes, or lower link.loss_percent");
     }
     if (ahead_.empty()) {
-      ahead_.push_back(MarkOut(start(), ChooseEnd(start(), target)));
+      ahead_.push_back(MarkOut(start(), ChooseEnd(start(), target), writer.effort()));
     } else {
-      Split(end, target);
+      Split(end, target, writer.effort());
     }
     body = pack_next();
   }

@@ -65,8 +65,8 @@ class LogCutter {
   Lsn CuttableEnd() const;
   bool FullFrom(Lsn from, const RunWriter& writer) const;
   Lsn ChooseEnd(Lsn from, size_t target) const;
-  Ahead MarkOut(Lsn from, Lsn to) const;
-  void Split(Lsn end, size_t target);
+  Ahead MarkOut(Lsn from, Lsn to, Effort effort) const;
+  void Split(Lsn end, size_t target, Effort effort);
 
   WalLayout layout_;
   Lsn ship_from_;

@@ -55,6 +55,7 @@ Planner::Planner(const LinkBudget& budget, uint64_t spool_quota)
       std::clamp<double>(segment_bytes / limits_.symbol_size, limits_.max_symbols, kMaxSegmentSymbols));
   // At their first start, all historians copy at once.
   limits_.copy_content = std::clamp<size_t>((32 << 20) / budget.historians, 256 << 10, kMaxFrameContent);
+  limits_.effort = EffortFor(budget.bytes_per_second * 8 / 1e6);
 }
 
 // How many symbols to send so that `needed` of them outlive random loss.

@@ -17,6 +17,7 @@ enum Predictor : uint8_t {
 };
 
 constexpr size_t kSampleRows = 256;
+constexpr size_t kCheapRowBits = 8 * 16;
 constexpr size_t kOwnBlockBits = 8 * 200;  // A Huffman code takes tens of bytes to describe.
 
 // The compiler maps these to SSE2 or NEON.
@@ -182,6 +183,7 @@ void WriteColumns(ByteView table, size_t width, Payload& out) {
   ByteWriter(out.bytes).Raw(table.first(width));
   const size_t predictors = out.bytes.size();
   out.bytes.resize(predictors + width);
+  size_t bits = 0;
   for (size_t c = 0; c < width; ++c) {
     uint8_t* column = grid.column(c);
     column[-1] = column[0];
@@ -194,7 +196,9 @@ void WriteColumns(ByteView table, size_t width, Payload& out) {
     Subtract(choice.predictor, column, grid.pitch(), rows, &out.bytes[at]);
     out.bytes.resize(at + rows);
     if (choice.bits >= kOwnBlockBits) out.EndBlock();
+    bits += choice.bits;
   }
+  if (bits + 8 * width < rows * kCheapRowBits) out.cheap_bytes += table.size();
 }
 
 bool ReadColumns(ByteReader& in, size_t width, MutableBytes table) {

@@ -3,6 +3,7 @@
 // with what they ought to be. Nothing is dropped, so a wrong guess costs space and never a byte.
 #pragma once
 
+#include <bit>
 #include <cstring>
 
 #include "base/bytes.h"
@@ -18,6 +19,11 @@ T Field(ByteView bytes, size_t at) {
   T value{};
   if (at + sizeof(T) <= bytes.size()) std::memcpy(&value, &bytes[at], sizeof(T));
   return value;
+}
+
+template <typename T>
+void Store(void* to, const T& value) {
+  std::memcpy(to, &value, sizeof(T));
 }
 
 // What it takes to find the records in flat WAL. Any `first_record` and `first_link` are safe.

@@ -7,6 +7,7 @@
 
 #include "base/owned.h"
 #include "codec/packing/flat_wal.h"
+#include "codec/packing/lift.h"
 #include "codec/packing/plan.h"
 #include "codec/packing/room.h"
 #include "codec/packing/tables.h"
@@ -18,7 +19,7 @@ using packing::Framing;
 using packing::Payload;
 using packing::Room;
 
-enum Method : uint8_t { kPlain, kTables };
+enum Method : uint8_t { kPlain, kTables, kLifted };
 
 constexpr int kZstdLevel = 1;
 constexpr size_t kZstdOverhead = 32;  // About what it spends on the simplest input.
@@ -43,7 +44,7 @@ ZSTD_CCtx* FreshCompressor(Zstd& zstd) {
   return zstd.compressor.get();
 }
 
-Result<Bytes> CompressBlocks(const Payload& payload) {
+Result<> CompressBlocks(const Payload& payload, Bytes& to) {
   const Scratch<Zstd> zstd;
   ZSTD_CCtx* context = FreshCompressor(*zstd);
   Checked(ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, kZstdLevel));
@@ -51,15 +52,15 @@ Result<Bytes> CompressBlocks(const Payload& payload) {
   // A block that does not shrink is stored, behind a header of three bytes.
   const Room packed(PackedBound(payload.bytes.size()) + 3 * payload.block_ends.size());
   const MutableBytes room = packed.bytes();
-  room[0] = kTables;
-  ZSTD_outBuffer out{room.data(), room.size(), 1};
+  ZSTD_outBuffer out{room.data(), room.size(), 0};
   ZSTD_inBuffer in{payload.bytes.data(), 0, 0};
   for (const size_t end : payload.block_ends) {
     in.size = end;
     const ZSTD_EndDirective then = end < payload.bytes.size() ? ZSTD_e_flush : ZSTD_e_end;
     if (ZSTD_compressStream2(context, &out, &in, then) != 0) return Fail("zstd did not finish a block");
   }
-  return Bytes(room.data(), room.data() + out.pos);
+  ByteWriter(to).Raw(room.first(out.pos));
+  return {};
 }
 
 Result<ByteView> Decompress(ByteView frame, MutableBytes room) {
@@ -77,18 +78,29 @@ Result<> Unpack(ByteView packed, Lsn start, MutableBytes wal) {
     if (size != wal.size()) return Fail(fmt::format("it holds {} bytes, not {}", size, wal.size()));
     return {};
   }
-  if (packed[0] != kTables) return Fail(fmt::format("method {} is unknown", packed[0]));
+  if (packed[0] > kLifted) {
+    return Fail(fmt::format("method {} is unknown. If the sender is of a later release, upgrade this node",
+                            packed[0]));
+  }
 
-  const ByteView frame = packed.subspan(1);
+  const bool lifted = packed[0] == kLifted;
+  ByteReader parts(packed.subspan(1));
+  const size_t rest_bytes = lifted ? parts.U32() : wal.size();
+  const ByteView coded = lifted ? parts.Sized() : ByteView();
+  if (!parts.ok() || rest_bytes > wal.size()) return Fail("its sizes are impossible");
+  const ByteView frame = parts.rest();
   // A size that is missing or malformed reads as huge.
   const Room payload(
       std::min<uint64_t>(ZSTD_getFrameContentSize(frame.data(), frame.size()), MaxPayload(wal.size())));
   ByteReader in(TRY(Decompress(frame, payload.bytes())));
   const Framing framing{start, in.U32(), in.U32(), start - in.U64()};
   if (!framing.Valid()) return Fail(fmt::format("its pages have {} bytes", framing.page_bytes));
+  // `wal` is free until the last step.
   const Room flat(wal.size());
-  TRY(packing::ReadTables(in, flat.bytes()));
+  const MutableBytes rest = lifted ? wal.first(rest_bytes) : flat.bytes();
+  TRY(packing::ReadTables(in, lifted, rest));
   if (!in.rest().empty()) return Fail("bytes follow its last table");
+  if (lifted) TRY(packing::Restore(framing.first_record, coded, rest, flat.bytes()));
   packing::Unflatten(framing, flat.bytes(), wal);
   return {};
 }
@@ -107,6 +119,45 @@ bool UnpacksTo(ByteView packed, Lsn start, ByteView wal) {
   return false;
 }
 
+struct Tabulated {
+  Bytes packed;
+  size_t cheap_bytes;
+};
+
+Result<Tabulated> Tabulate(const WalLayout& layout, Lsn start, ByteView wal, Effort effort) {
+  if (!Framing{start, layout.page_bytes}.Valid()) return Fail("the pages are too small");
+  const Room room(wal.size());
+  const MutableBytes flat = room.bytes();
+  const Framing framing = packing::Flatten(layout, start, wal, flat);
+
+  const size_t body_bytes = framing.BodyBytes(flat.size());
+  const bool hard = effort == Effort::kHard;
+  Bytes packed{hard ? kLifted : kTables};
+  ByteView rest = flat;
+  if (hard) {
+    Bytes coded;
+    rest = flat.first(packing::Lift(framing.first_record, body_bytes, flat, coded));
+    ByteWriter(packed).U32(rest.size());
+    ByteWriter(packed).Sized(coded);
+  }
+
+  const Scratch<Payload> scratch;
+  Payload& payload = *scratch;
+  payload.bytes.clear();
+  payload.block_ends.clear();
+  payload.cheap_bytes = 0;
+  ByteWriter out(payload.bytes);
+  out.U32(framing.page_bytes);
+  out.U32(framing.first_record);
+  out.U64(start - framing.first_link);
+  TRY(packing::WriteTables(packing::MakePlan(rest, framing.first_record, flat.size() - body_bytes), rest,
+                           hard, payload));
+  if (payload.bytes.size() > MaxPayload(wal.size())) return Fail("the tables are too large");
+  payload.EndBlock();
+  TRY(CompressBlocks(payload, packed));
+  return Tabulated{std::move(packed), payload.cheap_bytes};
+}
+
 // Tables can hide long repeats from zstd. A trial on 3% of the WAL shows whether zstd alone comes
 // close. It does better on the whole than on a part, hence the margin.
 bool PlainMayWin(ByteView wal, size_t to_beat) {
@@ -118,6 +169,10 @@ bool PlainMayWin(ByteView wal, size_t to_beat) {
 }
 
 }  // namespace
+
+// A checkpoint at the peak load writes some 230 MB/s, which is 500 Mbit/s when packed quickly and sent in
+// waves.
+Effort EffortFor(double link_mbit_s) { return link_mbit_s < 500 ? Effort::kHard : Effort::kQuick; }
 
 size_t PackedBound(size_t size) { return 1 + ZSTD_compressBound(size); }
 
@@ -131,35 +186,28 @@ Bytes PackPlain(ByteView wal) {
   return Bytes(room.data(), room.data() + 1 + size);
 }
 
-Result<Bytes> PackAsTables(const WalLayout& layout, Lsn start, ByteView wal) {
-  if (!Framing{start, layout.page_bytes}.Valid()) return Fail("the pages are too small");
-  const Room room(wal.size());
-  const MutableBytes flat = room.bytes();
-  const Framing framing = packing::Flatten(layout, start, wal, flat);
-
-  const Scratch<Payload> scratch;
-  Payload& payload = *scratch;
-  payload.bytes.clear();
-  payload.block_ends.clear();
-  ByteWriter out(payload.bytes);
-  out.U32(framing.page_bytes);
-  out.U32(framing.first_record);
-  out.U64(start - framing.first_link);
-  TRY(packing::WriteTables(packing::MakePlan(framing, flat), flat, payload));
-  if (payload.bytes.size() > MaxPayload(wal.size())) return Fail("the tables are too large");
-  payload.EndBlock();
-  return CompressBlocks(payload);
+Result<Bytes> PackAsTables(const WalLayout& layout, Lsn start, ByteView wal, Effort effort) {
+  return TRY(Tabulate(layout, start, wal, effort)).packed;
 }
 
-Bytes PackWal(const WalLayout& layout, Lsn start, ByteView wal) {
-  Result<Bytes> tables = PackAsTables(layout, start, wal);
-  if (!tables) return PackPlain(wal);
-  if (tables->size() > PackedBound(wal.size()) || PlainMayWin(wal, tables->size())) {
+Bytes PackWal(const WalLayout& layout, Lsn start, ByteView wal, Effort effort) {
+  Result<Tabulated> quick = Tabulate(layout, start, wal, Effort::kQuick);
+  if (!quick) return PackPlain(wal);
+  Bytes tables = std::move(quick->packed);
+  if (effort == Effort::kHard) {
+    // Where many tags are scanned at the same times, zstd finds one leaf again in the next, and tables win.
+    Result<Bytes> lifted = PackAsTables(layout, start, wal, effort);
+    if (lifted && lifted->size() < tables.size()) tables = std::move(*lifted);
+  }
+  // zstd alone pays more than a cheap row's cost for its CRC, its link and its matches.
+  const bool mostly_cheap = quick->cheap_bytes > wal.size() / 4 * 3;
+  if (tables.size() > PackedBound(wal.size()) || (!mostly_cheap && PlainMayWin(wal, tables.size()))) {
     Bytes plain = PackPlain(wal);
-    if (plain.size() <= tables->size()) return plain;
+    if (plain.size() <= tables.size()) return plain;
   }
   // Nothing sent through a diode can be asked for again, so a bug in packing must not reach a mirror.
-  return UnpacksTo(*tables, start, wal) ? std::move(*tables) : PackPlain(wal);
+  if (!UnpacksTo(tables, start, wal)) return PackPlain(wal);
+  return tables;
 }
 
 Result<Bytes> UnpackWal(ByteView packed, Lsn start, size_t size) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck.h>
 
+#include <cmath>
 #include <fstream>
 #include <random>
 
@@ -20,7 +21,10 @@ using testing::HasSubstr;
 
 // PackWal() would hide a mistake by falling back on zstd alone, so this goes beneath it too.
 AssertionResult Survives(const WalLayout& layout, Lsn start, ByteView wal) {
-  for (const Result<Bytes>& packed : {PackAsTables(layout, start, wal), {PackWal(layout, start, wal)}}) {
+  for (const Result<Bytes>& packed : {PackAsTables(layout, start, wal),
+                                      PackAsTables(layout, start, wal, Effort::kHard),
+                                      {PackWal(layout, start, wal)},
+                                      {PackWal(layout, start, wal, Effort::kHard)}}) {
     if (!packed) return AssertionFailure() << packed.error().message;
     const Result<Bytes> again = UnpackWal(*packed, start, wal.size());
     if (!again) return AssertionFailure() << again.error().message;
@@ -115,6 +119,47 @@ TEST(PackWal, RepeatedRowsCostLittleMoreThanWithZstdAlone) {
   }
 }
 
+// 1,000 rows of 320 bytes, in which `fill` writes each four.
+WalHistory WideRows(const auto& fill) {
+  WalHistory history({});
+  Bytes row(320);
+  for (int i = 0; i < 1000; ++i) {
+    for (size_t at = 0; at < row.size(); at += 4) packing::Store(&row[at], fill(at / 4));
+    history.Append(WalHistory::kHeap, row);
+  }
+  return history;
+}
+
+double Ratio(const WalHistory& history, Effort effort) {
+  const ByteView wal = history.Read(history.begin(), history.end());
+  EXPECT_TRUE(Survives({}, history.begin(), wal));
+  return 1.0 * wal.size() / PackWal({}, history.begin(), wal, effort).size();
+}
+
+TEST(PackWal, WideRowsOfNumbersGoInColumns) {
+  std::mt19937_64 random(6);
+  const auto near_its_level = [&](uint32_t column) -> uint32_t {
+    return column * 0x01234500 + random() % 200;
+  };
+  EXPECT_GT(Ratio(WideRows(near_its_level), Effort::kQuick), 4);
+}
+
+TEST(PackWal, ADecimalCostsLittleMoreThanItsDigits) {
+  std::mt19937_64 random(7);
+  const WalHistory history = WideRows(
+      [&](int column) -> float { return (column * 1300 - 5000 + static_cast<int>(random() % 200)) / 100.0; });
+  EXPECT_LT(Ratio(history, Effort::kQuick), 3.5);
+  EXPECT_GT(Ratio(history, Effort::kHard), 4);
+}
+
+TEST(PackWal, FloatsThatAreNoDecimalsSurvive) {
+  std::mt19937_64 random(8);
+  constexpr std::array<float, 6> kOdd{-0.0F, NAN, INFINITY, 1e-40F, 3e38F, 1.0F / 3};
+  Ratio(
+      WideRows([&](int) -> float { return random() % 999 == 0 ? kOdd[random() % 6] : random() % 50 / 10.0; }),
+      Effort::kHard);
+}
+
 Result<Bytes> UnpackPayload(const Bytes& payload, size_t size) {
   Bytes packed = PackPlain(payload);
   packed[0] = 1;
@@ -152,7 +197,8 @@ TEST(UnpackWal, NamesWhatIsMalformed) {
   EXPECT_THAT(with(31, 4), HasSubstr("a table is malformed"));
   EXPECT_THAT(with(44, 0), HasSubstr("bytes follow its last table"));
   EXPECT_THAT(UnpackWal({}, 0, 1).error().message, HasSubstr("it is empty"));
-  EXPECT_THAT(UnpackWal(Bytes{2}, 0, 1).error().message, HasSubstr("method 2 is unknown"));
+  EXPECT_THAT(UnpackWal(Bytes{2}, 0, 1).error().message, HasSubstr("its sizes are impossible"));
+  EXPECT_THAT(UnpackWal(Bytes{3}, 0, 1).error().message, HasSubstr("method 3 is unknown"));
   EXPECT_THAT(UnpackWal(PackPlain(Bytes(5)), 0, 6).error().message, HasSubstr("it holds 5 bytes, not 6"));
   EXPECT_THAT(UnpackWal(PackPlain(Bytes(5)), 0, 4).error().message, HasSubstr("too small"));
   EXPECT_THAT(UnpackPayload(Bytes(1 << 20), 13).error().message, HasSubstr("too small"));
@@ -204,16 +250,19 @@ TEST_P(RealWal, SurvivesAndShrinks) {
   for (std::vector<Lsn> ends : {record_ends, page_ends}) {
     ends.push_back(first + segment.size());
     size_t packed = 0;
+    size_t hard = 0;
     size_t plain = 0;
     Lsn start = first;
     for (const Lsn end : ends) {
       const ByteView wal = ByteView(segment).subspan(start - first, end - start);
       ASSERT_TRUE(Survives(layout, start, wal));
       packed += PackWal(layout, start, wal).size();
+      hard += PackWal(layout, start, wal, Effort::kHard).size();
       plain += PackPlain(wal).size();
       start = end;
     }
     EXPECT_LT(packed, plain * 2 / 3);
+    EXPECT_LT(hard, packed);
   }
 
   std::mt19937_64 random(5);
@@ -222,6 +271,11 @@ TEST_P(RealWal, SurvivesAndShrinks) {
     Bytes wal(&segment[at], &segment[at + 1 + random() % (4 * layout.page_bytes)]);
     for (size_t flips = random() % 20; flips > 0; --flips) wal[random() % wal.size()] = random();
     ASSERT_TRUE(Survives(layout, first + at, wal));
+
+    Bytes damaged = PackAsTables(layout, first + at, wal, Effort::kHard).value();
+    damaged[random() % damaged.size()] = random();
+    const Result<Bytes> other = UnpackWal(damaged, first + at, wal.size());
+    ASSERT_TRUE(!other || other->size() == wal.size());
   }
 }
 

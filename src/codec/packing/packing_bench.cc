@@ -1,12 +1,14 @@
 // Compares PackWal() with zstd alone, on one thread, and checks every byte.
 //
-// Usage: packing_bench FILE...    Each FILE is one or more whole WAL segments, end to end.
+// Usage: packing_bench KIB,... FILE...    For frames of each size. Each FILE is one or more whole WAL
+// segments, end to end.
 #include <fmt/core.h>
 
 #include <ctime>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
+#include <sstream>
 
 #include "codec/packing/flat_wal.h"
 #include "codec/packing/pack_wal.h"
@@ -82,7 +84,7 @@ Figures Measure(const std::vector<Frame>& frames, double bytes, Pack pack) {
   return figures;
 }
 
-Result<> Compare(const std::filesystem::path& path) {
+Result<> Compare(const std::filesystem::path& path, const std::vector<size_t>& sizes_kib) {
   std::ifstream in(path, std::ios::binary);
   if (!in) return FailErrno("cannot open it");
   const Bytes file(std::istreambuf_iterator<char>(in), {});
@@ -91,20 +93,20 @@ Result<> Compare(const std::filesystem::path& path) {
     return Fail("it is not whole WAL segments");
   }
   const auto bytes = static_cast<double>(file.size());
-  for (const size_t kib : {1, 4, 64, 384, 1024}) {
+  for (const size_t kib : sizes_kib) {
     const std::vector<Frame> frames = TRY(Cut(layout, file, kib << 10));
     const Figures plain = Measure(frames, bytes, [](const Frame& f) { return PackPlain(f.wal); });
-    const Figures unchecked =
-        Measure(frames, bytes, [&](const Frame& f) { return PackAsTables(layout, f.start, f.wal).value(); });
-    const Figures packed =
+    const Figures quick =
         Measure(frames, bytes, [&](const Frame& f) { return PackWal(layout, f.start, f.wal); });
+    const Figures hard = Measure(
+        frames, bytes, [&](const Frame& f) { return PackWal(layout, f.start, f.wal, Effort::kHard); });
     double worst = 0;
     for (size_t i = 0; i < frames.size(); ++i) {
       worst = std::max(
-          worst, static_cast<double>(packed.packed[i].size()) / static_cast<double>(plain.packed[i].size()));
+          worst, static_cast<double>(quick.packed[i].size()) / static_cast<double>(plain.packed[i].size()));
     }
     fmt::print("{:<24} {:>5}", path.filename().string(), kib);
-    for (const Figures* figures : {&plain, &unchecked, &packed}) {
+    for (const Figures* figures : {&plain, &quick, &hard}) {
       fmt::print(" | {:>6.2f} {:>5.0f} {:>6.0f}", figures->ratio, figures->pack_mb_s, figures->unpack_mb_s);
     }
     fmt::print(" | {:.2f}\n", worst);
@@ -116,15 +118,17 @@ Result<> Compare(const std::filesystem::path& path) {
 }  // namespace pgdiode
 
 int main(int argc, char** argv) {
-  if (argc < 2) {
-    fmt::print(stderr, "usage: packing_bench FILE...\n");
+  if (argc < 3) {
+    fmt::print(stderr, "usage: packing_bench KIB,... FILE...\n");
     return 2;
   }
-  fmt::print("{:<24} frame | {:<19} | {:<19} | {:<19} | worst frame,\n", "", "zstd alone",
-             "tables, unchecked", "PackWal");
+  std::vector<size_t> sizes_kib;
+  std::istringstream list(argv[1]);
+  for (size_t kib = 0; list >> kib; list.ignore()) sizes_kib.push_back(kib);
+  fmt::print("{:<24} frame | {:<19} | {:<19} | {:<19} | worst frame,\n", "", "zstd alone", "quick", "hard");
   fmt::print("{0:<24}   KiB | {1} | {1} | {1} | against zstd\n", "speeds in MB/s", " ratio  pack unpack");
-  for (int i = 1; i < argc; ++i) {
-    if (const auto done = pgdiode::Compare(argv[i]); !done) {
+  for (int i = 2; i < argc; ++i) {
+    if (const auto done = pgdiode::Compare(argv[i], sizes_kib); !done) {
       fmt::print(stderr, "{}: {}\n", argv[i], done.error().Text());
       return 1;
     }

@@ -10,6 +10,7 @@ namespace pgdiode::packing {
 struct Payload {
   Bytes bytes;
   std::vector<size_t> block_ends;  // Each block has its own Huffman code.
+  size_t cheap_bytes = 0;          // Of the input, in tables whose rows cost only a few bytes each.
 
   // Seven bits to a byte, lowest first.
   void Varint(uint64_t value) {

@@ -1,6 +1,7 @@
 #include "codec/packing/plan.h"
 
 #include <unordered_map>
+#include <utility>
 
 #include "codec/packing/arrays.h"
 
@@ -10,9 +11,11 @@ namespace {
 constexpr size_t kXidAt = offsetof(RecordHeader, xid);
 constexpr size_t kKindAt = offsetof(RecordHeader, info);  // With the `rmid` after it.
 
-constexpr size_t kMaxRowBytes = 256;  // A longer record is searched for arrays.
-constexpr size_t kHeadBytes = 48;     // A record's header and its first block reference.
-constexpr size_t kMinRows = 8;        // Fewer do not pay for the table's description.
+// A longer record is searched for arrays. If it has none, a sample decides whether it belongs in a table.
+constexpr size_t kShortRowBytes = 256;
+constexpr size_t kSampleRows = 32;
+constexpr size_t kHeadBytes = 48;  // A record's header and its first block reference.
+constexpr size_t kMinRows = 8;     // Fewer do not pay for the table's description.
 // Records with text come in many lengths, and columns would hide the text from zstd. So one length has a
 // table only if it has this share of the records of its kind.
 constexpr size_t kMinShare = 12;
@@ -27,6 +30,25 @@ enum class Role : uint8_t {
   kPageHeader,
 };
 
+// Columns suit numbers, whose bytes mostly differ from row to row but each in its own narrow way. They hide
+// text, which zstd finds again wherever it lies. So of the eight-byte words that differ from the row
+// above, few may be printable or have been seen before.
+bool SuitsColumns(ByteView sample, size_t width) {
+  constexpr size_t kWord = sizeof(uint64_t);
+  std::array<uint64_t, 1024> seen{};
+  size_t varying = 0;
+  size_t wordy = 0;
+  for (size_t at = width; at < sample.size(); at += kWord) {
+    const auto word = Field<uint64_t>(sample, at);
+    if (word == Field<uint64_t>(sample, at - width)) continue;
+    ++varying;
+    // Printable ASCII has one of bits 5 and 6 set, and bit 7 clear.
+    const bool text = ((word | word >> 1) & ~(word >> 2) & 0x2020'2020'2020'2020) == 0x2020'2020'2020'2020;
+    wordy += std::exchange(seen[word * 0x9E37'79B9'7F4A'7C15 >> 54], word) == word || text;
+  }
+  return 4 * wordy < varying;
+}
+
 // Rows that may become a table.
 struct Group {
   Role role;
@@ -35,6 +57,7 @@ struct Group {
   size_t rows = 0;
   std::vector<uint32_t> xids;  // One for each lane, or too many.
   size_t first_lane = Plan::kLoose;
+  Bytes sample;     // The first few rows, if they are long.
   size_t head = 0;  // The group that takes the heads of these rows, if any.
 };
 
@@ -52,12 +75,17 @@ class Planner {
   void AddRecord(ByteView padded, size_t length) {
     const auto kind = Field<uint16_t>(padded, kKindAt);
     size_t at = 0;
-    if (length > kMaxRowBytes) {
+    if (length > kShortRowBytes) {
       for (const Array& array : FindArrays(padded.first(length))) {
         AddRow(at == 0 ? Role::kRecord : Role::kGap, kind, array.at - at, 0);
         Add(Find(Role::kArray, kind >> 8, array.width), array.rows, 0);
         at = array.at + array.rows * array.width;
       }
+    }
+    if (at == 0 && padded.size() > kShortRowBytes && padded.size() <= Plan::kMaxWidth) {
+      const size_t index = Find(Role::kRecord, kind, padded.size());
+      if (groups_[index].rows < kSampleRows) ByteWriter(groups_[index].sample).Raw(padded);
+      return Add(index, 1, Field<uint32_t>(padded, kXidAt));
     }
     AddRow(at == 0 ? Role::kRecord : Role::kGap, kind, padded.size() - at,
            at == 0 ? Field<uint32_t>(padded, kXidAt) : 0);
@@ -93,7 +121,7 @@ class Planner {
 
   void AddRow(Role role, uint16_t kind, size_t bytes, uint32_t xid) {
     if (bytes == 0) return;
-    if (bytes <= kMaxRowBytes) return Add(Find(role, kind, bytes), 1, xid);
+    if (bytes <= kShortRowBytes) return Add(Find(role, kind, bytes), 1, xid);
     const size_t head = role == Role::kRecord ? kHeadBytes : 0;
     if (head > 0) Add(Find(Role::kHead, kind, head), 1, 0);
     AddLoose(bytes - head);
@@ -124,7 +152,10 @@ class Planner {
     for (size_t i = groups_.size(); i-- > 0;) {
       const size_t rows = groups_[i].rows;
       if (groups_[i].role != Role::kRecord || groups_[i].width < kHeadBytes) continue;
-      if (rows >= kMinRows && rows * kMinShare >= of_kind[groups_[i].kind]) continue;
+      if (rows >= kMinRows && rows * kMinShare >= of_kind[groups_[i].kind] &&
+          (groups_[i].sample.empty() || SuitsColumns(groups_[i].sample, groups_[i].width))) {
+        continue;
+      }
       const size_t head = Find(Role::kHead, groups_[i].kind, kHeadBytes);
       groups_[i].head = head;
       groups_[head].rows += rows;
@@ -159,17 +190,17 @@ class Planner {
 
 }  // namespace
 
-Plan MakePlan(const Framing& framing, ByteView flat) {
-  const ByteView body = flat.first(framing.BodyBytes(flat.size()));
+Plan MakePlan(ByteView flat, size_t first_record, size_t page_header_bytes) {
+  const ByteView body = flat.first(flat.size() - page_header_bytes);
   Planner planner;
-  size_t end = std::min<size_t>(framing.first_record, body.size());
+  size_t end = std::min<size_t>(first_record, body.size());
   planner.AddLoose(end);
-  ForEachRecord(body, framing.first_record, [&](size_t at, size_t length) {
+  ForEachRecord(body, first_record, [&](size_t at, size_t length) {
     planner.AddRecord(body.subspan(at, Align(length)), length);
     end = at + Align(length);
   });
   planner.AddLoose(body.size() - end);
-  planner.AddPageHeaders((flat.size() - body.size()) / kShortPageHeaderBytes);
+  planner.AddPageHeaders(page_header_bytes / kShortPageHeaderBytes);
   return std::move(planner).Finish();
 }
 

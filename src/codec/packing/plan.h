@@ -1,4 +1,4 @@
-// The second step of packing: deciding which bytes belong in one table.
+// The third step of packing: deciding which bytes belong in one table.
 #pragma once
 
 #include <vector>
@@ -28,6 +28,6 @@ struct Plan {
 
 // The runs cover `flat` exactly, whatever it holds. All else is guesswork that affects only the packed size,
 // and that may change without changing the format.
-Plan MakePlan(const Framing& framing, ByteView flat);
+Plan MakePlan(ByteView flat, size_t first_record, size_t page_header_bytes);
 
 }  // namespace pgdiode::packing

@@ -8,9 +8,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const pgdiode::Lsn start = in.U64();
   const pgdiode::ByteView wal = in.rest();
 
-  const pgdiode::Bytes packed = PackWal(layout, start, wal);
+  const pgdiode::Bytes packed = PackWal(layout, start, wal, pgdiode::Effort::kHard);
   CHECK(packed.size() <= pgdiode::PackedBound(wal.size()));
-  for (const pgdiode::Bytes& each : {packed, PackAsTables(layout, start, wal).value()}) {
+  for (const pgdiode::Bytes& each : {packed, PackAsTables(layout, start, wal).value(),
+                                     PackAsTables(layout, start, wal, pgdiode::Effort::kHard).value()}) {
     CHECK(pgdiode::AsText(pgdiode::UnpackWal(each, start, wal.size()).value()) == pgdiode::AsText(wal));
   }
 

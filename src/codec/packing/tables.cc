@@ -1,6 +1,7 @@
 #include "codec/packing/tables.h"
 
 #include "codec/packing/columns.h"
+#include "codec/packing/decimals.h"
 #include "codec/packing/room.h"
 
 namespace pgdiode::packing {
@@ -93,7 +94,7 @@ Result<Plan> ReadPlan(ByteReader& in) {
 
 }  // namespace
 
-Result<> WriteTables(const Plan& plan, ByteView bytes, Payload& out) {
+Result<> WriteTables(const Plan& plan, ByteView bytes, bool decimals, Payload& out) {
   Pool pool = TRY(Pool::For(plan, bytes.size()));
   for (const Plan::Run& run : plan.runs) {
     const MutableBytes place = pool.Take(run);
@@ -106,13 +107,17 @@ Result<> WriteTables(const Plan& plan, ByteView bytes, Payload& out) {
   if (loose.size() >= kOwnBlockBytes) out.EndBlock();
   size_t lane = 1;
   for (const Plan::Table& table : plan.tables) {
-    WriteColumns(pool.Lanes(lane, table.lanes), table.width, out);
+    const MutableBytes rows = pool.Lanes(lane, table.lanes);
+    Payload floats;
+    if (decimals) FloatsToWholes(rows, table.width, floats);
+    WriteColumns(rows, table.width, out);
+    ByteWriter(out.bytes).Raw(floats.bytes);
     lane += table.lanes;
   }
   return {};
 }
 
-Result<> ReadTables(ByteReader& in, MutableBytes bytes) {
+Result<> ReadTables(ByteReader& in, bool decimals, MutableBytes bytes) {
   const Plan plan = TRY(ReadPlan(in));
   Pool pool = TRY(Pool::For(plan, bytes.size()));
   const MutableBytes loose = pool.Lanes(Plan::kLoose, 1);
@@ -121,7 +126,10 @@ Result<> ReadTables(ByteReader& in, MutableBytes bytes) {
   std::copy(stored.begin(), stored.end(), loose.begin());
   size_t lane = 1;
   for (const Plan::Table& table : plan.tables) {
-    if (!ReadColumns(in, table.width, pool.Lanes(lane, table.lanes))) return Fail("a table is malformed");
+    const MutableBytes rows = pool.Lanes(lane, table.lanes);
+    if (!ReadColumns(in, table.width, rows) || (decimals && !WholesToFloats(in, table.width, rows))) {
+      return Fail("a table is malformed");
+    }
     lane += table.lanes;
   }
   auto next = bytes.begin();

@@ -7,9 +7,9 @@
 
 namespace pgdiode::packing {
 
-// Fails unless the plan covers `bytes` exactly.
-Result<> WriteTables(const Plan& plan, ByteView bytes, Payload& out);
+// Fails unless the plan covers `bytes` exactly. With `decimals`, each table goes through decimals.h.
+Result<> WriteTables(const Plan& plan, ByteView bytes, bool decimals, Payload& out);
 // Fills `bytes`, or fails.
-Result<> ReadTables(ByteReader& in, MutableBytes bytes);
+Result<> ReadTables(ByteReader& in, bool decimals, MutableBytes bytes);
 
 }  // namespace pgdiode::packing

@@ -11,6 +11,7 @@ struct FrameLimits {
   uint32_t max_symbols = 100;
   uint32_t segment_symbols = kMaxSegmentSymbols;
   size_t copy_content = kMaxFrameContent;  // In a base copy's frame, which gathers in memory.
+  Effort effort = Effort::kQuick;
 };
 
 // Makes the frames of one run: sizes them, gives each its place, and signs it.
@@ -27,6 +28,7 @@ class RunWriter {
   // Fills in the header's place.
   Frame Sign(FrameHeader header, const FrameBody& body);
 
+  Effort effort() const { return limits_.effort; }
   RunId run() const { return next_.segment.run; }
 
  private:

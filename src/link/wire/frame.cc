@@ -2,7 +2,6 @@
 
 #include "codec/coding/reed_solomon.h"
 #include "codec/packing/aside.h"
-#include "codec/packing/pack_wal.h"
 
 namespace pgdiode {
 namespace {
@@ -80,8 +79,8 @@ std::optional<Envelope> ReadEnvelope(ByteView bytes) {
 FrameBody::FrameBody(const FrameNotes& notes, ByteView content)
     : FrameBody(notes, content.size(), PackPlain(content)) {}
 
-FrameBody::FrameBody(const FrameNotes& notes, const WalLayout& layout, Lsn start, ByteView wal)
-    : FrameBody(notes, wal.size(), PackWal(layout, start, wal)) {}
+FrameBody::FrameBody(const FrameNotes& notes, const WalLayout& layout, Lsn start, ByteView wal, Effort effort)
+    : FrameBody(notes, wal.size(), PackWal(layout, start, wal, effort)) {}
 
 FrameBody::FrameBody(const FrameNotes& notes, size_t content_size, ByteView packed)
     : content_size_(content_size) {

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/crypto/signature.h"
+#include "codec/packing/pack_wal.h"
 #include "link/wire/log_digest.h"
 #include "link/wire/place.h"
 
@@ -56,7 +57,8 @@ class FrameBody {
  public:
   FrameBody(const FrameNotes& notes, ByteView content);
   // WAL packs far smaller when its structure is known.
-  FrameBody(const FrameNotes& notes, const WalLayout& layout, Lsn start, ByteView wal);
+  FrameBody(const FrameNotes& notes, const WalLayout& layout, Lsn start, ByteView wal,
+            Effort effort = Effort::kQuick);
   // The same content, which is not packed again.
   FrameBody With(const FrameNotes& notes) const;
   // The symbols that the whole frame will take.
