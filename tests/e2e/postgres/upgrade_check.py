@@ -15,6 +15,7 @@ from test_pg_admission import add_readers, begin_audit, has_ended, wait_for_end,
 from lab import Node, compare
 from lab.primary import Primary
 from lab.site import Site
+from lab.waiting import wait_for
 
 
 @pytest.fixture
@@ -93,3 +94,19 @@ def test_a_sender_that_reports_no_rights_is_named_and_memberships_still_count(up
         h.primary.sql("REVOKE SELECT ON ticks FROM pgdiode_readers")
         upgrade([h.sender], "stop")
         wait_for_end(audit)
+
+
+def test_a_mirror_that_cannot_unpack_waits_unharmed_for_its_upgrade(upgrade, start_lab):
+    h = start_lab(receivers=1, mirrors=1, link_mbit=100).historian
+    mirror = h.mirrors[0]
+    first_copy = copy_run(h)
+    upgrade([h.sender], "stop")
+    h.primary.sql("CREATE TABLE late (tag int, ts bigint); CREATE INDEX ON late (tag, ts)")
+    h.primary.sql("INSERT INTO late SELECT random() * 999, g FROM generate_series(1, 20000) g")
+    wait_for(lambda: "method 2 is unknown" in mirror.log(), "the mirror to name the packing", PATIENCE)
+    assert not mirror.has_replayed(h.primary.lsn())
+
+    upgrade([*h.receivers, mirror], "stop")
+    wait_for_answer(mirror, "SELECT count(*) FROM late", 20000)
+    assert copy_run(h) == first_copy
+    assert mirror.log().count("built a database") == 1
