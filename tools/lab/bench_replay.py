@@ -32,19 +32,22 @@ CREATE TABLE latest (tag int PRIMARY KEY, ts timestamptz, value float8);
 """
 _UPSERT = """
 WITH new AS (
-  INSERT INTO samples SELECT tag, clock_timestamp(), random() FROM generate_series({0}, {0} + 999) tag RETURNING *
+  INSERT INTO samples SELECT tag, clock_timestamp(), random() FROM generate_series({0}, {0} + 999) tag
+  RETURNING *
 )
 INSERT INTO latest SELECT * FROM new ON CONFLICT (tag) DO UPDATE SET ts = excluded.ts, value = excluded.value
 """
 _ACCOUNT_TABLES = """
-CREATE TABLE accounts AS SELECT id, 0 AS balance, repeat('x', 80) AS filler FROM generate_series(0, 2999999) id;
+CREATE TABLE accounts AS SELECT id, 0 AS balance, repeat('x', 80) AS filler
+FROM generate_series(0, 2999999) id;
 CREATE UNIQUE INDEX ON accounts (id);
 CREATE TABLE transfers (id uuid PRIMARY KEY, account int);
 """
 _TRANSFER = """
 WITH changed AS (
   UPDATE accounts SET balance = balance + 1
-  WHERE id = ANY (ARRAY(SELECT floor(random() * 750000)::int * 4 + {0} FROM generate_series(1, 200))) RETURNING id
+  WHERE id = ANY (ARRAY(SELECT floor(random() * 750000)::int * 4 + {0} FROM generate_series(1, 200)))
+  RETURNING id
 )
 INSERT INTO transfers SELECT gen_random_uuid(), id FROM changed
 """
@@ -121,8 +124,7 @@ def full_page_cache() -> Iterator[None]:
     """
     with tempfile.TemporaryFile(dir="/var/tmp", buffering=0) as holes:
         holes.truncate(psutil.virtual_memory().free)
-        buffer = bytearray(1 << 20)
-        while holes.readinto(buffer):
+        while holes.read(1 << 16):
             pass
         yield
 

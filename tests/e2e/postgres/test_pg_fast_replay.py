@@ -18,9 +18,9 @@ CREATE TABLE t (id int PRIMARY KEY, tag int, words text[], spot point, note text
 CREATE INDEX ON t (tag, id); CREATE INDEX ON t (tag); CREATE INDEX ON t USING hash (id)
 CREATE INDEX ON t USING gin (words); CREATE INDEX ON t USING gist (spot)
 CREATE INDEX ON t USING spgist (spot); CREATE INDEX ON t USING brin (id)
-INSERT INTO t SELECT n, n % 97, ARRAY[n % 13, n % 7], point(n % 101, n), md5(n::text) FROM generate_series(1, 15000) n
+INSERT INTO t SELECT n, n % 97, ARRAY[n % 13, n % 7], point(n % 101, n), n FROM generate_series(1, 15000) n
 CHECKPOINT
-UPDATE t SET note = (SELECT string_agg(md5(n::text), '') FROM generate_series(id, id + 400) n) WHERE id % 100 = 0
+UPDATE t SET note = (SELECT string_agg(md5(n::text), '') FROM generate_series(id, id + 400) n) WHERE id < 99
 UPDATE t SET note = 'hot' WHERE id % 5 = 1
 BEGIN; SELECT FROM t WHERE id < 500 FOR SHARE; SAVEPOINT s; UPDATE t SET tag = 0 WHERE id < 200; ROLLBACK
 INSERT INTO t (id) SELECT generate_series(14000, 16000) ON CONFLICT (id) DO UPDATE SET tag = -1

@@ -12,7 +12,7 @@ class DiskWatch {
   bool Tick(const XLogReaderState& reader) {
     if (--records_left_ == 0) Review();
     if (wanted_ != prefetching_) Switch(reader);
-    return !wanted_ && !prefetching_;
+    return !wanted_ && recovery_prefetch == RECOVERY_PREFETCH_OFF;
   }
 
  private:
