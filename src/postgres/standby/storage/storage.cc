@@ -33,6 +33,15 @@ Result<> WriteHistories(const Path& pg_wal, WalFeed& feed) {
   return {};
 }
 
+// Sessions may still have them open, so removing them is not enough.
+void FreeDropped(const Path& pg_wal) {
+  for (const std::string& name : RealDisk().List(pg_wal).value_or(std::vector<std::string>())) {
+    const Path file = pg_wal / name;
+    if (name.starts_with(StandbyBoard::kDropped) && truncate(file.c_str(), 0) == 0)
+      std::ignore = RealDisk().Remove(file);
+  }
+}
+
 }  // namespace
 
 Storage::Storage(Path pgdata, const WalLayout& layout, WalFeed& feed, WalMemory memory)
@@ -57,6 +66,7 @@ Result<std::unique_ptr<Storage>> Storage::Open(const Path& pgdata, const WalLayo
   self->tidier_ = StartThread("standby-tidy", [self](const std::stop_token& end) {
     while (Sleep(kTidyInterval, end)) self->Tidy();
   });
+  self->chores_.Every("standby-drops", 1s, [pgdata] { FreeDropped(pgdata / "pg_wal"); });
   return storage;
 }
 

@@ -57,6 +57,7 @@ class Storage {
   WriteBack write_back_;
   std::jthread answerer_;
   std::jthread tidier_;
+  Threads chores_;
 };
 
 }  // namespace pgdiode

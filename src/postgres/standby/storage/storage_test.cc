@@ -183,6 +183,22 @@ TEST_F(StorageTest, ANewPageIsNotWrittenAsZerosFirst) {
   EXPECT_EQ(Ask("SELECT count(*) FROM t"), "200000");
 }
 
+TEST_F(StorageTest, ADroppedTablesSpaceIsFreedThoughASessionHasItsFileOpen) {
+  ASSERT_TRUE(Opens());
+  ASSERT_TRUE(Mirrors("INSERT INTO t SELECT generate_series(1, 100000)"));
+  const Path path = config_.pgdata / plant_.Sql("SELECT pg_relation_filepath('t')");
+  const auto file = RealDisk().Open(path, Disk::Mode::kRead).value();
+  ASSERT_GT(file->Size().value(), 1 << 20);
+  ASSERT_TRUE(Mirrors("DROP TABLE t"));
+  EXPECT_FALSE(RealDisk().Exists(path));
+  EXPECT_TRUE(Eventually([&] { return file->Size().value() == 0; }));
+  EXPECT_TRUE(Eventually([&] {
+    return std::ranges::none_of(
+        RealDisk().List(config_.pgdata / "pg_wal").value(),
+        [](const std::string& name) { return name.starts_with(StandbyBoard::kDropped); });
+  }));
+}
+
 TEST_F(StorageTest, FilesThatAreAheadOfWalWhichCanComeBackAreNoDamage) {
   plant_.Sql("CREATE DATABASE gone");
   plant_.Sql("CHECKPOINT");

@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <cerrno>
 #include <cstdio>
@@ -19,6 +20,7 @@ namespace {
 constexpr std::string_view kWal = "pg_wal/";
 constexpr size_t kNameLength = 24;
 constexpr size_t kTimelineLength = 8;
+constexpr off_t kLeastHandedOver = 1 << 20;
 
 StandbyBoard* board = nullptr;
 
@@ -90,6 +92,20 @@ int OpenSegment(const char* path, int flags, unsigned mode) {
   }
 }
 
+// Leaves an empty file in its place.
+bool HandOver(const char* path) {
+  struct stat file {};
+  if (board == nullptr || stat(path, &file) != 0 || file.st_size < kLeastHandedOver) return false;
+  std::array<char, 64> aside{};
+  snprintf(aside.data(), aside.size(), "pg_wal/%s%ju", StandbyBoard::kDropped,
+           static_cast<uintmax_t>(file.st_ino));
+  if (rename(path, aside.data()) != 0) return false;
+  const int empty = Open(path, O_WRONLY | O_CREAT | O_CLOEXEC, file.st_mode);
+  if (empty >= 0) return close(empty), true;
+  rename(aside.data(), path);
+  return false;
+}
+
 }  // namespace
 
 int OpenInStorage(const char* path, int flags, unsigned mode) {
@@ -110,3 +126,9 @@ bool IsNeedless(const char* path) {
 }
 
 }  // namespace pgdiode
+
+// PostgreSQL calls this only to drop a relation. Freeing a partition's pages and blocks would hold replay up
+// for a second or more.
+extern "C" int truncate(const char* path, off_t size) {
+  return size == 0 && pgdiode::HandOver(path) ? 0 : static_cast<int>(syscall(SYS_truncate, path, size));
+}
