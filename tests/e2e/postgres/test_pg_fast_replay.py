@@ -1,6 +1,8 @@
 """The library that speeds up replay changes no file, and a mirror that cannot use it is only slower."""
 
+import os
 import re
+import resource
 from pathlib import Path
 
 import pytest
@@ -101,6 +103,40 @@ def test_replay_stops_just_before_a_bad_record_in_a_run_of_inserts(plant):
         ours.dsn = f"{primary.dsn} port={ours.port}"
         ours.wait_until_ready()
         assert ours.value("SELECT pg_last_wal_replay_lsn()::text") == bad
+
+
+def drop_from_cache(path):
+    """Returns whether reading it now takes the disk."""
+    with path.open("rb", buffering=0) as file:
+        os.fsync(file.fileno())
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        before = resource.getrusage(resource.RUSAGE_SELF).ru_inblock
+        file.read(1)
+        return resource.getrusage(resource.RUSAGE_SELF).ru_inblock > before
+
+
+def test_it_prefetches_only_while_pages_come_from_the_disk(create_lab):
+    lab = create_lab(baseline=True, mirrors=0, primary_settings={"full_page_writes": "off"})
+    primary = lab.historian.primary
+    if major(primary) < 15:
+        pytest.skip("there is no library for PostgreSQL 14")
+    primary.sql("CREATE TABLE cold AS SELECT n, repeat('x', 1500) FROM generate_series(1, 6000) n")
+    primary.sql("CREATE TABLE runs (n int PRIMARY KEY)")
+    file = primary.value("SELECT pg_relation_filepath('cold')")
+    recording = Recording(primary, lab.options)
+    primary.sql("DELETE FROM cold")
+    primary.sql("COPY runs FROM PROGRAM 'seq 300000'")
+    recording.finish()
+
+    settings = {**OURS, "log_min_messages": "debug1"}
+    with recording.standby("stock", [], STOCK) as stock:
+        with recording.standby("ours", recording.libraries(), settings) as ours:
+            if not drop_from_cache(ours.data_dir / file):
+                pytest.skip("the lab's files are in memory")
+            recording.replay(stock)
+            recording.replay(ours)
+            assert re.findall(r"turns recovery_prefetch (\w+)", ours.log()) == ["on", "off"]
+            assert compare(stock, ours)[1] == []
 
 
 def test_a_mirror_uses_it_only_in_the_build_that_it_fits(start_lab, pg_bin, monkeypatch):

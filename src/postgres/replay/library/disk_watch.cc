@@ -7,9 +7,9 @@
 namespace pgdiode::replay {
 namespace {
 
-// Even a fast disk takes as long for so many reads as the period's work does.
-constexpr int kReadsWorthPrefetching = 8;
-constexpr int kCalmPeriodsUntilOff = 64;
+// Even a fast disk takes half as long for so many reads as the period's work does.
+constexpr int kReadsWorthPrefetching = 4;
+constexpr int kCalmPeriodsUntilOff = 256;
 
 }  // namespace
 

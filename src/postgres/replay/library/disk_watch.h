@@ -16,7 +16,7 @@ class DiskWatch {
   }
 
  private:
-  static constexpr int kRecordsInPeriod = 4096;  // About half a millisecond's work.
+  static constexpr int kRecordsInPeriod = 1024;  // About 300 microseconds of work.
 
   void Review();
   void Switch(const XLogReaderState& reader);
