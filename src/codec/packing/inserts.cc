@@ -113,7 +113,7 @@ struct InsertModel::Guess {
 };
 
 InsertModel::InsertModel(size_t wal_bytes)
-    : series_(std::bit_ceil(std::min<size_t>(wal_bytes / 64, 1 << 16))) {
+    : series_(std::bit_ceil(std::min<size_t>(wal_bytes / 64, 1 << 14))) {
   std::iota(by_rank_.begin(), by_rank_.end(), 0);
   relations_.reserve(kMaxRelations);
   relations_.emplace_back();  // For writers that have written none.
@@ -139,10 +139,9 @@ InsertModel::Writer& InsertModel::Promote(size_t rank, uint32_t xid) {
 }
 
 size_t InsertModel::Find(const Relation& name) const {
-  for (size_t index = relations_.size(); index-- > 0;) {
-    if (std::memcmp(&relations_[index].name, &name, sizeof name) == 0) return index;
-  }
-  return relations_.size();
+  size_t index = 0;
+  while (index < relations_.size() && std::memcmp(&relations_[index].name, &name, sizeof name) != 0) ++index;
+  return index;
 }
 
 void InsertModel::Note(ByteView record) {
@@ -204,7 +203,6 @@ bool InsertModel::Encode(Encoder& coder, Insert& insert) {
     row = nullptr;
     guess.row = kNoRow;
   }
-  if (row != nullptr && known != nullptr) known->failures = 0;
   if (row == nullptr && insert.tuple.words() > kMaxLoneWords) return false;
   return Code(coder, CodeKind(coder, kFirstRank + rank), guess, insert);
 }

@@ -45,7 +45,7 @@ class InsertModel {
 
  private:
   static constexpr size_t kMaxWriters = 13;
-  static constexpr size_t kMaxRelations = 1024;
+  static constexpr size_t kMaxRelations = 64;
   static constexpr uint8_t kZero = 255;
 
   // For each four bytes of a key, where they lie in the row, or kZero.

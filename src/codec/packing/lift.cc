@@ -1,10 +1,7 @@
 #include "codec/packing/lift.h"
 
-#include <deque>
-
 #include "codec/packing/inserts.h"
 #include "codec/packing/leaves.h"
-#include "codec/packing/shadows.h"
 
 namespace pgdiode::packing {
 namespace {
@@ -62,8 +59,6 @@ class Filler {
   size_t size_ = 0;
 };
 
-}  // namespace
-
 struct Models {
   explicit Models(size_t wal_bytes) : inserts(wal_bytes) {}
 
@@ -71,42 +66,19 @@ struct Models {
   LeafModel leaves;
   Number gap;  // The record's bytes before a leaf.
   Flag another_leaf;
-  std::optional<Shadows> shadows;
-  std::deque<Bytes> records;  // The latest that were kept, into which `inserts` points.
-
-  void Note(ByteView record) {
-    if (!shadows) return inserts.Note(record);
-    inserts.Note(records.emplace_back(record.begin(), record.end()));
-    if (records.size() > 1 << 16) records.pop_front();
-  }
 };
-
-std::shared_ptr<Models> NewMemory() {
-  auto memory = std::make_shared<Models>(64 << 16);
-  memory->shadows.emplace();
-  return memory;
-}
-
-size_t MemoryBytes(const Models& memory) { return memory.shadows->bytes(); }
-
-namespace {
 
 void LiftLeaves(Encoder& coder, Models& models, ByteView record, const Leaves& leaves, Filler& rest) {
   const size_t start = rest.size();
-  const Bytes whole(record.begin(), record.end());
-  const RecordParts parts = SplitRecord(record);
-  RecordParts copy = SplitRecord(whole);
-  for (size_t i = 0; i < copy.blocks.size(); ++i) copy.blocks[i].image = parts.blocks[i].image;
   for (const Leaf& leaf : leaves) {
     const size_t gap = models.gap.Code(coder, leaf.bytes.data() - record.data());
-    if (!models.shadows || !models.shadows->Encode(coder, copy, leaf)) models.leaves.Encode(coder, leaf);
+    models.leaves.Encode(coder, leaf);
     coder.Code(models.another_leaf, &leaf != &leaves.back());
     rest.Add(record.first(gap));
     record = record.subspan(gap + leaf.bytes.size());
   }
   rest.Add(record);
   rest.EndRecord(start);
-  if (models.shadows) models.shadows->Redo(whole);
 }
 
 bool RestoreLeaves(Decoder& coder, Models& models, ByteView record, Filler& flat) {
@@ -114,8 +86,7 @@ bool RestoreLeaves(Decoder& coder, Models& models, ByteView record, Filler& flat
   ByteReader in(record);
   do {
     if (!flat.Add(in.Raw(models.gap.Code(coder, 0)))) return false;
-    auto size = models.shadows ? models.shadows->Decode(coder, flat.room()) : std::nullopt;
-    if (!size) size = models.leaves.Decode(coder, flat.room());
+    const std::optional<size_t> size = models.leaves.Decode(coder, flat.room());
     if (!size) return false;
     flat.Skip(*size);
   } while (coder.Code(models.another_leaf, false));
@@ -134,7 +105,7 @@ bool RestoreRecord(Decoder& coder, Models& models, Insert& insert, ByteReader& r
   const ByteView padded = rest.Raw(Align(length));
   if (length < kRecordHeaderBytes || !rest.ok()) return false;
   if (kind == InsertModel::kHasLeaves) return RestoreLeaves(coder, models, padded.first(length), flat);
-  models.Note(padded.first(length));
+  models.inserts.Note(padded.first(length));
   return flat.Add(padded);
 }
 
@@ -142,8 +113,7 @@ bool RestoreRecord(Decoder& coder, Models& models, Insert& insert, ByteReader& r
 
 size_t Lift(size_t first_record, size_t body_bytes, MutableBytes flat, Bytes& coded) {
   Encoder coder;
-  Models fresh(flat.size());
-  Models& models = lasting_memory != nullptr ? *lasting_memory : fresh;
+  Models models(flat.size());
   Filler rest(flat);
   size_t end = std::min(first_record, flat.size());
   rest.Skip(end);
@@ -152,14 +122,13 @@ size_t Lift(size_t first_record, size_t body_bytes, MutableBytes flat, Bytes& co
     const ByteView padded = flat.subspan(at, Align(length));
     end = at + padded.size();
     ++records;
-    const Leaves leaves = FindLeaves(padded, length);
-    if (models.shadows && leaves.empty()) models.shadows->Redo(padded.first(length));
     if (auto insert = Insert::Read(padded); insert && models.inserts.Encode(coder, *insert)) return;
+    const Leaves leaves = FindLeaves(padded, length);
     models.inserts.EncodeKind(coder, leaves.empty() ? InsertModel::kKept : InsertModel::kHasLeaves);
     if (!leaves.empty()) return LiftLeaves(coder, models, padded.first(length), leaves, rest);
     const size_t start = rest.size();
     rest.Add(padded);
-    models.Note(rest.Since(start).first(length));
+    models.inserts.Note(rest.Since(start).first(length));
   });
   rest.Add(flat.subspan(end));
   ByteWriter(coded).U32(records);
@@ -171,17 +140,14 @@ Result<> Restore(size_t first_record, ByteView coded, ByteView rest, MutableByte
   ByteReader head(coded);
   const uint32_t records = head.U32();
   Decoder coder(head.rest());
-  Models fresh(flat.size());
-  Models& models = lasting_memory != nullptr ? *lasting_memory : fresh;
+  Models models(flat.size());
   ByteReader in(rest);
   Filler out(flat);
   out.Add(in.Raw(std::min(first_record, flat.size())));
   Insert insert;
   for (uint32_t record = 0; record < records; ++record) {
-    const size_t start = out.size();
     if (!RestoreRecord(coder, models, insert, in, out))
       return Fail(fmt::format("record {} cannot be restored", record));
-    if (models.shadows) models.shadows->Redo(out.Since(start).first(Field<uint32_t>(out.Since(start), 0)));
   }
   if (!in.ok() || !out.Add(in.rest()) || out.size() != flat.size()) {
     return Fail(fmt::format("its records do not add up to {} bytes", flat.size()));

@@ -11,7 +11,6 @@
 #include <sstream>
 
 #include "codec/packing/flat_wal.h"
-#include "codec/packing/lift.h"
 #include "codec/packing/pack_wal.h"
 #include "postgres/wal/record_scanner.h"
 
@@ -85,34 +84,6 @@ Figures Measure(const std::vector<Frame>& frames, double bytes, Pack pack) {
   return figures;
 }
 
-// For a file from `scripts/bench-packing --whole`. Each side has its own memory.
-void CompareWithMemory(const WalLayout& layout, const std::vector<Frame>& frames) {
-  const auto sender = packing::NewMemory(), mirror = packing::NewMemory();
-  std::array<double, 3> sizes{};
-  double pack = 0, unpack = 0;
-  for (const Frame& frame : frames) {
-    sizes[0] += PackWal(layout, frame.start, frame.wal).size();
-    sizes[1] += PackWal(layout, frame.start, frame.wal, Effort::kHard).size();
-    const double began = CpuSeconds();
-    packing::lasting_memory = sender.get();
-    const Bytes packed = PackAsTables(layout, frame.start, frame.wal, Effort::kHard).value();
-    const double between = CpuSeconds();
-    packing::lasting_memory = mirror.get();
-    CHECK(AsText(UnpackWal(packed, frame.start, frame.wal.size()).value()) == AsText(frame.wal));
-    packing::lasting_memory = nullptr;
-    pack += between - began;
-    unpack += CpuSeconds() - between;
-    sizes[2] += packed.size();
-    if ((frame.start + frame.wal.size()) % layout.segment_bytes != 0) continue;
-    const double mb = layout.segment_bytes / 1e6;
-    fmt::print("segment: quick {:.2f}, hard {:.2f}, with memory {:.2f} at {:.0f} and {:.0f} MB/s in {} MB\n",
-               mb * 1e6 / sizes[0], mb * 1e6 / sizes[1], mb * 1e6 / sizes[2], mb / pack, mb / unpack,
-               packing::MemoryBytes(*mirror) / 1'000'000);
-    sizes = {};
-    pack = unpack = 0;
-  }
-}
-
 Result<> Compare(const std::filesystem::path& path, const std::vector<size_t>& sizes_kib) {
   std::ifstream in(path, std::ios::binary);
   if (!in) return FailErrno("cannot open it");
@@ -124,10 +95,6 @@ Result<> Compare(const std::filesystem::path& path, const std::vector<size_t>& s
   const auto bytes = static_cast<double>(file.size());
   for (const size_t kib : sizes_kib) {
     const std::vector<Frame> frames = TRY(Cut(layout, file, kib << 10));
-    if (path.extension() == ".whole") {
-      CompareWithMemory(layout, frames);
-      continue;
-    }
     const Figures plain = Measure(frames, bytes, [](const Frame& f) { return PackPlain(f.wal); });
     const Figures quick =
         Measure(frames, bytes, [&](const Frame& f) { return PackWal(layout, f.start, f.wal); });
