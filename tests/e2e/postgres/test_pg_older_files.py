@@ -3,6 +3,7 @@
 import contextlib
 import re
 import shutil
+import struct
 import subprocess
 
 import pytest
@@ -39,8 +40,9 @@ def small_files(mirror):
 
 
 def wait_until_looked_at(mirror, path):
-    """Until the mirror has stamped the file as it is now."""
-    stamp = path.stat().st_ctime_ns.to_bytes(8, "big")
+    """Until the mirror has stamped the file as it is now. Others may have been written in the same tick."""
+    stat = path.stat()
+    stamp = struct.pack(">3Q", stat.st_ino, stat.st_ctime_ns, stat.st_size)
     wait_for(lambda: stamp in (pgdata(mirror) / "pgdiode.stamps").read_bytes(), f"a look at {path.name}")
 
 

@@ -74,20 +74,21 @@ def test_a_crash_inside_a_large_record(start_lab):
         with contextlib.suppress(psycopg.OperationalError), session:
             session.execute("SELECT pg_logical_emit_message(true, 'test', repeat('x', 400 << 20))")
 
-    with Reader(mirror), ThreadPoolExecutor() as pool:
+    with Reader(mirror), ThreadPoolExecutor() as pool, contextlib.ExitStack() as at_the_end:
+        at_the_end.callback(h.primary.resume)  # Or a failure would wait for `emit` for ever.
         with Writer(h) as writer:
             writer.goes_on()
         # Each segment that the record fills is flushed, and so can be shipped.
         start = h.primary.lsn()
         inside = h.primary.value("SELECT pg_walfile_name(%s::pg_lsn + (64 << 20))", start)
         past = h.primary.value("SELECT (%s::pg_lsn + (16 << 20))::text", start)
-        pool.submit(emit)
-        wait_for((segments / inside).exists, "the record to be under way", PATIENCE, interval=0.001)
-        backend.suspend()  # First, since listing the processes can take longer than the rest of the record.
-        streamer = h.primary.process_titled("streaming")  # SQL may wait for the WAL that is being written.
-        h.primary.pause()
-        streamer.resume()
+        # The sender ships what its session finds flushed. A commit there would wait for the whole record.
+        with h.sender.frozen():
+            pool.submit(emit)
+            wait_for((segments / inside).exists, "the record to be under way", PATIENCE, interval=0.001)
+            backend.suspend()
         wait_for(lambda: position(mirror.status()["received_lsn"]) > position(past), "half a record")
+        h.primary.pause()
         h.primary.restart(crash=True)
         with Writer(h) as writer:
             writer.goes_on()
