@@ -90,9 +90,34 @@ void MirrorChecker::WatchReceivers(bool woke) {
     Watched& watched = receivers_[i];
     if (std::exchange(watched.boots, host.boots()) != host.boots() || woke || !Reachable(host))
       watched.reachable_since = world_.now();
-    if (host.up())
-      watched.evicted = std::max(watched.evicted, host.receiver()->retention().FloorPositions()[0]);
+    if (!host.up()) continue;
+    watched.evicted = std::max(watched.evicted, host.receiver()->retention().FloorPositions()[0]);
+    if (woke) watched.vouched.clear();
+    WatchRoll(host, watched);
   }
+}
+
+// A halt beside unvouched WAL is excused on the receiver's word. So that word must not be lost needlessly.
+void MirrorChecker::WatchRoll(const ReceiverHost& host, Watched& watched) {
+  constexpr Duration kTimeToSave = 2s;
+  const Instant now = world_.now();
+  const Roll roll = host.receiver()->roll();
+  const std::pair since(host.disk_losses, roll.named_at());
+  if (std::exchange(watched.losses_and_decision, since) != since || host.disk_misreads || host.disk_ailed)
+    watched.vouched.clear();
+  if (now - watched.reachable_since > kTimeToSave) watched.kept_up_to = now - kTimeToSave;
+  std::map<RunId, Instant> vouched;
+  for (const RunSummary& run : host.receiver()->spool().Runs()) {
+    if (run.held.empty()) continue;
+    const auto known = watched.vouched.find(run.run);
+    const Instant first = known == watched.vouched.end() ? now : known->second;
+    if (roll.Vouched(run.run)) {
+      vouched[run.run] = first;
+    } else if (first < watched.kept_up_to) {
+      world_.Violation("{} no longer vouches for run {}", host.name(), FormatRun(run.run));
+    }
+  }
+  watched.vouched = std::move(vouched);
 }
 
 // Whether some receiver has evicted the WAL at `lsn`, and none that the mirror can ask would still collect

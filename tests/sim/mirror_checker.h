@@ -46,7 +46,12 @@ class MirrorChecker {
     uint64_t boots = 0;
     Instant reachable_since;
     Lsn evicted = 0;  // The furthest that it ever has.
+    // When it was first seen to vouch for each run. It may forget only with its disk, or by a new decision.
+    std::map<RunId, Instant> vouched;
+    std::pair<uint64_t, WallTime> losses_and_decision;
+    Instant kept_up_to;  // It has had time to save what it knew by then.
   };
+  void WatchRoll(const ReceiverHost& host, Watched& watched);
   std::vector<Watched> receivers_;
 
   Moment shown_;
