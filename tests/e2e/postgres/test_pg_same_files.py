@@ -162,3 +162,15 @@ def test_only_the_role_whose_setting_is_rejected_here_is_refused(start_lab, monk
     mirror.wait_for_state("live", timeout=PATIENCE)
     h.primary.sql("ALTER ROLE bob SET lc_monetary = 'POSIX'")
     wait_for_answer(mirror, "SHOW lc_monetary", "POSIX", **bob)
+
+    # Nor does anybody get in between the replay of such a setting and the mirror's next look.
+    h.primary.sql("CREATE TABLE marks (mark text)")
+    h.sync(PATIENCE)
+    shown = "SELECT current_setting('lc_monetary') || ' ' || (SELECT count(*) FROM marks)"
+    for whose in ("ROLE bob", "ROLE bob IN DATABASE postgres"):
+        wait_for_answer(mirror, shown, "POSIX 0", **bob)
+        h.primary.sql(f"ALTER {whose} SET lc_monetary = '{LOCALE}'; INSERT INTO marks DEFAULT VALUES")
+        wait_for(lambda: answer(mirror, shown, **bob) != "POSIX 0", "the change", PATIENCE, interval=0)
+        for _ in range(20):
+            assert answer(mirror, shown, **bob) is None
+        h.primary.sql(f"ALTER {whose} SET lc_monetary = 'POSIX'; DELETE FROM marks")

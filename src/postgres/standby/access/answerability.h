@@ -17,6 +17,7 @@ class Refusals {
   using Place = std::pair<std::string, std::string>;
 
   void Add(Place place, const Error& why);
+  void Add(const Refusals& others) { reasons_.insert(others.reasons_.begin(), others.reasons_.end()); }
   std::optional<Error> Of(const std::string& database, const std::string& role) const;
   std::vector<Place> Places() const;
   std::vector<std::string> Sentences() const;

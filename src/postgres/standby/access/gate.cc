@@ -33,11 +33,14 @@ void Gate::Shared::Pass(const CatalogCommit& commit, bool sensitive, bool grant)
   if (grant) grant_commit = std::max(grant_commit, commit.end);
   if (commit.change.grants || commit.change.databases || commit.change.unknown)
     admission_commit = std::max(admission_commit, commit.end);
+  if (commit.change.settings) settings_commit = std::max(settings_commit, commit.end);
 }
 
-// A database may take the name of an open one, so a change to any is always worth a pause.
+// A database may take the name of an open one, so a change to any is always worth a pause. So is a
+// setting, which could make answers wrong.
 bool Gate::Shared::MayPause(const CatalogChange& change) const {
-  return Now() < tended + kTendedWithin && (change.databases || paused_until < Now() + kPauseCredit);
+  return Now() < tended + kTendedWithin &&
+         (change.databases || change.settings || paused_until < Now() + kPauseCredit);
 }
 
 bool Gate::MaySend(const CatalogCommit& commit) {
@@ -49,8 +52,8 @@ bool Gate::MaySend(const CatalogCommit& commit) {
     const bool grant =
         change.unknown || touches(shared.watched) || (change.grants && touches(shared.secret_tables));
     const bool opens = change.databases || (change.grants && !shared.open_to_all.contains(change.database));
-    const bool sensitive =
-        grant || !change.roles.empty() || !change.memberships.empty() || (opens && shared.MayPause(change));
+    const bool sensitive = grant || change.settings || !change.roles.empty() || !change.memberships.empty() ||
+                           (opens && shared.MayPause(change));
     if (!shared.guarding || !sensitive || commit.end <= shared.sensitive_commit) {
       shared.Pass(commit, sensitive, grant);
       if (shared.held && shared.held->end == commit.end) shared.held.reset();
@@ -146,6 +149,8 @@ Result<> Gate::ChooseAnew(Connection& session, Lsn replayed, const Shared& seen,
     roles_.revoked = RolesRevoked(roles_, change, directory_.major_version());
     roles_.losses =
         TRY(losses_.Find(session, connect_, roles_, ahead_->rights, std::min(replayed, seen.catalog_commit)));
+    if (settings_tried_at_ < seen.settings_commit || !refused_for_settings_.Places().empty())
+      TrySettings(session, replayed);
     roles_read_at_ = replayed;
     next_roles_read_ = Now() + kRolesInterval;
   }
@@ -157,6 +162,15 @@ Result<> Gate::ChooseAnew(Connection& session, Lsn replayed, const Shared& seen,
   }
   shared_.With([&](Shared& shared) { shared.open_to_all = readers_.open_to_all; });
   return {};
+}
+
+// If the plant has locked the catalog, the last findings stand. Nobody can log in then.
+void Gate::TrySettings(Connection& session, Lsn replayed) {
+  Refusals found;
+  const auto no_other = []() -> Result<Connection> { return Fail("logins may be paused"); };
+  if (!role_settings_.Refuse(session, no_other, found)) return;
+  refused_for_settings_ = std::move(found);
+  settings_tried_at_ = replayed;
 }
 
 // Lets the held commit go. If it can, it keeps logins waiting until pg_hba.conf has followed.
@@ -211,8 +225,9 @@ Result<> Gate::Audit(Connection& session, Lsn replayed, const Refusals& refusals
 }
 
 // Afterwards no other role has a session or can begin one, and none has one where it is refused.
-Result<> Gate::Allow(Connection& session, const Admissions& admissions, const Refusals& refusals,
+Result<> Gate::Allow(Connection& session, const Admissions& admissions, Refusals refusals,
                      std::unique_ptr<LoginPause> pause) {
+  refusals.Add(refused_for_settings_);
   if (refusals.Places() != refused_.Places() || refusals.Sentences() != refused_.Sentences()) {
     reload_owed_ = true;
     sweep_owed_ |= !allowed_.empty() && !std::ranges::includes(refused_.Places(), refusals.Places());

@@ -8,6 +8,7 @@
 #include "postgres/standby/access/login_pause.h"
 #include "postgres/standby/access/lookout.h"
 #include "postgres/standby/access/losses.h"
+#include "postgres/standby/access/role_settings.h"
 #include "postgres/standby/feed/wal_filter.h"
 #include "postgres/standby/process/process.h"
 
@@ -19,6 +20,8 @@ namespace pgdiode {
 // roles that it could empower are locked out and their sessions are gone. Those that it left harmless are let
 // back in once it has been replayed. New connections wait from just before such a commit, or one that could
 // open a database, until pg_hba.conf agrees with it. So whoever has seen the commit can use what it grants.
+// They wait for one that sets something for a role or a database too, so none gets a value that is rejected
+// here.
 class Gate {
  public:
   // Notifies `wake` when Tend() has work.
@@ -61,6 +64,7 @@ class Gate {
     Lsn sensitive_commit = 0;
     Lsn grant_commit = 0;
     Lsn admission_commit = 0;   // And of the last that may change who has been granted something where.
+    Lsn settings_commit = 0;    // And of the last that may change the settings of roles and databases.
     std::set<Oid> open_to_all;  // As in Readers.
     Instant tended;
     Instant paused_until;  // Runs ahead by ten times the length of each pause.
@@ -71,8 +75,9 @@ class Gate {
 
   Result<> Audit(Connection& session, Lsn replayed, const Refusals& refusals);
   Result<> ChooseAnew(Connection& session, Lsn replayed, const Shared& seen, bool urgent);
+  void TrySettings(Connection& session, Lsn replayed);
   Result<> Release(Connection& session, const Shared& seen, const Refusals& refusals);
-  Result<> Allow(Connection& session, const Admissions& admissions, const Refusals& refusals,
+  Result<> Allow(Connection& session, const Admissions& admissions, Refusals refusals,
                  std::unique_ptr<LoginPause> pause = nullptr);
 
   const DataDirectory& directory_;
@@ -97,6 +102,9 @@ class Gate {
   Readers readers_;
   Admissions allowed_;  // What pg_hba.conf is meant to hold.
   Refusals refused_;
+  RoleSettings role_settings_;
+  Lsn settings_tried_at_ = 0;
+  Refusals refused_for_settings_;  // Our caller learns of these only a second later.
   bool reload_owed_ = false;
   bool sweep_owed_ = false;
   uint64_t reload_mark_ = 0;

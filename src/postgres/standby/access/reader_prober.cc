@@ -43,14 +43,6 @@ constexpr const char* kTrials = R"(
 constexpr const char* kHasTables =
     "SELECT FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'm', 'f') LIMIT 1";
 
-// What is set for a role or a database outranks our own configuration. These would pass damage on to readers,
-// or hide the mirror's state from them.
-constexpr const char* kForbiddenSettings = R"(
-    SELECT datname, rolname, name FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase
-        LEFT JOIN pg_authid r ON r.oid = setrole, unnest(setconfig) setting, lower(split_part(setting, '=', 1)) name
-    WHERE name IN ('pgdiode.state', 'pgdiode.reason')
-        OR name IN ('ignore_checksum_failure', 'zero_damaged_pages') AND setting ~* '=(t|y|on|1)')";
-
 // An old version may have no script of its own any more, but its successor's library still serves it.
 constexpr const char* kHasExtension = R"(
     SELECT CASE WHEN NOT EXISTS (SELECT FROM pg_available_extensions() WHERE name = $1) THEN false
@@ -268,11 +260,6 @@ Result<Refusals> ReaderProber::Refuse(const Orders& orders, const std::stop_toke
   }
   for (const auto& [name, database] : databases_) {
     if (database.inspection.failure) refusals.Add({name, ""}, *database.inspection.failure);
-  }
-  for (const Row& row : TRY(session_->Query(kForbiddenSettings))) {
-    refusals.Add({row.at(0), row.at(1)},
-                 {fmt::format("the plant sets {} there, which would hide a fault of this mirror", row.at(2)),
-                  "on the plant, RESET it with ALTER ROLE or ALTER DATABASE"});
   }
   TRY(role_settings_.Refuse(
       *session_, [&] { return Enter(orders, orders.home, stop); }, refusals));

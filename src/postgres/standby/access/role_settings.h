@@ -6,7 +6,7 @@
 namespace pgdiode {
 
 // If this machine rejects what the plant sets for a role or a database, a login only warns, and the session
-// goes on with another value. This tries each such setting.
+// goes on with another value. This tries each such setting, and finds those that no mirror may allow.
 class RoleSettings {
  public:
   // Adds the roles and databases that would get other answers. `connect` opens a new session, since an old

@@ -20,6 +20,7 @@ constexpr uint8_t kMembershipCache = 8, kRoleCache = 11, kFirstNonCache = 128;
 constexpr uint8_t kRelation = 254;
 constexpr uint8_t kUncachedCatalog = 251;  // The message names a catalog instead of a row.
 constexpr uint32_t kSharedDependCatalog = 1214;
+constexpr uint32_t kRoleSettingCatalog = 2964;
 
 }  // namespace
 
@@ -48,6 +49,7 @@ std::optional<CatalogChange> ParseCommit(ByteView record, int major_version) {
     const bool shared = ReadNative(message) == 0;
     const uint32_t key = ReadNative(message);
     change.grants |= cache == kUncachedCatalog && key == kSharedDependCatalog;
+    change.settings |= cache == kUncachedCatalog && key == kRoleSettingCatalog;
     if (cache == kRelation) change.others.insert(HashOid(key));
     if (cache >= kFirstNonCache) continue;
     if (shared && cache > kRoleCache) {
@@ -61,7 +63,7 @@ std::optional<CatalogChange> ParseCommit(ByteView record, int major_version) {
     hashes.insert(key);
   }
   if (change.roles.empty() && change.memberships.empty() && change.others.empty() && !change.grants &&
-      !change.databases)
+      !change.databases && !change.settings)
     return std::nullopt;
   return change;
 }

@@ -20,6 +20,7 @@ struct CatalogChange {
   bool unknown = false;            // It may change anything.
   bool databases = false;          // It may create, alter or drop one.
   bool grants = false;             // It changes who owns or has been granted something, in pg_shdepend.
+  bool settings = false;           // It changes what is set for a role or a database.
   uint32_t database = 0;           // In which it ran.
 };
 
