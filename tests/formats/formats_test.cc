@@ -270,6 +270,25 @@ TEST_P(Formats, PackedWal) {
       wal);
 }
 
+// The odds that these models begin with, and how they learn, are part of the format.
+TEST(FormatOfHardPacking, GivesTheWalThatWasPacked) {
+  struct Sample {
+    const char* file;
+    Lsn start;
+    size_t size;
+    uint32_t crc;
+  };
+  for (const Sample& sample : std::initializer_list<Sample>{
+           {"hard-chunks.packed", 0xb640000, 49152, 0xaf4e468b},
+           {"hard-wide.packed", 0x18640000, 16384, 0x88371e5},
+           {"hard-readings.packed", 0x1bed8000, 65536, 0x859e10a7},
+       }) {
+    const std::string packed = RealDisk().ReadFile(Path(PGDIODE_FIXTURES) / sample.file).value();
+    EXPECT_EQ(Crc32c(UnpackWal(AsBytes(packed), sample.start, sample.size).value()), sample.crc)
+        << sample.file;
+  }
+}
+
 TEST_P(Formats, SourceSymbolsAndBeacons) {
   const auto node = Replay([](const Packet& packet) {
     return packet.type == PacketType::kBeacon ||

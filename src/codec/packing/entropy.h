@@ -234,11 +234,11 @@ class Number {
     return last_;
   }
 
-  // A difference that is as often negative as not.
+  // A difference that is as often negative as not. It comes back modulo 2^64, so that no sum overflows.
   template <typename Coder>
-  [[gnu::always_inline]] int64_t Either(Coder& coder, int64_t value) {
+  [[gnu::always_inline]] uint64_t Either(Coder& coder, int64_t value) {
     const uint64_t folded = Code(coder, static_cast<uint64_t>(value) << 1 ^ value >> 63);
-    return static_cast<int64_t>(folded >> 1 ^ -(folded & 1));
+    return folded >> 1 ^ -(folded & 1);
   }
 
  private:

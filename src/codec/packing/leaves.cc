@@ -139,7 +139,7 @@ void LeafModel::Code(Coder& coder, Outline& outline) {
         outline.pointers * kPointerBytes);
   }
   outline.rows_per_block = static_cast<uint16_t>(rows_per_block_.Code(coder, outline.rows_per_block - 1)) + 1;
-  outline.slope = slope_.Either(coder, outline.slope);
+  outline.slope = static_cast<int64_t>(slope_.Either(coder, outline.slope));
 }
 
 // Moves `item` on to the next tuple. Only an Encoder reads `tuple` and `pointer`.

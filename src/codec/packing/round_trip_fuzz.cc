@@ -1,4 +1,5 @@
 #include "codec/packing/arrays.h"
+#include "codec/packing/lift.h"
 #include "codec/packing/pack_wal.h"
 
 // PackWal() would hide a mistake by falling back on zstd alone, so this goes beneath it too.
@@ -14,6 +15,13 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                                      PackAsTables(layout, start, wal, pgdiode::Effort::kHard).value()}) {
     CHECK(pgdiode::AsText(pgdiode::UnpackWal(each, start, wal.size()).value()) == pgdiode::AsText(wal));
   }
+
+  // As flat WAL too, where a changed record is not kept from the models by its CRC.
+  pgdiode::Bytes rest(wal.begin(), wal.end());
+  pgdiode::Bytes coded;
+  rest.resize(pgdiode::packing::Lift(0, rest.size(), rest, coded));
+  pgdiode::Bytes again(wal.size());
+  CHECK(pgdiode::packing::Restore(0, coded, rest, again) && pgdiode::AsText(again) == pgdiode::AsText(wal));
 
   size_t end = 0;
   for (const auto& array : pgdiode::packing::FindArrays(wal)) {
