@@ -41,7 +41,7 @@ enum class Fault {
 };
 
 // The shape of one run. The defaults are the standard link, with no load and no faults.
-struct Plan {
+struct Plan {  // NOLINT(clang-analyzer-optin.performance.Padding): its fields are in order of subject.
   static constexpr double kClonesPercent = 15;  // Of the seeds that can have one.
 
   static Plan FromSeed(uint64_t seed, double clones_percent = kClonesPercent);
