@@ -1,5 +1,7 @@
 #include "base/crypto/signature.h"
 
+#include <sodium.h>
+
 #include "base/result.h"
 
 namespace pgdiode {
@@ -19,22 +21,23 @@ Sha256::Value Prehash(std::string_view purpose, std::string_view historian, Byte
 
 constexpr size_t kEd25519Size = kSignatureSize - sizeof(KeyId);
 
-using OwnedKey = Owned<EVP_PKEY, EVP_PKEY_free>;
-using Context = Owned<EVP_MD_CTX, EVP_MD_CTX_free>;
+static_assert(kEd25519Size == crypto_sign_ed25519_BYTES);
 
-// Setting a context up makes OpenSSL search for the algorithm, which adds half to the cost of a signature. So
-// each key has one ready, and each use takes a copy.
-Context Prepare(const OwnedKey& key, decltype(EVP_DigestSignInit) set_up) {
-  Context context(EVP_MD_CTX_new());
-  CHECK(key && set_up(context.get(), nullptr, nullptr, nullptr, key.get()) == 1);
-  return context;
+// libsodium takes half as long as OpenSSL 3.0, both to sign and to verify.
+void StartSodium() {
+  static const int started = sodium_init();
+  CHECK(started >= 0);
 }
 
-Context CopyOf(const EVP_MD_CTX& prepared) {
-  Context context(EVP_MD_CTX_new());
-  CHECK(EVP_MD_CTX_copy_ex(context.get(), &prepared) == 1);
-  return context;
-}
+// A secret key as libsodium wants it: the seed, and then the public key.
+struct KeyPair {
+  std::array<uint8_t, crypto_sign_ed25519_SECRETKEYBYTES> bytes{};
+
+  KeyPair() = default;
+  KeyPair(const KeyPair&) = delete;
+  KeyPair& operator=(const KeyPair&) = delete;
+  ~KeyPair() { sodium_memzero(bytes.data(), bytes.size()); }
+};
 
 std::vector<Verifier::Key> With(std::vector<Verifier::Key> keys, const PublicKey& key) {
   keys.push_back({key});
@@ -50,12 +53,10 @@ KeyId IdOf(const PublicKey& key) {
 }
 
 Verifier::Verifier(std::string historian, const std::vector<Key>& keys) : historian_(std::move(historian)) {
+  StartSodium();
   std::vector<Loaded> all;
-  for (const Key& key : keys) {
-    const OwnedKey loaded(
-        EVP_PKEY_new_raw_public_key(EVP_PKEY_ED25519, nullptr, key.key.data(), key.key.size()));
-    all.push_back({key, IdOf(key.key), Prepare(loaded, EVP_DigestVerifyInit)});
-  }
+  all.reserve(keys.size());
+  for (const Key& key : keys) all.push_back({key, IdOf(key.key)});
   shared_->keys.Set(std::move(all));
 }
 
@@ -88,20 +89,19 @@ Verifier::Verdict Verifier::Judge(std::string_view purpose, ByteView signed_byte
     return Verdict::kUnknownKey;
   }
   const auto hash = Prehash(purpose, historian_, signed_bytes.first(signed_bytes.size() - kSignatureSize));
-  const Context context = CopyOf(*key->prepared);
-  if (EVP_DigestVerify(context.get(), signed_bytes.last(kEd25519Size).data(), kEd25519Size, hash.data(),
-                       hash.size()) != 1) {
+  if (crypto_sign_ed25519_verify_detached(signed_bytes.last(kEd25519Size).data(), hash.data(), hash.size(),
+                                          key->key.data()) != 0) {
     return Verdict::kForged;
   }
   return key->revoked_at && (!extent || *extent > *key->revoked_at) ? Verdict::kRevoked : Verdict::kGood;
 }
 
 Signer::Key Signer::Load(const Secret& secret) {
-  const OwnedKey loaded(
-      EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, secret.bytes().data(), Secret::kSize));
-  Key key{Prepare(loaded, EVP_DigestSignInit)};
-  size_t size = key.public_key.size();
-  CHECK(EVP_PKEY_get_raw_public_key(loaded.get(), key.public_key.data(), &size) == 1);
+  StartSodium();
+  Key key{secret};
+  KeyPair pair;
+  CHECK(crypto_sign_ed25519_seed_keypair(key.public_key.data(), pair.bytes.data(), secret.bytes().data()) ==
+        0);
   key.id = IdOf(key.public_key);
   return key;
 }
@@ -113,9 +113,10 @@ void Signer::Sign(std::string_view purpose, Bytes& message) const {
   const Key key = key_->Get();
   const auto hash = Prehash(purpose, verifier_.historian(), message);
   std::array<uint8_t, kEd25519Size> signature{};
-  size_t size = signature.size();
-  const Context context = CopyOf(*key.prepared);
-  CHECK(EVP_DigestSign(context.get(), signature.data(), &size, hash.data(), hash.size()) == 1);
+  KeyPair pair;
+  std::ranges::copy(key.public_key, std::ranges::copy(key.secret.bytes(), pair.bytes.begin()).out);
+  CHECK(crypto_sign_ed25519_detached(signature.data(), nullptr, hash.data(), hash.size(),
+                                     pair.bytes.data()) == 0);
   ByteWriter(message).U32(key.id);
   ByteWriter(message).Raw(signature);
 }

@@ -2,8 +2,6 @@
 // and their copies are views of one set of keys, so a change of the key file reaches all that hold one.
 #pragma once
 
-#include <openssl/evp.h>
-
 #include <compare>
 #include <memory>
 #include <optional>
@@ -62,7 +60,6 @@ class Verifier {
  private:
   struct Loaded : Key {
     KeyId id;
-    std::shared_ptr<const EVP_MD_CTX> prepared;
   };
 
   struct Shared {
@@ -91,7 +88,7 @@ class Signer {
 
  private:
   struct Key {
-    std::shared_ptr<const EVP_MD_CTX> prepared;
+    Secret secret;
     PublicKey public_key{};
     KeyId id = 0;
   };
