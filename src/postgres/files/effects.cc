@@ -77,6 +77,7 @@ class EffectReader::Record {
 
   bool Read() {
     if (!ReadBlocks()) return false;
+    if (header_.rmid > kRelationMap && header_.rmid != kCommitTs) return true;  // It only writes pages.
     if (header_.rmid == kTransaction) ReadTransaction();
     if (header_.rmid == kStorage) ReadStorage();
     if (header_.rmid == kDatabase) ReadDatabase();
@@ -95,7 +96,7 @@ class EffectReader::Record {
   uint32_t Word() { return ReadNative(in_); }
 
   // Leaves `in_` at the main data.
-  bool ReadBlocks() {
+  [[gnu::flatten]] bool ReadBlocks() {
     size_t block_bytes = 0;
     size_t main_bytes = 0;
     while (in_.rest().size() > block_bytes) {
@@ -121,7 +122,10 @@ class EffectReader::Record {
   }
 
   void ReadBlock(uint8_t id, size_t& block_bytes) {
-    BlockReference block{.id = id, .flags = in_.U8(), .payload_offset = block_bytes};
+    BlockReference& block = blocks_.emplace_back();
+    block.id = id;
+    block.flags = in_.U8();
+    block.payload_offset = block_bytes;
     block_bytes += ReadNative<uint16_t>(in_);
     if (block.flags & kHasImage) {
       block_bytes += block.image_bytes = ReadNative<uint16_t>(in_);
@@ -136,11 +140,10 @@ class EffectReader::Record {
     }
     if (!(block.flags & kSameRelation)) {
       block.relation = {Word(), Word(), Word()};
-    } else if (!blocks_.empty()) {
-      block.relation = blocks_.back().relation;
+    } else if (blocks_.size() > 1) {
+      block.relation = blocks_[blocks_.size() - 2].relation;
     }
     block.block = Word();
-    blocks_.push_back(block);
   }
 
   // No other resource manager of PostgreSQL's names a page that it leaves as it is. See hash_xlog.c.
@@ -158,13 +161,17 @@ class EffectReader::Record {
 
   void Describe(const BlockReference& block, ByteView payload) {
     const uint32_t fork = block.flags & 0x0F;
-    const auto [tablespace, database, number] = block.relation;
     if (fork != kMainFork && fork != kInitFork) return;
     // A hint that was logged while full_page_writes was off changes nothing.
     if (header_.rmid == kXlog && !(block.flags & kHasImage)) return;
     if (header_.rmid == kHash && !block.restores_image && OnlyLocks(block)) return;
-    effect::Page page{reader_.PagePath({tablespace, database, number, fork, block.block / kPagesPerSegment}),
-                      block.block % kPagesPerSegment};
+    PagedFile& file = reader_.FileOf(block.relation, fork, block.block / kPagesPerSegment);
+    Effect written(
+        std::in_place_type<effect::Page>);  // To copy one in would stall on the stores that made it.
+    auto& page = std::get<effect::Page>(written);
+    page.path = file.path;
+    page.index = block.block % kPagesPerSegment;
+    page.memo = &file.memo;
     page.whole = block.restores_image || (block.flags & kWillInit);
     const uint8_t operation = kind_ & 0x70;
     if (header_.rmid == kHeap && (operation <= 0x20 || operation == 0x40)) {
@@ -181,7 +188,7 @@ class EffectReader::Record {
     if (block.restores_image && !block.has_hole &&
         IsBlankImage(payload.first(block.image_bytes), block.compression))
       page.how = effect::Page::kZeroed;
-    sink_(page);
+    sink_(written);
   }
 
   std::string Relation() {
@@ -339,16 +346,30 @@ std::string EffectReader::DatabasePath(uint32_t tablespace, uint32_t database) c
   return fmt::format("pg_tblspc/{}/PG_{}_{}/{}", tablespace, major_, catalog_version_, database);
 }
 
-const std::string& EffectReader::PagePath(const std::array<uint32_t, 5>& file) {
-  if (page_paths_.size() > 4096) page_paths_.clear();
-  std::string& path = page_paths_[file];
-  if (path.empty()) {
-    const auto [tablespace, database, number, fork, segment] = file;
-    path = SegmentOfFork(
+EffectReader::PagedFile& EffectReader::FileOf(const std::array<uint32_t, 3>& relation, uint32_t fork,
+                                              uint32_t segment) {
+  PagedFile*& latest = by_number_[relation[2] % by_number_.size()];
+  if (latest == nullptr || latest->key != std::tie(relation[0], relation[1], relation[2], fork, segment))
+    latest = &LookUp(relation, fork, segment);
+  return *latest;
+}
+
+[[gnu::noinline]] EffectReader::PagedFile& EffectReader::LookUp(const std::array<uint32_t, 3>& relation,
+                                                                uint32_t fork, uint32_t segment) {
+  const auto [tablespace, database, number] = relation;
+  const FileKey key{tablespace, database, number, fork, segment};
+  if (files_.size() > 4096) {
+    files_.clear();
+    by_number_ = {};
+  }
+  PagedFile& file = files_[key];
+  if (file.path.empty()) {
+    file.key = key;
+    file.path = SegmentOfFork(
         fmt::format("{}/{}{}", DatabasePath(tablespace, database), number, fork == kInitFork ? "_init" : ""),
         segment);
   }
-  return path;
+  return file;
 }
 
 const std::string& EffectReader::LogPath(std::string_view directory, uint32_t segment) {

@@ -4,12 +4,21 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <tuple>
 #include <variant>
 
 #include "base/bytes.h"
 #include "base/result.h"
 
 namespace pgdiode {
+
+struct Expectation;
+
+// Where a Manifest last found a file, so that the next record need not look its path up.
+struct FileMemo {
+  Expectation* file = nullptr;
+  uint64_t epoch = 0;
+};
 
 // Paths are within the data directory. Views last only for the call that gives them.
 namespace effect {
@@ -26,6 +35,7 @@ struct Page {
   How how = kWritten;
   std::optional<bool> all_visible;  // If the record decides that.
   bool whole = false;               // Replay does not read what the file holds.
+  FileMemo* memo = nullptr;         // If given, it is the same one whenever the path is.
 };
 // A fork is made, empty.
 struct Fork {
@@ -84,27 +94,39 @@ using Effect = std::variant<effect::Page, effect::Fork, effect::Truncation, effe
                             effect::Cells, effect::Expiry, effect::Whole, effect::Prepared, effect::Finished,
                             effect::Checkpoint, effect::CommitTimes, effect::FullPageWrites>;
 
+// Its effects are for one Manifest only.
 class EffectReader {
  public:
   using Sink = std::function<void(const Effect&)>;
 
   EffectReader(int major_version, uint32_t catalog_version)
       : major_(major_version), catalog_version_(catalog_version) {}
+  EffectReader(const EffectReader&) = delete;
+  EffectReader& operator=(const EffectReader&) = delete;
 
   // Takes a whole record without page headers. Fails if it is malformed.
   Result<> Read(ByteView record, const Sink& sink);
 
  private:
   class Record;
+  // Tablespace, database, number, fork and segment.
+  using FileKey = std::tuple<uint32_t, uint32_t, uint32_t, uint32_t, uint32_t>;
+  struct PagedFile {
+    FileKey key{};
+    std::string path;
+    FileMemo memo;
+  };
 
   std::string DatabasePath(uint32_t tablespace, uint32_t database) const;
   // The names of files that were written lately, which the next record is likely to write too.
-  const std::string& PagePath(const std::array<uint32_t, 5>& file);
+  PagedFile& FileOf(const std::array<uint32_t, 3>& relation, uint32_t fork, uint32_t segment);
+  PagedFile& LookUp(const std::array<uint32_t, 3>& relation, uint32_t fork, uint32_t segment);
   const std::string& LogPath(std::string_view directory, uint32_t segment);
 
   int major_;
   uint32_t catalog_version_;
-  std::map<std::array<uint32_t, 5>, std::string> page_paths_;
+  std::map<FileKey, PagedFile> files_;
+  std::array<PagedFile*, 256> by_number_{};  // Of those, the latest for each low byte of the number.
   std::map<std::string_view, std::pair<uint32_t, std::string>> log_paths_;
 };
 

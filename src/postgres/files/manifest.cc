@@ -69,6 +69,9 @@ void Manifest::SettleCommitTimes(bool within_copy) {
 
 // What the file may hold of a page that replay reads, until this record is settled.
 void Manifest::NoteHistory(Expectation& file, const effect::Page& page, Lsn end) const {
+  if (head_.full_page_writes && page.how != effect::Page::kMadeVisible && file.rotten.empty() &&
+      file.steps.empty() && file.marked.empty())
+    return;
   const PageTag before = file.tags[page.index] & ~kNotAllVisible;
   if (page.how != effect::Page::kMadeVisible) file.rotten.erase(page.index);
   if (page.whole) {
@@ -88,7 +91,7 @@ void Manifest::NoteHistory(Expectation& file, const effect::Page& page, Lsn end)
 }
 
 void Manifest::Do(const effect::Page& page, Lsn end) {
-  Expectation* file = IsNew(end) ? &Edit(page.path) : FindMutable(page.path);
+  Expectation* file = IsNew(end) ? &Edit(page) : FindMutable(page.path);
   if (file == nullptr) return;
   const bool was_visible = page.index < file->tags.size() && !(file->tags[page.index] & kNotAllVisible);
   if (page.all_visible == false && (was_visible || !IsNew(end))) {
@@ -97,9 +100,11 @@ void Manifest::Do(const effect::Page& page, Lsn end) {
   }
   if (IsNew(end)) {
     // Replay fills a relation with zeros up to the page that it writes.
-    const FileName name = file->tags.empty() ? FileName::Of(page.path) : FileName();
-    for (uint32_t segment = name.segment; segment-- > 0 && !Find(SegmentOfFork(name.fork, segment));)
-      Edit(SegmentOfFork(name.fork, segment)).written_at = end;
+    if (file->tags.empty()) {
+      const FileName name = FileName::Of(page.path);
+      for (uint32_t segment = name.segment; segment-- > 0 && !Find(SegmentOfFork(name.fork, segment));)
+        Edit(SegmentOfFork(name.fork, segment)).written_at = end;
+    }
     if (page.index >= file->tags.size()) file->tags.resize(page.index + 1, kZeroTag);
     PageTag& tag = file->tags[page.index];
     NoteHistory(*file, page, end);
@@ -248,6 +253,12 @@ Expectation& Manifest::Edit(std::string_view path) {
   return file != nullptr ? *file : files_[std::string(path)];
 }
 
+Expectation& Manifest::Edit(const effect::Page& page) {
+  if (page.memo == nullptr) return Edit(page.path);
+  if (page.memo->epoch != epoch_) *page.memo = {&Edit(page.path), epoch_};
+  return *page.memo->file;
+}
+
 void Manifest::Unlearn(const std::string& path, uint32_t file_pages) {
   const FileName::Kind kind = FileName::Of(path).kind;
   if (kind == FileName::kLog) {
@@ -284,6 +295,7 @@ void Manifest::NoteCut(std::string_view path, uint32_t block, Lsn end) {
 
 void Manifest::Erase(const std::string& path) {
   files_.erase(path);
+  ++epoch_;
   changed_.insert(path);
 }
 
@@ -339,6 +351,7 @@ bool Manifest::Merge(ByteView encoded) {
   head_.full_page_writes = !(flags & kNoFullPageWrites);
   if (flags & kKeepsCommitTimes) head_.commit_times_from = in.U64();
   prepared_ = {};
+  ++epoch_;
   while (!in.rest().empty()) {
     const std::string path = in.Text();
     if (path == kPreparedDirectory) {

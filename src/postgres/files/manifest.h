@@ -65,7 +65,10 @@ class Manifest {
   // Applying what these give, in order, to an empty manifest makes this one.
   Bytes EncodeWhole() const;
   Bytes EncodeChanges() const;
-  void ForgetChanges() { changed_.clear(); }
+  void ForgetChanges() {
+    changed_.clear();
+    ++epoch_;
+  }
   // False, with the manifest in no useful state, if they are malformed.
   [[nodiscard]] bool Merge(ByteView encoded);
 
@@ -98,6 +101,7 @@ class Manifest {
 
   bool IsNew(Lsn end) const { return end > head_.position; }
   Expectation* FindMutable(std::string_view path);
+  Expectation& Edit(const effect::Page& page);
   void NoteCut(std::string_view path, uint32_t block, Lsn end);
   void Erase(const std::string& path);
   void EraseSegments(const std::string& fork, uint32_t from);
@@ -111,6 +115,7 @@ class Manifest {
   PreparedTransactions prepared_;
   ByPath<std::vector<Cut>> cuts_;  // Unsettled ones, by a fork's, a file's or a directory's path.
   std::unordered_set<std::string, Hash, std::equal_to<>> changed_;
+  uint64_t epoch_ = 1;  // Until it moves, a file that was edited stays in `files_` and in `changed_`.
 };
 
 }  // namespace pgdiode

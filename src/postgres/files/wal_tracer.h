@@ -24,15 +24,15 @@ class WalTracer {
   Lsn last_checkpoint() const { return last_checkpoint_; }
 
  private:
-  Result<> Trace(const WalRecord& record);
+  // Null, or what is wrong with the record.
+  const char* Trace(const WalRecord& record, const EffectReader::Sink& sink);
+  void Apply(const Effect& effect);
 
   Manifest& manifest_;
-  Server server_;
+  // Before 14.7 and 15.2, whether a page's LSN moves when it is made visible depends on the plant.
+  const bool visible_is_unforeseen_;
   EffectReader effects_;
   RecordScanner scanner_;
-  Bytes held_;  // The WAL up to position() since the last whole record.
-  Lsn held_from_;
-  Bytes joined_;
   Lsn last_checkpoint_ = 0;
 };
 

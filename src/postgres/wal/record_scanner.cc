@@ -4,8 +4,12 @@
 #include <bit>
 #include <cstring>
 
+#include "postgres/wal/native.h"
+
 namespace pgdiode {
 namespace {
+
+constexpr size_t kKeptBytes = 256 << 10;  // One record can have a gigabyte.
 
 Lsn RoundUp(Lsn lsn, uint64_t power_of_two) { return (lsn + power_of_two - 1) & ~(power_of_two - 1); }
 
@@ -23,16 +27,17 @@ RecordScanner::RecordScanner(const WalLayout& layout, Lsn start)
 }
 
 Result<> RecordScanner::Feed(ByteView next, const OnRecord& on_record) {
-  while (!next.empty() && !error_) {
-    const size_t offset = position_ & (layout_.page_bytes - 1);
-    ByteView in_page = next.first(std::min(next.size(), layout_.page_bytes - offset));
-    next = next.subspan(in_page.size());
-    // The pages that follow a segment switch have no headers.
-    if (part_ != Part::kPadding) in_page = TakePageHeader(in_page);
-    while (!in_page.empty() && !error_) in_page = TakeRecord(in_page, on_record);
-  }
-  if (error_) return Fail(*error_);
-  return {};
+  return Feed(next, [&](const WalRecord& record) {
+    if (on_record) on_record(record);
+  });
+}
+
+ByteView RecordScanner::TakePage(ByteView& next) {
+  const size_t offset = position_ & (layout_.page_bytes - 1);
+  const ByteView in_page = next.first(std::min(next.size(), layout_.page_bytes - offset));
+  next = next.subspan(in_page.size());
+  // The pages that follow a segment switch have no headers.
+  return part_ == Part::kPadding ? in_page : TakePageHeader(in_page);
 }
 
 ByteView RecordScanner::TakePageHeader(ByteView bytes) {
@@ -83,7 +88,16 @@ bool RecordScanner::IsSound(const PageHeader& header) const {
          header.padding == 0;
 }
 
-ByteView RecordScanner::TakeRecord(ByteView bytes, const OnRecord& on_record) {
+bool RecordScanner::IsSound(ByteView padded_record, size_t length) {
+  const auto last_word = LoadNative<uint64_t>(padded_record, padded_record.size() - kRecordAlignment);
+  const int zero_bits =
+      std::endian::native == std::endian::little ? std::countl_zero(last_word) : std::countr_zero(last_word);
+  return static_cast<size_t>(zero_bits) / 8 >= padded_record.size() - length &&
+         RecordCrc(padded_record.first(length)) ==
+             LoadNative<uint32_t>(padded_record, offsetof(RecordHeader, crc));
+}
+
+ByteView RecordScanner::TakeRecord(ByteView bytes) {
   size_t count = 0;
   if (part_ == Part::kHeader) {
     if (taken_ == 0) record_ = {.start = position_};
@@ -98,6 +112,7 @@ ByteView RecordScanner::TakeRecord(ByteView bytes, const OnRecord& on_record) {
   if (part_ == Part::kBody) {
     const size_t body = std::min<size_t>(bytes.size() - count, record_.total_length - taken_);
     if (proving_) crc_ = Crc32c(bytes.subspan(count, body), crc_);
+    Keep(bytes.subspan(count, body));
     taken_ += body;
     position_ += body;
     count += body;
@@ -117,7 +132,8 @@ ByteView RecordScanner::TakeRecord(ByteView bytes, const OnRecord& on_record) {
       previous_start_ = record_.start;
       part_ = Part::kHeader;
       taken_ = 0;
-      if (on_record && record_.start != 0) on_record(record_);
+      unreported_ = record_.start != 0;
+      bytes_ = gathered_;
     }
   }
   return bytes.subspan(count);
@@ -145,6 +161,13 @@ void RecordScanner::ReadRecordHeader() {
   record_.info = header.info;
   crc_ = 0;
   part_ = Part::kBody;
+  gathered_.clear();
+  if (gathered_.capacity() > kKeptBytes) gathered_.shrink_to_fit();
+  Keep(header_);
+}
+
+void RecordScanner::Keep(ByteView part) {
+  if (record_.start != 0 && record_.total_length <= longest_) ByteWriter(gathered_).Raw(part);
 }
 
 void RecordScanner::EndBody() {

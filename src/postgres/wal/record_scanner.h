@@ -2,9 +2,11 @@
 
 #include <array>
 #include <cstdint>
+#include <cstring>
 #include <functional>
 #include <optional>
 #include <string_view>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/result.h"
@@ -37,7 +39,8 @@ void ForEachPart(const WalLayout& layout, const WalRecord& record, Visit visit) 
 }
 
 // Finds where records end in the WAL of a 64-bit server with this machine's byte order. It checks that the
-// headers of pages and records fit together, and after Prove() all the rest. A copy is a cheap snapshot.
+// headers of pages and records fit together, and after Prove() all the rest. Until Gather(), a copy is a
+// cheap snapshot.
 class RecordScanner {
  public:
   using OnRecord = std::function<void(const WalRecord&)>;
@@ -49,10 +52,18 @@ class RecordScanner {
   // records that is not as a server writes it. No page may be of a later timeline than `timeline`.
   void Prove(Timeline timeline) { proving_ = timeline; }
 
+  // Call before Feed(), for the sake of bytes().
+  void Gather(size_t longest_record) { longest_ = longest_record; }
+
   // Takes the bytes at position(), cut anywhere, and reports each record that they complete. Two kinds are
   // never reported: one that began before `start`, and one that a crash left unfinished.
   // Fails if the bytes are not this cluster's WAL at this position. So does every later call.
+  template <typename Visit>
+  Result<> Feed(ByteView next, Visit&& on_record);
   Result<> Feed(ByteView next, const OnRecord& on_record = {});
+  // While a record is being reported: the whole of it, without page headers. Only one that straddles two
+  // pages or two calls is copied for this, and it is empty if it is longer than Gather() allows.
+  ByteView bytes() const { return bytes_; }
 
   // The end of what has been fed.
   Lsn position() const { return position_; }
@@ -64,13 +75,19 @@ class RecordScanner {
  private:
   enum class Part { kHeader, kBody, kPadding };
 
+  // Cuts off the bytes of one page, and returns those after its header.
+  ByteView TakePage(ByteView& next);
   // Each takes what it can of `bytes`, which lie within one page, and returns the rest.
   ByteView TakePageHeader(ByteView bytes);
-  ByteView TakeRecord(ByteView bytes, const OnRecord& on_record);
+  template <typename Visit>
+  ByteView TakeWholeRecords(ByteView bytes, Visit& on_record);
+  ByteView TakeRecord(ByteView bytes);
 
   void EnterPage(Lsn page);
   bool IsSound(const PageHeader& header) const;
+  static bool IsSound(ByteView padded_record, size_t length);
   void ReadRecordHeader();
+  void Keep(ByteView part);
   void EndBody();
   void BeginPadding(bool to_segment_end);
   void Reject(Lsn at, std::string_view why);
@@ -91,7 +108,45 @@ class RecordScanner {
   uint32_t crc_ = 0;       // Of the body so far.
   bool switches_ = false;  // The padding is the rest of the segment.
   std::array<uint8_t, kRecordHeaderBytes> header_{};
-  Lsn previous_start_ = 0;  // Of the last complete record, or 0 if unknown.
+  Lsn previous_start_ = 0;   // Of the last complete record, or 0 if unknown.
+  bool unreported_ = false;  // TakeRecord() has completed it.
+
+  size_t longest_ = 0;
+  Bytes gathered_;
+  ByteView bytes_;
 };
+
+template <typename Visit>
+Result<> RecordScanner::Feed(ByteView next, Visit&& on_record) {
+  while (!next.empty() && !error_) {
+    for (ByteView in_page = TakePage(next); !in_page.empty() && !error_;) {
+      if (part_ == Part::kHeader && taken_ == 0) in_page = TakeWholeRecords(in_page, on_record);
+      if (!in_page.empty()) in_page = TakeRecord(in_page);
+      if (std::exchange(unreported_, false)) on_record(std::as_const(record_));
+    }
+  }
+  if (error_) return Fail(*error_);
+  return {};
+}
+
+// All but one in a hundred records lie within a page. Whatever is unusual or wrong is left to TakeRecord().
+template <typename Visit>
+ByteView RecordScanner::TakeWholeRecords(ByteView bytes, Visit& on_record) {
+  for (RecordHeader header{}; bytes.size() >= sizeof header;) {
+    std::memcpy(&header, bytes.data(), sizeof header);
+    const size_t padded = (size_t{header.total_length} + kRecordAlignment - 1) & ~(kRecordAlignment - 1);
+    if (header.total_length < sizeof header || padded > bytes.size() || header.previous != previous_start_ ||
+        header.SwitchesSegment() || (proving_ && !IsSound(bytes.first(padded), header.total_length)))
+      break;
+    const WalRecord record{position_,  position_ + padded, header.total_length,
+                           header.xid, header.rmid,        header.info};
+    previous_start_ = record.start;
+    record_end_ = position_ = record.end;
+    bytes_ = bytes.first(header.total_length);
+    bytes = bytes.subspan(padded);
+    on_record(record);
+  }
+  return bytes;
+}
 
 }  // namespace pgdiode
