@@ -51,20 +51,28 @@ Result<std::unique_ptr<Watch>> Watch::Start(const StandbyConfig& config, const D
       new Watch(config, directory, server, feed, file_copies, wake, std::move(stop)));
   watch->limits_ = std::move(limits);
   watch->preloaded_ = std::move(preloaded);
-  watch->wal_server_ = TRY(WalServer::Start(
-      {.socket = &directory.wal_socket(),
-       .pgdata = directory.path(),
-       .given_before = storage.given_before(),
-       .layout = config.layout,
-       .major_version = directory.major_version(),
-       .disk_reserve_bytes = config.disk_reserve_bytes,
-       .may_send = [gate = &watch->gate_](const CatalogCommit& commit) { return gate->MaySend(commit); },
-       .may_lock = [audits = &watch->audits_](Lsn position) { return audits->MaySend(position); },
-       .may_replay = std::bind_front(&FileCopyGuard::MaySend, &file_copies),
-       .has_lock_room = std::bind_front(&LockRoom::MaySend, &watch->lock_room_),
-       .on_send = std::bind_front(&Storage::Expect, &storage),
-       .on_replayed = std::bind_front(&Storage::NoteReplayed, &storage)},
-      feed));
+  using Piece = WalFilter::Piece;
+  watch->wal_server_ =
+      TRY(WalServer::Start({.socket = &directory.wal_socket(),
+                            .pgdata = directory.path(),
+                            .given_before = storage.given_before(),
+                            .layout = config.layout,
+                            .major_version = directory.major_version(),
+                            .disk_reserve_bytes = config.disk_reserve_bytes,
+                            // The room for locks is counted as taken, so it comes last.
+                            .guards = {std::bind_front(&FileCopyGuard::MaySend, &file_copies),
+                                       [&audits = watch->audits_](const Piece& piece) {
+                                         return !piece.lock_after || audits.MaySend(*piece.lock_after);
+                                       },
+                                       [&gate = watch->gate_](const Piece& piece) {
+                                         return !piece.commit || gate.MaySend(*piece.commit);
+                                       },
+                                       [&room = watch->lock_room_](const Piece& piece) {
+                                         return piece.locks == 0 || room.MaySend(piece);
+                                       }},
+                            .on_send = std::bind_front(&Storage::Expect, &storage),
+                            .on_replayed = std::bind_front(&Storage::NoteReplayed, &storage)},
+                           feed));
   return watch;
 }
 

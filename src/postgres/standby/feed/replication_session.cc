@@ -9,7 +9,6 @@
 namespace pgdiode {
 namespace {
 
-constexpr Duration kKeepaliveInterval = 100ms;
 constexpr const char* kHadEnough = "had enough";  // The client has ended the stream, but not the session.
 
 tl::unexpected<Error> HungUp() { return Fail(Error{.code = kHungUp}); }
@@ -103,8 +102,7 @@ Result<> ReplicationSession::AnswerStart(const ClientMessage& request) {
 
 Result<> ReplicationSession::SendWal(Lsn start, ByteView bytes) {
   CHECK(start == sent_);  // A walreceiver would write a gap without a word.
-  TRY(Send(EncodeWalHeader(start, bytes.size(), WallNow())));
-  TRY(Send(bytes));
+  TRY(SendTogether(EncodeWalHeader(start, bytes.size(), WallNow()), bytes));
   sent_ += bytes.size();
   return {};
 }
@@ -161,6 +159,17 @@ Result<> ReplicationSession::Send(ByteView bytes) {
     if (sent == 0) TRY(Receive(POLLIN | POLLOUT, kSlice));  // It may be waiting for us to read, too.
   }
   return {};
+}
+
+// The head alone would wake the client for nothing.
+Result<> ReplicationSession::SendTogether(ByteView head, ByteView body) {
+  std::array parts{iovec{const_cast<uint8_t*>(head.data()), head.size()},
+                   iovec{const_cast<uint8_t*>(body.data()), body.size()}};
+  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  const size_t sent = tls_ ? 0 : TRY(Moved([&] { return sendmsg(socket_.get(), &message, MSG_NOSIGNAL); }));
+  const size_t of_head = std::min(sent, head.size());
+  TRY(Send(head.subspan(of_head)));
+  return Send(body.subspan(sent - of_head));
 }
 
 Result<> ReplicationSession::Receive(int16_t events, Duration wait) {

@@ -15,8 +15,10 @@ inline constexpr const char* kHungUp = "hung up";
 // Plays the primary on one connection. A subclass decides who is let in, and what WAL they are sent.
 class ReplicationSession {
  public:
-  // The longest that any wait ignores the socket, the feed or a stop request.
+  // The longest that any wait ignores the feed or a stop request.
   static constexpr Duration kSlice = 25ms;
+  // The same for the socket.
+  static constexpr Duration kKeepaliveInterval = 100ms;
 
   virtual ~ReplicationSession() = default;
 
@@ -51,6 +53,7 @@ class ReplicationSession {
 
  private:
   Result<> Send(ByteView bytes);
+  Result<> SendTogether(ByteView head, ByteView body);
   Result<> Answer(const ClientMessage& request);
   Result<> AnswerStart(const ClientMessage& request);
   Result<ClientMessage> NextRequest(Instant deadline = Instant::max());

@@ -8,12 +8,6 @@ namespace {
 
 constexpr size_t kLeastKeptBytes = 256 << 10;
 
-Bytes Joined(const std::vector<MutableBytes>& parts) {
-  Bytes whole;
-  for (const MutableBytes part : parts) whole.insert(whole.end(), part.begin(), part.end());
-  return whole;
-}
-
 }  // namespace
 
 WalFilter::WalFilter(const WalLayout& layout, int major_version, Lsn scan_from, Lsn send_from)
@@ -21,18 +15,24 @@ WalFilter::WalFilter(const WalLayout& layout, int major_version, Lsn scan_from, 
       major_version_(major_version),
       scanner_(layout, scan_from),
       held_from_(scan_from),
-      released_(send_from) {}
+      released_(send_from) {
+  scanner_.Gather(kMaxHeldBytes);
+}
 
 Result<std::vector<WalFilter::Piece>> WalFilter::Feed(ByteView next) {
-  held_.insert(held_.end(), next.begin(), next.end());
+  held_.erase(held_.begin(), held_.begin() + static_cast<ptrdiff_t>(spent_));
+  held_from_ += std::exchange(spent_, 0);
+  if (!held_.empty()) ByteWriter(held_).Raw(next);
   // What catching up took would otherwise stay for as long as the stream.
   if (held_.capacity() > std::max(kLeastKeptBytes, 8 * held_.size())) held_.shrink_to_fit();
+  at_hand_ = held_.empty() ? next : held_;
   lock_seen_ = false;
   Result<> inspected;
   TRY(scanner_.Feed(next, [&](const WalRecord& record) {
-    if (inspected && record.end > released_) inspected = Inspect(record);
+    const bool matters = MayMatter(record.rmid) && inspected && record.end > released_;
+    if (matters) inspected = Inspect(record);
     record_end_ = record.end;
-    if (inspected && record.end > released_) MarkLandmark(record);
+    if (matters && inspected) MarkLandmark(record);
   }));
   TRY(inspected);
 
@@ -40,8 +40,12 @@ Result<std::vector<WalFilter::Piece>> WalFilter::Feed(ByteView next) {
   Lsn done = std::max(held_from_, scanner_.record_end());
   if (position() - done > kMaxHeldBytes) done = position() - position() % layout_.page_bytes;
   Release(done);
-  held_.erase(held_.begin(), held_.begin() + static_cast<ptrdiff_t>(done - held_from_));
-  held_from_ = done;
+  if (held_.empty()) {
+    ByteWriter(held_).Raw(next.subspan(done - held_from_));
+    held_from_ = done;
+  } else {
+    spent_ = done - held_from_;
+  }
   return std::exchange(pieces_, {});
 }
 
@@ -49,12 +53,12 @@ void WalFilter::MarkLandmark(const WalRecord& record) {
   const std::optional<Landmark::Kind> kind = LandmarkKind(record.rmid, record.info);
   if (!kind) return;
   landmark_ = {*kind, record.start, record.end};
-  if (kind != Landmark::Kind::kFileCopy) landmark_->began = WhereItBegan(Joined(Parts(record)));
+  if (kind != Landmark::Kind::kFileCopy) landmark_->began = WhereItBegan(scanner_.bytes());
   Release(record.end);
 }
 
 Result<> WalFilter::Inspect(const WalRecord& record) {
-  const bool tablespace = CreatesTablespace(record.rmid, record.info);
+  if (CreatesTablespace(record.rmid, record.info)) return MoveTablespace(record);
   const bool parameters = ChangesParameters(record.rmid, record.info);
   if ((parameters || TakesLocks(record.rmid, record.info)) && !std::exchange(lock_seen_, true)) {
     Release(record_end_);
@@ -63,18 +67,9 @@ Result<> WalFilter::Inspect(const WalRecord& record) {
   const uint32_t locks = LockEntries(record.rmid, record.info, record.total_length);
   if (locks > 0 && commit_) Release(record_end_);  // A commit must not wait for what follows it.
   locks_ += locks;
-  if (!tablespace && !parameters && !MayChangeCatalogs(record.rmid, record.info)) return {};
-  const std::vector<MutableBytes> parts = Parts(record);
-  Bytes whole = Joined(parts);
-
-  if (tablespace) {
-    if (!MakeTablespaceInPlace(whole)) {
-      return Fail(fmt::format("the tablespace record at {} is malformed", FormatLsn(record.start)));
-    }
-    ByteReader changed(whole);
-    for (const MutableBytes part : parts)
-      std::copy_n(changed.Raw(part.size()).begin(), part.size(), part.begin());
-  } else if (parameters) {
+  if (!parameters && !MayChangeCatalogs(record.rmid, record.info)) return {};
+  const ByteView whole = scanner_.bytes();
+  if (parameters) {
     if (dead_end_ || !LowersWalLevel(whole)) return {};
     Release(record_end_);
     dead_end_ = record_end_ != 0 ? record_end_ : record.start;
@@ -85,22 +80,24 @@ Result<> WalFilter::Inspect(const WalRecord& record) {
   return {};
 }
 
-// The record's bytes between page headers. None if its start is no longer held.
-std::vector<MutableBytes> WalFilter::Parts(const WalRecord& record) {
-  std::vector<MutableBytes> parts;
-  if (record.start < held_from_) return parts;
+Result<> WalFilter::MoveTablespace(const WalRecord& record) {
+  Bytes whole(scanner_.bytes().begin(), scanner_.bytes().end());
+  if (record.start < held_from_ || !MakeTablespaceInPlace(whole))
+    return Fail(fmt::format("the tablespace record at {} is malformed", FormatLsn(record.start)));
+  if (held_.empty()) ByteWriter(held_).Raw(at_hand_);
+  at_hand_ = held_;
+  ByteReader changed(whole);
   ForEachPart(layout_, record, [&](Lsn at, size_t size) {
     CHECK(at + size <= held_from_ + held_.size());
-    parts.push_back(MutableBytes(held_).subspan(at - held_from_, size));
+    std::ranges::copy(changed.Raw(size), &held_[at - held_from_]);
   });
-  return parts;
+  return {};
 }
 
 void WalFilter::Release(Lsn end) {
   if (end <= released_ || dead_end_) return;
-  const ByteView bytes = ByteView(held_).subspan(released_ - held_from_, end - released_);
   pieces_.push_back({.start = released_,
-                     .bytes = {bytes.begin(), bytes.end()},
+                     .bytes = at_hand_.subspan(released_ - held_from_, end - released_),
                      .record_end = record_end_,
                      .commit = std::exchange(commit_, {}),
                      .lock_after = std::exchange(lock_after_, {}),

@@ -21,7 +21,7 @@ class WalFilter {
   // Ends at a record end or a page boundary, and starts where the last piece ended.
   struct Piece {
     Lsn start = 0;
-    Bytes bytes;
+    ByteView bytes;                       // Lasts until the next Feed(), if the argument of this one does.
     Lsn record_end = 0;                   // Replay can get this far once it has the piece.
     std::optional<CatalogCommit> commit;  // The piece completes this one, and no other.
     // It begins with a record that takes locks or can restart the standby, after the record that ends here.
@@ -48,14 +48,18 @@ class WalFilter {
  private:
   Result<> Inspect(const WalRecord& record);
   void MarkLandmark(const WalRecord& record);
-  std::vector<MutableBytes> Parts(const WalRecord& record);
+  Result<> MoveTablespace(const WalRecord& record);
   void Release(Lsn end);
 
   WalLayout layout_;
   int major_version_;
   RecordScanner scanner_;
-  Bytes held_;  // From held_from_ to position().
+  // In Feed(), the WAL from held_from_ to position(). It is the caller's own bytes, unless part of a record
+  // was left from the last call, or one must be changed. Then it is `held_`.
+  ByteView at_hand_;
+  Bytes held_;
   Lsn held_from_;
+  size_t spent_ = 0;  // At the start of `held_`, and kept only for the last call's pieces.
   Lsn released_;
   Lsn record_end_ = 0;
   std::optional<CatalogCommit> commit_;  // For the next piece.

@@ -1,5 +1,6 @@
 #include "postgres/standby/feed/wal_filter.h"
 
+#include <deque>
 #include <random>
 
 #include "tests/fixtures/standby_fixture.h"
@@ -24,7 +25,8 @@ class WalFilterTest : public StandbyTest {
     while (!wal.empty()) {
       const size_t size = std::min(wal.size(), 1 + random_() % largest_cut);
       const std::vector<WalFilter::Piece> pieces = filter.Feed(wal.first(size)).value();
-      all.insert(all.end(), pieces.begin(), pieces.end());
+      for (const WalFilter::Piece& piece : pieces)
+        all.emplace_back(piece).bytes = kept_.emplace_back(piece.bytes.begin(), piece.bytes.end());
       wal = wal.subspan(size);
     }
     return all;
@@ -39,6 +41,7 @@ class WalFilterTest : public StandbyTest {
 
  private:
   std::mt19937_64 random_{1};
+  std::deque<Bytes> kept_;
 };
 
 TEST_F(WalFilterTest, PassesOrdinaryWalUnchangedAndCutsItOnlyWhereTheStandbyAllows) {

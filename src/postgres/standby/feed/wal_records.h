@@ -11,6 +11,10 @@
 
 namespace pgdiode {
 
+// False for the resource managers of tables and indexes, which write nearly all records and none of those
+// below.
+inline bool MayMatter(uint8_t rmid) { return rmid <= 8; }
+
 // What a commit changes in the catalogs. A commit record lists the cache entries that sessions must forget,
 // each as a hash of the row's key.
 struct CatalogChange {

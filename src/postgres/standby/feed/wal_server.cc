@@ -55,7 +55,7 @@ class WalServer::Session final : public ReplicationSession {
                      start);
     while (true) {
       TRY(Attend(0ms));
-      const auto chunk = TRY(feed_.Read(filter.position(), Now() + kSlice, stop_));
+      const auto chunk = TRY(feed_.Read(filter.position(), Now() + kKeepaliveInterval, stop_));
       if (!chunk) continue;
       CHECK(chunk->start == filter.position());
       if (chunk->timeline > timeline) return EndTimeline(chunk->timeline, chunk->start);
@@ -71,10 +71,10 @@ class WalServer::Session final : public ReplicationSession {
     while (record_end_ > replayed_ + kWindowBytes) TRY(Attend(kSlice));
     // What was replayed before has its room already.
     while (piece.start >= options_.given_before && !HasRoom()) TRY(Attend(kSlice));
-    while (!options_.may_replay(piece)) TRY(Attend(10ms));
-    while (piece.lock_after && !options_.may_lock(*piece.lock_after)) TRY(Attend(1ms));
-    while (piece.commit && !options_.may_send(*piece.commit)) TRY(Attend(1ms));
-    while (piece.locks > 0 && !options_.has_lock_room(piece)) TRY(Attend(1ms));
+    for (const auto& may_send : options_.guards) {
+      // Most waits are short, and a commit is in them. One for a restartpoint can last minutes.
+      for (int asked = 1; !may_send(piece); ++asked) TRY(Attend(asked < 1000 ? 1ms : 10ms));
+    }
     options_.on_send(timeline_, piece.start, end);
     TRY(SendWal(piece.start, piece.bytes));
     record_end_ = piece.record_end;

@@ -23,14 +23,8 @@ class WalServer {
     WalLayout layout;
     int major_version = 0;
     std::optional<uint64_t> disk_reserve_bytes;  // As in StandbyConfig.
-    // Asked again and again until it returns true. Only then is the commit sent.
-    std::function<bool(const CatalogCommit&)> may_send;
-    // The same for a WalFilter::Piece::lock_after.
-    std::function<bool(Lsn)> may_lock;
-    // The same for every piece.
-    std::function<bool(const WalFilter::Piece&)> may_replay;
-    // The same for a piece that takes locks, just before it is sent.
-    std::function<bool(const WalFilter::Piece&)> has_lock_room;
+    // For each piece, each is asked in turn, again and again until it returns true. Only then is it sent.
+    std::vector<std::function<bool(const WalFilter::Piece&)>> guards;
     // Told of WAL just before it is sent, and of how far replay has got.
     std::function<void(Timeline, Lsn from, Lsn until)> on_send;
     std::function<void(Lsn)> on_replayed;

@@ -8,7 +8,7 @@ WalTap::WalTap(WalFeed& feed, Path pgdata)
     : feed_(feed), pgdata_(std::move(pgdata)), kept_({.given = feed.end().lsn}) {}
 
 Result<std::optional<WalFeed::Chunk>> WalTap::Read(Lsn from, Instant deadline, std::stop_token stop) {
-  const std::optional<Chunk> chunk = TRY(feed_.Read(from, deadline, std::move(stop)));
+  std::optional<Chunk> chunk = TRY(feed_.Read(from, deadline, std::move(stop)));
   if (!chunk) return std::nullopt;
   Chunk copy = *chunk;
   kept_.With([&](Kept& kept) {
