@@ -61,6 +61,11 @@ Result<bool> Reassembler::Add(const Packet& packet, Instant now) {
   return true;
 }
 
+bool Reassembler::Collects(const SymbolRange& frame) const {
+  const auto segment = segments_.find(frame.segment);
+  return segment != segments_.end() && segment->second.ranges.contains({PacketType::kFragment, frame});
+}
+
 void Reassembler::Examine(const Segment& segment, const Intervals& held, const Key& key, Range& range) {
   const SymbolRange& symbols = key.second;
   const Interval all(symbols.first, symbols.end());

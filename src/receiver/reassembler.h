@@ -20,6 +20,9 @@ class Reassembler {
   // Returns whether the symbol was of any use. If the spool holds its range, it only waits for Sweep().
   Result<bool> Add(const Packet& packet, Instant now);
 
+  // Whether it has fragments of that frame.
+  bool Collects(const SymbolRange& frame) const;
+
   // A range that has enough symbols. Each job must be reported to Finish().
   bool HasJob(PacketType code) { return !ready_[code].empty(); }
   std::optional<SolveJob> NextJob(PacketType code);

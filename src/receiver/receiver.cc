@@ -109,6 +109,7 @@ void Receiver::SaveFindings() {
 void Receiver::Take(std::span<const ByteView> datagrams, Instant at, WallTime wall, size_t fibre) {
   PacketOpener& opener = openers_.at(fibre);
   Counters counted;
+  unneeded_ = {};
   for (const ByteView datagram : datagrams) {
     const auto packet = opener.Open(datagram);
     if (packet) {
@@ -153,10 +154,46 @@ void Receiver::TakePacket(const Packet& packet, Instant at, WallTime wall, Count
   }
   if (packet.type == PacketType::kBlend || packet.type == PacketType::kRecipe)
     return TakeBlend(packet, at, counted);
-  if (spool_->Holds(packet.range) || retention_.Refuses(packet.range)) {
+  if (packet.range == unneeded_ || spool_->Holds(packet.range) || retention_.Refuses(packet.range)) {
+    unneeded_ = packet.range;
     ++counted.unneeded;
     return;
   }
+  if (packet.type == PacketType::kFragment) return TakeFragment(packet, at, counted);
+  SpillFragments(at);  // They count towards its range too.
+  PutOnDisk(packet, at, counted);
+}
+
+void Receiver::TakeFragment(const Packet& packet, Instant at, Counters& counted) {
+  bool full = false;
+  auto frame = gatherer_.With([&](FrameGatherer& gatherer) -> std::optional<FrameGatherer::Gathered> {
+    if (reassembler_.With(
+            [&](const Reassembler& reassembler) { return reassembler.Collects(packet.range); })) {
+      PutOnDisk(packet, at, counted);
+      return std::nullopt;
+    }
+    counted.unneeded += !gatherer.Add(packet);
+    full = gatherer.full();
+    return gatherer.TakeIfWhole(packet.range);
+  });
+  if (frame) {
+    MakeRoom(packet.range.bytes());
+    NoteOutcome(PacketType::kFragment, frame->parity(), frame->Store(*spool_, verifier_));
+  }
+  if (full) SpillFragments(at);
+}
+
+void Receiver::SpillFragments(Instant now) {
+  Counters counted_before;
+  gatherer_.With([&](FrameGatherer& gatherer) {
+    gatherer.Spill([&](const Packet& packet) {
+      if (!spool_->Holds(packet.range) && !retention_.Refuses(packet.range))
+        PutOnDisk(packet, now, counted_before);
+    });
+  });
+}
+
+void Receiver::PutOnDisk(const Packet& packet, Instant at, Counters& counted) {
   MakeRoom(packet.payload.size());
   const bool ready = reassembler_.With([&](Reassembler& reassembler) {
     const auto added = reassembler.Add(packet, at);
@@ -269,6 +306,7 @@ void Receiver::Maintain(Instant now) {
 
   if (now >= sweep_at_) {
     sweep_at_ = now + kSweepInterval;
+    SpillFragments(now);
     reassembler_.With([&](Reassembler& reassembler) {
       reassembler.Sweep(
           now, [&](const SegmentId& id, Instant since) { return retention_.EvictedSince(id, since); });

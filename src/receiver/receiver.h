@@ -4,6 +4,7 @@
 #include "link/channel/messages.h"
 #include "link/plants/roll_file.h"
 #include "link/spool/space_limit.h"
+#include "receiver/frame_gatherer.h"
 #include "receiver/link_meter.h"
 #include "receiver/reassembler.h"
 #include "receiver/retention.h"
@@ -98,6 +99,9 @@ class Receiver {
            Unblender unblender, const KeyRing& link_key, const Verifier& verifier, Instant now);
 
   void TakePacket(const Packet& packet, Instant at, WallTime wall, Counters& counted);
+  void TakeFragment(const Packet& packet, Instant at, Counters& counted);
+  void PutOnDisk(const Packet& packet, Instant at, Counters& counted);
+  void SpillFragments(Instant now);
   void TakeBlend(const Packet& packet, Instant at, Counters& counted);
   bool SolveNext(PacketType code);
   bool SolveBlend();
@@ -117,6 +121,8 @@ class Receiver {
   std::unique_ptr<Spool> spool_;
   Retention retention_;
   std::array<PacketOpener, 2> openers_;  // One for each fibre, so that a twin is no replay.
+  SymbolRange unneeded_;             // The last, in this Take(). The next packet is mostly of the same range.
+  Guarded<FrameGatherer> gatherer_;  // Taken before `reassembler_`.
   Guarded<Reassembler> reassembler_;
   Guarded<Unblender> unblender_;
   Guarded<Counters> counters_;
