@@ -13,7 +13,7 @@ constexpr size_t kBatchCost = 256;  // Beside its datagrams.
 constexpr Duration kLongestBatch = 10ms;
 // Packets that are not urgent gather for this long, or until opening them would hold up one that is.
 constexpr Duration kLongestDoze = 50ms;
-constexpr size_t kMostDozingBytes = 48'000;
+constexpr size_t kMostDozingBytes = 256'000;
 
 size_t Cost(ByteView datagram) { return datagram.size() + sizeof(uint16_t); }
 
@@ -33,9 +33,12 @@ void Intake::Drain(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     inlet_.Wait(100ms);
     size_t bytes = 0;
+    size_t arrivals = 0;
+    Instant last;
     std::unique_lock lock(mutex_);
     const bool emptied = inlet_.Read([&](ByteView datagram, Instant arrived) {
       bytes += datagram.size();
+      arrivals += std::exchange(last, arrived) != arrived;
       Deal(datagram, arrived);
     });
     const Instant now = Now();
@@ -46,7 +49,7 @@ void Intake::Drain(const std::stop_token& stop) {
       queue->arrived_.Notify();
     }
     lock.unlock();
-    const Duration pause = gathering.PauseAfter(bytes, now);
+    const Duration pause = gathering.PauseAfter(bytes, arrivals, now);
     if (emptied) std::this_thread::sleep_for(pause);
   }
 }
