@@ -112,8 +112,10 @@ class Supervisor final : public Standby {
   // Has a thread of its own, so that nothing that the standby does can keep readers from the truth.
   void PublishStates(const std::stop_token& stop) {
     Instant expiry;  // Of what the server may be saying.
-    for (uint64_t seen = 0; !stop.stop_requested(); Sleep(20ms, stop)) {
+    Instant earliest;
+    for (uint64_t seen = 0; !stop.stop_requested(); earliest = Now() + 20ms) {
       published_.Wait(seen, Now() + 1h, stop);
+      if (Now() < earliest) Sleep(earliest - Now(), stop);
       if (published_.count() == seen) continue;
       seen = published_.count();
       const Shared news = shared_.With([](Shared& shared) {

@@ -183,10 +183,23 @@ class ReceiverNode final : public Node {
     for (const Instant deadline = Now() + std::min(fetch->wait, kLongestWait);;) {
       const uint64_t seen = receiver_->frames_stored().count();
       const std::vector<Frame> frames = TRY(receiver_->Fetch(*fetch, cursor));
-      if (!frames.empty() || Now() >= deadline || stop.stop_requested())
-        return channel.Send(EncodeFrames(frames));
-      receiver_->frames_stored().Wait(seen, deadline, stop);
+      if (frames.empty() && Now() < deadline && !stop.stop_requested()) {
+        receiver_->frames_stored().Wait(seen, deadline, stop);
+        continue;
+      }
+      TRY(channel.Send(EncodeFrames(frames)));
+      // That request would only wake us to wait for the frame, so the frame wakes us to read the request.
+      if (WillAskForNextFrame(*fetch, frames))
+        receiver_->frames_stored().Wait(seen, Now() + std::min(fetch->wait, kLongestWait), stop);
+      return {};
     }
+  }
+
+  // An open mirror does, once it has our last one. If it wants something else after all, that waits no longer
+  // than it was ready to.
+  bool WillAskForNextFrame(const FetchRequest& fetch, const std::vector<Frame>& reply) const {
+    return fetch.statement && fetch.until == UINT64_MAX && !reply.empty() &&
+           reply.back().header().end == boost::icl::hull(receiver_->spool().Held(fetch.run)).upper();
   }
 
   void FollowPeer(const Endpoint& peer, const std::stop_token& stop) {
