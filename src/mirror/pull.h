@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mirror/machine.h"
+#include "mirror/rota.h"
 
 namespace pgdiode {
 
@@ -8,8 +9,8 @@ namespace pgdiode {
 // Its caller waits for pause() after each call, and sends each request that Next() gives.
 class Pull {
  public:
-  Pull(const MirrorContext& context, size_t receiver, FrameSink& sink)
-      : context_(context), receiver_(receiver), sink_(sink) {}
+  Pull(const MirrorContext& context, size_t receiver, FrameSink& sink, std::shared_ptr<Rota> rota)
+      : context_(context), receiver_(receiver), sink_(sink), rota_(std::move(rota)) {}
 
   std::optional<FetchRequest> Next();
   void Take(const FetchRequest& request, const Result<std::vector<Frame>>& frames);
@@ -19,6 +20,7 @@ class Pull {
   MirrorContext context_;
   size_t receiver_;
   FrameSink& sink_;
+  std::shared_ptr<Rota> rota_;           // Of all the sink's pulls.
   std::pair<RunId, uint64_t> answered_;  // The last request, if it got frames.
   Duration pause_{};
 };
