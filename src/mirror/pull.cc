@@ -9,21 +9,16 @@ constexpr Duration kErrorPause = 100ms;
 }  // namespace
 
 std::optional<FetchRequest> Pull::Next() {
-  pause_ = rota_->Rest(receiver_, context_.machine.now());
-  if (pause_ > 0s) return std::nullopt;
   const auto [catalog, runs] = context_.sources.Latest(receiver_);
   auto request = catalog ? sink_.Next(*catalog, runs) : std::nullopt;
   // If the sink could not use them, there is no hurry to get the same again.
   const bool repeated =
       request && request->run != 0 && std::exchange(answered_, {}) == std::pair(request->run, request->from);
   pause_ = repeated ? kErrorPause : request ? 0s : kIdlePause;
-  if (pause_ > 0s) rota_->NoteReply(receiver_, nullptr, context_.machine.now());
   return repeated ? std::nullopt : request;
 }
 
 void Pull::Take(const FetchRequest& request, const Result<std::vector<Frame>>& frames) {
-  rota_->NoteReply(receiver_, frames && !frames->empty() ? &frames->back().header() : nullptr,
-                   context_.machine.now());
   // Whether a receiver answers is reported by whoever asks for its catalog.
   pause_ = !frames ? kErrorPause : frames->empty() && request.wait == 0s ? kIdlePause : 0s;
   if (!frames) return;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "mirror/machine.h"
-#include "mirror/rota.h"
 
 namespace pgdiode {
 
@@ -9,8 +8,8 @@ namespace pgdiode {
 // Its caller waits for pause() after each call, and sends each request that Next() gives.
 class Pull {
  public:
-  Pull(const MirrorContext& context, size_t receiver, FrameSink& sink, std::shared_ptr<Rota> rota)
-      : context_(context), receiver_(receiver), sink_(sink), rota_(std::move(rota)) {}
+  Pull(const MirrorContext& context, size_t receiver, FrameSink& sink)
+      : context_(context), receiver_(receiver), sink_(sink) {}
 
   std::optional<FetchRequest> Next();
   void Take(const FetchRequest& request, const Result<std::vector<Frame>>& frames);
@@ -20,7 +19,6 @@ class Pull {
   MirrorContext context_;
   size_t receiver_;
   FrameSink& sink_;
-  std::shared_ptr<Rota> rota_;           // Of all the sink's pulls.
   std::pair<RunId, uint64_t> answered_;  // The last request, if it got frames.
   Duration pause_{};
 };

@@ -57,9 +57,8 @@ class MirrorHost::Model final : public Machine {
 
   std::unique_ptr<Activity> StartPulls(FrameSink& sink) override {
     auto group = std::make_unique<TaskGroup>(world_.scheduler, host_.process());
-    const auto rota = std::make_shared<Rota>(host_.receivers_.size());
     for (size_t index = 0; index < host_.receivers_.size(); ++index)
-      group->tasks.Start(Puller(index, sink, rota), host_.receivers_[index].get());
+      group->tasks.Start(Puller(index, sink), host_.receivers_[index].get());
     return group;
   }
 
@@ -113,20 +112,19 @@ class MirrorHost::Model final : public Machine {
   }
 
   // Wakes the sink, as a topic, after each reply with frames.
-  Scheduler::Step Puller(size_t index, FrameSink& sink, const std::shared_ptr<Rota>& rota) {
-    return
-        [this, &sink, client = ClientOf(index), pull = Pull(host_.lifecycle_->context(), index, sink, rota),
-         request = std::optional<FetchRequest>(), resume_at = Instant()]() mutable {
-          if (now() < resume_at) return resume_at;
-          if (!request) request = pull.Next();
-          if (request) {
-            const auto frames = client.Fetch(*request);
-            if (!frames) return client.due();
-            pull.Take(*std::exchange(request, std::nullopt), *frames);
-            if (*frames && !(*frames)->empty()) world_.scheduler.Wake(dynamic_cast<void*>(&sink));
-          }
-          return resume_at = now() + pull.pause();
-        };
+  Scheduler::Step Puller(size_t index, FrameSink& sink) {
+    return [this, &sink, client = ClientOf(index), pull = Pull(host_.lifecycle_->context(), index, sink),
+            request = std::optional<FetchRequest>(), resume_at = Instant()]() mutable {
+      if (now() < resume_at) return resume_at;
+      if (!request) request = pull.Next();
+      if (request) {
+        const auto frames = client.Fetch(*request);
+        if (!frames) return client.due();
+        pull.Take(*std::exchange(request, std::nullopt), *frames);
+        if (*frames && !(*frames)->empty()) world_.scheduler.Wake(dynamic_cast<void*>(&sink));
+      }
+      return resume_at = now() + pull.pause();
+    };
   }
 
   MirrorHost& host_;

@@ -76,11 +76,10 @@ Result<std::unique_ptr<Activity>> RealMachine::Attend(Replica& replica) {
 
 std::unique_ptr<Activity> RealMachine::StartPulls(FrameSink& sink) {
   auto services = std::make_unique<Services>();
-  const auto rota = std::make_shared<Rota>(config_.receivers.size());
   for (size_t index = 0; index < config_.receivers.size(); ++index) {
-    services->threads.Start("pull", [this, index, &sink, rota](const std::stop_token& stop) {
+    services->threads.Start("pull", [this, index, &sink](const std::stop_token& stop) {
       ReceiverClient client(config_.receivers[index], *config_.keys.channel, stop);
-      for (Pull pull(*context_, index, sink, rota); Sleep(pull.pause(), stop);) {
+      for (Pull pull(*context_, index, sink); Sleep(pull.pause(), stop);) {
         if (const auto request = pull.Next()) pull.Take(*request, client.Fetch(*request));
       }
     });
