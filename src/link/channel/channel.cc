@@ -143,9 +143,13 @@ Result<> Channel::Write(uint8_t kind, ByteView content) {
   message.reserve(content.size() + 5);
   ByteWriter(message).U8(kind);
   ByteWriter(message).Sized(content);
+  // OpenSSL writes each record by itself, and each would wake the other side.
+  const bool several_records = message.size() > SSL3_RT_MAX_PLAIN_LENGTH;
+  if (several_records) SetOption(socket_, IPPROTO_TCP, TCP_CORK, 1);
   const int result =
       Uninterrupted([&] { return SSL_write(tls_.get(), message.data(), static_cast<int>(message.size())); });
   if (result <= 0) return Broken(tls_.get(), result);
+  if (several_records) SetOption(socket_, IPPROTO_TCP, TCP_CORK, 0);
   return {};
 }
 
