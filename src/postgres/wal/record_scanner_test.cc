@@ -5,6 +5,7 @@
 #include <random>
 #include <sstream>
 
+#include "postgres/wal/native.h"
 #include "tests/testing/postgres_server.h"
 
 namespace pgdiode {
@@ -71,10 +72,14 @@ class RecordScannerTest : public ::testing::Test {
       for (const size_t longest : {7, 300, 100000}) {
         RecordScanner scanner(layout, from);
         scanner.Prove(1);
+        scanner.Gather(SIZE_MAX);
         Summary found;
         while (scanner.position() < end) {
           const auto piece = std::string_view(wal).substr(scanner.position() - start, 1 + random() % longest);
           const Result<> fed = scanner.Feed(AsBytes(piece), [&](const WalRecord& record) {
+            const ByteView whole = scanner.bytes();
+            ASSERT_EQ(whole.size(), record.total_length);
+            EXPECT_EQ(RecordCrc(whole), LoadNative<RecordHeader>(whole, 0).crc);
             found.emplace_back(record.start, record.total_length, record.xid);
           });
           ASSERT_TRUE(fed) << fed.error().Text();
