@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import re
 import shutil
 import time
 from collections.abc import Iterator
@@ -24,7 +25,9 @@ def plant(args: argparse.Namespace) -> Iterator[Lab]:
     config = {"sender": {"copy.max_mb_per_s": args.copy_mb_s, "copy.patch_from_mb": 0}}
     options = Options(
         receivers=1,
-        mirrors=1,
+        mirrors=0,
+        audit_mirrors=1,  # So that the long checks are not cancelled.
+        places={"h1-primary": args.plant_dir} if args.plant_dir else {},
         seed=args.seed,
         spool_mb=args.spool_mb,
         buffers_mb=256,
@@ -50,21 +53,29 @@ def wait_until_live(historian: Historian) -> None:
     historian.mirrors[0].wait_for_state("live", timeout=_PATIENCE)
 
 
+def frame_bytes(historian: Historian) -> int:
+    """What a receiver with room for it holds of the copies so far, however they reached it."""
+    runs = re.findall(r"sending base copy (\w+)", historian.sender.log())
+    spool = historian.receivers[0].data_dir / "spool"
+    return sum(path.stat().st_size for run in runs for path in spool.glob(f"{run}*"))
+
+
 def first_copy(lab: Lab, victim: str | None) -> int:
-    """Returns the copy's bytes on the link."""
+    """Returns the bytes of the copy's frames."""
     h = lab.historian
-    with contextlib.ExitStack() as stack:
-        stack.enter_context(Load(h, [], wal_mb_s=1))
+    with Load(h, [], wal_mb_s=1):
         began = time.monotonic()
         lab.start()
-        earlier = copies.interrupt(h, victim, 0.9, _PATIENCE).earlier_bytes if victim else 0
+        if victim:
+            copies.interrupt(h, victim, 0.9, _PATIENCE)
         copies.wait_until_sent(h, _PATIENCE)
-        sent = earlier + copies.copy_bytes(h.sender)
         wait_until_live(h)
         took = time.monotonic() - began
+        wire = h.proxy.stats()["wire_bytes"]
+    sent = frame_bytes(h)
     memory = [psutil.Process(node.pid).memory_info().rss >> 20 for node in (h.sender, h.mirrors[0])]
     print(
-        f"restart of {victim or 'nothing':9}{sent / 1e6:10.0f} MB on the link, live after {took:5.1f} s, "
+        f"restart of {victim or 'nothing':9}{sent / 1e6:10.0f} MB of frames, {wire / 1e6:.0f} MB in all on the link, live after {took:5.1f} s, "
         f"sender and mirror hold {memory} MB",
         flush=True,
     )
@@ -94,6 +105,7 @@ def gap(historian: Historian, megabytes: int, whole: int) -> None:
 def main() -> int:
     parser = argparse.ArgumentParser(prog="scripts/bench-copies", description=__doc__)
     parser.add_argument("--dir", required=True, help="for the labs, one at a time")
+    parser.add_argument("--plant-dir", help="for the primary's files, if on another disk")
     parser.add_argument("--megabytes", type=int, default=2000, help="of the database")
     parser.add_argument("--copy-mb-s", type=int, default=1024, help="as copy.max_mb_per_s")
     parser.add_argument("--spool-mb", type=int, default=8192)
@@ -104,7 +116,7 @@ def main() -> int:
 
     with plant(args) as lab:
         whole = first_copy(lab, None)
-        gap(lab.historian, args.megabytes, whole)
+        gap(lab.historian, args.megabytes, copies.copy_bytes(lab.historian.sender))
     for victim in args.restart:
         with plant(args) as lab:
             print(f"{'':20}{first_copy(lab, victim) / whole - 1:+10.1%}", flush=True)

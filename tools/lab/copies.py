@@ -1,7 +1,5 @@
 """Interrupting a first copy and losing WAL, for the tests of copies and for their benchmark."""
 
-from dataclasses import dataclass
-
 from lab.historian import Historian
 from lab.node import Json, Node
 from lab.plant import PATIENCE, drop_slot, recycle_wal
@@ -42,20 +40,14 @@ def wait_until_sent(historian: Historian, timeout: float = PATIENCE) -> None:
     historian.sender.wait_until(lambda s: copy_of(s).get("owed") is False, "send its base copy", timeout)
 
 
-@dataclass
-class Interruption:
-    share: float  # Of the copy, that had been read.
-    earlier_bytes: int  # What `copy_bytes` has forgotten.
-
-
-def interrupt(historian: Historian, victim: str, share: float, timeout: float = PATIENCE) -> Interruption:
+def interrupt(historian: Historian, victim: str, share: float, timeout: float = PATIENCE) -> None:
     """Kills one of VICTIMS once so much of the copy has been read, and starts it again."""
 
     def read(status: Json) -> float:
         copy = copy_of(status)
         return float(copy.get("bytes") or 0) / float(copy.get("estimated_bytes") or 1)
 
-    status = historian.sender.wait_until(lambda s: read(s) >= share, f"read {share:.0%} of its copy", timeout)
+    historian.sender.wait_until(lambda s: read(s) >= share, f"read {share:.0%} of its copy", timeout)
     if victim == "primary":
         historian.primary.restart(crash=True)
     else:
@@ -66,7 +58,6 @@ def interrupt(historian: Historian, victim: str, share: float, timeout: float = 
         }
         nodes[victim].kill()
         nodes[victim].start()
-    return Interruption(read(status), status["link"]["copy_bytes"] if victim == "sender" else 0)
 
 
 def stop_shipping(historian: Historian) -> None:

@@ -9,7 +9,7 @@ import os
 import shutil
 
 import pytest
-from plant_tools import PATIENCE, Reader, Writer, assert_mirrored, copy_run, wait_for_answer
+from plant_tools import PATIENCE, Reader, Writer, assert_mirrored, copy_run, rebuild, wait_for_answer
 from test_pg_admission import add_readers, begin_audit, has_ended, wait_for_end, wait_for_warning
 
 from lab import Node, compare
@@ -77,6 +77,15 @@ def test_an_upgrade_loses_nothing_and_rebuilds_nothing(upgrade, start_lab, first
     for mirror in h.mirrors:
         assert "halted" not in mirror.log()
         assert mirror.log().count("built a database") == 1
+
+
+def test_a_copy_that_the_old_release_stored_builds_a_mirror(upgrade, start_lab):
+    h = start_lab().historian
+    stored = copy_run(h)
+    upgrade([h.sender, *h.receivers, *h.mirrors], "stop")
+    rebuild(h.mirrors[0])
+    assert_mirrored(h)
+    assert h.mirrors[0].log().count(f"built a database from base copy {stored}") == 2
 
 
 def test_a_sender_that_reports_no_rights_is_named_and_memberships_still_count(upgrade, start_lab):
