@@ -15,7 +15,7 @@ struct Options {
   double burst_ms = 1000 * Seconds(link.burst);
   double replay_mb_per_s = demand.replay_bytes_per_second / 1e6;
   double database_gb = 0;
-  double copy_hours = Seconds(demand.copy_interval) / 3600;
+  double copy_hours = -1;  // Unless it is given.
   double outage_hours = Seconds(demand.outage) / 3600;
   uint64_t quota_mb = 0;
 };
@@ -25,7 +25,7 @@ Result<> Plan(const Options& options) {
   demand.wal_bytes_per_second = options.wal_mb_per_s * 1e6;
   demand.replay_bytes_per_second = options.replay_mb_per_s * 1e6;
   demand.database_bytes = options.database_gb * 1e9;
-  demand.copy_interval = FromSeconds(options.copy_hours * 3600);
+  if (options.copy_hours >= 0) demand.copy_interval = FromSeconds(options.copy_hours * 3600);
   demand.outage = FromSeconds(options.outage_hours * 3600);
   demand.sender_quota = options.quota_mb << 20;
   const LinkBudget link{options.rate_mbit * kMbit, options.loss_percent / 100,
@@ -56,7 +56,7 @@ Action DeclarePlan(CLI::App& app) {
   AddNumber(app, "--replay-mb-per-s", o->replay_mb_per_s, 1, 10'000, "How fast a mirror replays WAL");
   AddNumber(app, "--database-gb", o->database_gb, 0, 1e6, "The size of the whole cluster")->default_str("");
   AddNumber(app, "--copy-packing", o->demand.copy_packing, 1, 100, "How many times a base copy shrinks");
-  AddNumber(app, "--copy-every-hours", o->copy_hours, 0, 1e5, "As copy.every_hours");
+  AddNumber(app, "--copy-every-hours", o->copy_hours, 0, 1e5, "As copy.every_hours")->default_str("");
   auto* outage =
       AddNumber(app, "--outage-hours", o->outage_hours, 0, 168, "Size the sender's spool for this");
   AddNumber(app, "--quota-mb", o->quota_mb, 16, 1e8, "Or take this spool.quota_mb for the sender")

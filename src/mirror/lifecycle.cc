@@ -171,7 +171,7 @@ Result<> Lifecycle::NoteReseeded() {
 // build finds its files in the workshop. So does one after a crash.
 Result<> Lifecycle::Patch() {
   std::unique_lock lock(mutex_);
-  if (!patient_ || !notes_.WantAnother(current_.health)) return {};
+  if (!patient_ || !patient_->ready || !notes_.WantAnother(current_.health)) return {};
   patient_.reset();
   Running retired = std::exchange(current_, {});
   lock.unlock();
@@ -223,10 +223,12 @@ Lifecycle::Report Lifecycle::Tick() {
                       current->log.foreign.empty();
   notes_.reseeding |= at_gap && settings_.skips_gaps && current->log.unproven.empty() && !notes_.replaceable;
   patient_.reset();
-  if (at_gap && !current->log.pinned) {
-    patient_ = {PgdataOf(current_.replica->directory()), current_.replica->standby().private_conninfo(),
-                current->log.system_id, current->log.tip.point.lsn,
-                current->standby.consistent && current->standby.replayed >= current->log.tip.record_end};
+  const bool undecided = current_.health.state != State::kHalted && current_.health.state != State::kLive;
+  if (current && (at_gap || undecided) && !current->log.pinned) {
+    patient_ = {
+        PgdataOf(current_.replica->directory()), current_.replica->standby().private_conninfo(),
+        current->log.system_id, current->log.tip.point.lsn,
+        at_gap && current->standby.consistent && current->standby.replayed >= current->log.tip.record_end};
   }
   given_up_ = current && current_.health.state == State::kHalted && notes_.WantAnother(current_.health);
   if (current) current_.replica->Rest(given_up_ && current_.health.cause == "fork");

@@ -26,13 +26,13 @@ class Transfer : public Activity {
   virtual uint64_t bytes() const = 0;
 };
 
-// A database that is halted at a gap.
+// A database that is halted at a gap, or may turn out to be.
 struct Patient {
   Path pgdata;
   std::string conninfo;  // For a superuser.
   uint64_t system_id = 0;
   Lsn tip = 0;
-  bool replayed = false;  // All that it holds.
+  bool ready = false;  // It is, and has replayed all that it holds.
 };
 
 // Stores a patch in the workshop, and checks it against a patient's files, which it only reads.

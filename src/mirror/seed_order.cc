@@ -19,6 +19,10 @@ std::vector<const RunSummary*> CopiesThatAre(Prospect prospect, const Outlook& o
   return copies;
 }
 
+bool MayBeTwoPlants(const Outlook& outlook) {
+  return outlook.plants == Plants::kTwo || (outlook.plants == Plants::kUnsure && !outlook.others.empty());
+}
+
 uint64_t WalSince(const RunSummary& copy, const Outlook& outlook) {
   const Lsn start = copy.facts.log_start;
   return ReachFrom(HeldLog(outlook.catalog.runs, copy.facts.system_id), start) - start;
@@ -41,8 +45,7 @@ bool CannotFinish(RunId copy, uint64_t fetched, const Outlook& outlook) {
 std::vector<SeedSource> SeedOrder(const Outlook& outlook, size_t siblings, bool reseed,
                                   uint64_t quick_replay) {
   std::vector<SeedSource> order;
-  if (outlook.plants == Plants::kTwo || (outlook.plants == Plants::kUnsure && !outlook.others.empty()))
-    return order;
+  if (MayBeTwoPlants(outlook)) return order;
   const auto add_copies = [&](const std::vector<const RunSummary*>& copies) {
     for (const RunSummary* copy : copies) order.push_back({SeedSource::Kind::kCopy, copy->run});
   };
@@ -60,7 +63,7 @@ std::vector<SeedSource> SeedOrder(const Outlook& outlook, size_t siblings, bool 
 
 std::vector<SeedSource> PatchOrder(const Outlook& outlook, uint64_t system_id, Lsn tip) {
   std::vector<SeedSource> order;
-  if (outlook.plants != Plants::kOne) return order;
+  if (MayBeTwoPlants(outlook)) return order;
   for (const Prospect prospect : {Prospect::kReady, Prospect::kArriving}) {
     for (const RunSummary* patch : CopiesThatAre(prospect, outlook, /*patches=*/true)) {
       const RunFacts& facts = patch->facts;

@@ -13,6 +13,7 @@ constexpr Duration kLogInterval = 10s;
 constexpr Duration kStalledAfter = 1s;
 constexpr Duration kShunAfterFailure = 2s;
 constexpr Duration kShunAfterHalt = 1min;
+constexpr uint64_t kSpareBytes = 1'000'000'000;       // For the WAL that both databases take meanwhile.
 constexpr const char* kAnotherPass = "another pass";  // An Error::code: the plant is sending one.
 
 uint64_t BytesOf(const std::vector<RunSummary>& passes) {
@@ -24,7 +25,7 @@ uint64_t BytesOf(const std::vector<RunSummary>& passes) {
 // Zero if unknown.
 uint64_t EstimatedSize(RunId copy, const Outlook& outlook) {
   const RunSummary* held = outlook.catalog.Find(copy);
-  if (held && held->facts.is_patch()) return held->facts.copy_size;
+  if (held && held->facts.is_patch()) return held->held.empty() ? 0 : held->held.rbegin()->upper();
   if (held && held->facts.copy_size > 0) {
     uint64_t bytes = held->facts.copy_size;
     for (const EarlierPass& pass : EarlierPasses(*held, outlook.catalog.runs)) bytes += pass.bytes;
@@ -97,8 +98,9 @@ Outlook Seeder::OutlookWith(const std::vector<RunSummary>& passes) const {
 Result<> Seeder::CheckRoom(const SeedSource& source, const Outlook& outlook,
                            const Workshop::Notes& notes) const {
   if (!beside_bytes_) return {};
-  const uint64_t needed =
+  const uint64_t size =
       source.kind == SeedSource::Kind::kSibling ? *beside_bytes_ : EstimatedSize(source.id, outlook);
+  const uint64_t needed = size + std::min(size, kSpareBytes);
   uint64_t room = context_.machine.FreeBytes();
   if (room < needed && source.kind == SeedSource::Kind::kCopy && !notes.passes.empty())
     room += context_.machine.SizeOf(workshop_.pgdata());
@@ -155,7 +157,8 @@ void Seeder::TryNext() {
   const Outlook outlook = OutlookWith(notes->passes).For(0);
   std::vector<SeedSource> order;
   if (patient_) order = PatchOrder(outlook, patient_->system_id, patient_->tip);
-  if (!order.empty() && !patient_->replayed) return progress_.Set({"waiting for replay to reach the gap"});
+  if (!order.empty() && !patient_->ready)
+    return progress_.Set({"it has a patch, and waits until it has halted at the gap"});
   std::ranges::copy(SeedOrder(outlook, settings.siblings.size(), must_lead_on_, settings.quick_replay),
                     std::back_inserter(order));
   Result<> room;
@@ -289,7 +292,8 @@ void Seeder::Conclude(const Result<>& outcome) {
   // What fills a disk may be what halts the database in service.
   if (for_good || (code == kDiskFull && !finishing && (beside_bytes_ || !assembled)))
     std::ignore = workshop_.Clear();
-  shunned_until_[last_source_] = for_good ? Instant::max() : machine.now() + kShunAfterFailure;
+  const Duration rest = code == kDiskFull && beside_bytes_ ? kShunAfterHalt : kShunAfterFailure;
+  shunned_until_[last_source_] = for_good ? Instant::max() : machine.now() + rest;
 }
 
 }  // namespace pgdiode

@@ -52,6 +52,25 @@ class RetentionTest : public ::testing::Test {
   std::vector<Lsn> starts;
 };
 
+TEST_F(RetentionTest, ACopyKeepsThePassThatItBuildsOnAndAPatchSeedsNobody) {
+  const auto add = [&](RunId run, size_t needs, const CopyBasis& basis) {
+    const Frame plain =
+        TestRun{.run = run, .kind = FrameKind::kCopyEnd, .time = kNoon + run * 1min, .mark = starts[needs]}
+            .Next(1);
+    FrameHeader header = plain.header();
+    basis.PutIn(header);
+    CHECK(spool->Put(Frame::Sign(header, FrameBody({}, plain.Open()->content), PlantSigner())));
+    beacon.copy = {.run = run};
+  };
+  AddCopy(kOldCopy, 0, /*complete=*/false);
+  add(kNewCopy, 2, {true, kOldCopy, ReachFrom(spool->Held(kOldCopy), 0)});
+  add(kMedia, 4, {.pieces = true, .since = 1});
+  EXPECT_THAT(Evict(2), ElementsAre(kLog, kLog));
+  EXPECT_TRUE(retention.CanSeed());
+  EXPECT_THAT(Evict(1), ElementsAre(kOldCopy));
+  EXPECT_FALSE(retention.CanSeed());
+}
+
 TEST_F(RetentionTest, TheNewestCopyAndItsWalOutlastOlderOnes) {
   AddCopy(kOldCopy, 0);
   AddCopy(kNewCopy, 2);

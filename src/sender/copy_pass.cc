@@ -81,9 +81,20 @@ Lsn CopyPass::BaseOf(const CopyPiece& piece) const {
   return old ? basis_.since : 0;
 }
 
-// A piece counts once its frames are durable, so that they can be repaired. And the log must have been
-// shipped past every commit that its hints can tell of: the plant may yet lose later ones, and no fork would
-// be seen.
+bool CopyPass::AllHasLeft() const {
+  const Board board = yard_.board.Get();
+  return SafeBytes(board) >= board.copy.bytes;
+}
+
+// Frames that have not left would reach a mirror only after the repair of all before them.
+uint64_t CopyPass::SafeBytes(const Board& board) const {
+  const Transmitter::Progress progress = yard_.transmitter.progress(Lane::kCopy);
+  return progress.run == board.copy.run ? std::min(progress.sent, board.copy_durable) : 0;
+}
+
+// A piece counts once its frames have left and are durable, so that they can be repaired. And the log must
+// have been shipped past every commit that its hints can tell of: the plant may yet lose later ones, and no
+// fork would be seen.
 void CopyPass::SaveProgress(Instant now, bool at_once) {
   if (unsafe_.empty() || (now < save_at_ && !at_once)) return;
   save_at_ = now + kSaveInterval + kSaveIntervalPerFile * sent_.pieces.size();
@@ -94,9 +105,10 @@ void CopyPass::SaveProgress(Instant now, bool at_once) {
       piece.committed = board.plant->committed;
   }
   const size_t before = unsafe_.size();
+  const uint64_t safe_bytes = SafeBytes(board);
   for (; !unsafe_.empty(); unsafe_.pop_front()) {
     const Unsafe& piece = unsafe_.front();
-    if (piece.end > board.copy_durable || piece.committed.value_or(UINT64_MAX) > board.log_durable) break;
+    if (piece.end > safe_bytes || piece.committed.value_or(UINT64_MAX) > board.log_durable) break;
     uint32_t& count = sent_.pieces[piece.path];
     count = std::max(count, piece.index + 1);
     sent_.run = board.copy.run;

@@ -35,7 +35,8 @@ class CopyPass {
   // Takes each file's pieces whole and in order.
   Result<> Add(CopyPiece piece, Instant now);
   Result<bool> Finish(Lsn consistent_at, Instant now, uint64_t read_ahead = 0);
-  // After a failure. Saves all that a later pass can build on.
+  // After a failure, wait a moment for this. Then Abandon() saves all that a later pass can build on.
+  bool AllHasLeft() const;
   void Abandon(Instant now) { SaveProgress(now, /*at_once=*/true); }
 
  private:
@@ -49,6 +50,7 @@ class CopyPass {
   };
 
   Lsn BaseOf(const CopyPiece& piece) const;
+  uint64_t SafeBytes(const Board& board) const;
   void SaveProgress(Instant now, bool at_once);
   Result<bool> Drain(Instant now);
 

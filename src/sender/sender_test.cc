@@ -97,6 +97,40 @@ class SenderTest : public ::testing::Test {
   std::vector<std::pair<Instant, uint32_t>> repair;
 };
 
+TEST_F(SenderTest, ALaterPassBuildsOnlyOnPiecesWhoseCommitsWereShipped) {
+  sender->NotePlant("{}", 0, 0);
+  Run(1s);
+  const auto begin = [&] {
+    auto pass = sender->NewCopyPass(kNoon);
+    plant.Commit();
+    plant.SwitchSegment();
+    CHECK(pass->Begin({.layout = plant.layout(), .timeline = 1, .start = plant.flushed()}));
+    CHECK(pass->Add({.path = "base/1/1", .file_bytes = 500'000, .bytes = Noise(500'000, 1)}, now));
+    CHECK(pass->Add({.path = "base/1/2", .file_bytes = 500'000, .bytes = Noise(500'000, 2)}, now));
+    return pass;
+  };
+  auto pass = begin();
+  plant.Commit();
+  sender->Maintain(now);
+  pass->Abandon(now);
+  pass.reset();
+
+  pass = begin();
+  EXPECT_EQ(ledger().copies.passes.size(), 1);
+  Run(3s);
+  pass->Abandon(now);
+  pass.reset();
+  Restart();
+  Run(1s);
+  pass = begin();
+  EXPECT_EQ(ledger().copies.passes.size(), 2);
+
+  pass.reset();
+  sender->RequestCopy();
+  pass = begin();
+  EXPECT_EQ(ledger().copies.passes.size(), 1);
+}
+
 TEST_F(SenderTest, AMirrorThatSkipsWhatIsShippedAgainStillGetsTheInventory) {
   Run(1s);
   const Lsn held = plant.Commit();

@@ -3,7 +3,8 @@
 import pytest
 from story import assert_mirrored, commit, under_load, wait_for_copy
 
-from lab import compare, copies
+from lab import compare, copies, wait_for
+from lab.disk import BadDisk
 
 MEGABYTES = 60
 
@@ -49,6 +50,20 @@ def test_a_mirror_keeps_what_it_has_built_of_a_copy_that_no_spool_holds(create_l
     assert "MB are here already" in mirror.log()
     assert h.sender.log().count("sending base copy") == 1
     assert not h.receivers[0].status()["spool"]["can_seed"]
+
+
+def test_a_reseed_waits_for_room(create_lab):
+    lab = create_lab(receivers=1)
+    h = lab.historian
+    (mirror,) = h.mirrors
+    disk = BadDisk(mirror)
+    lab.start()
+    assert_mirrored(h)
+    with disk.suffering("small", then=lambda: mirror.run("reseed")):
+        mirror.wait_until(lambda status: "beside the old one" in status["trouble"], "refuse to build")
+        assert mirror.status()["open"] and not (mirror.data_dir / "building").exists()
+    wait_for(lambda: "replaces the old one" in mirror.log(), "the reseed to go ahead")
+    assert_mirrored(h)
 
 
 def test_a_reseed_can_be_cancelled(start_lab):

@@ -63,7 +63,7 @@ struct Plan {  // NOLINT(clang-analyzer-optin.performance.Padding): its fields a
 
   WalLayout layout{.system_id = 7001, .segment_bytes = 1 << 20, .page_bytes = 8192};
   uint64_t copy_bytes = 100'000;
-  Duration copy_interval{};
+  std::optional<Duration> copy_interval = 0s;
   bool pieces = false;  // Otherwise a copy is one archive, as earlier releases sent and spools still hold.
 
   double wal_bytes_per_second = 0;

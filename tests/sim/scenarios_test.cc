@@ -134,6 +134,24 @@ TEST_F(ScenarioTest, ACopyLargerThanTheSendersSpoolArrives) {
   EXPECT_EQ(world().truth.backups.size(), 1);
 }
 
+TEST_F(ScenarioTest, AFirstCopyThatNoSpoolHoldsIsRepeatedAfterAnOutage) {
+  simulation.emplace(Plan{.receivers = 1,
+                          .mirrors = 1,
+                          .sender_quota = 16'000'000,
+                          .receiver_quota = 16'000'000,
+                          .copy_bytes = 24'000'000,
+                          .copy_interval = std::nullopt,
+                          .pieces = true,
+                          .wal_bytes_per_second = 1000,
+                          .write_gap = 2s});
+  ASSERT_TRUE(simulation->RunUntil(
+      [&] { return site().receivers[0]->up() && receiver().spool().bytes() > 2'000'000; }, 1min));
+  site().fibre.cut_until = world().now() + 2min;
+  EXPECT_FALSE(CatchesUp(9min));
+  EXPECT_TRUE(CatchesUp(5min));
+  EXPECT_EQ(world().truth.backups.size(), 2);
+}
+
 TEST_F(ScenarioTest, TenIdleMinutesShowNoLag) {
   Start({});
   for (const Instant end = world().now() + 10min; world().now() < end;) {

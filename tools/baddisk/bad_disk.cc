@@ -78,7 +78,7 @@ int Measure(const char* path, struct statvfs* out) {
   const int fd = open(path, O_PATH | O_CLOEXEC);
   if (fd < 0) return -1;
   const int outcome = fstatvfs(fd, out);
-  if (Hits("full", fd)) out->f_bavail = out->f_bfree = 0;
+  if (Hits("full", fd) || Hits("small", fd)) out->f_bavail = out->f_bfree = 0;
   close(fd);
   return outcome;
 }

@@ -38,6 +38,7 @@ def plant(args: argparse.Namespace) -> Iterator[Lab]:
     try:
         copies.add_history(lab.historian, args.megabytes)
         compare.install_amcheck(lab.historian)
+        lab.historian.primary.sql("CHECKPOINT")  # Or the sender would first ship the WAL of all that.
         yield lab
     finally:
         lab.down()

@@ -5,7 +5,7 @@ import os
 import random
 import shutil
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Literal
 
@@ -26,12 +26,20 @@ class BadDisk:
         node.preload(node.site.program("pgdiode-bad-disk"), PGDIODE_BAD_DISK=str(self._orders))
 
     @contextlib.contextmanager
-    def suffering(self, fault: Literal["stall", "full", "failed_sync"]) -> Iterator[None]:
-        """The block is entered once the fault has hit a call, and the fault ends with it."""
+    def suffering(
+        self,
+        fault: Literal["stall", "full", "small", "failed_sync"],
+        then: Callable[[], object] = lambda: None,
+    ) -> Iterator[None]:
+        """The block is entered once the fault has hit a call, and the fault ends with it.
+
+        `then` may provoke that call. A small disk says that it has no room, but takes every write.
+        """
         order = self._orders / fault
         order.touch()
         order.chmod(0o666)
         try:
+            then()
             wait_for(lambda: order.stat().st_size, f"{self._node.name} to use its disk", interval=0.002)
             yield
         finally:

@@ -1,5 +1,6 @@
 #include "link/spool/export_file.h"
 
+#include "base/text/quote.h"
 #include "codec/coding/reed_solomon.h"
 #include "link/spool/state_file.h"
 
@@ -78,8 +79,8 @@ Result<ExportReader> ExportReader::Open(Disk& disk, const Path& path, const std:
   if (kind != kKind && kind != kUnsealedKind)
     return Fail(path.string() + " is not a pgdiode export, or its start is damaged");
   if (const std::string named = in.Text(); named != historian) {
-    return Fail(fmt::format(R"({} is of historian {:?}, and the keys are those of "{}")", path.string(),
-                            named, historian),
+    return Fail(fmt::format(R"({} is of historian {}, and the keys are those of "{}")", path.string(),
+                            Quoted(named), historian),
                 "use that historian's key file or receiver");
   }
   if (kind == kKind) {

@@ -178,6 +178,14 @@ std::pair<uint32_t, Waves> UsualBlend(const Demand& demand, const LinkBudget& li
   return {size, Repairer::BlendWaves(planner.Cheapest(size))};
 }
 
+constexpr double kLeastCopyShare = 0.05;  // Of the link, that a sender keeps for copies.
+
+Duration CopyInterval(const Demand& demand) {
+  constexpr double kDay = 86400;
+  return demand.copy_interval.value_or(
+      FromSeconds(std::clamp(demand.database_bytes / demand.wal_bytes_per_second, kDay, 3650 * kDay)));
+}
+
 }  // namespace
 
 std::optional<LagForecast> ForecastLag(const Demand& demand, const LinkBudget& link) {
@@ -217,6 +225,19 @@ std::map<Repair, double> LeastRates(const Demand& demand, LinkBudget link) {
   return least;
 }
 
+std::optional<CopyForecast> ForecastCopies(const Demand& demand, const LinkBudget& link) {
+  const auto lag = ForecastLag(demand, link);
+  if (!lag) return std::nullopt;
+  const Planner planner(link, kAmpleQuota);
+  const uint32_t symbols = planner.limits().target_symbols;
+  const double wire_bytes =
+      demand.database_bytes / demand.copy_packing * planner.Cheapest(symbols).symbols() / symbols;
+  const double link_seconds = wire_bytes / link.bytes_per_second;
+  const Duration interval = CopyInterval(demand);
+  return CopyForecast{interval, interval > 0s ? link_seconds / Seconds(interval) : 0,
+                      FromSeconds(link_seconds / std::max(1 - lag->load, kLeastCopyShare))};
+}
+
 DiskForecast ForecastDisks(const Demand& demand, const LinkBudget& link) {
   const double rate = SpooledRate(demand, link);
   const double reach = static_cast<double>(Repairer::BlendReach(kAmpleQuota)) / kAmpleQuota;
@@ -233,7 +254,7 @@ DiskForecast ForecastDisks(const Demand& demand, const LinkBudget& link) {
   disks.longest_outage = FromSeconds(
       std::min(static_cast<double>(disks.sender_quota) / bytes_per_second_dark, Seconds(oldest) / needed));
   const double seeding =
-      2 * demand.database_bytes / demand.copy_packing + rate * Seconds(demand.copy_interval);
+      2 * demand.database_bytes / demand.copy_packing + rate * Seconds(CopyInterval(demand));
   disks.receiver_quota = std::max(disks.sender_quota, static_cast<uint64_t>(seeding / usable));
   return disks;
 }

@@ -19,9 +19,9 @@ struct Demand {
   double replay_bytes_per_second = 200e6;
   double database_bytes = 0;
   double copy_packing = 4;
-  Duration copy_interval = 24h;
-  Duration outage = 8h;       // To size the sender's spool for,
-  uint64_t sender_quota = 0;  // unless this is given.
+  std::optional<Duration> copy_interval;  // As in CopySchedule.
+  Duration outage = 8h;                   // To size the sender's spool for,
+  uint64_t sender_quota = 0;              // unless this is given.
 };
 
 // The link's part of a commit's lag.
@@ -57,6 +57,14 @@ struct DiskForecast {
   Duration longest_outage{};  // That is repaired before the sender's blends leave it behind.
 };
 DiskForecast ForecastDisks(const Demand& demand, const LinkBudget& link);
+
+struct CopyForecast {
+  Duration interval{};    // Zero for never.
+  double link_share = 0;  // In the long run, with parity but before repair.
+  Duration sending{};     // Of a whole copy, over what the log leaves of the link.
+};
+// Nothing if the link cannot keep up with the log.
+std::optional<CopyForecast> ForecastCopies(const Demand& demand, const LinkBudget& link);
 
 // From the fibre's return. Both are upper estimates, for an outage within the longest.
 struct Healing {

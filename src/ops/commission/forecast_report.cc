@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "postgres/client/base_backup.h"
 #include "sender/link_limits.h"
 
 namespace pgdiode {
@@ -65,6 +66,21 @@ std::string DiskSection(const Demand& demand, const LinkBudget& link, const Disk
               FormatBytes(demand.wal_bytes_per_second * 3600) + " for each hour that the sender may be down");
 }
 
+std::string CopySection(const Demand& demand, const LinkBudget& link) {
+  const auto copies = demand.database_bytes > 0 ? ForecastCopies(demand, link) : std::nullopt;
+  if (!copies) return "";
+  const Duration reading =
+      FromSeconds(demand.database_bytes / static_cast<double>(BackupOptions().max_bytes_per_second));
+  return "Base copies\n" + Line("One on the link", Time(copies->sending)) +
+         Line("Reading the plant", Time(reading) + " at the default copy.max_mb_per_s, for a patch too") +
+         Line("The first mirror", "after the longer of those") +
+         Line("Later ones", copies->interval == 0s
+                                ? "never"
+                                : fmt::format("every {}, which is {:.1f}% of the link",
+                                              Time(copies->interval), 100 * copies->link_share)) +
+         "\n";
+}
+
 std::string LinkSection(const Demand& demand, const LinkBudget& link) {
   const std::map<Repair, double> rates = LeastRates(demand, link);
   const auto least = [&](const char* name, Repair level) {
@@ -80,9 +96,9 @@ std::string LinkSection(const Demand& demand, const LinkBudget& link) {
 
 std::string ForecastReport(const Demand& demand, const LinkBudget& link) {
   const DiskForecast disks = ForecastDisks(demand, link);
-  return fmt::format("{}\n{}\n{}\n{}", LagSection(demand, link),
+  return fmt::format("{}\n{}\n{}\n{}{}", LagSection(demand, link),
                      OutageSection(demand, link, disks.longest_outage), DiskSection(demand, link, disks),
-                     LinkSection(demand, link));
+                     CopySection(demand, link), LinkSection(demand, link));
 }
 
 }  // namespace pgdiode

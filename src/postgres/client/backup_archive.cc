@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/fd.h"
+#include "base/text/quote.h"
 #include "postgres/client/backup_files.h"
 #include "postgres/client/tar.h"
 
@@ -142,8 +143,8 @@ Result<> UnpackBackup(const Path& pgdata, const std::function<Result<Bytes>()>& 
     } else if (entry->kind == TarEntry::Kind::kDirectory && IsBackupDirectory(entry->path)) {
       TRY(tree.MakeDirectory(entry->path));
     } else {
-      return Fail(
-          fmt::format("the base copy holds {:?}, which does not belong in one", entry->path.substr(0, 200)));
+      return Fail(fmt::format("the base copy holds {}, which does not belong in one",
+                              Quoted(entry->path.substr(0, 200))));
     }
     last_path = entry->path;
   }

@@ -4,6 +4,7 @@
 #include <locale>
 #include <regex>
 
+#include "base/text/quote.h"
 #include "postgres/client/backup_files.h"
 
 namespace pgdiode {
@@ -60,8 +61,9 @@ FileOwner OwnerOf(std::string_view path) {
 Result<> Omissions::Warned(std::string_view warning, const IsStray& is_stray) {
   if (const auto path = SkippedPath(warning, tablespaces_))
     return LeftOut(*path, "is a symbolic link or another special file", is_stray);
-  return Fail(fmt::format("the copy may not be whole, for PostgreSQL warns: {:?}", warning.substr(0, 300)),
-              "remove the cause of that warning");
+  return Fail(
+      fmt::format("the copy may not be whole, for PostgreSQL warns: {}", Quoted(warning.substr(0, 300))),
+      "remove the cause of that warning");
 }
 
 Result<> Omissions::LeftOut(const std::string& path, std::string_view why, const IsStray& is_stray) {

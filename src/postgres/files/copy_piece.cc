@@ -1,5 +1,6 @@
 #include "postgres/files/copy_piece.h"
 
+#include "base/text/quote.h"
 #include "postgres/client/backup_files.h"
 #include "postgres/files/control_file.h"
 #include "postgres/files/file_name.h"
@@ -44,7 +45,7 @@ PieceMap ReadMap(ByteReader& in) {
 
 tl::unexpected<Error> Foreign(std::string_view path) {
   return FailDamaged(
-      fmt::format("the base copy holds {:?}, which does not belong in one", path.substr(0, 200)));
+      fmt::format("the base copy holds {}, which does not belong in one", Quoted(path.substr(0, 200))));
 }
 
 Result<CopyRecord> ParsePiece(ByteReader in) {

@@ -88,6 +88,7 @@ TEST(CopyPieceTest, StrayPathsAndWrongSizesAreRefused) {
     return parser.Next().error().message;
   };
   EXPECT_THAT(error(CopyPiece{"base/5/../../../x"}.Encode()), HasSubstr("does not belong"));
+  EXPECT_THAT(error(CopyPiece{std::string("\0\xF3", 2)}.Encode()), HasSubstr("\"\\x00"));
   EXPECT_THAT(error(CopyListing{.directories = {"/etc"}}.Encode()), HasSubstr("does not belong"));
   EXPECT_THAT(error(CopyPiece{kTable, 10}.Encode()), HasSubstr("malformed"));
   EXPECT_THAT(error(CopyPiece{kTable, 10, 1}.Encode()), HasSubstr("malformed"));

@@ -47,7 +47,7 @@ class ReceiverNode final : public Node {
           "base copy",
           receiver_->retention().LostLastCopy()
               ? "the quota cannot hold a base copy and all later WAL, so this receiver cannot "
-                "build a new mirror. Hint: raise spool.quota_mb, or lower the sender's copy.every_hours"
+                "build a new mirror. Hint: raise spool.quota_mb, or set the sender's copy.every_hours lower"
               : "");
     });
     return {};

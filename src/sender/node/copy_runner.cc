@@ -8,6 +8,8 @@ namespace {
 
 // Few databases compress further. A higher rate would only make BackupPace's gulps larger.
 constexpr double kMostCompression = 8;
+constexpr Duration kLastWaves =
+    3s;  // The queue and the waves of a failed pass take about this long to leave.
 
 Result<> AddFile(TarReader& tar, const TarEntry& file, const std::function<Result<>(CopyPiece)>& add) {
   ByteView rest;
@@ -76,7 +78,12 @@ void RunCopies(Sender& sender, const std::string& conninfo, BackupOptions option
     CopyRetry::Attempt attempt;
     auto pass = sender.NewCopyPass(WallNow());
     Result<> sent = ShipCopy(*pass, conninfo, options, attempt, stop);
-    if (!sent) pass->Abandon(Now());
+    if (!sent) {
+      for (const Instant limit = Now() + kLastWaves;
+           !pass->AllHasLeft() && Now() < limit && Sleep(10ms, stop);) {
+      }
+      pass->Abandon(Now());
+    }
     pass.reset();
     turn = {};
     if (stop.stop_requested()) return;

@@ -69,6 +69,7 @@ def test_a_gap_is_cured_in_place_through_kills(start_lab, checksums):
         primary.value("SELECT pg_relation_filepath(%s)", name) for name in ("history", "shrunk", "dropped")
     )
     inode = file_of(mirror, cold).stat().st_ino
+    primary.sql("UPDATE history SET value = 0 WHERE n = 1")  # The mirror has this only in its buffers.
     copies.stop_shipping(h)
     set_traps(primary, checksums)
     copies.open_gap(h)
@@ -77,6 +78,9 @@ def test_a_gap_is_cured_in_place_through_kills(start_lab, checksums):
 
     mirror.run("reseed")
     if checksums:
+        mirror.wait_until(lambda status: status.get("building"), "take the order")
+        mirror.kill()
+        mirror.start()
         deadline = time.monotonic() + PATIENCE
         while not (mirror.data_dir / "building/pgdata").exists():
             assert (
@@ -90,6 +94,7 @@ def test_a_gap_is_cured_in_place_through_kills(start_lab, checksums):
 
     # Before any query on the primary, whose hints would come as images of pages.
     assert file_of(mirror, cold).stat().st_ino == inode
+    assert mirror.log().count("built a database") <= 2
     assert file_of(mirror, shrunk).stat().st_size == (primary.data_dir / shrunk).stat().st_size
     assert not list(mirror.data_dir.glob(f"db-*/pgdata/{dropped}*"))
     with mirror.connect() as session:
