@@ -163,7 +163,7 @@ def test_a_restart_that_waits_for_its_disk_is_catching_up(create_lab):
     slow = libraries / "libpq.so.5"
     os.mkfifo(slow)
     mirror.process_titled("startup").kill()
-    wait_for(lambda: mirror.log().count("ready to accept read-only") == 2, "the standby to start again")
+    wait_for(lambda: mirror.log().count("entering standby mode") == 2, "the standby to start again")
     for _ in during(4):
         assert mirror.status()["state"] != "halted"
     assert not mirror.status()["open"]
