@@ -12,7 +12,7 @@ void WalMemory::Unmap::operator()(StandbyBoard* board) const { munmap(board, siz
 Result<WalMemory> WalMemory::Make(const WalLayout& layout) {
   WalMemory made;
   made.layout_ = layout;
-  made.page_ = Fd(memfd_create("pgdiode-board", MFD_CLOEXEC));
+  made.page_ = Fd(memfd_create(StandbyBoard::kName, MFD_CLOEXEC));
   if (!made.page_ || ftruncate(made.page_.get(), sizeof(StandbyBoard)) != 0)
     return FailErrno("cannot make a file in memory");
   void* page = mmap(nullptr, sizeof(StandbyBoard), PROT_READ | PROT_WRITE, MAP_SHARED, made.page_.get(), 0);

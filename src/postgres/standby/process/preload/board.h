@@ -18,6 +18,7 @@ namespace pgdiode {
 struct StandbyBoard {
   // The descriptors under which the server inherits this page, and the memory of each slot.
   static constexpr int kFd = 8, kFirstSlotFd = kFd + 1;
+  static constexpr const char* kName = "pgdiode-board";  // Of the page's file.
   static constexpr size_t kMaxSlots = 64;
   // The files of dropped relations wait in pg_wal under this prefix, for the mirror to free their space.
   static constexpr const char* kDropped = "pgdiode.dropped.";

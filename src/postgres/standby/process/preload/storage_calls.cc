@@ -26,7 +26,12 @@ StandbyBoard* board = nullptr;
 
 // The postmaster's children inherit the mapping.
 [[gnu::constructor]] void MapBoard() {
-  if (fcntl(StandbyBoard::kFd, F_GETFD) < 0) return;  // No mirror has started this server.
+  // A server that no mirror has started may have inherited some other file under that number.
+  std::array<char, 64> link{};
+  std::array<char, 64> file{};
+  snprintf(link.data(), link.size(), "/proc/self/fd/%d", StandbyBoard::kFd);
+  if (readlink(link.data(), file.data(), file.size() - 1) < 0 || !strstr(file.data(), StandbyBoard::kName))
+    return;
   void* page = mmap(nullptr, sizeof(StandbyBoard), PROT_READ | PROT_WRITE, MAP_SHARED, StandbyBoard::kFd, 0);
   if (page == MAP_FAILED) _exit(127);
   board = static_cast<StandbyBoard*>(page);
