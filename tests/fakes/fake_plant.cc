@@ -26,8 +26,10 @@ Bytes Payload(std::mt19937_64& random, size_t bytes, double noise) {
 
 class FakePlant::Stream final : public LogSource {
  public:
-  explicit Stream(FakePlant& plant)
+  Stream(FakePlant& plant, size_t slot)
       : plant_(plant),
+        slot_(plant.slots_.at(slot)),
+        partner_(plant.slots_.at(1 - slot)),
         wal_(plant.wal()),
         connection_(plant.connections_),
         timeline_(wal_.timeline()),
@@ -43,9 +45,9 @@ class FakePlant::Stream final : public LogSource {
 
   Result<Slot> EnsureSlot() override {
     TRY(Alive());
-    const bool created = !plant_.slot_;
-    if (created) plant_.slot_ = plant_.redo_;
-    return Slot{*plant_.slot_, created};
+    const bool created = !slot_;
+    if (created) slot_ = partner_.value_or(plant_.redo_);
+    return Slot{*slot_, created};
   }
 
   Result<std::string> History(Timeline timeline) override {
@@ -55,7 +57,7 @@ class FakePlant::Stream final : public LogSource {
 
   Result<> StartStreaming(Timeline timeline, Lsn start) override {
     TRY(Alive());
-    if (!plant_.slot_) return Fail("the replication slot does not exist");
+    if (!slot_) return Fail("the replication slot does not exist");
     const auto& spans = wal_.timelines();
     const auto span = std::find_if(spans.begin(), spans.end(),
                                    [&](const TimelineSpan& each) { return each.timeline == timeline; });
@@ -72,7 +74,7 @@ class FakePlant::Stream final : public LogSource {
     TRY(Alive());
     CHECK(span_.has_value());
     heard_ = deadline;
-    plant_.slot_ = std::max(*plant_.slot_, std::min(keep_, position_));
+    slot_ = std::max(*slot_, std::min(keep_, position_));
     const Lsn timeline_end = wal_.timelines()[*span_].end;
     const Lsn available = std::min(timeline_end, wal_.end());
     StreamEvent event{.start = position_, .server_end = wal_.end()};
@@ -99,6 +101,8 @@ class FakePlant::Stream final : public LogSource {
   }
 
   FakePlant& plant_;
+  std::optional<Lsn>& slot_;
+  const std::optional<Lsn>& partner_;
   const WalHistory& wal_;
   uint64_t connection_;
   Timeline timeline_;
@@ -149,17 +153,18 @@ void FakePlant::SwitchSegment() { Writable().SwitchSegment(); }
 void FakePlant::Checkpoint(uint64_t slot_limit) {
   redo_ = wal().RecordEnd();
   Writable().Append(WalHistory::kXlog, Payload(random_, 88, 0.2), kOnlineCheckpoint);
-  if (slot_ && flushed() - std::min(*slot_, flushed()) > slot_limit) DropSlot();
-  oldest_ = std::max(oldest_, layout().SegmentStart(std::min(redo_, slot_.value_or(redo_))));
+  if (slots_[0] && flushed() - std::min(*slots_[0], flushed()) > slot_limit) DropSlot();
+  const Lsn kept = std::min({redo_, slots_[0].value_or(redo_), slots_[1].value_or(redo_)});
+  oldest_ = std::max(oldest_, layout().SegmentStart(kept));
 }
 
-Result<std::unique_ptr<LogSource>> FakePlant::Connect() {
+Result<std::unique_ptr<LogSource>> FakePlant::Connect(size_t slot) {
   if (!running_) return Fail("the server refused the connection");
-  return std::make_unique<Stream>(*this);
+  return std::make_unique<Stream>(*this, slot);
 }
 
 void FakePlant::DropSlot() {
-  slot_.reset();
+  slots_ = {};
   DropConnections();
 }
 
@@ -187,7 +192,7 @@ void FakePlant::Failover(Lsn lsn, Lsn oldest) {
   histories_.push_back(wal().Fork(lsn, newest + 1));
   redo_ = flushed();
   oldest_ = layout().SegmentStart(std::min(std::max(oldest, oldest_), redo_));
-  slot_.reset();
+  slots_ = {};
   Start();
 }
 
@@ -205,7 +210,7 @@ void FakePlant::Resume(const Image& image, WalHistory history) {
   histories_.push_back(std::move(history));
   oldest_ = image.oldest;
   redo_ = image.redo;
-  slot_ = image.slot;
+  slots_ = image.slots;
   Start();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <memory>
 #include <random>
@@ -9,8 +10,8 @@
 
 namespace pgdiode {
 
-// A primary with one replication slot. All that it writes is flushed at once. It must outlive its
-// connections. For one thread.
+// A primary with a replication slot, and another for a spare sender. All that it writes is flushed at once.
+// It must outlive its connections. For one thread.
 class FakePlant {
  public:
   static constexpr WalLayout kSmallLayout{.system_id = 7001, .segment_bytes = 64 << 10, .page_bytes = 1024};
@@ -32,7 +33,7 @@ class FakePlant {
   void Checkpoint(uint64_t slot_limit = UINT64_MAX);
 
   // Fails while the plant is stopped. Read() never waits, and takes its deadline for the time.
-  Result<std::unique_ptr<LogSource>> Connect();
+  Result<std::unique_ptr<LogSource>> Connect(size_t slot = 0);
   void DropConnections() { ++connections_; }
   void DropSlot();
 
@@ -51,9 +52,9 @@ class FakePlant {
     Lsn end = 0;
     Lsn oldest = 0;
     Lsn redo = 0;
-    std::optional<Lsn> slot;
+    std::array<std::optional<Lsn>, 2> slots;
   };
-  Image Snapshot() const { return {histories_.size() - 1, wal().RecordEnd(), oldest_, redo_, slot_}; }
+  Image Snapshot() const { return {histories_.size() - 1, wal().RecordEnd(), oldest_, redo_, slots_}; }
   // Goes back to a snapshot, and writes a second history from there on the same timeline.
   void Restore(const Image& image);
 
@@ -67,7 +68,7 @@ class FakePlant {
   const std::deque<WalHistory>& histories() const { return histories_; }
   Lsn flushed() const { return wal().end(); }
   Lsn oldest() const { return oldest_; }  // Of the WAL that has not been recycled.
-  std::optional<Lsn> slot() const { return slot_; }
+  std::optional<Lsn> slot(size_t which = 0) const { return slots_.at(which); }
 
  private:
   class Stream;
@@ -79,7 +80,7 @@ class FakePlant {
   std::deque<WalHistory> histories_;
   Lsn oldest_;
   Lsn redo_;  // Of the last checkpoint. A new slot begins here.
-  std::optional<Lsn> slot_;
+  std::array<std::optional<Lsn>, 2> slots_;
   uint64_t life_ = 1;
   bool running_ = true;
   bool crashing_ = false;

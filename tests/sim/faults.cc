@@ -224,7 +224,7 @@ void Storm::OnPlant(Fault fault) {
     Sender* sender = site_.sender.sender();
     spdlog::info("FAULT the operator asks for a copy, and for all WAL again");
     if (!sender) return;
-    sender->RequestCopy();
+    site_.sender.RequestCopy();
     sender->Resend(Interval(0, UINT64_MAX));
   } else if (fault == Fault::kLostSlot) {
     spdlog::info("FAULT the slot is lost");

@@ -1,17 +1,30 @@
 #include "tests/sim/fibre.h"
 
 namespace pgdiode::sim {
+namespace {
 
-Fibre::Fibre(World& world, const Receivers& receivers)
+uint64_t SeedOf(const Plan& plan, size_t number) { return plan.seed + (number << 48); }
+
+LinkShape ShapeOf(const Plan& plan, size_t number) {
+  LinkShape shape = plan.link;
+  shape.seed += number << 48;
+  return shape;
+}
+
+}  // namespace
+
+Fibre::Fibre(World& world, const Receivers& receivers, size_t number)
     : world_(world),
       receivers_(receivers),
-      dice_(world.plan.seed, 13),
-      link_(world.plan.link, world.now()),
-      mangler_(world.plan.mangling, world.plan.seed),
+      number_(number),
+      dice_(SeedOf(world.plan, number), 13),
+      link_(ShapeOf(world.plan, number), world.now()),
+      mangler_(world.plan.mangling, SeedOf(world.plan, number)),
       checker_(world),
       forger_(world.link_key, SessionId{}) {}
 
 void Fibre::Send(const Datagrams& datagrams) {
+  if (twin) twin->Send(datagrams);
   const Instant now = world_.now();
   link_.SetCut(now < cut_until);
   std::vector<Datagram> arriving;
@@ -30,7 +43,7 @@ void Fibre::Send(const Datagrams& datagrams) {
     const auto bytes = std::make_shared<const Bytes>(std::move(datagram.bytes));
     for (const auto& receiver : receivers_) {
       if (receiver->has_fibre() && (now >= lossy_until || !dice_.Percent(extra_loss_percent)))
-        receiver->Deliver(datagram.due, bytes);
+        receiver->Deliver(datagram.due, bytes, number_);
     }
   }
 }

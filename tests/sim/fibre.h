@@ -9,13 +9,14 @@ namespace pgdiode::sim {
 // The diode: one link, then a splitter to the receivers that have a fibre.
 class Fibre {
  public:
-  Fibre(World& world, const Receivers& receivers);
+  Fibre(World& world, const Receivers& receivers, size_t number = 0);
 
   void Send(const Datagrams& datagrams);
 
   LinkModel& link() { return link_; }
   const WireChecker& checker() const { return checker_; }
 
+  Fibre* twin = nullptr;  // It is sent the same.
   Instant cut_until;
   Instant delayed_until;  // Until then, packets take `delay` longer. None is overtaken for that.
   Duration delay{};
@@ -30,6 +31,7 @@ class Fibre {
 
   World& world_;
   const Receivers& receivers_;
+  const size_t number_;
   Dice dice_;
   LinkModel link_;
   Mangler mangler_;

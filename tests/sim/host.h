@@ -29,7 +29,7 @@ class Host {
   void Mend();
 
   Duration clock_error{};
-  Instant isolated_until;    // From the corporate network.
+  Instant isolated_until;    // From the corporate network, or one of two senders from the plant.
   uint64_t disk_losses = 0;  // How often its state has been lost, or swapped for an older one.
 
   bool disk_misreads = false;  // It has been known to return other than what was synced.
@@ -41,11 +41,15 @@ class Host {
   virtual void AfterStep() {}
   virtual void LoseUnsynced();
 
-  WallTime WallAt(Instant at) const { return WallTime(500'000h + at.time_since_epoch() + clock_error); }
+  WallTime WallAt(Instant at) const {
+    return WallTime(500'000h + at.time_since_epoch() + clock_error + lasting_error_);
+  }
   World& world() const { return world_; }
   Instant now() const { return world_.now(); }
   Process& process() { return process_; }
   void CheckQuota(uint64_t quota);
+
+  Duration lasting_error_{};  // Of the clock. Nothing mends it.
 
  private:
   Instant Supervise();

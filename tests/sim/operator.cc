@@ -141,7 +141,7 @@ void Operator::Visit() {
       mirror.lifecycle()->Overrule();
     } else if (std::has_single_bit(static_cast<unsigned>(visits))) {
       spdlog::info("OPERATOR asks for a base copy for {}", mirror.name());
-      site_.sender.sender()->RequestCopy();
+      site_.sender.RequestCopy();
     }
   }
 }

@@ -1,5 +1,7 @@
 #include "tests/sim/plan.h"
 
+#include "sender/link.h"
+
 namespace pgdiode::sim {
 
 Plan Plan::FromSeed(uint64_t seed, double clones_percent) {
@@ -71,9 +73,30 @@ Plan Plan::FromSeed(uint64_t seed, double clones_percent) {
   return plan;
 }
 
+Plan Plan::WithTwins(uint64_t seed) {
+  Plan plan = FromSeed(seed, 0);
+  Dice dice(seed, 18);
+  plan.spare = true;
+  plan.spares_clock_error = OneOf<Duration>(dice, {0ms, 0ms, 30ms, 300ms, 900ms}) * OneOf(dice, {-1, 1});
+  plan.second_fibre = dice.Percent(50);
+  // Lag is judged, so the link keeps to its budget and has room, and no spool is tiny.
+  plan.link.rate_mbit = std::max(plan.link.rate_mbit, 50.0);
+  plan.link.paired_burst_percent = 0;
+  plan.mangling.damage_percent = plan.mangling.truncate_percent = 0;
+  plan.sender_quota = plan.receiver_quota = 1 << 30;
+  plan.copy_interval = plan.calm = {};
+  plan.long_outage = plan.imports = false;
+  // The Truth knows what one sender can lose with its disk, slot or history, and not what two can.
+  std::erase_if(plan.faults, [](Fault fault) {
+    return (fault >= Fault::kOldDisk && fault <= Fault::kDiskErrors) || fault == Fault::kSiteRestored ||
+           (fault >= Fault::kFailover && fault <= Fault::kLostSlot);
+  });
+  return plan;
+}
+
 LinkBudget Plan::Budget() const {
-  return {link.rate_mbit * 1e6 / 8, link.loss_percent / 100, link.burst,
-          static_cast<uint32_t>(link.max_payload)};
+  return {link.rate_mbit * 1e6 / 8 * (spare ? 1 - 2 * Link::kTrickle : 1), link.loss_percent / 100,
+          link.burst, static_cast<uint32_t>(link.max_payload)};
 }
 
 std::string Plan::Describe() const {

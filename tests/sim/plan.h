@@ -45,6 +45,8 @@ struct Plan {  // NOLINT(clang-analyzer-optin.performance.Padding): its fields a
   static constexpr double kClonesPercent = 15;  // Of the seeds that can have one.
 
   static Plan FromSeed(uint64_t seed, double clones_percent = kClonesPercent);
+  // Another family of seeds, with a spare sender and often a second fibre.
+  static Plan WithTwins(uint64_t seed);
   // What an operator would tell the sender about `link`.
   LinkBudget Budget() const;
   std::string Describe() const;
@@ -85,6 +87,10 @@ struct Plan {  // NOLINT(clang-analyzer-optin.performance.Padding): its fields a
   Duration cloned_at{};  // If early, empty mirrors have both plants' first copies to choose from.
   Duration clones_clock_error{};
   bool clone_has_memory = false;  // Its primary has not restarted.
+
+  bool spare = false;  // A TwinStorm then comes before the other faults.
+  Duration spares_clock_error{};
+  bool second_fibre = false;
 };
 
 template <typename T>

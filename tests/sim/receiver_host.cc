@@ -93,7 +93,8 @@ Result<> ReceiverHost::Boot() {
                                  world().link_key, world().verifier, now()));
   ++boots_;
   tasks_.emplace(world().scheduler, process());
-  tasks_->Start([this] { return Drain(); }, &socket_);
+  for (size_t fibre = 0; fibre < (world().plan.second_fibre ? 2 : 1); ++fibre)
+    tasks_->Start([this, fibre] { return Drain(fibre); }, &sockets_.at(fibre));
   tasks_->Start([this] { return receiver_->Solve() ? now() : Scheduler::kNever; }, &solve_work_);
   tasks_->Every(Receiver::kTick, [this] { Maintain(); });
   for (const auto& peer : all_) {
@@ -114,7 +115,7 @@ void ReceiverHost::Halt() {
   rare[Rare::kReceiverDamage] += receiver_->spool().damage();
   tasks_.reset();
   receiver_.reset();
-  socket_.clear();
+  sockets_ = {};
 }
 
 void ReceiverHost::AfterStep() {
@@ -126,23 +127,25 @@ void ReceiverHost::AfterStep() {
   if (changed(receiver_->frames_stored(), frames_stored_)) world().scheduler.Wake(this);
 }
 
-void ReceiverHost::Deliver(Instant at, std::shared_ptr<const Bytes> datagram) {
+void ReceiverHost::Deliver(Instant at, std::shared_ptr<const Bytes> datagram, size_t fibre) {
+  auto& socket = sockets_.at(fibre);
   if (!up() || at < dark_until) return;
-  if (socket_.empty() || at < socket_.begin()->first) world().scheduler.Wake(&socket_, at + kBatch);
-  socket_.emplace_hint(socket_.end(), at, std::move(datagram));
+  if (socket.empty() || at < socket.begin()->first) world().scheduler.Wake(&socket, at + kBatch);
+  socket.emplace_hint(socket.end(), at, std::move(datagram));
 }
 
-Instant ReceiverHost::Drain() {
-  while (!socket_.empty() && socket_.begin()->first + kBatch <= now()) {
-    const Instant arrived = socket_.begin()->first;
-    const auto end = socket_.upper_bound(arrived + kBatch);
+Instant ReceiverHost::Drain(size_t fibre) {
+  auto& socket = sockets_.at(fibre);
+  while (!socket.empty() && socket.begin()->first + kBatch <= now()) {
+    const Instant arrived = socket.begin()->first;
+    const auto end = socket.upper_bound(arrived + kBatch);
     std::vector<ByteView> batch;
-    for (auto datagram = socket_.begin(); datagram != end; ++datagram) batch.emplace_back(*datagram->second);
+    for (auto datagram = socket.begin(); datagram != end; ++datagram) batch.emplace_back(*datagram->second);
     if (on_datagram) std::ranges::for_each(batch, on_datagram);
-    receiver_->Take(batch, arrived, WallAt(arrived));
-    socket_.erase(socket_.begin(), end);
+    receiver_->Take(batch, arrived, WallAt(arrived), fibre);
+    socket.erase(socket.begin(), end);
   }
-  return socket_.empty() ? Scheduler::kNever : socket_.begin()->first + kBatch;
+  return socket.empty() ? Scheduler::kNever : socket.begin()->first + kBatch;
 }
 
 void ReceiverHost::Maintain() {

@@ -13,7 +13,7 @@ class ReceiverHost final : public Host {
  public:
   ReceiverHost(World& world, size_t index, const Receivers& all);
 
-  void Deliver(Instant at, std::shared_ptr<const Bytes> datagram);
+  void Deliver(Instant at, std::shared_ptr<const Bytes> datagram, size_t fibre = 0);
   // Null while it is down.
   Receiver* receiver() const { return receiver_.get(); }
   uint64_t boots() const { return boots_; }
@@ -28,14 +28,14 @@ class ReceiverHost final : public Host {
   Result<> Boot() override;
   void Halt() override;
   void AfterStep() override;
-  Instant Drain();
+  Instant Drain(size_t fibre);
   void Maintain();
 
   const Receivers& all_;
   const bool has_fibre_;
   uint64_t boots_ = 0;
   std::unique_ptr<Receiver> receiver_;
-  std::multimap<Instant, std::shared_ptr<const Bytes>> socket_;
+  std::array<std::multimap<Instant, std::shared_ptr<const Bytes>>, 2> sockets_;  // For each fibre.
   uint64_t solve_work_ = 0;
   uint64_t frames_stored_ = 0;
   std::optional<Tasks> tasks_;

@@ -22,6 +22,10 @@ Result<> SenderHost::Boot() {
   running_->link = std::make_unique<Link>(plan.Budget());
   running_->link->Attach(sender.transmitter());
   tasks_.emplace(world().scheduler, process());
+  if (plan.spare) {
+    running_->duty = std::make_unique<Duty>(sender, *running_->link, now());
+    tasks_->Start([this] { return StandInLine(); });
+  }
   tasks_->Start(
       [this] {
         Datagrams batch;
@@ -34,16 +38,41 @@ Result<> SenderHost::Boot() {
   tasks_->Start([this] { return ShipCopies(); });
   tasks_->Start([this, &sender] { return sender.transmitter().Prepare(now()); });
   tasks_->Every(1s, [&sender] { sender.NotePlant("{}", 0, 0); });
-  tasks_->Every(Sender::kTick, [this, &sender] {
+  tasks_->Every(Sender::kTick, [this] {
     if (const auto obtainable = Obtainable())
       ever_missing_ += Intervals(Interval(0, UINT64_MAX)) - *obtainable;
-    sender.Announce(now(), wall(), {.id = 1});
+    Announce();
   });
   tasks_->Every(Sender::kTick, [this] { Maintain(); });
   return {};
 }
 
+void SenderHost::Announce() {
+  const BootInfo boot{.id = 1 + slot_};
+  running_->duty ? running_->duty->Announce(now(), wall(), boot) : sender()->Announce(now(), wall(), boot);
+}
+
+Instant SenderHost::StandInLine() {
+  if (CutOff()) return now() + Duty::kInterval;
+  Duty& duty = *running_->duty;
+  int& session = running_->roster_session;
+  if (session == 0) session = world().roster.Connect(now()).value_or(0);
+  const auto reading = world().roster.Post(session, duty.Notice(now()), now());
+  if (!reading) {
+    duty.Leave();
+    return now() + (std::exchange(session, 0) != 0 ? 1ms : 250ms);
+  }
+  const Instant next = duty.Take(*reading, now(), now());
+  if (std::exchange(running_->term, duty.terms().count()) != duty.terms().count()) {
+    running_->connect_at = now();
+    world().scheduler.Wake(&plant_);
+  }
+  return next;
+}
+
 void SenderHost::Halt() {
+  // A machine that dies closes no connection.
+  if (running_->duty && world().dice.Percent(50)) world().roster.Close(running_->roster_session);
   world().rare[Rare::kSenderDamage] += sender()->yard().spool.damage();
   tasks_.reset();
   running_.reset();
@@ -83,6 +112,8 @@ void SenderHost::Export(Lsn from, std::vector<Frame>& media) const {
 Instant SenderHost::ShipLog() {
   LogShipper& log = sender()->log();
   if (now() < running_->connect_at) return running_->connect_at;
+  if (CutOff() || (!running_->source && role() == Duty::Role::kCutOff)) return now() + 100ms;
+  const bool broken = running_->duty && sender()->transmitter().Broken(sender()->ledger().run);
   if (!running_->source && !log.HasRoom()) {
     ++world().rare[Rare::kLogWaitsInSlot];
     return running_->connect_at = now() + kRetry;
@@ -108,37 +139,40 @@ Instant SenderHost::ShipLog() {
     if (!due && !unprovable && &plant_ == &world().plant)
       world().Violation("needless break in the log: {}", reason);
   }
-  return running_->connect_at = now() + (error.code == LogShipper::kRetry ? 10ms : kRetry);
+  return running_->connect_at = now() + (error.code == LogShipper::kRetry || broken ? 10ms : kRetry);
 }
 
 Result<Instant> SenderHost::Stream() {
   LogShipper& log = sender()->log();
   std::unique_ptr<LogSource>& source = running_->source;
   if (!source) {
-    source = TRY(plant_.Connect());
+    source = TRY(plant_.Connect(slot_));
     static WorkPool busy("none", 0);  // Frames are marked out ahead, but threads would spoil determinism.
-    const bool had_slot = plant_.slot().has_value();
+    const bool had_slot = plant_.slot(slot_).has_value();
     if (Truth& truth = world().truth; truth.upset && &plant_ == &world().plant) {
-      truth.NoteLossBefore(plant_.slot().value_or(plant_.flushed()));
+      truth.NoteLossBefore(plant_.slot(slot_).value_or(plant_.flushed()));
       truth.upset = !had_slot;
     }
     if (const auto shipped = sender()->ledger().log; shipped && &plant_ == &world().plant)
       world().truth.resumes_from = shipped->sent;
     TRY(log.Attach(*source, wall(), &busy));
     if (!had_slot && &plant_ == &world().plant)
-      world().truth.slot_made_in = world().plan.layout.SegmentStart(plant_.slot().value_or(0));
+      world().truth.slot_made_in = world().plan.layout.SegmentStart(plant_.slot(slot_).value_or(0));
   }
-  const Lsn slot = plant_.slot().value_or(0);
+  const Lsn slot = plant_.slot(slot_).value_or(0);
   const StreamEvent event = TRY(source->Read(now()));
   CheckSlot(slot);
+  const bool announced =
+      sender()->yard().board.With([](const Board& board) { return board.plant.has_value(); });
   TRY(log.Take(*source, event, now(), wall()));
+  if (running_->duty && !announced && log.streaming()) Announce();
   if (log.streaming()) sender()->troubles().Set("primary", "");
   return event.kind == StreamEvent::Kind::kIdle ? std::min(log.deadline(), now() + 100ms) : now();
 }
 
 // A sender with an empty disk ships from the segment after the slot's.
 void SenderHost::CheckSlot(Lsn before) {
-  const Lsn slot = plant_.slot().value_or(0);
+  const Lsn slot = plant_.slot(slot_).value_or(0);
   const WalLayout& layout = world().plan.layout;
   if (slot > before && layout.SegmentStart(slot) + layout.segment_bytes > fibre_.checker().sent()) {
     world().Violation("the slot passed what a restart needs: it is at {}, and WAL was sent up to {}",

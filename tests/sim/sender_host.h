@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sender/link.h"
+#include "sender/duty.h"
 #include "sender/sender.h"
 #include "tests/sim/fibre.h"
 
@@ -13,7 +13,15 @@ class SenderHost final : public Host {
   // For a clone of the plant. Its base copies are no part of the Truth.
   SenderHost(World& world, Fibre& fibre, FakePlant& clone)
       : Host(world, "clone"), fibre_(fibre), plant_(clone) {}
+  struct Second {};
+  SenderHost(World& world, Fibre& fibre, Second)
+      : Host(world, "sender-2"), fibre_(fibre), plant_(world.plant), slot_(1) {
+    lasting_error_ = world.plan.spares_clock_error;
+  }
 
+  // While it is up.
+  Duty::Role role() const { return running_->duty ? running_->duty->role(now()) : Duty::Role::kWorking; }
+  void RequestCopy() { running_->duty ? running_->duty->RequestCopy() : sender()->RequestCopy(); }
   // Null while it is down.
   Sender* sender() const { return running_ ? running_->sender.get() : nullptr; }
   // The WAL that it holds or has yet to cut, while it streams from the plant.
@@ -40,11 +48,17 @@ class SenderHost final : public Host {
     std::unique_ptr<Copy> copy;
     Duration copy_retry;
     uint64_t link_work = 0;
+    std::unique_ptr<Duty> duty;
+    int roster_session = 0;
+    uint64_t term = 0;
   };
 
   Result<> Boot() override;
   void Halt() override;
   void AfterStep() override;
+  bool CutOff() const { return running_->duty && now() < isolated_until; }
+  Instant StandInLine();
+  void Announce();
   Instant ShipLog();
   Result<Instant> Stream();
   Instant ShipCopies();
@@ -55,6 +69,7 @@ class SenderHost final : public Host {
 
   Fibre& fibre_;
   FakePlant& plant_;
+  const size_t slot_ = 0;
   std::deque<Truth::Backup> clones_backups_;
   Intervals ever_missing_;
   std::optional<Running> running_;

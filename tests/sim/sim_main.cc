@@ -14,10 +14,20 @@ namespace {
 
 constexpr size_t kMaxJobs = 256;
 
+// Which plans the seeds stand for.
+struct Family {
+  double clones_percent = Plan::kClonesPercent;
+  bool twins = false;
+
+  Plan Of(uint64_t seed) const {
+    return twins ? Plan::WithTwins(seed) : Plan::FromSeed(seed, clones_percent);
+  }
+};
+
 // In memory that the workers share.
 struct Batch {
   std::atomic<uint64_t> next_seed;
-  double clones_percent = 0;
+  Family family;
   std::atomic<uint64_t> failures;
   std::atomic<uint64_t> clones;
   std::atomic<uint64_t> excused;
@@ -46,8 +56,8 @@ class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mu
   const Scheduler& scheduler_;
 };
 
-int Trace(uint64_t seed, double clones_percent) {
-  Simulation simulation(Plan::FromSeed(seed, clones_percent));
+int Trace(uint64_t seed, const Family& family) {
+  Simulation simulation(family.Of(seed));
   spdlog::set_default_logger(
       std::make_shared<spdlog::logger>("", std::make_shared<TraceSink>(simulation.world.scheduler)));
   spdlog::info("seed {}: {}", seed, simulation.world.plan.Describe());
@@ -63,7 +73,7 @@ int Trace(uint64_t seed, double clones_percent) {
 void Work(Batch& batch, size_t job, uint64_t last) {
   for (uint64_t seed = 0; (seed = batch.next_seed++) <= last;) {
     batch.running[job] = seed;
-    Simulation simulation(Plan::FromSeed(seed, batch.clones_percent));
+    Simulation simulation(batch.family.Of(seed));
     simulation.RunPlan();
     const RareCounts rare = simulation.Finish();
     for (size_t i = 0; i < rare.counts.size(); ++i) batch.seeds_that_ran[i] += rare.counts[i] > 0;
@@ -104,11 +114,11 @@ void RunWorkers(Batch& batch, size_t jobs, uint64_t last) {
   }
 }
 
-int RunBatch(uint64_t first, uint64_t last, size_t jobs, double clones_percent, bool require_rare_paths) {
+int RunBatch(uint64_t first, uint64_t last, size_t jobs, const Family& family, bool require_rare_paths) {
   spdlog::set_level(spdlog::level::off);
   void* shared = mmap(nullptr, sizeof(Batch), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   CHECK(shared != MAP_FAILED);
-  Batch& batch = *new (shared) Batch{first, clones_percent};
+  Batch& batch = *new (shared) Batch{first, family};
   const Instant began = Now();
   RunWorkers(batch, jobs, last);
 
@@ -140,15 +150,16 @@ int main(int argc, char** argv) {
   std::vector<uint64_t> seeds;
   size_t jobs = 1;
   bool any_coverage = false;
-  double clones_percent = pgdiode::sim::Plan::kClonesPercent;
+  pgdiode::sim::Family family;
   app.add_option("--seeds", seeds, "A range A-B, or one seed, which is traced")
       ->required()
       ->delimiter('-')
       ->expected(1, 2);
   app.add_option("--jobs", jobs, "Worker processes")->check(CLI::Range(size_t{1}, pgdiode::sim::kMaxJobs));
-  app.add_option("--clones", clones_percent,
+  app.add_option("--clones", family.clones_percent,
                  "The percentage of seeds with a clone, of those that can have one")
       ->check(CLI::Range(0, 100));
+  app.add_flag("--twins", family.twins, "Other plans, with a spare sender and often a second fibre");
   app.add_flag("--any-coverage", any_coverage,
                "Pass even if a rare path never ran, as it may in a small range");
   try {
@@ -157,6 +168,7 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
   }
-  return seeds.size() == 1 ? pgdiode::sim::Trace(seeds[0], clones_percent)
-                           : pgdiode::sim::RunBatch(seeds[0], seeds[1], jobs, clones_percent, !any_coverage);
+  return seeds.size() == 1
+             ? pgdiode::sim::Trace(seeds[0], family)
+             : pgdiode::sim::RunBatch(seeds[0], seeds[1], jobs, family, !any_coverage && !family.twins);
 }

@@ -1,6 +1,7 @@
 #include "tests/sim/simulation.h"
 
 #include "tests/sim/faults.h"
+#include "tests/sim/twin_storm.h"
 
 namespace pgdiode::sim {
 namespace {
@@ -52,7 +53,21 @@ bool Simulation::CaughtUp() const {
   });
 }
 
+void Simulation::RunTwinStorm() {
+  watch_.Every(100ms, [this] {
+    for (const auto& host : site.receivers) {
+      if (host->up() && host->receiver()->roll().contested())
+        world.Violation("two senders were taken for two plants");
+    }
+  });
+  if (!RunUntil([&] { return TwinStorm::Ready(site) && CaughtUp(); }, kTimeToHeal))
+    return world.Violation("two senders never brought the mirrors up");
+  const TwinStorm storm(world, site);
+  RunFor(40s);
+}
+
 void Simulation::RunPlan() {
+  if (world.plan.spare) RunTwinStorm();
   {
     const Storm storm(world, site);
     RunFor(world.plan.calm);

@@ -35,7 +35,10 @@ class Simulation {
   uint64_t samples_live = 0;
 
  private:
+  void RunTwinStorm();
+
   std::list<MirrorChecker> checkers_;
+  Tasks watch_{world.scheduler, world.outside};
   std::optional<Earshot> earshot_;
 };
 

@@ -14,6 +14,8 @@ struct Site {
     for (size_t i = 0; i < world.plan.mirrors; ++i) {
       hosts.push_back(mirrors.emplace_back(std::make_unique<MirrorHost>(world, i, receivers, mirrors)).get());
     }
+    if (world.plan.second_fibre) fibre.twin = &second_fibre.emplace(world, receivers, 1);
+    if (world.plan.spare) hosts.push_back(&spare.emplace(world, fibre, SenderHost::Second{}));
   }
 
   // Whether the receiver, which must be up, has the plant's word for the run, or the sender can still give
@@ -27,7 +29,9 @@ struct Site {
 
   Receivers receivers;
   Fibre fibre;
+  std::optional<Fibre> second_fibre;
   SenderHost sender;
+  std::optional<SenderHost> spare;  // At first. The two take turns.
   Mirrors mirrors;
   std::vector<Host*> hosts{&sender};
   std::optional<Clone> clone;

@@ -25,7 +25,9 @@ void WireChecker::CheckRate(size_t wire_bytes) {
   for (; !window_.empty() && window_.front().first + kWindow <= world_.now(); window_.pop_front()) {
     window_bytes_ -= window_.front().second;
   }
-  if (WireTime(window_bytes_, world_.plan.link.rate_mbit) > kWindow)
+  // Each of two senders has a last packet.
+  const size_t others = world_.plan.spare ? world_.plan.link.max_payload + LinkModel::kFramingBytes : 0;
+  if (WireTime(window_bytes_ - std::min(window_bytes_, others), world_.plan.link.rate_mbit) > kWindow)
     world_.Violation("over the link rate: {} bytes in 10 ms", window_bytes_ + wire_bytes);
   window_.emplace_back(world_.now(), wire_bytes);
   window_bytes_ += wire_bytes;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/crypto/signature.h"
+#include "tests/sim/model_roster.h"
 #include "tests/sim/plan.h"
 #include "tests/sim/rare_paths.h"
 #include "tests/sim/scheduler.h"
@@ -41,6 +42,7 @@ struct World {
   Process outside{"world"};  // For tasks that belong to no node.
   Dice dice{plan.seed, 12};
   FakePlant plant{plan.layout, plan.seed};
+  ModelRoster roster{plant};
   Truth truth{plant};
   const Secret link_key{Bytes(Secret::kSize, 1)};
   const Signer signer{"plant", Secret(Bytes(Secret::kSize, 2))};
