@@ -115,7 +115,13 @@ void Receiver::Take(std::span<const ByteView> datagrams, Instant at, WallTime wa
     if (packet) {
       meters_.at(fibre).With(
           [&](LinkMeter& meter) { meter.Note(datagram.size() + kFramingBytes, opener.missed(), at); });
-      TakePacket(*packet, at, wall, counted);
+      // Repair is collected by count, so a symbol that both fibres bring must count once.
+      const bool by_count = packet->type == PacketType::kFountain || packet->type == PacketType::kBlend;
+      if (by_count && openers_.at(1 - fibre).MayHaveOpened(datagram)) {
+        ++counted.unneeded;
+      } else {
+        TakePacket(*packet, at, wall, counted);
+      }
       continue;
     }
     if (packet.error() == Rejection::kReplayed && !opener.replayed_beacon().empty()) {

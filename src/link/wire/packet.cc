@@ -137,6 +137,18 @@ tl::expected<Packet, Rejection> PacketOpener::Open(ByteView datagram) {
   return packet;
 }
 
+bool PacketOpener::MayHaveOpened(ByteView datagram) const {
+  ByteReader in(datagram);
+  in.Raw(2);  // The version and the type.
+  const KeyId key_tag = in.U32();
+  SessionId id{};
+  in.Into(id);
+  const uint64_t counter = in.Number(kCounterWidth);
+  return std::ranges::any_of(sessions_, [&](const Session& session) {
+    return session.key_tag == key_tag && session.id == id && session.window.MayHaveAdmitted(counter);
+  });
+}
+
 uint64_t PacketOpener::missed() const {
   uint64_t missed = missed_before_;
   for (const Session& session : sessions_) missed += session.missed();

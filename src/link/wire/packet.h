@@ -71,6 +71,9 @@ class PacketOpener {
   // call.
   ByteView replayed_beacon() const { return ByteView(payload_).first(replayed_beacon_bytes_); }
 
+  // For a datagram that another opener has opened. True as well if it is too old to tell.
+  bool MayHaveOpened(ByteView datagram) const;
+
   // Packets that were sealed between those that we opened, and that we never saw whole.
   uint64_t missed() const;
 

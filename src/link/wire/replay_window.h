@@ -31,6 +31,11 @@ class ReplayWindow {
     return true;
   }
 
+  // True as well if it is too old to tell.
+  bool MayHaveAdmitted(uint64_t counter) const {
+    return counter <= highest_ && (counter + kSize <= highest_ || seen_.test(counter % kSize));
+  }
+
   uint64_t admitted() const { return admitted_; }
   // How many counters between the lowest and the highest never came.
   uint64_t skipped() const { return admitted_ == 0 ? 0 : highest_ - lowest_ + 1 - admitted_; }
