@@ -72,6 +72,7 @@ bool LogShipper::HasRoom() const {
 
 LogShipper::Plan LogShipper::MakePlan(const std::optional<Ledger::Log>& log, const Slot& slot) {
   checks_.clear();
+  leftovers_.reset();
   if (!log) {
     // The first segment only feeds the digest. A base copy always begins in a later one.
     const Lsn from = layout_.SegmentStart(slot.restart_lsn);
@@ -84,6 +85,11 @@ LogShipper::Plan LogShipper::MakePlan(const std::optional<Ledger::Log>& log, con
     // only a commit in this one is proof.
     checks_.back().anchor = {};
     return {layout_.SegmentStart(furthest.lsn - 1), furthest.digest.previous, furthest.lsn};
+  }
+  // With the spool's frames, only the digest need be read again, provided that it holds a commit.
+  if (!last_cut_ && !std::exchange(reissue_failed_, false) && reach_ == Reach::kAnchor) {
+    leftovers_ = Leftovers::Find(yard_, log->furthest_run, Interval(log->sent, furthest.lsn));
+    if (leftovers_) return {DigestStart(layout_, furthest.lsn), {}, furthest.lsn};
   }
   if (last_cut_ && last_cut_->lsn < furthest.lsn) checks_.push_front(*last_cut_);
   const Lsn ship_from = last_cut_ ? last_cut_->lsn : log->sent;
@@ -178,6 +184,10 @@ Result<> LogShipper::Check(ByteView wal, WallTime wall) {
                                FormatLsn(check.lsn)),
                    wall, check.lsn);
     }
+    if (kinship == Kinship::kUnproven && leftovers_) {
+      reissue_failed_ = true;
+      return Fail(Error{"more WAL must be read again to prove the log", {}, kRetry});
+    }
     // A primary that archives shuts down in a segment of its own, and that may be all that its heir has kept.
     // No two histories are shut down at the same position in the same second.
     if (kinship == Kinship::kUnproven && !(heir_ && checker_->shut_down())) {
@@ -191,6 +201,7 @@ Result<> LogShipper::Check(ByteView wal, WallTime wall) {
 }
 
 Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant now, WallTime wall) {
+  if (IsSpareRun(writer_->run())) TakeOver();
   if (yard_.transmitter.Broken(writer_->run())) {
     return Fail("the spool lost WAL that was not yet safe, so it is read from the primary again",
                 "check the disk");
@@ -204,6 +215,7 @@ Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant n
     }));
     gather_until_ = cutter_->received() < event.server_end ? now + kLongestPause : now;
   }
+  if (leftovers_ && checks_.empty()) TRY(Reissue(source, event.server_end, now, wall));
   const bool switching = event.kind == StreamEvent::Kind::kTimelineEnd;
   const size_t waits = switching ? SIZE_MAX : event.kind == StreamEvent::Kind::kIdle ? 1 : 0;
   TRY(CutFrames(switching || now >= CutDue(), waits, now, wall));
@@ -216,6 +228,36 @@ Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant n
     Publish(source, event.server_end);
     MoveSlot(source, event.server_end, now);
   }
+  return {};
+}
+
+// A spare that comes to work goes on over the same connection, in a new run.
+void LogShipper::TakeOver() {
+  if (yard_.board.With([](const Board& board) { return board.spare; }) || !streaming() || !last_cut_) return;
+  const Board board = yard_.board.Get();
+  if (board.ledger.log->furthest.lsn != last_cut_->lsn) return;
+  leftovers_ = Leftovers::Find(yard_, board.log_run, Interval(board.ledger.log->sent, last_cut_->lsn));
+  if (!leftovers_) return;
+  yard_.transmitter.Break(Lane::kLog, board.log_run);
+  EndRun();
+  writer_.emplace(yard_.board.Get().log_run, yard_.transmitter.limits(), yard_.signer);
+}
+
+Result<> LogShipper::Reissue(const LogSource& source, Lsn server_end, Instant now, WallTime wall) {
+  const Leftovers leftovers = *std::exchange(leftovers_, std::nullopt);
+  spdlog::info("run {} begins with the frames from {}", FormatRun(writer_->run()),
+               FormatLsn(leftovers.start));
+  yard_.board.With([&](Board& board) { board.log_start = leftovers.start; });
+  Publish(source, server_end);
+  if (auto reissued = leftovers.Reissue(yard_, *writer_, now, wall); !reissued) {
+    reissue_failed_ = true;
+    yard_.transmitter.Break(Lane::kLog, writer_->run());
+    reissued.error().code = kRetry;
+    return reissued;
+  }
+  overlap_end_ = std::max(server_end, cutter_->received());
+  NoteCut(now, wall);
+  last_cut_->timeline = yard_.board.Get().ledger.log->furthest.timeline;  // The stream may have left it.
   return {};
 }
 
@@ -285,6 +327,7 @@ void LogShipper::NoteCut(Instant now, WallTime wall) {
 void LogShipper::Publish(const LogSource& source, Lsn server_end) {
   const Instant heard = source.heard();
   yard_.board.With([&](Board& board) {
+    if (!board.plant) news_.Notify();
     board.plant = Beacon::Plant{
         .system_id = layout_.system_id,
         .flushed = std::max(server_end, cutter_->received()),

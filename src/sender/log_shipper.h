@@ -6,6 +6,7 @@
 #include "sender/board.h"
 #include "sender/log_cutter.h"
 #include "sender/log_source.h"
+#include "sender/reissue.h"
 
 namespace pgdiode {
 
@@ -34,6 +35,8 @@ class LogShipper {
 
   // Whether the primary is attached, and known to continue what was shipped.
   bool streaming() const { return cutter_ && checks_.empty(); }
+  // Signals when there is a run for a beacon to name. Mirrors follow none before that.
+  const Signal& news() const { return news_; }
   // When Take() should be called even if nothing arrives.
   Instant deadline() const;
 
@@ -54,14 +57,19 @@ class LogShipper {
   void Publish(const LogSource& source, Lsn server_end);
   void MoveSlot(LogSource& source, Lsn server_end, Instant now);
   void EndRun();
+  void TakeOver();
+  Result<> Reissue(const LogSource& source, Lsn server_end, Instant now, WallTime wall);
   // `forked_by` is a position before which the primary is proven to differ from what was shipped.
   tl::unexpected<Error> Break(const std::string& reason, WallTime wall, std::optional<Lsn> forked_by = {});
 
   const Shipyard& yard_;
+  Signal news_;
 
   // The run.
   std::optional<RunWriter> writer_;
   std::optional<LogPoint> last_cut_;
+  std::optional<Leftovers> leftovers_;  // To begin it with, once the primary is known to continue them.
+  bool reissue_failed_ = false;
   std::string noted_inventory_;
   Instant noted_at_;
   Lsn overlap_end_ = 0;  // No earlier run can have shipped more.

@@ -162,10 +162,9 @@ Result<Instant> SenderHost::Stream() {
   const Lsn slot = plant_.slot(slot_).value_or(0);
   const StreamEvent event = TRY(source->Read(now()));
   CheckSlot(slot);
-  const bool announced =
-      sender()->yard().board.With([](const Board& board) { return board.plant.has_value(); });
+  const uint64_t news = log.news().count();
   TRY(log.Take(*source, event, now(), wall()));
-  if (running_->duty && !announced && log.streaming()) Announce();
+  if (running_->duty && log.news().count() != news) Announce();
   if (log.streaming()) sender()->troubles().Set("primary", "");
   return event.kind == StreamEvent::Kind::kIdle ? std::min(log.deadline(), now() + 100ms) : now();
 }

@@ -90,6 +90,10 @@ FrameBody::FrameBody(const FrameNotes& notes, size_t content_size, ByteView pack
   out.Raw(packed);
 }
 
+FrameBody::FrameBody(const Frame& frame)
+    : content_size_(frame.header().end - frame.header().start),
+      bytes_(frame.body().begin(), frame.body().end()) {}
+
 FrameBody FrameBody::With(const FrameNotes& notes) const {
   ByteReader in(bytes_);
   in.Sized();

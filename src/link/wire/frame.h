@@ -52,6 +52,8 @@ struct FrameNotes {
   bool operator==(const FrameNotes&) const = default;
 };
 
+class Frame;
+
 // A frame's notes and content, compressed, before the frame has a place.
 class FrameBody {
  public:
@@ -59,6 +61,7 @@ class FrameBody {
   // WAL packs far smaller when its structure is known.
   FrameBody(const FrameNotes& notes, const WalLayout& layout, Lsn start, ByteView wal,
             Effort effort = Effort::kQuick);
+  explicit FrameBody(const Frame& frame);
   // The same content, which is not packed again.
   FrameBody With(const FrameNotes& notes) const;
   // The symbols that the whole frame will take.
@@ -102,6 +105,8 @@ class Frame {
   Result<FrameNotes> Notes() const;
 
  private:
+  friend class FrameBody;
+
   Frame(const FrameHeader& header, Bytes bytes) : header_(header), bytes_(std::move(bytes)) {}
 
   ByteView body() const;

@@ -65,10 +65,7 @@ class SenderNode final : public Node {
       while (Sleep(sender_->transmitter().Prepare(Now()) - Now(), stop)) {
       }
     });
-    threads_.Every("beacon", Sender::kTick, [this] {
-      sender_->troubles().Note("link", outflow_.Outcome());
-      Announce();
-    });
+    threads_.Start("beacon", [this](const std::stop_token& stop) { Announce(stop); });
     threads_.Every("disk", Sender::kTick, [this] { sender_->Maintain(Now()); });
   }
 
@@ -121,11 +118,16 @@ class SenderNode final : public Node {
   std::optional<Error> Fatal() override { return fatal_.Get(); }
 
  private:
-  void Announce() {
-    const std::lock_guard lock(announce_mutex_);
-    // In this order, so that a pause in between cannot date a beacon after its lease.
-    const WallTime wall = WallNow();
-    duty_ ? duty_->Announce(Now(), wall, ThisBoot()) : sender_->Announce(Now(), wall, ThisBoot());
+  void Announce(const std::stop_token& stop) {
+    const Signal& news = sender_->log().news();
+    while (!stop.stop_requested()) {
+      const uint64_t seen = news.count();
+      sender_->troubles().Note("link", outflow_.Outcome());
+      // In this order, so that a pause in between cannot date a beacon after its lease.
+      const WallTime wall = WallNow();
+      duty_ ? duty_->Announce(Now(), wall, ThisBoot()) : sender_->Announce(Now(), wall, ThisBoot());
+      news.Wait(seen, Now() + Sender::kTick, stop);
+    }
   }
 
   uint64_t Term() const { return duty_ ? duty_->terms().count() : 0; }
@@ -164,7 +166,6 @@ class SenderNode final : public Node {
       if (!reported && log.streaming()) {
         sender_->troubles().Set("primary", "");
         reported = true;
-        Announce();  // Mirrors follow a new run only once a beacon has named it.
       }
     }
   }
@@ -220,7 +221,6 @@ class SenderNode final : public Node {
   Outflow& outflow_;
   const std::unique_ptr<Sender> sender_;
   std::optional<Duty> duty_;  // Only if it has a partner.
-  std::mutex announce_mutex_;
   Guarded<std::optional<Error>> unsafe_;
   Guarded<std::optional<Error>> fatal_;
   InventoryLease lease_{Now()};  // For the monitor's thread.
