@@ -30,7 +30,7 @@ Result<Fleet> WhomToAsk(const Options& options) {
 
 int ExitCode(const Json& status) {
   const std::string_view state = kFleetStates[RankOf(status)];
-  return state == "live" || state == "spare" ? 0 : state == "degraded" ? 3 : state == "unreachable" ? 5 : 4;
+  return state == "live" ? 0 : state == "degraded" ? 3 : state == "unreachable" ? 5 : 4;
 }
 
 // Returns the exit code.

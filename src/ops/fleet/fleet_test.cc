@@ -47,6 +47,15 @@ TEST(SummaryTest, TheLagIsThatOfTheSlowestLiveMirrorAndAnAuditMirrorMayTrail) {
   EXPECT_EQ(summary["lag_seconds"], 60);
 }
 
+TEST(SummaryTest, ASpareSenderIsNoProblemAndDoesNotSpeakForThePlant) {
+  const Json spare =
+      Node("sender", "spare", {{"plant", {{"run", "unheard"}, {"heard_seconds_ago", nullptr}}}});
+  const Json summary = Sum({spare, Mirror("a", "live", 0.2, {{"plant", {{"run", "heard"}}}})});
+  EXPECT_EQ(summary["state"], "live");
+  EXPECT_EQ(summary["plant"]["run"], "heard");
+  EXPECT_EQ(Sum({spare})["state"], "live");
+}
+
 TEST(SummaryTest, ALiveReceiverDoesNotVouchForMirrorsThatDoNotAnswer) {
   Json summary = Sum({Node("receiver", "live"), Dead("mirror")});
   EXPECT_EQ(summary["state"], "unreachable");

@@ -129,8 +129,8 @@ const Json& Worst(Reports reports, std::string_view object, std::string_view fie
 }  // namespace
 
 size_t RankOf(const Json& described) {
-  return (std::ranges::find(kFleetStates, TextAt(described, "state")) - kFleetStates.begin()) %
-         kFleetStates.size();
+  const std::string state = Is(described, "state", "spare") ? "live" : TextAt(described, "state");
+  return (std::ranges::find(kFleetStates, state) - kFleetStates.begin()) % kFleetStates.size();
 }
 
 std::string NameOf(const Json& report) {

@@ -10,11 +10,11 @@
 namespace pgdiode {
 
 // The nodes' states and two more, worst first. A degraded historian is live, but has problems.
-inline constexpr std::array<std::string_view, 9> kFleetStates = {
-    "unreachable", "halted", "stale", "repairing", "starting", "catching_up", "degraded", "spare", "live"};
+inline constexpr std::array<std::string_view, 8> kFleetStates = {
+    "unreachable", "halted", "stale", "repairing", "starting", "catching_up", "degraded", "live"};
 
 // The place of a report's or a summary's state in kFleetStates. A state that is not there counts as the
-// worst.
+// worst, but a spare sender is as good as live.
 size_t RankOf(const Json& described);
 
 using Report = std::shared_ptr<const Json>;

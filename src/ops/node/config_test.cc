@@ -40,6 +40,23 @@ TEST_F(ConfigTest, ASendersDestinationsShareTheRateAndTheRestHasDefaults) {
   EXPECT_EQ(config.data_dir, site.path() / "sender");
 }
 
+TEST_F(ConfigTest, TwoFibresAreUsedAsTheWorseOfThemAllows) {
+  const std::string second =
+      "\n[link2]\nto = '127.0.0.1:9'\nrate_mbit = 80\nloss_percent = 1\nburst_ms = 500\n";
+  const SenderConfig config =
+      LoadSenderConfig(site.Write("c.toml", std::string(kSenderSample) + second)).value();
+  const LinkBudget& budget = config.settings.budget;
+  EXPECT_EQ(std::tie(budget.bytes_per_second, budget.loss, budget.burst), std::tuple(10e6, 0.02, 500ms));
+  EXPECT_EQ(config.to.size(), 3);
+}
+
+TEST_F(ConfigTest, APartnerNeedsASlotOfItsOwn) {
+  EXPECT_EQ(SenderError("[primary]", "[primary]\npartner_slot = 'other'"), "");
+  EXPECT_TRUE(
+      SenderError("[primary]", "[primary]\npartner_slot = 'pgdiode'")
+          .ends_with("is this sender's own slot. Hint: give each sender a slot, and name the other's here"));
+}
+
 TEST_F(ConfigTest, WindowsLineEndsAByteOrderMarkBlanksAndCaseChangeNothing) {
   const std::string text =
       "\xEF\xBB\xBF\n" + Replaced(kMirrorSample, "role = \"audit\"", "\trole=\"Audit\"  ");

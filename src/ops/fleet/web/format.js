@@ -2,7 +2,7 @@
 
 // Worst first, as in summary.h. A history's digits are places in this list.
 export const STATES = [
-  "unreachable", "halted", "stale", "repairing", "starting", "catching_up", "degraded", "spare", "live",
+  "unreachable", "halted", "stale", "repairing", "starting", "catching_up", "degraded", "live",
 ];
 
 // Follows a dotted path through JSON of any shape.
