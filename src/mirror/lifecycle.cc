@@ -222,6 +222,7 @@ Lifecycle::Report Lifecycle::Tick() {
   const bool at_gap = current && current_.health.state == State::kHalted && current_.health.cause == "gap" &&
                       current->log.foreign.empty();
   notes_.reseeding |= at_gap && settings_.skips_gaps && current->log.unproven.empty() && !notes_.replaceable;
+  at_gap_ = at_gap;
   patient_.reset();
   const bool undecided = current_.health.state != State::kHalted && current_.health.state != State::kLive;
   if (current && (at_gap || undecided) && !current->log.pinned) {
@@ -270,6 +271,15 @@ void Lifecycle::Reseed() {
   notes_.reseeding |= current_.replica || !notes_.replaceable;
   lock.unlock();
   SaveNotes();
+}
+
+bool Lifecycle::ReseedIfAtGap() {
+  std::unique_lock lock(mutex_);
+  if (!at_gap_) return false;
+  lock.unlock();
+  machine_.Log("reseed", "it is asked over the channel to move on from its gap", true);
+  Reseed();
+  return true;
 }
 
 void Lifecycle::CancelReseed() {

@@ -39,6 +39,8 @@ class Lifecycle {
 
   // An operator's commands.
   void Reseed();
+  // For one that comes over the channel, which must not be able to replace a sound database or a fork's.
+  bool ReseedIfAtGap();
   // The old database stays, unless the new one is already taking its place.
   void CancelReseed();
   void Overrule();
@@ -88,6 +90,7 @@ class Lifecycle {
   MirrorNotes notes_;
   bool replaceable_on_disk_;  // Until that is put right, a crash could get the database replaced.
   bool open_ = false;
+  bool at_gap_ = false;
   bool fit_to_seed_ = false;
   std::optional<Error> obstacle_;  // That keeps a database from starting.
   std::optional<Patient> patient_;

@@ -52,6 +52,19 @@ def test_a_mirror_keeps_what_it_has_built_of_a_copy_that_no_spool_holds(create_l
     assert not h.receivers[0].status()["spool"]["can_seed"]
 
 
+def test_one_command_moves_all_mirrors_on_from_a_gap_and_no_others(start_lab):
+    h = start_lab(commit, receivers=1, mirrors=2, config={"sender": {"copy.patch_from_mb": 0}}).historian
+    wait_for_copy(h)
+    assert h.mirrors[0].run("reseed", "--all").stdout.count("stays as it is") == 2
+    copies.stop_shipping(h)
+    commit(h)
+    copies.open_gap(h)
+    assert h.mirrors[0].run("reseed", "--all").stdout.count("will move on") == 2
+    assert_mirrored(h)
+    for mirror in h.mirrors:
+        assert "patches the database in place" in mirror.run("logbook").stdout
+
+
 def test_a_reseed_waits_for_room(create_lab):
     lab = create_lab(receivers=1)
     h = lab.historian

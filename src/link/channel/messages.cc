@@ -8,7 +8,15 @@ constexpr size_t kMaxNameSize = 256;
 // Far beyond the loss budget a run can have a hole in every other frame. The lowest ones hold up the mirrors.
 constexpr size_t kMaxIntervals = 256;
 
-enum RequestType : uint8_t { kDescribe = 1, kFetch = 2, kStore = 3, kSeed = 4, kDigest = 5, kUpkeep = 6 };
+enum RequestType : uint8_t {
+  kDescribe = 1,
+  kFetch = 2,
+  kStore = 3,
+  kSeed = 4,
+  kDigest = 5,
+  kUpkeep = 6,
+  kMoveOn = 7
+};
 
 void WriteTestimony(ByteWriter& out, const std::optional<Testimony>& testimony) {
   out.U8(testimony ? 1 + testimony->first_hand.has_value() : 0);
@@ -76,6 +84,8 @@ Bytes EncodeRequest(const Request& request) {
     out.Text(digest->path);
     out.U32(digest->first_page);
     out.U8(digest->disputed);
+  } else if (std::holds_alternative<MoveOnRequest>(request)) {
+    out.U8(kMoveOn);
   } else {
     out.U8(std::holds_alternative<SeedRequest>(request) ? kSeed : kUpkeep);
   }
@@ -106,6 +116,9 @@ Result<Request> ParseRequest(ByteView bytes) {
       break;
     case kUpkeep:
       request = UpkeepRequest{};
+      break;
+    case kMoveOn:
+      request = MoveOnRequest{};
       break;
     case kSeed:
       request = SeedRequest{};

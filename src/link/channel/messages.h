@@ -75,8 +75,11 @@ struct DigestRequest {
 // Asks a mirror for its Upkeep.
 struct UpkeepRequest {};
 
-using Request =
-    std::variant<DescribeRequest, FetchRequest, StoreRequest, SeedRequest, DigestRequest, UpkeepRequest>;
+// An operator's order to reseed, for a mirror that is halted at a gap. The reply says whether it is (1).
+struct MoveOnRequest {};
+
+using Request = std::variant<DescribeRequest, FetchRequest, StoreRequest, SeedRequest, DigestRequest,
+                             UpkeepRequest, MoveOnRequest>;
 
 Bytes EncodeRequest(const Request& request);
 Result<Request> ParseRequest(ByteView bytes);

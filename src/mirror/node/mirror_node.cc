@@ -92,6 +92,8 @@ class MirrorNode final : public Node {
       return channel.Send(TRY(prover_->Answer(*digest)).Encode());
     if (std::holds_alternative<UpkeepRequest>(request))
       return channel.Send(machine_.siblings().upkeep().Encode());
+    if (std::holds_alternative<MoveOnRequest>(request))
+      return channel.Send(Bytes{static_cast<uint8_t>(lifecycle_->ReseedIfAtGap())});
     return Fail("this is a mirror, not a receiver", "list it under channel.siblings");
   }
 
