@@ -150,7 +150,7 @@ def record(name: str, args: argparse.Namespace) -> None:
 
             if shape.tables:
                 primary.sql(shape.tables)
-            write(lab.historian, shape, args.seed, lambda: segment() * _SEGMENT > args.wal_mb << 20)
+            write(lab.historian, shape, args.seed, lambda: segment() * _SEGMENT > int(args.wal_mb) << 20)
             keep("before", segment() - _SAMPLE_SEGMENTS, _SAMPLE_SEGMENTS)
             primary.sql("CHECKPOINT")
             primary.sql("SELECT pg_switch_wal()")
@@ -160,8 +160,6 @@ def record(name: str, args: argparse.Namespace) -> None:
             write(lab.historian, shape, args.seed + 500, lambda: segment() >= first + _SAMPLE_SEGMENTS)
             primary.sql("SELECT pg_switch_wal()")
             keep("after", first, _SAMPLE_SEGMENTS)
-            if args.whole:
-                keep("whole", 1, first + _SAMPLE_SEGMENTS - 1)
 
 
 def main() -> int:
@@ -172,8 +170,7 @@ def main() -> int:
     add("--seed", type=int, default=1)
     add("--pg-bin", default=Options.pg_bin)
     add("--wal-mb", type=arguments.at_least(64), default=400, help="written before the checkpoint (400)")
-    add("--whole", action="store_true", help="also keep all of each shape's WAL")
-    add("--frame-kib", nargs="+", default=["64", "384"])
+    add("--frame-kib", nargs="+", default=["128"])
     args = parser.parse_args()
     args.samples.mkdir(parents=True, exist_ok=True)
     for name in args.shape:

@@ -32,8 +32,9 @@ std::optional<int32_t> ToWhole(const uint8_t* bytes, uint8_t places) {
   const double scaled = Field<Float>({bytes, sizeof(Float)}, 0) * kScales[places];
   if (!(std::abs(scaled) < kMost)) return std::nullopt;
   const auto whole = static_cast<int32_t>(scaled + std::copysign(0.5, scaled));
-  const auto again = ToFloat<Float>(whole, places);
-  if (std::memcmp(&again, bytes, sizeof again) != 0) return std::nullopt;
+  using Bits = std::conditional_t<sizeof(Float) == 4, uint32_t, uint64_t>;  // As floats, -0 would equal 0.
+  if (std::bit_cast<Bits>(ToFloat<Float>(whole, places)) != Field<Bits>({bytes, sizeof(Float)}, 0))
+    return std::nullopt;
   return whole;
 }
 
@@ -41,7 +42,8 @@ template <typename Float>
 std::optional<Column> Convert(MutableBytes table, size_t width, size_t at) {
   if (at + sizeof(Float) > width) return std::nullopt;
   uint8_t places = 0;
-  int32_t least = INT32_MAX, most = INT32_MIN;
+  int32_t least = INT32_MAX;
+  int32_t most = INT32_MIN;
   for (size_t row = at; row < table.size(); row += width) {
     if (const auto whole = ToWhole<Float>(&table[row], places)) {
       least = std::min(least, *whole);
@@ -50,7 +52,8 @@ std::optional<Column> Convert(MutableBytes table, size_t width, size_t at) {
     }
     while (++places < kScales.size() && !ToWhole<Float>(&table[row], places)) continue;
     if (places == kScales.size()) return std::nullopt;
-    least = INT32_MAX, most = INT32_MIN;
+    least = INT32_MAX;
+    most = INT32_MIN;
     row = at - width;  // Begins again.
   }
   // Whole floats are mostly zero bytes, which pack well as they are.

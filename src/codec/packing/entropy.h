@@ -221,7 +221,7 @@ class Number {
   template <typename Coder>
   [[gnu::always_inline]] uint64_t Code(Coder& coder, uint64_t value) {
     const int shortest = std::max(usual_ / kScale - kBelowUsual, 0);
-    int length = std::bit_width(value);
+    int length = static_cast<int>(std::bit_width(value));
     uint32_t symbol = std::min<uint32_t>(length - shortest, kFar);
     if (value == last_) symbol = kAgain;
     symbol = coder.Code(odds_, symbol);
@@ -270,7 +270,7 @@ class Step {
 // A value below `limit`, all being as likely. `limit` is from 1 to 2^31.
 template <typename Coder>
 uint32_t CodeBelow(Coder& coder, uint32_t value, uint32_t limit) {
-  const int bits = std::bit_width(limit) - 1;
+  const int bits = static_cast<int>(std::bit_width(limit)) - 1;
   const uint32_t short_codes = (2U << bits) - limit;
   const uint32_t head = coder.Bits(value < short_codes ? value : (value + short_codes) / 2, bits);
   const bool longer = head >= short_codes;

@@ -49,7 +49,8 @@ std::optional<Leaf> FindLeafInImage(ByteView image) {
     return std::nullopt;
   }
   // If a tuple begins at `upper` and wherever another ends, they leave no gap.
-  std::bitset<kMaxPageBytes / 8 + 1> begins, ends;
+  std::bitset<kMaxPageBytes / 8 + 1> begins;
+  decltype(begins) ends;
   begins[page.special / 8] = ends[page.upper / 8] = true;
   size_t lists = 0;
   for (size_t i = 0; i < page.items; ++i) {
@@ -86,7 +87,9 @@ struct LeafModel::Outline {
   static Outline Of(const Leaf& leaf) {
     Outline outline{leaf.bytes.size(), leaf.pointers, leaf.upper};
     const uint8_t* before = nullptr;
-    int64_t blocks = 0, last_step = 0, unsteadiness = 0;
+    int64_t blocks = 0;
+    int64_t last_step = 0;
+    int64_t unsteadiness = 0;
     uint64_t time = 0;
     ForEachTuple(leaf, [&](const uint8_t* tuple, uint32_t /*pointer*/) {
       const uint8_t* const last = std::exchange(before, tuple);

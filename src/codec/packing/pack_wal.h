@@ -9,7 +9,7 @@ namespace pgdiode {
 
 enum class Effort : uint8_t {
   kQuick,
-  // Packs readings a tenth to a fifth smaller, and decimals up to half, for twice the time at both ends. So
+  // Packs readings 7 to 18% better, and decimals up to half, for twice the time at both ends. So
   // it is for links on which a checkpoint's WAL has to queue. See journal/packing-for-thin-links.md.
   kHard,
 };
