@@ -127,8 +127,7 @@ def _clone(scene: Scene) -> None:
     with plant.alone(scene.lab, clone.primary) as server:
         scene.branch(server, stray=True)
     h.sync(PATIENCE)  # Until they have passed the clone's beginning, either plant is the mirrors' own.
-    with scene.fault("clone", clone.sender), contextlib.ExitStack() as stack:
-        stack.enter_context(clone)
+    with scene.fault("clone", clone.sender), clone:
         clone.sender.wait_for_state(timeout=PATIENCE)
         clone.sender.run("resend", "--copy")
         with scene.storm():
@@ -138,8 +137,8 @@ def _clone(scene: Scene) -> None:
                 scene.victim.wipe()
                 scene.victim.start()
             time.sleep(_PAST_THE_ALLOWANCE)
-        stack.close()
-        wait_for(lambda: _name_plant(scene), "the plant to be named", PATIENCE)
+    # Not within the fault, since nodes are rightly live again before the command has returned.
+    wait_for(lambda: _name_plant(scene), "the plant to be named", PATIENCE)
 
 
 def _switchover(scene: Scene, synchronous: bool) -> None:
