@@ -5,8 +5,6 @@
 namespace pgdiode {
 namespace {
 
-constexpr int kLastPlace = 8191;
-constexpr uint64_t kCoarseBytes = 16 << 20;
 constexpr Duration kReadySilence = 700ms;
 // One that cannot ship gives way to one that can. It has longer at first, to read again what was shipped.
 constexpr Duration kYieldAfter = 1s;
@@ -16,31 +14,6 @@ constexpr Duration kHush = 600ms;
 constexpr Duration kMissedAfter = 5s;  // A spare may restart without an alarm.
 
 }  // namespace
-
-Bytes Duty::Standing::Encode() const {
-  Bytes bytes;
-  ByteWriter out(bytes);
-  out.Number(8 * place + 4 * asks_for_copy + 2 * owes_copy + ready, 2);
-  out.Number(sent, 7);
-  out.U64(last_copy);
-  out.U32(ceil<std::chrono::seconds>(last_copy_time.time_since_epoch()).count());
-  out.U32(copy_pays_from / kCoarseBytes);
-  return bytes;
-}
-
-std::optional<Duty::Standing> Duty::Standing::Parse(ByteView bytes) {
-  ByteReader in(bytes);
-  const uint64_t head = in.Number(2);
-  const Standing standing{.place = static_cast<uint16_t>(head / 8),
-                          .ready = (head & 1) != 0,
-                          .owes_copy = (head & 2) != 0,
-                          .asks_for_copy = (head & 4) != 0,
-                          .sent = in.Number(7),
-                          .last_copy = in.U64(),
-                          .last_copy_time = WallTime(std::chrono::seconds(in.U32())),
-                          .copy_pays_from = in.U32() * kCoarseBytes};
-  return in.ok() ? std::optional(standing) : std::nullopt;
-}
 
 Duty::Duty(Sender& sender, Link& link, Instant now) : sender_(sender), link_(link), lease_until_(now) {
   link_.SetLease(lease_until_);
@@ -54,22 +27,22 @@ Bytes Duty::Notice(Instant now) {
   const std::lock_guard lock(mutex_);
   if (ready) yield_at_ = now + kYieldAfter;
   if (!place_) return {};
-  return Standing{*place_,
-                  ready,
-                  ledger.copy_owed,
-                  asks_for_copy_,
-                  ledger.log ? ledger.log->sent : 0,
-                  ledger.last_copy,
-                  ledger.last_copy_time,
-                  ledger.copies.whole_start + ledger.copies.whole_bytes}
+  return SenderNotice{*place_,
+                      ready,
+                      ledger.copy_owed,
+                      asks_for_copy_,
+                      ledger.log ? ledger.log->sent : 0,
+                      ledger.last_copy,
+                      ledger.last_copy_time,
+                      ledger.copies.whole_start + ledger.copies.whole_bytes}
       .Encode();
 }
 
 Instant Duty::Take(const Roster::Reading& reading, Instant asked, Instant now) {
   const std::lock_guard lock(mutex_);
-  std::map<std::pair<uint16_t, int>, Standing> line;
+  std::map<std::pair<uint16_t, int>, SenderNotice> line;
   for (const Roster::Entry& entry : reading.others) {
-    if (const auto standing = Standing::Parse(entry.notice)) line[{standing->place, entry.pid}] = *standing;
+    if (const auto notice = SenderNotice::Parse(entry.notice)) line[{notice->place, entry.pid}] = *notice;
   }
   const bool backed = std::ranges::any_of(line, [](const auto& other) { return other.second.ready; });
   if (backed || !place_) backed_at_ = now;
@@ -77,7 +50,7 @@ Instant Duty::Take(const Roster::Reading& reading, Instant asked, Instant now) {
       "spare", leads_ && now - backed_at_ > kMissedAfter ? "no other sender is ready to take over" : "");
   // A place only ever moves back. If the numbers run out, those of the sessions give the order.
   if (!place_ || (leads_ && backed && now >= yield_at_)) {
-    place_ = line.empty() ? 0 : std::min(line.rbegin()->first.first + 1, kLastPlace);
+    place_ = line.empty() ? 0 : std::min(line.rbegin()->first.first + 1, SenderNotice::kLastPlace);
     first_since_.reset();
     leads_ = false;
     return now;
@@ -114,7 +87,7 @@ Instant Duty::Lead(Instant asked, Instant now) {
   return now + kInterval;
 }
 
-void Duty::Follow(const Standing& first) {
+void Duty::Follow(const SenderNotice& first) {
   first_since_.reset();
   leads_ = false;
   if (!spare_) {

@@ -3,6 +3,7 @@
 #include "postgres/client/roster.h"
 #include "sender/link.h"
 #include "sender/sender.h"
+#include "sender/sender_notice.h"
 
 namespace pgdiode {
 
@@ -47,22 +48,8 @@ class Duty {
   void RequestCopy(Lsn since = 0);
 
  private:
-  struct Standing {
-    uint16_t place = 0;
-    bool ready = false;  // It streams, and the primary is heard.
-    bool owes_copy = false;
-    bool asks_for_copy = false;
-    Lsn sent = 0;
-    RunId last_copy = 0;
-    WallTime last_copy_time;  // Rounded up to a second.
-    Lsn copy_pays_from = 0;   // See CopySchedule. Rounded down.
-
-    Bytes Encode() const;
-    static std::optional<Standing> Parse(ByteView bytes);
-  };
-
   Instant Lead(Instant asked, Instant now);
-  void Follow(const Standing& first);
+  void Follow(const SenderNotice& first);
   void BeginTerm(bool spare);
 
   Sender& sender_;

@@ -56,8 +56,8 @@ def killed(sender, wiped=False):
 
 
 @contextlib.contextmanager
-def sessions_frozen(historian, sender):
-    """To the sender, that is a cut cable: it runs on, and the plant says nothing."""
+def stream_frozen(historian, sender):
+    """The sender runs on and keeps its place in the line, but gets no WAL."""
     ports = {connection.laddr.port for connection in sender.processes()[0].connections("tcp")}
     sessions = historian.primary.sql("SELECT pid, client_port FROM pg_stat_activity WHERE state <> 'idle'")
     pids = {pid for pid, port in sessions if port in ports}
@@ -78,7 +78,7 @@ def test_the_spare_takes_over_whatever_becomes_of_the_other(pair):
         killed,
         lambda sender: sender.frozen(),
         lambda sender: killed(sender, wiped=True),
-        lambda sender: sessions_frozen(historian, sender),
+        lambda sender: stream_frozen(historian, sender),
     ]
     with under_load(historian) as load:
         for fault in faults:

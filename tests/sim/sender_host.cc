@@ -38,16 +38,13 @@ Result<> SenderHost::Boot() {
   tasks_->Start([this] { return ShipCopies(); });
   tasks_->Start([this, &sender] { return sender.transmitter().Prepare(now()); });
   tasks_->Every(1s, [&sender] { sender.NotePlant("{}", 0, 0); });
-  tasks_->Every(Sender::kTick, [this] {
-    if (const auto obtainable = Obtainable())
-      ever_missing_ += Intervals(Interval(0, UINT64_MAX)) - *obtainable;
-    Announce();
-  });
+  tasks_->Every(Sender::kTick, [this] { Announce(); });
   tasks_->Every(Sender::kTick, [this] { Maintain(); });
   return {};
 }
 
 void SenderHost::Announce() {
+  if (const auto obtainable = Obtainable()) ever_missing_ += Intervals(Interval(0, UINT64_MAX)) - *obtainable;
   const BootInfo boot{.id = 1 + slot_};
   running_->duty ? running_->duty->Announce(now(), wall(), boot) : sender()->Announce(now(), wall(), boot);
 }
@@ -164,7 +161,7 @@ Result<Instant> SenderHost::Stream() {
   CheckSlot(slot);
   const uint64_t news = log.news().count();
   TRY(log.Take(*source, event, now(), wall()));
-  if (running_->duty && log.news().count() != news) Announce();
+  if (log.news().count() != news) Announce();
   if (log.streaming()) sender()->troubles().Set("primary", "");
   return event.kind == StreamEvent::Kind::kIdle ? std::min(log.deadline(), now() + 100ms) : now();
 }

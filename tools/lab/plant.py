@@ -108,9 +108,8 @@ def recycle_wal(primary: Primary) -> None:
 def drop_slot(primary: Primary) -> None:
     """For when the sender has stopped."""
     wait_for(lambda: not primary.value("SELECT bool_or(active) FROM pg_replication_slots"), "a free slot")
-    primary.sql(
-        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name ~ '^pgdiode(_2)?$'"
-    )
+    ours = "pg_replication_slots WHERE slot_name IN ('pgdiode', 'pgdiode_2')"
+    primary.sql(f"SELECT pg_drop_replication_slot(slot_name) FROM {ours}")
 
 
 def walsender(primary: Primary) -> psutil.Process:
