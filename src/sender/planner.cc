@@ -103,7 +103,8 @@ Planner::Wants Planner::wants(Instant now) {
   Decay(now);
   const double wave = RecentRate();
   const bool bursts = budget_.burst > 0s;
-  return {early_rate_.bytes, (bursts ? 2 : 1) * wave, (bursts ? 3 : 1) * wave + kRepairCost * symbols_.bytes};
+  return {early_rate_.bytes, (bursts ? 2 : 1) * wave,
+          (bursts ? 3 : 1) * rates_[0].bytes + kRepairCost * symbols_.bytes};
 }
 
 void Planner::NoteFrame(size_t wire_bytes, Instant now) {

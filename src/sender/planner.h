@@ -102,8 +102,8 @@ class Planner {
   FrameLimits limits_;
   std::array<Rate, 3> rates_{{{1}, {4}, {16}}};
   Rate latest_{0.12};
-  Rate symbols_{8};  // The frames' own symbols, which is what repair repeats.
-  Rate early_rate_{4};
+  Rate symbols_{1};  // The frames' own symbols, which is what repair repeats.
+  Rate early_rate_{1};
   Instant rates_at_;
   uint32_t waves_ = 2;  // Not counting a third whole one.
   Instant keep_until_;

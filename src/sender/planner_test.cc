@@ -79,7 +79,8 @@ TEST(PlannerTest, AFloodKeepsWholeWavesAndALongBacklogTakesTheCheapest) {
 TEST(PlannerTest, AFloodNeverGetsSlowerWavesOnABetterLink) {
   for (const double flood_bytes : {8e6, 16e6, 26e6}) {
     uint32_t most_parts = UINT32_MAX;
-    for (double rate = 12e6; rate <= 100e6; rate += 1e6) {
+    for (int megabytes = 12; megabytes <= 100; ++megabytes) {
+      const double rate = megabytes * 1e6;
       Planner planner({.bytes_per_second = rate}, kQuota);
       Instant now = kStart;
       Carry(planner, 0.08, 60s, now);
