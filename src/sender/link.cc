@@ -1,10 +1,15 @@
 #include "sender/link.h"
 
+#include <cmath>
+
 namespace pgdiode {
 namespace {
 
 constexpr Duration kTurn = 200us;  // Of the link's time. One packet at least.
 constexpr Duration kShareInterval = 50ms;
+constexpr double kMissedSeconds = 0.5;  // Over which late waking is averaged.
+// A longer one is a pause of the process, and says nothing of what follows.
+constexpr Duration kLongestMiss = 20ms;
 
 }  // namespace
 
@@ -47,7 +52,7 @@ void Link::ShareOut(Instant now) {
   early_waves_ = RoomForEarlyWaves();
   for (const Member& member : members_) {
     const auto own = std::ranges::lower_bound(wants, member.wants.quick);
-    double left = bytes_per_second_;
+    double left = bytes_per_second_ - std::min(missed_, bytes_per_second_ / 2);
     double unsated = everybody;
     for (auto want = wants.begin(); want != wants.end() && *want <= left / unsated; ++want) {
       if (want == own) continue;
@@ -80,11 +85,19 @@ bool Link::Needed() const {
          });
 }
 
+// A busy machine cannot fill a fast link, and the waves must be planned for what it does send.
+void Link::NoteMissed(double bytes, bool was_full, Instant now) {
+  if (now > missed_at_) missed_ *= std::exp(-Seconds(now - std::exchange(missed_at_, now)) / kMissedSeconds);
+  if (was_full && Needed())
+    missed_ += std::min(bytes, bytes_per_second_ * Seconds(kLongestMiss)) / kMissedSeconds;
+}
+
 Instant Link::Poll(Instant now, Datagrams& out) {
   const std::lock_guard lock(mutex_);
-  full_ = true;
   Pacer& pacer = now < lease_until_.load() ? pacer_ : trickle_;
-  if (!pacer.Ready(now)) return pacer.NextReady(Needed());
+  const bool ready = pacer.Ready(now);
+  NoteMissed(pacer.TakeMissed(), full_.exchange(true), now);
+  if (!ready) return pacer.NextReady(Needed());
   for (Member& member : members_) member.need = member.transmitter->Ask(now);
   if (now >= share_out_at_) {
     ShareOut(now);

@@ -43,6 +43,7 @@ class Link {
   void ShareOut(Instant now);
   Member* Next();
   bool Needed() const;
+  void NoteMissed(double bytes, bool was_full, Instant now);
 
   const double bytes_per_second_;
   const Subtotal::Total copy_repair_ = Subtotal::NewTotal();
@@ -57,6 +58,8 @@ class Link {
   std::array<uint64_t, kClaims> served_{};  // Those of the members that were served last.
   Instant share_out_at_;
   uint32_t early_waves_ = 0;
+  double missed_ = 0;  // Bytes a second that were needed, and lost to waking late.
+  Instant missed_at_;
 };
 
 }  // namespace pgdiode

@@ -26,7 +26,9 @@ Pacer::Pacer(double bytes_per_second)
 
 bool Pacer::Ready(Instant now) {
   if (now > now_) {
-    tokens_ = std::min(depth_, tokens_ + rate_ * Seconds(now - now_));
+    const double earned = tokens_ + rate_ * Seconds(now - now_);
+    tokens_ = std::min(depth_, earned);
+    missed_ += earned - tokens_;
     now_ = now;
   }
   for (; !window_.empty() && window_.front().at + kWindow <= now_; window_.pop_front()) {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <deque>
+#include <utility>
 
 #include "base/clock.h"
 
@@ -19,6 +20,8 @@ class Pacer {
   // When to try again after Ready() said no: late enough for a batch to be worth a system call.
   // Unless the link is `needed` in full, it leaves less time for waking late, and so makes larger batches.
   Instant NextReady(bool needed = true) const;
+  // The bytes that the link has gone without since the last call, because Ready() was asked too late.
+  double TakeMissed() { return std::exchange(missed_, 0); }
 
  private:
   struct Batch {
@@ -30,6 +33,7 @@ class Pacer {
   double depth_;
   double window_limit_;
   double tokens_ = 1;
+  double missed_ = 0;
   Instant now_;
   std::deque<Batch> window_;
   double window_bytes_ = 0;

@@ -37,6 +37,20 @@ RC_GTEST_PROP(PacerTest, HoldsTheRateOverAny10msHoweverItIsPolled, (uint32_t see
   }
 }
 
+TEST(PacerTest, WhatIsSentAndWhatIsMissedAddUpToTheLink) {
+  for (const auto& [step, missed] : {std::pair<Duration, double>(250us, 0), {1ms, 37e6}}) {
+    Pacer pacer(100e6);
+    pacer.Ready(kStart);
+    pacer.TakeMissed();
+    double sent = 0;
+    for (Instant now = kStart; now < kStart + 1s; now += step) {
+      for (; pacer.Ready(now); sent += kLargest) pacer.Sent(kLargest, now);
+    }
+    EXPECT_NEAR(pacer.TakeMissed(), missed, 2e6);
+    EXPECT_NEAR(sent + missed, 99e6, 2e6);
+  }
+}
+
 TEST(PacerTest, AnEagerSenderGetsNearlyTheWholeLink) {
   for (const double rate : {125e3, 1.25e6, 12.5e6, 100e6, 1.25e9}) {
     Pacer pacer(rate);

@@ -11,7 +11,6 @@
 namespace pgdiode {
 namespace {
 
-constexpr Duration kStep = 250us;
 constexpr Duration kDrain = 30s;
 constexpr uint64_t kQuota = 1200 << 20;
 constexpr double kFloodSeconds = 0.15;  // The time constant with which a checkpoint's page images fall off.
@@ -24,6 +23,7 @@ struct Traffic {
   double flood_mb = 22;
   double storm_mb_per_s = 0;  // In a storm, commits also come ten times as often.
   double storm_seconds = 4;
+  int step_us = 250;
   double period_seconds = 60;  // Of floods and storms.
 
   double Phase(double at) const { return std::fmod(at + period_seconds / 2, period_seconds); }
@@ -48,7 +48,7 @@ class Bench {
   // Returns false if a commit never arrived.
   bool Run() {
     const Instant end = kStart + FromSeconds(traffic_.warm_up_seconds + traffic_.seconds);
-    for (; now_ < end || (!commits_.empty() && now_ < end + kDrain); now_ += kStep) {
+    for (; now_ < end || (!commits_.empty() && now_ < end + kDrain); now_ += traffic_.step_us * 1us) {
       while (next_commit_ <= std::min(now_, end)) Commit();
       Cut();
       if (now_ >= prepare_at_) prepare_at_ = transmitter_.Prepare(now_);
@@ -167,6 +167,8 @@ int Main(int argc, char** argv) {
   app.add_option("--storm-mb-s", traffic.storm_mb_per_s, "The rate in a storm");
   app.add_option("--storm-seconds", traffic.storm_seconds);
   app.add_option("--period", traffic.period_seconds, "Seconds between floods, and between storms");
+  app.add_option("--step-us", traffic.step_us, "How often the sender runs. A busy machine wakes it late")
+      ->check(CLI::IsMember({250, 500, 1000, 2000}));
   CLI11_PARSE(app, argc, argv);
   shape.paired_burst_percent = paired ? 100 : 0;
   shape.paired_burst_min_gap = 100ms;
