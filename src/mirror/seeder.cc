@@ -245,6 +245,10 @@ std::optional<Result<>> Seeder::Watch() {
     }
   }
   if (outcome && *outcome && attempt.check) {
+    // All of it may be for new pages, and a full disk would leave the files half patched.
+    if (context_.machine.FreeBytes() < attempt.bytes)
+      return Fail(Error{"the disk has no room to apply it", "make room, or run `pgdiode reseed --cancel`",
+                        kDiskFull});
     const Result<bool> has_wal = HasWalOfPatch();
     if (!has_wal) return Fail(has_wal.error());
     attempt.patch_is_ready = *has_wal;

@@ -9,6 +9,8 @@ namespace {
 
 // A file that is written twice within one tick of its file system's clock keeps its stamp.
 constexpr Duration kStampTick = 2s;
+// From access/clog.h, which has two bits for a transaction.
+constexpr int kCommitted = 1, kAborted = 2;
 
 tl::unexpected<Error> Misfit(std::string message) { return Fail(Error{std::move(message), {}, kMisfit}); }
 
@@ -17,7 +19,6 @@ bool IsCommitLog(const CopyPiece& piece) { return FileName::Of(piece.path).direc
 // Hints are outside the digests. A transaction that spans a fork may have ended one way here and another on
 // the plant, and then hints here would show rows that the plant lacks.
 Result<> CheckOutcomes(const CopyPiece& piece, ByteView own) {
-  constexpr int kCommitted = 1, kAborted = 2;  // From access/clog.h, which has two bits for a transaction.
   for (size_t at = 0; at < own.size(); ++at) {
     for (int shift = 0; shift < 8 && own[at] != piece.bytes[at]; shift += 2) {
       const int ours = own[at] >> shift & 3;

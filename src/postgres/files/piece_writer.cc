@@ -12,6 +12,23 @@ namespace {
 constexpr size_t kMaxOpenFiles = 256;
 constexpr const char* kDiskHint = "check the disk and its free space";
 
+// Of the entries in one directory. It follows no link.
+Result<> RemoveUnlisted(const Path& pgdata, const Path& relative, const CopyListing& listing,
+                        const std::set<Path>& directories) {
+  for (const std::string& name : TRY(RealDisk().List(pgdata / relative))) {
+    const Path entry = relative / name;
+    std::error_code error;
+    const auto status = std::filesystem::symlink_status(pgdata / entry, error);
+    if (error)
+      return Fail(fmt::format("cannot examine {}: {}", (pgdata / entry).string(), error.message()),
+                  kDiskHint);
+    const bool wanted = is_directory(status) ? directories.contains(entry)
+                                             : is_regular_file(status) && listing.files.contains(entry);
+    if (!wanted) TRY(RealDisk().Remove(pgdata / entry));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<Bytes> ReadPlaceOf(const CopyPiece& piece, const Path& pgdata) {
@@ -79,22 +96,6 @@ Result<> PieceWriter::Sync() {
   return {};
 }
 
-// It follows no link, so it never removes anything outside the directory.
-Result<> PieceWriter::RemoveUnlisted(const Path& relative, const CopyListing& listing,
-                                     const std::set<Path>& directories) {
-  for (const std::string& name : TRY(RealDisk().List(pgdata_ / relative))) {
-    const Path entry = relative / name;
-    std::error_code error;
-    const auto status = std::filesystem::symlink_status(pgdata_ / entry, error);
-    if (is_directory(status) && directories.contains(entry)) {
-      TRY(RemoveUnlisted(entry, listing, directories));
-    } else if (!is_regular_file(status) || !listing.files.contains(entry)) {
-      TRY(RealDisk().Remove(pgdata_ / entry));
-    }
-  }
-  return {};
-}
-
 Result<> PieceWriter::Finish(const CopyListing& listing) {
   TRY(Sync());
   std::set<Path> directories;
@@ -104,8 +105,12 @@ Result<> PieceWriter::Finish(const CopyListing& listing) {
   for (const char* directory : StandardDirectories()) want(directory);
   for (const std::string& directory : listing.directories) want(directory);
   for (const auto& [path, size] : listing.files) want(Path(path).parent_path());
-  TRY(RemoveUnlisted({}, listing, directories));
-  for (const Path& directory : directories) TRY(MakeDirectory(directory));
+  // Parents come first, so a link is removed before anything is looked for beyond it.
+  TRY(RemoveUnlisted(pgdata_, {}, listing, directories));
+  for (const Path& directory : directories) {
+    TRY(MakeDirectory(directory));
+    TRY(RemoveUnlisted(pgdata_, directory, listing, directories));
+  }
 
   for (const auto& [path, size] : listing.files) {
     const Path file = pgdata_ / path;

@@ -26,8 +26,6 @@ class PieceWriter {
 
  private:
   Result<> MakeDirectory(const Path& relative);
-  Result<> RemoveUnlisted(const Path& relative, const CopyListing& listing,
-                          const std::set<Path>& directories);
 
   const Path pgdata_;
   std::map<std::string, Fd> unsynced_files_;

@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from plant_tools import PATIENCE, Snapshot, answer, assert_mirrored, start_primary, wait_for_answer
+from plant_tools import PATIENCE, Snapshot, answer, assert_mirrored, rebuild, start_primary, wait_for_answer
 
 from lab import compare, copies
 
@@ -112,6 +112,10 @@ def test_a_gap_is_cured_in_place_through_kills(start_lab, checksums):
     primary.sql("DROP TABLE places")  # Points have no hash to compare them by.
     assert_mirrored(h)
     assert "patches the database in place" in mirror.run("logbook").stdout
+
+    if not checksums:
+        rebuild(mirror)  # From the whole copy, the WAL up to the gap, and the patch.
+        assert_mirrored(h)
 
 
 def like_work_with_other_values(primary, restored):
