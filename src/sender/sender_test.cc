@@ -32,6 +32,7 @@ class SenderTest : public ::testing::Test {
   }
 
   Result<> Stream() {
+    if (log_stalls) return {};
     if (!source) {
       source = TRY(plant.Connect());
       TRY(sender->log().Attach(*source, wall));
@@ -86,6 +87,7 @@ class SenderTest : public ::testing::Test {
 
   FakePlant plant;
   MemoryDisk disk;
+  bool log_stalls = false;
   SenderSettings settings{"/data", {.bytes_per_second = 10e6}, 16 << 20};
   std::mt19937_64 random{1};
   WallTime wall = kNoon;
@@ -110,10 +112,12 @@ TEST_F(SenderTest, ALaterPassBuildsOnlyOnPiecesWhoseCommitsWereShipped) {
     return pass;
   };
   auto pass = begin();
-  plant.Commit();
-  sender->Maintain(now);
+  log_stalls = true;
+  Run(3s);
+  ASSERT_TRUE(pass->AllHasLeft());
   pass->Abandon(now);
   pass.reset();
+  log_stalls = false;
 
   pass = begin();
   EXPECT_EQ(ledger().copies.passes.size(), 1);
