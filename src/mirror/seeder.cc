@@ -297,7 +297,9 @@ void Seeder::Conclude(const Result<>& outcome) {
   if (for_good || (code == kDiskFull && !finishing && (beside_bytes_ || !assembled)))
     std::ignore = workshop_.Clear();
   const Duration rest = code == kDiskFull && beside_bytes_ ? kShunAfterHalt : kShunAfterFailure;
-  shunned_until_[last_source_] = for_good ? Instant::max() : machine.now() + rest;
+  // The first damage may be this disk's, so only a second is held against the copy.
+  const bool retry = code == kDamaged && once_damaged_.insert(last_source_).second;
+  shunned_until_[last_source_] = for_good && !retry ? Instant::max() : machine.now() + rest;
 }
 
 }  // namespace pgdiode

@@ -82,6 +82,7 @@ class Seeder {
   std::string last_damage_;
   int repeats_ = 0;  // Of that damage, with no database opening in between.
   std::map<std::string, Instant> shunned_until_;
+  std::set<std::string> once_damaged_;
   Guarded<Progress> progress_;
 };
 

@@ -47,6 +47,10 @@ TEST(PinnedScenarioTest, ASenderWhoseAnchorIsGoneFindsAnotherInWhatItsNewSlotKee
                                 "FAULT the plant restarts", "the WAL at 0/80000 has already been removed"});
 }
 
+TEST(PinnedScenarioTest, ACopyWhosePiecesRotOnTheMirrorIsFetchedAgain) {
+  ExpectToPassThrough(13004551, {"FAULT mirror-1: flipped bits", "base/1/5 is lost", "built a database"});
+}
+
 TEST(PinnedScenarioTest, AClockThatIsSetForwardAsADelayBeginsMakesNoMirrorLiveOnOldData) {
   ExpectToPassThrough(3017690, {"live, open", "FAULT sender: clock off by 2 s (4.64 s)",
                                 "FAULT packets take 2.5 s for 12.67 s", "FAULT sender: crash loop (2.01 s)"});
