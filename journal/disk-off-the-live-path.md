@@ -1,0 +1,73 @@
+# The disk off the live path
+
+## The problem
+
+On separate machines, a mirror whose disk gave 250 MiB/s and 3,000 IOPS had a p99 of 6 s and more at peak, against the 3 s promised.
+The job needs 48 MB/s. Sampling the kernel stacks showed three fsyncs between a frame and its readers: the spool's, the walreceiver's, and that
+of `pg_control`. An idle fsync takes under a millisecond. Each of these waited for seconds, behind the gigabyte that a restartpoint or the kernel had queued.
+
+## The design
+
+| Part | What it does |
+|---|---|
+| Spool behind | `BranchKeeper` syncs each second, at a new run, at 512 MB, and when the standby asks |
+| WAL in memory | `WalMemory`: up to 32 files with no name, which the standby inherits and the preloaded library opens in place of segments |
+| The barrier | The library holds each write of `pg_control` until the spool is synced |
+| Pacing | `WriteBack` writes changed files 2 MB at a time and waits for each piece. The library does the same before an fsync |
+| Spreading | The background writer is on, and a restartpoint takes 30 s for each GB of buffers |
+| Pages once | The library turns replay's page of zeros into `fallocate` |
+| Drops aside | The library renames a dropped file, and the mirror frees it |
+
+### Where the WAL lives
+
+The plan was a link from `pg_wal` to a directory in `/dev/shm`. It was not built, for these reasons:
+
+| Option | Against it |
+|---|---|
+| A directory in `/dev/shm` | Containers give 64 MB. A logout can empty it, and a full one makes the walreceiver panic. A killed mirror leaks it, and a second mirror's sandbox can reach it. Each needs a fallback or a sweep |
+| Files on the disk that are never synced, and removed young | Their creation and `durable_rename` still wait for the disk, and the kernel writes them under pressure |
+| Links in `pg_wal` to `/proc/self/fd/N` | Any tool that follows one opens a file of its own |
+| **Inherited `memfd`s, found by name in a shared page** | It needs the preloaded library, which was there already |
+
+A segment with no free slot is an ordinary file, so there is one fallback, and it is the old behaviour. Slots are reused without being cleared. And since a
+segment exists before the walreceiver wants it, that no longer takes `ControlFileLock`, behind which it had waited for `pg_control`.
+
+Every start now begins with no segments. That one rule replaced the code that mended short, blamed and half-switched segments, the scan for
+the end of held WAL, and `FileCopyGuard`'s reading of `pg_wal`, which had cost a cold start up to 21 s. The price: a rotten spool is no longer covered by a second copy.
+
+Two things in PostgreSQL's source would have broken it:
+
+- A start streams from the redo point but replays nothing before it has read the checkpoint's record, gigabytes later. So that record's pages are put in `pg_wal` first, and removed when the stream begins.
+- A restartpoint reads prepared transactions' records again from `pg_wal`. Keeping the segments that have one would need another look at each record.
+  Instead the library asks for any segment that has left memory, which also covers whatever else may read back.
+
+### What a power cut may take
+
+The plan was to bound the unsynced tail and fetch it again. But receivers serve frames before they sync them. So a cut of the whole site could leave data files
+that need WAL which nobody on this side has, and no way to become consistent. The barrier removes the case: it is the rule of a write-ahead log, with the spool as the log. A standby whose mirror is frozen
+calls `syncfs` itself, so that its readers do not hang.
+
+The kernel reports a failed write once, perhaps to `WriteBack`. So the barrier also waits for the pieces begun before it, and no restartpoint can complete over a lost page.
+
+Three things can still be ahead of the spool:
+
+| What | Rule |
+|---|---|
+| The manifest | It syncs the spool before it is saved |
+| Files that replay changes with no word in `pg_control`, such as a dropped database's | A mismatch at a start is no damage while the WAL can still come back (`LostTail`). Listing such records, to sync before each, would have been a list to keep right for five versions |
+| What readers saw | The opening rule never leaned on the tip. But a new run could lead the shortened branch round a fork that readers were past, so it first keeps to its run as far as a receiver says that it was served |
+
+FIGURES
+
+## Wrong guesses
+
+- **That the fsyncs were all.** With them gone, p99 was still 1.1 to 1.3 s. Stack samples showed every long wait in `truncate`, as a dropped partition's extents were
+  discarded one by one. Pacing and `fallocate` had made it worse, since more of each file had reached the disk.
+- **That the spread should follow the plant's interval.** A restartpoint writes at most the buffers, whatever the interval, and 30 s were as good as 60. Longer only adds to what a restart replays.
+- **That `max_wal_size` should be out of the way.** At 1 TB, a restartpoint came no sooner than two minutes after a start. A mirror whose power was cut every 30 s replayed the same 4 GB and more each time, until
+  the test's disk of 8 GB was full. With 4 GB for each GB of buffers it binds only in a backlog.
+- **That a forced promotion was harmless once `pg_wal` is emptied.** Its history file stayed, and the standby looked well. Histories are now written afresh from the feed at each start.
+
+## Not done
+
+Scattered writes, and `shared_buffers` sized from the plant. Several mirrors on one disk. XFS, and real disks.
