@@ -50,7 +50,8 @@ ssize_t WriteParts(int fd, const iovec* parts, int count, off_t offset) asm("pwr
 int Sync(int fd) asm("fsync");
 
 ssize_t Write(int fd, const void* data, size_t size, off_t offset) {
-  return ExtendInstead(fd, data, size, offset) ? kPageBytes : syscall(SYS_pwrite64, fd, data, size, offset);
+  return ExtendInstead(fd, data, size, offset) ? ssize_t{kPageBytes}
+                                               : syscall(SYS_pwrite64, fd, data, size, offset);
 }
 
 // From version 16 on, zeros come this way.

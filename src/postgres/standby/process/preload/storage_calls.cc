@@ -134,6 +134,6 @@ bool IsNeedless(const char* path) {
 
 // PostgreSQL calls this only to drop a relation. Freeing a partition's pages and blocks would hold replay up
 // for a second or more.
-extern "C" int truncate(const char* path, off_t size) {
-  return size == 0 && pgdiode::HandOver(path) ? 0 : static_cast<int>(syscall(SYS_truncate, path, size));
+extern "C" int truncate(const char* file, off_t length) {
+  return length == 0 && pgdiode::HandOver(file) ? 0 : static_cast<int>(syscall(SYS_truncate, file, length));
 }
