@@ -28,7 +28,7 @@ Result<> BranchKeeper::Sync(const Branch& branch) {
   if (outcome) {
     holdings_.With([&](Holdings& holdings) {
       synced_ = std::min(held, holdings.tip());
-      if (held < std::min(tip, holdings.tip()) && !holdings.lost) holdings.lost = held;
+      if (held < std::min(tip, holdings.tip())) holdings.lost = held;
     });
   }
   if (outcome && held < tip) {

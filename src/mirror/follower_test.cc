@@ -320,6 +320,19 @@ TEST_F(FollowerTest, AfterAFailedSyncNothingMoreIsShownUntilItsFramesAreDurable)
   EXPECT_EQ(Feed(original), 3000);
 }
 
+TEST_F(FollowerTest, AllThatAFailedSyncHasCostIsAskedForThoughTheStandbyMissedOnlyItsEnd) {
+  const std::vector<Frame> frames = Cut(1, 0, 2000);
+  Offer(frames);
+  disk.SetFaults({.sync = 1});
+  EXPECT_FALSE(follower->Sync());
+  disk.SetFaults({});
+  EXPECT_EQ(Feed(original, 1000), 1000);
+  EXPECT_FALSE(follower->Offer({frames[1]}));
+  EXPECT_EQ(follower->view().lost, kFirstLsn);
+  EXPECT_TRUE(follower->Offer({frames[0]}));
+  EXPECT_FALSE(follower->view().lost);
+}
+
 TEST_F(FollowerTest, ANewRunIsDurableBeforeAnyOfItIsShown) {
   Offer(Cut(1, 0, 1000));
   ASSERT_EQ(Offer(Cut(2, 0, 3000)), 3000);
