@@ -92,7 +92,10 @@ Result<> BranchWriter::Commit(Draft draft) {
   Branch longer = branch_;
   for (const auto& [header, opened] : draft.frames) longer.Advance(header, opened.notes);
   longer.tip.point.anchor = draft.tip.anchor;
-  TRY(parts_.keeper.Admit(longer, longer.legs.size() > branch_.legs.size()));
+  if (Result<> admitted = parts_.keeper.Admit(longer, longer.legs.size() > branch_.legs.size()); !admitted) {
+    Publish();  // One hole may be filled all the same, and only then is the next asked for.
+    return admitted;
+  }
 
   if (!draft.frames.empty()) anchor_lost_.reset();
   branch_ = std::move(longer);

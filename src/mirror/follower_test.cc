@@ -388,6 +388,27 @@ TEST_F(FollowerTest, RottenWalIsFetchedAgainFromTheRunOnRecord) {
   EXPECT_FALSE(follower->view().lost);
 }
 
+// Seeds 13003549 and 13004288.
+TEST_F(FollowerTest, AllThatAFailedSyncCostIsFetchedAgainThoughALaterHoleIsAskedForFirst) {
+  const std::vector<Frame> frames = Cut(1, 0, 4000);
+  Offer({frames[0]});
+  ASSERT_TRUE(follower->Maintain(0));
+  Offer(frames);
+  disk.SetFaults({.sync = 1});
+  ASSERT_FALSE(follower->Maintain(0));
+  disk.SetFaults({});
+  ASSERT_EQ(Feed(original, 3000), 3000);
+  for (int turn = 0; turn < 8; ++turn) {
+    const size_t wanted =
+        (follower->Next({.runs = {Summary(1, 0, 4000)}}, {1}).value().from - kFirstLsn) / 1000;
+    if (wanted < frames.size()) std::ignore = follower->Offer({frames[wanted]});
+    std::ignore = follower->Maintain(0);
+  }
+  EXPECT_FALSE(follower->view().lost);
+  EXPECT_TRUE(follower->Maintain(0));
+  EXPECT_EQ(Feed(original), 4000);
+}
+
 // Seed 9008462. The standby needs none of that WAL, but it holds the commit that proves the next run.
 TEST_F(FollowerTest, RottenWalIsFetchedAgainIfTheProofOfAnotherRunNeedsIt) {
   plant.SwitchSegment();
