@@ -33,7 +33,11 @@ bool ExtendInstead(int fd, const void* data, size_t size, off_t offset) {
   // Files that grow side by side would otherwise take turns on the disk, page by page.
   const off_t step = std::min(static_cast<off_t>(std::bit_floor<uint64_t>(offset) / 8), kMaxStepBytes);
   if (offset % step == 0) fallocate(fd, FALLOC_FL_KEEP_SIZE, offset, step);
-  const bool extended = fallocate(fd, 0, offset, kPageBytes) == 0;
+  // Where the space is there already, moving the end is the cheaper way to the same.
+  const off_t end = offset + static_cast<off_t>(kPageBytes);
+  const bool reserved = file.st_blocks * 512 >= end;
+  const bool extended =
+      (reserved ? syscall(SYS_ftruncate, fd, end) : fallocate(fd, 0, offset, kPageBytes)) == 0;
   errno = errno_before;
   return extended;
 }
