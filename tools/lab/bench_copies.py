@@ -76,8 +76,8 @@ def first_copy(lab: Lab, victim: str | None) -> int:
     sent = frame_bytes(h)
     memory = [psutil.Process(node.pid).memory_info().rss >> 20 for node in (h.sender, h.mirrors[0])]
     print(
-        f"restart of {victim or 'nothing':9}{sent / 1e6:10.0f} MB of frames, {wire / 1e6:.0f} MB in all on the link, "
-        f"live after {took:5.1f} s, "
+        f"restart of {victim or 'nothing':9}{sent / 1e6:10.0f} MB of frames, "
+        f"{wire / 1e6:.0f} MB in all on the link, live after {took:5.1f} s, "
         f"sender and mirror hold {memory} MB",
         flush=True,
     )
