@@ -10,14 +10,14 @@ namespace pgdiode::sim {
 namespace {
 
 // If a change to the simulator's draws loses one of `events`, find another seed that has them all.
-void ExpectToPassThrough(uint64_t seed, std::initializer_list<std::string_view> events) {
+void ExpectToPassThrough(uint64_t seed, std::initializer_list<std::string_view> events, bool pieces = false) {
   std::ostringstream stream;
   const auto usual = spdlog::default_logger();
   spdlog::set_default_logger(
       std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::ostream_sink_st>(stream)));
   {
     Plan plan = Plan::FromSeed(seed);
-    plan.pieces = false;  // As when these seeds failed.
+    plan.pieces = pieces;  // As when the seed failed.
     Simulation simulation(plan);
     simulation.RunPlan();
     EXPECT_EQ(simulation.world.violation, "");
@@ -48,7 +48,8 @@ TEST(PinnedScenarioTest, ASenderWhoseAnchorIsGoneFindsAnotherInWhatItsNewSlotKee
 }
 
 TEST(PinnedScenarioTest, ACopyWhosePiecesRotOnTheMirrorIsFetchedAgain) {
-  ExpectToPassThrough(13004551, {"FAULT mirror-1: flipped bits", "base/1/5 is lost", "built a database"});
+  ExpectToPassThrough(13004551, {"FAULT mirror-1: flipped bits", "base/1/5 is lost", "built a database"},
+                      /*pieces=*/true);
 }
 
 TEST(PinnedScenarioTest, AClockThatIsSetForwardAsADelayBeginsMakesNoMirrorLiveOnOldData) {
