@@ -126,13 +126,12 @@ std::string Settings(const StandbyConfig& config, int major, const Limits& limit
   // journal/looking-ahead.md.
   if (major >= 15) set("recovery_prefetch", "off");
   // A restartpoint needs a checkpoint from the plant, and writes the buffers at most. It is spread over 30 s
-  // for each GB of them, since longer would only add to what a restart replays. Twice that GB of WAL ends it
-  // sooner, which takes a backlog.
+  // for each GB of them, or over as much WAL as they hold. Longer would only add to what a restart replays.
   const uint64_t spread_mb = std::clamp<uint64_t>(config.shared_buffers_mb, 1024, 10 * 1024);
   set("checkpoint_timeout", 30 * spread_mb / 1024);
   // PostgreSQL does not start unless both are at least two segments.
   const uint64_t segment_mb = config.layout.segment_bytes >> 20;
-  set("max_wal_size", 4 * std::max(spread_mb, segment_mb));
+  set("max_wal_size", 2 * std::max(spread_mb, 2 * segment_mb));
   set("min_wal_size", std::max<uint64_t>(80, 2 * segment_mb));
   set("max_slot_wal_keep_size", 0);  // A slot would keep WAL for a client. Only the archive port serves any.
   // It tells how long each restartpoint took, in two lines a minute that no operator acts on. Turn it on to
