@@ -37,7 +37,9 @@ class MirrorHost::Model final : public Machine {
   Result<std::unique_ptr<Standby>> StartStandby(const Path& pgdata, const Branch& branch, WalFeed& feed,
                                                 bool /*for_readers*/) override {
     Database& database = host_.databases_.at(pgdata);
-    if (const Lsn tip = branch.tip.point.lsn; tip < database.end() && !host_.disk_misreads)
+    // A failed sync can take what was given and not yet synced, like a power cut.
+    const Lsn owed = host_.disk_ailed ? database.start + database.synced : database.end();
+    if (const Lsn tip = branch.tip.point.lsn; tip < owed && !host_.disk_misreads)
       world_.Violation("the standby holds WAL that the branch has forgotten: from {}", FormatLsn(tip));
     return std::make_unique<ModelStandby>(world_, host_.process(), database, feed);
   }

@@ -277,14 +277,20 @@ void Spool::Rescan(const SegmentId& id) {
     std::vector<FrameHeader> none;
     return *file ? ScanSegment(**file, id, known, verifier_).value_or(none) : none;
   };
+  // A frame that was forgotten after a failed sync may still be read, but no later sync would write it.
+  const auto among = [](const Intervals& symbols, const FrameHeader& header) {
+    return pgdiode::Holds(symbols, header.place.first);
+  };
   SegmentIndex sound;
-  for (const FrameHeader& header : scan({})) sound.Add(header);
+  for (const FrameHeader& header : scan({})) {
+    if (among(before, header)) sound.Add(header);
+  }
   const size_t lost = (before - sound.Symbols()).size();
   if (lost == 0) return;
 
   std::unique_lock lock(mutex_);
   if (!Find(id)) return;
-  Touch(id);
+  const Intervals latest = Touch(id).index.Symbols();
   SetStretches(id, sound.stretches);
   unsynced_[id].before.clear();
   ++damage_;
@@ -296,7 +302,9 @@ void Spool::Rescan(const SegmentId& id) {
   lock.lock();
   if (!Find(id)) return;
   Touch(id);
-  for (const FrameHeader& header : stored_meanwhile) AddFrame(header);
+  for (const FrameHeader& header : stored_meanwhile) {
+    if (among(latest, header)) AddFrame(header);
+  }
 }
 
 void Spool::ScrubNext() {
