@@ -66,5 +66,5 @@ Eight mirrors were frozen at eight steps of a patch, and the machine's unsynced 
 - Without access to files, every pass reads the whole plant. So a restart saves bytes and no reading, and a sender that dies more often than a reading takes never finishes.
   Reading by `pg_read_binary_file` would cure both, but needs a forged label and a watch on `full_page_writes`. It was not built.
 - Repair fills whatever the link has spare. Counting that, a restart costs 21% (sender) or 39% (primary) more bytes until a mirror is live, since that comes later.
-- A copy larger than 5/16 of the sender's spool is sent and repaired once before it can be evicted, which halves its speed.
+- A copy larger than 5/16 of the sender's spool is sent and repaired once before it can be evicted, so 5 GB took 49 s in place of 34.
 - A mirror's proof by the plant skips resumed copies and patches.
