@@ -28,3 +28,8 @@ invalidates snapshots of `pg_db_role_setting`.
 | A mirror halts after its own spool rots (seed 9008462) | | Lost WAL was fetched again only if the standby or the digest needed it, and not for the anchor. Later changes to the sender shifted that seed's draws, so a unit test holds the case |
 | A zeroed `pg_subtrans` is not found | The ratchet had yet to engage | Probably the test. It knew a stamp by its change time alone, which a large file of the same restartpoint shares, and large files are stamped before small ones are read. It was not reproduced |
 | The test of a crash inside a large record hangs | | The test froze the session that clears WAL for the sender: 1 run of 15 failed. With the sender frozen in its place until the record stands still, none of 50 did |
+
+## A live mirror that nobody could reach
+
+Chaos seed 7107 flipped a bit in the secret of a mirror's own TLS key. OpenSSL's check of a server's key compares only the public halves, and the mirror's
+probe uses no TLS. So it was `live` while every handshake failed. The two halves and the certificate's signature are now checked at each start.

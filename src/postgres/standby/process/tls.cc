@@ -77,6 +77,24 @@ std::string SignOwnIdentity(const std::string& common_name) {
   return Identity(key, chain);
 }
 
+// A server compares only public halves, so it would start with a rotten secret and then fail every handshake.
+bool HalvesMatch(const Key& key) {
+  const Owned<EVP_PKEY_CTX, EVP_PKEY_CTX_free> context(
+      EVP_PKEY_CTX_new_from_pkey(nullptr, key.get(), nullptr));
+  const bool match = context && EVP_PKEY_pairwise_check(context.get()) != 0;  // Negative if it cannot tell.
+  ERR_clear_error();
+  return match;
+}
+
+bool IsSoundOwnIdentity(const std::string& identity) {
+  const Key key = ParseKey(identity);
+  const Result<Certificates> chain = ParseCertificates(identity);
+  const bool sound = key && HalvesMatch(key) && chain && !chain->empty() &&
+                     X509_verify(chain->front().get(), key.get()) == 1 && ServerContext(identity);
+  ERR_clear_error();
+  return sound;
+}
+
 }  // namespace
 
 Result<Certificates> LoadCertificates(const Path& path) {
@@ -101,6 +119,7 @@ Result<std::string> LoadIdentity(const TlsFiles& files) {
     return Fail(files.key.string() + " holds no private key in PEM form without a passphrase",
                 "convert it with `openssl pkey`");
   }
+  if (!HalvesMatch(key)) return Fail(files.key.string() + " is damaged", "copy it again");
   using std::filesystem::perms;
   std::error_code error;
   if ((std::filesystem::status(files.key, error).permissions() & perms::others_all) != perms::none)
@@ -120,9 +139,7 @@ Result<TlsFiles> KeepOwnIdentity(const Path& directory, const std::string& name)
   Disk& disk = RealDisk();
   // The key's file holds the certificate too, so that the two cannot be lost apart.
   const std::string held = disk.Exists(files.key) ? TRY(disk.ReadFile(files.key)) : "";
-  if (!ParseKey(held) ||
-      !ParseCertificates(held).map([](const Certificates& all) { return !all.empty(); }).value_or(false) ||
-      !ServerContext(held)) {
+  if (!IsSoundOwnIdentity(held)) {
     TRY(disk.ReplaceFile(files.key, SignOwnIdentity(name)));
     spdlog::info("signed a new certificate for readers: {}", files.certificate.string());
   }
