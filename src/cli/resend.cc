@@ -48,7 +48,7 @@ Action DeclareResend(CLI::App& app) {
           ->excludes("--copy");
   return [=]() -> Result<> {
     if (*copy || *since) return SendCopy(Value(config), *since ? TRY(ParseLsn(Value(since))) : 0);
-    if (!*range.from) return Fail("say what to resend", "give --copy, --since, or --from and --to");
+    if (!*range.from) return Fail("say what to resend", "give --since, --copy, or --from and --to");
     return Resend(Value(config), TRY(range.Parse()));
   };
 }
