@@ -6,8 +6,8 @@ namespace pgdiode {
 namespace {
 
 constexpr size_t kMaxLegs = 1024;
-// Replay should begin on a batch while the rest is being checked. Each step has a fixed cost, so they double.
-constexpr size_t kFirstStep = 512 << 10;
+// Replay should begin on a batch while the rest is being checked, and while its bytes are still in the cache.
+constexpr size_t kStepBytes = 256 << 10;
 
 }  // namespace
 
@@ -53,10 +53,10 @@ Result<> BranchWriter::Offer(const std::vector<Frame>& frames) {
 
   TRY(RebuildHasher());
   Result<> outcome;
-  auto frame = frames.begin();
-  for (size_t step = kFirstStep; outcome && frame != frames.end(); step *= 2) {
+  for (auto frame = frames.begin(); outcome && frame != frames.end();) {
     Draft draft{branch_.tip.point, hasher_, prover_};
-    for (const Lsn until = draft.tip.lsn + step; outcome && frame != frames.end() && draft.tip.lsn < until;)
+    for (const Lsn until = draft.tip.lsn + kStepBytes;
+         outcome && frame != frames.end() && draft.tip.lsn < until;)
       outcome = Extend(draft, *frame++);
     TRY(Commit(std::move(draft)));
   }
