@@ -22,6 +22,7 @@ loses its unsigned symbols, and so becomes a hole again.
 
 We feared the cost of a write for each packet. At 54 MB/s of WAL on a nearly full 800 Mbit/s link, a receiver serving
 three mirrors took 0.35 core and 86 MB (commit 333ce5e, `scripts/bench-lag`, files in memory), so writes were never batched.
+Later, live frames came to [gather in memory](the-corporate-path.md) first, and go to these files only if they have to wait.
 
 ## What went wrong
 
