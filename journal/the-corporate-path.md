@@ -25,11 +25,28 @@ time gives its own gain. Runs of one build differ by about 4%.
 | A reply's TLS records leave together (1c7b9b4) | `pull`, wake-ups a second | 1,230–1,270 | 1,020–1,270 |
 | A receiver reads a mirror's next request when the frame comes (8d2e7cb) | Quiet `serve`, wake-ups | 184 | 130 |
 | No pause after packets that come in batches (99ea68f) | Receiver, `drain` | 53–58 | 57–67 |
-| Even steps through a batch | p99 | STEP_A | STEP_B |
+| No sleep of zero between fetches | Mirror, `pull` | 234–249 | 224–239 |
+| | Its wake-ups; on a quiet link | 1,000–1,120; 137 | 700–770; 66 |
+| Even steps through a batch, with a burst every 3 s at 30 MB/s | p99, ms | 241, 268, 326 | 276, 259, 323 |
 
-The pause was 0.6 ms at peak, so dropping it gains 0.3 ms, which these machines could not show.
+The pause was 0.6 ms at peak, so dropping it should gain 0.3 ms, which these machines could not show. Even steps gained nothing that
+could be measured, and stay because they are simpler. The sleep of zero was found only by recording the stack at each
+`sched:sched_switch`: a wait whose deadline has passed still lasts the timer's slack. We had put those wake-ups down to a lock.
 
-RESULTS
+Against 6020584, in turn on one machine, on fresh seeds. The new build includes the same day's changes to the sender, the disk and replay,
+and at peak it carried 5% to 10% more WAL, since it left the primary more CPU.
+
+| | 6020584 | Now | Ratio | Aim |
+|---|---|---|---|---|
+| Receiver, with the sender's old 10 ms frames | 238, 230, 210 | 179, 164, 160 | 0.74 | 0.45: missed |
+| Mirror, the same | 434, 412, 409 | 373, 371, 380 | 0.90 | 0.5: missed |
+| Receiver, with prompt frames | 215, 213 | 174, 168, 165 | 0.79 | 1 |
+| Mirror, the same | 383, 402 | 360, 378, 384 | 0.95 | 1 |
+| Quiet receiver, wake-ups a second, with three mirrors | 364, 366, 360 | 281, 286, 284 | | 150: missed |
+| Quiet mirror | 519, 503, 508 | 356, 365, 365 | | 150: missed |
+
+The quiet runs were not in turn, and prompt frames here were only about 200 a second. With three mirrors the machine was overloaded: in
+one pair a receiver took 225 at 22 MB/s before, and 219 at 29 MB/s after.
 
 ## One decoder, and why it runs three times
 
@@ -77,6 +94,7 @@ an unproven counter must not enter the replay window. With ipsec-mb all the open
 - **A receiver** is half kernel: a wake-up and a copy for each of the sender's batches, a hand-over for each frame, and fresh
   pages for the spool. Opening packets on the draining thread would save the hand-over, but a historian whose disk hangs must not stop the socket.
 - **A mirror's** `pull` is two thirds of it. That is SHA-256, unpacking and the signature, which the format fixes, and three TLS streams.
-- **A quiet link** keeps its pause of up to 10 ms. QUIET
-- **A quiet mirror** wakes 60 times a second for three copies of 20 frames, 60 for catalogs, and 200 for checks that run every 40 or 50 ms on
+- **A quiet link** keeps its pause of up to 10 ms. Without it p50 fell from 16.5 ms to 13.5, but the sender spreads its
+  packets out, so `drain` woke 820 times a second in place of 96, and a receiver took twice the CPU.
+- **A quiet mirror** wakes 60 times a second for three copies of 20 frames, 60 for catalogs, and 160 for checks that run every 40 or 50 ms on
   six threads. They are apart so that one which hangs silences no other. Only slower checks, and so later alarms, would reach 150.
