@@ -112,7 +112,10 @@ class Daemon:
         return found
 
     def process_titled(self, words: str) -> psutil.Process:
-        (process,) = (process for process, title in self.titles().items() if words in title)
+        found = [process for process, title in self.titles().items() if words in title]
+        # A child has its parent's title until it sets its own.
+        forked = {child for process in found[:1] for child in process.children()}
+        (process,) = (process for process in found if process not in forked)
         return process
 
     def set_environment(self, **variables: str) -> None:
