@@ -59,7 +59,18 @@ The lab's `storm` on a slow 8-core machine got worse in three pairs of three: 1,
 woke too late for a bucket of 0.6 ms. The old rule had reacted to late waves whatever the cause, and the new one only in an overload, which by the link's nominal rate there was not.
 
 Now the pacer counts what it missed while it was needed, and the planner is given the rest. `waves_bench --step-us 1000` shows the fault in virtual time: a storm of 33 MB/s went from 2,101 ms to 1,065, and three cases that wake on time did not change at all.
-In the lab, for 38 s, with 6020584, without this and with it: 1,133, 1,529 and 754 ms on that machine, and 930, 549 and 562 on a quicker one.
+In the lab, for 38 s, with 6020584, without this and with it: 1,133, 1,529 and 754 ms on that machine, and 930, 549 and 562 on a quicker one. A second seed gave 1,497, 791 and 935, and 540, 199 and 80. So single runs there prove little.
+
+Other cases in the lab, on 8 cores, with other work of that day in the newer build:
+
+| p99, ms | 6020584 | Now |
+|---|---|---|
+| `thin-200` | 625, 1,195, 1,035 | 422, 730, 748 |
+| `pairs`, at two fifths of the peak | 665, 643, 661 | 624, 516, 602 |
+| `noise-800` | 3,575, 2,507, 1,574 | 2,458, 1,504, 1,497 |
+| `noise-650` | 4,150, 3,244, 8,193, 3,467 | 6,030, 2,669, 4,309, 2,699 |
+| 50,000 tags, at half the peak | 504, 707 | 304, 326 |
+| `quiet` | 349, 452, 594 | 398, 410, 508 |
 
 ## A checkpoint with no burst
 

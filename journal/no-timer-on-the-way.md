@@ -39,6 +39,7 @@ At peak on an idle 32-core machine, with three receivers and three mirrors, 6020
 
 **A frame ends where the cleared WAL ends.** The stream says how far the server has flushed, so the sender knows whether more is coming, and needs no timer to guess.
 When it is busy, each answer clears more, and frames grow. On the 8-core machines at peak, a sender took the same 0.6 core before and after.
+All of this rests on the source's word. The headroom benchmark's stand-in for a server always claimed to have no more, so each message became a frame on one thread, and 8 cores carried 115 MB/s. Saying what it has, they carry 366.
 
 **A limit on the average, not a pause.** A sender cannot see a mirror run short of CPU, and must not load the plant without bound. But a pause delays every commit that follows another closely.
 `Allowance` saves idle time, so it bites only beyond 1,000 frames or questions a second, or 250 commits of ours.

@@ -32,15 +32,17 @@ void PacedSource::Write(const std::stop_token& stop) {
 Result<StreamEvent> PacedSource::Read(Instant deadline) {
   for (;;) {
     const uint64_t seen = written_.count();
+    size_t waiting = 0;  // As a server does, it says how much more it has.
     const bool taken = buffer_.With([&](std::deque<Bytes>& buffer) {
       if (buffer.empty()) return false;
       message_ = std::move(buffer.front());
       buffer.pop_front();
+      for (const Bytes& message : buffer) waiting += message.size();
       return true;
     });
     if (taken) {
       const Lsn start = std::exchange(received_, received_ + message_.size());
-      return StreamEvent{StreamEvent::Kind::kData, start, message_, received_};
+      return StreamEvent{StreamEvent::Kind::kData, start, message_, received_ + waiting};
     }
     if (Now() >= deadline) return StreamEvent{.start = received_, .server_end = received_};
     written_.Wait(seen, deadline);
