@@ -106,6 +106,7 @@ than an old table's. "Now" also has the [earlier waves](early-waves.md) and [pro
 
 | p99 in ms | 6020584 | Now |
 |---|---|---|
+| Peak, 800 Mbit/s, packed quickly, for 70 s | 453, 430, 438 | 327 (at 44 MB/s), 328, 333 |
 | Peak, 120 Mbit/s | 3,148, 3,024, 3,198 | 2,418, 2,204, 2,426 |
 | Peak, 100 Mbit/s | 3,789, 3,987, 3,855 | 2,543 (at 45 MB/s), 3,182, 3,262 |
 | `--wal-mb-s 3.6 --primary-setting checkpoint_timeout=45s`, 15 Mbit/s | 5,847, 5,978, 5,758 | 6,054, 6,138, 6,038 |
@@ -117,7 +118,8 @@ And hard packing by itself, in one tree, in runs of 70 s:
 | Peak, 100 Mbit/s | 3,664, 3,331, 3,612 | 3,072, 2,724, 2,798 |
 | 3.6 MB/s, 15 Mbit/s | 5,616, 5,448, 5,468 | 5,647, 5,305, 5,281 |
 
-So the least rate for 3 s lies between 100 and 120 Mbit/s, against a roofline of 22. At 70 the link cannot keep up: p99 was 12.4 s after 70 s.
+So the least rate for 3 s lies between 100 and 120 Mbit/s, against a roofline of 22. At 70 the link cannot keep up: in one run of 70 s p99 was 12.4 s,
+and 21.3 with 6020584.
 At 15 Mbit/s the flood packs 13% smaller and the lag falls by only 2%. I suspect that the waves spend the saving, and did not trace it.
 That flood needs over 4 s of the link in any case. At 200 Mbit/s, a cut of 20 s had not healed 80 s later in any run of either program,
 though in two of the three new ones the hole had closed, and the mirror was catching up.
