@@ -40,8 +40,8 @@ and at peak it carried 5% to 10% more WAL, since it left the primary more CPU.
 |---|---|---|---|---|
 | Receiver, with the sender's old 10 ms frames | 238, 230, 210 | 179, 164, 160 | 0.74 | 0.45: missed |
 | Mirror, the same | 434, 412, 409 | 373, 371, 380 | 0.90 | 0.5: missed |
-| Receiver, with prompt frames | 215, 213 | 174, 168, 165 | 0.79 | 1 |
-| Mirror, the same | 383, 402 | 360, 378, 384 | 0.95 | 1 |
+| Receiver, with prompt frames | 215, 213, 213 | 174, 168, 165 | 0.79 | 1 |
+| Mirror, the same | 383, 402, 402 | 360, 378, 384 | 0.95 | 1 |
 | Quiet receiver, wake-ups a second, with three mirrors | 364, 366, 360 | 281, 286, 284 | | 150: missed |
 | Quiet mirror | 519, 503, 508 | 356, 365, 365 | | 150: missed |
 
