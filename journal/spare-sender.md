@@ -60,3 +60,8 @@ So both get the same packets, and a receiver has a replay window and a meter for
   We had assumed that the reassembler knew a symbol by its number. It does so only for live frames.
 
 Not covered: a roster session whose server process is itself frozen never times out, and both senders then wait behind it.
+
+## Two fibres miss their target at peak
+
+p99 was 159 to 648 ms against 80, on a machine with 7 of 8 cores busy, and mostly in checkpoints. We tried to split the lab over two virtual machines. The network between them then lost
+another 5 to 10% of each fibre's packets at 1 Gbit/s, and p99 was 2,872 ms (seed 2501). So that measured the network, and there is no figure yet from separate machines.
