@@ -64,4 +64,5 @@ Not covered: a roster session whose server process is itself frozen never times 
 ## Two fibres miss their target at peak
 
 p99 was 159 to 648 ms against 80, on a machine with 7 of 8 cores busy, and mostly in checkpoints. We tried to split the lab over two virtual machines. The network between them then lost
-another 5 to 10% of each fibre's packets at 1 Gbit/s, and p99 was 2,872 ms (seed 2501). So that measured the network, and there is no figure yet from separate machines.
+another 5 to 10% of each fibre's packets at 1 Gbit/s, and p99 was 2,872 ms (seed 2501). So that measured the network, and both fibres have no figure yet from separate machines.
+With one cut, the same split gave 331, 331 and 324 ms. At 20 MB/s on one machine, the second fibre by itself took p99 from 280 ms to between 20 and 60.
