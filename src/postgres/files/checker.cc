@@ -62,8 +62,12 @@ Result<FileChecker::Checked> FileChecker::Check(std::string_view path, uint32_t 
   const FileName name = FileName::Of(path);
   if (name.kind == FileName::kFreeSpaceMap) return Checked{};  // No answer depends on it.
   if (name.kind == FileName::kCache) {
-    // Nothing tells a new one from an old one, so each is removed when it is found, as by a start.
-    TRY(RealDisk().Remove(pgdata_ / path));
+    // Nothing tells a new one from an old one, so each is emptied when it is found, and the server makes
+    // another. It is not removed, since replay dies if a file goes from a directory that it is copying.
+    std::error_code error;
+    if (file_size(pgdata_ / path, error) > 0 && !error) resize_file(pgdata_ / path, 0, error);
+    if (error && error != std::errc::no_such_file_or_directory)
+      return Fail(fmt::format("cannot empty {}: {}", path, error.message()));
     return Checked{};
   }
   const Slice slice = TRY(ReadAndCompare(reader_, path, first_page, mode, stop));

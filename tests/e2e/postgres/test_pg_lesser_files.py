@@ -212,7 +212,7 @@ def test_the_scrub_has_the_catalogs_cache_made_afresh(start_lab):
             return path.read_bytes()
 
     def rename_a_column():
-        with contextlib.suppress(FileNotFoundError, AttributeError):
+        with contextlib.suppress(FileNotFoundError, AttributeError, ValueError):
             overwrite(path, read().index(b"datconnlimit\0"), b"datconnlimiz")
             return True
 
