@@ -171,7 +171,15 @@ TEST_F(BaseBackupTest, WhatIsLeftOutWithoutAWarningFailsTheCopyToo) {
   EXPECT_THAT(Failure(conninfo), HasSubstr(name + ", which is a tablespace whose directory is missing"));
   std::filesystem::rename(server.scratch_directory() / "unmounted", location);
   LinkBack(server.data_directory() / "global/pg_control");
-  EXPECT_THAT(Failure(conninfo), HasSubstr("leaves out global/pg_control"));
+  if (const std::string failure = Failure(conninfo); failure != "none") {
+    EXPECT_THAT(failure, HasSubstr("leaves out global/pg_control"));
+    return;
+  }
+  // Later minor releases send the whole file through the link.
+  const Bytes archive = Take(conninfo).archive;
+  EXPECT_TRUE(
+      AsText(archive).find(RealDisk().ReadFile(server.data_directory() / "global/pg_control").value()) !=
+      std::string_view::npos);
 }
 
 TEST_F(BaseBackupTest, ALinkFailsTheCopyOfAStandbyAndOneThatIsUnderWay) {

@@ -87,13 +87,10 @@ TEST_F(StorageTest, AStartReplaysBeforeItHasBeenSentAllUpToItsCheckpoint) {
   ASSERT_GT(checkpoint, redo + (8 << 20));
 
   // Half way there, the stream stands still.
-  Signal released;
-  feed_->Tamper([&](WalFeed::Chunk& chunk) {
-    if (chunk.start > redo + (4 << 20) && chunk.start < redo + (5 << 20)) released.Wait(0, Now() + 1min);
-  });
+  feed_->Withhold(redo + (4 << 20));
   Start();
   EXPECT_TRUE(Reaches([&](const StandbyStatus& status) { return status.replayed > redo + (3 << 20); }));
-  released.Notify();
+  feed_->Withhold(0);
   ASSERT_TRUE(Opens());
   EXPECT_EQ(Ask("SELECT count(*) FROM t"), "100000");
   EXPECT_THAT(SegmentsOnDisk(), IsEmpty());
