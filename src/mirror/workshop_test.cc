@@ -18,6 +18,7 @@ RunSummary Pass(RunId run, uint64_t held) {
 // Each pass that is begun, with the position in it.
 std::vector<std::pair<RunId, uint64_t>> Reaches(const std::vector<RunSummary>& passes) {
   std::vector<std::pair<RunId, uint64_t>> reaches;
+  reaches.reserve(passes.size());
   for (const RunSummary& pass : passes) reaches.emplace_back(pass.run, ReachFrom(pass.held, 0));
   return reaches;
 }

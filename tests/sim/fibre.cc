@@ -23,7 +23,7 @@ Fibre::Fibre(World& world, const Receivers& receivers, size_t number)
       checker_(world),
       forger_(world.link_key, SessionId{}) {}
 
-void Fibre::Send(const Datagrams& datagrams) {
+void Fibre::Send(const Datagrams& datagrams) {  // NOLINT(misc-no-recursion): a twin has no twin
   if (twin) twin->Send(datagrams);
   const Instant now = world_.now();
   link_.SetCut(now < cut_until);

@@ -133,7 +133,8 @@ WalHistory WideRows(const auto& fill) {
 double Ratio(const WalHistory& history, Effort effort) {
   const ByteView wal = history.Read(history.begin(), history.end());
   EXPECT_TRUE(Survives({}, history.begin(), wal));
-  return 1.0 * wal.size() / PackWal({}, history.begin(), wal, effort).size();
+  return static_cast<double>(wal.size()) /
+         static_cast<double>(PackWal({}, history.begin(), wal, effort).size());
 }
 
 TEST(PackWal, WideRowsOfNumbersGoInColumns) {
@@ -146,8 +147,9 @@ TEST(PackWal, WideRowsOfNumbersGoInColumns) {
 
 TEST(PackWal, ADecimalCostsLittleMoreThanItsDigits) {
   std::mt19937_64 random(7);
-  const WalHistory history = WideRows(
-      [&](int column) -> float { return (column * 1300 - 5000 + static_cast<int>(random() % 200)) / 100.0; });
+  const WalHistory history = WideRows([&](int column) -> float {
+    return static_cast<float>((column * 1300 - 5000 + static_cast<int>(random() % 200)) / 100.0);
+  });
   EXPECT_LT(Ratio(history, Effort::kQuick), 3.5);
   EXPECT_GT(Ratio(history, Effort::kHard), 4);
 }
@@ -155,9 +157,10 @@ TEST(PackWal, ADecimalCostsLittleMoreThanItsDigits) {
 TEST(PackWal, FloatsThatAreNoDecimalsSurvive) {
   std::mt19937_64 random(8);
   constexpr std::array<float, 6> kOdd{-0.0F, NAN, INFINITY, 1e-40F, 3e38F, 1.0F / 3};
-  Ratio(
-      WideRows([&](int) -> float { return random() % 999 == 0 ? kOdd[random() % 6] : random() % 50 / 10.0; }),
-      Effort::kHard);
+  Ratio(WideRows([&](int) -> float {
+          return random() % 999 == 0 ? kOdd[random() % 6] : static_cast<float>(random() % 50) / 10;
+        }),
+        Effort::kHard);
 }
 
 Result<Bytes> UnpackPayload(const Bytes& payload, size_t size) {

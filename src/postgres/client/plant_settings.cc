@@ -85,7 +85,7 @@ void FitInFrame(Inventory& inventory) {
   inventory.settings_cure = fmt::format(
       "move large or many custom settings to ALTER DATABASE ... SET, which has no limit. The largest is {}",
       largest == all.end() ? "none" : largest->first);
-  constexpr size_t kLongestKept = 200;
+  static constexpr size_t kLongestKept = 200;
   std::erase_if(inventory.settings,
                 [](const auto& one) { return IsCustom(one.first) || one.second.size() > kLongestKept; });
 }
