@@ -22,11 +22,7 @@ Clone::Clone(World& world, SenderHost& original, const Fibre& originals_fibre, c
 void Clone::Step() {
   plant_.Fill(1 + static_cast<uint64_t>(world_.plan.wal_bytes_per_second / 20));
   world_.scheduler.Wake(&plant_);
-  if (sender_.up()) {
-    const RunId run = sender_.sender()->yard().board.Get().log_run;
-    world_.truth.clones_runs.insert(run);
-    world_.truth.disowned.insert(run);
-  }
+  if (sender_.up()) world_.truth.disowned.insert(sender_.sender()->yard().board.Get().log_run);
   if (sender_.Obtainable() && !std::exchange(copied_, true)) sender_.sender()->RequestCopy();
   if (original_.Obtainable()) rivals_.insert(original_.sender()->yard().board.Get().log_run);
   const Fibre& other = originals_fibre_;

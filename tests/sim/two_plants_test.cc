@@ -46,5 +46,32 @@ TEST_F(ForgottenCloneScenarioTest, WhereNoNodeRemembersItIsThePlantAndTheChecker
   EXPECT_TRUE(simulation.world.excused) << simulation.world.violation;
 }
 
+// A clone with the primary's memory, whose first beacon leaves within 10 ms of its start.
+class CloneWithMemoryScenarioTest : public ::testing::Test {
+ protected:
+  CloneWithMemoryScenarioTest() { spdlog::set_level(spdlog::level::off); }
+
+  void Run(bool original_silent) {
+    Site& site = simulation.site;
+    ASSERT_TRUE(simulation.RunUntil([&] { return simulation.CaughtUp(); }, 1min));
+    if (original_silent) site.sender.Kill(1h);
+    simulation.RunFor(1s);
+    site.clone.emplace(simulation.world, site.sender, site.fibre, site.receivers);
+    simulation.RunFor(5s);
+  }
+
+  Simulation simulation{{.wal_bytes_per_second = 10'000, .clone = true, .clone_has_memory = true}};
+};
+
+TEST_F(CloneWithMemoryScenarioTest, BesideTheOriginalItIsNotFollowed) {
+  Run(/*original_silent=*/false);
+  EXPECT_EQ(simulation.world.violation, "");
+}
+
+TEST_F(CloneWithMemoryScenarioTest, InItsSilenceItPassesForARestartAndTheCheckerSaysSo) {
+  Run(/*original_silent=*/true);
+  EXPECT_TRUE(simulation.world.excused) << simulation.world.violation;
+}
+
 }  // namespace
 }  // namespace pgdiode::sim
