@@ -31,6 +31,11 @@ entry, and so takes nothing. An entry is void once replay reaches its position.
 - **An earlier sender** reports nothing. If no report follows a change of the catalogs within 5 s, the memberships that the commit lists count, and the status warns.
 - **The plant's load.** Asking every second would cost a session for each database. The sender already reads every commit, which names its
   database if it changed a catalog. That is only a hint of when to look: everything is read each minute anyway.
+- **A move into a closed schema** changes no privilege. The mirror could look up the schema's entry, but that may be void or missing. So each table and
+  function lists who may use its schema, and stays true by itself. The price is that a grant on a schema sends all its objects again.
+- **A new membership** changes nothing on the table whose policy it brings, and that table's entry has long been void. The sender therefore reads and sends again,
+  after any change of memberships, the tables with a restrictive policy on a named role. `FORCE ROW LEVEL SECURITY` was first such a restriction on the owner, which
+  would have shut out a reader who joined the owning role. It is now the loss of the owner's permit.
 - **A database that the sender may not enter** shows only in `pg_shdepend`, which never names the first superuser. There a drop by that role cannot be
   told from a revocation. We chose the false alarm over the leak.
 

@@ -30,11 +30,11 @@ constexpr const char* kShared = R"(
 
 // A policy's stored form tells where each word stood in the command, which is no part of its meaning.
 constexpr const char* kObjects = R"(
-  SELECT {}, kind, oid, concat(more, (SELECT string_agg(' r 0 ' || grantee, '')
+  SELECT {}, kind, oid, concat(more, users, (SELECT string_agg(' r 0 ' || grantee, '')
     FROM aclexplode(coalesce(acl, acldefault(kind::"char", owner))) WHERE privilege_type = privilege))
   FROM (
-    SELECT 'r', oid, relacl, relowner, 'SELECT', concat(columns,
-      CASE WHEN relrowsecurity THEN concat(' x 0 0', CASE WHEN relforcerowsecurity THEN ' x 1 ' || relowner END, policies) END)
+    SELECT 'r', oid, relnamespace, relacl, relowner, 'SELECT', concat(columns,
+      CASE WHEN relrowsecurity THEN concat(' x 0 0', CASE WHEN NOT relforcerowsecurity THEN ' p 0 ' || relowner END, policies) END)
     FROM pg_class LEFT JOIN (
       SELECT attrelid, string_agg(concat(' r ', attnum & 65535, ' ', grantee), '') FROM pg_attribute, aclexplode(attacl)
       WHERE attacl IS NOT NULL AND privilege_type = 'SELECT' GROUP BY 1) a (oid, columns) USING (oid)
@@ -44,10 +44,13 @@ constexpr const char* kObjects = R"(
           & 4294967295, ' ', role), '')
       FROM pg_policy, unnest(polroles) role WHERE polcmd IN ('r', '*') GROUP BY 1) p (oid, policies) USING (oid)
     WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relpersistence <> 't'
-    UNION ALL SELECT 'n', oid, nspacl, nspowner, 'USAGE', '' FROM pg_namespace
-    UNION ALL SELECT 'f', oid, proacl, proowner, 'EXECUTE', '' FROM pg_proc
-    UNION ALL SELECT 'L', oid, lomacl, lomowner, 'SELECT', '' FROM pg_largeobject_metadata
-  ) objects (kind, oid, acl, owner, privilege, more) WHERE {})";
+    UNION ALL SELECT 'n', oid, 0, nspacl, nspowner, 'USAGE', '' FROM pg_namespace
+    UNION ALL SELECT 'f', oid, pronamespace, proacl, proowner, 'EXECUTE', '' FROM pg_proc
+    UNION ALL SELECT 'L', oid, 0, lomacl, lomowner, 'SELECT', '' FROM pg_largeobject_metadata
+  ) objects (kind, oid, schema, acl, owner, privilege, more) LEFT JOIN (
+    SELECT oid, string_agg(' n 0 ' || grantee, '') FROM pg_namespace, aclexplode(coalesce(nspacl, acldefault('n', nspowner)))
+    WHERE privilege_type = 'USAGE' GROUP BY 1) s (schema, users) USING (schema)
+  WHERE {})";
 
 Result<RightsReport> Read(Connection& sql, const std::string& query) {
   RightsReport report;

@@ -25,10 +25,10 @@ constexpr const char* kDatabases = R"(
 RightsSurvey::RightsSurvey(std::string conninfo, std::stop_token stop)
     : conninfo_(std::move(conninfo)), stop_(std::move(stop)) {}
 
-bool RightsSurvey::retry_due() const {
-  return std::ranges::any_of(databases_, [](const auto& database) {
-    return database.second.failures > 0 && Now() >= database.second.retry_at;
-  });
+bool RightsSurvey::due() const {
+  return repeating_ || std::ranges::any_of(databases_, [](const auto& database) {
+           return database.second.failures > 0 && Now() >= database.second.retry_at;
+         });
 }
 
 Result<RightsReport> RightsSurvey::Enter(Oid oid, const std::string& name, const Connection& peer) const {
@@ -36,6 +36,16 @@ Result<RightsReport> RightsSurvey::Enter(Oid oid, const std::string& name, const
   options.keywords["dbname"] = name;
   Connection sql = TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_));
   return ReadObjectRights(sql, oid);
+}
+
+// A mirror forgets an entry once it has replayed that far, but needs these to judge a new membership.
+void RightsSurvey::RepeatRestrictions() {
+  for (const auto& [securable, holders] : known_) {
+    if (!holders.RestrictsByName()) continue;
+    fresh_.insert(securable);
+    databases_[securable.database].changed = true;
+    repeating_ = true;
+  }
 }
 
 Result<RightsReport> RightsSurvey::Read(const std::set<Oid>& changed) {
@@ -75,12 +85,14 @@ Result<RightsReport> RightsSurvey::Read(const std::set<Oid>& changed) {
   cost_ = Now() - began - kUntilVisible;
 
   RightsReport news;
+  bool regrouped = false;
   for (auto& [securable, holders] : found) {
     holders.at = position;
     const auto before = known_.find(securable);
     const bool differs = before == known_.end() || before->second.rights != holders.rights;
     if (fresh_.erase(securable) > 0 || differs) news[securable] = holders;
     if (differs) fresh_.insert(securable);
+    regrouped |= differs && securable.kind == Securable::kMemberships;
   }
   std::erase_if(known_, [&](const auto& entry) {
     return !IsInOwnDatabase(entry.first.kind) || !unread.contains(entry.first.database);
@@ -88,6 +100,8 @@ Result<RightsReport> RightsSurvey::Read(const std::set<Oid>& changed) {
   known_.merge(found);
   std::erase_if(fresh_, [&](const Securable& securable) { return !known_.contains(securable); });
   databases_ = std::move(current);
+  repeating_ = false;
+  if (regrouped) RepeatRestrictions();
   news[kEndOfReport].at = position;
   return news;
 }

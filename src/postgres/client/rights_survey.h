@@ -19,8 +19,8 @@ class RightsSurvey {
   // Everything, each entry as of its last reading.
   const RightsReport& known() const { return known_; }
   Duration cost() const { return cost_; }  // How long the plant worked on the last reading.
-  // Whether a database that did not let us in is due for another try.
-  bool retry_due() const;
+  // Whether another reading is needed though nothing more has changed.
+  bool due() const;
 
  private:
   struct Database {
@@ -30,12 +30,14 @@ class RightsSurvey {
   };
 
   Result<RightsReport> Enter(Oid oid, const std::string& name, const Connection& peer) const;
+  void RepeatRestrictions();
 
   const std::string conninfo_;
   const std::stop_token stop_;
   std::map<Oid, Database> databases_;
   RightsReport known_;
-  std::set<Securable> fresh_;  // Changed at their last reading.
+  std::set<Securable> fresh_;  // To be given at their next reading, changed or not.
+  bool repeating_ = false;
   Duration cost_{};
 };
 

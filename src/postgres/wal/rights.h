@@ -2,6 +2,7 @@
 // revocation that it has yet to replay.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <tuple>
@@ -46,13 +47,15 @@ inline constexpr Securable kEndOfReport{UINT32_MAX, Securable::kEnd};
 
 struct Right {
   enum Kind : char {
-    kUse = 'r',  // SELECT, USAGE, EXECUTE and the like. `part` is a column, role or object, or 0 for all.
-    kOwn = 'o',  // In an outline.
+    kUse = 'r',   // SELECT, USAGE, EXECUTE and the like. `part` is a column, role or object, or 0 for all.
+    kOwn = 'o',   // In an outline.
+    kName = 'n',  // USAGE on the schema that the object is in.
     // Of the role `part`.
     kMember = 'm',
     kInherit = 'i',
     kSet = 's',
-    // Row security. `part` is a hash of the policy. Having it enabled at all is a restriction on PUBLIC.
+    // Row security. `part` is a hash of the policy. Having it enabled at all is a restriction on PUBLIC,
+    // and the owner has a permit unless it is forced.
     kPermit = 'p',
     kRestrict = 'x',
   };
@@ -71,6 +74,12 @@ struct Right {
 struct Holders {
   Lsn at = 0;
   std::set<Right> rights;
+
+  // If so, a role can lose rows by joining another.
+  bool RestrictsByName() const {
+    return std::ranges::any_of(
+        rights, [](const Right& right) { return right.kind == Right::kRestrict && right.role != kPublic; });
+  }
 
   bool operator==(const Holders&) const = default;
 };

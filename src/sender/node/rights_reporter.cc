@@ -29,8 +29,7 @@ class RightsReporter {
     });
     if (!ready) {
       sound_at_ = Now();
-    } else if (Now() >= rest_until_ &&
-               (!changed_.empty() || !again_.empty() || survey_.retry_due() || Stale())) {
+    } else if (Now() >= rest_until_ && (!changed_.empty() || !again_.empty() || survey_.due() || Stale())) {
       Read();
     } else if (repeat_from_) {
       repeat_from_ = SendPart(survey_.known(), *repeat_from_);

@@ -338,6 +338,55 @@ def test_every_kind_of_lost_right_shuts_its_reader_out_behind_an_audit(start_lab
     wait_for_answer(mirror, "SELECT count(n) FROM narrowed", 0, **login("narrowed"))
 
 
+def test_a_closed_schema_or_a_new_group_shuts_a_reader_out_behind_an_audit(start_lab):
+    losses = {
+        "joined": "GRANT interns TO joined",
+        "nested": "GRANT interns TO team",
+        "moved": "ALTER TABLE moved SET SCHEMA vault",
+        "calling": "CREATE SCHEMA later; ALTER FUNCTION calling SET SCHEMA later",
+        "forced": "ALTER TABLE forced FORCE ROW LEVEL SECURITY",
+    }
+    databases = {"joined": "side", "nested": "side"}
+
+    def prepare(h):
+        add_readers(h, "auditor", *losses)
+        h.primary.sql(
+            f"""CREATE ROLE interns; CREATE ROLE team ROLE nested; CREATE ROLE keepers;
+            ALTER DEFAULT PRIVILEGES REVOKE ALL ON SCHEMAS FROM pgdiode_readers;
+            CREATE SCHEMA vault; GRANT USAGE ON SCHEMA vault TO auditor;
+            {own_table("moved")}; GRANT SELECT ON moved TO auditor;
+            CREATE FUNCTION calling() RETURNS int RETURN 1; REVOKE ALL ON FUNCTION calling FROM PUBLIC;
+            GRANT EXECUTE ON FUNCTION calling TO calling;
+            {own_table("forced")}; ALTER TABLE forced OWNER TO forced, ENABLE ROW LEVEL SECURITY;
+            CREATE TABLE kept (n int);
+            ALTER TABLE kept OWNER TO keepers, ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY"""
+        )
+        # Memberships change in another database than the one with the policy.
+        h.primary.sql("CREATE DATABASE side TEMPLATE template0")
+        run_in(
+            h,
+            "side",
+            """CREATE TABLE pay (n int); GRANT SELECT ON pay TO joined, nested;
+            ALTER TABLE pay ENABLE ROW LEVEL SECURITY; CREATE POLICY everyone ON pay USING (true);
+            CREATE POLICY few ON pay AS RESTRICTIVE TO interns USING (n < 5)""",
+        )
+
+    h = start_lab(prepare, mirrors=0, audit_mirrors=1).historian
+    mirror = h.mirrors[0]
+    with Writer(h), begin_audit(mirror, "auditor") as audit:
+        sessions = {user: mirror.connect(**login(user, databases.get(user, "postgres"))) for user in losses}
+        audit.execute("SELECT FROM kept")
+        h.primary.sql("TRUNCATE kept")
+        before = h.primary.lsn()
+        h.primary.sql("GRANT keepers, interns TO auditor")  # Neither hides anything from it.
+        for loss in losses.values():
+            h.primary.sql(loss)
+        assert_shut_out(mirror, sessions, databases)
+        assert not has_ended(audit)
+        assert not mirror.has_replayed(before)
+    wait_for_answer(mirror, "SELECT count(*) FROM pay", 0, **login("joined", "side"))
+
+
 def test_a_revocation_counts_though_the_sender_was_away_or_may_not_enter(start_lab):
     def prepare(h):
         add_readers(h, "auditor", "unseen", "missed", "spared")

@@ -28,6 +28,7 @@ bool Loses(const Usable& before, const Usable& after) {
   const auto is_lost = [&](const auto& right) {
     if (after.contains(right) || right.first == Right::kRestrict) return false;
     if (right.first == Right::kPermit) return restricted;
+    if (right.first == Right::kName) return has(before, Right::kUse);
     return right.first != Right::kUse || !after.contains({Right::kUse, 0});
   };
   const auto is_imposed = [&](const auto& right) {
@@ -60,14 +61,18 @@ Losses FindLosses(const Roles& roles, const RightsReport& standby, const RightsR
   Graph groups_before;
   for (const auto& [oid, role] : roles.by_oid) groups_before[oid] = role.member_of;
   Graph groups_after = groups_before;
-  std::vector<Change> changes;
-  for (const auto& [securable, holders] : plant) {
-    for (const Right& right : holders.rights) {
+  for (const auto& entry : plant) {
+    for (const Right& right : entry.second.rights) {
       if (right.kind == Right::kMember) groups_after[right.role].insert(right.part);
     }
+  }
+  const bool regrouped = groups_after != groups_before;
+  std::vector<Change> changes;
+  for (const auto& [securable, holders] : plant) {
     const auto here = standby.find(securable);
-    if (here == standby.end() || here->second.rights == holders.rights) continue;
+    if (here == standby.end()) continue;
     const std::set<Right>& before = here->second.rights;
+    if (before == holders.rights && !(regrouped && holders.RestrictsByName())) continue;
     changes.push_back(
         {securable.database,
          securable.kind == Securable::kOutline ? WithoutDropped(before, holders.rights) : before,

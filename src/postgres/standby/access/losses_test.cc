@@ -7,11 +7,14 @@ namespace {
 
 constexpr Oid kGroup = 20, kAlice = 21, kBob = 22, kDatabase = 5;
 
-Losses Compare(std::set<Right> before, std::set<Right> after, Securable::Kind kind = Securable::kRelation) {
-  const Roles roles{
+Roles SomeRoles() {
+  return {
       .by_oid = {{kGroup, {}}, {kAlice, {.login = true, .member_of = {kGroup}}}, {kBob, {.login = true}}}};
+}
+
+Losses Compare(std::set<Right> before, std::set<Right> after, Securable::Kind kind = Securable::kRelation) {
   const Securable securable{kDatabase, kind, 100};
-  return FindLosses(roles, {{securable, {0, std::move(before)}}}, {{securable, {0, std::move(after)}}});
+  return FindLosses(SomeRoles(), {{securable, {0, std::move(before)}}}, {{securable, {0, std::move(after)}}});
 }
 
 Right Use(Oid role, uint32_t part = 0) { return {Right::kUse, part, role}; }
@@ -35,6 +38,23 @@ TEST(LossesTest, RowSecurityCountsOnlyWhereItMayHideMore) {
   EXPECT_EQ(Compare({Use(kAlice), enabled}, {Use(kAlice), enabled, permit}), Losses());
   EXPECT_EQ(Compare({Use(kAlice), enabled, permit}, {Use(kAlice)}), Losses());
   EXPECT_EQ(Compare({Use(kPublic), enabled}, {Use(kPublic), enabled, {Right::kRestrict, 7, kBob}}), Of(kBob));
+}
+
+TEST(LossesTest, AClosedSchemaCountsForThoseWhoCouldUseTheObject) {
+  EXPECT_EQ(Compare({Use(kPublic), {Right::kName, 0, kPublic}}, {Use(kPublic), {Right::kName, 0, kGroup}}),
+            Of(kBob));
+  EXPECT_EQ(Compare({Use(kAlice), {Right::kName, 0, kPublic}}, {Use(kAlice)}), Of(kAlice));
+}
+
+TEST(LossesTest, ANewMembershipCountsIfItBringsARestriction) {
+  const Securable table{kDatabase, Securable::kRelation, 100}, groups{0, Securable::kMemberships, kBob};
+  const auto join = [&](Right::Kind policy) {
+    const Holders holders{0, {Use(kPublic), {Right::kRestrict, 0, kPublic}, {policy, 7, kGroup}}};
+    return FindLosses(SomeRoles(), {{table, holders}, {groups, {}}},
+                      {{table, holders}, {groups, {0, {{Right::kMember, kGroup, kBob}}}}});
+  };
+  EXPECT_EQ(join(Right::kRestrict), Of(kBob));
+  EXPECT_EQ(join(Right::kPermit), Losses());
 }
 
 TEST(LossesTest, InAnOutlineOnlyWhatIsKnownToBeDroppedIsExcused) {
