@@ -46,7 +46,6 @@ TEST_F(ForgottenCloneScenarioTest, WhereNoNodeRemembersItIsThePlantAndTheChecker
   EXPECT_TRUE(simulation.world.excused) << simulation.world.violation;
 }
 
-// A clone with the primary's memory, whose first beacon leaves within 10 ms of its start.
 class CloneWithMemoryScenarioTest : public ::testing::Test {
  protected:
   CloneWithMemoryScenarioTest() { spdlog::set_level(spdlog::level::off); }
@@ -70,6 +69,15 @@ TEST_F(CloneWithMemoryScenarioTest, BesideTheOriginalItIsNotFollowed) {
 
 TEST_F(CloneWithMemoryScenarioTest, InItsSilenceItPassesForARestartAndTheCheckerSaysSo) {
   Run(/*original_silent=*/true);
+  EXPECT_TRUE(simulation.world.excused) << simulation.world.violation;
+}
+
+// Here it begins a second run after 10 ms, whose first beacon the checker once took for the original's.
+TEST(PinnedScenarioTest, TheCheckerKnowsAClonesRunFromItsFirstBeacon) {
+  spdlog::set_level(spdlog::level::off);
+  Simulation simulation(Plan::FromSeed(21029233));
+  simulation.RunPlan();
+  EXPECT_TRUE(simulation.world.plan.clone_has_memory);
   EXPECT_TRUE(simulation.world.excused) << simulation.world.violation;
 }
 
