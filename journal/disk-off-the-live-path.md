@@ -14,7 +14,7 @@ of `pg_control`. An idle fsync takes under a millisecond. Each of these waited f
 | WAL in memory | `WalMemory`: up to 32 files with no name, which the standby inherits and the preloaded library opens in place of segments |
 | The barrier | The library holds each write of `pg_control` until the spool is synced |
 | Pacing | `WriteBack` writes changed files 2 MB at a time and waits for each piece. The library does the same before an fsync |
-| Spreading | The background writer is on, and a restartpoint takes 30 s for each GB of buffers |
+| Spreading | The background writer is on, and a restartpoint takes up to 30 s for each GB of buffers |
 | Pages once | The library turns replay's page of zeros into `fallocate` |
 | Drops aside | The library renames a dropped file, and the mirror frees it |
 
@@ -57,15 +57,58 @@ Three things can still be ahead of the spool:
 | Files that replay changes with no word in `pg_control`, such as a dropped database's | A mismatch at a start is no damage while the WAL can still come back (`LostTail`). Listing such records, to sync before each, would have been a list to keep right for five versions |
 | What readers saw | The opening rule never leaned on the tip. But a new run could lead the shortened branch round a fork that readers were past, so it first keeps to its run as far as a receiver says that it was served |
 
-FIGURES
+## Measurements
 
+[The manual](../docs/performance.md#on-an-ordinary-disk) has the method, and old against new. For each part, nine mirrors of one plant ran side by side, and a
+patch that was not kept switched parts off on some. Disks gave 125 MiB/s and 3,000 IOPS. Each figure is one run. "Bytes" are written for each byte of WAL.
+
+| Without | p99, ms | With all parts, beside it | Bytes (0.9 with all) |
+|---|---|---|---|
+| The spool behind | 1,781 | 352 | 0.9 |
+| WAL in memory | 1,128 | 352 | 1.9 |
+| Both kinds of pacing | 4,208 | 352 | 0.5 |
+| Drops aside | 1,247 | 352 | 0.9 |
+| Pages once | 354 | 352 | 1.5 |
+| The spread by time: 2 GB of `max_wal_size`, as before | 475, on the slowest machine | 352 | 0.9 |
+| The barrier | 418 | 397 | 0.9 |
+| The background writer | 401 | 397 | 0.9 |
+| The paced fsync | 417 | 397 | 0.9 |
+| `WriteBack`, with the fsync still paced | 401 | 397 | 0.4 |
+| Nothing, but 60 s of spread in place of 30 | 416 | 397 | 0.9 |
+| Nothing, but `checkpoint_flush_after` on | 399 | 397 | 0.9 |
+
+So four parts are each needed, and the barrier costs nothing that shows. Either kind of pacing is enough here. But the load drops its partitions after 40 s, so without `WriteBack` half of the pages were never
+written at all. On a plant that keeps its data the kernel would write them in floods, so it stays. That case was not run.
+
+With only one part on, no mirror came near. In that run a hole at the receiver gave even the mirror in memory a p99 of 4.7 s, so the median tells more:
+
+| Only | p50 | p99 | Bytes |
+|---|---|---|---|
+| None | 170 | 9,839 | 1.9 |
+| The spool behind | 814 | 16,249 | 2.0 |
+| WAL in memory | 46 | 9,128 | 0.8 |
+| Pacing, on the slowest machine | 4,044 | 10,074 | 2.3 |
+| Spreading | 207 | 10,237 | 1.9 |
+| Pages once | 48 | 7,167 | 1.5 |
+| All | 39 | 4,630 | 0.85 |
+
+### Power cuts at peak
+
+Each cut dropped all unsynced writes and `/dev/shm`, 20 to 50 s after the last. The plant made a checkpoint every 10 s. After each run every table equalled the primary's, and the mirror had neither halted nor rebuilt.
+
+| Cut | Times | Until live again |
+|---|---|---|
+| The mirror | 8 | 18 to 27 s |
+| The receiver and the mirror, with 4 GB of `max_wal_size` | 10 | 22 to 46 s at first. Then the cuts came faster than it recovered, and it took 79 s after the last |
 ## Wrong guesses
 
 - **That the fsyncs were all.** With them gone, p99 was still 1.1 to 1.3 s. Stack samples showed every long wait in `truncate`, as a dropped partition's extents were
   discarded one by one. Pacing and `fallocate` had made it worse, since more of each file had reached the disk.
 - **That the spread should follow the plant's interval.** A restartpoint writes at most the buffers, whatever the interval, and 30 s were as good as 60. Longer only adds to what a restart replays.
-- **That `max_wal_size` should be out of the way.** At 1 TB, a restartpoint came no sooner than two minutes after a start. A mirror whose power was cut every 30 s replayed the same 4 GB and more each time, until
-  the test's disk of 8 GB was full. With 4 GB for each GB of buffers it binds only in a backlog.
+- **That `max_wal_size` should be out of the way.** At 1 TB, a restartpoint ended no sooner than two minutes after a start. A mirror whose power was cut every 30 s replayed the same 4 GB and more each time, until
+  the test's disk of 8 GB was full. 4 GB for each GB of buffers still let 4 to 8 GB pile up, and bought no lag. It is back at 2.
+- **That a failed sync was handled as before.** The simulator found two faults in 10,000 seeds. The mirror kept asking for a later hole that it had filled, and never for the first. And a rescan took forgotten
+  frames back from the page cache, which no later fsync writes. A restart's scan can still do that, after a failed fsync and a kill.
 - **That a forced promotion was harmless once `pg_wal` is emptied.** Its history file stayed, and the standby looked well. Histories are now written afresh from the feed at each start.
 
 ## Not done

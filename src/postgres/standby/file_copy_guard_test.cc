@@ -25,7 +25,8 @@ class FileCopyGuardTest : public StandbyTest {
     Bytes archive;
     const auto begin = [&](const BackupStart& /*start*/) -> Result<> { return meanwhile(), Result<>(); };
     const auto add = [&](ByteView bytes) -> Result<> { return ByteWriter(archive).Raw(bytes), Result<>(); };
-    ASSERT_TRUE(StreamBaseBackup(source, {.max_bytes_per_second = 0}, begin, add, {}));
+    const auto copied = StreamBaseBackup(source, {.max_bytes_per_second = 0}, begin, add, {});
+    ASSERT_TRUE(copied) << copied.error().Text();
     standby_.reset();
     config_.pgdata = scratch_.path() / "copy/pgdata";
     ASSERT_TRUE(UnpackBackup(config_.pgdata, [&] { return std::exchange(archive, {}); }));
