@@ -92,6 +92,8 @@ Result<Role> ConfiguredRole(const Path& path) {
 Result<SenderConfig> LoadSenderConfig(const Path& path) {
   TomlFile file = TRY(TomlFile::Load(path));
   const Common common(file);
+  // Keeping old rows took cancelled queries from 1.2% to 0.05%. It is off because the plant's tables then
+  // grow. Turn it on where a table is rewritten all the time. See journal/readers-against-replay.md.
   PrimaryConfig primary{file.Text("primary.conninfo"), file.Text("primary.slot", "pgdiode"),
                         FromSeconds(file.Number("primary.keep_old_rows_s", 0, 60, 0))};
   if (const auto valid = CheckSlotName(primary.slot); !valid)
@@ -100,12 +102,16 @@ Result<SenderConfig> LoadSenderConfig(const Path& path) {
     file.Complain("primary.conninfo", "is malformed", valid.error().hint);
   std::vector<Endpoint> to;
   LinkBudget budget = Fibre(file, "link", to);
-  // Both fibres carry the same packets, and either must do alone.
+  // Both fibres carry the same packets, and either must do alone. A second one hides bursts and outlives a
+  // cut. It is off because it needs a second diode: turn it on where there is one. See
+  // journal/spare-sender.md.
   if (file.Has("link2")) {
     const LinkBudget second = Fibre(file, "link2", to);
     budget = {std::min(budget.bytes_per_second, second.bytes_per_second), std::max(budget.loss, second.loss),
               std::max(budget.burst, second.burst), std::min(budget.max_payload, second.max_payload)};
   }
+  // A spare takes over in 2 s when the sender's machine dies. It is off because it needs a second machine and
+  // slot. Turn it on where nobody can come quickly. See journal/spare-sender.md.
   if (file.Has("primary.partner_slot")) {
     primary.partner_slot = file.Text("primary.partner_slot");
     if (const auto valid = CheckSlotName(primary.partner_slot); !valid)
@@ -119,6 +125,9 @@ Result<SenderConfig> LoadSenderConfig(const Path& path) {
                         .until_hour = static_cast<int>(file.Whole("copy.until_hour", 1, 24, 24))};
   if (schedule.from_hour == schedule.until_hour)
     file.Complain("copy.until_hour", "must differ from copy.from_hour");
+  // Regular copies let fewer than three mirrors prove their pages, and keep receivers' spools small. They are
+  // off because each reads the whole plant. Turn them on in either case. See
+  // journal/copies-that-resume-and-patch.md.
   if (file.Has("copy.every_hours"))
     schedule.interval = FromSeconds(file.Number("copy.every_hours", 0, 1e5) * 3600);
   const SenderSettings settings{
