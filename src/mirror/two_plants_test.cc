@@ -194,6 +194,18 @@ TEST_F(TwoPlantsTest, ACloneWithThePlantsMemoryIsASecondPlantWhateverItsClock) {
   }
 }
 
+TEST_F(TwoPlantsTest, ACloneWithThePlantsMemoryIsNamedThoughEachOfTheOriginalsRunsIsShort) {
+  Has(2, 0, kEnd);
+  lives[2] = 101;
+  errors[2] = -8s;
+  for (const RunId run : {3, 5, 7, 9}) {
+    Has(run, 0, 1000);
+    Pass(200ms, {run, 2});
+    Pass(600ms, {2});
+  }
+  EXPECT_EQ(health.cause, "two_plants");
+}
+
 TEST_F(TwoPlantsTest, ACloneThatIsBarredStopsNothingAndIsNotTakenEvenAlone) {
   Has(2, 0, kEnd);
   Pass(2s, {1, 2});

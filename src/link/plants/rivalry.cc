@@ -88,16 +88,32 @@ bool Rivalry::SpeaksForThePlant(const Voice& voice, uint64_t sequence) const {
          (sequence <= kFirstBeacons || voice.alone >= 2);
 }
 
+// A sender whose runs are all short speaks over another all the same, so a run goes on with the last one's
+// count.
+Rivalry::Voice Rivalry::NewVoice(const Beacon& beacon, Instant at) const {
+  Voice voice{.first_at = at, .last_at = at, .first_flushed = beacon.plant->flushed};
+  const Voice* last = nullptr;
+  for (const auto& [run, earlier] : voices_) {
+    if (SameClock(earlier.clock_origin, beacon.clock_origin) &&
+        earlier.speaker.SharesLife(Speaker::Of(beacon)) && !Ignores(earlier) &&
+        (!last || earlier.last_at > last->last_at)) {
+      last = &earlier;
+    }
+  }
+  if (!last) return voice;
+  Voice continued = *last;
+  continued.Hear(beacon, at);
+  voice.in_step = std::move(continued.in_step);
+  return voice;
+}
+
 void Rivalry::Note(const Beacon& beacon, Instant at, bool timely, bool first_hand) {
   if (!beacon.plant) return;
   if (voices_.size() == kMaxVoices && !voices_.contains(beacon.run))
     voices_.erase(
         std::ranges::min_element(voices_, {}, [](const auto& entry) { return entry.second.last_at; }));
-  Voice& voice =
-      voices_
-          .try_emplace(beacon.run,
-                       Voice{.first_at = at, .last_at = at, .first_flushed = beacon.plant->flushed})
-          .first->second;
+  if (!voices_.contains(beacon.run)) voices_.emplace(beacon.run, NewVoice(beacon, at));
+  Voice& voice = voices_.at(beacon.run);
   const bool in_step = voice.Hear(beacon, at);
   voice.timely = timely;
   voice.recording =
