@@ -25,7 +25,8 @@ Bytes Duty::Notice(Instant now) {
   const bool ready =
       board.plant && now - board.plant_heard < kReadySilence && !sender_.transmitter().Broken(board.log_run);
   const std::lock_guard lock(mutex_);
-  if (ready) yield_at_ = now + kYieldAfter;
+  // With a failing disk, each new run is ready until its first write.
+  if (ready && std::exchange(ready_run_, board.log_run) == board.log_run) yield_at_ = now + kYieldAfter;
   if (!place_) return {};
   return SenderNotice{*place_,
                       ready,

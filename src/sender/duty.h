@@ -67,6 +67,7 @@ class Duty {
   Instant yield_at_;
   Instant backed_at_;  // When another sender was last ready.
   RunId announced_ = 0;
+  RunId ready_run_ = 0;  // The last that was seen ready.
 };
 
 }  // namespace pgdiode

@@ -10,14 +10,12 @@ namespace pgdiode::sim {
 namespace {
 
 // If a change to the simulator's draws loses one of `events`, find another seed that has them all.
-void ExpectToPassThrough(uint64_t seed, std::initializer_list<std::string_view> events, bool pieces = false) {
+void ExpectToPassThrough(const Plan& plan, std::initializer_list<std::string_view> events) {
   std::ostringstream stream;
   const auto usual = spdlog::default_logger();
   spdlog::set_default_logger(
       std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::ostream_sink_st>(stream)));
   {
-    Plan plan = Plan::FromSeed(seed);
-    plan.pieces = pieces;  // As when the seed failed.
     Simulation simulation(plan);
     simulation.RunPlan();
     EXPECT_EQ(simulation.world.violation, "");
@@ -32,6 +30,12 @@ void ExpectToPassThrough(uint64_t seed, std::initializer_list<std::string_view> 
   }
 }
 
+void ExpectToPassThrough(uint64_t seed, std::initializer_list<std::string_view> events, bool pieces = false) {
+  Plan plan = Plan::FromSeed(seed);
+  plan.pieces = pieces;  // As when the seed failed.
+  ExpectToPassThrough(plan, events);
+}
+
 // two_plants_test.cc has what made it fail as a script.
 TEST(PinnedScenarioTest, ANewMirrorDoesNotBuildFromACloneThatAnotherRemembers) {
   ExpectToPassThrough(3009345,
@@ -40,6 +44,19 @@ TEST(PinnedScenarioTest, ANewMirrorDoesNotBuildFromACloneThatAnotherRemembers) {
                        "FAULT receiver-2: empty disk (1.80 s)", "FAULT receiver-3: empty disk (0.04 s)",
                        "FAULT mirror-2: empty disk (1.38 s)", "FAULT packets take 4.5 s for 5.72 s",
                        "OPERATOR names the plant"});
+}
+
+TEST(PinnedScenarioTest, ACloneIsNamedBesideASenderWhoseDiskBreaksEachRun) {
+  ExpectToPassThrough(
+      Plan::FromSeed(23009033, /*clones_percent=*/100),
+      {"FAULT the plant is cloned", "FAULT sender: failing reads 0.05, writes 0.05, syncs 1",
+       "FAULT the fibre is cut for 5.38 s", "FAULT sender: power cut (8.78 s)", "OPERATOR names the plant"});
+}
+
+TEST(PinnedScenarioTest, ASenderThatCanWriteNothingGivesWayThoughEachRunBeginsWell) {
+  ExpectToPassThrough(Plan::WithTwins(25000177),
+                      {"FAULT sender: failing writes (4.11 s)", "primary: well again",
+                       "primary: cannot write", "this sender is first in line"});
 }
 
 TEST(PinnedScenarioTest, ASenderWhoseAnchorIsGoneFindsAnotherInWhatItsNewSlotKeeps) {
