@@ -169,7 +169,10 @@ Result<std::vector<std::string>> MemoryDisk::List(const Path& directory) {
 
 Result<> MemoryDisk::MakeDirectories(const Path& directory) {
   const std::lock_guard lock(mutex_);
-  for (std::string name = Name(directory); !IsDirectory(name); name = Parent(name)) {
+  // Parents first, so that a power cut leaves no orphan.
+  std::set<std::string> missing;
+  for (std::string name = Name(directory); !IsDirectory(name); name = Parent(name)) missing.insert(name);
+  for (const std::string& name : missing) {
     TRY(Spend());
     directories_.insert(name);
   }

@@ -31,8 +31,9 @@ void Earshot::Hear(size_t receiver, ByteView datagram) {
   const auto packet = ear.opener.Open(datagram);
   if (!packet || packet->type != PacketType::kBeacon) return;
   const auto beacon = Beacon::Parse(packet->payload, world_.verifier);
-  if (!beacon || beacon->sequence <= ear.sequences[beacon->run]) return;
-  ear.sequences[beacon->run] = beacon->sequence;
+  std::map<RunId, uint64_t>& sequences = memories_[receiver].sequences;
+  if (!beacon || beacon->sequence <= sequences[beacon->run]) return;
+  sequences[beacon->run] = beacon->sequence;
   if (!beacon->plant) return;
   if (world_.truth.clones_runs.contains(beacon->run)) {
     heard_alone_ |= ++ear.clones_in_a_row >= kBeaconsAlone;

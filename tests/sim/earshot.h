@@ -28,11 +28,11 @@ class Earshot {
     bool on_disk = false;
     uint64_t disk_losses = 0;
     Instant in_touch_since;
+    std::map<RunId, uint64_t> sequences;  // A beacon that comes again is a replay, also after a restart.
   };
   // Of a receiver, since its start.
   struct Ear {
     PacketOpener opener;
-    std::map<RunId, uint64_t> sequences;
     Instant original_at = Instant::min();
     int clones_in_a_row = 0;
     int turns = 0;  // How often the original has been heard after the clone.

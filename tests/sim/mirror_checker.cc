@@ -164,9 +164,11 @@ bool MirrorChecker::Contradicts(Spool& spool, RunId run, const LogPoint& tip) co
 bool MirrorChecker::Repairable(const MirrorHost::Serving& replica) const {
   const Lsn tip = replica.log.tip.point.lsn;
   if (Evicted(tip)) return false;
-  // Where not every run will do, one that will must be in the sender's spool.
-  if (replica.log.pinned || MayBreak(replica)) {
-    const Sender* sender = site_.sender.sender();
+  // Where not every run will do, one that will must be in the sender's spool. Rot there may have left only
+  // another history's.
+  const Sender* sender = site_.sender.sender();
+  const bool rotten = sender && sender->yard().spool.damage() > 0 && !replica.log.foreign.empty();
+  if (replica.log.pinned || MayBreak(replica) || rotten) {
     if (!sender) return false;
     Spool& spool = sender->yard().spool;
     const std::vector<RunSummary> runs = spool.Runs();
