@@ -47,7 +47,8 @@ TEST(LossesTest, AClosedSchemaCountsForThoseWhoCouldUseTheObject) {
 }
 
 TEST(LossesTest, ANewMembershipCountsIfItBringsARestriction) {
-  const Securable table{kDatabase, Securable::kRelation, 100}, groups{0, Securable::kMemberships, kBob};
+  const Securable table{kDatabase, Securable::kRelation, 100};
+  const Securable groups{0, Securable::kMemberships, kBob};
   const auto join = [&](Right::Kind policy) {
     const Holders holders{0, {Use(kPublic), {Right::kRestrict, 0, kPublic}, {policy, 7, kGroup}}};
     return FindLosses(SomeRoles(), {{table, holders}, {groups, {}}},
