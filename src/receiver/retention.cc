@@ -154,12 +154,14 @@ Lsn Retention::NeededFrom(uint64_t limit, const Beacon& beacon, Instant now) {
   for (const auto& [run, floor] : floors_) {
     if (floor.time != WallTime()) log_times.try_emplace(run, floor.time);
   }
+  // One that is held must not hide a hole further on.
+  Lsn lowest = UINT64_MAX;
   for (const Lsn position : needs_.Positions(log_times, held, beacon, now)) {
-    if (Holds(held, position)) return position;
-    if (beacon.plant && Holds(beacon.plant->held, position) && MakeCollectable(position, room, beacon))
-      return position;
+    if (Holds(held, position) ||
+        (beacon.plant && Holds(beacon.plant->held, position) && MakeCollectable(position, room, beacon)))
+      lowest = std::min(lowest, position);
   }
-  return UINT64_MAX;
+  return lowest;
 }
 
 // Whether WAL that the copy needs has been evicted. Needs the lock.

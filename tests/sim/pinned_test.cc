@@ -59,6 +59,11 @@ TEST(PinnedScenarioTest, ASenderThatCanWriteNothingGivesWayThoughEachRunBeginsWe
                        "primary: cannot write", "this sender is first in line"});
 }
 
+TEST(PinnedScenarioTest, EvictedWalComesAgainForAMirrorThatLastShowedWalThatIsStillHeld) {
+  ExpectToPassThrough(Plan::FromSeed(24016257), {"blended with WAL that the quota has evicted",
+                                                 "OPERATOR names the plant", "at 0/1412C0: repairing"});
+}
+
 TEST(PinnedScenarioTest, ASenderWhoseAnchorIsGoneFindsAnotherInWhatItsNewSlotKeeps) {
   ExpectToPassThrough(8014331, {"FAULT the slot is lost", "has already been removed",
                                 "FAULT the plant restarts", "the WAL at 0/80000 has already been removed"});
