@@ -15,13 +15,15 @@ Earshot::Earshot(World& world, Site& site)
     : world_(world), ears_(site.receivers.size()), tasks_(world.scheduler, world.outside) {
   for (size_t i = 0; i < ears_.size(); ++i) {
     memories_.push_back({site.receivers[i].get()});
-    site.receivers[i]->on_datagram = [this, i](ByteView datagram) { Hear(i, datagram); };
+    site.receivers[i]->on_datagram = [this, i](ByteView datagram, Instant arrived) {
+      Hear(i, datagram, arrived);
+    };
   }
   for (const auto& mirror : site.mirrors) memories_.push_back({mirror.get()});
   tasks_.Every(10ms, [this] { Step(); });
 }
 
-void Earshot::Hear(size_t receiver, ByteView datagram) {
+void Earshot::Hear(size_t receiver, ByteView datagram, Instant arrived) {
   // What the forger plays again says nothing of who is sending now. It uses a session of zeros.
   constexpr size_t kSessionAt = 6;
   if (!ClaimedKeyTag(datagram) ||
@@ -37,11 +39,11 @@ void Earshot::Hear(size_t receiver, ByteView datagram) {
   if (!beacon->plant) return;
   if (world_.truth.clones_runs.contains(beacon->run)) {
     heard_alone_ |= ++ear.clones_in_a_row >= kBeaconsAlone;
-    heard_alone_ |= world_.plan.clone_has_memory && ear.original_at <= world_.now() - kOriginalMissed &&
+    heard_alone_ |= world_.plan.clone_has_memory && ear.original_at <= arrived - kOriginalMissed &&
                     (beacon->sequence <= 3 || ear.clones_in_a_row >= 3);
     return;
   }
-  ear.original_at = world_.now();
+  ear.original_at = arrived;
   if (std::exchange(ear.clones_in_a_row, 0) == 0) return;
   if (++ear.turns == 1) ear.first_turn = world_.now();
   std::optional<Instant>& knows_since = memories_[receiver].knows_since;

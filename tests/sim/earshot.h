@@ -39,7 +39,7 @@ class Earshot {
     Instant first_turn;
   };
 
-  void Hear(size_t receiver, ByteView datagram);
+  void Hear(size_t receiver, ByteView datagram, Instant arrived);
   void Step();
 
   World& world_;

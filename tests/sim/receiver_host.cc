@@ -141,7 +141,9 @@ Instant ReceiverHost::Drain(size_t fibre) {
     const auto end = socket.upper_bound(arrived + kBatch);
     std::vector<ByteView> batch;
     for (auto datagram = socket.begin(); datagram != end; ++datagram) batch.emplace_back(*datagram->second);
-    if (on_datagram) std::ranges::for_each(batch, on_datagram);
+    for (const ByteView datagram : batch) {
+      if (on_datagram) on_datagram(datagram, arrived);
+    }
     receiver_->Take(batch, arrived, WallAt(arrived), fibre);
     socket.erase(socket.begin(), end);
   }

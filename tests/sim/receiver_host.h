@@ -19,8 +19,8 @@ class ReceiverHost final : public Host {
   uint64_t boots() const { return boots_; }
   bool has_fibre() const { return has_fibre_; }
 
-  std::function<void(ByteView)> on_datagram;  // Called for each that it reads.
-  Instant dark_until;                         // Its own branch of the fibre is cut.
+  std::function<void(ByteView, Instant arrived)> on_datagram;  // Called for each that it reads.
+  Instant dark_until;                                          // Its own branch of the fibre is cut.
 
  private:
   class Peer;
