@@ -16,7 +16,7 @@ of `pg_control`. An idle fsync takes under a millisecond. Each of these waited f
 | Pacing | `WriteBack` writes changed files 2 MB at a time and waits for each piece. The library does the same before an fsync |
 | Spreading | The background writer is on, and a restartpoint takes up to 30 s for each GB of buffers |
 | Pages once | The library turns replay's page of zeros into `fallocate` |
-| Drops aside | The library renames a dropped file, and the mirror frees it |
+| Drops aside | The library swaps a dropped file for an empty one, and the mirror frees it |
 
 ### Where the WAL lives
 
@@ -109,6 +109,8 @@ Each cut dropped all unsynced writes and `/dev/shm`, 20 to 50 s after the last. 
   the test's disk of 8 GB was full. 4 GB for each GB of buffers still let 4 to 8 GB pile up, and bought no lag. It is back at 2.
 - **That a failed sync was handled as before.** The simulator found two faults in 10,000 seeds. The mirror kept asking for a later hole that it had filled, and never for the first. And a rescan took forgotten
   frames back from the page cache, which no later fsync writes. A restart's scan can still do that, after a failed fsync and a kill.
+- **That a dropped file may be missing for a moment.** The library renamed it, and then made an empty one. But `mdunlinkfork` cancels the file's fsync only after
+  the truncation, and a restartpoint that misses a file twice panics. This was found by reading `sync.c`, and never seen. `RENAME_EXCHANGE` leaves no such moment.
 - **That a forced promotion was harmless once `pg_wal` is emptied.** Its history file stayed, and the standby looked well. Histories are now written afresh from the feed at each start.
 
 ## Not done

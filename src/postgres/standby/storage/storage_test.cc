@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/inotify.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
@@ -194,6 +195,26 @@ TEST_F(StorageTest, ADroppedTablesSpaceIsFreedThoughASessionHasItsFileOpen) {
         RealDisk().List(config_.pgdata / "pg_wal").value(),
         [](const std::string& name) { return name.starts_with(StandbyBoard::kDropped); });
   }));
+}
+
+// Replay cancels the fsyncs of a file only after emptying it. A restartpoint that misses it sooner panics.
+TEST_F(StorageTest, ADroppedTablesFileIsNeverMissingBeforeReplayRemovesIt) {
+  ASSERT_TRUE(Opens());
+  ASSERT_TRUE(Mirrors("INSERT INTO t SELECT generate_series(1, 100000)"));
+  const Path path = config_.pgdata / plant_.Sql("SELECT pg_relation_filepath('t')");
+  const Fd events(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  ASSERT_GE(inotify_add_watch(events.get(), path.parent_path().c_str(), IN_CREATE | IN_DELETE), 0);
+  ASSERT_TRUE(Mirrors("DROP TABLE t"));
+
+  alignas(inotify_event) std::array<char, 1 << 16> bytes{};
+  const ssize_t size = read(events.get(), bytes.data(), bytes.size());
+  std::vector<uint32_t> seen;
+  for (ssize_t at = 0; at < size;) {
+    const auto* event = reinterpret_cast<const inotify_event*>(&bytes[at]);
+    if (event->len > 0 && path.filename() == event->name) seen.push_back(event->mask);
+    at += static_cast<ssize_t>(sizeof(inotify_event) + event->len);
+  }
+  EXPECT_THAT(seen, testing::ElementsAre(IN_DELETE));  // Only a missing file can be created.
 }
 
 TEST_F(StorageTest, FilesThatAreAheadOfWalWhichCanComeBackAreNoDamage) {

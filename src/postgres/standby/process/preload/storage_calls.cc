@@ -97,18 +97,18 @@ int OpenSegment(const char* path, int flags, unsigned mode) {
   }
 }
 
-// Leaves an empty file in its place.
+// Swaps it for an empty file, in one step. The server cancels a file's fsync only after this, and a
+// restartpoint that found none there meanwhile would panic. The mirror removes whichever is left aside.
 bool HandOver(const char* path) {
   struct stat file {};
   if (board == nullptr || stat(path, &file) != 0 || file.st_size < kLeastHandedOver) return false;
   std::array<char, 64> aside{};
   snprintf(aside.data(), aside.size(), "pg_wal/%s%ju", StandbyBoard::kDropped,
            static_cast<uintmax_t>(file.st_ino));
-  if (rename(path, aside.data()) != 0) return false;
-  const int empty = Open(path, O_WRONLY | O_CREAT | O_CLOEXEC, file.st_mode);
-  if (empty >= 0) return close(empty), true;
-  rename(aside.data(), path);
-  return false;
+  const int empty = Open(aside.data(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, file.st_mode);
+  if (empty < 0) return false;
+  close(empty);
+  return renameat2(AT_FDCWD, path, AT_FDCWD, aside.data(), RENAME_EXCHANGE) == 0;
 }
 
 }  // namespace
