@@ -105,6 +105,7 @@ Result<Certificates> LoadCertificates(const Path& path) {
 }
 
 Result<std::string> LoadIdentity(const TlsFiles& files) {
+  if (!files.own.empty()) return files.own;
   if (files.key.empty()) {
     static const std::string own = SignOwnIdentity("pgdiode mirror");
     return own;
@@ -135,7 +136,7 @@ Result<std::string> LoadIdentity(const TlsFiles& files) {
 }
 
 Result<TlsFiles> KeepOwnIdentity(const Path& directory, const std::string& name) {
-  const TlsFiles files{directory / "tls.crt", directory / "tls.key"};
+  TlsFiles files{directory / "tls.crt", directory / "tls.key"};
   Disk& disk = RealDisk();
   // The key's file holds the certificate too, so that the two cannot be lost apart.
   const std::string held = disk.Exists(files.key) ? TRY(disk.ReadFile(files.key)) : "";
@@ -150,6 +151,7 @@ Result<TlsFiles> KeepOwnIdentity(const Path& directory, const std::string& name)
       Written([&](BIO* out) { return PEM_write_bio_X509(out, chain[0].get()) == 1; });
   if (disk.ReadFile(files.certificate).value_or("") != certificate)
     TRY(disk.ReplaceFile(files.certificate, certificate));
+  files.own = TRY(LoadIdentity(files));
   return files;
 }
 

@@ -15,6 +15,8 @@ namespace pgdiode {
 struct TlsFiles {
   Path certificate;  // Followed by any intermediate ones.
   Path key;
+  std::string
+      own;  // What they held, if we signed it ourselves. Nobody renews those, so they are not read again.
 };
 
 // The key and its certificates as one PEM text, checked to be of use to a server. A self-signed identity

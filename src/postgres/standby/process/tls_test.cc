@@ -6,6 +6,16 @@
 namespace pgdiode {
 namespace {
 
+TEST(OwnIdentityTest, RotUnderARunningMirrorChangesNothing) {
+  const Path directory = Path(testing::TempDir()) / ("kept-identity-" + std::to_string(getpid()));
+  ASSERT_TRUE(RealDisk().MakeDirectories(directory));
+  const TlsFiles files = KeepOwnIdentity(directory, "mirror").value();
+  const std::string fingerprint = Fingerprint(files).value();
+  ASSERT_TRUE(RealDisk().ReplaceFile(files.key, "rotten"));
+  EXPECT_EQ(Fingerprint(files).value_or("none"), fingerprint);
+  std::filesystem::remove_all(directory);
+}
+
 // Chaos seed 7107 flipped a bit of the secret. The mirror was live, and no reader could connect.
 TEST(OwnIdentityTest, OneThatHasRottedIsMadeAnew) {
   const Path directory = Path(testing::TempDir()) / ("identity-" + std::to_string(getpid()));
