@@ -264,7 +264,7 @@ TEST_F(PrimaryTest, CrashInsideALargeRecordChangesNoStreamedByte) {
 TEST_F(PrimaryTest, OtherProgramsSlotsAreLeftAlone) {
   Start();
   const Error busy = Connect(server).StartStreaming(1, start).error();
-  EXPECT_THAT(busy.hint, HasSubstr("two senders need a slot each"));
+  EXPECT_THAT(busy.hint, HasSubstr("a spare needs its own slot"));
 
   const PostgresServer logical({.settings = {{"wal_level", "logical"}}});
   logical.Sql("SELECT pg_create_logical_replication_slot('diode', 'pgoutput')");
