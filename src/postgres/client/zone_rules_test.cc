@@ -14,9 +14,13 @@ const Path kZones = "/usr/share/zoneinfo";
 TEST(ZoneRules, SqlFindsWhatTheFileSaysAndAMadeFileSaysTheSame) {
   const PostgresServer server;
   Connection sql = Connection::Open(server.Conninfo(), PlantSession()).value();
+  // A server may have been built with zones of its own.
+  const Path zones = server.Sql(
+      "SELECT coalesce(substring(o.setting FROM '--with-system-tzdata=([^'']+)'), s.setting || '/timezone') "
+      "FROM pg_config o, pg_config s WHERE o.name = 'CONFIGURE' AND s.name = 'SHAREDIR'");
   for (const char* name : {"UTC", "CET", "Africa/Casablanca", "America/Nuuk", "Asia/Jerusalem",
                            "Australia/Lord_Howe", "Europe/Dublin", "Pacific/Chatham"}) {
-    const std::string file = RealDisk().ReadFile(kZones / name).value();
+    const std::string file = RealDisk().ReadFile(zones / name).value();
     const ZoneRules asked = AskZone(sql, name).value();
     EXPECT_EQ(EncodeZone(AsFound(ParseZoneFile(file).value(), kGridForRules)), EncodeZone(asked)) << name;
     EXPECT_EQ(ParseZone(EncodeZone(asked)), asked) << name;
