@@ -397,7 +397,7 @@ std::vector<FetchRequest> Receiver::Wanted(const Catalog& peer, Instant now, Wal
   std::optional<FetchRequest> next_frame;
   for (const RunSummary& run : runs) {
     const Intervals held = spool_->Held(run.run) + Interval(0, retention_.FloorOf(run.run).position);
-    const Intervals lacking = run.held - held;
+    const Intervals lacking = retention_.Crowded(now) ? Intervals() : run.held - held;
     for (auto hole = lacking.rbegin(); hole != lacking.rend() && wanted.size() < kMaxWanted; ++hole) {
       wanted.push_back({run.run, hole->lower(), hole->upper()});
     }

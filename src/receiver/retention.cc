@@ -6,6 +6,7 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kProtection = 10min;
+constexpr Duration kCrowdedFor = 500ms;
 
 // In the order of eviction.
 enum class Worth {
@@ -75,6 +76,11 @@ bool Retention::Refuses(const SymbolRange& range) const {
 bool Retention::EvictedSince(const SegmentId& id, Instant since) const {
   const Floor floor = FloorOf(id.run);
   return id.number < floor.segment && (id.number + 1 < floor.segment || since <= floor.at);
+}
+
+bool Retention::Crowded(Instant now) const {
+  const std::lock_guard lock(mutex_);
+  return now < crowded_until_;
 }
 
 void Retention::Disown(std::set<RunId> runs) {
@@ -293,6 +299,10 @@ Result<> Retention::Trim(uint64_t limit, const std::optional<Beacon>& beacon, In
     // A mirror halts below a floor, so needed WAL gets none that a later pass would take back.
     const bool comes_back = !run->facts.is_copy && spool_.Index(*victim).stop() > needed_from &&
                             !IsAbandoned(*run, *beacon) && spool_.bytes() <= Collectable(capacity_);
+    if (comes_back) {
+      const std::lock_guard lock(mutex_);
+      crowded_until_ = now + kCrowdedFor;
+    }
     TRY(reason == Reason::kQuota && !comes_back ? Evict(*run, *victim, limit, now) : spool_.Drop(*victim));
   }
   return {};

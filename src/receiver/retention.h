@@ -35,6 +35,8 @@ class Retention {
   Floor FloorOf(RunId run) const;
   bool Refuses(const SymbolRange& range) const;
   bool EvictedSince(const SegmentId& id, Instant since) const;
+  // Whether needed WAL has just had to go. To fetch it again at once would only push out more.
+  bool Crowded(Instant now) const;
   // By run, and under 0 the highest for any WAL.
   std::map<RunId, uint64_t> FloorPositions() const;
 
@@ -82,6 +84,7 @@ class Retention {
   uint64_t evicted_bytes_ = 0;        // Of those.
   std::map<RunId, Lsn> sender_ends_;  // Where the sender's part of an older run with a floor ends, or 0.
   LogNeeds needs_;
+  Instant crowded_until_;
   std::map<RunId, Instant> protected_until_;
   std::set<RunId> disowned_;
   std::optional<Beacon> beacon_;       // The last that Trim() was given.

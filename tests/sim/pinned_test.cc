@@ -64,6 +64,13 @@ TEST(PinnedScenarioTest, EvictedWalComesAgainForAMirrorThatLastShowedWalThatIsSt
                                                  "OPERATOR names the plant", "at 0/1412C0: repairing"});
 }
 
+// Without a rest, virtual time stood still.
+TEST(PinnedScenarioTest, ACrowdedReceiverDoesNotFetchAndEvictTheSameWalWithoutRest) {
+  ExpectToPassThrough(
+      Plan::FromSeed(23017354, /*clones_percent=*/100),
+      {"FAULT receiver-1: power cut (3.89 s)", "blended with WAL that the quota has evicted"});
+}
+
 TEST(PinnedScenarioTest, ASenderWhoseAnchorIsGoneFindsAnotherInWhatItsNewSlotKeeps) {
   ExpectToPassThrough(8014331, {"FAULT the slot is lost", "has already been removed",
                                 "FAULT the plant restarts", "the WAL at 0/80000 has already been removed"});
