@@ -322,9 +322,23 @@ TEST_P(Formats, ABlendOfOldLogAndNewGivesTheNew) {
 
 // They are never stored, so an earlier version's need only be refused.
 TEST_P(Formats, ChannelMessages) {
-  for (const char* name : {"describe.request", "fetch.request"})
-    EXPECT_EQ(ParseRequest(AsBytes(Read(name))).error().hint,
-              "run the same release on all corporate-side nodes");
+  if (GetParam() == "v1" || GetParam() == "v2") {
+    for (const char* name : {"describe.request", "fetch.request"})
+      EXPECT_EQ(ParseRequest(AsBytes(Read(name))).error().hint,
+                "run the same release on all corporate-side nodes");
+    return;
+  }
+  const auto describe = std::get<DescribeRequest>(ParseRequest(AsBytes(Read("describe.request"))).value());
+  EXPECT_EQ(describe.mirror, mirror.name);
+  const auto fetch = std::get<FetchRequest>(ParseRequest(AsBytes(Read("fetch.request"))).value());
+  EXPECT_EQ(std::tie(fetch.run, fetch.from, fetch.until, fetch.wait), std::tuple(log_run, from, to, 1s));
+  EXPECT_EQ(fetch.statement.value().shown.lsn, to);
+
+  const Catalog catalog = Catalog::Parse(AsBytes(Read("catalog.reply"))).value();
+  ExpectBeacon(Beacon::Parse(catalog.beacons.at(0).beacon, mirror.keys.verifier).value());
+  EXPECT_EQ(HeldLog(catalog.runs, system_id), Intervals(Interval(from, to)));
+  EXPECT_TRUE(catalog.Find(copy_run) && catalog.Find(copy_run)->CompleteCopy());
+  EXPECT_EQ(catalog.testimony.value().first_hand.value().served.lsn, to);
 }
 
 INSTANTIATE_TEST_SUITE_P(Pinned, Formats, ::testing::ValuesIn(Versions()),
