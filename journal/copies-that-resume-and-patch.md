@@ -31,6 +31,16 @@ so nothing has to forge a `backup_label` or follow WAL across sender runs.
   for the next pass only once the log has been shipped past the commits of its time. In a patch, `pg_xact` is compared, and pages that are newer here than the base lose their hints.
 - **A later pass poisons an earlier one.** If the earlier turned out whole, it would open at its own end over newer pages. The mirror starts afresh then.
 
+A second reading found five ways round those rules:
+
+| Fault | Rule |
+|---|---|
+| A later pass wrote for up to 500 ms before the notes named it, so after a kill the earlier one could still be finished over its pages | A later pass is on record before its first write |
+| A mirror writes pieces that the sender does not count yet. Their hints outlived a failover if the next pass left the page out | As in a patch, a page that is newer here than the base loses its hints |
+| The check after the stop compared only digests, so hints and all-visible bits that the standby wrote meanwhile stayed | It settles those files again |
+| A file that a patch did not write to was not synced, though the standby may just have written it | Every file is |
+| A pass read a file that `CREATE DATABASE` was copying. The next left out the rest of that MiB, which looks old, and every mirror refused | The sender counts pages, and a piece that has grown goes whole |
+
 ## What each change gains
 
 From `scripts/bench-copies`, on 8 cores and 800 Mbit/s, under 1 MB/s of WAL.
@@ -67,4 +77,6 @@ Eight mirrors were frozen at eight steps of a patch, and the machine's unsynced 
   Reading by `pg_read_binary_file` would cure both, but needs a forged label and a watch on `full_page_writes`. It was not built.
 - Repair fills whatever the link has spare. Counting that, a restart costs 21% (sender) or 39% (primary) more bytes until a mirror is live, since that comes later.
 - A copy larger than 5/16 of the sender's spool is sent and repaired once before it can be evicted, so 5 GB took 49 s in place of 34.
+- A page older than a patch's base keeps its hints, and one may tell of a commit that the files of `pg_xact` do not show yet. That matters only if the plant
+  lost that very commit, in a fork that the gap hid.
 - A mirror's proof by the plant skips resumed copies and patches.

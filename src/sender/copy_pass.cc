@@ -15,6 +15,15 @@ constexpr Duration kSaveInterval = 200ms, kSaveIntervalPerFile = 100us;
 
 }  // namespace
 
+uint32_t SentFiles::PagesThrough(const CopyPiece& piece) {
+  return (piece.offset() + piece.size()) / kPageBytes;
+}
+
+bool SentFiles::Covers(const CopyPiece& piece) const {
+  const auto found = pages.find(piece.path);
+  return found != pages.end() && PagesThrough(piece) <= found->second;
+}
+
 Bytes SentFiles::Encode() const {
   Bytes encoded;
   ByteWriter out(encoded);
@@ -26,7 +35,7 @@ Bytes SentFiles::Encode() const {
     out.Text(path);
     out.U64(since);
   }
-  for (const auto& [path, count] : pieces) {
+  for (const auto& [path, count] : pages) {
     out.Text(path);
     out.U32(count);
   }
@@ -37,7 +46,7 @@ std::optional<SentFiles> SentFiles::Parse(ByteView bytes) {
   ByteReader in(bytes);
   SentFiles sent{in.U64(), in.U64(), in.U64()};
   for (uint32_t left = in.U32(); left > 0 && in.ok(); --left) sent.directories.insert({in.Text(), in.U64()});
-  while (!in.rest().empty()) sent.pieces.insert({in.Text(), in.U32()});
+  while (!in.rest().empty()) sent.pages.insert({in.Text(), in.U32()});
   return in.ok() ? std::optional(std::move(sent)) : std::nullopt;
 }
 
@@ -68,10 +77,7 @@ Result<> CopyPass::Begin(const BackupStart& start) {
 }
 
 Lsn CopyPass::BaseOf(const CopyPiece& piece) const {
-  if (basis_.since == 0) {
-    const auto found = sent_.pieces.find(piece.path);
-    return found != sent_.pieces.end() && piece.index < found->second ? sent_.base : 0;
-  }
+  if (basis_.since == 0) return sent_.Covers(piece) ? sent_.base : 0;
   // A database that was made by copying files has pages that look older than it is. A sender that knows of
   // none leaves that to the digests.
   const std::string directory(FileName::Of(piece.path).directory);
@@ -97,7 +103,7 @@ uint64_t CopyPass::SafeBytes(const Board& board) const {
 // fork would be seen.
 void CopyPass::SaveProgress(Instant now, bool at_once) {
   if (unsafe_.empty() || (now < save_at_ && !at_once)) return;
-  save_at_ = now + kSaveInterval + kSaveIntervalPerFile * sent_.pieces.size();
+  save_at_ = now + kSaveInterval + kSaveIntervalPerFile * sent_.pages.size();
   const Board board = yard_.board.Get();
   if (board.log_run != shipper_.log_run()) return;
   for (Unsafe& piece : unsafe_) {
@@ -109,8 +115,8 @@ void CopyPass::SaveProgress(Instant now, bool at_once) {
   for (; !unsafe_.empty(); unsafe_.pop_front()) {
     const Unsafe& piece = unsafe_.front();
     if (piece.end > safe_bytes || piece.committed.value_or(UINT64_MAX) > board.log_durable) break;
-    uint32_t& count = sent_.pieces[piece.path];
-    count = std::max(count, piece.index + 1);
+    uint32_t& count = sent_.pages[piece.path];
+    count = std::max(count, piece.pages);
     sent_.run = board.copy.run;
     sent_.bytes = piece.end;
   }
@@ -143,7 +149,7 @@ Result<> CopyPass::Add(CopyPiece piece, Instant now) {
   shipped_ = 0;
   position_ += unshipped_.size();
   // A patch begins again: its later pass would build on pages that are not yet in a mirror's files.
-  if (basis_.since == 0) unsafe_.push_back({piece.path, piece.index, position_, now});
+  if (basis_.since == 0) unsafe_.push_back({piece.path, SentFiles::PagesThrough(piece), position_, now});
   TRY(Drain(now));
   return {};
 }

@@ -7,15 +7,20 @@ namespace pgdiode {
 
 // What a sender remembers of the plant's files. To lose it costs bytes on the link and nothing else.
 struct SentFiles {
-  // The copy under way: its first pass began at `base`, and these pieces lie in the first `bytes` of `run`
+  // The copy under way: its first pass began at `base`, and these pages lie in the first `bytes` of `run`
   // or in the passes before it.
   RunId run = 0;
   uint64_t bytes = 0;
   Lsn base = 0;
-  std::map<std::string, uint32_t> pieces;  // How many, by path.
+  std::map<std::string, uint32_t> pages;  // How many, by path.
   // Each database's directory, with the start of the first copy that had it. Zero for those that this sender
   // found there, which may be of any age.
   std::map<std::string, Lsn> directories;
+
+  // From the start of its file.
+  static uint32_t PagesThrough(const CopyPiece& piece);
+  // Not if it has grown: a file that was being copied on the plant gains pages that look old.
+  bool Covers(const CopyPiece& piece) const;
 
   Bytes Encode() const;
   static std::optional<SentFiles> Parse(ByteView bytes);
@@ -43,8 +48,8 @@ class CopyPass {
   // A piece that a later pass cannot build on yet.
   struct Unsafe {
     std::string path;
-    uint32_t index = 0;
-    uint64_t end = 0;  // In the run.
+    uint32_t pages = 0;  // Of its file, to its end.
+    uint64_t end = 0;    // In the run.
     Instant read_at;
     std::optional<Lsn> committed;  // The plant's commits, as of a time after that.
   };

@@ -1,1 +1,1 @@
-pgdiode_library(mirror_node USES mirror node)
+pgdiode_library(mirror_node USES mirror node TEST_USES testing)

@@ -20,15 +20,26 @@ Result<> WritePieces(const Workshop& workshop, CopyFetcher& fetcher, const CopyS
   Workshop::Notes notes = TRY(workshop.Load());
   PieceWriter writer(workshop.pgdata());
   Instant save_at = Now() + kSaveInterval;
-  const auto put = [&](CopyPiece& piece, uint64_t position) -> Result<> {
-    TRY(SettlePiece(piece, workshop.pgdata(), UINT64_MAX, known));
-    TRY(writer.Put(piece));
-    if (Now() < save_at) return {};
+  // A later pass is on record before it writes, or an earlier one could be finished over its newer pages.
+  const auto note = [&](uint64_t position) -> Result<> {
+    const std::vector<RunSummary> begun = fetcher.PassesAfter(position);
+    const bool unrecorded = begun.back().facts.basis.parent != 0 &&
+                            std::ranges::count(notes.passes, begun.back().run, &RunSummary::run) == 0;
+    if (!unrecorded && Now() < save_at) return {};
     TRY(writer.Sync());
-    AddPasses(fetcher.PassesAfter(position), notes.passes);
+    AddPasses(begun, notes.passes);
     save_at = Now() + kSaveInterval;
     return workshop.Save(notes);
   };
+  // A page that is left out, and yet newer here than the first pass, is of a history that the plant has lost.
+  Lsn base = fetcher.PassesAfter(0).front().facts.log_start;
+  for (const RunSummary& pass : notes.passes) base = std::min(base, pass.facts.log_start);
+  const auto put = [&](CopyPiece& piece, uint64_t position) -> Result<> {
+    TRY(SettlePiece(piece, workshop.pgdata(), base, known));
+    TRY(writer.Put(piece));
+    return note(position);
+  };
+  TRY(note(0));
   const CopyListing listing = TRY(ReadPieces(source, put));
   TRY(writer.Finish(listing));
   result = std::move(known);

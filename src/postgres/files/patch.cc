@@ -45,6 +45,7 @@ Result<CheckedPatch> CheckedPatch::Store(const CopySource& source, Lsn since, co
   CheckedPatch patch;
   patch.pgdata_ = pgdata;
   patch.file_ = file;
+  patch.since_ = since;
   const uint64_t recent_ns = (WallNow() - kStampTick).time_since_epoch() / 1ns;
   patch.settled_ = TRY(ReadStamps(pgdata));
   std::erase_if(patch.settled_, [&](const auto& stamp) { return stamp.second.changed_ns >= recent_ns; });
@@ -61,6 +62,7 @@ Result<CheckedPatch> CheckedPatch::Store(const CopySource& source, Lsn since, co
         TRY(SettlePiece(piece, pgdata, since, patch.known_));
         return append(piece.Encode());
       }));
+  patch.listing_at_ = size;
   TRY(append(listing.Encode()));
   TRY(out->Sync());
   TRY(RealDisk().SyncDirectory(file.parent_path()));
@@ -75,13 +77,24 @@ Result<KnownTags> CheckedPatch::Confirm(Lsn start) {
   const auto unchanged = [&](const std::string& path) {
     return settled_.contains(path) && now.contains(path) && settled_.at(path) == now.at(path);
   };
+  Bytes amended;  // Pieces that take in more pages now. They go last, and so prevail.
   const auto check = [&](CopyPiece& piece, uint64_t /*position*/) -> Result<> {
     if (unchanged(piece.path) || (piece.left_out.none() && !IsCommitLog(piece))) return {};
     known_.Forget(piece.path);
     const Bytes own = TRY(ReadPlaceOf(piece, pgdata_));
-    return IsCommitLog(piece) ? CheckOutcomes(piece, own) : piece.CheckAgainst(own);
+    if (IsCommitLog(piece)) return CheckOutcomes(piece, own);
+    const PieceMap left_out = piece.left_out;
+    TRY(piece.Settle(own, since_));
+    if (piece.left_out != left_out) ByteWriter(amended).Raw(piece.Encode());
+    return {};
   };
-  TRY(ReadPieces(SourceOf(TRY(RealDisk().Open(file_, Disk::Mode::kRead))), check));
+  const auto file = TRY(RealDisk().Open(file_, Disk::Mode::kWrite));
+  const CopyListing listing = TRY(ReadPieces(SourceOf(file), check));
+  if (!amended.empty()) {
+    ByteWriter(amended).Raw(listing.Encode());
+    TRY(file->Write(listing_at_, amended));
+    TRY(file->Sync());
+  }
   return std::move(known_);
 }
 

@@ -16,14 +16,16 @@ class CheckedPatch {
   static Result<CheckedPatch> Store(const CopySource& source, Lsn since, const Path& pgdata,
                                     const Path& file);
 
-  // Call once the standby has stopped. It checks again the files that may have changed meanwhile, and that
-  // they hold nothing from after `start`, where the patch's own WAL begins.
-  // Returns what TakeIn() can be told of the patched files.
+  // Call once the standby has stopped. It settles again the files that may have changed meanwhile, and checks
+  // that they hold nothing from after `start`, where the patch's own WAL begins. Returns what TakeIn() can be
+  // told of the patched files.
   Result<KnownTags> Confirm(Lsn start);
 
  private:
   Path pgdata_;
   Path file_;
+  Lsn since_ = 0;
+  uint64_t listing_at_ = 0;  // In that file.
   KnownTags known_;
   FileStamps settled_;  // Of the files that had been at rest for a while when the check began.
 };

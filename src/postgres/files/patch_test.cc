@@ -208,5 +208,19 @@ TEST_F(PatchTest, WhatTheStandbyWritesAfterTheCheckIsCheckedToo) {
   EXPECT_EQ(patch.Confirm(UINT64_MAX).error().code, kMisfit);
 }
 
+TEST_F(PatchTest, HintsAndMarksThatTheStandbyWritesAfterTheCheckAreDroppedToo) {
+  CheckedPatch patch = Check().value();
+  Bytes page = Pages(1, kBase, 1);
+  page[kRow + 21] |= 1;
+  SetAllVisible(page, true);
+  SetChecksum(page, 0);
+  CHECK(RealDisk().Open(pgdata_ / kTable, Disk::Mode::kWrite).value()->Write(0, page));
+  ASSERT_TRUE(patch.Confirm(UINT64_MAX) && ApplyPatch(patch_, pgdata_, {}));
+  Bytes table = Load()[kTable];
+  EXPECT_EQ(Page(table, 0)[kRow + 21] & 1, 0);
+  EXPECT_FALSE(IsAllVisible(Page(table, 0)));
+  EXPECT_EQ(StateOfPage(Page(table, 0), 0), PageState::kSound);
+}
+
 }  // namespace
 }  // namespace pgdiode

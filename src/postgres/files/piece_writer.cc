@@ -62,8 +62,9 @@ Result<> PieceWriter::MakeDirectory(const Path& relative) {
   return {};
 }
 
+// Even a file with nothing to write is synced: the pages that were checked may be in the kernel's cache
+// alone.
 Result<> PieceWriter::Put(const CopyPiece& piece) {
-  if (piece.bytes.empty() && piece.left_out.any()) return {};
   const Path path = pgdata_ / piece.path;
   if (!unsynced_files_.contains(piece.path)) {
     if (unsynced_files_.size() >= kMaxOpenFiles) TRY(Sync());
