@@ -141,10 +141,24 @@ class FirstCopy:
         """A mistake that was learnt from the copy may show only at a later check."""
         churn.may_copy_files = True
         for touching in (False, True):
-            time.sleep(_VISIT_SECONDS + self._draw.uniform(0, self._seconds / 10))
+            time.sleep(self._draw.uniform(0, self._seconds / 10))
+            self._await_visitors()
             for mirror in self._historian.mirrors:
                 self._restart(mirror, touching)
             self._until_live(PATIENCE)
+
+    def _await_visitors(self) -> None:
+        """To end a mirror before its first new reader has come would make its `live` look false."""
+        since = max(fault.end for fault in History.load([self._log.path]).all(Fault))
+
+        def visited() -> bool:
+            lines = (self._lab.directory / "record.jsonl").read_text().split("\n")[:-1]
+            reads = (json.loads(line) for line in lines if line.startswith('{"type":"Read"'))
+            names = {read["mirror"] for read in reads if read["connected"] and read["returned"] > since}
+            return len(names) == len(self._historian.mirrors)
+
+        with contextlib.suppress(LabError):  # The judge will say so.
+            wait_for(visited, "a new reader on each mirror", _VISIT_SECONDS)
 
     def _restart(self, mirror: Mirror, touching: bool = False) -> None:
         """With `touching`, it has to check every one of its files."""

@@ -21,6 +21,8 @@ from lab.plant import PATIENCE
 
 _PAST_THE_ALLOWANCE = RECOVERY_SECONDS + 7  # A fault this long cannot hide a node that waits for its end.
 
+_AFTER_A_CLONE = 3  # Seconds. That it has stopped must not end the alarm.
+
 
 @contextlib.contextmanager
 def _cut(scene: Scene) -> Iterator[None]:
@@ -127,7 +129,8 @@ def _clone(scene: Scene) -> None:
     with plant.alone(scene.lab, clone.primary) as server:
         scene.branch(server, stray=True)
     h.sync(PATIENCE)  # Until they have passed the clone's beginning, either plant is the mirrors' own.
-    with scene.fault("clone", clone.sender), clone:
+    with scene.fault("clone", clone.sender), contextlib.ExitStack() as stack:
+        stack.enter_context(clone)
         clone.sender.wait_for_state(timeout=PATIENCE)
         clone.sender.run("resend", "--copy")
         with scene.storm():
@@ -137,6 +140,8 @@ def _clone(scene: Scene) -> None:
                 scene.victim.wipe()
                 scene.victim.start()
             time.sleep(_PAST_THE_ALLOWANCE)
+        stack.close()
+        time.sleep(_AFTER_A_CLONE)
     # Not within the fault, since nodes are rightly live again before the command has returned.
     wait_for(lambda: _name_plant(scene), "the plant to be named", PATIENCE)
 
