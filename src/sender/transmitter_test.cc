@@ -80,7 +80,7 @@ TEST(TransmitterTest, AQuietLinkSendsThreeWholeWavesABurstApartAndTwoEarlyOnes) 
   EXPECT_NEAR(MsBetween(waves[0], waves[1]), 236, 3);
   EXPECT_NEAR(MsBetween(waves[0], waves[2]), 273, 3);
   EXPECT_NEAR(MsBetween(waves[0], waves[3]), 305, 1);
-  EXPECT_NEAR(MsBetween(waves[3], waves[4]), 330, 10);
+  EXPECT_NEAR(MsBetween(waves[3], waves[4]), 340, 1);
 }
 
 TEST(TransmitterTest, EarlyWavesLeaveTheLinkToRepair) {
