@@ -38,7 +38,7 @@ class MirrorHost::Model final : public Machine {
                                                 bool /*for_readers*/) override {
     Database& database = host_.databases_.at(pgdata);
     // A failed sync can take what was given and not yet synced, like a power cut.
-    const Lsn owed = host_.disk_ailed ? database.start + database.synced : database.end();
+    const Lsn owed = host_.syncs_failed ? database.start + database.synced : database.end();
     if (const Lsn tip = branch.tip.point.lsn; tip < owed && !host_.disk_misreads)
       world_.Violation("the standby holds WAL that the branch has forgotten: from {}", FormatLsn(tip));
     return std::make_unique<ModelStandby>(world_, host_.process(), database, feed);
