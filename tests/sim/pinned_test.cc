@@ -53,6 +53,11 @@ TEST(PinnedScenarioTest, ACloneIsNamedBesideASenderWhoseDiskBreaksEachRun) {
        "FAULT the fibre is cut for 5.38 s", "FAULT sender: power cut (8.78 s)", "OPERATOR names the plant"});
 }
 
+TEST(PinnedScenarioTest, AClockThatIsSetInACrashLoopMakesNoSecondPlant) {
+  ExpectToPassThrough(Plan::FromSeed(27019704),
+                      {"FAULT sender: clock off", "FAULT sender: crash loop (5.56 s)"});
+}
+
 TEST(PinnedScenarioTest, ASenderThatCanWriteNothingGivesWayThoughEachRunBeginsWell) {
   ExpectToPassThrough(Plan::WithTwins(25000177),
                       {"FAULT sender: failing writes (4.11 s)", "primary: well again",

@@ -90,7 +90,7 @@ bool Rivalry::SpeaksForThePlant(const Voice& voice, uint64_t sequence) const {
 
 // A sender whose runs are all short speaks over another all the same, so a run goes on with the last one's
 // count.
-Rivalry::Voice Rivalry::NewVoice(const Beacon& beacon, Instant at) const {
+Rivalry::Voice Rivalry::NewVoice(const Beacon& beacon, Instant at, bool first_hand) const {
   Voice voice{.first_at = at, .last_at = at, .first_flushed = beacon.plant->flushed};
   const Voice* last = nullptr;
   for (const auto& [run, earlier] : voices_) {
@@ -100,7 +100,8 @@ Rivalry::Voice Rivalry::NewVoice(const Beacon& beacon, Instant at) const {
       last = &earlier;
     }
   }
-  if (!last) return voice;
+  // Beacons that are passed on are dated too roughly for that.
+  if (!last || !first_hand) return voice;
   Voice continued = *last;
   continued.Hear(beacon, at);
   voice.in_step = std::move(continued.in_step);
@@ -112,7 +113,7 @@ void Rivalry::Note(const Beacon& beacon, Instant at, bool timely, bool first_han
   if (voices_.size() == kMaxVoices && !voices_.contains(beacon.run))
     voices_.erase(
         std::ranges::min_element(voices_, {}, [](const auto& entry) { return entry.second.last_at; }));
-  if (!voices_.contains(beacon.run)) voices_.emplace(beacon.run, NewVoice(beacon, at));
+  if (!voices_.contains(beacon.run)) voices_.emplace(beacon.run, NewVoice(beacon, at, first_hand));
   Voice& voice = voices_.at(beacon.run);
   const bool in_step = voice.Hear(beacon, at);
   voice.timely = timely;

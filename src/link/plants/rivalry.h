@@ -55,7 +55,7 @@ class Rivalry {
     WallTime word_time;  // When its primary last spoke.
   };
 
-  Voice NewVoice(const Beacon& beacon, Instant at) const;
+  Voice NewVoice(const Beacon& beacon, Instant at, bool first_hand) const;
   bool Ignores(const Voice& voice) const { return voice.recording || roll_.Barred(voice.speaker); }
   bool Precedes(const Voice& old, const Voice& next) const;
   bool IsRecording(const Voice& old, const Voice& live) const;
