@@ -45,7 +45,7 @@ class Supervisor final : public Standby {
     custodian_.Describe(status);
     status.adopting = shared.adopted != shared.orders.inventory;
     // Our own question to a frozen server takes longer to time out than this may take to show.
-    if (!status.stuck && Now() - reported_.load() > 1500ms) {
+    if (!status.stuck && Now() - reported_.load() > Watch::kLongRound) {
       if (shared.server && IsStopped(shared.server->pid())) {
         status.stuck = {"the standby has been stopped by a signal", "send its processes SIGCONT"};
         status.open = false;

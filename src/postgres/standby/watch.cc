@@ -221,7 +221,9 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
 
 void Watch::ReportOnReaders() {
   const auto probed = prober_ ? prober_->report() : nullptr;
-  frozen_.Set(IsStopped(server_.pid()));
+  // After a long round, a stopped postmaster is what made it long, and has been reported already.
+  const Instant before = std::exchange(last_round_, Now());
+  frozen_.Set(IsStopped(server_.pid()), Now() - before > kLongRound ? before : Now());
   std::optional<Answerability> verdict;
   if (frozen_.Over(kFrozenAfter)) {
     verdict = {Error{"the standby's postmaster has been stopped by a signal, so nobody can log in",

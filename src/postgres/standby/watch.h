@@ -22,6 +22,9 @@ namespace pgdiode {
 // Looks after one postmaster, from its start to its end: feeds it, guards it and reports on it.
 class Watch {
  public:
+  // A Tick() that takes longer may be waiting for a server that is frozen.
+  static constexpr Duration kLongRound = 1500ms;
+
   struct Orders {
     std::shared_ptr<const Inventory> inventory;  // A new object for every change.
     std::optional<Lsn> admit_at;
@@ -111,6 +114,7 @@ class Watch {
   std::optional<uint64_t> reserved_for_;  // The stream whose walreceiver may use every core.
   bool admitted_ = false;
   std::optional<ReaderProber> prober_;
+  Instant last_round_ = Now();
   Spell frozen_;
   Spell paused_;
   Spell failing_;
