@@ -64,6 +64,9 @@ for 19.6% of the time for 20.6%. We kept the quick path: senders restart often, 
   must now agree within a second on the order.
 - We compared runs in pairs. An original in a crash loop never had three beacons in one run, so a beacon of another life now counts by itself. That gave false alarms,
   from a lump (seed 8016451) and from one replayed beacon (8043577), so it must be in step and 100 ms late.
+- A sender whose disk fails has no run of three beacons either, so a clone with the same life went unnamed beside it (23009033 with `--clones 100`). A run now goes on with the count of
+  the last one of its clock and life. Doing so for beacons that are passed on gave a false alarm (27019704), so it holds only at first hand.
+  A clone that looks like a late echo still goes unnamed (23015408, 23032411).
 - A run that is behind in both its clock and its WAL passed for the plant's past, even if it had just been taken for the plant (8017811).
 - A sender that is cloned with its memory has the same run and the same packet counter, so no comparison of runs could see it. Its beacons were dropped as replays.
   They are now compared with the last hour's: two signed beacons of one number are proof. The simulator does not have this case.
