@@ -59,7 +59,23 @@ Three things can still be ahead of the spool:
 
 ## Measurements
 
-[The manual](../docs/performance.md#on-an-ordinary-disk) has the method, and old against new. For each part, nine mirrors of one plant ran side by side, and a
+    scripts/bench-lag --running --dir DIR --seconds 150 --retain-seconds 40 --seed 2107
+
+The lab had one receiver, a link of 400 Mbit/s, 1 GB of buffers, and nine mirrors, each on its own virtual machine of 4 cores. Their disks were held to 3,000 IOPS, under ext4 with `discard`
+and no journal. Runs of `6020584` and of this design alternated. Figures are p99 in ms.
+
+| Build | Seed | In memory | 250 MiB/s | 125 MiB/s | Bytes written for a byte of WAL |
+|---|---|---|---|---|---|
+| Target | | | 500 | 500 | 1.2 |
+| `6020584` | 2111, 2112, 2113 | 2,056; 1,444; 1,128 | 5,683; 4,049; 10,960 | 14,425; 12,663; 17,417 | 1.9 to 2.0 |
+| `bd8a651`, with restartpoints of 30 s | 2103 | **4,653** | **4,509** | **4,630** | 0.85 |
+| | 2104 | 353 | 369 | 352 | 0.9 |
+| | 2105 | 395 | 405 | 397 | 0.9 |
+| `9ad1115` | 2107 | **768** | **511** | 473; six others 425 to **570** | 0.9 |
+
+In run 2103 the receiver waited 4 s for a repair. In 2107 one checkpoint of the plant's delayed all mirrors, the one in memory most.
+
+[The manual](../docs/performance.md#on-an-ordinary-disk) has later runs. For each part, nine mirrors of one plant ran side by side, and a
 patch that was not kept switched parts off on some. Disks gave 125 MiB/s and 3,000 IOPS. Each figure is one run. "Bytes" are written for each byte of WAL.
 
 | Without | p99, ms | With all parts, beside it | Bytes (0.9 with all) |

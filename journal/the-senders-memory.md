@@ -207,5 +207,5 @@ We claim no gain in lag. In the first run before, PostgreSQL's replay also neede
 was probably slow then. The other two pairs show 0 and 9% less of the sender's CPU, which is less than on 8 cores, and it still misses its 0.6 core. The
 cost is about 50 MB. The sender passes 300 MB at this load, and so trims at times, but we did not measure how often.
 
-On slow 8-core machines at `cb9de97`, `peak`, `faults`, `noise-800`, `noise-650` and `storm` [still miss](../docs/performance.md#lag-in-each-case) their p99 in two or three runs
+On slow 8-core machines at `cb9de97`, `peak`, `faults`, `noise-800`, `noise-650` and `storm` still miss (`git show 6020584:docs/performance.md`) their p99 in two or three runs
 of three. So keeping memory does not cure those misses. On 32 cores, where 100 historians keep up, their sender took 415 MB.

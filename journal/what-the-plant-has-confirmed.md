@@ -53,7 +53,7 @@ commit, which flushes it. On an idle plant the mirror's `lag_seconds` had a medi
 
 ## What it costs
 
-Medians of three runs of 40 s at peak, with [this command](../docs/performance.md#with-a-synchronous-standby), before and after, in ms:
+Medians of three runs of 40 s at peak, with `scripts/bench-lag --dir /dev/shm/lab --spool-mb 2048 --mirrors 1 --seconds 40 --seed 3302 --synchronous-standby`, before and after, in ms:
 
 | Plant | p50 | p99 |
 |---|---|---|
