@@ -200,6 +200,12 @@ Result<> LogShipper::Check(ByteView wal, WallTime wall) {
   return {};
 }
 
+Result<StreamEvent> LogShipper::Read(LogSource& source, Instant deadline) {
+  if (waiting_ && !HasRoom()) return source.Pause(deadline);
+  if (waiting_.exchange(false)) TRY(source.StartStreaming(timeline_, cutter_->received()));
+  return source.Read(deadline);
+}
+
 Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant now, WallTime wall) {
   if (IsSpareRun(writer_->run())) TakeOver();
   if (yard_.transmitter.Broken(writer_->run())) {
@@ -219,13 +225,14 @@ Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant n
   const bool switching = event.kind == StreamEvent::Kind::kTimelineEnd;
   const size_t waits = switching ? SIZE_MAX : event.kind == StreamEvent::Kind::kIdle ? 1 : 0;
   TRY(CutFrames(switching || now >= CutDue(), waits, now, wall));
-  if (switching) {
+  // A stream that is paused at the end of its timeline tells of that again.
+  if (switching && !waiting_) {
     if (cutter_->Unshipped()) return Break(fmt::format("timeline {} ends inside a record", timeline_), wall);
     TRY(Stream(source, event.next_timeline, event.next_start));
   }
+  if (streaming()) Publish(source, event.server_end);
   if (checks_.empty()) {
     reach_ = Reach::kAnchor;
-    Publish(source, event.server_end);
     MoveSlot(source, event.server_end, now);
   }
   return {};
@@ -261,20 +268,22 @@ Result<> LogShipper::Reissue(const LogSource& source, Lsn server_end, Instant no
   return {};
 }
 
-Instant LogShipper::deadline() const { return cutter_ && cutter_->Full(*writer_) ? cut_at_ : CutDue(); }
+Instant LogShipper::deadline() const {
+  if (waiting_) return Instant::max();
+  return cutter_ && cutter_->Full(*writer_) ? cut_at_ : CutDue();
+}
 
 Instant LogShipper::CutDue() const {
   return cutter_ && cutter_->Ready() ? std::max(cuts_.next(), gather_until_) : Instant::max();
 }
 
 Result<> LogShipper::CutFrames(bool everything, size_t waits, Instant now, WallTime wall) {
-  while (cutter_->Full(*writer_) || (everything && cutter_->Ready())) {
+  while (!waiting_ && (cutter_->Full(*writer_) || (everything && cutter_->Ready()))) {
     if (packers_) cutter_->PackAhead(*writer_, *packers_);
     if (cutter_->Packing() && waits-- == 0) break;
     if (yard_.transmitter.progress(Lane::kLog).queued > yard_.quota / 2 || !yard_.frame_fits()) {
-      return Fail(
-          "the log outruns the link, and half the spool is waiting: the rest waits in the primary's slot",
-          "raise link.rate_mbit or spool.quota_mb");
+      waiting_ = true;
+      break;
     }
     FrameNotes notes;
     if (!last_cut_ || last_cut_->timeline != timeline_) notes.history = history_;
@@ -328,13 +337,13 @@ void LogShipper::Publish(const LogSource& source, Lsn server_end) {
   const Instant heard = source.heard();
   yard_.board.With([&](Board& board) {
     if (!board.plant) news_.Notify();
-    board.plant = Beacon::Plant{
-        .system_id = layout_.system_id,
-        .flushed = std::max(server_end, cutter_->received()),
-        .committed = cutter_->received() >= server_end ? cutter_->record_end() : server_end,
-        .cut = board.ledger.log ? board.ledger.log->furthest : LogPoint{0, board.log_start},
-        .life = source.life(),
-    };
+    Beacon::Plant& plant = board.plant.emplace();
+    plant.system_id = layout_.system_id;
+    plant.flushed = std::max(server_end, cutter_->received());
+    plant.committed = cutter_->received() >= server_end ? cutter_->record_end() : server_end;
+    plant.cut = board.ledger.log ? board.ledger.log->furthest : LogPoint{0, board.log_start};
+    if (!checks_.empty()) plant.cut = *last_cut_;  // Until it is compared, the rest may be another history.
+    plant.life = source.life();
     board.plant_heard = heard;
   });
 }
@@ -362,6 +371,7 @@ Error LogShipper::Detach(Error error, Instant now, WallTime wall) {
   if (cutter_ && !yard_.transmitter.Broken(writer_->run()))
     std::ignore = CutFrames(true, SIZE_MAX, now, wall);
   cutter_.reset();
+  waiting_ = false;
   const auto log = yard_.board.With([](Board& board) { return board.plant.reset(), board.ledger.log; });
   if (error.code != kWalRemoved || !log) return error;
 

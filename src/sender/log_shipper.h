@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "base/allowance.h"
@@ -25,16 +26,23 @@ class LogShipper {
 
   // False while so much waits for the link that the WAL had better wait in the slot.
   bool HasRoom() const;
+  // Whether it does wait there. The primary stays attached meanwhile. For any thread.
+  bool waiting() const { return waiting_; }
 
-  // After an error from either, call Detach() with it, and connect anew. With `packers`, a flood of WAL is
-  // packed on several threads, and a frame may be shipped by a later Take() than the one that completes it.
+  // After an error from any of these, call Detach() with it, and connect anew. With `packers`, a flood of WAL
+  // is packed on several threads, and a frame may be shipped by a later Take() than the one that completes
+  // it.
   Result<> Attach(LogSource& source, WallTime wall, WorkPool* packers = nullptr);
+  Result<StreamEvent> Read(LogSource& source, Instant deadline);
   Result<> Take(LogSource& source, const StreamEvent& event, Instant now, WallTime wall);
   // Returns the error to report.
   Error Detach(Error error, Instant now, WallTime wall);
 
-  // Whether the primary is attached, and known to continue what was shipped.
-  bool streaming() const { return cutter_ && checks_.empty(); }
+  // Whether the primary is attached, and known to continue the run. A new run may have far to go before it
+  // can be compared with the end of the one before.
+  bool streaming() const {
+    return cutter_ && (checks_.empty() || (last_cut_ && cutter_->received() >= last_cut_->lsn));
+  }
   // Signals when there is a run for a beacon to name. Mirrors follow none before that.
   const Signal& news() const { return news_; }
   // When Take() should be called even if nothing arrives.
@@ -94,6 +102,7 @@ class LogShipper {
   Timeline timeline_ = 0;
   std::string history_;
   std::optional<LogCutter> cutter_;
+  std::atomic<bool> waiting_ = false;
   std::optional<LogHasher> checker_;
   std::deque<LogPoint> checks_;  // Shipped points that the stream has yet to pass.
   bool heir_ = false;            // Only the segment in which the primary was promoted is left to compare.

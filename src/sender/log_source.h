@@ -19,6 +19,7 @@ class LogSource {
   virtual Result<> ProveInService() { return {}; }
   virtual Result<> StartStreaming(Timeline timeline, Lsn start) = 0;
   virtual Result<StreamEvent> Read(Instant deadline) = 0;
+  virtual Result<StreamEvent> Pause(Instant deadline) = 0;
   virtual void Keep(Lsn lsn) = 0;
   // When the server last said anything.
   virtual Instant heard() const = 0;

@@ -191,6 +191,10 @@ void Sender::Maintain(Instant now) {
   Trim(std::min(space_.target(), space_.Squeeze(spool_->bytes(), now).value_or(UINT64_MAX)));
   if (spool_->damage() > 0)
     troubles_.Set("spool", "it has lost frames to a damaged disk since the sender started");
+  const Error outrun{
+      "the log outruns the link, and half the spool is waiting: the rest waits in the primary's slot",
+      "raise link.rate_mbit or spool.quota_mb"};
+  troubles_.Set("backlog", log_.waiting() ? outrun.Text() : "");
   board_.With([&](Board& board) { board.ledger.clock = now - clock_origin_; });
   SaveOrReport();
   if (now >= scrub_at_) {
@@ -258,16 +262,19 @@ bool Sender::FrameFits() {
   const FrameLimits& limits = transmitter_.limits();
   const uint64_t largest = uint64_t{limits.segment_symbols} * limits.symbol_size;
   const uint64_t limit = space_.ceiling() - std::min(largest, space_.ceiling() / 2);
-  if (spool_->bytes() > limit) Trim(limit);
+  // To wait for the link is work, but to wait for a disk that will not let go is not.
+  if (spool_->bytes() > limit && !Trim(limit)) transmitter_.Break(Lane::kLog, board_.Get().log_run);
   return spool_->bytes() <= limit;
 }
 
-void Sender::Trim(uint64_t limit) {
+bool Sender::Trim(uint64_t limit) {
   const std::lock_guard lock(trim_mutex_);
   while (spool_->bytes() > limit) {
     const auto victim = NextToEvict();
-    if (!victim || !troubles_.Note("eviction", transmitter_.Evict(*victim))) break;
+    if (!victim) break;
+    if (!troubles_.Note("eviction", transmitter_.Evict(*victim))) return false;
   }
+  return true;
 }
 
 // The oldest segment that has been sent. But a base copy may push out no more of the log than its share.

@@ -66,7 +66,8 @@ class Sender {
   void SaveOrReport();
   Result<> DropOldCopies();
   bool FrameFits();
-  void Trim(uint64_t limit);
+  // Returns false if the disk fails.
+  bool Trim(uint64_t limit);
   std::optional<SegmentId> NextToEvict() const;
 
   Disk& disk_;

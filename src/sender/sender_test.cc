@@ -37,7 +37,7 @@ class SenderTest : public ::testing::Test {
       source = TRY(plant.Connect());
       TRY(sender->log().Attach(*source, wall));
     }
-    return sender->log().Take(*source, TRY(source->Read(now)), now, wall);
+    return sender->log().Take(*source, TRY(sender->log().Read(*source, now)), now, wall);
   }
 
   void Run(Duration time) {
@@ -369,10 +369,65 @@ TEST_F(SenderTest, ACopyAndABacklogThatCannotBeEvictedStayWithinTheQuotaTogether
   ASSERT_TRUE(copy.Begin({.layout = plant.layout(), .timeline = 1, .start = plant.flushed()}));
   ASSERT_TRUE(copy.Add(Noise(settings.quota / 2, 1), now));
   const Lsn end = plant.Fill(settings.quota, 2000, 1);
-  while (Stream()) ASSERT_LE(disk.used(), settings.quota);
+  while (!sender->log().waiting()) {
+    ASSERT_TRUE(Stream());
+    ASSERT_LE(disk.used(), settings.quota);
+  }
   EXPECT_FALSE(sender->log().HasRoom());
   EXPECT_FALSE(copy.HasRoom().value());
   Run(30s);
+  EXPECT_TRUE(Holds(Spooled(), end - 1));
+}
+
+TEST_F(SenderTest, ASenderThatWaitsForTheLinkTellsOfItsPrimaryAllTheWhile) {
+  settings = {"/data", {.bytes_per_second = 1e6}, 4 << 20};
+  Restart();
+  Run(1s);
+  const Lsn end = plant.Fill(3 * settings.quota, 2000, 1);
+  int waits = 0;
+  for (int tick = 0; !Holds(Spooled(), end - 1); ++tick) {
+    ASSERT_LT(tick, 1000);
+    if (tick == 20) Restart();  // The new run waits again before it has reached the end of the old one.
+    Run(tick == 20 ? 1s : Sender::kTick);
+    const Beacon beacon = Describe();
+    ASSERT_TRUE(beacon.plant) << tick;
+    EXPECT_EQ(beacon.plant->committed, end);
+    EXPECT_LT(beacon.plant->silence, 100ms);
+    EXPECT_EQ(beacon.plant->cut.lsn, sender->yard().spool.Held(beacon.run).rbegin()->upper());
+    waits += beacon.trouble.find("outruns the link") != std::string::npos;
+  }
+  EXPECT_GT(waits, 10);
+}
+
+TEST_F(SenderTest, ASenderThatWaitsForTheLinkNoticesThatItsPrimaryHasStopped) {
+  settings = {"/data", {.bytes_per_second = 1e6}, 4 << 20};
+  Restart();
+  plant.Fill(3 * settings.quota, 2000, 1);
+  while (!sender->log().waiting()) Run(10ms);
+  plant.Stop();
+  Run(10ms);
+  EXPECT_FALSE(Describe().plant);
+}
+
+TEST_F(SenderTest, ATimelineThatEndsWhileTheLogWaitsForTheLinkIsNoBreak) {
+  settings = {"/data", {.bytes_per_second = 1e6}, 4 << 20};
+  Restart();
+  plant.Commit();
+  Run(3s);
+  plant.Failover(plant.Commit(), 0);
+  const Lsn end = plant.Commit();
+  // The spool is full just as the rest of the old timeline is due to be cut.
+  bool fits = false;
+  Shipyard yard = sender->yard();
+  yard.frame_fits = [&] { return fits; };
+  LogShipper log(yard);
+  source = plant.Connect().value();
+  ASSERT_TRUE(log.Attach(*source, wall));
+  for (int turn = 0; turn < 200; ++turn, now += 10ms) {
+    if (turn == 100) fits = log.waiting();
+    ASSERT_TRUE(log.Take(*source, log.Read(*source, now).value(), now, wall));
+  }
+  EXPECT_TRUE(fits);
   EXPECT_TRUE(Holds(Spooled(), end - 1));
 }
 

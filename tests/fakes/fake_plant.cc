@@ -94,6 +94,13 @@ class FakePlant::Stream final : public LogSource {
     return event;
   }
 
+  Result<StreamEvent> Pause(Instant deadline) override {
+    TRY(Alive());
+    heard_ = deadline;
+    span_.reset();
+    return StreamEvent{.start = position_, .server_end = wal_.end()};
+  }
+
  private:
   Result<> Alive() const {
     if (connection_ != plant_.connections_) return Fail("the server closed the connection");

@@ -113,10 +113,7 @@ Instant SenderHost::ShipLog() {
   if (now() < running_->connect_at) return running_->connect_at;
   if (CutOff() || (!running_->source && role() == Duty::Role::kCutOff)) return now() + 100ms;
   const bool broken = running_->duty && sender()->transmitter().Broken(sender()->ledger().run);
-  if (!running_->source && !log.HasRoom()) {
-    ++world().rare[Rare::kLogWaitsInSlot];
-    return running_->connect_at = now() + kRetry;
-  }
+  world().rare[Rare::kLogWaitsInSlot] += log.waiting();
   const auto shipped = sender()->ledger().log;
   const auto next = Stream();
   if (next) return *next;
@@ -159,7 +156,7 @@ Result<Instant> SenderHost::Stream() {
       world().truth.slot_made_in = world().plan.layout.SegmentStart(plant_.slot(slot_).value_or(0));
   }
   const Lsn slot = plant_.slot(slot_).value_or(0);
-  const StreamEvent event = TRY(source->Read(now()));
+  const StreamEvent event = TRY(log.Read(*source, now()));
   CheckSlot(slot);
   const uint64_t news = log.news().count();
   TRY(log.Take(*source, event, now(), wall()));

@@ -32,6 +32,7 @@ class PacedSource final : public LogSource {
   Result<std::string> History(Timeline /*timeline*/) override { return ""; }
   Result<> StartStreaming(Timeline timeline, Lsn start) override;
   Result<StreamEvent> Read(Instant deadline) override;
+  Result<StreamEvent> Pause(Instant /*deadline*/) override { return Fail("the log outruns the link"); }
   void Keep(Lsn /*lsn*/) override {}
   Instant heard() const override { return Now(); }
 

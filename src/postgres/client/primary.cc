@@ -207,6 +207,17 @@ Result<StreamEvent> Primary::Read(Instant deadline) {
   }
 }
 
+Result<StreamEvent> Primary::Pause(Instant deadline) {
+  CHECK(confirmer_ != nullptr);
+  if (streaming_) TRY(StopStreaming());
+  Sleep(deadline - Now(), stop_);
+  word_ = confirmer_->word();
+  if (word_.error || word_.unwatched)
+    return replication_.Abandon(word_.error.value_or(Error{"the primary is shutting down"}));
+  last_heard_ = Now();  // The word alone dates the server now.
+  return Event(StreamEvent::Kind::kIdle);
+}
+
 // While WAL is held the socket is not read, so that must not last: the stream is left instead.
 Result<> Primary::AwaitClearance(Instant deadline) {
   const Instant now = Now();

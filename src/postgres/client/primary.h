@@ -70,6 +70,9 @@ class Primary {
   // Returns the next event, by `deadline` at the latest. It also answers the server, so call it at least
   // every few seconds: the server drops a client after 10 s of silence, lest it hold up a shutdown.
   Result<StreamEvent> Read(Instant deadline);
+  // For a caller that can take no WAL for now. It stops streaming, since a stream that is not read would hold
+  // the server up, and gives an idle event at `deadline`. StartStreaming() goes on, in the same life.
+  Result<StreamEvent> Pause(Instant deadline);
   // Lets the server recycle the WAL before `lsn`. The slot never moves back, nor beyond what has been read.
   void Keep(Lsn lsn) { keep_ = std::max(keep_, lsn); }
 

@@ -31,6 +31,7 @@ class PrimarySource final : public LogSource {
     return primary_.StartStreaming(timeline, start);
   }
   Result<StreamEvent> Read(Instant deadline) override { return primary_.Read(deadline); }
+  Result<StreamEvent> Pause(Instant deadline) override { return primary_.Pause(deadline); }
   void Keep(Lsn lsn) override { primary_.Keep(lsn); }
   Instant heard() const override { return primary_.heard(); }
 
@@ -82,6 +83,8 @@ class SenderNode final : public Node {
                                       : Health{State::kStale, "plant_down", beacon.trouble};
     } else if (role == Duty::Role::kSpare) {
       health.state = State::kSpare;
+    } else if (sender_->log().waiting()) {
+      health = {State::kCatchingUp, "backlog", "WAL waits for the link, in the spool and in the slot"};
     } else if (static_cast<double>(backlog) > config_.settings.budget.bytes_per_second) {
       health = {State::kCatchingUp, "backlog", "more than a second of WAL waits for the link"};
     }
@@ -137,7 +140,7 @@ class SenderNode final : public Node {
     while (!stop.stop_requested()) {
       Error error;
       const uint64_t term = Term();
-      if (log.HasRoom() && (!duty_ || duty_->role(Now()) != Duty::Role::kCutOff)) {
+      if (!duty_ || duty_->role(Now()) != Duty::Role::kCutOff) {
         const WallTime last_break = sender_->ledger().last_break_time;
         const Error cause = Stream(stop).error();
         error = log.Detach(cause, Now(), WallNow());
@@ -159,7 +162,7 @@ class SenderNode final : public Node {
     unsafe_.Set(std::nullopt);
     TRY(log.Attach(*source, WallNow(), &SharedPackers()));
     for (bool reported = false;;) {
-      const StreamEvent event = TRY(source->Read(std::min(log.deadline(), Now() + 100ms)));
+      const StreamEvent event = TRY(log.Read(*source, std::min(log.deadline(), Now() + 100ms)));
       TRY(log.Take(*source, event, Now(), WallNow()));
       if (const auto unsafe = unsafe_.Get()) return Fail(*unsafe);
       if (stop.stop_requested()) return Fail("stopping");
