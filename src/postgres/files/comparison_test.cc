@@ -203,6 +203,37 @@ TEST_F(ComparisonTest, WithoutFullPageWritesAPageMustBeAsSomeUnsettledRecordFind
   EXPECT_EQ(Check("base/1/7", Pages({old})), kSound);
 }
 
+TEST_F(ComparisonTest, APageWithNoImageSinceTheLastCheckpointIsComparedWhateverTheSettingSays) {
+  const Lsn old = Write("base/1/7", 0);
+  const Lsn before = Log(effect::Page{"base/1/7", 0});
+  Log(effect::Checkpoint{before});
+  const Lsn after = Log(effect::Page{"base/1/7", 0});
+  manifest_.Settle(before);
+  for (const Lsn lsn : {before, after}) EXPECT_EQ(Check("base/1/7", Pages({lsn})), kSound);
+  EXPECT_NE(Check("base/1/7", Pages({old})), kSound);
+}
+
+TEST_F(ComparisonTest, AfterARestartOnlyAnImageOrACheckpointShowsThatPagesAreLoggedWhole) {
+  const auto keeps_steps = [&] {
+    Write("base/1/7", 0);
+    Log(effect::Page{"base/1/7", 0});
+    return !manifest_.Find("base/1/7")->steps.empty();
+  };
+  EXPECT_FALSE(keeps_steps());
+  Log(effect::Restart{});
+  EXPECT_TRUE(keeps_steps());
+  Log(effect::Page{.path = "base/1/8", .whole = true, .backed_up = true});
+  EXPECT_FALSE(keeps_steps());
+  Log(effect::Checkpoint{end_, /*full_page_writes=*/false});
+  EXPECT_TRUE(keeps_steps());
+  Log(effect::Checkpoint{end_, /*full_page_writes=*/true});
+  EXPECT_FALSE(keeps_steps());
+  const Lsn redo = end_;
+  Log(effect::FullPageWrites{false});
+  Log(effect::Checkpoint{redo, /*full_page_writes=*/true});
+  EXPECT_TRUE(keeps_steps());
+}
+
 TEST_F(ComparisonTest, OnlyAnOffsetWhoseOwnRecordHasNotComeMayBeMissing) {
   const char* path = "pg_multixact/offsets/0000";
   const auto set = [&](uint8_t multi, bool early) {

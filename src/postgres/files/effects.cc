@@ -24,6 +24,7 @@ enum Manager : uint8_t {
   kRelationMap = 7,
   kHeap2 = 9,
   kHeap = 10,
+  kBtree = 11,
   kHash = 12,
   kCommitTs = 18,
   kFirstCustom = 128,
@@ -84,7 +85,9 @@ class EffectReader::Record {
     if (header_.rmid == kClog) ReadCommitLog();
     if (header_.rmid == kMultiXact) ReadMultiXact();
     if (header_.rmid == kRelationMap) ReadRelationMap();
-    if (header_.rmid == kXlog && kind_ <= 0x10) sink_(effect::Checkpoint{});
+    if (header_.rmid == kXlog && kind_ <= 0x10) ReadCheckpoint();
+    // A shutdown's checkpoint, and a promotion.
+    if (header_.rmid == kXlog && (kind_ == 0x00 || kind_ == 0x90)) sink_(effect::Restart{});
     if (header_.rmid == kXlog && kind_ == 0x60) ReadParameters();
     if (header_.rmid == kXlog && kind_ == 0x80) sink_(effect::FullPageWrites{in_.U8() != 0});
     if (header_.rmid == kCommitTs && kind_ == 0x00) ZeroPage(kCommitTimes, Word());
@@ -173,6 +176,7 @@ class EffectReader::Record {
     page.index = block.block % kPagesPerSegment;
     page.memo = &file.memo;
     page.whole = block.restores_image || (block.flags & kWillInit);
+    page.backed_up = block.restores_image && header_.rmid >= kHeap2 && header_.rmid <= kBtree;
     const uint8_t operation = kind_ & 0x70;
     if (header_.rmid == kHeap && (operation <= 0x20 || operation == 0x40)) {
       page.all_visible = false;  // An insert, a delete or an update.
@@ -234,6 +238,13 @@ class EffectReader::Record {
     StoreNative(entry, 0, time);
     StoreNative(entry, sizeof time, origin_);
     Write(kCommitTimes, xid / kTimesPerPage, xid % kTimesPerPage * entry.size(), entry);
+  }
+
+  // From CheckPoint in catalog/pg_control.h.
+  void ReadCheckpoint() {
+    const auto redo = ReadNative<Lsn>(in_);
+    in_.Raw(8);
+    sink_(effect::Checkpoint{redo, in_.U8() != 0});
   }
 
   // From xl_parameter_change in access/xlog_internal.h.

@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "postgres/wal/lsn.h"
 
 namespace pgdiode {
 
@@ -35,6 +36,7 @@ struct Page {
   How how = kWritten;
   std::optional<bool> all_visible;  // If the record decides that.
   bool whole = false;               // Replay does not read what the file holds.
+  bool backed_up = false;           // By an image that only full_page_writes or a base backup asks for.
   FileMemo* memo = nullptr;         // If given, it is the same one whenever the path is.
 };
 // A fork is made, empty.
@@ -80,7 +82,12 @@ struct Prepared {
 struct Finished {
   uint32_t xid = 0;
 };
-struct Checkpoint {};
+struct Checkpoint {
+  Lsn redo = 0;
+  bool full_page_writes = true;  // There.
+};
+// A server takes the log up anew, with settings that no record gives.
+struct Restart {};
 struct CommitTimes {
   bool on = false;
 };
@@ -92,7 +99,7 @@ struct FullPageWrites {
 
 using Effect = std::variant<effect::Page, effect::Fork, effect::Truncation, effect::Drop, effect::Directory,
                             effect::Cells, effect::Expiry, effect::Whole, effect::Prepared, effect::Finished,
-                            effect::Checkpoint, effect::CommitTimes, effect::FullPageWrites>;
+                            effect::Checkpoint, effect::Restart, effect::CommitTimes, effect::FullPageWrites>;
 
 // Its effects are for one Manifest only.
 class EffectReader {

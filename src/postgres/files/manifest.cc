@@ -19,7 +19,7 @@ void Manifest::Rewind(Lsn redo) {
     file.unsettled_spans.clear();
   }
   prepared_.NoteCheckpoint(redo);
-  settled_ = 0;
+  settled_ = last_redo_ = setting_at_ = 0;
   Settle(redo, /*within_copy=*/true);  // For all we know.
 }
 
@@ -67,16 +67,26 @@ void Manifest::SettleCommitTimes(bool within_copy) {
   }
 }
 
+// Whether a start might replay this record with no image of the page before it. The setting alone does not
+// tell: a promoted server logs images by its own redo point, which may be older than the log's.
+bool Manifest::MayLackImage(const Expectation& file, const effect::Page& page) const {
+  if (!head_.full_page_writes) return true;
+  return page.how != effect::Page::kMadeVisible &&
+         (restarted_ || page.index >= file.page_written_at.size() ||
+          file.page_written_at[page.index] <= std::max(last_redo_, settled_));
+}
+
 // What the file may hold of a page that replay reads, until this record is settled.
 void Manifest::NoteHistory(Expectation& file, const effect::Page& page, Lsn end) const {
-  if (head_.full_page_writes && page.how != effect::Page::kMadeVisible && file.rotten.empty() &&
-      file.steps.empty() && file.marked.empty())
+  const bool bare = !page.whole && MayLackImage(file, page);
+  if (!bare && page.how != effect::Page::kMadeVisible && file.rotten.empty() && file.steps.empty() &&
+      file.marked.empty())
     return;
   const PageTag before = file.tags[page.index] & ~kNotAllVisible;
   if (page.how != effect::Page::kMadeVisible) file.rotten.erase(page.index);
   if (page.whole) {
     file.steps.erase(page.index);
-  } else if (!head_.full_page_writes || file.steps.contains(page.index)) {
+  } else if (bare || file.steps.contains(page.index)) {
     std::vector<Expectation::Step>& steps = file.steps[page.index];
     if (const auto mark = file.marked.find(page.index); mark != file.marked.end()) {
       steps.push_back({mark->second.first, mark->second.before});
@@ -91,6 +101,7 @@ void Manifest::NoteHistory(Expectation& file, const effect::Page& page, Lsn end)
 }
 
 void Manifest::Do(const effect::Page& page, Lsn end) {
+  restarted_ &= !page.backed_up;
   Expectation* file = IsNew(end) ? &Edit(page) : FindMutable(page.path);
   if (file == nullptr) return;
   const bool was_visible = page.index < file->tags.size() && !(file->tags[page.index] & kNotAllVisible);
@@ -226,9 +237,18 @@ void Manifest::Do(const effect::Finished& finished, Lsn end) {
   if (IsNew(end)) prepared_.Finish(finished.xid, end);
 }
 
-void Manifest::Do(const effect::Checkpoint& /*checkpoint*/, Lsn end) { prepared_.NoteCheckpoint(end); }
+void Manifest::Do(const effect::Checkpoint& checkpoint, Lsn end) {
+  prepared_.NoteCheckpoint(end);
+  last_redo_ = checkpoint.redo;
+  restarted_ = false;
+  if (IsNew(end) && setting_at_ <= checkpoint.redo) head_.full_page_writes = checkpoint.full_page_writes;
+}
+
+void Manifest::Do(const effect::Restart& /*restart*/, Lsn /*end*/) { restarted_ = true; }
 
 void Manifest::Do(const effect::FullPageWrites& setting, Lsn end) {
+  setting_at_ = end;
+  restarted_ = false;
   if (IsNew(end)) head_.full_page_writes = setting.on;
 }
 

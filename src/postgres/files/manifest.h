@@ -22,7 +22,7 @@ class Manifest {
     uint64_t system_id = 0;
     Lsn position = 0;              // The end of the last record applied.
     bool unproven = false;         // Its pages got their checksums after they had lain on a mirror's disk.
-    bool full_page_writes = true;  // On the plant, at that position.
+    bool full_page_writes = true;  // By the plant's last word of it.
     std::optional<Lsn> commit_times_from;  // While the plant keeps them. 0 if it did so before the copy.
   };
 
@@ -94,8 +94,10 @@ class Manifest {
   void Do(const effect::Prepared& prepared, Lsn end);
   void Do(const effect::Finished& finished, Lsn end);
   void Do(const effect::Checkpoint& checkpoint, Lsn end);
+  void Do(const effect::Restart& restart, Lsn end);
   void Do(const effect::FullPageWrites& setting, Lsn end);
   void Do(const effect::CommitTimes& setting, Lsn end);
+  bool MayLackImage(const Expectation& file, const effect::Page& page) const;
   void NoteHistory(Expectation& file, const effect::Page& page, Lsn end) const;
   void SettleCommitTimes(bool within_copy);
 
@@ -111,6 +113,10 @@ class Manifest {
   Head head_;
   Lsn settled_ = 0;
   Lsn last_copy_ = 0;
+  // Not stored, since the WAL after the redo point gives them again.
+  Lsn last_redo_ = 0;       // Of the plant's last checkpoint.
+  Lsn setting_at_ = 0;      // The last record that switched full_page_writes.
+  bool restarted_ = false;  // And nothing has shown that setting since.
   ByPath<Expectation> files_;
   PreparedTransactions prepared_;
   ByPath<std::vector<Cut>> cuts_;  // Unsettled ones, by a fork's, a file's or a directory's path.
