@@ -4,20 +4,41 @@ namespace pgdiode {
 namespace {
 
 // Those who hold the same bytes of a page.
-struct Side {
-  std::vector<Lineage> mirrors;  // One for each that cannot have copied the page from another.
+class Side {
+ public:
   bool plant = false;
 
-  size_t votes() const { return mirrors.size() + plant; }
-
   void Add(const Lineage& mirror, const PageReading& page) {
-    // Replay overwrites what was inherited, unless all that it does is to make the page all-visible.
-    const auto same_source = [&](const Lineage& other) {
-      return mirror.IsKinOf(other) &&
-             (page.all_visible || page.lsn <= std::max(mirror.built_at, other.built_at));
+    // Replay overwrites what was copied, unless all that it does is to make the page all-visible.
+    const auto predates = [&](Lsn built_at) { return page.all_visible || page.lsn <= built_at; };
+    const auto same_source = [&](const Holder& other) {
+      return mirror.IsKinOf(other.lineage) && predates(std::max(mirror.built_at, other.lineage.built_at));
     };
-    if (std::ranges::none_of(mirrors, same_source)) mirrors.push_back(mirror);
+    if (std::ranges::none_of(mirrors_, same_source)) mirrors_.push_back({mirror, predates(mirror.built_at)});
   }
+
+  // How many faults it takes to make this side wrong and the other right. One on the plant's disk explains
+  // the plant, and with it each mirror that copied the page from there after all of the others had it.
+  size_t VotesAgainst(const Side& others) const {
+    const size_t later = std::ranges::count_if(mirrors_, [&](const Holder& mirror) {
+      return !others.plant &&
+             std::ranges::all_of(others.mirrors_, std::bind_front(&Holder::MayFollow, mirror));
+    });
+    return mirrors_.size() - later + (plant || later > 0);
+  }
+
+ private:
+  struct Holder {
+    Lineage lineage;
+    bool copied = false;  // It may have the page from a copy, and not from the WAL.
+
+    bool MayFollow(const Holder& other) const {
+      return copied && lineage.copy != other.lineage.copy &&
+             (!other.copied || other.lineage.inherited || other.lineage.built_at < lineage.built_at);
+    }
+  };
+
+  std::vector<Holder> mirrors_;  // One for each that cannot have copied the page from another.
 };
 
 using Sides = std::map<PageDigest, Side>;
@@ -50,16 +71,18 @@ Verdict Weigh(const Evidence& ours, const Witnesses& witnesses, const Standing& 
     Side with_us = sides[page.digest];
     with_us.Add(ours.lineage, page);
     sides.erase(page.digest);
-    size_t against = 0;
+    bool outvoted = false;
+    bool tied = false;
     bool plant_differs = false;
     for (const auto& [digest, side] : sides) {
-      against = std::max(against, side.votes());
+      outvoted |= side.VotesAgainst(with_us) > with_us.VotesAgainst(side);
+      tied |= side.VotesAgainst(with_us) == with_us.VotesAgainst(side);
       plant_differs |= side.plant;
     }
     const Interval here(index, index + 1);
-    if (against > with_us.votes() || (plant_differs && standing.alone)) {
+    if (outvoted || (plant_differs && standing.alone)) {
       (page.lsn > standing.yielded_at ? verdict.ours_wrong : verdict.in_doubt).add(here);
-    } else if (against == with_us.votes()) {
+    } else if (tied) {
       verdict.in_doubt.add(here);
     } else if (plant_differs) {
       verdict.plant_wrong.add(here);

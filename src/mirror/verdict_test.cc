@@ -58,6 +58,22 @@ TEST(VerdictTest, AnInheritedPageIsNoSecondWitness) {
   EXPECT_EQ(Outcome(later, {}, Holding(1, kBuilt, 3000)), "doubt");
 }
 
+TEST(VerdictTest, ThePlantsDiskVotesOnceHoweverManyHaveCopiedItSince) {
+  constexpr Lineage kReseeded{.copy = 8, .built_at = 2500};
+  EXPECT_EQ(Outcome({Holding(2), {{0, Holding(2, kReseeded)}}}), "doubt");
+  EXPECT_EQ(Outcome({Holding(2), {{0, Holding(2, kReseeded)}, {1, Holding(2, kReseeded)}}}), "doubt");
+  EXPECT_EQ(Outcome({Holding(2), {{0, Holding(1)}}}, {}, Holding(2, kReseeded)), "doubt");
+  EXPECT_EQ(Outcome({Holding(2), {{0, Holding(1)}, {1, Holding(1)}}}, {}, Holding(2, kReseeded)), "ours");
+}
+
+TEST(VerdictTest, ACopyDoesNotExplainADifferenceFromOneThatIsAsLate) {
+  constexpr Lineage kFirst{.copy = 7, .built_at = 2200}, kSecond{.copy = 8, .built_at = 2500};
+  const Witnesses both{.siblings = {{0, Holding(2, kFirst)}, {1, Holding(2, kFirst)}}};
+  EXPECT_EQ(Outcome(both, {}, Holding(1, kFirst)), "ours");
+  EXPECT_EQ(Outcome(both, {}, Holding(1, kSecond)), "ours");
+  EXPECT_EQ(Outcome({Holding(1), {{0, Holding(2, kFirst)}}}, {}, Holding(2, kFirst)), "plant");
+}
+
 TEST(VerdictTest, WitnessesOfAnotherHistoryHaveNoVote) {
   Evidence forked = Holding(2);
   forked.history = {{1, 1900}, {2, 9000}};
