@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kLogInterval = 10s;
 constexpr Duration kStalledAfter = 1s;
+constexpr Duration kFirstAnswers = 3s;  // After a start, for the receivers to say what they hold.
 constexpr Duration kShunAfterFailure = 2s;
 constexpr Duration kShunAfterHalt = 1min;
 constexpr uint64_t kSpareBytes = 1'000'000'000;       // For the WAL that both databases take meanwhile.
@@ -155,6 +156,8 @@ void Seeder::TryNext() {
   }
 
   const Outlook outlook = OutlookWith(notes->passes).For(0);
+  if (now - started_ < kFirstAnswers && !outlook.silent.empty())
+    return progress_.Set({"asking the receivers for a base copy"});
   std::vector<SeedSource> order;
   if (patient_) order = PatchOrder(outlook, patient_->system_id, patient_->tip);
   if (!order.empty() && !patient_->ready)
@@ -298,7 +301,8 @@ void Seeder::Conclude(const Result<>& outcome) {
     std::ignore = workshop_.Clear();
   const Duration rest = code == kDiskFull && beside_bytes_ ? kShunAfterHalt : kShunAfterFailure;
   // The first damage may be this disk's, so only a second is held against the copy.
-  const bool retry = code == kDamaged && once_damaged_.insert(last_source_).second;
+  const bool retry = for_good && (code == kDamaged || last_kind_ == SeedSource::Kind::kCopy) &&
+                     once_damaged_.insert(last_source_).second;
   shunned_until_[last_source_] = for_good && !retry ? Instant::max() : machine.now() + rest;
 }
 

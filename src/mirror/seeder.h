@@ -16,7 +16,9 @@ Result<> FinishDatabase(Disk& disk, const Path& directory, const Branch& branch,
 class Seeder {
  public:
   explicit Seeder(const MirrorContext& context)
-      : context_(context), workshop_(context.machine.disk(), context.settings.data_dir) {}
+      : context_(context),
+        workshop_(context.machine.disk(), context.settings.data_dir),
+        started_(context.machine.now()) {}
 
   // Begins to build, unless it is building. With `must_lead_on`, it passes over a copy whose WAL does not
   // reach the present. It takes no source that the disk cannot hold beside the database in `beside`.
@@ -71,6 +73,7 @@ class Seeder {
 
   const MirrorContext context_;
   const Workshop workshop_;
+  const Instant started_;
   std::optional<Path> directory_;
   std::optional<uint64_t> beside_bytes_;
   std::optional<Patient> patient_;

@@ -8,13 +8,14 @@ namespace pgdiode {
 namespace {
 
 constexpr const char* kNotesName = "progress";
+constexpr uint8_t kPatching = 1, kSummed = 2;
 
 }  // namespace
 
 Bytes Workshop::Notes::Encode() const {
   Bytes bytes;
   ByteWriter out(bytes);
-  out.U8(patching);
+  out.U8((patching ? kPatching : 0) | (summed ? kSummed : 0));
   out.Sized(branch ? branch->Encode() : Bytes());
   for (const RunSummary& pass : passes) {
     out.U64(pass.run);
@@ -26,7 +27,8 @@ Bytes Workshop::Notes::Encode() const {
 
 std::optional<Workshop::Notes> Workshop::Notes::Parse(ByteView bytes) {
   ByteReader in(bytes);
-  Notes notes{.patching = in.U8() != 0};
+  const uint8_t flags = in.U8();
+  Notes notes{.patching = (flags & kPatching) != 0, .summed = (flags & kSummed) != 0};
   if (const ByteView branch = in.Sized(); !branch.empty() && !(notes.branch = Branch::Parse(branch)))
     return std::nullopt;
   while (!in.rest().empty()) notes.passes.push_back({in.U64(), RunFacts::Read(in), ReadIntervals(in)});
@@ -58,7 +60,7 @@ Result<> Workshop::Clear() const {
 }
 
 Result<> Workshop::TakeForPatching(const Path& files, const Branch& branch) const {
-  TRY(Save({.branch = branch, .patching = true}));
+  TRY(Save({.branch = branch, .patching = true, .summed = true}));
   TRY(disk_.Rename(files, pgdata()));
   TRY(disk_.SyncDirectory(root_));
   return disk_.SyncDirectory(files.parent_path());
@@ -66,6 +68,7 @@ Result<> Workshop::TakeForPatching(const Path& files, const Branch& branch) cons
 
 Result<> Workshop::Deliver(const Branch& branch, const Verifier& verifier, const Path& directory) const {
   TRY(disk_.Remove(patch()));
+  TRY(disk_.Remove(sums()));
   TRY(FinishDatabase(disk_, root_, branch, verifier));
   TRY(disk_.Rename(root_, directory));
   TRY(disk_.SyncDirectory(directory.parent_path()));

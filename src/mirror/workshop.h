@@ -15,6 +15,7 @@ class Workshop {
     std::vector<RunSummary> passes;  // What of each is durable in pgdata().
     std::optional<Branch> branch;    // Once nothing more is needed from the receivers.
     bool patching = false;           // patch() has yet to be applied in full.
+    bool summed = false;             // sums() covers pgdata(). Format 3 kept none.
 
     Bytes Encode() const;
     static std::optional<Notes> Parse(ByteView bytes);
@@ -25,12 +26,13 @@ class Workshop {
 
   Path pgdata() const;
   Path patch() const { return root_ / "patch"; }
+  Path sums() const { return root_ / "sums"; }
 
   // Whether only finishing is left to do.
   bool Stocked(const Notes& notes) const { return notes.branch && disk_.Exists(pgdata()); }
   Result<> Make() const;
   Result<> Clear() const;
-  // Takes a stopped standby's files, for the patch that has been checked against them.
+  // Takes a stopped standby's files, for the patch that has been checked against them and summed.
   Result<> TakeForPatching(const Path& files, const Branch& branch) const;
   // Makes it the database in `directory`, which must not exist, once pgdata() is whole.
   Result<> Deliver(const Branch& branch, const Verifier& verifier, const Path& directory) const;

@@ -14,10 +14,11 @@ namespace {
 constexpr Duration kSaveInterval = 500ms;
 constexpr Duration kRestartpointPatience = 30min;
 
-Result<> WritePieces(const Workshop& workshop, CopyFetcher& fetcher, const CopySource& source,
-                     KnownTags& result) {
-  KnownTags known;
+Result<> WritePieces(const Workshop& workshop, CopyFetcher& fetcher, const CopySource& source) {
   Workshop::Notes notes = TRY(workshop.Load());
+  notes.summed |= notes.passes.empty();
+  SumsFile saved_sums = TRY(SumsFile::Open(workshop.sums()));
+  CopySums sums;
   PieceWriter writer(workshop.pgdata());
   Instant save_at = Now() + kSaveInterval;
   // A later pass is on record before it writes, or an earlier one could be finished over its newer pages.
@@ -27,6 +28,7 @@ Result<> WritePieces(const Workshop& workshop, CopyFetcher& fetcher, const CopyS
                             std::ranges::count(notes.passes, begun.back().run, &RunSummary::run) == 0;
     if (!unrecorded && Now() < save_at) return {};
     TRY(writer.Sync());
+    TRY(saved_sums.Append(std::exchange(sums, {})));
     AddPasses(begun, notes.passes);
     save_at = Now() + kSaveInterval;
     return workshop.Save(notes);
@@ -35,14 +37,16 @@ Result<> WritePieces(const Workshop& workshop, CopyFetcher& fetcher, const CopyS
   Lsn base = fetcher.PassesAfter(0).front().facts.log_start;
   for (const RunSummary& pass : notes.passes) base = std::min(base, pass.facts.log_start);
   const auto put = [&](CopyPiece& piece, uint64_t position) -> Result<> {
-    TRY(SettlePiece(piece, workshop.pgdata(), base, known));
+    const auto is_old = [&](ByteView page) { return PageLsn(page) < base; };
+    sums.Note(piece, TRY(SettlePiece(piece, workshop.pgdata(), is_old)));
     TRY(writer.Put(piece));
     return note(position);
   };
   TRY(note(0));
   const CopyListing listing = TRY(ReadPieces(source, put));
   TRY(writer.Finish(listing));
-  result = std::move(known);
+  sums.listing = listing;
+  TRY(saved_sums.Append(sums));
   notes.branch = fetcher.branch();
   return workshop.Save(notes);
 }
@@ -64,13 +68,13 @@ Result<> FlushUpTo(Lsn since, const Patient& patient, const std::stop_token& sto
 class RealPatchCheck final : public PatchCheck {
  public:
   RealPatchCheck(const Workshop& workshop, CopyFetcher& fetcher, const Patient& patient, KnownTags& known)
-      : fetcher_(fetcher),
+      : workshop_(workshop),
+        fetcher_(fetcher),
         known_(known),
         thread_([this, &workshop, patient](TransferThread& thread, const std::stop_token& stop) -> Result<> {
-          const Lsn since = fetcher_.basis().since;
-          TRY(FlushUpTo(since, patient, stop));
-          patch_ = TRY(
-              CheckedPatch::Store(thread.Counting(fetcher_, stop), since, patient.pgdata, workshop.patch()));
+          TRY(FlushUpTo(fetcher_.basis().since, patient, stop));
+          patch_ =
+              TRY(CheckedPatch::Store(thread.Counting(fetcher_, stop), patient.pgdata, workshop.patch()));
           return {};
         }) {}
 
@@ -78,10 +82,11 @@ class RealPatchCheck final : public PatchCheck {
   uint64_t bytes() const override { return thread_.bytes(); }
   Result<> Confirm() override {
     known_ = TRY(patch_.Confirm(fetcher_.log_start()));
-    return {};
+    return TRY(SumsFile::Open(workshop_.sums())).Append(patch_.sums());
   }
 
  private:
+  const Workshop& workshop_;
   CopyFetcher& fetcher_;
   KnownTags& known_;
   CheckedPatch patch_;
@@ -91,8 +96,9 @@ class RealPatchCheck final : public PatchCheck {
 }  // namespace
 
 std::unique_ptr<Transfer> Assembly::Assemble(const Workshop& workshop, CopyFetcher& fetcher) {
+  known_ = {};
   return std::make_unique<TransferThread>([&](TransferThread& thread, const std::stop_token& stop) {
-    return WritePieces(workshop, fetcher, thread.Counting(fetcher, stop), known_);
+    return WritePieces(workshop, fetcher, thread.Counting(fetcher, stop));
   });
 }
 
@@ -106,6 +112,7 @@ std::unique_ptr<Transfer> Assembly::Finish(const Workshop& workshop, const Verif
   return std::make_unique<TransferThread>(
       [this, &workshop, &verifier, directory](TransferThread& /*thread*/,
                                               const std::stop_token& stop) -> Result<> {
+        KnownTags known = std::exchange(known_, {});
         Workshop::Notes notes = TRY(workshop.Load());
         if (!notes.branch) return FailDamaged("the notes of its progress are lost");
         if (std::exchange(notes.patching, false)) {
@@ -113,8 +120,13 @@ std::unique_ptr<Transfer> Assembly::Finish(const Workshop& workshop, const Verif
           TRY(workshop.Save(notes));
         }
         const OnBytes ignore = [](uint64_t, uint64_t) {};
-        if (!WasTakenIn(workshop.pgdata()))
-          TRY(TakeIn(workshop.pgdata(), ignore, stop, std::exchange(known_, {})));
+        if (!WasTakenIn(workshop.pgdata())) {
+          if (notes.summed) {
+            const SumsFile sums = TRY(SumsFile::Open(workshop.sums()));
+            known = TRY(ProveCopy(workshop.pgdata(), sums.found(), std::move(known), stop));
+          }
+          TRY(TakeIn(workshop.pgdata(), ignore, stop, std::move(known)));
+        }
         return workshop.Deliver(*notes.branch, verifier, directory);
       });
 }

@@ -15,7 +15,7 @@ class Assembly {
   std::unique_ptr<Transfer> Finish(const Workshop& workshop, const Verifier& verifier, const Path& directory);
 
  private:
-  KnownTags known_;  // Of what last stocked the workshop. After a restart, all its files are read instead.
+  KnownTags known_;  // Of the patch that has just been confirmed. Otherwise all files are read.
 };
 
 }  // namespace pgdiode

@@ -120,7 +120,7 @@ Result<> CopyPiece::CheckAgainst(ByteView own) const {
       Error{fmt::format("it builds on pages in MiB {} of {} that differ here", index, path), {}, kMisfit});
 }
 
-Result<> CopyPiece::Settle(ByteView own, Lsn base) {
+Result<> CopyPiece::Settle(ByteView own, const std::function<bool(ByteView)>& trusts_hints) {
   TRY(CheckAgainst(own));
   const uint32_t first = first_block();
   if (unsummed && FileName::Of(path).has_pages()) {
@@ -142,8 +142,7 @@ Result<> CopyPiece::Settle(ByteView own, Lsn base) {
     std::ranges::copy(old, page.begin());
     if (HasChecksum(old) && StateOfPage(old, first + i) != PageState::kSound)
       return Fail(Error{fmt::format("block {} of {} fails its checksum here", first + i, path), {}, kMisfit});
-    // Its hints may tell of commits that the files of pg_xact do not show yet, so nothing has checked them.
-    if (PageLsn(old) >= base) ForgetHints(page);
+    if (!trusts_hints(old)) ForgetHints(page);
     SetAllVisible(page, all_visible[i]);
     if (HasChecksum(old) && std::ranges::equal(page, old)) continue;
     SetChecksum(page, first + i);

@@ -39,8 +39,8 @@ struct CopyPiece {
   Result<> CheckAgainst(ByteView own) const;
   // The same, and then readies it for writing. Its pages get checksums if the plant keeps none, and it takes
   // in those left out that the reader must write again: with the plant's mark of visibility, with a checksum,
-  // and without hints if they changed here at or after `base`.
-  Result<> Settle(ByteView own, Lsn base);
+  // and without hints unless `trusts_hints(page)`.
+  Result<> Settle(ByteView own, const std::function<bool(ByteView)>& trusts_hints);
   // Calls `visit(offset in the piece, bytes)` for each stretch that is not left out.
   Result<> ForEachStretch(const std::function<Result<>(size_t, ByteView)>& visit) const;
 

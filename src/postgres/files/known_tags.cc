@@ -22,6 +22,12 @@ void KnownTags::Note(const CopyPiece& piece, ByteView own) {
   }
 }
 
+bool KnownTags::Has(const CopyPiece& piece) const {
+  const auto file = tags_.find(piece.path);
+  return file != tags_.end() && file->second.size() * kPageBytes == piece.file_bytes &&
+         file->second[piece.offset() / kPageBytes] != kUnlearnedTag;
+}
+
 std::vector<PageTag> KnownTags::Take(std::string_view path) {
   const auto found = tags_.find(path);
   return found == tags_.end() ? std::vector<PageTag>() : std::move(tags_.extract(found).mapped());

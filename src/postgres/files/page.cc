@@ -10,8 +10,9 @@ constexpr size_t kChecksum = 8, kFlags = 10, kLower = 12, kUpper = 14, kSpecial 
 constexpr uint16_t kAllVisible = 0x4, kKnownFlags = 0x7;
 
 // From access/htup_details.h. Both bits for xmin together mean frozen, which is no hint.
-constexpr size_t kXmax = 4, kInfoMask = 20, kTupleHeaderBytes = 23;
-constexpr uint16_t kXminBits = 0x0300, kXmaxCommitted = 0x0400, kXmaxInvalid = 0x0800;
+constexpr size_t kXmin = 0, kXmax = 4, kInfoMask = 20, kTupleHeaderBytes = 23;
+constexpr uint16_t kXmaxOnlyLocks = 0x0080, kXminCommitted = 0x0100, kXminBits = 0x0300;
+constexpr uint16_t kXmaxCommitted = 0x0400, kXmaxInvalid = 0x0800, kXmaxIsMulti = 0x1000;
 
 // The format of storage/checksum_impl.h: a variant of FNV-1a over 32 columns of words.
 uint16_t Checksum(ByteView page, uint32_t block) {
@@ -43,20 +44,30 @@ bool HasBounds(ByteView page) {
          Field(page, kSpecial) <= kPageBytes && Field(page, kSpecial) % 8 == 0;
 }
 
-bool ClearHints(MutableBytes page) {
+// Calls `visit(offset)` for each row. False if the page is not laid out as a table's.
+template <typename Visit>
+bool ForEachTuple(ByteView page, Visit visit) {
   if (!HasBounds(page) || Field(page, kSpecial) != kPageBytes) return false;
-  std::fill_n(page.begin(), kLower, 0);
-  StoreNative<uint32_t>(page, kPruneXid, 0);
   for (size_t at = kPageHeaderBytes; at + 4 <= Field(page, kLower); at += 4) {
     const auto pointer = LoadNative<uint32_t>(page, at);
     const size_t tuple = pointer & 0x7FFF;
     if ((pointer >> 15 & 3) != 1) continue;  // Unused, redirected or dead.
     if (tuple < Field(page, kUpper) || tuple + kTupleHeaderBytes > kPageBytes) return false;
+    visit(tuple);
+  }
+  return true;
+}
+
+bool ClearHints(MutableBytes page) {
+  const bool table = ForEachTuple(page, [&](size_t tuple) {
     uint16_t mask = Field(page, tuple + kInfoMask) & ~(kXmaxCommitted | kXmaxInvalid);
     if ((mask & kXminBits) != kXminBits) mask &= ~kXminBits;
     if (LoadNative<uint32_t>(page, tuple + kXmax) == 0) mask |= kXmaxInvalid;
     StoreNative(page, tuple + kInfoMask, mask);
-  }
+  });
+  if (!table) return false;
+  std::fill_n(page.begin(), kLower, 0);
+  StoreNative<uint32_t>(page, kPruneXid, 0);
   return true;
 }
 
@@ -95,6 +106,19 @@ void ForgetHints(MutableBytes page) {
   const auto header = LoadNative<std::array<uint8_t, kPageHeaderBytes>>(page, 0);
   ClearHints(page);
   StoreNative(page, 0, header);
+}
+
+bool HintsHold(ByteView page, const std::function<bool(uint32_t, bool)>& ended) {
+  bool hold = true;
+  ForEachTuple(page, [&](size_t tuple) {
+    const uint16_t mask = Field(page, tuple + kInfoMask);
+    if (const uint16_t bits = mask & kXminBits; bits != 0 && bits != kXminBits)
+      hold &= ended(LoadNative<uint32_t>(page, tuple + kXmin), bits == kXminCommitted);
+    const auto xmax = LoadNative<uint32_t>(page, tuple + kXmax);
+    if (xmax != 0 && (mask & (kXmaxCommitted | kXmaxInvalid)) && !(mask & kXmaxOnlyLocks))
+      hold &= !(mask & kXmaxIsMulti) && ended(xmax, !(mask & kXmaxInvalid));
+  });
+  return hold;
 }
 
 std::optional<uint32_t> DigestWithoutHints(ByteView page) {

@@ -1,6 +1,7 @@
 // A page of a table or an index, as storage/bufpage.h lays it out in PostgreSQL 14 to 18.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "base/bytes.h"
@@ -25,6 +26,8 @@ bool IsAllVisible(ByteView page);
 // These two leave the checksum stale. Only a table's page has hints.
 void SetAllVisible(MutableBytes page, bool all_visible);
 void ForgetHints(MutableBytes page);
+// Whether each hint that decides if a row is seen tells of an end for which `ended(xid, committed)` vouches.
+bool HintsHold(ByteView page, const std::function<bool(uint32_t, bool)>& ended);
 
 // Covers a table's page but for its LSN, checksum, flags and the hints that readers set. Nothing if it is not
 // laid out as a table's page.

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kStampTick = 2s;
 // From access/clog.h, which has two bits for a transaction.
 constexpr int kCommitted = 1, kAborted = 2;
+constexpr uint32_t kXactsPerSegment = 32 * kPageBytes * 4, kFirstNormalXid = 3;
 
 tl::unexpected<Error> Misfit(std::string message) { return Fail(Error{std::move(message), {}, kMisfit}); }
 
@@ -30,6 +31,31 @@ Result<> CheckOutcomes(const CopyPiece& piece, ByteView own) {
   return {};
 }
 
+// So a hint stays only if a file that CheckOutcomes() has seen bears it out. A page can reach the disk with a
+// hint of a commit that pg_xact has only in the standby's memory.
+class OwnOutcomes {
+ public:
+  explicit OwnOutcomes(Path pgdata) : pgdata_(std::move(pgdata)) {}
+
+  bool operator()(ByteView page) {
+    return HintsHold(
+        page, [&](uint32_t xid, bool committed) { return Of(xid) == (committed ? kCommitted : kAborted); });
+  }
+
+ private:
+  int Of(uint32_t xid) {
+    if (xid < kFirstNormalXid) return xid == 0 ? kAborted : kCommitted;
+    const auto [segment, added] = segments_.try_emplace(xid / kXactsPerSegment);
+    std::string& bytes = segment->second;
+    if (added) bytes = RealDisk().ReadFile(pgdata_ / SegmentOfLog(kCommitLog, segment->first)).value_or("");
+    const size_t at = xid % kXactsPerSegment / 4;
+    return at < bytes.size() ? static_cast<uint8_t>(bytes[at]) >> xid % 4 * 2 & 3 : 0;
+  }
+
+  Path pgdata_;
+  std::map<uint32_t, std::string> segments_;
+};
+
 CopySource SourceOf(const std::shared_ptr<File>& file) {
   return [file, at = uint64_t{0}]() mutable -> Result<Bytes> {
     Bytes bytes(std::min<uint64_t>(4 * CopyPiece::kBytes, TRY(file->Size()) - at));
@@ -40,12 +66,10 @@ CopySource SourceOf(const std::shared_ptr<File>& file) {
 
 }  // namespace
 
-Result<CheckedPatch> CheckedPatch::Store(const CopySource& source, Lsn since, const Path& pgdata,
-                                         const Path& file) {
+Result<CheckedPatch> CheckedPatch::Store(const CopySource& source, const Path& pgdata, const Path& file) {
   CheckedPatch patch;
   patch.pgdata_ = pgdata;
   patch.file_ = file;
-  patch.since_ = since;
   const uint64_t recent_ns = (WallNow() - kStampTick).time_since_epoch() / 1ns;
   patch.settled_ = TRY(ReadStamps(pgdata));
   std::erase_if(patch.settled_, [&](const auto& stamp) { return stamp.second.changed_ns >= recent_ns; });
@@ -54,16 +78,19 @@ Result<CheckedPatch> CheckedPatch::Store(const CopySource& source, Lsn since, co
   const auto out = TRY(RealDisk().Open(file, Disk::Mode::kWrite));
   uint64_t size = 0;
   const auto append = [&](const Bytes& record) {
+    patch.crc_ = Crc32c(record, patch.crc_);
     return out->Write(std::exchange(size, size + record.size()), record);
   };
-  const CopyListing listing =
-      TRY(ReadPieces(source, [&](CopyPiece& piece, uint64_t /*position*/) -> Result<> {
-        if (IsCommitLog(piece)) TRY(CheckOutcomes(piece, TRY(ReadPlaceOf(piece, pgdata))));
-        TRY(SettlePiece(piece, pgdata, since, patch.known_));
-        return append(piece.Encode());
-      }));
+  OwnOutcomes outcomes(pgdata);
+  patch.sums_.listing = TRY(ReadPieces(source, [&](CopyPiece& piece, uint64_t /*position*/) -> Result<> {
+    if (IsCommitLog(piece)) TRY(CheckOutcomes(piece, TRY(ReadPlaceOf(piece, pgdata))));
+    const Bytes own = TRY(SettlePiece(piece, pgdata, std::ref(outcomes)));
+    patch.known_.Note(piece, own);
+    patch.sums_.Note(piece, own);
+    return append(piece.Encode());
+  }));
   patch.listing_at_ = size;
-  TRY(append(listing.Encode()));
+  TRY(append(patch.sums_.listing->Encode()));
   TRY(out->Sync());
   TRY(RealDisk().SyncDirectory(file.parent_path()));
   return patch;
@@ -73,6 +100,13 @@ Result<KnownTags> CheckedPatch::Confirm(Lsn start) {
   if (const Lsn reach = TRY(ReadControlFile(pgdata_)).reach; reach > start)
     return Misfit(
         fmt::format("it begins at {}, and replay here has reached {}", FormatLsn(start), FormatLsn(reach)));
+  const auto file = TRY(RealDisk().Open(file_, Disk::Mode::kWrite));
+  uint32_t crc = 0;
+  const CopySource stored = SourceOf(file);
+  for (Bytes bytes; !(bytes = TRY(stored())).empty();) crc = Crc32c(bytes, crc);
+  if (crc != crc_) return FailDamaged(file_.string() + " has changed on this disk");
+
+  OwnOutcomes outcomes(pgdata_);
   const FileStamps now = TRY(ReadStamps(pgdata_));
   const auto unchanged = [&](const std::string& path) {
     return settled_.contains(path) && now.contains(path) && settled_.at(path) == now.at(path);
@@ -84,11 +118,11 @@ Result<KnownTags> CheckedPatch::Confirm(Lsn start) {
     const Bytes own = TRY(ReadPlaceOf(piece, pgdata_));
     if (IsCommitLog(piece)) return CheckOutcomes(piece, own);
     const PieceMap left_out = piece.left_out;
-    TRY(piece.Settle(own, since_));
+    TRY(piece.Settle(own, std::ref(outcomes)));
+    sums_.Note(piece, own);
     if (piece.left_out != left_out) ByteWriter(amended).Raw(piece.Encode());
     return {};
   };
-  const auto file = TRY(RealDisk().Open(file_, Disk::Mode::kWrite));
   const CopyListing listing = TRY(ReadPieces(SourceOf(file), check));
   if (!amended.empty()) {
     ByteWriter(amended).Raw(listing.Encode());

@@ -3,7 +3,7 @@
 
 #include <stop_token>
 
-#include "postgres/files/known_tags.h"
+#include "postgres/files/copy_sums.h"
 #include "postgres/files/stamps.h"
 
 namespace pgdiode {
@@ -12,21 +12,23 @@ namespace pgdiode {
 // copy only in hints, so a wrong base costs a refusal, with the code kMisfit, and never an answer.
 class CheckedPatch {
  public:
-  // It only reads `pgdata`, whose standby may run, once that has made a restartpoint at or after `since`.
-  static Result<CheckedPatch> Store(const CopySource& source, Lsn since, const Path& pgdata,
-                                    const Path& file);
+  // It only reads `pgdata`, whose standby may run, once that has made a restartpoint at or after the base.
+  static Result<CheckedPatch> Store(const CopySource& source, const Path& pgdata, const Path& file);
 
   // Call once the standby has stopped. It settles again the files that may have changed meanwhile, and checks
   // that they hold nothing from after `start`, where the patch's own WAL begins. Returns what TakeIn() can be
   // told of the patched files.
   Result<KnownTags> Confirm(Lsn start);
+  // Then, of the patched files.
+  const CopySums& sums() const { return sums_; }
 
  private:
   Path pgdata_;
   Path file_;
-  Lsn since_ = 0;
   uint64_t listing_at_ = 0;  // In that file.
+  uint32_t crc_ = 0;         // Of all of it.
   KnownTags known_;
+  CopySums sums_;
   FileStamps settled_;  // Of the files that had been at rest for a while when the check began.
 };
 

@@ -125,7 +125,7 @@ class PatchTest : public testing::Test {
 
   Result<CheckedPatch> Check() const {
     Store(mirror_);
-    return CheckedPatch::Store(CopyOf(plant_, kBase), kBase, pgdata_, patch_);
+    return CheckedPatch::Store(CopyOf(plant_, kBase), pgdata_, patch_);
   }
 
   PostgresServer server_;
@@ -200,6 +200,69 @@ TEST_F(PatchTest, HintsThatNoFileOfOutcomesCoversAreDropped) {
   Bytes table = Load()[kTable];
   EXPECT_EQ(Page(table, 7)[kRow + 21] & 1, 0);
   EXPECT_EQ(StateOfPage(Page(table, 7), 7), PageState::kSound);
+}
+
+TEST_F(PatchTest, AHintOnAnOldPageStaysOnlyIfOurOwnOutcomesBearItOut) {
+  mirror_["pg_xact/0000"] = {0, 0b00'10'01};  // 4 has committed, 5 has aborted, and 6 has not ended.
+  plant_["pg_xact/0000"] = {0, 0b01'10'01};
+  struct Case {
+    size_t field;  // xmin or xmax.
+    uint32_t xid;
+    uint8_t hint;
+    bool stays;
+  };
+  const std::vector<Case> cases = {{0, 4, 1, true},  {0, 5, 2, true},       {0, 5, 1, false},
+                                   {0, 6, 1, false}, {0, 6, 2, false},      {4, 4, 4, true},
+                                   {4, 5, 8, true},  {4, 4, 8, false},      {4, 6, 4, false},
+                                   {4, 6, 8, false}, {0, 1 << 20, 1, false}};
+  for (size_t block = 0; block < cases.size(); ++block) {
+    for (Files* files : {&plant_, &mirror_}) {
+      const MutableBytes page = Page((*files)[kTable], block);
+      StoreNative(page, kRow + cases[block].field, cases[block].xid);
+      if (files == &mirror_) page[kRow + 21] = cases[block].hint;
+      SetChecksum(page, block);
+    }
+  }
+  ASSERT_TRUE(Check() && ApplyPatch(patch_, pgdata_, {}));
+  Bytes table = Load()[kTable];
+  for (size_t block = 0; block < cases.size(); ++block)
+    EXPECT_EQ((Page(table, block)[kRow + 21] & cases[block].hint) != 0, cases[block].stays) << block;
+}
+
+TEST_F(PatchTest, OneThatRotsWhileItWaitsIsRefusedBeforeAnythingIsWritten) {
+  CheckedPatch patch = Check().value();
+  CHECK(RealDisk().Open(patch_, Disk::Mode::kWrite).value()->Write(1000, AsBytes("rot")));
+  EXPECT_EQ(patch.Confirm(UINT64_MAX).error().code, kDamaged);
+}
+
+TEST_F(PatchTest, AfterARestartEveryFileIsHeldAgainstWhatThePlantSigned) {
+  plant_["base/5/100.1"] = Pages(1, kBase, 3);  // The server would never see it.
+  CheckedPatch patch = Check().value();
+  ASSERT_TRUE(patch.Confirm(UINT64_MAX) && ApplyPatch(patch_, pgdata_, {}));
+  const Path saved = server_.data_directory() / "sums";
+  ASSERT_TRUE(SumsFile::Open(saved).value().Append({patch.sums().pieces}));
+  CHECK(RealDisk().Open(saved, Disk::Mode::kWrite).value()->Write(fs::file_size(saved), AsBytes("torn")));
+  const auto prove = [&] { return ProveCopy(pgdata_, SumsFile::Open(saved).value().found(), {}, {}); };
+  EXPECT_EQ(prove().error().code, kDamaged) << "it has no listing yet";
+  ASSERT_TRUE(SumsFile::Open(saved).value().Append({.listing = patch.sums().listing}));
+  ASSERT_TRUE(prove());
+
+  const Files sound = Load();
+  EXPECT_FALSE(sound.contains("base/5/100.1"));
+  for (const auto& [path, file] : sound) {
+    Files harmed = sound;
+    harmed[path].back() ^= 1;
+    Store(harmed);
+    EXPECT_THAT(prove().error().message, HasSubstr(path + " has changed"));
+    harmed.erase(path);
+    Store(harmed);
+    EXPECT_EQ(prove().error().code, kDamaged) << path;
+  }
+  Files more = sound;
+  more["base/5/100_init"] = {1};
+  Store(more);
+  ASSERT_TRUE(prove());
+  EXPECT_TRUE(Load() == sound);
 }
 
 TEST_F(PatchTest, WhatTheStandbyWritesAfterTheCheckIsCheckedToo) {

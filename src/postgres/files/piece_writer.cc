@@ -39,11 +39,11 @@ Result<Bytes> ReadPlaceOf(const CopyPiece& piece, const Path& pgdata) {
   return own;
 }
 
-Result<> SettlePiece(CopyPiece& piece, const Path& pgdata, Lsn base, KnownTags& known) {
-  const Bytes own = piece.left_out.any() ? TRY(ReadPlaceOf(piece, pgdata)) : Bytes();
-  TRY(piece.Settle(own, base));
-  known.Note(piece, own);
-  return {};
+Result<Bytes> SettlePiece(CopyPiece& piece, const Path& pgdata,
+                          const std::function<bool(ByteView)>& trusts_hints) {
+  Bytes own = piece.left_out.any() ? TRY(ReadPlaceOf(piece, pgdata)) : Bytes();
+  TRY(piece.Settle(own, trusts_hints));
+  return own;
 }
 
 // Whatever made a directory may have crashed before it synced its name.

@@ -2,15 +2,16 @@
 
 #include "base/disk.h"
 #include "base/fd.h"
-#include "postgres/files/known_tags.h"
+#include "postgres/files/copy_piece.h"
 
 namespace pgdiode {
 
 // What the file in `pgdata` has in a piece's place: less, or nothing, if it is short or missing.
 Result<Bytes> ReadPlaceOf(const CopyPiece& piece, const Path& pgdata);
 
-// CopyPiece::Settle() against that, and notes the result.
-Result<> SettlePiece(CopyPiece& piece, const Path& pgdata, Lsn base, KnownTags& known);
+// CopyPiece::Settle() against that, which it returns if any page was left out.
+Result<Bytes> SettlePiece(CopyPiece& piece, const Path& pgdata,
+                          const std::function<bool(ByteView)>& trusts_hints);
 
 // Writes the pieces of a copy into a data directory, over whatever is there. Any of it can be done again
 // after a crash. The kernel starts on each piece at once, so that Sync() has little to wait for.

@@ -34,23 +34,12 @@ Result<> WriteBack(const Path& file, bool wait) {
   return {};
 }
 
-// The plant may cut or drop a relation between the readings of two of its files. The server sees no further
-// than the first that is not full, so replay would neither cut nor drop the rest. Any page of theirs that
-// still counts was written after the shorter one was read, and so is in the WAL.
 Result<> RemoveHiddenSegments(const Path& pgdata) {
-  const FileStamps files = TRY(ReadStamps(pgdata));
-  const auto is_full = [&](const std::string& path) {
-    const auto found = files.find(path);
-    return found != files.end() && found->second.bytes >= uint64_t{kPagesPerSegment} * kPageBytes;
-  };
-  for (const auto& [path, stamp] : files) {
-    const FileName name = FileName::Of(path);
-    if (!name.has_pages()) continue;
-    uint32_t full = 0;
-    while (full < name.segment && is_full(SegmentOfFork(name.fork, full))) ++full;
-    if (full == name.segment) continue;
+  std::map<std::string, uint64_t> sizes;
+  for (const auto& [path, stamp] : TRY(ReadStamps(pgdata))) sizes[path] = stamp.bytes;
+  for (const std::string& path : HiddenSegments(sizes)) {
     TRY(RealDisk().Remove(pgdata / path));
-    TRY(RealDisk().SyncDirectory(pgdata / name.directory));
+    TRY(RealDisk().SyncDirectory((pgdata / path).parent_path()));
   }
   return {};
 }
@@ -66,6 +55,22 @@ Result<> LearnPrepared(const Path& pgdata, PreparedTransactions& prepared) {
 }
 
 }  // namespace
+
+std::vector<std::string> HiddenSegments(const std::map<std::string, uint64_t>& sizes) {
+  const auto is_full = [&](const std::string& path) {
+    const auto found = sizes.find(path);
+    return found != sizes.end() && found->second >= uint64_t{kPagesPerSegment} * kPageBytes;
+  };
+  std::vector<std::string> hidden;
+  for (const auto& [path, size] : sizes) {
+    const FileName name = FileName::Of(path);
+    if (!name.has_pages()) continue;
+    uint32_t full = 0;
+    while (full < name.segment && is_full(SegmentOfFork(name.fork, full))) ++full;
+    if (full < name.segment) hidden.push_back(path);
+  }
+  return hidden;
+}
 
 Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_token& stop, KnownTags known) {
   const ControlFile control = TRY(ReadControlFile(pgdata));

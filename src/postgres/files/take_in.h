@@ -9,6 +9,12 @@
 
 namespace pgdiode {
 
+// The files that a copy is better without. The plant may cut or drop a relation between the readings of two
+// of its files. The server sees no further than the first that is not full, so replay would neither cut nor
+// drop the rest. Any page of theirs that still counts was written after the shorter one was read, and so is
+// in the WAL.
+std::vector<std::string> HiddenSegments(const std::map<std::string, uint64_t>& sizes);
+
 // Bytes so far, and in all.
 using OnBytes = std::function<void(uint64_t, uint64_t)>;
 
