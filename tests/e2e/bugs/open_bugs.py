@@ -25,6 +25,18 @@ ALWAYS = {
     "test_a_prepared_transaction_does_not_stop_restartpoints": "a blank segment on the disk hides the real one",
     "test_an_audit_keeps_no_table_locked_that_it_never_touched": "replay waits for the audit while it holds the first lock",
     "test_an_audit_mirror_that_restarts_with_no_receiver_opens": "it waits for WAL that it had not stored",
+    "test_verify_finds_rot_in_a_record_that_crosses_segments": "each segment's records are checked alone",
+    "test_a_commit_of_millions_of_subtransactions_ends_no_connection": "a record that is too large to read ends all connections",
+    "test_a_migration_that_ends_with_analyze_ends_no_connection": "it is taken for a change of everybody's rights",
+    "test_one_reader_who_cannot_log_in_does_not_halt_the_mirror": "the mirror probes as that role",
+    "test_a_readers_error_does_not_pass_for_the_standbys": "the mirror halts, and restarts its standby",
+    "test_a_renewal_to_a_certificate_that_libpq_cannot_use_locks_nobody_out": "it is adopted, with no warning",
+    "test_a_reader_that_is_slow_to_end_does_not_halt_the_mirror": "that counts as the mirror's own fault",
+    "test_an_old_key_file_does_not_undo_a_revocation_of_everything": "the old file is taken up with no objection",
+    "test_a_command_that_reports_success_across_a_restart_takes_effect": "the node throws the command away at its start",
+    "test_check_and_status_notice_files_that_cannot_run_together": "check passes them, and status shows the other node",
+    "test_a_stolen_key_that_waits_its_turn_can_be_replaced": "enrol advises keys rotate, which offers that key again",
+    "test_a_clone_that_is_heard_alone_is_not_served_as_the_plant": "nothing tells the clone from the plant",
 }
 
 # These can be missed.
@@ -45,4 +57,8 @@ RACES = {
     "test_an_audit_mirror_replays_vacuum_full": "the mirror deadlocks with its standby, for good",
     "test_vacuum_full_does_not_stall_live_mirrors": "a mirror deadlocks with its standby for 5 s or more",
     "test_an_audit_mirror_catches_up_while_the_plant_truncates_temporary_tables": "each lock costs more time than the plant takes for it",
+    "test_a_reader_who_ends_its_own_connections_does_not_halt_the_mirror": "that ends the mirror's probe too",
+    "test_one_frozen_mirror_does_not_silence_pgbouncer": "all logins wait for 15 s",
+    "test_the_logbook_has_a_command_that_a_clean_restart_follows": "the receiver stops before it has noted them",
+    "test_a_row_that_was_shown_is_not_silently_lost_in_a_power_cut": "it was shown before anything was synced",
 }

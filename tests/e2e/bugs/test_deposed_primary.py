@@ -141,7 +141,7 @@ def bin_dir_of(major):
     pytest.skip(f"PostgreSQL {major} is not in PGDIODE_PG_BINS")
 
 
-def upgrade(primary, new_bin):
+def upgrade(primary, new_bin, logins_late):
     """Stops it, runs pg_upgrade, and starts the new cluster in its place."""
     data, new, port = primary.home / "data", primary.home / "new", str(primary.port)
     primary.stop()
@@ -156,19 +156,26 @@ def upgrade(primary, new_bin):
     data.rename(primary.home / "old")
     new.rename(data)
     primary.bin_dir = new_bin
+    if logins_late:
+        (data / "pg_hba.conf").write_text("host all pgdiode all reject\n" + hba)
     plant.start(primary)
+    if logins_late:
+        time.sleep(3)
+        (data / "pg_hba.conf").write_text(hba)
+        plant.reload(primary)
 
 
-def test_the_copy_after_pg_upgrade_builds_a_mirror_of_the_new_version(new_lab):
+@pytest.mark.parametrize("logins_late", [False, True], ids=["at_once", "logins_late"])
+def test_the_copy_after_pg_upgrade_builds_a_mirror_of_the_new_version(new_lab, logins_late):
     """The sender runs throughout an upgrade from 14 to 15, and a mirror is then made anew as docs/failures.md
-    says."""
+    says. Its stream races its other connections, and always wins if those are refused for a moment."""
     old_bin, new_bin = bin_dir_of(14), bin_dir_of(15)
     lab = new_lab(FOR_PLANT, pg_bin=str(old_bin))
     h = lab.historian
     bring_up(lab)
     copies.wait_until_sent(h)
     mirror = h.mirrors[0]
-    upgrade(h.primary, new_bin)
+    upgrade(h.primary, new_bin, logins_late)
     mirror.wait_until(lambda status: status["cause"] == "fork", "halt")
     copies.wait_until_sent(h)
     mirror.stop()

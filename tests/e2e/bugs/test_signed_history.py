@@ -3,14 +3,16 @@
 import json
 import re
 import shutil
+import subprocess
 import time
+from pathlib import Path
 
 from small_labs import FOR_COMMANDS
 from steps import lsn_number, missed, pgdiode
 from story import LOSSLESS, assert_mirrored, commit, wait_for_cause, wait_for_copy, wait_until_held, write
 from verdict import BrokenPromise, promise
 
-from lab import plant, wait_for
+from lab import build, plant, wait_for
 from lab.disk import Snapshot
 
 
@@ -256,3 +258,19 @@ def test_verify_does_not_call_half_of_a_resumed_copy_complete(new_lab):
     complete = copies[last]["complete"]
     saw = f"the files hold {held} of the copy's {whole} bytes, and verify says complete: {complete}"
     promise(not complete, saw)
+
+
+def test_verify_finds_rot_in_a_record_that_crosses_segments(tmp_path):
+    """The release of commit 6020584, which checked no records, signed old_exports/ from segments of 1 MB. The
+    two differ in one byte, in the middle of a record of 3 MB."""
+    stored = Path(__file__).with_name("old_exports")
+    keys = Path(shutil.copy(stored / "h1.auditor.key", tmp_path))
+    keys.chmod(0o600)
+
+    def verify(name):
+        command = [build.program("pgdiode"), "verify", "--keys", keys, stored / name]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    sound, rotten = verify("sound.pgdiode"), verify("rotten.pgdiode")
+    assert sound.returncode == 0, sound
+    promise(rotten.returncode != 0, f"verify exits {rotten.returncode}: {rotten.stdout}")
