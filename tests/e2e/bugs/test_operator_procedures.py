@@ -1,0 +1,161 @@
+"""What an operator does by the manual: carrying WAL across, listing siblings, and changing the plant."""
+
+import re
+
+import pytest
+from files_tools import PAGE, ask, file_of, fill, overwrite, settle
+from story import (
+    commit,
+    during,
+    newest_row,
+    wait_for_cause,
+    wait_for_row,
+    wait_until_sent,
+    write,
+)
+from verdict import open_bug, promise
+
+from lab import plant
+
+MISSING = re.compile(r"WAL from (\S+) to (\S+) is missing")
+SMALL = {"receivers": 1, "link_mbit": 300, "buffers_mb": 32}
+
+
+def outlast_the_spool(h, megabytes=48):
+    """The fibre is cut, and the sender's spool takes 32 MB. Returns the options that name the gap."""
+    (mirror,) = h.mirrors
+    for _ in range(megabytes // 4):
+        write(h, 4)
+        wait_until_sent(h)
+    for _ in during(4):  # Repair that was encoded before its segment was evicted is still leaving.
+        pass
+    h.proxy.mend()
+    start, end = MISSING.search(wait_for_cause(mirror, "halted", "gap")["reason"]).groups()
+    return ["--from", start, "--to", end]
+
+
+def carry(h, missing):
+    file = h.sender.site.home / "gap.pgdiode"
+    h.sender.run("export", *missing, "--wal-dir", h.primary.home / "data/pg_wal", "--out", file)
+    return h.receivers[0].run("import", file, check=False)
+
+
+@pytest.mark.parametrize(
+    "when",
+    ["before", pytest.param("within", marks=open_bug("an import brings none of the plant's settings"))],
+)
+def test_a_mirror_that_an_import_resumes_has_the_plants_settings(start_lab, when):
+    h = start_lab(
+        commit, config={"sender": {"spool.quota_mb": 32}}, primary_settings={"wal_keep_size": "1GB"}, **SMALL
+    ).historian
+    (mirror,) = h.mirrors
+    mirror.wait_for_state("live")
+    if when == "within":
+        h.proxy.cut()
+    plant.reload(h.primary, timezone="Asia/Tokyo")
+    for _ in during(3):
+        pass
+    h.proxy.cut()
+    assert carry(h, outlast_the_spool(h)).returncode == 0
+
+    day = "timestamptz '2026-12-31 20:00+00'::date::text"
+    right = h.primary.value(f"SELECT {day}")
+    wait_for_row(mirror, commit(h))
+    mirror.wait_for_state("live")
+    answers = {mirror.sql(f"SELECT current_setting('pgdiode.state'), {day}")[0] for _ in during(5)}
+    promise({answer for state, answer in answers if state == "live"} == {right}, f"{answers} for {right}")
+
+
+@pytest.mark.parametrize(
+    "itself", [False, pytest.param(True, marks=open_bug("a mirror takes itself for a sibling, and waits"))]
+)
+def test_damage_is_mended_though_every_mirror_has_the_same_list_of_siblings(create_lab, itself):
+    lab = create_lab(mirrors=2, config={"mirror": {"postgres.scrub_hours": 0.003}}, **SMALL)
+    h = lab.historian
+    fill(h)
+    mirror = h.mirrors[0]
+    if itself:
+        for each in h.mirrors:
+            each.configure({"channel.siblings": [one.config()["channel.listen"] for one in h.mirrors]})
+        if "channel.siblings" in mirror.run("check", check=False).stderr:
+            return  # To refuse such a file will do.
+    lab.start()
+    lab.wait_until_ready()
+    settle(h)
+    h.primary.sql("UPDATE samples SET value = value WHERE id = 100000")  # So replay may have written it.
+    h.sync()
+    right = ask(h.primary)
+    overwrite(file_of(h, mirror, "samples"), 7 * PAGE, bytes(PAGE))
+
+    for _ in during(45):  # Four times what a scrub may take.
+        if (answer := ask(mirror)) == right:
+            break
+    status = mirror.status()
+    promise(answer == right, f"{answer} for {right}, as {status['state']} with {status['warnings']}")
+
+
+@pytest.mark.parametrize(
+    "megabytes", [16, pytest.param(64, marks=open_bug("the sender aborts on larger WAL segments"))]
+)
+def test_the_sender_outlives_a_change_of_the_segment_size(start_lab, megabytes):
+    h = start_lab(lambda h: write(h, 4), primary_settings={"min_wal_size": "256MB"}, **SMALL).historian
+    (mirror,) = h.mirrors
+    mirror.wait_for_state("live")
+    h.sender.stop()
+    h.primary.stop()
+    reset = [h.primary.bin_dir / "pg_resetwal", f"--wal-segsize={megabytes}", "-D", h.primary.home / "data"]
+    h.sender.site.run(reset)
+    plant.start(h.primary)
+    row = commit(h)
+
+    for _ in range(3):  # As its service would.
+        h.sender.start()
+        if all(h.sender.running for _ in during(5)):
+            break
+    promise(h.sender.running, f"after three starts: {h.sender.log_tail(2)}")
+    mirror.wait_for_state("halted")
+    assert newest_row(mirror) == row - 1
+    mirror.run("reseed")
+    wait_for_row(mirror, row)
+
+
+@pytest.mark.parametrize(
+    "quota", [256, pytest.param(64, marks=open_bug("a receiver evicts a large import as it comes"))]
+)
+def test_an_import_that_succeeds_resumes_the_mirror(start_lab, quota):
+    config = {"sender": {"spool.quota_mb": 32}, "receiver": {"spool.quota_mb": quota}}
+    h = start_lab(commit, config=config, primary_settings={"wal_keep_size": "1GB"}, **SMALL).historian
+    (mirror,) = h.mirrors
+    mirror.wait_for_state("live")
+    h.proxy.cut()
+    missing = outlast_the_spool(h, 128)
+    with mirror.frozen():  # One that runs may fetch fast enough, if it has less than 1.3 GB to replay.
+        imported = carry(h, missing)
+    if imported.returncode == 1 and "quota" in imported.stderr:
+        return  # To refuse it, and say why, will do.
+
+    row = commit(h)
+    resumed = any(newest_row(mirror) == row for _ in during(30))
+    promise(resumed, f"{imported.stdout}{imported.stderr}and then {mirror.status()['reason']}")
+
+
+@pytest.mark.parametrize(
+    "earlier_mb",
+    [4, pytest.param(100, marks=open_bug("export takes an earlier cluster's WAL for the range"))],
+)
+def test_a_receiver_exports_no_other_clusters_wal_for_a_gap(start_lab, earlier_mb):
+    h = start_lab(commit, config={"sender": {"spool.quota_mb": 32}}, **SMALL).historian
+    (mirror,), (receiver,) = h.mirrors, h.receivers
+    wait_for_row(mirror, write(h, earlier_mb))
+    h.sender.stop()
+    h.primary.stop()
+    h.primary.wipe()
+    h.primary.create()  # As for an upgrade by dump and restore.
+    h.sender.start()
+    wait_for_cause(mirror, "halted", "fork")
+    mirror.run("reseed")
+    mirror.wait_for_state("live")
+    h.proxy.cut()
+
+    exported = receiver.run("export", *outlast_the_spool(h), "--out", "gap.pgdiode", check=False)
+    promise(exported.returncode == 1, f"the receiver lacks that WAL: {exported.stdout}{exported.stderr}")
