@@ -2,6 +2,7 @@
 
 import re
 
+import psutil
 import pytest
 from files_tools import PAGE, ask, file_of, fill, overwrite, settle
 from story import (
@@ -9,13 +10,14 @@ from story import (
     during,
     newest_row,
     wait_for_cause,
+    wait_for_copy,
     wait_for_row,
     wait_until_sent,
     write,
 )
 from verdict import open_bug, promise
 
-from lab import plant
+from lab import plant, wait_for
 
 MISSING = re.compile(r"WAL from (\S+) to (\S+) is missing")
 SMALL = {"receivers": 1, "link_mbit": 300, "buffers_mb": 32}
@@ -40,6 +42,16 @@ def carry(h, missing):
     return h.receivers[0].run("import", file, check=False)
 
 
+def require_the_plants_day(h):
+    (mirror,) = h.mirrors
+    day = "timestamptz '2026-12-31 20:00+00'::date::text"
+    right = h.primary.value(f"SELECT {day}")
+    wait_for_row(mirror, commit(h))
+    mirror.wait_for_state("live")
+    answers = {mirror.sql(f"SELECT current_setting('pgdiode.state'), {day}")[0] for _ in during(5)}
+    promise({answer for state, answer in answers if state == "live"} == {right}, f"{answers} for {right}")
+
+
 @pytest.mark.parametrize(
     "when",
     ["before", pytest.param("within", marks=open_bug("an import brings none of the plant's settings"))],
@@ -58,12 +70,36 @@ def test_a_mirror_that_an_import_resumes_has_the_plants_settings(start_lab, when
     h.proxy.cut()
     assert carry(h, outlast_the_spool(h)).returncode == 0
 
-    day = "timestamptz '2026-12-31 20:00+00'::date::text"
-    right = h.primary.value(f"SELECT {day}")
-    wait_for_row(mirror, commit(h))
-    mirror.wait_for_state("live")
-    answers = {mirror.sql(f"SELECT current_setting('pgdiode.state'), {day}")[0] for _ in during(5)}
-    promise({answer for state, answer in answers if state == "live"} == {right}, f"{answers} for {right}")
+    require_the_plants_day(h)
+
+
+@pytest.mark.parametrize(
+    "when",
+    ["before", pytest.param("within", marks=open_bug("a copy has the settings of before its checkpoint"))],
+)
+def test_a_mirror_from_a_copy_with_a_slow_checkpoint_has_the_plants_settings(start_lab, when):
+    h = start_lab(commit, **SMALL).historian
+    (mirror,) = h.mirrors
+    first = wait_for_copy(h)
+    mirror.stop()
+    mirror.wipe()
+    sessions = "pg_stat_activity WHERE backend_type = 'checkpointer'"
+    checkpointer = psutil.Process(h.primary.value(f"SELECT pid FROM {sessions}"))
+    if when == "within":
+        checkpointer.suspend()
+        h.sender.run("resend", "--copy")
+        waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'CheckpointStart'"
+        wait_for(lambda: h.primary.value(waiting), "the copy to wait for its checkpoint")
+    plant.reload(h.primary, timezone="Asia/Tokyo")
+    for _ in during(3):
+        pass
+    write(h, 20)
+    checkpointer.resume()
+    if when == "before":
+        h.sender.run("resend", "--copy")
+    wait_for(lambda: wait_for_copy(h) != first, "another copy")
+    mirror.start()
+    require_the_plants_day(h)
 
 
 @pytest.mark.parametrize(
