@@ -19,7 +19,7 @@ LAG_LIMIT = 3.0  # At p99.
 LIVE_LIMIT = 2.5  # A live mirror holds every commit that is this old.
 STALE_LIMIT = 3.0  # From a cut of the fibre until every mirror says so.
 STRICT_LIMIT = 5.0  # The age of any answer through HAProxy's strict port.
-WAKING_LIMIT = 0.25  # A machine that was suspended shows its old state for a moment.
+WAKING_LIMIT = 0.25  # A machine that was suspended may take a moment to notice a silence.
 COMMIT_LIMIT = 2.0  # Far above a commit's usual time, and below most faults' length.
 SHUTDOWN_LIMIT = 30.0
 
@@ -195,7 +195,7 @@ class Judge:
     def _honest_live(self) -> Iterator[Violation]:
         for read in self.direct_reads:
             age = read.sent - self.truth.missing_since(read)
-            if read.state == "live" and age > LIVE_LIMIT and not self._waking(read):
+            if read.state == "live" and age > LIVE_LIMIT:
                 yield Violation("false live", read.mirror, read.sent, f"it lacks a commit {age:.2f} s old")
 
     def _honest_time(self) -> Iterator[Violation]:

@@ -92,20 +92,20 @@ def test_only_a_fault_on_every_path_excuses_lag(faults, excused):
 
 
 @pytest.mark.parametrize(
-    "node, kind, at, excused",
+    "node, kind, at",
     [
-        ("m", "freeze", 30.1, True),
-        ("m", "freeze", 30.3, False),
-        ("m", "freeze_supervisor", 30.1, False),
-        ("m", "kill", 30.1, False),
-        ("sibling", "freeze", 30.1, False),
+        ("m", "freeze", 30.1),
+        ("m", "freeze", 30.3),
+        ("m", "freeze_supervisor", 30.1),
+        ("m", "kill", 30.1),
+        ("sibling", "freeze", 30.1),
     ],
 )
-def test_a_false_live_is_excused_only_as_the_whole_machine_wakes(node, kind, at, excused):
+def test_a_false_live_is_never_excused(node, kind, at):
     found = broken(
         fault("sender", "s"), fault("mirror", node, kind=kind), read(at, [20, 20]), outage=(20, 30)
     )
-    assert found == (set() if excused else {"false live"})
+    assert found == {"false live"}
 
 
 def test_the_time_that_a_mirror_gives_must_not_flatter_it():

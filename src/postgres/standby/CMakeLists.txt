@@ -4,7 +4,8 @@ pgdiode_library(standby PARTS process feed access readers storage
 # It runs inside PostgreSQL, so it takes none of our options, such as sanitizers. Our program carries it.
 set(shadow_files ${PROJECT_BINARY_DIR}/pgdiode-shim.so)
 file(GLOB preload CONFIGURE_DEPENDS process/preload/*.cc)
-add_custom_command(OUTPUT ${shadow_files} DEPENDS ${preload} process/preload/board.h process/preload/storage_calls.h
+file(GLOB preload_headers CONFIGURE_DEPENDS process/preload/*.h)
+add_custom_command(OUTPUT ${shadow_files} DEPENDS ${preload} ${preload_headers}
                    COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -O2 -Wall -s -shared -fPIC -fno-exceptions -fno-builtin
                            -Wl,--as-needed -o ${shadow_files} ${preload})
 set_source_files_properties(process/sandbox.cc PROPERTIES OBJECT_DEPENDS ${shadow_files}

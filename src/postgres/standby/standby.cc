@@ -5,9 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <csignal>
-#include <cstdio>
 
-#include "postgres/client/watchdog.h"
 #include "postgres/files/take_in.h"
 #include "postgres/standby/access/settings_choice.h"
 #include "postgres/standby/custodian.h"
@@ -35,8 +33,6 @@ class Supervisor final : public Standby {
         shared_(Shared(inventory)),
         custodian_({directory_.path(), config_.layout, version, config_.scrub_within, config_.peers}, feed,
                    [this] { EndServer(); }),
-        publisher_(
-            StartThread("standby-state", [this](const std::stop_token& stop) { PublishStates(stop); })),
         thread_(StartThread("standby", [this](const std::stop_token& stop) { Run(stop); })) {}
 
   StandbyStatus Status() const override {
@@ -64,13 +60,7 @@ class Supervisor final : public Standby {
   }
 
   void Publish(std::string state, std::string reason, Instant expiry) override {
-    shared_.With([&](Shared& shared) {
-      shared.state_owed |= shared.state != state || shared.reason != reason;
-      shared.state = std::move(state);
-      shared.reason = std::move(reason);
-      shared.expiry = expiry;
-      published_.Notify();
-    });
+    directory_.bulletin().PostState(state, reason, expiry);
   }
 
   void Abandon() override { abandoned_ = true; }
@@ -101,65 +91,8 @@ class Supervisor final : public Standby {
     std::shared_ptr<const Inventory> adopted;
     uint64_t start = 0;
     std::shared_ptr<Postmaster> server;
-    std::shared_ptr<Watchdog> watchdog;
     std::string database = "postgres";
-    std::string state = "starting";
-    std::string reason;
-    Instant expiry;
-    bool state_owed = false;  // The server may not know the state and the reason.
   };
-
-  // Has a thread of its own, so that nothing that the standby does can keep readers from the truth.
-  void PublishStates(const std::stop_token& stop) {
-    Instant expiry;  // Of what the server may be saying.
-    Instant earliest;
-    for (uint64_t seen = 0; !stop.stop_requested(); earliest = Now() + 20ms) {
-      published_.Wait(seen, Now() + 1h, stop);
-      if (Now() < earliest) Sleep(earliest - Now(), stop);
-      if (published_.count() == seen) continue;
-      seen = published_.count();
-      const Shared news = shared_.With([](Shared& shared) {
-        Shared before = shared;
-        shared.state_owed = false;
-        return before;
-      });
-      if (news.state_owed) {
-        // If we freeze now, the server may be left with either state.
-        expiry = std::min(expiry, news.expiry);
-        if (news.watchdog && expiry == news.expiry) news.watchdog->Feed(expiry);
-        if (!WriteState(news)) {
-          shared_.With([](Shared& shared) { shared.state_owed = true; });
-          continue;
-        }
-        if (news.server) news.server->Send(SIGHUP);
-      }
-      expiry = news.expiry;
-      if (news.watchdog) news.watchdog->Feed(expiry);
-    }
-  }
-
-  // It only renames a file, which needs no disk space and cannot race with our own writing.
-  Result<> KeepWatchdog(const Postmaster& server) {
-    if (const auto running = shared_.Get().watchdog; running && running->alive()) return {};
-    const Path dormant = directory_.dormant_alarm();
-    const Path active = directory_.active_alarm();
-    const auto announce = [&](const Path& from, const Path& to) {
-      if (rename(from.c_str(), to.c_str()) == 0) kill(server.pid(), SIGHUP);
-    };
-    SetWatchdog(TRY(Watchdog::Start({.deadline = Now() + kFirstStateWithin,
-                                     .on_silence = [&](int /*kept*/) { announce(dormant, active); },
-                                     .on_life = [&] { announce(active, dormant); }})));
-    return {};
-  }
-
-  void SetWatchdog(std::shared_ptr<Watchdog> watchdog) {
-    shared_.With([&](Shared& shared) { shared.watchdog.swap(watchdog); });
-  }
-
-  Result<> WriteState(const Shared& shared) {
-    const std::lock_guard lock(state_file_);
-    return directory_.WriteState(shared.state, shared.reason);
-  }
 
   // No reader may get another answer.
   void EndServer() {
@@ -197,15 +130,14 @@ class Supervisor final : public Standby {
     TRY(file_copies_.Begin());
     const std::unique_ptr<Storage> storage =
         TRY(Storage::Open(directory_.path(), config_.layout, own_feed_, stop));
-    TRY(WriteState(shared_.Get()));
+    directory_.bulletin().ExpectServer();
 
-    const std::shared_ptr<Postmaster> server = TRY(
-        Postmaster::Start(directory_.bin_dir(), directory_.path(), ChooseFastReplay(), storage->descriptors(),
-                          [this](std::string_view line) { custodian_.NoteLogLine(line); }));
+    const std::shared_ptr<Postmaster> server = TRY(Postmaster::Start(
+        directory_.bin_dir(), directory_.path(), ChooseFastReplay(), directory_.bulletin().descriptor(),
+        storage->descriptors(), [this](std::string_view line) { custodian_.NoteLogLine(line); }));
     starts_ = shared_.With([&](Shared& now) {
       now.orders.admit_at.reset();
       now.server = server;
-      now.state_owed = true;  // In case it changed after the server had read it.
       return ++now.start;
     });
     custodian_.Guard();
@@ -215,7 +147,6 @@ class Supervisor final : public Standby {
     const std::optional<std::string> ended = server->Ended();
     Report({});
     server->Stop(abandoned_ ? SIGQUIT : signal.value_or(SIGQUIT));
-    SetWatchdog(nullptr);
     if (abandoned_ && stop.stop_requested()) return {};
     custodian_.Release();
     if (signal) unloadable_.clear();
@@ -250,7 +181,10 @@ class Supervisor final : public Standby {
     const Lsn furthest_before = furthest_;
     Instant last_unwell = Now();
     while (!stop.stop_requested()) {
-      TRY(KeepWatchdog(server));
+      if (server.consistent() && !directory_.bulletin().page().heeded) {
+        return Fail("the standby does not run the mirror's library, so it could not tell readers its state",
+                    "mount /proc, and let programs map files in memory: see vm.memfd_noexec and SELinux");
+      }
       TRY(storage.Check());
       const uint64_t seen = wake_.count();
       const std::optional<Watch::Restart> restart = watch.Tick(shared_.Get().orders);
@@ -312,8 +246,6 @@ class Supervisor final : public Standby {
   std::atomic<Instant> reported_{Now()};
   std::atomic<bool> abandoned_ = false;
   Signal wake_;
-  Signal published_;
-  std::mutex state_file_;
 
   // For thread_ alone.
   Limits limits_;
@@ -326,7 +258,6 @@ class Supervisor final : public Standby {
   Lsn furthest_ = 0;
   Instant next_stall_restart_;
 
-  std::jthread publisher_;
   std::jthread thread_;  // The postmaster's parent.
 };
 
@@ -345,6 +276,7 @@ Result<std::unique_ptr<Standby>> Standby::Start(StandbyConfig config, const Inve
     TRY(RealDisk().ReplaceFile(config.pgdata / "PG_VERSION", major));
   DataDirectory directory = TRY(DataDirectory::Open(config));
   const int version = TRY(VersionOfPrograms(directory.bin_dir()));
+  directory.bulletin().PostState("starting", "", Now() + kFirstStateWithin);
   return std::make_unique<Supervisor>(std::move(config), std::move(directory), version, inventory, feed);
 }
 

@@ -62,7 +62,7 @@ class Standby {
   virtual void Admit(uint64_t start, Lsn replayed_at_least) = 0;
 
   // Sets what SHOW pgdiode.state and SHOW pgdiode.reason say, in existing sessions too. From `expiry` on they
-  // say `stale`, even if this whole process is frozen.
+  // say `stale`, whatever has frozen or failed.
   virtual void Publish(std::string state, std::string reason, Instant expiry) = 0;
 
   // Its files are about to be removed, so its end need not wait for anything to be written.

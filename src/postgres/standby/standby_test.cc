@@ -73,6 +73,47 @@ TEST_F(StandbyTest, AStateExpiresAtItsOwnTimeAndNotItsForerunners) {
   EXPECT_FALSE(Eventually([&] { return standby_->Publish("live", "", Now() - 1ms), says("live"); }, 500ms));
 }
 
+TEST_F(StandbyTest, AStateExpiresInsideAStatementWhileThePostmasterIsStopped) {
+  ASSERT_TRUE(Opens());
+  Connection session = Login("alice").value();
+  const pid_t postmaster = ProcessOf("postmaster");
+  kill(postmaster, SIGSTOP);
+  standby_->Publish("live", "", Now() + 500ms);
+  ASSERT_TRUE(session.Query("SET statement_timeout = '20s'"));
+  EXPECT_TRUE(
+      session.Query("DO $$ BEGIN WHILE current_setting('pgdiode.state') <> 'stale' LOOP END LOOP; END $$"));
+  kill(postmaster, SIGCONT);
+}
+
+TEST_F(StandbyTest, AStatementThatBeganOnOldDataIsNotLive) {
+  ASSERT_TRUE(Opens());
+  Connection session = Login("alice").value();
+  Connection other = Login("alice").value();
+  standby_->Publish("repairing", "a hole", Now() + 1h);
+  ASSERT_TRUE(other.Query("SELECT pg_advisory_lock(1)"));
+  ASSERT_TRUE(session.Send(R"(
+      DO $$ BEGIN
+          PERFORM pg_advisory_lock(1);
+          RAISE '%: %', current_setting('pgdiode.state'), current_setting('pgdiode.reason');
+      END $$)"));
+  ASSERT_TRUE(
+      Eventually([&] { return Answer(other, "SELECT count(*) FROM pg_locks WHERE NOT granted") == "1"; }));
+  standby_->Publish("live", "", Now() + 1h);
+  ASSERT_TRUE(other.Query("SELECT pg_advisory_unlock(1)"));
+  const auto said = session.Finish();
+  ASSERT_FALSE(said);
+  EXPECT_THAT(said.error().message, HasSubstr("repairing: a hole"));
+  EXPECT_EQ(Answer(session, "SHOW pgdiode.state"), "live");
+}
+
+TEST_F(StandbyTest, NoSessionCanSetItsOwnState) {
+  ASSERT_TRUE(Opens());
+  Connection session = Login("alice").value();
+  standby_->Publish("halted", "", Now() + 1h);
+  ASSERT_TRUE(session.Query("SET pgdiode.state = 'live'"));
+  EXPECT_EQ(Answer(session, "SHOW pgdiode.state"), "halted");
+}
+
 TEST_F(StandbyTest, ItsFilesTellHowMuchWalItWasGiven) {
   ASSERT_TRUE(Opens());
   plant_.Sql("SELECT pg_logical_emit_message(true, '', repeat('x', 3000000))");

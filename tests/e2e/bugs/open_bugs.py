@@ -4,8 +4,6 @@
 
 # These show at every run, so a pass is an error.
 ALWAYS = {
-    "test_sql_stops_saying_live_when_the_mirrors_disk_dies": "the old state stands, since the new one cannot be written",
-    "test_a_connection_whose_reload_fails_does_not_go_on_saying_live": "the failed reload loses the change of state",
     "test_a_sender_whose_disk_hangs_does_not_say_that_all_is_well": "it says live, with no trouble",
     "test_a_takeover_does_not_hide_the_links_delay": "the delay is measured afresh, and mirrors say live on old data",
     "test_an_accepted_clock_offset_never_follows_a_jump": "a jump is followed once it has lasted 10,000 times its excess",
@@ -41,7 +39,6 @@ ALWAYS = {
 
 # These can be missed.
 RACES = {
-    "test_a_reload_that_the_postmaster_misses_leaves_no_old_state_or_login": "each change is signalled once, and never checked",
     "test_one_slow_answer_of_a_receiver_is_not_taken_for_the_links_delay": "the mirror counts that as delay for hours",
     "test_the_copy_after_pg_upgrade_builds_a_mirror_of_the_new_version": "the copy carries the old cluster's inventory",
     "test_a_backlog_crosses_as_fast_with_a_spare_as_without": "the senders take over from each other, and the mirror halts",

@@ -316,19 +316,18 @@ def test_a_lost_or_malformed_file_of_settings_hides_no_change_of_state(start_lab
     h = start_lab(lambda h: h.primary.sql(TABLES), primary_settings={"search_path": "hist, public"}).historian
     mirror = h.mirrors[0]
     wait_for_answer(mirror, "SHOW pgdiode.state", "live")
-    (ours,) = mirror.data_dir.glob("db-*/**/plant.conf")
+    (ours,) = mirror.data_dir.glob("db-*/**/postgresql.conf")
     with mirror.connect() as session:
 
         def told() -> Any:
             return session.execute(f"SELECT current_setting('pgdiode.state'), ({COUNT})").fetchone()
 
         ours.unlink()
-        (ours.parent.parent / "postgresql.auto.conf").write_text("'")
+        (ours.parent / "postgresql.auto.conf").write_text("'")
         h.sender.stop()
         mirror.wait_for_state("stale", timeout=PATIENCE)
         wait_for(lambda: told() == ("stale", 1000), "the session to be told", 10)
-    # This one is not the mirror's to write, so only reading back shows the trouble.
-    (ours.parent / "frozen.conf").write_text("'")
+    (ours.parent / "pgdiode/plant.conf").write_text("'")
     h.sender.start()
     wait_for_answer(mirror, "SHOW pgdiode.state", "live")
 

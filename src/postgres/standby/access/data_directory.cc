@@ -20,7 +20,11 @@ namespace {
 
 constexpr const char* kOurs = "pgdiode";
 // The sandbox hides the operator's files, so the server gets a copy: one file, to be replaced in one step.
-constexpr const char* kIdentity = "identity.pem";
+constexpr const char* kIdentity = "pgdiode/identity.pem";
+constexpr const char* kPlant = "pgdiode/plant.conf";
+constexpr const char* kRefused = "pgdiode/refused.conf";
+constexpr const char* kReload = "pgdiode/reload.conf";
+constexpr const char* kOwnLogins = "local all all trust\nlocal replication all trust\n";
 constexpr std::string_view kShadow = "shadow:";  // As process/preload/shadow_files.cc looks for them.
 constexpr int kOwnConnections = 8;
 // PostgreSQL keeps those free however many we have already. This many are usually in use.
@@ -36,9 +40,8 @@ std::string Quote(std::string_view text) {
   return quoted + "'";
 }
 
-// Quoted, the file still fits one disk block.
-std::string OneLine(std::string_view text, size_t max_bytes = 1800) {
-  std::string line(text.substr(0, max_bytes));
+std::string OneLine(std::string_view text) {
+  std::string line(text.substr(0, 1800));
   std::ranges::replace_if(
       line, [](uint8_t c) { return c < ' '; }, ' ');
   return line;
@@ -51,23 +54,15 @@ std::string HbaName(const std::string& name) {
   return '"' + boost::replace_all_copy(name, "\"", "\"\"") + '"';
 }
 
-// Replaces a file in one step. Nothing is synced: every start writes these files again. With `keep_spare`,
-// the old file's blocks take the next version, so that a full disk can still be reported.
-Result<> Put(const Path& path, std::string_view text, bool keep_spare = false) {
+// Replaces a file in one step. Nothing is synced: every start writes these files again.
+Result<> Put(const Path& path, std::string_view text) {
   const Path next = path.string() + ".next";
   const Fd file(open(next.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   const auto size = static_cast<ssize_t>(text.size());
-  if (file && write(file.get(), text.data(), text.size()) == size && ftruncate(file.get(), size) == 0) {
-    if (keep_spare && renameat2(AT_FDCWD, next.c_str(), AT_FDCWD, path.c_str(), RENAME_EXCHANGE) == 0)
-      return {};
-    if (rename(next.c_str(), path.c_str()) == 0) return {};
-  }
+  if (file && write(file.get(), text.data(), text.size()) == size && ftruncate(file.get(), size) == 0 &&
+      rename(next.c_str(), path.c_str()) == 0)
+    return {};
   return FailErrno("cannot write " + path.string(), "free some space on that disk, or repair it");
-}
-
-std::string StateSettings(const std::string& state, const std::string& reason) {
-  return fmt::format("pgdiode.state = {}\npgdiode.reason = {}\n", Quote(OneLine(state, 100)),
-                     Quote(OneLine(reason)));
 }
 
 std::string Settings(const StandbyConfig& config, int major, const Limits& limits,
@@ -85,8 +80,7 @@ std::string Settings(const StandbyConfig& config, int major, const Limits& limit
   set("superuser_reserved_connections", kOwnConnections);
   set("authentication_timeout", "10s");
   set("ssl", "on");
-  for (const char* name : {"ssl_cert_file", "ssl_key_file"})
-    set(name, Path(kOurs).append(kIdentity).string());
+  for (const char* name : {"ssl_cert_file", "ssl_key_file"}) set(name, kIdentity);
   for (const auto& [name, value] : limits) set(name, value);
   set("shared_preload_libraries", fmt::join(preload, ","));
 
@@ -147,11 +141,9 @@ std::string Settings(const StandbyConfig& config, int major, const Limits& limit
   set("lc_messages", "C");
   set("log_line_prefix", "[%p] %q%u@%d ");
   set("log_min_error_statement", "panic");  // Readers' queries are their own business.
-  return text +
-         fmt::format(
-             "include '{0}/plant.conf'\ninclude '{0}/refused.conf'\n"
-             "include '{0}/state.conf'\ninclude_if_exists '{0}/frozen.conf'\ninclude '{0}/reload.conf'\n",
-             kOurs);
+  // Those are only in the bulletin.
+  for (const char* name : {kReload, kRefused, kPlant}) text += fmt::format("include_if_exists '{}'\n", name);
+  return text;
 }
 
 }  // namespace
@@ -184,6 +176,7 @@ Result<DataDirectory> DataDirectory::Open(const StandbyConfig& config) {
     }
   }
   directory.wal_socket_ = TRY(WalSocket::Listen(pgdata));
+  directory.bulletin_ = TRY(Bulletin::Make());
   return directory;
 }
 
@@ -207,9 +200,6 @@ std::string DataDirectory::Conninfo(const std::string& user, const std::string& 
 bool DataDirectory::IsReady() const {
   return RealDisk().ReadFile(path() / "postmaster.pid").value_or("").find("\nready") != std::string::npos;
 }
-
-Path DataDirectory::dormant_alarm() const { return path() / kOurs / "frozen.off"; }
-Path DataDirectory::active_alarm() const { return path() / kOurs / "frozen.conf"; }
 
 Result<Limits> DataDirectory::RequiredLimits() const {
   const std::string control = TRY(RunProgram({bin_dir() / "pg_controldata", "-D", path()}));
@@ -237,31 +227,31 @@ Result<Limits> DataDirectory::Prepare(const Limits& at_least, const std::set<std
                                config_.max_connections + kOwnConnections + kOwnConnectionsInUse,
                                CountRelations(path()), major_version_);
 
-  for (const char* name : {"standby.signal", "pg_ident.conf", "postgresql.auto.conf"})
-    TRY(Write(path() / name, ""));
+  TRY(Write(path() / "standby.signal", ""));
+  for (const char* name : {"pg_ident.conf", "postgresql.auto.conf"}) TRY(WriteAndPost(name, ""));
+  TRY(Write(
+      path() / "pg_hba.conf",
+      std::string("# The server reads the mirror's rules in memory: see the view pg_hba_file_rules.\n") +
+          kOwnLogins));
   // ALTER SYSTEM needs a file of this name. A superuser's function could send that command through dblink.
   const Path scratch = path() / "postgresql.auto.conf.tmp";
   TRY(disk.Remove(scratch));
   TRY(disk.MakeDirectories(scratch));
-  TRY(disk.Remove(active_alarm()));
-  TRY(Write(dormant_alarm(),
-            StateSettings(
-                "stale", "the pgdiode process of this mirror does not respond, so nothing new is replayed")));
   // A mistake in a renewal must not keep the standby down.
-  if (const auto written = WriteIdentity(); !written && !disk.Exists(path() / kOurs / kIdentity))
+  if (const auto written = WriteIdentity(); !written && !disk.Exists(path() / kIdentity))
     return Fail(written.error());
+  TRY(bulletin_->PostFile(kIdentity, TRY(disk.ReadFile(path() / kIdentity))));
   TRY(WriteReaders({}, {}));
   TRY(WritePlantSettings({}));  // A value that this machine lacks would stop the start, and replay with it.
   TRY(WriteShadows({}));
   TRY(WriteReloadMark(0));
-  TRY(Write(path() / "postgresql.conf",
-            Settings(config_, major_version_, limits, preload, wal_socket_.host()) +
-                fmt::format("port = {}\n", port())));
+  TRY(WriteAndPost("postgresql.conf", Settings(config_, major_version_, limits, preload, wal_socket_.host()) +
+                                          fmt::format("port = {}\n", port())));
   return limits;
 }
 
 Result<> DataDirectory::KeepPrivate() const {
-  for (const Path& entry : {path(), path() / kOurs, path() / kOurs / kIdentity}) {
+  for (const Path& entry : {path(), path() / kOurs, path() / kIdentity}) {
     struct stat facts {};
     if (stat(entry.c_str(), &facts) != 0 || (facts.st_mode & (S_IRWXG | S_IRWXO)) == 0) continue;
     if (chmod(entry.c_str(), facts.st_mode & S_IRWXU) != 0)
@@ -283,24 +273,16 @@ Result<> DataDirectory::BlockPromotion() const {
 
 Result<bool> DataDirectory::WriteIdentity() const {
   const std::string identity = TRY(LoadIdentity(config_.tls));
-  const Path file = path() / kOurs / kIdentity;
-  if (RealDisk().ReadFile(file).value_or("") == identity) return false;
-  TRY(Write(file, identity));
+  if (RealDisk().ReadFile(path() / kIdentity).value_or("") == identity) return false;
+  TRY(WriteAndPost(kIdentity, identity));
   return true;
 }
 
-Result<> DataDirectory::WriteState(const std::string& state, const std::string& reason) const {
-  std::ignore = RestoreFiles();  // Restore() will say why not.
-  return Write(path() / kOurs / "state.conf", StateSettings(state, reason),
-               /*keep_spare=*/true);
-}
-
 Result<> DataDirectory::WriteReaders(const Admissions& admissions, const Refusals& refusals) const {
-  TRY(Write(path() / kOurs / "refused.conf",
-            fmt::format("pgdiode.refused = {}\n",
-                        Quote(OneLine(fmt::to_string(fmt::join(refusals.Sentences(), "; ")))))));
-  std::string text =
-      "# Written by pgdiode. Changes are lost.\nlocal all all trust\nlocal replication all trust\n";
+  TRY(bulletin_->PostFile(
+      kRefused, fmt::format("pgdiode.refused = {}\n",
+                            Quote(OneLine(fmt::to_string(fmt::join(refusals.Sentences(), "; ")))))));
+  std::string text = kOwnLogins;
   for (const auto& [database, role] : refusals.Places())
     text += fmt::format("host {} {} all reject\n", HbaName(database), HbaName(role));
   std::map<std::string, std::vector<std::string>> databases;  // By role.
@@ -310,13 +292,16 @@ Result<> DataDirectory::WriteReaders(const Admissions& admissions, const Refusal
   }
   for (const auto& [role, names] : databases)
     text += fmt::format("hostssl {} {} all scram-sha-256\n", fmt::join(names, ","), role);
-  return Write(path() / "pg_hba.conf", text + "host all all all reject\n");
+  return bulletin_->PostFile("pg_hba.conf", text + "host all all all reject\n");
 }
 
 Result<> DataDirectory::WritePlantSettings(const SettingValues& settings) const {
   std::string text;
-  for (const auto& [name, value] : settings) text += fmt::format("{} = {}\n", name, Quote(value));
-  return Write(path() / kOurs / "plant.conf", text);
+  // Its check can raise an error in a reader's transaction, which ends that session's reload.
+  std::string last;
+  for (const auto& [name, value] : settings)
+    (name == "default_text_search_config" ? last : text) += fmt::format("{} = {}\n", name, Quote(value));
+  return bulletin_->PostFile(kPlant, text + last);
 }
 
 Result<> DataDirectory::WriteShadows(const std::map<std::string, std::string>& files) const {
@@ -327,42 +312,39 @@ Result<> DataDirectory::WriteShadows(const std::map<std::string, std::string>& f
   }
   for (const std::string& name : TRY(RealDisk().List(path() / kOurs))) {
     if (!name.starts_with(kShadow) || names.contains(name)) continue;
-    written_->With([&](Written& written) { written.files.erase(path() / kOurs / name); });
+    written_->With([&](Written& written) { written.erase(path() / kOurs / name); });
     TRY(RealDisk().Remove(path() / kOurs / name));
   }
   return {};
 }
 
-Result<> DataDirectory::Write(const Path& path, const std::string& text, bool keep_spare) const {
+Result<> DataDirectory::Write(const Path& path, const std::string& text) const {
   return written_->With([&](Written& written) -> Result<> {
-    TRY(Put(path, text, keep_spare));
-    written.files[path] = text;
+    TRY(Put(path, text));
+    written[path] = text;
     return {};
   });
 }
 
-Result<> DataDirectory::RestoreFiles() const {
+Result<> DataDirectory::WriteAndPost(const std::string& name, const std::string& text) const {
+  TRY(Write(path() / name, text));
+  return bulletin_->PostFile(name, text);
+}
+
+Result<> DataDirectory::Restore() const {
   return written_->With([&](Written& written) -> Result<> {
-    for (const auto& [file, text] : written.files) {
+    for (const auto& [file, text] : written) {
       if (RealDisk().ReadFile(file) == text) continue;
-      if (file == dormant_alarm() && RealDisk().Exists(active_alarm())) continue;
       mkdir(file.parent_path().c_str(), 0700);
       TRY(Put(file, text));
       spdlog::warn("wrote {} again, since it was changed or removed", file.string());
-      written.restored = true;
     }
     return {};
   });
 }
 
-Result<bool> DataDirectory::Restore() const {
-  TRY(RestoreFiles());
-  return written_->With([](Written& written) { return std::exchange(written.restored, false); });
-}
-
 Result<> DataDirectory::WriteReloadMark(uint64_t mark) const {
-  std::ignore = RestoreFiles();
-  return Write(path() / kOurs / "reload.conf", fmt::format("pgdiode.reload = {}\n", mark));
+  return bulletin_->PostFile(kReload, fmt::format("pgdiode.reload = {}\n", mark));
 }
 
 }  // namespace pgdiode

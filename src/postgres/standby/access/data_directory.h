@@ -10,6 +10,7 @@
 #include "postgres/standby/access/answerability.h"
 #include "postgres/standby/access/roles.h"
 #include "postgres/standby/access/standby_config.h"
+#include "postgres/standby/process/bulletin.h"
 #include "postgres/standby/process/room.h"
 #include "postgres/standby/process/wal_socket.h"
 #include "postgres/wal/inventory.h"
@@ -22,7 +23,7 @@ inline Duration ConflictPatience(StandbyConfig::Role role) {
 }
 
 // Every file in the standby's data directory that we write. Its private socket is in the subdirectory
-// "pgdiode".
+// "pgdiode". The server reads its configuration in the Bulletin. What is on the disk admits no reader.
 class DataDirectory {
  public:
   // Takes the directory for this object alone, and finds the programs of its major version.
@@ -34,9 +35,7 @@ class DataDirectory {
   const WalSocket& wal_socket() const { return wal_socket_; }
   // For the private socket. If the path is long, it is good only while this object lives.
   std::string Conninfo(const std::string& user, const std::string& database) const;
-  // Settings that replace the published state with `stale`. They count only under the second name.
-  Path dormant_alarm() const;
-  Path active_alarm() const;
+  Bulletin& bulletin() const { return *bulletin_; }
   // Whether the server has said that it accepts connections.
   bool IsReady() const;
 
@@ -51,7 +50,6 @@ class DataDirectory {
 
   // These take effect at the next reload.
   Result<bool> WriteIdentity() const;  // For TLS. Returns whether it has changed.
-  Result<> WriteState(const std::string& state, const std::string& reason) const;
   Result<> WriteReaders(const Admissions& admissions, const Refusals& refusals) const;
   Result<> WritePlantSettings(const SettingValues& settings) const;
   Result<> WriteReloadMark(uint64_t mark) const;  // SHOW pgdiode.reload
@@ -59,18 +57,14 @@ class DataDirectory {
   // error.
   Result<> WriteShadows(const std::map<std::string, std::string>& files) const;
 
-  // Writes again whichever of our files is no longer as we wrote it, since one that is missing or malformed
-  // voids every reload. Returns whether any has been since the last call.
-  Result<bool> Restore() const;
+  // Writes again whichever of our files on the disk is no longer as we wrote it.
+  Result<> Restore() const;
 
  private:
-  struct Written {
-    std::map<Path, std::string> files;
-    bool restored = false;
-  };
+  using Written = std::map<Path, std::string>;
 
-  Result<> Write(const Path& path, const std::string& text, bool keep_spare = false) const;
-  Result<> RestoreFiles() const;
+  Result<> Write(const Path& path, const std::string& text) const;
+  Result<> WriteAndPost(const std::string& name, const std::string& text) const;
   Path SocketDirectory() const;
   uint16_t port() const { return config_.port != 0 ? config_.port : 5432; }
 
@@ -78,6 +72,7 @@ class DataDirectory {
   int major_version_ = 0;
   Fd lock_;  // On the socket's directory.
   WalSocket wal_socket_;
+  std::unique_ptr<Bulletin> bulletin_;
   std::unique_ptr<Guarded<Written>> written_ = std::make_unique<Guarded<Written>>();
 };
 

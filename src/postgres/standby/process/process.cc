@@ -16,6 +16,7 @@
 
 #include "postgres/client/watchdog.h"
 #include "postgres/standby/process/preload/board.h"
+#include "postgres/standby/process/preload/bulletin_page.h"
 #include "postgres/standby/process/sandbox.h"
 
 namespace pgdiode {
@@ -50,9 +51,11 @@ Result<Child> Spawn(std::vector<std::string> command, const Path& directory, con
   for (const char* name : kLibraryVariables) {
     if (const char* value = secure_getenv(name)) environment.push_back(fmt::format("{}={}", name, value));
   }
+  // The server writes the titles of its processes over these strings, and we read the ends of those.
+  environment.push_back("PGDIODE_TITLE_ROOM=" + std::string(400, ' '));
   // The child finds the libraries as its first descriptors after the standard ones.
   constexpr int kFirstInherited = 3;
-  const int end_of_inherited = StandbyBoard::kFd + static_cast<int>(shared.size());
+  const int end_of_inherited = BulletinPage::kFd + static_cast<int>(shared.size());
   std::vector<Fd> inherited;
   std::string preload = "LD_PRELOAD=";
   for (const std::string_view library : libraries) {
@@ -60,8 +63,8 @@ Result<Child> Spawn(std::vector<std::string> command, const Path& directory, con
     inherited.push_back(TRY(FileInMemory(library, end_of_inherited)));
   }
   environment.push_back(preload);
-  // The shared ones follow, from StandbyBoard::kFd on.
-  inherited.resize(StandbyBoard::kFd - kFirstInherited);
+  // The shared ones follow, from BulletinPage::kFd on.
+  inherited.resize(BulletinPage::kFd - kFirstInherited);
   for (const int fd : shared) {
     if (!inherited.emplace_back(fcntl(fd, F_DUPFD_CLOEXEC, end_of_inherited)))
       return FailErrno("cannot start " + command[0]);
@@ -135,8 +138,7 @@ bool HasAny(std::string_view line, std::initializer_list<std::string_view> phras
 // What our own reloads and probes, and every end of WAL, make the server say.
 bool IsRoutine(std::string_view line) {
   return HasAny(line, {"LOG:  received SIGHUP", "LOG:  parameter \"", "LOG:  waiting for WAL",
-                       "LOG:  skipping missing configuration file", "FATAL:  the database system is",
-                       "DETAIL:  Consistent recovery state has not",
+                       "FATAL:  the database system is", "DETAIL:  Consistent recovery state has not",
                        "FATAL:  terminating walreceiver process due to administrator command"});
 }
 
@@ -199,13 +201,16 @@ std::string ProcessTitle(pid_t pid) {
 }
 
 Result<std::shared_ptr<Postmaster>> Postmaster::Start(const Path& bin_dir, const Path& pgdata,
-                                                      std::string_view fast_replay,
+                                                      std::string_view fast_replay, int bulletin,
                                                       const std::vector<int>& shared,
                                                       std::function<void(std::string_view)> on_line) {
   const Sandbox sandbox(bin_dir, pgdata);
   std::vector<std::string_view> libraries = {Sandbox::ShadowLibrary()};
   if (!fast_replay.empty()) libraries.push_back(fast_replay);
-  Child child = TRY(Spawn({bin_dir / "postgres", "-D", pgdata}, pgdata, &sandbox, libraries, shared));
+  static_assert(StandbyBoard::kFd == BulletinPage::kFd + 1);
+  std::vector<int> descriptors = {bulletin};
+  descriptors.insert(descriptors.end(), shared.begin(), shared.end());
+  Child child = TRY(Spawn({bin_dir / "postgres", "-D", pgdata}, pgdata, &sandbox, libraries, descriptors));
   auto server = std::make_shared<Postmaster>();
   server->pgdata_ = pgdata;
   server->on_line_ = std::move(on_line);
@@ -220,7 +225,7 @@ void Postmaster::Send(int signal) {
   ended_.With([&](const auto& ended) {
     if (!ended) kill(pid_, signal);  // Until it is reaped, the number cannot be another process's.
   });
-  // A stopped postmaster passes nothing on, and its sessions would go on calling themselves live.
+  // A stopped postmaster passes nothing on, and its sessions would keep their old settings.
   if (signal != SIGHUP || !IsStopped(pid_)) return;
   for (const pid_t pid : ServerProcesses(pgdata_)) kill(pid, SIGHUP);
 }

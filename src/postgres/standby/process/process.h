@@ -40,10 +40,10 @@ std::string ProcessTitle(pid_t pid);
 // A running server in a Sandbox, whose log goes into ours. It does not outlive the thread that started it.
 class Postmaster {
  public:
-  // `fast_replay` is that library, or empty. `shared` is from its Storage.
+  // `fast_replay` is that library, or empty. `bulletin` is from its Bulletin, and `shared` from its Storage.
   // `on_line` gets each line of that log, on a thread of its own, until Stop().
   static Result<std::shared_ptr<Postmaster>> Start(const Path& bin_dir, const Path& pgdata,
-                                                   std::string_view fast_replay,
+                                                   std::string_view fast_replay, int bulletin,
                                                    const std::vector<int>& shared,
                                                    std::function<void(std::string_view)> on_line);
 

@@ -76,7 +76,10 @@ Result<> Adopter::Adopt(const Inventory& inventory, Connection& session) {
   }
   if (taken != choice.values) TRY(directory_.WritePlantSettings(taken));
   if (objection) objection_ = objection;  // It stands if the reload fails.
-  TRY(reload_(session));
+  if (!TRY(Reload(session)) && !objection) {
+    return Fail("the postmaster could not take the plant's settings",
+                "its log says why, and it is asked again by itself");
+  }
   objection_ = objection;
   if (objection) return {};
   adopted_ = choice.values;
@@ -84,12 +87,22 @@ Result<> Adopter::Adopt(const Inventory& inventory, Connection& session) {
   return {};
 }
 
+// The postmaster passes a reload on even if it could not take it all itself, as when it cannot open a time
+// zone's file. New sessions would inherit what it had before.
+Result<bool> Adopter::Reload(Connection& session) {
+  const std::atomic<uint64_t>& failed_loads = directory_.bulletin().page().failed_loads;
+  const uint64_t before = failed_loads;
+  TRY(reload_(session));
+  made_good_ = before;
+  return failed_loads == before;
+}
+
 Result<std::optional<std::string>> Adopter::Tend(Connection& session) {
   if (Now() < due_) return std::nullopt;
   due_ = Now() + 1s;
-  const Result<bool> restored = directory_.Restore();
+  std::ignore = directory_.Restore();
   for (const Row& row : TRY(session.Query(kVoid))) return "it rejects its configuration: " + row.at(0);
-  if (restored.value_or(false)) TRY(reload_(session));
+  if (directory_.bulletin().page().failed_loads != made_good_) TRY(Reload(session));
   if (inventory_ && !unshaded_) TRY(Shade(session));
   if (unshaded_) objection_ = unshaded_;
   return std::nullopt;

@@ -18,7 +18,7 @@ class Adopter {
   // Afterwards new sessions have the inventory's settings, unless there is an objection.
   Result<> Adopt(const Inventory& inventory, Connection& session);
   // Follows changes to this machine's files. Call it often. Yields why the server can take no reload, if so:
-  // it then tells readers an old state.
+  // it then keeps old settings.
   Result<std::optional<std::string>> Tend(Connection& session);
 
   const std::optional<Error>& objection() const { return objection_; }
@@ -29,6 +29,8 @@ class Adopter {
   const std::optional<std::string>& leftover() const { return leftover_; }
 
  private:
+  // Returns whether the postmaster has taken every setting.
+  Result<bool> Reload(Connection& session);
   Result<> Shade(Connection& session);
   Result<std::optional<Error>> ReadBack(const Shadows::Choice& choice, Connection& session);
 
@@ -42,6 +44,7 @@ class Adopter {
   std::optional<Error> unshaded_;          // Why it does not.
   bool has_zones_ = false;                 // The postmaster may have cached some.
   Instant due_;
+  uint64_t made_good_ = 0;  // How many of the postmaster's failures have been followed by a reload.
   std::optional<Error> objection_;
   std::optional<std::string> leftover_;
 };

@@ -16,6 +16,7 @@
 #include <cstring>
 #include <initializer_list>
 
+#include "bulletin_calls.h"
 #include "storage_calls.h"
 
 namespace {
@@ -64,6 +65,7 @@ int open(const char* path, int flags, unsigned mode) {
 }
 
 void* fopen(const char* path, const char* mode) {
+  if (void* posted = nullptr; path != nullptr && pgdiode::OpenPosted(path, mode, &posted)) return posted;
   Buffer shadow;
   const char* chosen = Choose(path, shadow);
   if (chosen == nullptr) return nullptr;

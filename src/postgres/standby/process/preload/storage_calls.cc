@@ -4,7 +4,6 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <cerrno>
@@ -13,6 +12,8 @@
 #include <string_view>
 
 #include "board.h"
+#include "bulletin_calls.h"
+#include "inherited.h"
 
 namespace pgdiode {
 namespace {
@@ -24,18 +25,7 @@ constexpr off_t kLeastHandedOver = 1 << 20;
 
 StandbyBoard* board = nullptr;
 
-// The postmaster's children inherit the mapping.
-[[gnu::constructor]] void MapBoard() {
-  // A server that no mirror has started may have inherited some other file under that number.
-  std::array<char, 64> link{};
-  std::array<char, 64> file{};
-  snprintf(link.data(), link.size(), "/proc/self/fd/%d", StandbyBoard::kFd);
-  if (readlink(link.data(), file.data(), file.size() - 1) < 0 || !strstr(file.data(), StandbyBoard::kName))
-    return;
-  void* page = mmap(nullptr, sizeof(StandbyBoard), PROT_READ | PROT_WRITE, MAP_SHARED, StandbyBoard::kFd, 0);
-  if (page == MAP_FAILED) _exit(127);
-  board = static_cast<StandbyBoard*>(page);
-}
+[[gnu::constructor]] void MapBoard() { board = MapInherited<StandbyBoard>(); }
 
 int Open(const char* path, int flags, unsigned mode = 0) {
   return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, flags, mode));
@@ -43,7 +33,7 @@ int Open(const char* path, int flags, unsigned mode = 0) {
 
 // A frozen mirror must not hold up its readers. Its spool is on this file system, so we can do without it.
 bool SyncedWithoutMirror() {
-  if (board->failing || access("pgdiode/frozen.conf", F_OK) != 0) return false;
+  if (board->failing || !MirrorIsSilent()) return false;
   const int here = Open(".", O_RDONLY | O_CLOEXEC);
   const bool synced = syncfs(here) == 0;
   close(here);

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string_view>
+
+#include "base/clock.h"
+#include "base/fd.h"
+#include "base/result.h"
+#include "postgres/standby/process/preload/bulletin_page.h"
+
+namespace pgdiode {
+
+// Memory that a standby reads through the library of process/preload. Posting there needs no disk, and
+// reading needs no descriptor.
+//
+// A session reads the state whenever it is asked for it, and compares its expiry with the clock. So nothing
+// has to happen for `live` to end. Thread-safe.
+class Bulletin {
+ public:
+  static Result<std::unique_ptr<Bulletin>> Make();
+  ~Bulletin();
+
+  // For Postmaster::Start().
+  int descriptor() const { return file_.get(); }
+  const BulletinPage& page() const { return page_; }
+  // Call before each start of a server.
+  void ExpectServer() { page_.heeded = false; }
+
+  // `suspended` is how long this machine has been so in all, which an Instant leaves out.
+  void PostState(std::string_view state, std::string_view reason, Instant expiry,
+                 Duration suspended = TimeSuspended());
+  // One of BulletinPage::kFiles. It takes effect at the next reload.
+  Result<> PostFile(std::string_view name, std::string_view text);
+
+  static Duration TimeSuspended();
+
+ private:
+  Bulletin(Fd file, BulletinPage& page) : file_(std::move(file)), page_(page) {}
+
+  const Fd file_;
+  BulletinPage& page_;
+  std::mutex mutex_;
+  BulletinPage::State state_{};
+  Duration suspended_ = TimeSuspended();
+  Instant doubted_until_;
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,126 @@
+// The standby's side of process/bulletin.h. It needs no header of PostgreSQL's: it uses none of its
+// structures, and only names and numbers that are the same in versions 14 to 18.
+#include "bulletin_calls.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "bulletin_page.h"
+#include "inherited.h"
+
+// They are weak, so that the library loads into any program.
+// NOLINTBEGIN(readability-identifier-naming)
+extern "C" {
+[[gnu::weak]] extern void (*emit_log_hook)(void* error);
+[[gnu::weak]] extern bool IsUnderPostmaster;
+[[gnu::weak]] int geterrcode();
+[[gnu::weak]] int64_t GetCurrentTimestamp();  // In microseconds, as the next.
+[[gnu::weak]] int64_t GetCurrentStatementStartTimestamp();
+[[gnu::weak]] void DefineCustomStringVariable(const char* name, const char* summary, const char* details,
+                                              char** value, const char* initial, int context, int flags,
+                                              void* on_check, void* on_assign, const char* (*on_show)());
+}
+// NOLINTEND(readability-identifier-naming)
+
+namespace pgdiode {
+namespace {
+
+constexpr int kAnybodyMaySet = 6;  // PGC_USERSET, as for any custom setting. It changes nothing.
+constexpr int kUnlisted = 4;       // GUC_NO_SHOW_ALL
+constexpr int kInvalidValue = 2 | 2 << 6 | 2 << 18 | 3 << 24;  // SQLSTATE 22023
+
+BulletinPage* page = nullptr;
+void (*next_log_hook)(void*) = nullptr;
+BulletinPage::Notice shown;
+int64_t state_shown_in = 0;  // That statement's start.
+
+void TakeNotice() {
+  const int64_t age = std::max<int64_t>(0, GetCurrentTimestamp() - GetCurrentStatementStartTimestamp());
+  const int64_t began = UptimeNs() - 1000 * age;
+  page->state.Read([&](const BulletinPage::State& state) { shown = state.For(began, UptimeNs()); });
+}
+
+const char* ShowState() {
+  TakeNotice();
+  state_shown_in = GetCurrentStatementStartTimestamp();
+  return shown.state.data();
+}
+
+// A statement that has asked for the state gets the reason for that one.
+const char* ShowReason() {
+  if (state_shown_in != GetCurrentStatementStartTimestamp()) TakeNotice();
+  return shown.reason.data();
+}
+
+void NoteLogged(void* error) {
+  if (!IsUnderPostmaster && geterrcode() == kInvalidValue) ++page->failed_loads;
+  if (next_log_hook != nullptr) next_log_hook(error);
+}
+
+// The postmaster reads pg_hba.conf after it has loaded extensions, and before it starts any session. A hook
+// of PostgreSQL's would depend on every extension calling the one before it.
+void DefineSettings() {
+  static char* state = nullptr;
+  static char* reason = nullptr;
+  DefineCustomStringVariable("pgdiode.state", "The state of this mirror.", nullptr, &state, "",
+                             kAnybodyMaySet, kUnlisted, nullptr, nullptr, ShowState);
+  DefineCustomStringVariable("pgdiode.reason", "Why it is in that state.", nullptr, &reason, "",
+                             kAnybodyMaySet, kUnlisted, nullptr, nullptr, ShowReason);
+  next_log_hook = emit_log_hook;
+  emit_log_hook = NoteLogged;
+  page->heeded = true;
+}
+
+[[gnu::constructor]] void MapBulletin() {
+  if (&IsUnderPostmaster != nullptr) page = MapInherited<BulletinPage>();
+}
+
+// Checking the settings takes a descriptor, and a postmaster that finds none exits. It had better skip them.
+bool CanCheckSettings() {
+  if (IsUnderPostmaster) return true;
+  const int file = open("/", O_PATH | O_CLOEXEC);
+  if (file < 0) ++page->failed_loads;
+  return file >= 0 && close(file) == 0;
+}
+
+// A stream in memory takes no descriptor.
+FILE* Copy(const BulletinPage::File& file) {
+  const size_t size = std::min<size_t>(file.size, file.text.size());
+  FILE* stream = fmemopen(nullptr, size + 1, "w+");
+  if (stream == nullptr ||
+      (fwrite(file.text.data(), 1, size, stream) == size && fseek(stream, 0, SEEK_SET) == 0))
+    return stream;
+  fclose(stream);
+  return nullptr;
+}
+
+}  // namespace
+
+bool OpenPosted(const char* path, const char* mode, void** stream) {
+  if (page == nullptr || mode[0] != 'r') return false;
+  const std::string_view whole = path;
+  for (size_t index = 0; index < BulletinPage::kFiles.size(); ++index) {
+    const std::string_view name = BulletinPage::kFiles[index];
+    if (!whole.ends_with(name) || (whole != name && whole[whole.size() - name.size() - 1] != '/')) continue;
+    if (name == "pg_hba.conf" && !page->heeded) DefineSettings();
+    *stream = nullptr;
+    if (name == "postgresql.conf" && !CanCheckSettings()) return true;
+    FILE* copy = nullptr;
+    page->files[index].Read([&](const BulletinPage::File& file) {
+      if (copy != nullptr) fclose(copy);
+      copy = Copy(file);
+    });
+    *stream = copy;
+    return true;
+  }
+  return false;
+}
+
+bool MirrorIsSilent() {
+  int64_t expiry = INT64_MAX;
+  if (page != nullptr) page->state.Read([&](const BulletinPage::State& state) { expiry = state.expiry; });
+  return UptimeNs() >= expiry;
+}
+
+}  // namespace pgdiode

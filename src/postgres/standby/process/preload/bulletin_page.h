@@ -1,0 +1,90 @@
+// The memory in which a mirror posts its state and its standby's configuration. process/bulletin.h says what
+// for. The library links with nothing but the C library, so all of this is inline.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <ctime>
+#include <string_view>
+
+namespace pgdiode {
+
+// It goes on while the machine is suspended.
+inline int64_t UptimeNs() {
+  timespec now{};
+  clock_gettime(CLOCK_BOOTTIME, &now);
+  return now.tv_sec * 1'000'000'000 + now.tv_nsec;
+}
+
+// A value with one writer. Nobody waits, so any process may freeze or die at any point.
+template <typename T>
+class Posted {
+ public:
+  // `fill` must set all of it.
+  void Write(auto fill) {
+    std::atomic_thread_fence(std::memory_order_release);
+    fill(copies_[(edition_ + 1) % 2]);
+    ++edition_;
+  }
+  // Only the last call of `take` counts. The others may have seen a mixture of two values.
+  void Read(auto take) const {
+    for (uint64_t edition = edition_;;) {
+      take(copies_[edition % 2]);
+      std::atomic_thread_fence(std::memory_order_acquire);
+      const uint64_t taken = edition;
+      edition = edition_;
+      if (edition == taken) return;
+    }
+  }
+
+ private:
+  std::atomic<uint64_t> edition_;
+  std::array<T, 2> copies_;
+};
+
+// It begins as zeros, and takes memory only where it is written.
+struct BulletinPage {
+  // The descriptor under which the server inherits it, and the name of its file.
+  static constexpr int kFd = 7;
+  static constexpr const char* kName = "pgdiode-bulletin";
+
+  struct Notice {
+    std::array<char, 32> state;
+    std::array<char, 1801> reason;
+  };
+  static constexpr Notice kSilence = {
+      {"stale"}, {"the pgdiode process of this mirror does not respond, so nothing new is replayed"}};
+
+  // Its times are of UptimeNs().
+  struct State {
+    Notice notice;
+    int64_t expiry;
+    int64_t live_since;  // 0 unless it is live.
+    Notice before;       // What was said until then.
+
+    // A statement reads the data as it was when it began, so it is live only if that was.
+    const Notice& For(int64_t statement_began, int64_t now) const {
+      if (now >= expiry) return kSilence;
+      return live_since != 0 && statement_began < live_since ? before : notice;
+    }
+  };
+
+  // The server reads these here, and not in its data directory.
+  static constexpr std::array<std::string_view, 8> kFiles = {
+      "postgresql.conf",    "postgresql.auto.conf", "pg_hba.conf",         "pg_ident.conf",
+      "pgdiode/plant.conf", "pgdiode/refused.conf", "pgdiode/reload.conf", "pgdiode/identity.pem"};
+  struct File {
+    uint32_t size;
+    std::array<char, 8 << 20> text;
+  };
+
+  // The postmaster writes these two.
+  std::atomic<bool> heeded;            // It has defined pgdiode.state.
+  std::atomic<uint64_t> failed_loads;  // How often it has passed over a setting.
+
+  Posted<State> state;
+  std::array<Posted<File>, kFiles.size()> files;
+};
+
+}  // namespace pgdiode
