@@ -87,6 +87,8 @@ def test_an_audit_outlives_the_move_of_its_database(start_lab):
     audit = h.mirrors[0].connect(dbname="works")
     audit.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
     h.primary.sql("ALTER DATABASE works SET TABLESPACE larger")
+    # The removal of the old files follows the commit, and is flushed only with the next.
+    h.primary.sql("SELECT pg_logical_emit_message(true, 'test', '')")
     let_replay(h)
     try:
         audit.execute("SELECT count(*) FROM pg_class")
