@@ -80,7 +80,7 @@ Result<> Lifecycle::Advance() {
   std::unique_lock lock(mutex_);
   const MirrorNotes notes = notes_;
   const std::optional<Health> current = current_.HealthIfRunning();
-  const std::optional<Health> staged = staged_.HealthIfRunning();
+  std::optional<Health> staged = staged_.HealthIfRunning();
   const bool open = open_;
   seeder_.SetPatient(current ? patient_ : std::nullopt);
   lock.unlock();
@@ -88,7 +88,10 @@ Result<> Lifecycle::Advance() {
     seeder_.Cancel();
     if (open) seeder_.AcceptLast();
   }
-  if (seeder_.Step()) return seeder_.PatchIsReady() ? Patch() : Result<>();
+  if (seeder_.Step()) {
+    if (empty_) NoteFirstBuild();
+    return seeder_.PatchIsReady() ? Patch() : Result<>();
+  }
 
   Disk& disk = machine_.disk();
   const std::map<uint64_t, Path> databases = TRY(ListDatabases(disk, settings_.data_dir));
@@ -96,16 +99,16 @@ Result<> Lifecycle::Advance() {
   const auto oldest = databases.begin();
   const auto newest = databases.rbegin();
   const bool switched = databases.size() > 1 && newest->second == current_directory_;
+  const Result<> room = staged ? seeder_.CheckRoomLeft() : Result<>();
+  if (!room) staged = {State::kHalted, kDiskFull, room.error().Text()};
   switch (NextInSuccession(notes, databases.size(), switched, current, staged)) {
     case Succession::kWait:
       break;
     case Succession::kBuildFirst:
       if (current)
         return Fail(settings_.data_dir.string() + " was emptied while the mirror ran", "restart the mirror");
-      lock.lock();
-      notes_ = {.replaceable = true, .reseeded_at = notes_.reseeded_at};
-      lock.unlock();
       seeder_.Build(DatabaseDirectory(settings_.data_dir, 1), false);
+      NoteFirstBuild();
       break;
     case Succession::kLaunchCurrent:
       // The remains of a replaced one can take long to remove, or refuse to go.
@@ -132,6 +135,20 @@ Result<> Lifecycle::Advance() {
       return disk.Remove(oldest->second);
   }
   return {};
+}
+
+// A patched database has had readers, so it must open even if another gap has come meanwhile. If this machine
+// has shown nothing since the patch was ordered, all that it showed lies behind the patch's end.
+void Lifecycle::NoteFirstBuild() {
+  const std::optional<Branch>& patched = seeder_.successor();
+  std::unique_lock lock(mutex_);
+  notes_ = {.replaceable = !patched, .reseeded_at = notes_.reseeded_at};
+  const WallTime just_before = notes_.reseeded_at - 1us;
+  lock.unlock();
+  if (const auto shown = records_.memory->shown(); patched && shown && shown->at < just_before) {
+    troubles_.Note("memory", records_.memory->Write({just_before, patched->layout.system_id,
+                                                     patched->pinned_until, patched->legs.front().run}));
+  }
 }
 
 // Starts the database in `directory`, or removes the directory if it holds none.
@@ -173,10 +190,11 @@ Result<> Lifecycle::Patch() {
   std::unique_lock lock(mutex_);
   if (!patient_ || !patient_->ready || !notes_.WantAnother(current_.health)) return {};
   patient_.reset();
+  const bool in_service = !notes_.replaceable;
   Running retired = std::exchange(current_, {});
   lock.unlock();
   retired = {};
-  TRY(seeder_.TakePatient([this] { return NoteReseeded(); }));
+  TRY(seeder_.TakePatient(in_service, [this] { return NoteReseeded(); }));
   return machine_.disk().Exists(PgdataOf(current_directory_)) ? Result<>() : Discard(current_directory_);
 }
 
@@ -227,8 +245,12 @@ Lifecycle::Report Lifecycle::Tick() {
   const bool undecided = current_.health.state != State::kHalted && current_.health.state != State::kLive;
   if (current && (at_gap || undecided) && !current->log.pinned) {
     patient_ = {
-        PgdataOf(current_.replica->directory()), current_.replica->standby().private_conninfo(),
-        current->log.system_id, current->log.tip.point.lsn,
+        PgdataOf(current_.replica->directory()),
+        current_.replica->standby().private_conninfo(),
+        current->log.system_id,
+        current->log.tip.point.lsn,
+        current->standby.replayed,
+        !current->standby.checking.empty(),
         at_gap && current->standby.consistent && current->standby.replayed >= current->log.tip.record_end};
   }
   given_up_ = current && current_.health.state == State::kHalted && notes_.WantAnother(current_.health);

@@ -64,6 +64,7 @@ class Lifecycle {
 
   Result<> WriteNotes();
   Result<> Advance();
+  void NoteFirstBuild();
   Result<> Launch(const Path& directory, Running& place);
   Result<> Discard(const Path& directory);
   void Retire(Running& place);

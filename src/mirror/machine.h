@@ -32,7 +32,9 @@ struct Patient {
   std::string conninfo;  // For a superuser.
   uint64_t system_id = 0;
   Lsn tip = 0;
-  bool ready = false;  // It is, and has replayed all that it holds.
+  Lsn replayed = 0;
+  bool checking = false;  // Its own files, before it replays.
+  bool ready = false;     // It is, and has replayed all that it holds.
 };
 
 // Stores a patch in the workshop, and checks it against a patient's files, which it only reads.
@@ -78,7 +80,7 @@ class Machine : public Clocks {
                                                  const Patient& patient) = 0;
   virtual std::unique_ptr<Transfer> Finish(const Workshop& workshop, const Path& directory) = 0;
 
-  // Of the disk that has the databases.
+  // Of the disk that has the databases, less the standby's reserve.
   virtual uint64_t FreeBytes() = 0;
   virtual uint64_t SizeOf(const Path& pgdata) = 0;
 };

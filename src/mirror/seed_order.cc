@@ -23,12 +23,12 @@ bool MayBeTwoPlants(const Outlook& outlook) {
   return outlook.plants == Plants::kTwo || (outlook.plants == Plants::kUnsure && !outlook.others.empty());
 }
 
+}  // namespace
+
 uint64_t WalSince(const RunSummary& copy, const Outlook& outlook) {
   const Lsn start = copy.facts.log_start;
   return ReachFrom(HeldLog(outlook.catalog.runs, copy.facts.system_id), start) - start;
 }
-
-}  // namespace
 
 Prospect ProspectOf(const RunSummary& copy, const Outlook& outlook) {
   return ProspectOf(copy, outlook.catalog, outlook.heard ? &outlook.heard->beacon : nullptr);

@@ -6,6 +6,8 @@
 
 namespace pgdiode {
 
+// How much WAL is held without a break from where the copy begins.
+uint64_t WalSince(const RunSummary& copy, const Outlook& outlook);
 Prospect ProspectOf(const RunSummary& copy, const Outlook& outlook);
 // Whether nobody vouches for a copy any more, or it can no longer be completed by a mirror that has its first
 // `fetched` bytes.

@@ -1,7 +1,6 @@
 #include "mirror/seeder.h"
 
 #include "base/units.h"
-#include "mirror/follower.h"
 #include "mirror/succession.h"
 #include "postgres/files/control_file.h"
 #include "postgres/files/copy_piece.h"
@@ -12,10 +11,13 @@ namespace {
 constexpr Duration kLogInterval = 10s;
 constexpr Duration kStalledAfter = 1s;
 constexpr Duration kFirstAnswers = 3s;  // After a start, for the receivers to say what they hold.
+constexpr Duration kLookElsewhereAfter = 10s;
 constexpr Duration kShunAfterFailure = 2s;
 constexpr Duration kShunAfterHalt = 1min;
-constexpr uint64_t kSpareBytes = 1'000'000'000;       // For the WAL that both databases take meanwhile.
-constexpr const char* kAnotherPass = "another pass";  // An Error::code: the plant is sending one.
+constexpr uint64_t kSpareBytes = 1'000'000'000;  // For the WAL that both databases take meanwhile.
+constexpr uint64_t kLastBytes = 32 << 20;        // More than is written between two looks at the disk.
+constexpr const char* kNoNews = "no news";       // An Error::code: it goes on from what it has.
+constexpr const char* kRoomHint = "make room, or run `pgdiode reseed --cancel`";
 
 uint64_t BytesOf(const std::vector<RunSummary>& passes) {
   uint64_t bytes = 0;
@@ -55,6 +57,12 @@ void Seeder::Build(const Path& directory, bool must_lead_on, const std::optional
   TryNext();
 }
 
+void Seeder::SetPatient(std::optional<Patient> patient) {
+  if (!patient || !patient_ || patient->checking || patient->replayed != patient_->replayed)
+    patient_moved_at_ = context_.machine.now();
+  patient_ = std::move(patient);
+}
+
 bool Seeder::Step() {
   if (attempt_) {
     if (const auto outcome = Watch()) Conclude(*outcome);
@@ -66,6 +74,7 @@ bool Seeder::Step() {
 void Seeder::Stop() {
   attempt_.reset();
   directory_.reset();
+  successor_.reset();
 }
 
 void Seeder::Cancel() {
@@ -95,20 +104,33 @@ Outlook Seeder::OutlookWith(const std::vector<RunSummary>& passes) const {
   return outlook;
 }
 
+std::vector<SeedSource> Seeder::OrderOf(const Outlook& outlook) const {
+  return SeedOrder(outlook, context_.settings.siblings.size(), must_lead_on_, context_.settings.quick_replay);
+}
+
 // A full disk would halt the database in service. A patch needs room only for what has changed.
 Result<> Seeder::CheckRoom(const SeedSource& source, const Outlook& outlook,
                            const Workshop::Notes& notes) const {
   if (!beside_bytes_) return {};
-  const uint64_t size =
+  uint64_t size =
       source.kind == SeedSource::Kind::kSibling ? *beside_bytes_ : EstimatedSize(source.id, outlook);
+  // An old copy grows by the WAL since, up to what the database is now.
+  if (source.kind == SeedSource::Kind::kCopy)
+    size =
+        std::max(size, std::min(*beside_bytes_, size + WalSince(*outlook.catalog.Find(source.id), outlook)));
   const uint64_t needed = size + std::min(size, kSpareBytes);
   uint64_t room = context_.machine.FreeBytes();
   if (room < needed && source.kind == SeedSource::Kind::kCopy && !notes.passes.empty())
     room += context_.machine.SizeOf(workshop_.pgdata());
   if (room >= needed) return {};
-  return Fail(fmt::format("a new database needs {} beside the old one, and the disk has {}",
+  return Fail(fmt::format("a new database needs {} beside the old one, and the disk has {} to spare",
                           FormatBytes(static_cast<double>(needed)), FormatBytes(static_cast<double>(room))),
-              "make room, or run `pgdiode reseed --cancel`");
+              kRoomHint);
+}
+
+Result<> Seeder::CheckRoomLeft() const {
+  if (context_.machine.FreeBytes() >= kLastBytes) return {};
+  return Fail(Error{"the disk has no room for it beside the old database", kRoomHint, kDiskFull});
 }
 
 Result<> Seeder::Start(const SeedSource& source, const std::vector<RunSummary>& passes) {
@@ -144,6 +166,7 @@ void Seeder::TryNext() {
   // A disk that fails for a moment must not cost what the workshop holds.
   const Result<Workshop::Notes> notes = workshop_.Load();
   if (!context_.troubles.Note("progress", notes)) return;
+  successor_ = workshop_.Stocked(*notes) && notes->in_service ? notes->branch : std::nullopt;
   if (workshop_.Stocked(*notes)) {
     last_source_ = "base copy " + FormatRun(notes->branch->copy);
     last_kind_ = SeedSource::Kind::kCopy;
@@ -160,10 +183,12 @@ void Seeder::TryNext() {
     return progress_.Set({"asking the receivers for a base copy"});
   std::vector<SeedSource> order;
   if (patient_) order = PatchOrder(outlook, patient_->system_id, patient_->tip);
-  if (!order.empty() && !patient_->ready)
-    return progress_.Set({"it has a patch, and waits until it has halted at the gap"});
-  std::ranges::copy(SeedOrder(outlook, settings.siblings.size(), must_lead_on_, settings.quick_replay),
-                    std::back_inserter(order));
+  if (!order.empty() && !patient_->ready) {
+    if (now - patient_moved_at_ < kLookElsewhereAfter)
+      return progress_.Set({"it has a patch, and waits until it has replayed up to the gap"});
+    order.clear();  // At a gap, no WAL will come to free a replay that stands still.
+  }
+  std::ranges::copy(OrderOf(outlook), std::back_inserter(order));
   Result<> room;
   for (const SeedSource& source : order) {
     const bool copy = source.kind != SeedSource::Kind::kSibling;
@@ -187,7 +212,7 @@ void Seeder::TryNext() {
       progress = {progress.doing.empty() ? "starting to build" : progress.doing, kept,
                   copy ? EstimatedSize(source.id, outlook) : 0};
     });
-    attempt_.emplace(Attempt{.kept_bytes = kept, .advanced_at = now, .logged_at = now});
+    attempt_.emplace(Attempt{.kept_bytes = kept, .began_at = now, .advanced_at = now, .logged_at = now});
     if (const Result<> started = Start(source, passes); !started) Conclude(started);
     return;
   }
@@ -205,24 +230,44 @@ void Seeder::TryNext() {
                             : "")});
 }
 
-// Once the files are patched there is no way back, so their WAL must be more than promised.
-Result<bool> Seeder::HasWalOfPatch() const {
-  const Branch branch = attempt_->fetcher->branch();
-  const Outlook outlook = OutlookWith(attempt_->fetcher->PassesAfter(attempt_->fetcher->position()));
-  const RunSummary* log = outlook.catalog.Find(branch.legs.front().run);
-  if (log && ReachFrom(log->held, branch.legs.front().from) >= branch.pinned_until) return true;
-  if (outlook.answering == 0 || ProspectOf(*outlook.catalog.Find(branch.copy), outlook) > Prospect::kDeadEnd)
-    return false;
+// Once the files are patched there is no way back. So the WAL that makes them consistent must be on this
+// disk, and there must be room to replay it.
+Result<bool> Seeder::ReadyPatch() {
+  Attempt& attempt = *attempt_;
+  Machine& machine = context_.machine;
+  const Branch branch = attempt.fetcher->branch();
+  // All of it may be for new pages.
+  if (machine.FreeBytes() < attempt.bytes + (branch.pinned_until - branch.tip.point.lsn))
+    return Fail(Error{"the disk has no room to apply it", kRoomHint, kDiskFull});
+  if (!attempt.wal) {
+    TRY(Follower::Create(machine.disk(), workshop_.root(), branch));
+    attempt.wal = TRY(Follower::Open(machine.disk(), workshop_.root(), context_.settings.verifier));
+    if (!attempt.wal) return FailDamaged("its branch cannot be read back");
+    attempt.pulls = machine.StartPulls(*attempt.wal);
+  }
+  const LogView log = attempt.wal->view();
+  const Lsn tip = log.tip.point.lsn;
+  if (tip >= branch.pinned_until && !log.lost) {
+    attempt.pulls.reset();
+    TRY(attempt.wal->Sync());
+    return true;
+  }
+  TRY(attempt.wal->Read(tip, Instant(), {}));  // It fetches only so far ahead of its reader.
+  const Outlook outlook = OutlookWith(attempt.fetcher->PassesAfter(attempt.fetcher->position()));
+  const RunSummary* run = outlook.catalog.Find(log.run);
+  const bool may_come = outlook.answering == 0 || (run != nullptr && Holds(run->held, tip)) ||
+                        ProspectOf(*outlook.catalog.Find(branch.copy), outlook) > Prospect::kDeadEnd;
+  if (may_come && log.foreign.empty()) return false;
   return Fail("its WAL can no longer be had");
 }
 
-Result<> Seeder::TakePatient(const std::function<Result<>()>& before) {
+Result<> Seeder::TakePatient(bool in_service, const std::function<Result<>()>& before) {
   if (const Result<> confirmed = attempt_->check->Confirm(); !confirmed) {
     Conclude(confirmed);
     Stop();
     return {};
   }
-  const Branch branch = attempt_->fetcher->branch();
+  const Branch branch = attempt_->wal->branch();
   const Patient patient = *std::exchange(patient_, std::nullopt);
   Stop();
   const std::string text = fmt::format("{} patches the database in place, from {} to {}", last_source_,
@@ -230,7 +275,7 @@ Result<> Seeder::TakePatient(const std::function<Result<>()>& before) {
   spdlog::info("{}", text);
   context_.machine.Log("reseed", text, true);
   TRY(before());
-  return workshop_.TakeForPatching(patient.pgdata, branch);
+  return workshop_.TakeForPatching(patient.pgdata, branch, in_service);
 }
 
 std::optional<Result<>> Seeder::Watch() {
@@ -247,21 +292,28 @@ std::optional<Result<>> Seeder::Watch() {
       spdlog::info("{}: {}", latest.doing, FormatProgress(latest.bytes, latest.estimated_bytes));
     }
   }
+  if (beside_bytes_ && !attempt.finishing) {
+    if (Result<> room = CheckRoomLeft(); !room) return room;
+  }
   if (outcome && *outcome && attempt.check) {
-    // All of it may be for new pages, and a full disk would leave the files half patched.
-    if (context_.machine.FreeBytes() < attempt.bytes)
-      return Fail(Error{"the disk has no room to apply it", "make room, or run `pgdiode reseed --cancel`",
-                        kDiskFull});
-    const Result<bool> has_wal = HasWalOfPatch();
-    if (!has_wal) return Fail(has_wal.error());
-    attempt.patch_is_ready = *has_wal;
+    const Result<bool> ready = ReadyPatch();
+    if (!ready) return Fail(ready.error());
+    attempt.patch_is_ready = *ready;
     return patient_ ? std::nullopt
                     : std::optional<Result<>>(Fail("the database is no longer halted at a gap"));
   }
   if (outcome || !attempt.fetcher || now - attempt.advanced_at < kStalledAfter) return outcome;
   const CopyFetcher& fetcher = *attempt.fetcher;
   const Outlook outlook = OutlookWith(fetcher.PassesAfter(fetcher.position()));
-  if (fetcher.ended() || !CannotFinish(fetcher.copy(), 0, outlook)) return std::nullopt;
+  if (fetcher.ended()) return std::nullopt;
+  // Its pieces stay in the workshop, so a look at the sources before it costs nothing.
+  if (!attempt.check && fetcher.basis().pieces && fetcher.position() == attempt.bytes &&
+      now - attempt.advanced_at >= kLookElsewhereAfter) {
+    const std::vector<SeedSource> order = OrderOf(outlook.For(0));
+    if (!order.empty() && order.front() != SeedSource{SeedSource::Kind::kCopy, fetcher.copy()})
+      return Fail(Error{"nothing more of it has come", {}, kNoNews});
+  }
+  if (!CannotFinish(fetcher.copy(), 0, outlook)) return std::nullopt;
   // The plant may have gone on in another pass, which its first frame will tell.
   const Beacon::Copy sending = outlook.heard ? outlook.heard->beacon.copy : Beacon::Copy{};
   const RunSummary* next = outlook.catalog.Find(sending.run);
@@ -272,7 +324,7 @@ std::optional<Result<>> Seeder::Watch() {
                                                    &EarlierPass::run) > 0;
   return Fail(Error{fmt::format("it can no longer be completed, after {} MB", fetcher.position() / 1'000'000),
                     "if the plant does not send another by itself, run `pgdiode resend --copy` there",
-                    goes_on ? kAnotherPass : ""});
+                    goes_on ? kNoNews : ""});
 }
 
 void Seeder::Conclude(const Result<>& outcome) {
@@ -280,6 +332,8 @@ void Seeder::Conclude(const Result<>& outcome) {
   const uint64_t bytes = attempt_->bytes;
   const bool finishing = attempt_->finishing;
   const bool assembled = attempt_->fetcher && attempt_->fetcher->basis().pieces;
+  // Those that failed before a long wait for a copy may work by now.
+  if (attempt_->fetcher && machine.now() - attempt_->began_at >= kLookElsewhereAfter) tried_.clear();
   attempt_.reset();
   if (outcome && assembled) return;  // The workshop is stocked, and finishing it is the next attempt.
   if (outcome) {
@@ -291,7 +345,7 @@ void Seeder::Conclude(const Result<>& outcome) {
   const std::string& code = outcome.error().code;
   const bool for_good = (assembled || finishing) && (code == kMisfit || code == kDamaged);
   // A sibling that is down, or is itself empty, is no news.
-  if ((bytes > 0 && code != kAnotherPass) || finishing || for_good || code == kDiskFull) {
+  if ((bytes > 0 && code != kNoNews) || finishing || for_good || code == kDiskFull) {
     const Error error = WithHint(outcome, for_good ? "run `pgdiode resend --copy` on the plant" : "").error();
     context_.troubles.Set("building", last_source_ + ": " + error.Text());
   }

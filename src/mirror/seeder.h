@@ -3,6 +3,7 @@
 #include <map>
 
 #include "link/plants/health.h"
+#include "mirror/follower.h"
 #include "mirror/machine.h"
 
 namespace pgdiode {
@@ -24,17 +25,22 @@ class Seeder {
   // reach the present. It takes no source that the disk cannot hold beside the database in `beside`.
   void Build(const Path& directory, bool must_lead_on, const std::optional<Path>& beside = {});
   // The database in service, for as long as it could be patched instead.
-  void SetPatient(std::optional<Patient> patient) { patient_ = std::move(patient); }
+  void SetPatient(std::optional<Patient> patient);
   // Call often. Returns whether it is building, and so has a directory that is not yet a database.
   bool Step();
   // Throws away what it has built.
   void Cancel();
 
-  // Whether it holds a patch that fits the patient, and the receivers hold the WAL that makes it consistent.
+  // Whether it holds a patch that fits the patient, and the WAL that makes it consistent.
   bool PatchIsReady() const { return patient_ && attempt_ && attempt_->patch_is_ready; }
   // Then call this, once the standby has stopped. It calls `before` and takes the files, unless they turn out
   // not to fit. Either way the build is over, and the next one finishes the patch.
-  Result<> TakePatient(const std::function<Result<>()>& before);
+  Result<> TakePatient(bool in_service, const std::function<Result<>()>& before);
+
+  // While it finishes the patch of a database that was `in_service`, the branch that this will have.
+  const std::optional<Branch>& successor() const { return successor_; }
+  // Fails when a new database is about to take the room that the one in service needs.
+  Result<> CheckRoomLeft() const;
 
   // The last source gave a database that came to a dead end, so it is passed over.
   void RejectLast(const Health& dead_end);
@@ -51,6 +57,7 @@ class Seeder {
  private:
   struct Attempt {
     std::unique_ptr<CopyFetcher> fetcher;  // Unless it is from a sibling.
+    std::unique_ptr<Follower> wal;         // Of a patch that has been checked.
     std::unique_ptr<Activity> pulls;
     std::unique_ptr<Transfer> transfer;
     PatchCheck* check = nullptr;  // The same, for a patch.
@@ -58,15 +65,17 @@ class Seeder {
     bool finishing = false;   // What is in the workshop.
     uint64_t kept_bytes = 0;  // From earlier attempts.
     uint64_t bytes = 0;
+    Instant began_at;
     Instant advanced_at;
     Instant logged_at;
   };
 
   void TryNext();
   Outlook OutlookWith(const std::vector<RunSummary>& passes) const;
+  std::vector<SeedSource> OrderOf(const Outlook& outlook) const;
   Result<> CheckRoom(const SeedSource& source, const Outlook& outlook, const Workshop::Notes& notes) const;
   Result<> Start(const SeedSource& source, const std::vector<RunSummary>& passes);
-  Result<bool> HasWalOfPatch() const;
+  Result<bool> ReadyPatch();
   void Stop();
   std::optional<Result<>> Watch();
   void Conclude(const Result<>& outcome);
@@ -77,6 +86,8 @@ class Seeder {
   std::optional<Path> directory_;
   std::optional<uint64_t> beside_bytes_;
   std::optional<Patient> patient_;
+  Instant patient_moved_at_;
+  std::optional<Branch> successor_;
   bool must_lead_on_ = false;
   std::vector<SeedSource> tried_;  // In this round.
   std::optional<Attempt> attempt_;

@@ -67,7 +67,8 @@ TEST(VerdictTest, ThePlantsDiskVotesOnceHoweverManyHaveCopiedItSince) {
 }
 
 TEST(VerdictTest, ACopyDoesNotExplainADifferenceFromOneThatIsAsLate) {
-  constexpr Lineage kFirst{.copy = 7, .built_at = 2200}, kSecond{.copy = 8, .built_at = 2500};
+  constexpr Lineage kFirst{.copy = 7, .built_at = 2200};
+  constexpr Lineage kSecond{.copy = 8, .built_at = 2500};
   const Witnesses both{.siblings = {{0, Holding(2, kFirst)}, {1, Holding(2, kFirst)}}};
   EXPECT_EQ(Outcome(both, {}, Holding(1, kFirst)), "ours");
   EXPECT_EQ(Outcome(both, {}, Holding(1, kSecond)), "ours");

@@ -8,14 +8,14 @@ namespace pgdiode {
 namespace {
 
 constexpr const char* kNotesName = "progress";
-constexpr uint8_t kPatching = 1, kSummed = 2;
+constexpr uint8_t kPatching = 1, kSummed = 2, kInService = 4;
 
 }  // namespace
 
 Bytes Workshop::Notes::Encode() const {
   Bytes bytes;
   ByteWriter out(bytes);
-  out.U8((patching ? kPatching : 0) | (summed ? kSummed : 0));
+  out.U8((patching ? kPatching : 0) | (summed ? kSummed : 0) | (in_service ? kInService : 0));
   out.Sized(branch ? branch->Encode() : Bytes());
   for (const RunSummary& pass : passes) {
     out.U64(pass.run);
@@ -28,7 +28,9 @@ Bytes Workshop::Notes::Encode() const {
 std::optional<Workshop::Notes> Workshop::Notes::Parse(ByteView bytes) {
   ByteReader in(bytes);
   const uint8_t flags = in.U8();
-  Notes notes{.patching = (flags & kPatching) != 0, .summed = (flags & kSummed) != 0};
+  Notes notes{.patching = (flags & kPatching) != 0,
+              .summed = (flags & kSummed) != 0,
+              .in_service = (flags & kInService) != 0};
   if (const ByteView branch = in.Sized(); !branch.empty() && !(notes.branch = Branch::Parse(branch)))
     return std::nullopt;
   while (!in.rest().empty()) notes.passes.push_back({in.U64(), RunFacts::Read(in), ReadIntervals(in)});
@@ -59,8 +61,8 @@ Result<> Workshop::Clear() const {
   return disk_.Remove(root_);
 }
 
-Result<> Workshop::TakeForPatching(const Path& files, const Branch& branch) const {
-  TRY(Save({.branch = branch, .patching = true, .summed = true}));
+Result<> Workshop::TakeForPatching(const Path& files, const Branch& branch, bool in_service) const {
+  TRY(Save({.branch = branch, .patching = true, .summed = true, .in_service = in_service}));
   TRY(disk_.Rename(files, pgdata()));
   TRY(disk_.SyncDirectory(root_));
   return disk_.SyncDirectory(files.parent_path());

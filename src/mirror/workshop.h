@@ -16,6 +16,7 @@ class Workshop {
     std::optional<Branch> branch;    // Once nothing more is needed from the receivers.
     bool patching = false;           // patch() has yet to be applied in full.
     bool summed = false;             // sums() covers pgdata(). Format 3 kept none.
+    bool in_service = false;         // The files were taken from the database in service.
 
     Bytes Encode() const;
     static std::optional<Notes> Parse(ByteView bytes);
@@ -24,6 +25,7 @@ class Workshop {
   Result<Notes> Load() const;
   Result<> Save(const Notes& notes) const;
 
+  const Path& root() const { return root_; }
   Path pgdata() const;
   Path patch() const { return root_ / "patch"; }
   Path sums() const { return root_ / "sums"; }
@@ -33,7 +35,7 @@ class Workshop {
   Result<> Make() const;
   Result<> Clear() const;
   // Takes a stopped standby's files, for the patch that has been checked against them and summed.
-  Result<> TakeForPatching(const Path& files, const Branch& branch) const;
+  Result<> TakeForPatching(const Path& files, const Branch& branch, bool in_service) const;
   // Makes it the database in `directory`, which must not exist, once pgdata() is whole.
   Result<> Deliver(const Branch& branch, const Verifier& verifier, const Path& directory) const;
 

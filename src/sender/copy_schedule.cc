@@ -15,11 +15,12 @@ bool CopySchedule::Due(const Ledger& ledger, Lsn flushed, bool repairable, WallT
   const Duration age = ledger.clock - ledger.last_copy_clock;
   if (interval) return *interval > 0s && age >= *interval;
 
-  // Nothing says whether the copy arrived. While the spool holds it, repair stands in for a repeat.
+  // Nothing says whether the copy arrived. While the spool holds it, repair stands in for a repeat. A
+  // patch takes its place there.
   const Ledger::Copies& copies = ledger.copies;
   const Duration waited = ledger.last_copy_clock - copies.needed_at;
-  if (copies.needed_at > 0s && !repairable && age >= std::max(kFirstRepeat, (kAgeGrowth - 1) * waited))
-    return true;
+  const bool held = repairable && copies.patch_since == 0;
+  if (copies.needed_at > 0s && !held && age >= std::max(kFirstRepeat, (kAgeGrowth - 1) * waited)) return true;
 
   const auto hour = static_cast<int>(wall.time_since_epoch() / 1h % 24);
   const bool allowed = from_hour <= until_hour ? from_hour <= hour && hour < until_hour

@@ -37,6 +37,13 @@ TEST(CopyScheduleTest, AFirstCopyThatCannotBeRepairedIsRepeatedAtGrowingAges) {
   EXPECT_THAT(Starts({}, 100, 0, false), ElementsAre(20, 100, 420, 1700));
 }
 
+TEST(CopyScheduleTest, APatchInTheSpoolDoesNotStandInForAWholeCopy) {
+  Ledger ledger{.clock = 20h, .last_copy_clock = 5h, .copies = {.needed_at = 1s}};
+  EXPECT_FALSE(CopySchedule().Due(ledger, 0, /*repairable=*/true, {}));
+  ledger.copies.patch_since = 1000;
+  EXPECT_TRUE(CopySchedule().Due(ledger, 0, /*repairable=*/true, {}));
+}
+
 TEST(CopyScheduleTest, AnIntervalThatIsSetRulesAlone) {
   EXPECT_THAT(Starts({24h}, 3, 0, false), ElementsAre(29, 58));
   EXPECT_THAT(Starts({0s}, 100, 100'000, false), IsEmpty());

@@ -38,7 +38,9 @@ Result<> WritePieces(const Workshop& workshop, CopyFetcher& fetcher, const CopyS
   for (const RunSummary& pass : notes.passes) base = std::min(base, pass.facts.log_start);
   const auto put = [&](CopyPiece& piece, uint64_t position) -> Result<> {
     const auto is_old = [&](ByteView page) { return PageLsn(page) < base; };
-    sums.Note(piece, TRY(SettlePiece(piece, workshop.pgdata(), is_old)));
+    const Bytes own = TRY(SettlePiece(piece, workshop.pgdata(), is_old));
+    piece.Retouch(own);
+    sums.Note(piece, own);
     TRY(writer.Put(piece));
     return note(position);
   };

@@ -6,6 +6,7 @@
 #include "mirror/node/transfers.h"
 #include "mirror/pull.h"
 #include "postgres/files/stamps.h"
+#include "postgres/standby/process/disk_reserve.h"
 #include "postgres/standby/process/pgdata.h"
 #include "postgres/standby/process/programs.h"
 
@@ -111,7 +112,8 @@ std::unique_ptr<Transfer> RealMachine::Finish(const Workshop& workshop, const Pa
 
 uint64_t RealMachine::FreeBytes() {
   std::error_code error;  // What is unknown counts as plenty.
-  return std::filesystem::space(config_.data_dir, error).available;
+  const std::filesystem::space_info disk = std::filesystem::space(config_.data_dir, error);
+  return disk.available - std::min(disk.available, DiskReserve(disk.capacity));
 }
 
 uint64_t RealMachine::SizeOf(const Path& pgdata) {

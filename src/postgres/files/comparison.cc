@@ -185,8 +185,9 @@ std::optional<Mismatch> CompareWhole(Manifest& manifest, const Slice& slice) {
 }
 
 // For a segment of commit times that is not known whole. It must have the settled commits that are known, and
-// without any of those, be what it was.
-std::optional<Mismatch> CompareKnownCommits(const Expectation& file, const Slice& slice) {
+// without any of those, be what it was. But a sibling may have taken that digest after records that are
+// unsettled here.
+std::optional<Mismatch> CompareKnownCommits(const Expectation& file, const Slice& slice, bool busy) {
   constexpr size_t kEntryBytes = 10;
   std::set<size_t> unsettled;
   for (const Expectation::Span& span : file.unsettled_spans) unsettled.insert(span.offset);
@@ -203,7 +204,7 @@ std::optional<Mismatch> CompareKnownCommits(const Expectation& file, const Slice
       std::ranges::fill(found, 0);
     }
   }
-  if (file.form == Expectation::kDigest && DigestOfLog(rest) != file.digest)
+  if (file.form == Expectation::kDigest && !busy && DigestOfLog(rest) != file.digest)
     return Wrong(slice, "has changed");
   return std::nullopt;
 }
@@ -224,7 +225,7 @@ std::optional<Mismatch> CompareLog(Manifest& manifest, const Slice& slice, const
   if (manifest.UnsettledFrom(slice.path)) return std::nullopt;
   if (file != nullptr) {
     if (!slice.file_bytes && !busy && file->form == Expectation::kDigest) return Wrong(slice, "is missing");
-    if (auto mismatch = CompareKnownCommits(*file, slice)) return mismatch;
+    if (auto mismatch = CompareKnownCommits(*file, slice, busy)) return mismatch;
     if (file->form == Expectation::kDigest && file->image.empty()) return std::nullopt;
   }
   if (!busy && slice.file_bytes && (file != nullptr || name.directory == kCommitTimes))

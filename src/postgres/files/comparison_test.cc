@@ -331,6 +331,29 @@ TEST_F(ComparisonTest, OldMultiXactsAreKeptAsADigest) {
   EXPECT_EQ(Check("pg_multixact/members/0000", segment), "pg_multixact/members/0000 has changed");
 }
 
+TEST_F(ComparisonTest, ASiblingsDigestWaitsUntilItsRecordsAreSettledHereToo) {
+  for (const char* path : {"pg_multixact/members/0002", "pg_multixact/members/0000"})
+    Log(effect::Cells{path, 0, 3, 0xFF, AsBytes("abc")});
+  Settle();
+  Bytes segment(32 * kPageBytes);
+  std::ranges::copy(std::string("abc"), segment.begin());
+  ASSERT_EQ(Check("pg_multixact/members/0000", segment), kSound);
+  manifest_.Rewind(end_ - 8);
+  EXPECT_EQ(Check("pg_multixact/members/0000", Bytes(kPageBytes)), kSound);
+  Settle();
+  EXPECT_NE(Check("pg_multixact/members/0000", Bytes(kPageBytes)), kSound);
+}
+
+TEST_F(ComparisonTest, ASiblingsMarkDoesNotCoverAnEarlierVacuumOfThePage) {
+  const Lsn written = Write("base/1/7", 0);
+  const Lsn first = Write("base/1/7", 0, effect::Page::kMadeVisible);
+  Settle();
+  Write("base/1/7", 0, effect::Page::kMadeVisible);
+  manifest_.Rewind(written);
+  manifest_.Apply(effect::Page{"base/1/7", 0, effect::Page::kMadeVisible}, first);
+  EXPECT_EQ(Check("base/1/7", Pages({written})), kSound);
+}
+
 TEST_F(ComparisonTest, ABadPageIsThePlantsOnlyInAFreshCopy) {
   const Bytes bad = Pages({8}, 1);
   EXPECT_TRUE(Learn(manifest_, {"base/1/7", 0, bad.size(), bad}, Provenance::kPlant));

@@ -9,7 +9,7 @@ namespace pgdiode {
 namespace {
 
 enum class Kind : uint8_t { kPiece = 1, kListing = 2 };
-constexpr uint8_t kLeavesOut = 1, kUnsummed = 2;
+constexpr uint8_t kLeavesOut = 1, kUnsummed = 2, kRetouches = 4;
 constexpr size_t kHeadBytes = 5;
 constexpr size_t kMaxPieceRecord = CopyPiece::kBytes + 1024;
 constexpr size_t kMaxListingRecord = 128 << 20;  // Three million files.
@@ -57,6 +57,7 @@ Result<CopyRecord> ParsePiece(ByteReader in) {
     piece.all_visible = ReadMap(in);
     in.Into(piece.digest);
   }
+  if ((flags & kRetouches) != 0) piece.retouched = ReadMap(in) & piece.left_out;
   if (!IsBackupFile(piece.path)) return Foreign(piece.path);
   const bool placed =
       piece.file_bytes <= kMaxFileBytes && (piece.index == 0 || piece.offset() < piece.file_bytes);
@@ -128,31 +129,32 @@ Result<> CopyPiece::Settle(ByteView own, const std::function<bool(ByteView)>& tr
       if (!left_out[i]) SetChecksum(PageOf(MutableBytes(bytes), carried++), first + i);
     }
   }
-  if (left_out.none()) return {};
-  const PieceMap before = left_out;
-  ByteReader carried(bytes);
-  Bytes settled;
-  std::array<uint8_t, kPageBytes> page;
-  for (uint32_t i = 0; i * kPageBytes < size(); ++i) {
-    if (!before[i]) {
-      ByteWriter(settled).Raw(carried.Raw(std::min(kPageBytes, carried.rest().size())));
-      continue;
-    }
+  for (uint32_t i = 0; i < kPagesPerPiece; ++i) {
+    if (!left_out[i]) continue;
     const ByteView old = PageOf(own, i);
-    std::ranges::copy(old, page.begin());
     if (HasChecksum(old) && StateOfPage(old, first + i) != PageState::kSound)
       return Fail(Error{fmt::format("block {} of {} fails its checksum here", first + i, path), {}, kMisfit});
-    if (!trusts_hints(old)) ForgetHints(page);
-    SetAllVisible(page, all_visible[i]);
-    if (HasChecksum(old) && std::ranges::equal(page, old)) continue;
-    SetChecksum(page, first + i);
-    if (std::ranges::equal(page, old)) continue;
-    ByteWriter(settled).Raw(page);
-    left_out[i] = all_visible[i] = false;
+    if (!HasChecksum(old) || IsAllVisible(old) != all_visible[i] || !trusts_hints(old)) retouched.set(i);
   }
-  bytes = std::move(settled);
-  if (left_out != before) digest = DigestPiece(own, first, left_out).value_or(PageDigest{});
   return {};
+}
+
+void CopyPiece::Retouch(ByteView own) {
+  if (retouched.none()) return;
+  ByteReader carried(bytes);
+  Bytes more;
+  std::array<uint8_t, kPageBytes> page;
+  for (uint32_t i = 0; i * kPageBytes < size(); ++i) {
+    if (!left_out[i]) ByteWriter(more).Raw(carried.Raw(std::min(kPageBytes, carried.rest().size())));
+    if (!retouched[i]) continue;
+    std::ranges::copy(PageOf(own, i), page.begin());
+    ForgetHints(page);
+    SetAllVisible(page, all_visible[i]);
+    SetChecksum(page, first_block() + i);
+    ByteWriter(more).Raw(page);
+  }
+  bytes = std::move(more);
+  left_out &= ~std::exchange(retouched, {});
 }
 
 Result<> CopyPiece::ForEachStretch(const std::function<Result<>(size_t, ByteView)>& visit) const {
@@ -172,12 +174,13 @@ Bytes CopyPiece::Encode() const {
   out.Text(path);
   out.U64(file_bytes);
   out.U32(index);
-  out.U8((left_out.any() ? kLeavesOut : 0) | (unsummed ? kUnsummed : 0));
+  out.U8((left_out.any() ? kLeavesOut : 0) | (unsummed ? kUnsummed : 0) | (retouched.any() ? kRetouches : 0));
   if (left_out.any()) {
     WriteMap(out, left_out);
     WriteMap(out, all_visible);
     out.Raw(digest);
   }
+  if (retouched.any()) WriteMap(out, retouched);
   return Record(Kind::kPiece, fields, bytes);
 }
 

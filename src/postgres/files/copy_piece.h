@@ -27,6 +27,7 @@ struct CopyPiece {
   PieceMap all_visible;  // Which of those pages are. A plant without checksums moves no LSN to mark one.
   PageDigest digest{};   // Of those pages.
   Bytes bytes;           // All the rest.
+  PieceMap retouched;    // Only in a stored patch: those left out that Retouch() must write again.
 
   uint64_t offset() const { return uint64_t{index} * kBytes; }
   size_t size() const { return std::min<uint64_t>(kBytes, file_bytes - offset()); }
@@ -37,10 +38,13 @@ struct CopyPiece {
   // Fails with kMisfit unless `own`, which is this piece's place in the reader's file, has the pages that are
   // left out.
   Result<> CheckAgainst(ByteView own) const;
-  // The same, and then readies it for writing. Its pages get checksums if the plant keeps none, and it takes
-  // in those left out that the reader must write again: with the plant's mark of visibility, with a checksum,
-  // and without hints unless `trusts_hints(page)`.
+  // The same, and then readies it for writing. Its pages get checksums if the plant keeps none. Of those left
+  // out, it marks the ones that lack a checksum, have another mark of visibility than the plant's, or have
+  // hints that fail `trusts_hints(page)`.
   Result<> Settle(ByteView own, const std::function<bool(ByteView)>& trusts_hints);
+  // Takes those in from `own`, with no hints and the plant's mark. It changes nothing else of them, so the
+  // result is the same from a page that it has written already, even in part.
+  void Retouch(ByteView own);
   // Calls `visit(offset in the piece, bytes)` for each stretch that is not left out.
   Result<> ForEachStretch(const std::function<Result<>(size_t, ByteView)>& visit) const;
 

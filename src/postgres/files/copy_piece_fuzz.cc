@@ -16,8 +16,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       CHECK(at + bytes.size() <= piece->size());
       return Result<>();
     }));
-    std::ignore =
-        piece->Settle(input, [](ByteView page) { return HintsHold(page, std::equal_to<uint32_t>()); });
+    const auto trusts_hints = [](ByteView page) { return HintsHold(page, std::equal_to<>()); };
+    if (piece->Settle(input, trusts_hints)) piece->Retouch(input);
   }
   return 0;
 }

@@ -76,7 +76,8 @@ Result<KnownTags> ProveCopy(const Path& pgdata, const CopySums& sums, KnownTags 
   // TakeIn() reads again the files that have no pages, so they come just before it.
   std::vector<CopyPiece> files;
   for (const auto& [path, size] : listing.files) files.push_back({path, size});
-  std::ranges::stable_partition(files, [](const auto& file) { return FileName::Of(file.path).has_pages(); });
+  std::stable_partition(files.begin(), files.end(),
+                        [](const auto& file) { return FileName::Of(file.path).has_pages(); });
   for (CopyPiece& piece : files) {
     // No map is believed, and TakeIn() may have begun to mend them.
     const FileName::Kind kind = FileName::Of(piece.path).kind;

@@ -126,8 +126,11 @@ void Manifest::Do(const effect::Page& page, Lsn end) {
     if (!all_visible) tag |= kNotAllVisible;
     file->written_at = end;
   }
-  if (end <= settled_ || (page.how == effect::Page::kMadeVisible && file->marked.contains(page.index)))
-    return;
+  if (end <= settled_) return;
+  if (page.how == effect::Page::kMadeVisible) {
+    const auto mark = file->marked.find(page.index);
+    if (mark != file->marked.end() && mark->second.first <= end) return;
+  }
   if (!page.whole && file->steps.contains(page.index)) return;
   if (page.index >= file->replaced.size()) file->replaced.resize(page.index + 1);
   if (page.whole) file->replaced[page.index] = true;

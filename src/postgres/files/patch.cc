@@ -85,9 +85,11 @@ Result<CheckedPatch> CheckedPatch::Store(const CopySource& source, const Path& p
   patch.sums_.listing = TRY(ReadPieces(source, [&](CopyPiece& piece, uint64_t /*position*/) -> Result<> {
     if (IsCommitLog(piece)) TRY(CheckOutcomes(piece, TRY(ReadPlaceOf(piece, pgdata))));
     const Bytes own = TRY(SettlePiece(piece, pgdata, std::ref(outcomes)));
+    TRY(append(piece.Encode()));
+    piece.Retouch(own);
     patch.known_.Note(piece, own);
     patch.sums_.Note(piece, own);
-    return append(piece.Encode());
+    return {};
   }));
   patch.listing_at_ = size;
   TRY(append(patch.sums_.listing->Encode()));
@@ -111,16 +113,17 @@ Result<KnownTags> CheckedPatch::Confirm(Lsn start) {
   const auto unchanged = [&](const std::string& path) {
     return settled_.contains(path) && now.contains(path) && settled_.at(path) == now.at(path);
   };
-  Bytes amended;  // Pieces that take in more pages now. They go last, and so prevail.
+  Bytes amended;  // Pieces that retouch more pages now. They go last, and so prevail.
   const auto check = [&](CopyPiece& piece, uint64_t /*position*/) -> Result<> {
     if (unchanged(piece.path) || (piece.left_out.none() && !IsCommitLog(piece))) return {};
     known_.Forget(piece.path);
     const Bytes own = TRY(ReadPlaceOf(piece, pgdata_));
     if (IsCommitLog(piece)) return CheckOutcomes(piece, own);
-    const PieceMap left_out = piece.left_out;
+    const PieceMap retouched = piece.retouched;
     TRY(piece.Settle(own, std::ref(outcomes)));
+    if (piece.retouched != retouched) ByteWriter(amended).Raw(piece.Encode());
+    piece.Retouch(own);
     sums_.Note(piece, own);
-    if (piece.left_out != left_out) ByteWriter(amended).Raw(piece.Encode());
     return {};
   };
   const CopyListing listing = TRY(ReadPieces(SourceOf(file), check));
@@ -135,8 +138,14 @@ Result<KnownTags> CheckedPatch::Confirm(Lsn start) {
 Result<> ApplyPatch(const Path& file, const Path& pgdata, const std::stop_token& stop) {
   if (!RealDisk().Exists(file)) return FailDamaged(file.string() + " is missing");
   PieceWriter writer(pgdata);
-  const auto put = [&](CopyPiece& piece, uint64_t /*position*/) {
-    return stop.stop_requested() ? Fail("stopping") : writer.Put(piece);
+  const auto put = [&](CopyPiece& piece, uint64_t /*position*/) -> Result<> {
+    if (stop.stop_requested()) return Fail("stopping");
+    if (piece.retouched.any()) {
+      Bytes own = TRY(ReadPlaceOf(piece, pgdata));
+      own.resize(piece.size());  // The sums will find a file that has been cut short.
+      piece.Retouch(own);
+    }
+    return writer.Put(piece);
   };
   return writer.Finish(TRY(ReadPieces(SourceOf(TRY(RealDisk().Open(file, Disk::Mode::kRead))), put)));
 }

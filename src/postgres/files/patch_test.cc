@@ -28,6 +28,7 @@ Bytes Pages(size_t count, Lsn lsn, uint8_t value) {
     StoreNative<uint32_t>(page, 4, lsn);
     StoreNative<std::array<uint16_t, 4>>(page, 12, {28, kRow, kPageBytes, kPageBytes | 4});
     StoreNative<uint32_t>(page, 24, kRow | 1 << 15 | 28 << 17);
+    page[kRow + 21] = 8;  // It has no xmax.
     page[kRow + 24] = value;
     SetChecksum(page, block);
   }
@@ -227,6 +228,17 @@ TEST_F(PatchTest, AHintOnAnOldPageStaysOnlyIfOurOwnOutcomesBearItOut) {
   Bytes table = Load()[kTable];
   for (size_t block = 0; block < cases.size(); ++block)
     EXPECT_EQ((Page(table, block)[kRow + 21] & cases[block].hint) != 0, cases[block].stays) << block;
+}
+
+TEST_F(PatchTest, PagesThatOnlyBecameVisibleTakeNoRoom) {
+  for (uint32_t block = 0; block < 200; ++block) {
+    const MutableBytes page = Page(plant_[kTable], block);
+    SetAllVisible(page, true);
+    SetChecksum(page, block);
+  }
+  ASSERT_TRUE(Check() && ApplyPatch(patch_, pgdata_, {}));
+  EXPECT_LT(fs::file_size(patch_), 2 * kPageBytes);
+  EXPECT_TRUE(Load() == plant_);
 }
 
 TEST_F(PatchTest, OneThatRotsWhileItWaitsIsRefusedBeforeAnythingIsWritten) {
