@@ -195,3 +195,27 @@ def test_a_receiver_exports_no_other_clusters_wal_for_a_gap(start_lab, earlier_m
 
     exported = receiver.run("export", *outlast_the_spool(h), "--out", "gap.pgdiode", check=False)
     promise(exported.returncode == 1, f"the receiver lacks that WAL: {exported.stdout}{exported.stderr}")
+
+
+@pytest.mark.parametrize(
+    "source",
+    ["spool", pytest.param("files", marks=open_bug("a mirror waits for the run that it last heard"))],
+)
+def test_an_import_moves_the_mirror_while_the_fibre_is_cut(start_lab, source):
+    h = start_lab(commit, **SMALL).historian
+    (mirror,) = h.mirrors
+    mirror.wait_for_state("live")
+    h.proxy.cut()
+    start = wait_for_cause(mirror, "stale", "silence")["received_lsn"]
+    row = write(h, 8)
+    missing = ["--from", start, "--to", h.primary.lsn()]
+    wait_until_sent(h)
+    if source == "files":
+        imported = carry(h, missing)
+    else:
+        h.sender.run("export", *missing, "--out", "gap.pgdiode")
+        imported = h.receivers[0].run("import", "gap.pgdiode")
+    assert imported.returncode == 0
+
+    moved = any(newest_row(mirror) == row for _ in during(20))
+    promise(moved, f"{imported.stdout}and the mirror shows row {newest_row(mirror)} of {row}")
