@@ -58,6 +58,9 @@ Result<> Recorder::TakeReply(const FetchRequest& request, const std::vector<Fram
   Result<> offered = follower_.Offer(frames);
   const std::lock_guard lock(mutex_);
   unstated_offers_ -= unstated;
+  // Replay may stand still, and the next start must not take what waits for WAL that no receiver has noted.
+  // If this fails, Read() tries again.
+  if (remembered_ && follower_.end().lsn > *remembered_) std::ignore = Remember();
   return offered;
 }
 

@@ -71,13 +71,20 @@ TEST_F(RecorderTest, TheStandbyGetsNoWalThatTheMachineHasNotRemembered) {
   Open();
   const Lsn before = RememberedByTheMachine();
   const Lsn from = follower->end().lsn;
-  ASSERT_TRUE(recorder->TakeReply(Ask(), More()));
   memory.SetFaults({.write = 1});
+  ASSERT_TRUE(recorder->TakeReply(Ask(), More()));
   EXPECT_FALSE(recorder->Read(from, {}, {}));
   memory.SetFaults({});
   ASSERT_TRUE(recorder->Read(from, {}, {}).value());
   EXPECT_GT(RememberedByTheMachine(), before);
   EXPECT_EQ(RememberedByTheMachine(), follower->view().tip.record_end);
+}
+
+TEST_F(RecorderTest, WalThatWaitsForReplayNeedsNoReceiverAfterARestart) {
+  Open();
+  ASSERT_TRUE(recorder->TakeReply(Ask(), More()));
+  Start();
+  EXPECT_TRUE(recorder->Begin(false).value());
 }
 
 TEST_F(RecorderTest, AfterARestartItNeedsAReceiverOnlyIfItHasMoved) {

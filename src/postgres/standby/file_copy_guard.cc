@@ -3,6 +3,11 @@
 #include "postgres/files/control_file.h"
 
 namespace pgdiode {
+namespace {
+
+constexpr const char* kInternalError = "XX000";
+
+}  // namespace
 
 FileCopies::Files FileCopyGuard::ReadFiles() const {
   const auto control = [&](ControlField field) { return ReadControlField(pgdata_, field); };
@@ -21,7 +26,8 @@ FileCopies::Files FileCopyGuard::ReadFiles() const {
 Result<> FileCopyGuard::Begin() {
   if (const auto known = refusal()) return Fail(*known);
   copies_.Set(FileCopies(ReadFiles()));
-  asked_for_ = 0;
+  asking_.reset();
+  failing_ = false;
   return {};
 }
 
@@ -44,10 +50,21 @@ std::optional<Error> FileCopyGuard::refusal() const { return copies_.Get().refus
 
 Result<> FileCopyGuard::Tend(Lsn replayed, const std::function<Result<Connection>()>& connect) {
   const std::optional<Lsn> hold = copies_.Get().hold();
-  if (!hold || replayed < *hold || asked_for_ == *hold) return {};
-  // The server carries on after we hang up, and it may take longer than our caller can wait.
-  TRY(TRY(connect()).Send("CHECKPOINT"));
-  asked_for_ = *hold;
+  if (!hold || replayed < *hold) {
+    asking_.reset();
+    failing_ = false;
+    next_try_ = {};
+  } else if (!asking_ && Now() >= next_try_) {
+    Connection session = TRY(connect());
+    TRY(session.Send("CHECKPOINT"));
+    asking_ = std::move(session);
+  } else if (asking_ && asking_->Answers(Now()).value_or(true)) {
+    const Result<Rows> made = asking_->Finish();
+    asking_.reset();
+    next_try_ = Now() + (made ? 100ms : 1s);
+    // Only the checkpointer's own failure counts, and not the end of our session.
+    if (made || made.error().code == kInternalError) failing_ = !made;
+  }
   return {};
 }
 

@@ -25,13 +25,17 @@ class FileCopyGuard {
 
   // Asks for the restartpoint that WAL waits for. Without that, the standby makes one by its own timer.
   Result<> Tend(Lsn replayed, const std::function<Result<Connection>()>& connect);
+  // Whether the last try at that restartpoint failed, while WAL still waits for it.
+  bool failing() const { return failing_; }
 
  private:
   FileCopies::Files ReadFiles() const;
 
   const Path pgdata_;
   Guarded<FileCopies> copies_;
-  Lsn asked_for_ = 0;
+  std::optional<Connection> asking_;  // It may take longer than our caller can wait.
+  Instant next_try_;
+  bool failing_ = false;
 };
 
 }  // namespace pgdiode

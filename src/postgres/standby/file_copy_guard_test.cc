@@ -115,6 +115,22 @@ TEST_F(FileCopyGuardTest, ReplayPassesAFileCopysCheckpointOnlyWithARestartpoint)
   EXPECT_EQ(Ask("SELECT count(*) FROM pg_database WHERE datname = 'second'"), "1");
 }
 
+TEST_F(FileCopyGuardTest, ARestartpointThatFailsIsNamedAndTriedAgain) {
+  ASSERT_TRUE(Opens());
+  const Path needed = config_.pgdata / "pg_logical/snapshots";
+  std::filesystem::remove(needed);
+  CopyFiles("child");
+  const Lsn end = Ship();
+  EXPECT_THAT(Stuck(), HasSubstr("needs a restartpoint"));
+  EXPECT_TRUE(Reaches([](const StandbyStatus& status) {
+    return !status.warnings.empty() && status.warnings.back().starts_with("replay waits for a restartpoint");
+  }));
+  std::filesystem::create_directory(needed);
+  EXPECT_TRUE(Replays(end));
+  EXPECT_TRUE(Reaches([](const StandbyStatus& status) { return !status.stuck && status.warnings.empty(); }));
+  EXPECT_EQ(standby_->Status().starts, 1);
+}
+
 TEST_F(FileCopyGuardTest, FilesThatACrashLeftAheadOfAFileCopyAreRefused) {
   CopyFiles("child");  // Its commit moves the minimum recovery point.
   ReplayUnguarded();

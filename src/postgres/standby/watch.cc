@@ -12,6 +12,8 @@
 namespace pgdiode {
 namespace {
 
+using Piece = WalFilter::Piece;
+
 // Long enough for the trouble to be seen and for a passing one to pass.
 constexpr Duration kBeforeCure = 10s;
 constexpr Duration kFrozenAfter = 500ms;  // A debugger may stop it for a moment.
@@ -27,9 +29,10 @@ Error NoSuperuser(const std::string& last) {
 }  // namespace
 
 Watch::Watch(const StandbyConfig& config, const DataDirectory& directory, Postmaster& server, WalFeed& feed,
-             FileCopyGuard& file_copies, Signal& wake, std::stop_token stop)
+             Storage& storage, FileCopyGuard& file_copies, Signal& wake, std::stop_token stop)
     : directory_(directory),
       server_(server),
+      feed_(feed),
       file_copies_(file_copies),
       wake_(wake),
       stop_(std::move(stop)),
@@ -38,7 +41,7 @@ Watch::Watch(const StandbyConfig& config, const DataDirectory& directory, Postma
       gate_(
           directory, server, config.reader_group, [this](const std::string& name) { return ConnectTo(name); },
           wake),
-      audits_(wake),
+      audits_(storage.board(), wake),
       lock_room_(wake),
       lookout_(config.layout, directory.major_version(), feed, config.wal_ahead),
       stalls_(ConflictPatience(config.role)) {}
@@ -48,10 +51,13 @@ Result<std::unique_ptr<Watch>> Watch::Start(const StandbyConfig& config, const D
                                             WalFeed& feed, Storage& storage, FileCopyGuard& file_copies,
                                             Signal& wake, std::stop_token stop) {
   std::unique_ptr<Watch> watch(
-      new Watch(config, directory, server, feed, file_copies, wake, std::move(stop)));
+      new Watch(config, directory, server, feed, storage, file_copies, wake, std::move(stop)));
   watch->limits_ = std::move(limits);
   watch->preloaded_ = std::move(preloaded);
-  using Piece = WalFilter::Piece;
+  const auto on_send = [&storage, &locks = watch->catalog_locks_](Timeline timeline, const Piece& piece) {
+    locks.Note(piece);
+    storage.Expect(timeline, piece.start, piece.start + piece.bytes.size());
+  };
   watch->wal_server_ =
       TRY(WalServer::Start({.socket = &directory.wal_socket(),
                             .pgdata = directory.path(),
@@ -59,26 +65,29 @@ Result<std::unique_ptr<Watch>> Watch::Start(const StandbyConfig& config, const D
                             .layout = config.layout,
                             .major_version = directory.major_version(),
                             .disk_reserve_bytes = config.disk_reserve_bytes,
-                            // The room for locks is counted as taken, so it comes last.
-                            .guards = {std::bind_front(&FileCopyGuard::MaySend, &file_copies),
-                                       [&audits = watch->audits_](const Piece& piece) {
-                                         return !piece.lock_after || audits.MaySend(*piece.lock_after);
-                                       },
-                                       [&gate = watch->gate_](const Piece& piece) {
-                                         return !piece.commit || gate.MaySend(*piece.commit);
-                                       },
-                                       [&room = watch->lock_room_](const Piece& piece) {
-                                         return piece.locks == 0 || room.MaySend(piece);
-                                       }},
-                            .on_send = std::bind_front(&Storage::Expect, &storage),
+                            .guards = watch->Guards(),
+                            .on_send = on_send,
                             .on_replayed = std::bind_front(&Storage::NoteReplayed, &storage)},
                            feed));
   return watch;
 }
 
+// None may wait for what only the WAL that it holds can bring: see CatalogLocks. The room for locks is
+// counted as taken, so it comes last.
+std::vector<WalServer::Guard> Watch::Guards() {
+  return {{"a restartpoint, since the plant has copied or moved a database's files",
+           std::bind_front(&FileCopyGuard::MaySend, &file_copies_)},
+          {"readers' transactions to end",
+           [this](const Piece& piece) { return audits_.MaySend(piece, catalog_locks_.held()); }},
+          {"readers to be locked out before a change of roles",
+           [this](const Piece& piece) { return !piece.commit || gate_.MaySend(*piece.commit); }},
+          {"room for its locks",
+           [this](const Piece& piece) { return lock_room_.MaySend(piece, catalog_locks_.held()); }}};
+}
+
 Duration Watch::interval() const {
-  return (gate_.busy() || audits_.holding() || lock_room_.holding()) && Now() - last_advance_ < 200ms ? 1ms
-                                                                                                      : 40ms;
+  return (gate_.busy() || audits_.busy() || lock_room_.holding()) && Now() - last_advance_ < 200ms ? 1ms
+                                                                                                   : 40ms;
 }
 
 std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
@@ -94,6 +103,8 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   const Instant began = Now();
   const Result<> examined = Examine(orders, progress, sample);
   if (!examined && session_ && !session_->Query("SELECT")) session_.reset();
+  if (!examined && Passes(SetbackIn(examined.error())) && catalog_locks_.held()) GiveWay(progress);
+  if (audit_) deadlocks_.Tend(catalog_locks_.held(), /*answered=*/examined.has_value());
   failing_.Set(!examined, began);
   faulty_.Set(!examined && !Passes(SetbackIn(examined.error())), began);
 
@@ -107,6 +118,8 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   if (const auto warning = audit_ ? audits_.warning() : shedder_.warning())
     status_.warnings.push_back(*warning);
   if (const auto warning = lock_room_.warning()) status_.warnings.push_back(*warning);
+  if (!progress.awaited.empty() && !audits_.warning())
+    status_.warnings.push_back(fmt::format("replay waits for {}", progress.awaited));
   RenewIdentity();
   if (!renewed_) status_.warnings.push_back("the last certificate stays in use: " + renewed_.error().Text());
   status_.stuck = Verdict(stall, examined, progress);
@@ -123,6 +136,13 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
     return Restart{.reason = *stall, .at_once = true};
   if (!restart_ && looping_.Over(kBeforeCure)) return Restart{.reason = *stall, .for_stall = true};
   return restart_;
+}
+
+// Our queries may be waiting for replay, so the standby's own reports have to do.
+void Watch::GiveWay(const WalServer::Progress& progress) {
+  status_.replayed = std::max(status_.replayed, progress.replayed);
+  if (const Result<> gave = gate_.GiveWay(session_ ? &*session_ : nullptr, progress.replayed); !gave)
+    spdlog::debug("cannot let a change of roles pass: {}", gave.error().Text());
 }
 
 Result<Connection> Watch::ConnectTo(const std::string& database) const {
@@ -185,9 +205,12 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   }
   const Lsn replayed = TRY(ParseLsn(row[1]));
   if (replayed > std::exchange(status_.replayed, replayed)) last_advance_ = Now();
+  if (!row[2].empty()) status_.replayed_time = WallTime(TRY(ParseInteger(row[2])) * 1us);
   if (admitted_) TRY(lock_room_.Tend(*session_, replayed));  // Our other queries need room too.
   sample.activity = TRY(ReplayActivity());
-  if (!row[2].empty()) status_.replayed_time = WallTime(TRY(ParseInteger(row[2])) * 1us);
+  TRY(catalog_locks_.Tend(*session_, replayed));
+  admitted_ |= orders.admit_at && (replayed >= *orders.admit_at || progress.IsOverAt(replayed));
+  if (audit_ && admitted_) TRY(audits_.Tend(*session_, replayed, feed_.end().lsn, sample.activity));
   paused_.Set(row[3] == "t");
   if (row[3] == "t") TRY(HandlePause());
 
@@ -202,9 +225,6 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   TRY(CheckInventory(orders.inventory));
   if (!restart_ && adopter_.leftover())
     restart_ = {.reason = "the plant has removed or changed the setting " + *adopter_.leftover()};
-  admitted_ |= orders.admit_at && (replayed >= *orders.admit_at || progress.IsOverAt(replayed));
-  if (audit_ && admitted_)
-    TRY(audits_.Tend(*session_, replayed, sample.activity == StallDetector::Activity::kWaitingForReader));
   if (!audit_ && admitted_) TRY(shedder_.Tend(*session_, progress.record_end, replayed));
   if (progress.disk_full) TRY(EndLargestSpiller());
 
@@ -362,6 +382,10 @@ std::optional<Error> Watch::Verdict(const std::optional<std::string>& stall, con
   if (const auto& cause = stall && progress.error ? progress.error : progress.disk_full) {
     return Error{fmt::format("replay is stuck at {}: {}", at, cause->message),
                  cause->hint.empty() ? "if this lasts, reseed this mirror" : cause->hint};
+  }
+  if (file_copies_.failing()) {
+    return Error{fmt::format("replay is stuck at {}: it needs a restartpoint, which keeps failing", at),
+                 "the log says why; free or repair the disk, or else reseed this mirror"};
   }
   if (stall) {
     const std::string complaint = server_.last_complaint();

@@ -12,6 +12,8 @@
 #include "postgres/standby/process/stall_detector.h"
 #include "postgres/standby/readers/adopter.h"
 #include "postgres/standby/readers/audit_guard.h"
+#include "postgres/standby/readers/catalog_deadlocks.h"
+#include "postgres/standby/readers/catalog_locks.h"
 #include "postgres/standby/readers/lock_room.h"
 #include "postgres/standby/readers/shedder.h"
 #include "postgres/standby/standby.h"
@@ -61,8 +63,11 @@ class Watch {
 
  private:
   Watch(const StandbyConfig& config, const DataDirectory& directory, Postmaster& server, WalFeed& feed,
-        FileCopyGuard& file_copies, Signal& wake, std::stop_token stop);
+        Storage& storage, FileCopyGuard& file_copies, Signal& wake, std::stop_token stop);
 
+  std::vector<WalServer::Guard> Guards();
+
+  void GiveWay(const WalServer::Progress& progress);
   Result<Connection> ConnectTo(const std::string& database) const;
   Result<> OpenSession(const Orders& orders);
   Result<> KeepAWayIn();
@@ -79,6 +84,7 @@ class Watch {
 
   const DataDirectory& directory_;
   Postmaster& server_;
+  WalFeed& feed_;
   FileCopyGuard& file_copies_;
   Signal& wake_;
   const std::stop_token stop_;
@@ -89,13 +95,15 @@ class Watch {
   const bool has_port_;
   Gate gate_;
   Adopter adopter_{directory_, [this](Connection& session) { return gate_.Reload(session); }};
+  CatalogLocks catalog_locks_;
+  CatalogDeadlocks deadlocks_{directory_.path()};
   AuditGuard audits_;
   Shedder shedder_;
   LockRoom lock_room_;
   Lookout lookout_;
   StallDetector stalls_;
   EarlyReplay early_{directory_.path()};
-  std::unique_ptr<WalServer> wal_server_;  // Uses gate_, audits_ and lock_room_.
+  std::unique_ptr<WalServer> wal_server_;  // Uses the guards above.
 
   std::string superuser_;
   bool no_superuser_ = false;  // None may log in any more, so our session is the last.

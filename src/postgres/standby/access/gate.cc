@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <csignal>
 
+#include "postgres/standby/access/tcp_sessions.h"
+
 namespace pgdiode {
 namespace {
 
@@ -121,6 +123,27 @@ Result<> Gate::Tend(Connection& session, Lsn replayed, bool admit, const Refusal
   return release ? Release(session, seen, refusals) : Result<>();
 }
 
+Result<> Gate::GiveWay(Connection* session, Lsn replayed) {
+  const Shared seen = shared_.Get();
+  if (!seen.held || replayed < seen.held->after) return {};
+  // Who is at risk can be told only if the last such commit has been followed.
+  const bool known = roles_as_of_ >= seen.sensitive_commit && audited_at_ >= seen.grant_commit;
+  const std::set<Oid> at_risk = RolesAtRisk(roles_, seen.held->change, directory_.major_version());
+  Admissions allowed = known ? allowed_ : Admissions();
+  std::erase_if(allowed, [&](const Admission& admission) { return at_risk.contains(admission.role); });
+  Intend(allowed, refused_);
+  if (sweep_owed_ && !(session && Allow(*session, allowed, refused_))) {
+    spdlog::warn("ending all readers' sessions: the plant changes roles while it has a catalog locked");
+    TRY(directory_.WriteReaders(allowed_, refused_));
+    server_.Send(SIGHUP);
+    Sleep(kLoginPatience, {});  // For a login that the postmaster had accepted before the signal.
+    TRY(EndTcpSessions(directory_.path(), server_.pid(), kTimeout));
+    sweep_owed_ = false;
+  }
+  LetGo(*seen.held);
+  return {};
+}
+
 // Reads what has changed. Unless it is `urgent`, the grants may be a moment old, since there can be very
 // many.
 Result<> Gate::ChooseAnew(Connection& session, Lsn replayed, const Shared& seen, bool urgent) {
@@ -151,7 +174,7 @@ Result<> Gate::ChooseAnew(Connection& session, Lsn replayed, const Shared& seen,
         TRY(losses_.Find(session, connect_, roles_, ahead_->rights, std::min(replayed, seen.catalog_commit)));
     if (settings_tried_at_ < seen.settings_commit || !refused_for_settings_.Places().empty())
       TrySettings(session, replayed);
-    roles_read_at_ = replayed;
+    roles_read_at_ = roles_as_of_ = replayed;
     next_roles_read_ = Now() + kRolesInterval;
   }
   readers_ = ChooseReaders(roles_, reader_group_);
@@ -173,6 +196,14 @@ void Gate::TrySettings(Connection& session, Lsn replayed) {
   settings_tried_at_ = replayed;
 }
 
+Gate::Shared Gate::LetGo(const CatalogCommit& commit) {
+  return shared_.With([&](Shared& shared) {
+    shared.Pass(commit, /*sensitive=*/true, /*grant=*/commit.change.unknown);
+    if (shared.held && shared.held->end == commit.end) shared.held.reset();
+    return shared;
+  });
+}
+
 // Lets the held commit go. If it can, it keeps logins waiting until pg_hba.conf has followed.
 Result<> Gate::Release(Connection& session, const Shared& seen, const Refusals& refusals) {
   const CatalogCommit& commit = *seen.held;
@@ -181,11 +212,7 @@ Result<> Gate::Release(Connection& session, const Shared& seen, const Refusals& 
   const bool pausing =
       open_ && !commit.change.unknown && replayed_ < commit.end && seen.MayPause(commit.change);
   std::unique_ptr<LoginPause> pause = pausing ? LoginPause::Begin(server_.pid()) : nullptr;
-  const Shared passed = shared_.With([&](Shared& shared) {
-    shared.Pass(commit, /*sensitive=*/true, /*grant=*/commit.change.unknown);
-    if (shared.held && shared.held->end == commit.end) shared.held.reset();
-    return shared;
-  });
+  const Shared passed = LetGo(commit);
   if (!pause) return {};
 
   Lsn replayed = replayed_;
@@ -224,9 +251,7 @@ Result<> Gate::Audit(Connection& session, Lsn replayed, const Refusals& refusals
   return {};
 }
 
-// Afterwards no other role has a session or can begin one, and none has one where it is refused.
-Result<> Gate::Allow(Connection& session, const Admissions& admissions, Refusals refusals,
-                     std::unique_ptr<LoginPause> pause) {
+void Gate::Intend(const Admissions& admissions, Refusals refusals) {
   refusals.Add(refused_for_settings_);
   if (refusals.Places() != refused_.Places() || refusals.Sentences() != refused_.Sentences()) {
     reload_owed_ = true;
@@ -238,6 +263,12 @@ Result<> Gate::Allow(Connection& session, const Admissions& admissions, Refusals
     sweep_owed_ |= !std::includes(admissions.begin(), admissions.end(), allowed_.begin(), allowed_.end());
     allowed_ = admissions;
   }
+}
+
+// Afterwards no other role has a session or can begin one, and none has one where it is refused.
+Result<> Gate::Allow(Connection& session, const Admissions& admissions, Refusals refusals,
+                     std::unique_ptr<LoginPause> pause) {
+  Intend(admissions, std::move(refusals));
   if (reload_owed_) TRY(directory_.WriteReaders(allowed_, refused_));
   // The postmaster attends to a signal before it accepts a connection.
   if (reload_owed_ && pause) kill(server_.pid(), SIGHUP);

@@ -36,6 +36,9 @@ class Gate {
   // on.
   Result<> Tend(Connection& session, Lsn replayed, bool admit, const Refusals& refusals,
                 const std::shared_ptr<const Revocations>& ahead);
+  // In place of a Tend() that failed because replay has locked a catalog, which it may do until after the
+  // commit that is held. This needs no answer, but may have to lock out more readers for want of one.
+  Result<> GiveWay(Connection* session, Lsn replayed);
   // Afterwards every new session gets what the configuration files held before the call.
   Result<> Reload(Connection& session);
 
@@ -76,7 +79,9 @@ class Gate {
   Result<> Audit(Connection& session, Lsn replayed, const Refusals& refusals);
   Result<> ChooseAnew(Connection& session, Lsn replayed, const Shared& seen, bool urgent);
   void TrySettings(Connection& session, Lsn replayed);
+  Shared LetGo(const CatalogCommit& commit);
   Result<> Release(Connection& session, const Shared& seen, const Refusals& refusals);
+  void Intend(const Admissions& admissions, Refusals refusals);
   Result<> Allow(Connection& session, const Admissions& admissions, Refusals refusals,
                  std::unique_ptr<LoginPause> pause = nullptr);
 
@@ -93,6 +98,7 @@ class Gate {
   std::set<std::string> unaudited_;  // Databases.
   Instant next_audit_;
   std::optional<Lsn> roles_read_at_;
+  Lsn roles_as_of_ = 0;  // The same, but it stays when another reading is due.
   Instant next_roles_read_;
   std::optional<Lsn> grants_read_at_;
   Instant next_grants_read_;

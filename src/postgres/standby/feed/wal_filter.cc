@@ -26,7 +26,6 @@ Result<std::vector<WalFilter::Piece>> WalFilter::Feed(ByteView next) {
   // What catching up took would otherwise stay for as long as the stream.
   if (held_.capacity() > std::max(kLeastKeptBytes, 8 * held_.size())) held_.shrink_to_fit();
   at_hand_ = held_.empty() ? next : held_;
-  lock_seen_ = false;
   Result<> inspected;
   TRY(scanner_.Feed(next, [&](const WalRecord& record) {
     const bool matters = MayMatter(record.rmid) && inspected && record.end > released_;
@@ -60,9 +59,9 @@ void WalFilter::MarkLandmark(const WalRecord& record) {
 Result<> WalFilter::Inspect(const WalRecord& record) {
   if (CreatesTablespace(record.rmid, record.info)) return MoveTablespace(record);
   const bool parameters = ChangesParameters(record.rmid, record.info);
-  if ((parameters || TakesLocks(record.rmid, record.info)) && !std::exchange(lock_seen_, true)) {
+  if (parameters || TakesLocks(record.rmid, record.info)) {
     Release(record_end_);
-    lock_after_ = record_end_;
+    lock_ = {record_end_, parameters ? LockedRelations() : ParseLocks(scanner_.bytes())};
   }
   const uint32_t locks = LockEntries(record.rmid, record.info, record.total_length);
   if (locks > 0 && commit_) Release(record_end_);  // A commit must not wait for what follows it.
@@ -100,7 +99,7 @@ void WalFilter::Release(Lsn end) {
                      .bytes = at_hand_.subspan(released_ - held_from_, end - released_),
                      .record_end = record_end_,
                      .commit = std::exchange(commit_, {}),
-                     .lock_after = std::exchange(lock_after_, {}),
+                     .lock = std::exchange(lock_, {}),
                      .landmark = std::exchange(landmark_, {}),
                      .locks = std::exchange(locks_, 0)});
   released_ = end;

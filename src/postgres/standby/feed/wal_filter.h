@@ -15,20 +15,23 @@ struct CatalogCommit {
 };
 
 // Turns the plant's WAL into what the standby is sent: tablespaces are moved into its own directory, and a
-// commit that changes the catalogs starts a new piece, so that it can be held back. It does no I/O.
+// lock or a commit that changes the catalogs starts a new piece, so that it can be held back. It does no I/O.
 class WalFilter {
  public:
+  // A record that takes locks, or can restart the standby.
+  struct Lock {
+    Lsn after = 0;  // The end of the record before it.
+    LockedRelations relations;
+  };
   // Ends at a record end or a page boundary, and starts where the last piece ended.
   struct Piece {
     Lsn start = 0;
     ByteView bytes;                       // Lasts until the next Feed(), if the argument of this one does.
     Lsn record_end = 0;                   // Replay can get this far once it has the piece.
     std::optional<CatalogCommit> commit;  // The piece completes this one, and no other.
-    // It begins with a record that takes locks or can restart the standby, after the record that ends here.
-    // Only the first such record in one Feed() counts.
-    std::optional<Lsn> lock_after;
-    std::optional<Landmark> landmark;  // The piece ends with this one, and holds no other.
-    uint32_t locks = 0;                // The sum of its records' LockEntries().
+    std::optional<Lock> lock;             // The same.
+    std::optional<Landmark> landmark;     // The piece ends with this one, and holds no other.
+    uint32_t locks = 0;                   // The sum of its records' LockEntries().
   };
 
   // A longer record is passed on page by page, unread. A commit of this size lists 500,000 catalog rows.
@@ -63,10 +66,9 @@ class WalFilter {
   Lsn released_;
   Lsn record_end_ = 0;
   std::optional<CatalogCommit> commit_;  // For the next piece.
-  std::optional<Lsn> lock_after_;        // For the next piece.
+  std::optional<Lock> lock_;             // For the next piece.
   std::optional<Landmark> landmark_;     // For the next piece.
   uint32_t locks_ = 0;                   // For the next piece.
-  bool lock_seen_ = false;
   std::optional<Lsn> dead_end_;
   std::vector<Piece> pieces_;
 };

@@ -16,6 +16,7 @@ constexpr uint8_t kTablespaceManager = 5, kStandbyManager = 8;
 constexpr uint32_t kHasDatabase = 1, kHasSubtransactions = 2, kHasFiles = 4, kHasInvalidations = 8;
 constexpr uint32_t kHasStatistics = 256;
 constexpr size_t kInvalidationBytes = 16;
+constexpr uint32_t kLockBytes = 12;
 constexpr uint8_t kMembershipCache = 8, kRoleCache = 11, kFirstNonCache = 128;
 constexpr uint8_t kRelation = 254;
 constexpr uint8_t kUncachedCatalog = 251;  // The message names a catalog instead of a row.
@@ -70,8 +71,22 @@ std::optional<CatalogChange> ParseCommit(ByteView record, int major_version) {
 
 bool TakesLocks(uint8_t rmid, uint8_t info) { return rmid == kStandbyManager && info >> 4 == 0; }
 
+LockedRelations ParseLocks(ByteView record) {
+  ByteReader reader(MainData(record));
+  const ByteView locks = reader.Raw(size_t{ReadNative(reader)} * kLockBytes);
+  if (!reader.ok()) return {.catalog = true};
+  LockedRelations relations;
+  for (size_t at = 0; at < locks.size(); at += kLockBytes) {
+    ByteReader lock(locks.subspan(at + 4));  // After the transaction.
+    const uint32_t database = ReadNative(lock);
+    const uint32_t relation = ReadNative(lock);
+    if (at == 0) relations = {database, relation};
+    relations.catalog |= relation < kFirstUserOid;
+  }
+  return relations;
+}
+
 uint32_t LockEntries(uint8_t rmid, uint8_t info, uint32_t length) {
-  constexpr uint32_t kLockBytes = 12;
   if (TakesLocks(rmid, info)) return (length - kRecordHeaderBytes) / kLockBytes;
   return rmid == RecordHeader::kDatabase ? 1 : 0;
 }

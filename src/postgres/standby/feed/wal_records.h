@@ -36,6 +36,13 @@ std::optional<CatalogChange> ParseCommit(ByteView record, int major_version);
 
 // Whether replay takes exclusive locks on tables for such a record.
 bool TakesLocks(uint8_t rmid, uint8_t info);
+inline constexpr uint32_t kFirstUserOid = 16384;
+struct LockedRelations {
+  uint32_t first_database = 0;
+  uint32_t first = 0;    // Only a checkpoint's record lists more, which were all locked before.
+  bool catalog = false;  // One of them may be a catalog, or the index of one.
+};
+LockedRelations ParseLocks(ByteView record);
 // At most how many entries replay needs in the table of locks, for a record of this length.
 uint32_t LockEntries(uint8_t rmid, uint8_t info, uint32_t length);
 

@@ -67,15 +67,13 @@ class WalServer::Session final : public ReplicationSession {
   }
 
   Result<> SendPiece(const WalFilter::Piece& piece) {
-    const Lsn end = piece.start + piece.bytes.size();
     while (record_end_ > replayed_ + kWindowBytes) TRY(Attend(kSlice));
     // What was replayed before has its room already.
     while (piece.start >= options_.given_before && !HasRoom()) TRY(Attend(kSlice));
-    for (const auto& may_send : options_.guards) {
-      // Most waits are short, and a commit is in them. One for a restartpoint can last minutes.
-      for (int asked = 1; !may_send(piece); ++asked) TRY(Attend(asked < 1000 ? 1ms : 10ms));
+    for (const Guard& guard : options_.guards) {
+      if (!guard.may_send(piece)) TRY(AwaitConsent(guard, piece));
     }
-    options_.on_send(timeline_, piece.start, end);
+    options_.on_send(timeline_, piece);
     TRY(SendWal(piece.start, piece.bytes));
     record_end_ = piece.record_end;
     progress_.With([&](Progress& progress) {
@@ -84,6 +82,18 @@ class WalServer::Session final : public ReplicationSession {
       progress.error.reset();
     });
     return {};
+  }
+
+  Result<> AwaitConsent(const Guard& guard, const WalFilter::Piece& piece) {
+    const Instant began = Now();
+    Result<> attended;
+    do {
+      // Most waits are short, and a commit is in them. One for a restartpoint can last minutes.
+      attended = Attend(Now() - began < 1s ? 1ms : 10ms);
+      if (Now() - began > 5s) progress_.With([&](Progress& progress) { progress.awaited = guard.awaits; });
+    } while (attended && !guard.may_send(piece));
+    progress_.With([](Progress& progress) { progress.awaited = {}; });
+    return attended;
   }
 
   // A standby that runs out of disk dies. One that gets no more WAL goes on answering.

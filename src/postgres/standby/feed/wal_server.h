@@ -16,6 +16,10 @@ namespace pgdiode {
 // Plays the primary to one postmaster's walreceiver, on a thread of its own.
 class WalServer {
  public:
+  struct Guard {
+    std::string_view awaits;  // Words that follow "replay waits for".
+    std::function<bool(const WalFilter::Piece&)> may_send;
+  };
   struct Options {
     const WalSocket* socket = nullptr;
     Path pgdata;
@@ -24,9 +28,9 @@ class WalServer {
     int major_version = 0;
     std::optional<uint64_t> disk_reserve_bytes;  // As in StandbyConfig.
     // For each piece, each is asked in turn, again and again until it returns true. Only then is it sent.
-    std::vector<std::function<bool(const WalFilter::Piece&)>> guards;
+    std::vector<Guard> guards;
     // Told of WAL just before it is sent, and of how far replay has got.
-    std::function<void(Timeline, Lsn from, Lsn until)> on_send;
+    std::function<void(Timeline, const WalFilter::Piece&)> on_send;
     std::function<void(Lsn)> on_replayed;
   };
   struct Progress {
@@ -39,6 +43,7 @@ class WalServer {
     std::optional<Error> error;      // Of the feed or its bytes, until WAL flows again.
     std::optional<Error> disk_full;  // While WAL waits for room.
     std::optional<Lsn> dead_end;     // As in WalFilter.
+    std::string_view awaited;        // By a guard that has held a piece back for 5 s.
 
     bool IsOverAt(Lsn position) const { return dead_end && position >= *dead_end; }
   };

@@ -2,56 +2,108 @@
 
 #include <spdlog/spdlog.h>
 
+#include "postgres/standby/readers/replay_wait.h"
+
 namespace pgdiode {
 namespace {
+
+using Activity = StallDetector::Activity;
 
 constexpr Duration kBeforeWarning = 5s;
 // Replay looks whether a reader has finished at least once a second.
 constexpr Duration kBeforeDeadlock = 5s;
+// Newcomers wait this long after we last said so, in case we freeze. What a look has cleared lapses sooner.
+constexpr Duration kLease = 1s;
+constexpr Duration kClearedFor = 200ms;
+constexpr Lsn kClearedBytes = 16 << 20;  // Replay can take them within a moment.
+// With a catalog locked, a guard that has had no answer for this long will get none.
+constexpr Duration kPatience = 500ms;
+constexpr Duration kQueueInterval = 200ms;
 
 // Those that can go on come first, and the oldest first among them. One whose client does not read can hold
 // up replay without a transaction, and is the likeliest to.
-constexpr const char* kFirstTransaction =
-    "SELECT pid, usename, date_trunc('second', coalesce(xact_start, query_start)), wait_event_type IS NOT "
-    "DISTINCT FROM 'Lock' "
-    "FROM pg_stat_activity WHERE client_addr IS NOT NULL AND (xact_start IS NOT NULL OR $1 AND wait_event = "
-    "'ClientWrite') "
-    "ORDER BY 4, ($1 AND wait_event = 'ClientWrite') IS NOT TRUE, xact_start LIMIT 1";
+constexpr const char* kFirstTransaction = R"(
+  SELECT pid, pg_get_userbyid(usesysid), date_trunc('second', began), wait_event_type IS NOT DISTINCT FROM 'Lock',
+    (extract(epoch FROM clock_timestamp() - began) * 1000)::int8
+  FROM pg_stat_get_activity(NULL), coalesce(xact_start, query_start, backend_start) began
+  WHERE client_addr IS NOT NULL AND (xact_start IS NOT NULL OR $1 AND wait_event = 'ClientWrite')
+  ORDER BY 4, ($1 AND wait_event = 'ClientWrite') IS NOT TRUE, xact_start LIMIT 1)";
+
+// Only replay's locks on relations are in anybody's way, a login's too. It is no use to go on if replay would
+// next wait for a reader that is at work.
+constexpr const char* kQueueBehindReplay = R"(
+  WITH locks AS (SELECT * FROM pg_lock_status() WHERE NOT granted OR database = $1 AND relation = $2)
+  SELECT EXISTS (SELECT FROM locks WHERE NOT granted AND locktype = 'relation') AND NOT EXISTS (
+    SELECT FROM locks WHERE mode <> 'AccessExclusiveLock' AND pid NOT IN (SELECT pid FROM locks WHERE NOT granted)))";
 
 }  // namespace
 
-bool AuditGuard::MaySend(Lsn position) {
+bool AuditGuard::MaySend(const WalFilter::Piece& piece, bool catalog_locked) {
+  if (!piece.lock) return true;
   return shared_.With([&](Shared& shared) {
-    if (!shared.guarding || position <= shared.cleared) return true;
-    if (std::exchange(shared.held, position) != position) wake_.Notify();
-    return false;
+    const Instant now = Now();
+    const bool cleared = piece.lock->after <= shared.cleared && now < shared.cleared_until;
+    if (shared.tended && !cleared && !(catalog_locked && now > *shared.tended + kPatience)) {
+      if (!std::exchange(shared.held, piece.lock)) wake_.Notify();
+      return false;
+    }
+    shared.held.reset();
+    shared.locks_until = piece.record_end;
+    return true;
   });
 }
 
-Result<> AuditGuard::Tend(Connection& session, Lsn replayed, bool waiting) {
+Result<> AuditGuard::Tend(Connection& session, Lsn replayed, Lsn at_hand, Activity activity) {
   const bool still = std::exchange(replayed_, replayed) == replayed;
-  const std::optional<Lsn> held = shared_.With([](Shared& shared) {
-    shared.guarding = true;
-    return shared.held;
+  const Shared seen = shared_.With([](Shared& shared) {
+    if (!shared.tended) shared.tended = Now();
+    return shared;
   });
-  // Readers are looked at only once replay stands right before the record, so that few can begin in between.
-  const bool due = held && replayed >= *held;
-  const Rows rows = due || waiting ? TRY(session.Query(kFirstTransaction, {waiting ? "t" : "f"})) : Rows();
+  const bool due = seen.held && replayed >= seen.held->after;
+  const bool waiting = activity == Activity::kWaitingForReader;
+  // A look clears locks only if nobody can have begun since.
+  const bool in_turn = turns_.locks_may_pass();
+  KeepNewcomersWaiting(turns_.newcomers_wait());
+  const bool on_their_way = replayed < seen.locks_until || (seen.held && seen.held->after <= seen.cleared);
+  const bool locking = turns_.finishing() && (on_their_way || TRY(ReplayHoldsLock(session)));
+  const Rows rows =
+      due || waiting || in_turn ? TRY(session.Query(kFirstTransaction, {waiting ? "t" : "f"})) : Rows();
   const bool running = !rows.empty() && rows[0][3] == "f";
-  held_up_.Set(still && running);
-  deadlocked_.Set(still && waiting && !rows.empty() && !running);
+  turns_.Observe(
+      {.replayed = replayed,
+       .at_hand = at_hand,
+       .held_up = due || waiting,
+       .idle = activity == Activity::kWaitingForWal && !seen.held && !on_their_way,
+       .locking = locking,
+       .oldest = running ? std::optional<Duration>(TRY(ParseInteger(rows[0][4])) * 1ms) : std::nullopt},
+      Now());
+  KeepNewcomersWaiting(turns_.newcomers_wait());
 
+  Lsn cleared = 0;
+  if (rows.empty()) {
+    if (in_turn && turns_.locks_may_pass()) cleared = replayed + kClearedBytes;
+    if (due && locking && turns_.finishing()) cleared = seen.held->after;
+  } else if (due && (!running || TRY(IsQueueBehindReplay(session, seen.held->relations)))) {
+    cleared = seen.held->after;
+  }
+  shared_.With([&](Shared& shared) {
+    shared.tended = Now();
+    shared.cleared = cleared;
+    shared.cleared_until = Now() + kClearedFor;
+  });
+  if (!in_turn && turns_.locks_may_pass()) wake_.Notify();
+
+  held_up_.Set(still && running && (due || waiting));
+  newcomers_wait_.Set(turns_.newcomers_wait());
+  deadlocked_.Set(still && waiting && !rows.empty() && !running);
   warning_.reset();
   if (held_up_.Over(kBeforeWarning)) {
-    warning_ = fmt::format("replay waits for the transaction that {} began at {} in process {}", rows[0][1],
-                           rows[0][2], rows[0][0]);
-  }
-  // A reader that waits for a lock may be waiting for replay, so it holds nothing back.
-  if (due && !running) {
-    shared_.With([&](Shared& shared) {
-      shared.cleared = *held;
-      if (shared.held == held) shared.held.reset();
-    });
+    warning_ = fmt::format(
+        "replay waits for the transaction that {} began at {} in process {}{}", rows[0][1], rows[0][2],
+        rows[0][0], newcomers_wait_.Over(kBeforeWarning) ? ", and new transactions wait for replay" : "");
+  } else if (newcomers_wait_.Over(kBeforeWarning)) {
+    warning_ =
+        "new transactions wait until replay has caught up, since overlapping ones have long held it up";
   }
   // It began while the plant held a lock. PostgreSQL does not see this kind of deadlock, which would never
   // end.
@@ -62,6 +114,21 @@ Result<> AuditGuard::Tend(Connection& session, Lsn replayed, bool waiting) {
     TRY(session.Query("SELECT pg_terminate_backend($1)", {rows[0][0]}));
   }
   return {};
+}
+
+void AuditGuard::KeepNewcomersWaiting(bool wait) {
+  const int64_t until = wait ? (Now() + kLease).time_since_epoch() / 1ns : 0;
+  if (board_.newcomers_wait_until.exchange(until) == 0 || wait) return;
+  ++board_.newcomers_let_in;
+  AnnounceChange(board_.newcomers_let_in);
+}
+
+Result<bool> AuditGuard::IsQueueBehindReplay(Connection& session, const LockedRelations& next) {
+  if (Now() < next_look_at_queue_) return false;
+  const bool queue = TRY(session.QueryValue(kQueueBehindReplay, {std::to_string(next.first_database),
+                                                                 std::to_string(next.first)})) == "t";
+  if (!queue) next_look_at_queue_ = Now() + kQueueInterval;
+  return queue;
 }
 
 }  // namespace pgdiode

@@ -4,8 +4,11 @@
 
 #include "base/thread.h"
 #include "postgres/client/connection.h"
+#include "postgres/standby/feed/wal_filter.h"
+#include "postgres/standby/process/preload/board.h"
 #include "postgres/standby/process/spell.h"
-#include "postgres/wal/lsn.h"
+#include "postgres/standby/process/stall_detector.h"
+#include "postgres/standby/readers/turns.h"
 
 namespace pgdiode {
 
@@ -13,34 +16,45 @@ namespace pgdiode {
 //
 // PostgreSQL can be told to wait for a query in its way, but it waits with the plant's locks in hand, and
 // queued for more. Other readers then queue behind it, and one that it waits for deadlocks with it. So a
-// record that takes a lock is not sent to the standby until no reader has a transaction open.
+// record that takes a lock is sent to the standby only in replay's turn, when no reader has a transaction
+// open. The exception is when somebody waits for a lock that replay has already, since only later WAL can
+// release that.
 class AuditGuard {
  public:
   // Notifies `wake` when Tend() has work.
-  explicit AuditGuard(Signal& wake) : wake_(wake) {}
+  AuditGuard(StandbyBoard& board, Signal& wake) : board_(board), wake_(wake) {}
 
-  // Whether the WAL from `position` on may be sent. The only method that another thread may call.
-  bool MaySend(Lsn position);
+  // For WalServer. The only method that another thread may call. `catalog_locked` is from CatalogLocks.
+  bool MaySend(const WalFilter::Piece& piece, bool catalog_locked);
 
-  // Call often, from the moment that readers may be admitted. `waiting` is whether replay itself waits for
-  // one.
-  Result<> Tend(Connection& session, Lsn replayed, bool waiting);
+  // Call often, from the moment that readers may be admitted. `at_hand` is the end of the mirror's WAL.
+  Result<> Tend(Connection& session, Lsn replayed, Lsn at_hand, StallDetector::Activity activity);
 
-  bool holding() const { return shared_.Get().held.has_value(); }
+  // Whether the next Tend() should come soon.
+  bool busy() const { return turns_.newcomers_wait() || shared_.Get().held.has_value(); }
   // Names the transaction that has long kept replay waiting, if one has.
   const std::optional<std::string>& warning() const { return warning_; }
 
  private:
   struct Shared {
-    bool guarding = false;
-    std::optional<Lsn> held;
-    Lsn cleared = 0;
+    std::optional<Instant> tended;  // Nothing is held before the first time.
+    std::optional<WalFilter::Lock> held;
+    Lsn cleared = 0;  // Locks up to here may be sent before `cleared_until`.
+    Instant cleared_until;
+    Lsn locks_until = 0;  // The end of the last one that was.
   };
 
+  void KeepNewcomersWaiting(bool wait);
+  Result<bool> IsQueueBehindReplay(Connection& session, const LockedRelations& next);
+
+  StandbyBoard& board_;
   Signal& wake_;
   Guarded<Shared> shared_;
+  Turns turns_;
   Lsn replayed_ = 0;
+  Instant next_look_at_queue_;
   Spell held_up_;
+  Spell newcomers_wait_;
   Spell deadlocked_;
   std::optional<std::string> warning_;
 };

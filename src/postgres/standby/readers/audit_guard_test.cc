@@ -38,6 +38,50 @@ TEST_F(AuditTest, NeitherAnAuditNorANewcomerWaitsForALockOfThePlants) {
   EXPECT_TRUE(Reaches([](const StandbyStatus& status) { return status.warnings.empty(); }));
 }
 
+TEST_F(AuditTest, AnAuditThatBeginsBetweenTwoLocksKeepsNobodyFromAnotherTable) {
+  ASSERT_TRUE(Opens());
+  Connection migration = Connection::Open(plant_.Conninfo()).value();
+  ASSERT_TRUE(migration.Query("BEGIN; LOCK TABLE t"));
+  ASSERT_TRUE(Replays(Ship()));
+  Connection audit = Login("alice").value();
+  ASSERT_TRUE(audit.Query("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE u"));
+  ASSERT_TRUE(migration.Query("CREATE TABLE w (n int); COMMIT"));
+  plant_.Sql("TRUNCATE v");
+  const Lsn end = Ship();
+  EXPECT_EQ(Ask("SELECT count(*) FROM t", "bob"), "1");
+  // What follows the release waits for the audit as usual.
+  ASSERT_TRUE(WaitsFor("alice"));
+  EXPECT_EQ(Answer(audit, "SELECT count(*) FROM v"), "1");
+  ASSERT_TRUE(audit.Query("COMMIT"));
+  EXPECT_TRUE(Replays(end));
+}
+
+TEST_F(AuditTest, TransactionsThatAlwaysOverlapAreNeitherEndedNorInReplaysWayForEver) {
+  ASSERT_TRUE(Opens());
+  std::atomic<int> begun = 0;
+  Threads readers;
+  for (int reader = 0; reader < 8; ++reader) {
+    readers.Start("reader", [&, reader](const std::stop_token& stop) {
+      Connection session = Login("alice").value();
+      while (!stop.stop_requested()) {
+        const std::string before =
+            Answer(session, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t");
+        ++begun;
+        Sleep(500ms + reader * 70ms, stop);
+        EXPECT_EQ(Answer(session, "SELECT count(*) FROM u"), before);
+        EXPECT_TRUE(session.Query("COMMIT"));
+      }
+    });
+  }
+  ASSERT_TRUE(Eventually([&] { return begun > 16; }));
+  for (int round = 0; round < 3; ++round) {
+    for (int more = 0; more < 20; ++more)
+      plant_.Sql("TRUNCATE u, t; INSERT INTO t VALUES (1), (2); INSERT INTO u TABLE t");
+    ASSERT_TRUE(Replays(Ship()));
+    ASSERT_TRUE(Eventually([&, before = begun.load()] { return begun > before + 16; }));
+  }
+}
+
 TEST_F(AuditTest, ARestartForAHigherLimitWaitsForAnAudit) {
   ASSERT_TRUE(Opens());
   Connection audit = Login("alice").value();

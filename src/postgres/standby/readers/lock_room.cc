@@ -14,6 +14,8 @@ constexpr uint64_t kMaxMeasured = 65'536;  // A checkpoint lists all the plant's
 constexpr uint64_t kSpareCredit = 1000;
 constexpr Duration kCreditLife = 100ms;
 constexpr Duration kLookInterval = 1s;
+// With a catalog locked, a guard that has had no answer for this long will get none.
+constexpr Duration kPatience = 100ms;
 constexpr const char* kOutOfMemory = "53200";
 
 constexpr const char* kTakeLocks =
@@ -30,12 +32,15 @@ constexpr const char* kLargestHolders = R"(
 
 }  // namespace
 
-bool LockRoom::MaySend(const WalFilter::Piece& piece) {
+bool LockRoom::MaySend(const WalFilter::Piece& piece, bool catalog_locked) {
+  if (piece.locks == 0) return true;
   return shared_.With([&](Shared& shared) {
-    if (shared.guarding && (piece.locks > shared.credit || Now() > shared.credit_until)) {
+    const bool unanswered = catalog_locked && Now() > shared.tended + kPatience;
+    if (shared.guarding && !unanswered && (piece.locks > shared.credit || Now() > shared.credit_until)) {
       if (std::exchange(shared.wanted, piece.locks) == 0) wake_.Notify();
       return false;
     }
+    shared.wanted = 0;
     shared.credit -= std::min<uint64_t>(shared.credit, piece.locks);
     shared.in_flight += piece.locks;
     shared.in_flight_until = piece.record_end;
@@ -46,6 +51,7 @@ bool LockRoom::MaySend(const WalFilter::Piece& piece) {
 Result<> LockRoom::Tend(Connection& session, Lsn replayed) {
   const Shared seen = shared_.With([&](Shared& shared) {
     shared.guarding = true;
+    if (shared.wanted == 0) shared.tended = Now();
     if (replayed >= shared.in_flight_until) shared.in_flight = 0;
     return shared;
   });
@@ -62,6 +68,7 @@ Result<> LockRoom::Tend(Connection& session, Lsn replayed) {
   if (credit == 0) return {};
   shared_.With([&](Shared& shared) {
     shared.wanted = 0;
+    shared.tended = Now();
     shared.credit = credit;
     shared.credit_until = Now() + kCreditLife;
   });

@@ -18,8 +18,8 @@ class LockRoom {
   // Notifies `wake` when Tend() has work.
   explicit LockRoom(Signal& wake) : wake_(wake) {}
 
-  // For WalServer. The only method that another thread may call.
-  bool MaySend(const WalFilter::Piece& piece);
+  // For WalServer. The only method that another thread may call. `catalog_locked` is from CatalogLocks.
+  bool MaySend(const WalFilter::Piece& piece, bool catalog_locked);
 
   // Call often, from the moment that readers may be admitted.
   Result<> Tend(Connection& session, Lsn replayed);
@@ -36,6 +36,7 @@ class LockRoom {
     Lsn in_flight_until = 0;
     uint64_t credit = 0;  // May be sent before `credit_until`.
     Instant credit_until;
+    Instant tended;
   };
 
   // Returns whether there was anybody to disconnect.

@@ -14,6 +14,9 @@ struct ReplayWait {
 // Any wait counts as one for a reader, unless it is known to be for WAL, a disk or an operator.
 Result<ReplayWait> AskReplayWait(Connection& session);
 
+// Whether it holds one of the plant's locks, on a relation whose OID is below that.
+Result<bool> ReplayHoldsLock(Connection& session, uint32_t below = UINT32_MAX);
+
 // A session that waits for its client to read heeds nothing that replay asks of it, and there is no telling
 // which one replay waits for. This ends the `count` likeliest, and returns whether there were any.
 Result<bool> EndDeafSessions(Connection& session, const ReplayWait& wait, int count);

@@ -23,6 +23,7 @@ class Storage {
 
   // For Postmaster::Start().
   const std::vector<int>& descriptors() const { return descriptors_; }
+  StandbyBoard& board() const { return board_; }
   // Earlier starts have had the WAL up to here.
   Lsn given_before() const { return given_before_; }
 

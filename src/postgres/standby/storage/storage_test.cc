@@ -114,6 +114,22 @@ TEST_F(StorageTest, ARestartpointFindsAPreparedTransactionWhoseWalHasLeftMemory)
   EXPECT_EQ(Ask("SELECT n FROM t"), "7");
 }
 
+TEST_F(StorageTest, ABlankSegmentOnTheDiskDoesNotHideThatWal) {
+  ASSERT_TRUE(Opens());
+  plant_.Sql("SELECT pg_switch_wal()");
+  plant_.Sql("BEGIN; INSERT INTO t VALUES (7); PREPARE TRANSACTION 'late'");
+  // As a restartpoint makes it, if it ends late in the segment before.
+  const Path blank = config_.pgdata / "pg_wal" / plant_.Sql("SELECT pg_walfile_name(pg_current_wal_lsn())");
+  ASSERT_TRUE(RealDisk().ReplaceFile(blank, std::string(config_.layout.segment_bytes, '\0')));
+  Write(5);
+  const Lsn before = Ship();
+  ASSERT_TRUE(Replays(before));
+  ASSERT_TRUE(Eventually([&] { return BytesInMemory() <= config_.layout.segment_bytes; }));
+  ASSERT_TRUE(Mirrors("CHECKPOINT"));
+  EXPECT_EQ(AskAsSuperuser("CHECKPOINT"), "");
+  EXPECT_GE(Control(ControlField::kRedo), before);
+}
+
 TEST_F(StorageTest, NeitherPgControlNorTheManifestGetsAheadOfTheDurableWal) {
   ASSERT_TRUE(Opens());
   standby_.reset();

@@ -41,6 +41,10 @@ struct StandbyBoard {
   std::atomic<uint32_t> asked;
   std::atomic<uint32_t> answered;
   std::atomic<bool> failing;  // The last try to answer met a failure of the disk.
+
+  // No reader begins a transaction before this nanosecond of CLOCK_MONOTONIC. 0 while it is their turn.
+  std::atomic<int64_t> newcomers_wait_until;
+  std::atomic<uint32_t> newcomers_let_in;  // Counts the times that such a wait has ended.
 };
 
 // Waits while `word` is `value`, in any process, for less than a second.

@@ -61,6 +61,18 @@ int OpenSlot(size_t slot, int flags) {
   return file;
 }
 
+// A restartpoint makes the next segment on the disk, all zeros, and that segment may then get a slot. So a
+// blank file says nothing of a segment that has left memory.
+int OpenSpent(const char* path, int flags, unsigned mode) {
+  const int file = Open(path, flags, mode);
+  uint16_t magic = 1;
+  if (file < 0 || (flags & O_ACCMODE) != O_RDONLY || pread(file, &magic, sizeof magic, 0) < 0 || magic != 0)
+    return file;
+  close(file);
+  errno = ENOENT;
+  return -1;
+}
+
 int OpenSegment(const char* path, int flags, unsigned mode) {
   const char* name = path + kWal.size();
   std::array<char, kTimelineLength + 1> digits{};
@@ -77,10 +89,11 @@ int OpenSegment(const char* path, int flags, unsigned mode) {
     if (file < 0 || holds()) return file;
     close(file);
   }
+  if (number >= board->spent_before) return Open(path, flags, mode);
   // Another process may overwrite our wish with its own.
   for (int tries = 3;; --tries) {
-    const int file = Open(path, flags, mode);
-    if (file >= 0 || errno != ENOENT || number >= board->spent_before || tries == 0) return file;
+    const int file = OpenSpent(path, flags, mode);
+    if (file >= 0 || errno != ENOENT || tries == 0) return file;
     board->wanted.number = number;
     board->wanted.timeline = timeline;
     Ask(/*only_to_sync=*/false);
@@ -102,6 +115,8 @@ bool HandOver(const char* path) {
 }
 
 }  // namespace
+
+const StandbyBoard* BoardOfMirror() { return board; }
 
 int OpenInStorage(const char* path, int flags, unsigned mode) {
   const std::string_view name = path;

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "postgres/standby/process/process.h"
+
+namespace pgdiode {
+
+// Ends the session of every reader, and every login of one, without a query. They are the processes with a
+// TCP connection. Fails unless all are gone in time.
+Result<> EndTcpSessions(const Path& pgdata, pid_t postmaster, Duration patience);
+
+}  // namespace pgdiode

@@ -1,0 +1,50 @@
+#include "postgres/standby/readers/turns.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr int kGrowth = 4;
+constexpr Duration kBetweenTurns = 20ms;  // For those who have waited to begin.
+constexpr Duration kLongestFinish = 500ms;
+
+}  // namespace
+
+void Turns::Observe(const Sight& sight, Instant now) {
+  const Duration elapsed = now - since_;
+  if (sight.oldest) last_open_ = now;
+  switch (phase_) {
+    case Phase::kReaders:
+      if (!sight.held_up || elapsed < kBetweenTurns || sight.oldest > elapsed) return;
+      goal_ = sight.at_hand;
+      goal_set_ = now;
+      return Enter(Phase::kReplay, now);
+    case Phase::kReplay:
+      if (HasCaughtUp(sight, now)) {
+        limit_ = kShortest;
+      } else if (elapsed < limit_) {
+        return;
+      } else if (last_open_ - since_ > limit_ / 2) {
+        limit_ *= kGrowth;
+      }
+      return Enter(Phase::kFinishing, now);
+    case Phase::kFinishing:
+      if (!sight.locking || elapsed > kLongestFinish) Enter(Phase::kReaders, now);
+  }
+}
+
+void Turns::Enter(Phase phase, Instant now) {
+  phase_ = phase;
+  since_ = now;
+}
+
+// The plant goes on meanwhile, so only a goal that was soon reached is near the present.
+bool Turns::HasCaughtUp(const Sight& sight, Instant now) {
+  if (sight.idle) return true;
+  if (sight.replayed < goal_) return false;
+  if (now - goal_set_ < kShortest) return true;
+  goal_ = sight.at_hand;
+  goal_set_ = now;
+  return false;
+}
+
+}  // namespace pgdiode

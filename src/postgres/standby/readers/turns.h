@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+
+#include "base/clock.h"
+#include "postgres/wal/lsn.h"
+
+namespace pgdiode {
+
+// Decides when it is replay's turn on an audit mirror. New transactions wait during a turn, so the open ones
+// drain away, and replay then has the standby to itself until it has caught up. Without turns, transactions
+// that overlap would hold it up for ever.
+//
+// A turn has a limit, since a transaction may last for hours. If the open ones use up most of it, the next
+// is longer, and comes only once they have all ended. So one long audit costs the others one short wait, and
+// no succession of them starves replay. It does no I/O.
+class Turns {
+ public:
+  static constexpr Duration kShortest = 250ms;
+
+  struct Sight {
+    Lsn replayed = 0;
+    Lsn at_hand = 0;       // The end of the mirror's WAL.
+    bool held_up = false;  // Replay stands before a lock, or waits for a reader.
+    bool idle = false;     // It waits for something that no reader has a part in.
+    bool locking =
+        false;  // It has locks of the plant's, or some are on their way. It counts only if finishing().
+    // How long the oldest transaction has been open. It counts only if `held_up`, or during a turn.
+    std::optional<Duration> oldest;
+  };
+  void Observe(const Sight& sight, Instant now);
+
+  bool newcomers_wait() const { return phase_ != Phase::kReaders; }
+  // Whether locks may be sent, if no transaction is open.
+  bool locks_may_pass() const { return phase_ == Phase::kReplay; }
+  // The turn is over but for the locks that replay has. A reader that began now could deadlock with it, so
+  // replay gets a moment to reach their release, and only the locks that lie before that.
+  bool finishing() const { return phase_ == Phase::kFinishing; }
+
+ private:
+  enum class Phase { kReaders, kReplay, kFinishing };
+
+  void Enter(Phase phase, Instant now);
+  bool HasCaughtUp(const Sight& sight, Instant now);
+
+  Phase phase_ = Phase::kReaders;
+  Instant since_;
+  Duration limit_ = kShortest;
+  Instant last_open_;  // When a transaction was last seen.
+  Lsn goal_ = 0;
+  Instant goal_set_;
+};
+
+}  // namespace pgdiode

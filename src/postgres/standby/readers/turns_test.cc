@@ -1,0 +1,83 @@
+#include "postgres/standby/readers/turns.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+#include <vector>
+
+namespace pgdiode {
+namespace {
+
+// The plant writes one byte in each step, all of it locks. Replay is three times as fast.
+class TurnsTest : public testing::Test {
+ protected:
+  static constexpr Duration kStep = 10ms;
+  struct Reader {
+    Duration shortest;
+    Duration longest;
+    Instant began;
+    Instant ends;
+  };
+
+  void Run(Duration duration) {
+    for (const Instant end = now_ + duration; now_ < end; now_ += kStep) {
+      std::optional<Duration> oldest;
+      for (Reader& reader : readers_) {
+        if (now_ >= reader.ends && !turns_.newcomers_wait()) {
+          if (reader.ends != Instant()) longest_wait_ = std::max(longest_wait_, now_ - reader.ends);
+          reader.began = now_;
+          reader.ends = now_ + reader.shortest + (reader.longest - reader.shortest) * (random_() % 101) / 100;
+        }
+        if (now_ < reader.ends) oldest = std::max<std::optional<Duration>>(oldest, now_ - reader.began);
+      }
+      ++written_;
+      if (turns_.locks_may_pass() && !oldest) replayed_ = std::min(written_, replayed_ + 3);
+      turns_.Observe({replayed_, written_, replayed_ < written_, false, false, oldest}, now_);
+      longest_lag_ = std::max<Duration>(longest_lag_, kStep * (written_ - replayed_));
+    }
+  }
+
+  Turns turns_;
+  std::vector<Reader> readers_;
+  std::mt19937 random_{1};
+  Instant now_ = Instant() + 1h;
+  Lsn written_ = 0;
+  Lsn replayed_ = 0;
+  Duration longest_wait_{};
+  Duration longest_lag_{};
+};
+
+TEST_F(TurnsTest, ReplayKeepsUpWhenNobodyReads) {
+  Run(1min);
+  EXPECT_LT(longest_lag_, 100ms);
+}
+
+TEST_F(TurnsTest, ShortQueriesAndReplayHardlyDelayEachOther) {
+  readers_.assign(20, {10ms, 50ms});
+  Run(10min);
+  EXPECT_LT(longest_lag_, 500ms);
+  EXPECT_LT(longest_wait_, 300ms);
+}
+
+TEST_F(TurnsTest, OneLongAuditCostsTheOthersOneShortWait) {
+  readers_ = {{1h, 1h}, {10ms, 50ms}};
+  Run(59min);
+  EXPECT_LT(longest_wait_, 300ms);
+}
+
+TEST_F(TurnsTest, ReportsThatAlwaysOverlapDoNotStarveReplay) {
+  readers_.assign(20, {2s, 10s});
+  Run(2h);
+  EXPECT_LT(longest_lag_, 2min);
+  EXPECT_LT(longest_wait_, 70s);
+}
+
+TEST_F(TurnsTest, NorDoAuditsOfAnHour) {
+  readers_.assign(3, {30min, 1h});
+  Run(48h);
+  EXPECT_LT(longest_lag_, 12h);
+}
+
+}  // namespace
+}  // namespace pgdiode
