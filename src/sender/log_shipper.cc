@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "postgres/client/timeline_history.h"
 #include "sender/spare_run.h"
 
 namespace pgdiode {
@@ -52,6 +51,7 @@ tl::unexpected<Error> LogShipper::Break(const std::string& reason, WallTime wall
   cutter_.reset();
   checks_.clear();
   reach_ = Reach::kAnchor;
+  readable_from_ = 0;
   yard_.board.With([&](Board& board) {
     Ledger& ledger = board.ledger;
     ledger.left = forked_by && ledger.log ? Departure{ledger.log->furthest_run, *forked_by} : Departure{};
@@ -70,12 +70,24 @@ bool LogShipper::HasRoom() const {
   return yard_.transmitter.progress(Lane::kLog).queued < yard_.quota / 4 && yard_.frame_fits();
 }
 
-LogShipper::Plan LogShipper::MakePlan(const std::optional<Ledger::Log>& log, const Slot& slot) {
+// Where to read from if there is no log to go on with.
+Lsn LogShipper::FirstSegment(const Slot& slot, Lsn flushed) const {
+  const Lsn kept = layout_.SegmentStart(slot.restart_lsn);
+  // A slot that a sender has placed trails what mirrors have. One that is new on a promoted standby does not,
+  // and if this sender is new too, the mirrors wait where the old primary's log ended.
+  const Lsn promoted_in = std::min(kept, layout_.SegmentStart(spans_.back().begin));
+  if (kept != slot.restart_lsn && promoted_in > layout_.segment_bytes && readable_from_ == 0 &&
+      yard_.board.With([](const Board& board) { return board.ledger.last_break.empty(); }))
+    return promoted_in - layout_.segment_bytes;
+  return readable_from_ <= flushed ? std::max(kept, readable_from_) : kept;
+}
+
+LogShipper::Plan LogShipper::MakePlan(const std::optional<Ledger::Log>& log, const Slot& slot, Lsn flushed) {
   checks_.clear();
   leftovers_.reset();
   if (!log) {
     // The first segment only feeds the digest. A base copy always begins in a later one.
-    const Lsn from = layout_.SegmentStart(slot.restart_lsn);
+    const Lsn from = FirstSegment(slot, flushed);
     return {from, {}, from + layout_.segment_bytes};
   }
   const LogPoint& furthest = log->furthest;
@@ -110,6 +122,10 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
   if (yard_.transmitter.Broken(board.log_run)) EndRun();
   const std::optional<Ledger::Log>& log = board.ledger.log;
   layout_ = source.layout();
+  if (std::exchange(life_, source.life()) != source.life()) {
+    reach_ = Reach::kAnchor;
+    readable_from_ = 0;
+  }
   // A primary that was deposed may boot again. While it can commit nothing, it is not the plant.
   const auto fork = [&](const std::string& reason, Lsn forked_by) -> Result<> {
     TRY(source.ProveInService());
@@ -123,10 +139,10 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
   }
 
   const std::string history = TRY(source.History(source.timeline()));
-  const auto spans = TRY(ParseTimelineHistory(source.timeline(), history));
+  spans_ = TRY(ParseTimelineHistory(source.timeline(), history));
   if (log) {
     const LogPoint& furthest = log->furthest;
-    const Lsn left = LeftTimeline(spans, furthest);
+    const Lsn left = LeftTimeline(spans_, furthest);
     if (source.flushed() < furthest.lsn) {
       return fork(
           fmt::format("the log has forked: the primary's WAL ends at {}, but WAL up to {} was shipped",
@@ -140,7 +156,16 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
     }
   }
 
-  const Plan plan = MakePlan(log, TRY(source.EnsureSlot()));
+  // pg_resetwal can change their size. If the positions fit the new one too, the WAL turns out to be gone.
+  if (log && (log->proof_from % layout_.segment_bytes != 0 || log->sent <= layout_.segment_bytes))
+    return Break("the log has a gap: the size of the primary's WAL segments has changed", wall);
+
+  const Plan& plan = plan_ = MakePlan(log, TRY(source.EnsureSlot()), source.flushed());
+  histories_.clear();
+  for (const TimelineSpan& span : spans_) {
+    if (span.end > std::max(span.begin, plan.from))
+      histories_[span.timeline] = TRY(source.History(span.timeline));
+  }
   if (writer_ && (!last_cut_ || last_cut_->lsn != plan.ship_from)) EndRun();
   if (!writer_) {
     writer_.emplace(yard_.board.With([&](Board& b) { return b.log_start = plan.ship_from, b.log_run; }),
@@ -151,7 +176,8 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
   checker_.emplace(layout_, plan.from, plan.previous);
   const bool on_trust = log && reach_ == Reach::kLastSegment;
   if (on_trust) cutter_->Learn(log->furthest.anchor.earlier);
-  heir_ = on_trust && SpanHolding(spans, plan.from).timeline < source.timeline();
+  timeline_ = SpanHolding(spans_, plan.from).timeline;
+  heir_ = on_trust && timeline_ < source.timeline();
 
   yard_.board.With([&](Board& b) {
     b.timeline = source.timeline();
@@ -159,15 +185,18 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
     b.reconnections.emplace(b.copy.bytes, plan.ship_from);
   });
   spdlog::info("shipping WAL from {} in run {}", FormatLsn(plan.ship_from), FormatRun(writer_->run()));
-  return Stream(source, SpanHolding(spans, plan.from).timeline, plan.from);
+  return Stream(source);
 }
 
-Result<> LogShipper::Stream(LogSource& source, Timeline timeline, Lsn from) {
-  if (from != cutter_->received())
-    return Fail(fmt::format("timeline {} begins at an unexpected position", timeline));
-  timeline_ = timeline;
-  history_ = TRY(source.History(timeline));
-  return source.StartStreaming(timeline, from);
+// A segment in which timelines part is only sure to be there in the newest one's file, which begins with a
+// copy of the others. Nor can the server be left to end a timeline: a later restore may have left it earlier.
+Result<> LogShipper::Stream(LogSource& source) {
+  const Lsn from = cutter_->received();
+  const Lsn segment = layout_.SegmentStart(from);
+  const TimelineSpan span = SpanHolding(spans_, segment + layout_.segment_bytes - 1);
+  stream_end_ = layout_.SegmentStart(span.end);
+  // From a segment's start, no message straddles that end, beyond which the server may find no file.
+  return source.StartStreaming(span.timeline, span.end == TimelineSpan::kOpen ? from : segment);
 }
 
 // Runs before the cutter sees the same bytes, so nothing is added to a run until its end has been confirmed.
@@ -202,7 +231,7 @@ Result<> LogShipper::Check(ByteView wal, WallTime wall) {
 
 Result<StreamEvent> LogShipper::Read(LogSource& source, Instant deadline) {
   if (waiting_ && !HasRoom()) return source.Pause(deadline);
-  if (waiting_.exchange(false)) TRY(source.StartStreaming(timeline_, cutter_->received()));
+  if (waiting_.exchange(false)) TRY(Stream(source));
   return source.Read(deadline);
 }
 
@@ -212,30 +241,41 @@ Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant n
     return Fail("the spool lost WAL that was not yet safe, so it is read from the primary again",
                 "check the disk");
   }
-  if (event.kind == StreamEvent::Kind::kData) {
-    TRY(Check(event.bytes, wall));
-    TRY(cutter_->Add(timeline_, event.bytes, [&, from = cutter_->received()](const WalRecord& record) {
-      yard_.NoteRecord(record, RedoPoint(layout_, record, from, event.bytes));
-      if (const auto database = ChangedDatabase(layout_, record, from, event.bytes))
-        yard_.board.With([&](Board& board) { board.changed_databases.insert(*database); });
-    }));
-    gather_until_ = cutter_->received() < event.server_end ? now + kLongestPause : now;
-  }
+  if (event.kind == StreamEvent::Kind::kData) TRY(TakeWal(source, event, now, wall));
   if (leftovers_ && checks_.empty()) TRY(Reissue(source, event.server_end, now, wall));
-  const bool switching = event.kind == StreamEvent::Kind::kTimelineEnd;
-  const size_t waits = switching ? SIZE_MAX : event.kind == StreamEvent::Kind::kIdle ? 1 : 0;
-  TRY(CutFrames(switching || now >= CutDue(), waits, now, wall));
-  // A stream that is paused at the end of its timeline tells of that again.
-  if (switching && !waiting_) {
-    if (cutter_->Unshipped()) return Break(fmt::format("timeline {} ends inside a record", timeline_), wall);
-    TRY(Stream(source, event.next_timeline, event.next_start));
-  }
+  TRY(CutFrames(now >= CutDue(), event.kind == StreamEvent::Kind::kIdle ? 1 : 0, now, wall));
   if (streaming()) Publish(source, event.server_end);
   if (checks_.empty()) {
     reach_ = Reach::kAnchor;
     MoveSlot(source, event.server_end, now);
   }
   return {};
+}
+
+Result<> LogShipper::TakeWal(LogSource& source, const StreamEvent& event, Instant now, WallTime wall) {
+  for (Lsn from = cutter_->received(); from < std::min(event.start + event.bytes.size(), stream_end_);
+       from = cutter_->received()) {
+    const TimelineSpan span = SpanHolding(spans_, from);
+    if (span.timeline != timeline_) {
+      if (leftovers_ && checks_.empty()) TRY(Reissue(source, event.server_end, now, wall));
+      TRY(CutFrames(true, SIZE_MAX, now, wall));
+      if (waiting_) return {};  // The rest is read again.
+      if (cutter_->Unshipped())
+        return Break(fmt::format("timeline {} ends inside a record", timeline_), wall);
+      timeline_ = span.timeline;
+    }
+    const ByteView rest = event.bytes.subspan(from - event.start);
+    const ByteView wal = rest.first(std::min<uint64_t>(rest.size(), std::min(span.end, stream_end_) - from));
+    TRY(Check(wal, wall));
+    Result<> added = cutter_->Add(timeline_, wal, [&](const WalRecord& record) {
+      yard_.NoteRecord(record, RedoPoint(layout_, record, from, wal));
+      if (const auto database = ChangedDatabase(layout_, record, from, wal))
+        yard_.board.With([&](Board& board) { board.changed_databases.insert(*database); });
+    });
+    if (!added) return Fail(Error{added.error().message, added.error().hint, kWalDamaged});
+  }
+  gather_until_ = cutter_->received() < event.server_end ? now + kLongestPause : now;
+  return cutter_->received() == stream_end_ ? Stream(source) : Result<>();
 }
 
 // A spare that comes to work goes on over the same connection, in a new run.
@@ -286,7 +326,7 @@ Result<> LogShipper::CutFrames(bool everything, size_t waits, Instant now, WallT
       break;
     }
     FrameNotes notes;
-    if (!last_cut_ || last_cut_->timeline != timeline_) notes.history = history_;
+    if (!last_cut_ || last_cut_->timeline != timeline_) notes.history = histories_.at(timeline_);
     // A mirror skips the frames whose WAL it has from an earlier run, and their notes with them.
     const bool first_news =
         !last_cut_ || (last_cut_->lsn <= overlap_end_ && cutter_->received() > overlap_end_);
@@ -337,7 +377,7 @@ void LogShipper::Publish(const LogSource& source, Lsn server_end) {
   const Instant heard = source.heard();
   yard_.board.With([&](Board& board) {
     if (!board.plant) news_.Notify();
-    Beacon::Plant& plant = board.plant.emplace();
+    Beacon::Plant& plant = board.plant.emplace(Beacon::Plant{});
     plant.system_id = layout_.system_id;
     plant.flushed = std::max(server_end, cutter_->received());
     plant.committed = cutter_->received() >= server_end ? cutter_->record_end() : server_end;
@@ -370,16 +410,26 @@ Error LogShipper::Detach(Error error, Instant now, WallTime wall) {
   // The last records before a shutdown must not wait for the primary to come back.
   if (cutter_ && !yard_.transmitter.Broken(writer_->run()))
     std::ignore = CutFrames(true, SIZE_MAX, now, wall);
+  // WAL that is only read for its digest can be done without.
+  const bool leading_up = cutter_ && cutter_->received() < plan_.ship_from;
   cutter_.reset();
   waiting_ = false;
   const auto log = yard_.board.With([](Board& board) { return board.plant.reset(), board.ledger.log; });
-  if (error.code != kWalRemoved || !log) return error;
+  if (error.code != kWalRemoved && !(error.code == kWalDamaged && leading_up)) return error;
+  if (!log) {
+    if (leading_up) readable_from_ = std::max(readable_from_, plan_.ship_from);
+    return error;
+  }
 
   // A slot that is lost in mid-stream may have left all that we need, so only a failed comparison counts.
   if (checks_.empty()) return error;
   if (reach_ != Reach::kLastSegment) {
     reach_ = static_cast<Reach>(static_cast<int>(reach_) + 1);
     return {error.message, {}, kRetry};
+  }
+  if (error.code == kWalDamaged) {
+    reach_ = Reach::kAnchor;  // A sound copy may be put in its place.
+    return error;
   }
   return Break(fmt::format("the log has a gap: the primary no longer has the WAL around {}",
                            FormatLsn(log->furthest.lsn)),

@@ -2,8 +2,10 @@
 
 #include <atomic>
 #include <deque>
+#include <map>
 
 #include "base/allowance.h"
+#include "postgres/client/timeline_history.h"
 #include "sender/board.h"
 #include "sender/log_cutter.h"
 #include "sender/log_source.h"
@@ -55,8 +57,10 @@ class LogShipper {
     Lsn ship_from = 0;
   };
 
-  Plan MakePlan(const std::optional<Ledger::Log>& log, const Slot& slot);
-  Result<> Stream(LogSource& source, Timeline timeline, Lsn from);
+  Plan MakePlan(const std::optional<Ledger::Log>& log, const Slot& slot, Lsn flushed);
+  Lsn FirstSegment(const Slot& slot, Lsn flushed) const;
+  Result<> Stream(LogSource& source);
+  Result<> TakeWal(LogSource& source, const StreamEvent& event, Instant now, WallTime wall);
   Result<> Check(ByteView wal, WallTime wall);
   Instant CutDue() const;
   // Waits for up to `waits` frames that are still being packed.
@@ -93,14 +97,19 @@ class LogShipper {
   };
   std::deque<Sent> sent_;  // What the ledger on disk has said lately.
 
-  // How much of the WAL that we would like to read again the primary has turned out to have.
+  // How much of the WAL that we would like to read again the primary has turned out to have, in this life.
+  uint64_t life_ = 0;
   enum class Reach { kAnchor, kSlot, kDigest, kLastSegment } reach_ = Reach::kAnchor;
+  Lsn readable_from_ = 0;  // The same, if there is no log.
 
   // The connection.
   WorkPool* packers_ = nullptr;
   WalLayout layout_;
-  Timeline timeline_ = 0;
-  std::string history_;
+  std::vector<TimelineSpan> spans_;
+  std::map<Timeline, std::string> histories_;
+  Plan plan_;
+  Timeline timeline_ = 0;  // Of the WAL that is being read.
+  Lsn stream_end_ = 0;     // From here on, another timeline's files must be asked for.
   std::optional<LogCutter> cutter_;
   std::atomic<bool> waiting_ = false;
   std::optional<LogHasher> checker_;

@@ -213,6 +213,68 @@ TEST_F(SenderTest, AFailoverIsNoBreak) {
   EXPECT_EQ(Describe().plant->cut.lsn, plant.flushed());
 }
 
+TEST_F(SenderTest, ManyFailoversInOneSegmentAreNoBreak) {
+  plant.Fill(kWalSegment);
+  Run(2s);
+  for (const bool sender_looks : {true, true, false, false, true}) {
+    plant.Failover(plant.flushed());
+    plant.Fill(1000);
+    if (sender_looks) Run(2s);
+  }
+  EXPECT_EQ(ledger().last_break, "");
+  EXPECT_EQ(Describe().plant->cut, plant.wal().PointAt(plant.flushed()));
+  std::set<Timeline> shipped;
+  Spool::Cursor cursor;
+  for (Lsn at = 2 * kWalSegment; at < plant.flushed();) {
+    const FrameHeader header = sender->yard().spool.Read(Describe().run, at, cursor)->value().header();
+    EXPECT_EQ(header.timeline, SpanHolding(plant.wal().timelines(), at).timeline);
+    EXPECT_EQ(header.timeline, SpanHolding(plant.wal().timelines(), header.end - 1).timeline);
+    shipped.insert(header.timeline);
+    at = header.end;
+  }
+  EXPECT_EQ(shipped.size(), 6);
+}
+
+TEST_F(SenderTest, ABacklogThatWaitsForTheLinkCrossesTimelines) {
+  settings.quota = 1 << 20;
+  Restart();
+  Run(1s);
+  for (int i = 0; i < 12; ++i) {
+    plant.Fill(3 * kWalSegment + 5000, 2000, 1);
+    plant.Failover(plant.flushed());
+  }
+  Run(60s);
+  EXPECT_EQ(ledger().last_break, "");
+  EXPECT_EQ(ledger().log->sent, plant.flushed());
+}
+
+TEST_F(SenderTest, ANewSenderOnAPromotedStandbyShipsFromWhereTheOldLogEnded) {
+  const Lsn shipped = plant.Fill(3 * kWalSegment);
+  Run(2s);
+  plant.Failover(shipped);
+  ASSERT_TRUE(disk.Remove(settings.data_dir));
+  Restart();
+  Run(2s);
+  EXPECT_EQ(Spooled(), Intervals(Interval(plant.layout().SegmentStart(shipped), plant.flushed())));
+}
+
+TEST_F(SenderTest, ANewSenderOnAPromotedStandbyThatKeptNothingShipsFromItsSlot) {
+  const Lsn shipped = plant.Fill(3 * kWalSegment);
+  plant.Failover(shipped, shipped);
+  plant.Fill(2 * kWalSegment);
+  Run(2s);
+  EXPECT_EQ(Spooled(),
+            Intervals(Interval(plant.layout().SegmentStart(shipped) + kWalSegment, plant.flushed())));
+}
+
+TEST_F(SenderTest, TheSlotOnAPromotedStandbyTrailsTheLogAtOnce) {
+  const Lsn shipped = plant.Fill(3 * kWalSegment);
+  Run(10s);
+  plant.Failover(shipped);
+  Run(100ms);
+  EXPECT_LT(plant.slot(), plant.layout().SegmentStart(shipped));
+}
+
 TEST_F(SenderTest, ARestoredPrimaryThatHasOvertakenTheLogIsAFork) {
   const FakePlant::Image image = plant.Snapshot();
   const Lsn shipped = plant.Fill(2000);

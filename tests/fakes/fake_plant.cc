@@ -65,6 +65,7 @@ class FakePlant::Stream final : public LogSource {
       return Fail(
           fmt::format("{} on timeline {} is not in this server's history", FormatLsn(start), timeline));
     }
+    if (start == span->end) return Fail(fmt::format("timeline {} ends at {}", timeline, FormatLsn(start)));
     span_ = span - spans.begin();
     position_ = start;
     return {};
@@ -78,12 +79,11 @@ class FakePlant::Stream final : public LogSource {
     const Lsn timeline_end = wal_.timelines()[*span_].end;
     const Lsn available = std::min(timeline_end, wal_.end());
     StreamEvent event{.start = position_, .server_end = wal_.end()};
-    if (position_ == timeline_end) {
-      event.kind = StreamEvent::Kind::kTimelineEnd;
-      event.next_timeline = wal_.timelines()[*std::exchange(span_, {}) + 1].timeline;
-      event.next_start = position_;
-    } else if (position_ < available) {
-      if (position_ < plant_.oldest_) return Removed(position_);
+    if (position_ == timeline_end) return Fail("the primary ended the stream");
+    if (position_ < available) {
+      if (position_ < plant_.oldest_ || !HasFile()) return Removed(position_);
+      if (*slot_ != layout().SegmentStart(*slot_) && position_ < layout().SegmentStart(*slot_))
+        slot_ = layout().SegmentStart(position_);
       const uint64_t page = layout().page_bytes;
       position_ = std::min(available, (position_ / page + kPagesInMessage) * page);
       const ByteView bytes = wal_.Read(event.start, position_);
@@ -102,6 +102,14 @@ class FakePlant::Stream final : public LogSource {
   }
 
  private:
+  // A server reads the last segment of a timeline from the next one's file, and keeps only the newest.
+  bool HasFile() const {
+    const auto& spans = wal_.timelines();
+    const Lsn segment = layout().SegmentStart(position_);
+    const size_t file = *span_ + (layout().SegmentStart(spans[*span_].end) == segment ? 1 : 0);
+    return spans[file] == SpanHolding(spans, segment + layout().segment_bytes - 1);
+  }
+
   Result<> Alive() const {
     if (connection_ != plant_.connections_) return Fail("the server closed the connection");
     return {};

@@ -45,17 +45,23 @@ TEST(FakePlantTest, TheSlotKeepsWalUntilItIsLost) {
   EXPECT_EQ(source->Read({}).error().code, kWalRemoved);
 }
 
-TEST(FakePlantTest, AStreamEndsWithItsTimeline) {
+TEST(FakePlantTest, AStreamEndsWithItsTimelineAndOnlyTheNewestFileOfASegmentIsKept) {
   FakePlant plant;
   const Lsn switch_point = plant.Fill(2000);
   plant.Failover(switch_point);
-  const auto source = plant.Connect().value();
+  auto source = plant.Connect().value();
   ASSERT_TRUE(source->EnsureSlot());
   ASSERT_TRUE(source->StartStreaming(1, plant.oldest()));
   EXPECT_EQ(source->Read({})->bytes.size(), switch_point - plant.oldest());
-  const StreamEvent end = source->Read({}).value();
-  EXPECT_EQ(end.next_timeline, 2);
-  EXPECT_EQ(end.next_start, switch_point);
+  EXPECT_FALSE(source->Read({}));
+
+  plant.Failover(plant.flushed());
+  source = plant.Connect().value();
+  ASSERT_TRUE(source->EnsureSlot());
+  ASSERT_TRUE(source->StartStreaming(1, plant.oldest()));
+  EXPECT_EQ(source->Read({}).error().code, kWalRemoved);
+  ASSERT_TRUE(source->StartStreaming(3, plant.oldest()));
+  EXPECT_EQ(source->Read({})->bytes.size(), plant.flushed() - plant.oldest());
 }
 
 }  // namespace

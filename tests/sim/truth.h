@@ -58,7 +58,9 @@ class Truth {
   // known only once the sender has a slot again.
   bool upset = false;
   Lsn resumes_from = UINT64_MAX;  // What the sender knew to be both sent and durable when it last connected.
-  Lsn slot_made_in = 0;           // The first segment that the slot kept.
+  // Whether a run had cause to skip WAL when it began. The plant may change again before its frames leave.
+  std::map<RunId, bool> may_skip;
+  Lsn slot_made_in = 0;  // The first segment that the slot kept.
 
  private:
   const FakePlant& plant_;

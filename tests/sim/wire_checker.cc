@@ -53,13 +53,17 @@ void WireChecker::CheckName(const Packet& packet) {
     world_.Violation("a symbol has two contents: {} of run {}", id, FormatRun(packet.range.segment.run));
 }
 
+bool WireChecker::MaySkip() const {
+  const Truth& truth = world_.truth;
+  return sent_ == 0 || truth.MayBreakAt({truth.present().history, std::min(sent_, truth.resumes_from)});
+}
+
 void WireChecker::CheckContinuity(const Packet& packet) {
   const auto header = Frame::Peek(packet.payload);
   if (!header) return world_.Violation("a frame does not begin with its header");
   if (header->kind != FrameKind::kLog) return;
-  const Truth& truth = world_.truth;
-  if (sent_ != 0 && header->start > sent_ &&
-      !truth.MayBreakAt({truth.present().history, std::min(sent_, truth.resumes_from)}))
+  const auto began = world_.truth.may_skip.find(packet.range.segment.run);
+  if (header->start > sent_ && !MaySkip() && (began == world_.truth.may_skip.end() || !began->second))
     world_.Violation("the sender skipped WAL: from {} to {}", FormatLsn(sent_), FormatLsn(header->start));
   sent_ = std::max(sent_, header->end);
 }

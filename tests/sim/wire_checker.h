@@ -18,6 +18,9 @@ class WireChecker {
   // The end of the furthest WAL that has left.
   Lsn sent() const { return sent_; }
 
+  // Whether the log, as the plant now is, need not go on from there.
+  bool MaySkip() const;
+
  private:
   void CheckRate(size_t wire_bytes);
   void CheckNonce(ByteView datagram);

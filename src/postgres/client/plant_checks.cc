@@ -153,16 +153,17 @@ bool NamesUs(std::string_view standby_names) {
 
 Result<std::optional<SlotState>> ReadSlot(Connection& sql, const std::string& slot) {
   const Rows rows = TRY(
-      sql.Query("SELECT slot_type, wal_status, restart_lsn, greatest(pg_current_wal_lsn() - restart_lsn, 0)"
-                " FROM pg_replication_slots WHERE slot_name = $1",
+      sql.Query("SELECT slot_type, wal_status, restart_lsn, greatest(pg_current_wal_lsn() - restart_lsn, 0),"
+                " restart_lsn > pg_current_wal_insert_lsn() FROM pg_replication_slots WHERE slot_name = $1",
                 {slot}));
   if (rows.empty()) return std::nullopt;
-  const Row row = TRY(OnlyRow(rows, 4));
+  const Row row = TRY(OnlyRow(rows, 5));
   if (row[0] != "physical") {
     return Unsafe(fmt::format("replication slot \"{}\" is a logical slot, so another program's", slot),
                   "give pgdiode another slot name");
   }
-  if (row[1] == "lost" || row[2].empty()) return SlotState{};
+  // A slot outlives pg_wal, and the WAL that is begun in place of that may end before it.
+  if (row[1] == "lost" || row[2].empty() || row[4] == "t") return SlotState{};
   return SlotState{TRY(ParseLsn(row[2])), static_cast<uint64_t>(TRY(ParseInteger(row[3])))};
 }
 

@@ -117,7 +117,6 @@ Result<> Primary::ProveInService() {
 
 Result<> Primary::StartStreaming(Timeline timeline, Lsn start) {
   if (streaming_) TRY(StopStreaming());
-  ended_at_start_.reset();
 
   // The server moves the slot to whatever we report, backwards too, so we must know where it is.
   kept_ = TRY(SlotPosition());
@@ -137,15 +136,12 @@ Result<> Primary::StartStreaming(Timeline timeline, Lsn start) {
     }
     return Fail(NoteRefusal(reply.error()));
   }
-  if (reply->kind == Reply::Kind::kCopyBoth) {
-    streaming_ = true;
-    status_due_ = last_heard_ = Now();
-    shutdown_check_due_ = Now() + kShutdownCheckInterval;
-    return ArmWatchdog();
-  }
-  TRY(replication_.Finish());
-  ended_at_start_ = TRY(TimelineEnd(std::move(reply->rows)));
-  return {};
+  if (reply->kind != Reply::Kind::kCopyBoth)
+    return replication_.Abandon({fmt::format("timeline {} ends at {}", timeline, FormatLsn(start))});
+  streaming_ = true;
+  status_due_ = last_heard_ = Now();
+  shutdown_check_due_ = Now() + kShutdownCheckInterval;
+  return ArmWatchdog();
 }
 
 // The kernel has no timeout for a Unix-domain socket.
@@ -178,12 +174,13 @@ Result<> Primary::StopStreaming() {
     if (message.kind == CopyMessage::Kind::kNone)
       return replication_.Abandon({"the primary has gone silent"});
   }
-  TRY(replication_.Finish());
+  // The server may have failed on WAL beyond what was read. If the connection is lost, the next command says
+  // so.
+  std::ignore = replication_.Finish();
   return {};
 }
 
 Result<StreamEvent> Primary::Read(Instant deadline) {
-  if (ended_at_start_) return *std::exchange(ended_at_start_, std::nullopt);
   if (!streaming_) return Fail("the stream of WAL has ended or has not been started");
   while (true) {
     const Instant now = Now();
@@ -192,7 +189,7 @@ Result<StreamEvent> Primary::Read(Instant deadline) {
 
     if (held_.empty()) {
       const CopyMessage message = TRY(replication_.ReadCopy(std::min(deadline, status_due_)));
-      if (message.kind == CopyMessage::Kind::kEnd) return TakeEndOfStream();
+      if (message.kind == CopyMessage::Kind::kEnd) return Fail(TakeEndOfStream());
       if (message.kind == CopyMessage::Kind::kData) {
         TRY(TakeMessage(message.bytes));
       } else if (now - last_heard_ > kGiveUpAfterSilence) {
@@ -288,30 +285,25 @@ Result<> Primary::TakeMessage(ByteView message) {
     return replication_.Abandon({fmt::format("the primary sent a message of type {} for {} when {} was due",
                                              type, FormatLsn(start), FormatLsn(received_))});
   }
-  if (type == 'w') held_ = in.rest();
+  if (type != 'w') return {};
+  held_ = in.rest();
+  // No checkpoint lies at a segment's first byte, and that is where a sender puts its slot.
+  if (start < layout().SegmentStart(kept_) && kept_ != layout().SegmentStart(kept_)) {
+    kept_ = layout().SegmentStart(start);
+    return replication_.WriteCopy({StatusMessage(kept_, kept_, false), StatusMessage(received_, 0, false)});
+  }
   return {};
 }
 
-Result<StreamEvent> Primary::TakeEndOfStream() {
+Error Primary::TakeEndOfStream() {
   streaming_ = false;
   watchdog_.reset();
-  // Only at the end of a timeline does the server wait for us to end the COPY too.
   const Result<Reply> reply = replication_.NextReply();
-  if (!reply && !reply.error().code.empty()) return Fail(NoteRefusal(reply.error()));
-  if (!reply || reply->kind != Reply::Kind::kCopyIn) {
-    return replication_.Abandon({fmt::format(
-        "the primary ended the stream at {}, as it does when it shuts down", FormatLsn(received_))});
-  }
-  TRY(replication_.EndCopy());
-  return TimelineEnd(TRY(replication_.Finish()));
-}
-
-Result<StreamEvent> Primary::TimelineEnd(Rows rows) const {
-  const Row row = TRY(OnlyRow(std::move(rows), 2));
-  StreamEvent event = Event(StreamEvent::Kind::kTimelineEnd);
-  event.next_timeline = static_cast<Timeline>(TRY(ParseInteger(row[0])));
-  event.next_start = TRY(ParseLsn(row[1]));
-  return event;
+  if (!reply && !reply.error().code.empty()) return NoteRefusal(reply.error());
+  return replication_
+      .Abandon({fmt::format("the primary ended the stream at {}, as it does when it shuts down",
+                            FormatLsn(received_))})
+      .value();
 }
 
 }  // namespace pgdiode

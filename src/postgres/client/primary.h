@@ -19,6 +19,8 @@ namespace pgdiode {
 
 // Error::code for WAL that the server no longer has.
 inline constexpr const char* kWalRemoved = "58P01";
+// The same for WAL that it has, but cut short or invalid.
+inline constexpr const char* kWalDamaged = "XX001";
 
 struct Slot {
   Lsn restart_lsn = 0;   // The slot keeps the WAL from the start of this position's segment.
@@ -26,7 +28,7 @@ struct Slot {
 };
 
 struct StreamEvent {
-  enum class Kind { kData, kIdle /* The deadline came. */, kTimelineEnd };
+  enum class Kind { kData, kIdle /* The deadline came. */ };
 
   Kind kind = Kind::kIdle;
   Lsn start = 0;   // Of `bytes`. Data is contiguous from where streaming started.
@@ -34,9 +36,6 @@ struct StreamEvent {
   // The end of the WAL that may be read. Every commit that had returned by heard() lies before it. Set for
   // every kind.
   Lsn server_end = 0;
-  // For kTimelineEnd: streaming is over, and can be started again here.
-  Timeline next_timeline = 0;
-  Lsn next_start = 0;
 };
 
 // The plant's writable server, as the source of WAL. It gives none that a synchronous standby has yet to
@@ -66,6 +65,10 @@ class Primary {
 
   // Streams through the slot. If already streaming, it stops that first. This, or a later Read(), fails with
   // kWalRemoved if the WAL is no longer there, and with kUnconfirmed if a synchronous standby is away.
+  // The caller must leave an old timeline by itself, since the server may send it beyond its true end.
+  //
+  // A new slot begins at the last checkpoint, which may be after WAL that is still needed. So one that has
+  // never been moved goes back to `start`, once the server has shown that it has that WAL.
   Result<> StartStreaming(Timeline timeline, Lsn start);
   // Returns the next event, by `deadline` at the latest. It also answers the server, so call it at least
   // every few seconds: the server drops a client after 10 s of silence, lest it hold up a shutdown.
@@ -73,7 +76,7 @@ class Primary {
   // For a caller that can take no WAL for now. It stops streaming, since a stream that is not read would hold
   // the server up, and gives an idle event at `deadline`. StartStreaming() goes on, in the same life.
   Result<StreamEvent> Pause(Instant deadline);
-  // Lets the server recycle the WAL before `lsn`. The slot never moves back, nor beyond what has been read.
+  // Lets the server recycle the WAL before `lsn`. It never moves the slot back, nor past what was read.
   void Keep(Lsn lsn) { keep_ = std::max(keep_, lsn); }
 
  private:
@@ -90,8 +93,7 @@ class Primary {
   Result<> AwaitClearance(Instant deadline);
   StreamEvent Release();
   StreamEvent Event(StreamEvent::Kind kind) const;
-  Result<StreamEvent> TakeEndOfStream();
-  Result<StreamEvent> TimelineEnd(Rows rows) const;
+  Error TakeEndOfStream();
 
   PrimaryConfig config_;
   std::stop_token stop_;
@@ -101,7 +103,6 @@ class Primary {
 
   bool streaming_ = false;
   std::unique_ptr<Watchdog> watchdog_;
-  std::optional<StreamEvent> ended_at_start_;  // Streaming began at the very end of a timeline.
   std::unique_ptr<Confirmer> confirmer_;
   Confirmer::Word word_;
   Lsn received_ = 0;  // And given to the caller.

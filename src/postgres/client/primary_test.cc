@@ -103,6 +103,26 @@ TEST_F(PrimaryTest, StreamsTheBytesOfTheWalFiles) {
   EXPECT_TRUE(files.starts_with(wal));
 }
 
+TEST_F(PrimaryTest, APausedStreamTellsOfNewWalGoesOnWhereItWasAndHoldsUpNoShutdown) {
+  Start();
+  WriteWal(server, 30);
+  ASSERT_TRUE(ReadTo(start + 1));
+  ASSERT_TRUE(primary.Pause(Now()));
+  WriteWal(server, 1);
+  const Lsn end = Flushed(server);
+  const Instant written = Now();
+  while (primary.Pause(Now() + 20ms).value().server_end < end || primary.heard() < written)
+    ASSERT_LT(Now(), written + 60s);
+  ASSERT_TRUE(primary.StartStreaming(1, End()));
+  ASSERT_TRUE(ReadTo(end));
+
+  WriteWal(server, 30);
+  ASSERT_TRUE(primary.Pause(Now()));
+  server.Stop();
+  const Instant stopped = Now();
+  while (primary.Pause(Now() + 20ms)) ASSERT_LT(Now(), stopped + 60s);
+}
+
 TEST_F(PrimaryTest, SlotMovesOnlyForwardsAndOnlyWhenTold) {
   Start();
   const Lsn made_at = SlotPosition();
@@ -129,6 +149,34 @@ TEST_F(PrimaryTest, SlotMovesOnlyForwardsAndOnlyWhenTold) {
   primary.Keep(UINT64_MAX);
   AwaitStatus();
   EXPECT_LE(SlotPosition(), End());
+}
+
+TEST_F(PrimaryTest, ANewSlotGoesBackToWalThatIsReadAndAPlacedOneDoesNot) {
+  server.Set("wal_keep_size", "1GB");
+  const Lsn oldest = primary.layout().SegmentStart(Flushed(server));
+  WriteWal(server, 4);
+  server.Sql("CHECKPOINT");
+  ASSERT_GT(primary.EnsureSlot().value().restart_lsn, oldest + (3 << 20));
+  for (const Lsn from : {oldest + (1 << 20), oldest}) {
+    wal.clear();
+    ASSERT_TRUE(primary.StartStreaming(1, start = from));
+    ASSERT_TRUE(ReadTo(Flushed(server)));
+    AwaitStatus();
+    EXPECT_EQ(SlotPosition(), oldest + (1 << 20));
+    EXPECT_EQ(server.Sql("SELECT flush_lsn IS NULL FROM pg_stat_replication"), "t");
+  }
+}
+
+TEST_F(PrimaryTest, AnErrorBeyondWhatWasReadDoesNotSpoilTheNextStream) {
+  Start();
+  WriteWal(server, 3);
+  const Lsn second = start + (1 << 20);
+  ASSERT_TRUE(RealDisk().Remove(server.data_directory() / "pg_wal" / primary.layout().FileName(1, second)));
+  ASSERT_TRUE(primary.StartStreaming(1, start));
+  ASSERT_TRUE(ReadTo(second));
+  wal.clear();
+  ASSERT_TRUE(primary.StartStreaming(1, start = second + (1 << 20)));
+  EXPECT_TRUE(ReadTo(Flushed(server)));
 }
 
 TEST_F(PrimaryTest, NeverStaysASynchronousStandby) {
@@ -292,17 +340,13 @@ TEST_F(PrimaryTest, FollowsAFailover) {
   ASSERT_EQ(primary.timeline(), 2);
   EXPECT_TRUE(primary.EnsureSlot().value().created);
   const Lsn switch_point = ParseTimelineHistory(2, primary.History(2).value()).value().at(0).end;
-  for (const Lsn from : {start, switch_point}) {
-    wal.resize(from - start);
-    ASSERT_TRUE(primary.StartStreaming(1, from));
-    StreamEvent event;
-    ASSERT_TRUE(
-        Eventually([&] { return (event = ReadOnce().value()).kind == StreamEvent::Kind::kTimelineEnd; }));
-    EXPECT_EQ(event.next_timeline, 2);
-    EXPECT_EQ(event.next_start, switch_point);
-    EXPECT_EQ(End(), switch_point);
-  }
-  ASSERT_TRUE(primary.StartStreaming(2, switch_point));
+  // The old timeline is left while the server is still sending it, or has come to its end.
+  ASSERT_TRUE(primary.StartStreaming(1, start));
+  const Lsn parted_in = primary.layout().SegmentStart(switch_point);
+  wal.clear();
+  ASSERT_TRUE(ReadTo(parted_in));
+  wal.resize(parted_in - start);
+  ASSERT_TRUE(primary.StartStreaming(2, parted_in));
   standby.Sql("INSERT INTO t VALUES (2)");
   ASSERT_TRUE(ReadTo(Flushed(standby)));
   RecordScanner scanner(primary.layout(), start);

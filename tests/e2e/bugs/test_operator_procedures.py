@@ -130,9 +130,7 @@ def test_damage_is_mended_though_every_mirror_has_the_same_list_of_siblings(crea
     promise(answer == right, f"{answer} for {right}, as {status['state']} with {status['warnings']}")
 
 
-@pytest.mark.parametrize(
-    "megabytes", [16, pytest.param(64, marks=open_bug("the sender aborts on larger WAL segments"))]
-)
+@pytest.mark.parametrize("megabytes", [16, 64])
 def test_the_sender_outlives_a_change_of_the_segment_size(start_lab, megabytes):
     h = start_lab(lambda h: write(h, 4), primary_settings={"min_wal_size": "256MB"}, **SMALL).historian
     (mirror,) = h.mirrors

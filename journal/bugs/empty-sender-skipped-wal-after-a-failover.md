@@ -1,0 +1,16 @@
+# A sender with an empty disk skipped WAL after a failover
+
+**Found by** a model-run test of failovers.
+
+**How it showed.** A quiet plant failed over, and later the sender lost its disk. It began with the segment after the slot's, and every
+mirror halted on a gap.
+
+**Cause.** The slot's first segment only feeds the digest, so the slot must trail by one. A new slot begins at the last checkpoint, and
+was never moved back.
+
+**Fix.** A slot that no sender has placed goes back to where reading begins, once the server has shown that it has that WAL. That also
+keeps a backlog that only `wal_keep_size` held. A new sender on a promoted standby first tries from where the promotion was.
+So a first start soon after a failover ships WAL that no mirror needs, as much as the server has kept since.
+
+**Tests.** `tests/e2e/bugs/test_plant_timelines.py`, `ANewSlotGoesBackToWalThatIsReadAndAPlacedOneDoesNot` in `primary_test.cc`, and
+`ANewSenderOnAPromotedStandbyShipsFromWhereTheOldLogEnded` in `sender_test.cc`.
