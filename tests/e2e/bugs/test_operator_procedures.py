@@ -18,6 +18,7 @@ from story import (
 from verdict import open_bug, promise
 
 from lab import plant, wait_for
+from lab.disk import Snapshot
 
 MISSING = re.compile(r"WAL from (\S+) to (\S+) is missing")
 SMALL = {"receivers": 1, "link_mbit": 300, "buffers_mb": 32}
@@ -217,3 +218,38 @@ def test_an_import_moves_the_mirror_while_the_fibre_is_cut(start_lab, source):
 
     moved = any(newest_row(mirror) == row for _ in during(20))
     promise(moved, f"{imported.stdout}and the mirror shows row {newest_row(mirror)} of {row}")
+
+
+@pytest.mark.parametrize(
+    "gap", [False, pytest.param(True, marks=open_bug("the wish to reseed outlives the gap that raised it"))]
+)
+def test_a_mirror_that_passes_gaps_keeps_its_rows_at_a_later_fork(start_lab, gap):
+    config = {
+        "sender": {"spool.quota_mb": 32},
+        "receiver": {"spool.quota_mb": 128},
+        "mirror": {"at_a_gap": "reseed"},
+    }
+    h = start_lab(commit, config=config, primary_settings={"wal_keep_size": "1GB"}, **SMALL).historian
+    (mirror,) = h.mirrors
+    while h.receivers[0].status()["spool"]["copy_bytes"]:  # As in time it does, the first copy gives way.
+        wait_for_row(mirror, write(h, 8))
+    if gap:
+        h.proxy.cut()
+        assert carry(h, outlast_the_spool(h)).returncode == 0
+    wait_for_row(mirror, commit(h))
+    mirror.wait_for_state("live")
+    h.primary.sql("TRUNCATE notes")  # So that the next copy is small.
+
+    h.primary.stop()
+    backup = Snapshot(h.primary)
+    plant.start(h.primary)
+    row = write(h, 4)
+    wait_for_row(mirror, row)
+    h.primary.stop()
+    backup.restore()
+    plant.start(h.primary)
+    wait_for(lambda: "forked" in mirror.log(), "the mirror to see the fork")
+    wait_for_copy(h)
+
+    kept = all(newest_row(mirror) in (row, None) for _ in during(15))
+    promise(kept, f"it shows row {newest_row(mirror)} for {row}, as {mirror.status()['state']}")
