@@ -41,6 +41,7 @@ const Json& Facts() {
       {"in_beacons",
        {"The plant's clock, the cluster's system identifier, WAL positions, and whether the primary is "
         "attached",
+        "When the primary was started, and the boot and uptime of the sender's machine",
         "The sizes and limits of the slot, the spool and the backlog, a base copy's progress, and the link's "
         "rate "
         "and loss budget",
@@ -56,10 +57,8 @@ const Json& Facts() {
         "WAL "
         "segment at every archive_timeout",
         "Commits of one empty logical decoding message with the prefix pgdiode, in the sender's database, of "
-        "104 "
-        "bytes or a little more. With a synchronous standby there are 1 to 50 a second. Otherwise there is "
-        "one "
-        "when WAL has stayed unflushed for 0.3 s",
+        "104 bytes or a little more. With a synchronous standby there are 1 to 250 a second. Otherwise there "
+        "is one when WAL has stayed unflushed for 0.3 s",
         "A physical replication slot, and a checkpoint before each base copy. No table, row or setting"}}};
   // NOLINTEND(bugprone-suspicious-missing-comma)
   return facts;

@@ -41,7 +41,7 @@ Result<std::optional<Extent>> HandoverPoint(ReceiverClient& receiver, const Veri
 }
 
 Extent FurthestHeld(const Catalog& catalog) {
-  Extent furthest;
+  Extent furthest{.lsn = 1};  // Zero is for --everything.
   for (const RunSummary& run : catalog.runs) {
     const Lsn lsn = run.facts.is_copy  ? run.facts.log_start
                     : run.held.empty() ? 0
@@ -61,6 +61,11 @@ struct Revocation {
   Result<Extent> Point(const Path& path, const PlantKey& key) const {
     if (everything) return Extent{};
     if (key.revoked_at && !again) return *key.revoked_at;
+    if (key.revoked_at && key.revoked_at->lsn == 0) {
+      return Fail(
+          fmt::format("plant key {} vouches for nothing, and nodes refuse a file that takes that back", id),
+          "send a new base copy under a new key. Nothing was changed");
+    }
     if (receiver.empty()) {
       return Fail(
           "a plant key goes on vouching for what it has signed, and a receiver must say how much that is",

@@ -2,6 +2,7 @@
 #include "ops/fleet/reports.h"
 #include "ops/fleet/summary.h"
 #include "ops/fleet/table.h"
+#include "ops/keys/keys.h"
 
 namespace pgdiode {
 namespace {
@@ -14,7 +15,8 @@ struct Options {
   double timeout = Seconds(kStatusPatience);
 };
 
-// A node's keys are not read, so that anyone who can read its configuration can ask.
+// Anyone who can read a node's configuration can ask. Whoever can read its keys too is told if another node
+// answers in its place.
 Result<Fleet> WhomToAsk(const Options& options) {
   if (!options.url.empty()) return Fleet{.members = {{.address = TRY(ParseStatusUrl(options.url))}}};
   if (options.config.empty())
@@ -25,7 +27,9 @@ Result<Fleet> WhomToAsk(const Options& options) {
   if (IsFleetFile(file)) return ReadFleet(file);
   const Endpoint address = file.Address("status_listen");
   TRY(WithHint(file.FirstProblem(), "a node has a status only if that is set"));
-  return Fleet{.members = {{.address = address}}};
+  const Result<Keys> keys = LoadKeys(file.FilePath("key_file"));
+  if (!keys) return Fleet{.members = {{.address = address}}};
+  return Fleet{.members = {{keys->verifier.historian(), RoleName(keys->role), address}}, .of_one_node = true};
 }
 
 int ExitCode(const Json& status) {
@@ -36,7 +40,7 @@ int ExitCode(const Json& status) {
 // Returns the exit code.
 Result<int> ShowStatus(const Options& options) {
   Fleet fleet = TRY(WhomToAsk(options));
-  const bool one_address = fleet.members.front().historian.empty();
+  const bool one_address = fleet.of_one_node || fleet.members.front().historian.empty();
   if (!options.historian.empty()) {
     std::erase_if(fleet.members, [&](const Fleet::Member& m) { return m.historian != options.historian; });
     if (fleet.members.empty())

@@ -143,6 +143,7 @@ void Lifecycle::NoteFirstBuild() {
   const std::optional<Branch>& patched = seeder_.successor();
   std::unique_lock lock(mutex_);
   notes_ = {.replaceable = !patched, .reseeded_at = notes_.reseeded_at};
+  overruled_ = false;
   const WallTime just_before = notes_.reseeded_at - 1us;
   lock.unlock();
   if (const auto shown = records_.memory->shown(); patched && shown && shown->at < just_before) {
@@ -161,6 +162,7 @@ Result<> Lifecycle::Launch(const Path& directory, Running& place) {
   if (opening) current_directory_ = directory;
   const std::lock_guard lock(mutex_);
   place = {std::move(replica)};
+  if (opening && std::exchange(overruled_, false)) place.replica->Overrule();
   return {};
 }
 
@@ -314,6 +316,7 @@ void Lifecycle::CancelReseed() {
 void Lifecycle::Overrule() {
   const std::lock_guard lock(mutex_);
   if (current_.replica) current_.replica->Overrule();
+  overruled_ = !current_.replica;
 }
 
 Result<Replica::Loan> Lifecycle::Lend() {

@@ -91,6 +91,7 @@ class Lifecycle {
   MirrorNotes notes_;
   bool replaceable_on_disk_;  // Until that is put right, a crash could get the database replaced.
   bool open_ = false;
+  bool overruled_ = false;  // For a database that is yet to be started.
   bool at_gap_ = false;
   bool fit_to_seed_ = false;
   std::optional<Error> obstacle_;  // That keeps a database from starting.

@@ -6,6 +6,9 @@
 
 #include <charconv>
 #include <csignal>
+#include <set>
+
+#include "base/thread.h"
 
 namespace pgdiode {
 namespace {
@@ -32,6 +35,17 @@ tl::unexpected<Error> Broken(SSL* tls, int result) {
   const bool timed_out = kind == SSL_ERROR_WANT_READ || kind == SSL_ERROR_WANT_WRITE;
   return Fail(timed_out ? "it has stopped answering" : "the connection was closed");
 }
+
+using ClientRandom = std::array<uint8_t, SSL3_RANDOM_SIZE>;
+
+// Both ends of a connection have the same.
+ClientRandom ClientRandomOf(const SSL* tls) {
+  ClientRandom random{};
+  SSL_get_client_random(tls, random.data(), random.size());
+  return random;
+}
+
+Guarded<std::set<ClientRandom>> dialled;  // By this process, and still open.
 
 }  // namespace
 
@@ -79,6 +93,14 @@ Channel::Channel(Fd socket, KeyRing keys, const std::stop_token& stop)
   SetPatience(kPatience);
 }
 
+Channel::~Channel() {
+  if (dialled_) dialled.With([this](auto& all) { all.erase(ClientRandomOf(tls_.get())); });
+}
+
+bool Channel::IsFromItself() const {
+  return dialled.With([this](const auto& all) { return all.contains(ClientRandomOf(tls_.get())); });
+}
+
 void Channel::SetPatience(Duration patience) {
   const timeval limit{patience / 1s, patience % 1s / 1us};
   CHECK(SetOption(socket_, SOL_SOCKET, SO_RCVTIMEO, limit) &&
@@ -107,6 +129,8 @@ Result<std::unique_ptr<Channel>> Channel::Dial(const Endpoint& server, const Key
   }
   channel->SetPatience(kPatience);
   TRY(channel->Handshake(false));
+  channel->dialled_ = true;
+  dialled.With([&](auto& all) { all.insert(ClientRandomOf(channel->tls_.get())); });
   return channel;
 }
 

@@ -25,6 +25,11 @@ class Channel {
                                                   const std::stop_token& stop);
   static Result<std::unique_ptr<Channel>> Accept(Fd socket, const KeyRing& keys, const std::stop_token& stop);
 
+  ~Channel();
+
+  // On a server, once a request has come: whether this very process sent it. No address would show that.
+  bool IsFromItself() const;
+
   Result<> Send(ByteView message);
   // The other side's Receive() fails with this error.
   Result<> SendError(const Error& error);
@@ -51,6 +56,7 @@ class Channel {
   Fd socket_;
   KeyRing keys_;
   KeyId tag_ = 0;  // Of the key in use.
+  bool dialled_ = false;
   Owned<SSL, SSL_free> tls_;
   std::stop_callback<std::function<void()>> on_stop_;
 };

@@ -86,6 +86,8 @@ class MirrorNode final : public Node {
 
   Result<> Answer(const Request& request, Channel& channel, Spool::Cursor& /*cursor*/,
                   const std::stop_token& stop) {
+    // All mirrors may be given one list of siblings, and none may take its own word for another's.
+    if (channel.IsFromItself()) return Fail("it is this mirror itself");
     if (std::holds_alternative<SeedRequest>(request))
       return SeedSibling(TRY(lifecycle_->Lend()), *prover_, channel, stop);
     if (const auto* digest = std::get_if<DigestRequest>(&request))
@@ -120,7 +122,11 @@ class MirrorNode final : public Node {
       status["timeline"] = report->log.tip.point.timeline;
       status["received_lsn"] = FormatLsn(report->log.tip.point.lsn);
       status["replayed_lsn"] = FormatLsn(report->standby.replayed);
-      const std::optional<WallTime> data_from = report->standby.replayed_time;
+      std::optional<WallTime> data_from = report->standby.replayed_time;
+      // A standby that starts from the plant's shutdown replays no commit.
+      const Tip& tip = report->log.tip;
+      if (!data_from && tip.record_end != 0 && report->standby.replayed >= tip.record_end)
+        data_from = tip.time;
       status["data_from_ms"] = data_from ? Json(data_from->time_since_epoch() / 1ms) : Json();
       status["lag_seconds"] = report->current ? Json(Seconds(now - report->current->at)) : Json();
       status["current_as_of"] = report->current ? Json(FormatTime(report->current->plant_time)) : Json();

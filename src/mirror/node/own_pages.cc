@@ -1,5 +1,6 @@
 #include "mirror/node/own_pages.h"
 
+#include "link/spool/state_file.h"
 #include "postgres/client/backup_files.h"
 #include "postgres/files/control_file.h"
 #include "postgres/files/slice_reader.h"
@@ -9,6 +10,19 @@ namespace {
 
 static_assert(Slice::kPages == kPagesPerPiece);
 constexpr const char* kInheritedName = "inherited";
+constexpr const char* kKeeperName = "keeper";
+
+struct Keeper {
+  std::string mirror;
+  Lsn since = 0;  // Where it took the database over from another, if it did.
+};
+
+Result<std::optional<Keeper>> LoadKeeper(const Path& directory) {
+  const auto saved = TRY(LoadState(RealDisk(), directory / kKeeperName));
+  if (!saved) return std::nullopt;
+  ByteReader in(*saved);
+  return Keeper{in.Text(), in.U64()};
+}
 
 }  // namespace
 
@@ -18,14 +32,26 @@ Result<> MarkInherited(const Path& directory) {
   return RealDisk().ReplaceFile(directory / kInheritedName, "");
 }
 
+Result<> NoteKeeper(const Path& directory, const std::string& mirror, Lsn tip) {
+  const std::optional<Keeper> last = TRY(LoadKeeper(directory));
+  if (last && last->mirror == mirror) return {};
+  Bytes bytes;
+  ByteWriter out(bytes);
+  out.Text(mirror);
+  out.U64(last ? tip : 0);
+  return SaveState(RealDisk(), directory / kKeeperName, bytes);
+}
+
 Result<OwnPages::Database> OwnPages::Describe(Replica& replica) {
   const Path pgdata = PgdataOf(replica.directory());
   const Branch branch = replica.follower().branch();
   const ControlFile control = TRY(ReadControlFile(pgdata));
+  const Lsn taken_over = TRY(LoadKeeper(replica.directory())).value_or(Keeper{}).since;
+  const bool inherited = taken_over != 0 || RealDisk().Exists(replica.directory() / kInheritedName);
 
   return Database{pgdata,
                   branch.layout.system_id,
-                  {branch.copy, branch.pinned_until, RealDisk().Exists(replica.directory() / kInheritedName)},
+                  {branch.copy, std::max(branch.pinned_until, taken_over), inherited},
                   EndsOfRuns(branch),
                   control.redo,
                   branch.tip.point.lsn,

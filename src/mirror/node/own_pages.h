@@ -12,6 +12,10 @@ bool IsProvable(std::string_view path);
 // Records in a new database's directory that it is built from a sibling.
 Result<> MarkInherited(const Path& directory);
 
+// Records which mirror runs the database, whose WAL reaches `tip`. One that another has run came as a copy of
+// that mirror's directory, and so has inherited its pages too.
+Result<> NoteKeeper(const Path& directory, const std::string& mirror, Lsn tip);
+
 // The database that is in service, as a witness. Each call fails unless it is open and sound. Thread-safe.
 class OwnPages {
  public:

@@ -2,6 +2,7 @@
 
 #include "link/channel/client.h"
 #include "mirror/node/archive_feed.h"
+#include "mirror/node/own_pages.h"
 #include "mirror/node/receivers_wal.h"
 #include "mirror/node/transfers.h"
 #include "mirror/pull.h"
@@ -71,7 +72,10 @@ Result<std::unique_ptr<Activity>> RealMachine::Attend(Replica& replica) {
     services->archive =
         TRY(StartArchiveServer(*config_.archive, config_.standby.tls, {branch.layout, major_version, open}));
   }
-  services->threads.Every("disk", 1s, [&replica] { replica.Maintain(); });
+  services->threads.Every("disk", 1s, [this, &replica, tip = replica.follower().end().lsn] {
+    context_->troubles.Note("keeper", NoteKeeper(replica.directory(), config_.name, tip));
+    replica.Maintain();
+  });
   return services;
 }
 

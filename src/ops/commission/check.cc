@@ -84,6 +84,7 @@ void CheckAs(const Result<Config>& config, void (*check_role)(const Config&, Che
   if (!checkup.found.Expect(config, "config", "see pgdiode.toml(5)")) return;
   checkup.found.Ok("config", fmt::format("a {} of historian \"{}\"", RoleName(config->keys.role),
                                          config->keys.verifier.historian()));
+  checkup.claims.insert("the data_dir " + (absolute(config->data_dir) / "").lexically_normal().string());
   const bool usable = CheckDataDir(*config, checkup);
   if (usable) CheckKeys(*config, checkup.found);
   CheckPort("status_listen", config->status_listen, checkup);
@@ -113,6 +114,7 @@ void NeedSpace(const NodeConfig& config, uint64_t bytes, Checkup& checkup) {
 }
 
 void CheckPort(const char* key, const std::optional<Endpoint>& address, Checkup& checkup) {
+  if (address) checkup.claims.insert("the address " + address->Text());
   if (address && !checkup.running && checkup.found.Expect(Listen(*address), "port", "correct that address"))
     checkup.found.Ok("port", fmt::format("{} is free for {}", address->Text(), key));
 }

@@ -2,6 +2,8 @@
 // fibre.
 #pragma once
 
+#include <set>
+
 #include "ops/commission/verdicts.h"
 #include "ops/node/config.h"
 
@@ -11,6 +13,7 @@ struct Checkup {
   Checklist found;
   bool running = false;
   std::optional<SpaceNeed> space;  // To judge together with others on this machine.
+  std::set<std::string> claims;    // The ports and the directory that no other node can have as well.
 };
 
 Checkup CheckNode(const Path& config_file);

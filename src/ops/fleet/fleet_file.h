@@ -16,6 +16,7 @@ struct Fleet {
 
   std::optional<Endpoint> listen;
   std::vector<Member> members;  // A historian's are together: senders, then receivers, then mirrors.
+  bool of_one_node = false;     // It stands for a node's own file.
 };
 
 // Tells a fleet file from a node's configuration.

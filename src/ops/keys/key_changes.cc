@@ -89,7 +89,8 @@ Result<KeyChange> GenerateKeys(const std::string& historian, const Path& directo
 
 Result<KeyChange> RotatePlantKey(const Path& sender_file) {
   return Change(Holder::kSender, sender_file, {Holder::kEnrolment}, [](KeyFile& keys) -> Result<> {
-    if (keys.Signing() == &keys.plant.back()) AddPlantKey(keys);
+    if (PlantKey& last = keys.plant.back(); &last != keys.Signing()) last = {{last.key}};
+    AddPlantKey(keys);
     return {};
   });
 }

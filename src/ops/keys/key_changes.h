@@ -1,5 +1,5 @@
 // How key files are made and changed. docs/keys.md has the order of the steps. Each returns the keys as they
-// now are. None replaces a key, and each may be run again after a crash.
+// now are. None replaces a key in use, and each may be run again after a crash.
 #pragma once
 
 #include <map>
@@ -15,7 +15,7 @@ struct KeyChange {
 
 // On the plant side. These write an enrolment beside the sender's file, with the newest key.
 Result<KeyChange> GenerateKeys(const std::string& historian, const Path& directory);
-// Adds a key that waits its turn, unless one does already.
+// Adds a key that waits its turn. One that waited already may have been stolen, and loses its secrets.
 Result<KeyChange> RotatePlantKey(const Path& sender_file);
 
 // Moves on to the waiting key, and drops the secrets of the one before.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include "link/spool/state_file.h"
 
@@ -12,11 +13,32 @@ constexpr const char* kCommands = "commands";
 constexpr const char* kOwner = "owner";
 constexpr Duration kPatience = 10s;
 
-bool IsOurs(const std::string& name) {
-  const std::string stem = Path(name).stem();
-  constexpr std::array kNames = {kCommands, "spool", "scratch", "ledger",        "state",
-                                 "notes",   "keys",  "logbook", "setting-names", "time-zones"};
-  return name.starts_with("db-") || std::find(kNames.begin(), kNames.end(), stem) != kNames.end();
+// Every node keeps small records of its own, which no stranger's file can be mistaken for.
+bool IsRecord(const Path& path) {
+  const Result<std::string> content = RealDisk().ReadFile(path, 16 << 20);
+  return content && UnwrapRecord(AsBytes(*content), path).value_or(std::nullopt);
+}
+
+// Whoever gives a command holds a lock on its file while waiting. One that was left behind must not take
+// effect at some later start.
+void DropAbandonedCommands(const Path& directory) {
+  for (const std::string& command : RealDisk().List(directory).value_or(std::vector<std::string>())) {
+    const Fd file(open((directory / command).c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file || flock(file.get(), LOCK_EX | LOCK_NB) == 0)
+      std::ignore = RealDisk().Remove(directory / command);
+  }
+}
+
+// The node must be able to open it, whoever gives the command.
+Result<Fd> PostCommand(const Path& path) {
+  for (;;) {
+    Fd file(open(path.c_str(), O_RDONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0444));
+    struct stat info {};
+    if (!file || fchmod(file.get(), 0444) != 0 || flock(file.get(), LOCK_SH) != 0 ||
+        fstat(file.get(), &info) != 0)
+      return FailErrno("cannot create " + path.string());
+    if (info.st_nlink > 0) return file;
+  }
 }
 
 template <typename Done>
@@ -46,8 +68,9 @@ Result<bool> VetDataDir(const NodeConfig& config) {
   std::vector<std::string> names = TRY(disk.List(directory));
   std::erase(names, "lost+found");
   std::erase(names, std::string(kOwner) + ".new");
+  const auto is_record = [&](const std::string& name) { return IsRecord(directory / name); };
   if (!names.empty() && !disk.Exists(directory / kOwner) &&
-      !(disk.Exists(directory / kCommands) && std::all_of(names.begin(), names.end(), IsOurs))) {
+      !(disk.Exists(directory / kCommands) && std::ranges::any_of(names, is_record))) {
     return Fail(directory.string() + " holds files that are not pgdiode's",
                 "use an empty directory. Nothing was changed");
   }
@@ -76,8 +99,7 @@ Result<Fd> ClaimDataDir(const NodeConfig& config) {
 
   if (!TRY(VetDataDir(config))) TRY(SaveState(disk, directory / kOwner, AsBytes(Owner(config))));
   TRY(disk.MakeDirectories(directory / kCommands));
-  // One that was left behind must not take effect at some later start.
-  TakeCommands(directory, [](const std::string&) {});
+  DropAbandonedCommands(directory / kCommands);
   return lock;
 }
 
@@ -87,7 +109,7 @@ Result<> SendCommand(const Path& data_dir, const std::string& command) {
   const auto not_running =
       Fail("no node is running in " + data_dir.string(), "start it, and run this on its machine");
   if (!disk.Exists(path.parent_path())) return not_running;
-  TRY(disk.Open(path, Disk::Mode::kWrite));
+  const Fd waiting = TRY(PostCommand(path));
   if (WaitUntil(kPatience, [&] { return !disk.Exists(path); })) return {};
   TRY(disk.Remove(path));
   return not_running;

@@ -42,6 +42,24 @@ TEST_F(DataDirTest, ADamagedOwnerFileDoesNotLockTheNodeOut) {
   EXPECT_TRUE(Claim("receiver"));
 }
 
+TEST_F(DataDirTest, ALostOwnerFileDoesNotEitherWhateverElseTheNodeKeeps) {
+  ASSERT_TRUE(Claim("mirror"));
+  ASSERT_TRUE(RealDisk().Rename(directory / "owner", directory / "some record"));
+  site.Write("data/tls.crt", "");
+  EXPECT_TRUE(Claim("mirror"));
+}
+
+TEST_F(DataDirTest, ACommandThatIsStillAwaitedOutlivesAStart) {
+  ASSERT_TRUE(Claim("mirror"));
+  const std::jthread giver([&] { EXPECT_TRUE(SendCommand(directory, "reseed")); });
+  while (!RealDisk().Exists(directory / "commands/reseed")) Sleep(1ms, {});
+  const Fd held = Claim("mirror").value();
+  std::vector<std::string> taken;
+  for (const Instant deadline = Now() + 10s; taken.empty() && Now() < deadline; Sleep(50ms, {}))
+    TakeCommands(directory, [&](const std::string& command) { taken.push_back(command); });
+  EXPECT_THAT(taken, ElementsAre("reseed"));
+}
+
 TEST_F(DataDirTest, ACommandIsTakenOnceAndOneLeftFromBeforeTheStartNever) {
   EXPECT_EQ(SendCommand(directory, "open").error().message, "no node is running in " + directory.string());
   ASSERT_TRUE(Claim("mirror"));

@@ -36,7 +36,9 @@ Result<> KeyWatch::Check(const std::vector<KeyState>& next, bool running) const 
   for (const KeyState& was : known_) {
     const KeyState* now = Find(next, was);
     if (was.state == KeyState::kRevoked) {
-      if (!now || now->state == KeyState::kRevoked) continue;
+      // Only `--everything` leaves a key with no WAL, and nothing takes that back.
+      const bool widens = now && was.until == FormatLsn(0) && now->until != was.until;
+      if (!now || (now->state == KeyState::kRevoked && !widens)) continue;
       return Fail(fmt::format("{} accepts {}, which has been revoked", file, was.Name()),
                   "this is an old copy of the file, so use the latest");
     }

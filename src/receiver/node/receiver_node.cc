@@ -40,9 +40,11 @@ class ReceiverNode final : public Node {
     threads_.Every("health", Receiver::kTick, [this] {
       const Health health = Assess();
       health_log_.Note(health);
-      NoteImport();
       receiver_->troubles().Set("fibre", fibres_.Trouble(Now()));
-      NoteClockAndPlants();
+      NoteDecisions();
+      const auto heard = receiver_->beacon();
+      const auto plants = heard ? PlantsTrouble(*heard) : std::nullopt;
+      receiver_->troubles().Set("plants", plants ? plants->Text() : "");
       receiver_->troubles().Set(
           "base copy",
           receiver_->retention().LostLastCopy()
@@ -129,29 +131,33 @@ class ReceiverNode final : public Node {
         fmt::format("WAL from {} has not arrived, and is being repaired", FormatLsn(holes.begin()->lower()))};
   }
 
-  void NoteClockAndPlants() {
-    const ClockOffset offset = receiver_->offset();
-    if (std::exchange(offset_decided_at_, offset.decided_at) != offset.decided_at) {
-      spdlog::info("{}", offset.Describe());
-      config_.logbook->Note("clock", offset.Describe());
-    }
-    if (const Roll roll = receiver_->roll();
-        std::exchange(plant_named_at_, roll.named_at()) != roll.named_at()) {
-      const std::string text = "an operator has named the plant that sends run " + FormatRun(roll.named());
-      spdlog::info("{}", text);
-      config_.logbook->Note("plant", text);
-    }
-    const auto heard = receiver_->beacon();
-    const auto trouble = heard ? PlantsTrouble(*heard) : std::nullopt;
-    receiver_->troubles().Set("plants", trouble ? trouble->Text() : "");
+  // On disk before a command hears of its success. A disk that fails shows in the status.
+  void NoteLasting(const std::string& event, const std::string& text) const {
+    spdlog::info("{}", text);
+    config_.logbook->Note(event, text);
+    std::ignore = config_.logbook->Flush();
   }
 
-  void NoteImport() {
-    const Import media = import_.With([](Import& so_far) { return std::exchange(so_far, {}); });
-    for (const Interval& range : media.wal) {
-      config_.logbook->Note("import",
-                            fmt::format("WAL from {} to {}, signed by plant key {}", FormatLsn(range.lower()),
-                                        FormatLsn(range.upper()), fmt::join(media.keys, " and ")));
+  void NoteDecisions() {
+    const std::lock_guard lock(noting_);
+    const ClockOffset offset = receiver_->offset();
+    if (std::exchange(offset_decided_at_, offset.decided_at) != offset.decided_at)
+      NoteLasting("clock", offset.Describe());
+    if (const Roll roll = receiver_->roll();
+        std::exchange(plant_named_at_, roll.named_at()) != roll.named_at())
+      NoteLasting("plant", "an operator has named the plant that sends run " + FormatRun(roll.named()));
+  }
+
+  void NoteImport(const std::vector<Frame>& frames) const {
+    Intervals wal;
+    std::set<std::string> keys;
+    for (const Frame& frame : frames) {
+      wal.add(Interval(frame.header().start, frame.header().end));
+      keys.insert(FormatKeyId(frame.key()));
+    }
+    for (const Interval& range : wal) {
+      NoteLasting("import", fmt::format("WAL from {} to {}, signed by plant key {}", FormatLsn(range.lower()),
+                                        FormatLsn(range.upper()), fmt::join(keys, " and ")));
     }
   }
 
@@ -166,16 +172,13 @@ class ReceiverNode final : public Node {
   Result<> Answer(const Request& request, Channel& channel, Spool::Cursor& cursor,
                   const std::stop_token& stop) {
     if (const auto* describe = std::get_if<DescribeRequest>(&request)) {
-      return channel.Send(receiver_->Describe(*describe, Now()).Encode());
+      const Catalog catalog = receiver_->Describe(*describe, Now());
+      if (describe->mirror.empty()) NoteDecisions();  // It may be an operator's command.
+      return channel.Send(catalog.Encode());
     }
     if (const auto* store = std::get_if<StoreRequest>(&request)) {
       TRY(receiver_->Store(store->frames, Receiver::Origin::kMedia, Now()));
-      import_.With([&](Import& media) {
-        for (const Frame& frame : store->frames) {
-          media.wal.add(Interval(frame.header().start, frame.header().end));
-          media.keys.insert(FormatKeyId(frame.key()));
-        }
-      });
+      NoteImport(store->frames);
       return channel.Send({});
     }
     const auto* fetch = std::get_if<FetchRequest>(&request);
@@ -223,23 +226,17 @@ class ReceiverNode final : public Node {
     return busy;
   }
 
-  // What has come on removable media, and is not yet in the logbook.
-  struct Import {
-    Intervals wal;
-    std::set<std::string> keys;
-  };
-
   const ReceiverConfig config_;
   const Instant started_ = Now();
   Turnstile& solving_;
   const std::unique_ptr<Receiver> receiver_;
-  Fibres fibres_;  // It calls the receiver, so ends first.
+  Fibres fibres_;      // It calls the receiver, so ends first.
+  std::mutex noting_;  // For the next two.
   WallTime plant_named_at_ = receiver_->roll().named_at();
   WallTime offset_decided_at_ = receiver_->offset().decided_at;  // The last that is in the logbook.
   Guarded<HoleWatch> holes_;
   std::atomic<uint64_t> gathered_bytes_ = 0;
   std::atomic<uint64_t> other_keys_when_heard_ = 0;
-  Guarded<Import> import_;
   HealthLog health_log_;
   std::unique_ptr<ChannelServer> server_;
   Threads threads_;
