@@ -48,11 +48,12 @@ bool ClockOffset::Merge(const ClockOffset& other) {
 
 void ClockOffset::Follow(WallTime plant_time, Duration skew, Duration highest) {
   if (!accepted) return;
-  const Duration silence = plant_time - heard_at;
   const Duration expected = value - standing;
+  // A jump ahead is no silence, and must not hide one that comes after it has been put back.
+  const WallTime unjumped = plant_time - std::max(skew - expected, Duration{});
+  const Duration silence = unjumped - heard_at;
   const bool drifted = abs(skew - expected) <= kJitter + Drift(silence);
-  // A time that jumped ahead must not hide a silence that comes after it has been put back.
-  if (drifted || skew < expected) heard_at = std::max(heard_at, plant_time);
+  heard_at = std::max(heard_at, drifted ? plant_time : unjumped);
   if (!drifted || plant_time <= followed_at) return;
   const Duration most = Drift(std::min(plant_time - followed_at, std::max(silence, kCredit)));
   value += std::clamp(highest - expected, -most, most);
