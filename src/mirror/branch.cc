@@ -3,6 +3,12 @@
 #include <bit>
 
 namespace pgdiode {
+namespace {
+
+// `proven_until` is stored as the history file of this, which a sibling of an earlier release passes over.
+constexpr Timeline kNoTimeline = 0;
+
+}  // namespace
 
 std::optional<std::pair<RunId, Lsn>> Branch::LegAt(Lsn lsn) const {
   const auto next =
@@ -16,7 +22,10 @@ bool Branch::BeginsLeg(const FrameHeader& header) const {
 }
 
 void Branch::Advance(const FrameHeader& header, const FrameNotes& notes) {
-  if (BeginsLeg(header)) legs.push_back({header.place.segment.run, tip.point.lsn});
+  if (BeginsLeg(header)) {
+    legs.push_back({header.place.segment.run, tip.point.lsn});
+    proven_until.reset();
+  }
   if (!notes.history.empty()) histories[header.timeline] = notes.history;
   if (!notes.inventory.empty()) inventory = notes.inventory;
   tip = {header.point(), std::max(tip.record_end, header.mark), header.time};
@@ -27,7 +36,10 @@ Branch Branch::Offshoot(Timeline timeline, Lsn start, Lsn consistent_at) const {
   offshoot.pinned_until = std::max({pinned_until, consistent_at, start + 1});
   offshoot.first_timeline = timeline;
   offshoot.tip = {{0, layout.SegmentStart(start)}};
-  std::erase_if(offshoot.legs, [&](const Leg& leg) { return leg.from >= offshoot.pinned_until; });
+  // Any leg may have been left because the proof of its run ended there.
+  for (; !offshoot.legs.empty() && offshoot.legs.back().from >= offshoot.pinned_until;
+       offshoot.legs.pop_back())
+    offshoot.proven_until = offshoot.legs.back().from;
   return offshoot;
 }
 
@@ -49,6 +61,11 @@ Bytes Branch::Encode() const {
   out.U64(tip.record_end);
   out.Time(tip.time);
   out.Text(inventory);
+  if (proven_until) {
+    out.U32(kNoTimeline);
+    out.U32(sizeof(Lsn));
+    out.U64(*proven_until);
+  }
   for (const auto& [timeline, history] : histories) {
     out.U32(timeline);
     out.Text(history);
@@ -64,6 +81,8 @@ std::optional<Branch> Branch::Parse(ByteView bytes) {
   branch.tip = {LogPoint::Read(in), in.U64(), in.Time()};
   branch.inventory = in.Text();
   while (!in.rest().empty()) branch.histories.insert({in.U32(), in.Text()});
+  if (const auto proof = branch.histories.extract(kNoTimeline))
+    branch.proven_until = ByteReader(AsBytes(proof.mapped())).U64();
   const bool ordered = std::is_sorted(branch.legs.begin(), branch.legs.end(),
                                       [](const Leg& a, const Leg& b) { return a.from < b.from; });
   if (!in.ok() || !ordered || !branch.LegAt(branch.tip.point.lsn) ||
@@ -76,6 +95,16 @@ std::optional<Branch> Branch::Parse(ByteView bytes) {
     return std::nullopt;
   }
   return branch;
+}
+
+Kinship Continue(LogHasher& hasher, Timeline timeline, const FrameHeader& header,
+                 const Frame::Opened& opened) {
+  // A commit after the joint is the frame's own, and proves nothing.
+  const Anchor at_joint = hasher.NextAnchor();
+  hasher.Add(ByteView(opened.content).subspan(hasher.position() - header.start));
+  hasher.Learn(opened.notes.earlier);
+  return Compare({std::max(header.timeline, timeline), header.end, hasher.digest(), at_joint},
+                 {header.timeline, header.end, header.digest, {.earlier = opened.notes.earlier}});
 }
 
 }  // namespace pgdiode

@@ -33,6 +33,8 @@ struct Branch {
   Tip tip;
   std::map<Timeline, std::string> histories;
   std::string inventory;
+  // If the last leg's run was taken on the Scout's proof: it may be a clone's beyond this.
+  std::optional<Lsn> proven_until;
 
   // The leg that holds `lsn`, and where it ends. There is none before the first.
   std::optional<std::pair<RunId, Lsn>> LegAt(Lsn lsn) const;
@@ -48,5 +50,10 @@ struct Branch {
   Bytes Encode() const;
   static std::optional<Branch> Parse(ByteView bytes);
 };
+
+// Adds to `hasher` what the frame holds beyond it, and says whether the two are one history. `timeline` is
+// that of the last byte hashed.
+Kinship Continue(LogHasher& hasher, Timeline timeline, const FrameHeader& header,
+                 const Frame::Opened& opened);
 
 }  // namespace pgdiode

@@ -13,7 +13,10 @@ constexpr size_t kStepBytes = 256 << 10;
 
 void BranchWriter::Publish() {
   parts_.holdings.With([&](Holdings& held) {
-    if (held.tip() != branch_.tip.point.lsn) held.unproven.clear();
+    if (held.tip() != branch_.tip.point.lsn) {
+      held.unproven.clear();
+      held.scout.Restart(branch_.tip.point.lsn);
+    }
     held.anchor_lost = anchor_lost_;
     held.branch = branch_;
     held.hashed = hasher_.has_value();
@@ -92,6 +95,13 @@ Result<> BranchWriter::Commit(Draft draft) {
   Branch longer = branch_;
   for (const auto& [header, opened] : draft.frames) longer.Advance(header, opened.notes);
   longer.tip.point.anchor = draft.tip.anchor;
+  if (longer.legs.size() > branch_.legs.size() || longer.proven_until) {
+    parts_.holdings.With([&](const Holdings& held) {
+      const auto proof = held.scout.proven().find(longer.legs.back().run);
+      if (proof != held.scout.proven().end())
+        longer.proven_until = std::max(longer.proven_until.value_or(0), proof->second);
+    });
+  }
   if (Result<> admitted = parts_.keeper.Admit(longer, longer.legs.size() > branch_.legs.size()); !admitted) {
     Publish();  // One hole may be filled all the same, and only then is the next asked for.
     return admitted;
@@ -191,13 +201,8 @@ Result<> BranchWriter::Extend(Draft& draft, const Frame& frame) {
 
   Frame::Opened opened = TRY(frame.Open());
   LogHasher hasher = *draft.hasher;
-  // A commit after the joint is the frame's own, and proves nothing.
-  const Anchor at_joint = hasher.NextAnchor();
   const ByteView wal = ByteView(opened.content).subspan(tip.lsn - header.start);
-  hasher.Add(wal);
-  const Kinship kinship =
-      Compare({std::max(header.timeline, tip.timeline), header.end, hasher.digest(), at_joint},
-              {header.timeline, header.end, header.digest, {.earlier = opened.notes.earlier}});
+  const Kinship kinship = Continue(hasher, tip.timeline, header, opened);
   // One run is one history.
   const RunId on_record = draft.frames.empty() || tip.lsn < branch_.pinned_until
                               ? branch_.LegAt(tip.lsn)->first
@@ -211,7 +216,6 @@ Result<> BranchWriter::Extend(Draft& draft, const Frame& frame) {
     RefuseRot(run, sound.error());
     return {};
   }
-  hasher.Learn(opened.notes.earlier);
   TRY(parts_.spool.Put(frame));
   draft.prover = std::move(prover);
   draft.tip = hasher.point(header.timeline);

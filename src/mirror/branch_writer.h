@@ -26,6 +26,9 @@ class BranchWriter {
   Result<bool> Adopt(const Path& pgdata, Lsn end);
   Result<> Offer(const std::vector<Frame>& frames);
 
+  // At the tip. Nothing while WAL that it needs is lost.
+  const std::optional<LogHasher>& hasher() const { return hasher_; }
+
   // Call now and then. It forgets the oldest of too many legs if they end before `keep`.
   Result<> Tend(Lsn keep);
 

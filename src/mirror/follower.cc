@@ -51,7 +51,8 @@ Result<std::unique_ptr<Follower>> Follower::Open(Disk& disk, const Path& directo
 }
 
 Follower::Follower(BranchRecord record, Branch branch, std::unique_ptr<Spool> spool, const Verifier& verifier)
-    : spool_(std::move(spool)),
+    : verifier_(verifier),
+      spool_(std::move(spool)),
       holdings_(Holdings{.branch = branch, .read_to = branch.tip.point.lsn}),
       reader_(*spool_, holdings_),
       keeper_(*spool_, holdings_, std::move(record), branch.tip.point.lsn),
@@ -64,11 +65,22 @@ Result<bool> Follower::Adopt(const Path& pgdata, Lsn end) {
 Result<bool> Follower::Owns() { return keeper_.Owns(); }
 
 std::optional<FetchRequest> Follower::Next(const Catalog& catalog, const LiveRuns& runs) {
-  return holdings_.With([&](const Holdings& held) { return NextFetch(held, catalog, runs); });
+  return holdings_.With([&](Holdings& held) { return NextFetch(held, catalog, runs); });
 }
 
 Result<> Follower::Offer(const std::vector<Frame>& frames) {
   return writer_.With([&](BranchWriter& writer) { return writer.Offer(frames); });
+}
+
+Result<> Follower::TakeReply(const FetchRequest& request, const std::vector<Frame>& frames) {
+  if (!request.scouting) return Offer(frames);
+  for (const Frame& frame : frames) {
+    if (frame.header().place.segment.run != request.run || !frame.SignedBy(verifier_))
+      return Fail(fmt::format("the frame at {} is not the plant's", FormatLsn(frame.header().start)));
+  }
+  const auto at_tip = writer_.With([](const BranchWriter& writer) { return writer.hasher(); });
+  if (!at_tip) return {};
+  return holdings_.With([&](Holdings& held) { return held.scout.Take(held, *at_tip, frames); });
 }
 
 Result<> Follower::Maintain(Lsn needed) {

@@ -6,8 +6,8 @@
 namespace pgdiode {
 
 // The WAL of one of a mirror's databases, between the receivers and the standby. It joins the parts that
-// choose frames (NextFetch), check and store them (BranchWriter), make them durable (BranchKeeper) and give
-// them out (BranchReader). Thread-safe.
+// choose frames (NextFetch, Scout), check and store them (BranchWriter), make them durable (BranchKeeper) and
+// give them out (BranchReader). Thread-safe.
 class Follower final : public FrameSink, public WalFeed {
  public:
   static Result<> Create(Disk& disk, const Path& directory, const Branch& branch);
@@ -28,6 +28,7 @@ class Follower final : public FrameSink, public WalFeed {
 
   std::optional<FetchRequest> Next(const Catalog& catalog, const LiveRuns& runs) override;
   Result<> Offer(const std::vector<Frame>& frames) override;
+  Result<> TakeReply(const FetchRequest& request, const std::vector<Frame>& frames) override;
 
   End end() override;
   std::string History(Timeline timeline) override;
@@ -47,6 +48,7 @@ class Follower final : public FrameSink, public WalFeed {
  private:
   Follower(BranchRecord record, Branch branch, std::unique_ptr<Spool> spool, const Verifier& verifier);
 
+  const Verifier verifier_;
   const std::unique_ptr<Spool> spool_;
   mutable Guarded<Holdings> holdings_;
   Signal changed_;

@@ -15,7 +15,8 @@ std::optional<Interval> Unobtainable(const Situation& situation, const SenderRun
                    std::min(catalog.EvictedOf(0), plant.run_start)}));
   const Intervals obtainable = situation.Offered() + ((plant.held & runs.Usable(situation)) - evicted);
   const Lsn tip = situation.tip();
-  if (Holds(obtainable, tip)) return std::nullopt;
+  if (Holds(obtainable, tip) || situation.MayProve(obtainable & Interval(0, plant.flushed)))
+    return std::nullopt;
   return Interval(tip, NextAbove(obtainable, tip).value_or(tip));
 }
 

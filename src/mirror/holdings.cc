@@ -2,8 +2,27 @@
 
 namespace pgdiode {
 
+// A run that the branch has taken on proof alone does not become its own.
+Lsn Holdings::VouchedUntil(const LiveRuns& runs, RunId run) const {
+  const RunId own = branch.LegAt(tip())->first;
+  return runs.Limit(run == own && branch.proven_until ? 0 : own, run);
+}
+
+Lsn Holdings::Limit(const LiveRuns& runs, RunId run) const {
+  const auto proven = scout.proven().find(run);
+  return std::max({VouchedUntil(runs, run), proven == scout.proven().end() ? 0 : proven->second,
+                   run == branch.legs.back().run ? branch.proven_until.value_or(0) : 0});
+}
+
 LogView LogView::Of(const Holdings& holdings) {
   const Branch& branch = holdings.branch;
+  std::map<RunId, Lsn> proven = holdings.scout.proven();
+  const RunId last = branch.legs.back().run;
+  if (branch.proven_until) {
+    proven[last] = std::max(proven[last], *branch.proven_until);
+  } else {
+    proven.erase(last);
+  }
   return {.system_id = branch.layout.system_id,
           .tip = branch.tip,
           .run = branch.LegAt(holdings.tip())->first,
@@ -13,7 +32,10 @@ LogView LogView::Of(const Holdings& holdings) {
           .legs = branch.legs,
           .unproven = holdings.unproven,
           .hashed = holdings.hashed,
-          .rotten = holdings.rotten};
+          .rotten = holdings.rotten,
+          .proven = std::move(proven),
+          .scouted = holdings.scout.position(),
+          .passed_over = holdings.scout.PassedOver()};
 }
 
 bool LogView::CanUse(RunId other) const {

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "link/channel/messages.h"
-#include "mirror/branch.h"
+#include "mirror/scout.h"
 
 namespace pgdiode {
 
@@ -19,9 +19,16 @@ struct Holdings {
   std::optional<Lsn> anchor_lost;
   bool hashed = false;  // Since the start. Until then the tip has no anchor.
   Lsn read_to = 0;      // By the standby.
+  Scout scout;
 
   Lsn tip() const { return branch.tip.point.lsn; }
   bool Refuses(RunId run) const { return foreign.contains(run) || unproven.contains(run); }
+  bool MayContinue(const RunSummary& run) const {
+    return !run.facts.is_copy && run.facts.system_id == branch.layout.system_id && !Refuses(run.run);
+  }
+  // How far the branch may follow the run on the plant's word, and how far with the scout's proof too.
+  Lsn VouchedUntil(const LiveRuns& runs, RunId run) const;
+  Lsn Limit(const LiveRuns& runs, RunId run) const;
 };
 
 // What the rest of the mirror needs to know of that.
@@ -36,6 +43,9 @@ struct LogView {
   std::set<RunId> unproven;
   bool hashed = false;
   std::set<RunId> rotten;
+  std::map<RunId, Lsn> proven;  // How far the branch may follow these runs, if nobody vouches for them.
+  Lsn scouted = 0;              // These two are the Scout's.
+  std::set<RunId> passed_over;
 
   static LogView Of(const Holdings& holdings);
 

@@ -78,7 +78,7 @@ void Judge::TrackHalt(const Situation& situation, bool stale) {
   auto halt = LogHalt(situation, sender_runs_, later);
   // The plant may yet vouch for the run that has the next WAL.
   if (halt && !halt->contradicted && !sender_runs_.AllDescribed() &&
-      Holds(situation.outlook.withheld, situation.tip()))
+      Holds(HeldLog(situation.outlook.withheld, situation.log.system_id), situation.tip()))
     halt.reset();
   const bool same_run = std::exchange(halt_run_, beacon.run) == beacon.run;
   const bool same_history = std::exchange(halt_forked_at_, beacon.forked_at) == beacon.forked_at;

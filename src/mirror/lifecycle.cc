@@ -40,8 +40,9 @@ void Lifecycle::Hear(size_t receiver, Instant asked, Result<Catalog> catalog) {
   records_.clock.Hear(catalog->testimony);
   // The beacon's age is counted from before we asked, so a slow answer cannot make it look younger.
   const WallTime answered = machine_.wall();
-  if (machine_.now() - asked > kSlowAnswer) catalog->beacons.clear();
-  sources_.Note(receiver, std::move(*catalog), asked, answered);
+  const Duration took = machine_.now() - asked;
+  if (took > kSlowAnswer) catalog->beacons.clear();
+  sources_.Note(receiver, std::move(*catalog), asked, answered, took);
 }
 
 MirrorNotes Lifecycle::notes() const {

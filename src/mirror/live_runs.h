@@ -1,6 +1,6 @@
 #pragma once
 
-#include "link/plants/roll.h"
+#include "link/channel/messages.h"
 
 namespace pgdiode {
 
@@ -18,6 +18,10 @@ struct LiveRuns {
   std::set<RunId> opposed;  // See Rivalry.
   // Barred runs that still stream, each with the position up to which it is the plant's past too.
   std::map<RunId, Lsn> barred;
+  // If `latest` has fallen silent: where the plant's WAL ended then, and when its sender last found a fork.
+  Lsn unfinished = 0;
+  WallTime forked_at;
+  std::vector<std::shared_ptr<const Catalog>> catalogs;  // Of all the receivers.
 
   // How far a branch that is on `own` may follow `run`.
   Lsn Limit(RunId own, RunId run) const {

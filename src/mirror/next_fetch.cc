@@ -13,8 +13,7 @@ bool CannotContinue(const Holdings& holdings, const Catalog& catalog, RunId run)
 
 }  // namespace
 
-std::optional<FetchRequest> NextFetch(const Holdings& holdings, const Catalog& catalog,
-                                      const LiveRuns& runs) {
+std::optional<FetchRequest> NextFetch(Holdings& holdings, const Catalog& catalog, const LiveRuns& runs) {
   const Branch& branch = holdings.branch;
   const Lsn tip = holdings.tip();
   for (const std::optional<Lsn>& lost : {holdings.lost, holdings.anchor_lost}) {
@@ -32,6 +31,9 @@ std::optional<FetchRequest> NextFetch(const Holdings& holdings, const Catalog& c
     return request;
   }
 
+  holdings.scout.Review(holdings, runs);
+  const auto limit = [&](RunId run) { return holdings.Limit(runs, run); };
+
   // Runs usually agree. Where they do not, the newest is the one that the plant still writes, so the branch
   // moves to a newer run as soon as it can, before an older one can lead it past a fork.
   const RunId live = runs.latest;
@@ -39,22 +41,28 @@ std::optional<FetchRequest> NextFetch(const Holdings& holdings, const Catalog& c
     return std::tuple(run.run == live, !runs.barred.contains(run.run), run.facts.time);
   };
   const auto usable = [&](const RunSummary& run) {
-    return !run.facts.is_copy && run.facts.system_id == branch.layout.system_id &&
-           !holdings.Refuses(run.run) && runs.Limit(own, run.run) > tip;
+    return holdings.MayContinue(run) && limit(run.run) > tip;
   };
-  const bool own_goes_on = runs.Limit(own, own) > tip;
+  // An older run stands in where the newest has a hole, or has fallen silent short of the plant's WAL.
+  const auto stands_in = [&](const RunSummary& run, const RunSummary& newest) {
+    return !Holds(newest.held, tip) &&
+           (NextAbove(newest.held, tip) || (tip < runs.unfinished && run.facts.time >= runs.forked_at));
+  };
+  const bool own_goes_on = limit(own) > tip;
   const RunSummary* best = own_goes_on ? catalog.Find(own) : nullptr;
   // The catalog may be older than our tip, so a run that reaches that far needs no entry to go on.
   if (best && own != live && !Holds(best->held, tip)) best = nullptr;
   for (const RunSummary& run : catalog.runs) {
     if (!usable(run) || !Holds(run.held, tip)) continue;
-    if (!best || rank(run) > rank(*best) || (!Holds(best->held, tip) && NextAbove(best->held, tip)))
-      best = &run;
+    if (!best || rank(run) > rank(*best) || stands_in(run, *best)) best = &run;
+  }
+  if (!best || !Holds(best->held, tip)) {
+    if (auto ahead = holdings.scout.Next(holdings, catalog, runs)) return ahead;
   }
   // Receivers keep room for whoever asks, and a branch that the plant has left needs that room for a copy.
   if (!best && (!own_goes_on || CannotContinue(holdings, catalog, live))) return std::nullopt;
   if (best) request.run = best->run;
-  request.until = std::min(request.until, runs.Limit(own, request.run));
+  request.until = std::min(request.until, limit(request.run));
   if (!best) return request;
   for (const RunSummary& run : catalog.runs) {
     if (usable(run) && rank(run) > rank(*best))

@@ -6,6 +6,6 @@
 namespace pgdiode {
 
 // Which WAL to ask of the receiver that holds `catalog`.
-std::optional<FetchRequest> NextFetch(const Holdings& holdings, const Catalog& catalog, const LiveRuns& runs);
+std::optional<FetchRequest> NextFetch(Holdings& holdings, const Catalog& catalog, const LiveRuns& runs);
 
 }  // namespace pgdiode

@@ -33,6 +33,7 @@ Result<bool> Recorder::Begin(bool unheard) {
 
 std::optional<FetchRequest> Recorder::Next(const Catalog& catalog, const LiveRuns& runs) {
   auto request = resting_ ? std::nullopt : follower_.Next(catalog, runs);
+  if (request && request->scouting) return request;  // No reader sees those frames.
   if (const Lsn until = reclaim_until_; request && request->from < until) {
     const Follower::View log = follower_.view();
     if (request->run != log.run && request->from >= log.tip.point.lsn)
@@ -48,6 +49,7 @@ std::optional<FetchRequest> Recorder::Next(const Catalog& catalog, const LiveRun
 }
 
 Result<> Recorder::TakeReply(const FetchRequest& request, const std::vector<Frame>& frames) {
+  if (request.scouting) return follower_.TakeReply(request, frames);
   const size_t unstated = request.statement ? 0 : 1;
   {
     const std::lock_guard lock(mutex_);

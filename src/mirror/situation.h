@@ -18,6 +18,8 @@ struct Situation {
   bool CanUse(RunId run) const { return log.CanUse(run); }
   // The WAL at the receivers that could continue the branch.
   Intervals Offered() const;
+  // Whether WAL for which nobody vouches leads from the tip to some of `vouched`, which may then prove it.
+  bool MayProve(const Intervals& vouched) const;
   // The plant as the latest beacon describes it, if that is this database cluster.
   const Beacon::Plant* plant() const;
   // Whether the run that the plant writes now is known to lie on this branch.

@@ -18,7 +18,7 @@ Outlook Outlook::For(RunId run) const {
     if (built_on.contains(held.run)) return false;
     if (held.run == run || held.run == (heard ? heard->beacon.run : 0) || !shunned.contains(held.run))
       return false;
-    if (!held.facts.is_copy) seen.withheld += held.held;
+    seen.withheld.push_back(held);
     return true;
   });
   const auto own = std::find_if(seen.others.begin(), seen.others.end(),
@@ -36,13 +36,13 @@ Sources::Sources(const std::vector<std::string>& receivers, const Verifier& veri
   for (const std::string& name : receivers) sources_.push_back({name});
 }
 
-void Sources::Note(size_t receiver, Catalog catalog, Instant now, WallTime wall) {
+void Sources::Note(size_t receiver, Catalog catalog, Instant now, WallTime wall, Duration slack) {
   const std::lock_guard lock(mutex_);
   Source& source = sources_[receiver];
   source.catalog = std::make_shared<Catalog>(std::move(catalog));
   source.at = now;
   source.failure = "no answer lately";
-  source.catalog->OfferBeacons(beacons_, now, wall);
+  source.catalog->OfferBeacons(beacons_, now, wall, slack);
   const auto held = [&](RunId run) {
     return std::ranges::any_of(sources_,
                                [&](const Source& any) { return any.catalog && any.catalog->Find(run); });
@@ -61,7 +61,12 @@ LiveRuns Sources::Survey(Instant now) const {
     if (heard->beacon.plant && CountPlants(now) == Plants::kOne) {
       live.latest = heard->beacon.run;
       plants_start = heard->beacon.plant->run_start;
+      if (!heard->Recent(now)) live.unfinished = heard->beacon.plant->flushed;
+      live.forked_at = heard->beacon.forked_at;
     }
+  }
+  for (const Source& source : sources_) {
+    if (source.Answers(now)) live.catalogs.push_back(source.catalog);
   }
   // A clone that is named vouches for the run that it was cloned from.
   for (const HeardBeacon& heard : all) {

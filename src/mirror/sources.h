@@ -17,9 +17,9 @@ struct Outlook {
   std::vector<std::pair<std::string, std::optional<Testimony>>> testimonies;
 
   Plants plants = Plants::kOne;
-  std::vector<HeardBeacon> others;  // The latest beacons of the other runs that are being heard.
-  std::set<RunId> shunned;          // The runs in the catalog that nobody vouches for.
-  Intervals withheld;               // The WAL that For() has left out.
+  std::vector<HeardBeacon> others;   // The latest beacons of the other runs that are being heard.
+  std::set<RunId> shunned;           // The runs in the catalog that nobody vouches for.
+  std::vector<RunSummary> withheld;  // Those that For() has left out.
 
   // As a database that follows `run`, or has none yet for 0, must see it. Until there is known to be one
   // plant, only that run's own beacons speak for it. Shunned runs are left out.
@@ -31,7 +31,8 @@ class Sources {
  public:
   Sources(const std::vector<std::string>& receivers, const Verifier& verifier, Duration max_skew);
 
-  void Note(size_t receiver, Catalog catalog, Instant now, WallTime wall);
+  // The receiver was asked at `now`, and answered `slack` later, at `wall`.
+  void Note(size_t receiver, Catalog catalog, Instant now, WallTime wall, Duration slack = {});
   void NoteFailure(size_t receiver, const Error& error);
 
   Outlook outlook(Instant now) const;

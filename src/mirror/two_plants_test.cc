@@ -17,7 +17,7 @@ constexpr Lsn kCloned = 20'000;  // Positions are from kFirstLsn. The histories 
 constexpr Lsn kEnd = 60'000;
 
 // The mirror is on run 1, at 1000. Odd runs are the original's, and even ones the clone's, in another life.
-// From 11 they are copies.
+// From 11 to 99 they are copies.
 class TwoPlantsTest : public ::testing::Test {
  protected:
   TwoPlantsTest() {
@@ -53,20 +53,23 @@ class TwoPlantsTest : public ::testing::Test {
         beacon.copy.run = copies[run];
         beacon.plant->sample = sample;
         beacon.plant->run_start = run_start;
+        beacon.plant->held = Intervals(Interval(run_start, UINT64_MAX));
         beacon.plant->life = lives.contains(run) ? lives[run] : 100 + run % 2;
+        beacon.last_life = beacon.plant->life;
+        beacon.shipped_run = shipped[run];
         if (waiting.contains(run)) beacon.plant.reset();
         receiver.Offer(beacon.Sign(PlantSigner()), at, kNoon + (at - kStart));
       }
       Catalog catalog;
       catalog.TakeBeacons(receiver, now);
       for (const auto& [run, range] : held)
-        catalog.runs.push_back({run, {run > 10, kSystem, written[run]}, Intervals(range)});
+        catalog.runs.push_back({run, {run > 10 && run < 100, kSystem, written[run]}, Intervals(range)});
       sources->Note(0, Catalog::Parse(catalog.Encode()).value(), now, wall());
-      for (int turn = 0; turn < 4; ++turn) Fetch();
+      for (int turn = 0; turn < fetches; ++turn) Fetch();
       outlook = sources->outlook(now);
       const LogView log = follower->view();
       health = judge.Assess({outlook, log, {.consistent = true, .replayed = log.tip.point.lsn}, now});
-      EXPECT_NE(health.state, State::kHalted) << health.reason;
+      EXPECT_TRUE(may_halt || health.state != State::kHalted) << health.reason;
     }
   }
   void Fetch() {
@@ -75,8 +78,8 @@ class TwoPlantsTest : public ::testing::Test {
     if (!request || !contains(held[request->run], request->from)) return;
     const Interval range(request->from,
                          std::min(held[request->run].upper(), std::max(request->until, request->from + 100)));
-    EXPECT_TRUE(
-        follower->Offer(CutLog(*histories[request->run % 2 == 0], {.run = request->run}, range, 1000)));
+    const TestRun run{.run = request->run, .segment = segments += 2};
+    EXPECT_TRUE(follower->TakeReply(*request, CutLog(*histories[run.run % 2 == 0], run, range, 1000)));
   }
   void Name(RunId run) { receiver.Learn(receiver.Naming(FormatRun(run), now, wall()).value()); }
   void EmptyCorporateSide() {
@@ -109,9 +112,13 @@ class TwoPlantsTest : public ::testing::Test {
   std::map<RunId, Duration> errors;  // Of their clocks.
   std::map<RunId, Duration> delays;
   std::map<RunId, Life> lives;
-  std::map<RunId, RunId> copies;  // That each run names.
-  std::set<RunId> waiting;        // For their primary.
+  std::map<RunId, RunId> copies;   // That each run names.
+  std::map<RunId, RunId> shipped;  // The same.
+  std::set<RunId> waiting;         // For their primary.
   Lsn run_start = 0;
+  int fetches = 4;  // For each beacon.
+  bool may_halt = false;
+  uint32_t segments = 0;         // So that no two frames have one place.
   Beacon::Plant::Sample sample;  // Of the sender's spool.
   BeaconTracker receiver{PlantVerifier(), 2s};
   std::optional<Sources> sources{std::in_place, std::vector<std::string>{"r"}, PlantVerifier(), 2s};
@@ -200,6 +207,18 @@ TEST_F(TwoPlantsTest, ACloneWithThePlantsMemoryIsNamedThoughEachOfTheOriginalsRu
   errors[2] = -8s;
   for (const RunId run : {3, 5, 7, 9}) {
     Has(run, 0, 1000);
+    Pass(200ms, {run, 2});
+    Pass(600ms, {2});
+  }
+  EXPECT_EQ(health.cause, "two_plants");
+}
+
+TEST_F(TwoPlantsTest, ACloneThatIsBehindInAllThingsIsNamedThoughEachOfTheOriginalsRunsIsShort) {
+  Has(2, 0, 5000);
+  lives[2] = 101;
+  errors[2] = -8s;
+  for (const RunId run : {3, 5, 7, 9, 101, 103}) {
+    Has(run, 0, run == 3 ? 1000 : 10'000);
     Pass(200ms, {run, 2});
     Pass(600ms, {2});
   }
@@ -299,10 +318,8 @@ TEST_F(TwoPlantsTest, ACloneThatHasStoppedIsNotTakenForThePlantsNewerRun) {
   Name(5);
   RestartCorporateSide();
   Pass(3s, {5});
-  EXPECT_EQ(Tip(), At(1, 1000));
-  sample = {1, 3};
-  Pass(1s, {5});
   EXPECT_EQ(Tip(), At(5, kEnd));
+  EXPECT_FALSE(follower->view().Includes(2, 0));
 }
 
 TEST_F(TwoPlantsTest, ACloneWhoseBeaconsNobodyRemembersIsNotTakenEither) {
@@ -453,10 +470,13 @@ TEST_F(TwoPlantsTest, InSilenceItCatchesUpOverRunsThatWereHeardAloneOrImported) 
   Has(3, 2000, 30'000);
   Pass(2s, {3});
   RestartCorporateSide();
-  Has(5, 0, 2500);
+  Has(5, 0, 1500);
   Pass(3s, {});
   EXPECT_EQ(Tip(), At(1, 1000));
   receiver.rivalry().Vouch(5);
+  Pass(1s, {});
+  EXPECT_EQ(Tip(), At(5, 1500));
+  Has(5, 0, 2500);
   Pass(1s, {});
   EXPECT_EQ(Tip(), At(3, 30'000));
 }
@@ -484,6 +504,139 @@ TEST_F(TwoPlantsTest, ASenderThatWaitsForItsPrimaryIsNoSecondPlant) {
     Pass(200ms, {1, 2});
     EXPECT_EQ(health.state, State::kLive);
   }
+}
+
+TEST_F(TwoPlantsTest, ASenderWithNoPrimaryVouchesForWhatItHasShippedOnceItIsHeardAlone) {
+  Has(3, 0, 30'000);
+  waiting = {2, 5};
+  shipped = {{2, 2}, {5, 3}};
+  Has(2, 0, kEnd);
+  Pass(5s, {2, 5});
+  EXPECT_EQ(Tip(), At(1, 1000));
+  Pass(2200ms, {5});
+  EXPECT_EQ(Tip(), At(3, 30'000));
+  EXPECT_EQ(health.cause, "plant_down");
+  EXPECT_FALSE(receiver.rivalry().roll().Vouched(5));
+}
+
+TEST_F(TwoPlantsTest, ACloneWithNoPrimaryVouchesForNothingOnceThePlantHasStreamedBesideItOrIsNamed) {
+  Has(2, 0, kEnd);
+  waiting = {4, 6};
+  shipped = {{4, 2}, {6, 2}};
+  Pass(1s, {4, 1});
+  Pass(5s, {4});
+  EXPECT_EQ(Tip(), At(1, 1000));
+  Pass(2s, {1, 2});
+  Name(1);
+  Pass(5s, {6});
+  EXPECT_EQ(Tip(), At(1, 1000));
+}
+
+TEST_F(TwoPlantsTest, ARunStaysVouchedForWhileItIsGoneForAWhile) {
+  Rivalry& rivalry = receiver.rivalry();
+  rivalry.KeepVouched([](RunId) { return true; }, now);
+  rivalry.KeepVouched([](RunId) { return false; }, now + 10min);
+  EXPECT_TRUE(rivalry.roll().Vouched(1));
+  rivalry.KeepVouched([](RunId) { return false; }, now + 2h);
+  EXPECT_FALSE(rivalry.roll().Vouched(1));
+}
+
+TEST_F(TwoPlantsTest, ASpareInAnotherLifeIsNoSecondPlantThoughASlowPathStillBringsTheOther) {
+  RunId old = 1;
+  for (const Duration slower_by : {1400ms, 3000ms, 6000ms}) {
+    const RunId next = old + 2;
+    errors[next] = errors[old] + 300ms;
+    lives[next] = 100 * next;
+    delays[old] = slower_by;
+    Pass(slower_by, {});
+    Has(next, 0, next * 5000);
+    Pass(slower_by - 200ms, {next, old});
+    Pass(2400ms, {next});
+    EXPECT_EQ(Tip(), At(next, next * 5000));
+    EXPECT_EQ(health.state, State::kLive) << health.reason;
+    old = next;
+  }
+}
+
+TEST_F(TwoPlantsTest, AnOlderRunLeadsOnWhereTheNewestHasFallenSilent) {
+  Has(3, 0, kEnd);
+  Pass(1s, {});
+  fetches = 0;
+  Pass(1s, {3});
+  Has(5, 0, kEnd);
+  Pass(1s, {});
+  Pass(1s, {5});
+  Has(5, 0, 10'000);
+  fetches = 4;
+  Pass(400ms, {});
+  EXPECT_EQ(Tip(), At(5, 10'000));
+  Pass(2s, {});
+  EXPECT_EQ(Tip(), At(3, kEnd));
+}
+
+// The sender has lost its disk, and with it every run but the one that it writes.
+class ProofTest : public TwoPlantsTest {
+ protected:
+  void Hear(RunId run, Lsn from, Duration time = 3s) {
+    Pass(2s, {});
+    Has(run, from, kEnd);
+    run_start = kFirstLsn + from;
+    sample = {0, run};
+    Pass(200ms, {run});
+    sample = {run, UINT64_MAX};
+    Pass(time, {run});
+  }
+};
+
+TEST_F(ProofTest, RunsThatNobodyHeardAreProvenByTheRunThatContinuesThem) {
+  for (Lsn i = 0; i < 20; ++i) Has(101 + 2 * i, 1000 + 2000 * i, 3000 + 2000 * i);
+  Hear(3, 41'000, 5s);
+  EXPECT_EQ(Tip(), At(3, kEnd));
+  EXPECT_EQ(health.state, State::kLive);
+}
+
+TEST_F(ProofTest, AClonesRunThatHasLeftThePlantsHistoryIsAGap) {
+  Has(2, 0, kEnd);
+  may_halt = true;
+  Hear(3, 40'000);
+  EXPECT_EQ(Tip(), At(1, 1000));
+  EXPECT_EQ(health.cause, "gap");
+  Has(5, 500, 45'000);  // The plant's own turns up.
+  Pass(2s, {3});
+  EXPECT_EQ(Tip(), At(3, kEnd));
+}
+
+TEST_F(ProofTest, AClonesRunIsFollowedNoFurtherThanItIsProvenEvenAfterARestart) {
+  Has(2, 0, kEnd);
+  fetches = 0;
+  Hear(3, 10'000);
+  for (int turn = 0; Tip().first != 2; ++turn) {
+    ASSERT_LT(turn, 10);
+    Fetch();
+  }
+  ASSERT_TRUE(follower->Maintain(0));
+  follower = Follower::Open(disk, "", PlantVerifier()).value();
+  held.erase(3);
+  EmptyCorporateSide();
+  fetches = 4;
+  Pass(3s, {});
+  EXPECT_EQ(Tip(), At(2, 10'000));
+  EXPECT_FALSE(follower->view().lost);
+  Hear(3, 10'000);
+  EXPECT_EQ(Tip(), At(3, kEnd));
+}
+
+TEST_F(ProofTest, AProofIsVoidOnceItsWitnessIsBarred) {
+  Has(102, 0, 40'000);
+  fetches = 0;
+  Hear(2, 40'000);
+  while (!follower->view().proven.contains(102)) Fetch();
+  Pass(2s, {1, 2});
+  Name(1);
+  fetches = 4;
+  may_halt = true;
+  Pass(2s, {1});
+  EXPECT_EQ(Tip(), At(1, 1000));
 }
 
 TEST_F(TwoPlantsTest, AnEmptyMirrorBuildsFromNothing) {

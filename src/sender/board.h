@@ -24,6 +24,7 @@ struct Board {
   std::optional<Beacon::Plant>
       plant;  // While the primary streams, and is known to continue what was shipped.
   Instant plant_heard;
+  WallTime plant_origin;  // As LogSource::clock_origin().
   Timeline timeline = 0;  // The primary's, with its history file.
   std::string history;
   std::string inventory;

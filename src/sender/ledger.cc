@@ -48,6 +48,7 @@ Bytes Ledger::Encode() const {
   out.U64(copies.whole_start);
   out.U64(copies.whole_bytes);
   out.U64(copies.redo);
+  out.U64(life);
   return bytes;
 }
 
@@ -67,6 +68,7 @@ std::optional<Ledger> Ledger::Parse(ByteView bytes) {
   if (!in.rest().empty())
     ledger.copies = {in.U64(),  ReadRuns(in), in.U8() != 0, ReadRuns(in),
                      in.Span(), in.U64(),     in.U64(),     in.U64()};
+  if (!in.rest().empty()) ledger.life = in.U64();
   return in.ok() ? std::optional(std::move(ledger)) : std::nullopt;
 }
 

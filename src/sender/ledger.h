@@ -46,6 +46,8 @@ struct Ledger {
     Lsn redo = 0;  // Of the last checkpoint that was sent. A standby's files can be no newer throughout.
   } copies;
 
+  Life life = 0;  // Of the primary, when it last streamed.
+
   Bytes Encode() const;
   static std::optional<Ledger> Parse(ByteView bytes);
 };

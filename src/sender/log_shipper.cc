@@ -385,6 +385,7 @@ void LogShipper::Publish(const LogSource& source, Lsn server_end) {
     if (!checks_.empty()) plant.cut = *last_cut_;  // Until it is compared, the rest may be another history.
     plant.life = source.life();
     board.plant_heard = heard;
+    board.plant_origin = source.clock_origin();
   });
 }
 

@@ -13,6 +13,7 @@ class LogSource {
   virtual Timeline timeline() const = 0;
   virtual Lsn flushed() const = 0;
   virtual uint64_t life() const { return 0; }
+  virtual WallTime clock_origin() const { return {}; }
   virtual Result<Slot> EnsureSlot() = 0;
   virtual Result<std::string> History(Timeline timeline) = 0;
   // Fails if its commits wait for a standby that does not answer.

@@ -146,23 +146,32 @@ Beacon Sender::Describe(Instant now, WallTime wall) {
                 .backlog_bytes = transmitter_.progress(Lane::kLog).queued};
   if (board.ledger.copy_owed && board.ledger.last_break_time > board.ledger.last_copy_time)
     beacon.trouble = board.ledger.last_break + (beacon.trouble.empty() ? "" : "; ") + beacon.trouble;
+  std::vector<RunSummary> runs = spool_->Runs();
+  std::erase_if(runs, [](const RunSummary& run) { return run.facts.is_copy || run.held.empty(); });
+  // Mirrors prove the runs before the furthest by its frames, unless a hole lies between.
+  const uint64_t count = beacons_;
+  beacon.last_life = board.ledger.life;
+  if (!runs.empty()) beacon.shipped_run = runs[count / 2 % runs.size()].run;
+  if (count % 2 == 0 && board.ledger.log) beacon.shipped_run = board.ledger.log->furthest_run;
   if (beacon.plant) {
+    if (board.plant_origin != WallTime()) beacon.plant->clock = board.plant_origin + now.time_since_epoch();
     beacon.plant->silence =
         now - (board.inventory_lease ? board.inventory_lease->Limit(board.plant_heard) : board.plant_heard);
     beacon.plant->run_start = board.log_start;
     // What is not yet both sent and durable would be read from the slot again, if the spool lost it.
-    beacon.plant->held.add(Interval(
-        board.ledger.log ? std::max(board.ledger.log->sent, board.log_start) : board.log_start, UINT64_MAX));
-    std::vector<RunSummary> runs = spool_->Runs();
-    std::erase_if(runs, [&](const RunSummary& run) {
-      return run.facts.is_copy || run.facts.system_id != beacon.plant->system_id;
-    });
+    const Lsn unsent = board.ledger.log ? std::max(board.ledger.log->sent, board.log_start) : board.log_start;
+    beacon.plant->held.add(Interval(unsent, UINT64_MAX));
+    std::erase_if(runs,
+                  [&](const RunSummary& run) { return run.facts.system_id != beacon.plant->system_id; });
     beacon.plant->held += HeldLog(runs, beacon.plant->system_id);
-    const size_t turn = beacons_ % (runs.size() + 1);
+    const size_t turn = count % (runs.size() + 1);
     beacon.plant->sample = {turn > 0 ? runs[turn - 1].run : 0, UINT64_MAX};
     if (turn < runs.size())
       std::tie(beacon.plant->sample.run, beacon.plant->sample.held) =
           std::tie(runs[turn].run, runs[turn].held);
+    // A small spool evicts frames whose later waves have yet to leave.
+    if (beacon.plant->sample.run == board.log_run)
+      beacon.plant->sample.held.add(Interval(unsent, runs[turn].held.begin()->lower()));
   }
   const Ledger::Copies& copies = board.ledger.copies;
   const bool paused = copies.resumable && !copies.passes.empty();
@@ -195,7 +204,10 @@ void Sender::Maintain(Instant now) {
       "the log outruns the link, and half the spool is waiting: the rest waits in the primary's slot",
       "raise link.rate_mbit or spool.quota_mb"};
   troubles_.Set("backlog", log_.waiting() ? outrun.Text() : "");
-  board_.With([&](Board& board) { board.ledger.clock = now - clock_origin_; });
+  board_.With([&](Board& board) {
+    board.ledger.clock = now - clock_origin_;
+    if (board.plant) board.ledger.life = board.plant->life;
+  });
   SaveOrReport();
   if (now >= scrub_at_) {
     spool_->ScrubNext();

@@ -40,6 +40,7 @@ class FakePlant::Stream final : public LogSource {
   Timeline timeline() const override { return timeline_; }
   Lsn flushed() const override { return flushed_; }
   uint64_t life() const override { return life_; }
+  WallTime clock_origin() const override { return WallTime(24h); }
   Instant heard() const override { return heard_; }
   void Keep(Lsn lsn) override { keep_ = std::max(keep_, lsn); }
 

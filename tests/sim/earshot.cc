@@ -37,14 +37,17 @@ void Earshot::Hear(size_t receiver, ByteView datagram, Instant arrived) {
   if (!beacon || beacon->sequence <= sequences[beacon->run]) return;
   sequences[beacon->run] = beacon->sequence;
   if (!beacon->plant) return;
+  const Duration made = beacon->time - beacon->clock_origin;  // All machines count one uptime.
   if (world_.truth.clones_runs.contains(beacon->run)) {
+    clone_began_ = std::min(clone_began_, made);
     heard_alone_ |= ++ear.clones_in_a_row >= kBeaconsAlone;
     heard_alone_ |= world_.plan.clone_has_memory && ear.original_at <= arrived - kOriginalMissed &&
                     (beacon->sequence <= 3 || ear.clones_in_a_row >= 3);
     return;
   }
   ear.original_at = arrived;
-  if (std::exchange(ear.clones_in_a_row, 0) == 0) return;
+  // What the original sent before the clone began is also what a slow path brings after a takeover.
+  if (std::exchange(ear.clones_in_a_row, 0) == 0 || made < clone_began_) return;
   if (++ear.turns == 1) ear.first_turn = world_.now();
   std::optional<Instant>& knows_since = memories_[receiver].knows_since;
   if (!knows_since && ear.turns >= kTurnsTogether && world_.now() - ear.first_turn >= kTimeTogether)

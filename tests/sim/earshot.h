@@ -46,6 +46,7 @@ class Earshot {
   std::vector<Memory> memories_;  // The receivers', and then the mirrors'.
   std::vector<std::optional<Ear>> ears_;
   bool heard_alone_ = false;
+  Duration clone_began_ = Duration::max();
   Tasks tasks_;
 };
 

@@ -48,7 +48,9 @@ void MirrorChecker::CheckState() {
     if (HearsClone()) world_.Misled("it is live on the clone's word");
     world_.Violation("falsely live: it shows {}", FormatLsn(mirror_.Visible()->lsn));
   }
-  if (world_.truth.clones_runs.contains(replica->log.run)) world_.Misled("it moved to the clone's run");
+  // The standby checks the WAL itself, of a run that is followed only as far as it is proven.
+  if (world_.truth.clones_runs.contains(replica->log.run) && !replica->log.proven.contains(replica->log.run))
+    world_.Misled("it moved to the clone's run");
 
   if (replica->health.cause == kTwoPlantsCause && !world_.plan.clone)
     world_.Violation("two plants were named, though there is one");
@@ -135,14 +137,45 @@ bool MirrorChecker::Evicted(Lsn lsn) const {
   return some;
 }
 
+// Whether the receiver's frames lead on from `from` in `run`, through one history of the plant, to a joint
+// with a run that it vouches for, and a commit proves each joint.
+bool MirrorChecker::Provable(  // NOLINT(misc-no-recursion): each call is further on
+    const ReceiverHost& host, const LogView& log, RunId run, Lsn from) const {
+  auto& spool = const_cast<Spool&>(host.receiver()->spool());  // NOLINT(*-const-cast): reading may find rot
+  const Roll roll = host.receiver()->roll();
+  if (roll.Vouched(run) || roll.contested() || host.disk_misreads) return false;
+  const auto in_truth = [&](RunId of, Lsn lsn) -> std::optional<Moment> {
+    Spool::Cursor cursor;
+    const auto frame = spool.Read(of, lsn, cursor).value_or(std::nullopt);
+    return frame ? world_.truth.Locate(frame->header().point()) : std::nullopt;
+  };
+  std::pair<RunId, Lsn> onward;
+  for (auto joint = in_truth(run, from); joint; joint = in_truth(run, joint->lsn)) {
+    if (world_.truth.Abandoned(*joint) || world_.truth.Anchorless(*joint)) return false;
+    onward = {};
+    for (const RunSummary& next : spool.Runs()) {
+      if (next.run == run || next.facts.is_copy || !log.CanUse(next.run) || !Holds(next.held, joint->lsn))
+        continue;
+      const auto beyond = in_truth(next.run, joint->lsn);
+      if (!beyond || world_.truth.Abandoned(*beyond)) continue;
+      if (roll.Vouched(next.run)) return true;
+      onward = {next.run, joint->lsn};
+    }
+  }
+  return onward.first != 0 && Provable(host, log, onward.first, onward.second);
+}
+
 // Whether the WAL at the mirror's tip is on its way, or can be had for the asking.
 bool MirrorChecker::CanGet(const MirrorHost::Serving& replica) const {
   const Lsn tip = replica.log.tip.point.lsn;
   for (const auto& host : site_.receivers) {
     if (!Reachable(*host)) continue;
     for (const RunSummary& run : host->receiver()->spool().Runs()) {
+      if (run.facts.is_copy || !Holds(run.held, tip)) continue;
+      if (!replica.log.pinned && replica.log.CanUse(run.run) && Provable(*host, replica.log, run.run, tip))
+        return true;
       if (!replica.CanUse(run, tip)) continue;
-      if (run.run == replica.log.run || host->receiver()->roll().Vouched(run.run)) return true;
+      if (replica.Owns(run.run, tip) || host->receiver()->roll().Vouched(run.run)) return true;
       world_.rare[Rare::kHaltedBesideUnvouchedWal] +=
           replica.health.cause == "gap" && !site_.Vouchable(*host, run.run);
     }

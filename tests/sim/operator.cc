@@ -52,7 +52,7 @@ bool Operator::Obtainable(const MirrorHost::Serving& replica) const {
   return std::ranges::any_of(site_.receivers, [&](const auto& host) {
     return std::ranges::any_of(Reaches(*host, lsn), [&](const RunSummary& run) {
       return replica.CanUse(run, lsn) &&
-             (replica.log.lost || run.run == replica.log.run || site_.Vouchable(*host, run.run));
+             (replica.log.lost || replica.Owns(run.run, lsn) || site_.Vouchable(*host, run.run));
     });
   });
 }

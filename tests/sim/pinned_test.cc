@@ -53,6 +53,26 @@ TEST(PinnedScenarioTest, ACloneIsNamedBesideASenderWhoseDiskBreaksEachRun) {
        "FAULT the fibre is cut for 5.38 s", "FAULT sender: power cut (8.78 s)", "OPERATOR names the plant"});
 }
 
+TEST(PinnedScenarioTest, ACloneThatIsBehindInAllThingsIsNamedBesideSuchASenderToo) {
+  ExpectToPassThrough(Plan::FromSeed(23015408, /*clones_percent=*/100),
+                      {"FAULT sender: failing reads 0, writes 1, syncs 0.2", "FAULT the plant is cloned",
+                       "FAULT sender: power cut (1.22 s)", "OPERATOR names the plant"});
+}
+
+TEST(PinnedScenarioTest, AReceiverStillVouchesForARunThatItDropsAndCollectsAgain) {
+  ExpectToPassThrough(Plan::FromSeed(25035397, /*clones_percent=*/100),
+                      {"FAULT the plant is cloned", "FAULT receiver-1: crash loop (2.55 s)",
+                       "FAULT sender: crash loop (13.37 s)"});
+}
+
+TEST(PinnedScenarioTest, ATakeoverInADelayIsNoSecondPlantThoughThePrimaryRestarts) {
+  for (const uint64_t seed : {23046050, 29000241, 29006376}) {
+    ExpectToPassThrough(
+        Plan::WithTwins(seed),
+        {"FAULT packets take", "FAULT the plant crashes inside a record", "this sender is first in line"});
+  }
+}
+
 TEST(PinnedScenarioTest, AClockThatIsSetInACrashLoopMakesNoSecondPlant) {
   ExpectToPassThrough(Plan::FromSeed(27019704),
                       {"FAULT sender: clock off", "FAULT sender: crash loop (5.56 s)"});

@@ -70,6 +70,72 @@ TEST_F(ScenarioTest, OneCommitBeforeSilenceArrivesEvenFromInsideABurst) {
   }
 }
 
+// The link needs about 20 s for it. A lone sender comes back to it in a new life of the primary.
+TEST_F(ScenarioTest, ABacklogBeyondTheSpoolCrossesInTheLinksTimeWithOrWithoutASpare) {
+  constexpr uint64_t kQuota = 4 << 20;
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    const bool spare = seed % 2 == 0;
+    Start({.seed = seed,
+           .link = {.seed = seed, .rate_mbit = 10, .burst_mean_gap = 1000h},
+           .receivers = 1,
+           .mirrors = 1,
+           .sender_quota = kQuota,
+           .receiver_quota = kQuota,
+           .spare = spare});
+    simulation->RunFor(15s);
+    if (!spare) {
+      site().sender.Kill(1s);
+      world().plant.Stop();
+      world().plant.Start();
+    }
+    Write(4 * kQuota);
+    simulation->RunFor(2s);
+    const bool first_works = site().sender.role() == Duty::Role::kWorking;
+    SenderHost& working = first_works ? site().sender : *site().spare;
+    if (spare) (first_works ? *site().spare : site().sender).Kill(3s);
+    const auto disturbed = [&] {
+      return health().cause == "plant_down" || health().state == State::kHalted ||
+             working.role() != Duty::Role::kWorking;
+    };
+    ASSERT_TRUE(simulation->RunUntil([&] { return disturbed() || simulation->CaughtUp(); }, 40s)) << seed;
+    EXPECT_TRUE(simulation->CaughtUp()) << seed << ": " << health().reason;
+  }
+}
+
+TEST_F(ScenarioTest, TheLastCommitsArriveThoughThePrimaryStaysDownAndNoRunSinceWasHeard) {
+  for (const bool restarts_again : {false, true}) {
+    Start({.receivers = 1, .mirrors = 1});
+    site().fibre.cut_until = world().now() + 1h;
+    Lsn end = 0;
+    for (int run = 0; run < 5; ++run) {
+      site().sender.Kill(20ms);
+      end = Write(10'000);
+      simulation->RunFor(2s);
+    }
+    world().plant.Stop();
+    if (restarts_again) site().sender.CutPower(1s);
+    site().fibre.cut_until = {};
+    EXPECT_TRUE(simulation->RunUntil([&] { return site().mirrors[0]->Visible()->lsn >= end; }, 1min));
+    EXPECT_EQ(health().cause, "plant_down");
+  }
+}
+
+TEST_F(ScenarioTest, ARunThatEndedUnheardIsProvenByASenderThatHasLostIt) {
+  Start({.receivers = 1, .mirrors = 1, .wal_bytes_per_second = 500'000});
+  const auto empty = MemoryDisk().Snapshot();
+  site().fibre.drop = [](const Packet& packet) { return packet.type == PacketType::kBeacon; };
+  site().sender.Kill(20ms);
+  simulation->RunFor(20s);
+  const RunId unheard = site().sender.sender()->ledger().run;
+  site().sender.Kill(20ms);
+  site().sender.disk().Restore(empty);
+  site().fibre.drop = nullptr;
+  simulation->RunUntil([&] { return health().state == State::kHalted || simulation->CaughtUp(); }, 1min);
+  EXPECT_TRUE(simulation->CaughtUp()) << health().reason;
+  EXPECT_TRUE(site().mirrors[0]->current()->log.Includes(unheard, 0));
+  EXPECT_FALSE(receiver().roll().Vouched(unheard));
+}
+
 TEST_F(ScenarioTest, TheFountainAloneRebuildsSeveralWholeSegmentsAtOnce) {
   Start({.receivers = 1, .mirrors = 1});
   // Young ranges are short, so their repair is dropped too. So are blends, which would do the same job.

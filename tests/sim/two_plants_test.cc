@@ -81,5 +81,13 @@ TEST(PinnedScenarioTest, TheCheckerKnowsAClonesRunFromItsFirstBeacon) {
   EXPECT_TRUE(simulation.world.excused) << simulation.world.violation;
 }
 
+// Every beacon of the original that comes beside the clone's was made before the clone began.
+TEST(PinnedScenarioTest, ACloneThatStartsAfterTheOriginalsEndIsATakeoverHoweverLateThatIsHeard) {
+  spdlog::set_level(spdlog::level::off);
+  Simulation simulation(Plan::FromSeed(23032411, /*clones_percent=*/100));
+  simulation.RunPlan();
+  EXPECT_TRUE(simulation.world.excused) << simulation.world.violation;
+}
+
 }  // namespace
 }  // namespace pgdiode::sim

@@ -167,11 +167,11 @@ void Catalog::TakeBeacons(const BeaconTracker& tracker, Instant now) {
   for (const HeardBeacon& other : tracker.Others(now)) take(other);
 }
 
-void Catalog::OfferBeacons(BeaconTracker& tracker, Instant now, WallTime wall) const {
+void Catalog::OfferBeacons(BeaconTracker& tracker, Instant now, WallTime wall, Duration slack) const {
   tracker.Learn(offset);
   tracker.Learn(roll);
   for (const Heard& heard : beacons)
-    tracker.Offer(heard.beacon, now - heard.age, wall - heard.age, heard.held_up);
+    tracker.Offer(heard.beacon, now - heard.age, wall - heard.age, heard.held_up, slack);
 }
 
 Bytes Catalog::Encode() const {

@@ -54,6 +54,7 @@ struct FetchRequest {
   uint64_t until = UINT64_MAX;
   Duration wait{};  // For the first of them.
   std::optional<Statement> statement;
+  bool scouting = false;  // Not on the wire. The asker will only look at them.
 };
 
 // Gives a receiver frames that came on removable media.
@@ -104,7 +105,7 @@ struct Catalog {
   uint64_t EvictedOf(RunId run) const { return evicted.contains(run) ? evicted.at(run) : 0; }
   void TakeBeacons(const BeaconTracker& tracker, Instant now);
   // Passes on the offset, the roll, and the beacons as of when they came off the fibre.
-  void OfferBeacons(BeaconTracker& tracker, Instant now, WallTime wall) const;
+  void OfferBeacons(BeaconTracker& tracker, Instant now, WallTime wall, Duration slack = {}) const;
 
   Bytes Encode() const;
   static Result<Catalog> Parse(ByteView bytes);

@@ -13,7 +13,7 @@ constexpr Duration kOurJitter = 1100ms;
 constexpr Duration kLongMove = 1min;
 
 // What begins a saved gauge.
-enum class Saved : uint8_t { kNothing, kLead, kSkewAndBoot };
+enum class Saved : uint8_t { kNothing, kLead, kSkewAndBoot, kWithLandmark };
 
 }  // namespace
 
@@ -53,7 +53,22 @@ Duration DelayGauge::Measure(const Beacon& beacon, Instant at, WallTime wall) {
 
   highest_ = std::max(*highest_ - ClockOffset::Drift(at - *last_), skew);
   last_ = std::max(*last_, at);
+  if (beacon.plant && beacon.plant->clock != WallTime()) {
+    const WallTime origin = beacon.plant->clock - at.time_since_epoch();
+    if (landmark_ && landmark_->inherited)
+      highest_ = std::max(*highest_, skew + landmark_->Lateness(origin, beacon.life(), at));
+    landmark_ = {origin + (*highest_ - skew), beacon.life(), *highest_ - skew, at};
+  }
   return delay_ = *highest_ - skew;
+}
+
+// No beacon was sent before the landmark was. And a primary in another life may read another clock, so that
+// can only show that a delay has ended.
+Duration DelayGauge::Landmark::Lateness(WallTime other, Life other_life, Instant now) const {
+  const Duration late = life != 0 && life == other_life
+                            ? std::min(origin - other - ClockOffset::Drift(now - at), delay + (now - at))
+                            : std::min(origin - other, delay);
+  return late > kTheirJitter ? late : Duration{};
 }
 
 // Setting a clock moves the skew with it, and what the skew falls short of that is a delay that began
@@ -66,19 +81,27 @@ void DelayGauge::AllowFor(Duration step, Duration skew) {
 
 DelayGauge DelayGauge::HandOver(const Beacon& beacon) const {
   const bool known = boot_ != 0 && beacon.boot != 0;
-  return (known ? beacon.boot == boot_ : SameClock(their_origin_, beacon.clock_origin)) ? *this
-                                                                                        : DelayGauge();
+  if (known ? beacon.boot == boot_ : SameClock(their_origin_, beacon.clock_origin)) return *this;
+  DelayGauge next;
+  next.landmark_ = landmark_;
+  if (next.landmark_) next.landmark_->inherited = true;
+  return next;
 }
 
 void DelayGauge::Accept(Duration offset) {
   if (!highest_ || *highest_ <= offset) return;
   delay_ -= std::min(delay_, *highest_ - offset);
   highest_ = offset;
+  landmark_.reset();
 }
 
 // Rounded, so that it does not change with every beacon.
 void DelayGauge::Save(ByteWriter& out, Duration offset) const {
-  out.U8(static_cast<uint8_t>(highest_ ? Saved::kSkewAndBoot : Saved::kNothing));
+  // With no delay, there is nothing to compare another machine for.
+  const bool marked = landmark_ && !landmark_->inherited && delay_ >= kTheirJitter;
+  out.U8(static_cast<uint8_t>(!highest_ ? Saved::kNothing
+                              : marked  ? Saved::kWithLandmark
+                                        : Saved::kSkewAndBoot));
   if (!highest_) return;
   WriteSigned(out, floor<std::chrono::milliseconds>(*highest_ - offset));
   out.Span(delay_ / kTheirJitter * kTheirJitter);
@@ -86,6 +109,7 @@ void DelayGauge::Save(ByteWriter& out, Duration offset) const {
   out.Time(our_origin_);
   out.U64(boot_);
   out.Span(floor<std::chrono::minutes>(their_uptime_));
+  if (marked) out.Time(landmark_->origin - landmark_->origin.time_since_epoch() % kTheirJitter);
 }
 
 DelayGauge DelayGauge::Restore(ByteReader& in, Duration offset) {
@@ -99,6 +123,7 @@ DelayGauge DelayGauge::Restore(ByteReader& in, Duration offset) {
   if (saved == Saved::kLead) return gauge;
   gauge.boot_ = in.U64();
   gauge.their_uptime_ = in.Span();
+  if (saved == Saved::kWithLandmark) gauge.landmark_ = {.origin = in.Time(), .delay = gauge.delay_};
   return gauge;
 }
 

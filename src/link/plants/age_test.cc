@@ -21,6 +21,8 @@ class AgeTest : public ::testing::Test {
       Beacon beacon = TestBeacon(run, ++sequence, kNoon + (now - link - kStart) + plant_error + crystal);
       beacon.clock_origin = kNoon - 1h + plant_error + uncounted;
       beacon.boot = boot;
+      beacon.plant->life = life;
+      beacon.plant->clock = kNoon + (now - link - kStart) + primary_error;
       tracker.Offer(beacon.Sign(PlantSigner()), now - rebooted, wall());
     }
   }
@@ -49,6 +51,8 @@ class AgeTest : public ::testing::Test {
   Duration rebooted{};   // What our monotonic clock has lost.
   Duration uncounted{};  // What the plant's uptime has lost.
   uint64_t boot = 1;
+  Life life = 1;
+  Duration primary_error = 7s;
   int drift_ppm = 0;
   Duration crystal{};
   BeaconTracker tracker{PlantVerifier(), 2s};
@@ -164,6 +168,51 @@ TEST_F(AgeTest, APlantThatRebootsSoonAfterItBootedIsNotLate) {
   EXPECT_EQ(Age(), 0);
 }
 
+TEST_F(AgeTest, ASpareWhoseClockIsAheadHidesNoDelay) {
+  for (const auto& [stood, restarts] : {std::pair(true, false), {true, true}, {false, false}}) {
+    link = plant_error = {};
+    Hear(2s);
+    if (stood) link = 6s;
+    Hear(2s);
+    if (restarts) Restart();
+    life += restarts;
+    link = plant_error = 6s;
+    ++boot;
+    ++run;
+    Hear(14s, 7s);
+    EXPECT_NEAR(Age(), 6, 0.06) << stood << restarts;
+  }
+}
+
+TEST_F(AgeTest, ADelayThatEndsWithItsSenderIsNotHeldAgainstTheSpare) {
+  Hear(2s);
+  link = 6s;
+  Hear(2s);
+  link = {};
+  ++boot;
+  ++run;
+  Hear(4s, 2s);
+  EXPECT_EQ(Age(), 0);
+}
+
+TEST_F(AgeTest, AnotherPrimarysClockMakesNoDelay) {
+  Hear(2s);
+  primary_error = -1h;
+  ++life;
+  ++boot;
+  ++run;
+  Hear(1min, 30s);
+  EXPECT_EQ(Age(), 0);
+}
+
+TEST_F(AgeTest, ASlowFirstAnswerLeavesNoDelayBehind) {
+  for (const Duration slack : {900ms, 0ms}) {
+    now += 1s;
+    tracker.Offer(TestBeacon(run, ++sequence, wall()).Sign(PlantSigner()), now, wall() + slack, 0s, slack);
+  }
+  EXPECT_EQ(Age(), 0);
+}
+
 TEST_F(AgeTest, ASmallStepBackOfOurClockHidesNoDelay) {
   Hear(2s);
   link = 2400ms;
@@ -262,6 +311,16 @@ TEST_F(AgeTest, DriftIsFollowedThroughRestartsAndSilence) {
     Hear(24h, 24h);
     EXPECT_LT(Age(), 0.01);
     EXPECT_NEAR(Seconds(*tracker.latest()->offset), Seconds(plant_error + crystal), 0.01);
+  }
+}
+
+TEST_F(AgeTest, AJumpIsNeverFollowed) {
+  Hear(1s);
+  Accept(0s);
+  for (const Duration jump : {112ms, 5000ms, -5000ms}) {
+    plant_error = jump;
+    Hear(48h, 1min);
+    EXPECT_EQ(tracker.latest()->offset, 0s) << Seconds(jump);
   }
 }
 

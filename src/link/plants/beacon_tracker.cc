@@ -21,7 +21,7 @@ bool Supersedes(const HeardBeacon& next, const HeardBeacon& held) {
 }  // namespace
 
 BeaconTracker::Outcome BeaconTracker::Offer(ByteView bytes, Instant at, WallTime wall,
-                                            std::optional<Duration> held_up) {
+                                            std::optional<Duration> held_up, Duration slack) {
   for (const auto& [id, run] : runs_) {
     if (AsText(bytes) == AsText(run.heard.bytes)) return Outcome::kOld;
   }
@@ -35,8 +35,8 @@ BeaconTracker::Outcome BeaconTracker::Offer(ByteView bytes, Instant at, WallTime
   std::erase_if(runs_, [&](const auto& run) {
     return run.first != latest_->beacon.run && at - run.second.heard.at > kLinger;
   });
-  const HeardBeacon& heard = Date(std::move(*beacon), bytes, at, wall, held_up.value_or(0s));
-  rivalry_.Note(heard.beacon, at, heard.timely, !held_up);
+  const HeardBeacon& heard = Date(std::move(*beacon), bytes, at, wall, held_up.value_or(0s), slack);
+  rivalry_.Note(heard.beacon, at, held_up.value_or(heard.held_up), heard.timely, !held_up);
   const bool barred = Barred(heard.beacon);
   const bool supersedes = !latest_ || heard.beacon.run == latest_->beacon.run ||
                           (!barred && (Barred(latest_->beacon) || Supersedes(heard, *latest_)));
@@ -61,7 +61,7 @@ void BeaconTracker::Compare(const Beacon& beacon, ByteView bytes) {
 }
 
 bool BeaconTracker::Barred(const Beacon& beacon) const {
-  return rivalry_.roll().Barred({beacon.run, beacon.plant ? beacon.plant->life : 0});
+  return rivalry_.roll().Barred({beacon.run, beacon.life()});
 }
 
 bool BeaconTracker::Admit(const Beacon& beacon) {
@@ -77,13 +77,13 @@ bool BeaconTracker::Admit(const Beacon& beacon) {
 }
 
 const HeardBeacon& BeaconTracker::Date(Beacon beacon, ByteView bytes, Instant at, WallTime wall,
-                                       Duration held_up) {
+                                       Duration held_up, Duration slack) {
   if (!runs_.contains(beacon.run)) runs_.emplace(beacon.run, Run{gauge().HandOver(beacon)});
   auto& [gauge, heard, said] = runs_.at(beacon.run);
   said.emplace_back(beacon.sequence, Crc32c(bytes));
   if (said.size() > kMaxSaid) said.pop_front();
   const Duration skew = beacon.time - wall;
-  const Duration measured = gauge.Measure(beacon, at, wall);
+  const Duration measured = gauge.Measure(beacon, at + slack, wall);
   offset_.Follow(beacon.time, skew, skew + measured);
 
   const Duration ahead = skew - offset_.value;

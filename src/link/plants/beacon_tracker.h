@@ -41,8 +41,10 @@ class BeaconTracker {
 
   enum class Outcome { kNew, kOld, kForged };
   // `at` and `wall` are our two clocks when the beacon came off the fibre, here or at another node. Only that
-  // node gives `held_up`, which is what it has measured.
-  Outcome Offer(ByteView bytes, Instant at, WallTime wall, std::optional<Duration> held_up = {});
+  // node gives `held_up`, which is what it has measured. If it took `slack` to tell us, `at` is the earliest
+  // that the moment can have been, and `wall` the latest.
+  Outcome Offer(ByteView bytes, Instant at, WallTime wall, std::optional<Duration> held_up = {},
+                Duration slack = {});
   // A sender that is cloned with its memory goes on in the same run, and one of the two seems to be a replay.
   // But no recording holds a second beacon of the same number.
   void CheckReplay(ByteView bytes);
@@ -82,7 +84,8 @@ class BeaconTracker {
 
   bool Admit(const Beacon& beacon);
   void Compare(const Beacon& beacon, ByteView bytes);
-  const HeardBeacon& Date(Beacon beacon, ByteView bytes, Instant at, WallTime wall, Duration held_up);
+  const HeardBeacon& Date(Beacon beacon, ByteView bytes, Instant at, WallTime wall, Duration held_up,
+                          Duration slack);
   const DelayGauge& gauge() const { return latest_ ? runs_.at(latest_->beacon.run).gauge : restored_gauge_; }
 
   Verifier verifier_;

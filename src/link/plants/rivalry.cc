@@ -12,15 +12,29 @@ constexpr uint64_t kFirstBeacons = 3;
 constexpr size_t kBeaconsTogether = 3;
 constexpr Duration kJitter = 100ms;
 constexpr Duration kOvertaken = 1s;  // On one path, no packet is overtaken by this much.
+// A spare cannot take over, send three beacons and hand back in less.
+constexpr Duration kShortestTurn = 1400ms;
 constexpr Duration kBeingHeard = 1500ms;
 constexpr Duration kReportedFor = 10s;
 constexpr size_t kMaxVoices = 256;
+// A run that was evicted or has rotted may be collected again, when its sender can no longer speak for it.
+constexpr Duration kRememberedFor = 1h;
+
+bool InStep(Duration heard_after, Duration made_after) {
+  return heard_after > 0s && abs(heard_after - made_after) <= kJitter;
+}
+
+template <typename Runs>
+void MakeRoomFor(RunId run, Runs& runs) {
+  if (runs.size() == kMaxVoices && !runs.contains(run))
+    runs.erase(std::ranges::min_element(runs, {}, [](const auto& entry) { return entry.second.last_at; }));
+}
 
 }  // namespace
 
-bool Rivalry::Voice::Hear(const Beacon& beacon, Instant at) {
-  const bool steps = at > last_at && abs((at - last_at) - (beacon.time - time)) <= kJitter;
-  if (steps) in_step.push_back(at);
+bool Rivalry::Voice::Hear(const Beacon& beacon, Instant at, Duration held_up) {
+  const bool steps = InStep(at - last_at, beacon.time - time);
+  if (steps) in_step.push_back(at - held_up);
   if (in_step.size() > kBeaconsTogether) in_step.pop_front();
   if (!SameClock(clock_origin, beacon.clock_origin)) {
     clock_origin = beacon.clock_origin;
@@ -89,9 +103,9 @@ bool Rivalry::SpeaksForThePlant(const Voice& voice, uint64_t sequence) const {
 }
 
 // A sender whose runs are all short speaks over another all the same, so a run goes on with the last one's
-// count.
-Rivalry::Voice Rivalry::NewVoice(const Beacon& beacon, Instant at, bool first_hand) const {
-  Voice voice{.first_at = at, .last_at = at, .first_flushed = beacon.plant->flushed};
+// count, and from where that began unless another sender can have come between.
+Rivalry::Voice Rivalry::NewVoice(const Beacon& beacon, Instant at, Duration held_up, bool first_hand) const {
+  Voice voice{.first_at = at - held_up, .last_at = at, .first_flushed = beacon.plant->flushed};
   const Voice* last = nullptr;
   for (const auto& [run, earlier] : voices_) {
     if (SameClock(earlier.clock_origin, beacon.clock_origin) &&
@@ -103,24 +117,51 @@ Rivalry::Voice Rivalry::NewVoice(const Beacon& beacon, Instant at, bool first_ha
   // Beacons that are passed on are dated too roughly for that.
   if (!last || !first_hand) return voice;
   Voice continued = *last;
-  continued.Hear(beacon, at);
+  continued.Hear(beacon, at, held_up);
   voice.in_step = std::move(continued.in_step);
+  if (beacon.time - last->time < kShortestTurn) voice.first_flushed = last->first_flushed;
   return voice;
 }
 
-void Rivalry::Note(const Beacon& beacon, Instant at, bool timely, bool first_hand) {
-  if (!beacon.plant) return;
-  if (voices_.size() == kMaxVoices && !voices_.contains(beacon.run))
-    voices_.erase(
-        std::ranges::min_element(voices_, {}, [](const auto& entry) { return entry.second.last_at; }));
-  if (!voices_.contains(beacon.run)) voices_.emplace(beacon.run, NewVoice(beacon, at, first_hand));
+void Rivalry::VouchFor(const Speaker& speaker, std::initializer_list<RunId> runs) {
+  for (const RunId run : runs) {
+    if (run != 0 && run != UINT64_MAX) roll_.Vouch(run, speaker);
+  }
+}
+
+// It vouches only for what it has shipped. Its run may yet begin, in a life that nobody has heard.
+void Rivalry::NoteIdle(const Beacon& beacon, Instant at, bool first_hand) {
+  const Speaker speaker{beacon.run, beacon.last_life};
+  if (speaker.life == 0 || roll_.Barred(speaker)) return;
+  MakeRoomFor(beacon.run, idlers_);
+  Idler& idler = idlers_.try_emplace(beacon.run, Idler{at, at}).first->second;
+  idler.alone += first_hand && InStep(at - idler.last_at, beacon.time - idler.time);
+  idler.last_at = std::max(idler.last_at, at);
+  idler.time = beacon.time;
+  if (idler.overtaken) return;
+  for (auto& [run, other] : idlers_) {
+    if (run != beacon.run) other.alone = 0;
+  }
+  if (first_hand && idler.alone >= kBeaconsAlone && !roll_.contested())
+    VouchFor(speaker, {beacon.shipped_run, beacon.copy.run});
+}
+
+void Rivalry::Note(const Beacon& beacon, Instant at, Duration held_up, bool timely, bool first_hand) {
+  if (!beacon.plant) return NoteIdle(beacon, at, first_hand);
+  MakeRoomFor(beacon.run, voices_);
+  if (!voices_.contains(beacon.run)) voices_.emplace(beacon.run, NewVoice(beacon, at, held_up, first_hand));
   Voice& voice = voices_.at(beacon.run);
-  const bool in_step = voice.Hear(beacon, at);
+  const bool in_step = voice.Hear(beacon, at, held_up);
   voice.timely = timely;
   voice.recording =
       std::ranges::any_of(voices_, [&](const auto& live) { return IsRecording(voice, live.second); });
   if (Ignores(voice)) return;
 
+  idlers_.erase(beacon.run);
+  for (auto& [run, idler] : idlers_) {
+    idler.alone = 0;
+    idler.overtaken |= in_step && at - held_up > idler.first_at;
+  }
   voice.alone += in_step && first_hand;
   for (auto& [run, other] : voices_) {
     if (run == beacon.run || Ignores(other)) continue;
@@ -132,22 +173,29 @@ void Rivalry::Note(const Beacon& beacon, Instant at, bool timely, bool first_han
     if (in_step) roll_.NoteRival(voice.speaker);
   } else if (first_hand && SpeaksForThePlant(voice, beacon.sequence)) {
     if (!HasCompany(voice)) voice.wrong_clock = !timely;
-    for (const RunId run : {beacon.run, beacon.plant->sample.run, beacon.copy.run}) {
-      if (run != 0 && run != UINT64_MAX) roll_.Vouch(run, voice.speaker);
-    }
+    VouchFor(voice.speaker, {beacon.run, beacon.plant->sample.run, beacon.shipped_run, beacon.copy.run});
   }
 }
 
 bool Rivalry::Learn(const Roll& roll) {
   const bool decided = roll_.Merge(roll);
-  if (decided) voices_.clear();
+  if (decided) {
+    voices_.clear();
+    idlers_.clear();
+  }
   return decided;
 }
 
 void Rivalry::KeepVouched(const std::function<bool(RunId)>& held, Instant now) {
+  std::map<RunId, Instant> kept;
   roll_.KeepVouched([&](RunId run) {
-    return held(run) || (voices_.contains(run) && now - voices_.at(run).last_at <= kReportedFor);
+    // Of those that were on the disk at the start, any may just have been held.
+    if (!held_at_ || held(run)) return kept.emplace(run, now).second;
+    const auto last = held_at_->find(run);
+    if (last != held_at_->end() && now - last->second <= kRememberedFor) return kept.insert(*last).second;
+    return voices_.contains(run) && now - voices_.at(run).last_at <= kReportedFor;
   });
+  held_at_ = std::move(kept);
 }
 
 std::set<RunId> Rivalry::Strays(Instant now) const {

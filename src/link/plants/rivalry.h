@@ -6,13 +6,13 @@
 
 namespace pgdiode {
 
-// Listens to every run that streams, and enters in the roll which are the plant's, and whether there are two
+// Listens to every sender, and enters in the roll which are the plant's, and whether there are two
 // plants.
 class Rivalry {
  public:
   // Takes each new beacon, of any run. A node hears only some of those that others pass on, so it vouches
-  // only for what it has heard `first_hand`.
-  void Note(const Beacon& beacon, Instant at, bool timely, bool first_hand);
+  // only for what it has heard `first_hand`. It came `held_up` later than the quickest path would bring it.
+  void Note(const Beacon& beacon, Instant at, Duration held_up, bool timely, bool first_hand);
   // Two plants send the one run.
   void NoteSplit(const Speaker& speaker) { roll_.NoteTogether(speaker, speaker); }
 
@@ -20,7 +20,7 @@ class Rivalry {
   // Takes another node's word. Returns whether it brings an operator's new decision.
   bool Learn(const Roll& roll);
   void Vouch(RunId run) { roll_.Vouch(run); }
-  // Forgets the runs that are neither `held` nor being heard.
+  // Forgets the runs that are not being heard, and have not been `held` for a long while.
   void KeepVouched(const std::function<bool(RunId)>& held, Instant now);
 
   // The recordings and the barred runs that are being heard. They are reported, and stop nothing.
@@ -33,14 +33,14 @@ class Rivalry {
   struct Voice {
     // Returns whether the beacon is in step: it comes as long after the last as it was made. Those that a
     // queue lets go in a lump, or that are played out of order, are not, and do not show who is sending now.
-    bool Hear(const Beacon& beacon, Instant at);
+    bool Hear(const Beacon& beacon, Instant at, Duration held_up);
     bool Overlaps(const Voice& other) const;
     bool SpeaksOver(const Voice& other) const;
 
     Speaker speaker;
-    Instant first_at;
+    Instant first_at;  // Over the quickest path, which a late echo of an earlier run has not taken.
     Instant last_at;
-    std::deque<Instant> in_step;  // When the last few came.
+    std::deque<Instant> in_step;  // When the last few would have come over that path.
     int alone = 0;                // How many of those this node has heard itself since any other voice.
     Lsn first_flushed = 0;
     Lsn flushed = 0;
@@ -55,7 +55,18 @@ class Rivalry {
     WallTime word_time;  // When its primary last spoke.
   };
 
-  Voice NewVoice(const Beacon& beacon, Instant at, bool first_hand) const;
+  // A sender that has no primary. It is nobody's rival, but may be a clone's all the same.
+  struct Idler {
+    Instant first_at;
+    Instant last_at;
+    WallTime time;
+    int alone = 0;           // As a voice's, and since any other idler.
+    bool overtaken = false;  // Another run has streamed since its first beacon.
+  };
+
+  void NoteIdle(const Beacon& beacon, Instant at, bool first_hand);
+  void VouchFor(const Speaker& speaker, std::initializer_list<RunId> runs);
+  Voice NewVoice(const Beacon& beacon, Instant at, Duration held_up, bool first_hand) const;
   bool Ignores(const Voice& voice) const { return voice.recording || roll_.Barred(voice.speaker); }
   bool Precedes(const Voice& old, const Voice& next) const;
   bool IsRecording(const Voice& old, const Voice& live) const;
@@ -64,6 +75,8 @@ class Rivalry {
   bool SpeaksForThePlant(const Voice& voice, uint64_t sequence) const;
 
   std::map<RunId, Voice> voices_;
+  std::map<RunId, Idler> idlers_;
+  std::optional<std::map<RunId, Instant>> held_at_;  // When each run in the roll last was.
   Roll roll_;
 };
 

@@ -74,7 +74,9 @@ Bytes Beacon::Sign(const Signer& signer) const {
   left.Write(after);
   after.Time(clock_origin);
   after.U64(boot);
-  after.U64(plant ? plant->life : 0);
+  after.U64(life());
+  after.U64(shipped_run);
+  after.Time(plant ? plant->clock : WallTime());
   out.Text(
       trouble.substr(0, kMinSymbolSize - kSignatureSize - sizeof(uint32_t) - bytes.size() - tail.size()));
   out.Raw(tail);
@@ -105,7 +107,9 @@ std::optional<Beacon> Beacon::Parse(ByteView bytes, const Verifier& verifier) {
   beacon.left = Departure::Read(in);
   if (!in.rest().empty()) beacon.clock_origin = in.Time();
   if (!in.rest().empty()) beacon.boot = in.U64();
-  if (!in.rest().empty() && beacon.plant) beacon.plant->life = in.U64();
+  if (!in.rest().empty()) (beacon.plant ? beacon.plant->life : beacon.last_life) = in.U64();
+  if (!in.rest().empty()) beacon.shipped_run = in.U64();
+  if (!in.rest().empty() && beacon.plant) beacon.plant->clock = in.Time();
   return in.ok() ? std::optional(std::move(beacon)) : std::nullopt;
 }
 

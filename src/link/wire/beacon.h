@@ -48,6 +48,7 @@ struct Beacon {
       Intervals held;
     } sample;
     Life life = 0;
+    WallTime clock;  // The primary's at `time`, which two senders read alike. The epoch if unknown.
   };
   std::optional<Plant> plant;
 
@@ -81,6 +82,11 @@ struct Beacon {
   // unknown.
   WallTime clock_origin;
   uint64_t boot = 0;  // Names the boot of the sender's machine. Zero if unknown.
+  // With no primary, a sender still answers for what it has shipped.
+  Life last_life = 0;     // In which it last streamed.
+  RunId shipped_run = 0;  // One of its runs, in turn. Every other beacon names the one that reached furthest.
+
+  Life life() const { return plant ? plant->life : last_life; }
 
   // Shortens `trouble` and coarsens `held` so that the result fits the smallest symbol.
   Bytes Sign(const Signer& signer) const;

@@ -21,6 +21,8 @@ TEST(BeaconTest, KeepsEveryField) {
   sent.boot = 26;
   sent.plant = {kSystem, 11, 12, 13ms, {14, 15, {{16}, {17}}}, Intervals(Interval(18, 19))};
   sent.plant->life = 27;
+  sent.plant->clock = kNoon + 28s;
+  sent.shipped_run = 29;
   const Bytes bytes = sent.Sign(PlantSigner());
   EXPECT_EQ(Beacon::Parse(bytes, PlantVerifier())->Sign(PlantSigner()), bytes);
 }
@@ -35,6 +37,26 @@ TEST(BeaconTest, FitsTheSmallestSymbolAndNeverUnderstatesWhatIsHeld) {
   const Intervals held = Beacon::Parse(bytes, PlantVerifier())->plant->held;
   EXPECT_TRUE((sent.plant->held - held).empty());
   EXPECT_FALSE(Holds(held, 99) || Holds(held, 985));
+}
+
+// Either side may be upgraded first. Release 0.3.0 ends with the life, and reads no further.
+TEST(BeaconTest, WhatIsNewSinceAnEarlierReleaseComesLastAndMayBeMissing) {
+  for (const bool streams : {true, false}) {
+    Beacon sent = TestBeacon(1, 2);
+    sent.last_life = sent.plant->life = 3;
+    sent.plant->clock = kNoon;
+    sent.shipped_run = 4;
+    if (!streams) sent.plant.reset();
+    Bytes bytes = sent.Sign(PlantSigner());
+    EXPECT_EQ(Beacon::Parse(bytes, PlantVerifier())->shipped_run, 4);
+    bytes.resize(bytes.size() - kSignatureSize - 16);
+    EXPECT_EQ(bytes.size(), streams ? 304 : 180);
+    PlantSigner().Sign("pgdiode beacon", bytes);
+    const Beacon older = Beacon::Parse(bytes, PlantVerifier()).value();
+    EXPECT_EQ(older.life(), 3);
+    EXPECT_EQ(older.shipped_run, 0);
+    EXPECT_TRUE(!older.plant || older.plant->clock == WallTime());
+  }
 }
 
 TEST(BeaconTest, ALaterVersionIsRefused) {

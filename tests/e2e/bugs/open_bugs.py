@@ -6,7 +6,6 @@
 ALWAYS = {
     "test_a_sender_whose_disk_hangs_does_not_say_that_all_is_well": "it says live, with no trouble",
     "test_a_takeover_does_not_hide_the_links_delay": "the delay is measured afresh, and mirrors say live on old data",
-    "test_an_accepted_clock_offset_never_follows_a_jump": "a jump is followed once it has lasted 10,000 times its excess",
     "test_new_connections_through_pgbouncer_get_the_plants_new_time_zone": "PgBouncer keeps the first values that it saw",
     "test_a_live_mirror_has_the_settings_of_the_real_primary": "settings are read from the first host of conninfo",
     "test_a_revocation_reaches_a_waiting_mirror_after_a_failover": "rights are read from the first host of conninfo",
@@ -16,7 +15,6 @@ ALWAYS = {
     "test_verify_does_not_call_two_histories_one_log": "verify takes an unproven join for a proven one",
     "test_verify_does_not_call_half_of_a_resumed_copy_complete": "verify looks at each pass alone",
     "test_a_plant_that_followed_the_guide_loses_no_wal_at_a_failover": "the sender makes no slot on the promoted standby",
-    "test_repaired_wal_is_shown_while_the_primary_is_down": "a sender with no primary vouches for nothing",
     "test_verify_finds_rot_in_a_record_that_crosses_segments": "each segment's records are checked alone",
     "test_a_commit_of_millions_of_subtransactions_ends_no_connection": "a record that is too large to read ends all connections",
     "test_a_migration_that_ends_with_analyze_ends_no_connection": "it is taken for a change of everybody's rights",
@@ -55,12 +53,7 @@ ALWAYS = {
 
 # These can be missed.
 RACES = {
-    "test_one_slow_answer_of_a_receiver_is_not_taken_for_the_links_delay": "the mirror counts that as delay for hours",
     "test_the_copy_after_pg_upgrade_builds_a_mirror_of_the_new_version": "the copy carries the old cluster's inventory",
-    "test_a_backlog_crosses_as_fast_with_a_spare_as_without": "the senders take over from each other, and the mirror halts",
-    "test_a_mirror_replays_a_backlog_that_a_lone_sender_returns_to": "the run is not vouched for before its WAL is evicted",
-    "test_a_short_outage_heals_soon_after_many_restarts_of_the_sender": "a beacon vouches for only one earlier run",
-    "test_a_mirror_goes_past_the_newest_runs_end_if_an_older_run_has_more": "the mirror stays with the newest run",
     "test_a_reader_who_ends_its_own_connections_does_not_halt_the_mirror": "that ends the mirror's probe too",
     "test_one_frozen_mirror_does_not_silence_pgbouncer": "all logins wait for 15 s",
     "test_the_logbook_has_a_command_that_a_clean_restart_follows": "the receiver stops before it has noted them",
@@ -86,5 +79,4 @@ RACES = {
     "test_the_sender_that_holds_the_wal_gets_the_work_after_a_switchover": "the stale sender wins, and skips to the present",
     "test_a_spare_that_says_it_is_ready_takes_over_at_once": "it says spare while far behind, and sends that WAL again",
     "test_a_takeover_is_not_called_a_fork": "mirrors halt until the standby is back",
-    "test_a_takeover_is_not_called_two_plants": "every node says two_plants, for good",
 }
