@@ -73,6 +73,12 @@ TEST(PinnedScenarioTest, ATakeoverInADelayIsNoSecondPlantThoughThePrimaryRestart
   }
 }
 
+TEST(PinnedScenarioTest, ASpareWhoseClockIsAheadHidesNoDelay) {
+  ExpectToPassThrough(Plan::WithTwins(26006488),
+                      {"FAULT packets take 2.5 s for 3.01 s", "this sender is first in line",
+                       "FAULT packets take 2.5 s for 7.13 s"});
+}
+
 TEST(PinnedScenarioTest, AClockThatIsSetInACrashLoopMakesNoSecondPlant) {
   ExpectToPassThrough(Plan::FromSeed(27019704),
                       {"FAULT sender: clock off", "FAULT sender: crash loop (5.56 s)"});

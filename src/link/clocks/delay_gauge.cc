@@ -84,7 +84,10 @@ DelayGauge DelayGauge::HandOver(const Beacon& beacon) const {
   if (known ? beacon.boot == boot_ : SameClock(their_origin_, beacon.clock_origin)) return *this;
   DelayGauge next;
   next.landmark_ = landmark_;
-  if (next.landmark_) next.landmark_->inherited = true;
+  if (!landmark_) return next;
+  next.landmark_->inherited = true;
+  next.landmark_->delay =
+      std::max(landmark_->delay, delay_);  // It may have begun while the primary was down.
   return next;
 }
 
