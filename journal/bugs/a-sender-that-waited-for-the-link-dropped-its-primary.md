@@ -14,6 +14,7 @@ to compare again. A new run tells of its primary from its first frame, with its 
 To leave the stream unread was rejected: a WAL sender that cannot write holds up a shutdown. So was to repeat the last beacon's word, which would hide a primary that stops.
 
 The new scenario then showed a false gap on a spool that holds under 3 s of the link. Frames were evicted while their later waves had yet to leave,
-and the beacon's account of the run called them lost. It now counts them as held.
+and the beacon's account of the run called them lost. It now counts them as held. And mirrors said `repairing` for two thirds of any backlog, since its frames overtake each other.
+They now do so only once the log has stood still for 2.2 s.
 
 **Tests.** `SenderTest.ASenderThatWaitsForTheLink*`, `ScenarioTest.ABacklogBeyondTheSpool*`, and three in `tests/e2e/bugs/test_vouching.py`.

@@ -128,7 +128,10 @@ Health Judge::Assess(const Situation& given) {
   // If the plant had shipped it long ago, the hole is plain even when nothing has come beyond it.
   const bool overdue = !milestones_.empty() && situation.now - milestones_.front().when.at > kLiveLimit &&
                        milestones_.front().committed > situation.tip();
-  if (!Holds(offered, situation.tip()) &&
+  // A full link spreads each frame over many waves, so frames overtake each other with nothing lost.
+  const bool flowing =
+      situation.outlook.heard->beacon.backlog_bytes > 0 && situation.now - tip_moved_at_ <= kLiveLimit;
+  if (!flowing && !Holds(offered, situation.tip()) &&
       (NextAbove(offered, situation.tip()) || (overdue && situation.now - tip_moved_at_ > kLiveLimit))) {
     return {State::kRepairing, "hole", "the next WAL has not arrived, and is being repaired"};
   }

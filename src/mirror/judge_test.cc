@@ -63,6 +63,17 @@ TEST_F(JudgeTest, SilenceIsNeverLive) {
   EXPECT_EQ(Assess().reason, "no receiver answers: r1 (refused)");
 }
 
+TEST_F(JudgeTest, InABacklogAHoleIsRepairedOnlyOnceItHoldsTheLogUp) {
+  catalog.runs[0].held.add(Interval(0x2000, 0x3000));
+  for (const char* expected : {"catching_up backlog", "repairing hole"}) {
+    Beacon beacon = Plant(0x9000);
+    beacon.backlog_bytes = 0x5000;
+    Hear(beacon);
+    EXPECT_EQ(Verdict(), expected);
+    now += 3s;
+  }
+}
+
 TEST_F(JudgeTest, LiveExpiresWithItsDataHoweverLateItWasLastSaid) {
   const Instant current = now;
   Hear(Plant(0x1000));
