@@ -10,6 +10,6 @@ audit ran, though it never touched that table.
 **Fix.** While anybody waits for a lock of replay's, locks pass one by one, except one on a table that a working reader has.
 Letting them pass whenever replay has any lock was not chosen: one long transaction with a temporary table would lay every audit open.
 
-**Cost.** Such an audit can see a table emptied or dropped that it has not read yet, as it could on the plant.
+**Cost.** Such an audit can find a table dropped that it has not read yet, as it could on the plant. [A rebuild](old-snapshots-read-rebuilt-tables.md) still waits for it.
 
 **Tests.** `AuditTest.AnAuditThatBeginsBetweenTwoLocksKeepsNobodyFromAnotherTable`, `tests/e2e/bugs/test_held_wal.py`.

@@ -79,6 +79,8 @@ std::vector<WalServer::Guard> Watch::Guards() {
            std::bind_front(&FileCopyGuard::MaySend, &file_copies_)},
           {"readers' transactions to end",
            [this](const Piece& piece) { return audits_.MaySend(piece, catalog_locks_.held()); }},
+          {"transactions that are older than a table or an index that the plant has rebuilt",
+           [this](const Piece& piece) { return !piece.rebuild || rebuilds_.MaySend(*piece.rebuild); }},
           {"readers to be locked out before a change of roles",
            [this](const Piece& piece) { return !piece.commit || gate_.MaySend(*piece.commit); }},
           {"room for its locks",
@@ -86,8 +88,10 @@ std::vector<WalServer::Guard> Watch::Guards() {
 }
 
 Duration Watch::interval() const {
-  return (gate_.busy() || audits_.busy() || lock_room_.holding()) && Now() - last_advance_ < 200ms ? 1ms
-                                                                                                   : 40ms;
+  return (gate_.busy() || audits_.busy() || rebuilds_.holding() || lock_room_.holding()) &&
+                 Now() - last_advance_ < 200ms
+             ? 1ms
+             : 40ms;
 }
 
 std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
@@ -118,7 +122,8 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   if (const auto warning = audit_ ? audits_.warning() : shedder_.warning())
     status_.warnings.push_back(*warning);
   if (const auto warning = lock_room_.warning()) status_.warnings.push_back(*warning);
-  if (!progress.awaited.empty() && !audits_.warning())
+  if (rebuilds_.warning()) status_.warnings.push_back(*rebuilds_.warning());
+  if (!progress.awaited.empty() && !audits_.warning() && !rebuilds_.warning())
     status_.warnings.push_back(fmt::format("replay waits for {}", progress.awaited));
   RenewIdentity();
   if (!renewed_) status_.warnings.push_back("the last certificate stays in use: " + renewed_.error().Text());
@@ -127,13 +132,16 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   // A server that has once read bad bytes can go on tripping over them after they were streamed afresh.
   looping_.Set(stall && !progress.error && !paused_.Over(0s) &&
                sample.activity != StallDetector::Activity::kStopped);
-  if (failing_.Over(kBeforeCure) && (gate_.holding() || lock_room_.holding())) {
+  if (failing_.Over(kBeforeCure) &&
+      (gate_.holding() || lock_room_.holding() || (!audit_ && rebuilds_.holding()))) {
     return Restart{.reason = "a change of roles or a lock waits, and " + examined.error().message,
                    .at_once = true};
   }
   // A session that heeds no signal cannot be ended alone.
   if (looping_.Over(kBeforeCure) && stalls_.readers_overstay())
     return Restart{.reason = *stall, .at_once = true};
+  if (rebuilds_.ignored())
+    return Restart{.reason = "a session that is in replay's way does not end", .at_once = true};
   if (!restart_ && looping_.Over(kBeforeCure)) return Restart{.reason = *stall, .for_stall = true};
   return restart_;
 }
@@ -141,6 +149,7 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
 // Our queries may be waiting for replay, so the standby's own reports have to do.
 void Watch::GiveWay(const WalServer::Progress& progress) {
   status_.replayed = std::max(status_.replayed, progress.replayed);
+  rebuilds_.GiveWay(directory_.path(), progress.replayed);
   if (const Result<> gave = gate_.GiveWay(session_ ? &*session_ : nullptr, progress.replayed); !gave)
     spdlog::debug("cannot let a change of roles pass: {}", gave.error().Text());
 }
@@ -210,6 +219,7 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   sample.activity = TRY(ReplayActivity());
   TRY(catalog_locks_.Tend(*session_, replayed));
   admitted_ |= orders.admit_at && (replayed >= *orders.admit_at || progress.IsOverAt(replayed));
+  if (admitted_) TRY(rebuilds_.Tend(*session_, replayed));
   if (audit_ && admitted_) TRY(audits_.Tend(*session_, replayed, feed_.end().lsn, sample.activity));
   paused_.Set(row[3] == "t");
   if (row[3] == "t") TRY(HandlePause());
@@ -228,7 +238,8 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   if (!audit_ && admitted_) TRY(shedder_.Tend(*session_, progress.record_end, replayed));
   if (progress.disk_full) TRY(EndLargestSpiller());
 
-  const bool fit = admitted_ && !objection_ && !adopter_.objection() && !restart_;
+  const bool fit = admitted_ && replayed >= rebuilds_.unguarded_until() && !objection_ &&
+                   !adopter_.objection() && !restart_;
   if (fit && !prober_) prober_.emplace(directory_, wake_);
   if (prober_) {
     prober_->Order({superuser_, database_, gate_.open() ? gate_.admissions() : Admissions(),

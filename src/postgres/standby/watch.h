@@ -15,6 +15,7 @@
 #include "postgres/standby/readers/catalog_deadlocks.h"
 #include "postgres/standby/readers/catalog_locks.h"
 #include "postgres/standby/readers/lock_room.h"
+#include "postgres/standby/readers/rebuild_guard.h"
 #include "postgres/standby/readers/shedder.h"
 #include "postgres/standby/standby.h"
 #include "postgres/standby/storage/storage.h"
@@ -98,6 +99,7 @@ class Watch {
   CatalogLocks catalog_locks_;
   CatalogDeadlocks deadlocks_{directory_.path()};
   AuditGuard audits_;
+  RebuildGuard rebuilds_{audit_, wake_};
   Shedder shedder_;
   LockRoom lock_room_;
   Lookout lookout_;

@@ -9,11 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 from story import during
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
-BUG = open_bug("an open transaction on a mirror goes on using an index that the plant no longer fills")
 TABLES = """
 CREATE TABLE meters AS SELECT i AS id FROM generate_series(1, 20000) i;
 CREATE INDEX by_id ON meters (id);
@@ -27,7 +26,7 @@ GIVEN_UP = "SELECT NOT indisready FROM pg_index WHERE indexrelid = 'by_id'::regc
 
 @pytest.mark.parametrize(
     "role, prepared",
-    [pytest.param("live", True, marks=BUG), pytest.param("audit", True, marks=BUG), ("live", False)],
+    [("live", True), ("audit", True), ("live", False)],
 )
 def test_a_statement_finds_the_rows_of_its_snapshot(start_lab, role, prepared):
     h = start_lab(

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 from story import during
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -42,7 +42,6 @@ def let_replay(h):
             return
 
 
-@open_bug("a live mirror's older snapshots read a rebuilt table or index, which lacks their rows", race=True)
 @pytest.mark.parametrize(
     "command",
     ["VACUUM FULL {}", "REINDEX TABLE {}", "CREATE INDEX ON {} (tag)", "REINDEX TABLE CONCURRENTLY {}"],
@@ -64,9 +63,6 @@ def test_a_report_on_a_live_mirror_keeps_its_rows_or_fails(start_lab, command):
     promise(all(answer == BEFORE for answer in answers), f"{answers} for {BEFORE}")
 
 
-@open_bug(
-    "an audit uses an index that was built concurrently after it began, which lacks its rows", race=True
-)
 def test_an_audit_keeps_its_rows_while_an_index_is_built_concurrently(start_lab):
     options = {"receivers": 1, "mirrors": 0, "audit_mirrors": 1, "primary_settings": {"autovacuum": "off"}}
     h = start_lab(**options).historian

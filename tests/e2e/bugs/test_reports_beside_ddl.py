@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from story import during
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -20,7 +20,6 @@ def let_replay(h):
             return
 
 
-@open_bug("DETACH CONCURRENTLY waits only for the plant's own readers of the parent", race=True)
 def test_a_report_that_has_read_a_partitioned_table_keeps_its_partitions_or_fails(start_lab):
     h = start_lab(receivers=1, primary_settings=NO_AUTOVACUUM).historian
     answers = []
@@ -44,7 +43,6 @@ def test_a_report_that_has_read_a_partitioned_table_keeps_its_partitions_or_fail
     promise(all(answer == 2 for answer in answers), f"{answers} rows for 2")
 
 
-@open_bug("an audit that waits for a lock holds back no rewrite of another table", race=True)
 def test_an_audit_that_has_waited_for_a_lock_keeps_its_rows(start_lab):
     def prepare(h):
         h.primary.sql(
@@ -77,7 +75,6 @@ def test_an_audit_that_has_waited_for_a_lock_keeps_its_rows(start_lab):
     promise(rows in (100, None), f"{rows} rows for 100")
 
 
-@open_bug("replay of a database's move ends its sessions, and nothing holds it for an audit")
 def test_an_audit_outlives_the_move_of_its_database(start_lab):
     def prepare(h):
         h.primary.sql("CREATE DATABASE works")

@@ -10,9 +10,11 @@ constexpr size_t kLeastKeptBytes = 256 << 10;
 
 }  // namespace
 
-WalFilter::WalFilter(const WalLayout& layout, int major_version, Lsn scan_from, Lsn send_from)
+WalFilter::WalFilter(const WalLayout& layout, int major_version, Lsn scan_from, Lsn send_from,
+                     RebuildFinder* rebuilds)
     : layout_(layout),
       major_version_(major_version),
+      rebuilds_(rebuilds),
       scanner_(layout, scan_from),
       held_from_(scan_from),
       released_(send_from) {
@@ -59,9 +61,19 @@ void WalFilter::MarkLandmark(const WalRecord& record) {
 Result<> WalFilter::Inspect(const WalRecord& record) {
   if (CreatesTablespace(record.rmid, record.info)) return MoveTablespace(record);
   const bool parameters = ChangesParameters(record.rmid, record.info);
-  if (parameters || TakesLocks(record.rmid, record.info)) {
+  bool moves = false;
+  if (record.rmid == RecordHeader::kDatabase) {
+    moves = std::exchange(moving_, CopiesFiles(record.rmid, record.info) && MovesDatabase(scanner_.bytes()));
+    moves |= moving_;
+  }
+  if (const bool locks = TakesLocks(record.rmid, record.info); locks || parameters || moves) {
     Release(record_end_);
-    lock_ = {record_end_, parameters ? LockedRelations() : ParseLocks(scanner_.bytes())};
+    lock_ = {record_end_, locks ? ParseLocks(scanner_.bytes()) : LockedRelations()};
+  }
+  if (const auto rebuild =
+          rebuilds_ ? rebuilds_->Note(record, scanner_.bytes(), record_end_) : std::nullopt) {
+    Release(record_end_);
+    rebuild_ = rebuild;
   }
   const uint32_t locks = LockEntries(record.rmid, record.info, record.total_length);
   if (locks > 0 && commit_) Release(record_end_);  // A commit must not wait for what follows it.
@@ -100,6 +112,7 @@ void WalFilter::Release(Lsn end) {
                      .record_end = record_end_,
                      .commit = std::exchange(commit_, {}),
                      .lock = std::exchange(lock_, {}),
+                     .rebuild = std::exchange(rebuild_, {}),
                      .landmark = std::exchange(landmark_, {}),
                      .locks = std::exchange(locks_, 0)});
   released_ = end;

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "postgres/standby/feed/rebuilds.h"
 #include "postgres/standby/feed/wal_records.h"
 #include "postgres/wal/record_scanner.h"
 
@@ -18,7 +19,7 @@ struct CatalogCommit {
 // lock or a commit that changes the catalogs starts a new piece, so that it can be held back. It does no I/O.
 class WalFilter {
  public:
-  // A record that takes locks, or can restart the standby.
+  // A record that takes locks, or can end sessions whatever their patience.
   struct Lock {
     Lsn after = 0;  // The end of the record before it.
     LockedRelations relations;
@@ -30,6 +31,7 @@ class WalFilter {
     Lsn record_end = 0;                   // Replay can get this far once it has the piece.
     std::optional<CatalogCommit> commit;  // The piece completes this one, and no other.
     std::optional<Lock> lock;             // The same.
+    std::optional<Rebuild> rebuild;       // The same.
     std::optional<Landmark> landmark;     // The piece ends with this one, and holds no other.
     uint32_t locks = 0;                   // The sum of its records' LockEntries().
   };
@@ -38,8 +40,10 @@ class WalFilter {
   static constexpr size_t kMaxHeldBytes = 8 << 20;
 
   // Reads from `scan_from` and yields pieces from `send_from`. Both start a segment. A record that begins
-  // before `scan_from` is passed on unread.
-  WalFilter(const WalLayout& layout, int major_version, Lsn scan_from, Lsn send_from);
+  // before `scan_from` is passed on unread. `rebuilds`, if any, outlasts the filter, since a transaction can
+  // outlast a stream.
+  WalFilter(const WalLayout& layout, int major_version, Lsn scan_from, Lsn send_from,
+            RebuildFinder* rebuilds = nullptr);
 
   // Takes the bytes at position(), cut anywhere. Fails if they are not WAL.
   Result<std::vector<Piece>> Feed(ByteView next);
@@ -56,6 +60,7 @@ class WalFilter {
 
   WalLayout layout_;
   int major_version_;
+  RebuildFinder* rebuilds_;
   RecordScanner scanner_;
   // In Feed(), the WAL from held_from_ to position(). It is the caller's own bytes, unless part of a record
   // was left from the last call, or one must be changed. Then it is `held_`.
@@ -67,8 +72,10 @@ class WalFilter {
   Lsn record_end_ = 0;
   std::optional<CatalogCommit> commit_;  // For the next piece.
   std::optional<Lock> lock_;             // For the next piece.
+  std::optional<Rebuild> rebuild_;       // For the next piece.
   std::optional<Landmark> landmark_;     // For the next piece.
   uint32_t locks_ = 0;                   // For the next piece.
+  bool moving_ = false;  // The last record of a database began its move, so the next drops its old files.
   std::optional<Lsn> dead_end_;
   std::vector<Piece> pieces_;
 };

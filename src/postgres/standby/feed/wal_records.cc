@@ -1,5 +1,6 @@
 #include "postgres/standby/feed/wal_records.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "postgres/wal/headers.h"
@@ -14,11 +15,11 @@ constexpr uint8_t kShutdownCheckpoint = 0x00, kOnlineCheckpoint = 0x10, kBackupE
 constexpr uint8_t kParameterChange = 0x60;
 constexpr uint8_t kTablespaceManager = 5, kStandbyManager = 8;
 constexpr uint32_t kHasDatabase = 1, kHasSubtransactions = 2, kHasFiles = 4, kHasInvalidations = 8;
-constexpr uint32_t kHasStatistics = 256;
-constexpr size_t kInvalidationBytes = 16;
+constexpr uint32_t kWasPrepared = 16, kHasStatistics = 256;
+constexpr uint8_t kHasParts = 0x80;
+constexpr uint8_t kStorageManager = 2, kCreateFile = 0x10;
 constexpr uint32_t kLockBytes = 12;
-constexpr uint8_t kMembershipCache = 8, kRoleCache = 11, kFirstNonCache = 128;
-constexpr uint8_t kRelation = 254;
+constexpr uint8_t kMembershipCache = 8, kRoleCache = 11;
 constexpr uint8_t kUncachedCatalog = 251;  // The message names a catalog instead of a row.
 constexpr uint32_t kSharedDependCatalog = 1214;
 constexpr uint32_t kRoleSettingCatalog = 2964;
@@ -31,19 +32,27 @@ uint32_t HashOid(uint32_t oid) {  // MurmurHash3's finalizer.
   return oid ^ oid >> 16;
 }
 
-std::optional<CatalogChange> ParseCommit(ByteView record, int major_version) {
+std::optional<TransactionEnd> ParseTransactionEnd(uint8_t info, ByteView record, int major_version) {
   ByteReader reader(MainData(record));
   const auto array = [&](size_t item_bytes) { return reader.Raw(ReadNative(reader) * item_bytes); };
   reader.Raw(8);  // The time.
-  const uint32_t parts = ReadNative(reader);
+  const uint32_t parts = info & kHasParts ? ReadNative(reader) : 0;
   ByteReader database(reader.Raw(parts & kHasDatabase ? 8 : 0));
-  if (parts & kHasSubtransactions) array(4);
-  if (parts & kHasFiles) array(12);
+  TransactionEnd end{.database = ReadNative(database)};
+  if (parts & kHasSubtransactions) end.subtransactions = array(4);
+  if (parts & kHasFiles) end.dropped_files = array(12);
   if (parts & kHasStatistics) array(major_version >= 18 ? 16 : 12);
-  const ByteView messages = parts & kHasInvalidations ? array(kInvalidationBytes) : ByteView();
-  if (!reader.ok()) return CatalogChange{.unknown = true};
+  if (parts & kHasInvalidations) end.invalidations = array(kInvalidationBytes);
+  if (parts & kWasPrepared) end.prepared = ReadNative(reader);
+  return reader.ok() ? std::optional(end) : std::nullopt;
+}
 
-  CatalogChange change{.database = ReadNative(database)};
+std::optional<CatalogChange> ParseCommit(ByteView record, int major_version) {
+  const std::optional<TransactionEnd> end = ParseTransactionEnd(kHasParts, record, major_version);
+  if (!end) return CatalogChange{.unknown = true};
+  const ByteView messages = end->invalidations;
+
+  CatalogChange change{.database = end->database};
   for (size_t at = 0; at < messages.size(); at += kInvalidationBytes) {
     const uint8_t cache = messages[at];
     ByteReader message(messages.subspan(at + 4));
@@ -51,7 +60,7 @@ std::optional<CatalogChange> ParseCommit(ByteView record, int major_version) {
     const uint32_t key = ReadNative(message);
     change.grants |= cache == kUncachedCatalog && key == kSharedDependCatalog;
     change.settings |= cache == kUncachedCatalog && key == kRoleSettingCatalog;
-    if (cache == kRelation) change.others.insert(HashOid(key));
+    if (cache == kRelationMessage) change.others.insert(HashOid(key));
     if (cache >= kFirstNonCache) continue;
     if (shared && cache > kRoleCache) {
       change.databases =
@@ -71,24 +80,39 @@ std::optional<CatalogChange> ParseCommit(ByteView record, int major_version) {
 
 bool TakesLocks(uint8_t rmid, uint8_t info) { return rmid == kStandbyManager && info >> 4 == 0; }
 
-LockedRelations ParseLocks(ByteView record) {
+std::vector<PlantLock> ListLocks(ByteView record) {
   ByteReader reader(MainData(record));
-  const ByteView locks = reader.Raw(size_t{ReadNative(reader)} * kLockBytes);
-  if (!reader.ok()) return {.catalog = true};
-  LockedRelations relations;
-  for (size_t at = 0; at < locks.size(); at += kLockBytes) {
-    ByteReader lock(locks.subspan(at + 4));  // After the transaction.
-    const uint32_t database = ReadNative(lock);
-    const uint32_t relation = ReadNative(lock);
-    if (at == 0) relations = {database, relation};
-    relations.catalog |= relation < kFirstUserOid;
-  }
-  return relations;
+  std::vector<PlantLock> locks;
+  for (ByteReader all(reader.Raw(size_t{ReadNative(reader)} * kLockBytes)); !all.rest().empty();)
+    locks.push_back({ReadNative(all), ReadNative(all), ReadNative(all)});
+  return locks;
+}
+
+LockedRelations ParseLocks(ByteView record) {
+  const std::vector<PlantLock> locks = ListLocks(record);
+  if (locks.empty()) return {.catalog = true};
+  return {locks[0].database, locks[0].relation,
+          std::ranges::any_of(locks, [](const PlantLock& lock) { return lock.relation < kFirstUserOid; })};
 }
 
 uint32_t LockEntries(uint8_t rmid, uint8_t info, uint32_t length) {
   if (TakesLocks(rmid, info)) return (length - kRecordHeaderBytes) / kLockBytes;
   return rmid == RecordHeader::kDatabase ? 1 : 0;
+}
+
+std::optional<NewFile> CreatedFile(uint8_t rmid, uint8_t info, ByteView record) {
+  if (rmid != kStorageManager || (info & RecordHeader::kKindMask) != kCreateFile) return std::nullopt;
+  ByteReader reader(MainData(record));
+  reader.Raw(4);  // The tablespace.
+  const NewFile file{ReadNative(reader), ReadNative(reader)};
+  return ReadNative(reader) == 0 && reader.ok() ? std::optional(file) : std::nullopt;
+}
+
+bool MovesDatabase(ByteView record) {
+  ByteReader reader(MainData(record));
+  const uint32_t database = ReadNative(reader);
+  reader.Raw(4);  // Its new tablespace.
+  return ReadNative(reader) == database && reader.ok();
 }
 
 bool ChangesParameters(uint8_t rmid, uint8_t info) {

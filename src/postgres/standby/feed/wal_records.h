@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "base/bytes.h"
 #include "postgres/wal/commit_record.h"
@@ -31,12 +32,31 @@ struct CatalogChange {
 // The hash of a catalog key made of one OID. No two OIDs share one.
 uint32_t HashOid(uint32_t oid);
 
+// The lists of a commit or an abort.
+struct TransactionEnd {
+  uint32_t database = 0;
+  ByteView subtransactions;
+  ByteView dropped_files;
+  ByteView invalidations;
+  uint32_t prepared = 0;  // The transaction, if it was prepared.
+};
+inline constexpr size_t kInvalidationBytes = 16;
+inline constexpr uint8_t kFirstNonCache = 128, kRelationMessage = 254;  // An invalidation's first byte.
+// Nothing if it is malformed.
+std::optional<TransactionEnd> ParseTransactionEnd(uint8_t info, ByteView record, int major_version);
+
 // Nothing if the commit lists no catalog rows.
 std::optional<CatalogChange> ParseCommit(ByteView record, int major_version);
 
 // Whether replay takes exclusive locks on tables for such a record.
 bool TakesLocks(uint8_t rmid, uint8_t info);
 inline constexpr uint32_t kFirstUserOid = 16384;
+struct PlantLock {
+  uint32_t xid = 0;
+  uint32_t database = 0;
+  uint32_t relation = 0;
+};
+std::vector<PlantLock> ListLocks(ByteView record);
 struct LockedRelations {
   uint32_t first_database = 0;
   uint32_t first = 0;    // Only a checkpoint's record lists more, which were all locked before.
@@ -45,6 +65,16 @@ struct LockedRelations {
 LockedRelations ParseLocks(ByteView record);
 // At most how many entries replay needs in the table of locks, for a record of this length.
 uint32_t LockEntries(uint8_t rmid, uint8_t info, uint32_t length);
+
+struct NewFile {
+  uint32_t database = 0;
+  uint32_t number = 0;
+};
+// If the record creates the main file of a relation that is logged.
+std::optional<NewFile> CreatedFile(uint8_t rmid, uint8_t info, ByteView record);
+
+// Whether a record that CopiesFiles() moves a database to another tablespace.
+bool MovesDatabase(ByteView record);
 
 bool ChangesParameters(uint8_t rmid, uint8_t info);
 // Whether such a record announces wal_level = minimal.

@@ -1,10 +1,17 @@
 #include "base/result.h"
+#include "postgres/standby/feed/rebuilds.h"
 #include "postgres/standby/feed/wal_records.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   pgdiode::Bytes record(data, data + size);
   for (const int major_version : {14, 15, 18}) pgdiode::ParseCommit(record, major_version);
   pgdiode::ParseLocks(record);
+  pgdiode::MovesDatabase(record);
+  pgdiode::RebuildFinder finder(15);
+  // As a file's creation, a lock and a commit.
+  finder.Note({.end = 1, .xid = 1, .rmid = 2, .info = 0x10}, record, 0);
+  finder.Note({.end = 2, .xid = 1, .rmid = 8}, record, 1);
+  finder.Note({.end = 3, .xid = 1, .rmid = 1, .info = 0x80}, record, 2);
   pgdiode::LowersWalLevel(record);
   pgdiode::WhereItBegan(record);
   if (pgdiode::MakeTablespaceInPlace(record)) {

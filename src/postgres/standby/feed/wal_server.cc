@@ -20,6 +20,7 @@ class WalServer::Session final : public ReplicationSession {
                            std::move(stop)),
         options_(server.options_),
         feed_(*server.feed_),
+        rebuilds_(*server.rebuilds_),
         progress_(server.progress_) {}
 
  private:
@@ -52,7 +53,7 @@ class WalServer::Session final : public ReplicationSession {
     // A record that we must read or change may straddle `start`. Replay needs none from before the first
     // stream.
     WalFilter filter(options_.layout, options_.major_version, start > first ? start - segment_bytes : start,
-                     start);
+                     start, &rebuilds_);
     while (true) {
       TRY(Attend(0ms));
       const auto chunk = TRY(feed_.Read(filter.position(), Now() + kKeepaliveInterval, stop_));
@@ -113,6 +114,7 @@ class WalServer::Session final : public ReplicationSession {
 
   const Options& options_;
   WalFeed& feed_;
+  RebuildFinder& rebuilds_;
   Guarded<Progress>& progress_;
   Timeline timeline_ = 0;
   Lsn record_end_ = 0;
@@ -123,6 +125,7 @@ Result<std::unique_ptr<WalServer>> WalServer::Start(Options options, WalFeed& fe
   auto server = std::make_unique<WalServer>();
   server->options_ = std::move(options);
   server->feed_ = &feed;
+  server->rebuilds_.emplace(server->options_.major_version);
   server->thread_ =
       StartThread("standby-wal", [self = server.get()](const std::stop_token& stop) { self->Run(stop); });
   return server;

@@ -60,6 +60,7 @@ class WalServer {
 
   Options options_;
   WalFeed* feed_ = nullptr;
+  std::optional<RebuildFinder> rebuilds_;
   Guarded<Progress> progress_;
   std::jthread thread_;
 };

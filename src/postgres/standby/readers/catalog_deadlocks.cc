@@ -14,12 +14,7 @@ constexpr Duration kBeforeLogins = 1s;
 // Replay looks whether a reader has finished at least once a second.
 constexpr Duration kBeforeDeadlock = 5s;
 
-struct Waits {
-  bool replay = false;
-  std::vector<pid_t> logins;
-  std::vector<pid_t> readers;
-  bool reader_at_work = false;  // In a transaction that can go on.
-};
+}  // namespace
 
 // A client's title is "postgres: USER DATABASE ADDRESS(PORT) ACTIVITY", with "[local]" for our own.
 Waits ReadWaits(const Path& pgdata) {
@@ -28,7 +23,7 @@ Waits ReadWaits(const Path& pgdata) {
     const std::string title = ProcessTitle(pid);
     const bool reader = title.find(") ") != std::string::npos && title.find(" [local] ") == std::string::npos;
     if (!title.ends_with(" waiting")) {
-      waits.reader_at_work |= reader && !title.ends_with(") idle");
+      if (reader && !title.ends_with(") idle")) waits.working.push_back(pid);
     } else if (title.ends_with(" startup waiting") || title.ends_with(" authentication waiting")) {
       waits.logins.push_back(pid);
     } else if (reader) {
@@ -39,6 +34,8 @@ Waits ReadWaits(const Path& pgdata) {
   }
   return waits;
 }
+
+namespace {
 
 void End(const std::vector<pid_t>& pids, std::string_view what) {
   for (const pid_t pid : pids) {
@@ -54,7 +51,7 @@ void CatalogDeadlocks::Tend(bool catalog_locked, bool answered) {
   next_look_ = Now() + kLookInterval;
   const Waits waits = catalog_locked ? ReadWaits(pgdata_) : Waits();
   replay_waits_.Set(waits.replay);
-  all_wait_.Set(waits.replay && !waits.reader_at_work && !answered);
+  all_wait_.Set(waits.replay && waits.working.empty() && !answered);
   if (replay_waits_.Over(kBeforeLogins) && Now() >= next_logins_) {
     End(waits.logins, "login");
     next_logins_ = Now() + kBeforeDeadlock;

@@ -1,9 +1,22 @@
 #pragma once
 
+#include <sys/types.h>
+
+#include <vector>
+
 #include "base/disk.h"
 #include "postgres/standby/process/spell.h"
 
 namespace pgdiode {
+
+// Who waits for a lock, by the titles of processes.
+struct Waits {
+  bool replay = false;  // Or for a snapshot.
+  std::vector<pid_t> logins;
+  std::vector<pid_t> readers;
+  std::vector<pid_t> working;  // The readers in a transaction that can go on.
+};
+Waits ReadWaits(const Path& pgdata);
 
 // On an audit mirror, replay waits without limit for the snapshot of a process that may itself wait for a
 // catalog that replay has locked. PostgreSQL does not see that deadlock, and no query of ours can: it may

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "postgres/standby/feed/wal_records.h"
+#include "postgres/wal/record_scanner.h"
+
+namespace pgdiode {
+
+// A commit after which an older transaction on the standby could get wrong rows, with no error.
+struct Rebuild {
+  Lsn after = 0;  // The end of the record before it.
+  Lsn end = 0;
+  Lsn safe_from = 0;      // A transaction that began once replay was here has nothing to fear.
+  uint32_t database = 0;  // Or kAnyDatabase.
+  bool plans = false;     // An older one need not even have a snapshot, since its plans go stale.
+};
+
+// Finds those commits. When the plant builds a table or an index anew, it leaves out the rows that none of
+// its own readers can see. Its CONCURRENTLY commands wait for its own readers between their steps. The WAL
+// has no conflict for either, so they are told by what their transaction creates, locks and invalidates:
+//   - a file that is neither a new table's, nor a new index's on a new table;
+//   - a change to an index that it has not locked;
+//   - the second step of a concurrent detach, whose first only marks the parent.
+// It does no I/O.
+class RebuildFinder {
+ public:
+  explicit RebuildFinder(int major_version) : major_version_(major_version) {}
+
+  // Takes the WAL's records in order. Any stretch of them may come again. `bytes` may be empty if it is huge.
+  std::optional<Rebuild> Note(const WalRecord& record, ByteView bytes, Lsn after);
+
+ private:
+  struct File {
+    uint32_t database = 0;
+    Lsn created = 0;
+  };
+  struct Deeds {
+    std::set<uint32_t> locks;        // By OID.
+    std::map<uint32_t, File> files;  // By number, which for a new relation is its OID.
+  };
+  class Invalidations;
+
+  Deeds Conclude(uint32_t xid, const TransactionEnd& end);
+  std::optional<Rebuild> Judge(const Deeds& deeds, const TransactionEnd& end, Lsn after, Lsn at);
+  static Lsn LastRebuiltFile(const Deeds& deeds, const TransactionEnd& end, const Invalidations& invalid);
+
+  const int major_version_;
+  Lsn seen_ = 0;
+  std::map<uint32_t, Deeds> open_;  // By transaction or subtransaction. 0 has files that came before an ID.
+  std::map<uint32_t, Lsn> marked_;  // Tables that may have a detach pending, and since when.
+  std::map<Lsn, Rebuild> found_;    // The last ones, by their end.
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,109 @@
+#include "postgres/standby/feed/rebuilds.h"
+
+#include "postgres/standby/feed/wal_filter.h"
+#include "tests/fixtures/standby_fixture.h"
+
+namespace pgdiode {
+namespace {
+
+class RebuildsTest : public StandbyTest {
+ protected:
+  RebuildsTest() {
+    plant_.Sql(R"(
+        CREATE TABLE tags (id int PRIMARY KEY, name text); INSERT INTO tags VALUES (1, 'a');
+        CREATE TABLE bare AS SELECT 1 AS n; CREATE MATERIALIZED VIEW copied AS TABLE bare;
+        CREATE TABLE r (day int PRIMARY KEY, tag int REFERENCES tags, note text) PARTITION BY LIST (day);
+        CREATE INDEX ON r (tag); CREATE INDEX ON r USING brin (day);
+        CREATE TABLE r1 PARTITION OF r FOR VALUES IN (1); CREATE TABLE r2 PARTITION OF r FOR VALUES IN (2))");
+    Find({});
+  }
+
+  std::vector<Rebuild> Find(const std::vector<std::string>& commands) {
+    for (const std::string& command : commands) EXPECT_TRUE(session_.Query(command)) << command;
+    Ship();
+    std::vector<Rebuild> found;
+    while (const auto chunk = feed_->Read(filter_.position(), Now(), {}).value()) {
+      const std::vector<WalFilter::Piece> pieces = filter_.Feed(chunk->bytes).value();
+      for (const WalFilter::Piece& piece : pieces) {
+        if (!piece.rebuild) continue;
+        EXPECT_EQ(piece.start, piece.rebuild->after);
+        EXPECT_LE(piece.rebuild->safe_from, piece.rebuild->after);
+        found.push_back(*piece.rebuild);
+      }
+    }
+    return found;
+  }
+
+  Connection session_ = Connection::Open(plant_.Conninfo()).value();
+  const Lsn start_ = config_.layout.SegmentStart(feed_->end().lsn);
+  RebuildFinder finder_{inventory_.version / 10000};
+  WalFilter filter_{config_.layout, inventory_.version / 10000, start_, start_, &finder_};
+};
+
+TEST_F(RebuildsTest, OrdinaryChangesAreNone) {
+  for (const char* command : {
+           "CREATE TABLE r3 PARTITION OF r FOR VALUES IN (3)",
+           "CREATE TABLE r4 PARTITION OF r FOR VALUES IN (4); DROP TABLE r3",
+           "DO 'BEGIN CREATE TABLE r5 PARTITION OF r FOR VALUES IN (5); EXCEPTION WHEN OTHERS THEN END'",
+           "CREATE TABLE r6 (LIKE r INCLUDING ALL); ALTER TABLE r ATTACH PARTITION r6 FOR VALUES IN (6)",
+           "ALTER TABLE r DETACH PARTITION r6",
+           "ALTER TABLE r ATTACH PARTITION r6 FOR VALUES IN (6)",
+           "DROP TABLE r6",
+           "CREATE TABLE a (id serial PRIMARY KEY, code text UNIQUE, tag int REFERENCES tags)",
+           "CREATE TABLE c () INHERITS (tags); ALTER TABLE c ADD PRIMARY KEY (id); CREATE INDEX ON c (name)",
+           "CREATE TABLE d AS SELECT generate_series(1, 1000) n; CREATE INDEX ON d (n); ANALYZE d",
+           "DROP INDEX d_n_idx",
+           "ALTER TABLE bare ADD COLUMN note text DEFAULT 'x'",
+           "GRANT SELECT ON ALL TABLES IN SCHEMA public TO alice",
+           "CREATE TEMP TABLE batch (n int PRIMARY KEY)",
+           "TRUNCATE batch",
+           "CREATE TEMP TABLE once (n int PRIMARY KEY, note text) ON COMMIT DROP",
+           "CREATE UNLOGGED TABLE scratch (n int PRIMARY KEY)",
+           "TRUNCATE scratch",
+           "BEGIN; REINDEX TABLE tags; ROLLBACK",
+           "BEGIN; SAVEPOINT s; REINDEX TABLE tags; ROLLBACK TO s; CREATE TABLE b (n int); COMMIT",
+           "VACUUM ANALYZE",
+           "VACUUM FULL pg_proc, pg_class, pg_authid, pg_index, pg_description",
+           "REINDEX TABLE pg_attribute",
+           "CREATE DATABASE other",
+       }) {
+    EXPECT_EQ(Find({command}).size(), 0) << command;
+  }
+}
+
+TEST_F(RebuildsTest, ANewFileForOldRowsIsOne) {
+  for (const char* command : {
+           "VACUUM FULL tags",
+           "VACUUM FULL bare",
+           "VACUUM FULL pg_largeobject",
+           "CLUSTER tags USING tags_pkey",
+           "REINDEX TABLE tags",
+           "CREATE INDEX ON bare (n)",
+           "CREATE INDEX ON r (note)",
+           "ALTER TABLE tags ADD UNIQUE (name)",
+           "CREATE TABLE a (n int PRIMARY KEY); CREATE INDEX ON bare (n); CREATE TABLE b (n int PRIMARY KEY)",
+           "LOCK pg_description; CREATE INDEX ON bare (n)",
+           "DO 'BEGIN REINDEX TABLE tags; EXCEPTION WHEN OTHERS THEN END'",
+           "REFRESH MATERIALIZED VIEW copied",
+           "ALTER TABLE tags ALTER name TYPE varchar(9)",
+           "TRUNCATE bare",
+       }) {
+    const std::vector<Rebuild> found = Find({command});
+    ASSERT_EQ(found.size(), 1) << command;
+    EXPECT_FALSE(found[0].plans) << command;
+  }
+  EXPECT_EQ(Find({"BEGIN; REINDEX TABLE tags; PREPARE TRANSACTION 'p'"}).size(), 0);
+  EXPECT_EQ(Find({"COMMIT PREPARED 'p'"}).size(), 1);
+}
+
+TEST_F(RebuildsTest, SoAreTheStepsThatWaitForThePlantsOwnReaders) {
+  for (const auto& [command, steps] : {std::pair{"CREATE INDEX CONCURRENTLY by_n ON bare (n)", 2},
+                                       {"REINDEX INDEX CONCURRENTLY by_n", 3},
+                                       {"DROP INDEX CONCURRENTLY by_n", 2},
+                                       {"ALTER TABLE r DETACH PARTITION r2 CONCURRENTLY", 1}}) {
+    EXPECT_GE(std::ranges::count_if(Find({command}), &Rebuild::plans), steps) << command;
+  }
+}
+
+}  // namespace
+}  // namespace pgdiode
