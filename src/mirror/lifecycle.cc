@@ -242,7 +242,11 @@ Lifecycle::Report Lifecycle::Tick() {
   // Where it has met another history, its pages may hold hints that the plant's would not.
   const bool at_gap = current && current_.health.state == State::kHalted && current_.health.cause == "gap" &&
                       current->log.foreign.empty();
-  notes_.reseeding |= at_gap && settings_.skips_gaps && current->log.unproven.empty() && !notes_.replaceable;
+  if (at_gap && settings_.skips_gaps && current->log.unproven.empty() && !notes_.replaceable) WantPastGap();
+  if (current && notes_.only_for_gap &&
+      (current_.health.state == State::kLive || current_.health.cause == "fork" ||
+       !current->log.foreign.empty()))
+    notes_.reseeding = notes_.only_for_gap = false;
   at_gap_ = at_gap;
   patient_.reset();
   const bool undecided = current_.health.state != State::kHalted && current_.health.state != State::kLive;
@@ -294,16 +298,22 @@ void Lifecycle::Reseed() {
   std::unique_lock lock(mutex_);
   // A first build that is still under way is as new as it can be.
   notes_.reseeding |= current_.replica || !notes_.replaceable;
+  notes_.only_for_gap = false;
   lock.unlock();
   SaveNotes();
+}
+
+void Lifecycle::WantPastGap() {
+  if (!std::exchange(notes_.reseeding, true)) notes_.only_for_gap = true;
 }
 
 bool Lifecycle::ReseedIfAtGap() {
   std::unique_lock lock(mutex_);
   if (!at_gap_) return false;
+  WantPastGap();
   lock.unlock();
   machine_.Log("reseed", "it is asked over the channel to move on from its gap", true);
-  Reseed();
+  SaveNotes();
   return true;
 }
 

@@ -65,6 +65,7 @@ class Lifecycle {
   Result<> WriteNotes();
   Result<> Advance();
   void NoteFirstBuild();
+  void WantPastGap();  // With `mutex_` held.
   Result<> Launch(const Path& directory, Running& place);
   Result<> Discard(const Path& directory);
   void Retire(Running& place);

@@ -32,7 +32,7 @@ Result<MirrorNotes> MirrorNotes::Load(Disk& disk, const Path& data_dir) {
   const auto saved = TRY(LoadState(disk, data_dir / kNotesName));
   if (!saved) return MirrorNotes{};
   ByteReader in(*saved);
-  return MirrorNotes{in.U8() != 0, in.U8() != 0, in.Time()};
+  return MirrorNotes{in.U8() != 0, in.U8() != 0, in.Time(), !in.rest().empty()};
 }
 
 Result<> MirrorNotes::Save(Disk& disk, const Path& data_dir) const {
@@ -41,6 +41,7 @@ Result<> MirrorNotes::Save(Disk& disk, const Path& data_dir) const {
   out.U8(reseeding);
   out.U8(replaceable);
   out.Time(reseeded_at);
+  if (only_for_gap) out.U8(1);
   return SaveState(disk, data_dir / kNotesName, bytes);
 }
 

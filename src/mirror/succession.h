@@ -21,6 +21,7 @@ struct MirrorNotes {
   bool reseeding = false;
   bool replaceable = false;  // The database has never been open, or is damaged, so nothing is lost with it.
   WallTime reseeded_at;
+  bool only_for_gap = false;  // That reseed is forgotten if the gap heals, and never passes a fork.
 
   // Blank ones if the file is missing or damaged.
   static Result<MirrorNotes> Load(Disk& disk, const Path& data_dir);

@@ -6,14 +6,12 @@ import pytest
 from files_tools import builds, settle
 from story import during, wait_for_copy
 from test_proof import count, fill_loosely, harm
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
 
-@pytest.mark.parametrize(
-    "copied", [False, pytest.param(True, marks=open_bug("a mirror and its copy count as two witnesses"))]
-)
+@pytest.mark.parametrize("copied", [False, True])
 def test_a_mirror_and_its_copy_do_not_outvote_a_sound_one(start_lab, copied):
     h = start_lab(fill_loosely, mirrors=3, receivers=1, checksums=False, buffers_mb=16).historian
     wait_for_copy(h)

@@ -103,9 +103,7 @@ def test_a_mirror_from_a_copy_with_a_slow_checkpoint_has_the_plants_settings(sta
     require_the_plants_day(h)
 
 
-@pytest.mark.parametrize(
-    "itself", [False, pytest.param(True, marks=open_bug("a mirror takes itself for a sibling, and waits"))]
-)
+@pytest.mark.parametrize("itself", [False, True])
 def test_damage_is_mended_though_every_mirror_has_the_same_list_of_siblings(create_lab, itself):
     lab = create_lab(mirrors=2, config={"mirror": {"postgres.scrub_hours": 0.003}}, **SMALL)
     h = lab.historian
@@ -220,9 +218,7 @@ def test_an_import_moves_the_mirror_while_the_fibre_is_cut(start_lab, source):
     promise(moved, f"{imported.stdout}and the mirror shows row {newest_row(mirror)} of {row}")
 
 
-@pytest.mark.parametrize(
-    "gap", [False, pytest.param(True, marks=open_bug("the wish to reseed outlives the gap that raised it"))]
-)
+@pytest.mark.parametrize("gap", [False, True])
 def test_a_mirror_that_passes_gaps_keeps_its_rows_at_a_later_fork(start_lab, gap):
     config = {
         "sender": {"spool.quota_mb": 32},

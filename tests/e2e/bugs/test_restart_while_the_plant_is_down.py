@@ -43,7 +43,7 @@ def test_a_restarted_mirror_tells_the_age_of_its_data(start_lab):
     promise(after == before, f"its data was from {before}, and after the restart it is from {after}")
 
 
-@pytest.mark.parametrize("restarted", [pytest.param(True, marks=open_bug(NO_TIME)), False])
+@pytest.mark.parametrize("restarted", [True, False])
 def test_the_ordinary_port_leads_to_the_freshest_mirror(create_lab, restarted):
     lab = create_lab(receivers=2, mirrors=2)
     h = lab.historian
