@@ -220,7 +220,7 @@ TEST_F(TwoPlantsTest, ACloneThatIsBehindInAllThingsIsNamedThoughEachOfTheOrigina
   for (const RunId run : {3, 5, 7, 9, 101, 103}) {
     Has(run, 0, run == 3 ? 1000 : 10'000);
     Pass(200ms, {run, 2});
-    Pass(600ms, {2});
+    Pass(200ms, {2});
   }
   EXPECT_EQ(health.cause, "two_plants");
 }
