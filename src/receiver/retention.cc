@@ -30,10 +30,7 @@ bool Precedes(const RunSummary& log, uint64_t stop, const RunSummary& copy) {
 
 // Whether the runs hold all that an empty mirror needs of this copy.
 bool IsWhole(const RunSummary& copy, const std::vector<RunSummary>& runs) {
-  return copy.CompleteCopy() && !copy.facts.is_patch() &&
-         std::ranges::all_of(EarlierPasses(copy, runs), [](const EarlierPass& pass) {
-           return pass.held && ReachFrom(pass.held->held, 0) >= pass.bytes;
-         });
+  return !copy.facts.is_patch() && HasAllPasses(copy, runs);
 }
 
 // The copy's run, if any, and those that it builds on.

@@ -38,6 +38,12 @@ std::vector<EarlierPass> EarlierPasses(const RunSummary& copy, const std::vector
   return passes;
 }
 
+bool HasAllPasses(const RunSummary& copy, const std::vector<RunSummary>& runs) {
+  return copy.CompleteCopy() && std::ranges::all_of(EarlierPasses(copy, runs), [](const EarlierPass& pass) {
+           return pass.held && ReachFrom(pass.held->held, 0) >= pass.bytes;
+         });
+}
+
 Intervals HeldLog(const std::vector<RunSummary>& runs, uint64_t system_id) {
   Intervals held;
   for (const RunSummary& run : runs) {

@@ -25,6 +25,8 @@ struct EarlierPass {
   const RunSummary* held = nullptr;
 };
 std::vector<EarlierPass> EarlierPasses(const RunSummary& copy, const std::vector<RunSummary>& runs);
+// Whether `runs` hold all of a copy or a patch, with the passes that it builds on.
+bool HasAllPasses(const RunSummary& copy, const std::vector<RunSummary>& runs);
 
 // All the WAL of one cluster that `runs` hold.
 Intervals HeldLog(const std::vector<RunSummary>& runs, uint64_t system_id);
