@@ -10,6 +10,6 @@
 for ten beacons. It never does if its life is barred, or if another run has streamed beside it. It does not vouch for a run that it has yet to begin, or a clone that sat idle
 would be trusted from its first frame. Beacons grow by 8 bytes at their end, which 0.3.0 passes over.
 
-Two senders that both have no primary, and are both heard, vouch for nothing. Either may be a clone.
+Two such senders that last streamed in different lives vouch for nothing while both are heard. Either may be a clone.
 
 **Tests.** `TwoPlantsTest.ASenderWithNoPrimary*` and `ACloneWithNoPrimary*`, `ScenarioTest.TheLastCommitsArrive*`, `test_repaired_wal_is_shown_while_the_primary_is_down`.

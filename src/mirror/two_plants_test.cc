@@ -513,7 +513,8 @@ TEST_F(TwoPlantsTest, ASenderWithNoPrimaryVouchesForWhatItHasShippedOnceItIsHear
   Has(2, 0, kEnd);
   Pass(5s, {2, 5});
   EXPECT_EQ(Tip(), At(1, 1000));
-  Pass(2200ms, {5});
+  waiting.insert(7);  // Its spare.
+  Pass(2200ms, {5, 7});
   EXPECT_EQ(Tip(), At(3, 30'000));
   EXPECT_EQ(health.cause, "plant_down");
   EXPECT_FALSE(receiver.rivalry().roll().Vouched(5));

@@ -138,9 +138,10 @@ void Rivalry::NoteIdle(const Beacon& beacon, Instant at, bool first_hand) {
   idler.alone += first_hand && InStep(at - idler.last_at, beacon.time - idler.time);
   idler.last_at = std::max(idler.last_at, at);
   idler.time = beacon.time;
+  idler.life = speaker.life;
   if (idler.overtaken) return;
   for (auto& [run, other] : idlers_) {
-    if (run != beacon.run) other.alone = 0;
+    if (other.life != idler.life) other.alone = 0;
   }
   if (first_hand && idler.alone >= kBeaconsAlone && !roll_.contested())
     VouchFor(speaker, {beacon.shipped_run, beacon.copy.run});

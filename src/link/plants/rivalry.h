@@ -60,7 +60,8 @@ class Rivalry {
     Instant first_at;
     Instant last_at;
     WallTime time;
-    int alone = 0;           // As a voice's, and since any other idler.
+    Life life = 0;
+    int alone = 0;  // As a voice's, and since any idler of another life. A sender and its spare have one.
     bool overtaken = false;  // Another run has streamed since its first beacon.
   };
 
