@@ -1,9 +1,11 @@
-# A step of the plant's clock made an old mirror pass for fresh
+# A step of the plant's clock makes an old mirror pass for fresh
 
-**Found by** a model-run check of clients' records. The plant's clock was set back 20 s, and for 4 s the ordinary port admitted a mirror that was 19 s behind.
+**Open.** **Found by** a model-run check of clients' records. The plant's clock was set back 20 s, and for 4 s the ordinary port admitted a mirror that was 19 s behind.
 
-**Cause.** Two mirrors counted as equally fresh if their last commits bore the same time.
+**Cause.** Two mirrors count as equally fresh if their last commits bear the same time.
 
-**Fix.** Their lags, which each measures by its own clock, must be within 4 s too.
+**Tried and undone.** Requiring their lags to be close too. The test still failed, probably because the fresh mirror takes the step for a delay of 20 s, so that the lags match as well.
 
-**Cost.** None. **Tests.** `FreshestTest.AClockThatRepeatsAnOldMirrorsTimeDoesNotMakeItFresh` and `test_balancer_after_a_clock_step.py`.
+**Not tried.** Putting the beacon's `clock_origin` in the mark, and comparing times only within one origin.
+
+**Test.** `test_balancer_after_a_clock_step.py`, which is expected to fail.

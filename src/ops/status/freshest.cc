@@ -72,12 +72,8 @@ std::optional<bool> IsAmongFreshest(const FreshnessMark& own, std::string_view r
     if (marks.back().lag_ms != FreshnessMark::kUnknownLag) marks.back().lag_ms += age_ms;
   }
   const FreshnessMark& freshest = Freshest(marks);
-  // A clock that was set back tells the same times twice. Lags are measured in steps, so they get more slack.
-  const bool lags_more =
-      own.lag_ms != FreshnessMark::kUnknownLag && own.lag_ms - freshest.lag_ms > 2 * kAsFresh / 1ms;
   return own.replayed == freshest.replayed ||
-         (own.data_from_ms != 0 && !lags_more &&
-          std::abs(own.data_from_ms - freshest.data_from_ms) <= kAsFresh / 1ms);
+         (own.data_from_ms != 0 && std::abs(own.data_from_ms - freshest.data_from_ms) <= kAsFresh / 1ms);
 }
 
 }  // namespace pgdiode

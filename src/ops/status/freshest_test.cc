@@ -46,11 +46,6 @@ TEST(FreshestTest, NeitherAForkNorAClockThatWasSetBackFavoursTheOlderMirror) {
   EXPECT_THAT(Verdicts({before_the_step, Mark(900, -3'600'000, 4000)}), ElementsAre(false, true));
 }
 
-TEST(FreshestTest, AClockThatRepeatsAnOldMirrorsTimeDoesNotMakeItFresh) {
-  EXPECT_THAT(Verdicts({Mark(500, 0, 23'000), Mark(900, 500, 3000)}), ElementsAre(false, true));
-  EXPECT_THAT(Verdicts({Mark(500, 0, 5500), Mark(900, 2000, 3000)}), ElementsAre(true, true));
-}
-
 TEST(FreshestTest, OnOneRunThePositionDecidesWhateverTheClocksSay) {
   FreshnessMark halted = Mark(500, 600'000, 14'000);
   FreshnessMark following = Mark(900, -600'000, 600'000);
