@@ -35,7 +35,8 @@ LogView LogView::Of(const Holdings& holdings) {
           .rotten = holdings.rotten,
           .proven = std::move(proven),
           .scouted = holdings.scout.position(),
-          .passed_over = holdings.scout.PassedOver()};
+          .passed_over = holdings.scout.PassedOver(),
+          .inventory = Crc32c(AsBytes(branch.inventory))};
 }
 
 bool LogView::CanUse(RunId other) const {

@@ -46,6 +46,7 @@ struct LogView {
   std::map<RunId, Lsn> proven;  // How far the branch may follow these runs, if nobody vouches for them.
   Lsn scouted = 0;              // These two are the Scout's.
   std::set<RunId> passed_over;
+  uint32_t inventory = 0;  // Its CRC-32C.
 
   static LogView Of(const Holdings& holdings);
 

@@ -9,6 +9,10 @@ constexpr Duration kStateLifetime = 1200ms;
 // Half of what kLiveLimit leaves, so that a mirror that is not frozen names its next state first.
 constexpr Duration kLiveGrace = 150ms;
 
+// The frame with a change of settings may lie before a base copy's WAL, or in a gap that an import has
+// filled.
+bool HasInventory(const LogView& log, uint32_t plants) { return plants == 0 || plants == log.inventory; }
+
 }  // namespace
 
 // A recording can seem timely until another run is heard, whose clock shows how old it was.
@@ -31,7 +35,8 @@ void Judge::TrackLag(const Situation& situation) {
       if (milestones_.size() == kMaxMilestones) milestones_.pop_back();
       milestones_.push_back({{heard->at - heard->delay - plant->silence, heard->beacon.time - plant->silence},
                              plant->committed,
-                             beacon.first});
+                             beacon.first,
+                             plant->inventory});
     }
   }
   for (size_t i = milestones_.size(); i-- > 0;) {
@@ -39,7 +44,8 @@ void Judge::TrackLag(const Situation& situation) {
     // A beacon proves nothing until its run is known to lie on this branch.
     const bool on_branch =
         milestone.run == situation.log.run || (situation.OnBranch() && heard->beacon.run == milestone.run);
-    if (!milestone.replay_to && on_branch && situation.tip() >= milestone.committed) {
+    if (!milestone.replay_to && on_branch && situation.tip() >= milestone.committed &&
+        HasInventory(situation.log, milestone.inventory)) {
       milestone.replay_to = std::min(milestone.committed, situation.log.tip.record_end);
     }
     if (milestone.replay_to && situation.standby.consistent &&
@@ -134,6 +140,11 @@ Health Judge::Assess(const Situation& given) {
   if (!flowing && !Holds(offered, situation.tip()) &&
       (NextAbove(offered, situation.tip()) || (overdue && situation.now - tip_moved_at_ > kLiveLimit))) {
     return {State::kRepairing, "hole", "the next WAL has not arrived, and is being repaired"};
+  }
+  if (!milestones_.empty() && situation.tip() >= milestones_.front().committed &&
+      !HasInventory(situation.log, milestones_.back().inventory)) {
+    return {State::kCatchingUp, "backlog",
+            "it lacks the plant's latest settings, which come within a minute"};
   }
   return {State::kCatchingUp, "backlog", "there is WAL still to arrive or to be replayed"};
 }

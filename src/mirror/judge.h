@@ -31,6 +31,7 @@ class Judge {
     Current when;
     Lsn committed = 0;
     RunId run = 0;
+    uint32_t inventory = 0;        // As in the beacon.
     std::optional<Lsn> replay_to;  // Known once the WAL is here, because `committed` may lie inside a record.
   };
 

@@ -10,7 +10,8 @@ namespace {
 // A sender with an empty disk ships again from the slot, so frames lost just before the disk was get a second
 // life.
 constexpr Duration kSlotMargin = 5s;
-constexpr Duration kInventoryInterval = 60s;
+// It is repeated ever less often, for a mirror that has passed over the frame with the change.
+constexpr Duration kFirstInventoryInterval = 1s, kInventoryInterval = 60s;
 // A frame takes in all the WAL that the primary has ready, so frames grow when the sender is busy. But it
 // does not wait for a stream that has stalled for this long.
 constexpr Duration kLongestPause = 5ms;
@@ -331,8 +332,11 @@ Result<> LogShipper::CutFrames(bool everything, size_t waits, Instant now, WallT
     const bool first_news =
         !last_cut_ || (last_cut_->lsn <= overlap_end_ && cutter_->received() > overlap_end_);
     yard_.board.With([&](const Board& board) {
-      if (!first_news && board.inventory == noted_inventory_ && now - noted_at_ < kInventoryInterval) return;
+      const bool news = first_news || board.inventory != noted_inventory_;
+      if (!news && now - noted_at_ < note_interval_) return;
+      note_interval_ = news ? kFirstInventoryInterval : std::min(2 * note_interval_, kInventoryInterval);
       notes.inventory = noted_inventory_ = board.inventory;
+      noted_crc_ = Crc32c(AsBytes(noted_inventory_));
       noted_at_ = now;
     });
     yard_.board.With([&](Board& board) {
@@ -384,6 +388,7 @@ void LogShipper::Publish(const LogSource& source, Lsn server_end) {
     plant.cut = board.ledger.log ? board.ledger.log->furthest : LogPoint{0, board.log_start};
     if (!checks_.empty()) plant.cut = *last_cut_;  // Until it is compared, the rest may be another history.
     plant.life = source.life();
+    plant.inventory = last_cut_ ? noted_crc_ : 0;
     board.plant_heard = heard;
     board.plant_origin = source.clock_origin();
   });

@@ -83,7 +83,9 @@ class LogShipper {
   std::optional<Leftovers> leftovers_;  // To begin it with, once the primary is known to continue them.
   bool reissue_failed_ = false;
   std::string noted_inventory_;
+  uint32_t noted_crc_ = 0;
   Instant noted_at_;
+  Duration note_interval_{};
   Lsn overlap_end_ = 0;  // No earlier run can have shipped more.
   Instant cut_at_;
   Allowance cuts_{10ms};

@@ -77,6 +77,7 @@ Bytes Beacon::Sign(const Signer& signer) const {
   after.U64(life());
   after.U64(shipped_run);
   after.Time(plant ? plant->clock : WallTime());
+  if (plant) after.U32(plant->inventory);
   out.Text(
       trouble.substr(0, kMinSymbolSize - kSignatureSize - sizeof(uint32_t) - bytes.size() - tail.size()));
   out.Raw(tail);
@@ -110,6 +111,7 @@ std::optional<Beacon> Beacon::Parse(ByteView bytes, const Verifier& verifier) {
   if (!in.rest().empty()) (beacon.plant ? beacon.plant->life : beacon.last_life) = in.U64();
   if (!in.rest().empty()) beacon.shipped_run = in.U64();
   if (!in.rest().empty() && beacon.plant) beacon.plant->clock = in.Time();
+  if (!in.rest().empty() && beacon.plant) beacon.plant->inventory = in.U32();
   return in.ok() ? std::optional(std::move(beacon)) : std::nullopt;
 }
 

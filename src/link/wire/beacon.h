@@ -48,7 +48,8 @@ struct Beacon {
       Intervals held;
     } sample;
     Life life = 0;
-    WallTime clock;  // The primary's at `time`, which two senders read alike. The epoch if unknown.
+    WallTime clock;          // The primary's at `time`, which two senders read alike. The epoch if unknown.
+    uint32_t inventory = 0;  // The CRC-32C of the last that the run has carried. Zero if unknown.
   };
   std::optional<Plant> plant;
 

@@ -55,7 +55,7 @@ def require_the_plants_day(h):
 
 @pytest.mark.parametrize(
     "when",
-    ["before", pytest.param("within", marks=open_bug("an import brings none of the plant's settings"))],
+    ["before", "within"],
 )
 def test_a_mirror_that_an_import_resumes_has_the_plants_settings(start_lab, when):
     h = start_lab(
@@ -76,7 +76,7 @@ def test_a_mirror_that_an_import_resumes_has_the_plants_settings(start_lab, when
 
 @pytest.mark.parametrize(
     "when",
-    ["before", pytest.param("within", marks=open_bug("a copy has the settings of before its checkpoint"))],
+    ["before", "within"],
 )
 def test_a_mirror_from_a_copy_with_a_slow_checkpoint_has_the_plants_settings(start_lab, when):
     h = start_lab(commit, **SMALL).historian
