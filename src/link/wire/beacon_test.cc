@@ -45,17 +45,20 @@ TEST(BeaconTest, WhatIsNewSinceAnEarlierReleaseComesLastAndMayBeMissing) {
     Beacon sent = TestBeacon(1, 2);
     sent.last_life = sent.plant->life = 3;
     sent.plant->clock = kNoon;
+    sent.plant->inventory = 5;
     sent.shipped_run = 4;
     if (!streams) sent.plant.reset();
     Bytes bytes = sent.Sign(PlantSigner());
-    EXPECT_EQ(Beacon::Parse(bytes, PlantVerifier())->shipped_run, 4);
-    bytes.resize(bytes.size() - kSignatureSize - 16);
+    const Beacon heard = Beacon::Parse(bytes, PlantVerifier()).value();
+    EXPECT_EQ(heard.shipped_run, 4);
+    EXPECT_TRUE(!heard.plant || heard.plant->inventory == 5);
+    bytes.resize(bytes.size() - kSignatureSize - (streams ? 20 : 16));
     EXPECT_EQ(bytes.size(), streams ? 304 : 180);
     PlantSigner().Sign("pgdiode beacon", bytes);
     const Beacon older = Beacon::Parse(bytes, PlantVerifier()).value();
     EXPECT_EQ(older.life(), 3);
     EXPECT_EQ(older.shipped_run, 0);
-    EXPECT_TRUE(!older.plant || older.plant->clock == WallTime());
+    EXPECT_TRUE(!older.plant || (older.plant->clock == WallTime() && older.plant->inventory == 0));
   }
 }
 
