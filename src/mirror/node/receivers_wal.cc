@@ -3,29 +3,46 @@
 namespace pgdiode {
 namespace {
 
-constexpr Duration kWaitForRepair = 5s;
+// One that keeps us waiting gets a tenth of our time.
+constexpr int kWaitingShare = 10;
 
 }  // namespace
 
 ReceiversWal::ReceiversWal(const MirrorConfig& config, uint64_t system_id, const std::stop_token& stop)
     : config_(config), system_id_(system_id) {
   for (const Endpoint& receiver : config.receivers)
-    receivers_.emplace_back(receiver, *config.keys.channel, stop);
+    sources_.push_back({ReceiverClient(receiver, *config.keys.channel, stop)});
+}
+
+Result<Intervals> ReceiversWal::Survey() {
+  Intervals held;
+  bool answered = false;
+  for (Source& source : sources_) {
+    const Instant began = Now();
+    source.runs.clear();
+    if (began < source.next_survey) continue;
+    Result<Catalog> catalog = source.receiver.Describe({});
+    if (!catalog) {
+      if (sources_.size() > 1) source.next_survey = began + kWaitingShare * (Now() - began);
+      continue;
+    }
+    answered = true;
+    for (RunSummary& run : catalog->runs) {
+      if (run.facts.is_copy || run.facts.system_id != system_id_) continue;
+      held += run.held;
+      source.runs.push_back(std::move(run));
+    }
+  }
+  if (!answered) return Fail("no receiver answers");
+  return held;
 }
 
 std::optional<WalFeed::Chunk> ReceiversWal::ReadFrom(Lsn from) {
   if (!frames_.empty() && frames_.front().header().start != from) frames_.clear();
-  while (frames_.empty()) {
-    std::optional<Lsn> after_hole;
-    for (size_t tried = 0; frames_.empty() && tried < receivers_.size(); ++tried) {
-      if (!Fetch(from, after_hole) || frames_.empty())
-        std::rotate(receivers_.begin(), receivers_.begin() + 1, receivers_.end());
-    }
-    if (!frames_.empty()) break;
-    if (!after_hole || hole_.first != from) hole_ = {from, Now()};
-    if (!after_hole || Now() - hole_.second < kWaitForRepair) return std::nullopt;
-    from = *after_hole;
+  for (Source& source : sources_) {
+    if (frames_.empty() && !Fetch(source, from)) source.runs.clear();
   }
+  if (frames_.empty()) return std::nullopt;
   const Frame frame = std::move(frames_.front());
   frames_.pop_front();
   Result<Frame::Opened> opened = frame.Open();
@@ -39,19 +56,13 @@ std::optional<WalFeed::Chunk> ReceiversWal::ReadFrom(Lsn from) {
   return WalFeed::Chunk{frame.header().timeline, from, std::move(bytes)};
 }
 
-Result<> ReceiversWal::Fetch(Lsn from, std::optional<Lsn>& after_hole) {
-  const Catalog catalog = TRY(receivers_.front().Describe({}));
+Result<> ReceiversWal::Fetch(Source& source, Lsn from) {
   const RunSummary* newest = nullptr;
-  for (const RunSummary& run : catalog.runs) {
-    if (run.facts.is_copy || run.facts.system_id != system_id_) continue;
-    if (Holds(run.held, from)) {
-      if (newest == nullptr || run.facts.time > newest->facts.time) newest = &run;
-    } else if (const auto next = NextAbove(run.held, from)) {
-      after_hole = std::min(*next, after_hole.value_or(*next));
-    }
+  for (const RunSummary& run : source.runs) {
+    if (Holds(run.held, from) && (newest == nullptr || run.facts.time > newest->facts.time)) newest = &run;
   }
   if (newest == nullptr) return {};
-  for (Frame& frame : TRY(receivers_.front().Fetch({newest->run, from}))) {
+  for (Frame& frame : TRY(source.receiver.Fetch({newest->run, from}))) {
     const FrameHeader& header = frame.header();
     if (header.kind != FrameKind::kLog || header.start > from || header.end <= from ||
         !frame.SignedBy(config_.keys.verifier)) {

@@ -14,18 +14,24 @@ class ReceiversWal final : public WalAhead {
  public:
   ReceiversWal(const MirrorConfig& config, uint64_t system_id, const std::stop_token& stop);
 
+  Result<Intervals> Survey() override;
   std::optional<WalFeed::Chunk> ReadFrom(Lsn from) override;
   RightsReport TakeRights() override { return std::exchange(rights_, {}); }
 
  private:
-  // Fills `frames_` from the first receiver, or else lowers `after_hole` to what it has beyond `from`.
-  Result<> Fetch(Lsn from, std::optional<Lsn>& after_hole);
+  struct Source {
+    ReceiverClient receiver;
+    std::vector<RunSummary> runs;  // Of this cluster's WAL, as of the last survey.
+    Instant next_survey;
+  };
+
+  // Fills `frames_`.
+  Result<> Fetch(Source& source, Lsn from);
 
   const MirrorConfig& config_;
   const uint64_t system_id_;
-  std::deque<ReceiverClient> receivers_;  // The last that helped comes first.
+  std::deque<Source> sources_;
   std::deque<Frame> frames_;
-  std::pair<Lsn, Instant> hole_;  // The last that was met, and since when.
   RightsAssembler assembler_;
   RightsReport rights_;
 };

@@ -281,6 +281,14 @@ Result<std::string> Connection::QueryValue(const std::string& sql, const std::ve
   return TRY(OnlyRow(TRY(Query(sql, params)), 1))[0];
 }
 
+Result<> Connection::Analyze(const std::string& sql) {
+  TRY(Usable());
+  if (!PQsendPrepare(conn_.get(), "", sql.c_str(), 0, nullptr)) return Lost();
+  TRY(Flush());
+  TRY(Finish());
+  return {};
+}
+
 Result<> Connection::Send(const std::string& sql, const std::vector<std::string>& params) {
   TRY(Usable());
   warnings_->first.clear();

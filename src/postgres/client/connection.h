@@ -62,6 +62,8 @@ class Connection {
   Result<Rows> Query(const std::string& sql, const std::vector<std::string>& params = {});
   // The same for a query that yields exactly one value.
   Result<std::string> QueryValue(const std::string& sql, const std::vector<std::string>& params = {});
+  // Has the server take a snapshot and analyze `sql`, but not run it. No log of statements shows that.
+  Result<> Analyze(const std::string& sql);
 
   struct Warning {
     std::string message;

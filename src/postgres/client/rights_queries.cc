@@ -16,7 +16,9 @@ constexpr const char* kShared = R"(
     SELECT CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END AS db, objid, deptype, refobjid
     FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass AND deptype IN ('a', 'o'))
   SELECT oid, 'c', oid, (SELECT string_agg(' r 0 ' || grantee, '')
-    FROM aclexplode(coalesce(datacl, acldefault('d', datdba))) WHERE privilege_type = 'CONNECT') FROM pg_database
+    FROM aclexplode(coalesce(datacl, acldefault('d', datdba)))
+    WHERE privilege_type = 'CONNECT' AND datallowconn AND datconnlimit NOT IN (0, -2)) FROM pg_database
+  UNION ALL SELECT oid, 'd', oid, ' r 0 ' || datdba FROM pg_database
   UNION ALL SELECT oid, 'e', oid, string_agg(' r 0 ' || refobjid, '')
     FROM pg_database LEFT JOIN (SELECT DISTINCT db, refobjid FROM named) n ON db = oid GROUP BY oid
   UNION ALL SELECT oid, 'u', oid, (

@@ -82,6 +82,10 @@ Result<RightsReport> RightsSurvey::Read(const std::set<Oid>& changed) {
     if (database.failures > 1) outlined.insert(oid);
   }
   found.merge(TRY(ReadSharedRights(sql, outlined)));
+  // Nobody may connect to a database that has been dropped. Its entry stays, for mirrors that are far behind.
+  for (const auto& entry : known_) {
+    if (entry.first.kind == Securable::kConnect) found.try_emplace(entry.first);
+  }
   cost_ = Now() - began - kUntilVisible;
 
   RightsReport news;

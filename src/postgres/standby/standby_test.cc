@@ -1,5 +1,6 @@
 #include "postgres/standby/standby.h"
 
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -15,6 +16,8 @@ namespace pgdiode {
 namespace {
 
 using testing::HasSubstr;
+
+std::set<pid_t> ProcessesOf(const Path& pgdata) { return ServerProcesses(pgdata).value(); }
 
 TEST_F(StandbyTest, FollowsThePlant) {
   ASSERT_TRUE(Opens());
@@ -114,6 +117,16 @@ TEST_F(StandbyTest, NoSessionCanSetItsOwnState) {
   EXPECT_EQ(Answer(session, "SHOW pgdiode.state"), "halted");
 }
 
+TEST(ServerProcessesTest, AListThatCannotBeReadIsNoEmptyOne) {
+  rlimit usual{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &usual), 0);
+  const rlimit none{0, usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &none), 0);
+  const bool listed = ServerProcesses("/").has_value();
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &usual), 0);
+  EXPECT_FALSE(listed);
+}
+
 TEST_F(StandbyTest, ItsFilesTellHowMuchWalItWasGiven) {
   ASSERT_TRUE(Opens());
   plant_.Sql("SELECT pg_logical_emit_message(true, '', repeat('x', 3000000))");
@@ -161,7 +174,7 @@ TEST_F(StandbyTest, DiesWithUsAndStartsStraightAfter) {
     if (frozen) kill(ProcessOf("postmaster"), SIGSTOP);
     kill(owner, SIGKILL);
     waitpid(owner, nullptr, 0);
-    EXPECT_TRUE(Eventually([&] { return ServerProcesses(config_.pgdata).empty() != frozen; }));
+    EXPECT_TRUE(Eventually([&] { return ProcessesOf(config_.pgdata).empty() != frozen; }));
   }
   ASSERT_TRUE(Opens());
   EXPECT_EQ(standby_->Status().starts, 1);
@@ -405,10 +418,10 @@ TEST_F(StandbyTest, ReportsFrozenReplayAndBoundsPgWal) {
 
 TEST_F(StandbyTest, ReportsAFrozenServerAndStillStopsIt) {
   ASSERT_TRUE(Opens());
-  for (const pid_t pid : ServerProcesses(config_.pgdata)) kill(pid, SIGSTOP);
+  for (const pid_t pid : ProcessesOf(config_.pgdata)) kill(pid, SIGSTOP);
   EXPECT_THAT(Stuck(), HasSubstr("the standby has been stopped by a signal"));
   standby_.reset();
-  EXPECT_THAT(ServerProcesses(config_.pgdata), testing::IsEmpty());
+  EXPECT_THAT(ProcessesOf(config_.pgdata), testing::IsEmpty());
 }
 
 TEST_F(StandbyTest, FollowsThePlantThroughACrashInsideARecord) {
@@ -460,7 +473,7 @@ TEST_F(StandbyTest, ReportsAProcessThatIsStoppedBeforeTheFirstRecord) {
   Start();
   pid_t startup = 0;
   ASSERT_TRUE(Eventually([&] {
-    for (const pid_t pid : ServerProcesses(config_.pgdata)) {
+    for (const pid_t pid : ProcessesOf(config_.pgdata)) {
       if (ProcessTitle(pid).find(": startup") != std::string::npos) startup = pid;
     }
     return startup != 0;

@@ -110,6 +110,11 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   if (!examined && Passes(SetbackIn(examined.error())) && catalog_locks_.held()) GiveWay(progress);
   if (audit_) deadlocks_.Tend(catalog_locks_.held(), /*answered=*/examined.has_value());
   failing_.Set(!examined, began);
+  // No revocation waits for whatever else has failed.
+  if (!examined && SetbackIn(examined.error()) != Setback::kInTheWay && session_ && gate_.open()) {
+    std::ignore = gate_.Tend(*session_, status_.replayed, !objection_ && !adopter_.objection() && !restart_,
+                             prober_->report()->refusals, lookout_.Tend(status_.replayed));
+  }
   faulty_.Set(!examined && !Passes(SetbackIn(examined.error())), began);
 
   if (!session_) early_.Describe(sample);

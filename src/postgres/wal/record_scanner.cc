@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstring>
 
+#include "postgres/wal/commit_record.h"
 #include "postgres/wal/native.h"
 
 namespace pgdiode {
@@ -21,8 +22,8 @@ RecordScanner::RecordScanner(const WalLayout& layout, Lsn start)
       layout.page_bytes <= kLongPageHeaderBytes || layout.segment_bytes < layout.page_bytes) {
     Reject(start, fmt::format("no server has pages of {} bytes in segments of {}", layout.page_bytes,
                               layout.segment_bytes));
-  } else if (layout.SegmentStart(start) != start) {
-    Reject(start, "this is not the start of a segment");
+  } else if (start % layout.page_bytes != 0) {
+    Reject(start, "this is not the start of a page");
   }
 }
 
@@ -167,7 +168,9 @@ void RecordScanner::ReadRecordHeader() {
 }
 
 void RecordScanner::Keep(ByteView part) {
-  if (record_.start != 0 && record_.total_length <= longest_) ByteWriter(gathered_).Raw(part);
+  const bool wanted =
+      record_.total_length <= longest_ || (longest_ > 0 && MayChangeCatalogs(record_.rmid, record_.info));
+  if (record_.start != 0 && wanted) ByteWriter(gathered_).Raw(part);
 }
 
 void RecordScanner::EndBody() {

@@ -45,14 +45,14 @@ class RecordScanner {
  public:
   using OnRecord = std::function<void(const WalRecord&)>;
 
-  // `start` is the first byte of a segment.
+  // `start` is the first byte of a page. Unless it is a segment's, the padding after a switch fails Feed().
   RecordScanner(const WalLayout& layout, Lsn start);
 
   // From the first call on, which must precede Feed(), rot fails it too: a record's CRC, or any byte between
   // records that is not as a server writes it. No page may be of a later timeline than `timeline`.
   void Prove(Timeline timeline) { proving_ = timeline; }
 
-  // Call before Feed(), for the sake of bytes().
+  // Call before Feed(), for the sake of bytes(). A commit may be longer, since it says last what it changes.
   void Gather(size_t longest_record) { longest_ = longest_record; }
 
   // Takes the bytes at position(), cut anywhere, and reports each record that they complete. Two kinds are

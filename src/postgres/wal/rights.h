@@ -13,6 +13,8 @@ namespace pgdiode {
 
 using Oid = uint32_t;
 inline constexpr Oid kPublic = 0;  // Every role is a member of it.
+// pg_database_owner. In each database its owner is a member, though no catalog says so.
+inline constexpr Oid kDatabaseOwner = 6171;
 
 // Something on which rights are held. The letters cross the link, and a mirror ignores those it does not
 // know.
@@ -23,8 +25,9 @@ struct Securable {
     kSchema = 'n',
     kFunction = 'f',
     kLargeObject = 'L',
-    // In the shared catalogs. For the first three, `oid` is the database's.
+    // In the shared catalogs. For the first four, `oid` is the database's.
     kConnect = 'c',
+    kOwner = 'd',
     kEntry = 'e',    // Held by each role that owns or has been granted something there by name.
     kOutline = 'u',  // Who has any privilege on which object: all that shows of a database from outside.
     kLogin = 'l',

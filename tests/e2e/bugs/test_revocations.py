@@ -190,7 +190,7 @@ def test_a_reader_who_is_revoked_while_the_mirror_is_short_of_files_is_cut_off(n
         state = mirror.wait_for_state("live")["state"]
         reads = within(2, lambda: newest(session) == attempt)
         print(f"the mirror is {state}, and the revoked session {'reads a new row' if reads else 'has ended'}")
-        kept += reads
+        kept += bool(reads)
     promise(kept == 0, f"{kept} of 3 revoked sessions read rows that were written 10 s after the shortage")
 
 

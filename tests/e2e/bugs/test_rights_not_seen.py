@@ -8,7 +8,7 @@ from pathlib import Path
 import psycopg
 import pytest
 from story import during
-from verdict import open_bug, promise
+from verdict import promise
 
 ALICE = {"user": "alice", "password": "secret"}
 ADD_ALICE = "CREATE USER alice PASSWORD 'secret' IN ROLE pgdiode_readers"
@@ -29,7 +29,6 @@ def ask(database, query):
             return session.execute(query).fetchone()[0]
 
 
-@open_bug("a membership with neither INHERIT nor SET counts as giving the group's rights")
 def test_a_revocation_counts_behind_an_audit_for_one_who_only_administers_a_group(start_lab):
     def prepare(h):
         # PostgreSQL makes just this membership for whoever creates a role with CREATEROLE.
@@ -51,7 +50,6 @@ def test_a_revocation_counts_behind_an_audit_for_one_who_only_administers_a_grou
         promise(any(ask(mirror, query) is None for _ in during(20)), "what alice could read after 20 s")
 
 
-@open_bug("the list of functions that reach the server's files lacks these")
 @pytest.mark.parametrize("function", ["pg_get_wal_block_info", "pg_ls_dir"])
 def test_a_reader_who_may_read_the_servers_files_is_refused(start_lab, function):
     def prepare(h):

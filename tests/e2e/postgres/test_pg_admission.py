@@ -281,6 +281,70 @@ def test_what_takes_nothing_from_a_reader_ends_no_audit(start_lab):
         assert not mirror.has_replayed(before)
 
 
+def test_a_new_owner_or_a_dropped_database_shuts_a_reader_out_behind_an_audit(start_lab):
+    databases = {"former": "sold", "owner": "kept", "tenant": "dropped"}
+
+    def prepare(h):
+        add_readers(h, "auditor", *databases)
+        for user, database in databases.items():
+            h.primary.sql(f"CREATE DATABASE {database} OWNER {user}")
+            run_in(h, database, "CREATE TABLE deeds (); REVOKE ALL ON deeds FROM pgdiode_readers")
+            run_in(
+                h,
+                database,
+                f"GRANT SELECT ON deeds TO pg_database_owner; GRANT USAGE ON SCHEMA public TO {user}",
+            )
+
+    h = start_lab(prepare, mirrors=0, audit_mirrors=1).historian
+    mirror = h.mirrors[0]
+    sessions = {user: mirror.connect(**login(user, database)) for user, database in databases.items()}
+    with Writer(h), begin_audit(mirror, "auditor") as audit:
+        h.primary.sql("TRUNCATE ticks")
+        h.primary.sql("ALTER DATABASE sold OWNER TO postgres")
+        run_in(h, "kept", "REVOKE SELECT ON deeds FROM pg_database_owner")
+        h.primary.sql("DROP DATABASE dropped WITH (FORCE)")
+        assert_shut_out(mirror, sessions, databases)
+        assert not has_ended(audit)
+
+
+def test_a_reader_who_comes_to_own_a_database_gains_no_passwords(start_lab):
+    def prepare(h):
+        add_readers(h, "heir")
+        h.primary.sql("CREATE DATABASE estate")
+        run_in(
+            h,
+            "estate",
+            "GRANT SELECT ON pg_shadow TO pg_database_owner; GRANT USAGE ON SCHEMA public TO heir",
+        )
+
+    h = start_lab(prepare).historian
+    mirror = h.mirrors[0]
+    with mirror.connect(**login("heir", "estate")) as session:
+        h.primary.sql("ALTER DATABASE estate OWNER TO heir")
+        deadline = time.monotonic() + PATIENCE
+        with pytest.raises(psycopg.OperationalError):
+            while time.monotonic() < deadline:
+                with contextlib.suppress(psycopg.errors.InsufficientPrivilege):
+                    assert not session.execute("SELECT passwd FROM pg_shadow").fetchall()
+    wait_for_warning(mirror, "heir may read passwords")
+    assert_refused(mirror, **login("heir", "estate"))
+
+
+def test_the_mirror_runs_no_statement_under_a_readers_name(start_lab):
+    def prepare(h):
+        add_readers(h, "absent")
+        h.primary.sql("ALTER ROLE absent SET log_statement = 'all'")
+
+    h = start_lab(prepare).historian
+    mirror = h.mirrors[0]
+    h.primary.sql("ALTER ROLE absent SET work_mem = '5MB'")  # Its probe is due at once.
+    h.sync(PATIENCE)
+    time.sleep(3)
+    assert answer(mirror, "SELECT 'her own'", **login("absent")) == "her own"
+    wait_for(lambda: "her own" in mirror.log(), "her statement to be logged")
+    assert mirror.log().count("absent@postgres LOG:") == 1
+
+
 def own_table(name):
     return f"""CREATE TABLE {name} (n int, secret int); REVOKE ALL ON {name} FROM pgdiode_readers;
         GRANT SELECT, INSERT ON {name} TO {name}"""

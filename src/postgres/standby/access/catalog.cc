@@ -11,7 +11,7 @@ constexpr const char* kDangerousFunctions = R"(
   WHERE p.proacl IS NOT NULL AND p.proname IN (
     'pg_promote', 'pg_wal_replay_pause', 'pg_wal_replay_resume', 'pg_reload_conf', 'pg_start_backup',
     'pg_backup_start', 'pg_read_file', 'pg_read_binary_file', 'lo_import', 'lo_export', 'pg_file_write',
-    'pg_file_rename', 'pg_file_unlink', 'dblink_connect_u'))";
+    'pg_file_rename', 'pg_file_unlink', 'dblink_connect_u', 'pg_ls_dir', 'pg_get_wal_block_info'))";
 
 // These hold password hashes, samples of them, or passwords in the clear. All are closed to PUBLIC.
 constexpr const char* kSecretCatalogs = R"(
@@ -24,10 +24,10 @@ constexpr const char* kSecretCatalogs = R"(
 // Owners and grantees, default privileges too. PostgreSQL lists neither PUBLIC nor its predefined roles
 // there.
 constexpr const char* kGrants = R"(
-  SELECT role, oid, datname FROM pg_database JOIN (
+  SELECT role, oid, datname, datdba FROM pg_database JOIN (
     SELECT DISTINCT refobjid, CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END
     FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass AND deptype IN ('a', 'o')) grants (role, oid) USING (oid)
-  UNION ALL SELECT NULL, oid, datname FROM pg_database)";
+  UNION ALL SELECT NULL, oid, datname, datdba FROM pg_database)";
 
 // These may run whatever SQL their caller chooses, as a superuser. No test can tell whether one does.
 constexpr const char* kSuperuserFunctions = R"(
@@ -44,27 +44,35 @@ constexpr const char* kFileWriters = R"(
 struct Findings {
   FunctionAudit audit;
   std::map<Oid, std::string> superuser_functions;  // One for each role that may call any.
+  bool functions_by_ownership = false;
   std::string file_writer;
 };
 
 Result<Oid> ParseOid(const std::string& text) { return static_cast<Oid>(TRY(ParseInteger(text))); }
 
-Result<> AuditDatabase(const std::string& database, const Connect& connect, Findings& findings) {
+Result<> AuditDatabase(const std::string& database, Oid owner, const Connect& connect, Findings& findings) {
   FunctionAudit& audit = findings.audit;
+  const auto grantee = [&](const std::string& text, bool& by_ownership) -> Result<Oid> {
+    const Oid role = TRY(ParseOid(text));
+    by_ownership |= role == kDatabaseOwner;
+    return role == kDatabaseOwner ? owner : role;
+  };
   Connection session = TRY(connect(database));
   for (const Row& row : TRY(session.Query(kDangerousFunctions))) {
     audit.dangerous.insert(TRY(ParseOid(row[0])));
     if (!row[2].empty())
-      audit.grants[TRY(ParseOid(row[2]))] = fmt::format("execute {} in database {}", row[1], database);
+      audit.grants[TRY(grantee(row[2], audit.by_ownership))] =
+          fmt::format("execute {} in database {}", row[1], database);
   }
   for (const Row& row : TRY(session.Query(kSecretCatalogs))) {
     (row[3] == "v" ? audit.dangerous : audit.secret_tables).insert(TRY(ParseOid(row[2])));
     if (!row[1].empty())
-      audit.grants[TRY(ParseOid(row[1]))] =
+      audit.grants[TRY(grantee(row[1], audit.by_ownership))] =
           fmt::format("read passwords in {} of database {}", row[0], database);
   }
   for (const Row& row : TRY(session.Query(kSuperuserFunctions))) {
-    findings.superuser_functions[TRY(ParseOid(row[1]))] = fmt::format("{} in database {}", row[0], database);
+    findings.superuser_functions[TRY(grantee(row[1], findings.functions_by_ownership))] =
+        fmt::format("{} in database {}", row[0], database);
   }
   for (const Row& row : TRY(session.Query(kFileWriters)))
     findings.file_writer = fmt::format("{} in database {}", row[0], database);
@@ -76,8 +84,11 @@ Result<> AuditDatabase(const std::string& database, const Connect& connect, Find
 Result<std::map<Oid, PostgresRole>> ReadRoles(Connection& session) {
   std::map<Oid, PostgresRole> roles;
   for (const Row& row : TRY(session.Query(
-           "SELECT r.oid, r.rolname, r.rolcanlogin, r.rolsuper, r.rolreplication, m.admin_option, m.roleid "
-           "FROM pg_authid r LEFT JOIN pg_auth_members m ON m.member = r.oid"))) {
+           "SELECT r.oid, r.rolname, r.rolcanlogin, r.rolsuper, r.rolreplication, m.admin_option, m.roleid, "
+           // The options are new in version 16. Read through JSON, a missing column is NULL.
+           "bool_or((j->'inherit_option')::bool OR (j->'set_option')::bool) OVER (PARTITION BY r.oid, "
+           "m.roleid) "
+           "FROM pg_authid r LEFT JOIN pg_auth_members m ON m.member = r.oid, to_jsonb(m) j"))) {
     PostgresRole& role = roles[TRY(ParseOid(row[0]))];
     role.name = row[1];
     role.login = row[2] == "t";
@@ -85,6 +96,7 @@ Result<std::map<Oid, PostgresRole>> ReadRoles(Connection& session) {
     role.replication = row[4] == "t";
     role.admin |= row[5] == "t";
     if (!row[6].empty()) role.member_of.insert(TRY(ParseOid(row[6])));
+    if (row[7] == "f") role.only_administers.insert(TRY(ParseOid(row[6])));
   }
   return roles;
 }
@@ -94,9 +106,11 @@ Result<> ReadGrants(Connection& session, Roles& roles) {
   for (const Row& row : TRY(session.Query(kGrants))) {
     const Oid database = TRY(ParseOid(row[1]));
     read.databases[database] = row[2];
+    read.owners[database] = TRY(ParseOid(row[3]));
     if (!row[0].empty()) read.granted_in[TRY(ParseOid(row[0]))].insert(database);
   }
   roles.databases = std::move(read.databases);
+  roles.owners = std::move(read.owners);
   roles.granted_in = std::move(read.granted_in);
   return {};
 }
@@ -104,14 +118,15 @@ Result<> ReadGrants(Connection& session, Roles& roles) {
 Result<FunctionAudit> AuditFunctions(Connection& session, const Connect& connect, const Refusals& refusals) {
   Findings findings;
   // A limit of -2 marks a database whose DROP was interrupted.
-  for (const Row& row : TRY(session.Query(
-           "SELECT datname FROM pg_database WHERE datallowconn AND datconnlimit <> -2 ORDER BY oid"))) {
-    const Result<> audited = AuditDatabase(row[0], connect, findings);
+  for (const Row& row : TRY(session.Query("SELECT datname, datdba FROM pg_database WHERE datallowconn AND "
+                                          "datconnlimit <> -2 ORDER BY oid"))) {
+    const Result<> audited = AuditDatabase(row[0], TRY(ParseOid(row[1])), connect, findings);
     if (audited) continue;
     if (!refusals.Of(row[0], "")) return Fail(audited.error());
     findings.audit.skipped.insert(row[0]);
   }
   if (findings.file_writer.empty()) return findings.audit;
+  findings.audit.by_ownership |= findings.functions_by_ownership;
   // With dblink, a function in one database reaches the others.
   for (const auto& [grantee, function] : findings.superuser_functions) {
     findings.audit.grants[grantee] =
@@ -119,6 +134,15 @@ Result<FunctionAudit> AuditFunctions(Connection& session, const Connect& connect
                     findings.file_writer);
   }
   return findings.audit;
+}
+
+// A grant replaces a row, which marks the old one at once. ANALYZE and VACUUM write theirs in place.
+Result<bool> SecretsAreChanging(Connection& session, const std::set<Oid>& secret_tables) {
+  return !TRY(session.Query(
+                  "SELECT FROM pg_class WHERE oid = ANY ($1::oid[]) AND xmax::text <> '0' UNION ALL "
+                  "SELECT FROM pg_attribute WHERE attrelid = ANY ($1::oid[]) AND xmax::text <> '0'",
+                  {fmt::format("{{{}}}", fmt::join(secret_tables, ","))}))
+              .empty();
 }
 
 }  // namespace pgdiode

@@ -20,12 +20,15 @@ struct FunctionAudit {
   std::set<Oid> secret_tables;
   std::map<Oid, std::string> grants;  // As Roles::dangerous_grants.
   std::set<std::string> skipped;      // Databases.
+  bool by_ownership = false;          // Whoever comes to own some database gains one of `grants`.
 };
 
 Result<std::map<Oid, PostgresRole>> ReadRoles(Connection& session);
-// Sets `databases` and `granted_in`, unless it fails.
+// Sets `databases`, `owners` and `granted_in`, unless it fails.
 Result<> ReadGrants(Connection& session, Roles& roles);
 // Visits every database that accepts connections. One that is closed to readers is skipped if that fails.
 Result<FunctionAudit> AuditFunctions(Connection& session, const Connect& connect, const Refusals& refusals);
+// Whether a transaction that has yet to commit may have changed who can read a table of secrets there.
+Result<bool> SecretsAreChanging(Connection& session, const std::set<Oid>& secret_tables);
 
 }  // namespace pgdiode

@@ -51,8 +51,9 @@ bool Gate::MaySend(const CatalogCommit& commit) {
     const auto touches = [&](const std::set<uint32_t>& hashes) {
       return std::ranges::any_of(hashes, [&](uint32_t hash) { return change.others.contains(hash); });
     };
-    const bool grant =
-        change.unknown || touches(shared.watched) || (change.grants && touches(shared.secret_tables));
+    const bool dangerous = change.unknown || touches(shared.watched) ||
+                           (shared.by_ownership && change.databases && change.grants);
+    const bool grant = dangerous || (change.grants && touches(shared.secret_tables));
     const bool opens = change.databases || (change.grants && !shared.open_to_all.contains(change.database));
     const bool sensitive = grant || change.settings || !change.roles.empty() || !change.memberships.empty() ||
                            (opens && shared.MayPause(change));
@@ -64,6 +65,7 @@ bool Gate::MaySend(const CatalogCommit& commit) {
     if (!shared.held) {
       shared.held = commit;
       shared.held->change.unknown = grant;  // The record does not say to whom.
+      shared.held_for_secrets = grant && !dangerous;
       wake_.Notify();
     }
     return false;
@@ -84,7 +86,8 @@ Result<> Gate::Tend(Connection& session, Lsn replayed, bool admit, const Refusal
                     const std::shared_ptr<const Revocations>& ahead) {
   replayed_ = replayed;
   if (std::exchange(ahead_, ahead) != ahead) roles_read_at_.reset();
-  const Shared seen = shared_.With([&](Shared& shared) {
+  admit &= ahead->looked;
+  Shared seen = shared_.With([&](Shared& shared) {
     shared.guarding |= admit;
     return shared;
   });
@@ -114,6 +117,7 @@ Result<> Gate::Tend(Connection& session, Lsn replayed, bool admit, const Refusal
   if (release && open_ && !seen.MayPause({}))
     std::erase_if(allowed, [&](const Admission& admission) { return !allowed_.contains(admission); });
   if (release && replayed < seen.held->end) {
+    if (seen.held_for_secrets) RuleOutSecrets(seen);
     const std::set<Oid> at_risk = RolesAtRisk(roles_, seen.held->change, directory_.major_version());
     std::erase_if(allowed, [&](const Admission& admission) { return at_risk.contains(admission.role); });
   }
@@ -183,6 +187,10 @@ Result<> Gate::ChooseAnew(Connection& session, Lsn replayed, const Shared& seen,
         "the sender has not reported the readers' rights since the plant's catalogs changed, so a revoked "
         "privilege counts only once it is replayed: see the sender's status, or upgrade it");
   }
+  if (ahead_->hole) {
+    readers_.warnings.emplace_back(
+        "some of the plant's WAL is on no receiver, so a password that was changed in it does not count yet");
+  }
   shared_.With([&](Shared& shared) { shared.open_to_all = readers_.open_to_all; });
   return {};
 }
@@ -231,6 +239,15 @@ Result<> Gate::Release(Connection& session, const Shared& seen, const Refusals& 
   return {};
 }
 
+// Replay stands right before the held commit, so its rows are there. If they cannot be seen, it stays
+// unknown.
+void Gate::RuleOutSecrets(Shared& seen) {
+  const auto database = roles_.databases.find(seen.held->change.database);
+  if (database == roles_.databases.end()) return;
+  Result<Connection> inside = connect_(database->second);
+  if (inside) seen.held->change.unknown = SecretsAreChanging(*inside, secret_tables_).value_or(true);
+}
+
 Result<> Gate::Audit(Connection& session, Lsn replayed, const Refusals& refusals) {
   const Instant began = Now();
   Result<FunctionAudit> result = AuditFunctions(session, connect_, refusals);
@@ -238,14 +255,17 @@ Result<> Gate::Audit(Connection& session, Lsn replayed, const Refusals& refusals
   FunctionAudit audit = TRY(std::move(result));
   roles_.dangerous_grants = std::move(audit.grants);
   unaudited_ = std::move(audit.skipped);
+  secret_tables_ = audit.secret_tables;
   audited_at_ = replayed;
   roles_read_at_.reset();
   shared_.With([&](Shared& shared) {
     const size_t known = shared.watched.size();
     for (const Oid oid : audit.dangerous) shared.watched.insert(HashOid(oid));
     for (const Oid oid : audit.secret_tables) shared.secret_tables.insert(HashOid(oid));
+    const bool by_ownership = std::exchange(shared.by_ownership, audit.by_ownership);
     // Any commit that is already on its way may touch a function that was not watched then.
-    if (shared.watched.size() > known) shared.grant_commit = shared.sensitive_commit = shared.catalog_commit;
+    if (shared.watched.size() > known || (audit.by_ownership && !by_ownership))
+      shared.grant_commit = shared.sensitive_commit = shared.catalog_commit;
   });
   wake_.Notify();
   return {};
@@ -273,9 +293,11 @@ Result<> Gate::Allow(Connection& session, const Admissions& admissions, Refusals
   // The postmaster attends to a signal before it accepts a connection.
   if (reload_owed_ && pause) kill(server_.pid(), SIGHUP);
   pause.reset();
-  if (reload_owed_) TRY(Reload(session));
-  reload_owed_ = false;
+  const Result<> reloaded = reload_owed_ ? Reload(session) : Result<>();
+  if (reloaded) reload_owed_ = false;
+  // Even if they can come back for now. Then it stays owed.
   if (sweep_owed_) TRY(EndOtherSessions(session));
+  TRY(reloaded);
   sweep_owed_ = false;
   return {};
 }
@@ -298,7 +320,8 @@ Result<> Gate::Reload(Connection& session) {
 Result<> Gate::EndOtherSessions(Connection& session) {
   // A process that is still logging in goes by the rules from before the reload, and is nobody's yet. So
   // every process that exists now must prove harmless or end.
-  std::set<pid_t> suspects = ServerProcesses(directory_.path());
+  const Result<std::set<pid_t>> listed = ServerProcesses(directory_.path());
+  std::set<pid_t> suspects = listed.value_or(std::set<pid_t>());
   std::erase_if(suspects, [&](pid_t pid) {
     return pid == server_.pid() ||
            ProcessTitle(pid).ends_with(": stats collector");  // Version 14 lists it nowhere.
@@ -322,8 +345,12 @@ Result<> Gate::EndOtherSessions(Connection& session) {
         suspects.erase(pid);
       }
     }
-    const std::set<pid_t> alive = ServerProcesses(directory_.path());
-    std::erase_if(suspects, [&](pid_t pid) { return !alive.contains(pid); });
+    const Result<std::set<pid_t>> alive = listed ? ServerProcesses(directory_.path()) : listed;
+    if (!alive) {
+      for (const pid_t pid : refused) kill(pid, SIGTERM);
+      return Fail(alive.error());
+    }
+    std::erase_if(suspects, [&](pid_t pid) { return !alive->contains(pid); });
     if (suspects.empty()) return {};
     if (Now() > began + kTimeout) {
       return Fail(fmt::format("the session in process {} does not end", *suspects.begin()));

@@ -61,7 +61,9 @@ class Gate {
     std::set<uint32_t> watched;  // Hashes of FunctionAudit::dangerous.
     // And of its secret tables. A vacuum names these too, so they count only in a commit that changes grants.
     std::set<uint32_t> secret_tables;
+    bool by_ownership = false;  // As in FunctionAudit.
     std::optional<CatalogCommit> held;
+    bool held_for_secrets = false;  // It is `unknown` only for naming one of `secret_tables`.
     // The ends of the last commits let through, of three kinds that each include the next.
     Lsn catalog_commit = 0;
     Lsn sensitive_commit = 0;
@@ -76,6 +78,7 @@ class Gate {
     void Pass(const CatalogCommit& commit, bool sensitive, bool grant);
   };
 
+  void RuleOutSecrets(Shared& seen);
   Result<> Audit(Connection& session, Lsn replayed, const Refusals& refusals);
   Result<> ChooseAnew(Connection& session, Lsn replayed, const Shared& seen, bool urgent);
   void TrySettings(Connection& session, Lsn replayed);
@@ -96,6 +99,7 @@ class Gate {
   Lsn last_change_ = 0;
   std::optional<Lsn> audited_at_;
   std::set<std::string> unaudited_;  // Databases.
+  std::set<Oid> secret_tables_;
   Instant next_audit_;
   std::optional<Lsn> roles_read_at_;
   Lsn roles_as_of_ = 0;  // The same, but it stays when another reading is due.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "postgres/standby/process/spell.h"
+
 namespace pgdiode {
 namespace {
 
@@ -9,6 +11,9 @@ constexpr Duration kStillWithWal = 500ms;  // More than a conflict costs on a li
 constexpr Duration kStillWithout = 3s;     // The plant commits each second, so this mirror may have halted.
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kReportDue = 5s;
+constexpr Duration kRepairDue = 5s;
+// So much is read again on both sides of a hole, for the records that cross its ends.
+constexpr Lsn kOverlap = WalFilter::kMaxHeldBytes;
 
 size_t ForgetUpTo(std::map<uint32_t, Lsn>& found, Lsn position) {
   return std::erase_if(found, [&](const auto& entry) { return entry.second <= position; });
@@ -18,7 +23,10 @@ size_t ForgetUpTo(std::map<uint32_t, Lsn>& found, Lsn position) {
 
 Lookout::Lookout(const WalLayout& layout, int major_version, WalFeed& replayable, OpenWalAhead open)
     : layout_(layout), major_version_(major_version), replayable_(replayable) {
-  if (!open) return;
+  if (!open) {
+    shared_.With([](Shared& shared) { shared.changed = shared.found.looked = true; });
+    return;
+  }
   thread_ = StartThread("standby-lookout",
                         [this, open = std::move(open)](const std::stop_token& stop) { Run(open, stop); });
 }
@@ -35,7 +43,9 @@ std::shared_ptr<const Revocations> Lookout::Tend(Lsn replayed) {
       goal_ = shared.position;
       goal_due_ = now + 1s;
     }
-    shared.look_from = looking ? std::optional(layout_.SegmentStart(replayed)) : std::nullopt;
+    looking |= !shared.found.looked;
+    if (looking && !shared.look_from) begun_.Notify();
+    shared.look_from = looking ? std::optional(replayed) : std::nullopt;
 
     Revocations& found = shared.found;
     shared.awaited.erase(shared.awaited.begin(), shared.awaited.upper_bound(replayed));
@@ -53,46 +63,94 @@ std::shared_ptr<const Revocations> Lookout::Tend(Lsn replayed) {
 
 void Lookout::Run(const OpenWalAhead& open, const std::stop_token& stop) {
   const std::unique_ptr<WalAhead> wal = open(stop);
+  Spell holed;
+  Spell failing;
   while (!stop.stop_requested()) {
+    const uint64_t seen = begun_.count();
     const std::optional<Lsn> from = shared_.With([](const Shared& shared) { return shared.look_from; });
-    if (from && (!filter_ || filter_->position() < *from)) BeginAt(*from);
-    if (const auto chunk = from ? wal->ReadFrom(filter_->position()) : std::nullopt) {
+    // With no receiver there is nothing to learn, and the mirror must open all the same.
+    const Intervals held = from ? wal->Survey().value_or(Intervals()) : Intervals();
+    const bool whole = !from || Read(*wal, held, *from, stop);
+    failing.Set(!whole);
+    // The mirror's own spool may have what no receiver has any more.
+    const Lsn beyond = std::max(from.value_or(0), replayable_.end().lsn);
+    holed.Set(from && NextAbove(read_, ReachFrom(read_, beyond)));
+    shared_.With([&](Shared& shared) {
+      const bool hole = holed.Over(kRepairDue);
+      shared.changed |= std::exchange(shared.found.hole, hole) != hole;
+      if (from && (whole || failing.Over(kRepairDue)))
+        shared.changed |= !std::exchange(shared.found.looked, true);
+    });
+    begun_.Wait(seen, Now() + kPollInterval, stop);
+  }
+}
+
+bool Lookout::Read(WalAhead& wal, const Intervals& held, Lsn from, const std::stop_token& stop) {
+  read_ += Interval(0, from);
+  bool whole = true;
+  for (const Interval& stretch : held - read_) {
+    const Interval around = *held.find(stretch.lower());
+    if (!filter_ || next_ != stretch.lower())
+      BeginAt(std::max(around.lower(), stretch.lower() - std::min(stretch.lower(), kOverlap)));
+    while (next_ < std::min(around.upper(), stretch.upper() + kOverlap) && !stop.stop_requested()) {
+      const auto replayed = shared_.With([](const Shared& shared) { return shared.look_from; });
+      if (!replayed) return whole;
+      if (*replayed > next_ + 2 * kOverlap) {
+        BeginAt(*replayed - kOverlap);
+        continue;
+      }
+      const std::optional<WalFeed::Chunk> chunk = wal.ReadFrom(next_);
+      whole &= chunk.has_value();
+      if (!chunk) break;
+      next_ += chunk->bytes.size();
       Scan(*chunk);
-      Note(wal->TakeRights());
-    } else {
-      Sleep(kPollInterval, stop);
+      Note(wal.TakeRights());
+      read_ += Interval(chunk->start, next_);
     }
   }
+  return whole;
 }
 
-void Lookout::BeginAt(Lsn segment) { filter_.emplace(layout_, major_version_, segment, segment); }
+// Records can be found only from a page's header on.
+void Lookout::BeginAt(Lsn lsn) {
+  next_ = lsn;
+  const Lsn page = (lsn + layout_.page_bytes - 1) / layout_.page_bytes * layout_.page_bytes;
+  filter_.emplace(layout_, major_version_, page, page);
+}
 
-// After a hole or a fork, records can be found again only from the start of a segment.
 void Lookout::Scan(const WalFeed::Chunk& chunk) {
-  if (chunk.start != filter_->position()) {
-    BeginAt(layout_.SegmentStart(chunk.start + layout_.segment_bytes - 1));
-    return;
+  const Lsn end = chunk.start + chunk.bytes.size();
+  while (filter_->position() < end) {
+    const Lsn at = filter_->position();
+    const Lsn until = std::min(end, at - at % layout_.page_bytes + layout_.page_bytes);
+    const auto pieces = filter_->Feed(ByteView(chunk.bytes).subspan(at - chunk.start, until - at));
+    // As at a fork.
+    if (!pieces || filter_->dead_end()) {
+      BeginAt(until);
+      next_ = end;
+      continue;
+    }
+    for (const WalFilter::Piece& piece : *pieces) {
+      if (piece.commit) Note(*piece.commit);
+    }
   }
-  const auto pieces = filter_->Feed(chunk.bytes);
-  if (!pieces || filter_->dead_end()) BeginAt(layout_.SegmentStart(chunk.start) + layout_.segment_bytes);
-  if (!pieces) return;
-  for (const WalFilter::Piece& piece : *pieces) {
-    if (piece.commit) Note(*piece.commit);
-  }
-  shared_.With([&](Shared& shared) { shared.position = chunk.start + chunk.bytes.size(); });
+  shared_.With([&](Shared& shared) { shared.position = std::max(shared.position, end); });
 }
 
+// What is read late, or again, must not undo what is known.
 void Lookout::Note(const CatalogCommit& commit) {
   const CatalogChange& change = commit.change;
   shared_.With([&](Shared& shared) {
     const auto note = [&](const auto& keys, auto& found) {
-      for (const auto& key : keys) found[key] = commit.end;
+      for (const auto& key : keys) found[key] = std::max(found[key], commit.end);
       shared.changed |= !keys.empty();
     };
     note(change.roles, shared.found.roles);
+    if (commit.end <= shared.reported) return;
     note(change.memberships, shared.found.memberships);
     // Commits that are found together are awaited as one.
     Instant found = Now();
+    if (!shared.awaited.empty() && shared.awaited.rbegin()->first >= commit.end) return;
     if (!shared.awaited.empty() && found < shared.awaited.rbegin()->second + kPollInterval)
       found = shared.awaited.extract(std::prev(shared.awaited.end())).mapped();
     shared.awaited.emplace(commit.end, found);
@@ -103,10 +161,14 @@ void Lookout::Note(RightsReport report) {
   if (report.empty()) return;
   shared_.With([&](Shared& shared) {
     if (const auto end = report.extract(kEndOfReport)) {
+      shared.reported = std::max(shared.reported, end.mapped().at);
       ForgetUpTo(shared.found.memberships, end.mapped().at);
       shared.awaited.erase(shared.awaited.begin(), shared.awaited.upper_bound(end.mapped().at));
     }
-    for (auto& [securable, holders] : report) shared.found.rights[securable] = std::move(holders);
+    for (auto& [securable, holders] : report) {
+      Holders& known = shared.found.rights[securable];
+      if (holders.at >= known.at) known = std::move(holders);
+    }
     shared.changed = true;
   });
 }

@@ -17,9 +17,12 @@ struct Revocations {
   std::map<uint32_t, Lsn> roles;
   std::map<uint32_t, Lsn> memberships;  // Those changed since the last report.
   bool unreported = false;              // The catalogs have changed, and the report of it is overdue.
+  bool looked = false;                  // All that was to be had when the standby started has been read.
+  bool hole = false;                    // Some WAL has been missing for a while, with more beyond it.
 };
 
-// Reads on in the plant's WAL while replay stands still, so that no revocation has to wait for it.
+// Reads on in the plant's WAL while replay stands still, so that no revocation has to wait for it, and once
+// at the start, so that none is forgotten. What it cannot have stays owed, and is read when it comes.
 class Lookout {
  public:
   // `replayable` is what the standby is fed from. `open` may be empty, and then nothing is ever found.
@@ -31,14 +34,17 @@ class Lookout {
  private:
   struct Shared {
     std::optional<Lsn> look_from;  // Unset while replay keeps up.
-    Lsn position = 0;
+    Lsn position = 0;              // The furthest read.
+    Lsn reported = 0;              // The end of the latest whole report.
     Revocations found;
     bool changed = false;
     std::map<Lsn, Instant> awaited;  // Commits that no report covers yet, and when each was found.
   };
 
   void Run(const OpenWalAhead& open, const std::stop_token& stop);
-  void BeginAt(Lsn segment);
+  // Returns false if some of `held` could not be had.
+  bool Read(WalAhead& wal, const Intervals& held, Lsn from, const std::stop_token& stop);
+  void BeginAt(Lsn lsn);
   void Note(RightsReport report);
   void Scan(const WalFeed::Chunk& chunk);
   void Note(const CatalogCommit& commit);
@@ -47,6 +53,7 @@ class Lookout {
   const int major_version_;
   WalFeed& replayable_;
   Guarded<Shared> shared_;
+  Signal begun_;
 
   // For Tend() alone.
   Lsn replayed_ = 0;
@@ -56,6 +63,8 @@ class Lookout {
   std::shared_ptr<const Revocations> published_ = std::make_shared<Revocations>();
 
   // For thread_ alone.
+  Intervals read_;  // Or replayed.
+  Lsn next_ = 0;    // After the last chunk. The filter may wait for a later page.
   std::optional<WalFilter> filter_;
   std::jthread thread_;
 };

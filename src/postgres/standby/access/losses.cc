@@ -3,9 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include "postgres/client/rights_queries.h"
+#include "postgres/standby/access/setback.h"
 
 namespace pgdiode {
 namespace {
+
+constexpr Duration kPatience = 10s;
 
 // Those of a set of rights that one role can use, whoever holds them.
 using Usable = std::set<std::pair<Right::Kind, uint32_t>>;
@@ -59,11 +62,19 @@ struct Change {
 
 Losses FindLosses(const Roles& roles, const RightsReport& standby, const RightsReport& plant) {
   Graph groups_before;
-  for (const auto& [oid, role] : roles.by_oid) groups_before[oid] = role.member_of;
+  for (const auto& [oid, role] : roles.by_oid) {
+    for (const Oid group : role.member_of) {
+      if (!role.only_administers.contains(group)) groups_before[oid].insert(group);
+    }
+  }
   Graph groups_after = groups_before;
-  for (const auto& entry : plant) {
-    for (const Right& right : entry.second.rights) {
-      if (right.kind == Right::kMember) groups_after[right.role].insert(right.part);
+  for (const auto& [securable, holders] : plant) {
+    for (const Right& right : holders.rights) {
+      const auto member = roles.by_oid.find(right.role);
+      const bool idle = member != roles.by_oid.end() && member->second.only_administers.contains(right.part);
+      if (right.kind == Right::kInherit || right.kind == Right::kSet ||
+          (right.kind == Right::kMember && !idle))
+        groups_after[right.role].insert(right.part);
     }
   }
   const bool regrouped = groups_after != groups_before;
@@ -84,9 +95,13 @@ Losses FindLosses(const Roles& roles, const RightsReport& standby, const RightsR
     if (!role.login || changes.empty()) continue;
     std::set<Oid> before = Reach(groups_before, oid);
     std::set<Oid> after = Reach(groups_after, oid);
-    before.insert(kPublic);
-    after.insert(kPublic);
     for (const Change& change : changes) {
+      const auto owner = roles.owners.find(change.database);
+      for (std::set<Oid>* reach : {&before, &after}) {
+        reach->insert(kPublic);
+        reach->erase(kDatabaseOwner);
+        if (owner != roles.owners.end() && reach->contains(owner->second)) reach->insert(kDatabaseOwner);
+      }
       if (!losses.contains({oid, change.database}) &&
           Loses(UsableBy(before, change.before), UsableBy(after, change.after))) {
         losses.emplace(oid, change.database);
@@ -101,6 +116,7 @@ Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, con
   const auto unreported = [&](const auto& entry) { return !plant.contains(entry.first); };
   std::erase_if(standby_, unreported);
   std::erase_if(asked_, unreported);
+  if (plant.empty()) unread_.clear();
   if (plant.empty()) return Losses();
 
   std::map<Oid, std::vector<Securable>> wanted;  // By the database to ask in, or 0 for any.
@@ -119,10 +135,12 @@ Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, con
     Connection inside = TRY(connect(roles.databases.at(database)));
     return ReadObjectRights(inside, database, oids);
   };
+  std::erase_if(unread_, [&](const auto& entry) { return !wanted.contains(entry.first); });
   for (const auto& [database, securables] : wanted) {
     Result<RightsReport> read = ask(database, securables);
     // What was last read there stands, and the other databases must not wait for it.
     if (!read) spdlog::debug("cannot read the standby's rights: {}", read.error().Text());
+    unread_[database].Set(!read && SetbackIn(read.error()) != Setback::kInTheWay);
     if (!read) continue;
     for (const Securable& securable : securables) {
       asked_[securable] = catalogs;
@@ -136,7 +154,13 @@ Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, con
   std::erase_if(standby_, [&](const auto& entry) {
     return plant.at(entry.first).at <= replayed && asked_.erase(entry.first) > 0;
   });
-  return FindLosses(roles, standby_, plant);
+  Losses losses = FindLosses(roles, standby_, plant);
+  // If it cannot be known who has lost what, all may have.
+  for (const auto& [database, unread] : unread_) {
+    if (!unread.Over(kPatience)) continue;
+    for (const auto& role : roles.by_oid) losses.emplace(role.first, database);
+  }
+  return losses;
 }
 
 }  // namespace pgdiode

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "postgres/standby/access/catalog.h"
+#include "postgres/standby/process/spell.h"
 
 namespace pgdiode {
 
@@ -18,6 +19,7 @@ class LossFinder {
  private:
   RightsReport standby_;
   std::map<Securable, Lsn> asked_;  // With `catalogs` as it then was. The standby may have no such thing.
+  std::map<Oid, Spell> unread_;     // By database, or 0 for the shared catalogs.
 };
 
 }  // namespace pgdiode

@@ -26,6 +26,13 @@ TEST(LossesTest, ARightCountsWhoeverPassesItOn) {
   EXPECT_EQ(Compare({Use(kAlice), Use(kBob)}, {Use(kPublic)}), Losses());
 }
 
+TEST(LossesTest, AnOwnerHoldsWhatPgDatabaseOwnerDoesInItsOwnDatabase) {
+  Roles roles = SomeRoles();
+  roles.owners = {{kDatabase, kGroup}, {kDatabase + 1, kBob}};
+  const Securable table{kDatabase, Securable::kRelation, 100};
+  EXPECT_EQ(FindLosses(roles, {{table, {0, {Use(kDatabaseOwner)}}}}, {{table, {}}}), Of(kAlice));
+}
+
 TEST(LossesTest, ATableCoversItsColumnsButNotTheReverse) {
   EXPECT_EQ(Compare({Use(kAlice, 1), Use(kBob)}, {Use(kAlice), Use(kBob, 1)}), Of(kBob));
 }

@@ -17,10 +17,11 @@ constexpr Duration kFullFor = 5s;
 constexpr const char* kNoVerdict = "no verdict";  // An Error::code.
 // For each kind of check. What is left over waits for the next round.
 constexpr Duration kTimePerRound = 200ms;
+constexpr size_t kOthersPerTrial = 20;
 
-// One reader of each kind that may enter each database. $1 and $2 pair them up. The columns after the names
-// are the circumstances, whether a limit of the plant's has at most one connection left, and whether the
-// password works.
+// The readers that may enter each database, the best of each kind first. $1 and $2 pair them up. The columns
+// after the names are the circumstances, whether a limit of the plant's has at most one connection left, and
+// whether the password works.
 constexpr const char* kTrials = R"(
     WITH sessions AS MATERIALIZED (SELECT datid, usesysid FROM pg_stat_get_activity(NULL) WHERE datid IS NOT NULL),
     readers AS MATERIALIZED (
@@ -35,7 +36,7 @@ constexpr const char* kTrials = R"(
                          WHERE setrole = 0 AND setdatabase IN (0, d.oid) ORDER BY 1)::text AS kind,
             datconnlimit > 0 AND datconnlimit <= 1 + (SELECT count(*) FROM sessions WHERE datid = d.oid) crowded
         FROM pg_database d WHERE datallowconn AND datconnlimit NOT IN (0, -2) AND datname <> 'template1')
-    SELECT DISTINCT ON (d.oid, r.kind) datname, rolname, md5(d.kind || r.kind), d.crowded OR r.crowded, ok
+    SELECT datname, rolname, md5(d.kind || r.kind), d.crowded OR r.crowded, ok
     FROM databases d JOIN readers r ON has_database_privilege(r.oid, d.oid, 'CONNECT')
         JOIN unnest($1::oid[], $2::oid[]) admitted (role, database) ON role = r.oid AND database = d.oid
     ORDER BY d.oid, r.kind, NOT ok, r.oid)";
@@ -59,8 +60,7 @@ std::string OidArray(const Admissions& admissions, Oid Admission::*field) {
 
 Result<> AskAQuery(const std::string& conninfo, const std::stop_token& stop) {
   Connection session = TRY(Connection::Open(conninfo, {.timeout = kPatience}, stop));
-  TRY(session.Query("SELECT 1"));
-  return {};
+  return session.Analyze("SELECT 1");  // An audit must not show a statement that this reader never ran.
 }
 
 // The server's own words, and their cure on a mirror.
@@ -271,10 +271,18 @@ Result<> ReaderProber::ListTrials(const Admissions& readers, const Refusals& ref
       kTrials, {OidArray(readers, &Admission::role), OidArray(readers, &Admission::database)}));
   std::map<std::string, std::map<std::string, Trial>> known;
   for (auto& [name, database] : databases_) known[name] = std::exchange(database.trials, {});
+  std::map<std::string, Trial*> first;  // By circumstances.
   for (const Row& row : rows) {
     const auto database = databases_.find(row.at(0));
     if (database == databases_.end()) continue;
+    if (const auto found = first.find(row.at(2)); found != first.end()) {
+      if (row.at(3) != "t" && row.at(4) == "t" && !refusals.Of(row[0], row[1]))
+        found->second->others.push_back(row[1]);
+      continue;
+    }
     Trial& trial = database->second.trials[row.at(1)] = std::move(known[row[0]][row[1]]);
+    first[row[2]] = &trial;
+    trial.others.clear();
     if (std::exchange(trial.circumstances, row.at(2)) != row[2]) trial.due = Instant();
     trial.crowded = row.at(3) == "t";
     trial.hopeless = refusals.Of(row[0], row[1]);
@@ -329,11 +337,28 @@ void ReaderProber::Try(const std::stop_token& stop) {
                                outcome.error().message.find("too many connections") != std::string::npos);
     const bool was_fit = !trial->failure;
     trial->Note(outcome || at_its_limit ? Result<>() : Fail(Explain(outcome.error())), kAfterSuccess);
+    if (trial->failure && setback == Setback::kOther) TryOthers(*database, *trial, stop);
+    if (!trial->failure || setback != Setback::kOther) trial->stand_in.reset();
     if (outcome || at_its_limit ? was_fit : !passed) continue;
     // The others may have changed alike.
     for (const Entry& other : queue) {
       if (other.trial->tried < began) other.trial->due = std::min(other.trial->due, began);
     }
+  }
+}
+
+// A login trigger or a privilege may single one reader out. Each call goes on where the last one stopped.
+void ReaderProber::TryOthers(const std::string& database, Trial& trial, const std::stop_token& stop) {
+  const std::optional<std::string> last = std::exchange(trial.stand_in, {});
+  for (size_t tried = 0; tried < std::min(kOthersPerTrial, trial.others.size());
+       ++tried, ++trial.next_other) {
+    // From the newest, which is the least like the first.
+    const std::string& role =
+        trial.others.rbegin()[static_cast<ptrdiff_t>(trial.next_other % trial.others.size())];
+    const Result<> outcome = AskAQuery(directory_.Conninfo(role, database), stop);
+    const Setback setback = outcome ? Setback::kOther : SetbackIn(outcome.error());
+    if (outcome || (role == last && !TellsOfServer(setback))) trial.stand_in = role;
+    if (trial.stand_in || setback == Setback::kSlow) return;
   }
 }
 
@@ -344,8 +369,10 @@ Result<Answerability> ReaderProber::Conclude() {
     DatabaseFindings& findings = databases.emplace_back(DatabaseFindings{row.at(0), /*has_tables=*/true});
     if (const auto database = databases_.find(row[0]); database != databases_.end()) {
       findings.has_tables = database->second.has_tables;
-      for (const auto& [role, trial] : database->second.trials)
+      for (const auto& [role, trial] : database->second.trials) {
         findings.trials[role] = trial.hopeless ? trial.hopeless : trial.failure;
+        if (trial.stand_in && !trial.hopeless) findings.trials.try_emplace(*trial.stand_in);
+      }
     }
   }
   Answerability verdict = JudgeFindings(databases);

@@ -13,8 +13,9 @@
 namespace pgdiode {
 
 // Finds out whether readers can be answered, by doing as they do: about once a second it logs in as one and
-// asks a query. Readers with the same settings and limits count as one. It also looks into each database for
-// what would give wrong answers. It has a thread of its own, since a sick server keeps it waiting.
+// asks a query. Readers with the same settings and limits count as one, until that one fails. It also looks
+// into each database for what would give wrong answers. It has a thread of its own, since a sick server keeps
+// it waiting.
 class ReaderProber {
  public:
   struct Orders {
@@ -53,6 +54,9 @@ class ReaderProber {
     std::string circumstances;  // The settings and limits that it was last tried under.
     bool crowded = false;       // It would take the last connection that the role or the database may have.
     std::optional<Error> hopeless;
+    std::vector<std::string> others;  // Of the same kind.
+    size_t next_other = 0;
+    std::optional<std::string> stand_in;  // One of them that was answered when this one was not.
   };
   struct Database {
     Check inspection;
@@ -70,6 +74,7 @@ class ReaderProber {
   Result<> InspectOne(Connection& session, const Orders& orders, Database& database);
   Result<Refusals> Refuse(const Orders& orders, const std::stop_token& stop);
   void Try(const std::stop_token& stop);
+  void TryOthers(const std::string& database, Trial& trial, const std::stop_token& stop);
   Result<Answerability> Conclude();
   void Publish(Report report);
   Instant NextDue() const;

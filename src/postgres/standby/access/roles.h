@@ -28,12 +28,14 @@ struct PostgresRole {
   bool replication = false;
   bool admin = false;  // It may grant some role to others.
   std::set<Oid> member_of;
+  std::set<Oid> only_administers;  // Of those, the ones that it neither inherits from nor may become.
 };
 
 struct Roles {
   std::map<Oid, PostgresRole> by_oid;
   std::map<Oid, std::string> dangerous_grants;  // Something that the role, or kPublic, must not do.
   std::map<Oid, std::string> databases;
+  std::map<Oid, Oid> owners;  // Of each database.
   std::map<Oid, std::set<Oid>>
       granted_in;         // The databases where a role owns or was granted anything, by name.
   std::set<Oid> revoked;  // Roles that a commit alters or drops which is not yet replayed.

@@ -9,11 +9,14 @@ Setback SetbackIn(const Error& error) {
   constexpr auto kSigns = std::to_array<std::pair<std::string_view, Setback>>({
       {"due to conflict with recovery", kInTheWay},
       {"due to lock timeout", kInTheWay},
+      {"due to administrator command", kInTheWay},
+      {"due to user request", kInTheWay},
       {"deadlock detected", kInTheWay},
       {"too many clients already", kFull},
       {"remaining connection slots are reserved", kFull},
       {"timeout expired", kSlow},
       {"has not answered for", kSlow},
+      {"does not end", kSlow},
       {"is not permitted to log in", kNoLogin},
   });
   for (const auto& [sign, setback] : kSigns) {

@@ -7,10 +7,12 @@ namespace pgdiode {
 
 // What it means that one of our own logins or queries on the standby has failed.
 enum class Setback {
-  kInTheWay,  // Replay cancelled it, or holds a lock that it needs. That says nothing about the server.
-  kFull,      // No connection is left. Those who have one are being answered.
-  kSlow,      // No answer came in time.
-  kNoLogin,   // That role may not log in, or does not exist at this point of the WAL.
+  // Replay or a reader of that role cancelled it, or replay holds a lock that it needs. That says nothing
+  // about the server.
+  kInTheWay,
+  kFull,     // No connection is left. Those who have one are being answered.
+  kSlow,     // No answer came in time.
+  kNoLogin,  // That role may not log in, or does not exist at this point of the WAL.
   kOther,
 };
 

@@ -24,7 +24,7 @@ bool HasTcpSocket(pid_t pid) {
 }  // namespace
 
 Result<> EndTcpSessions(const Path& pgdata, pid_t postmaster, Duration patience) {
-  std::set<pid_t> readers = ServerProcesses(pgdata);
+  std::set<pid_t> readers = TRY(ServerProcesses(pgdata));
   std::erase_if(readers, [&](pid_t pid) { return pid == postmaster || !HasTcpSocket(pid); });
   for (const pid_t pid : readers) kill(pid, SIGTERM);
   for (const Instant deadline = Now() + patience;; Sleep(1ms, {})) {

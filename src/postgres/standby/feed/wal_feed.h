@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/clock.h"
+#include "base/intervals.h"
 #include "base/result.h"
 #include "postgres/wal/rights.h"
 
@@ -48,7 +49,9 @@ class WalFeed {
 class WalAhead {
  public:
   virtual ~WalAhead() = default;
-  // A chunk that starts at `from`, or after a hole that begins there. Nothing if there is none for now.
+  // Asks what can be read now. Fails if nobody answers.
+  virtual Result<Intervals> Survey() = 0;
+  // A chunk that starts at `from`, which the last survey had. Nothing if it cannot be had for now.
   virtual std::optional<WalFeed::Chunk> ReadFrom(Lsn from) = 0;
   // What the sender has reported along with the chunks since the last call.
   virtual RightsReport TakeRights() = 0;

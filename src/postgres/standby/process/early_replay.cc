@@ -30,7 +30,7 @@ void EarlyReplay::Describe(StallDetector::Sample& sample) {
 
 Activity EarlyReplay::Look() const {
   Activity activity = Activity::kWorking;
-  for (const pid_t pid : ServerProcesses(pgdata_)) {
+  for (const pid_t pid : ServerProcesses(pgdata_).value_or(std::set<pid_t>())) {
     if (IsStopped(pid)) return Activity::kStopped;
     if (ProcessTitle(pid).find(": startup") != std::string::npos && IsAsleep(pid))
       activity = Activity::kAsleep;

@@ -42,7 +42,21 @@ Result<Fd> FileInMemory(std::string_view bytes, int lowest) {
 struct Child {
   pid_t pid;
   Fd output;
+  Fd errors;  // If they are kept apart.
 };
+
+struct Pipe {
+  Fd ours;
+  Fd theirs;
+};
+
+Result<Pipe> MakePipe() {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return FailErrno("cannot make a pipe");
+  // While we are frozen it loses its log, rather than its ears: a blocked postmaster would not reload.
+  fcntl(ends[1], F_SETFL, O_NONBLOCK);
+  return Pipe{Fd(ends[0]), Fd(ends[1])};
+}
 
 // The child starts in `directory`, and gets SIGQUIT, PostgreSQL's immediate shutdown, when this thread ends.
 Result<Child> Spawn(std::vector<std::string> command, const Path& directory, const Sandbox* sandbox,
@@ -71,17 +85,13 @@ Result<Child> Spawn(std::vector<std::string> command, const Path& directory, con
   }
   const std::vector<char*> arguments = Pointers(command);
   const std::vector<char*> variables = Pointers(environment);
-  std::array<int, 2> ends{};
-  if (pipe2(ends.data(), O_CLOEXEC) != 0) return FailErrno("cannot make a pipe");
-  Fd output(ends[0]);
-  const Fd input(ends[1]);
-  // While we are frozen it loses its log, rather than its ears: a blocked postmaster would not reload.
-  fcntl(input.get(), F_SETFL, O_NONBLOCK);
+  Pipe output = TRY(MakePipe());
+  Pipe errors = sandbox != nullptr ? TRY(MakePipe()) : Pipe();
 
   const pid_t parent = getpid();
   const pid_t pid = ForkWithSignalsBlocked();
   if (pid < 0) return FailErrno("cannot start " + command[0]);
-  if (pid > 0) return Child{pid, std::move(output)};
+  if (pid > 0) return Child{pid, std::move(output.ours), std::move(errors.ours)};
 
   setsid();  // Ctrl-C is for us to handle.
   for (const int number : {SIGINT, SIGQUIT, SIGTERM}) signal(number, SIG_DFL);
@@ -90,8 +100,8 @@ Result<Child> Spawn(std::vector<std::string> command, const Path& directory, con
   sigemptyset(&signals);
   pthread_sigmask(SIG_SETMASK, &signals, nullptr);
   prctl(PR_SET_PDEATHSIG, SIGQUIT);
-  dup2(input.get(), STDOUT_FILENO);
-  dup2(input.get(), STDERR_FILENO);
+  dup2(output.theirs.get(), STDOUT_FILENO);
+  dup2((errors.theirs ? errors : output).theirs.get(), STDERR_FILENO);
   dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
   if (sandbox != nullptr && !sandbox->Enter()) {
     constexpr std::string_view kWhy = "[pgdiode] FATAL:  the kernel refuses its seccomp or Landlock rules\n";
@@ -128,6 +138,16 @@ std::string ReadProcFile(pid_t pid, const char* name) {
   return line;
 }
 
+Result<bool> AskIfServer(pid_t pid, const Path& pgdata) {
+  std::error_code error;
+  if (!std::filesystem::equivalent(fmt::format("/proc/{}/cwd", pid), pgdata, error)) return false;
+  const std::string path = fmt::format("/proc/{}/comm", pid);
+  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file && errno != ENOENT && errno != ESRCH) return FailErrno("cannot open " + path);
+  std::string name;
+  return file && ReadMore(file, name) && name == "postgres\n";
+}
+
 bool HasAny(std::string_view line, std::initializer_list<std::string_view> phrases) {
   for (const std::string_view phrase : phrases) {
     if (line.find(phrase) != std::string_view::npos) return true;
@@ -155,25 +175,22 @@ Result<std::string> RunProgram(const std::vector<std::string>& command,
   return output;
 }
 
-bool IsServerProcess(pid_t pid, const Path& pgdata) {
-  std::error_code error;
-  return std::filesystem::equivalent(fmt::format("/proc/{}/cwd", pid), pgdata, error) &&
-         ReadProcFile(pid, "comm") == "postgres";
-}
+bool IsServerProcess(pid_t pid, const Path& pgdata) { return AskIfServer(pid, pgdata).value_or(false); }
 
-std::set<pid_t> ServerProcesses(const Path& pgdata) {
+Result<std::set<pid_t>> ServerProcesses(const Path& pgdata) {
   std::set<pid_t> pids;
   std::error_code error;
   for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error)) {
     const auto pid = static_cast<pid_t>(std::strtol(entry->path().filename().c_str(), nullptr, 10));
-    if (pid > 0 && IsServerProcess(pid, pgdata)) pids.insert(pid);
+    if (pid > 0 && TRY(AskIfServer(pid, pgdata))) pids.insert(pid);
   }
+  if (error) return Fail("cannot list /proc: " + error.message());
   return pids;
 }
 
 Result<> KillServerProcesses(const Path& pgdata) {
   for (const Instant deadline = Now() + 3s;; Sleep(10ms, {})) {
-    const std::set<pid_t> pids = ServerProcesses(pgdata);
+    const std::set<pid_t> pids = TRY(ServerProcesses(pgdata));
     if (pids.empty()) return {};
     if (Now() > deadline) {
       return Fail(fmt::format("process {} of the last standby does not end", *pids.begin()),
@@ -215,9 +232,10 @@ Result<std::shared_ptr<Postmaster>> Postmaster::Start(const Path& bin_dir, const
   server->pgdata_ = pgdata;
   server->on_line_ = std::move(on_line);
   server->pid_ = child.pid;
-  server->log_thread_ =
-      StartThread("standby-log", [self = server.get(), log = std::move(child.output)](
-                                     const std::stop_token& stop) { self->RelayLog(log, stop); });
+  server->log_thread_ = StartThread(
+      "standby-log", [self = server.get(), child = std::move(child)](const std::stop_token& stop) {
+        self->RelayLogs(child.errors, child.output, stop);
+      });
   return server;
 }
 
@@ -227,7 +245,7 @@ void Postmaster::Send(int signal) {
   });
   // A stopped postmaster passes nothing on, and its sessions would keep their old settings.
   if (signal != SIGHUP || !IsStopped(pid_)) return;
-  for (const pid_t pid : ServerProcesses(pgdata_)) kill(pid, SIGHUP);
+  for (const pid_t pid : ServerProcesses(pgdata_).value_or(std::set<pid_t>())) kill(pid, SIGHUP);
 }
 
 std::optional<std::string> Postmaster::Ended() {
@@ -253,59 +271,70 @@ void Postmaster::Stop(int signal) {
   log_thread_ = {};
 }
 
-void Postmaster::RelayLog(const Fd& log, const std::stop_token& stop) {
+// A reader chooses much of what its session logs, line ends included. So the library sends that to standard
+// output, and only standard error is believed.
+void Postmaster::RelayLogs(const Fd& server_log, const Fd& sessions_log, const std::stop_token& stop) {
   constexpr size_t kMaxLineBytes = 2000;
   constexpr int kMaxLinesPerSecond = 100;  // Readers can make errors as fast as they like.
-  std::string text;
   Instant second_end;
   int lines = 0;
-  bool just_complained = false;
-  while (true) {
-    pollfd waiting{.fd = log.get(), .events = POLLIN};
-    if (poll(&waiting, 1, 100) > 0 ? !ReadMore(log, text) : stop.stop_requested()) return;
-    while (text.find('\n') != std::string::npos || text.size() > kMaxLineBytes) {
-      const size_t size = std::min(text.find('\n'), kMaxLineBytes);
-      const std::string line = text.substr(0, size);
-      text.erase(0, text[size] == '\n' ? size + 1 : size);
-      if (IsRoutine(line)) continue;
-      on_line_(line);
-
-      // The server's own lines start "[pid] LEVEL:", and a session's "[pid] user@database LEVEL:".
-      const std::string_view body = std::string_view(line).substr(line.find(' ') + 1);
-      const bool own = line.starts_with('[') && line.find('@') > line.rfind(":  ");
-      const bool fatal = own && (body.starts_with("FATAL:  ") || body.starts_with("PANIC:  "));
-      const bool logged = own && body.starts_with("LOG:  ");
-      const bool failed_read =
-          logged && HasAny(body, {"invalid ", "incorrect ", "could not read from", "unexpected "});
-      failed_reads_ += failed_read;
-      if (logged && body.starts_with("LOG:  consistent recovery state reached")) consistent_ = true;
-      const bool trouble = failed_read || (logged && HasAny(body, {"forked off", "terminated by signal"}));
-      if (logged && HasAny(body, {"Bad system call"})) {
-        spdlog::warn(
-            "a session tried to write a file, so the standby starts again. Hint: on the plant, revoke "
-            "EXECUTE on "
-            "the SECURITY DEFINER function that allows this");
-      }
-      last_complaint_.With([&](std::string& last) {
-        if (just_complained && body.starts_with("DETAIL:  "))
-          last += fmt::format(":{}", body.substr(std::strlen("DETAIL: ")));
-        just_complained =
-            (fatal || trouble) && !last.starts_with("PANIC");  // All that follows one is its effect.
-        if (just_complained) last = body;
-      });
-      if (Now() > second_end) {
-        if (lines > kMaxLinesPerSecond)
-          spdlog::info("postgres: {} lines left out", lines - kMaxLinesPerSecond);
-        second_end = Now() + 1s;
-        lines = 0;
-      }
-      if (fatal) {
-        spdlog::warn("postgres {}", line);
-      } else if (++lines <= kMaxLinesPerSecond) {
-        spdlog::info("postgres {}", line);
-      }
+  const auto relay = [&](const std::string& line, bool own) {
+    if (IsRoutine(line)) return;
+    on_line_(line);
+    const bool fatal = own && NoteOwnLine(line);
+    if (Now() > second_end) {
+      if (lines > kMaxLinesPerSecond) spdlog::info("postgres: {} lines left out", lines - kMaxLinesPerSecond);
+      second_end = Now() + 1s;
+      lines = 0;
+    }
+    if (fatal) {
+      spdlog::warn("postgres {}", line);
+    } else if (++lines <= kMaxLinesPerSecond) {
+      spdlog::info("postgres {}", line);
+    }
+  };
+  const std::array logs = {&server_log, &sessions_log};
+  std::array<pollfd, 2> waiting = {{{server_log.get(), POLLIN, 0}, {sessions_log.get(), POLLIN, 0}}};
+  std::array<std::string, 2> texts;
+  while (waiting[0].fd >= 0 || waiting[1].fd >= 0) {
+    if (poll(waiting.data(), waiting.size(), 100) <= 0) {
+      if (stop.stop_requested()) return;
+      continue;
+    }
+    for (size_t index = 0; index < logs.size(); ++index) {
+      std::string& text = texts[index];
+      if (waiting[index].revents != 0 && !ReadMore(*logs[index], text)) waiting[index].fd = -1;
+      for (size_t end = 0; (end = text.find('\n')) != std::string::npos; text.erase(0, end + 1))
+        relay(text.substr(0, std::min(end, kMaxLineBytes)), logs[index] == &server_log);
+      text.resize(std::min(text.size(), kMaxLineBytes));  // The rest of a long line is dropped.
     }
   }
+}
+
+bool Postmaster::NoteOwnLine(std::string_view line) {
+  if (!line.starts_with('[')) return false;
+  const std::string_view body = line.substr(line.find(' ') + 1);  // After "[pid] ".
+  const bool fatal = body.starts_with("FATAL:  ") || body.starts_with("PANIC:  ");
+  const bool logged = body.starts_with("LOG:  ");
+  const bool failed_read =
+      logged && HasAny(body, {"invalid ", "incorrect ", "could not read from", "unexpected "});
+  failed_reads_ += failed_read;
+  if (body.starts_with("LOG:  consistent recovery state reached")) consistent_ = true;
+  const bool trouble = failed_read || (logged && HasAny(body, {"forked off", "terminated by signal"}));
+  if (logged && HasAny(body, {"Bad system call"})) {
+    spdlog::warn(
+        "a session tried to write a file, so the standby starts again. Hint: on the plant, revoke EXECUTE on "
+        "the SECURITY DEFINER function that allows this");
+  }
+  last_complaint_.With([&](std::string& last) {
+    // That one quotes a reader's query.
+    if (just_complained_ && body.starts_with("DETAIL:  ") && !body.starts_with("DETAIL:  Failed process was"))
+      last += fmt::format(":{}", body.substr(std::strlen("DETAIL: ")));
+    just_complained_ =
+        (fatal || trouble) && !last.starts_with("PANIC");  // All that follows one is its effect.
+    if (just_complained_) last = body;
+  });
+  return fatal;
 }
 
 }  // namespace pgdiode

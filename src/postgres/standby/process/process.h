@@ -24,7 +24,8 @@ Result<std::string> RunProgram(const std::vector<std::string>& command,
 
 // The PostgreSQL processes of this user that work in `pgdata`, whoever started them.
 bool IsServerProcess(pid_t pid, const Path& pgdata);
-std::set<pid_t> ServerProcesses(const Path& pgdata);
+// Fails rather than leave one out.
+Result<std::set<pid_t>> ServerProcesses(const Path& pgdata);
 // Kills them all and waits until they are gone. The caller must own `pgdata`.
 Result<> KillServerProcesses(const Path& pgdata);
 
@@ -63,7 +64,9 @@ class Postmaster {
   uint64_t failed_reads() const { return failed_reads_; }
 
  private:
-  void RelayLog(const Fd& log, const std::stop_token& stop);
+  void RelayLogs(const Fd& server_log, const Fd& sessions_log, const std::stop_token& stop);
+  // Returns whether it tells of a failure that ended a process.
+  bool NoteOwnLine(std::string_view line);
 
   Path pgdata_;
   std::function<void(std::string_view)> on_line_;
@@ -72,6 +75,7 @@ class Postmaster {
   Guarded<std::string> last_complaint_;
   std::atomic<uint64_t> failed_reads_ = 0;
   std::atomic<bool> consistent_ = false;
+  bool just_complained_ = false;  // For log_thread_ alone.
   std::jthread log_thread_;
 };
 

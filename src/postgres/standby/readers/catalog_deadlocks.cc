@@ -19,7 +19,7 @@ constexpr Duration kBeforeDeadlock = 5s;
 // A client's title is "postgres: USER DATABASE ADDRESS(PORT) ACTIVITY", with "[local]" for our own.
 Waits ReadWaits(const Path& pgdata) {
   Waits waits;
-  for (const pid_t pid : ServerProcesses(pgdata)) {
+  for (const pid_t pid : ServerProcesses(pgdata).value_or(std::set<pid_t>())) {
     const std::string title = ProcessTitle(pid);
     const bool reader = title.find(") ") != std::string::npos && title.find(" [local] ") == std::string::npos;
     if (!title.ends_with(" waiting")) {

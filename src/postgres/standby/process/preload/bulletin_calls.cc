@@ -14,6 +14,8 @@
 extern "C" {
 [[gnu::weak]] extern void (*emit_log_hook)(void* error);
 [[gnu::weak]] extern bool IsUnderPostmaster;
+[[gnu::weak]] extern void* MyProcPort;
+[[gnu::weak]] extern uint32_t MyDatabaseId;
 [[gnu::weak]] int geterrcode();
 [[gnu::weak]] int64_t GetCurrentTimestamp();  // In microseconds, as the next.
 [[gnu::weak]] int64_t GetCurrentStatementStartTimestamp();
@@ -54,6 +56,8 @@ const char* ShowReason() {
 }
 
 void NoteLogged(void* error) {
+  // What a session or its worker logs must not pass for the server's own word.
+  if (MyProcPort != nullptr || MyDatabaseId != 0) dup2(STDOUT_FILENO, STDERR_FILENO);
   if (!IsUnderPostmaster && geterrcode() == kInvalidValue) ++page->failed_loads;
   if (next_log_hook != nullptr) next_log_hook(error);
 }
