@@ -6,11 +6,14 @@ namespace {
 // Those who hold the same bytes of a page.
 class Side {
  public:
-  bool plant = false;
+  std::optional<Lsn> plant;  // The LSN of its page, if it is among them. Set this first.
 
   void Add(const Lineage& mirror, const PageReading& page) {
-    // Replay overwrites what was copied, unless all that it does is to make the page all-visible.
-    const auto predates = [&](Lsn built_at) { return page.all_visible || page.lsn <= built_at; };
+    // Replay overwrites what was copied, unless all that it does is to make the page all-visible. That
+    // moves no LSN on the plant, so only there does the LSN tell.
+    const auto predates = [&](Lsn built_at) {
+      return plant ? *plant <= built_at : page.all_visible || page.lsn <= built_at;
+    };
     const auto same_source = [&](const Holder& other) {
       return mirror.IsKinOf(other.lineage) && predates(std::max(mirror.built_at, other.lineage.built_at));
     };
@@ -52,13 +55,16 @@ std::map<size_t, Sides> TakeSides(const Evidence& ours, const Witnesses& witness
       for (size_t index = range.lower(); index < range.upper(); ++index) {
         const PageReading& page = *witness.reading.pages[index];
         Side& side = pages[index][page.digest];
-        side.plant |= plant;
+        if (plant) side.plant = page.lsn;
         if (!plant) side.Add(witness.lineage, page);
       }
     }
   };
   if (witnesses.plant) hear(*witnesses.plant, true);
-  for (const auto& [index, sibling] : witnesses.siblings) hear(sibling, false);
+  std::set<std::string> heard;
+  for (const auto& [index, sibling] : witnesses.siblings) {
+    if (sibling.mirror.empty() || heard.insert(sibling.mirror).second) hear(sibling, false);
+  }
   return pages;
 }
 
@@ -77,7 +83,7 @@ Verdict Weigh(const Evidence& ours, const Witnesses& witnesses, const Standing& 
     for (const auto& [digest, side] : sides) {
       outvoted |= side.VotesAgainst(with_us) > with_us.VotesAgainst(side);
       tied |= side.VotesAgainst(with_us) == with_us.VotesAgainst(side);
-      plant_differs |= side.plant;
+      plant_differs |= side.plant.has_value();
     }
     const Interval here(index, index + 1);
     if (outvoted || (plant_differs && standing.alone)) {

@@ -75,6 +75,20 @@ TEST(VerdictTest, ACopyDoesNotExplainADifferenceFromOneThatIsAsLate) {
   EXPECT_EQ(Outcome({Holding(1), {{0, Holding(2, kFirst)}}}, {}, Holding(2, kFirst)), "plant");
 }
 
+TEST(VerdictTest, ThePlantsLsnTellsWhetherAVacuumedPageCameFromACopy) {
+  Evidence younger = Holding(2, {.copy = 8, .built_at = 1800});
+  younger.reading.pages[0]->all_visible = true;
+  EXPECT_EQ(Outcome({.siblings = {{0, younger}, {1, younger}}}), "doubt");
+  EXPECT_EQ(Outcome({Holding(2), {{0, younger}}}), "ours");
+}
+
+TEST(VerdictTest, ASiblingVotesOnceHoweverOftenItIsListed) {
+  Evidence named = Holding(2);
+  named.mirror = "north-2";
+  const Evidence heard = Evidence::Parse(named.Encode()).value();
+  EXPECT_EQ(Outcome({.siblings = {{0, heard}, {1, heard}}}), "doubt");
+}
+
 TEST(VerdictTest, WitnessesOfAnotherHistoryHaveNoVote) {
   Evidence forked = Holding(2);
   forked.history = {{1, 1900}, {2, 9000}};

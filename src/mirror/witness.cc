@@ -41,6 +41,7 @@ Bytes Evidence::Encode() const {
     out.U64(end);
   }
   reading.Write(out);
+  out.Raw(AsBytes(mirror));
   return bytes;
 }
 
@@ -51,6 +52,7 @@ std::optional<Evidence> Evidence::Parse(ByteView bytes) {
   std::optional<PieceReading> reading = PieceReading::Read(in);
   if (!reading) return std::nullopt;
   evidence.reading = std::move(*reading);
+  evidence.mirror = AsText(in.rest());
   return evidence;
 }
 

@@ -39,6 +39,7 @@ struct Evidence {
   Lineage lineage;         // Blank for the plant.
   RunEnds history;
   PieceReading reading;
+  std::string mirror;  // Its name, since it may have several addresses. Empty if unknown.
 
   Bytes Encode() const;
   static std::optional<Evidence> Parse(ByteView bytes);

@@ -206,6 +206,7 @@ Result<Evidence> Prover::Answer(const DigestRequest& request) {
   if (damaged_) return Evidence{.retracted = true};
   const Piece piece{request.path, request.first_page};
   Evidence evidence = TRY(own_.Read(piece));
+  evidence.mirror = config_.name;
   if (request.disputed) state_.With([&](State& state) { state.disputes.Open(piece); });
   return evidence;
 }
@@ -218,7 +219,8 @@ Result<> Prover::CheckUndisputed() const {
                           pages),
               config_.siblings.empty()
                   ? "unless a new database is being built already, run `pgdiode reseed`"
-                  : "start any sibling that is down, or run `pgdiode resend --copy` on the plant");
+                  : "start any sibling that is down, or run `pgdiode resend --copy` on the plant. If that "
+                    "decides nothing, find the wrong rows and run `pgdiode reseed` there");
 }
 
 Result<> Prover::Vouch(const std::stop_token& stop) {

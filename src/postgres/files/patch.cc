@@ -86,8 +86,9 @@ Result<CheckedPatch> CheckedPatch::Store(const CopySource& source, const Path& p
     if (IsCommitLog(piece)) TRY(CheckOutcomes(piece, TRY(ReadPlaceOf(piece, pgdata))));
     const Bytes own = TRY(SettlePiece(piece, pgdata, std::ref(outcomes)));
     TRY(append(piece.Encode()));
+    // What is read again for a new checksum must be held against the sums afterwards.
+    if (piece.retouched.none()) patch.known_.Note(piece, own);
     piece.Retouch(own);
-    patch.known_.Note(piece, own);
     patch.sums_.Note(piece, own);
     return {};
   }));

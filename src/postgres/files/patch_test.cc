@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "base/thread.h"
 #include "postgres/files/control_file.h"
 #include "postgres/files/piece_writer.h"
 #include "postgres/wal/native.h"
@@ -239,6 +240,21 @@ TEST_F(PatchTest, PagesThatOnlyBecameVisibleTakeNoRoom) {
   ASSERT_TRUE(Check() && ApplyPatch(patch_, pgdata_, {}));
   EXPECT_LT(fs::file_size(patch_), 2 * kPageBytes);
   EXPECT_TRUE(Load() == plant_);
+}
+
+TEST_F(PatchTest, APageThatRotsBeforeItIsRetouchedIsNotTakenForKnown) {
+  SetAllVisible(Page(plant_[kTable], 150), true);
+  SetChecksum(Page(plant_[kTable], 150), 150);
+  Store(mirror_);
+  Sleep(2100ms, {});  // So that its stamp is trusted.
+  CheckedPatch patch = CheckedPatch::Store(CopyOf(plant_, kBase), pgdata_, patch_).value();
+  KnownTags known = patch.Confirm(UINT64_MAX).value();
+  CHECK(RealDisk()
+            .Open(pgdata_ / kTable, Disk::Mode::kWrite)
+            .value()
+            ->Write(150 * kPageBytes + kRow + 24, AsBytes("x")));
+  ASSERT_TRUE(ApplyPatch(patch_, pgdata_, {}));
+  EXPECT_EQ(ProveCopy(pgdata_, patch.sums(), std::move(known), {}).error().code, kDamaged);
 }
 
 TEST_F(PatchTest, OneThatRotsWhileItWaitsIsRefusedBeforeAnythingIsWritten) {

@@ -6,12 +6,11 @@ from steps import brief, serving, within
 from story import send_a_copy
 from test_proof import IN_DOUBT, SCRUB_OFTEN, count, fill_loosely, harm
 from test_rebuilding import push_out_the_copy
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import copies, wait_for
 
 
-@open_bug("a sibling has a vote for each address that it is listed under")
 def test_a_sibling_with_two_addresses_does_not_outvote_a_sound_mirror(new_lab):
     """The sibling has lost a write, and is listed by its number and by its name. No receiver holds a copy."""
     lab = new_lab(FOR_COPIES, mirrors=2, checksums=False, buffers_mb=16, spool_mb=64, config=SCRUB_OFTEN)
@@ -37,7 +36,6 @@ def test_a_sibling_with_two_addresses_does_not_outvote_a_sound_mirror(new_lab):
     promise(got == right and DAMAGE not in sound.log(), saw)
 
 
-@open_bug("on a vacuumed page, the plant and all mirrors that were built later have one vote together")
 def test_two_younger_mirrors_and_the_plant_outvote_a_lost_write(new_lab):
     """Two of three mirrors are reseeded. Only then is the table made, so all have its page from the WAL."""
     lab = new_lab(FOR_COPIES, mirrors=3, checksums=False, buffers_mb=16, config=SCRUB_OFTEN)

@@ -8,12 +8,11 @@ import time
 from files_tools import file_of, settle
 from small_labs import FOR_COPIES
 from steps import brief, missed, serving, within
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import copies
 
 
-@open_bug("the page is read again to be marked visible, and summed unchecked", race=True)
 def test_a_page_that_rots_while_a_patch_is_stored_is_not_served(disks, new_lab):
     """The table was vacuumed inside the gap. A bit of it flips once the mirror has checked that piece."""
     lab = new_lab(
