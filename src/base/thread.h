@@ -3,29 +3,58 @@
 #include <pthread.h>
 
 #include <condition_variable>
+#include <future>
+#include <memory>
 #include <mutex>
 #include <stop_token>
 #include <string>
+#include <system_error>
 #include <thread>
 #include <utility>
 #include <vector>
 
 #include "base/clock.h"
+#include "base/result.h"
 
 namespace pgdiode {
 
 // The historian that this thread works for, in a process that has several. A new thread inherits it.
 inline thread_local std::string thread_owner;
 
-// Starts `body(stop_token)` on a thread whose name (15 characters at most) shows in top and gdb.
+Error NoThread(const std::system_error& error);
+void WarnOfNoThread(const std::system_error& error);
+
+// Starts `body(stop_token)` on a thread whose name (15 characters at most) shows in top and gdb. While the
+// process is at its limit on tasks, it waits for room.
 template <typename Body>
 std::jthread StartThread(const char* name, Body body) {
-  return std::jthread(
-      [name, owner = thread_owner, body = std::move(body)](const std::stop_token& stop) mutable {
+  const auto kept = std::make_shared<Body>(std::move(body));
+  for (bool first = true;; first = false) {
+    try {
+      return std::jthread([name, owner = thread_owner, kept](const std::stop_token& stop) {
         thread_owner = owner;
         pthread_setname_np(pthread_self(), name);
-        body(stop);
+        Body own = std::move(*kept);
+        own(stop);
       });
+    } catch (const std::system_error& error) {
+      if (first) WarnOfNoThread(error);
+      std::this_thread::sleep_for(50ms);
+    }
+  }
+}
+
+// Calls `work()` on a thread that nobody need wait for. The future may be dropped at any time.
+template <typename Work>
+Result<std::future<std::invoke_result_t<Work>>> Detached(Work work) {
+  std::packaged_task task(std::move(work));
+  auto future = task.get_future();
+  try {
+    std::thread(std::move(task)).detach();
+  } catch (const std::system_error& error) {
+    return Fail(NoThread(error));
+  }
+  return future;
 }
 
 // Lets threads sleep until something changes. Read count(), look for work, then Wait() with that count: a

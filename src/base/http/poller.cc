@@ -4,6 +4,7 @@
 #include <future>
 
 #include "base/http/beast.h"
+#include "base/thread.h"
 
 namespace pgdiode {
 namespace {
@@ -37,9 +38,10 @@ class Target {
     if (const auto ip = asio::ip::make_address(server_.host, is_name); !is_name)
       return Connect({ip, server_.port});
     if (!lookup_.valid()) {
-      std::packaged_task<Result<Address>()> task([server = server_] { return Address::Resolve(server); });
-      lookup_ = task.get_future();
-      std::thread(std::move(task)).detach();  // It cannot be interrupted, and must not be waited for.
+      // It cannot be interrupted, and must not be waited for.
+      auto lookup = Detached([server = server_] { return Address::Resolve(server); });
+      if (!lookup) return Finish(Fail(lookup.error()));
+      lookup_ = std::move(*lookup);
     }
     if (lookup_.wait_for(0s) != std::future_status::ready) {
       pause_.expires_after(5ms);

@@ -3,7 +3,9 @@
 #include <boost/algorithm/string/trim.hpp>
 
 #include "postgres/client/backup_files.h"
+#include "postgres/client/find_primary.h"
 #include "postgres/client/plant_checks.h"
+#include "postgres/client/plant_session.h"
 #include "postgres/client/plant_survey.h"
 
 namespace pgdiode {
@@ -54,12 +56,10 @@ Result<> Walk(const Path& top, const std::string& prefix, std::vector<PlantFile>
 }  // namespace
 
 Result<Disclosure> SurveyDisclosure(const std::string& conninfo) {
-  Connection sql = TRY(Connection::Open(conninfo, PlantSession()));
+  Connection sql = TRY(Connection::Open(conninfo, PlantSession(TRY(FindPrimary(conninfo, {})))));
   TRY(CheckVersion(sql.server_version()));
   const auto open = [&](const std::string& database) {
-    ConnectOptions options = PlantSessionBeside(sql);
-    options.keywords["dbname"] = database;
-    return Connection::Open(conninfo, options);
+    return Connection::Open(conninfo, VisitBeside(sql, database));
   };
   Disclosure disclosure{
       .roles = TRY(ReadRoles(sql)),

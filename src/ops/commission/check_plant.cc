@@ -2,6 +2,7 @@
 #include "base/units.h"
 #include "ops/commission/check.h"
 #include "postgres/client/confirmer.h"
+#include "postgres/client/find_primary.h"
 #include "postgres/client/plant_checks.h"
 #include "postgres/client/plant_survey.h"
 #include "postgres/client/primary.h"
@@ -101,9 +102,40 @@ Result<> Advise(Connection& sql, const PrimaryConfig& config, Checklist& found) 
   return {};
 }
 
-void CheckPrimary(const PrimaryConfig& config, Checkup& checkup) {
+// Its settings are its own, and count from the moment when it is promoted.
+Result<> CheckStandby(const PrimaryConfig& config, const ServerAddress& address, Checklist& found) {
+  const std::string name = fmt::format(
+      "{} port {}", address.at(address.at("host").empty() ? "hostaddr" : "host"), address.at("port"));
+  const auto add = [&](Finding::Level level, const Error& error) {
+    found.Add(level, "standby", {name + ": " + error.message, error.hint});
+  };
+  ConnectOptions options = PlantSession({address});
+  options.keywords["target_session_attrs"] = "any";
+  Result<Connection> sql = Connection::Open(config.conninfo, options);
+  if (!sql) {
+    add(Finding::kWarning, {sql.error().message, "run this again once it answers"});
+    return {};
+  }
+  TRY(sql->LearnLife());
+  if (sql->server() == config.server) return {};
+  const Result<> safe = CheckPlant(*sql, config.slot);
+  if (!safe) add(Finding::kFailure, safe.error());
+  if (TRY(sql->QueryValue("SHOW wal_keep_size")) == "0") {
+    add(Finding::kWarning,
+        {"wal_keep_size is 0, so at a failover it may discard WAL that is yet to be shipped",
+         "set wal_keep_size there to a few minutes of WAL, and reload"});
+  } else if (safe) {
+    found.Ok("standby", name + " has safe settings");
+  }
+  return {};
+}
+
+void CheckPrimary(PrimaryConfig config, Checkup& checkup) {
   Checklist& found = checkup.found;
-  auto sql = Connection::Open(config.conninfo, PlantSession());
+  auto sql = [&]() -> Result<Connection> {
+    config.server = TRY(FindPrimary(config.conninfo, {}));
+    return Connection::Open(config.conninfo, PlantSession(config.server));
+  }();
   if (!found.Expect(sql, "primary", "check primary.conninfo, the password and pg_hba.conf")) return;
   if (found.Expect(Primary::Connect(config, {}), "primary",
                    "pg_hba.conf must admit the role to replication")) {
@@ -115,6 +147,10 @@ void CheckPrimary(const PrimaryConfig& config, Checkup& checkup) {
   found.Expect(CheckSlot(*sql, config.slot, checkup.running, found), "slot");
   found.Expect(CheckConfirming(*sql, found), "commits");
   found.Expect(Advise(*sql, config, found), "primary");
+  if (const auto servers = ListServers(config.conninfo); servers && servers->size() > 1) {
+    for (const ServerAddress& address : *servers)
+      found.Expect(CheckStandby(config, address, found), "standby");
+  }
 }
 
 Result<Checklist> CheckDestination(const Endpoint& to, const LinkBudget& budget) {

@@ -23,13 +23,17 @@ constexpr auto kSilenceLimit = 2min;
 constexpr Duration kBreakUnreadAfter = 4s;
 constexpr Duration kQuestionLimit = 2s;
 
-Result<Connection> OpenSource(const std::string& conninfo, const std::stop_token& stop) {
+Result<Connection> OpenSource(const std::string& conninfo, const ServerLife& server,
+                              const std::stop_token& stop) {
   ConnectOptions options{
       .keywords = {{"application_name", kBackupApplicationName}, {"target_session_attrs", "primary"}},
       // A warning is all that the server says of a file that it skips.
       .settings = {{"client_min_messages", "warning"},
-                   {"tcp_user_timeout", std::to_string(kBreakUnreadAfter / 1ms)}}};
-  if (Result<Connection> primary = OpenReplication(conninfo, options, stop)) return primary;
+                   {"tcp_user_timeout", std::to_string(kBreakUnreadAfter / 1ms)}},
+      .life = server.began};
+  options.keywords.insert(server.address.begin(), server.address.end());
+  if (Result<Connection> primary = OpenReplication(conninfo, options, stop); primary || server.began)
+    return primary;
   options.keywords["target_session_attrs"] = "any";
   return OpenReplication(conninfo, options, stop);
 }
@@ -219,7 +223,7 @@ Result<Lsn> ReadBaseBackup(const std::string& conninfo, const BackupOptions& opt
                            const std::stop_token& stop, uint64_t* peak_buffered_bytes) {
   std::stop_source over;
   const std::stop_callback pass_on_stop(stop, [&] { over.request_stop(); });
-  Connection replication = TRY(OpenSource(conninfo, over.get_token()));
+  Connection replication = TRY(OpenSource(conninfo, options.server, over.get_token()));
   const int version = replication.server_version();
   TRY(CheckVersion(version));
   replication.LimitReceiveBuffer(BackupPace::kSipBytes);

@@ -15,7 +15,7 @@ namespace {
 
 using ::testing::HasSubstr;
 
-constexpr BackupOptions kUnlimited{.max_bytes_per_second = 0};
+const BackupOptions kUnlimited{.max_bytes_per_second = 0};
 
 Result<> IgnoreStart(const BackupStart& /*start*/) { return {}; }
 Result<> IgnoreData(ByteView /*bytes*/) { return {}; }

@@ -31,13 +31,22 @@ constexpr const char* kReading =
     "SELECT pg_current_wal_insert_lsn(), pg_current_wal_flush_lsn(), "
     "current_setting('synchronous_standby_names')";
 
-ConnectOptions ConfirmingSession(const Connection& stream) {
-  ConnectOptions options = PlantSessionBeside(stream);
-  options.settings["synchronous_commit"] = "on";
-  options.settings["client_min_messages"] = "warning";  // Or a cancelled wait would pass for a proof.
-  options.settings["statement_timeout"] = std::to_string(kStandbyPatience / 1ms);
-  options.timeout = kStandbyPatience + 2s;
-  return options;
+Result<> CommitAndWait(Connection& sql) {
+  if (Result<Rows> done = sql.Query(kCommit); !done) {
+    done.error().message = "cannot make the primary confirm its WAL: " + done.error().message;
+    constexpr std::string_view kAccessRuleViolation = "42";
+    if (done.error().code.starts_with(kAccessRuleViolation)) done.error().hint = kConfirmingRightsHint;
+    return Fail(done.error());
+  }
+  // A wait that was cancelled or timed out is a success with a warning. Only the warning that transaction
+  // numbers are running out is known to be no such thing.
+  for (const Connection::Warning& warning : sql.warnings()) {
+    if (warning.source_file == "varsup.c") continue;
+    if (warning.source_file != "syncrep.c") return Fail("the primary warns of a commit: " + warning.message);
+    return Fail(Error{"its synchronous standby does not confirm new WAL, so none is shipped",
+                      "bring the standby back, or take it out of synchronous_standby_names", kUnconfirmed});
+  }
+  return {};
 }
 
 // Whether the server would not commit, as against the session having been cut or cancelled.
@@ -49,6 +58,20 @@ bool IsRefusal(const Error& error) {
 
 }  // namespace
 
+ConnectOptions ConfirmingSession(const ServerLife& server) {
+  ConnectOptions options = PlantSession(server);
+  options.settings["synchronous_commit"] = "on";
+  options.settings["client_min_messages"] = "warning";  // Or a cancelled wait would pass for a proof.
+  options.settings["statement_timeout"] = std::to_string(kStandbyPatience / 1ms);
+  options.timeout = kStandbyPatience + 2s;
+  return options;
+}
+
+Result<> ProveInService(Connection& sql) {
+  if (TRY(sql.QueryValue("SHOW synchronous_standby_names")).empty()) return {};
+  return CommitAndWait(sql);
+}
+
 Result<bool> MayConfirm(Connection& sql) {
   return TRY(sql.QueryValue(R"(
       SELECT EXISTS (SELECT FROM pg_language WHERE lanname = 'plpgsql' AND has_language_privilege(oid, 'USAGE'))
@@ -59,7 +82,7 @@ Result<bool> MayConfirm(Connection& sql) {
 
 Confirmer::Confirmer(std::string conninfo, const Connection& stream, const WalLayout& layout)
     : conninfo_(std::move(conninfo)),
-      options_(ConfirmingSession(stream)),
+      options_(ConfirmingSession(stream.server())),
       stream_pid_(stream.server_pid()),
       clearance_(layout, Now() - 24h),
       thread_(StartThread("confirm", [this](const std::stop_token& stop) { Run(stop); })) {}
@@ -222,20 +245,7 @@ Result<> Confirmer::Step() {
 
 Result<> Confirmer::Commit(const WalReading& before) {
   committed_at_ = Now();
-  if (Result<Rows> done = sql_->Query(kCommit); !done) {
-    done.error().message = "cannot make the primary confirm its WAL: " + done.error().message;
-    constexpr std::string_view kAccessRuleViolation = "42";
-    if (done.error().code.starts_with(kAccessRuleViolation)) done.error().hint = kConfirmingRightsHint;
-    return Fail(done.error());
-  }
-  // A wait that was cancelled or timed out is a success with a warning. Only the warning that transaction
-  // numbers are running out is known to be no such thing.
-  for (const Connection::Warning& warning : sql_->warnings()) {
-    if (warning.source_file == "varsup.c") continue;
-    if (warning.source_file != "syncrep.c") return Fail("the primary warns of a commit: " + warning.message);
-    return Fail(Error{"its synchronous standby does not confirm new WAL, so none is shipped",
-                      "bring the standby back, or take it out of synchronous_standby_names", kUnconfirmed});
-  }
+  TRY(CommitAndWait(*sql_));
   // The stream need not wait for the next reading, unless it has no date yet.
   if (word().end != 0) {
     clearance_.Clear(before.flushed);

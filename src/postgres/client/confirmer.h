@@ -19,6 +19,12 @@ inline constexpr const char* kConfirmingRightsHint =
     "grant the sender's role EXECUTE on pg_logical_emit_message and USAGE on the language plpgsql, in the "
     "database of primary.conninfo";
 
+// Options for a session whose commits wait for the synchronous standby, for a few seconds at most.
+ConnectOptions ConfirmingSession(const ServerLife& server);
+// Given such a session, fails with kUnconfirmed if the server's commits wait for a standby that does not
+// answer, as do those of a primary that was deposed and has booted again.
+Result<> ProveInService(Connection& sql);
+
 // Keeps a Clearance up to date for one stream of WAL, over an SQL session and on a thread of its own. But a
 // question that is answered at once is asked by the thread that awaits it, which saves two wake-ups a commit.
 //

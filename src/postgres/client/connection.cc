@@ -7,9 +7,12 @@
 #include <sys/socket.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/split.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <charconv>
-#include <thread>
+
+#include "base/thread.h"
+#include "postgres/client/waiting_logins.h"
 
 namespace pgdiode {
 namespace {
@@ -104,6 +107,12 @@ tl::unexpected<Error> NotConnected(PGconn* conn) {
               "put one parameter on each line of a service file, and one in each PG... environment variable");
 }
 
+tl::unexpected<Error> Unanswered(Keywords keywords, std::string_view how) {
+  return Fail(
+      fmt::format("cannot log in to PostgreSQL at {} port {}: {}", keywords["host"], keywords["port"], how),
+      "check the server, the network, and whether a command has locked the database");
+}
+
 Result<Keywords> AllKeywords(const std::string& conninfo, const ConnectOptions& options) {
   Keywords keywords = TRY(ParseConninfo(conninfo));
   if (!keywords.contains("service")) keywords.try_emplace("dbname", "postgres");
@@ -124,24 +133,24 @@ Result<Keywords> AllKeywords(const std::string& conninfo, const ConnectOptions& 
   return keywords;
 }
 
+template <typename Call>
+auto WithArrays(const Keywords& keywords, const Call& call) {
+  std::vector<const char*> keys;
+  std::vector<const char*> values;
+  for (const auto& [key, value] : keywords) {
+    keys.push_back(key.c_str());
+    values.push_back(value.c_str());
+  }
+  keys.push_back(nullptr);
+  values.push_back(nullptr);
+  return call(keys.data(), values.data());
+}
+
 // Calls PQconnectdbParams or PQpingParams on a thread that nobody need wait for. libpq's non-blocking way to
 // connect would still block on name lookup, and would never move on from a silent host to the next.
 template <typename Call>
 auto InBackground(Keywords keywords, Call call) {
-  std::packaged_task task([keywords = std::move(keywords), call] {
-    std::vector<const char*> keys;
-    std::vector<const char*> values;
-    for (const auto& [key, value] : keywords) {
-      keys.push_back(key.c_str());
-      values.push_back(value.c_str());
-    }
-    keys.push_back(nullptr);
-    values.push_back(nullptr);
-    return call(keys.data(), values.data());
-  });
-  auto future = task.get_future();
-  std::thread(std::move(task)).detach();
-  return future;
+  return Detached([keywords = std::move(keywords), call] { return WithArrays(keywords, call); });
 }
 
 Error ServerError(const PGresult* result) {
@@ -192,6 +201,30 @@ Result<> CheckConninfo(const std::string& conninfo) {
   return {};
 }
 
+Result<std::vector<ServerAddress>> ListServers(const std::string& conninfo) {
+  // libpq fills in the service and the environment, and then refuses this value before it connects anywhere.
+  const Keywords keywords = TRY(AllKeywords(conninfo, {.keywords = {{"target_session_attrs", "none"}}}));
+  const std::unique_ptr<PGconn, decltype(&PQfinish)> conn(
+      WithArrays(
+          keywords,
+          [](auto keys, auto values) { return PQconnectStartParams(keys, values, /*expand_dbname=*/0); }),
+      PQfinish);
+  const Options filled(PQconninfo(conn.get()), PQconninfoFree);
+  std::map<std::string, std::vector<std::string>> lists = {{"host", {}}, {"hostaddr", {}}, {"port", {}}};
+  for (const PQconninfoOption* option = filled.get(); option && option->keyword; ++option) {
+    if (option->val && *option->val && lists.contains(option->keyword))
+      boost::split(lists[option->keyword], std::string(option->val), [](char c) { return c == ','; });
+  }
+  std::vector<ServerAddress> servers(std::max({size_t{1}, lists["host"].size(), lists["hostaddr"].size()}));
+  if (lists["port"].size() == 1) lists["port"].assign(servers.size(), std::string(lists["port"][0]));
+  for (const auto& [key, list] : lists) {
+    if (!list.empty() && list.size() != servers.size())
+      return std::vector<ServerAddress>(1);  // libpq says why.
+    for (size_t i = 0; i < servers.size(); ++i) servers[i][key] = list.empty() ? "" : list[i];
+  }
+  return servers;
+}
+
 Result<int64_t> ParseInteger(std::string_view text) {
   int64_t value = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
@@ -219,11 +252,26 @@ Result<Connection> Connection::Open(const std::string& conninfo, const ConnectOp
   if (stop.stop_requested()) return Fail(Stopped());
   Connection connection;
   connection.keywords_ = TRY(AllKeywords(conninfo, options));
-  auto connecting = InBackground(connection.keywords_, [](auto keys, auto values) {
+  Keywords keywords = connection.keywords_;
+  Instant deadline = Instant::max();
+  WaitingLogins::Ticket ticket;
+  // Of several hosts, libpq must give one up in order to try the next.
+  if (options.sees_login_through && keywords.contains("host") &&
+      (keywords["host"] + keywords["hostaddr"]).find(',') == std::string::npos) {
+    static WaitingLogins logins;
+    deadline = Now() + options.timeout;
+    ticket = logins.Admit({keywords["host"], keywords["port"], keywords["dbname"]}, Now(), deadline);
+    if (!ticket) return Unanswered(keywords, "an earlier login is still unanswered");
+    keywords["connect_timeout"] = "0";
+    keywords.try_emplace("tcp_user_timeout", std::to_string(options.timeout / 1ms));
+  }
+  auto connecting = TRY(InBackground(keywords, [ticket](auto keys, auto values) {
     return Handle(PQconnectdbParams(keys, values, /*expand_dbname=*/0));
-  });
-  while (connecting.wait_for(kStopCheckInterval) != std::future_status::ready) {
+  }));
+  for (Instant now = Now(); connecting.wait_for(kStopCheckInterval) != std::future_status::ready;
+       now = Now()) {
     if (stop.stop_requested()) return Fail(Stopped());
+    if (now >= deadline) return Unanswered(keywords, "timeout expired");
   }
   connection.conn_ = connecting.get();
   PGconn* conn = connection.conn_.get();
@@ -236,6 +284,15 @@ Result<Connection> Connection::Open(const std::string& conninfo, const ConnectOp
   connection.server_pid_ = PQbackendPID(conn);
   connection.timeout_ = options.timeout;
   connection.stop_ = std::move(stop);
+  connection.life_ = options.life;
+  if (const auto kind = connection.keywords_.find("replication");
+      options.life != 0 && (kind == connection.keywords_.end() || kind->second != "true")) {
+    TRY(connection.LearnLife());
+    if (connection.life_ != options.life) {
+      return Fail(fmt::format("PostgreSQL at {} port {} has been restarted or replaced",
+                              connection.keywords_["host"], connection.keywords_["port"]));
+    }
+  }
   if (connection.server_version_ >= 170000) {
     for (const auto& [name, value] : options.settings_from_17)
       TRY(connection.Query("SELECT pg_catalog.set_config($1, $2, false)", {name, value}));
@@ -266,10 +323,20 @@ Keywords Connection::ServerKeywords() const {
   return keywords;
 }
 
+Result<> Connection::LearnLife() {
+  life_ = TRY(ParseInteger(TRY(
+      QueryValue("SELECT (extract(epoch FROM pg_catalog.pg_postmaster_start_time()) * 1000000)::bigint"))));
+  return {};
+}
+
 std::future<bool> Connection::RefusesClients() const {
-  return InBackground(keywords_, [](auto keys, auto values) {
+  auto asked = InBackground(keywords_, [](auto keys, auto values) {
     return PQpingParams(keys, values, /*expand_dbname=*/0) == PQPING_REJECT;
   });
+  if (asked) return std::move(*asked);
+  std::promise<bool> unknown;
+  unknown.set_value(false);
+  return unknown.get_future();
 }
 
 Result<Rows> Connection::Query(const std::string& sql, const std::vector<std::string>& params) {

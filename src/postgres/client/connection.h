@@ -37,6 +37,20 @@ Result<int64_t> ParseInteger(std::string_view text);
 // never quotes it.
 Result<> CheckConninfo(const std::string& conninfo);
 
+// The keywords host, hostaddr and port, which make a connection string that names several servers lead to
+// one.
+using ServerAddress = std::map<std::string, std::string>;
+// Each that the connection string names, or its service or the environment does, in their order.
+Result<std::vector<ServerAddress>> ListServers(const std::string& conninfo);
+
+// One server, from a start to the next stop. After a failover or a restore, its address may lead to another.
+struct ServerLife {
+  ServerAddress address;
+  uint64_t began = 0;  // In microseconds, by its clock. 0 if unknown.
+
+  bool operator==(const ServerLife&) const = default;
+};
+
 struct ConnectOptions {
   // libpq keywords that override the connection string's, such as {"dbname", "history"}.
   std::map<std::string, std::string> keywords;
@@ -46,6 +60,12 @@ struct ConnectOptions {
   std::map<std::string, std::string> settings_from_17;
   // How long the server may stay silent when it owes an answer, and how long each host may take to connect.
   Duration timeout = 10s;
+  // Unless 0, only the server whose life began then will do. A physical replication connection cannot tell.
+  uint64_t life = 0;
+  // A login that waits for a lock does not notice that its client has gone, and keeps its place on the
+  // server. With this, one that has timed out is seen through in the background, and few others follow it
+  // meanwhile.
+  bool sees_login_through = false;
 };
 
 // A libpq connection, for one thread at a time. No call waits long for a frozen or vanished server, and all
@@ -84,8 +104,11 @@ class Connection {
   // The descriptor, if it is of a Unix-domain socket.
   std::optional<int> LocalSocket() const;
 
-  // Keywords that make the same connection string lead to this very server, if it names several.
-  std::map<std::string, std::string> ServerKeywords() const;
+  ServerAddress ServerKeywords() const;
+  uint64_t life() const { return life_; }
+  ServerLife server() const { return {ServerKeywords(), life_}; }
+  // Asks when the server began, which server() then gives too.
+  Result<> LearnLife();
   // Finds out, in the background, whether this server now turns all new clients away, as it does while it
   // shuts down. The future may be dropped at any time.
   std::future<bool> RefusesClients() const;
@@ -144,6 +167,7 @@ class Connection {
   std::map<std::string, std::string> keywords_;  // All of them, narrowed to this server.
   int server_version_ = 0;
   int server_pid_ = 0;
+  uint64_t life_ = 0;
   Duration timeout_{};
   std::stop_token stop_;
   std::unique_ptr<char, Free> copy_message_;

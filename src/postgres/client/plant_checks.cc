@@ -44,10 +44,11 @@ tl::unexpected<Error> Unsafe(std::string message, std::string hint) {
 // What to read before setting max_slot_wal_keep_size. Empty if the server has no slot but `ours`.
 Result<std::string> WarnOfOtherSlots(Connection& sql, const std::string& ours) {
   std::vector<std::string> others;
-  for (const Row& row : TRY(sql.Query(
-           "SELECT slot_name, slot_type, pg_size_pretty(coalesce(pg_current_wal_lsn() - restart_lsn, 0))"
-           " FROM pg_replication_slots WHERE slot_name <> $1 ORDER BY restart_lsn, slot_name",
-           {ours}))) {
+  for (const Row& row :
+       TRY(sql.Query("SELECT slot_name, slot_type, pg_size_pretty(coalesce(CASE WHEN pg_is_in_recovery()"
+                     " THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_lsn() END - restart_lsn, 0))"
+                     " FROM pg_replication_slots WHERE slot_name <> $1 ORDER BY restart_lsn, slot_name",
+                     {ours}))) {
     others.push_back(fmt::format("\"{}\" ({}, holds {})", row.at(0), row.at(1), row.at(2)));
   }
   if (others.empty()) return "";
@@ -60,36 +61,38 @@ Result<std::string> WarnOfOtherSlots(Connection& sql, const std::string& ours) {
 
 }  // namespace
 
-ConnectOptions PlantSession() {
-  return {.keywords = {{"target_session_attrs", "primary"},
-                       {"replication", "false"},
-                       {"client_encoding", "SQL_ASCII"}},  // Names are bytes, which no conversion can refuse.
-          .settings = {{"search_path", "pg_catalog"},
-                       {"role", "none"},
-                       {"standard_conforming_strings", "on"},
-                       {"synchronous_commit", "off"},
-                       {"default_transaction_read_only", "off"},
-                       {"default_transaction_isolation", "read committed"},
-                       {"quote_all_identifiers", "off"},
-                       {"array_nulls", "on"},
-                       {"client_min_messages", "warning"},
-                       {"exit_on_error", "off"},
-                       {"jit", "off"},
-                       {"max_parallel_workers_per_gather", "0"},
-                       {"work_mem", "4MB"},
-                       {"lock_timeout", "1s"},
-                       {"statement_timeout", "8s"},
-                       // A smart shutdown waits for every session, even that of a frozen sender.
-                       {"idle_session_timeout", "15s"},
-                       {"idle_in_transaction_session_timeout", "15s"}},
-          .settings_from_17 = {{"transaction_timeout", "0"}}};
-}
-
-ConnectOptions PlantSessionBeside(const Connection& peer) {
-  ConnectOptions options = PlantSession();
-  options.keywords.merge(peer.ServerKeywords());
+ConnectOptions PlantSession(const ServerLife& server) {
+  ConnectOptions options{
+      .keywords = {{"target_session_attrs", "primary"},
+                   {"replication", "false"},
+                   {"client_encoding", "SQL_ASCII"}},  // Names are bytes, which no conversion can refuse.
+      .settings = {{"search_path", "pg_catalog"},
+                   {"role", "none"},
+                   {"standard_conforming_strings", "on"},
+                   {"synchronous_commit", "off"},
+                   {"default_transaction_read_only", "off"},
+                   {"default_transaction_isolation", "read committed"},
+                   {"quote_all_identifiers", "off"},
+                   {"array_nulls", "on"},
+                   {"client_min_messages", "warning"},
+                   {"exit_on_error", "off"},
+                   {"jit", "off"},
+                   {"max_parallel_workers_per_gather", "0"},
+                   {"work_mem", "4MB"},
+                   {"lock_timeout", "1s"},
+                   {"statement_timeout", "8s"},
+                   // A smart shutdown waits for every session, even that of a frozen sender.
+                   {"idle_session_timeout", "15s"},
+                   {"idle_in_transaction_session_timeout", "15s"},
+                   {"tcp_user_timeout", "15000"}},
+      .settings_from_17 = {{"transaction_timeout", "0"}},
+      .life = server.began,
+      .sees_login_through = true};
+  options.keywords.insert(server.address.begin(), server.address.end());
   return options;
 }
+
+ConnectOptions PlantSessionBeside(const Connection& peer) { return PlantSession(peer.server()); }
 
 Result<> CheckVersion(int server_version) {
   if (server_version >= kOldestVersion && server_version / 10000 <= kNewestMajor) return {};
@@ -107,7 +110,7 @@ Result<> CheckSlotName(std::string_view slot) {
                 "use 1 to 63 lower-case letters, digits and underscores");
 }
 
-Result<> CheckPlant(Connection& sql, const std::string& slot) {
+Result<> CheckPlant(Connection& sql, const std::string& slot, bool needs_limit) {
   TRY(CheckVersion(sql.server_version()));
   std::string query = "SELECT quote_ident(rolname), rolsuper OR rolreplication";
   for (const Rule& rule : kRules) query += fmt::format(", current_setting('{}')", rule.setting);
@@ -122,9 +125,9 @@ Result<> CheckPlant(Connection& sql, const std::string& slot) {
   }
   auto value = row.begin() + 2;
   for (const Rule& rule : kRules) {
-    if (rule.broken_by(*value)) {
+    const bool binds_slots = std::string_view(rule.setting) == "max_slot_wal_keep_size";
+    if (rule.broken_by(*value) && (needs_limit || !binds_slots)) {
       faults.push_back(fmt::format("{} is '{}', {}", rule.setting, *value, rule.danger));
-      const bool binds_slots = std::string_view(rule.setting) == "max_slot_wal_keep_size";
       cures.push_back((binds_slots ? TRY(WarnOfOtherSlots(sql, slot)) : "") + rule.cure);
     }
     ++value;
@@ -152,19 +155,25 @@ bool NamesUs(std::string_view standby_names) {
 }
 
 Result<std::optional<SlotState>> ReadSlot(Connection& sql, const std::string& slot) {
-  const Rows rows = TRY(
-      sql.Query("SELECT slot_type, wal_status, restart_lsn, greatest(pg_current_wal_lsn() - restart_lsn, 0),"
-                " restart_lsn > pg_current_wal_insert_lsn() FROM pg_replication_slots WHERE slot_name = $1",
-                {slot}));
+  const Rows rows = TRY(sql.Query(
+      "SELECT slot_type, wal_status, restart_lsn, greatest(pg_current_wal_lsn() - restart_lsn, 0),"
+      " restart_lsn > pg_current_wal_insert_lsn(), temporary FROM pg_replication_slots WHERE slot_name = $1",
+      {slot}));
   if (rows.empty()) return std::nullopt;
-  const Row row = TRY(OnlyRow(rows, 5));
+  const Row row = TRY(OnlyRow(rows, 6));
   if (row[0] != "physical") {
     return Unsafe(fmt::format("replication slot \"{}\" is a logical slot, so another program's", slot),
                   "give pgdiode another slot name");
   }
   // A slot outlives pg_wal, and the WAL that is begun in place of that may end before it.
   if (row[1] == "lost" || row[2].empty() || row[4] == "t") return SlotState{};
-  return SlotState{TRY(ParseLsn(row[2])), static_cast<uint64_t>(TRY(ParseInteger(row[3])))};
+  return SlotState{TRY(ParseLsn(row[2])), static_cast<uint64_t>(TRY(ParseInteger(row[3]))), row[5] == "t"};
+}
+
+Result<std::optional<uint64_t>> ReadSlotLimit(Connection& sql) {
+  const int64_t bytes = TRY(
+      ParseInteger(TRY(sql.QueryValue("SELECT pg_size_bytes(current_setting('max_slot_wal_keep_size'))"))));
+  return bytes < 0 ? std::nullopt : std::optional<uint64_t>(bytes);
 }
 
 }  // namespace pgdiode

@@ -4,6 +4,8 @@
 
 #include "base/clock.h"
 #include "base/disk.h"
+#include "postgres/client/connection.h"
+#include "postgres/wal/lsn.h"
 
 namespace pgdiode {
 
@@ -12,7 +14,7 @@ namespace pgdiode {
 inline constexpr const char* kUnsafe = "unsafe";
 
 struct PrimaryConfig {
-  // A libpq connection string or URI. Of several hosts, the one that is not in recovery is used. The role
+  // A libpq connection string or URI. Of several hosts, FindPrimary() chooses. The role
   // needs LOGIN and REPLICATION, and pg_hba.conf must admit it to replication and to the named database
   // ("postgres" if none is named).
   std::string conninfo;
@@ -21,6 +23,12 @@ struct PrimaryConfig {
   Duration keep_old_rows{};
   Path setting_names;  // A file in which to remember the names of the server's custom settings. May be empty.
   std::string partner_slot;  // That of the historian's other sender, if it has two.
+
+  // The sender fills in the rest.
+  ServerLife server;  // The one to use. If unknown, it is looked for.
+  Timeline shipped_on = 0;
+  bool has_shipped =
+      false;  // Mirrors may depend on it, so it does not refuse a server for having no slot limit.
 };
 
 }  // namespace pgdiode

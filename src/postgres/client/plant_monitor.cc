@@ -22,16 +22,21 @@ std::string SlotWarning(const std::string& name, const SlotState& slot, uint64_t
 
 }  // namespace
 
-PlantMonitor::PlantMonitor(PrimaryConfig config, std::stop_token stop, Connection sql)
+PlantMonitor::PlantMonitor(PrimaryConfig config, std::stop_token stop, Connection sql,
+                           std::shared_ptr<SlotGuard> guard)
     : config_(std::move(config)),
       stop_(std::move(stop)),
       sql_(std::move(sql)),
+      guard_(std::move(guard)),
       refresh_due_(Now() + kRefreshInterval),
       survey_(config_.conninfo, stop_, config_.setting_names) {}
 
-Result<PlantMonitor> PlantMonitor::Connect(const PrimaryConfig& config, const std::stop_token& stop) {
-  return PlantMonitor(config, stop,
-                      TRY(OpenPlantSession(config.conninfo, PlantSession(), Need::kOptional, stop)));
+Result<PlantMonitor> PlantMonitor::Connect(const PrimaryConfig& config, const std::stop_token& stop,
+                                           std::shared_ptr<SlotGuard> guard) {
+  return PlantMonitor(
+      config, stop,
+      TRY(OpenPlantSession(config.conninfo, PlantSession(config.server), Need::kOptional, stop)),
+      std::move(guard));
 }
 
 Result<PlantHealth> PlantMonitor::Poll(const std::function<void()>& meanwhile) {
@@ -43,7 +48,8 @@ Result<PlantHealth> PlantMonitor::Poll(const std::function<void()>& meanwhile) {
     refresh_due_ = Now() + kRefreshInterval;
     inventory_.reset();
   }
-  TRY(CheckPlant(sql_, config_.slot));
+  const Result<SlotGuard::Limit> limit = guard_->Tend(sql_, config_);
+  TRY(CheckPlant(sql_, config_.slot, /*needs_limit=*/false));
   TRY(sql_.Query("SELECT pg_current_xact_id()"));
 
   if (!inventory_ || TRY(survey_.Outdated(sql_))) {
@@ -53,11 +59,18 @@ Result<PlantHealth> PlantMonitor::Poll(const std::function<void()>& meanwhile) {
   }
 
   PlantHealth health{.inventory = *inventory_};
-  health.slot_limit_bytes = TRY(
-      ParseInteger(TRY(sql_.QueryValue("SELECT pg_size_bytes(current_setting('max_slot_wal_keep_size'))"))));
+  health.slot_limit_bytes = TRY(limit).bytes;
   if (const std::optional<SlotState> slot = TRY(ReadSlot(sql_, config_.slot))) {
     health.slot_held_bytes = slot->held_bytes;
     health.warning = SlotWarning(config_.slot, *slot, health.slot_limit_bytes);
+  }
+  if (limit->lifted) {
+    health.warning = fmt::format(
+        "max_slot_wal_keep_size is '-1', so no slot is both safe and sure to keep WAL while the sender is "
+        "down. "
+        "Meanwhile the sender lets go of WAL beyond {} MB. Set the limit to what the WAL disk can spare, and "
+        "reload",
+        limit->bytes >> 20);
   }
   if (const auto kept = KeepOldRows(); !kept && health.warning.empty())
     health.warning = "cannot keep old rows for the mirrors' queries: " + kept.error().message;

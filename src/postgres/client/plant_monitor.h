@@ -10,6 +10,7 @@
 #include "postgres/client/connection.h"
 #include "postgres/client/plant_config.h"
 #include "postgres/client/plant_survey.h"
+#include "postgres/client/slot_guard.h"
 #include "postgres/wal/inventory.h"
 
 namespace pgdiode {
@@ -21,10 +22,12 @@ struct PlantHealth {
   std::string warning;            // As from half the limit on, and once the slot is lost.
 };
 
-// Watches the plant's writable server over a connection of its own. For one thread at a time.
+// Watches one life of the plant's writable server, over a connection of its own. For one thread at a time.
 class PlantMonitor {
  public:
-  static Result<PlantMonitor> Connect(const PrimaryConfig& config, const std::stop_token& stop);
+  // `guard` is to be handed on to the next monitor of the same server.
+  static Result<PlantMonitor> Connect(const PrimaryConfig& config, const std::stop_token& stop,
+                                      std::shared_ptr<SlotGuard> guard = std::make_shared<SlotGuard>());
 
   // Call about once a second. Commits an empty transaction, so that an idle plant's mirrors can show how old
   // they are. Fails with kUnsafe if a setting has become unsafe. After any error, connect anew.
@@ -34,13 +37,14 @@ class PlantMonitor {
   Result<bool> Outdated() { return survey_.Outdated(sql_); }
 
  private:
-  PlantMonitor(PrimaryConfig config, std::stop_token stop, Connection sql);
+  PlantMonitor(PrimaryConfig config, std::stop_token stop, Connection sql, std::shared_ptr<SlotGuard> guard);
 
   Result<> KeepOldRows();
 
   PrimaryConfig config_;
   std::stop_token stop_;
   Connection sql_;
+  std::shared_ptr<SlotGuard> guard_;
   Instant refresh_due_;
   PlantSurvey survey_;
   std::optional<Inventory> inventory_;

@@ -1,5 +1,7 @@
-// SQL on a plant whose ordinary connections may all be taken.
+// SQL that does the plant no harm, and goes on when its ordinary connections are all taken.
 #pragma once
+
+#include <set>
 
 #include "postgres/client/connection.h"
 
@@ -12,5 +14,18 @@ enum class Need { kEssential, kOptional };
 // and not max_connections. An optional one never keeps the last walsender. The error is the ordinary one's.
 Result<Connection> OpenPlantSession(const std::string& conninfo, ConnectOptions options, Need need,
                                     const std::stop_token& stop);
+
+// A new database is left alone for this long. Many are dropped at once, and DROP DATABASE ... WITH (FORCE)
+// fails if it meets a session that its role may not end.
+inline constexpr Duration kLeaveNewDatabase = 4s;
+// The databases at which a login would wait, as it does while one is copied, moved or dropped.
+Result<std::set<int64_t>> LockedDatabases(Connection& sql);
+// Options for a brief session in another database of the server that `peer` is connected to.
+ConnectOptions VisitBeside(const Connection& peer, const std::string& database);
+
+// As Connection::Query(), for rows that may not fit in a socket's buffer. A server process that waits to
+// write heeds no timeout, and holds up commands and shutdowns. So these are fetched in pieces, with no
+// snapshot held.
+Result<Rows> QueryInPieces(Connection& sql, const std::string& query, size_t columns);
 
 }  // namespace pgdiode

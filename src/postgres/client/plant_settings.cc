@@ -39,6 +39,8 @@ constexpr const char* kListed = R"(
 constexpr std::array kPreloadSettings = {"shared_preload_libraries", "session_preload_libraries",
                                          "local_preload_libraries"};
 
+constexpr std::string_view kDenied = "42501";
+
 bool IsCustom(std::string_view name) { return name.find('.') != std::string_view::npos; }
 
 // As PostgreSQL compares them.
@@ -48,6 +50,23 @@ Result<std::string> Show(Connection& replication, const std::string& name) {
   const std::string quoted =
       boost::replace_all_copy(boost::replace_all_copy(name, "\"", "\"\""), ".", "\".\"");
   return replication.QueryValue("SHOW \"" + quoted + "\"");
+}
+
+// The server checks each value as it would for the caller, and so looks up the schema of a text search
+// configuration.
+Result<Rows> ReadFiles(Connection sql) {
+  const Row us = TRY(OnlyRow(TRY(sql.Query(R"(
+      SELECT quote_ident(session_user), quote_ident(current_database()),
+             coalesce(substring(current_setting('default_text_search_config') FROM '^(.+)[.]'), '...'))")),
+                             3));
+  Result<Rows> rows = QueryInPieces(sql, kNamed, 2);
+  if (!rows && rows.error().code == kDenied) {
+    rows.error().hint = fmt::format(
+        "the role must see the schema of default_text_search_config. In database {}, run GRANT USAGE ON "
+        "SCHEMA {} TO {}",
+        us[1], us[2], us[0]);
+  }
+  return rows;
 }
 
 // SHOW rounds a real to six digits. It has more if it was written with more, and has not been edited since.
@@ -154,7 +173,7 @@ Result<> PlantSettings::Read(Connection& sql, bool granted) {
   options.keywords["client_encoding"] = "SQL_ASCII";
   SettingValues written;
   if (granted) {
-    Rows rows = TRY(TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_)).Query(kNamed));
+    Rows rows = TRY(ReadFiles(TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_))));
     std::ranges::copy(SettingsIn(TRY(FindLocalServer(sql)).command), std::back_inserter(rows));
     for (const Row& row : rows) written[*named.insert(Folded(row.at(0))).first] = row.at(1);
   }
@@ -218,7 +237,6 @@ Result<PlantSettings::Settings> PlantSettings::List(Connection sql, const std::s
     if (!IsCustom(name)) continue;
     // An extension can hide a setting of its own from the list, and does so with its secrets.
     const Result<std::string> exists = sql.QueryValue("SELECT current_setting($1, true) IS NOT NULL", {name});
-    constexpr std::string_view kDenied = "42501";
     if (!exists && exists.error().code != kDenied) return Fail(exists.error());
     if (!exists || *exists == "t") settings[name] = {.restricted = !exists, .changed = true};
   }

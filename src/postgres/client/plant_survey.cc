@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "base/thread.h"
 #include "postgres/client/local_server.h"
 #include "postgres/client/plant_checks.h"
 #include "postgres/client/plant_session.h"
@@ -127,16 +128,16 @@ PlantSurvey::PlantSurvey(const std::string& conninfo, const std::stop_token& sto
       settings_(conninfo, stop, names_file),
       zones_(names_file.empty() ? Path() : names_file.parent_path() / "time-zones") {}
 
-Result<> PlantSurvey::LookInto(Database& database, ConnectOptions options) const {
+Result<> PlantSurvey::LookInto(Database& database, const ConnectOptions& options) const {
   database.due = Now() + kRetryRefusedDatabase;
-  options.keywords["dbname"] = database.name;
   Connection sql = TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_));
   Database found{.name = database.name, .seen = true, .due = Now()};
-  for (const Row& row : TRY(sql.Query(kCollationsInUse))) found.collations.insert(CollationIn(row));
+  for (const Row& row : TRY(QueryInPieces(sql, kCollationsInUse, 3)))
+    found.collations.insert(CollationIn(row));
   for (const Row& row : TRY(sql.Query("SELECT extname, extversion FROM pg_extension"))) {
     found.extensions.insert({row.at(0), row.at(1)});
   }
-  for (const Row& row : TRY(sql.Query(kSettingsRead))) found.settings_read.insert(row.at(0));
+  for (const Row& row : TRY(QueryInPieces(sql, kSettingsRead, 1))) found.settings_read.insert(row.at(0));
   database = std::move(found);
   return {};
 }
@@ -150,11 +151,17 @@ Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>
 
   std::map<int64_t, Database> current;
   std::set<int64_t> unseen;
+  std::map<int64_t, Instant> enter_from;
   // A limit of -2 marks what is left of an interrupted DROP DATABASE.
-  for (const Row& row : TRY(sql.Query("SELECT oid, datname, has_database_privilege(oid, 'CONNECT')"
-                                      " FROM pg_database WHERE datallowconn AND datconnlimit <> -2"))) {
+  for (const Row& row : TRY(QueryInPieces(sql,
+                                          "SELECT oid, datname, has_database_privilege(oid, 'CONNECT')"
+                                          " FROM pg_database WHERE datallowconn AND datconnlimit <> -2",
+                                          3))) {
     const int64_t oid = TRY(ParseInteger(row.at(0)));
     if (row.at(2) == "t") {
+      enter_from[oid] =
+          enter_from_ ? enter_from_->try_emplace(oid, Now() + kLeaveNewDatabase).first->second : Instant();
+      if (Now() < enter_from[oid]) continue;
       current[oid] = databases_[oid];
       current[oid].name = row[1];
     } else {
@@ -163,17 +170,22 @@ Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>
     }
   }
   databases_ = std::move(current);
+  enter_from_ = std::move(enter_from);
 
+  const std::set<int64_t> locked = TRY(LockedDatabases(sql));
   const Instant began = Now();
   while (true) {
-    const auto next =
-        std::min_element(databases_.begin(), databases_.end(),
-                         [](const auto& a, const auto& b) { return a.second.due < b.second.due; });
-    if (next == databases_.end() || next->second.due >= began) break;
+    const auto due = [&](const auto& entry) {
+      return locked.contains(entry.first) ? began : entry.second.due;
+    };
+    const auto next = std::ranges::min_element(databases_, {}, due);
+    if (next == databases_.end() || due(*next) >= began) break;
     Database& database = next->second;
     const bool is_new = database.due == Instant();
-    auto look = std::async(std::launch::async, &PlantSurvey::LookInto, this, std::ref(database),
-                           PlantSessionBeside(sql));
+    std::packaged_task task(
+        [&, options = VisitBeside(sql, database.name)] { return LookInto(database, options); });
+    auto look = task.get_future();
+    const std::jthread looker = StartThread("survey", [&](const std::stop_token&) { task(); });
     do {
       meanwhile();
     } while (look.wait_for(kMeanwhileInterval) != std::future_status::ready);

@@ -36,7 +36,7 @@ class PlantSurvey {
     std::set<std::string> settings_read;
   };
 
-  Result<> LookInto(Database& database, ConnectOptions options) const;
+  Result<> LookInto(Database& database, const ConnectOptions& options) const;
 
   std::string conninfo_;
   std::stop_token stop_;
@@ -44,8 +44,9 @@ class PlantSurvey {
   ZoneSurvey zones_;
   Path dictionaries_;
   FileDigests dictionary_files_;
-  Digests dictionary_digests_;             // As in the last inventory.
-  std::map<int64_t, Database> databases_;  // By OID.
+  Digests dictionary_digests_;                            // As in the last inventory.
+  std::map<int64_t, Database> databases_;                 // By OID.
+  std::optional<std::map<int64_t, Instant>> enter_from_;  // Nothing before the first pass.
 };
 
 }  // namespace pgdiode

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include "postgres/client/find_primary.h"
 #include "postgres/client/plant_checks.h"
 #include "postgres/client/plant_session.h"
 
@@ -52,20 +53,22 @@ Primary::Primary(PrimaryConfig config, std::stop_token stop, Connection replicat
 
 Result<Primary> Primary::Connect(const PrimaryConfig& config, const std::stop_token& stop) {
   TRY(CheckSlotName(config.slot));
-  Connection sql = TRY(OpenPlantSession(config.conninfo, PlantSession(), Need::kEssential, stop));
-  TRY(CheckPlant(sql, config.slot));
+  const ServerLife server = config.server.began ? config.server : TRY(FindPrimary(config.conninfo, stop));
+  Connection sql = TRY(OpenPlantSession(config.conninfo, PlantSession(server), Need::kEssential, stop));
+  TRY(CheckPlant(sql, config.slot, /*needs_limit=*/!config.has_shipped));
 
-  ConnectOptions options{.keywords = sql.ServerKeywords(),
-                         .settings = {{"wal_sender_timeout", "10s"},
-                                      {"tcp_user_timeout", std::to_string(kBreakUnreadAfter / 1ms)}}};
+  ConnectOptions options{
+      .keywords = sql.ServerKeywords(),
+      .settings = {{"wal_sender_timeout", "10s"},
+                   {"tcp_user_timeout", std::to_string(kBreakUnreadAfter / 1ms)},
+                   // A paused stream is idle, so nothing else would notice that we are gone.
+                   {"tcp_keepalives_idle", "5"},
+                   {"tcp_keepalives_interval", "2"}},
+      .life = server.began};
   options.keywords["target_session_attrs"] = "primary";
   Connection replication = TRY(OpenReplication(config.conninfo, options, stop));
   const ServerIdentity identity = TRY(IdentifyServer(replication));
-  Primary primary(config, stop, std::move(replication), identity);
-  // Asked last, since this session would not have outlived a restart before the other began.
-  primary.life_ = TRY(ParseInteger(
-      TRY(sql.QueryValue("SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint"))));
-  return primary;
+  return Primary(config, stop, std::move(replication), identity);
 }
 
 // SQL sessions are short, because a smart shutdown waits for them.
@@ -77,16 +80,25 @@ Result<Slot> Primary::EnsureSlot() {
   CHECK(!streaming_);
   Connection sql = TRY(OpenSql());
   const std::optional<SlotState> slot = TRY(ReadSlot(sql, config_.slot));
+  if (slot && slot->temporary)
+    return Fail(fmt::format("replication slot \"{}\" belongs to another connection", config_.slot));
   if (slot && slot->restart_lsn) return Slot{*slot->restart_lsn, false};
 
   if (slot) TRY(sql.Query("SELECT pg_drop_replication_slot($1)", {config_.slot}));
   // A spare must have all that its partner has yet to send, so its slot begins where the partner's is.
   const std::optional<SlotState> partner =
       config_.partner_slot.empty() ? std::nullopt : TRY(ReadSlot(sql, config_.partner_slot));
-  TRY(partner && partner->restart_lsn
-          ? sql.Query("SELECT pg_copy_physical_replication_slot($1, $2, false)",
-                      {config_.partner_slot, config_.slot})
-          : sql.Query("SELECT pg_create_physical_replication_slot($1, true)", {config_.slot}));
+  // With no limit, a slot that outlived us would fill the plant's disk.
+  temporary_ = !TRY(ReadSlotLimit(sql));
+  if (temporary_) {
+    TRY(replication_.Query(
+        fmt::format("CREATE_REPLICATION_SLOT \"{}\" TEMPORARY PHYSICAL RESERVE_WAL", config_.slot)));
+  } else if (partner && partner->restart_lsn) {
+    TRY(sql.Query("SELECT pg_copy_physical_replication_slot($1, $2, false)",
+                  {config_.partner_slot, config_.slot}));
+  } else {
+    TRY(sql.Query("SELECT pg_create_physical_replication_slot($1, true)", {config_.slot}));
+  }
   const Lsn start = TRY(ReadSlot(sql, config_.slot)).value_or(SlotState{}).restart_lsn.value_or(0);
   if (start == 0) return Fail(fmt::format("replication slot \"{}\" was lost as it was made", config_.slot));
   spdlog::info("{} replication slot \"{}\" at {}", slot ? "replaced the lost" : "created", config_.slot,
@@ -288,7 +300,7 @@ Result<> Primary::TakeMessage(ByteView message) {
   if (type != 'w') return {};
   held_ = in.rest();
   // No checkpoint lies at a segment's first byte, and that is where a sender puts its slot.
-  if (start < layout().SegmentStart(kept_) && kept_ != layout().SegmentStart(kept_)) {
+  if (!temporary_ && start < layout().SegmentStart(kept_) && kept_ != layout().SegmentStart(kept_)) {
     kept_ = layout().SegmentStart(start);
     return replication_.WriteCopy({StatusMessage(kept_, kept_, false), StatusMessage(received_, 0, false)});
   }

@@ -50,12 +50,13 @@ class Primary {
   Timeline timeline() const { return identity_.timeline; }
   Lsn flushed() const { return identity_.flushed; }
   // When the server started, in microseconds. Every sender that it serves until it stops reads the same.
-  uint64_t life() const { return life_; }
+  uint64_t life() const { return replication_.life(); }
 
   // The date of the last event's `server_end`. It is renewed several times a second while all is well.
   Instant heard() const { return std::min(word_.as_of, last_heard_); }
 
-  // Makes the slot if it is missing or lost. Not while streaming.
+  // Makes the slot if it is missing or lost: a temporary one, if the server has no limit. Not while
+  // streaming.
   Result<Slot> EnsureSlot();
   // A timeline's history file, for ParseTimelineHistory(). Empty for timeline 1. Not while streaming.
   Result<std::string> History(Timeline timeline);
@@ -99,7 +100,7 @@ class Primary {
   std::stop_token stop_;
   Connection replication_;
   ServerIdentity identity_;
-  uint64_t life_ = 0;
+  bool temporary_ = false;  // The slot is.
 
   bool streaming_ = false;
   std::unique_ptr<Watchdog> watchdog_;

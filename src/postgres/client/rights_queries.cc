@@ -4,6 +4,8 @@
 
 #include <sstream>
 
+#include "postgres/client/plant_session.h"
+
 namespace pgdiode {
 namespace {
 
@@ -54,9 +56,10 @@ constexpr const char* kObjects = R"(
     WHERE privilege_type = 'USAGE' GROUP BY 1) s (schema, users) USING (schema)
   WHERE {})";
 
+// Only a plant is known by its life. A mirror needs no pieces, and may have no disk for them.
 Result<RightsReport> Read(Connection& sql, const std::string& query) {
   RightsReport report;
-  for (const Row& row : TRY(sql.Query(query))) {
+  for (const Row& row : TRY(sql.life() != 0 ? QueryInPieces(sql, query, 4) : sql.Query(query))) {
     const Securable securable{static_cast<Oid>(TRY(ParseInteger(row.at(0)))),
                               static_cast<Securable::Kind>(row.at(1).at(0)),
                               static_cast<Oid>(TRY(ParseInteger(row.at(2))))};

@@ -22,19 +22,18 @@ constexpr const char* kDatabases = R"(
 
 }  // namespace
 
-RightsSurvey::RightsSurvey(std::string conninfo, std::stop_token stop)
-    : conninfo_(std::move(conninfo)), stop_(std::move(stop)) {}
+RightsSurvey::RightsSurvey(std::string conninfo, ServerLife server, std::stop_token stop)
+    : conninfo_(std::move(conninfo)), server_(std::move(server)), stop_(std::move(stop)) {}
 
 bool RightsSurvey::due() const {
   return repeating_ || std::ranges::any_of(databases_, [](const auto& database) {
-           return database.second.failures > 0 && Now() >= database.second.retry_at;
+           return (database.second.failures > 0 || database.second.put_off) &&
+                  Now() >= database.second.retry_at;
          });
 }
 
 Result<RightsReport> RightsSurvey::Enter(Oid oid, const std::string& name, const Connection& peer) const {
-  ConnectOptions options = PlantSessionBeside(peer);
-  options.keywords["dbname"] = name;
-  Connection sql = TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_));
+  Connection sql = TRY(OpenPlantSession(conninfo_, VisitBeside(peer, name), Need::kOptional, stop_));
   return ReadObjectRights(sql, oid);
 }
 
@@ -51,25 +50,30 @@ void RightsSurvey::RepeatRestrictions() {
 Result<RightsReport> RightsSurvey::Read(const std::set<Oid>& changed) {
   for (auto& [oid, database] : databases_)
     database.changed |= changed.contains(oid) || changed.contains(kAnyDatabase);
+  Connection sql = TRY(OpenPlantSession(conninfo_, PlantSession(server_), Need::kOptional, stop_));
   const Instant began = Now();
-  Connection sql = TRY(OpenPlantSession(conninfo_, PlantSession(), Need::kOptional, stop_));
   const Row first = TRY(OnlyRow(TRY(sql.Query("SELECT pg_current_wal_insert_lsn(), current_database()")), 2));
   const Lsn position = TRY(ParseLsn(first[0]));
   Sleep(kUntilVisible, stop_);
 
+  const std::set<int64_t> locked = TRY(LockedDatabases(sql));
   RightsReport found;
   std::map<Oid, Database> current;
   std::set<Oid> outlined;
   std::set<Oid> unread;  // What was last found in these stands.
-  for (const Row& row : TRY(sql.Query(kDatabases))) {
+  for (const Row& row : TRY(QueryInPieces(sql, kDatabases, 3))) {
     const auto oid = static_cast<Oid>(TRY(ParseInteger(row.at(0))));
     Database& database = current[oid];
     if (row.at(2) != "t") {
       outlined.insert(oid);
       continue;
     }
+    const bool is_new = !known_.empty() && !databases_.contains(oid);
     database = databases_[oid];
-    if (database.changed && Now() >= database.retry_at) {
+    if (database.changed && row[1] != first[1] && (is_new || locked.contains(oid))) {
+      database.put_off = true;
+      database.retry_at = std::max(database.retry_at, Now() + (is_new ? kLeaveNewDatabase : kRetries[0]));
+    } else if (database.changed && Now() >= database.retry_at) {
       Result<RightsReport> read = row[1] == first[1] ? ReadObjectRights(sql, oid) : Enter(oid, row[1], sql);
       if (read) {
         found.merge(*read);

@@ -9,7 +9,7 @@ namespace pgdiode {
 // databases whose catalogs have changed.
 class RightsSurvey {
  public:
-  RightsSurvey(std::string conninfo, std::stop_token stop);
+  RightsSurvey(std::string conninfo, ServerLife server, std::stop_token stop);
 
   // Reads the shared catalogs, and those of new databases and of `changed`, which may hold kAnyDatabase.
   // Returns the entries that differ from what this reading or the one before found. So each change is given
@@ -25,6 +25,7 @@ class RightsSurvey {
  private:
   struct Database {
     bool changed = true;
+    bool put_off = false;
     int failures = 0;  // In a row.
     Instant retry_at;
   };
@@ -33,6 +34,7 @@ class RightsSurvey {
   void RepeatRestrictions();
 
   const std::string conninfo_;
+  const ServerLife server_;
   const std::stop_token stop_;
   std::map<Oid, Database> databases_;
   RightsReport known_;

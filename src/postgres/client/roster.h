@@ -1,6 +1,6 @@
 #pragma once
 
-#include "postgres/client/connection.h"
+#include "postgres/client/plant_config.h"
 
 namespace pgdiode {
 
@@ -23,8 +23,7 @@ class Roster {
   };
 
   // Senders share a board if they name the same two slots, in either order.
-  static Result<Roster> Connect(const std::string& conninfo, const std::string& slot,
-                                const std::string& partner_slot, const std::stop_token& stop);
+  static Result<Roster> Connect(const PrimaryConfig& config, const std::stop_token& stop);
 
   // Replaces our notice, and then reads the others. After an error, connect anew.
   Result<Reading> Post(ByteView notice);
@@ -34,6 +33,7 @@ class Roster {
 
   Connection sql_;
   std::string heading_;  // What all its notices begin with.
+  std::optional<Instant> posted_at_;
 };
 
 }  // namespace pgdiode

@@ -60,8 +60,8 @@ Result<> ShipCopy(CopyPass& copy, const std::string& conninfo, const BackupOptio
 
 }  // namespace
 
-void RunCopies(Sender& sender, const std::string& conninfo, BackupOptions options, const LinkBudget& link,
-               const std::stop_token& stop) {
+void RunCopies(Sender& sender, const std::string& conninfo, const Guarded<ServerLife>& server,
+               BackupOptions options, const LinkBudget& link, const std::stop_token& stop) {
   options.max_bytes_per_second =
       std::min(options.max_bytes_per_second, static_cast<uint64_t>(kMostCompression * link.bytes_per_second));
   const auto requests = [&] {
@@ -72,6 +72,7 @@ void RunCopies(Sender& sender, const std::string& conninfo, BackupOptions option
     // The process's historians share a link. A copy that is owed goes ahead without the turn.
     static std::mutex turns;
     std::unique_lock turn(turns, std::try_to_lock);
+    options.server = server.Get();  // First, so that the inventory is of no earlier one.
     if (!sender.CopyDue(WallNow(), turn.owns_lock())) continue;
     const uint64_t requests_before = requests();
     const Instant began = Now();

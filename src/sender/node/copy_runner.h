@@ -4,9 +4,9 @@
 
 namespace pgdiode {
 
-// Takes each base copy that the sender owes from the primary, and tries again after a failure. It returns
+// Takes each base copy that the sender owes from `server`, and tries again after a failure. It returns
 // only on a stop request.
-void RunCopies(Sender& sender, const std::string& conninfo, BackupOptions options, const LinkBudget& link,
-               const std::stop_token& stop);
+void RunCopies(Sender& sender, const std::string& conninfo, const Guarded<ServerLife>& server,
+               BackupOptions options, const LinkBudget& link, const std::stop_token& stop);
 
 }  // namespace pgdiode

@@ -1,11 +1,15 @@
 #include "sender/node/duty_runner.h"
 
+#include "postgres/client/confirmer.h"
+#include "postgres/client/plant_session.h"
+
 namespace pgdiode {
 namespace {
 
 // A spare is the slower to come back, so that a restart of the primary seldom changes the roles.
 constexpr Duration kRetry = 250ms;
 constexpr Duration kSparesRetry = 1s;
+constexpr Duration kSparesDelay = 600ms;
 
 // Returns only with an error.
 Result<> StandInLine(Duty& duty, Troubles& troubles, Roster roster, const std::stop_token& stop) {
@@ -18,12 +22,24 @@ Result<> StandInLine(Duty& duty, Troubles& troubles, Roster roster, const std::s
   return Fail("stopping");
 }
 
+// A primary that was deposed has a line of its own, in which we would be first.
+Result<Roster> FindLine(const PrimaryConfig& config, bool& proven, const std::stop_token& stop) {
+  if (!proven) {
+    Connection sql =
+        TRY(OpenPlantSession(config.conninfo, ConfirmingSession(config.server), Need::kEssential, stop));
+    TRY(ProveInService(sql));
+    proven = true;
+  }
+  return Roster::Connect(config, stop);
+}
+
 }  // namespace
 
 void RunDuty(Duty& duty, Troubles& troubles, const PrimaryConfig& config, const std::stop_token& stop) {
-  while (!stop.stop_requested()) {
+  if (duty.role(Now()) == Duty::Role::kSpare) Sleep(kSparesDelay, stop);
+  for (bool proven = false; !stop.stop_requested();) {
     const Instant began = Now();
-    auto roster = Roster::Connect(config.conninfo, config.slot, config.partner_slot, stop);
+    auto roster = FindLine(config, proven, stop);
     const Error error =
         roster ? StandInLine(duty, troubles, std::move(*roster), stop).error() : roster.error();
     duty.Leave();

@@ -16,8 +16,8 @@ constexpr Securable kFirst{.kind = {}};
 
 class RightsReporter {
  public:
-  RightsReporter(Sender& sender, const std::string& conninfo, const std::stop_token& stop)
-      : sender_(sender), board_(sender.yard().board), survey_(conninfo, stop) {}
+  RightsReporter(Sender& sender, const PrimaryConfig& config, const std::stop_token& stop)
+      : sender_(sender), board_(sender.yard().board), survey_(config.conninfo, config.server, stop) {}
 
   void Tick() {
     const bool ready = board_.With([&](Board& board) {
@@ -90,8 +90,8 @@ class RightsReporter {
 
 }  // namespace
 
-void ReportRights(Sender& sender, const std::string& conninfo, const std::stop_token& stop) {
-  RightsReporter reporter(sender, conninfo, stop);
+void ReportRights(Sender& sender, const PrimaryConfig& config, const std::stop_token& stop) {
+  RightsReporter reporter(sender, config, stop);
   while (Sleep(kTick, stop)) reporter.Tick();
 }
 

@@ -3,11 +3,11 @@
 #include <sstream>
 
 #include "base/units.h"
-#include "postgres/client/plant_monitor.h"
+#include "postgres/client/find_primary.h"
+#include "postgres/client/plant_checks.h"
 #include "sender/node/copy_runner.h"
-#include "sender/node/duty_runner.h"
+#include "sender/node/escort.h"
 #include "sender/node/outflow.h"
-#include "sender/node/rights_reporter.h"
 
 namespace pgdiode {
 namespace {
@@ -46,21 +46,11 @@ class SenderNode final : public Node {
         connect_(std::move(connect)),
         outflow_(outflow),
         sender_(std::move(sender)) {
-    sender_->NoteLease(lease_);
-    if (!config_.primary.partner_slot.empty()) {
-      duty_.emplace(*sender_, outflow_.link(), Now());
-      threads_.Start("duty", [this](const std::stop_token& stop) {
-        RunDuty(*duty_, sender_->troubles(), config_.primary, stop);
-      });
-    }
+    if (!config_.primary.partner_slot.empty()) duty_.emplace(*sender_, outflow_.link(), Now());
     outflow_.link().Attach(sender_->transmitter());
     threads_.Start("log", [this](const std::stop_token& stop) { ShipLog(stop); });
     threads_.Start("copy", [this](const std::stop_token& stop) {
-      RunCopies(*sender_, config_.primary.conninfo, config_.backup, config_.settings.budget, stop);
-    });
-    threads_.Start("monitor", [this](const std::stop_token& stop) { Monitor(stop); });
-    threads_.Start("rights", [this](const std::stop_token& stop) {
-      ReportRights(*sender_, config_.primary.conninfo, stop);
+      RunCopies(*sender_, config_.primary.conninfo, server_, config_.backup, config_.settings.budget, stop);
     });
     threads_.Start("repair", [this](const std::stop_token& stop) {
       while (Sleep(sender_->transmitter().Prepare(Now()) - Now(), stop)) {
@@ -138,16 +128,14 @@ class SenderNode final : public Node {
   void ShipLog(const std::stop_token& stop) {
     LogShipper& log = sender_->log();
     while (!stop.stop_requested()) {
-      Error error;
       const uint64_t term = Term();
-      if (!duty_ || duty_->role(Now()) != Duty::Role::kCutOff) {
-        const WallTime last_break = sender_->ledger().last_break_time;
-        const Error cause = Stream(stop).error();
-        error = log.Detach(cause, Now(), WallNow());
-        if (const Ledger ledger = sender_->ledger(); ledger.last_break_time != last_break)
-          config_.logbook->Note("break", ledger.last_break);
-        if (!stop.stop_requested() && term == Term()) sender_->NoteError("primary", error);
-      }
+      const WallTime last_break = sender_->ledger().last_break_time;
+      const Error cause = Stream(stop).error();
+      const Error error = log.Detach(cause, Now(), WallNow());
+      if (const Ledger ledger = sender_->ledger(); ledger.last_break_time != last_break)
+        config_.logbook->Note("break", ledger.last_break);
+      if (!stop.stop_requested() && term == Term()) sender_->NoteError("primary", error);
+      if (error.code == kUnconfirmed) escort_->Doubt();
       // A sender that has shipped before must stay up to repair that, and to say what is wrong.
       if (error.code == kUnsafe && sender_->yard().spool.bytes() == 0) fatal_.Set(error);
       if (error.code == LogShipper::kRetry) continue;
@@ -155,16 +143,33 @@ class SenderNode final : public Node {
     }
   }
 
+  Result<std::unique_ptr<LogSource>> Connect(const std::stop_token& stop) {
+    PrimaryConfig primary = config_.primary;
+    primary.server = server_.Get();
+    primary.shipped_on = sender_->ledger().log.value_or(Ledger::Log{}).furthest.timeline;
+    primary.has_shipped = sender_->yard().spool.bytes() > 0;
+    auto source = connect_(primary, stop);
+    if (primary.server != server_.Get()) {
+      escort_.emplace(*sender_, duty_ ? &*duty_ : nullptr, primary);
+      server_.Set(primary.server);
+    }
+    if (escort_) escort_->TakeUnsafe();
+    return source;
+  }
+
   // Returns only with an error.
   Result<> Stream(const std::stop_token& stop) {
     LogShipper& log = sender_->log();
-    const std::unique_ptr<LogSource> source = TRY(connect_(config_.primary, stop));
-    unsafe_.Set(std::nullopt);
+    const std::unique_ptr<LogSource> source = TRY(Connect(stop));
+    if (duty_ && duty_->role(Now()) == Duty::Role::kCutOff) {
+      TRY(source->EnsureSlot());  // A standby that was promoted must keep its WAL meanwhile.
+      return Fail(Error{});
+    }
     TRY(log.Attach(*source, WallNow(), &SharedPackers()));
     for (bool reported = false;;) {
       const StreamEvent event = TRY(log.Read(*source, std::min(log.deadline(), Now() + 100ms)));
       TRY(log.Take(*source, event, Now(), WallNow()));
-      if (const auto unsafe = unsafe_.Get()) return Fail(*unsafe);
+      if (const auto unsafe = escort_ ? escort_->TakeUnsafe() : std::nullopt) return Fail(*unsafe);
       if (stop.stop_requested()) return Fail("stopping");
       if (!reported && log.streaming()) {
         sender_->troubles().Set("primary", "");
@@ -173,65 +178,19 @@ class SenderNode final : public Node {
     }
   }
 
-  void Monitor(const std::stop_token& stop) {
-    do {
-      const Error error = Watch(stop).error();
-      if (error.code == kUnsafe) unsafe_.Set(error);
-      // While the log is down too, its error says it all.
-      const bool streaming = sender_->Describe(Now(), WallNow()).plant.has_value();
-      if (!stop.stop_requested()) sender_->troubles().Set("monitor", streaming ? error.Text() : "");
-    } while (Sleep(kRetry, stop));
-  }
-
-  // Returns only with an error.
-  Result<> Watch(const std::stop_token& stop) {
-    PlantMonitor monitor = TRY(PlantMonitor::Connect(config_.primary, stop));
-    std::optional<Inventory> noted;
-    bool changed = true;
-    do {
-      const Instant began = Now();
-      const PlantHealth health = TRY(monitor.Poll([&] {
-        if (!changed) ExtendLease(monitor);
-      }));
-      // Only WAL carries an inventory across, so a new one is followed by a heartbeat at once.
-      changed = std::exchange(noted, health.inventory) != health.inventory;
-      if (!changed) {
-        lease_.Renew(began, Now());
-        sender_->NoteLease(lease_);
-      }
-      sender_->NotePlant(EncodeInventory(health.inventory), health.slot_held_bytes, health.slot_limit_bytes);
-      sender_->troubles().Set("monitor", "");
-      sender_->troubles().Set("slot", health.warning);
-      sender_->troubles().Set("settings", SettingsTrouble(health.inventory).value_or(Error{}).Text());
-      for (Duration rest = 1s; !changed && rest > 0s && ExtendLease(monitor);
-           rest -= InventoryLease::kInterval)
-        Sleep(InventoryLease::kInterval, stop);
-    } while (!stop.stop_requested());
-    return Fail("stopping");
-  }
-
-  // Returns false if the settings may have changed, or cannot be seen.
-  bool ExtendLease(PlantMonitor& monitor) {
-    const Instant began = Now();
-    if (monitor.Outdated().value_or(true)) return false;
-    lease_.Extend(began);
-    sender_->NoteLease(lease_);
-    return true;
-  }
-
   const SenderConfig config_;
   const ConnectLog connect_;
   Outflow& outflow_;
   const std::unique_ptr<Sender> sender_;
-  std::optional<Duty> duty_;  // Only if it has a partner.
-  Guarded<std::optional<Error>> unsafe_;
+  std::optional<Duty> duty_;    // Only if it has a partner.
+  Guarded<ServerLife> server_;  // The one that the log comes from. The board has no other's inventory.
+  std::optional<Escort> escort_;
   Guarded<std::optional<Error>> fatal_;
-  InventoryLease lease_{Now()};  // For the monitor's thread.
   Threads threads_;
 };
 
-// When two files disagree about their fibre, nothing says which is right, so neither may start. Any other
-// error stops only its own historian, later.
+}  // namespace
+
 Result<> CheckAgreement(const std::vector<Path>& files) {
   Outflows trial;
   for (const Path& file : files) {
@@ -243,9 +202,9 @@ Result<> CheckAgreement(const std::vector<Path>& files) {
   return {};
 }
 
-}  // namespace
-
-Result<std::unique_ptr<LogSource>> ConnectPrimary(const PrimaryConfig& config, const std::stop_token& stop) {
+Result<std::unique_ptr<LogSource>> ConnectPrimary(PrimaryConfig& config, const std::stop_token& stop) {
+  TRY(CheckSlotName(config.slot));
+  config.server = TRY(FindPrimary(config.conninfo, stop, config.shipped_on, config.server));
   return std::make_unique<PrimarySource>(TRY(Primary::Connect(config, stop)));
 }
 

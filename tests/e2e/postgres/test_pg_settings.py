@@ -79,7 +79,27 @@ def test_a_missing_privilege_is_named_with_its_cure(create_lab):
     assert_mirrored(h)
 
 
-@pytest.mark.parametrize("name", RELOADABLE)
+def test_the_sender_goes_on_when_the_slot_limit_is_lifted_and_says_so(start_lab):
+    h = start_lab().historian
+    copy_run(h)
+    with Writer(h) as writer:
+        reload(h.primary, max_slot_wal_keep_size=-1)
+        wait_for_trouble(h.mirrors[0], "max_slot_wal_keep_size is '-1'")
+        writer.goes_on()
+    assert_mirrored(h)
+
+    h.sender.stop()
+    wait_for_answer(h.primary, "SELECT active FROM pg_replication_slots", False)
+    h.primary.sql("SELECT pg_drop_replication_slot('pgdiode')")
+    h.sender.start()
+    wait_for_answer(h.primary, "SELECT bool_or(temporary) FROM pg_replication_slots", True)
+    assert_mirrored(h)
+    reload(h.primary, max_slot_wal_keep_size="8GB")
+    wait_for_answer(h.primary, "SELECT bool_or(temporary) FROM pg_replication_slots", False)
+    assert_mirrored(h)
+
+
+@pytest.mark.parametrize("name", [name for name in RELOADABLE if name != "max_slot_wal_keep_size"])
 def test_a_reload_makes_a_setting_unsafe(start_lab, name):
     h = start_lab(primary_settings={"synchronous_commit": "local"}).historian
     mirror = h.mirrors[0]
