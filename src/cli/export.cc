@@ -1,6 +1,7 @@
 #include "cli/commands.h"
 #include "cli/lsn_ranges.h"
 #include "cli/media.h"
+#include "cli/media_history.h"
 #include "cli/progress.h"
 #include "link/spool/export_file.h"
 #include "ops/node/config.h"
@@ -9,22 +10,19 @@
 namespace pgdiode {
 namespace {
 
+constexpr Duration kShippingWait = 10s;
+
 using Emit = std::function<Result<>(const Frame&)>;
 
 // Where runs overlap, the newest is taken.
-Result<> FromSpool(const NodeConfig& node, const Interval& range, const Emit& emit) {
-  if (!RealDisk().Exists(node.data_dir / "spool")) return Fail(node.data_dir.string() + " has no spool");
-  const auto spool = TRY(Spool::Open(RealDisk(), node.data_dir / "spool", node.keys.verifier));
-  std::vector<RunSummary> runs = spool->Runs();
-  std::erase_if(runs, [](const RunSummary& run) { return run.facts.is_copy; });
-  std::sort(runs.begin(), runs.end(),
-            [](const RunSummary& a, const RunSummary& b) { return a.facts.time > b.facts.time; });
+Result<> FromSpool(PlantLog log, const Interval& range, const Emit& emit) {
+  TRY(log.DropContradicted(range));
   Intervals missing(range);
   Spool::Cursor cursor;
-  for (const RunSummary& run : runs) {
+  for (const RunSummary& run : log.runs()) {
     for (const Interval& part : run.held& missing) {
       for (Lsn at = part.lower(); at < part.upper();) {
-        const auto frame = TRY(spool->Read(run.run, at, cursor));
+        const auto frame = TRY(log.spool().Read(run.run, at, cursor));
         if (!frame) break;
         TRY(emit(*frame));
         at = frame->header().end;
@@ -35,6 +33,18 @@ Result<> FromSpool(const NodeConfig& node, const Interval& range, const Emit& em
   if (missing.empty()) return {};
   return Fail(fmt::format("the spool does not hold WAL from {}", FormatLsnRanges(missing)),
               "on the plant side, add --wal-dir with the plant's WAL archive or the primary's pg_wal");
+}
+
+Result<> FromFiles(const NodeConfig& sender, const Path& wal_dir, const Interval& range, const Emit& emit) {
+  // The range may end with what the primary has only just written.
+  for (const Instant deadline = Now() + kShippingWait;; std::this_thread::sleep_for(100ms)) {
+    const PlantLog log = TRY(PlantLog::OfSender(sender));
+    const std::optional<ShippedLog> shipped = TRY(log.Shipped());
+    if (shipped && !TRY(shipped->point_from(range.upper())) && Now() < deadline) continue;
+    return FrameWalFiles(RealDisk(), wal_dir, range, shipped,
+                         RunWriter(std::max<RunId>(RandomNumber(), 1), {}, *sender.keys.signer), WallNow(),
+                         emit);
+  }
 }
 
 // That of the plant key in use, as far as this side can tell.
@@ -51,8 +61,8 @@ Result<Secret> SealingKey(const Path& key_file) {
 
 Result<> Export(const Path& config, const Interval& range, const Path& wal_dir, const Path& out) {
   const bool on_plant = TRY(ConfiguredRole(config)) == Role::kSender || !wal_dir.empty();
-  const NodeConfig node =
-      on_plant ? NodeConfig(TRY(LoadSenderConfig(config))) : NodeConfig(TRY(LoadReceiverConfig(config)));
+  const auto receiver = on_plant ? std::nullopt : std::optional(TRY(LoadReceiverConfig(config)));
+  const NodeConfig node = receiver ? NodeConfig(*receiver) : NodeConfig(TRY(LoadSenderConfig(config)));
   const Secret key = TRY(SealingKey(node.keys.file));
   Disk& disk = RealDisk();
   if (disk.Exists(out)) return Fail(out.string() + " exists already", "choose another name");
@@ -73,10 +83,10 @@ Result<> Export(const Path& config, const Interval& range, const Path& wal_dir, 
       progress.Show(done += frame.header().end - frame.header().start);
       return append(writer.Add(frame));
     };
-    TRY(wal_dir.empty() ? FromSpool(node, range, emit)
-                        : FrameWalFiles(disk, wal_dir, range,
-                                        RunWriter(std::max<RunId>(RandomNumber(), 1), {}, *node.keys.signer),
-                                        WallNow(), emit));
+    TRY(wal_dir.empty()
+            ? FromSpool(TRY(receiver ? PlantLog::OfReceiver(*receiver) : PlantLog::OfSender(node)), range,
+                        emit)
+            : FromFiles(node, wal_dir, range, emit));
     TRY(append(writer.End()));
     TRY(file->Sync());
     TRY(disk.Rename(draft, out));

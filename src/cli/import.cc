@@ -18,7 +18,8 @@ Result<ExportReader> OpenExport(const ReceiverConfig& config, const Path& path) 
 }
 
 // Before any of it is stored, since a record can span frames and a receiver takes nothing back.
-Result<> RefuseRot(const ReceiverConfig& config, const Path& path) {
+Result<> Vet(const ReceiverConfig& config, const Path& path, const Roll& roll) {
+  const std::set<RunId> disowned = roll.Disowned();
   ExportReader reader = TRY(OpenExport(config, path));
   Progress progress("Checking", reader.size());
   std::map<RunId, WalProver> provers;
@@ -26,6 +27,13 @@ Result<> RefuseRot(const ReceiverConfig& config, const Path& path) {
     const FrameHeader& header = frame->header();
     // The receiver has its own words for those.
     if (header.kind != FrameKind::kLog || !frame->SignedBy(config.keys.verifier)) continue;
+    if (const RunId run = header.place.segment.run; disowned.contains(run)) {
+      return Fail(
+          fmt::format(
+              "{} holds run {}, which this receiver does not take for the plant's, so nothing was imported",
+              path.string(), FormatRun(run)),
+          "export it again once `pgdiode name-plant` has named the plant");
+    }
     const Frame::Opened opened = TRY(frame->Open());
     if (auto sound = provers[header.place.segment.run].Add(header.timeline, header.start, opened.content);
         !sound) {
@@ -42,9 +50,16 @@ Result<> RefuseRot(const ReceiverConfig& config, const Path& path) {
 
 Result<> Import(const Path& config_path, const Path& path) {
   const ReceiverConfig config = TRY(LoadReceiverConfig(config_path));
-  TRY(RefuseRot(config, path));
   ExportReader reader = TRY(OpenExport(config, path));
   ReceiverClient receiver(config.channel, *config.keys.channel, {});
+  const auto refusal = [&](const Error& error) {
+    return Fail(
+        fmt::format("the receiver at {} did not take the frames: {}", config.channel.Text(), error.message),
+        error.hint.empty() ? "check that it is running" : error.hint);
+  };
+  const auto catalog = receiver.Describe({});
+  if (!catalog) return refusal(catalog.error());
+  TRY(Vet(config, path, catalog->roll));
   Intervals imported;
   Progress progress("Importing", reader.size());
   for (bool more = true; more;) {
@@ -55,11 +70,7 @@ Result<> Import(const Path& config_path, const Path& path) {
       imported.add(Interval(frame->header().start, frame->header().end));
       frames.push_back(std::move(*frame));
     }
-    if (auto stored = receiver.Store(std::move(frames)); !stored) {
-      return Fail(fmt::format("the receiver at {} did not take the frames: {}", config.channel.Text(),
-                              stored.error().message),
-                  stored.error().hint.empty() ? "check that it is running" : stored.error().hint);
-    }
+    if (auto stored = receiver.Store(std::move(frames)); !stored) return refusal(stored.error());
     progress.Show(reader.offset());
   }
   progress.Erase();

@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
 
 #include "cli/lsn_ranges.h"
+#include "link/plants/roll_file.h"
 #include "link/spool/export_file.h"
 #include "ops/keys/key_changes.h"
+#include "tests/fixtures/audit_fixture.h"
 #include "tests/fixtures/cli_fixture.h"
 
 namespace pgdiode {
@@ -54,6 +56,40 @@ TEST_F(MediaTest, ARangeWithAHoleIsNamedAndLeavesNoFile) {
   EXPECT_EQ(ExportUpTo(0x10000).error().message,
             "the spool does not hold WAL from " + FormatLsn(End(2)) + " to 0/10000");
   EXPECT_FALSE(exists(site.path() / "out") || exists(site.path() / "out.part"));
+}
+
+TEST_F(MediaTest, ARunThatTheReceiverHasDisownedIsNeitherExportedNorImported) {
+  const Bytes file = ExportUpTo(End(2)).value();
+  std::filesystem::remove(site.path() / "out");
+  const Speaker plant{99, 1};
+  Roll roll;
+  roll.NoteTogether(plant, {frames[0].header().place.segment.run, 2});
+  for (const auto& [known, refusal] : {std::pair(roll, "has heard two plants"),
+                                       std::pair(roll.Naming(plant, {}, kNoon), "the spool does not hold")}) {
+    ASSERT_TRUE(RollFile(RealDisk(), site.path() / "receiver").Save(known));
+    EXPECT_THAT(ExportUpTo(End(2)).error().message, HasSubstr(refusal));
+    catalog.Set({.roll = known});
+    EXPECT_THAT(Import(file).error().message, HasSubstr("does not take for the plant's"));
+  }
+  EXPECT_TRUE(given.Get().empty());
+}
+
+TEST(ExportTest, AHoleIsFilledOnlyFromARunThatNoNewerOneContradicts) {
+  for (const bool forked : {false, true}) {
+    const ImportTarget target;
+    const Keys keys = LoadKeys(target.site.path() / "h1.sender.key").value();
+    const auto spool = Spool::Open(RealDisk(), target.site.path() / "receiver/spool", keys.verifier).value();
+    Bytes wal = Noise(4 * kWalSegment, 1);
+    for (const Frame& frame : CutRun(1, wal, 0, 20'000, 1000, *keys.signer)) CHECK(spool->Put(frame));
+    wal[9'000] ^= forked;
+    for (const Frame& frame : CutRun(2, wal, 15'000, 30'000, 1000, *keys.signer)) {
+      FrameHeader later = frame.header();
+      later.time += 1h;
+      CHECK(spool->Put(Frame::Sign(later, FrameBody(frame), *keys.signer)));
+    }
+    EXPECT_EQ(Export(target.config, Interval(5'000, 12'000), {}, target.site.path() / "out").has_value(),
+              !forked);
+  }
 }
 
 TEST_F(MediaTest, AFileCutAtOrJustInsideAFrameIsReported) {

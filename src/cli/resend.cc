@@ -1,5 +1,6 @@
 #include "cli/commands.h"
 #include "cli/lsn_ranges.h"
+#include "cli/media_history.h"
 #include "ops/node/data_dir.h"
 #include "ops/node/node.h"
 
@@ -19,10 +20,8 @@ Result<> Resend(const Path& config_path, const Interval& range) {
   const SenderConfig config = TRY(LoadSenderConfig(config_path));
   TRY(SendCommand(config.data_dir, fmt::format("{} {} {}", kResendCommand, range.lower(), range.upper())));
   Intervals missing(range);
-  for (const RunSummary& run :
-       TRY(Spool::Open(RealDisk(), config.data_dir / "spool", config.keys.verifier))->Runs()) {
-    if (!run.facts.is_copy) missing -= run.held;
-  }
+  const PlantLog log = TRY(PlantLog::OfSender(config));
+  for (const RunSummary& run : log.runs()) missing -= run.held;
   if (!missing.empty()) {
     return Fail(
         fmt::format("the spool does not hold WAL from {}. Whatever it holds of the range is being sent again",

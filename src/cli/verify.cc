@@ -71,10 +71,14 @@ Json ToJson(const Findings& findings, const KeyFile& keys, const std::optional<I
     const bool latest = cluster.first == findings.clusters.rbegin()->first;
     json["clusters"].push_back(ClusterJson(findings, cluster.first, latest ? wanted : std::nullopt));
   }
+  std::vector<RunSummary> copies;
+  for (const auto& [run, copy] : findings.copies) copies.push_back(copy);
   for (const auto& [run, copy] : findings.copies) {
+    const Lsn since = copy.facts.basis.since;
     json["base_copies"].push_back({{"run", FormatRun(run)},
                                    {"time", FormatTime(copy.facts.time)},
-                                   {"complete", copy.CompleteCopy()},
+                                   {"complete", HasAllPasses(copy, copies)},
+                                   {"patch_since", since != 0 ? Json(FormatLsn(since)) : Json()},
                                    {"bytes", length(copy.held)},
                                    {"needs_wal_from", FormatLsn(copy.facts.log_start)}});
   }
@@ -114,7 +118,8 @@ void PrintCluster(const Json& cluster) {
     fmt::print("  FORK: {} hold different WAL before {}\n", runs(fork), TextAt(fork, "lsn"));
   for (const Json& join : cluster["unproven_joins"]) {
     fmt::print(
-        "  UNPROVEN: {} meet at {}, and the start of that WAL segment is not here to compare them by\n",
+        "  UNPROVEN: {} meet at {}, and too little of the WAL before is here to compare them back to a "
+        "commit\n",
         runs(join), TextAt(join, "lsn"));
   }
 }
@@ -129,7 +134,9 @@ void Print(const Json& report) {
   }
   for (const Json& cluster : report["clusters"]) PrintCluster(cluster);
   for (const Json& copy : report["base_copies"]) {
-    fmt::print("Base copy {}: {}, {}, begun {}, needs WAL from {}\n", TextAt(copy, "run"),
+    const std::string since = TextAt(copy, "patch_since");
+    fmt::print("{} {}: {}, {}, begun {}, needs WAL from {}\n",
+               since.empty() ? "Base copy" : "Patch since " + since + ",", TextAt(copy, "run"),
                IsTrueAt(copy, "complete") ? "complete" : "in part", FormatBytes(copy["bytes"]),
                TextAt(copy, "time"), TextAt(copy, "needs_wal_from"));
   }

@@ -151,7 +151,7 @@ class WalFilesTest : public ::testing::Test {
     CHECK(disk.ReplaceFile(kLast, AsText(wal.Read(2 * kSegment, 3 * kSegment))));
   }
   Result<> Export(Lsn from, Lsn to) {
-    return FrameWalFiles(disk, "", Interval(from, to), {1, kLimits, PlantSigner()}, kNoon,
+    return FrameWalFiles(disk, "", Interval(from, to), shipped, {1, kLimits, PlantSigner()}, kNoon,
                          [&](const Frame& frame) {
                            frames.push_back(frame);
                            return Result<>();
@@ -161,9 +161,48 @@ class WalFilesTest : public ::testing::Test {
   static constexpr const char* kLast = "000000020000000000000002";
   FakePlant plant{{kSystem, kSegment}};
   Lsn end = 0;
+  Lsn held_from = 0;  // By the sender.
+  std::optional<ShippedLog> shipped =
+      ShippedLog{kSystem, 2, [this](Lsn from) -> Result<std::optional<LogPoint>> {
+                   from = std::max(from, held_from);
+                   return from <= plant.wal().end() ? std::optional(plant.wal().PointAt(from)) : std::nullopt;
+                 }};
   MemoryDisk disk;
   std::vector<Frame> frames;
 };
+
+TEST_F(WalFilesTest, AnotherServersTimelineIsPassedOver) {
+  WalHistory drill = plant.wal().Fork(end - 10'000, 3);
+  drill.Append(WalHistory::kTransaction, Noise(20'000, 1));
+  drill.SwitchSegment();
+  ASSERT_TRUE(disk.ReplaceFile("00000003.history", drill.HistoryFile(3)));
+  ASSERT_TRUE(
+      disk.ReplaceFile(drill.layout().FileName(3, end), AsText(drill.Read(2 * kSegment, 3 * kSegment))));
+  ASSERT_TRUE(Export(2 * kSegment, end));
+  ExpectFramesOf(plant.wal(), 2 * kSegment, frames);
+
+  shipped.reset();
+  EXPECT_TRUE(Export(2 * kSegment, end).error().message.ends_with("this sender has shipped none of them"));
+}
+
+TEST_F(WalFilesTest, NothingIsSignedOfAnotherHistoryOnThePlantsOwnTimeline) {
+  plant.Fill(30'000);
+  WalHistory clone = plant.wal();
+  clone.Retime(end - 10'000, 77);
+  // The sender's next WAL is within the range, after it, or in a segment that is not archived yet.
+  for (const Lsn from : {Lsn{0}, end + 5000, plant.wal().end()}) {
+    held_from = from;
+    ASSERT_TRUE(disk.ReplaceFile(kLast, AsText(clone.Read(2 * kSegment, 3 * kSegment))));
+    EXPECT_NE(Export(2 * kSegment, end).error().message.find("is not what the sender shipped"),
+              std::string::npos);
+    EXPECT_TRUE(frames.empty());
+    ASSERT_TRUE(disk.ReplaceFile(kLast, AsText(plant.wal().Read(2 * kSegment, 3 * kSegment))));
+    EXPECT_TRUE(Export(2 * kSegment, end));
+    frames.clear();
+  }
+  held_from = UINT64_MAX;
+  EXPECT_TRUE(Export(2 * kSegment, end).error().message.starts_with("the sender has shipped nothing from"));
+}
 
 TEST_F(WalFilesTest, CoverTheRangeAcrossAFailoverUpToARecordEnd) {
   ASSERT_TRUE(Export(2 * kSegment + 5000, end - 1));
@@ -173,6 +212,7 @@ TEST_F(WalFilesTest, CoverTheRangeAcrossAFailoverUpToARecordEnd) {
 
 TEST_F(WalFilesTest, AreReadBackToTheLastCommitForTheAnchorIfTheyAreThere) {
   plant.Import(3 * kSegment + 5000);
+  plant.Fill(1000);
   plant.SwitchSegment();
   const WalHistory& wal = plant.wal();
   for (Lsn at = 3 * kSegment; at < wal.end(); at += kSegment)
@@ -182,11 +222,13 @@ TEST_F(WalFilesTest, AreReadBackToTheLastCommitForTheAnchorIfTheyAreThere) {
   EXPECT_TRUE(frames.back().Notes()->earlier);
 
   ASSERT_TRUE(disk.Remove(kLast));
+  held_from = plant.wal().end();
   ASSERT_TRUE(Export(6 * kSegment, 6 * kSegment + 2000));
   EXPECT_FALSE(frames.back().Notes()->earlier);
 }
 
 TEST_F(WalFilesTest, AMissingOrShortFileIsNamed) {
+  plant.Fill(100);
   EXPECT_EQ(Export(3 * kSegment, 3 * kSegment + 1).error().message, "000000020000000000000003 is missing");
   ASSERT_TRUE(disk.ReplaceFile(kLast, AsText(plant.wal().Read(2 * kSegment, end - 10))));
   EXPECT_EQ(Export(2 * kSegment, end).error().message, std::string(kLast) + " is cut short");

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <charconv>
+#include <set>
 
 #include "postgres/client/timeline_history.h"
 #include "sender/log_cutter.h"
@@ -30,6 +31,7 @@ struct WalDirectory {
   Path directory;
   WalLayout layout;
   std::vector<TimelineSpan> spans;
+  std::string segment;  // That Feed() is in.
 
   // The segment in which a timeline begins has all its bytes under the new timeline's name.
   Path PathOf(Lsn start) const {
@@ -39,11 +41,13 @@ struct WalDirectory {
   Result<std::string> Read(Lsn start) const {
     const Path path = PathOf(start);
     if (!disk.Exists(path))
-      return Fail(path.string() + " is missing", "the range's WAL files are needed, and the one before them");
-    std::string segment = TRY(disk.ReadFile(path, layout.segment_bytes));
-    if (segment.size() != layout.segment_bytes)
+      return Fail(path.string() + " is missing",
+                  "the range's WAL files are needed, the one before them, and those up to the next WAL in "
+                  "the sender's spool");
+    std::string bytes = TRY(disk.ReadFile(path, layout.segment_bytes));
+    if (bytes.size() != layout.segment_bytes)
       return Fail(path.string() + " is cut short", "copy it again, uncompressed");
-    return segment;
+    return bytes;
   }
 
   // The last segment before `start` that holds a commit, or else the first of those that lead up to it.
@@ -55,65 +59,115 @@ struct WalDirectory {
         return at;
     }
   }
-};
 
-Result<WalDirectory> Survey(Disk& disk, const Path& directory) {
-  std::optional<WalLayout> layout;
-  Timeline newest = 1;
-  for (const std::string& name : TRY(disk.List(directory))) {
-    Timeline timeline = 0;
-    std::from_chars(name.data(), name.data() + std::min<size_t>(name.size(), 8), timeline, 16);
-    if (name == HistoryName(timeline)) newest = std::max(newest, timeline);
-    if (layout || name.size() != kSegmentNameSize ||
-        name.find_first_not_of("0123456789ABCDEF") != std::string::npos)
-      continue;
-    std::array<uint8_t, sizeof(WalLayout)> fields{};
-    TRY(TRY(disk.Open(directory / name, Disk::Mode::kRead))->Read(offsetof(PageHeader, layout), fields));
-    const auto found = std::bit_cast<WalLayout>(fields);
-    if (std::has_single_bit(found.segment_bytes) && std::has_single_bit(found.page_bytes) &&
-        found.page_bytes <= 1 << 16 && found.segment_bytes >= 1 << 20) {
-      layout = found;
-    }
-  }
-  if (!layout)
-    return Fail(directory.string() + " holds no WAL segments", "give a directory of uncompressed WAL files");
-  const std::string history = newest == 1 ? "" : TRY(disk.ReadFile(directory / HistoryName(newest)));
-  return WalDirectory{disk, directory, *layout, TRY(ParseTimelineHistory(newest, history))};
-}
-
-}  // namespace
-
-Result<> FrameWalFiles(Disk& disk, const Path& directory, const Interval& range, RunWriter writer,
-                       WallTime time, const std::function<Result<>(const Frame&)>& emit) {
-  const WalDirectory wal = TRY(Survey(disk, directory));
-  const WalLayout& layout = wal.layout;
-  const Lsn start = layout.SegmentStart(range.lower());
-  if (start < 2 * Lsn{layout.segment_bytes}) return Fail("pgdiode never ships a cluster's first WAL segment");
-  LogCutter cutter(layout, TRY(wal.AnchorSegment(start)), {}, start);
-  Timeline noted = 0;
-  std::string segment;
-  while (cutter.record_end() < range.upper()) {
+  // Gives the cutter what comes next, up to `goal` or the end of a segment or a timeline.
+  Result<> Feed(LogCutter& cutter, Lsn goal) {
     const Lsn at = cutter.received();
-    const TimelineSpan span = SpanHolding(wal.spans, at);
-    const Lsn segment_end = layout.SegmentStart(at) + layout.segment_bytes;
-    if (at % layout.segment_bytes == 0) segment = TRY(wal.Read(at));
-    // Past the range, go gently: only the record that spans its end is wanted, and the WAL may end soon
-    // after.
-    const Lsn goal = at < range.upper() ? std::min(range.upper(), at + kPiece) : at + 8 - at % 8;
+    const TimelineSpan span = SpanHolding(spans, at);
+    const Lsn first = layout.SegmentStart(at);
+    if (at == first) segment = TRY(Read(at));
     std::optional<Lsn> tail;
     const auto note_switch = [&](const WalRecord& record) {
       if (RecordHeader{.info = record.info, .rmid = record.rmid}.SwitchesSegment())
         ForEachPart(layout, record, [&](Lsn part, size_t size) { tail = part + size; });
     };
-    TRY(cutter.Add(
-        span.timeline,
-        AsBytes(segment).subspan(at % layout.segment_bytes, std::min({goal, segment_end, span.end}) - at),
-        note_switch));
-    if (const Lsn first = layout.SegmentStart(at);
-        tail && !IsSoundTail(layout, AsBytes(segment), *tail - first)) {
-      return Fail(fmt::format("{} is damaged after its last record", wal.PathOf(first).string()),
+    const Lsn end = std::min({goal, first + layout.segment_bytes, span.end});
+    TRY(cutter.Add(span.timeline, AsBytes(segment).subspan(at - first, end - at), note_switch));
+    if (tail && !IsSoundTail(layout, AsBytes(segment), *tail - first)) {
+      return Fail(fmt::format("{} is damaged after its last record", PathOf(first).string()),
                   "put a sound copy in its place");
     }
+    return {};
+  }
+};
+
+Result<WalDirectory> Survey(Disk& disk, const Path& directory, const std::optional<ShippedLog>& shipped,
+                            Lsn end) {
+  std::optional<WalLayout> layout;
+  std::set<Timeline> timelines;
+  std::vector<std::string> names = TRY(disk.List(directory));
+  std::ranges::sort(names, std::greater());
+  for (const std::string& name : names) {
+    if (name.size() != kSegmentNameSize || name.find_first_not_of("0123456789ABCDEF") != std::string::npos)
+      continue;
+    Timeline timeline = 0;
+    std::from_chars(name.data(), name.data() + 8, timeline, 16);
+    timelines.insert(timeline);
+    if (layout) continue;
+    std::array<uint8_t, sizeof(WalLayout)> fields{};
+    TRY(TRY(disk.Open(directory / name, Disk::Mode::kRead))->Read(offsetof(PageHeader, layout), fields));
+    const auto found = std::bit_cast<WalLayout>(fields);
+    if (std::has_single_bit(found.segment_bytes) && std::has_single_bit(found.page_bytes) &&
+        found.page_bytes <= 1 << 16 && found.segment_bytes >= 1 << 20 &&
+        (!shipped || found.system_id == shipped->system_id)) {
+      layout = found;
+    }
+  }
+  if (!layout) {
+    return Fail(directory.string() + " holds no WAL segments of this plant",
+                "give a directory of uncompressed WAL files");
+  }
+  if (!shipped && timelines.size() > 1) {
+    return Fail(directory.string() + " holds several timelines, and this sender has shipped none of them",
+                "start the sender, and export once it ships");
+  }
+  Timeline timeline = shipped ? shipped->timeline : *timelines.begin();
+  // The archive may be that of a primary from before the last failover.
+  if (shipped && !disk.Exists(directory / HistoryName(timeline))) {
+    if (const auto next = TRY(shipped->point_from(end))) timeline = next->timeline;
+  }
+  const std::string history = timeline == 1 ? "" : TRY(disk.ReadFile(directory / HistoryName(timeline)));
+  return WalDirectory{disk, directory, *layout, TRY(ParseTimelineHistory(timeline, history))};
+}
+
+// Reads from `from` on, record by record, until the WAL is proven to be that which was shipped at or after
+// `end`.
+Result<> ProveShipped(WalDirectory& wal, Lsn from, Lsn end, const ShippedLog& shipped) {
+  LogCutter reader(wal.layout, from, {}, UINT64_MAX);
+  const auto read_to = [&](Lsn goal) -> Result<LogPoint> {
+    while (reader.received() < goal) TRY(wal.Feed(reader, goal));
+    return reader.hasher().point(SpanHolding(wal.spans, goal - 1).timeline);
+  };
+  for (Lsn next = end; const auto point = TRY(shipped.point_from(next)); next = point->lsn + 1) {
+    Kinship kinship = Kinship::kUnproven;
+    // The point's own segment may not have been archived yet.
+    if (const Lsn first = wal.layout.SegmentStart(point->lsn - 1); first >= next)
+      kinship = CompareAcross(TRY(read_to(first)), *point);
+    if (kinship == Kinship::kUnproven) kinship = Compare(TRY(read_to(point->lsn)), *point);
+    if (kinship == Kinship::kSame) return {};
+    if (kinship == Kinship::kDiffers) {
+      return Fail(
+          fmt::format("the WAL in {} is not what the sender shipped before {}", wal.directory.string(),
+                      FormatLsn(point->lsn)),
+          "another server, such as a restored backup, may have written there. Give the plant's own files");
+    }
+  }
+  return Fail(
+      fmt::format("the sender has shipped nothing from {} on that proves these files to be the plant's",
+                  FormatLsn(end)),
+      "export once it has shipped a commit from there on, or give an earlier --to");
+}
+
+}  // namespace
+
+Result<> FrameWalFiles(Disk& disk, const Path& directory, const Interval& range,
+                       const std::optional<ShippedLog>& shipped, RunWriter writer, WallTime time,
+                       const std::function<Result<>(const Frame&)>& emit) {
+  WalDirectory wal = TRY(Survey(disk, directory, shipped, range.upper()));
+  const WalLayout& layout = wal.layout;
+  const Lsn start = layout.SegmentStart(range.lower());
+  if (start < 2 * Lsn{layout.segment_bytes}) return Fail("pgdiode never ships a cluster's first WAL segment");
+  const Lsn from = TRY(wal.AnchorSegment(start));
+  // First, since even a draft that is cut short can be imported.
+  if (shipped) TRY(ProveShipped(wal, from, range.upper(), *shipped));
+  LogCutter cutter(layout, from, {}, start);
+  Timeline noted = 0;
+  while (cutter.record_end() < range.upper()) {
+    const Lsn at = cutter.received();
+    const TimelineSpan span = SpanHolding(wal.spans, at);
+    // Past the range, go gently: only the record that spans its end is wanted, and the WAL may end soon
+    // after.
+    TRY(wal.Feed(cutter, at < range.upper() ? std::min(range.upper(), at + kPiece) : at + 8 - at % 8));
 
     const bool last = cutter.received() == span.end || cutter.record_end() >= range.upper();
     while (cutter.Full(writer) || (last && cutter.Ready())) {

@@ -7,10 +7,20 @@
 
 namespace pgdiode {
 
-// Makes frames that cover `range` from PostgreSQL's own WAL files, in an archive or in pg_wal, on the newest
-// timeline there. The digest needs the WAL segment before the range too, and its anchor needs
-// those back to the last commit.
-Result<> FrameWalFiles(Disk& disk, const Path& directory, const Interval& range, RunWriter writer,
-                       WallTime time, const std::function<Result<>(const Frame&)>& emit);
+// What a sender knows of the history that it ships.
+struct ShippedLog {
+  uint64_t system_id = 0;
+  Timeline timeline = 0;  // The latest.
+  // The nearest point at or after a position, if it knows of any.
+  std::function<Result<std::optional<LogPoint>>(Lsn)> point_from;
+};
+
+// Makes frames that cover `range` from PostgreSQL's own WAL files, in an archive or in pg_wal. Other servers
+// may have written there too, so the files must first be proven to lead on to WAL that was `shipped`. If
+// none ever was, they must all be of one timeline. The digest needs the WAL segment before the range too, and
+// its anchor needs those back to the last commit.
+Result<> FrameWalFiles(Disk& disk, const Path& directory, const Interval& range,
+                       const std::optional<ShippedLog>& shipped, RunWriter writer, WallTime time,
+                       const std::function<Result<>(const Frame&)>& emit);
 
 }  // namespace pgdiode

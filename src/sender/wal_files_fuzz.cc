@@ -14,6 +14,7 @@ WalHistory MakeWal() {
   WalHistory wal(kLayout);
   wal.SwitchSegment();
   for (size_t bytes = 1; bytes < 20'000; bytes *= 3) wal.Append(WalHistory::kHeap, Bytes(bytes, 7));
+  wal.Append(WalHistory::kTransaction, Bytes(8, 7));
   return wal;
 }
 
@@ -32,9 +33,15 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const auto file = disk.Open(kLayout.FileName(1, start), Disk::Mode::kWrite).value();
     CHECK(file->Write(0, bytes) && file->Write(kLayout.segment_bytes - 1, Bytes(1)));
   }
+  std::optional<ShippedLog> shipped;
+  if (const Timeline timeline = in.U8() % 3; timeline > 0) {
+    shipped = {kSystem, timeline, [](Lsn from) -> Result<std::optional<LogPoint>> {
+                 return from <= wal.end() ? std::optional(wal.PointAt(wal.end())) : std::nullopt;
+               }};
+  }
   std::optional<Lsn> next;
   std::ignore =
-      FrameWalFiles(disk, "", Interval(kFrom, kFrom + 1 + in.U16()),
+      FrameWalFiles(disk, "", Interval(kFrom, kFrom + 1 + in.U16()), shipped,
                     RunWriter(1, {kMinSymbolSize, 4}, PlantSigner()), kNoon, [&](const Frame& frame) {
                       CHECK(next.value_or(frame.header().start) == frame.header().start);
                       next = frame.header().end;

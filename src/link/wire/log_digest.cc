@@ -61,6 +61,17 @@ Kinship Compare(const LogPoint& a, const LogPoint& b) {
                                                                           : Kinship::kUnproven;
 }
 
+Kinship CompareAcross(const LogPoint& end, const LogPoint& next) {
+  return Compare({end.timeline, end.lsn, {end.digest.current}, AnchorAfter(end)},
+                 {end.timeline, end.lsn, {next.digest.previous}, {.earlier = next.anchor.earlier}});
+}
+
+Anchor AnchorAfter(const LogPoint& end) {
+  if (end.anchor.here) return {.earlier = LogDigest::Hash{}};
+  if (!end.anchor.earlier) return {};
+  return {.earlier = Anchor::Chained(*end.anchor.earlier, end.digest.previous)};
+}
+
 LogHasher::LogHasher(const WalLayout& layout, Lsn start, const LogDigest::Hash& previous)
     : layout_(layout),
       position_(start),
@@ -103,10 +114,7 @@ void LogHasher::Learn(const std::optional<LogDigest::Hash>& earlier) {
 LogDigest LogHasher::digest() const { return {previous_, LogDigest::HashOf(current_)}; }
 
 Anchor LogHasher::NextAnchor() const {
-  if (position_ < segment_end_) return anchor_;
-  if (anchor_.here) return {.earlier = LogDigest::Hash{}};
-  if (!anchor_.earlier) return {};
-  return {.earlier = Anchor::Chained(*anchor_.earlier, previous_)};
+  return position_ < segment_end_ ? anchor_ : AnchorAfter({.digest = {previous_}, .anchor = anchor_});
 }
 
 }  // namespace pgdiode

@@ -61,6 +61,10 @@ enum class Kinship {
 };
 
 Kinship Compare(const LogPoint& a, const LogPoint& b);
+// The same, as of the end of a segment, for a point there and one anywhere in the next.
+Kinship CompareAcross(const LogPoint& end, const LogPoint& next);
+// The anchor with which the next segment begins, from the point at the end of one.
+Anchor AnchorAfter(const LogPoint& end);
 
 // Computes the digest and its anchor as WAL goes by.
 class LogHasher {

@@ -8,56 +8,41 @@
 namespace pgdiode {
 namespace {
 
-// Hashes the passages of one WAL segment. Each goes on from the segment's start, or from a hash that an
-// earlier one left at its first position.
-class SegmentHasher {
- public:
-  explicit SegmentHasher(std::span<const Hashed> segment) {
-    for (const Passage& passage : segment) marks_.insert({passage.start, passage.end});
+constexpr Timeline kAnyTimeline = 1;  // The digests cover each page's.
+
+// How far the WAL of one history has been read, with the means by which a mirror reads it.
+struct Reading {
+  // `wal` is the first of a segment, if the digests say so.
+  Reading(const FrameHeader& header, ByteView wal, WalProver before = {})
+      : hasher(HasherFor(header, wal)), prover(std::move(before)) {}
+
+  // Bytes that are not WAL hold no commit, wherever they are taken to lie.
+  static LogHasher HasherFor(const FrameHeader& header, ByteView wal) {
+    const auto layout = LayoutOfSegment(header.start, wal);
+    if (layout && layout->segment_bytes > 0 && layout->SegmentStart(header.start) == header.start)
+      return {*layout, header.start, header.digest.previous};
+    return {{.segment_bytes = 1 << 30}, 0, header.digest.previous};
   }
 
-  // False if the frame is not what its digest says.
-  bool Add(Hashed& passage, const FrameHeader& header, ByteView wal) {
-    if (header.start == passage.start) Begin(passage, header, wal);
-    if (!hash_) return true;
-    Lsn at = header.start;
-    for (auto mark = marks_.upper_bound(at); mark != marks_.end() && *mark <= header.end; at = *mark++) {
-      hash_->Add(wal.subspan(at - header.start, *mark - at));
-      passage.hashes[*mark] = LogDigest::HashOf(*hash_);
-      left_.emplace(*mark, *hash_);
-    }
-    hash_->Add(wal.subspan(at - header.start));
-    if (LogDigest::HashOf(*hash_) == header.digest.current) return true;
-    hash_.reset();
-    return false;
+  LogPoint PointAt(Lsn lsn) const {
+    return {kAnyTimeline, lsn, hasher.digest(), {hasher.point(kAnyTimeline).anchor.here}};
+  }
+  bool LeadsTo(const FrameHeader& header, ByteView wal) const {
+    LogHasher after = hasher;
+    after.Add(wal);
+    return after.digest() == header.digest;
   }
 
- private:
-  void Begin(Hashed& passage, const FrameHeader& header, ByteView wal) {
-    const auto leads_here = [&](const Sha256& before) {
-      Sha256 after = before;
-      after.Add(wal);
-      if (LogDigest::HashOf(after) != header.digest.current) return false;
-      hash_.emplace(before);
-      passage.hashes[passage.start] = LogDigest::HashOf(before);
-      return true;
-    };
-    hash_.reset();
-    auto [left, end] = left_.equal_range(passage.start);
-    while (left != end && !leads_here(left->second)) ++left;
-    passage.adrift = left == end && !leads_here(Sha256());
-  }
-
-  std::set<Lsn> marks_;
-  std::multimap<Lsn, Sha256> left_;
-  std::optional<Sha256> hash_;
+  LogHasher hasher;
+  WalProver prover;
 };
 
-Result<> ReadPassage(Disk& disk, Hashed& passage, SegmentHasher& hasher, const Advance& advance) {
+// Gives `take` each frame that ends after `from`, while it returns true.
+using TakeFrame = std::function<Result<bool>(const FrameHeader&, const Frame::Opened&, const Path&)>;
+Result<> ReadPassage(Disk& disk, const Passage& passage, Lsn from, const Advance& advance,
+                     const TakeFrame& take) {
   Lsn at = passage.start;
   Bytes bytes;
-  WalProver prover;
-  Result<> sound;
   for (const Span& span : passage.spans) {
     bytes.resize(span.to - span.from);
     auto file = disk.Open(*span.path, Disk::Mode::kRead);
@@ -70,88 +55,191 @@ Result<> ReadPassage(Disk& disk, Hashed& passage, SegmentHasher& hasher, const A
       if (!frame || frame->header().start != at)
         return Fail(span.path->string() + " changed while it was being read");
       const FrameHeader& header = frame->header();
-      const auto opened = frame->Open();
-      if (!opened || !hasher.Add(passage, header, opened->content)) {
-        return Fail(
-            fmt::format("{}: the frame at {} is signed, but {}", span.path->string(), FormatLsn(at),
-                        opened ? "its digest is not that of the WAL up to there" : "cannot be unpacked"));
-      }
-      if (sound) sound = prover.Add(header.timeline, at, opened->content);
       at = header.end;
-      if (opened->notes.earlier)
-        std::tie(passage.earlier, passage.earlier_until) = std::pair(opened->notes.earlier, at);
       offset += span.padded ? header.place.bytes() : size;
+      if (at <= from) continue;
+      const auto opened = frame->Open();
+      if (!opened) {
+        return Fail(fmt::format("{}: the frame at {} is signed, but cannot be unpacked", span.path->string(),
+                                FormatLsn(header.start)));
+      }
+      if (!TRY(take(header, *opened, *span.path))) return {};
     }
     advance(bytes.size());
   }
-  if (sound) return {};
-  return Fail(fmt::format("run {} is signed, but holds {}", FormatRun(passage.run), sound.error().message));
+  return {};
 }
 
-enum class Meeting { kAgree, kDiffer, kUnknown };
+// Reads the passages of one WAL segment. Each goes on from the segment's start, or from where an earlier one
+// had got to at its first position.
+class SegmentReader {
+ public:
+  SegmentReader(Disk& disk, WalSegment segment, const WalSegments& all) : disk_(disk), all_(all) {
+    for (const Passage& passage : segment) marks_.insert({passage.start, passage.end});
+  }
+
+  void Read(Hashed& passage, const Advance& advance) {
+    std::optional<Reading> reading;
+    Result<> sound;
+    passage.points[passage.end] = {kAnyTimeline, passage.end, passage.digest};
+    const auto take = [&](const FrameHeader& header, const Frame::Opened& opened,
+                          const Path& path) -> Result<bool> {
+      if (opened.notes.earlier) passage.earlier = opened.notes.earlier;
+      if (header.start == passage.start) reading = Begin(passage, header, opened.content);
+      if (!reading) return true;
+      for (Lsn at = header.start; at < header.end;) {
+        const Lsn mark = *marks_.upper_bound(at);
+        const ByteView wal =
+            ByteView(opened.content).subspan(at - header.start, std::min(mark, header.end) - at);
+        reading->hasher.Add(wal);
+        if (sound) sound = reading->prover.Add(header.timeline, at, wal);
+        if ((at += wal.size()) < mark) break;
+        passage.points[mark] = reading->PointAt(mark);
+        left_.emplace(mark, *reading);
+      }
+      if (reading->hasher.digest() == header.digest) return true;
+      return Fail(
+          fmt::format("{}: the frame at {} is signed, but its digest is not that of the WAL up to there",
+                      path.string(), FormatLsn(header.start)));
+    };
+    if (const auto read = ReadPassage(disk_, passage, 0, advance, take); !read)
+      return damage.push_back(read.error().message);
+    if (!sound) return NoteRot(passage, sound.error());
+    if (reading) FinishRecord(passage, reading->prover);
+  }
+
+  std::vector<std::string> damage;
+
+ private:
+  std::optional<Reading> Begin(Hashed& passage, const FrameHeader& header, ByteView wal) {
+    auto [left, end] = left_.equal_range(passage.start);
+    while (left != end && !left->second.LeadsTo(header, wal)) ++left;
+    Reading reading = left != end ? left->second : Reading(header, wal);
+    if ((passage.adrift = left == end && !reading.LeadsTo(header, wal))) return std::nullopt;
+    passage.points[passage.start] = reading.PointAt(passage.start);
+    return reading;
+  }
+
+  // If `last` ends its segment, follows the record that is open there through every passage that goes on.
+  void FinishRecord(const Passage& last, const WalProver& prover) {
+    struct Step {
+      LogDigest::Hash previous;
+      Lsn at = 0;
+      WalProver prover;
+      std::optional<Reading> within;  // Unless `at` is the segment's start.
+    };
+    std::vector<Step> steps{{last.digest.current, last.end, prover}};
+    while (!steps.empty()) {
+      const Step step = std::move(steps.back());
+      steps.pop_back();
+      const auto segment = all_.find({last.system_id, step.previous});
+      if (segment == all_.end() || !step.prover.Awaits(last.end)) continue;
+      for (const Passage& next : segment->second) {
+        if (next.start > step.at || next.end <= step.at || !followed_.emplace(&next, step.at).second)
+          continue;
+        std::optional<Reading> reading = step.within;
+        Lsn at = step.at;
+        const auto take = [&](const FrameHeader& header, const Frame::Opened& opened,
+                              const Path&) -> Result<bool> {
+          const ByteView wal = ByteView(opened.content).subspan(at - header.start);
+          if (!reading) reading.emplace(header, wal, step.prover);
+          reading->hasher.Add(wal);
+          if (reading->hasher.digest() != header.digest) return false;
+          if (const auto sound = reading->prover.Add(header.timeline, at, wal); !sound)
+            NoteRot(next, sound.error());
+          at = header.end;
+          return reading->prover.Awaits(last.end);
+        };
+        // Whatever else is wrong with it is found with its own segment.
+        std::ignore = ReadPassage(
+            disk_, next, at, [](uint64_t) {}, take);
+        if (at < next.end) continue;
+        steps.push_back({next.digest.previous, at, reading->prover, reading});
+        steps.push_back({next.digest.current, at, reading->prover});
+      }
+    }
+  }
+
+  void NoteRot(const Passage& passage, const Error& rot) {
+    damage.push_back(fmt::format("run {} is signed, but holds {}", FormatRun(passage.run), rot.message));
+  }
+
+  Disk& disk_;
+  const WalSegments& all_;
+  std::set<Lsn> marks_;
+  std::multimap<Lsn, Reading> left_;
+  std::set<std::pair<const Passage*, Lsn>> followed_;
+};
+
+std::optional<LogPoint> PointOf(const Hashed& passage, Lsn at) {
+  const auto found = passage.points.find(at);
+  if (found == passage.points.end()) return std::nullopt;
+  LogPoint point = found->second;
+  point.anchor.earlier = passage.earlier;
+  return point;
+}
 
 // `later` begins within `earlier`, or at its end.
-Meeting CompareDigests(const Hashed& earlier, const Hashed& later, Lsn at) {
-  const auto verdict = [](bool same) { return same ? Meeting::kAgree : Meeting::kDiffer; };
-  if (earlier.digest.previous != later.digest.previous)
-    return verdict(earlier.end == later.start && earlier.digest.current == later.digest.previous);
-  if (earlier.end == later.end) return verdict(earlier.digest == later.digest);
-  if (earlier.hashes.contains(at) && later.hashes.contains(at))
-    return verdict(earlier.hashes.at(at) == later.hashes.at(at));
-  if (earlier.hashes.contains(later.start) && later.adrift) return Meeting::kDiffer;
-  return earlier.run == later.run ? Meeting::kAgree : Meeting::kUnknown;
+Kinship Meet(const Hashed& earlier, const Hashed& later, Lsn at) {
+  auto one = PointOf(earlier, at);
+  const auto other = PointOf(later, at);
+  Kinship kinship = Kinship::kUnproven;
+  if (earlier.digest.previous != later.digest.previous) {
+    if (earlier.end != later.start) return Kinship::kDiffers;
+    // No commit is found in a segment whose start is missing, but the next one's frames tell of it.
+    one->anchor.here |= later.earlier == LogDigest::Hash{};
+    kinship = CompareAcross(*one, *PointOf(later, later.end));
+  } else if (one && other) {
+    kinship = Compare(*one, *other);
+  } else if (!earlier.adrift && later.adrift && earlier.points.contains(later.start)) {
+    kinship = Kinship::kDiffers;
+  }
+  // One run is one history.
+  return kinship == Kinship::kUnproven && earlier.run == later.run ? Kinship::kSame : kinship;
 }
 
-// Equal digests prove one history only if they reach back to a commit.
-Meeting Compare(const Hashed& first, const Hashed& second, Lsn at) {
-  const Meeting digests = CompareDigests(first, second, at);
-  if (digests != Meeting::kAgree || first.run == second.run) return digests;
-  const auto beyond_digest = [&](const Hashed& passage) {
-    return passage.earlier && *passage.earlier != LogDigest::Hash{} && passage.earlier_until >= at;
-  };
-  const bool same_segment = first.digest.previous == second.digest.previous;
-  if (!first.earlier || !second.earlier)
-    return beyond_digest(second) || (same_segment && beyond_digest(first)) ? Meeting::kUnknown : digests;
-  const bool same = same_segment
-                        ? first.earlier == second.earlier
-                        : !beyond_digest(second) ||
-                              second.earlier == Anchor::Chained(*first.earlier, first.digest.previous);
-  return same ? Meeting::kAgree : Meeting::kDiffer;
+// Frames that do not give their anchor may have it from the segment before: from a commit there, or else
+// from their own run, since another's word for it is what has to be proven.
+void Inherit(const Hashed& before, Hashed& passage) {
+  if (passage.earlier || before.adrift) return;
+  const LogPoint end = *PointOf(before, before.end);
+  if (end.anchor.here || before.run == passage.run) passage.earlier = AnchorAfter(end).earlier;
 }
 
 }  // namespace
 
-std::vector<std::string> HashSegment(Disk& disk, std::span<Hashed> segment, const Advance& advance) {
-  SegmentHasher hasher(segment);
-  std::vector<std::string> damage;
-  for (Hashed& passage : segment) {
-    if (const auto read = ReadPassage(disk, passage, hasher, advance); !read)
-      damage.push_back(read.error().message);
-  }
-  return damage;
+std::vector<std::string> HashSegment(Disk& disk, WalSegment segment, const WalSegments& all,
+                                     const Advance& advance) {
+  SegmentReader reader(disk, segment, all);
+  for (Hashed& passage : segment) reader.Read(passage, advance);
+  return std::move(reader.damage);
 }
 
 void CompareRuns(std::vector<Hashed> passages, Findings& findings) {
   std::ranges::sort(passages, {},
                     [](const Hashed& p) { return std::tie(p.system_id, p.start, p.end, p.run); });
-  std::map<std::pair<RunId, RunId>, std::pair<Meeting, Join>> meetings;  // The first that settles it.
+  std::map<std::pair<RunId, RunId>, std::pair<Kinship, Join>> meetings;  // The first that settles it.
   std::list<const Hashed*> open;
-  for (const Hashed& later : passages) {
+  std::multimap<LogDigest::Hash, const Hashed*> by_end;
+  for (Hashed& later : passages) {
+    for (auto [before, end] = by_end.equal_range(later.digest.previous); before != end; ++before)
+      Inherit(*before->second, later);
+    by_end.emplace(later.digest.current, &later);
     open.remove_if([&](const Hashed* p) { return p->system_id != later.system_id || p->end < later.start; });
     for (const Hashed* earlier : open) {
       const Lsn at = std::min(earlier->end, later.end);
-      const Meeting meeting = Compare(*earlier, later, at);
+      const Kinship meeting = Meet(*earlier, later, at);
       const Join join{later.system_id, at, earlier->run, later.run};
       auto& [known, where] =
           meetings.try_emplace(std::minmax(join.one, join.other), meeting, join).first->second;
       // Agreement at one position covers this WAL segment and the one before, so it settles an earlier doubt.
-      if (known != Meeting::kDiffer && meeting != known) std::tie(known, where) = std::pair(meeting, join);
+      if (known != Kinship::kDiffers && meeting != known) std::tie(known, where) = std::pair(meeting, join);
     }
     open.push_back(&later);
   }
   for (const auto& [runs, found] : meetings) {
-    if (found.first == Meeting::kDiffer) findings.forks.push_back(found.second);
-    if (found.first == Meeting::kUnknown) findings.unproven.push_back(found.second);
+    if (found.first == Kinship::kDiffers) findings.forks.push_back(found.second);
+    if (found.first == Kinship::kUnproven) findings.unproven.push_back(found.second);
   }
   for (auto* joins : {&findings.forks, &findings.unproven})
     std::ranges::sort(*joins, {}, [](const Join& join) { return std::tie(join.system_id, join.lsn); });

@@ -25,6 +25,7 @@ void Findings::Merge(const Findings& other) {
     for (const auto& [run, tally] : theirs.runs) ours.runs[run].Merge(tally);
   }
   for (const auto& [run, copy] : other.copies) {
+    copies[run].run = run;
     copies[run].facts.Merge(copy.facts);
     copies[run].held += copy.held;
   }
@@ -60,10 +61,7 @@ std::vector<std::string> Findings::Faults(const std::optional<Interval>& wanted)
     return join.system_id == latest.first && in_range(join.one) && in_range(join.other);
   };
   count(std::ranges::count_if(forks, within), "fork", "forks");
-  const auto inside = [&](const Join& join) {
-    return within(join) && (!wanted || (wanted->lower() < join.lsn && join.lsn < wanted->upper()));
-  };
-  count(std::ranges::count_if(unproven, inside), "join that cannot be proven", "joins that cannot be proven");
+  count(std::ranges::count_if(unproven, within), "join that cannot be proven", "joins that cannot be proven");
   return faults;
 }
 

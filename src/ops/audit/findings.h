@@ -51,7 +51,7 @@ struct Findings {
   std::map<Refusal, Tally> refused;
   std::vector<std::string> damage;
   std::vector<Join> forks;  // The two runs' WAL differs somewhere before `lsn`.
-  // The start of that WAL segment is not here, so the digests that would compare them cannot be computed.
+  // What is here of the two holds no commit that they share, or lacks the start of that WAL segment.
   std::vector<Join> unproven;
 
   void Merge(const Findings& other);

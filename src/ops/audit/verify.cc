@@ -86,23 +86,26 @@ Result<Findings> Verify(Disk& disk, const std::vector<Path>& paths, const Verifi
   }
 
   std::vector<Hashed> passages = Joined(std::move(found));
-  std::vector<std::span<Hashed>> segments;
+  WalSegments all;
   uint64_t left = 0;
   for (Hashed& passage : passages) {
-    if (segments.empty() || segments.back()[0].system_id != passage.system_id ||
-        segments.back()[0].digest.previous != passage.digest.previous) {
-      segments.emplace_back(&passage, 0);
-    }
-    segments.back() = {segments.back().data(), segments.back().size() + 1};
+    WalSegment& segment = all[{passage.system_id, passage.digest.previous}];
+    segment = {segment.empty() ? &passage : segment.data(), segment.size() + 1};
     for (const Span& span : passage.spans) left += span.to - span.from;
   }
   advance(size - std::min(size, left));  // Base copies and holes need no second reading.
+  std::vector<WalSegment> segments;
+  for (const auto& [name, segment] : all) segments.push_back(segment);
   // In the order of the log, which is how the files lie, and how a running node would evict them.
-  std::ranges::sort(segments, {}, [](std::span<Hashed> s) { return std::pair(s[0].system_id, s[0].start); });
+  std::ranges::sort(segments, {}, [](WalSegment s) { return std::pair(s[0].system_id, s[0].start); });
   std::vector<std::vector<std::string>> damage(segments.size());
   InParallel(segments.size(), threads,
-             [&](size_t i) { damage[i] = HashSegment(disk, segments[i], advance); });
-  for (const auto& some : damage) findings.damage.insert(findings.damage.end(), some.begin(), some.end());
+             [&](size_t i) { damage[i] = HashSegment(disk, segments[i], all, advance); });
+  std::set<std::string> told;  // The start of a segment is read with the one before, too.
+  for (const auto& some : damage) {
+    std::ranges::copy_if(some, std::back_inserter(findings.damage),
+                         [&](const std::string& text) { return told.insert(text).second; });
+  }
   CompareRuns(std::move(passages), findings);
   return findings;
 }

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
+#include "tests/fakes/wal_history.h"
 #include "tests/fixtures/audit_fixture.h"
 
 namespace pgdiode {
@@ -47,6 +48,58 @@ TEST(VerifyAnchorsTest, RunsWithEqualDigestsAndNoCommitAreJudgedByWhatCameEarlie
   EXPECT_STREQ(check({{1}}, {{2}}), "fork");
   EXPECT_STREQ(check({}, {{2}}), "unproven");
   EXPECT_STREQ(check({}, LogDigest::Hash{}), "same");
+  EXPECT_STREQ(check({}, {}), "unproven");
+}
+
+// WAL with records, in runs that know nothing of what came before them, as those of 0.1.0.
+class VerifyRecordsTest : public ::testing::Test, public Evidence {
+ protected:
+  Lsn Append(uint8_t rmid, size_t bytes) {
+    history.Append(rmid, Noise(bytes, history.end()));
+    return history.end();
+  }
+  Findings CheckRuns(const std::vector<Lsn>& ends, std::optional<Lsn> rotten = {}) {
+    Bytes bytes(history.begin());
+    ByteWriter(bytes).Raw(history.Read(history.begin(), history.end()));
+    if (rotten) bytes[*rotten] ^= 1;
+    const Path spool = fmt::format("/{}/spool", ++checks);
+    for (size_t i = 1; i < ends.size(); ++i)
+      Store(CutRun(i, bytes, ends[i - 1], ends[i], 1504, PlantSigner(), {}), spool);
+    return Check({spool});
+  }
+
+  WalHistory history{{kSystem, kWalSegment, 1024}};
+  int checks = 0;
+};
+
+TEST_F(VerifyRecordsTest, RunsAreOneLogOnlyIfTheyShareACommit) {
+  const Lsn committed = Append(WalHistory::kTransaction, 100);
+  const Lsn end = Append(WalHistory::kHeap, 4 * kWalSegment);
+  for (const Lsn joint : {committed, Lsn{2} * kWalSegment, Lsn{2} * kWalSegment + 800})
+    EXPECT_THAT(CheckRuns({kWalSegment, joint, end}).Faults({}), IsEmpty()) << joint;
+  for (const Lsn joint : {committed - 64, Lsn{3} * kWalSegment, Lsn{3} * kWalSegment + 800}) {
+    const Findings findings = CheckRuns({kWalSegment, joint, end});
+    EXPECT_THAT(findings.Faults({}), ElementsAre("1 join that cannot be proven")) << joint;
+    EXPECT_EQ(findings.Faults(Interval(joint - 1, joint + 1)), findings.Faults({}));
+  }
+}
+
+TEST_F(VerifyRecordsTest, RotIsFoundAnywhereInARecordThatCrossesSegmentsAndRuns) {
+  const Lsn start = Append(WalHistory::kTransaction, 100);
+  const Lsn end = Append(WalHistory::kHeap, 3 * kWalSegment);
+  for (const std::vector<Lsn>& ends :
+       {std::vector<Lsn>{kWalSegment, end},
+        {kWalSegment, start + 800, 2 * kWalSegment + 800, 3 * kWalSegment, end}}) {
+    EXPECT_THAT(CheckRuns(ends).damage, IsEmpty());
+    for (Lsn rotten = start + 100; rotten < end; rotten += 1024)
+      EXPECT_THAT(CheckRuns(ends, rotten).damage, ElementsAre(HasSubstr("fails its CRC"))) << rotten;
+  }
+}
+
+TEST_F(VerifyTest, AnUnprovenOverlapCountsThoughItEndsBeyondTheRange) {
+  Store(CutRun(1, wal, 0, 6'000, 500, PlantSigner(), {}));
+  Store(CutRun(2, wal, 2'000, 7'000, 500, PlantSigner(), {}));
+  EXPECT_THAT(Check().Faults(Interval(1'000, 5'000)), ElementsAre("1 join that cannot be proven"));
 }
 
 TEST_F(VerifyTest, RunsThatOverlapOrMeetAreOneLogHoweverTheyAreCut) {

@@ -172,10 +172,7 @@ def test_an_import_that_succeeds_resumes_the_mirror(start_lab, quota):
     promise(resumed, f"{imported.stdout}{imported.stderr}and then {mirror.status()['reason']}")
 
 
-@pytest.mark.parametrize(
-    "earlier_mb",
-    [4, pytest.param(100, marks=open_bug("export takes an earlier cluster's WAL for the range"))],
-)
+@pytest.mark.parametrize("earlier_mb", [4, 100])
 def test_a_receiver_exports_no_other_clusters_wal_for_a_gap(start_lab, earlier_mb):
     h = start_lab(commit, config={"sender": {"spool.quota_mb": 32}}, **SMALL).historian
     (mirror,), (receiver,) = h.mirrors, h.receivers
