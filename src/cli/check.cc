@@ -6,11 +6,36 @@
 
 #include "cli/commands.h"
 #include "cli/config_files.h"
+#include "sender/node/sender_node.h"
 
 namespace pgdiode {
 namespace {
 
 constexpr size_t kMostAtOnce = 128;  // A node that is down takes seconds to say so.
+
+Checklist JudgeTogether(const std::vector<Path>& files, const std::vector<Checkup>& checkups) {
+  Checklist found;
+  std::map<std::string, Path> claimed;
+  std::vector<Path> unstarted;  // Senders that run already may each have a process, and a rate, of their own.
+  std::vector<SpaceNeed> needs;
+  for (size_t i = 0; i < files.size(); ++i) {
+    for (const std::string& claim : checkups[i].claims) {
+      const Path& first = claimed.emplace(claim, files[i]).first->second;
+      if (first == files[i]) continue;
+      found.Add(Finding::kFailure, "config",
+                {fmt::format("{} and {} both have {}", first.string(), files[i].string(), claim),
+                 "give each node its own"});
+    }
+    if (!checkups[i].running) unstarted.push_back(files[i]);
+    if (checkups[i].space) needs.push_back(*checkups[i].space);
+  }
+  if (Result<> agreed = CheckAgreement(unstarted); !agreed) {
+    agreed.error().hint += ". If each is to have a process of its own, check them one at a time";
+    found.Expect(agreed, "config");
+  }
+  found.Add(JudgeSpace(needs));
+  return found;
+}
 
 Result<> Check(const std::vector<Path>& files) {
   CHECK(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR);
@@ -25,16 +50,14 @@ Result<> Check(const std::vector<Path>& files) {
     }
   }
   Checklist all;
-  std::vector<SpaceNeed> needs;
   for (size_t i = 0; i < files.size(); ++i) {
     const std::string text = checkups[i].found.Text();
     fmt::print("{}", files.size() > 1 ? fmt::format("{}\n{}\n", files[i].string(), text) : text);
     all.Add(checkups[i].found);
-    if (checkups[i].space) needs.push_back(*checkups[i].space);
   }
-  const Checklist space = JudgeSpace(needs);
-  all.Add(space);
-  fmt::print("{}\nFailed: {}. Warnings: {}. Nothing was changed.\n", space.Text(),
+  const Checklist together = JudgeTogether(files, checkups);
+  all.Add(together);
+  fmt::print("{}\nFailed: {}. Warnings: {}. Nothing was changed.\n", together.Text(),
              all.Count(Finding::kFailure), all.Count(Finding::kWarning));
   if (all.Count(Finding::kFailure) > 0) throw CLI::RuntimeError(1);
   return {};
