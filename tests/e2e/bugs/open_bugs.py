@@ -8,7 +8,6 @@ ALWAYS = {
     "test_a_takeover_does_not_hide_the_links_delay": "the delay is measured afresh, and mirrors say live on old data",
     "test_new_connections_through_pgbouncer_get_the_plants_new_time_zone": "PgBouncer keeps the first values that it saw",
     "test_a_renewal_to_a_certificate_that_libpq_cannot_use_locks_nobody_out": "it is adopted, with no warning",
-    "test_check_and_status_notice_files_that_cannot_run_together": "check passes them, and status shows the other node",
     "test_a_clone_that_is_heard_alone_is_not_served_as_the_plant": "nothing tells the clone from the plant",
     "test_a_patch_fits_after_a_database_has_moved": "the patch is refused",
     "test_a_cut_just_before_a_takeover_is_repaired": "the spare never repairs it",
