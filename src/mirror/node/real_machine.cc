@@ -53,8 +53,9 @@ Result<std::unique_ptr<Standby>> RealMachine::StartStandby(const Path& pgdata, c
   if (!for_readers) config.port = 0;
   if (for_readers) {
     config.peers = &siblings_;
-    config.wal_ahead = [this, system_id = branch.layout.system_id](const std::stop_token& stop) {
-      return std::make_unique<ReceiversWal>(config_, system_id, stop);
+    config.wal_ahead = [this, system_id = branch.layout.system_id,
+                        notes = pgdata.parent_path() / "revocations"](const std::stop_token& stop) {
+      return std::make_unique<ReceiversWal>(config_, system_id, notes, stop);
     };
   }
   return Standby::Start(config, TRY(ParseInventory(branch.inventory)), feed);

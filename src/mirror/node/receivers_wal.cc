@@ -8,10 +8,33 @@ constexpr int kWaitingShare = 10;
 
 }  // namespace
 
-ReceiversWal::ReceiversWal(const MirrorConfig& config, uint64_t system_id, const std::stop_token& stop)
-    : config_(config), system_id_(system_id) {
+ReceiversWal::ReceiversWal(const MirrorConfig& config, uint64_t system_id, Path notes,
+                           const std::stop_token& stop)
+    : config_(config), system_id_(system_id), notes_(std::move(notes)) {
   for (const Endpoint& receiver : config.receivers)
     sources_.push_back({ReceiverClient(receiver, *config.keys.channel, stop)});
+  // What a missing or damaged file held is found again, if a receiver has it.
+  const std::string text = RealDisk().ReadFile(notes_).value_or("");
+  for (ByteReader in(AsBytes(text)); in.ok() && !in.rest().empty();) {
+    if (std::optional<RightsReport> report = assembler_.Add(in.Sized())) rights_ = std::move(*report);
+  }
+  saved_ = std::make_shared<RightsReport>(rights_);
+  saver_ = StartThread("revocations", [this](const std::stop_token& end) {
+    while (Sleep(200ms, end)) Save();
+  });
+}
+
+ReceiversWal::~ReceiversWal() {
+  saver_ = {};
+  Save();
+}
+
+void ReceiversWal::Save() {
+  const std::shared_ptr<const RightsReport> wanted = wanted_.Get();
+  if (!wanted || wanted == saved_) return;
+  Bytes bytes;
+  for (const Bytes& piece : CutIntoPieces(*wanted)) ByteWriter(bytes).Sized(piece);
+  if (*wanted == *saved_ || RealDisk().ReplaceFile(notes_, AsText(bytes))) saved_ = wanted;
 }
 
 Result<Intervals> ReceiversWal::Survey() {

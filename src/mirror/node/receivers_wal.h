@@ -2,6 +2,8 @@
 
 #include <deque>
 
+#include "base/disk.h"
+#include "base/thread.h"
 #include "link/channel/client.h"
 #include "link/wire/rights_pieces.h"
 #include "ops/node/config.h"
@@ -12,11 +14,14 @@ namespace pgdiode {
 // Reads one cluster's WAL straight from the receivers, and keeps none. Where runs differ, the newest counts.
 class ReceiversWal final : public WalAhead {
  public:
-  ReceiversWal(const MirrorConfig& config, uint64_t system_id, const std::stop_token& stop);
+  // `notes` is the file for Remember().
+  ReceiversWal(const MirrorConfig& config, uint64_t system_id, Path notes, const std::stop_token& stop);
+  ~ReceiversWal() override;
 
   Result<Intervals> Survey() override;
   std::optional<WalFeed::Chunk> ReadFrom(Lsn from) override;
   RightsReport TakeRights() override { return std::exchange(rights_, {}); }
+  void Remember(const RightsReport& found) override { wanted_.Set(std::make_shared<RightsReport>(found)); }
 
  private:
   struct Source {
@@ -27,6 +32,7 @@ class ReceiversWal final : public WalAhead {
 
   // Fills `frames_`.
   Result<> Fetch(Source& source, Lsn from);
+  void Save();
 
   const MirrorConfig& config_;
   const uint64_t system_id_;
@@ -34,6 +40,10 @@ class ReceiversWal final : public WalAhead {
   std::deque<Frame> frames_;
   RightsAssembler assembler_;
   RightsReport rights_;
+  const Path notes_;
+  Guarded<std::shared_ptr<const RightsReport>> wanted_;
+  std::shared_ptr<const RightsReport> saved_;  // For Save().
+  std::jthread saver_;
 };
 
 }  // namespace pgdiode

@@ -32,6 +32,7 @@ struct Securable {
     kOutline = 'u',  // Who has any privilege on which object: all that shows of a database from outside.
     kLogin = 'l',
     kMemberships = 'm',  // Of the role `oid`.
+    kAltered = 'a',      // Only in a mirror's own notes: a commit has changed the role whose hash is `oid`.
     kEnd = 't',
   };
 

@@ -10,7 +10,7 @@ import pytest
 from small_labs import FOR_READERS, FOR_SHORTAGES, bring_up
 from steps import add_readings, ask, set_limit, within
 from story import wait_until_held
-from verdict import promise
+from verdict import open_bug, promise
 
 from lab import LabError, wait_for
 from lab.plant import drop_slot, recycle_wal
@@ -122,6 +122,42 @@ def test_a_restart_at_a_gap_does_not_let_a_dropped_reader_back_in(new_lab):
     span = answered[-1] - answered[0] if answered else 0
     saw = f"the dropped role, once refused, read the table {len(answered)} more times over {span:.1f} s"
     promise(not answered, saw)
+
+
+def halt_at_a_gap(new_lab, lost_sql):
+    lab = new_lab(FOR_READERS)
+    h = lab.historian
+    add_readings(h)
+    h.primary.sql("CREATE USER alice PASSWORD 'secret' IN ROLE pgdiode_readers")
+    bring_up(lab)
+    h.sender.stop()
+    drop_slot(h.primary)
+    h.primary.sql(lost_sql)
+    recycle_wal(h.primary)
+    h.sender.start()
+    h.mirrors[0].wait_for_state("halted", timeout=120)
+    return h
+
+
+def test_a_restart_with_no_receiver_does_not_let_a_revoked_reader_back_in(new_lab):
+    h = halt_at_a_gap(new_lab, "SELECT 1")
+    mirror = h.mirrors[0]
+    assert ask(mirror, **ALICE)[0] == 100
+    h.primary.sql("ALTER ROLE alice PASSWORD 'new'")
+    assert within(60, lambda: not ask(mirror, **ALICE)[0])
+    for receiver in h.receivers:
+        receiver.stop()
+    mirror.stop()
+    mirror.start()
+    assert within(60, lambda: ask(mirror)[0] == 100)
+    promise(not ask(mirror, **ALICE)[0], "whether the old password works again")
+
+
+@open_bug("the sender cannot see passwords, so only the lost WAL tells of the change")
+def test_a_password_that_was_changed_in_lost_wal_stops_working(new_lab):
+    mirror = halt_at_a_gap(new_lab, "ALTER ROLE alice PASSWORD 'new'").mirrors[0]
+    wait_for(lambda: "a password that was changed in it" in str(mirror.status()["warnings"]), "a warning", 60)
+    promise(not ask(mirror, **ALICE)[0], "whether the old password still works")
 
 
 def test_a_databases_owner_does_not_pass_the_guard_through_pg_database_owner(new_lab):

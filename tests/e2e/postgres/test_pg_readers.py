@@ -140,6 +140,7 @@ def test_a_frozen_mirror_does_not_go_on_saying_live(start_lab):
             return session.execute("SHOW pgdiode.state").fetchone()[0]
 
         for _ in range(2):
+            h.sync(PATIENCE)
             wait_for(lambda: state() == "live", "the mirror to be live")
             mirror.pause(children=False)
             frozen = time.monotonic()
@@ -148,8 +149,9 @@ def test_a_frozen_mirror_does_not_go_on_saying_live(start_lab):
                 with contextlib.suppress(psycopg.DataError):
                     session.execute("SELECT repeat('x', 4000)::int")
             wait_for(lambda: state() == "stale", "the mirror to be stale")
+            # One that has just thawed may have called the plant silent before it froze again.
+            wait_for(lambda: "pgdiode" in mirror.value("SHOW pgdiode.reason"), "a new session to say why")
             assert time.monotonic() - frozen < 3
-            assert "pgdiode" in mirror.value("SHOW pgdiode.reason")
             mirror.resume()
     assert_mirrored(h)
 

@@ -56,13 +56,14 @@ std::shared_ptr<const Revocations> Lookout::Tend(Lsn replayed) {
         ForgetUpTo(found.roles, replayed) + ForgetUpTo(found.memberships, replayed) +
         std::erase_if(found.rights, [&](const auto& entry) { return entry.second.at <= replayed; });
     if (std::exchange(shared.changed, false) || forgotten > 0)
-      published_ = std::make_shared<Revocations>(found);
+      shared.unsaved = published_ = std::make_shared<Revocations>(found);
   });
   return published_;
 }
 
 void Lookout::Run(const OpenWalAhead& open, const std::stop_token& stop) {
   const std::unique_ptr<WalAhead> wal = open(stop);
+  Note(wal->TakeRights());
   Spell holed;
   Spell failing;
   while (!stop.stop_requested()) {
@@ -81,8 +82,10 @@ void Lookout::Run(const OpenWalAhead& open, const std::stop_token& stop) {
       if (from && (whole || failing.Over(kRepairDue)))
         shared.changed |= !std::exchange(shared.found.looked, true);
     });
+    Save(*wal);
     begun_.Wait(seen, Now() + kPollInterval, stop);
   }
+  Save(*wal);
 }
 
 bool Lookout::Read(WalAhead& wal, const Intervals& held, Lsn from, const std::stop_token& stop) {
@@ -109,6 +112,14 @@ bool Lookout::Read(WalAhead& wal, const Intervals& held, Lsn from, const std::st
     }
   }
   return whole;
+}
+
+void Lookout::Save(WalAhead& wal) {
+  const auto found = shared_.With([](Shared& shared) { return std::exchange(shared.unsaved, {}); });
+  if (!found) return;
+  RightsReport notes = found->rights;
+  for (const auto& [role, at] : found->roles) notes[{0, Securable::kAltered, role}].at = at;
+  wal.Remember(notes);
 }
 
 // Records can be found only from a page's header on.
@@ -166,6 +177,10 @@ void Lookout::Note(RightsReport report) {
       shared.awaited.erase(shared.awaited.begin(), shared.awaited.upper_bound(end.mapped().at));
     }
     for (auto& [securable, holders] : report) {
+      if (securable.kind == Securable::kAltered) {
+        shared.found.roles[securable.oid] = holders.at;
+        continue;
+      }
       Holders& known = shared.found.rights[securable];
       if (holders.at >= known.at) known = std::move(holders);
     }

@@ -38,12 +38,14 @@ class Lookout {
     Lsn reported = 0;              // The end of the latest whole report.
     Revocations found;
     bool changed = false;
+    std::shared_ptr<const Revocations> unsaved;
     std::map<Lsn, Instant> awaited;  // Commits that no report covers yet, and when each was found.
   };
 
   void Run(const OpenWalAhead& open, const std::stop_token& stop);
   // Returns false if some of `held` could not be had.
   bool Read(WalAhead& wal, const Intervals& held, Lsn from, const std::stop_token& stop);
+  void Save(WalAhead& wal);
   void BeginAt(Lsn lsn);
   void Note(RightsReport report);
   void Scan(const WalFeed::Chunk& chunk);

@@ -55,6 +55,8 @@ class WalAhead {
   virtual std::optional<WalFeed::Chunk> ReadFrom(Lsn from) = 0;
   // What the sender has reported along with the chunks since the last call.
   virtual RightsReport TakeRights() = 0;
+  // Keeps what was found for the next start, whose first TakeRights() has it. It never waits for the disk.
+  virtual void Remember(const RightsReport& /*found*/) {}
 };
 using OpenWalAhead = std::function<std::unique_ptr<WalAhead>(const std::stop_token& stop)>;
 
