@@ -24,6 +24,17 @@ std::optional<Frame> WalkTo(File& file, SymbolRange from, uint64_t position) {
   return std::nullopt;
 }
 
+// The kernel takes the pages of a failed sync for clean, so no later sync writes them unless they are
+// changed.
+Result<> WriteAgain(File& file, const SymbolRange& place, const Path& path) {
+  const uint64_t offset = SymbolOffset(place.first, place.symbol_size);
+  Bytes symbols(place.bytes());
+  TRY(file.Read(offset, symbols));
+  const auto frame = FrameAt(place, symbols);
+  if (!frame) return Fail(path.string() + " has lost a frame that was not synced", "check the disk");
+  return file.Write(offset, frame->bytes());
+}
+
 }  // namespace
 
 std::vector<EarlierPass> EarlierPasses(const RunSummary& copy, const std::vector<RunSummary>& runs) {
@@ -80,7 +91,10 @@ Result<> Spool::Load(const SegmentId& id) {
   }
   // After a kill, these frames may be in the page cache alone.
   if (!found->empty()) Touch(id);
-  for (const FrameHeader& header : *found) AddFrame(header);
+  for (const FrameHeader& header : *found) {
+    AddFrame(header);
+    unsynced_[id].found.push_back(header.place);
+  }
   return {};
 }
 
@@ -156,6 +170,7 @@ Result<> Spool::Write(const SymbolRange& range, ByteView bytes, const FrameHeade
     if (index.symbol_size != range.symbol_size || index.Overlaps(range.first, range.end())) return {};
   }
   const bool existed = Find(id) != nullptr;
+  const uint64_t failed_syncs = failed_syncs_;
   const auto open = unsynced_.find(id);
   std::shared_ptr<File> file = open == unsynced_.end() ? nullptr : open->second.file;
   lock.unlock();
@@ -168,6 +183,9 @@ Result<> Spool::Write(const SymbolRange& range, ByteView bytes, const FrameHeade
   Touch(id);
   unsynced_[id].file = file;
   Grow(id, SymbolOffset(range.first, range.symbol_size), SymbolOffset(range.end(), range.symbol_size));
+  // That sync may have dropped these bytes too, and did not know of them.
+  if (written && failed_syncs_ != failed_syncs)
+    written = Fail("a sync failed while " + PathOf(id).string() + " was written", "check the disk");
   if (written && header) AddFrame(*header);
   return written;
 }
@@ -188,6 +206,7 @@ Result<> Spool::Sync() {
     if (synced && !directory_failed) continue;
     if (!synced) outcome = std::move(synced);
     lock.lock();
+    ++failed_syncs_;
     if (Find(id)) SetStretches(id, segment.before);
     if (unsynced_.contains(id)) unsynced_[id].before = segment.before;
     lock.unlock();
@@ -202,6 +221,9 @@ Result<> Spool::Sync() {
 Result<> Spool::SyncSegment(const SegmentId& id, const Unsynced& unsynced, const SegmentIndex& index) {
   if (!unsynced.file && !disk_.Exists(PathOf(id))) return {};
   const auto file = unsynced.file ? unsynced.file : TRY(disk_.Open(PathOf(id), Disk::Mode::kWrite));
+  for (const SymbolRange& place : unsynced.found) {
+    if (index.Holds(place.first, place.end())) TRY(WriteAgain(*file, place, PathOf(id)));
+  }
   TRY(file->Sync());
   TRY(WriteSegmentIndex(*file, index));
   return unsynced.stamped ? file->Sync() : Result<>();

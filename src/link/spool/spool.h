@@ -110,6 +110,7 @@ class Spool {
     std::shared_ptr<File> file;
     std::vector<Stretch> before;  // What the segment held when it was last synced.
     bool stamped = false;
+    std::vector<SymbolRange> found;  // Frames that another process wrote, and may not have synced.
   };
 
   Spool(Disk& disk, Path directory, Verifier verifier)
@@ -140,6 +141,7 @@ class Spool {
   std::map<RunId, Run> runs_;
   std::map<SegmentId, Unsynced> unsynced_;
   bool directory_changed_ = true;
+  uint64_t failed_syncs_ = 0;
   SegmentId scrubbed_;
 };
 

@@ -99,6 +99,78 @@ TEST_F(SpoolTest, AFailedSyncForgetsWhatWasNotDurableSoThatItIsWrittenAgain) {
   EXPECT_THAT(Readable(), ElementsAre(0, 1));
 }
 
+TEST_F(SpoolTest, WhatAFailedSyncLeftInTheCacheIsWrittenAgainAfterARestart) {
+  int found = 0;  // The kernel may keep those pages or not.
+  for (int round = 0; round < 20; ++round) {
+    disk.Restore({});
+    Reopen();
+    Put({0, 1, 2});
+    disk.SetFaults({.sync = 1});
+    ASSERT_FALSE(spool->Sync());
+    disk.SetFaults({});
+    Reopen();
+    ASSERT_TRUE(spool->Sync());
+    const std::vector<size_t> held = Readable();
+    found += !held.empty();
+    disk.CutPower(MemoryDisk::Unsynced::kForgotten);
+    Reopen();
+    ASSERT_EQ(Readable(), held) << "round " << round;
+    ASSERT_EQ(spool->damage(), 0) << "round " << round;
+  }
+  EXPECT_GT(found, 0);
+}
+
+TEST_F(SpoolTest, AFrameThatLeavesTheCacheBeforeItIsWrittenAgainIsForgotten) {
+  Put({0});
+  Reopen();
+  ASSERT_TRUE(disk.FlipBit(path, Offset(0) + 200));
+  EXPECT_FALSE(spool->Sync());
+  EXPECT_FALSE(spool->Holds(frames[0].header().place));
+  EXPECT_TRUE(spool->Sync());
+}
+
+TEST_F(SpoolTest, NoFrameIsHeldThatWasWrittenAsASyncFailed) {
+  // Runs `after_write` once, between a write and its return.
+  struct Interrupted final : File {
+    std::shared_ptr<File> file;
+    std::function<void()>* after_write = nullptr;
+    Result<> Read(uint64_t offset, MutableBytes out) override { return file->Read(offset, out); }
+    Result<> Write(uint64_t offset, ByteView bytes) override {
+      TRY(file->Write(offset, bytes));
+      if (*after_write) std::exchange(*after_write, {})();
+      return {};
+    }
+    Result<uint64_t> Size() override { return file->Size(); }
+    Result<> Sync() override { return file->Sync(); }
+  };
+  struct Interrupting final : Disk {
+    Disk* disk = nullptr;
+    std::function<void()> after_write;
+    Result<std::shared_ptr<File>> Open(const Path& path, Mode mode) override {
+      const auto file = std::make_shared<Interrupted>();
+      file->file = TRY(disk->Open(path, mode));
+      file->after_write = &after_write;
+      return file;
+    }
+    bool Exists(const Path& path) override { return disk->Exists(path); }
+    Result<std::vector<std::string>> List(const Path& path) override { return disk->List(path); }
+    Result<> MakeDirectories(const Path& path) override { return disk->MakeDirectories(path); }
+    Result<> Remove(const Path& path) override { return disk->Remove(path); }
+    Result<> Rename(const Path& from, const Path& to) override { return disk->Rename(from, to); }
+    Result<> SyncDirectory(const Path& path) override { return disk->SyncDirectory(path); }
+  } interrupting;
+  interrupting.disk = &disk;
+  spool = Spool::Open(interrupting, "/spool", PlantVerifier()).value();
+  Put({0});
+  interrupting.after_write = [&] {
+    disk.SetFaults({.sync = 1});
+    EXPECT_FALSE(spool->Sync());
+  };
+  EXPECT_FALSE(spool->Put(frames[1]));
+  EXPECT_FALSE(spool->Holds(frames[1].header().place));
+  spool.reset();
+}
+
 TEST_F(SpoolTest, AFrameThatDoesNotFitTheDiskIsNotHeld) {
   disk.SetFaults({.capacity = 0});
   EXPECT_EQ(spool->Put(frames[0]).error().code, kDiskFull);
