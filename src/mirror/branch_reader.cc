@@ -44,7 +44,11 @@ Result<std::optional<WalFeed::Chunk>> BranchReader::Read(Lsn from) {
     return std::nullopt;
   }
   const FrameHeader& header = frame->header();
-  CHECK(header.start <= from && header.end <= std::min(tip, leg->second));
+  CHECK(header.start <= from);
+  if (header.end > std::min(tip, leg->second)) {  // The legs may be a sibling's word.
+    return Fail(fmt::format("this mirror's record of its WAL does not fit the frame at {}", FormatLsn(from)),
+                "run `pgdiode reseed`");
+  }
   std::optional<Bytes> bytes = cache_.With([&](Cache& cache) {
     cache.cursor = std::move(cursor);
     return cache.Take(header);

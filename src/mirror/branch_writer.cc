@@ -9,6 +9,19 @@ constexpr size_t kMaxLegs = 1024;
 // Replay should begin on a batch while the rest is being checked, and while its bytes are still in the cache.
 constexpr size_t kStepBytes = 256 << 10;
 
+// Whether a switch of segments comes before the tip, so that the rest of its segment holds no record.
+bool EndsInPadding(const Branch& branch, BranchReader& reader) {
+  const WalLayout& layout = branch.layout;
+  const Lsn tip = branch.tip.point.lsn;
+  RecordScanner scanner(layout, layout.SegmentStart(tip));
+  if (tip < scanner.position() + layout.page_bytes) return false;
+  while (scanner.position() < tip) {
+    const auto chunk = reader.Read(scanner.position()).value_or(std::nullopt);
+    if (!chunk || !scanner.Feed(chunk->bytes)) return false;
+  }
+  return scanner.Feed(Bytes(layout.page_bytes)).has_value();  // Only there can a page have no header.
+}
+
 }  // namespace
 
 void BranchWriter::Publish() {
@@ -42,6 +55,10 @@ Result<> BranchWriter::Recover() {
 }
 
 Result<bool> BranchWriter::Adopt(const Path& pgdata, Lsn end) {
+  // A standby that has replayed a switch counts the whole segment, though that run may never bring the rest.
+  if (const Lsn tip = branch_.tip.point.lsn;
+      end > tip && branch_.layout.SegmentStart(end - 1) < tip && EndsInPadding(branch_, parts_.reader))
+    end = tip;
   if (!TRY(parts_.keeper.Adopt(branch_, pgdata, end))) return false;
   // A damaged spool can leave the tip behind what the standby has been given. That came from the last run on
   // record, so no other may lead up to there.
