@@ -34,14 +34,17 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (!branch) return 0;
 
   MemoryDisk disk;
-  CHECK(Follower::Create(disk, "", *branch));
+  // One that is refused may still be found on a disk. Then it may be reported, but must crash nothing.
+  const bool taken =
+      Follower::Create(disk, "", *branch, PlantVerifier(), [] { return std::vector<Frame>(); }).has_value();
+  if (!taken) CHECK(Follower::Create(disk, "", *branch));
   auto follower = Follower::Open(disk, "", PlantVerifier()).value();
   static const std::vector<Frame> frames = TwoRuns();
   for (const uint8_t choice : in.rest().first(std::min<size_t>(in.rest().size(), 12))) {
     std::ignore = follower->Offer({frames[choice % frames.size()]});
     std::ignore = follower->Read(kFirstLsn + choice * 8, kStart - 1000h, {});
     follower->Next({}, {});
-    if (choice >= 192) CHECK(follower->Maintain(UINT64_MAX));
+    if (choice >= 192) CHECK(follower->Maintain(UINT64_MAX) || !taken);
     if (choice >= 224) follower = Follower::Open(disk, "", PlantVerifier()).value();
     CHECK(follower);
   }

@@ -1,5 +1,7 @@
 #include "mirror/branch_keeper.h"
 
+#include <spdlog/spdlog.h>
+
 namespace pgdiode {
 
 Branch BranchKeeper::Snapshot() {
@@ -13,11 +15,19 @@ Result<> BranchKeeper::Admit(const Branch& longer, bool new_run) {
   return record ? Record(longer) : Result<>();
 }
 
+Lsn BranchKeeper::Secure(Lsn from) {
+  // After a failure, Admit() and Save() try again, and report it for as long as it lasts.
+  if (from >= synced_ && !sync_failed_ && from < holdings_.With(std::mem_fn(&Holdings::tip))) {
+    if (const Result<> synced = Sync(); !synced) spdlog::error("{}", synced.error().Text());
+  }
+  return synced_;
+}
+
 Result<> BranchKeeper::Sync(const Branch& branch) {
   const std::lock_guard lock(syncing_);
   // A spool forgets the frames that it has failed to sync.
   const Lsn tip = branch.tip.point.lsn;
-  Lsn held = sync_failed_ ? synced_.load() : std::max<Lsn>(synced_, tip);
+  Lsn held = synced_;
   while (held < tip) {
     const auto [run, leg_end] = *branch.LegAt(held);
     const Intervals frames = spool_.Held(run);

@@ -10,6 +10,8 @@ Result<> Follower::Create(Disk& disk, const Path& directory, const Branch& branc
 
 Result<> Follower::Create(Disk& disk, const Path& directory, const Branch& branch, const Verifier& verifier,
                           const std::function<Result<std::vector<Frame>>()>& next) {
+  // Any other tip would be the sibling's word for WAL that has not been checked here.
+  if (branch.tip.point.timeline != 0) return Fail("its branch does not begin where its copy does");
   const auto spool = TRY(Spool::Open(disk, directory / "spool", verifier));
   for (auto frames = TRY(next()); !frames.empty(); frames = TRY(next())) {
     for (const Frame& frame : frames) {
@@ -93,6 +95,7 @@ Result<> Follower::Maintain(Lsn needed) {
   const Lsn drop_before = std::min(keep, keeper_.saved_tip());
   const Result<> tended = writer_.With([&](BranchWriter& writer) { return writer.Tend(drop_before); });
   const Result<> saved = keeper_.Save();
+  changed_.Notify();  // A reader may be waiting out a failed sync.
   for (const RunSummary& run : spool_->Runs()) {
     for (const SegmentId& id : spool_->Segments(run.run)) {
       const uint64_t stop = spool_->Index(id).stop();
@@ -107,7 +110,8 @@ Result<std::optional<WalFeed::Chunk>> Follower::Read(Lsn from, Instant deadline,
   holdings_.With([&](Holdings& held) { held.read_to = from; });
   for (;;) {
     const uint64_t seen = changed_.count();
-    auto chunk = TRY(reader_.Read(from));
+    // What a power cut took could not be compared with the plant's next history, so nobody may have seen it.
+    auto chunk = from < Secure(from) ? TRY(reader_.Read(from)) : std::nullopt;
     if (chunk || stop.stop_requested() || Now() >= deadline) return chunk;
     changed_.Wait(seen, deadline, stop);
   }

@@ -34,6 +34,8 @@ class Follower final : public FrameSink, public WalFeed {
   std::string History(Timeline timeline) override;
   Result<std::optional<Chunk>> Read(Lsn from, Instant deadline, std::stop_token stop) override;
   Result<> Sync() override { return keeper_.Sync(); }
+  // As in BranchKeeper. Read() keeps to it by itself.
+  Lsn Secure(Lsn from) { return keeper_.Secure(from); }
 
   // Call about once a second. Saves the tip, and drops the WAL that is over a segment older than `needed`.
   Result<> Maintain(Lsn needed);

@@ -82,6 +82,27 @@ TEST_F(FollowerTest, WhatTheStandbyHoldsBeyondTheTipComesOnlyFromTheRunOnRecord)
   EXPECT_EQ(Offer(forgotten), 3000);
 }
 
+TEST_F(FollowerTest, AnyRunMayBringThePaddingAfterASwitchThatTheStandbyHasReplayed) {
+  const Lsn page = original.layout().page_bytes;
+  plant.SwitchSegment();
+  const Lsn start = plant.flushed() - kFirstLsn;
+  plant.Fill(5 * page);
+  plant.Commit();
+  plant.SwitchSegment();
+  plant.Fill(5000);
+  const Lsn end = start + kWalSegment;
+  const auto reach = [&](Lsn held, Lsn in_files) {
+    Begin(NewBranch(1));
+    Offer(Cut(1, 0, held, 30'000));
+    Reopen();
+    EXPECT_TRUE(Adopts(in_files));
+    return Offer(Cut(2, start, end + 5000, 30'000));
+  };
+  EXPECT_EQ(reach(end - page, end - 7), end + 5000);
+  EXPECT_EQ(reach(end - page, end + 100), end - page);
+  for (const Lsn held : {start, start + page, start + 3 * page}) EXPECT_EQ(reach(held, end - 7), held);
+}
+
 TEST_F(FollowerTest, AStandbyIsAdoptedOnlyIfTheBranchHasItsRunAsFarAsItsFilesReach) {
   ASSERT_TRUE(Adopts(0));
   Offer(Cut(1, 0, 1000));
@@ -222,7 +243,8 @@ TEST_F(FollowerTest, ARunThatIsAlikeBackToNoCommitIsNotJoinedUntilThereIsOne) {
   const Lsn committed = plant.Commit() - kFirstLsn;
   plant.Import(5000);
   const auto bare = [&](RunId run, Lsn from, Lsn to) {
-    return CutLog(original, {.run = run}, Interval(kFirstLsn + from, kFirstLsn + to), 30'000, false);
+    const TestRun later{.run = run, .segment = 99};  // A symbol's name never has two contents.
+    return CutLog(original, later, Interval(kFirstLsn + from, kFirstLsn + to), 30'000, false);
   };
   Offer(Cut(1, 0, imported, 30'000));
   EXPECT_EQ(Offer(bare(2, imported, committed + 5000)), imported);
@@ -327,6 +349,7 @@ TEST_F(FollowerTest, AllThatAFailedSyncHasCostIsAskedForThoughTheStandbyMissedOn
   EXPECT_FALSE(follower->Sync());
   disk.SetFaults({});
   EXPECT_EQ(Feed(original, 1000), 1000);
+  EXPECT_FALSE(follower->Maintain(0));
   EXPECT_FALSE(follower->Offer({frames[1]}));
   EXPECT_EQ(follower->view().lost, kFirstLsn);
   EXPECT_TRUE(follower->Offer({frames[0]}));
@@ -342,7 +365,34 @@ TEST_F(FollowerTest, ANewRunIsDurableBeforeAnyOfItIsShown) {
   EXPECT_EQ(Feed(original), 3000);
 }
 
-TEST_F(FollowerTest, NoMoreThanTheBoundIsGivenOutUnsynced) {
+TEST_F(FollowerTest, WhatWasReadOutlastsAPowerCutSoAForkInsideItIsRefused) {
+  Offer(Cut(1, 0, 1000));
+  ASSERT_TRUE(follower->Maintain(0));
+  Offer(Cut(1, 0, 9000));
+  ASSERT_EQ(Feed(original), 9000);
+  disk.CutPower(MemoryDisk::Unsynced::kForgotten);
+  Fork(5000);
+  Reopen();
+  EXPECT_EQ(Offer(Cut(2, 0, 20'000)), 9000);
+  EXPECT_THAT(follower->view().foreign, ElementsAre(2));
+}
+
+TEST_F(FollowerTest, WalThatCannotBeSyncedIsNotRead) {
+  const std::vector<Frame> frames = Cut(1, 0, 2000);
+  Offer({frames[0]});
+  ASSERT_EQ(Feed(original), 1000);
+  Offer(frames);
+  disk.SetFaults({.sync = 1});
+  EXPECT_EQ(Feed(original), 1000);
+  EXPECT_EQ(follower->Secure(kFirstLsn + 1000), kFirstLsn + 1000);
+  disk.SetFaults({});
+  Offer(frames);
+  EXPECT_FALSE(follower->Maintain(0));  // It finds what the failure has cost.
+  Offer(frames);
+  EXPECT_EQ(Feed(original), 2000);
+}
+
+TEST_F(FollowerTest, NoMoreThanTheBoundIsTakenUnsynced) {
   const auto spool = Spool::Open(disk, "other", PlantVerifier()).value();
   Branch branch = NewBranch(1);
   Guarded<Holdings> holdings(Holdings{.branch = branch});
@@ -365,6 +415,7 @@ RC_GTEST_FIXTURE_PROP(FollowerTest, WhatWasSyncedStaysWhereverThePowerFails, (ui
       if (!follower->Offer({frame})) break;
       const auto next = random() % 4;
       if (next == 0 ? follower->Maintain(0).has_value() : next == 1 && follower->Sync()) synced = tip();
+      if (next == 2 && follower->Read(kFirstLsn + tip() - 1, {}, {}).value_or(std::nullopt)) synced = tip();
     }
     disk.CutPower();
     Reopen();
@@ -471,6 +522,24 @@ TEST_F(FollowerTest, AnOffshootFollowsTheSameLegsAsItsSibling) {
   EXPECT_EQ(Offer(first), 2000);
   EXPECT_EQ(Offer(second), 5000);
   EXPECT_EQ(Feed(original), 5000);
+}
+
+TEST_F(FollowerTest, ASiblingsBranchIsTakenOnlyIfItClaimsNoWalOfItsOwn) {
+  Offer(Cut(1, 0, 3000));
+  const auto taken = [&](const Branch& branch) {
+    return Follower::Create(disk, "other", branch, PlantVerifier(), [] { return std::vector<Frame>(); });
+  };
+  EXPECT_FALSE(taken(follower->branch()));
+  EXPECT_TRUE(taken(follower->branch().Offshoot(1, kFirstLsn + 10, kFirstLsn + 3000)));
+}
+
+TEST_F(FollowerTest, ALegThatEndsInsideAFrameIsAnError) {
+  Branch branch = NewBranch(1);
+  branch.legs.push_back({1, kFirstLsn + 700});
+  branch.tip.point.lsn += kWalSegment;
+  Begin(branch);
+  Offer(Cut(1, 0, kWalSegment + 1000));
+  EXPECT_FALSE(follower->Read(kFirstLsn, {}, {}));
 }
 
 TEST(BranchTest, OneThatCouldNotBeFollowedIsRefused) {

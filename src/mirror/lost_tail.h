@@ -4,8 +4,9 @@
 
 namespace pgdiode {
 
-// A power cut can take the last WAL of a branch after its standby has had it, and readers have seen it. This
-// decides what a database that has just started must still expect back. It does no I/O.
+// A spool that is damaged, or older than the standby's files, can lack the last WAL that the standby has had
+// and readers have seen. This decides what a database that has just started must still expect back. It does
+// no I/O.
 class LostTail {
  public:
   // `maybe_shown`: readers may have seen more of this branch than it has.

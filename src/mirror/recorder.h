@@ -40,7 +40,8 @@ class Recorder final : public FrameSink, public WalFeed {
   End end() override { return follower_.end(); }
   std::string History(Timeline timeline) override { return follower_.History(timeline); }
   Result<std::optional<Chunk>> Read(Lsn from, Instant deadline, std::stop_token stop) override;
-  Result<> Sync() override { return follower_.Sync(); }
+  // What can be read is synced, and replay must not wait for the rest.
+  Result<> Sync() override { return {}; }
   bool Awaits() override { return awaits_; }
 
  private:

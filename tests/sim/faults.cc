@@ -149,7 +149,6 @@ void Storm::OnHost(Fault fault, size_t index) {
   const auto ail = [&](const MemoryDisk::Faults& faults) {
     host.disk().SetFaults(faults);
     host.disk_ailed = true;
-    host.syncs_failed |= faults.sync > 0 || faults.dies_after != UINT64_MAX;
     Later(length, [&host] { host.disk().SetFaults({}); });
   };
   switch (fault) {

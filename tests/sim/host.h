@@ -34,7 +34,6 @@ class Host {
 
   bool disk_misreads = false;  // It has been known to return other than what was synced.
   bool disk_ailed = false;     // It has been full, or has failed calls.
-  bool syncs_failed = false;   // Those may have been syncs.
 
  protected:
   virtual Result<> Boot() = 0;

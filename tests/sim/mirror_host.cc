@@ -37,9 +37,7 @@ class MirrorHost::Model final : public Machine {
   Result<std::unique_ptr<Standby>> StartStandby(const Path& pgdata, const Branch& branch, WalFeed& feed,
                                                 bool /*for_readers*/) override {
     Database& database = host_.databases_.at(pgdata);
-    // A failed sync can take what was given and not yet synced, like a power cut.
-    const Lsn owed = host_.syncs_failed ? database.start + database.synced : database.end();
-    if (const Lsn tip = branch.tip.point.lsn; tip < owed && !host_.disk_misreads)
+    if (const Lsn tip = branch.tip.point.lsn; tip < database.end() && !host_.disk_misreads)
       world_.Violation("the standby holds WAL that the branch has forgotten: from {}", FormatLsn(tip));
     return std::make_unique<ModelStandby>(world_, host_.process(), database, feed);
   }
@@ -173,10 +171,6 @@ void MirrorHost::Halt() {
 void MirrorHost::LoseUnsynced() {
   Host::LoseUnsynced();
   memory_.Restore({});
-  for (auto& [pgdata, database] : databases_) {
-    world().rare[Rare::kUnsyncedWalLost] += database.wal.size() > database.synced;
-    database.wal.resize(database.synced);
-  }
 }
 
 std::function<void()> MirrorHost::SnapshotDisk() {

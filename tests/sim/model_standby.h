@@ -10,7 +10,6 @@ struct Database {
   Moment copy_end;            // The base copy holds changes up to here.
   Lsn start = 0;              // Of `wal`.
   Bytes wal;                  // All that it has been given.
-  size_t synced = 0;          // How much of that its files may depend on after a power cut.
   Lsn restart_point = start;  // Where replay begins, after a start or in a copy.
   size_t history = 0;         // One that the copy and `wal` both belong to.
   bool damaged = false;

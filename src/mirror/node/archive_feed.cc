@@ -11,7 +11,7 @@ ArchiveFeed::ArchiveFeed(const MirrorConfig& config, Follower& follower, const s
 Result<std::optional<WalFeed::Chunk>> ArchiveFeed::Read(Lsn from, Instant deadline, std::stop_token stop) {
   if (!frames_.empty() && frames_.front().header().start != from) frames_.clear();
   if (frames_.empty()) {
-    const Lsn tip = follower_.end().lsn;
+    const Lsn tip = follower_.Secure(from);
     if (from >= tip) {
       Sleep(deadline - Now(), stop);
       return std::nullopt;
