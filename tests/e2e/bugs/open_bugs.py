@@ -14,7 +14,6 @@ ALWAYS = {
     "test_repair_heeds_a_lowered_max_payload_bytes": "repair keeps the old size",
     "test_a_receiver_with_no_room_to_gather_a_segment_heals_or_halts_the_mirror": "the mirror is repairing for ever",
     "test_readers_are_served_while_a_mirrors_disk_is_low": "the mirror's own spool eats the reserve",
-    "test_a_failing_sync_is_not_blamed_on_a_reader": "the standby is killed after 12 s",
     "test_a_database_move_that_takes_over_ten_minutes_is_replayed": "the standby is restarted, and begins the copy again",
     "test_a_readers_open_cursors_do_not_crash_the_standby": "replay finds no free buffer, and dies",
     "test_a_slow_port_does_not_hold_up_the_other_fibre": "one thread writes to both, and blocks",
@@ -25,7 +24,6 @@ ALWAYS = {
 # These can be missed.
 RACES = {
     "test_one_frozen_mirror_does_not_silence_pgbouncer": "all logins wait for 15 s",
-    "test_a_row_that_was_shown_is_not_silently_lost_in_a_power_cut": "it was shown before anything was synced",
     "test_a_patch_fits_after_the_plant_has_crashed_in_create_index": "the patch is refused for the file that was left",
     "test_a_short_cut_is_repaired_while_the_sender_catches_up": "new frames evict the WAL that the receivers lack",
     "test_a_receiver_whose_disk_fills_once_goes_on_storing": "the spool gives its room to repair scratch until it is empty",
