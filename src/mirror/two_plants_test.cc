@@ -225,6 +225,20 @@ TEST_F(TwoPlantsTest, ACloneThatIsBehindInAllThingsIsNamedThoughEachOfTheOrigina
   EXPECT_EQ(health.cause, "two_plants");
 }
 
+TEST_F(TwoPlantsTest, ACloneThatPassesForAnEchoIsNotTakenAloneAndIsNamedOnceItCannotBeOne) {
+  EmptyCorporateSide();
+  Has(2, 0, 30'000);
+  Has(3, 40'000, kEnd);
+  lives[2] = 101;
+  errors[2] = -8s;
+  Pass(1400ms, {2, 3});
+  Pass(5s, {2});
+  EXPECT_EQ(Tip(), At(1, 1000));
+  Pass(5s, {2});
+  EXPECT_EQ(health.cause, "two_plants");
+  EXPECT_EQ(Tip(), At(1, 1000));
+}
+
 TEST_F(TwoPlantsTest, ACloneThatIsBarredStopsNothingAndIsNotTakenEvenAlone) {
   Has(2, 0, kEnd);
   Pass(2s, {1, 2});

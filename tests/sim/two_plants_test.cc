@@ -81,6 +81,15 @@ TEST(PinnedScenarioTest, TheCheckerKnowsAClonesRunFromItsFirstBeacon) {
   EXPECT_TRUE(simulation.world.excused) << simulation.world.violation;
 }
 
+// Every node loses its disk, hears the two for a second, and then only the clone.
+TEST(PinnedScenarioTest, ACloneThatPassedForAnEchoDoesNotBecomeThePlantByOutlastingIt) {
+  spdlog::set_level(spdlog::level::off);
+  Simulation simulation(Plan::FromSeed(33001472, /*clones_percent=*/100));
+  simulation.RunPlan();
+  EXPECT_TRUE(simulation.world.plan.clone_has_memory);
+  EXPECT_EQ(simulation.world.violation, "");
+}
+
 // Every beacon of the original that comes beside the clone's was made before the clone began.
 TEST(PinnedScenarioTest, ACloneThatStartsAfterTheOriginalsEndIsATakeoverHoweverLateThatIsHeard) {
   spdlog::set_level(spdlog::level::off);

@@ -97,7 +97,13 @@ bool Rivalry::HasCompany(const Voice& voice) const {
 // A sender that takes over in a known life is followed with no wait. Unless it is heard from its start,
 // though, the other's silence may have been the link's.
 bool Rivalry::SpeaksForThePlant(const Voice& voice, uint64_t sequence) const {
-  if (roll_.Vouched(voice.speaker.run) || voice.alone >= kBeaconsAlone) return true;
+  if (roll_.Vouched(voice.speaker.run)) return true;
+  // What passed for a late echo of the plant's past does not become its present by outlasting it.
+  const bool echo = std::ranges::any_of(voices_, [&](const auto& entry) {
+    const Voice& other = entry.second;
+    return &other != &voice && !Ignores(other) && other.SpeaksOver(voice) && Precedes(voice, other);
+  });
+  if (voice.alone >= kBeaconsAlone) return !echo;
   return roll_.KnowsLife(voice.speaker) && !voice.interrupted && !HasCompany(voice) &&
          (sequence <= kFirstBeacons || voice.alone >= 2);
 }
