@@ -23,9 +23,10 @@ constexpr auto kShutdownCheckInterval = 3s;
 // slot, and with that the removal of WAL and any shutdown. So a connection that is not read for this long is
 // broken.
 constexpr auto kBreakUnreadAfter = 15s;
+constexpr auto kPostgresEpoch = std::chrono::sys_days(std::chrono::year(2000) / 1 / 1);
+constexpr auto kClockLife = 10s;
 
 Bytes StatusMessage(Lsn written, Lsn flushed, bool wants_reply) {
-  constexpr auto kPostgresEpoch = std::chrono::sys_days(std::chrono::year(2000) / 1 / 1);
   Bytes message;
   ByteWriter out(message);
   out.U8('r');
@@ -285,13 +286,24 @@ Result<> Primary::YieldToShutdown(Instant now) {
   return {};
 }
 
+// A message that has waited for us shows too early a time, so the quickest of late counts.
+void Primary::NoteClock(WallTime sent, bool behind) {
+  const Instant now = Now();
+  const WallTime origin = sent - now.time_since_epoch();
+  if (origin < clock_origin_ && (now - clock_read_at_ < kClockLife || behind)) return;
+  clock_origin_ = origin;
+  clock_read_at_ = now;
+}
+
 Result<> Primary::TakeMessage(ByteView message) {
   last_heard_ = Now();
   ByteReader in(message);
   const uint8_t type = in.U8();
   const Lsn start = type == 'w' ? in.U64() : received_;
   server_end_ = std::max(server_end_, in.U64());
-  in.U64();  // The server's clock.
+  const auto sent = std::chrono::microseconds(static_cast<int64_t>(in.U64()));
+  if (abs(sent) < std::chrono::years(200))
+    NoteClock(kPostgresEpoch + sent, received_ + in.rest().size() < server_end_);
   if (type == 'k' && in.U8() != 0) status_due_ = Now();
   if (!in.ok() || (type != 'w' && type != 'k') || start != received_) {
     return replication_.Abandon({fmt::format("the primary sent a message of type {} for {} when {} was due",

@@ -52,6 +52,9 @@ class Primary {
   // When the server started, in microseconds. Every sender that it serves until it stops reads the same.
   uint64_t life() const { return replication_.life(); }
 
+  // The server's clock less Now(), as the stream last showed it. The epoch before its first message.
+  WallTime clock_origin() const { return clock_origin_; }
+
   // The date of the last event's `server_end`. It is renewed several times a second while all is well.
   Instant heard() const { return std::min(word_.as_of, last_heard_); }
 
@@ -91,6 +94,7 @@ class Primary {
   Result<> SendStatus(Instant now);
   Result<> YieldToShutdown(Instant now);
   Result<> TakeMessage(ByteView message);
+  void NoteClock(WallTime sent, bool behind);
   Result<> AwaitClearance(Instant deadline);
   StreamEvent Release();
   StreamEvent Event(StreamEvent::Kind kind) const;
@@ -113,6 +117,8 @@ class Primary {
   Lsn kept_ = 0;  // Where it is.
   Instant status_due_;
   Instant last_heard_;
+  WallTime clock_origin_;
+  Instant clock_read_at_;
   Instant shutdown_check_due_;
   std::future<bool> shutting_down_;
 };

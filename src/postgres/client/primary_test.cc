@@ -103,6 +103,17 @@ TEST_F(PrimaryTest, StreamsTheBytesOfTheWalFiles) {
   EXPECT_TRUE(files.starts_with(wal));
 }
 
+TEST_F(PrimaryTest, ItTellsTheServersTimeThoughMessagesWait) {
+  Start();
+  ASSERT_TRUE(ReadTo(Flushed(server)));
+  const WallTime before = primary.clock_origin();
+  EXPECT_LT(abs(before + Now().time_since_epoch() - WallNow()), 5s);
+  WriteWal(server, 1);
+  std::this_thread::sleep_for(300ms);
+  ASSERT_TRUE(ReadTo(Flushed(server)));
+  EXPECT_GE(primary.clock_origin(), before);
+}
+
 TEST_F(PrimaryTest, APausedStreamTellsOfNewWalGoesOnWhereItWasAndHoldsUpNoShutdown) {
   Start();
   WriteWal(server, 30);

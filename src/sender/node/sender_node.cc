@@ -24,6 +24,7 @@ class PrimarySource final : public LogSource {
   Timeline timeline() const override { return primary_.timeline(); }
   Lsn flushed() const override { return primary_.flushed(); }
   uint64_t life() const override { return primary_.life(); }
+  WallTime clock_origin() const override { return primary_.clock_origin(); }
   Result<Slot> EnsureSlot() override { return primary_.EnsureSlot(); }
   Result<std::string> History(Timeline timeline) override { return primary_.History(timeline); }
   Result<> ProveInService() override { return primary_.ProveInService(); }
