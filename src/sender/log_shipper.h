@@ -113,10 +113,10 @@ class LogShipper {
   Timeline timeline_ = 0;  // Of the WAL that is being read.
   Lsn stream_end_ = 0;     // From here on, another timeline's files must be asked for.
   std::optional<LogCutter> cutter_;
-  std::atomic<bool> waiting_ = false;
   std::optional<LogHasher> checker_;
   std::deque<LogPoint> checks_;  // Shipped points that the stream has yet to pass.
   bool heir_ = false;            // Only the segment in which the primary was promoted is left to compare.
+  std::atomic<bool> waiting_ = false;
 };
 
 }  // namespace pgdiode
