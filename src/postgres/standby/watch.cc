@@ -33,6 +33,7 @@ Watch::Watch(const StandbyConfig& config, const DataDirectory& directory, Postma
     : directory_(directory),
       server_(server),
       feed_(feed),
+      storage_(storage),
       file_copies_(file_copies),
       wake_(wake),
       stop_(std::move(stop)),
@@ -118,6 +119,10 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   faulty_.Set(!examined && !Passes(SetbackIn(examined.error())), began);
 
   if (!session_) early_.Describe(sample);
+  if (sample.activity == StallDetector::Activity::kAsleep && storage_.awaited())
+    sample.activity = StallDetector::Activity::kWaitingForSync;
+  syncing_.Set(sample.activity == StallDetector::Activity::kWaitingForSync);
+  sample.toiled = stalls_.slow() && effort_.HasGrown();
   sample.replayed = status_.replayed;
   const std::optional<std::string> stall = stalls_.Observe(sample, Now());
   status_.consistent = session_.has_value();
@@ -127,6 +132,9 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   if (const auto warning = audit_ ? audits_.warning() : shedder_.warning())
     status_.warnings.push_back(*warning);
   if (const auto warning = lock_room_.warning()) status_.warnings.push_back(*warning);
+  if (const auto warning = buffer_room_.warning()) status_.warnings.push_back(*warning);
+  if (syncing_.Over(5s))
+    status_.warnings.emplace_back("replay waits for the disk to sync the mirror's WAL: check that disk");
   if (rebuilds_.warning()) status_.warnings.push_back(*rebuilds_.warning());
   if (!progress.awaited.empty() && !audits_.warning() && !rebuilds_.warning())
     status_.warnings.push_back(fmt::format("replay waits for {}", progress.awaited));
@@ -221,6 +229,7 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   if (replayed > std::exchange(status_.replayed, replayed)) last_advance_ = Now();
   if (!row[2].empty()) status_.replayed_time = WallTime(TRY(ParseInteger(row[2])) * 1us);
   if (admitted_) TRY(lock_room_.Tend(*session_, replayed));  // Our other queries need room too.
+  TRY(buffer_room_.Tend(*session_));
   sample.activity = TRY(ReplayActivity());
   TRY(catalog_locks_.Tend(*session_, replayed));
   admitted_ |= orders.admit_at && (replayed >= *orders.admit_at || progress.IsOverAt(replayed));
@@ -360,7 +369,7 @@ Result<StallDetector::Activity> Watch::ReplayActivity() {
     to_end_ = 1;
     return StallDetector::Activity::kWorking;
   }
-  const ReplayWait wait = TRY(AskReplayWait(*session_));
+  const ReplayWait wait = TRY(AskReplayWait(*session_, storage_.awaited()));
   if (wait.activity == StallDetector::Activity::kWaitingForReader && stalls_.readers_overstay()) {
     // Twice as many go each round, until replay moves. A client that never finishes its login is deaf too.
     if (!TRY(EndDeafSessions(*session_, wait, to_end_))) TRY(gate_.EndOtherSessions(*session_));

@@ -8,10 +8,12 @@
 #include "postgres/standby/feed/wal_server.h"
 #include "postgres/standby/file_copy_guard.h"
 #include "postgres/standby/process/early_replay.h"
+#include "postgres/standby/process/replay_effort.h"
 #include "postgres/standby/process/spell.h"
 #include "postgres/standby/process/stall_detector.h"
 #include "postgres/standby/readers/adopter.h"
 #include "postgres/standby/readers/audit_guard.h"
+#include "postgres/standby/readers/buffer_room.h"
 #include "postgres/standby/readers/catalog_deadlocks.h"
 #include "postgres/standby/readers/catalog_locks.h"
 #include "postgres/standby/readers/lock_room.h"
@@ -86,6 +88,7 @@ class Watch {
   const DataDirectory& directory_;
   Postmaster& server_;
   WalFeed& feed_;
+  const Storage& storage_;
   FileCopyGuard& file_copies_;
   Signal& wake_;
   const std::stop_token stop_;
@@ -102,9 +105,11 @@ class Watch {
   RebuildGuard rebuilds_{audit_, wake_};
   Shedder shedder_;
   LockRoom lock_room_;
+  BufferRoom buffer_room_{storage_.board()};
   Lookout lookout_;
   StallDetector stalls_;
   EarlyReplay early_{directory_.path()};
+  ReplayEffort effort_{directory_.path()};
   std::unique_ptr<WalServer> wal_server_;  // Uses the guards above.
 
   std::string superuser_;
@@ -131,6 +136,7 @@ class Watch {
   Spell faulty_;  // It fails for a cause that does not pass by itself.
   Spell no_snapshot_;
   Spell looping_;
+  Spell syncing_;
   Instant last_advance_;
   std::optional<Restart> restart_;
   StandbyStatus status_;

@@ -11,6 +11,7 @@
 #include "postgres/replay/library/disk_watch.h"
 #include "postgres/replay/library/guesses.h"
 #include "postgres/replay/library/huge_pages.h"
+#include "postgres/replay/library/lock_waits.h"
 #include "postgres/replay/library/lookahead.h"
 
 namespace pgdiode::replay {
@@ -114,6 +115,7 @@ bool ProgramHas(const char* text) {
     stock_redo[id] = RmgrTable[id].rm_redo;
     RmgrTable[id].rm_redo = Redo;
   }
+  WaitForRoomForLocks();
 }
 
 }  // namespace

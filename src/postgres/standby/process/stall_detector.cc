@@ -20,6 +20,8 @@ std::optional<std::string> StallDetector::Observe(const Sample& sample, Instant 
   const bool could_go_on = !sample.streaming || (owing && sample.flushed >= stall_.due);
   // Its first walreceiver has libraries to read, from a disk that the start itself keeps busy.
   const bool starting = sample.streams == 0;
+  if (sample.toiled) stall_.working = {};
+  if (sample.activity == Activity::kWaitingForSync) return std::nullopt;
   if (sample.activity == Activity::kStopped) {
     stall_.stopped += elapsed;
   } else if (sample.activity == Activity::kWaitingForReader && !starting) {
@@ -37,7 +39,7 @@ std::optional<std::string> StallDetector::Observe(const Sample& sample, Instant 
   if (stall_.idle > 1500ms || stall_.asleep > 20s)
     return "the standby does not take the WAL that is ready for it";
   if (stall_.blocked > conflict_patience_ + 2s) return "a session that is in its way does not end";
-  if (stall_.working > 10min) return "one record has taken over 10 minutes";
+  if (stall_.working > 10min) return "it has done nothing on one record for 10 minutes";
   return std::nullopt;
 }
 

@@ -15,8 +15,9 @@ class StallDetector {
     kWorking,
     kWaitingForWal,
     kWaitingForReader,
-    kAsleep,   // For a cause that is unknown, since the standby does not answer yet.
-    kStopped,  // By a signal: the process that replays, or the one that receives.
+    kWaitingForSync,  // Of the mirror's own WAL, which no restart would hasten.
+    kAsleep,          // For a cause that is unknown, since the standby does not answer yet.
+    kStopped,         // By a signal: the process that replays, or the one that receives.
   };
   struct Sample {
     Activity activity = Activity::kWorking;
@@ -26,6 +27,7 @@ class StallDetector {
     Lsn flushed = 0;
     Lsn replayed = 0;
     uint64_t failed_reads = 0;  // Counts too.
+    bool toiled = false;        // As ReplayEffort has it.
   };
 
   explicit StallDetector(Duration conflict_patience) : conflict_patience_(conflict_patience) {}
@@ -35,6 +37,8 @@ class StallDetector {
 
   // Whether readers hold replay up although the server must have cancelled their queries by now.
   bool readers_overstay() const { return stall_.blocked > conflict_patience_ + 300ms; }
+  // Whether `toiled` is worth finding out.
+  bool slow() const { return stall_.working > 1min; }
 
  private:
   // Since replay last moved, or last had nothing to do.

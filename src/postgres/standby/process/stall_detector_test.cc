@@ -37,6 +37,13 @@ TEST(StallDetectorTest, ALongRecordOrASlowDiskGetsMinutes) {
             9min);
 }
 
+TEST(StallDetectorTest, ARecordThatIsBeingWorkedOnOrASyncGetsAnyTime) {
+  EXPECT_EQ(TimeToAlarm({.activity = Activity::kWorking, .record_end = 9, .flushed = 9, .toiled = true}),
+            kNever);
+  EXPECT_LT(TimeToAlarm({.activity = Activity::kWorking, .record_end = 9, .flushed = 9}), 11min);
+  EXPECT_EQ(TimeToAlarm({.activity = Activity::kWaitingForSync, .record_end = 9, .flushed = 9}), kNever);
+}
+
 TEST(StallDetectorTest, AStandbyThatSleepsBeforeItAnswersIsStuckOnlyIfItCouldGoOn) {
   EXPECT_LT(TimeToAlarm({.activity = Activity::kAsleep, .streaming = false}), 21s);
   EXPECT_LT(TimeToAlarm({.activity = Activity::kAsleep, .record_end = 9, .flushed = 9}), 21s);

@@ -56,7 +56,8 @@ Result<> LockRoom::Tend(Connection& session, Lsn replayed) {
     return shared;
   });
   const uint64_t credit = seen.wanted > 0 && seen.in_flight <= kMaxInFlight ? seen.wanted + kSpareCredit : 0;
-  if (credit == 0 && Now() < next_look_) return {};
+  // Replay may have found the table full after all, and be waiting for room.
+  if (credit == 0 && Now() < looked_ + (seen.in_flight > 0 ? kCreditLife : kLookInterval)) return {};
 
   const uint64_t needed = std::min(kMargin + seen.in_flight + credit, kMaxMeasured);
   if (const Result<Rows> taken = session.Query(kTakeLocks, {std::to_string(needed)}); !taken) {
@@ -64,7 +65,7 @@ Result<> LockRoom::Tend(Connection& session, Lsn replayed) {
     // Twice as many, since those that had to wait for room will want it too.
     if (TRY(Shed(session, 2 * needed))) return {};
   }
-  next_look_ = Now() + kLookInterval;
+  looked_ = Now();
   if (credit == 0) return {};
   shared_.With([&](Shared& shared) {
     shared.wanted = 0;

@@ -44,7 +44,7 @@ class LockRoom {
 
   Signal& wake_;
   Guarded<Shared> shared_;
-  Instant next_look_;
+  Instant looked_;
   Instant warn_until_;
 };
 

@@ -27,7 +27,7 @@ constexpr const char* kEndDeafSessions = R"(
 
 }  // namespace
 
-Result<ReplayWait> AskReplayWait(Connection& session) {
+Result<ReplayWait> AskReplayWait(Connection& session, bool storage_awaited) {
   const Rows rows = TRY(session.Query(kOwnProcesses));
   const bool at_disk =
       std::ranges::any_of(rows, [](const Row& row) { return row[1] != "walreceiver" && row[2] == "IO"; });
@@ -41,6 +41,10 @@ Result<ReplayWait> AskReplayWait(Connection& session) {
     const std::string& event = row[3];
     if (event == "RecoveryWalStream" || event == "RecoveryRetrieveRetryInterval") {
       wait.activity = Activity::kWaitingForWal;
+    } else if (storage_awaited && (type.empty() || type == "LWLock")) {
+      wait.activity = Activity::kWaitingForSync;
+    } else if (event == "ControlFile" || event == "BufferIO" || event == "BufferIo") {
+      wait.activity = Activity::kWorking;  // Whoever has that is at a disk, though it be a reader.
     } else if (type.empty()) {
       // Once its patience is over, replay naps between cancels, and reports no wait event at all.
       if (IsAsleep(pid)) wait.activity = Activity::kWaitingForReader;

@@ -12,7 +12,8 @@ struct ReplayWait {
 };
 
 // Any wait counts as one for a reader, unless it is known to be for WAL, a disk or an operator.
-Result<ReplayWait> AskReplayWait(Connection& session);
+// `storage_awaited` is from Storage.
+Result<ReplayWait> AskReplayWait(Connection& session, bool storage_awaited);
 
 // Whether it holds one of the plant's locks, on a relation whose OID is below that.
 Result<bool> ReplayHoldsLock(Connection& session, uint32_t below = UINT32_MAX);

@@ -31,6 +31,9 @@ class Storage {
   void Expect(Timeline timeline, Lsn from, Lsn until);
   void NoteReplayed(Lsn replayed) { replayed_ = replayed; }
 
+  // Whether a process of the server waits for us to sync or fetch WAL. It shows no wait event then.
+  bool awaited() const { return board_.asked != board_.answered; }
+
   // After a failure the server must be ended at once, and can complete no restartpoint meanwhile.
   Result<> Check() const { return write_back_.AwaitPieces(0, {}); }
 

@@ -155,6 +155,50 @@ TEST_F(StorageTest, NeitherPgControlNorTheManifestGetsAheadOfTheDurableWal) {
   EXPECT_TRUE(Eventually([&] { return manifest() != before; }));
 }
 
+TEST_F(StorageTest, ReplayThatWaitsForASyncIsNotStuckOnAReader) {
+  ASSERT_TRUE(Opens());
+  feed_->FailSyncs(true);
+  plant_.Sql("CREATE TABLE u (n int)");
+  plant_.Sql("DROP TABLE u");
+  const Lsn end = Ship();
+  EXPECT_TRUE(Reaches([](const StandbyStatus& status) {
+    EXPECT_FALSE(status.stuck);
+    return std::ranges::any_of(status.warnings, [](const std::string& warning) {
+      return warning.starts_with("replay waits for the disk");
+    });
+  }));
+  feed_->FailSyncs(false);
+  EXPECT_TRUE(Replays(end));
+}
+
+TEST_F(StorageTest, NoFileOfADroppedDatabaseGoesBeforePgControlHasPassedThatRecord) {
+  plant_.Sql("CREATE DATABASE old");
+  const Path directory =
+      config_.pgdata / "base" / plant_.Sql("SELECT oid FROM pg_database WHERE datname = 'old'");
+  Ship();
+  ASSERT_TRUE(Opens());
+  ASSERT_TRUE(Mirrors("CHECKPOINT"));
+  EXPECT_EQ(AskAsSuperuser("CHECKPOINT"), "");
+  const auto files = [&] {
+    std::vector<std::string> names = RealDisk().List(directory).value_or(std::vector<std::string>());
+    return std::ranges::count_if(names,
+                                 [](const std::string& name) { return !name.starts_with("pg_internal"); });
+  };
+  const auto before = files();
+  feed_->FailSyncs(true);
+  plant_.Sql("DROP DATABASE old");
+  const Lsn end = Ship();
+  ASSERT_TRUE(Reaches([&](const StandbyStatus& status) {
+    return files() < before || std::ranges::any_of(status.warnings, [](const std::string& warning) {
+             return warning.starts_with("replay waits for the disk");
+           });
+  }));
+  EXPECT_EQ(files(), before);
+  feed_->FailSyncs(false);
+  ASSERT_TRUE(Replays(end));
+  EXPECT_EQ(files(), 0);
+}
+
 TEST_F(StorageTest, TheStandbyDoesWithoutAMirrorThatIsFrozen) {
   ASSERT_TRUE(Opens());
   const std::string conninfo = standby_->private_conninfo();

@@ -45,6 +45,11 @@ struct StandbyBoard {
   // No reader begins a transaction before this nanosecond of CLOCK_MONOTONIC. 0 while it is their turn.
   std::atomic<int64_t> newcomers_wait_until;
   std::atomic<uint32_t> newcomers_let_in;  // Counts the times that such a wait has ended.
+
+  // Of the buffers, by a sample that sessions take as they read their commands.
+  static constexpr int64_t kPinsCountedEveryMs = 10;
+  std::atomic<uint32_t> pinned_percent;
+  std::atomic<int64_t> pins_counted_at;
 };
 
 // Waits while `word` is `value`, in any process, for less than a second.

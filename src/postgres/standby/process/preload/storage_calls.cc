@@ -116,7 +116,7 @@ bool HandOver(const char* path) {
 
 }  // namespace
 
-const StandbyBoard* BoardOfMirror() { return board; }
+StandbyBoard* BoardOfMirror() { return board; }
 
 int OpenInStorage(const char* path, int flags, unsigned mode) {
   const std::string_view name = path;

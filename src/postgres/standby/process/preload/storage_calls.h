@@ -6,7 +6,7 @@ namespace pgdiode {
 struct StandbyBoard;
 
 // Null in a server that no mirror has started.
-[[gnu::visibility("hidden")]] const StandbyBoard* BoardOfMirror();
+[[gnu::visibility("hidden")]] StandbyBoard* BoardOfMirror();
 
 [[gnu::visibility("hidden")]] int OpenInStorage(const char* path, int flags, unsigned mode);
 // Whether the server would only write the file, and nobody would miss it.

@@ -1,0 +1,82 @@
+// What a session does as it reads a command. For readers/turns.h, a reader's next transaction can be made to
+// wait. For readers/buffer_room.h, the pinned buffers are counted.
+#include <sys/socket.h>
+
+#include <cerrno>
+
+#include "board.h"
+#include "storage_calls.h"
+
+// PostgreSQL's own, which are the same in versions 14 to 18.
+extern "C" {
+[[gnu::weak]] extern int processing_mode asm("Mode");
+[[gnu::weak]] extern char* buffer_headers asm("BufferDescriptors");
+[[gnu::weak]] extern int buffer_count asm("NBuffers");
+[[gnu::weak]] extern void* client asm("MyProcPort");
+[[gnu::weak]] bool IsTransactionOrTransactionBlock();
+}
+
+namespace pgdiode {
+namespace {
+
+constexpr int kNormalProcessing = 2;  // Its login is over.
+
+bool IsSession() { return &client != nullptr && client != nullptr && processing_mode == kNormalProcessing; }
+
+int64_t Nanoseconds() {
+  timespec now{};
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  return now.tv_sec * 1'000'000'000 + now.tv_nsec;
+}
+
+void CountPins(StandbyBoard& board, int64_t now) {
+  // From storage/buf_internals.h.
+  constexpr int64_t kHeaderBytes = 64;
+  constexpr int64_t kStateOffset = 24;
+  constexpr uint32_t kPinsMask = (1 << 18) - 1;
+  constexpr int64_t kSamples = 100;
+  if (now < board.pins_counted_at + StandbyBoard::kPinsCountedEveryMs * 1'000'000) return;
+  board.pins_counted_at = now;
+  uint32_t pinned = 0;
+  for (int64_t sample = 0; sample < kSamples; ++sample) {
+    // One from each stretch, with no stride that a pattern of pins could share.
+    const int64_t buffer =
+        sample * buffer_count / kSamples + (now / 1000 + sample * sample) % (buffer_count / kSamples + 1);
+    const auto* state = reinterpret_cast<const uint32_t*>(
+        buffer_headers + buffer % buffer_count * kHeaderBytes + kStateOffset);
+    pinned += (__atomic_load_n(state, __ATOMIC_RELAXED) & kPinsMask) != 0;
+  }
+  board.pinned_percent = pinned;
+}
+
+// The mirror's own sessions come by a Unix-domain socket.
+bool IsReader(int socket) {
+  int domain = AF_UNIX;
+  socklen_t size = sizeof domain;
+  return getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0 && domain != AF_UNIX;
+}
+
+bool MayRead(int socket) {
+  StandbyBoard* board = BoardOfMirror();
+  if (board == nullptr || !IsSession()) return true;
+  const int64_t now = Nanoseconds();
+  CountPins(*board, now);
+  const uint32_t let_in = board->newcomers_let_in;
+  if (now >= board->newcomers_wait_until || IsTransactionOrTransactionBlock() || !IsReader(socket))
+    return true;
+  AwaitChange(board->newcomers_let_in, let_in, 100);
+  return false;
+}
+
+}  // namespace
+}  // namespace pgdiode
+
+// The C library's headers have declared the real name in their own way.
+extern "C" ssize_t Receive(int socket, void* data, size_t size, int flags) asm("recv");
+
+// A session that finds nothing to read attends to its signals, and tries again.
+extern "C" ssize_t Receive(int socket, void* data, size_t size, int flags) {
+  if (pgdiode::MayRead(socket)) return syscall(SYS_recvfrom, socket, data, size, flags, nullptr, nullptr);
+  errno = EAGAIN;
+  return -1;
+}
