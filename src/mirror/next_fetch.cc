@@ -43,10 +43,11 @@ std::optional<FetchRequest> NextFetch(Holdings& holdings, const Catalog& catalog
   const auto usable = [&](const RunSummary& run) {
     return holdings.MayContinue(run) && limit(run.run) > tip;
   };
-  // An older run stands in where the newest has a hole, or has fallen silent short of the plant's WAL.
+  // Another run stands in where the newest has a hole, or has fallen silent short of the plant's WAL, as an
+  // export that was made since then shows too.
   const auto stands_in = [&](const RunSummary& run, const RunSummary& newest) {
-    return !Holds(newest.held, tip) &&
-           (NextAbove(newest.held, tip) || (tip < runs.unfinished && run.facts.time >= runs.forked_at));
+    return !Holds(newest.held, tip) && (NextAbove(newest.held, tip) || run.facts.time > newest.facts.time ||
+                                        (tip < runs.unfinished && run.facts.time >= runs.forked_at));
   };
   const bool own_goes_on = limit(own) > tip;
   const RunSummary* best = own_goes_on ? catalog.Find(own) : nullptr;

@@ -4,7 +4,9 @@
 #include <charconv>
 #include <set>
 
+#include "postgres/client/archived_file.h"
 #include "postgres/client/timeline_history.h"
+#include "postgres/wal/native.h"
 #include "sender/log_cutter.h"
 
 namespace pgdiode {
@@ -12,6 +14,7 @@ namespace {
 
 constexpr size_t kSegmentNameSize = 24;
 constexpr size_t kPiece = 1 << 20;
+constexpr size_t kMaxHistoryBytes = 1 << 20;
 
 std::string HistoryName(Timeline timeline) { return fmt::format("{:08X}.history", timeline); }
 
@@ -40,13 +43,12 @@ struct WalDirectory {
 
   Result<std::string> Read(Lsn start) const {
     const Path path = PathOf(start);
-    if (!disk.Exists(path))
+    if (!FindArchived(disk, path))
       return Fail(path.string() + " is missing",
                   "the range's WAL files are needed, the one before them, and those up to the next WAL in "
                   "the sender's spool");
-    std::string bytes = TRY(disk.ReadFile(path, layout.segment_bytes));
-    if (bytes.size() != layout.segment_bytes)
-      return Fail(path.string() + " is cut short", "copy it again, uncompressed");
+    std::string bytes = TRY(ReadArchived(disk, path, layout.segment_bytes));
+    if (bytes.size() != layout.segment_bytes) return Fail(path.string() + " is cut short", "copy it again");
     return bytes;
   }
 
@@ -55,7 +57,7 @@ struct WalDirectory {
     for (Lsn at = start - layout.segment_bytes;; at -= layout.segment_bytes) {
       LogHasher hasher(layout, at, {});
       hasher.Add(AsBytes(TRY(Read(at))));
-      if (hasher.point(0).anchor.here || at == 0 || !disk.Exists(PathOf(at - layout.segment_bytes)))
+      if (hasher.point(0).anchor.here || at == 0 || !FindArchived(disk, PathOf(at - layout.segment_bytes)))
         return at;
     }
   }
@@ -87,16 +89,18 @@ Result<WalDirectory> Survey(Disk& disk, const Path& directory, const std::option
   std::set<Timeline> timelines;
   std::vector<std::string> names = TRY(disk.List(directory));
   std::ranges::sort(names, std::greater());
-  for (const std::string& name : names) {
+  for (const std::string& file : names) {
+    const std::string name = ArchivedName(file);
     if (name.size() != kSegmentNameSize || name.find_first_not_of("0123456789ABCDEF") != std::string::npos)
       continue;
     Timeline timeline = 0;
     std::from_chars(name.data(), name.data() + 8, timeline, 16);
     timelines.insert(timeline);
     if (layout) continue;
-    std::array<uint8_t, sizeof(WalLayout)> fields{};
-    TRY(TRY(disk.Open(directory / name, Disk::Mode::kRead))->Read(offsetof(PageHeader, layout), fields));
-    const auto found = std::bit_cast<WalLayout>(fields);
+    // The archiver may be writing it.
+    const std::string header = ReadArchived(disk, directory / name, sizeof(PageHeader)).value_or("");
+    if (header.size() < sizeof(PageHeader)) continue;
+    const auto found = LoadNative<WalLayout>(AsBytes(header), offsetof(PageHeader, layout));
     if (std::has_single_bit(found.segment_bytes) && std::has_single_bit(found.page_bytes) &&
         found.page_bytes <= 1 << 16 && found.segment_bytes >= 1 << 20 &&
         (!shipped || found.system_id == shipped->system_id)) {
@@ -105,7 +109,7 @@ Result<WalDirectory> Survey(Disk& disk, const Path& directory, const std::option
   }
   if (!layout) {
     return Fail(directory.string() + " holds no WAL segments of this plant",
-                "give a directory of uncompressed WAL files");
+                "give its WAL archive, or its pg_wal");
   }
   if (!shipped && timelines.size() > 1) {
     return Fail(directory.string() + " holds several timelines, and this sender has shipped none of them",
@@ -113,10 +117,11 @@ Result<WalDirectory> Survey(Disk& disk, const Path& directory, const std::option
   }
   Timeline timeline = shipped ? shipped->timeline : *timelines.begin();
   // The archive may be that of a primary from before the last failover.
-  if (shipped && !disk.Exists(directory / HistoryName(timeline))) {
+  if (shipped && !FindArchived(disk, directory / HistoryName(timeline))) {
     if (const auto next = TRY(shipped->point_from(end))) timeline = next->timeline;
   }
-  const std::string history = timeline == 1 ? "" : TRY(disk.ReadFile(directory / HistoryName(timeline)));
+  const std::string history =
+      timeline == 1 ? "" : TRY(ReadArchived(disk, directory / HistoryName(timeline), kMaxHistoryBytes));
   return WalDirectory{disk, directory, *layout, TRY(ParseTimelineHistory(timeline, history))};
 }
 
@@ -173,7 +178,7 @@ Result<> FrameWalFiles(Disk& disk, const Path& directory, const Interval& range,
     while (cutter.Full(writer) || (last && cutter.Ready())) {
       FrameNotes notes;
       if (std::exchange(noted, span.timeline) != span.timeline && span.timeline > 1) {
-        notes.history = TRY(disk.ReadFile(directory / HistoryName(span.timeline)));
+        notes.history = TRY(ReadArchived(disk, directory / HistoryName(span.timeline), kMaxHistoryBytes));
       }
       TRY(emit(TRY(cutter.Cut(writer, notes, time))));
     }

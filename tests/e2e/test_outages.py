@@ -1,7 +1,10 @@
 """An outage outlasts the sender's spool. The mirror halts, and an operator gets it going again."""
 
 import re
+import gzip
+import itertools
 import json
+import lzma
 import shutil
 
 import pytest
@@ -93,6 +96,22 @@ def test_export_and_import_end_a_halt(halted):
         receiver.wait_until(lambda status: len(status["spool"]["wal"]) == 1, "get the piece from its peer")
     wait_for_events(mirror, "build", "halt", "resume")
     wait_for_events(h.receivers[0], "import")
+
+
+def test_an_export_reads_a_compressed_archive(halted):
+    h, missing = halted
+    h.primary.sql("SELECT pg_switch_wal()")
+    archive = h.sender.site.home / "archive"
+    archive.mkdir()
+    ways = itertools.cycle([(".gz", gzip), (".xz", lzma), ("", gzip)])
+    segments = sorted((h.primary.home / "data/pg_wal").glob("?" * 24))
+    for segment, (suffix, codec) in zip(segments, ways):
+        fast = {"compresslevel": 1} if codec is gzip else {"preset": 0}
+        (archive / (segment.name + suffix)).write_bytes(codec.compress(segment.read_bytes(), **fast))
+    h.sender.site.hand_over(archive)
+    h.sender.run("export", *missing, "--wal-dir", archive, "--out", "gap.pgdiode")
+    h.receivers[0].run("import", "gap.pgdiode")
+    assert_mirrored(h)
 
 
 def test_reseed_ends_a_halt_and_the_old_data_is_served_until_then(halted):

@@ -5,6 +5,7 @@ import re
 import psutil
 import pytest
 from files_tools import PAGE, ask, file_of, fill, overwrite, settle
+from steps import lsn_number
 from story import (
     commit,
     during,
@@ -15,7 +16,7 @@ from story import (
     wait_until_sent,
     write,
 )
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import plant, wait_for
 from lab.disk import Snapshot
@@ -152,9 +153,7 @@ def test_the_sender_outlives_a_change_of_the_segment_size(start_lab, megabytes):
     wait_for_row(mirror, row)
 
 
-@pytest.mark.parametrize(
-    "quota", [256, pytest.param(64, marks=open_bug("a receiver evicts a large import as it comes"))]
-)
+@pytest.mark.parametrize("quota", [256, 64])
 def test_an_import_that_succeeds_resumes_the_mirror(start_lab, quota):
     config = {"sender": {"spool.quota_mb": 32}, "receiver": {"spool.quota_mb": quota}}
     h = start_lab(commit, config=config, primary_settings={"wal_keep_size": "1GB"}, **SMALL).historian
@@ -164,8 +163,12 @@ def test_an_import_that_succeeds_resumes_the_mirror(start_lab, quota):
     missing = outlast_the_spool(h, 128)
     with mirror.frozen():  # One that runs may fetch fast enough, if it has less than 1.3 GB to replay.
         imported = carry(h, missing)
-    if imported.returncode == 1 and "quota" in imported.stderr:
-        return  # To refuse it, and say why, will do.
+    while next_part := re.search(r"quota.*--from (\S+)", imported.stderr, re.DOTALL):
+        end = lsn_number(next_part[1])
+        mirror.wait_until(lambda status: lsn_number(status["received_lsn"]) >= end, "receive that part")
+        with mirror.frozen():
+            imported = h.receivers[0].run("import", "gap.pgdiode", "--from", next_part[1], check=False)
+    assert imported.returncode == 0
 
     row = commit(h)
     resumed = any(newest_row(mirror) == row for _ in during(30))
@@ -191,10 +194,7 @@ def test_a_receiver_exports_no_other_clusters_wal_for_a_gap(start_lab, earlier_m
     promise(exported.returncode == 1, f"the receiver lacks that WAL: {exported.stdout}{exported.stderr}")
 
 
-@pytest.mark.parametrize(
-    "source",
-    ["spool", pytest.param("files", marks=open_bug("a mirror waits for the run that it last heard"))],
-)
+@pytest.mark.parametrize("source", ["spool", "files"])
 def test_an_import_moves_the_mirror_while_the_fibre_is_cut(start_lab, source):
     h = start_lab(commit, **SMALL).historian
     (mirror,) = h.mirrors
