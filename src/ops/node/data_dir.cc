@@ -13,10 +13,18 @@ constexpr const char* kCommands = "commands";
 constexpr const char* kOwner = "owner";
 constexpr Duration kPatience = 10s;
 
-// Every node keeps small records of its own, which no stranger's file can be mistaken for.
-bool IsRecord(const Path& path) {
-  const Result<std::string> content = RealDisk().ReadFile(path, 16 << 20);
-  return content && UnwrapRecord(AsBytes(*content), path).value_or(std::nullopt);
+// Every node keeps small records, which no stranger's file can be mistaken for. One that has lost all its
+// files has only directories left.
+bool IsOurs(const Path& directory, const std::vector<std::string>& names) {
+  Disk& disk = RealDisk();
+  const auto is_record = [&](const std::string& name) {
+    const Result<std::string> content = disk.ReadFile(directory / name, 16 << 20);
+    return content && UnwrapRecord(AsBytes(*content), name).value_or(std::nullopt);
+  };
+  const auto is_directory = [&](const std::string& name) { return disk.List(directory / name).has_value(); };
+  const auto commands = disk.List(directory / kCommands);
+  return commands && (std::ranges::any_of(names, is_record) ||
+                      (commands->empty() && std::ranges::all_of(names, is_directory)));
 }
 
 // Whoever gives a command holds a lock on its file while waiting. One that was left behind must not take
@@ -68,9 +76,7 @@ Result<bool> VetDataDir(const NodeConfig& config) {
   std::vector<std::string> names = TRY(disk.List(directory));
   std::erase(names, "lost+found");
   std::erase(names, std::string(kOwner) + ".new");
-  const auto is_record = [&](const std::string& name) { return IsRecord(directory / name); };
-  if (!names.empty() && !disk.Exists(directory / kOwner) &&
-      !(disk.Exists(directory / kCommands) && std::ranges::any_of(names, is_record))) {
+  if (!names.empty() && !disk.Exists(directory / kOwner) && !IsOurs(directory, names)) {
     return Fail(directory.string() + " holds files that are not pgdiode's",
                 "use an empty directory. Nothing was changed");
   }
