@@ -62,18 +62,39 @@ Result<UdpOutlet> UdpOutlet::Open(const Endpoint& to) {
 }
 
 Result<> UdpOutlet::Send(std::span<const ByteView> datagrams) const {
+  Result<> outcome = Offer(datagrams);
+  while (!datagrams.empty()) {
+    Wait(std::array{this}, 1s);
+    if (auto sent = Offer(datagrams); outcome) outcome = std::move(sent);
+  }
+  return outcome;
+}
+
+Result<> UdpOutlet::Offer(std::span<const ByteView>& datagrams) const {
   Result<> outcome;
   while (!datagrams.empty()) {
     const auto batch = datagrams.first(BatchLength(datagrams));
-    datagrams = datagrams.subspan(batch.size());
-    if (batch.size() > 1 && SendTogether(batch)) continue;
+    if (batch.size() > 1 && SendTogether(batch)) {
+      datagrams = datagrams.subspan(batch.size());
+      continue;
+    }
     // Not every route can segment.
     for (const ByteView& datagram : batch) {
-      if (!SendTogether({&datagram, 1}) && outcome)
-        outcome = FailErrno("cannot send to " + name_, "check the link and its route");
+      if (!SendTogether({&datagram, 1})) {
+        if (errno == EAGAIN) return outcome;
+        if (outcome) outcome = FailErrno("cannot send to " + name_, "check the link and its route");
+      }
+      datagrams = datagrams.subspan(1);
     }
   }
   return outcome;
+}
+
+void UdpOutlet::Wait(std::span<const UdpOutlet* const> outlets, Duration patience) {
+  std::vector<pollfd> watched;
+  for (const UdpOutlet* outlet : outlets) watched.push_back({.fd = outlet->socket_.get(), .events = POLLOUT});
+  const timespec timeout{patience / 1s, patience % 1s / 1ns};
+  ppoll(watched.data(), watched.size(), &timeout, nullptr);
 }
 
 bool UdpOutlet::SendTogether(std::span<const ByteView> datagrams) const {
@@ -96,7 +117,7 @@ bool UdpOutlet::SendTogether(std::span<const ByteView> datagrams) const {
     const auto size = static_cast<uint16_t>(datagrams[0].size());
     std::memcpy(CMSG_DATA(item), &size, sizeof size);
   }
-  return sendmsg(socket_.get(), &message, 0) >= 0;
+  return sendmsg(socket_.get(), &message, MSG_DONTWAIT) >= 0;
 }
 
 Result<> UdpInlet::Suffices(size_t buffer_bytes) {

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/bytes.h"
+#include "base/clock.h"
 #include "base/net/endpoint.h"
 
 namespace pgdiode {
@@ -15,6 +16,12 @@ class UdpOutlet {
 
   // Sends the datagrams in order. A failure loses some of them, and the outlet stays usable.
   Result<> Send(std::span<const ByteView> datagrams) const;
+  // The same, but it never waits, and leaves in `datagrams` those for which the port has no room yet.
+  Result<> Offer(std::span<const ByteView>& datagrams) const;
+  // Until one of them has room.
+  static void Wait(std::span<const UdpOutlet* const> outlets, Duration patience);
+
+  const std::string& name() const { return name_; }
 
  private:
   UdpOutlet(Fd socket, const Address& address, std::string name)

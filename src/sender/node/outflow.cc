@@ -6,6 +6,9 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kFailureMemory = 1s;
+// A port that is behind the others may hold them up for this long at once, and for a fiftieth of the time.
+constexpr Duration kLongestWait = 20ms;
+constexpr int kTimePerWait = 50;
 
 // The first key in which two [link] tables differ, if any. Both have as many addresses.
 const char* Difference(const LinkBudget& a, const LinkBudget& b) {
@@ -19,8 +22,53 @@ const char* Difference(const LinkBudget& a, const LinkBudget& b) {
 
 Outflow::Outflow(const LinkBudget& budget, std::vector<UdpOutlet> outlets)
     : link_(budget),
-      outlets_(std::move(outlets)),
+      ports_(PortsOf(std::move(outlets))),
       thread_(StartThread("link", [this](const std::stop_token& stop) { Transmit(stop); })) {}
+
+std::vector<Outflow::Port> Outflow::PortsOf(std::vector<UdpOutlet> outlets) {
+  std::vector<Port> ports;
+  ports.reserve(outlets.size());
+  for (UdpOutlet& outlet : outlets) ports.push_back({std::move(outlet)});
+  return ports;
+}
+
+// The quickest port sets the pace. One that cannot keep up with it loses packets, which repair makes good.
+void Outflow::Send(std::span<const ByteView> datagrams, const std::stop_token& stop) {
+  for (Port& port : ports_) std::tie(port.unsent, port.failed) = std::pair(datagrams, false);
+  while (!stop.stop_requested()) {
+    for (Port& port : ports_) Note(port, port.outlet.Offer(port.unsent));
+    const bool taken =
+        std::ranges::any_of(ports_, [](const Port& port) { return port.unsent.empty() && !port.failed; });
+    const Instant now = Now();
+    std::vector<const UdpOutlet*> full;
+    Duration patience = kLongestWait;
+    for (Port& port : ports_) {
+      if (port.unsent.empty()) continue;
+      port.paid_at = std::max(port.paid_at, now - kTimePerWait * kLongestWait);
+      const Duration earned = (now - port.paid_at) / kTimePerWait;
+      if (taken && earned < 1ms) {
+        port.unsent = {};
+        Note(port, Fail(fmt::format("the port for {} cannot keep up, and loses packets", port.outlet.name()),
+                        "check its speed and its flow control"));
+        continue;
+      }
+      if (taken) patience = std::min(patience, earned);
+      full.push_back(&port.outlet);
+    }
+    if (full.empty()) return;
+    UdpOutlet::Wait(full, patience);
+    const Duration waited = std::min(Now() - now, patience);
+    for (Port& port : ports_) port.paid_at += taken && !port.unsent.empty() ? kTimePerWait * waited : 0s;
+  }
+}
+
+void Outflow::Note(Port& port, const Result<>& sent) {
+  if (sent) return;
+  port.failed = true;
+  ++send_errors_;
+  if (Outcome()) failure_.Set(sent);
+  failed_at_ = Now();
+}
 
 void Outflow::Transmit(const std::stop_token& stop) {
   prctl(PR_SET_TIMERSLACK, 10'000);  // The pacer's bucket fills in 600 us at 800 Mbit/s.
@@ -28,14 +76,7 @@ void Outflow::Transmit(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const uint64_t seen = link_.work().count();
     const Instant next = link_.Poll(Now(), batch);
-    const std::vector<ByteView> datagrams = batch.Views();
-    for (const UdpOutlet& outlet : outlets_) {
-      if (const auto sent = outlet.Send(datagrams); !sent) {
-        ++send_errors_;
-        if (Outcome()) failure_.Set(sent);
-        failed_at_ = Now();
-      }
-    }
+    Send(batch.Views(), stop);
     batch.Clear();
     // Waking for each new frame would break a full link's batches into ever more, and smaller, ones.
     if (link_.full()) {

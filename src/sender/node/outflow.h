@@ -19,10 +19,20 @@ class Outflow {
   Result<> Outcome() const;
 
  private:
+  struct Port {
+    UdpOutlet outlet;
+    std::span<const ByteView> unsent;
+    bool failed = false;  // In this batch.
+    Instant paid_at;      // When it will have earned the time for which others have waited for it.
+  };
+
+  static std::vector<Port> PortsOf(std::vector<UdpOutlet> outlets);
   void Transmit(const std::stop_token& stop);
+  void Send(std::span<const ByteView> datagrams, const std::stop_token& stop);
+  void Note(Port& port, const Result<>& sent);
 
   Link link_;
-  const std::vector<UdpOutlet> outlets_;
+  std::vector<Port> ports_;
   std::atomic<uint64_t> send_errors_ = 0;
   Guarded<Result<>> failure_;
   std::atomic<Instant> failed_at_;
