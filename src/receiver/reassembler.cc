@@ -7,6 +7,8 @@ constexpr size_t kMaxSegments = 4096;
 constexpr size_t kSpareRepair = 32;          // Beyond what could rebuild a range from nothing.
 constexpr Duration kPatience = 48h;          // Repair of a segment has surely ended.
 constexpr Duration kFragmentPatience = 60s;  // A frame's waves are long over. Its source symbols stay.
+constexpr Duration kIdle = 10s;              // A visit's waves are over.
+constexpr int kMostOverflows = 3;            // Meanwhile blends and peers may make the hole smaller.
 
 }  // namespace
 
@@ -29,7 +31,7 @@ Result<> Reassembler::OpenScratch(const SegmentId& id, Segment& segment) {
 
 Result<bool> Reassembler::Add(const Packet& packet, Instant now) {
   const SegmentId& id = packet.range.segment;
-  MakeRoom();
+  MakeRoom(now);
   if (segments_.contains(id) && segments_[id].symbol_size != packet.range.symbol_size) Close(id);
   Segment& segment = segments_[id];
   const Key key(packet.type, packet.range);
@@ -112,6 +114,8 @@ void Reassembler::Finish(const SolveJob& job, const Result<SolveJob::Outcome>& o
     ++range->surplus;
     return Examine(segment, spool_->Index(job.range.segment).Symbols(), key, *range);
   }
+  if (*outcome == SolveJob::Outcome::kRebuilt && job.code == PacketType::kFountain)
+    ForgetOverflows(job.range.segment);
   // Either the frames are stored, or these symbols cannot be trusted and the hole opens again.
   segment.loose.subtract(Interval(job.range.first, job.range.end()));
   segment.ranges.erase(key);
@@ -148,12 +152,30 @@ void Reassembler::Close(SegmentId id) {
   std::ignore = disk_->Remove(directory_ / SegmentFileName(id));  // At worst it stays until the next start.
 }
 
-void Reassembler::MakeRoom() {
+void Reassembler::MakeRoom(Instant now) {
+  const auto rank = [&](const auto& entry) {
+    const Segment& segment = entry.second;
+    return std::pair(std::min(segment.fed_at, now - kIdle), segment.scratch_bytes + segment.loose_bytes);
+  };
   while (scratch_bytes_ + loose_bytes_ > scratch_limit_ || segments_.size() > kMaxSegments) {
-    Close(std::min_element(segments_.begin(), segments_.end(), [](const auto& a, const auto& b) {
-            return a.second.fed_at < b.second.fed_at;
-          })->first);
+    const SegmentId id = std::ranges::min_element(segments_, {}, rank)->first;
+    if (segments_.size() == 1 && overflows_.size() < kMaxSegments) ++overflows_[id];
+    Close(id);
   }
+}
+
+void Reassembler::SetLimit(uint64_t scratch_limit, Instant now) {
+  scratch_limit_ = scratch_limit;
+  MakeRoom(now);
+  overflows_.clear();
+}
+
+std::vector<SegmentId> Reassembler::TooLarge() const {
+  std::vector<SegmentId> ids;
+  for (const auto& [id, count] : overflows_) {
+    if (count >= kMostOverflows) ids.push_back(id);
+  }
+  return ids;
 }
 
 }  // namespace pgdiode

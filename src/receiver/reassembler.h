@@ -13,8 +13,8 @@ namespace pgdiode {
 // does not limit how many segments are in flight. For one thread at a time.
 class Reassembler {
  public:
-  // Begins with no symbols. The least recently fed segments are given up to keep them under `scratch_limit`
-  // bytes.
+  // Begins with no symbols. To keep them under `scratch_limit` bytes, it gives up segments that are idle, and
+  // then those that have the least, so that one can be finished.
   static Result<Reassembler> Open(Disk& disk, const Path& scratch, uint64_t scratch_limit, Spool& spool);
 
   // Returns whether the symbol was of any use. If the spool holds its range, it only waits for Sweep().
@@ -30,6 +30,12 @@ class Reassembler {
 
   // Call about once a second, to notice holes that were filled by other means, or that no longer matter.
   void Sweep(Instant now, const std::function<bool(const SegmentId&, Instant since)>& evicted = {});
+
+  // Gives up segments at once, if they take more. That forgets the overflows.
+  void SetLimit(uint64_t scratch_limit, Instant now);
+  // Segments whose symbols have again and again passed the limit by themselves.
+  std::vector<SegmentId> TooLarge() const;
+  void ForgetOverflows(const SegmentId& id) { overflows_.erase(id); }
 
   uint64_t scratch_bytes() const { return scratch_bytes_; }
   size_t open_segments() const { return segments_.size(); }
@@ -60,7 +66,7 @@ class Reassembler {
   Range* Find(const Key& key);
   void Examine(const Segment& segment, const Intervals& held, const Key& key, Range& range);
   void Close(SegmentId id);
-  void MakeRoom();
+  void MakeRoom(Instant now);
 
   Disk* disk_;
   Path directory_;
@@ -68,6 +74,7 @@ class Reassembler {
   Spool* spool_;
   std::map<SegmentId, Segment> segments_;
   std::map<PacketType, std::deque<SymbolRange>> ready_;
+  std::map<SegmentId, int> overflows_;
   uint64_t scratch_bytes_ = 0;
   uint64_t loose_bytes_ = 0;
 };

@@ -11,6 +11,9 @@ constexpr Duration kSweepInterval = 1s;
 constexpr size_t kMaxWanted = 8;
 constexpr Duration kFibreSilence = 1s;
 constexpr Duration kPeerWait = 100ms;
+// Of the room that it has, fountain symbols may take a half and blends a quarter.
+constexpr uint64_t kRoomPerScratch = 2;
+constexpr uint64_t kRoomPerBlends = 4;
 
 }  // namespace
 
@@ -18,8 +21,10 @@ Result<std::unique_ptr<Receiver>> Receiver::Open(Disk& disk, const ReceiverSetti
                                                  const KeyRing& link_key, const Verifier& verifier,
                                                  Instant now) {
   auto spool = TRY(Spool::Open(disk, settings.data_dir / "spool", verifier));
-  auto reassembler = TRY(Reassembler::Open(disk, settings.data_dir / "scratch", settings.quota / 2, *spool));
-  auto unblender = TRY(Unblender::Open(disk, settings.data_dir / "blends", settings.quota / 4, *spool));
+  auto reassembler =
+      TRY(Reassembler::Open(disk, settings.data_dir / "scratch", settings.quota / kRoomPerScratch, *spool));
+  auto unblender =
+      TRY(Unblender::Open(disk, settings.data_dir / "blends", settings.quota / kRoomPerBlends, *spool));
   std::unique_ptr<Receiver> receiver(new Receiver(disk, settings, std::move(spool), std::move(reassembler),
                                                   std::move(unblender), link_key, verifier, now));
   if (const auto state = TRY(LoadState(disk, settings.data_dir / kStateName))) {
@@ -48,6 +53,7 @@ Receiver::Receiver(Disk& disk, ReceiverSettings settings, std::unique_ptr<Spool>
       reassembler_(std::move(reassembler)),
       unblender_(std::move(unblender)),
       space_(settings_.quota),
+      room_(settings_.quota),
       maintained_at_(now),
       sweep_at_(now),
       scrub_at_(now + Spool::kScrubInterval),
@@ -288,11 +294,41 @@ uint64_t Receiver::ScratchBytes() {
 
 void Receiver::MakeRoom(uint64_t bytes) {
   const uint64_t more = ScratchBytes() + bytes;
-  if (spool_->bytes() + more <= space_.ceiling()) return;
-  Trim(space_.target() - std::min(space_.target(), more), Retention::Reason::kQuota, maintained_at_);
+  const SpaceLimit room(room_);
+  if (spool_->bytes() + more <= room.ceiling()) return;
+  Trim(room.target() - std::min(room.target(), more), maintained_at_);
 }
 
-void Receiver::Trim(uint64_t limit, Retention::Reason reason, Instant now) {
+// What it has of a full disk stands in for the quota, for the scratch files too. The squeezed size is
+// that quota's target.
+void Receiver::HoldRoom(Instant now) {
+  const auto squeezed = space_.Squeeze(spool_->bytes() + ScratchBytes(), now);
+  const uint64_t room = std::min(settings_.quota, squeezed ? *squeezed / 15 * 16 : UINT64_MAX);
+  if (room_.exchange(room) != room) {
+    reassembler_.With([&](Reassembler& reassembler) { reassembler.SetLimit(room / kRoomPerScratch, now); });
+    unblender_.With([&](Unblender& unblender) { unblender.SetLimit(room / kRoomPerBlends); });
+  }
+  if (room == settings_.quota) retention_.EndShortage();
+  const uint64_t target = SpaceLimit(room).target();
+  Trim(target - std::min(target / 2, ScratchBytes()), now);
+}
+
+// A mirror must not wait for a hole that the quota has no room to repair.
+void Receiver::GiveUpHoles(Instant now) {
+  if (room_ < settings_.quota) return;
+  for (const SegmentId& id : reassembler_.With([](const Reassembler& r) { return r.TooLarge(); })) {
+    if (!retention_.GiveUp(id, now)) continue;
+    reassembler_.With([&](Reassembler& reassembler) { reassembler.ForgetOverflows(id); });
+    given_up_ = id;
+  }
+  const Error too_small{"it has given up a hole, since the quota leaves no room to repair it",
+                        "raise spool.quota_mb to the sender's, and restart this receiver"};
+  const bool lately = given_up_ && retention_.FloorOf(given_up_->run).segment == given_up_->number + 1;
+  troubles_.Set("quota", lately ? too_small.Text() : "");
+}
+
+void Receiver::Trim(uint64_t limit, Instant now) {
+  const auto reason = room_ < settings_.quota ? Retention::Reason::kDiskFull : Retention::Reason::kQuota;
   const auto heard = beacon();
   std::unique_lock lock(mutex_);
   std::vector<Shown> mirrors = testimonies_.Statements();
@@ -306,13 +342,12 @@ void Receiver::Maintain(Instant now) {
   if (auto synced = spool_->Sync(); !synced) NoteDiskError(synced.error());
 
   maintained_at_ = now;
-  Trim(space_.target() - std::min(space_.target() / 2, ScratchBytes()), Retention::Reason::kQuota, now);
-  if (const auto squeezed = space_.Squeeze(spool_->bytes(), now))
-    Trim(*squeezed, Retention::Reason::kDiskFull, now);
+  HoldRoom(now);
 
   if (now >= sweep_at_) {
     sweep_at_ = now + kSweepInterval;
     SpillFragments(now);
+    GiveUpHoles(now);
     reassembler_.With([&](Reassembler& reassembler) {
       reassembler.Sweep(
           now, [&](const SegmentId& id, Instant since) { return retention_.EvictedSince(id, since); });

@@ -107,7 +107,9 @@ class Receiver {
   bool SolveBlend();
   void NoteOutcome(PacketType code, uint64_t missing, const Result<SolveJob::Outcome>& outcome);
   void MakeRoom(uint64_t bytes);
-  void Trim(uint64_t limit, Retention::Reason reason, Instant now);
+  void Trim(uint64_t limit, Instant now);
+  void HoldRoom(Instant now);
+  void GiveUpHoles(Instant now);
   void NoteDiskError(const Error& error);
   Bytes EncodeState() const;
   void Save();
@@ -132,6 +134,8 @@ class Receiver {
   Signal frames_stored_;
   std::atomic<bool> disk_failed_ = false;
   SpaceLimit space_;
+  std::atomic<uint64_t> room_;  // The quota, or less while the disk is full.
+  std::optional<SegmentId> given_up_;
   std::atomic<Instant> maintained_at_;
   Instant sweep_at_;
   Instant scrub_at_;

@@ -168,6 +168,66 @@ TEST_F(ReceiverTest, ScratchOfAnEvictedSegmentIsFreed) {
   EXPECT_LE(disk.used(), settings.quota);
 }
 
+// Repair symbols that are never enough for a solve, so their content does not matter.
+void SendSome(ReceiverRig& rig, const SymbolRange& range, uint32_t count) {
+  const Bytes symbol(range.symbol_size, 1);
+  while (count-- > 0) rig.Send({kFountain, range, rig.next_id++, symbol});
+}
+
+TEST_F(ReceiverTest, AHoleThatTheQuotaHasNoRoomToRepairIsGivenUp) {
+  settings.quota = 1 << 20;
+  Restart();
+  Send(frames);
+  const TestBlock lost(run.Segment(10, 100));
+  const Frame after = run.Next(1);
+  Send({&after, 1});
+  const auto evicted = [&] { return receiver->Describe({}, now).EvictedOf(run.run); };
+  SendSome(*this, lost.range, 1400);
+  Pass(1s);
+  EXPECT_EQ(evicted(), 0);
+  SendSome(*this, lost.range, 2 * 1400);
+  Pass(1s);
+  EXPECT_EQ(evicted(), after.header().start);
+  EXPECT_THAT(receiver->troubles().Text(), ::testing::HasSubstr("spool.quota_mb"));
+}
+
+TEST_F(ReceiverTest, OfTwoVisitsThatDoNotFitTogetherOneIsFinished) {
+  settings.quota = 1 << 20;
+  Restart();
+  const std::vector<Frame> first = run.Segment(5, 100);
+  const std::vector<Frame> second = run.Segment(5, 100);
+  for (uint32_t wave = 0; wave < 6; ++wave) {
+    for (const auto& lost : {first, second}) {
+      Send(kFountain, TestBlock(lost), 1000 + 101 * wave, 1101 + 101 * wave);
+      now += 150ms;
+    }
+  }
+  EXPECT_TRUE(Serves(first[0]) || Serves(second[0]));
+}
+
+TEST_F(ReceiverTest, RepairOfOldWalDoesNotEatTheSpoolOfAFullDisk) {
+  std::vector<SymbolRange> old;
+  while (old.size() < 20) {
+    const std::vector<Frame> segment = run.Segment(1, 100);
+    Send(segment);
+    old.push_back(TestBlock(segment).range);
+  }
+  Pass(1s);
+  const uint64_t before = receiver->spool().bytes();
+  disk.SetFaults({.capacity = disk.used()});
+  int lost = 0;
+  for (int second = 0; second < 120; ++second) {
+    const std::vector<Frame> next = run.Segment(1, 10);
+    Send(next);
+    lost += !Serves(next[0]);
+    for (const SymbolRange& range : old) SendSome(*this, range, 1);
+    if (second % 10 == 1) SendSome(*this, old[second / 10], 80);
+    Pass(1s);
+  }
+  EXPECT_LE(lost, 20);
+  EXPECT_GT(receiver->spool().bytes(), before / 2);
+}
+
 TEST_F(ReceiverTest, TheLinkPeersAndUpkeepMayAllWorkAtOnce) {
   const std::vector<Frame> many = run.Segment(60, 2);
   const TestBlock block(many);

@@ -283,6 +283,54 @@ Result<> Retention::Evict(const RunSummary& run, const SegmentId& id, uint64_t l
   return {};
 }
 
+// Needed WAL that gives way for a while must not be what a mirror reads next, or what is being repaired for
+// it. So it is the newest that is not being written, provided that the sender still holds that.
+SegmentId Retention::LastToBeRead(const SegmentId& oldest, const Beacon& beacon) const {
+  for (const RunId run : {beacon.run, oldest.run}) {
+    std::vector<SegmentId> ids = spool_.Segments(run);
+    if (run == beacon.run && !ids.empty()) ids.pop_back();
+    while (!ids.empty() && spool_.Index(ids.back()).stretches.empty()) ids.pop_back();
+    if (ids.empty() || !beacon.plant) continue;
+    const SegmentIndex index = spool_.Index(ids.back());
+    if (index.stop() > spool_.Index(oldest).stop() &&
+        Holds(beacon.plant->held, index.stretches.front().start))
+      return ids.back();
+  }
+  return oldest;
+}
+
+void Retention::EndShortage() {
+  const std::lock_guard lock(mutex_);
+  for (const RunId run : std::exchange(squeezed_, {})) ForgetFloor(run);
+}
+
+bool Retention::GiveUp(const SegmentId& id, Instant now) {
+  const std::lock_guard one_at_a_time(trim_mutex_);
+  const std::vector<RunSummary> runs = spool_.Runs();
+  const auto run = std::ranges::find(runs, id.run, &RunSummary::run);
+  if (run == runs.end() || run->held.empty()) return false;
+  std::optional<uint64_t> end;
+  for (const SegmentId& later : spool_.Segments(id.run)) {
+    const SegmentIndex index = spool_.Index(later);
+    if (!end && later.number > id.number && !index.stretches.empty()) end = index.stretches.front().start;
+  }
+  if (const uint64_t stop = run->held.rbegin()->upper(); !end && !run->facts.is_copy) {
+    const Intervals log = HeldLog(runs, run->facts.system_id);
+    end = Holds(log, stop) ? stop : NextAbove(log, stop);
+  }
+  const SegmentIndex index = spool_.Index(id);
+  // Frames that come after those held may yet come live.
+  const uint32_t symbols = end                       ? kMaxSegmentSymbols
+                           : index.stretches.empty() ? 0
+                                                     : index.stretches.back().end;
+  if (!end && index.Symbols().size() < symbols) end = index.stop();
+  if (!end) return false;
+  const std::lock_guard lock(mutex_);
+  if (Floor& floor = floors_[id.run]; floor.position < *end)
+    floor = {id.number + 1, *end, run->facts.is_copy ? WallTime() : run->facts.time, symbols, now};
+  return true;
+}
+
 Result<> Retention::Trim(uint64_t limit, const std::optional<Beacon>& beacon, Instant now, Reason reason) {
   const std::lock_guard one_at_a_time(trim_mutex_);
   if (beacon) NoteCurrent(*beacon);
@@ -296,11 +344,12 @@ Result<> Retention::Trim(uint64_t limit, const std::optional<Beacon>& beacon, In
     // A mirror halts below a floor, so needed WAL gets none that a later pass would take back.
     const bool comes_back = !run->facts.is_copy && spool_.Index(*victim).stop() > needed_from &&
                             !IsAbandoned(*run, *beacon) && spool_.bytes() <= Collectable(capacity_);
-    if (comes_back) {
-      const std::lock_guard lock(mutex_);
-      crowded_until_ = now + kCrowdedFor;
-    }
-    TRY(reason == Reason::kQuota && !comes_back ? Evict(*run, *victim, limit, now) : spool_.Drop(*victim));
+    std::unique_lock lock(mutex_);
+    if (comes_back) crowded_until_ = now + kCrowdedFor;
+    if (!comes_back && reason == Reason::kDiskFull) squeezed_.insert(run->run);
+    lock.unlock();
+    TRY(comes_back ? spool_.Drop(LastToBeRead(*victim, *beacon))
+                   : Evict(*run, *victim, reason == Reason::kQuota ? limit : capacity_, now));
   }
   return {};
 }

@@ -18,10 +18,15 @@ class Retention {
   Retention(Spool& spool, uint64_t capacity) : spool_(spool), capacity_(capacity) {}
 
   // Never evicts the segment that the plant is writing. What goes for the quota's sake is not collected
-  // again, unless no beacon had named its run yet, or it is WAL that turns out to be needed and to fit.
+  // again, unless no beacon had named its run yet, or it is WAL that turns out to be needed and to fit. What
+  // goes for a full disk is collected again after EndShortage().
   enum class Reason { kQuota, kDiskFull };
   Result<> Trim(uint64_t limit, const std::optional<Beacon>& beacon, Instant now,
                 Reason reason = Reason::kQuota);
+  void EndShortage();
+  // Takes the segment's holes, and all of its run before them, for evicted. False while it holds nothing that
+  // tells where they end.
+  bool GiveUp(const SegmentId& id, Instant now);
 
   // What has been evicted of a run, and so must not be collected again.
   struct Floor {
@@ -67,6 +72,7 @@ class Retention {
   void NoteCurrent(const Beacon& beacon);
   void ForgetFloor(RunId run);
   Result<> Evict(const RunSummary& run, const SegmentId& id, uint64_t limit, Instant now);
+  SegmentId LastToBeRead(const SegmentId& oldest, const Beacon& beacon) const;
   template <typename Predicate>
   void ForgetEvictions(Predicate which);
   Lsn NeededFrom(uint64_t limit, const Beacon& beacon, Instant now);
@@ -87,6 +93,7 @@ class Retention {
   Instant crowded_until_;
   std::map<RunId, Instant> protected_until_;
   std::set<RunId> disowned_;
+  std::set<RunId> squeezed_;           // Runs whose floors a full disk has raised.
   std::optional<Beacon> beacon_;       // The last that Trim() was given.
   std::optional<Beacon> plants_word_;  // The last of those that said what the sender holds.
 };

@@ -192,9 +192,17 @@ TEST_F(RetentionTest, NeededWalThatGivesWayToAPassingShortageIsNeverSaidToBeEvic
   beacon.plant->held = Intervals(Interval(0, UINT64_MAX));
   roomy.NoteFetch(kLog, starts[1], kStart);
   ASSERT_TRUE(roomy.Trim(spool->bytes() / 2, beacon, kStart));
-  ASSERT_FALSE(Holds(spool->Held(kLog), starts[1]));
+  ASSERT_FALSE(Holds(spool->Held(kLog), starts[4]));
+  EXPECT_TRUE(Holds(spool->Held(kLog), starts[1]));  // What the mirror reads next.
   EXPECT_EQ(roomy.FloorOf(kLog).position, starts[1]);
-  EXPECT_FALSE(roomy.Refuses({{kLog, 1}, 0, 1}));
+  EXPECT_FALSE(roomy.Refuses({{kLog, 4}, 0, 1}));
+}
+
+TEST_F(RetentionTest, WhatGivesWayToAFullDiskIsRefusedOnlyWhileThatLasts) {
+  ASSERT_TRUE(retention.Trim(spool->bytes() / 2, beacon, kStart, Retention::Reason::kDiskFull));
+  EXPECT_TRUE(retention.Refuses({{kLog, 0}, 0, 1}));
+  retention.EndShortage();
+  EXPECT_FALSE(retention.Refuses({{kLog, 0}, 0, 1}));
 }
 
 TEST_F(RetentionTest, EvictedWalThatTheSenderDoesNotHoldTakesNoRoomFromWalThatItDoes) {

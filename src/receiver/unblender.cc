@@ -42,8 +42,17 @@ bool Unblender::Wants(const Packet& packet) const {
   return entry != blends_.end() && entry->second.symbols < entry->second.holes + kSpareSymbols;
 }
 
-Result<bool> Unblender::Add(const Packet& packet, const Retention& retention, Instant now) {
+void Unblender::SetLimit(uint64_t scratch_limit) {
+  scratch_limit_ = scratch_limit;
+  MakeRoom();
+}
+
+void Unblender::MakeRoom() {
   while (scratch_bytes_ > scratch_limit_ || blends_.size() > kMaxBlends) Close(blends_.find(order_.front()));
+}
+
+Result<bool> Unblender::Add(const Packet& packet, const Retention& retention, Instant now) {
+  MakeRoom();
   if (!Wants(packet)) return false;
   if (packet.type == PacketType::kRecipe) return AddRecipe(packet, retention, now);
 

@@ -30,6 +30,8 @@ class Unblender {
   // Call about once a second, to notice holes that were filled by other means, and parts that were evicted.
   void Sweep(const Retention& retention, Instant now);
 
+  // Gives up blends at once, if they take more.
+  void SetLimit(uint64_t scratch_limit);
   uint64_t scratch_bytes() const { return scratch_bytes_; }
 
  private:
@@ -60,6 +62,7 @@ class Unblender {
   void Wake(const SymbolRange& filled);
   void StopWaiting(Blends::iterator entry);
   void Close(Blends::iterator entry);
+  void MakeRoom();
 
   Disk* disk_;
   Path directory_;

@@ -28,12 +28,16 @@ class SpaceLimit {
     if (std::exchange(noted_, false)) {
       if (!full_at_ || now - *full_at_ > kQuiet) full_since_ = now;
       full_at_ = now;
-      if (now - full_since_ >= kPatience) {
+      // A disk that is full again once the spool has grown back is no passing trouble.
+      if (now - full_since_ >= kPatience || now < std::exchange(recall_until_, {})) {
         squeezed_ = bytes / 10 * 9;
         full_since_ = now;
       }
     }
-    if (full_at_ && now - *full_at_ > kMemory) squeezed_.reset();
+    if (squeezed_ && now - *full_at_ > kMemory) {
+      squeezed_.reset();
+      recall_until_ = now + kRecall;
+    }
     return squeezed_;
   }
 
@@ -46,12 +50,14 @@ class SpaceLimit {
   static constexpr Duration kQuiet = 3s;
   static constexpr Duration kPatience = 10s;
   static constexpr Duration kMemory = 30s;
+  static constexpr Duration kRecall = 10min;
 
   const uint64_t quota_;
   std::mutex mutex_;
   bool noted_ = false;
   std::optional<Instant> full_at_;
   Instant full_since_;
+  Instant recall_until_;
   std::optional<uint64_t> squeezed_;
 };
 
