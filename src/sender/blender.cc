@@ -107,9 +107,9 @@ std::optional<Blender::Blend> Blender::Next(Instant now, bool thrifty) {
     const Instant newest = now - tap->age + lead;
     const uint64_t until = sent_.With([&](const SentLog& sent) { return sent.SentBy(newest); });
     if (due) {
-      Pour(*tap, std::max(until, *tap->offset + 1), limits_.segment_symbols, blend);
+      Pour(*tap, std::max(until, *tap->offset + 1), limits_.segment_symbols, now, blend);
     } else {
-      Pour(*tap, until, blend.symbols.size() / limits_.symbol_size, blend);
+      Pour(*tap, until, blend.symbols.size() / limits_.symbol_size, now, blend);
     }
     tap->cursor.CloseFile();  // Its next turn may be days away.
   }
@@ -124,7 +124,7 @@ std::optional<Blender::Blend> Blender::Next(Instant now, bool thrifty) {
 }
 
 // Adds the tap's frames that begin before `until`, as far as they fit in `room` symbols.
-void Blender::Pour(Tap& tap, uint64_t until, uint32_t room, Blend& blend) {
+void Blender::Pour(Tap& tap, uint64_t until, uint32_t room, Instant now, Blend& blend) {
   for (uint32_t filled = 0; filled < room;) {
     const Spool::Cursor before = tap.cursor;
     uint64_t after = 0;
@@ -133,8 +133,8 @@ void Blender::Pour(Tap& tap, uint64_t until, uint32_t room, Blend& blend) {
     const SymbolRange& place = frame->header().place;
     // A frame from before a change of settings may not fit any blend, and is left to plain visits. One that
     // two taps reach at once goes in once.
-    if (place.symbol_size == limits_.symbol_size && place.count <= limits_.segment_symbols &&
-        !Has(blend.recipe, place)) {
+    const bool fits = place.symbol_size == limits_.symbol_size && place.count <= limits_.segment_symbols;
+    if (fits && !Has(blend.recipe, place)) {
       if (filled + place.count > room || !AddPart(blend.recipe, place, filled)) {
         tap.cursor = before;
         return;
@@ -144,8 +144,20 @@ void Blender::Pour(Tap& tap, uint64_t until, uint32_t room, Blend& blend) {
       XorInto(MutableBytes(blend.symbols).subspan(at), frame->bytes());
       filled += place.count;
     }
+    if (fits) NotePoured(tap, place, now, blend);
     tap.offset = after;
   }
+}
+
+void Blender::NotePoured(Tap& tap, const SymbolRange& place, Instant now, Blend& blend) const {
+  SymbolRange& poured = tap.poured;
+  if (poured.segment != place.segment) {
+    if (poured.count > 0 && spool_.Index(poured.segment).Symbols().size() == poured.count)
+      blend.passed.emplace_back(poured.segment, tap.poured_at);
+    poured = place.Part(0, 0);
+  }
+  if (poured.end() == place.first) poured.count += place.count;
+  tap.poured_at = now;
 }
 
 // The tap's next frame that begins before `until`, and the offset after it. The tap steps over what the spool

@@ -36,6 +36,8 @@ class Blender {
   struct Blend {
     Recipe recipe;
     Bytes symbols;
+    // Segments that a tap has now left, and when it had poured the last of all their frames.
+    std::vector<std::pair<SegmentId, Instant>> passed;
   };
   // The next blend, if one is due. It waits for the disk. While `thrifty`, strands that share go on sharing.
   std::optional<Blend> Next(Instant now, bool thrifty);
@@ -47,9 +49,12 @@ class Blender {
     std::optional<uint64_t> offset;  // Of the next frame.
     Instant due;
     Spool::Cursor cursor;
+    SymbolRange poured;  // With no hole, from the start of a segment.
+    Instant poured_at;
   };
 
-  void Pour(Tap& tap, uint64_t until, uint32_t room, Blend& blend);
+  void Pour(Tap& tap, uint64_t until, uint32_t room, Instant now, Blend& blend);
+  void NotePoured(Tap& tap, const SymbolRange& place, Instant now, Blend& blend) const;
   std::optional<Frame> Read(Tap& tap, uint64_t until, uint64_t& after);
 
   Spool& spool_;

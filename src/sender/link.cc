@@ -49,6 +49,8 @@ void Link::ShareOut(Instant now) {
   for (const Member& member : members_) wants.push_back(member.wants.quick);
   std::ranges::sort(wants);
   const auto everybody = static_cast<double>(members_.size());
+  const auto storms =
+      std::ranges::count_if(members_, [](const Member& member) { return member.wants.storm; });
   early_waves_ = RoomForEarlyWaves();
   for (const Member& member : members_) {
     const auto own = std::ranges::lower_bound(wants, member.wants.quick);
@@ -59,8 +61,11 @@ void Link::ShareOut(Instant now) {
       left -= *want;
       --unsated;
     }
-    member.transmitter->SetShare(
-        {.attainable = left / unsated, .equal = bytes_per_second_ / everybody, .early_waves = early_waves_});
+    member.transmitter->SetShare({.attainable = left / unsated,
+                                  .equal = bytes_per_second_ / everybody,
+                                  .shared = everybody > 1,
+                                  .beside_storm = storms > (member.wants.storm ? 1 : 0),
+                                  .early_waves = early_waves_});
   }
 }
 

@@ -98,6 +98,15 @@ TEST_F(LinkTest, AStormAtOneSiteDoesNotDelayAnothersFirstOrSecondWaves) {
   EXPECT_LE(quiet.Slowest(2), 345ms);
 }
 
+TEST_F(LinkTest, AStormAtOneSiteLeavesAnotherItsShareForRepair) {
+  const Site& storm = Add(1.2);
+  const Site& quiet = Add(0.05);
+  Run(12s);
+  EXPECT_GT(ShareOfLink(quiet.transmitter.counters().repair_bytes), 0.12);
+  EXPECT_GT(ShareOfLink(storm.transmitter.counters().wire_bytes), 0.49);
+  EXPECT_LE(quiet.Slowest(1), 10ms);
+}
+
 TEST_F(LinkTest, ABusySiteBorrowsWhatTheOthersLeave) {
   const Site& busy = Add(0.3);
   for (int i = 0; i < 7; ++i) Add(0.004);

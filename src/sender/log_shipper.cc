@@ -386,7 +386,8 @@ void LogShipper::Publish(const LogSource& source, Lsn server_end) {
     plant.flushed = std::max(server_end, cutter_->received());
     plant.committed = cutter_->received() >= server_end ? cutter_->record_end() : server_end;
     plant.cut = board.ledger.log ? board.ledger.log->furthest : LogPoint{0, board.log_start};
-    if (!checks_.empty()) plant.cut = *last_cut_;  // Until it is compared, the rest may be another history.
+    // Until it is compared, the rest may be another history. Until it is cut again, it is another run's.
+    if (!checks_.empty() || (last_cut_ && last_cut_->lsn < plant.cut.lsn)) plant.cut = *last_cut_;
     plant.life = source.life();
     plant.inventory = last_cut_ ? noted_crc_ : 0;
     board.plant_heard = heard;

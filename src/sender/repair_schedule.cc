@@ -16,7 +16,7 @@ constexpr double kMergeRatio = 2.5;     // Of the ages of the oldest and newest 
 
 // The age at the last visit.
 Duration RepairSchedule::Unit::Base() const {
-  return std::max(kLeastBase, repaired.value_or(newest) - newest);
+  return std::max(kLeastBase, repaired ? *repaired - newest : head_start);
 }
 
 // Ranges of one level had ages within a fifth of each other at their last visits.
@@ -66,6 +66,24 @@ void RepairSchedule::Expedite(const SegmentId& id) {
   }
 }
 
+void RepairSchedule::Hasten(const SegmentId& id, Duration age) {
+  for (auto unit = units_.lower_bound({id, 0}); unit != units_.end() && unit->first.first == id; ++unit) {
+    if (unit->second.visiting || unit->second.RepairedAt(age)) continue;
+    Unlist(unit);
+    unit->second.expedited = true;
+    List(unit);
+  }
+}
+
+void RepairSchedule::Start(Instant now) {
+  for (auto unit = units_.begin(); unit != units_.end(); ++unit) {
+    if (unit->second.visiting) continue;
+    Unlist(unit);
+    unit->second.head_start = (now - unit->second.newest) / 2;
+    List(unit);
+  }
+}
+
 // Ranges otherwise merge only when they are visited. This keeps one entry a segment when visits fall behind.
 void RepairSchedule::MergeUnvisited(const SegmentId& id, Instant now) {
   const auto unit = units_.lower_bound({id, 0});
@@ -91,6 +109,7 @@ bool RepairSchedule::MergeWithNext(Units::iterator unit, Instant now) {
   older.range.count += newer.range.count;
   older.newest = newer.newest;
   older.repaired = std::min(older.repaired, newer.repaired);
+  older.head_start = newer.head_start;
   older.expedited |= newer.expedited;
   units_.erase(next);
   return true;
@@ -136,7 +155,7 @@ std::optional<Instant> RepairSchedule::End(const SymbolRange& range) {
 
 bool RepairSchedule::RepairedAt(const SegmentId& id, Duration age) const {
   for (auto unit = units_.lower_bound({id, 0}); unit != units_.end() && unit->first.first == id; ++unit) {
-    if (!unit->second.repaired || *unit->second.repaired - unit->second.newest < age) return false;
+    if (!unit->second.RepairedAt(age)) return false;
   }
   return true;
 }

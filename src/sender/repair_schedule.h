@@ -23,6 +23,11 @@ class RepairSchedule {
   void Forget(const SegmentId& id);
   // Puts a segment's ranges ahead of all others, once.
   void Expedite(const SegmentId& id);
+  // The same, but only those that are not being visited, and have had no visit at `age` or later.
+  void Hasten(const SegmentId& id, Duration age);
+  // Visits begin only now. Ranges that have had none all fall due, as if on schedule, so the youngest go
+  // first.
+  void Start(Instant now);
 
   static constexpr Instant kExpedited = Instant::min();
   Instant due() const;
@@ -43,7 +48,9 @@ class RepairSchedule {
     std::optional<Instant> repaired;  // When its last whole visit began.
     std::optional<Instant> visiting;
     bool expedited = false;
+    Duration head_start{};  // Stands for the age at the last visit, until it has had one.
 
+    bool RepairedAt(Duration age) const { return repaired && *repaired - newest >= age; }
     Duration Base() const;
     int Level() const;
     Instant Due() const;

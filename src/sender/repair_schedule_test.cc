@@ -21,6 +21,13 @@ class RepairScheduleTest : public ::testing::Test {
   RepairSchedule schedule;
 };
 
+TEST_F(RepairScheduleTest, VisitsThatStartLateBeginWithTheYoungest) {
+  for (uint32_t segment = 0; segment < 3; ++segment) schedule.Add(Range(segment), kStart + segment * 10s);
+  schedule.Start(kStart + 25s);
+  for (const uint32_t segment : {2, 1, 0}) EXPECT_EQ(Visit(kStart + 26s), Range(segment));
+  EXPECT_EQ(schedule.due(), kStart + 32s);
+}
+
 TEST_F(RepairScheduleTest, AgesDouble) {
   schedule.Add(Range(0), kStart);
   for (Duration age = 1s; age < 100h; age *= 2) {

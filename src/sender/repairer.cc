@@ -1,7 +1,6 @@
 #include "sender/repairer.h"
 
 #include "codec/coding/raptorq.h"
-#include "sender/spare_run.h"
 
 namespace pgdiode {
 namespace {
@@ -10,8 +9,14 @@ constexpr uint32_t kFountainMargin = 2;  // With two symbols more than its size,
 // The log's visits may take this part of the link: 3 MB/s of 800 Mbit/s, or about 0.01 core. A quiet
 // historian needs less, and the credit pays for every visit to a flood of some tens of megabytes.
 constexpr double kVisitShare = 0.03;
+constexpr double kSpareVisitShare = 0.25;  // It lasts only until the spare's runs have been evicted.
 constexpr double kCreditBytes = 400e6;
 constexpr double kMostCreditSeconds = 16;  // Of the link.
+// No outage that is shorter than this part of a segment's life takes both its live waves and its last repair.
+constexpr int kLifePerOutage = 8;
+constexpr Duration kAwaitedFor = 2s;
+
+Duration LastRepairAge(Duration life) { return std::max(Repairer::kLeastRepairAge, life / kLifePerOutage); }
 
 }  // namespace
 
@@ -26,17 +31,27 @@ Waves Repairer::BlendWaves(const Waves& cheapest) {
           cheapest.gap};
 }
 
+Repairer::Visits::Visits(double share, const LinkBudget& budget, Instant now)
+    : allowance(budget.bytes_per_second * share),
+      credit(FromSeconds(std::min(kCreditBytes / static_cast<double>(budget.historians),
+                                  kMostCreditSeconds * budget.bytes_per_second) /
+                         allowance)),
+      paid_at(now) {}
+
+// What is expedited does not wait for the allowance.
+Instant Repairer::Visits::due() const {
+  const Instant first = schedule.due();
+  return first == RepairSchedule::kExpedited ? first : std::max(first, paid_at - credit);
+}
+
 Repairer::Repairer(Lane lane, Spool& spool, uint64_t spool_quota, const LinkBudget& budget,
                    const Planner& planner, uint64_t seed, Instant clock_origin, Instant now)
     : spool_(spool),
       planner_(planner),
       clock_origin_(clock_origin),
-      allowance_(budget.bytes_per_second * (lane == Lane::kLog ? kVisitShare : 1)),
-      credit_(FromSeconds(std::min(kCreditBytes / static_cast<double>(budget.historians),
-                                   kMostCreditSeconds * budget.bytes_per_second) /
-                          allowance_)),
       random_(seed),
-      paid_at_(now) {
+      visits_(lane == Lane::kLog ? kVisitShare : 1, budget, now),
+      spare_visits_(kSpareVisitShare, budget, now) {
   std::vector<SentLog::Piece> pieces;
   for (const RunSummary& run : spool.Runs()) {
     if (run.facts.is_copy != (lane == Lane::kCopy)) continue;
@@ -68,9 +83,11 @@ Instant Repairer::Resume(const SegmentId& id, const SegmentIndex& index, Instant
   if (index.stamps.repaired > index.stamps.sent)
     repaired = std::min(now, clock_origin_ + index.stamps.repaired);
   const uint32_t limit = last_added_.segment == id ? last_added_.end() : kMaxSegmentSymbols;
-  schedule_.Forget(id);
+  RepairSchedule& schedule = Of(id).schedule;
+  schedule.Forget(id);
+  if (index.symbol_size > planner_.limits().symbol_size) return sent;
   for (const Interval& held : index.Symbols() & Interval(0, limit))
-    schedule_.Add(SymbolRange{id, 0, 0, index.symbol_size}.Part(held.lower(), held.upper()), sent, repaired);
+    schedule.Add(SymbolRange{id, 0, 0, index.symbol_size}.Part(held.lower(), held.upper()), sent, repaired);
   return sent;
 }
 
@@ -78,34 +95,37 @@ void Repairer::Add(const FrameSpot& frame, Instant now) {
   if (blender_ && !IsSpareRun(frame.place.segment.run))
     blender_->Add({frame.place.segment.run, frame.start, frame.end, frame.place.bytes(), now, now});
   const std::lock_guard lock(mutex_);
-  schedule_.Add(frame.place, now);
+  Of(frame.place.segment).schedule.Add(frame.place, now);
   last_added_ = frame.place;
 }
 
 void Repairer::Forget(const SegmentId& id) {
   const std::lock_guard lock(mutex_);
-  schedule_.Forget(id);
+  Of(id).schedule.Forget(id);
 }
 
 void Repairer::Expedite(const SegmentId& id) {
   const std::lock_guard lock(mutex_);
-  schedule_.Expedite(id);
+  Of(id).schedule.Expedite(id);
 }
 
-// What an operator asks for does not wait for the allowance.
 Instant Repairer::VisitDue() const {
   const std::lock_guard lock(mutex_);
-  const Instant due = schedule_.due();
-  return due == RepairSchedule::kExpedited ? due : std::max(due, paid_at_ - credit_);
+  return muted_ ? Instant::max() : std::min(visits_.due(), spare_visits_.due());
 }
 
-Instant Repairer::due() { return std::min(VisitDue(), blender_ ? blender_->due() : Instant::max()); }
-
-std::optional<WaveBlock> Repairer::Encode(Instant now, bool copy_waits) {
+std::optional<WaveBlock> Repairer::Encode(Instant now, bool copy_waits, bool starved) {
+  std::unique_lock lock(mutex_);
+  const bool muted = muted_;
+  if (muted) muted_at_ = now;
+  if (!std::exchange(started_, !muted) && !muted) spare_visits_.schedule.Start(now);
+  lock.unlock();
+  if (Awaited(now) && !Expedited()) return std::nullopt;
   // When the link is short, only blends can keep up with the log, so they go first.
   auto blend = !blender_ || Expedited() ? std::nullopt : blender_->Next(now, copy_waits);
-  const bool thrifty = copy_waits && Short(now);
+  const bool thrifty = starved || (copy_waits && Short(now));
   if (!blend) return Expedited() || (VisitDue() <= now && !thrifty) ? Visit(now) : std::nullopt;
+  for (const auto& [id, at] : blend->passed) NoteBlended(id, at);
   const uint32_t symbol_size = planner_.limits().symbol_size;
   const auto size = static_cast<uint32_t>(blend->symbols.size() / symbol_size);
   const SymbolRange name{{std::max<RunId>(random_(), 1), 0}, 0, size, symbol_size};
@@ -116,20 +136,37 @@ std::optional<WaveBlock> Repairer::Encode(Instant now, bool copy_waits) {
   return block;
 }
 
+// A stamp costs a sync, so a tap makes one only if the age has doubled since the last.
+void Repairer::NoteBlended(const SegmentId& id, Instant at) {
+  const Stamps stamps = spool_.Index(id).stamps;
+  const Duration repaired = at - clock_origin_;
+  if (repaired - stamps.sent >= std::max(kLeastRepairAge, 2 * (stamps.repaired - stamps.sent)))
+    spool_.Stamp(id, {{}, repaired});
+}
+
 std::optional<WaveBlock> Repairer::Visit(Instant now) {
-  const bool expedited = Expedited();
   std::unique_lock lock(mutex_);
-  const auto range = schedule_.Begin(now);
+  Visits& visits = spare_visits_.due() < visits_.due() ? spare_visits_ : visits_;
+  const bool expedited = visits.due() == RepairSchedule::kExpedited;
+  const auto range = visits.schedule.Begin(now);
   lock.unlock();
   if (!range) return std::nullopt;
   auto read = spool_.ReadBlock(*range);
+  lock.lock();
+  // A range that cannot be read twice running has had its turn, lest it hold up the others, and eviction.
+  if (!read && std::exchange(unreadable_, *range) == *range) return visits.schedule.End(*range), std::nullopt;
+  lock.unlock();
   if (!read || read->held.size() != range->count) {
     Resume(range->segment, spool_.Index(range->segment), now);
     return std::nullopt;
   }
+  unreadable_ = {};
   WaveBlock block = Fountain(PacketType::kFountain, *range, std::move(read->symbols));
-  if (!expedited)
-    paid_at_ = std::max(paid_at_, now) + FromSeconds(static_cast<double>(block.bytes()) / allowance_);
+  lock.lock();
+  if (!expedited) {
+    visits.paid_at =
+        std::max(visits.paid_at, now) + FromSeconds(static_cast<double>(block.bytes()) / visits.allowance);
+  }
   return block;
 }
 
@@ -149,14 +186,34 @@ WaveBlock Repairer::Fountain(PacketType type, const SymbolRange& range, Bytes sy
 void Repairer::Finish(const WaveBlock& block) {
   if (block.type != PacketType::kFountain) return;
   const std::lock_guard lock(mutex_);
-  const auto began = schedule_.End(block.range);
-  if (began && schedule_.RepairedAt(block.range.segment, 0s))
+  RepairSchedule& schedule = Of(block.range.segment).schedule;
+  const auto began = schedule.End(block.range);
+  if (began && schedule.RepairedAt(block.range.segment, 0s))
     spool_.Stamp(block.range.segment, {{}, *began - clock_origin_});
 }
 
 bool Repairer::RepairedAt(const SegmentId& id, Duration age) const {
   const std::lock_guard lock(mutex_);
-  return schedule_.RepairedAt(id, age);
+  return Of(id).schedule.RepairedAt(id, age);
+}
+
+bool Repairer::Done(const SegmentId& id, Instant now) const {
+  const Stamps stamps = spool_.Index(id).stamps;
+  const Instant sent = clock_origin_ + stamps.sent;
+  const Duration age = LastRepairAge(now - sent);
+  const std::lock_guard lock(mutex_);
+  // While this sender was the spare, the other one repaired the same WAL.
+  return muted_ || muted_at_ - sent >= 2 * age || stamps.repaired - stamps.sent >= age ||
+         Of(id).schedule.RepairedAt(id, age);
+}
+
+void Repairer::NoteAwaited(Instant now) { awaited_until_ = now + kAwaitedFor; }
+
+void Repairer::Hasten(const SegmentId& id, Instant now) {
+  const Duration life = now - clock_origin_ - spool_.Index(id).stamps.sent;
+  if (life < kLeastRepairAge || Done(id, now)) return;
+  const std::lock_guard lock(mutex_);
+  Of(id).schedule.Hasten(id, LastRepairAge(life));
 }
 
 }  // namespace pgdiode

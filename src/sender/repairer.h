@@ -6,6 +6,7 @@
 #include "sender/blender.h"
 #include "sender/frame_queue.h"
 #include "sender/repair_schedule.h"
+#include "sender/spare_run.h"
 #include "sender/wave_queue.h"
 
 namespace pgdiode {
@@ -15,10 +16,12 @@ enum class Lane { kLog, kCopy };
 // Makes fountain symbols for what the spool holds of the log, or of base copies.
 //
 // Both get plain visits, which any receiver can use. A log never ends, so no link could afford all of its
-// visits: they get an allowance, and blends do the rest. due(), Short() and Encode() are for one thread at
-// a time, and the others are thread-safe.
+// visits: they get an allowance, and blends do the rest. A spare's runs are in no blend, and have a larger
+// one. due(), BlendDue(), Short() and Encode() are for one thread at a time, and the others are thread-safe.
 class Repairer {
  public:
+  // A segment stays until it has had repair this late, when its live waves are over.
+  static constexpr Duration kLeastRepairAge = 2s;
   // The bytes of log that are blended. A receiver with the sender's quota keeps this much, even beside a base
   // copy's share.
   static uint64_t BlendReach(uint64_t spool_quota) { return spool_quota / 8 * 5; }
@@ -33,20 +36,45 @@ class Repairer {
   void Add(const FrameSpot& frame, Instant now);
   void Forget(const SegmentId& id);
   void Expedite(const SegmentId& id);
+  // While muted it makes no visit to the log, since none would be heard.
+  void Mute(bool muted) { muted_ = muted && blender_; }
 
-  Instant due();
+  Instant due() { return std::min(VisitDue(), BlendDue()); }
+  Instant BlendDue() { return blender_ ? blender_->due() : Instant::max(); }
   // Whether the link has lately carried too little of the log's repair.
   bool Short(Instant now) { return blender_ && blender_->Short(now); }
   // Begins a blend or a visit, if one is due. That takes up to 40 ms and may wait for the disk, with no lock
-  // held. If the link is short while a copy waits for it, the log makes do with the least.
-  std::optional<WaveBlock> Encode(Instant now, bool copy_waits);
+  // held. If the link is short while a copy waits for it, the log makes do with the least. While it is
+  // `starved` by other historians, it makes do with blends.
+  std::optional<WaveBlock> Encode(Instant now, bool copy_waits, bool starved);
   // All of its waves have left.
   void Finish(const WaveBlock& block);
 
   // Whether every range of the segment has had a whole visit at `age` or later.
   bool RepairedAt(const SegmentId& id, Duration age) const;
 
+  // Whether a segment of the log has had repair late enough in its life to be evicted.
+  bool Done(const SegmentId& id, Instant now) const;
+  // Orders the visit that it lacks for that, if it is old enough.
+  void Hasten(const SegmentId& id, Instant now);
+  // New frames wait for those visits, so for a while it makes no other repair.
+  void NoteAwaited(Instant now);
+  bool Awaited(Instant now) const { return now < awaited_until_.load(); }
+
  private:
+  struct Visits {
+    Visits(double share, const LinkBudget& budget, Instant now);
+    Instant due() const;
+
+    double allowance;  // In bytes a second.
+    Duration credit;   // How much of it may be spent in advance.
+    Instant paid_at;   // When the allowance will have covered the visits so far.
+    RepairSchedule schedule;
+  };
+
+  const Visits& Of(const SegmentId& id) const { return IsSpareRun(id.run) ? spare_visits_ : visits_; }
+  Visits& Of(const SegmentId& id) { return IsSpareRun(id.run) ? spare_visits_ : visits_; }
+  void NoteBlended(const SegmentId& id, Instant at);
   Instant Resume(const SegmentId& id, const SegmentIndex& index, Instant now);
   Instant VisitDue() const;
   bool Expedited() const { return VisitDue() == RepairSchedule::kExpedited; }
@@ -56,14 +84,17 @@ class Repairer {
   Spool& spool_;
   const Planner& planner_;
   const Instant clock_origin_;
-  const double allowance_;  // For visits, in bytes a second.
-  const Duration credit_;   // How much of it may be spent in advance.
   std::optional<Blender> blender_;
   std::mt19937_64 random_;
-  Instant paid_at_;  // When the allowance will have covered the visits so far.
+  std::atomic<bool> muted_ = false;
+  SymbolRange unreadable_;  // That of the last visit, if it was.
+  std::atomic<Instant> awaited_until_;
+  bool started_ = false;  // Whether visits have begun since it was last muted.
 
   mutable std::mutex mutex_;
-  RepairSchedule schedule_;
+  Visits visits_;
+  Visits spare_visits_;
+  Instant muted_at_;  // The last time that it was.
   SymbolRange last_added_;
 };
 

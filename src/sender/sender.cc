@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "link/spool/state_file.h"
+#include "sender/refit.h"
 #include "sender/spare_run.h"
 
 namespace pgdiode {
@@ -10,6 +11,8 @@ namespace {
 
 constexpr const char* kLedgerName = "ledger";
 constexpr const char* kSentFilesName = "sent-files";
+// Last repairs begin this much of the link's time before eviction, so that new frames rarely wait for them.
+constexpr double kLastRepairSeconds = 4;
 
 SessionId DrawSession(const std::function<uint64_t()>& random) {
   Bytes bytes;
@@ -53,17 +56,20 @@ Result<std::unique_ptr<Sender>> Sender::Open(Disk& disk, const SenderSettings& s
       ledger.clock = std::max({ledger.clock, stamps.sent, stamps.repaired});
     }
   }
-  return std::unique_ptr<Sender>(
-      new Sender(disk, settings, std::move(spool), ledger, link_key, signer, random, now));
+  auto oversize = TRY(Refit(*spool, Planner(settings.budget, settings.quota).limits(), signer, random));
+  return std::unique_ptr<Sender>(new Sender(disk, settings, std::move(spool), ledger, std::move(oversize),
+                                            link_key, signer, random, now));
 }
 
 Sender::Sender(Disk& disk, SenderSettings settings, std::unique_ptr<Spool> spool, const Ledger& ledger,
-               const KeyRing& link_key, Signer signer, const std::function<uint64_t()>& random, Instant now)
+               std::set<RunId> oversize, const KeyRing& link_key, Signer signer,
+               const std::function<uint64_t()>& random, Instant now)
     : disk_(disk),
       settings_(std::move(settings)),
       signer_(std::move(signer)),
       clock_origin_(now - ledger.clock),
       spool_(std::move(spool)),
+      oversize_(std::move(oversize)),
       board_(Board{.ledger = ledger, .patch_from_bytes = settings_.patch_from_bytes}),
       transmitter_(settings_.budget, settings_.quota, *spool_, link_key, DrawSession(random), clock_origin_,
                    now),
@@ -74,12 +80,19 @@ Sender::Sender(Disk& disk, SenderSettings settings, std::unique_ptr<Spool> spool
             settings_.quota,
             [random] { return std::max<RunId>(random(), 1); },
             [this](size_t bytes) {
-              if (spool_->bytes() + bytes > space_.ceiling()) Trim(space_.target() - bytes);
+              if (spool_->bytes() + bytes > space_.ceiling()) Trim(space_.target() - bytes, false);
             },
             [this] { return FrameFits(); }},
       log_(yard_),
       space_(settings_.quota),
-      scrub_at_(now + Spool::kScrubInterval) {}
+      maintained_at_(now),
+      scrub_at_(now + Spool::kScrubInterval) {
+  // A copy that may not have arrived, and cannot be repaired, is sent again.
+  const auto too_large = [&](RunId run) { return oversize_.contains(run); };
+  if ((too_large(ledger.last_copy) && !board_.Get().OwesWholeCopy()) ||
+      std::ranges::any_of(ledger.copies.passes, too_large))
+    board_.With([](Board& board) { board.OweCopy(); });
+}
 
 bool Sender::CopyDue(WallTime wall, bool its_turn) {
   const Ledger last = ledger();
@@ -161,8 +174,9 @@ Beacon Sender::Describe(Instant now, WallTime wall) {
     // What is not yet both sent and durable would be read from the slot again, if the spool lost it.
     const Lsn unsent = board.ledger.log ? std::max(board.ledger.log->sent, board.log_start) : board.log_start;
     beacon.plant->held.add(Interval(unsent, UINT64_MAX));
-    std::erase_if(runs,
-                  [&](const RunSummary& run) { return run.facts.system_id != beacon.plant->system_id; });
+    std::erase_if(runs, [&](const RunSummary& run) {
+      return run.facts.system_id != beacon.plant->system_id || oversize_.contains(run.run);
+    });
     beacon.plant->held += HeldLog(runs, beacon.plant->system_id);
     const size_t turn = count % (runs.size() + 1);
     beacon.plant->sample = {turn > 0 ? runs[turn - 1].run : 0, UINT64_MAX};
@@ -197,7 +211,10 @@ void Sender::Announce(Beacon beacon, Instant now, const BootInfo& boot) {
 
 void Sender::Maintain(Instant now) {
   troubles_.Note("old copies", DropOldCopies());
-  Trim(std::min(space_.target(), space_.Squeeze(spool_->bytes(), now).value_or(UINT64_MAX)));
+  maintained_at_ = now;
+  if (const auto squeezed = space_.Squeeze(spool_->bytes(), now)) Trim(*squeezed, false);
+  Trim(space_.target(), true);
+  HastenLastRepairs(now);
   if (spool_->damage() > 0)
     troubles_.Set("spool", "it has lost frames to a damaged disk since the sender started");
   const Error outrun{
@@ -270,20 +287,65 @@ Result<> Sender::DropOldCopies() {
   return {};
 }
 
-bool Sender::FrameFits() {
+// The most that the spool may hold if the largest frame is to fit.
+uint64_t Sender::FrameLimit() const {
   const FrameLimits& limits = transmitter_.limits();
   const uint64_t largest = uint64_t{limits.segment_symbols} * limits.symbol_size;
-  const uint64_t limit = space_.ceiling() - std::min(largest, space_.ceiling() / 2);
-  // To wait for the link is work, but to wait for a disk that will not let go is not.
-  if (spool_->bytes() > limit && !Trim(limit)) transmitter_.Break(Lane::kLog, board_.Get().log_run);
-  return spool_->bytes() <= limit;
+  return space_.ceiling() - std::min(largest, space_.ceiling() / 2);
 }
 
-bool Sender::Trim(uint64_t limit) {
+bool Sender::FrameFits() {
+  const uint64_t limit = FrameLimit();
+  // To wait for the link is work, but to wait for a disk that will not let go is not.
+  if (spool_->bytes() > limit && !Trim(limit, true)) transmitter_.Break(Lane::kLog, board_.Get().log_run);
+  if (spool_->bytes() <= limit) return true;
+  // A run's first frame waits for no repair, since until it is cut beacons cannot tell of the primary.
+  if (!spool_->Held(board_.Get().log_run).empty()) return false;
+  const FrameLimits& limits = transmitter_.limits();
+  const uint64_t frame = uint64_t{limits.max_symbols} * limits.symbol_size;
+  const uint64_t tight = std::max(limit, space_.ceiling() - std::min(frame, space_.ceiling()));
+  return Trim(tight, false) && spool_->bytes() <= tight;
+}
+
+// To lose the slot would cost every mirror a gap, whereas WAL that was sent once has most likely arrived.
+bool Sender::SlotHasRoom() {
+  return board_.With([](const Board& board) {
+    return board.slot_limit_bytes == 0 || board.slot_bytes < board.slot_limit_bytes / 2;
+  });
+}
+
+void Sender::HastenLastRepairs(Instant now) {
+  const uint64_t ahead = std::min(
+      settings_.quota / 2, static_cast<uint64_t>(kLastRepairSeconds * settings_.budget.bytes_per_second) +
+                               (settings_.quota - std::min(space_.target(), FrameLimit())));
+  uint64_t bytes = spool_->bytes() + ahead;
+  if (bytes <= settings_.quota || !SlotHasRoom()) return;
+  std::set<std::pair<Duration, SegmentId>> oldest;  // Of each run, as NextToEvict() ranks them.
+  for (const RunSummary& run : spool_->Runs()) {
+    const auto id = run.facts.is_copy ? std::nullopt : spool_->Oldest(run.run);
+    if (id) oldest.emplace(spool_->Index(*id).stamps.sent, *id);
+  }
+  const auto being_written = spool_->Newest(board_.Get().log_run);
+  while (bytes > settings_.quota && !oldest.empty()) {
+    const SegmentId id = oldest.extract(oldest.begin()).value().second;
+    if (id == being_written || !transmitter_.Evictable(Lane::kLog, id)) continue;
+    transmitter_.Hasten(id, now);
+    const SegmentIndex index = spool_->Index(id);
+    bytes -= std::min<uint64_t>(bytes, index.Symbols().size() * index.symbol_size);
+    const SegmentId next{id.run, id.number + 1};
+    if (next <= spool_->Newest(id.run)) oldest.emplace(spool_->Index(next).stamps.sent, next);
+  }
+}
+
+bool Sender::Trim(uint64_t limit, bool patient) {
   const std::lock_guard lock(trim_mutex_);
   while (spool_->bytes() > limit) {
     const auto victim = NextToEvict();
     if (!victim) break;
+    if (patient && SlotHasRoom() && !transmitter_.Repaired(*victim, maintained_at_)) {
+      transmitter_.NoteAwaited(maintained_at_);
+      break;
+    }
     if (!troubles_.Note("eviction", transmitter_.Evict(*victim))) return false;
   }
   return true;

@@ -60,14 +60,18 @@ class Sender {
 
  private:
   Sender(Disk& disk, SenderSettings settings, std::unique_ptr<Spool> spool, const Ledger& ledger,
-         const KeyRing& link_key, Signer signer, const std::function<uint64_t()>& random, Instant now);
+         std::set<RunId> oversize, const KeyRing& link_key, Signer signer,
+         const std::function<uint64_t()>& random, Instant now);
 
   Result<> Save();
   void SaveOrReport();
   Result<> DropOldCopies();
+  uint64_t FrameLimit() const;
   bool FrameFits();
-  // Returns false if the disk fails.
-  bool Trim(uint64_t limit);
+  bool SlotHasRoom();
+  void HastenLastRepairs(Instant now);
+  // If `patient`, it stops at log that still awaits repair. Returns false if the disk fails.
+  bool Trim(uint64_t limit, bool patient);
   std::optional<SegmentId> NextToEvict() const;
 
   Disk& disk_;
@@ -75,6 +79,7 @@ class Sender {
   const Signer signer_;
   const Instant clock_origin_;
   std::unique_ptr<Spool> spool_;
+  const std::set<RunId> oversize_;  // Runs whose symbols no packet may carry.
   Guarded<Board> board_;
   Transmitter transmitter_;
   Shipyard yard_;
@@ -84,6 +89,7 @@ class Sender {
   std::mutex save_mutex_;
   std::mutex trim_mutex_;
   std::atomic<uint64_t> beacons_ = 0;
+  std::atomic<Instant> maintained_at_;
   Instant scrub_at_;
 };
 

@@ -52,7 +52,9 @@ class SenderTest : public ::testing::Test {
       link->Poll(now, out);
       for (const ByteView datagram : out.Views()) {
         const Packet packet = opener.Open(datagram).value();
+        largest = std::max(largest, datagram.size());
         if (packet.type == PacketType::kFountain) repair.emplace_back(now, packet.id);
+        if (packet.type == PacketType::kFountain) visited.insert(packet.range.segment);
       }
     }
   }
@@ -97,6 +99,8 @@ class SenderTest : public ::testing::Test {
   std::unique_ptr<LogSource> source;
   PacketOpener opener{LinkKey()};
   std::vector<std::pair<Instant, uint32_t>> repair;
+  std::set<SegmentId> visited;
+  size_t largest = 0;  // Of the datagrams.
 };
 
 TEST_F(SenderTest, ALaterPassBuildsOnlyOnPiecesWhoseCommitsWereShipped) {
@@ -419,6 +423,52 @@ TEST_F(SenderTest, TheQuotaCostsTheOldestWalAndTheBeaconSaysSo) {
   const Lsn oldest = Spooled().begin()->lower();
   EXPECT_GT(oldest, 2 * kWalSegment);
   EXPECT_EQ(Describe().plant->held, Intervals(Interval(oldest, UINT64_MAX)));
+}
+
+TEST_F(SenderTest, ABacklogPushesOutNoWalThatHasHadNoRepairWhileTheSlotHasRoom) {
+  for (const bool slot_has_room : {true, false}) {
+    settings = {slot_has_room ? "/room" : "/none", {.bytes_per_second = 1e6}, 4 << 20};
+    Restart();
+    sender->NotePlant("{}", slot_has_room ? 400 : 600, 1000);
+    Run(1s);
+    const Lsn end = plant.Fill(3 * settings.quota, 2000, 1);
+    const Spool& spool = sender->yard().spool;
+    std::map<SegmentId, Stamps> stamps;
+    for (const Instant limit = now + 60s; !Holds(Spooled(), end - 1); Run(10ms)) {
+      ASSERT_LT(now, limit);
+      for (const SegmentId& id : spool.Segments(Describe().run)) stamps[id] = spool.Index(id).stamps;
+    }
+    size_t evicted = 0;
+    size_t repaired = 0;
+    for (const auto& [id, stamp] : stamps) {
+      if (id >= spool.Oldest(id.run)) continue;
+      ++evicted;
+      repaired += visited.contains(id) || stamp.repaired >= stamp.sent + 2s;
+    }
+    EXPECT_GT(evicted, 20);
+    EXPECT_EQ(repaired == evicted, slot_has_room) << repaired << " of " << evicted;
+  }
+}
+
+TEST_F(SenderTest, AfterThePayloadIsLoweredOldWalIsRepairedInSmallerPacketsAndTheCopyIsOwed) {
+  SendCopy();
+  plant.Fill(4 * kWalSegment, 2000, 1);
+  Run(2s);
+  const Intervals before = Spooled();
+  settings.budget.max_payload = 1200;
+  Restart();
+  log_stalls = true;
+  visited.clear();
+  largest = 0;
+  Run(10s);
+  EXPECT_LE(largest, 1200);
+  EXPECT_TRUE(Describe().copy.owed);
+  Intervals repaired;
+  for (const SegmentId& id : visited) {
+    for (const Stretch& stretch : sender->yard().spool.Index(id).stretches)
+      repaired.add(Interval(stretch.start, stretch.stop));
+  }
+  EXPECT_EQ(repaired, before);
 }
 
 TEST_F(SenderTest, ACopyAndABacklogThatCannotBeEvictedStayWithinTheQuotaTogether) {

@@ -8,9 +8,13 @@ namespace {
 
 constexpr size_t kMaxBookedBytes = 96 << 20;  // For each background flow: a copy's waves at 100 MB/s.
 constexpr size_t kMaxLoadedBytes = 32 << 20;  // For each lane: 350 ms of an 800 Mbit/s link.
-constexpr Duration kCopyRepairAge = 2s;  // A base copy's segment stays until it has had a visit this late.
 // Repair and copies give way to a flood for this long before they insist on their floors.
 constexpr double kForbearanceSeconds = 1;
+// Repair gives way to another historian's flood, but not to a storm, nor until its blends are this late.
+constexpr Duration kStorm = 2s;
+constexpr Duration kLatestBlend = 8s;
+constexpr Duration kStarvationMemory = 10s;
+constexpr double kUnusedSeconds = 0.1;  // Of its share of a link, that a historian can save up.
 // What live frames leave goes to a base copy before repair, so that the copy ends soon. But the log's repair
 // must not fall behind for the hours that this may take, and a copy that waits for its own repair is that
 // repair.
@@ -53,7 +57,8 @@ Transmitter::Transmitter(const LinkBudget& budget, uint64_t spool_quota, Spool& 
                                     ~ByteReader(session).U64(), clock_origin, now},
                        .fresh = {.floor = 0.04, .weight = kCopyWeight},
                        .repair = {.floor = 0.01, .weight = kCopyRepairWeight}}},
-      floor_base_(budget.bytes_per_second) {}
+      floor_base_(budget.bytes_per_second),
+      drained_at_(now) {}
 
 void Transmitter::Enqueue(const Frame& frame, Instant now) {
   const bool is_log = frame.header().kind == FrameKind::kLog;
@@ -79,13 +84,16 @@ void Transmitter::Join(std::shared_ptr<Signal> work, Subtotal::Total copy_repair
 
 Transmitter::Wants Transmitter::wants(Instant now) {
   const std::lock_guard lock(mutex_);
-  return {planner_.wants(now), CopyWaits() || Of(Lane::kLog).repair.weight == kShortRepairWeight};
+  return {planner_.wants(now), CopyWaits() || Of(Lane::kLog).repair.weight == kShortRepairWeight,
+          now - drained_at_ > kStorm};
 }
 
 void Transmitter::SetShare(const Share& share) {
   const std::lock_guard lock(mutex_);
   planner_.SetShare(share.attainable);
   floor_base_ = std::max(share.equal, std::min(share.attainable, planner_.wants(asked_at_).quick));
+  if (share.beside_storm) starved_until_ = asked_at_ + kStarvationMemory;
+  equal_share_ = share.shared ? share.equal : 0;
   early_count_ = share.early_waves;
 }
 
@@ -119,6 +127,7 @@ Transmitter::Choice Transmitter::Pick(Instant now) {
   }
   if (log.frames.Ready()) return {&log.fresh, Claim::kLive};
   if (second_waves_.waves.due() <= now) return {&second_waves_, Claim::kLive};
+  if (now < starved_until_ && unused_ > 0 && HasWork(log.repair, now)) return {&log.repair, Claim::kLive};
   if (early_waves_.waves.due() <= now) return {&early_waves_, Claim::kSpareWave};
   if (third_waves_.waves.due() <= now) return {&third_waves_, Claim::kSpareWave};
   return {least_served, least_served ? Claim::kBackground : Claim::kNone};
@@ -127,6 +136,8 @@ Transmitter::Choice Transmitter::Pick(Instant now) {
 Transmitter::Need Transmitter::Ask(Instant now) {
   const std::lock_guard lock(mutex_);
   const double seconds = Seconds(now - std::exchange(asked_at_, now));
+  unused_ = std::min(unused_ + equal_share_ * seconds, equal_share_ * kUnusedSeconds);
+  if (!Of(Lane::kLog).frames.Ready()) drained_at_ = now;
   Instant due = Of(Lane::kLog).fresh.waves.due();
   const auto wake_for = [&](const Flow& flow, Duration patience) {
     due = std::min(due - patience, flow.waves.due()) + patience;
@@ -154,6 +165,7 @@ size_t Transmitter::Send(Claim claim, size_t bytes, Pacer& pacer, Instant now, D
       Admit(choice.flow == &Of(Lane::kLog).fresh ? Lane::kLog : Lane::kCopy, now);
     const size_t wire_bytes = Emit(choice.flow, now, out);
     pacer.Sent(wire_bytes, now);
+    unused_ = std::max(unused_ - static_cast<double>(wire_bytes), -equal_share_ * kUnusedSeconds);
     sent += wire_bytes;
   }
   return sent;
@@ -164,7 +176,8 @@ void Transmitter::Admit(Lane which, Instant now) {
   auto [frame, symbols] = lane.frames.Take();
   const SymbolRange& place = frame.place;
   const Duration overdue = now - std::min(now, second_waves_.waves.due());
-  const Waves waves = which == Lane::kLog
+  // A backlog that waits in the slot is in no queue, so the planner cannot see it.
+  const Waves waves = which == Lane::kLog && !lane.repairer.Awaited(now)
                           ? planner_.Live(place.count, lane.frames.waiting_wire_bytes(), overdue, now)
                           : planner_.Cheapest(place.count);
   // Each whole wave suffices alone, so all can be the same symbols.
@@ -266,8 +279,9 @@ bool Transmitter::BookRepair(LaneState& lane, bool copy_waits, Instant now) {
   if ((is_copy ? copy_repair_.total() : lane.repair.waves.bytes()) >= kMaxBookedBytes) return false;
   if (is_copy) encoding_ = size_t{limits().segment_symbols} * limits().symbol_size;
   CountCopyRepair();
+  const bool starved = !is_copy && equal_share_ > 0 && now < starved_until_;
   lock.unlock();
-  auto block = lane.repairer.Encode(now, copy_waits);
+  auto block = lane.repairer.Encode(now, copy_waits, starved);
   lock.lock();
   const bool made = block.has_value();
   if (made) {
@@ -282,10 +296,12 @@ bool Transmitter::BookRepair(LaneState& lane, bool copy_waits, Instant now) {
 Instant Transmitter::Prepare(Instant now) {
   Instant next = now + kLongestRest;
   const bool repair_is_short = Of(Lane::kLog).repairer.Short(now);
+  const bool blends_are_late = Of(Lane::kLog).repairer.BlendDue() <= now - kLatestBlend;
   for (LaneState& lane : lanes_) {
     LoadFrames(lane);
     std::unique_lock lock(mutex_);
     Of(Lane::kLog).repair.weight = repair_is_short ? kShortRepairWeight : kLogRepairWeight;
+    if (blends_are_late) starved_until_ = now + kStarvationMemory;
     const bool copy_waits = CopyWaits();
     if (!lane.frames.all_loaded()) next = std::min(next, now + kPrepareRetry);
     lock.unlock();
@@ -319,7 +335,8 @@ void Transmitter::BreakLocked(LaneState& lane, RunId run) {
 bool Transmitter::Evictable(Lane which, const SegmentId& id) const {
   const std::lock_guard lock(mutex_);
   const LaneState& lane = Of(which);
-  return !lane.frames.Waits(id) && (which == Lane::kLog || lane.repairer.RepairedAt(id, kCopyRepairAge));
+  return !lane.frames.Waits(id) &&
+         (which == Lane::kLog || lane.repairer.RepairedAt(id, Repairer::kLeastRepairAge));
 }
 
 void Transmitter::SetCopyWaitsForRepair(bool waits) {

@@ -33,7 +33,7 @@ class Transmitter {
   void Enqueue(const Frame& frame, Instant now);
   void SendBeacon(Bytes beacon);
   // While muted, it keeps to its schedule, but makes no packets and counts none.
-  void Mute(bool muted) { muted_ = muted; }
+  void Mute(bool muted) { Of(Lane::kLog).repairer.Mute(muted_ = muted); }
 
   // Reads frames that wait in the spool, and encodes a range for repair if one is due and the link can use
   // it. That waits for the disk, so it belongs on a thread of its own. Returns when to call again.
@@ -48,6 +48,10 @@ class Transmitter {
 
   // Whether the segment has been sent, and repaired as well if it belongs to a base copy.
   bool Evictable(Lane which, const SegmentId& id) const;
+  // As in Repairer, for a segment of the log that has been sent.
+  bool Repaired(const SegmentId& id, Instant now) const { return Of(Lane::kLog).repairer.Done(id, now); }
+  void Hasten(const SegmentId& id, Instant now) { Of(Lane::kLog).repairer.Hasten(id, now); }
+  void NoteAwaited(Instant now) { Of(Lane::kLog).repairer.NoteAwaited(now); }
   void SetCopyWaitsForRepair(bool waits);
   Result<> Evict(const SegmentId& id);
   void Expedite(Lane lane, const SegmentId& id) { Of(lane).repairer.Expedite(id); }
@@ -73,11 +77,14 @@ class Transmitter {
     Instant due;  // With no claim, when to ask again.
   };
   struct Wants : Planner::Wants {
-    bool more = false;  // Its log's repair or its base copy is short of link.
+    bool more = false;   // Its log's repair or its base copy is short of link.
+    bool storm = false;  // Its new frames have had no end for some time.
   };
   struct Share {  // In bytes a second.
     double attainable = 0;
     double equal = 0;
+    bool shared = false;  // With other historians.
+    bool beside_storm = false;
     uint32_t early_waves = 0;  // That the link has room for.
   };
   void Join(std::shared_ptr<Signal> work, Subtotal::Total copy_repair);
@@ -141,8 +148,12 @@ class Transmitter {
   Flow third_waves_;
   uint32_t early_count_ = 0;
   std::set<RunId> broken_;
-  double floor_base_;  // The bytes a second that floors are a part of.
-  double served_ = 0;  // That of the background flow served last.
+  double floor_base_;       // The bytes a second that floors are a part of.
+  double equal_share_ = 0;  // In bytes a second, if the link is shared.
+  double unused_ = 0;       // Bytes of that, of late.
+  Instant starved_until_;   // Others leave the log's repair nothing, so it claims those as live frames do.
+  Instant drained_at_;      // When no new frame of the log waited.
+  double served_ = 0;       // That of the background flow served last.
   Counters counters_;
 };
 

@@ -85,14 +85,14 @@ TEST(PinnedScenarioTest, AClockThatIsSetInACrashLoopMakesNoSecondPlant) {
 }
 
 TEST(PinnedScenarioTest, ASenderThatCanWriteNothingGivesWayThoughEachRunBeginsWell) {
-  ExpectToPassThrough(Plan::WithTwins(25000177),
-                      {"FAULT sender: failing writes (4.11 s)", "primary: well again",
+  ExpectToPassThrough(Plan::WithTwins(25000178),
+                      {"FAULT sender-2: failing writes (5.31 s)", "primary: well again",
                        "primary: cannot write", "this sender is first in line"});
 }
 
 TEST(PinnedScenarioTest, EvictedWalComesAgainForAMirrorThatLastShowedWalThatIsStillHeld) {
   ExpectToPassThrough(Plan::FromSeed(24016257), {"blended with WAL that the quota has evicted",
-                                                 "OPERATOR names the plant", "at 0/1412C0: repairing"});
+                                                 "OPERATOR names the plant", "at 0/E0000: repairing"});
 }
 
 // Without a rest, virtual time stood still.
@@ -121,7 +121,7 @@ TEST(PinnedScenarioTest, AMirrorWhoseOldDiskForgotAForkFindsItAgainInEvictedWal)
   ExpectToPassThrough(7143163, {"FAULT the fibre is cut while the plant writes more than the spool holds",
                                 "FAULT the plant is restored to 0/10050, without its sender",
                                 "old disks return from receiver-1 on", "FAULTS END",
-                                "contradicts the WAL held at 0/155F70", "OPERATOR reseeds mirror-1"});
+                                "contradicts the WAL held at 0/1C0000", "OPERATOR reseeds mirror-1"});
 }
 
 }  // namespace

@@ -9,11 +9,7 @@ ALWAYS = {
     "test_a_renewal_to_a_certificate_that_libpq_cannot_use_locks_nobody_out": "it is adopted, with no warning",
     "test_a_clone_that_is_heard_alone_is_not_served_as_the_plant": "nothing tells the clone from the plant",
     "test_a_patch_fits_after_a_database_has_moved": "the patch is refused",
-    "test_a_cut_just_before_a_takeover_is_repaired": "the spare never repairs it",
-    "test_repair_heeds_a_lowered_max_payload_bytes": "repair keeps the old size",
-    "test_a_receiver_with_no_room_to_gather_a_segment_heals_or_halts_the_mirror": "the mirror is repairing for ever",
     "test_readers_are_served_while_a_mirrors_disk_is_low": "the mirror's own spool eats the reserve",
-    "test_a_slow_port_does_not_hold_up_the_other_fibre": "one thread writes to both, and blocks",
     "test_a_key_rotation_does_not_silently_strand_the_spare": "the spare keeps the old key, with every status green",
     "test_the_spare_takes_over_when_the_working_senders_own_path_dies": "nothing on the plant's side sees it",
 }
@@ -22,9 +18,6 @@ ALWAYS = {
 RACES = {
     "test_one_frozen_mirror_does_not_silence_pgbouncer": "all logins wait for 15 s",
     "test_a_patch_fits_after_the_plant_has_crashed_in_create_index": "the patch is refused for the file that was left",
-    "test_a_short_cut_is_repaired_while_the_sender_catches_up": "new frames evict the WAL that the receivers lack",
-    "test_a_receiver_whose_disk_fills_once_goes_on_storing": "the spool gives its room to repair scratch until it is empty",
-    "test_one_sites_storm_does_not_stop_anothers_repair": "live frames of any site go before all repair",
     "test_a_mirror_that_is_killed_again_and_again_still_opens": "each start replays from the same place",
     "test_the_sender_that_holds_the_wal_gets_the_work_after_a_switchover": "the stale sender wins, and skips to the present",
     "test_a_spare_that_says_it_is_ready_takes_over_at_once": "it says spare while far behind, and sends that WAL again",
