@@ -1,0 +1,72 @@
+"""Mirrors of a sound plant on a sound link are soon live, whatever the plant has been through."""
+
+import os
+import time
+
+from isolation import SeparateMachine
+from small_labs import FOR_LINK, FOR_PLANT, bring_up
+from steps import add_standby, brief, follows, noise, serving, time_until
+from verdict import open_bug, promise
+
+from lab import copies, plant
+from lab.clock import WrongClock
+
+
+@open_bug("the step of the primary's clock is taken for a delay on the link")
+def test_a_primarys_clock_that_is_put_right_while_the_sender_reboots_is_no_delay(new_lab, after_labs):
+    """It was 5 s ahead. The sender has a machine of its own, whose clock is right throughout."""
+    lab = new_lab(FOR_PLANT)
+    h = lab.historian
+    h.primary.stop()
+    clock = WrongClock(h.primary)
+    after_labs.callback(clock.remove_leftovers)
+    clock.set(5)
+    plant.start(h.primary)
+    bring_up(lab)
+    time.sleep(3)
+    h.sender.stop()
+    clock.set(0)
+    time.sleep(8)
+    SeparateMachine(h.sender, uptime=30)
+    h.sender.start()
+    took = follows(h, 30)
+    promise(took, f"{took or 30} s after the sender's start the mirror is {brief(h.mirrors[0])}")
+
+
+@open_bug("all WAL since the promotion crosses before the first copy's")
+def test_a_first_mirror_does_not_wait_for_old_wal_of_a_plant_that_once_failed_over(new_lab):
+    """pgdiode is installed 400 MB later. The link needs 100 s for those, and 3 s for the database."""
+    settings = {"wal_keep_size": "1GB", "max_slot_wal_keep_size": "256MB"}
+    lab = new_lab(FOR_PLANT, link_mbit=50, spool_mb=128, primary_settings=settings)
+    h = lab.historian
+    standby = add_standby(lab)
+    plant.recycle_wal(h.primary)
+    h.primary.stop()
+    standby.promote()
+    noise(h, 400)
+    h.primary.sql("CHECKPOINT")
+    for node in (h.proxy, *h.receivers, h.sender, *h.mirrors):
+        node.start()
+    took = time_until(40, lambda: serving(h.mirrors[0]))
+    held = h.primary.value(
+        "SELECT pg_size_pretty(pg_current_wal_lsn() - restart_lsn) FROM pg_replication_slots"
+    )
+    promise(took, f"after {took or 40} s the mirror is {brief(h.mirrors[0])}, and the slot holds {held}")
+
+
+@open_bug("each segment is sent again before it is evicted, which halves the link")
+def test_a_steady_log_that_the_link_can_carry_stays_live_once_the_spool_is_full(new_lab):
+    """The link has 1.8 times the log's rate, and nothing fails. The spool is full after 20 s."""
+    lab = new_lab(FOR_LINK, link_mbit=80, spool_mb=512, config={"sender": {"spool.quota_mb": 96}})
+    h = lab.historian
+    bring_up(lab)
+    copies.wait_until_sent(h)
+    lags = []
+    with h.primary.connect() as connection:
+        began = time.monotonic()
+        for step in range(1, 601):
+            connection.execute("SELECT pg_logical_emit_message(true, '', %b::bytea)", [os.urandom(550_000)])
+            if step % 50 == 0:
+                lags.append(round(h.mirrors[0].status()["lag_seconds"], 1))
+            time.sleep(max(0, began + step / 10 - time.monotonic()))
+    promise(min(lags[-3:]) < 3, f"the lag, every 5 s: {lags}; sender {brief(h.sender)}")
