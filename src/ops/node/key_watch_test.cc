@@ -115,8 +115,12 @@ TEST_F(KeyChangesTest, SecretsThatAreDoneWithLeaveTheFiles) {
 TEST_F(KeyChangesTest, StepsMayBeRepeatedButNotTakenOutOfTurn) {
   EXPECT_THAT(ActivatePlantKey(senders).error().message, HasSubstr("no key waits its turn"));
   EXPECT_THAT(ActivatePlantKey(receivers).error().Text(), HasSubstr("give it h1.sender.key"));
+  const KeyId replaced = Rotate();
   const KeyId second = Rotate();
-  EXPECT_EQ(Rotate(), second);
+  const KeyFile keys = KeyFile::Read(senders).value();
+  ASSERT_EQ(keys.plant.size(), 3);
+  EXPECT_EQ(keys.Signing(), keys.plant.data());
+  EXPECT_TRUE(keys.plant[1].id() == replaced && !keys.plant[1].signing && !keys.plant[1].link);
   ASSERT_TRUE(EnrolIt());
   const std::string once = site.Read("h1.receiver.key");
   ASSERT_TRUE(EnrolIt());
