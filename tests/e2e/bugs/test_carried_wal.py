@@ -1,0 +1,148 @@
+"""WAL that is carried across on media is the plant's, and ends the halt that it was carried for."""
+
+import re
+
+import pytest
+from small_labs import FOR_COMMANDS, bring_up
+from steps import brief, noise, shows, within
+from story import LOSSLESS, commit, wait_for_cause, wait_for_row, wait_until_held, wait_until_sent
+from verdict import open_bug, promise
+
+from lab import plant
+
+
+def gap_of(mirror):
+    reason = wait_for_cause(mirror, "halted", "gap")["reason"]
+    first, last = re.search(r"WAL from (\S+) to (\S+) is missing", reason).groups()
+    return ["--from", first, "--to", last]
+
+
+def said(done):
+    return f"exit {done.returncode}: {done.stdout}{done.stderr}".strip()
+
+
+def stream(h, megabytes):
+    for _ in range(megabytes // 4):
+        noise(h, 4)
+        wait_until_sent(h)
+
+
+def events(server):
+    return [row[0] for row in server.sql("SELECT what FROM events ORDER BY what")]
+
+
+@pytest.mark.parametrize(
+    "exporter",
+    ["worker", "spare", pytest.param("empty", marks=open_bug("with no spool, export asks for no proof"))],
+)
+def test_no_sender_signs_the_wal_of_a_copy_of_the_plant(new_lab, exporter):
+    """A backup was started as it is, so it stayed on the plant's timeline."""
+    lab = new_lab(FOR_COMMANDS, senders=2, initdb_args=["--wal-segsize=1"])
+    h = lab.historian
+    (mirror,), primary = h.mirrors, h.primary
+    primary.sql("CREATE TABLE events (what text)")
+    plant.recycle_wal(primary)
+    plant.reload(primary, wal_keep_size="128MB")
+    bring_up(lab)
+    worker, spare = h.wait_for_spare()
+    wait_for_row(mirror, commit(h))
+    spare.stop()
+    worker.stop()
+    plant.drop_slot(primary)
+
+    drill = plant._Relative(lab, "h1-drill", 1)
+    try:
+        drill.directory.mkdir()
+        lab.site.hand_over(drill.home)
+        primary.stop()
+        lab.site.run(["cp", "-a", primary.home / "data", drill.home / "data"])
+        primary.configure({"wal_keep_size": "0"})
+        plant.start(primary)
+        drill.configure({"wal_keep_size": "128MB"})
+        plant.start(drill)
+        drill.sql("INSERT INTO events VALUES ('made up in the drill')")
+        for _ in range(25):
+            drill.sql("SELECT pg_logical_emit_message(true, 'filler', ''), pg_switch_wal()")
+    finally:
+        drill.kill()
+
+    primary.sql("INSERT INTO events VALUES ('plant')")
+    plant.recycle_wal(primary)
+    worker.start()
+    missing = gap_of(mirror)
+    spare.start()
+    assert h.wait_for_spare() == (worker, spare)
+
+    sender = worker if exporter == "worker" else spare
+    if exporter == "empty":
+        spare.stop()
+        spare.wipe()
+    files = ["--wal-dir", drill.home / "data/pg_wal"]
+    done = sender.run("export", *missing, *files, "--out", "gap.pgdiode", check=False)
+    if done.returncode == 0:
+        h.receivers[0].run("import", "gap.pgdiode")
+        within(10, lambda: events(mirror))
+    shown = events(mirror)
+    promise(
+        set(shown) <= set(events(primary)),
+        f"{said(done)}\nThe plant has {events(primary)}, and the mirror {shown}, as {brief(mirror)}",
+    )
+
+
+def a_mirror_that_was_down(new_lab, megabytes):
+    """For longer than the spools of its receiver and the sender last. Another site has a larger one."""
+    config = {"sender": {"spool.quota_mb": 32}}
+    lab = new_lab(
+        FOR_COMMANDS,
+        receivers=2,
+        link_mbit=400,
+        diode_args=LOSSLESS,
+        config=config,
+        primary_settings={"wal_keep_size": "512MB"},
+    )
+    h = lab.historian
+    (mirror,), (own, other) = h.mirrors, h.receivers
+    own.configure({"channel.peers": None, "spool.quota_mb": 128})
+    other.configure({"channel.peers": None, "spool.quota_mb": 512})
+    mirror.configure({"channel.receivers": [own.config()["channel.listen"]]})
+    bring_up(lab)
+    wait_for_row(mirror, commit(h))
+    mirror.stop()
+    stream(h, megabytes)
+    wait_until_held(h, other)
+    mirror.start()
+    return h
+
+
+@pytest.mark.parametrize(
+    "source, full",
+    [
+        ("files", False),
+        ("spool", False),
+        pytest.param("files", True, marks=open_bug("the import evicts the WAL that follows the gap")),
+        pytest.param("spool", True, marks=open_bug("an import of the live run evicts itself", race=True)),
+    ],
+)
+def test_an_import_at_a_receiver_whose_spool_is_full_ends_the_halt(new_lab, source, full):
+    """The gap is a sixteenth of the receiver's quota."""
+    h = a_mirror_that_was_down(new_lab, 132)
+    (mirror,), (own, other) = h.mirrors, h.receivers
+    missing = gap_of(mirror)
+    if not full:
+        own.stop()
+        own.configure({"spool.quota_mb": 512})
+        own.start()
+        own.wait_for_state("live")
+    row = commit(h)
+    if source == "spool":
+        other.run("export", *missing, "--out", "gap.pgdiode")
+    else:
+        h.sender.run("export", *missing, "--wal-dir", h.primary.home / "data/pg_wal", "--out", "gap.pgdiode")
+
+    before = own.status()["spool"]["wal"]
+    done = own.run("import", "gap.pgdiode", check=False)
+    resumed = within(20, lambda: shows(mirror, row))
+    promise(
+        resumed and done.returncode == 0,
+        f"{said(done)}\nThe receiver held {before}, and now {own.status()['spool']['wal']}. {brief(mirror)}",
+    )
