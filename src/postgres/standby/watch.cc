@@ -43,6 +43,7 @@ Watch::Watch(const StandbyConfig& config, const DataDirectory& directory, Postma
           directory, server, config.reader_group, [this](const std::string& name) { return ConnectTo(name); },
           wake),
       audits_(storage.board(), wake),
+      rebuilds_(audit_, storage.board(), wake),
       lock_room_(wake),
       lookout_(config.layout, directory.major_version(), feed, config.wal_ahead),
       stalls_(ConflictPatience(config.role)) {}
@@ -89,7 +90,7 @@ std::vector<WalServer::Guard> Watch::Guards() {
 }
 
 Duration Watch::interval() const {
-  return (gate_.busy() || audits_.busy() || rebuilds_.holding() || lock_room_.holding()) &&
+  return (gate_.busy() || audits_.busy() || rebuilds_.busy() || lock_room_.holding()) &&
                  Now() - last_advance_ < 200ms
              ? 1ms
              : 40ms;
@@ -233,7 +234,7 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   sample.activity = TRY(ReplayActivity());
   TRY(catalog_locks_.Tend(*session_, replayed));
   admitted_ |= orders.admit_at && (replayed >= *orders.admit_at || progress.IsOverAt(replayed));
-  if (admitted_) TRY(rebuilds_.Tend(*session_, replayed));
+  if (admitted_) TRY(rebuilds_.Tend(*session_, replayed, feed_.end().lsn));
   if (audit_ && admitted_) TRY(audits_.Tend(*session_, replayed, feed_.end().lsn, sample.activity));
   paused_.Set(row[3] == "t");
   if (row[3] == "t") TRY(HandlePause());

@@ -102,7 +102,7 @@ class Watch {
   CatalogLocks catalog_locks_;
   CatalogDeadlocks deadlocks_{directory_.path()};
   AuditGuard audits_;
-  RebuildGuard rebuilds_{audit_, wake_};
+  RebuildGuard rebuilds_;
   Shedder shedder_;
   LockRoom lock_room_;
   BufferRoom buffer_room_{storage_.board()};

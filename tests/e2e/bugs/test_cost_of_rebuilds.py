@@ -46,7 +46,7 @@ def readers(mirror, work):
         client.result()
 
 
-@open_bug("each rebuilt table waits for readers of its own", race=True)
+@open_bug("each of its 1,200 commits takes a question to the standby", race=True)
 def test_a_live_mirror_keeps_up_with_a_reindex_of_many_tables(start_lab):
     def prepare(h):
         h.primary.sql(f"{TABLES}; CREATE SCHEMA many")
@@ -70,7 +70,6 @@ def test_a_live_mirror_keeps_up_with_a_reindex_of_many_tables(start_lab):
     promise(lag < PROMISED, f"the next commit took {lag:.1f} s or more")
 
 
-@open_bug("frequent rebuilds cancel every query of the database at once", race=True)
 def test_a_short_query_outlives_the_truncation_of_another_table(start_lab):
     h = start_lab(lambda h: h.primary.sql(TABLES), **OPTIONS).historian
     with readers(h.mirrors[0], lambda session: session.execute("SELECT pg_sleep(0.1) FROM other")) as ends:
@@ -101,13 +100,13 @@ def count_meters(mirror):
             return str(error)
 
 
-def last_steps(bug):
-    build = pytest.param("CREATE INDEX ON meters (n)", marks=open_bug(bug, race=True), id="index")
+def last_steps(*marks):
+    build = pytest.param("CREATE INDEX ON meters (n)", marks=marks, id="index")
     return [build, pytest.param("CREATE TABLE sites (n int)", id="table")]
 
 
 @pytest.mark.parametrize(
-    "last_step", last_steps("the commit that would release the lock waits for the audit")
+    "last_step", last_steps(open_bug("the commit that would release the lock waits for the audit", race=True))
 )
 def test_an_audit_keeps_nobody_from_a_table_that_a_migration_has_locked(start_lab, last_step):
     with migration(start_lab) as (mirror, plant), contextlib.closing(mirror.connect()) as audit:
@@ -117,7 +116,7 @@ def test_an_audit_keeps_nobody_from_a_table_that_a_migration_has_locked(start_la
     promise(rows == 100, f"another reader got: {rows}")
 
 
-@pytest.mark.parametrize("last_step", last_steps("it is cancelled, though it has yet to take its snapshot"))
+@pytest.mark.parametrize("last_step", last_steps())
 def test_a_query_on_an_audit_mirror_outlives_the_migration_that_it_waits_for(start_lab, last_step):
     with ThreadPoolExecutor() as pool, migration(start_lab) as (mirror, plant):
         query = pool.submit(count_meters, mirror)

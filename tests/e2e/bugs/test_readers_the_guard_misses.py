@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 from story import during
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -49,17 +49,7 @@ def count(report, query):
         return None
 
 
-UNTRACKED = open_bug("with track_activities off, a transaction has no start for the guards to see", race=True)
-
-
-@pytest.mark.parametrize(
-    "role, tracked",
-    [
-        pytest.param("live", "off", marks=UNTRACKED),
-        pytest.param("audit", "off", marks=UNTRACKED),
-        ("live", "on"),
-    ],
-)
+@pytest.mark.parametrize("role, tracked", [("live", "off"), ("audit", "off"), ("live", "on")])
 def test_a_report_whose_activity_is_not_tracked_keeps_its_rows(start_lab, role, tracked):
     h, mirror = start(start_lab, f"{TABLES}; ALTER ROLE reader SET track_activities = {tracked}", role)
     with contextlib.closing(mirror.connect()) as report:
@@ -71,7 +61,6 @@ def test_a_report_whose_activity_is_not_tracked_keeps_its_rows(start_lab, role, 
     promise(rows in (100, None), f"{rows} rows for 100")
 
 
-@open_bug("a transaction that imports an old snapshot passes for a young one", race=True)
 def test_a_report_on_an_imported_snapshot_keeps_its_rows(start_lab):
     h, mirror = start(start_lab, TABLES)
     with mirror.connect() as leader, contextlib.closing(mirror.connect()) as worker:
@@ -90,10 +79,7 @@ def test_a_report_on_an_imported_snapshot_keeps_its_rows(start_lab):
     promise(rows in (100, None), f"{rows} rows for 100")
 
 
-@pytest.mark.parametrize(
-    "attach",
-    [pytest.param(True, marks=open_bug("an attach hides the second step of a detach", race=True)), False],
-)
+@pytest.mark.parametrize("attach", [True, False])
 def test_a_report_keeps_a_partition_that_is_detached_while_another_is_attached(start_lab, attach):
     h, mirror = start(
         start_lab,

@@ -72,6 +72,9 @@ std::optional<Rebuild> RebuildFinder::Note(const WalRecord& record, ByteView byt
     auto& files = open_[record.xid].files;
     if (record.xid == 0 && files.size() > kMostRemembered) files.erase(files.begin());
     files[file->number] = {file->database, record.end};
+  } else if (const auto number = WrittenSequence(record.rmid, bytes); number && open_.contains(record.xid)) {
+    auto& files = open_.at(record.xid).files;
+    if (files.contains(*number)) files.at(*number).sequence = true;
   }
   const RecordHeader header{.info = record.info, .rmid = record.rmid};
   if (!header.EndsTransaction()) return std::nullopt;
@@ -122,8 +125,8 @@ std::optional<Rebuild> RebuildFinder::Judge(const Deeds& deeds, const Transactio
       stale_before(after);
     } else if (deeds.locks.empty()) {
       if (!invalid.ChangesRowOf(relation)) marked_[relation] = at;
-    } else if (const auto mark = marked_.extract(relation); mark && deeds.files.empty()) {
-      stale_before(mark.mapped());
+    } else if (deeds.files.empty() && marked_.contains(relation)) {
+      stale_before(marked_.extract(relation).mapped());
     }
   }
   while (marked_.size() > kMostRemembered) marked_.erase(marked_.begin());
@@ -142,7 +145,7 @@ Lsn RebuildFinder::LastRebuiltFile(const Deeds& deeds, const TransactionEnd& end
   for (const auto& [number, file] : deeds.files) {
     const bool harmless = invalid.ChangesIndex(number) ? deeds.files.contains(invalid.TableOfNewIndex(number))
                                                        : of_catalogs || invalid.CreatesTableToStay(number);
-    if (!harmless && file.database == end.database) last = std::max(last, file.created);
+    if (!harmless && !file.sequence && file.database == end.database) last = std::max(last, file.created);
   }
   return last;
 }

@@ -21,7 +21,7 @@ struct Rebuild {
 // Finds those commits. When the plant builds a table or an index anew, it leaves out the rows that none of
 // its own readers can see. Its CONCURRENTLY commands wait for its own readers between their steps. The WAL
 // has no conflict for either, so they are told by what their transaction creates, locks and invalidates:
-//   - a file that is neither a new table's, nor a new index's on a new table;
+//   - a file that is neither a sequence's, nor a new table's, nor a new index's on a new table;
 //   - a change to an index that it has not locked;
 //   - the second step of a concurrent detach, whose first only marks the parent.
 // It does no I/O.
@@ -36,6 +36,7 @@ class RebuildFinder {
   struct File {
     uint32_t database = 0;
     Lsn created = 0;
+    bool sequence = false;
   };
   struct Deeds {
     std::set<uint32_t> locks;        // By OID.

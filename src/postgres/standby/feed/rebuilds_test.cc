@@ -50,6 +50,7 @@ TEST_F(RebuildsTest, OrdinaryChangesAreNone) {
            "ALTER TABLE r ATTACH PARTITION r6 FOR VALUES IN (6)",
            "DROP TABLE r6",
            "CREATE TABLE a (id serial PRIMARY KEY, code text UNIQUE, tag int REFERENCES tags)",
+           "ALTER SEQUENCE a_id_seq RESTART",
            "CREATE TABLE c () INHERITS (tags); ALTER TABLE c ADD PRIMARY KEY (id); CREATE INDEX ON c (name)",
            "CREATE TABLE d AS SELECT generate_series(1, 1000) n; CREATE INDEX ON d (n); ANALYZE d",
            "DROP INDEX d_n_idx",
@@ -87,6 +88,7 @@ TEST_F(RebuildsTest, ANewFileForOldRowsIsOne) {
            "REFRESH MATERIALIZED VIEW copied",
            "ALTER TABLE tags ALTER name TYPE varchar(9)",
            "TRUNCATE bare",
+           "ALTER TABLE bare ADD id serial",
        }) {
     const std::vector<Rebuild> found = Find({command});
     ASSERT_EQ(found.size(), 1) << command;

@@ -12,9 +12,10 @@
 
 namespace pgdiode {
 
+inline constexpr uint8_t kSequenceManager = 15;
 // False for the resource managers of tables and indexes, which write nearly all records and none of those
 // below.
-inline bool MayMatter(uint8_t rmid) { return rmid <= 8; }
+inline bool MayMatter(uint8_t rmid) { return rmid <= 8 || rmid == kSequenceManager; }
 
 // What a commit changes in the catalogs. A commit record lists the cache entries that sessions must forget,
 // each as a hash of the row's key.
@@ -72,6 +73,8 @@ struct NewFile {
 };
 // If the record creates the main file of a relation that is logged.
 std::optional<NewFile> CreatedFile(uint8_t rmid, uint8_t info, ByteView record);
+// The number of its file, if the record writes a sequence.
+std::optional<uint32_t> WrittenSequence(uint8_t rmid, ByteView record);
 
 // Whether a record that CopiesFiles() moves a database to another tablespace.
 bool MovesDatabase(ByteView record);

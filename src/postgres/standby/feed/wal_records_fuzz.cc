@@ -7,6 +7,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (const int major_version : {14, 15, 18}) pgdiode::ParseCommit(record, major_version);
   pgdiode::ParseLocks(record);
   pgdiode::MovesDatabase(record);
+  pgdiode::WrittenSequence(15, record);
   pgdiode::RebuildFinder finder(15);
   // As a file's creation, a lock and a commit.
   finder.Note({.end = 1, .xid = 1, .rmid = 2, .info = 0x10}, record, 0);

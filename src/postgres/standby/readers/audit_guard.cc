@@ -12,8 +12,7 @@ using Activity = StallDetector::Activity;
 constexpr Duration kBeforeWarning = 5s;
 // Replay looks whether a reader has finished at least once a second.
 constexpr Duration kBeforeDeadlock = 5s;
-// Newcomers wait this long after we last said so, in case we freeze. What a look has cleared lapses sooner.
-constexpr Duration kLease = 1s;
+// What a look has cleared lapses before newcomers stop waiting, in case we freeze.
 constexpr Duration kClearedFor = 200ms;
 constexpr Lsn kClearedBytes = 16 << 20;  // Replay can take them within a moment.
 // With a catalog locked, a guard that has had no answer for this long will get none.
@@ -63,7 +62,7 @@ Result<> AuditGuard::Tend(Connection& session, Lsn replayed, Lsn at_hand, Activi
   const bool waiting = activity == Activity::kWaitingForReader;
   // A look clears locks only if nobody can have begun since.
   const bool in_turn = turns_.locks_may_pass();
-  KeepNewcomersWaiting(turns_.newcomers_wait());
+  KeepNewcomersWaiting(board_, turns_.newcomers_wait());
   const bool on_their_way = replayed < seen.locks_until || (seen.held && seen.held->after <= seen.cleared);
   const bool locking = turns_.finishing() && (on_their_way || TRY(ReplayHoldsLock(session)));
   const Rows rows =
@@ -77,7 +76,7 @@ Result<> AuditGuard::Tend(Connection& session, Lsn replayed, Lsn at_hand, Activi
        .locking = locking,
        .oldest = running ? std::optional<Duration>(TRY(ParseInteger(rows[0][4])) * 1ms) : std::nullopt},
       Now());
-  KeepNewcomersWaiting(turns_.newcomers_wait());
+  KeepNewcomersWaiting(board_, turns_.newcomers_wait());
 
   Lsn cleared = 0;
   if (rows.empty()) {
@@ -114,13 +113,6 @@ Result<> AuditGuard::Tend(Connection& session, Lsn replayed, Lsn at_hand, Activi
     TRY(session.Query("SELECT pg_terminate_backend($1)", {rows[0][0]}));
   }
   return {};
-}
-
-void AuditGuard::KeepNewcomersWaiting(bool wait) {
-  const int64_t until = wait ? (Now() + kLease).time_since_epoch() / 1ns : 0;
-  if (board_.newcomers_wait_until.exchange(until) == 0 || wait) return;
-  ++board_.newcomers_let_in;
-  AnnounceChange(board_.newcomers_let_in);
 }
 
 Result<bool> AuditGuard::IsQueueBehindReplay(Connection& session, const LockedRelations& next) {

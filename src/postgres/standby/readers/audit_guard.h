@@ -44,7 +44,6 @@ class AuditGuard {
     Lsn locks_until = 0;  // The end of the last one that was.
   };
 
-  void KeepNewcomersWaiting(bool wait);
   Result<bool> IsQueueBehindReplay(Connection& session, const LockedRelations& next);
 
   StandbyBoard& board_;

@@ -36,6 +36,28 @@ TEST_F(RebuildGuardTest, ALiveMirrorEndsOnlyTheSnapshotsFromBeforeTheBuild) {
   EXPECT_EQ(Answer(no_snapshot, "SELECT count(*) FROM u"), "60");
 }
 
+TEST_F(RebuildGuardTest, AStatementThatWaitsForTheLockIsSparedOnlyIfItsSnapshotIsYetToCome) {
+  ASSERT_TRUE(Opens());
+  Connection plain = Login("alice").value();
+  Connection report = Begin("SET default_transaction_isolation = 'repeatable read'");
+  Connection running = Login("alice").value();
+  Connection builder = Connection::Open(plant_.Conninfo()).value();
+  ASSERT_TRUE(builder.Query("BEGIN; LOCK u"));
+  ASSERT_TRUE(Mirrors("CREATE TABLE flushed ()"));
+  const auto conflicts = [](Connection& session, const char* sql) {
+    const Result<Rows> rows = session.Query(sql);
+    EXPECT_TRUE(!rows && rows.error().Text().find("conflict with recovery") != std::string::npos) << sql;
+  };
+  const std::jthread first([&] { EXPECT_EQ(Answer(plain, "SELECT count(*) FROM u"), "60"); });
+  const std::jthread second([&] { conflicts(report, "SELECT count(*) FROM u"); });
+  const std::jthread third([&] { conflicts(running, "SELECT query_to_xml('TABLE u', true, true, '')"); });
+  Connection onlooker = Login("alice").value();
+  while (Answer(onlooker, "SELECT count(*) FROM pg_locks WHERE NOT granted") != "3" && !HasFailure())
+    Sleep(10ms, {});
+  EXPECT_TRUE(builder.Query("DELETE FROM u WHERE n <= 40; CREATE INDEX ON u (n); COMMIT"));
+  EXPECT_TRUE(Replays(Ship()));
+}
+
 TEST_F(RebuildGuardTest, NorDoesARebuildPassWhileTheMirrorCannotAsk) {
   ASSERT_TRUE(Opens());
   Connection older = Report();

@@ -6,6 +6,7 @@ namespace {
 constexpr int kGrowth = 4;
 constexpr Duration kBetweenTurns = 20ms;  // For those who have waited to begin.
 constexpr Duration kLongestFinish = 500ms;
+constexpr Duration kLease = 1s;
 
 }  // namespace
 
@@ -45,6 +46,13 @@ bool Turns::HasCaughtUp(const Sight& sight, Instant now) {
   goal_ = sight.at_hand;
   goal_set_ = now;
   return false;
+}
+
+void KeepNewcomersWaiting(StandbyBoard& board, bool wait) {
+  const int64_t until = wait ? (Now() + kLease).time_since_epoch() / 1ns : 0;
+  if (board.newcomers_wait_until.exchange(until) == 0 || wait) return;
+  ++board.newcomers_let_in;
+  AnnounceChange(board.newcomers_let_in);
 }
 
 }  // namespace pgdiode

@@ -3,11 +3,12 @@
 #include <optional>
 
 #include "base/clock.h"
+#include "postgres/standby/process/preload/board.h"
 #include "postgres/wal/lsn.h"
 
 namespace pgdiode {
 
-// Decides when it is replay's turn on an audit mirror. New transactions wait during a turn, so the open ones
+// Decides when it is replay's turn on a mirror. New transactions wait during a turn, so the open ones
 // drain away, and replay then has the standby to itself until it has caught up. Without turns, transactions
 // that overlap would hold it up for ever.
 //
@@ -50,5 +51,8 @@ class Turns {
   Lsn goal_ = 0;
   Instant goal_set_;
 };
+
+// Tells the standby's sessions. It lapses unless it is said again within a second, in case we freeze.
+void KeepNewcomersWaiting(StandbyBoard& board, bool wait);
 
 }  // namespace pgdiode

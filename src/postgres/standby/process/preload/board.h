@@ -9,6 +9,7 @@
 #include <array>
 #include <atomic>
 #include <climits>
+#include <csignal>
 #include <cstdint>
 #include <cstdlib>
 #include <ctime>
@@ -22,6 +23,10 @@ struct StandbyBoard {
   static constexpr size_t kMaxSlots = 64;
   // The files of dropped relations wait in pg_wal under this prefix, for the mirror to free their space.
   static constexpr const char* kDropped = "pgdiode.dropped.";
+  // Ends a session's transaction as a conflict with replay does. Any other process ignores it. It is
+  // queued with one of the values below.
+  static constexpr int kConflictSignal = SIGWINCH;
+  static constexpr int kStaleSnapshot = 0, kStalePlans = 1;
 
   // A WAL segment, by the two parts of its file's name.
   struct Segment {

@@ -17,6 +17,7 @@
 #include <initializer_list>
 
 #include "bulletin_calls.h"
+#include "snapshot_calls.h"
 #include "storage_calls.h"
 
 namespace {
@@ -68,7 +69,7 @@ void* fopen(const char* path, const char* mode) {
   if (void* posted = nullptr; path != nullptr && pgdiode::OpenPosted(path, mode, &posted)) return posted;
   Buffer shadow;
   const char* chosen = Choose(path, shadow);
-  if (chosen == nullptr) return nullptr;
+  if (chosen == nullptr || !pgdiode::PassOnSnapshotsAge(chosen, mode)) return nullptr;
   if (pgdiode::IsNeedless(chosen)) chosen = "/dev/null";
   return reinterpret_cast<decltype(&fopen)>(dlsym(RTLD_NEXT, "fopen"))(chosen, mode);
 }
