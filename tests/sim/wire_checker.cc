@@ -62,8 +62,9 @@ void WireChecker::CheckContinuity(const Packet& packet) {
   const auto header = Frame::Peek(packet.payload);
   if (!header) return world_.Violation("a frame does not begin with its header");
   if (header->kind != FrameKind::kLog) return;
-  const auto began = world_.truth.may_skip.find(packet.range.segment.run);
-  if (header->start > sent_ && !MaySkip() && (began == world_.truth.may_skip.end() || !began->second))
+  // That excuses only the run's first frame.
+  const bool had_cause = std::exchange(world_.truth.may_skip[packet.range.segment.run], false);
+  if (header->start > sent_ && !MaySkip() && !had_cause)
     world_.Violation("the sender skipped WAL: from {} to {}", FormatLsn(sent_), FormatLsn(header->start));
   sent_ = std::max(sent_, header->end);
 }
