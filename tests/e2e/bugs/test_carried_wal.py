@@ -1,10 +1,11 @@
 """WAL that is carried across on media is the plant's, and ends the halt that it was carried for."""
 
 import re
+import time
 
 import pytest
 from small_labs import FOR_COMMANDS, bring_up
-from steps import brief, noise, shows, within
+from steps import brief, missed, noise, shows, within
 from story import LOSSLESS, commit, wait_for_cause, wait_for_row, wait_until_held, wait_until_sent
 from verdict import open_bug, promise
 
@@ -146,3 +147,36 @@ def test_an_import_at_a_receiver_whose_spool_is_full_ends_the_halt(new_lab, sour
         resumed and done.returncode == 0,
         f"{said(done)}\nThe receiver held {before}, and now {own.status()['spool']['wal']}. {brief(mirror)}",
     )
+
+
+@pytest.mark.parametrize(
+    "seconds", [4, pytest.param(0.4, marks=open_bug("export takes only runs on the roll", race=True))]
+)
+def test_a_receiver_exports_the_wal_that_its_mirror_has_replayed(new_lab, seconds):
+    """Runs that are too short to be vouched for, and that their sender has lost, are proven by the next."""
+    lab = new_lab(FOR_COMMANDS, diode_args=LOSSLESS, initdb_args=["--wal-segsize=1"])
+    h = lab.historian
+    (mirror,), (receiver,) = h.mirrors, h.receivers
+    plant.recycle_wal(h.primary)
+    bring_up(lab)
+    wait_for_row(mirror, commit(h))
+    first = mirror.status()["received_lsn"]
+    h.sender.stop()
+    for _ in range(2):
+        h.primary.restart()
+        noise(h, 3)
+        h.sender.start()
+        wait_until_sent(h)
+        time.sleep(seconds)
+        h.sender.stop()
+        for file in (h.sender.data_dir / "spool").iterdir():
+            file.unlink()
+    h.primary.restart()
+    h.sender.start()
+    row = commit(h)
+    if not within(30, lambda: shows(mirror, row)):
+        missed("a frame did not arrive before its run ended")
+
+    last = mirror.status()["received_lsn"]
+    done = receiver.run("export", "--from", first, "--to", last, "--out", "all.pgdiode", check=False)
+    promise(done.returncode == 0, f"{said(done)}\nIt holds {receiver.status()['spool']['wal']}")
