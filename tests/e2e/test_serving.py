@@ -5,8 +5,12 @@ import datetime
 import glob
 import http.client
 import os
+import re
+import shutil
 import signal
 import subprocess
+import sys
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -188,6 +192,21 @@ def ctrl_c_works(port, historian):
         return isinstance(query.exception(), psycopg.errors.QueryCanceled)
 
 
+class Refresher(Daemon):
+    """What examples/pgbouncer-refresh@.service runs."""
+
+    def __init__(self, bouncer, database):
+        super().__init__(bouncer.site, f"refresh-{database}", bouncer.port)
+        self.directory.mkdir()
+        shutil.copy(front.EXAMPLES / "pgbouncer-refresh.sh", self.directory)
+        unit = (front.EXAMPLES / "pgbouncer-refresh@.service").read_text()
+        self.line = bouncer.localise(" ".join(re.findall(r"^(?:Environment|ExecStart)=(.*)", unit, re.M)))
+        self.line = self.line.replace(front.INSTALLED_EXAMPLES, str(self.home)).replace("%i", database)
+
+    def command(self):
+        return ["/usr/bin/env", *self.line.split()]
+
+
 class Bouncer(Daemon):
     """PgBouncer. A file of passwords stands in for SSSD, and `nogroup` for the readers' group."""
 
@@ -195,14 +214,18 @@ class Bouncer(Daemon):
         super().__init__(balancer.site, "pgbouncer", balancer.ordinary.number)
         self.port = balancer.spare_port
         self.directory.mkdir()
-        text = (front.EXAMPLES / "pgbouncer.ini").read_text()
+        # The lab's own path can be too long for a socket.
+        self.sockets = tempfile.TemporaryDirectory(dir="/tmp")
+        os.chmod(self.sockets.name, 0o777)
+        self.refreshers = [Refresher(self, database) for database in ("north", "north_strict")]
+        text = self.localise((front.EXAMPLES / "pgbouncer.ini").read_text())
         for old, new in {
             "host=north.example.com": "host=127.0.0.1",
             "port=5432 ": f"port={balancer.ordinary.number} ",
             "port=5434 ": f"port={balancer.strict.number} ",
             "port=5435 ": f"port={balancer.audit.number} ",
             "listen_addr = *": "listen_addr = 127.0.0.1",
-            "listen_port = 6432": f"listen_port = {self.port}",
+            "dbname=historian": f"dbname={conninfo_to_dict(balancer.ordinary.dsn)['dbname']}",
             "/etc/pgbouncer/north.crt": identity.certificate,
             "/etc/pgbouncer/north.key": identity.key,
             "/etc/pgbouncer/ca.crt": authority.certificate,
@@ -224,6 +247,20 @@ class Bouncer(Daemon):
 
     def command(self):
         return ["/usr/sbin/pgbouncer", self.home / "pgbouncer.ini"]
+
+    def localise(self, text):
+        return text.replace("6432", str(self.port)).replace("/run/postgresql", self.sockets.name)
+
+    def start(self):
+        super().start()
+        for refresher in self.refreshers:
+            refresher.start()
+
+    def stop(self):
+        for refresher in self.refreshers:
+            refresher.kill()
+        super().stop()
+        self.sockets.cleanup()
 
 
 def library(name):
@@ -294,6 +331,122 @@ def test_every_client_works_with_a_plant_login_and_with_a_corporate_one(create_l
             front.oldest_answer(session, 0)
         wait_for(lambda: how_fresh(corporate, "stale"), "a stale answer", PATIENCE)
         assert not strict.answers()
+
+
+@pytest.fixture
+def corporate_site(create_lab):
+    """Two mirrors behind HAProxy and PgBouncer, set up as docs/readers.md says."""
+    lab = create_lab(receivers=1, mirrors=2)
+    h = lab.historian
+    authority = issue(lab.site, "authority")
+    north = issue(lab.site, "north", authority)
+    for mirror in h.mirrors:
+        present(mirror, north)
+    h.primary.sql((front.EXAMPLES / "corporate.sql").read_text())
+    lab.start()
+    lab.wait_until_ready()
+    with Balancer(h) as ports, contextlib.ExitStack() as stack:
+        wait_to_reach(ports.ordinary, *h.mirrors)
+        bouncer = Bouncer(ports, north, authority)
+        bouncer.start()
+        stack.callback(lambda: (print(bouncer.log_tail()), bouncer.stop()))
+        dsn = make_conninfo(h.mirrors[0].dsn, user="nobody", password="right", dbname="north")
+        corporate = Port(dsn, bouncer.port)
+        wait_for(corporate.answers, "PgBouncer to answer", PATIENCE)
+        yield h, bouncer, corporate
+
+
+def test_pgbouncer_follows_the_plants_settings_and_ends_no_session(corporate_site):
+    h, bouncer, corporate = corporate_site
+    refresher = bouncer.refreshers[0]
+    wait_for(lambda: bouncer.log().count("login attempt: db=north user=pgbouncer") > 3, "checks", PATIENCE)
+    assert "RECONNECT" not in refresher.log()
+    assert os.stat(f"{bouncer.sockets.name}/.s.PGSQL.{bouncer.port}").st_mode & 0o077 == 0
+    with pytest.raises(psycopg.OperationalError, match="failed|not allowed"):
+        corporate.connect(user="pgbouncer", password="unused")
+
+    def shown(name):
+        with contextlib.suppress(psycopg.OperationalError):
+            return corporate.value(f"SHOW {name}")
+
+    with corporate.connect() as session:
+        session.execute("SET work_mem = '7MB'")
+        for name, value in (
+            ("TimeZone", "Asia/Tokyo"),
+            ("DateStyle", "ISO, DMY"),
+            ("standard_conforming_strings", "off"),
+        ):
+            h.primary.sql(
+                f"ALTER DATABASE {h.primary.value('SELECT current_database()')} SET {name} = '{value}'"
+            )
+            wait_for(lambda: shown(name) == value, f"the new {name}", PATIENCE)
+        assert session.execute("SHOW work_mem").fetchone() == ("7MB",)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the pool forgets the old value only at the next check")
+def test_the_first_session_through_pgbouncer_after_a_change_has_the_new_time_zone(corporate_site):
+    h, bouncer, corporate = corporate_site
+    # Holds open the second between two checks.
+    with bouncer.refreshers[0].frozen():
+        h.primary.sql("ALTER ROLE corporate SET TimeZone = 'Asia/Tokyo'")
+        row = commit(h)
+        for mirror in h.mirrors:
+            wait_for_row(mirror, row)
+        wait_for(corporate.answers, "PgBouncer to answer", PATIENCE)
+        assert corporate.value("SHOW TimeZone") == "Asia/Tokyo"
+
+
+def test_people_who_share_a_role_can_end_only_their_own_queries(corporate_site):
+    h, _, corporate = corporate_site
+    for query in (
+        "SELECT query FROM pg_stat_activity",
+        "SELECT pg_stat_get_backend_activity(1)",
+        "SELECT pg_cancel_backend(pg_backend_pid())",
+        "SELECT pg_terminate_backend(pg_backend_pid())",
+    ):
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            corporate.sql(query)
+
+    # Ctrl-C finds each query, whoever has connected since.
+    asleep = "SELECT i FROM pg_stat_get_backend_idset() i WHERE pg_stat_get_backend_wait_event(i) = 'PgSleep'"
+    direct = [
+        Port(make_conninfo(m.dsn, user="corporate", password="CHANGE_ME"), sql_port(m)) for m in h.mirrors
+    ]
+    with ThreadPoolExecutor(6) as pool, contextlib.ExitStack() as held:
+        sessions = [held.enter_context(corporate.connect()) for _ in range(6)]
+        queries = [pool.submit(session.execute, "SELECT pg_sleep(30)") for session in sessions]
+        wait_for(lambda: sum(len(mirror.sql(asleep)) for mirror in direct) == 6, "the queries", PATIENCE)
+        for session, query in zip(sessions, queries):
+            session.cancel()
+            assert isinstance(query.exception(), psycopg.errors.QueryCanceled)
+
+
+CANCEL_IN_TLS = """
+import ctypes, sys, time
+pq = ctypes.CDLL(sys.argv[1])
+pq.PQconnectdb.restype = pq.PQcancelCreate.restype = pq.PQgetResult.restype = ctypes.c_void_p
+pq.PQresultErrorMessage.restype = ctypes.c_char_p
+session = ctypes.c_void_p(pq.PQconnectdb(sys.argv[2].encode()))
+assert pq.PQsendQuery(session, b"SELECT pg_sleep(5)")
+time.sleep(1)
+assert pq.PQcancelBlocking(ctypes.c_void_p(pq.PQcancelCreate(session)))
+print(pq.PQresultErrorMessage(ctypes.c_void_p(pq.PQgetResult(session))))
+"""
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, reason="HAProxy takes it for a new session, and picks another mirror"
+)
+def test_a_cancel_request_inside_tls_finds_its_query(start_lab):
+    homes = [Path(bin_dir).parent for bin_dir in os.environ.get("PGDIODE_PG_BINS", "").split(":") if bin_dir]
+    libpqs = [libpq for home in homes for libpq in home.glob("lib/libpq.so.5.1[7-9]")]
+    if not libpqs:
+        pytest.skip("needs libpq 17 or later in PGDIODE_PG_BINS")
+    h = start_lab(receivers=1, mirrors=2).historian
+    with Balancer(h) as ports:
+        wait_to_reach(ports.ordinary, *h.mirrors)
+        command = [sys.executable, "-c", CANCEL_IN_TLS, libpqs[0], ports.ordinary.dsn]
+        assert "user request" in subprocess.check_output(command, text=True, timeout=PATIENCE)
 
 
 def test_readers_need_tls_and_a_certificate_is_renewed_under_open_sessions(start_lab):

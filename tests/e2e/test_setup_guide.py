@@ -27,6 +27,7 @@ systemctl start postgresql@15-plant
 sudo -u postgres psql -v ON_ERROR_STOP=1 <<'SQL'
 CREATE ROLE collector LOGIN;
 CREATE DATABASE historian OWNER collector;
+REVOKE CONNECT ON DATABASE historian FROM PUBLIC;
 \\connect historian
 SET ROLE collector;
 CREATE TABLE readings AS SELECT n % 100 AS tag, n::float8 AS value FROM generate_series(1, 100000) n;
@@ -70,6 +71,11 @@ def test_the_guide_leads_from_the_package_to_a_mirror(machine):
     mirror_shows(machine, "SELECT sum(value) FROM readings", "5000050000")
     on_the_plant(machine, "SET ROLE collector; CREATE TABLE later AS SELECT 7 AS n")
     mirror_shows(machine, "SELECT n, current_setting('pgdiode.state') FROM later", "7|live")
+
+    # HAProxy and the fleet page ask from other machines, at the ports that their examples name.
+    for port, example in ((6191, "fleet.toml"), (6192, "fleet.toml"), (6192, "haproxy.cfg")):
+        machine.run(f"grep -w {port} /usr/share/pgdiode/examples/{example}")
+        assert "north" in machine.attempt(f"pgdiode status http://10.0.0.2:{port}").stdout
 
     # The services are confined, and the standby is as well as it is outside them.
     for unit in UNITS:

@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import shutil
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -18,6 +19,7 @@ from lab.sql import Database, Row
 from lab.waiting import LabError, wait_for
 
 EXAMPLES = Path(__file__).resolve().parents[2] / "examples"
+INSTALLED_EXAMPLES = "/usr/share/pgdiode/examples"
 STRICT_LIMIT_S = 5
 # The query of docs/readers.md.
 HOW_FRESH = """SELECT current_setting('pgdiode.state') AS state, current_setting('pgdiode.reason') AS reason,
@@ -41,6 +43,7 @@ class Balancer(Daemon):
         self.ordinary, self.strict, self.audit = (Port(dsn, first + i) for i in range(3))
         self.spare_port = first + 3
         self.directory.mkdir(exist_ok=True)
+        shutil.copy(EXAMPLES / "haproxy-cancel.lua", self.directory)
         (self.directory / "haproxy.cfg").write_text("".join(self._configuration(historian)))
 
     def command(self) -> Command:
@@ -55,7 +58,7 @@ class Balancer(Daemon):
             self.stop()
 
     def _configuration(self, historian: Historian) -> Iterator[str]:
-        """The example, with nothing changed but addresses."""
+        """The example, with nothing changed but addresses and paths."""
         live = [mirror for mirror in historian.mirrors if mirror.role == "mirror"]
         if len(live) > 3 or len(historian.mirrors) > len(live) + 1:
             raise LabError("examples/haproxy.cfg is for three live mirrors and one audit mirror")
@@ -69,7 +72,7 @@ class Balancer(Daemon):
                     yield line.replace(server[0], f"127.0.0.1:{sql_port(mirror)}")
             else:
                 line = re.sub(r"bind :(\d+)", lambda bind: f"bind 127.0.0.1:{binds[bind[1]].number}", line)
-                yield line.replace("/dev/log", "stderr")
+                yield line.replace("/dev/log", "stderr").replace(INSTALLED_EXAMPLES, str(self.home))
 
 
 def sql_port(mirror: Mirror) -> int:

@@ -1,0 +1,18 @@
+# PgBouncer kept the plant's old time zone
+
+**Found by** a model-run test of clients.
+
+**It showed** as 1,369 rows where the plant counted 658, from a mirror that said `live`, for as long as PgBouncer ran.
+
+**Cause.** PgBouncer 1.18 keeps what a pool's first server reported (`orig_vars`), and SETs it on every later one. No setting stops that.
+Only `RECONNECT`, or a reload, makes a pool forget.
+
+**Fix.** `examples/pgbouncer-refresh.sh` logs in through PgBouncer once a second, and sends `RECONNECT` if it was given values that
+are not the mirror's own. It keeps no state, so it does not matter which mirror changes first. It costs one more service, and for each
+database a login and four lines of log a second. An unconditional `RECONNECT` would be simpler, but it aborts the login in progress.
+
+**Open.** A session that begins between the mirror's change and the next check, a second or two, keeps the old values while it lasts.
+`connect_query` cannot help, since it runs before PgBouncer's SET. Closing this needs a change to PgBouncer.
+
+**Tests.** `test_pgbouncer_follows_the_plants_settings_and_ends_no_session`, `tests/e2e/bugs/test_told_state.py`. Expected to fail:
+`test_the_first_session_through_pgbouncer_after_a_change_has_the_new_time_zone`.
