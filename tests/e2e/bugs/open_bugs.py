@@ -5,7 +5,6 @@
 # These show at every run, so a pass is an error.
 ALWAYS = {
     "test_a_sender_whose_disk_hangs_does_not_say_that_all_is_well": "it says live, with no trouble",
-    "test_new_connections_through_pgbouncer_get_the_plants_new_time_zone": "PgBouncer keeps the first values that it saw",
     "test_a_renewal_to_a_certificate_that_libpq_cannot_use_locks_nobody_out": "it is adopted, with no warning",
     "test_a_clone_that_is_heard_alone_is_not_served_as_the_plant": "nothing tells the clone from the plant",
     "test_a_patch_fits_after_a_database_has_moved": "the patch is refused",
@@ -16,7 +15,6 @@ ALWAYS = {
 
 # These can be missed.
 RACES = {
-    "test_one_frozen_mirror_does_not_silence_pgbouncer": "all logins wait for 15 s",
     "test_a_patch_fits_after_the_plant_has_crashed_in_create_index": "the patch is refused for the file that was left",
     "test_a_mirror_that_is_killed_again_and_again_still_opens": "each start replays from the same place",
     "test_the_sender_that_holds_the_wal_gets_the_work_after_a_switchover": "the stale sender wins, and skips to the present",
