@@ -1,0 +1,110 @@
+"""A change of rights on the plant reaches a mirror's readers late, or reaches the wrong ones."""
+
+import contextlib
+import time
+
+import psycopg
+import pytest
+from small_labs import FOR_READERS, bring_up
+from steps import add_readings, ask, ended, within
+from test_rights_not_seen import ADD_ALICE, ALICE
+from verdict import open_bug, promise
+
+from lab import wait_for
+
+
+def audited(new_lab, statements=""):
+    lab = new_lab(FOR_READERS, mirrors=0, audit_mirrors=1)
+    add_readings(lab.historian)
+    lab.historian.primary.sql(f"{ADD_ALICE}; {statements}")
+    return lab
+
+
+@contextlib.contextmanager
+def replay_held(h):
+    with contextlib.closing(h.mirrors[0].connect()) as audit:
+        audit.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM readings")
+        h.primary.sql("TRUNCATE readings")
+        time.sleep(3)
+        yield
+
+
+TENANTS = """
+CREATE TABLE bills AS SELECT 'north' AS tenant;
+ALTER TABLE bills ENABLE ROW LEVEL SECURITY;
+CREATE POLICY own ON bills USING (tenant = current_setting('app.tenant'));
+ALTER ROLE alice SET app.tenant = 'north'"""
+DRAWING = "SELECT lo_from_bytea(4242, 'drawing'); ALTER LARGE OBJECT 4242 OWNER TO alice"
+
+
+@open_bug("these losses wait for replay", race=True)
+@pytest.mark.parametrize(
+    "before, change, query",
+    [
+        (TENANTS, "ALTER ROLE alice SET app.tenant = 'south'", "SELECT count(*) FROM bills"),
+        (DRAWING, "ALTER LARGE OBJECT 4242 OWNER TO postgres", "SELECT length(lo_get(4242))"),
+    ],
+    ids=["setting", "large_object"],
+)
+def test_what_a_reader_has_lost_is_lost_behind_an_audit(new_lab, before, change, query):
+    lab = audited(new_lab, before)
+    bring_up(lab)
+    h, mirror = lab.historian, lab.historian.mirrors[0]
+    wait_for(lambda: ask(mirror, query, **ALICE)[0], "alice to read")
+    with replay_held(h):
+        h.primary.sql(change)
+        assert not ask(h.primary, query, **ALICE)[0]
+        lost = within(12, lambda: not ask(mirror, query, **ALICE)[0], 0.5)
+        promise(lost, "whether a new connection of alice's still reads it after 12 s")
+
+
+@open_bug("the sender cannot tell a dropped table from a revoked one there", race=True)
+def test_a_table_dropped_in_a_database_closed_to_the_sender_shuts_nobody_out(new_lab):
+    lab = audited(new_lab)
+    h, mirror = lab.historian, lab.historian.mirrors[0]
+    h.primary.sql("CREATE DATABASE works")
+    with h.primary.connect(dbname="works") as plant:
+        plant.execute(
+            """REVOKE CONNECT ON DATABASE works FROM PUBLIC; GRANT CONNECT ON DATABASE works TO alice;
+            CREATE TABLE readings AS SELECT 1 AS n; CREATE TABLE scratch (n int)"""
+        )
+        bring_up(lab)
+        wait_for(lambda: ask(mirror, dbname="works", **ALICE)[0], "alice to read")
+        with replay_held(h):
+            plant.execute("DROP TABLE scratch")
+            refusal = within(15, lambda: ask(mirror, dbname="works", **ALICE)[1], 0.5)
+    promise(not refusal, f"alice, who has lost no right, gets: {refusal}")
+
+
+@open_bug("any ALTER ROLE ends the role's sessions", race=True)
+def test_a_higher_connection_limit_ends_no_session(new_lab):
+    lab = new_lab(FOR_READERS)
+    h = lab.historian
+    h.primary.sql(f"{ADD_ALICE} CONNECTION LIMIT 20")
+    bring_up(lab)
+    wait_for(lambda: ask(h.mirrors[0], "SELECT 1", **ALICE)[0], "alice to be let in")
+    with contextlib.closing(h.mirrors[0].connect(**ALICE)) as session:
+        h.primary.sql("ALTER ROLE alice CONNECTION LIMIT 30")
+        h.sync(120)
+        why = within(5, lambda: ended(session))
+    promise(not why, f"alice's session: {why}")
+
+
+@open_bug("the grant names no role, so its commit is not held back", race=True)
+def test_a_grant_to_public_on_pg_authid_shows_no_password_hash(new_lab):
+    lab = new_lab(FOR_READERS)
+    h = lab.historian
+    bring_up(lab)
+    # The mirror looks at once after a quiet time, and then not again for 2 s.
+    time.sleep(3)
+    h.primary.sql("CREATE TABLE earlier (n int)")
+    h.sync(120)
+    time.sleep(0.3)
+    hashes, deadline = 0, time.monotonic() + 15
+    with contextlib.closing(h.mirrors[0].connect()) as session:
+        h.primary.sql("GRANT SELECT ON pg_authid TO PUBLIC")
+        while not hashes and not session.closed and time.monotonic() < deadline:
+            with contextlib.suppress(psycopg.Error):
+                hashes = session.execute("SELECT count(rolpassword) FROM pg_authid").fetchone()[0]
+            time.sleep(0.005)
+    promise(not hashes, f"an ordinary reader read {hashes} password hashes")

@@ -1,0 +1,111 @@
+"""The network inside the plant is slow, though it works."""
+
+import contextlib
+import queue
+import socket
+import threading
+import time
+
+from psycopg.conninfo import make_conninfo
+from small_labs import FOR_COPIES, FOR_PLANT, bring_up
+from steps import add_standby, brief, missed, within
+from verdict import open_bug, promise
+
+from lab import wait_for
+
+
+class Relay(contextlib.ExitStack):
+    """A way to `server`, on which what it is sent takes `delay` seconds, and its answers have a rate."""
+
+    def __init__(self, server, bytes_per_s=1e12):
+        super().__init__()
+        self.delay = 0
+        self._server, self._bytes_per_s = server, bytes_per_s
+        self._listener = self._own(socket.create_server((server.host, 0)))
+        self.port = self._listener.getsockname()[1]
+        self._spawn(self._accept)
+
+    def _own(self, end):
+        self.enter_context(end)
+        self.callback(self._hang_up, end)
+        return end
+
+    def _hang_up(self, end):
+        with contextlib.suppress(OSError):
+            end.shutdown(socket.SHUT_RDWR)
+
+    def _spawn(self, work, *arguments):
+        def run():
+            with contextlib.suppress(OSError):
+                work(*arguments)
+
+        threading.Thread(target=run, daemon=True).start()
+
+    def _accept(self):
+        while True:
+            client = self._own(self._listener.accept()[0])
+            server = self._own(socket.create_connection((self._server.host, self._server.port)))
+            server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 256 << 10)
+            under_way = queue.SimpleQueue()
+            self._spawn(self._take, client, under_way)
+            self._spawn(self._deliver, under_way, server)
+            self._spawn(self._answer, server, client)
+
+    def _take(self, client, under_way):
+        try:
+            while data := client.recv(1 << 16):
+                under_way.put((time.monotonic() + self.delay, data))
+        finally:
+            under_way.put(None)
+
+    def _deliver(self, under_way, server):
+        for due, data in iter(under_way.get, None):
+            time.sleep(max(0, due - time.monotonic()))
+            server.sendall(data)
+        self._hang_up(server)
+
+    def _answer(self, server, client):
+        while data := server.recv(1 << 16):
+            client.sendall(data)
+            time.sleep(len(data) / self._bytes_per_s)
+        self._hang_up(client)
+
+
+@open_bug("the sender gives up each of its waits for the standby after 4 s", race=True)
+def test_commits_are_shipped_while_the_synchronous_standby_is_5_s_behind(new_lab, after_labs):
+    lab = new_lab(FOR_PLANT)
+    h, mirror = lab.historian, lab.historian.mirrors[0]
+    standby = add_standby(lab)
+    relay = after_labs.enter_context(Relay(h.primary))
+    standby.stop()
+    with (standby.data_dir / "postgresql.auto.conf").open("a") as file:
+        print(f"primary_conninfo = '{make_conninfo(h.primary.sender_dsn, port=relay.port)}'", file=file)
+    standby.start()
+    standby.become_synchronous()
+    bring_up(lab)
+    relay.delay = 5
+    h.primary.sql("INSERT INTO marks VALUES (1, 1)")
+    shown = within(20, lambda: mirror.value("SELECT count(*) FROM marks"), 0.5)
+    saw = f"20 s after the standby confirmed a commit: {brief(mirror)}"
+    relay.delay = 0
+    promise(shown, saw)
+
+
+@open_bug("a backup that never reaches its rate limit answers only between files", race=True)
+def test_a_slow_copy_does_not_hold_up_drop_database(new_lab, after_labs):
+    """The sender gets 6 MB/s from the primary, which has a table of 120 MB."""
+    lab = new_lab(FOR_COPIES, mirrors=0)
+    h = lab.historian
+    h.primary.sql("CREATE TABLE sparse WITH (fillfactor = 10) AS SELECT generate_series(1, 320000) AS n")
+    h.primary.sql("CREATE DATABASE scratch ALLOW_CONNECTIONS false")
+    relay = after_labs.enter_context(Relay(h.primary, 6e6))
+    h.sender.configure({"primary.conninfo": make_conninfo(h.primary.sender_dsn, port=relay.port)})
+    lab.start()
+    progress = "SELECT max(backup_streamed) FROM pg_stat_progress_basebackup"
+    wait_for(lambda: h.primary.value(progress), "the copy to begin", 120, 0.2)
+    if not within(30, lambda: (h.primary.value(progress) or 0) > 35e6):
+        missed("the copy has not reached the table")
+    began = time.monotonic()
+    h.primary.sql("DROP DATABASE scratch")
+    seconds = time.monotonic() - began
+    promise(seconds < 5, f"DROP DATABASE took {seconds:.1f} s")
