@@ -10,8 +10,11 @@ that was safe in the slot pushed out WAL that had been sent once.
 **Fix.** A segment stays until it has had a visit or a blend at an eighth of its age. Visits are ordered ahead of eviction, and
 blends now stamp the segments that they pass, so that a restart knows of them. The sender stops waiting when the slot is half
 full.
-A backlog beyond the spool takes about twice as long, and a log that fills the link for longer than the spool lasts now lags.
+A backlog beyond the spool takes about twice as long.
 At first a run's first frame waited too, and beacons then said that the primary was down. That frame now uses the spool's reserve.
+
+**Open** while the plant is busy, or a flood that the running sender saw is still crossing. Waiting for repair then
+[made lag grow without end](a-full-spool-halved-the-link.md), so the sender evicts as before.
 
 **Tests.** `SenderTest.ABacklogPushesOutNoWalThatHasHadNoRepairWhileTheSlotHasRoom`, `tests/e2e/bugs/test_repair_turns.py`.
 With blends and whole live waves beside the visits, a backlog took 48 s in a scenario that allows 40, so both now pause meanwhile.

@@ -85,6 +85,7 @@ Sender::Sender(Disk& disk, SenderSettings settings, std::unique_ptr<Spool> spool
             [this] { return FrameFits(); }},
       log_(yard_),
       space_(settings_.quota),
+      load_(settings_.budget.bytes_per_second / static_cast<double>(settings_.budget.historians)),
       maintained_at_(now),
       scrub_at_(now + Spool::kScrubInterval) {
   // A copy that may not have arrived, and cannot be repaired, is sent again.
@@ -212,6 +213,10 @@ void Sender::Announce(Beacon beacon, Instant now, const BootInfo& boot) {
 void Sender::Maintain(Instant now) {
   troubles_.Note("old copies", DropOldCopies());
   maintained_at_ = now;
+  board_.With([&](const Board& board) {
+    if (board.plant) load_.Note(board.plant->flushed, now);
+  });
+  plant_busy_ = load_.Busy(now);
   if (const auto squeezed = space_.Squeeze(spool_->bytes(), now)) Trim(*squeezed, false);
   Trim(space_.target(), true);
   HastenLastRepairs(now);
@@ -308,7 +313,9 @@ bool Sender::FrameFits() {
 }
 
 // To lose the slot would cost every mirror a gap, whereas WAL that was sent once has most likely arrived.
-bool Sender::SlotHasRoom() {
+// And while the plant is busy, a backlog that waited for repair would never drain.
+bool Sender::MayAwaitRepair() {
+  if (plant_busy_) return false;
   return board_.With([](const Board& board) {
     return board.slot_limit_bytes == 0 || board.slot_bytes < board.slot_limit_bytes / 2;
   });
@@ -319,7 +326,7 @@ void Sender::HastenLastRepairs(Instant now) {
       settings_.quota / 2, static_cast<uint64_t>(kLastRepairSeconds * settings_.budget.bytes_per_second) +
                                (settings_.quota - std::min(space_.target(), FrameLimit())));
   uint64_t bytes = spool_->bytes() + ahead;
-  if (bytes <= settings_.quota || !SlotHasRoom()) return;
+  if (bytes <= settings_.quota || !MayAwaitRepair()) return;
   std::set<std::pair<Duration, SegmentId>> oldest;  // Of each run, as NextToEvict() ranks them.
   for (const RunSummary& run : spool_->Runs()) {
     const auto id = run.facts.is_copy ? std::nullopt : spool_->Oldest(run.run);
@@ -342,7 +349,7 @@ bool Sender::Trim(uint64_t limit, bool patient) {
   while (spool_->bytes() > limit) {
     const auto victim = NextToEvict();
     if (!victim) break;
-    if (patient && SlotHasRoom() && !transmitter_.Repaired(*victim, maintained_at_)) {
+    if (patient && MayAwaitRepair() && !transmitter_.Repaired(*victim, maintained_at_)) {
       transmitter_.NoteAwaited(maintained_at_);
       break;
     }

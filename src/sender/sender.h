@@ -6,6 +6,7 @@
 #include "sender/copy_pass.h"
 #include "sender/copy_schedule.h"
 #include "sender/log_shipper.h"
+#include "sender/plant_load.h"
 
 namespace pgdiode {
 
@@ -68,7 +69,7 @@ class Sender {
   Result<> DropOldCopies();
   uint64_t FrameLimit() const;
   bool FrameFits();
-  bool SlotHasRoom();
+  bool MayAwaitRepair();
   void HastenLastRepairs(Instant now);
   // If `patient`, it stops at log that still awaits repair. Returns false if the disk fails.
   bool Trim(uint64_t limit, bool patient);
@@ -89,6 +90,8 @@ class Sender {
   std::mutex save_mutex_;
   std::mutex trim_mutex_;
   std::atomic<uint64_t> beacons_ = 0;
+  PlantLoad load_;
+  std::atomic<bool> plant_busy_ = false;
   std::atomic<Instant> maintained_at_;
   Instant scrub_at_;
 };

@@ -429,9 +429,10 @@ TEST_F(SenderTest, ABacklogPushesOutNoWalThatHasHadNoRepairWhileTheSlotHasRoom) 
   for (const bool slot_has_room : {true, false}) {
     settings = {slot_has_room ? "/room" : "/none", {.bytes_per_second = 1e6}, 4 << 20};
     Restart();
-    sender->NotePlant("{}", slot_has_room ? 400 : 600, 1000);
     Run(1s);
     const Lsn end = plant.Fill(3 * settings.quota, 2000, 1);
+    Restart();
+    sender->NotePlant("{}", slot_has_room ? 400 : 600, 1000);
     const Spool& spool = sender->yard().spool;
     std::map<SegmentId, Stamps> stamps;
     for (const Instant limit = now + 60s; !Holds(Spooled(), end - 1); Run(10ms)) {
@@ -447,6 +448,19 @@ TEST_F(SenderTest, ABacklogPushesOutNoWalThatHasHadNoRepairWhileTheSlotHasRoom) 
     }
     EXPECT_GT(evicted, 20);
     EXPECT_EQ(repaired == evicted, slot_has_room) << repaired << " of " << evicted;
+  }
+}
+
+TEST_F(SenderTest, ALogOfOverHalfTheLinkWaitsForNoRepairThoughTheSpoolIsFull) {
+  for (const int period : {1, 10}) {  // Of the plant's batches, in seconds.
+    settings = {fmt::format("/every-{}", period), {.bytes_per_second = 1e6}, 4 << 20};
+    Restart();
+    Run(1s);
+    for (int second = 0; second < 60; second += period) {
+      const Lsn end = plant.Fill(period * 550'000, 2000, 1);
+      Run(period * 1s);
+      ASSERT_TRUE(Holds(Spooled(), end - 1)) << period << " " << second;
+    }
   }
 }
 

@@ -85,6 +85,7 @@ TEST(PinnedScenarioTest, AClockThatIsSetInACrashLoopMakesNoSecondPlant) {
 }
 
 TEST(PinnedScenarioTest, ASenderThatCanWriteNothingGivesWayThoughEachRunBeginsWell) {
+  ExpectToPassThrough(Plan::WithTwins(25000177), {});  // It found the bug, but now meets other faults.
   ExpectToPassThrough(Plan::WithTwins(25000178),
                       {"FAULT sender-2: failing writes (5.31 s)", "primary: well again",
                        "primary: cannot write", "this sender is first in line"});
@@ -121,7 +122,7 @@ TEST(PinnedScenarioTest, AMirrorWhoseOldDiskForgotAForkFindsItAgainInEvictedWal)
   ExpectToPassThrough(7143163, {"FAULT the fibre is cut while the plant writes more than the spool holds",
                                 "FAULT the plant is restored to 0/10050, without its sender",
                                 "old disks return from receiver-1 on", "FAULTS END",
-                                "contradicts the WAL held at 0/1C0000", "OPERATOR reseeds mirror-1"});
+                                "contradicts the WAL held at 0/155F70", "OPERATOR reseeds mirror-1"});
 }
 
 }  // namespace
