@@ -10,7 +10,7 @@ was never moved back.
 
 **Fix.** A slot that no sender has placed goes back to where reading begins, once the server has shown that it has that WAL. That also
 keeps a backlog that only `wal_keep_size` held. A new sender on a promoted standby first tries from where the promotion was.
-So a first start soon after a failover ships WAL that no mirror needs, as much as the server has kept since.
+So a first start soon after a failover ships WAL that no mirror needs, [within a bound](first-mirror-waited-for-old-wal.md).
 
 **Tests.** `tests/e2e/bugs/test_plant_timelines.py`, `ANewSlotGoesBackToWalThatIsReadAndAPlacedOneDoesNot` in `primary_test.cc`, and
 `ANewSenderOnAPromotedStandbyShipsFromWhereTheOldLogEnded` in `sender_test.cc`.

@@ -15,6 +15,9 @@ constexpr Duration kFirstInventoryInterval = 1s, kInventoryInterval = 60s;
 // A frame takes in all the WAL that the primary has ready, so frames grow when the sender is busy. But it
 // does not wait for a stream that has stalled for this long.
 constexpr Duration kLongestPause = 5ms;
+// A new sender goes back no further than this to a promotion. There may be no mirror yet that needs that WAL,
+// and the first would have to wait for all of it.
+constexpr uint64_t kRecentPromotionBytes = 128 << 20;
 
 // Where to start reading in order to know the digest at `lsn`.
 Lsn DigestStart(const WalLayout& layout, Lsn lsn) {
@@ -77,7 +80,8 @@ Lsn LogShipper::FirstSegment(const Slot& slot, Lsn flushed) const {
   // A slot that a sender has placed trails what mirrors have. One that is new on a promoted standby does not,
   // and if this sender is new too, the mirrors wait where the old primary's log ended.
   const Lsn promoted_in = std::min(kept, layout_.SegmentStart(spans_.back().begin));
-  if (kept != slot.restart_lsn && promoted_in > layout_.segment_bytes && readable_from_ == 0 &&
+  if (kept != slot.restart_lsn && promoted_in > layout_.segment_bytes &&
+      kept - promoted_in <= kRecentPromotionBytes && readable_from_ == 0 &&
       yard_.board.With([](const Board& board) { return board.ledger.last_break.empty(); }))
     return promoted_in - layout_.segment_bytes;
   return readable_from_ <= flushed ? std::max(kept, readable_from_) : kept;

@@ -146,11 +146,36 @@ auto WithArrays(const Keywords& keywords, const Call& call) {
   return call(keys.data(), values.data());
 }
 
-// Calls PQconnectdbParams or PQpingParams on a thread that nobody need wait for. libpq's non-blocking way to
-// connect would still block on name lookup, and would never move on from a silent host to the next.
+// Connects or pings on a thread that nobody need wait for. libpq's non-blocking way to connect would still
+// block on name lookup, and would never move on from a silent host to the next.
 template <typename Call>
 auto InBackground(Keywords keywords, Call call) {
   return Detached([keywords = std::move(keywords), call] { return WithArrays(keywords, call); });
+}
+
+// Of several addresses, as a host name may have, libpq must give one up in order to try the next.
+bool HasOneAddress(Keywords keywords) {
+  if (!keywords.contains("host")) return false;
+  const std::string& host = keywords["host"];
+  return (host + keywords["hostaddr"]).find(',') == std::string::npos &&
+         (!keywords["hostaddr"].empty() || host.empty() || host.starts_with('/') || host.starts_with('@'));
+}
+
+// Waits for a login to end, however long that takes. But one that has not even named its database by the
+// deadline waits for no lock: that is given up, with false.
+bool SeeThrough(PGconn* conn, Instant deadline) {
+  PostgresPollingStatusType next = PGRES_POLLING_WRITING;
+  while (PQstatus(conn) != CONNECTION_BAD && next != PGRES_POLLING_OK && next != PGRES_POLLING_FAILED) {
+    pollfd socket{PQsocket(conn), static_cast<int16_t>(next == PGRES_POLLING_READING ? POLLIN : POLLOUT), 0};
+    const ConnStatusType status = PQstatus(conn);
+    if (poll(&socket, 1, kStopCheckInterval / 1ms) > 0) {
+      next = PQconnectPoll(conn);
+    } else if (Now() >= deadline && (status == CONNECTION_STARTED || status == CONNECTION_SSL_STARTUP ||
+                                     status == CONNECTION_GSS_STARTUP)) {
+      return false;
+    }
+  }
+  return true;
 }
 
 Error ServerError(const PGresult* result) {
@@ -255,18 +280,19 @@ Result<Connection> Connection::Open(const std::string& conninfo, const ConnectOp
   Keywords keywords = connection.keywords_;
   Instant deadline = Instant::max();
   WaitingLogins::Ticket ticket;
-  // Of several hosts, libpq must give one up in order to try the next.
-  if (options.sees_login_through && keywords.contains("host") &&
-      (keywords["host"] + keywords["hostaddr"]).find(',') == std::string::npos) {
+  if (options.sees_login_through && HasOneAddress(keywords)) {
     static WaitingLogins logins;
     deadline = Now() + options.timeout;
-    ticket = logins.Admit({keywords["host"], keywords["port"], keywords["dbname"]}, Now(), deadline);
+    ticket = logins.Admit({keywords["host"], keywords["hostaddr"], keywords["port"], keywords["dbname"]},
+                          Now(), deadline);
     if (!ticket) return Unanswered(keywords, "an earlier login is still unanswered");
-    keywords["connect_timeout"] = "0";
     keywords.try_emplace("tcp_user_timeout", std::to_string(options.timeout / 1ms));
   }
-  auto connecting = TRY(InBackground(keywords, [ticket](auto keys, auto values) {
-    return Handle(PQconnectdbParams(keys, values, /*expand_dbname=*/0));
+  auto connecting = TRY(InBackground(keywords, [ticket, deadline](auto keys, auto values) {
+    if (!ticket) return Handle(PQconnectdbParams(keys, values, /*expand_dbname=*/0));
+    Handle begun(PQconnectStartParams(keys, values, /*expand_dbname=*/0));
+    if (!SeeThrough(begun.get(), deadline)) begun.reset();
+    return begun;
   }));
   for (Instant now = Now(); connecting.wait_for(kStopCheckInterval) != std::future_status::ready;
        now = Now()) {
@@ -275,6 +301,7 @@ Result<Connection> Connection::Open(const std::string& conninfo, const ConnectOp
   }
   connection.conn_ = connecting.get();
   PGconn* conn = connection.conn_.get();
+  if (!conn && Now() >= deadline) return Unanswered(keywords, "timeout expired");
   if (PQstatus(conn) != CONNECTION_OK || PQsetnonblocking(conn, 1) != 0) return NotConnected(conn);
   PQsetNoticeReceiver(conn, TakeNotice, connection.warnings_.get());
   connection.keywords_["host"] = PQhost(conn);

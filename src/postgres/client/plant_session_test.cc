@@ -1,6 +1,7 @@
 #include "postgres/client/plant_session.h"
 
 #include <gmock/gmock.h>
+#include <netinet/in.h>
 
 #include <csignal>
 
@@ -76,6 +77,26 @@ TEST(PlantSession, LoginsDoNotPileUpAtALockedDatabase) {
   ASSERT_TRUE(admin.Query("ROLLBACK"));
   EXPECT_TRUE(
       Eventually([&] { return OpenPlantSession(conninfo, visit, Need::kOptional, {}).has_value(); }, 30s));
+}
+
+// Behind a proxy, the same address may lead to its successor at any moment.
+TEST(PlantSession, AServerThatHangsIsTriedAgainAndAgain) {
+  const Fd listener(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof address;
+  ASSERT_EQ(bind(listener.get(), reinterpret_cast<sockaddr*>(&address), size), 0);
+  ASSERT_EQ(getsockname(listener.get(), reinterpret_cast<sockaddr*>(&address), &size), 0);
+  ASSERT_EQ(listen(listener.get(), 16), 0);
+
+  const std::string conninfo =
+      fmt::format("host=plant hostaddr=127.0.0.1 port={} sslmode=prefer", ntohs(address.sin_port));
+  ConnectOptions options = PlantSession();
+  options.timeout = 300ms;
+  for (int i = 0; i < 3; ++i) {
+    ASSERT_TRUE(Eventually(
+        [&] { return Connection::Open(conninfo, options).error().message.ends_with("timeout expired"); },
+        30s));
+  }
 }
 
 TEST(PlantSession, RowsInPiecesAreTheSameRows) {

@@ -34,7 +34,6 @@ def test_a_primarys_clock_that_is_put_right_while_the_sender_reboots_is_no_delay
     promise(took, f"{took or 30} s after the sender's start the mirror is {brief(h.mirrors[0])}")
 
 
-@open_bug("all WAL since the promotion crosses before the first copy's")
 def test_a_first_mirror_does_not_wait_for_old_wal_of_a_plant_that_once_failed_over(new_lab):
     """pgdiode is installed 400 MB later. The link needs 100 s for those, and 3 s for the database."""
     settings = {"wal_keep_size": "1GB", "max_slot_wal_keep_size": "256MB"}

@@ -10,7 +10,7 @@ from isolation import run_or_skip
 from psycopg.conninfo import make_conninfo
 from small_labs import FOR_PLANT, bring_up
 from steps import add_standby, brief, follows
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import copies
 
@@ -54,7 +54,6 @@ def forward(cleanup, address, port):
     threading.Thread(target=accept, daemon=True).start()
 
 
-@open_bug("the login to the first address is never given up, so the second is never tried")
 def test_the_sender_passes_over_a_hung_address_of_the_primarys_name(resolve, new_lab, cleanup):
     """The name has an address for each machine of a pair. The first hangs, and the sender restarts."""
     lab = new_lab(FOR_PLANT, primary_settings={"listen_addresses": "127.0.0.1,127.0.0.3"})
@@ -70,7 +69,6 @@ def test_the_sender_passes_over_a_hung_address_of_the_primarys_name(resolve, new
     promise(took, f"{f'live after {took} s' if took else 'not live after 45 s'}; sender {brief(h.sender)}")
 
 
-@open_bug("logins that wait at the old address shut the sender out of the new one")
 def test_the_sender_follows_a_name_away_from_a_primary_that_hangs(resolve, new_lab, cleanup):
     """Its kernel still takes connections. After 20 s the standby is promoted, and is given the name."""
     lab = new_lab(FOR_PLANT, primary_settings={"wal_keep_size": "128MB"})
