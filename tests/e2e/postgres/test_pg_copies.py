@@ -3,6 +3,7 @@
 import contextlib
 import subprocess
 
+import psutil
 import pytest
 from copy_tools import SlowRelay, add_ballast
 from plant_tools import (
@@ -162,10 +163,10 @@ def test_a_crash_does_not_copy_a_template_that_has_changed_since(start_lab):
     mirror = h.mirrors[0]
     database = create_then_change_the_template(h.primary)
     wait_for_answer(mirror, VALUE, 999, dbname="later")
-    processes = mirror.processes()
     mirror.pause()
-    for process in processes:
-        process.kill()
+    for process in mirror.processes():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.kill()
     mirror.start()
     assert_first_answer_is_right(mirror, database)
     assert_mirrored(h)
