@@ -154,6 +154,8 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   // A session that heeds no signal cannot be ended alone.
   if (looping_.Over(kBeforeCure) && stalls_.readers_overstay())
     return Restart{.reason = *stall, .at_once = true};
+  if (!audit_ && gate_.ignored())
+    return Restart{.reason = "a session that has lost its rights does not end", .at_once = true};
   if (rebuilds_.ignored())
     return Restart{.reason = "a session that is in replay's way does not end", .at_once = true};
   if (!restart_ && looping_.Over(kBeforeCure)) return Restart{.reason = *stall, .for_stall = true};

@@ -84,7 +84,8 @@ def test_an_audit_mirror_names_the_client_that_stopped_reading(start_lab):
         pytest.skip("replay of DROP DATABASE waits for no such client")
     with mirror.connect() as auditor, mirror.connect() as watcher:
         auditor.execute("BEGIN; SELECT FROM ticks")
-        with contextlib.closing(stop_reading(mirror, watcher, dbname="spare2")) as deaf:
+        # In a database that stays, since the readers of a dropped one are disconnected ahead of replay.
+        with contextlib.closing(stop_reading(mirror, watcher, dbname="template1")) as deaf:
             drop_databases(h)
             named = f"in process {deaf.info.backend_pid}"
             wait_for(lambda: named in str(mirror.status()["warnings"]), "a warning", 20)

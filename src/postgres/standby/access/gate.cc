@@ -14,6 +14,7 @@ constexpr Duration kRolesInterval = 1s;
 constexpr Duration kAuditInterval = 2s;  // At the most often, and only while catalogs change.
 constexpr Duration kLoginPatience = 250ms;
 constexpr Duration kTimeout = 2s;
+constexpr Duration kIgnoredAfter = 10s;
 // In a storm of changes, logins and replay wait for us a tenth of the time at most, after the first 300 ms.
 constexpr int kPauseShare = 10;
 constexpr Duration kPauseCredit = 3s;
@@ -351,6 +352,11 @@ Result<> Gate::EndOtherSessions(Connection& session) {
       return Fail(alive.error());
     }
     std::erase_if(suspects, [&](pid_t pid) { return !alive->contains(pid); });
+    std::erase_if(refused_since_, [&](const auto& entry) { return !refused.contains(entry.first); });
+    for (const pid_t pid : refused) refused_since_.try_emplace(pid, Now());
+    ignored_ = std::ranges::any_of(refused_since_, [&](const auto& entry) {
+      return suspects.contains(entry.first) && Now() > entry.second + kIgnoredAfter;
+    });
     if (suspects.empty()) return {};
     if (Now() > began + kTimeout) {
       return Fail(fmt::format("the session in process {} does not end", *suspects.begin()));

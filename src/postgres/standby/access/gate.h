@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "base/thread.h"
@@ -46,6 +47,8 @@ class Gate {
   Result<> EndOtherSessions(Connection& session);
 
   bool open() const { return open_; }
+  // Whether a session that is not admitted has outlasted the order to end for so long that it never will.
+  bool ignored() const { return ignored_; }
   // Whether a commit is held back.
   bool holding() const;
   // Whether one is held back or on its way, so that the next Tend() should come soon.
@@ -117,6 +120,8 @@ class Gate {
   Refusals refused_for_settings_;  // Our caller learns of these only a second later.
   bool reload_owed_ = false;
   bool sweep_owed_ = false;
+  std::map<pid_t, Instant> refused_since_;
+  bool ignored_ = false;
   uint64_t reload_mark_ = 0;
   bool open_ = false;
 };
