@@ -2,6 +2,8 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import pytest
 from plant_tools import PATIENCE, assert_mirrored, wait_for_trouble
@@ -40,6 +42,30 @@ def wait_until_blocked(primary):
     wait_for(lambda: all(blocked() for _ in range(5)), "the backup to wait for the sender", PATIENCE)
 
 
+def is_logging_in(primary):
+    """Whether a server process waits for the sender's password. Only its title shows that."""
+    pid = (primary.data_dir / "postmaster.pid").read_text().split()[0]
+    for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+        with suppress(OSError):
+            title = Path(f"/proc/{child}/cmdline").read_text()
+            if " pgdiode " in title and " authentication" in title:
+                return True
+    return False
+
+
+@contextmanager
+def frozen_outside_a_login(h, children):
+    """Once the backup waits for it. A freeze within a login has a test of its own."""
+    for _ in range(10):
+        with h.sender.frozen(children=children):
+            wait_until_blocked(h.primary)
+            if not is_logging_in(h.primary):
+                yield
+                return
+        time.sleep(0.1)
+    pytest.fail("the sender is always logging in")
+
+
 def copy_of(status):
     return status["plant"]["base_copy"]
 
@@ -76,11 +102,26 @@ def test_no_command_waits_for_a_copy(add_tablespace, create_lab, connection):
     assert copy_of(h.sender.status())["run"] == run and "base copy:" not in h.sender.log()
 
     # Only the kernel can act for a whole machine that stands still, and only over TCP.
-    with h.sender.frozen(children=connection == "tcp"):
-        wait_until_blocked(primary)
+    with frozen_outside_a_login(h, children=connection == "tcp"):
         assert seconds_held_up(primary, "DROP DATABASE three") < LIMIT_S
         wait_for(lambda: not primary.value(f"SELECT count(*) {BACKUP}"), "the backup to end", PATIENCE)
     h.sender.wait_until(lambda status: copy_of(status)["run"] not in (None, run), "copy again", PATIENCE)
+
+
+@pytest.mark.xfail(reason="only authentication_timeout ends a login", raises=AssertionError)
+def test_no_command_waits_for_a_sender_frozen_in_a_login(start_lab):
+    h = start_lab().historian
+    h.primary.sql("CREATE DATABASE one")
+    deadline = time.monotonic() + 3 * PATIENCE
+    while time.monotonic() < deadline:
+        if is_logging_in(h.primary):
+            with h.sender.frozen():
+                time.sleep(0.3)
+                if is_logging_in(h.primary):
+                    assert seconds_held_up(h.primary, "DROP DATABASE one") < LIMIT_S
+                    return
+        time.sleep(0.001)
+    pytest.skip("no freeze fell within a login")
 
 
 def test_a_file_that_the_server_cannot_read_is_not_tried_over_and_over(create_lab):

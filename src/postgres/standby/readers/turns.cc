@@ -4,6 +4,7 @@ namespace pgdiode {
 namespace {
 
 constexpr int kGrowth = 4;
+constexpr int kSoonAfter = 8;             // As a part of a turn, on top of the time that we take to notice.
 constexpr Duration kBetweenTurns = 20ms;  // For those who have waited to begin.
 constexpr Duration kLongestFinish = 500ms;
 constexpr Duration kLease = 1s;
@@ -16,10 +17,15 @@ void Turns::Observe(const Sight& sight, Instant now) {
   switch (phase_) {
     case Phase::kReaders:
       if (!sight.held_up || elapsed < kBetweenTurns || sight.oldest > elapsed) return;
+      // One that ends just after turns of two lengths is itself waiting for a newcomer, as a job on two
+      // connections does. No turn would be long enough.
+      released_ = outlasted_ > 0s && elapsed < kShortest + outlasted_ / kSoonAfter ? released_ + 1 : 0;
+      if (released_ > 1) limit_ = kShortest;
       goal_ = sight.at_hand;
       goal_set_ = now;
       return Enter(Phase::kReplay, now);
     case Phase::kReplay:
+      outlasted_ = elapsed >= limit_ && sight.oldest > limit_ / 2 ? limit_ : 0s;
       if (HasCaughtUp(sight, now)) {
         limit_ = kShortest;
       } else if (elapsed < limit_) {

@@ -47,7 +47,9 @@ class Turns {
   Phase phase_ = Phase::kReaders;
   Instant since_;
   Duration limit_ = kShortest;
-  Instant last_open_;  // When a transaction was last seen.
+  Duration outlasted_{};  // The last turn's limit, if a transaction was open throughout.
+  int released_ = 0;      // Turns in a row whose end let such transactions end.
+  Instant last_open_;     // When a transaction was last seen.
   Lsn goal_ = 0;
   Instant goal_set_;
 };

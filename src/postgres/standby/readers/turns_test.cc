@@ -73,6 +73,19 @@ TEST_F(TurnsTest, ReportsThatAlwaysOverlapDoNotStarveReplay) {
   EXPECT_LT(longest_wait_, 70s);
 }
 
+TEST_F(TurnsTest, ATransactionThatWaitsForANewcomerDoesNotLengthenTurnsWithoutEnd) {
+  Instant began = now_;
+  Instant waiting_since = now_;
+  for (const Instant end = now_ + 10min; now_ < end; now_ += kStep) {
+    if (!turns_.newcomers_wait()) {
+      waiting_since = now_;
+      if (now_ - began >= 300ms) began = now_;
+    }
+    turns_.Observe({0, 1, true, false, false, now_ - began}, now_);
+    ASSERT_LT(now_ - waiting_since, 5s);
+  }
+}
+
 TEST_F(TurnsTest, NorDoAuditsOfAnHour) {
   readers_.assign(3, {30min, 1h});
   Run(48h);

@@ -1,0 +1,9 @@
+# A sender that is frozen in a login holds up `DROP DATABASE`
+
+**Open.** **Found by** `test_no_command_waits_for_a_copy`, which failed once. Forcing the freeze into a login repeats it, on 0.3.0 too. An idle sender is in one for about 0.6% of the time.
+
+**Cause.** A server process that waits for a password heeds no barrier until `authentication_timeout`, which a client cannot set.
+
+**Not tried.** Having the watchdog process end such a login, and logging in less often.
+
+**Test.** That test now freezes outside a login. `test_no_command_waits_for_a_sender_frozen_in_a_login` has the rest, and is expected to fail.

@@ -1,0 +1,32 @@
+"""An audit mirror goes on answering beside a job that uses two connections."""
+
+import time
+
+import pytest
+from steps import brief, repeating
+from story import during
+from test_readers_the_guard_misses import start
+from verdict import promise
+
+
+@pytest.mark.parametrize("connections", [2, 1])
+def test_a_short_job_on_two_connections_keeps_nobody_waiting_for_long(start_lab, connections):
+    h, mirror = start(start_lab, "CREATE TABLE staging (n int); CREATE TABLE tags (n int)", "audit")
+    with mirror.connect() as first, mirror.connect() as second, mirror.connect() as bystander:
+        over = time.monotonic() + 15
+
+        def job():
+            if time.monotonic() > over:
+                return
+            first.execute("BEGIN; SELECT FROM tags")
+            time.sleep(0.3)
+            (second if connections == 2 else first).execute("SELECT FROM tags")
+            first.execute("COMMIT")
+
+        worst = 0
+        with repeating(job, 0.001), repeating(lambda: h.primary.sql("TRUNCATE staging"), 1):
+            for _ in during(15):
+                began = time.monotonic()
+                bystander.execute("SELECT 1")
+                worst = max(worst, time.monotonic() - began)
+    promise(worst < 10, f"SELECT 1 took {worst:.0f} s beside jobs of 0.3 s; {brief(mirror)}")
