@@ -203,7 +203,8 @@ Result<> Prover::CompareWith(RunId copy, const Lineage& database, SiblingPanel& 
 }
 
 Result<Evidence> Prover::Answer(const DigestRequest& request) {
-  if (damaged_) return Evidence{.retracted = true};
+  // Its successor says so too, since a rebuild can be over between two of a sibling's questions.
+  if (damaged_ || !TRY(own_.Describe()).readable()) return Evidence{.retracted = true};
   const Piece piece{request.path, request.first_page};
   Evidence evidence = TRY(own_.Read(piece));
   evidence.mirror = config_.name;
