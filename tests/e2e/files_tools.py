@@ -46,6 +46,17 @@ def fill(historian: Historian) -> None:
     primary.sql("VACUUM samples")
 
 
+def make_visible(historian: Historian, table: str) -> None:
+    """A vacuum marks no page while an unflushed commit, such as a heartbeat, is near its rows' in pg_xact."""
+
+    def marked() -> bool:
+        historian.primary.sql(f"VACUUM {table}")
+        query = "SELECT relallvisible = relpages FROM pg_class WHERE oid = %s::regclass"
+        return bool(historian.primary.value(query, table))
+
+    wait_for(marked, f"a vacuum to mark all of {table}")
+
+
 def commit_unhinted(historian: Historian) -> int:
     """Commits rows that only pg_xact and pg_multixact can vouch for. Returns the xid of the one in `late`."""
     primary = historian.primary

@@ -5,7 +5,7 @@ import mmap
 import os
 import time
 
-from files_tools import file_of, settle
+from files_tools import file_of, make_visible, settle
 from small_labs import FOR_COPIES
 from steps import brief, missed, serving, within
 from verdict import promise
@@ -30,7 +30,7 @@ def test_a_page_that_rots_while_a_patch_is_stored_is_not_served(disks, new_lab):
     copies.wait_until_sent(h)
     settle(h)
     copies.stop_shipping(h)
-    h.primary.sql("VACUUM t")
+    make_visible(h, "t")
     copies.open_gap(h)
 
     table = file_of(h, mirror, "t")

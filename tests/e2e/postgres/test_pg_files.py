@@ -11,6 +11,7 @@ from files_tools import (
     flip,
     keeping,
     kill,
+    make_visible,
     mending,
     overwrite,
     recheck,
@@ -88,7 +89,7 @@ def test_a_page_that_a_power_cut_tore_costs_no_rebuild_but_one_that_rotted_does(
             f"CREATE TABLE {table} WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 900) n"
         )
         settle(h)
-        h.primary.sql(f"VACUUM {table}")
+        make_visible(h, table)
         h.primary.sql(f"DELETE FROM {table} WHERE n = 300")  # Its second page is then logged whole.
         h.sync()
         mirror.stop()  # It has seen the pages sound, but has made no restartpoint.

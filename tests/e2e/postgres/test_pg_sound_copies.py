@@ -16,6 +16,7 @@ from files_tools import (
     file_of,
     fill,
     kill,
+    make_visible,
     overwrite,
     pgdata,
     recheck,
@@ -260,7 +261,7 @@ def test_mirrors_take_turns_to_clear_a_wrong_bit_from_the_plant(start_lab, check
 
     for shipped in range(1, size(1, 3) + 1):
         h.primary.sql("UPDATE samples SET value = value WHERE id = 100000")
-        h.primary.sql("VACUUM samples")  # This ships the map's page.
+        make_visible(h, "samples")  # This ships the map's page.
         h.primary.sql("UPDATE twin SET n = n WHERE n = 1")  # A vacuum does not flush its WAL.
         h.sync()
         assert all(ask(mirror) != right for mirror in h.mirrors)
@@ -281,7 +282,7 @@ def test_what_a_rebuild_brings_back_closes_one_mirror_once(start_lab, size):
 
     config = {"mirror": {"postgres.scrub_hours": 0.003}}
     h = start_lab(put_a_page_ahead, checksums=False, mirrors=size(2, 3), config=config).historian
-    h.primary.sql("VACUUM twin")
+    make_visible(h, "twin")
     for _ in range(6):
         h.primary.sql("INSERT INTO late VALUES (1); SELECT pg_switch_wal()")
 
