@@ -5,7 +5,6 @@
 # These show at every run, so a pass is an error.
 ALWAYS = {
     "test_a_sender_whose_disk_hangs_does_not_say_that_all_is_well": "it says live, with no trouble",
-    "test_a_renewal_to_a_certificate_that_libpq_cannot_use_locks_nobody_out": "it is adopted, with no warning",
     "test_a_clone_that_is_heard_alone_is_not_served_as_the_plant": "nothing tells the clone from the plant",
     "test_a_patch_fits_after_a_database_has_moved": "the patch is refused",
     "test_readers_are_served_while_a_mirrors_disk_is_low": "the mirror's own spool eats the reserve",
