@@ -59,8 +59,6 @@ So both get the same packets, and a receiver has a replay window and a meter for
 - With two replay windows, each repair symbol came twice. A range keeps only a few more symbols than it has, so it filled with twins, and 594 solves failed in seed 20.
   We had assumed that the reassembler knew a symbol by its number. It does so only for live frames.
 
-Not covered: a roster session whose server process is itself frozen never times out, and both senders then wait behind it.
-
 ## Two fibres miss their target at peak
 
 p99 was 159 to 648 ms against 80, on a machine with 7 of 8 cores busy, and mostly in checkpoints. We tried to split the lab over two virtual machines. The network between them then lost

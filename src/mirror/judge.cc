@@ -78,9 +78,12 @@ void Judge::TrackHalt(const Situation& situation, bool stale) {
     return;
   }
   sender_runs_.Note(beacon);
-  // Whether the beacon was made after the last frame. That frame may bear the time of a clock that was wrong.
+  // Whether the primary's word in the beacon was given after the last frame. That frame may bear the time of
+  // a clock that was wrong.
   const Instant made = heard->at - heard->delay;
-  const bool later = made - tip_moved_at_ >= (beacon.time > situation.log.tip.time ? 0s : kLiveLimit);
+  const Duration silence = beacon.plant->silence;
+  const bool later =
+      made - silence - tip_moved_at_ >= (beacon.time - silence > situation.log.tip.time ? 0s : kLiveLimit);
   auto halt = LogHalt(situation, sender_runs_, later);
   // The plant may yet vouch for the run that has the next WAL.
   if (halt && !halt->contradicted && !sender_runs_.AllDescribed() &&

@@ -165,6 +165,18 @@ TEST_F(JudgeTest, EachKindOfForkHaltsWithItsReason) {
   EXPECT_EQ(Verdict(), "halted fork");
 }
 
+TEST_F(JudgeTest, AWordThatThePrimaryGaveBeforeTheLastFrameProvesNoFork) {
+  Hear(Plant(0x1000));
+  Assess();
+  now += 1500ms;
+  Beacon spares = Plant(0xFFF, 2);
+  spares.plant->silence = 1600ms;
+  Hear(spares);
+  EXPECT_NE(Assess().state, State::kHalted);
+  Hear(Plant(0xFFF, 2));
+  EXPECT_EQ(Verdict(), "halted fork");
+}
+
 TEST_F(JudgeTest, AForkStandsWhileThePlantsNewWalHasYetToBeCompared) {
   Hear(Plant(0x1000));
   ASSERT_EQ(Verdict(), "live");

@@ -13,6 +13,27 @@ constexpr Duration kFirstYieldAfter = 10s;
 constexpr Duration kHush = 600ms;
 constexpr Duration kMissedAfter = 5s;  // A spare may restart without an alarm.
 
+// A notice that stands still is that of a frozen server process. By now its sender has given that up, or will
+// before it acts.
+constexpr Duration kIgnoreAfter = Roster::kGiveUpAfter + 1s;
+static_assert(Roster::kGiveUpAfter < SenderNotice::kCounts * Duty::kInterval);
+// The time to get as far as the other. One that works counts its frames only when their last waves have left.
+constexpr Duration kSparesChase = 2s, kWorkersChase = 4s;
+
+constexpr const char* kOtherKey =
+    "the two senders sign with different keys. Hint: copy the newer key file to the other machine";
+
+int Rank(bool ready, bool unfit) { return !ready ? 0 : unfit ? 1 : 2; }
+
+enum class KeyMatch { kSame, kEarlier, kUnknown };
+
+KeyMatch MatchKey(const SenderNotice& other, const Signer& signer) {
+  const std::vector<KeyId> ids = signer.ids();
+  const auto is_its = [&](KeyId id) { return other.key == id % SenderNotice::kKeyTags; };
+  if (!other.key || is_its(ids.back())) return KeyMatch::kSame;
+  return std::ranges::any_of(ids, is_its) ? KeyMatch::kEarlier : KeyMatch::kUnknown;
+}
+
 }  // namespace
 
 Duty::Duty(Sender& sender, Link& link, Instant now) : sender_(sender), link_(link), lease_until_(now) {
@@ -26,38 +47,98 @@ Bytes Duty::Notice(Instant now) {
       board.plant && now - board.plant_heard < kReadySilence && !sender_.transmitter().Broken(board.log_run);
   const std::lock_guard lock(mutex_);
   // With a failing disk, each new run is ready until its first write.
-  if (ready && std::exchange(ready_run_, board.log_run) == board.log_run) yield_at_ = now + kYieldAfter;
+  rank_ = Rank(ready && std::exchange(ready_run_, board.log_run) == board.log_run, unfitness_.has_value());
   if (!place_) return {};
-  return SenderNotice{*place_,
-                      ready,
-                      ledger.copy_owed,
-                      asks_for_copy_,
-                      ledger.log ? ledger.log->sent : 0,
-                      ledger.last_copy,
-                      ledger.last_copy_time,
-                      ledger.copies.whole_start + ledger.copies.whole_bytes}
+  return SenderNotice{.place = *place_,
+                      .ready = ready,
+                      .owes_copy = ledger.copy_owed,
+                      .asks_for_copy = asks_for_copy_,
+                      .sent = ledger.log ? ledger.log->sent : 0,
+                      .last_copy = ledger.last_copy,
+                      .last_copy_time = ledger.last_copy_time,
+                      .copy_pays_from = ledger.copies.whole_start + ledger.copies.whole_bytes,
+                      .unfit = unfitness_.has_value(),
+                      .skipped = ledger.skipped_to != 0,
+                      .count = ++count_,
+                      .key = sender_.yard().signer.ids().back() % SenderNotice::kKeyTags}
       .Encode();
+}
+
+Duty::Line Duty::LineOf(const Roster::Reading& reading, Instant asked, Instant now) {
+  Line line;
+  std::map<int, Sighting> before = std::exchange(sightings_, {});
+  for (const Roster::Entry& entry : reading.others) {
+    Sighting& sighting = sightings_[entry.pid] = std::move(before[entry.pid]);
+    if (sighting.notice != entry.notice) sighting = {entry.notice, now};
+    const auto notice = SenderNotice::Parse(entry.notice);
+    if (notice && (!notice->key || asked - sighting.first_seen < kIgnoreAfter))
+      line[{notice->place, entry.pid}] = *notice;
+  }
+  return line;
+}
+
+// Whether what the other says it has sent need not be sent again. Its key may have been revoked since.
+bool Duty::Counts(const SenderNotice& other) const {
+  return other.ready && !other.skipped && (!other.unfit || unfitness_) &&
+         MatchKey(other, sender_.yard().signer) != KeyMatch::kEarlier;
+}
+
+void Duty::Chase(std::optional<Lsn> goal, Lsn sent, Instant now) {
+  if (!goal || !goal_) behind_ = goal && spare_ && sent < *goal;
+  if (!goal) return goal_.reset();
+  if (!goal_) goal_ = {*goal, now};
+  const bool late = now - goal_->set_at > (spare_ ? kSparesChase : kWorkersChase);
+  behind_ |= late;
+  if (sent < std::min(goal_->lsn, *goal)) return;
+  behind_ = late;
+  goal_ = {*goal, now};
+}
+
+void Duty::Compare(const SenderNotice* other, Instant now) {
+  const auto [sent, skipped_to] = sender_.yard().board.With([&](Board& board) {
+    Ledger& ledger = board.ledger;
+    if (other && other->sent >= ledger.skipped_to) ledger.skipped_to = 0;
+    return std::pair(ledger.log ? ledger.log->sent : board.log_start, ledger.skipped_to);
+  });
+  skips_ = other && other->sent != 0 && skipped_to != 0;
+  Chase(other && (spare_ || leads_) && Counts(*other) ? std::optional(other->sent) : std::nullopt, sent, now);
+  const auto unfit = [&](State state, std::string why) {
+    unfitness_ = {state, kUnreadyCause, std::move(why)};
+  };
+  unfitness_.reset();
+  if (behind_) unfit(State::kCatchingUp, "it has yet to read all that the other sender has sent");
+  if (skips_ && other->ready) unfit(State::kCatchingUp, "it lacks WAL that the other sender has yet to send");
+  if (other && MatchKey(*other, sender_.yard().signer) == KeyMatch::kUnknown) unfit(State::kStale, kOtherKey);
+  for (const Result<>& sound : {way_out_, sender_.DiskAnswers(now)}) {
+    if (!sound) unfit(State::kStale, sound.error().Text());
+  }
 }
 
 Instant Duty::Take(const Roster::Reading& reading, Instant asked, Instant now) {
   const std::lock_guard lock(mutex_);
-  std::map<std::pair<uint16_t, int>, SenderNotice> line;
-  for (const Roster::Entry& entry : reading.others) {
-    if (const auto notice = SenderNotice::Parse(entry.notice)) line[{notice->place, entry.pid}] = *notice;
-  }
-  const bool backed = std::ranges::any_of(line, [](const auto& other) { return other.second.ready; });
-  if (backed || !place_) backed_at_ = now;
-  sender_.troubles().Set(
-      "spare", leads_ && now - backed_at_ > kMissedAfter ? "no other sender is ready to take over" : "");
+  const Line line = LineOf(reading, asked, now);
+  const auto best = std::ranges::max_element(
+      line, {}, [](const auto& each) { return Rank(each.second.ready, each.second.unfit); });
+  const SenderNotice* other = line.empty() ? nullptr : &best->second;
+  const int its_rank = other ? Rank(other->ready, other->unfit) : 0;
+  Compare(other, now);
+  if ((other && other->ready && !other->unfit) || !place_) backed_at_ = now;
+  std::string missed = "no other sender is ready to take over";
+  if (other && MatchKey(*other, sender_.yard().signer) != KeyMatch::kSame)
+    missed += std::string(": ") + kOtherKey;
+  sender_.troubles().Set("spare", leads_ && now - backed_at_ > kMissedAfter ? missed : "");
+  if (rank_ > 0) yield_at_ = std::min(rank_ < its_rank ? yield_at_ : Instant::max(), now + kYieldAfter);
+  const bool yields = leads_ && rank_ < its_rank && now >= yield_at_;
+  if (yields) spdlog::info("this sender gives way: {}", unfitness_ ? unfitness_->reason : "it cannot ship");
   // A place only ever moves back. If the numbers run out, those of the sessions give the order.
-  if (!place_ || (leads_ && backed && now >= yield_at_)) {
+  if (!place_ || yields) {
     place_ = line.empty() ? 0 : std::min(line.rbegin()->first.first + 1, SenderNotice::kLastPlace);
     first_since_.reset();
     leads_ = false;
     return now;
   }
   if (!line.empty() && line.begin()->first < std::pair(*place_, reading.own_pid)) {
-    Follow(line.begin()->second);
+    Follow(line.begin()->second, now);
     return now + kInterval;
   }
   const Instant next = Lead(asked, now);
@@ -88,7 +169,7 @@ Instant Duty::Lead(Instant asked, Instant now) {
   return now + kInterval;
 }
 
-void Duty::Follow(const SenderNotice& first) {
+void Duty::Follow(const SenderNotice& first, Instant now) {
   first_since_.reset();
   leads_ = false;
   if (!spare_) {
@@ -96,12 +177,16 @@ void Duty::Follow(const SenderNotice& first) {
     BeginTerm(true);
     sender_.transmitter().Mute(true);
     link_.SetLease(Instant::max());
+    Compare(&first, now);
   }
   if (first.owes_copy) asks_for_copy_ = false;
+  if (first.skipped) return;  // Nor is the copy that it owes needed, if our log has no such gap.
+  const bool counts = Counts(first);
+  if (counts) sender_.transmitter().PassTo(first.sent, now);
   sender_.yard().board.With([&](Board& board) {
     Ledger& ledger = board.ledger;
     ledger.copy_owed |= first.owes_copy;
-    if (!first.ready) return;
+    if (!counts) return;
     board.partner_sent = first.sent;
     // The other's copy will do for us only if our log would go on from its, with no gap.
     if (first.owes_copy || !board.plant || !ledger.log || ledger.log->sent > first.sent) return;
@@ -116,6 +201,7 @@ void Duty::Follow(const SenderNotice& first) {
 // A broken run counts as sent no further, and the next begins from where it did count.
 void Duty::BeginTerm(bool spare) {
   spare_ = spare;
+  goal_.reset();
   const auto [log, copy] = sender_.yard().board.With([&](Board& board) {
     board.spare = spare;
     board.ledger.copies.resumable &= !spare;  // Receivers turn to the other's copy.
@@ -131,7 +217,18 @@ void Duty::Leave() {
   place_.reset();
   first_since_.reset();
   leads_ = false;
+  goal_.reset();
   sender_.yard().board.With([](Board& board) { board.partner_sent = 0; });
+}
+
+void Duty::NoteWayOut(const Result<>& way) {
+  const std::lock_guard lock(mutex_);
+  way_out_ = way;
+}
+
+std::optional<Health> Duty::unfitness() const {
+  const std::lock_guard lock(mutex_);
+  return unfitness_;
 }
 
 Duty::Role Duty::role(Instant now) const {
@@ -141,7 +238,8 @@ Duty::Role Duty::role(Instant now) const {
 
 void Duty::Announce(Instant now, WallTime wall, const BootInfo& boot) {
   const std::lock_guard lock(mutex_);
-  if (spare_) return;
+  // Mirrors would halt on a gap that the other is about to fill.
+  if (spare_ || (skips_ && now < began_at_ + kFirstYieldAfter)) return;
   Beacon beacon = sender_.Describe(now, wall);
   const bool leased = now < lease_until_;
   if (!leased || sender_.transmitter().Broken(beacon.run)) beacon.plant.reset();

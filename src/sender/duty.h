@@ -1,5 +1,6 @@
 #pragma once
 
+#include "link/plants/health.h"
 #include "postgres/client/roster.h"
 #include "sender/link.h"
 #include "sender/sender.h"
@@ -12,6 +13,9 @@ namespace pgdiode {
 // The senders stand in line on the plant's Roster, and the first works. Each reading in which it is first
 // lets it use the link for kLease. It begins only when it has been first for that long, so the lease of any
 // other has run out. No two clocks are compared.
+//
+// The first gives way to one that can better go on from where the log stands. A sender that is ready can
+// ship, and one that is also fit would leave nothing out, repeat nothing, and be heard.
 //
 // The spare does all that the other does, with a slot and a spool of its own, except that its packets go
 // nowhere, and that it counts as sent only what the other says has been. So to take over is to restart warm.
@@ -39,7 +43,12 @@ class Duty {
   // The roster's session has ended, and its place in the line with it.
   void Leave();
 
+  // Whether this machine's packets can leave it.
+  void NoteWayOut(const Result<>& way);
+
   Role role(Instant now) const;
+  // Why the work is better left to the other, if it is.
+  std::optional<Health> unfitness() const;
   // Signals each change between working and being the spare. It breaks the run, so the log attaches anew.
   const Signal& terms() const { return terms_; }
 
@@ -48,8 +57,14 @@ class Duty {
   void RequestCopy(Lsn since = 0);
 
  private:
+  using Line = std::map<std::pair<uint16_t, int>, SenderNotice>;  // By place, and then by session.
+
+  Line LineOf(const Roster::Reading& reading, Instant asked, Instant now);
+  void Compare(const SenderNotice* other, Instant now);
+  bool Counts(const SenderNotice& other) const;
+  void Chase(std::optional<Lsn> goal, Lsn sent, Instant now);
   Instant Lead(Instant asked, Instant now);
-  void Follow(const SenderNotice& first);
+  void Follow(const SenderNotice& first, Instant now);
   void BeginTerm(bool spare);
 
   Sender& sender_;
@@ -68,6 +83,23 @@ class Duty {
   Instant backed_at_;  // When another sender was last ready.
   RunId announced_ = 0;
   RunId ready_run_ = 0;  // The last that was seen ready.
+  int rank_ = 0;         // Of its last notice.
+  uint8_t count_ = 0;
+  struct Sighting {
+    Bytes notice;
+    Instant first_seen;
+  };
+  std::map<int, Sighting> sightings_;  // By session.
+
+  Result<> way_out_;
+  std::optional<Health> unfitness_;
+  bool skips_ = false;  // The other stands before where this one's log began.
+  struct Goal {
+    Lsn lsn = 0;
+    Instant set_at;
+  };
+  std::optional<Goal> goal_;  // What the other had sent then.
+  bool behind_ = false;
 };
 
 }  // namespace pgdiode

@@ -27,7 +27,8 @@ class FrameQueue {
   bool all_loaded() const { return loaded_ == waiting_.size(); }
 
   bool Ready() const { return loaded_ > 0; }
-  // The first frame's place and symbols. Only if Ready(), and to be followed by Finish().
+  const FrameSpot* First() const { return waiting_.empty() ? nullptr : &waiting_.front(); }
+  // The first frame's place and, if Ready(), its symbols. To be followed by Finish().
   std::pair<FrameSpot, Bytes> Take();
   // Its last wave has left.
   void Finish(const SymbolRange& place);

@@ -49,6 +49,7 @@ Bytes Ledger::Encode() const {
   out.U64(copies.whole_bytes);
   out.U64(copies.redo);
   out.U64(life);
+  out.U64(skipped_to);
   return bytes;
 }
 
@@ -69,6 +70,7 @@ std::optional<Ledger> Ledger::Parse(ByteView bytes) {
     ledger.copies = {in.U64(),  ReadRuns(in), in.U8() != 0, ReadRuns(in),
                      in.Span(), in.U64(),     in.U64(),     in.U64()};
   if (!in.rest().empty()) ledger.life = in.U64();
+  if (!in.rest().empty()) ledger.skipped_to = in.U64();
   return in.ok() ? std::optional(std::move(ledger)) : std::nullopt;
 }
 

@@ -47,6 +47,8 @@ struct Ledger {
   } copies;
 
   Life life = 0;  // Of the primary, when it last streamed.
+  // Where the log began, if the WAL before that is not known to have been sent. A partner may still have it.
+  Lsn skipped_to = 0;
 
   Bytes Encode() const;
   static std::optional<Ledger> Parse(ByteView bytes);

@@ -24,6 +24,11 @@ Lsn DigestStart(const WalLayout& layout, Lsn lsn) {
   return layout.SegmentStart(lsn - 1) - layout.segment_bytes;
 }
 
+// No checkpoint lies at a segment's first byte, and that is where a sender puts its slot.
+bool IsPlaced(const WalLayout& layout, const Slot& slot) {
+  return layout.SegmentStart(slot.restart_lsn) == slot.restart_lsn;
+}
+
 // A position after which the primary has none of the WAL that leads to `point`, to judge by its timelines.
 // It is the point's own if they agree.
 Lsn LeftTimeline(const std::vector<TimelineSpan>& spans, const LogPoint& point) {
@@ -80,7 +85,7 @@ Lsn LogShipper::FirstSegment(const Slot& slot, Lsn flushed) const {
   // A slot that a sender has placed trails what mirrors have. One that is new on a promoted standby does not,
   // and if this sender is new too, the mirrors wait where the old primary's log ended.
   const Lsn promoted_in = std::min(kept, layout_.SegmentStart(spans_.back().begin));
-  if (kept != slot.restart_lsn && promoted_in > layout_.segment_bytes &&
+  if (!IsPlaced(layout_, slot) && promoted_in > layout_.segment_bytes &&
       kept - promoted_in <= kRecentPromotionBytes && readable_from_ == 0 &&
       yard_.board.With([](const Board& board) { return board.ledger.last_break.empty(); }))
     return promoted_in - layout_.segment_bytes;
@@ -165,7 +170,8 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
   if (log && (log->proof_from % layout_.segment_bytes != 0 || log->sent <= layout_.segment_bytes))
     return Break("the log has a gap: the size of the primary's WAL segments has changed", wall);
 
-  const Plan& plan = plan_ = MakePlan(log, TRY(source.EnsureSlot()), source.flushed());
+  const Slot slot = TRY(source.EnsureSlot());
+  const Plan& plan = plan_ = MakePlan(log, slot, source.flushed());
   histories_.clear();
   for (const TimelineSpan& span : spans_) {
     if (span.end > std::max(span.begin, plan.from))
@@ -188,6 +194,9 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
     b.timeline = source.timeline();
     b.history = history;
     b.reconnections.emplace(b.copy.bytes, plan.ship_from);
+    // With an empty disk, only a slot that a sender has placed shows that all before it was sent.
+    if (!log && (b.ledger.skipped_to != 0 || !b.ledger.last_break.empty() || !IsPlaced(layout_, slot)))
+      b.ledger.skipped_to = plan.ship_from;
   });
   spdlog::info("shipping WAL from {} in run {}", FormatLsn(plan.ship_from), FormatRun(writer_->run()));
   return Stream(source);

@@ -13,6 +13,7 @@ constexpr const char* kLedgerName = "ledger";
 constexpr const char* kSentFilesName = "sent-files";
 // Last repairs begin this much of the link's time before eviction, so that new frames rarely wait for them.
 constexpr double kLastRepairSeconds = 4;
+constexpr Duration kDiskPatience = 5s;
 
 SessionId DrawSession(const std::function<uint64_t()>& random) {
   Bytes bytes;
@@ -143,6 +144,7 @@ void Sender::NoteLease(const InventoryLease& lease) {
 
 Beacon Sender::Describe(Instant now, WallTime wall) {
   const Board board = board_.Get();
+  troubles_.Note("data_dir", DiskAnswers(now));
   Beacon beacon{.run = board.log_run,
                 .time = wall,
                 .silence_limit = std::max<Duration>(1500ms, 2 * settings_.budget.burst + 4 * kTick),
@@ -211,6 +213,7 @@ void Sender::Announce(Beacon beacon, Instant now, const BootInfo& boot) {
 }
 
 void Sender::Maintain(Instant now) {
+  maintaining_since_ = now;
   troubles_.Note("old copies", DropOldCopies());
   maintained_at_ = now;
   board_.With([&](const Board& board) {
@@ -235,6 +238,13 @@ void Sender::Maintain(Instant now) {
     spool_->ScrubNext();
     scrub_at_ = now + Spool::kScrubInterval;
   }
+  maintaining_since_ = Instant::max();
+}
+
+Result<> Sender::DiskAnswers(Instant now) const {
+  if (now - kDiskPatience < maintaining_since_.load()) return {};
+  return Fail(fmt::format("the sender's disk has not answered for over {} s", kDiskPatience / 1s),
+              "check that disk");
 }
 
 void Sender::NoteError(const std::string& subject, const Error& error) {
@@ -256,6 +266,10 @@ Result<> Sender::Save() {
   const std::lock_guard lock(save_mutex_);
   Transmitter::Progress progress = transmitter_.progress(Lane::kLog);
   Board board = board_.Get();
+  // A spare's own waves go nowhere, so it counts what it holds of all that the other has sent.
+  if (const Intervals held = IsSpareRun(board.log_run) ? spool_->Held(board.log_run) : Intervals();
+      !held.empty())
+    progress = {.run = board.log_run, .sent = held.rbegin()->upper()};
   if (auto synced = spool_->Sync(); !synced) {
     board = board_.Get();
     transmitter_.Break(Lane::kLog, board.log_run);

@@ -56,6 +56,8 @@ class Sender {
 
   // Makes the spool and the ledger durable, and holds the quota. It waits for the disk.
   void Maintain(Instant now);
+  // Fails while a call of Maintain() has lasted for seconds. A call that never returns gives no error itself.
+  Result<> DiskAnswers(Instant now) const;
   // Reports an error of the shippers. If the disk is full, old segments give way to new ones.
   void NoteError(const std::string& subject, const Error& error);
 
@@ -93,6 +95,7 @@ class Sender {
   PlantLoad load_;
   std::atomic<bool> plant_busy_ = false;
   std::atomic<Instant> maintained_at_;
+  std::atomic<Instant> maintaining_since_ = Instant::max();
   Instant scrub_at_;
 };
 

@@ -10,6 +10,8 @@ namespace pgdiode {
 // What one of two senders tells the other, as its notice on the Roster.
 struct SenderNotice {
   static constexpr int kLastPlace = 8191;
+  static constexpr unsigned kCounts = 32;
+  static constexpr unsigned kKeyTags = 8192;
 
   uint16_t place = 0;
   bool ready = false;  // It streams, and the primary is heard.
@@ -18,7 +20,13 @@ struct SenderNotice {
   Lsn sent = 0;
   RunId last_copy = 0;
   WallTime last_copy_time;  // Rounded up to a second.
-  Lsn copy_pays_from = 0;   // See CopySchedule. Rounded down.
+  Lsn copy_pays_from = 0;   // See CopySchedule. Roughly, and no less than `sent`.
+
+  // A sender of 0.3.0 says none of these.
+  bool unfit = false;           // It is ready, but the work is better left to another.
+  bool skipped = false;         // WAL before `sent` may not have been sent. See Ledger::skipped_to.
+  uint8_t count = 0;            // Of its notices, modulo kCounts.
+  std::optional<uint16_t> key;  // The id of its signing key, modulo kKeyTags.
 
   Bytes Encode() const;
   static std::optional<SenderNotice> Parse(ByteView bytes);

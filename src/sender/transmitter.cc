@@ -65,9 +65,32 @@ void Transmitter::Enqueue(const Frame& frame, Instant now) {
   const std::lock_guard lock(mutex_);
   if (broken_.contains(frame.header().place.segment.run)) return;
   const size_t wire_bytes = planner_.WireBytes(frame);
-  if (is_log) planner_.NoteFrame(wire_bytes, now);
   Of(is_log ? Lane::kLog : Lane::kCopy).frames.Push(frame, wire_bytes);
+  if (is_log && !PassFrames(now)) planner_.NoteFrame(wire_bytes, now);
   work_->Notify();
+}
+
+void Transmitter::PassTo(Lsn lsn, Instant now) {
+  const std::lock_guard lock(mutex_);
+  passed_to_ = lsn;
+  if (PassFrames(now)) work_->Notify();
+}
+
+// Returns whether there were any.
+bool Transmitter::PassFrames(Instant now) {
+  LaneState& log = Of(Lane::kLog);
+  for (bool any = false;; any = true) {
+    const FrameSpot* first = log.frames.First();
+    if (!first || !IsSpareRun(first->place.segment.run) || first->end > passed_to_) return any;
+    const FrameSpot frame = log.frames.Take().first;
+    log.frames.Finish(frame.place);
+    NoteLeaving(log, frame, now);
+  }
+}
+
+void Transmitter::NoteLeaving(LaneState& lane, const FrameSpot& frame, Instant now) {
+  lane.repairer.Add(frame, now);
+  spool_.Stamp(frame.place.segment, {now - clock_origin_});
 }
 
 void Transmitter::SendBeacon(Bytes beacon) {
@@ -196,8 +219,7 @@ void Transmitter::Admit(Lane which, Instant now) {
     });
   }
   lane.fresh.waves.Add(std::move(block), now);
-  lane.repairer.Add(frame, now);
-  spool_.Stamp(place.segment, {now - clock_origin_});
+  NoteLeaving(lane, frame, now);
 }
 
 size_t Transmitter::Emit(Flow* flow, Instant now, Datagrams& out) {

@@ -35,6 +35,9 @@ class Transmitter {
   // While muted, it keeps to its schedule, but makes no packets and counts none.
   void Mute(bool muted) { Of(Lane::kLog).repairer.Mute(muted_ = muted); }
 
+  // The other sender has sent the log up to `lsn`, so a spare's frames of that do not wait for the link.
+  void PassTo(Lsn lsn, Instant now);
+
   // Reads frames that wait in the spool, and encodes a range for repair if one is due and the link can use
   // it. That waits for the disk, so it belongs on a thread of its own. Returns when to call again.
   Instant Prepare(Instant now);
@@ -120,6 +123,8 @@ class Transmitter {
   bool CopyWaits() const;
   Choice Pick(Instant now);
   void Admit(Lane which, Instant now);
+  bool PassFrames(Instant now);
+  void NoteLeaving(LaneState& lane, const FrameSpot& frame, Instant now);
   size_t Emit(Flow* flow, Instant now, Datagrams& out);
   void Rebook(Flow& flow, WaveBlock block, Instant now);
   void BookEarlyWaves(const WaveBlock& block, Instant now);
@@ -148,6 +153,7 @@ class Transmitter {
   Flow third_waves_;
   uint32_t early_count_ = 0;
   std::set<RunId> broken_;
+  Lsn passed_to_ = 0;
   double floor_base_;       // The bytes a second that floors are a part of.
   double equal_share_ = 0;  // In bytes a second, if the link is shared.
   double unused_ = 0;       // Bytes of that, of late.

@@ -96,18 +96,23 @@ Verifier::Verdict Verifier::Judge(std::string_view purpose, ByteView signed_byte
   return key->revoked_at && (!extent || *extent > *key->revoked_at) ? Verdict::kRevoked : Verdict::kGood;
 }
 
-Signer::Key Signer::Load(const Secret& secret) {
+Signer::Key Signer::Load(const Secret& secret, const std::vector<Verifier::Key>& others) {
   StartSodium();
   Key key{secret};
   KeyPair pair;
   CHECK(crypto_sign_ed25519_seed_keypair(key.public_key.data(), pair.bytes.data(), secret.bytes().data()) ==
         0);
-  key.id = IdOf(key.public_key);
+  for (const Verifier::Key& other : others) {
+    if (other.key == key.public_key) break;
+    key.ids.push_back(IdOf(other.key));
+  }
+  key.ids.push_back(IdOf(key.public_key));
   return key;
 }
 
 Signer::Signer(const std::string& historian, const Secret& key, const std::vector<Verifier::Key>& others)
-    : key_(std::make_shared<Guarded<Key>>(Load(key))), verifier_(historian, With(others, public_key())) {}
+    : key_(std::make_shared<Guarded<Key>>(Load(key, others))),
+      verifier_(historian, With(others, public_key())) {}
 
 void Signer::Sign(std::string_view purpose, Bytes& message) const {
   const Key key = key_->Get();
@@ -117,7 +122,7 @@ void Signer::Sign(std::string_view purpose, Bytes& message) const {
   std::ranges::copy(key.public_key, std::ranges::copy(key.secret.bytes(), pair.bytes.begin()).out);
   CHECK(crypto_sign_ed25519_detached(signature.data(), nullptr, hash.data(), hash.size(),
                                      pair.bytes.data()) == 0);
-  ByteWriter(message).U32(key.id);
+  ByteWriter(message).U32(key.ids.back());
   ByteWriter(message).Raw(signature);
 }
 

@@ -75,7 +75,7 @@ class Verifier {
 
 class Signer {
  public:
-  // `others` are the plant's earlier keys, whose frames may still lie in its spool.
+  // `others` are the plant's keys, the oldest first. Frames of earlier ones may still lie in its spool.
   Signer(const std::string& historian, const Secret& key, const std::vector<Verifier::Key>& others = {});
 
   // Appends the signature to `message`.
@@ -83,6 +83,10 @@ class Signer {
 
   PublicKey public_key() const { return key_->Get().public_key; }
   Verifier verifier() const { return verifier_; }
+  // Those of the keys that it has signed with, the oldest first. The last is the one in use.
+  std::vector<KeyId> ids() const {
+    return key_->With([](const Key& key) { return key.ids; });
+  }
 
   void Replace(const Signer& other) const;
 
@@ -90,10 +94,10 @@ class Signer {
   struct Key {
     Secret secret;
     PublicKey public_key{};
-    KeyId id = 0;
+    std::vector<KeyId> ids;
   };
 
-  static Key Load(const Secret& secret);
+  static Key Load(const Secret& secret, const std::vector<Verifier::Key>& others);
 
   std::shared_ptr<Guarded<Key>> key_;
   Verifier verifier_;

@@ -1,9 +1,12 @@
 #include "base/net/udp.h"
 
+#include <linux/rtnetlink.h>
 #include <linux/sock_diag.h>
+#include <net/if.h>
 #include <netinet/in.h>
 #include <netinet/udp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <cstring>
 
@@ -50,6 +53,37 @@ bool IsMulticast(const Address& address) {
   return IN_MULTICAST(ntohl(reinterpret_cast<const sockaddr_in*>(address.get())->sin_addr.s_addr));
 }
 
+// The index of the interface by which packets leave for `address`. Zero if the kernel does not say.
+int InterfaceFor(const Address& address) {
+  const bool six = address.storage.ss_family == AF_INET6;
+  const auto* in4 = reinterpret_cast<const sockaddr_in*>(address.get());
+  const auto* in6 = reinterpret_cast<const sockaddr_in6*>(address.get());
+  if (six && in6->sin6_scope_id != 0) return static_cast<int>(in6->sin6_scope_id);
+  struct {
+    nlmsghdr header;
+    rtmsg route;
+    rtattr first;
+    std::array<uint8_t, 1024> rest;
+  } message{};
+  const size_t size = six ? sizeof in6->sin6_addr : sizeof in4->sin_addr;
+  std::memcpy(message.rest.data(), six ? static_cast<const void*>(&in6->sin6_addr) : &in4->sin_addr, size);
+  message.first = {.rta_len = static_cast<uint16_t>(RTA_LENGTH(size)), .rta_type = RTA_DST};
+  message.route = {.rtm_family = static_cast<uint8_t>(address.storage.ss_family),
+                   .rtm_dst_len = static_cast<uint8_t>(8 * size)};
+  message.header = {.nlmsg_len = static_cast<uint32_t>(NLMSG_LENGTH(sizeof(rtmsg) + RTA_LENGTH(size))),
+                    .nlmsg_type = RTM_GETROUTE,
+                    .nlmsg_flags = NLM_F_REQUEST};
+  const Fd kernel(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+  if (send(kernel.get(), &message, message.header.nlmsg_len, 0) < 0) return 0;
+  ssize_t left =
+      recv(kernel.get(), &message, sizeof message, MSG_DONTWAIT) - ssize_t{NLMSG_LENGTH(sizeof(rtmsg))};
+  if (message.header.nlmsg_type != RTM_NEWROUTE) return 0;
+  for (rtattr* field = &message.first; RTA_OK(field, left); field = RTA_NEXT(field, left)) {
+    if (field->rta_type == RTA_OIF) return *static_cast<const int*>(RTA_DATA(field));
+  }
+  return 0;
+}
+
 }  // namespace
 
 // The socket stays unconnected, so not even an ICMP error from the far side reaches it.
@@ -88,6 +122,20 @@ Result<> UdpOutlet::Offer(std::span<const ByteView>& datagrams) const {
     }
   }
   return outcome;
+}
+
+// Packets for a port with no carrier are dropped with no error.
+Result<> UdpOutlet::Probe() const {
+  const Fd fd = TRY(address_.OpenSocket(SOCK_DGRAM));
+  SetOption(fd, SOL_SOCKET, SO_BROADCAST, 1);
+  if (connect(fd.get(), address_.get(), address_.size) != 0)
+    return FailErrno("cannot send to " + name_, "check the link and its route");
+  ifreq port{};
+  port.ifr_ifindex = InterfaceFor(address_);
+  if (ioctl(fd.get(), SIOCGIFNAME, &port) != 0 || ioctl(fd.get(), SIOCGIFFLAGS, &port) != 0 ||
+      (port.ifr_flags & IFF_RUNNING) != 0)
+    return {};
+  return Fail(fmt::format("cannot send to {}: {} has no carrier", name_, port.ifr_name), "check its cable");
 }
 
 void UdpOutlet::Wait(std::span<const UdpOutlet* const> outlets, Duration patience) {

@@ -21,6 +21,9 @@ class UdpOutlet {
   // Until one of them has room.
   static void Wait(std::span<const UdpOutlet* const> outlets, Duration patience);
 
+  // Fails if this machine has no route there, or its port has no carrier. It sends nothing.
+  Result<> Probe() const;
+
   const std::string& name() const { return name_; }
 
  private:

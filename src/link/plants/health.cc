@@ -54,6 +54,10 @@ std::optional<Error> PlantsTrouble(const HeardBeacon& heard) {
                "find the clone of the plant by the run in its sender's status, and stop that"};
 }
 
+bool HearsPrimary(const Beacon& beacon) {
+  return beacon.plant && beacon.plant->silence <= kPlantSilenceLimit;
+}
+
 std::optional<Health> Staleness(const std::optional<HeardBeacon>& heard, Instant now) {
   if (!heard || !heard->Recent(now)) {
     return Stale("silence", "nothing is heard from the plant: the fibre is cut, or the sender is down");
@@ -61,7 +65,7 @@ std::optional<Health> Staleness(const std::optional<HeardBeacon>& heard, Instant
   const Beacon& beacon = heard->beacon;
   if (!heard->rivals.empty()) return Stale(kTwoPlantsCause, PlantsTrouble(*heard)->Text());
   if (const auto trouble = ClockTrouble(*heard)) return Stale("clock", trouble->Text());
-  if (!beacon.plant || beacon.plant->silence > kPlantSilenceLimit) {
+  if (!HearsPrimary(beacon)) {
     return Stale("plant_down", "the sender is heard, but gets no WAL from the primary" +
                                    (beacon.trouble.empty() ? "" : " (" + beacon.trouble + ")"));
   }

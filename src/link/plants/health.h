@@ -14,6 +14,7 @@ const char* StateName(State state);
 
 inline constexpr const char* kTwoPlantsCause = "two_plants";
 inline constexpr const char* kUnanswerableCause = "unanswerable";
+inline constexpr const char* kUnreadyCause = "unready";  // Of a spare sender.
 
 struct Health {
   State state = State::kStarting;
@@ -32,6 +33,8 @@ std::optional<Error> ClockTrouble(const HeardBeacon& heard);
 // The same if it is one of two plants', or a second plant may be sending.
 std::optional<Error> PlantsTrouble(const HeardBeacon& heard);
 
+// Whether the beacon has a recent word from the primary.
+bool HearsPrimary(const Beacon& beacon);
 // Why the latest beacon says nothing about the present, if so. That makes a node stale.
 std::optional<Health> Staleness(const std::optional<HeardBeacon>& heard, Instant now);
 

@@ -112,7 +112,7 @@ TEST(PlantSession, RowsInPiecesAreTheSameRows) {
   }
 }
 
-TEST(PlantSession, TheNoticeOfAFrozenServerProcessLapses) {
+TEST(PlantSession, ASenderGivesUpANoticeThatAFrozenServerProcessHasKeptUp) {
   const PostgresServer server;
   const PrimaryConfig config{.conninfo = server.Conninfo("pgdiode"), .slot = "a", .partner_slot = "b"};
   std::optional<Roster> frozen;
@@ -128,10 +128,7 @@ TEST(PlantSession, TheNoticeOfAFrozenServerProcessLapses) {
     const auto seen = others();
     return seen && seen->others.size() == 1;
   }));
-  EXPECT_TRUE(Eventually([&] {
-    const auto seen = others();
-    return seen && seen->others.empty();
-  }));
+  Sleep(Roster::kGiveUpAfter + 10ms, {});
   kill(pid, SIGCONT);
   EXPECT_FALSE(frozen->Post(Bytes{1}));
 }

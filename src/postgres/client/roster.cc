@@ -5,14 +5,6 @@
 #include "postgres/client/plant_checks.h"
 
 namespace pgdiode {
-namespace {
-
-constexpr Duration kGiveUpAfter = 3s;
-// A server process that is frozen takes down no notice. By now its sender has given it up, or will before it
-// acts.
-constexpr Duration kIgnoreAfter = kGiveUpAfter + 1s;
-
-}  // namespace
 
 Result<Roster> Roster::Connect(const PrimaryConfig& config, const std::stop_token& stop) {
   ConnectOptions options = PlantSession(config.server);
@@ -29,13 +21,11 @@ Result<Roster::Reading> Roster::Post(ByteView notice) {
   CHECK(notice.size() <= kMaxNoticeBytes);
   const Instant before = std::exchange(posted_at_, Now()).value_or(Now());
   // A WAL sender takes no parameters. All that goes into the text here is hexadecimal.
-  const Rows rows = TRY(sql_.Query(fmt::format(
-      "SELECT set_config('application_name', '{0}{1}', false);"
-      "SELECT pid, substr(application_name, {2}) FROM pg_stat_replication"
-      " WHERE application_name ~ '^{0}([0-9A-F][0-9A-F])+$' AND pid <> pg_backend_pid()"
-      " AND pid NOT IN (SELECT pid FROM pg_stat_get_activity(NULL)"
-      "                 WHERE query_start < statement_timestamp() - interval '{3} s')",
-      heading_, boost::algorithm::hex(std::string(AsText(notice))), heading_.size() + 1, kIgnoreAfter / 1s)));
+  const Rows rows = TRY(sql_.Query(
+      fmt::format("SELECT set_config('application_name', '{0}{1}', false);"
+                  "SELECT pid, substr(application_name, {2}) FROM pg_stat_replication"
+                  " WHERE application_name ~ '^{0}([0-9A-F][0-9A-F])+$' AND pid <> pg_backend_pid()",
+                  heading_, boost::algorithm::hex(std::string(AsText(notice))), heading_.size() + 1)));
   if (Now() - before > kGiveUpAfter)
     return sql_.Abandon({"this sender was silent for too long to keep its place"});
   Reading reading{.own_pid = sql_.server_pid()};

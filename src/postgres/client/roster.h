@@ -11,6 +11,8 @@ class Roster {
  public:
   // The server takes down the notice of a sender that has been silent for this long.
   static constexpr Duration kPatience = 1s;
+  // A server process that is frozen takes down no notice. But Post() fails once that has stood for this long.
+  static constexpr Duration kGiveUpAfter = 3s;
   static constexpr size_t kMaxNoticeBytes = 25;  // With its heading, it fills the name.
 
   struct Entry {

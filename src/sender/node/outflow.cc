@@ -6,6 +6,8 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kFailureMemory = 1s;
+constexpr Duration kLongestRefusal = 500ms;
+constexpr Duration kRefusalMemory = 1min;
 // A port that is behind the others may hold them up for this long at once, and for a fiftieth of the time.
 constexpr Duration kLongestWait = 20ms;
 constexpr int kTimePerWait = 50;
@@ -34,12 +36,21 @@ std::vector<Outflow::Port> Outflow::PortsOf(std::vector<UdpOutlet> outlets) {
 
 // The quickest port sets the pace. One that cannot keep up with it loses packets, which repair makes good.
 void Outflow::Send(std::span<const ByteView> datagrams, const std::stop_token& stop) {
+  if (datagrams.empty()) return;
   for (Port& port : ports_) std::tie(port.unsent, port.failed) = std::pair(datagrams, false);
   while (!stop.stop_requested()) {
-    for (Port& port : ports_) Note(port, port.outlet.Offer(port.unsent));
+    bool moved = false;
+    for (Port& port : ports_) {
+      const size_t offered = port.unsent.size();
+      Note(port, port.outlet.Offer(port.unsent));
+      moved |= !port.failed && (port.unsent.empty() || port.unsent.size() < offered);
+    }
     const bool taken =
         std::ranges::any_of(ports_, [](const Port& port) { return port.unsent.empty() && !port.failed; });
     const Instant now = Now();
+    refusal_.With([&](std::optional<Refusal>& refusal) {
+      refusal = moved ? std::nullopt : std::optional(Refusal{refusal ? refusal->since : now, now});
+    });
     std::vector<const UdpOutlet*> full;
     Duration patience = kLongestWait;
     for (Port& port : ports_) {
@@ -89,6 +100,18 @@ void Outflow::Transmit(const std::stop_token& stop) {
 
 Result<> Outflow::Outcome() const {
   return Now() - failed_at_.load() < kFailureMemory ? failure_.Get() : Result<>();
+}
+
+Result<> Outflow::WayOut() const {
+  Result<> probed;
+  for (const Port& port : ports_) {
+    if (probed = port.outlet.Probe(); probed) break;
+  }
+  TRY(probed);
+  const auto refusal = refusal_.Get();
+  if (!refusal || refusal->last - refusal->since < kLongestRefusal || Now() - refusal->last > kRefusalMemory)
+    return {};
+  return Fail("no port of this sender takes its packets", "check its firewall, and the ports' flow control");
 }
 
 Result<Outflow*> Outflows::For(const Path& file, const SenderConfig& config) {

@@ -17,6 +17,9 @@ class Outflow {
   uint64_t send_errors() const { return send_errors_; }
   // An error from a failed send until a second has passed without another.
   Result<> Outcome() const;
+  // Fails if, as far as this machine can see, no packet would leave by any port. Of a route or a carrier it
+  // knows without sending, and for a minute it remembers that every port refused its packets.
+  Result<> WayOut() const;
 
  private:
   struct Port {
@@ -36,6 +39,11 @@ class Outflow {
   std::atomic<uint64_t> send_errors_ = 0;
   Guarded<Result<>> failure_;
   std::atomic<Instant> failed_at_;
+  struct Refusal {
+    Instant since;
+    Instant last;
+  };
+  Guarded<std::optional<Refusal>> refusal_;  // While no port takes packets.
   std::jthread thread_;
 };
 

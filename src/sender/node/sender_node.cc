@@ -72,8 +72,13 @@ class SenderNode final : public Node {
     if (!beacon.plant || role == Duty::Role::kCutOff) {
       health = beacon.trouble.empty() ? Health{State::kStarting, "start", "connecting to the primary"}
                                       : Health{State::kStale, "plant_down", beacon.trouble};
+    } else if (!HearsPrimary(beacon)) {
+      health = {State::kStale, "plant_down",
+                beacon.trouble.empty() ? "the primary is silent" : beacon.trouble};
     } else if (role == Duty::Role::kSpare) {
-      health.state = State::kSpare;
+      health = duty_->unfitness().value_or(Health{State::kSpare, "", beacon.trouble});
+    } else if (const auto way = outflow_.WayOut(); !way) {
+      health = {State::kStale, "silence", way.error().Text()};
     } else if (sender_->log().waiting()) {
       health = {State::kCatchingUp, "backlog", "WAL waits for the link, in the spool and in the slot"};
     } else if (static_cast<double>(backlog) > config_.settings.budget.bytes_per_second) {
@@ -116,10 +121,12 @@ class SenderNode final : public Node {
     const Signal& news = sender_->log().news();
     while (!stop.stop_requested()) {
       const uint64_t seen = news.count();
-      sender_->troubles().Note("link", outflow_.Outcome());
       // In this order, so that a pause in between cannot date a beacon after its lease.
       const WallTime wall = WallNow();
       duty_ ? duty_->Announce(Now(), wall, ThisBoot()) : sender_->Announce(Now(), wall, ThisBoot());
+      const Result<> way = outflow_.WayOut();
+      sender_->troubles().Note("link", way ? outflow_.Outcome() : way);
+      if (duty_) duty_->NoteWayOut(way);
       news.Wait(seen, Now() + Sender::kTick, stop);
     }
   }

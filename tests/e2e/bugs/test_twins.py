@@ -9,11 +9,12 @@ import pytest
 from isolation import SeparateMachine, run
 from recorder import Recorder
 from small_labs import FOR_COMMANDS, FOR_LINK, FOR_RECORDER, bring_up
-from steps import add_standby, brief, noise, pgdiode, serving, shows, state, time_until
+from steps import add_standby, brief, lsn_number, noise, pgdiode, serving, shows, state, time_until, within
 from story import NO_CHANCE_BURSTS, assert_mirrored, commit, newest_row, wait_for_row
 from verdict import promise
 
 from lab import Load, Options, Proxy
+from lab.disk import BadDisk
 from lab.plant import fail_over, recycle_wal
 
 
@@ -43,21 +44,18 @@ def test_the_sender_that_holds_the_wal_gets_the_work_after_a_switchover(new_lab)
     promise(back, f"with both senders up for {back or 60} s the mirror is {brief(mirror)}")
 
 
+PORT = """ip link add eth2 type veth peer name far2
+ip link set far2 arp off up
+ip link set eth2 up
+ip address add 10.9.2.1/24 dev eth2
+ip neighbour replace 10.9.2.2 lladdr 02:00:00:00:00:02 dev eth2 nud permanent"""
 FAULT = "tc qdisc add dev eth2 root handle 1: tbf rate 10mbit burst 16k limit 1500k"
 
 
 @pytest.mark.long_while_open
 def test_a_slow_port_does_not_hold_up_the_other_fibre(own_network, new_lab):
     """The sender's port for the second fibre has fallen to 10 Mbit/s."""
-    run(
-        "sh",
-        "-ec",
-        """ip link add eth2 type veth peer name far2
-        ip link set far2 arp off up
-        ip link set eth2 up
-        ip address add 10.9.2.1/24 dev eth2
-        ip neighbour replace 10.9.2.2 lladdr 02:00:00:00:00:02 dev eth2 nud permanent""",
-    )
+    run("sh", "-ec", PORT)
     second = {"link2.to": ["10.9.2.2:6180"], "link2.rate_mbit": 400}
     lab = new_lab(FOR_LINK, link_mbit=400, config={"sender": second}, diode_args=NO_CHANCE_BURSTS)
     h = lab.historian
@@ -202,17 +200,72 @@ def test_a_key_rotation_does_not_silently_strand_the_spare(new_lab):
     promise(shown, saw)
 
 
+def test_what_a_spare_has_sent_under_a_revoked_key_is_sent_again(new_lab):
+    """It was left out of a rotation, and had the work while the other was away."""
+    lab = new_lab(FOR_COMMANDS, senders=2)
+    h = lab.historian
+    first, second = h.senders
+    mirror, plant_file, corporate_file = h.mirrors[0], h.key_file("sender"), h.key_file("receiver")
+    spares_file = second.home / "h1.sender.key"
+    shutil.copy(plant_file, spares_file)
+    second.configure({"key_file": str(spares_file)})
+    bring_up(lab)
+    (old,) = re.findall(r"plant key (\w+)", pgdiode(lab, "keys", "show", corporate_file).stdout)
+    pgdiode(lab, "keys", "rotate", plant_file)
+    pgdiode(lab, "enrol", plant_file.parent / "h1.enrolment", "--out", corporate_file.parent)
+    pgdiode(lab, "keys", "activate", plant_file)
+    named = within(30, lambda: "different keys" in mirror.status()["plant"]["trouble"])
+    promise(named and state(second) == "stale/unready", f"{brief(second)}; {mirror.status()['plant']}")
+
+    address = h.receivers[0].config()["channel.listen"]
+    pgdiode(lab, "keys", "revoke", corporate_file, old, "--receiver", address)
+    for node in (*h.receivers, mirror):
+        node.wait_until(lambda status: "revoked" in str(status["keys"]), "take up the revocation")
+    first.stop()
+    second.wait_for_state("live")
+    row = commit(h)
+    wait_until_read(h, second)
+    first.start()
+    promise(within(30, lambda: shows(mirror, row) and serving(mirror)), str(brief(mirror)))
+
+    spares_file.write_bytes(plant_file.read_bytes())
+    assert h.wait_for_spare() == (first, second)
+
+
+def wait_until_read(historian, sender):
+    lsn = lsn_number(historian.primary.lsn())
+    sender.wait_until(lambda status: lsn_number(status["plant"].get("flushed_lsn", "0/0")) >= lsn, "read it")
+
+
+def roster_process(historian, sender):
+    ports = {c.laddr.port for c in psutil.Process(sender.pid).connections("tcp")}
+    rows = historian.primary.sql(
+        "SELECT pid, client_port FROM pg_stat_replication WHERE application_name ~ '[0-9A-F]{16}$'"
+    )
+    return psutil.Process(next(pid for pid, port in rows if port in ports))
+
+
+def test_a_frozen_roster_process_is_passed_over_on_a_plant_that_tracks_no_activity(new_lab, cleanup):
+    lab = new_lab(FOR_RECORDER, senders=2, primary_settings={"track_activities": "off"})
+    h = lab.historian
+    bring_up(lab)
+    working, _ = h.wait_for_spare()
+    session = roster_process(h, working)
+    session.suspend()
+    cleanup.callback(session.resume)
+    working.wait_until(lambda status: status["state"] != "live", "lose its place")
+    working.wait_until(lambda status: status["state"] in ("spare", "live"), "stand in line again")
+    row = commit(h)
+    promise(within(20, lambda: shows(h.mirrors[0], row)), str([state(sender) for sender in h.senders]))
+
+
 def test_a_frozen_roster_process_does_not_stop_both_senders(new_lab):
     """The plant's process that serves the working sender's place in the line is frozen for 40 s."""
     lab = new_lab(FOR_RECORDER, senders=2)
     h = lab.historian
     bring_up(lab)
     working, _ = h.wait_for_spare()
-    ports = {c.laddr.port for c in psutil.Process(working.pid).connections("tcp")}
-    rows = h.primary.sql(
-        "SELECT pid, client_port FROM pg_stat_replication WHERE application_name ~ '[0-9A-F]{16}$'"
-    )
-    session = psutil.Process(next(pid for pid, port in rows if port in ports))
+    session = roster_process(h, working)
     with Recorder(h) as recorder:
         session.suspend()
         time.sleep(40)
@@ -241,8 +294,54 @@ def test_a_takeover_is_not_called_two_plants(new_lab):
     promise("two_plants" not in causes, f"20 s after the takeover, the receiver and the mirror say {causes}")
 
 
+DEAD_PORTS = {
+    "no_carrier": "ip link set far2 down",
+    "no_route": "ip link set eth2 down",
+    "stalled": "tc qdisc add dev eth2 root handle 1: tbf rate 8bit burst 16k limit 50m",
+}
+
+
+@pytest.mark.parametrize("fault", DEAD_PORTS)
+def test_a_sender_that_can_see_that_its_port_is_dead_gives_way(own_network, new_lab, fault):
+    """One sender's cable leads nowhere, which it cannot know until the fault."""
+    run("sh", "-ec", PORT)
+    lab = new_lab(FOR_LINK, senders=2)
+    h = lab.historian
+    bring_up(lab)
+    (mirror,) = h.mirrors
+    sound, cut = h.wait_for_spare()
+    cut.configure({"link.to": ["10.9.2.2:6180"]})
+    for sender in (cut, sound):
+        sender.stop()
+        sender.start()
+        h.wait_for_spare()
+    assert h.wait_for_spare() == (cut, sound)
+    run("sh", "-ec", DEAD_PORTS[fault])
+    row = commit(h, 1000)
+    promise(within(20, lambda: shows(mirror, row)), f"{brief(cut)}; {brief(sound)}")
+    mirror.wait_until(lambda status: "no other sender" in status["plant"]["trouble"], "miss the spare")
+    assert state(cut) == "stale/unready"
+
+
+def test_a_sender_whose_disk_hangs_names_it_and_gives_way(new_lab):
+    lab = new_lab(FOR_RECORDER, senders=2)
+    h = lab.historian
+    disk = BadDisk(h.sender)
+    bring_up(lab)
+    if h.wait_for_spare()[0] is not h.sender:
+        h.senders[1].stop()
+        h.senders[1].start()
+    hung, spare = h.wait_for_spare()
+    with disk.suffering("stall"):
+        spare.wait_for_state("live")
+        wait_for_row(h.mirrors[0], commit(h))
+        named = within(20, lambda: "disk has not answered" in hung.status()["reason"])
+        promise(named and hung.status()["state"] == "stale", str(brief(hung)))
+    assert h.wait_for_spare() == (spare, hung)
+
+
 def test_the_spare_takes_over_when_the_working_senders_own_path_dies(new_lab, cleanup):
-    """A second proxy stands for that sender's own cable, and is cut."""
+    """A second proxy stands for that sender's own cable, and is cut where no machine on the plant can see."""
     lab = new_lab(FOR_RECORDER, senders=2)
     h = lab.historian
     address = f"127.0.0.1:{h.primary.port + 40}"
