@@ -1,0 +1,80 @@
+"""`export` signs no file of an archive that another server wrote, wherever in the range it lies."""
+
+import pytest
+from small_labs import FOR_COMMANDS, bring_up
+from steps import brief, missed, shows, within
+from story import commit, wait_for_row
+from test_carried_wal import events, gap_of, said
+from test_signed_history import archived
+from verdict import open_bug, promise
+
+from lab import plant
+
+
+@pytest.mark.parametrize(
+    "in_the_drill",
+    [
+        None,
+        "valve is stuck half open",
+        pytest.param("valve is open", marks=open_bug("only its end is proven")),
+    ],
+)
+def test_export_signs_no_segment_that_a_drill_has_overwritten(new_lab, in_the_drill):
+    """A cold backup is started as it is, with the plant's `archive_command`, and writes one segment.
+
+    If its row is as long as the plant's was, the plant's next segment links up with it.
+    """
+    lab = new_lab(FOR_COMMANDS, initdb_args=["--wal-segsize=1"], primary_settings={"autovacuum": "off"})
+    h = lab.historian
+    (mirror,), primary, archive = h.mirrors, h.primary, lab.site.home / "archive"
+    lab.site.run(["mkdir", archive])
+    archiving = {"archive_mode": "on", "archive_command": f"cp %p {archive}/%f"}
+    primary.configure(archiving)
+    primary.restart()
+    primary.sql("CREATE TABLE events (what text)")
+    plant.recycle_wal(primary)
+    bring_up(lab)
+    wait_for_row(mirror, commit(h))
+    h.sender.stop()
+    plant.drop_slot(primary)
+
+    def note(server, event):
+        """Returns where the segment's last record, the switch, begins."""
+        server.sql("INSERT INTO events VALUES (%s)", event)
+        end = server.lsn()
+        archived(server)
+        return end
+
+    drill = plant._Relative(lab, "h1-drill", 1)
+    drill.directory.mkdir()
+    lab.site.hand_over(drill.home)
+    primary.stop()
+    lab.site.run(["cp", "-a", primary.home / "data", drill.home / "data"])
+    plant.start(primary)
+    end = note(primary, "valve is shut")
+    if in_the_drill:
+        try:
+            drill.configure(archiving)
+            plant.start(drill)
+            if note(drill, in_the_drill) != end and in_the_drill == "valve is open":
+                missed("one server wrote a record of its own in between")
+        finally:
+            drill.kill()
+
+    plant.recycle_wal(primary)
+    plant.recycle_wal(primary)
+    h.sender.start()
+    missing = gap_of(mirror)
+    row = commit(h)
+    archived(primary)
+    done = h.sender.run("export", *missing, "--wal-dir", archive, "--out", "gap.pgdiode", check=False)
+    assert done.returncode == 0 or in_the_drill, said(done)
+    if done.returncode == 0:
+        h.receivers[0].run("import", "gap.pgdiode")
+        assert within(30, lambda: shows(mirror, row))
+        mirror.wait_for_state("live")
+    shown = events(mirror)
+    promise(
+        set(shown) <= set(events(primary)),
+        f"{said(done)}\nThe plant has {events(primary)}, and the mirror {shown}, as {brief(mirror)}",
+    )
