@@ -11,22 +11,19 @@ namespace pgdiode {
 namespace {
 
 constexpr size_t kBatchBytes = 4 << 20;
-constexpr Lsn kStep = 64 << 10;
+constexpr Duration kRoomWait = 5s;  // A receiver takes up to 2 s to believe that its mirrors have moved on.
 
-// What frames take of a spool, by the step in which they begin.
-using Weights = std::map<Lsn, uint64_t>;
-
-// Where the part ends that a receiver will keep for its mirrors. It protects a run up to 70% of its quota,
-// and evicts a segment at a time.
-Lsn EndOfPart(const Weights& weights, uint64_t quota) {
-  constexpr uint64_t kSegmentBytes = uint64_t{kMaxSegmentSymbols} * kMaxSymbolSize;
-  const uint64_t room = std::max(quota / 3 * 2, quota / 4 + kSegmentBytes) - kSegmentBytes;
-  uint64_t bytes = 0;
-  for (const auto& [start, weight] : weights) {
-    if (bytes > 0 && bytes + weight > room) return start;
-    bytes += weight;
+// Gives the receiver `frames` as it has room, and leaves those that it did not take.
+Result<> Hand(ReceiverClient& receiver, std::vector<Frame>& frames, Intervals& imported) {
+  for (Instant deadline = Now() + kRoomWait; !frames.empty() && Now() < deadline;) {
+    const auto rest = frames.end() - static_cast<ptrdiff_t>(TRY(receiver.Store(frames)));
+    for (const Frame& frame : std::span(frames.begin(), rest))
+      imported.add(Interval(frame.header().start, frame.header().end));
+    if (rest != frames.begin()) deadline = Now() + kRoomWait;
+    frames.erase(frames.begin(), rest);
+    if (!frames.empty()) std::this_thread::sleep_for(200ms);
   }
-  return UINT64_MAX;
+  return {};
 }
 
 Result<ExportReader> OpenExport(const ReceiverConfig& config, const Path& path) {
@@ -35,15 +32,13 @@ Result<ExportReader> OpenExport(const ReceiverConfig& config, const Path& path) 
 }
 
 // Before any of it is stored, since a record can span frames and a receiver takes nothing back.
-Result<Weights> Vet(const ReceiverConfig& config, const Path& path, Lsn from, const Roll& roll) {
-  Weights weights;
+Result<> Vet(const ReceiverConfig& config, const Path& path, const Roll& roll) {
   const std::set<RunId> disowned = roll.Disowned();
   ExportReader reader = TRY(OpenExport(config, path));
   Progress progress("Checking", reader.size());
   std::map<RunId, WalProver> provers;
   while (const auto frame = TRY(reader.Next())) {
     const FrameHeader& header = frame->header();
-    if (header.end > from) weights[header.start / kStep * kStep] += header.place.bytes();
     // The receiver has its own words for those.
     if (header.kind != FrameKind::kLog || !frame->SignedBy(config.keys.verifier)) continue;
     if (const RunId run = header.place.segment.run; disowned.contains(run)) {
@@ -62,7 +57,7 @@ Result<Weights> Vet(const ReceiverConfig& config, const Path& path, Lsn from, co
     }
     progress.Show(reader.offset());
   }
-  return weights;
+  return {};
 }
 
 }  // namespace
@@ -78,39 +73,26 @@ Result<> Import(const Path& config_path, const Path& path, Lsn from) {
   };
   const auto catalog = receiver.Describe({});
   if (!catalog) return refusal(catalog.error());
-  const Lsn until = EndOfPart(TRY(Vet(config, path, from, catalog->roll)), config.settings.quota);
+  TRY(Vet(config, path, catalog->roll));
   Intervals imported;
   Progress progress("Importing", reader.size());
-  for (bool more = true; more;) {
-    std::vector<Frame> frames;
+  std::vector<Frame> frames;
+  for (bool more = true; more && frames.empty();) {
     for (const uint64_t limit = reader.offset() + kBatchBytes; reader.offset() < limit;) {
       auto frame = TRY(reader.Next());
       if (!(more = frame.has_value())) break;
-      if (frame->header().end <= from || frame->header().start >= until) continue;
-      imported.add(Interval(frame->header().start, frame->header().end));
-      frames.push_back(std::move(*frame));
+      if (frame->header().end > from) frames.push_back(std::move(*frame));
     }
-    if (frames.empty()) continue;
-    if (auto stored = receiver.Store(std::move(frames)); !stored) return refusal(stored.error());
+    if (auto stored = Hand(receiver, frames, imported); !stored) return refusal(stored.error());
     progress.Show(reader.offset());
   }
   progress.Erase();
-  const auto after = receiver.Describe({});
-  if (!after) return refusal(after.error());
-  Intervals lost = imported;
-  for (const RunSummary& run : after->runs) {
-    if (!run.facts.is_copy) lost -= run.held;
-  }
-  if (!lost.empty()) {
-    return Fail(fmt::format("the receiver had no room to keep WAL from {}", FormatLsnRanges(lost)),
-                "free space on its disk or raise spool.quota_mb, and import again");
-  }
   if (!imported.empty()) fmt::print("Imported WAL from {}.\n", FormatLsnRanges(imported));
-  if (until != UINT64_MAX) {
+  if (!frames.empty()) {
     return Fail(
         "that is only a part of the export, since the receiver's spool.quota_mb holds no more at once",
         fmt::format("once the mirrors have received it, import the next with --from {}",
-                    FormatLsn(imported.empty() ? until : imported.rbegin()->upper())));
+                    FormatLsn(frames.front().header().start)));
   }
   if (reader.AtEnd()) return {};
   return Fail(fmt::format("{} is damaged or cut short at byte {}. What came before was imported",

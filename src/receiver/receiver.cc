@@ -443,7 +443,15 @@ std::vector<FetchRequest> Receiver::Wanted(const Catalog& peer, Instant now, Wal
   return wanted;
 }
 
-Result<> Receiver::Store(const std::vector<Frame>& frames, Origin origin, Instant now) {
+Result<bool> Receiver::Admit(const FrameHeader& header, Instant now) {
+  const uint64_t target = SpaceLimit(room_).target();
+  const auto heard = beacon();
+  return retention_.Admit(header, target - std::min(target / 2, ScratchBytes()),
+                          heard ? std::optional(heard->beacon) : std::nullopt, now);
+}
+
+Result<size_t> Receiver::Store(const std::vector<Frame>& frames, Origin origin, Instant now) {
+  size_t taken = 0;
   for (const Frame& frame : frames) {
     const SymbolRange& place = frame.header().place;
     const bool held = spool_->Holds(place);
@@ -453,23 +461,25 @@ Result<> Receiver::Store(const std::vector<Frame>& frames, Origin origin, Instan
       return Fail(fmt::format("a frame is not signed by historian \"{}\"", verifier_.historian()),
                   "check that it comes from this historian's sender, and that the keys are of one set");
     }
-    if (origin == Origin::kMedia) retention_.Protect(place.segment.run, now);
-    MakeRoom(place.bytes());
+    if (origin == Origin::kPeer) MakeRoom(place.bytes());
+    if (origin == Origin::kMedia && !TRY(Admit(frame.header(), now))) break;
     if (auto stored = spool_->Put(frame); !stored) {
       NoteDiskError(stored.error());
-      return stored;
+      return Fail(stored.error());
     }
+    ++taken;
     counters_.With(
         [&](Counters& c) { (origin == Origin::kPeer ? c.frames_from_peers : c.frames_from_media) += !held; });
     frames_stored_.Notify();
   }
-  if (origin != Origin::kMedia) return {};
-  Vouch(frames);
-  return spool_->Sync();
+  if (origin != Origin::kMedia) return 0;
+  Vouch(std::span(frames).first(taken));
+  TRY(spool_->Sync());
+  return frames.size() - taken;
 }
 
 // The plant never names a run that was made for an export. Whoever imports it speaks for it.
-void Receiver::Vouch(const std::vector<Frame>& frames) {
+void Receiver::Vouch(std::span<const Frame> frames) {
   std::unique_lock lock(mutex_);
   for (const Frame& frame : frames) beacons_.rivalry().Vouch(frame.header().place.segment.run);
   lock.unlock();

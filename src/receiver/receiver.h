@@ -59,7 +59,8 @@ class Receiver {
   // of the log.
   std::vector<FetchRequest> Wanted(const Catalog& peer, Instant now, WallTime wall);
   enum class Origin { kPeer, kMedia };
-  Result<> Store(const std::vector<Frame>& frames, Origin origin, Instant now);
+  // Returns how many of the last frames of an import it has no room for yet.
+  Result<size_t> Store(const std::vector<Frame>& frames, Origin origin, Instant now);
 
   struct Counters {
     uint64_t packets = 0;  // That arrived, good or bad.
@@ -108,6 +109,7 @@ class Receiver {
   void NoteOutcome(PacketType code, uint64_t missing, const Result<SolveJob::Outcome>& outcome);
   void MakeRoom(uint64_t bytes);
   void Trim(uint64_t limit, Instant now);
+  Result<bool> Admit(const FrameHeader& header, Instant now);
   void HoldRoom(Instant now);
   void GiveUpHoles(Instant now);
   void NoteDiskError(const Error& error);
@@ -115,7 +117,7 @@ class Receiver {
   void Save();
   void SaveFindings();
   Result<> LoadRoll(ByteReader& old_findings);
-  void Vouch(const std::vector<Frame>& frames);
+  void Vouch(std::span<const Frame> frames);
 
   Disk& disk_;
   const ReceiverSettings settings_;

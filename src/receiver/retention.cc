@@ -5,7 +5,6 @@
 namespace pgdiode {
 namespace {
 
-constexpr Duration kProtection = 10min;
 constexpr Duration kCrowdedFor = 500ms;
 
 // In the order of eviction.
@@ -18,11 +17,15 @@ enum class Worth {
   kLog,
   kNextCopy,
   kNeededLog,
-  kProtected,
+  kLogAfterImport,
+  kUnreadImport,
 };
 
 // How much WAL is worth collecting again under a limit. Any more would soon go again.
 uint64_t Collectable(uint64_t limit) { return limit / 8 * 7; }
+
+// How far an import may take the spool beyond a limit. It is within SpaceLimit's margin.
+uint64_t Window(uint64_t limit) { return limit / 30; }
 
 bool Precedes(const RunSummary& log, uint64_t stop, const RunSummary& copy) {
   return log.facts.system_id != copy.facts.system_id || stop <= copy.facts.log_start;
@@ -83,12 +86,6 @@ bool Retention::Crowded(Instant now) const {
 void Retention::Disown(std::set<RunId> runs) {
   const std::lock_guard lock(mutex_);
   disowned_ = std::move(runs);
-}
-
-void Retention::Protect(RunId run, Instant now) {
-  const std::lock_guard lock(mutex_);
-  protected_until_[run] = now + kProtection;
-  ForgetFloor(run);
 }
 
 void Retention::NoteMirrors(std::vector<Shown> mirrors) {
@@ -188,8 +185,8 @@ bool Retention::LostLastCopy() const {
   });
 }
 
-std::optional<RunSummary> Retention::NextToEvict(uint64_t limit, const std::optional<Beacon>& beacon,
-                                                 Lsn needed_from, Instant now) const {
+std::optional<Retention::Victim> Retention::NextToEvict(uint64_t limit, const std::optional<Beacon>& beacon,
+                                                        Lsn needed_from) const {
   const std::vector<RunSummary> runs = spool_.Runs();
   const std::lock_guard lock(mutex_);
   const auto age_order = [&](const RunSummary& run) {
@@ -215,14 +212,12 @@ std::optional<RunSummary> Retention::NextToEvict(uint64_t limit, const std::opti
   for (const RunId pass : next_passes) next_bytes += spool_.RunBytes(pass);
 
   const auto worth = [&](const RunSummary& run, uint64_t stop) {
-    // An import may not leave the live log without room.
-    if (protected_until_.contains(run.run) && now < protected_until_.at(run.run) &&
-        spool_.RunBytes(run.run) < limit / 4 * 3)
-      return Worth::kProtected;
     if (best_passes.contains(run.run)) return Worth::kBestCopy;
     if (next_passes.contains(run.run))
       return next_bytes > limit / 2 ? Worth::kCrowdingNextCopy : Worth::kNextCopy;
     if (run.facts.is_copy) return Worth::kUselessCopy;
+    if (stop > imports_.needed_from() && !(beacon && IsAbandoned(run, *beacon)))
+      return Worth::kLogAfterImport;
     // A segment with no whole frame yet is a hole that is being filled.
     if (needed_from != UINT64_MAX && (stop >= needed_from || (stop == 0 && age_order(run).first)) &&
         !IsAbandoned(run, *beacon))
@@ -234,16 +229,26 @@ std::optional<RunSummary> Retention::NextToEvict(uint64_t limit, const std::opti
     }
     return next && Precedes(run, stop, *next) ? Worth::kLogBeforeNextCopy : Worth::kLog;
   };
-  std::optional<RunSummary> victim;
+  std::optional<Victim> victim;
   std::pair<Worth, std::pair<bool, WallTime>> victim_rank;
   for (const RunSummary& run : runs) {
-    const auto oldest = spool_.Oldest(run.run);
+    std::optional<SegmentId> oldest = spool_.Oldest(run.run);
     if (!oldest) continue;
     const bool written =
         beacon && (run.run == beacon->run || (run.run == beacon->copy.run && beacon->copy.bytes > 0));
     if (written && oldest == spool_.Newest(run.run)) continue;
-    const std::pair rank(worth(run, spool_.Index(*oldest).stop()), age_order(run));
-    if (!victim || rank < victim_rank) std::tie(victim, victim_rank) = std::pair(run, rank);
+    if (imports_.Unread(*oldest)) {  // It may be of the live run.
+      std::vector<SegmentId> ids = spool_.Segments(run.run);
+      if (written && !ids.empty()) ids.pop_back();
+      const auto other = std::ranges::find_if(ids, [&](const SegmentId& id) { return !imports_.Unread(id); });
+      if (other != ids.end()) oldest = *other;
+    }
+    const std::pair rank(
+        imports_.Unread(*oldest) ? Worth::kUnreadImport : worth(run, spool_.Index(*oldest).stop()),
+        age_order(run));
+    if (victim && rank >= victim_rank) continue;
+    victim = {run, *oldest, rank.first >= Worth::kLogAfterImport};
+    victim_rank = rank;
   }
   return victim;
 }
@@ -331,25 +336,64 @@ bool Retention::GiveUp(const SegmentId& id, Instant now) {
   return true;
 }
 
+void Retention::FollowImports(Instant now) {
+  std::unique_lock lock(mutex_);
+  if (!imports_.active()) return;
+  lock.unlock();
+  std::set<RunId> copies;
+  Intervals held;
+  for (const RunSummary& run : spool_.Runs()) {
+    if (run.facts.is_copy) copies.insert(run.run);
+    if (!run.facts.is_copy) held += run.held;
+  }
+  lock.lock();
+  imports_.Follow(needs_.Asked(copies, now), needs_.mirrors(), held, now);
+}
+
+Result<bool> Retention::Admit(const FrameHeader& header, uint64_t limit, const std::optional<Beacon>& beacon,
+                              Instant now) {
+  std::unique_lock lock(mutex_);
+  imports_.Offer(header, now);
+  lock.unlock();
+  const uint64_t bytes = spool_.Holds(header.place) ? 0 : header.place.bytes();
+  TRY(Shrink(limit - std::min(limit, bytes), beacon, now, Reason::kQuota, /*for_import=*/true));
+  lock.lock();
+  // An import may not leave the live log without room.
+  if (imports_.UnreadBytes() > limit / 4 * 3 || (bytes > 0 && spool_.bytes() + bytes > limit + Window(limit)))
+    return false;
+  imports_.Add(header);
+  ForgetFloor(header.place.segment.run);
+  return true;
+}
+
 Result<> Retention::Trim(uint64_t limit, const std::optional<Beacon>& beacon, Instant now, Reason reason) {
+  return Shrink(limit, beacon, now, reason, /*for_import=*/false);
+}
+
+Result<> Retention::Shrink(uint64_t limit, const std::optional<Beacon>& beacon, Instant now, Reason reason,
+                           bool for_import) {
   const std::lock_guard one_at_a_time(trim_mutex_);
   if (beacon) NoteCurrent(*beacon);
+  FollowImports(now);
   // With nothing evicted and nothing to evict, the answer would go unused.
   const bool idle = spool_.bytes() <= limit && FloorPositions().empty();
   const Lsn needed_from = beacon && !idle ? NeededFrom(limit, *beacon, now) : UINT64_MAX;
   while (spool_.bytes() > limit) {
-    const auto run = NextToEvict(limit, beacon, needed_from, now);
-    const auto victim = run ? spool_.Oldest(run->run) : std::nullopt;
-    if (!victim) break;
+    const auto next = NextToEvict(limit, beacon, needed_from);
+    if (!next) break;
+    const auto& [run, victim, spared] = *next;
+    // The window is a little wider for new WAL, so that it does not at once undo what Admit() spared.
+    if (spared && (for_import || spool_.bytes() <= limit + Window(limit) / 4 * 5)) break;
     // A mirror halts below a floor, so needed WAL gets none that a later pass would take back.
-    const bool comes_back = !run->facts.is_copy && spool_.Index(*victim).stop() > needed_from &&
-                            !IsAbandoned(*run, *beacon) && spool_.bytes() <= Collectable(capacity_);
+    const bool comes_back = !run.facts.is_copy && spool_.Index(victim).stop() > needed_from &&
+                            !IsAbandoned(run, *beacon) && spool_.bytes() <= Collectable(capacity_);
+    const SegmentId id = comes_back ? LastToBeRead(victim, *beacon) : victim;
     std::unique_lock lock(mutex_);
     if (comes_back) crowded_until_ = now + kCrowdedFor;
-    if (!comes_back && reason == Reason::kDiskFull) squeezed_.insert(run->run);
+    if (!comes_back && reason == Reason::kDiskFull) squeezed_.insert(run.run);
+    imports_.Forget(id);
     lock.unlock();
-    TRY(comes_back ? spool_.Drop(LastToBeRead(*victim, *beacon))
-                   : Evict(*run, *victim, reason == Reason::kQuota ? limit : capacity_, now));
+    TRY(comes_back ? spool_.Drop(id) : Evict(run, id, reason == Reason::kQuota ? limit : capacity_, now));
   }
   return {};
 }

@@ -6,6 +6,7 @@
 #include "base/thread.h"
 #include "link/spool/spool.h"
 #include "link/wire/beacon.h"
+#include "receiver/imports.h"
 #include "receiver/log_needs.h"
 
 namespace pgdiode {
@@ -49,8 +50,11 @@ class Retention {
   void NoteMirrors(std::vector<Shown> mirrors);
   void NoteFetch(RunId run, uint64_t from, Instant now);
 
-  // Evicts the run last for a while, so that mirrors get to see old WAL that an operator brought.
-  void Protect(RunId run, Instant now);
+  // Makes room for a frame that an operator brought, and evicts it last until it has been read. It displaces
+  // nothing that its readers need later, so a full spool takes an import only as fast as that is read.
+  // Returns false if there is no room yet.
+  Result<bool> Admit(const FrameHeader& header, uint64_t limit, const std::optional<Beacon>& beacon,
+                     Instant now);
   // Runs that may be a clone's. What was evicted of them is not collected again, so it needs no room.
   void Disown(std::set<RunId> runs);
 
@@ -69,6 +73,15 @@ class Retention {
     uint64_t bytes = 0;
   };
 
+  struct Victim {
+    RunSummary run;
+    SegmentId id;
+    bool spared_by_imports = false;
+  };
+
+  Result<> Shrink(uint64_t limit, const std::optional<Beacon>& beacon, Instant now, Reason reason,
+                  bool for_import);
+  void FollowImports(Instant now);
   void NoteCurrent(const Beacon& beacon);
   void ForgetFloor(RunId run);
   Result<> Evict(const RunSummary& run, const SegmentId& id, uint64_t limit, Instant now);
@@ -78,8 +91,8 @@ class Retention {
   Lsn NeededFrom(uint64_t limit, const Beacon& beacon, Instant now);
   bool MakeCollectable(Lsn from, uint64_t room, const Beacon& beacon);
   bool Stranded(const RunSummary& copy) const;
-  std::optional<RunSummary> NextToEvict(uint64_t limit, const std::optional<Beacon>& beacon, Lsn needed_from,
-                                        Instant now) const;
+  std::optional<Victim> NextToEvict(uint64_t limit, const std::optional<Beacon>& beacon,
+                                    Lsn needed_from) const;
 
   Spool& spool_;
   const uint64_t capacity_;
@@ -91,7 +104,7 @@ class Retention {
   std::map<RunId, Lsn> sender_ends_;  // Where the sender's part of an older run with a floor ends, or 0.
   LogNeeds needs_;
   Instant crowded_until_;
-  std::map<RunId, Instant> protected_until_;
+  Imports imports_;
   std::set<RunId> disowned_;
   std::set<RunId> squeezed_;           // Runs whose floors a full disk has raised.
   std::optional<Beacon> beacon_;       // The last that Trim() was given.

@@ -223,11 +223,47 @@ TEST_F(RetentionTest, EvictedWalThatTheSenderDoesNotHoldTakesNoRoomFromWalThatIt
 }
 
 TEST_F(RetentionTest, ImportedWalGoesLastForAWhile) {
-  ASSERT_TRUE(spool->Put(TestRun{.run = kMedia}.Next(1)));
-  retention.Protect(kMedia, kStart);
-  EXPECT_THAT(Evict(1), ElementsAre(kLog));
-  retention.Protect(kMedia, kStart - 11min);
-  EXPECT_THAT(Evict(1), ElementsAre(kMedia));
+  const Frame frame = TestRun{.run = kMedia}.Next(1);
+  ASSERT_TRUE(retention.Admit(frame.header(), 1 << 30, beacon, kStart).value());
+  ASSERT_TRUE(spool->Put(frame));
+  ASSERT_TRUE(retention.Trim(spool->bytes() * 9 / 10, beacon, kStart));
+  EXPECT_FALSE(spool->Held(kMedia).empty());
+  ASSERT_TRUE(retention.Trim(spool->bytes() - 1, beacon, kStart + 11min));
+  EXPECT_TRUE(spool->Held(kMedia).empty());
+}
+
+// The import is of another run, or of the one whose start was evicted.
+TEST_F(RetentionTest, AnImportPassesThroughAFullSpoolAsItIsReadAndDisplacesNothingThatFollowsIt) {
+  for (const RunId run : {kMedia, kLog}) {
+    MemoryDisk own_disk;
+    const auto full = Spool::Open(own_disk, "/spool", PlantVerifier()).value();
+    std::vector<Frame> carried;
+    TestRun log{.run = run, .position = 1000, .time = kNoon + 1h};
+    while (log.segment < 3) std::ranges::copy(log.Segment(10, 2), std::back_inserter(carried));
+    const Lsn gap_end = log.position;
+    for (log.run = kLog; log.segment < 120;) ASSERT_TRUE(full->Put(log.Segment(1, 2)[0]));
+    const uint64_t limit = full->bytes();
+    Retention kept(*full, limit);
+    // A retired mirror is in the gap, and a sound one is at the end.
+    kept.NoteMirrors({{kNoon, kSystem, 1001, kLog}});
+    Instant now = kStart;
+    int waits = 0;
+    for (const Frame& frame : carried) {
+      kept.NoteFetch(kLog, log.position, now);
+      if (!kept.Admit(frame.header(), limit, beacon, now).value()) {
+        ++waits;
+        ASSERT_FALSE(kept.Admit(frame.header(), limit, beacon, now += 3s).value());
+        kept.NoteFetch(run, frame.header().start, now);
+        ASSERT_TRUE(kept.Admit(frame.header(), limit, beacon, now).value());
+        now += 3s;
+      }
+      ASSERT_TRUE(full->Put(frame) && kept.Trim(limit, beacon, now));
+      ASSERT_TRUE(Holds(full->Held(run), frame.header().start));
+      ASSERT_EQ(ReachFrom(full->Held(kLog), gap_end), log.position);
+      ASSERT_LE(full->bytes(), limit / 20 * 21);
+    }
+    EXPECT_GT(waits, 0);
+  }
 }
 
 }  // namespace

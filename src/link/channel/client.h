@@ -14,9 +14,10 @@ class ReceiverClient {
 
   Result<Catalog> Describe(const DescribeRequest& request) { return Catalog::Parse(TRY(Ask(request))); }
   Result<std::vector<Frame>> Fetch(const FetchRequest& request) { return ParseFrames(TRY(Ask(request))); }
-  Result<> Store(std::vector<Frame> frames) {
-    TRY(Ask(StoreRequest{std::move(frames)}));
-    return {};
+  // Returns how many of the last frames it has no room for yet.
+  Result<size_t> Store(const std::vector<Frame>& frames) {
+    const Bytes reply = TRY(Ask(StoreRequest{frames}));
+    return reply.empty() ? 0 : std::min<size_t>(ByteReader(reply).U64(), frames.size());
   }
   Result<Bytes> Digest(const DigestRequest& request) { return Ask(request); }
 

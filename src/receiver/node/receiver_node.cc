@@ -148,7 +148,7 @@ class ReceiverNode final : public Node {
       NoteLasting("plant", "an operator has named the plant that sends run " + FormatRun(roll.named()));
   }
 
-  void NoteImport(const std::vector<Frame>& frames) const {
+  void NoteImport(std::span<const Frame> frames) const {
     Intervals wal;
     std::set<std::string> keys;
     for (const Frame& frame : frames) {
@@ -177,9 +177,11 @@ class ReceiverNode final : public Node {
       return channel.Send(catalog.Encode());
     }
     if (const auto* store = std::get_if<StoreRequest>(&request)) {
-      TRY(receiver_->Store(store->frames, Receiver::Origin::kMedia, Now()));
-      NoteImport(store->frames);
-      return channel.Send({});
+      const size_t left = TRY(receiver_->Store(store->frames, Receiver::Origin::kMedia, Now()));
+      NoteImport(std::span(store->frames).first(store->frames.size() - left));
+      Bytes reply;
+      if (left > 0) ByteWriter(reply).U64(left);
+      return channel.Send(reply);
     }
     const auto* fetch = std::get_if<FetchRequest>(&request);
     if (!fetch) return Fail("this is a receiver, not a mirror", "list it under channel.receivers");
