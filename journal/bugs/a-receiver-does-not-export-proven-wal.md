@@ -1,9 +1,10 @@
-# A receiver does not export WAL that only a later run proves
+# A receiver did not export WAL that only a later run proves
 
-**Open.** **Found by** a model-run test of the fixes for exports. Its mirror had replayed that WAL. [The fix for a clone's WAL](an-export-took-a-clones-wal.md) caused this, and stays, since that bug gave wrong rows.
+**Found by** a model-run test of the fixes for exports. Its mirror had replayed that WAL. [The fix for a clone's WAL](an-export-took-a-clones-wal.md) caused this.
 
-**Cause.** An export takes only runs on the roll, and a mirror's proof never reaches the roll.
+**Cause.** An export took only runs on the roll, and a mirror's proof never reaches the roll.
 
-**Not tried.** Keeping a run as far as it provably joins a later one that is vouched for.
+**Fix.** `verify`'s comparison also tells how far two runs are proven to agree. A run is exported if all that is held of it agrees with one that is, and none contradicts it.
+It must be all, since `import` vouches for a whole run. If the exporter heard only a clone's first, common WAL, and the importer heard more of that run, the import would vouch for the rest too.
 
-**Test.** `test_carried_wal.py`, which is expected to fail.
+**Tests.** `ExportTest`, `test_carried_wal.py`.

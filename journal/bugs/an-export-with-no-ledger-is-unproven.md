@@ -1,9 +1,9 @@
-# An export by a sender with no ledger is unproven
+# An export by a sender with no ledger was unproven
 
-**Open.** **Found by** a model-run test of the fixes for exports. With an empty `data_dir`, `export --wal-dir` signed a copy of the plant that was on the same timeline, and the mirror served its row.
+**Found by** a model-run test of the fixes for exports. With an empty `data_dir`, `export --wal-dir` signed a copy of the plant that was on the same timeline, and the mirror served its row.
 
-**Cause.** With nothing shipped to compare with, the proof is skipped.
+**Cause.** With nothing shipped to compare with, the proof was skipped.
 
-**Not tried.** Refusing. The test of two histories makes its exports that way, and would need another.
+**Fix.** It refuses, so every export from files is proven. A sender that has lost its disk must ship again first, and an archive's machine can no longer export with the key alone.
 
-**Test.** `test_carried_wal.py`, which is expected to fail.
+**Tests.** `test_carried_wal.py`, `test_history_misjudged.py`. The test of two histories now has the sender ship each before it exports.

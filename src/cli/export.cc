@@ -14,20 +14,23 @@ constexpr Duration kShippingWait = 10s;
 
 using Emit = std::function<Result<>(const Frame&)>;
 
-// Where runs overlap, the newest is taken.
+// Upwards, since a full receiver takes an import only as it is read. Where runs overlap, the newest is taken.
 Result<> FromSpool(PlantLog log, const Interval& range, const Emit& emit) {
-  TRY(log.DropContradicted(range));
+  TRY(log.CompareRuns(range));
   Intervals missing(range);
-  Spool::Cursor cursor;
+  std::map<Lsn, std::pair<Lsn, RunId>> parts;
   for (const RunSummary& run : log.runs()) {
-    for (const Interval& part : run.held& missing) {
-      for (Lsn at = part.lower(); at < part.upper();) {
-        const auto frame = TRY(log.spool().Read(run.run, at, cursor));
-        if (!frame) break;
-        TRY(emit(*frame));
-        at = frame->header().end;
-        missing.subtract(Interval(frame->header().start, at));
-      }
+    for (const Interval& part : run.held& missing) parts[part.lower()] = {part.upper(), run.run};
+    missing -= run.held;
+  }
+  Spool::Cursor cursor;
+  for (const auto& [start, part] : parts) {
+    const auto& [end, run] = part;
+    for (Lsn at = start; at < end && missing.empty();) {
+      const auto frame = TRY(log.spool().Read(run, at, cursor));
+      if (frame) TRY(emit(*frame));
+      if (!frame) missing.add(Interval(at, end));
+      at = frame ? frame->header().end : end;
     }
   }
   if (missing.empty()) return {};
@@ -39,8 +42,8 @@ Result<> FromFiles(const NodeConfig& sender, const Path& wal_dir, const Interval
   // The range may end with what the primary has only just written.
   for (const Instant deadline = Now() + kShippingWait;; std::this_thread::sleep_for(100ms)) {
     const PlantLog log = TRY(PlantLog::OfSender(sender));
-    const std::optional<ShippedLog> shipped = TRY(log.Shipped());
-    if (shipped && !TRY(shipped->point_from(range.upper())) && Now() < deadline) continue;
+    const ShippedLog shipped = TRY(log.Shipped());
+    if (!TRY(shipped.point_from(range.upper())) && Now() < deadline) continue;
     return FrameWalFiles(RealDisk(), wal_dir, range, shipped,
                          RunWriter(std::max<RunId>(RandomNumber(), 1), {}, *sender.keys.signer), WallNow(),
                          emit);

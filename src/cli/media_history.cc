@@ -50,10 +50,14 @@ Result<> PlantLog::Open(const Present& present, const std::optional<Roll>& roll)
   if (!RealDisk().Exists(directory_)) return {};
   spool_ = TRY(Spool::Open(RealDisk(), directory_, verifier_));
   runs_ = spool_->Runs();
+  const std::set<RunId> disowned = roll ? roll->Disowned() : std::set<RunId>();
   std::erase_if(runs_, [&](const RunSummary& run) {
-    return run.facts.is_copy || run.held.empty() || (roll && !roll->Vouched(run.run)) ||
+    return run.facts.is_copy || run.held.empty() || disowned.contains(run.run) ||
            (run.run != present.run && run.facts.time < present.forked_at);
   });
+  const auto in_doubt = [&](const RunSummary& run) { return roll && !roll->Vouched(run.run); };
+  std::ranges::copy_if(runs_, std::back_inserter(doubted_), in_doubt);
+  std::erase_if(runs_, in_doubt);
   if (runs_.empty()) return {};
   std::ranges::sort(runs_, std::greater(),
                     [&](const RunSummary& run) { return std::pair(run.run == present.run, run.facts.time); });
@@ -62,15 +66,21 @@ Result<> PlantLog::Open(const Present& present, const std::optional<Roll>& roll)
   return {};
 }
 
-Result<> PlantLog::DropContradicted(const Interval& range) {
+Result<> PlantLog::CompareRuns(const Interval& range) {
   if (runs_.empty() || contains(runs_[0].held, range)) return {};
   Lsn until = 0;  // No run that may be needed reaches beyond this, but for the newest.
   for (const RunSummary& run : std::span(runs_).subspan(1)) {
     if (intersects(run.held, range)) until = std::max(until, run.held.rbegin()->upper());
   }
+  if (contains(HeldLog(runs_, runs_[0].facts.system_id), range)) doubted_.clear();
+  for (const RunSummary& run : doubted_) {
+    if (const Lsn end = run.held.rbegin()->upper(); end > range.lower()) until = std::max(until, end);
+  }
   if (until == 0) return {};
+  std::vector<RunSummary> compared = runs_;
+  compared.insert(compared.end(), doubted_.begin(), doubted_.end());
   std::vector<Path> files;
-  for (const RunSummary& run : runs_) {
+  for (const RunSummary& run : compared) {
     for (const SegmentId& id : spool_->Segments(run.run)) {
       const SegmentIndex index = spool_->Index(id);
       if (!index.stretches.empty() && index.stop() + kLargestWalSegment > range.lower() &&
@@ -78,18 +88,27 @@ Result<> PlantLog::DropContradicted(const Interval& range) {
         files.push_back(directory_ / SegmentFileName(id));
     }
   }
-  const std::vector<Join> forks =
+  const Findings findings =
       TRY(Verify(RealDisk(), files, verifier_, KeyRing(std::vector<Secret>()),
-                 std::max(std::thread::hardware_concurrency() / 4, 1U), [](uint64_t, uint64_t) {}))
-          .forks;
+                 std::max(std::thread::hardware_concurrency() / 4, 1U), [](uint64_t, uint64_t) {}));
   std::vector<RunSummary> kept;
+  const auto meets_kept = [&](const RunSummary& run, const std::vector<Join>& joins, Lsn from) {
+    return std::ranges::any_of(joins, [&](const Join& join) {
+      return (join.one == run.run || join.other == run.run) && join.lsn >= from &&
+             std::ranges::count(kept, join.one == run.run ? join.other : join.one, &RunSummary::run) > 0;
+    });
+  };
   for (const RunSummary& run : runs_) {
-    const auto contradicts = [&](const RunSummary& newer) {
-      return std::ranges::any_of(forks, [&](const Join& fork) {
-        return std::minmax(fork.one, fork.other) == std::minmax(run.run, newer.run);
-      });
-    };
-    if (std::ranges::none_of(kept, contradicts)) kept.push_back(run);
+    if (!meets_kept(run, findings.forks, 0)) kept.push_back(run);
+  }
+  // Whoever imports a frame vouches for its whole run, so a clone's is not taken up to where it parts.
+  const auto proven = [&](const RunSummary& run) {
+    return meets_kept(run, findings.agreements, run.held.rbegin()->upper()) &&
+           !meets_kept(run, findings.forks, 0);
+  };
+  for (auto run = doubted_.end(); (run = std::ranges::find_if(doubted_, proven)) != doubted_.end();) {
+    kept.push_back(*run);
+    doubted_.erase(run);
   }
   runs_ = std::move(kept);
   return {};
@@ -109,10 +128,13 @@ Result<std::optional<LogPoint>> PlantLog::PointFrom(Lsn from) const {
   return nearest;
 }
 
-Result<std::optional<ShippedLog>> PlantLog::Shipped() const {
+Result<ShippedLog> PlantLog::Shipped() const {
   const bool recorded = ledger_ && ledger_->log;
   if (runs_.empty() && !recorded) {
-    if (!ledger_ || ledger_->last_break.empty()) return std::nullopt;
+    if (!ledger_ || ledger_->last_break.empty()) {
+      return Fail("this sender has shipped no WAL, so nothing proves these files to be the plant's",
+                  "export on a sender's own machine, once it ships");
+    }
     return Fail("the sender has shipped nothing since " + ledger_->last_break, "export once it ships again");
   }
   Timeline timeline = recorded ? ledger_->log->furthest.timeline : 1;

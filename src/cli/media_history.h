@@ -16,11 +16,11 @@ class PlantLog {
   Spool& spool() const { return *spool_; }
   const std::vector<RunSummary>& runs() const { return runs_; }  // The newest first.
 
-  // Leaves out each run that a newer one contradicts, if `range` may need it. That finds forks which no
-  // sender saw.
-  Result<> DropContradicted(const Interval& range);
-  // Of a sender, unless it has no record of any WAL. It refers to this object.
-  Result<std::optional<ShippedLog>> Shipped() const;
+  // As far as `range` may need them, leaves out each run that a newer one contradicts, which finds forks that
+  // no sender saw. Takes in each for which nobody vouches, if all of it is proven by those that remain.
+  Result<> CompareRuns(const Interval& range);
+  // Of a sender. It refers to this object.
+  Result<ShippedLog> Shipped() const;
 
  private:
   // What the sender last said of itself, as far as that is known.
@@ -40,6 +40,7 @@ class PlantLog {
   Verifier verifier_;
   std::unique_ptr<Spool> spool_;  // Null if there is none, and then there are no runs.
   std::vector<RunSummary> runs_;
+  std::vector<RunSummary> doubted_;  // Neither vouched for nor disowned.
   std::optional<Ledger> ledger_;
 };
 

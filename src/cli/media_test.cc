@@ -92,6 +92,29 @@ TEST(ExportTest, AHoleIsFilledOnlyFromARunThatNoNewerOneContradicts) {
   }
 }
 
+TEST(ExportTest, ARunForWhichNobodyVouchesIsTakenOnlyIfAllOfItIsProven) {
+  enum Case { kProven, kForked, kGoesOn, kApart };
+  for (const Case which : {kProven, kForked, kGoesOn, kApart}) {
+    const ImportTarget target;
+    const Keys keys = LoadKeys(target.site.path() / "h1.sender.key").value();
+    const auto spool = Spool::Open(RealDisk(), target.site.path() / "receiver/spool", keys.verifier).value();
+    Bytes wal = Noise(5 * kWalSegment, 1);
+    const auto put = [&](RunId run, Lsn from, Lsn to) {
+      for (const Frame& frame : CutRun(run, wal, from, to, 1000, *keys.signer)) CHECK(spool->Put(frame));
+    };
+    put(1, 0, 12'000);
+    put(2, kWalSegment, which == kGoesOn ? 35'000 : which == kApart ? 15'000 : 20'000);
+    wal[19'000] ^= which == kForked;
+    put(3, Lsn{2} * kWalSegment, 30'000);
+    Roll roll;
+    roll.Vouch(3);
+    ASSERT_TRUE(RollFile(RealDisk(), target.site.path() / "receiver").Save(roll));
+    EXPECT_EQ(Export(target.config, Interval(5'000, 14'000), {}, target.site.path() / "out").has_value(),
+              which == kProven)
+        << which;
+  }
+}
+
 TEST_F(MediaTest, AFileCutAtOrJustInsideAFrameIsReported) {
   const Bytes file = ExportUpTo(End(2)).value();
   constexpr size_t kSeal = 32;  // What each entry adds, and so the whole of the end.

@@ -162,11 +162,11 @@ class WalFilesTest : public ::testing::Test {
   FakePlant plant{{kSystem, kSegment}};
   Lsn end = 0;
   Lsn held_from = 0;  // By the sender.
-  std::optional<ShippedLog> shipped =
-      ShippedLog{kSystem, 2, [this](Lsn from) -> Result<std::optional<LogPoint>> {
-                   from = std::max(from, held_from);
-                   return from <= plant.wal().end() ? std::optional(plant.wal().PointAt(from)) : std::nullopt;
-                 }};
+  ShippedLog shipped{kSystem, 2, [this](Lsn from) -> Result<std::optional<LogPoint>> {
+                       from = std::max(from, held_from);
+                       return from <= plant.wal().end() ? std::optional(plant.wal().PointAt(from))
+                                                        : std::nullopt;
+                     }};
   MemoryDisk disk;
   std::vector<Frame> frames;
 };
@@ -180,9 +180,6 @@ TEST_F(WalFilesTest, AnotherServersTimelineIsPassedOver) {
       disk.ReplaceFile(drill.layout().FileName(3, end), AsText(drill.Read(2 * kSegment, 3 * kSegment))));
   ASSERT_TRUE(Export(2 * kSegment, end));
   ExpectFramesOf(plant.wal(), 2 * kSegment, frames);
-
-  shipped.reset();
-  EXPECT_TRUE(Export(2 * kSegment, end).error().message.ends_with("this sender has shipped none of them"));
 }
 
 TEST_F(WalFilesTest, NothingIsSignedOfAnotherHistoryOnThePlantsOwnTimeline) {

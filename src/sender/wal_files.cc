@@ -1,8 +1,6 @@
 #include "sender/wal_files.h"
 
 #include <bit>
-#include <charconv>
-#include <set>
 
 #include "postgres/client/archived_file.h"
 #include "postgres/client/timeline_history.h"
@@ -83,42 +81,33 @@ struct WalDirectory {
   }
 };
 
-Result<WalDirectory> Survey(Disk& disk, const Path& directory, const std::optional<ShippedLog>& shipped,
-                            Lsn end) {
+Result<WalDirectory> Survey(Disk& disk, const Path& directory, const ShippedLog& shipped, Lsn end) {
   std::optional<WalLayout> layout;
-  std::set<Timeline> timelines;
   std::vector<std::string> names = TRY(disk.List(directory));
   std::ranges::sort(names, std::greater());
   for (const std::string& file : names) {
     const std::string name = ArchivedName(file);
     if (name.size() != kSegmentNameSize || name.find_first_not_of("0123456789ABCDEF") != std::string::npos)
       continue;
-    Timeline timeline = 0;
-    std::from_chars(name.data(), name.data() + 8, timeline, 16);
-    timelines.insert(timeline);
-    if (layout) continue;
     // The archiver may be writing it.
     const std::string header = ReadArchived(disk, directory / name, sizeof(PageHeader)).value_or("");
     if (header.size() < sizeof(PageHeader)) continue;
     const auto found = LoadNative<WalLayout>(AsBytes(header), offsetof(PageHeader, layout));
     if (std::has_single_bit(found.segment_bytes) && std::has_single_bit(found.page_bytes) &&
         found.page_bytes <= 1 << 16 && found.segment_bytes >= 1 << 20 &&
-        (!shipped || found.system_id == shipped->system_id)) {
+        found.system_id == shipped.system_id) {
       layout = found;
+      break;
     }
   }
   if (!layout) {
     return Fail(directory.string() + " holds no WAL segments of this plant",
                 "give its WAL archive, or its pg_wal");
   }
-  if (!shipped && timelines.size() > 1) {
-    return Fail(directory.string() + " holds several timelines, and this sender has shipped none of them",
-                "start the sender, and export once it ships");
-  }
-  Timeline timeline = shipped ? shipped->timeline : *timelines.begin();
+  Timeline timeline = shipped.timeline;
   // The archive may be that of a primary from before the last failover.
-  if (shipped && !FindArchived(disk, directory / HistoryName(timeline))) {
-    if (const auto next = TRY(shipped->point_from(end))) timeline = next->timeline;
+  if (!FindArchived(disk, directory / HistoryName(timeline))) {
+    if (const auto next = TRY(shipped.point_from(end))) timeline = next->timeline;
   }
   const std::string history =
       timeline == 1 ? "" : TRY(ReadArchived(disk, directory / HistoryName(timeline), kMaxHistoryBytes));
@@ -155,16 +144,15 @@ Result<> ProveShipped(WalDirectory& wal, Lsn from, Lsn end, const ShippedLog& sh
 
 }  // namespace
 
-Result<> FrameWalFiles(Disk& disk, const Path& directory, const Interval& range,
-                       const std::optional<ShippedLog>& shipped, RunWriter writer, WallTime time,
-                       const std::function<Result<>(const Frame&)>& emit) {
+Result<> FrameWalFiles(Disk& disk, const Path& directory, const Interval& range, const ShippedLog& shipped,
+                       RunWriter writer, WallTime time, const std::function<Result<>(const Frame&)>& emit) {
   WalDirectory wal = TRY(Survey(disk, directory, shipped, range.upper()));
   const WalLayout& layout = wal.layout;
   const Lsn start = layout.SegmentStart(range.lower());
   if (start < 2 * Lsn{layout.segment_bytes}) return Fail("pgdiode never ships a cluster's first WAL segment");
   const Lsn from = TRY(wal.AnchorSegment(start));
   // First, since even a draft that is cut short can be imported.
-  if (shipped) TRY(ProveShipped(wal, from, range.upper(), *shipped));
+  TRY(ProveShipped(wal, from, range.upper(), shipped));
   LogCutter cutter(layout, from, {}, start);
   Timeline noted = 0;
   while (cutter.record_end() < range.upper()) {

@@ -16,11 +16,9 @@ struct ShippedLog {
 };
 
 // Makes frames that cover `range` from PostgreSQL's own WAL files, in an archive or in pg_wal. Other servers
-// may have written there too, so the files must first be proven to lead on to WAL that was `shipped`. If
-// none ever was, they must all be of one timeline. The digest needs the WAL segment before the range too, and
-// its anchor needs those back to the last commit.
-Result<> FrameWalFiles(Disk& disk, const Path& directory, const Interval& range,
-                       const std::optional<ShippedLog>& shipped, RunWriter writer, WallTime time,
-                       const std::function<Result<>(const Frame&)>& emit);
+// may have written there too, so the files must first be proven to lead on to WAL that was `shipped`. The
+// digest needs the WAL segment before the range too, and its anchor needs those back to the last commit.
+Result<> FrameWalFiles(Disk& disk, const Path& directory, const Interval& range, const ShippedLog& shipped,
+                       RunWriter writer, WallTime time, const std::function<Result<>(const Frame&)>& emit);
 
 }  // namespace pgdiode

@@ -219,6 +219,7 @@ void CompareRuns(std::vector<Hashed> passages, Findings& findings) {
   std::ranges::sort(passages, {},
                     [](const Hashed& p) { return std::tie(p.system_id, p.start, p.end, p.run); });
   std::map<std::pair<RunId, RunId>, std::pair<Kinship, Join>> meetings;  // The first that settles it.
+  std::map<std::pair<RunId, RunId>, Join> agreements;
   std::list<const Hashed*> open;
   std::multimap<LogDigest::Hash, const Hashed*> by_end;
   for (Hashed& later : passages) {
@@ -230,6 +231,10 @@ void CompareRuns(std::vector<Hashed> passages, Findings& findings) {
       const Lsn at = std::min(earlier->end, later.end);
       const Kinship meeting = Meet(*earlier, later, at);
       const Join join{later.system_id, at, earlier->run, later.run};
+      if (meeting == Kinship::kSame) {
+        Join& furthest = agreements[std::minmax(join.one, join.other)];
+        if (at > furthest.lsn) furthest = join;
+      }
       auto& [known, where] =
           meetings.try_emplace(std::minmax(join.one, join.other), meeting, join).first->second;
       // Agreement at one position covers this WAL segment and the one before, so it settles an earlier doubt.
@@ -241,6 +246,7 @@ void CompareRuns(std::vector<Hashed> passages, Findings& findings) {
     if (found.first == Kinship::kDiffers) findings.forks.push_back(found.second);
     if (found.first == Kinship::kUnproven) findings.unproven.push_back(found.second);
   }
+  for (const auto& [runs, join] : agreements) findings.agreements.push_back(join);
   for (auto* joins : {&findings.forks, &findings.unproven})
     std::ranges::sort(*joins, {}, [](const Join& join) { return std::tie(join.system_id, join.lsn); });
 }

@@ -53,6 +53,7 @@ struct Findings {
   std::vector<Join> forks;  // The two runs' WAL differs somewhere before `lsn`.
   // What is here of the two holds no commit that they share, or lacks the start of that WAL segment.
   std::vector<Join> unproven;
+  std::vector<Join> agreements;  // The two are one history up to `lsn`, the furthest at which that is proven.
 
   void Merge(const Findings& other);
 

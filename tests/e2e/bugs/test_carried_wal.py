@@ -7,7 +7,7 @@ import pytest
 from small_labs import FOR_COMMANDS, bring_up
 from steps import brief, missed, noise, shows, within
 from story import LOSSLESS, commit, wait_for_cause, wait_for_row, wait_until_held, wait_until_sent
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import plant
 
@@ -32,10 +32,7 @@ def events(server):
     return [row[0] for row in server.sql("SELECT what FROM events ORDER BY what")]
 
 
-@pytest.mark.parametrize(
-    "exporter",
-    ["worker", "spare", pytest.param("empty", marks=open_bug("with no spool, export asks for no proof"))],
-)
+@pytest.mark.parametrize("exporter", ["worker", "spare", "empty"])
 def test_no_sender_signs_the_wal_of_a_copy_of_the_plant(new_lab, exporter):
     """A backup was started as it is, so it stayed on the plant's timeline."""
     lab = new_lab(FOR_COMMANDS, senders=2, initdb_args=["--wal-segsize=1"])
@@ -115,15 +112,8 @@ def a_mirror_that_was_down(new_lab, megabytes):
     return h
 
 
-@pytest.mark.parametrize(
-    "source, full",
-    [
-        ("files", False),
-        ("spool", False),
-        pytest.param("files", True, marks=open_bug("the import evicts the WAL that follows the gap")),
-        pytest.param("spool", True, marks=open_bug("an import of the live run evicts itself", race=True)),
-    ],
-)
+@pytest.mark.parametrize("source", ["files", "spool"])
+@pytest.mark.parametrize("full", [False, True])
 def test_an_import_at_a_receiver_whose_spool_is_full_ends_the_halt(new_lab, source, full):
     """The gap is a sixteenth of the receiver's quota."""
     h = a_mirror_that_was_down(new_lab, 132)
@@ -149,9 +139,7 @@ def test_an_import_at_a_receiver_whose_spool_is_full_ends_the_halt(new_lab, sour
     )
 
 
-@pytest.mark.parametrize(
-    "seconds", [4, pytest.param(0.4, marks=open_bug("export takes only runs on the roll", race=True))]
-)
+@pytest.mark.parametrize("seconds", [4, 0.4])
 def test_a_receiver_exports_the_wal_that_its_mirror_has_replayed(new_lab, seconds):
     """Runs that are too short to be vouched for, and that their sender has lost, are proven by the next."""
     lab = new_lab(FOR_COMMANDS, diode_args=LOSSLESS, initdb_args=["--wal-segsize=1"])

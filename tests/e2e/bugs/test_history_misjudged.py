@@ -15,7 +15,6 @@ from lab.clock import WrongClock
 from lab.tap import Tap
 
 
-@open_bug("a sender with no ledger and no spool has nothing to compare the files with", race=True)
 def test_a_sender_with_an_empty_disk_does_not_sign_the_wal_files_of_a_clone(new_lab):
     lab = new_lab(FOR_COMMANDS, initdb_args=["--wal-segsize=1"], primary_settings={"wal_keep_size": "64MB"})
     h = lab.historian

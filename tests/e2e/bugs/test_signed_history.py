@@ -9,7 +9,16 @@ from pathlib import Path
 
 from small_labs import FOR_COMMANDS
 from steps import lsn_number, missed, pgdiode
-from story import LOSSLESS, assert_mirrored, commit, wait_for_cause, wait_for_copy, wait_until_held, write
+from story import (
+    LOSSLESS,
+    assert_mirrored,
+    commit,
+    wait_for_cause,
+    wait_for_copy,
+    wait_until_held,
+    wait_until_sent,
+    write,
+)
 from verdict import BrokenPromise, promise
 
 from lab import build, plant, wait_for
@@ -195,18 +204,27 @@ def test_verify_does_not_call_two_histories_one_log(new_lab):
                 at: server.value("SELECT pg_walfile_name(%s::pg_lsn)", text(at + 1))
                 for at in range(2 * SEGMENT, lsn_number(end), SEGMENT)
             }
+        # A sender signs only files that lead on to what it has shipped. No receiver hears it.
+        plant.start(h.primary)
+        h.sender.start()
+        wait_for_copy(h)
+        commit(h)
+        wait_until_sent(h)
+        h.sender.stop()
+        h.primary.stop()
         lab.site.run(["cp", "-r", h.primary.home / "data/pg_wal", name])
         return start, end, names
 
     start, end, names = history("first", "open")
-    snapshot.restore()
-    _, end, names = history("second", "shut")
     middle = (lsn_number(start) + lsn_number(end)) // 2 // SEGMENT * SEGMENT
-
-    # The first history as a receiver holds it, up to the start of a segment.
     h.sender.run(
         "export", "--from", start, "--to", text(middle + 100), "--wal-dir", "first", "--out", "all.pgdiode"
     )
+    h.sender.wipe()
+    snapshot.restore()
+    _, end, names = history("second", "shut")
+
+    # The first history as a receiver holds it, up to the start of a segment.
     receiver = h.receivers[0]
     receiver.start()
     receiver.wait_for_state()
