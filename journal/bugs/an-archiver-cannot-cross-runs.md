@@ -1,9 +1,9 @@
-# `pg_receivewal` cannot go on at a newer mirror
+# `pg_receivewal` could not go on at a newer mirror
 
-**Open.** **Found by** a model-run test of clients. A mirror that was built after a restart of the sender denied having WAL that its receiver held.
+**Found by** a model-run test of clients. A mirror that was built after a restart of the sender denied having WAL that its receiver held.
 
-**Cause.** `ArchiveFeed` asks only for the run of the branch's first leg.
+**Cause.** `ArchiveFeed` asked only for the run of the branch's first leg.
 
-**Not tried.** Walking back through the runs that provably join it.
+**Fix.** `TraceBack` finds the runs before that one, and proves each to lead on to the next as a mirror would. That reads up to a WAL segment for each, once for a connection.
 
-**Test.** `test_archive_across_runs.py`, which is expected to fail.
+**Tests.** `AncestryTest`, `test_archive_across_runs.py`.

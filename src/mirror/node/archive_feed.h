@@ -20,12 +20,18 @@ class ArchiveFeed final : public WalFeed {
 
  private:
   Result<std::vector<Frame>> Fetch(Lsn from, Lsn tip);
+  // With `earlier_`.
+  Branch TracedBranch() const;
+  // Of those, the frames of `run` that are the plant's, and end after `from`.
+  std::vector<Frame> Sift(std::vector<Frame> frames, RunId run, Lsn from) const;
+  bool TraceBackTo(Lsn from);
 
   const MirrorConfig& config_;
   Follower& follower_;
   Spool::Cursor cursor_;
   std::deque<ReceiverClient> receivers_;  // The last that helped comes first.
   std::deque<Frame> frames_;
+  std::vector<Branch::Leg> earlier_;  // They stand in for the branch's first leg, and end with it.
 };
 
 }  // namespace pgdiode

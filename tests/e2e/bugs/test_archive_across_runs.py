@@ -4,12 +4,11 @@ from pathlib import Path
 
 from certificates import issue
 from story import position, send_a_copy, wait_until_held, write
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import ports
 
 
-@open_bug("a mirror asks receivers for older WAL only in the run that it was built in")
 def test_an_archiver_goes_on_at_a_mirror_that_was_built_after_the_sender_restarted(create_lab):
     lab = create_lab(receivers=1, initdb_args=["--wal-segsize=1"], primary_settings={"wal_keep_size": "1GB"})
     h, site = lab.historian, lab.site
