@@ -85,6 +85,10 @@ Result<> Follower::TakeReply(const FetchRequest& request, const std::vector<Fram
   return holdings_.With([&](Holdings& held) { return held.scout.Take(held, *at_tip, frames); });
 }
 
+void Follower::LimitAhead(uint64_t bytes) {
+  holdings_.With([&](Holdings& held) { held.room = bytes; });
+}
+
 Result<> Follower::Maintain(Lsn needed) {
   const auto [keep, last_run] = holdings_.With([&](const Holdings& held) {
     const WalLayout& layout = held.branch.layout;

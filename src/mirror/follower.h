@@ -37,6 +37,9 @@ class Follower final : public FrameSink, public WalFeed {
   // As in BranchKeeper. Read() keeps to it by itself.
   Lsn Secure(Lsn from) { return keeper_.Secure(from); }
 
+  // It fetches no more than this beyond what has been read. The rest waits at the receivers.
+  void LimitAhead(uint64_t bytes);
+
   // Call about once a second. Saves the tip, and drops the WAL that is over a segment older than `needed`.
   Result<> Maintain(Lsn needed);
   // The next few frames of the branch, for a sibling. None if they are no longer here.

@@ -65,6 +65,16 @@ class FollowerTest : public ::testing::Test {
   std::unique_ptr<Follower> follower;
 };
 
+TEST_F(FollowerTest, ItFetchesNoFurtherAheadOfItsReaderThanThereIsRoom) {
+  const Catalog catalog{.runs = {Summary(1, 0, 20000)}};
+  ASSERT_EQ(Offer(Cut(1, 0, 3000)), 3000);
+  EXPECT_TRUE(follower->Next(catalog, {1}));
+  follower->LimitAhead(0);
+  EXPECT_FALSE(follower->Next(catalog, {1}));
+  ASSERT_EQ(Feed(original), 3000);
+  EXPECT_TRUE(follower->Next(catalog, {1}));
+}
+
 TEST_F(FollowerTest, AGapIsNeverSkipped) {
   const std::vector<Frame> frames = Cut(1, 0, 3000);
   EXPECT_EQ(Offer({frames[1]}), 0);

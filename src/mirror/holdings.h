@@ -17,8 +17,9 @@ struct Holdings {
   std::optional<Lsn> lost;  // WAL before the tip that is needed again and is no longer here.
   // The same for WAL that only the tip's anchor needs. The branch can go on without it.
   std::optional<Lsn> anchor_lost;
-  bool hashed = false;  // Since the start. Until then the tip has no anchor.
-  Lsn read_to = 0;      // By the standby.
+  bool hashed = false;         // Since the start. Until then the tip has no anchor.
+  Lsn read_to = 0;             // By the standby.
+  uint64_t room = UINT64_MAX;  // On the disk, for WAL beyond that.
   Scout scout;
 
   Lsn tip() const { return branch.tip.point.lsn; }

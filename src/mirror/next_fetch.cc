@@ -22,7 +22,7 @@ std::optional<FetchRequest> NextFetch(Holdings& holdings, const Catalog& catalog
     if (summary && Holds(summary->held, *lost))
       return FetchRequest{leg->first, *lost, std::min(leg->second, tip)};
   }
-  if (tip > holdings.read_to + kMaxAhead) return std::nullopt;
+  if (tip > holdings.read_to + std::min(kMaxAhead, holdings.room)) return std::nullopt;
   const RunId own = branch.LegAt(tip)->first;
   const Lsn leg_end = branch.LegAt(tip)->second;
   FetchRequest request{own, tip, leg_end, kFetchWait};

@@ -39,6 +39,7 @@ Result<std::unique_ptr<Replica>> Replica::Start(const MirrorContext& context, co
   std::unique_ptr<Replica> replica(new Replica(context, directory, std::move(follower), records, opening));
   replica->inventory_ = branch.inventory;
   replica->standby_ = TRY(machine.StartStandby(pgdata, branch, replica->recorder_, opening.has_value()));
+  replica->follower_->LimitAhead(machine.FreeBytes());
   replica->pulls_ = machine.StartPulls(replica->recorder_);
   replica->attendance_ = TRY(machine.Attend(*replica));
   return replica;
@@ -61,6 +62,7 @@ void Replica::Maintain() {
   const StandbyStatus standby = standby_->Status();
   const Lsn needed = std::min(
       {context_.machine.RestartPoint(PgdataOf(directory_)), standby.flushed, standby.wal_needed_from});
+  follower_->LimitAhead(context_.machine.FreeBytes());  // The reserve is for readers and restartpoints.
   const bool lent = !std::unique_lock(lent_, std::try_to_lock).owns_lock();
   context_.troubles.Note("disk", follower_->Maintain(lent ? 0 : needed));
 }
