@@ -40,6 +40,8 @@ struct Patient {
 // Stores a patch in the workshop, and checks it against a patient's files, which it only reads.
 class PatchCheck : public Transfer {
  public:
+  // After a good outcome: where the replay of the patched files would begin.
+  virtual Lsn redo() const = 0;
   // After a good outcome, once the standby has stopped: whether the check still holds.
   virtual Result<> Confirm() = 0;
 };

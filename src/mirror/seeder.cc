@@ -16,7 +16,8 @@ constexpr Duration kShunAfterFailure = 2s;
 constexpr Duration kShunAfterHalt = 1min;
 constexpr uint64_t kSpareBytes = 1'000'000'000;  // For the WAL that both databases take meanwhile.
 constexpr uint64_t kLastBytes = 32 << 20;        // More than is written between two looks at the disk.
-constexpr const char* kNoNews = "no news";       // An Error::code: it goes on from what it has.
+constexpr Lsn kSearchStep = 16 << 20;
+constexpr const char* kNoNews = "no news";  // An Error::code: it goes on from what it has.
 constexpr const char* kRoomHint = "make room, or run `pgdiode reseed --cancel`";
 
 uint64_t BytesOf(const std::vector<RunSummary>& passes) {
@@ -230,14 +231,17 @@ void Seeder::TryNext() {
                             : "")});
 }
 
-// Once the files are patched there is no way back. So the WAL that makes them consistent must be on this
-// disk, and there must be room to replay it.
+// Once the files are patched there is no way back. So the WAL that makes them consistent and lets readers
+// in must be on this disk, and there must be room to replay it.
 Result<bool> Seeder::ReadyPatch() {
   Attempt& attempt = *attempt_;
   Machine& machine = context_.machine;
   const Branch branch = attempt.fetcher->branch();
+  if (!attempt.snapshot) attempt.snapshot.emplace(branch.layout, attempt.check->redo());
+  FirstSnapshot& snapshot = *attempt.snapshot;
   // All of it may be for new pages.
-  if (machine.FreeBytes() < attempt.bytes + (branch.pinned_until - branch.tip.point.lsn))
+  if (machine.FreeBytes() <
+      attempt.bytes + (std::max(branch.pinned_until, snapshot.position()) - branch.tip.point.lsn))
     return Fail(Error{"the disk has no room to apply it", kRoomHint, kDiskFull});
   if (!attempt.wal) {
     TRY(Follower::Create(machine.disk(), workshop_.root(), branch));
@@ -245,14 +249,29 @@ Result<bool> Seeder::ReadyPatch() {
     if (!attempt.wal) return FailDamaged("its branch cannot be read back");
     attempt.pulls = machine.StartPulls(*attempt.wal);
   }
+  attempt.wal->LimitAhead(machine.FreeBytes());
+  const Lsn searched = snapshot.position();
+  while (!snapshot.found() && snapshot.position() < searched + kSearchStep) {
+    const auto chunk = TRY(attempt.wal->Read(snapshot.position(), Instant(), {}));
+    if (!chunk) break;
+    TRY(snapshot.Feed(chunk->bytes));
+  }
+  if (snapshot.position() > searched) return false;  // The room is checked again first.
   const LogView log = attempt.wal->view();
   const Lsn tip = log.tip.point.lsn;
-  if (tip >= branch.pinned_until && !log.lost) {
+  if (tip >= branch.pinned_until && snapshot.found() && !log.lost) {
     attempt.pulls.reset();
     TRY(attempt.wal->Sync());
     return true;
   }
-  TRY(attempt.wal->Read(tip, Instant(), {}));  // It fetches only so far ahead of its reader.
+  // It fetches only so far ahead of its reader.
+  if (snapshot.found()) TRY(attempt.wal->Read(tip, Instant(), {}));
+  if (!snapshot.found() && snapshot.position() >= branch.pinned_until) {
+    progress_.With([](Progress& progress) {
+      progress.doing =
+          "it has a patch, and waits for a transaction with over 64 subtransactions to end on the plant";
+    });
+  }
   const Outlook outlook = OutlookWith(attempt.fetcher->PassesAfter(attempt.fetcher->position()));
   const RunSummary* run = outlook.catalog.Find(log.run);
   const bool may_come = outlook.answering == 0 || (run != nullptr && Holds(run->held, tip)) ||

@@ -5,6 +5,7 @@
 #include "link/plants/health.h"
 #include "mirror/follower.h"
 #include "mirror/machine.h"
+#include "postgres/wal/first_snapshot.h"
 
 namespace pgdiode {
 
@@ -31,7 +32,7 @@ class Seeder {
   // Throws away what it has built.
   void Cancel();
 
-  // Whether it holds a patch that fits the patient, and the WAL that makes it consistent.
+  // Whether it holds a patch that fits the patient, and the WAL that lets readers in again.
   bool PatchIsReady() const { return patient_ && attempt_ && attempt_->patch_is_ready; }
   // Then call this, once the standby has stopped. It calls `before` and takes the files, unless they turn out
   // not to fit. Either way the build is over, and the next one finishes the patch.
@@ -56,8 +57,9 @@ class Seeder {
 
  private:
   struct Attempt {
-    std::unique_ptr<CopyFetcher> fetcher;  // Unless it is from a sibling.
-    std::unique_ptr<Follower> wal;         // Of a patch that has been checked.
+    std::unique_ptr<CopyFetcher> fetcher;   // Unless it is from a sibling.
+    std::unique_ptr<Follower> wal;          // Of a patch that has been checked.
+    std::optional<FirstSnapshot> snapshot;  // In that WAL.
     std::unique_ptr<Activity> pulls;
     std::unique_ptr<Transfer> transfer;
     PatchCheck* check = nullptr;  // The same, for a patch.

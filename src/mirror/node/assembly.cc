@@ -82,6 +82,7 @@ class RealPatchCheck final : public PatchCheck {
 
   std::optional<Result<>> outcome() const override { return thread_.outcome(); }
   uint64_t bytes() const override { return thread_.bytes(); }
+  Lsn redo() const override { return std::max(patch_.redo(), fetcher_.log_start()); }
   Result<> Confirm() override {
     known_ = TRY(patch_.Confirm(fetcher_.log_start()));
     return TRY(SumsFile::Open(workshop_.sums())).Append(patch_.sums());

@@ -82,7 +82,11 @@ Result<CheckedPatch> CheckedPatch::Store(const CopySource& source, const Path& p
     return out->Write(std::exchange(size, size + record.size()), record);
   };
   OwnOutcomes outcomes(pgdata);
+  Bytes control;
+  std::string label;
   patch.sums_.listing = TRY(ReadPieces(source, [&](CopyPiece& piece, uint64_t /*position*/) -> Result<> {
+    if (piece.path == "global/pg_control") control = piece.bytes;
+    if (piece.path == "backup_label") label = AsText(piece.bytes);
     if (IsCommitLog(piece)) TRY(CheckOutcomes(piece, TRY(ReadPlaceOf(piece, pgdata))));
     const Bytes own = TRY(SettlePiece(piece, pgdata, std::ref(outcomes)));
     TRY(append(piece.Encode()));
@@ -92,6 +96,7 @@ Result<CheckedPatch> CheckedPatch::Store(const CopySource& source, const Path& p
     patch.sums_.Note(piece, own);
     return {};
   }));
+  patch.redo_ = ParseControlFile(control, label).value_or(ControlFile{}).redo;
   patch.listing_at_ = size;
   TRY(append(patch.sums_.listing->Encode()));
   TRY(out->Sync());

@@ -15,6 +15,9 @@ class CheckedPatch {
   // It only reads `pgdata`, whose standby may run, once that has made a restartpoint at or after the base.
   static Result<CheckedPatch> Store(const CopySource& source, const Path& pgdata, const Path& file);
 
+  // Where the replay of the patched files begins, or 0 if the patch does not say.
+  Lsn redo() const { return redo_; }
+
   // Call once the standby has stopped. It settles again the files that may have changed meanwhile, and checks
   // that they hold nothing from after `start`, where the patch's own WAL begins. Returns what TakeIn() can be
   // told of the patched files.
@@ -27,6 +30,7 @@ class CheckedPatch {
   Path file_;
   uint64_t listing_at_ = 0;  // In that file.
   uint32_t crc_ = 0;         // Of all of it.
+  Lsn redo_ = 0;
   KnownTags known_;
   CopySums sums_;
   FileStamps settled_;  // Of the files that had been at rest for a while when the check began.

@@ -1,22 +1,26 @@
 """A patch does not take a database that answers for one that PostgreSQL will not open."""
 
-import time
-
+import pytest
 from small_labs import FOR_COPIES
-from steps import brief, within
+from steps import brief
+from story import assert_mirrored
 from test_patch_cures import LOAD
-from verdict import open_bug, promise
+from verdict import promise
 
-from lab import copies
+from lab import copies, wait_for
 from lab.plant import drop_slot, recycle_wal
 
 
-@open_bug("it is applied though its WAL has no checkpoint from which readers can be let in")
-def test_a_patch_that_is_taken_during_a_bulk_load_does_not_close_the_mirror(new_lab):
-    """A transaction with over 64 subtransactions outlasts one gap and its patch, and ends in a second gap."""
+@pytest.mark.parametrize("second_gap", [False, True])
+def test_a_patch_that_is_taken_during_a_bulk_load_does_not_close_the_mirror(new_lab, second_gap):
+    """A transaction with over 64 subtransactions outlasts a gap and its patch. It may end in a second gap."""
     lab = new_lab(FOR_COPIES, config={"sender": {"copy.patch_from_mb": 0}})
     h = lab.historian
     (mirror,) = h.mirrors
+
+    def patched():
+        return "patches the database" in mirror.log()
+
     h.primary.sql("CREATE TABLE t (n int)")
     lab.start()
     lab.wait_until_ready()
@@ -27,14 +31,18 @@ def test_a_patch_that_is_taken_during_a_bulk_load_does_not_close_the_mirror(new_
         copies.open_gap(h)
         assert mirror.answers()
         mirror.run("reseed")
-        time.sleep(15)
-        during = mirror.answers(), brief(mirror).get("closed_because")
-        h.sender.stop()
-        drop_slot(h.primary)
-    recycle_wal(h.primary)
-    h.sender.start()
-    time.sleep(8)
-    copies.wait_until_sent(h)
-    mirror.run("reseed")
-    after = bool(within(30, mirror.answers))
-    promise(during[0] and after, f"it answers during the load: {during}; after it: {after}, {brief(mirror)}")
+        wait_for(lambda: patched() or "64 subtransactions" in str(mirror.status()), "the patch to come", 60)
+        promise(not patched() and mirror.answers(), f"during the load: {brief(mirror)}")
+        if second_gap:
+            h.sender.stop()
+            drop_slot(h.primary)
+    if second_gap:
+        recycle_wal(h.primary)
+        h.sender.start()
+        wait_for(lambda: patched() or "can no longer be had" in mirror.log(), "the patch to be given up", 60)
+        promise(not patched() and mirror.answers(), f"after the load: {brief(mirror)}")
+        h.sender.run("resend", "--copy")
+    h.primary.sql("CHECKPOINT")
+    mirror.wait_for_state("live")
+    assert_mirrored(h)
+    assert patched() != second_gap
