@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kMaxPasses = 256;  // A copy that has been interrupted so often begins afresh.
 constexpr size_t kStepBytes = 32 << 10;
+constexpr const char* kVersionFile = "PG_VERSION";
 // A save writes some 30 bytes for each file, so this keeps saves to 0.3 MB/s.
 constexpr Duration kSaveInterval = 200ms, kSaveIntervalPerFile = 100us;
 
@@ -78,10 +79,14 @@ Result<> CopyPass::Begin(const BackupStart& start) {
 
 Lsn CopyPass::BaseOf(const CopyPiece& piece) const {
   if (basis_.since == 0) return sent_.Covers(piece) ? sent_.base : 0;
-  // A database that was made by copying files has pages that look older than it is. A sender that knows of
-  // none leaves that to the digests.
-  const std::string directory(FileName::Of(piece.path).directory);
-  const auto found = sent_.directories.find(directory);
+  // A crash can leave a file whose pages were written before WAL that was then lost.
+  const FileName name = FileName::Of(piece.path);
+  if (relations_.IsOrphan(name.relation)) return 0;
+  // A database that was made or moved by copying files has pages that look older than it is, even in a
+  // directory that it had before. A sender that knows of none leaves that to the digests.
+  const std::string directory(name.directory);
+  const bool by_home = relations_.IsHome(directory) && sent_.directories.contains(kVersionFile);
+  const auto found = sent_.directories.find(by_home ? directory + "/" + kVersionFile : directory);
   const bool old = directory == "global" || sent_.directories.empty() ||
                    (found != sent_.directories.end() && found->second <= basis_.since);
   return old ? basis_.since : 0;
@@ -163,12 +168,19 @@ Result<bool> CopyPass::Finish(Lsn consistent_at, Instant now, uint64_t read_ahea
   }
   if (!TRY(shipper_.Finish(consistent_at, now, read_ahead))) return false;
   SentFiles known;
-  for (const std::string& path : listing_.directories) {
+  const auto since = [&](const std::string& path) {
     const auto found = sent_.directories.find(path);
-    known.directories[path] = sent_.directories.empty()          ? 0
-                              : found == sent_.directories.end() ? start_
-                                                                 : std::min(start_, found->second);
+    return sent_.directories.empty()          ? 0
+           : found == sent_.directories.end() ? start_
+                                              : std::min(start_, found->second);
+  };
+  for (const std::string& path : listing_.directories) {
+    known.directories[path] = since(path);
+    // Releases up to 0.3.0 noted no homes.
+    if (const std::string home = path + "/" + kVersionFile; listing_.files.contains(home))
+      known.directories[home] = since(sent_.directories.contains(kVersionFile) ? home : path);
   }
+  known.directories[kVersionFile] = 0;
   std::ignore = SaveState(disk_, file_, known.Encode());
   return true;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "postgres/client/relation_files.h"
 #include "postgres/files/copy_piece.h"
 #include "sender/copy_shipper.h"
 
@@ -14,7 +15,7 @@ struct SentFiles {
   Lsn base = 0;
   std::map<std::string, uint32_t> pages;  // How many, by path.
   // Each database's directory, with the start of the first copy that had it. Zero for those that this sender
-  // found there, which may be of any age.
+  // found there, which may be of any age. The same for each PG_VERSION, which marks a database's home.
   std::map<std::string, Lsn> directories;
 
   // From the start of its file.
@@ -32,6 +33,10 @@ class CopyPass {
  public:
   // Make this before asking the primary for the backup. SentFiles are kept in `file`.
   CopyPass(const Shipyard& yard, Disk& disk, Path file, WallTime wall);
+
+  // If it may, tell it the plant's relations first.
+  bool MayBePatch() const { return shipper_.ledger().copies.patch_since != 0; }
+  void NoteRelations(RelationFiles relations) { relations_ = std::move(relations); }
 
   Result<> Begin(const BackupStart& start);
   // As in CopyShipper. It also saves the progress, and so may wait for the disk.
@@ -67,6 +72,7 @@ class CopyPass {
   Lsn start_ = 0;
   bool unsummed_ = false;
   SentFiles sent_;
+  RelationFiles relations_;
   std::deque<Unsafe> unsafe_;
   uint64_t position_ = 0;
   Instant save_at_;

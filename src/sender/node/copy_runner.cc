@@ -53,6 +53,7 @@ Result<> ShipCopy(CopyPass& copy, const std::string& conninfo, const BackupOptio
     }
     return {};
   };
+  if (copy.MayBePatch()) copy.NoteRelations(RelationFiles::Survey(conninfo, options.server, stop));
   uint64_t read_ahead = 0;
   const Lsn end = TRY(ReadBaseBackup(conninfo, options, begin, read, stop, &read_ahead));
   return until([&] { return copy.Finish(end, Now(), read_ahead); });

@@ -198,7 +198,7 @@ def test_a_patch_fits_after_the_plant_has_crashed_in_create_index(new_lab):
     )
     wait_for(lambda: index.stat().st_size >= 3e6, "part of it to be written", interval=0)
     os.kill(builder.info.backend_pid, signal.SIGKILL)  # As the OOM killer would.
-    time.sleep(1)
+    wait_for(lambda: "reinitializing" in h.primary.log(), "the plant to crash")
     h.primary.wait_until_ready()
     h.primary.sql("CREATE TABLE later AS SELECT n, md5(n::text) FROM generate_series(1, 300000) n")
     h.sync()
