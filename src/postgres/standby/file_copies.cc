@@ -3,6 +3,11 @@
 #include "postgres/standby/standby.h"
 
 namespace pgdiode {
+namespace {
+
+constexpr Lsn kLongReplay = 128 << 20;  // Over a second at each start.
+
+}  // namespace
 
 void FileCopies::Note(const Landmark& landmark) {
   switch (landmark.kind) {
@@ -13,6 +18,8 @@ void FileCopies::Note(const Landmark& landmark) {
       unsettled_.try_emplace(landmark.start);
       break;
     case Landmark::Kind::kCheckpoint:
+      if (!shortcut_ && files_.copied_until == 0 && landmark.began >= began_ + kLongReplay)
+        shortcut_ = landmark.end;
       // One that was already under way when the record was written does not count.
       for (auto& [record, hold] : unsettled_) {
         if (hold || landmark.began <= record) continue;

@@ -38,6 +38,9 @@ class FileCopies {
   const std::optional<Error>& refusal() const { return refusal_; }
   // The end of a checkpoint record. WAL beyond it must wait for the restartpoint.
   std::optional<Lsn> hold() const;
+  // The end of one whose restartpoint should be made at once, though no WAL waits. A start's first is not
+  // spread if it saves much, or else kills that come faster would have each start replay more than the last.
+  std::optional<Lsn> shortcut() const { return files_.redo == began_ ? shortcut_ : std::nullopt; }
 
  private:
   void Refuse(Lsn record, std::string_view when);
@@ -45,6 +48,7 @@ class FileCopies {
   Files files_;
   Lsn began_ = 0;
   std::map<Lsn, std::optional<Lsn>> unsettled_;  // Records that a crash would replay, with their hold().
+  std::optional<Lsn> shortcut_;
   std::optional<Error> refusal_;
 };
 

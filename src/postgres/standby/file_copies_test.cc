@@ -35,6 +35,19 @@ TEST(FileCopiesTest, ACopyOfAStandbyIsRefusedUpToItsEnd) {
   EXPECT_FALSE(After(copy, {FileCopy(200), Checkpoint(210, 220)}).refusal());
 }
 
+TEST(FileCopiesTest, AStartsFirstRestartpointIsAShortcutIfItSavesMuch) {
+  constexpr Lsn kFar = 200 << 20;
+  const std::vector<Landmark> wal = {Checkpoint(1000, 1100), Checkpoint(kFar, kFar),
+                                     Checkpoint(2 * kFar, 2 * kFar)};
+  EXPECT_EQ(After({.redo = 100}, {wal[0]}).shortcut(), std::nullopt);
+  EXPECT_EQ(After({.redo = 100, .copied_until = 200}, wal).shortcut(), std::nullopt);
+  FileCopies copies = After({.redo = 100}, wal);
+  EXPECT_EQ(copies.shortcut(), kFar + 10);
+  EXPECT_EQ(copies.hold(), std::nullopt);
+  copies.NoteRestartpoint(1000);
+  EXPECT_EQ(copies.shortcut(), std::nullopt);
+}
+
 TEST(FileCopiesTest, WalWaitsAtTheFirstCheckpointThatBeganAfterTheRecord) {
   FileCopies copies = After({.redo = 100}, {Checkpoint(110, 120), FileCopy(200), Checkpoint(190, 210)});
   EXPECT_EQ(copies.hold(), std::nullopt);

@@ -49,8 +49,15 @@ bool FileCopyGuard::MaySend(const WalFilter::Piece& piece) {
 std::optional<Error> FileCopyGuard::refusal() const { return copies_.Get().refusal(); }
 
 Result<> FileCopyGuard::Tend(Lsn replayed, const std::function<Result<Connection>()>& connect) {
-  const std::optional<Lsn> hold = copies_.Get().hold();
-  if (!hold || replayed < *hold) {
+  const auto passed = [&](const std::optional<Lsn>& checkpoint) {
+    return checkpoint && replayed >= *checkpoint;
+  };
+  if (passed(copies_.Get().shortcut())) {
+    const Lsn redo = ReadControlField(pgdata_, ControlField::kRedo);
+    copies_.With([&](FileCopies& copies) { copies.NoteRestartpoint(redo); });
+  }
+  const FileCopies copies = copies_.Get();
+  if (!passed(copies.hold()) && !passed(copies.shortcut())) {
     asking_.reset();
     failing_ = false;
     next_try_ = {};
@@ -63,7 +70,7 @@ Result<> FileCopyGuard::Tend(Lsn replayed, const std::function<Result<Connection
     asking_.reset();
     next_try_ = Now() + (made ? 100ms : 1s);
     // Only the checkpointer's own failure counts, and not the end of our session.
-    if (made || made.error().code == kInternalError) failing_ = !made;
+    if (made || made.error().code == kInternalError) failing_ = !made && passed(copies.hold());
   }
   return {};
 }

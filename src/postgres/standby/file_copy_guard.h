@@ -23,7 +23,8 @@ class FileCopyGuard {
   bool MaySend(const WalFilter::Piece& piece);
   std::optional<Error> refusal() const;
 
-  // Asks for the restartpoint that WAL waits for. Without that, the standby makes one by its own timer.
+  // Asks for the restartpoint that WAL waits for, or that is a shortcut. Without that, the standby makes one
+  // by its own timer.
   Result<> Tend(Lsn replayed, const std::function<Result<Connection>()>& connect);
   // Whether the last try at that restartpoint failed, while WAL still waits for it.
   bool failing() const { return failing_; }
