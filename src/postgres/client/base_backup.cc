@@ -76,18 +76,26 @@ Result<CheckpointPlan> PlanCheckpoint(const std::string& conninfo, Connection& r
   return CheckpointPlan{false, 15min + 2 * std::chrono::seconds(TRY(ParseInteger(row[1])))};
 }
 
+// Tar holds no link to a path of over 99 bytes, so the server must then be asked for a map instead. With that
+// it skips all of pg_tblspc, and some releases would leave out a tablespace that lies in place there.
+Result<bool> NeedsTablespaceMap(const BackupAuditor::Connect& connect) {
+  return TRY(TRY(connect("")).QueryValue(R"(
+      SELECT bool_or(octet_length(path) > 99) AND bool_and(path = '' OR path LIKE '/%')
+      FROM pg_tablespace, pg_tablespace_location(oid) path)")) == "t";
+}
+
 // Checksums are left to whoever reads a page. Checking them here would fail the whole copy, at its end and
 // on every retry, for one bad page or one stray file, while the mirror is meant to equal the primary.
-std::string BackupCommand(int server_version, const BackupOptions& options, bool fast) {
+std::string BackupCommand(int server_version, const BackupOptions& options, bool fast, bool map) {
   const uint64_t kilobytes = std::clamp<uint64_t>(options.max_bytes_per_second >> 10, 32, 1 << 20);
   const std::string rate = options.max_bytes_per_second ? fmt::format("MAX_RATE {}", kilobytes) : "";
   if (server_version < 150000) {
-    return fmt::format("BASE_BACKUP LABEL 'pgdiode' PROGRESS NOWAIT NOVERIFY_CHECKSUMS {} {}",
-                       fast ? "FAST" : "", rate);
+    return fmt::format("BASE_BACKUP LABEL 'pgdiode' PROGRESS NOWAIT NOVERIFY_CHECKSUMS {} {} {}",
+                       fast ? "FAST" : "", map ? "TABLESPACE_MAP" : "", rate);
   }
   return fmt::format(
-      "BASE_BACKUP (LABEL 'pgdiode', PROGRESS, WAIT false, VERIFY_CHECKSUMS false, CHECKPOINT '{}'{}{})",
-      fast ? "fast" : "spread", rate.empty() ? "" : ", ", rate);
+      "BASE_BACKUP (LABEL 'pgdiode', PROGRESS, WAIT false, VERIFY_CHECKSUMS false, CHECKPOINT '{}'{}{}{})",
+      fast ? "fast" : "spread", map ? ", TABLESPACE_MAP" : "", rate.empty() ? "" : ", ", rate);
 }
 
 Result<Rows> Expect(Connection& replication, Reply::Kind kind, Duration patience = kSilenceLimit) {
@@ -238,9 +246,10 @@ Result<Lsn> ReadBaseBackup(const std::string& conninfo, const BackupOptions& opt
   BackupStart start{.layout = TRY(IdentifyServer(replication)).layout};
   start.has_checksums = TRY(replication.QueryValue("SHOW data_checksums")) != "off";
   const CheckpointPlan checkpoint = TRY(PlanCheckpoint(conninfo, replication, options, stop));
+  const bool map = NeedsTablespaceMap(connect).value_or(false);
 
   BackupAuditor auditor(replication, connect);
-  TRY(replication.Send(BackupCommand(version, options, checkpoint.fast)));
+  TRY(replication.Send(BackupCommand(version, options, checkpoint.fast, map)));
   std::jthread watchdog = TRY(BreakIfFrozen(replication));
   const Row first = TRY(OnlyRow(TRY(Expect(replication, Reply::Kind::kRows, checkpoint.patience)), 2));
   start.start = TRY(ParseLsn(first[0]));
