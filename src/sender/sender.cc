@@ -221,6 +221,7 @@ void Sender::Maintain(Instant now) {
   });
   plant_busy_ = load_.Busy(now);
   if (const auto squeezed = space_.Squeeze(spool_->bytes(), now)) Trim(*squeezed, false);
+  Trim(space_.ceiling(), false);  // A power cut can undo evictions.
   Trim(space_.target(), true);
   HastenLastRepairs(now);
   if (spool_->damage() > 0)
