@@ -83,7 +83,8 @@ void Storm::LongOutage() {
   Later(kLength + 2s, [this] {
     spdlog::info("the courier arrives with {} frames", media_.size());
     Receiver* receiver = site_.receivers.back()->receiver();
-    if (receiver) std::ignore = receiver->Store(media_, Receiver::Origin::kMedia, world_.now());
+    if (receiver && world_.plan.courier)
+      std::ignore = receiver->Store(media_, Receiver::Origin::kMedia, world_.now());
   });
 }
 

@@ -119,10 +119,12 @@ TEST(PinnedScenarioTest, AClockThatIsSetForwardAsADelayBeginsMakesNoMirrorLiveOn
 }
 
 TEST(PinnedScenarioTest, AMirrorWhoseOldDiskForgotAForkFindsItAgainInEvictedWal) {
-  ExpectToPassThrough(7143163, {"FAULT the fibre is cut while the plant writes more than the spool holds",
-                                "FAULT the plant is restored to 0/10050, without its sender",
-                                "old disks return from receiver-1 on", "FAULTS END",
-                                "contradicts the WAL held at 0/155F70", "OPERATOR reseeds mirror-1"});
+  Plan plan = Plan::FromSeed(7143163);
+  plan.pieces = plan.courier = false;  // When the seed failed, its import evicted itself.
+  ExpectToPassThrough(plan, {"FAULT the fibre is cut while the plant writes more than the spool holds",
+                             "FAULT the plant is restored to 0/10050, without its sender",
+                             "old disks return from receiver-1 on", "FAULTS END",
+                             "contradicts the WAL held at 0/155F70", "OPERATOR reseeds mirror-1"});
 }
 
 }  // namespace

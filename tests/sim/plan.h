@@ -67,6 +67,7 @@ struct Plan {  // NOLINT(clang-analyzer-optin.performance.Padding): its fields a
   uint64_t copy_bytes = 100'000;
   std::optional<Duration> copy_interval = 0s;
   bool pieces = false;  // Otherwise a copy is one archive, as earlier releases sent and spools still hold.
+  bool courier = true;  // The WAL of a long outage is carried across.
 
   double wal_bytes_per_second = 0;
   Duration write_gap = 200ms;  // The mean time between writes.
