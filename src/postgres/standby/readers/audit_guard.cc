@@ -62,7 +62,7 @@ Result<> AuditGuard::Tend(Connection& session, Lsn replayed, Lsn at_hand, Activi
   const bool waiting = activity == Activity::kWaitingForReader;
   // A look clears locks only if nobody can have begun since.
   const bool in_turn = turns_.locks_may_pass();
-  KeepNewcomersWaiting(board_, turns_.newcomers_wait());
+  KeepNewcomersWaiting(board_, turns_);
   const bool on_their_way = replayed < seen.locks_until || (seen.held && seen.held->after <= seen.cleared);
   const bool locking = turns_.finishing() && (on_their_way || TRY(ReplayHoldsLock(session)));
   const Rows rows =
@@ -76,7 +76,7 @@ Result<> AuditGuard::Tend(Connection& session, Lsn replayed, Lsn at_hand, Activi
        .locking = locking,
        .oldest = running ? std::optional<Duration>(TRY(ParseInteger(rows[0][4])) * 1ms) : std::nullopt},
       Now());
-  KeepNewcomersWaiting(board_, turns_.newcomers_wait());
+  KeepNewcomersWaiting(board_, turns_);
 
   Lsn cleared = 0;
   if (rows.empty()) {

@@ -136,7 +136,7 @@ void RebuildGuard::TakeTurns(Lsn replayed, Lsn at_hand, bool held, bool held_up)
                   .oldest = held_up && patient ? std::optional<Duration>(0s) : std::nullopt},
                  now);
   turn_.Set(turns_.newcomers_wait());
-  KeepNewcomersWaiting(board_, turns_.newcomers_wait());
+  KeepNewcomersWaiting(board_, turns_);
 }
 
 void RebuildGuard::Clear(const Rebuild& rebuild) {

@@ -1,10 +1,12 @@
 #include "postgres/standby/readers/turns.h"
 
+#include <algorithm>
+
 namespace pgdiode {
 namespace {
 
 constexpr int kGrowth = 4;
-constexpr int kSoonAfter = 8;             // As a part of a turn, on top of the time that we take to notice.
+constexpr int kMostPerStraggling = 3;     // With 2 or less, reports of one length might never be waited out.
 constexpr Duration kBetweenTurns = 20ms;  // For those who have waited to begin.
 constexpr Duration kLongestFinish = 500ms;
 constexpr Duration kLease = 1s;
@@ -14,18 +16,16 @@ constexpr Duration kLease = 1s;
 void Turns::Observe(const Sight& sight, Instant now) {
   const Duration elapsed = now - since_;
   if (sight.oldest) last_open_ = now;
+  held_up_ = sight.held_up;
   switch (phase_) {
     case Phase::kReaders:
       if (!sight.held_up || elapsed < kBetweenTurns || sight.oldest > elapsed) return;
-      // One that ends just after turns of two lengths is itself waiting for a newcomer, as a job on two
-      // connections does. No turn would be long enough.
-      released_ = outlasted_ > 0s && elapsed < kShortest + outlasted_ / kSoonAfter ? released_ + 1 : 0;
-      if (released_ > 1) limit_ = kShortest;
+      if (outlasted_) limit_ = std::min(limit_, kShortest + kMostPerStraggling * elapsed);
       goal_ = sight.at_hand;
       goal_set_ = now;
       return Enter(Phase::kReplay, now);
     case Phase::kReplay:
-      outlasted_ = elapsed >= limit_ && sight.oldest > limit_ / 2 ? limit_ : 0s;
+      outlasted_ = elapsed >= limit_ && sight.oldest > limit_ / 2;
       if (HasCaughtUp(sight, now)) {
         limit_ = kShortest;
       } else if (elapsed < limit_) {
@@ -54,7 +54,9 @@ bool Turns::HasCaughtUp(const Sight& sight, Instant now) {
   return false;
 }
 
-void KeepNewcomersWaiting(StandbyBoard& board, bool wait) {
+void KeepNewcomersWaiting(StandbyBoard& board, const Turns& turns) {
+  const bool wait = turns.newcomers_wait();
+  board.stragglers_wait_ns = turns.stragglers_wait() / 1ns;
   const int64_t until = wait ? (Now() + kLease).time_since_epoch() / 1ns : 0;
   if (board.newcomers_wait_until.exchange(until) == 0 || wait) return;
   ++board.newcomers_let_in;

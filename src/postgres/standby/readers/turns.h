@@ -14,7 +14,11 @@ namespace pgdiode {
 //
 // A turn has a limit, since a transaction may last for hours. If the open ones use up most of it, the next
 // is longer, and comes only once they have all ended. So one long audit costs the others one short wait, and
-// no succession of them starves replay. It does no I/O.
+// no succession of them starves replay.
+//
+// An open transaction may itself be waiting for a newcomer, as in a job on two connections, and then no turn
+// is long enough. So a session that has outlasted a turn begins nothing before the next, and a turn is no
+// longer than a few times what the last one's stragglers went on for. It does no I/O.
 class Turns {
  public:
   static constexpr Duration kShortest = 250ms;
@@ -37,6 +41,8 @@ class Turns {
   // The turn is over but for the locks that replay has. A reader that began now could deadlock with it, so
   // replay gets a moment to reach their release, and only the locks that lie before that.
   bool finishing() const { return phase_ == Phase::kFinishing; }
+  // For how long a session that has outlasted the last turn waits for the next.
+  Duration stragglers_wait() const { return outlasted_ && held_up_ ? limit_ : 0s; }
 
  private:
   enum class Phase { kReaders, kReplay, kFinishing };
@@ -47,14 +53,14 @@ class Turns {
   Phase phase_ = Phase::kReaders;
   Instant since_;
   Duration limit_ = kShortest;
-  Duration outlasted_{};  // The last turn's limit, if a transaction was open throughout.
-  int released_ = 0;      // Turns in a row whose end let such transactions end.
-  Instant last_open_;     // When a transaction was last seen.
+  bool outlasted_ = false;  // A transaction was open throughout the last turn.
+  bool held_up_ = false;
+  Instant last_open_;  // When a transaction was last seen.
   Lsn goal_ = 0;
   Instant goal_set_;
 };
 
 // Tells the standby's sessions. It lapses unless it is said again within a second, in case we freeze.
-void KeepNewcomersWaiting(StandbyBoard& board, bool wait);
+void KeepNewcomersWaiting(StandbyBoard& board, const Turns& turns);
 
 }  // namespace pgdiode

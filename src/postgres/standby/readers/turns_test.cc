@@ -86,6 +86,35 @@ TEST_F(TurnsTest, ATransactionThatWaitsForANewcomerDoesNotLengthenTurnsWithoutEn
   }
 }
 
+// Each job has new sessions, so none is held back as a straggler.
+TEST_F(TurnsTest, NorIfTheNewcomerIsSlow) {
+  for (const Duration query : {100ms, 1000ms, 7000ms}) {
+    turns_ = {};
+    Instant began = now_;
+    Instant waiting_since = now_;
+    Duration worked{};
+    for (const Instant end = now_ + 1h; now_ < end; now_ += kStep) {
+      if (!turns_.newcomers_wait()) {
+        waiting_since = now_;
+        if ((worked += kStep) > query) began = now_, worked = 0s;
+      }
+      turns_.Observe({0, 1, true, false, false, now_ - began}, now_);
+      ASSERT_LT(now_ - waiting_since, 4 * query + Turns::kShortest);
+    }
+  }
+}
+
+TEST_F(TurnsTest, ReportsOfAnyOneLengthAreWaitedOut) {
+  for (Duration length = 300ms; length < 20s; length += 170ms) {
+    readers_.clear();
+    for (int n = 1; n <= 10; ++n) readers_.push_back({length, length + 20ms, now_, now_ + n * length / 10});
+    longest_lag_ = {};
+    replayed_ = written_;
+    Run(100 * length);
+    ASSERT_LT(longest_lag_, 30 * length) << length / 1ms;
+  }
+}
+
 TEST_F(TurnsTest, NorDoAuditsOfAnHour) {
   readers_.assign(3, {30min, 1h});
   Run(48h);

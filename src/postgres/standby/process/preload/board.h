@@ -50,6 +50,9 @@ struct StandbyBoard {
   // No reader begins a transaction before this nanosecond of CLOCK_MONOTONIC. 0 while it is their turn.
   std::atomic<int64_t> newcomers_wait_until;
   std::atomic<uint32_t> newcomers_let_in;  // Counts the times that such a wait has ended.
+  // A session whose transaction outlasted the last such wait holds back this long, or until the next has
+  // ended.
+  std::atomic<int64_t> stragglers_wait_ns;
 
   // Of the buffers, by a sample that sessions take as they read their commands.
   static constexpr int64_t kPinsCountedEveryMs = 10;

@@ -3,8 +3,11 @@
 #include <sys/socket.h>
 
 #include <cerrno>
+#include <optional>
+#include <utility>
 
 #include "board.h"
+#include "bulletin_calls.h"
 #include "storage_calls.h"
 
 // PostgreSQL's own, which are the same in versions 14 to 18.
@@ -20,6 +23,13 @@ namespace pgdiode {
 namespace {
 
 constexpr int kNormalProcessing = 2;  // Its login is over.
+
+struct Straggling {
+  uint32_t let_in;
+  int64_t ended;
+};
+std::optional<Straggling> straggled;
+std::optional<uint32_t> let_in_at_command;  // The last one that was read outside a transaction.
 
 bool IsSession() { return &client != nullptr && client != nullptr && processing_mode == kNormalProcessing; }
 
@@ -56,14 +66,25 @@ bool IsReader(int socket) {
   return getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0 && domain != AF_UNIX;
 }
 
+// Call before each read that may begin a transaction.
+bool IsStraggler(const StandbyBoard& board, uint32_t let_in, int64_t now) {
+  if (std::exchange(let_in_at_command, std::nullopt).value_or(let_in) != let_in) straggled = {let_in, now};
+  return straggled && straggled->let_in == let_in && now < straggled->ended + board.stragglers_wait_ns &&
+         !MirrorIsSilent();
+}
+
 bool MayRead(int socket) {
   StandbyBoard* board = BoardOfMirror();
   if (board == nullptr || !IsSession()) return true;
   const int64_t now = Nanoseconds();
   CountPins(*board, now);
   const uint32_t let_in = board->newcomers_let_in;
-  if (now >= board->newcomers_wait_until || IsTransactionOrTransactionBlock() || !IsReader(socket))
+  if (IsTransactionOrTransactionBlock()) return true;
+  const bool straggler = IsStraggler(*board, let_in, now);
+  if ((!straggler && now >= board->newcomers_wait_until) || !IsReader(socket)) {
+    let_in_at_command = let_in;
     return true;
+  }
   AwaitChange(board->newcomers_let_in, let_in, 100);
   return false;
 }
@@ -76,7 +97,9 @@ extern "C" ssize_t Receive(int socket, void* data, size_t size, int flags) asm("
 
 // A session that finds nothing to read attends to its signals, and tries again.
 extern "C" ssize_t Receive(int socket, void* data, size_t size, int flags) {
-  if (pgdiode::MayRead(socket)) return syscall(SYS_recvfrom, socket, data, size, flags, nullptr, nullptr);
-  errno = EAGAIN;
-  return -1;
+  if (!pgdiode::MayRead(socket)) return errno = EAGAIN, -1;
+  const ssize_t bytes = syscall(SYS_recvfrom, socket, data, size, flags, nullptr, nullptr);
+  if (bytes < 0 && pgdiode::let_in_at_command && !IsTransactionOrTransactionBlock())
+    pgdiode::let_in_at_command.reset();  // It is idle.
+  return bytes;
 }
