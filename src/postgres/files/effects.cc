@@ -2,11 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <boost/container/static_vector.hpp>
-
 #include "postgres/files/file_name.h"
 #include "postgres/files/page.h"
 #include "postgres/files/page_image.h"
+#include "postgres/files/record_blocks.h"
 #include "postgres/wal/headers.h"
 #include "postgres/wal/native.h"
 
@@ -30,9 +29,7 @@ enum Manager : uint8_t {
   kFirstCustom = 128,
 };
 
-// From access/xlogrecord.h.
-constexpr uint8_t kMaxBlockId = 32, kShortData = 255, kLongData = 254, kOrigin = 253, kTopLevelXid = 252;
-constexpr uint8_t kHasImage = 0x10, kWillInit = 0x40, kSameRelation = 0x80, kImageHasHole = 0x01;
+// From common/relpath.h.
 constexpr uint32_t kMainFork = 0, kInitFork = 3;
 
 // From access/hash_xlog.h.
@@ -47,18 +44,6 @@ constexpr uint32_t kDefaultTablespace = 1663, kGlobalTablespace = 1664;
 // Entries in a page of each log, which has 32 pages to a segment.
 constexpr uint32_t kLogPages = 32;
 constexpr uint32_t kXactsPerPage = 32768, kTimesPerPage = 819, kOffsetsPerPage = 2048, kMembersPerPage = 1636;
-
-struct BlockReference {
-  std::array<uint32_t, 3> relation{};  // Tablespace, database and number.
-  uint8_t id = 0;
-  uint8_t flags = 0;
-  uint32_t block = 0;
-  uint16_t image_bytes = 0;
-  bool has_hole = false;
-  ImageCompression compression = ImageCompression::kNone;
-  bool restores_image = false;
-  size_t payload_offset = 0;
-};
 
 template <typename T>
 ByteView BytesOf(const T& value) {
@@ -100,53 +85,10 @@ class EffectReader::Record {
 
   // Leaves `in_` at the main data.
   [[gnu::flatten]] bool ReadBlocks() {
-    size_t block_bytes = 0;
-    size_t main_bytes = 0;
-    while (in_.rest().size() > block_bytes) {
-      const uint8_t id = in_.U8();
-      if (id == kShortData || id == kLongData) {
-        main_bytes = id == kShortData ? in_.U8() : Word();
-        break;
-      }
-      if (id == kOrigin) {
-        origin_ = ReadNative<uint16_t>(in_);
-      } else if (id == kTopLevelXid) {
-        in_.Raw(4);
-      } else if (id > kMaxBlockId || blocks_.size() > kMaxBlockId) {
-        return false;
-      } else {
-        ReadBlock(id, block_bytes);
-      }
-    }
-    const ByteView payload = in_.Raw(block_bytes);
-    if (!in_.ok() || in_.rest().size() != main_bytes) return false;
-    for (const BlockReference& block : blocks_) Describe(block, payload.subspan(block.payload_offset));
+    if (!named_.Read(in_, reader_.major_)) return false;
+    for (const BlockReference& block : named_.blocks)
+      Describe(block, named_.payload.subspan(block.payload_offset));
     return true;
-  }
-
-  void ReadBlock(uint8_t id, size_t& block_bytes) {
-    BlockReference& block = blocks_.emplace_back();
-    block.id = id;
-    block.flags = in_.U8();
-    block.payload_offset = block_bytes;
-    block_bytes += ReadNative<uint16_t>(in_);
-    if (block.flags & kHasImage) {
-      block_bytes += block.image_bytes = ReadNative<uint16_t>(in_);
-      in_.Raw(2);
-      const uint8_t info = in_.U8();
-      block.has_hole = info & kImageHasHole;
-      if (info & (reader_.major_ >= 15 ? 0x04 : 0x02)) block.compression = ImageCompression::kPglz;
-      if (info & 0x08) block.compression = ImageCompression::kLz4;
-      if (info & 0x10) block.compression = ImageCompression::kZstd;
-      block.restores_image = info & (reader_.major_ >= 15 ? 0x02 : 0x04);
-      if (block.has_hole && block.compression != ImageCompression::kNone) in_.Raw(2);
-    }
-    if (!(block.flags & kSameRelation)) {
-      block.relation = {Word(), Word(), Word()};
-    } else if (blocks_.size() > 1) {
-      block.relation = blocks_[blocks_.size() - 2].relation;
-    }
-    block.block = Word();
   }
 
   // No other resource manager of PostgreSQL's names a page that it leaves as it is. See hash_xlog.c.
@@ -166,7 +108,7 @@ class EffectReader::Record {
     const uint32_t fork = block.flags & 0x0F;
     if (fork != kMainFork && fork != kInitFork) return;
     // A hint that was logged while full_page_writes was off changes nothing.
-    if (header_.rmid == kXlog && !(block.flags & kHasImage)) return;
+    if (header_.rmid == kXlog && !(block.flags & BlockReference::kHasImage)) return;
     if (header_.rmid == kHash && !block.restores_image && OnlyLocks(block)) return;
     PagedFile& file = reader_.FileOf(block.relation, fork, block.block / kPagesPerSegment);
     Effect written(
@@ -175,14 +117,15 @@ class EffectReader::Record {
     page.path = file.path;
     page.index = block.block % kPagesPerSegment;
     page.memo = &file.memo;
-    page.whole = block.restores_image || (block.flags & kWillInit);
+    page.whole = block.restores_image || (block.flags & BlockReference::kWillInit);
     page.backed_up = block.restores_image && header_.rmid >= kHeap2 && header_.rmid <= kBtree;
     const uint8_t operation = kind_ & 0x70;
     if (header_.rmid == kHeap && (operation <= 0x20 || operation == 0x40)) {
       page.all_visible = false;  // An insert, a delete or an update.
     } else if (header_.rmid == kHeap2 && operation == 0x50) {
       // COPY FREEZE adds rows to a page that stays visible.
-      if ((block.flags & kWillInit) || (ByteReader(in_.rest()).U8() & 1)) page.all_visible = false;
+      if ((block.flags & BlockReference::kWillInit) || (ByteReader(in_.rest()).U8() & 1))
+        page.all_visible = false;
     } else if (header_.rmid == kHeap2 && operation == 0x40) {
       page.all_visible = true;
       if (!block.restores_image) page.how = effect::Page::kMadeVisible;
@@ -234,9 +177,9 @@ class EffectReader::Record {
     Write(kCommitLog, xid / kXactsPerPage, xid % kXactsPerPage / 4,
           BytesOf(static_cast<uint8_t>(state << shift)), 3 << shift);
     if (state != kCommitted) return;
-    std::array<uint8_t, sizeof time + sizeof origin_> entry{};
+    std::array<uint8_t, sizeof time + sizeof named_.origin> entry{};
     StoreNative(entry, 0, time);
-    StoreNative(entry, sizeof time, origin_);
+    StoreNative(entry, sizeof time, named_.origin);
     Write(kCommitTimes, xid / kTimesPerPage, xid % kTimesPerPage * entry.size(), entry);
   }
 
@@ -342,8 +285,7 @@ class EffectReader::Record {
   const RecordHeader header_;
   const uint8_t kind_;
   ByteReader in_;
-  uint16_t origin_ = 0;  // Of logical replication.
-  boost::container::static_vector<BlockReference, kMaxBlockId + 1> blocks_;
+  RecordBlocks named_;
 };
 
 Result<> EffectReader::Read(ByteView record, const Sink& sink) {

@@ -146,8 +146,7 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   // A server that has once read bad bytes can go on tripping over them after they were streamed afresh.
   looping_.Set(stall && !progress.error && !paused_.Over(0s) &&
                sample.activity != StallDetector::Activity::kStopped);
-  if (failing_.Over(kBeforeCure) &&
-      (gate_.holding() || lock_room_.holding() || (!audit_ && rebuilds_.holding()))) {
+  if (failing_.Over(kBeforeCure) && (gate_.holding() || lock_room_.holding())) {
     return Restart{.reason = "a change of roles or a lock waits, and " + examined.error().message,
                    .at_once = true};
   }
@@ -156,8 +155,6 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
     return Restart{.reason = *stall, .at_once = true};
   if (!audit_ && gate_.ignored())
     return Restart{.reason = "a session that has lost its rights does not end", .at_once = true};
-  if (rebuilds_.ignored())
-    return Restart{.reason = "a session that is in replay's way does not end", .at_once = true};
   if (!restart_ && looping_.Over(kBeforeCure)) return Restart{.reason = *stall, .for_stall = true};
   return restart_;
 }
@@ -236,7 +233,7 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   sample.activity = TRY(ReplayActivity());
   TRY(catalog_locks_.Tend(*session_, replayed));
   admitted_ |= orders.admit_at && (replayed >= *orders.admit_at || progress.IsOverAt(replayed));
-  if (admitted_) TRY(rebuilds_.Tend(*session_, replayed, feed_.end().lsn));
+  if (admitted_) TRY(rebuilds_.Tend(*session_, replayed));
   if (audit_ && admitted_) TRY(audits_.Tend(*session_, replayed, feed_.end().lsn, sample.activity));
   paused_.Set(row[3] == "t");
   if (row[3] == "t") TRY(HandlePause());

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 from story import LOSSLESS, PROMISED, during
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -46,7 +46,6 @@ def readers(mirror, work):
         client.result()
 
 
-@open_bug("each of its 1,200 commits takes a question to the standby", race=True)
 def test_a_live_mirror_keeps_up_with_a_reindex_of_many_tables(start_lab):
     def prepare(h):
         h.primary.sql(f"{TABLES}; CREATE SCHEMA many")
@@ -80,6 +79,21 @@ def test_a_short_query_outlives_the_truncation_of_another_table(start_lab):
     promise(failed <= len(ends) / 10, f"{failed} of {len(ends)} queries of 100 ms failed")
 
 
+def test_a_long_report_outlives_the_rebuilds_of_another_table(start_lab):
+    h = start_lab(lambda h: h.primary.sql(TABLES), **OPTIONS).historian
+    with contextlib.closing(h.mirrors[0].connect()) as report, h.primary.connect() as pin:
+        pin.execute("BEGIN; SELECT pg_current_xact_id()")  # The pruning of a catalog would be a conflict.
+        report.execute(REPORT)
+        for command in ("TRUNCATE meters", "CREATE INDEX CONCURRENTLY ON meters (n)", "VACUUM FULL meters"):
+            h.primary.sql(command)
+        h.sync()
+        try:
+            rows = report.execute("TABLE other").fetchall()
+        except psycopg.OperationalError as error:
+            rows = str(error)
+    promise(rows == [(1,)], f"it got: {rows}")
+
+
 @contextlib.contextmanager
 def migration(start_lab):
     """Yields an audit mirror, and a transaction on the plant whose lock on `meters` it has replayed."""
@@ -100,14 +114,13 @@ def count_meters(mirror):
             return str(error)
 
 
-def last_steps(*marks):
-    build = pytest.param("CREATE INDEX ON meters (n)", marks=marks, id="index")
-    return [build, pytest.param("CREATE TABLE sites (n int)", id="table")]
+LAST_STEPS = [
+    pytest.param("CREATE INDEX ON meters (n)", id="index"),
+    pytest.param("CREATE TABLE sites (n int)", id="table"),
+]
 
 
-@pytest.mark.parametrize(
-    "last_step", last_steps(open_bug("the commit that would release the lock waits for the audit", race=True))
-)
+@pytest.mark.parametrize("last_step", LAST_STEPS)
 def test_an_audit_keeps_nobody_from_a_table_that_a_migration_has_locked(start_lab, last_step):
     with migration(start_lab) as (mirror, plant), contextlib.closing(mirror.connect()) as audit:
         audit.execute(REPORT)
@@ -116,7 +129,7 @@ def test_an_audit_keeps_nobody_from_a_table_that_a_migration_has_locked(start_la
     promise(rows == 100, f"another reader got: {rows}")
 
 
-@pytest.mark.parametrize("last_step", last_steps())
+@pytest.mark.parametrize("last_step", LAST_STEPS)
 def test_a_query_on_an_audit_mirror_outlives_the_migration_that_it_waits_for(start_lab, last_step):
     with ThreadPoolExecutor() as pool, migration(start_lab) as (mirror, plant):
         query = pool.submit(count_meters, mirror)

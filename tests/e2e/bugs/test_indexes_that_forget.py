@@ -5,7 +5,7 @@ import contextlib
 import psycopg
 import pytest
 from story import during
-from verdict import open_bug, promise
+from verdict import promise
 
 # Pages with room are not pruned, which would be a conflict.
 TABLES = """
@@ -17,11 +17,7 @@ CREATE TABLE hashed (key int, copy int) WITH (fillfactor = 50);
 CREATE INDEX ON hashed USING hash (key);
 INSERT INTO hashed SELECT i, i FROM generate_series(1, 100) i"""
 BY_INDEX = "SET enable_seqscan = off"
-
-
-def cases(bug):
-    mark = open_bug(bug, race=True)
-    return [pytest.param("live", True, marks=mark), pytest.param("audit", True, marks=mark), ("live", False)]
+CASES = [("live", True), ("audit", True), ("live", False)]
 
 
 def counts_after(start_lab, role, commands, query):
@@ -50,7 +46,7 @@ def counts_after(start_lab, role, commands, query):
             return None
 
 
-@pytest.mark.parametrize("role, summarized", cases("a BRIN summary lacks rows that an older snapshot has"))
+@pytest.mark.parametrize("role, summarized", CASES)
 def test_a_report_keeps_its_rows_when_a_range_is_summarized(start_lab, role, summarized):
     commands = ["DELETE FROM ranged WHERE at > 19960"]
     if summarized:
@@ -60,7 +56,7 @@ def test_a_report_keeps_its_rows_when_a_range_is_summarized(start_lab, role, sum
     promise(counts in ((30, 30), None), f"by the index and by a scan it counts {counts}")
 
 
-@pytest.mark.parametrize("role, looked_up", cases("a hash bucket's split drops rows of an older snapshot"))
+@pytest.mark.parametrize("role, looked_up", CASES)
 def test_a_report_keeps_its_rows_when_a_bucket_is_split(start_lab, role, looked_up):
     commands = ["DELETE FROM hashed WHERE copy <= 40", BY_INDEX, "SET enable_bitmapscan = off"]
     if looked_up:  # That marks their entries as dead.

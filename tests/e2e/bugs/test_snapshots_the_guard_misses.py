@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 from test_readers_the_guard_misses import BEGIN, BUILD, COUNT, DELETE, TABLES, count, let_replay, start
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -20,15 +20,7 @@ def count_in(worker, snapshot):
     return count(worker, COUNT)
 
 
-@pytest.mark.parametrize(
-    "level",
-    [
-        pytest.param(
-            "READ COMMITTED", marks=open_bug("an exporter that waits for a lock is spared", race=True)
-        ),
-        "REPEATABLE READ",
-    ],
-)
+@pytest.mark.parametrize("level", ["READ COMMITTED", "REPEATABLE READ"])
 def test_a_snapshot_whose_exporter_waited_for_a_lock_keeps_its_rows(start_lab, level):
     h, mirror = start(start_lab, TABLES)
     with (
@@ -53,10 +45,7 @@ def test_a_snapshot_whose_exporter_waited_for_a_lock_keeps_its_rows(start_lab, l
     promise(rows in (100, None), f"{rows} rows for 100")
 
 
-@pytest.mark.parametrize(
-    "tracked",
-    [pytest.param("off", marks=open_bug("an untracked importer is not waited for", race=True)), "on"],
-)
+@pytest.mark.parametrize("tracked", ["off", "on"])
 def test_an_untracked_report_that_imports_a_snapshot_keeps_its_rows(start_lab, tracked):
     h, mirror = start(start_lab, f"{TABLES}; ALTER ROLE reader SET track_activities = {tracked}", "audit")
     with mirror.connect() as leader, contextlib.closing(

@@ -46,4 +46,4 @@ def test_replay_gets_in_between_two_rounds_of_such_a_job(start_lab):
             h.primary.sql("TRUNCATE staging")
             lsn = h.primary.lsn()
             passed = any(mirror.has_replayed(lsn) for _ in during(20))
-    promise(passed, f"replay has not passed the lock in 20 s; {brief(mirror)}")
+    promise(passed, f"whether replay passed the lock in 20 s: {passed}; {brief(mirror)}")

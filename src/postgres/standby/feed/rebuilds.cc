@@ -36,6 +36,16 @@ class RebuildFinder::Invalidations {
   }
 
   const std::vector<uint32_t>& relations() const { return relations_; }
+  // The users' relations among them, which include the table of each index. Empty if that does not tell who
+  // is affected: large objects are read with no lock that lasts, and 0 stands for all relations.
+  std::vector<uint32_t> Affected() const {
+    std::set<uint32_t> affected;
+    for (const uint32_t relation : relations_) {
+      if (relation == 0 || (relation < kFirstUserOid && HoldsUsersRows(relation))) return {};
+      if (relation >= kFirstUserOid) affected.insert(relation);
+    }
+    return {affected.begin(), affected.end()};
+  }
   bool ChangesIndex(uint32_t oid) const { return rows_.contains({HashOid(oid), indexes_cache_}); }
   bool ChangesRowOf(uint32_t oid) const {
     const auto row = rows_.lower_bound({HashOid(oid), 0});
@@ -62,6 +72,25 @@ std::optional<Rebuild> RebuildFinder::Note(const WalRecord& record, ByteView byt
   if (record.end <= seen_)
     return found_.contains(record.end) ? std::optional(found_.at(record.end)) : std::nullopt;
   seen_ = record.end;
+  const std::optional<Rebuild> rebuild = Find(record, bytes, after);
+  if (rebuild) found_[record.end] = *rebuild;
+  if (found_.size() > kMostRemembered) found_.erase(found_.begin());
+  return rebuild;
+}
+
+std::optional<Rebuild> RebuildFinder::Find(const WalRecord& record, ByteView bytes, Lsn after) {
+  if (omissions_.Heeds(record.rmid, record.info)) {
+    const auto omission = omissions_.Note(record, bytes);
+    if (!omission) return std::nullopt;
+    return Rebuild{.after = after,
+                   .end = record.end,
+                   .safe_from = omission->deleted.position,
+                   .database = omission->index[1],
+                   .must_see = omission->deleted.commit,
+                   .latest = latest_,
+                   .relations = {omission->index[2]},
+                   .tablespace = omission->index[0]};
+  }
   if (TakesLocks(record.rmid, record.info)) {
     for (const PlantLock& lock : ListLocks(bytes)) {
       Deeds& deeds = open_[lock.xid];
@@ -71,32 +100,41 @@ std::optional<Rebuild> RebuildFinder::Note(const WalRecord& record, ByteView byt
   } else if (const auto file = CreatedFile(record.rmid, record.info, bytes)) {
     auto& files = open_[record.xid].files;
     if (record.xid == 0 && files.size() > kMostRemembered) files.erase(files.begin());
-    files[file->number] = {file->database, record.end};
+    files[file->number] = {file->database, {record.end, latest_}};
   } else if (const auto number = WrittenSequence(record.rmid, bytes); number && open_.contains(record.xid)) {
     auto& files = open_.at(record.xid).files;
     if (files.contains(*number)) files.at(*number).sequence = true;
   }
-  const RecordHeader header{.info = record.info, .rmid = record.rmid};
-  if (!header.EndsTransaction()) return std::nullopt;
-
-  const std::optional<TransactionEnd> end = ParseTransactionEnd(record.info, bytes, major_version_);
-  const Deeds deeds =
-      Conclude(end && end->prepared != 0 ? end->prepared : record.xid, end.value_or(TransactionEnd{}));
-  if (!header.Commits()) return std::nullopt;
-  std::optional<Rebuild> rebuild;
-  if (end && !end->invalidations.empty()) rebuild = Judge(deeds, *end, after, record.end);
-  // It was too long to read, so any file of any subtransaction may be its own.
-  if (!end && (!deeds.files.empty() ||
-               std::ranges::any_of(open_, [](const auto& open) { return !open.second.files.empty(); })))
-    rebuild = {.after = after, .end = record.end, .safe_from = after, .database = kAnyDatabase};
-  if (rebuild) found_[record.end] = *rebuild;
-  if (found_.size() > kMostRemembered) found_.erase(found_.begin());
-  return rebuild;
+  const bool ends = RecordHeader{.info = record.info, .rmid = record.rmid}.EndsTransaction();
+  return ends ? FindAtEnd(record, bytes, after) : std::nullopt;
 }
 
-RebuildFinder::Deeds RebuildFinder::Conclude(uint32_t xid, const TransactionEnd& end) {
+std::optional<Rebuild> RebuildFinder::FindAtEnd(const WalRecord& record, ByteView bytes, Lsn after) {
+  const std::optional<TransactionEnd> end = ParseTransactionEnd(record.info, bytes, major_version_);
+  const Moment at{record.end, end && end->prepared != 0 ? end->prepared : record.xid};
+  const bool commits = RecordHeader{.info = record.info, .rmid = record.rmid}.Commits();
+  const Deeds deeds =
+      Conclude(at.commit, end.value_or(TransactionEnd{}), commits ? std::optional(at) : std::nullopt);
+  if (!commits) return std::nullopt;
+  const uint32_t before = std::exchange(latest_, at.commit);
+  if (end) return end->invalidations.empty() ? std::nullopt : Judge(deeds, *end, {after, before}, at);
+  // It was too long to read, so any file of any subtransaction may be its own.
+  if (deeds.files.empty() &&
+      std::ranges::all_of(open_, [](const auto& open) { return open.second.files.empty(); }))
+    return std::nullopt;
+  return Rebuild{.after = after,
+                 .end = record.end,
+                 .safe_from = after,
+                 .database = kAnyDatabase,
+                 .must_see = before,
+                 .latest = before};
+}
+
+RebuildFinder::Deeds RebuildFinder::Conclude(uint32_t xid, const TransactionEnd& end,
+                                             std::optional<Moment> committed) {
   Deeds all;
   const auto take = [&](uint32_t part) {
+    omissions_.NoteEnd(part, committed);
     if (auto open = open_.extract(part)) {
       all.locks.merge(open.mapped().locks);
       all.files.merge(open.mapped().files);
@@ -110,13 +148,14 @@ RebuildFinder::Deeds RebuildFinder::Conclude(uint32_t xid, const TransactionEnd&
   return all;
 }
 
-std::optional<Rebuild> RebuildFinder::Judge(const Deeds& deeds, const TransactionEnd& end, Lsn after,
-                                            Lsn at) {
+std::optional<Rebuild> RebuildFinder::Judge(const Deeds& deeds, const TransactionEnd& end, Moment after,
+                                            Moment at) {
   const Invalidations invalid(end.invalidations, major_version_);
-  Rebuild rebuild{after, at, LastRebuiltFile(deeds, end, invalid), end.database};
-  const auto stale_before = [&](Lsn position) {
-    rebuild.safe_from = std::max(rebuild.safe_from, position);
-    rebuild.plans = true;
+  Moment safe_from = LastRebuiltFile(deeds, end, invalid);
+  bool plans = false;
+  const auto stale_before = [&](Moment moment) {
+    safe_from = std::max(safe_from, moment);
+    plans = true;
   };
   for (const uint32_t relation : invalid.relations()) {
     if (deeds.locks.contains(relation)) {
@@ -130,18 +169,27 @@ std::optional<Rebuild> RebuildFinder::Judge(const Deeds& deeds, const Transactio
     }
   }
   while (marked_.size() > kMostRemembered) marked_.erase(marked_.begin());
-  return rebuild.safe_from != 0 ? std::optional(rebuild) : std::nullopt;
+  if (safe_from.position == 0) return std::nullopt;
+  return Rebuild{.after = after.position,
+                 .end = at.position,
+                 .safe_from = safe_from.position,
+                 .database = end.database,
+                 .plans = plans,
+                 .must_see = safe_from.commit,
+                 .latest = after.commit,
+                 .author = at.commit,
+                 .relations = invalid.Affected()};
 }
 
 // Whoever deleted a row that such a file lacks had committed before it was created, since writers are locked
 // out.
-Lsn RebuildFinder::LastRebuiltFile(const Deeds& deeds, const TransactionEnd& end,
-                                   const Invalidations& invalid) {
+Moment RebuildFinder::LastRebuiltFile(const Deeds& deeds, const TransactionEnd& end,
+                                      const Invalidations& invalid) {
   const bool of_catalogs = !std::ranges::all_of(deeds.locks, HoldsUsersRows) &&
                            std::ranges::none_of(deeds.locks, [&](uint32_t relation) {
                              return HoldsUsersRows(relation) && !deeds.files.contains(relation);
                            });
-  Lsn last = 0;
+  Moment last;
   for (const auto& [number, file] : deeds.files) {
     const bool harmless = invalid.ChangesIndex(number) ? deeds.files.contains(invalid.TableOfNewIndex(number))
                                                        : of_catalogs || invalid.CreatesTableToStay(number);

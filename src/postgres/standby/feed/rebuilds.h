@@ -3,31 +3,42 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
+#include "postgres/standby/feed/omissions.h"
 #include "postgres/standby/feed/wal_records.h"
 #include "postgres/wal/record_scanner.h"
 
 namespace pgdiode {
 
-// A commit after which an older transaction on the standby could get wrong rows, with no error.
+// A record after which an older transaction on the standby could get wrong rows, with no error.
 struct Rebuild {
   Lsn after = 0;  // The end of the record before it.
   Lsn end = 0;
-  Lsn safe_from = 0;      // A transaction that began once replay was here has nothing to fear.
-  uint32_t database = 0;  // Or kAnyDatabase.
-  bool plans = false;     // An older one need not even have a snapshot, since its plans go stale.
+  Lsn safe_from = 0;                // A transaction that began once replay was here has nothing to fear.
+  uint32_t database = 0;            // Or kAnyDatabase.
+  bool plans = false;               // An older one need not even have a snapshot, since its plans go stale.
+  uint32_t must_see = 0;            // The last transaction to commit before `safe_from`.
+  uint32_t latest = 0;              // And before this record.
+  uint32_t author = 0;              // The one that commits with it.
+  std::vector<uint32_t> relations;  // Only who opens one of these has anything to fear. Empty for any.
+  uint32_t tablespace = 0;  // If it is set, this is an Omission, and the relation is its file's number.
 };
 
-// Finds those commits. When the plant builds a table or an index anew, it leaves out the rows that none of
-// its own readers can see. Its CONCURRENTLY commands wait for its own readers between their steps. The WAL
-// has no conflict for either, so they are told by what their transaction creates, locks and invalidates:
+// Finds those records. Most are commits. When the plant builds a table or an index anew, it leaves out the
+// rows that none of its own readers can see. Its CONCURRENTLY commands wait for its own readers between their
+// steps. The WAL has no conflict for either, so they are told by what their transaction creates, locks and
+// invalidates:
 //   - a file that is neither a sequence's, nor a new table's, nor a new index's on a new table;
 //   - a change to an index that it has not locked;
 //   - the second step of a concurrent detach, whose first only marks the parent.
-// It does no I/O.
+// The others are what OmissionFinder finds. It does no I/O.
 class RebuildFinder {
  public:
-  explicit RebuildFinder(int major_version) : major_version_(major_version) {}
+  explicit RebuildFinder(int major_version) : major_version_(major_version), omissions_(major_version) {}
+
+  // Whether Note() needs such a record, though it is none that MayMatter().
+  bool Heeds(uint8_t rmid, uint8_t info) const { return omissions_.Heeds(rmid, info); }
 
   // Takes the WAL's records in order. Any stretch of them may come again. `bytes` may be empty if it is huge.
   std::optional<Rebuild> Note(const WalRecord& record, ByteView bytes, Lsn after);
@@ -35,7 +46,7 @@ class RebuildFinder {
  private:
   struct File {
     uint32_t database = 0;
-    Lsn created = 0;
+    Moment created;
     bool sequence = false;
   };
   struct Deeds {
@@ -44,15 +55,19 @@ class RebuildFinder {
   };
   class Invalidations;
 
-  Deeds Conclude(uint32_t xid, const TransactionEnd& end);
-  std::optional<Rebuild> Judge(const Deeds& deeds, const TransactionEnd& end, Lsn after, Lsn at);
-  static Lsn LastRebuiltFile(const Deeds& deeds, const TransactionEnd& end, const Invalidations& invalid);
+  std::optional<Rebuild> Find(const WalRecord& record, ByteView bytes, Lsn after);
+  std::optional<Rebuild> FindAtEnd(const WalRecord& record, ByteView bytes, Lsn after);
+  Deeds Conclude(uint32_t xid, const TransactionEnd& end, std::optional<Moment> committed);
+  std::optional<Rebuild> Judge(const Deeds& deeds, const TransactionEnd& end, Moment after, Moment at);
+  static Moment LastRebuiltFile(const Deeds& deeds, const TransactionEnd& end, const Invalidations& invalid);
 
   const int major_version_;
+  OmissionFinder omissions_;
   Lsn seen_ = 0;
+  uint32_t latest_ = 0;             // The last transaction to commit.
   std::map<uint32_t, Deeds> open_;  // By transaction or subtransaction. 0 has files that came before an ID.
-  std::map<uint32_t, Lsn> marked_;  // Tables that may have a detach pending, and since when.
-  std::map<Lsn, Rebuild> found_;    // The last ones, by their end.
+  std::map<uint32_t, Moment> marked_;  // Tables that may have a detach pending, and since when.
+  std::map<Lsn, Rebuild> found_;       // The last ones, by their end.
 };
 
 }  // namespace pgdiode

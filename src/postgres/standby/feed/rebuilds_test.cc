@@ -98,6 +98,23 @@ TEST_F(RebuildsTest, ANewFileForOldRowsIsOne) {
   EXPECT_EQ(Find({"COMMIT PREPARED 'p'"}).size(), 1);
 }
 
+TEST_F(RebuildsTest, ASummaryOrASplitIsOneOnlyAfterADeletionThatItCouldLeaveOut) {
+  Find({R"(CREATE TABLE ranged (n int) WITH (autovacuum_enabled = off); CREATE TABLE hashed (LIKE ranged);
+      CREATE INDEX by_range ON ranged USING brin (n) WITH (pages_per_range = 8);
+      CREATE INDEX ON hashed USING hash (n); INSERT INTO hashed VALUES (0))"});
+  const std::string append = "INSERT INTO ranged SELECT generate_series(1, 20000)";
+  const std::string summarize =
+      "SELECT brin_summarize_new_values('by_range'), pg_logical_emit_message(true, '', '')";
+  const std::string split = "INSERT INTO hashed SELECT generate_series(1, 20000)";
+  const std::string remove = "DELETE FROM ranged WHERE n = 19000";
+  EXPECT_EQ(
+      Find({append, "UPDATE bare SET n = 2", "BEGIN;" + remove + "; ROLLBACK", summarize, split}).size(), 0);
+  EXPECT_EQ(Find({remove, "INSERT INTO ranged VALUES (-1)", split}).size(), 0);
+  EXPECT_EQ(Find({append, "BEGIN; SAVEPOINT s;" + remove + "; COMMIT", summarize}).size(), 1);
+  EXPECT_EQ(Find({append, "UPDATE ranged SET n = 0 WHERE n = 19000", "CHECKPOINT", summarize}).size(), 1);
+  EXPECT_EQ(Find({"DELETE FROM hashed WHERE n = 0", split, split}).size(), 1);
+}
+
 TEST_F(RebuildsTest, SoAreTheStepsThatWaitForThePlantsOwnReaders) {
   for (const auto& [command, steps] : {std::pair{"CREATE INDEX CONCURRENTLY by_n ON bare (n)", 2},
                                        {"REINDEX INDEX CONCURRENTLY by_n", 3},

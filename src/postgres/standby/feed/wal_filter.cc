@@ -31,7 +31,10 @@ Result<std::vector<WalFilter::Piece>> WalFilter::Feed(ByteView next) {
   Result<> inspected;
   TRY(scanner_.Feed(next, [&](const WalRecord& record) {
     const bool matters = MayMatter(record.rmid) && inspected && record.end > released_;
-    if (matters) inspected = Inspect(record);
+    if (matters)
+      inspected = Inspect(record);
+    else if (rebuilds_ && rebuilds_->Heeds(record.rmid, record.info) && record.end > released_)
+      MarkRebuild(record);
     record_end_ = record.end;
     if (matters && inspected) MarkLandmark(record);
   }));
@@ -58,6 +61,13 @@ void WalFilter::MarkLandmark(const WalRecord& record) {
   Release(record.end);
 }
 
+void WalFilter::MarkRebuild(const WalRecord& record) {
+  std::optional<Rebuild> rebuild = rebuilds_->Note(record, scanner_.bytes(), record_end_);
+  if (!rebuild) return;
+  Release(record_end_);
+  rebuild_ = std::move(rebuild);
+}
+
 Result<> WalFilter::Inspect(const WalRecord& record) {
   if (CreatesTablespace(record.rmid, record.info)) return MoveTablespace(record);
   const bool parameters = ChangesParameters(record.rmid, record.info);
@@ -70,11 +80,7 @@ Result<> WalFilter::Inspect(const WalRecord& record) {
     Release(record_end_);
     lock_ = {record_end_, locks ? ParseLocks(scanner_.bytes()) : LockedRelations()};
   }
-  if (const auto rebuild =
-          rebuilds_ ? rebuilds_->Note(record, scanner_.bytes(), record_end_) : std::nullopt) {
-    Release(record_end_);
-    rebuild_ = rebuild;
-  }
+  if (rebuilds_) MarkRebuild(record);
   const uint32_t locks = LockEntries(record.rmid, record.info, record.total_length);
   if (locks > 0 && commit_) Release(record_end_);  // A commit must not wait for what follows it.
   locks_ += locks;

@@ -55,6 +55,7 @@ class WalFilter {
  private:
   Result<> Inspect(const WalRecord& record);
   void MarkLandmark(const WalRecord& record);
+  void MarkRebuild(const WalRecord& record);
   Result<> MoveTablespace(const WalRecord& record);
   void Release(Lsn end);
 

@@ -15,6 +15,18 @@ class RebuildGuardTest : public StandbyTest {
     EXPECT_TRUE(session.Query(sql));
     return session;
   }
+  static testing::AssertionResult Conflicts(Connection& session, const std::string& sql) {
+    const Result<Rows> rows = session.Query(sql);
+    if (!rows && rows.error().Text().find("conflict with recovery") != std::string::npos)
+      return testing::AssertionSuccess();
+    return testing::AssertionFailure() << sql << ": " << (rows ? "answered" : rows.error().Text());
+  }
+  // The pruning of a catalog's page would be a conflict for every older snapshot.
+  Connection KeepOldRows() {
+    Connection session = Connection::Open(plant_.Conninfo()).value();
+    EXPECT_TRUE(session.Query("BEGIN; SELECT pg_current_xact_id()"));
+    return session;
+  }
   Connection Report() { return Begin("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"); }
 };
 
@@ -36,6 +48,92 @@ TEST_F(RebuildGuardTest, ALiveMirrorEndsOnlyTheSnapshotsFromBeforeTheBuild) {
   EXPECT_EQ(Answer(no_snapshot, "SELECT count(*) FROM u"), "60");
 }
 
+TEST_F(RebuildGuardTest, AnOlderTransactionFailsOnlyIfItOpensWhatWasRebuilt) {
+  plant_.Sql(R"(CREATE TABLE days (n int) PARTITION BY LIST (n); CREATE VIEW all_days AS TABLE days;
+      CREATE TABLE day1 PARTITION OF days FOR VALUES IN (1); CREATE TABLE day2 PARTITION OF days FOR VALUES IN (2);
+      CREATE INDEX by_n ON days (n); INSERT INTO days VALUES (1), (2); GRANT SELECT ON days, all_days, day1 TO alice)");
+  Ship();
+  ASSERT_TRUE(Opens());
+  const Connection pin = KeepOldRows();
+  for (const char* command : {"TRUNCATE day1", "REINDEX INDEX day1_n_idx", "VACUUM FULL day1",
+                              "REINDEX TABLE CONCURRENTLY day1", "CREATE INDEX CONCURRENTLY ON day1 (n)"}) {
+    Connection older = Report();
+    ASSERT_TRUE(older.Query("PREPARE q AS TABLE days; SAVEPOINT s; EXECUTE q; ROLLBACK TO s"));
+    ASSERT_TRUE(Mirrors("INSERT INTO days VALUES (2)"));
+    ASSERT_TRUE(Mirrors(command));
+    for (const char* query :
+         {"TABLE day1", "TABLE all_days", "EXECUTE q", "COPY day1 TO STDOUT",
+          "DECLARE c CURSOR FOR TABLE days", "SELECT query_to_xml('TABLE days', true, true, '')"}) {
+      EXPECT_TRUE(Conflicts(older, query)) << command;
+      ASSERT_TRUE(older.Query("ROLLBACK TO s"));
+    }
+    EXPECT_EQ(Answer(older, "SELECT count(*) FROM u"), "100") << command;
+    EXPECT_EQ(Answer(older, "SELECT min(n) FROM days WHERE n = 2"), "2") << command;
+    ASSERT_TRUE(older.Query("COMMIT"));
+    EXPECT_TRUE(older.Query("TABLE days")) << command;
+  }
+}
+
+TEST_F(RebuildGuardTest, SoDoesOneThatMissedNothingButATruncation) {
+  ASSERT_TRUE(Opens());
+  const Connection pin = KeepOldRows();
+  Connection older = Report();
+  const std::string snapshot = Answer(older, "SELECT pg_export_snapshot()");
+  Connection loader = Connection::Open(plant_.Conninfo()).value();
+  ASSERT_TRUE(loader.Query("TRUNCATE u"));
+  ASSERT_TRUE(Replays(Ship()));
+  Connection importer =
+      Begin("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '" + snapshot + "'");
+  EXPECT_TRUE(Conflicts(importer, "TABLE u"));
+  EXPECT_TRUE(Conflicts(older, "TABLE u"));
+}
+
+// Its plan locks the index only as it starts to run.
+TEST_F(RebuildGuardTest, SoDoesAPreparedStatementThatWaitsForAnIndex) {
+  plant_.Sql("CREATE INDEX by_n ON u (n)");
+  Ship();
+  ASSERT_TRUE(Opens());
+  Connection older =
+      Begin("SET enable_seqscan = off; PREPARE q AS SELECT count(*) FROM u WHERE n > 0; EXECUTE q");
+  ASSERT_TRUE(older.Query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"));
+  ASSERT_TRUE(Mirrors("DELETE FROM u WHERE n <= 40"));
+  Connection builder = Connection::Open(plant_.Conninfo()).value();
+  ASSERT_TRUE(builder.Query("BEGIN; REINDEX INDEX by_n"));
+  ASSERT_TRUE(Mirrors("INSERT INTO t VALUES (1)"));
+  const std::jthread query([&] { EXPECT_TRUE(Conflicts(older, "EXECUTE q")); });
+  EXPECT_TRUE(Eventually([&] { return Ask("SELECT count(*) FROM pg_locks WHERE NOT granted") == "1"; }));
+  EXPECT_TRUE(builder.Query("COMMIT"));
+  EXPECT_TRUE(Replays(Ship()));
+}
+
+TEST_F(RebuildGuardTest, SoDoesOneThatReadsALargeObject) {
+  plant_.Sql("SELECT lo_from_bytea(7, 'text'); GRANT SELECT ON LARGE OBJECT 7 TO alice");
+  Ship();
+  ASSERT_TRUE(Opens());
+  const Connection pin = KeepOldRows();
+  Connection older = Begin("BEGIN; SELECT lo_open(7, 262144)");
+  ASSERT_TRUE(Mirrors("SELECT lo_put(7, 0, 'next')"));
+  ASSERT_TRUE(Mirrors("VACUUM FULL pg_largeobject"));
+  EXPECT_TRUE(Conflicts(older, "SELECT loread(0, 4)"));
+  EXPECT_EQ(Ask("SELECT encode(lo_get(7), 'escape')"), "next");
+}
+
+TEST_F(RebuildGuardTest, ARangeThatIsSummarizedUnderARunningQueryFailsItOnlyIfItUsesTheIndex) {
+  plant_.Sql(R"(CREATE TABLE ranged (n int) WITH (fillfactor = 50, autovacuum_enabled = off);
+      CREATE INDEX by_range ON ranged USING brin (n) WITH (pages_per_range = 4);
+      INSERT INTO ranged SELECT generate_series(1, 20000); GRANT SELECT ON ranged TO alice)");
+  Ship();
+  ASSERT_TRUE(Opens());
+  const std::string declare =
+      " = off; BEGIN; DECLARE c CURSOR FOR SELECT count(*) FROM ranged WHERE n > 19970";
+  Connection by_index = Begin("SET enable_seqscan" + declare);
+  Connection by_scan = Begin("SET enable_bitmapscan" + declare);
+  ASSERT_TRUE(Mirrors("DELETE FROM ranged WHERE n > 19960"));
+  ASSERT_TRUE(Mirrors("SELECT brin_summarize_new_values('by_range'), pg_logical_emit_message(true, '', '')"));
+  EXPECT_TRUE(Conflicts(by_index, "FETCH c"));
+  EXPECT_EQ(Answer(by_scan, "FETCH c"), "30");
+}
+
 TEST_F(RebuildGuardTest, AStatementThatWaitsForTheLockIsSparedOnlyIfItsSnapshotIsYetToCome) {
   ASSERT_TRUE(Opens());
   Connection plain = Login("alice").value();
@@ -44,13 +142,10 @@ TEST_F(RebuildGuardTest, AStatementThatWaitsForTheLockIsSparedOnlyIfItsSnapshotI
   Connection builder = Connection::Open(plant_.Conninfo()).value();
   ASSERT_TRUE(builder.Query("BEGIN; LOCK u"));
   ASSERT_TRUE(Mirrors("CREATE TABLE flushed ()"));
-  const auto conflicts = [](Connection& session, const char* sql) {
-    const Result<Rows> rows = session.Query(sql);
-    EXPECT_TRUE(!rows && rows.error().Text().find("conflict with recovery") != std::string::npos) << sql;
-  };
   const std::jthread first([&] { EXPECT_EQ(Answer(plain, "SELECT count(*) FROM u"), "60"); });
-  const std::jthread second([&] { conflicts(report, "SELECT count(*) FROM u"); });
-  const std::jthread third([&] { conflicts(running, "SELECT query_to_xml('TABLE u', true, true, '')"); });
+  const std::jthread second([&] { EXPECT_TRUE(Conflicts(report, "SELECT count(*) FROM u")); });
+  const std::jthread third(
+      [&] { EXPECT_TRUE(Conflicts(running, "SELECT query_to_xml('TABLE u', true, true, '')")); });
   Connection onlooker = Login("alice").value();
   while (Answer(onlooker, "SELECT count(*) FROM pg_locks WHERE NOT granted") != "3" && !HasFailure())
     Sleep(10ms, {});

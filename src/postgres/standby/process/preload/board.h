@@ -9,10 +9,11 @@
 #include <array>
 #include <atomic>
 #include <climits>
-#include <csignal>
 #include <cstdint>
 #include <cstdlib>
 #include <ctime>
+
+#include "rebuild_list.h"
 
 namespace pgdiode {
 
@@ -23,10 +24,6 @@ struct StandbyBoard {
   static constexpr size_t kMaxSlots = 64;
   // The files of dropped relations wait in pg_wal under this prefix, for the mirror to free their space.
   static constexpr const char* kDropped = "pgdiode.dropped.";
-  // Ends a session's transaction as a conflict with replay does. Any other process ignores it. It is
-  // queued with one of the values below.
-  static constexpr int kConflictSignal = SIGWINCH;
-  static constexpr int kStaleSnapshot = 0, kStalePlans = 1;
 
   // A WAL segment, by the two parts of its file's name.
   struct Segment {
@@ -58,6 +55,8 @@ struct StandbyBoard {
   static constexpr int64_t kPinsCountedEveryMs = 10;
   std::atomic<uint32_t> pinned_percent;
   std::atomic<int64_t> pins_counted_at;
+
+  RebuildList rebuilds;
 };
 
 // Waits while `word` is `value`, in any process, for less than a second.

@@ -8,6 +8,7 @@
 
 #include "board.h"
 #include "bulletin_calls.h"
+#include "snapshot_calls.h"
 #include "storage_calls.h"
 
 // PostgreSQL's own, which are the same in versions 14 to 18.
@@ -59,11 +60,12 @@ void CountPins(StandbyBoard& board, int64_t now) {
   board.pinned_percent = pinned;
 }
 
-// The mirror's own sessions come by a Unix-domain socket.
+// The mirror's own sessions come by a Unix-domain socket. A session's first read is from its client.
 bool IsReader(int socket) {
-  int domain = AF_UNIX;
+  static int domain = AF_UNSPEC;
   socklen_t size = sizeof domain;
-  return getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0 && domain != AF_UNIX;
+  if (domain == AF_UNSPEC) getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &domain, &size);
+  return domain != AF_UNIX;
 }
 
 // Call before each read that may begin a transaction.
@@ -79,9 +81,10 @@ bool MayRead(int socket) {
   const int64_t now = Nanoseconds();
   CountPins(*board, now);
   const uint32_t let_in = board->newcomers_let_in;
-  if (IsTransactionOrTransactionBlock()) return true;
+  if (IsTransactionOrTransactionBlock() || !IsReader(socket)) return true;
   const bool straggler = IsStraggler(*board, let_in, now);
-  if ((!straggler && now >= board->newcomers_wait_until) || !IsReader(socket)) {
+  if (!straggler && now >= board->newcomers_wait_until) {
+    NoteTransactionMayBegin();
     let_in_at_command = let_in;
     return true;
   }

@@ -1,9 +1,17 @@
-// What the library's fopen() does for readers/rebuild_guard.h.
+// What the library's fopen() and recv() do for readers/rebuild_guard.h.
 #pragma once
+
+#include <cstdint>
 
 namespace pgdiode {
 
+// Replay was this far before the transaction began, and before any whose snapshot it has imported.
+inline constexpr uint64_t kNoReader = UINT64_MAX;
+[[gnu::visibility("hidden")]] inline uint64_t began_after = kNoReader;
+
 // Does nothing unless `path` is of an exported snapshot. False, with errno set, if it must not be opened.
 [[gnu::visibility("hidden")]] bool PassOnSnapshotsAge(const char* path, const char* mode);
+// Call as a reader's session reads a command outside a transaction.
+[[gnu::visibility("hidden")]] void NoteTransactionMayBegin();
 
 }  // namespace pgdiode

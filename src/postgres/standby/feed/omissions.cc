@@ -1,0 +1,85 @@
+#include "postgres/standby/feed/omissions.h"
+
+#include <algorithm>
+
+#include "postgres/standby/feed/wal_records.h"
+
+namespace pgdiode {
+namespace {
+
+// From access/heapam_xlog.h, access/hash_xlog.h, access/brin_xlog.h and access/brin_tuple.h.
+constexpr uint8_t kInsert = 0x00, kUpdate = 0x20, kMultiInsert = 0x50;
+constexpr uint8_t kSplitComplete = 0x60;
+constexpr uint8_t kNewSummary = 0x10, kMovedSummary = 0x20, kChangedSummary = 0x30;
+constexpr uint8_t kPlaceholder = 0x40;
+constexpr uint32_t kMostPagesPerRange = 131072;
+
+constexpr size_t kMostIndexes = 10'000;
+
+}  // namespace
+
+std::optional<OmissionFinder::Omission> OmissionFinder::Note(const WalRecord& record, ByteView bytes) {
+  hashes_ |= record.rmid == kHash;
+  if (record.rmid == kHash && (record.info & RecordHeader::kKindMask) != kSplitComplete) return std::nullopt;
+  ByteReader in(bytes);
+  in.Raw(kRecordHeaderBytes);
+  RecordBlocks named;
+  if (!named.Read(in, major_version_) || named.blocks.empty()) return std::nullopt;
+  if (record.rmid == kHeap || record.rmid == kHeap2) return NoteRows(record, named), std::nullopt;
+  const Moment deleted =
+      record.rmid == kHash ? BeforeSplit(record.xid) : BeforeSummary(record.info & 0x70, named, in.rest());
+  if (deleted.position == 0) return std::nullopt;
+  if (reported_.size() > kMostIndexes) reported_.erase(reported_.begin());
+  Moment& reported = reported_[named.blocks[0].relation];
+  if (deleted <= reported) return std::nullopt;
+  reported = deleted;
+  return Omission{named.blocks[0].relation, deleted};
+}
+
+void OmissionFinder::NoteEnd(uint32_t xid, std::optional<Moment> committed) {
+  const auto open = open_.extract(xid);
+  if (!open || !committed) return;
+  for (const uint32_t slot : open.mapped()) deleted_[slot] = *committed;
+  last_deleted_ = *committed;
+}
+
+void OmissionFinder::NoteRows(const WalRecord& record, const RecordBlocks& named) {
+  const BlockReference& page = named.blocks.back();  // An update names the old row's page last.
+  const uint32_t table = page.relation[2];
+  const uint8_t operation = record.info & 0x70;
+  if (record.rmid == kHeap ? operation == kInsert || operation == kUpdate : operation == kMultiInsert)
+    inserted_[record.xid % inserted_.size()] = {record.xid, table};
+  if (record.rmid == kHeap && Deletes(record.info) && table >= kFirstUserOid)
+    open_[record.xid].insert({table % kTableSlots, SlotOfPage(page.block)});
+}
+
+// The WAL does not name an index's table. But a split follows the insertion of a row there.
+Moment OmissionFinder::BeforeSplit(uint32_t xid) const {
+  const Insertion& last = inserted_[xid % inserted_.size()];
+  return xid != 0 && last.xid == xid ? deleted_[last.table % kTableSlots] : last_deleted_;
+}
+
+// A placeholder is inserted, the range is read, and then the summary takes its place. Any other change only
+// widens a summary. A record with an image of the page does not tell which it is.
+Moment OmissionFinder::BeforeSummary(uint8_t operation, const RecordBlocks& named, ByteView data) {
+  const auto& index = named.blocks[0].relation;
+  ByteReader tuple(named.DataOf(named.blocks[0]));
+  const uint32_t first = ReadNative(tuple);
+  const bool placeholder = tuple.U8() & kPlaceholder;
+  if (operation == kNewSummary && (placeholder || !tuple.ok())) {
+    if (summarizing_.size() > kMostIndexes) summarizing_.erase(summarizing_.begin());
+    ByteReader range(data);
+    summarizing_[index] = {ReadNative(range), std::min(ReadNative(range), kMostPagesPerRange)};
+  }
+  if ((operation != kMovedSummary && operation != kChangedSummary) || !summarizing_.contains(index))
+    return {};
+  const Range range = summarizing_.at(index);
+  if (tuple.ok() && (placeholder || first != range.first)) return {};
+  if (tuple.ok()) summarizing_.erase(index);
+  Moment last = deleted_[SlotOfPage(range.first + range.pages - 1)];
+  for (uint32_t page = 0; page < range.pages; page += kPagesPerSlot)
+    last = std::max(last, deleted_[SlotOfPage(range.first + page)]);
+  return last;
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "postgres/files/record_blocks.h"
+#include "postgres/wal/record_scanner.h"
+
+namespace pgdiode {
+
+// A place in the WAL, and the last transaction that had committed there.
+struct Moment {
+  Lsn position = 0;
+  uint32_t commit = 0;
+  auto operator<=>(const Moment&) const = default;
+};
+
+// Finds the records after which an index lacks rows that an older snapshot has, though its file is the same.
+// The summary of a BRIN range, and the split of a hash bucket, leave out the rows that none of the plant's
+// own readers can see. Both are frequent, so one counts only if rows were deleted or updated: in those pages
+// of any table, or in that hash index's table. It does no I/O.
+class OmissionFinder {
+ public:
+  struct Omission {
+    std::array<uint32_t, 3> index{};  // Its file, as in BlockReference.
+    Moment deleted;
+  };
+
+  explicit OmissionFinder(int major_version) : major_version_(major_version) {}
+
+  // Whether Note() needs that record.
+  bool Heeds(uint8_t rmid, uint8_t info) const {
+    return rmid == kHeap    ? Deletes(info) || hashes_
+           : rmid == kHeap2 ? hashes_
+                            : rmid == kHash || rmid == kBrin;
+  }
+  std::optional<Omission> Note(const WalRecord& record, ByteView bytes);
+  // For a transaction, and for each of its subtransactions.
+  void NoteEnd(uint32_t xid, std::optional<Moment> committed);
+
+ private:
+  static constexpr uint8_t kHeap2 = 9, kHeap = 10, kHash = 12, kBrin = 17;  // From access/rmgrlist.h.
+  // Tables and stretches of pages share slots, which can only make a deletion seem later than it was.
+  static constexpr uint32_t kTableSlots = 1 << 12, kPageSlots = 1 << 16, kPagesPerSlot = 8;
+
+  struct Range {
+    uint32_t first = 0;
+    uint32_t pages = 0;
+  };
+  struct Insertion {
+    uint32_t xid = 0;
+    uint32_t table = 0;  // Its file's number.
+  };
+
+  // From access/heapam_xlog.h: a delete, an update, and one within a page.
+  static bool Deletes(uint8_t info) {
+    const uint8_t operation = info & 0x70;
+    return operation == 0x10 || operation == 0x20 || operation == 0x40;
+  }
+  static uint32_t SlotOfPage(uint32_t page) { return kTableSlots + page / kPagesPerSlot % kPageSlots; }
+
+  void NoteRows(const WalRecord& record, const RecordBlocks& named);
+  Moment BeforeSplit(uint32_t xid) const;
+  Moment BeforeSummary(uint8_t operation, const RecordBlocks& named, ByteView data);
+
+  const int major_version_;
+  bool hashes_ = false;                          // The plant has a hash index.
+  std::array<Insertion, 256> inserted_{};        // The latest of recent transactions, if `hashes_`.
+  std::map<uint32_t, std::set<uint32_t>> open_;  // The slots in which each transaction has deleted.
+  std::vector<Moment> deleted_ = std::vector<Moment>(kTableSlots + kPageSlots);
+  Moment last_deleted_;
+  std::map<std::array<uint32_t, 3>, Range> summarizing_;  // By index.
+  std::map<std::array<uint32_t, 3>, Moment> reported_;    // Only a later deletion is news.
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,42 @@
+// The plant's latest rebuilds, in the order of the WAL. readers/rebuild_guard.h posts each one before replay
+// is sent it, and sessions check themselves against them in stale_snapshots.cc.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+namespace pgdiode {
+
+struct RebuildList {
+  static constexpr uint64_t kEntries = 1 << 15;
+
+  struct Entry {
+    uint64_t after;     // It counts once replay is here.
+    uint32_t latest;    // The last transaction to commit before that.
+    uint32_t must_see;  // A snapshot to which this one has yet to commit is too old.
+    // So is a transaction that began before replay was here, unless its snapshot sees `author`, if any.
+    uint64_t safe_from;
+    uint32_t author;
+    uint32_t database;  // 0 for any.
+    uint32_t relation;  // By OID, or 0 for any.
+    // If this is set, `relation` is the number of an index's file, which changes even under a scan.
+    uint32_t tablespace;
+  };
+
+  void Post(const Entry& entry) {
+    entries[posted % kEntries] = entry;
+    ++posted;
+  }
+  // False if it has been overwritten.
+  bool Read(uint64_t number, Entry& entry) const {
+    entry = entries[number % kEntries];
+    std::atomic_thread_fence(std::memory_order_acquire);
+    return posted < number + kEntries;
+  }
+
+  std::atomic<uint64_t> posted;
+  std::array<Entry, kEntries> entries;
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,146 @@
+// The sessions' side of readers/rebuild_guard.h. A statement fails if its transaction has opened a relation
+// that was rebuilt since its snapshot was taken. PostgreSQL itself says what the snapshot sees, so it does
+// not matter where that came from.
+//
+// PostgreSQL leaves a function by longjmp, so nothing here may need a destructor.
+#include <algorithm>
+
+#include "board.h"
+#include "snapshot_calls.h"
+#include "storage_calls.h"
+
+// PostgreSQL's own, which are the same in versions 14 to 18 but for last arguments that some lack.
+// NOLINTBEGIN(readability-identifier-naming)
+extern "C" {
+using Run = void(void* query, int direction, uint64_t count, bool once);
+[[gnu::weak]] extern bool (*ExecutorCheckPerms_hook)();
+[[gnu::weak]] extern void (*ExecutorStart_hook)(void* query, int flags);
+[[gnu::weak]] extern Run* ExecutorRun_hook;
+[[gnu::weak]] extern void (*object_access_hook)(int access, uint32_t catalog, uint32_t object);
+[[gnu::weak]] extern uint32_t MyDatabaseId;
+[[gnu::weak]] extern int ParallelWorkerNumber;
+[[gnu::weak]] extern bool pgstat_track_counts;
+[[gnu::weak]] void standard_ExecutorStart(void* query, int flags);
+[[gnu::weak]] Run standard_ExecutorRun;
+[[gnu::weak]] bool ActiveSnapshotSet();
+[[gnu::weak]] void* GetActiveSnapshot();
+[[gnu::weak]] bool XidInMVCCSnapshot(uint32_t xid, void* snapshot);
+[[gnu::weak]] uint64_t ReadNextFullTransactionId();
+[[gnu::weak]] uint64_t GetXLogReplayRecPtr(void* timeline);
+[[gnu::weak]] bool LockHeldByMe(const void* tag, int mode, bool or_stronger);
+// The first is the name up to version 15.
+[[gnu::weak]] uint32_t RelidByRelfilenode(uint32_t tablespace, uint32_t number);
+[[gnu::weak]] uint32_t RelidByRelfilenumber(uint32_t tablespace, uint32_t number);
+[[gnu::weak]] uint64_t pg_stat_get_xact_numscans(void* call);
+[[gnu::weak]] uint64_t DirectFunctionCall1Coll(uint64_t (*function)(void*), uint32_t collation,
+                                               uint64_t argument);
+[[gnu::weak]] bool errstart(int level, const char* domain);
+[[gnu::weak]] int errcode(int code);
+[[gnu::weak]] int errmsg_internal(const char* format, ...);
+[[gnu::weak]] int errdetail_internal(const char* format, ...);
+[[gnu::weak]] void errfinish(const char* file, int line, const char* function);
+}
+// NOLINTEND(readability-identifier-naming)
+
+namespace pgdiode {
+namespace {
+
+using Entry = RebuildList::Entry;
+
+bool Sees(uint32_t commit) {
+  // One that seems to be in the future is from before the IDs wrapped around.
+  return !XidInMVCCSnapshot(commit, GetActiveSnapshot()) ||
+         static_cast<int32_t>(commit - static_cast<uint32_t>(ReadNextFullTransactionId())) >= 0;
+}
+
+bool IsTooOld(const Entry& entry) {
+  return !Sees(entry.must_see) ||
+         (began_after < entry.safe_from && (entry.author == 0 || !Sees(entry.author)));
+}
+
+bool HasOpened(uint32_t relation) {
+  constexpr int kAccessShareLock = 1;
+  const struct {  // LOCKTAG, from storage/lock.h.
+    uint32_t database, relation;
+    std::array<uint8_t, 7> zeros{};
+    uint8_t method = 1;
+  } tag{MyDatabaseId, relation};
+  return LockHeldByMe(&tag, kAccessShareLock, false);
+}
+
+// The planner opens every index of a table. The count may include the session's last few transactions.
+bool HasScanned(const Entry& entry) {
+  const uint32_t index = (&RelidByRelfilenode != nullptr ? RelidByRelfilenode : RelidByRelfilenumber)(
+      entry.tablespace, entry.relation);
+  return HasOpened(index) &&
+         (!pgstat_track_counts || DirectFunctionCall1Coll(pg_stat_get_xact_numscans, 0, index) > 0);
+}
+
+void Fail() {
+  constexpr int kError = 21;
+  constexpr int kSerializationFailure = 4 | 1 << 24;  // SQLSTATE 40001
+  errstart(kError, nullptr);
+  errcode(kSerializationFailure);
+  errmsg_internal("canceling statement due to conflict with recovery");
+  errdetail_internal("The plant has rebuilt a table or an index that this transaction uses, since it began.");
+  errfinish("stale_snapshots.cc", __LINE__, __func__);
+}
+
+// `uses` says whether the transaction has a use for an entry's relation.
+void Check(bool (*uses)(const Entry&)) {
+  const StandbyBoard* board = BoardOfMirror();
+  if (board == nullptr || board->rebuilds.posted == 0) return;
+  if ((began_after == kNoReader && ParallelWorkerNumber < 0) || !ActiveSnapshotSet()) return;
+  const uint64_t replayed = GetXLogReplayRecPtr(nullptr);
+  for (uint64_t number = board->rebuilds.posted; number > 0; --number) {
+    Entry entry;
+    if (!board->rebuilds.Read(number - 1, entry)) return Fail();
+    if (entry.after > replayed) continue;
+    if (entry.after <= began_after && Sees(entry.latest)) return;
+    if ((entry.database == 0 || entry.database == MyDatabaseId) && IsTooOld(entry) &&
+        (entry.relation == 0 || uses(entry)))
+      return Fail();
+  }
+}
+
+void CheckFiles() {
+  Check([](const Entry& entry) { return entry.tablespace == 0 && HasOpened(entry.relation); });
+}
+
+// Only then has a stored plan locked its indexes. A later rebuild into a new file cannot reach it.
+void StartQuery(void* query, int flags) {
+  standard_ExecutorStart(query, flags);
+  CheckFiles();
+}
+
+// It is all that COPY calls.
+bool CheckRights() { return CheckFiles(), true; }
+
+void RunQuery(void* query, int direction, uint64_t count, bool once) {
+  standard_ExecutorRun(query, direction, count, once);
+  Check([](const Entry& entry) { return entry.tablespace != 0 && HasScanned(entry); });
+}
+
+// A client can read a large object with no query.
+void BeforeAccess(int access, uint32_t /*catalog*/, uint32_t object) {
+  constexpr int kExecutesFunction = 4;
+  // From catalog/pg_proc.dat: lo_open, loread, lo_lseek, lo_lseek64, and two of lo_get.
+  constexpr std::array<uint32_t, 6> kReadLargeObjects = {952, 954, 956, 3170, 3458, 3459};
+  if (access == kExecutesFunction && std::ranges::count(kReadLargeObjects, object) > 0)
+    Check([](const Entry&) { return false; });
+}
+
+// No extension is loaded yet, so each will call these from its own hooks.
+[[gnu::constructor]] void InstallHooks() {
+  if (&ExecutorRun_hook == nullptr) return;
+  ExecutorCheckPerms_hook = CheckRights;
+  ExecutorStart_hook = StartQuery;
+  ExecutorRun_hook = RunQuery;
+  object_access_hook = BeforeAccess;
+}
+
+}  // namespace
+
+void NoteTransactionMayBegin() { began_after = GetXLogReplayRecPtr(nullptr); }
+
+}  // namespace pgdiode
