@@ -31,7 +31,6 @@ struct RecordBlocks {
 
   // Takes `in` from the end of the record's header to its main data. False if the record is malformed.
   [[gnu::flatten]] bool Read(ByteReader& in, int major_version) {
-    constexpr uint8_t kShortData = 255, kLongData = 254, kOrigin = 253, kTopLevelXid = 252;
     size_t block_bytes = 0;
     size_t main_bytes = 0;
     while (in.rest().size() > block_bytes) {
@@ -63,6 +62,8 @@ struct RecordBlocks {
   uint16_t origin = 0;  // Of logical replication.
 
  private:
+  static constexpr uint8_t kShortData = 255, kLongData = 254, kOrigin = 253, kTopLevelXid = 252;
+
   void ReadBlock(ByteReader& in, uint8_t id, int major_version, size_t& block_bytes) {
     constexpr uint8_t kImageHasHole = 0x01;
     BlockReference& block = blocks.emplace_back();

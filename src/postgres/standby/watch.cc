@@ -133,6 +133,9 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   if (const auto warning = audit_ ? audits_.warning() : shedder_.warning())
     status_.warnings.push_back(*warning);
   if (const auto warning = lock_room_.warning()) status_.warnings.push_back(*warning);
+  if (stranded_lock_.warning()) status_.warnings.push_back(*stranded_lock_.warning());
+  if (after_audits_)
+    status_.warnings.push_back("the standby restarts once no transaction is open: " + after_audits_->reason);
   if (const auto warning = buffer_room_.warning()) status_.warnings.push_back(*warning);
   if (syncing_.Over(5s))
     status_.warnings.emplace_back("replay waits for the disk to sync the mirror's WAL: check that disk");
@@ -234,7 +237,11 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   TRY(catalog_locks_.Tend(*session_, replayed));
   admitted_ |= orders.admit_at && (replayed >= *orders.admit_at || progress.IsOverAt(replayed));
   if (admitted_) TRY(rebuilds_.Tend(*session_, replayed));
+  audits_.WantDrained(after_audits_.has_value());
   if (audit_ && admitted_) TRY(audits_.Tend(*session_, replayed, feed_.end().lsn, sample.activity));
+  if (!restart_ && audits_.drained()) restart_ = after_audits_;
+  TRY(stranded_lock_.Tend(*session_, sample.activity == StallDetector::Activity::kWaitingForWal &&
+                                         progress.awaited.empty() && !audits_.busy() && !rebuilds_.busy()));
   paused_.Set(row[3] == "t");
   if (row[3] == "t") TRY(HandlePause());
 
@@ -325,17 +332,18 @@ Result<> Watch::CheckInventory(const std::shared_ptr<const Inventory>& inventory
 
 Result<> Watch::CheckLibraries(const Inventory& inventory) {
   const std::set<std::string> wanted = inventory.LibrariesToPreload();
+  after_audits_.reset();
   std::erase_if(preloaded_.unloadable, [&](const std::string& library) { return !wanted.contains(library); });
   for (const std::string& library : wanted) {
     if (preloaded_.loaded.contains(library)) continue;
     const bool installed =
         !TRY(session_->Query("SELECT FROM pg_available_extensions() WHERE name = $1", {library})).empty();
-    if (!installed) {
-      absent_.insert(library);
-      preloaded_.unloadable.insert(library);
-    } else if (absent_.contains(library) || !preloaded_.unloadable.contains(library)) {
-      restart_ = {.reason = "the plant now preloads " + library};
-    }
+    if (installed && !absent_.contains(library) && preloaded_.unloadable.contains(library)) continue;
+    // A database that has its extension is refused until then.
+    absent_.insert(library);
+    preloaded_.unloadable.insert(library);
+    if (installed)
+      (audit_ && gate_.open() ? after_audits_ : restart_) = {.reason = "the plant now preloads " + library};
   }
   return {};
 }

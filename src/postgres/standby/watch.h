@@ -19,6 +19,7 @@
 #include "postgres/standby/readers/lock_room.h"
 #include "postgres/standby/readers/rebuild_guard.h"
 #include "postgres/standby/readers/shedder.h"
+#include "postgres/standby/readers/stranded_lock.h"
 #include "postgres/standby/standby.h"
 #include "postgres/standby/storage/storage.h"
 
@@ -94,7 +95,7 @@ class Watch {
   const std::stop_token stop_;
   Limits limits_;
   Libraries preloaded_;
-  std::set<std::string> absent_;  // Unloadable libraries whose extension was seen not to be installed.
+  std::set<std::string> absent_;  // Unloadable libraries that no start has tried.
   const bool audit_;
   const bool has_port_;
   Gate gate_;
@@ -105,6 +106,7 @@ class Watch {
   RebuildGuard rebuilds_;
   Shedder shedder_;
   LockRoom lock_room_;
+  StrandedLock stranded_lock_;
   BufferRoom buffer_room_{storage_.board()};
   Lookout lookout_;
   StallDetector stalls_;
@@ -139,6 +141,7 @@ class Watch {
   Spell syncing_;
   Instant last_advance_;
   std::optional<Restart> restart_;
+  std::optional<Restart> after_audits_;
   StandbyStatus status_;
 };
 

@@ -5,11 +5,13 @@ import pytest
 from story import commit, wait_for_cause, wait_for_row
 from verdict import open_bug, promise
 
-BUG = open_bug("a lock whose commit does not come keeps its table from all readers, with no warning")
+from lab import wait_for
+
+BUG = open_bug("a lock whose commit does not come keeps its table from all readers")
 
 
 @pytest.mark.parametrize("finished", [pytest.param(False, marks=BUG), True])
-def test_a_stale_mirror_answers_or_names_the_lock(start_lab, finished):
+def test_a_stale_mirror_answers(start_lab, finished):
     h = start_lab(receivers=1, audit_mirrors=1).historian
     h.primary.sql("CREATE TABLE meters AS SELECT 1 AS id")
     with h.primary.connect() as migration:
@@ -23,6 +25,7 @@ def test_a_stale_mirror_answers_or_names_the_lock(start_lab, finished):
         migration.execute("COMMIT")
 
     silent = []
+    oid = h.primary.value("SELECT 'meters'::regclass::oid")
     for mirror in h.mirrors:
         wait_for_cause(mirror, "stale", "silence")
         with mirror.connect() as session:
@@ -30,7 +33,6 @@ def test_a_stale_mirror_answers_or_names_the_lock(start_lab, finished):
             try:
                 assert session.execute("SELECT id FROM meters").fetchall() == [(1,)]
             except psycopg.errors.QueryCanceled:
-                status = mirror.status()
-                if status["open"] and not status["warnings"]:
-                    silent.append(mirror.name)
-    promise(not silent, f"these are open, warn of nothing, and gave no answer in 10 s: {silent}")
+                wait_for(lambda: f"locked relation {oid} " in str(mirror.status()["warnings"]), "a warning")
+                silent.append(mirror.name)
+    promise(not silent, f"these name the lock, but gave no answer in 10 s: {silent}")

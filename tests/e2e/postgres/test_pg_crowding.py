@@ -1,8 +1,10 @@
 """Readers that stand in replay's way, or take the room that it needs."""
 
 import contextlib
+import ctypes
 import os
 import signal
+import threading
 
 import psycopg
 import pytest
@@ -74,6 +76,25 @@ def test_a_session_that_heeds_no_signal_costs_a_restart_and_no_more(start_lab):
     with contextlib.closing(mirror.connect(dbname="spare2")) as session:
         os.kill(session.info.backend_pid, signal.SIGSTOP)
         mirror.wait_for_lsn(drop_databases(h), timeout=20)
+    assert_mirrored(h)
+
+
+def test_so_does_one_that_a_debugger_holds(start_lab):
+    h = start_lab(with_spare_databases).historian
+    mirror = h.mirrors[0]
+    with contextlib.closing(mirror.connect(dbname="spare2")) as session:
+        pid = session.info.backend_pid
+        attach = 16  # PTRACE_ATTACH
+        if ctypes.CDLL(None).ptrace(attach, pid, None, None) != 0:
+            pytest.skip("this machine allows no debugger")
+
+        def reap():  # Its parent hears of its end only after we have.
+            while os.WIFSTOPPED(os.waitpid(pid, 0)[1]):
+                pass
+
+        threading.Thread(target=reap, daemon=True).start()
+        mirror.wait_for_lsn(drop_databases(h), timeout=20)
+    assert "restarting the standby" in mirror.log()
     assert_mirrored(h)
 
 

@@ -348,7 +348,7 @@ Result<> Gate::EndOtherSessions(Connection& session) {
     }
     const Result<std::set<pid_t>> alive = listed ? ServerProcesses(directory_.path()) : listed;
     if (!alive) {
-      for (const pid_t pid : refused) kill(pid, SIGTERM);
+      for (const pid_t pid : refused) EndSession(pid);
       return Fail(alive.error());
     }
     std::erase_if(suspects, [&](pid_t pid) { return !alive->contains(pid); });
@@ -365,7 +365,7 @@ Result<> Gate::EndOtherSessions(Connection& session) {
       if ((refused.contains(pid) || Now() > began + kLoginPatience) && told.insert(pid).second) {
         spdlog::info("ending the standby's session in process {}, {}", pid,
                      refused.contains(pid) ? "whose rights may have changed" : "which is slow to log in");
-        kill(pid, SIGTERM);
+        EndSession(pid);
       }
     }
   }

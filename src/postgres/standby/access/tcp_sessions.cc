@@ -23,10 +23,15 @@ bool HasTcpSocket(pid_t pid) {
 
 }  // namespace
 
+void EndSession(pid_t pid) {
+  kill(pid, SIGTERM);
+  kill(pid, SIGCONT);
+}
+
 Result<> EndTcpSessions(const Path& pgdata, pid_t postmaster, Duration patience) {
   std::set<pid_t> readers = TRY(ServerProcesses(pgdata));
   std::erase_if(readers, [&](pid_t pid) { return pid == postmaster || !HasTcpSocket(pid); });
-  for (const pid_t pid : readers) kill(pid, SIGTERM);
+  for (const pid_t pid : readers) EndSession(pid);
   for (const Instant deadline = Now() + patience;; Sleep(1ms, {})) {
     std::erase_if(readers, [&](pid_t pid) { return !IsServerProcess(pid, pgdata); });
     if (readers.empty()) return {};

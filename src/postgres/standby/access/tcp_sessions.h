@@ -8,4 +8,7 @@ namespace pgdiode {
 // TCP connection. Fails unless all are gone in time.
 Result<> EndTcpSessions(const Path& pgdata, pid_t postmaster, Duration patience);
 
+// Tells it to end, even if a signal has stopped it.
+void EndSession(pid_t pid);
+
 }  // namespace pgdiode

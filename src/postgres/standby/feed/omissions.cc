@@ -31,7 +31,7 @@ std::optional<OmissionFinder::Omission> OmissionFinder::Note(const WalRecord& re
   if (deleted.position == 0) return std::nullopt;
   if (reported_.size() > kMostIndexes) reported_.erase(reported_.begin());
   Moment& reported = reported_[named.blocks[0].relation];
-  if (deleted <= reported) return std::nullopt;
+  if (deleted.position <= reported.position) return std::nullopt;
   reported = deleted;
   return Omission{named.blocks[0].relation, deleted};
 }
@@ -41,6 +41,12 @@ void OmissionFinder::NoteEnd(uint32_t xid, std::optional<Moment> committed) {
   if (!open || !committed) return;
   for (const uint32_t slot : open.mapped()) deleted_[slot] = *committed;
   last_deleted_ = *committed;
+}
+
+void OmissionFinder::NoteAnyCommitted(Moment committed) {
+  for (const auto& open : open_) {
+    for (const uint32_t slot : open.second) deleted_[slot] = last_deleted_ = committed;
+  }
 }
 
 void OmissionFinder::NoteRows(const WalRecord& record, const RecordBlocks& named) {

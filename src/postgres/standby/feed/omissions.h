@@ -15,7 +15,7 @@ namespace pgdiode {
 struct Moment {
   Lsn position = 0;
   uint32_t commit = 0;
-  auto operator<=>(const Moment&) const = default;
+  bool operator<(const Moment& other) const { return position < other.position; }
 };
 
 // Finds the records after which an index lacks rows that an older snapshot has, though its file is the same.
@@ -40,6 +40,8 @@ class OmissionFinder {
   std::optional<Omission> Note(const WalRecord& record, ByteView bytes);
   // For a transaction, and for each of its subtransactions.
   void NoteEnd(uint32_t xid, std::optional<Moment> committed);
+  // For a commit whose subtransactions are not known.
+  void NoteAnyCommitted(Moment committed);
 
  private:
   static constexpr uint8_t kHeap2 = 9, kHeap = 10, kHash = 12, kBrin = 17;  // From access/rmgrlist.h.

@@ -72,7 +72,7 @@ std::optional<Rebuild> RebuildFinder::Note(const WalRecord& record, ByteView byt
   if (record.end <= seen_)
     return found_.contains(record.end) ? std::optional(found_.at(record.end)) : std::nullopt;
   seen_ = record.end;
-  const std::optional<Rebuild> rebuild = Find(record, bytes, after);
+  std::optional<Rebuild> rebuild = Find(record, bytes, after);
   if (rebuild) found_[record.end] = *rebuild;
   if (found_.size() > kMostRemembered) found_.erase(found_.begin());
   return rebuild;
@@ -119,6 +119,7 @@ std::optional<Rebuild> RebuildFinder::FindAtEnd(const WalRecord& record, ByteVie
   const uint32_t before = std::exchange(latest_, at.commit);
   if (end) return end->invalidations.empty() ? std::nullopt : Judge(deeds, *end, {after, before}, at);
   // It was too long to read, so any file of any subtransaction may be its own.
+  omissions_.NoteAnyCommitted(at);
   if (deeds.files.empty() &&
       std::ranges::all_of(open_, [](const auto& open) { return open.second.files.empty(); }))
     return std::nullopt;

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <csignal>
+
+#include "postgres/standby/process/process.h"
 #include "postgres/standby/readers/replay_wait.h"
 
 namespace pgdiode {
@@ -65,19 +68,21 @@ Result<> AuditGuard::Tend(Connection& session, Lsn replayed, Lsn at_hand, Activi
   KeepNewcomersWaiting(board_, turns_);
   const bool on_their_way = replayed < seen.locks_until || (seen.held && seen.held->after <= seen.cleared);
   const bool locking = turns_.finishing() && (on_their_way || TRY(ReplayHoldsLock(session)));
-  const Rows rows =
-      due || waiting || in_turn ? TRY(session.Query(kFirstTransaction, {waiting ? "t" : "f"})) : Rows();
+  const Rows rows = due || waiting || in_turn || drain_
+                        ? TRY(session.Query(kFirstTransaction, {waiting ? "t" : "f"}))
+                        : Rows();
   const bool running = !rows.empty() && rows[0][3] == "f";
   turns_.Observe(
       {.replayed = replayed,
-       .at_hand = at_hand,
-       .held_up = due || waiting,
-       .idle = activity == Activity::kWaitingForWal && !seen.held && !on_their_way,
+       .at_hand = drain_ ? UINT64_MAX : at_hand,
+       .held_up = due || waiting || drain_,
+       .idle = activity == Activity::kWaitingForWal && !seen.held && !on_their_way && !drain_,
        .locking = locking,
        .oldest = running ? std::optional<Duration>(TRY(ParseInteger(rows[0][4])) * 1ms) : std::nullopt},
       Now());
   KeepNewcomersWaiting(board_, turns_);
 
+  drained_ = rows.empty() && in_turn && turns_.locks_may_pass();
   Lsn cleared = 0;
   if (rows.empty()) {
     if (in_turn && turns_.locks_may_pass()) cleared = replayed + kClearedBytes;
@@ -92,6 +97,7 @@ Result<> AuditGuard::Tend(Connection& session, Lsn replayed, Lsn at_hand, Activi
   });
   if (!in_turn && turns_.locks_may_pass()) wake_.Notify();
 
+  if (still && waiting) TRY(WakeStoppedReaders(session));
   held_up_.Set(still && running && (due || waiting));
   newcomers_wait_.Set(turns_.newcomers_wait());
   deadlocked_.Set(still && waiting && !rows.empty() && !running);
@@ -111,6 +117,21 @@ Result<> AuditGuard::Tend(Connection& session, Lsn replayed, Lsn at_hand, Activi
                  rows[0][0]);
     deadlocked_.Set(false);
     TRY(session.Query("SELECT pg_terminate_backend($1)", {rows[0][0]}));
+  }
+  return {};
+}
+
+// Replay can wait for a session that has no transaction, as when a database is dropped. No one would look
+// there.
+Result<> AuditGuard::WakeStoppedReaders(Connection& session) {
+  if (Now() < next_wake_) return {};
+  next_wake_ = Now() + 1s;
+  for (const Row& row :
+       TRY(session.Query("SELECT pid FROM pg_stat_get_activity(NULL) WHERE client_addr IS NOT NULL"))) {
+    const auto pid = static_cast<pid_t>(TRY(ParseInteger(row[0])));
+    if (!IsStopped(pid)) continue;
+    spdlog::warn("resuming the stopped session in process {}: replay may be waiting for it", pid);
+    kill(pid, SIGCONT);
   }
   return {};
 }

@@ -30,6 +30,11 @@ class AuditGuard {
   // Call often, from the moment that readers may be admitted. `at_hand` is the end of the mirror's WAL.
   Result<> Tend(Connection& session, Lsn replayed, Lsn at_hand, StallDetector::Activity activity);
 
+  // While this is set, it takes turns though replay has no need, until drained().
+  void WantDrained(bool wanted) { drain_ = wanted; }
+  // Whether the last Tend() found no transaction open, and none can begin for a moment.
+  bool drained() const { return drained_; }
+
   // Whether the next Tend() should come soon.
   bool busy() const { return turns_.newcomers_wait() || shared_.Get().held.has_value(); }
   // Names the transaction that has long kept replay waiting, if one has.
@@ -44,14 +49,18 @@ class AuditGuard {
     Lsn locks_until = 0;  // The end of the last one that was.
   };
 
+  Result<> WakeStoppedReaders(Connection& session);
   Result<bool> IsQueueBehindReplay(Connection& session, const LockedRelations& next);
 
   StandbyBoard& board_;
   Signal& wake_;
   Guarded<Shared> shared_;
   Turns turns_;
+  bool drain_ = false;
+  bool drained_ = false;
   Lsn replayed_ = 0;
   Instant next_look_at_queue_;
+  Instant next_wake_;
   Spell held_up_;
   Spell newcomers_wait_;
   Spell deadlocked_;

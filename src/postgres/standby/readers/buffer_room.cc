@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/thread.h"
+#include "postgres/standby/access/tcp_sessions.h"
 
 namespace pgdiode {
 namespace {
@@ -42,7 +43,7 @@ Result<> BufferRoom::Tend(Connection& session) {
   if (largest.second == 0) return {};
   spdlog::warn("ending the session in process {}: readers have pinned most buffers, and replay needs some",
                largest.second);
-  kill(largest.second, SIGTERM);
+  EndSession(largest.second);
   ended_ = largest.second;
   ended_at_ = Now();
   return {};

@@ -2,8 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <csignal>
-
+#include "postgres/standby/access/tcp_sessions.h"
 #include "postgres/standby/process/process.h"
 
 namespace pgdiode {
@@ -40,7 +39,7 @@ namespace {
 void End(const std::vector<pid_t>& pids, std::string_view what) {
   for (const pid_t pid : pids) {
     spdlog::warn("ending the {} in process {}: it and replay may wait for each other", what, pid);
-    kill(pid, SIGTERM);
+    EndSession(pid);
   }
 }
 

@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "postgres/standby/access/tcp_sessions.h"
+
 namespace pgdiode {
 namespace {
 
@@ -83,7 +85,7 @@ Result<bool> LockRoom::Shed(Connection& session, uint64_t locks) {
     spdlog::warn("ending the session in process {}: it holds {} locks, and replay needs room", row[0],
                  row[1]);
     pids.push_back(static_cast<pid_t>(TRY(ParseInteger(row[0]))));
-    kill(pids.back(), SIGTERM);
+    EndSession(pids.back());
     warn_until_ = Now() + 1min;
   }
   // Until they are gone, another look would pick others as well.
