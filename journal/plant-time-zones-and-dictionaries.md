@@ -37,3 +37,13 @@ The library is carried in our program and loaded from memory, so no mount's `noe
   slim files several sound zones, such as Europe/Tallinn, were withheld until the mirror's parser did the same.
 - That a nameless error in `pg_file_settings` voids a reload. A setting that needs a restart gives one too, and the standby restarted every second.
 - `include_if_exists` for a lost `plant.conf` would let the reload pass, and silently drop the plant's settings. The file is written again instead.
+
+## What a sender on another machine cannot know
+
+| Two plants | Why they look the same |
+|---|---|
+| One has added a word to `english.stop` | SQL says only what a dictionary makes of a given word. Whichever words the sender tries, the added one may be another. Vacuum and the WAL show nothing until a row holds it |
+| One was started with `-c app.x=1` | No view lists a custom setting, and `pg_show_all_file_settings()` has only the files. The same holds for whichever names are tried |
+
+A mirror that refused what it cannot compare would refuse all text search, or every NULL from `current_setting(name, true)`, on each such plant,
+and nothing on the plant could cure that. It does refuse the latter [where a grant is the cure](bugs/text-search-schema-stopped-the-monitor.md).

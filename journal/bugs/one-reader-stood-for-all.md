@@ -10,6 +10,9 @@ The query is only prepared, which takes the snapshot that a standby may refuse, 
 
 A role of the mirror's own was weighed. It would need a change on the plant, and would not meet the readers' settings.
 
-**Left.** The login itself is still the reader's. A login trigger that refuses every local connection fails all probes.
+A login trigger that refuses local connections failed every probe, and no probe can come from a reader's address. So a refusal by a function
+is only a warning if the database's functions ask how a client has connected. A trigger that writes, or that does not ask, still halts the mirror.
 
-**Tests.** `test_the_mirror_runs_no_statement_under_a_readers_name`, and three in `tests/e2e/bugs`.
+**Left.** The login itself is still the reader's.
+
+**Tests.** `test_the_mirror_runs_no_statement_under_a_readers_name`, and five in `tests/e2e/bugs`.

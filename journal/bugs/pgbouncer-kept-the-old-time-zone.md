@@ -12,7 +12,10 @@ are not the mirror's own. It keeps no state, so it does not matter which mirror 
 database a login and four lines of log a second. An unconditional `RECONNECT` would be simpler, but it aborts the login in progress.
 
 **Open.** A session that begins between the mirror's change and the next check, a second or two, keeps the old values while it lasts.
-`connect_query` cannot help, since it runs before PgBouncer's SET. Closing this needs a change to PgBouncer.
+`connect_query` cannot help, since it runs before PgBouncer's SET. Nor can the mirror. Take a client that names no zone, and one that asks for the old
+one as it connects, as JDBC does. For both, PgBouncer logs in alike and sends the same `SET TimeZone`, and the two need different answers.
+A mirror that did not report `TimeZone` would get no SET, and so would ignore the second client's wish. Closing this needs a change to PgBouncer.
+A client that names its zone and `DateStyle` is not affected.
 
 **Tests.** `test_pgbouncer_follows_the_plants_settings_and_ends_no_session`, `tests/e2e/bugs/test_told_state.py`. Expected to fail:
 `test_the_first_session_through_pgbouncer_after_a_change_has_the_new_time_zone`.

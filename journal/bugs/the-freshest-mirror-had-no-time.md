@@ -6,6 +6,8 @@
 
 **Fix.** A mirror that has replayed all it holds, and no commit, gives the time of its last frame. Going by the log alone was rejected, since that would favour the abandoned side of a fork.
 
-**Still open.** `pg_last_xact_replay_timestamp()` is null in that state, as on any standby.
+`pg_last_xact_replay_timestamp()` was null in that state too, as on any standby. The mirror now notes the time and its position in `pgdata/pgdiode/last-commit`
+when commits cease or the standby stops, and its library gives that time until a commit is replayed. The last frame's time would not do, since it can be later than the data.
+A mirror that was built meanwhile, or lost the note in a power cut, still gives null.
 
-**Cost.** None. **Test.** `test_the_ordinary_port_leads_to_the_freshest_mirror`.
+**Cost.** None. **Tests.** `test_restart_while_the_plant_is_down.py`.

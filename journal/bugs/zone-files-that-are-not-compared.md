@@ -1,9 +1,20 @@
-# Some files of time zones are not compared
+# Some files of time zones were not compared
 
-**Open.** **Found by** a model-run test of clients. With another `timezonesets/Default`, or without `EST5EDT`, a `live` mirror was an hour out.
+**Found by** a model-run test of clients, and by reading the manual's exceptions. With another `timezonesets/Default`, or without `EST5EDT`, a `live`
+mirror was an hour out. A zone that differed only before 1970 passed, and `pg_timezone_names` left out those that differed.
 
-**Cause.** Nothing reads `timezonesets`. PostgreSQL takes the name of a zone that it cannot open for a POSIX rule, so withholding the file gives no error.
+**Cause.** Nothing read `timezonesets`. PostgreSQL takes the name of a zone that it cannot open for a POSIX rule, and skips it in a listing, so withholding a file gave no error.
 
-**Not tried.** Comparing `pg_timezone_abbrevs`, and writing the plant's rules even where this machine has no such file.
+**Fix.**
+- The sender asks what each abbreviation means at 92 instants, and the mirror writes each set anew. SQL does not show which zone an abbreviation follows, so such a line is kept if it gives the same offsets, and is otherwise an error.
+- The library raises the error itself when a withheld zone is opened. It adds to the directory's listing the zones that only the plant has and that could pass for a rule.
+- `pg_timezone_names` is an error unless every zone of the plant's is served. `localtime` differs between most machines, so it now crosses.
+- Digests cover 1840 to 2100. A made file goes on by the footer that fits its rules: it used to take this machine's, which for `localtime` was another zone's.
 
-**Test.** `test_zone_files.py`, which is expected to fail.
+**Cost.** 2,700 bytes of inventory, and up to 3,500 for `localtime`. A round of all zones takes the plant 1.3 s for 0.67. One grid of 24 days over all those years took 3.0 s, so the outer years are coarser.
+Tools that list zones fail while the two releases of `tzdata` differ.
+
+**Open.** An update of the plant's zones is seen within 100 s. No catalog or function shows that a file has changed, short of asking for every zone,
+which every 5 s would take a quarter of a core. The plant's own older sessions keep the old rules for as long as they last.
+
+**Tests.** `test_zone_files.py`, `abbreviations_test.cc`. Expected to fail: `test_an_update_of_the_plants_zones_is_known_within_seconds`.

@@ -30,8 +30,8 @@ const Json& Facts() {
         "In the inventory, the server-wide settings that belong to a session and that every role may read, "
         "custom "
         "ones too, and the restricted ones of extensions that mirrors preload",
-        "The rules of the time zones that settings name, and digests of other zones and of dictionaries' "
-        "files",
+        "The rules of the time zones that settings name and of the machine's own, the zones' abbreviations, "
+        "and digests of other zones and of dictionaries' files",
         "Commit times, logical decoding messages, restore points, and timelines' history files"}},
       {"not_in_the_log",
        {"The rows of unlogged and temporary tables, though their definitions and statistics cross",

@@ -7,6 +7,7 @@ namespace pgdiode {
 namespace {
 
 constexpr auto kRefreshInterval = 5s;
+constexpr size_t kMostDatabasesKept = 5;  // Each takes two of the plant's connections.
 
 std::string SlotWarning(const std::string& name, const SlotState& slot, uint64_t limit_bytes) {
   if (!slot.restart_lsn) {
@@ -72,23 +73,48 @@ Result<PlantHealth> PlantMonitor::Poll(const std::function<void()>& meanwhile) {
         "reload",
         limit->bytes >> 20);
   }
+  if (health.warning.empty()) health.warning = survey_.warning();
   if (const auto kept = KeepOldRows(); !kept && health.warning.empty())
     health.warning = "cannot keep old rows for the mirrors' queries: " + kept.error().message;
   return health;
 }
 
+// A snapshot keeps rows only in its own database.
+Result<> PlantMonitor::KeepOldRows() {
+  if (config_.keep_old_rows == 0s) return {};
+  const Rows databases = TRY(QueryInPieces(sql_, R"(
+      SELECT oid, datname, datname = current_database(), datconnlimit = -1 FROM pg_database
+      WHERE datname = current_database() OR datallowconn AND NOT datistemplate ORDER BY 3 DESC, 1)",
+                                           4));
+  const std::set<int64_t> locked = TRY(LockedDatabases(sql_));
+  std::map<int64_t, Sleepers> known = std::exchange(sleepers_, {});
+  Result<> outcome;
+  for (const Row& row : databases) {
+    const int64_t oid = TRY(ParseInteger(row.at(0)));
+    // Whoever has locked a database is waiting for its sessions to leave.
+    if (row.at(2) != "t" && (!survey_.HasEntered(oid) || locked.contains(oid))) continue;
+    if (row[2] != "t" && (row.at(3) != "t" || sleepers_.size() == kMostDatabasesKept)) {
+      outcome = Fail(fmt::format("database {} has a connection limit, or is not among the first {}", row[1],
+                                 kMostDatabasesKept));
+    } else if (Result<> added = AddSleeper(sleepers_[oid] = std::move(known[oid]), row[1]); !added) {
+      outcome = std::move(added);
+    }
+  }
+  return outcome;
+}
+
 // Two sleeping queries overlap, so that one of them is always old enough. Each ends by itself, whatever
 // becomes of the sender, which feedback on the slot would not.
-Result<> PlantMonitor::KeepOldRows() {
-  if (config_.keep_old_rows == 0s || Now() < sleeper_due_) return {};
-  if (sleepers_.size() == 2) sleepers_.pop_front();
-  ConnectOptions options = PlantSessionBeside(sql_);
+Result<> PlantMonitor::AddSleeper(Sleepers& sleepers, const std::string& database) {
+  if (Now() < sleepers.due) return {};
+  if (sleepers.sessions.size() == 2) sleepers.sessions.pop_front();
+  ConnectOptions options = VisitBeside(sql_, database);
   options.settings["statement_timeout"] = "0";
   options.settings["client_connection_check_interval"] = "200ms";  // It ends when we hang up.
   Connection sleeper = TRY(Connection::Open(config_.conninfo, options, stop_));
   TRY(sleeper.Send(fmt::format("SELECT pg_sleep({})", Seconds(2 * (config_.keep_old_rows + 1s)))));
-  sleepers_.push_back(std::move(sleeper));
-  sleeper_due_ = Now() + config_.keep_old_rows;
+  sleepers.sessions.push_back(std::move(sleeper));
+  sleepers.due = Now() + config_.keep_old_rows;
   return {};
 }
 

@@ -39,7 +39,13 @@ class PlantMonitor {
  private:
   PlantMonitor(PrimaryConfig config, std::stop_token stop, Connection sql, std::shared_ptr<SlotGuard> guard);
 
+  struct Sleepers {
+    std::deque<Connection> sessions;  // Each holds a snapshot. The oldest comes first.
+    Instant due;
+  };
+
   Result<> KeepOldRows();
+  Result<> AddSleeper(Sleepers& sleepers, const std::string& database);
 
   PrimaryConfig config_;
   std::stop_token stop_;
@@ -48,8 +54,7 @@ class PlantMonitor {
   Instant refresh_due_;
   PlantSurvey survey_;
   std::optional<Inventory> inventory_;
-  std::deque<Connection> sleepers_;  // Each holds a snapshot. The oldest comes first.
-  Instant sleeper_due_;
+  std::map<int64_t, Sleepers> sleepers_;  // By their database's OID.
 };
 
 }  // namespace pgdiode

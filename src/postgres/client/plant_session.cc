@@ -17,6 +17,12 @@ Result<Connection> OpenPlantSession(const std::string& conninfo, ConnectOptions 
   if (ordinary || Now() - began >= options.timeout) return ordinary;
   options.keywords["replication"] = "database";
   Result<Connection> walsender = Connection::Open(conninfo, options, stop);
+  if (!walsender && ordinary.error().message.find("permission denied for schema") != std::string::npos) {
+    ordinary.error().hint =
+        "PostgreSQL lets a role log in only if it may use the schema of the default_text_search_config that "
+        "is "
+        "set for the database. There, GRANT USAGE ON SCHEMA to the sender's role";
+  }
   if (!walsender) return ordinary;
   if (need == Need::kOptional &&
       TRY(walsender->QueryValue(

@@ -22,6 +22,8 @@ constexpr const char* kStamp = R"(
     SELECT pg_has_role('pg_read_all_settings', 'USAGE') AND pg_has_role($1, 'MEMBER')
            AND has_function_privilege('pg_show_all_file_settings()', 'EXECUTE'),
            quote_ident(session_user), quote_ident(current_database()),
+           (SELECT count(*) FROM pg_namespace WHERE NOT has_schema_privilege(oid, 'USAGE')
+            AND starts_with(current_setting('default_text_search_config'), quote_ident(nspname) || '.')),
            extract(epoch FROM pg_conf_load_time()), extract(epoch FROM pg_postmaster_start_time()))";
 
 // All that the files may set, as written.
@@ -52,21 +54,18 @@ Result<std::string> Show(Connection& replication, const std::string& name) {
   return replication.QueryValue("SHOW \"" + quoted + "\"");
 }
 
-// The server checks each value as it would for the caller, and so looks up the schema of a text search
-// configuration.
-Result<Rows> ReadFiles(Connection sql) {
+// Why pg_show_all_file_settings() is denied to a role that may run it: the server checks each value as it
+// would for the caller, and so looks up the schema of a text search configuration.
+Result<std::string> WarnOfUnlisted(Connection& sql) {
   const Row us = TRY(OnlyRow(TRY(sql.Query(R"(
       SELECT quote_ident(session_user), quote_ident(current_database()),
              coalesce(substring(current_setting('default_text_search_config') FROM '^(.+)[.]'), '...'))")),
                              3));
-  Result<Rows> rows = QueryInPieces(sql, kNamed, 2);
-  if (!rows && rows.error().code == kDenied) {
-    rows.error().hint = fmt::format(
-        "the role must see the schema of default_text_search_config. In database {}, run GRANT USAGE ON "
-        "SCHEMA {} TO {}",
-        us[1], us[2], us[0]);
-  }
-  return rows;
+  return fmt::format(
+      "the role cannot list custom settings without the schema of default_text_search_config, so mirrors "
+      "refuse queries for one that no policy, view or function names. In database {}, run GRANT USAGE ON "
+      "SCHEMA {} TO {}",
+      us[1], us[2], us[0]);
 }
 
 // SHOW rounds a real to six digits. It has more if it was written with more, and has not been edited since.
@@ -99,6 +98,7 @@ void FitInFrame(Inventory& inventory) {
   all.merge(std::exchange(inventory.restricted_settings, {}));
   const auto largest = std::ranges::max_element(all, {}, [](const auto& one) { return one.second.size(); });
   inventory.changed_settings.clear();
+  inventory.unset_settings.clear();
   inventory.settings_trouble =
       fmt::format("they make the inventory {} bytes long, and its limit is {}", size, kMaxInventoryBytes);
   inventory.settings_cure = fmt::format(
@@ -153,6 +153,12 @@ Result<> PlantSettings::AddTo(Inventory& inventory, Connection& sql,
     }
     if (setting.changed) inventory.changed_settings.insert(name);
   }
+  inventory.settings_unlisted = !warning_.empty();
+  if (inventory.settings_unlisted) {
+    for (const std::string& name : read_by_sql) {
+      if (!settings_.contains(Folded(name))) inventory.unset_settings.insert(Folded(name));
+    }
+  }
   if (!granted) {
     inventory.settings_trouble = fmt::format("role {} lacks the grants to see them", stamp[1]);
     inventory.settings_cure =
@@ -172,8 +178,15 @@ Result<> PlantSettings::Read(Connection& sql, bool granted) {
   ConnectOptions options = PlantSessionBeside(sql);
   options.keywords["client_encoding"] = "SQL_ASCII";
   SettingValues written;
+  warning_.clear();
   if (granted) {
-    Rows rows = TRY(ReadFiles(TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_))));
+    Connection reader = TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_));
+    Result<Rows> in_files = QueryInPieces(reader, kNamed, 2);
+    if (!in_files && in_files.error().code == kDenied) {
+      warning_ = TRY(WarnOfUnlisted(sql));
+      in_files = Rows();
+    }
+    Rows rows = TRY(std::move(in_files));
     std::ranges::copy(SettingsIn(TRY(FindLocalServer(sql)).command), std::back_inserter(rows));
     for (const Row& row : rows) written[*named.insert(Folded(row.at(0))).first] = row.at(1);
   }

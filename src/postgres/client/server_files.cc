@@ -21,6 +21,8 @@ std::string PackDigests(const Digests& digests) {
   return packed;
 }
 
+size_t CountDigests(std::string_view packed) { return packed.size() / kPackedSize; }
+
 std::set<std::string> Unmatched(const Digests& own, std::string_view packed) {
   std::set<std::string_view> theirs;
   for (size_t at = 0; at < packed.size(); at += kPackedSize) theirs.insert(packed.substr(at, kPackedSize));

@@ -16,6 +16,7 @@ using Digests = std::map<std::string, uint32_t>;  // By name.
 uint32_t DigestOf(std::string_view name, std::string_view content);
 // Eight characters for each. Names are left out, since each digest covers its own.
 std::string PackDigests(const Digests& digests);
+size_t CountDigests(std::string_view packed);
 // The names of those of `own` that are not among `packed`. None if nothing is known, and `packed` is empty.
 std::set<std::string> Unmatched(const Digests& own, std::string_view packed);
 

@@ -24,14 +24,6 @@ bool SameKind(const ZonePeriod& a, const ZonePeriod& b) {
   return a.offset == b.offset && a.abbreviation == b.abbreviation;
 }
 
-// A file's last line, which has the rules for all later years.
-std::string Footer(std::string_view file) {
-  if (file.size() < 2 || file.back() != '\n') return "";
-  file.remove_suffix(1);
-  constexpr size_t kLongest = 100;
-  return std::string(file.substr(file.rfind('\n') + 1, kLongest));
-}
-
 // Of [-]h[:mm[:ss]].
 int32_t ClockSeconds(const std::string& text) {
   std::istringstream in(text);
@@ -84,6 +76,15 @@ bool AddLaterYears(ZoneRules& rules, const std::string& footer) {
   std::erase_if(later, [&](const ZonePeriod& period) { return period.from <= rules.back().from; });
   rules.insert(rules.end(), later.begin(), later.end());
   return true;
+}
+
+// Whether the footer gives the changes of the last 11 years, which have every day of the week for each date.
+bool Continues(const std::string& footer, const ZoneRules& rules) {
+  constexpr ptrdiff_t kChanges = 22;
+  if (std::ssize(rules) <= kChanges || rules.back().from < kGridForRules.to - 366 * kDay) return false;
+  ZoneRules later = {rules.end()[-kChanges - 1]};
+  return AddLaterYears(later, footer) && std::ssize(later) > kChanges &&
+         std::equal(rules.end() - kChanges, rules.end(), later.begin() + 1);
 }
 
 struct Counts {
@@ -182,7 +183,14 @@ std::optional<ZoneRules> ParseZoneFile(std::string_view file) {
   return rules;
 }
 
-std::string MakeZoneFile(const ZoneRules& rules, std::string_view similar) {
+std::string Footer(std::string_view file) {
+  if (file.size() < 2 || file.back() != '\n') return "";
+  file.remove_suffix(1);
+  constexpr size_t kLongest = 100;
+  return std::string(file.substr(file.rfind('\n') + 1, kLongest));
+}
+
+std::string MakeZoneFile(const ZoneRules& rules, const std::set<std::string>& footers) {
   Bytes times;
   Bytes kind_of_time;
   Bytes kinds;
@@ -214,8 +222,14 @@ std::string MakeZoneFile(const ZoneRules& rules, std::string_view similar) {
   WriteHeader(out, kind_of_time.size(), known.size(), names.size());
   for (const ByteView part : {ByteView(times), ByteView(kind_of_time), ByteView(kinds), AsBytes(names)})
     out.Raw(part);
-  const bool goes_on = rules.back().from > kGridForRules.to - 366 * kDay;
-  return fmt::format("{}\n{}\n", AsText(file), goes_on ? Footer(similar) : "");
+  const auto footer =
+      std::ranges::find_if(footers, [&](const std::string& one) { return Continues(one, rules); });
+  return fmt::format("{}\n{}\n", AsText(file), footer != footers.end() ? *footer : "");
+}
+
+bool IsAlsoRule(std::string_view name) {
+  return name.find('/') == std::string_view::npos &&
+         name.find_first_of("0123456789") != std::string_view::npos;
 }
 
 }  // namespace pgdiode

@@ -24,8 +24,18 @@ TEST(ZoneRules, SqlFindsWhatTheFileSaysAndAMadeFileSaysTheSame) {
     const ZoneRules asked = AskZone(sql, name).value();
     EXPECT_EQ(EncodeZone(AsFound(ParseZoneFile(file).value(), kGridForRules)), EncodeZone(asked)) << name;
     EXPECT_EQ(ParseZone(EncodeZone(asked)), asked) << name;
-    EXPECT_EQ(AsFound(ParseZoneFile(MakeZoneFile(asked, file)).value(), kGridForRules), asked) << name;
+    EXPECT_EQ(AsFound(ParseZoneFile(MakeZoneFile(asked, {Footer(file)})).value(), kGridForRules), asked)
+        << name;
   }
+}
+
+TEST(ZoneRules, AMadeFileGoesOnByTheFooterThatFitsItsRules) {
+  const auto file = [](const char* name) { return RealDisk().ReadFile(kZones / name).value(); };
+  const ZoneRules berlin = AsFound(ParseZoneFile(file("Europe/Berlin")).value(), kGridForRules);
+  std::set<std::string> footers = {Footer(file("Australia/Sydney")), Footer(file("Europe/London")), "UTC0"};
+  EXPECT_EQ(Footer(MakeZoneFile(berlin, footers)), "");
+  footers.insert(Footer(file("Europe/Paris")));
+  EXPECT_EQ(Footer(MakeZoneFile(berlin, footers)), "CET-1CEST,M3.5.0,M10.5.0/3");
 }
 
 TEST(ZoneRules, MalformedInputIsRejected) {

@@ -55,6 +55,7 @@ Result<std::unique_ptr<Watch>> Watch::Start(const StandbyConfig& config, const D
   std::unique_ptr<Watch> watch(
       new Watch(config, directory, server, feed, storage, file_copies, wake, std::move(stop)));
   watch->limits_ = std::move(limits);
+  watch->installation_.Follow(directory.bin_dir() / "postgres");
   watch->preloaded_ = std::move(preloaded);
   const auto on_send = [&storage, &locks = watch->catalog_locks_](Timeline timeline, const Piece& piece) {
     locks.Note(piece);
@@ -142,6 +143,12 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   if (rebuilds_.warning()) status_.warnings.push_back(*rebuilds_.warning());
   if (!progress.awaited.empty() && !audits_.warning() && !rebuilds_.warning())
     status_.warnings.push_back(fmt::format("replay waits for {}", progress.awaited));
+  if (const auto& file = installation_.changed()) {
+    status_.warnings.push_back(
+        fmt::format("{} has changed under the standby, so its libraries may not load. It restarts once the "
+                    "update is over",
+                    file->string()));
+  }
   RenewIdentity();
   if (!renewed_) status_.warnings.push_back("the last certificate stays in use: " + renewed_.error().Text());
   status_.stuck = Verdict(stall, examined, progress);
@@ -184,6 +191,9 @@ Result<> Watch::OpenSession(const Orders& orders) {
         session_ = std::move(*opened);
         database_ = database;
         reserved_for_.reset();
+        if (const auto libraries =
+                session_->QueryValue("SELECT setting FROM pg_config() WHERE name = 'PKGLIBDIR'"))
+          installation_.Follow(Path(*libraries) / "plpgsql.so");
         return {};
       }
       if (!failure || SetbackIn(*failure) == Setback::kNoLogin) failure = opened.error();
@@ -196,6 +206,8 @@ Result<> Watch::OpenSession(const Orders& orders) {
 Result<> Watch::KeepAWayIn() {
   if (Now() < next_way_in_ && !failing_.Over(0s)) return {};
   next_way_in_ = Now() + 1s;
+  installation_.Look(Now());
+  if (!restart_ && installation_.settled()) restart_ = {.reason = "PostgreSQL has been updated"};
   // From version 15 on, every new session needs those files, for its statistics.
   if (directory_.major_version() >= 15 &&
       (HasLostSharedMemory(server_.pid()) || HasLostSharedMemory(session_->server_pid()))) {
@@ -220,17 +232,20 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   TRY(KeepAWayIn());
 
   const Row row = TRY(
-      OnlyRow(TRY(session_->Query("SELECT pg_is_in_recovery(), pg_last_wal_replay_lsn(), "
+      OnlyRow(TRY(session_->Query("SELECT pg_is_in_recovery(), "
                                   "(extract(epoch FROM pg_last_xact_replay_timestamp()) * 1000000)::int8, "
+                                  "pg_last_wal_replay_lsn(), "
                                   "CASE WHEN pg_is_in_recovery() THEN pg_is_wal_replay_paused() END")),
               4));
   if (row[0] != "t") {
     restart_ = {.reason = "it has left recovery", .at_once = true};
     return {};
   }
-  const Lsn replayed = TRY(ParseLsn(row[1]));
+  const Lsn replayed = TRY(ParseLsn(row[2]));
   if (replayed > std::exchange(status_.replayed, replayed)) last_advance_ = Now();
-  if (!row[2].empty()) status_.replayed_time = WallTime(TRY(ParseInteger(row[2])) * 1us);
+  std::optional<WallTime> time;
+  if (!row[1].empty()) time = WallTime(TRY(ParseInteger(row[1])) * 1us);
+  status_.replayed_time = TRY(last_commit_.Note(time, replayed, *session_));
   if (admitted_) TRY(lock_room_.Tend(*session_, replayed));  // Our other queries need room too.
   TRY(buffer_room_.Tend(*session_));
   sample.activity = TRY(ReplayActivity());

@@ -8,6 +8,7 @@
 #include "postgres/standby/feed/wal_server.h"
 #include "postgres/standby/file_copy_guard.h"
 #include "postgres/standby/process/early_replay.h"
+#include "postgres/standby/process/installation.h"
 #include "postgres/standby/process/replay_effort.h"
 #include "postgres/standby/process/spell.h"
 #include "postgres/standby/process/stall_detector.h"
@@ -16,6 +17,7 @@
 #include "postgres/standby/readers/buffer_room.h"
 #include "postgres/standby/readers/catalog_deadlocks.h"
 #include "postgres/standby/readers/catalog_locks.h"
+#include "postgres/standby/readers/last_commit.h"
 #include "postgres/standby/readers/lock_room.h"
 #include "postgres/standby/readers/rebuild_guard.h"
 #include "postgres/standby/readers/shedder.h"
@@ -100,6 +102,7 @@ class Watch {
   const bool has_port_;
   Gate gate_;
   Adopter adopter_{directory_, [this](Connection& session) { return gate_.Reload(session); }};
+  LastCommit last_commit_{directory_};
   CatalogLocks catalog_locks_;
   CatalogDeadlocks deadlocks_{directory_.path()};
   AuditGuard audits_;
@@ -119,6 +122,7 @@ class Watch {
   Instant next_way_in_;
   std::string database_ = "postgres";
   std::optional<Connection> session_;
+  Installation installation_;
   std::shared_ptr<const Inventory> checked_;
   uint64_t inventories_ = 0;
   std::optional<Error> objection_;

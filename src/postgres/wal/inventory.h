@@ -64,6 +64,9 @@ struct Inventory {
   // The same of those that only privileged roles may read, if they belong to one of LibrariesToPreload().
   SettingValues restricted_settings;
   std::set<std::string> changed_settings;  // Those of both kinds that may not have their default.
+  // If the sender cannot list the custom settings in the plant's files, those that it has tried in vain.
+  bool settings_unlisted = false;
+  std::set<std::string> unset_settings;
   // If the sender cannot give them all, why and the cure.
   std::string settings_trouble;
   std::string settings_cure;
@@ -72,6 +75,10 @@ struct Inventory {
   // Packed digests of all time zones, and of all dictionaries' files. The latter is empty if they are unseen.
   std::string zone_digests;
   std::string dictionary_digests;
+  size_t zone_grids = 1;             // How many of kGridsForDigests the digests of zones cover.
+  std::set<std::string> rule_zones;  // The zones whose name could be read as a rule, such as EST5EDT.
+  // By the name of each set of abbreviations, how it differs from "Default", which is in full.
+  std::map<std::string, std::string> abbreviations;
   std::map<std::string, int64_t> tablespaces;  // OIDs by name, without pg_default and pg_global.
   // What the plant's role could not look into: "shared_preload_libraries", or "database NAME".
   std::set<std::string> unseen;

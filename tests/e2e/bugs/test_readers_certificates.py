@@ -4,10 +4,9 @@ import psycopg
 import pytest
 from certificates import issue, present
 from story import during
-from verdict import open_bug, promise
+from verdict import promise
 
 
-@open_bug("a renewal is adopted whatever its dates and its purpose")
 @pytest.mark.parametrize("fault", ["expired", "for_clients"])
 def test_a_renewal_that_no_client_accepts_is_not_adopted(create_lab, fault):
     lab = create_lab(receivers=1)
@@ -40,7 +39,6 @@ def test_a_renewal_that_no_client_accepts_is_not_adopted(create_lab, fault):
     promise(not refusals, f"{refusals}, as {status['state']} with warnings {status['warnings']}")
 
 
-@open_bug("a mirror's own certificates all have one subject and serial number, and no key identifier")
 def test_a_rebuilt_mirrors_certificate_can_be_added_to_those_that_are_pinned(start_lab, tmp_path):
     mirror = start_lab(receivers=1).historian.mirrors[0]
     pinned = tmp_path / "pinned.crt"

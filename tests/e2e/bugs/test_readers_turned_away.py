@@ -23,7 +23,6 @@ def begin(session, table):
         missed(f"the transaction did not begin: {error}")
 
 
-@open_bug("old rows are kept only in the database that primary.conninfo names", race=True)
 def test_keeping_old_rows_spares_a_query_in_any_database(new_lab):
     lab = new_lab(FOR_READERS, config={"sender": {"primary.keep_old_rows_s": 30}})
     h = lab.historian
@@ -31,7 +30,7 @@ def test_keeping_old_rows_spares_a_query_in_any_database(new_lab):
     with h.primary.connect(dbname="works") as plant:
         plant.execute("CREATE TABLE latest AS SELECT generate_series(1, 100) AS value")
         bring_up(lab)
-        sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+        sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND datname = 'works'"
         wait_for(lambda: h.primary.value(sleepers), "the sender to keep old rows", 120)
         with contextlib.closing(h.mirrors[0].connect(dbname="works")) as reader:
             begin(reader, "latest")
@@ -98,7 +97,21 @@ def test_a_mirror_opens_again_during_a_transaction_with_many_subtransactions(new
         promise(opened, f"20 s after its start: {brief(mirror)}")
 
 
-@open_bug("the mirror tries its readers' logins over a local socket", race=True)
+def test_a_login_trigger_that_records_addresses_still_halts_a_mirror(new_lab):
+    """It writes, so it refuses every reader."""
+    lab = new_lab(FOR_READERS, pg_bin=postgres_from(17))
+    h, mirror = lab.historian, lab.historian.mirrors[0]
+    h.primary.sql(
+        """CREATE TABLE logins (address inet);
+        CREATE FUNCTION record() RETURNS event_trigger SECURITY DEFINER LANGUAGE plpgsql AS $$ BEGIN
+            IF session_user = 'reader' THEN INSERT INTO public.logins VALUES (inet_client_addr()); END IF;
+        END $$;
+        CREATE EVENT TRIGGER record ON login EXECUTE FUNCTION record()"""
+    )
+    lab.start()
+    assert "read-only transaction" in mirror.wait_for_state("halted", timeout=120)["reason"]
+
+
 def test_a_login_trigger_that_refuses_local_connections_halts_no_mirror(new_lab):
     lab = new_lab(FOR_READERS, pg_bin=postgres_from(17))
     h, mirror = lab.historian, lab.historian.mirrors[0]
@@ -115,8 +128,12 @@ def test_a_login_trigger_that_refuses_local_connections_halts_no_mirror(new_lab)
     promise(not halted, f"{brief(mirror)}, and a reader gets {ask(mirror)}")
 
 
-@open_bug("the sender cannot take on the setting without USAGE on the schema", race=True)
-@pytest.mark.parametrize("scope", ["SYSTEM", "DATABASE postgres"], ids=["system", "database"])
+LOCKED_OUT = open_bug("PostgreSQL refuses the login of a role without USAGE on that schema", race=True)
+
+
+@pytest.mark.parametrize(
+    "scope", ["SYSTEM", pytest.param("DATABASE postgres", marks=LOCKED_OUT)], ids=["system", "database"]
+)
 def test_a_text_search_configuration_in_its_own_schema_needs_no_grant(new_lab, scope):
     lab = new_lab(FOR_READERS)
     h, mirror = lab.historian, lab.historian.mirrors[0]
@@ -130,7 +147,28 @@ def test_a_text_search_configuration_in_its_own_schema_needs_no_grant(new_lab, s
     promise(within(15, lambda: serving(mirror)), f"20 s after the sender's start: {brief(mirror)}")
 
 
-@open_bug("only SCRAM is accepted, and nothing says so", race=True)
+def test_a_custom_setting_that_the_sender_cannot_list_is_refused_and_not_null(new_lab):
+    lab = new_lab(FOR_READERS)
+    h, mirror = lab.historian, lab.historian.mirrors[0]
+    h.primary.sql("CREATE SCHEMA search; CREATE TEXT SEARCH CONFIGURATION search.tags (COPY = english)")
+    h.primary.sql(
+        "CREATE VIEW v AS SELECT current_setting('app.named', true) a, current_setting('app.unset', true) b"
+    )
+    h.primary.configure({"default_text_search_config": "search.tags", "app.named": "1", "app.hidden": "2"})
+    h.primary.restart()
+    bring_up(lab)
+    setting = "SELECT coalesce(current_setting('{}', true), 'null')".format
+    assert ask(mirror, setting("app.named"))[0] == "1"
+    assert ask(mirror, setting("App.Unset"))[0] == "null"
+    assert "cannot know whether the plant sets app.hidden" in ask(mirror, setting("app.hidden"))[1]
+    cure = "GRANT USAGE ON SCHEMA search TO pgdiode"
+    assert cure in str(h.sender.status())
+
+    h.primary.sql(cure)
+    wait_for(lambda: ask(mirror, setting("app.hidden"))[0] == "2", "the setting to cross", 60)
+    assert ask(mirror, setting("app.other"))[0] == "null"
+
+
 def test_a_reader_with_an_md5_password_is_let_in_or_told_why_not(new_lab):
     lab = new_lab(FOR_READERS)
     h, mirror = lab.historian, lab.historian.mirrors[0]
@@ -147,7 +185,6 @@ def test_a_reader_with_an_md5_password_is_let_in_or_told_why_not(new_lab):
     promise(named, f"alice gets {seen()}")
 
 
-@open_bug("nothing looks whether PostgreSQL's files have changed under the running standby", race=True)
 def test_a_mirror_whose_postgres_is_replaced_under_it_answers_or_says_so(new_lab, monkeypatch):
     """Another library stands in for a newer release's PL/pgSQL, which the running server cannot use."""
     lab = new_lab(FOR_READERS)
@@ -164,3 +201,40 @@ def test_a_mirror_whose_postgres_is_replaced_under_it_answers_or_says_so(new_lab
 
     sound = within(12, lambda: ask(mirror, "SELECT one()")[0] or noticed(), 0.5)
     promise(sound, f"{brief(mirror)}, and a reader gets {ask(mirror, 'SELECT one()')}")
+
+
+def test_an_update_of_postgres_restarts_the_standby(new_lab, monkeypatch):
+    lab = new_lab(FOR_READERS)
+    h, mirror = lab.historian, lab.historian.mirrors[0]
+    libraries = own_copy(mirror, Path(fact(h.primary, "PKGLIBDIR")), monkeypatch)
+    bring_up(lab)
+    started = "SELECT pg_postmaster_start_time()"
+    before = mirror.value(started)
+    shutil.copy(libraries / "plpgsql.so", libraries / "next")
+    (libraries / "next").rename(libraries / "plpgsql.so")
+    mirror.wait_until(lambda status: "plpgsql.so has changed" in str(status["warnings"]), "name the file")
+    wait_for(lambda: ask(mirror, started)[0] not in (None, before), "the standby to restart", 60)
+    mirror.wait_until(lambda status: status["state"] == "live" and not status["warnings"], "be well", 60)
+
+
+def test_a_build_without_lz4_names_the_database_that_needs_it(new_lab):
+    """A change to the catalog stands in for a plant whose build has it."""
+    lab = new_lab(FOR_READERS)
+    h, mirror = lab.historian, lab.historian.mirrors[0]
+    h.primary.sql("CREATE TABLE notes (note text)")
+    h.primary.sql("UPDATE pg_attribute SET attcompression = 'l' WHERE attname = 'note'")
+    bring_up(lab)
+    if "--with-lz4" in fact(h.primary, "CONFIGURE"):
+        assert "lz4" not in str(mirror.status()["warnings"])
+    else:
+        mirror.wait_until(lambda status: "compressed with lz4" in str(status["warnings"]), "name the cause")
+
+
+def test_keeping_old_rows_lets_a_database_be_dropped(new_lab):
+    lab = new_lab(FOR_READERS, config={"sender": {"primary.keep_old_rows_s": 30}})
+    plant = lab.historian.primary
+    plant.sql("CREATE DATABASE works")
+    bring_up(lab)
+    sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND datname = 'works'"
+    wait_for(lambda: plant.value(sleepers), "the sender to keep old rows there", 60)
+    plant.sql("DROP DATABASE works")

@@ -5,13 +5,12 @@ import contextlib
 import psycopg
 import pytest
 from story import commit, during, newest_row, wait_for_cause, wait_for_row
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 from lab.front import Balancer, wait_to_reach
 
 PATIENCE = 60
-NO_TIME = "a standby that starts from the plant's shutdown checkpoint replays no commit, so it has no time"
 DATA_FROM = "SELECT pg_last_xact_replay_timestamp()"
 
 
@@ -30,7 +29,6 @@ def restart(mirror):
     mirror.wait_until(lambda status: status["open"] and status["state"] == "stale", "open", PATIENCE)
 
 
-@open_bug(NO_TIME)
 def test_a_restarted_mirror_tells_the_age_of_its_data(start_lab):
     h = start_lab(receivers=1).historian
     (mirror,) = h.mirrors

@@ -3,10 +3,9 @@
 import psycopg
 import pytest
 from story import during
-from verdict import open_bug, promise
+from verdict import promise
 
 
-@open_bug("the mirror tries a database's settings in another database, whose encoding rejects their bytes")
 @pytest.mark.parametrize("schema", ["zähler", "café"], ids=["within", "at_the_end"])
 def test_a_latin1_database_with_an_accent_in_its_search_path_is_served(start_lab, schema):
     def prepare(h):

@@ -2,11 +2,15 @@
 
 import re
 import shutil
+import subprocess
 from pathlib import Path
 
 import psycopg
 import pytest
+from steps import within
 from verdict import open_bug, promise
+
+from lab import wait_for
 
 
 def own_copy(daemon, directory, monkeypatch):
@@ -24,6 +28,20 @@ def fact(primary, name):
     return primary.value("SELECT setting FROM pg_config WHERE name = %s", name)
 
 
+def zone_directory(primary):
+    system = re.search("--with-system-tzdata=([^']+)", fact(primary, "CONFIGURE"))
+    return Path(system[1]) if system else Path(fact(primary, "SHAREDIR"), "timezone")
+
+
+def outcome(node, query, **login):
+    """The rows of a new session, or the words of its error."""
+    try:
+        with node.connect(**login) as session:
+            return session.execute(query).fetchall()
+    except psycopg.DatabaseError as error:
+        return str(error)
+
+
 def judge(lab, query):
     h, mirror = lab.historian, lab.historian.mirrors[0]
     lab.start()
@@ -38,7 +56,6 @@ def judge(lab, query):
     promise(answer == expected, f"{answer} for {expected}, as {state}: {mirror.status()['warnings']}")
 
 
-@open_bug("the files of timezonesets are not compared")
 def test_an_abbreviation_means_what_it_means_on_the_plant(create_lab, monkeypatch):
     lab = create_lab(receivers=1)
     primary = lab.historian.primary
@@ -51,14 +68,11 @@ def test_an_abbreviation_means_what_it_means_on_the_plant(create_lab, monkeypatc
     judge(lab, "SELECT (timestamptz '2022-07-01 12:00 IST' AT TIME ZONE 'UTC')::text")
 
 
-@open_bug("PostgreSQL reads the name of a zone that it cannot open as a POSIX rule")
 @pytest.mark.parametrize("fault", ["missing", "differs"])
 def test_a_zone_whose_name_is_also_a_rule_is_the_plants(create_lab, monkeypatch, fault):
     lab = create_lab(receivers=1)
     h = lab.historian
-    system = re.search("--with-system-tzdata=([^']+)", fact(h.primary, "CONFIGURE"))
-    directory = Path(system[1]) if system else Path(fact(h.primary, "SHAREDIR"), "timezone")
-    zones = own_copy(h.mirrors[0], directory, monkeypatch)
+    zones = own_copy(h.mirrors[0], zone_directory(h.primary), monkeypatch)
     # Newer systems have such names only in the package tzdata-legacy.
     (zones / "EST5EDT").unlink()
     if fault == "differs":
@@ -67,3 +81,96 @@ def test_a_zone_whose_name_is_also_a_rule_is_the_plants(create_lab, monkeypatch,
         h.primary.configure({"timezone": "EST5EDT"})
         h.primary.restart()
     judge(lab, "SELECT (timestamptz '2006-03-20 12:00+00' AT TIME ZONE 'EST5EDT')::text")
+
+
+NAMES = "SELECT name, abbrev, utc_offset FROM pg_timezone_names ORDER BY 1"
+
+
+def test_no_zone_is_silently_missing_or_read_as_a_rule(create_lab, monkeypatch):
+    lab = create_lab(receivers=1)
+    primary, mirror = lab.historian.primary, lab.historian.mirrors[0]
+    directory = zone_directory(primary)
+    plants, own = (own_copy(daemon, directory, monkeypatch) for daemon in (primary, mirror))
+    for zones, zone in ((plants, "Europe/Berlin"), (own, "America/Chicago")):
+        shutil.rmtree(zones / "posix", ignore_errors=True)  # Its links would dangle.
+        (zones / "localtime").unlink(missing_ok=True)
+        shutil.copy(zones / zone, zones / "localtime")
+    (plants / "PST8PDT").unlink()
+    primary.restart()
+    lab.start()
+    lab.wait_until_ready()
+
+    # Another zone of the machine, and one that only the mirror has, cost nothing.
+    there = "SELECT (timestamptz '{}-03-20 12:00+00' AT TIME ZONE '{}')::text".format
+    for query in (NAMES, there(2006, "PST8PDT"), there(2500, "localtime")):
+        assert outcome(mirror, query) == primary.sql(query)
+    assert not [warning for warning in mirror.status()["warnings"] if "time zone" in warning]
+
+    for name in ("Antarctica/Troll", "EST5EDT"):
+        (own / name).unlink()
+        wait_for(lambda: "not be as on the plant" in outcome(mirror, NAMES), "the list to be refused")
+        if name == "EST5EDT":
+            assert "not as on the plant" in outcome(mirror, there(2006, "est5edt"))
+            assert "not as on the plant" in outcome(mirror, "SELECT", options="-c TimeZone=EST5EDT")
+        shutil.copy(plants / name, own / name)
+        wait_for(lambda: outcome(mirror, NAMES) == primary.sql(NAMES), "the list to be offered")
+
+
+def test_abbreviations_follow_the_plants_reload_in_each_set(create_lab, monkeypatch):
+    lab = create_lab(receivers=1)
+    primary, mirror = lab.historian.primary, lab.historian.mirrors[0]
+    sets = own_copy(primary, Path(fact(primary, "SHAREDIR"), "timezonesets"), monkeypatch)
+    primary.restart()
+    lab.start()
+    lab.wait_until_ready()
+    listed = "SELECT * FROM pg_timezone_abbrevs ORDER BY 1"
+    assert outcome(mirror, listed) == primary.sql(listed)
+
+    def edit(name, lines):
+        (sets / name).write_text(f"{(sets / name).read_text()}@OVERRIDE\n{lines}\n")
+
+    edit("Default", "IST 3600 D\nWORKS -900\nMSK Europe/Lisbon")
+    edit("India", "IST 19860")
+    primary.sql("SELECT pg_reload_conf()")
+    noon = "SELECT (timestamptz '2022-07-01 12:00 {}' AT TIME ZONE 'UTC')::text".format
+    wait_for(lambda: outcome(mirror, noon("WORKS")) == [("2022-07-01 12:15:00",)], "the new abbreviation")
+    assert outcome(mirror, noon("IST")) == primary.sql(noon("IST")) == [("2022-07-01 11:00:00",)]
+    india = {"options": "-c timezone_abbreviations=India"}
+    assert outcome(mirror, noon("IST"), **india) == [("2022-07-01 06:29:00",)]
+    # SQL does not tell which zone one follows.
+    assert "not_as_on_the_plant" in outcome(mirror, noon("MSK"))
+    mirror.wait_until(lambda status: "as the plant's: MSK. " in str(status["warnings"]), "name it")
+
+
+def test_a_zone_that_differs_only_long_ago_is_the_plants(create_lab, monkeypatch):
+    lab = create_lab(receivers=1)
+    h = lab.historian
+    zones = own_copy(h.mirrors[0], zone_directory(h.primary), monkeypatch)
+    # The two have been the same since 1970.
+    (zones / "Asia/Tokyo").unlink()
+    rules = "Zone Asia/Tokyo 8:00 - JST 1960\n 9:00 - JST\n"
+    subprocess.run(
+        [shutil.which("zic") or "/usr/sbin/zic", "-d", zones, "-"], input=rules.encode(), check=True
+    )
+    judge(lab, "SELECT (timestamptz '1955-01-01 12:00+00' AT TIME ZONE 'Asia/Tokyo')::text")
+
+
+@open_bug("the sender asks for 30 zones every 5 s", race=True)
+def test_an_update_of_the_plants_zones_is_known_within_seconds(create_lab, monkeypatch):
+    lab = create_lab(receivers=1)
+    primary, mirror = lab.historian.primary, lab.historian.mirrors[0]
+    zones = own_copy(primary, zone_directory(primary), monkeypatch)
+    primary.restart()
+    lab.start()
+    lab.wait_until_ready()
+    names = ("Africa/Lagos", "America/Lima", "Asia/Dubai", "Europe/Rome", "Pacific/Guam")
+    for name in names:
+        (zones / name).unlink()
+        shutil.copy(zones / "Asia/Kathmandu", zones / name)
+    there = "SELECT (timestamptz '2022-01-01 12:00+00' AT TIME ZONE '{}')::text".format
+
+    def wrong():
+        answers = {name: outcome(mirror, there(name)) for name in names}
+        return [n for n, rows in answers.items() if isinstance(rows, list) and rows != primary.sql(there(n))]
+
+    promise(within(8, lambda: not wrong(), 0.5), f"after 8 s it has the old rules of {wrong()}")

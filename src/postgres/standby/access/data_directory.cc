@@ -12,6 +12,7 @@
 #include <iomanip>
 #include <sstream>
 
+#include "postgres/standby/process/certificate_fault.h"
 #include "postgres/standby/process/process.h"
 #include "postgres/standby/process/programs.h"
 
@@ -273,7 +274,9 @@ Result<> DataDirectory::BlockPromotion() const {
 
 Result<bool> DataDirectory::WriteIdentity() const {
   const std::string identity = TRY(LoadIdentity(config_.tls));
-  if (RealDisk().ReadFile(path() / kIdentity).value_or("") == identity) return false;
+  const std::string held = RealDisk().ReadFile(path() / kIdentity).value_or("");
+  TRY(CheckRenewal(config_.tls, identity, held));
+  if (held == identity) return false;
   TRY(WriteAndPost(kIdentity, identity));
   return true;
 }
@@ -316,6 +319,14 @@ Result<> DataDirectory::WriteShadows(const std::map<std::string, std::string>& f
     TRY(RealDisk().Remove(path() / kOurs / name));
   }
   return {};
+}
+
+Result<> DataDirectory::WriteNote(const std::string& name, const std::string& text) const {
+  return Put(path() / kOurs / name, text);
+}
+
+std::string DataDirectory::ReadNote(const std::string& name) const {
+  return RealDisk().ReadFile(path() / kOurs / name).value_or("");
 }
 
 Result<> DataDirectory::Write(const Path& path, const std::string& text) const {

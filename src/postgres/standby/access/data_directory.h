@@ -53,9 +53,13 @@ class DataDirectory {
   Result<> WriteReaders(const Admissions& admissions, const Refusals& refusals) const;
   Result<> WritePlantSettings(const SettingValues& settings) const;
   Result<> WriteReloadMark(uint64_t mark) const;  // SHOW pgdiode.reload
-  // What the server reads in place of "zone/NAME" or "dictionary/NAME", from now on. An empty one is an
-  // error.
+  // What the server reads in place of "zone/NAME", "abbreviations/NAME" or "dictionary/NAME", from now on. An
+  // empty one is an error. Those under "list/" are for our library.
   Result<> WriteShadows(const std::map<std::string, std::string>& files) const;
+
+  // A small file that outlasts the server, though maybe not a power cut. It reads as empty if it is lost.
+  Result<> WriteNote(const std::string& name, const std::string& text) const;
+  std::string ReadNote(const std::string& name) const;
 
   // Writes again whichever of our files on the disk is no longer as we wrote it.
   Result<> Restore() const;

@@ -44,6 +44,21 @@ constexpr const char* kTrials = R"(
 constexpr const char* kHasTables =
     "SELECT FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'm', 'f') LIMIT 1";
 
+// Only a build without lz4 looks at the columns.
+constexpr const char* kUnreadableColumns = R"(
+    SELECT FROM pg_attribute WHERE attcompression = 'l' AND NOT attisdropped AND NOT EXISTS (
+        SELECT FROM pg_settings WHERE name = 'default_toast_compression' AND 'lz4' = ANY (enumvals)) LIMIT 1)";
+
+// Whether a login trigger, or a function that it may call, asks how its client has connected.
+constexpr const char* kAsksForRoute = R"(
+    SELECT EXISTS (SELECT FROM pg_event_trigger WHERE evtevent = 'login' AND evtenabled <> 'D') AND EXISTS (
+        SELECT FROM pg_proc WHERE oid >= 16384 AND coalesce(pg_get_function_sqlbody(oid), prosrc)
+            ~* 'inet_server_|client_(addr|port|hostname)|pg_stat_(ssl|gssapi)|ssl_|system_user|application_name'))";
+
+constexpr const char* kMd5Readers = R"(
+    SELECT min(rolname::text), count(*) FROM pg_authid WHERE oid = ANY ($1::oid[]) AND rolpassword LIKE 'md5%'
+    HAVING count(*) > 0)";
+
 // An old version may have no script of its own any more, but its successor's library still serves it.
 constexpr const char* kHasExtension = R"(
     SELECT CASE WHEN NOT EXISTS (SELECT FROM pg_available_extensions() WHERE name = $1) THEN false
@@ -78,6 +93,12 @@ Error Explain(const Error& error) {
     if (words.find(sign) != std::string::npos) return {words, cure};
   }
   return {words, "check what the plant sets for that role and database, and its login triggers"};
+}
+
+// Whether a function of the plant's has refused the login, and not because it tried to write.
+bool RefusedByFunction(const Error& error) {
+  const auto says = [&](const char* words) { return error.message.find(words) != std::string::npos; };
+  return says("CONTEXT: ") && !says("read-only transaction") && !says("recovery");
 }
 
 // After any other setback, what was last found stands.
@@ -177,8 +198,8 @@ Result<ReaderProber::Report> ReaderProber::Round(const Orders& orders, const std
   Report report{.inspected = true, .refusals = TRY(Refuse(orders, stop))};
   if (orders.readers.empty()) return report;
   TRY(ListTrials(orders.readers, report.refusals));
-  Try(stop);
-  report.verdict = TRY(Conclude());
+  Try(orders, stop);
+  report.verdict = TRY(Conclude(orders.readers));
   return report;
 }
 
@@ -235,6 +256,7 @@ Result<> ReaderProber::InspectOne(Connection& session, const Orders& orders, Dat
     return rows;
   };
   database.has_tables = !TRY(ask(kHasTables)).empty();
+  database.unreadable_columns = !TRY(ask(kUnreadableColumns)).empty();
   for (const Row& row : TRY(ask("SELECT extname, extversion FROM pg_extension ORDER BY 1"))) {
     const std::pair extension(row.at(0), row.at(1));
     if (!have_.contains(extension) && TRY(ask(kHasExtension, row)) != Rows{{"t"}}) {
@@ -295,7 +317,7 @@ Result<> ReaderProber::ListTrials(const Admissions& readers, const Refusals& ref
   return {};
 }
 
-void ReaderProber::Try(const std::stop_token& stop) {
+void ReaderProber::Try(const Orders& orders, const std::stop_token& stop) {
   struct Entry {
     const std::string* database;
     const std::string* role;
@@ -337,6 +359,10 @@ void ReaderProber::Try(const std::stop_token& stop) {
                                outcome.error().message.find("too many connections") != std::string::npos);
     const bool was_fit = !trial->failure;
     trial->Note(outcome || at_its_limit ? Result<>() : Fail(Explain(outcome.error())), kAfterSuccess);
+    if (trial->failure) {
+      trial->for_its_route = RefusedByFunction(*trial->failure) &&
+                             AsksForRoute(orders, *database, stop).value_or(was_fit || trial->for_its_route);
+    }
     if (trial->failure && setback == Setback::kOther) TryOthers(*database, *trial, stop);
     if (!trial->failure || setback != Setback::kOther) trial->stand_in.reset();
     if (outcome || at_its_limit ? was_fit : !passed) continue;
@@ -345,6 +371,15 @@ void ReaderProber::Try(const std::stop_token& stop) {
       if (other.trial->tried < began) other.trial->due = std::min(other.trial->due, began);
     }
   }
+}
+
+// Nothing if that cannot be found out now.
+std::optional<bool> ReaderProber::AsksForRoute(const Orders& orders, const std::string& database,
+                                               const std::stop_token& stop) const {
+  Result<Connection> session = Enter(orders, database, stop);
+  if (!session) return std::nullopt;
+  const Result<std::string> asks = session->QueryValue(kAsksForRoute);
+  return asks ? std::optional(*asks == "t") : std::nullopt;
 }
 
 // A login trigger or a privilege may single one reader out. Each call goes on where the last one stopped.
@@ -362,20 +397,44 @@ void ReaderProber::TryOthers(const std::string& database, Trial& trial, const st
   }
 }
 
-Result<Answerability> ReaderProber::Conclude() {
+Result<Answerability> ReaderProber::Conclude(const Admissions& readers) {
+  std::set<std::string> warnings;
   std::vector<DatabaseFindings> databases;
   for (const Row& row : TRY(session_->Query("SELECT datname FROM pg_database WHERE datname !~ "
                                             "'^template[01]$' AND datconnlimit <> -2 ORDER BY 1"))) {
     DatabaseFindings& findings = databases.emplace_back(DatabaseFindings{row.at(0), /*has_tables=*/true});
     if (const auto database = databases_.find(row[0]); database != databases_.end()) {
       findings.has_tables = database->second.has_tables;
+      if (database->second.unreadable_columns) {
+        warnings.insert(
+            fmt::format("queries fail on the columns of database {} that are compressed with lz4. Hint: "
+                        "install a build of "
+                        "PostgreSQL that has lz4",
+                        row[0]));
+      }
       for (const auto& [role, trial] : database->second.trials) {
         findings.trials[role] = trial.hopeless ? trial.hopeless : trial.failure;
+        // No trial could come from a reader's address, so this one says nothing of readers.
+        if (!trial.hopeless && trial.failure && trial.for_its_route) {
+          findings.trials[role].reset();
+          warnings.insert(
+              fmt::format("readers' logins to database {} are not checked, since a login trigger refuses the "
+                          "mirror's own. "
+                          "Hint: let it admit a session whose inet_client_addr() is NULL",
+                          row[0]));
+        }
         if (trial.stand_in && !trial.hopeless) findings.trials.try_emplace(*trial.stand_in);
       }
     }
   }
   Answerability verdict = JudgeFindings(databases);
+  verdict.warnings.insert(verdict.warnings.end(), warnings.begin(), warnings.end());
+  for (const Row& row : TRY(session_->Query(kMd5Readers, {OidArray(readers, &Admission::role)}))) {
+    verdict.warnings.push_back(
+        fmt::format("role {}{} cannot log in with an MD5 password. Hint: on the plant, set it again while "
+                    "password_encryption is scram-sha-256",
+                    row.at(0), row.at(1) == "1" ? "" : fmt::format(", among {} in all,", row[1])));
+  }
   if (Now() < full_until_) {
     verdict.warnings.emplace_back(
         "every connection is taken, so newcomers are refused. Hint: raise postgres.max_connections, or add a "

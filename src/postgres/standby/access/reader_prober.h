@@ -55,12 +55,14 @@ class ReaderProber {
     bool crowded = false;       // It would take the last connection that the role or the database may have.
     std::optional<Error> hopeless;
     std::vector<std::string> others;  // Of the same kind.
+    bool for_its_route = false;       // It may have failed only because it comes by the private socket.
     size_t next_other = 0;
     std::optional<std::string> stand_in;  // One of them that was answered when this one was not.
   };
   struct Database {
     Check inspection;
-    bool has_tables = true;               // Unless it was seen to have none.
+    bool has_tables = true;  // Unless it was seen to have none.
+    bool unreadable_columns = false;
     std::map<std::string, Trial> trials;  // By role.
   };
 
@@ -73,9 +75,11 @@ class ReaderProber {
   Result<> Inspect(const Orders& orders, const std::stop_token& stop);
   Result<> InspectOne(Connection& session, const Orders& orders, Database& database);
   Result<Refusals> Refuse(const Orders& orders, const std::stop_token& stop);
-  void Try(const std::stop_token& stop);
+  void Try(const Orders& orders, const std::stop_token& stop);
+  std::optional<bool> AsksForRoute(const Orders& orders, const std::string& database,
+                                   const std::stop_token& stop) const;
   void TryOthers(const std::string& database, Trial& trial, const std::stop_token& stop);
-  Result<Answerability> Conclude();
+  Result<Answerability> Conclude(const Admissions& readers);
   void Publish(Report report);
   Instant NextDue() const;
 

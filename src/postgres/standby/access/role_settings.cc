@@ -1,5 +1,8 @@
 #include "postgres/standby/access/role_settings.h"
 
+#include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string.hpp>
+
 #include "postgres/standby/access/settings_choice.h"
 
 namespace pgdiode {
@@ -7,26 +10,33 @@ namespace {
 
 constexpr Duration kTryAgainAfter = 5s;
 
-// Those that are left out name things in the catalogs, so the plant judges them as we do. Custom settings
-// take any value, unless a library has defined them.
-constexpr const char* kSettings = R"(
-    SELECT datname, rolname, given, substr(item, length(given) + 2), context, category
+// Each is in the encoding of the database where it was set. So it is cut only in an escaped form.
+constexpr const char* kAllSettings = R"(
+    SELECT datname, rolname, given, encode(decode(substr(item, length(given) + 2), 'escape'), 'hex'),
+        context, category
     FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase
-        LEFT JOIN pg_authid r ON r.oid = setrole CROSS JOIN unnest(setconfig) item
-        CROSS JOIN split_part(item, '=', 1) given LEFT JOIN pg_settings s ON lower(s.name) = lower(given)
-    WHERE lower(given) NOT IN ('role', 'session_authorization', 'default_text_search_config', 'client_encoding')
-        AND (context IS NOT NULL OR strpos(given, '.') = 0))";
+        LEFT JOIN pg_authid r ON r.oid = setrole CROSS JOIN unnest(setconfig) stored
+        CROSS JOIN encode(textsend(stored), 'escape') item
+        CROSS JOIN split_part(item, '=', 1) given LEFT JOIN pg_settings s ON lower(s.name) = lower(given))";
+
+// These name things in the catalogs, so the plant judges them as we do.
+constexpr std::array kNotTried = {"role", "session_authorization", "default_text_search_config",
+                                  "client_encoding"};
 
 // What is set for a role or a database outranks our own configuration. These would pass damage on to readers,
 // or hide the mirror's state from them.
-constexpr const char* kForbiddenSettings = R"(
-    SELECT datname, rolname, name FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase
-        LEFT JOIN pg_authid r ON r.oid = setrole, unnest(setconfig) setting, lower(split_part(setting, '=', 1)) name
-    WHERE name IN ('pgdiode.state', 'pgdiode.reason')
-        OR name IN ('ignore_checksum_failure', 'zero_damaged_pages') AND setting ~* '=(t|y|on|1)')";
+bool IsForbidden(const std::string& name, const std::string& value) {
+  const bool on = std::ranges::any_of(std::array{"t", "y", "on", "1"},
+                                      [&](const char* yes) { return boost::istarts_with(value, yes); });
+  return name == "pgdiode.state" || name == "pgdiode.reason" ||
+         (on && (name == "ignore_checksum_failure" || name == "zero_damaged_pages"));
+}
 
 // Of a bad value, of one that this build does not support, and of an unknown name.
-bool IsRejection(const Error& error) {
+bool IsRejection(const std::string& name, const Error& error) {
+  // Its bytes are of another encoding than this database's. Of what a machine may lack, only a locale can
+  // have such a name.
+  if (error.code == "22021") return name.starts_with("lc_");
   return error.code.starts_with("22") || error.code == "0A000" || error.code == "42704";
 }
 
@@ -34,24 +44,28 @@ bool IsRejection(const Error& error) {
 
 Result<> RoleSettings::Refuse(Connection& session, const std::function<Result<Connection>()>& connect,
                               Refusals& refusals) {
-  for (const Row& row : TRY(session.Query(kForbiddenSettings))) {
-    refusals.Add({row.at(0), row.at(1)},
-                 {fmt::format("the plant sets {} there, which would hide a fault of this mirror", row.at(2)),
-                  "on the plant, RESET it with ALTER ROLE or ALTER DATABASE"});
-  }
   decltype(tried_) current;
   std::optional<Result<Connection>> fresh;
-  for (const Row& row : TRY(session.Query(kSettings))) {
+  for (const Row& row : TRY(session.Query(kAllSettings))) {
     const std::string& name = row.at(2);
-    const std::string& value = row.at(3);
-    if (!row.at(4).empty() && IsServers(name, {row[4], row.at(5)})) continue;
+    const std::string folded = boost::to_lower_copy(name, std::locale::classic());
+    const std::string value = boost::algorithm::unhex(row.at(3));
+    if (IsForbidden(folded, value)) {
+      refusals.Add({row[0], row[1]},
+                   {fmt::format("the plant sets {} there, which would hide a fault of this mirror", folded),
+                    "on the plant, RESET it with ALTER ROLE or ALTER DATABASE"});
+    }
+    // A custom setting takes any value, unless a library has defined it.
+    const bool known = !row.at(4).empty();
+    if (known ? IsServers(name, {row[4], row.at(5)}) : name.find('.') != std::string::npos) continue;
+    if (std::ranges::count(kNotTried, folded) > 0) continue;
     Outcome& outcome = tried_[{name, value}];
     if (Now() >= outcome.due) {
       if (!fresh) fresh = connect();
       Connection& trial = *fresh ? **fresh : session;  // The server may be full, or paused.
       const Result<Rows> set = trial.Query("SELECT set_config($1, $2, true)", {name, value});
       if (!set && set.error().code.empty()) return Fail(set.error());
-      outcome = {!set && IsRejection(set.error()) ? std::optional(set.error()) : std::nullopt,
+      outcome = {!set && IsRejection(folded, set.error()) ? std::optional(set.error()) : std::nullopt,
                  Now() + kTryAgainAfter};
     }
     current[{name, value}] = outcome;

@@ -7,8 +7,10 @@
 
 #include <algorithm>
 
+#include "base/thread.h"
 #include "postgres/client/timeline_history.h"
 #include "postgres/standby/feed/replication_session.h"
+#include "postgres/standby/process/certificate_fault.h"
 
 namespace pgdiode {
 namespace {
@@ -25,8 +27,8 @@ class ArchiveSession final : public ReplicationSession {
         clients_(clients),
         source_(source) {}
 
-  void Run(const TlsFiles& tls, std::atomic<bool>& known) {
-    Result<> begun = Admit(tls);
+  void Run(const Result<std::string>& identity, std::atomic<bool>& known) {
+    Result<> begun = Admit(identity);
     if (begun) {
       known = true;
       spdlog::info("archiver {} has connected", Subject(*client_));
@@ -38,8 +40,8 @@ class ArchiveSession final : public ReplicationSession {
   }
 
  private:
-  Result<> Admit(const TlsFiles& tls) {
-    const auto context = TRY(ServerContext(TRY(LoadIdentity(tls))));
+  Result<> Admit(const Result<std::string>& identity) {
+    const auto context = TRY(ServerContext(TRY(identity)));
     // TLS proves that the client has its certificate's key. Who signed that certificate does not matter.
     SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, [](int, X509_STORE_CTX*) { return 1; });
     client_ = SSL_get0_peer_certificate(TRY(Secure(*context, Now() + kLoginPatience)));
@@ -98,17 +100,27 @@ class ArchiveSession final : public ReplicationSession {
   std::unique_ptr<WalFeed> feed_;
 };
 
+// A bad renewal leaves the last identity in use, as it does for readers, whose warning names it.
+Result<std::string> Renew(const TlsFiles& tls, std::string& held) {
+  Result<std::string> identity = LoadIdentity(tls);
+  if (identity && CheckRenewal(tls, *identity, held)) held = *identity;
+  return held.empty() ? identity : held;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<TcpServer>> StartArchiveServer(const ArchiveConfig& config, const TlsFiles& tls,
                                                       ArchiveSource source) {
-  const auto serve = [clients = config.clients, tls, source = std::move(source)](
+  const auto held = std::make_shared<Guarded<std::string>>();
+  held->Set(LoadIdentity(tls).value_or(""));
+  const auto serve = [clients = config.clients, tls, held, source = std::move(source)](
                          Fd socket, std::atomic<bool>& known, const std::stop_token& stop) {
     fcntl(socket.get(), F_SETFL, O_NONBLOCK);
     SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
     SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
     SetOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kSilenceMs);
-    ArchiveSession(std::move(socket), clients, source, stop).Run(tls, known);
+    const Result<std::string> identity = held->With([&](std::string& last) { return Renew(tls, last); });
+    ArchiveSession(std::move(socket), clients, source, stop).Run(identity, known);
   };
   return TcpServer::Start(config.listen, kMaxClients, serve);
 }

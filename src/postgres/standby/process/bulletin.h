@@ -30,6 +30,8 @@ class Bulletin {
   // `suspended` is how long this machine has been so in all, which an Instant leaves out.
   void PostState(std::string_view state, std::string_view reason, Instant expiry,
                  Duration suspended = TimeSuspended());
+  // What pg_last_xact_replay_timestamp() says until the server has replayed a commit. The epoch is NULL.
+  void PostEarlierCommit(WallTime time) { page_.earlier_commit = time.time_since_epoch() / 1us; }
   // One of BulletinPage::kFiles. It takes effect at the next reload.
   Result<> PostFile(std::string_view name, std::string_view text);
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <openssl/rand.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -68,7 +69,13 @@ std::string SignOwnIdentity(const std::string& common_name) {
   X509* own = chain.emplace_back(X509_new()).get();
   CHECK(key && own);
   X509_NAME* name = X509_get_subject_name(own);
+  // Of the certificates that a client has pinned, it tries only the first with this subject.
+  std::array<uint8_t, 8> random{};
+  CHECK(RAND_bytes(random.data(), random.size()) == 1);
+  const std::string unit = fmt::format("{:02x}", fmt::join(random, ""));
   CHECK(X509_set_version(own, X509_VERSION_3) && ASN1_INTEGER_set(X509_get_serialNumber(own), 1) &&
+        X509_NAME_add_entry_by_txt(name, "OU", MBSTRING_UTF8, AsBytes(unit).data(),
+                                   static_cast<int>(unit.size()), -1, 0) &&
         X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_UTF8, AsBytes(common_name).data(),
                                    static_cast<int>(common_name.size()), -1, 0) &&
         X509_set_issuer_name(own, name) && X509_gmtime_adj(X509_getm_notBefore(own), -kDay) &&

@@ -21,10 +21,10 @@ constexpr const char* kVoid = R"(
     SELECT concat_ws(': ', sourcefile, error) FROM pg_show_all_file_settings()
     WHERE name IS NULL AND error NOT LIKE '%without restarting%' OR error LIKE 'unrecognized%')";
 
-// The directories of its time zones and its dictionaries.
+// The directories of its time zones, and of its other files.
 constexpr const char* kDirectories = R"(
     SELECT coalesce(substring(options.setting FROM '--with-system-tzdata=([^'']+)'), share.setting || '/timezone'),
-           share.setting || '/tsearch_data'
+           share.setting
     FROM pg_config() options, pg_config() share WHERE options.name = 'CONFIGURE' AND share.name = 'SHAREDIR')";
 
 // It is there only for a server that reads our files.
@@ -114,8 +114,7 @@ std::optional<std::string> Adopter::warning() const {
   const std::span names(shaded_->withheld);
   return fmt::format(
       "queries fail if they need a time zone or dictionary that is not as the plant's: {}{}. Hint: install "
-      "the "
-      "plant's release of tzdata, or copy its files of tsearch_data",
+      "the plant's release of tzdata, or copy its files of tsearch_data and timezonesets",
       fmt::join(names.first(std::min(names.size(), kMostNamed)), ", "),
       names.size() > kMostNamed ? fmt::format(" and {} more", names.size() - kMostNamed) : "");
 }
@@ -130,6 +129,11 @@ Result<> Adopter::Shade(Connection& session) {
   if (choice == shaded_) return {};
   shaded_.reset();
   TRY(directory_.WriteShadows(choice.files));
+  // The postmaster reads abbreviations at a reload, and sessions inherit them.
+  std::map<std::string, std::string> sets = choice.files;
+  std::erase_if(sets, [](const auto& file) { return !file.first.starts_with("abbreviations/"); });
+  if (adopted_ && sets != sets_) TRY(Reload(session));
+  sets_ = std::move(sets);
   unshaded_ = TRY(ReadBack(choice, session));
   if (!unshaded_) shaded_ = std::move(choice);
   return {};

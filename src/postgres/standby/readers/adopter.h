@@ -40,9 +40,10 @@ class Adopter {
   std::set<std::string> custom_;
   std::optional<Inventory> inventory_;
   std::optional<Shadows> shadows_;
-  std::optional<Shadows::Choice> shaded_;  // If the server has been seen to read them.
-  std::optional<Error> unshaded_;          // Why it does not.
-  bool has_zones_ = false;                 // The postmaster may have cached some.
+  std::optional<Shadows::Choice> shaded_;    // If the server has been seen to read them.
+  std::map<std::string, std::string> sets_;  // The files of abbreviations at the last reload.
+  std::optional<Error> unshaded_;            // Why it does not.
+  bool has_zones_ = false;                   // The postmaster may have cached some.
   Instant due_;
   uint64_t made_good_ = 0;  // How many of the postmaster's failures have been followed by a reload.
   std::optional<Error> objection_;

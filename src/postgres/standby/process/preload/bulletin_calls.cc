@@ -30,7 +30,6 @@ namespace {
 
 constexpr int kAnybodyMaySet = 6;  // PGC_USERSET, as for any custom setting. It changes nothing.
 constexpr int kUnlisted = 4;       // GUC_NO_SHOW_ALL
-constexpr int kInvalidValue = 2 | 2 << 6 | 2 << 18 | 3 << 24;  // SQLSTATE 22023
 
 BulletinPage* page = nullptr;
 void (*next_log_hook)(void*) = nullptr;
@@ -120,6 +119,8 @@ bool OpenPosted(const char* path, const char* mode, void** stream) {
   }
   return false;
 }
+
+int64_t EarlierCommit() { return page != nullptr ? page->earlier_commit.load() : 0; }
 
 bool MirrorIsSilent() {
   int64_t expiry = INT64_MAX;

@@ -83,6 +83,8 @@ struct BulletinPage {
   std::atomic<bool> heeded;            // It has defined pgdiode.state.
   std::atomic<uint64_t> failed_loads;  // How often it has passed over a setting.
 
+  // The time of a commit that was replayed before this server's start, in microseconds since 1970, or 0.
+  std::atomic<int64_t> earlier_commit;
   Posted<State> state;
   std::array<Posted<File>, kFiles.size()> files;
 };

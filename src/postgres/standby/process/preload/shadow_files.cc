@@ -2,14 +2,19 @@
 // the directories of time zones and dictionaries, so this lets a file of ours stand for one of theirs:
 //
 //     .../zoneinfo/Asia/Tokyo         pgdiode/shadow:zone:Asia:Tokyo
+//     .../timezonesets/Default        pgdiode/shadow:abbreviations:Default
 //     .../tsearch_data/english.stop   pgdiode/shadow:dictionary:english.stop
 //
 // If that file is empty, theirs cannot be opened. The server works in its data directory.
+#include "shadow_files.h"
+
+#include <dirent.h>
 #include <dlfcn.h>
 #include <linux/fcntl.h>  // The C library's header would declare open() in its own way.
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <climits>
@@ -17,12 +22,61 @@
 #include <initializer_list>
 
 #include "bulletin_calls.h"
+#include "is_reader.h"
 #include "snapshot_calls.h"
 #include "storage_calls.h"
+
+// PostgreSQL's own, which are the same in versions 14 to 18.
+extern "C" {
+[[gnu::weak]] extern int processing_mode asm("Mode");
+[[gnu::weak]] extern const int* client asm("MyProcPort");  // It begins with the socket.
+[[gnu::weak]] bool IsTransactionState();
+[[gnu::weak]] bool BeginReport(int level, const char* domain) asm("errstart");
+[[gnu::weak]] int ReportCode(int code) asm("errcode");
+[[gnu::weak]] int ReportMessage(const char* format, ...) asm("errmsg_internal");
+[[gnu::weak]] int ReportHint(const char* format, ...) asm("errhint");
+[[gnu::weak]] void EndReport(const char* file, int line, const char* function) asm("errfinish");
+}
+
+namespace pgdiode {
+
+std::string_view ReadList(const char* name) {
+  static std::array<char, 32 << 10> text;  // No inventory is longer.
+  std::array<char, 64> path{};
+  stpcpy(stpcpy(path.data(), "pgdiode/shadow:list:"), name);
+  const int file = static_cast<int>(syscall(SYS_openat, AT_FDCWD, path.data(), O_RDONLY | O_CLOEXEC));
+  if (file < 0) return errno == ENOENT ? "" : "\n";
+  const ssize_t size = read(file, text.data(), text.size());
+  close(file);
+  return size > 0 ? std::string_view(text.data(), size) : "\n";
+}
+
+void Refuse(const char* format, const char* name, const char* hint) {
+  constexpr int kError = 21;
+  BeginReport(kError, nullptr);
+  ReportCode(kInvalidValue);
+  ReportMessage(format, name);
+  ReportHint("%s", hint);
+  EndReport(__FILE__, __LINE__, __func__);
+}
+
+}  // namespace pgdiode
 
 namespace {
 
 using Buffer = std::array<char, PATH_MAX>;
+
+// The directory of zones, while PostgreSQL lists it, and the zones that only have a shadow.
+DIR* zones_listed = nullptr;
+std::array<char, 1024> absent_zones;
+std::string_view yet_to_list;
+
+// An error would end the postmaster, or a login of the mirror's own.
+bool CanBeRefused() {
+  constexpr int kNormalProcessing = 2;
+  if (&processing_mode == nullptr || !IsTransactionState()) return false;
+  return processing_mode == kNormalProcessing || (client != nullptr && pgdiode::IsReader(*client));
+}
 
 // What follows `directory` in `path`, if it is there.
 const char* After(const char* path, const char* directory) {
@@ -35,6 +89,11 @@ const char* Choose(const char* path, Buffer& buffer) {
   if (path == nullptr || path[0] != '/' || strlen(path) > PATH_MAX / 2) return path;
   const char* prefix = "pgdiode/shadow:dictionary:";
   const char* name = After(path, "/tsearch_data/");
+  if (name == nullptr) {
+    prefix = "pgdiode/shadow:abbreviations:";
+    name = After(path, "/timezonesets/");
+  }
+  const bool is_zone = name == nullptr;
   for (const char* zones : {"/zoneinfo/posix/", "/zoneinfo/", "/timezone/"}) {
     if (name != nullptr) break;
     prefix = "pgdiode/shadow:zone:";
@@ -43,13 +102,16 @@ const char* Choose(const char* path, Buffer& buffer) {
   if (name == nullptr) return path;
   char* const shadow = buffer.data();
   char* end = stpcpy(shadow, prefix);
-  for (; *name != '\0'; ++name) *end++ = *name == '/' ? ':' : *name;
+  for (const char* at = name; *at != '\0'; ++at) *end++ = *at == '/' ? ':' : *at;
   *end = '\0';
 
   const int file = static_cast<int>(syscall(SYS_openat, AT_FDCWD, shadow, O_RDONLY | O_CLOEXEC));
   if (file < 0) return errno == ENOENT ? path : nullptr;
   const bool empty = lseek(file, 0, SEEK_END) <= 0;
   close(file);
+  // Left to itself, PostgreSQL would read a name such as EST5EDT as a rule.
+  if (empty && is_zone && CanBeRefused())
+    pgdiode::Refuse("time zone \"%s\" is not as on the plant", name, pgdiode::kCureOfZones);
   if (empty) errno = ESTALE;
   return empty ? nullptr : shadow;
 }
@@ -72,6 +134,32 @@ void* fopen(const char* path, const char* mode) {
   if (chosen == nullptr || !pgdiode::PassOnSnapshotsAge(chosen, mode)) return nullptr;
   if (pgdiode::IsNeedless(chosen)) chosen = "/dev/null";
   return reinterpret_cast<decltype(&fopen)>(dlsym(RTLD_NEXT, "fopen"))(chosen, mode);
+}
+
+// PostgreSQL opens only a zone that it finds in the directory.
+DIR* opendir(const char* name) {
+  DIR* const directory = reinterpret_cast<decltype(&opendir)>(dlsym(RTLD_NEXT, "opendir"))(name);
+  if (directory == nullptr) return nullptr;
+  if (directory == zones_listed) zones_listed = nullptr;
+  if (const std::string_view path = name; path.ends_with("/zoneinfo") || path.ends_with("/timezone")) {
+    zones_listed = directory;
+    yet_to_list = {absent_zones.data(),
+                   pgdiode::ReadList("absent").copy(absent_zones.data(), absent_zones.size())};
+  }
+  return directory;
+}
+
+dirent* readdir(DIR* dirp) {
+  static decltype(&readdir) next = nullptr;
+  if (next == nullptr) next = reinterpret_cast<decltype(&readdir)>(dlsym(RTLD_NEXT, "readdir"));
+  dirent* const entry = next(dirp);
+  const size_t end = yet_to_list.find('\n');
+  if (entry != nullptr || dirp != zones_listed || end == 0 || end == std::string_view::npos) return entry;
+  static dirent added;
+  added = {.d_ino = 1, .d_type = DT_REG};
+  yet_to_list.copy(&added.d_name[0], std::min(end, sizeof added.d_name - 1));
+  yet_to_list.remove_prefix(end + 1);
+  return &added;
 }
 
 int open64(const char* path, int flags, unsigned mode) __attribute__((alias("open")));

@@ -1,0 +1,99 @@
+// Three functions of SQL that a stock standby would answer otherwise than the plant, or not at all. Each is
+// replaced in PostgreSQL's table of built-in functions. An expression that JIT has compiled bypasses that.
+#include <strings.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "bulletin_calls.h"
+#include "shadow_files.h"
+
+// From fmgr.h and utils/fmgrtab.h, which are the same in versions 14 to 18.
+namespace pgdiode {
+struct SqlCall {
+  void *function, *context, *result_info;
+  uint32_t collation;
+  bool is_null;
+  int16_t argument_count;
+  const void* first_argument;
+};
+using SqlFunction = uintptr_t (*)(SqlCall*);
+struct Builtin {
+  uint32_t oid;
+  int16_t argument_count;
+  bool strict, returns_set;
+  const char* name;
+  SqlFunction function;
+};
+}  // namespace pgdiode
+
+extern "C" {
+[[gnu::weak]] extern pgdiode::Builtin fmgr_builtins[];  // NOLINT(modernize-avoid-c-arrays)
+[[gnu::weak]] extern const int fmgr_nbuiltins;
+[[gnu::weak]] char* TextOf(const void* text) asm("text_to_cstring");
+}
+
+namespace pgdiode {
+namespace {
+
+SqlFunction stock_replay_time = nullptr;
+SqlFunction stock_zone_names = nullptr;
+SqlFunction stock_setting = nullptr;
+
+uintptr_t ReplayTime(SqlCall* call) {
+  const uintptr_t time = stock_replay_time(call);
+  const int64_t earlier = call->is_null ? EarlierCommit() : 0;
+  if (earlier == 0) return time;
+  constexpr int64_t kYear2000 = 946'684'800'000'000;
+  call->is_null = false;
+  return earlier - kYear2000;
+}
+
+uintptr_t ZoneNames(SqlCall* call) {
+  if (!ReadList("incomplete").empty())
+    Refuse("%s would not be as on the plant", "pg_timezone_names", kCureOfZones);
+  return stock_zone_names(call);
+}
+
+// Where the sender could not list the plant's custom settings, only those that it has tried are known to be
+// unset.
+uintptr_t SettingOrNull(SqlCall* call) {
+  const uintptr_t value = stock_setting(call);
+  if (!call->is_null) return value;
+  std::string_view unset = ReadList("unset");
+  if (unset.empty()) return value;
+  const std::string_view name = TextOf(call->first_argument);
+  for (size_t end = 0; (end = unset.find('\n')) != std::string_view::npos; unset.remove_prefix(end + 1)) {
+    if (end == name.size() && strncasecmp(unset.data(), name.data(), end) == 0) return value;
+  }
+  if (name.find('.') != std::string_view::npos) {
+    Refuse("this mirror cannot know whether the plant sets %s", name.data(),
+           "The sender's status names the grant that lets it list the plant's custom settings.");
+  }
+  return value;
+}
+
+void Replace(std::string_view name, SqlFunction ours, SqlFunction* stock) {
+  const auto page_bytes = static_cast<uintptr_t>(getpagesize());
+  for (Builtin& builtin : std::span(&fmgr_builtins[0], fmgr_nbuiltins)) {
+    if (builtin.name != name) continue;
+    char* const place = reinterpret_cast<char*>(&builtin.function);
+    char* const page = place - reinterpret_cast<uintptr_t>(place) % page_bytes;
+    if (mprotect(page, page_bytes, PROT_READ | PROT_WRITE) != 0) _exit(127);
+    *stock = builtin.function;
+    builtin.function = ours;
+  }
+}
+
+[[gnu::constructor]] void ReplaceBuiltins() {
+  if (&fmgr_nbuiltins == nullptr) return;
+  Replace("pg_last_xact_replay_timestamp", ReplayTime, &stock_replay_time);
+  Replace("pg_timezone_names", ZoneNames, &stock_zone_names);
+  Replace("show_config_by_name_missing_ok", SettingOrNull, &stock_setting);
+}
+
+}  // namespace
+}  // namespace pgdiode

@@ -1,0 +1,54 @@
+#include "postgres/standby/readers/last_commit.h"
+
+#include <sstream>
+
+namespace pgdiode {
+namespace {
+
+constexpr const char* kFile = "last-commit";
+// Longer than between two heartbeats, so nothing is written while the plant is heard.
+constexpr Duration kQuiet = 1500ms;
+
+std::string Line(Lsn replayed, int64_t microseconds) {
+  const std::string text = fmt::format("{} {}", replayed, microseconds);
+  return fmt::format("{} {}\n", text, Crc32c(AsBytes(text)));
+}
+
+}  // namespace
+
+LastCommit::LastCommit(const DataDirectory& directory) : directory_(directory) {
+  directory_.bulletin().PostEarlierCommit({});
+  const std::string line = directory_.ReadNote(kFile);
+  Lsn replayed = 0;
+  int64_t microseconds = 0;
+  if (std::istringstream(line) >> replayed >> microseconds && line == Line(replayed, microseconds))
+    mark_ = {replayed, WallTime(microseconds * 1us)};
+}
+
+LastCommit::~LastCommit() { Save(); }
+
+Result<std::optional<WallTime>> LastCommit::Note(std::optional<WallTime> time, Lsn replayed,
+                                                 Connection& session) {
+  if (!time && mark_ && replayed >= mark_->replayed) {
+    // Otherwise commits may lie between the mark and where this server began.
+    if (TRY(ParseLsn(TRY(session.QueryValue("SELECT redo_lsn FROM pg_control_checkpoint()")))) <=
+        mark_->replayed)
+      time = mark_->time;
+    directory_.bulletin().PostEarlierCommit(time.value_or(WallTime()));
+    if (!time) mark_.reset();
+  }
+  if (time && (!mark_ || mark_->time != *time || mark_->replayed != replayed)) {
+    mark_ = {replayed, *time};
+    unsaved_since_ = Now();
+  }
+  if (unsaved_since_ && Now() - *unsaved_since_ > kQuiet) Save();
+  return time;
+}
+
+// If it fails, the next server gives no time.
+void LastCommit::Save() {
+  if (std::exchange(unsaved_since_, std::nullopt) && mark_)
+    std::ignore = directory_.WriteNote(kFile, Line(mark_->replayed, mark_->time.time_since_epoch() / 1us));
+}
+
+}  // namespace pgdiode
