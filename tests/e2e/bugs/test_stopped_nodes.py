@@ -248,8 +248,7 @@ def test_a_mirror_that_is_killed_again_and_again_still_opens(new_lab):
 
 
 def test_a_text_search_configuration_in_its_own_schema_stops_no_mirror(new_lab):
-    """The set-up guide grants the sender nothing on that schema. Either mirrors stay live, or the cure is
-    named."""
+    """The set-up guide grants the sender nothing on that schema."""
     lab = new_lab(FOR_READERS)
     h = lab.historian
     add_readings(h)
@@ -267,12 +266,11 @@ def test_a_text_search_configuration_in_its_own_schema_stops_no_mirror(new_lab):
 
     sound = within(30, well)
     status = mirror.status()
-    cure_named = "GRANT USAGE" in status["reason"].upper()
     saw = (
         f"state {status['state']} ({status['reason']}); {ask(mirror)[0]} of 101 rows; readers get "
         f"{ask(mirror, 'SHOW default_text_search_config')[0]}"
     )
-    promise(sound or cure_named, saw)
+    promise(sound, saw)
 
 
 def test_a_node_that_has_lost_its_owner_file_starts(new_lab):

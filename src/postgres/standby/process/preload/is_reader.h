@@ -4,11 +4,12 @@
 
 namespace pgdiode {
 
-// The mirror's own sessions come by a Unix-domain socket.
+// The mirror's own sessions come by a Unix-domain socket. A session's first read is from its client.
 inline bool IsReader(int socket) {
-  int domain = AF_UNIX;
+  static int domain = AF_UNSPEC;
   socklen_t size = sizeof domain;
-  return getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0 && domain != AF_UNIX;
+  if (domain == AF_UNSPEC) getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &domain, &size);
+  return domain != AF_UNIX;
 }
 
 }  // namespace pgdiode

@@ -8,6 +8,7 @@
 
 #include "board.h"
 #include "bulletin_calls.h"
+#include "is_reader.h"
 #include "snapshot_calls.h"
 #include "storage_calls.h"
 
@@ -58,14 +59,6 @@ void CountPins(StandbyBoard& board, int64_t now) {
     pinned += (__atomic_load_n(state, __ATOMIC_RELAXED) & kPinsMask) != 0;
   }
   board.pinned_percent = pinned;
-}
-
-// The mirror's own sessions come by a Unix-domain socket. A session's first read is from its client.
-bool IsReader(int socket) {
-  static int domain = AF_UNSPEC;
-  socklen_t size = sizeof domain;
-  if (domain == AF_UNSPEC) getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &domain, &size);
-  return domain != AF_UNIX;
 }
 
 // Call before each read that may begin a transaction.
