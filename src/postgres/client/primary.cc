@@ -25,6 +25,9 @@ constexpr auto kShutdownCheckInterval = 3s;
 constexpr auto kBreakUnreadAfter = 15s;
 constexpr auto kPostgresEpoch = std::chrono::sys_days(std::chrono::year(2000) / 1 / 1);
 constexpr auto kClockLife = 10s;
+// An earlier server's checkpoint notes where the slots are as it begins, and at its end destroys one that has
+// gone back. No client can tell whether one is under way, and a promotion begins one that lasts for minutes.
+constexpr int kSlotMayGoBackFrom = 180000;
 
 Bytes StatusMessage(Lsn written, Lsn flushed, bool wants_reply) {
   Bytes message;
@@ -312,7 +315,8 @@ Result<> Primary::TakeMessage(ByteView message) {
   if (type != 'w') return {};
   held_ = in.rest();
   // No checkpoint lies at a segment's first byte, and that is where a sender puts its slot.
-  if (!temporary_ && start < layout().SegmentStart(kept_) && kept_ != layout().SegmentStart(kept_)) {
+  if (!temporary_ && replication_.server_version() >= kSlotMayGoBackFrom &&
+      start < layout().SegmentStart(kept_) && kept_ != layout().SegmentStart(kept_)) {
     kept_ = layout().SegmentStart(start);
     return replication_.WriteCopy({StatusMessage(kept_, kept_, false), StatusMessage(received_, 0, false)});
   }

@@ -162,18 +162,20 @@ TEST_F(PrimaryTest, SlotMovesOnlyForwardsAndOnlyWhenTold) {
   EXPECT_LE(SlotPosition(), End());
 }
 
-TEST_F(PrimaryTest, ANewSlotGoesBackToWalThatIsReadAndAPlacedOneDoesNot) {
+TEST_F(PrimaryTest, OnlyANewSlotGoesBackToWalThatIsReadAndOnlyWhereNoCheckpointCanDestroyIt) {
   server.Set("wal_keep_size", "1GB");
   const Lsn oldest = primary.layout().SegmentStart(Flushed(server));
   WriteWal(server, 4);
   server.Sql("CHECKPOINT");
-  ASSERT_GT(primary.EnsureSlot().value().restart_lsn, oldest + (3 << 20));
+  const Lsn made_at = primary.EnsureSlot().value().restart_lsn;
+  ASSERT_GT(made_at, oldest + (3 << 20));
+  const bool safe = std::stoi(server.Sql("SHOW server_version_num")) >= 180000;
   for (const Lsn from : {oldest + (1 << 20), oldest}) {
     wal.clear();
     ASSERT_TRUE(primary.StartStreaming(1, start = from));
     ASSERT_TRUE(ReadTo(Flushed(server)));
     AwaitStatus();
-    EXPECT_EQ(SlotPosition(), oldest + (1 << 20));
+    EXPECT_EQ(SlotPosition(), safe ? oldest + (1 << 20) : made_at);
     EXPECT_EQ(server.Sql("SELECT flush_lsn IS NULL FROM pg_stat_replication"), "t");
   }
 }

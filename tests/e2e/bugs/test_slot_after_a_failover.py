@@ -6,11 +6,9 @@ has moved behind what it keeps. A promotion begins one, which is spread over min
 
 from small_labs import FOR_PLANT, bring_up
 from steps import add_standby, back_up, brief, filler, follows, missed
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import copies, plant
-
-_MOVED_BACK = "the sender moves its new slot back, so the checkpoint that is under way destroys it"
 
 
 def failed_over(new_lab, **settings):
@@ -36,7 +34,6 @@ def promise_no_gap(h):
     promise(took, f"followed after {took} s: {brief(h.mirrors[0])}; the primary said {complaints}")
 
 
-@open_bug(_MOVED_BACK, race=True)
 def test_a_backup_of_the_new_primary_halts_no_mirror(new_lab):
     """That is how the old primary is made a standby. Nothing fails after the failover."""
     h = failed_over(new_lab)
@@ -44,7 +41,6 @@ def test_a_backup_of_the_new_primary_halts_no_mirror(new_lab):
     promise_no_gap(h)
 
 
-@open_bug(_MOVED_BACK, race=True)
 def test_a_sender_that_is_down_soon_after_a_failover_resumes(new_lab):
     """The plant writes more than wal_keep_size meanwhile, but its slots may hold 1 GB."""
     h = failed_over(new_lab, wal_keep_size="64MB", max_wal_size="512MB")
