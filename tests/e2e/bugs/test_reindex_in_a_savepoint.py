@@ -5,16 +5,12 @@ import subprocess
 
 import pytest
 from test_readers_the_guard_misses import BEGIN, BUILD, COUNT, DELETE, TABLES, count, let_replay, start
-from verdict import open_bug, promise
+from verdict import promise
 
 MIGRATION = "ALTER TABLE meters OWNER TO collector;\nREINDEX TABLE meters;\n"
-BUG = open_bug("the new file is charged to no transaction, so its commit is not held", race=True)
 
 
-@pytest.mark.parametrize(
-    "savepoints",
-    [pytest.param("on", marks=BUG), "off"],
-)
+@pytest.mark.parametrize("savepoints", ["on", "off"])
 def test_a_report_keeps_its_rows_when_a_migration_reindexes_in_a_savepoint(start_lab, savepoints):
     h, mirror = start(start_lab, f"{TABLES}; {BUILD}; CREATE ROLE collector")
     psql = [h.primary.bin_dir / "psql", h.primary.dsn, "-X1f-", "-vON_ERROR_STOP=on"]

@@ -94,6 +94,7 @@ std::optional<Rebuild> RebuildFinder::Find(const WalRecord& record, ByteView byt
   if (TakesLocks(record.rmid, record.info)) {
     for (const PlantLock& lock : ListLocks(bytes)) {
       Deeds& deeds = open_[lock.xid];
+      deeds.first_lock = std::min(deeds.first_lock, record.end);
       deeds.locks.insert(lock.relation);
       if (open_.contains(0)) deeds.files.insert(open_.at(0).files.extract(lock.relation));
     }
@@ -137,6 +138,7 @@ RebuildFinder::Deeds RebuildFinder::Conclude(uint32_t xid, const TransactionEnd&
   const auto take = [&](uint32_t part) {
     omissions_.NoteEnd(part, committed);
     if (auto open = open_.extract(part)) {
+      all.first_lock = std::min(all.first_lock, open.mapped().first_lock);
       all.locks.merge(open.mapped().locks);
       all.files.merge(open.mapped().files);
     }
@@ -144,6 +146,13 @@ RebuildFinder::Deeds RebuildFinder::Conclude(uint32_t xid, const TransactionEnd&
   take(xid);
   for (size_t at = 0; at < end.subtransactions.size(); at += 4)
     take(LoadNative<uint32_t>(end.subtransactions, at));
+  // A subtransaction that needs no new lock creates its file before it has an ID. It may be anybody's who had
+  // a lock.
+  if (committed && !all.locks.empty() && open_.contains(0)) {
+    for (const auto& file : open_.at(0).files) {
+      if (file.second.created.position > all.first_lock) all.files.insert(file);
+    }
+  }
   for (size_t at = 0; at < end.dropped_files.size(); at += 12)
     all.files.erase(LoadNative<uint32_t>(end.dropped_files, at + 8));
   return all;

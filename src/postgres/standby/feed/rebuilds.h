@@ -50,6 +50,7 @@ class RebuildFinder {
     bool sequence = false;
   };
   struct Deeds {
+    Lsn first_lock = UINT64_MAX;
     std::set<uint32_t> locks;        // By OID.
     std::map<uint32_t, File> files;  // By number, which for a new relation is its OID.
   };

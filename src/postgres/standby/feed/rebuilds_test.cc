@@ -85,6 +85,7 @@ TEST_F(RebuildsTest, ANewFileForOldRowsIsOne) {
            "CREATE TABLE a (n int PRIMARY KEY); CREATE INDEX ON bare (n); CREATE TABLE b (n int PRIMARY KEY)",
            "LOCK pg_description; CREATE INDEX ON bare (n)",
            "DO 'BEGIN REINDEX TABLE tags; EXCEPTION WHEN OTHERS THEN END'",
+           "BEGIN; LOCK tags; ALTER TABLE tags OWNER TO alice; SAVEPOINT s; REINDEX INDEX tags_pkey; COMMIT",
            "REFRESH MATERIALIZED VIEW copied",
            "ALTER TABLE tags ALTER name TYPE varchar(9)",
            "TRUNCATE bare",
