@@ -1,11 +1,13 @@
-# A step of the plant's clock makes an old mirror pass for fresh
+# A step of the plant's clock made an old mirror pass for fresh
 
-**Open.** **Found by** a model-run check of clients' records. The plant's clock was set back 20 s, and for 4 s the ordinary port admitted a mirror that was 19 s behind.
+**Found by** a model-run check of clients' records. The plant's clock was set back 20 s, and for 4 s the ordinary port admitted a mirror that was 19 s behind.
 
-**Cause.** Two mirrors count as equally fresh if their last commits bear the same time.
+**Cause.** Two mirrors counted as equally fresh if their last commits bore the same time.
 
 **Tried and undone.** Requiring their lags to be close too. The test still failed, probably because the fresh mirror takes the step for a delay of 20 s, so that the lags match as well.
 
-**Not tried.** Putting the beacon's `clock_origin` in the mark, and comparing times only within one origin.
+**Fix.** A mirror that has seen commit times go back leaves the time out of its mark until they have passed their old height. Only position counts meanwhile. The mark's format is unchanged.
 
-**Test.** `test_balancer_after_a_clock_step.py`, which is expected to fail.
+**Cost.** For that long, while no mirror is live, one that is a moment behind can be passed over. A mirror forgets the step if it restarts within it.
+
+**Tests.** `test_balancer_after_a_clock_step.py`, and `FreshestTest.ATimeThatThePlantsClockGivesTwiceMakesNoMirrorFresh`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <utility>
+#include <vector>
 
 namespace pgdiode {
 
@@ -24,18 +25,23 @@ LinkMeter::Recent LinkMeter::recent(Instant now) const {
   const int64_t step = now.time_since_epoch() / kStep;
   const double rate_seconds = Seconds(kStep + now.time_since_epoch() % kStep);
   Recent recent;
+  std::vector<Duration> gaps(3);
   for (const Bucket& bucket : buckets_) {
     if (step - bucket.step >= std::ssize(buckets_)) continue;
     recent.arrived += bucket.arrived;
     recent.lost += bucket.lost;
-    recent.longest_gap = std::max(recent.longest_gap, bucket.longest_gap);
+    gaps.push_back(bucket.longest_gap);
     if (step - bucket.step <= 1) recent.bytes_per_second += static_cast<double>(bucket.bytes) / rate_seconds;
   }
+  std::ranges::sort(gaps, std::greater());
+  recent.longest_gap = gaps[0];
+  recent.recurring_gap = gaps[2];
   recent.lost = std::max<int64_t>(recent.lost, 0);
   return recent;
 }
 
-bool LinkMeter::Recent::Exceeds(double budget) const {
+bool LinkMeter::Recent::Exceeds(double budget, Duration burst) const {
+  if (recurring_gap > 2 * burst + kQuietEdges) return true;  // The budget allows for two bursts in a row.
   const double expected = budget * static_cast<double>(arrived + lost);
   return static_cast<double>(lost) > 1.1 * expected + 5 * std::sqrt(expected + 4);
 }

@@ -19,11 +19,12 @@ class LinkMeter {
     int64_t lost = 0;  // Outside bursts.
     // Between the packets on either side of a burst. On a quiet link that is longer than the burst.
     Duration longest_gap{};
+    Duration recurring_gap{};     // Three came that were at least as long, so it is no single outage.
     double bytes_per_second = 0;  // Over the last few seconds.
 
     double loss() const { return static_cast<double>(lost) / static_cast<double>(arrived + lost); }
     // By more than chance and the edges of bursts would explain.
-    bool Exceeds(double budget) const;
+    bool Exceeds(double budget, Duration burst) const;
   };
   Recent recent(Instant now) const;
   uint64_t wire_bytes() const { return wire_bytes_; }
@@ -34,6 +35,9 @@ class LinkMeter {
   static constexpr Duration kStep = 5s;
   // At 2% random loss, one gap in 2,500 is this long.
   static constexpr int64_t kBurstPackets = 3;
+
+  // The usual time between packets on a quiet link, before and after a burst, with room for a slow machine.
+  static constexpr Duration kQuietEdges = 200ms;
 
   struct Bucket {
     int64_t step = -1;

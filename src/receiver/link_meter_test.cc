@@ -9,20 +9,20 @@ namespace {
 
 class LinkMeterTest : public ::testing::TestWithParam<int> {
  protected:
-  // Sends GetParam() packets a second, with a burst of 300 ms every 10 s. Returns for how many of the seconds
-  // the loss seemed to be above 2%.
-  int Run(int seconds, double loss) {
+  // Sends GetParam() packets a second, with a burst every 10 s. Returns for how many of the seconds the
+  // loss seemed to be above 2% and 300 ms.
+  int Run(int seconds, double loss, Duration burst = 300ms) {
     int over = 0;
     for (int second = 0; second < seconds; ++second) {
       for (int i = 0; i < GetParam(); ++i) {
         now += Duration(1s) / GetParam();
-        if (now.time_since_epoch() % 10s < 300ms || std::bernoulli_distribution(loss)(random)) {
+        if (now.time_since_epoch() % 10s < burst || std::bernoulli_distribution(loss)(random)) {
           ++missed;
         } else {
           meter.Note(1000, missed, now);
         }
       }
-      over += meter.recent(now).Exceeds(0.02);
+      over += meter.recent(now).Exceeds(0.02, 300ms);
     }
     return over;
   }
@@ -47,6 +47,14 @@ TEST_P(LinkMeterTest, ThreeTimesTheBudgetIsSeenWithinAMinuteAndThenForgotten) {
   Run(60, 0.02);
   EXPECT_EQ(Run(60, 0.02), 0);
   EXPECT_EQ(meter.recent(now + 1min).arrived, 0);
+}
+
+TEST_P(LinkMeterTest, BurstsThatAreTooLongCountOnceTheyRecur) {
+  EXPECT_EQ(Run(15, 0.02, 1s), 0);
+  Run(30, 0.02, 1s);
+  EXPECT_EQ(Run(60, 0.02, 1s), 60);
+  Run(60, 0.02);
+  EXPECT_EQ(Run(60, 0.02), 0);
 }
 
 TEST_P(LinkMeterTest, APacketThatComesLateIsNotLost) {

@@ -6,6 +6,7 @@
 #include "mirror/node/real_machine.h"
 #include "mirror/node/shared_memory.h"
 #include "mirror/node/transfers.h"
+#include "ops/status/freshest.h"
 
 namespace pgdiode {
 namespace {
@@ -128,6 +129,7 @@ class MirrorNode final : public Node {
       if (!data_from && tip.record_end != 0 && report->standby.replayed >= tip.record_end)
         data_from = tip.time;
       status["data_from_ms"] = data_from ? Json(data_from->time_since_epoch() / 1ms) : Json();
+      status["clock_repeats"] = data_from && clock_repeats_.Note(*data_from);
       status["lag_seconds"] = report->current ? Json(Seconds(now - report->current->at)) : Json();
       status["current_as_of"] = report->current ? Json(FormatTime(report->current->plant_time)) : Json();
       status["warnings"] = report->standby.warnings;
@@ -155,6 +157,7 @@ class MirrorNode final : public Node {
   Guarded<std::pair<Json, Instant>> status_;
   Guarded<std::string> fingerprint_;
   HealthLog health_log_;
+  ClockRepeats clock_repeats_;
   std::unique_ptr<ChannelServer> server_;
   Threads threads_;
 };

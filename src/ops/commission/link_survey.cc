@@ -26,9 +26,11 @@ double Ratio(uint64_t count, double whole) { return static_cast<double>(count) /
 LinkBudget LinkFindings::Budget() const {
   const double doubt = 2 * std::sqrt(loss / static_cast<double>(packets));
   const double mbit = usable_rate * (clean_steps < steps.size() ? kRateMargin : 1) / kMbit;
+  const LinkBudget usual;  // Minutes on a clean link say nothing of its bad days.
   return {std::max(1.0, mbit < 20 ? std::floor(mbit * 10) / 10 : std::floor(mbit)) * kMbit,
-          std::max(1.0, std::ceil((loss + doubt) * kLossMargin * 1000)) / 1000,
-          std::chrono::ceil<std::chrono::duration<int64_t, std::centi>>(longest_burst * kBurstMargin),
+          std::max(usual.loss, std::ceil((loss + doubt) * kLossMargin * 1000) / 1000),
+          std::max<Duration>(usual.burst, std::chrono::ceil<std::chrono::duration<int64_t, std::centi>>(
+                                              longest_burst * kBurstMargin)),
           payload};
 }
 

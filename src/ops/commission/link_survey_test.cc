@@ -69,7 +69,7 @@ TEST(LinkSurvey, SaysWhenTheLinkWasNeverFull) {
   EXPECT_THAT(report, HasSubstr("49.5 Mbit/s or more"));
   EXPECT_THAT(report,
               testing::EndsWith(
-                  "[link]\nrate_mbit = 49\nloss_percent = 0.1\nburst_ms = 0\nmax_payload_bytes = 1472\n"));
+                  "[link]\nrate_mbit = 49\nloss_percent = 2\nburst_ms = 300\nmax_payload_bytes = 1472\n"));
 }
 
 TEST(LinkSurvey, DropsAtOurSocketAreNotTheLinks) {

@@ -37,7 +37,7 @@ Json PlantOf(Reports reports) {
   Json plant = At(Highest(reports,
                           [](const Json& r) {
                             // A spare sender says what no receiver hears, so it counts only if alone.
-                            if (Is(r, "state", "spare")) return -DBL_MAX;
+                            if (Is(r, "state", "spare") || Is(r, "cause", "unready")) return -DBL_MAX;
                             return At(r, "plant").is_object()
                                        ? -NumberAt(r, "plant.heard_seconds_ago").value_or(0)
                                        : -HUGE_VAL;
@@ -149,13 +149,15 @@ Json Summarize(Reports reports) {
     nodes.push_back({{"name", NameOf(*r)}, {"role", TextAt(*r, "role")}, {"state", TextAt(*r, "state")}});
   // A receiver that hears nothing cannot know what it lacks.
   const bool heard = !Is(plant, "state", "silent") && !Is(plant, "state", "unknown");
+  Json holes = heard ? Worst(reports, "holes", "bytes") : Json();
+  if (Is(representative, "cause", "gap")) holes = {{"lost", true}};
   return {{"name", TextAt(representative, "historian")},
           {"state", state == "live" && !problems.empty() ? "degraded" : state},
           {"lag_seconds", OrNull(NumberAt(representative, "lag_seconds"))},
           {"problems", std::move(problems)},
           {"work", WorkOf(reports, plant)},
           {"link", heard ? Worst(reports, "link.recent", "loss_ratio") : Json()},
-          {"holes", heard ? Worst(reports, "holes", "bytes") : Json()},
+          {"holes", std::move(holes)},
           {"plant", std::move(plant)},
           {"nodes", std::move(nodes)}};
 }

@@ -59,6 +59,7 @@ std::string Loss(const Json& summary) {
 }
 
 std::string Holes(const Json& summary) {
+  if (IsTrueAt(summary, "holes.lost")) return "lost";
   const std::optional<double> count = NumberAt(summary, "holes.count");
   if (!count) return "";
   return *count == 0 ? "none" : fmt::format("{} in {}", Shown(summary, "holes.bytes", FormatBytes), *count);

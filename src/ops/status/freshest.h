@@ -18,7 +18,7 @@ namespace pgdiode {
 struct FreshnessMark {
   uint32_t historian = 0;  // A hash of its name.
   Lsn replayed = 0;
-  int64_t data_from_ms = 0;  // The plant's clock at the last commit, or 0 if none was replayed since a start.
+  int64_t data_from_ms = 0;  // The plant's clock at the last commit, or 0 if that is unknown or repeats.
   int64_t lag_ms = kUnknownLag;
   uint32_t run = 0;  // A hash of the one that its WAL came from, or 0.
 
@@ -33,6 +33,17 @@ struct FreshnessMark {
 inline constexpr Duration kAsFresh = 2s;
 // A mirror whose last answer is older than this no longer counts.
 inline constexpr Duration kAnswerLife = 2s;
+
+// A clock that was set back gives its times twice, so until it has passed them they say nothing of freshness.
+class ClockRepeats {
+ public:
+  // Takes the times of commits, in the order of the log.
+  bool Note(WallTime commit);
+
+ private:
+  WallTime latest_;
+  WallTime repeats_until_;
+};
 
 // `relayed` is "NOW_" and then "TIME.MARK_" for each answer, with both times in milliseconds by the
 // balancer's clock. Its end may be cut off. Returns nothing if it lacks even the first part.

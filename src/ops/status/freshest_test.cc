@@ -53,6 +53,24 @@ TEST(FreshestTest, OnOneRunThePositionDecidesWhateverTheClocksSay) {
   EXPECT_THAT(Verdicts({halted, following}), ElementsAre(false, true));
 }
 
+TEST(FreshestTest, ATimeThatThePlantsClockGivesTwiceMakesNoMirrorFresh) {
+  ClockRepeats repeats;
+  const auto passes = [&](int64_t ms_after_noon) {
+    const FreshnessMark fresh =
+        FreshnessMark::Of({{"replayed_lsn", "0/900"},
+                           {"data_from_ms", kNoonMs + ms_after_noon},
+                           {"clock_repeats", repeats.Note(WallTime((kNoonMs + ms_after_noon) * 1ms))},
+                           {"run", "one"}});
+    FreshnessMark behind = fresh;
+    behind.replayed = 0x100;
+    behind.data_from_ms = kNoonMs;
+    return Verdicts({fresh, behind});
+  };
+  for (const int64_t ms : {1000, 900}) EXPECT_THAT(passes(ms), ElementsAre(true, true)) << ms;
+  for (int64_t ms = -20'000; ms < 9000; ms += 500) EXPECT_THAT(passes(ms), ElementsAre(true, false)) << ms;
+  EXPECT_FALSE(repeats.Note(WallTime((kNoonMs + 9000) * 1ms)));
+}
+
 TEST(FreshestTest, OnlyWholeAndRecentAnswersAboutTheSameHistorianCount) {
   const FreshnessMark own = Mark(100, 0);
   const std::string ahead = Mark(900, 60'000).Text();

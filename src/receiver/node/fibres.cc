@@ -7,7 +7,7 @@ namespace {
 Json Measured(const LinkMeter::Recent& recent, const std::optional<HeardBeacon>& heard) {
   if (recent.bytes_per_second == 0) return nullptr;
   return {{"loss_ratio", recent.loss()},
-          {"over_budget", heard && recent.Exceeds(heard->beacon.limits.loss())},
+          {"over_budget", heard && recent.Exceeds(heard->beacon.limits.loss(), heard->beacon.limits.burst)},
           {"longest_gap_seconds", Seconds(recent.longest_gap)},
           {"bytes_per_second", std::round(recent.bytes_per_second)}};
 }
@@ -104,7 +104,7 @@ std::string Fibres::Trouble(Instant now) const {
     if (behind > heard->beacon.silence_limit)
       return fmt::format("nothing comes to {}, so the other fibre carries the log alone",
                          inlets_[i].listen.Text());
-    if (receiver_.meter(i).recent(now).Exceeds(heard->beacon.limits.loss()))
+    if (receiver_.meter(i).recent(now).Exceeds(heard->beacon.limits.loss(), heard->beacon.limits.burst))
       return fmt::format("the one to {} loses more than its budget", inlets_[i].listen.Text());
   }
   return "";

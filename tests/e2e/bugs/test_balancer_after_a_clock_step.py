@@ -2,16 +2,15 @@
 
 import pytest
 from story import commit, during, newest_row, wait_for_row
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab.clock import WrongClock
 from lab.front import Balancer, wait_to_reach
 
 STEP = 20
-BUG = open_bug("a mirror that is far behind passes for fresh while the plant's clock repeats its time")
 
 
-@pytest.mark.parametrize("step", [pytest.param(-STEP, marks=BUG), STEP])
+@pytest.mark.parametrize("step", [-STEP, STEP])
 def test_the_ordinary_port_leads_to_no_mirror_that_is_far_behind(create_lab, request, step):
     lab = create_lab(receivers=2, mirrors=2)
     h = lab.historian

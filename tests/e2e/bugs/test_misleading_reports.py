@@ -1,13 +1,12 @@
 """What the operator is told is not what is the matter."""
 
 import json
-import time
 import tomllib
 
 from small_labs import FOR_PLANT, bring_up
-from steps import missed, pgdiode
+from steps import missed, pgdiode, within
 from test_linktest import linktest
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab.plant import drop_slot, recycle_wal
 
@@ -20,7 +19,6 @@ def fleet(lab):
     return json.loads(pgdiode(lab, "status", "--json", "--config", file, check=False).stdout)["historians"][0]
 
 
-@open_bug("it prints what it has measured, even if that is less than the defaults", race=True)
 def test_the_settings_for_a_clean_link_keep_the_default_protection():
     code, report, complaint = linktest("--loss-percent 0 --burst-ms 0", "--rate-mbit 4 --seconds 8")
     if code != 0:
@@ -29,7 +27,6 @@ def test_the_settings_for_a_clean_link_keep_the_default_protection():
     promise(link.get("loss_percent", 2) >= 2 and link.get("burst_ms", 300) >= 300, str(link))
 
 
-@open_bug("only the loss outside bursts is held against the budget", race=True)
 def test_a_link_whose_bursts_are_far_over_budget_is_not_shown_as_within_it(new_lab):
     """It is dark for 1 s in every 2.5 s, and the budget allows 0.3 s."""
     lab = new_lab(FOR_PLANT)
@@ -38,14 +35,9 @@ def test_a_link_whose_bursts_are_far_over_budget_is_not_shown_as_within_it(new_l
     h.proxy.stop()
     h.proxy.configure("--burst-ms=1000", "--burst-min-gap-ms=2500", "--burst-mean-gap-ms=2501")
     h.proxy.start()
-    time.sleep(15)
-    link = fleet(lab)["link"]
-    if not link:
-        missed("the plant was silent just then")
-    promise(link["over_budget"], str(link))
+    promise(within(45, lambda: (fleet(lab)["link"] or {}).get("over_budget"), 1), str(fleet(lab)["link"]))
 
 
-@open_bug("only holes that can be repaired are counted", race=True)
 def test_a_historian_that_is_halted_on_lost_wal_is_not_shown_with_no_holes(new_lab):
     lab = new_lab(FOR_PLANT)
     h = lab.historian
@@ -55,6 +47,5 @@ def test_a_historian_that_is_halted_on_lost_wal_is_not_shown_with_no_holes(new_l
     recycle_wal(h.primary)
     h.sender.start()
     h.mirrors[0].wait_for_state("halted", timeout=120)
-    time.sleep(3)
     shown = fleet(lab)
-    promise((shown["holes"] or {}).get("count") != 0, f"{shown['state']}, with the holes {shown['holes']}")
+    promise(shown["holes"] == {"lost": True}, f"{shown['state']}, with the holes {shown['holes']}")

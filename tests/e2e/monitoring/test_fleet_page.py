@@ -15,7 +15,7 @@ from lab import build, fleet, wait_for
 UNWELL = ["unreachable", "halted", "stale", "repairing", "starting", "catching_up", "degraded"]
 ROWS = [
     r"unreachable\s+unknown.*no answer within 2 s",
-    r"halted\s+90 min.*lost for good",
+    r"halted\s+90 min.*lost\s.*lost for good",
     r"stale\s+5 min.*silent 5 min",
     r"repairing\s+41 s.*310 MB in 2",
     r"starting\s+unknown.*120 GB of about 480 GB",
@@ -57,6 +57,7 @@ def test_fourteen_historians_in_every_state(start_lab):
     names = [f"site-{i}" for i in range(12)] + [HOSTILE]
     with watching(lab, names) as (mocks, browser, _):
         browser.wait_for("#counts .badge", "14 live")
+        browser.driver.execute_script("document.querySelector('td.name a[title=site-1]').focus()")
 
         for name, state in zip(names, reversed(UNWELL)):
             mocks.stage(name, state)
@@ -65,6 +66,7 @@ def test_fourteen_historians_in_every_state(start_lab):
         browser.wait_until(
             "tr.historian", lambda rows: all(re.match(*pair, re.S) for pair in zip(wanted, rows, strict=True))
         )
+        assert browser.texts("a:focus") == ["site-1"]
 
         # Whatever a node says is text: in the overview, in the detail, and in a terminal.
         mocks.change(

@@ -19,6 +19,7 @@ export function plantState(plant) {
 }
 
 export function holes(historian) {
+  if (at(historian, "holes.lost")) return html("span", { class: "toned", "data-state": "halted" }, "lost");
   const count = at(historian, "holes.count");
   if (!(count > 0)) return html("span", { class: "faint" }, count === 0 ? "none" : "–");
   const text = `${bytes(historian.holes.bytes)} in ${count}`;
