@@ -14,5 +14,6 @@ The notice fills `application_name`, and a 0.3.0 sender must still see it during
 A 0.3.0 spare that takes over from a later sender puts off the next base copy that would merely pay.
 
 **Cost.** If the current sender returns only after mirrors were reseeded, and the plant still has its WAL, that WAL is sent first.
+On a quiet plant the stale one stays unready until the next WAL segment, since its log begins there and a takeover would leave a gap.
 
 **Tests.** `test_the_sender_that_holds_the_wal_gets_the_work_after_a_switchover`, and `duty_test.cc`.

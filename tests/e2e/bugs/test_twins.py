@@ -39,9 +39,10 @@ def test_the_sender_that_holds_the_wal_gets_the_work_after_a_switchover(new_lab)
     for sender in (away, current):
         sender.start()
         time.sleep(2)
-    h.wait_for_spare()
     back = time_until(60, lambda: serving(mirror) and mirror.value("SELECT count(*) FROM r_log"), 0.2)
     promise(back, f"with both senders up for {back or 60} s the mirror is {brief(mirror)}")
+    h.primary.sql("SELECT pg_switch_wal()")  # The stale one's log begins with the next segment.
+    assert h.wait_for_spare() == (current, away)
 
 
 PORT = """ip link add eth2 type veth peer name far2
