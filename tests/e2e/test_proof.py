@@ -1,4 +1,4 @@
-"""A disk loses a write, and the page is changed again, so that its checksum and LSN are right.
+"""A page has lost a write, though its checksum and LSN are right.
 
 Only its siblings and the plant's copies can show that a mirror's page is wrong, or that the plant's is.
 """
@@ -7,6 +7,7 @@ import concurrent.futures
 
 import pytest
 from files_tools import DAMAGE, PAGE, ask, builds, file_of, fill, overwrite, settle, wait_for_right_answer
+from forged_pages import forge_first_page
 from story import commit, during, send_a_copy, wait_for_copy, wait_for_row, write
 
 from lab import wait_for
@@ -44,33 +45,44 @@ def file_on_plant(h):
     return h.primary.data_dir / h.primary.value("SELECT pg_relation_filepath('samples')")
 
 
-def lose_a_write(h, path):
-    """The file at `path` misses the deletion of 100 rows, and then gets that of one more on the same page."""
+def change_and_evict(h, path, command):
+    """Returns the first page of the file at `path` as it was before."""
+    before = path.read_bytes()[:PAGE]
+    h.primary.sql(command)
+    # Until the page has left every server's buffers, with no checkpoint that would log it whole again.
+    for _ in range(2):
+        h.primary.sql("INSERT INTO filler SELECT generate_series(1, 25000)")
+    h.sync()
+    assert path.read_bytes()[:PAGE] != before
+    return before
 
-    def change_and_evict(command):
-        before = path.read_bytes()[:PAGE]
-        h.primary.sql(command)
-        # Until the page has left every server's buffers, with no checkpoint that would log it whole again.
-        for _ in range(2):
-            h.primary.sql("INSERT INTO filler SELECT generate_series(1, 25000)")
-        h.sync()
-        assert path.read_bytes()[:PAGE] != before
-        return before
 
+def delete_100_rows(h, path):
+    """Returns their page as it was before, in the file at `path`."""
     h.primary.sql("CREATE TABLE filler (n int) WITH (autovacuum_enabled = off, fillfactor = 10)")
     h.primary.sql("ALTER TABLE filler ADD wide char(400) DEFAULT ''")
-    change_and_evict(
-        "UPDATE samples SET value = value WHERE id = 100000; SELECT FROM samples WHERE id = 1 FOR UPDATE"
-    )
-    overwrite(path, 0, change_and_evict("DELETE FROM samples WHERE id BETWEEN 1 AND 100"))
+    touch = "UPDATE samples SET value = value WHERE id = 100000; SELECT FROM samples WHERE id = 1 FOR UPDATE"
+    change_and_evict(h, path, touch)
+    return change_and_evict(h, path, "DELETE FROM samples WHERE id BETWEEN 1 AND 100")
+
+
+def lose_a_write(h, path):
+    """The file at `path` misses the deletion of 100 rows, and then gets that of one more on the same page."""
+    overwrite(path, 0, delete_100_rows(h, path))
     h.primary.sql("DELETE FROM samples WHERE id = 101")
     h.primary.sql("DROP TABLE filler")
     h.sync()
 
 
 def harm(h, mirror):
-    lose_a_write(h, file_of(h, mirror, "samples"))
-    assert (count(mirror), count(h.primary)) == (99_999, 99_899)
+    """A mirror's replay would not read a page that had only lost the write."""
+    path = file_of(h, mirror, "samples")
+    old = delete_100_rows(h, path)
+    change_and_evict(h, path, "DELETE FROM samples WHERE id = 101")
+    forge_first_page(path, old)
+    h.primary.sql("DROP TABLE filler")
+    h.sync()
+    assert (count(mirror), count(h.primary)) == (100_000, 99_899)
 
 
 def warned(mirror, words):

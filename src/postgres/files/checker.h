@@ -40,6 +40,11 @@ class FileChecker {
               WitnessWal& wal);
 
   Result<> CatchUp(const std::stop_token& stop) { return TraceTo(wal_.Given(), stop); }
+  // Whether the manifest has had the WAL up to there, and knows all that is unsettled. Before the redo point,
+  // nothing is.
+  bool HasTraced(Lsn position) const {
+    return std::max(tracer_->position(), control_.redo) >= std::max(position, manifest_.position());
+  }
   Lsn last_checkpoint() const { return tracer_->last_checkpoint(); }
 
   Ratchet& ratchet() { return ratchet_; }

@@ -75,8 +75,7 @@ bool IsOnItsWay(const Expectation& file, uint32_t index, PageTag found) {
 }
 
 std::optional<Mismatch> ComparePages(Manifest& manifest, const Slice& slice, const FileName& name) {
-  // At each start, the server removes all else of an unlogged relation.
-  if (name.fork == name.relation && manifest.Find(std::string(name.fork) + "_init")) return std::nullopt;
+  if (IsUnlogged(manifest, name)) return std::nullopt;
   const Expectation* known = manifest.Find(slice.path);
   const Expectation& file = known != nullptr ? *known : kNothing;
   const std::optional<uint32_t> cut = manifest.UnsettledFrom(slice.path);
@@ -279,6 +278,10 @@ std::optional<Mismatch> Compare(Manifest& manifest, const Slice& slice) {
   if (name.kind == FileName::kLog) return CompareLog(manifest, slice, name);
   if (name.kind == FileName::kWhole) return CompareWhole(manifest, slice);
   return std::nullopt;
+}
+
+bool IsUnlogged(const Manifest& manifest, const FileName& name) {
+  return name.fork == name.relation && manifest.Find(std::string(name.fork) + "_init") != nullptr;
 }
 
 bool IsDoubtful(const Manifest& manifest, const std::string& table_path, uint32_t index) {

@@ -38,6 +38,9 @@ bool Learn(Manifest& manifest, const Slice& slice, Provenance provenance);
 // learned.
 std::optional<std::string> Compare(Manifest& manifest, const Slice& slice);
 
+// Whether it is the main fork of an unlogged relation, which the server removes at each start.
+bool IsUnlogged(const Manifest& manifest, const FileName& name);
+
 // A visibility map calls a settled page of its table all-visible, and the manifest does not. That is never
 // damage, since a clear bit is always safe. The page may bear it out, which Compare() then learns.
 struct DoubtfulBit {

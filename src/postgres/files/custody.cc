@@ -80,6 +80,8 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
                    WalTracer::Server{options_.layout, options_.version, control.catalog_version}, control,
                    wal_);
   jobs_.clear();
+  TakeRefusal();  // Replay does not outlive one.
+  ledger_ = Fail("");
   // As in a base copy. The server would overwrite what is there, at some later time.
   for (const std::string& name :
        RealDisk().List(options_.pgdata / kSubtransactions).value_or(std::vector<std::string>()))
@@ -108,7 +110,7 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
     const Expectation* expected = manifest_->Find(path);
     if (known != notes_.stamps.end() && known->second == stamp &&
         !(redo_moved && expected != nullptr && expected->written_at > notes_.settled) &&
-        std::ranges::find(alarms, path, &PageAlarm::path) == alarms.end()) {
+        std::ranges::find(alarms, path, &PageAlarm::path) == alarms.end() && !refused_.contains(path)) {
       trusted += stamp != kAbsent;
       continue;
     }
@@ -159,6 +161,48 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
                  FormatSeconds(Seconds(Now() - began)));
   }
   next_review_ = {};
+  refused_.clear();
+  // Anew, since pages may have been mended beyond a file's end.
+  BeginLedger(suspects.empty() ? files : TRY(ListFiles()), control);
+  if (!too_early) VouchOnce();
+  return {};
+}
+
+void Custody::BeginLedger(const FileStamps& files, const ControlFile& control) {
+  ledger_ = LedgerKeeper::Make(files);
+  reach_at_start_ = control.unstarted_copy ? 0 : std::max(control.reach, wal_.Held());
+}
+
+// A page stays as it was at the start until the standby writes it, so once is enough.
+void Custody::VouchOnce() {
+  if (ledger_ && !ledger_->has_vouched() && checker_->HasTraced(reach_at_start_)) ledger_->Vouch(*manifest_);
+}
+
+std::optional<PageLedger::Refusal> Custody::TakeRefusal() {
+  std::optional<PageLedger::Refusal> refusal = ledger_ ? ledger_->ledger().TakeRefusal() : std::nullopt;
+  if (!refusal) return std::nullopt;
+  // Any process of the standby could have written this.
+  const std::string_view path = refusal->path.data();
+  if (FileName::Of(path).kind == FileName::kOther || path.starts_with('/') ||
+      path.find("..") != std::string_view::npos)
+    return std::nullopt;
+  refusal->page = std::min(refusal->page, kPagesPerSegment - 1);
+  if (refused_.emplace(path).second)
+    spdlog::warn("the standby was refused page {} of {}, which is not as it was written", refusal->page,
+                 path);
+  return refusal;
+}
+
+// Unless the manifest shows damage, the page is unsettled, and a start writes it again.
+Result<> Custody::AnswerRefusal(const std::stop_token& stop) {
+  const std::optional<PageLedger::Refusal> refusal = TakeRefusal();
+  if (!refusal) return {};
+  const std::string path = refusal->path.data();
+  TRY(CheckRunning(path, refusal->page - refusal->page % Slice::kPages, FileChecker::Mode::kChanged,
+                   /*touched=*/false, stop));
+  // The manifest may have been found wrong meanwhile.
+  if (!refusal->by_tag || ledger_->ledger().Vouches(path, refusal->page))
+    restart_for_ = path + " has lost a write, and a start writes it again";
   return {};
 }
 
@@ -215,6 +259,7 @@ Result<> Custody::Consult(const FileFinding& finding, const std::stop_token& sto
 
 void Custody::Unlearn(const FileFinding& finding) {
   manifest_->Unlearn(finding.path, finding.file_pages);
+  if (ledger_ && ledger_->has_vouched()) ledger_->Vouch(*manifest_);
   mistake_ = finding.what;
   learned_ = true;
   scrub_.Hurry();
@@ -226,6 +271,8 @@ Result<Instant> Custody::Work(const std::stop_token& stop) {
     if (Now() >= next_review_) TRY(Review(stop));
     if (disputed_) TRY(Consult(FileFinding(*disputed_), stop));
     if (within_copy_) return Now() + kTraceInterval;
+    VouchOnce();
+    TRY(AnswerRefusal(stop));
     if (!jobs_.empty() && Now() >= next_job_) TRY(DoJob(stop));
     if (const std::string* path = scrub_.Next(Now())) TRY(Scrub(*path, stop));
     return std::min({Now() + kTraceInterval, scrub_.ready_at(), jobs_.empty() ? Instant::max() : next_job_});
@@ -378,9 +425,16 @@ Result<> Custody::SaveNotes() {
 }
 
 Custody::Summary Custody::summary() const {
-  return {open_from_,         saved_position_, manifest_ && manifest_->head().unproven,
-          notes_.scrub_ended, rotten_,         {wrong_maps_.begin(), wrong_maps_.end()},
-          mistake_,           restart_for_,    on_trial_};
+  return {open_from_,
+          saved_position_,
+          manifest_ && manifest_->head().unproven,
+          notes_.scrub_ended,
+          rotten_,
+          {wrong_maps_.begin(), wrong_maps_.end()},
+          mistake_,
+          ledger_ ? "" : ledger_.error().Text(),
+          restart_for_,
+          on_trial_};
 }
 
 }  // namespace pgdiode

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "postgres/files/checker.h"
+#include "postgres/files/ledger_keeper.h"
 #include "postgres/files/manifest_file.h"
 #include "postgres/files/scrub_plan.h"
 
@@ -9,6 +10,7 @@ namespace pgdiode {
 // One rule for a standby's files: one that has changed other than by our own standby is held against the
 // manifest before it is served, and a scrub does the same for all the rest. A base copy's files were read at
 // different times, so from the start of its replay until it is consistent, nothing is compared.
+// Each start gets a PageLedger, against which the standby holds every page as it reads it.
 //
 // Damage fails a call with kDamaged, and every later Clear() too, in this process or another. For one thread
 // at a time.
@@ -29,6 +31,7 @@ class Custody {
     std::vector<std::string> rotten;      // Where pages are bad on the plant too.
     std::vector<std::string> wrong_maps;  // Visibility maps with bits that a start has yet to clear.
     std::string mistake;                  // A finding that a rebuild brought back, here or on a sibling.
+    std::string no_ledger;                // Why reads are not checked.
     std::string restart_for;  // Why the standby must be stopped and cleared again, once it is consistent.
     bool restart_when_current = false;  // Not before it has replayed as far as it would have to for opening.
   };
@@ -39,6 +42,8 @@ class Custody {
 
   // Before each start of the standby, which must not start unless it succeeds. The rest need it to have.
   Result<> Clear(const std::set<PageAlarm>& alarms, const OnProgress& progress, const std::stop_token& stop);
+  // The descriptor of that start's PageLedger, until the next Clear(). -1 if it has none.
+  int ledger() const { return ledger_ ? ledger_->descriptor() : -1; }
   // While it runs. Returns when to call again.
   Result<Instant> Work(const std::stop_token& stop);
   Result<> Answer(const PageAlarm& alarm, const std::stop_token& stop);
@@ -73,6 +78,10 @@ class Custody {
                                             FileChecker::Mode mode, const std::stop_token& stop);
   Result<> Consult(const FileFinding& finding, const std::stop_token& stop);
   void Unlearn(const FileFinding& finding);
+  void BeginLedger(const FileStamps& files, const ControlFile& control);
+  void VouchOnce();
+  std::optional<PageLedger::Refusal> TakeRefusal();
+  Result<> AnswerRefusal(const std::stop_token& stop);
   Result<> DoJob(const std::stop_token& stop);
   Result<> Scrub(const std::string& path, const std::stop_token& stop);
   FileStamps& StampsFor(const std::string& path) { return owed_.contains(path) ? owed_ : notes_.stamps; }
@@ -101,6 +110,10 @@ class Custody {
   // Files that a start could not check yet. Their stamps are kept out of the notes, so that the next does.
   FileStamps owed_;
   std::set<std::string> wrong_maps_;
+
+  Result<LedgerKeeper> ledger_ = Fail("");
+  Lsn reach_at_start_ = 0;         // No later record had touched the files that the ledger began with.
+  std::set<std::string> refused_;  // Files that a read was refused in. The next start checks them.
 
   Instant next_review_;
   std::deque<Job> jobs_;

@@ -52,6 +52,10 @@ Result<> Custodian::Clear(const std::stop_token& stop) {
   return {};
 }
 
+int Custodian::ledger() {
+  return custody_.With([](const auto& custody) { return custody->ledger(); });
+}
+
 void Custodian::Guard() {
   shared_.With([](Shared& shared) { shared.cleared = true; });
   thread_ = StartThread("standby-files", [this](const std::stop_token& stop) { Watch(stop); });
@@ -195,6 +199,8 @@ void Custodian::Describe(StandbyStatus& status) const {
     if (shared.damage) status.open = false;
     if (shared.trouble)
       status.warnings.push_back("its files are not being checked: " + shared.trouble->Text());
+    if (shared.cleared && !summary.no_ledger.empty())
+      status.warnings.push_back("its pages are not checked as they are read: " + summary.no_ledger);
     if (shared.cleared && summary.scrubbed_at && WallNow() - *summary.scrubbed_at > scrub_within_)
       status.warnings.emplace_back("its scrub is overdue");
     if (summary.unproven) {

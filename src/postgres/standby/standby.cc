@@ -132,9 +132,10 @@ class Supervisor final : public Standby {
         TRY(Storage::Open(directory_.path(), config_.layout, own_feed_, stop));
     directory_.bulletin().ExpectServer();
 
-    const std::shared_ptr<Postmaster> server = TRY(Postmaster::Start(
-        directory_.bin_dir(), directory_.path(), ChooseFastReplay(), directory_.bulletin().descriptor(),
-        storage->descriptors(), [this](std::string_view line) { custodian_.NoteLogLine(line); }));
+    const std::shared_ptr<Postmaster> server =
+        TRY(Postmaster::Start(directory_.bin_dir(), directory_.path(), ChooseFastReplay(),
+                              custodian_.ledger(), directory_.bulletin().descriptor(), storage->descriptors(),
+                              [this](std::string_view line) { custodian_.NoteLogLine(line); }));
     starts_ = shared_.With([&](Shared& now) {
       now.orders.admit_at.reset();
       now.server = server;

@@ -1,6 +1,7 @@
 """Each mirror has one vote on a page: no more, and no less."""
 
-from files_tools import DAMAGE, file_of, overwrite, settle
+from files_tools import DAMAGE, file_of, settle
+from forged_pages import forge_first_page
 from small_labs import FOR_COPIES
 from steps import brief, serving, within
 from story import send_a_copy
@@ -64,11 +65,12 @@ def test_two_younger_mirrors_and_the_plant_outvote_a_lost_write(new_lab):
         " WITH (autovacuum_enabled = off, fillfactor = 10)",
     )
     assert any(before) and change_and_evict("DELETE FROM t WHERE n <= 100", "VACUUM t") != before
-    overwrite(file_of(h, harmed, "t"), 0, before)
-    for command in ("DELETE FROM t WHERE n = 101", "VACUUM t", "DROP TABLE filler"):
-        h.primary.sql(command)
+    page = change_and_evict("DELETE FROM t WHERE n = 101", "VACUUM t")
+    last_row = 24 + 4 * 199  # Its pointer.
+    forge_first_page(file_of(h, harmed, "t"), page[:last_row] + bytes(4) + page[last_row + 4 :])
+    h.primary.sql("DROP TABLE filler")
     h.sync()
-    assert (rows(harmed), rows(h.primary)) == (199, 99)
+    assert (rows(harmed), rows(h.primary)) == (98, 99)
     settle(h)
     if not within(20, lambda: DAMAGE in harmed.log()):
         send_a_copy(h)  # As the warning advises.

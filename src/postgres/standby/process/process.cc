@@ -15,6 +15,7 @@
 #include <fstream>
 
 #include "postgres/client/watchdog.h"
+#include "postgres/files/page_ledger.h"
 #include "postgres/standby/process/preload/board.h"
 #include "postgres/standby/process/preload/bulletin_page.h"
 #include "postgres/standby/process/sandbox.h"
@@ -69,7 +70,7 @@ Result<Child> Spawn(std::vector<std::string> command, const Path& directory, con
   environment.push_back("PGDIODE_TITLE_ROOM=" + std::string(400, ' '));
   // The child finds the libraries as its first descriptors after the standard ones.
   constexpr int kFirstInherited = 3;
-  const int end_of_inherited = BulletinPage::kFd + static_cast<int>(shared.size());
+  const int end_of_inherited = PageLedger::kFd + static_cast<int>(shared.size());
   std::vector<Fd> inherited;
   std::string preload = "LD_PRELOAD=";
   for (const std::string_view library : libraries) {
@@ -77,10 +78,10 @@ Result<Child> Spawn(std::vector<std::string> command, const Path& directory, con
     inherited.push_back(TRY(FileInMemory(library, end_of_inherited)));
   }
   environment.push_back(preload);
-  // The shared ones follow, from BulletinPage::kFd on.
-  inherited.resize(BulletinPage::kFd - kFirstInherited);
+  // The shared ones follow, from PageLedger::kFd on. A place that is -1 stays empty.
+  inherited.resize(PageLedger::kFd - kFirstInherited);
   for (const int fd : shared) {
-    if (!inherited.emplace_back(fcntl(fd, F_DUPFD_CLOEXEC, end_of_inherited)))
+    if (!inherited.emplace_back(fcntl(fd, F_DUPFD_CLOEXEC, end_of_inherited)) && fd >= 0)
       return FailErrno("cannot start " + command[0]);
   }
   const std::vector<char*> arguments = Pointers(command);
@@ -218,14 +219,14 @@ std::string ProcessTitle(pid_t pid) {
 }
 
 Result<std::shared_ptr<Postmaster>> Postmaster::Start(const Path& bin_dir, const Path& pgdata,
-                                                      std::string_view fast_replay, int bulletin,
+                                                      std::string_view fast_replay, int ledger, int bulletin,
                                                       const std::vector<int>& shared,
                                                       std::function<void(std::string_view)> on_line) {
   const Sandbox sandbox(bin_dir, pgdata);
   std::vector<std::string_view> libraries = {Sandbox::ShadowLibrary()};
   if (!fast_replay.empty()) libraries.push_back(fast_replay);
-  static_assert(StandbyBoard::kFd == BulletinPage::kFd + 1);
-  std::vector<int> descriptors = {bulletin};
+  static_assert(BulletinPage::kFd == PageLedger::kFd + 1 && StandbyBoard::kFd == BulletinPage::kFd + 1);
+  std::vector<int> descriptors = {ledger, bulletin};
   descriptors.insert(descriptors.end(), shared.begin(), shared.end());
   Child child = TRY(Spawn({bin_dir / "postgres", "-D", pgdata}, pgdata, &sandbox, libraries, descriptors));
   auto server = std::make_shared<Postmaster>();

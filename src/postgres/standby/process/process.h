@@ -41,10 +41,10 @@ std::string ProcessTitle(pid_t pid);
 // A running server in a Sandbox, whose log goes into ours. It does not outlive the thread that started it.
 class Postmaster {
  public:
-  // `fast_replay` is that library, or empty. `bulletin` is from its Bulletin, and `shared` from its Storage.
-  // `on_line` gets each line of that log, on a thread of its own, until Stop().
+  // `fast_replay` is that library, or empty. `ledger` is from its Custody, `bulletin` from its Bulletin, and
+  // `shared` from its Storage. `on_line` gets each line of that log, on a thread of its own, until Stop().
   static Result<std::shared_ptr<Postmaster>> Start(const Path& bin_dir, const Path& pgdata,
-                                                   std::string_view fast_replay, int bulletin,
+                                                   std::string_view fast_replay, int ledger, int bulletin,
                                                    const std::vector<int>& shared,
                                                    std::function<void(std::string_view)> on_line);
 

@@ -20,6 +20,7 @@ Page* MapInherited() {
     return nullptr;
   void* page = mmap(nullptr, sizeof(Page), PROT_READ | PROT_WRITE, MAP_SHARED, Page::kFd, 0);
   if (page == MAP_FAILED) _exit(127);
+  madvise(page, sizeof(Page), MADV_DONTDUMP);  // A core dump would fill all that is unused.
   return static_cast<Page*>(page);
 }
 

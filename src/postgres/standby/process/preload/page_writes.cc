@@ -12,6 +12,8 @@
 #include <cstdint>
 #include <cstring>
 
+#include "ledger_calls.h"
+
 namespace {
 
 constexpr size_t kPageBytes = 8192;
@@ -42,6 +44,14 @@ bool ExtendInstead(int fd, const void* data, size_t size, off_t offset) {
   return extended;
 }
 
+// From version 16 on, zeros come in parts too.
+ssize_t WriteOrExtend(int fd, const iovec* parts, int count, off_t offset) {
+  if (count != 1) return syscall(SYS_pwritev, fd, parts, count, offset, 0);
+  return ExtendInstead(fd, parts->iov_base, parts->iov_len, offset)
+             ? ssize_t{kPageBytes}
+             : syscall(SYS_pwrite64, fd, parts->iov_base, parts->iov_len, offset);
+}
+
 }  // namespace
 
 // The C library's headers have declared the real names in their own way.
@@ -51,17 +61,17 @@ ssize_t Write(int fd, const void* data, size_t size, off_t offset) asm("pwrite")
 ssize_t Write64(int fd, const void* data, size_t size, off_t offset) asm("pwrite64")
     __attribute__((alias("pwrite")));
 ssize_t WriteParts(int fd, const iovec* parts, int count, off_t offset) asm("pwritev");
+ssize_t WriteParts64(int fd, const iovec* parts, int count, off_t offset) asm("pwritev64")
+    __attribute__((alias("pwritev")));
 int Sync(int fd) asm("fsync");
 
 ssize_t Write(int fd, const void* data, size_t size, off_t offset) {
-  return ExtendInstead(fd, data, size, offset) ? ssize_t{kPageBytes}
-                                               : syscall(SYS_pwrite64, fd, data, size, offset);
+  const iovec part{const_cast<void*>(data), size};
+  return pgdiode::WriteInLedger(WriteOrExtend, fd, &part, 1, offset);
 }
 
-// From version 16 on, zeros come this way.
 ssize_t WriteParts(int fd, const iovec* parts, int count, off_t offset) {
-  if (count == 1) return Write(fd, parts->iov_base, parts->iov_len, offset);
-  return syscall(SYS_pwritev, fd, parts, count, offset, 0);
+  return pgdiode::WriteInLedger(WriteOrExtend, fd, parts, count, offset);
 }
 
 // A restartpoint's fsync would queue all of a file's unwritten pages at once.

@@ -8,6 +8,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "ledger_calls.h"
+
 // PostgreSQL's own, which are the same in versions 14 to 18.
 extern "C" {
 [[gnu::weak]] extern bool replaying asm("InRecovery");
@@ -25,6 +27,7 @@ int Remove(const char* path) {
       (name.starts_with("base/") || name.starts_with("pg_tblspc/")) &&
       name.find("/pg_internal.init") == std::string_view::npos)
     XLogFlush(GetXLogReplayRecPtr(nullptr) + 1);
+  pgdiode::NoteRemoval(path);
   return static_cast<int>(syscall(SYS_unlinkat, AT_FDCWD, path, 0));
 }
 }

@@ -14,6 +14,7 @@
 #include "board.h"
 #include "bulletin_calls.h"
 #include "inherited.h"
+#include "ledger_calls.h"
 
 namespace pgdiode {
 namespace {
@@ -120,13 +121,13 @@ StandbyBoard* BoardOfMirror() { return board; }
 
 int OpenInStorage(const char* path, int flags, unsigned mode) {
   const std::string_view name = path;
-  if (board == nullptr) return Open(path, flags, mode);
+  if (board == nullptr) return OpenInLedger(path, flags, mode);
   if (name.starts_with(kWal) && name.size() == kWal.size() + kNameLength &&
       strspn(path + kWal.size(), "0123456789ABCDEF") == kNameLength) {
     return OpenSegment(path, flags, mode);
   }
   if ((flags & O_ACCMODE) != O_RDONLY && name.ends_with("global/pg_control")) Ask(/*only_to_sync=*/true);
-  return Open(path, flags, mode);
+  return OpenInLedger(path, flags, mode);
 }
 
 // The walreceiver makes one for each segment, for an archiver that a mirror never has.
@@ -140,5 +141,7 @@ bool IsNeedless(const char* path) {
 // PostgreSQL calls this only to drop a relation. Freeing a partition's pages and blocks would hold replay up
 // for a second or more.
 extern "C" int truncate(const char* file, off_t length) {
+  pgdiode::NoteCut(file, length);
   return length == 0 && pgdiode::HandOver(file) ? 0 : static_cast<int>(syscall(SYS_truncate, file, length));
 }
+extern "C" int truncate64(const char* file, off_t length) __attribute__((alias("truncate")));

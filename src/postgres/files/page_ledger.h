@@ -1,0 +1,281 @@
+// The standby's library includes this too, and links with nothing but the C library. So all of it is inline.
+#pragma once
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <charconv>
+#include <cstdio>
+#include <cstring>
+#include <optional>
+#include <string_view>
+
+#include "postgres/files/page_tag.h"
+
+namespace pgdiode {
+
+// What each page must be when one postmaster reads it from the disk: what it last wrote there, or else what
+// the manifest vouches for. Of any other page it knows nothing, and passes whatever comes.
+//
+// It lies in memory that the mirror shares with all processes of that server, begins as zeros, and takes
+// memory only where it is used. Nobody waits for anybody, so any process may freeze or die at any point.
+// PostgreSQL itself never has two accesses to one page under way, nor one to a page that it is cutting off.
+class PageLedger {
+ public:
+  // The descriptor under which the server inherits it, and the name of its file.
+  static constexpr int kFd = 6;
+  static constexpr const char* kName = "pgdiode-ledger";
+  static constexpr uint32_t kMaxFiles = 1 << 18;  // Of relations. Further ones are not known.
+  static constexpr size_t kPageBytes = 8192;
+  using Name = std::array<char, 96>;
+
+  // Nothing is known through one whose file has been removed, even if another now has that path.
+  struct File {
+    uint32_t number = 0;  // 0 for none.
+    uint32_t generation = 0;
+    explicit operator bool() const { return number != 0; }
+    bool operator==(const File&) const = default;
+  };
+  // Paths are from the data directory.
+  File Find(std::string_view path) const {
+    if (!IsRelation(path)) return FindLog(path);
+    const uint32_t hash = Hash(path);
+    for (const std::atomic<uint64_t>& slot : buckets_[hash % buckets_.size()]) {
+      const uint64_t held = slot;
+      const auto number = static_cast<uint32_t>(held);
+      if (number == 0 || held >> 32 != hash) continue;
+      const File file{number, records_[number - 1].generation};
+      if (records_[number - 1].path.data() == path && slot == held) return file;
+    }
+    return {};
+  }
+
+  // These two are for one process at a time: the mirror, and from the server's start on, its replay. A file
+  // must be added before the server can open it, and only the mirror may give it pages.
+  File Add(std::string_view path, uint32_t pages = 0) {
+    if (!IsRelation(path) || Find(path) || (free_ == 0 && used_ == kMaxFiles)) return {};
+    const uint32_t hash = Hash(path);
+    Bucket& bucket = buckets_[hash % buckets_.size()];
+    auto* const slot = std::ranges::find_if(bucket, [](const auto& held) { return held == 0; });
+    if (slot == bucket.end()) return {};
+    const uint32_t number = free_ != 0 ? free_ : ++used_;
+    Record& record = records_[number - 1];
+    if (free_ != 0) free_ = record.next_free;
+    record.path = {};
+    std::ranges::copy(path, record.path.begin());
+    record.is_map = path.find("_vm", path.rfind('/')) != std::string_view::npos;
+    record.pages = pages = std::min(pages, kFilePages);
+    record.first_tag = tags_used_;
+    record.tagged_pages = pages <= tags_.size() - tags_used_ ? pages : 0;
+    tags_used_ += record.tagged_pages;
+    *slot = uint64_t{hash} << 32 | number;
+    return {number, record.generation};
+  }
+  // Call before the file goes. Any process may remove a log's.
+  void Remove(File file) {
+    Cut(file, 0);
+    if (!IsLive(file) || IsLog(file)) return;
+    Record& record = records_[file.number - 1];
+    for (std::atomic<uint64_t>& slot : buckets_[Hash(record.path.data()) % buckets_.size()]) {
+      if (static_cast<uint32_t>(slot) == file.number) slot = 0;
+    }
+    ++record.generation;
+    madvise(&written_[file.number - 1], sizeof written_[0], MADV_REMOVE);
+    for (std::atomic<bool>& used : record.used_parts) used = false;
+    record.next_free = free_;
+    free_ = file.number;
+  }
+
+  // For the mirror, at any time. Where the tags of a file that it has just added are, and how many.
+  struct Tags {
+    uint64_t first = 0;
+    uint32_t pages = 0;
+  };
+  Tags TagsOf(File file) const {
+    return {records_[file.number - 1].first_tag, records_[file.number - 1].tagged_pages};
+  }
+  // The page had this tag at the server's start. kUnlearnedTag takes that back. With kOrUnsettled, it may
+  // instead have had any LSN after the one that NoteSettled() was given before.
+  static constexpr PageTag kOrUnsettled = kNotAllVisible;
+  void NoteSettled(uint64_t lsn) { settled_ = lsn; }
+  void Vouch(const Tags& tags, uint32_t page, PageTag tag) {
+    if (page < tags.pages) tags_[tags.first + page].store(tag ^ kUnlearnedTag, std::memory_order_release);
+  }
+
+  // A write lies between these two. Without the second, nothing is known of the page.
+  void BeginWrite(File file, uint32_t page) { Note(file, page, kUnknown); }
+  void EndWrite(File file, uint32_t page, const char* bytes) {
+    Note(file, page, MarkOf(file, bytes));
+    if (!IsLive(file) || IsLog(file) || page >= kFilePages) return;
+    std::atomic<uint32_t>& pages = records_[file.number - 1].pages;
+    for (uint32_t before = pages; before <= page && !pages.compare_exchange_weak(before, page + 1);) {
+    }
+  }
+  // Call before the file is cut to so many pages.
+  void Cut(File file, uint32_t pages) {
+    if (!IsLive(file)) return;
+    if (!IsLog(file)) {
+      Record& record = records_[file.number - 1];
+      if (pages < record.pages) record.pages = pages;
+      if (pages < record.tagged_pages) record.tagged_pages = pages;
+    }
+    for (uint32_t page = pages; page < (IsLog(file) ? kLogPages : kFilePages); ++page) {
+      if (std::atomic<Mark>* mark = UsedMark(file, page)) {
+        mark->store(kUnwritten, std::memory_order_release);
+      } else {
+        page |= kPartPages - 1;
+      }
+    }
+  }
+
+  // Stands for what a page must be.
+  using Mark = uint32_t;
+  Mark Expected(File file, uint32_t page) {
+    if (!IsLive(file)) return kUnknown;
+    const std::atomic<Mark>* written = UsedMark(file, page);
+    Mark mark = written != nullptr ? written->load() : kUnwritten;
+    if (mark == kUnwritten && !IsLog(file)) {
+      const Record& record = records_[file.number - 1];
+      if (page < record.tagged_pages) mark = kTagged | (tags_[record.first_tag + page] ^ kUnlearnedTag);
+    }
+    return mark != kUnwritten && mark != (kTagged | kUnlearnedTag) && IsLive(file) ? mark : kUnknown;
+  }
+  static bool IsTag(Mark mark) { return (mark & (kWritten | kTagged)) == kTagged; }
+  bool Vouches(std::string_view path, uint32_t page) { return IsTag(Expected(Find(path), page)); }
+  bool Fits(File file, Mark mark, const char* bytes) const {
+    if (!IsTag(mark)) return mark == kUnknown || mark == MarkOf(file, bytes);
+    const auto tag = static_cast<PageTag>(mark & ~kOrUnsettled);
+    // PostgreSQL refuses any other page that begins so.
+    constexpr std::array<char, kHeadBytes> kZeros{};
+    if (memcmp(bytes, kZeros.data(), kHeadBytes) == 0) return tag == kZeroTag;
+    std::array<uint32_t, 2> halves{};
+    memcpy(halves.data(), bytes, sizeof halves);
+    const uint64_t lsn = uint64_t{halves[0]} << 32 | halves[1];
+    return tag == TagOfLsn(lsn) || ((mark & kOrUnsettled) && lsn > settled_);
+  }
+  // The file is at least so long. A visibility map may lose any part of itself.
+  uint32_t LeastPages(File file) const {
+    const uint32_t pages = IsLog(file) || !file || IsMap(file) ? 0 : records_[file.number - 1].pages.load();
+    return IsLive(file) ? pages : 0;
+  }
+  static bool IsLog(File file) { return file.number > kMaxFiles; }
+  bool IsMap(File file) const { return file && !IsLog(file) && records_[file.number - 1].is_map; }
+
+  // The server has been refused a page. One that comes before the mirror has taken the last is dropped.
+  struct Refusal {
+    Name path;
+    uint32_t page;
+    bool by_tag;  // And not by what was written.
+  };
+  void Refuse(File file, uint32_t page, bool by_tag) {
+    if (Post empty = Post::kEmpty; !post_.compare_exchange_strong(empty, Post::kFilling)) return;
+    refusal_ = {IsLog(file) ? NameOfLog(file) : records_[file.number - 1].path, page, by_tag};
+    post_ = Post::kFull;
+  }
+  std::optional<Refusal> TakeRefusal() {
+    if (post_ != Post::kFull) return std::nullopt;
+    Refusal refusal = refusal_;
+    refusal.path.back() = '\0';
+    post_ = Post::kEmpty;
+    return refusal;
+  }
+
+ private:
+  static constexpr uint32_t kFilePages = 131072, kLogPages = 32, kLogFiles = 1 << 18;
+  static constexpr uint32_t kPartPages = 1024;  // Their marks take one page of memory.
+  static constexpr uint32_t kFirstPages = 32;   // A small file takes none.
+  static constexpr std::array<std::string_view, 5> kLogs = {"pg_xact/", "pg_subtrans/", "pg_commit_ts/",
+                                                            "pg_multixact/offsets/", "pg_multixact/members/"};
+  static constexpr Mark kUnwritten = 0, kUnknown = 1, kTagged = 1U << 30, kWritten = 1U << 31;
+  // It has a relation's page's LSN and checksum, and PostgreSQL holds the rest against that checksum.
+  static constexpr size_t kHeadBytes = 16;
+
+  struct Record {
+    Name path;
+    std::atomic<uint32_t> generation;
+    uint32_t next_free;
+    bool is_map;
+    std::atomic<uint32_t> pages;
+    std::atomic<uint32_t> tagged_pages;
+    uint64_t first_tag;
+    std::array<std::atomic<Mark>, kFirstPages> first_written;
+    // Even to read shared memory takes it.
+    std::array<std::atomic<bool>, kFilePages / kPartPages> used_parts;
+  };
+  using Bucket = std::array<std::atomic<uint64_t>, 64>;  // A path's hash and its record's number, or 0.
+  enum class Post : uint8_t { kEmpty, kFilling, kFull };
+
+  static uint32_t Hash(std::string_view bytes) {
+    uint64_t hash = bytes.size();
+    for (; !bytes.empty(); bytes.remove_prefix(std::min(bytes.size(), sizeof hash))) {
+      uint64_t word = 0;
+      __builtin_memcpy(&word, bytes.data(), std::min(bytes.size(), sizeof word));
+      hash = (hash ^ word) * 0x9E3779B97F4A7C15;
+      hash ^= hash >> 29;
+    }
+    return static_cast<uint32_t>(hash * 0x9E3779B97F4A7C15 >> 32);
+  }
+  static Mark MarkOf(File file, const char* bytes) {
+    return kWritten | Hash({bytes, IsLog(file) ? kPageBytes : kHeadBytes});
+  }
+
+  // No answer depends on a free space map.
+  static bool IsRelation(std::string_view path) {
+    std::string_view name = path;
+    name.remove_prefix(path.rfind('/') + 1);
+    return (path.starts_with("base/") || path.starts_with("global/") || path.starts_with("pg_tblspc/")) &&
+           path.size() < Name().size() && !name.empty() && name[0] >= '0' && name[0] <= '9' &&
+           name.find("_fsm") == std::string_view::npos && path.find("/pgsql_tmp") == std::string_view::npos;
+  }
+  // Any process may make a log's file, so each has a place of its own.
+  static File FindLog(std::string_view path) {
+    for (uint32_t log = 0; log < kLogs.size(); ++log) {
+      if (!path.starts_with(kLogs[log])) continue;
+      uint32_t segment = kLogFiles;
+      const auto parsed = std::from_chars(path.begin() + kLogs[log].size(), path.end(), segment, 16);
+      if (parsed.ptr == path.end() && segment < kLogFiles) return {kMaxFiles + 1 + log * kLogFiles + segment};
+    }
+    return {};
+  }
+  static Name NameOfLog(File file) {
+    const uint32_t place = file.number - kMaxFiles - 1;
+    Name name{};
+    snprintf(name.data(), name.size(), "%s%04X", kLogs[place / kLogFiles].data(), place % kLogFiles);
+    return name;
+  }
+
+  bool IsLive(File file) const {
+    return IsLog(file) || (file && records_[file.number - 1].generation == file.generation);
+  }
+  // Null if none near it has been written.
+  std::atomic<Mark>* UsedMark(File file, uint32_t page) {
+    if (IsLog(file)) return page < kLogPages ? &logs_[file.number - kMaxFiles - 1][page] : nullptr;
+    Record& record = records_[file.number - 1];
+    if (page < kFirstPages) return &record.first_written[page];
+    return page < kFilePages && record.used_parts[page / kPartPages] ? &written_[file.number - 1][page]
+                                                                     : nullptr;
+  }
+  void Note(File file, uint32_t page, Mark mark) {
+    if (!IsLive(file)) return;
+    if (!IsLog(file) && page >= kFirstPages && page < kFilePages)
+      records_[file.number - 1].used_parts[page / kPartPages] = true;
+    if (std::atomic<Mark>* place = UsedMark(file, page)) *place = mark;
+  }
+
+  // First, so that each file's marks begin a page of memory.
+  std::array<std::array<std::atomic<Mark>, kFilePages>, kMaxFiles> written_;
+  std::array<std::array<std::atomic<Mark>, kLogPages>, kLogs.size() * kLogFiles> logs_;
+  std::array<std::atomic<PageTag>, size_t{1} << 32> tags_;  // XORed with kUnlearnedTag.
+  std::array<Bucket, kMaxFiles / 32> buckets_;
+  std::array<Record, kMaxFiles> records_;
+  uint32_t used_;
+  uint32_t free_;
+  uint64_t tags_used_;
+  std::atomic<uint64_t> settled_;
+  std::atomic<Post> post_;
+  Refusal refusal_;
+};
+
+}  // namespace pgdiode

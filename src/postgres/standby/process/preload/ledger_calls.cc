@@ -1,0 +1,193 @@
+// The standby's side of files/page_ledger.h. A read that the ledger contradicts fails with EIO, and so does a
+// look at a file that has become shorter. The server works in its data directory, and names files from there.
+#include "ledger_calls.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <span>
+
+#include "inherited.h"
+#include "postgres/files/page_ledger.h"
+
+// PostgreSQL's own, which is the same in versions 14 to 18.
+extern "C" {
+[[gnu::weak]] extern bool replaying asm("InRecovery");
+}
+
+namespace pgdiode {
+namespace {
+
+constexpr off_t kPageBytes = PageLedger::kPageBytes;
+
+PageLedger* ledger = nullptr;
+std::array<PageLedger::File, 1 << 16> open_files;  // By descriptor.
+
+[[gnu::constructor]] void MapLedger() { ledger = MapInherited<PageLedger>(); }
+
+bool IsReplay() { return &replaying != nullptr && replaying; }
+bool HasPlace(int fd) { return fd >= 0 && fd < std::ssize(open_files); }
+PageLedger::File FileOf(int fd) { return HasPlace(fd) ? open_files[fd] : PageLedger::File{}; }
+uint32_t PageAt(off_t offset) {
+  return static_cast<uint32_t>(std::min<off_t>(offset / kPageBytes, UINT32_MAX));
+}
+
+int Refuse(PageLedger::File file, uint32_t page, bool by_tag = false) {
+  ledger->Refuse(file, page, by_tag);
+  errno = EIO;
+  return -1;
+}
+
+// Calls `visit(offset, bytes)` for each whole page in the first `size` bytes, until one returns false.
+bool ForEachPage(std::span<const iovec> parts, off_t offset, ssize_t size, auto visit) {
+  const off_t end = offset + size;
+  for (const iovec& part : parts) {
+    const off_t part_end = offset + static_cast<off_t>(part.iov_len);
+    for (off_t at = (offset + kPageBytes - 1) / kPageBytes * kPageBytes;
+         at + kPageBytes <= std::min(part_end, end); at += kPageBytes) {
+      if (!visit(at, static_cast<char*>(part.iov_base) + (at - offset))) return false;
+    }
+    offset = part_end;
+  }
+  return true;
+}
+
+bool Passes(int fd, PageLedger::File file, off_t offset, char* bytes) {
+  const uint32_t page = PageAt(offset);
+  if (ledger->Fits(file, ledger->Expected(file, page), bytes)) return true;
+  // pg_prewarm can read a page while it is being written.
+  const PageLedger::Mark expected = ledger->Expected(file, page);
+  const bool whole = syscall(SYS_pread64, fd, bytes, kPageBytes, offset) == kPageBytes;
+  if (whole && (ledger->Fits(file, expected, bytes) || ledger->Expected(file, page) != expected)) return true;
+  Refuse(file, page, PageLedger::IsTag(expected));
+  memset(bytes, 0, kPageBytes);
+  return ledger->IsMap(file);  // A clear bit is always safe.
+}
+
+ssize_t CheckRead(int fd, std::span<const iovec> parts, off_t offset, ssize_t size) {
+  const PageLedger::File file = FileOf(fd);
+  if (!file || size < 0) return size;
+  // Replay would take that for zeros.
+  if (size < kPageBytes && lseek(fd, 0, SEEK_END) < 0) return -1;
+  const auto passes = [&](off_t at, char* bytes) { return Passes(fd, file, at, bytes); };
+  return ForEachPage(parts, offset, size, passes) ? size : -1;
+}
+
+// The server would leave out the rows that it lacks.
+off_t CheckedEnd(int fd, PageLedger::File file) {
+  // Replay may cut it and fill it again at any time.
+  for (int looks = 3;;) {
+    const uint32_t before = ledger->LeastPages(file);
+    const off_t end = syscall(SYS_lseek, fd, off_t{0}, SEEK_END);
+    if (end < 0 || PageAt(end) >= std::min(before, ledger->LeastPages(file))) return end;
+    if (--looks == 0) return Refuse(file, PageAt(end));
+  }
+}
+
+}  // namespace
+
+int OpenInLedger(const char* path, int flags, unsigned mode) {
+  const auto open = [&] { return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, flags, mode)); };
+  if (ledger == nullptr) return open();
+  if ((flags & O_CREAT) && IsReplay() && !ledger->Find(path) && access(path, F_OK) != 0 && errno == ENOENT)
+    ledger->Add(path);
+  for (;;) {
+    const PageLedger::File file = ledger->Find(path);
+    if (flags & O_TRUNC) ledger->Cut(file, 0);
+    const int fd = open();
+    // Replay has made or removed it meanwhile, so this may be another file.
+    if (ledger->Find(path) != file) {
+      if (fd >= 0) close(fd);
+      continue;
+    }
+    // Whoever only reads a relation's file is copying it, with no regard for its writers.
+    if (!file || (!PageLedger::IsLog(file) && (flags & O_ACCMODE) == O_RDONLY)) return fd;
+    if (fd < 0) return errno == ENOENT && ledger->LeastPages(file) > 0 ? Refuse(file, 0) : fd;
+    if (!HasPlace(fd)) {
+      close(fd);
+      errno = EMFILE;  // The server closes others, and tries again.
+      return -1;
+    }
+    open_files[fd] = file;
+    return fd;
+  }
+}
+
+ssize_t WriteInLedger(WriteCall write, int fd, const iovec* parts, int count, off_t offset) {
+  const PageLedger::File file = FileOf(fd);
+  if (!file || count <= 0 || offset < 0) return write(fd, parts, count, offset);
+  off_t end = offset;
+  for (const iovec& part : std::span(parts, count)) end += static_cast<off_t>(part.iov_len);
+  for (off_t at = offset - offset % kPageBytes; at < end; at += kPageBytes)
+    ledger->BeginWrite(file, PageAt(at));
+  // Others go on changing a log's page while it is written.
+  std::array<char, kPageBytes> copy;
+  const iovec copied{copy.data(), copy.size()};
+  if (PageLedger::IsLog(file)) {
+    if (count != 1 || parts->iov_len != copy.size()) return write(fd, parts, count, offset);
+    memcpy(copy.data(), parts->iov_base, copy.size());
+    parts = &copied;
+  }
+  const ssize_t size = write(fd, parts, count, offset);
+  ForEachPage(std::span(parts, count), offset, size, [&](off_t at, const char* bytes) {
+    ledger->EndWrite(file, PageAt(at), bytes);
+    return true;
+  });
+  return size;
+}
+
+void NoteCut(const char* path, off_t length) {
+  if (ledger != nullptr) ledger->Cut(ledger->Find(path), PageAt(length));
+}
+
+void NoteRemoval(const char* path) {
+  if (ledger != nullptr && IsReplay()) return ledger->Remove(ledger->Find(path));
+  NoteCut(path, 0);
+}
+
+}  // namespace pgdiode
+
+// The C library's headers have declared the real names in their own way. A server that was built with Meson
+// calls those that end in 64.
+extern "C" {
+
+ssize_t Read(int fd, void* data, size_t size, off_t offset) asm("pread");
+ssize_t Read64(int fd, void* data, size_t size, off_t offset) asm("pread64") __attribute__((alias("pread")));
+ssize_t ReadParts(int fd, const iovec* parts, int count, off_t offset) asm("preadv");
+ssize_t ReadParts64(int fd, const iovec* parts, int count, off_t offset) asm("preadv64")
+    __attribute__((alias("preadv")));
+off_t Seek(int fd, off_t offset, int from) asm("lseek");
+off_t Seek64(int fd, off_t offset, int from) asm("lseek64") __attribute__((alias("lseek")));
+int Cut(int fd, off_t length) asm("ftruncate");
+int Cut64(int fd, off_t length) asm("ftruncate64") __attribute__((alias("ftruncate")));
+int Close(int fd) asm("close");
+
+ssize_t Read(int fd, void* data, size_t size, off_t offset) {
+  const iovec part{data, size};
+  return pgdiode::CheckRead(fd, {&part, 1}, offset, syscall(SYS_pread64, fd, data, size, offset));
+}
+
+ssize_t ReadParts(int fd, const iovec* parts, int count, off_t offset) {
+  const ssize_t size = syscall(SYS_preadv, fd, parts, count, offset, 0L);
+  return size < 0 ? size : pgdiode::CheckRead(fd, std::span(parts, count), offset, size);
+}
+
+off_t Seek(int fd, off_t offset, int from) {
+  const pgdiode::PageLedger::File file = pgdiode::FileOf(fd);
+  return file && offset == 0 && from == SEEK_END ? pgdiode::CheckedEnd(fd, file)
+                                                 : syscall(SYS_lseek, fd, offset, from);
+}
+
+int Cut(int fd, off_t length) {
+  if (const pgdiode::PageLedger::File file = pgdiode::FileOf(fd))
+    pgdiode::ledger->Cut(file, pgdiode::PageAt(length));
+  return static_cast<int>(syscall(SYS_ftruncate, fd, length));
+}
+
+int Close(int fd) {
+  if (pgdiode::FileOf(fd)) pgdiode::open_files[fd] = {};
+  return static_cast<int>(syscall(SYS_close, fd));
+}
+}
