@@ -4,6 +4,7 @@ import ctypes
 import hashlib
 import http.client
 import json
+import os
 import signal
 import subprocess
 import tomllib
@@ -137,7 +138,12 @@ class Mirror(Node, Replica):
         self.kill()
         identity = f"{self.home / 'data'}\n{self.config().get('name')}"
         name = hashlib.sha256(identity.encode()).hexdigest()
-        Path(f"/dev/shm/pgdiode-{self.site.uid}", name).unlink(missing_ok=True)
+        memory = Path(f"/dev/shm/pgdiode-{self.site.uid}", name)
+        if memory.exists():
+            inode = memory.stat().st_ino
+            with os.scandir(memory.parent) as files:
+                for alias in [file.path for file in files if file.inode() == inode]:
+                    Path(alias).unlink(missing_ok=True)
 
 
 class PlainStandby(Postgres, Replica):

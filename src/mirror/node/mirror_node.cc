@@ -34,7 +34,7 @@ class MirrorNode final : public Node {
 
   Result<> Start() {
     TRY(machine_.CheckPostgres());
-    auto memory = OpenBootMemory(config_.name, config_.data_dir);
+    auto memory = OpenBootMemory(config_.name, config_.keys.states.at(0).id, config_.data_dir);
     lifecycle_ = TRY(
         Lifecycle::Open({config_.name, config_.data_dir, Names(config_.receivers), Names(config_.siblings),
                          config_.keys.verifier, config_.max_skew, kQuickReplay, config_.skips_gaps},

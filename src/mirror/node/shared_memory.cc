@@ -9,8 +9,27 @@
 #include "base/crypto/sha256.h"
 
 namespace pgdiode {
+namespace {
 
-Result<std::unique_ptr<BootMemory>> OpenBootMemory(const std::string& name, const Path& data_dir) {
+Path FileFor(const Path& directory, const std::string& scope, const std::string& name) {
+  Sha256 identity;
+  identity.Add(AsBytes(scope + "\n" + name));
+  return directory / fmt::format("{:02x}", fmt::join(identity.value(), ""));
+}
+
+// Makes `other` a second name of `file`, in one step.
+Result<> Alias(const Path& file, const Path& other) {
+  const Path draft = other.string() + ".new";
+  TRY(RealDisk().Remove(draft));
+  if (link(file.c_str(), draft.c_str()) != 0) return FailErrno("cannot create " + draft.string());
+  TRY(RealDisk().Rename(draft, other));
+  return RealDisk().Remove(draft);  // It stays if the two were one file already.
+}
+
+}  // namespace
+
+Result<std::unique_ptr<BootMemory>> OpenBootMemory(const std::string& name, const std::string& first_key,
+                                                   const Path& data_dir) {
   const std::string directory = fmt::format("/dev/shm/pgdiode-{}", geteuid());
   if (mkdir(directory.c_str(), 0700) != 0 && errno != EEXIST) return FailErrno("cannot create " + directory);
   struct stat entry {};
@@ -25,10 +44,15 @@ Result<std::unique_ptr<BootMemory>> OpenBootMemory(const std::string& name, cons
   std::error_code error;
   const Path whole_path = std::filesystem::canonical(data_dir, error);
   if (error) return Fail(fmt::format("cannot examine {}: {}", data_dir.string(), error.message()));
-  Sha256 identity;
-  identity.Add(AsBytes(whole_path.string() + "\n" + name));
-  return BootMemory::Open(RealDisk(),
-                          Path(directory) / fmt::format("{:02x}", fmt::join(identity.value(), "")));
+  // A key's id holds no slash, so the two cannot meet.
+  const std::array names = {FileFor(directory, first_key, name),
+                            FileFor(directory, whole_path.string(), name)};
+  auto [by_key, by_path] =
+      std::pair(TRY(BootMemory::Open(RealDisk(), names[0])), TRY(BootMemory::Open(RealDisk(), names[1])));
+  const auto written = [](const BootMemory& memory) { return memory.shown().value_or(Shown{}).at; };
+  const bool key_leads = written(*by_key) > written(*by_path);
+  TRY(Alias(names[key_leads ? 0 : 1], names[key_leads ? 1 : 0]));
+  return std::move(key_leads ? by_key : by_path);
 }
 
 }  // namespace pgdiode

@@ -4,12 +4,10 @@ import pytest
 from small_labs import FOR_COMMANDS, bring_up
 from steps import brief, within
 from story import commit, newest_row, wait_for_row
-from verdict import open_bug, promise
+from verdict import promise
 
 
-@pytest.mark.parametrize(
-    "moved", [False, pytest.param(True, marks=open_bug("the machine's memory is kept by path"))]
-)
+@pytest.mark.parametrize("moved", [False, True])
 def test_a_mirror_that_returns_to_its_old_disk_stays_closed(new_lab, moved):
     """Its `data_dir` is a link. It is moved to a new disk, and back again while its receiver is down."""
     lab = new_lab(FOR_COMMANDS)
