@@ -45,9 +45,7 @@ Result<> ReadPassage(Disk& disk, const Passage& passage, Lsn from, const Advance
   Bytes bytes;
   for (const Span& span : passage.spans) {
     bytes.resize(span.to - span.from);
-    auto file = disk.Open(*span.path, Disk::Mode::kRead);
-    if (!file && span.padded && !disk.Exists(*span.path)) break;  // A running node has evicted it.
-    TRY(TRY(std::move(file))->Read(span.from, bytes));
+    TRY(TRY(disk.Open(*span.path, Disk::Mode::kRead))->Read(span.from, bytes));
     ExportEntries entries(span.key);
     for (size_t offset = 0; offset < bytes.size();) {
       const auto [size, frame] =

@@ -57,6 +57,56 @@ std::vector<Hashed> Joined(std::vector<Passage> passages) {
   return joined;
 }
 
+bool Evicted(Disk& disk, const Path& file) {
+  return ParseSegmentFileName(file.filename()) && !disk.Exists(file);
+}
+
+bool HasLostAFile(Disk& disk, WalSegment segment) {
+  return std::ranges::any_of(segment, [&](const Passage& passage) {
+    return std::ranges::any_of(passage.spans, [&](const Span& span) { return Evicted(disk, *span.path); });
+  });
+}
+
+// Nothing if a running node has evicted a file before its second reading. What the first found there can then
+// be compared with nothing, and must not count.
+std::optional<Findings> ReadAgain(Disk& disk, std::vector<Survey> surveys, uint64_t size, size_t threads,
+                                  const Advance& advance) {
+  Findings findings;
+  std::vector<Passage> found;
+  for (Survey& survey : surveys) {
+    findings.Merge(survey.findings);
+    std::ranges::move(survey.passages, std::back_inserter(found));
+  }
+
+  std::vector<Hashed> passages = Joined(std::move(found));
+  WalSegments all;
+  uint64_t left = 0;
+  for (Hashed& passage : passages) {
+    WalSegment& segment = all[{passage.system_id, passage.digest.previous}];
+    segment = {segment.empty() ? &passage : segment.data(), segment.size() + 1};
+    for (const Span& span : passage.spans) left += span.to - span.from;
+  }
+  advance(size - std::min(size, left));  // Base copies and holes need no second reading.
+  std::vector<WalSegment> segments;
+  for (const auto& [name, segment] : all) segments.push_back(segment);
+  // In the order of the log, which is how the files lie, and how a running node would evict them.
+  std::ranges::sort(segments, {}, [](WalSegment s) { return std::pair(s[0].system_id, s[0].start); });
+  std::vector<std::vector<std::string>> damage(segments.size());
+  std::atomic<bool> overtaken = false;
+  InParallel(segments.size(), threads, [&](size_t i) {
+    if (!overtaken) damage[i] = HashSegment(disk, segments[i], all, advance);
+    if (!damage[i].empty() && HasLostAFile(disk, segments[i])) overtaken = true;
+  });
+  if (overtaken) return std::nullopt;
+  std::set<std::string> told;  // The start of a segment is read with the one before, too.
+  for (const auto& some : damage) {
+    std::ranges::copy_if(some, std::back_inserter(findings.damage),
+                         [&](const std::string& text) { return told.insert(text).second; });
+  }
+  CompareRuns(std::move(passages), findings);
+  return findings;
+}
+
 }  // namespace
 
 Result<Findings> Verify(Disk& disk, const std::vector<Path>& paths, const Verifier& verifier,
@@ -77,37 +127,14 @@ Result<Findings> Verify(Disk& disk, const std::vector<Path>& paths, const Verifi
                      ? SurveySegmentFile(disk, files[i], verifier, advance)
                      : SurveyExport(disk, files[i], verifier, export_keys, advance);
   });
-  Findings findings;
-  std::vector<Passage> found;
-  for (Result<Survey>& result : surveys) {
-    Survey survey = TRY(std::move(result));
-    findings.Merge(survey.findings);
-    std::ranges::move(survey.passages, std::back_inserter(found));
+  for (;;) {
+    std::vector<Survey> present;
+    for (size_t i = 0; i < files.size(); ++i) {
+      if (!Evicted(disk, files[i])) present.push_back(TRY(Result<Survey>(surveys[i])));
+    }
+    if (auto findings = ReadAgain(disk, std::move(present), size, threads, advance)) return *findings;
+    done.Set(size);
   }
-
-  std::vector<Hashed> passages = Joined(std::move(found));
-  WalSegments all;
-  uint64_t left = 0;
-  for (Hashed& passage : passages) {
-    WalSegment& segment = all[{passage.system_id, passage.digest.previous}];
-    segment = {segment.empty() ? &passage : segment.data(), segment.size() + 1};
-    for (const Span& span : passage.spans) left += span.to - span.from;
-  }
-  advance(size - std::min(size, left));  // Base copies and holes need no second reading.
-  std::vector<WalSegment> segments;
-  for (const auto& [name, segment] : all) segments.push_back(segment);
-  // In the order of the log, which is how the files lie, and how a running node would evict them.
-  std::ranges::sort(segments, {}, [](WalSegment s) { return std::pair(s[0].system_id, s[0].start); });
-  std::vector<std::vector<std::string>> damage(segments.size());
-  InParallel(segments.size(), threads,
-             [&](size_t i) { damage[i] = HashSegment(disk, segments[i], all, advance); });
-  std::set<std::string> told;  // The start of a segment is read with the one before, too.
-  for (const auto& some : damage) {
-    std::ranges::copy_if(some, std::back_inserter(findings.damage),
-                         [&](const std::string& text) { return told.insert(text).second; });
-  }
-  CompareRuns(std::move(passages), findings);
-  return findings;
 }
 
 }  // namespace pgdiode

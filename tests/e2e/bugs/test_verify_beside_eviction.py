@@ -10,12 +10,10 @@ import pytest
 from small_labs import FOR_COMMANDS, bring_up
 from steps import noise
 from story import LOSSLESS, commit, wait_for_row
-from verdict import open_bug, promise
+from verdict import promise
 
 
-@pytest.mark.parametrize(
-    "evicts", [False, pytest.param(True, marks=open_bug("it compares WAL that it never read", race=True))]
-)
+@pytest.mark.parametrize("evicts", [False, True])
 def test_verify_finds_no_fork_where_a_receiver_has_evicted_a_run(new_lab, evicts):
     """The sender was restarted once. `verify` is paused between its two readings, as by a slow stick."""
     lab = new_lab(FOR_COMMANDS, spool_mb=64, diode_args=LOSSLESS)
