@@ -201,6 +201,26 @@ TEST_F(WalFilesTest, NothingIsSignedOfAnotherHistoryOnThePlantsOwnTimeline) {
   EXPECT_TRUE(Export(2 * kSegment, end).error().message.starts_with("the sender has shipped nothing from"));
 }
 
+TEST_F(WalFilesTest, AFileIsNotSignedIfItIsReplacedAfterTheProof) {
+  WalHistory clone = plant.wal();
+  clone.Retime(end - 10'000, 77);
+  for (int i = 0; i < 2; ++i) {
+    plant.Fill(1000);
+    plant.SwitchSegment();
+  }
+  const WalHistory& wal = plant.wal();
+  for (Lsn at = 3 * kSegment; at < wal.end(); at += kSegment)
+    ASSERT_TRUE(disk.ReplaceFile(wal.layout().FileName(2, at), AsText(wal.Read(at, at + kSegment))));
+  const Lsn until = 4 * kSegment + 500;
+  shipped.point_from = [&, real = shipped.point_from](Lsn from) {
+    if (from >= until) CHECK(disk.ReplaceFile(kLast, AsText(clone.Read(2 * kSegment, 3 * kSegment))));
+    return real(from);
+  };
+  EXPECT_EQ(Export(2 * kSegment, until).error().message,
+            std::string(kLast) + " changed while it was being read");
+  EXPECT_TRUE(frames.empty());
+}
+
 TEST_F(WalFilesTest, CoverTheRangeAcrossAFailoverUpToARecordEnd) {
   ASSERT_TRUE(Export(2 * kSegment + 5000, end - 1));
   ExpectFramesOf(plant.wal(), 2 * kSegment, frames);

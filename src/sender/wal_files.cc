@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kSegmentNameSize = 24;
 constexpr size_t kPiece = 1 << 20;
 constexpr size_t kMaxHistoryBytes = 1 << 20;
+constexpr const char* kOtherServer =
+    "another server, such as a restored backup, may have written there. Give the plant's own files";
 
 std::string HistoryName(Timeline timeline) { return fmt::format("{:08X}.history", timeline); }
 
@@ -32,7 +34,8 @@ struct WalDirectory {
   Path directory;
   WalLayout layout;
   std::vector<TimelineSpan> spans;
-  std::string segment;  // That Feed() is in.
+  std::string segment;             // That Feed() is in.
+  std::map<Lsn, LogPoint> proven;  // By the start of each segment, how far the proof has read it.
 
   // The segment in which a timeline begins has all its bytes under the new timeline's name.
   Path PathOf(Lsn start) const {
@@ -47,6 +50,12 @@ struct WalDirectory {
                   "the sender's spool");
     std::string bytes = TRY(ReadArchived(disk, path, layout.segment_bytes));
     if (bytes.size() != layout.segment_bytes) return Fail(path.string() + " is cut short", "copy it again");
+    if (const auto read = proven.find(start); read != proven.end()) {
+      Sha256 hash;
+      hash.Add(AsBytes(bytes).first(read->second.lsn - start));
+      if (LogDigest::HashOf(hash) != read->second.digest.current)
+        return Fail(path.string() + " changed while it was being read", kOtherServer);
+    }
     return bytes;
   }
 
@@ -114,14 +123,39 @@ Result<WalDirectory> Survey(Disk& disk, const Path& directory, const ShippedLog&
   return WalDirectory{disk, directory, *layout, TRY(ParseTimelineHistory(timeline, history))};
 }
 
+// The last point that was shipped in the segment that `from` is in or ends, if the sender has that segment up
+// to `end` or to its own. Otherwise the next.
+Result<std::optional<LogPoint>> TellingPoint(const WalLayout& layout, const ShippedLog& shipped, Lsn from,
+                                             Lsn end) {
+  const Lsn segment_end = layout.SegmentStart(from - 1) + layout.segment_bytes;
+  const auto last = TRY(shipped.point_from(std::min(segment_end, end)));
+  return last && last->lsn <= segment_end ? last : shipped.point_from(from);
+}
+
 // Reads from `from` on, record by record, until the WAL is proven to be that which was shipped at or after
-// `end`.
-Result<> ProveShipped(WalDirectory& wal, Lsn from, Lsn end, const ShippedLog& shipped) {
+// the range's end. That says nothing of a file further back, which another server may have replaced, so
+// whatever was shipped of the range is compared too.
+Result<> ProveShipped(WalDirectory& wal, Lsn from, const Interval& range, const ShippedLog& shipped) {
+  const Lsn end = range.upper();
   LogCutter reader(wal.layout, from, {}, UINT64_MAX);
   const auto read_to = [&](Lsn goal) -> Result<LogPoint> {
-    while (reader.received() < goal) TRY(wal.Feed(reader, goal));
+    while (reader.received() < goal) {
+      TRY(wal.Feed(reader, goal));
+      wal.proven[wal.layout.SegmentStart(reader.received() - 1)] = reader.hasher().point(0);
+    }
     return reader.hasher().point(SpanHolding(wal.spans, goal - 1).timeline);
   };
+  const auto differs = [&](const LogPoint& point) {
+    return Fail(fmt::format("the WAL in {} is not what the sender shipped before {}", wal.directory.string(),
+                            FormatLsn(point.lsn)),
+                kOtherServer);
+  };
+  for (Lsn next = range.lower() + 1; next < end;) {
+    const auto point = TRY(TellingPoint(wal.layout, shipped, next, end));
+    if (!point || point->lsn >= end) break;
+    if (Compare(TRY(read_to(point->lsn)), *point) == Kinship::kDiffers) return differs(*point);
+    next = point->lsn + 1;
+  }
   for (Lsn next = end; const auto point = TRY(shipped.point_from(next)); next = point->lsn + 1) {
     Kinship kinship = Kinship::kUnproven;
     // The point's own segment may not have been archived yet.
@@ -129,12 +163,7 @@ Result<> ProveShipped(WalDirectory& wal, Lsn from, Lsn end, const ShippedLog& sh
       kinship = CompareAcross(TRY(read_to(first)), *point);
     if (kinship == Kinship::kUnproven) kinship = Compare(TRY(read_to(point->lsn)), *point);
     if (kinship == Kinship::kSame) return {};
-    if (kinship == Kinship::kDiffers) {
-      return Fail(
-          fmt::format("the WAL in {} is not what the sender shipped before {}", wal.directory.string(),
-                      FormatLsn(point->lsn)),
-          "another server, such as a restored backup, may have written there. Give the plant's own files");
-    }
+    if (kinship == Kinship::kDiffers) return differs(*point);
   }
   return Fail(
       fmt::format("the sender has shipped nothing from {} on that proves these files to be the plant's",
@@ -152,7 +181,7 @@ Result<> FrameWalFiles(Disk& disk, const Path& directory, const Interval& range,
   if (start < 2 * Lsn{layout.segment_bytes}) return Fail("pgdiode never ships a cluster's first WAL segment");
   const Lsn from = TRY(wal.AnchorSegment(start));
   // First, since even a draft that is cut short can be imported.
-  TRY(ProveShipped(wal, from, range.upper(), shipped));
+  TRY(ProveShipped(wal, from, Interval(start, range.upper()), shipped));
   LogCutter cutter(layout, from, {}, start);
   Timeline noted = 0;
   while (cutter.record_end() < range.upper()) {

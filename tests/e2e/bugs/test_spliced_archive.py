@@ -3,7 +3,7 @@
 import pytest
 from small_labs import FOR_COMMANDS, bring_up
 from steps import brief, missed, shows, within
-from story import commit, wait_for_row
+from story import commit, wait_for_row, wait_until_sent
 from test_carried_wal import events, gap_of, said
 from test_signed_history import archived
 from verdict import open_bug, promise
@@ -12,17 +12,20 @@ from lab import plant
 
 
 @pytest.mark.parametrize(
-    "in_the_drill",
+    ("in_the_drill", "shipped"),
     [
-        None,
-        "valve is stuck half open",
-        pytest.param("valve is open", marks=open_bug("only its end is proven")),
+        (None, False),
+        (None, True),
+        ("valve is stuck half open", False),
+        ("valve is open", True),
+        pytest.param("valve is open", False, marks=open_bug("nothing tells of WAL that no sender has read")),
     ],
 )
-def test_export_signs_no_segment_that_a_drill_has_overwritten(new_lab, in_the_drill):
+def test_export_signs_no_segment_that_a_drill_has_overwritten(new_lab, in_the_drill, shipped):
     """A cold backup is started as it is, with the plant's `archive_command`, and writes one segment.
 
-    If its row is as long as the plant's was, the plant's next segment links up with it.
+    If its row is as long as the plant's was, the plant's next segment links up with it. If the plant's
+    segment was `shipped`, the sender's spool still has it, though not those after it.
     """
     lab = new_lab(FOR_COMMANDS, initdb_args=["--wal-segsize=1"], primary_settings={"autovacuum": "off"})
     h = lab.historian
@@ -36,7 +39,8 @@ def test_export_signs_no_segment_that_a_drill_has_overwritten(new_lab, in_the_dr
     bring_up(lab)
     wait_for_row(mirror, commit(h))
     h.sender.stop()
-    plant.drop_slot(primary)
+    if not shipped:
+        plant.drop_slot(primary)
 
     def note(server, event):
         """Returns where the segment's last record, the switch, begins."""
@@ -51,7 +55,13 @@ def test_export_signs_no_segment_that_a_drill_has_overwritten(new_lab, in_the_dr
     primary.stop()
     lab.site.run(["cp", "-a", primary.home / "data", drill.home / "data"])
     plant.start(primary)
+    start = primary.lsn()
     end = note(primary, "valve is shut")
+    if shipped:
+        h.sender.start()
+        wait_until_sent(h)
+        h.sender.stop()
+        plant.drop_slot(primary)
     if in_the_drill:
         try:
             drill.configure(archiving)
@@ -64,11 +74,16 @@ def test_export_signs_no_segment_that_a_drill_has_overwritten(new_lab, in_the_dr
     plant.recycle_wal(primary)
     plant.recycle_wal(primary)
     h.sender.start()
-    missing = gap_of(mirror)
+    if shipped:
+        h.sender.wait_for_state("live")
+    missing = ["--from", start, "--to", primary.lsn()] if shipped else gap_of(mirror)
     row = commit(h)
     archived(primary)
     done = h.sender.run("export", *missing, "--wal-dir", archive, "--out", "gap.pgdiode", check=False)
     assert done.returncode == 0 or in_the_drill, said(done)
+    if shipped:
+        promise(done.returncode != 0 or not in_the_drill, f"it signs the drill's segment: {said(done)}")
+        return
     if done.returncode == 0:
         h.receivers[0].run("import", "gap.pgdiode")
         assert within(30, lambda: shows(mirror, row))
