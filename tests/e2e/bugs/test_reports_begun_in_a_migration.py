@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from test_readers_the_guard_misses import BEGIN, TABLES, count, let_replay, start
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -21,11 +21,8 @@ CREATE TABLE total AS SELECT 100 AS rows"""
 @pytest.mark.parametrize(
     "command",
     [
-        pytest.param(
-            "ALTER TABLE meters ALTER id TYPE bigint",
-            marks=open_bug("a snapshot from between the new file and its commit is spared", race=True),
-            id="rewritten",
-        ),
+        pytest.param("ALTER TABLE meters ALTER id TYPE bigint", id="rewritten"),
+        pytest.param("TRUNCATE meters; INSERT INTO meters SELECT generate_series(1, 20000)", id="reloaded"),
         pytest.param("ALTER TABLE meters ADD note int", id="altered"),
     ],
 )
@@ -49,7 +46,7 @@ def test_a_dump_that_begins_during_a_migration_has_the_rows_or_fails(start_lab, 
 @pytest.mark.parametrize(
     "removal",
     [
-        pytest.param("DROP TABLE first", marks=open_bug("a drop is no rebuild", race=True), id="dropped"),
+        pytest.param("DROP TABLE first", id="dropped"),
         pytest.param("TRUNCATE first", id="truncated"),
     ],
 )

@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kMostRemembered = 10'000;  // Far more than one stream reads ahead of what it has sent.
 
+constexpr uint8_t kWholePages = 0xB0;  // XLOG_FPI, from catalog/pg_control.h.
+
 // Sessions read the other catalogs with a new snapshot each time.
 bool HoldsUsersRows(uint32_t relation) {
   constexpr uint32_t kLargeObjects = 2613;
@@ -53,7 +55,7 @@ class RebuildFinder::Invalidations {
   }
   // A system column's row is written only as its table comes and goes. The table that a rewrite fills does
   // both.
-  bool CreatesTableToStay(uint32_t oid) const {
+  bool CreatesOrDropsTable(uint32_t oid) const {
     constexpr uint8_t kColumnsCache = 7;
     const auto row = rows_.find({HashOid(oid) ^ std::rotl(HashOid(UINT32_MAX), 8), kColumnsCache});
     return row != rows_.end() && row->second == 1;
@@ -105,9 +107,24 @@ std::optional<Rebuild> RebuildFinder::Find(const WalRecord& record, ByteView byt
   } else if (const auto number = WrittenSequence(record.rmid, bytes); number && open_.contains(record.xid)) {
     auto& files = open_.at(record.xid).files;
     if (files.contains(*number)) files.at(*number).sequence = true;
+  } else if (record.rmid == RecordHeader::kXlog && (record.info & RecordHeader::kKindMask) == kWholePages) {
+    NotePages(record, bytes);
   }
   const bool ends = RecordHeader{.info = record.info, .rmid = record.rmid}.EndsTransaction();
   return ends ? FindAtEnd(record, bytes, after) : std::nullopt;
+}
+
+void RebuildFinder::NotePages(const WalRecord& record, ByteView bytes) {
+  if (!open_.contains(record.xid)) return;
+  ByteReader in(bytes);
+  in.Raw(kRecordHeaderBytes);
+  RecordBlocks named;
+  if (!named.Read(in, major_version_) || named.blocks.empty()) return;
+  constexpr uint8_t kForkMask = 0x0F;
+  const BlockReference& page = named.blocks[0];
+  auto& files = open_.at(record.xid).files;
+  if ((page.flags & kForkMask) == 0 && files.contains(page.relation[2]))
+    files.at(page.relation[2]).copied = true;
 }
 
 std::optional<Rebuild> RebuildFinder::FindAtEnd(const WalRecord& record, ByteView bytes, Lsn after) {
@@ -128,8 +145,8 @@ std::optional<Rebuild> RebuildFinder::FindAtEnd(const WalRecord& record, ByteVie
                  .end = record.end,
                  .safe_from = after,
                  .database = kAnyDatabase,
-                 .must_see = before,
-                 .latest = before};
+                 .must_see = at.commit,
+                 .latest = at.commit};
 }
 
 RebuildFinder::Deeds RebuildFinder::Conclude(uint32_t xid, const TransactionEnd& end,
@@ -153,8 +170,10 @@ RebuildFinder::Deeds RebuildFinder::Conclude(uint32_t xid, const TransactionEnd&
       if (file.second.created.position > all.first_lock) all.files.insert(file);
     }
   }
-  for (size_t at = 0; at < end.dropped_files.size(); at += 12)
-    all.files.erase(LoadNative<uint32_t>(end.dropped_files, at + 8));
+  for (size_t at = 0; at < end.dropped_files.size(); at += 12) {
+    const auto file = all.files.find(LoadNative<uint32_t>(end.dropped_files, at + 8));
+    if (file != all.files.end()) file->second.dropped = true;
+  }
   return all;
 }
 
@@ -179,14 +198,17 @@ std::optional<Rebuild> RebuildFinder::Judge(const Deeds& deeds, const Transactio
     }
   }
   while (marked_.size() > kMostRemembered) marked_.erase(marked_.begin());
-  if (safe_from.position == 0) return std::nullopt;
+  const bool rows_go =
+      DropsTable(deeds, end, invalid) ||
+      (safe_from.position != 0 && !end.dropped_files.empty() && !HasOnlyCopies(deeds, invalid));
+  if (safe_from.position == 0 && !rows_go) return std::nullopt;
   return Rebuild{.after = after.position,
                  .end = at.position,
                  .safe_from = safe_from.position,
                  .database = end.database,
                  .plans = plans,
-                 .must_see = safe_from.commit,
-                 .latest = after.commit,
+                 .must_see = rows_go ? at.commit : safe_from.commit,
+                 .latest = rows_go ? at.commit : after.commit,
                  .author = at.commit,
                  .relations = invalid.Affected()};
 }
@@ -202,10 +224,30 @@ Moment RebuildFinder::LastRebuiltFile(const Deeds& deeds, const TransactionEnd& 
   Moment last;
   for (const auto& [number, file] : deeds.files) {
     const bool harmless = invalid.ChangesIndex(number) ? deeds.files.contains(invalid.TableOfNewIndex(number))
-                                                       : of_catalogs || invalid.CreatesTableToStay(number);
-    if (!harmless && !file.sequence && file.database == end.database) last = std::max(last, file.created);
+                                                       : of_catalogs || invalid.CreatesOrDropsTable(number);
+    if (!harmless && !file.sequence && !file.dropped && file.database == end.database)
+      last = std::max(last, file.created);
   }
   return last;
+}
+
+// As after VACUUM FULL or REINDEX. A table that is new and has an index is a copy's TOAST table, which is
+// read with no snapshot. A file that is dropped counts, since it may be what was copied.
+bool RebuildFinder::HasOnlyCopies(const Deeds& deeds, const Invalidations& invalid) {
+  std::set<uint32_t> indexed;
+  for (const auto& [number, file] : deeds.files) {
+    if (invalid.ChangesIndex(number)) indexed.insert({number, invalid.TableOfNewIndex(number)});
+  }
+  return std::ranges::all_of(deeds.files, [&](const auto& file) {
+    return file.second.copied || file.second.sequence || indexed.contains(file.first);
+  });
+}
+
+// A query of its parent, or of another table that takes its name, would just miss its rows.
+bool RebuildFinder::DropsTable(const Deeds& deeds, const TransactionEnd& end, const Invalidations& invalid) {
+  return !end.dropped_files.empty() && std::ranges::any_of(deeds.locks, [&](uint32_t relation) {
+    return !deeds.files.contains(relation) && invalid.CreatesOrDropsTable(relation);
+  });
 }
 
 }  // namespace pgdiode

@@ -15,11 +15,11 @@ namespace pgdiode {
 struct Rebuild {
   Lsn after = 0;  // The end of the record before it.
   Lsn end = 0;
-  Lsn safe_from = 0;                // A transaction that began once replay was here has nothing to fear.
+  Lsn safe_from = 0;                // It is no use to wait for a transaction that began once replay was here.
   uint32_t database = 0;            // Or kAnyDatabase.
   bool plans = false;               // An older one need not even have a snapshot, since its plans go stale.
   uint32_t must_see = 0;            // The last transaction to commit before `safe_from`.
-  uint32_t latest = 0;              // And before this record.
+  uint32_t latest = 0;              // And before this record. Both are `author` if the old rows go with it.
   uint32_t author = 0;              // The one that commits with it.
   std::vector<uint32_t> relations;  // Only who opens one of these has anything to fear. Empty for any.
   uint32_t tablespace = 0;  // If it is set, this is an Omission, and the relation is its file's number.
@@ -32,7 +32,9 @@ struct Rebuild {
 //   - a file that is neither a sequence's, nor a new table's, nor a new index's on a new table;
 //   - a change to an index that it has not locked;
 //   - the second step of a concurrent detach, whose first only marks the parent.
-// The others are what OmissionFinder finds. It does no I/O.
+// A commit that drops a table, or gives it a file that is no copy of the old one, also misleads a snapshot
+// that was taken while the plant had the table locked. The others are what OmissionFinder finds. It does no
+// I/O.
 class RebuildFinder {
  public:
   explicit RebuildFinder(int major_version) : major_version_(major_version), omissions_(major_version) {}
@@ -48,6 +50,8 @@ class RebuildFinder {
     uint32_t database = 0;
     Moment created;
     bool sequence = false;
+    bool copied = false;   // It is written in whole pages, whose rows keep their writers' IDs.
+    bool dropped = false;  // By the same commit.
   };
   struct Deeds {
     Lsn first_lock = UINT64_MAX;
@@ -61,6 +65,9 @@ class RebuildFinder {
   Deeds Conclude(uint32_t xid, const TransactionEnd& end, std::optional<Moment> committed);
   std::optional<Rebuild> Judge(const Deeds& deeds, const TransactionEnd& end, Moment after, Moment at);
   static Moment LastRebuiltFile(const Deeds& deeds, const TransactionEnd& end, const Invalidations& invalid);
+  static bool HasOnlyCopies(const Deeds& deeds, const Invalidations& invalid);
+  static bool DropsTable(const Deeds& deeds, const TransactionEnd& end, const Invalidations& invalid);
+  void NotePages(const WalRecord& record, ByteView bytes);
 
   const int major_version_;
   OmissionFinder omissions_;

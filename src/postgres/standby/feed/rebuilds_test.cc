@@ -43,12 +43,11 @@ class RebuildsTest : public StandbyTest {
 TEST_F(RebuildsTest, OrdinaryChangesAreNone) {
   for (const char* command : {
            "CREATE TABLE r3 PARTITION OF r FOR VALUES IN (3)",
-           "CREATE TABLE r4 PARTITION OF r FOR VALUES IN (4); DROP TABLE r3",
+           "CREATE TABLE r4 PARTITION OF r FOR VALUES IN (4)",
            "DO 'BEGIN CREATE TABLE r5 PARTITION OF r FOR VALUES IN (5); EXCEPTION WHEN OTHERS THEN END'",
            "CREATE TABLE r6 (LIKE r INCLUDING ALL); ALTER TABLE r ATTACH PARTITION r6 FOR VALUES IN (6)",
            "ALTER TABLE r DETACH PARTITION r6",
            "ALTER TABLE r ATTACH PARTITION r6 FOR VALUES IN (6)",
-           "DROP TABLE r6",
            "CREATE TABLE a (id serial PRIMARY KEY, code text UNIQUE, tag int REFERENCES tags)",
            "ALTER SEQUENCE a_id_seq RESTART",
            "CREATE TABLE c () INHERITS (tags); ALTER TABLE c ADD PRIMARY KEY (id); CREATE INDEX ON c (name)",
@@ -97,6 +96,29 @@ TEST_F(RebuildsTest, ANewFileForOldRowsIsOne) {
   }
   EXPECT_EQ(Find({"BEGIN; REINDEX TABLE tags; PREPARE TRANSACTION 'p'"}).size(), 0);
   EXPECT_EQ(Find({"COMMIT PREPARED 'p'"}).size(), 1);
+}
+
+TEST_F(RebuildsTest, OnlyACommitThatTakesTheOldRowsAwayMustItselfBeSeen) {
+  for (const auto& [command, must_be_seen] : {
+           std::pair{"VACUUM FULL tags", false},
+           {"VACUUM FULL bare", false},
+           {"CLUSTER tags USING tags_pkey", false},
+           {"REINDEX TABLE tags", false},
+           {"CREATE INDEX ON r (note)", false},
+           {"ALTER TABLE tags ALTER name TYPE varchar(9)", true},
+           {"REFRESH MATERIALIZED VIEW copied", true},
+           {"TRUNCATE r1", true},
+           {"TRUNCATE bare; INSERT INTO bare VALUES (2)", true},
+           {"TRUNCATE tags CASCADE; INSERT INTO tags VALUES (2); CLUSTER tags", true},
+           {"ALTER TABLE bare ADD id serial PRIMARY KEY", true},
+           {"DROP TABLE r1", true},
+           {"CREATE TABLE r3 PARTITION OF r FOR VALUES IN (3); DROP TABLE r2", true},
+           {"CREATE TABLE n AS TABLE bare; DROP TABLE bare CASCADE; ALTER TABLE n RENAME TO bare", true},
+       }) {
+    const std::vector<Rebuild> found = Find({command});
+    ASSERT_EQ(found.size(), 1) << command;
+    EXPECT_EQ(found[0].must_see == found[0].author, must_be_seen) << command;
+  }
 }
 
 TEST_F(RebuildsTest, ASummaryOrASplitIsOneOnlyAfterADeletionThatItCouldLeaveOut) {

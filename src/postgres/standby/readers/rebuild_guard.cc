@@ -41,7 +41,7 @@ bool RebuildGuard::MaySend(const Rebuild& rebuild) {
   return shared_.With([&](Shared& shared) {
     if (!shared.guarding) shared.unguarded_until = std::max(shared.unguarded_until, rebuild.end);
     if (rebuild.end <= std::max(shared.unguarded_until, shared.posted)) return true;
-    if (audit_ && rebuild.end > shared.cleared) {
+    if (audit_ && rebuild.safe_from != 0 && rebuild.end > shared.cleared) {
       if (!shared.held) shared.held = rebuild, wake_.Notify();
       return false;
     }

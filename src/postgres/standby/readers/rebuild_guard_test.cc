@@ -88,6 +88,26 @@ TEST_F(RebuildGuardTest, SoDoesOneThatMissedNothingButATruncation) {
   EXPECT_TRUE(Conflicts(older, "TABLE u"));
 }
 
+// The commit is the very next record.
+TEST_F(RebuildGuardTest, OneThatBeganUnderTheLockFailsOnlyIfTheOldRowsAreGone) {
+  ASSERT_TRUE(Opens());
+  const Connection pin = KeepOldRows();
+  Connection migration = Connection::Open(plant_.Conninfo()).value();
+  const auto report_begun_in = [&](const std::string& command) {
+    EXPECT_TRUE(migration.Query("BEGIN; " + command));
+    EXPECT_TRUE(Mirrors("INSERT INTO t VALUES (1)"));
+    Connection report = Report();
+    EXPECT_TRUE(migration.Query("COMMIT"));
+    EXPECT_TRUE(Replays(Ship()));
+    return report;
+  };
+  Connection spared = report_begun_in("CREATE INDEX by_n ON u (n); CLUSTER u USING by_n");
+  EXPECT_EQ(Answer(spared, "SELECT count(*) FROM u"), "100");
+  ASSERT_TRUE(spared.Query("COMMIT"));
+  Connection misled = report_begun_in("TRUNCATE u");
+  EXPECT_TRUE(Conflicts(misled, "TABLE u"));
+}
+
 // Its plan locks the index only as it starts to run.
 TEST_F(RebuildGuardTest, SoDoesAPreparedStatementThatWaitsForAnIndex) {
   plant_.Sql("CREATE INDEX by_n ON u (n)");
