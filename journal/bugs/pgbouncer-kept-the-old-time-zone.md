@@ -7,7 +7,7 @@
 **Cause.** PgBouncer 1.18 keeps what a pool's first server reported (`orig_vars`), and SETs it on every later one. No setting stops that.
 Only `RECONNECT`, or a reload, makes a pool forget.
 
-**Fix.** `examples/pgbouncer-refresh.sh` logs in through PgBouncer once a second, and sends `RECONNECT` if it was given values that
+**Fix.** `examples/pgbouncer-refresh.py` logs in through PgBouncer once a second, and sends `RECONNECT` if it was given values that
 are not the mirror's own. It keeps no state, so it does not matter which mirror changes first. It costs one more service, and for each
 database a login and four lines of log a second. An unconditional `RECONNECT` would be simpler, but it aborts the login in progress.
 

@@ -198,7 +198,7 @@ class Refresher(Daemon):
     def __init__(self, bouncer, database):
         super().__init__(bouncer.site, f"refresh-{database}", bouncer.port)
         self.directory.mkdir()
-        shutil.copy(front.EXAMPLES / "pgbouncer-refresh.sh", self.directory)
+        shutil.copy(front.EXAMPLES / "pgbouncer-refresh.py", self.directory)
         unit = (front.EXAMPLES / "pgbouncer-refresh@.service").read_text()
         self.line = bouncer.localise(" ".join(re.findall(r"^(?:Environment|ExecStart)=(.*)", unit, re.M)))
         self.line = self.line.replace(front.INSTALLED_EXAMPLES, str(self.home)).replace("%i", database)

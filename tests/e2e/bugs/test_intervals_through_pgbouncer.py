@@ -8,7 +8,7 @@ from psycopg.conninfo import make_conninfo
 from small_labs import FOR_READERS, bring_up
 from steps import within
 from test_serving import Bouncer
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 from lab.front import Balancer, Port
@@ -24,10 +24,7 @@ def outage_on(port):
         return None
 
 
-@pytest.mark.parametrize(
-    "changed",
-    [pytest.param("after", marks=open_bug("pgbouncer-refresh.sh does not look at IntervalStyle")), "before"],
-)
+@pytest.mark.parametrize("changed", ["after", "before"])
 def test_an_interval_through_pgbouncer_is_right_or_fails_once_its_style_has_changed(
     new_lab, cleanup, changed
 ):

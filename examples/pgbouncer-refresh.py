@@ -1,0 +1,88 @@
+"""Usage: pgbouncer-refresh.py DATABASE, with PGHOST and PGPORT naming PgBouncer's Unix socket.
+
+PgBouncer remembers what a pool's first server reported, such as TimeZone and IntervalStyle, and tells every
+later client that. This logs in as a client would and, if it is told anything but the mirror's own values, has
+the pool forget them. It speaks the protocol itself, since psql does not show what a login reports.
+"""
+
+import contextlib
+import os
+import socket
+import struct
+import sys
+import time
+from typing import Dict, Iterator, Tuple
+
+
+class Session:
+    def __init__(self, peer: socket.socket, database: bytes) -> None:
+        self.peer = peer
+        self.replies = peer.makefile("rb")
+        self.send(b"", b"\0\3\0\0user\0pgbouncer\0database\0" + database + b"\0")
+        self.told: Dict[bytes, bytes] = {}
+        for kind, body in self.until_ready():
+            if kind == b"R" and body != bytes(4):
+                self.send(b"p", b"unused")  # pgbouncer.pam admits whoever can open the socket.
+            elif kind == b"S":
+                name, value, _ = body.split(b"\0")
+                self.told[name] = value
+
+    def send(self, kind: bytes, text: bytes) -> None:
+        self.peer.sendall(kind + struct.pack("!I", len(text) + 5) + text + b"\0")
+
+    def until_ready(self) -> Iterator[Tuple[bytes, bytes]]:
+        while True:
+            kind, length = struct.unpack("!cI", self.replies.read(5))
+            body = self.replies.read(length - 4)
+            if kind == b"E":
+                raise ConnectionError(body.replace(b"\0", b" ").decode(errors="replace"))
+            if kind == b"Z":
+                return
+            yield kind, body
+
+    def query(self, sql: bytes) -> Dict[bytes, bytes]:
+        """The second column of each row, by the first."""
+        self.send(b"Q", sql)
+        rows = {}
+        for kind, body in self.until_ready():
+            if kind == b"D":
+                first, rest = cut_column(body[2:])
+                rows[first] = cut_column(rest)[0]
+        return rows
+
+
+def cut_column(columns: bytes) -> Tuple[bytes, bytes]:
+    end = 4 + max(0, struct.unpack_from("!i", columns)[0])
+    return columns[4:end], columns[end:]
+
+
+@contextlib.contextmanager
+def log_in(database: bytes) -> Iterator[Session]:
+    with socket.socket(socket.AF_UNIX) as peer:
+        peer.settimeout(5)
+        peer.connect(f"{os.environ['PGHOST']}/.s.PGSQL.{os.environ['PGPORT']}")
+        session = Session(peer, database)
+        with session.replies:
+            yield session
+        peer.sendall(b"X\0\0\0\4")
+
+
+def refresh(database: bytes) -> None:
+    with log_in(database) as session:
+        # PgBouncer has SET some of what it told us.
+        own = session.query(b"RESET ALL; SHOW ALL")
+    if any(own.get(name, value) != value for name, value in session.told.items()):
+        print("RECONNECT", flush=True)
+        with log_in(b"pgbouncer") as console:
+            console.query(b'RECONNECT "' + database.replace(b'"', b'""') + b'"')  # Open sessions go on.
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 2:
+        sys.exit(__doc__)
+    while True:
+        time.sleep(1)
+        try:
+            refresh(os.fsencode(sys.argv[1]))
+        except (OSError, struct.error) as error:
+            print(f"cannot ask PgBouncer: {error}", file=sys.stderr)
