@@ -11,8 +11,10 @@ namespace {
 
 // A commit is in the WAL a moment before other sessions see it.
 constexpr Duration kUntilVisible = 50ms;
-// After a failure to enter a database. Each refusal is a line in the plant's log.
+// Each failure to read a database is a line in the plant's log. A refusal lasts, so it is tried seldom. Any
+// other trouble may end at any moment, so the wait is a small share of how long it has lasted.
 constexpr std::array<Duration, 3> kRetries = {2s, 1min, 10min};
+constexpr int kRetryShare = 20;
 
 // No reader can enter a database in which no role is named. A limit of -2 marks an interrupted DROP DATABASE.
 constexpr const char* kDatabases = R"(
@@ -20,7 +22,21 @@ constexpr const char* kDatabases = R"(
   WHERE datallowconn AND datconnlimit <> -2 AND oid IN (
     SELECT CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END FROM pg_shdepend))";
 
+// A wait in a reading that succeeds counts as the plant's work, and so puts off the next.
+ConnectOptions Impatient(ConnectOptions options) {
+  options.settings["lock_timeout"] = "100ms";
+  return options;
+}
+
 }  // namespace
+
+void RightsSurvey::Database::NoteFailure(const Error& error) {
+  if (failures == 0) failing_since = Now();
+  const bool refused = error.message.find("pg_hba.conf") != std::string::npos;  // In any language.
+  retry_at = Now() + (refused ? kRetries[std::min<size_t>(failures, kRetries.size() - 1)]
+                              : std::clamp((Now() - failing_since) / kRetryShare, kRetries[0], kRetries[1]));
+  ++failures;
+}
 
 RightsSurvey::RightsSurvey(std::string conninfo, ServerLife server, std::stop_token stop)
     : conninfo_(std::move(conninfo)), server_(std::move(server)), stop_(std::move(stop)) {}
@@ -33,7 +49,8 @@ bool RightsSurvey::due() const {
 }
 
 Result<RightsReport> RightsSurvey::Enter(Oid oid, const std::string& name, const Connection& peer) const {
-  Connection sql = TRY(OpenPlantSession(conninfo_, VisitBeside(peer, name), Need::kOptional, stop_));
+  Connection sql =
+      TRY(OpenPlantSession(conninfo_, Impatient(VisitBeside(peer, name)), Need::kOptional, stop_));
   return ReadObjectRights(sql, oid);
 }
 
@@ -50,13 +67,14 @@ void RightsSurvey::RepeatRestrictions() {
 Result<RightsReport> RightsSurvey::Read(const std::set<Oid>& changed) {
   for (auto& [oid, database] : databases_)
     database.changed |= changed.contains(oid) || changed.contains(kAnyDatabase);
-  Connection sql = TRY(OpenPlantSession(conninfo_, PlantSession(server_), Need::kOptional, stop_));
+  Connection sql = TRY(OpenPlantSession(conninfo_, Impatient(PlantSession(server_)), Need::kOptional, stop_));
   const Instant began = Now();
   const Row first = TRY(OnlyRow(TRY(sql.Query("SELECT pg_current_wal_insert_lsn(), current_database()")), 2));
   const Lsn position = TRY(ParseLsn(first[0]));
   Sleep(kUntilVisible, stop_);
 
   const std::set<int64_t> locked = TRY(LockedDatabases(sql));
+  Duration waited = kUntilVisible;
   RightsReport found;
   std::map<Oid, Database> current;
   std::set<Oid> outlined;
@@ -74,13 +92,15 @@ Result<RightsReport> RightsSurvey::Read(const std::set<Oid>& changed) {
       database.put_off = true;
       database.retry_at = std::max(database.retry_at, Now() + (is_new ? kLeaveNewDatabase : kRetries[0]));
     } else if (database.changed && Now() >= database.retry_at) {
+      const Instant tried = Now();
       Result<RightsReport> read = row[1] == first[1] ? ReadObjectRights(sql, oid) : Enter(oid, row[1], sql);
       if (read) {
         found.merge(*read);
         database = {.changed = false};
         continue;
       }
-      database.retry_at = Now() + kRetries[std::min<size_t>(database.failures++, kRetries.size() - 1)];
+      database.NoteFailure(read.error());
+      if (read.error().code != "57014") waited += Now() - tried;  // Only a statement's timeout means work.
     }
     unread.insert(oid);
     if (database.failures > 1) outlined.insert(oid);
@@ -90,7 +110,7 @@ Result<RightsReport> RightsSurvey::Read(const std::set<Oid>& changed) {
   for (const auto& entry : known_) {
     if (entry.first.kind == Securable::kConnect) found.try_emplace(entry.first);
   }
-  cost_ = Now() - began - kUntilVisible;
+  cost_ = Now() - began - waited;
 
   RightsReport news;
   bool regrouped = false;

@@ -27,7 +27,10 @@ class RightsSurvey {
     bool changed = true;
     bool put_off = false;
     int failures = 0;  // In a row.
+    Instant failing_since;
     Instant retry_at;
+
+    void NoteFailure(const Error& error);
   };
 
   Result<RightsReport> Enter(Oid oid, const std::string& name, const Connection& peer) const;

@@ -7,12 +7,11 @@ import pytest
 from small_labs import FOR_READERS, bring_up
 from steps import ask, ended, within
 from test_readers_the_guard_misses import BEGIN
-from verdict import open_bug, promise
+from verdict import promise
 
 TABLES = "CREATE TABLE other (n int); CREATE TABLE old (n int); CREATE TABLE meters AS SELECT 1 AS n"
-BUG = open_bug("after two failed visits the sender stays out of that database for a minute", race=True)
 pytestmark = pytest.mark.long
-locked_or_not = pytest.mark.parametrize("locked", [pytest.param(True, marks=BUG), False])
+locked_or_not = pytest.mark.parametrize("locked", [True, False])
 
 
 @pytest.fixture
