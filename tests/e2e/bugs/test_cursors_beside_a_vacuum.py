@@ -1,11 +1,11 @@
-"""A cursor on a B-tree alone keeps a leaf's entries, and the plant's vacuum does not wait for it."""
+"""A cursor on an index alone keeps a leaf's entries, and the plant's vacuum does not wait for it."""
 
 import contextlib
 
 import psycopg
 import pytest
 from test_readers_the_guard_misses import let_replay, start
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -15,7 +15,6 @@ CREATE TABLE samples (tag int, at int, note char(500) DEFAULT '', PRIMARY KEY (t
 INSERT INTO samples SELECT 2, generate_series(1, 30);
 INSERT INTO samples SELECT 1, generate_series(1, 300)"""
 BY_INDEX = "SET enable_seqscan = off; SET enable_bitmapscan = off"
-BUG = open_bug("replay of a vacuum does not wait for a pin on a leaf that it leaves as it is", race=True)
 
 
 def wait_for_snapshots(plant):
@@ -25,10 +24,7 @@ def wait_for_snapshots(plant):
     wait_for(lambda: plant.value(older, xid) == 0, "older snapshots to end")
 
 
-@pytest.mark.parametrize(
-    "role, vacuumed",
-    [pytest.param("live", True, marks=BUG), pytest.param("audit", True, marks=BUG), ("audit", False)],
-)
+@pytest.mark.parametrize("role, vacuumed", [("live", True), ("audit", True), ("audit", False)])
 def test_a_cursor_gives_no_row_that_was_deleted_before_it_began(start_lab, role, vacuumed):
     h, mirror = start(start_lab, TABLES, role)
     h.primary.sql("VACUUM samples")

@@ -1,5 +1,7 @@
 // Three functions of SQL that a stock standby would answer otherwise than the plant, or not at all. Each is
 // replaced in PostgreSQL's table of built-in functions. An expression that JIT has compiled bypasses that.
+#include "builtin_calls.h"
+
 #include <strings.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -11,16 +13,8 @@
 #include "bulletin_calls.h"
 #include "shadow_files.h"
 
-// From fmgr.h and utils/fmgrtab.h, which are the same in versions 14 to 18.
+// From utils/fmgrtab.h, which is the same in versions 14 to 18.
 namespace pgdiode {
-struct SqlCall {
-  void *function, *context, *result_info;
-  uint32_t collation;
-  bool is_null;
-  int16_t argument_count;
-  const void* first_argument;
-};
-using SqlFunction = uintptr_t (*)(SqlCall*);
 struct Builtin {
   uint32_t oid;
   int16_t argument_count;
@@ -76,7 +70,16 @@ uintptr_t SettingOrNull(SqlCall* call) {
   return value;
 }
 
-void Replace(std::string_view name, SqlFunction ours, SqlFunction* stock) {
+[[gnu::constructor]] void ReplaceBuiltins() {
+  ReplaceBuiltin("pg_last_xact_replay_timestamp", ReplayTime, &stock_replay_time);
+  ReplaceBuiltin("pg_timezone_names", ZoneNames, &stock_zone_names);
+  ReplaceBuiltin("show_config_by_name_missing_ok", SettingOrNull, &stock_setting);
+}
+
+}  // namespace
+
+void ReplaceBuiltin(std::string_view name, SqlFunction ours, SqlFunction* stock) {
+  if (&fmgr_nbuiltins == nullptr) return;
   const auto page_bytes = static_cast<uintptr_t>(getpagesize());
   for (Builtin& builtin : std::span(&fmgr_builtins[0], fmgr_nbuiltins)) {
     if (builtin.name != name) continue;
@@ -88,12 +91,4 @@ void Replace(std::string_view name, SqlFunction ours, SqlFunction* stock) {
   }
 }
 
-[[gnu::constructor]] void ReplaceBuiltins() {
-  if (&fmgr_nbuiltins == nullptr) return;
-  Replace("pg_last_xact_replay_timestamp", ReplayTime, &stock_replay_time);
-  Replace("pg_timezone_names", ZoneNames, &stock_zone_names);
-  Replace("show_config_by_name_missing_ok", SettingOrNull, &stock_setting);
-}
-
-}  // namespace
 }  // namespace pgdiode
