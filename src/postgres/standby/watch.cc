@@ -269,8 +269,8 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
     return {};
   }
   TRY(CheckInventory(orders.inventory));
-  if (!restart_ && adopter_.leftover())
-    restart_ = {.reason = "the plant has removed or changed the setting " + *adopter_.leftover()};
+  if (!restart_ && adopter_.stale_zone())
+    restart_ = {.reason = "the rules of the plant's time zone have changed"};
   if (!audit_ && admitted_) TRY(shedder_.Tend(*session_, progress.record_end, replayed));
   if (progress.disk_full) TRY(EndLargestSpiller());
 
@@ -338,6 +338,8 @@ Result<> Watch::CheckInventory(const std::shared_ptr<const Inventory>& inventory
   if (!objection) {
     TRY(CheckLibraries(*inventory));
     TRY(adopter_.Adopt(*inventory, *session_));
+    if (!adopter_.removed().empty())
+      RestartAfterAudits("the plant has removed the setting " + *adopter_.removed().begin());
   }
   objection_ = objection;
   inventories_ += std::exchange(checked_, inventory) != inventory;
@@ -357,10 +359,13 @@ Result<> Watch::CheckLibraries(const Inventory& inventory) {
     // A database that has its extension is refused until then.
     absent_.insert(library);
     preloaded_.unloadable.insert(library);
-    if (installed)
-      (audit_ && gate_.open() ? after_audits_ : restart_) = {.reason = "the plant now preloads " + library};
+    if (installed) RestartAfterAudits("the plant now preloads " + library);
   }
   return {};
+}
+
+void Watch::RestartAfterAudits(std::string reason) {
+  (audit_ && gate_.open() ? after_audits_ : restart_) = {.reason = std::move(reason)};
 }
 
 void Watch::RenewIdentity() {

@@ -80,6 +80,7 @@ class Watch {
   Result<> Examine(const Orders& orders, const WalServer::Progress& progress, StallDetector::Sample& sample);
   Result<> CheckInventory(const std::shared_ptr<const Inventory>& inventory);
   Result<> CheckLibraries(const Inventory& inventory);
+  void RestartAfterAudits(std::string reason);
   void ReportOnReaders();
   void RenewIdentity();
   Result<> HandlePause();

@@ -3,12 +3,10 @@
 import time
 
 from small_labs import FOR_PLANT, bring_up
-from steps import add_standby, ended, follows
-from verdict import open_bug, promise
+from steps import add_standby, ask, ended, follows
+from verdict import promise
 
-from lab import plant
-
-_RESTARTS = "the mirror restarts its standby to adopt that, and does not wait for the audit"
+from lab import plant, wait_for
 
 
 def begin_audit(cleanup, mirror):
@@ -25,7 +23,6 @@ def promise_that_it_goes_on(h, audit):
     promise(why is None, f"the audit was ended: {why}")
 
 
-@open_bug(_RESTARTS)
 def test_an_audit_outlasts_a_failover_to_a_server_with_its_own_cluster_name(new_lab, cleanup):
     """A standby has one, since synchronous_standby_names knows it by that."""
     lab = new_lab(FOR_PLANT, mirrors=0, audit_mirrors=1, primary_settings={"wal_keep_size": "256MB"})
@@ -37,9 +34,10 @@ def test_an_audit_outlasts_a_failover_to_a_server_with_its_own_cluster_name(new_
     audit = begin_audit(cleanup, h.mirrors[0])
     plant.fail_over(h, standby, crash=True)
     promise_that_it_goes_on(h, audit)
+    wait_for(lambda: ask(h.mirrors[0], "SHOW cluster_name")[0] == "second", "the new name", 60)
+    assert ended(audit) is None
 
 
-@open_bug(_RESTARTS)
 def test_an_audit_outlasts_a_restart_of_the_plant_without_a_custom_setting(new_lab, cleanup):
     lab = new_lab(FOR_PLANT, mirrors=0, audit_mirrors=1, primary_settings={"app.unused": "1"})
     h = lab.historian
@@ -49,3 +47,8 @@ def test_an_audit_outlasts_a_restart_of_the_plant_without_a_custom_setting(new_l
     file.write_text(file.read_text().replace("app.unused = '1'", ""))
     h.primary.restart()
     promise_that_it_goes_on(h, audit)
+    unset = "SELECT current_setting('app.unused', true) IS NULL"
+    wait_for(lambda: ask(h.mirrors[0], unset)[0], "the setting to be null, as on the plant", 60)
+    assert ended(audit) is None
+    audit.close()
+    wait_for(lambda: "unrecognized" in str(ask(h.mirrors[0], "SHOW app.unused")[1]), "the restart", 60)

@@ -40,6 +40,9 @@ Result<> Adopter::Adopt(const Inventory& inventory, Connection& session) {
   for (const Row& row : TRY(session.Query("SELECT name, context, category FROM pg_settings")))
     known[row.at(0)] = {row.at(1), row.at(2)};
   SettingsChoice choice = ChooseSettings(inventory, known);
+  removed_ = custom_;
+  std::erase_if(removed_, [&](const std::string& name) { return choice.values.contains(name); });
+  if (!removed_.empty()) choice.values["jit"] = "off";  // Compiled expressions would bypass the library.
   inventory_ = inventory;
   TRY(Shade(session));
   if (!choice.objection) choice.objection = unshaded_;
@@ -48,13 +51,6 @@ Result<> Adopter::Adopt(const Inventory& inventory, Connection& session) {
     return {};
   }
 
-  if (TRY(session.QueryValue("SELECT current_setting($1)", {kClusterName})) != ClusterName(inventory)) {
-    leftover_ = kClusterName;
-    return {};
-  }
-  for (const std::string& name : custom_) {
-    if (!choice.values.contains(name)) leftover_ = name;
-  }
   for (const auto& [name, value] : choice.values) {
     if (!known.contains(name)) custom_.insert(name);
   }
@@ -126,6 +122,7 @@ Result<> Adopter::Shade(Connection& session) {
   }
   Shadows::Choice choice = shadows_->Choose(*inventory_);
   choice.files[fmt::format("zone/{}", kProofZone)] = kProofZone;
+  if (!removed_.empty()) choice.files["list/removed"] = fmt::format("{}\n", fmt::join(removed_, "\n"));
   if (choice == shaded_) return {};
   shaded_.reset();
   TRY(directory_.WriteShadows(choice.files));
@@ -157,7 +154,7 @@ Result<std::optional<Error>> Adopter::ReadBack(const Shadows::Choice& choice, Co
       return Error{fmt::format("the standby does not take the plant's rules for the time zone {}", name),
                    "install the plant's release of tzdata"};
     }
-    leftover_ = "TimeZone";
+    stale_zone_ = true;
   }
   return std::nullopt;
 }

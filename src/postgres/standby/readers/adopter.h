@@ -23,10 +23,11 @@ class Adopter {
 
   const std::optional<Error>& objection() const { return objection_; }
   std::optional<std::string> warning() const;
-  // A setting that only a restart can bring into line: the cluster name, a time zone whose old rules the
-  // postmaster has cached, or a custom one that the plant has no more. To a reload that would stay, as an
-  // empty string and not NULL.
-  const std::optional<std::string>& leftover() const { return leftover_; }
+  // Whether the postmaster has cached a time zone's old rules, which only a restart cures.
+  bool stale_zone() const { return stale_zone_; }
+  // Custom settings that the plant has no more. A reload leaves them empty, so until a restart the library in
+  // the standby makes them NULL.
+  const std::set<std::string>& removed() const { return removed_; }
 
  private:
   // Returns whether the postmaster has taken every setting.
@@ -38,6 +39,7 @@ class Adopter {
   const std::function<Result<>(Connection&)> reload_;
   std::optional<SettingValues> adopted_;  // If the server has taken all that it had to.
   std::set<std::string> custom_;
+  std::set<std::string> removed_;
   std::optional<Inventory> inventory_;
   std::optional<Shadows> shadows_;
   std::optional<Shadows::Choice> shaded_;    // If the server has been seen to read them.
@@ -47,7 +49,7 @@ class Adopter {
   Instant due_;
   uint64_t made_good_ = 0;  // How many of the postmaster's failures have been followed by a reload.
   std::optional<Error> objection_;
-  std::optional<std::string> leftover_;
+  bool stale_zone_ = false;
 };
 
 }  // namespace pgdiode

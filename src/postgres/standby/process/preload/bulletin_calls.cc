@@ -22,6 +22,13 @@ extern "C" {
 [[gnu::weak]] void DefineCustomStringVariable(const char* name, const char* summary, const char* details,
                                               char** value, const char* initial, int context, int flags,
                                               void* on_check, void* on_assign, const char* (*on_show)());
+// The start of config_generic, from utils/guc_tables.h.
+struct Setting {
+  const char* name;
+  int context;
+};
+[[gnu::weak]] Setting** get_guc_variables(int* count);  // From version 16 on, it sets the count.
+[[gnu::weak]] int GetNumConfigOptions();                // Up to version 15.
 }
 // NOLINTEND(readability-identifier-naming)
 
@@ -61,6 +68,16 @@ void NoteLogged(void* error) {
   if (next_log_hook != nullptr) next_log_hook(error);
 }
 
+// The plant's can change at any failover. Only the titles of running processes would need a restart.
+void LetClusterNameBeReloaded() {
+  constexpr int kReloadable = 2;  // PGC_SIGHUP
+  int count = &GetNumConfigOptions != nullptr ? GetNumConfigOptions() : 0;
+  Setting** const settings = get_guc_variables(&count);
+  for (int index = 0; index < count; ++index) {
+    if (std::string_view(settings[index]->name) == "cluster_name") settings[index]->context = kReloadable;
+  }
+}
+
 // The postmaster reads pg_hba.conf after it has loaded extensions, and before it starts any session. A hook
 // of PostgreSQL's would depend on every extension calling the one before it.
 void DefineSettings() {
@@ -70,6 +87,7 @@ void DefineSettings() {
                              kAnybodyMaySet, kUnlisted, nullptr, nullptr, ShowState);
   DefineCustomStringVariable("pgdiode.reason", "Why it is in that state.", nullptr, &reason, "",
                              kAnybodyMaySet, kUnlisted, nullptr, nullptr, ShowReason);
+  LetClusterNameBeReloaded();
   next_log_hook = emit_log_hook;
   emit_log_hook = NoteLogged;
   page->heeded = true;
