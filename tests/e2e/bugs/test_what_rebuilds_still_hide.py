@@ -7,7 +7,7 @@ from test_indexes_that_forget import BY_INDEX, TABLES
 from test_readers_the_guard_misses import BEGIN, count, start
 from verdict import open_bug, promise
 
-UNSEEN = open_bug("deletions from before the standby's start are not known", race=True)
+UNSEEN = open_bug("what the plant did before the standby's start is not known", race=True)
 CATALOG = open_bug("the rebuild of a catalog is taken for harmless", race=True)
 SQUEEZED = open_bug("a squeeze drops entries that are marked dead, with no conflict", race=True)
 STUCK = open_bug("a chained transaction counts as old as the first", race=True)
@@ -34,6 +34,28 @@ def test_a_report_keeps_the_rows_of_a_long_purge(create_lab, began):
             h.sync()
             rows = count(report, "SELECT count(*) FROM ranged WHERE at > 19970")
     promise(rows in (30, None), f"{rows} rows for 30")
+
+
+@pytest.mark.parametrize("began", [pytest.param("before the mirror", marks=UNSEEN), "later"])
+def test_a_report_keeps_the_rows_of_a_long_migration(create_lab, began):
+    lab = create_lab(receivers=1, primary_settings={"autovacuum": "off"})
+    h = lab.historian
+    h.primary.sql("CREATE TABLE other (n int); CREATE TABLE meters AS SELECT generate_series(1, 100) AS id")
+    rewrite = "BEGIN; ALTER TABLE meters ALTER id TYPE bigint; SELECT pg_switch_wal()"
+    with h.primary.connect() as migration:
+        if began != "later":
+            migration.execute(rewrite)
+        lab.start()
+        lab.wait_until_ready()
+        if began == "later":
+            migration.execute(rewrite)
+        h.sync()
+        with contextlib.closing(h.mirrors[0].connect()) as report:
+            report.execute(f"{BEGIN}; SELECT FROM other")
+            migration.execute("COMMIT")
+            h.sync()
+            rows = count(report, "SELECT count(*) FROM meters")
+    promise(rows in (100, None), f"{rows} rows for 100")
 
 
 @pytest.mark.parametrize("looked_up", [pytest.param(True, marks=SQUEEZED), False])
