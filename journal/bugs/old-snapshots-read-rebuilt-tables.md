@@ -16,6 +16,5 @@ temporary tables and rewrites of catalogs count for nothing.
 
 **Cost.** A live mirror cancels older queries on every table of that database, as for a vacuum, and ends an older idle transaction that has a snapshot.
 Each such commit takes a question to the standby, so some hundreds a second are the most.
-A report that reads the catalogs themselves is not protected from their rewrite.
 
 **Tests.** `RebuildsTest`, `RebuildGuardTest`, and in `tests/e2e/bugs`: `test_old_snapshots.py`, `test_reports_beside_ddl.py` and `test_index_dropped_under_a_reader.py`.

@@ -5,15 +5,10 @@ import contextlib
 import pytest
 from test_indexes_that_forget import BY_INDEX, TABLES
 from test_readers_the_guard_misses import BEGIN, count, start
-from verdict import open_bug, promise
-
-UNSEEN = open_bug("what the plant did before the standby's start is not known", race=True)
-CATALOG = open_bug("the rebuild of a catalog is taken for harmless", race=True)
-SQUEEZED = open_bug("a squeeze drops entries that are marked dead, with no conflict", race=True)
-STUCK = open_bug("a chained transaction counts as old as the first", race=True)
+from verdict import promise
 
 
-@pytest.mark.parametrize("began", [pytest.param("before the mirror", marks=UNSEEN), "later"])
+@pytest.mark.parametrize("began", ["before the mirror", "later"])
 def test_a_report_keeps_the_rows_of_a_long_purge(create_lab, began):
     lab = create_lab(receivers=1, primary_settings={"autovacuum": "off"})
     h = lab.historian
@@ -36,7 +31,7 @@ def test_a_report_keeps_the_rows_of_a_long_purge(create_lab, began):
     promise(rows in (30, None), f"{rows} rows for 30")
 
 
-@pytest.mark.parametrize("began", [pytest.param("before the mirror", marks=UNSEEN), "later"])
+@pytest.mark.parametrize("began", ["before the mirror", "later"])
 def test_a_report_keeps_the_rows_of_a_long_migration(create_lab, began):
     lab = create_lab(receivers=1, primary_settings={"autovacuum": "off"})
     h = lab.historian
@@ -58,7 +53,7 @@ def test_a_report_keeps_the_rows_of_a_long_migration(create_lab, began):
     promise(rows in (100, None), f"{rows} rows for 100")
 
 
-@pytest.mark.parametrize("looked_up", [pytest.param(True, marks=SQUEEZED), False])
+@pytest.mark.parametrize("looked_up", [True, False])
 def test_a_report_keeps_its_rows_when_a_vacuum_squeezes_a_hash_bucket(start_lab, looked_up):
     h, mirror = start(
         start_lab,
@@ -83,7 +78,7 @@ def test_a_report_keeps_its_rows_when_a_vacuum_squeezes_a_hash_bucket(start_lab,
     promise(rows in (2000, None), f"{rows} rows for 2000")
 
 
-@pytest.mark.parametrize("command", [pytest.param("REINDEX TABLE pg_attribute", marks=CATALOG), "SELECT"])
+@pytest.mark.parametrize("command", ["REINDEX TABLE pg_attribute", "SELECT"])
 def test_a_report_on_the_schema_keeps_its_columns(start_lab, command):
     h, mirror = start(start_lab, "CREATE TABLE other (n int); CREATE TABLE meters (id int, kwh int)")
     with contextlib.closing(mirror.connect()) as report:
@@ -98,7 +93,7 @@ def test_a_report_on_the_schema_keeps_its_columns(start_lab, command):
 @pytest.mark.parametrize(
     "commands",
     [
-        pytest.param(["ROLLBACK AND CHAIN"], marks=STUCK, id="chained"),
+        pytest.param(["ROLLBACK AND CHAIN"], id="chained"),
         pytest.param(["ROLLBACK", "BEGIN"], id="apart"),
     ],
 )

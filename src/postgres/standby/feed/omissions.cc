@@ -9,7 +9,7 @@ namespace {
 
 // From access/heapam_xlog.h, access/hash_xlog.h, access/brin_xlog.h and access/brin_tuple.h.
 constexpr uint8_t kInsert = 0x00, kUpdate = 0x20, kMultiInsert = 0x50;
-constexpr uint8_t kSplitComplete = 0x60;
+constexpr uint8_t kSplitComplete = 0x60, kMovePageContents = 0x70, kSqueezePage = 0x80;
 constexpr uint8_t kNewSummary = 0x10, kMovedSummary = 0x20, kChangedSummary = 0x30;
 constexpr uint8_t kPlaceholder = 0x40;
 constexpr uint32_t kMostPagesPerRange = 131072;
@@ -20,7 +20,9 @@ constexpr size_t kMostIndexes = 10'000;
 
 std::optional<OmissionFinder::Omission> OmissionFinder::Note(const WalRecord& record, ByteView bytes) {
   hashes_ |= record.rmid == kHash;
-  if (record.rmid == kHash && (record.info & RecordHeader::kKindMask) != kSplitComplete) return std::nullopt;
+  const uint8_t kind = record.info & RecordHeader::kKindMask;
+  if (record.rmid == kHash && kind != kSplitComplete && kind != kMovePageContents && kind != kSqueezePage)
+    return std::nullopt;
   ByteReader in(bytes);
   in.Raw(kRecordHeaderBytes);
   RecordBlocks named;
@@ -49,6 +51,8 @@ void OmissionFinder::NoteAnyCommitted(Moment committed) {
   }
 }
 
+void OmissionFinder::NoteUnseenCommitted(Moment committed) { unseen_ = last_deleted_ = committed; }
+
 void OmissionFinder::NoteRows(const WalRecord& record, const RecordBlocks& named) {
   const BlockReference& page = named.blocks.back();  // An update names the old row's page last.
   const uint32_t table = page.relation[2];
@@ -59,10 +63,11 @@ void OmissionFinder::NoteRows(const WalRecord& record, const RecordBlocks& named
     open_[record.xid].insert({table % kTableSlots, SlotOfPage(page.block)});
 }
 
-// The WAL does not name an index's table. But a split follows the insertion of a row there.
+// The WAL does not name an index's table. But a split follows the insertion of a row there. A vacuum has no
+// ID.
 Moment OmissionFinder::BeforeSplit(uint32_t xid) const {
   const Insertion& last = inserted_[xid % inserted_.size()];
-  return xid != 0 && last.xid == xid ? deleted_[last.table % kTableSlots] : last_deleted_;
+  return xid != 0 && last.xid == xid ? std::max(unseen_, deleted_[last.table % kTableSlots]) : last_deleted_;
 }
 
 // A placeholder is inserted, the range is read, and then the summary takes its place. Any other change only
@@ -82,7 +87,7 @@ Moment OmissionFinder::BeforeSummary(uint8_t operation, const RecordBlocks& name
   const Range range = summarizing_.at(index);
   if (tuple.ok() && (placeholder || first != range.first)) return {};
   if (tuple.ok()) summarizing_.erase(index);
-  Moment last = deleted_[SlotOfPage(range.first + range.pages - 1)];
+  Moment last = std::max(unseen_, deleted_[SlotOfPage(range.first + range.pages - 1)]);
   for (uint32_t page = 0; page < range.pages; page += kPagesPerSlot)
     last = std::max(last, deleted_[SlotOfPage(range.first + page)]);
   return last;

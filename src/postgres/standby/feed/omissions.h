@@ -19,9 +19,9 @@ struct Moment {
 };
 
 // Finds the records after which an index lacks rows that an older snapshot has, though its file is the same.
-// The summary of a BRIN range, and the split of a hash bucket, leave out the rows that none of the plant's
-// own readers can see. Both are frequent, so one counts only if rows were deleted or updated: in those pages
-// of any table, or in that hash index's table. It does no I/O.
+// The summary of a BRIN range, and the split or vacuum of a hash bucket, leave out the rows that none of the
+// plant's own readers can see. Both are frequent, so one counts only if rows were deleted or updated: in
+// those pages of any table, or in that hash index's table. It does no I/O.
 class OmissionFinder {
  public:
   struct Omission {
@@ -42,6 +42,8 @@ class OmissionFinder {
   void NoteEnd(uint32_t xid, std::optional<Moment> committed);
   // For a commit whose subtransactions are not known.
   void NoteAnyCommitted(Moment committed);
+  // For one whose earlier records Note() may not have had.
+  void NoteUnseenCommitted(Moment committed);
 
  private:
   static constexpr uint8_t kHeap2 = 9, kHeap = 10, kHash = 12, kBrin = 17;  // From access/rmgrlist.h.
@@ -74,6 +76,7 @@ class OmissionFinder {
   std::map<uint32_t, std::set<uint32_t>> open_;  // The slots in which each transaction has deleted.
   std::vector<Moment> deleted_ = std::vector<Moment>(kTableSlots + kPageSlots);
   Moment last_deleted_;
+  Moment unseen_;                                         // It counts for every slot.
   std::map<std::array<uint32_t, 3>, Range> summarizing_;  // By index.
   std::map<std::array<uint32_t, 3>, Moment> reported_;    // Only a later deletion is news.
 };

@@ -11,9 +11,12 @@ namespace {
 
 constexpr size_t kMostRemembered = 10'000;  // Far more than one stream reads ahead of what it has sent.
 
-constexpr uint8_t kWholePages = 0xB0;  // XLOG_FPI, from catalog/pg_control.h.
+constexpr uint8_t kWholePages = 0xB0;                                // XLOG_FPI, from catalog/pg_control.h.
+constexpr uint8_t kStandbyManager = 8, kRunningTransactions = 0x10;  // From storage/standbydefs.h.
 
-// Sessions read the other catalogs with a new snapshot each time.
+bool Precedes(uint32_t xid, uint32_t other) { return static_cast<int32_t>(xid - other) < 0; }
+
+// Sessions read the other catalogs with a new snapshot each time, unless a query names one.
 bool HoldsUsersRows(uint32_t relation) {
   constexpr uint32_t kLargeObjects = 2613;
   constexpr uint32_t kTheirIndex = 2683;
@@ -38,13 +41,13 @@ class RebuildFinder::Invalidations {
   }
 
   const std::vector<uint32_t>& relations() const { return relations_; }
-  // The users' relations among them, which include the table of each index. Empty if that does not tell who
+  // Each of them once. They include the table of each index. Empty if that does not tell who
   // is affected: large objects are read with no lock that lasts, and 0 stands for all relations.
   std::vector<uint32_t> Affected() const {
     std::set<uint32_t> affected;
     for (const uint32_t relation : relations_) {
       if (relation == 0 || (relation < kFirstUserOid && HoldsUsersRows(relation))) return {};
-      if (relation >= kFirstUserOid) affected.insert(relation);
+      affected.insert(relation);
     }
     return {affected.begin(), affected.end()};
   }
@@ -109,9 +112,24 @@ std::optional<Rebuild> RebuildFinder::Find(const WalRecord& record, ByteView byt
     if (files.contains(*number)) files.at(*number).sequence = true;
   } else if (record.rmid == RecordHeader::kXlog && (record.info & RecordHeader::kKindMask) == kWholePages) {
     NotePages(record, bytes);
+  } else if (record.rmid == kStandbyManager &&
+             (record.info & RecordHeader::kKindMask) == kRunningTransactions) {
+    NoteRunning(bytes);
   }
   const bool ends = RecordHeader{.info = record.info, .rmid = record.rmid}.EndsTransaction();
   return ends ? FindAtEnd(record, bytes, after) : std::nullopt;
+}
+
+void RebuildFinder::NoteRunning(ByteView bytes) {
+  ByteReader in(bytes);
+  in.Raw(kRecordHeaderBytes);
+  if (!RecordBlocks().Read(in, major_version_)) return;
+  in.Raw(12);  // The lengths of its lists.
+  const uint32_t next = ReadNative(in);
+  const uint32_t oldest = ReadNative(in);
+  if (!in.ok()) return;
+  if (!seen_from_) seen_from_ = next;
+  all_seen_ |= !Precedes(oldest, *seen_from_);
 }
 
 void RebuildFinder::NotePages(const WalRecord& record, ByteView bytes) {
@@ -131,14 +149,16 @@ std::optional<Rebuild> RebuildFinder::FindAtEnd(const WalRecord& record, ByteVie
   const std::optional<TransactionEnd> end = ParseTransactionEnd(record.info, bytes, major_version_);
   const Moment at{record.end, end && end->prepared != 0 ? end->prepared : record.xid};
   const bool commits = RecordHeader{.info = record.info, .rmid = record.rmid}.Commits();
-  const Deeds deeds =
+  Deeds deeds =
       Conclude(at.commit, end.value_or(TransactionEnd{}), commits ? std::optional(at) : std::nullopt);
   if (!commits) return std::nullopt;
+  deeds.partial = !all_seen_ && (!seen_from_ || Precedes(at.commit, *seen_from_));
+  if (deeds.partial) omissions_.NoteUnseenCommitted(at);
   const uint32_t before = std::exchange(latest_, at.commit);
   if (end) return end->invalidations.empty() ? std::nullopt : Judge(deeds, *end, {after, before}, at);
   // It was too long to read, so any file of any subtransaction may be its own.
   omissions_.NoteAnyCommitted(at);
-  if (deeds.files.empty() &&
+  if (!deeds.partial && deeds.files.empty() &&
       std::ranges::all_of(open_, [](const auto& open) { return open.second.files.empty(); }))
     return std::nullopt;
   return Rebuild{.after = after,
@@ -199,13 +219,17 @@ std::optional<Rebuild> RebuildFinder::Judge(const Deeds& deeds, const Transactio
   }
   while (marked_.size() > kMostRemembered) marked_.erase(marked_.begin());
   const bool rows_go =
-      DropsTable(deeds, end, invalid) ||
-      (safe_from.position != 0 && !end.dropped_files.empty() && !HasOnlyCopies(deeds, invalid));
+      !end.dropped_files.empty() && (deeds.partial || DropsTable(deeds, invalid) ||
+                                     (safe_from.position != 0 && !HasOnlyCopies(deeds, invalid)));
   if (safe_from.position == 0 && !rows_go) return std::nullopt;
+  // Anybody may need a locked catalog, so replay must not wait with one.
+  if (!plans && LocksOnlyCatalogs(deeds)) safe_from.position = 0;
+  const bool shared =
+      std::ranges::any_of(deeds.files, [](const auto& file) { return file.second.database == 0; });
   return Rebuild{.after = after.position,
                  .end = at.position,
                  .safe_from = safe_from.position,
-                 .database = end.database,
+                 .database = shared ? kAnyDatabase : end.database,
                  .plans = plans,
                  .must_see = rows_go ? at.commit : safe_from.commit,
                  .latest = rows_go ? at.commit : after.commit,
@@ -213,19 +237,22 @@ std::optional<Rebuild> RebuildFinder::Judge(const Deeds& deeds, const Transactio
                  .relations = invalid.Affected()};
 }
 
+bool RebuildFinder::LocksOnlyCatalogs(const Deeds& deeds) {
+  return !std::ranges::all_of(deeds.locks, HoldsUsersRows) &&
+         std::ranges::none_of(deeds.locks, [&](uint32_t relation) {
+           return HoldsUsersRows(relation) && !deeds.files.contains(relation);
+         });
+}
+
 // Whoever deleted a row that such a file lacks had committed before it was created, since writers are locked
 // out.
 Moment RebuildFinder::LastRebuiltFile(const Deeds& deeds, const TransactionEnd& end,
                                       const Invalidations& invalid) {
-  const bool of_catalogs = !std::ranges::all_of(deeds.locks, HoldsUsersRows) &&
-                           std::ranges::none_of(deeds.locks, [&](uint32_t relation) {
-                             return HoldsUsersRows(relation) && !deeds.files.contains(relation);
-                           });
   Moment last;
   for (const auto& [number, file] : deeds.files) {
     const bool harmless = invalid.ChangesIndex(number) ? deeds.files.contains(invalid.TableOfNewIndex(number))
-                                                       : of_catalogs || invalid.CreatesOrDropsTable(number);
-    if (!harmless && !file.sequence && !file.dropped && file.database == end.database)
+                                                       : invalid.CreatesOrDropsTable(number);
+    if (!harmless && !file.sequence && !file.dropped && (file.database == end.database || file.database == 0))
       last = std::max(last, file.created);
   }
   return last;
@@ -244,8 +271,8 @@ bool RebuildFinder::HasOnlyCopies(const Deeds& deeds, const Invalidations& inval
 }
 
 // A query of its parent, or of another table that takes its name, would just miss its rows.
-bool RebuildFinder::DropsTable(const Deeds& deeds, const TransactionEnd& end, const Invalidations& invalid) {
-  return !end.dropped_files.empty() && std::ranges::any_of(deeds.locks, [&](uint32_t relation) {
+bool RebuildFinder::DropsTable(const Deeds& deeds, const Invalidations& invalid) {
+  return std::ranges::any_of(deeds.locks, [&](uint32_t relation) {
     return !deeds.files.contains(relation) && invalid.CreatesOrDropsTable(relation);
   });
 }

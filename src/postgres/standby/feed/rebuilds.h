@@ -54,6 +54,7 @@ class RebuildFinder {
     bool dropped = false;  // By the same commit.
   };
   struct Deeds {
+    bool partial = false;  // It may have begun before the first record that Note() had.
     Lsn first_lock = UINT64_MAX;
     std::set<uint32_t> locks;        // By OID.
     std::map<uint32_t, File> files;  // By number, which for a new relation is its OID.
@@ -66,13 +67,17 @@ class RebuildFinder {
   std::optional<Rebuild> Judge(const Deeds& deeds, const TransactionEnd& end, Moment after, Moment at);
   static Moment LastRebuiltFile(const Deeds& deeds, const TransactionEnd& end, const Invalidations& invalid);
   static bool HasOnlyCopies(const Deeds& deeds, const Invalidations& invalid);
-  static bool DropsTable(const Deeds& deeds, const TransactionEnd& end, const Invalidations& invalid);
+  static bool DropsTable(const Deeds& deeds, const Invalidations& invalid);
+  static bool LocksOnlyCatalogs(const Deeds& deeds);
+  void NoteRunning(ByteView bytes);
   void NotePages(const WalRecord& record, ByteView bytes);
 
   const int major_version_;
   OmissionFinder omissions_;
   Lsn seen_ = 0;
-  uint32_t latest_ = 0;             // The last transaction to commit.
+  std::optional<uint32_t> seen_from_;  // Note() has had every record of this transaction and of later ones.
+  bool all_seen_ = false;              // The earlier ones have ended.
+  uint32_t latest_ = 0;                // The last transaction to commit.
   std::map<uint32_t, Deeds> open_;  // By transaction or subtransaction. 0 has files that came before an ID.
   std::map<uint32_t, Moment> marked_;  // Tables that may have a detach pending, and since when.
   std::map<Lsn, Rebuild> found_;       // The last ones, by their end.

@@ -16,6 +16,13 @@ class RebuildsTest : public StandbyTest {
         CREATE INDEX ON r (tag); CREATE INDEX ON r USING brin (day);
         CREATE TABLE r1 PARTITION OF r FOR VALUES IN (1); CREATE TABLE r2 PARTITION OF r FOR VALUES IN (2))");
     Find({});
+    BeginAnew();
+  }
+
+  // As a standby that starts here. A checkpoint lists the transactions that are running.
+  void BeginAnew() {
+    finder_.emplace(inventory_.version / 10000);
+    Find({"CHECKPOINT"});
   }
 
   std::vector<Rebuild> Find(const std::vector<std::string>& commands) {
@@ -36,8 +43,8 @@ class RebuildsTest : public StandbyTest {
 
   Connection session_ = Connection::Open(plant_.Conninfo()).value();
   const Lsn start_ = config_.layout.SegmentStart(feed_->end().lsn);
-  RebuildFinder finder_{inventory_.version / 10000};
-  WalFilter filter_{config_.layout, inventory_.version / 10000, start_, start_, &finder_};
+  std::optional<RebuildFinder> finder_{std::in_place, inventory_.version / 10000};
+  WalFilter filter_{config_.layout, inventory_.version / 10000, start_, start_, &*finder_};
 };
 
 TEST_F(RebuildsTest, OrdinaryChangesAreNone) {
@@ -63,8 +70,6 @@ TEST_F(RebuildsTest, OrdinaryChangesAreNone) {
            "BEGIN; REINDEX TABLE tags; ROLLBACK",
            "BEGIN; SAVEPOINT s; REINDEX TABLE tags; ROLLBACK TO s; CREATE TABLE b (n int); COMMIT",
            "VACUUM ANALYZE",
-           "VACUUM FULL pg_proc, pg_class, pg_authid, pg_index, pg_description",
-           "REINDEX TABLE pg_attribute",
            "CREATE DATABASE other",
        }) {
     EXPECT_EQ(Find({command}).size(), 0) << command;
@@ -96,6 +101,26 @@ TEST_F(RebuildsTest, ANewFileForOldRowsIsOne) {
   }
   EXPECT_EQ(Find({"BEGIN; REINDEX TABLE tags; PREPARE TRANSACTION 'p'"}).size(), 0);
   EXPECT_EQ(Find({"COMMIT PREPARED 'p'"}).size(), 1);
+}
+
+TEST_F(RebuildsTest, ReplayNeverWaitsWithTheRebuildOfACatalog) {
+  const std::vector<Rebuild> found = Find(
+      {"VACUUM FULL pg_authid, pg_proc, pg_class, pg_index, pg_description", "REINDEX TABLE pg_attribute"});
+  ASSERT_EQ(found.size(), 6);
+  EXPECT_EQ(found[0].database, kAnyDatabase);
+  for (const Rebuild& rebuild : found) {
+    EXPECT_EQ(rebuild.safe_from, 0);
+    EXPECT_FALSE(rebuild.relations.empty());
+  }
+}
+
+TEST_F(RebuildsTest, ARewriteThatBeganBeforeTheFirstRecordMustBeSeen) {
+  Find({"BEGIN; ALTER TABLE tags ALTER name TYPE varchar(9); SELECT pg_switch_wal()"});
+  BeginAnew();
+  const std::vector<Rebuild> found = Find({"COMMIT"});
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_EQ(found[0].must_see, found[0].author);
+  EXPECT_EQ(Find({"DROP INDEX r_tag_idx"}).size(), 0);
 }
 
 TEST_F(RebuildsTest, OnlyACommitThatTakesTheOldRowsAwayMustItselfBeSeen) {

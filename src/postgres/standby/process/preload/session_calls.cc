@@ -19,6 +19,7 @@ extern "C" {
 [[gnu::weak]] extern int buffer_count asm("NBuffers");
 [[gnu::weak]] extern void* client asm("MyProcPort");
 [[gnu::weak]] bool IsTransactionOrTransactionBlock();
+[[gnu::weak]] void RegisterXactCallback(void (*callback)(int event, void* argument), void* argument);
 }
 
 namespace pgdiode {
@@ -68,6 +69,13 @@ bool IsStraggler(const StandbyBoard& board, uint32_t let_in, int64_t now) {
          !MirrorIsSilent();
 }
 
+// The next can begin with no read, as by ROLLBACK AND CHAIN.
+void AtTransactionEnd(int event, void* /*argument*/) {
+  constexpr int kCommit = 0;  // From access/xact.h.
+  constexpr int kAbort = 2;
+  if (event == kCommit || event == kAbort) NoteTransactionMayBegin();
+}
+
 bool MayRead(int socket) {
   StandbyBoard* board = BoardOfMirror();
   if (board == nullptr || !IsSession()) return true;
@@ -77,6 +85,7 @@ bool MayRead(int socket) {
   if (IsTransactionOrTransactionBlock() || !IsReader(socket)) return true;
   const bool straggler = IsStraggler(*board, let_in, now);
   if (!straggler && now >= board->newcomers_wait_until) {
+    if (began_after == kNoReader) RegisterXactCallback(AtTransactionEnd, nullptr);
     NoteTransactionMayBegin();
     let_in_at_command = let_in;
     return true;
