@@ -7,3 +7,6 @@
 **Fix.** A database that cannot be compared yet retracts as well.
 
 **Cost.** None. **Test.** That one, which shows the race only rarely.
+
+**It failed again** later, with two further causes that the code shows. A dispute that the plant's copy had decided was erased with the plant's word, so the sibling's next answer put the page in doubt again.
+And hearings shared the pass's rests, so the pass could take every retraction. The plant's word now stands while a sibling differs (`DisputesTest.ThePlantsWordStands...`), and hearings have connections of their own.

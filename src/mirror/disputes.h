@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mirror/verdict.h"
+#include "postgres/files/withheld.h"
 
 namespace pgdiode {
 
@@ -22,21 +23,29 @@ class Disputes {
   std::optional<Hearing> Due(Instant now) const;
 
   // Adds what `heard` say to what was said before. The dispute ends if nothing is left against us.
-  Verdict Hear(const Piece& piece, const Evidence& ours, Witnesses heard, const Standing& standing,
-               Instant now);
+  Verdict Hear(const Piece& piece, Evidence ours, Witnesses heard, const Standing& standing, Instant now);
 
   // Both name the first few ranges, or are empty.
   std::string InDoubt() const;
   std::string WrongOnPlant() const;
+  // All that InDoubt() is of.
+  WithheldPages Doubted() const;
+
+  // Just those, so that a restart does not clear us either.
+  Bytes Encode() const;
+  static Disputes Parse(ByteView bytes);
 
  private:
   struct Dispute {
     Instant due;
+    Evidence ours;  // As it was last weighed.
     Witnesses witnesses;
     Verdict verdict;
+
+    Intervals doubted() const { return verdict.in_doubt + verdict.ours_wrong; }
   };
 
-  std::string Name(const std::function<Intervals(const Verdict&)>& pages_of) const;
+  std::string Name(const std::function<Intervals(const Dispute&)>& pages_of) const;
 
   std::map<Piece, Dispute> disputes_;
 };

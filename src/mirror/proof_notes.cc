@@ -24,6 +24,7 @@ Result<ProofNotes> ProofNotes::Load(Disk& disk, const Path& data_dir) {
   notes.pass.scrub_began = ReadTime(in);
   notes.pass.scrub_ended = ReadTime(in);
   notes.pass_pages = in.U64();
+  notes.disputes.assign(in.rest().begin(), in.rest().end());
   return notes;
 }
 
@@ -44,6 +45,7 @@ Result<> ProofNotes::Save(Disk& disk, const Path& data_dir) const {
   out.Time(pass.scrub_began.value_or(WallTime()));
   out.Time(pass.scrub_ended.value_or(WallTime()));
   out.U64(pass_pages);
+  out.Raw(disputes);
   return SaveState(disk, data_dir / kName, bytes);
 }
 

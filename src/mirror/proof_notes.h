@@ -23,6 +23,7 @@ struct ProofNotes {
   std::optional<Proof> proof;  // The last.
   CustodyNotes pass;           // With siblings. Only what a ScrubPlan keeps there.
   uint64_t pass_pages = 0;
+  Bytes disputes;  // As Disputes encodes them.
 
   // Blank ones if the file is missing or damaged.
   static Result<ProofNotes> Load(Disk& disk, const Path& data_dir);

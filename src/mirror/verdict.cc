@@ -15,9 +15,12 @@ class Side {
       return plant ? *plant <= built_at : page.all_visible || page.lsn <= built_at;
     };
     const auto same_source = [&](const Holder& other) {
-      return mirror.IsKinOf(other.lineage) && predates(std::max(mirror.built_at, other.lineage.built_at));
+      const bool later_replayed = mirror.built_at > other.lineage.built_at ? page.replayed : other.replayed;
+      return mirror.IsKinOf(other.lineage) && !later_replayed &&
+             predates(std::max(mirror.built_at, other.lineage.built_at));
     };
-    if (std::ranges::none_of(mirrors_, same_source)) mirrors_.push_back({mirror, predates(mirror.built_at)});
+    if (std::ranges::none_of(mirrors_, same_source))
+      mirrors_.push_back({mirror, predates(mirror.built_at), page.replayed});
   }
 
   // How many faults it takes to make this side wrong and the other right. One on the plant's disk explains
@@ -33,7 +36,8 @@ class Side {
  private:
   struct Holder {
     Lineage lineage;
-    bool copied = false;  // It may have the page from a copy, and not from the WAL.
+    bool copied = false;    // It may have the page from a copy, and not from the WAL.
+    bool replayed = false;  // As in PageReading.
 
     bool MayFollow(const Holder& other) const {
       return copied && lineage.copy != other.lineage.copy &&

@@ -56,6 +56,9 @@ TEST(VerdictTest, AnInheritedPageIsNoSecondWitness) {
   EXPECT_EQ(Outcome(later, {}, Holding(1, kBuilt, 3000)), "ours") << "each replayed it for itself";
   later.siblings[1].reading.pages[0]->all_visible = true;
   EXPECT_EQ(Outcome(later, {}, Holding(1, kBuilt, 3000)), "doubt");
+  later.siblings[1].reading.pages[0]->replayed = true;
+  later.siblings[1] = Evidence::Parse(later.siblings[1].Encode()).value();
+  EXPECT_EQ(Outcome(later, {}, Holding(1, kBuilt, 3000)), "ours") << "the heir's copy lacked it";
 }
 
 TEST(VerdictTest, ThePlantsDiskVotesOnceHoweverManyHaveCopiedItSince) {
@@ -111,6 +114,15 @@ TEST(WitnessTest, EvidenceThatIsCutShortIsRefused) {
     EXPECT_FALSE(Evidence::Parse(ByteView(bytes).first(size)));
 }
 
+TEST(DisputesTest, ThePlantsWordStandsForAsLongAsASiblingDiffers) {
+  const Piece piece{"base/5/16384"};
+  Disputes disputes;
+  disputes.Hear(piece, Holding(1), {Holding(1), {{0, Holding(2)}}}, {}, {});
+  EXPECT_TRUE(disputes.Hear(piece, Holding(1), {.siblings = {{0, Holding(2)}}}, {}, {}).empty());
+  disputes.Hear(piece, Holding(1), {.siblings = {{0, Holding(1)}}}, {}, {});
+  EXPECT_FALSE(disputes.Has(piece));
+}
+
 TEST(DisputesTest, WhatASiblingSaidStandsUntilItIsRetracted) {
   const Piece piece{"base/5/16384", 128};
   const Instant now = Instant() + 1h;
@@ -120,7 +132,13 @@ TEST(DisputesTest, WhatASiblingSaidStandsUntilItIsRetracted) {
   disputes.Hear(piece, Holding(1), {.siblings = {{0, Holding(2)}}}, {}, now);
   EXPECT_FALSE(disputes.Due(now));
   EXPECT_FALSE(disputes.Due(now + 1min).value().hearsay);
+  disputes = Disputes::Parse(disputes.Encode());
+  EXPECT_EQ(disputes.Doubted(), (WithheldPages{{piece.path, Intervals(Interval(128, 129))}}));
   disputes.Hear(piece, Holding(1), {}, {}, now);
+  Evidence vacuumed = Holding(1, kBuilt, 8200);
+  vacuumed.reading.pages[0]->all_visible = true;
+  disputes.Hear(piece, vacuumed, {}, {}, now);
+  disputes.Hear(piece, vacuumed, {.siblings = {{0, Holding(3, kBuilt, 8500)}}}, {}, now);
   EXPECT_EQ(disputes.InDoubt(), "page 128 of base/5/16384");
   disputes.Hear(piece, Holding(1), {.siblings = {{0, {.retracted = true}}}}, {}, now);
   EXPECT_FALSE(disputes.Has(piece));

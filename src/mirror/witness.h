@@ -35,7 +35,7 @@ RunEnds EndsOfRuns(const Branch& branch);
 Lsn SharedTo(const RunEnds& one, const RunEnds& other);
 
 struct Evidence {
-  bool retracted = false;  // Its database is damaged, so nothing that it said before counts.
+  bool retracted = false;  // It was outvoted on this piece, so what it said of it does not count.
   Lineage lineage;         // Blank for the plant.
   RunEnds history;
   PieceReading reading;

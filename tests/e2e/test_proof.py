@@ -5,6 +5,7 @@ Only its siblings and the plant's copies can show that a mirror's page is wrong,
 
 import concurrent.futures
 
+import psycopg
 import pytest
 from files_tools import DAMAGE, PAGE, ask, builds, file_of, fill, overwrite, settle, wait_for_right_answer
 from forged_pages import forge_first_page
@@ -74,6 +75,14 @@ def lose_a_write(h, path):
     h.sync()
 
 
+def assert_harmed(mirror, table, rows):
+    """It has that many rows, unless a sibling has contradicted it already."""
+    try:
+        assert mirror.value(f"SELECT count(*) FROM {table}") == rows
+    except psycopg.Error:
+        wait_for(lambda: "other bytes in page 0" in mirror.log(), "the reason for that error")
+
+
 def harm(h, mirror):
     """A mirror's replay would not read a page that had only lost the write."""
     path = file_of(h, mirror, "samples")
@@ -82,7 +91,8 @@ def harm(h, mirror):
     forge_first_page(path, old)
     h.primary.sql("DROP TABLE filler")
     h.sync()
-    assert (count(mirror), count(h.primary)) == (100_000, 99_899)
+    assert count(h.primary) == 99_899
+    assert_harmed(mirror, "samples", 100_000)
 
 
 def warned(mirror, words):

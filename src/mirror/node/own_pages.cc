@@ -3,6 +3,7 @@
 #include "link/spool/state_file.h"
 #include "postgres/client/backup_files.h"
 #include "postgres/files/control_file.h"
+#include "postgres/files/file_name.h"
 #include "postgres/files/slice_reader.h"
 
 namespace pgdiode {
@@ -10,6 +11,7 @@ namespace {
 
 static_assert(Slice::kPages == kPagesPerPiece);
 constexpr const char* kInheritedName = "inherited";
+constexpr const char* kHeritageName = "heritage";
 constexpr const char* kKeeperName = "keeper";
 
 struct Keeper {
@@ -24,17 +26,40 @@ Result<std::optional<Keeper>> LoadKeeper(const Path& directory) {
   return Keeper{in.Text(), in.U64()};
 }
 
+// The first page of a file that did not come from the sibling. Nothing if that is not known.
+Result<std::optional<uint64_t>> FirstNotInherited(const Path& directory, std::string_view path) {
+  const Bytes saved = TRY(LoadState(RealDisk(), directory / kHeritageName)).value_or(Bytes());
+  std::optional<uint64_t> pages;
+  for (ByteReader in(saved); in.ok() && !in.rest().empty();) {
+    const std::string file = in.Text();
+    const uint64_t bytes = in.U64();
+    if (file == path) return (bytes + kPageBytes - 1) / kPageBytes;
+    // Replay may have made a directory that is new by copying another.
+    if (FileName::Of(file).directory == FileName::Of(path).directory) pages = 0;
+  }
+  return pages;
+}
+
 }  // namespace
 
 bool IsProvable(std::string_view path) { return IsMainFork(path) && IsBackupFile(path); }
 
 Result<> MarkInherited(const Path& directory) {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  for (const auto& [path, stamp] : TRY(ReadStamps(PgdataOf(directory)))) {
+    if (!IsProvable(path)) continue;
+    out.Text(path);
+    out.U64(stamp.bytes);
+  }
+  TRY(SaveState(RealDisk(), directory / kHeritageName, bytes));
   return RealDisk().ReplaceFile(directory / kInheritedName, "");
 }
 
 Result<> NoteKeeper(const Path& directory, const std::string& mirror, Lsn tip) {
   const std::optional<Keeper> last = TRY(LoadKeeper(directory));
   if (last && last->mirror == mirror) return {};
+  if (last && RealDisk().Exists(directory / kHeritageName)) TRY(RealDisk().Remove(directory / kHeritageName));
   Bytes bytes;
   ByteWriter out(bytes);
   out.Text(mirror);
@@ -75,15 +100,33 @@ Result<Evidence> OwnPages::Read(const Piece& piece) const {
   if (!database.readable()) return Fail("it has made no restartpoint since its copy ended");
   SliceReader reader(database.pgdata);
   const Slice slice = TRY(reader.Read(piece.path, piece.first_page, SliceReader::From::kDisk));
-  return Evidence{.lineage = database.lineage,
-                  .history = std::move(database.history),
-                  .reading = PieceReading::Of(slice.bytes, piece.first_block(), database.redo)};
+  PieceReading reading = PieceReading::Of(slice.bytes, piece.first_block(), database.redo);
+  // Only of these does the LSN not tell where they came from.
+  const auto is_vacuumed = [&](const std::optional<PageReading>& page) {
+    return page && page->all_visible && page->lsn > database.lineage.built_at;
+  };
+  if (database.lineage.inherited && std::ranges::any_of(reading.pages, is_vacuumed)) {
+    const auto first = TRY(FirstNotInherited(loan.replica.directory(), piece.path));
+    for (size_t index = 0; first && index < reading.pages.size(); ++index) {
+      std::optional<PageReading>& page = reading.pages[index];
+      if (is_vacuumed(page)) page->replayed = piece.first_page + index >= *first;
+    }
+  }
+  return Evidence{
+      .lineage = database.lineage, .history = std::move(database.history), .reading = std::move(reading)};
 }
 
 Result<> OwnPages::Condemn(const Lineage& which, const std::string& why) const {
   const Replica::Loan loan = TRY(lifecycle_.Lend());
   if (TRY(Describe(loan.replica)).lineage != which) return Fail("its database has been replaced");
   loan.replica.standby().Condemn(why);
+  return {};
+}
+
+Result<> OwnPages::Withhold(const Lineage& which, const WithheldPages& pages) const {
+  const Replica::Loan loan = TRY(lifecycle_.Lend());
+  if (TRY(Describe(loan.replica)).lineage != which) return Fail("its database has been replaced");
+  loan.replica.standby().Withhold(pages);
   return {};
 }
 

@@ -9,7 +9,7 @@ namespace pgdiode {
 // Whether it is a main fork's file, and nothing else that only looks like one.
 bool IsProvable(std::string_view path);
 
-// Records in a new database's directory that it is built from a sibling.
+// Records in a new database's directory that it is built from a sibling, and which pages came so.
 Result<> MarkInherited(const Path& directory);
 
 // Records which mirror runs the database, whose WAL reaches `tip`. One that another has run came as a copy of
@@ -40,6 +40,8 @@ class OwnPages {
   Result<Evidence> Read(const Piece& piece) const;
   // Ends every session, and has another database built. Fails if `which` has been replaced already.
   Result<> Condemn(const Lineage& which, const std::string& why) const;
+  // As in Standby, and likewise.
+  Result<> Withhold(const Lineage& which, const WithheldPages& pages) const;
   // Has another built while this one goes on serving.
   void Replace() const { lifecycle_.Reseed(); }
 

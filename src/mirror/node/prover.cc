@@ -62,7 +62,12 @@ Prover::Prover(const MirrorConfig& config, Lifecycle& lifecycle)
     : config_(config),
       context_(lifecycle.context()),
       own_(lifecycle),
-      state_({ProofNotes::Load(RealDisk(), config.data_dir).value_or(ProofNotes{})}) {}
+      state_({ProofNotes::Load(RealDisk(), config.data_dir).value_or(ProofNotes{})}) {
+  state_.With([](State& state) {
+    state.disputes = Disputes::Parse(state.notes.disputes);
+    state.saved = state.disputes.Doubted();
+  });
+}
 
 // What was found of another database is forgotten.
 Result<OwnPages::Database> Prover::FollowDatabase() {
@@ -83,6 +88,19 @@ void Prover::EditNotes(const Lineage& database, const std::function<void(ProofNo
     return state.notes;
   });
   context_.troubles.Note("notes of proofs", edited.Save(RealDisk(), config_.data_dir));
+}
+
+Result<> Prover::WithholdDoubted() {
+  const std::lock_guard one_at_a_time(withholding_);
+  std::optional<Bytes> unsaved;
+  const auto [database, pages] = state_.With([&](State& state) {
+    WithheldPages doubted = state.disputes.Doubted();
+    if (std::exchange(state.saved, doubted) != doubted) unsaved = state.disputes.Encode();
+    return std::pair(state.notes.database, std::move(doubted));
+  });
+  Result<> told = own_.Withhold(database, pages);
+  if (unsaved) EditNotes(database, [&](ProofNotes& notes) { notes.disputes = std::move(*unsaved); });
+  return told;
 }
 
 void Prover::NoteProof(const Lineage& database, bool by_plant, uint64_t pages) {
@@ -116,7 +134,9 @@ Result<> Prover::Hear(const Piece& piece, SiblingPanel& panel, SiblingPanel::Who
     const Standing standing{config_.siblings.empty(), state.notes.yielded_at};
     return state.disputes.Hear(piece, ours, std::move(heard), standing, Now());
   });
+  TRY(WithholdDoubted());
   if (verdict.ours_wrong.empty()) return {};
+  yielded_.With([&](std::set<Piece>& pieces) { pieces.insert(piece); });
   const std::string pages = FormatPages(piece, verdict.ours_wrong);
   if (config_.siblings.empty()) {
     // The plant may be the one at fault, and that must not close every mirror that has no siblings.
@@ -131,15 +151,18 @@ Result<> Prover::Hear(const Piece& piece, SiblingPanel& panel, SiblingPanel::Who
 
 void Prover::CompareWithSiblings(const std::stop_token& stop) {
   SiblingPanel panel(config_, kSiblingRest, stop);
+  // With the same one, the pass could take each answer of a sibling that then rests, and a hearing get none.
+  SiblingPanel hearings(config_, kSiblingRest, stop);
   std::optional<Pass> pass;
   Instant next_hearing;
   const auto step = [&]() -> Result<Instant> {
     const OwnPages::Database database = TRY(FollowDatabase());
+    TRY(WithholdDoubted());
     if (!database.readable()) return Instant::max();
     const auto due = state_.With([](const State& state) { return state.disputes.Due(Now()); });
     if (due && Now() >= next_hearing) {
       next_hearing = Now() + kIdle;
-      TRY(Hear(due->piece, panel,
+      TRY(Hear(due->piece, hearings,
                due->hearsay ? SiblingPanel::Whom::kAll : SiblingPanel::Whom::kAllInDispute));
     }
     if (config_.siblings.empty()) return Instant::max();
@@ -191,7 +214,7 @@ Result<> Prover::CompareWith(RunId copy, const Lineage& database, SiblingPanel& 
   CopyFindings findings = TRY(CompareWithCopy(context_, own_, copy, disputed, stop));
   for (auto& [piece, plants] : findings.pieces)
     TRY(Hear(piece, panel, SiblingPanel::Whom::kAll, {.plant = std::move(plants)}));
-  // Disputes are not saved, so a start must find them again.
+  // What is wrong on the plant is not saved, so a start must find it again.
   if (state_.With([](const State& state) {
         return !(state.disputes.InDoubt() + state.disputes.WrongOnPlant()).empty();
       }))
@@ -203,9 +226,13 @@ Result<> Prover::CompareWith(RunId copy, const Lineage& database, SiblingPanel& 
 }
 
 Result<Evidence> Prover::Answer(const DigestRequest& request) {
-  // Its successor says so too, since a rebuild can be over between two of a sibling's questions.
-  if (damaged_ || !TRY(own_.Describe()).readable()) return Evidence{.retracted = true};
   const Piece piece{request.path, request.first_page};
+  if (damaged_ || !TRY(own_.Describe()).readable()) {
+    // Damage in another place does not show that it was wrong in this one. Its successor retracts too, since
+    // a rebuild can be over between two of a sibling's questions.
+    if (yielded_.Get().contains(piece)) return Evidence{.retracted = true};
+    return Fail("it has no database that can be compared");
+  }
   Evidence evidence = TRY(own_.Read(piece));
   evidence.mirror = config_.name;
   if (request.disputed) state_.With([&](State& state) { state.disputes.Open(piece); });
@@ -215,8 +242,8 @@ Result<Evidence> Prover::Answer(const DigestRequest& request) {
 Result<> Prover::CheckUndisputed() const {
   const std::string pages = state_.With([](const State& state) { return state.disputes.InDoubt(); });
   if (pages.empty()) return {};
-  return Fail(fmt::format("another machine holds other bytes in {}, and nothing shows yet which is right. It "
-                          "seeds no sibling meanwhile",
+  return Fail(fmt::format("another machine holds other bytes in {}, and nothing shows yet which is right. "
+                          "Meanwhile queries that need them fail, and it seeds no sibling",
                           pages),
               config_.siblings.empty()
                   ? "unless a new database is being built already, run `pgdiode reseed`"

@@ -35,6 +35,7 @@ class Prover {
   struct State {
     ProofNotes notes;
     Disputes disputes;
+    WithheldPages saved;  // What the notes' disputes put in doubt.
   };
   struct Examined {
     size_t pages = 0;
@@ -46,6 +47,7 @@ class Prover {
 
   Result<OwnPages::Database> FollowDatabase();
   void EditNotes(const Lineage& database, const std::function<void(ProofNotes&)>& edit);
+  Result<> WithholdDoubted();
   void NoteProof(const Lineage& database, bool by_plant, uint64_t pages);
   Result<Examined> Examine(const Piece& piece, SiblingPanel& panel, SiblingPanel::Whom whom);
   Result<> Hear(const Piece& piece, SiblingPanel& panel, SiblingPanel::Whom whom, Witnesses heard = {});
@@ -56,7 +58,9 @@ class Prover {
   const MirrorContext& context_;
   const OwnPages own_;
   std::atomic<bool> damaged_ = false;
-  std::mutex saving_;  // Taken before `state_`.
+  Guarded<std::set<Piece>> yielded_;  // Where this process has given up a database for being outvoted.
+  std::mutex withholding_;            // Taken before `saving_`.
+  std::mutex saving_;                 // Taken before `state_`.
   mutable Guarded<State> state_;
   std::vector<std::string> logged_;  // Only for Tick().
 };

@@ -55,6 +55,7 @@ Result<> Custody::Load(const OnProgress& progress, const std::stop_token& stop) 
   }
   TRY(MarkTakenIn(options_.pgdata));
   saved_notes_ = notes_ = TRY(CustodyNotes::Load(RealDisk(), options_.pgdata));
+  withheld_ = TRY(LoadWithheld(options_.pgdata));
   manifest_ = TRY(file_.Load());
   saved_position_ = manifest_->position();
   return {};
@@ -88,6 +89,7 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
     TRY(RealDisk().Remove(options_.pgdata / kSubtransactions / name));
   owed_.clear();
   wrong_maps_.clear();
+  hidden_maps_.clear();
   restart_for_.clear();
   disputed_.reset();
   within_copy_ = control.within_copy;
@@ -129,8 +131,9 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
       const FileChecker::Checked checked = TRY(checker_->Check(path, page, mode, stop));
       done += checked.bytes;
       more = checked.more;
+      if (checked.wrong_bits == FileChecker::WrongBits::kUnsettled) hidden_maps_.insert(path);
     }
-    (too_early ? owed_ : notes_.stamps)[path] = stamp;
+    if (!hidden_maps_.contains(path)) (too_early ? owed_ : notes_.stamps)[path] = stamp;
   }
   for (const PageAlarm& alarm : alarms) TRY(checker_->Check(alarm, mode, stop));
   const Lsn switched_on = manifest_->head().commit_times_from.value_or(0);
@@ -170,7 +173,28 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
 
 void Custody::BeginLedger(const FileStamps& files, const ControlFile& control) {
   ledger_ = LedgerKeeper::Make(files);
+  TellWithheld();
   reach_at_start_ = control.unstarted_copy ? 0 : std::max(control.reach, wal_.Held());
+}
+
+std::vector<std::string> Custody::TellWithheld() {
+  WithheldPages pages = withheld_;
+  for (const std::string& path : hidden_maps_) pages[path].add(Interval(0, 1));
+  return ledger_ ? ledger_->Withhold(pages) : std::vector<std::string>();
+}
+
+Result<> Custody::Withhold(const WithheldPages& pages) {
+  if (pages != withheld_) {
+    withheld_ = pages;
+    withheld_is_saved_ = false;
+    for (const std::string& path : TellWithheld()) {
+      if (RealDisk().Exists(options_.pgdata / path))
+        restart_for_ = path + " has a page in doubt, and only a start can keep readers from it";
+    }
+  }
+  if (!withheld_is_saved_) TRY(SaveWithheld(options_.pgdata, withheld_));
+  withheld_is_saved_ = true;
+  return {};
 }
 
 // A page stays as it was at the start until the standby writes it, so once is enough.
@@ -244,15 +268,26 @@ Result<FileChecker::Checked> Custody::CheckOwnWork(const std::string& path, uint
   return checker_->Check(path, first_page, mode, stop);
 }
 
-// Succeeds if the finding was a mistake.
+// Whether the ledger has kept readers from what was found, since the start.
+bool Custody::IsRefused(const FileFinding& finding) const {
+  return FileName::Of(finding.path).kind == FileName::kPages && ledger_ && ledger_->has_vouched() &&
+         ledger_->ledger().Find(finding.path);
+}
+
+// Succeeds if the finding was a mistake. Until then no reader is answered, unless the ledger refuses the
+// page.
 Result<> Custody::Consult(const FileFinding& finding, const std::stop_token& stop) {
+  if (ledger_ && !IsRefused(finding)) ledger_->ledger().withholds_all() = true;
   const Peers::Verdict verdict = options_.peers->Consult(finding, stop);
   if (verdict == Peers::Verdict::kBeingTried) {
     disputed_ = finding;
+    // Or a start would forget it.
+    if (!IsRefused(finding) && notes_.stamps.erase(finding.path) > 0) TRY(SaveNotes());
     return Fail(finding.what + ", and a sibling that has found the same is rebuilding",
                 "if that cures it, this mirror rebuilds next");
   }
   if (verdict == Peers::Verdict::kMistake) Unlearn(finding);
+  if (verdict == Peers::Verdict::kMistake && ledger_) ledger_->ledger().withholds_all() = false;
   disputed_.reset();
   return verdict == Peers::Verdict::kDamage ? FailDamaged(finding.what) : Result<>();
 }
@@ -267,6 +302,7 @@ void Custody::Unlearn(const FileFinding& finding) {
 
 Result<Instant> Custody::Work(const std::stop_token& stop) {
   return Remember([&]() -> Result<Instant> {
+    if (ledger_ && !wrong_maps_.empty()) ledger_->ledger().EvictMapsAgain();
     TRY(checker_->CatchUp(stop));
     if (Now() >= next_review_) TRY(Review(stop));
     if (disputed_) TRY(Consult(FileFinding(*disputed_), stop));
@@ -335,8 +371,8 @@ Result<> Custody::Review(const std::stop_token& stop) {
   return SaveNotes();
 }
 
-// A running standby may hold a map's page in memory, so only a start can clear a bit. Until then the map
-// earns no stamp, so each review and that start check it.
+// Only a start can clear a map's bit. Until then the map reads as empty and earns no stamp, so each review
+// and that start check it.
 Result<FileChecker::Checked> Custody::CheckRunning(const std::string& path, uint32_t first_page,
                                                    FileChecker::Mode mode, bool touched,
                                                    const std::stop_token& stop) {
@@ -348,6 +384,10 @@ Result<FileChecker::Checked> Custody::CheckRunning(const std::string& path, uint
   if (checked.wrong_bits == FileChecker::WrongBits::kNone) return checked;
   wrong_maps_.insert(path);
   notes_.stamps.erase(path);
+  if (hidden_maps_.insert(path).second) {
+    TellWithheld();
+    TRY(SaveNotes());
+  }
   if (checked.wrong_bits == FileChecker::WrongBits::kSettled)
     restart_for_ = path + " calls a page all-visible that is not, and a start clears such bits";
   return checked;
@@ -360,7 +400,7 @@ Result<> Custody::DoJob(const std::stop_token& stop) {
       TRY(CheckRunning(job.path, job.first_page, FileChecker::Mode::kChanged, job.touched, stop));
   next_job_ = Now() + FromSeconds(static_cast<double>(checked.bytes) / kJobBytesPerSecond);
   learned_ |= !job.stamp;
-  if (job.stamp && !checked.more && !wrong_maps_.contains(job.path))
+  if (job.stamp && !checked.more && !hidden_maps_.contains(job.path))
     StampsFor(job.path)[job.path] = *job.stamp;
   if (job.stamp && checked.more)
     jobs_.push_back({job.path, job.first_page + Slice::kPages, job.stamp, job.touched});

@@ -51,6 +51,8 @@ class Custody {
   Result<Bytes> Export(const std::stop_token& stop);
   // Records damage that was found by other means.
   void Condemn(const std::string& what);
+  // No reader gets these pages, in this start or a later one, until a call leaves them out.
+  Result<> Withhold(const WithheldPages& pages);
   // Once it has stopped. After a failure, the next start has more to check.
   Result<> Rest(const std::stop_token& stop);
 
@@ -80,6 +82,8 @@ class Custody {
   void Unlearn(const FileFinding& finding);
   void BeginLedger(const FileStamps& files, const ControlFile& control);
   void VouchOnce();
+  std::vector<std::string> TellWithheld();
+  bool IsRefused(const FileFinding& finding) const;
   std::optional<PageLedger::Refusal> TakeRefusal();
   Result<> AnswerRefusal(const std::stop_token& stop);
   Result<> DoJob(const std::stop_token& stop);
@@ -103,6 +107,7 @@ class Custody {
   Instant next_save_;     // Of that alone.
   std::vector<std::string> rotten_;
   bool within_copy_ = false;
+  bool withheld_is_saved_ = true;
   std::string restart_for_;
   bool on_trial_ = false;  // This start only replays, so that the next can look for the last damage.
   std::optional<FileFinding> disputed_;  // While a sibling rebuilds for the same.
@@ -110,9 +115,13 @@ class Custody {
   // Files that a start could not check yet. Their stamps are kept out of the notes, so that the next does.
   FileStamps owed_;
   std::set<std::string> wrong_maps_;
+  // Those that have been so in this start. Replay does not clear a bit that it cannot see, so they stay
+  // hidden.
+  std::set<std::string> hidden_maps_;
 
   Result<LedgerKeeper> ledger_ = Fail("");
-  Lsn reach_at_start_ = 0;         // No later record had touched the files that the ledger began with.
+  Lsn reach_at_start_ = 0;  // No later record had touched the files that the ledger began with.
+  WithheldPages withheld_;
   std::set<std::string> refused_;  // Files that a read was refused in. The next start checks them.
 
   Instant next_review_;

@@ -1,5 +1,7 @@
 #include "postgres/files/ledger_keeper.h"
 
+#include <regex>
+
 #include "postgres/files/comparison.h"
 
 namespace pgdiode {
@@ -27,6 +29,29 @@ PageTag TagToVouch(const Expectation& file, uint32_t index, Lsn settled) {
     if (after != TagOfLsn(row[step].lsn)) return kUnlearnedTag;
   }
   return or_unsettled(row.front().before, row.front().lsn);
+}
+
+using Withheld = PageLedger::Withheld;
+
+Withheld* AddWithheld(PageLedger& ledger, const std::string& path, uint32_t first_page) {
+  constexpr uint32_t kDefaultTablespace = 1663;
+  constexpr uint32_t kGlobalTablespace = 1664;
+  static const std::regex pattern(R"((?:global|(?:base|pg_tblspc/(\d{1,10})/\w+)/(\d{1,10}))/(\d{1,10}).*)");
+  std::smatch parts;
+  const PageLedger::File file = ledger.Find(path);
+  Withheld* piece = file && std::regex_match(path, parts, pattern) ? ledger.AddWithheld() : nullptr;
+  if (piece == nullptr) return nullptr;
+  const auto number = [&](int part, uint32_t otherwise) -> uint32_t {
+    return parts[part].matched ? std::stoull(parts.str(part)) : otherwise;
+  };
+  const FileName name = FileName::Of(path);
+  piece->file = file;
+  piece->tablespace = number(1, parts[2].matched ? kDefaultTablespace : kGlobalTablespace);
+  piece->database = number(2, 0);
+  piece->number = number(3, 0);
+  piece->fork = name.kind == FileName::kVisibilityMap ? Withheld::kMapFork : 0;
+  piece->first_block = name.segment * kPagesPerSegment + first_page;
+  return piece;
 }
 
 }  // namespace
@@ -69,6 +94,31 @@ void LedgerKeeper::Vouch(const Manifest& manifest) {
     }
   }
   has_vouched_ = true;
+}
+
+std::vector<std::string> LedgerKeeper::Withhold(const WithheldPages& pages) {
+  std::map<std::pair<std::string, uint32_t>, std::array<uint64_t, Withheld::kPages / 64>> wanted;
+  for (const auto& [place, piece] : withheld_) wanted[place];
+  for (const auto& [path, set] : pages) {
+    for (const Interval& range : set& Interval(0, kPagesPerSegment)) {
+      for (uint32_t page = range.lower(); page < range.upper(); ++page)
+        wanted[{path, page - page % Withheld::kPages}][page % Withheld::kPages / 64] |= 1ULL << page % 64;
+    }
+  }
+  std::vector<std::string> failed;
+  for (const auto& [place, words] : wanted) {
+    const auto [known, added] = withheld_.try_emplace(place);
+    if (added && !(known->second = AddWithheld(*ledger_, place.first, place.second)))
+      failed.push_back(place.first);
+    Withheld* const piece = known->second;
+    if (piece == nullptr) continue;
+    piece->file = ledger_->Find(place.first);  // Replay may have made it again.
+    bool more = false;
+    for (size_t word = 0; word < words.size(); ++word)
+      more |= (words[word] & ~piece->pages[word].exchange(words[word])) != 0;
+    if (more) ledger_->Expose(*piece);
+  }
+  return failed;
 }
 
 }  // namespace pgdiode

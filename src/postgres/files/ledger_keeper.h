@@ -6,6 +6,7 @@
 #include "postgres/files/manifest.h"
 #include "postgres/files/page_ledger.h"
 #include "postgres/files/stamps.h"
+#include "postgres/files/withheld.h"
 
 namespace pgdiode {
 
@@ -22,6 +23,9 @@ class LedgerKeeper {
   void Vouch(const Manifest& manifest);
   bool has_vouched() const { return has_vouched_; }
 
+  // All others are released. Returns the files for which it has just failed, and only a new ledger could.
+  std::vector<std::string> Withhold(const WithheldPages& pages);
+
  private:
   struct Unmap {
     void operator()(PageLedger* ledger) const { munmap(ledger, sizeof(PageLedger)); }
@@ -31,6 +35,8 @@ class LedgerKeeper {
   std::unique_ptr<PageLedger, Unmap> ledger_;
   std::vector<std::pair<std::string, PageLedger::Tags>> files_;
   bool has_vouched_ = false;
+  // By file and first page. Null where it has failed.
+  std::map<std::pair<std::string, uint32_t>, PageLedger::Withheld*> withheld_;
 };
 
 }  // namespace pgdiode

@@ -10,6 +10,7 @@
 #include <cstdio>
 #include <cstring>
 #include <optional>
+#include <span>
 #include <string_view>
 
 #include "postgres/files/page_tag.h"
@@ -163,6 +164,48 @@ class PageLedger {
   static bool IsLog(File file) { return file.number > kMaxFiles; }
   bool IsMap(File file) const { return file && !IsLog(file) && records_[file.number - 1].is_map; }
 
+  // A MiB of a relation's file in which pages may be wrong, so that only replay can read those. Or all of a
+  // visibility map, which then reads as empty.
+  struct Withheld {
+    static constexpr uint32_t kPages = 128, kMapFork = 2;
+
+    File file;
+    uint32_t tablespace, database, number, fork, first_block;  // As the server names its buffers.
+    std::array<std::atomic<uint64_t>, kPages / 64> pages;
+    std::atomic<uint64_t> evict_at, evicted_at;  // Buffers may hold its pages unless these are equal.
+    std::atomic<uint64_t> exposed_at;  // By alerts(). An older transaction may have read one from there.
+
+    bool Has(uint32_t index) const {
+      return fork == kMapFork ? HasAny() : index < kPages && (pages[index / 64] >> index % 64 & 1);
+    }
+    bool HasAny() const { return (pages[0] | pages[1]) != 0; }
+  };
+  std::span<Withheld> withheld() { return {withheld_.data(), std::min<size_t>(pieces_, withheld_.size())}; }
+  // For the mirror, which must fill it in before it gives it pages. Null if there is no room.
+  Withheld* AddWithheld() {
+    const uint32_t place = pieces_;
+    return place < withheld_.size() ? (++pieces_, &withheld_[place]) : nullptr;
+  }
+  Withheld* FindWithheld(File file, uint32_t page) {
+    const auto pieces = withheld();
+    const auto found = std::ranges::find_if(pieces, [&](const Withheld& piece) {
+      return piece.HasAny() && piece.file == file && piece.Has(page - piece.first_block % kFilePages);
+    });
+    return found != pieces.end() ? &*found : nullptr;
+  }
+  // One of its pages is in the buffers, or is about to be.
+  void Expose(Withheld& piece) {
+    ++piece.evict_at;
+    piece.exposed_at = ++alerts_;
+  }
+  // The WAL can bring a map's page whole, with no read.
+  void EvictMapsAgain() {
+    for (Withheld& piece : withheld()) piece.evict_at += piece.fork == Withheld::kMapFork;
+  }
+  uint64_t alerts() const { return alerts_; }
+  // For what every query may need.
+  std::atomic<bool>& withholds_all() { return withholds_all_; }
+
   // The server has been refused a page. One that comes before the mirror has taken the last is dropped.
   struct Refusal {
     Name path;
@@ -276,6 +319,10 @@ class PageLedger {
   std::atomic<uint64_t> settled_;
   std::atomic<Post> post_;
   Refusal refusal_;
+  std::array<Withheld, 4096> withheld_;
+  std::atomic<uint32_t> pieces_;
+  std::atomic<uint64_t> alerts_;
+  std::atomic<bool> withholds_all_;
 };
 
 }  // namespace pgdiode

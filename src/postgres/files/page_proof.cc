@@ -5,7 +5,7 @@ namespace {
 
 // Lower ones are of pages that were never logged, or count something else, as a GiST build's do.
 constexpr Lsn kFirstRealLsn = 1001;
-constexpr uint8_t kPresent = 1, kAllVisible = 2, kSound = 4;
+constexpr uint8_t kPresent = 1, kAllVisible = 2, kSound = 4, kReplayed = 8;
 
 // Whether there is a position in the shared history at which both pages must have been the current one.
 bool OfOneTime(const PieceReading& ours, const PieceReading& theirs, size_t index, Lsn shared_to) {
@@ -41,7 +41,9 @@ void PieceReading::Write(ByteWriter& out) const {
   out.U64(complete_to);
   out.U8(pages.size());
   for (const std::optional<PageReading>& page : pages) {
-    out.U8(page ? kPresent | (page->all_visible ? kAllVisible : 0) | (page->sound ? kSound : 0) : 0);
+    out.U8(page ? kPresent | (page->all_visible ? kAllVisible : 0) | (page->sound ? kSound : 0) |
+                      (page->replayed ? kReplayed : 0)
+                : 0);
     if (!page) continue;
     out.U64(page->lsn);
     out.Raw(page->digest);
@@ -54,7 +56,10 @@ std::optional<PieceReading> PieceReading::Read(ByteReader& in) {
   for (std::optional<PageReading>& page : reading.pages) {
     const uint8_t flags = in.U8();
     if (!(flags & kPresent)) continue;
-    page = {.lsn = in.U64(), .all_visible = (flags & kAllVisible) != 0, .sound = (flags & kSound) != 0};
+    page = {.lsn = in.U64(),
+            .all_visible = (flags & kAllVisible) != 0,
+            .sound = (flags & kSound) != 0,
+            .replayed = (flags & kReplayed) != 0};
     in.Into(page->digest);
   }
   if (!in.ok() || reading.pages.size() > kPagesPerPiece) return std::nullopt;

@@ -11,7 +11,8 @@ struct PageReading {
   Lsn lsn = 0;
   PageDigest digest{};
   bool all_visible = false;
-  bool sound = false;  // It has the right checksum, so it is not torn.
+  bool sound = false;     // It has the right checksum, so it is not torn.
+  bool replayed = false;  // Its database's copy is known to have lacked it, so it is from the WAL.
 };
 
 // What one machine's disk held of a piece of a main fork.

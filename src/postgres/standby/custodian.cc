@@ -86,6 +86,8 @@ void Custodian::Watch(const std::stop_token& stop) {
 }
 
 Result<Instant> Custodian::Work(Custody& custody, const std::stop_token& stop) {
+  if (const auto pages = shared_.With([](Shared& shared) { return std::exchange(shared.withheld, {}); }))
+    TRY(custody.Withhold(*pages));
   const std::optional<PageAlarm> alarm = shared_.With([&](Shared& shared) -> std::optional<PageAlarm> {
     shared.summary = custody.summary();
     if (!shared.consistent || shared.alarms.empty()) return std::nullopt;
@@ -172,6 +174,10 @@ void Custodian::Condemn(const std::string& what) {
   NoteDamage(what);
 }
 
+void Custodian::Withhold(WithheldPages pages) {
+  shared_.With([&](Shared& shared) { shared.withheld = std::move(pages); });
+}
+
 bool Custodian::damaged() const {
   return shared_.With([](const Shared& shared) { return shared.damage.has_value(); });
 }
@@ -210,7 +216,7 @@ void Custodian::Describe(StandbyStatus& status) const {
     }
     if (!summary.wrong_maps.empty()) {
       status.warnings.push_back(
-          fmt::format("index-only scans can show deleted rows until it has cleared wrong bits in {}. Hint: "
+          fmt::format("index-only scans are slower until it has cleared wrong bits in {}. Hint: "
                       "if every mirror "
                       "says so, run VACUUM (DISABLE_PAGE_SKIPPING) on those tables on the plant",
                       fmt::join(summary.wrong_maps, ", ")));

@@ -30,6 +30,7 @@ class Custodian {
   void NoteRepeatedFailure(const std::string& complaint);
   Result<Bytes> Export(const std::stop_token& stop);
   void Condemn(const std::string& what);
+  void Withhold(WithheldPages pages);
 
   bool damaged() const;
   // Readers may come in once replay has got to `wanted`, or as much further as this returns.
@@ -46,6 +47,7 @@ class Custodian {
     std::optional<Error> damage;
     std::optional<Error> trouble;  // Why the checks cannot go on.
     std::set<PageAlarm> alarms;
+    std::optional<WithheldPages> withheld;  // Until the custody has them.
     bool cleared = false;
     bool consistent = false;
     bool open = false;

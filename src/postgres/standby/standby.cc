@@ -79,6 +79,7 @@ class Supervisor final : public Standby {
 
   Result<Bytes> ExportManifest(const std::stop_token& stop) override { return custodian_.Export(stop); }
   void Condemn(const std::string& what) override { custodian_.Condemn(what); }
+  void Withhold(const WithheldPages& pages) override { custodian_.Withhold(pages); }
 
  private:
   struct Shared {

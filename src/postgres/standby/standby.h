@@ -10,6 +10,7 @@
 #include "base/clock.h"
 #include "base/disk.h"
 #include "base/result.h"
+#include "postgres/files/withheld.h"
 #include "postgres/standby/access/standby_config.h"
 #include "postgres/standby/feed/wal_feed.h"
 #include "postgres/wal/inventory.h"
@@ -79,6 +80,8 @@ class Standby {
   }
   // Others have shown that its files are wrong, which is damage like any other. It waits for the disk.
   virtual void Condemn(const std::string& /*what*/) {}
+  // Queries that need these pages fail, even after a restart, until a call leaves them out. Call it often.
+  virtual void Withhold(const WithheldPages& /*pages*/) {}
 };
 
 }  // namespace pgdiode

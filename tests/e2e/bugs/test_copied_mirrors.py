@@ -4,6 +4,7 @@ import subprocess
 
 import pytest
 from files_tools import builds, settle
+from steps import ask, within
 from story import during, wait_for_copy
 from test_proof import count, fill_loosely, harm
 from verdict import promise
@@ -35,9 +36,16 @@ def test_a_mirror_and_its_copy_do_not_outvote_a_sound_one(start_lab, copied):
         pass
 
     wait_for(lambda: all(mirror.answers() for mirror in h.mirrors), "all to answer")
-    counts = [count(mirror) for mirror in h.mirrors]
+    settle(h)  # Only now can the copy be compared.
+    allowed = {right, None} if copied else {right}  # A tie has the page withheld.
+
+    def count_all():
+        return [ask(mirror, "SELECT count(*) FROM samples")[0] for mirror in h.mirrors]
+
+    within(60, lambda: set(count_all()) <= allowed)
+    counts = count_all()
     warnings = [mirror.status()["warnings"] for mirror in h.mirrors]
     promise(
-        builds(sound) == 1 and counts[2] == right,
+        builds(sound) == 1 and set(counts) <= allowed,
         f"the sound one was built {builds(sound)} times, and there are {counts} rows for {right}: {warnings}",
     )

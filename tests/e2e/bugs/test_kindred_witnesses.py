@@ -1,19 +1,18 @@
 """A rebuild from a sibling neither costs the mirrors a witness nor spreads a page that is in doubt."""
 
 import pytest
-from files_tools import DAMAGE, builds, file_of, flip, overwrite, settle
+from files_tools import DAMAGE, builds, file_of, flip, settle
+from forged_pages import forge_first_page
 from small_labs import FOR_COPIES, bring_up
-from steps import brief, serving, within
-from story import wait_for_cause
-from test_proof import IN_DOUBT, SCRUB_OFTEN, count, fill_loosely, harm, warned
-from verdict import open_bug, promise
+from steps import ask, brief, serving, within
+from story import send_a_copy, wait_for_cause
+from test_proof import IN_DOUBT, SCRUB_OFTEN, assert_harmed, count, fill_loosely, harm, warned
+from verdict import promise
 
 from lab import copies, wait_for
 
 
-@pytest.mark.parametrize(
-    "vacuumed", [False, pytest.param(True, marks=open_bug("an all-visible page counts as inherited"))]
-)
+@pytest.mark.parametrize("vacuumed", [False, True])
 def test_a_lost_write_is_mended_though_one_sibling_was_built_from_another(new_lab, vacuumed):
     """The table is made only after that build."""
     lab = new_lab(FOR_COPIES, mirrors=3, checksums=False, buffers_mb=16, config=SCRUB_OFTEN)
@@ -45,11 +44,13 @@ def test_a_lost_write_is_mended_though_one_sibling_was_built_from_another(new_la
         " WITH (autovacuum_enabled = off, fillfactor = 10)",
     )
     assert any(before) and change_and_evict("DELETE FROM t WHERE n <= 100", "VACUUM t") != before
-    overwrite(file_of(h, harmed, "t"), 0, before)
-    for command in ("DELETE FROM t WHERE n = 101", *["VACUUM t"] * vacuumed, "DROP TABLE filler"):
-        h.primary.sql(command)
+    page = change_and_evict("DELETE FROM t WHERE n = 101", *["VACUUM t"] * vacuumed)
+    last_row = 24 + 4 * 199  # Its pointer.
+    forge_first_page(file_of(h, harmed, "t"), page[:last_row] + bytes(4) + page[last_row + 4 :])
+    h.primary.sql("DROP TABLE filler")
     h.sync()
-    assert (rows(harmed), rows(h.primary), builds(harmed)) == (199, 99, 1)
+    assert rows(h.primary) == 99
+    assert_harmed(harmed, "t", 98)
     settle(h)
 
     wait_for(lambda: "page 0 of base/" in harmed.log(), "the page to be compared")
@@ -58,10 +59,7 @@ def test_a_lost_write_is_mended_though_one_sibling_was_built_from_another(new_la
     promise(mended, f"the plant has 99 rows, and the mirrors {seen}")
 
 
-@pytest.mark.parametrize(
-    "loss",
-    ["disk", pytest.param("page", marks=open_bug("any damage retracts all that it said", race=True))],
-)
+@pytest.mark.parametrize("loss", ["disk", "page"])
 def test_a_page_in_doubt_does_not_spread_when_the_sound_mirror_is_rebuilt(new_lab, loss):
     """Two mirrors differ on one page. The sound one then loses its disk, or a page of another table."""
     lab = new_lab(FOR_COPIES, mirrors=2, buffers_mb=16, config=SCRUB_OFTEN)
@@ -90,5 +88,12 @@ def test_a_page_in_doubt_does_not_spread_when_the_sound_mirror_is_rebuilt(new_la
     settle(h)
 
     right = count(h.primary)
-    seen = [(count(mirror), brief(mirror)) for mirror in h.mirrors]
-    promise(count(sound) == right, f"the plant has {right} rows, and the mirrors {seen}")
+    seen = [(ask(mirror, "SELECT count(*) FROM samples"), brief(mirror)) for mirror in h.mirrors]
+    inherited = "built a database from sibling" in sound.log()
+    promise(
+        not inherited and all(rows in (right, None) for (rows, _), _ in seen),
+        f"the plant has {right} rows, and the mirrors {seen}",
+    )
+    send_a_copy(h)  # As the warning advises.
+    settle(h)
+    assert within(60, lambda: [count(mirror) for mirror in h.mirrors] == [right, right])

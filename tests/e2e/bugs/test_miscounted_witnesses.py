@@ -5,7 +5,7 @@ from forged_pages import forge_first_page
 from small_labs import FOR_COPIES
 from steps import brief, serving, within
 from story import send_a_copy
-from test_proof import IN_DOUBT, SCRUB_OFTEN, count, fill_loosely, harm
+from test_proof import IN_DOUBT, SCRUB_OFTEN, assert_harmed, count, fill_loosely, harm
 from test_rebuilding import push_out_the_copy
 from verdict import promise
 
@@ -29,9 +29,10 @@ def test_a_sibling_with_two_addresses_does_not_outvote_a_sound_mirror(new_lab):
     harm(h, harmed)
     settle(h)
     wait_for(lambda: DAMAGE in sound.log() or IN_DOUBT in str(sound.status()), "the page to be compared")
-    if within(10, lambda: DAMAGE in sound.log()):
-        within(30, lambda: serving(sound))
-    got, right = within(5, lambda: count(sound)), count(h.primary)
+    if not within(10, lambda: DAMAGE in sound.log()):
+        send_a_copy(h)  # The page is withheld until that decides.
+        settle(h)
+    got, right = within(60, lambda: count(sound)), count(h.primary)
     alarms = [line for line in sound.log().splitlines() if DAMAGE in line or "built a database" in line]
     saw = f"the plant has {right} rows and the sound mirror {got}: {brief(sound)}; {alarms}"
     promise(got == right and DAMAGE not in sound.log(), saw)
@@ -70,10 +71,11 @@ def test_two_younger_mirrors_and_the_plant_outvote_a_lost_write(new_lab):
     forge_first_page(file_of(h, harmed, "t"), page[:last_row] + bytes(4) + page[last_row + 4 :])
     h.primary.sql("DROP TABLE filler")
     h.sync()
-    assert (rows(harmed), rows(h.primary)) == (98, 99)
+    assert rows(h.primary) == 99
+    assert_harmed(harmed, "t", 98)
     settle(h)
     if not within(20, lambda: DAMAGE in harmed.log()):
         send_a_copy(h)  # As the warning advises.
         settle(h)
     mended = within(30, lambda: rows(harmed) == 99)
-    promise(mended, f"the plant has 99 rows, and the mirrors {[(rows(m), brief(m)) for m in h.mirrors]}")
+    promise(mended, f"the plant has 99 rows, and the mirrors are {[brief(m) for m in h.mirrors]}")

@@ -8,7 +8,7 @@ import pytest
 from files_tools import DAMAGE, PAGE, file_of, flip, kill, overwrite, settle
 from small_labs import FOR_COPIES, FOR_REPLAY, bring_up
 from steps import brief, missed, within
-from test_proof import count, fill_loosely, harm
+from test_proof import assert_harmed, count, fill_loosely, harm
 from verdict import promise
 
 from lab import LabError, copies
@@ -221,8 +221,9 @@ def test_an_empty_mirror_prefers_a_signed_copy_to_its_sibling(new_lab):
     emptied.stop()
     emptied.wipe()
     time.sleep(2)
-    if not h.receivers[0].status()["spool"]["can_seed"] or count(harmed) == count(h.primary):
-        raise LabError("no receiver can seed, or no write was lost")
+    if not h.receivers[0].status()["spool"]["can_seed"]:
+        raise LabError("no receiver can seed")
+    assert_harmed(harmed, "samples", 100_000)
     emptied.start()
     within(60, emptied.answers)
     h.sync()

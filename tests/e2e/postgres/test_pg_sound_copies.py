@@ -257,7 +257,8 @@ def test_mirrors_take_turns_to_clear_a_wrong_bit_from_the_plant(start_lab, check
     def all_are_right():
         assert one_is_open(h.mirrors)
         assert not any(DAMAGE in mirror.log() for mirror in h.mirrors)
-        return all(ask(mirror) == right for mirror in h.mirrors)
+        restarted = all(mirror.log().count("redo starts at") > shipped for mirror in h.mirrors)
+        return restarted and all(ask(mirror) == right for mirror in h.mirrors)
 
     for shipped in range(1, size(1, 3) + 1):
         h.primary.sql("UPDATE samples SET value = value WHERE id = 100000")

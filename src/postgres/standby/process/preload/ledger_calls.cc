@@ -10,7 +10,6 @@
 #include <span>
 
 #include "inherited.h"
-#include "postgres/files/page_ledger.h"
 
 // PostgreSQL's own, which is the same in versions 14 to 18.
 extern "C" {
@@ -56,6 +55,14 @@ bool ForEachPage(std::span<const iovec> parts, off_t offset, ssize_t size, auto 
 
 bool Passes(int fd, PageLedger::File file, off_t offset, char* bytes) {
   const uint32_t page = PageAt(offset);
+  if (PageLedger::Withheld* piece = ledger->FindWithheld(file, page)) {
+    if (ledger->IsMap(file) || !IsReplay()) {
+      memset(bytes, 0, kPageBytes);
+      errno = EIO;
+      return ledger->IsMap(file);
+    }
+    ledger->Expose(*piece);
+  }
   if (ledger->Fits(file, ledger->Expected(file, page), bytes)) return true;
   // pg_prewarm can read a page while it is being written.
   const PageLedger::Mark expected = ledger->Expected(file, page);
@@ -87,6 +94,8 @@ off_t CheckedEnd(int fd, PageLedger::File file) {
 }
 
 }  // namespace
+
+PageLedger* LedgerOfMirror() { return ledger; }
 
 int OpenInLedger(const char* path, int flags, unsigned mode) {
   const auto open = [&] { return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, flags, mode)); };

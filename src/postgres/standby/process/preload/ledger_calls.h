@@ -4,7 +4,11 @@
 
 #include <sys/uio.h>
 
+#include "postgres/files/page_ledger.h"
+
 namespace pgdiode {
+
+[[gnu::visibility("hidden")]] PageLedger* LedgerOfMirror();  // Or null.
 
 [[gnu::visibility("hidden")]] int OpenInLedger(const char* path, int flags, unsigned mode);
 

@@ -1,6 +1,6 @@
 // The sessions' side of readers/rebuild_guard.h. A statement fails if its transaction has opened a relation
 // that was rebuilt since its snapshot was taken. PostgreSQL itself says what the snapshot sees, so it does
-// not matter where that came from.
+// not matter where that came from. The same hooks serve withheld_pages.h.
 //
 // PostgreSQL leaves a function by longjmp, so nothing here may need a destructor.
 #include <algorithm>
@@ -8,6 +8,7 @@
 #include "board.h"
 #include "snapshot_calls.h"
 #include "storage_calls.h"
+#include "withheld_pages.h"
 
 // PostgreSQL's own, which are the same in versions 14 to 18 but for last arguments that some lack.
 // NOLINTBEGIN(readability-identifier-naming)
@@ -31,6 +32,7 @@ using Run = void(void* query, int direction, uint64_t count, bool once);
 // The first is the name up to version 15.
 [[gnu::weak]] uint32_t RelidByRelfilenode(uint32_t tablespace, uint32_t number);
 [[gnu::weak]] uint32_t RelidByRelfilenumber(uint32_t tablespace, uint32_t number);
+[[gnu::weak]] uint32_t get_rel_namespace(uint32_t relation);
 [[gnu::weak]] uint64_t pg_stat_get_xact_numscans(void* call);
 [[gnu::weak]] uint64_t DirectFunctionCall1Coll(uint64_t (*function)(void*), uint32_t collation,
                                                uint64_t argument);
@@ -68,16 +70,20 @@ bool HasOpened(uint32_t relation) {
   return LockHeldByMe(&tag, kAccessShareLock, false);
 }
 
+uint32_t RelationOf(uint32_t tablespace, uint32_t number) {
+  return (&RelidByRelfilenode != nullptr ? RelidByRelfilenode : RelidByRelfilenumber)(tablespace, number);
+}
+
 // The planner opens every index of a table. The count may include the session's last few transactions.
 bool HasScanned(const Entry& entry) {
-  const uint32_t index = (&RelidByRelfilenode != nullptr ? RelidByRelfilenode : RelidByRelfilenumber)(
-      entry.tablespace, entry.relation);
+  const uint32_t index = RelationOf(entry.tablespace, entry.relation);
   return HasOpened(index) &&
          (!pgstat_track_counts || DirectFunctionCall1Coll(pg_stat_get_xact_numscans, 0, index) > 0);
 }
 
+constexpr int kError = 21;
+
 void Fail() {
-  constexpr int kError = 21;
   constexpr int kSerializationFailure = 4 | 1 << 24;  // SQLSTATE 40001
   errstart(kError, nullptr);
   errcode(kSerializationFailure);
@@ -86,8 +92,29 @@ void Fail() {
   errfinish("stale_snapshots.cc", __LINE__, __func__);
 }
 
+// No lock is kept on a catalog or on TOAST, so any transaction may have read those.
+bool MayHaveRead(uint32_t database, uint32_t tablespace, uint32_t number) {
+  constexpr uint32_t kCatalog = 11;  // From catalog/pg_namespace.dat.
+  constexpr uint32_t kToast = 99;
+  if (database != MyDatabaseId) return database == 0;
+  const uint32_t relation = RelationOf(tablespace, number);
+  const uint32_t schema = get_rel_namespace(relation);
+  return schema == kCatalog || schema == kToast || HasOpened(relation);
+}
+
+void CheckWithheld() {
+  constexpr int kIoError = 5 | 8 << 6 | 3 << 18;  // SQLSTATE 58030, as for a read that is refused.
+  if (began_after == kNoReader || IsClearOfWithheld(MayHaveRead)) return;
+  errstart(kError, nullptr);
+  errcode(kIoError);
+  errmsg_internal("canceling statement because it may need a page that is in doubt");
+  errdetail_internal("The warnings in the mirror's status name it.");
+  errfinish("stale_snapshots.cc", __LINE__, __func__);
+}
+
 // `uses` says whether the transaction has a use for an entry's relation.
 void Check(bool (*uses)(const Entry&)) {
+  CheckWithheld();
   const StandbyBoard* board = BoardOfMirror();
   if (board == nullptr || board->rebuilds.posted == 0) return;
   if ((began_after == kNoReader && ParallelWorkerNumber < 0) || !ActiveSnapshotSet()) return;
@@ -141,6 +168,9 @@ void BeforeAccess(int access, uint32_t /*catalog*/, uint32_t object) {
 
 }  // namespace
 
-void NoteTransactionMayBegin() { began_after = GetXLogReplayRecPtr(nullptr); }
+void NoteTransactionMayBegin() {
+  began_after = GetXLogReplayRecPtr(nullptr);
+  NoteWithheldSoFar();
+}
 
 }  // namespace pgdiode
