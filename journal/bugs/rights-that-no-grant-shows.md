@@ -8,7 +8,7 @@ dropped or given away, and one who only administers a group kept a revoked right
 **Fix.** A dangerous grant to `pg_database_owner` counts as one to that database's owner. While there is one, a commit that may change an owner is held like the grant itself. The report empties the right to connect of a database that is
 closed or dropped, and names each owner in a new kind of entry. A new right in an old entry would have read as lost whenever the sender is older than the mirror. A membership with neither `INHERIT` nor `SET` passes nothing on.
 
-**Left.** `ALTER ROLE ... SET` takes no right, and ends no session on the plant either. A large object with no grants is not reported, since there can be millions.
+**Left.** `ALTER ROLE ... SET`, and large objects with no grants, until [a later fix](losses-that-waited-for-replay.md).
 
 **Cost.** A closed or dropped database counts ahead of replay only once the sender is upgraded too.
 

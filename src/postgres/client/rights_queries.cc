@@ -26,13 +26,19 @@ constexpr const char* kShared = R"(
   UNION ALL SELECT oid, 'u', oid, (
     SELECT string_agg(concat(CASE deptype WHEN 'o' THEN ' o ' ELSE ' r ' END, objid, ' ', refobjid), '')
     FROM named WHERE db = oid) FROM pg_database WHERE oid = ANY ('{{{}}}')
+  UNION ALL SELECT oid, 's', oid, (SELECT string_agg(concat(' r ', hashtext(item) & 4294967295, ' ', setrole), '') FROM (
+    SELECT DISTINCT ON (setrole, name) setrole, item FROM pg_db_role_setting, unnest(setconfig) stored,
+      encode(textsend(stored), 'escape') item, lower(split_part(item, '=', 1) COLLATE "C") name
+    WHERE setdatabase IN (0, d.oid) AND setrole IN (SELECT oid FROM pg_roles WHERE rolcanlogin) AND name LIKE '%.%' AND {}
+    ORDER BY setrole, name, setdatabase DESC) s) FROM pg_database d
   UNION ALL SELECT 0, 'l', 0, string_agg(concat(' r ', oid, ' ', oid), '') FROM pg_roles WHERE rolcanlogin
   UNION ALL SELECT 0, 'm', oid, (SELECT string_agg(concat(' ', kind, ' ', roleid, ' ', member), '')
     FROM pg_auth_members m, to_jsonb(m) j,
       LATERAL (VALUES ('m', true), ('i', (j->'inherit_option')::bool), ('s', (j->'set_option')::bool)) o (kind, held)
     WHERE member = r.oid AND held) FROM pg_roles r)";
 
-// A policy's stored form tells where each word stood in the command, which is no part of its meaning.
+// A policy's stored form tells where each word stood in the command, and which columns the tables that it
+// reads then had. Neither is part of its meaning, but a sender of 0.3.0 gives only the hash with the columns.
 constexpr const char* kObjects = R"(
   SELECT {}, kind, oid, concat(more, users, (SELECT string_agg(' r 0 ' || grantee, '')
     FROM aclexplode(coalesce(acl, acldefault(kind::"char", owner))) WHERE privilege_type = privilege))
@@ -43,10 +49,12 @@ constexpr const char* kObjects = R"(
       SELECT attrelid, string_agg(concat(' r ', attnum & 65535, ' ', grantee), '') FROM pg_attribute, aclexplode(attacl)
       WHERE attacl IS NOT NULL AND privilege_type = 'SELECT' GROUP BY 1) a (oid, columns) USING (oid)
     LEFT JOIN (
-      SELECT polrelid, string_agg(concat(CASE WHEN polpermissive THEN ' p ' ELSE ' x ' END,
-        hashtext(regexp_replace(concat(polqual), ':(\w*location|list_start|list_end|stmt_len) -?\d+', '', 'g') COLLATE "C")
-          & 4294967295, ' ', role), '')
-      FROM pg_policy, unnest(polroles) role WHERE polcmd IN ('r', '*') GROUP BY 1) p (oid, policies) USING (oid)
+      SELECT polrelid, string_agg(concat(CASE WHEN polpermissive THEN ' p ' ELSE ' x ' END, hash & 4294967295, ' ', role,
+        CASE WHEN wording <> hash THEN concat(' w ', hash & 4294967295, ' ', wording & 4294967295) END), '')
+      FROM pg_policy, regexp_replace(concat(polqual), ':(\w*location|list_start|list_end|stmt_len) -?\d+', '', 'g') form,
+        hashtext(form COLLATE "C") hash,
+        hashtext(regexp_replace(form, ':colnames \((\\.|[^\\)])*\)', '', 'g') COLLATE "C") wording, unnest(polroles) role
+      WHERE polcmd IN ('r', '*') GROUP BY 1) p (oid, policies) USING (oid)
     WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relpersistence <> 't'
     UNION ALL SELECT 'n', oid, 0, nspacl, nspowner, 'USAGE', '' FROM pg_namespace
     UNION ALL SELECT 'f', oid, pronamespace, proacl, proowner, 'EXECUTE', '' FROM pg_proc
@@ -55,6 +63,9 @@ constexpr const char* kObjects = R"(
     SELECT oid, string_agg(' n 0 ' || grantee, '') FROM pg_namespace, aclexplode(coalesce(nspacl, acldefault('n', nspowner)))
     WHERE privilege_type = 'USAGE' GROUP BY 1) s (schema, users) USING (schema)
   WHERE {})";
+
+constexpr const char* kWorthReporting = R"(acl IS NOT NULL OR CASE WHEN kind <> 'L' THEN oid >= 16384
+    ELSE NOT EXISTS (SELECT FROM pg_largeobject_metadata OFFSET 1000) END)";
 
 // Only a plant is known by its life. A mirror needs no pieces, and may have no disk for them.
 Result<RightsReport> Read(Connection& sql, const std::string& query) {
@@ -75,12 +86,14 @@ Result<RightsReport> Read(Connection& sql, const std::string& query) {
 }  // namespace
 
 Result<RightsReport> ReadSharedRights(Connection& sql, const std::set<Oid>& outlined) {
-  return Read(sql, fmt::format(kShared, fmt::join(outlined, ",")));
+  // A library's settings hide no rows. The plant lists all, since a mirror may lack a library.
+  const char* which = sql.life() != 0 ? "true" : "name NOT IN (SELECT lower(s.name) FROM pg_settings s)";
+  return Read(sql, fmt::format(kShared, fmt::join(outlined, ","), which));
 }
 
 Result<RightsReport> ReadObjectRights(Connection& sql, Oid database, const std::set<Oid>& only) {
-  const std::string which = only.empty() ? "acl IS NOT NULL OR oid >= 16384 AND kind <> 'L'"
-                                         : fmt::format("oid = ANY ('{{{}}}')", fmt::join(only, ","));
+  const std::string which =
+      only.empty() ? kWorthReporting : fmt::format("oid = ANY ('{{{}}}')", fmt::join(only, ","));
   return Read(sql, fmt::format(kObjects, database, which));
 }
 

@@ -25,11 +25,12 @@ struct Securable {
     kSchema = 'n',
     kFunction = 'f',
     kLargeObject = 'L',
-    // In the shared catalogs. For the first four, `oid` is the database's.
+    // In the shared catalogs. For the first five, `oid` is the database's.
     kConnect = 'c',
     kOwner = 'd',
-    kEntry = 'e',    // Held by each role that owns or has been granted something there by name.
-    kOutline = 'u',  // Who has any privilege on which object: all that shows of a database from outside.
+    kEntry = 'e',     // Held by each role that owns or has been granted something there by name.
+    kOutline = 'u',   // Who has any privilege on which object: all that shows of a database from outside.
+    kSettings = 's',  // The custom ones of each role there, which a policy may read. `part` is a hash of one.
     kLogin = 'l',
     kMemberships = 'm',  // Of the role `oid`.
     kAltered = 'a',      // Only in a mirror's own notes: a commit has changed the role whose hash is `oid`.
@@ -62,6 +63,8 @@ struct Right {
     // and the owner has a permit unless it is forced.
     kPermit = 'p',
     kRestrict = 'x',
+    // No right. The policy `part` reads other tables, and `role` is its hash without their lists of columns.
+    kWording = 'w',
   };
 
   Kind kind = kUse;

@@ -6,7 +6,7 @@ import psycopg
 import pytest
 from story import during
 from test_readers_the_guard_misses import BEGIN, start
-from verdict import open_bug, promise
+from verdict import promise
 
 POLICY = "CREATE POLICY by_site ON meters USING (site IN (SELECT id FROM sites))"
 TABLES = f"""
@@ -35,18 +35,13 @@ def end_of_audit(start_lab, transactions):
     return None
 
 
-@pytest.mark.parametrize(
-    "together", [pytest.param(True, marks=open_bug("a new role may be a superuser", race=True)), False]
-)
+@pytest.mark.parametrize("together", [True, False])
 def test_an_audit_outlives_the_grant_of_a_new_harmless_role(start_lab, together):
     error = end_of_audit(start_lab, [f"{GROUP}; {GRANT}"] if together else [GROUP, GRANT])
     promise(error is None, f"the audit's error: {error}")
 
 
-@pytest.mark.parametrize(
-    "column",
-    [pytest.param("sites", marks=open_bug("its stored form lists the table's columns", race=True)), "other"],
-)
+@pytest.mark.parametrize("column", ["sites", "other"])
 def test_an_audit_outlives_a_policy_that_is_made_again_with_the_same_words(start_lab, column):
     error = end_of_audit(start_lab, [f"ALTER TABLE {column} ADD note int; {RENEW}"])
     promise(error is None, f"the audit's error: {error}")

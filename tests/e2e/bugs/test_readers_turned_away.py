@@ -65,7 +65,6 @@ def test_an_audit_that_began_under_a_lock_of_the_plants_is_not_ended(new_lab):
     promise(not why, f"the audit: {why}")
 
 
-@open_bug("the sandbox kills the process, and PostgreSQL then ends all others", race=True)
 def test_a_function_that_writes_a_file_ends_nobody_elses_session(new_lab):
     lab = new_lab(FOR_READERS)
     h, mirror = lab.historian, lab.historian.mirrors[0]

@@ -6,7 +6,7 @@ import time
 import psycopg
 import pytest
 from small_labs import FOR_READERS, bring_up
-from steps import add_readings, ask, ended, within
+from steps import add_readings, ask, ended, missed, within
 from test_rights_not_seen import ADD_ALICE, ALICE
 from verdict import open_bug, promise
 
@@ -35,16 +35,21 @@ ALTER TABLE bills ENABLE ROW LEVEL SECURITY;
 CREATE POLICY own ON bills USING (tenant = current_setting('app.tenant'));
 ALTER ROLE alice SET app.tenant = 'north'"""
 DRAWING = "SELECT lo_from_bytea(4242, 'drawing'); ALTER LARGE OBJECT 4242 OWNER TO alice"
+TAKE_DRAWING = "ALTER LARGE OBJECT 4242 OWNER TO postgres", "SELECT length(lo_get(4242))"
 
 
-@open_bug("these losses wait for replay", race=True)
 @pytest.mark.parametrize(
     "before, change, query",
     [
         (TENANTS, "ALTER ROLE alice SET app.tenant = 'south'", "SELECT count(*) FROM bills"),
-        (DRAWING, "ALTER LARGE OBJECT 4242 OWNER TO postgres", "SELECT length(lo_get(4242))"),
+        (DRAWING, *TAKE_DRAWING),
+        pytest.param(
+            f"{DRAWING}; SELECT lo_create(0) FROM generate_series(1, 1000)",
+            *TAKE_DRAWING,
+            marks=open_bug("among so many, one with no grants is not reported", race=True),
+        ),
     ],
-    ids=["setting", "large_object"],
+    ids=["setting", "large_object", "one_of_many"],
 )
 def test_what_a_reader_has_lost_is_lost_behind_an_audit(new_lab, before, change, query):
     lab = audited(new_lab, before)
@@ -58,8 +63,7 @@ def test_what_a_reader_has_lost_is_lost_behind_an_audit(new_lab, before, change,
         promise(lost, "whether a new connection of alice's still reads it after 12 s")
 
 
-@open_bug("the sender cannot tell a dropped table from a revoked one there", race=True)
-def test_a_table_dropped_in_a_database_closed_to_the_sender_shuts_nobody_out(new_lab):
+def test_in_a_database_closed_to_the_sender_a_revocation_shuts_out_and_a_drop_does_not(new_lab):
     lab = audited(new_lab)
     h, mirror = lab.historian, lab.historian.mirrors[0]
     h.primary.sql("CREATE DATABASE works")
@@ -73,10 +77,13 @@ def test_a_table_dropped_in_a_database_closed_to_the_sender_shuts_nobody_out(new
         with replay_held(h):
             plant.execute("DROP TABLE scratch")
             refusal = within(15, lambda: ask(mirror, dbname="works", **ALICE)[1], 0.5)
-    promise(not refusal, f"alice, who has lost no right, gets: {refusal}")
+            promise(not refusal, f"alice, who has lost no right, gets: {refusal}")
+            # This drops a file too.
+            plant.execute("TRUNCATE readings; REVOKE ALL ON readings FROM pgdiode_readers")
+            lost = within(60, lambda: not ask(mirror, dbname="works", **ALICE)[0], 0.5)
+            promise(lost, "whether alice still reads the table that she has lost")
 
 
-@open_bug("any ALTER ROLE ends the role's sessions", race=True)
 def test_a_higher_connection_limit_ends_no_session(new_lab):
     lab = new_lab(FOR_READERS)
     h = lab.historian
@@ -87,10 +94,11 @@ def test_a_higher_connection_limit_ends_no_session(new_lab):
         h.primary.sql("ALTER ROLE alice CONNECTION LIMIT 30")
         h.sync(120)
         why = within(5, lambda: ended(session))
+    if why and "role alice is refused until replay reaches" in h.mirrors[0].log():
+        missed("replay stood still for seconds, and ahead of it a limit looks like a new password")
     promise(not why, f"alice's session: {why}")
 
 
-@open_bug("the grant names no role, so its commit is not held back", race=True)
 def test_a_grant_to_public_on_pg_authid_shows_no_password_hash(new_lab):
     lab = new_lab(FOR_READERS)
     h = lab.historian

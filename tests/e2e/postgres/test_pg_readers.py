@@ -1,7 +1,6 @@
 """What readers can and cannot do on a mirror."""
 
 import contextlib
-import ctypes
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -109,13 +108,11 @@ def test_a_superusers_function_that_runs_any_sql_writes_nothing(start_lab):
         assert b"spoilt" not in path.read_bytes()
 
 
-def test_a_superusers_function_cannot_read_the_key_file_where_the_kernel_has_landlock(start_lab):
+def test_a_superusers_function_cannot_read_the_key_file(start_lab):
     h = start_lab(lambda h: h.primary.sql(RUN_AS_SUPERUSER)).historian
     mirror = h.mirrors[0]
     key = mirror.home / mirror.config()["key_file"]
-    landlock_create_ruleset, ask_version = 444, 1
-    hidden = ctypes.CDLL(None).syscall(landlock_create_ruleset, None, 0, ask_version) >= 1
-    hidden &= not key.is_relative_to("/dev/shm")
+    hidden = not key.is_relative_to("/dev/shm")
     mirror.sql("SELECT run($$SELECT pg_read_file('PG_VERSION')$$)")
     refusal = pytest.raises(psycopg.DatabaseError, match="could not open file .*Permission denied")
     with refusal if hidden else contextlib.nullcontext():

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "postgres/standby/process/preload/every_version.h"
+
 namespace pgdiode {
 namespace {
 
@@ -40,6 +42,13 @@ constexpr const char* kSuperuserFunctions = R"(
 constexpr const char* kFileWriters = R"(
   SELECT 'language ' || lanname FROM pg_language WHERE lanispl AND NOT lanpltrusted
   UNION ALL SELECT 'extension adminpack' FROM pg_extension WHERE extname = 'adminpack')";
+
+// Nothing but replay can have a relation's lock in this mode.
+constexpr const char* kLockOfReplay = R"(
+  SELECT FROM pg_lock_status() WHERE mode = 'AccessExclusiveLock' AND relation < $1 LIMIT 1)";
+
+// No transaction that has yet to commit is older.
+constexpr const char* kAgeOfOldestOpen = "age(pg_snapshot_xmin(pg_current_snapshot())::xid)";
 
 struct Findings {
   FunctionAudit audit;
@@ -136,13 +145,39 @@ Result<FunctionAudit> AuditFunctions(Connection& session, const Connect& connect
   return findings.audit;
 }
 
+Result<bool> ReplayHoldsLock(Connection& session, uint32_t below) {
+  return !TRY(session.Query(kLockOfReplay, {std::to_string(below)})).empty();
+}
+
 // A grant replaces a row, which marks the old one at once. ANALYZE and VACUUM write theirs in place.
 Result<bool> SecretsAreChanging(Connection& session, const std::set<Oid>& secret_tables) {
-  return !TRY(session.Query(
-                  "SELECT FROM pg_class WHERE oid = ANY ($1::oid[]) AND xmax::text <> '0' UNION ALL "
-                  "SELECT FROM pg_attribute WHERE attrelid = ANY ($1::oid[]) AND xmax::text <> '0'",
-                  {fmt::format("{{{}}}", fmt::join(secret_tables, ","))}))
+  return !TRY(session.Query(fmt::format(R"(
+      SELECT FROM (SELECT oid, xmax FROM pg_class UNION ALL SELECT attrelid, xmax FROM pg_attribute) rows
+      WHERE oid = ANY ('{{{}}}') AND age(xmax) <= {})",
+                                        fmt::join(secret_tables, ","), kAgeOfOldestOpen)))
               .empty();
+}
+
+Result<std::set<uint32_t>> HarmlessRoleChanges(Connection& session) {
+  const std::string query = R"(
+      SELECT oid, ctid, rolsuper OR rolreplication OR starts_with(rolname, 'pg_'), hashtextextended(concat_ws(' ',
+        rolsuper, rolinherit, rolcreaterole, rolcanlogin, rolreplication, rolbypassrls, rolconnlimit = 0,
+        coalesce(rolvaliduntil < now(), false), rolname, rolpassword), 0) FROM pg_authid)";
+  std::map<std::string, Row> committed;
+  for (const Row& row : TRY(session.Query(query))) committed[row[0]] = row;
+  std::set<uint32_t> harmless;
+  std::set<uint32_t> others;
+  for (const Row& row : TRY(session.Query(
+           fmt::format("{} WHERE (SELECT pg_read_file('{}', 0, 0, true) IS NULL) AND age(xmin) <= {}", query,
+                       kEveryVersion, kAgeOfOldestOpen)))) {
+    const auto before = committed.find(row[0]);
+    const bool is_new = before == committed.end();
+    if (!is_new && before->second[1] == row[1]) continue;
+    const bool fine = is_new ? row[2] == "f" : before->second[3] == row[3];
+    (fine ? harmless : others).insert(HashOid(TRY(ParseOid(row[0]))));
+  }
+  for (const uint32_t role : others) harmless.erase(role);
+  return harmless;
 }
 
 }  // namespace pgdiode

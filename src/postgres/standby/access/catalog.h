@@ -28,7 +28,12 @@ Result<std::map<Oid, PostgresRole>> ReadRoles(Connection& session);
 Result<> ReadGrants(Connection& session, Roles& roles);
 // Visits every database that accepts connections. One that is closed to readers is skipped if that fails.
 Result<FunctionAudit> AuditFunctions(Connection& session, const Connect& connect, const Refusals& refusals);
+// Whether replay holds one of the plant's locks, on a relation whose OID is below that.
+Result<bool> ReplayHoldsLock(Connection& session, uint32_t below = UINT32_MAX);
 // Whether a transaction that has yet to commit may have changed who can read a table of secrets there.
 Result<bool> SecretsAreChanging(Connection& session, const std::set<Oid>& secret_tables);
+// By HashOid(), the roles that transactions which have yet to commit create with no power of their own, or
+// alter in nothing that bears on an open session.
+Result<std::set<uint32_t>> HarmlessRoleChanges(Connection& session);
 
 }  // namespace pgdiode

@@ -54,10 +54,12 @@ bool Gate::MaySend(const CatalogCommit& commit) {
     };
     const bool dangerous = change.unknown || touches(shared.watched) ||
                            (shared.by_ownership && change.databases && change.grants);
-    const bool grant = dangerous || (change.grants && touches(shared.secret_tables));
+    const bool secret = touches(shared.secret_tables);  // A grant to PUBLIC changes no pg_shdepend.
+    const bool grant = dangerous || (secret && change.grants);
     const bool opens = change.databases || (change.grants && !shared.open_to_all.contains(change.database));
-    const bool sensitive = grant || change.settings || !change.roles.empty() || !change.memberships.empty() ||
-                           (opens && shared.MayPause(change));
+    const bool evident = grant || change.settings || !change.roles.empty() || !change.memberships.empty() ||
+                         (opens && shared.MayPause(change));
+    const bool sensitive = evident || secret;
     if (!shared.guarding || !sensitive || commit.end <= shared.sensitive_commit) {
       shared.Pass(commit, sensitive, grant);
       if (shared.held && shared.held->end == commit.end) shared.held.reset();
@@ -66,7 +68,8 @@ bool Gate::MaySend(const CatalogCommit& commit) {
     if (!shared.held) {
       shared.held = commit;
       shared.held->change.unknown = grant;  // The record does not say to whom.
-      shared.held_for_secrets = grant && !dangerous;
+      shared.held_for_secrets = secret && !dangerous;
+      shared.held_only_to_ask = !evident;
       wake_.Notify();
     }
     return false;
@@ -118,8 +121,11 @@ Result<> Gate::Tend(Connection& session, Lsn replayed, bool admit, const Refusal
   if (release && open_ && !seen.MayPause({}))
     std::erase_if(allowed, [&](const Admission& admission) { return !allowed_.contains(admission); });
   if (release && replayed < seen.held->end) {
-    if (seen.held_for_secrets) RuleOutSecrets(seen);
-    const std::set<Oid> at_risk = RolesAtRisk(roles_, seen.held->change, directory_.major_version());
+    if (seen.held_for_secrets) AskAboutSecrets(session, seen);
+    std::set<uint32_t> harmless;
+    if (!seen.held->change.roles.empty()) harmless = HarmlessRoleChanges(session).value_or(harmless);
+    const std::set<Oid> at_risk =
+        RolesAtRisk(roles_, seen.held->change, directory_.major_version(), harmless);
     std::erase_if(allowed, [&](const Admission& admission) { return at_risk.contains(admission.role); });
   }
   TRY(Allow(session, allowed, refusals));
@@ -131,6 +137,10 @@ Result<> Gate::Tend(Connection& session, Lsn replayed, bool admit, const Refusal
 Result<> Gate::GiveWay(Connection* session, Lsn replayed) {
   const Shared seen = shared_.Get();
   if (!seen.held || replayed < seen.held->after) return {};
+  if (seen.held_only_to_ask) {
+    LetGo(*seen.held);
+    return {};
+  }
   // Who is at risk can be told only if the last such commit has been followed.
   const bool known = roles_as_of_ >= seen.sensitive_commit && audited_at_ >= seen.grant_commit;
   const std::set<Oid> at_risk = RolesAtRisk(roles_, seen.held->change, directory_.major_version());
@@ -170,11 +180,15 @@ Result<> Gate::ChooseAnew(Connection& session, Lsn replayed, const Shared& seen,
   if (roles_due) {
     roles_.by_oid = TRY(ReadRoles(session));
     CatalogChange change;
-    for (const auto& role : ahead_->roles) change.roles.insert(role.first);
+    for (const auto& [role, at] : ahead_->roles) {
+      if (at > replayed) change.roles.insert(role);
+    }
     if (ahead_->unreported) {
       for (const auto& membership : ahead_->memberships) change.memberships.insert(membership.first);
     }
     roles_.revoked = RolesRevoked(roles_, change, directory_.major_version());
+    roles_.dropped.clear();
+    for (const auto& table : ahead_->dropped) roles_.dropped.insert(table.first);
     roles_.losses =
         TRY(losses_.Find(session, connect_, roles_, ahead_->rights, std::min(replayed, seen.catalog_commit)));
     if (settings_tried_at_ < seen.settings_commit || !refused_for_settings_.Places().empty())
@@ -240,13 +254,16 @@ Result<> Gate::Release(Connection& session, const Shared& seen, const Refusals& 
   return {};
 }
 
-// Replay stands right before the held commit, so its rows are there. If they cannot be seen, it stays
-// unknown.
-void Gate::RuleOutSecrets(Shared& seen) {
+// Replay stands right before the held commit, so its rows are there. If they cannot be seen, MaySend()'s
+// guess stands.
+void Gate::AskAboutSecrets(Connection& session, Shared& seen) {
+  // VACUUM FULL replaces the row too, and a login could wait for it.
+  if (!seen.held->change.unknown && ReplayHoldsLock(session, kFirstUserOid).value_or(true)) return;
   const auto database = roles_.databases.find(seen.held->change.database);
   if (database == roles_.databases.end()) return;
   Result<Connection> inside = connect_(database->second);
-  if (inside) seen.held->change.unknown = SecretsAreChanging(*inside, secret_tables_).value_or(true);
+  bool& unknown = seen.held->change.unknown;
+  if (inside) unknown = SecretsAreChanging(*inside, secret_tables_).value_or(unknown);
 }
 
 Result<> Gate::Audit(Connection& session, Lsn replayed, const Refusals& refusals) {

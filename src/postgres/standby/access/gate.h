@@ -62,11 +62,13 @@ class Gate {
   struct Shared {
     bool guarding = false;
     std::set<uint32_t> watched;  // Hashes of FunctionAudit::dangerous.
-    // And of its secret tables. A vacuum names these too, so they count only in a commit that changes grants.
+    // And of its secret tables. ANALYZE and VACUUM name these too, so the standby is asked what the commit
+    // does.
     std::set<uint32_t> secret_tables;
     bool by_ownership = false;  // As in FunctionAudit.
     std::optional<CatalogCommit> held;
-    bool held_for_secrets = false;  // It is `unknown` only for naming one of `secret_tables`.
+    bool held_for_secrets = false;  // It names one of `secret_tables`, and is otherwise not `unknown`.
+    bool held_only_to_ask = false;  // And nothing else in it is sensitive.
     // The ends of the last commits let through, of three kinds that each include the next.
     Lsn catalog_commit = 0;
     Lsn sensitive_commit = 0;
@@ -81,7 +83,7 @@ class Gate {
     void Pass(const CatalogCommit& commit, bool sensitive, bool grant);
   };
 
-  void RuleOutSecrets(Shared& seen);
+  void AskAboutSecrets(Connection& session, Shared& seen);
   Result<> Audit(Connection& session, Lsn replayed, const Refusals& refusals);
   Result<> ChooseAnew(Connection& session, Lsn replayed, const Shared& seen, bool urgent);
   void TrySettings(Connection& session, Lsn replayed);

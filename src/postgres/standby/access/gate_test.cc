@@ -29,12 +29,43 @@ constexpr const char* kRunAsSuperuser =
     "CREATE FUNCTION run(sql text) RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; "
     "END'";
 
-int64_t LandlockVersion() { return syscall(SYS_landlock_create_ruleset, nullptr, 0, 1); }
-
 class GateTest : public StandbyTest {
  protected:
   bool Admits(const std::string& user) const {
     return Eventually([&] { return Ask("SELECT 1", user) == "1"; });
+  }
+
+  void StartWithoutLandlock() {
+    // The filter binds this thread, and those that the standby starts from it.
+    std::jthread([&] {
+      std::array<sock_filter, 4> rules = {
+          {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_landlock_create_ruleset, 0, 1),
+           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOSYS),
+           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+      const sock_fprog filter{.len = rules.size(), .filter = rules.data()};
+      CHECK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+            prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0);
+      Start();
+    }).join();
+  }
+
+  void ExpectKeyIsHidden() {
+    ASSERT_TRUE(Opens());
+    ASSERT_TRUE(Mirrors(kRunAsSuperuser));
+    const Path key = scratch_.path() / "mirror.key";
+    ASSERT_TRUE(RealDisk().ReplaceFile(key, "secret"));
+    if (key.string().starts_with("/dev/shm/")) GTEST_SKIP() << "PostgreSQL needs all of /dev/shm";
+    const auto read = [&](const std::string& path) {
+      return Ask(fmt::format("SELECT run($$SELECT pg_read_binary_file('{}', 0, 1)$$)", path));
+    };
+    for (const std::string& path : {key.string(), std::filesystem::relative(key, config_.pgdata).string(),
+                                    "/proc/self/root" + key.string(), fmt::format("/proc/{}/mem", getpid())})
+      EXPECT_THAT(read(path), HasSubstr("Permission denied")) << path;
+    EXPECT_EQ(read("/proc/self/cwd/PG_VERSION"), "");
+    EXPECT_EQ(Ask("SELECT to_tsvector('english', 'the pumps'), now() AT TIME ZONE 'Asia/Tokyo' LIMIT 1")
+                  .substr(0, 6),
+              "'pump'");
   }
 
   // `empower` is run on the plant while alice tries to use it, and bob minds his own business.
@@ -89,6 +120,9 @@ TEST_F(GateTest, AReaderMadePowerfulGainsNothing) {
       {"GRANT postgres TO alice", "REVOKE postgres FROM alice"},
       {"GRANT postgres TO team GRANTED BY manager", "REVOKE postgres FROM team GRANTED BY manager"},
       {"CREATE ROLE fresh IN ROLE postgres; GRANT fresh TO alice", "DROP ROLE fresh"},
+      {"CREATE ROLE fresh SUPERUSER; GRANT fresh TO alice", "DROP ROLE fresh"},
+      {"CREATE ROLE fresh ROLE alice; ALTER ROLE fresh SUPERUSER", "DROP ROLE fresh"},
+      {"ALTER ROLE alice CONNECTION LIMIT 90; ALTER ROLE alice SUPERUSER", "ALTER ROLE alice NOSUPERUSER"},
       {"UPDATE pg_authid SET rolsuper = true WHERE rolname = 'alice'", "ALTER ROLE alice NOSUPERUSER"},
       {"BEGIN; SAVEPOINT s; DROP TABLE t; ALTER ROLE alice SUPERUSER; RELEASE s; COMMIT",
        "ALTER ROLE alice NOSUPERUSER"}};
@@ -119,11 +153,22 @@ TEST_F(GateTest, EverydayChangesDisturbNobody) {
   for (const char* sql :
        {"CREATE USER carol PASSWORD 'secret' IN ROLE pgdiode_readers", "CREATE ROLE team",
         "GRANT team TO pgdiode_readers", "ALTER ROLE bob PASSWORD 'secret'", "DROP ROLE bob",
-        "CREATE DATABASE more", "CREATE FUNCTION f() RETURNS int RETURN 1", "ANALYZE"}) {
+        "CREATE DATABASE more", "CREATE FUNCTION f() RETURNS int RETURN 1", "ANALYZE",
+        "ALTER ROLE alice CONNECTION LIMIT 90 VALID UNTIL '2200-01-01'",
+        "CREATE ROLE crew ROLE pgdiode_readers",
+        "BEGIN; GRANT SELECT ON pg_authid TO PUBLIC; ROLLBACK; CREATE TABLE later ()", "ANALYZE pg_authid",
+        "VACUUM FULL pg_statistic", "VACUUM FULL pg_authid", "VACUUM FULL"}) {
     ASSERT_TRUE(Mirrors(sql));
     EXPECT_EQ(Answer(session, "SELECT 1"), "1") << sql;
   }
   EXPECT_TRUE(Admits("carol"));
+}
+
+TEST_F(GateTest, ANewPasswordEndsSessionsWhateverElseIsAltered) {
+  ASSERT_TRUE(Opens());
+  Connection session = Login("alice").value();
+  ASSERT_TRUE(Mirrors("ALTER ROLE alice CONNECTION LIMIT 90; ALTER ROLE alice PASSWORD 'new'"));
+  EXPECT_FALSE(session.Query("SELECT 1"));
 }
 
 TEST_F(GateTest, AGrantOfADangerousFunctionGainsNothing) {
@@ -156,24 +201,21 @@ TEST_F(GateTest, ASuperusersFunctionCannotWriteFiles) {
   ASSERT_TRUE(Opens());
   plant_.Sql("SELECT lo_from_bytea(4242, 'spoilt')");
   ASSERT_TRUE(Mirrors(kRunAsSuperuser));
-  uint64_t start = 1;
+  Connection bystander = Login("bob").value();
   for (const char* sql : {"COPY t TO '/proc/self/cwd/victim'", "SELECT lo_export(4242, 'victim')"}) {
-    EXPECT_NE(Ask(fmt::format("SELECT run($${}$$)", sql)), "");
+    EXPECT_THAT(Ask(fmt::format("SELECT run($${}$$)", sql)), HasSubstr("a mirror cannot write a file"));
     ASSERT_FALSE(RealDisk().Exists(config_.pgdata / "victim")) << sql;
-    ASSERT_TRUE(Opens(++start));
+    EXPECT_EQ(Answer(bystander, "SELECT 1"), "1");
   }
   EXPECT_THAT(AskAsSuperuser("ALTER SYSTEM SET work_mem = 100"),
               testing::ContainsRegex("could not open file|not allowed"));
 }
 
-TEST_F(GateTest, ASuperusersFunctionCannotReadTheMirrorsKey) {
-  ASSERT_TRUE(Opens());
-  ASSERT_TRUE(Mirrors(kRunAsSuperuser));
-  const Path key = scratch_.path() / "mirror.key";
-  ASSERT_TRUE(RealDisk().ReplaceFile(key, "secret"));
-  const bool hidden = LandlockVersion() >= 1 && !key.string().starts_with("/dev/shm/");
-  EXPECT_THAT(Ask(fmt::format("SELECT run($$SELECT pg_read_file('{}')$$)", key.string())),
-              HasSubstr(hidden ? "Permission denied" : ""));
+TEST_F(GateTest, ASuperusersFunctionCannotReadTheMirrorsKey) { ExpectKeyIsHidden(); }
+
+TEST_F(GateTest, ASuperusersFunctionCannotReadTheMirrorsKeyOnAKernelWithoutLandlock) {
+  StartWithoutLandlock();
+  ExpectKeyIsHidden();
 }
 
 TEST_F(GateTest, ASuperusersFunctionShutsItsCallersOutOnlyBesideAnUntrustedLanguage) {
@@ -205,18 +247,7 @@ TEST_F(GateTest, DblinkReachesNeitherThePrivateSocketNorTheNetwork) {
 
 TEST_F(GateTest, DblinkDoesNotReachTheNetworkOnAKernelWithoutLandlock) {
   config_.host = "localhost";
-  // The filter binds this thread, and those that the standby starts from it.
-  std::jthread([&] {
-    std::array<sock_filter, 4> rules = {
-        {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_landlock_create_ruleset, 0, 1),
-         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOSYS),
-         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
-    const sock_fprog filter{.len = rules.size(), .filter = rules.data()};
-    CHECK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
-          prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0);
-    Start();
-  }).join();
+  StartWithoutLandlock();
   ASSERT_TRUE(Opens());
   ASSERT_TRUE(Mirrors("CREATE EXTENSION dblink"));
   EXPECT_THAT(AskAsSuperuser("SHOW listen_addresses"), HasSubstr("127.0.0.1"));

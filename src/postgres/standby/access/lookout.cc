@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kStillWithWal = 500ms;  // More than a conflict costs on a live mirror.
 constexpr Duration kStillWithout = 3s;     // The plant commits each second, so this mirror may have halted.
 constexpr Duration kPollInterval = 200ms;
+constexpr Duration kReplayDue = 3s;
 constexpr Duration kReportDue = 5s;
 constexpr Duration kRepairDue = 5s;
 // So much is read again on both sides of a hole, for the records that cross its ends.
@@ -48,12 +49,19 @@ std::shared_ptr<const Revocations> Lookout::Tend(Lsn replayed) {
     shared.look_from = looking ? std::optional(replayed) : std::nullopt;
 
     Revocations& found = shared.found;
+    std::erase_if(shared.alterations, [&](const auto& entry) {
+      const auto& [found_at, roles] = entry.second;
+      if (now < std::min(found_at, moved_at_) + kReplayDue) return false;
+      for (const uint32_t role : roles) found.roles[role] = std::max(found.roles[role], entry.first);
+      return shared.changed = true;
+    });
     shared.awaited.erase(shared.awaited.begin(), shared.awaited.upper_bound(replayed));
     const bool unreported = !shared.awaited.empty() && now > shared.awaited.begin()->second + kReportDue;
     shared.changed |= std::exchange(found.unreported, unreported) != unreported;
     if (!moved && !shared.changed) return;
     const size_t forgotten =
-        ForgetUpTo(found.roles, replayed) + ForgetUpTo(found.memberships, replayed) +
+        ForgetUpTo(found.dropped, replayed) + ForgetUpTo(found.roles, replayed) +
+        ForgetUpTo(found.memberships, replayed) +
         std::erase_if(found.rights, [&](const auto& entry) { return entry.second.at <= replayed; });
     if (std::exchange(shared.changed, false) || forgotten > 0)
       shared.unsaved = published_ = std::make_shared<Revocations>(found);
@@ -151,12 +159,23 @@ void Lookout::Scan(const WalFeed::Chunk& chunk) {
 // What is read late, or again, must not undo what is known.
 void Lookout::Note(const CatalogCommit& commit) {
   const CatalogChange& change = commit.change;
+  std::vector<uint32_t> dropped;
+  // Only a table with a grant is in an outline, so most temporary ones need not be remembered.
+  if (change.drops_files && change.grants) {
+    std::ranges::copy_if(change.others, std::back_inserter(dropped),
+                         [&](uint32_t table) { return CreatesOrDrops(change, table); });
+  }
   shared_.With([&](Shared& shared) {
     const auto note = [&](const auto& keys, auto& found) {
       for (const auto& key : keys) found[key] = std::max(found[key], commit.end);
       shared.changed |= !keys.empty();
     };
-    note(change.roles, shared.found.roles);
+    if (!shared.found.looked) {
+      note(change.roles, shared.found.roles);
+    } else if (!change.roles.empty()) {
+      shared.alterations.try_emplace(commit.end, Now(), change.roles);
+    }
+    note(dropped, shared.found.dropped);
     if (commit.end <= shared.reported) return;
     note(change.memberships, shared.found.memberships);
     // Commits that are found together are awaited as one.

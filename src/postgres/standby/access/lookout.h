@@ -16,6 +16,7 @@ struct Revocations {
   // As in CatalogChange, with the end of the last such commit. The sender cannot see a password change.
   std::map<uint32_t, Lsn> roles;
   std::map<uint32_t, Lsn> memberships;  // Those changed since the last report.
+  std::map<uint32_t, Lsn> dropped;      // Tables that are dropped, or new, by HashOid().
   bool unreported = false;              // The catalogs have changed, and the report of it is overdue.
   bool looked = false;                  // All that was to be had when the standby started has been read.
   bool hole = false;                    // Some WAL has been missing for a while, with more beyond it.
@@ -40,6 +41,8 @@ class Lookout {
     bool changed = false;
     std::shared_ptr<const Revocations> unsaved;
     std::map<Lsn, Instant> awaited;  // Commits that no report covers yet, and when each was found.
+    // Those that alter roles, while replay may yet get there and tell whether that is harmless.
+    std::map<Lsn, std::pair<Instant, std::set<uint32_t>>> alterations;
   };
 
   void Run(const OpenWalAhead& open, const std::stop_token& stop);

@@ -57,6 +57,17 @@ TEST_F(LookoutTest, ReadsOnFromAPageAfterAHoleAndGoesBackOnceThatIsFilled) {
   EXPECT_TRUE(Eventually([&] { return lookout.Tend(replayed)->roles.contains(Role("alice")); }));
 }
 
+TEST_F(LookoutTest, LeavesAnAlteredRoleToReplayForAMoment) {
+  const Lsn replayed = Run("SELECT");
+  Hold(replayed - 20000, replayed);
+  const Instant began = Now();
+  Lookout lookout = Begin();
+  ASSERT_TRUE(Eventually([&] { return lookout.Tend(replayed)->looked; }));
+  Hold(replayed, Run("ALTER ROLE alice CONNECTION LIMIT 90"));
+  EXPECT_TRUE(Eventually([&] { return !lookout.Tend(replayed)->roles.empty(); }));
+  EXPECT_GE(Now() - began, 3s);
+}
+
 TEST_F(LookoutTest, HasNotLookedUntilItHasReadAllThatIsHeld) {
   const Lsn replayed = Run("SELECT");
   Hold(config_.layout.SegmentStart(replayed), Run("ALTER ROLE alice NOLOGIN"));

@@ -41,21 +41,36 @@ bool Loses(const Usable& before, const Usable& after) {
 }
 
 // In an outline, an object has been dropped if even its owner is no longer named. The first superuser never
-// is, so what it drops looks like a revocation.
-std::set<Right> WithoutDropped(std::set<Right> before, const std::set<Right>& after) {
+// is, so only the WAL tells what it has dropped.
+std::set<Right> WithoutDropped(std::set<Right> before, const std::set<Right>& after, const Roles& roles) {
   std::set<uint32_t> dropped;
   for (const Right& right : before) {
-    if (right.kind == Right::kOwn) dropped.insert(right.part);
+    if (right.kind == Right::kOwn || roles.dropped.contains(HashOid(right.part))) dropped.insert(right.part);
   }
   for (const Right& right : after) dropped.erase(right.part);
   std::erase_if(before, [&](const Right& right) { return dropped.contains(right.part); });
   return before;
 }
 
+// Names each policy by its wording.
+std::set<Right> ByWording(const std::set<Right>& rights) {
+  std::map<uint32_t, uint32_t> wordings;
+  for (const Right& right : rights) {
+    if (right.kind == Right::kWording) wordings[right.part] = right.role;
+  }
+  std::set<Right> renamed;
+  for (Right right : rights) {
+    if ((right.kind == Right::kPermit || right.kind == Right::kRestrict) && wordings.contains(right.part))
+      right.part = wordings[right.part];
+    if (right.kind != Right::kWording) renamed.insert(right);
+  }
+  return renamed;
+}
+
 struct Change {
   Oid database;
   std::set<Right> before;
-  const std::set<Right>& after;
+  std::set<Right> after;
 };
 
 }  // namespace
@@ -84,10 +99,13 @@ Losses FindLosses(const Roles& roles, const RightsReport& standby, const RightsR
     if (here == standby.end()) continue;
     const std::set<Right>& before = here->second.rights;
     if (before == holders.rights && !(regrouped && holders.RestrictsByName())) continue;
-    changes.push_back(
-        {securable.database,
-         securable.kind == Securable::kOutline ? WithoutDropped(before, holders.rights) : before,
-         holders.rights});
+    if (securable.kind == Securable::kOutline) {
+      changes.push_back({securable.database, WithoutDropped(before, holders.rights, roles), holders.rights});
+    } else if (std::ranges::count(holders.rights, Right::kWording, &Right::kind) > 0) {
+      changes.push_back({securable.database, ByWording(before), ByWording(holders.rights)});
+    } else {
+      changes.push_back({securable.database, before, holders.rights});
+    }
   }
 
   Losses losses;

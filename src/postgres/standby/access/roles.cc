@@ -141,10 +141,12 @@ Readers ChooseReaders(const Roles& roles, const std::string& group) {
   return readers;
 }
 
-std::set<Oid> RolesAtRisk(const Roles& roles, const CatalogChange& change, int major_version) {
+std::set<Oid> RolesAtRisk(const Roles& roles, const CatalogChange& change, int major_version,
+                          const std::set<uint32_t>& harmless) {
   const Graph before = Memberships(roles);
   Graph after = before;
-  std::set<uint32_t> suspects = change.roles;  // We cannot tell a new password from a new superuser.
+  std::set<uint32_t> suspects = change.roles;
+  for (const uint32_t role : harmless) suspects.erase(role);
   for (const uint32_t role : change.roles) after[role];
   for (const auto& power : Powers(roles)) suspects.insert(power.first);
   if (change.unknown) suspects.insert(HashOid(kPublic));

@@ -37,9 +37,10 @@ struct Roles {
   std::map<Oid, std::string> databases;
   std::map<Oid, Oid> owners;  // Of each database.
   std::map<Oid, std::set<Oid>>
-      granted_in;         // The databases where a role owns or was granted anything, by name.
-  std::set<Oid> revoked;  // Roles that a commit alters or drops which is not yet replayed.
-  Losses losses;          // Likewise ahead of replay.
+      granted_in;              // The databases where a role owns or was granted anything, by name.
+  std::set<Oid> revoked;       // Roles that a commit alters or drops which is not yet replayed.
+  std::set<uint32_t> dropped;  // As in Revocations.
+  Losses losses;               // Ahead of replay too.
 };
 
 // One reader may enter one database.
@@ -71,8 +72,9 @@ bool FitsHbaFile(const std::string& name);
 Readers ChooseReaders(const Roles& roles, const std::string& group);
 
 // The roles that `change`, which has yet to be replayed, may give such power or take a membership from. It
-// may name too many, but never too few.
-std::set<Oid> RolesAtRisk(const Roles& roles, const CatalogChange& change, int major_version);
+// may name too many, but never too few. `harmless` is as from HarmlessRoleChanges().
+std::set<Oid> RolesAtRisk(const Roles& roles, const CatalogChange& change, int major_version,
+                          const std::set<uint32_t>& harmless = {});
 
 // The roles that `change` alters or drops, or whose membership it may end.
 std::set<Oid> RolesRevoked(const Roles& roles, const CatalogChange& change, int major_version);

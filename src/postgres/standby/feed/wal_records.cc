@@ -1,6 +1,7 @@
 #include "postgres/standby/feed/wal_records.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 
 #include "postgres/wal/headers.h"
@@ -33,6 +34,14 @@ uint32_t HashOid(uint32_t oid) {  // MurmurHash3's finalizer.
   return oid ^ oid >> 16;
 }
 
+// No other command touches the rows in pg_attribute of all six system columns, unless each has a grant.
+bool CreatesOrDrops(const CatalogChange& change, uint32_t table) {
+  for (int32_t column = -6; column < 0; ++column) {
+    if (!change.others.contains(table ^ std::rotl(HashOid(column), 8))) return false;
+  }
+  return true;
+}
+
 std::optional<TransactionEnd> ParseTransactionEnd(uint8_t info, ByteView record, int major_version) {
   ByteReader reader(MainData(record));
   const auto array = [&](size_t item_bytes) { return reader.Raw(ReadNative(reader) * item_bytes); };
@@ -53,7 +62,7 @@ std::optional<CatalogChange> ParseCommit(ByteView record, int major_version) {
   if (!end) return CatalogChange{.unknown = true};
   const ByteView messages = end->invalidations;
 
-  CatalogChange change{.database = end->database};
+  CatalogChange change{.drops_files = !end->dropped_files.empty(), .database = end->database};
   for (size_t at = 0; at < messages.size(); at += kInvalidationBytes) {
     const uint8_t cache = messages[at];
     ByteReader message(messages.subspan(at + 4));

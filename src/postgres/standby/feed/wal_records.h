@@ -27,11 +27,14 @@ struct CatalogChange {
   bool databases = false;          // It may create, alter or drop one.
   bool grants = false;             // It changes who owns or has been granted something, in pg_shdepend.
   bool settings = false;           // It changes what is set for a role or a database.
-  uint32_t database = 0;           // In which it ran.
+  bool drops_files = false;
+  uint32_t database = 0;  // In which it ran.
 };
 
 // The hash of a catalog key made of one OID. No two OIDs share one.
 uint32_t HashOid(uint32_t oid);
+// Whether the change creates or drops the table or sequence whose OID has this hash.
+bool CreatesOrDrops(const CatalogChange& change, uint32_t table);
 
 // The lists of a commit or an abort.
 struct TransactionEnd {

@@ -66,6 +66,7 @@ Result<Child> Spawn(std::vector<std::string> command, const Path& directory, con
   for (const char* name : kLibraryVariables) {
     if (const char* value = secure_getenv(name)) environment.push_back(fmt::format("{}={}", name, value));
   }
+  if (sandbox != nullptr) std::ranges::copy(sandbox->variables(), std::back_inserter(environment));
   // The server writes the titles of its processes over these strings, and we read the ends of those.
   environment.push_back("PGDIODE_TITLE_ROOM=" + std::string(400, ' '));
   // The child finds the libraries as its first descriptors after the standard ones.

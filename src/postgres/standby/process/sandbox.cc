@@ -19,6 +19,7 @@
 
 #include "base/owned.h"
 #include "postgres/client/server_files.h"
+#include "postgres/standby/process/preload/named_files.h"
 
 asm(".pushsection .rodata\nkShadowFiles: .incbin \"" SHADOW_FILES "\"\nkShadowFilesEnd:\n.popsection");
 extern "C" const char kShadowFiles[], kShadowFilesEnd[];
@@ -56,13 +57,6 @@ constexpr std::array kSystem = {"/usr",
                                 "/etc/nsswitch.conf",
                                 "/etc/crypto-policies",
                                 "/var/cache/postgresql/dicts"};
-
-// A path that does not exist needs no rule.
-void Allow(const Fd& ruleset, const Path& path, uint64_t access) {
-  const Fd place(open(path.c_str(), O_PATH | O_CLOEXEC));
-  const landlock_path_beneath_attr rule{.allowed_access = access, .parent_fd = place.get()};
-  if (place) syscall(SYS_landlock_add_rule, ruleset.get(), LANDLOCK_RULE_PATH_BENEATH, &rule, 0);
-}
 
 int64_t LandlockVersion() {
   return syscall(SYS_landlock_create_ruleset, nullptr, 0, LANDLOCK_CREATE_RULESET_VERSION);
@@ -132,25 +126,38 @@ Sandbox::Sandbox(const Path& bin_dir, const Path& pgdata) : filter_(CompileFilte
   const std::array<uint64_t, 2> handled = {everything, FiltersConnect() ? 0 : kConnectTcp};
   ruleset_ = Fd(static_cast<int>(syscall(SYS_landlock_create_ruleset, handled.data(), sizeof handled, 0)));
   has_landlock_ = version >= 1;
-  if (!ruleset_) return;  // If that is for want of descriptors or memory, Enter() fails.
+  if (has_landlock_ && !ruleset_) return;  // For want of descriptors or memory. Enter() fails.
 
-  for (const char* path : kSystem) Allow(ruleset_, path, kRead);
+  if (!has_landlock_) variables_.push_back(fmt::format("{}=", kOpenableVariable));
+  // A path that does not exist needs no rule.
+  const auto allow = [&](const Path& path, uint64_t access) {
+    if (has_landlock_) {
+      const Fd place(open(path.c_str(), O_PATH | O_CLOEXEC));
+      const landlock_path_beneath_attr rule{.allowed_access = access, .parent_fd = place.get()};
+      if (place) syscall(SYS_landlock_add_rule, ruleset_.get(), LANDLOCK_RULE_PATH_BENEATH, &rule, 0);
+      return;
+    }
+    std::error_code absent;
+    const Path real = std::filesystem::canonical(path, absent);
+    if (!absent) variables_[0] += real.string() + '\n';
+  };
+  for (const char* path : kSystem) allow(path, kRead);
   std::error_code error;
   const Path programs = std::filesystem::canonical(bin_dir / "postgres", error).parent_path();
-  Allow(ruleset_, programs.parent_path(), kRead);
+  allow(programs.parent_path(), kRead);
   // A dictionary may be a link to anywhere.
   const Path dictionaries = DictionaryDirectory(programs);
-  Allow(ruleset_, dictionaries, kRead);
+  allow(dictionaries, kRead);
   for (const std::string& name : RealDisk().List(dictionaries).value_or(std::vector<std::string>()))
-    Allow(ruleset_, dictionaries / name, kRead);
+    allow(dictionaries / name, kRead);
   for (const char* name : kLibraryVariables) {
     const char* value = secure_getenv(name);
     std::istringstream paths(value != nullptr ? value : "");
-    for (std::string path; std::getline(paths, path, ':');) Allow(ruleset_, path, kRead);
+    for (std::string path; std::getline(paths, path, ':');) allow(path, kRead);
   }
-  Allow(ruleset_, "/dev/null", kRead | kWrite);
+  allow("/dev/null", kRead | kWrite);
   // An operator may have linked pg_wal to another disk.
-  for (const Path& path : {pgdata, pgdata / "pg_wal", Path("/dev/shm")}) Allow(ruleset_, path, everything);
+  for (const Path& path : {pgdata, pgdata / "pg_wal", Path("/dev/shm")}) allow(path, everything);
 }
 
 std::string_view Sandbox::ShadowLibrary() { return {&kShadowFiles[0], &kShadowFilesEnd[0]}; }

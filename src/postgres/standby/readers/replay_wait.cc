@@ -15,10 +15,6 @@ constexpr const char* kOwnProcesses = R"(
   WHERE backend_type IN ('startup', 'walreceiver')
     OR backend_type IN ('checkpointer', 'background writer', 'io worker') AND wait_event_type = 'IO')";
 
-// Nothing but replay can have a relation's lock in this mode.
-constexpr const char* kLockOfReplay = R"(
-  SELECT FROM pg_lock_status() WHERE mode = 'AccessExclusiveLock' AND relation < $1 LIMIT 1)";
-
 // A base copy for a sibling is left alone, since we read that ourselves.
 constexpr const char* kEndDeafSessions = R"(
   SELECT pg_terminate_backend(pid) FROM (
@@ -54,10 +50,6 @@ Result<ReplayWait> AskReplayWait(Connection& session, bool storage_awaited) {
     }
   }
   return wait;
-}
-
-Result<bool> ReplayHoldsLock(Connection& session, uint32_t below) {
-  return !TRY(session.Query(kLockOfReplay, {std::to_string(below)})).empty();
 }
 
 Result<bool> EndDeafSessions(Connection& session, const ReplayWait& wait, int count) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "postgres/client/connection.h"
+#include "postgres/standby/access/catalog.h"
 #include "postgres/standby/process/stall_detector.h"
 
 namespace pgdiode {
@@ -14,9 +15,6 @@ struct ReplayWait {
 // Any wait counts as one for a reader, unless it is known to be for WAL, a disk or an operator.
 // `storage_awaited` is from Storage.
 Result<ReplayWait> AskReplayWait(Connection& session, bool storage_awaited);
-
-// Whether it holds one of the plant's locks, on a relation whose OID is below that.
-Result<bool> ReplayHoldsLock(Connection& session, uint32_t below = UINT32_MAX);
 
 // A session that waits for its client to read heeds nothing that replay asks of it, and there is no telling
 // which one replay waits for. This ends the `count` likeliest, and returns whether there were any.

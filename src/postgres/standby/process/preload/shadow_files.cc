@@ -22,7 +22,9 @@
 #include <initializer_list>
 
 #include "bulletin_calls.h"
+#include "every_version.h"
 #include "is_reader.h"
+#include "named_files.h"
 #include "snapshot_calls.h"
 #include "storage_calls.h"
 
@@ -124,14 +126,16 @@ extern "C" {
 int open(const char* path, int flags, unsigned mode) {
   Buffer shadow;
   const char* chosen = Choose(path, shadow);
-  return chosen == nullptr ? -1 : pgdiode::OpenInStorage(chosen, flags, mode);
+  return chosen == nullptr || !pgdiode::MayOpen(chosen) ? -1 : pgdiode::OpenInStorage(chosen, flags, mode);
 }
 
 void* fopen(const char* path, const char* mode) {
   if (void* posted = nullptr; path != nullptr && pgdiode::OpenPosted(path, mode, &posted)) return posted;
   Buffer shadow;
   const char* chosen = Choose(path, shadow);
-  if (chosen == nullptr || !pgdiode::PassOnSnapshotsAge(chosen, mode)) return nullptr;
+  if (chosen == nullptr || !pgdiode::MayOpen(chosen) || !pgdiode::PassOnSnapshotsAge(chosen, mode))
+    return nullptr;
+  pgdiode::ShowEveryVersionIfAsked(chosen);
   if (pgdiode::IsNeedless(chosen)) chosen = "/dev/null";
   return reinterpret_cast<decltype(&fopen)>(dlsym(RTLD_NEXT, "fopen"))(chosen, mode);
 }

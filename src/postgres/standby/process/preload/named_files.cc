@@ -1,0 +1,50 @@
+// Keeps a superuser's SQL from the files that it names, where the kernel cannot, or can only by killing.
+#include "named_files.h"
+
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <climits>
+#include <cstdlib>
+#include <string_view>
+
+#include "shadow_files.h"
+
+extern "C" [[gnu::weak]] bool IsTransactionState();
+
+namespace pgdiode {
+
+// The server works in its data directory, where SQL can make no link.
+bool MayOpen(const char* path) {
+  const char* const openable = secure_getenv(kOpenableVariable);  // The server moves its environment.
+  if (openable == nullptr || (path[0] != '/' && std::string_view(path).find("..") == std::string_view::npos))
+    return true;
+  std::array<char, PATH_MAX> resolved;
+  struct stat file {};
+  if (stat(path, &file) != 0) return errno == ENOENT;
+  if (S_ISDIR(file.st_mode)) return true;
+  if (realpath(path, resolved.data()) == nullptr) return false;
+  const std::string_view real = resolved.data();
+  errno = EACCES;
+  if (real.starts_with("/proc/") && real.ends_with("/mem")) return false;
+  std::string_view rest = openable;
+  for (size_t end = 0; (end = rest.find('\n')) != std::string_view::npos; rest.remove_prefix(end + 1)) {
+    if (real.starts_with(std::string_view(rest.data(), end)) && (real.size() == end || real[end] == '/'))
+      return true;
+  }
+  return false;
+}
+
+}  // namespace pgdiode
+
+// PostgreSQL sets this mask before it opens a file that SQL has named for writing. The Sandbox would kill the
+// process for it, and PostgreSQL would then end all others.
+extern "C" mode_t umask(mode_t mask) noexcept {  // NOLINT(readability-identifier-naming)
+  if (mask == (S_IWGRP | S_IWOTH) && &IsTransactionState != nullptr && IsTransactionState())
+    pgdiode::Refuse("%s cannot write a file", "a mirror",
+                    "Use COPY TO STDOUT, or psql's \\copy or \\lo_export.");
+  return static_cast<mode_t>(syscall(SYS_umask, mask));
+}
