@@ -119,7 +119,7 @@ Instant Link::Poll(Instant now, Datagrams& out) {
     }
     const auto claim = static_cast<size_t>(member->need.claim);
     served_[claim] = member->served[claim];
-    member->served[claim] += member->transmitter->Send(member->need.claim, turn, pacer, now, out);
+    member->served[claim] += member->transmitter->Send(member->need.claim, turn, pacer, fresh_, now, out);
     member->need = member->transmitter->Ask(now);
   }
   return pacer.NextReady(Needed());

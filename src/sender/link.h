@@ -12,8 +12,9 @@ class Link {
   // The part of its budget that a sender uses without a lease. Two senders each leave twice that unused.
   static constexpr double kTrickle = 0.01;
 
-  explicit Link(const LinkBudget& budget)
+  explicit Link(const LinkBudget& budget, Transmitter::Fresh fresh = FreshNumber)
       : bytes_per_second_(budget.bytes_per_second),
+        fresh_(std::move(fresh)),
         pacer_(budget.bytes_per_second),
         trickle_(kTrickle * budget.bytes_per_second) {}
 
@@ -46,6 +47,7 @@ class Link {
   void NoteMissed(double bytes, bool was_full, Instant now);
 
   const double bytes_per_second_;
+  const Transmitter::Fresh fresh_;
   const Subtotal::Total copy_repair_ = Subtotal::NewTotal();
   const std::shared_ptr<Signal> work_ = std::make_shared<Signal>();
   std::atomic<bool> full_ = false;

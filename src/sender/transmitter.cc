@@ -177,8 +177,12 @@ Transmitter::Need Transmitter::Ask(Instant now) {
   return {Pick(now).claim, due};
 }
 
-size_t Transmitter::Send(Claim claim, size_t bytes, Pacer& pacer, Instant now, Datagrams& out) {
+size_t Transmitter::Send(Claim claim, size_t bytes, Pacer& pacer, const Fresh& fresh, Instant now,
+                         Datagrams& out) {
   const std::lock_guard lock(mutex_);
+  // Under the lock nothing new comes in, so a snapshot that is taken from here on can only seal the same
+  // again.
+  sealer_.Renew(fresh());
   size_t sent = 0;
   while (sent <= bytes && pacer.Ready(now)) {
     const Choice choice = Pick(now);

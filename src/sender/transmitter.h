@@ -21,6 +21,8 @@ constexpr size_t kClaims = static_cast<size_t>(Claim::kNone);
 // share whatever the load. A Link decides when. Thread-safe.
 class Transmitter {
  public:
+  using Fresh = std::function<uint64_t()>;  // As FreshNumber().
+
   // A second wave that is this late goes ahead of new frames, lest it meet the next burst. A third is given
   // up.
   static constexpr Duration kMaxLateness = 1s;
@@ -95,7 +97,8 @@ class Transmitter {
   Wants wants(Instant now);
   Need Ask(Instant now);
   // Appends packets while `claim` holds and the pacer allows, until `bytes` are passed. Returns their bytes.
-  size_t Send(Claim claim, size_t bytes, Pacer& pacer, Instant now, Datagrams& out);
+  // `fresh` chooses their key.
+  size_t Send(Claim claim, size_t bytes, Pacer& pacer, const Fresh& fresh, Instant now, Datagrams& out);
 
   struct Flow {
     double floor = 0;   // The part of the historian's share that it keeps while it has work.

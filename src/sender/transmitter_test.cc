@@ -1,10 +1,13 @@
 #include "sender/transmitter.h"
 
 #include <gtest/gtest.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <bitset>
 #include <list>
 
+#include "base/fd.h"
 #include "codec/coding/reed_solomon.h"
 #include "sender/link.h"
 #include "tests/fakes/memory_disk.h"
@@ -113,6 +116,43 @@ TEST(TransmitterTest, EveryFrameOutlivesABurstAtAnyMomentHoweverLargeTheFlood) {
       }
     }
   }
+}
+
+// fork() is a snapshot of memory that is resumed twice. Each of the two then has other WAL to send.
+TEST(TransmitterTest, MemoryThatIsResumedTwiceRepeatsNoKeyAndNonce) {
+  MemoryDisk disk;
+  const auto spool = Spool::Open(disk, "/spool", PlantVerifier()).value();
+  const LinkBudget budget{.max_payload = kMinSymbolSize + kPacketOverhead};
+  Transmitter transmitter(budget, 1 << 30, *spool, LinkKey(), {}, kOrigin, kOrigin);
+  Link link(budget);
+  link.Attach(transmitter);
+  TestRun run;
+  using KeyAndNonce = std::array<uint8_t, 22>;  // The key's tag, the session and the counter.
+  const auto send = [&](uint32_t symbols, Instant now) {
+    const Frame frame = run.Next(symbols);
+    CHECK(spool->Put(frame));
+    transmitter.Enqueue(frame, now);
+    Datagrams batch;
+    link.Poll(now, batch);
+    KeyAndNonce first{};
+    ByteReader(batch.Views().at(0).subspan(2)).Into(first);
+    return first;
+  };
+  send(1, kOrigin);
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  const Fd in(ends[0]);
+  const Fd out(ends[1]);
+  const pid_t twin = fork();
+  ASSERT_GE(twin, 0);
+  const KeyAndNonce own = send(twin == 0 ? 2 : 3, kOrigin + 1ms);
+  if (twin == 0) _exit(write(out.get(), own.data(), own.size()) < 0);
+  int status = -1;
+  ASSERT_EQ(waitpid(twin, &status, 0), twin);
+  ASSERT_EQ(status, 0);
+  KeyAndNonce other{};
+  ASSERT_EQ(read(in.get(), other.data(), other.size()), other.size());
+  EXPECT_NE(own, other);
 }
 
 // A historian that starts with `frames` in its spool.

@@ -19,7 +19,8 @@ Result<> SenderHost::Boot() {
                                  world().link_key, world().signer, random, now()));
   Sender& sender = *opened;
   running_ = Running{.sender = std::move(opened), .copy_retry = kRetry};
-  running_->link = std::make_unique<Link>(plan.Budget());
+  // No memory is resumed here, and a key for each burst would slow every run.
+  running_->link = std::make_unique<Link>(plan.Budget(), [this] { return now().time_since_epoch() / 100ms; });
   running_->link->Attach(sender.transmitter());
   tasks_.emplace(world().scheduler, process());
   if (plan.spare) {

@@ -40,5 +40,7 @@ class Secret {
 // From the system's cryptographic generator.
 void FillRandom(MutableBytes out);
 uint64_t RandomNumber();
+// It owes nothing to this process's memory, so it differs each time that a snapshot of that is resumed.
+uint64_t FreshNumber();
 
 }  // namespace pgdiode

@@ -1,5 +1,7 @@
 #include "link/wire/packet.h"
 
+#include <boost/endian/conversion.hpp>
+
 #include "codec/coding/raptorq.h"
 #include "codec/coding/reed_solomon.h"
 
@@ -63,13 +65,21 @@ Packet ClaimedPacket(ByteView datagram) {
 PacketSealer::PacketSealer(KeyRing link_keys, const SessionId& session)
     : keys_(std::move(link_keys)), session_(session) {}
 
+void PacketSealer::Renew(uint64_t fresh) {
+  SessionId next = session_;
+  boost::endian::store_big_u64(&next[kSeriesBytes], fresh);
+  if (std::exchange(session_, next) != next) aead_.reset();
+}
+
 size_t PacketSealer::Seal(const Packet& packet, Bytes& out) {
   CHECK(counter_ >> (8 * kCounterWidth) == 0);
   if (const uint64_t version = keys_.version(); std::exchange(version_, version) != version) {
     const KeyRing::Key key = keys_.keys().at(0);
     key_tag_ = key.tag;
-    aead_ = SessionCipher(key.secret, session_);
+    link_key_ = key.secret;
+    aead_.reset();
   }
+  if (!aead_) aead_ = SessionCipher(*link_key_, session_);
   const ByteView payload =
       packet.type == PacketType::kBeacon ? packet.payload : WithoutTrailingZeros(packet.payload);
   const size_t start = out.size();
@@ -110,22 +120,27 @@ tl::expected<Packet, Rejection> PacketOpener::Open(ByteView datagram) {
   const size_t size = datagram.size() - kPacketOverhead;
   if (!WellFormed(packet, size)) return tl::unexpected(Rejection::kMalformed);
 
-  std::list<Session> unproven;
-  auto session = std::find_if(sessions_.begin(), sessions_.end(),
-                              [&](const Session& s) { return s.key_tag == key_tag && s.id == id; });
-  if (session == sessions_.end())
-    session = unproven.insert(unproven.end(), {key_tag, id, SessionCipher(*key, id)});
-  if (!session->aead.Open(counter, datagram.first(kHeaderSize), datagram.subspan(kHeaderSize),
-                          MutableBytes(payload_).first(size))) {
+  auto session = std::ranges::find_if(sessions_, [&](const Session& s) { return s.Numbers(key_tag, id); });
+  std::optional<Aead> renewed;
+  if (session == sessions_.end() || session->id != id) renewed = SessionCipher(*key, id);
+  if (!(renewed ? *renewed : session->aead)
+           .Open(counter, datagram.first(kHeaderSize), datagram.subspan(kHeaderSize),
+                 MutableBytes(payload_).first(size))) {
     return tl::unexpected(Rejection::kBadSeal);
   }
-  const bool latest = sessions_.empty() || &*session == &sessions_.front();
+  if (session == sessions_.end()) {
+    session = sessions_.insert(sessions_.end(), {key_tag, id, std::move(*renewed)});
+  } else if (renewed) {
+    session->id = id;
+    session->aead = std::move(*renewed);
+  }
+  const bool latest = session == sessions_.begin();
   if (!session->window.Admit(counter, latest)) {
     replayed_beacon_bytes_ = packet.type == PacketType::kBeacon ? size : 0;
     return tl::unexpected(Rejection::kReplayed);
   }
   session->interruptions += !latest;
-  sessions_.splice(sessions_.begin(), unproven.empty() ? sessions_ : unproven, session);
+  sessions_.splice(sessions_.begin(), sessions_, session);
   if (sessions_.size() > kMaxSessions) {
     missed_before_ += sessions_.back().missed();
     sessions_.pop_back();
@@ -145,7 +160,7 @@ bool PacketOpener::MayHaveOpened(ByteView datagram) const {
   in.Into(id);
   const uint64_t counter = in.Number(kCounterWidth);
   return std::ranges::any_of(sessions_, [&](const Session& session) {
-    return session.key_tag == key_tag && session.id == id && session.window.MayHaveAdmitted(counter);
+    return session.Numbers(key_tag, id) && session.window.MayHaveAdmitted(counter);
   });
 }
 

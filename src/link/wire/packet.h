@@ -37,14 +37,19 @@ bool ClaimsToBeFountain(ByteView datagram);
 // With no payload. Only for a datagram that has a key tag.
 Packet ClaimedPacket(ByteView datagram);
 
-// Drawn at random at each start. Each session has its own key, so no restart or restored disk reuses a nonce.
+// Each has its own key. It is drawn at random at each start, so no restart or restored disk reuses a nonce.
+// Its first bytes name the series of counters, and the rest are drawn again for each burst of packets.
 using SessionId = std::array<uint8_t, 12>;
+constexpr size_t kSeriesBytes = 4;
 
 // Uses the preferred key of the ring.
 class PacketSealer {
  public:
   PacketSealer(KeyRing link_keys, const SessionId& session);
 
+  // Moves to another key. A snapshot of memory that is resumed twice repeats no nonce under a key that it
+  // takes after that, if `fresh` then differs.
+  void Renew(uint64_t fresh);
   // Appends the datagram to `out`, and returns its size.
   size_t Seal(const Packet& packet, Bytes& out);
 
@@ -53,8 +58,9 @@ class PacketSealer {
   SessionId session_;
   uint64_t version_ = 0;  // Of the ring, when the next two were taken from it.
   KeyId key_tag_ = 0;
-  std::optional<Aead> aead_;
-  uint64_t counter_ = 0;  // Goes on across keys, so even one that comes back meets no nonce twice.
+  std::optional<Secret> link_key_;
+  std::optional<Aead> aead_;  // Unless the key or the session has just changed.
+  uint64_t counter_ = 0;      // Goes on across keys, so even one that comes back meets no nonce twice.
 };
 
 enum class Rejection { kMalformed, kOtherKey, kOtherVersion, kBadSeal, kReplayed };
@@ -78,13 +84,17 @@ class PacketOpener {
   uint64_t missed() const;
 
  private:
+  // One series of counters under one link key.
   struct Session {
     KeyId key_tag;
-    SessionId id;
+    SessionId id;  // The last that was heard, whose key this is.
     Aead aead;
     ReplayWindow window;
     uint64_t interruptions = 0;  // Its packets that came between another session's.
 
+    bool Numbers(KeyId tag, const SessionId& other) const {
+      return tag == key_tag && std::equal(id.begin(), id.begin() + kSeriesBytes, other.begin());
+    }
     // The gaps between stray packets of an old session are not loss.
     uint64_t missed() const { return 2 * interruptions > window.admitted() ? 0 : window.skipped(); }
   };

@@ -56,6 +56,20 @@ TEST_F(PacketTest, AKeyThatComesBackRepeatsNoNonce) {
   }
 }
 
+TEST_F(PacketTest, ReplaysAndLossAreCountedAcrossTheKeysOfOneSeries) {
+  std::vector<Bytes> sent;
+  for (uint64_t burst = 0; burst < 100; ++burst) {
+    sealer.Renew(burst);
+    sent.push_back(Sealed(sealer, packet));
+  }
+  for (size_t i = 0; i < sent.size(); i += 3) EXPECT_EQ(Verdict(sent[i]), std::nullopt);
+  EXPECT_EQ(opener.missed(), 66);
+  EXPECT_TRUE(opener.MayHaveOpened(sent[0]));
+  EXPECT_FALSE(opener.MayHaveOpened(sent[1]));
+  EXPECT_EQ(Verdict(sent[0]), Rejection::kReplayed);
+  EXPECT_EQ(Verdict(sent[1]), std::nullopt);
+}
+
 TEST_F(PacketTest, TrailingZerosDoNotTravelButComeBack) {
   ASSERT_TRUE(opener.Open(Sealed(sealer, packet)));
   Bytes padded{1, 2, 3};
