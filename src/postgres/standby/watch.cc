@@ -45,6 +45,7 @@ Watch::Watch(const StandbyConfig& config, const DataDirectory& directory, Postma
       audits_(storage.board(), wake),
       rebuilds_(audit_, storage.board(), wake),
       lock_room_(wake),
+      stranded_lock_(storage.board().loan, wake),
       lookout_(config.layout, directory.major_version(), feed, config.wal_ahead),
       stalls_(ConflictPatience(config.role)) {}
 
@@ -78,16 +79,18 @@ Result<std::unique_ptr<Watch>> Watch::Start(const StandbyConfig& config, const D
 // None may wait for what only the WAL that it holds can bring: see CatalogLocks. The room for locks is
 // counted as taken, so it comes last.
 std::vector<WalServer::Guard> Watch::Guards() {
-  return {{"a restartpoint, since the plant has copied or moved a database's files",
-           std::bind_front(&FileCopyGuard::MaySend, &file_copies_)},
-          {"readers' transactions to end",
-           [this](const Piece& piece) { return audits_.MaySend(piece, catalog_locks_.held()); }},
-          {"transactions that are older than a table or an index that the plant has rebuilt",
-           [this](const Piece& piece) { return !piece.rebuild || rebuilds_.MaySend(*piece.rebuild); }},
-          {"readers to be locked out before a change of roles",
-           [this](const Piece& piece) { return !piece.commit || gate_.MaySend(*piece.commit); }},
-          {"room for its locks",
-           [this](const Piece& piece) { return lock_room_.MaySend(piece, catalog_locks_.held()); }}};
+  return {
+      {"a restartpoint, since the plant has copied or moved a database's files",
+       std::bind_front(&FileCopyGuard::MaySend, &file_copies_)},
+      {"readers' transactions to end",
+       [this](const Piece& piece) { return audits_.MaySend(piece, catalog_locks_.held()); }},
+      {"readers to give back the plant's locks", std::bind_front(&StrandedLock::MaySend, &stranded_lock_)},
+      {"transactions that are older than a table or an index that the plant has rebuilt",
+       [this](const Piece& piece) { return !piece.rebuild || rebuilds_.MaySend(*piece.rebuild); }},
+      {"readers to be locked out before a change of roles",
+       [this](const Piece& piece) { return !piece.commit || gate_.MaySend(*piece.commit); }},
+      {"room for its locks",
+       [this](const Piece& piece) { return lock_room_.MaySend(piece, catalog_locks_.held()); }}};
 }
 
 Duration Watch::interval() const {
@@ -113,6 +116,8 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   if (!examined && Passes(SetbackIn(examined.error())) && catalog_locks_.held()) GiveWay(progress);
   if (audit_) deadlocks_.Tend(catalog_locks_.held(), /*answered=*/examined.has_value());
   failing_.Set(!examined, began);
+  stranded_lock_.Settle(/*may_recall=*/!audit_ || !admitted_ || audits_.drained() ||
+                        failing_.Over(kBeforeCure));
   // No revocation waits for whatever else has failed.
   if (!examined && SetbackIn(examined.error()) != Setback::kInTheWay && session_ && gate_.open()) {
     std::ignore = gate_.Tend(*session_, status_.replayed, !objection_ && !adopter_.objection() && !restart_,
@@ -252,11 +257,13 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   TRY(catalog_locks_.Tend(*session_, replayed));
   admitted_ |= orders.admit_at && (replayed >= *orders.admit_at || progress.IsOverAt(replayed));
   if (admitted_) TRY(rebuilds_.Tend(*session_, replayed));
-  audits_.WantDrained(after_audits_.has_value());
+  audits_.WantDrained(after_audits_.has_value() || stranded_lock_.recalling());
   if (audit_ && admitted_) TRY(audits_.Tend(*session_, replayed, feed_.end().lsn, sample.activity));
   if (!restart_ && audits_.drained()) restart_ = after_audits_;
-  TRY(stranded_lock_.Tend(*session_, sample.activity == StallDetector::Activity::kWaitingForWal &&
-                                         progress.awaited.empty() && !audits_.busy() && !rebuilds_.busy()));
+  const bool starved = sample.activity == StallDetector::Activity::kWaitingForWal &&
+                       progress.awaited.empty() && !audits_.busy() && !rebuilds_.busy();
+  TRY(stranded_lock_.Tend(*session_,
+                          {.replayed = replayed, .starved = starved, .behind_audit = audits_.wants_loan()}));
   paused_.Set(row[3] == "t");
   if (row[3] == "t") TRY(HandlePause());
 

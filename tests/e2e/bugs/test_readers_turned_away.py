@@ -43,7 +43,6 @@ def test_keeping_old_rows_spares_a_query_in_any_database(new_lab):
     promise(not why, f"the reader's transaction: {why}")
 
 
-@open_bug("replay and the audit wait for each other, and the audit is ended", race=True)
 def test_an_audit_that_began_under_a_lock_of_the_plants_is_not_ended(new_lab):
     lab = new_lab(FOR_READERS, mirrors=0, audit_mirrors=1)
     h, mirror = lab.historian, lab.historian.mirrors[0]

@@ -32,11 +32,14 @@ constexpr const char* kFirstTransaction = R"(
   ORDER BY 4, ($1 AND wait_event = 'ClientWrite') IS NOT TRUE, xact_start LIMIT 1)";
 
 // Only replay's locks on relations are in anybody's way, a login's too. It is no use to go on if replay would
-// next wait for a reader that is at work.
-constexpr const char* kQueueBehindReplay = R"(
-  WITH locks AS (SELECT * FROM pg_lock_status() WHERE NOT granted OR database = $1 AND relation = $2)
-  SELECT EXISTS (SELECT FROM locks WHERE NOT granted AND locktype = 'relation') AND NOT EXISTS (
-    SELECT FROM locks WHERE mode <> 'AccessExclusiveLock' AND pid NOT IN (SELECT pid FROM locks WHERE NOT granted)))";
+// next wait for a reader that is at work, and it would deadlock with one that waits. It can lend its locks
+// then, unless one on a catalog is needed.
+constexpr const char* kQueue = R"(
+  WITH locks AS (SELECT * FROM pg_lock_status() WHERE NOT granted OR database = $1 AND relation = $2),
+    holders AS (SELECT pid FROM locks WHERE granted AND mode <> 'AccessExclusiveLock')
+  SELECT min(relation) >= $3 AND EXISTS (SELECT FROM holders), count(*) > 0 AND NOT EXISTS (
+    SELECT FROM holders WHERE pid NOT IN (SELECT pid FROM locks WHERE NOT granted))
+  FROM locks WHERE NOT granted AND locktype = 'relation')";
 
 }  // namespace
 
@@ -84,11 +87,13 @@ Result<> AuditGuard::Tend(Connection& session, Lsn replayed, Lsn at_hand, Activi
 
   drained_ = rows.empty() && in_turn && turns_.locks_may_pass();
   Lsn cleared = 0;
+  queue_ = Queue::kNone;
   if (rows.empty()) {
     if (in_turn && turns_.locks_may_pass()) cleared = replayed + kClearedBytes;
     if (due && locking && turns_.finishing()) cleared = seen.held->after;
-  } else if (due && (!running || TRY(IsQueueBehindReplay(session, seen.held->relations)))) {
-    cleared = seen.held->after;
+  } else if (due && (!running || Now() >= next_look_at_queue_)) {
+    TRY(LookAtQueue(session, seen.held->relations));
+    if (running ? queue_ == Queue::kBehindReplay : !wants_loan()) cleared = seen.held->after;
   }
   shared_.With([&](Shared& shared) {
     shared.tended = Now();
@@ -98,7 +103,7 @@ Result<> AuditGuard::Tend(Connection& session, Lsn replayed, Lsn at_hand, Activi
   if (!in_turn && turns_.locks_may_pass()) wake_.Notify();
 
   if (still && waiting) TRY(WakeStoppedReaders(session));
-  held_up_.Set(still && running && (due || waiting));
+  held_up_.Set(still && running && (due || waiting || drain_));
   newcomers_wait_.Set(turns_.newcomers_wait());
   deadlocked_.Set(still && waiting && !rows.empty() && !running);
   warning_.reset();
@@ -136,12 +141,14 @@ Result<> AuditGuard::WakeStoppedReaders(Connection& session) {
   return {};
 }
 
-Result<bool> AuditGuard::IsQueueBehindReplay(Connection& session, const LockedRelations& next) {
-  if (Now() < next_look_at_queue_) return false;
-  const bool queue = TRY(session.QueryValue(kQueueBehindReplay, {std::to_string(next.first_database),
-                                                                 std::to_string(next.first)})) == "t";
-  if (!queue) next_look_at_queue_ = Now() + kQueueInterval;
-  return queue;
+Result<> AuditGuard::LookAtQueue(Connection& session, const LockedRelations& next) {
+  const Row row =
+      TRY(OnlyRow(TRY(session.Query(kQueue, {std::to_string(next.first_database), std::to_string(next.first),
+                                             std::to_string(kFirstUserOid)})),
+                  2));
+  queue_ = row[0] == "t" ? Queue::kBehindAudit : row[1] == "t" ? Queue::kBehindReplay : Queue::kNone;
+  if (queue_ != Queue::kBehindReplay) next_look_at_queue_ = Now() + kQueueInterval;
+  return {};
 }
 
 }  // namespace pgdiode

@@ -35,12 +35,16 @@ class AuditGuard {
   // Whether the last Tend() found no transaction open, and none can begin for a moment.
   bool drained() const { return drained_; }
 
+  // Whether somebody waits for a lock of replay's, and replay's next is on a table that a reader has.
+  bool wants_loan() const { return queue_ == Queue::kBehindAudit; }
+
   // Whether the next Tend() should come soon.
   bool busy() const { return turns_.newcomers_wait() || shared_.Get().held.has_value(); }
   // Names the transaction that has long kept replay waiting, if one has.
   const std::optional<std::string>& warning() const { return warning_; }
 
  private:
+  enum class Queue { kNone, kBehindReplay, kBehindAudit };
   struct Shared {
     std::optional<Instant> tended;  // Nothing is held before the first time.
     std::optional<WalFilter::Lock> held;
@@ -50,7 +54,7 @@ class AuditGuard {
   };
 
   Result<> WakeStoppedReaders(Connection& session);
-  Result<bool> IsQueueBehindReplay(Connection& session, const LockedRelations& next);
+  Result<> LookAtQueue(Connection& session, const LockedRelations& next);
 
   StandbyBoard& board_;
   Signal& wake_;
@@ -59,6 +63,7 @@ class AuditGuard {
   bool drain_ = false;
   bool drained_ = false;
   Lsn replayed_ = 0;
+  Queue queue_ = Queue::kNone;
   Instant next_look_at_queue_;
   Instant next_wake_;
   Spell held_up_;

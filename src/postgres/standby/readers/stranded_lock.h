@@ -2,19 +2,53 @@
 
 #include <optional>
 
+#include "base/thread.h"
 #include "postgres/client/connection.h"
+#include "postgres/standby/feed/wal_filter.h"
+#include "postgres/standby/process/preload/lock_loan.h"
 #include "postgres/standby/process/spell.h"
 
 namespace pgdiode {
 
-// Names a relation that replay has locked while no WAL comes. Only the plant's commit can release it.
+// Lets readers past the locks of a transaction on the plant whose commit does not come. Until that commit,
+// its tables' old files and definitions are whole. So replay lets go of the locks, and takes them again
+// before it is sent any more WAL. It keeps those on catalogs, whose files can change before the commit.
 class StrandedLock {
  public:
-  // Call often. `starved` is whether replay waits for WAL that the mirror does not have.
-  Result<> Tend(Connection& session, bool starved);
+  struct Sight {
+    Lsn replayed = 0;
+    bool starved = false;       // Replay waits for WAL that the mirror does not have.
+    bool behind_audit = false;  // Or for an audit, while somebody waits for replay's lock.
+  };
+
+  // Notifies `wake` when Tend() has work.
+  StrandedLock(LockLoan& loan, Signal& wake) : loan_(loan), wake_(wake) {}
+
+  // For WalServer. The only method that another thread may call.
+  bool MaySend(const WalFilter::Piece& piece);
+
+  // Call often.
+  Result<> Tend(Connection& session, const Sight& sight);
+  // Call often too, even while the standby gives no answers. `may_recall` is false while an audit could be in
+  // the way.
+  void Settle(bool may_recall);
+  // Whether WAL waits for the locks to come back.
+  bool recalling() const { return shared_.Get().wal_waits && loan_.state != LockLoan::State::kNone; }
+  // Names a relation that stays locked.
   const std::optional<std::string>& warning() const { return warning_; }
 
  private:
+  struct Shared {
+    Lsn sent = 0;
+    bool wal_waits = false;
+  };
+
+  Result<> Lend(Connection& session, Lsn replayed);
+
+  LockLoan& loan_;
+  Signal& wake_;
+  Guarded<Shared> shared_;
+  pid_t replay_ = 0;
   Spell starved_;
   Instant next_look_;
   std::optional<std::string> warning_;

@@ -13,6 +13,7 @@
 #include <cstdlib>
 #include <ctime>
 
+#include "lock_loan.h"
 #include "rebuild_list.h"
 
 namespace pgdiode {
@@ -57,6 +58,7 @@ struct StandbyBoard {
   std::atomic<int64_t> pins_counted_at;
 
   RebuildList rebuilds;
+  LockLoan loan;
 };
 
 // Waits while `word` is `value`, in any process, for less than a second.
