@@ -13,5 +13,6 @@ snapshot, which could not open the locked table anyway.
 and `REINDEX` of a BRIN index, may write no whole page, and then count too.
 
 **Not covered.** A plain `DETACH` or `ATTACH PARTITION`, and a swap of names that drops nothing, show at once to older snapshots, as on the plant. Their commits look like any `ALTER TABLE`'s.
+The first is shown by the case `detached`, which is expected to fail. No fix was tried.
 
 **Tests.** `test_reports_begun_in_a_migration.py`, `RebuildsTest.OnlyACommitThat...` and `RebuildGuardTest.OneThatBeganUnderTheLock...`.
