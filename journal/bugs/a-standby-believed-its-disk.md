@@ -22,4 +22,8 @@ The proof by the plant still takes only whole copies, but a lost write no longer
 
 **Tests.** `test_pg_reads.py`, `test_lost_writes.py` and `PageLedgerTest`. The tests of the proof can no longer have replay launder a lost write, so they forge a page with the right checksum and LSN.
 Once, each version's own regression scripts ran on the plant, with and without checksums, while the mirror was killed and a reader swept all relations through 16 MB of buffers. No read was refused in those six runs,
-nor in short first copies under churn on each version. Real power cuts, 100 first copies and the cost at peak have not been run.
+nor in short first copies under churn on each version.
+
+Later, 65 first copies broke no verdict: `scripts/chaos --first-copies 1 --copy-seconds 20 --wal-mb-s 15 --buffers-mb 32`, seeds 20001 to 20052 and 20061 to 20073, on 14, 15 and 18, half of them without checksums.
+Only the last 13 had their logs searched for refusals, and had none. Nor did 30 kills under churn after which half of the relations' blocks that had changed since the restartpoint were put back.
+Real power cuts, 100 first copies and the cost at peak have not been run.
