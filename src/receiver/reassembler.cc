@@ -24,8 +24,7 @@ Result<Reassembler> Reassembler::Open(Disk& disk, const Path& scratch, uint64_t 
 }
 
 Result<> Reassembler::OpenScratch(const SegmentId& id, Segment& segment) {
-  if (!segment.scratch)
-    segment.scratch = TRY(disk_->Open(directory_ / SegmentFileName(id), Disk::Mode::kWrite));
+  if (!segment.scratch) segment.scratch = TRY(OpenToWrite(*disk_, directory_ / SegmentFileName(id)));
   return {};
 }
 

@@ -32,7 +32,7 @@ Path Unblender::PathOf(const SymbolRange& name) const {
 Result<std::shared_ptr<File>> Unblender::Scratch(const SymbolRange& name) {
   if (const auto open = open_files_.find(name); open != open_files_.end()) return open->second;
   if (open_files_.size() >= kMaxOpenFiles) open_files_.clear();
-  auto file = TRY(disk_->Open(PathOf(name), Disk::Mode::kWrite));
+  auto file = TRY(OpenToWrite(*disk_, PathOf(name)));
   return open_files_[name] = std::move(file);
 }
 

@@ -41,6 +41,14 @@ std::optional<SegmentId> ParseSegmentFileName(const std::string& name) {
   return SegmentFileName(id) == name ? std::optional(id) : std::nullopt;
 }
 
+Result<std::shared_ptr<File>> OpenToWrite(Disk& disk, const Path& path) {
+  auto file = disk.Open(path, Disk::Mode::kWrite);
+  const Path folder = path.parent_path();
+  if (file || disk.Exists(folder) || !disk.Exists(folder.parent_path())) return file;
+  TRY(disk.MakeDirectories(folder));
+  return disk.Open(path, Disk::Mode::kWrite);
+}
+
 Result<std::optional<SegmentIndex>> ReadSegmentIndex(File& file, const Path& path) {
   Bytes header(kSegmentHeaderSize);
   if (!file.Read(0, header)) return std::nullopt;

@@ -18,6 +18,10 @@ inline uint64_t SymbolOffset(uint32_t symbol, uint32_t symbol_size) {
   return kSegmentHeaderSize + uint64_t{symbol} * symbol_size;
 }
 
+// Makes the file's folder again if somebody has removed it. But not the one above, which may be a disk that
+// is no longer mounted.
+Result<std::shared_ptr<File>> OpenToWrite(Disk& disk, const Path& path);
+
 // Nothing if the header is missing or damaged.
 Result<std::optional<SegmentIndex>> ReadSegmentIndex(File& file, const Path& path);
 Result<> WriteSegmentIndex(File& file, const SegmentIndex& index);

@@ -63,6 +63,27 @@ Intervals HeldLog(const std::vector<RunSummary>& runs, uint64_t system_id) {
   return held;
 }
 
+// Keeps the writing and the removal of one segment's file apart, so that the file and what is known of it
+// change together. Other segments do not wait. It takes the lock at both ends.
+class Spool::Turn {
+ public:
+  Turn(Spool& spool, const SegmentId& id) : spool_(spool), id_(id) {
+    std::unique_lock lock(spool_.mutex_);
+    spool_.turn_ended_.wait(lock, [&] { return spool_.busy_.insert(id_).second; });
+  }
+  Turn(const Turn&) = delete;
+  Turn& operator=(const Turn&) = delete;
+  ~Turn() {
+    const std::lock_guard lock(spool_.mutex_);
+    spool_.busy_.erase(id_);
+    spool_.turn_ended_.notify_all();
+  }
+
+ private:
+  Spool& spool_;
+  const SegmentId id_;
+};
+
 Result<std::unique_ptr<Spool>> Spool::Open(Disk& disk, const Path& directory, const Verifier& verifier) {
   TRY(disk.MakeDirectories(directory));
   std::unique_ptr<Spool> spool(new Spool(disk, directory, verifier));
@@ -163,23 +184,22 @@ Result<> Spool::PutLoose(const SymbolRange& range, ByteView symbols) {
 
 Result<> Spool::Write(const SymbolRange& range, ByteView bytes, const FrameHeader* header) {
   const SegmentId& id = range.segment;
+  const Turn turn(*this, id);
   std::unique_lock lock(mutex_);
   if (const Segment* segment = Find(id); segment && !header && !segment->index.stretches.empty()) {
     // Loose symbols are unsigned, so they must never land on a frame.
     const SegmentIndex& index = segment->index;
     if (index.symbol_size != range.symbol_size || index.Overlaps(range.first, range.end())) return {};
   }
-  const bool existed = Find(id) != nullptr;
   const uint64_t failed_syncs = failed_syncs_;
   const auto open = unsynced_.find(id);
   std::shared_ptr<File> file = open == unsynced_.end() ? nullptr : open->second.file;
   lock.unlock();
 
-  if (!file) file = TRY(disk_.Open(PathOf(id), Disk::Mode::kWrite));
+  if (!file) file = TRY(OpenToWrite(disk_, PathOf(id)));
   auto written = file->Write(SymbolOffset(range.first, range.symbol_size), bytes);
 
   lock.lock();
-  if (existed && !Find(id)) return written;  // It was dropped meanwhile.
   Touch(id);
   unsynced_[id].file = file;
   Grow(id, SymbolOffset(range.first, range.symbol_size), SymbolOffset(range.end(), range.symbol_size));
@@ -219,8 +239,12 @@ Result<> Spool::Sync() {
 // The index is written after the frames that it lists are durable. It need not be durable itself, but for
 // its stamps, which no scan could find again.
 Result<> Spool::SyncSegment(const SegmentId& id, const Unsynced& unsynced, const SegmentIndex& index) {
-  if (!unsynced.file && !disk_.Exists(PathOf(id))) return {};
-  const auto file = unsynced.file ? unsynced.file : TRY(disk_.Open(PathOf(id), Disk::Mode::kWrite));
+  std::shared_ptr<File> file = unsynced.file;
+  if (!file) {
+    const Turn turn(*this, id);
+    if (!disk_.Exists(PathOf(id))) return {};
+    file = TRY(disk_.Open(PathOf(id), Disk::Mode::kWrite));
+  }
   for (const SymbolRange& place : unsynced.found) {
     if (index.Holds(place.first, place.end())) TRY(WriteAgain(*file, place, PathOf(id)));
   }
@@ -413,6 +437,7 @@ void Spool::Stamp(const SegmentId& id, const Stamps& stamps) {
 }
 
 Result<> Spool::Drop(const SegmentId& id) {
+  const Turn turn(*this, id);
   {
     const std::lock_guard lock(mutex_);
     const Segment* segment = Find(id);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <map>
 #include <mutex>
 #include <set>
@@ -113,6 +114,8 @@ class Spool {
     std::vector<SymbolRange> found;  // Frames that another process wrote, and may not have synced.
   };
 
+  class Turn;
+
   Spool(Disk& disk, Path directory, Verifier verifier)
       : disk_(disk), directory_(std::move(directory)), verifier_(std::move(verifier)) {}
 
@@ -140,6 +143,8 @@ class Spool {
   mutable std::mutex mutex_;
   std::map<RunId, Run> runs_;
   std::map<SegmentId, Unsynced> unsynced_;
+  std::set<SegmentId> busy_;  // Those at which a thread has its Turn.
+  std::condition_variable turn_ended_;
   bool directory_changed_ = true;
   uint64_t failed_syncs_ = 0;
   SegmentId scrubbed_;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
+
 #include "base/thread.h"
 #include "link/spool/state_file.h"
 #include "tests/fakes/memory_disk.h"
@@ -51,6 +53,38 @@ TEST_F(SpoolTest, ClosingAHoleJoinsWhatLiesBeyondIt) {
   EXPECT_EQ(ReachFrom(spool->Held(1), 0), frames[0].header().end);
   Put({1, 1});
   EXPECT_EQ(ReachFrom(spool->Held(1), 0), frames[3].header().end);
+}
+
+struct DiskThatIsSlowToRemove final : Disk {
+  Result<std::shared_ptr<File>> Open(const Path& path, Mode mode) override { return disk.Open(path, mode); }
+  bool Exists(const Path& path) override { return disk.Exists(path); }
+  Result<std::vector<std::string>> List(const Path& path) override { return disk.List(path); }
+  Result<> MakeDirectories(const Path& path) override { return disk.MakeDirectories(path); }
+  Result<> Rename(const Path& from, const Path& to) override { return disk.Rename(from, to); }
+  Result<> SyncDirectory(const Path& path) override { return disk.SyncDirectory(path); }
+  Result<> Remove(const Path& path) override {
+    meanwhile();
+    return disk.Remove(path);
+  }
+
+  MemoryDisk disk;
+  std::function<void()> meanwhile;
+};
+
+TEST_F(SpoolTest, AFrameThatIsStoredWhileItsSegmentIsDroppedIsKept) {
+  DiskThatIsSlowToRemove slow;
+  spool = Spool::Open(slow, "/spool", PlantVerifier()).value();
+  std::future<void> stored;
+  slow.meanwhile = [&] {
+    stored = std::async(std::launch::async, [&] { Put({1}); });
+    stored.wait_for(200ms);
+  };
+  Put({0});
+  EXPECT_TRUE(spool->Drop(id));
+  stored.get();
+  EXPECT_THAT(Readable(), ElementsAre(1));
+  EXPECT_EQ(spool->damage(), 0U);
+  spool.reset();
 }
 
 TEST_F(SpoolTest, FramesFoundAfterAKillAreMadeDurableByTheNextSync) {
