@@ -13,7 +13,6 @@ constexpr const char* kLedgerName = "ledger";
 constexpr const char* kSentFilesName = "sent-files";
 // Last repairs begin this much of the link's time before eviction, so that new frames rarely wait for them.
 constexpr double kLastRepairSeconds = 4;
-constexpr Duration kDiskPatience = 5s;
 
 SessionId DrawSession(const std::function<uint64_t()>& random) {
   Bytes bytes;
@@ -213,7 +212,7 @@ void Sender::Announce(Beacon beacon, Instant now, const BootInfo& boot) {
 }
 
 void Sender::Maintain(Instant now) {
-  maintaining_since_ = now;
+  disk_watch_.Begin(now);
   troubles_.Note("old copies", DropOldCopies());
   maintained_at_ = now;
   board_.With([&](const Board& board) {
@@ -239,13 +238,7 @@ void Sender::Maintain(Instant now) {
     spool_->ScrubNext();
     scrub_at_ = now + Spool::kScrubInterval;
   }
-  maintaining_since_ = Instant::max();
-}
-
-Result<> Sender::DiskAnswers(Instant now) const {
-  if (now - kDiskPatience < maintaining_since_.load()) return {};
-  return Fail(fmt::format("the sender's disk has not answered for over {} s", kDiskPatience / 1s),
-              "check that disk");
+  disk_watch_.End();
 }
 
 void Sender::NoteError(const std::string& subject, const Error& error) {

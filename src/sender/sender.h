@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/disk_watch.h"
 #include "base/troubles.h"
 #include "link/clocks/this_boot.h"
 #include "link/spool/space_limit.h"
@@ -56,8 +57,8 @@ class Sender {
 
   // Makes the spool and the ledger durable, and holds the quota. It waits for the disk.
   void Maintain(Instant now);
-  // Fails while a call of Maintain() has lasted for seconds. A call that never returns gives no error itself.
-  Result<> DiskAnswers(Instant now) const;
+  // Fails while a call of Maintain() has lasted for seconds.
+  Result<> DiskAnswers(Instant now) const { return disk_watch_.Answers("sender", now); }
   // Reports an error of the shippers. If the disk is full, old segments give way to new ones.
   void NoteError(const std::string& subject, const Error& error);
 
@@ -95,7 +96,7 @@ class Sender {
   PlantLoad load_;
   std::atomic<bool> plant_busy_ = false;
   std::atomic<Instant> maintained_at_;
-  std::atomic<Instant> maintaining_since_ = Instant::max();
+  DiskWatch disk_watch_;
   Instant scrub_at_;
 };
 

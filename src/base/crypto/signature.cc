@@ -93,7 +93,9 @@ Verifier::Verdict Verifier::Judge(std::string_view purpose, ByteView signed_byte
                                           key->key.data()) != 0) {
     return Verdict::kForged;
   }
-  return key->revoked_at && (!extent || *extent > *key->revoked_at) ? Verdict::kRevoked : Verdict::kGood;
+  if (!key->revoked_at || (extent && *extent <= *key->revoked_at)) return Verdict::kGood;
+  if (extent) shared_->stranger.Set(key->id);
+  return Verdict::kRevoked;
 }
 
 Signer::Key Signer::Load(const Secret& secret, const std::vector<Verifier::Key>& others) {

@@ -52,7 +52,7 @@ class Verifier {
   const std::string& historian() const { return historian_; }
   std::optional<Key> Find(KeyId id) const;
 
-  // The last key that it was asked about and lacks, since the previous call.
+  // The last key that it lacked, or whose frame came too late for its revocation, since the previous call.
   std::optional<KeyId> TakeStranger() const;
 
   void Replace(const Verifier& other) const;

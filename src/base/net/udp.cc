@@ -176,7 +176,7 @@ Result<> UdpInlet::Suffices(size_t buffer_bytes) {
               fmt::format("sysctl net.core.rmem_max={}", kWantedBuffer / 2));
 }
 
-Result<UdpInlet> UdpInlet::Open(const Endpoint& listen) {
+Result<UdpInlet> UdpInlet::Open(const Endpoint& listen, bool may_be_absent) {
   const Address address = TRY(Address::Resolve(listen));
   Fd fd = TRY(address.OpenSocket(SOCK_DGRAM));
   constexpr int kAsked = kWantedBuffer / 2;  // The kernel doubles it.
@@ -192,6 +192,7 @@ Result<UdpInlet> UdpInlet::Open(const Endpoint& listen) {
                        "add a route for the group to the fibre's interface");
     }
   }
+  if (may_be_absent) SetOption(fd, IPPROTO_IP, IP_FREEBIND, 1);  // It holds for IPv6 too.
   TRY(Bind(fd, address, listen));
   return UdpInlet(std::move(fd));
 }

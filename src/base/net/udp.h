@@ -46,8 +46,9 @@ class UdpInlet {
   // Fails, with the cure, if a socket buffer of this size is too small for a fast link.
   static Result<> Suffices(size_t buffer_bytes);
 
-  // Joins the group, if the address is a multicast one. Port 0 takes any free port.
-  static Result<UdpInlet> Open(const Endpoint& listen);
+  // Joins the group, if the address is a multicast one. Port 0 takes any free port. With `may_be_absent`, an
+  // address that this machine lacks is listened on from when it appears.
+  static Result<UdpInlet> Open(const Endpoint& listen, bool may_be_absent = false);
 
   void Wait(std::chrono::milliseconds patience) const;
   // Hands over some of the waiting datagrams, one by one, and returns whether that was all of them.

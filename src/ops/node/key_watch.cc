@@ -117,7 +117,16 @@ void KeyWatch::Poll(Instant now, const std::function<void()>& changed) {
     const Result<> reloaded = Reload(changed);
     troubles_.Set("key file", reloaded ? "" : "the keys in use stay, since " + reloaded.error().Text());
     const Verifier& verifier = config_.keys.verifier;
-    if (const auto stranger = verifier.TakeStranger(); stranger && !verifier.Find(*stranger)) {
+    const auto stranger = verifier.TakeStranger();
+    const auto known = stranger ? verifier.Find(*stranger) : std::nullopt;
+    if (known && known->revoked_at) {
+      stranger_until_ = now + kStrangerMemory;
+      troubles_.Set(
+          "keys", fmt::format("frames have come that key {} signed after it was revoked, and no repair can "
+                              "make them count. Hint: if a mirror waits for them, bring that WAL across with "
+                              "`pgdiode export --wal-dir`, or reseed it from a newer base copy",
+                              FormatKeyId(*stranger)));
+    } else if (stranger && !known) {
       stranger_until_ = now + kStrangerMemory;
       troubles_.Set("keys",
                     fmt::format("something signed by key {} has come, which {} lacks. Hint: if the plant "

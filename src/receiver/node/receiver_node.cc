@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/disk_watch.h"
 #include "link/channel/client.h"
 #include "link/channel/server.h"
 #include "receiver/hole_watch.h"
@@ -34,12 +35,15 @@ class ReceiverNode final : public Node {
       threads_.Start("peer", [this, peer](const std::stop_token& stop) { FollowPeer(peer, stop); });
     }
     threads_.Every("disk", Receiver::kTick, [this] {
+      disk_watch_.Begin(Now());
       receiver_->Maintain(Now());
       gathered_bytes_ = receiver_->ScratchBytes();  // It can wait for the disk, which Status() must not.
+      disk_watch_.End();
     });
     threads_.Every("health", Receiver::kTick, [this] {
       const Health health = Assess();
       health_log_.Note(health);
+      receiver_->troubles().Note("data_dir", disk_watch_.Answers("receiver", Now()));
       receiver_->troubles().Set("fibre", fibres_.Trouble(Now()));
       NoteDecisions();
       const auto heard = receiver_->beacon();
@@ -121,6 +125,9 @@ class ReceiverNode final : public Node {
         stale->reason +=
             ". Packets have come in a format that this release cannot read. Hint: upgrade the receivers";
       }
+      // Beacons wait in line behind the frames that it cannot store.
+      if (const auto disk = disk_watch_.Answers("receiver", now); !disk && stale->cause == "silence")
+        stale->reason = disk.error().Text();
       return *stale;
     }
     other_keys_when_heard_ = fibres_.Counted().other_key;
@@ -239,6 +246,7 @@ class ReceiverNode final : public Node {
   Guarded<HoleWatch> holes_;
   std::atomic<uint64_t> gathered_bytes_ = 0;
   std::atomic<uint64_t> other_keys_when_heard_ = 0;
+  DiskWatch disk_watch_;
   HealthLog health_log_;
   std::unique_ptr<ChannelServer> server_;
   Threads threads_;
@@ -250,9 +258,12 @@ class ReceiverHost {
   Result<std::unique_ptr<Node>> Start(const ReceiverConfig& config) {
     // The socket comes first, so that what arrives while the spool is being read is kept.
     std::vector<Fibres::Inlet> inlets;
+    // A port that has failed takes its address with it, and either fibre does alone.
+    const bool one_is_there =
+        config.link && config.link2 && (IntakeAt(*config.link, false) || IntakeAt(*config.link2, false));
     for (const std::optional<Endpoint>& listen : {config.link, config.link2}) {
       if (!listen) continue;
-      Intake& intake = *TRY(IntakeAt(*listen));
+      Intake& intake = *TRY(IntakeAt(*listen, one_is_there));
       inlets.push_back({*listen, std::make_unique<Intake::Queue>(intake, config.keys.link->tags())});
     }
     auto receiver =
@@ -263,10 +274,10 @@ class ReceiverHost {
   }
 
  private:
-  Result<Intake*> IntakeAt(const Endpoint& listen) {
+  Result<Intake*> IntakeAt(const Endpoint& listen, bool may_be_absent) {
     const std::lock_guard lock(mutex_);
     if (const auto found = intakes_.find(listen.Text()); found != intakes_.end()) return &found->second;
-    UdpInlet inlet = TRY(UdpInlet::Open(listen));
+    UdpInlet inlet = TRY(UdpInlet::Open(listen, may_be_absent));
     if (const auto ample = UdpInlet::Suffices(inlet.buffer_bytes()); !ample)
       spdlog::warn("{}", ample.error().Text());
     return &intakes_.try_emplace(listen.Text(), std::move(inlet)).first->second;

@@ -3,10 +3,9 @@
 from isolation import run
 from small_labs import FOR_PLANT, bring_up
 from steps import brief, follows
-from verdict import open_bug, promise
+from verdict import promise
 
 
-@open_bug("it exits, since it cannot bind that address")
 def test_a_receiver_starts_though_the_port_of_its_second_fibre_has_failed(own_network, new_lab):
     """A dead network card takes its address with it."""
     run("sh", "-ec", "ip link add eth2 type veth peer name far2; ip address add 10.9.2.2/24 dev eth2")

@@ -8,14 +8,12 @@ from small_labs import FOR_COMMANDS, bring_up
 from steps import brief, shows, within
 from story import LOSSLESS, commit, wait_for_row, wait_until_sent
 from test_keys import Keeper
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab.disk import BadDisk, Snapshot
 
 
-@pytest.mark.parametrize(
-    "backup", ["disk", pytest.param("disk and key", marks=open_bug("it is said to be in repair, for days"))]
-)
+@pytest.mark.parametrize("backup", ["disk", "disk and key"])
 def test_wal_under_a_revoked_key_is_not_called_a_hole_in_repair(new_lab, backup):
     """The sender's machine is restored from before a rotation, and is then given its latest key file."""
     lab = new_lab(FOR_COMMANDS, diode_args=LOSSLESS)
@@ -54,7 +52,6 @@ def test_wal_under_a_revoked_key_is_not_called_a_hole_in_repair(new_lab, backup)
     promise(within(20, told), f"the mirror says {brief(mirror)}, and the receiver {brief(receiver)}")
 
 
-@open_bug("it blames the fibre or the sender, and has no trouble")
 def test_a_receiver_whose_disk_hangs_does_not_blame_the_plant(new_lab):
     lab = new_lab(FOR_COMMANDS, receivers=2)
     h = lab.historian
@@ -68,9 +65,7 @@ def test_a_receiver_whose_disk_hangs_does_not_blame_the_plant(new_lab):
     promise(named, seen)
 
 
-@pytest.mark.parametrize(
-    "removed", ["files", pytest.param("folder", marks=open_bug("only a start makes it"))]
-)
+@pytest.mark.parametrize("removed", ["files", "folder"])
 @pytest.mark.parametrize("role", ["sender", "receiver"])
 def test_a_node_goes_on_when_its_spool_is_removed(new_lab, role, removed):
     """As when somebody makes room on its disk."""
