@@ -1,0 +1,21 @@
+# A small receiver never keeps the repair that its mirror needs first
+
+**Found by** a model-run test: a cut of 30 MB under a load of 3 MB/s, at a receiver of 48 MB. The mirror stayed `repairing` for 70 s and then halted on a gap.
+
+**Cause.** Visits of several segments, and blends that it cannot use, take three quarters of the quota. A solve counts both its symbols and its frames.
+To make that room, the receiver drops the very segment that is being solved or has just been.
+
+**Tried**, each step on top of the last:
+
+| Step | Outcome |
+|---|---|
+| Before needed WAL goes, give up all blends, decoded symbols, and symbols for later segments. Make room for a solve's frames after it has decoded | The mirror advanced, but halted after 10 s. With less scratch the spool passed 7/8 of its room, where needed WAL goes from its oldest end and gets a floor |
+| While the lowest needed position is in a hole, drop the newest WAL instead | Healed in two runs of three. In the third, a segment that the mirror seemed to have read still counted as needed. It also broke the order of eviction in an import, which needed an exception |
+| Never give up the symbols of a run's first open segment, and take a waiting mirror's position from its request | One run of two healed. The other was advancing, but still about 30 s behind, when it was stopped |
+
+**Why none was kept.** The room is under three segments, of which one is arriving and one is scratch. What is dropped comes back only by a visit at twice its age, and visits have 3% of the link.
+So a mirror that misses one round falls further behind. The new order would also let a hole push out the newest WAL at any full receiver, and the simulator had not judged that.
+
+**Test.** `test_a_cut_heals_at_a_receiver_that_is_smaller_than_the_sender`.
+
+Open.
