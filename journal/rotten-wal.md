@@ -20,7 +20,7 @@ On one 16 MB segment of 229,324 small inserts, the best of 30 scans took 0.32 s 
 ## What the first idea missed
 
 - **Long records.** The cutter signed a record's first pages before it had seen the last. It now holds an unfinished record back, up to 32 MB.
-  The rest of a longer one is [read twice](bugs/rot-in-a-long-record-was-signed.md).
+  Of a longer one only the end is withheld, so no mirror replays it, but sound WAL then counts as a fork.
 - **No CRC covers page headers or padding.** Rot there would harm no replay, or only stop it. But it changes the digest, and the live run then looks like a fork.
   So magic, flags, timeline and unused bytes are checked too. One flag, which says whether a backup was running, can be anything.
 - **The tail after a segment switch** is most of an idle plant's archive. It should be zeros, but a crash can leave a recycled file's pages there, and

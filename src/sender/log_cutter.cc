@@ -37,7 +37,8 @@ Result<> LogCutter::Add(Timeline timeline, ByteView wal, const RecordScanner::On
   // The records that were complete before invalid WAL can still be cut.
   if (!fed) {
     wal = wal.first(std::max(record_end(), at) - at);
-    fed.error() = Rotten(fed.error(), received());
+    fed.error().hint = fmt::format("nothing from there on was signed. Put a sound copy of {} in its place",
+                                   layout_.FileName(timeline, received() - 1));
   }
   const size_t unshipped = std::min<uint64_t>(wal.size(), ship_from_ - std::min(ship_from_, at));
   hasher_.Add(wal.first(unshipped));
@@ -49,26 +50,6 @@ Result<> LogCutter::Add(Timeline timeline, ByteView wal, const RecordScanner::On
   }
   ByteWriter(pending_).Raw(wal.subspan(unshipped));
   return fed;
-}
-
-Result<> LogCutter::AddProven(Timeline timeline, ByteView wal, const RecordScanner::OnRecord& on_record) {
-  if (!scout_ && record_end() >= std::max(ship_from_, proven_to_) &&
-      received() + wal.size() > record_end() + kMaxHeldBytes)
-    scout_ = scanner_;
-  if (!scout_) return Add(timeline, wal, on_record);
-  const auto fed = scout_->Feed(wal);
-  // Damage beyond the record is left for Add() to meet.
-  if (scout_->record_end() > record_end()) {
-    proven_to_ = std::exchange(scout_, std::nullopt)->record_end();
-    return {};
-  }
-  return fed ? fed : Fail(Rotten(fed.error(), wanted()));
-}
-
-Error LogCutter::Rotten(Error error, Lsn at) const {
-  error.hint = fmt::format("nothing from there on was signed. Put a sound copy of {} in its place",
-                           layout_.FileName(timeline_, at - 1));
-  return error;
 }
 
 Lsn LogCutter::CuttableEnd() const {

@@ -28,11 +28,6 @@ class LogCutter {
   // All WAL of one timeline must be cut before any of the next is added.
   Result<> Add(Timeline timeline, ByteView wal, const RecordScanner::OnRecord& on_record = {});
 
-  // The same for a caller that can read WAL twice, from wanted(). The rest of a record that is too long to
-  // hold is then proven first, so none of it is signed if it is rotten. After that, wanted() goes back.
-  Result<> AddProven(Timeline timeline, ByteView wal, const RecordScanner::OnRecord& on_record);
-  Lsn wanted() const { return scout_ ? scout_->position() : received(); }
-
   // Whether there is WAL that Cut() could take, and whether there is a whole frame's worth.
   bool Ready() const { return scanner_.record_end() > start(); }
   bool Full(const RunWriter& writer) const { return !ahead_.empty() || FullFrom(start(), writer); }
@@ -67,7 +62,6 @@ class LogCutter {
   ByteView Content(Lsn from, Lsn to) const {
     return ByteView(pending_).subspan(taken_ + from - start(), to - from);
   }
-  Error Rotten(Error error, Lsn at) const;
   Lsn CuttableEnd() const;
   bool FullFrom(Lsn from, const RunWriter& writer) const;
   Lsn ChooseEnd(Lsn from, size_t target) const;
@@ -78,8 +72,6 @@ class LogCutter {
   Lsn ship_from_;
   Timeline timeline_ = 0;
   RecordScanner scanner_;
-  std::optional<RecordScanner> scout_;  // Ahead of it, in a long record.
-  Lsn proven_to_ = 0;
   LogHasher hasher_;
   Bytes pending_;
   size_t taken_ = 0;             // Of `pending_`.

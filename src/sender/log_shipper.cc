@@ -205,7 +205,7 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
 // A segment in which timelines part is only sure to be there in the newest one's file, which begins with a
 // copy of the others. Nor can the server be left to end a timeline: a later restore may have left it earlier.
 Result<> LogShipper::Stream(LogSource& source) {
-  const Lsn from = cutter_->wanted();
+  const Lsn from = cutter_->received();
   const Lsn segment = layout_.SegmentStart(from);
   const TimelineSpan span = SpanHolding(spans_, segment + layout_.segment_bytes - 1);
   stream_end_ = layout_.SegmentStart(span.end);
@@ -267,8 +267,8 @@ Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant n
 }
 
 Result<> LogShipper::TakeWal(LogSource& source, const StreamEvent& event, Instant now, WallTime wall) {
-  for (Lsn from = cutter_->wanted(); from < std::min(event.start + event.bytes.size(), stream_end_);
-       from = cutter_->wanted()) {
+  for (Lsn from = cutter_->received(); from < std::min(event.start + event.bytes.size(), stream_end_);
+       from = cutter_->received()) {
     const TimelineSpan span = SpanHolding(spans_, from);
     if (span.timeline != timeline_) {
       if (leftovers_ && checks_.empty()) TRY(Reissue(source, event.server_end, now, wall));
@@ -280,19 +280,16 @@ Result<> LogShipper::TakeWal(LogSource& source, const StreamEvent& event, Instan
     }
     const ByteView rest = event.bytes.subspan(from - event.start);
     const ByteView wal = rest.first(std::min<uint64_t>(rest.size(), std::min(span.end, stream_end_) - from));
-    // Of a long record, it may have seen this already.
-    if (!checks_.empty())
-      TRY(Check(wal.subspan(std::min<uint64_t>(checker_->position() - from, wal.size())), wall));
-    Result<> added = cutter_->AddProven(timeline_, wal, [&](const WalRecord& record) {
+    TRY(Check(wal, wall));
+    Result<> added = cutter_->Add(timeline_, wal, [&](const WalRecord& record) {
       yard_.NoteRecord(record, RedoPoint(layout_, record, from, wal));
       if (const auto database = ChangedDatabase(layout_, record, from, wal))
         yard_.board.With([&](Board& board) { board.changed_databases.insert(*database); });
     });
     if (!added) return Fail(Error{added.error().message, added.error().hint, kWalDamaged});
-    if (cutter_->wanted() <= from) return Stream(source);
   }
   gather_until_ = cutter_->received() < event.server_end ? now + kLongestPause : now;
-  return cutter_->wanted() == stream_end_ ? Stream(source) : Result<>();
+  return cutter_->received() == stream_end_ ? Stream(source) : Result<>();
 }
 
 // A spare that comes to work goes on over the same connection, in a new run.

@@ -4,15 +4,12 @@ import signal
 
 from small_labs import FOR_PLANT, bring_up
 from steps import brief, follows, within
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 from lab.plant import PATIENCE, Spare, walsender
 
-_TWICE = "the sender reads it twice, and a server that is shutting down begins no new stream"
 
-
-@open_bug(_TWICE, race=True)
 def test_a_switchover_of_a_plant_that_archives_leaves_no_gap(new_lab, segment_mb=64):
     """It switches segments as it shuts down, and the padding is longer than the sender holds of a record."""
     settings = {"archive_mode": "on", "archive_command": "true", "min_wal_size": "128MB"}
@@ -41,7 +38,6 @@ def test_a_switchover_of_a_plant_that_archives_leaves_no_gap(new_lab, segment_mb
     promise(not broke and follows(h, PATIENCE), f"{broke}: {brief(h.mirrors[0])}")
 
 
-@open_bug(_TWICE, race=True)
 def test_the_last_commit_before_a_shutdown_is_shown_while_the_plant_is_down(new_lab, record_mb=48):
     """Its transaction wrote 48 MB, which is still on its way to the sender as the shutdown begins."""
     lab = new_lab(FOR_PLANT, primary_settings={"max_wal_size": "1GB"})
