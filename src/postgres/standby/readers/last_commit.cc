@@ -38,6 +38,7 @@ Result<std::optional<WallTime>> LastCommit::Note(std::optional<WallTime> time, L
     if (!time) mark_.reset();
   }
   if (time && (!mark_ || mark_->time != *time || mark_->replayed != replayed)) {
+    if (mark_ && mark_->time != *time && !unsaved_since_) std::ignore = directory_.WriteNote(kFile, "");
     mark_ = {replayed, *time};
     unsaved_since_ = Now();
   }
