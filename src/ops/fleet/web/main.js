@@ -79,12 +79,13 @@ function draw() {
       ? detail(present(latest.chosen), $("#span").selectedOptions[0].text)
       : overview(historians.filter(matches));
   } finally {
-    const focused = document.activeElement.closest("main a")?.href;
+    const focused = document.activeElement.matches("main a") && document.activeElement.href;
     patch($("main"), view); // Whatever went wrong, the last figures must not stay up.
     // The list sorts itself, so the link that has the focus may now be another historian's.
     if (focused && document.activeElement.href !== focused) {
       document.activeElement.blur();
-      [...$("main").querySelectorAll("a")].find((link) => link.href === focused)?.focus({ preventScroll: true });
+      const same = [...$("main").querySelectorAll("a")].find((link) => link.href === focused);
+      if (same) same.focus({ preventScroll: true });
     }
   }
 }
