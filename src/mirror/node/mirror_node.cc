@@ -129,7 +129,8 @@ class MirrorNode final : public Node {
       if (!data_from && tip.record_end != 0 && report->standby.replayed >= tip.record_end)
         data_from = tip.time;
       status["data_from_ms"] = data_from ? Json(data_from->time_since_epoch() / 1ms) : Json();
-      status["clock_repeats"] = data_from && clock_repeats_.Note(*data_from);
+      const auto quiet = data_from ? clock_repeats_.Note(*data_from, now) : std::nullopt;
+      status["clock_back_quiet_seconds"] = quiet ? Json(Seconds(*quiet)) : Json();
       status["lag_seconds"] = report->current ? Json(Seconds(now - report->current->at)) : Json();
       status["current_as_of"] = report->current ? Json(FormatTime(report->current->plant_time)) : Json();
       status["warnings"] = report->standby.warnings;

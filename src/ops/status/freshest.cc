@@ -45,15 +45,17 @@ const FreshnessMark& Freshest(const std::vector<FreshnessMark>& marks) {
 
 }  // namespace
 
-bool ClockRepeats::Note(WallTime commit) {
+std::optional<Duration> ClockRepeats::Note(WallTime commit, Instant now) {
+  if (commit != last_.first) last_ = {commit, now};
   if (commit + kAsFresh < latest_) repeats_until_ = latest_ + kAsFresh;
   latest_ = std::max(latest_, commit);
-  return commit <= repeats_until_;
+  return commit <= repeats_until_ ? std::optional(now - last_.second) : std::nullopt;
 }
 
 FreshnessMark FreshnessMark::Of(const Json& status) {
-  const double time = IsTrueAt(status, "clock_repeats") ? 0 : NumberAt(status, "data_from_ms").value_or(0);
-  const std::optional<double> lag = NumberAt(status, "lag_seconds");
+  const std::optional<double> quiet = NumberAt(status, "clock_back_quiet_seconds");
+  const double time = quiet ? 0 : NumberAt(status, "data_from_ms").value_or(0);
+  const std::optional<double> lag = quiet ? quiet : NumberAt(status, "lag_seconds");
   return {Crc32c(AsBytes(TextAt(status, "historian"))), ParseLsn(TextAt(status, "replayed_lsn")).value_or(0),
           static_cast<int64_t>(std::max(0.0, time)),
           lag ? static_cast<int64_t>(std::max(0.0, *lag) * 1000) : kUnknownLag,

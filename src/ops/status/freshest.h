@@ -38,9 +38,11 @@ inline constexpr Duration kAnswerLife = 2s;
 class ClockRepeats {
  public:
   // Takes the times of commits, in the order of the log.
-  bool Note(WallTime commit);
+  // While they repeat, returns how long ago the last one came, which no clock of the plant's can falsify.
+  std::optional<Duration> Note(WallTime commit, Instant now);
 
  private:
+  std::pair<WallTime, Instant> last_;
   WallTime latest_;
   WallTime repeats_until_;
 };

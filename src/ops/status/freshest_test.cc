@@ -56,10 +56,11 @@ TEST(FreshestTest, OnOneRunThePositionDecidesWhateverTheClocksSay) {
 TEST(FreshestTest, ATimeThatThePlantsClockGivesTwiceMakesNoMirrorFresh) {
   ClockRepeats repeats;
   const auto passes = [&](int64_t ms_after_noon) {
+    const auto quiet = repeats.Note(WallTime((kNoonMs + ms_after_noon) * 1ms), Instant());
     const FreshnessMark fresh =
         FreshnessMark::Of({{"replayed_lsn", "0/900"},
                            {"data_from_ms", kNoonMs + ms_after_noon},
-                           {"clock_repeats", repeats.Note(WallTime((kNoonMs + ms_after_noon) * 1ms))},
+                           {"clock_back_quiet_seconds", quiet ? Json(Seconds(*quiet)) : Json()},
                            {"run", "one"}});
     FreshnessMark behind = fresh;
     behind.replayed = 0x100;
@@ -68,7 +69,7 @@ TEST(FreshestTest, ATimeThatThePlantsClockGivesTwiceMakesNoMirrorFresh) {
   };
   for (const int64_t ms : {1000, 900}) EXPECT_THAT(passes(ms), ElementsAre(true, true)) << ms;
   for (int64_t ms = -20'000; ms < 9000; ms += 500) EXPECT_THAT(passes(ms), ElementsAre(true, false)) << ms;
-  EXPECT_FALSE(repeats.Note(WallTime((kNoonMs + 9000) * 1ms)));
+  EXPECT_FALSE(repeats.Note(WallTime((kNoonMs + 9000) * 1ms), Instant()));
 }
 
 TEST(FreshestTest, OnlyWholeAndRecentAnswersAboutTheSameHistorianCount) {

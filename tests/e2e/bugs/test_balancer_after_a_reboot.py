@@ -3,22 +3,14 @@
 import pytest
 from steps import within
 from story import commit, newest_row, wait_for_row
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab.clock import WrongClock
 from lab.front import Balancer, wait_to_reach
 from lab.plant import start
 
 
-@pytest.mark.parametrize(
-    "step",
-    [
-        pytest.param(
-            -3600, marks=open_bug("between two runs the lag decides, and the step counts as lag", race=True)
-        ),
-        3600,
-    ],
-)
+@pytest.mark.parametrize("step", [-3600, 3600])
 def test_the_ordinary_port_leads_to_no_mirror_that_has_missed_the_plants_return(create_lab, request, step):
     lab = create_lab(receivers=2, mirrors=2)
     h = lab.historian
@@ -41,7 +33,6 @@ def test_the_ordinary_port_leads_to_no_mirror_that_has_missed_the_plants_return(
         h.sender.start()
         row = commit(h)
         wait_for_row(fresh, row)
-        patience = 20 if step < 0 else 120
-        reached = within(patience, lambda: {newest_row(ports.ordinary) for _ in range(6)} == {row})
+        reached = within(120, lambda: {newest_row(ports.ordinary) for _ in range(6)} == {row})
         shown = newest_row(ports.ordinary)
         promise(reached, f"a mirror has row {row}, and a new session got {shown}")
