@@ -192,6 +192,8 @@ def test_a_write_that_the_plant_lost_neither_closes_a_lone_mirror_nor_rebuilds_i
     assert count(h.primary) == 99_999
     settle(h)
     send_a_copy(h)
+    # A query on the plant can set a hint, which sends the whole page and so ends the difference.
+    wait_for(lambda: builds(mirror) == 2, "a new database")
     right = ask(h.primary)
     wait_for(lambda: ask(mirror) == right, "the plant's answer")
     settle(h)

@@ -136,6 +136,8 @@ Result<> Prover::Hear(const Piece& piece, SiblingPanel& panel, SiblingPanel::Who
   });
   TRY(WithholdDoubted());
   if (verdict.ours_wrong.empty()) return {};
+  // A reseed would take an older copy that is ready, and replay would make the same page again.
+  if (config_.siblings.empty() && AwaitsCopy(database)) return {};
   yielded_.With([&](std::set<Piece>& pieces) { pieces.insert(piece); });
   const std::string pages = FormatPages(piece, verdict.ours_wrong);
   if (config_.siblings.empty()) {
@@ -204,6 +206,12 @@ RunId Prover::NewestCopy(const OwnPages::Database& database) const {
       newest = &run;
   }
   return newest != nullptr ? newest->run : 0;
+}
+
+bool Prover::AwaitsCopy(const OwnPages::Database& database) const {
+  const Outlook outlook = context_.sources.outlook(Now()).For(database.run);
+  const RunSummary* copy = outlook.catalog.Find(NewestCopy(database));
+  return copy != nullptr && ProspectOf(*copy, outlook) == Prospect::kArriving;
 }
 
 Result<> Prover::CompareWith(RunId copy, const Lineage& database, SiblingPanel& panel,
