@@ -12,7 +12,10 @@ constexpr Duration kTimeToSave = 1500ms;
 }  // namespace
 
 Earshot::Earshot(World& world, Site& site)
-    : world_(world), ears_(site.receivers.size()), tasks_(world.scheduler, world.outside) {
+    : world_(world),
+      original_(site.sender),
+      ears_(site.receivers.size()),
+      tasks_(world.scheduler, world.outside) {
   for (size_t i = 0; i < ears_.size(); ++i) {
     memories_.push_back({site.receivers[i].get()});
     site.receivers[i]->on_datagram = [this, i](ByteView datagram, Instant arrived) {
@@ -46,8 +49,13 @@ void Earshot::Hear(size_t receiver, ByteView datagram, Instant arrived) {
     return;
   }
   ear.original_at = arrived;
-  // What the original sent before the clone began is also what a slow path brings after a takeover.
-  if (std::exchange(ear.clones_in_a_row, 0) == 0 || made < clone_began_) return;
+  if (std::exchange(ear.clones_in_a_row, 0) == 0) return;
+  // A slow path brings the same after a takeover: the last beacons of a run that has stopped.
+  if (made < clone_began_ &&
+      (!original_.up() || original_.paused() || original_.sender()->ledger().run != beacon->run)) {
+    world_.like_a_takeover = true;
+    return;
+  }
   if (++ear.turns == 1) ear.first_turn = world_.now();
   std::optional<Instant>& knows_since = memories_[receiver].knows_since;
   if (!knows_since && ear.turns >= kTurnsTogether && world_.now() - ear.first_turn >= kTimeTogether)

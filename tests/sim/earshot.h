@@ -43,6 +43,7 @@ class Earshot {
   void Step();
 
   World& world_;
+  const SenderHost& original_;
   std::vector<Memory> memories_;  // The receivers', and then the mirrors'.
   std::vector<std::optional<Ear>> ears_;
   bool heard_alone_ = false;

@@ -48,9 +48,11 @@ void MirrorChecker::CheckState() {
     if (HearsClone()) world_.Misled("it is live on the clone's word");
     world_.Violation("falsely live: it shows {}", FormatLsn(mirror_.Visible()->lsn));
   }
-  // The standby checks the WAL itself, of a run that is followed only as far as it is proven.
-  if (world_.truth.clones_runs.contains(replica->log.run) && !replica->log.proven.contains(replica->log.run))
-    world_.Misled("it moved to the clone's run");
+  if (const LogView& log = replica->log; world_.truth.clones_runs.contains(log.run)) {
+    // The run begins with WAL that the plant has too, which a later run may prove.
+    const bool proven = log.proven.contains(log.run) && log.tip.point.lsn <= log.proven.at(log.run);
+    if (!proven || !world_.truth.Locate(log.tip.point)) world_.Misled("it moved to the clone's run");
+  }
 
   if (replica->health.cause == kTwoPlantsCause && !world_.plan.clone)
     world_.Violation("two plants were named, though there is one");
@@ -111,6 +113,7 @@ void MirrorChecker::WatchRoll(const ReceiverHost& host, Watched& watched) {
   std::map<RunId, Instant> vouched;
   for (const RunSummary& run : host.receiver()->spool().Runs()) {
     if (run.held.empty()) continue;
+    if (!run.facts.is_copy) world_.truth.arrived[run.run] += run.held;
     const auto known = watched.vouched.find(run.run);
     const Instant first = known == watched.vouched.end() ? now : known->second;
     if (roll.Vouched(run.run)) {

@@ -32,7 +32,7 @@ class MirrorHost::Model final : public Machine {
   }
 
   Lsn RestartPoint(const Path& pgdata) override { return host_.databases_.at(pgdata).restart_point; }
-  Lsn EndOfStandby(const Path& pgdata) override { return host_.databases_.at(pgdata).end(); }
+  Lsn EndOfStandby(const Path& pgdata) override { return host_.databases_.at(pgdata).given; }
 
   Result<std::unique_ptr<Standby>> StartStandby(const Path& pgdata, const Branch& branch, WalFeed& feed,
                                                 bool /*for_readers*/) override {
@@ -171,6 +171,9 @@ void MirrorHost::Halt() {
 void MirrorHost::LoseUnsynced() {
   Host::LoseUnsynced();
   memory_.Restore({});
+  // The checks still know all that it was given.
+  for (auto& [pgdata, database] : databases_)
+    world().rare[Rare::kUnsyncedWalLost] += std::exchange(database.given, database.synced) > database.synced;
 }
 
 std::function<void()> MirrorHost::SnapshotDisk() {
@@ -237,6 +240,12 @@ bool MirrorHost::Serving::CanUse(const RunSummary& run, Lsn lsn) const {
     return false;
   if (log.pinned || lsn < log.tip.point.lsn) return run.run == follower.branch().LegAt(lsn)->first;
   return log.CanUse(run.run);
+}
+
+// A run that was taken on proof may be left where the proof ends. That can only be where another run goes on.
+bool MirrorHost::Serving::Owns(RunId run, Lsn lsn) const {
+  const bool stops = log.proven.contains(run) && log.proven.at(run) <= lsn;
+  return run == log.run && !(stops && truth.JoinsAnother(run, log.proven.at(run), lsn));
 }
 
 }  // namespace pgdiode::sim

@@ -23,10 +23,8 @@ class MirrorHost final : public Host {
 
     // Whether `run` holds the WAL at `lsn`, and the branch may take it from there.
     bool CanUse(const RunSummary& run, Lsn lsn) const;
-    // Whether it would go on in the run at `lsn` though nobody vouches for that.
-    bool Owns(RunId run, Lsn lsn) const {
-      return run == log.run && (!log.proven.contains(run) || log.proven.at(run) > lsn);
-    }
+    // Whether it should go on in the run at `lsn` though nobody vouches for that.
+    bool Owns(RunId run, Lsn lsn) const;
   };
   const Serving* current() const { return serving_ ? &*serving_ : nullptr; }
   // What a reader would see now, unless the mirror is closed.

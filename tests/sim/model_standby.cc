@@ -36,8 +36,11 @@ Instant ModelStandby::Step() {
   status_.consistent = status_.replayed >= database_.copy_end.lsn;
   // Now and then it writes pages, or makes a restart point before a checkpoint record that it has replayed.
   // Either takes a write of pg_control, which waits for the feed.
-  if (world_.dice.Percent(5) && feed_.Sync() && status_.consistent && world_.dice.Percent(40))
-    database_.restart_point = std::max(database_.restart_point, wal().RecordEnd(status_.replayed - 1));
+  if (world_.dice.Percent(5) && feed_.Sync()) {
+    database_.synced = std::max(database_.synced, position_);
+    if (status_.consistent && world_.dice.Percent(40))
+      database_.restart_point = std::max(database_.restart_point, wal().RecordEnd(status_.replayed - 1));
+  }
   status_.open |= status_.consistent && admit_at_ && status_.replayed >= *admit_at_;
   bool busy = std::exchange(status_.flushed, position_) != position_ ||
               (!status_.stuck && replayable > std::max(status_.replayed, database_.start));
@@ -95,6 +98,7 @@ void ModelStandby::Receive(const WalFeed::Chunk& chunk) {
       world_.Violation("the history file is missing or wrong: timeline {}", chunk.timeline);
   }
   if (end > database_.end()) ByteWriter(database_.wal).Raw(ByteView(chunk.bytes).last(end - database_.end()));
+  database_.given = std::max(database_.given, end);
   position_ = end;
 }
 

@@ -14,6 +14,8 @@ struct Database {
   size_t history = 0;         // One that the copy and `wal` both belong to.
   bool damaged = false;
   uint64_t damaged_page = 0;
+  Lsn given = end();   // How far its files say that it was given WAL.
+  Lsn synced = end();  // A power cut takes `given` back to here.
 
   Lsn end() const { return start + wal.size(); }
 };

@@ -119,6 +119,7 @@ TEST(PinnedScenarioTest, AClockThatIsSetForwardAsADelayBeginsMakesNoMirrorLiveOn
 }
 
 TEST(PinnedScenarioTest, AMirrorWhoseOldDiskForgotAForkFindsItAgainInEvictedWal) {
+  ExpectToPassThrough(7143163, {});
   Plan plan = Plan::FromSeed(7143163);
   plan.pieces = plan.courier = false;  // When the seed failed, its import evicted itself.
   ExpectToPassThrough(plan, {"FAULT the fibre is cut while the plant writes more than the spool holds",

@@ -153,8 +153,12 @@ Result<Instant> SenderHost::Stream() {
     if (const auto shipped = sender()->ledger().log; shipped && &plant_ == &world().plant)
       world().truth.resumes_from = shipped->sent;
     TRY(log.Attach(*source, wall(), &busy));
-    if (&plant_ == &world().plant)
-      world().truth.may_skip.try_emplace(sender()->ledger().run, fibre_.checker().MaySkip());
+    if (&plant_ == &world().plant) {
+      const WalLayout& layout = world().plan.layout;
+      const Lsn after_slot = layout.SegmentStart(plant_.slot(slot_).value_or(0)) + layout.segment_bytes;
+      world().truth.may_skip_to.try_emplace(sender()->ledger().run,
+                                            fibre_.checker().MaySkip() ? after_slot : 0);
+    }
     if (!had_slot && &plant_ == &world().plant)
       world().truth.slot_made_in = world().plan.layout.SegmentStart(plant_.slot(slot_).value_or(0));
   }

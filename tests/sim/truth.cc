@@ -63,4 +63,10 @@ std::optional<Moment> Truth::Locate(const LogPoint& point) const {
   return alike;
 }
 
+bool Truth::JoinsAnother(RunId run, Lsn first, Lsn last) const {
+  return std::ranges::any_of(arrived, [&](const auto& other) {
+    return other.first != run && !(other.second & Interval(first, last + 1)).empty();
+  });
+}
+
 }  // namespace pgdiode::sim

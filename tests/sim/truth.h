@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/intervals.h"
 #include "link/wire/log_digest.h"
 #include "link/wire/place.h"
 #include "tests/fakes/fake_plant.h"
@@ -41,6 +42,8 @@ class Truth {
   bool MayBreakAt(const Moment& moment) const;
   // The newest history that is proven to have this point, or else the newest that may.
   std::optional<Moment> Locate(const LogPoint& point) const;
+  // Whether WAL of a run other than `run` has reached a receiver, for some position from `first` to `last`.
+  bool JoinsAnother(RunId run, Lsn first, Lsn last) const;
 
   struct Backup {
     Bytes archive;  // It begins with its number.
@@ -52,14 +55,15 @@ class Truth {
   // it and that its sender can no longer name.
   std::set<RunId> disowned;
   std::set<RunId> clones_runs;
+  std::map<RunId, Intervals> arrived;  // The WAL that some receiver's spool has ever held.
   const FakePlant* clone = nullptr;
 
   // A fault has cost the plant its slot or its history, or the sender its place in the log. What that cost is
   // known only once the sender has a slot again.
   bool upset = false;
   Lsn resumes_from = UINT64_MAX;  // What the sender knew to be both sent and durable when it last connected.
-  // Whether a run had cause to skip WAL when it began. The plant may change again before its frames leave.
-  std::map<RunId, bool> may_skip;
+  // How far a run had cause to skip when it began. The plant may change again before its frames leave.
+  std::map<RunId, Lsn> may_skip_to;
   Lsn slot_made_in = 0;  // The first segment that the slot kept.
 
  private:

@@ -63,8 +63,8 @@ void WireChecker::CheckContinuity(const Packet& packet) {
   if (!header) return world_.Violation("a frame does not begin with its header");
   if (header->kind != FrameKind::kLog) return;
   // That excuses only the run's first frame.
-  const bool had_cause = std::exchange(world_.truth.may_skip[packet.range.segment.run], false);
-  if (header->start > sent_ && !MaySkip() && !had_cause)
+  const Lsn excused_to = std::exchange(world_.truth.may_skip_to[packet.range.segment.run], 0);
+  if (header->start > std::max(sent_, excused_to) && !MaySkip())
     world_.Violation("the sender skipped WAL: from {} to {}", FormatLsn(sent_), FormatLsn(header->start));
   sent_ = std::max(sent_, header->end);
 }

@@ -51,6 +51,7 @@ struct World {
   std::string violation;
   bool excused = false;
   uint64_t excused_halts = 0;
+  bool like_a_takeover = false;  // The original's last beacons came beside the clone's, but late.
   std::function<bool()> could_not_know = [] { return false; };
 };
 
