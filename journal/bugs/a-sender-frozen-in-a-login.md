@@ -7,3 +7,4 @@
 **Not tried.** Having the watchdog process end such a login, and logging in less often.
 
 **Test.** That test now freezes outside a login. `test_no_command_waits_for_a_sender_frozen_in_a_login` has the rest, and is expected to fail.
+At first it polled for a login, which took up to 311 s, and on 14, where nothing waits, it passed. A relay now holds the request for the password until the sender is frozen. Without the freeze it passes.

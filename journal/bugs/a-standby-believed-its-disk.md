@@ -18,7 +18,8 @@ So a false alarm would cost a restart and no rebuild. Whatever is doubtful count
 **Cost.** 256 MB of memory for each TB, and 512 MB for each TB written since the start. A hash of 16 bytes for each page read or written, and no further system call.
 
 **Left.** [The manual](../../docs/files.md#limits) lists what the ledger does not know. A wrong visibility bit in the plant's WAL is never read from the disk, so this cannot catch it.
-The proof by the plant still takes only whole copies, but a lost write no longer needs it.
+The proof by the plant still takes only whole copies, but a lost write no longer needs it. For a page that is wrong under the right checksum and LSN that is still open, and
+`test_a_patch_that_holds_the_page_shows_a_lone_mirror_that_it_is_wrong` is expected to fail.
 
 **Tests.** `test_pg_reads.py`, `test_lost_writes.py` and `PageLedgerTest`. The tests of the proof can no longer have replay launder a lost write, so they forge a page with the right checksum and LSN.
 Once, each version's own regression scripts ran on the plant, with and without checksums, while the mirror was killed and a reader swept all relations through 16 MB of buffers. No read was refused in those six runs,

@@ -247,6 +247,14 @@ TEST_F(DutyTest, ASenderWithNoWayOutGivesWayUnlessTheOtherHasNoneEither) {
   EXPECT_EQ(a.duty->unfitness().value_or(Health{}).reason, "no carrier");
 }
 
+TEST_F(DutyTest, ASenderThatCanWriteNothingGivesWayThoughEachRunBeginsWell) {
+  a.disk.SetFaults({.write = 1});
+  plant.Fill(200'000, 4000, 1);  // Each run reads for a while before its first write.
+  Run(2500ms);
+  EXPECT_TRUE(Works(b));
+  EXPECT_TRUE(ShipsAtOnce());
+}
+
 TEST_F(DutyTest, ANoticeThatStandsStillIsPassedOverOnceItsSenderHasGivenItUp) {
   const auto frozen = *notices.find(a.session);
   Stop(a);

@@ -113,6 +113,16 @@ TEST_F(VerifyTest, RunsThatOverlapOrMeetAreOneLogHoweverTheyAreCut) {
   EXPECT_EQ(findings.keys.at(IdOf(PlantSigner().public_key())).frames, 15 + 31 + 3);
 }
 
+TEST_F(VerifyTest, WithNoCommitInSightTheyAreWholeButNotProvenAndAGapIsStillNamed) {
+  Store(CutRun(1, wal, 0, 20'000, 1500, PlantSigner(), {}));
+  Store(CutRun(3, wal, 30'000, kEnd, 5000, PlantSigner(), {}));
+  EXPECT_THAT(Check().Faults({}), ElementsAre("1 gap"));
+  Write(ExportOf(CutRun(2, wal, 7'001, 30'000, 777, PlantSigner(), {})));
+  const Findings findings = Check({"/data", "/media/export"});
+  EXPECT_THAT(findings.Faults({}), ElementsAre("2 joins that cannot be proven"));
+  EXPECT_EQ(findings.clusters.at(kSystem).wal, Intervals(Interval(0, kEnd)));
+}
+
 TEST_F(VerifyTest, AGapIsNamedAndAnExportCanFillIt) {
   Store(CutRun(1, wal, 0, 9'000, 1500));
   Store(CutRun(2, wal, 12'000, kEnd, 1500));
@@ -135,12 +145,16 @@ RC_GTEST_FIXTURE_PROP(VerifyTest, TwoRunsForkExactlyIfTheirWalDiffersBeforeBothE
   // A digest covers its own WAL segment and the one before.
   const Lsn changed =
       position(std::max<Lsn>(second_start / kWalSegment, 1) * kWalSegment - kWalSegment, kEnd);
-  Store(CutRun(1, wal, 0, first_end, position(500, 9000)));
-  Store(CutRun(2, ChangedAt(changed), second_start, second_end, position(500, 9000)));
-  const Findings findings = Check();
-  RC_ASSERT(findings.unproven.empty() && findings.damage.empty());
-  RC_ASSERT(findings.forks.size() == size_t{changed < std::min(first_end, second_end)});
-  for (const Join& fork : findings.forks) RC_ASSERT(changed < fork.lsn);
+  for (const FrameNotes& notes : {FrameNotes{.earlier = LogDigest::Hash{}}, FrameNotes{}}) {
+    Evidence own;
+    own.Store(CutRun(1, wal, 0, first_end, position(500, 9000), PlantSigner(), notes));
+    own.Store(
+        CutRun(2, ChangedAt(changed), second_start, second_end, position(500, 9000), PlantSigner(), notes));
+    const Findings findings = own.Check();
+    RC_ASSERT((findings.unproven.empty() || !notes.earlier) && findings.damage.empty());
+    RC_ASSERT(findings.forks.size() == size_t{changed < std::min(first_end, second_end)});
+    for (const Join& fork : findings.forks) RC_ASSERT(changed < fork.lsn);
+  }
 }
 
 TEST_F(VerifyTest, RunsThatMeetInASegmentWhoseStartIsMissingAreNotCalledOneLog) {

@@ -2,8 +2,12 @@
 
 import pytest
 from files_tools import ask, file_of, settle, wait_for_right_answer
+from steps import brief, within
 from story import wait_for_copy
-from test_proof import fill_loosely, lose_a_write
+from test_proof import fill_loosely, harm, lose_a_write
+from verdict import open_bug, promise
+
+from lab import wait_for
 
 
 @pytest.mark.parametrize("mirrors", [1, 2])
@@ -16,3 +20,20 @@ def test_a_page_that_has_lost_a_write_is_neither_served_nor_replayed_upon(start_
     assert right[0] == 99_899
     for mirror in h.mirrors:
         wait_for_right_answer(mirror, right)
+
+
+@open_bug("the proof by the plant takes only whole copies")
+def test_a_patch_that_holds_the_page_shows_a_lone_mirror_that_it_is_wrong(start_lab):
+    """The page has the right checksum and LSN, as one that an earlier release has replayed upon."""
+    h = start_lab(fill_loosely, receivers=1, buffers_mb=16).historian
+    mirror, before = h.mirrors[0], wait_for_copy(h)
+    settle(h)
+    since = h.primary.lsn()
+    harm(h, mirror)
+    settle(h)
+    h.sender.run("resend", "--since", since)
+    wait_for(lambda: wait_for_copy(h) != before, "the patch")
+    settle(h)
+    found = within(12, lambda: "other bytes in page 0" in mirror.log(), 0.5)
+    promise(found, f"{ask(mirror)} for {ask(h.primary)}: {brief(mirror)}")
+    wait_for_right_answer(mirror, ask(h.primary))

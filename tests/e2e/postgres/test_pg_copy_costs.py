@@ -55,7 +55,7 @@ def is_logging_in(primary):
 
 @contextmanager
 def frozen_outside_a_login(h, children):
-    """Once the backup waits for it. A freeze within a login has a test of its own."""
+    """Once the backup waits for it. A freeze within a login has a test of its own, in bugs/."""
     for _ in range(10):
         with h.sender.frozen(children=children):
             wait_until_blocked(h.primary)
@@ -106,22 +106,6 @@ def test_no_command_waits_for_a_copy(add_tablespace, create_lab, connection):
         assert seconds_held_up(primary, "DROP DATABASE three") < LIMIT_S
         wait_for(lambda: not primary.value(f"SELECT count(*) {BACKUP}"), "the backup to end", PATIENCE)
     h.sender.wait_until(lambda status: copy_of(status)["run"] not in (None, run), "copy again", PATIENCE)
-
-
-@pytest.mark.xfail(reason="only authentication_timeout ends a login", raises=AssertionError)
-def test_no_command_waits_for_a_sender_frozen_in_a_login(start_lab):
-    h = start_lab().historian
-    h.primary.sql("CREATE DATABASE one")
-    deadline = time.monotonic() + 3 * PATIENCE
-    while time.monotonic() < deadline:
-        if is_logging_in(h.primary):
-            with h.sender.frozen():
-                time.sleep(0.3)
-                if is_logging_in(h.primary):
-                    assert seconds_held_up(h.primary, "DROP DATABASE one") < LIMIT_S
-                    return
-        time.sleep(0.001)
-    pytest.skip("no freeze fell within a login")
 
 
 def test_a_file_that_the_server_cannot_read_is_not_tried_over_and_over(create_lab):

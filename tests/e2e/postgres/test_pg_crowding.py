@@ -114,6 +114,18 @@ def test_an_audit_mirror_names_the_client_that_stopped_reading(start_lab):
         auditor.execute("COMMIT")
 
 
+def test_one_that_stopped_reading_in_a_dropped_database_is_disconnected_and_the_audit_goes_on(start_lab):
+    h = start_lab(with_spare_databases, mirrors=0, audit_mirrors=1).historian
+    mirror = h.mirrors[0]
+    with mirror.connect() as auditor, mirror.connect() as watcher:
+        auditor.execute("BEGIN; SELECT FROM ticks")
+        with contextlib.closing(stop_reading(mirror, watcher, dbname="spare2")) as deaf:
+            mirror.wait_for_lsn(drop_databases(h), timeout=PATIENCE)
+            sessions = "SELECT FROM pg_stat_activity WHERE pid = %s"
+            assert watcher.execute(sessions, [deaf.info.backend_pid]).rowcount == 0
+        auditor.execute("SELECT FROM ticks; COMMIT")
+
+
 def add_partitions(h):
     h.primary.sql("CREATE TABLE days (day int) PARTITION BY LIST (day)")
     h.primary.sql(

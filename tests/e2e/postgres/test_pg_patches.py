@@ -184,8 +184,10 @@ def test_a_patch_on_request_and_a_database_made_again_under_its_oid(start_lab):
     copies.stop_shipping(h)
     primary.sql("DROP DATABASE model")
     primary.sql(f"CREATE DATABASE model TEMPLATE template0 STRATEGY file_copy OID {oid}")
-    # Or the plant's report of rights would shut readers out of the old one.
-    primary.sql("GRANT CONNECT ON DATABASE model TO pgdiode_readers")
     copies.open_gap(h)
     mirror.wait_until(lambda status: "that differ here" in status["trouble"], "refuse the patch")
-    assert answer(mirror, "SELECT n FROM gauge", dbname="model") == 100
+    # Readers have no right to the new one, and the plant's report of that counts for the old one too.
+    wait_for_answer(mirror, "SELECT n FROM gauge", None, dbname="model")
+    assert answer(mirror, "SELECT 1") == 1
+    primary.sql("GRANT CONNECT ON DATABASE model TO pgdiode_readers")
+    wait_for_answer(mirror, "SELECT n FROM gauge", 100, dbname="model")

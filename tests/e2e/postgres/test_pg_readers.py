@@ -146,6 +146,7 @@ def test_a_frozen_mirror_does_not_go_on_saying_live(start_lab):
                 with contextlib.suppress(psycopg.DataError):
                     session.execute("SELECT repeat('x', 4000)::int")
             wait_for(lambda: state() == "stale", "the mirror to be stale")
+            assert mirror.value("SHOW pgdiode.state") == "stale"
             # One that has just thawed may have called the plant silent before it froze again.
             wait_for(lambda: "pgdiode" in mirror.value("SHOW pgdiode.reason"), "a new session to say why")
             assert time.monotonic() - frozen < 3
