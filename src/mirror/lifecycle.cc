@@ -264,6 +264,9 @@ Lifecycle::Report Lifecycle::Tick() {
   if (current) current_.replica->Rest(given_up_ && current_.health.cause == "fork");
   open_ = current && current->standby.open;
   fit_to_seed_ = open_ && current->standby.checked && current->health.state != State::kHalted;
+  // A page in doubt can be why nobody can be answered, and only a comparison ends the doubt.
+  fit_to_compare_ =
+      fit_to_seed_ || (current && current->standby.checked && current->health.cause == kUnanswerableCause);
 
   if (!current || staged || notes_.WantAnother(current_.health)) {
     std::string& doing = report.building.emplace(seeder_.progress()).doing;
@@ -330,9 +333,10 @@ void Lifecycle::Overrule() {
   overruled_ = !current_.replica;
 }
 
-Result<Replica::Loan> Lifecycle::Lend() {
+Result<Replica::Loan> Lifecycle::Lend(Use use) {
   const std::lock_guard lock(mutex_);
-  if (!current_.replica || !fit_to_seed_) return Fail("it has no sound database to copy");
+  if (!current_.replica || !(use == Use::kSeed ? fit_to_seed_ : fit_to_compare_))
+    return Fail("it has no sound database to copy");
   return current_.replica->Lend();
 }
 

@@ -12,6 +12,8 @@ namespace pgdiode {
 // that are made again and again is for one thread.
 class Lifecycle {
  public:
+  enum class Use { kSeed, kCompare };
+
   static constexpr Duration kTick = 50ms;
   static constexpr Duration kDescribeInterval = 100ms;
 
@@ -45,8 +47,8 @@ class Lifecycle {
   void CancelReseed();
   void Overrule();
 
-  // The database in service, for a sibling to copy.
-  Result<Replica::Loan> Lend();
+  // The database in service, for a sibling to copy or for its pages to be compared.
+  Result<Replica::Loan> Lend(Use use = Use::kCompare);
 
   const MirrorContext& context() const { return context_; }
   MirrorNotes notes() const;
@@ -95,6 +97,7 @@ class Lifecycle {
   bool overruled_ = false;  // For a database that is yet to be started.
   bool at_gap_ = false;
   bool fit_to_seed_ = false;
+  bool fit_to_compare_ = false;
   std::optional<Error> obstacle_;  // That keeps a database from starting.
   std::optional<Patient> patient_;
   Running current_;

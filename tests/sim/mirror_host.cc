@@ -89,7 +89,7 @@ class MirrorHost::Model final : public Machine {
         SiteAt(directory), [this, &other = *host_.siblings_[sibling]]() -> Result<Replica::Loan> {
           if (!other.up() || other.paused() || now() < std::max(host_.isolated_until, other.isolated_until))
             return Fail("no answer");
-          return other.lifecycle_->Lend();
+          return other.lifecycle_->Lend(Lifecycle::Use::kSeed);
         });
   }
 

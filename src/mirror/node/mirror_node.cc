@@ -90,7 +90,7 @@ class MirrorNode final : public Node {
     // All mirrors may be given one list of siblings, and none may take its own word for another's.
     if (channel.IsFromItself()) return Fail("it is this mirror itself");
     if (std::holds_alternative<SeedRequest>(request))
-      return SeedSibling(TRY(lifecycle_->Lend()), *prover_, channel, stop);
+      return SeedSibling(TRY(lifecycle_->Lend(Lifecycle::Use::kSeed)), *prover_, channel, stop);
     if (const auto* digest = std::get_if<DigestRequest>(&request))
       return channel.Send(TRY(prover_->Answer(*digest)).Encode());
     if (std::holds_alternative<UpkeepRequest>(request))

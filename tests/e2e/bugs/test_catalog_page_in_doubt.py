@@ -6,15 +6,13 @@ from forged_pages import forge_first_page
 from steps import ask, brief, within
 from story import send_a_copy, wait_for_copy
 from test_proof import IN_DOUBT, SCRUB_OFTEN, warned
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
-BUG = open_bug("a mirror that has halted for a withheld page compares no page again", race=True)
-
 
 @pytest.mark.long
-@pytest.mark.parametrize("table", [pytest.param("pg_type", marks=BUG), "shapes"])
+@pytest.mark.parametrize("table", ["pg_type", "shapes"])
 def test_a_base_copy_ends_the_doubt_in_a_page(start_lab, table):
     h = start_lab(
         lambda h: h.primary.sql("CREATE TABLE shapes AS SELECT 'lseg'::text AS name"),
