@@ -5,13 +5,12 @@ import contextlib
 import pytest
 from test_cursors_beside_a_vacuum import wait_for_snapshots
 from test_readers_the_guard_misses import BEGIN, count, start
-from verdict import open_bug, promise
+from verdict import promise
 
-BUG = open_bug("a lock on a shared catalog is looked for in the session's own database", race=True)
 ROLES = "SELECT count(*) FROM pg_roles WHERE rolname LIKE 'shift%'"
 
 
-@pytest.mark.parametrize("command", [pytest.param("VACUUM FULL pg_authid", marks=BUG), "SELECT"])
+@pytest.mark.parametrize("command", ["VACUUM FULL pg_authid", "SELECT"])
 def test_a_report_on_the_roles_keeps_one_that_is_dropped(start_lab, command):
     h, mirror = start(start_lab, "CREATE TABLE other (n int); CREATE ROLE shift1; CREATE ROLE shift2")
     with contextlib.closing(mirror.connect()) as report:

@@ -62,12 +62,14 @@ bool IsTooOld(const Entry& entry) {
 
 bool HasOpened(uint32_t relation) {
   constexpr int kAccessShareLock = 1;
-  const struct {  // LOCKTAG, from storage/lock.h.
+  struct Tag {  // LOCKTAG, from storage/lock.h.
     uint32_t database, relation;
     std::array<uint8_t, 7> zeros{};
     uint8_t method = 1;
-  } tag{MyDatabaseId, relation};
-  return LockHeldByMe(&tag, kAccessShareLock, false);
+  };
+  const Tag own{MyDatabaseId, relation};
+  const Tag shared{0, relation};
+  return LockHeldByMe(&own, kAccessShareLock, false) || LockHeldByMe(&shared, kAccessShareLock, false);
 }
 
 uint32_t RelationOf(uint32_t tablespace, uint32_t number) {
