@@ -404,7 +404,10 @@ Result<StallDetector::Activity> Watch::ReplayActivity() {
     to_end_ = 1;
     return StallDetector::Activity::kWorking;
   }
-  const ReplayWait wait = TRY(AskReplayWait(*session_, storage_.awaited()));
+  ReplayWait wait = TRY(AskReplayWait(*session_, storage_.awaited()));
+  // It takes its locks back inside its wait for WAL, and may go on reporting that.
+  if (wait.activity == StallDetector::Activity::kWaitingForWal && stranded_lock_.taking_back())
+    wait.activity = StallDetector::Activity::kWaitingForReader;
   if (wait.activity == StallDetector::Activity::kWaitingForReader && stalls_.readers_overstay()) {
     // Twice as many go each round, until replay moves. A client that never finishes its login is deaf too.
     if (!TRY(EndDeafSessions(*session_, wait, to_end_))) TRY(gate_.EndOtherSessions(*session_));

@@ -5,15 +5,14 @@ import contextlib
 import pytest
 from steps import brief, shows, within
 from story import commit, wait_for_row
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
-BUG = open_bug("while replay takes a lock back it is owed no WAL, so no reader overstays", race=True)
 MIGRATION = "ALTER TABLE meters ADD unit text"
 
 
-@pytest.mark.parametrize("lent", [pytest.param(True, marks=BUG), False])
+@pytest.mark.parametrize("lent", [True, False])
 def test_a_client_that_stops_reading_a_locked_table_is_disconnected(start_lab, lent):
     h = start_lab(receivers=1, primary_settings={"autovacuum": "off"}).historian
     (mirror,) = h.mirrors

@@ -10,8 +10,10 @@ std::optional<std::string> StallDetector::Observe(const Sample& sample, Instant 
   if (sample.streams != last_.streams) stream_began_ = now;
   stall_.retries += std::max(sample.streams - last_.streams, sample.failed_reads - last_.failed_reads);
   const bool owing = sample.record_end > sample.replayed;
-  const bool content =
-      !owing && sample.streaming && now - stream_began_ > 1s && sample.activity != Activity::kStopped;
+  // It can wait for a reader with no WAL in hand, as it takes back a lock that it has lent.
+  const bool content = !owing && sample.streaming && now - stream_began_ > 1s &&
+                       sample.activity != Activity::kStopped &&
+                       sample.activity != Activity::kWaitingForReader;
   if (content || sample.replayed != last_.replayed) stall_ = {};
   last_ = sample;
   last_time_ = now;

@@ -36,6 +36,7 @@ class StrandedLock {
   bool recalling() const { return shared_.Get().wal_waits && loan_.state != LockLoan::State::kNone; }
   // Names a relation that stays locked.
   const std::optional<std::string>& warning() const { return warning_; }
+  bool taking_back() const { return loan_.state == LockLoan::State::kRecalled; }
 
  private:
   struct Shared {
