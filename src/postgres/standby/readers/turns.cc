@@ -15,7 +15,7 @@ constexpr Duration kLease = 1s;
 
 void Turns::Observe(const Sight& sight, Instant now) {
   const Duration elapsed = now - since_;
-  if (sight.oldest) last_open_ = now;
+  if (sight.oldest > limit_ / 2) last_long_ = now;
   held_up_ = sight.held_up;
   switch (phase_) {
     case Phase::kReaders:
@@ -30,7 +30,7 @@ void Turns::Observe(const Sight& sight, Instant now) {
         limit_ = kShortest;
       } else if (elapsed < limit_) {
         return;
-      } else if (last_open_ - since_ > limit_ / 2) {
+      } else if (last_long_ - since_ > limit_ / 2) {
         limit_ *= kGrowth;
       }
       return Enter(Phase::kFinishing, now);

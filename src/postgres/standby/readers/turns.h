@@ -55,7 +55,9 @@ class Turns {
   Duration limit_ = kShortest;
   bool outlasted_ = false;  // A transaction was open throughout the last turn.
   bool held_up_ = false;
-  Instant last_open_;  // When a transaction was last seen.
+  // When one was last seen that had been open for half a turn. Shorter ones, as of a procedure that commits,
+  // may begin during a turn, and no longer turn would be rid of them.
+  Instant last_long_;
   Lsn goal_ = 0;
   Instant goal_set_;
 };

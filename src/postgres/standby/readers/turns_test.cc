@@ -104,6 +104,18 @@ TEST_F(TurnsTest, NorIfTheNewcomerIsSlow) {
   }
 }
 
+// As in a procedure that commits.
+TEST_F(TurnsTest, NorDoTransactionsThatPassEveryTurn) {
+  Instant began = now_;
+  Instant waiting_since = now_;
+  for (const Instant end = now_ + 10min; now_ < end; now_ += kStep) {
+    if (!turns_.newcomers_wait()) waiting_since = now_;
+    if (now_ - began >= 100ms) began = now_;
+    turns_.Observe({0, 1, true, false, false, now_ - began}, now_);
+    ASSERT_LT(now_ - waiting_since, 2 * Turns::kShortest);
+  }
+}
+
 TEST_F(TurnsTest, ReportsOfAnyOneLengthAreWaitedOut) {
   for (Duration length = 300ms; length < 20s; length += 170ms) {
     readers_.clear();

@@ -4,6 +4,7 @@
 
 #include <cerrno>
 #include <optional>
+#include <string_view>
 #include <utility>
 
 #include "board.h"
@@ -20,6 +21,16 @@ extern "C" {
 [[gnu::weak]] extern void* client asm("MyProcPort");
 [[gnu::weak]] bool IsTransactionOrTransactionBlock();
 [[gnu::weak]] void RegisterXactCallback(void (*callback)(int event, void* argument), void* argument);
+[[gnu::weak]] extern bool has_snapshot asm("FirstSnapshotSet");
+[[gnu::weak]] bool IsTransactionState();
+[[gnu::weak]] int64_t GetCurrentTransactionStartTimestamp();
+[[gnu::weak]] void ShowStart(int64_t time) asm("pgstat_report_xact_timestamp");
+using Utility = void(void* statement, const char* text, bool read_only, int context, void* parameters,
+                     void* environment, void* receiver, void* outcome);
+[[gnu::weak]] extern Utility* utility_hook asm("ProcessUtility_hook");
+[[gnu::weak]] Utility StockUtility asm("standard_ProcessUtility");
+[[gnu::weak]] int CreateCommandTag(void* statement);
+[[gnu::weak]] const char* GetCommandTagName(int tag);
 }
 
 namespace pgdiode {
@@ -32,9 +43,14 @@ struct Straggling {
   int64_t ended;
 };
 std::optional<Straggling> straggled;
-std::optional<uint32_t> let_in_at_command;  // The last one that was read outside a transaction.
+std::optional<uint32_t> let_in_at_command;  // The last one that was read between transactions.
+bool follows_on = false;  // Since the last transaction ended, no command was let in, and no table was locked.
 
 bool IsSession() { return &client != nullptr && client != nullptr && processing_mode == kNormalProcessing; }
+
+// One that began with no read, as by COMMIT AND CHAIN, counts as begun only with its first command.
+bool IsChained() { return follows_on && IsTransactionState() && !has_snapshot; }
+bool IsBetweenTransactions() { return !IsTransactionOrTransactionBlock() || IsChained(); }
 
 int64_t Nanoseconds() {
   timespec now{};
@@ -73,7 +89,21 @@ bool IsStraggler(const StandbyBoard& board, uint32_t let_in, int64_t now) {
 void AtTransactionEnd(int event, void* /*argument*/) {
   constexpr int kCommit = 0;  // From access/xact.h.
   constexpr int kAbort = 2;
-  if (event == kCommit || event == kAbort) NoteTransactionMayBegin();
+  if (event != kCommit && event != kAbort) return;
+  NoteTransactionMayBegin();
+  follows_on = true;
+}
+
+// No other statement keeps a lock and takes no snapshot.
+void RunUtility(void* statement, const char* text, bool read_only, int context, void* parameters,
+                void* environment, void* receiver, void* outcome) {
+  if (std::string_view(GetCommandTagName(CreateCommandTag(statement))) == "LOCK TABLE") follows_on = false;
+  StockUtility(statement, text, read_only, context, parameters, environment, receiver, outcome);
+}
+
+// No extension is loaded yet, so each will call it from its own hook.
+[[gnu::constructor]] void InstallUtilityHook() {
+  if (&utility_hook != nullptr) utility_hook = RunUtility;
 }
 
 bool MayRead(int socket) {
@@ -82,7 +112,8 @@ bool MayRead(int socket) {
   const int64_t now = Nanoseconds();
   CountPins(*board, now);
   const uint32_t let_in = board->newcomers_let_in;
-  if (IsTransactionOrTransactionBlock() || !IsReader(socket)) return true;
+  if (!IsBetweenTransactions() || !IsReader(socket)) return true;
+  if (IsChained()) ShowStart(0);
   const bool straggler = IsStraggler(*board, let_in, now);
   if (!straggler && now >= board->newcomers_wait_until) {
     if (began_after == kNoReader) RegisterXactCallback(AtTransactionEnd, nullptr);
@@ -92,6 +123,13 @@ bool MayRead(int socket) {
   }
   AwaitChange(board->newcomers_let_in, let_in, 100);
   return false;
+}
+
+void NoteRead(bool idle) {
+  if (!let_in_at_command || !IsBetweenTransactions()) return;
+  if (idle) return let_in_at_command.reset();
+  if (IsChained()) ShowStart(GetCurrentTransactionStartTimestamp());
+  follows_on = false;
 }
 
 }  // namespace
@@ -104,7 +142,6 @@ extern "C" ssize_t Receive(int socket, void* data, size_t size, int flags) asm("
 extern "C" ssize_t Receive(int socket, void* data, size_t size, int flags) {
   if (!pgdiode::MayRead(socket)) return errno = EAGAIN, -1;
   const ssize_t bytes = syscall(SYS_recvfrom, socket, data, size, flags, nullptr, nullptr);
-  if (bytes < 0 && pgdiode::let_in_at_command && !IsTransactionOrTransactionBlock())
-    pgdiode::let_in_at_command.reset();  // It is idle.
+  pgdiode::NoteRead(/*idle=*/bytes < 0);
   return bytes;
 }
