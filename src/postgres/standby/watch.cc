@@ -286,7 +286,7 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   if (fit && !prober_) prober_.emplace(directory_, wake_);
   if (prober_) {
     prober_->Order({superuser_, database_, gate_.open() ? gate_.admissions() : Admissions(),
-                    preloaded_.unloadable, unfit_, gate_.last_change() + inventories_});
+                    preloaded_.unloadable, awaited_, unfit_, gate_.last_change() + inventories_});
   }
   const auto probed = prober_ ? prober_->report() : nullptr;
   return gate_.Tend(*session_, replayed, fit && probed && probed->inspected,
@@ -356,18 +356,23 @@ Result<> Watch::CheckInventory(const std::shared_ptr<const Inventory>& inventory
 
 Result<> Watch::CheckLibraries(const Inventory& inventory) {
   const std::set<std::string> wanted = inventory.LibrariesToPreload();
-  after_audits_.reset();
+  std::set<std::string> awaited;
   std::erase_if(preloaded_.unloadable, [&](const std::string& library) { return !wanted.contains(library); });
   for (const std::string& library : wanted) {
     if (preloaded_.loaded.contains(library)) continue;
     const bool installed =
         !TRY(session_->Query("SELECT FROM pg_available_extensions() WHERE name = $1", {library})).empty();
     if (installed && !absent_.contains(library) && preloaded_.unloadable.contains(library)) continue;
-    // A database that has its extension is refused until then.
-    absent_.insert(library);
-    preloaded_.unloadable.insert(library);
-    if (installed) RestartAfterAudits("the plant now preloads " + library);
+    if (installed) {
+      awaited.insert(library);
+    } else {
+      absent_.insert(library);
+      preloaded_.unloadable.insert(library);
+    }
   }
+  awaited_ = std::move(awaited);
+  after_audits_.reset();
+  if (!awaited_.empty()) RestartAfterAudits("the plant now preloads " + *awaited_.begin());
   return {};
 }
 

@@ -98,7 +98,8 @@ class Watch {
   const std::stop_token stop_;
   Limits limits_;
   Libraries preloaded_;
-  std::set<std::string> absent_;  // Unloadable libraries that no start has tried.
+  std::set<std::string> absent_;   // Unloadable libraries that no start has tried.
+  std::set<std::string> awaited_;  // Libraries that are installed, for the next start to try.
   const bool audit_;
   const bool has_port_;
   Gate gate_;

@@ -32,6 +32,12 @@ std::optional<Error> Refusals::Of(const std::string& database, const std::string
   return std::nullopt;
 }
 
+Refusals Refusals::ForAll() const {
+  Refusals all = *this;
+  std::erase_if(all.reasons_, [](const auto& entry) { return entry.second.code == kOnlyNewcomers; });
+  return all;
+}
+
 std::vector<Refusals::Place> Refusals::Places() const {
   std::vector<Place> places;
   places.reserve(reasons_.size());

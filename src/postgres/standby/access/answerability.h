@@ -16,9 +16,13 @@ class Refusals {
  public:
   using Place = std::pair<std::string, std::string>;
 
+  // The Error::code of a reason that does not concern transactions that are already open.
+  static constexpr const char* kOnlyNewcomers = "only newcomers";
+
   void Add(Place place, const Error& why);
   void Add(const Refusals& others) { reasons_.insert(others.reasons_.begin(), others.reasons_.end()); }
   std::optional<Error> Of(const std::string& database, const std::string& role) const;
+  Refusals ForAll() const;  // Without those for kOnlyNewcomers.
   std::vector<Place> Places() const;
   std::vector<std::string> Sentences() const;
 

@@ -96,7 +96,8 @@ Result<> Gate::Tend(Connection& session, Lsn replayed, bool admit, const Refusal
     return shared;
   });
   if (replayed >= seen.catalog_commit) last_change_ = seen.catalog_commit;
-  if (std::ranges::any_of(unaudited_, [&](const auto& database) { return !refusals.Of(database, ""); }))
+  if (std::ranges::any_of(unaudited_,
+                          [&](const auto& database) { return !refusals.ForAll().Of(database, ""); }))
     audited_at_.reset();
   if (!admit) {
     open_ = false;
@@ -268,7 +269,7 @@ void Gate::AskAboutSecrets(Connection& session, Shared& seen) {
 
 Result<> Gate::Audit(Connection& session, Lsn replayed, const Refusals& refusals) {
   const Instant began = Now();
-  Result<FunctionAudit> result = AuditFunctions(session, connect_, refusals);
+  Result<FunctionAudit> result = AuditFunctions(session, connect_, refusals.ForAll());
   next_audit_ = Now() + std::max<Duration>(kAuditInterval, 20 * (Now() - began));
   FunctionAudit audit = TRY(std::move(result));
   roles_.dangerous_grants = std::move(audit.grants);
@@ -293,7 +294,8 @@ void Gate::Intend(const Admissions& admissions, Refusals refusals) {
   refusals.Add(refused_for_settings_);
   if (refusals.Places() != refused_.Places() || refusals.Sentences() != refused_.Sentences()) {
     reload_owed_ = true;
-    sweep_owed_ |= !allowed_.empty() && !std::ranges::includes(refused_.Places(), refusals.Places());
+    sweep_owed_ |= !spared_.empty() ||
+                   (!allowed_.empty() && !std::ranges::includes(refused_.Places(), refusals.Places()));
     refused_ = refusals;
   }
   if (admissions != allowed_) {
@@ -317,6 +319,21 @@ Result<> Gate::Allow(Connection& session, const Admissions& admissions, Refusals
   if (sweep_owed_) TRY(EndOtherSessions(session));
   TRY(reloaded);
   sweep_owed_ = false;
+  return WatchSpared(session);
+}
+
+Result<> Gate::WatchSpared(Connection& session) {
+  std::erase_if(spared_, [&](const auto& entry) { return !refused_.Of(entry.second.database, ""); });
+  if (spared_.empty()) return {};
+  std::map<pid_t, Spared> left;
+  for (const Row& row : TRY(session.Query(
+           "SELECT pid, xact_start FROM pg_stat_get_activity(NULL) WHERE client_addr IS NOT NULL"))) {
+    const auto found = spared_.find(static_cast<pid_t>(TRY(ParseInteger(row[0]))));
+    if (found == spared_.end()) continue;
+    left.insert(*found);
+    sweep_owed_ |= row[1] != found->second.began;
+  }
+  spared_ = std::move(left);
   return {};
 }
 
@@ -345,18 +362,24 @@ Result<> Gate::EndOtherSessions(Connection& session) {
            ProcessTitle(pid).ends_with(": stats collector");  // Version 14 lists it nowhere.
   });
   std::set<pid_t> told;
+  const Refusals for_all = refused_.ForAll();
   for (const Instant began = Now();; Sleep(1ms, {})) {
     std::set<pid_t> refused;
     for (const Row& row : TRY(session.Query(
-             "SELECT pid, usesysid, client_addr IS NOT NULL, datid FROM pg_stat_get_activity(NULL) "
+             "SELECT pid, usesysid, client_addr IS NOT NULL, datid, xact_start FROM "
+             "pg_stat_get_activity(NULL) "
              "WHERE usesysid IS NOT NULL OR backend_type NOT IN ('client backend', 'not initialized')"))) {
       const auto pid = static_cast<pid_t>(TRY(ParseInteger(row[0])));
       const Admission wanted{static_cast<Oid>(ParseInteger(row[1]).value_or(kPublic)),
                              static_cast<Oid>(ParseInteger(row[3]).value_or(0))};
       const auto found = allowed_.lower_bound(wanted);
-      const bool admitted = found != allowed_.end() && found->role == wanted.role &&
-                            found->database == wanted.database &&
-                            !refused_.Of(found->database_name, found->role_name);
+      bool admitted = row[2] == "t" && found != allowed_.end() && found->role == wanted.role &&
+                      found->database == wanted.database &&
+                      !for_all.Of(found->database_name, found->role_name);
+      if (admitted && refused_.Of(found->database_name, found->role_name)) {
+        const Spared& first = spared_.try_emplace(pid, Spared{found->database_name, row[4]}).first->second;
+        admitted = !row[4].empty() && row[4] == first.began;
+      }
       if (row[2] == "t" && !admitted) {
         refused.insert(pid);
       } else {

@@ -257,13 +257,16 @@ Result<> ReaderProber::InspectOne(Connection& session, const Orders& orders, Dat
   };
   database.has_tables = !TRY(ask(kHasTables)).empty();
   database.unreadable_columns = !TRY(ask(kUnreadableColumns)).empty();
-  for (const Row& row : TRY(ask("SELECT extname, extversion FROM pg_extension ORDER BY 1"))) {
+  const Rows extensions = TRY(ask("SELECT extname, extversion FROM pg_extension ORDER BY 1"));
+  database.awaited.reset();
+  for (const Row& row : extensions) {
     const std::pair extension(row.at(0), row.at(1));
     if (!have_.contains(extension) && TRY(ask(kHasExtension, row)) != Rows{{"t"}}) {
       return Fail(fmt::format("it uses extension {} {}, which this machine lacks", row[0], row[1]),
                   "install the plant's release of its package for this PostgreSQL version");
     }
     have_.insert(extension);
+    if (orders.awaited.contains(row[0])) database.awaited = row[0];
     if (orders.unloaded.contains(row[0])) {
       return Fail(
           fmt::format("the plant preloads the library of its extension {}, which does not load here", row[0]),
@@ -285,6 +288,12 @@ Result<Refusals> ReaderProber::Refuse(const Orders& orders, const std::stop_toke
   }
   TRY(role_settings_.Refuse(
       *session_, [&] { return Enter(orders, orders.home, stop); }, refusals));
+  for (const auto& [name, database] : databases_) {
+    if (!database.awaited) continue;
+    refusals.Add({name, ""},
+                 {fmt::format("the plant now preloads the library of its extension {}", *database.awaited),
+                  "the standby restarts to load it, once no transaction is open", Refusals::kOnlyNewcomers});
+  }
   return refusals;
 }
 

@@ -23,6 +23,7 @@ class ReaderProber {
     std::string home;  // A database that our own session can enter.
     Admissions readers;
     std::set<std::string> unloaded;  // Extensions whose library the plant preloads and we could not.
+    std::set<std::string> awaited;   // And those whose library the next start will try.
     std::map<int64_t, Error> unfit;  // Databases that this machine would sort wrongly, by OID.
     uint64_t changes = 0;            // Differs whenever catalogs or settings may have changed.
   };
@@ -63,6 +64,7 @@ class ReaderProber {
     Check inspection;
     bool has_tables = true;  // Unless it was seen to have none.
     bool unreadable_columns = false;
+    std::optional<std::string> awaited;   // One of its extensions that is among Orders::awaited.
     std::map<std::string, Trial> trials;  // By role.
   };
 
