@@ -4,9 +4,6 @@
 
 **Cause.** A snapshot holds back pruning only in its own database, and the sender slept only in the one that it connects to.
 
-**Fix.** It sleeps in each database that it has entered, up to five, and warns of any other. It leaves templates alone, and hangs up where a command has locked the database.
-Feedback from a WAL sender would cover all databases, but takes a second stream of the WAL, or the slot, where it would outlast the sender.
-
-**Cost.** With that option, two connections for each database. A frozen sender can fail a `DROP DATABASE` until its queries have lapsed.
+**Fix.** It first slept in up to five databases, which [failed forced drops](kept-rows-failed-a-forced-drop.md). A WAL sender's feedback now covers them all.
 
 **Tests.** `test_keeping_old_rows_spares_a_query_in_any_database`, `test_keeping_old_rows_lets_a_database_be_dropped`.

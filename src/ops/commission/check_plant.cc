@@ -84,12 +84,9 @@ Result<> Advise(Connection& sql, const PrimaryConfig& config, Checklist& found) 
               {"no superuser may log in, and a mirror needs one to check its standby",
                "give one LOGIN. It needs no password, and pg_hba.conf can go on rejecting it"});
   }
-  PlantSurvey survey(config.conninfo);
-  const Inventory inventory = TRY(survey.Take(sql));
+  const Inventory inventory = TRY(PlantSurvey(config.conninfo).Take(sql));
   if (const auto trouble = SettingsTrouble(inventory)) {
     found.Add(Finding::kFailure, "settings", *trouble);
-  } else if (!survey.warning().empty()) {
-    found.Add(Finding::kWarning, "settings", {survey.warning()});
   } else {
     found.Ok("settings", fmt::format("the role sees them all, and {} will cross",
                                      inventory.settings.size() + inventory.restricted_settings.size()));

@@ -2,12 +2,13 @@
 
 #include "postgres/client/plant_checks.h"
 #include "postgres/client/plant_session.h"
+#include "postgres/client/replication.h"
 
 namespace pgdiode {
 namespace {
 
 constexpr auto kRefreshInterval = 5s;
-constexpr size_t kMostDatabasesKept = 5;  // Each takes two of the plant's connections.
+constexpr auto kKeeperLapsesAfter = 5s;  // Once its renewal is due.
 
 std::string SlotWarning(const std::string& name, const SlotState& slot, uint64_t limit_bytes) {
   if (!slot.restart_lsn) {
@@ -19,6 +20,21 @@ std::string SlotWarning(const std::string& name, const SlotState& slot, uint64_t
       "replication slot \"{}\" holds {} MB of WAL, and max_slot_wal_keep_size is {} MB. Beyond that the "
       "server discards WAL that has not been sent, and the mirrors need a new base copy",
       name, slot.held_bytes >> 20, limit_bytes >> 20);
+}
+
+// A standby's feedback, on a stream that has no slot and ends at once. It counts until the session ends.
+Result<> SendFeedback(Connection& replication, const std::string& position, uint64_t xmin) {
+  TRY(replication.Send("START_REPLICATION PHYSICAL " + position));
+  TRY(replication.NextReply());
+  Bytes message;
+  ByteWriter out(message);
+  out.U8('h');
+  out.U64(0);  // The time.
+  out.U32(static_cast<uint32_t>(xmin));
+  out.U32(static_cast<uint32_t>(xmin >> 32));
+  out.U64(0);  // The same for the catalogs.
+  TRY(replication.WriteCopy({message}));
+  return EndStream(replication, kKeeperLapsesAfter);
 }
 
 }  // namespace
@@ -73,48 +89,36 @@ Result<PlantHealth> PlantMonitor::Poll(const std::function<void()>& meanwhile) {
         "reload",
         limit->bytes >> 20);
   }
-  if (health.warning.empty()) health.warning = survey_.warning();
   if (const auto kept = KeepOldRows(); !kept && health.warning.empty())
     health.warning = "cannot keep old rows for the mirrors' queries: " + kept.error().message;
   return health;
 }
 
-// A snapshot keeps rows only in its own database.
+// A snapshot would keep rows only in its own database, and its session would be in the way of a DROP. A WAL
+// sender is in none and counts for all. It ends by itself, whatever becomes of us, which a slot would not.
 Result<> PlantMonitor::KeepOldRows() {
   if (config_.keep_old_rows == 0s) return {};
-  const Rows databases = TRY(QueryInPieces(sql_, R"(
-      SELECT oid, datname, datname = current_database(), datconnlimit = -1 FROM pg_database
-      WHERE datname = current_database() OR datallowconn AND NOT datistemplate ORDER BY 3 DESC, 1)",
-                                           4));
-  const std::set<int64_t> locked = TRY(LockedDatabases(sql_));
-  std::map<int64_t, Sleepers> known = std::exchange(sleepers_, {});
-  Result<> outcome;
-  for (const Row& row : databases) {
-    const int64_t oid = TRY(ParseInteger(row.at(0)));
-    // Whoever has locked a database is waiting for its sessions to leave.
-    if (row.at(2) != "t" && (!survey_.HasEntered(oid) || locked.contains(oid))) continue;
-    if (row[2] != "t" && (row.at(3) != "t" || sleepers_.size() == kMostDatabasesKept)) {
-      outcome = Fail(fmt::format("database {} has a connection limit, or is not among the first {}", row[1],
-                                 kMostDatabasesKept));
-    } else if (Result<> added = AddSleeper(sleepers_[oid] = std::move(known[oid]), row[1]); !added) {
-      outcome = std::move(added);
-    }
+  std::optional<Keeper> keeper = std::exchange(keeper_, {});
+  const Row row = TRY(OnlyRow(TRY(sql_.Query(R"(
+      SELECT current_setting('max_wal_senders')::int - count(*), pg_snapshot_xmin(pg_current_snapshot()),
+             pg_current_wal_flush_lsn() FROM pg_stat_replication)")),
+                              3));
+  if (TRY(ParseInteger(row[0])) < (keeper ? 1 : 2))
+    return Fail("that would take the last WAL sender. Raise max_wal_senders");
+  const int64_t xmin = TRY(ParseInteger(row[1]));
+  if (!keeper) {
+    ConnectOptions options{.keywords = sql_.ServerKeywords(), .timeout = kKeeperLapsesAfter};
+    options.keywords.insert({{"replication", "true"}, {"target_session_attrs", "any"}});
+    options.settings = {
+        {"idle_session_timeout", std::to_string((config_.keep_old_rows + kKeeperLapsesAfter) / 1ms)},
+        {"wal_sender_timeout", "3s"}};
+    keeper = Keeper{TRY(Connection::Open(config_.conninfo, options, stop_)), xmin, Now()};
   }
-  return outcome;
-}
-
-// Two sleeping queries overlap, so that one of them is always old enough. Each ends by itself, whatever
-// becomes of the sender, which feedback on the slot would not.
-Result<> PlantMonitor::AddSleeper(Sleepers& sleepers, const std::string& database) {
-  if (Now() < sleepers.due) return {};
-  if (sleepers.sessions.size() == 2) sleepers.sessions.pop_front();
-  ConnectOptions options = VisitBeside(sql_, database);
-  options.settings["statement_timeout"] = "0";
-  options.settings["client_connection_check_interval"] = "200ms";  // It ends when we hang up.
-  Connection sleeper = TRY(Connection::Open(config_.conninfo, options, stop_));
-  TRY(sleeper.Send(fmt::format("SELECT pg_sleep({})", Seconds(2 * (config_.keep_old_rows + 1s)))));
-  sleepers.sessions.push_back(std::move(sleeper));
-  sleepers.due = Now() + config_.keep_old_rows;
+  if (Now() >= keeper->due) {
+    TRY(SendFeedback(keeper->replication, row[2], std::exchange(keeper->next_xmin, xmin)));
+    keeper->due = Now() + config_.keep_old_rows;
+  }
+  keeper_ = std::move(keeper);
   return {};
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -39,13 +38,13 @@ class PlantMonitor {
  private:
   PlantMonitor(PrimaryConfig config, std::stop_token stop, Connection sql, std::shared_ptr<SlotGuard> guard);
 
-  struct Sleepers {
-    std::deque<Connection> sessions;  // Each holds a snapshot. The oldest comes first.
+  struct Keeper {
+    Connection replication;
+    int64_t next_xmin = 0;  // The oldest transaction that was running at the last renewal.
     Instant due;
   };
 
   Result<> KeepOldRows();
-  Result<> AddSleeper(Sleepers& sleepers, const std::string& database);
 
   PrimaryConfig config_;
   std::stop_token stop_;
@@ -54,7 +53,7 @@ class PlantMonitor {
   Instant refresh_due_;
   PlantSurvey survey_;
   std::optional<Inventory> inventory_;
-  std::map<int64_t, Sleepers> sleepers_;  // By their database's OID.
+  std::optional<Keeper> keeper_;
 };
 
 }  // namespace pgdiode

@@ -71,8 +71,8 @@ TEST(PlantMonitor, KeepsOldRowsOnlyIfAskedAndOnlyForAWhile) {
     server.Sql("VACUUM t");
     return server.Sql("SELECT pg_relation_size('t') > 0") == "t";
   };
-  const auto sleepers = [&] {
-    return server.Sql("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'");
+  const auto keepers = [&] {
+    return server.Sql("SELECT count(*) FROM pg_stat_replication WHERE backend_xmin IS NOT NULL");
   };
   const auto keeping = [&](Duration time) {
     PlantMonitor monitor = PlantMonitor::Connect({server.Conninfo("pgdiode"), "diode", time}, {}).value();
@@ -80,14 +80,14 @@ TEST(PlantMonitor, KeepsOldRowsOnlyIfAskedAndOnlyForAWhile) {
     return monitor;
   };
   std::optional<PlantMonitor> monitor = keeping(0s);
-  EXPECT_EQ(sleepers(), "0");
+  EXPECT_EQ(keepers(), "0");
 
   monitor.emplace(keeping(1h));
-  ASSERT_TRUE(Eventually([&] { return sleepers() == "1"; }));
+  ASSERT_TRUE(Eventually([&] { return keepers() == "1"; }));
   EXPECT_TRUE(rows_kept());
   // The first hangs up, and the second is not polled again, as if the sender had frozen.
   monitor.emplace(keeping(500ms));
-  EXPECT_TRUE(Eventually([&] { return sleepers() == "0" && !rows_kept(); }));
+  EXPECT_TRUE(Eventually([&] { return keepers() == "0" && !rows_kept(); }));
 }
 
 TEST(PlantMonitor, DoesNotBlockASmartShutdown) {

@@ -56,16 +56,14 @@ Result<std::string> Show(Connection& replication, const std::string& name) {
 
 // Why pg_show_all_file_settings() is denied to a role that may run it: the server checks each value as it
 // would for the caller, and so looks up the schema of a text search configuration.
-Result<std::string> WarnOfUnlisted(Connection& sql) {
+Result<Error> LackOfSchema(Connection& sql) {
   const Row us = TRY(OnlyRow(TRY(sql.Query(R"(
       SELECT quote_ident(session_user), quote_ident(current_database()),
              coalesce(substring(current_setting('default_text_search_config') FROM '^(.+)[.]'), '...'))")),
                              3));
-  return fmt::format(
-      "the role cannot list custom settings without the schema of default_text_search_config, so mirrors "
-      "refuse queries for one that no policy, view or function names. In database {}, run GRANT USAGE ON "
-      "SCHEMA {} TO {}",
-      us[1], us[2], us[0]);
+  return Error{
+      fmt::format("role {} cannot list them without the schema of default_text_search_config", us[0]),
+      fmt::format("in database {}, run GRANT USAGE ON SCHEMA {} TO {}", us[1], us[2], us[0])};
 }
 
 // SHOW rounds a real to six digits. It has more if it was written with more, and has not been edited since.
@@ -98,7 +96,6 @@ void FitInFrame(Inventory& inventory) {
   all.merge(std::exchange(inventory.restricted_settings, {}));
   const auto largest = std::ranges::max_element(all, {}, [](const auto& one) { return one.second.size(); });
   inventory.changed_settings.clear();
-  inventory.unset_settings.clear();
   inventory.settings_trouble =
       fmt::format("they make the inventory {} bytes long, and its limit is {}", size, kMaxInventoryBytes);
   inventory.settings_cure = fmt::format(
@@ -153,11 +150,9 @@ Result<> PlantSettings::AddTo(Inventory& inventory, Connection& sql,
     }
     if (setting.changed) inventory.changed_settings.insert(name);
   }
-  inventory.settings_unlisted = !warning_.empty();
-  if (inventory.settings_unlisted) {
-    for (const std::string& name : read_by_sql) {
-      if (!settings_.contains(Folded(name))) inventory.unset_settings.insert(Folded(name));
-    }
+  if (unlisted_) {
+    inventory.settings_trouble = unlisted_->message;
+    inventory.settings_cure = unlisted_->hint;
   }
   if (!granted) {
     inventory.settings_trouble = fmt::format("role {} lacks the grants to see them", stamp[1]);
@@ -178,12 +173,12 @@ Result<> PlantSettings::Read(Connection& sql, bool granted) {
   ConnectOptions options = PlantSessionBeside(sql);
   options.keywords["client_encoding"] = "SQL_ASCII";
   SettingValues written;
-  warning_.clear();
+  unlisted_.reset();
   if (granted) {
     Connection reader = TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_));
     Result<Rows> in_files = QueryInPieces(reader, kNamed, 2);
     if (!in_files && in_files.error().code == kDenied) {
-      warning_ = TRY(WarnOfUnlisted(sql));
+      unlisted_ = TRY(LackOfSchema(sql));
       in_files = Rows();
     }
     Rows rows = TRY(std::move(in_files));

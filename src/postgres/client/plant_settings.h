@@ -32,8 +32,6 @@ class PlantSettings {
   Result<> AddTo(Inventory& inventory, Connection& sql, const std::set<std::string>& read_by_sql);
   // Whether the server has reloaded or restarted since then, or the role's grants have changed.
   Result<bool> Outdated(Connection& sql) const;
-  // Why the inventory's settings are unlisted, and the cure. Usually empty.
-  const std::string& warning() const { return warning_; }
 
  private:
   struct Setting {
@@ -55,7 +53,7 @@ class PlantSettings {
   Row stamp_;
   std::set<std::string> read_by_sql_;
   Settings settings_;
-  std::string warning_;
+  std::optional<Error> unlisted_;  // Why a role that has the usual grants cannot list the files.
   std::optional<std::string> preloaded_;
 };
 

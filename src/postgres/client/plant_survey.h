@@ -25,9 +25,6 @@ class PlantSurvey {
       Connection& sql, const std::function<void()>& meanwhile = [] {});
   // Whether the settings or dictionaries in the last inventory may have changed since. It is cheap.
   Result<bool> Outdated(Connection& sql);
-  // Whether a pass has looked into the database with this OID.
-  bool HasEntered(int64_t oid) const { return databases_.contains(oid) && databases_.at(oid).seen; }
-  const std::string& warning() const { return settings_.warning(); }
 
  private:
   struct Database {

@@ -183,17 +183,7 @@ Error Primary::NoteRefusal(Error error) {
 Result<> Primary::StopStreaming() {
   streaming_ = false;
   watchdog_.reset();
-  TRY(replication_.EndCopy());
-  while (true) {
-    const CopyMessage message = TRY(replication_.ReadCopy(Now() + kGiveUpAfterSilence));
-    if (message.kind == CopyMessage::Kind::kEnd) break;
-    if (message.kind == CopyMessage::Kind::kNone)
-      return replication_.Abandon({"the primary has gone silent"});
-  }
-  // The server may have failed on WAL beyond what was read. If the connection is lost, the next command says
-  // so.
-  std::ignore = replication_.Finish();
-  return {};
+  return EndStream(replication_, kGiveUpAfterSilence);
 }
 
 Result<StreamEvent> Primary::Read(Instant deadline) {

@@ -18,6 +18,20 @@ Result<Connection> OpenReplication(const std::string& conninfo, ConnectOptions o
   return connection;
 }
 
+Result<> EndStream(Connection& replication, Duration patience) {
+  using Kind = Connection::CopyMessage::Kind;
+  TRY(replication.EndCopy());
+  while (true) {
+    const Kind kind = TRY(replication.ReadCopy(Now() + patience)).kind;
+    if (kind == Kind::kEnd) break;
+    if (kind == Kind::kNone) return replication.Abandon({"the primary has gone silent"});
+  }
+  // The server may have failed on WAL beyond what was read. If the connection is lost, the next command says
+  // so.
+  std::ignore = replication.Finish();
+  return {};
+}
+
 Result<ServerIdentity> IdentifyServer(Connection& replication) {
   ServerIdentity identity;
   WalLayout& layout = identity.layout;

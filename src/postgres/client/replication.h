@@ -21,4 +21,7 @@ struct ServerIdentity {
 
 Result<ServerIdentity> IdentifyServer(Connection& replication);
 
+// Ends a stream of WAL, and discards what is on its way. The connection then takes commands again.
+Result<> EndStream(Connection& replication, Duration patience);
+
 }  // namespace pgdiode

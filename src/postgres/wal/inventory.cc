@@ -14,8 +14,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory, version, superuser, l
                                                 settings, restricted_settings, changed_settings,
                                                 possible_extensions, zones, zone_digests, dictionary_digests,
                                                 settings_trouble, settings_cure, tablespaces, unseen,
-                                                zone_grids, rule_zones, abbreviations, settings_unlisted,
-                                                unset_settings)
+                                                zone_grids, rule_zones, abbreviations)
 
 namespace {
 

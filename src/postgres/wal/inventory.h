@@ -64,9 +64,6 @@ struct Inventory {
   // The same of those that only privileged roles may read, if they belong to one of LibrariesToPreload().
   SettingValues restricted_settings;
   std::set<std::string> changed_settings;  // Those of both kinds that may not have their default.
-  // If the sender cannot list the custom settings in the plant's files, those that it has tried in vain.
-  bool settings_unlisted = false;
-  std::set<std::string> unset_settings;
   // If the sender cannot give them all, why and the cure.
   std::string settings_trouble;
   std::string settings_cure;

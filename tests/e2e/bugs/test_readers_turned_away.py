@@ -9,6 +9,7 @@ import psycopg
 import pytest
 from small_labs import FOR_READERS, bring_up
 from steps import add_readings, ask, brief, ended, missed, serving, within
+from test_forced_drop_beside_kept_rows import KEEPERS
 from test_rights_not_seen import ALICE, postgres_from
 from test_zone_files import fact, own_copy
 from verdict import open_bug, promise
@@ -30,8 +31,7 @@ def test_keeping_old_rows_spares_a_query_in_any_database(new_lab):
     with h.primary.connect(dbname="works") as plant:
         plant.execute("CREATE TABLE latest AS SELECT generate_series(1, 100) AS value")
         bring_up(lab)
-        sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND datname = 'works'"
-        wait_for(lambda: h.primary.value(sleepers), "the sender to keep old rows", 120)
+        wait_for(lambda: h.primary.value(KEEPERS), "the sender to keep old rows", 120)
         with contextlib.closing(h.mirrors[0].connect(dbname="works")) as reader:
             begin(reader, "latest")
             for _ in range(4):
@@ -126,12 +126,8 @@ def test_a_login_trigger_that_refuses_local_connections_halts_no_mirror(new_lab)
     promise(not halted, f"{brief(mirror)}, and a reader gets {ask(mirror)}")
 
 
-LOCKED_OUT = open_bug("PostgreSQL refuses the login of a role without USAGE on that schema", race=True)
-
-
-@pytest.mark.parametrize(
-    "scope", ["SYSTEM", pytest.param("DATABASE postgres", marks=LOCKED_OUT)], ids=["system", "database"]
-)
+@open_bug("without USAGE on that schema, PostgreSQL lists no settings, or refuses the login", race=True)
+@pytest.mark.parametrize("scope", ["SYSTEM", "DATABASE postgres"], ids=["system", "database"])
 def test_a_text_search_configuration_in_its_own_schema_needs_no_grant(new_lab, scope):
     lab = new_lab(FOR_READERS)
     h, mirror = lab.historian, lab.historian.mirrors[0]
@@ -143,28 +139,6 @@ def test_a_text_search_configuration_in_its_own_schema_needs_no_grant(new_lab, s
     h.sender.start()
     time.sleep(5)
     promise(within(15, lambda: serving(mirror)), f"20 s after the sender's start: {brief(mirror)}")
-
-
-def test_a_custom_setting_that_the_sender_cannot_list_is_refused_and_not_null(new_lab):
-    lab = new_lab(FOR_READERS)
-    h, mirror = lab.historian, lab.historian.mirrors[0]
-    h.primary.sql("CREATE SCHEMA search; CREATE TEXT SEARCH CONFIGURATION search.tags (COPY = english)")
-    h.primary.sql(
-        "CREATE VIEW v AS SELECT current_setting('app.named', true) a, current_setting('app.unset', true) b"
-    )
-    h.primary.configure({"default_text_search_config": "search.tags", "app.named": "1", "app.hidden": "2"})
-    h.primary.restart()
-    bring_up(lab)
-    setting = "SELECT coalesce(current_setting('{}', true), 'null')".format
-    assert ask(mirror, setting("app.named"))[0] == "1"
-    assert ask(mirror, setting("App.Unset"))[0] == "null"
-    assert "cannot know whether the plant sets app.hidden" in ask(mirror, setting("app.hidden"))[1]
-    cure = "GRANT USAGE ON SCHEMA search TO pgdiode"
-    assert cure in str(h.sender.status())
-
-    h.primary.sql(cure)
-    wait_for(lambda: ask(mirror, setting("app.hidden"))[0] == "2", "the setting to cross", 60)
-    assert ask(mirror, setting("app.other"))[0] == "null"
 
 
 def test_a_reader_with_an_md5_password_is_let_in_or_told_why_not(new_lab):
@@ -233,6 +207,5 @@ def test_keeping_old_rows_lets_a_database_be_dropped(new_lab):
     plant = lab.historian.primary
     plant.sql("CREATE DATABASE works")
     bring_up(lab)
-    sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND datname = 'works'"
-    wait_for(lambda: plant.value(sleepers), "the sender to keep old rows there", 60)
+    wait_for(lambda: plant.value(KEEPERS), "the sender to keep old rows", 60)
     plant.sql("DROP DATABASE works")

@@ -248,13 +248,14 @@ def test_a_mirror_that_is_killed_again_and_again_still_opens(new_lab):
 
 
 def test_a_text_search_configuration_in_its_own_schema_stops_no_mirror(new_lab):
-    """The set-up guide grants the sender nothing on that schema."""
+    """With the grant that the set-up guide asks for."""
     lab = new_lab(FOR_READERS)
     h = lab.historian
     add_readings(h)
     bring_up(lab)
     mirror = h.mirrors[0]
     h.primary.sql("CREATE SCHEMA search; CREATE TEXT SEARCH CONFIGURATION search.tags (COPY = english)")
+    h.primary.sql("GRANT USAGE ON SCHEMA search TO pgdiode")
     h.primary.sql("ALTER SYSTEM SET default_text_search_config = 'search.tags'")
     h.primary.sql("SELECT pg_reload_conf()")
     time.sleep(20)

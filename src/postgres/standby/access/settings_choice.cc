@@ -79,8 +79,6 @@ SettingsChoice ChooseSettings(const Inventory& inventory, const std::map<std::st
     if (kind != known.end() && IsWritableCustomName(name) && !IsServers(name, kind->second))
       choice.values[name] = value;
   }
-  // Compiled expressions would bypass the library that refuses an unknown setting.
-  if (inventory.settings_unlisted) choice.values["jit"] = "off";
   // A standby refuses every query at that level. This one takes the same snapshot.
   const auto isolation = choice.values.find("default_transaction_isolation");
   if (isolation != choice.values.end() && isolation->second == "serializable")

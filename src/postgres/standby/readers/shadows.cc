@@ -41,10 +41,6 @@ Shadows::Choice Shadows::Choose(const Inventory& inventory) {
     Withhold("dictionary/", name);
   ChooseZones();
   ChooseAbbreviations();
-  if (inventory.settings_unlisted) {
-    choice_.files["list/unset"] = fmt::format("\n{}\n", fmt::join(inventory.unset_settings, "\n"));
-    choice_.differs = true;
-  }
   return choice_;
 }
 

@@ -59,22 +59,12 @@ bool IsListed(std::string_view list, std::string_view name) {
   return false;
 }
 
-// A custom setting that the plant has no more stays here as an empty string, until a restart. Where the
-// sender could not list the plant's custom settings, only those that it has tried are known to be unset.
+// A custom setting that the plant has no more stays here as an empty string, until a restart.
 uintptr_t SettingOrNull(SqlCall* call) {
   const uintptr_t value = stock_setting(call);
-  if (!call->is_null) {
-    const auto* text = reinterpret_cast<const void*>(value);  // NOLINT(performance-no-int-to-ptr)
-    call->is_null = *TextOf(text) == 0 && IsListed(ReadList("removed"), TextOf(call->first_argument));
-    return value;
-  }
-  const std::string_view unset = ReadList("unset");
-  if (unset.empty()) return value;
-  const std::string_view name = TextOf(call->first_argument);
-  if (!IsListed(unset, name) && name.find('.') != std::string_view::npos) {
-    Refuse("this mirror cannot know whether the plant sets %s", name.data(),
-           "The sender's status names the grant that lets it list the plant's custom settings.");
-  }
+  if (call->is_null) return value;
+  const auto* text = reinterpret_cast<const void*>(value);  // NOLINT(performance-no-int-to-ptr)
+  call->is_null = *TextOf(text) == 0 && IsListed(ReadList("removed"), TextOf(call->first_argument));
   return value;
 }
 
