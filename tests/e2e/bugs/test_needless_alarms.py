@@ -1,0 +1,116 @@
+"""Sound files cost no rebuild and close no mirror, and any base copy proves a mirror's pages."""
+
+import struct
+
+import pytest
+from files_tools import DAMAGE, PAGE, ask, builds, file_of, fill, flip, kill, make_visible, overwrite, settle
+from small_labs import FOR_COPIES, bring_up
+from steps import brief, lsn_number, serving, within
+from story import wait_for_copy
+from test_proof import SCRUB_OFTEN, count, fill_loosely, harm
+from verdict import open_bug, promise
+
+from lab import copies, wait_for
+
+
+def overwrite_on_the_plant(h, path, data):
+    h.primary.stop()
+    overwrite(path, 0, data)
+    h.primary.start()
+    h.primary.wait_until_ready()
+
+
+def file_on_the_plant(h, table, fork=""):
+    return h.primary.data_dir / (h.primary.value("SELECT pg_relation_filepath(%s)", table) + fork)
+
+
+@open_bug("a torn page is mended only by a CRC that is saved seconds after its vacuum", race=True)
+def test_a_page_that_is_torn_just_after_a_vacuum_costs_no_rebuild(new_lab):
+    lab = new_lab(FOR_COPIES, checksums=False)
+    h = lab.historian
+    (mirror,) = h.mirrors
+    fill(h)
+    bring_up(lab)
+    h.primary.sql("CREATE TABLE torn WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 900) n")
+    settle(h)
+    path = file_of(h, mirror, "torn")
+    make_visible(h, "torn")
+    h.primary.sql("INSERT INTO late VALUES (1)")  # A vacuum does not flush its WAL.
+    mirror.wait_for_lsn(h.primary.lsn())
+    kill(mirror)
+    flip(path, PAGE - 32 + 21)  # The half with its last row is from a write that had one hint more or less.
+    mirror.start()
+    wait_for(lambda: DAMAGE in mirror.log() or serving(mirror), "a verdict on its files", 120)
+    promise(DAMAGE not in mirror.log(), brief(mirror))
+
+
+@open_bug("the manifest does not know that replay skips such a page", race=True)
+def test_a_page_whose_lsn_is_ahead_on_the_plant_is_no_damage(new_lab):
+    lab = new_lab(FOR_COPIES, checksums=False, config=SCRUB_OFTEN)
+    h = lab.historian
+    (mirror,) = h.mirrors
+    fill(h)
+    ahead = struct.pack("=II", 0, lsn_number(h.primary.lsn()) + (80 << 20))
+    overwrite_on_the_plant(h, file_on_the_plant(h, "twin"), ahead)
+    bring_up(lab)
+    make_visible(h, "twin")
+    for _ in range(6):
+        h.primary.sql("INSERT INTO late VALUES (1); SELECT pg_switch_wal()")
+    settle(h)
+
+    def scrubbed_at():
+        return (mirror.status().get("files") or {}).get("scrubbed_at")
+
+    for _ in range(3):  # The first passes may begin before the mirror has seen the restartpoint.
+        last = scrubbed_at()
+        wait_for(lambda: DAMAGE in mirror.log() or scrubbed_at() not in (None, last), "a scrub", 120)
+    promise(DAMAGE not in mirror.log(), brief(mirror))
+
+
+@open_bug("only a start clears the bit, and that start waits for the plant's subtransactions", race=True)
+def test_a_wrong_bit_from_the_plant_does_not_close_a_mirror(new_lab):
+    lab = new_lab(FOR_COPIES)
+    h = lab.historian
+    (mirror,) = h.mirrors
+    fill(h)
+    bring_up(lab)
+    path = file_on_the_plant(h, "samples", "_vm")
+    h.primary.sql("CHECKPOINT")
+    old = path.read_bytes()
+    h.primary.sql("DELETE FROM samples WHERE id = 1")
+    right = ask(h.primary)
+    overwrite_on_the_plant(h, path, old)
+    h.primary.sql("UPDATE samples SET value = value WHERE id = 100000")
+    make_visible(h, "samples")  # This ships the map's page.
+    with h.primary.connect() as plant, plant.transaction():
+        for _ in range(70):
+            plant.execute("SAVEPOINT s; INSERT INTO late VALUES (1)")
+        settle(h)
+        wait_for(lambda: "wrong bits" in mirror.log() or "not, and a start" in mirror.log(), "a finding")
+        closed = within(15, lambda: "64 subtransactions" in mirror.status().get("reason", ""))
+        promise(not closed and ask(mirror) == right, brief(mirror))
+
+
+@pytest.mark.long
+@open_bug("the proof takes only a copy that was read in one pass")
+def test_a_copy_that_was_resumed_proves_a_lone_mirrors_pages(new_lab):
+    lab = new_lab(FOR_COPIES, checksums=True, buffers_mb=16, config={"sender": {"copy.max_mb_per_s": 8}})
+    h = lab.historian
+    (mirror,) = h.mirrors
+    fill_loosely(h)
+    copies.add_history(h, 40)
+    bring_up(lab)
+    first = wait_for_copy(h)
+    settle(h)
+    harm(h, mirror)
+    settle(h)
+    h.sender.run("resend", "--copy")
+    h.sender.wait_until(lambda status: 0 < copies.copy_of(status).get("bytes", 0) < 30e6, "begin a copy")
+    copies.interrupt(h, "sender", 0.6)
+    wait_for(lambda: "goes on in another pass" in h.sender.log(), "the copy to be resumed")
+    copies.wait_until_sent(h)
+    assert wait_for_copy(h) != first
+    settle(h)
+    right = count(h.primary)
+    mended = within(30, lambda: count(mirror) == right)
+    promise(mended, f"{right} rows on the plant, and {count(mirror)} after {builds(mirror)} builds")
