@@ -41,12 +41,16 @@ struct Evidence {
   PieceReading reading;
   std::string mirror;  // Its name, since it may have several addresses. Empty if unknown.
 
+  // It cannot tell which databases were dropped and made again before its base copy.
+  Lsn known_from() const { return lineage.copy != 0 ? lineage.built_at : reading.complete_to; }
+
   Bytes Encode() const;
   static std::optional<Evidence> Parse(ByteView bytes);
 };
 
 inline Comparison Compare(const Evidence& ours, const Evidence& theirs) {
-  return ComparePieces(ours.reading, theirs.reading, SharedTo(ours.history, theirs.history));
+  return ComparePieces(ours.reading, theirs.reading, SharedTo(ours.history, theirs.history),
+                       std::max(ours.known_from(), theirs.known_from()));
 }
 
 }  // namespace pgdiode

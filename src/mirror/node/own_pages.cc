@@ -112,6 +112,7 @@ Result<Evidence> OwnPages::Read(const Piece& piece) const {
       if (is_vacuumed(page)) page->replayed = piece.first_page + index >= *first;
     }
   }
+  reading.NoteDatabaseMadeAt(TRY(loan.replica.standby().DatabaseMadeAt(piece.path, database.redo)));
   return Evidence{
       .lineage = database.lineage, .history = std::move(database.history), .reading = std::move(reading)};
 }

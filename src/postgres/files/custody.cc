@@ -165,6 +165,7 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
   }
   next_review_ = {};
   refused_.clear();
+  databases_ = {manifest_->position(), manifest_->DatabasesMade()};
   // Anew, since pages may have been mended beyond a file's end.
   BeginLedger(suspects.empty() ? files : TRY(ListFiles()), control);
   if (!too_early) VouchOnce();
@@ -326,6 +327,7 @@ Result<> Custody::Review(const std::stop_token& stop) {
   next_review_ = std::max(next_review_, Now() + (Now() - began) * kRestPerWork);
   TRY(checker_->CatchUp(stop));
   within_copy_ = control.within_copy;
+  databases_ = {manifest_->position(), manifest_->DatabasesMade()};
   checker_->ratchet().Tend(*manifest_, control, files);
 
   std::erase_if(wrong_maps_, [&](const std::string& path) { return !files.contains(path); });
@@ -474,7 +476,8 @@ Custody::Summary Custody::summary() const {
           mistake_,
           ledger_ ? "" : ledger_.error().Text(),
           restart_for_,
-          on_trial_};
+          on_trial_,
+          databases_};
 }
 
 }  // namespace pgdiode

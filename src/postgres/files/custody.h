@@ -23,6 +23,10 @@ class Custody {
     Duration scrub_within;
     Peers* peers = nullptr;
   };
+  struct Databases {
+    Lsn as_of = 0;
+    std::map<std::string, Lsn, std::less<>> made_at;  // As in Manifest::DatabasesMade().
+  };
   struct Summary {
     Lsn open_from = 0;        // Nobody may read until replay has got this far.
     Lsn wal_needed_from = 0;  // By the next start.
@@ -34,6 +38,7 @@ class Custody {
     std::string no_ledger;                // Why reads are not checked.
     std::string restart_for;  // Why the standby must be stopped and cleared again, once it is consistent.
     bool restart_when_current = false;  // Not before it has replayed as far as it would have to for opening.
+    Databases databases;
   };
   using OnProgress = std::function<void(std::string)>;
 
@@ -106,6 +111,7 @@ class Custody {
   bool learned_ = false;  // Something that the WAL cannot give again is not saved yet.
   Instant next_save_;     // Of that alone.
   std::vector<std::string> rotten_;
+  Databases databases_;
   bool within_copy_ = false;
   bool withheld_is_saved_ = true;
   std::string restart_for_;

@@ -45,6 +45,11 @@ FileName FileName::Of(std::string_view path) {
   return file;
 }
 
+std::string_view DatabaseOf(std::string_view path) {
+  const std::string_view directory = path.substr(0, path.rfind('/'));
+  return directory.substr(directory.rfind('/') + 1);
+}
+
 std::string SegmentOfFork(std::string_view fork, uint32_t segment) {
   return segment == 0 ? std::string(fork) : fmt::format("{}.{}", fork, segment);
 }

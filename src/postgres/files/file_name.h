@@ -36,6 +36,8 @@ struct FileName {
   bool has_pages() const { return kind == kPages || kind == kVisibilityMap || kind == kFreeSpaceMap; }
 };
 
+// The OID of the file's database, in any tablespace, or "global".
+std::string_view DatabaseOf(std::string_view path);
 std::string SegmentOfFork(std::string_view fork, uint32_t segment);
 std::string SegmentOfLog(std::string_view directory, uint32_t segment);
 

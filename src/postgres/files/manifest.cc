@@ -304,6 +304,16 @@ std::vector<std::string> Manifest::Paths() const {
   return paths;
 }
 
+std::map<std::string, Lsn, std::less<>> Manifest::DatabasesMade() const {
+  std::map<std::string, Lsn, std::less<>> made;
+  for (const auto& [path, file] : files_) {
+    if (file.written_at == 0 || !path.ends_with("/PG_VERSION")) continue;
+    Lsn& at = made[std::string(DatabaseOf(path))];
+    at = std::max(at, file.written_at);
+  }
+  return made;
+}
+
 std::vector<std::string> Manifest::PathsIn(std::string_view directory) const {
   std::vector<std::string> paths;
   for (const auto& [path, file] : files_) {

@@ -61,6 +61,8 @@ class Manifest {
 
   // Whether a start would copy a database's files again, as they are then.
   bool CopiesAgain() const { return last_copy_ > settled_; }
+  // When each database was last made or moved, by DatabaseOf(). Not those that the base copy brought.
+  std::map<std::string, Lsn, std::less<>> DatabasesMade() const;
 
   // Applying what these give, in order, to an empty manifest makes this one.
   Bytes EncodeWhole() const;

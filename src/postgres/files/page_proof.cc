@@ -8,7 +8,8 @@ constexpr Lsn kFirstRealLsn = 1001;
 constexpr uint8_t kPresent = 1, kAllVisible = 2, kSound = 4, kReplayed = 8;
 
 // Whether there is a position in the shared history at which both pages must have been the current one.
-bool OfOneTime(const PieceReading& ours, const PieceReading& theirs, size_t index, Lsn shared_to) {
+bool OfOneTime(const PieceReading& ours, const PieceReading& theirs, size_t index, Lsn shared_to,
+               Lsn known_from) {
   const PageReading& our = *ours.pages[index];
   const PageReading& their = *theirs.pages[index];
   if (!our.sound || std::min(our.lsn, their.lsn) < kFirstRealLsn || std::max(our.lsn, their.lsn) > shared_to)
@@ -18,10 +19,11 @@ bool OfOneTime(const PieceReading& ours, const PieceReading& theirs, size_t inde
                                             : our.lsn <= theirs.complete_to &&
                                                   std::min(ours.complete_to, shared_to) >= theirs.torn_until;
   if (!whole) return false;
+  if (our.lsn == their.lsn) return true;
+  if (std::min(ours.complete_to, theirs.complete_to) < known_from) return false;
   // Making a page all-visible moves its LSN only on a server with checksums.
   if (our.lsn > their.lsn) return our.all_visible && our.lsn <= theirs.complete_to;
-  if (our.lsn < their.lsn) return their.all_visible && their.lsn <= ours.complete_to;
-  return true;
+  return their.all_visible && their.lsn <= ours.complete_to;
 }
 
 }  // namespace
@@ -35,6 +37,15 @@ PieceReading PieceReading::Of(ByteView piece, uint32_t first_block, Lsn complete
       read = {PageLsn(page), *digest, IsAllVisible(page), StateOfPage(page, block) == PageState::kSound};
   }
   return reading;
+}
+
+void PieceReading::NoteDatabaseMadeAt(Lsn made_at) {
+  for (std::optional<PageReading>& page : pages) {
+    if (!page || page->lsn < kFirstRealLsn || page->lsn >= made_at) continue;
+    page->lsn = made_at;
+    page->all_visible = true;
+    page->replayed = false;
+  }
 }
 
 void PieceReading::Write(ByteWriter& out) const {
@@ -66,10 +77,12 @@ std::optional<PieceReading> PieceReading::Read(ByteReader& in) {
   return reading;
 }
 
-Comparison ComparePieces(const PieceReading& ours, const PieceReading& theirs, Lsn shared_to) {
+Comparison ComparePieces(const PieceReading& ours, const PieceReading& theirs, Lsn shared_to,
+                         Lsn known_from) {
   Comparison found;
   for (size_t index = 0; index < std::min(ours.pages.size(), theirs.pages.size()); ++index) {
-    if (!ours.pages[index] || !theirs.pages[index] || !OfOneTime(ours, theirs, index, shared_to)) continue;
+    if (!ours.pages[index] || !theirs.pages[index] || !OfOneTime(ours, theirs, index, shared_to, known_from))
+      continue;
     const bool same = ours.pages[index]->digest == theirs.pages[index]->digest;
     (same ? found.same : found.different).add(Interval(index, index + 1));
   }

@@ -24,6 +24,9 @@ struct PieceReading {
   std::vector<std::optional<PageReading>> pages;  // Nothing for one that has no mask.
 
   static PieceReading Of(ByteView piece, uint32_t first_block, Lsn complete_to);
+  // A database that is made by copying files brings old pages to this path. As when one is made all-visible,
+  // they then count from a later position with no new content.
+  void NoteDatabaseMadeAt(Lsn made_at);
   void Write(ByteWriter& out) const;
   // Of a mirror, so it has checksums.
   static std::optional<PieceReading> Read(ByteReader& in);
@@ -35,7 +38,9 @@ struct Comparison {
   Intervals different;
 };
 
-// `ours` is a standby's. The two are known to be of one history up to `shared_to`.
-Comparison ComparePieces(const PieceReading& ours, const PieceReading& theirs, Lsn shared_to);
+// `ours` is a standby's. The two are known to be of one history up to `shared_to`. Before
+// `known_from`, one of them may have had another database at this path and not know it.
+Comparison ComparePieces(const PieceReading& ours, const PieceReading& theirs, Lsn shared_to,
+                         Lsn known_from = 0);
 
 }  // namespace pgdiode

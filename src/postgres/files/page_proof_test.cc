@@ -39,6 +39,18 @@ TEST(PageProofTest, APageThatTheWalChangedBetweenTheReadingsIsNot) {
   EXPECT_FALSE(Differ(Page(1, 3000, 1), Page(1, 3000, 2))) << "the WAL never had it";
 }
 
+TEST(PageProofTest, APageOfADatabaseThatWasMadeAgainIsComparedOnlyFromThenOn) {
+  const PieceReading dropped = Page(2500, 3000, 1, true);
+  PieceReading made = Page(2000, 5000, 2);
+  EXPECT_TRUE(ComparePieces(made, dropped, kForever, 4000).different.empty()) << "its base copy is later";
+  EXPECT_FALSE(ComparePieces(made, Page(2000, 3000, 1), kForever, 4000).different.empty());
+
+  made.NoteDatabaseMadeAt(4000);
+  EXPECT_FALSE(Differ(made, dropped));
+  EXPECT_FALSE(Differ(dropped, made));
+  EXPECT_TRUE(Differ(made, Page(2000, 4000, 1))) << "a witness that does not know of it still counts";
+}
+
 TEST(PageProofTest, APageThatMayBeTornIsNot) {
   PieceReading unsound = Page(2000, 3000, 2);
   unsound.pages[0]->sound = false;

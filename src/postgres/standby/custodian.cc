@@ -182,6 +182,10 @@ bool Custodian::damaged() const {
   return shared_.With([](const Shared& shared) { return shared.damage.has_value(); });
 }
 
+Custody::Databases Custodian::databases() const {
+  return shared_.With([](const Shared& shared) { return shared.summary.databases; });
+}
+
 Lsn Custodian::OpenFrom(Lsn wanted) {
   return shared_.With([&](Shared& shared) {
     shared.present = wanted;

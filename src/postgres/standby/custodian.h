@@ -33,6 +33,7 @@ class Custodian {
   void Withhold(WithheldPages pages);
 
   bool damaged() const;
+  Custody::Databases databases() const;
   // Readers may come in once replay has got to `wanted`, or as much further as this returns.
   Lsn OpenFrom(Lsn wanted);
   // Why the standby must now be stopped, so that Clear() can run again. Or empty.

@@ -16,6 +16,7 @@ void FileCopies::Note(const Landmark& landmark) {
       if (landmark.start < files_.copied_until)
         Refuse(landmark.start, "while this base copy was being taken");
       unsettled_.try_emplace(landmark.start);
+      latest_ = std::max(latest_, landmark.start);
       break;
     case Landmark::Kind::kCheckpoint:
       if (!shortcut_ && files_.copied_until == 0 && landmark.began >= began_ + kLongReplay)

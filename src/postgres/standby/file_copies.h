@@ -36,6 +36,8 @@ class FileCopies {
 
   // Why these files can never be right, with the code kNeedsNewerCopy.
   const std::optional<Error>& refusal() const { return refusal_; }
+  // The start of the latest file-copy record that this start replays, or 0.
+  Lsn latest() const { return latest_; }
   // The end of a checkpoint record. WAL beyond it must wait for the restartpoint.
   std::optional<Lsn> hold() const;
   // The end of one whose restartpoint should be made at once, though no WAL waits. A start's first is not
@@ -47,6 +49,7 @@ class FileCopies {
 
   Files files_;
   Lsn began_ = 0;
+  Lsn latest_ = 0;
   std::map<Lsn, std::optional<Lsn>> unsettled_;  // Records that a crash would replay, with their hold().
   std::optional<Lsn> shortcut_;
   std::optional<Error> refusal_;

@@ -22,6 +22,9 @@ class FileCopyGuard {
   // Ask again and again until it returns true, and only then send the piece. For any thread.
   bool MaySend(const WalFilter::Piece& piece);
   std::optional<Error> refusal() const;
+  Lsn latest() const {
+    return copies_.With([](const FileCopies& copies) { return copies.latest(); });
+  }
 
   // Asks for the restartpoint that WAL waits for, or that is a shortcut. Without that, the standby makes one
   // by its own timer.
@@ -33,7 +36,7 @@ class FileCopyGuard {
   FileCopies::Files ReadFiles() const;
 
   const Path pgdata_;
-  Guarded<FileCopies> copies_;
+  mutable Guarded<FileCopies> copies_;
   std::optional<Connection> asking_;  // It may take longer than our caller can wait.
   Instant next_try_;
   bool failing_ = false;

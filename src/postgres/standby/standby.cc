@@ -81,6 +81,16 @@ class Supervisor final : public Standby {
   void Condemn(const std::string& what) override { custodian_.Condemn(what); }
   void Withhold(const WithheldPages& pages) override { custodian_.Withhold(pages); }
 
+  Result<Lsn> DatabaseMadeAt(std::string_view path, Lsn redo) const override {
+    const Lsn last_copy = file_copies_.latest();
+    const Custody::Databases known = custodian_.databases();
+    const auto found = known.made_at.find(DatabaseOf(path));
+    const Lsn made_at = found != known.made_at.end() ? found->second : 0;
+    if (last_copy >= known.as_of || (made_at > redo && last_copy >= redo))
+      return Fail("replay is making a database by copying files");
+    return made_at <= redo ? made_at : 0;
+  }
+
  private:
   struct Shared {
     explicit Shared(const Inventory& inventory) {

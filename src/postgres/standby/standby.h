@@ -82,6 +82,9 @@ class Standby {
   virtual void Condemn(const std::string& /*what*/) {}
   // Queries that need these pages fail, even after a restart, until a call leaves them out. Call it often.
   virtual void Withhold(const WithheldPages& /*pages*/) {}
+  // When replay made the database of a file that has just been read, or 0 if that is of no account. `redo` is
+  // from before the reading. Fails while the file may be of an earlier database with the same OID.
+  virtual Result<Lsn> DatabaseMadeAt(std::string_view /*path*/, Lsn /*redo*/) const { return 0; }
 };
 
 }  // namespace pgdiode
