@@ -25,8 +25,8 @@ Those that lost were weighed and not built. The source of 14 and 18 showed four 
 - A cancelled wait returns success, with a warning that may be translated or hidden by `client_min_messages`. We pin that setting, and go by
   the warning's source file.
 - A waiting session never notices that its client has gone, and `statement_timeout` is switched off before a commit. A sender in a crash loop
-  would use up the plant's connections. A `COMMIT` inside a `DO` block is still under the timeout, so the server ends the wait after 4 s. The price is that
-  a standby which stays over 4 s behind stops shipping.
+  would use up the plant's connections. A `COMMIT` inside a `DO` block is still under the timeout, so the server ends the wait after 4 s. A standby
+  that stays further behind gets [longer waits](bugs/a-slow-synchronous-standby-stops-shipping.md).
 - Our commit is new WAL, which would call for another. The server does not say where it ended. But it takes 104 or 112 bytes and no record is under 24, so
   if the insert position moved by less than 128, all of that was ours.
 

@@ -1,12 +1,15 @@
-# A synchronous standby that is over 4 s behind stops shipping
+# A synchronous standby that is over 4 s behind stopped shipping
 
 **Found by** reading the code, and shown by a model-run test that delays the standby's replies by 5 s.
 
-**Cause.** WAL leaves only after [a commit of the sender's own](../what-the-plant-has-confirmed.md) has been confirmed, and the server ends each such wait after 4 s.
+**Cause.** WAL leaves only after [a commit of the sender's own](../what-the-plant-has-confirmed.md) has been confirmed, and the server ended each such wait after 4 s.
+A later wait cannot take up an earlier one: PostgreSQL waits only for a record that it has just written.
 
-**So far.** No fix was built. A waiting session does not notice that its client has gone, so a longer wait holds up the plant's shutdown and `DROP DATABASE` for as long.
-The same timeout tells a deposed primary from the real one. A wait that doubles only while a synchronous standby is connected might serve both.
+**Fix.** While enough of the named standbys are connected, a wait may last twice as long as the last one did. What counts as a proof is unchanged.
+A waiting session heeds no client, shutdown or `DROP DATABASE`. So past 4 s the sender looks every 1.5 s from a new session, and cancels the wait if that is refused,
+the standby has gone, or such a command runs. The last wait is kept only in memory, so a crash loop leaves no long ones. The choice among several hosts still waits for 4 s.
 
-**Test.** `test_commits_are_shipped_while_the_synchronous_standby_is_5_s_behind`.
+**Cost.** A sender that is killed or frozen in a long wait leaves it until the standby confirms or the time is up. A cut-off standby counts as connected until
+`wal_sender_timeout`, so a move to it can be late by the rest of one wait. WAL that is held for over 10 s makes the sender reconnect, so such a plant is shipped in bursts.
 
-Open.
+**Tests.** `test_commits_are_shipped_while_the_synchronous_standby_is_5_s_behind`, `test_standby_far_behind.py` (12 s, with and without a spare) and `SlowStandbyTest`.

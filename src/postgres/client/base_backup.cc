@@ -189,16 +189,6 @@ Result<Lsn> ReadArchives(Connection& replication, const std::vector<std::string>
   return end;
 }
 
-// Whether the server may be waiting for our backup to look at its signals. An ordinary role cannot see that,
-// but it sees the lock that DROP DATABASE, ALTER DATABASE and DROP TABLESPACE hold meanwhile.
-Result<bool> CommandMayWait(const BackupAuditor::Connect& connect) {
-  return TRY(TRY(connect("")).QueryValue(R"(
-      SELECT EXISTS (SELECT FROM pg_locks WHERE mode = 'RowExclusiveLock'
-                        AND relation IN ('pg_database'::regclass, 'pg_tablespace'::regclass))
-          OR EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE wait_event = 'ProcSignalBarrier'))")) ==
-         "t";
-}
-
 // While it lives, the connection is broken if this process freezes. The server's kernel does that for TCP,
 // but has no timeout for a Unix-domain socket.
 Result<std::jthread> BreakIfFrozen(const Connection& replication) {
@@ -265,7 +255,11 @@ Result<Lsn> ReadBaseBackup(const std::string& conninfo, const BackupOptions& opt
   TRY(auditor.Begin(std::move(tablespaces)));
 
   // No command of PostgreSQL 14 waits for a backup.
-  const auto command_may_wait = [&] { return version >= 150000 && CommandMayWait(connect).value_or(true); };
+  const auto command_may_wait = [&] {
+    if (version < 150000) return false;
+    Result<Connection> sql = connect("");
+    return !sql || CommandMayWait(*sql).value_or(true);
+  };
   BackupBuffer buffer(options.max_bytes_per_second, command_may_wait, over.get_token());
   Lsn end = 0;
   const std::jthread reader = StartThread("backup", [&](const std::stop_token& ended) {

@@ -20,6 +20,8 @@ constexpr Duration kRetryRefusedFlush = 30s;  // Each refusal is a line in the p
 // A session that waits for a standby does not notice that its client has gone. It holds up a smart shutdown,
 // DROP DATABASE and vacuum, so the server itself must end the wait.
 constexpr Duration kStandbyPatience = 4s;
+constexpr Duration kLongestPatience = 1h;
+constexpr Duration kLookInterval = 1500ms;
 constexpr Duration kTendInterval = 3s;
 
 // A commit waits only if its transaction wrote WAL, and a message is the one record that any role may write
@@ -31,8 +33,29 @@ constexpr const char* kReading =
     "SELECT pg_current_wal_insert_lsn(), pg_current_wal_flush_lsn(), "
     "current_setting('synchronous_standby_names')";
 
-Result<> CommitAndWait(Connection& sql) {
-  if (Result<Rows> done = sql.Query(kCommit); !done) {
+// Whether as many standbys are connected as commits wait for. It decides only how long we wait.
+constexpr const char* kStandbysAreConnected = R"sql(
+    SELECT count(*) >= coalesce(substring(lower(current_setting('synchronous_standby_names'))
+                                          FROM '^\s*(?:first|any)?\s*(\d+)\s*\(')::int, 1)
+    FROM pg_stat_replication WHERE lower(application_name) IN (
+      SELECT coalesce(replace(word[1], '""', '"'), word[2])
+      FROM regexp_matches(lower(current_setting('synchronous_standby_names')),
+                          '"((?:[^"]|"")*)"|([^\s,()"]+)', 'g') word))sql";
+
+// How long our last commit waited, confirmed or not. It must outlast sessions and streams, but not the
+// process: a sender in a crash loop leaves only short waits behind.
+struct LastWait {
+  uint64_t life = 0;
+  Duration took{};
+};
+Guarded<LastWait>& TheLastWait() {
+  static Guarded<LastWait> last;
+  return last;
+}
+
+// Whether the commit that `sql` has just made was confirmed.
+Result<> Verdict(const Connection& sql, Result<Rows> done) {
+  if (!done) {
     done.error().message = "cannot make the primary confirm its WAL: " + done.error().message;
     constexpr std::string_view kAccessRuleViolation = "42";
     if (done.error().code.starts_with(kAccessRuleViolation)) done.error().hint = kConfirmingRightsHint;
@@ -47,6 +70,47 @@ Result<> CommitAndWait(Connection& sql) {
                       "bring the standby back, or take it out of synchronous_standby_names", kUnconfirmed});
   }
   return {};
+}
+
+// Whether a wait can end well, and holds up nothing on the plant.
+Result<bool> IsWorthWaiting(Connection& sql) {
+  return TRY(sql.QueryValue(kStandbysAreConnected)) == "t" && !TRY(CommandMayWait(sql));
+}
+
+// Goes on waiting for the commit that `sql` has sent, past the usual time. Returns false if it should be
+// cancelled. Each look has a new session, which a server that shuts down refuses.
+Result<bool> SeeCommitThrough(Connection& sql, Instant deadline, const std::string& conninfo,
+                              const std::stop_token& stop) {
+  ConnectOptions beside = PlantSessionBeside(sql);
+  beside.timeout = 2s;
+  for (Duration wait = kStandbyPatience; !TRY(sql.Answers(Now() + wait)); wait = kLookInterval) {
+    if (Now() >= deadline) return false;
+    Connection look = TRY(OpenPlantSession(conninfo, beside, Need::kEssential, stop));
+    if (!TRY(IsWorthWaiting(look))) return false;
+  }
+  return true;
+}
+
+// Only a commit's own wait shows what the standby has, so one wait must last as long as the standby is
+// behind.
+Result<> CommitAndWait(Connection& sql, const std::string& conninfo, const std::stop_token& stop) {
+  const Duration patience = StandbyPatience(sql.server());
+  const bool patient = patience > kStandbyPatience && TRY(IsWorthWaiting(sql));
+  if (patient) TRY(sql.Query(fmt::format("SET statement_timeout = {}", patience / 1ms)));
+  const Instant began = Now();
+  TRY(sql.Send(kCommit));
+  if (patient) {
+    const std::function<void()> cancel = sql.Canceller();
+    if (!SeeCommitThrough(sql, began + patience, conninfo, stop).value_or(false)) cancel();
+  }
+  Result<> verdict = Verdict(sql, sql.Finish());
+  if (verdict || verdict.error().code == kUnconfirmed) TheLastWait().Set({sql.life(), Now() - began});
+  if (patient && !sql.Query("RESET statement_timeout")) sql.Abandon({"the session with the primary was cut"});
+  return verdict;
+}
+
+Result<bool> NamesStandby(Connection& sql) {
+  return !TRY(sql.QueryValue("SHOW synchronous_standby_names")).empty();
 }
 
 // Whether the server would not commit, as against the session having been cut or cancelled.
@@ -67,9 +131,18 @@ ConnectOptions ConfirmingSession(const ServerLife& server) {
   return options;
 }
 
+Duration StandbyPatience(const ServerLife& server) {
+  const LastWait last = TheLastWait().Get();
+  return std::clamp(last.life == server.began ? 2 * last.took : Duration{}, kStandbyPatience,
+                    kLongestPatience);
+}
+
 Result<> ProveInService(Connection& sql) {
-  if (TRY(sql.QueryValue("SHOW synchronous_standby_names")).empty()) return {};
-  return CommitAndWait(sql);
+  return TRY(NamesStandby(sql)) ? Verdict(sql, sql.Query(kCommit)) : Result<>();
+}
+
+Result<> ProveInServicePatiently(Connection& sql, const std::string& conninfo, const std::stop_token& stop) {
+  return TRY(NamesStandby(sql)) ? CommitAndWait(sql, conninfo, stop) : Result<>();
 }
 
 Result<bool> MayConfirm(Connection& sql) {
@@ -84,10 +157,12 @@ Confirmer::Confirmer(std::string conninfo, const Connection& stream, const WalLa
     : conninfo_(std::move(conninfo)),
       options_(ConfirmingSession(stream.server())),
       stream_pid_(stream.server_pid()),
+      first_patience_(StandbyPatience(stream.server())),
       clearance_(layout, Now() - 24h),
       thread_(StartThread("confirm", [this](const std::stop_token& stop) { Run(stop); })) {}
 
 Confirmer::Word Confirmer::Await(Lsn lsn, Lsn flushed, Instant deadline, const std::stop_token& stop) {
+  if (lsn == 0) deadline += first_patience_ - kStandbyPatience;
   while (true) {
     const uint64_t seen = published_.count();
     Word word = word_.Get();
@@ -172,7 +247,7 @@ Result<> Confirmer::Adopt(Connection sql) {
 Result<> Confirmer::Follow(std::unique_lock<std::mutex>& lock, const std::stop_token& stop) {
   while (true) {
     const Instant began = Now();
-    TRY(Step());
+    TRY(Step(stop));
     Publish();
     TRY(TendSession(stop));
     if (shutting_down_.valid() && shutting_down_.wait_for(0s) == std::future_status::ready &&
@@ -220,7 +295,7 @@ Result<WalReading> Confirmer::ReadPositions() {
   return reading;
 }
 
-Result<> Confirmer::Step() {
+Result<> Confirmer::Step(const std::stop_token& stop) {
   const bool first = clearance_.end() == 0;
   WalReading reading = TRY(ReadPositions());
   if (!*has_standby_ && reading.flushed > clearance_.end()) reading = TRY(ReadPositions());
@@ -231,11 +306,11 @@ Result<> Confirmer::Step() {
     // Two senders on one plant would otherwise answer each other's commits at full speed.
     const bool slight = reading.inserted - clearance_.end() < Clearance::kLoneCommitBytes &&
                         Now() - committed_at_ < kIdleInterval;
-    return overdue || (reading.flushed > clearance_.end() && !slight) ? Commit(reading) : Result<>();
+    return overdue || (reading.flushed > clearance_.end() && !slight) ? Commit(reading, stop) : Result<>();
   }
   if (!overdue || Now() < flush_allowed_at_) return {};
   if (!first) Publish();
-  Result<> committed = Commit(reading);
+  Result<> committed = Commit(reading, stop);
   if (committed || !IsRefusal(committed.error())) return committed;
   // With no standby to wait for, all that is lost is freshness, and the word's date says so.
   spdlog::warn("{}", committed.error().Text());
@@ -243,9 +318,9 @@ Result<> Confirmer::Step() {
   return {};
 }
 
-Result<> Confirmer::Commit(const WalReading& before) {
+Result<> Confirmer::Commit(const WalReading& before, const std::stop_token& stop) {
   committed_at_ = Now();
-  TRY(CommitAndWait(*sql_));
+  TRY(CommitAndWait(*sql_, conninfo_, stop));
   // The stream need not wait for the next reading, unless it has no date yet.
   if (word().end != 0) {
     clearance_.Clear(before.flushed);

@@ -25,6 +25,13 @@ ConnectOptions ConfirmingSession(const ServerLife& server);
 // answer, as do those of a primary that was deposed and has booted again.
 Result<> ProveInService(Connection& sql);
 
+// How long the next commit of ours may wait for a standby that is connected: twice as long as the last one
+// did, if that is more than the few seconds. It is cancelled if the standby goes, or the plant needs it to
+// end.
+Duration StandbyPatience(const ServerLife& server);
+// As ProveInService(), with that patience.
+Result<> ProveInServicePatiently(Connection& sql, const std::string& conninfo, const std::stop_token& stop);
+
 // Keeps a Clearance up to date for one stream of WAL, over an SQL session and on a thread of its own. But a
 // question that is answered at once is asked by the thread that awaits it, which saves two wake-ups a commit.
 //
@@ -47,7 +54,7 @@ class Confirmer {
   };
   Word word() const { return word_.Get(); }
   // Returns once WAL at `lsn` may leave, or never will, or at `deadline`. The server has said that it has
-  // `flushed` more than that.
+  // `flushed` more than that. For the first word, at 0, a slow standby's extra time is added to `deadline`.
   Word Await(Lsn lsn, Lsn flushed, Instant deadline, const std::stop_token& stop);
 
  private:
@@ -61,8 +68,8 @@ class Confirmer {
   bool IsShuttingDown(const std::stop_token& stop) const;
   Result<> Open(const std::stop_token& stop);
   Result<> Follow(std::unique_lock<std::mutex>& lock, const std::stop_token& stop);
-  Result<> Step();
-  Result<> Commit(const WalReading& before);
+  Result<> Step(const std::stop_token& stop);
+  Result<> Commit(const WalReading& before, const std::stop_token& stop);
   Result<> Ask();
   Result<WalReading> ReadPositions();
   Result<> TendSession(const std::stop_token& stop);
@@ -72,6 +79,7 @@ class Confirmer {
   const std::string conninfo_;
   const ConnectOptions options_;
   const int stream_pid_;
+  const Duration first_patience_;
 
   std::mutex mutex_;  // For these. The thread holds it unless it is idle.
   std::optional<Connection> sql_;

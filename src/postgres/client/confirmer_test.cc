@@ -116,6 +116,73 @@ TEST_F(ConfirmerTest, WaitEndsWithoutItsClient) {
   EXPECT_TRUE(Eventually([&] { return server.Sql(fmt::format("SELECT count(*) {}", kOurSessions)) == "0"; }));
 }
 
+// The standby is connected but frozen, and one wait for it has timed out.
+class SlowStandbyTest : public ConfirmerTest {
+ protected:
+  void SetUp() override {
+    RequireStandbys("Any 1 (\"ab,sent\", WalReceiver)");
+    sql.emplace(Connection::Open(server.Conninfo("pgdiode"), ConfirmingSession({})).value());
+    ASSERT_TRUE(sql->LearnLife());
+    ASSERT_TRUE(Eventually([&] { return ProveInService(*sql).has_value(); }));
+    receiver = std::stoi(standby.Sql("SELECT pid FROM pg_stat_wal_receiver"));
+    kill(receiver, SIGSTOP);
+    ASSERT_FALSE(Prove().get());
+    ASSERT_GT(Patience(), 7s);
+  }
+  void TearDown() override {
+    if (receiver != 0) kill(receiver, SIGCONT);
+  }
+
+  std::future<Result<>> Prove() {
+    return std::async(std::launch::async,
+                      [this] { return ProveInServicePatiently(*sql, server.Conninfo("pgdiode"), {}); });
+  }
+  // It doubles after a wait that ran to its end.
+  Duration Patience() const { return StandbyPatience(sql->server()); }
+  void ExpectCancelledBy(const std::function<void()>& event) {
+    ASSERT_FALSE(Prove().get());
+    const Duration before = Patience();
+    ASSERT_GT(before, 15s);
+    std::future<Result<>> proof = Prove();
+    ASSERT_TRUE(Eventually([&] { return WeWait(); }));
+    event();
+    EXPECT_EQ(proof.get().error().code, kUnconfirmed);
+    EXPECT_LT(Patience(), 2 * (before - 1s));
+  }
+
+  const PostgresServer standby{StandbyOf(server)};
+  std::optional<Connection> sql;
+  pid_t receiver = 0;
+};
+
+TEST_F(SlowStandbyTest, WaitsGrowUntilItAnswersAndProveNothingBefore) {
+  EXPECT_EQ(Prove().get().error().code, kUnconfirmed);
+  EXPECT_GT(Patience(), 15s);
+  kill(receiver, SIGCONT);
+  EXPECT_TRUE(Prove().get());
+  EXPECT_EQ(sql->QueryValue("SHOW statement_timeout").value(), "4s");
+}
+
+TEST_F(SlowStandbyTest, WaitsDoNotGrowWhileTooFewAreConnected) {
+  RequireStandbys("FIRST 2 (absent, walreceiver)");
+  const Duration before = Patience();
+  EXPECT_EQ(Prove().get().error().code, kUnconfirmed);
+  EXPECT_LT(Patience(), 2 * before);
+}
+
+TEST_F(SlowStandbyTest, LongWaitEndsWhenTheStandbyGoes) {
+  ExpectCancelledBy([&] { server.Sql("SELECT pg_terminate_backend(pid) FROM pg_stat_replication"); });
+}
+
+TEST_F(SlowStandbyTest, LongWaitYieldsToASmartShutdown) {
+  ExpectCancelledBy([&] { kill(server.pid(), SIGTERM); });
+}
+
+TEST_F(SlowStandbyTest, LongWaitYieldsToACommandOnADatabase) {
+  Connection admin = Connection::Open(server.Conninfo("postgres")).value();
+  ExpectCancelledBy([&] { ASSERT_TRUE(admin.Query("BEGIN; ALTER DATABASE template1 CONNECTION LIMIT 9")); });
+}
+
 class ConfirmerShutdownTest : public ConfirmerTest, public ::testing::WithParamInterface<int> {
  protected:
   bool IsShutDown() const { return server.Log().find("database system is shut down") != std::string::npos; }

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <boost/algorithm/string/trim.hpp>
@@ -364,6 +365,16 @@ std::future<bool> Connection::RefusesClients() const {
   std::promise<bool> unknown;
   unknown.set_value(false);
   return unknown.get_future();
+}
+
+std::function<void()> Connection::Canceller() const {
+  return [key = std::shared_ptr<PGcancel>(PQgetCancel(conn_.get()), PQfreeCancel)] {
+    const auto sent = Detached([key] {
+      std::array<char, 256> reason{};
+      return PQcancel(key.get(), reason.data(), reason.size());
+    });
+    if (sent) sent->wait_for(500ms);
+  };
 }
 
 Result<Rows> Connection::Query(const std::string& sql, const std::vector<std::string>& params) {

@@ -112,6 +112,9 @@ class Connection {
   // Finds out, in the background, whether this server now turns all new clients away, as it does while it
   // shuts down. The future may be dropped at any time.
   std::future<bool> RefusesClients() const;
+  // Gives a function that asks the server to cancel this session's command. It works after the connection has
+  // been abandoned too, and waits for half a second at most.
+  std::function<void()> Canceller() const;
 
   // The rest is for commands that answer in several steps, as those of the replication protocol do.
   struct Reply {

@@ -42,6 +42,15 @@ Result<std::set<int64_t>> LockedDatabases(Connection& sql) {
   return locked;
 }
 
+// An ordinary role cannot see that, but it sees the lock that the commands hold meanwhile.
+Result<bool> CommandMayWait(Connection& sql) {
+  return TRY(sql.QueryValue(R"(
+      SELECT EXISTS (SELECT FROM pg_locks WHERE mode = 'RowExclusiveLock'
+                        AND relation IN ('pg_database'::regclass, 'pg_tablespace'::regclass))
+          OR EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE wait_event = 'ProcSignalBarrier'))")) ==
+         "t";
+}
+
 ConnectOptions VisitBeside(const Connection& peer, const std::string& database) {
   ConnectOptions options = PlantSessionBeside(peer);
   options.keywords["dbname"] = database;

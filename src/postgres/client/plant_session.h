@@ -20,6 +20,10 @@ Result<Connection> OpenPlantSession(const std::string& conninfo, ConnectOptions 
 inline constexpr Duration kLeaveNewDatabase = 4s;
 // The databases at which a login would wait, as it does while one is copied, moved or dropped.
 Result<std::set<int64_t>> LockedDatabases(Connection& sql);
+
+// Whether DROP DATABASE, ALTER DATABASE or DROP TABLESPACE may be waiting for every server process to look at
+// its signals.
+Result<bool> CommandMayWait(Connection& sql);
 // Options for a brief session in another database of the server that `peer` is connected to.
 ConnectOptions VisitBeside(const Connection& peer, const std::string& database);
 

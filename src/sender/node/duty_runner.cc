@@ -27,7 +27,7 @@ Result<Roster> FindLine(const PrimaryConfig& config, bool& proven, const std::st
   if (!proven) {
     Connection sql =
         TRY(OpenPlantSession(config.conninfo, ConfirmingSession(config.server), Need::kEssential, stop));
-    TRY(ProveInService(sql));
+    TRY(ProveInServicePatiently(sql, config.conninfo, stop));
     proven = true;
   }
   return Roster::Connect(config, stop);

@@ -71,7 +71,6 @@ class Relay(contextlib.ExitStack):
         self._hang_up(client)
 
 
-@open_bug("the sender gives up each of its waits for the standby after 4 s", race=True)
 def test_commits_are_shipped_while_the_synchronous_standby_is_5_s_behind(new_lab, after_labs):
     lab = new_lab(FOR_PLANT)
     h, mirror = lab.historian, lab.historian.mirrors[0]

@@ -1,0 +1,37 @@
+"""The synchronous standby confirms everything, but later than the sender lets its stream lie unread."""
+
+import pytest
+from psycopg.conninfo import make_conninfo
+from small_labs import FOR_PLANT, bring_up
+from steps import add_standby, brief, within
+from test_slow_plant_network import Relay
+from verdict import promise
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("senders", [1, 2])
+def test_confirmed_commits_and_no_others_are_shipped(new_lab, after_labs, senders):
+    lab = new_lab(FOR_PLANT, senders=senders)
+    h, mirror = lab.historian, lab.historian.mirrors[0]
+    standby = add_standby(lab)
+    relay = after_labs.enter_context(Relay(h.primary))
+    standby.stop()
+    with (standby.data_dir / "postgresql.auto.conf").open("a") as file:
+        print(f"primary_conninfo = '{make_conninfo(h.primary.sender_dsn, port=relay.port)}'", file=file)
+    standby.start()
+    standby.become_synchronous()
+    bring_up(lab)
+    relay.delay = 12
+    confirmed = "SELECT flush_lsn >= '{}' FROM pg_stat_replication WHERE sync_state = 'sync'"
+    try:
+        for n in (1, 2):
+            with h.primary.connect() as c:
+                c.execute("SET synchronous_commit = local")
+                lsn = c.execute(f"INSERT INTO marks VALUES ({n}, 1) RETURNING pg_current_wal_insert_lsn()")
+                lsn = lsn.fetchone()[0]
+            shown = within(120, lambda n=n: mirror.value("SELECT count(*) FROM marks") == n)
+            promise(shown, f"120 s after commit {n}: {brief(mirror)}")
+            assert h.primary.value(confirmed.format(lsn))
+    finally:
+        relay.delay = 0
+    mirror.wait_for_state("live")
