@@ -17,21 +17,21 @@ using Emit = std::function<Result<>(const Frame&)>;
 // Upwards, since a full receiver takes an import only as it is read. Where runs overlap, the newest is taken.
 Result<> FromSpool(PlantLog log, const Interval& range, const Emit& emit) {
   TRY(log.CompareRuns(range));
-  Intervals missing(range);
-  std::map<Lsn, std::pair<Lsn, RunId>> parts;
-  for (const RunSummary& run : log.runs()) {
-    for (const Interval& part : run.held& missing) parts[part.lower()] = {part.upper(), run.run};
-    missing -= run.held;
-  }
   Spool::Cursor cursor;
-  for (const auto& [start, part] : parts) {
-    const auto& [end, run] = part;
-    for (Lsn at = start; at < end && missing.empty();) {
-      const auto frame = TRY(log.spool().Read(run, at, cursor));
-      if (frame) TRY(emit(*frame));
-      if (!frame) missing.add(Interval(at, end));
-      at = frame ? frame->header().end : end;
+  Intervals missing = log.Lacks(range);
+  for (Lsn at = range.lower(); at < range.upper() && missing.empty();) {
+    const RunId run =
+        std::ranges::find_if(log.runs(), [&](const RunSummary& any) { return Holds(any.held, at); })->run;
+    if (const auto frame = TRY(log.spool().Read(run, at, cursor))) {
+      TRY(emit(*frame));
+      at = frame->header().end;
+      continue;
     }
+    // It has rotted. An older run may stand in, which so far nothing has had to compare.
+    const Interval rest(at, range.upper());
+    log.NoteLost(run, at);
+    TRY(log.CompareRuns(rest));
+    missing = log.Lacks(rest);
   }
   if (missing.empty()) return {};
   return Fail(fmt::format("the spool does not hold WAL from {}", FormatLsnRanges(missing)),

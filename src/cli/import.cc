@@ -11,7 +11,14 @@ namespace pgdiode {
 namespace {
 
 constexpr size_t kBatchBytes = 4 << 20;
-constexpr Duration kRoomWait = 5s;  // A receiver takes up to 2 s to believe that its mirrors have moved on.
+constexpr Duration kRoomWait = 5s;  // A receiver waits up to 2 s for a reader that has paused.
+
+// Frames of an export that follow one another, both in the log and in the file.
+struct Passage {
+  Lsn start = 0;
+  uint64_t offset = 0;
+  uint64_t end_offset = 0;
+};
 
 // Gives the receiver `frames` as it has room, and leaves those that it did not take.
 Result<> Hand(ReceiverClient& receiver, std::vector<Frame>& frames, Intervals& imported) {
@@ -21,24 +28,25 @@ Result<> Hand(ReceiverClient& receiver, std::vector<Frame>& frames, Intervals& i
       imported.add(Interval(frame.header().start, frame.header().end));
     if (rest != frames.begin()) deadline = Now() + kRoomWait;
     frames.erase(frames.begin(), rest);
-    if (!frames.empty()) std::this_thread::sleep_for(200ms);
+    if (!frames.empty()) std::this_thread::sleep_for(50ms);
   }
   return {};
 }
 
-Result<ExportReader> OpenExport(const ReceiverConfig& config, const Path& path) {
-  return ExportReader::Open(RealDisk(), path, config.keys.verifier.historian(),
-                            TRY(KeyFile::Read(config.keys.file)).export_keys());
-}
-
-// Before any of it is stored, since a record can span frames and a receiver takes nothing back.
-Result<> Vet(const ReceiverConfig& config, const Path& path, const Roll& roll) {
+// Before any of it is stored, since a record can span frames and a receiver takes nothing back. Returns the
+// passages upwards, which is how mirrors read them, and not how 0.3.0 wrote them.
+Result<std::vector<Passage>> Vet(const ReceiverConfig& config, const Path& path, ExportReader& reader,
+                                 const Roll& roll) {
   const std::set<RunId> disowned = roll.Disowned();
-  ExportReader reader = TRY(OpenExport(config, path));
   Progress progress("Checking", reader.size());
   std::map<RunId, WalProver> provers;
+  std::vector<Passage> passages;
+  uint64_t offset = reader.offset();
+  std::optional<Lsn> end;
   while (const auto frame = TRY(reader.Next())) {
     const FrameHeader& header = frame->header();
+    if (std::exchange(end, header.end) != header.start) passages.push_back({header.start, offset});
+    passages.back().end_offset = offset = reader.offset();
     // The receiver has its own words for those.
     if (header.kind != FrameKind::kLog || !frame->SignedBy(config.keys.verifier)) continue;
     if (const RunId run = header.place.segment.run; disowned.contains(run)) {
@@ -57,14 +65,16 @@ Result<> Vet(const ReceiverConfig& config, const Path& path, const Roll& roll) {
     }
     progress.Show(reader.offset());
   }
-  return {};
+  std::ranges::stable_sort(passages, {}, &Passage::start);
+  return passages;
 }
 
 }  // namespace
 
 Result<> Import(const Path& config_path, const Path& path, Lsn from) {
   const ReceiverConfig config = TRY(LoadReceiverConfig(config_path));
-  ExportReader reader = TRY(OpenExport(config, path));
+  ExportReader reader = TRY(ExportReader::Open(RealDisk(), path, config.keys.verifier.historian(),
+                                               TRY(KeyFile::Read(config.keys.file)).export_keys()));
   ReceiverClient receiver(config.channel, *config.keys.channel, {});
   const auto refusal = [&](const Error& error) {
     return Fail(
@@ -73,18 +83,28 @@ Result<> Import(const Path& config_path, const Path& path, Lsn from) {
   };
   const auto catalog = receiver.Describe({});
   if (!catalog) return refusal(catalog.error());
-  TRY(Vet(config, path, catalog->roll));
+  const std::vector<Passage> passages = TRY(Vet(config, path, reader, catalog->roll));
+  const auto damaged_at = [&](uint64_t offset) {
+    return Fail(fmt::format("{} is damaged or cut short at byte {}. What came before was imported",
+                            path.string(), offset),
+                "copy or export it again");
+  };
+  const std::optional<uint64_t> damage = reader.AtEnd() ? std::nullopt : std::optional(reader.offset());
   Intervals imported;
   Progress progress("Importing", reader.size());
   std::vector<Frame> frames;
-  for (bool more = true; more && frames.empty();) {
-    for (const uint64_t limit = reader.offset() + kBatchBytes; reader.offset() < limit;) {
-      auto frame = TRY(reader.Next());
-      if (!(more = frame.has_value())) break;
-      if (frame->header().end > from) frames.push_back(std::move(*frame));
+  uint64_t done = 0;
+  for (const Passage& passage : passages) {
+    for (reader.Seek(passage.offset); frames.empty() && reader.offset() < passage.end_offset;) {
+      const uint64_t first = reader.offset();
+      while (reader.offset() < std::min(first + kBatchBytes, passage.end_offset)) {
+        auto frame = TRY(reader.Next());
+        if (!frame) return damaged_at(reader.offset());
+        if (frame->header().end > from) frames.push_back(std::move(*frame));
+      }
+      if (auto stored = Hand(receiver, frames, imported); !stored) return refusal(stored.error());
+      progress.Show(done += reader.offset() - first);
     }
-    if (auto stored = Hand(receiver, frames, imported); !stored) return refusal(stored.error());
-    progress.Show(reader.offset());
   }
   progress.Erase();
   if (!imported.empty()) fmt::print("Imported WAL from {}.\n", FormatLsnRanges(imported));
@@ -94,10 +114,9 @@ Result<> Import(const Path& config_path, const Path& path, Lsn from) {
         fmt::format("once the mirrors have received it, import the next with --from {}",
                     FormatLsn(frames.front().header().start)));
   }
-  if (reader.AtEnd()) return {};
-  return Fail(fmt::format("{} is damaged or cut short at byte {}. What came before was imported",
-                          path.string(), reader.offset()),
-              "copy or export it again");
+  if (damage) return damaged_at(*damage);
+  if (!imported.empty()) TRY(receiver.Store({}));
+  return {};
 }
 
 Action DeclareImport(CLI::App& app) {

@@ -66,6 +66,18 @@ Result<> PlantLog::Open(const Present& present, const std::optional<Roll>& roll)
   return {};
 }
 
+Intervals PlantLog::Lacks(const Interval& range) const {
+  Intervals lacking(range);
+  for (const RunSummary& run : runs_) lacking -= run.held;
+  return lacking;
+}
+
+void PlantLog::NoteLost(RunId run, Lsn at) {
+  Intervals& held = std::ranges::find(runs_, run, &RunSummary::run)->held;
+  const Intervals sound = spool_->Held(run);
+  held &= Holds(sound, at) ? Intervals(Interval(0, at)) : sound;
+}
+
 Result<> PlantLog::CompareRuns(const Interval& range) {
   if (runs_.empty() || contains(runs_[0].held, range)) return {};
   Lsn until = 0;  // No run that may be needed reaches beyond this, but for the newest.

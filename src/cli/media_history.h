@@ -19,6 +19,9 @@ class PlantLog {
   // As far as `range` may need them, leaves out each run that a newer one contradicts, which finds forks that
   // no sender saw. Takes in each for which nobody vouches, if all of it is proven by those that remain.
   Result<> CompareRuns(const Interval& range);
+  Intervals Lacks(const Interval& range) const;
+  // The run's frame at this position could not be read.
+  void NoteLost(RunId run, Lsn at);
   // Of a sender. It refers to this object.
   Result<ShippedLog> Shipped() const;
 

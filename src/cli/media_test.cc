@@ -92,6 +92,55 @@ TEST(ExportTest, AHoleIsFilledOnlyFromARunThatNoNewerOneContradicts) {
   }
 }
 
+TEST(ExportTest, AnOlderRunStandsInForARottenFrameUnlessItIsContradicted) {
+  for (const bool forked : {false, true}) {
+    const ImportTarget target;
+    const Keys keys = LoadKeys(target.site.path() / "h1.sender.key").value();
+    const Path directory = target.site.path() / "receiver/spool";
+    const auto spool = Spool::Open(RealDisk(), directory, keys.verifier).value();
+    Bytes wal = Noise(4 * kWalSegment, 1);
+    for (const Frame& frame : CutRun(1, wal, 0, 20'000, 1000, *keys.signer)) CHECK(spool->Put(frame));
+    wal[9'000] ^= forked;
+    std::optional<Frame> rotten;
+    for (const Frame& frame : CutRun(2, wal, 0, 30'000, 1000, *keys.signer)) {
+      FrameHeader later = frame.header();
+      later.time += 1h;
+      const Frame signed_later = Frame::Sign(later, FrameBody(frame), *keys.signer);
+      CHECK(spool->Put(signed_later));
+      if (later.start <= 15'000) rotten = signed_later;
+    }
+    ASSERT_TRUE(spool->Sync());
+    const Path name = Path("receiver/spool") / SegmentFileName(rotten->header().place.segment);
+    std::string file = target.site.Read(name);
+    file.at(file.find(AsText(rotten->bytes().first(Frame::kHeaderSize))) + Frame::kHeaderSize + 50) ^= 1;
+    target.site.Write(name, file);
+
+    const Interval range(5'000, 25'000);
+    ASSERT_EQ(Export(target.config, range, {}, target.site.path() / "out").has_value(), !forked);
+    if (forked) continue;
+    ASSERT_TRUE(target.Import(AsBytes(target.site.Read("out"))));
+    EXPECT_TRUE(contains(target.given.Get(), range));
+  }
+}
+
+// Release 0.3.0 wrote the newest run first.
+TEST(ImportTest, ItGoesUpwardsWhateverTheOrderOfTheFile) {
+  const ImportTarget target;
+  const Path key_file = target.site.path() / "h1.sender.key";
+  const Keys keys = LoadKeys(key_file).value();
+  const Bytes wal = Noise(4 * kWalSegment, 1);
+  ExportWriter writer("h1", *KeyFile::Read(key_file)->Signing()->ExportKey());
+  std::string file(AsText(writer.heading()));
+  for (const auto& run :
+       {CutRun(2, wal, 15'000, 30'000, 1000, *keys.signer), CutRun(1, wal, 0, 15'000, 1000, *keys.signer)}) {
+    for (const Frame& frame : run) file += AsText(writer.Add(frame));
+  }
+  file += AsText(writer.End());
+  ASSERT_TRUE(target.Import(AsBytes(file)));
+  EXPECT_EQ(target.given.Get(), Intervals(Interval(0, 30'000)));
+  EXPECT_TRUE(std::ranges::is_sorted(target.starts.Get()));
+}
+
 TEST(ExportTest, ARunForWhichNobodyVouchesIsTakenOnlyIfAllOfItIsProven) {
   enum Case { kProven, kForked, kGoesOn, kApart };
   for (const Case which : {kProven, kForked, kGoesOn, kApart}) {

@@ -4,14 +4,18 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kProtection = 10min;
+constexpr Duration kHeadStart = 1s;  // In which peers notice an import, and every reader asks.
+constexpr Duration kPatience = 2s;   // With a reader that has paused, if another goes on.
 
 }  // namespace
 
 void Imports::Offer(const FrameHeader& header, Instant now) {
   // Another import begins, or the same one anew.
-  if (!active() || header.start <= start_) {
-    start_ = end_ = needed_from_ = header.start;
-    has_reader_ = false;
+  if (std::exchange(ended_, false) || !active() || header.start <= start_) {
+    start_ = needed_from_ = std::min(needed_from(), header.start);
+    end_ = header.start;
+    began_ = now;
+    readers_.clear();
   }
   at_ = now;
   end_ = std::max(end_, header.end);
@@ -22,23 +26,28 @@ void Imports::Add(const FrameHeader& header) {
   if (header.end > part.stop) part = {header.end, part.bytes + header.place.bytes()};
 }
 
-void Imports::Follow(const std::vector<Lsn>& asked, const std::vector<Shown>& mirrors, const Intervals& held,
-                     Instant now) {
-  if (active() && now - *at_ >= kProtection) *this = {};
+void Imports::NoteReply(const void* asker, const FetchRequest& request, Lsn given, Instant now) {
+  const Lsn from = request.from;
   // A mirror at an earlier gap will never get this far.
-  const auto comes = [&](Lsn at) { return at >= start_ || Holds(held, at); };
-  const auto lowest = std::ranges::find_if(asked, comes);
-  if (!active() || lowest == asked.end()) return;
-  // An export can begin well before the gap.
-  if (*lowest <= end_ || (!Holds(held, *lowest) && NextAbove(held, *lowest))) {
-    has_reader_ = true;
-    needed_from_ = *lowest;
-  } else if (has_reader_ && *lowest <= ReachFrom(held, needed_from_)) {
-    // The reader has come through, or has paused and left the asking to a mirror that had no gap.
-    Lsn slowest = *lowest;
-    for (const Shown& mirror : mirrors) slowest = comes(mirror.lsn) ? std::min(slowest, mirror.lsn) : slowest;
-    needed_from_ = std::max(needed_from_, slowest);
+  if (!active() || copies_.contains(request.run) || (from < start_ && !Holds(held_, from))) return;
+  // An export can begin well before the gap. A mirror that had no gap is no reader.
+  const bool reads = from <= end_ || (!Holds(held_, from) && NextAbove(held_, from));
+  const auto known = readers_.find(asker);
+  if (!reads && (known == readers_.end() || from > ReachFrom(held_, known->second.given))) return;
+  // A peer does not wait for frames, so it asks no more until there are more.
+  readers_[asker] = {request.wait > 0s ? from : given, given, now};
+}
+
+void Imports::Follow(Intervals held, std::set<RunId> copies, Instant now) {
+  if (active() && now - *at_ >= kProtection) *this = {};
+  if (!active()) return;
+  held_ = std::move(held);
+  copies_ = std::move(copies);
+  Lsn slowest = UINT64_MAX;
+  for (const auto& [asker, reader] : readers_) {
+    if (now - reader.at <= kPatience) slowest = std::min(slowest, reader.has);
   }
+  if (slowest != UINT64_MAX && now - began_ >= kHeadStart) needed_from_ = slowest;
 }
 
 bool Imports::Unread(const SegmentId& id) const {
@@ -46,10 +55,21 @@ bool Imports::Unread(const SegmentId& id) const {
   return found != segments_.end() && found->second.stop > needed_from_;
 }
 
+// An earlier import of later WAL cannot be read before this one, so it must not hold this one up.
 uint64_t Imports::UnreadBytes() const {
   uint64_t bytes = 0;
-  for (const auto& [id, part] : segments_) bytes += part.stop > needed_from_ ? part.bytes : 0;
+  for (const auto& [id, part] : segments_) {
+    if (part.stop > needed_from_ && part.stop <= end_) bytes += part.bytes;
+  }
   return bytes;
+}
+
+std::optional<Interval> Imports::End(const Intervals& held) {
+  ended_ = true;
+  const Lsn reach = ReachFrom(held, needed_from_);
+  const std::optional<Lsn> next = NextAbove(held, reach);
+  if (!active() || !next || reach > std::max(needed_from_, end_)) return std::nullopt;
+  return Interval(reach, *next);
 }
 
 }  // namespace pgdiode

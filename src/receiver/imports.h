@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "link/channel/messages.h"
 
@@ -13,13 +14,18 @@ class Imports {
   void Offer(const FrameHeader& header, Instant now);
   void Add(const FrameHeader& header);
   void Forget(const SegmentId& id) { segments_.erase(id); }
-  // `asked` are the positions that are being asked for, in order, and `held` is all the spool's WAL.
-  void Follow(const std::vector<Lsn>& asked, const std::vector<Shown>& mirrors, const Intervals& held,
-              Instant now);
+  // A fetch was answered with the WAL up to `given`. `asker` tells one connection from another.
+  void NoteReply(const void* asker, const FetchRequest& request, Lsn given, Instant now);
+  // `held` is all the spool's WAL, and `copies` are its other runs.
+  void Follow(Intervals held, std::set<RunId> copies, Instant now);
+  // All has been offered. Returns the hole that stops its readers before they are beyond it, if there is one.
+  std::optional<Interval> End(const Intervals& held);
 
   bool active() const { return at_.has_value(); }
   // Those who read the import need all WAL from here on.
   Lsn needed_from() const { return active() ? needed_from_ : UINT64_MAX; }
+  // Whether WAL follows the import that its readers have not begun on.
+  bool Awaited() const { return active() && needed_from_ <= end_ && Holds(held_, end_); }
   bool Unread(const SegmentId& id) const;
   uint64_t UnreadBytes() const;
 
@@ -28,12 +34,21 @@ class Imports {
     Lsn stop = 0;
     uint64_t bytes = 0;
   };
+  struct Reader {
+    Lsn has = 0;
+    Lsn given = 0;
+    Instant at;
+  };
 
   std::optional<Instant> at_;  // Of the last frame.
+  Instant began_;
+  bool ended_ = false;
   Lsn start_ = 0;
   Lsn end_ = 0;
   Lsn needed_from_ = 0;
-  bool has_reader_ = false;
+  Intervals held_;
+  std::set<RunId> copies_;
+  std::map<const void*, Reader> readers_;
   std::map<SegmentId, Part> segments_;
 };
 

@@ -35,13 +35,4 @@ std::vector<Lsn> LogNeeds::Positions(const std::map<RunId, WallTime>& log_times,
   return positions;
 }
 
-std::vector<Lsn> LogNeeds::Asked(const std::set<RunId>& copies, Instant now) const {
-  std::vector<Lsn> positions;
-  for (const auto& [run, fetch] : fetches_) {
-    if (!copies.contains(run) && now - fetch.at <= kFetchLife) positions.push_back(fetch.from);
-  }
-  std::ranges::sort(positions);
-  return positions;
-}
-
 }  // namespace pgdiode

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "link/channel/messages.h"
 
@@ -12,7 +11,6 @@ class LogNeeds {
  public:
   // The last statement of every mirror that it knows, however long ago that was.
   void NoteMirrors(std::vector<Shown> mirrors) { mirrors_ = std::move(mirrors); }
-  const std::vector<Shown>& mirrors() const { return mirrors_; }
   // A mirror that is closed makes no statement, so whoever is asking counts too, for a few seconds.
   void NoteFetch(RunId run, uint64_t from, Instant now);
 
@@ -21,8 +19,6 @@ class LogNeeds {
   // held.
   std::vector<Lsn> Positions(const std::map<RunId, WallTime>& log_times, const Intervals& held,
                              const Beacon& beacon, Instant now);
-  // The positions that are being asked for in runs other than `copies`, in order.
-  std::vector<Lsn> Asked(const std::set<RunId>& copies, Instant now) const;
 
  private:
   struct Fetch {

@@ -407,6 +407,8 @@ Catalog Receiver::Describe(const DescribeRequest& request, Instant now) {
 Result<std::vector<Frame>> Receiver::Fetch(const FetchRequest& request, Spool::Cursor& cursor) {
   retention_.NoteFetch(request.run, request.from, maintained_at_);
   std::vector<Frame> frames = TRY(spool_->ReadBatch(request.run, request.from, request.until, cursor));
+  retention_.NoteReply(&cursor, request, frames.empty() ? request.from : frames.back().header().end,
+                       maintained_at_);
   if (!request.statement) return frames;
   std::unique_lock lock(mutex_);
   const bool other_run = testimonies_.Note(*request.statement, frames);
@@ -446,11 +448,16 @@ std::vector<FetchRequest> Receiver::Wanted(const Catalog& peer, Instant now, Wal
 Result<bool> Receiver::Admit(const FrameHeader& header, Instant now) {
   const uint64_t target = SpaceLimit(room_).target();
   const auto heard = beacon();
-  return retention_.Admit(header, target - std::min(target / 2, ScratchBytes()),
+  return retention_.Admit(header, target - std::min(target, ScratchBytes()),
                           heard ? std::optional(heard->beacon) : std::nullopt, now);
 }
 
 Result<size_t> Receiver::Store(const std::vector<Frame>& frames, Origin origin, Instant now) {
+  if (origin == Origin::kMedia && frames.empty()) {
+    const auto heard = beacon();
+    TRY(retention_.EndImport(heard ? std::optional(heard->beacon) : std::nullopt, now));
+    return 0;
+  }
   size_t taken = 0;
   for (const Frame& frame : frames) {
     const SymbolRange& place = frame.header().place;

@@ -59,7 +59,8 @@ class Receiver {
   // of the log.
   std::vector<FetchRequest> Wanted(const Catalog& peer, Instant now, WallTime wall);
   enum class Origin { kPeer, kMedia };
-  // Returns how many of the last frames of an import it has no room for yet.
+  // Returns how many of the last frames of an import it has no room for yet. No frames end an import, and
+  // that fails if it has left a gap.
   Result<size_t> Store(const std::vector<Frame>& frames, Origin origin, Instant now);
 
   struct Counters {

@@ -17,15 +17,17 @@ enum class Worth {
   kLog,
   kNextCopy,
   kNeededLog,
-  kLogAfterImport,
+  kLogAfterImport,  // Only where room is made for the import itself.
   kUnreadImport,
 };
 
 // How much WAL is worth collecting again under a limit. Any more would soon go again.
 uint64_t Collectable(uint64_t limit) { return limit / 8 * 7; }
 
-// How far an import may take the spool beyond a limit. It is within SpaceLimit's margin.
-uint64_t Window(uint64_t limit) { return limit / 30; }
+// How far an import may take the spool beyond a limit, and how far it and the WAL that arrives meanwhile may.
+// Together they are within SpaceLimit's margin.
+uint64_t Window(uint64_t limit) { return limit / 80; }
+uint64_t Leeway(uint64_t limit) { return limit / 20; }
 
 bool Precedes(const RunSummary& log, uint64_t stop, const RunSummary& copy) {
   return log.facts.system_id != copy.facts.system_id || stop <= copy.facts.log_start;
@@ -98,6 +100,11 @@ void Retention::NoteFetch(RunId run, uint64_t from, Instant now) {
   needs_.NoteFetch(run, from, now);
 }
 
+void Retention::NoteReply(const void* asker, const FetchRequest& request, Lsn given, Instant now) {
+  const std::lock_guard lock(mutex_);
+  imports_.NoteReply(asker, request, given, now);
+}
+
 // This and the next two need the lock.
 template <typename Predicate>
 void Retention::ForgetEvictions(Predicate which) {
@@ -157,6 +164,10 @@ Lsn Retention::NeededFrom(uint64_t limit, const Beacon& beacon, Instant now) {
   // One that is held must not hide a hole further on.
   Lsn lowest = UINT64_MAX;
   for (const Lsn position : needs_.Positions(log_times, held, beacon, now)) {
+    // It leads only to the hole at which an import's readers wait, and that is judged by itself.
+    if (const Lsn reach = ReachFrom(held, position);
+        reach > position && reach == imports_.needed_from() && NextAbove(held, reach))
+      continue;
     if (Holds(held, position) ||
         (beacon.plant && Holds(beacon.plant->held, position) && MakeCollectable(position, room, beacon)))
       lowest = std::min(lowest, position);
@@ -186,7 +197,7 @@ bool Retention::LostLastCopy() const {
 }
 
 std::optional<Retention::Victim> Retention::NextToEvict(uint64_t limit, const std::optional<Beacon>& beacon,
-                                                        Lsn needed_from) const {
+                                                        Lsn needed_from, bool for_import) const {
   const std::vector<RunSummary> runs = spool_.Runs();
   const std::lock_guard lock(mutex_);
   const auto age_order = [&](const RunSummary& run) {
@@ -211,13 +222,15 @@ std::optional<Retention::Victim> Retention::NextToEvict(uint64_t limit, const st
   uint64_t next_bytes = 0;
   for (const RunId pass : next_passes) next_bytes += spool_.RunBytes(pass);
 
+  const auto after_import = [&](const RunSummary& run, uint64_t stop) {
+    return !run.facts.is_copy && stop > imports_.needed_from() && !(beacon && IsAbandoned(run, *beacon));
+  };
   const auto worth = [&](const RunSummary& run, uint64_t stop) {
     if (best_passes.contains(run.run)) return Worth::kBestCopy;
     if (next_passes.contains(run.run))
       return next_bytes > limit / 2 ? Worth::kCrowdingNextCopy : Worth::kNextCopy;
     if (run.facts.is_copy) return Worth::kUselessCopy;
-    if (stop > imports_.needed_from() && !(beacon && IsAbandoned(run, *beacon)))
-      return Worth::kLogAfterImport;
+    if (for_import && after_import(run, stop)) return Worth::kLogAfterImport;
     // A segment with no whole frame yet is a hole that is being filled.
     if (needed_from != UINT64_MAX && (stop >= needed_from || (stop == 0 && age_order(run).first)) &&
         !IsAbandoned(run, *beacon))
@@ -230,7 +243,7 @@ std::optional<Retention::Victim> Retention::NextToEvict(uint64_t limit, const st
     return next && Precedes(run, stop, *next) ? Worth::kLogBeforeNextCopy : Worth::kLog;
   };
   std::optional<Victim> victim;
-  std::pair<Worth, std::pair<bool, WallTime>> victim_rank;
+  std::tuple<Worth, bool, std::pair<bool, WallTime>> victim_rank;
   for (const RunSummary& run : runs) {
     std::optional<SegmentId> oldest = spool_.Oldest(run.run);
     if (!oldest) continue;
@@ -243,11 +256,12 @@ std::optional<Retention::Victim> Retention::NextToEvict(uint64_t limit, const st
       const auto other = std::ranges::find_if(ids, [&](const SegmentId& id) { return !imports_.Unread(id); });
       if (other != ids.end()) oldest = *other;
     }
-    const std::pair rank(
-        imports_.Unread(*oldest) ? Worth::kUnreadImport : worth(run, spool_.Index(*oldest).stop()),
-        age_order(run));
+    const uint64_t stop = spool_.Index(*oldest).stop();
+    const bool unread = imports_.Unread(*oldest);
+    const bool spared = unread || after_import(run, stop);
+    const std::tuple rank(unread ? Worth::kUnreadImport : worth(run, stop), spared, age_order(run));
     if (victim && rank >= victim_rank) continue;
-    victim = {run, *oldest, rank.first >= Worth::kLogAfterImport};
+    victim = {run, *oldest, spared};
     victim_rank = rank;
   }
   return victim;
@@ -347,7 +361,7 @@ void Retention::FollowImports(Instant now) {
     if (!run.facts.is_copy) held += run.held;
   }
   lock.lock();
-  imports_.Follow(needs_.Asked(copies, now), needs_.mirrors(), held, now);
+  imports_.Follow(std::move(held), std::move(copies), now);
 }
 
 Result<bool> Retention::Admit(const FrameHeader& header, uint64_t limit, const std::optional<Beacon>& beacon,
@@ -358,12 +372,36 @@ Result<bool> Retention::Admit(const FrameHeader& header, uint64_t limit, const s
   const uint64_t bytes = spool_.Holds(header.place) ? 0 : header.place.bytes();
   TRY(Shrink(limit - std::min(limit, bytes), beacon, now, Reason::kQuota, /*for_import=*/true));
   lock.lock();
+  const uint64_t unread = imports_.UnreadBytes();
+  // The window is the import's own, since new WAL would otherwise fill it.
+  const bool fits =
+      bytes == 0 || spool_.bytes() + bytes <= limit || unread == 0 || unread + bytes <= Window(limit);
   // An import may not leave the live log without room.
-  if (imports_.UnreadBytes() > limit / 4 * 3 || (bytes > 0 && spool_.bytes() + bytes > limit + Window(limit)))
-    return false;
+  if (!fits || unread > limit / 4 * 3) return false;
   imports_.Add(header);
   ForgetFloor(header.place.segment.run);
   return true;
+}
+
+bool Retention::ImportAtRisk() const {
+  const std::lock_guard lock(mutex_);
+  return imports_.Awaited() && spool_.bytes() > capacity_;
+}
+
+Result<> Retention::EndImport(const std::optional<Beacon>& beacon, Instant now) {
+  const std::lock_guard one_at_a_time(trim_mutex_);
+  FollowImports(now);
+  Intervals coming = beacon && beacon->plant ? beacon->plant->held : Intervals();
+  coming -= Interval(0, FloorPositions()[0]);
+  for (const RunSummary& run : spool_.Runs()) {
+    if (!run.facts.is_copy && !(beacon && IsAbandoned(run, *beacon))) coming += run.held;
+  }
+  const std::lock_guard lock(mutex_);
+  const std::optional<Interval> hole = imports_.End(coming);
+  if (!hole) return {};
+  return Fail(
+      fmt::format("WAL from {} to {} is still missing", FormatLsn(hole->lower()), FormatLsn(hole->upper())),
+      "export and import that too. A full receiver evicts more while the plant writes, so give a later --to");
 }
 
 Result<> Retention::Trim(uint64_t limit, const std::optional<Beacon>& beacon, Instant now, Reason reason) {
@@ -379,11 +417,10 @@ Result<> Retention::Shrink(uint64_t limit, const std::optional<Beacon>& beacon, 
   const bool idle = spool_.bytes() <= limit && FloorPositions().empty();
   const Lsn needed_from = beacon && !idle ? NeededFrom(limit, *beacon, now) : UINT64_MAX;
   while (spool_.bytes() > limit) {
-    const auto next = NextToEvict(limit, beacon, needed_from);
+    const auto next = NextToEvict(limit, beacon, needed_from, for_import);
     if (!next) break;
     const auto& [run, victim, spared] = *next;
-    // The window is a little wider for new WAL, so that it does not at once undo what Admit() spared.
-    if (spared && (for_import || spool_.bytes() <= limit + Window(limit) / 4 * 5)) break;
+    if (spared && (for_import || spool_.bytes() <= limit + Leeway(limit))) break;
     // A mirror halts below a floor, so needed WAL gets none that a later pass would take back.
     const bool comes_back = !run.facts.is_copy && spool_.Index(victim).stop() > needed_from &&
                             !IsAbandoned(run, *beacon) && spool_.bytes() <= Collectable(capacity_);

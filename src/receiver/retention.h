@@ -49,12 +49,18 @@ class Retention {
   // As in LogNeeds.
   void NoteMirrors(std::vector<Shown> mirrors);
   void NoteFetch(RunId run, uint64_t from, Instant now);
+  // As in Imports.
+  void NoteReply(const void* asker, const FetchRequest& request, Lsn given, Instant now);
 
   // Makes room for a frame that an operator brought, and evicts it last until it has been read. It displaces
   // nothing that its readers need later, so a full spool takes an import only as fast as that is read.
   // Returns false if there is no room yet.
   Result<bool> Admit(const FrameHeader& header, uint64_t limit, const std::optional<Beacon>& beacon,
                      Instant now);
+  // Whether new WAL would soon evict what an import's readers need to get beyond it.
+  bool ImportAtRisk() const;
+  // Fails if those who read the import will halt in it or at its end, or have done so.
+  Result<> EndImport(const std::optional<Beacon>& beacon, Instant now);
   // Runs that may be a clone's. What was evicted of them is not collected again, so it needs no room.
   void Disown(std::set<RunId> runs);
 
@@ -91,8 +97,8 @@ class Retention {
   Lsn NeededFrom(uint64_t limit, const Beacon& beacon, Instant now);
   bool MakeCollectable(Lsn from, uint64_t room, const Beacon& beacon);
   bool Stranded(const RunSummary& copy) const;
-  std::optional<Victim> NextToEvict(uint64_t limit, const std::optional<Beacon>& beacon,
-                                    Lsn needed_from) const;
+  std::optional<Victim> NextToEvict(uint64_t limit, const std::optional<Beacon>& beacon, Lsn needed_from,
+                                    bool for_import) const;
 
   Spool& spool_;
   const uint64_t capacity_;

@@ -239,31 +239,69 @@ TEST_F(RetentionTest, AnImportPassesThroughAFullSpoolAsItIsReadAndDisplacesNothi
     const auto full = Spool::Open(own_disk, "/spool", PlantVerifier()).value();
     std::vector<Frame> carried;
     TestRun log{.run = run, .position = 1000, .time = kNoon + 1h};
-    while (log.segment < 3) std::ranges::copy(log.Segment(10, 2), std::back_inserter(carried));
+    while (log.segment < 12) std::ranges::copy(log.Segment(10, 2), std::back_inserter(carried));
     const Lsn gap_end = log.position;
-    for (log.run = kLog; log.segment < 120;) ASSERT_TRUE(full->Put(log.Segment(1, 2)[0]));
+    for (log.run = kLog; log.segment < 480;) ASSERT_TRUE(full->Put(log.Segment(1, 2)[0]));
     const uint64_t limit = full->bytes();
     Retention kept(*full, limit);
     // A retired mirror is in the gap, and a sound one is at the end.
     kept.NoteMirrors({{kNoon, kSystem, 1001, kLog}});
+    const int sound = 0;
+    const int halted = 0;
     Instant now = kStart;
+    const auto ask = [&](const int& mirror, RunId of, Lsn from) {
+      kept.NoteFetch(of, from, now);
+      kept.NoteReply(&mirror, {of, from, UINT64_MAX, 100ms}, from, now);
+    };
     int waits = 0;
     for (const Frame& frame : carried) {
-      kept.NoteFetch(kLog, log.position, now);
+      ask(sound, kLog, log.position);
       if (!kept.Admit(frame.header(), limit, beacon, now).value()) {
-        ++waits;
-        ASSERT_FALSE(kept.Admit(frame.header(), limit, beacon, now += 3s).value());
-        kept.NoteFetch(run, frame.header().start, now);
+        ask(sound, kLog, log.position);
+        if (waits++ == 0) now += 1s;
+        ASSERT_FALSE(kept.Admit(frame.header(), limit, beacon, now).value());
+        ask(halted, run, frame.header().start);
         ASSERT_TRUE(kept.Admit(frame.header(), limit, beacon, now).value());
-        now += 3s;
       }
+      // The plant writes a fiftieth of the quota meanwhile.
+      if (waits > 0 && log.segment < 490) CHECK(full->Put(log.Segment(1, 2)[0]));
       ASSERT_TRUE(full->Put(frame) && kept.Trim(limit, beacon, now));
       ASSERT_TRUE(Holds(full->Held(run), frame.header().start));
       ASSERT_EQ(ReachFrom(full->Held(kLog), gap_end), log.position);
       ASSERT_LE(full->bytes(), limit / 20 * 21);
     }
+    EXPECT_TRUE(kept.EndImport(beacon, now));
+    while (log.segment < 520) ASSERT_TRUE(full->Put(log.Segment(1, 2)[0]) && kept.Trim(limit, beacon, now));
+    EXPECT_THAT(kept.EndImport(beacon, now).error().message,
+                ::testing::StartsWith("WAL from " + FormatLsn(gap_end)));
     EXPECT_GT(waits, 0);
   }
+}
+
+// It has replayed a little less than it has received, so its statement lies in the import.
+TEST_F(RetentionTest, AMirrorThatAnImportLeftAtAGapCrowdsOutNoCopy) {
+  const Frame frame = TestRun{.run = kMedia}.Next(1);
+  const Lsn end = frame.header().end;
+  ASSERT_TRUE(retention.Admit(frame.header(), 1 << 30, beacon, kStart).value());
+  ASSERT_TRUE(spool->Put(frame));
+  beacon.plant->held = Intervals(Interval(starts[4], UINT64_MAX));
+  retention.NoteMirrors({{kNoon, kSystem, end - 1, kMedia}});
+  retention.NoteReply(&frame, {kMedia, end, UINT64_MAX, 100ms}, end, kStart);
+  AddCopy(kNewCopy, 4);
+  ASSERT_TRUE(retention.Trim(spool->bytes() * 3 / 4, beacon, kStart + 1s));
+  EXPECT_EQ(retention.FloorOf(kNewCopy).position, 0);
+}
+
+TEST_F(RetentionTest, WhoeverHasReadOneImportHasNotReadTheNext) {
+  const uint64_t limit = spool->bytes();
+  const std::vector<Frame> carried = TestRun{.run = kMedia}.Several(3, 1);
+  const int healed = 0;
+  ASSERT_TRUE(retention.Admit(carried[0].header(), limit, beacon, kStart).value());
+  retention.NoteReply(&healed, {kMedia, carried[0].header().start}, starts[0], kStart);
+  ASSERT_TRUE(retention.EndImport(beacon, kStart + 1s));
+  ASSERT_TRUE(retention.Admit(carried[1].header(), limit, beacon, kStart + 2s).value());
+  ASSERT_TRUE(spool->Put(carried[1]));
+  EXPECT_FALSE(retention.Admit(carried[2].header(), limit, beacon, kStart + 2s).value());
 }
 
 }  // namespace

@@ -128,5 +128,9 @@ TEST(PinnedScenarioTest, AMirrorWhoseOldDiskForgotAForkFindsItAgainInEvictedWal)
                              "contradicts the WAL held at 0/155F70", "OPERATOR reseeds mirror-1"});
 }
 
+TEST(PinnedScenarioTest, AnImportBesideALargeRepairStaysWithinTheQuota) {
+  ExpectToPassThrough(Plan::FromSeed(31500984), {"the courier arrives with"});
+}
+
 }  // namespace
 }  // namespace pgdiode::sim

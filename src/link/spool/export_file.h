@@ -58,6 +58,12 @@ class ExportReader {
   Result<std::optional<Frame>> Next();
   // After that: whether it was the proper end.
   bool AtEnd() const { return at_end_; }
+  // Goes back or on to an offset at which it has been.
+  void Seek(uint64_t offset) {
+    offset_ = offset;
+    window_start_ = 0;
+    window_.clear();
+  }
   // Moves on a byte, to look for a frame beyond damage. False at the end of the file.
   bool Skip() { return offset_ < size_ && ++offset_ < size_; }
 

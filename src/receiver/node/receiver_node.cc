@@ -15,6 +15,7 @@ namespace {
 constexpr int kSolvers = 3;  // In the whole process. Each needs about 60 MB for a whole segment.
 constexpr Duration kLongestSolve = 1s;
 constexpr Duration kLongestWait = 1s;
+constexpr Duration kLongestImportWait = 3s;  // Within the asker's patience.
 
 class ReceiverNode final : public Node {
  public:
@@ -184,6 +185,11 @@ class ReceiverNode final : public Node {
       return channel.Send(catalog.Encode());
     }
     if (const auto* store = std::get_if<StoreRequest>(&request)) {
+      // How an import has ended is certain only once mirrors are beyond it.
+      for (const Instant deadline = Now() + kLongestImportWait; store->frames.empty() &&
+                                                                receiver_->retention().ImportAtRisk() &&
+                                                                Now() < deadline && Sleep(20ms, stop);) {
+      }
       const size_t left = TRY(receiver_->Store(store->frames, Receiver::Origin::kMedia, Now()));
       NoteImport(std::span(store->frames).first(store->frames.size() - left));
       Bytes reply;

@@ -4,16 +4,14 @@ import pytest
 from small_labs import FOR_COMMANDS, bring_up
 from steps import brief, lsn_number, shows, within
 from story import LOSSLESS, commit, send_a_copy, wait_for_row
-from test_carried_wal import gap_of, stream
-from verdict import open_bug, promise
+from test_carried_wal import gap_of, said, stream
+from verdict import promise
 
 from lab import wait_for
 
-EVICTED = open_bug("WAL that follows an import outranks every copy, though nobody can reach it", race=True)
-
 
 @pytest.mark.long
-@pytest.mark.parametrize("imported", [pytest.param(True, marks=EVICTED), False])
+@pytest.mark.parametrize("imported", [True, False])
 def test_a_reseed_ends_a_halt_that_an_import_did_not(new_lab, imported):
     """The export is shorter than the gap, as when a full receiver evicts more while it is carried across."""
     config = {"sender": {"spool.quota_mb": 32}, "receiver": {"spool.quota_mb": 96}}
@@ -31,7 +29,7 @@ def test_a_reseed_ends_a_halt_that_an_import_did_not(new_lab, imported):
         last = h.primary.value("SELECT (%s::pg_lsn + 1e6)::text", first)
         files = ["--wal-dir", h.primary.home / "data/pg_wal"]
         h.sender.run("export", "--from", first, "--to", last, *files, "--out", "gap.pgdiode")
-        receiver.run("import", "gap.pgdiode")
+        done = receiver.run("import", "gap.pgdiode", check=False)
         wait_for(lambda: lsn_number(gap_of(mirror)[1]) >= lsn_number(last), "a halt after the import", 120)
 
     send_a_copy(h)
@@ -39,3 +37,5 @@ def test_a_reseed_ends_a_halt_that_an_import_did_not(new_lab, imported):
     mirror.run("reseed")
     resumed = within(30, lambda: shows(mirror, row))
     promise(resumed, f"{brief(mirror)}\nThe receiver has {receiver.status()['spool']}")
+    if imported:
+        promise(done.returncode == 1 and "is still missing" in done.stderr, said(done))
