@@ -5,14 +5,12 @@ from small_labs import bring_up
 from steps import ask, within
 from test_rights_acted_on_late import audited, replay_held
 from test_rights_not_seen import ALICE
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
-BUG = open_bug("dropped tables are remembered without their database", race=True)
 
-
-@pytest.mark.parametrize("dropped", [pytest.param("pay", marks=BUG), "scratch"])
+@pytest.mark.parametrize("dropped", ["pay", "scratch"])
 def test_a_revocation_counts_though_a_copy_of_the_database_drops_that_table(new_lab, dropped):
     """The sender may not enter `works`."""
     lab = audited(new_lab)
@@ -36,5 +34,5 @@ def test_a_revocation_counts_though_a_copy_of_the_database_drops_that_table(new_
         with h.primary.connect(dbname="works") as works:
             works.execute("REVOKE ALL ON pay FROM pgdiode_readers")
         assert not read(h.primary)[0]
-        lost = within(15 if dropped == "pay" else 90, lambda: not read(mirror)[0], 0.5)
+        lost = within(90, lambda: not read(mirror)[0], 0.5)
         promise(lost, "whether a new connection of alice's still reads the table")

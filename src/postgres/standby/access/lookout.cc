@@ -16,7 +16,7 @@ constexpr Duration kRepairDue = 5s;
 // So much is read again on both sides of a hole, for the records that cross its ends.
 constexpr Lsn kOverlap = WalFilter::kMaxHeldBytes;
 
-size_t ForgetUpTo(std::map<uint32_t, Lsn>& found, Lsn position) {
+size_t ForgetUpTo(auto& found, Lsn position) {
   return std::erase_if(found, [&](const auto& entry) { return entry.second <= position; });
 }
 
@@ -159,11 +159,12 @@ void Lookout::Scan(const WalFeed::Chunk& chunk) {
 // What is read late, or again, must not undo what is known.
 void Lookout::Note(const CatalogCommit& commit) {
   const CatalogChange& change = commit.change;
-  std::vector<uint32_t> dropped;
+  std::vector<std::pair<uint32_t, uint32_t>> dropped;
   // Only a table with a grant is in an outline, so most temporary ones need not be remembered.
   if (change.drops_files && change.grants) {
-    std::ranges::copy_if(change.others, std::back_inserter(dropped),
-                         [&](uint32_t table) { return CreatesOrDrops(change, table); });
+    for (const uint32_t table : change.others) {
+      if (CreatesOrDrops(change, table)) dropped.emplace_back(change.database, table);
+    }
   }
   shared_.With([&](Shared& shared) {
     const auto note = [&](const auto& keys, auto& found) {

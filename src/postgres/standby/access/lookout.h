@@ -16,10 +16,11 @@ struct Revocations {
   // As in CatalogChange, with the end of the last such commit. The sender cannot see a password change.
   std::map<uint32_t, Lsn> roles;
   std::map<uint32_t, Lsn> memberships;  // Those changed since the last report.
-  std::map<uint32_t, Lsn> dropped;      // Tables that are dropped, or new, by HashOid().
-  bool unreported = false;              // The catalogs have changed, and the report of it is overdue.
-  bool looked = false;                  // All that was to be had when the standby started has been read.
-  bool hole = false;                    // Some WAL has been missing for a while, with more beyond it.
+  // Tables that are dropped, or new, by database and HashOid(). A copy of a database has the same OIDs.
+  std::map<std::pair<uint32_t, uint32_t>, Lsn> dropped;
+  bool unreported = false;  // The catalogs have changed, and the report of it is overdue.
+  bool looked = false;      // All that was to be had when the standby started has been read.
+  bool hole = false;        // Some WAL has been missing for a while, with more beyond it.
 };
 
 // Reads on in the plant's WAL while replay stands still, so that no revocation has to wait for it, and once

@@ -42,10 +42,12 @@ bool Loses(const Usable& before, const Usable& after) {
 
 // In an outline, an object has been dropped if even its owner is no longer named. The first superuser never
 // is, so only the WAL tells what it has dropped.
-std::set<Right> WithoutDropped(std::set<Right> before, const std::set<Right>& after, const Roles& roles) {
+std::set<Right> WithoutDropped(std::set<Right> before, const std::set<Right>& after, const Roles& roles,
+                               Oid database) {
   std::set<uint32_t> dropped;
   for (const Right& right : before) {
-    if (right.kind == Right::kOwn || roles.dropped.contains(HashOid(right.part))) dropped.insert(right.part);
+    if (right.kind == Right::kOwn || roles.dropped.contains({database, HashOid(right.part)}))
+      dropped.insert(right.part);
   }
   for (const Right& right : after) dropped.erase(right.part);
   std::erase_if(before, [&](const Right& right) { return dropped.contains(right.part); });
@@ -100,7 +102,8 @@ Losses FindLosses(const Roles& roles, const RightsReport& standby, const RightsR
     const std::set<Right>& before = here->second.rights;
     if (before == holders.rights && !(regrouped && holders.RestrictsByName())) continue;
     if (securable.kind == Securable::kOutline) {
-      changes.push_back({securable.database, WithoutDropped(before, holders.rights, roles), holders.rights});
+      changes.push_back({securable.database,
+                         WithoutDropped(before, holders.rights, roles, securable.database), holders.rights});
     } else if (std::ranges::count(holders.rights, Right::kWording, &Right::kind) > 0) {
       changes.push_back({securable.database, ByWording(before), ByWording(holders.rights)});
     } else {

@@ -37,10 +37,10 @@ struct Roles {
   std::map<Oid, std::string> databases;
   std::map<Oid, Oid> owners;  // Of each database.
   std::map<Oid, std::set<Oid>>
-      granted_in;              // The databases where a role owns or was granted anything, by name.
-  std::set<Oid> revoked;       // Roles that a commit alters or drops which is not yet replayed.
-  std::set<uint32_t> dropped;  // As in Revocations.
-  Losses losses;               // Ahead of replay too.
+      granted_in;         // The databases where a role owns or was granted anything, by name.
+  std::set<Oid> revoked;  // Roles that a commit alters or drops which is not yet replayed.
+  std::set<std::pair<uint32_t, uint32_t>> dropped;  // As in Revocations.
+  Losses losses;                                    // Ahead of replay too.
 };
 
 // One reader may enter one database.
