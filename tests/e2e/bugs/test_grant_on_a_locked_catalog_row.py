@@ -6,13 +6,12 @@ import time
 import psycopg
 import pytest
 from small_labs import FOR_READERS, bring_up
-from verdict import open_bug, promise
+from verdict import promise
 
 LOCK = "SELECT FROM pg_class WHERE relname = 'pg_authid' FOR KEY SHARE"
-BUG = open_bug("the multixact passes for an old transaction", race=True)
 
 
-@pytest.mark.parametrize("first", [pytest.param(LOCK, marks=BUG), "SELECT"], ids=["locked", "plain"])
+@pytest.mark.parametrize("first", [LOCK, "SELECT"], ids=["locked", "plain"])
 def test_a_grant_on_pg_authid_shows_no_password_hash(new_lab, first):
     lab = new_lab(FOR_READERS)
     h = lab.historian

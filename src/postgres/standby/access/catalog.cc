@@ -50,6 +50,11 @@ constexpr const char* kLockOfReplay = R"(
 // No transaction that has yet to commit is older.
 constexpr const char* kAgeOfOldestOpen = "age(pg_snapshot_xmin(pg_current_snapshot())::xid)";
 
+// `query` ends in a WHERE clause.
+std::string InEveryVersion(const std::string& query) {
+  return fmt::format("{} AND (SELECT pg_read_file('{}', 0, 0, true) IS NULL)", query, kEveryVersion);
+}
+
 struct Findings {
   FunctionAudit audit;
   std::map<Oid, std::string> superuser_functions;  // One for each role that may call any.
@@ -149,13 +154,17 @@ Result<bool> ReplayHoldsLock(Connection& session, uint32_t below) {
   return !TRY(session.Query(kLockOfReplay, {std::to_string(below)})).empty();
 }
 
-// A grant replaces a row, which marks the old one at once. ANALYZE and VACUUM write theirs in place.
+// A grant writes a new version of a row. ANALYZE and VACUUM write theirs in place. The old version's xmax
+// would not tell, since it may be a multixact, whose number has no age.
 Result<bool> SecretsAreChanging(Connection& session, const std::set<Oid>& secret_tables) {
-  return !TRY(session.Query(fmt::format(R"(
-      SELECT FROM (SELECT oid, xmax FROM pg_class UNION ALL SELECT attrelid, xmax FROM pg_attribute) rows
-      WHERE oid = ANY ('{{{}}}') AND age(xmax) <= {})",
-                                        fmt::join(secret_tables, ","), kAgeOfOldestOpen)))
-              .empty();
+  // Of a row's versions on one page, a bitmap scan finds only the first.
+  TRY(session.Query("SET enable_bitmapscan = off"));
+  const std::string recent = fmt::format(R"(
+      SELECT count(*) FROM (SELECT oid, xmin FROM pg_class UNION ALL SELECT attrelid, xmin FROM pg_attribute) rows
+      WHERE oid = ANY ('{{{}}}') AND age(xmin) BETWEEN 0 AND {})",
+                                         fmt::join(secret_tables, ","), kAgeOfOldestOpen);
+  const std::string committed = TRY(session.QueryValue(recent));
+  return committed != TRY(session.QueryValue(InEveryVersion(recent)));
 }
 
 Result<std::set<uint32_t>> HarmlessRoleChanges(Connection& session) {
@@ -167,9 +176,8 @@ Result<std::set<uint32_t>> HarmlessRoleChanges(Connection& session) {
   for (const Row& row : TRY(session.Query(query))) committed[row[0]] = row;
   std::set<uint32_t> harmless;
   std::set<uint32_t> others;
-  for (const Row& row : TRY(session.Query(
-           fmt::format("{} WHERE (SELECT pg_read_file('{}', 0, 0, true) IS NULL) AND age(xmin) <= {}", query,
-                       kEveryVersion, kAgeOfOldestOpen)))) {
+  for (const Row& row :
+       TRY(session.Query(InEveryVersion(fmt::format("{} WHERE age(xmin) <= {}", query, kAgeOfOldestOpen))))) {
     const auto before = committed.find(row[0]);
     const bool is_new = before == committed.end();
     if (!is_new && before->second[1] == row[1]) continue;
