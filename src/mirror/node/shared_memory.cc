@@ -26,6 +26,19 @@ Result<> Alias(const Path& file, const Path& other) {
   return RealDisk().Remove(draft);  // It stays if the two were one file already.
 }
 
+// A name that the mirror has left may become another mirror's, and the two would then write one file.
+Result<> RemoveOtherNames(const std::array<Path, 2>& names) {
+  const Path directory = names[0].parent_path();
+  std::error_code gone;
+  if (hard_link_count(names[0], gone) <= names.size()) return {};
+  for (const std::string& entry : TRY(RealDisk().List(directory))) {
+    const Path other = directory / entry;
+    if (other != names[0] && other != names[1] && equivalent(other, names[0], gone))
+      TRY(RealDisk().Remove(other));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<BootMemory>> OpenBootMemory(const std::string& name, const std::string& first_key,
@@ -49,9 +62,12 @@ Result<std::unique_ptr<BootMemory>> OpenBootMemory(const std::string& name, cons
                             FileFor(directory, whole_path.string(), name)};
   auto [by_key, by_path] =
       std::pair(TRY(BootMemory::Open(RealDisk(), names[0])), TRY(BootMemory::Open(RealDisk(), names[1])));
-  const auto written = [](const BootMemory& memory) { return memory.shown().value_or(Shown{}).at; };
-  const bool key_leads = written(*by_key) > written(*by_path);
+  // The directory may last have been that of another historian's mirror.
+  const std::optional<Shown> ours = by_key->shown();
+  const Shown there = by_path->shown().value_or(Shown{});
+  const bool key_leads = ours && (ours->at > there.at || ours->system_id != there.system_id);
   TRY(Alias(names[key_leads ? 0 : 1], names[key_leads ? 1 : 0]));
+  TRY(RemoveOtherNames(names));
   return std::move(key_leads ? by_key : by_path);
 }
 
