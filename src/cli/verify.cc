@@ -59,6 +59,7 @@ Json ToJson(const Findings& findings, const KeyFile& keys, const std::optional<I
                {"bytes", findings.bytes}};
   for (const char* list : {"keys", "clusters", "base_copies", "refused"}) json[list] = Json::array();
   json["damage"] = findings.damage;
+  json["evicted"] = findings.evicted;
   for (const PlantKey& key : keys.plant) {
     if (!findings.keys.contains(key.id())) continue;
     json["keys"].push_back(
@@ -148,6 +149,8 @@ void Print(const Json& report) {
                IsTrueAt(refused, "kept") ? "REFUSED" : "Turned away by the node", TextAt(refused, "key"),
                why.at(TextAt(refused, "reason")), TallyText(refused));
   }
+  for (const Json& file : report["evicted"])
+    fmt::print("Evicted meanwhile, and left out: {}\n", file.get<std::string>());
   for (const Json& damage : report["damage"]) fmt::print("DAMAGE: {}\n", damage.get<std::string>());
 }
 

@@ -32,6 +32,7 @@ void Findings::Merge(const Findings& other) {
   for (const auto& [key, tally] : other.keys) keys[key].Merge(tally);
   for (const auto& [refusal, tally] : other.refused) refused[refusal].Merge(tally);
   damage.insert(damage.end(), other.damage.begin(), other.damage.end());
+  evicted.insert(evicted.end(), other.evicted.begin(), other.evicted.end());
 }
 
 Intervals Findings::Gaps(const Cluster& cluster, const std::optional<Interval>& wanted) {

@@ -50,7 +50,8 @@ struct Findings {
 
   std::map<Refusal, Tally> refused;
   std::vector<std::string> damage;
-  std::vector<Join> forks;  // The two runs' WAL differs somewhere before `lsn`.
+  std::vector<std::string> evicted;  // Files that went before their second reading. Their WAL does not count.
+  std::vector<Join> forks;           // The two runs' WAL differs somewhere before `lsn`.
   // What is here of the two holds no commit that they share, or lacks the start of that WAL segment.
   std::vector<Join> unproven;
   std::vector<Join> agreements;  // The two are one history up to `lsn`, the furthest at which that is proven.

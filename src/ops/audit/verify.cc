@@ -57,13 +57,26 @@ std::vector<Hashed> Joined(std::vector<Passage> passages) {
   return joined;
 }
 
-bool Evicted(Disk& disk, const Path& file) {
+bool HasGone(Disk& disk, const Path& file) {
   return ParseSegmentFileName(file.filename()) && !disk.Exists(file);
+}
+
+// What counts of a file that has gone: its faults alone. A node that evicts leaves the rest of its spool.
+Result<Survey> AsEvicted(Disk& disk, const Path& file, const Survey& survey) {
+  if (!SegmentFilesIn(disk, file.has_parent_path() ? file.parent_path() : ".")) {
+    return Fail(file.string() + " went away with its whole spool before it was read twice",
+                "see that its disk is still there, and run this again");
+  }
+  Survey left;
+  left.findings.damage = survey.findings.damage;
+  left.findings.refused = survey.findings.refused;
+  left.findings.evicted = {file.string()};
+  return left;
 }
 
 bool HasLostAFile(Disk& disk, WalSegment segment) {
   return std::ranges::any_of(segment, [&](const Passage& passage) {
-    return std::ranges::any_of(passage.spans, [&](const Span& span) { return Evicted(disk, *span.path); });
+    return std::ranges::any_of(passage.spans, [&](const Span& span) { return HasGone(disk, *span.path); });
   });
 }
 
@@ -130,7 +143,9 @@ Result<Findings> Verify(Disk& disk, const std::vector<Path>& paths, const Verifi
   for (;;) {
     std::vector<Survey> present;
     for (size_t i = 0; i < files.size(); ++i) {
-      if (!Evicted(disk, files[i])) present.push_back(TRY(Result<Survey>(surveys[i])));
+      Survey survey = TRY(Result<Survey>(surveys[i]));
+      if (HasGone(disk, files[i])) survey = TRY(AsEvicted(disk, files[i], survey));
+      present.push_back(std::move(survey));
     }
     if (auto findings = ReadAgain(disk, std::move(present), size, threads, advance)) return *findings;
     done.Set(size);

@@ -8,14 +8,12 @@ import pytest
 from small_labs import FOR_COMMANDS, bring_up
 from steps import missed, noise
 from story import LOSSLESS, commit, wait_for_row
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab.disk import flip_bits
 
-BUG = open_bug("every file that has gone is left out, and what was found in it", race=True)
 
-
-@pytest.mark.parametrize("goes", [pytest.param(True, marks=BUG), False])
+@pytest.mark.parametrize("goes", [True, False])
 def test_verify_does_not_pass_a_rotten_spool_whose_disk_goes_away(new_lab, goes):
     """The auditor has a copy of a spool, and an export. The copy's directory goes, as if it was unmounted."""
     lab = new_lab(FOR_COMMANDS, diode_args=LOSSLESS)
