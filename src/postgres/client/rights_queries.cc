@@ -87,7 +87,10 @@ Result<RightsReport> Read(Connection& sql, const std::string& query) {
 
 Result<RightsReport> ReadSharedRights(Connection& sql, const std::set<Oid>& outlined) {
   // A library's settings hide no rows. The plant lists all, since a mirror may lack a library.
-  const char* which = sql.life() != 0 ? "true" : "name NOT IN (SELECT lower(s.name) FROM pg_settings s)";
+  // pg_settings lacks those of the libraries that PostgreSQL loads only on demand.
+  constexpr const char* kCustom = R"(name NOT IN (SELECT lower(s.name) FROM pg_settings s) AND
+    split_part(name, '.', 1) NOT IN ('plpgsql', 'plperl', 'pltcl', 'auto_explain', 'pg_trgm', 'postgres_fdw'))";
+  const char* which = sql.life() != 0 ? "true" : kCustom;
   return Read(sql, fmt::format(kShared, fmt::join(outlined, ","), which));
 }
 
