@@ -166,6 +166,18 @@ TEST_F(RetentionTest, EvictedWalIsCollectedAgainForAMirrorThatAsksOnARunFromBefo
   EXPECT_EQ(retention.FloorOf(kLog).position, starts[1]);
 }
 
+TEST_F(RetentionTest, EvictedWalIsCollectedAgainThoughALowerNeedIsHeld) {
+  const uint64_t all_wal = spool->bytes();
+  AddCopy(kNewCopy, 3);
+  ASSERT_THAT(Evict(3), ElementsAre(kLog, kLog, kLog));
+  ASSERT_TRUE(spool->Put(TestRun{.run = kMedia, .position = 1}.Next(1)));
+  beacon.plant->held = Intervals(Interval(starts[1], UINT64_MAX));
+  retention.NoteMirrors({{kNoon, kSystem, 1, kMedia}});
+  retention.NoteFetch(kLog, starts[1], kStart);
+  ASSERT_TRUE(retention.Trim(4 * all_wal, beacon, kStart));
+  EXPECT_EQ(retention.FloorOf(kLog).position, starts[1]);
+}
+
 TEST_F(RetentionTest, EvictedWalIsCollectedAgainIfItIsAskedForAndCanBeHadAndFits) {
   const uint64_t all_wal = spool->bytes();
   AddCopy(kNewCopy, 3);
