@@ -1,0 +1,56 @@
+"""One of two halted mirrors pauses while a full receiver passes an import on."""
+
+import os
+import re
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from small_labs import FOR_COMMANDS, bring_up
+from steps import brief, lsn_number, replayed, shows, within
+from story import LOSSLESS, commit, wait_for_row
+from test_carried_wal import gap_of, said, stream
+from verdict import open_bug, promise
+
+from lab import wait_for
+
+STUCK = open_bug("a reader whose next WAL was evicted still holds the import back", race=True)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("pause", [pytest.param(4, marks=STUCK), 0])
+def test_an_import_that_goes_on_as_advised_ends_the_halts(new_lab, pause):
+    lab = new_lab(
+        FOR_COMMANDS,
+        mirrors=2,
+        link_mbit=400,
+        diode_args=LOSSLESS,
+        config={"sender": {"spool.quota_mb": 32}, "receiver": {"spool.quota_mb": 128}},
+        primary_settings={"wal_keep_size": "512MB"},
+    )
+    h = lab.historian
+    bring_up(lab)
+    for mirror in h.mirrors:
+        wait_for_row(mirror, commit(h))
+        mirror.stop()
+    stream(h, 180)
+    for mirror in h.mirrors:
+        mirror.start()
+    first = min((gap_of(mirror)[1] for mirror in h.mirrors), key=lsn_number)
+    row = commit(h)
+    files = ["--wal-dir", h.primary.home / "data/pg_wal"]
+    h.sender.run("export", "--from", first, "--to", h.primary.lsn(), *files, "--out", "gap.pgdiode")
+    slow = h.mirrors[1]
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(h.receivers[0].run, "import", "gap.pgdiode", check=False)
+        wait_for(lambda: within(1, lambda: replayed(slow) > lsn_number(first) + 4e6, 0.02), "replay", 120)
+        os.kill(slow.pid, signal.SIGSTOP)
+        time.sleep(pause)
+        os.kill(slow.pid, signal.SIGCONT)
+        done = running.result()
+    for _ in range(3):
+        if advice := re.search(r"--from \S+", done.stderr):
+            done = h.receivers[0].run("import", "gap.pgdiode", *advice[0].split(), check=False)
+    resumed = within(15, lambda: all(shows(mirror, row) for mirror in h.mirrors))
+    promise(resumed, f"{said(done)}\n{[brief(mirror) for mirror in h.mirrors]}")
