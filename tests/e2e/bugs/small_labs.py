@@ -38,6 +38,8 @@ def bring_up(lab):
     lab.start()
     lab.wait_until_ready()
     for historian in lab.historians:
+        for sender in historian.senders:  # With no mirrors, nothing else waits for it.
+            sender.wait_until(bool, "read its configuration", 120)
         wait_for(lambda: all(map(serving, historian.mirrors)), "the mirrors to be live", 120)
         if lab.options.senders == 2:
             historian.wait_for_spare()

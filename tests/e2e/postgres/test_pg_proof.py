@@ -4,7 +4,7 @@ import concurrent.futures
 import threading
 
 import pytest
-from files_tools import DAMAGE, builds, file_of, settle
+from files_tools import DAMAGE, builds, file_of, make_visible, settle
 from story import send_a_copy, wait_for_copy
 
 from lab import wait_for
@@ -58,7 +58,7 @@ def test_a_busy_plant_and_its_mirrors_prove_each_other(start_lab, checksums, siz
     ).historian
     wait_for_copy(h)
     h.primary.sql("CREATE TABLE cold AS SELECT generate_series(1, 100000) n")
-    h.primary.sql("VACUUM cold")
+    make_visible(h, "cold")
     done = threading.Event()
 
     def churn():

@@ -5,7 +5,7 @@ import os
 
 import psycopg
 import pytest
-from files_tools import DAMAGE, PAGE, builds, file_of, overwrite, pgdata, settle
+from files_tools import DAMAGE, PAGE, builds, file_of, make_visible, overwrite, pgdata, settle
 from plant_tools import PATIENCE
 
 from lab import wait_for
@@ -124,7 +124,7 @@ def test_a_map_that_has_lost_a_write_shows_no_deleted_row(plant):
     h = plant()
     (mirror,) = h.mirrors
     h.primary.sql("CREATE INDEX ON t (n)")
-    h.primary.sql("VACUUM t")
+    make_visible(h, "t")
     h.primary.sql("UPDATE t SET n = n WHERE k = 60000")  # A vacuum does not flush its WAL.
     settle(h)
     path = file_of(h, mirror, "t").with_name(file_of(h, mirror, "t").name + "_vm")
@@ -153,7 +153,7 @@ def test_no_part_of_a_running_transaction_is_seen_when_pg_subtrans_changes(plant
     )
     h.primary.sql("UPDATE t SET n = n WHERE k = 60000")
     h.sync(PATIENCE)
-    with mirror.connect() as reader, never_wrong(h, THROUGH_TABLE):
+    with contextlib.closing(mirror.connect()) as reader, never_wrong(h, THROUGH_TABLE):
         reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         h.primary.sql("COMMIT PREPARED 'p'")
         h.sync(PATIENCE)
