@@ -6,7 +6,7 @@ import time
 import psycopg
 import pytest
 from small_labs import FOR_READERS, bring_up
-from steps import add_readings, ask, ended, missed, within
+from steps import add_readings, ask, ended, within
 from test_rights_not_seen import ADD_ALICE, ALICE
 from verdict import open_bug, promise
 
@@ -89,13 +89,18 @@ def test_a_higher_connection_limit_ends_no_session(new_lab):
     h = lab.historian
     h.primary.sql(f"{ADD_ALICE} CONNECTION LIMIT 20")
     bring_up(lab)
-    wait_for(lambda: ask(h.mirrors[0], "SELECT 1", **ALICE)[0], "alice to be let in")
-    with contextlib.closing(h.mirrors[0].connect(**ALICE)) as session:
-        h.primary.sql("ALTER ROLE alice CONNECTION LIMIT 30")
-        h.sync(120)
-        why = within(5, lambda: ended(session))
-    if why and "role alice is refused until replay reaches" in h.mirrors[0].log():
-        missed("replay stood still for seconds, and ahead of it a limit looks like a new password")
+    # If replay takes 3 s, the commit is judged ahead of it, where a limit looks like a new password.
+    for limit in range(30, 40):
+        wait_for(lambda: ask(h.mirrors[0], "SELECT 1", **ALICE)[0], "alice to be let in")
+        with contextlib.closing(h.mirrors[0].connect(**ALICE)) as session:
+            began = time.monotonic()
+            for command in ("SELECT txid_current()", f"ALTER ROLE alice CONNECTION LIMIT {limit}"):
+                h.primary.sql(command)
+                h.sync(120)
+            prompt = time.monotonic() - began < 3
+            why = within(5, lambda: ended(session))
+        if prompt or not why:
+            break
     promise(not why, f"alice's session: {why}")
 
 
