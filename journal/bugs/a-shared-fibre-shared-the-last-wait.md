@@ -2,8 +2,10 @@
 
 **Found by** a model-run test of [the fix for a slow synchronous standby](a-slow-synchronous-standby-stops-shipping.md). With a standby 5 s behind and a neighbour that commits often, nothing was shipped for 45 s.
 
-**Cause.** `confirmer.cc` keeps one last wait for the whole process, so the neighbour's short waits keep it from growing.
+**Cause.** `confirmer.cc` kept one last wait for the whole process, so the neighbour's short waits kept it from growing.
 
-**Test.** `test_slow_standby_on_a_shared_fibre.py`, which is expected to fail.
+**Fix.** It is kept for each life of each server. No cost.
 
-Open. No fix has been tried.
+We read the other state that the sender keeps once for all historians. Waiting logins are kept by address and database. The turn to copy, the packers and the scratch pools are meant to be shared.
+
+**Test.** `test_slow_standby_on_a_shared_fibre.py`.

@@ -9,7 +9,7 @@ A later wait cannot take up an earlier one: PostgreSQL waits only for a record t
 A waiting session heeds no client, shutdown or `DROP DATABASE`. So past 4 s the sender looks every 1.5 s from a new session, and cancels the wait if that is refused,
 the standby has gone, or such a command runs. The last wait is kept only in memory, so a crash loop leaves no long ones. The choice among several hosts still waits for 4 s.
 
-**Cost.** A sender that is killed or frozen in a long wait leaves it until the standby confirms or the time is up. A cut-off standby counts as connected until
+**Cost.** A sender that was killed or frozen [left its wait behind](a-stopped-sender-left-a-long-wait.md). A cut-off standby counts as connected until
 `wal_sender_timeout`, so a move to it can be late by the rest of one wait. WAL that is held for over 10 s makes the sender reconnect, so such a plant is shipped in bursts.
 
 **Tests.** `test_commits_are_shipped_while_the_synchronous_standby_is_5_s_behind`, `test_standby_far_behind.py` (12 s, with and without a spare) and `SlowStandbyTest`.

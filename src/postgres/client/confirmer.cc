@@ -42,20 +42,40 @@ constexpr const char* kStandbysAreConnected = R"sql(
       FROM regexp_matches(lower(current_setting('synchronous_standby_names')),
                           '"((?:[^"]|"")*)"|([^\s,()"]+)', 'g') word))sql";
 
-// How long our last commit waited, confirmed or not. It must outlast sessions and streams, but not the
-// process: a sender in a crash loop leaves only short waits behind.
+// Takes seconds and a process. Being put out is no error, so it leaves no line in the plant's log.
+constexpr const char* kFuse = R"sql(
+    DO $$BEGIN
+      PERFORM pg_sleep({});
+      PERFORM pg_cancel_backend(pid) FROM pg_stat_get_activity({}) WHERE wait_event = 'SyncRep';
+    EXCEPTION WHEN query_canceled THEN END$$)sql";
+
+// How long our last commit waited on each server, confirmed or not. It must outlast sessions and streams.
+// Short ones are left out, since they earn no more than the usual time.
 struct LastWait {
-  uint64_t life = 0;
+  ServerLife server;
   Duration took{};
+  Instant ended;
 };
-Guarded<LastWait>& TheLastWait() {
-  static Guarded<LastWait> last;
-  return last;
+Guarded<std::vector<LastWait>>& LastWaits() {
+  static Guarded<std::vector<LastWait>> waits;
+  return waits;
+}
+
+void NoteWait(const ServerLife& server, Duration took) {
+  const Instant now = Now();
+  LastWaits().With([&](std::vector<LastWait>& waits) {
+    std::erase_if(waits, [&](const LastWait& last) {
+      return last.server == server || now - last.ended > 2 * kLongestPatience;
+    });
+    if (2 * took > kStandbyPatience) waits.push_back({server, took, now});
+  });
 }
 
 // Whether the commit that `sql` has just made was confirmed.
 Result<> Verdict(const Connection& sql, Result<Rows> done) {
-  if (!done) {
+  // A wait that two cancel at once can have an error after its warning.
+  constexpr std::string_view kQueryCanceled = "57014";
+  if (!done && (done.error().code != kQueryCanceled || sql.warnings().empty())) {
     done.error().message = "cannot make the primary confirm its WAL: " + done.error().message;
     constexpr std::string_view kAccessRuleViolation = "42";
     if (done.error().code.starts_with(kAccessRuleViolation)) done.error().hint = kConfirmingRightsHint;
@@ -69,7 +89,7 @@ Result<> Verdict(const Connection& sql, Result<Rows> done) {
     return Fail(Error{"its synchronous standby does not confirm new WAL, so none is shipped",
                       "bring the standby back, or take it out of synchronous_standby_names", kUnconfirmed});
   }
-  return {};
+  return done ? Result<>() : Fail(done.error());
 }
 
 // Whether a wait can end well, and holds up nothing on the plant.
@@ -77,16 +97,46 @@ Result<bool> IsWorthWaiting(Connection& sql) {
   return TRY(sql.QueryValue(kStandbysAreConnected)) == "t" && !TRY(CommandMayWait(sql));
 }
 
+// A session that cancels another's wait after the usual time, unless it is put out first. So a long wait
+// needs one after another, and ends by itself if we are killed or frozen.
+class Fuse {
+ public:
+  // Fails if the wait is not worth it. A server that shuts down refuses the session.
+  static Result<std::unique_ptr<Fuse>> Light(const Connection& waiter, const std::string& conninfo,
+                                             const std::stop_token& stop) {
+    ConnectOptions options = PlantSessionBeside(waiter);
+    options.timeout = 2s;
+    options.settings["client_connection_check_interval"] = "0";  // It must outlive us.
+    Connection sql = TRY(OpenPlantSession(conninfo, options, Need::kEssential, stop));
+    if (!TRY(IsWorthWaiting(sql))) return Fail("the wait is not worth it");
+    TRY(sql.Send(fmt::format(kFuse, Seconds(kStandbyPatience), waiter.server_pid())));
+    return std::make_unique<Fuse>(std::move(sql));
+  }
+
+  explicit Fuse(Connection sql) : sql_(std::move(sql)), cancel_(sql_.Canceller()) {}
+  // A request that comes before the command has begun is ignored.
+  ~Fuse() {
+    const Instant limit = Now() + 1s;
+    do {
+      cancel_();
+    } while (!sql_.Answers(Now() + 50ms).value_or(true) && Now() < limit);
+  }
+
+ private:
+  Connection sql_;
+  const std::function<void()> cancel_;
+};
+
 // Goes on waiting for the commit that `sql` has sent, past the usual time. Returns false if it should be
-// cancelled. Each look has a new session, which a server that shuts down refuses.
-Result<bool> SeeCommitThrough(Connection& sql, Instant deadline, const std::string& conninfo,
-                              const std::stop_token& stop) {
-  ConnectOptions beside = PlantSessionBeside(sql);
-  beside.timeout = 2s;
-  for (Duration wait = kStandbyPatience; !TRY(sql.Answers(Now() + wait)); wait = kLookInterval) {
-    if (Now() >= deadline) return false;
-    Connection look = TRY(OpenPlantSession(conninfo, beside, Need::kEssential, stop));
-    if (!TRY(IsWorthWaiting(look))) return false;
+// cancelled.
+Result<bool> SeeCommitThrough(Connection& sql, std::unique_ptr<Fuse>& fuse, Instant began, Duration patience,
+                              const std::string& conninfo, const std::stop_token& stop) {
+  for (Instant look = began + kLookInterval; !TRY(sql.Answers(look));) {
+    if (Now() >= began + patience) return false;
+    look = Now() + kLookInterval;
+    Result<std::unique_ptr<Fuse>> next = Fuse::Light(sql, conninfo, stop);
+    if (!next) return sql.Answers(began + kStandbyPatience);
+    fuse = std::move(*next);
   }
   return true;
 }
@@ -95,17 +145,18 @@ Result<bool> SeeCommitThrough(Connection& sql, Instant deadline, const std::stri
 // behind.
 Result<> CommitAndWait(Connection& sql, const std::string& conninfo, const std::stop_token& stop) {
   const Duration patience = StandbyPatience(sql.server());
-  const bool patient = patience > kStandbyPatience && TRY(IsWorthWaiting(sql));
-  if (patient) TRY(sql.Query(fmt::format("SET statement_timeout = {}", patience / 1ms)));
+  std::unique_ptr<Fuse> fuse;
+  if (patience > kStandbyPatience) fuse = Fuse::Light(sql, conninfo, stop).value_or(nullptr);
+  if (fuse) TRY(sql.Query(fmt::format("SET statement_timeout = {}", patience / 1ms)));
   const Instant began = Now();
   TRY(sql.Send(kCommit));
-  if (patient) {
+  if (fuse) {
     const std::function<void()> cancel = sql.Canceller();
-    if (!SeeCommitThrough(sql, began + patience, conninfo, stop).value_or(false)) cancel();
+    if (!SeeCommitThrough(sql, fuse, began, patience, conninfo, stop).value_or(false)) cancel();
   }
   Result<> verdict = Verdict(sql, sql.Finish());
-  if (verdict || verdict.error().code == kUnconfirmed) TheLastWait().Set({sql.life(), Now() - began});
-  if (patient && !sql.Query("RESET statement_timeout")) sql.Abandon({"the session with the primary was cut"});
+  if (verdict || verdict.error().code == kUnconfirmed) NoteWait(sql.server(), Now() - began);
+  if (fuse && !sql.Query("RESET statement_timeout")) sql.Abandon({"the session with the primary was cut"});
   return verdict;
 }
 
@@ -132,9 +183,10 @@ ConnectOptions ConfirmingSession(const ServerLife& server) {
 }
 
 Duration StandbyPatience(const ServerLife& server) {
-  const LastWait last = TheLastWait().Get();
-  return std::clamp(last.life == server.began ? 2 * last.took : Duration{}, kStandbyPatience,
-                    kLongestPatience);
+  return LastWaits().With([&](const std::vector<LastWait>& waits) {
+    const auto last = std::ranges::find(waits, server, &LastWait::server);
+    return last == waits.end() ? kStandbyPatience : std::min(2 * last->took, kLongestPatience);
+  });
 }
 
 Result<> ProveInService(Connection& sql) {

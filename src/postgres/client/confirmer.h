@@ -26,8 +26,8 @@ ConnectOptions ConfirmingSession(const ServerLife& server);
 Result<> ProveInService(Connection& sql);
 
 // How long the next commit of ours may wait for a standby that is connected: twice as long as the last one
-// did, if that is more than the few seconds. It is cancelled if the standby goes, or the plant needs it to
-// end.
+// did, if that is more than the few seconds. It is cancelled if the standby goes, if the plant needs it to
+// end, or if we are killed or frozen.
 Duration StandbyPatience(const ServerLife& server);
 // As ProveInService(), with that patience.
 Result<> ProveInServicePatiently(Connection& sql, const std::string& conninfo, const std::stop_token& stop);

@@ -5,13 +5,11 @@ from psycopg.conninfo import make_conninfo
 from small_labs import FOR_PLANT, bring_up
 from steps import add_standby, brief, repeating, within
 from test_slow_plant_network import Relay
-from verdict import open_bug, promise
-
-SHARED = open_bug("the length of the last wait is kept once for the whole process", race=True)
+from verdict import promise
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("shared", [pytest.param(True, marks=SHARED), False])
+@pytest.mark.parametrize("shared", [True, False])
 def test_a_neighbours_commits_do_not_stop_shipping(new_lab, after_labs, shared):
     lab = new_lab(FOR_PLANT, historians=2, shared_link=shared)
     h, neighbour = lab.historians
