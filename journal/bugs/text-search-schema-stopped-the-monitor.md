@@ -12,4 +12,8 @@
 **Open.** If the value is set for the sender's own database, PostgreSQL refuses its login. A value of the session's or the role's does not help, since an outranked one is checked too.
 Only `template1` is sure to be there instead, and a session in it stops `CREATE DATABASE`. The trouble names the grant.
 
-**Tests.** `test_a_text_search_configuration_in_its_own_schema_needs_no_grant` is expected to fail.
+**Looked at again,** in the source of 15. `check_TSCurrentConfig` skips the lookup only outside a transaction or a database, where no SQL runs.
+The lookup raises an error of its own, which ends the whole listing. `SHOW ALL` and `pg_settings` leave custom settings out.
+We found no way to their names that needs no further right, and without the names mirrors answer wrongly. No code was tried.
+
+**Tests.** `test_a_text_search_configuration_in_its_own_schema_needs_no_grant` is expected to fail, and so is `test_a_text_search_configuration_in_its_own_schema_stops_no_mirror` without the grant.

@@ -13,7 +13,7 @@ from files_tools import DAMAGE, builds, pgdata, settle
 from small_labs import FOR_COMMANDS, FOR_READERS, FOR_RECORDER, FOR_REPLAY, FOR_SHORTAGES, bring_up
 from steps import add_readings, ask, brief, ended, set_limit, state, time_until, within
 from story import assert_mirrored
-from verdict import BrokenPromise, promise
+from verdict import BrokenPromise, open_bug, promise
 
 from lab import LabError, Load, wait_for
 from lab.daemon import end
@@ -247,15 +247,19 @@ def test_a_mirror_that_is_killed_again_and_again_still_opens(new_lab):
     promise(any(opened[-4:]), saw)
 
 
-def test_a_text_search_configuration_in_its_own_schema_stops_no_mirror(new_lab):
-    """With the grant that the set-up guide asks for."""
+UNGRANTED = open_bug("without USAGE on that schema, PostgreSQL lists no settings")
+
+
+@pytest.mark.parametrize("granted", [True, pytest.param(False, marks=UNGRANTED)])
+def test_a_text_search_configuration_in_its_own_schema_stops_no_mirror(new_lab, granted):
     lab = new_lab(FOR_READERS)
     h = lab.historian
     add_readings(h)
     bring_up(lab)
     mirror = h.mirrors[0]
     h.primary.sql("CREATE SCHEMA search; CREATE TEXT SEARCH CONFIGURATION search.tags (COPY = english)")
-    h.primary.sql("GRANT USAGE ON SCHEMA search TO pgdiode")
+    if granted:
+        h.primary.sql("GRANT USAGE ON SCHEMA search TO pgdiode")
     h.primary.sql("ALTER SYSTEM SET default_text_search_config = 'search.tags'")
     h.primary.sql("SELECT pg_reload_conf()")
     time.sleep(20)
