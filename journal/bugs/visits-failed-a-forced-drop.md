@@ -4,13 +4,16 @@
 
 **Cause.** `WITH (FORCE)` fails if it meets a session that its role may not end, and the sender entered new databases at once.
 
-**Fix, in part.** It leaves a new database alone for 4 s. A visit to an older one, of some milliseconds, can still meet a drop.
-The visits cannot be given up, since revocations need them.
+**First fix.** It leaves a new database alone for 4 s. A visit to an older one could still meet a drop.
 
-**Tried, not built.** A second session, in the sender's own database, can make the drop wait: `pg_get_object_address('database', '{trial}', '{}')` takes the database's lock
-with no privilege, until its transaction ends. With two plain sessions on 15, an owner's forced drop then succeeded. But each visit would take one more connection, which a revocation may need.
-And a drop that comes between the lock and the visit's login would wait for the one and block the other, with all logins there, until the lock lapses.
+**Fix.** The session that the sender already has in its own database takes the other's `AccessShareLock`, by `pg_get_object_address`, which needs no privilege.
+It keeps that until the visitor's process has gone, and `dropdb()` takes its lock before it looks for sessions. Every 200 ms the sender looks for a command that waits, and cancels the visit for it.
+A drop that comes between the lock and the login waits for the one and blocks the other, so the lock is given up after 2 s.
 
-**Cost.** A revocation in a database that is under 4 s old comes up to that much later.
+**Cost.** No more connections, and three more short queries for each visit. A drop, rename or move can wait about 2 s, or 4 s if the sender freezes.
+A revocation in a database that is under 4 s old comes up to that much later.
 
-**Tests.** `test_the_senders_visits_do_not_fail_a_forced_drop_database`. `test_a_forced_drop_that_meets_a_visit_succeeds` is expected to fail.
+**Left.** `pgdiode disclose` and the base copy's question about a skipped file (`backup_auditor.cc`) enter databases without the lock.
+A process leaves `pg_stat_activity` some microseconds before it leaves its database, and one whose login fails is not waited for.
+
+**Tests.** `test_a_forced_drop_that_meets_a_visit_succeeds`, `test_the_senders_visits_do_not_fail_a_forced_drop_database` and `VisitTest`.

@@ -15,8 +15,7 @@ enum class Need { kEssential, kOptional };
 Result<Connection> OpenPlantSession(const std::string& conninfo, ConnectOptions options, Need need,
                                     const std::stop_token& stop);
 
-// A new database is left alone for this long. Many are dropped at once, and DROP DATABASE ... WITH (FORCE)
-// fails if it meets a session that its role may not end.
+// A new database is left alone for this long. Many are dropped at once.
 inline constexpr Duration kLeaveNewDatabase = 4s;
 // The databases at which a login would wait, as it does while one is copied, moved or dropped.
 Result<std::set<int64_t>> LockedDatabases(Connection& sql);

@@ -1,11 +1,9 @@
 #include "postgres/client/plant_survey.h"
 
-#include <future>
-
-#include "base/thread.h"
 #include "postgres/client/local_server.h"
 #include "postgres/client/plant_checks.h"
 #include "postgres/client/plant_session.h"
+#include "postgres/client/visit.h"
 
 namespace pgdiode {
 namespace {
@@ -14,7 +12,6 @@ namespace {
 constexpr auto kRetryRefusedDatabase = 10min;
 // New databases beyond these wait for the next pass, so that the heartbeat is not held up for long.
 constexpr auto kTimeForNewDatabases = 1s;
-constexpr auto kMeanwhileInterval = 200ms;
 
 // Every database needs its libc locales, whichever provider sorts its text. $1 is their version.
 constexpr const char* kDatabaseLocales = R"(
@@ -128,9 +125,7 @@ PlantSurvey::PlantSurvey(const std::string& conninfo, const std::stop_token& sto
       settings_(conninfo, stop, names_file),
       zones_(names_file.empty() ? Path() : names_file.parent_path() / "time-zones") {}
 
-Result<> PlantSurvey::LookInto(Database& database, const ConnectOptions& options) const {
-  database.due = Now() + kRetryRefusedDatabase;
-  Connection sql = TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_));
+Result<> PlantSurvey::LookInto(Database& database, Connection& sql) {
   Database found{.name = database.name, .seen = true, .due = Now()};
   for (const Row& row : TRY(QueryInPieces(sql, kCollationsInUse, 3)))
     found.collations.insert(CollationIn(row));
@@ -182,17 +177,14 @@ Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>
     if (next == databases_.end() || due(*next) >= began) break;
     Database& database = next->second;
     const bool is_new = database.due == Instant();
-    std::packaged_task task(
-        [&, options = VisitBeside(sql, database.name)] { return LookInto(database, options); });
-    auto look = task.get_future();
-    const std::jthread looker = StartThread("survey", [&](const std::stop_token&) { task(); });
-    do {
-      meanwhile();
-    } while (look.wait_for(kMeanwhileInterval) != std::future_status::ready);
+    const Result<> looked = Visit(
+        conninfo_, sql, next->first, VisitBeside(sql, database.name),
+        [&](Connection& visit) { return LookInto(database, visit); }, stop_, meanwhile);
     // A database that will not let us in keeps what was last seen of it, and is no reason to stop mirroring.
-    if (const Result<> looked = look.get(); !looked) {
+    if (!looked) {
       if (looked.error().code == kStopped) return Fail(looked.error());
-      if (database.seen) database.due = Now() + 1min;
+      database.due = Now();
+      if (looked.error().code != kGaveWay) database.due += database.seen ? 1min : kRetryRefusedDatabase;
     }
     if (!is_new || Now() - began > kTimeForNewDatabases) break;
   }

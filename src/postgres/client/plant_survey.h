@@ -36,7 +36,7 @@ class PlantSurvey {
     std::set<std::string> settings_read;
   };
 
-  Result<> LookInto(Database& database, const ConnectOptions& options) const;
+  static Result<> LookInto(Database& database, Connection& sql);
 
   std::string conninfo_;
   std::stop_token stop_;

@@ -5,6 +5,7 @@
 #include "base/disk.h"
 #include "postgres/client/plant_checks.h"
 #include "postgres/client/plant_session.h"
+#include "postgres/client/visit.h"
 
 namespace pgdiode {
 namespace {
@@ -28,18 +29,19 @@ RelationFiles RelationFiles::Survey(const std::string& conninfo, const ServerLif
 Result<> RelationFiles::Ask(const std::string& conninfo, const ServerLife& server,
                             const std::stop_token& stop) {
   Connection sql = TRY(OpenPlantSession(conninfo, PlantSession(server), Need::kOptional, stop));
-  const auto list = [&](const std::string& database) -> Result<Rows> {
-    Connection visit = TRY(OpenPlantSession(conninfo, VisitBeside(sql, database), Need::kOptional, stop));
-    return QueryInPieces(visit, "SELECT pg_relation_filepath(oid) FROM pg_class", 1);
+  Rows paths;
+  const auto list = [&](Connection& visit) -> Result<> {
+    paths = TRY(QueryInPieces(visit, "SELECT pg_relation_filepath(oid) FROM pg_class", 1));
+    return {};
   };
   const Rows databases = TRY(QueryInPieces(sql, kDatabases, 4));
   for (const Row& row : databases) homes_[row.at(0)] = row.at(2);
   for (const Row& row : databases) {
-    if (row.at(3) != "1" || TRY(LockedDatabases(sql)).contains(TRY(ParseInteger(row[0])))) continue;
-    const Result<Rows> paths = list(row[1]);
-    if (!paths) continue;
+    const int64_t oid = TRY(ParseInteger(row[0]));
+    if (row.at(3) != "1" || TRY(LockedDatabases(sql)).contains(oid)) continue;
+    if (!Visit(conninfo, sql, oid, VisitBeside(sql, row[1]), list, stop)) continue;
     seen_.insert({row[0], "global"});
-    for (const Row& path : *paths) named_.insert(path.at(0));
+    for (const Row& path : paths) named_.insert(path.at(0));
   }
   return {};
 }

@@ -4,6 +4,7 @@
 #include "postgres/client/plant_checks.h"
 #include "postgres/client/plant_session.h"
 #include "postgres/client/rights_queries.h"
+#include "postgres/client/visit.h"
 #include "postgres/wal/commit_record.h"
 
 namespace pgdiode {
@@ -48,10 +49,14 @@ bool RightsSurvey::due() const {
          });
 }
 
-Result<RightsReport> RightsSurvey::Enter(Oid oid, const std::string& name, const Connection& peer) const {
-  Connection sql =
-      TRY(OpenPlantSession(conninfo_, Impatient(VisitBeside(peer, name)), Need::kOptional, stop_));
-  return ReadObjectRights(sql, oid);
+Result<RightsReport> RightsSurvey::Enter(Oid oid, const std::string& name, Connection& peer) const {
+  RightsReport report;
+  const auto read = [&](Connection& sql) -> Result<> {
+    report = TRY(ReadObjectRights(sql, oid));
+    return {};
+  };
+  TRY(Visit(conninfo_, peer, oid, Impatient(VisitBeside(peer, name)), read, stop_));
+  return report;
 }
 
 // A mirror forgets an entry once it has replayed that far, but needs these to judge a new membership.

@@ -33,7 +33,7 @@ class RightsSurvey {
     void NoteFailure(const Error& error);
   };
 
-  Result<RightsReport> Enter(Oid oid, const std::string& name, const Connection& peer) const;
+  Result<RightsReport> Enter(Oid oid, const std::string& name, Connection& peer) const;
   void RepeatRestrictions();
 
   const std::string conninfo_;

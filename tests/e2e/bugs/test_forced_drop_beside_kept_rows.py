@@ -8,7 +8,7 @@ import psycopg
 import pytest
 from small_labs import FOR_READERS, bring_up
 from steps import within
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -57,7 +57,6 @@ def test_old_rows_are_kept_only_for_a_while_and_not_by_a_frozen_sender(new_lab):
     primary.restart()
 
 
-@open_bug("the owner may not end the session in which the sender looks into the database", race=True)
 def test_a_forced_drop_that_meets_a_visit_succeeds(new_lab):
     lab = new_lab(FOR_READERS, mirrors=0)
     primary = lab.historian.primary
