@@ -13,8 +13,8 @@ full.
 A backlog beyond the spool takes about twice as long.
 At first a run's first frame waited too, and beacons then said that the primary was down. That frame now uses the spool's reserve.
 
-**Open** while the plant is busy, or a flood that the running sender saw is still crossing. Waiting for repair then
-[made lag grow without end](a-full-spool-halved-the-link.md), so the sender evicts as before. `test_a_short_cut_is_repaired_while_a_flood_crosses` shows that.
+While the plant is busy, waiting for repair [made lag grow without end](a-full-spool-halved-the-link.md), so the sender evicts as before.
+[A flood that has ended](a-flood-that-had-ended-got-no-repair.md) has a rule of its own.
 
 **Tests.** `SenderTest.ABacklogPushesOutNoWalThatHasHadNoRepairWhileTheSlotHasRoom`, `tests/e2e/bugs/test_repair_turns.py`.
 With blends and whole live waves beside the visits, a backlog took 48 s in a scenario that allows 40, so both now pause meanwhile.

@@ -10,7 +10,9 @@ namespace pgdiode {
 // Tells whether the plant has lately written so much that the link cannot also carry all of it a second time.
 //
 // What it writes beyond a sixth of the link is a debt, which a calmer time pays off. So a load that comes in
-// batches counts by its average. WAL is counted unpacked, which errs towards busy.
+// batches counts by its average. But a long flood may well be the only one, and mirrors are far behind it
+// anyway. It counts no longer once it has ended, unless the plant has shown that its lulls end in more.
+// WAL is counted unpacked, which errs towards busy.
 class PlantLoad {
  public:
   explicit PlantLoad(double link_bytes_per_second) : calm_rate_(link_bytes_per_second / 6) {}
@@ -19,21 +21,44 @@ class PlantLoad {
   void Note(Lsn flushed, Instant now) {
     if (flushed == flushed_) return;
     const double written = flushed_ != 0 && flushed > flushed_ ? static_cast<double>(flushed - flushed_) : 0;
-    debt_ = std::clamp(Debt(now) + written, 0.0, calm_rate_ * kLongestMemorySeconds);
+    if (!Indebted(now)) spell_ = {};
+    debt_ = std::min(Left(debt_, now) + written / calm_rate_, kLongestMemorySeconds);
+    surge_ = std::min(Left(surge_, now) + written / calm_rate_, 2 * kSurgeSeconds);
     flushed_ = flushed;
     noted_at_ = now;
+    spell_.flooded |= debt_ > kLongFloodSeconds;
+    if (surge_ <= kSurgeSeconds) return;
+    if (spell_.lull_from < now) spell_.false_lulls += now - spell_.lull_from;
+    spell_.lull_from = now + FromSeconds(surge_ - kSurgeSeconds);
   }
 
-  bool Busy(Instant now) const { return Debt(now) > calm_rate_ * kToleratedSeconds; }
+  bool Busy(Instant now) const {
+    const bool flood_is_over = spell_.flooded && now >= spell_.lull_from && spell_.false_lulls <= kStalls;
+    return Indebted(now) && !flood_is_over;
+  }
 
  private:
+  // A debt is measured by the time that it takes to pay off.
   static constexpr double kToleratedSeconds = 3;
+  static constexpr double kLongFloodSeconds = 90;  // 15 s of the link.
   static constexpr double kLongestMemorySeconds = 3600;
+  static constexpr double kSurgeSeconds = 1;  // A lull begins this long after a flood.
+  static constexpr Duration kStalls = 5s;     // One flood may pause, as at a checkpoint.
 
-  double Debt(Instant now) const { return debt_ - calm_rate_ * Seconds(now - noted_at_); }
+  // A time in debt.
+  struct Spell {
+    bool flooded = false;
+    Instant lull_from = Instant::max();
+    Duration false_lulls{};
+  };
+
+  double Left(double debt, Instant now) const { return std::max(0.0, debt - Seconds(now - noted_at_)); }
+  bool Indebted(Instant now) const { return Left(debt_, now) > kToleratedSeconds; }
 
   double calm_rate_;
   double debt_ = 0;
+  double surge_ = 0;  // The same, with a short memory.
+  Spell spell_;
   Lsn flushed_ = 0;
   Instant noted_at_;
 };
