@@ -10,8 +10,10 @@
 shutting down begins no new stream, so the commits after the record stayed on the plant. With segments of 64 MB and `archive_mode`, the padding at every clean shutdown
 counted as such a record, and a plain switchover left a gap. The fix was undone.
 
-**Not tried.** Keeping the record's pages on the spool's disk until its end has come, which needs room for up to 1 GB outside the quota.
+**Fix.** The rest of such a record waits in a nameless file (`Overflow`), under a checksum, until its CRC has held. The stream is read once.
+The padding after a switch does not wait, since its record's CRC is already known.
 
-**Tests.** `test_mirrors_go_on_once_rot_in_a_record_of_48_mb_is_mended` is expected to fail. `test_shutdown_after_long_records.py` fails with that fix and passes without it.
+**Cost.** Up to 1 GB of the sender's disk outside the quota, for as long as the record takes to ship, and its first frame leaves only when all of it has been read.
+If the disk fails or is full, the sender connects again and cuts that record as it comes, so that the log does not stop.
 
-Open.
+**Tests.** `test_mirrors_go_on_once_rot_in_a_record_of_48_mb_is_mended` and `LongRecordTest`. `test_shutdown_after_long_records.py` fails with 8de4511.

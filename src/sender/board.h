@@ -10,6 +10,7 @@
 #include "postgres/wal/commit_record.h"
 #include "sender/inventory_lease.h"
 #include "sender/ledger.h"
+#include "sender/overflow.h"
 #include "sender/transmitter.h"
 
 namespace pgdiode {
@@ -117,6 +118,8 @@ struct Shipyard {
   std::function<void(size_t bytes)> make_room = [](size_t) {};
   // Whether the quota leaves room for the largest frame, once all that may be evicted has been.
   std::function<bool()> frame_fits = [] { return true; };
+  std::optional<Overflow> overflow;  // An empty one, for each cutter.
+  double link_share = 0;             // In bytes a second.
 
   // The log's shipper calls this for every record that it reads, with a checkpoint's redo point.
   void NoteRecord(const WalRecord& record, std::optional<Lsn> redo = {}) const {

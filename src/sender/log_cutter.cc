@@ -22,7 +22,7 @@ LogCutter::LogCutter(const WalLayout& layout, Lsn from, const LogDigest::Hash& p
 }
 
 Result<> LogCutter::Add(Timeline timeline, ByteView wal, const RecordScanner::OnRecord& on_record) {
-  CHECK(timeline == timeline_ || Pending() == 0);
+  CHECK(timeline == timeline_ || !Unshipped());
   timeline_ = timeline;
   const Lsn at = received();
   scanner_.Prove(timeline);
@@ -42,19 +42,39 @@ Result<> LogCutter::Add(Timeline timeline, ByteView wal, const RecordScanner::On
   }
   const size_t unshipped = std::min<uint64_t>(wal.size(), ship_from_ - std::min(ship_from_, at));
   hasher_.Add(wal.first(unshipped));
+  wal = wal.subspan(unshipped);
+  if (wal.empty()) return fed;
+  if (overflowing() || (MayOverflow() && start() + Pending() > record_end() + kMaxHeldBytes)) {
+    TRY(overflow_->Push(wal));
+  } else {
+    Keep(wal);
+  }
+  return fed;
+}
+
+void LogCutter::HoldOnDisk(Overflow overflow, Lsn from) {
+  overflow_ = std::move(overflow);
+  overflow_from_ = from;
+}
+
+// The padding after a switch can be as long as a segment, but its record's CRC has held.
+bool LogCutter::MayOverflow() const {
+  return overflow_ && record_end() >= overflow_from_ && !scanner_.in_padding();
+}
+
+void LogCutter::Keep(ByteView wal) {
   if (taken_ >= Pending()) {
     const size_t taken = std::exchange(taken_, 0);
     pending_.erase(pending_.begin(), pending_.begin() + static_cast<ptrdiff_t>(taken));
     // What a flood took would otherwise stay with each historian in the process.
     if (pending_.capacity() > std::max(kLeastKeptBytes, 8 * taken)) pending_.shrink_to_fit();
   }
-  ByteWriter(pending_).Raw(wal.subspan(unshipped));
-  return fed;
+  ByteWriter(pending_).Raw(wal);
 }
 
 Lsn LogCutter::CuttableEnd() const {
   const Lsn end = start() + Pending();
-  return end > record_end() + kMaxHeldBytes ? end : record_end();
+  return end > record_end() + kMaxHeldBytes && !MayOverflow() ? end : std::min(end, record_end());
 }
 
 bool LogCutter::FullFrom(Lsn from, const RunWriter& writer) const {
@@ -108,6 +128,7 @@ void LogCutter::Split(Lsn end, size_t target, Effort effort) {
 }
 
 Result<Frame> LogCutter::Cut(RunWriter& writer, FrameNotes notes, WallTime time) {
+  while (overflowing() && Pending() < kMaxHeldBytes) Keep(TRY(overflow_->Pop()));
   if (const Anchor anchor = hasher_.NextAnchor(); !anchor.here) notes.earlier = anchor.earlier;
   Lsn end = 0;
   const auto pack_next = [&] {

@@ -6,6 +6,7 @@
 #include "base/work_pool.h"
 #include "link/spool/run_writer.h"
 #include "postgres/wal/record_scanner.h"
+#include "sender/overflow.h"
 
 namespace pgdiode {
 
@@ -18,12 +19,17 @@ WorkPool& SharedPackers();
 // that drops it is then no fork.
 class LogCutter {
  public:
-  // Of an unfinished record. A longer one is cut as it comes, but its end only once its CRC holds.
+  // Of an unfinished record, in memory. See HoldOnDisk() for the rest.
   static constexpr size_t kMaxHeldBytes = 32 << 20;
 
   // The stream begins at `from`, a segment's first byte, and `previous` is the hash of the segment before it.
   // WAL before `ship_from` only feeds the digest.
   LogCutter(const WalLayout& layout, Lsn from, const LogDigest::Hash& previous, Lsn ship_from);
+
+  // Without this, a longer record is cut as it comes, but its end only once its CRC holds. So is one that
+  // begins before `from`. After an error with Overflow::kFailed, nothing more may be added or cut.
+  void HoldOnDisk(Overflow overflow, Lsn from);
+  bool overflowing() const { return overflow_ && !overflow_->empty(); }
 
   // All WAL of one timeline must be cut before any of the next is added.
   Result<> Add(Timeline timeline, ByteView wal, const RecordScanner::OnRecord& on_record = {});
@@ -31,7 +37,7 @@ class LogCutter {
   // Whether there is WAL that Cut() could take, and whether there is a whole frame's worth.
   bool Ready() const { return scanner_.record_end() > start(); }
   bool Full(const RunWriter& writer) const { return !ahead_.empty() || FullFrom(start(), writer); }
-  bool Unshipped() const { return Pending() > 0; }
+  bool Unshipped() const { return Pending() > 0 || overflowing(); }
   // Only if Ready() or Full().
   Result<Frame> Cut(RunWriter& writer, FrameNotes notes, WallTime time);
 
@@ -62,6 +68,8 @@ class LogCutter {
   ByteView Content(Lsn from, Lsn to) const {
     return ByteView(pending_).subspan(taken_ + from - start(), to - from);
   }
+  bool MayOverflow() const;
+  void Keep(ByteView wal);
   Lsn CuttableEnd() const;
   bool FullFrom(Lsn from, const RunWriter& writer) const;
   Lsn ChooseEnd(Lsn from, size_t target) const;
@@ -74,10 +82,12 @@ class LogCutter {
   RecordScanner scanner_;
   LogHasher hasher_;
   Bytes pending_;
-  size_t taken_ = 0;             // Of `pending_`.
-  std::deque<Lsn> record_ends_;  // Beyond what has been cut.
-  Lsn last_record_end_ = 0;      // Within it.
-  std::deque<Ahead> ahead_;      // One after another, from what has been cut.
+  size_t taken_ = 0;                  // Of `pending_`.
+  std::deque<Lsn> record_ends_;       // Beyond what has been cut.
+  Lsn last_record_end_ = 0;           // Within it.
+  std::deque<Ahead> ahead_;           // One after another, from what has been cut.
+  std::optional<Overflow> overflow_;  // What follows `pending_`.
+  Lsn overflow_from_ = 0;
 };
 
 }  // namespace pgdiode

@@ -136,6 +136,56 @@ TEST_F(LogCutterTest, NotesTooLargeForAnyFrameAreAnError) {
             "a WAL page and the plant's inventory do not fit in one frame");
 }
 
+class LongRecordTest : public LogCutterTest {
+ protected:
+  static constexpr size_t kLong = LogCutter::kMaxHeldBytes + (3 << 20);
+
+  LongRecordTest() {
+    writer = RunWriter(1, {kMaxSymbolSize, 100, 120, 1000}, PlantSigner());
+    cutter.HoldOnDisk({disk, "overflow"}, 0);
+  }
+  ~LongRecordTest() override { Restart(wal.begin()); }  // It may have a file open.
+  Result<> Feed(ByteView bytes) {
+    for (; !bytes.empty(); Cut(true)) {
+      const size_t size = std::min<size_t>(bytes.size(), 128 << 10);
+      TRY(cutter.Add(1, std::exchange(bytes, bytes.subspan(size)).first(size)));
+    }
+    return {};
+  }
+
+  MemoryDisk disk;
+};
+
+TEST_F(LongRecordTest, NoneOfItIsCutBeforeItsEndAndThenAllIs) {
+  for (int record = 0; record < 2; ++record) {
+    const Lsn before = plant.Commit();
+    plant.Write(kLong, 0);
+    const Lsn end = plant.Commit();
+    ASSERT_TRUE(Feed(wal.Read(cutter.received(), before + kLong)));
+    EXPECT_EQ(frames.back().header().end, before);
+    EXPECT_EQ(disk.open_files(), 1);
+    ASSERT_TRUE(Feed(wal.Read(cutter.received(), end)));
+    EXPECT_EQ(frames.back().header().end, end);
+    EXPECT_EQ(disk.open_files(), 0);
+    EXPECT_FALSE(disk.Exists("overflow"));
+  }
+  ExpectFramesOf(wal, wal.begin(), frames);
+}
+
+TEST_F(LongRecordTest, WithNoRoomOnDiskItFailsAndCanThenBeCutAsItComes) {
+  plant.Write(kLong, 0);
+  const Lsn end = plant.Commit();
+  disk.SetFaults({.write = 1});
+  EXPECT_EQ(Feed(wal.Read(wal.begin(), end)).error().code, Overflow::kFailed);
+  EXPECT_TRUE(cutter.overflowing());
+  const Lsn failed_at = cutter.received();
+  Restart(frames.empty() ? wal.begin() : frames.back().header().end);
+  cutter.HoldOnDisk({disk, "overflow"}, failed_at);
+  ASSERT_TRUE(Feed(wal.Read(wal.begin(), end)));
+  EXPECT_EQ(frames.back().header().end, end);
+  ExpectFramesOf(wal, wal.begin(), frames);
+}
+
 class WalFilesTest : public ::testing::Test {
  protected:
   static constexpr Lsn kSegment = 1 << 20;

@@ -15,8 +15,9 @@ constexpr Duration kFirstInventoryInterval = 1s, kInventoryInterval = 60s;
 // A frame takes in all the WAL that the primary has ready, so frames grow when the sender is busy. But it
 // does not wait for a stream that has stalled for this long.
 constexpr Duration kLongestPause = 5ms;
-// A new sender goes back no further than this to a promotion. There may be no mirror yet that needs that WAL,
-// and the first would have to wait for all of it.
+// A new sender goes back to a promotion by this much of the link's time, or this many bytes if that is more.
+// There may be no mirror yet that needs that WAL, and the first would have to wait for all of it.
+constexpr double kRecentPromotionSeconds = 30;
 constexpr uint64_t kRecentPromotionBytes = 128 << 20;
 
 // Where to start reading in order to know the digest at `lsn`.
@@ -60,7 +61,7 @@ tl::unexpected<Error> LogShipper::Break(const std::string& reason, WallTime wall
   cutter_.reset();
   checks_.clear();
   reach_ = Reach::kAnchor;
-  readable_from_ = 0;
+  readable_from_ = overflow_from_ = 0;
   yard_.board.With([&](Board& board) {
     Ledger& ledger = board.ledger;
     ledger.left = forked_by && ledger.log ? Departure{ledger.log->furthest_run, *forked_by} : Departure{};
@@ -75,6 +76,12 @@ tl::unexpected<Error> LogShipper::Break(const std::string& reason, WallTime wall
                     kRetry});
 }
 
+// After the disk has failed. A record that it has no room to hold must still be shipped.
+void LogShipper::DropCutter() {
+  if (cutter_->overflowing()) overflow_from_ = cutter_->received();
+  cutter_.reset();
+}
+
 bool LogShipper::HasRoom() const {
   return yard_.transmitter.progress(Lane::kLog).queued < yard_.quota / 4 && yard_.frame_fits();
 }
@@ -85,8 +92,10 @@ Lsn LogShipper::FirstSegment(const Slot& slot, Lsn flushed) const {
   // A slot that a sender has placed trails what mirrors have. One that is new on a promoted standby does not,
   // and if this sender is new too, the mirrors wait where the old primary's log ended.
   const Lsn promoted_in = std::min(kept, layout_.SegmentStart(spans_.back().begin));
-  if (!IsPlaced(layout_, slot) && promoted_in > layout_.segment_bytes &&
-      kept - promoted_in <= kRecentPromotionBytes && readable_from_ == 0 &&
+  const uint64_t recent =
+      std::max(kRecentPromotionBytes, static_cast<uint64_t>(kRecentPromotionSeconds * yard_.link_share));
+  if (!IsPlaced(layout_, slot) && promoted_in > layout_.segment_bytes && kept - promoted_in <= recent &&
+      readable_from_ == 0 &&
       yard_.board.With([](const Board& board) { return board.ledger.last_break.empty(); }))
     return promoted_in - layout_.segment_bytes;
   return readable_from_ <= flushed ? std::max(kept, readable_from_) : kept;
@@ -184,6 +193,7 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
     overlap_end_ = source.flushed();
   }
   cutter_.emplace(layout_, plan.from, plan.previous, plan.ship_from);
+  if (yard_.overflow) cutter_->HoldOnDisk(*yard_.overflow, overflow_from_);
   checker_.emplace(layout_, plan.from, plan.previous);
   const bool on_trust = log && reach_ == Reach::kLastSegment;
   if (on_trust) cutter_->Learn(log->furthest.anchor.earlier);
@@ -286,6 +296,7 @@ Result<> LogShipper::TakeWal(LogSource& source, const StreamEvent& event, Instan
       if (const auto database = ChangedDatabase(layout_, record, from, wal))
         yard_.board.With([&](Board& board) { board.changed_databases.insert(*database); });
     });
+    if (!added && added.error().code == Overflow::kFailed) return DropCutter(), added;
     if (!added) return Fail(Error{added.error().message, added.error().hint, kWalDamaged});
   }
   gather_until_ = cutter_->received() < event.server_end ? now + kLongestPause : now;
@@ -359,10 +370,12 @@ Result<> LogShipper::CutFrames(bool everything, size_t waits, Instant now, WallT
       notes.rights = std::move(board.rights_pieces.front());
       board.rights_pieces.pop_front();
     });
-    const Frame frame = TRY(cutter_->Cut(*writer_, notes, wall));
-    if (auto shipped = yard_.Ship(frame, now); !shipped) {
+    const Result<Frame> frame = cutter_->Cut(*writer_, notes, wall);
+    if (!frame && frame.error().code == Overflow::kFailed) DropCutter();
+    if (!frame) return Fail(frame.error());
+    if (auto shipped = yard_.Ship(*frame, now); !shipped) {
       yard_.transmitter.Break(Lane::kLog, writer_->run());
-      cutter_.reset();
+      DropCutter();
       return shipped;
     }
     NoteCut(now, wall);

@@ -69,6 +69,7 @@ class LogShipper {
   void Publish(const LogSource& source, Lsn server_end);
   void MoveSlot(LogSource& source, Lsn server_end, Instant now);
   void EndRun();
+  void DropCutter();
   void TakeOver();
   Result<> Reissue(const LogSource& source, Lsn server_end, Instant now, WallTime wall);
   // `forked_by` is a position before which the primary is proven to differ from what was shipped.
@@ -103,6 +104,7 @@ class LogShipper {
   uint64_t life_ = 0;
   enum class Reach { kAnchor, kSlot, kDigest, kLastSegment } reach_ = Reach::kAnchor;
   Lsn readable_from_ = 0;  // The same, if there is no log.
+  Lsn overflow_from_ = 0;  // The disk has failed to hold a long record before this.
 
   // The connection.
   WorkPool* packers_ = nullptr;

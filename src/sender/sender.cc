@@ -11,6 +11,7 @@ namespace {
 
 constexpr const char* kLedgerName = "ledger";
 constexpr const char* kSentFilesName = "sent-files";
+constexpr const char* kOverflowName = "overflow";
 // Last repairs begin this much of the link's time before eviction, so that new frames rarely wait for them.
 constexpr double kLastRepairSeconds = 4;
 
@@ -82,10 +83,12 @@ Sender::Sender(Disk& disk, SenderSettings settings, std::unique_ptr<Spool> spool
             [this](size_t bytes) {
               if (spool_->bytes() + bytes > space_.ceiling()) Trim(space_.target() - bytes, false);
             },
-            [this] { return FrameFits(); }},
+            [this] { return FrameFits(); },
+            Overflow(disk_, settings_.data_dir / kOverflowName),
+            settings_.budget.bytes_per_second / static_cast<double>(settings_.budget.historians)},
       log_(yard_),
       space_(settings_.quota),
-      load_(settings_.budget.bytes_per_second / static_cast<double>(settings_.budget.historians)),
+      load_(yard_.link_share),
       maintained_at_(now),
       scrub_at_(now + Spool::kScrubInterval) {
   // A copy that may not have arrived, and cannot be repaired, is sent again.

@@ -71,6 +71,8 @@ class RecordScanner {
   // gives it after replay. A record is complete once its padding has been fed, which for a segment switch is
   // the rest of the segment. So this is never beyond position(). It is `start` until a record ends.
   Lsn record_end() const { return record_end_; }
+  // Whether only padding is left of the record at position().
+  bool in_padding() const { return part_ == Part::kPadding; }
 
  private:
   enum class Part { kHeader, kBody, kPadding };

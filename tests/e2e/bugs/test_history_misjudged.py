@@ -40,7 +40,6 @@ def test_a_sender_with_an_empty_disk_does_not_sign_the_wal_files_of_a_clone(new_
     promise(done.returncode != 0, f"export exits {done.returncode}: {done.stdout}{done.stderr}")
 
 
-@open_bug("the start of so long a record is signed before its CRC is known", race=True)
 def test_mirrors_go_on_once_rot_in_a_record_of_48_mb_is_mended(new_lab):
     lab = new_lab(FOR_LINK)
     h, mirror = lab.historian, lab.historian.mirrors[0]
