@@ -255,6 +255,14 @@ TEST_F(GateTest, DblinkDoesNotReachTheNetworkOnAKernelWithoutLandlock) {
               HasSubstr("Permission denied"));
 }
 
+// PostgreSQL 14 sends its statistics to a socket of its own.
+TEST_F(GateTest, StatisticsAreKeptOnAKernelWithoutLandlock) {
+  StartWithoutLandlock();
+  ASSERT_TRUE(Opens());
+  EXPECT_TRUE(Eventually(
+      [&] { return Ask("SELECT xact_commit > 0 FROM pg_stat_database WHERE datname = 'postgres'") == "t"; }));
+}
+
 TEST_F(GateTest, APromotionForcedFromTheShellNeverBecomesWritable) {
   ASSERT_TRUE(Opens());
   Connection session = Login("alice").value();
