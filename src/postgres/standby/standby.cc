@@ -22,6 +22,9 @@ namespace {
 constexpr int kFailuresUntilStuck = 3;
 constexpr Duration kFirstStateWithin = 1s;
 
+// The superuser that last logged in. Replay may be far from the one that the plant now names.
+constexpr const char* kSuperuserNote = "superuser";
+
 // Starts the postmaster, and starts it again whenever it ends.
 class Supervisor final : public Standby {
  public:
@@ -30,7 +33,7 @@ class Supervisor final : public Standby {
       : config_(std::move(config)),
         directory_(std::move(directory)),
         own_feed_(feed),
-        shared_(Shared(inventory)),
+        shared_(Shared(inventory, directory_.ReadNote(kSuperuserNote))),
         custodian_({directory_.path(), config_.layout, version, config_.scrub_within, config_.peers}, feed,
                    [this] { EndServer(); }),
         thread_(StartThread("standby", [this](const std::stop_token& stop) { Run(stop); })) {}
@@ -93,9 +96,9 @@ class Supervisor final : public Standby {
 
  private:
   struct Shared {
-    explicit Shared(const Inventory& inventory) {
+    Shared(const Inventory& inventory, const std::string& superuser) {
       orders.inventory = std::make_shared<Inventory>(inventory);
-      orders.superuser = inventory.superuser;
+      orders.superuser = superuser.empty() ? inventory.superuser : superuser;
     }
 
     Watch::Orders orders;
@@ -212,6 +215,9 @@ class Supervisor final : public Standby {
         last_failure_ = {};
       }
       Report(status);
+      if (status.consistent && noted_superuser_ != watch.superuser() &&
+          directory_.WriteNote(kSuperuserNote, watch.superuser()))
+        noted_superuser_ = watch.superuser();
       shared_.With([&](Shared& shared) {
         shared.database = watch.database();
         if (status.consistent) shared.orders.superuser = watch.superuser();
@@ -264,6 +270,7 @@ class Supervisor final : public Standby {
   std::set<std::string> unloadable_;
   FileCopyGuard file_copies_{directory_.path()};
   std::string slow_because_;
+  std::string noted_superuser_;
   uint64_t starts_ = 0;
   int failures_ = 0;
   Error last_failure_;

@@ -44,6 +44,14 @@ TEST_F(StandbyTest, StaysClosedUntilReplayReachesTheTargetOfThisStart) {
   EXPECT_EQ(Ask("SELECT 1"), "1");
 }
 
+TEST_F(StandbyTest, OpensAgainBeforeReplayHasReachedTheSuperuserThatThePlantNames) {
+  ASSERT_TRUE(Opens());
+  standby_.reset();
+  inventory_.superuser = "dba";
+  ASSERT_TRUE(Opens());
+  EXPECT_EQ(Ask("SELECT count(*) FROM t"), "0");
+}
+
 TEST_F(StandbyTest, PublishesTextToOpenSessions) {
   ASSERT_TRUE(Opens());
   Connection session = Login("alice").value();

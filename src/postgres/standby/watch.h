@@ -103,7 +103,8 @@ class Watch {
   const bool audit_;
   const bool has_port_;
   Gate gate_;
-  Adopter adopter_{directory_, [this](Connection& session) { return gate_.Reload(session); }};
+  Adopter adopter_{directory_, [this](Connection& session) { return gate_.Reload(session); },
+                   [this] { return ConnectTo(database_); }};
   LastCommit last_commit_{directory_};
   CatalogLocks catalog_locks_;
   CatalogDeadlocks deadlocks_{directory_.path()};

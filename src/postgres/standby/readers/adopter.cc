@@ -5,7 +5,6 @@
 
 #include "postgres/client/zone_survey.h"
 #include "postgres/standby/access/settings_choice.h"
-#include "postgres/standby/process/own_session.h"
 
 namespace pgdiode {
 namespace {
@@ -32,8 +31,9 @@ constexpr const char* kProofZone = "pgdiode";
 
 }  // namespace
 
-Adopter::Adopter(const DataDirectory& directory, std::function<Result<>(Connection&)> reload)
-    : directory_(directory), reload_(std::move(reload)) {}
+Adopter::Adopter(const DataDirectory& directory, std::function<Result<>(Connection&)> reload,
+                 std::function<Result<Connection>()> connect)
+    : directory_(directory), reload_(std::move(reload)), connect_(std::move(connect)) {}
 
 Result<> Adopter::Adopt(const Inventory& inventory, Connection& session) {
   std::map<std::string, SettingKind> known;
@@ -145,9 +145,7 @@ Result<std::optional<Error>> Adopter::ReadBack(const Shadows::Choice& choice, Co
         "install the plant's release of tzdata, and copy its files of tsearch_data"};
   }
   // A session keeps the rules that it has read once.
-  const std::string database = TRY(session.QueryValue("SELECT current_database()"));
-  Connection fresh = TRY(
-      OpenOwnSession(directory_.Conninfo(inventory_->superuser, database), directory_.major_version(), {}));
+  Connection fresh = TRY(connect_());
   for (const auto& [name, rules] : inventory_->zones) {
     if (!choice.files.contains("zone/" + name) || EncodeZone(TRY(AskZone(fresh, name))) == rules) continue;
     if (!has_zones_) {

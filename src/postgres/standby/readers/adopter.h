@@ -13,7 +13,8 @@ namespace pgdiode {
 class Adopter {
  public:
   // `reload` returns once every new session would get what the files hold now.
-  Adopter(const DataDirectory& directory, std::function<Result<>(Connection&)> reload);
+  Adopter(const DataDirectory& directory, std::function<Result<>(Connection&)> reload,
+          std::function<Result<Connection>()> connect);
 
   // Afterwards new sessions have the inventory's settings, unless there is an objection.
   Result<> Adopt(const Inventory& inventory, Connection& session);
@@ -37,6 +38,7 @@ class Adopter {
 
   const DataDirectory& directory_;
   const std::function<Result<>(Connection&)> reload_;
+  const std::function<Result<Connection>()> connect_;
   std::optional<SettingValues> adopted_;  // If the server has taken all that it had to.
   std::set<std::string> custom_;
   std::set<std::string> removed_;
