@@ -289,6 +289,11 @@ Result<Connection> Connection::Open(const std::string& conninfo, const ConnectOp
     if (!ticket) return Unanswered(keywords, "an earlier login is still unanswered");
     keywords.try_emplace("tcp_user_timeout", std::to_string(options.timeout / 1ms));
   }
+  const auto heed_locks = [&]() -> Result<> {
+    if (!options.waits_for_lock || !options.waits_for_lock()) return {};
+    return Unanswered(keywords, "given up due to lock timeout");
+  };
+  TRY(heed_locks());
   auto connecting = TRY(InBackground(keywords, [ticket, deadline](auto keys, auto values) {
     if (!ticket) return Handle(PQconnectdbParams(keys, values, /*expand_dbname=*/0));
     Handle begun(PQconnectStartParams(keys, values, /*expand_dbname=*/0));
@@ -299,6 +304,7 @@ Result<Connection> Connection::Open(const std::string& conninfo, const ConnectOp
        now = Now()) {
     if (stop.stop_requested()) return Fail(Stopped());
     if (now >= deadline) return Unanswered(keywords, "timeout expired");
+    TRY(heed_locks());
   }
   connection.conn_ = connecting.get();
   PGconn* conn = connection.conn_.get();

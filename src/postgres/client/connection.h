@@ -66,6 +66,8 @@ struct ConnectOptions {
   // server. With this, one that has timed out is seen through in the background, and few others follow it
   // meanwhile.
   bool sees_login_through = false;
+  // A login heeds no lock_timeout. This is asked before it and every 100 ms of it, and stands in for that.
+  std::function<bool()> waits_for_lock;
 };
 
 // A libpq connection, for one thread at a time. No call waits long for a frozen or vanished server, and all

@@ -182,8 +182,14 @@ void Watch::GiveWay(const WalServer::Progress& progress) {
     spdlog::debug("cannot let a change of roles pass: {}", gave.error().Text());
 }
 
+// The commit that would free a catalog may lie behind a record that only this thread lets go. A login that is
+// given up goes on waiting in the server, so no other follows it there.
 Result<Connection> Watch::ConnectTo(const std::string& database) const {
-  return OpenOwnSession(directory_.Conninfo(superuser_, database), directory_.major_version(), stop_);
+  const auto waits_for_lock = [&] {
+    return catalog_locks_.held() && OwnLoginWaits(directory_.path(), database);
+  };
+  return OpenOwnSession(directory_.Conninfo(superuser_, database), directory_.major_version(), stop_,
+                        waits_for_lock);
 }
 
 Result<> Watch::OpenSession(const Orders& orders) {

@@ -6,7 +6,7 @@ import time
 import pytest
 from small_labs import FOR_READERS, bring_up
 from steps import ended, repeating, time_until
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -23,7 +23,6 @@ def h(new_lab):
 
 
 @pytest.mark.long
-@open_bug("a login that times out behind a catalog's lock counts as a loss of all rights", race=True)
 def test_catalogs_that_are_reindexed_in_an_outage_end_no_session(h, cleanup):
     (mirror,) = h.mirrors
     session = cleanup.enter_context(contextlib.closing(mirror.connect()))
@@ -52,7 +51,6 @@ def test_catalogs_that_are_reindexed_in_an_outage_end_no_session(h, cleanup):
     )
 
 
-@open_bug("the periodic look at functions logs in while replay has a catalog locked", race=True)
 def test_reindexing_the_catalogs_does_not_stall_a_live_mirror(h):
     (mirror,) = h.mirrors
     waits, deadline = [], time.monotonic() + 30

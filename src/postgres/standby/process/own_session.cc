@@ -12,8 +12,8 @@ constexpr const char* kPinAllOthers = R"(
 
 }  // namespace
 
-Result<Connection> OpenOwnSession(const std::string& conninfo, int major_version,
-                                  const std::stop_token& stop) {
+Result<Connection> OpenOwnSession(const std::string& conninfo, int major_version, const std::stop_token& stop,
+                                  std::function<bool()> waits_for_lock) {
   // Those that act before the first query has ended, and those whose default does not suit us.
   ConnectOptions options{.settings = {{"search_path", "pg_catalog"},
                                       {"role", "none"},
@@ -28,7 +28,8 @@ Result<Connection> OpenOwnSession(const std::string& conninfo, int major_version
                                       {"log_min_error_statement", "panic"},
                                       {"log_statement", "none"},
                                       {"jit", "off"}},
-                         .timeout = 5s};
+                         .timeout = 5s,
+                         .waits_for_lock = std::move(waits_for_lock)};
   options.keywords["client_encoding"] = "SQL_ASCII";
   if (major_version >= 17) options.settings.insert({{"event_triggers", "off"}, {"transaction_timeout", "0"}});
   Connection session = TRY(Connection::Open(conninfo, options, stop));

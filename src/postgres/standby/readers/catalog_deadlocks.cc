@@ -34,6 +34,12 @@ Waits ReadWaits(const Path& pgdata) {
   return waits;
 }
 
+bool OwnLoginWaits(const Path& pgdata, const std::string& database) {
+  return std::ranges::any_of(ReadWaits(pgdata).logins, [&](pid_t pid) {
+    return ProcessTitle(pid).find(' ' + database + " [local] ") != std::string::npos;
+  });
+}
+
 namespace {
 
 void End(const std::vector<pid_t>& pids, std::string_view what) {

@@ -17,6 +17,7 @@ struct Waits {
   std::vector<pid_t> working;  // The readers in a transaction that can go on.
 };
 Waits ReadWaits(const Path& pgdata);
+bool OwnLoginWaits(const Path& pgdata, const std::string& database);
 
 // On an audit mirror, replay waits without limit for the snapshot of a process that may itself wait for a
 // catalog that replay has locked. PostgreSQL does not see that deadlock, and no query of ours can: it may
