@@ -14,20 +14,21 @@ void FrameQueue::Push(const Frame& frame, size_t wire_bytes) {
 }
 
 std::optional<SymbolRange> FrameQueue::ToLoad() const {
-  if (all_loaded() || memory_ >= memory_limit_) return std::nullopt;
+  const size_t limit = shared_.total() < limits_.all ? limits_.most : limits_.own;
+  if (all_loaded() || memory_ >= limit) return std::nullopt;
   return waiting_[loaded_].place;
 }
 
 void FrameQueue::Load(const SymbolRange& place, Bytes symbols) {
   if (all_loaded() || waiting_[loaded_].place != place) return;  // It was dropped meanwhile.
-  memory_ += symbols.size();
+  shared_.Set(memory_ += symbols.size());
   waiting_[loaded_++].symbols = std::move(symbols);
 }
 
 void FrameQueue::Uncount(const Outgoing& frame) {
   waiting_wire_bytes_ -= frame.wire_bytes;
   progress_.queued -= frame.place.bytes();
-  memory_ -= frame.symbols.size();
+  shared_.Set(memory_ -= frame.symbols.size());
   if (!frame.symbols.empty()) --loaded_;
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "base/subtotal.h"
 #include "link/wire/frame.h"
 
 namespace pgdiode {
@@ -18,7 +19,13 @@ struct FrameSpot {
 // that the link never waits for a disk. The rest take disk and not memory, until Load() brings them in.
 class FrameQueue {
  public:
-  explicit FrameQueue(size_t memory_bytes) : memory_limit_(memory_bytes) {}
+  struct Memory {
+    size_t own = 0;   // It may always load this much,
+    size_t most = 0;  // and this much
+    size_t all = 0;   // while the queues that have joined hold less than this together.
+  };
+  explicit FrameQueue(const Memory& limits) : limits_(limits) {}
+  void Join(Subtotal::Total loaded) { shared_.Join(std::move(loaded)); }
 
   void Push(const Frame& frame, size_t wire_bytes);
   // The next frame to read from the spool, if there is one and there is room for it.
@@ -54,11 +61,12 @@ class FrameQueue {
 
   void Uncount(const Outgoing& frame);
 
-  const size_t memory_limit_;
+  const Memory limits_;
   std::deque<Outgoing> waiting_;
   std::deque<Outgoing> flying_;
   size_t loaded_ = 0;  // How many at the front of `waiting_` have their symbols.
   size_t memory_ = 0;
+  Subtotal shared_;  // `memory_`, with that of the others.
   uint64_t waiting_wire_bytes_ = 0;
   Progress progress_;
 };

@@ -15,7 +15,7 @@ constexpr Duration kLongestMiss = 20ms;
 
 void Link::Attach(Transmitter& transmitter) {
   const std::lock_guard lock(mutex_);
-  transmitter.Join(work_, copy_repair_);
+  transmitter.Join(work_, copy_repair_, waiting_log_);
   members_.push_back({&transmitter});
   share_out_at_ = {};
   work_->Notify();

@@ -49,6 +49,7 @@ class Link {
   const double bytes_per_second_;
   const Transmitter::Fresh fresh_;
   const Subtotal::Total copy_repair_ = Subtotal::NewTotal();
+  const Subtotal::Total waiting_log_ = Subtotal::NewTotal();
   const std::shared_ptr<Signal> work_ = std::make_shared<Signal>();
   std::atomic<bool> full_ = false;
   std::atomic<Instant> lease_until_ = Instant::max();

@@ -30,11 +30,12 @@ constexpr Duration kPatience = 20ms;  // For third waves, repair and copies.
 constexpr Duration kPrepareRetry = 10ms;
 constexpr double kRepairRetryBytes = 64e3;  // Of the link, so that a slow one is not asked as often.
 
-// Historians take turns to copy, whereas any one of them may need the whole link for its log.
+// Historians take turns to copy, whereas any few of them may need the whole link for their logs.
 FrameQueue QueueFor(Lane lane, const LinkBudget& budget) {
   const double rests = 2 * Seconds(Transmitter::kLongestRest) * budget.bytes_per_second;
-  const size_t share = kMaxLoadedBytes / (lane == Lane::kCopy ? std::min<size_t>(budget.historians, 64) : 1);
-  return FrameQueue(std::min(share, static_cast<size_t>(rests)));
+  const size_t most = std::min(kMaxLoadedBytes, static_cast<size_t>(rests));
+  const size_t own = std::min(most, kMaxLoadedBytes / std::min<size_t>(budget.historians, 64));
+  return FrameQueue({.own = own, .most = lane == Lane::kLog ? most : own, .all = 2 * kMaxLoadedBytes});
 }
 
 }  // namespace
@@ -99,10 +100,12 @@ void Transmitter::SendBeacon(Bytes beacon) {
   work_->Notify();
 }
 
-void Transmitter::Join(std::shared_ptr<Signal> work, Subtotal::Total copy_repair) {
+void Transmitter::Join(std::shared_ptr<Signal> work, Subtotal::Total copy_repair,
+                       Subtotal::Total waiting_log) {
   const std::lock_guard lock(mutex_);
   work_ = std::move(work);
   copy_repair_.Join(std::move(copy_repair));
+  Of(Lane::kLog).frames.Join(std::move(waiting_log));
 }
 
 Transmitter::Wants Transmitter::wants(Instant now) {

@@ -92,7 +92,7 @@ class Transmitter {
     bool beside_storm = false;
     uint32_t early_waves = 0;  // That the link has room for.
   };
-  void Join(std::shared_ptr<Signal> work, Subtotal::Total copy_repair);
+  void Join(std::shared_ptr<Signal> work, Subtotal::Total copy_repair, Subtotal::Total waiting_log);
   void SetShare(const Share& share);
   Wants wants(Instant now);
   Need Ask(Instant now);

@@ -1,0 +1,18 @@
+# Backlogs of many historians took the sender past 512 MB
+
+**Found by** a benchmark of 100 historians on too few cores, [whose cause was not found](../the-senders-memory.md). A model-run test now gives 24 historians a backlog while the sender is stopped.
+
+**Causes.** Two limits were for each historian, and not for the process.
+
+1. Each kept 32 MB of frames in memory while they waited for the link. With WAL that does not pack, the sender took 1,166 MB.
+2. Each cutter reads eight frames ahead for the packers, and keeps the buffer. With WAL that packs, the sender took 650 MB after the first fix.
+   For 40 historians, heaptrack found a peak of 1.14 GB: 573 MB in `LogCutter::Add`, 200 in `MarkOut`, 97 in repair and 70 in waiting frames.
+
+**Fix of the first.** Beyond its equal part of 32 MB, a log loads frames only while all logs together hold under 64 MB. The sender then took 451 MB.
+
+**Cost.** While two others have a backlog, a third's flood is read back from its spool, which can start 200 ms late. A sender for one historian is unchanged.
+
+**Open.** The second. A sender for more than a few historians could pack each log on that log's own thread, with no reading ahead.
+Repair also takes about 2.4 MB for each historian. A hundred were not run again.
+
+**Test.** `test_memory_of_a_shared_sender.py`, whose case `packers` is expected to fail.
