@@ -53,15 +53,18 @@ class GateTest : public StandbyTest {
   void ExpectKeyIsHidden() {
     ASSERT_TRUE(Opens());
     ASSERT_TRUE(Mirrors(kRunAsSuperuser));
-    const Path key = scratch_.path() / "mirror.key";
+    // PostgreSQL needs all of /dev/shm, so no key belongs there.
+    const Path key = scratch_.path().string().starts_with("/dev/shm/")
+                         ? "/var/tmp" / scratch_.path().filename().concat(".key")
+                         : scratch_.path() / "mirror.key";
     ASSERT_TRUE(RealDisk().ReplaceFile(key, "secret"));
-    if (key.string().starts_with("/dev/shm/")) GTEST_SKIP() << "PostgreSQL needs all of /dev/shm";
     const auto read = [&](const std::string& path) {
       return Ask(fmt::format("SELECT run($$SELECT pg_read_binary_file('{}', 0, 1)$$)", path));
     };
     for (const std::string& path : {key.string(), std::filesystem::relative(key, config_.pgdata).string(),
                                     "/proc/self/root" + key.string(), fmt::format("/proc/{}/mem", getpid())})
       EXPECT_THAT(read(path), HasSubstr("Permission denied")) << path;
+    EXPECT_TRUE(RealDisk().Remove(key));
     EXPECT_EQ(read("/proc/self/cwd/PG_VERSION"), "");
     EXPECT_EQ(Ask("SELECT to_tsvector('english', 'the pumps'), now() AT TIME ZONE 'Asia/Tokyo' LIMIT 1")
                   .substr(0, 6),
