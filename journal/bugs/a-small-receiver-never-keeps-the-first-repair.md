@@ -16,6 +16,22 @@ To make that room, the receiver drops the very segment that is being solved or h
 **Why none was kept.** The room is under three segments, of which one is arriving and one is scratch. What is dropped comes back only by a visit at twice its age, and visits have 3% of the link.
 So a mirror that misses one round falls further behind. The new order would also let a hole push out the newest WAL at any full receiver, and the simulator had not judged that.
 
+**Tried next: all the room for the lowest hole.** While the log from the mirrors' position on was longer than the room, the receiver collected only the segments that would be read
+next. It refused later ones, even live, dropped all blends, and freed a visit's symbols before storing its frames.
+
+| Case, at 3 MB/s and a sender of 256 MB | Healed before | With that rule |
+|---|---|---|
+| The test, with a draft that could pass the quota | | 4 of 4 |
+| The test, within the quota | | 0 of 2 |
+| Simulator: a cut of 6 s, a receiver of 50 MB | 2 of 4 | 2 of 4 |
+| Simulator: a cut of 15 s, a receiver of 100 MB | 4 of 4 | 0 of 4 |
+
+It was not kept, since it loses WAL that blends would have brought.
+
+**What a cure needs.** Once the log since a hole is longer than the room, all that the receiver cannot keep must come again by visits, since each blend holds a part that it lacks.
+Visits have 3% of the link for all ages together, and the test's log is that much by itself. So no order of eviction can catch up once their credit is spent.
+The sender would have to spend more on visits, at a cost in CPU to every plant, or the mirror keep WAL from beyond the hole.
+
 **Test.** `test_a_cut_heals_at_a_receiver_that_is_smaller_than_the_sender`.
 
 Open.

@@ -15,5 +15,7 @@
 
 **Pinned seeds wear out.** With their fixes undone, 25000177, 25000178 and 24016257 all passed, though they met the listed faults.
 `DutyTest.ASenderThatCanWriteNothingGivesWayThoughEachRunBeginsWell` now fails without the fix of the first two.
+All three have since given way to scripts in `scenarios_test.cc`, each seen to fail with its fix undone: one of that name, and `EvictedWalComesAgainForAMirrorThoughOlderWalThatIsNeededIsHeld`.
+The first bites only if reading WAL takes time. With none, 200 seeds with twins passed without the fix.
 
 **Not changed.** `frozen.conf` is gone, and the mirror writes every file of settings that is left. `wait_for_right_answer` is stricter than the verdict that it replaced, which allowed a wrong answer for 12 s.

@@ -297,6 +297,10 @@ void Receiver::MakeRoom(uint64_t bytes) {
   const SpaceLimit room(room_);
   if (spool_->bytes() + more <= room.ceiling()) return;
   Trim(room.target() - std::min(room.target(), more), maintained_at_);
+  // The segment that is arriving cannot go, and may be large beside a small quota.
+  const uint64_t wanted = spool_->bytes() + ScratchBytes() + bytes;
+  if (wanted <= room.ceiling()) return;
+  unblender_.With([&](Unblender& unblender) { unblender.Free(wanted - room.ceiling()); });
 }
 
 // What it has of a full disk stands in for the quota, for the scratch files too. The squeezed size is

@@ -44,15 +44,17 @@ bool Unblender::Wants(const Packet& packet) const {
 
 void Unblender::SetLimit(uint64_t scratch_limit) {
   scratch_limit_ = scratch_limit;
-  MakeRoom();
+  ShrinkTo(scratch_limit_);
 }
 
-void Unblender::MakeRoom() {
-  while (scratch_bytes_ > scratch_limit_ || blends_.size() > kMaxBlends) Close(blends_.find(order_.front()));
+void Unblender::Free(uint64_t bytes) { ShrinkTo(scratch_bytes_ - std::min(scratch_bytes_, bytes)); }
+
+void Unblender::ShrinkTo(uint64_t bytes) {
+  while (scratch_bytes_ > bytes || blends_.size() > kMaxBlends) Close(blends_.find(order_.front()));
 }
 
 Result<bool> Unblender::Add(const Packet& packet, const Retention& retention, Instant now) {
-  MakeRoom();
+  ShrinkTo(scratch_limit_);
   if (!Wants(packet)) return false;
   if (packet.type == PacketType::kRecipe) return AddRecipe(packet, retention, now);
 

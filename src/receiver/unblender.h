@@ -32,6 +32,8 @@ class Unblender {
 
   // Gives up blends at once, if they take more.
   void SetLimit(uint64_t scratch_limit);
+  // Gives up the oldest blends, until that many bytes are free or none is left.
+  void Free(uint64_t bytes);
   uint64_t scratch_bytes() const { return scratch_bytes_; }
 
  private:
@@ -62,7 +64,7 @@ class Unblender {
   void Wake(const SymbolRange& filled);
   void StopWaiting(Blends::iterator entry);
   void Close(Blends::iterator entry);
-  void MakeRoom();
+  void ShrinkTo(uint64_t bytes);
 
   Disk* disk_;
   Path directory_;

@@ -84,18 +84,6 @@ TEST(PinnedScenarioTest, AClockThatIsSetInACrashLoopMakesNoSecondPlant) {
                       {"FAULT sender: clock off", "FAULT sender: crash loop (5.56 s)"});
 }
 
-TEST(PinnedScenarioTest, ASenderThatCanWriteNothingGivesWayThoughEachRunBeginsWell) {
-  ExpectToPassThrough(Plan::WithTwins(25000177), {});  // It found the bug, but now meets other faults.
-  ExpectToPassThrough(Plan::WithTwins(25000178),
-                      {"FAULT sender-2: failing writes (5.31 s)", "primary: well again",
-                       "primary: cannot write", "this sender is first in line"});
-}
-
-TEST(PinnedScenarioTest, EvictedWalComesAgainForAMirrorThatLastShowedWalThatIsStillHeld) {
-  ExpectToPassThrough(Plan::FromSeed(24016257), {"blended with WAL that the quota has evicted",
-                                                 "OPERATOR names the plant", "at 0/E0000: repairing"});
-}
-
 // Without a rest, virtual time stood still.
 TEST(PinnedScenarioTest, ACrowdedReceiverDoesNotFetchAndEvictTheSameWalWithoutRest) {
   ExpectToPassThrough(

@@ -309,6 +309,76 @@ TEST_F(ScenarioTest, AMirrorThatMissedAForkFindsItInWalThatWasEvicted) {
       simulation->RunUntil([&] { return site().mirrors[0]->current() && health().cause == "fork"; }, 7min));
 }
 
+// Another reader is stuck at older WAL, which a peer has brought back.
+TEST_F(ScenarioTest, EvictedWalComesAgainForAMirrorThoughOlderWalThatIsNeededIsHeld) {
+  Start({.receivers = 1,
+         .mirrors = 1,
+         .sender_quota = 32'000'000,
+         .receiver_quota = 16'000'000,
+         .copy_bytes = 5'000'000});
+  const RunId old_run = receiver().beacon()->beacon.run;
+  const FetchRequest stuck{old_run, receiver().spool().Held(old_run).begin()->lower(), UINT64_MAX};
+  Spool::Cursor cursor;
+  const Frame oldest = receiver().Fetch(stuck, cursor).value().at(0);
+  Write(3 << 20);
+  ASSERT_TRUE(CatchesUp(1min));
+  simulation->RunFor(10s);
+  site().sender.Kill(1s);
+  simulation->RunFor(5s);
+  const Lsn tip = Write(100'000);
+  ASSERT_TRUE(CatchesUp(1min));
+
+  // The receiver forgets where the mirror stands, so copies push that WAL out.
+  site().mirrors[0]->Kill(1h);
+  site().receivers[0]->Kill(1s);
+  site().receivers[0]->disk().Restore({});
+  ++site().receivers[0]->disk_losses;
+  simulation->RunFor(30s);
+  Write(9 << 20);
+  for (int copies = 0; copies < 2; ++copies) {
+    simulation->RunFor(10s);
+    site().sender.sender()->RequestCopy();
+  }
+  simulation->RunFor(10s);
+  ASSERT_GT(receiver().retention().FloorOf(receiver().beacon()->beacon.run).position, tip);
+
+  ASSERT_TRUE(receiver().Store({oldest}, Receiver::Origin::kPeer, world().now()));
+  Tasks reader(world().scheduler, world().outside);
+  reader.Every(100ms, [&] { EXPECT_FALSE(receiver().Fetch(stuck, cursor).value().empty()); });
+  site().mirrors[0]->Mend();
+  EXPECT_TRUE(CatchesUp(7min)) << health().reason;
+}
+
+// Each of its runs reads WAL for a while, and seems ready, before it fails at its first write.
+TEST_F(ScenarioTest, ASenderThatCanWriteNothingGivesWayThoughEachRunBeginsWell) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    Start({.seed = seed,
+           .link = {.seed = seed, .burst_mean_gap = 1000h},
+           .receivers = 1,
+           .mirrors = 1,
+           .spare = true});
+    simulation->RunFor(15s);
+    SenderHost& working = site().sender.role() == Duty::Role::kWorking ? site().sender : *site().spare;
+    working.disk_ailed = true;
+    working.disk().SetFaults({.write = 1});
+    working.read_time = seed * 1ms;
+    world().plant.Fill(300'000, 8000, 0);
+    EXPECT_LT(CommitLag(), 3s) << seed;
+    EXPECT_NE(working.role(), Duty::Role::kWorking) << seed;
+    EXPECT_EQ(world().violation, "") << seed;
+  }
+}
+
+// The segment that is arriving takes a third of it, and cannot be evicted.
+TEST(OutageScenarioTest, RepairStaysWithinTheQuotaOfASmallReceiver) {
+  spdlog::set_level(spdlog::level::off);
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    const Outage outage{
+        .seed = seed, .length = 10s, .log_mb_per_s = 1, .sender_keeps = 8.9, .receiver_keeps = 1.67};
+    EXPECT_EQ(outage.Run().violation, "") << seed;
+  }
+}
+
 TEST(OutageScenarioTest, UnderSteadyLoadAnOutageHealsInAsLongAgain) {
   spdlog::set_level(spdlog::level::off);
   for (const Duration length : {20s, 45s, 300s}) {

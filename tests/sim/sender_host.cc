@@ -169,7 +169,7 @@ Result<Instant> SenderHost::Stream() {
   TRY(log.Take(*source, event, now(), wall()));
   if (log.news().count() != news) Announce();
   if (log.streaming()) sender()->troubles().Set("primary", "");
-  return event.kind == StreamEvent::Kind::kIdle ? std::min(log.deadline(), now() + 100ms) : now();
+  return event.kind == StreamEvent::Kind::kIdle ? std::min(log.deadline(), now() + 100ms) : now() + read_time;
 }
 
 // A sender with an empty disk ships from the segment after the slot's.

@@ -31,6 +31,8 @@ class SenderHost final : public Host {
   // The WAL that has not been Obtainable() at some time.
   const Intervals& ever_missing() const { return ever_missing_; }
 
+  Duration read_time{};  // Of each message of WAL.
+
  private:
   struct Copy {
     std::unique_ptr<CopyPass> pass;
