@@ -8,4 +8,7 @@
 
 **Fix.** They count as heard at the time that the plant's clock would have shown without the jump. It costs nothing.
 
-**Tests.** `AgeTest.AJumpIsNeverFollowed`, `test_an_accepted_clock_offset_never_follows_a_jump`.
+A rerun of its script on a busy machine showed a second way: a beacon that was late by the jump's excess passed for drift, and each moved the offset by 1 ms.
+A jump ahead is now judged by the beacon's time without its measured delay.
+
+**Tests.** `AgeTest.AJumpIsNeverFollowed`, `AgeTest.ABeaconThatIsLateByAsMuchHidesNoJump`, `test_an_accepted_clock_offset_never_follows_a_jump`.

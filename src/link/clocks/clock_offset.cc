@@ -52,7 +52,8 @@ void ClockOffset::Follow(WallTime plant_time, Duration skew, Duration highest) {
   // A jump ahead is no silence, and must not hide one that comes after it has been put back.
   const WallTime unjumped = plant_time - std::max(skew - expected, Duration{});
   const Duration silence = unjumped - heard_at;
-  const bool drifted = abs(skew - expected) <= kJitter + Drift(silence);
+  // A late beacon would hide a jump ahead.
+  const bool drifted = std::max(expected - skew, highest - expected) <= kJitter + Drift(silence);
   heard_at = std::max(heard_at, drifted ? plant_time : unjumped);
   if (!drifted || plant_time <= followed_at) return;
   const Duration most = Drift(std::min(plant_time - followed_at, std::max(silence, kCredit)));

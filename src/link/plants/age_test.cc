@@ -324,6 +324,19 @@ TEST_F(AgeTest, AJumpIsNeverFollowed) {
   }
 }
 
+TEST_F(AgeTest, ABeaconThatIsLateByAsMuchHidesNoJump) {
+  Hear(1s);
+  Accept(0s);
+  plant_error = 150ms;
+  for (int round = 0; round < 100; ++round) {
+    link = 0ms;
+    Hear(5s);
+    link = 100ms;
+    Hear(500ms);
+  }
+  EXPECT_EQ(tracker.latest()->offset, 0s);
+}
+
 TEST_F(AgeTest, AQueueThatGrowsFasterThanACrystalDriftsIsNotFollowed) {
   Hear(1s);
   Accept(0s);
