@@ -94,11 +94,12 @@ void AtTransactionEnd(int event, void* /*argument*/) {
   follows_on = true;
 }
 
-// No other statement keeps a lock and takes no snapshot.
 void RunUtility(void* statement, const char* text, bool read_only, int context, void* parameters,
                 void* environment, void* receiver, void* outcome) {
-  if (std::string_view(GetCommandTagName(CreateCommandTag(statement))) == "LOCK TABLE") follows_on = false;
+  const std::string_view tag = GetCommandTagName(CreateCommandTag(statement));
+  if (tag == "LOCK TABLE") follows_on = false;  // No other statement keeps a lock and takes no snapshot.
   StockUtility(statement, text, read_only, context, parameters, environment, receiver, outcome);
+  if (tag == "COPY") CheckWithheld();  // It reads a table without the executor.
 }
 
 // No extension is loaded yet, so each will call it from its own hook.

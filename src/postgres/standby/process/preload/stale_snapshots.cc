@@ -104,16 +104,6 @@ bool MayHaveRead(uint32_t database, uint32_t tablespace, uint32_t number) {
   return schema == kCatalog || schema == kToast || HasOpened(relation);
 }
 
-void CheckWithheld() {
-  constexpr int kIoError = 5 | 8 << 6 | 3 << 18;  // SQLSTATE 58030, as for a read that is refused.
-  if (began_after == kNoReader || IsClearOfWithheld(MayHaveRead)) return;
-  errstart(kError, nullptr);
-  errcode(kIoError);
-  errmsg_internal("canceling statement because it may need a page that is in doubt");
-  errdetail_internal("The warnings in the mirror's status name it.");
-  errfinish("stale_snapshots.cc", __LINE__, __func__);
-}
-
 // `uses` says whether the transaction has a use for an entry's relation.
 void Check(bool (*uses)(const Entry&)) {
   CheckWithheld();
@@ -169,6 +159,16 @@ void BeforeAccess(int access, uint32_t /*catalog*/, uint32_t object) {
 }
 
 }  // namespace
+
+void CheckWithheld() {
+  constexpr int kIoError = 5 | 8 << 6 | 3 << 18;  // SQLSTATE 58030, as for a read that is refused.
+  if (began_after == kNoReader || IsClearOfWithheld(MayHaveRead)) return;
+  errstart(kError, nullptr);
+  errcode(kIoError);
+  errmsg_internal("canceling statement because it may need a page that is in doubt");
+  errdetail_internal("The warnings in the mirror's status name it.");
+  errfinish("stale_snapshots.cc", __LINE__, __func__);
+}
 
 void NoteTransactionMayBegin() {
   began_after = GetXLogReplayRecPtr(nullptr);
