@@ -34,14 +34,17 @@ Verdict Disputes::Hear(const Piece& piece, Evidence ours, Witnesses heard, const
         Holds(dispute.doubted(), index))
       page->lsn = before->lsn;
   }
-  if (heard.plant) dispute.witnesses.plant = std::move(heard.plant);
+  // A witness that has gone on to a later page says nothing of the one that we still have. Nor may a patch.
+  const auto replaces = [&](const Evidence& now, const Evidence& said) {
+    const Comparison found = Compare(ours, now);
+    return (Compare(ours, said).different - found.same - found.different).empty();
+  };
+  std::optional<Evidence>& plant = dispute.witnesses.plant;
+  if (heard.plant && (!plant || replaces(*heard.plant, *plant))) plant = std::move(heard.plant);
   // A retraction holds no pages.
   for (auto& [index, evidence] : heard.siblings) {
     Evidence& said = dispute.witnesses.siblings[index];
-    // A sibling that has gone on to a later page says nothing of the one that we still have.
-    const Comparison found = Compare(ours, evidence);
-    if (evidence.retracted || (Compare(ours, said).different - found.same - found.different).empty())
-      said = std::move(evidence);
+    if (evidence.retracted || replaces(evidence, said)) said = std::move(evidence);
   }
   Verdict verdict = dispute.verdict = Weigh(ours, dispute.witnesses, standing);
   dispute.ours = std::move(ours);

@@ -265,8 +265,9 @@ Lifecycle::Report Lifecycle::Tick() {
   open_ = current && current->standby.open;
   fit_to_seed_ = open_ && current->standby.checked && current->health.state != State::kHalted;
   // A page in doubt can be why nobody can be answered, and only a comparison ends the doubt.
-  fit_to_compare_ =
-      fit_to_seed_ || (current && current->standby.checked && current->health.cause == kUnanswerableCause);
+  const bool unanswerable = current && current->health.cause == kUnanswerableCause;
+  fit_to_compare_ = (open_ || unanswerable) && current->standby.checked;
+  stands_still_ = open_ && current->health.state == State::kHalted && !unanswerable;
 
   if (!current || staged || notes_.WantAnother(current_.health)) {
     std::string& doing = report.building.emplace(seeder_.progress()).doing;

@@ -52,6 +52,8 @@ class Lifecycle {
 
   const MirrorContext& context() const { return context_; }
   MirrorNotes notes() const;
+  // The database in service is open, but its replay has halted, as at a gap.
+  bool stands_still() const { return stands_still_; }
 
  private:
   struct Running {
@@ -89,6 +91,7 @@ class Lifecycle {
   std::string halted_by_;               // Only for Tick(): the cause that the logbook last gave.
   std::atomic<bool> empty_ = false;     // No database was found on the disk.
   std::atomic<bool> given_up_ = false;  // The one in service has halted, and another is wanted.
+  std::atomic<bool> stands_still_ = false;
 
   mutable std::mutex mutex_;
   MirrorNotes notes_;

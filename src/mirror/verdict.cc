@@ -59,7 +59,7 @@ std::map<size_t, Sides> TakeSides(const Evidence& ours, const Witnesses& witness
       for (size_t index = range.lower(); index < range.upper(); ++index) {
         const PageReading& page = *witness.reading.pages[index];
         Side& side = pages[index][page.digest];
-        if (plant) side.plant = page.lsn;
+        if (plant) side.plant = page.grouped ? 0 : page.lsn;  // At worst it is older than any copy.
         if (!plant) side.Add(witness.lineage, page);
       }
     }
@@ -76,6 +76,7 @@ std::map<size_t, Sides> TakeSides(const Evidence& ours, const Witnesses& witness
 
 Verdict Weigh(const Evidence& ours, const Witnesses& witnesses, const Standing& standing) {
   Verdict verdict;
+  Intervals in_group;
   for (auto& [index, sides] : TakeSides(ours, witnesses)) {
     const PageReading& page = *ours.reading.pages[index];
     Side with_us = sides[page.digest];
@@ -95,9 +96,11 @@ Verdict Weigh(const Evidence& ours, const Witnesses& witnesses, const Standing& 
     } else if (tied) {
       verdict.in_doubt.add(here);
     } else if (plant_differs) {
-      verdict.plant_wrong.add(here);
+      (witnesses.plant->reading.pages[index]->grouped ? in_group : verdict.plant_wrong).add(here);
     }
   }
+  // One wrong page of ours would explain a group's digest.
+  if (verdict.ours_wrong.empty() && verdict.in_doubt.empty()) verdict.plant_wrong += in_group;
   return verdict;
 }
 

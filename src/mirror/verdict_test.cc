@@ -38,6 +38,27 @@ TEST(VerdictTest, MirrorsThatAgreeAgainstThePlantReportIt) {
   EXPECT_EQ(Outcome({Holding(2), {{0, Holding(1)}}}), "plant");
 }
 
+TEST(VerdictTest, APageInDoubtExplainsTheDigestOfItsGroup) {
+  const auto two_pages = [](uint8_t first, uint8_t second, bool grouped = false) {
+    Evidence evidence = Holding(first);
+    evidence.reading.pages.push_back(Holding(second).reading.pages[0]);
+    for (auto& page : evidence.reading.pages) page->grouped = grouped;
+    return Evidence::Parse(evidence.Encode()).value();
+  };
+  EXPECT_EQ(Outcome({two_pages(9, 9, true), {{0, two_pages(2, 1)}}}, {}, two_pages(1, 1)), "doubt");
+  EXPECT_EQ(Outcome({two_pages(9, 9, true), {{0, two_pages(1, 1)}}}, {}, two_pages(1, 1)), "plant");
+}
+
+TEST(VerdictTest, APatchThatIsSilentOnAPageDoesNotClearIt) {
+  Disputes disputes;
+  const Piece piece{"base/5/100"};
+  disputes.Hear(piece, Holding(1), {Holding(2)}, {}, {});
+  Evidence silent = Holding(2);
+  silent.reading.pages[0].reset();
+  EXPECT_FALSE(disputes.Hear(piece, Holding(1), {silent}, {}, {}).in_doubt.empty());
+  EXPECT_TRUE(disputes.Hear(piece, Holding(1), {Holding(1)}, {}, {}).in_doubt.empty());
+}
+
 TEST(VerdictTest, AMirrorWithNoSiblingsYieldsToThePlant) {
   EXPECT_EQ(Outcome({Holding(2)}, {.alone = true}), "ours");
   EXPECT_EQ(Outcome({Holding(1)}, {.alone = true}), "");

@@ -12,8 +12,6 @@ struct CopyBasis {
   uint64_t parent_bytes = 0;
   Lsn since = 0;  // It is a patch, for a database whose files hold all changes before this position.
 
-  bool stands_alone() const { return parent == 0 && since == 0; }
-
   // All but `pieces`, which a caller that reads this knows to be true.
   void Write(ByteWriter& out) const {
     out.U64(parent);

@@ -29,13 +29,17 @@ class CopyComparison {
     const Branch copy = fetcher_.branch();
     const Lsn end = copy.pinned_until;
     const RunEnds history = {{copy.legs.front().run, end}};
-    const bool may_be_torn = !has_checksums_ && !findings_.pieces.empty();
+    const bool needs_files = !unmatched_.empty() || (!has_checksums_ && !findings_.pieces.empty());
     const OwnPages::Database reached =
         TRY(Await([&](const OwnPages::Database& now) -> Result<OwnPages::Database> {
-          if ((may_be_torn ? now.redo : now.tip) < end) return Fail("it has not passed the copy's end");
+          if ((needs_files ? now.redo : now.tip) < end) return Fail("it has not passed the copy's end");
           return now;
         }));
     if (SharedTo(reached.history, history) < end) return OfNoUse("it is not proven to be of this history");
+    // It cannot tell which databases were dropped and made again before its own copy.
+    if (database_.built_at <= fetcher_.log_start()) {
+      for (const auto& [piece, group] : unmatched_) TRY(LookAgain(piece, group));
+    }
     for (auto& [piece, evidence] : findings_.pieces) {
       evidence.history = history;
       evidence.reading.torn_until = has_checksums_ ? 0 : end;
@@ -65,7 +69,7 @@ class CopyComparison {
   Result<ByteView> Pull() {
     while (!stop_.stop_requested()) {
       if (auto next = fetcher_.Take(Now() + 1s, stop_)) return pulled_ = std::move(*next);
-      if (CannotFinish(fetcher_.copy(), fetcher_.position(), context_.sources.outlook(Now())))
+      if (CannotRead(fetcher_.copy(), fetcher_.position(), context_.sources.outlook(Now())))
         return OfNoUse("it can no longer be completed");
     }
     return Fail("stopping");
@@ -78,25 +82,29 @@ class CopyComparison {
     if (held == nullptr) return Fail("no receiver has it now");
     if (held->facts.basis.pieces) {
       const auto pull = [this]() -> Result<Bytes> { return TRY(Pull()), std::move(pulled_); };
-      TRY(ReadPieces(pull, [this](CopyPiece& piece, uint64_t /*position*/) {
-        if (piece.left_out.any()) return Result<>(OfNoUse("it leaves pages out"));
-        return piece.bytes.empty() ? Result<>()
-                                   : Visit({piece.path, piece.index * kPagesPerPiece}, piece.bytes);
+      TRY(ReadPieces(pull, [this](CopyPiece& piece, uint64_t /*position*/) -> Result<> {
+        Bytes bytes(piece.size());  // A page of zeros is compared with none.
+        TRY(piece.ForEachStretch([&](size_t at, ByteView stretch) {
+          std::ranges::copy(stretch, &bytes[at]);
+          return Result<>();
+        }));
+        if (bytes.empty()) return {};
+        return Visit({piece.left_out, piece.digest}, {piece.path, piece.index * kPagesPerPiece}, bytes);
       }));
       return {};
     }
     TarReader tar([this] { return Pull(); });
     while (const std::optional<TarEntry> entry = TRY(tar.Next())) {
       if (entry->kind == TarEntry::Kind::kFile)
-        TRY(ForEachPiece(tar, entry->path, std::bind_front(&CopyComparison::Visit, this)));
+        TRY(ForEachPiece(tar, entry->path, std::bind_front(&CopyComparison::Visit, this, PageGroup{})));
     }
     return {};
   }
 
-  Result<> Visit(const Piece& piece, ByteView bytes) {
+  Result<> Visit(const PageGroup& left_out, const Piece& piece, ByteView bytes) {
     if (piece.path == "global/pg_control")
       has_checksums_ = TRY(ParseControlFile(bytes, std::nullopt)).has_checksums;
-    return IsMainFork(piece.path) ? Compare(piece, bytes) : Result<>();
+    return IsMainFork(piece.path) ? Compare(piece, bytes, left_out) : Result<>();
   }
 
   static Result<> ForEachPiece(TarReader& tar, const std::string& path,
@@ -113,20 +121,47 @@ class CopyComparison {
     return held.empty() ? Result<>() : visit(piece, held);
   }
 
-  // As if no page were torn, and the history ours. Neither is known until the end.
-  Result<> Compare(const Piece& piece, ByteView bytes) {
+  auto ReadOwn(const Piece& piece, const PageGroup& group) const {
+    return Await([&](const OwnPages::Database& /*now*/) { return own_.Read(piece, group.pages); });
+  }
+
+  // Until now, our files may only have been behind.
+  Result<> LookAgain(const Piece& piece, const PageGroup& group) {
     const Instant began = Now();
-    const Evidence theirs{.reading = PieceReading::Of(bytes, piece.first_block(), fetcher_.log_start())};
+    const auto [ours, digest] = TRY(ReadOwn(piece, group));
+    const auto known = findings_.pieces.find(piece);
+    Evidence theirs =
+        known != findings_.pieces.end() ? known->second : Evidence{.reading = {fetcher_.log_start()}};
+    const bool differs = theirs.reading.Add(group, ours.reading, digest);
+    if (digest == group.digest) findings_.same_pages += group.pages.count();
+    if (known != findings_.pieces.end() || (differs && findings_.pieces.size() < Disputes::kMaxPieces))
+      findings_.pieces[piece] = std::move(theirs);
+    return Pace(began, kPieceBytes);
+  }
+
+  Result<> Pace(Instant began, size_t bytes) const {
+    return Pause(began + FromSeconds(static_cast<double>(bytes) / kBytesPerSecond) - Now());
+  }
+
+  // As if no page were torn, and the history ours. Neither is known until the end.
+  Result<> Compare(const Piece& piece, ByteView bytes, const PageGroup& left_out) {
+    const Instant began = Now();
+    const auto [ours, digest] = TRY(ReadOwn(piece, left_out));
+    Evidence theirs{.reading = PieceReading::Of(bytes, piece.first_block(), fetcher_.log_start())};
+    if (left_out.pages.any() && digest == left_out.digest) {
+      theirs.reading.Add(left_out, ours.reading, digest);
+    } else if (left_out.pages.any()) {
+      unmatched_.emplace_back(piece, left_out);
+    }
     PieceReading trusted = theirs.reading;
     for (std::optional<PageReading>& page : trusted.pages) {
       if (page) page->sound = true;
     }
-    const Evidence ours = TRY(Await([&](const OwnPages::Database& /*now*/) { return own_.Read(piece); }));
     const Comparison found = ComparePieces(ours.reading, trusted, UINT64_MAX);
     findings_.same_pages += boost::icl::length(found.same);
     if ((!found.different.empty() || asked_for_(piece)) && findings_.pieces.size() < Disputes::kMaxPieces)
       findings_.pieces.emplace(piece, theirs);
-    return Pause(began + FromSeconds(static_cast<double>(bytes.size()) / kBytesPerSecond) - Now());
+    return Pace(began, bytes.size());
   }
 
   const MirrorContext& context_;
@@ -137,10 +172,16 @@ class CopyComparison {
   Lineage database_;
   Bytes pulled_;
   bool has_checksums_ = false;
+  std::vector<std::pair<Piece, PageGroup>> unmatched_;
   CopyFindings findings_;
 };
 
 }  // namespace
+
+bool CannotRead(RunId copy, uint64_t fetched, Outlook outlook) {
+  for (RunSummary& run : outlook.catalog.runs) run.facts.basis.parent = 0;
+  return CannotFinish(copy, fetched, outlook);
+}
 
 Result<CopyFindings> CompareWithCopy(const MirrorContext& context, const OwnPages& own, RunId copy,
                                      const std::function<bool(const Piece&)>& asked_for,

@@ -1,4 +1,6 @@
 // Holds a mirror's pages against one of the plant's base copies, as it passes. Nothing of the copy is stored.
+// A patch, or the last pass of a copy that was resumed, has a digest of all that it leaves out, so it will
+// do.
 #pragma once
 
 #include "mirror/node/own_pages.h"
@@ -13,8 +15,12 @@ struct CopyFindings {
 // An Error::code: another try with this copy would do no better.
 inline constexpr const char* kCopyOfNoUse = "copy of no use";
 
+// As CannotFinish(), but with no need for the copy's earlier passes.
+bool CannotRead(RunId copy, uint64_t fetched, Outlook outlook);
+
 // Returns once the findings can be weighed: the copy has ended and is proven to be of this history, and, if
-// torn pages cannot be told by their checksums, the standby's files have passed its end.
+// a digest seemed to differ or torn pages cannot be told by their checksums, the standby's files have passed
+// its end.
 Result<CopyFindings> CompareWithCopy(const MirrorContext& context, const OwnPages& own, RunId copy,
                                      const std::function<bool(const Piece&)>& asked_for,
                                      const std::stop_token& stop);

@@ -83,13 +83,20 @@ Result<OwnPages::Database> OwnPages::Describe(Replica& replica) {
                   branch.legs.back().run};
 }
 
+Result<OwnPages::Database> OwnPages::Describe() const {
+  Database database = TRY(Describe(TRY(lifecycle_.Lend()).replica));
+  database.halted = lifecycle_.stands_still();
+  return database;
+}
+
 Result<FileStamps> OwnPages::ListMainForks() const {
   FileStamps files = TRY(ReadStamps(TRY(Describe()).pgdata));
   std::erase_if(files, [](const auto& file) { return !IsProvable(file.first) || file.second.bytes == 0; });
   return files;
 }
 
-Result<Evidence> OwnPages::Read(const Piece& piece) const {
+Result<std::pair<Evidence, std::optional<PageDigest>>> OwnPages::Read(const Piece& piece,
+                                                                      const PieceMap& group) const {
   // A sibling may have chosen it.
   if (!IsProvable(piece.path) || piece.first_page >= kPagesPerSegment ||
       piece.first_page % kPagesPerPiece != 0) {
@@ -113,8 +120,10 @@ Result<Evidence> OwnPages::Read(const Piece& piece) const {
     }
   }
   reading.NoteDatabaseMadeAt(TRY(loan.replica.standby().DatabaseMadeAt(piece.path, database.redo)));
-  return Evidence{
-      .lineage = database.lineage, .history = std::move(database.history), .reading = std::move(reading)};
+  return std::pair(
+      Evidence{
+          .lineage = database.lineage, .history = std::move(database.history), .reading = std::move(reading)},
+      DigestPiece(slice.bytes, piece.first_block(), group));
 }
 
 Result<> OwnPages::Condemn(const Lineage& which, const std::string& why) const {

@@ -26,7 +26,8 @@ class OwnPages {
     RunEnds history;
     Lsn redo = 0;
     Lsn tip = 0;
-    RunId run = 0;  // The one that it follows.
+    RunId run = 0;        // The one that it follows.
+    bool halted = false;  // It answers from where it stands, and only an operator may move it on.
 
     // Until a restartpoint after its copy's end, its files can hold pages that the copy tore.
     bool readable() const { return redo >= lineage.built_at; }
@@ -34,10 +35,13 @@ class OwnPages {
 
   explicit OwnPages(Lifecycle& lifecycle) : lifecycle_(lifecycle) {}
 
-  Result<Database> Describe() const { return Describe(TRY(lifecycle_.Lend()).replica); }
+  Result<Database> Describe() const;
   Result<FileStamps> ListMainForks() const;
   // From the disk, past the page cache.
-  Result<Evidence> Read(const Piece& piece) const;
+  Result<Evidence> Read(const Piece& piece) const { return TRY(Read(piece, {})).first; }
+  // The same, with the DigestPiece() of those pages in that reading.
+  Result<std::pair<Evidence, std::optional<PageDigest>>> Read(const Piece& piece,
+                                                              const PieceMap& group) const;
   // Ends every session, and has another database built. Fails if `which` has been replaced already.
   Result<> Condemn(const Lineage& which, const std::string& why) const;
   // As in Standby, and likewise.

@@ -135,7 +135,8 @@ Result<> Prover::Hear(const Piece& piece, SiblingPanel& panel, SiblingPanel::Who
     return state.disputes.Hear(piece, ours, std::move(heard), standing, Now());
   });
   TRY(WithholdDoubted());
-  if (verdict.ours_wrong.empty()) return {};
+  // A new database would skip what has halted this one. The page stays withheld.
+  if (verdict.ours_wrong.empty() || database.halted) return {};
   // A reseed would take an older copy that is ready, and replay would make the same page again.
   if (config_.siblings.empty() && AwaitsCopy(database)) return {};
   yielded_.With([&](std::set<Piece>& pieces) { pieces.insert(piece); });
@@ -181,8 +182,10 @@ void Prover::CompareWithCopies(const std::stop_token& stop) {
   std::pair<Lineage, RunId> done;
   while (Sleep(kIdle, stop)) {
     const Result<OwnPages::Database> database = FollowDatabase();
-    const RunId copy = database && database->readable() ? NewestCopy(*database) : 0;
-    if (copy == 0 || copy == database->lineage.copy || done == std::pair(database->lineage, copy)) continue;
+    const RunId copy = database && database->readable() ? NewestCopy(*database, /*or_patch=*/true) : 0;
+    if (copy == 0 || done == std::pair(database->lineage, copy)) continue;
+    // The plant has signed nothing that came from a sibling.
+    if (copy == database->lineage.copy && !database->lineage.inherited) continue;
     if (copy == state_.With([](const State& state) { return state.notes.compared_copy; })) continue;
     const Result<> compared = CompareWith(copy, database->lineage, panel, stop);
     if (!compared && !stop.stop_requested())
@@ -196,13 +199,15 @@ void Prover::CompareWithCopies(const std::stop_token& stop) {
   }
 }
 
-// 0 if there is none that can be had whole.
-RunId Prover::NewestCopy(const OwnPages::Database& database) const {
+// 0 if there is none that can be read to its end.
+RunId Prover::NewestCopy(const OwnPages::Database& database, bool or_patch) const {
   const Outlook outlook = context_.sources.outlook(Now()).For(database.run);
   const RunSummary* newest = nullptr;
   for (const RunSummary& run : outlook.catalog.runs) {
-    if (run.facts.is_copy && run.facts.basis.stands_alone() && run.facts.system_id == database.system_id &&
-        (newest == nullptr || run.facts.time > newest->facts.time) && !CannotFinish(run.run, 0, outlook))
+    if (run.facts.is_copy && (or_patch || !run.facts.is_patch()) &&
+        run.facts.system_id == database.system_id &&
+        (!database.halted || run.facts.log_start < database.tip) &&
+        (newest == nullptr || run.facts.time > newest->facts.time) && !CannotRead(run.run, 0, outlook))
       newest = &run;
   }
   return newest != nullptr ? newest->run : 0;
@@ -210,7 +215,7 @@ RunId Prover::NewestCopy(const OwnPages::Database& database) const {
 
 bool Prover::AwaitsCopy(const OwnPages::Database& database) const {
   const Outlook outlook = context_.sources.outlook(Now()).For(database.run);
-  const RunSummary* copy = outlook.catalog.Find(NewestCopy(database));
+  const RunSummary* copy = outlook.catalog.Find(NewestCopy(database, /*or_patch=*/false));
   return copy != nullptr && ProspectOf(*copy, outlook) == Prospect::kArriving;
 }
 
@@ -254,7 +259,8 @@ Result<> Prover::CheckUndisputed() const {
                           "Meanwhile queries that need them fail, and it seeds no sibling",
                           pages),
               config_.siblings.empty()
-                  ? "unless a new database is being built already, run `pgdiode reseed`"
+                  ? "unless a new database is being built already, run `pgdiode resend --copy` on the plant, "
+                    "and then `pgdiode reseed` here"
                   : "start any sibling that is down, or run `pgdiode resend --copy` on the plant. If that "
                     "decides nothing, find the wrong rows and run `pgdiode reseed` there");
 }

@@ -51,7 +51,7 @@ class Prover {
   void NoteProof(const Lineage& database, bool by_plant, uint64_t pages);
   Result<Examined> Examine(const Piece& piece, SiblingPanel& panel, SiblingPanel::Whom whom);
   Result<> Hear(const Piece& piece, SiblingPanel& panel, SiblingPanel::Whom whom, Witnesses heard = {});
-  RunId NewestCopy(const OwnPages::Database& database) const;
+  RunId NewestCopy(const OwnPages::Database& database, bool or_patch) const;
   bool AwaitsCopy(const OwnPages::Database& database) const;
   Result<> CompareWith(RunId copy, const Lineage& database, SiblingPanel& panel, const std::stop_token& stop);
 

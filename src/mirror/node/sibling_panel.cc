@@ -1,6 +1,17 @@
 #include "mirror/node/sibling_panel.h"
 
 namespace pgdiode {
+namespace {
+
+// Whether it can speak of each page that our last restartpoint has written. One that has halted may not.
+bool HasCaughtUp(const Evidence& ours, const Evidence& theirs) {
+  const Lsn reach = std::min(theirs.reading.complete_to, SharedTo(ours.history, theirs.history));
+  return std::ranges::none_of(ours.reading.pages, [&](const std::optional<PageReading>& page) {
+    return page && page->lsn > reach && page->lsn <= ours.reading.complete_to;
+  });
+}
+
+}  // namespace
 
 SiblingPanel::SiblingPanel(const MirrorConfig& config, Duration rest, const std::stop_token& stop)
     : rest_(rest) {
@@ -23,7 +34,9 @@ std::map<size_t, Evidence> SiblingPanel::Ask(const Piece& piece, const Evidence&
     // One that is frozen must not take up most of our time.
     if (!speaks) sibling.rests_until = Now() + std::max(rest_, 10 * (Now() - asked));
     if (speaks || (evidence && evidence->retracted)) answers[index] = *evidence;
-    if (speaks && whom == Whom::kOneStranger && !ours.lineage.IsKinOf(evidence->lineage)) break;
+    if (speaks && whom == Whom::kOneStranger && !ours.lineage.IsKinOf(evidence->lineage) &&
+        HasCaughtUp(ours, *evidence))
+      break;
   }
   return answers;
 }

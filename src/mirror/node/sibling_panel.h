@@ -13,7 +13,7 @@ class SiblingPanel {
   SiblingPanel(const MirrorConfig& config, Duration rest, const std::stop_token& stop);
 
   enum class Whom {
-    kOneStranger,  // In turn, until one answers that is not our kin.
+    kOneStranger,  // In turn, until one answers that is not our kin, nor behind.
     kAll,
     kAllInDispute,  // Each is told to look into the piece too.
   };

@@ -5,7 +5,7 @@ namespace {
 
 // Lower ones are of pages that were never logged, or count something else, as a GiST build's do.
 constexpr Lsn kFirstRealLsn = 1001;
-constexpr uint8_t kPresent = 1, kAllVisible = 2, kSound = 4, kReplayed = 8;
+constexpr uint8_t kPresent = 1, kAllVisible = 2, kSound = 4, kReplayed = 8, kGrouped = 16;
 
 // Whether there is a position in the shared history at which both pages must have been the current one.
 bool OfOneTime(const PieceReading& ours, const PieceReading& theirs, size_t index, Lsn shared_to,
@@ -48,12 +48,32 @@ void PieceReading::NoteDatabaseMadeAt(Lsn made_at) {
   }
 }
 
+bool PieceReading::Add(const PageGroup& group, const PieceReading& ours,
+                       const std::optional<PageDigest>& our_digest) {
+  if (!our_digest) return false;
+  const bool same = *our_digest == group.digest;
+  for (size_t index = 0; !same && index < ours.pages.size(); ++index) {
+    const std::optional<PageReading>& our = ours.pages[index];
+    // One that is torn, or has changed since, explains the difference.
+    if (group.pages[index] && (!our->sound || our->lsn < kFirstRealLsn || our->lsn > complete_to))
+      return false;
+  }
+  pages.resize(std::max(pages.size(), ours.pages.size()));
+  for (size_t index = 0; index < ours.pages.size(); ++index) {
+    if (!group.pages[index]) continue;
+    const PageReading& our = *ours.pages[index];
+    pages[index] = {
+        .lsn = our.lsn, .digest = same ? our.digest : group.digest, .sound = true, .grouped = true};
+  }
+  return !same;
+}
+
 void PieceReading::Write(ByteWriter& out) const {
   out.U64(complete_to);
   out.U8(pages.size());
   for (const std::optional<PageReading>& page : pages) {
     out.U8(page ? kPresent | (page->all_visible ? kAllVisible : 0) | (page->sound ? kSound : 0) |
-                      (page->replayed ? kReplayed : 0)
+                      (page->replayed ? kReplayed : 0) | (page->grouped ? kGrouped : 0)
                 : 0);
     if (!page) continue;
     out.U64(page->lsn);
@@ -70,7 +90,8 @@ std::optional<PieceReading> PieceReading::Read(ByteReader& in) {
     page = {.lsn = in.U64(),
             .all_visible = (flags & kAllVisible) != 0,
             .sound = (flags & kSound) != 0,
-            .replayed = (flags & kReplayed) != 0};
+            .replayed = (flags & kReplayed) != 0,
+            .grouped = (flags & kGrouped) != 0};
     in.Into(page->digest);
   }
   if (!in.ok() || reading.pages.size() > kPagesPerPiece) return std::nullopt;

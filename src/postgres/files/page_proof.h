@@ -13,6 +13,13 @@ struct PageReading {
   bool all_visible = false;
   bool sound = false;     // It has the right checksum, so it is not torn.
   bool replayed = false;  // Its database's copy is known to have lacked it, so it is from the WAL.
+  bool grouped = false;   // All that is known is a PageGroup's digest, so the LSN is our own page's.
+};
+
+// The pages that a copy leaves out of a piece, and their DigestPiece(). They were so when the copy began.
+struct PageGroup {
+  PieceMap pages;
+  PageDigest digest{};
 };
 
 // What one machine's disk held of a piece of a main fork.
@@ -27,6 +34,10 @@ struct PieceReading {
   // A database that is made by copying files brings old pages to this path. As when one is made all-visible,
   // they then count from a later position with no new content.
   void NoteDatabaseMadeAt(Lsn made_at);
+  // Adds what the plant's digest says of each of those pages, by our reading and our digest of the same. If
+  // the two differ, any of them may be wrong. Returns whether it says so, which holds only if our files had
+  // passed the copy's end, and our database is older than the copy.
+  bool Add(const PageGroup& group, const PieceReading& ours, const std::optional<PageDigest>& our_digest);
   void Write(ByteWriter& out) const;
   // Of a mirror, so it has checksums.
   static std::optional<PieceReading> Read(ByteReader& in);

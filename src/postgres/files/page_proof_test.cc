@@ -64,6 +64,28 @@ TEST(PageProofTest, APageThatMayBeTornIsNot) {
   EXPECT_FALSE(Differ(Page(4000, 5000, 1), unsound)) << "it was written during the copy";
 }
 
+TEST(PageProofTest, AGroupDiffersOnlyIfNoneOfItsPagesExplainsThat) {
+  const PageGroup group{0b101, {9}};
+  PieceReading ours = Page(2000, 4000, 1);
+  ours.pages.resize(3, ours.pages[0]);
+  ours.pages[1]->lsn = 3500;  // It is not in the group.
+  const auto compare = [&](const std::optional<PageDigest>& our_digest) {
+    PieceReading plant{.complete_to = 3000};
+    const bool differs = plant.Add(group, ours, our_digest);
+    Comparison found = ComparePieces(ours, plant, kForever);
+    EXPECT_EQ(differs, !found.different.empty());
+    return found;
+  };
+  const Intervals both = Intervals(Interval(0, 1)) + Interval(2, 3);
+  EXPECT_EQ(compare(group.digest).same, both);
+  EXPECT_EQ(compare(PageDigest{8}).different, both);
+  EXPECT_TRUE(compare(std::nullopt).different.empty());
+  ours.pages[2]->sound = false;
+  EXPECT_TRUE(compare(PageDigest{8}).different.empty());
+  ours.pages[2] = ours.pages[1];
+  EXPECT_TRUE(compare(PageDigest{8}).different.empty());
+}
+
 TEST(PageProofTest, APageOfAnotherHistoryIsNot) {
   EXPECT_FALSE(Differ(Page(2000, 3000, 1), Page(2000, 3000, 2), 1999));
   EXPECT_TRUE(Differ(Page(2000, 3000, 1), Page(2000, 3000, 2), 2000));

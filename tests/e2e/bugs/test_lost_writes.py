@@ -5,7 +5,7 @@ from files_tools import ask, file_of, settle, wait_for_right_answer
 from steps import brief, within
 from story import wait_for_copy
 from test_proof import fill_loosely, harm, lose_a_write
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -22,7 +22,6 @@ def test_a_page_that_has_lost_a_write_is_neither_served_nor_replayed_upon(start_
         wait_for_right_answer(mirror, right)
 
 
-@open_bug("the proof by the plant takes only whole copies")
 def test_a_patch_that_holds_the_page_shows_a_lone_mirror_that_it_is_wrong(start_lab):
     """The page has the right checksum and LSN, as one that an earlier release has replayed upon."""
     h = start_lab(fill_loosely, receivers=1, buffers_mb=16).historian

@@ -92,7 +92,6 @@ def test_a_wrong_bit_from_the_plant_does_not_close_a_mirror(new_lab):
 
 
 @pytest.mark.long
-@open_bug("the proof takes only a copy that was read in one pass")
 def test_a_copy_that_was_resumed_proves_a_lone_mirrors_pages(new_lab):
     lab = new_lab(FOR_COPIES, checksums=True, buffers_mb=16, config={"sender": {"copy.max_mb_per_s": 8}})
     h = lab.historian

@@ -1,0 +1,156 @@
+"""A page has the right checksum and LSN, and lacks a row. Whatever can contradict it is heard."""
+
+import re
+
+import psycopg
+import pytest
+from files_tools import DAMAGE, builds, file_of, settle
+from forged_pages import forge_first_page
+from small_labs import FOR_COPIES, bring_up
+from steps import ask, repeating, serving
+from story import send_a_copy, wait_for_cause, wait_for_copy
+from test_proof import IN_DOUBT, SCRUB_OFTEN, warned
+
+from lab import wait_for
+
+# Its rows are small on the disk, and large in an answer.
+TABLE = """
+CREATE TABLE t WITH (autovacuum_enabled = off) AS
+SELECT n, repeat('x', 60000) wide FROM generate_series(1, 1000) n
+"""
+ROWS = "SELECT count(*) FROM t"
+# With checksums, a first query on the plant would send the page whole.
+OPTIONS = {"checksums": False, "buffers_mb": 16}
+
+
+def start(new_lab, **options):
+    lab = new_lab(FOR_COPIES, **OPTIONS | options)
+    lab.historian.primary.sql(TABLE)
+    bring_up(lab)
+    wait_for_copy(lab.historian)
+    settle(lab.historian)
+    return lab.historian
+
+
+def lose_a_row(h, mirror):
+    """The page is in none of its buffers."""
+    path = file_of(h, mirror, "t")
+    page = path.read_bytes()
+    forge_first_page(path, page[:24] + bytes(4) + page[28:])
+
+
+def send_a_patch(h, since):
+    before = wait_for_copy(h)
+    h.sender.run("resend", "--since", since)
+    wait_for(lambda: wait_for_copy(h) != before, "the patch")
+    return wait_for_copy(h)
+
+
+def settle_until(h, condition, what):
+    wait_for(lambda: settle(h) or condition(), what, 120)
+
+
+def assert_withheld(mirror):
+    warned(mirror, IN_DOUBT)
+    wait_for(
+        lambda: "in doubt" in (error := ask(mirror, ROWS)[1] or "") or "Input/output" in error, "an error"
+    )
+
+
+@pytest.mark.parametrize("checksums", [False, True])
+def test_a_patch_that_leaves_the_page_out_shows_a_lone_mirror_that_it_is_wrong(new_lab, checksums):
+    h = start(new_lab, checksums=checksums)
+    (mirror,) = h.mirrors
+    lose_a_row(h, mirror)
+    assert mirror.value(ROWS) == 999
+    send_a_patch(h, h.primary.lsn())
+    settle_until(h, lambda: "other bytes in pages 0-" in mirror.log(), "the patch's digest to be compared")
+    wait_for(lambda: ask(mirror, ROWS)[0] == 1000, "the plant's answer", 120)
+    assert builds(mirror) == 2
+
+
+@pytest.mark.parametrize("checksums", [False, True])
+def test_patches_prove_a_sound_mirror_while_the_plant_is_busy(new_lab, checksums):
+    h = start(new_lab, checksums=checksums, config={"sender": {"copy.max_mb_per_s": 24}})
+    (mirror,) = h.mirrors
+    h.primary.sql(
+        "CREATE TABLE busy (k int PRIMARY KEY, v int, pad char(200) DEFAULT '');"
+        "INSERT INTO busy SELECT n, n FROM generate_series(1, 60000) n; CREATE INDEX ON busy (v)"
+    )
+    commands = [
+        "UPDATE busy SET v = v + 1 WHERE k = (SELECT (random() * 60000)::int)",
+        "DELETE FROM busy WHERE k > 59000",
+        "VACUUM busy",
+        "INSERT INTO busy SELECT n, n FROM generate_series(58990, 60000) n ON CONFLICT DO NOTHING",
+        "SELECT FROM busy WHERE k = (SELECT (random() * 60000)::int) FOR SHARE",
+        "BEGIN; UPDATE busy SET v = 0 WHERE k = (SELECT (random() * 60000)::int); ROLLBACK",
+        "DROP TABLE IF EXISTS brief; CREATE TABLE brief AS SELECT generate_series(1, 1000)",
+        "VACUUM (FREEZE) busy",
+    ]
+    with repeating(lambda: [h.primary.sql(command) for command in commands], 0.02):
+        for ahead in (0, 1 << 30):  # Then it leaves out even what changes while it is read.
+            since = h.primary.value("SELECT (pg_current_wal_lsn() + %s::numeric)::text", ahead)
+            proven = re.compile(rf"(\d+) pages are the same as in base copy {send_a_patch(h, since)}")
+            settle_until(
+                h, lambda p=proven: p.search(log := mirror.log()) or "other bytes" in log, "the proof"
+            )
+            assert "other bytes" not in mirror.log()
+            assert int(proven.search(mirror.log())[1]) > 1000
+    assert builds(mirror) == 1
+
+
+def test_a_siblings_copy_is_held_against_the_plants(new_lab):
+    h = start(new_lab, mirrors=2)
+    (source, heir), (receiver,) = h.mirrors, h.receivers
+    heir.stop()
+    heir.wipe()
+    lose_a_row(h, source)
+    receiver.stop()  # So the sibling is all that it can build from.
+    heir.start()
+    wait_for(lambda: "built a database from sibling" in heir.log(), "the mirror to be built again")
+    receiver.start()
+    wait_for(lambda: all(map(serving, h.mirrors)), "the mirrors to be live", 120)
+    settle_until(h, lambda: "other bytes in page 0" in heir.log(), "the plant's copy to be compared")
+    assert_withheld(heir)
+
+
+def test_mirrors_that_are_halted_at_a_gap_compare_their_pages(new_lab):
+    h = start(new_lab, mirrors=3, config=SCRUB_OFTEN, primary_settings={"min_wal_size": "32MB"})
+    harmed, *sound = h.mirrors
+    h.sender.stop()
+    drop = "SELECT count(pg_drop_replication_slot(slot_name)) FROM pg_replication_slots"
+    wait_for(lambda: ask(h.primary, drop)[0], "the slot to be dropped")
+    for _ in range(3):
+        h.primary.sql("SELECT pg_logical_emit_message(true, 'lost', ''); SELECT pg_switch_wal(); CHECKPOINT")
+    h.sender.start()
+    for mirror in h.mirrors:
+        wait_for_cause(mirror, "halted", "gap")
+
+    lose_a_row(h, harmed)
+    assert_withheld(harmed)
+    for mirror in sound:
+        last = mirror.status()["files"]["proved_at"]
+        mirror.wait_until(lambda status, at=last: status["files"]["proved_at"] != at, "prove its pages", 120)
+        wait_for(lambda m=mirror: ask(m, ROWS)[0] == 1000, "the right answer")
+    # Only an operator may take it past the gap.
+    assert DAMAGE not in harmed.log() and builds(harmed) == 1
+    send_a_copy(h)
+    harmed.run("reseed")
+    wait_for(lambda: ask(harmed, ROWS)[0] == 1000, "the plant's answer", 120)
+
+
+def test_a_copy_to_the_client_fails_if_its_page_is_withheld_meanwhile(new_lab):
+    h = start(new_lab, mirrors=2, config=SCRUB_OFTEN)
+    harmed, sound = h.mirrors
+
+    def copy_rows(meanwhile=lambda: None):
+        with harmed.connect() as session, session.cursor().copy("COPY t TO STDOUT") as copy:
+            assert copy.read()
+            meanwhile()  # The server waits for this client.
+            return 1 + sum(1 for _ in copy)
+
+    sound.stop()
+    lose_a_row(h, harmed)
+    assert copy_rows() == 999
+    with pytest.raises(psycopg.errors.IoError):
+        copy_rows(lambda: (sound.start(), assert_withheld(harmed)))
