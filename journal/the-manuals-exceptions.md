@@ -10,6 +10,8 @@ byte for byte, and need different answers? If not, it can be fixed. This page so
 | Damage was served until it was found, a lost write needed three mirrors, and `pg_subtrans` could show part of a transaction | [Each read is checked](bugs/a-standby-believed-its-disk.md) |
 | Mirrors served pages in doubt, and damage that they shared | [They are withheld](bugs/a-page-in-doubt-was-served.md), and [do not spread](bugs/a-doubted-page-spread.md) |
 | A patch kept hints, and had no checksum | [Hints](bugs/old-hints-survived-a-patch.md), [checksum](bugs/a-stored-patch-had-no-checksum.md) |
+| Patches and resumed copies proved no pages | [Their digests are compared](bugs/patches-proved-no-pages.md) |
+| A wrong visibility bit in the plant's WAL counted until the standby wrote that page | [A map is trusted once it is judged](bugs/a-wrong-bit-in-the-wal-counted.md) |
 | A fork in the second that a power cut took | [WAL is synced before it is shown](bugs/a-power-cut-took-what-was-shown.md) |
 | A run that nobody vouched for was lost | [A later run proves it](bugs/wal-that-could-be-proven-was-shunned.md) |
 | A delay that stood as a spare took over, and the state of a suspended machine | [The delay is kept](bugs/a-takeover-hid-a-delay.md), and [`live` expires](bugs/live-was-an-order-that-could-be-lost.md) |
@@ -48,10 +50,9 @@ The slot's limit, the heartbeat's WAL, the time that a start takes, the link tha
 | Exception | So far |
 |---|---|
 | Two histories that were shut down at one position in one second | Not tried. To call it unproven would cost a reseed at each switchover of a plant that archives, unless its standby keeps the segment before |
-| A sibling's copy is not signed by the plant | It is [asked for only after the receivers](bugs/a-sibling-was-asked-before-the-receivers.md), but is still preferred to a long replay. Proving it against the plant's digests was not tried |
+| A sibling's copy is not signed by the plant | It is [asked for only after the receivers](bugs/a-sibling-was-asked-before-the-receivers.md), but is still preferred to a long replay. It is now [compared with the plant's copy](bugs/a-siblings-copy-was-never-held-against-the-plants.md) that a receiver holds, but serves before that ends, and pages that have changed since are left to siblings |
 | Mirrors of one user share memory | Not tried. It needs a superuser's function |
-| Other kinds of index are held to 16 bits, and patches prove no pages | Not tried |
-| A wrong visibility bit in the plant's WAL counts until the standby writes that page | Checking the WAL's image was not tried |
+| Other kinds of index are held to 16 bits | Not tried |
 | Time zones cross up to 100 s late | [Asking more often](bugs/zone-files-that-are-not-compared.md) would take a quarter of the plant's core |
 | Whoever can write a logbook can rewrite its chain | Not tried. It needs a copy elsewhere |
 | Lag under overload, in a reseed or on a thin link | Not tried |

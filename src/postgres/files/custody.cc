@@ -335,13 +335,17 @@ Result<> Custody::Review(const std::stop_token& stop) {
   std::set<std::string> queued;
   for (const Job& job : jobs_) queued.insert(job.path);
   rotten_.clear();
+  const bool settles = control.redo > notes_.settled;
+  // A bit is wrong only once the record that should have cleared it is settled.
+  for (const std::string& path : settles ? std::exchange(changed_maps_, {}) : std::set<std::string>())
+    notes_.stamps.erase(path);
   for (const auto& [path, stamp] : files) {
     const Expectation* expected = manifest_->Find(path);
     if (expected != nullptr && !expected->rotten.empty() && rotten_.size() < kMaxRottenNamed)
       rotten_.push_back(fmt::format("page {} of {}", *expected->rotten.begin(), path));
     if (queued.contains(path)) continue;
     // What was unsettled when a small file was checked has yet to be compared.
-    if (control.redo > notes_.settled && stamp.bytes <= Slice::kBytes &&
+    if (settles && stamp.bytes <= Slice::kBytes &&
         (manifest_->IsBusy(path) ||
          (path.ends_with("_vm") && manifest_->IsBusy(FileName::Of(path).relation)))) {
       notes_.stamps.erase(path);
@@ -349,6 +353,7 @@ Result<> Custody::Review(const std::stop_token& stop) {
     FileStamps& stamps = StampsFor(path);
     const auto known = stamps.find(path);
     if (known != stamps.end() && known->second == stamp) continue;
+    if (known != stamps.end() && path.ends_with("_vm")) changed_maps_.insert(path);
     const FileStamp before = known != stamps.end() ? known->second : kAbsent;
     const bool only_written =
         before == kAbsent || (before.inode == stamp.inode && before.bytes <= stamp.bytes);
@@ -359,7 +364,12 @@ Result<> Custody::Review(const std::stop_token& stop) {
       jobs_.push_back({path, 0, stamp, !only_written || (known != stamps.end() && !manifest_->IsBusy(path))});
     }
   }
-  if (control.redo > notes_.settled) TRY(SyncControlFile(options_.pgdata));
+  if (settles) TRY(SyncControlFile(options_.pgdata));
+  const auto is_unjudged_map = [&](const Job& job) {
+    return job.path.ends_with("_vm") && !hidden_maps_.contains(job.path);
+  };
+  if (ledger_ && !settles && !within_copy_ && std::ranges::none_of(jobs_, is_unjudged_map))
+    ledger_->ledger().NoteMapsJudged(control.redo);
   manifest_->Settle(control.redo, control.within_copy);
   // An older pg_control would let readers in while some pages are ahead of the rest.
   notes_.open_from = std::max(notes_.open_from, control.reach);

@@ -124,6 +124,7 @@ class Custody {
   // Those that have been so in this start. Replay does not clear a bit that it cannot see, so they stay
   // hidden.
   std::set<std::string> hidden_maps_;
+  std::set<std::string> changed_maps_;  // Since the last restartpoint.
 
   Result<LedgerKeeper> ledger_ = Fail("");
   Lsn reach_at_start_ = 0;  // No later record had touched the files that the ledger began with.

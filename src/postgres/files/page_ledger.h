@@ -203,6 +203,9 @@ class PageLedger {
     for (Withheld& piece : withheld()) piece.evict_at += piece.fork == Withheld::kMapFork;
   }
   uint64_t alerts() const { return alerts_; }
+  // A map's page with no later LSN has no wrong bit, or is withheld.
+  uint64_t maps_judged_to() const { return maps_judged_to_; }
+  void NoteMapsJudged(uint64_t lsn) { maps_judged_to_ = lsn; }
   // For what every query may need.
   std::atomic<bool>& withholds_all() { return withholds_all_; }
 
@@ -323,6 +326,7 @@ class PageLedger {
   std::atomic<uint32_t> pieces_;
   std::atomic<uint64_t> alerts_;
   std::atomic<bool> withholds_all_;
+  std::atomic<uint64_t> maps_judged_to_;
 };
 
 }  // namespace pgdiode

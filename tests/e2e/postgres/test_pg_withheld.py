@@ -117,7 +117,7 @@ def test_a_page_in_doubt_is_withheld_until_a_third_witness_decides(plant):
     assert (builds(harmed), builds(sound)) == (2, 1)
 
 
-def test_a_visibility_bit_that_is_known_to_be_wrong_shows_no_deleted_row(plant):
+def test_a_wrong_visibility_bit_shows_no_deleted_row(plant):
     """It comes in the plant's WAL, and no restartpoint follows."""
     h = plant(fill)
     (mirror,) = h.mirrors
@@ -132,12 +132,32 @@ def test_a_visibility_bit_that_is_known_to_be_wrong_shows_no_deleted_row(plant):
     h.primary.sql("UPDATE samples SET value = value WHERE id = 100000")
     make_visible(h, "samples")  # This ships the map's page.
     flush_wal(h)
-    assert answer(mirror, BY_INDEX_ALONE) == (8,)
+    assert answer(mirror, BY_INDEX_ALONE) == (7,)
     evict(h)
     answer(mirror, BY_INDEX_ALONE)  # The page is in its buffers again.
     warned(mirror, "wrong bits")
     assert answer(mirror, BY_INDEX_ALONE) == (7,)
     assert "restarting the standby" not in mirror.log()
+
+
+def test_a_sound_map_spares_the_table_once_a_restartpoint_has_written_it(plant):
+    h = plant(fill)
+    (mirror,) = h.mirrors
+    make_visible(h, "samples")
+    settle(h)
+
+    def rows_fetched():
+        with mirror.connect() as session, session.transaction():
+            assert session.execute(BY_INDEX_ALONE.replace("< 9", "BETWEEN 5000 AND 9000")).nextset()
+            return session.execute(
+                "SELECT pg_stat_get_xact_tuples_fetched('samples_pkey'::regclass)"
+            ).fetchone()
+
+    wait_for(lambda: rows_fetched() == (0,), "the map to be trusted", PATIENCE)
+    h.primary.sql("UPDATE samples SET value = value WHERE id = 100000")
+    make_visible(h, "samples")
+    flush_wal(h)
+    assert rows_fetched() >= (4001,)
 
 
 def test_a_mirror_that_waits_for_its_turn_does_not_serve_a_lost_commit(plant):

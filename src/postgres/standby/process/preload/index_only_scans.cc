@@ -7,12 +7,18 @@
 // or else if the table has that row for its snapshot. The answer is then right whatever the executor finds in
 // the map.
 //
+// The WAL can also bring a page of the map whole, with a wrong bit from the plant's disk. So that page must
+// be one that the mirror has judged.
+//
 // PostgreSQL leaves a function by longjmp, so nothing here may need a destructor.
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <utility>
 
 #include "builtin_calls.h"
+#include "ledger_calls.h"
 
 namespace pgdiode {
 struct RowId {
@@ -57,8 +63,9 @@ struct Scan {
     std::array<char, 384> room;
   };
   struct Own {
-    uint64_t began_after = 0;  // Replay was this far before the first entry was read.
-    int map = 0;               // A pinned buffer, if any.
+    uint64_t trusted_to = 0;  // MapsTrustedTo() before the first entry was read.
+    bool begun = false;
+    int map = 0;  // A pinned buffer, if any.
     void* slot = nullptr;
   } own;
 };
@@ -74,6 +81,12 @@ struct ScanCalls {
 
 Scan::Own& OwnPart(IndexScan* scan) { return reinterpret_cast<Scan*>(scan)->own; }
 
+uint64_t MapsTrustedTo() {
+  const PageLedger* ledger = LedgerOfMirror();
+  const uint64_t judged = ledger != nullptr ? ledger->maps_judged_to() : UINT64_MAX;
+  return std::min(GetXLogReplayRecPtr(nullptr), judged);
+}
+
 // Replay stamps a page of the map as it sets a bit there, under that page's lock.
 bool WasAllVisible(IndexScan* scan, RowId row) {
   constexpr int kAllVisible = 1;
@@ -87,7 +100,7 @@ bool WasAllVisible(IndexScan* scan, RowId row) {
   LockBuffer(own.map, kShare);
   const uint64_t changed = uint64_t{stamp[0]} << 32 | stamp[1];
   LockBuffer(own.map, kUnlock);
-  return changed <= own.began_after;
+  return changed <= own.trusted_to;
 }
 
 bool HasRow(IndexScan* scan) {
@@ -130,7 +143,7 @@ class IndexKind {
   static bool Next(IndexScan* scan, int direction) {
     constexpr int kMvcc = 0;  // The planner looks at an index's ends with another kind.
     if (!scan->index_only || *scan->snapshot_kind != kMvcc) return stock_.next(scan, direction);
-    if (OwnPart(scan).began_after == 0) OwnPart(scan).began_after = GetXLogReplayRecPtr(nullptr);
+    if (!std::exchange(OwnPart(scan).begun, true)) OwnPart(scan).trusted_to = MapsTrustedTo();
     while (stock_.next(scan, direction)) {
       if (HasRow(scan)) return true;
     }
