@@ -140,6 +140,8 @@ TEST_F(PageLedgerTest, FilesThatComeAndGoNeverFillIt) {
 }
 
 TEST_F(PageLedgerTest, ReadingTakesNoMemoryAndAFileGivesBackWhatItTook) {
+  // A kernel may be set to give shared memory in pages of 2 MB, of which it frees only whole ones.
+  std::ignore = madvise(&ledger(), sizeof(PageLedger), MADV_NOHUGEPAGE);
   const int64_t before = BytesInUse();
   for (uint32_t page = 0; page < kPagesPerSegment; ++page) ledger().Expected(table_, page);
   const int64_t read = BytesInUse();
@@ -147,8 +149,6 @@ TEST_F(PageLedgerTest, ReadingTakesNoMemoryAndAFileGivesBackWhatItTook) {
   for (uint32_t page = 0; page < kPagesPerSegment; ++page) Write(table_, page, bytes);
   const int64_t written = BytesInUse();
   ledger().Remove(table_);
-  // A kernel may be set to give shared memory in pages of 2 MB, of which it frees only whole ones.
-  if (written - read > 1 << 20) GTEST_SKIP();
   EXPECT_LE(read - before, getpagesize());
   EXPECT_EQ(written - read, kPagesPerSegment * 4);
   EXPECT_EQ(BytesInUse(), read);

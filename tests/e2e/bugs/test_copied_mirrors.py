@@ -3,13 +3,17 @@
 import subprocess
 
 import pytest
-from files_tools import builds, settle
-from steps import ask, within
+from files_tools import DAMAGE, builds, settle
+from steps import ask, brief
 from story import during, wait_for_copy
-from test_proof import count, fill_loosely, harm
+from test_proof import IN_DOUBT, count, fill_loosely, harm
 from verdict import promise
 
 from lab import wait_for
+
+
+def doubts(mirror):
+    return IN_DOUBT in str(mirror.status().get("warnings"))
 
 
 @pytest.mark.parametrize("copied", [False, True])
@@ -32,20 +36,19 @@ def test_a_mirror_and_its_copy_do_not_outvote_a_sound_one(start_lab, copied):
     for mirror in h.mirrors:
         mirror.start()
     wait_for(lambda: any("other bytes" in mirror.log() for mirror in h.mirrors), "the page to be found")
-    for _ in during(15):
-        pass
-
-    wait_for(lambda: all(mirror.answers() for mirror in h.mirrors), "all to answer")
-    settle(h)  # Only now can the copy be compared.
-    allowed = {right, None} if copied else {right}  # A tie has the page withheld.
+    if copied:
+        wait_for(lambda: all(mirror.answers() for mirror in h.mirrors), "all to answer")
+        settle(h)  # Only now can the copy be compared.
 
     def count_all():
-        return [ask(mirror, "SELECT count(*) FROM samples")[0] for mirror in h.mirrors]
+        counts = [ask(mirror, "SELECT count(*) FROM samples")[0] for mirror in h.mirrors]
+        saw = f"there are {counts} rows for {right}, and the sound one is {brief(sound)}"
+        promise(DAMAGE not in sound.log() and builds(sound) == 1 and counts[2] in (right, None), saw)
+        return counts
 
-    within(60, lambda: set(count_all()) <= allowed)
-    counts = count_all()
-    warnings = [mirror.status()["warnings"] for mirror in h.mirrors]
-    promise(
-        builds(sound) == 1 and set(counts) <= allowed,
-        f"the sound one was built {builds(sound)} times, and there are {counts} rows for {right}: {warnings}",
-    )
+    if copied:  # A tie has the page withheld, on all three.
+        wait_for(lambda: count_all() == [None] * 3 and all(map(doubts, h.mirrors)), "a tie")
+        for _ in during(6):  # Each hears all the others every 2 s.
+            assert count_all() == [None] * 3
+    else:
+        wait_for(lambda: count_all() == [right] * 3, "the page to be mended", 120)

@@ -57,6 +57,7 @@ def test_a_lost_write_is_mended_though_one_sibling_was_built_from_another(new_la
     mended = within(15, lambda: DAMAGE in harmed.log()) and within(30, lambda: rows(harmed) == 99)
     seen = [(within(5, lambda: rows(mirror)), brief(mirror)) for mirror in h.mirrors]
     promise(mended, f"the plant has 99 rows, and the mirrors {seen}")
+    assert [DAMAGE in mirror.log() for mirror in h.mirrors] == [True, False, False]
 
 
 @pytest.mark.parametrize("loss", ["disk", "page"])

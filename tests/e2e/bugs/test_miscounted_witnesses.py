@@ -1,6 +1,6 @@
 """Each mirror has one vote on a page: no more, and no less."""
 
-from files_tools import DAMAGE, file_of, settle
+from files_tools import DAMAGE, builds, file_of, settle
 from forged_pages import forge_first_page
 from small_labs import FOR_COPIES
 from steps import brief, serving, within
@@ -35,7 +35,8 @@ def test_a_sibling_with_two_addresses_does_not_outvote_a_sound_mirror(new_lab):
     got, right = within(60, lambda: count(sound)), count(h.primary)
     alarms = [line for line in sound.log().splitlines() if DAMAGE in line or "built a database" in line]
     saw = f"the plant has {right} rows and the sound mirror {got}: {brief(sound)}; {alarms}"
-    promise(got == right and DAMAGE not in sound.log(), saw)
+    promise(got == right and DAMAGE not in sound.log() and builds(sound) == 1, saw)
+    assert within(120, lambda: count(harmed) == right) and builds(harmed) == 2
 
 
 def test_two_younger_mirrors_and_the_plant_outvote_a_lost_write(new_lab):
@@ -79,3 +80,4 @@ def test_two_younger_mirrors_and_the_plant_outvote_a_lost_write(new_lab):
         settle(h)
     mended = within(30, lambda: rows(harmed) == 99)
     promise(mended, f"the plant has 99 rows, and the mirrors are {[brief(m) for m in h.mirrors]}")
+    assert [DAMAGE in mirror.log() for mirror in h.mirrors] == [True, False, False]
