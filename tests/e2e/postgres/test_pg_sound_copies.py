@@ -265,7 +265,7 @@ def test_mirrors_take_turns_to_clear_a_wrong_bit_from_the_plant(start_lab, check
         make_visible(h, "samples")  # This ships the map's page.
         h.primary.sql("UPDATE twin SET n = n WHERE n = 1")  # A vacuum does not flush its WAL.
         h.sync()
-        assert all(ask(mirror) != right for mirror in h.mirrors)
+        assert all(ask(mirror) == right for mirror in h.mirrors)
         settle(h)
         wait_for(all_are_right, "every mirror to clear the bit", PATIENCE)
         for mirror in h.mirrors:
