@@ -12,7 +12,6 @@ snapshot, which could not open the locked table anyway.
 **Cost.** A `REPEATABLE READ` transaction on a partitioned table fails with 40001 if a partition is dropped first, even one that it would not read. `VACUUM FULL` of an empty table,
 and `REINDEX` of a BRIN index, may write no whole page, and then count too.
 
-**Not covered.** A plain `DETACH` or `ATTACH PARTITION`, and a swap of names that drops nothing, show at once to older snapshots, as on the plant. Their commits look like any `ALTER TABLE`'s.
-The first is shown by the case `detached`, which is expected to fail. No fix was tried.
+A plain `DETACH` or `ATTACH PARTITION`, and a swap of names, have [a fix of their own](drops-that-the-guard-misses.md).
 
 **Tests.** `test_reports_begun_in_a_migration.py`, `RebuildsTest.OnlyACommitThat...` and `RebuildGuardTest.OneThatBeganUnderTheLock...`.

@@ -4,9 +4,8 @@ import contextlib
 
 import pytest
 from test_readers_the_guard_misses import BEGIN, count, start
-from verdict import open_bug, promise
+from verdict import promise
 
-BUG = open_bug("only the relations that the drop's own commit names are guarded", race=True)
 INHERITED = """
 CREATE TABLE readings (day int);
 CREATE TABLE first () INHERITS (readings);
@@ -18,9 +17,9 @@ DROP = "DROP TABLE readings"
 @pytest.mark.parametrize(
     "tables, commands",
     [
-        pytest.param(INHERITED, ["DROP TABLE first"], marks=BUG, id="child dropped"),
+        pytest.param(INHERITED, ["DROP TABLE first"], id="child dropped"),
         pytest.param(INHERITED, ["TRUNCATE first"], id="child truncated"),
-        pytest.param(PLAIN, [DROP, PLAIN], marks=BUG, id="replaced in two commits"),
+        pytest.param(PLAIN, [DROP, PLAIN], id="replaced in two commits"),
         pytest.param(PLAIN, [f"{DROP}; {PLAIN}"], id="replaced in one"),
     ],
 )

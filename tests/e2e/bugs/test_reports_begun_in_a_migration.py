@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from test_readers_the_guard_misses import BEGIN, TABLES, count, let_replay, start
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -48,11 +48,7 @@ def test_a_dump_that_begins_during_a_migration_has_the_rows_or_fails(start_lab, 
     [
         pytest.param("DROP TABLE first", id="dropped"),
         pytest.param("TRUNCATE first", id="truncated"),
-        pytest.param(
-            "ALTER TABLE readings DETACH PARTITION first",
-            marks=open_bug("its commit looks like that of any ALTER TABLE", race=True),
-            id="detached",
-        ),
+        pytest.param("ALTER TABLE readings DETACH PARTITION first", id="detached"),
     ],
 )
 def test_a_report_keeps_a_partition_that_retention_removes_or_fails(start_lab, removal):

@@ -6,15 +6,14 @@ import psycopg
 import pytest
 from steps import ended
 from test_readers_the_guard_misses import BEGIN, start
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
-POLLED = open_bug("the end of a spared transaction is noticed only afterwards", race=True)
 COUNT = "SELECT count(*) FROM tags"
 
 
-@pytest.mark.parametrize("joined", [pytest.param(True, marks=POLLED), False])
+@pytest.mark.parametrize("joined", [True, False])
 def test_a_spared_session_ends_with_its_transaction(start_lab, joined):
     h, mirror = start(start_lab, "CREATE TABLE tags (n int); CREATE EXTENSION pg_stat_statements", "audit")
     with contextlib.ExitStack() as stack:

@@ -289,12 +289,15 @@ Result<> DataDirectory::WriteReaders(const Admissions& admissions, const Refusal
   for (const auto& [database, role] : refusals.Places())
     text += fmt::format("host {} {} all reject\n", HbaName(database), HbaName(role));
   std::map<std::string, std::vector<std::string>> databases;  // By role.
+  std::set<Oid> closed;
   for (const Admission& admission : admissions) {
+    if (refusals.Of(admission.database_name, "")) closed.insert(admission.database);
     CHECK(FitsHbaFile(admission.role_name) && FitsHbaFile(admission.database_name));
     databases[HbaName(admission.role_name)].push_back(HbaName(admission.database_name));
   }
   for (const auto& [role, names] : databases)
     text += fmt::format("hostssl {} {} all scram-sha-256\n", fmt::join(names, ","), role);
+  bulletin_->PostClosed(closed);
   return bulletin_->PostFile("pg_hba.conf", text + "host all all all reject\n");
 }
 

@@ -62,6 +62,7 @@ bool Gate::MaySend(const CatalogCommit& commit) {
     const bool sensitive = evident || secret;
     if (!shared.guarding || !sensitive || commit.end <= shared.sensitive_commit) {
       shared.Pass(commit, sensitive, grant);
+      directory_.bulletin().PostCatalogCommit(shared.catalog_commit);
       if (shared.held && shared.held->end == commit.end) shared.held.reset();
       return true;
     }
@@ -294,8 +295,9 @@ void Gate::Intend(const Admissions& admissions, Refusals refusals) {
   refusals.Add(refused_for_settings_);
   if (refusals.Places() != refused_.Places() || refusals.Sentences() != refused_.Sentences()) {
     reload_owed_ = true;
-    sweep_owed_ |= !spared_.empty() ||
-                   (!allowed_.empty() && !std::ranges::includes(refused_.Places(), refusals.Places()));
+    sweep_owed_ |=
+        !allowed_.empty() && !(std::ranges::includes(refused_.Places(), refusals.Places()) &&
+                               std::ranges::includes(refused_.ForAll().Places(), refusals.ForAll().Places()));
     refused_ = refusals;
   }
   if (admissions != allowed_) {
@@ -319,21 +321,6 @@ Result<> Gate::Allow(Connection& session, const Admissions& admissions, Refusals
   if (sweep_owed_) TRY(EndOtherSessions(session));
   TRY(reloaded);
   sweep_owed_ = false;
-  return WatchSpared(session);
-}
-
-Result<> Gate::WatchSpared(Connection& session) {
-  std::erase_if(spared_, [&](const auto& entry) { return !refused_.Of(entry.second.database, ""); });
-  if (spared_.empty()) return {};
-  std::map<pid_t, Spared> left;
-  for (const Row& row : TRY(session.Query(
-           "SELECT pid, xact_start FROM pg_stat_get_activity(NULL) WHERE client_addr IS NOT NULL"))) {
-    const auto found = spared_.find(static_cast<pid_t>(TRY(ParseInteger(row[0]))));
-    if (found == spared_.end()) continue;
-    left.insert(*found);
-    sweep_owed_ |= row[1] != found->second.began;
-  }
-  spared_ = std::move(left);
   return {};
 }
 
@@ -373,13 +360,9 @@ Result<> Gate::EndOtherSessions(Connection& session) {
       const Admission wanted{static_cast<Oid>(ParseInteger(row[1]).value_or(kPublic)),
                              static_cast<Oid>(ParseInteger(row[3]).value_or(0))};
       const auto found = allowed_.lower_bound(wanted);
-      bool admitted = row[2] == "t" && found != allowed_.end() && found->role == wanted.role &&
-                      found->database == wanted.database &&
-                      !for_all.Of(found->database_name, found->role_name);
-      if (admitted && refused_.Of(found->database_name, found->role_name)) {
-        const Spared& first = spared_.try_emplace(pid, Spared{found->database_name, row[4]}).first->second;
-        admitted = !row[4].empty() && row[4] == first.began;
-      }
+      const bool admitted = row[2] == "t" && found != allowed_.end() && found->role == wanted.role &&
+                            found->database == wanted.database &&
+                            !(row[4].empty() ? refused_ : for_all).Of(found->database_name, found->role_name);
       if (row[2] == "t" && !admitted) {
         refused.insert(pid);
       } else {

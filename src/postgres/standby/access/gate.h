@@ -44,7 +44,7 @@ class Gate {
   Result<> Reload(Connection& session);
 
   // Ends the sessions that are not admitted, and logins that do not finish within a moment. Where only
-  // newcomers are refused, a session lasts as long as its transaction.
+  // newcomers are refused, one in a transaction is spared. It ends by itself if it begins another.
   Result<> EndOtherSessions(Connection& session);
 
   bool open() const { return open_; }
@@ -90,7 +90,6 @@ class Gate {
   void TrySettings(Connection& session, Lsn replayed);
   Shared LetGo(const CatalogCommit& commit);
   Result<> Release(Connection& session, const Shared& seen, const Refusals& refusals);
-  Result<> WatchSpared(Connection& session);
   void Intend(const Admissions& admissions, Refusals refusals);
   Result<> Allow(Connection& session, const Admissions& admissions, Refusals refusals,
                  std::unique_ptr<LoginPause> pause = nullptr);
@@ -125,11 +124,6 @@ class Gate {
   bool reload_owed_ = false;
   bool sweep_owed_ = false;
   std::map<pid_t, Instant> refused_since_;
-  struct Spared {
-    std::string database;
-    std::string began;  // Its transaction.
-  };
-  std::map<pid_t, Spared> spared_;
   bool ignored_ = false;
   uint64_t reload_mark_ = 0;
   bool open_ = false;

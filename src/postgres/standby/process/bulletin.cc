@@ -65,6 +65,14 @@ void Bulletin::PostState(std::string_view state, std::string_view reason, Instan
   page_.state.Write([&](BulletinPage::State& posted) { posted = state_; });
 }
 
+void Bulletin::PostClosed(const std::set<uint32_t>& databases) {
+  const std::lock_guard lock(mutex_);
+  page_.closed.Write([&](BulletinPage::Databases& closed) {
+    closed.count = databases.size();
+    if (closed.count <= closed.oids.size()) std::ranges::copy(databases, closed.oids.begin());
+  });
+}
+
 Result<> Bulletin::PostFile(std::string_view name, std::string_view text) {
   const size_t index = std::ranges::find(BulletinPage::kFiles, name) - BulletinPage::kFiles.begin();
   CHECK(index < page_.files.size());

@@ -140,6 +140,16 @@ bool OpenPosted(const char* path, const char* mode, void** stream) {
 
 int64_t EarlierCommit() { return page != nullptr ? page->earlier_commit.load() : 0; }
 
+uint64_t LastCatalogCommit() { return page != nullptr ? page->catalog_commit.load() : 0; }
+
+bool DatabaseIsClosed() {
+  bool closed = false;
+  if (page != nullptr)
+    page->closed.Read(
+        [&](const BulletinPage::Databases& databases) { closed = databases.Has(MyDatabaseId); });
+  return closed;
+}
+
 bool MirrorIsSilent() {
   int64_t expiry = INT64_MAX;
   if (page != nullptr) page->state.Read([&](const BulletinPage::State& state) { expiry = state.expiry; });

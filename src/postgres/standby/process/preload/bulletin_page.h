@@ -2,6 +2,7 @@
 // for. The library links with nothing but the C library, so all of this is inline.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -79,12 +80,25 @@ struct BulletinPage {
     std::array<char, 8 << 20> text;
   };
 
+  struct Databases {
+    size_t count;  // If there is no room for so many, it means all.
+    std::array<uint32_t, 4096> oids;
+
+    bool Has(uint32_t oid) const {
+      const size_t listed = count;
+      return listed > oids.size() || std::count(oids.begin(), oids.begin() + listed, oid) > 0;
+    }
+  };
+
   // The postmaster writes these two.
   std::atomic<bool> heeded;            // It has defined pgdiode.state.
   std::atomic<uint64_t> failed_loads;  // How often it has passed over a setting.
 
   // The time of a commit that was replayed before this server's start, in microseconds since 1970, or 0.
   std::atomic<int64_t> earlier_commit;
+  // The end of the last commit that changes a catalog. It is posted before replay is sent that.
+  std::atomic<uint64_t> catalog_commit;
+  Posted<Databases> closed;  // No reader may begin a transaction there.
   Posted<State> state;
   std::array<Posted<File>, kFiles.size()> files;
 };

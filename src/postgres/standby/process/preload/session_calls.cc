@@ -22,6 +22,7 @@ extern "C" {
 [[gnu::weak]] bool IsTransactionOrTransactionBlock();
 [[gnu::weak]] void RegisterXactCallback(void (*callback)(int event, void* argument), void* argument);
 [[gnu::weak]] extern bool has_snapshot asm("FirstSnapshotSet");
+[[gnu::weak]] extern volatile int owes_catching_up asm("catchupInterruptPending");
 [[gnu::weak]] bool IsTransactionState();
 [[gnu::weak]] int64_t GetCurrentTransactionStartTimestamp();
 [[gnu::weak]] void ShowStart(int64_t time) asm("pgstat_report_xact_timestamp");
@@ -96,6 +97,7 @@ void AtTransactionEnd(int event, void* /*argument*/) {
 
 void RunUtility(void* statement, const char* text, bool read_only, int context, void* parameters,
                 void* environment, void* receiver, void* outcome) {
+  EndIfBegunWhileClosed();
   const std::string_view tag = GetCommandTagName(CreateCommandTag(statement));
   if (tag == "LOCK TABLE") follows_on = false;  // No other statement keeps a lock and takes no snapshot.
   StockUtility(statement, text, read_only, context, parameters, environment, receiver, outcome);
@@ -133,6 +135,12 @@ void NoteRead(bool idle) {
   follows_on = false;
 }
 
+// Within a transaction, PostgreSQL hears of changes to catalogs only as it takes a new lock. So a statement
+// could lack a partition whose attachment its snapshot sees. This has it catch up before it leaves the read.
+void HearOfCatalogs() {
+  if (LastCatalogCommit() > began_after && IsTransactionState()) owes_catching_up = 1;
+}
+
 }  // namespace
 }  // namespace pgdiode
 
@@ -144,5 +152,6 @@ extern "C" ssize_t Receive(int socket, void* data, size_t size, int flags) {
   if (!pgdiode::MayRead(socket)) return errno = EAGAIN, -1;
   const ssize_t bytes = syscall(SYS_recvfrom, socket, data, size, flags, nullptr, nullptr);
   pgdiode::NoteRead(/*idle=*/bytes < 0);
+  if (bytes > 0) pgdiode::HearOfCatalogs();
   return bytes;
 }

@@ -13,6 +13,8 @@ inline constexpr uint64_t kNoReader = UINT64_MAX;
 [[gnu::visibility("hidden")]] bool PassOnSnapshotsAge(const char* path, const char* mode);
 // Call as a reader's session reads a command outside a transaction.
 [[gnu::visibility("hidden")]] void NoteTransactionMayBegin();
+// Call before each statement. See BulletinPage::closed.
+[[gnu::visibility("hidden")]] void EndIfBegunWhileClosed();
 // Raises an error if a reader's transaction may have read a page that is withheld.
 [[gnu::visibility("hidden")]] void CheckWithheld();
 

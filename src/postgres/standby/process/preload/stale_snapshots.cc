@@ -1,11 +1,13 @@
 // The sessions' side of readers/rebuild_guard.h. A statement fails if its transaction has opened a relation
 // that was rebuilt since its snapshot was taken. PostgreSQL itself says what the snapshot sees, so it does
-// not matter where that came from. The same hooks serve withheld_pages.h.
+// not matter where that came from. The same hooks serve withheld_pages.h and newer_catalogs.h.
 //
 // PostgreSQL leaves a function by longjmp, so nothing here may need a destructor.
 #include <algorithm>
 
 #include "board.h"
+#include "bulletin_calls.h"
+#include "newer_catalogs.h"
 #include "snapshot_calls.h"
 #include "storage_calls.h"
 #include "withheld_pages.h"
@@ -14,7 +16,7 @@
 // NOLINTBEGIN(readability-identifier-naming)
 extern "C" {
 using Run = void(void* query, int direction, uint64_t count, bool once);
-[[gnu::weak]] extern bool (*ExecutorCheckPerms_hook)();
+[[gnu::weak]] extern bool (*ExecutorCheckPerms_hook)(const void* range_table, const void* rights);
 [[gnu::weak]] extern void (*ExecutorStart_hook)(void* query, int flags);
 [[gnu::weak]] extern Run* ExecutorRun_hook;
 [[gnu::weak]] extern void (*object_access_hook)(int access, uint32_t catalog, uint32_t object);
@@ -28,7 +30,7 @@ using Run = void(void* query, int direction, uint64_t count, bool once);
 [[gnu::weak]] bool XidInMVCCSnapshot(uint32_t xid, void* snapshot);
 [[gnu::weak]] uint64_t ReadNextFullTransactionId();
 [[gnu::weak]] uint64_t GetXLogReplayRecPtr(void* timeline);
-[[gnu::weak]] bool LockHeldByMe(const void* tag, int mode, bool or_stronger);
+[[gnu::weak]] bool has_subclass(uint32_t relation);
 // The first is the name up to version 15.
 [[gnu::weak]] uint32_t RelidByRelfilenode(uint32_t tablespace, uint32_t number);
 [[gnu::weak]] uint32_t RelidByRelfilenumber(uint32_t tablespace, uint32_t number);
@@ -49,6 +51,8 @@ namespace {
 
 using Entry = RebuildList::Entry;
 
+bool began_while_closed = false;
+
 bool Sees(uint32_t commit) {
   // One that seems to be in the future is from before the IDs wrapped around.
   return !XidInMVCCSnapshot(commit, GetActiveSnapshot()) ||
@@ -58,18 +62,6 @@ bool Sees(uint32_t commit) {
 bool IsTooOld(const Entry& entry) {
   return !Sees(entry.must_see) ||
          (began_after < entry.safe_from && (entry.author == 0 || !Sees(entry.author)));
-}
-
-bool HasOpened(uint32_t relation) {
-  constexpr int kAccessShareLock = 1;
-  struct Tag {  // LOCKTAG, from storage/lock.h.
-    uint32_t database, relation;
-    std::array<uint8_t, 7> zeros{};
-    uint8_t method = 1;
-  };
-  const Tag own{MyDatabaseId, relation};
-  const Tag shared{0, relation};
-  return LockHeldByMe(&own, kAccessShareLock, false) || LockHeldByMe(&shared, kAccessShareLock, false);
 }
 
 uint32_t RelationOf(uint32_t tablespace, uint32_t number) {
@@ -85,12 +77,12 @@ bool HasScanned(const Entry& entry) {
 
 constexpr int kError = 21;
 
-void Fail() {
+void Fail(const char* deed = "rebuilt a table or an index") {
   constexpr int kSerializationFailure = 4 | 1 << 24;  // SQLSTATE 40001
   errstart(kError, nullptr);
   errcode(kSerializationFailure);
   errmsg_internal("canceling statement due to conflict with recovery");
-  errdetail_internal("The plant has rebuilt a table or an index that this transaction uses, since it began.");
+  errdetail_internal("The plant has %s that this transaction uses, since it began.", deed);
   errfinish("stale_snapshots.cc", __LINE__, __func__);
 }
 
@@ -106,6 +98,7 @@ bool MayHaveRead(uint32_t database, uint32_t tablespace, uint32_t number) {
 
 // `uses` says whether the transaction has a use for an entry's relation.
 void Check(bool (*uses)(const Entry&)) {
+  EndIfBegunWhileClosed();
   CheckWithheld();
   const StandbyBoard* board = BoardOfMirror();
   if (board == nullptr || board->rebuilds.posted == 0) return;
@@ -132,8 +125,33 @@ void StartQuery(void* query, int flags) {
   CheckFiles();
 }
 
-// It is all that COPY calls.
-bool CheckRights() { return CheckFiles(), true; }
+void CheckCatalogs(uint32_t relation) {
+  if (MeantOtherRows(relation)) Fail("replaced, or changed the parts of, a table");
+  // Once it is rebuilt, it has no trace of a child that has left.
+  constexpr uint32_t kInherits = 2611;
+  if (has_subclass(relation)) Check([](const Entry& entry) { return entry.relation == kInherits; });
+}
+
+// It is all that COPY calls. Rights are asked for on each relation that is named, and on no child.
+bool CheckRights(const void* range_table, const void* rights) {
+  CheckFiles();
+  if ((LastCatalogCommit() <= began_after && ParallelWorkerNumber < 0) || !ActiveSnapshotSet()) return true;
+  struct List {  // From nodes/pg_list.h.
+    int tag, length, room;
+    const uint32_t* const* nodes;
+  };
+  // From nodes/parsenodes.h, in words. Up to version 15 the range table has the rights too.
+  constexpr int kRelationInRange = 2;
+  constexpr int kRightsInRange = 49;
+  constexpr int kRelationInRights = 1;
+  const bool apart = &RelidByRelfilenode == nullptr;
+  const auto* list = static_cast<const List*>(apart ? rights : range_table);
+  for (int index = 0; list != nullptr && index < list->length; ++index) {
+    const uint32_t* node = list->nodes[index];
+    if (apart || node[kRightsInRange] != 0) CheckCatalogs(node[apart ? kRelationInRights : kRelationInRange]);
+  }
+  return true;
+}
 
 void RunQuery(void* query, int direction, uint64_t count, bool once) {
   standard_ExecutorRun(query, direction, count, once);
@@ -170,7 +188,20 @@ void CheckWithheld() {
   errfinish("stale_snapshots.cc", __LINE__, __func__);
 }
 
+void EndIfBegunWhileClosed() {
+  constexpr int kFatal = 22;
+  constexpr int kAdminShutdown =
+      5 | 7 << 6 | 32 << 12 | 1 << 24;  // SQLSTATE 57P01, as when the gate ends one.
+  if (!began_while_closed) return;
+  errstart(kFatal, nullptr);
+  errcode(kAdminShutdown);
+  errmsg_internal("terminating connection because this mirror refuses readers in this database");
+  errdetail_internal("The warnings in the mirror's status say why.");
+  errfinish("stale_snapshots.cc", __LINE__, __func__);
+}
+
 void NoteTransactionMayBegin() {
+  began_while_closed = DatabaseIsClosed();
   began_after = GetXLogReplayRecPtr(nullptr);
   NoteWithheldSoFar();
 }
