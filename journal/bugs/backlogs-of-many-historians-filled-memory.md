@@ -8,11 +8,12 @@
 2. Each cutter reads eight frames ahead for the packers, and keeps the buffer. With WAL that packs, the sender took 650 MB after the first fix.
    For 40 historians, heaptrack found a peak of 1.14 GB: 573 MB in `LogCutter::Add`, 200 in `MarkOut`, 97 in repair and 70 in waiting frames.
 
-**Fix of the first.** Beyond its equal part of 32 MB, a log loads frames only while all logs together hold under 64 MB. The sender then took 451 MB.
+**Fixes.** Beyond its equal part of 32 MB, a log loads frames only while all logs together hold under 64 MB. The first case then took 390 to 451 MB.
+A sender for over four historians packs each log on that log's own thread, and reads no frames ahead. The second case then took 421 to 482 MB.
 
-**Cost.** While two others have a backlog, a third's flood is read back from its spool, which can start 200 ms late. A sender for one historian is unchanged.
+**Cost.** While two others have a backlog, a third's flood is read back from its spool, which can start 200 ms late.
+Among over four historians, one thread packs each log, at 200 to 400 MB/s. Lag was not measured again. A sender for one historian is unchanged.
 
-**Open.** The second. A sender for more than a few historians could pack each log on that log's own thread, with no reading ahead.
-Repair also takes about 2.4 MB for each historian. A hundred were not run again.
+**Open.** Each historian still has a frame in the making, and about 2.4 MB of repair. So well over 24 with a backlog probably still pass 512 MB. They were not run again, and have no test.
 
-**Test.** `test_memory_of_a_shared_sender.py`, whose case `packers` is expected to fail.
+**Test.** `test_memory_of_a_shared_sender.py`.

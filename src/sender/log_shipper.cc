@@ -136,7 +136,9 @@ LogShipper::Plan LogShipper::MakePlan(const std::optional<Ledger::Log>& log, con
 }
 
 Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers) {
-  packers_ = packers;
+  // Reading ahead for them takes about 20 MB, and many historians have threads enough of their own.
+  constexpr size_t kMostWithPackers = 4;
+  packers_ = yard_.transmitter.historians() <= kMostWithPackers ? packers : nullptr;
   const Board board = yard_.board.Get();
   if (yard_.transmitter.Broken(board.log_run)) EndRun();
   const std::optional<Ledger::Log>& log = board.ledger.log;

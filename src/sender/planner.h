@@ -49,6 +49,7 @@ class Planner {
   Planner(const LinkBudget& budget, uint64_t spool_quota);
 
   const FrameLimits& limits() const { return limits_; }
+  size_t historians() const { return budget_.historians; }
   // What it costs on the wire to carry a frame through random loss, with no thought for bursts.
   size_t WireBytes(const Frame& frame) const;
   size_t WireBytes(uint32_t symbols, size_t symbol_bytes) const;

@@ -62,6 +62,7 @@ class Transmitter {
   void Expedite(Lane lane, const SegmentId& id) { Of(lane).repairer.Expedite(id); }
 
   const FrameLimits& limits() const { return planner_.limits(); }
+  size_t historians() const { return planner_.historians(); }  // That share the link.
   Duration frame_interval() const;
 
   struct Counters {

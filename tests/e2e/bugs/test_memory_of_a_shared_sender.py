@@ -6,18 +6,15 @@ from pathlib import Path
 
 import pytest
 from small_labs import FOR_LINK
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
 HISTORIANS = 24
-AHEAD = open_bug("each historian reads eight frames ahead for the packers", race=True)
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(
-    ("backlog_mb", "bits"), [pytest.param(56, 8, id="link"), pytest.param(32, 2, id="packers", marks=AHEAD)]
-)
+@pytest.mark.parametrize(("backlog_mb", "bits"), [(56, 8), (32, 2)], ids=["link", "packers"])
 def test_backlogs_of_many_historians_fit_in_512_mb(new_lab, backlog_mb, bits):
     """WAL with 8 random bits in a byte waits for the link, and WAL with 2 waits to be packed."""
     lab = new_lab(FOR_LINK, historians=HISTORIANS, shared_link=True, mirrors=0, buffers_mb=16)
