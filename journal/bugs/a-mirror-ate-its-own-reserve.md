@@ -6,6 +6,7 @@
 
 **Fix.** A mirror fetches no further ahead of replay than the disk has room beyond the reserve, by the account that copies and patches use. The rest waits at the receivers.
 
-**Left.** If something else fills the disk to the last byte, logins still fail, where a stock standby's would not. The mirror empties `pg_internal.init`, which has no checksum, so each login writes it.
+If something else filled the disk to the last byte, logins still failed, where a stock standby's would not. The mirror empties `pg_internal.init`, which has no checksum, so a login writes it anew.
+With under 32 MB free, the library in the standby now sends that write to `/dev/null`. Each login then reads the catalogs afresh.
 
-**Tests.** `FollowerTest`, `test_readers_are_served_while_a_mirrors_disk_is_low`.
+**Tests.** `FollowerTest`, `test_readers_are_served_while_a_mirrors_disk_is_low`, `test_disk_with_no_byte_free.py`.

@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <cerrno>
 #include <cstdio>
@@ -23,6 +24,7 @@ constexpr std::string_view kWal = "pg_wal/";
 constexpr size_t kNameLength = 24;
 constexpr size_t kTimelineLength = 8;
 constexpr off_t kLeastHandedOver = 1 << 20;
+constexpr uint64_t kLeastForCaches = 32 << 20;  // For 200 logins at once.
 
 StandbyBoard* board = nullptr;
 
@@ -130,9 +132,12 @@ int OpenInStorage(const char* path, int flags, unsigned mode) {
   return OpenInLedger(path, flags, mode);
 }
 
-// The walreceiver makes one for each segment, for an archiver that a mirror never has.
 bool IsNeedless(const char* path) {
   const std::string_view name = path;
+  // A login saves its cache of the catalogs under such a name, and fails if there is no room for it.
+  if (struct statvfs disk{}; name.find("/pg_internal.init.") != std::string_view::npos)
+    return statvfs(".", &disk) == 0 && disk.f_bavail * disk.f_frsize < kLeastForCaches;
+  // The walreceiver makes one for each segment, for an archiver that a mirror never has.
   return name.starts_with("pg_wal/archive_status/") && name.ends_with(".done");
 }
 
