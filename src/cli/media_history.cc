@@ -16,6 +16,7 @@ Result<PlantLog> PlantLog::OfSender(const NodeConfig& sender) {
   PlantLog log(sender);
   if (const auto saved = TRY(LoadState(RealDisk(), sender.data_dir / "ledger")))
     log.ledger_ = Ledger::Parse(*saved);
+  log.digests_ = TRY(DigestLog(RealDisk(), sender.data_dir).Load());
   const Ledger ledger = log.ledger_.value_or(Ledger{});
   TRY(log.Open(
       {ledger.run, ledger.log ? std::optional(ledger.log->system_id) : std::nullopt, ledger.last_fork_time},
@@ -154,8 +155,13 @@ Result<ShippedLog> PlantLog::Shipped() const {
     if (const auto last = TRY(PointFrom(runs_[0].held.rbegin()->upper())))
       timeline = std::max(timeline, last->timeline);
   }
-  return ShippedLog{recorded ? ledger_->log->system_id : runs_[0].facts.system_id, timeline,
-                    [this](Lsn from) { return PointFrom(from); }};
+  ShippedLog shipped{recorded ? ledger_->log->system_id : runs_[0].facts.system_id, timeline,
+                     [this](Lsn from) { return PointFrom(from); }};
+  for (const DigestLog::Entry& entry : digests_) {
+    if (entry.system_id == shipped.system_id)
+      shipped.remembered.push_back({entry.point, ledger_ && entry.time < ledger_->last_fork_time});
+  }
+  return shipped;
 }
 
 }  // namespace pgdiode

@@ -45,6 +45,7 @@ class PlantLog {
   std::vector<RunSummary> runs_;
   std::vector<RunSummary> doubted_;  // Neither vouched for nor disowned.
   std::optional<Ledger> ledger_;
+  std::vector<DigestLog::Entry> digests_;
 };
 
 }  // namespace pgdiode

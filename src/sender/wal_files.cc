@@ -132,23 +132,44 @@ Result<std::optional<LogPoint>> TellingPoint(const WalLayout& layout, const Ship
   return last && last->lsn <= segment_end ? last : shipped.point_from(from);
 }
 
+// The remembered points beyond `start` that are known to be of the plant's present history. A fork leaves
+// that true only of an earlier timeline, as far as the plant followed it.
+std::vector<LogPoint> RememberedAfter(Lsn start, const WalDirectory& wal, const ShippedLog& shipped) {
+  std::vector<LogPoint> points;
+  for (const auto& [point, before_fork] : shipped.remembered) {
+    if (point.lsn <= start) continue;
+    if (!before_fork || (point.timeline < shipped.timeline &&
+                         SpanHolding(wal.spans, point.lsn - 1).timeline == point.timeline))
+      points.push_back(point);
+  }
+  return points;
+}
+
 // Reads from `from` on, record by record, until the WAL is proven to be that which was shipped at or after
 // the range's end. That says nothing of a file further back, which another server may have replaced, so
 // whatever was shipped of the range is compared too.
 Result<> ProveShipped(WalDirectory& wal, Lsn from, const Interval& range, const ShippedLog& shipped) {
   const Lsn end = range.upper();
   LogCutter reader(wal.layout, from, {}, UINT64_MAX);
-  const auto read_to = [&](Lsn goal) -> Result<LogPoint> {
-    while (reader.received() < goal) {
-      TRY(wal.Feed(reader, goal));
-      wal.proven[wal.layout.SegmentStart(reader.received() - 1)] = reader.hasher().point(0);
-    }
-    return reader.hasher().point(SpanHolding(wal.spans, goal - 1).timeline);
-  };
   const auto differs = [&](const LogPoint& point) {
     return Fail(fmt::format("the WAL in {} is not what the sender shipped before {}", wal.directory.string(),
                             FormatLsn(point.lsn)),
                 kOtherServer);
+  };
+  const auto here = [&] {
+    return reader.hasher().point(SpanHolding(wal.spans, reader.received() - 1).timeline);
+  };
+  const std::vector<LogPoint> remembered = RememberedAfter(range.lower(), wal, shipped);
+  auto due = remembered.begin();
+  const auto read_to = [&](Lsn goal) -> Result<LogPoint> {
+    while (reader.received() < goal) {
+      TRY(wal.Feed(reader, due == remembered.end() ? goal : std::min(goal, due->lsn)));
+      wal.proven[wal.layout.SegmentStart(reader.received() - 1)] = reader.hasher().point(0);
+      if (due == remembered.end() || due->lsn != reader.received()) continue;
+      if (Compare(here(), *due) == Kinship::kDiffers) return differs(*due);
+      ++due;
+    }
+    return here();
   };
   for (Lsn next = range.lower() + 1; next < end;) {
     const auto point = TRY(TellingPoint(wal.layout, shipped, next, end));

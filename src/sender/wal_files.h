@@ -13,6 +13,12 @@ struct ShippedLog {
   Timeline timeline = 0;  // The latest.
   // The nearest point at or after a position, if it knows of any.
   std::function<Result<std::optional<LogPoint>>(Lsn)> point_from;
+  // Upwards, the last point of each segment that it has shipped, whether or not it has evicted that.
+  struct Remembered {
+    LogPoint point;
+    bool before_fork = false;  // So the plant may have left it.
+  };
+  std::vector<Remembered> remembered;
 };
 
 // Makes frames that cover `range` from PostgreSQL's own WAL files, in an archive or in pg_wal. Other servers

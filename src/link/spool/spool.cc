@@ -173,9 +173,24 @@ void Spool::SetStretches(const SegmentId& id, std::vector<Stretch> stretches) {
   if (!index.stretches.empty()) run.by_stop[index.stop()] = id.number;
 }
 
+Result<> Spool::KeepDigests(const Path& data_dir) {
+  digests_.emplace(disk_, data_dir);
+  std::vector<RunSummary> runs = Runs();
+  std::erase_if(runs, [](const RunSummary& run) { return run.facts.is_copy || run.held.empty(); });
+  if (runs.empty()) return {};
+  // The log may not go on from its last frame.
+  const RunSummary last = std::ranges::max(runs, {}, [](const RunSummary& run) { return run.facts.time; });
+  Cursor cursor;
+  if (const auto frame = TRY(Read(last.run, last.held.rbegin()->upper() - 1, cursor)))
+    digests_->Note(frame->header());
+  return {};
+}
+
 Result<> Spool::Put(const Frame& frame) {
   if (Holds(frame.header().place)) return {};
-  return Write(frame.header().place, frame.bytes(), &frame.header());
+  TRY(Write(frame.header().place, frame.bytes(), &frame.header()));
+  if (digests_) digests_->Note(frame.header());
+  return {};
 }
 
 Result<> Spool::PutLoose(const SymbolRange& range, ByteView symbols) {
@@ -231,6 +246,7 @@ Result<> Spool::Sync() {
     if (unsynced_.contains(id)) unsynced_[id].before = segment.before;
     lock.unlock();
   }
+  if (outcome && digests_) outcome = digests_->Sync();
   lock.lock();
   directory_changed_ |= directory_failed;
   return outcome;

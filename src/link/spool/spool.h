@@ -6,6 +6,7 @@
 #include <mutex>
 #include <set>
 
+#include "link/spool/digest_log.h"
 #include "link/spool/segment_file.h"
 
 namespace pgdiode {
@@ -39,6 +40,9 @@ Intervals HeldLog(const std::vector<RunSummary>& runs, uint64_t system_id);
 class Spool {
  public:
   static Result<std::unique_ptr<Spool>> Open(Disk& disk, const Path& directory, const Verifier& verifier);
+
+  // From now on, a DigestLog in `data_dir` is as durable as the frames. Only before other threads use it.
+  Result<> KeepDigests(const Path& data_dir);
 
   // Stores a frame whose signature has been checked. It can be read at once, and is durable after Sync().
   Result<> Put(const Frame& frame);
@@ -136,6 +140,7 @@ class Spool {
   Disk& disk_;
   const Path directory_;
   const Verifier verifier_;
+  std::optional<DigestLog> digests_;
   std::atomic<uint64_t> bytes_ = 0;
   std::atomic<uint64_t> damage_ = 0;
 

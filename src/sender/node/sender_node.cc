@@ -232,6 +232,7 @@ Result<> RunSenders(const std::vector<Path>& files, const ConnectLog& connect) {
                     Outflow& outflow = *TRY(outflows.For(file, config));
                     auto sender = TRY(Sender::Open(RealDisk(), config.settings, *config.keys.link,
                                                    *config.keys.signer, RandomNumber, Now()));
+                    TRY(sender->yard().spool.KeepDigests(config.settings.data_dir));
                     return std::make_unique<SenderNode>(config, connect, outflow, std::move(sender));
                   }};
   };

@@ -4,7 +4,7 @@ import pytest
 from small_labs import FOR_COMMANDS, bring_up
 from steps import brief, missed, shows, within
 from story import commit, wait_for_row, wait_until_sent
-from test_carried_wal import events, gap_of, said
+from test_carried_wal import events, gap_of, said, stream
 from test_signed_history import archived
 from verdict import open_bug, promise
 
@@ -16,8 +16,10 @@ from lab import plant
     [
         (None, False),
         (None, True),
+        (None, "and evicted"),
         ("valve is stuck half open", False),
         ("valve is open", True),
+        ("valve is open", "and evicted"),
         pytest.param("valve is open", False, marks=open_bug("nothing tells of WAL that no sender has read")),
     ],
 )
@@ -25,9 +27,15 @@ def test_export_signs_no_segment_that_a_drill_has_overwritten(new_lab, in_the_dr
     """A cold backup is started as it is, with the plant's `archive_command`, and writes one segment.
 
     If its row is as long as the plant's was, the plant's next segment links up with it. If the plant's
-    segment was `shipped`, the sender's spool still has it, though not those after it.
+    segment was `shipped`, the sender's spool still has it, though not those after it, or has evicted it.
     """
-    lab = new_lab(FOR_COMMANDS, initdb_args=["--wal-segsize=1"], primary_settings={"autovacuum": "off"})
+    lab = new_lab(
+        FOR_COMMANDS,
+        initdb_args=["--wal-segsize=1"],
+        primary_settings={"autovacuum": "off"},
+        config={"sender": {"spool.quota_mb": 32}},
+        link_mbit=400,
+    )
     h = lab.historian
     (mirror,), primary, archive = h.mirrors, h.primary, lab.site.home / "archive"
     lab.site.run(["mkdir", archive])
@@ -77,6 +85,10 @@ def test_export_signs_no_segment_that_a_drill_has_overwritten(new_lab, in_the_dr
     if shipped:
         h.sender.wait_for_state("live")
     missing = ["--from", start, "--to", primary.lsn()] if shipped else gap_of(mirror)
+    if shipped == "and evicted":
+        stream(h, 40)
+        evicted = h.sender.run("export", "--from", start, "--to", end, "--out", "no.pgdiode", check=False)
+        assert "the spool does not hold" in evicted.stderr, said(evicted)
     row = commit(h)
     archived(primary)
     done = h.sender.run("export", *missing, "--wal-dir", archive, "--out", "gap.pgdiode", check=False)
