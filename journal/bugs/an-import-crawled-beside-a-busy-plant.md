@@ -10,8 +10,10 @@ A receiver that is beyond its target first waits up to 3 s for the readers to ge
 
 **Found on the way.** Seed 31500984 went over the quota, before this change too: an import counted repair's scratch files only up to half of the target. It counts them all now, and the seed is pinned.
 
-**What no fix can do.** A full receiver must evict as much as the plant writes, also while the export is carried, so an export of just the gap can be too short on arrival.
-Dropping the newest WAL instead would buy the time that the sender's spool lasts, at the risk of WAL that was safe. That was not tried.
+**What no fix can do (open).** A halted mirror needs all WAL from its gap to the present, and an export of just the gap holds none that follows it. So the rest must fit in the spools of the receiver and the sender,
+which the plant outgrows if the export is carried for long enough. Evicting the newest WAL instead would buy the time that the sender's spool lasts. But it would open a second gap for any mirror
+that was merely down for a moment, and would do so for the sake of one that may be retired. That was weighed and not built.
 
-**Tests.** `test_import_beside_a_busy_plant.py`, `RetentionTest`. The first version of the former required an export of just the gap to end the halt,
-though its plant could widen the gap before the import began. That case now allows exit 1 with the new gap. A larger gap, exported up to the present, must end the halt.
+**Tests.** `test_import_beside_a_busy_plant.py`, `RetentionTest`. An export of just the gap must end the halt in 15 s, with exit 0, if the plant writes less during the import than the receiver allows for.
+If the plant has widened the gap before, `import` must name the rest, and importing that must end the halt. That the gap does not grow is marked `open_bug`.
+For a while one test took either outcome, and so would have passed an import that always failed.

@@ -1,3 +1,5 @@
+#include <regex>
+
 #include "cli/commands.h"
 #include "cli/lsn_ranges.h"
 #include "cli/media.h"
@@ -69,6 +71,21 @@ Result<std::vector<Passage>> Vet(const ReceiverConfig& config, const Path& path,
   return passages;
 }
 
+tl::unexpected<Error> DamagedAt(const Path& path, uint64_t offset) {
+  return Fail(fmt::format("{} is damaged or cut short at byte {}. What came before was imported",
+                          path.string(), offset),
+              "copy or export it again");
+}
+
+// Where the hole begins that a receiver has named at the end of an import.
+std::optional<Lsn> StartOfHole(const Error& error) {
+  std::smatch found;
+  if (!std::regex_search(error.message, found, std::regex("WAL from (\\S+) to \\S+ is still missing")))
+    return std::nullopt;
+  const auto lsn = ParseLsn(found.str(1));
+  return lsn ? std::optional(*lsn) : std::nullopt;
+}
+
 }  // namespace
 
 Result<> Import(const Path& config_path, const Path& path, Lsn from) {
@@ -84,38 +101,51 @@ Result<> Import(const Path& config_path, const Path& path, Lsn from) {
   const auto catalog = receiver.Describe({});
   if (!catalog) return refusal(catalog.error());
   const std::vector<Passage> passages = TRY(Vet(config, path, reader, catalog->roll));
-  const auto damaged_at = [&](uint64_t offset) {
-    return Fail(fmt::format("{} is damaged or cut short at byte {}. What came before was imported",
-                            path.string(), offset),
-                "copy or export it again");
-  };
   const std::optional<uint64_t> damage = reader.AtEnd() ? std::nullopt : std::optional(reader.offset());
   Intervals imported;
-  Progress progress("Importing", reader.size());
-  std::vector<Frame> frames;
-  uint64_t done = 0;
-  for (const Passage& passage : passages) {
-    for (reader.Seek(passage.offset); frames.empty() && reader.offset() < passage.end_offset;) {
-      const uint64_t first = reader.offset();
-      while (reader.offset() < std::min(first + kBatchBytes, passage.end_offset)) {
-        auto frame = TRY(reader.Next());
-        if (!frame) return damaged_at(reader.offset());
-        if (frame->header().end > from) frames.push_back(std::move(*frame));
+  // Returns where the receiver ran out of room, if it did.
+  const auto pass_from = [&](Lsn start) -> Result<std::optional<Lsn>> {
+    Progress progress("Importing", reader.size());
+    std::vector<Frame> frames;
+    uint64_t done = 0;
+    for (const Passage& passage : passages) {
+      for (reader.Seek(passage.offset); frames.empty() && reader.offset() < passage.end_offset;) {
+        const uint64_t first = reader.offset();
+        while (reader.offset() < std::min(first + kBatchBytes, passage.end_offset)) {
+          auto frame = TRY(reader.Next());
+          if (!frame) return DamagedAt(path, reader.offset());
+          if (frame->header().end > start) frames.push_back(std::move(*frame));
+        }
+        if (auto stored = Hand(receiver, frames, imported); !stored) return refusal(stored.error());
+        progress.Show(done += reader.offset() - first);
       }
-      if (auto stored = Hand(receiver, frames, imported); !stored) return refusal(stored.error());
-      progress.Show(done += reader.offset() - first);
     }
+    progress.Erase();
+    return frames.empty() ? std::nullopt : std::optional(frames.front().header().start);
+  };
+
+  // A full receiver keeps only what its mirrors are reading, so this goes back for any that was left behind.
+  std::optional<Lsn> stopped_at;
+  Result<size_t> ended = 0;
+  for (std::set<Lsn> tried; tried.insert(from).second;) {
+    stopped_at = TRY(pass_from(from));
+    if (imported.empty()) break;
+    ended = receiver.Store({});
+    const auto hole = ended ? std::nullopt : StartOfHole(ended.error());
+    if (!hole || !Holds(imported, *hole) || hole == stopped_at) break;
+    from = *hole;
+    if (stopped_at) stopped_at = std::min(*stopped_at, from);
   }
-  progress.Erase();
   if (!imported.empty()) fmt::print("Imported WAL from {}.\n", FormatLsnRanges(imported));
-  if (!frames.empty()) {
+  if (stopped_at) {
     return Fail(
-        "that is only a part of the export, since the receiver's spool.quota_mb holds no more at once",
-        fmt::format("once the mirrors have received it, import the next with --from {}",
-                    FormatLsn(frames.front().header().start)));
+        "a mirror is not reading it, and the receiver's spool.quota_mb holds only a part of the export at "
+        "once",
+        fmt::format("once every mirror that needs it is running, go on with --from {}",
+                    FormatLsn(*stopped_at)));
   }
-  if (damage) return damaged_at(*damage);
-  if (!imported.empty()) TRY(receiver.Store({}));
+  if (damage) return DamagedAt(path, *damage);
+  TRY(ended);
   return {};
 }
 

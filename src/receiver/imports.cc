@@ -1,5 +1,7 @@
 #include "receiver/imports.h"
 
+#include "receiver/testimonies.h"
+
 namespace pgdiode {
 namespace {
 
@@ -26,7 +28,16 @@ void Imports::Add(const FrameHeader& header) {
   if (header.end > part.stop) part = {header.end, part.bytes + header.place.bytes()};
 }
 
+void Imports::NoteMirror(const FetchRequest& request) {
+  if (!request.statement) return;
+  const auto& [name, shown, receivers] = *request.statement;
+  if (mirrors_.size() >= Testimonies::kMaxMirrors && !mirrors_.contains(name)) return;
+  Lsn& position = mirrors_[name];
+  position = request.run != 0 ? request.from : std::max(position, shown.lsn);
+}
+
 void Imports::NoteReply(const void* asker, const FetchRequest& request, Lsn given, Instant now) {
+  NoteMirror(request);
   const Lsn from = request.from;
   // A mirror at an earlier gap will never get this far.
   if (!active() || copies_.contains(request.run) || (from < start_ && !Holds(held_, from))) return;
@@ -39,13 +50,15 @@ void Imports::NoteReply(const void* asker, const FetchRequest& request, Lsn give
 }
 
 void Imports::Follow(Intervals held, std::set<RunId> copies, Instant now) {
-  if (active() && now - *at_ >= kProtection) *this = {};
+  if (active() && now - *at_ >= kProtection) mirrors_ = std::exchange(*this, {}).mirrors_;
   if (!active()) return;
   held_ = std::move(held);
   copies_ = std::move(copies);
   Lsn slowest = UINT64_MAX;
-  for (const auto& [asker, reader] : readers_) {
-    if (now - reader.at <= kPatience) slowest = std::min(slowest, reader.has);
+  for (auto& [asker, reader] : readers_) {
+    reader.paused = now - reader.at > kPatience;
+    const bool left_behind = ReachFrom(held_, reader.has) < std::min(needed_from_, end_);
+    if (!reader.paused && !left_behind) slowest = std::min(slowest, reader.has);
   }
   if (slowest != UINT64_MAX && now - began_ >= kHeadStart) needed_from_ = slowest;
 }
@@ -66,10 +79,19 @@ uint64_t Imports::UnreadBytes() const {
 
 std::optional<Interval> Imports::End(const Intervals& held) {
   ended_ = true;
-  const Lsn reach = ReachFrom(held, needed_from_);
-  const std::optional<Lsn> next = NextAbove(held, reach);
-  if (!active() || !next || reach > std::max(needed_from_, end_)) return std::nullopt;
-  return Interval(reach, *next);
+  if (!active()) return std::nullopt;
+  Lsn lowest = ReachFrom(held, needed_from_);
+  if (lowest > std::max(needed_from_, end_)) lowest = UINT64_MAX;
+  const auto note = [&](Lsn position) {
+    if (const Lsn reach = ReachFrom(held, position); reach >= start_ && reach <= end_)
+      lowest = std::min(lowest, reach);
+  };
+  for (const auto& [name, position] : mirrors_) note(position);
+  for (const auto& [asker, reader] : readers_) {
+    if (!reader.paused) note(reader.has);
+  }
+  const std::optional<Lsn> next = NextAbove(held, lowest);
+  return next ? std::optional(Interval(lowest, *next)) : std::nullopt;
 }
 
 }  // namespace pgdiode

@@ -8,6 +8,10 @@
 namespace pgdiode {
 
 // The WAL that an operator has lately brought, and how far it has been read. It does no I/O.
+//
+// A full spool holds only a window of it, which moves on without a reader that is late or has paused. End()
+// finds whoever was left behind, and the importer goes back for them, so timing decides only how long it
+// takes.
 class Imports {
  public:
   // A frame is offered, and may have to wait for room before it is added.
@@ -18,7 +22,7 @@ class Imports {
   void NoteReply(const void* asker, const FetchRequest& request, Lsn given, Instant now);
   // `held` is all the spool's WAL, and `copies` are its other runs.
   void Follow(Intervals held, std::set<RunId> copies, Instant now);
-  // All has been offered. Returns the hole that stops its readers before they are beyond it, if there is one.
+  // No more is offered. Returns the lowest hole that stops a mirror before it is beyond the import, if any.
   std::optional<Interval> End(const Intervals& held);
 
   bool active() const { return at_.has_value(); }
@@ -38,7 +42,10 @@ class Imports {
     Lsn has = 0;
     Lsn given = 0;
     Instant at;
+    bool paused = false;
   };
+
+  void NoteMirror(const FetchRequest& request);
 
   std::optional<Instant> at_;  // Of the last frame.
   Instant began_;
@@ -50,6 +57,7 @@ class Imports {
   std::set<RunId> copies_;
   std::map<const void*, Reader> readers_;
   std::map<SegmentId, Part> segments_;
+  std::map<std::string, Lsn> mirrors_;  // Where each last asked, during an import or not.
 };
 
 }  // namespace pgdiode

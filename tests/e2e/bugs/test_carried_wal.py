@@ -87,7 +87,7 @@ def test_no_sender_signs_the_wal_of_a_copy_of_the_plant(new_lab, exporter):
     )
 
 
-def a_mirror_that_was_down(new_lab, megabytes):
+def a_mirror_that_was_down(new_lab, megabytes, peer=False):
     """For longer than the spools of its receiver and the sender last. Another site has a larger one."""
     config = {"sender": {"spool.quota_mb": 32}}
     lab = new_lab(
@@ -100,7 +100,8 @@ def a_mirror_that_was_down(new_lab, megabytes):
     )
     h = lab.historian
     (mirror,), (own, other) = h.mirrors, h.receivers
-    own.configure({"channel.peers": None, "spool.quota_mb": 128})
+    peers = [other.config()["channel.listen"]] if peer else None
+    own.configure({"channel.peers": peers, "spool.quota_mb": 128})
     other.configure({"channel.peers": None, "spool.quota_mb": 512})
     mirror.configure({"channel.receivers": [own.config()["channel.listen"]]})
     bring_up(lab)

@@ -1,30 +1,64 @@
 """The plant goes on writing while an operator imports the WAL of a gap."""
 
+import re
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from steps import brief, noise, repeating, shows, within
-from story import commit
-from test_carried_wal import a_mirror_that_was_down, gap_of, said
-from verdict import promise
+from story import commit, wait_for_row
+from test_carried_wal import a_mirror_that_was_down, gap_of, said, stream
+from verdict import open_bug, promise
+
+
+def export(h, missing, out="gap.pgdiode"):
+    h.sender.run("export", *missing, "--wal-dir", h.primary.home / "data/pg_wal", "--out", out)
 
 
 def import_beside_the_plant(h, missing):
     """The plant writes 1 MB/s."""
-    h.sender.run("export", *missing, "--wal-dir", h.primary.home / "data/pg_wal", "--out", "gap.pgdiode")
+    export(h, missing)
     with repeating(lambda: noise(h, 1), 1):
         return h.receivers[0].run("import", "gap.pgdiode", check=False)
 
 
-def test_an_import_of_just_the_gap_ends_the_halt_or_fails(new_lab):
-    """The gap is an eighth of the receiver's quota. The plant can widen it before the first frame is in."""
+def test_an_import_of_just_the_gap_ends_the_halt(new_lab):
+    """The gap is an eighth of the receiver's quota. During the import, the plant writes a fortieth."""
     h = a_mirror_that_was_down(new_lab, 140)
-    (mirror,) = h.mirrors
-    missing = gap_of(mirror)
+    (mirror,), receiver = h.mirrors, h.receivers[0]
     row = commit(h)
-    done = import_beside_the_plant(h, missing)
-    if done.returncode == 0:
-        promise(within(30, lambda: shows(mirror, row)), f"{said(done)}\n{brief(mirror)}")
-    else:
-        assert "is still missing" in done.stderr, said(done)
+    export(h, gap_of(mirror))
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(receiver.run, "import", "gap.pgdiode", check=False)
+        receiver.wait_until(lambda status: status["repair"]["frames_from_media"] > 0, "begin the import")
+        noise(h, 3)
+        done = running.result()
+    resumed = within(15, lambda: shows(mirror, row))
+    promise(resumed and done.returncode == 0, f"{said(done)}\n{brief(mirror)}")
+
+
+def carried_beside_the_plant(new_lab):
+    """Imports just the gap, after the plant has written 12 MB more. Returns the outcome, and a row."""
+    h = a_mirror_that_was_down(new_lab, 140)
+    row = commit(h)
+    export(h, gap_of(h.mirrors[0]))
+    stream(h, 12)
+    return h, h.receivers[0].run("import", "gap.pgdiode", check=False), row
+
+
+@open_bug("a full receiver must evict as much as the plant writes")
+def test_a_gap_does_not_grow_while_its_export_is_carried(new_lab):
+    h, done, row = carried_beside_the_plant(new_lab)
+    promise(done.returncode == 0, said(done))
+    wait_for_row(h.mirrors[0], row)
+
+
+def test_an_import_names_what_the_gap_has_grown_by_and_that_ends_the_halt(new_lab):
+    h, done, row = carried_beside_the_plant(new_lab)
+    named = re.search(r"WAL from (\S+) to (\S+) is still missing", done.stderr)
+    assert done.returncode == 1 and named, said(done)
+    export(h, ["--from", named[1], "--to", named[2]], "rest.pgdiode")
+    h.receivers[0].run("import", "rest.pgdiode")
+    wait_for_row(h.mirrors[0], row)
 
 
 @pytest.mark.long

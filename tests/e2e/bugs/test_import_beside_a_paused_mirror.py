@@ -11,16 +11,13 @@ from small_labs import FOR_COMMANDS, bring_up
 from steps import brief, lsn_number, replayed, shows, within
 from story import LOSSLESS, commit, wait_for_row
 from test_carried_wal import gap_of, said, stream
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
-STUCK = open_bug("a reader whose next WAL was evicted still holds the import back", race=True)
 
-
-@pytest.mark.long
-@pytest.mark.parametrize("pause", [pytest.param(4, marks=STUCK), 0])
-def test_an_import_that_goes_on_as_advised_ends_the_halts(new_lab, pause):
+def two_mirrors_at_a_gap(new_lab):
+    """Returns their historian, the gap's start, and a row beyond it. The gap is in `gap.pgdiode`."""
     lab = new_lab(
         FOR_COMMANDS,
         mirrors=2,
@@ -41,6 +38,13 @@ def test_an_import_that_goes_on_as_advised_ends_the_halts(new_lab, pause):
     row = commit(h)
     files = ["--wal-dir", h.primary.home / "data/pg_wal"]
     h.sender.run("export", "--from", first, "--to", h.primary.lsn(), *files, "--out", "gap.pgdiode")
+    return h, first, row
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("pause", [4, 0])
+def test_an_import_that_goes_on_as_advised_ends_the_halts(new_lab, pause):
+    h, first, row = two_mirrors_at_a_gap(new_lab)
     slow = h.mirrors[1]
     with ThreadPoolExecutor() as pool:
         running = pool.submit(h.receivers[0].run, "import", "gap.pgdiode", check=False)
@@ -54,3 +58,19 @@ def test_an_import_that_goes_on_as_advised_ends_the_halts(new_lab, pause):
             done = h.receivers[0].run("import", "gap.pgdiode", *advice[0].split(), check=False)
     resumed = within(15, lambda: all(shows(mirror, row) for mirror in h.mirrors))
     promise(resumed, f"{said(done)}\n{[brief(mirror) for mirror in h.mirrors]}")
+
+
+@pytest.mark.long
+def test_an_import_fails_until_a_frozen_mirror_has_read_it(new_lab):
+    h, _, row = two_mirrors_at_a_gap(new_lab)
+    (receiver,), (running, frozen) = h.receivers, h.mirrors
+    os.kill(frozen.pid, signal.SIGSTOP)
+    try:
+        done = receiver.run("import", "gap.pgdiode", check=False)
+        wait_for_row(running, row)
+    finally:
+        os.kill(frozen.pid, signal.SIGCONT)
+    advice = re.search(r"--from \S+", done.stderr)
+    promise(done.returncode == 1 and advice, f"{said(done)}\n{brief(frozen)}")
+    receiver.run("import", "gap.pgdiode", *advice[0].split())
+    wait_for_row(frozen, row)
