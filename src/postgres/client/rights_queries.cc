@@ -39,6 +39,7 @@ constexpr const char* kShared = R"(
 
 // A policy's stored form tells where each word stood in the command, and which columns the tables that it
 // reads then had. Neither is part of its meaning, but a sender of 0.3.0 gives only the hash with the columns.
+// The plant reports a dropped column as open to all, so that nobody loses it: version 18 clears its grants.
 constexpr const char* kObjects = R"(
   SELECT {}, kind, oid, concat(more, users, (SELECT string_agg(' r 0 ' || grantee, '')
     FROM aclexplode(coalesce(acl, acldefault(kind::"char", owner))) WHERE privilege_type = privilege))
@@ -46,8 +47,10 @@ constexpr const char* kObjects = R"(
     SELECT 'r', oid, relnamespace, relacl, relowner, 'SELECT', concat(columns,
       CASE WHEN relrowsecurity THEN concat(' x 0 0', CASE WHEN NOT relforcerowsecurity THEN ' p 0 ' || relowner END, policies) END)
     FROM pg_class LEFT JOIN (
-      SELECT attrelid, string_agg(concat(' r ', attnum & 65535, ' ', grantee), '') FROM pg_attribute, aclexplode(attacl)
-      WHERE attacl IS NOT NULL AND privilege_type = 'SELECT' GROUP BY 1) a (oid, columns) USING (oid)
+      SELECT attrelid, string_agg(concat(' r ', attnum & 65535, ' ', grantee), '') FROM (
+        SELECT attrelid, attnum, grantee FROM pg_attribute, aclexplode(attacl)
+        WHERE attacl IS NOT NULL AND privilege_type = 'SELECT'
+        UNION ALL SELECT attrelid, attnum, 0 FROM pg_attribute WHERE attisdropped AND {}) c GROUP BY 1) a (oid, columns) USING (oid)
     LEFT JOIN (
       SELECT polrelid, string_agg(concat(CASE WHEN polpermissive THEN ' p ' ELSE ' x ' END, hash & 4294967295, ' ', role,
         CASE WHEN wording <> hash THEN concat(' w ', hash & 4294967295, ' ', wording & 4294967295) END), '')
@@ -97,7 +100,7 @@ Result<RightsReport> ReadSharedRights(Connection& sql, const std::set<Oid>& outl
 Result<RightsReport> ReadObjectRights(Connection& sql, Oid database, const std::set<Oid>& only) {
   const std::string which =
       only.empty() ? kWorthReporting : fmt::format("oid = ANY ('{{{}}}')", fmt::join(only, ","));
-  return Read(sql, fmt::format(kObjects, database, which));
+  return Read(sql, fmt::format(kObjects, database, sql.life() != 0, which));
 }
 
 bool IsInOwnDatabase(Securable::Kind kind) {

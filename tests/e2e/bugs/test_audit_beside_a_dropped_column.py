@@ -6,7 +6,7 @@ import pytest
 from steps import ended, within
 from test_readers_the_guard_misses import BEGIN
 from test_rights_not_seen import postgres_from
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -18,12 +18,9 @@ REVOKE ALL ON people, closed FROM pgdiode_readers;
 GRANT SELECT {} ON people TO reader;
 CREATE USER witness PASSWORD 'witness' IN ROLE pgdiode_readers;
 GRANT SELECT ON closed TO witness"""
-BY_COLUMN = pytest.param(
-    "(id, note)", marks=open_bug("a dropped column's grant counts as revoked", race=True)
-)
 
 
-@pytest.mark.parametrize("columns", [BY_COLUMN, ""], ids=["by_column", "whole"])
+@pytest.mark.parametrize("columns", ["(id, note)", ""], ids=["by_column", "whole"])
 def test_an_audit_outlives_the_drop_of_a_column_that_it_may_read(start_lab, columns):
     options = {"pg_bin": postgres_from(18), "receivers": 1, "mirrors": 0, "audit_mirrors": 1}
     h = start_lab(lambda h: h.primary.sql(TABLES.format(columns)), **options).historian
