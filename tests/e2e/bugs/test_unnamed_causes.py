@@ -8,12 +8,14 @@ from small_labs import FOR_COMMANDS, bring_up
 from steps import brief, shows, within
 from story import LOSSLESS, commit, wait_for_row, wait_until_sent
 from test_keys import Keeper
-from verdict import promise
+from verdict import open_bug, promise
 
 from lab.disk import BadDisk, Snapshot
 
+REPAIRING = open_bug("the receiver takes WAL that it refuses for a hole in repair", race=True)
 
-@pytest.mark.parametrize("backup", ["disk", "disk and key"])
+
+@pytest.mark.parametrize("backup", ["disk", pytest.param("disk and key", marks=REPAIRING)])
 def test_wal_under_a_revoked_key_is_not_called_a_hole_in_repair(new_lab, backup):
     """The sender's machine is restored from before a rotation, and is then given its latest key file."""
     lab = new_lab(FOR_COMMANDS, diode_args=LOSSLESS)
@@ -49,7 +51,10 @@ def test_wal_under_a_revoked_key_is_not_called_a_hole_in_repair(new_lab, backup)
         said = f"{brief(mirror)} {brief(receiver)}"
         return shows(mirror, row) or "halted" in said or "revoked" in said or old in said
 
-    promise(within(20, told), f"the mirror says {brief(mirror)}, and the receiver {brief(receiver)}")
+    assert within(20, told), f"the mirror says {brief(mirror)}, and the receiver {brief(receiver)}"
+    if backup == "disk and key":
+        settled = within(20, lambda: shows(mirror, row) or brief(mirror)["state"] == "halted")
+        promise(settled, f"the hole neither closes nor halts the mirror: {brief(mirror)}")
 
 
 def test_a_receiver_whose_disk_hangs_does_not_blame_the_plant(new_lab):
