@@ -10,7 +10,7 @@ fetched first. Nobody fails or waits, so a conflict at each vacuum was not chose
 
 **Cost.** A `count(*)` of a million rows by an index alone took 77 to 120 ms where the plant took 58, and 193 to 223 ms for 105 if no page was all-visible. The machine was busy.
 
-**Looked at.** B-tree and GiST log a conflict when they reuse a page, and SP-GiST when it drops a redirection. GIN logs none, but its scan ends within one call, and that was not tested.
+**Looked at.** B-tree and GiST log a conflict when they reuse a page, and SP-GiST when it drops a redirection. GIN logs none, which was [another bug](a-gin-scan-followed-a-page-used-again.md).
 A bitmap scan had the same flaw, on primaries too, until PostgreSQL's releases of May 2025.
 
 **Tests.** `test_cursors_beside_a_vacuum.py`, and `test_pg_index_only.py` on each version.

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from steps import ask
 from test_readers_the_guard_misses import BEGIN, count, start
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -19,12 +19,9 @@ GRANT SELECT ON days TO reader"""
 READ = f"{BEGIN}; SELECT FROM days WHERE n = 1"
 DETACH = "ALTER TABLE days DETACH PARTITION day2 CONCURRENTLY"
 PENDING = "SELECT count(*) FROM pg_inherits WHERE inhdetachpending"
-BOTH = pytest.param(
-    ["north", "south"], marks=open_bug("a pending detach is remembered by its table's OID alone", race=True)
-)
 
 
-@pytest.mark.parametrize("detaching", [BOTH, ["south"]], ids="+".join)
+@pytest.mark.parametrize("detaching", [["north", "south"], ["south"]], ids="+".join)
 def test_a_report_keeps_its_partition_when_a_clone_detaches_too(start_lab, detaching):
     h, mirror = start(start_lab, "CREATE DATABASE north")
     with h.primary.connect(dbname="north") as plant:

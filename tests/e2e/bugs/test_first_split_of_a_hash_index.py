@@ -5,7 +5,7 @@ import contextlib
 import pytest
 from test_cursors_beside_a_vacuum import wait_for_snapshots
 from test_readers_the_guard_misses import BEGIN, count, let_replay, start
-from verdict import open_bug, promise
+from verdict import promise
 
 # Pages with room are not pruned, which would be a conflict.
 TABLES = """
@@ -17,10 +17,9 @@ ANALYZE hashed;
 CREATE INDEX ON hashed USING hash (key)"""
 BY_INDEX = "SET enable_seqscan = off; SET enable_bitmapscan = off"
 LOOK_UP = "SELECT sum((SELECT count(*) FROM hashed WHERE key = k))::int FROM generate_series(1, 1200) k"
-BLAMED = open_bug("the first split is laid to the table that its transaction last updated", race=True)
 
 
-@pytest.mark.parametrize("updates", [pytest.param(True, marks=BLAMED), False])
+@pytest.mark.parametrize("updates", [True, False])
 def test_an_audit_keeps_its_rows_when_a_load_splits_the_first_bucket(start_lab, updates):
     h, mirror = start(start_lab, TABLES, "audit")
     with contextlib.closing(mirror.connect()) as report, h.primary.connect() as plant:

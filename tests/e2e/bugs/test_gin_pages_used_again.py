@@ -5,8 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from test_cursors_beside_a_vacuum import wait_for_snapshots
-from test_readers_the_guard_misses import count, start
-from verdict import open_bug, promise
+from test_readers_the_guard_misses import BEGIN, count, start
+from verdict import promise
 
 from lab import wait_for
 
@@ -21,12 +21,12 @@ BY_INDEX = "SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0"
 SEARCH = "SELECT count(*) FROM events WHERE tags && (1 || ARRAY(SELECT generate_series(100, 30000)))"
 PINNED = """SELECT count(*) FROM pg_buffercache
     WHERE relfilenode = pg_relation_filenode('by_tag') AND pinning_backends > 0 AND relblocknumber > 10"""
-REUSED = open_bug("PostgreSQL logs no conflict when it uses a GIN index's page again", race=True)
-CASES = [pytest.param(role, True, marks=REUSED) for role in ("live", "audit")] + [("live", False)]
+# A transaction must end before the plant uses the pages again. It need not commit.
+CASES = [(role, end) for role in ("live", "audit") for end in ("COMMIT", "ROLLBACK")] + [("live", None)]
 
 
-@pytest.mark.parametrize("role, reused", CASES)
-def test_a_search_keeps_its_rows_when_the_plant_uses_a_page_again(start_lab, role, reused):
+@pytest.mark.parametrize("role, end", CASES)
+def test_a_search_keeps_its_rows_when_the_plant_uses_a_page_again(start_lab, role, end):
     h, mirror = start(start_lab, TABLES, role)
     h.primary.sql("DELETE FROM events WHERE id BETWEEN 1001 AND 599000")
     wait_for_snapshots(h.primary)
@@ -36,11 +36,27 @@ def test_a_search_keeps_its_rows_when_the_plant_uses_a_page_again(start_lab, rol
         search = pool.submit(count, report, SEARCH)
         wait_for(lambda: search.done() or mirror.value(PINNED), "the scan to reach the deleted rows")
         h.primary.sql("VACUUM events")
-        if reused:  # Only a later vacuum offers the deleted pages.
-            h.primary.sql("SELECT pg_current_xact_id()")
+        if end:  # Only a later vacuum offers the deleted pages.
+            h.primary.sql(f"BEGIN; SELECT pg_current_xact_id(); {end}")
             wait_for_snapshots(h.primary)
             h.primary.sql("VACUUM events")
         h.primary.sql("INSERT INTO events SELECT -i, ARRAY[2 + i % 20] FROM generate_series(1, 200000) i")
         rows = search.result()
-    assert rows is not None or role == "live", "an audit was ended"
+    h.sync()
+    assert rows is not None or (role == "live" and end), "the search was cancelled"
     promise(rows in (2000, None), f"{rows} rows for 2000")
+
+
+def test_a_report_outlives_insertions_that_use_the_pending_list_again(start_lab):
+    tables = """CREATE TABLE events (tags int[]);
+        CREATE INDEX ON events USING gin (tags) WITH (gin_pending_list_limit = 64)"""
+    load = "INSERT INTO events SELECT ARRAY[i % 5] FROM generate_series(1, 30000) i"
+    search = "SELECT count(*) FROM events WHERE tags && '{1}'"
+    h, mirror = start(start_lab, f"{tables}; {load}")
+    with contextlib.closing(mirror.connect()) as report:
+        report.execute(f"{BY_INDEX}; {BEGIN}")
+        for _ in range(3):
+            assert count(report, search) == 6000
+            h.primary.sql(load)
+            h.sync()
+        assert count(report, search) == 6000

@@ -1,6 +1,7 @@
 #include "postgres/standby/feed/omissions.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "postgres/standby/feed/wal_records.h"
 
@@ -15,6 +16,7 @@ constexpr uint8_t kPlaceholder = 0x40;
 constexpr uint32_t kMostPagesPerRange = 131072;
 
 constexpr size_t kMostIndexes = 10'000;
+constexpr size_t kMostFreedPages = 100'000;
 
 }  // namespace
 
@@ -28,8 +30,11 @@ std::optional<OmissionFinder::Omission> OmissionFinder::Note(const WalRecord& re
   RecordBlocks named;
   if (!named.Read(in, major_version_) || named.blocks.empty()) return std::nullopt;
   if (record.rmid == kHeap || record.rmid == kHeap2) return NoteRows(record, named), std::nullopt;
-  const Moment deleted =
-      record.rmid == kHash ? BeforeSplit(record.xid) : BeforeSummary(record.info & 0x70, named, in.rest());
+  if (record.rmid == kGin && FreesGinPage(record.info))
+    return NoteFreed(named.blocks[0], in.rest()), std::nullopt;
+  const Moment deleted = record.rmid == kGin    ? BeforeReuse(named, record.end)
+                         : record.rmid == kHash ? BeforeSplit(record.xid)
+                                                : BeforeSummary(record.info & 0x70, named, in.rest());
   if (deleted.position == 0) return std::nullopt;
   if (reported_.size() > kMostIndexes) reported_.erase(reported_.begin());
   Moment& reported = reported_[named.blocks[0].relation];
@@ -39,6 +44,7 @@ std::optional<OmissionFinder::Omission> OmissionFinder::Note(const WalRecord& re
 }
 
 void OmissionFinder::NoteEnd(uint32_t xid, std::optional<Moment> committed) {
+  if (committed && next_commit_) *std::exchange(next_commit_, nullptr) = *committed;
   const auto open = open_.extract(xid);
   if (!open || !committed) return;
   for (const uint32_t slot : open.mapped()) deleted_[slot] = *committed;
@@ -57,10 +63,33 @@ void OmissionFinder::NoteRows(const WalRecord& record, const RecordBlocks& named
   const BlockReference& page = named.blocks.back();  // An update names the old row's page last.
   const uint32_t table = page.relation[2];
   const uint8_t operation = record.info & 0x70;
-  if (record.rmid == kHeap ? operation == kInsert || operation == kUpdate : operation == kMultiInsert)
+  // Until `hashes_`, an update is heeded and a later insertion is not.
+  if (hashes_ &&
+      (record.rmid == kHeap ? operation == kInsert || operation == kUpdate : operation == kMultiInsert))
     inserted_[record.xid % inserted_.size()] = {record.xid, table};
   if (record.rmid == kHeap && Deletes(record.info) && table >= kFirstUserOid)
     open_[record.xid].insert({table % kTableSlots, SlotOfPage(page.block)});
+}
+
+void OmissionFinder::NoteFreed(const BlockReference& page, ByteView data) {
+  ByteReader in(data);
+  in.Raw(8);  // Its place in its parent, and its right link.
+  if (!next_commit_) next_commit_ = std::make_shared<Moment>();
+  const FreePage freed{ReadNative(in), next_commit_};
+  if (freed_.size() >= kMostFreedPages) freed_.clear(), forgotten_ = freed;
+  freed_[{page.relation, page.block}] = freed;
+}
+
+Moment OmissionFinder::BeforeReuse(const RecordBlocks& named, Lsn end) {
+  std::optional<FreePage> last;
+  for (const BlockReference& page : named.blocks) {
+    const auto freed = freed_.extract({page.relation, page.block});
+    if (freed && (!last || static_cast<int32_t>(freed.mapped().next_xid - last->next_xid) >= 0))
+      last = freed.mapped();
+  }
+  if (!last) last = forgotten_;
+  if (!last) return {};
+  return last->next_commit->position != 0 ? *last->next_commit : Moment{end, last->next_xid};
 }
 
 // The WAL does not name an index's table. But a split follows the insertion of a row there. A vacuum has no

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
@@ -21,12 +22,14 @@ struct Moment {
 // Finds the records after which an index lacks rows that an older snapshot has, though its file is the same.
 // The summary of a BRIN range, and the split or vacuum of a hash bucket, leave out the rows that none of the
 // plant's own readers can see. Both are frequent, so one counts only if rows were deleted or updated: in
-// those pages of any table, or in that hash index's table. It does no I/O.
+// those pages of any table, or in that hash index's table.
+// A GIN scan loses its way if a page that was freed under it is used again, for which the plant waits only
+// for its own readers. It does no I/O.
 class OmissionFinder {
  public:
   struct Omission {
     std::array<uint32_t, 3> index{};  // Its file, as in BlockReference.
-    Moment deleted;
+    Moment deleted;                   // It can be the record's own end.
   };
 
   explicit OmissionFinder(int major_version) : major_version_(major_version) {}
@@ -35,6 +38,7 @@ class OmissionFinder {
   bool Heeds(uint8_t rmid, uint8_t info) const {
     return rmid == kHeap    ? Deletes(info) || hashes_
            : rmid == kHeap2 ? hashes_
+           : rmid == kGin   ? FreesGinPage(info) || TakesGinPage(info)
                             : rmid == kHash || rmid == kBrin;
   }
   std::optional<Omission> Note(const WalRecord& record, ByteView bytes);
@@ -46,7 +50,8 @@ class OmissionFinder {
   void NoteUnseenCommitted(Moment committed);
 
  private:
-  static constexpr uint8_t kHeap2 = 9, kHeap = 10, kHash = 12, kBrin = 17;  // From access/rmgrlist.h.
+  // From access/rmgrlist.h.
+  static constexpr uint8_t kHeap2 = 9, kHeap = 10, kHash = 12, kGin = 13, kBrin = 17;
   // Tables and stretches of pages share slots, which can only make a deletion seem later than it was.
   static constexpr uint32_t kTableSlots = 1 << 12, kPageSlots = 1 << 16, kPagesPerSlot = 8;
 
@@ -58,15 +63,29 @@ class OmissionFinder {
     uint32_t xid = 0;
     uint32_t table = 0;  // Its file's number.
   };
+  // Of a GIN index. A scan that may still hold it sees neither of these transactions as ended.
+  struct FreePage {
+    uint32_t next_xid = 0;                // The plant lets that one end before it uses the page again.
+    std::shared_ptr<Moment> next_commit;  // At position 0 until there is one.
+  };
 
   // From access/heapam_xlog.h: a delete, an update, and one within a page.
   static bool Deletes(uint8_t info) {
     const uint8_t operation = info & 0x70;
     return operation == 0x10 || operation == 0x20 || operation == 0x40;
   }
+  // From access/ginxlog.h. The pending list's pages are safe to free, since a scan keeps its own locked.
+  static bool FreesGinPage(uint8_t info) { return (info & RecordHeader::kKindMask) == 0x50; }
+  // A new posting tree, a split, and a page for the pending list.
+  static bool TakesGinPage(uint8_t info) {
+    const uint8_t operation = info & RecordHeader::kKindMask;
+    return operation == 0x10 || operation == 0x30 || operation == 0x70;
+  }
   static uint32_t SlotOfPage(uint32_t page) { return kTableSlots + page / kPagesPerSlot % kPageSlots; }
 
   void NoteRows(const WalRecord& record, const RecordBlocks& named);
+  void NoteFreed(const BlockReference& page, ByteView data);
+  Moment BeforeReuse(const RecordBlocks& named, Lsn end);
   Moment BeforeSplit(uint32_t xid) const;
   Moment BeforeSummary(uint8_t operation, const RecordBlocks& named, ByteView data);
 
@@ -76,9 +95,12 @@ class OmissionFinder {
   std::map<uint32_t, std::set<uint32_t>> open_;  // The slots in which each transaction has deleted.
   std::vector<Moment> deleted_ = std::vector<Moment>(kTableSlots + kPageSlots);
   Moment last_deleted_;
-  Moment unseen_;                                         // It counts for every slot.
-  std::map<std::array<uint32_t, 3>, Range> summarizing_;  // By index.
-  std::map<std::array<uint32_t, 3>, Moment> reported_;    // Only a later deletion is news.
+  Moment unseen_;                                                           // It counts for every slot.
+  std::map<std::array<uint32_t, 3>, Range> summarizing_;                    // By index.
+  std::map<std::array<uint32_t, 3>, Moment> reported_;                      // Only a later deletion is news.
+  std::map<std::pair<std::array<uint32_t, 3>, uint32_t>, FreePage> freed_;  // By index and page.
+  std::optional<FreePage> forgotten_;    // It counts for every page, since `freed_` was full then.
+  std::shared_ptr<Moment> next_commit_;  // If a FreePage waits for it.
 };
 
 }  // namespace pgdiode

@@ -89,7 +89,7 @@ std::optional<Rebuild> RebuildFinder::Find(const WalRecord& record, ByteView byt
     if (!omission) return std::nullopt;
     return Rebuild{.after = after,
                    .end = record.end,
-                   .safe_from = omission->deleted.position,
+                   .safe_from = std::min(omission->deleted.position, after),
                    .database = omission->index[1],
                    .must_see = omission->deleted.commit,
                    .latest = latest_,
@@ -207,14 +207,15 @@ std::optional<Rebuild> RebuildFinder::Judge(const Deeds& deeds, const Transactio
     plans = true;
   };
   for (const uint32_t relation : invalid.relations()) {
+    const std::pair table{end.database, relation};
     if (deeds.locks.contains(relation)) {
-      marked_.erase(relation);
+      marked_.erase(table);
     } else if (invalid.ChangesIndex(relation)) {
       stale_before(after);
     } else if (deeds.locks.empty()) {
-      if (!invalid.ChangesRowOf(relation)) marked_[relation] = at;
-    } else if (deeds.files.empty() && marked_.contains(relation)) {
-      stale_before(marked_.extract(relation).mapped());
+      if (!invalid.ChangesRowOf(relation)) marked_[table] = at;
+    } else if (deeds.files.empty() && marked_.contains(table)) {
+      stale_before(marked_.extract(table).mapped());
     }
   }
   while (marked_.size() > kMostRemembered) marked_.erase(marked_.begin());

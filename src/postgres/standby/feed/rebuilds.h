@@ -79,8 +79,9 @@ class RebuildFinder {
   bool all_seen_ = false;              // The earlier ones have ended.
   uint32_t latest_ = 0;                // The last transaction to commit.
   std::map<uint32_t, Deeds> open_;  // By transaction or subtransaction. 0 has files that came before an ID.
-  std::map<uint32_t, Moment> marked_;  // Tables that may have a detach pending, and since when.
-  std::map<Lsn, Rebuild> found_;       // The last ones, by their end.
+  // Tables that may have a detach pending, and since when. By database and OID, since clones share OIDs.
+  std::map<std::pair<uint32_t, uint32_t>, Moment> marked_;
+  std::map<Lsn, Rebuild> found_;  // The last ones, by their end.
 };
 
 }  // namespace pgdiode

@@ -14,9 +14,15 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   finder.Note({.end = 2, .xid = 1, .rmid = 8}, record, 1);
   finder.Note({.end = 3, .xid = 1, .rmid = 1, .info = 0x80}, record, 2);
   // As a deletion and its commit, the split of a hash bucket, and a BRIN range's placeholder and summary.
+  // Then as a GIN page that is freed and used again.
   pgdiode::Lsn end = 3;
-  for (const auto& [rmid, info] :
-       {std::pair<uint8_t, uint8_t>{10, 0x10}, {1, 0}, {12, 0x60}, {17, 0x10}, {17, 0x30}})
+  for (const auto& [rmid, info] : {std::pair<uint8_t, uint8_t>{10, 0x10},
+                                   {1, 0},
+                                   {12, 0x60},
+                                   {17, 0x10},
+                                   {17, 0x30},
+                                   {13, 0x50},
+                                   {13, 0x30}})
     finder.Note({.end = ++end, .xid = 2, .rmid = rmid, .info = info}, record, 3);
   pgdiode::LowersWalLevel(record);
   pgdiode::WhereItBegan(record);
