@@ -1,11 +1,11 @@
-"""A transaction that a crash has ended leaves no record, and an older prepared one keeps its locks alive."""
+"""A transaction that a crash has ended leaves no record. Its locks end with it, whatever is prepared."""
 
 import contextlib
 
 import pytest
 from small_labs import FOR_READERS, bring_up
 from steps import ask, brief, within
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -13,10 +13,7 @@ LOCKED = "SELECT count(*) FROM pg_locks WHERE mode = 'AccessExclusiveLock' AND r
 READ = "SELECT count(*) FROM meters"
 
 
-@pytest.mark.parametrize(
-    "prepared",
-    [pytest.param(True, marks=open_bug("replay keeps the lock until the prepared transaction ends")), False],
-)
+@pytest.mark.parametrize("prepared", [True, False])
 def test_a_table_can_be_read_after_the_plant_has_crashed_in_a_migration(new_lab, cleanup, prepared):
     lab = new_lab(FOR_READERS, primary_settings={"max_prepared_transactions": 2})
     h = lab.historian

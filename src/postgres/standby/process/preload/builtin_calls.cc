@@ -76,14 +76,17 @@ uintptr_t SettingOrNull(SqlCall* call) {
 
 }  // namespace
 
+void MakeWritable(void* place) {
+  const auto page_bytes = static_cast<uintptr_t>(getpagesize());
+  char* const page = static_cast<char*>(place) - reinterpret_cast<uintptr_t>(place) % page_bytes;
+  if (mprotect(page, page_bytes, PROT_READ | PROT_WRITE) != 0) _exit(127);
+}
+
 void ReplaceBuiltin(std::string_view name, SqlFunction ours, SqlFunction* stock) {
   if (&fmgr_nbuiltins == nullptr) return;
-  const auto page_bytes = static_cast<uintptr_t>(getpagesize());
   for (Builtin& builtin : std::span(&fmgr_builtins[0], fmgr_nbuiltins)) {
     if (builtin.name != name) continue;
-    char* const place = reinterpret_cast<char*>(&builtin.function);
-    char* const page = place - reinterpret_cast<uintptr_t>(place) % page_bytes;
-    if (mprotect(page, page_bytes, PROT_READ | PROT_WRITE) != 0) _exit(127);
+    MakeWritable(static_cast<void*>(&builtin.function));
     *stock = builtin.function;
     builtin.function = ours;
   }

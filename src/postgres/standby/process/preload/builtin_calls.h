@@ -16,6 +16,9 @@ struct SqlCall {
 };
 using SqlFunction = uintptr_t (*)(SqlCall*);
 
+// For a pointer in one of PostgreSQL's constant tables.
+[[gnu::visibility("hidden")]] void MakeWritable(void* place);
+
 // Call as the library loads. It does nothing in a program that is not PostgreSQL's server.
 [[gnu::visibility("hidden")]] void ReplaceBuiltin(std::string_view name, SqlFunction ours,
                                                   SqlFunction* stock);
