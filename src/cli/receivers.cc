@@ -49,7 +49,9 @@ Result<> Receivers::Tell(const DescribeRequest& request, const std::function<boo
                          const std::string& decision) const {
   size_t told = 0;
   for (const Endpoint& address : answering_) told += Ask(address, request).map(taken).value_or(false);
-  if (told == 0) return Fail("no receiver took the decision", "check that one is running, and try again");
+  if (told == 0)
+    return Fail("no receiver has stored the decision, so it is not in force, or only until a restart",
+                "check that one is running and can write to its disk, and try again");
   fmt::print(
       "For historian \"{}\", {}.\n{} of {} receivers have this, and pass it to their peers and mirrors.\n",
       verifier().historian(), decision, told, all_.size());

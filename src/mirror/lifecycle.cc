@@ -245,8 +245,10 @@ Lifecycle::Report Lifecycle::Tick() {
   if (at_gap && settings_.skips_gaps && current->log.unproven.empty() && !notes_.replaceable) WantPastGap();
   if (current && notes_.only_for_gap &&
       (current_.health.state == State::kLive || current_.health.cause == "fork" ||
-       !current->log.foreign.empty()))
+       !current->log.foreign.empty())) {
+    if (notes_.reseeding) spdlog::info("the reseed is withdrawn, since it was only to pass a gap");
     notes_.reseeding = notes_.only_for_gap = false;
+  }
   at_gap_ = at_gap;
   patient_.reset();
   const bool undecided = current_.health.state != State::kHalted && current_.health.state != State::kLive;
@@ -300,9 +302,13 @@ void Lifecycle::LogHalt(const Health& health) {
 
 void Lifecycle::Reseed() {
   std::unique_lock lock(mutex_);
-  // A first build that is still under way is as new as it can be.
-  notes_.reseeding |= current_.replica || !notes_.replaceable;
-  notes_.only_for_gap = false;
+  if (at_gap_) {
+    WantPastGap();
+  } else {
+    // A first build that is still under way is as new as it can be.
+    notes_.reseeding |= current_.replica || !notes_.replaceable;
+    notes_.only_for_gap = false;
+  }
   lock.unlock();
   SaveNotes();
 }
@@ -311,13 +317,13 @@ void Lifecycle::WantPastGap() {
   if (!std::exchange(notes_.reseeding, true)) notes_.only_for_gap = true;
 }
 
-bool Lifecycle::ReseedIfAtGap() {
+Result<bool> Lifecycle::ReseedIfAtGap() {
   std::unique_lock lock(mutex_);
   if (!at_gap_) return false;
   WantPastGap();
   lock.unlock();
   machine_.Log("reseed", "it is asked over the channel to move on from its gap", true);
-  SaveNotes();
+  TRY(WriteNotes());
   return true;
 }
 

@@ -39,13 +39,15 @@ class Lifecycle {
   // Call every kTick.
   Report Tick();
 
-  // An operator's commands.
+  // An operator's commands. A reseed that is ordered at a gap ends if the gap heals, and passes no fork.
   void Reseed();
   // For one that comes over the channel, which must not be able to replace a sound database or a fork's.
-  bool ReseedIfAtGap();
+  Result<bool> ReseedIfAtGap();
   // The old database stays, unless the new one is already taking its place.
   void CancelReseed();
   void Overrule();
+  // Once this succeeds, a reseed that has been ordered or cancelled stays so across a restart.
+  Result<> WriteNotes();
 
   // The database in service, for a sibling to copy or for its pages to be compared.
   Result<Replica::Loan> Lend(Use use = Use::kCompare);
@@ -66,7 +68,6 @@ class Lifecycle {
   Lifecycle(const MirrorSettings& settings, Machine& machine, std::unique_ptr<BootMemory> memory,
             const MirrorNotes& notes);
 
-  Result<> WriteNotes();
   Result<> Advance();
   void NoteFirstBuild();
   void WantPastGap();  // With `mutex_` held.

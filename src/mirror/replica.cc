@@ -58,6 +58,7 @@ Result<> Replica::CheckOrigin() {
 }
 
 void Replica::Maintain() {
+  disk_watch_.Begin(context_.machine.now());
   context_.troubles.Note("origin", CheckOrigin());
   const StandbyStatus standby = standby_->Status();
   const Lsn needed = std::min(
@@ -65,6 +66,7 @@ void Replica::Maintain() {
   follower_->LimitAhead(context_.machine.FreeBytes());  // The reserve is for readers and restartpoints.
   const bool lent = !std::unique_lock(lent_, std::try_to_lock).owns_lock();
   context_.troubles.Note("disk", follower_->Maintain(lent ? 0 : needed));
+  disk_watch_.End();
 }
 
 Replica::Report Replica::Tick(const Outlook& outlook, Instant now, bool replaceable) {
@@ -98,6 +100,7 @@ Replica::Report Replica::Tick(const Outlook& outlook, Instant now, bool replacea
                     judge_.Expiry(report.health.state, now));
 
   if (!opening_) return report;
+  context_.troubles.Note("data_dir", disk_watch_.Answers("mirror", now));
   const std::string waiting_for = Admit(situation, report.health, replaceable);
   if (!report.standby.open)
     report.closed_because =

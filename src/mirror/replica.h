@@ -2,6 +2,7 @@
 
 #include <shared_mutex>
 
+#include "base/disk_watch.h"
 #include "mirror/judge.h"
 #include "mirror/opening.h"
 #include "mirror/recorder.h"
@@ -70,6 +71,7 @@ class Replica {
   Judge judge_;
   std::optional<Opening> opening_;
   LostTail lost_tail_;
+  DiskWatch disk_watch_;
   bool cleared_ = false;
   bool overruled_ = false;  // Until the standby has been told.
   std::atomic<bool> admitting_ = false;

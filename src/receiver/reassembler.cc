@@ -14,7 +14,7 @@ constexpr int kMostOverflows = 3;            // Meanwhile blends and peers may m
 
 Result<Reassembler> Reassembler::Open(Disk& disk, const Path& scratch, uint64_t scratch_limit, Spool& spool) {
   TRY(disk.Remove(scratch));
-  TRY(disk.MakeDirectories(scratch));
+  std::ignore = disk.MakeDirectories(scratch);  // On a full disk, OpenToWrite() does that later.
   for (const RunSummary& run : spool.Runs()) {
     for (const SegmentId& id : spool.Segments(run.run)) {
       if (spool.Index(id).stretches.empty()) TRY(spool.Drop(id));

@@ -95,7 +95,7 @@ void Receiver::Save() {
 }
 
 // With clocks that agree and one plant, they change only as runs come and go.
-void Receiver::SaveFindings() {
+bool Receiver::SaveFindings() {
   const std::lock_guard saving(save_mutex_);
   Bytes findings;
   ByteWriter out(findings);
@@ -105,11 +105,15 @@ void Receiver::SaveFindings() {
   const Roll roll = beacons_.rivalry().roll();
   lock.unlock();
   retention_.Disown(roll.Disowned());
-  if (const auto saved = roll_file_.Save(roll); !saved) return NoteDiskError(saved.error());
-  if (findings == saved_findings_) return;
+  if (const auto saved = roll_file_.Save(roll); !saved) {
+    NoteDiskError(saved.error());
+    return false;
+  }
+  if (findings == saved_findings_) return true;
   const auto saved = SaveState(disk_, settings_.data_dir / kFindingsName, findings);
   if (!saved) NoteDiskError(saved.error());
   saved_findings_ = saved ? std::move(findings) : Bytes();
+  return saved.has_value();
 }
 
 void Receiver::Take(std::span<const ByteView> datagrams, Instant at, WallTime wall, size_t fibre) {
@@ -404,7 +408,13 @@ Catalog Receiver::Describe(const DescribeRequest& request, Instant now) {
   testimonies_.NoteNeed(request.mirror, request.needs_copy);
   catalog.testimony = testimonies_.About(request.mirror);
   lock.unlock();
-  if (decided) SaveFindings();
+  // The reply tells an operator whether a decision was taken, which it is only once it is on the disk.
+  const bool ordered = request.mirror.empty() &&
+                       (request.offset.decided_at != WallTime() || request.roll.named_at() != WallTime());
+  if ((decided || ordered) && !SaveFindings() && ordered) {
+    catalog.offset = {};
+    catalog.roll = {};
+  }
   return catalog;
 }
 

@@ -116,7 +116,7 @@ class Receiver {
   void NoteDiskError(const Error& error);
   Bytes EncodeState() const;
   void Save();
-  void SaveFindings();
+  bool SaveFindings();  // False if the disk fails.
   Result<> LoadRoll(ByteReader& old_findings);
   void Vouch(std::span<const Frame> frames);
 

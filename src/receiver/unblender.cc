@@ -20,7 +20,7 @@ uint64_t RecordSize(const SymbolRange& name) { return BlendJob::kIdSize + name.s
 
 Result<Unblender> Unblender::Open(Disk& disk, const Path& scratch, uint64_t scratch_limit, Spool& spool) {
   TRY(disk.Remove(scratch));
-  TRY(disk.MakeDirectories(scratch));
+  std::ignore = disk.MakeDirectories(scratch);  // On a full disk, OpenToWrite() does that later.
   return Unblender(disk, scratch, scratch_limit, spool);
 }
 

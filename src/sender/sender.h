@@ -57,6 +57,8 @@ class Sender {
 
   // Makes the spool and the ledger durable, and holds the quota. It waits for the disk.
   void Maintain(Instant now);
+  // Only the first of those.
+  Result<> Save();
   // Fails while a call of Maintain() has lasted for seconds.
   Result<> DiskAnswers(Instant now) const { return disk_watch_.Answers("sender", now); }
   // Reports an error of the shippers. If the disk is full, old segments give way to new ones.
@@ -67,7 +69,6 @@ class Sender {
          std::set<RunId> oversize, const KeyRing& link_key, Signer signer,
          const std::function<uint64_t()>& random, Instant now);
 
-  Result<> Save();
   void SaveOrReport();
   Result<> DropOldCopies();
   uint64_t FrameLimit() const;

@@ -68,10 +68,14 @@ class MirrorNode final : public Node {
     return Aged(std::move(status), Now() - at);
   }
 
-  void Act(const std::string& command) override {
+  Result<> Act(const std::string& command) override {
+    if (command == kOpenCommand) {
+      lifecycle_->Overrule();
+      return {};
+    }
     if (command == kReseedCommand) lifecycle_->Reseed();
     if (command == kCancelReseedCommand) lifecycle_->CancelReseed();
-    if (command == kOpenCommand) lifecycle_->Overrule();
+    return StoreCommand([this] { return lifecycle_->WriteNotes(); });
   }
 
  private:
@@ -96,7 +100,7 @@ class MirrorNode final : public Node {
     if (std::holds_alternative<UpkeepRequest>(request))
       return channel.Send(machine_.siblings().upkeep().Encode());
     if (std::holds_alternative<MoveOnRequest>(request))
-      return channel.Send(Bytes{static_cast<uint8_t>(lifecycle_->ReseedIfAtGap())});
+      return channel.Send(Bytes{static_cast<uint8_t>(TRY(lifecycle_->ReseedIfAtGap()))});
     return Fail("this is a mirror, not a receiver", "list it under channel.siblings");
   }
 

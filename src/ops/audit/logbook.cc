@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kMaxWaiting = 10'000;  // While the disk refuses them. Later ones are dropped.
 constexpr size_t kMaxText = 4096;
 constexpr size_t kTail = 64 << 10;  // Holds any line, however much of its text needs escaping.
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";  // An editor may have put one before a copy.
 
 // A copy may have been saved with other line ends.
 std::string HashOf(std::string_view line) {
@@ -71,6 +72,7 @@ Logbook::Contents Logbook::Read(std::istream& lines, const std::function<void(En
   Contents contents{.head = HashOf("")};
   std::string line;
   for (size_t number = 1; contents.faults() < kMaxFaults && std::getline(lines, line); ++number) {
+    if (number == 1 && line.starts_with(kByteOrderMark)) line.erase(0, kByteOrderMark.size());
     const Json json = Json::parse(line.substr(0, kTail), nullptr, false);
     const auto field = [&](const char* name) { return TextAt(json, name); };
     if (field("previous").empty()) {

@@ -1,5 +1,6 @@
 #include "ops/commission/check.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -54,11 +55,20 @@ void CheckKeys(const NodeConfig& config, Checklist& found) {
   }
 }
 
+// access() can pass a file system that an error has made read-only. The trial's file never has a name. Not
+// every file system can make such a file, and room is checked elsewhere.
+Result<> TryToWrite(const Path& directory) {
+  const Fd trial(open(directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
+  if (trial || (errno != EROFS && errno != EIO && errno != EUCLEAN)) return {};
+  return FailErrno("cannot write in " + directory.string());
+}
+
 // Returns whether it will do.
 bool CheckDataDir(const NodeConfig& config, Checkup& checkup) {
   Checklist& found = checkup.found;
   const Path place = Existing(config.data_dir);
   const bool exists = RealDisk().Exists(config.data_dir);
+  if (!found.Expect(TryToWrite(place), "data_dir", "check that disk, and how it is mounted")) return false;
   if (!S_ISDIR(Stat(place).st_mode) || access(place.c_str(), R_OK | W_OK | X_OK) != 0) {
     found.Add(Finding::kFailure, "data_dir",
               {place.string() + " is not a directory in which this user can write",

@@ -12,6 +12,7 @@ namespace {
 constexpr const char* kCommands = "commands";
 constexpr const char* kOwner = "owner";
 constexpr Duration kPatience = 10s;
+constexpr char kSeparator = '|';  // A failed command's file is named "INODE|MESSAGE|HINT".
 
 // Every node keeps small records, which no stranger's file can be mistaken for. One that has lost all its
 // files has only directories left.
@@ -29,12 +30,33 @@ bool IsOurs(const Path& directory, const std::vector<std::string>& names) {
 
 // Whoever gives a command holds a lock on its file while waiting. One that was left behind must not take
 // effect at some later start.
-void DropAbandonedCommands(const Path& directory) {
-  for (const std::string& command : RealDisk().List(directory).value_or(std::vector<std::string>())) {
-    const Fd file(open((directory / command).c_str(), O_RDONLY | O_CLOEXEC));
-    if (!file || flock(file.get(), LOCK_EX | LOCK_NB) == 0)
-      std::ignore = RealDisk().Remove(directory / command);
+void DropIfAbandoned(const Path& path) {
+  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file || flock(file.get(), LOCK_EX | LOCK_NB) == 0) std::ignore = RealDisk().Remove(path);
+}
+
+std::vector<std::string> CommandFiles(const Path& data_dir) {
+  return RealDisk().List(data_dir / kCommands).value_or(std::vector<std::string>());
+}
+
+// If the file cannot be renamed it stays, so that its giver still sees no success.
+void AnswerWith(const Error& error, const Path& path) {
+  struct stat info {};
+  if (stat(path.c_str(), &info) != 0) return;
+  const std::string name = fmt::format("{1}{0}{2}{0}{3}", kSeparator, info.st_ino, error.message, error.hint);
+  std::ignore = RealDisk().Rename(path, path.parent_path() / name);
+}
+
+Result<> ReadAnswer(const Path& data_dir, const Fd& posted) {
+  struct stat info {};
+  if (fstat(posted.get(), &info) != 0) return FailErrno("cannot read the node's answer");
+  const std::string prefix = fmt::format("{}{}", info.st_ino, kSeparator);
+  for (const std::string& name : TRY(RealDisk().List(data_dir / kCommands))) {
+    if (!name.starts_with(prefix)) continue;
+    const size_t last = name.rfind(kSeparator);
+    return Fail(name.substr(prefix.size(), last - prefix.size()), name.substr(last + 1));
   }
+  return {};
 }
 
 // The node must be able to open it, whoever gives the command.
@@ -105,7 +127,7 @@ Result<Fd> ClaimDataDir(const NodeConfig& config) {
 
   if (!TRY(VetDataDir(config))) TRY(SaveState(disk, directory / kOwner, AsBytes(Owner(config))));
   TRY(disk.MakeDirectories(directory / kCommands));
-  DropAbandonedCommands(directory / kCommands);
+  for (const std::string& name : CommandFiles(directory)) DropIfAbandoned(directory / kCommands / name);
   return lock;
 }
 
@@ -116,16 +138,21 @@ Result<> SendCommand(const Path& data_dir, const std::string& command) {
       Fail("no node is running in " + data_dir.string(), "start it, and run this on its machine");
   if (!disk.Exists(path.parent_path())) return not_running;
   const Fd waiting = TRY(PostCommand(path));
-  if (WaitUntil(kPatience, [&] { return !disk.Exists(path); })) return {};
+  if (WaitUntil(kPatience, [&] { return !disk.Exists(path); })) return ReadAnswer(data_dir, waiting);
   TRY(disk.Remove(path));
   return not_running;
 }
 
-void TakeCommands(const Path& data_dir, const std::function<void(const std::string&)>& act) {
-  for (const std::string& command :
-       RealDisk().List(data_dir / kCommands).value_or(std::vector<std::string>())) {
-    act(command);
-    std::ignore = RealDisk().Remove(data_dir / kCommands / command);
+void TakeCommands(const Path& data_dir, const std::function<Result<>(const std::string&)>& act) {
+  for (const std::string& name : CommandFiles(data_dir)) {
+    const Path path = data_dir / kCommands / name;
+    if (name.find(kSeparator) != std::string::npos) {
+      DropIfAbandoned(path);
+    } else if (const Result<> outcome = act(name); !outcome) {
+      AnswerWith(outcome.error(), path);
+    } else {
+      std::ignore = RealDisk().Remove(path);
+    }
   }
 }
 

@@ -17,8 +17,9 @@ bool DataDirInUse(const Path& data_dir);
 
 // An operator's command reaches a running node as an empty file in its data directory, named for the command.
 // So whoever may write there may command the node, and no port accepts commands.
-// Returns once the node has acted on it.
+// Returns the outcome, once the node has acted on it. A failure comes back as a new name for that file, which
+// needs no room on the disk, so its text is short and has no slash.
 Result<> SendCommand(const Path& data_dir, const std::string& command);
-void TakeCommands(const Path& data_dir, const std::function<void(const std::string& command)>& act);
+void TakeCommands(const Path& data_dir, const std::function<Result<>(const std::string& command)>& act);
 
 }  // namespace pgdiode

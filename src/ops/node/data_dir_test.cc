@@ -56,7 +56,10 @@ TEST_F(DataDirTest, ACommandThatIsStillAwaitedOutlivesAStart) {
   const Fd held = Claim("mirror").value();
   std::vector<std::string> taken;
   for (const Instant deadline = Now() + 10s; taken.empty() && Now() < deadline; Sleep(50ms, {}))
-    TakeCommands(directory, [&](const std::string& command) { taken.push_back(command); });
+    TakeCommands(directory, [&](const std::string& command) {
+      taken.push_back(command);
+      return Result<>();
+    });
   EXPECT_THAT(taken, ElementsAre("reseed"));
 }
 
@@ -69,11 +72,30 @@ TEST_F(DataDirTest, ACommandIsTakenOnceAndOneLeftFromBeforeTheStartNever) {
   {
     Threads threads;
     threads.Every("node", 1ms, [&] {
-      TakeCommands(directory, [&](const std::string& command) { taken.push_back(command); });
+      TakeCommands(directory, [&](const std::string& command) {
+        taken.push_back(command);
+        return Result<>();
+      });
     });
     EXPECT_TRUE(SendCommand(directory, "open"));
   }
   EXPECT_THAT(taken, ElementsAre("open"));
+}
+
+TEST_F(DataDirTest, ACommandThatFailsTellsItsGiverWhyAndLeavesNothingBehind) {
+  const Fd held = Claim("mirror").value();
+  std::atomic<int> tries = 0;
+  Threads threads;
+  threads.Every("node", 1ms, [&] {
+    TakeCommands(directory, [&](const std::string&) -> Result<> {
+      if (++tries == 1) return Fail("no room", "make some");
+      return {};
+    });
+  });
+  EXPECT_EQ(SendCommand(directory, "reseed").error().Text(), "no room. Hint: make some");
+  EXPECT_TRUE(SendCommand(directory, "reseed"));
+  while (!RealDisk().List(directory / "commands")->empty()) Sleep(1ms, {});
+  EXPECT_EQ(tries, 2);
 }
 
 }  // namespace

@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kTick = 250ms;
 constexpr Duration kFirstRetry = 1s;
 constexpr Duration kLongestRetry = 16s;
+constexpr Duration kStorePatience = 3s;
 
 // On disk before it takes effect, unless the disk fails: that must not keep an operator from the cure.
 void NoteCommand(Logbook& logbook, const std::string& command) {
@@ -78,7 +79,11 @@ class Tenant {
       TakeCommands(config.data_dir, [&](const std::string& command) {
         spdlog::info("an operator asks for \"{}\"", command);
         NoteCommand(*config.logbook, command);
-        node->Act(command);
+        Result<> outcome = node->Act(command);
+        if (!outcome)
+          config.logbook->Note("command", fmt::format("\"{}\" fails: {}", command, outcome.error().message));
+        std::ignore = config.logbook->Flush();
+        return outcome;
       });
       watch->Poll(Now(), [&] { node->TakeUpKeys(); });
     }
@@ -140,6 +145,16 @@ std::uint64_t ResidentBytes() {
 }
 
 }  // namespace
+
+Result<> StoreCommand(const std::function<Result<>()>& save) {
+  for (const Instant deadline = Now() + kStorePatience; !save(); Sleep(kTick, {})) {
+    if (Now() > deadline) {
+      return Fail("the node cannot store the command, so it obeys it only until it restarts",
+                  "`pgdiode status` says what is wrong with the disk. Cure that, and run this again");
+    }
+  }
+  return {};
+}
 
 Result<> RunNodes(const std::vector<Path>& files, const Loader& load, Duration spare_memory_kept) {
   const sigset_t ending = BlockEndingSignals();

@@ -11,11 +11,15 @@ class Node {
  public:
   virtual ~Node() = default;
   virtual Json Status() = 0;
-  virtual void Act(const std::string& /*command*/) {}
+  // The operator is told the outcome. What must outlive a restart goes through StoreCommand().
+  virtual Result<> Act(const std::string& /*command*/) { return {}; }
   virtual void TakeUpKeys() {}  // They have just changed.
   // Set if it cannot go on, and no retry would help.
   virtual std::optional<Error> Fatal() { return std::nullopt; }
 };
+
+// Calls `save` until it succeeds, for a few seconds: a node whose disk is full may be about to make room.
+Result<> StoreCommand(const std::function<Result<>()>& save);
 
 // A node that has been configured, and can be started.
 struct Launch {

@@ -104,14 +104,20 @@ class SenderNode final : public Node {
     return status;
   }
 
-  void Act(const std::string& command) override {
+  Result<> Act(const std::string& command) override {
     std::istringstream words(command);
     std::string verb;
     Lsn from = 0;
     Lsn to = 0;
     words >> verb >> from >> to;
-    if (verb == kCopyCommand) duty_ ? duty_->RequestCopy(from) : sender_->RequestCopy(from);
+    if (verb == kCopyCommand) {
+      duty_ ? duty_->RequestCopy(from) : sender_->RequestCopy(from);
+      return StoreCommand([this] { return sender_->Save(); });
+    }
+    if (duty_ && duty_->role(Now()) == Duty::Role::kSpare)
+      return Fail("this sender is the spare, and sends nothing", "run this on the sender that works");
     if (verb == kResendCommand) sender_->Resend(Interval(from, to));
+    return {};
   }
 
   std::optional<Error> Fatal() override { return fatal_.Get(); }

@@ -9,7 +9,7 @@ import pytest
 from small_labs import FOR_COMMANDS, bring_up
 from steps import brief, within
 from story import commit, newest_row, wait_for_cause, wait_for_copy, wait_for_row, write
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import build, plant, wait_for
 from lab.disk import Snapshot
@@ -35,7 +35,6 @@ def fill(disk):
                 os.posix_fallocate(other.fileno(), os.fstat(other.fileno()).st_size, room + (16 << 20))
 
 
-@open_bug("the command succeeds though its note is not saved", race=True)
 def test_a_reseed_that_is_cancelled_on_a_full_disk_keeps_the_database(new_lab, disks):
     """At a fork, the mirror alone has the last rows. It is stopped to be given more room."""
     h, disk = on_a_disk(new_lab, disks, "mirror")
@@ -68,7 +67,21 @@ def test_a_reseed_that_is_cancelled_on_a_full_disk_keeps_the_database(new_lab, d
     )
 
 
-@open_bug("a spare sends nothing, and does not pass the command on", race=True)
+@pytest.mark.parametrize("role", ["mirror", "sender"])
+def test_an_order_fails_until_it_can_be_stored(new_lab, disks, role):
+    h, disk = on_a_disk(new_lab, disks, role)
+    node, order = (h.sender, ["resend", "--copy"]) if role == "sender" else (h.mirrors[0], ["reseed"])
+    in_the_way = disk.path / "data" / ("ledger.new" if role == "sender" else "notes.new")
+    node.stop()
+    (in_the_way / "content").mkdir(parents=True)  # Root's, so the node cannot replace its record.
+    node.start()
+    node.wait_until(lambda status: "plant" in status, "start", 120)
+    done = node.run(*order, check=False)
+    promise(done.returncode == 1 and "cannot store the command" in done.stderr, done.stdout + done.stderr)
+    in_the_way.rename(disk.path / "aside")
+    node.run(*order)
+
+
 def test_a_resend_that_succeeds_on_the_spare_sends_the_range(new_lab):
     lab = new_lab(FOR_COMMANDS, senders=2)
     h = lab.historian
@@ -86,9 +99,10 @@ def test_a_resend_that_succeeds_on_the_spare_sends_the_range(new_lab):
     done = spare.run("resend", *wanted, check=False)
     sent = within(15, lambda: repaired() > before + 4e6 or "resend" in working.log())
     promise(done.returncode != 0 or sent, f"it exits {done.returncode}: {done.stdout}{brief(spare)}")
+    assert "this sender is the spare" in done.stderr
+    working.run("resend", *wanted)
 
 
-@open_bug("it removes its scratch directory, and cannot make it again", race=True)
 def test_a_receiver_starts_on_a_full_disk(new_lab, disks):
     """A receiver that runs makes room by evicting, and goes on serving what it holds."""
     h, disk = on_a_disk(new_lab, disks, "receiver")
@@ -99,9 +113,25 @@ def test_a_receiver_starts_on_a_full_disk(new_lab, disks):
     receiver.start()
     wait_for(lambda: not receiver.running or "plant" in receiver.status(), "it to start or to exit", 120)
     promise(receiver.running, receiver.log_tail(2))
+    (disk.path / "other").unlink()
+    wait_for_row(h.mirrors[0], write(h, 4))
 
 
-@open_bug("only senders and receivers watch their disks", race=True)
+def test_a_decision_that_no_receiver_can_store_fails(new_lab, disks):
+    h, disk = on_a_disk(new_lab, disks, "receiver")
+    (receiver,) = h.receivers
+    run = h.sender.status()["plant"]["run"]
+    commands = [("accept-clock", "--seconds", "0"), ("name-plant", run)]
+    for command in commands:
+        receiver.run(*command)
+    disk.fail()
+    commit(h)
+    receiver.wait_until(lambda status: "Read-only file system" in str(status), "meet the fault", 120)
+    for command in commands:
+        done = receiver.run(*command, check=False)
+        promise(done.returncode == 1 and "has stored the decision" in done.stderr, done.stdout + done.stderr)
+
+
 def test_the_status_of_a_mirror_names_a_hung_disk(new_lab, disks, cleanup):
     h, disk = on_a_disk(new_lab, disks, "mirror")
     (mirror,) = h.mirrors
@@ -113,7 +143,6 @@ def test_the_status_of_a_mirror_names_a_hung_disk(new_lab, disks, cleanup):
 
 
 @pytest.mark.parametrize("role", ["sender", "receiver"])
-@open_bug("it asks only whether the user may write, which some kernels still grant", race=True)
 def test_check_fails_a_disk_that_has_turned_read_only(new_lab, disks, role):
     h, disk = on_a_disk(new_lab, disks, role)
     node = h.sender if role == "sender" else h.receivers[0]
@@ -124,7 +153,6 @@ def test_check_fails_a_disk_that_has_turned_read_only(new_lab, disks, role):
     promise(done.returncode == 1, done.stdout)
 
 
-@open_bug("the mark counts in the first line's hash")
 def test_a_logbook_that_was_saved_with_a_byte_order_mark_is_not_called_changed(tmp_path):
     def read(content):
         (tmp_path / "copy").write_bytes(content)

@@ -4,14 +4,13 @@ import pytest
 from steps import brief, within
 from story import commit, newest_row, wait_for_copy, wait_for_row, write
 from test_operator_procedures import SMALL, carry, outlast_the_spool
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import plant, wait_for
 from lab.disk import Snapshot
 
 
 @pytest.mark.long
-@open_bug("only --all and at_a_gap are withdrawn when the gap heals", race=True)
 def test_a_gap_that_has_healed_leaves_no_reseed_pending(start_lab):
     """The halt names two cures. The reseed waits for a copy, so the operator carries the WAL across."""
     config = {"sender": {"spool.quota_mb": 32}, "receiver": {"spool.quota_mb": 128}}
