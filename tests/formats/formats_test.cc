@@ -3,15 +3,24 @@
 #include <gmock/gmock.h>
 
 #include "codec/packing/pack_wal.h"
+#include "link/spool/digest_log.h"
 #include "link/spool/export_file.h"
+#include "link/spool/state_file.h"
+#include "mirror/disputes.h"
 #include "mirror/follower.h"
+#include "mirror/node/own_pages.h"
+#include "mirror/node/receivers_wal.h"
+#include "mirror/proof_notes.h"
 #include "mirror/succession.h"
+#include "mirror/workshop.h"
 #include "ops/audit/verify.h"
 #include "ops/node/data_dir.h"
 #include "ops/node/key_watch.h"
+#include "postgres/files/copy_sums.h"
 #include "postgres/files/manifest_file.h"
 #include "postgres/files/stamps.h"
 #include "postgres/wal/inventory.h"
+#include "sender/copy_pass.h"
 #include "tests/fakes/memory_disk.h"
 #include "tests/fixtures/wire_fixture.h"
 #include "tests/formats/capture.h"
@@ -23,10 +32,13 @@ namespace fs = std::filesystem;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
+using ::testing::Pair;
 
-std::vector<std::string> Versions() {
+// Those that have this subdirectory.
+std::vector<std::string> Versions(const char* with = ".") {
   std::vector<std::string> names = RealDisk().List(PGDIODE_FIXTURES).value();
-  std::erase_if(names, [](const std::string& name) { return !is_directory(Path(PGDIODE_FIXTURES) / name); });
+  std::erase_if(names,
+                [&](const std::string& name) { return !is_directory(Path(PGDIODE_FIXTURES) / name / with); });
   return names;
 }
 
@@ -342,6 +354,134 @@ TEST_P(Formats, ChannelMessages) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Pinned, Formats, ::testing::ValuesIn(Versions()),
+                         [](const auto& info) { return info.param; });
+
+// samples.cc has the values.
+class Samples : public Formats {
+ protected:
+  static constexpr const char* kTable = "base/5/16384";
+
+  Bytes State(const char* name) const { return LoadState(RealDisk(), samples / name).value().value(); }
+  Beacon BeaconIn(const char* name) const {
+    return Beacon::Parse(AsBytes(Read(samples / name)), mirror.keys.verifier).value();
+  }
+
+  const Path samples = root / "samples";
+  const Path database = DatabaseDirectory(samples, 1);
+  const Workshop workshop{RealDisk(), samples};
+  const CopyListing listing{{{"backup_label", 61}, {"global/pg_control", 62}}, {"base/5"}};
+};
+
+TEST_P(Samples, LedgerAndSentFiles) {
+  const Ledger ledger = Ledger::Parse(State("ledger")).value();
+  EXPECT_EQ(std::tie(ledger.copies.redo, ledger.life, ledger.skipped_to), std::tuple(11U, 12U, 13U));
+  const SentFiles sent = SentFiles::Parse(State("sent-files")).value();
+  EXPECT_EQ(std::tie(sent.run, sent.bytes, sent.base), std::tuple(21U, 22U, 23U));
+  EXPECT_THAT(sent.pages, ElementsAre(Pair(kTable, 24)));
+  EXPECT_THAT(sent.directories, ElementsAre(Pair("base/5", 25), Pair("base/5/PG_VERSION", 26)));
+}
+
+TEST_P(Samples, DigestsOfShippedSegments) {
+  const std::vector<DigestLog::Entry> entries = DigestLog(RealDisk(), samples).Load().value();
+  ASSERT_EQ(entries.size(), 2);
+  for (Lsn end = 1 << 20; const DigestLog::Entry& entry : entries) {
+    EXPECT_EQ(std::tie(entry.system_id, entry.time, entry.point.timeline, entry.point.lsn),
+              std::tuple(31U, began, 32U, end));
+    end += 1 << 20;
+  }
+}
+
+TEST_P(Samples, BeaconsWithAndWithoutAPrimary) {
+  const Beacon idle = BeaconIn("idle.beacon");
+  EXPECT_FALSE(idle.plant);
+  EXPECT_EQ(std::tie(idle.boot, idle.last_life, idle.shipped_run), std::tuple(42U, 43U, 44U));
+  const Beacon streaming = BeaconIn("streaming.beacon");
+  EXPECT_EQ(streaming.shipped_run, 44);
+  const Beacon::Plant plant = streaming.plant.value();
+  EXPECT_EQ(std::tie(plant.life, plant.clock, plant.inventory), std::tuple(46U, began + 62s, 47U));
+}
+
+TEST_P(Samples, FindingsShowTheDelayOfAnotherMachinesBeacon) {
+  const Bytes findings = State("findings");
+  ByteReader in(findings);
+  const Duration offset = ClockOffset::Read(in).value;
+  const DelayGauge gauge = DelayGauge::Restore(in, offset);
+  EXPECT_TRUE(in.ok() && in.rest().empty());
+  Beacon spares = BeaconIn("streaming.beacon");
+  ++spares.boot;
+  // It is 5 s late. The landmark allows for drift, and is stored rounded down to 50 ms.
+  EXPECT_EQ(gauge.HandOver(spares).Measure(spares, kStart + 7s, spares.time), 4950ms);
+}
+
+TEST_P(Samples, NotesOfAReseedForAGap) {
+  EXPECT_EQ(MirrorNotes::Load(RealDisk(), samples).value(), (MirrorNotes{true, false, began, true}));
+}
+
+TEST_P(Samples, ProgressAndItsBranch) {
+  const Workshop::Notes notes = workshop.Load().value();
+  EXPECT_EQ(std::tie(notes.patching, notes.summed, notes.in_service), std::tuple(false, true, true));
+  const Branch branch = notes.branch.value();
+  EXPECT_EQ(branch.proven_until, 52U);
+  EXPECT_THAT(branch.histories, ElementsAre(Pair(2, "history")));
+  EXPECT_EQ(ParseInventory(branch.inventory).value(),
+            (Inventory{.zone_grids = 3, .rule_zones = {"EST5EDT"}, .abbreviations = {{"India", "IST"}}}));
+}
+
+TEST_P(Samples, SumsOfWhichTheLaterPrevail) {
+  const CopySums sums = SumsFile::Open(workshop.sums()).value().found();
+  EXPECT_THAT(sums.pieces, ElementsAre(Pair(Pair(kTable, 0), 63), Pair(Pair(kTable, 1), 65)));
+  EXPECT_EQ(sums.listing, listing);
+}
+
+TEST_P(Samples, APatchThatRetouches) {
+  CopyParser parser;
+  parser.Add(AsBytes(Read(workshop.patch())));
+  const CopyPiece piece{.path = kTable,
+                        .file_bytes = 3 * kPageBytes,
+                        .left_out = 0b111,
+                        .all_visible = 0b001,
+                        .digest = {66},
+                        .retouched = 0b110};
+  EXPECT_EQ(parser.Next().value(), CopyRecord(piece));
+  EXPECT_EQ(parser.Next().value(), CopyRecord(listing));
+}
+
+TEST_P(Samples, PagesInDoubt) {
+  const ProofNotes notes = ProofNotes::Load(RealDisk(), samples).value();
+  EXPECT_EQ(notes.pass_pages, 74);
+  const Disputes disputes = Disputes::Parse(notes.disputes);
+  EXPECT_THAT(disputes.Doubted(), ElementsAre(Pair(kTable, Intervals(Interval(128, 129)))));
+  EXPECT_EQ(disputes.Encode(), notes.disputes) << "something that a witness said was lost";
+  EXPECT_THAT(LoadWithheld(PgdataOf(database)).value(),
+              ElementsAre(Pair(kTable, Intervals(Interval(81, 83)))));
+
+  const Evidence sibling = Evidence::Parse(AsBytes(Read(samples / "digest.reply"))).value();
+  EXPECT_EQ(sibling.mirror, "south");
+  const PageReading page = sibling.reading.pages.at(0).value();
+  EXPECT_EQ(std::tie(page.lsn, page.sound, page.replayed, page.grouped),
+            std::tuple(5000U, true, true, false));
+}
+
+// Only a database in service reads all of these, so the writers must also give the same again.
+TEST_P(Samples, KeeperAndHeritage) {
+  const std::string keeper = Read(database / "keeper");
+  const std::string heritage = Read(database / "heritage");
+  ASSERT_TRUE(NoteKeeper(database, "north", 1));
+  EXPECT_EQ(Read(database / "keeper"), keeper);
+  ASSERT_TRUE(NoteKeeper(database, "south", 1));
+  EXPECT_FALSE(exists(database / "heritage"));
+  ASSERT_TRUE(NoteKeeper(database, "north", 85) && MarkInherited(database));
+  EXPECT_EQ(Read(database / "keeper"), keeper);
+  EXPECT_EQ(Read(database / "heritage"), heritage);
+}
+
+TEST_P(Samples, Revocations) {
+  const RightsReport report{{{5, Securable::kRelation, 16384}, {91, {{Right::kUse, 92, 93}}}},
+                            {kEndOfReport, {94}}};
+  EXPECT_EQ(ReceiversWal(mirror, 0, database / "revocations", {}).TakeRights(), report);
+}
+
+INSTANTIATE_TEST_SUITE_P(Pinned, Samples, ::testing::ValuesIn(Versions("samples")),
                          [](const auto& info) { return info.param; });
 
 }  // namespace

@@ -15,6 +15,7 @@
 #include "tests/fixtures/node_fixture.h"
 #include "tests/fixtures/wire_fixture.h"
 #include "tests/formats/capture.h"
+#include "tests/formats/samples.h"
 
 namespace pgdiode {
 namespace {
@@ -257,6 +258,7 @@ Result<> MakeFixtures(const Path& directory) {
   TRY(Mirror(site, mirroring, diode, expected));
   TRY(Export(senders_file, Interval(expected["from"].get<Lsn>(), expected["to"].get<Lsn>()), {},
              site.path() / "log.export"));
+  TRY(WriteSamples(site.path() / "samples", sending, mirroring));
   TRY(PackRealWal(site, expected));
   site.Write("link.capture", AsText(EncodeCapture(Thinned(diode.capture(), *receiving.keys.link))));
   site.Write("expected.json", Dump(expected, 2));

@@ -1,0 +1,126 @@
+#include "tests/formats/samples.h"
+
+#include "link/plants/beacon_tracker.h"
+#include "link/spool/digest_log.h"
+#include "link/spool/state_file.h"
+#include "mirror/disputes.h"
+#include "mirror/node/own_pages.h"
+#include "mirror/node/receivers_wal.h"
+#include "mirror/proof_notes.h"
+#include "mirror/succession.h"
+#include "mirror/workshop.h"
+#include "postgres/files/copy_sums.h"
+#include "postgres/wal/inventory.h"
+#include "sender/copy_pass.h"
+#include "sender/ledger.h"
+#include "tests/fixtures/wire_fixture.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr const char* kTable = "base/5/16384";
+
+Result<> OfSender(const Path& directory) {
+  const Ledger ledger{.copies = {.redo = 11}, .life = 12, .skipped_to = 13};
+  TRY(SaveState(RealDisk(), directory / "ledger", ledger.Encode()));
+  const SentFiles sent{21, 22, 23, {{kTable, 24}}, {{"base/5", 25}, {"base/5/PG_VERSION", 26}}};
+  TRY(SaveState(RealDisk(), directory / "sent-files", sent.Encode()));
+  DigestLog digests(RealDisk(), directory);
+  for (const Lsn megabyte : {1, 2})
+    digests.Note({.system_id = 31,
+                  .start = (megabyte - 1) << 20,
+                  .end = megabyte << 20,
+                  .time = kNoon,
+                  .timeline = 32});
+  return digests.Sync();
+}
+
+// The second beacon is five seconds late, so the receiver keeps a landmark.
+Result<> OfBeacons(const Path& directory, const Signer& signer, const Verifier& verifier) {
+  BeaconTracker tracker(verifier, 1min);
+  Beacon beacon{.run = 41, .clock_origin = kNoon - 1h, .boot = 42, .last_life = 43, .shipped_run = 44};
+  TRY(RealDisk().ReplaceFile(directory / "idle.beacon", AsText(beacon.Sign(signer))));
+  for (const Duration late : {0s, 5s}) {
+    beacon.time = kNoon + 1s * ++beacon.sequence;
+    beacon.plant = {.system_id = 45, .life = 46, .clock = beacon.time + 1min, .inventory = 47};
+    tracker.Offer(beacon.Sign(signer), kStart + (beacon.time - kNoon) + late, beacon.time + late);
+  }
+  TRY(RealDisk().ReplaceFile(directory / "streaming.beacon", AsText(beacon.Sign(signer))));
+  Bytes findings;
+  ByteWriter out(findings);
+  tracker.SaveFindings(out);
+  return SaveState(RealDisk(), directory / "findings", findings);
+}
+
+Result<> OfWorkshop(const Path& directory) {
+  const Workshop workshop(RealDisk(), directory);
+  TRY(workshop.Make());
+  const Branch branch{.legs = {{51, 0}},
+                      .histories = {{2, "history"}},
+                      .inventory = EncodeInventory(
+                          {.zone_grids = 3, .rule_zones = {"EST5EDT"}, .abbreviations = {{"India", "IST"}}}),
+                      .proven_until = 52};
+  TRY(workshop.Save({.branch = branch, .summed = true, .in_service = true}));
+
+  const CopyListing listing{{{"backup_label", 61}, {"global/pg_control", 62}}, {"base/5"}};
+  SumsFile sums = TRY(SumsFile::Open(workshop.sums()));
+  TRY(sums.Append({.pieces = {{{kTable, 0}, 63}, {{kTable, 1}, 64}}}));
+  TRY(sums.Append({.pieces = {{{kTable, 1}, 65}}, .listing = listing}));
+
+  const CopyPiece piece{.path = kTable,
+                        .file_bytes = 3 * kPageBytes,
+                        .left_out = 0b111,
+                        .all_visible = 0b001,
+                        .digest = {66},
+                        .retouched = 0b110};
+  Bytes patch = piece.Encode();
+  ByteWriter(patch).Raw(listing.Encode());
+  return RealDisk().ReplaceFile(workshop.patch(), AsText(patch));
+}
+
+// The mirror, a sibling and the plant each have another page.
+Result<> OfProof(const Path& directory) {
+  const auto evidence = [](RunId copy, const PageReading& page, const char* name) {
+    return Evidence{.lineage = {copy},
+                    .history = {{71, 9000}},
+                    .reading = {.complete_to = 8000, .pages = {page}},
+                    .mirror = name};
+  };
+  const Evidence sibling =
+      evidence(72, {.lsn = 5000, .digest = {2}, .sound = true, .replayed = true}, "south");
+  TRY(RealDisk().ReplaceFile(directory / "digest.reply", AsText(sibling.Encode())));
+  Disputes disputes;
+  disputes.Hear(
+      {kTable, 128}, evidence(73, {.lsn = 5000, .digest = {1}, .sound = true}, "north"),
+      {evidence(0, {.lsn = 5000, .digest = {3}, .sound = true, .grouped = true}, ""), {{1, sibling}}}, {},
+      kStart);
+  return ProofNotes{.pass_pages = 74, .disputes = disputes.Encode()}.Save(RealDisk(), directory);
+}
+
+Result<> OfDatabase(const Path& directory, const MirrorConfig& config) {
+  const Path pgdata = PgdataOf(directory);
+  TRY(RealDisk().MakeDirectories((pgdata / kTable).parent_path()));
+  TRY(RealDisk().ReplaceFile(pgdata / kTable, "stands for a table"));
+  TRY(SaveWithheld(pgdata, {{kTable, Intervals(Interval(81, 83))}}));
+  TRY(NoteKeeper(directory, "south", 84));
+  TRY(NoteKeeper(directory, "north", 85));
+  TRY(MarkInherited(directory));
+  ReceiversWal(config, 0, directory / "revocations", {})
+      .Remember({{{5, Securable::kRelation, 16384}, {91, {{Right::kUse, 92, 93}}}}, {kEndOfReport, {94}}});
+  return {};
+}
+
+}  // namespace
+
+Result<> WriteSamples(const Path& directory, const SenderConfig& sender, const MirrorConfig& mirror) {
+  TRY(RealDisk().MakeDirectories(directory));
+  TRY(OfSender(directory));
+  TRY(OfBeacons(directory, *sender.keys.signer, mirror.keys.verifier));
+  TRY(OfWorkshop(directory));
+  TRY(OfProof(directory));
+  TRY(OfDatabase(DatabaseDirectory(directory, 1), mirror));
+  return MirrorNotes{.reseeding = true, .reseeded_at = kNoon, .only_for_gap = true}.Save(RealDisk(),
+                                                                                         directory);
+}
+
+}  // namespace pgdiode

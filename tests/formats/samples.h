@@ -1,0 +1,13 @@
+// Files that a short and healthy run never leaves, or leaves with their fields blank. Each is written by the
+// code that a node uses, and has values that formats_test.cc knows.
+#pragma once
+
+#include "base/disk.h"
+#include "ops/node/config.h"
+
+namespace pgdiode {
+
+// The two configurations lend their keys.
+Result<> WriteSamples(const Path& directory, const SenderConfig& sender, const MirrorConfig& mirror);
+
+}  // namespace pgdiode
