@@ -59,13 +59,19 @@ Result<> ReadAnswer(const Path& data_dir, const Fd& posted) {
   return {};
 }
 
+// A file is executable while it is being posted, so that the node cannot have taken one that has gone.
+bool IsPosted(const Path& path) {
+  struct stat info {};
+  return stat(path.c_str(), &info) == 0 && (info.st_mode & S_IXUSR) == 0;
+}
+
 // The node must be able to open it, whoever gives the command.
 Result<Fd> PostCommand(const Path& path) {
   for (;;) {
-    Fd file(open(path.c_str(), O_RDONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0444));
+    Fd file(open(path.c_str(), O_RDONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0544));
     struct stat info {};
-    if (!file || fchmod(file.get(), 0444) != 0 || flock(file.get(), LOCK_SH) != 0 ||
-        fstat(file.get(), &info) != 0)
+    if (!file || flock(file.get(), LOCK_SH) != 0 || fstat(file.get(), &info) != 0 ||
+        fchmod(file.get(), 0444) != 0)
       return FailErrno("cannot create " + path.string());
     if (info.st_nlink > 0) return file;
   }
@@ -148,6 +154,8 @@ void TakeCommands(const Path& data_dir, const std::function<Result<>(const std::
     const Path path = data_dir / kCommands / name;
     if (name.find(kSeparator) != std::string::npos) {
       DropIfAbandoned(path);
+    } else if (!IsPosted(path)) {
+      continue;
     } else if (const Result<> outcome = act(name); !outcome) {
       AnswerWith(outcome.error(), path);
     } else {

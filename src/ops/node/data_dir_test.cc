@@ -82,6 +82,24 @@ TEST_F(DataDirTest, ACommandIsTakenOnceAndOneLeftFromBeforeTheStartNever) {
   EXPECT_THAT(taken, ElementsAre("open"));
 }
 
+TEST_F(DataDirTest, ACommandIsTakenOnceHoweverQuickTheNodeIs) {
+  constexpr int kCommands = 300;
+  const Fd held = Claim("mirror").value();
+  int taken = 0;
+  {
+    const std::jthread node([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        TakeCommands(directory, [&](const std::string&) {
+          ++taken;
+          return Result<>();
+        });
+      }
+    });
+    for (int given = 0; given < kCommands; ++given) ASSERT_TRUE(SendCommand(directory, "open"));
+  }
+  EXPECT_EQ(taken, kCommands);
+}
+
 TEST_F(DataDirTest, ACommandThatFailsTellsItsGiverWhyAndLeavesNothingBehind) {
   const Fd held = Claim("mirror").value();
   std::atomic<int> tries = 0;
