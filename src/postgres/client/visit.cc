@@ -30,6 +30,11 @@ class DatabaseLock {
 
   // Gives way to a command that waits. `visitor` is a process, or 0 until the login is done.
   void Tend(int visitor) {
+    // Our transaction keeps the catalogs that it has read too, and every login queues behind their waiter.
+    if (Ask("SELECT FROM pg_locks WHERE NOT granted AND locktype = 'relation'"
+            " AND pg_backend_pid() = ANY (pg_blocking_pids(pid))")) {
+      return Release();
+    }
     if (!Ask(fmt::format("SELECT FROM pg_locks WHERE NOT granted AND mode = 'AccessExclusiveLock'"
                          " AND locktype = 'object' AND classid = 'pg_database'::regclass AND objid = {}",
                          database_))) {

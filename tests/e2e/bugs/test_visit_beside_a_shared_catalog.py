@@ -5,7 +5,7 @@ import time
 
 from small_labs import FOR_READERS, bring_up
 from steps import missed, repeating, within
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import plant
 
@@ -16,7 +16,6 @@ BEFORE_THE_LOGIN = """
       AND now() - xact_start < '1 s'"""
 
 
-@open_bug("the visit gives way only to a command that wants the database's own lock", race=True)
 def test_a_visit_does_not_hold_up_the_rebuilding_of_a_shared_catalog(new_lab):
     """The visitor's login waits for the command, and so does every other login to the plant."""
     lab = new_lab(FOR_READERS, mirrors=0)
