@@ -182,11 +182,16 @@ void Prover::CompareWithCopies(const std::stop_token& stop) {
   std::pair<Lineage, RunId> done;
   while (Sleep(kIdle, stop)) {
     const Result<OwnPages::Database> database = FollowDatabase();
-    const RunId copy = database && database->readable() ? NewestCopy(*database, /*or_patch=*/true) : 0;
-    if (copy == 0 || done == std::pair(database->lineage, copy)) continue;
+    if (!database || !database->readable()) continue;
+    const RunId last = state_.With([](const State& state) { return state.notes.compared_copy; });
+    // A patch cannot tell a database that is younger than it which pages are wrong, so a whole copy comes
+    // first.
+    const bool unproven = database->lineage.inherited && last == 0 && done.first != database->lineage;
+    RunId copy = unproven ? NewestCopy(*database, /*or_patch=*/false) : 0;
+    if (copy == 0) copy = NewestCopy(*database, /*or_patch=*/true);
+    if (copy == 0 || copy == last || done == std::pair(database->lineage, copy)) continue;
     // The plant has signed nothing that came from a sibling.
     if (copy == database->lineage.copy && !database->lineage.inherited) continue;
-    if (copy == state_.With([](const State& state) { return state.notes.compared_copy; })) continue;
     const Result<> compared = CompareWith(copy, database->lineage, panel, stop);
     if (!compared && !stop.stop_requested())
       spdlog::info("its pages were not compared with base copy {}: {}", FormatRun(copy),
