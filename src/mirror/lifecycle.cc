@@ -270,6 +270,7 @@ Lifecycle::Report Lifecycle::Tick() {
   const bool unanswerable = current && current->health.cause == kUnanswerableCause;
   fit_to_compare_ = (open_ || unanswerable) && current->standby.checked;
   stands_still_ = open_ && current->health.state == State::kHalted && !unanswerable;
+  follows_ = unanswerable || (current && current->health.state == State::kLive);
 
   if (!current || staged || notes_.WantAnother(current_.health)) {
     std::string& doing = report.building.emplace(seeder_.progress()).doing;

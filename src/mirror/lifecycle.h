@@ -56,6 +56,8 @@ class Lifecycle {
   MirrorNotes notes() const;
   // The database in service is open, but its replay has halted, as at a gap.
   bool stands_still() const { return stands_still_; }
+  // It is known to have no gap or fork ahead, which a new database would pass.
+  bool follows() const { return follows_; }
 
  private:
   struct Running {
@@ -93,6 +95,7 @@ class Lifecycle {
   std::atomic<bool> empty_ = false;     // No database was found on the disk.
   std::atomic<bool> given_up_ = false;  // The one in service has halted, and another is wanted.
   std::atomic<bool> stands_still_ = false;
+  std::atomic<bool> follows_ = false;
 
   mutable std::mutex mutex_;
   MirrorNotes notes_;

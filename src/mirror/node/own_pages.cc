@@ -86,6 +86,7 @@ Result<OwnPages::Database> OwnPages::Describe(Replica& replica) {
 Result<OwnPages::Database> OwnPages::Describe() const {
   Database database = TRY(Describe(TRY(lifecycle_.Lend()).replica));
   database.halted = lifecycle_.stands_still();
+  database.follows = lifecycle_.follows();
   return database;
 }
 

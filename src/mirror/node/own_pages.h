@@ -26,8 +26,9 @@ class OwnPages {
     RunEnds history;
     Lsn redo = 0;
     Lsn tip = 0;
-    RunId run = 0;        // The one that it follows.
-    bool halted = false;  // It answers from where it stands, and only an operator may move it on.
+    RunId run = 0;         // The one that it follows.
+    bool halted = false;   // It answers from where it stands, and only an operator may move it on.
+    bool follows = false;  // As in Lifecycle.
 
     // Until a restartpoint after its copy's end, its files can hold pages that the copy tore.
     bool readable() const { return redo >= lineage.built_at; }

@@ -135,10 +135,11 @@ Result<> Prover::Hear(const Piece& piece, SiblingPanel& panel, SiblingPanel::Who
     return state.disputes.Hear(piece, ours, std::move(heard), standing, Now());
   });
   TRY(WithholdDoubted());
-  // A new database would skip what has halted this one. The page stays withheld.
-  if (verdict.ours_wrong.empty() || database.halted) return {};
-  // A reseed would take an older copy that is ready, and replay would make the same page again.
-  if (config_.siblings.empty() && AwaitsCopy(database)) return {};
+  // A new database would skip whatever halts this one. The page stays withheld.
+  if (verdict.ours_wrong.empty() || !database.follows) return {};
+  // A reseed would take an older copy, and replay would make the same page again. With none it would wait,
+  // and pass the next gap.
+  if (config_.siblings.empty() && !HasWholeCopy(database)) return {};
   yielded_.With([&](std::set<Piece>& pieces) { pieces.insert(piece); });
   const std::string pages = FormatPages(piece, verdict.ours_wrong);
   if (config_.siblings.empty()) {
@@ -218,10 +219,12 @@ RunId Prover::NewestCopy(const OwnPages::Database& database, bool or_patch) cons
   return newest != nullptr ? newest->run : 0;
 }
 
-bool Prover::AwaitsCopy(const OwnPages::Database& database) const {
+// Whether the newest has arrived, and has no gap between it and this database, as one before a patch may.
+bool Prover::HasWholeCopy(const OwnPages::Database& database) const {
   const Outlook outlook = context_.sources.outlook(Now()).For(database.run);
   const RunSummary* copy = outlook.catalog.Find(NewestCopy(database, /*or_patch=*/false));
-  return copy != nullptr && ProspectOf(*copy, outlook) == Prospect::kArriving;
+  return copy != nullptr && ProspectOf(*copy, outlook) != Prospect::kArriving &&
+         (copy->run == database.lineage.copy || copy->facts.log_start >= database.lineage.built_at);
 }
 
 Result<> Prover::CompareWith(RunId copy, const Lineage& database, SiblingPanel& panel,

@@ -52,7 +52,7 @@ class Prover {
   Result<Examined> Examine(const Piece& piece, SiblingPanel& panel, SiblingPanel::Whom whom);
   Result<> Hear(const Piece& piece, SiblingPanel& panel, SiblingPanel::Whom whom, Witnesses heard = {});
   RunId NewestCopy(const OwnPages::Database& database, bool or_patch) const;
-  bool AwaitsCopy(const OwnPages::Database& database) const;
+  bool HasWholeCopy(const OwnPages::Database& database) const;
   Result<> CompareWith(RunId copy, const Lineage& database, SiblingPanel& panel, const std::stop_token& stop);
 
   const MirrorConfig& config_;

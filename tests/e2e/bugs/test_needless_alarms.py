@@ -111,5 +111,5 @@ def test_a_copy_that_was_resumed_proves_a_lone_mirrors_pages(new_lab):
     assert wait_for_copy(h) != first
     settle(h)
     right = count(h.primary)
-    mended = within(30, lambda: count(mirror) == right)
-    promise(mended, f"{right} rows on the plant, and {count(mirror)} after {builds(mirror)} builds")
+    mended = within(30, lambda: builds(mirror) == 2 and count(mirror) == right)
+    promise(mended, f"{right} rows on the plant; after {builds(mirror)} builds it is {brief(mirror)}")
