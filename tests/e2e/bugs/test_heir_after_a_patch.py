@@ -2,12 +2,11 @@
 
 from steps import ask, brief, serving
 from test_unproven_pages import ROWS, lose_a_row, send_a_patch, settle_until, start
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
 
-@open_bug("a digest that differs is dropped if the patch is older than the database", race=True)
 def test_a_siblings_wrong_page_is_not_called_proven(new_lab):
     h = start(new_lab, mirrors=2)
     (source, heir), (receiver,) = h.mirrors, h.receivers

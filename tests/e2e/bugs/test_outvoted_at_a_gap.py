@@ -5,7 +5,7 @@ from steps import ask, brief, noise, serving, within
 from story import wait_for_cause, wait_for_copy
 from test_proof import SCRUB_OFTEN
 from test_unproven_pages import assert_withheld, lose_a_row, send_a_patch, settle_until, start
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -21,7 +21,6 @@ def lose_wal(h):
     wait_for(lambda: wait_for_copy(h) != before, "the copy that follows a gap", 120)
 
 
-@open_bug("it yields while no receiver has told it of the gap", race=True)
 def test_a_restart_takes_no_outvoted_mirror_past_its_gap(new_lab):
     h = start(new_lab, mirrors=3, config=SCRUB_OFTEN)
     harmed, (receiver,) = h.mirrors[0], h.receivers
@@ -40,7 +39,6 @@ def test_a_restart_takes_no_outvoted_mirror_past_its_gap(new_lab):
     promise(not passed and builds(harmed) == 1, f"it was built {builds(harmed)} times: {brief(harmed)}")
 
 
-@open_bug("the reseed that the proof orders outlasts a halt", race=True)
 def test_a_lone_mirror_that_a_patch_contradicts_stays_at_a_later_gap(new_lab):
     h = start(new_lab, spool_mb=48)
     (mirror,) = h.mirrors
