@@ -17,3 +17,6 @@ The padding after a switch does not wait, since its record's CRC is already know
 If the disk fails or is full, the sender connects again and cuts that record as it comes, so that the log does not stop.
 
 **Tests.** `test_mirrors_go_on_once_rot_in_a_record_of_48_mb_is_mended` and `LongRecordTest`. `test_shutdown_after_long_records.py` fails with 8de4511.
+
+**A test that the fix broke.** `test_a_crash_inside_a_large_record` waited for half a record to reach the mirror, which no longer happens while the sender has room.
+It now runs twice: as before with a limit on the size of the sender's files, and with the record held.

@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
@@ -63,9 +64,15 @@ def test_a_frozen_sender_cannot_block_a_shutdown(start_lab):
     assert_mirrored(h)
 
 
-def test_a_crash_inside_a_large_record(start_lab):
-    h = start_lab(primary_settings={"wal_buffers": "1MB"}).historian
+@pytest.mark.parametrize("half", ["shipped", "held"])
+def test_a_crash_inside_a_large_record(start_lab, half):
+    """The sender ships the start of a record only if its disk has no room to hold it."""
+    lab = start_lab(primary_settings={"wal_buffers": "1MB"})
+    h = lab.historian
     mirror, first_copy = h.mirrors[0], copy_run(h)
+    if half == "shipped":
+        limit = ["prlimit", f"--pid={h.sender.pid}", f"--fsize={8 << 20}:"]
+        subprocess.run(limit, check=True, **lab.site.popen_arguments())
     segments = h.primary.data_dir / "pg_wal"
     session = h.primary.connect()
     backend = psutil.Process(session.info.backend_pid)
@@ -87,7 +94,11 @@ def test_a_crash_inside_a_large_record(start_lab):
             pool.submit(emit)
             wait_for((segments / inside).exists, "the record to be under way", PATIENCE, interval=0.001)
             backend.suspend()
-        wait_for(lambda: position(mirror.status()["received_lsn"]) > position(past), "half a record")
+        if half == "shipped":
+            wait_for(lambda: position(mirror.status()["received_lsn"]) > position(past), "half a record")
+        else:
+            sent = "SELECT max(sent_lsn) > %s::pg_lsn + (40 << 20) FROM pg_stat_replication"
+            wait_for(lambda: h.primary.value(sent, start), "half a record")
         h.primary.pause()
         h.primary.restart(crash=True)
         with Writer(h) as writer:
