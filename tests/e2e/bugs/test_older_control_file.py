@@ -1,0 +1,32 @@
+"""pg_control may name no older restartpoint than was seen before."""
+
+from files_tools import overwrite, pgdata, settle
+from small_labs import FOR_COPIES, bring_up
+from steps import within
+from story import commit
+from test_proof import SCRUB_OFTEN
+from verdict import open_bug, promise
+
+
+@open_bug("a running standby's pg_control is not held against what was seen before", race=True)
+def test_an_older_control_file_under_a_running_standby_is_noticed(new_lab):
+    lab = new_lab(FOR_COPIES, config=SCRUB_OFTEN)
+    h = lab.historian
+    (mirror,) = h.mirrors
+    bring_up(lab)
+    settle(h)
+    control = pgdata(mirror) / "global/pg_control"
+    old = control.read_bytes()
+    commit(h)
+    settle(h)
+
+    def scrub():
+        last = mirror.status()["files"]["scrubbed_at"]
+        return within(60, lambda: mirror.status()["files"]["scrubbed_at"] != last)
+
+    assert scrub() and scrub() and control.read_bytes() != old
+    overwrite(control, 0, old)
+    scrubbed = scrub() and scrub()  # The second began after the harm.
+    noticed = "pg_control" in mirror.log()
+    assert scrubbed or noticed
+    promise(noticed or control.read_bytes() != old, "two scrubs passed it")
