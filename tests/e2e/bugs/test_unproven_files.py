@@ -9,7 +9,7 @@ from files_tools import DAMAGE, PAGE, file_of, flip, kill, overwrite, settle
 from small_labs import FOR_COPIES, FOR_REPLAY, bring_up
 from steps import brief, missed, within
 from test_proof import assert_harmed, count, fill_loosely, harm
-from verdict import promise
+from verdict import open_bug, promise
 
 from lab import LabError, copies
 from lab.disk import Snapshot
@@ -174,6 +174,7 @@ def read(server):
 
 
 @pytest.mark.long
+@open_bug("nothing decides between two witnesses, so the sound one withholds its page too", race=True)
 def test_a_rotten_page_of_the_plant_does_not_vote_twice(new_lab):
     """A byte rots on a plant without checksums, and one of two mirrors is reseeded. It and the plant's copy
     are one witness against the other."""
@@ -203,6 +204,7 @@ def test_a_rotten_page_of_the_plant_does_not_vote_twice(new_lab):
         within(100, lambda: read(sound))
     got = read(sound)
     saw = f"'meter 1000' was committed, and the sound mirror has {got!r}: {brief(sound)}"
+    assert DAMAGE not in sound.log() and got in (None, "meter 1000"), saw
     promise(got == "meter 1000", saw)
 
 
