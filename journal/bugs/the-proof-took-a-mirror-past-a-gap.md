@@ -16,3 +16,6 @@ The first version asked that the newest copy be no patch. That would have left a
 **Cost.** A mirror that is behind, such as an audit mirror, withholds the page until it is `live`. A lone one may need `pgdiode resend --copy`.
 
 **Test.** `test_outvoted_at_a_gap.py`.
+
+**Two races in the tests of proofs** each failed one run of CI. A mirror answered rightly before it was rebuilt, probably because a late hint on the plant had sent the page's image. `harm` now has the plant set those hints first.
+And a standby ended during the `CHECKPOINT` of `settle`, probably because that let its mirror give the files up. `settle` now accepts that if a new verdict of damage explains it.

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import psycopg
 
-from lab import wait_for
+from lab import LabError, wait_for
 from lab.historian import Historian
 from lab.node import Mirror
 from lab.sql import Database, Row
@@ -86,10 +86,14 @@ def as_superuser(historian: Historian, mirror: Mirror, command: str) -> None:
 
 def settle(historian: Historian) -> None:
     """Puts all commits into the mirrors' files, so that no start replays them again."""
+    verdicts = [mirror.log().count(DAMAGE) for mirror in historian.mirrors]
     historian.primary.sql("CHECKPOINT")
     historian.sync()
-    for mirror in historian.mirrors:
-        as_superuser(historian, mirror, "CHECKPOINT")
+    for mirror, before in zip(historian.mirrors, verdicts):
+        try:
+            as_superuser(historian, mirror, "CHECKPOINT")
+        except LabError as error:  # A restartpoint can be what lets a mirror give its files up.
+            wait_for(lambda: mirror.log().count(DAMAGE) > before, f"damage to explain this: {error}", 10)
 
 
 def kill(mirror: Mirror) -> None:
