@@ -18,4 +18,4 @@ The first version asked that the newest copy be no patch. That would have left a
 **Test.** `test_outvoted_at_a_gap.py`.
 
 **Two races in the tests of proofs** each failed one run of CI. A mirror answered rightly before it was rebuilt, probably because a late hint on the plant had sent the page's image. `harm` now has the plant set those hints first.
-And a standby ended during the `CHECKPOINT` of `settle`, probably because that let its mirror give the files up. `settle` now accepts that if a new verdict of damage explains it.
+And a standby ended during the `CHECKPOINT` of `settle`, as the plant's copy outvoted its mirror. `settle` now accepts that of a mirror that the test has harmed, if a verdict of damage explains it.

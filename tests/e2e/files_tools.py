@@ -84,16 +84,20 @@ def as_superuser(historian: Historian, mirror: Mirror, command: str) -> None:
     mirror.site.run([*psql, "-c", command])
 
 
-def settle(historian: Historian) -> None:
-    """Puts all commits into the mirrors' files, so that no start replays them again."""
-    verdicts = [mirror.log().count(DAMAGE) for mirror in historian.mirrors]
+def settle(historian: Historian, harmed: Mirror | None = None) -> None:
+    """Puts all commits into the mirrors' files, so that no start replays them again.
+
+    The one that is `harmed` may give its files up meanwhile.
+    """
     historian.primary.sql("CHECKPOINT")
     historian.sync()
-    for mirror, before in zip(historian.mirrors, verdicts):
+    for mirror in historian.mirrors:
         try:
             as_superuser(historian, mirror, "CHECKPOINT")
-        except LabError as error:  # A restartpoint can be what lets a mirror give its files up.
-            wait_for(lambda: mirror.log().count(DAMAGE) > before, f"damage to explain this: {error}", 10)
+        except LabError as error:
+            if mirror is not harmed:
+                raise
+            wait_for(lambda: DAMAGE in mirror.log(), f"damage to explain this: {error}", 10)
 
 
 def kill(mirror: Mirror) -> None:

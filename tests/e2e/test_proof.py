@@ -112,7 +112,7 @@ def assert_mended(h, mirror):
 def test_a_mirror_yields_to_two_siblings(plant):
     h = plant(mirrors=3, config=SCRUB_OFTEN)
     harm(h, h.mirrors[0])
-    settle(h)
+    settle(h, h.mirrors[0])
     assert_mended(h, h.mirrors[0])
     for mirror in h.mirrors[1:]:
         proof = mirror.wait_until(lambda status: status["files"]["proved_at"], "prove its pages")["files"]

@@ -51,7 +51,7 @@ def test_a_lost_write_is_mended_though_one_sibling_was_built_from_another(new_la
     h.sync()
     assert rows(h.primary) == 99
     assert_harmed(harmed, "t", 98)
-    settle(h)
+    settle(h, harmed)
 
     wait_for(lambda: "page 0 of base/" in harmed.log(), "the page to be compared")
     mended = within(15, lambda: DAMAGE in harmed.log()) and within(30, lambda: rows(harmed) == 99)
@@ -96,5 +96,5 @@ def test_a_page_in_doubt_does_not_spread_when_the_sound_mirror_is_rebuilt(new_la
         f"the plant has {right} rows, and the mirrors {seen}",
     )
     send_a_copy(h)  # As the warning advises.
-    settle(h)
+    settle(h, harmed)
     assert within(60, lambda: [count(mirror) for mirror in h.mirrors] == [right, right])

@@ -31,7 +31,7 @@ def test_a_sibling_with_two_addresses_does_not_outvote_a_sound_mirror(new_lab):
     wait_for(lambda: DAMAGE in sound.log() or IN_DOUBT in str(sound.status()), "the page to be compared")
     if not within(10, lambda: DAMAGE in sound.log()):
         send_a_copy(h)  # The page is withheld until that decides.
-        settle(h)
+        settle(h, harmed)
     got, right = within(60, lambda: count(sound)), count(h.primary)
     alarms = [line for line in sound.log().splitlines() if DAMAGE in line or "built a database" in line]
     saw = f"the plant has {right} rows and the sound mirror {got}: {brief(sound)}; {alarms}"
@@ -77,7 +77,7 @@ def test_two_younger_mirrors_and_the_plant_outvote_a_lost_write(new_lab):
     settle(h)
     if not within(20, lambda: DAMAGE in harmed.log()):
         send_a_copy(h)  # As the warning advises.
-        settle(h)
+        settle(h, harmed)
     mended = within(30, lambda: rows(harmed) == 99)
     promise(mended, f"the plant has 99 rows, and the mirrors are {[brief(m) for m in h.mirrors]}")
     assert [DAMAGE in mirror.log() for mirror in h.mirrors] == [True, False, False]

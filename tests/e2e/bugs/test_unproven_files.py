@@ -204,7 +204,8 @@ def test_a_rotten_page_of_the_plant_does_not_vote_twice(new_lab):
         within(100, lambda: read(sound))
     got = read(sound)
     saw = f"'meter 1000' was committed, and the sound mirror has {got!r}: {brief(sound)}"
-    assert DAMAGE not in sound.log() and got in (None, "meter 1000"), saw
+    withheld = got is None and "nothing shows yet which is right" in str(sound.status()["warnings"])
+    assert DAMAGE not in sound.log() and (withheld or got == "meter 1000"), saw
     promise(got == "meter 1000", saw)
 
 
