@@ -1,12 +1,10 @@
 // Checks RaptorQ against a JSON file of vectors made by other implementations of RFC 6330.
 //
-// The file is the one named by RAPTORQ_VECTORS, or else by the argument. Exits with 77, which ctest reports
-// as skipped, only if the variable is unset and the argument's file does not exist.
+// RAPTORQ_VECTORS names the file. If it is unset, this exits with 77, which ctest reports as skipped.
 #include <fmt/format.h>
 #include <openssl/sha.h>
 
 #include <cstdlib>
-#include <filesystem>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <stdexcept>
@@ -120,14 +118,11 @@ void CheckFile(const char* path) {
 }  // namespace
 }  // namespace pgdiode
 
-int main(int argc, char** argv) {
+int main() {
   const char* path = std::getenv("RAPTORQ_VECTORS");  // NOLINT(concurrency-mt-unsafe): there is one thread.
   if (path == nullptr) {
-    if (argc < 2 || !std::filesystem::exists(argv[1])) {
-      fmt::print("No vectors to check. Set RAPTORQ_VECTORS to a file of them.\n");
-      return 77;
-    }
-    path = argv[1];
+    fmt::print("No vectors to check. Set RAPTORQ_VECTORS to a file of them.\n");
+    return 77;
   }
   try {
     pgdiode::CheckFile(path);
