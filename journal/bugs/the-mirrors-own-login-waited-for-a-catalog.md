@@ -13,6 +13,9 @@ No other login to that database begins while it still waits in the server.
 
 The first version gave up only while a record was held. That cured the stall, but a long lock would still have ended all sessions.
 
-**Cost.** While replay has a catalog locked, each such login looks through the machine's processes. A database whose name has characters outside ASCII has another title, so its login still waits 5 s.
+**Cost.** While replay has a catalog locked, each such login looks through the machine's processes.
+
+**A wrong guess.** We took it that a database whose name has characters outside ASCII has another title, and listed that as a known issue. PostgreSQL 14, 15 and 18 put the name there unchanged.
+`test_nor_does_it_in_a_database_whose_name_is_not_ascii` passes, and fails if the title is not matched.
 
 **Tests.** `test_own_logins_behind_a_catalog_lock.py` and `test_vacuum_full_does_not_stall_live_mirrors`.

@@ -59,3 +59,18 @@ def test_reindexing_the_catalogs_does_not_stall_a_live_mirror(h):
         lsn = h.primary.lsn()
         waits.append(time_until(60, lambda: mirror.has_replayed(lsn), 0.02) or 60)
     promise(max(waits) < 4, f"the longest of {len(waits)} waits for replay was {max(waits)} s")
+
+
+@pytest.mark.long
+def test_nor_does_it_in_a_database_whose_name_is_not_ascii(h):
+    """The mirror knows its waiting login by the title of its process, which holds that name."""
+    (mirror,) = h.mirrors
+    h.primary.sql('CREATE DATABASE "Zähler 電力"')
+    h.primary.sql('GRANT CONNECT ON DATABASE "Zähler 電力" TO reader')
+    waits, deadline = [], time.monotonic() + 30
+    with h.primary.connect(dbname="Zähler 電力") as session:
+        while time.monotonic() < deadline and max(waits, default=0) < 4:
+            session.execute('REINDEX SYSTEM "Zähler 電力"')
+            lsn = h.primary.lsn()
+            waits.append(time_until(60, lambda: mirror.has_replayed(lsn), 0.02) or 60)
+    promise(max(waits) < 4, f"the longest of {len(waits)} waits for replay was {max(waits)} s")
