@@ -11,7 +11,7 @@ namespace pgdiode {
 //
 // What it writes beyond a sixth of the link is a debt, which a calmer time pays off. So a load that comes in
 // batches counts by its average. But a long flood may well be the only one, and mirrors are far behind it
-// anyway. It counts no longer once it has ended, unless the plant has shown that its lulls end in more.
+// anyway. It counts no longer once it has ended, unless a lull has ended in another long flood.
 // WAL is counted unpacked, which errs towards busy.
 class PlantLoad {
  public:
@@ -24,11 +24,15 @@ class PlantLoad {
     if (!Indebted(now)) spell_ = {};
     debt_ = std::min(Left(debt_, now) + written / calm_rate_, kLongestMemorySeconds);
     surge_ = std::min(Left(surge_, now) + written / calm_rate_, 2 * kSurgeSeconds);
+    spell_.since_lull = Left(spell_.since_lull, now) + written / calm_rate_;
     flushed_ = flushed;
     noted_at_ = now;
     spell_.flooded |= debt_ > kLongFloodSeconds;
     if (surge_ <= kSurgeSeconds) return;
-    if (spell_.lull_from < now) spell_.false_lulls += now - spell_.lull_from;
+    const Duration lulls = spell_.false_lulls + (spell_.lull_from < now ? now - spell_.lull_from : 0s);
+    if (spell_.flooded && lulls > kStalls && spell_.since_lull <= kLongFloodSeconds) return;
+    spell_.false_lulls = lulls;
+    spell_.since_lull = 0;
     spell_.lull_from = now + FromSeconds(surge_ - kSurgeSeconds);
   }
 
@@ -50,6 +54,7 @@ class PlantLoad {
     bool flooded = false;
     Instant lull_from = Instant::max();
     Duration false_lulls{};
+    double since_lull = 0;  // The debt of what was written since the last surge that counted.
   };
 
   double Left(double debt, Instant now) const { return std::max(0.0, debt - Seconds(now - noted_at_)); }

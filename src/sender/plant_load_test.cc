@@ -28,6 +28,17 @@ TEST_F(PlantLoadTest, AFloodCountsNoLongerOnceItHasEndedThoughItStalled) {
   EXPECT_FALSE(Write(0.05, 20s));
 }
 
+TEST_F(PlantLoadTest, OnlyAnotherLongFloodBringsOneBackThatHasEnded) {
+  EXPECT_TRUE(Write(10, 10s));
+  EXPECT_FALSE(Write(0, 8s));
+  for (int batch = 0; batch < 3; ++batch) {
+    EXPECT_FALSE(Write(3, 1s));
+    EXPECT_FALSE(Write(0, 10s));
+  }
+  EXPECT_TRUE(Write(0.6, 40s));
+  EXPECT_TRUE(Write(0, 10s));
+}
+
 TEST_F(PlantLoadTest, LongBatchesCountByTheirAverageFromTheSecondOn) {
   for (int batch = 0; batch < 5; ++batch) {
     EXPECT_TRUE(Write(10, 3s));

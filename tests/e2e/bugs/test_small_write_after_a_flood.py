@@ -6,13 +6,11 @@ import pytest
 from small_labs import FOR_LINK, bring_up
 from steps import brief, noise, shows, state, time_until
 from story import NO_CHANCE_BURSTS, commit, wait_for_row
-from verdict import open_bug, promise
-
-REARMED = open_bug("a write of a sixth of a second of the link counts as another flood", race=True)
+from verdict import promise
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("megabytes", [pytest.param(4, marks=REARMED), 0])
+@pytest.mark.parametrize("megabytes", [4, 40, 0])
 def test_a_short_cut_is_repaired_though_a_small_write_followed_the_flood(new_lab, megabytes):
     """The flood is larger than the sender's spool, and the slot has room for all of it."""
     config = {"sender": {"spool.quota_mb": 96}}
