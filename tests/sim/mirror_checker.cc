@@ -141,12 +141,13 @@ bool MirrorChecker::Evicted(Lsn lsn) const {
 }
 
 // Whether the receiver's frames lead on from `from` in `run`, through one history of the plant, to a joint
-// with a run that it vouches for, and a commit proves each joint.
+// with a run that it vouches for, and a commit proves each joint. That history must be the mirror's.
 bool MirrorChecker::Provable(  // NOLINT(misc-no-recursion): each call is further on
     const ReceiverHost& host, const LogView& log, RunId run, Lsn from) const {
   auto& spool = const_cast<Spool&>(host.receiver()->spool());  // NOLINT(*-const-cast): reading may find rot
   const Roll roll = host.receiver()->roll();
   if (roll.Vouched(run) || roll.contested() || host.disk_misreads) return false;
+  if (from == log.tip.point.lsn && Contradicts(spool, run, log.tip.point)) return false;
   const auto in_truth = [&](RunId of, Lsn lsn) -> std::optional<Moment> {
     Spool::Cursor cursor;
     const auto frame = spool.Read(of, lsn, cursor).value_or(std::nullopt);

@@ -46,6 +46,12 @@ TEST(PinnedScenarioTest, ANewMirrorDoesNotBuildFromACloneThatAnotherRemembers) {
                        "OPERATOR names the plant"});
 }
 
+TEST(PinnedScenarioTest, AMirrorOnAHistoryThatThePlantLeftMayHaltBesideTheNewOnesWal) {
+  ExpectToPassThrough(Plan::FromSeed(41006088),
+                      {"FAULT the plant is restored to 0/40078", "FAULT sender: empty disk (1.33 s)",
+                       "FAULT sender: old disk (1.46 s)", "They hold another history there"});
+}
+
 TEST(PinnedScenarioTest, ACloneIsNamedBesideASenderWhoseDiskBreaksEachRun) {
   ExpectToPassThrough(
       Plan::FromSeed(23009033, /*clones_percent=*/100),

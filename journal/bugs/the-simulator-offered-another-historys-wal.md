@@ -1,0 +1,11 @@
+# The simulator offered another history's WAL
+
+**Found by** simulator seed 41006088.
+
+**It showed** as a "needless halt". The plant had been restored twice, and the mirror was halted at the end of a history that the plant had left. That halt was right.
+
+**Cause.** The checker asked whether a run that nobody vouches for leads on to one that is vouched for. It did not ask whether that run continues the mirror's own WAL.
+
+**Fix.** It does now, by the world's own record of the histories. The product is unchanged.
+
+**Test.** `PinnedScenarioTest.AMirrorOnAHistoryThatThePlantLeftMayHaltBesideTheNewOnesWal`.
