@@ -1,6 +1,6 @@
 # The simulator offered another history's WAL
 
-**Found by** simulator seed 41006088.
+**Found by** simulator seeds 41006088 and 41008477.
 
 **It showed** as a "needless halt". The plant had been restored twice, and the mirror was halted at the end of a history that the plant had left. That halt was right.
 

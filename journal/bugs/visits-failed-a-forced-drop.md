@@ -13,7 +13,8 @@ A drop that comes between the lock and the login waits for the one and blocks th
 **Cost.** No more connections, and three more short queries for each visit. A drop, rename or move can wait about 2 s, or 4 s if the sender freezes.
 A revocation in a database that is under 4 s old comes up to that much later.
 
-**Left.** `pgdiode disclose` and the base copy's question about a skipped file (`backup_auditor.cc`) enter databases without the lock.
-A process leaves `pg_stat_activity` some microseconds before it leaves its database, and one whose login fails is not waited for.
+**Missed at first.** `pgdiode disclose` and a base copy's question about a skipped file entered databases without the lock. Both now use `Visit`, which costs the copy a login for each such file.
 
-**Tests.** `test_a_forced_drop_that_meets_a_visit_succeeds`, `test_the_senders_visits_do_not_fail_a_forced_drop_database` and `VisitTest`.
+**Left.** A process leaves `pg_stat_activity` some microseconds before it leaves its database, and one whose login fails is not waited for.
+
+**Tests.** `test_a_forced_drop_that_meets_a_visit_succeeds`, `test_nor_does_disclose_or_a_copys_question_about_a_stray_file_fail_one`, `test_the_senders_visits_do_not_fail_a_forced_drop_database` and `VisitTest`.

@@ -7,6 +7,7 @@
 #include "postgres/client/plant_checks.h"
 #include "postgres/client/plant_session.h"
 #include "postgres/client/plant_survey.h"
+#include "postgres/client/visit.h"
 
 namespace pgdiode {
 namespace {
@@ -58,9 +59,6 @@ Result<> Walk(const Path& top, const std::string& prefix, std::vector<PlantFile>
 Result<Disclosure> SurveyDisclosure(const std::string& conninfo) {
   Connection sql = TRY(Connection::Open(conninfo, PlantSession(TRY(FindPrimary(conninfo, {})))));
   TRY(CheckVersion(sql.server_version()));
-  const auto open = [&](const std::string& database) {
-    return Connection::Open(conninfo, VisitBeside(sql, database));
-  };
   Disclosure disclosure{
       .roles = TRY(ReadRoles(sql)),
       .subscriptions = TRY(Column(sql, "SELECT subname FROM pg_subscription ORDER BY 1")),
@@ -68,15 +66,21 @@ Result<Disclosure> SurveyDisclosure(const std::string& conninfo) {
   };
   for (const Row& row : TRY(sql.Query(R"(
       SELECT datname, CASE WHEN has_database_privilege(oid, 'CONNECT') THEN pg_database_size(oid) END,
-             datallowconn AND has_database_privilege(oid, 'CONNECT')
+             datallowconn AND has_database_privilege(oid, 'CONNECT'), oid
       FROM pg_database ORDER BY 1)"))) {
     Disclosure::Database& database = disclosure.databases.emplace_back(Disclosure::Database{row.at(0)});
     if (!row.at(1).empty()) database.bytes = TRY(ParseInteger(row[1]));
     if (row.at(2) != "t") continue;
-    if (auto inside = open(database.name)) {
+    bool entered = false;
+    const auto list = [&](Connection& inside) -> Result<> {
+      entered = true;
       database.user_mappings =
-          TRY(Column(*inside, "SELECT usename || ' for ' || srvname FROM pg_user_mappings ORDER BY 1"));
-    }
+          TRY(Column(inside, "SELECT usename || ' for ' || srvname FROM pg_user_mappings ORDER BY 1"));
+      return {};
+    };
+    const Result<> listed =
+        Visit(conninfo, sql, TRY(ParseInteger(row.at(3))), VisitBeside(sql, database.name), list, {});
+    if (entered && !listed && listed.error().code != kGaveWay) TRY(listed);
   }
   return disclosure;
 }

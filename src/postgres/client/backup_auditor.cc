@@ -1,14 +1,29 @@
 #include "postgres/client/backup_auditor.h"
 
+#include "postgres/client/plant_session.h"
+#include "postgres/client/visit.h"
+
 namespace pgdiode {
 namespace {
 
 constexpr int64_t kControlFileBytes = 8192;
 
-// An Omissions::IsStray. Keep none for long: its sessions stand in the way of DROP DATABASE.
+// Whether the session's database has no relation for the file.
+Result<bool> HasNoRelation(Connection& sql, const FileOwner& owner) {
+  // An open transaction may have made the file, and holds a lock until the catalogs show that.
+  const Rows locks = TRY(sql.Query(R"(
+      SELECT FROM pg_locks WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
+         AND database IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) LIMIT 1)"));
+  const std::string relation = TRY(sql.QueryValue(R"(
+      SELECT pg_filenode_relation($1::oid, n::int8::oid) FROM least($2::numeric, 4294967295) n)",
+                                                  {owner.tablespace, owner.filenode}));
+  return locks.empty() && relation.empty();
+}
+
+// An Omissions::IsStray.
 class Catalogs {
  public:
-  explicit Catalogs(const BackupAuditor::Connect& connect) : connect_(connect) {}
+  explicit Catalogs(const BackupAuditor::Server& server) : server_(server) {}
 
   bool operator()(const FileOwner& owner) { return IsStray(owner).value_or(false); }
 
@@ -16,45 +31,54 @@ class Catalogs {
   // A name may be too long for an OID, and then matches none.
   Result<bool> IsStray(const FileOwner& owner) {
     if (owner.tablespace.empty()) return false;
-    if (!sql_) sql_ = TRY(connect_(""));
+    if (!sql_) sql_ = TRY(server_.Connect());
     if (TRY(sql_->Query("SELECT FROM pg_tablespace WHERE oid::text = $1", {owner.tablespace})).empty())
       return true;
     if (!owner.database.empty()) {
       const Rows found = TRY(sql_->Query(
           "SELECT datname, current_database() FROM pg_database WHERE oid::text = $1", {owner.database}));
       if (found.empty() || owner.filenode.empty()) return found.empty();
-      if (found[0][0] != found[0][1]) sql_ = TRY(connect_(found[0][0]));
+      if (found[0][0] != found[0][1]) return IsStrayIn(found[0][0], owner);
     }
     if (owner.filenode.empty()) return false;
-    // An open transaction may have made the file, and holds a lock until the catalogs show that.
-    const Rows locks = TRY(sql_->Query(R"(
-        SELECT FROM pg_locks WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
-           AND database IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) LIMIT 1)"));
-    const std::string relation = TRY(sql_->QueryValue(R"(
-        SELECT pg_filenode_relation($1::oid, n::int8::oid) FROM least($2::numeric, 4294967295) n)",
-                                                      {owner.tablespace, owner.filenode}));
-    return locks.empty() && relation.empty();
+    return HasNoRelation(*sql_, owner);
   }
 
-  const BackupAuditor::Connect& connect_;
+  Result<bool> IsStrayIn(const std::string& database, const FileOwner& owner) {
+    ConnectOptions options = server_.options;
+    options.keywords["dbname"] = database;
+    bool stray = false;
+    const auto ask = [&](Connection& inside) -> Result<> {
+      stray = TRY(HasNoRelation(inside, owner));
+      return {};
+    };
+    TRY(Visit(server_.conninfo, *sql_, TRY(ParseInteger(owner.database)), options, ask, server_.stop));
+    return stray;
+  }
+
+  const BackupAuditor::Server& server_;
   std::optional<Connection> sql_;
 };
 
 }  // namespace
 
-BackupAuditor::BackupAuditor(Connection& replication, Connect connect) : connect_(std::move(connect)) {
+Result<Connection> BackupAuditor::Server::Connect() const {
+  return OpenPlantSession(conninfo, options, Need::kOptional, stop);
+}
+
+BackupAuditor::BackupAuditor(Connection& replication, Server server) : server_(std::move(server)) {
   replication.OnWarning([kept = warnings_](std::string_view text) { kept->emplace_back(text); });
 }
 
 Result<> BackupAuditor::Begin(std::vector<BackupTablespace> tablespaces) {
   omissions_ = Omissions(std::move(tablespaces));
-  Catalogs catalogs(connect_);
+  Catalogs catalogs(server_);
   return CheckWarnings(std::ref(catalogs));
 }
 
 Result<> BackupAuditor::CheckTablespace(const std::string& path, const std::optional<TarEntry>& first) {
   if (first && first->kind == TarEntry::Kind::kDirectory) return {};
-  Catalogs catalogs(connect_);
+  Catalogs catalogs(server_);
   return omissions_.LeftOut(path, "is a tablespace whose directory is missing, or is itself a link",
                             std::ref(catalogs));
 }

@@ -10,11 +10,17 @@ namespace pgdiode {
 // server's catalogs about a file that looks needed, and without their answer the file counts as needed.
 class BackupAuditor {
  public:
-  // Opens an SQL session on the same server: in the given database, or in any if that is empty.
-  using Connect = std::function<Result<Connection>(const std::string& database)>;
+  // How to open SQL sessions on the same server.
+  struct Server {
+    std::string conninfo;
+    ConnectOptions options;
+    std::stop_token stop;
+
+    Result<Connection> Connect() const;
+  };
 
   // Make this before the command is sent.
-  BackupAuditor(Connection& replication, Connect connect);
+  BackupAuditor(Connection& replication, Server server);
 
   // The server has just been through all its files for their size, and warned of each that it will skip.
   Result<> Begin(std::vector<BackupTablespace> tablespaces);
@@ -24,7 +30,7 @@ class BackupAuditor {
   Result<> CheckWarnings(const Omissions::IsStray& is_stray = {});
 
  private:
-  const Connect connect_;
+  const Server server_;
   const std::shared_ptr<std::vector<std::string>> warnings_ = std::make_shared<std::vector<std::string>>();
   Omissions omissions_{{}};
 };

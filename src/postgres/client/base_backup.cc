@@ -78,8 +78,8 @@ Result<CheckpointPlan> PlanCheckpoint(const std::string& conninfo, Connection& r
 
 // Tar holds no link to a path of over 99 bytes, so the server must then be asked for a map instead. With that
 // it skips all of pg_tblspc, and some releases would leave out a tablespace that lies in place there.
-Result<bool> NeedsTablespaceMap(const BackupAuditor::Connect& connect) {
-  return TRY(TRY(connect("")).QueryValue(R"(
+Result<bool> NeedsTablespaceMap(const BackupAuditor::Server& server) {
+  return TRY(TRY(server.Connect()).QueryValue(R"(
       SELECT bool_or(octet_length(path) > 99) AND bool_and(path = '' OR path LIKE '/%')
       FROM pg_tablespace, pg_tablespace_location(oid) path)")) == "t";
 }
@@ -225,20 +225,15 @@ Result<Lsn> ReadBaseBackup(const std::string& conninfo, const BackupOptions& opt
   const int version = replication.server_version();
   TRY(CheckVersion(version));
   replication.LimitReceiveBuffer(BackupPace::kSipBytes);
-  const BackupAuditor::Connect connect = [&,
-                                          beside = PlantSessionBeside(replication)](const std::string& name) {
-    ConnectOptions session = beside;
-    session.keywords["target_session_attrs"] = "any";
-    if (!name.empty()) session.keywords["dbname"] = name;
-    session.timeout = kQuestionLimit;
-    return OpenPlantSession(conninfo, session, Need::kOptional, over.get_token());
-  };
+  BackupAuditor::Server server{conninfo, PlantSessionBeside(replication), over.get_token()};
+  server.options.keywords["target_session_attrs"] = "any";
+  server.options.timeout = kQuestionLimit;
   BackupStart start{.layout = TRY(IdentifyServer(replication)).layout};
   start.has_checksums = TRY(replication.QueryValue("SHOW data_checksums")) != "off";
   const CheckpointPlan checkpoint = TRY(PlanCheckpoint(conninfo, replication, options, stop));
-  const bool map = NeedsTablespaceMap(connect).value_or(false);
+  const bool map = NeedsTablespaceMap(server).value_or(false);
 
-  BackupAuditor auditor(replication, connect);
+  BackupAuditor auditor(replication, server);
   TRY(replication.Send(BackupCommand(version, options, checkpoint.fast, map)));
   std::jthread watchdog = TRY(BreakIfFrozen(replication));
   const Row first = TRY(OnlyRow(TRY(Expect(replication, Reply::Kind::kRows, checkpoint.patience)), 2));
@@ -257,7 +252,7 @@ Result<Lsn> ReadBaseBackup(const std::string& conninfo, const BackupOptions& opt
   // No command of PostgreSQL 14 waits for a backup.
   const auto command_may_wait = [&] {
     if (version < 150000) return false;
-    Result<Connection> sql = connect("");
+    Result<Connection> sql = server.Connect();
     return !sql || CommandMayWait(*sql).value_or(true);
   };
   BackupBuffer buffer(options.max_bytes_per_second, command_may_wait, over.get_token());

@@ -7,7 +7,7 @@ import signal
 import psycopg
 import pytest
 from small_labs import FOR_READERS, bring_up
-from steps import within
+from steps import repeating, within
 from verdict import promise
 
 from lab import wait_for
@@ -77,3 +77,33 @@ def test_a_forced_drop_that_meets_a_visit_succeeds(new_lab):
             owner.execute("DROP DATABASE trial WITH (FORCE)")
         except psycopg.errors.InsufficientPrivilege as error:
             promise(False, str(error))
+
+
+@pytest.mark.parametrize(("visitor", "catalog"), [("disclose", "pg_user_mapping"), ("copy", "pg_locks")])
+def test_nor_does_disclose_or_a_copys_question_about_a_stray_file_fail_one(
+    new_lab, cleanup, visitor, catalog
+):
+    lab = new_lab(FOR_READERS, mirrors=0)
+    h = lab.historian
+    h.primary.sql("CREATE ROLE tester LOGIN PASSWORD 'tester'")
+    h.primary.sql("CREATE DATABASE trial OWNER tester")
+    with h.primary.connect(dbname="trial") as admin:
+        admin.execute(
+            f"CREATE FUNCTION delay() RETURNS void SECURITY DEFINER LANGUAGE sql AS 'LOCK {catalog}'"
+        )
+    oid = h.primary.value("SELECT oid FROM pg_database WHERE datname = 'trial'")
+    (h.primary.data_dir / f"base/{oid}/999999").symlink_to("PG_VERSION")
+    login = {"user": "tester", "password": "tester"}
+    inside = cleanup.enter_context(contextlib.closing(h.primary.connect(dbname="trial", **login)))
+    owner = cleanup.enter_context(h.primary.connect(**login))
+    inside.execute("BEGIN; SELECT delay()")  # The visit then lasts a second.
+    if visitor == "copy":
+        lab.start()
+    else:
+        cleanup.enter_context(repeating(lambda: h.sender.run("disclose", check=False), 0.1))
+    waits = f"SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = '{catalog}'::regclass"
+    wait_for(lambda: owner.execute(waits).fetchone()[0], "the visit", 120)
+    try:
+        owner.execute("DROP DATABASE trial WITH (FORCE)")
+    except psycopg.errors.InsufficientPrivilege as error:
+        promise(False, str(error))
