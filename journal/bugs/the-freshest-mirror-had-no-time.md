@@ -8,6 +8,6 @@
 
 `pg_last_xact_replay_timestamp()` was null in that state too, as on any standby. The mirror now notes the time and its position in `pgdata/pgdiode/last-commit`
 when commits cease or the standby stops, and its library gives that time until a commit is replayed. The last frame's time would not do, since it can be later than the data.
-A mirror that was built meanwhile, or lost the note in a power cut, still gives null.
+A mirror that was built meanwhile, or lost the note in a power cut, [gives the checkpoint's time](a-new-mirror-had-no-time.md).
 
 **Cost.** None. **Tests.** `test_restart_while_the_plant_is_down.py`.

@@ -41,6 +41,27 @@ def test_a_restarted_mirror_tells_the_age_of_its_data(start_lab):
     promise(after == before, f"its data was from {before}, and after the restart it is from {after}")
 
 
+def test_a_mirror_that_has_lost_its_note_tells_the_age_of_its_data(start_lab):
+    """As one that was built from a sibling meanwhile, it knows of no commit."""
+    h = start_lab(receivers=1).historian
+    (mirror,) = h.mirrors
+    wait_for_row(mirror, commit(h))
+    written = h.primary.value("SELECT date_trunc('second', now())")
+    shut_the_plant_down(h, mirror)
+    down = mirror.value("SELECT now()")
+    mirror.stop()
+    (note,) = mirror.home.rglob("last-commit")
+    note.unlink()
+    restart(mirror)
+    told = mirror.value(DATA_FROM)
+    promise(told and written <= told <= down, f"its data is from {told}, and the plant stopped at {written}")
+
+    h.primary.start()
+    mirror.wait_for_state("live")
+    wait_for_row(mirror, commit(h))
+    assert mirror.value(DATA_FROM) > down
+
+
 @pytest.mark.parametrize("restarted", [True, False])
 def test_the_ordinary_port_leads_to_the_freshest_mirror(create_lab, restarted):
     lab = create_lab(receivers=2, mirrors=2)

@@ -29,13 +29,25 @@ LastCommit::~LastCommit() { Save(); }
 
 Result<std::optional<WallTime>> LastCommit::Note(std::optional<WallTime> time, Lsn replayed,
                                                  Connection& session) {
+  if (time == checkpoint_) time.reset();
   if (!time && mark_ && replayed >= mark_->replayed) {
     // Otherwise commits may lie between the mark and where this server began.
     if (TRY(ParseLsn(TRY(session.QueryValue("SELECT redo_lsn FROM pg_control_checkpoint()")))) <=
         mark_->replayed)
       time = mark_->time;
-    directory_.bulletin().PostEarlierCommit(time.value_or(WallTime()));
+    if (time) directory_.bulletin().PostEarlierCommit(*time);
     if (!time) mark_.reset();
+  }
+  if (!time && !checkpoint_) {
+    // That time is taken before the redo point is, so each commit that had returned lies before that point.
+    const Row row = TRY(OnlyRow(
+        TRY(session.Query(
+            "SELECT redo_lsn, extract(epoch FROM checkpoint_time)::int8 FROM pg_control_checkpoint()")),
+        2));
+    if (replayed >= TRY(ParseLsn(row[0]))) {
+      checkpoint_ = WallTime(TRY(ParseInteger(row[1])) * 1s);
+      directory_.bulletin().PostEarlierCommit(*checkpoint_);
+    }
   }
   if (time && (!mark_ || mark_->time != *time || mark_->replayed != replayed)) {
     if (mark_ && mark_->time != *time && !unsaved_since_) std::ignore = directory_.WriteNote(kFile, "");
@@ -46,7 +58,7 @@ Result<std::optional<WallTime>> LastCommit::Note(std::optional<WallTime> time, L
   return time;
 }
 
-// If it fails, the next server gives no time.
+// If it fails, the next server gives the checkpoint's time.
 void LastCommit::Save() {
   if (std::exchange(unsaved_since_, std::nullopt) && mark_)
     std::ignore = directory_.WriteNote(kFile, Line(mark_->replayed, mark_->time.time_since_epoch() / 1us));
