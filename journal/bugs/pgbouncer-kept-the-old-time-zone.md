@@ -17,5 +17,13 @@ one as it connects, as JDBC does. For both, PgBouncer logs in alike and sends th
 A mirror that did not report `TimeZone` would get no SET, and so would ignore the second client's wish. Closing this needs a change to PgBouncer.
 A client that names its zone and `DateStyle` is not affected.
 
+**Tried since,** with PgBouncer 1.18. Its newest source fills a client's settings from `orig_vars` in the same way.
+
+| Attempt | Result |
+|---|---|
+| `RECONNECT` at each login, from `pam_exec`, which is the only hook before a client is told its settings | The first session after a change had the new zone. But each one aborts the login of the client before. 60 logins by 4 clients took 41 s for 1.3, and of 80 by 40 clients all failed, where none had. Once PAM's queue is full, PgBouncer's main loop waits for the hook, and the hook for it |
+| The same, only if the pool's values are old | Not built. To learn them the hook must log in, and PAM's only thread is the one that runs the hook |
+| The mirror reports a marked value, such as `aSIA/tOKYO`, and so can tell an inherited SET from a client's wish | Clients are told the mark as they log in. Told that value through PgBouncer, psycopg took the session's zone for UTC. That would wrong every session to spare a few, so the mirror's half was not built. `standard_conforming_strings` has no second spelling that libpq reads |
+
 **Tests.** `test_pgbouncer_follows_the_plants_settings_and_ends_no_session`, `tests/e2e/bugs/test_told_state.py`. Expected to fail:
 `test_the_first_session_through_pgbouncer_after_a_change_has_the_new_time_zone`.
