@@ -14,7 +14,6 @@ mirror was an hour out. A zone that differed only before 1970 passed, and `pg_ti
 **Cost.** 2,700 bytes of inventory, and up to 3,500 for `localtime`. A round of all zones takes the plant 1.3 s for 0.67. One grid of 24 days over all those years took 3.0 s, so the outer years are coarser.
 Tools that list zones fail while the two releases of `tzdata` differ.
 
-**Open.** An update of the plant's zones is seen within 100 s. No catalog or function shows that a file has changed, short of asking for every zone,
-which every 5 s would take a quarter of a core. The plant's own older sessions keep the old rules for as long as they last.
+An update of the plant's zones [crossed late](an-update-of-zones-crossed-late.md).
 
-**Tests.** `test_zone_files.py`, `abbreviations_test.cc`. Expected to fail: `test_an_update_of_the_plants_zones_is_known_within_seconds`.
+**Tests.** `test_zone_files.py`, `abbreviations_test.cc`.

@@ -40,19 +40,27 @@ Result<LocalServer> FindLocalServer(Connection& sql) {
   const int major = sql.server_version() / 10000;
   std::vector<Path> places = {fmt::format("/usr/lib/postgresql/{}/bin", major),
                               fmt::format("/usr/pgsql-{}/bin", major), "/usr/local/pgsql/bin"};
+  Path root = "/";
   if (const auto postmaster = FindPostmaster(sql.server_pid(), row[1])) {
     server.command = Fields(*postmaster / "cmdline", '\0');
     // Only its own user sees the files as it does.
     std::error_code error;
     const Path program = std::filesystem::read_symlink(*postmaster / "exe", error);
     if (!error) {
-      places = {*postmaster / "root" / program.parent_path().relative_path()};
+      root = *postmaster / "root";
+      places = {root / program.parent_path().relative_path()};
     } else if (!server.command.empty() && server.command[0].starts_with('/')) {
       places.insert(places.begin(), Path(server.command[0]).parent_path());
     }
   }
   for (const Path& place : places) {
     if (server.dictionaries.empty()) server.dictionaries = DictionaryDirectory(place);
+  }
+  if (server.dictionaries.empty()) return server;
+  // A build has its own, or uses the system's.
+  const Path share = server.dictionaries.parent_path();
+  for (const Path& place : {share / "timezone", share / "zoneinfo", root / "usr/share/zoneinfo"}) {
+    if (server.zones.empty() && RealDisk().Exists(place)) server.zones = place;
   }
   return server;
 }

@@ -10,6 +10,7 @@ namespace pgdiode {
 struct LocalServer {
   std::vector<std::string> command;  // The postmaster's. Empty too if other users' processes are hidden.
   Path dictionaries;
+  Path zones;
 };
 
 Result<LocalServer> FindLocalServer(Connection& sql);

@@ -57,7 +57,7 @@ Result<PlantMonitor> PlantMonitor::Connect(const PrimaryConfig& config, const st
 }
 
 Result<PlantHealth> PlantMonitor::Poll(const std::function<void()>& meanwhile) {
-  if (Now() >= refresh_due_) {
+  if (Now() >= refresh_due_ || survey_.ZonesOutdated()) {
     // A smart shutdown waits for every session and admits no new one, so no session of ours lasts long.
     const ConnectOptions options = PlantSessionBeside(sql_);
     sql_.Abandon({"the connection to the primary was closed"});

@@ -205,8 +205,9 @@ Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>
   }
   AddCollations(inventory, users);
   TRY(settings_.AddTo(inventory, sql, settings_read));
-  TRY(zones_.AddTo(inventory, sql));
-  dictionaries_ = TRY(FindLocalServer(sql)).dictionaries;
+  const LocalServer local = TRY(FindLocalServer(sql));
+  TRY(zones_.AddTo(inventory, sql, local.zones));
+  dictionaries_ = local.dictionaries;
   dictionary_digests_ = dictionary_files_.Take(dictionaries_);
   inventory.dictionary_digests = PackDigests(dictionary_digests_);
   FitInFrame(inventory);

@@ -25,6 +25,8 @@ class PlantSurvey {
       Connection& sql, const std::function<void()>& meanwhile = [] {});
   // Whether the settings or dictionaries in the last inventory may have changed since. It is cheap.
   Result<bool> Outdated(Connection& sql);
+  // The same for its time zones. Only a new session sees their change.
+  bool ZonesOutdated() const { return zones_.Outdated(); }
 
  private:
   struct Database {

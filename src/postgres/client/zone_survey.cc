@@ -10,11 +10,13 @@ namespace pgdiode {
 namespace {
 
 constexpr size_t kZonesAtOnce = 30;
-constexpr size_t kMostCarried = 4;  // Each takes up to 3,500 bytes.
+constexpr size_t kChangedAtOnce = 120;  // The heartbeat waits meanwhile.
+constexpr size_t kMostCarried = 4;      // Each takes up to 3,500 bytes.
 
-constexpr const char* kGridsKey = ":grids";  // In the file of digests. No zone has this name.
+constexpr const char* kGridsKey = ":grids";      // In the file of digests. No zone has this name.
+constexpr std::string_view kSignKey = ":sign:";  // There too, before a zone's name.
 constexpr size_t kMostSets = 6;
-constexpr std::string_view kNoSuchSet = "22023";
+constexpr std::string_view kNoSuchValue = "22023";
 constexpr std::string_view kZoneOfSetMissing = "F0000";  // The server can then list none of that set.
 
 // $1 has the zones' names, and the others are a ZoneGrid. Each zone is made the session's own, since AT TIME
@@ -69,6 +71,18 @@ Result<std::map<std::string, ZoneRules>> AskZones(Connection& sql, const std::ve
   return zones;
 }
 
+// At least a year each way. It moves once in 388 days.
+ZoneGrid NearestYears() {
+  constexpr int64_t kStride = 1 << 25;
+  const int64_t from = (WallNow().time_since_epoch() / 1s / kStride - 1) * kStride;
+  return {from, from + 3 * kStride, kGridsForDigests[0].step};
+}
+
+std::filesystem::file_time_type TimeOfChange(const Path& directory) {
+  std::error_code ignored;
+  return std::filesystem::last_write_time(directory, ignored);
+}
+
 }  // namespace
 
 Result<ZoneRules> AskZone(Connection& sql, const std::string& name) {
@@ -94,26 +108,37 @@ Result<Abbreviations> AskAbbreviations(Connection& sql, const std::string& name)
 ZoneSurvey::ZoneSurvey(Path memory) : memory_(std::move(memory)) {
   std::istringstream lines(memory_.empty() ? "" : RealDisk().ReadFile(memory_).value_or(""));
   std::string name;
-  for (uint32_t digest = 0; lines >> name >> digest;) digests_[name] = digest;
+  for (uint32_t digest = 0; lines >> name >> digest;)
+    (name.starts_with(kSignKey) ? signs_when_asked_[name.substr(kSignKey.size())] : digests_[name]) = digest;
   if (const auto grids = digests_.extract(kGridsKey); !grids || grids.mapped() != kGridsForDigests.size())
     digests_.clear();
 }
 
-Result<> ZoneSurvey::AddTo(Inventory& inventory, Connection& sql) {
-  const Digests before = digests_;
+void ZoneSurvey::Remember() const {
+  if (memory_.empty()) return;
+  std::string text = fmt::format("{} {}\n", kGridsKey, kGridsForDigests.size());
+  for (const auto& [name, digest] : digests_) text += fmt::format("{} {}\n", name, digest);
+  for (const auto& [name, sign] : signs_when_asked_) text += fmt::format("{}{} {}\n", kSignKey, name, sign);
+  if (const Result<> saved = RealDisk().ReplaceFile(memory_, text); !saved)
+    spdlog::warn("{}", saved.error().Text());
+}
+
+bool ZoneSurvey::Outdated() const {
+  return signs_unheeded_ || std::ranges::any_of(directories_, [](const auto& one) {
+           return TimeOfChange(one.first) != one.second;
+         });
+}
+
+Result<> ZoneSurvey::AddTo(Inventory& inventory, Connection& sql, const Path& directory) {
+  const std::pair before(digests_, signs_when_asked_);
+  if (session_ != sql.server_pid()) TRY(ReadSigns(sql, directory));
+  session_ = sql.server_pid();
   if (to_do_.empty()) TRY(ListZones(sql));
-  const std::vector<std::string> turn(to_do_.end() - std::min<ptrdiff_t>(std::ssize(to_do_), kZonesAtOnce),
-                                      to_do_.end());
-  to_do_.resize(to_do_.size() - turn.size());
-  TRY(Digest(sql, turn));
+  TRY(Digest(sql, TRY(ChooseZones(sql))));
+  if (digests_ != before.first) abbreviations_as_of_.clear();  // Some follow a zone.
   inventory.zone_digests = PackDigests(digests_);
   inventory.zone_grids = kGridsForDigests.size();
-  if (!memory_.empty() && digests_ != before) {
-    std::string text = fmt::format("{} {}\n", kGridsKey, kGridsForDigests.size());
-    for (const auto& [name, digest] : digests_) text += fmt::format("{} {}\n", name, digest);
-    if (const Result<> saved = RealDisk().ReplaceFile(memory_, text); !saved)
-      spdlog::warn("{}", saved.error().Text());
-  }
+  if (digests_ != before.first || signs_when_asked_ != before.second) Remember();
 
   for (const auto& [name, digest] : digests_) {
     if (IsAlsoRule(name)) inventory.rule_zones.insert(name);
@@ -146,7 +171,7 @@ Result<> ZoneSurvey::AddAbbreviations(Inventory& inventory, Connection& sql) {
       const Result<Abbreviations> set = AskAbbreviations(sql, name);
       if (set) found[name] = EncodeAbbreviations(*set, base);
       if (set && name == kDefaultSet) base = *set;
-      if (set || set.error().code == kNoSuchSet) continue;
+      if (set || set.error().code == kNoSuchValue) continue;
       if (set.error().code != kZoneOfSetMissing) return Fail(set.error());
       found.clear();
       break;
@@ -158,17 +183,62 @@ Result<> ZoneSurvey::AddAbbreviations(Inventory& inventory, Connection& sql) {
   return {};
 }
 
-// Begins a round, and looks at new zones at once.
-Result<> ZoneSurvey::ListZones(Connection& sql) {
-  Digests kept;
-  std::vector<std::string> fresh;
-  for (const Row& row : TRY(sql.Query("SELECT name FROM pg_timezone_names WHERE name !~ '^posix/|[:\\s]'"))) {
-    to_do_.push_back(row.at(0));
-    if (!kept.insert(digests_.extract(row[0])).inserted) fresh.push_back(row[0]);
+Result<> ZoneSurvey::ReadSigns(Connection& sql, const Path& directory) {
+  directories_.clear();
+  if (!directory.empty()) directories_[directory] = TimeOfChange(directory);
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator at(directory, error), end; !error && at != end;
+       at.increment(error)) {
+    if (std::error_code ignored; at->is_directory(ignored)) directories_[*at] = TimeOfChange(*at);
   }
-  digests_ = std::move(kept);
+  const Digests before = std::exchange(file_digests_, files_.Take(directory));
+  const auto same_name = [](const auto& a, const auto& b) { return a.first == b.first; };
+  if (to_do_.empty() || !std::ranges::equal(before, file_digests_, same_name)) TRY(ListZones(sql));
+  signs_ = file_digests_;
+  if (!signs_.empty()) return {};
+
+  auto zones = AskZones(sql, listed_, NearestYears());
+  if (!zones && zones.error().code == kNoSuchValue) {
+    TRY(ListZones(sql));
+    zones = AskZones(sql, listed_, NearestYears());
+  }
+  for (const auto& [name, rules] : TRY(std::move(zones))) signs_[name] = DigestOf(name, EncodeZone(rules));
+  return {};
+}
+
+Result<std::vector<std::string>> ZoneSurvey::ChooseZones(Connection& sql) {
+  // The postmaster keeps this one's rules, so they change with a restart and not with the file.
+  const std::string kept = TRY(sql.QueryValue("SHOW log_timezone"));
+  std::set<std::string> chosen;
+  size_t changed = 0;
+  for (const std::string& name : listed_) {
+    if (!digests_.contains(name) || name == kept ||
+        (signs_[name] != signs_when_asked_[name] && ++changed <= kChangedAtOnce))
+      chosen.insert(name);
+  }
+  signs_unheeded_ = changed > kChangedAtOnce;
+  for (size_t i = 0; i < kZonesAtOnce && !to_do_.empty(); ++i, to_do_.pop_back())
+    chosen.insert(to_do_.back());
+  return std::vector(chosen.begin(), chosen.end());
+}
+
+// Begins a round. It leaves out the files that dpkg and rpm have yet to rename.
+Result<> ZoneSurvey::ListZones(Connection& sql) {
+  const Rows rows =
+      TRY(sql.Query("SELECT name FROM pg_timezone_names WHERE name !~ '^posix/|[:;\\s]|[.]dpkg-'"));
+  listed_.clear();
+  Digests digests;
+  Digests signs;
+  for (const Row& row : rows) {
+    listed_.push_back(row.at(0));
+    digests.insert(digests_.extract(row[0]));
+    signs.insert(signs_when_asked_.extract(row[0]));
+  }
+  to_do_ = listed_;
+  digests_ = std::move(digests);
+  signs_when_asked_ = std::move(signs);
   abbreviations_as_of_.clear();
-  return Digest(sql, fresh);
+  return {};
 }
 
 Result<> ZoneSurvey::Digest(Connection& sql, const std::vector<std::string>& names) {
@@ -178,7 +248,10 @@ Result<> ZoneSurvey::Digest(Connection& sql, const std::vector<std::string>& nam
     for (const ZoneGrid& grid : kGridsForDigests) {
       for (const auto& [name, rules] : TRY(AskZones(sql, {from, to}, grid))) found[name] += EncodeZone(rules);
     }
-    for (const auto& [name, text] : found) digests_[name] = DigestOf(name, text);
+    for (const auto& [name, text] : found) {
+      digests_[name] = DigestOf(name, text);
+      signs_when_asked_[name] = signs_[name];
+    }
   }
   return {};
 }

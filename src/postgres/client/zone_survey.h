@@ -15,23 +15,39 @@ Result<ZoneRules> AskZone(Connection& sql, const std::string& name);
 Result<Abbreviations> AskAbbreviations(Connection& sql, const std::string& name);
 
 // Finds a server's rules for time zones through SQL, so wherever it runs and whatever it has cached. All its
-// zones take a second, so after the first call each looks at a few. `memory` is a file that spares a restart
-// that second. It may be empty.
+// zones take a second, so after the first call each looks at a few: those that show a sign of change, and the
+// next in turn. `memory` is a file that spares a restart that second. It may be empty.
 class ZoneSurvey {
  public:
   explicit ZoneSurvey(Path memory);
 
-  // Needs the inventory's settings.
-  Result<> AddTo(Inventory& inventory, Connection& sql);
+  // Needs the inventory's settings. `directory` has the server's zones, or is empty if we cannot see them.
+  Result<> AddTo(Inventory& inventory, Connection& sql, const Path& directory);
+  // Whether zones may have changed that the last call has not reported. A session keeps the rules that it has
+  // once read, so the next call needs a new one. It is cheap.
+  bool Outdated() const;
 
  private:
+  Result<> ReadSigns(Connection& sql, const Path& directory);
+  Result<std::vector<std::string>> ChooseZones(Connection& sql);
   Result<> ListZones(Connection& sql);
+  void Remember() const;
   Result<> Digest(Connection& sql, const std::vector<std::string>& names);
   Result<> AddAbbreviations(Inventory& inventory, Connection& sql);
 
   Path memory_;
   Digests digests_;
+  std::vector<std::string> listed_;
   std::vector<std::string> to_do_;  // In this round.
+  // A zone's sign is a digest of its file or, if we cannot see that, of its rules for the nearest years. It
+  // only says when to ask, so a wrong one costs time.
+  Digests signs_;
+  Digests signs_when_asked_;
+  int session_ = 0;  // In which signs_ were read, before it had any zone.
+  bool signs_unheeded_ = false;
+  FileDigests files_;
+  Digests file_digests_;
+  std::map<Path, std::filesystem::file_time_type> directories_;  // An update renames files into them.
   std::map<std::string, std::string> abbreviations_;
   // When the server had last read them, and the sets. They are found again if these change, and in each
   // round.

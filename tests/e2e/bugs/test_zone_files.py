@@ -8,7 +8,7 @@ from pathlib import Path
 import psycopg
 import pytest
 from steps import within
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -155,7 +155,6 @@ def test_a_zone_that_differs_only_long_ago_is_the_plants(create_lab, monkeypatch
     judge(lab, "SELECT (timestamptz '1955-01-01 12:00+00' AT TIME ZONE 'Asia/Tokyo')::text")
 
 
-@open_bug("the sender asks for 30 zones every 5 s", race=True)
 def test_an_update_of_the_plants_zones_is_known_within_seconds(create_lab, monkeypatch):
     lab = create_lab(receivers=1)
     primary, mirror = lab.historian.primary, lab.historian.mirrors[0]
@@ -174,3 +173,44 @@ def test_an_update_of_the_plants_zones_is_known_within_seconds(create_lab, monke
         return [n for n, rows in answers.items() if isinstance(rows, list) and rows != primary.sql(there(n))]
 
     promise(within(8, lambda: not wrong(), 0.5), f"after 8 s it has the old rules of {wrong()}")
+
+
+@pytest.mark.parametrize("sender", ["stopped", "elsewhere"])
+def test_an_update_of_all_zones_needs_no_round(create_lab, monkeypatch, sender):
+    """A round takes 100 s. The sender misses the update, or cannot see the plant's files."""
+    lab = create_lab(receivers=1)
+    h = lab.historian
+    primary, mirror = h.primary, h.mirrors[0]
+    directory = zone_directory(primary)
+    zones = own_copy(primary, directory, monkeypatch)
+    if sender == "elsewhere":
+        empty = own_copy(h.sender, directory, monkeypatch)
+        shutil.rmtree(empty)
+        empty.mkdir()
+    primary.restart()
+    lab.start()
+    lab.wait_until_ready()
+    listed = primary.sql(
+        "SELECT name FROM pg_timezone_names WHERE name ~ '^(Africa|America|Europe|Pacific)/'"
+    )
+    names = [name for (name,) in listed]
+    there = "SELECT (timestamptz '2022-01-01 12:00+00' AT TIME ZONE '{}')::text".format
+    sample = names[::20]
+    assert all(outcome(mirror, there(name)) == primary.sql(there(name)) for name in sample)
+
+    if sender == "stopped":
+        h.sender.stop()
+    for name in names:
+        shutil.copy(zones / "Asia/Kathmandu", zones / f"{name}.dpkg-new")
+    for name in names:
+        (zones / f"{name}.dpkg-new").rename(zones / name)
+    (zones / "Antarctica/Troll").unlink()
+    if sender == "stopped":
+        h.sender.start()
+
+    def old():
+        return [name for name in sample if isinstance(outcome(mirror, there(name)), list)]
+
+    promise(within(40, lambda: not old(), 0.5), f"after 40 s it has the old rules of {old()}")
+    assert outcome(mirror, there("Asia/Tokyo")) == primary.sql(there("Asia/Tokyo"))
+    mirror.wait_for_state("live")
