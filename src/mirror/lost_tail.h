@@ -21,6 +21,9 @@ class LostTail {
   bool awaits() const { return awaits_; }
   // Up to here the branch must keep to its run. Another might lead it round a fork that readers were past.
   Lsn reclaim_until() const { return maybe_shown_ ? std::min(witnessed_, limit_) : 0; }
+  // Whether that is the receivers' word, and not just a bound. Only then is the run known to be the plant's
+  // so far.
+  bool witnessed() const { return witnessed_ != UINT64_MAX; }
 
  private:
   Lsn limit_;

@@ -34,10 +34,13 @@ Result<bool> Recorder::Begin(bool unheard) {
 std::optional<FetchRequest> Recorder::Next(const Catalog& catalog, const LiveRuns& runs) {
   auto request = resting_ ? std::nullopt : follower_.Next(catalog, runs);
   if (request && request->scouting) return request;  // No reader sees those frames.
+  const bool witnessed = witnessed_;
   if (const Lsn until = reclaim_until_; request && request->from < until) {
     const Follower::View log = follower_.view();
-    if (request->run != log.run && request->from >= log.tip.point.lsn)
+    if (request->run != log.run && request->from >= log.tip.point.lsn) {
       request = {log.run, log.tip.point.lsn, until, request->wait};
+      if (!witnessed) request.reset();
+    }
   }
   const std::lock_guard lock(mutex_);
   if (!stating_) return request;

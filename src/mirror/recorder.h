@@ -31,6 +31,7 @@ class Recorder final : public FrameSink, public WalFeed {
   void Expect(const LostTail& tail) {
     awaits_ = tail.awaits();
     reclaim_until_ = tail.reclaim_until();
+    witnessed_ = tail.witnessed();
   }
 
   std::optional<FetchRequest> Next(const Catalog& catalog, const LiveRuns& runs) override;
@@ -56,6 +57,7 @@ class Recorder final : public FrameSink, public WalFeed {
   std::atomic<bool> resting_ = false;
   std::atomic<bool> awaits_ = true;
   std::atomic<Lsn> reclaim_until_ = 0;
+  std::atomic<bool> witnessed_ = false;  // Set after `reclaim_until_`, and read before it.
   std::mutex mutex_;
   bool stating_ = false;
   size_t unstated_offers_ = 0;  // Of frames that no receiver has noted.

@@ -52,6 +52,13 @@ TEST(PinnedScenarioTest, AMirrorOnAHistoryThatThePlantLeftMayHaltBesideTheNewOne
                        "FAULT sender: old disk (1.46 s)", "They hold another history there"});
 }
 
+TEST(PinnedScenarioTest, ADatabaseThatStartsOnAClonesRunFollowsItNoFurtherThanItsProof) {
+  ExpectToPassThrough(
+      Plan::FromSeed(43001624, /*clones_percent=*/100),
+      {"FAULT the plant is cloned", "proves the WAL up to 0/159938", "FAULT mirror-2: empty disk",
+       "OPERATOR names the plant", "built a database from sibling mirror-1"});
+}
+
 TEST(PinnedScenarioTest, ACloneIsNamedBesideASenderWhoseDiskBreaksEachRun) {
   ExpectToPassThrough(
       Plan::FromSeed(23009033, /*clones_percent=*/100),
