@@ -1,0 +1,42 @@
+"""A reseed that was ordered at a gap ends when that heals, even if the mirror is not live then."""
+
+import pytest
+from steps import brief, within
+from story import commit, send_a_copy, wait_for_cause, wait_for_row, wait_until_held
+from test_operator_procedures import SMALL, carry, outlast_the_spool
+from verdict import open_bug, promise
+
+ONLY_WHEN_LIVE = open_bug("a reseed is withdrawn only once the mirror is live", race=True)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("fibre", [pytest.param("cut", marks=ONLY_WHEN_LIVE), "sound"])
+def test_a_reseed_whose_gap_has_healed_passes_no_later_gap(start_lab, fibre):
+    config = {"sender": {"spool.quota_mb": 32}, "receiver": {"spool.quota_mb": 256}}
+    h = start_lab(commit, config=config, primary_settings={"wal_keep_size": "1GB"}, **SMALL).historian
+    (mirror,), (receiver,) = h.mirrors, h.receivers
+    h.proxy.cut()
+    missing = outlast_the_spool(h)
+    mirror.run("reseed")
+    row = commit(h)
+    end = h.primary.lsn()
+    query = "SELECT %s::pg_lsn >= %s::pg_lsn"
+    receiver.wait_until(lambda s: h.primary.value(query, s["spool"]["wal"][-1][1], end), "hold that row")
+    if fibre == "cut":
+        h.proxy.cut()
+        receiver.wait_for_state("stale")
+    assert carry(h, missing).returncode == 0
+    wait_for_row(mirror, row)
+    if fibre == "cut":
+        wait_for_cause(mirror, "stale", "silence")
+    else:
+        wait_until_held(h, receiver)
+        mirror.wait_for_state("live")
+        h.proxy.cut()
+
+    outlast_the_spool(h)
+    h.primary.sql("TRUNCATE notes")  # So that the copy is small.
+    before = mirror.log().count("the new database replaces the old one")
+    send_a_copy(h)
+    passed = within(20, lambda: mirror.log().count("the new database replaces the old one") > before)
+    promise(not passed, f"after the second gap: {brief(mirror)}")
