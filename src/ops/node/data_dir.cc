@@ -29,10 +29,14 @@ bool IsOurs(const Path& directory, const std::vector<std::string>& names) {
 }
 
 // Whoever gives a command holds a lock on its file while waiting. One that was left behind must not take
-// effect at some later start.
+// effect later. If the file has gone meanwhile, its name may be a new command's.
 void DropIfAbandoned(const Path& path) {
   const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file || flock(file.get(), LOCK_EX | LOCK_NB) == 0) std::ignore = RealDisk().Remove(path);
+  struct stat info {};
+  const bool abandoned =
+      file ? flock(file.get(), LOCK_EX | LOCK_NB) == 0 && fstat(file.get(), &info) == 0 && info.st_nlink > 0
+           : errno != ENOENT;
+  if (abandoned) std::ignore = RealDisk().Remove(path);
 }
 
 std::vector<std::string> CommandFiles(const Path& data_dir) {
@@ -133,7 +137,6 @@ Result<Fd> ClaimDataDir(const NodeConfig& config) {
 
   if (!TRY(VetDataDir(config))) TRY(SaveState(disk, directory / kOwner, AsBytes(Owner(config))));
   TRY(disk.MakeDirectories(directory / kCommands));
-  for (const std::string& name : CommandFiles(directory)) DropIfAbandoned(directory / kCommands / name);
   return lock;
 }
 
@@ -143,6 +146,12 @@ Result<> SendCommand(const Path& data_dir, const std::string& command) {
   const auto not_running =
       Fail("no node is running in " + data_dir.string(), "start it, and run this on its machine");
   if (!disk.Exists(path.parent_path())) return not_running;
+  // Givers take turns, so that no two share a file, and a later command never overtakes an earlier one.
+  const Fd turn(open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!turn) return FailErrno("cannot open " + path.parent_path().string());
+  if (!WaitUntil(2 * kPatience, [&] { return flock(turn.get(), LOCK_EX | LOCK_NB) == 0; }))
+    return Fail("another command still waits for the node in " + data_dir.string(), "end it, and try again");
+  DropIfAbandoned(path);
   const Fd waiting = TRY(PostCommand(path));
   if (WaitUntil(kPatience, [&] { return !disk.Exists(path); })) return ReadAnswer(data_dir, waiting);
   TRY(disk.Remove(path));
@@ -152,11 +161,9 @@ Result<> SendCommand(const Path& data_dir, const std::string& command) {
 void TakeCommands(const Path& data_dir, const std::function<Result<>(const std::string&)>& act) {
   for (const std::string& name : CommandFiles(data_dir)) {
     const Path path = data_dir / kCommands / name;
-    if (name.find(kSeparator) != std::string::npos) {
-      DropIfAbandoned(path);
-    } else if (!IsPosted(path)) {
-      continue;
-    } else if (const Result<> outcome = act(name); !outcome) {
+    DropIfAbandoned(path);
+    if (name.find(kSeparator) != std::string::npos || !IsPosted(path)) continue;
+    if (const Result<> outcome = act(name); !outcome) {
       AnswerWith(outcome.error(), path);
     } else {
       std::ignore = RealDisk().Remove(path);
