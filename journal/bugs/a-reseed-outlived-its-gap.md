@@ -8,6 +8,6 @@
 
 **Cost.** If a gap turns out to be a fork, the operator must order again.
 
-**Not covered.** A reseed that is ordered while the mirror is not halted at a gap still waits for the next copy, whatever happens meanwhile.
+**Not covered.** A reseed that is ordered while the mirror is not halted at a gap was [fixed later](a-new-database-passed-a-gap-unasked.md).
 
 **Test.** `test_reseed_left_pending.py`.

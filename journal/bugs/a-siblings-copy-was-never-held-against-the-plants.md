@@ -9,6 +9,6 @@
 **Cost.** One more reading of the copy and of the new database.
 
 **What is left.** The heir serves before the comparison ends, and the source until the next copy. Pages that have changed since the copy, and all pages where no receiver holds one, have no word of the plant's to be held against.
-To wait for the comparison would close the heir for a restartpoint and a whole reading, and would still leave those pages.
+To wait for the comparison would close the heir for a restartpoint and a whole reading, and would still leave those pages. It [now waits](an-heir-served-before-it-was-compared.md), but for no restartpoint.
 
 **Test.** `test_unproven_pages.py`.

@@ -11,7 +11,7 @@ A lone mirror that a patch had contradicted had no whole copy to build from, so 
 
 The first version asked that the newest copy be no patch. That would have left a mirror uncured that an older copy could mend.
 
-**Left.** A later model-run test showed that any `unanswerable` counts as "no gap ahead" (`test_unanswerable_at_a_gap.py`). To require a receiver's fresh word too is untried.
+**Left.** A later model-run test showed that any `unanswerable` counts as "no gap ahead" (`test_unanswerable_at_a_gap.py`). [One rule](a-new-database-passed-a-gap-unasked.md) now covers that.
 
 **Cost.** A mirror that is behind, such as an audit mirror, withholds the page until it is `live`. A lone one may need `pgdiode resend --copy`.
 

@@ -6,6 +6,34 @@ namespace {
 constexpr Duration kSlowAnswer = 1s;  // After this, there is no telling when its beacon came.
 constexpr Duration kFirstWord = 2s;   // Silence is no news until a beacon has had time to come.
 constexpr Duration kPauseAfterFailure = 1s;
+constexpr const char* kAwaitsOrder =
+    "a new database is ready, but is not proven to continue this one. Hint: to pass over the gap or the "
+    "fork, "
+    "run `pgdiode reseed`";
+
+bool AtGapOrFork(const Replica::Report& report) {
+  const Health& health = report.log_health;
+  return health.state == State::kHalted && (health.cause == "gap" || health.cause == "fork");
+}
+
+// Whether `staged` has the history of `current`, and begins within `reach` of it.
+bool Continues(const Replica::Report& staged, const Replica::Report& current, Lsn reach,
+               const Intervals& offered) {
+  const LogView& next = staged.log;
+  const LogView& last = current.log;
+  if (next.system_id != last.system_id || next.legs.front().from > reach) return false;
+  if (next.Includes(last.run, last.tip.point.lsn)) return true;
+  if (AtGapOrFork(current)) return false;
+  // With damaged files there is nothing to serve while it catches up.
+  if (current.standby.damage && last.Includes(next.run, next.tip.point.lsn) &&
+      ReachFrom(offered, next.tip.point.lsn) >= last.tip.point.lsn)
+    return true;
+  // They fetch side by side. And one whose replay stands still stops fetching, perhaps in an earlier run.
+  return staged.health.state == State::kLive &&
+         (next.run == last.run ||
+          (next.tip.point.lsn > last.tip.point.lsn && last.CanUse(next.legs.front().run) &&
+           last.CanUse(next.run) && last.unproven.empty()));
+}
 
 }  // namespace
 
@@ -83,15 +111,18 @@ Result<> Lifecycle::Advance() {
   const std::optional<Health> current = current_.HealthIfRunning();
   std::optional<Health> staged = staged_.HealthIfRunning();
   const bool open = open_;
+  const bool allowed = MaySwitch();
   seeder_.SetPatient(current ? patient_ : std::nullopt);
   lock.unlock();
   if (current && !notes.reseeding && !notes.replaceable) {
     seeder_.Cancel();
     if (open) seeder_.AcceptLast();
   }
-  if (seeder_.Step()) {
+  const bool building = seeder_.Step();
+  patch_is_ready_ = seeder_.PatchIsReady();
+  if (building) {
     if (empty_) NoteFirstBuild();
-    return seeder_.PatchIsReady() ? Patch() : Result<>();
+    return patch_is_ready_ ? Patch() : Result<>();
   }
 
   Disk& disk = machine_.disk();
@@ -102,7 +133,7 @@ Result<> Lifecycle::Advance() {
   const bool switched = databases.size() > 1 && newest->second == current_directory_;
   const Result<> room = staged ? seeder_.CheckRoomLeft() : Result<>();
   if (!room) staged = {State::kHalted, kDiskFull, room.error().Text()};
-  switch (NextInSuccession(notes, databases.size(), switched, current, staged)) {
+  switch (NextInSuccession(notes, databases.size(), switched, current, staged, allowed)) {
     case Succession::kWait:
       break;
     case Succession::kBuildFirst:
@@ -180,9 +211,9 @@ void Lifecycle::Retire(Running& place) {
   lock.unlock();
 }
 
-Result<> Lifecycle::NoteReseeded() {
+Result<> Lifecycle::NoteReseeded(bool ordered) {
   std::unique_lock lock(mutex_);
-  if (notes_.reseeding) notes_.reseeded_at = records_.clock.Next(machine_.wall());
+  if (ordered) notes_.reseeded_at = records_.clock.Next(machine_.wall());
   lock.unlock();
   return WriteNotes();
 }
@@ -191,13 +222,15 @@ Result<> Lifecycle::NoteReseeded() {
 // build finds its files in the workshop. So does one after a crash.
 Result<> Lifecycle::Patch() {
   std::unique_lock lock(mutex_);
-  if (!patient_ || !patient_->ready || !notes_.WantAnother(current_.health)) return {};
+  if (!patient_ || !patient_->ready || !notes_.WantAnother(current_.health) || !notes_.MayPass(ahead_))
+    return {};
   patient_.reset();
+  const bool ordered = notes_.reseeding;
   const bool in_service = !notes_.replaceable;
   Running retired = std::exchange(current_, {});
   lock.unlock();
   retired = {};
-  TRY(seeder_.TakePatient(in_service, [this] { return NoteReseeded(); }));
+  TRY(seeder_.TakePatient(in_service, [&] { return NoteReseeded(ordered); }));
   return machine_.disk().Exists(PgdataOf(current_directory_)) ? Result<>() : Discard(current_directory_);
 }
 
@@ -206,6 +239,8 @@ Result<> Lifecycle::Switch(const Path& from, const Path& to) {
   Retire(staged_);
   std::unique_lock lock(mutex_);
   if (!notes_.reseeding && !notes_.replaceable) return {};  // It has just opened after all.
+  const bool ordered = notes_.reseeding;
+  const bool had_leave = notes_.MayPass(ahead_);
   Running retired = std::exchange(current_, {});
   lock.unlock();
   if (retired.replica) retired.replica->standby().Abandon();  // Readers have no answer from here on.
@@ -215,10 +250,12 @@ Result<> Lifecycle::Switch(const Path& from, const Path& to) {
   machine_.Log("reseed", fmt::format("{} replaces {}", to.filename().string(), from.filename().string()),
                true);
   troubles_.Set("reseed", "");
-  TRY(NoteReseeded());
+  TRY(NoteReseeded(ordered));
   TRY(Follower::Destroy(machine_.disk(), from));
   lock.lock();
   notes_.reseeding = false;
+  notes_.leave = Leave::kNothing;
+  if (had_leave) notes_.has_served = false;
   lock.unlock();
   TRY(WriteNotes());
   return Launch(to, current_);
@@ -237,19 +274,23 @@ Lifecycle::Report Lifecycle::Tick() {
   };
   const auto& current = report.current = tick(current_);
   const auto staged = tick(staged_);
-  if (current && (current->cleared || current->standby.damage))
+  if (current && (current->cleared || current->standby.damage)) {
+    notes_.has_served = current->standby.damage && notes_.HoldsHistory();
     notes_.replaceable = current->standby.damage.has_value();
-  // Where it has met another history, its pages may hold hints that the plant's would not.
-  const bool at_gap = current && current_.health.state == State::kHalted && current_.health.cause == "gap" &&
-                      current->log.foreign.empty();
-  if (at_gap && settings_.skips_gaps && current->log.unproven.empty() && !notes_.replaceable) WantPastGap();
-  if (current && notes_.only_for_gap &&
-      (current_.health.state == State::kLive || current_.health.cause == "fork" ||
-       !current->log.foreign.empty())) {
-    if (notes_.reseeding) spdlog::info("the reseed is withdrawn, since it was only to pass a gap");
-    notes_.reseeding = notes_.only_for_gap = false;
   }
-  at_gap_ = at_gap;
+  at_gap_ = stopped_ = astray_ = false;
+  bool awaits_order = false;
+  if (current) ReviewOrder(*current);
+  if (current && notes_.WantAnother(current_.health)) {
+    const Outlook outlook = report.outlook.For(current->log.run);
+    const Situation situation{outlook, current->log, current->standby, now};
+    const Intervals offered = situation.Offered();
+    current_.reach = std::max(current_.reach, ReachFrom(offered, situation.tip()));
+    staged_.continues = staged && Continues(*staged, *current, current_.reach, offered);
+    awaits_order = !MaySwitch() && (patch_is_ready_ || staged_.health.state == State::kLive);
+  }
+  awaits_order_ = awaits_order;
+  const bool at_gap = at_gap_ && !current->standby.damage;
   patient_.reset();
   const bool undecided = current_.health.state != State::kHalted && current_.health.state != State::kLive;
   if (current && (at_gap || undecided) && !current->log.pinned) {
@@ -268,15 +309,19 @@ Lifecycle::Report Lifecycle::Tick() {
   fit_to_seed_ = open_ && current->standby.checked && current->health.state != State::kHalted;
   // A page in doubt can be why nobody can be answered, and only a comparison ends the doubt.
   const bool unanswerable = current && current->health.cause == kUnanswerableCause;
-  fit_to_compare_ = (open_ || unanswerable) && current->standby.checked;
+  awaits_comparison_ = current && current->awaits_comparison;
+  fit_to_compare_ = awaits_comparison_ || ((open_ || unanswerable) && current->standby.checked);
   stands_still_ = open_ && current->health.state == State::kHalted && !unanswerable;
-  follows_ = unanswerable || (current && current->health.state == State::kLive);
+  follows_ =
+      current && (current->health.state == State::kLive ||
+                  (unanswerable && current->current && now - current->current->at <= Judge::kLiveLimit));
 
   if (!current || staged || notes_.WantAnother(current_.health)) {
     std::string& doing = report.building.emplace(seeder_.progress()).doing;
     if (staged)
       doing =
           fmt::format("the new database is {}: {}", StateName(staged->health.state), staged->health.reason);
+    if (awaits_order_) doing = kAwaitsOrder;
     if (obstacle_) doing = obstacle_->Text();
   }
   Health& health = report.health;
@@ -292,6 +337,25 @@ Lifecycle::Report Lifecycle::Tick() {
   return report;
 }
 
+// An order is for what had stopped the mirror when it was given.
+void Lifecycle::ReviewOrder(const Replica::Report& current) {
+  const Health& health = current.log_health;
+  const bool live = health.state == State::kLive;
+  // Where it has met another history, its pages may hold hints that the plant's would not.
+  const bool forked = health.cause == "fork" || !current.log.foreign.empty();
+  ahead_ = forked ? Leave::kFork : Leave::kGap;
+  at_gap_ = AtGapOrFork(current) && !forked;
+  astray_ = current.astray;
+  stopped_ = current.health.state == State::kRepairing ||
+             (current.health.state == State::kHalted && current.health.cause != kUnanswerableCause);
+  if (at_gap_ && settings_.skips_gaps && current.log.unproven.empty() && notes_.HoldsHistory()) WantPastGap();
+  if (notes_.only_for_gap && (live || forked)) {
+    if (notes_.reseeding) spdlog::info("the reseed is withdrawn, since it was only to pass a gap");
+    notes_.reseeding = notes_.only_for_gap = false;
+  }
+  if (!notes_.reseeding || live || (forked && notes_.leave == Leave::kGap)) notes_.leave = Leave::kNothing;
+}
+
 void Lifecycle::LogHalt(const Health& health) {
   const std::string cause = health.state == State::kHalted ? health.cause : "";
   if (std::exchange(halted_by_, cause) == cause) return;
@@ -301,14 +365,25 @@ void Lifecycle::LogHalt(const Health& health) {
                false);
 }
 
+void Lifecycle::Rebuild() {
+  std::unique_lock lock(mutex_);
+  if (!std::exchange(notes_.reseeding, true)) notes_.only_for_gap = false;
+  lock.unlock();
+  SaveNotes();
+}
+
 void Lifecycle::Reseed() {
   std::unique_lock lock(mutex_);
   if (at_gap_) {
     WantPastGap();
   } else {
+    const bool had_order = notes_.reseeding;
     // A first build that is still under way is as new as it can be.
     notes_.reseeding |= current_.replica || !notes_.replaceable;
-    notes_.only_for_gap = false;
+    if (stopped_ || awaits_order_) notes_.leave = ahead_;
+    if (astray_) notes_.leave = Leave::kFork;
+    if (std::exchange(notes_.only_for_gap, false) && had_order)
+      notes_.leave = std::max(notes_.leave, Leave::kGap);
   }
   lock.unlock();
   SaveNotes();
@@ -316,6 +391,7 @@ void Lifecycle::Reseed() {
 
 void Lifecycle::WantPastGap() {
   if (!std::exchange(notes_.reseeding, true)) notes_.only_for_gap = true;
+  if (!notes_.only_for_gap) notes_.leave = std::max(notes_.leave, Leave::kGap);
 }
 
 Result<bool> Lifecycle::ReseedIfAtGap() {
@@ -330,7 +406,8 @@ Result<bool> Lifecycle::ReseedIfAtGap() {
 
 void Lifecycle::CancelReseed() {
   std::unique_lock lock(mutex_);
-  if (current_.replica) notes_.reseeding = false;
+  notes_.reseeding = false;
+  notes_.leave = Leave::kNothing;
   lock.unlock();
   SaveNotes();
 }

@@ -39,7 +39,10 @@ class Lifecycle {
   // Call every kTick.
   Report Tick();
 
-  // An operator's commands. A reseed that is ordered at a gap ends if the gap heals, and passes no fork.
+  // Has another database built, which takes this one's place only if it continues its history.
+  void Rebuild();
+  // An operator's commands. A reseed may also pass over what has stopped the mirror by now, but nothing that
+  // comes later. One that is ordered at a gap ends if the gap heals.
   void Reseed();
   // For one that comes over the channel, which must not be able to replace a sound database or a fork's.
   Result<bool> ReseedIfAtGap();
@@ -54,8 +57,12 @@ class Lifecycle {
 
   const MirrorContext& context() const { return context_; }
   MirrorNotes notes() const;
+  // Only a Reseed() can let another database take the place of this one.
+  bool awaits_order() const { return awaits_order_; }
   // The database in service is open, but its replay has halted, as at a gap.
   bool stands_still() const { return stands_still_; }
+  // It came from a sibling, and opens once its pages have been held against the plant's.
+  bool awaits_comparison() const { return awaits_comparison_; }
   // It is known to have no gap or fork ahead, which a new database would pass.
   bool follows() const { return follows_; }
 
@@ -63,6 +70,8 @@ class Lifecycle {
   struct Running {
     std::unique_ptr<Replica> replica;
     Health health;
+    Lsn reach = 0;           // Of the current one: how far the WAL at hand has led on from its own.
+    bool continues = false;  // Of the staged one: it is proven to continue the current one.
 
     std::optional<Health> HealthIfRunning() const { return replica ? std::optional(health) : std::nullopt; }
   };
@@ -72,12 +81,15 @@ class Lifecycle {
 
   Result<> Advance();
   void NoteFirstBuild();
-  void WantPastGap();  // With `mutex_` held.
+  // These three are called with `mutex_` held.
+  void WantPastGap();
+  void ReviewOrder(const Replica::Report& current);
+  bool MaySwitch() const { return staged_.continues || notes_.MayPass(ahead_); }
   Result<> Launch(const Path& directory, Running& place);
   Result<> Discard(const Path& directory);
   void Retire(Running& place);
   Result<> Switch(const Path& from, const Path& to);
-  Result<> NoteReseeded();
+  Result<> NoteReseeded(bool ordered);
   Result<> Patch();
   void LogHalt(const Health& health);
 
@@ -96,6 +108,9 @@ class Lifecycle {
   std::atomic<bool> given_up_ = false;  // The one in service has halted, and another is wanted.
   std::atomic<bool> stands_still_ = false;
   std::atomic<bool> follows_ = false;
+  std::atomic<bool> patch_is_ready_ = false;
+  std::atomic<bool> awaits_comparison_ = false;
+  std::atomic<bool> awaits_order_ = false;
 
   mutable std::mutex mutex_;
   MirrorNotes notes_;
@@ -103,6 +118,9 @@ class Lifecycle {
   bool open_ = false;
   bool overruled_ = false;  // For a database that is yet to be started.
   bool at_gap_ = false;
+  bool stopped_ = false;       // The status says that the database in service cannot go on.
+  bool astray_ = false;        // As in Replica::Report. It is closed for that, so an order may pass anything.
+  Leave ahead_ = Leave::kGap;  // What a database that does not continue that one would pass over.
   bool fit_to_seed_ = false;
   bool fit_to_compare_ = false;
   std::optional<Error> obstacle_;  // That keeps a database from starting.

@@ -27,7 +27,7 @@ std::optional<std::string> Opening::Obstacle(const Situation& situation) {
   Listen(situation);
   const Follower::View& log = situation.log;
   const bool plant = PlantVouches(situation);
-  if (latest_ && !log.Includes(*latest_)) {
+  if (Lacks(log)) {
     // A database that grew from a later copy cannot compare itself with the record. Being the plant's will
     // do.
     const bool passed = latest_->at < past_.replaced_at ||

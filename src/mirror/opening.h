@@ -21,6 +21,8 @@ class Opening {
 
   // Why the mirror must stay closed. Once that is nothing, it may open when replay reaches its tip.
   std::optional<std::string> Obstacle(const Situation& situation);
+  // Whether the mirror is known to have shown WAL that this database cannot be proven to hold.
+  bool Lacks(const Follower::View& log) const { return latest_ && !log.Includes(*latest_); }
 
  private:
   void Listen(const Situation& situation);

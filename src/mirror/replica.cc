@@ -3,6 +3,11 @@
 #include "mirror/succession.h"
 
 namespace pgdiode {
+namespace {
+
+constexpr const char* kComparing = "it is comparing its sibling's pages with the plant's copy";
+
+}  // namespace
 
 Replica::Replica(const MirrorContext& context, Path directory, std::unique_ptr<Follower> follower,
                  Records& records, std::optional<Opening> opening)
@@ -11,7 +16,8 @@ Replica::Replica(const MirrorContext& context, Path directory, std::unique_ptr<F
       follower_(std::move(follower)),
       recorder_(context.settings, context.machine, *follower_, records),
       opening_(std::move(opening)),
-      lost_tail_(follower_->end().lsn, opening_ && !records.memory->shown(), context.machine.now()) {
+      lost_tail_(follower_->end().lsn, opening_ && !records.memory->shown(), context.machine.now()),
+      uncompared_(context.machine.disk().Exists(InheritedMarkOf(directory_))) {
   recorder_.Expect(lost_tail_);
 }
 
@@ -88,6 +94,7 @@ Replica::Report Replica::Tick(const Outlook& outlook, Instant now, bool replacea
   if (report.health.state == State::kCatchingUp && !report.standby.awaiting.empty())
     report.health = {State::kCatchingUp, "closed", report.standby.awaiting};
   live_ = report.health.state == State::kLive;
+  report.log_health = report.health;
   if (const auto& damage = report.standby.damage) {
     if (!damaged_at_) damaged_at_ = report.log.tip.point.lsn;  // The tip moves on, and a reason must not.
     report.health = {State::kHalted, kDamageCause,
@@ -106,6 +113,8 @@ Replica::Report Replica::Tick(const Outlook& outlook, Instant now, bool replacea
     report.closed_because =
         report.standby.checking.empty() || report.standby.damage ? waiting_for : report.standby.checking;
   report.cleared = cleared_;
+  report.astray = !cleared_ && opening_->Lacks(report.log);
+  report.awaits_comparison = waiting_for == kComparing;
   return report;
 }
 
@@ -121,6 +130,7 @@ std::string Replica::Admit(const Situation& situation, const Health& health, boo
       return "its new database cannot reach the present, so another is being built";
     // Replay may yet show that its copy cannot be right.
     if (replaceable && !standby.consistent) return "it is replaying the WAL of its base copy";
+    if (replaceable && uncompared_) return kComparing;
     cleared_ = true;
   }
   const Result<bool> recorded = replaceable ? false : recorder_.Begin(overruled_);

@@ -21,7 +21,10 @@ class Replica {
 
   struct Report {
     Health health;
-    bool cleared = false;  // By the opening rule.
+    Health log_health;               // As if its files were sound.
+    bool cleared = false;            // By the opening rule.
+    bool awaits_comparison = false;  // Only NoteCompared() is missing for that.
+    bool astray = false;             // It is not cleared, and may not be of the history that was last shown.
     std::string closed_because;
     Follower::View log;
     StandbyStatus standby;
@@ -30,6 +33,8 @@ class Replica {
   // Tells the standby its state, and when it may open. One that is `replaceable` stays closed: at a dead end
   // for good, and otherwise until its owner has seen it cleared.
   Report Tick(const Outlook& outlook, Instant now, bool replaceable);
+  // Until then, one that came from a sibling stays closed if it is replaceable. Thread-safe.
+  void NoteCompared() { uncompared_ = false; }
   // An operator's decision.
   void Overrule();
   // While it rests it asks for no WAL, which receivers would keep for it at the cost of a base copy.
@@ -73,6 +78,7 @@ class Replica {
   LostTail lost_tail_;
   DiskWatch disk_watch_;
   bool cleared_ = false;
+  std::atomic<bool> uncompared_;
   bool overruled_ = false;  // Until the standby has been told.
   std::atomic<bool> admitting_ = false;
   uint64_t admitted_start_ = 0;

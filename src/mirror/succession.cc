@@ -32,21 +32,29 @@ Result<MirrorNotes> MirrorNotes::Load(Disk& disk, const Path& data_dir) {
   const auto saved = TRY(LoadState(disk, data_dir / kNotesName));
   if (!saved) return MirrorNotes{};
   ByteReader in(*saved);
-  return MirrorNotes{in.U8() != 0, in.U8() != 0, in.Time(), !in.rest().empty()};
+  const uint8_t order = in.U8();
+  const uint8_t replaceable = in.U8();
+  return MirrorNotes{order != 0,
+                     replaceable != 0,
+                     in.Time(),
+                     !in.rest().empty(),
+                     static_cast<Leave>(std::clamp(order - 1, 0, 2)),
+                     replaceable > 1};
 }
 
 Result<> MirrorNotes::Save(Disk& disk, const Path& data_dir) const {
   Bytes bytes;
   ByteWriter out(bytes);
-  out.U8(reseeding);
-  out.U8(replaceable);
+  out.U8(reseeding ? 1 + static_cast<int>(leave) : 0);
+  out.U8(replaceable ? 1 + static_cast<int>(has_served) : 0);
   out.Time(reseeded_at);
   if (only_for_gap) out.U8(1);
   return SaveState(disk, data_dir / kNotesName, bytes);
 }
 
 Succession NextInSuccession(const MirrorNotes& notes, size_t databases, bool switched,
-                            const std::optional<Health>& current, const std::optional<Health>& staged) {
+                            const std::optional<Health>& current, const std::optional<Health>& staged,
+                            bool allowed) {
   if (databases == 0) return Succession::kBuildFirst;
   if (!current) return Succession::kLaunchCurrent;
   if (switched) return Succession::kRemoveReplaced;
@@ -55,6 +63,7 @@ Succession NextInSuccession(const MirrorNotes& notes, size_t databases, bool swi
   if (!wanted && !notes.replaceable) return Succession::kCancelStaged;
   if (!staged) return Succession::kLaunchStaged;
   if (staged->DeadEnd()) return Succession::kRejectStaged;
+  if (!allowed) return Succession::kWait;
   // The old one serves its readers until the new one can serve them better.
   return staged->state == State::kLive || current->cause == kDamageCause ? Succession::kSwitch
                                                                          : Succession::kWait;

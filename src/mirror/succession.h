@@ -13,21 +13,33 @@ inline constexpr const char* kDamageCause = "damage";  // Of a halt that only an
 
 Path DatabaseDirectory(const Path& data_dir, uint64_t number);
 inline Path PgdataOf(const Path& database) { return database / "pgdata"; }
+// This file says that it was built from a sibling.
+inline Path InheritedMarkOf(const Path& database) { return database / "inherited"; }
 // Their directories, by number.
 Result<std::map<uint64_t, Path>> ListDatabases(Disk& disk, const Path& data_dir);
+
+// What a new database may pass over. Each includes those before it.
+enum class Leave : uint8_t { kNothing, kGap, kFork };
 
 // What a mirror remembers about its databases across a restart.
 struct MirrorNotes {
   bool reseeding = false;
   bool replaceable = false;  // The database has never been open, or is damaged, so nothing is lost with it.
   WallTime reseeded_at;
-  bool only_for_gap = false;  // That reseed is forgotten if the gap heals, and never passes a fork.
+  bool only_for_gap = false;      // That reseed is forgotten if the gap heals, and never passes a fork.
+  Leave leave = Leave::kNothing;  // What else had stopped the mirror when that reseed was ordered.
+  bool has_served = false;        // It is replaceable, but its history is one that readers have seen.
 
   // Blank ones if the file is missing or damaged.
   static Result<MirrorNotes> Load(Disk& disk, const Path& data_dir);
   Result<> Save(Disk& disk, const Path& data_dir) const;
 
   bool WantAnother(const Health& current) const { return reseeding || (replaceable && current.DeadEnd()); }
+  // Whether only a database that continues this one may take its place unasked.
+  bool HoldsHistory() const { return !replaceable || has_served; }
+  bool MayPass(Leave needed) const {
+    return !HoldsHistory() || (reseeding && (only_for_gap ? Leave::kGap : leave) >= needed);
+  }
   bool operator==(const MirrorNotes&) const = default;
 };
 
@@ -44,8 +56,9 @@ enum class Succession {
 };
 
 // `databases` are on the disk. One that is not running has no health. `switched` says that the current one
-// is not the oldest.
+// is not the oldest, and `allowed` that the staged one continues it or has leave not to.
 Succession NextInSuccession(const MirrorNotes& notes, size_t databases, bool switched,
-                            const std::optional<Health>& current, const std::optional<Health>& staged);
+                            const std::optional<Health>& current, const std::optional<Health>& staged,
+                            bool allowed);
 
 }  // namespace pgdiode

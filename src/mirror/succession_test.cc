@@ -8,8 +8,8 @@ namespace {
 TEST(SuccessionTest, ADatabaseInServiceIsNeverTakenForAStagedOneWhileTheOldOneLingers) {
   const Health live{State::kLive};
   for (const MirrorNotes& notes : {MirrorNotes{}, {.reseeding = true}, {.replaceable = true}})
-    EXPECT_EQ(NextInSuccession(notes, 2, true, live, std::nullopt), Succession::kRemoveReplaced);
-  EXPECT_EQ(NextInSuccession({}, 2, false, live, std::nullopt), Succession::kCancelStaged);
+    EXPECT_EQ(NextInSuccession(notes, 2, true, live, std::nullopt, true), Succession::kRemoveReplaced);
+  EXPECT_EQ(NextInSuccession({}, 2, false, live, std::nullopt, true), Succession::kCancelStaged);
 }
 
 }  // namespace

@@ -24,11 +24,19 @@ class CopyComparison {
         fetcher_(copy, context.settings.verifier) {}
 
   Result<CopyFindings> Run() {
-    database_ = TRY(own_.Describe()).lineage;
+    const OwnPages::Database database = TRY(own_.Describe());
+    database_ = database.lineage;
+    paced_ = !database.awaits_comparison;
     TRY(ReadArchive());
     const Branch copy = fetcher_.branch();
     const Lsn end = copy.pinned_until;
     const RunEnds history = {{copy.legs.front().run, end}};
+    // It cannot tell which databases were dropped and made again before the copy that it grew from. A
+    // sibling's manifest tells of those since. Readers wait for no restartpoint, since the comparison is
+    // repeated.
+    const bool knows = database_.built_at <= fetcher_.log_start() || database_.copy == fetcher_.copy() ||
+                       (database_.inherited && database.replayed_from < fetcher_.log_start());
+    if (!knows || (database.awaits_comparison && database.redo < end)) unmatched_.clear();
     const bool needs_files = !unmatched_.empty() || (!has_checksums_ && !findings_.pieces.empty());
     const OwnPages::Database reached =
         TRY(Await([&](const OwnPages::Database& now) -> Result<OwnPages::Database> {
@@ -36,10 +44,7 @@ class CopyComparison {
           return now;
         }));
     if (SharedTo(reached.history, history) < end) return OfNoUse("it is not proven to be of this history");
-    // It cannot tell which databases were dropped and made again before its own copy.
-    if (database_.built_at <= fetcher_.log_start()) {
-      for (const auto& [piece, group] : unmatched_) TRY(LookAgain(piece, group));
-    }
+    for (const auto& [piece, group] : unmatched_) TRY(LookAgain(piece, group));
     for (auto& [piece, evidence] : findings_.pieces) {
       evidence.history = history;
       evidence.reading.torn_until = has_checksums_ ? 0 : end;
@@ -71,6 +76,8 @@ class CopyComparison {
       if (auto next = fetcher_.Take(Now() + 1s, stop_)) return pulled_ = std::move(*next);
       if (CannotRead(fetcher_.copy(), fetcher_.position(), context_.sources.outlook(Now())))
         return OfNoUse("it can no longer be completed");
+      if (const auto now = own_.Describe(); now && now->lineage != database_)
+        return OfNoUse("its database has been replaced");
     }
     return Fail("stopping");
   }
@@ -140,6 +147,7 @@ class CopyComparison {
   }
 
   Result<> Pace(Instant began, size_t bytes) const {
+    if (!paced_) return {};
     return Pause(began + FromSeconds(static_cast<double>(bytes) / kBytesPerSecond) - Now());
   }
 
@@ -171,6 +179,7 @@ class CopyComparison {
   CopyFetcher fetcher_;
   Lineage database_;
   Bytes pulled_;
+  bool paced_ = true;  // Not while readers wait for it.
   bool has_checksums_ = false;
   std::vector<std::pair<Piece, PageGroup>> unmatched_;
   CopyFindings findings_;

@@ -10,7 +10,6 @@ namespace pgdiode {
 namespace {
 
 static_assert(Slice::kPages == kPagesPerPiece);
-constexpr const char* kInheritedName = "inherited";
 constexpr const char* kHeritageName = "heritage";
 constexpr const char* kKeeperName = "keeper";
 
@@ -53,7 +52,7 @@ Result<> MarkInherited(const Path& directory) {
     out.U64(stamp.bytes);
   }
   TRY(SaveState(RealDisk(), directory / kHeritageName, bytes));
-  return RealDisk().ReplaceFile(directory / kInheritedName, "");
+  return RealDisk().ReplaceFile(InheritedMarkOf(directory), "");
 }
 
 Result<> NoteKeeper(const Path& directory, const std::string& mirror, Lsn tip) {
@@ -72,7 +71,7 @@ Result<OwnPages::Database> OwnPages::Describe(Replica& replica) {
   const Branch branch = replica.follower().branch();
   const ControlFile control = TRY(ReadControlFile(pgdata));
   const Lsn taken_over = TRY(LoadKeeper(replica.directory())).value_or(Keeper{}).since;
-  const bool inherited = taken_over != 0 || RealDisk().Exists(replica.directory() / kInheritedName);
+  const bool inherited = taken_over != 0 || RealDisk().Exists(InheritedMarkOf(replica.directory()));
 
   return Database{pgdata,
                   branch.layout.system_id,
@@ -80,13 +79,15 @@ Result<OwnPages::Database> OwnPages::Describe(Replica& replica) {
                   EndsOfRuns(branch),
                   control.redo,
                   branch.tip.point.lsn,
-                  branch.legs.back().run};
+                  branch.legs.back().run,
+                  branch.legs.front().from};
 }
 
 Result<OwnPages::Database> OwnPages::Describe() const {
   Database database = TRY(Describe(TRY(lifecycle_.Lend()).replica));
   database.halted = lifecycle_.stands_still();
   database.follows = lifecycle_.follows();
+  database.awaits_comparison = lifecycle_.awaits_comparison();
   return database;
 }
 
@@ -105,7 +106,9 @@ Result<std::pair<Evidence, std::optional<PageDigest>>> OwnPages::Read(const Piec
   }
   const Replica::Loan loan = TRY(lifecycle_.Lend());
   Database database = TRY(Describe(loan.replica));  // First, so that the file has all up to its redo point.
-  if (!database.readable()) return Fail("it has made no restartpoint since its copy ended");
+  // A page that a sibling's copy has torn fails its checksum, and is compared with none.
+  if (!database.readable() && !lifecycle_.awaits_comparison())
+    return Fail("it has made no restartpoint since its copy ended");
   SliceReader reader(database.pgdata);
   const Slice slice = TRY(reader.Read(piece.path, piece.first_page, SliceReader::From::kDisk));
   PieceReading reading = PieceReading::Of(slice.bytes, piece.first_block(), database.redo);
@@ -138,6 +141,16 @@ Result<> OwnPages::Withhold(const Lineage& which, const WithheldPages& pages) co
   const Replica::Loan loan = TRY(lifecycle_.Lend());
   if (TRY(Describe(loan.replica)).lineage != which) return Fail("its database has been replaced");
   loan.replica.standby().Withhold(pages);
+  return {};
+}
+
+Result<> OwnPages::NoteCompared(const Lineage& which, const WithheldPages& withheld) const {
+  const Replica::Loan loan = TRY(lifecycle_.Lend());
+  const Database database = TRY(Describe(loan.replica));
+  if (database.lineage != which) return Fail("its database has been replaced");
+  if (!withheld.empty() && TRY(LoadWithheld(database.pgdata)) != withheld)
+    return Fail("its standby has yet to withhold them");
+  loan.replica.NoteCompared();
   return {};
 }
 

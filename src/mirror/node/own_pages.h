@@ -26,9 +26,11 @@ class OwnPages {
     RunEnds history;
     Lsn redo = 0;
     Lsn tip = 0;
-    RunId run = 0;         // The one that it follows.
-    bool halted = false;   // It answers from where it stands, and only an operator may move it on.
-    bool follows = false;  // As in Lifecycle.
+    RunId run = 0;          // The one that it follows.
+    Lsn replayed_from = 0;  // By it, or by the siblings that it came from.
+    bool halted = false;    // It answers from where it stands, and only an operator may move it on.
+    bool follows = false;   // These two are as in Lifecycle.
+    bool awaits_comparison = false;
 
     // Until a restartpoint after its copy's end, its files can hold pages that the copy tore.
     bool readable() const { return redo >= lineage.built_at; }
@@ -47,8 +49,10 @@ class OwnPages {
   Result<> Condemn(const Lineage& which, const std::string& why) const;
   // As in Standby, and likewise.
   Result<> Withhold(const Lineage& which, const WithheldPages& pages) const;
+  // Lets `which` open, once the pages that it was told to withhold are withheld. Likewise.
+  Result<> NoteCompared(const Lineage& which, const WithheldPages& withheld) const;
   // Has another built while this one goes on serving.
-  void Replace() const { lifecycle_.Reseed(); }
+  void Replace() const { lifecycle_.Rebuild(); }
 
  private:
   static Result<Database> Describe(Replica& replica);

@@ -1,6 +1,7 @@
 #include "mirror/node/prover.h"
 
 #include "mirror/node/copy_comparison.h"
+#include "postgres/files/control_file.h"
 #include "postgres/files/scrub_plan.h"
 
 namespace pgdiode {
@@ -183,6 +184,11 @@ void Prover::CompareWithCopies(const std::stop_token& stop) {
   std::pair<Lineage, RunId> done;
   while (Sleep(kIdle, stop)) {
     const Result<OwnPages::Database> database = FollowDatabase();
+    if (database && database->awaits_comparison) {
+      context_.troubles.Note("comparison", CompareBeforeOpening(*database, panel, stop));
+      continue;
+    }
+    context_.troubles.Set("comparison", "");
     if (!database || !database->readable()) continue;
     const RunId last = state_.With([](const State& state) { return state.notes.compared_copy; });
     // A patch cannot tell a database that is younger than it which pages are wrong, so a whole copy comes
@@ -193,7 +199,7 @@ void Prover::CompareWithCopies(const std::stop_token& stop) {
     if (copy == 0 || copy == last || done == std::pair(database->lineage, copy)) continue;
     // The plant has signed nothing that came from a sibling.
     if (copy == database->lineage.copy && !database->lineage.inherited) continue;
-    const Result<> compared = CompareWith(copy, database->lineage, panel, stop);
+    const Result<> compared = CompareWith(copy, *database, panel, stop);
     if (!compared && !stop.stop_requested())
       spdlog::info("its pages were not compared with base copy {}: {}", FormatRun(copy),
                    compared.error().message);
@@ -205,7 +211,22 @@ void Prover::CompareWithCopies(const std::stop_token& stop) {
   }
 }
 
-// 0 if there is none that can be read to its end.
+// The plant has signed nothing that came from a sibling.
+Result<> Prover::CompareBeforeOpening(const OwnPages::Database& database, SiblingPanel& panel,
+                                      const std::stop_token& stop) {
+  const RunId copy = NewestCopy(database, /*or_patch=*/false);
+  if (copy != 0 && compared_early_ != database.lineage) {
+    Result<> compared = CompareWith(copy, database, panel, stop);
+    if (!compared && compared.error().code != kCopyOfNoUse && compared.error().code != kDamaged)
+      return compared;
+    compared_early_ = database.lineage;
+  }
+  const WithheldPages doubted = state_.With([](const State& state) { return state.disputes.Doubted(); });
+  if (own_.NoteCompared(database.lineage, doubted)) compared_early_ = {};  // Or else the next round does.
+  return {};
+}
+
+// 0 if there is none that can be read to its end. Readers do not wait for one that is yet to arrive.
 RunId Prover::NewestCopy(const OwnPages::Database& database, bool or_patch) const {
   const Outlook outlook = context_.sources.outlook(Now()).For(database.run);
   const RunSummary* newest = nullptr;
@@ -213,6 +234,7 @@ RunId Prover::NewestCopy(const OwnPages::Database& database, bool or_patch) cons
     if (run.facts.is_copy && (or_patch || !run.facts.is_patch()) &&
         run.facts.system_id == database.system_id &&
         (!database.halted || run.facts.log_start < database.tip) &&
+        (!database.awaits_comparison || (run.CompleteCopy() && run.facts.log_start < database.tip)) &&
         (newest == nullptr || run.facts.time > newest->facts.time) && !CannotRead(run.run, 0, outlook))
       newest = &run;
   }
@@ -227,7 +249,7 @@ bool Prover::HasWholeCopy(const OwnPages::Database& database) const {
          (copy->run == database.lineage.copy || copy->facts.log_start >= database.lineage.built_at);
 }
 
-Result<> Prover::CompareWith(RunId copy, const Lineage& database, SiblingPanel& panel,
+Result<> Prover::CompareWith(RunId copy, const OwnPages::Database& database, SiblingPanel& panel,
                              const std::stop_token& stop) {
   const auto disputed = [&](const Piece& piece) {
     return state_.With([&](const State& state) { return state.disputes.Has(piece); });
@@ -235,13 +257,15 @@ Result<> Prover::CompareWith(RunId copy, const Lineage& database, SiblingPanel& 
   CopyFindings findings = TRY(CompareWithCopy(context_, own_, copy, disputed, stop));
   for (auto& [piece, plants] : findings.pieces)
     TRY(Hear(piece, panel, SiblingPanel::Whom::kAll, {.plant = std::move(plants)}));
+  // Only after a restartpoint can a page that has been vacuumed be compared.
+  if (!database.readable()) return {};
   // What is wrong on the plant is not saved, so a start must find it again.
   if (state_.With([](const State& state) {
         return !(state.disputes.InDoubt() + state.disputes.WrongOnPlant()).empty();
       }))
     return {};
-  EditNotes(database, [&](ProofNotes& notes) { notes.compared_copy = copy; });
-  NoteProof(database, /*by_plant=*/true, findings.same_pages);
+  EditNotes(database.lineage, [&](ProofNotes& notes) { notes.compared_copy = copy; });
+  NoteProof(database.lineage, /*by_plant=*/true, findings.same_pages);
   spdlog::info("{} pages are the same as in base copy {}", findings.same_pages, FormatRun(copy));
   return {};
 }

@@ -51,9 +51,12 @@ class Prover {
   void NoteProof(const Lineage& database, bool by_plant, uint64_t pages);
   Result<Examined> Examine(const Piece& piece, SiblingPanel& panel, SiblingPanel::Whom whom);
   Result<> Hear(const Piece& piece, SiblingPanel& panel, SiblingPanel::Whom whom, Witnesses heard = {});
+  Result<> CompareBeforeOpening(const OwnPages::Database& database, SiblingPanel& panel,
+                                const std::stop_token& stop);
   RunId NewestCopy(const OwnPages::Database& database, bool or_patch) const;
   bool HasWholeCopy(const OwnPages::Database& database) const;
-  Result<> CompareWith(RunId copy, const Lineage& database, SiblingPanel& panel, const std::stop_token& stop);
+  Result<> CompareWith(RunId copy, const OwnPages::Database& database, SiblingPanel& panel,
+                       const std::stop_token& stop);
 
   const MirrorConfig& config_;
   const MirrorContext& context_;
@@ -63,6 +66,7 @@ class Prover {
   std::mutex withholding_;            // Taken before `saving_`.
   std::mutex saving_;                 // Taken before `state_`.
   mutable Guarded<State> state_;
+  Lineage compared_early_;           // Only for CompareWithCopies().
   std::vector<std::string> logged_;  // Only for Tick().
 };
 

@@ -6,14 +6,12 @@ import pytest
 from small_labs import FOR_COMMANDS, bring_up
 from steps import filler, within
 from story import commit, wait_for_cause, wait_for_row
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
 
-@pytest.mark.parametrize(
-    "when", ["after", pytest.param("across", marks=open_bug("it comes too early", race=True))]
-)
+@pytest.mark.parametrize("when", ["after", "across"])
 def test_a_reseed_that_is_cancelled_around_a_start_replaces_nothing(new_lab, when):
     """A start reads the last WAL segment again, which takes a moment if segments are large."""
     sizes = {"max_wal_size": "1GB", "min_wal_size": "512MB"}

@@ -110,6 +110,7 @@ def test_the_sender_ships_after_a_second_restore_to_an_earlier_point(new_lab, se
         )
         promise(took and ours == theirs, saw)
         return
+    mirror.wait_for_state("halted")  # An order covers only the halt that the status shows.
     mirror.run("reseed")
     took = follows(h, 40)
     seen = f"sender {brief(h.sender)}; mirror {brief(mirror)}"

@@ -7,13 +7,11 @@ from story import wait_for_cause
 from test_outvoted_at_a_gap import lose_wal
 from test_proof import SCRUB_OFTEN
 from test_unproven_pages import lose_a_row, start
-from verdict import open_bug, promise
-
-TAKEN_FOR_LIVE = open_bug("a mirror that cannot answer is taken to have no gap ahead", race=True)
+from verdict import promise
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("closed", [pytest.param(True, marks=TAKEN_FOR_LIVE), False])
+@pytest.mark.parametrize("closed", [True, False])
 def test_a_restart_takes_no_closed_mirror_past_its_gap(new_lab, closed):
     h = start(new_lab, mirrors=3, config=SCRUB_OFTEN)
     harmed, (receiver,) = h.mirrors[0], h.receivers
