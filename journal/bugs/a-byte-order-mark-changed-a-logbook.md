@@ -4,8 +4,8 @@
 
 **Cause.** The mark counted in the first line's hash.
 
-**Fix.** It is dropped from the start of the file.
+**Fix.** It counts in no hash. At first only the reader dropped it, and the fuzzer `audit_logbook` found that the writer then chained the second entry to another hash.
 
 **Cost.** None.
 
-**Test.** `test_a_logbook_that_was_saved_with_a_byte_order_mark_is_not_called_changed`.
+**Test.** `test_a_logbook_that_was_saved_with_a_byte_order_mark_is_not_called_changed`, `LogbookTest.AnEntryContinuesAFirstOneThatWasSavedWithAByteOrderMark`.

@@ -50,7 +50,7 @@ void ClockOffset::Follow(WallTime plant_time, Duration skew, Duration highest) {
   if (!accepted) return;
   const Duration expected = value - standing;
   // A jump ahead is no silence, and must not hide one that comes after it has been put back.
-  const WallTime unjumped = plant_time - std::max(skew - expected, Duration{});
+  const WallTime unjumped = std::max(plant_time - std::max(skew - expected, Duration{}), WallTime{});
   const Duration silence = unjumped - heard_at;
   // A late beacon would hide a jump ahead.
   const bool drifted = std::max(expected - skew, highest - expected) <= kJitter + Drift(silence);

@@ -371,6 +371,13 @@ TEST_F(AgeTest, AMessageDoesNotChangeWithJitter) {
   }
 }
 
+TEST(ClockOffsetTest, AJumpOfOverACenturyIsNotFollowed) {
+  const Duration century = 24h * 36500;
+  ClockOffset offset = ClockOffset().Accepting(-2min, -2min, kNoon, kNoon + century);
+  offset.Follow(kNoon, 2 * century + century / 2, 0s);
+  EXPECT_EQ(offset.value, -2min);
+}
+
 TEST(ClockOffsetTest, NodesAgreeOnTheLastDecisionThoughItsClockWasBehind) {
   const ClockOffset accepted = ClockOffset().Accepting(-2min, -2min, kNoon, kNoon - 2min);
   ClockOffset drifted = accepted;

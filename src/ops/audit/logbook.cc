@@ -17,6 +17,7 @@ constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";  // An editor may ha
 
 // A copy may have been saved with other line ends.
 std::string HashOf(std::string_view line) {
+  if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
   if (line.ends_with('\r')) line.remove_suffix(1);
   Sha256 hash;
   hash.Add(AsBytes(line));
@@ -72,7 +73,6 @@ Logbook::Contents Logbook::Read(std::istream& lines, const std::function<void(En
   Contents contents{.head = HashOf("")};
   std::string line;
   for (size_t number = 1; contents.faults() < kMaxFaults && std::getline(lines, line); ++number) {
-    if (number == 1 && line.starts_with(kByteOrderMark)) line.erase(0, kByteOrderMark.size());
     const Json json = Json::parse(line.substr(0, kTail), nullptr, false);
     const auto field = [&](const char* name) { return TextAt(json, name); };
     if (field("previous").empty()) {

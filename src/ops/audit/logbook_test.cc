@@ -13,6 +13,19 @@ using ::testing::IsEmpty;
 
 Logbook::Contents ReadFrom(Disk& disk) { return Logbook::Parse(disk.ReadFile("/data/logbook").value()); }
 
+TEST(LogbookTest, AnEntryContinuesAFirstOneThatWasSavedWithAByteOrderMark) {
+  MemoryDisk disk;
+  ASSERT_TRUE(disk.MakeDirectories("/data"));
+  Logbook logbook(disk, "/data");
+  logbook.Note("halt", "first");
+  ASSERT_TRUE(logbook.Flush());
+  ASSERT_TRUE(disk.ReplaceFile("/data/logbook", "\xEF\xBB\xBF" + disk.ReadFile("/data/logbook").value()));
+  logbook.Note("halt", "second");
+  ASSERT_TRUE(logbook.Flush());
+  EXPECT_EQ(ReadFrom(disk).entries.size(), 2);
+  EXPECT_THAT(ReadFrom(disk).altered, IsEmpty());
+}
+
 TEST(LogbookTest, WhatWasFlushedOutlivesPowerCutsAndTheChainStaysWhole) {
   for (uint64_t seed = 1; seed <= 50; ++seed) {
     MemoryDisk disk(seed);
