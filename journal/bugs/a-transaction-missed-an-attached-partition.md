@@ -7,6 +7,6 @@ the plant had attached a partition.
 
 **Fix.** If a commit to a catalog has been sent since the transaction began, a session that has read a command sets PostgreSQL's own flag for catching up on invalidations. It costs a look at their queue.
 
-**Not covered.** A commit that is replayed between the reading of a command and the taking of its snapshot, as within a function or a string of several statements, can still be missed by one statement.
+**Not covered.** A commit that is replayed after the command is read, as within a function. [A later fix](a-plan-missed-a-migration-that-it-waited-for.md) covers most of that.
 
 **Test.** `test_a_later_snapshot_of_the_same_transaction_has_the_attached_rows`.

@@ -15,6 +15,6 @@ beside a new one. A statement fails even if it would not have read the detached 
 
 **Suspected, and not so.** A restarted mirror does not know of a pending `DETACH CONCURRENTLY` from before its restartpoint. It need not: every snapshot and plan after the restart already omits that partition.
 
-**Not covered.** Functions, types and policies count as they are now, not as at the snapshot. So does the order of `search_path` if an old table moves ahead of another of its name. Versions 16 and 17 were not at hand.
+**Not covered.** Functions, types and policies [came later](an-older-report-had-newer-definitions.md). The order of `search_path` counts as it is now if an old table moves ahead of another of its name. Versions 16 and 17 were not at hand.
 
 **Tests.** `test_pg_newer_catalogs.py`, `test_drops_the_guard_misses.py`, and the case `detached` in `test_reports_begun_in_a_migration.py`. Its first draft let the plant prune its catalogs, which ended reports by chance.

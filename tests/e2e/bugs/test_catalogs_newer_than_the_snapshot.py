@@ -1,4 +1,4 @@
-"""What a statement's check of its snapshot's catalogs misses, and where it fails a statement for nothing."""
+"""A statement has the catalogs of its snapshot or fails, and does not fail for nothing."""
 
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
@@ -22,14 +22,15 @@ CREATE TYPE state AS ENUM ('open', 'shut');
 CREATE FUNCTION scaled(int) RETURNS int LANGUAGE sql AS 'SELECT $1';
 CREATE TABLE valves AS SELECT 'open'::state AS state, 8 AS n;
 ALTER TABLE valves ENABLE ROW LEVEL SECURITY; CREATE POLICY shown ON valves USING (true);
+CREATE AGGREGATE total(int) (sfunc = int4pl, stype = int, initcond = 0);
+CREATE OPERATOR === (function = int4eq, leftarg = int, rightarg = int);
 CREATE TABLE staged AS SELECT 5 AS day, 8 AS n"""
 SWAP = "ALTER TABLE staged RENAME TO aside; ALTER TABLE spare RENAME TO staged"
+WAITS = "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted"
 NEW_PARTITION = "CREATE TABLE fifth PARTITION OF days FOR VALUES FROM (5) TO (6)"
 
-NEWEST = open_bug("functions, types and policies count as they are now", race=True)
-REBUILT = open_bug("a rebuilt catalog has no trace of the older names", race=True)
-PLANNED = open_bug("a plan lists the children before it waits for their locks", race=True)
-NEEDLESS = open_bug("the check does not look at what the statement reads", race=True)
+NEWEST = open_bug("operators and aggregates count as they are now", race=True)
+FINISHED = open_bug("a finished plan is not made again before it runs", race=True)
 
 
 def answer_after(start_lab, commands, query, keep_old_rows=True):
@@ -56,18 +57,14 @@ def answer_after(start_lab, commands, query, keep_old_rows=True):
         pytest.param(
             "CREATE OR REPLACE FUNCTION scaled(int) RETURNS int LANGUAGE sql AS 'SELECT $1 * 10';"
             "UPDATE valves SET n = 1",
-            marks=NEWEST,
             id="function",
         ),
         pytest.param(
             "ALTER TYPE state RENAME VALUE 'open' TO 'old'; ALTER TYPE state RENAME VALUE 'shut' TO 'open';"
             "UPDATE valves SET state = 'open'",
-            marks=NEWEST,
             id="type",
         ),
-        pytest.param(
-            "ALTER POLICY shown ON valves USING (n > 8); UPDATE valves SET n = 9", marks=NEWEST, id="policy"
-        ),
+        pytest.param("ALTER POLICY shown ON valves USING (n > 8); UPDATE valves SET n = 9", id="policy"),
         pytest.param("UPDATE valves SET n = 9", id="rows only"),
     ],
 )
@@ -79,7 +76,7 @@ def test_a_report_has_the_definitions_of_its_snapshot_or_fails(start_lab, change
 @pytest.mark.parametrize(
     "commands",
     [
-        pytest.param([SWAP, "VACUUM FULL pg_class"], marks=REBUILT, id="rebuilt"),
+        pytest.param([SWAP, "VACUUM FULL pg_class"], id="rebuilt"),
         pytest.param([SWAP], id="not"),
     ],
 )
@@ -97,7 +94,6 @@ def test_a_swap_of_names_is_noticed_though_the_catalog_is_rebuilt(start_lab, com
         ),
     ],
 )
-@NEEDLESS
 def test_a_report_whose_rows_are_where_they_were_does_not_fail(start_lab, commands, query, expected):
     answer = answer_after(start_lab, commands, query)
     promise(answer == expected, f"{answer} for {expected}")
@@ -111,14 +107,12 @@ def test_a_report_whose_rows_are_where_they_were_does_not_fail(start_lab, comman
             "ALTER TABLE days ATTACH PARTITION spare FOR VALUES FROM (9) TO (10)",
             "days",
             7,
-            marks=PLANNED,
             id="attached",
         ),
         pytest.param(
             "ALTER TABLE child NO INHERIT parent; INSERT INTO parent TABLE child",
             "parent",
             16,
-            marks=PLANNED,
             id="disinherited",
         ),
         pytest.param("INSERT INTO parent TABLE child; DROP TABLE child", "parent", 16, id="dropped"),
@@ -133,8 +127,47 @@ def test_a_query_that_waits_for_a_migration_has_each_row_once_or_fails(start_lab
             h.primary.sql("SELECT pg_logical_emit_message(true, 'test', '')")
             h.sync(PATIENCE)
             query = pool.submit(count, reader, f"SELECT sum(n) FROM {table}")
-            waits = "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted"
-            wait_for(lambda: query.done() or mirror.value(waits), "the query to wait for a lock", PATIENCE)
+            wait_for(lambda: query.done() or mirror.value(WAITS), "the query to wait for a lock", PATIENCE)
             plant.execute("COMMIT")
         answer = query.result()
     promise(answer in (expected, None), f"{answer} for {expected}")
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "CREATE OR REPLACE AGGREGATE total(int) (sfunc = int4pl, stype = int, initcond = 100)",
+        "DROP OPERATOR === (int, int);"
+        "CREATE OPERATOR === (function = int4ne, leftarg = int, rightarg = int)",
+    ],
+    ids=["aggregate", "operator"],
+)
+@NEWEST
+def test_a_report_has_the_operators_and_aggregates_of_its_snapshot_or_fails(start_lab, change):
+    commands = [f"{change}; UPDATE valves SET n = 1"]
+    answer = answer_after(start_lab, commands, "SELECT total(n) FROM valves WHERE n === 8")
+    promise(answer in (8, "fails"), f"{answer} for 8")
+
+
+@FINISHED
+def test_a_finished_plan_has_a_partition_that_is_attached_before_it_runs(start_lab):
+    """Up to version 17, a function in SQL plans all its statements before it runs the first."""
+    sums = """
+    DROP TABLE rest;
+    CREATE FUNCTION summed() RETURNS bigint LANGUAGE sql
+    AS 'SELECT pg_advisory_xact_lock(2); SELECT coalesce(sum(n), 0) FROM days'"""
+    h, mirror = start(start_lab, f"{TABLES}; {sums}")
+    with ThreadPoolExecutor() as pool, contextlib.closing(mirror.connect()) as reader:
+        with contextlib.closing(mirror.connect()) as holder, h.primary.connect() as keeper:
+            keeper.execute(f"{BEGIN}; SELECT 1")
+            holder.execute("SELECT pg_advisory_lock(2)")
+            query = pool.submit(count, reader, "SELECT summed()")
+            wait_for(lambda: mirror.value(WAITS), "the function to wait", PATIENCE)
+            h.primary.sql(
+                "INSERT INTO spare VALUES (5, 3); DELETE FROM first;"
+                "ALTER TABLE days ATTACH PARTITION spare FOR VALUES FROM (5) TO (6)"
+            )
+            h.sync(PATIENCE)
+            holder.execute("SELECT pg_advisory_unlock(2)")
+            answer = query.result()
+    promise(answer in (3, None), f"{answer} for 3")

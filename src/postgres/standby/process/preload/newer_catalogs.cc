@@ -1,41 +1,17 @@
 // PostgreSQL leaves a function by longjmp, so nothing here may need a destructor.
 #include "newer_catalogs.h"
 
-#include <array>
-#include <cstddef>
-
-namespace pgdiode {
-// The start of HeapTupleData and HeapTupleHeaderData, from access/htup.h and access/htup_details.h.
-struct StoredRow {
-  struct Header {
-    uint32_t writer, remover, command;
-    std::array<uint16_t, 4> place_and_width;
-    uint16_t flags;
-    uint8_t bytes;
-  };
-  std::array<uint32_t, 4> size_and_place;
-  const Header* header;
-};
-}  // namespace pgdiode
+#include "catalog_rows.h"
+#include "snapshot_calls.h"
 
 // PostgreSQL's own, which are the same in versions 14 to 18 but for last arguments that some lack.
 // NOLINTBEGIN(readability-identifier-naming)
 extern "C" {
 [[gnu::weak]] extern uint32_t MyDatabaseId;
 [[gnu::weak]] bool LockHeldByMe(const void* tag, int mode, bool or_stronger);
-[[gnu::weak]] void* GetActiveSnapshot();
-[[gnu::weak]] bool XidInMVCCSnapshot(uint32_t xid, void* snapshot);
-[[gnu::weak]] void* try_table_open(uint32_t table, int lock);
-[[gnu::weak]] void table_close(void* table, int lock);
-[[gnu::weak]] void ScanKeyInit(void* key, int16_t column, uint16_t strategy, uint32_t function,
-                               uintptr_t value);
-[[gnu::weak]] void* systable_beginscan(void* table, uint32_t index, bool use_index, void* snapshot, int keys,
-                                       void* key);
-[[gnu::weak]] const pgdiode::StoredRow* systable_getnext(void* scan);
-[[gnu::weak]] void systable_endscan(void* scan);
-[[gnu::weak]] uint32_t HeapTupleGetUpdateXid(const void* header);
-[[gnu::weak]] bool TransactionIdDidCommit(uint32_t xid);
 [[gnu::weak]] void visibilitymap_count(void* table, uint32_t* all_visible, uint32_t* all_frozen);
+[[gnu::weak]] bool has_subclass(uint32_t relation);
+[[gnu::weak]] char get_rel_persistence(uint32_t relation);
 [[gnu::weak]] char* get_rel_name(uint32_t relation);
 [[gnu::weak]] char get_rel_relkind(uint32_t relation);
 [[gnu::weak]] bool get_rel_relispartition(uint32_t relation);
@@ -43,82 +19,32 @@ extern "C" {
 [[gnu::weak]] char* get_namespace_name(uint32_t schema);
 [[gnu::weak]] int16_t get_attnum(uint32_t relation, const char* name);
 [[gnu::weak]] uint32_t get_default_partition_oid(uint32_t parent);
-[[gnu::weak]] void check_stack_depth();
-[[gnu::weak]] void pfree(void* memory);
+[[gnu::weak]] void* RelationGetPartitionQual(void* table);
+[[gnu::weak]] void* CreateExecutorState();
+[[gnu::weak]] void FreeExecutorState(void* executor);
+[[gnu::weak]] void* ExecPrepareCheck(void* condition, void* executor);
+[[gnu::weak]] void** MakePerTupleExprContext(void* executor);  // Its second word is the row to look at.
+[[gnu::weak]] void ReScanExprContext(void** context);
+[[gnu::weak]] bool ExecCheck(void* condition, void** context);
+[[gnu::weak]] void* table_slot_create(void* table, void* list);
+[[gnu::weak]] void ExecForceStoreHeapTuple(const pgdiode::StoredRow* row, void* slot, bool free_it);
+[[gnu::weak]] void ExecDropSingleTupleTableSlot(void* slot);
 }
 // NOLINTEND(readability-identifier-naming)
 
 namespace pgdiode {
 namespace {
 
-constexpr int kAccessShareLock = 1;
-
 // The numbers and the first columns are from the headers in catalog/.
-constexpr uint32_t kOidsEqual = 184, kNamesEqual = 62;
-struct Lookup {
-  uint32_t catalog, index;
-  int16_t column;
-  uint32_t equal;
-};
-constexpr Lookup kRelationByOid{1259, 2662, 1, kOidsEqual}, kRelationsByName{1259, 2663, 2, kNamesEqual},
-    kSchemaByName{2615, 2684, 2, kNamesEqual}, kColumnsOf{1249, 2659, 1, kOidsEqual},
-    kRulesOf{2618, 2693, 3, kOidsEqual}, kParentsOf{2611, 2680, 1, kOidsEqual},
-    kChildrenOf{2611, 2187, 2, kOidsEqual};
-struct Named {  // pg_class, pg_namespace or pg_attribute.
-  uint32_t oid;
-  std::array<char, 64> name;
-  uint32_t schema;
-};
+constexpr Lookup kRelationsByName{1259, 2663, 2, kNamesEqual}, kSchemaByOid{2615, 2685, 1, kOidsEqual},
+    kSchemaByName{2615, 2684, 2, kNamesEqual}, kRulesOf{2618, 2693, 3, kOidsEqual},
+    kParentsOf{2611, 2680, 1, kOidsEqual}, kChildrenOf{2611, 2187, 2, kOidsEqual};
 struct Link {  // pg_inherits.
   uint32_t child, parent, order;
   bool detach_pending;
 };
-constexpr char kTable = 'r', kPartitioned = 'p', kMaterialized = 'm', kView = 'v';
-
-template <typename Columns>
-const Columns& As(const StoredRow& row) {
-  return *reinterpret_cast<const Columns*>(reinterpret_cast<const char*>(row.header) + row.header->bytes);
-}
-
-// The transaction that has since deleted or updated a row, or 0.
-uint32_t Remover(const StoredRow& row) {
-  constexpr uint16_t kOnlyLocked = 0x80;
-  constexpr uint16_t kNone = 0x800;
-  constexpr uint16_t kSeveral = 0x1000;
-  const uint16_t flags = row.header->flags;
-  if ((flags & (kOnlyLocked | kNone)) != 0) return 0;
-  const uint32_t xid = (flags & kSeveral) != 0 ? HeapTupleGetUpdateXid(row.header) : row.header->remover;
-  return xid != 0 && TransactionIdDidCommit(xid) ? xid : 0;
-}
-
-bool IsGone(const StoredRow& row) { return Remover(row) != 0; }
-bool Exists(const StoredRow& /*row*/) { return true; }
-
-// Tables nest, and PostgreSQL fails a statement that goes too deep.
-// NOLINTBEGIN(misc-no-recursion)
-bool AnyInScan(void* scan, auto test) {
-  check_stack_depth();
-  const StoredRow* row = systable_getnext(scan);
-  while (row != nullptr && !test(*row)) row = systable_getnext(scan);
-  systable_endscan(scan);
-  return row != nullptr;
-}
-
-bool Any(void* snapshot, const Lookup& lookup, uintptr_t value, auto test) {
-  constexpr uint16_t kEqual = 3;
-  std::array<uint64_t, 16> key{};  // Room for a ScanKeyData.
-  ScanKeyInit(key.data(), lookup.column, kEqual, lookup.equal, value);
-  void* const catalog = try_table_open(lookup.catalog, kAccessShareLock);
-  const bool found =
-      AnyInScan(systable_beginscan(catalog, lookup.index, true, snapshot, 1, key.data()), test);
-  table_close(catalog, kAccessShareLock);
-  return found;
-}
-
-bool AnyThen(const Lookup& lookup, uintptr_t value, auto test) {
-  return Any(GetActiveSnapshot(), lookup, value, test);
-}
-bool AnyNow(const Lookup& lookup, uintptr_t value, auto test) { return Any(nullptr, lookup, value, test); }
+constexpr char kTable = 'r', kPartitioned = 'p', kMaterialized = 'm', kView = 'v', kPartitionedIndex = 'I';
+constexpr char kUnlogged = 'u';
 
 // It takes a name that PostgreSQL has allocated, or null.
 bool AnyNamedThen(const Lookup& lookup, char* name, auto test) {
@@ -131,7 +57,23 @@ bool AnyNamedThen(const Lookup& lookup, char* name, auto test) {
 
 bool IsNew(uint32_t relation) { return !AnyThen(kRelationByOid, relation, Exists); }
 
+// A rebuilt catalog cannot tell whose name a newer row has taken. This counts those rows.
+int UntracedNames(const Lookup& lookup, uint32_t oid) {
+  if (!WasRebuilt(lookup.catalog)) return 0;
+  const auto same = [&](const StoredRow& then, const StoredRow& now) {
+    return As<Named>(then).name == As<Named>(now).name &&
+           (lookup.catalog != kRelationByOid.catalog || As<Named>(then).schema == As<Named>(now).schema);
+  };
+  int rows = 0;
+  AnyNow(lookup, oid,
+         [&](const StoredRow& now) { return rows += IsWithoutPast(now, lookup, oid, same), false; });
+  return rows;
+}
+
 bool TookAnothersName(uint32_t relation) {
+  if (UntracedNames(kRelationByOid, relation) > 0 ||
+      UntracedNames(kSchemaByOid, get_rel_namespace(relation)) > 0)
+    return true;
   return AnyNamedThen(
       kSchemaByName, get_namespace_name(get_rel_namespace(relation)), [&](const Named& schema) {
         return AnyNamedThen(kRelationsByName, get_rel_name(relation), [&](const Named& owner) {
@@ -140,19 +82,12 @@ bool TookAnothersName(uint32_t relation) {
       });
 }
 
-// The index lists them by number, and a dropped one keeps its place.
-bool ColumnTookAnothersName(uint32_t relation) {
-  int then = 0;
-  return AnyThen(kColumnsOf, relation, [&](const StoredRow& row) {
-    const int now = get_attnum(relation, As<Named>(row).name.data());
-    if (now < 0) return false;
-    ++then;
-    return now != 0 && now != then;
-  });
-}
+// Tables nest, and PostgreSQL fails a statement that goes too deep.
+// NOLINTBEGIN(misc-no-recursion)
 
 // Whether the snapshot may see such a row there, or in a descendant.
 bool MayHaveRow(uint32_t relation, bool (*test)(const StoredRow&)) {
+  if (get_rel_persistence(relation) == kUnlogged || WasRebuilt(relation)) return true;
   void* const table = try_table_open(relation, kAccessShareLock);
   if (table == nullptr) return true;
   const char kind = get_rel_relkind(relation);
@@ -161,12 +96,37 @@ bool MayHaveRow(uint32_t relation, bool (*test)(const StoredRow&)) {
     // In a table that is newer than the snapshot, it sees only what COPY FREEZE wrote.
     uint32_t all_visible = 0;
     visibilitymap_count(table, &all_visible, nullptr);
-    found = (all_visible > 0 || !IsNew(relation)) &&
-            AnyInScan(systable_beginscan(table, 0, false, GetActiveSnapshot(), 0, nullptr), test);
+    found = (all_visible > 0 || !IsNew(relation) || WasRebuilt(kRelationByOid.catalog)) &&
+            AnyInTable(table, GetActiveSnapshot(), test);
   }
   table_close(table, kAccessShareLock);
   return found || AnyNow(kChildrenOf, relation,
                          [&](const StoredRow& row) { return MayHaveRow(As<Link>(row).child, test); });
+}
+
+// Whether the snapshot may see a row in a default partition that is now outside its bounds. Below the top of
+// a partitioned one, PostgreSQL may still have the older bounds.
+bool MayHaveStrayRow(uint32_t rest) {
+  if (!MayHaveRow(rest, IsGone)) return false;
+  void* const table = try_table_open(rest, kAccessShareLock);
+  if (table == nullptr) return true;
+  bool found = get_rel_relkind(rest) != kTable || get_rel_persistence(rest) == kUnlogged || WasRebuilt(rest);
+  if (!found) {
+    void* const executor = CreateExecutorState();
+    void* const bounds = ExecPrepareCheck(RelationGetPartitionQual(table), executor);
+    void** const context = MakePerTupleExprContext(executor);
+    void* const slot = context[1] = table_slot_create(table, nullptr);
+    found = AnyInTable(table, GetActiveSnapshot(), [&](const StoredRow& row) {
+      if (!IsGone(row)) return false;
+      ReScanExprContext(context);
+      ExecForceStoreHeapTuple(&row, slot, false);
+      return !ExecCheck(bounds, context);
+    });
+    ExecDropSingleTupleTableSlot(slot);
+    FreeExecutorState(executor);
+  }
+  table_close(table, kAccessShareLock);
+  return found;
 }
 
 // PostgreSQL itself goes by the snapshot while a detach is pending. A child that has left and come back
@@ -204,9 +164,22 @@ bool HadOtherChildren(uint32_t parent) {
     return MayHaveRow(link.child, Exists);
   });
   const uint32_t rest = joined ? get_default_partition_oid(parent) : 0;
-  return differs || (rest != 0 && MayHaveRow(rest, IsGone));
+  return differs || (rest != 0 && MayHaveStrayRow(rest));
 }
 // NOLINTEND(misc-no-recursion)
+
+// ANALYZE takes the mark from a table whose last child has left.
+bool MayHaveHadChildren(uint32_t relation) {
+  return has_subclass(relation) || AnyThen(kRelationByOid, relation, [](const StoredRow& row) {
+           return WithText(kRelationByOid, row, "relhassubclass",
+                           [](const char* text) { return *text == 't'; });
+         });
+}
+
+// The planner also marks a table as read alone if its row says that it has no children.
+bool SaidOnly(const NamedRelation& named) {
+  return !named.with_children && has_subclass(named.oid) && !AnyThen(kRelationByOid, named.oid, IsGone);
+}
 
 }  // namespace
 
@@ -221,15 +194,50 @@ bool HasOpened(uint32_t relation) {
   return LockHeldByMe(&own, kAccessShareLock, false) || LockHeldByMe(&shared, kAccessShareLock, false);
 }
 
-bool MeantOtherRows(uint32_t relation) {
-  constexpr uint32_t kFirstUserOid = 16384;
+// The index lists them by number, and a dropped one keeps its place. For a name to pass on, two rows change.
+bool ColumnTookAnothersName(uint32_t relation) {
+  int then = 0;
+  return UntracedNames(kColumnsOf, relation) > 1 || AnyThen(kColumnsOf, relation, [&](const StoredRow& row) {
+           const int now = get_attnum(relation, As<Named>(row).name.data());
+           if (now < 0) return false;
+           ++then;
+           return now != 0 && now != then;
+         });
+}
+
+bool MeantOtherRows(const NamedRelation& named) {
+  const uint32_t relation = named.oid;
   if (relation < kFirstUserOid) return false;
   if (TookAnothersName(relation) || ColumnTookAnothersName(relation)) return true;
   const char kind = get_rel_relkind(relation);
-  if (kind == kView) return AnyThen(kRulesOf, relation, IsGone);
+  if (kind == kView)
+    return AnyThen(kRulesOf, relation, IsGone) ||
+           (WasRebuilt(kRulesOf.catalog) && AnyNow(kRulesOf, relation, IsNewer));
   // A new table would pass for an empty one. A new partition was an empty part of its parent.
   const bool stores_rows = kind == kTable || kind == kPartitioned || kind == kMaterialized;
-  return (stores_rows && IsNew(relation) && !get_rel_relispartition(relation)) || HadOtherChildren(relation);
+  if (stores_rows && IsNew(relation) && !get_rel_relispartition(relation)) return true;
+  if (SaidOnly(named)) return false;
+  // A rebuilt pg_inherits has no trace of a child that has left.
+  return HadOtherChildren(relation) || (WasRebuilt(kChildrenOf.catalog) && MayHaveHadChildren(relation));
+}
+
+bool ChildrenChangedSince(void* older, bool count_empty) {
+  // pg_inherits also has the parts of an index.
+  const auto matters = [](const Link& link) {
+    return HasOpened(link.parent) && get_rel_relkind(link.parent) != kPartitionedIndex;
+  };
+  const auto has_left = [&](const StoredRow& row) {
+    return IsGone(row) && matters(As<Link>(row)) && HasOpened(As<Link>(row).child);
+  };
+  const auto has_joined = [&](const StoredRow& row) {
+    const Link& link = As<Link>(row);
+    return !Sees(row.header->writer, older) && matters(link) && !HasOpened(link.child) &&
+           (count_empty || MayHaveRow(link.child, Exists));
+  };
+  void* const links = try_table_open(kChildrenOf.catalog, kAccessShareLock);
+  const bool changed = AnyInTable(links, older, has_left) || AnyInTable(links, nullptr, has_joined);
+  table_close(links, kAccessShareLock);
+  return changed;
 }
 
 }  // namespace pgdiode

@@ -9,7 +9,17 @@ namespace pgdiode {
 // Whether this transaction has locked it.
 [[gnu::visibility("hidden")]] bool HasOpened(uint32_t relation);
 
-// For a relation that a statement names, or that a view does. It goes by the active snapshot.
-[[gnu::visibility("hidden")]] bool MeantOtherRows(uint32_t relation);
+// One that a statement names, or that a view does.
+struct NamedRelation {
+  uint32_t oid;
+  bool with_children;
+  uint32_t role;  // Whose rights count, or 0 for the current one.
+};
+
+// These go by the active snapshot.
+[[gnu::visibility("hidden")]] bool MeantOtherRows(const NamedRelation& named);
+[[gnu::visibility("hidden")]] bool ColumnTookAnothersName(uint32_t relation);
+// Whether a table that this transaction has opened has lost a child that it has opened, or gained another.
+[[gnu::visibility("hidden")]] bool ChildrenChangedSince(void* older, bool count_empty);
 
 }  // namespace pgdiode

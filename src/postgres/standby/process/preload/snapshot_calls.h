@@ -17,5 +17,9 @@ inline constexpr uint64_t kNoReader = UINT64_MAX;
 [[gnu::visibility("hidden")]] void EndIfBegunWhileClosed();
 // Raises an error if a reader's transaction may have read a page that is withheld.
 [[gnu::visibility("hidden")]] void CheckWithheld();
+// Whether the active snapshot is too old for a rebuild of that relation, which it need not have opened.
+[[gnu::visibility("hidden")]] bool WasRebuilt(uint32_t relation);
+// Raises the error 40001 for what the plant has done.
+[[gnu::visibility("hidden")]] void FailAsConflict(const char* deed);
 
 }  // namespace pgdiode

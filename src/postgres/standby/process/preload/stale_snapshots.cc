@@ -1,13 +1,16 @@
 // The sessions' side of readers/rebuild_guard.h. A statement fails if its transaction has opened a relation
 // that was rebuilt since its snapshot was taken. PostgreSQL itself says what the snapshot sees, so it does
-// not matter where that came from. The same hooks serve withheld_pages.h and newer_catalogs.h.
+// not matter where that came from. The same hooks serve withheld_pages.h, newer_catalogs.h and
+// newer_definitions.h.
 //
 // PostgreSQL leaves a function by longjmp, so nothing here may need a destructor.
 #include <algorithm>
 
 #include "board.h"
 #include "bulletin_calls.h"
+#include "catalog_rows.h"
 #include "newer_catalogs.h"
+#include "newer_definitions.h"
 #include "snapshot_calls.h"
 #include "storage_calls.h"
 #include "withheld_pages.h"
@@ -20,17 +23,13 @@ using Run = void(void* query, int direction, uint64_t count, bool once);
 [[gnu::weak]] extern void (*ExecutorStart_hook)(void* query, int flags);
 [[gnu::weak]] extern Run* ExecutorRun_hook;
 [[gnu::weak]] extern void (*object_access_hook)(int access, uint32_t catalog, uint32_t object);
+[[gnu::weak]] extern bool (*needs_fmgr_hook)(uint32_t function);
 [[gnu::weak]] extern uint32_t MyDatabaseId;
 [[gnu::weak]] extern int ParallelWorkerNumber;
 [[gnu::weak]] extern bool pgstat_track_counts;
 [[gnu::weak]] void standard_ExecutorStart(void* query, int flags);
 [[gnu::weak]] Run standard_ExecutorRun;
-[[gnu::weak]] bool ActiveSnapshotSet();
-[[gnu::weak]] void* GetActiveSnapshot();
-[[gnu::weak]] bool XidInMVCCSnapshot(uint32_t xid, void* snapshot);
-[[gnu::weak]] uint64_t ReadNextFullTransactionId();
 [[gnu::weak]] uint64_t GetXLogReplayRecPtr(void* timeline);
-[[gnu::weak]] bool has_subclass(uint32_t relation);
 // The first is the name up to version 15.
 [[gnu::weak]] uint32_t RelidByRelfilenode(uint32_t tablespace, uint32_t number);
 [[gnu::weak]] uint32_t RelidByRelfilenumber(uint32_t tablespace, uint32_t number);
@@ -53,12 +52,6 @@ using Entry = RebuildList::Entry;
 
 bool began_while_closed = false;
 
-bool Sees(uint32_t commit) {
-  // One that seems to be in the future is from before the IDs wrapped around.
-  return !XidInMVCCSnapshot(commit, GetActiveSnapshot()) ||
-         static_cast<int32_t>(commit - static_cast<uint32_t>(ReadNextFullTransactionId())) >= 0;
-}
-
 bool IsTooOld(const Entry& entry) {
   return !Sees(entry.must_see) ||
          (began_after < entry.safe_from && (entry.author == 0 || !Sees(entry.author)));
@@ -77,15 +70,6 @@ bool HasScanned(const Entry& entry) {
 
 constexpr int kError = 21;
 
-void Fail(const char* deed = "rebuilt a table or an index") {
-  constexpr int kSerializationFailure = 4 | 1 << 24;  // SQLSTATE 40001
-  errstart(kError, nullptr);
-  errcode(kSerializationFailure);
-  errmsg_internal("canceling statement due to conflict with recovery");
-  errdetail_internal("The plant has %s that this transaction uses, since it began.", deed);
-  errfinish("stale_snapshots.cc", __LINE__, __func__);
-}
-
 // No lock is kept on a catalog or on TOAST, so any transaction may have read those.
 bool MayHaveRead(uint32_t database, uint32_t tablespace, uint32_t number) {
   constexpr uint32_t kCatalog = 11;  // From catalog/pg_namespace.dat.
@@ -97,22 +81,27 @@ bool MayHaveRead(uint32_t database, uint32_t tablespace, uint32_t number) {
 }
 
 // `uses` says whether the transaction has a use for an entry's relation.
-void Check(bool (*uses)(const Entry&)) {
-  EndIfBegunWhileClosed();
-  CheckWithheld();
+bool MissesRebuild(auto uses) {
   const StandbyBoard* board = BoardOfMirror();
-  if (board == nullptr || board->rebuilds.posted == 0) return;
-  if ((began_after == kNoReader && ParallelWorkerNumber < 0) || !ActiveSnapshotSet()) return;
+  if (board == nullptr || board->rebuilds.posted == 0) return false;
+  if ((began_after == kNoReader && ParallelWorkerNumber < 0) || !ActiveSnapshotSet()) return false;
   const uint64_t replayed = GetXLogReplayRecPtr(nullptr);
   for (uint64_t number = board->rebuilds.posted; number > 0; --number) {
     Entry entry;
-    if (!board->rebuilds.Read(number - 1, entry)) return Fail();
+    if (!board->rebuilds.Read(number - 1, entry)) return true;
     if (entry.after > replayed) continue;
-    if (entry.after <= began_after && Sees(entry.latest)) return;
+    if (entry.after <= began_after && Sees(entry.latest)) return false;
     if ((entry.database == 0 || entry.database == MyDatabaseId) && IsTooOld(entry) &&
         (entry.relation == 0 || uses(entry)))
-      return Fail();
+      return true;
   }
+  return false;
+}
+
+void Check(bool (*uses)(const Entry&)) {
+  EndIfBegunWhileClosed();
+  CheckWithheld();
+  if (MissesRebuild(uses)) FailAsConflict("rebuilt a table or an index");
 }
 
 void CheckFiles() {
@@ -125,37 +114,52 @@ void StartQuery(void* query, int flags) {
   CheckFiles();
 }
 
-void CheckCatalogs(uint32_t relation) {
-  if (MeantOtherRows(relation)) Fail("replaced, or changed the parts of, a table");
-  // Once it is rebuilt, it has no trace of a child that has left.
-  constexpr uint32_t kInherits = 2611;
-  if (has_subclass(relation)) Check([](const Entry& entry) { return entry.relation == kInherits; });
+bool CatalogsMayBeNewer() {
+  return (LastCatalogCommit() > began_after || ParallelWorkerNumber >= 0) && ActiveSnapshotSet();
 }
 
 // It is all that COPY calls. Rights are asked for on each relation that is named, and on no child.
 bool CheckRights(const void* range_table, const void* rights) {
   CheckFiles();
-  if ((LastCatalogCommit() <= began_after && ParallelWorkerNumber < 0) || !ActiveSnapshotSet()) return true;
+  if (!CatalogsMayBeNewer()) return true;
   struct List {  // From nodes/pg_list.h.
     int tag, length, room;
     const uint32_t* const* nodes;
   };
   // From nodes/parsenodes.h, in words. Up to version 15 the range table has the rights too.
-  constexpr int kRelationInRange = 2;
-  constexpr int kRightsInRange = 49;
-  constexpr int kRelationInRights = 1;
+  struct Layout {
+    int relation, with_children_byte, rights, role;
+  };
+  constexpr Layout kInRange{2, 193, 49, 50};
+  constexpr Layout kInRights{1, 8, 4, 6};
   const bool apart = &RelidByRelfilenode == nullptr;
+  const Layout& at = apart ? kInRights : kInRange;
   const auto* list = static_cast<const List*>(apart ? rights : range_table);
   for (int index = 0; list != nullptr && index < list->length; ++index) {
     const uint32_t* node = list->nodes[index];
-    if (apart || node[kRightsInRange] != 0) CheckCatalogs(node[apart ? kRelationInRights : kRelationInRange]);
+    if (!apart && node[at.rights] == 0) continue;
+    const NamedRelation named{node[at.relation], reinterpret_cast<const bool*>(node)[at.with_children_byte],
+                              node[at.role]};
+    if (MeantOtherRows(named)) FailAsConflict("replaced, or changed the parts of, a table");
+    if (HadOtherDefinitions(named)) FailAsConflict("changed a type or a policy");
   }
   return true;
+}
+
+// PostgreSQL asks this as it looks up or inlines a function that is not built in. Under READ COMMITTED, a
+// client's statement is planned under a snapshot that it will not run under.
+bool CheckFunction(uint32_t function) {
+  const bool only_plans = ActivePortal == nullptr && ParallelWorkerNumber < 0 && !KeepsOneSnapshot();
+  if (!only_plans && CatalogsMayBeNewer() && WasOtherFunction(function))
+    FailAsConflict("replaced a function");
+  return false;
 }
 
 void RunQuery(void* query, int direction, uint64_t count, bool once) {
   standard_ExecutorRun(query, direction, count, once);
   Check([](const Entry& entry) { return entry.tablespace != 0 && HasScanned(entry); });
+  // A function's next statement may have a stored plan, and take no new lock.
+  if (CatalogsMayBeNewer()) AcceptInvalidationMessages();
 }
 
 // A client can read a large object with no query.
@@ -174,9 +178,24 @@ void BeforeAccess(int access, uint32_t /*catalog*/, uint32_t object) {
   ExecutorStart_hook = StartQuery;
   ExecutorRun_hook = RunQuery;
   object_access_hook = BeforeAccess;
+  needs_fmgr_hook = CheckFunction;
 }
 
 }  // namespace
+
+void FailAsConflict(const char* deed) {
+  constexpr int kSerializationFailure = 4 | 1 << 24;  // SQLSTATE 40001
+  errstart(kError, nullptr);
+  errcode(kSerializationFailure);
+  errmsg_internal("canceling statement due to conflict with recovery");
+  errdetail_internal("The plant has %s that this transaction uses, since it began.", deed);
+  errfinish("stale_snapshots.cc", __LINE__, __func__);
+}
+
+bool WasRebuilt(uint32_t relation) {
+  return MissesRebuild(
+      [&](const Entry& entry) { return entry.tablespace == 0 && entry.relation == relation; });
+}
 
 void CheckWithheld() {
   constexpr int kIoError = 5 | 8 << 6 | 3 << 18;  // SQLSTATE 58030, as for a read that is refused.

@@ -1,0 +1,187 @@
+// PostgreSQL leaves a function by longjmp, so nothing here may need a destructor.
+#include "newer_definitions.h"
+
+#include <algorithm>
+#include <cstdlib>
+#include <cstring>
+#include <initializer_list>
+
+#include "catalog_rows.h"
+#include "snapshot_calls.h"
+
+// PostgreSQL's own, which are the same in versions 14 to 18.
+// NOLINTBEGIN(readability-identifier-naming)
+extern "C" {
+[[gnu::weak]] uint32_t GetUserId();
+[[gnu::weak]] bool has_privs_of_role(uint32_t member, uint32_t role);
+[[gnu::weak]] int check_enable_rls(uint32_t relation, uint32_t role, bool no_error);
+[[gnu::weak]] uint32_t getBaseType(uint32_t type);
+[[gnu::weak]] uint32_t get_element_type(uint32_t type);
+[[gnu::weak]] uint32_t get_range_subtype(uint32_t type);
+[[gnu::weak]] uint32_t get_multirange_range(uint32_t type);
+[[gnu::weak]] uint32_t get_typ_typrelid(uint32_t type);
+[[gnu::weak]] char get_typtype(uint32_t type);
+}
+// NOLINTEND(readability-identifier-naming)
+
+namespace pgdiode {
+namespace {
+
+// The numbers and the first columns are from the headers in catalog/.
+constexpr Lookup kFunctionByOid{1255, 2690, 1, kOidsEqual}, kFunctionsByName{1255, 2691, 2, kNamesEqual},
+    kLabelsOf{3501, 3503, 2, kOidsEqual}, kPoliciesOf{3256, 3258, 3, kOidsEqual};
+struct Label {  // pg_enum.
+  uint32_t oid, type;
+  float order;
+  std::array<char, 64> name;
+};
+struct Policy {
+  uint32_t oid;
+  std::array<char, 64> name;
+  uint32_t table;
+  char command;
+};
+
+// A parsed expression also has each part's place in the statement that made it, up to version 16.
+bool SameButForPlaces(const char* one, const char* other) {
+  constexpr const char* kPlace = " :location ";
+  constexpr const char* kNumber = "-0123456789";
+  while (const char* place = strstr(one, kPlace)) {
+    const size_t bytes = place - one + strlen(kPlace);
+    if (strncmp(one, other, bytes) != 0) return false;
+    one += bytes + strspn(one + bytes, kNumber);
+    other += bytes + strspn(other + bytes, kNumber);
+  }
+  return strcmp(one, other) == 0;
+}
+
+bool Agree(const Lookup& lookup, const StoredRow& then, const StoredRow& now,
+           std::initializer_list<const char*> columns) {
+  return std::ranges::all_of(columns, [&](const char* column) {
+    return WithText(lookup, then, column, [&](const char* old_text) {
+      return WithText(lookup, now, column,
+                      [&](const char* text) { return SameButForPlaces(old_text, text); });
+    });
+  });
+}
+
+bool SameFunction(const StoredRow& then, const StoredRow& now) {
+  return Agree(kFunctionByOid, then, now,
+               {"prolang", "prosecdef", "proisstrict", "prorettype", "proargtypes", "proargdefaults",
+                "prosrc", "probin", "prosqlbody", "proconfig"});
+}
+
+bool SamePolicy(const StoredRow& then, const StoredRow& now) {
+  return Agree(kPoliciesOf, then, now, {"polpermissive", "polqual"});
+}
+
+bool LimitsReading(const StoredRow& policy, uint32_t reader) {
+  const char command = As<Policy>(policy).command;
+  return (command == 'r' || command == '*') &&
+         WithText(kPoliciesOf, policy, "polroles", [&](const char* list) {
+           for (; list != nullptr; list = strchr(list + 1, ',')) {
+             const uint32_t role = strtoul(list + 1, nullptr, 10);
+             if (role == 0 || has_privs_of_role(reader, role)) return true;  // 0 is PUBLIC.
+           }
+           return false;
+         });
+}
+
+// Who is exempt counts as it is now, like any right. A rebuilt pg_policy has no trace of one that is dropped.
+bool HadOtherPolicies(const NamedRelation& named) {
+  constexpr int kOff = 0;  // From utils/rls.h.
+  constexpr int kExempt = 1;
+  const uint32_t table = named.oid;
+  const int security = check_enable_rls(table, named.role, true);
+  if (security == kExempt) return false;
+  const bool switched = AnyThen(kRelationByOid, table, [&](const StoredRow& then) {
+    return IsGone(then) && AnyNow(kRelationByOid, table, [&](const StoredRow& now) {
+             return !Agree(kRelationByOid, then, now, {"relrowsecurity"});
+           });
+  });
+  if (switched || security == kOff) return switched;
+  const uint32_t reader = named.role != 0 ? named.role : GetUserId();
+  const auto lacks = [&](void* snapshot, const StoredRow& policy) {
+    return LimitsReading(policy, reader) && !Any(snapshot, kPoliciesOf, table, [&](const StoredRow& other) {
+             return LimitsReading(other, reader) && SamePolicy(policy, other);
+           });
+  };
+  return WasRebuilt(kPoliciesOf.catalog) ||
+         AnyThen(kPoliciesOf, table,
+                 [&](const StoredRow& then) { return IsGone(then) && lacks(nullptr, then); }) ||
+         AnyNow(kPoliciesOf, table,
+                [&](const StoredRow& now) { return IsNewer(now) && lacks(GetActiveSnapshot(), now); });
+}
+
+// No row of the snapshot has a label that was added since.
+bool HadOtherLabels(uint32_t type) {
+  return AnyNow(kLabelsOf, type, [&](const StoredRow& now) {
+    const auto is_it = [&](const StoredRow& then) { return As<Label>(then).oid == As<Label>(now).oid; };
+    const auto same = [&](const StoredRow& then, const StoredRow& /*now*/) {
+      return is_it(then) && As<Label>(then).name == As<Label>(now).name;
+    };
+    return IsWithoutPast(now, kLabelsOf, type, same) &&
+           (AnyThen(kLabelsOf, type, is_it) || WasRebuilt(kLabelsOf.catalog));
+  });
+}
+
+// NOLINTBEGIN(misc-no-recursion)
+bool HadOtherTypes(uint32_t relation);
+
+bool WasOtherType(uint32_t type) {
+  if (type < kFirstUserOid) return false;
+  switch (get_typtype(type)) {
+    case 'e':
+      return HadOtherLabels(type);
+    case 'c':
+      return ColumnTookAnothersName(get_typ_typrelid(type)) || HadOtherTypes(get_typ_typrelid(type));
+    case 'd':
+      return WasOtherType(getBaseType(type));
+    case 'r':
+      return WasOtherType(get_range_subtype(type));
+    case 'm':
+      return WasOtherType(get_multirange_range(type));
+    default:
+      return WasOtherType(get_element_type(type));
+  }
+}
+
+bool HadOtherTypes(uint32_t relation) {
+  return AnyNow(kColumnsOf, relation,
+                [](const StoredRow& row) { return WasOtherType(As<Named>(row).schema); });
+}
+// NOLINTEND(misc-no-recursion)
+
+}  // namespace
+
+bool HadOtherDefinitions(const NamedRelation& named) {
+  return named.oid >= kFirstUserOid && (HadOtherPolicies(named) || HadOtherTypes(named.oid));
+}
+
+// One that is new under a name that none had is as good as the same words in the statement.
+bool WasOtherFunction(uint32_t function) {
+  // Some callers look a function up for each row. Its writer changes only with an invalidation.
+  struct Known {
+    uint32_t function, writer;
+    uint64_t heard;
+  };
+  static std::array<Known, 16> recent{};
+  Known& known = recent[function % recent.size()];
+  if (function < kFirstUserOid ||
+      (known.function == function && known.heard == SharedInvalidMessageCounter && Sees(known.writer)))
+    return false;
+  const uint64_t heard = SharedInvalidMessageCounter;
+  return AnyNow(kFunctionByOid, function, [&](const StoredRow& now) {
+    known = {function, now.header->writer, heard};
+    const auto name = reinterpret_cast<uintptr_t>(As<Named>(now).name.data());
+    const auto same = [](const StoredRow& then, const StoredRow& next) {
+      return As<Named>(then).schema == As<Named>(next).schema && SameFunction(then, next);
+    };
+    return IsWithoutPast(now, kFunctionsByName, name, same) &&
+           (AnyThen(kFunctionsByName, name, Exists) || WasRebuilt(kFunctionByOid.catalog) ||
+            AnyThen(kFunctionByOid, function,
+                    [&](const StoredRow& then) { return !SameFunction(then, now); }));
+  });
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,15 @@
+// PostgreSQL reads rows by the statement's snapshot, but takes functions, types and policies as they are now.
+// These tell whether the active snapshot's own would have given another answer.
+#pragma once
+
+#include <cstdint>
+
+#include "newer_catalogs.h"
+
+namespace pgdiode {
+
+// Of its policies, and of its columns' types.
+[[gnu::visibility("hidden")]] bool HadOtherDefinitions(const NamedRelation& named);
+[[gnu::visibility("hidden")]] bool WasOtherFunction(uint32_t function);
+
+}  // namespace pgdiode
