@@ -8,7 +8,8 @@ A mirror that stayed frozen was left at its gap with exit 0.
 **Fix.** A reader that the window has left does not hold it back. The receiver remembers where each mirror last asked, and the end of an import names the lowest hole at which one stands.
 If the export has that WAL, `import` goes back for it. The window still waits 1 s for readers to begin and 2 s for one that pauses, but that now decides only how many passes it takes.
 
-**Cost.** At a full receiver, a mirror that was retired inside the export's range makes `import` exit 1, after it has served the others, until the receiver restarts.
+**Cost.** At a full receiver, a mirror that was retired inside the export's range makes `import` exit 1, after it has served the others. That lasted until the receiver restarted.
+Now it lasts until the mirror has been silent for 10 minutes (`RetentionTest.AMirrorThatHasLongBeenSilentFailsNoImport`). One that returns later halts and names its range.
 Each fetch looks its mirror up by name. A stopped mirror that has not asked since the receiver started is not known.
 
 **What lost.** To wait for the slowest reader with no limit would let one dead mirror stop the import for all.

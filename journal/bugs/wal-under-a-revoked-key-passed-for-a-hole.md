@@ -6,7 +6,12 @@
 
 **Fix.** A node that refuses a frame for its revoked key names the key and the cures in `trouble`.
 
-**Left.** The mirror itself says `repairing` until the sender has evicted that WAL. To halt it on such a frame would let a thief of the old key stop mirrors.
-The sender is not told of revocations, so it cannot know to sign those frames again.
+**Second fix.** The mirror still said `repairing` until the sender had evicted that WAL. Now a receiver remembers the WAL of each frame that it refuses so, and lists a hole in it as evicted.
+The mirror halts at a gap and names the range, and `export --wal-dir` signs it with the new key. A repair also used to stop at the first such frame, and so never stored the sound ones after it.
+A halt was first thought to let a thief of the old key stop mirrors. But the receiver goes on collecting, and the mirror resumes if sound frames come, so he can only rename a hole that is there anyway.
+
+**Cost.** A receiver that restarts says `repairing` until the next repair of those frames.
+
+**What lost.** The sender is not told of revocations, so it would have to sign its whole spool again at each rotation, and repair all of that as a new run.
 
 **Test.** `test_wal_under_a_revoked_key_is_not_called_a_hole_in_repair`.

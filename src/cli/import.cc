@@ -14,6 +14,8 @@ namespace {
 
 constexpr size_t kBatchBytes = 4 << 20;
 constexpr Duration kRoomWait = 5s;  // A receiver waits up to 2 s for a reader that has paused.
+constexpr Duration kReaderWait =
+    10min;  // For a mirror that runs and reads nothing, as while its replay waits.
 
 // Frames of an export that follow one another, both in the log and in the file.
 struct Passage {
@@ -24,11 +26,13 @@ struct Passage {
 
 // Gives the receiver `frames` as it has room, and leaves those that it did not take.
 Result<> Hand(ReceiverClient& receiver, std::vector<Frame>& frames, Intervals& imported) {
-  for (Instant deadline = Now() + kRoomWait; !frames.empty() && Now() < deadline;) {
-    const auto rest = frames.end() - static_cast<ptrdiff_t>(TRY(receiver.Store(frames)));
+  for (Instant moved = Now(), deadline = moved + kRoomWait; !frames.empty() && Now() < deadline;) {
+    const auto [left, awaited] = TRY(receiver.Store(frames));
+    const auto rest = frames.end() - static_cast<ptrdiff_t>(left);
     for (const Frame& frame : std::span(frames.begin(), rest))
       imported.add(Interval(frame.header().start, frame.header().end));
-    if (rest != frames.begin()) deadline = Now() + kRoomWait;
+    if (rest != frames.begin()) moved = Now();
+    if (rest != frames.begin() || (awaited && Now() - moved < kReaderWait)) deadline = Now() + kRoomWait;
     frames.erase(frames.begin(), rest);
     if (!frames.empty()) std::this_thread::sleep_for(50ms);
   }
@@ -126,7 +130,7 @@ Result<> Import(const Path& config_path, const Path& path, Lsn from) {
 
   // A full receiver keeps only what its mirrors are reading, so this goes back for any that was left behind.
   std::optional<Lsn> stopped_at;
-  Result<size_t> ended = 0;
+  Result<ReceiverClient::Stored> ended;
   for (std::set<Lsn> tried; tried.insert(from).second;) {
     stopped_at = TRY(pass_from(from));
     if (imported.empty()) break;

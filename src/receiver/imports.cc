@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kProtection = 10min;
 constexpr Duration kHeadStart = 1s;  // In which peers notice an import, and every reader asks.
 constexpr Duration kPatience = 2s;   // With a reader that has paused, if another goes on.
+constexpr Duration kStopped = 5s;    // A running mirror asks for the catalog several times a second.
+constexpr Duration kRetired = 10min;
 
 }  // namespace
 
@@ -28,16 +30,30 @@ void Imports::Add(const FrameHeader& header) {
   if (header.end > part.stop) part = {header.end, part.bytes + header.place.bytes()};
 }
 
-void Imports::NoteMirror(const FetchRequest& request) {
+void Imports::NoteMirror(const FetchRequest& request, Instant now) {
   if (!request.statement) return;
   const auto& [name, shown, receivers] = *request.statement;
   if (mirrors_.size() >= Testimonies::kMaxMirrors && !mirrors_.contains(name)) return;
-  Lsn& position = mirrors_[name];
-  position = request.run != 0 ? request.from : std::max(position, shown.lsn);
+  Mirror& mirror = mirrors_[name];
+  mirror = {request.run != 0 ? request.from : std::max(mirror.position, shown.lsn), now};
+}
+
+void Imports::NoteHeard(const std::string& mirror, Instant now) {
+  if (const auto known = mirrors_.find(mirror); known != mirrors_.end()) known->second.heard = now;
+}
+
+bool Imports::HasReader(Instant now) const {
+  return std::ranges::any_of(mirrors_, [&](const auto& entry) {
+    const auto& [position, heard] = entry.second;
+    const Lsn reach = ReachFrom(held_, position);
+    return now - heard <= kStopped && reach >= needed_from() && position <= end_;
+  });
 }
 
 void Imports::NoteReply(const void* asker, const FetchRequest& request, Lsn given, Instant now) {
-  NoteMirror(request);
+  NoteMirror(request, now);
+  // That is how a mirror looks ahead for changes of rights. It reads what is there, and needs none of it.
+  if (request.wait == 0s && request.until == UINT64_MAX) return;
   const Lsn from = request.from;
   // A mirror at an earlier gap will never get this far.
   if (!active() || copies_.contains(request.run) || (from < start_ && !Holds(held_, from))) return;
@@ -45,8 +61,9 @@ void Imports::NoteReply(const void* asker, const FetchRequest& request, Lsn give
   const bool reads = from <= end_ || (!Holds(held_, from) && NextAbove(held_, from));
   const auto known = readers_.find(asker);
   if (!reads && (known == readers_.end() || from > ReachFrom(held_, known->second.given))) return;
-  // A peer does not wait for frames, so it asks no more until there are more.
-  readers_[asker] = {request.wait > 0s ? from : given, given, now};
+  // A peer that got all that it asked for asks no more until there is more. One that asks further may have no
+  // room for all that it is given.
+  readers_[asker] = {request.wait > 0s || given < request.until ? from : given, given, now};
 }
 
 void Imports::Follow(Intervals held, std::set<RunId> copies, Instant now) {
@@ -77,7 +94,7 @@ uint64_t Imports::UnreadBytes() const {
   return bytes;
 }
 
-std::optional<Interval> Imports::End(const Intervals& held) {
+std::optional<Interval> Imports::End(const Intervals& held, Instant now) {
   ended_ = true;
   if (!active()) return std::nullopt;
   Lsn lowest = ReachFrom(held, needed_from_);
@@ -86,7 +103,9 @@ std::optional<Interval> Imports::End(const Intervals& held) {
     if (const Lsn reach = ReachFrom(held, position); reach >= start_ && reach <= end_)
       lowest = std::min(lowest, reach);
   };
-  for (const auto& [name, position] : mirrors_) note(position);
+  for (const auto& [name, mirror] : mirrors_) {
+    if (now - mirror.heard < kRetired) note(mirror.position);
+  }
   for (const auto& [asker, reader] : readers_) {
     if (!reader.paused) note(reader.has);
   }

@@ -11,6 +11,7 @@ constexpr Duration kSweepInterval = 1s;
 constexpr size_t kMaxWanted = 8;
 constexpr Duration kFibreSilence = 1s;
 constexpr Duration kPeerWait = 100ms;
+constexpr uint64_t kBeyondAnyReply = uint64_t{1} << 40;
 // Of the room that it has, fountain symbols may take a half and blends a quarter.
 constexpr uint64_t kRoomPerScratch = 2;
 constexpr uint64_t kRoomPerBlends = 4;
@@ -105,8 +106,12 @@ bool Receiver::SaveFindings() {
   const Roll roll = beacons_.rivalry().roll();
   lock.unlock();
   retention_.Disown(roll.Disowned());
-  if (const auto saved = roll_file_.Save(roll); !saved) {
-    NoteDiskError(saved.error());
+  const auto roll_saved = roll_file_.Save(roll);
+  lock.lock();
+  saved_roll_ = roll;
+  lock.unlock();
+  if (!roll_saved) {
+    NoteDiskError(roll_saved.error());
     return false;
   }
   if (findings == saved_findings_) return true;
@@ -194,7 +199,7 @@ void Receiver::TakeFragment(const Packet& packet, Instant at, Counters& counted)
   });
   if (frame) {
     MakeRoom(packet.range.bytes());
-    NoteOutcome(PacketType::kFragment, frame->parity(), frame->Store(*spool_, verifier_));
+    NoteOutcome(PacketType::kFragment, frame->parity(), frame->Store(*spool_, check_));
   }
   if (full) SpillFragments(at);
 }
@@ -246,7 +251,7 @@ bool Receiver::SolveBlend() {
   const auto job = unblender_.With([](Unblender& unblender) { return unblender.NextJob(); });
   if (!job) return false;
   MakeRoom(size_t{job->symbols} * job->name.symbol_size);
-  const auto outcome = job->Run(*spool_, verifier_);
+  const auto outcome = job->Run(*spool_, check_);
   NoteOutcome(PacketType::kBlend, std::min(job->symbols, job->name.count), outcome);
   unblender_.With([&](Unblender& unblender) {
     unblender.Finish(*job, outcome);
@@ -272,7 +277,7 @@ bool Receiver::SolveNext(PacketType code) {
   const auto job = reassembler_.With([&](Reassembler& reassembler) { return reassembler.NextJob(code); });
   if (!job) return false;
   MakeRoom(std::min(job->repair.size() * job->range.symbol_size, job->range.bytes()));
-  const auto outcome = job->Run(*spool_, verifier_);
+  const auto outcome = job->Run(*spool_, check_);
   NoteOutcome(code, std::min<size_t>(job->repair.size(), job->range.count), outcome);
   const size_t open_segments = reassembler_.With([&](Reassembler& reassembler) {
     reassembler.Finish(*job, outcome);
@@ -356,6 +361,7 @@ void Receiver::Maintain(Instant now) {
     sweep_at_ = now + kSweepInterval;
     SpillFragments(now);
     GiveUpHoles(now);
+    if (!check_.revoked().empty()) check_.KeepOnly(RepairableHoles());
     reassembler_.With([&](Reassembler& reassembler) {
       reassembler.Sweep(
           now, [&](const SegmentId& id, Instant since) { return retention_.EvictedSince(id, since); });
@@ -400,10 +406,18 @@ Intervals Receiver::RepairableHoles() const {
 Catalog Receiver::Describe(const DescribeRequest& request, Instant now) {
   Catalog catalog{.runs = spool_->Runs(), .evicted = retention_.FloorPositions()};
   std::erase_if(catalog.runs, [](const RunSummary& run) { return run.held.empty(); });
+  // A mirror must not wait for a repair that will be refused. It resumes if sound frames come after all.
+  if (Intervals refused = check_.revoked(); !refused.empty() && !(refused &= RepairableHoles()).empty()) {
+    Lsn& evicted = catalog.evicted[beacon().value_or(HeardBeacon{}).beacon.run];
+    evicted = std::max(evicted, refused.rbegin()->upper());
+  }
+  retention_.NoteHeard(request.mirror, now);
   std::unique_lock lock(mutex_);
   bool decided = beacons_.Learn(request.offset);
   decided |= beacons_.Learn(request.roll);
   catalog.TakeBeacons(beacons_, now);
+  // What a mirror may replay, an export must find vouched for when this receiver has stopped.
+  decided |= catalog.roll != saved_roll_;
   catalog.has_fibre = fibre_heard_.has_value();
   testimonies_.NoteNeed(request.mirror, request.needs_copy);
   catalog.testimony = testimonies_.About(request.mirror);
@@ -432,6 +446,35 @@ Result<std::vector<Frame>> Receiver::Fetch(const FetchRequest& request, Spool::C
   return frames;
 }
 
+// An import at a full peer moves on as its readers do. So some of these only tell it how far ours are.
+std::vector<FetchRequest> Receiver::WantedForMirrors(const Catalog& peer, RunId live, Instant now) const {
+  std::vector<FetchRequest> wanted;
+  const auto heard = beacon();
+  if (!heard || !heard->beacon.plant) return wanted;
+  const uint64_t system_id = heard->beacon.plant->system_id;
+  const std::set<Lsn> starved = retention_.Starved(now);
+  const std::optional<Lsn> read_to = retention_.ImportReadTo();
+  if (starved.empty() && !read_to) return wanted;
+  const Intervals ours = HeldLog(spool_->Runs(), system_id);
+  const Intervals theirs = HeldLog(peer.runs, system_id);
+  for (const Interval& stretch : theirs) {
+    if (read_to && stretch.upper() <= ReachFrom(ours, *read_to) && wanted.size() < kMaxWanted)
+      wanted.push_back({live, stretch.upper(), stretch.upper()});
+  }
+  for (const Lsn position : starved) {
+    const RunSummary* newest = nullptr;  // As an export is that was made for them.
+    for (const RunSummary& run : peer.runs) {
+      if (!run.facts.is_copy && run.facts.system_id == system_id && peer.roll.Vouched(run.run) &&
+          Holds(run.held, position) && (!newest || run.facts.time > newest->facts.time))
+        newest = &run;
+    }
+    if (newest ? Holds(spool_->Held(newest->run), position) : Holds(ours + theirs, position)) continue;
+    wanted.push_back({newest ? newest->run : live, position, position + kBeyondAnyReply});
+    if (newest) break;  // There is one window, and the hindmost has it.
+  }
+  return wanted;
+}
+
 std::vector<FetchRequest> Receiver::Wanted(const Catalog& peer, Instant now, WallTime wall) {
   std::unique_lock lock(mutex_);
   peer.OfferBeacons(beacons_, now, wall);
@@ -447,7 +490,10 @@ std::vector<FetchRequest> Receiver::Wanted(const Catalog& peer, Instant now, Wal
   std::vector<FetchRequest> wanted;
   std::optional<FetchRequest> next_frame;
   for (const RunSummary& run : runs) {
-    const Intervals held = spool_->Held(run.run) + Interval(0, retention_.FloorOf(run.run).position);
+    // Older WAL would only be evicted again, or evict what follows it.
+    const Lsn floor = std::max(retention_.FloorOf(run.run).position,
+                               run.facts.is_copy || run.run == live ? 0 : retention_.EvictedTo());
+    const Intervals held = spool_->Held(run.run) + Interval(0, floor);
     const Intervals lacking = retention_.Crowded(now) ? Intervals() : run.held - held;
     for (auto hole = lacking.rbegin(); hole != lacking.rend() && wanted.size() < kMaxWanted; ++hole) {
       wanted.push_back({run.run, hole->lower(), hole->upper()});
@@ -456,14 +502,15 @@ std::vector<FetchRequest> Receiver::Wanted(const Catalog& peer, Instant now, Wal
       next_frame = {run.run, held.rbegin()->upper(), UINT64_MAX, kPeerWait};
   }
   if (next_frame && wanted.empty()) wanted.push_back(*next_frame);
+  std::ranges::copy(WantedForMirrors(peer, live, now), std::back_inserter(wanted));
   return wanted;
 }
 
-Result<bool> Receiver::Admit(const FrameHeader& header, Instant now) {
+Result<bool> Receiver::Admit(const FrameHeader& header, Origin origin, Instant now) {
   const uint64_t target = SpaceLimit(room_).target();
   const auto heard = beacon();
   return retention_.Admit(header, target - std::min(target, ScratchBytes()),
-                          heard ? std::optional(heard->beacon) : std::nullopt, now);
+                          heard ? std::optional(heard->beacon) : std::nullopt, now, origin);
 }
 
 Result<size_t> Receiver::Store(const std::vector<Frame>& frames, Origin origin, Instant now) {
@@ -472,18 +519,27 @@ Result<size_t> Receiver::Store(const std::vector<Frame>& frames, Origin origin, 
     TRY(retention_.EndImport(heard ? std::optional(heard->beacon) : std::nullopt, now));
     return 0;
   }
+  const auto begins = [&](Lsn position) {
+    const FrameHeader& first = frames.front().header();
+    return first.kind == FrameKind::kLog && first.start <= position && position < first.end;
+  };
+  const bool as_import =
+      origin == Origin::kMedia || (!frames.empty() && std::ranges::any_of(retention_.Starved(now), begins));
   size_t taken = 0;
   for (const Frame& frame : frames) {
     const SymbolRange& place = frame.header().place;
     const bool held = spool_->Holds(place);
-    if (held && origin == Origin::kPeer) continue;
+    if (held && origin == Origin::kPeer) {
+      ++taken;
+      continue;
+    }
     if (!frame.SignedBy(verifier_)) {
       counters_.With([](Counters& counters) { ++counters.bad_frame; });
       return Fail(fmt::format("a frame is not signed by historian \"{}\"", verifier_.historian()),
                   "check that it comes from this historian's sender, and that the keys are of one set");
     }
-    if (origin == Origin::kPeer) MakeRoom(place.bytes());
-    if (origin == Origin::kMedia && !TRY(Admit(frame.header(), now))) break;
+    if (!as_import) MakeRoom(place.bytes());
+    if (as_import && !TRY(Admit(frame.header(), origin, now))) break;
     if (auto stored = spool_->Put(frame); !stored) {
       NoteDiskError(stored.error());
       return Fail(stored.error());
@@ -493,7 +549,7 @@ Result<size_t> Receiver::Store(const std::vector<Frame>& frames, Origin origin, 
         [&](Counters& c) { (origin == Origin::kPeer ? c.frames_from_peers : c.frames_from_media) += !held; });
     frames_stored_.Notify();
   }
-  if (origin != Origin::kMedia) return 0;
+  if (origin != Origin::kMedia) return frames.size() - taken;
   Vouch(std::span(frames).first(taken));
   TRY(spool_->Sync());
   return frames.size() - taken;

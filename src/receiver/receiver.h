@@ -56,11 +56,11 @@ class Receiver {
   const Signal& frames_stored() const { return frames_stored_; }
 
   // What to ask a peer for, most urgent first. If that is nothing and our own fibre is silent, the next frame
-  // of the log.
+  // of the log. WAL from before what it has evicted is asked for only as mirrors wait for it.
   std::vector<FetchRequest> Wanted(const Catalog& peer, Instant now, WallTime wall);
-  enum class Origin { kPeer, kMedia };
-  // Returns how many of the last frames of an import it has no room for yet. No frames end an import, and
-  // that fails if it has left a gap.
+  using Origin = Retention::Origin;
+  // Returns how many of the last frames it has no room for yet. No frames from media end an import, and that
+  // fails if it has left a gap.
   Result<size_t> Store(const std::vector<Frame>& frames, Origin origin, Instant now);
 
   struct Counters {
@@ -110,7 +110,7 @@ class Receiver {
   void NoteOutcome(PacketType code, uint64_t missing, const Result<SolveJob::Outcome>& outcome);
   void MakeRoom(uint64_t bytes);
   void Trim(uint64_t limit, Instant now);
-  Result<bool> Admit(const FrameHeader& header, Instant now);
+  Result<bool> Admit(const FrameHeader& header, Origin origin, Instant now);
   void HoldRoom(Instant now);
   void GiveUpHoles(Instant now);
   void NoteDiskError(const Error& error);
@@ -119,10 +119,12 @@ class Receiver {
   bool SaveFindings();  // False if the disk fails.
   Result<> LoadRoll(ByteReader& old_findings);
   void Vouch(std::span<const Frame> frames);
+  std::vector<FetchRequest> WantedForMirrors(const Catalog& peer, RunId live, Instant now) const;
 
   Disk& disk_;
   const ReceiverSettings settings_;
   const Verifier verifier_;
+  FrameCheck check_{verifier_};
   std::unique_ptr<Spool> spool_;
   Retention retention_;
   std::array<PacketOpener, 2> openers_;  // One for each fibre, so that a twin is no replay.
@@ -148,6 +150,7 @@ class Receiver {
   RollFile roll_file_;
   mutable std::mutex mutex_;
   BeaconTracker beacons_;
+  Roll saved_roll_;  // Or the last that the disk refused.
   std::optional<Instant> fibre_heard_;
   Testimonies testimonies_;
 };

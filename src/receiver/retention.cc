@@ -69,6 +69,30 @@ std::map<RunId, uint64_t> Retention::FloorPositions() const {
   return positions;
 }
 
+Lsn Retention::EvictedTo() const {
+  const std::lock_guard lock(mutex_);
+  Lsn highest = 0;
+  for (const auto& [run, floor] : floors_) {
+    if (beacon_ && floor.time != WallTime() && !disowned_.contains(run) &&
+        (run == beacon_->run || floor.time >= beacon_->forked_at))
+      highest = std::max(highest, floor.position);
+  }
+  return highest;
+}
+
+std::set<Lsn> Retention::Starved(Instant now) const {
+  const Lsn evicted_to = EvictedTo();
+  std::unique_lock lock(mutex_);
+  if (waits_.Below(evicted_to, {}, now).empty()) return {};
+  std::set<RunId> copies = {beacon_->copy.run};
+  lock.unlock();
+  for (const RunSummary& run : spool_.Runs()) {
+    if (run.facts.is_copy) copies.insert(run.run);
+  }
+  lock.lock();
+  return waits_.Below(evicted_to, copies, now);
+}
+
 bool Retention::Refuses(const SymbolRange& range) const {
   const Floor floor = FloorOf(range.segment.run);
   return std::pair(uint64_t{range.segment.number} + 1, range.end()) <=
@@ -103,6 +127,22 @@ void Retention::NoteFetch(RunId run, uint64_t from, Instant now) {
 void Retention::NoteReply(const void* asker, const FetchRequest& request, Lsn given, Instant now) {
   const std::lock_guard lock(mutex_);
   imports_.NoteReply(asker, request, given, now);
+  waits_.NoteReply(asker, request, given, now);
+}
+
+void Retention::NoteHeard(const std::string& mirror, Instant now) {
+  const std::lock_guard lock(mutex_);
+  imports_.NoteHeard(mirror, now);
+}
+
+std::optional<Lsn> Retention::ImportReadTo() const {
+  const std::lock_guard lock(mutex_);
+  return imports_.active() ? std::optional(imports_.needed_from()) : std::nullopt;
+}
+
+bool Retention::ImportHasReader(Instant now) const {
+  const std::lock_guard lock(mutex_);
+  return imports_.HasReader(now);
 }
 
 // This and the next two need the lock.
@@ -157,6 +197,7 @@ Lsn Retention::NeededFrom(uint64_t limit, const Beacon& beacon, Instant now) {
     held += run.held;
     room -= std::min(room, spool_.RunBytes(run.run));
   }
+  const Lsn evicted_to = EvictedTo();
   const std::lock_guard lock(mutex_);
   for (const auto& [run, floor] : floors_) {
     if (floor.time != WallTime()) log_times.try_emplace(run, floor.time);
@@ -165,9 +206,10 @@ Lsn Retention::NeededFrom(uint64_t limit, const Beacon& beacon, Instant now) {
   Lsn lowest = UINT64_MAX;
   for (const Lsn position : needs_.Positions(log_times, held, beacon, now)) {
     // It leads only to the hole at which an import's readers wait, and that is judged by itself.
-    if (const Lsn reach = ReachFrom(held, position);
-        reach > position && reach == imports_.needed_from() && NextAbove(held, reach))
-      continue;
+    const Lsn reach = ReachFrom(held, position);
+    if (reach > position && reach == imports_.needed_from() && NextAbove(held, reach)) continue;
+    // Or to a gap, as when a mirror makes no use of what a peer has brought for it.
+    if (reach > position && reach < evicted_to && beacon.plant && !Holds(beacon.plant->held, reach)) continue;
     if (Holds(held, position) ||
         (beacon.plant && Holds(beacon.plant->held, position) && MakeCollectable(position, room, beacon)))
       lowest = std::min(lowest, position);
@@ -365,8 +407,9 @@ void Retention::FollowImports(Instant now) {
 }
 
 Result<bool> Retention::Admit(const FrameHeader& header, uint64_t limit, const std::optional<Beacon>& beacon,
-                              Instant now) {
+                              Instant now, Origin origin) {
   std::unique_lock lock(mutex_);
+  if (origin == Origin::kPeer) imports_.GoBackFor(header);
   imports_.Offer(header, now);
   lock.unlock();
   const uint64_t bytes = spool_.Holds(header.place) ? 0 : header.place.bytes();
@@ -379,7 +422,7 @@ Result<bool> Retention::Admit(const FrameHeader& header, uint64_t limit, const s
   // An import may not leave the live log without room.
   if (!fits || unread > limit / 4 * 3) return false;
   imports_.Add(header);
-  ForgetFloor(header.place.segment.run);
+  if (origin == Origin::kMedia) ForgetFloor(header.place.segment.run);
   return true;
 }
 
@@ -397,7 +440,7 @@ Result<> Retention::EndImport(const std::optional<Beacon>& beacon, Instant now) 
     if (!run.facts.is_copy && !(beacon && IsAbandoned(run, *beacon))) coming += run.held;
   }
   const std::lock_guard lock(mutex_);
-  const std::optional<Interval> hole = imports_.End(coming);
+  const std::optional<Interval> hole = imports_.End(coming, now);
   if (!hole) return {};
   return Fail(
       fmt::format("WAL from {} to {} is still missing", FormatLsn(hole->lower()), FormatLsn(hole->upper())),

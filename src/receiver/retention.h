@@ -6,6 +6,7 @@
 #include "base/thread.h"
 #include "link/spool/spool.h"
 #include "link/wire/beacon.h"
+#include "receiver/fetch_waits.h"
 #include "receiver/imports.h"
 #include "receiver/log_needs.h"
 
@@ -45,18 +46,26 @@ class Retention {
   bool Crowded(Instant now) const;
   // By run, and under 0 the highest for any WAL.
   std::map<RunId, uint64_t> FloorPositions() const;
+  // The highest floor in the plant's present history.
+  Lsn EvictedTo() const;
+  // Where mirrors wait below that. Only an import or a peer can bring that WAL.
+  std::set<Lsn> Starved(Instant now) const;
 
   // As in LogNeeds.
   void NoteMirrors(std::vector<Shown> mirrors);
   void NoteFetch(RunId run, uint64_t from, Instant now);
   // As in Imports.
   void NoteReply(const void* asker, const FetchRequest& request, Lsn given, Instant now);
+  void NoteHeard(const std::string& mirror, Instant now);
+  bool ImportHasReader(Instant now) const;
+  std::optional<Lsn> ImportReadTo() const;
 
   // Makes room for a frame that an operator brought, and evicts it last until it has been read. It displaces
   // nothing that its readers need later, so a full spool takes an import only as fast as that is read.
-  // Returns false if there is no room yet.
+  // Returns false if there is no room yet. A peer's frame for a starved mirror passes in the same way.
+  enum class Origin { kPeer, kMedia };
   Result<bool> Admit(const FrameHeader& header, uint64_t limit, const std::optional<Beacon>& beacon,
-                     Instant now);
+                     Instant now, Origin origin = Origin::kMedia);
   // Whether new WAL would soon evict what an import's readers need to get beyond it.
   bool ImportAtRisk() const;
   // Fails if those who read the import will halt in it or at its end, or have done so.
@@ -109,6 +118,7 @@ class Retention {
   uint64_t evicted_bytes_ = 0;        // Of those.
   std::map<RunId, Lsn> sender_ends_;  // Where the sender's part of an older run with a floor ends, or 0.
   LogNeeds needs_;
+  FetchWaits waits_;
   Instant crowded_until_;
   Imports imports_;
   std::set<RunId> disowned_;

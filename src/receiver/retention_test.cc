@@ -304,12 +304,47 @@ TEST_F(RetentionTest, AMirrorThatAnImportLeftAtAGapCrowdsOutNoCopy) {
   EXPECT_EQ(retention.FloorOf(kNewCopy).position, 0);
 }
 
+TEST_F(RetentionTest, AMirrorThatHasLongBeenSilentFailsNoImport) {
+  const Frame frame = TestRun{.run = kMedia}.Next(1);
+  const Lsn start = frame.header().start;
+  beacon.plant->held = Intervals(Interval(starts[4], UINT64_MAX));
+  retention.NoteReply(&frame, {kLog, start, UINT64_MAX, 100ms, Statement{"retired"}}, start, kStart);
+  // Another reads the import to its end, and it is evicted.
+  const auto import = [&](Instant now) {
+    CHECK(retention.Admit(frame.header(), 1 << 30, beacon, now).value());
+    retention.NoteReply(&beacon, {kMedia, start, starts[1]}, starts[1], now + 1s);
+    return retention.EndImport(beacon, now + 1s).has_value();
+  };
+  EXPECT_FALSE(import(kStart + 9min));
+  EXPECT_TRUE(import(kStart + 11min));
+  retention.NoteHeard("retired", kStart + 12min);
+  EXPECT_FALSE(import(kStart + 13min));
+}
+
+TEST_F(RetentionTest, AMirrorThatMakesNoUseOfWhatAPeerBroughtCrowdsOutNoCopy) {
+  const Frame frame = TestRun{.run = kMedia}.Next(1);
+  const FetchRequest request{kLog, frame.header().start, UINT64_MAX, 100ms};
+  beacon.plant->held = Intervals(Interval(starts[4], UINT64_MAX));
+  retention.NoteReply(&frame, request, request.from, kStart);
+  EXPECT_TRUE(retention.Starved(kStart).empty());
+  Evict(1);
+  EXPECT_THAT(retention.Starved(kStart), ElementsAre(request.from));
+  EXPECT_TRUE(retention.Starved(kStart + 3s).empty());
+
+  ASSERT_TRUE(retention.Admit(frame.header(), 1 << 30, beacon, kStart, Retention::Origin::kPeer).value());
+  ASSERT_TRUE(spool->Put(frame));
+  retention.NoteFetch(kLog, request.from, kStart);
+  AddCopy(kNewCopy, 4);
+  ASSERT_TRUE(retention.Trim(spool->bytes() * 3 / 4, beacon, kStart));
+  EXPECT_EQ(retention.FloorOf(kNewCopy).position, 0);
+}
+
 TEST_F(RetentionTest, WhoeverHasReadOneImportHasNotReadTheNext) {
   const uint64_t limit = spool->bytes();
   const std::vector<Frame> carried = TestRun{.run = kMedia}.Several(3, 1);
   const int healed = 0;
   ASSERT_TRUE(retention.Admit(carried[0].header(), limit, beacon, kStart).value());
-  retention.NoteReply(&healed, {kMedia, carried[0].header().start}, starts[0], kStart);
+  retention.NoteReply(&healed, {kMedia, carried[0].header().start, starts[0]}, starts[0], kStart);
   ASSERT_TRUE(retention.EndImport(beacon, kStart + 1s));
   ASSERT_TRUE(retention.Admit(carried[1].header(), limit, beacon, kStart + 2s).value());
   ASSERT_TRUE(spool->Put(carried[1]));

@@ -21,14 +21,14 @@ Result<bool> Decode(const SolveJob& job, const Intervals& holes, MutableBytes sy
 
 }  // namespace
 
-Result<SolveJob::Outcome> SolveJob::Run(Spool& spool, const Verifier& verifier) const {
+Result<SolveJob::Outcome> SolveJob::Run(Spool& spool, FrameCheck& check) const {
   auto read = spool.ReadBlock(range);
   if (!read && read.error().code == Spool::kBadRange) return Outcome::kBadFrames;
   Spool::Block block = TRY(std::move(read));
   const Intervals holes = Intervals(Interval(range.first, range.end())) - block.held - loose;
   if (!holes.empty() && !TRY(Decode(*this, holes, block.symbols))) return Outcome::kNeedsMore;
-  return TRY(StoreFrames(range, block.symbols, block.held, spool, verifier)) ? Outcome::kRebuilt
-                                                                             : Outcome::kBadFrames;
+  return TRY(StoreFrames(range, block.symbols, block.held, spool, check)) ? Outcome::kRebuilt
+                                                                          : Outcome::kBadFrames;
 }
 
 std::vector<uint32_t> MissingSymbols(const Intervals& holes, uint32_t first) {
@@ -40,15 +40,19 @@ std::vector<uint32_t> MissingSymbols(const Intervals& holes, uint32_t first) {
 }
 
 Result<bool> StoreFrames(const SymbolRange& range, ByteView symbols, const Intervals& held, Spool& spool,
-                         const Verifier& verifier) {
+                         FrameCheck& check) {
+  bool all = true;
   for (uint32_t at = ReachFrom(held, range.first); at < range.end();) {
     const auto frame =
         FrameAt(range.Part(at, range.end()), symbols.subspan(size_t{at - range.first} * range.symbol_size));
-    if (!frame || !frame->SignedBy(verifier)) return false;
-    TRY(spool.Put(*frame));
+    const auto verdict = frame ? check.Judge(*frame) : Verifier::Verdict::kForged;
+    // Sound frames may follow those of a revoked key.
+    if (verdict != Verifier::Verdict::kGood && verdict != Verifier::Verdict::kRevoked) return false;
+    if (verdict == Verifier::Verdict::kGood) TRY(spool.Put(*frame));
+    all &= verdict == Verifier::Verdict::kGood;
     at = ReachFrom(held, frame->header().place.end());
   }
-  return true;
+  return all;
 }
 
 }  // namespace pgdiode

@@ -2,6 +2,7 @@
 
 #include "link/spool/spool.h"
 #include "link/wire/packet.h"
+#include "receiver/frame_check.h"
 
 namespace pgdiode {
 
@@ -24,14 +25,14 @@ struct SolveJob {
   std::vector<Repair> repair;
   std::shared_ptr<File> scratch;
 
-  Result<Outcome> Run(Spool& spool, const Verifier& verifier) const;
+  Result<Outcome> Run(Spool& spool, FrameCheck& check) const;
 };
 
 // The numbers of the symbols in `holes`, counted from `first`.
 std::vector<uint32_t> MissingSymbols(const Intervals& holes, uint32_t first);
 
-// Stores the frames in the `symbols` of `range` that are not `held`. False at one whose signature fails.
+// Stores the frames in the `symbols` of `range` that are not `held`. False if a signature fails.
 Result<bool> StoreFrames(const SymbolRange& range, ByteView symbols, const Intervals& held, Spool& spool,
-                         const Verifier& verifier);
+                         FrameCheck& check);
 
 }  // namespace pgdiode

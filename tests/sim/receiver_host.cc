@@ -64,8 +64,10 @@ class ReceiverHost::Peer {
     } else {
       const auto frames = client_.Fetch(wanted_.front());
       if (!frames) return client_.due();
-      if (*frames && host_.receiver_->Store(**frames, Receiver::Origin::kPeer, now)) {
-        busy_ |= wanted_.front().wait > 0s || !(*frames)->empty();
+      const Result<size_t> left =
+          *frames ? host_.receiver_->Store(**frames, Receiver::Origin::kPeer, now) : Fail(frames->error());
+      if (left) {
+        busy_ |= wanted_.front().wait > 0s || *left < (*frames)->size();
         wanted_.erase(wanted_.begin());
       } else {
         busy_ = false;

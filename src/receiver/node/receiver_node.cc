@@ -194,6 +194,7 @@ class ReceiverNode final : public Node {
       NoteImport(std::span(store->frames).first(store->frames.size() - left));
       Bytes reply;
       if (left > 0) ByteWriter(reply).U64(left);
+      if (left > 0 && receiver_->retention().ImportHasReader(Now())) ByteWriter(reply).U8(1);
       return channel.Send(reply);
     }
     const auto* fetch = std::get_if<FetchRequest>(&request);
@@ -225,7 +226,8 @@ class ReceiverNode final : public Node {
     for (Duration pause{}; Sleep(pause, stop);) {
       const auto busy = FillFrom(client);
       if (!stop.stop_requested()) receiver_->troubles().Note("peer " + peer.Text(), busy);
-      pause = busy.value_or(false) ? 0s : Receiver::kPeerInterval;
+      // A mirror that reads through this receiver soon waits for more.
+      pause = busy.value_or(false) ? 0s : std::clamp<Duration>(2 * pause, 20ms, Receiver::kPeerInterval);
     }
   }
 
@@ -235,8 +237,8 @@ class ReceiverNode final : public Node {
     bool busy = false;
     for (const FetchRequest& request : receiver_->Wanted(catalog, Now(), WallNow())) {
       const std::vector<Frame> frames = TRY(client.Fetch(request));
-      TRY(receiver_->Store(frames, Receiver::Origin::kPeer, Now()));
-      busy |= request.wait > 0s || !frames.empty();
+      const size_t left = TRY(receiver_->Store(frames, Receiver::Origin::kPeer, Now()));
+      busy |= request.wait > 0s || left < frames.size();
     }
     return busy;
   }

@@ -87,7 +87,7 @@ def test_no_sender_signs_the_wal_of_a_copy_of_the_plant(new_lab, exporter):
     )
 
 
-def a_mirror_that_was_down(new_lab, megabytes, peer=False):
+def a_mirror_that_was_down(new_lab, megabytes, peer=False, other_quota_mb=512):
     """For longer than the spools of its receiver and the sender last. Another site has a larger one."""
     config = {"sender": {"spool.quota_mb": 32}}
     lab = new_lab(
@@ -102,7 +102,7 @@ def a_mirror_that_was_down(new_lab, megabytes, peer=False):
     (mirror,), (own, other) = h.mirrors, h.receivers
     peers = [other.config()["channel.listen"]] if peer else None
     own.configure({"channel.peers": peers, "spool.quota_mb": 128})
-    other.configure({"channel.peers": None, "spool.quota_mb": 512})
+    other.configure({"channel.peers": None, "spool.quota_mb": other_quota_mb})
     mirror.configure({"channel.receivers": [own.config()["channel.listen"]]})
     bring_up(lab)
     wait_for_row(mirror, commit(h))
@@ -169,3 +169,22 @@ def test_a_receiver_exports_the_wal_that_its_mirror_has_replayed(new_lab, second
     last = mirror.status()["received_lsn"]
     done = receiver.run("export", "--from", first, "--to", last, "--out", "all.pgdiode", check=False)
     promise(done.returncode == 0, f"{said(done)}\nIt holds {receiver.status()['spool']['wal']}")
+
+
+def test_a_receiver_that_is_killed_exports_the_wal_that_its_mirror_has_just_replayed(new_lab):
+    lab = new_lab(FOR_COMMANDS, diode_args=LOSSLESS)
+    h = lab.historian
+    (mirror,), (receiver,) = h.mirrors, h.receivers
+    bring_up(lab)
+    for attempt in range(3):
+        wait_for_row(mirror, commit(h))
+        first = mirror.status()["received_lsn"]
+        h.sender.stop()
+        h.primary.restart()
+        h.sender.start()
+        wait_for_row(mirror, commit(h))
+        receiver.kill()
+        last = mirror.value("SELECT pg_last_wal_replay_lsn()::text")
+        done = receiver.run("export", "--from", first, "--to", last, "--out", f"{attempt}.out", check=False)
+        promise(done.returncode == 0, said(done))
+        receiver.start()

@@ -4,16 +4,17 @@ import os
 import re
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from small_labs import FOR_COMMANDS, bring_up
 from steps import brief, lsn_number, replayed, shows, within
 from story import LOSSLESS, commit, wait_for_row
-from test_carried_wal import gap_of, said, stream
+from test_carried_wal import a_mirror_that_was_down, gap_of, said, stream
 from verdict import promise
 
 from lab import wait_for
+from lab.disk import BadDisk
 
 
 def two_mirrors_at_a_gap(new_lab):
@@ -74,3 +75,26 @@ def test_an_import_fails_until_a_frozen_mirror_has_read_it(new_lab):
     promise(done.returncode == 1 and advice, f"{said(done)}\n{brief(frozen)}")
     receiver.run("import", "gap.pgdiode", *advice[0].split())
     wait_for_row(frozen, row)
+
+
+@pytest.mark.long
+def test_an_import_waits_for_a_mirror_that_runs_on_a_slow_disk(new_lab):
+    h = a_mirror_that_was_down(new_lab, 140)
+    (mirror,), receiver = h.mirrors, h.receivers[0]
+    mirror.stop()
+    disk = BadDisk(mirror)
+    mirror.start()
+    row = commit(h)
+    files = ["--wal-dir", h.primary.home / "data/pg_wal"]
+    h.sender.run("export", *gap_of(mirror), *files, "--out", "gap.pgdiode")
+    running = []
+    with ThreadPoolExecutor() as pool:
+
+        def begin():
+            running.append(pool.submit(receiver.run, "import", "gap.pgdiode", check=False))
+
+        with disk.suffering("stall", then=begin):
+            wait(running, timeout=15)
+        done = running[0].result()
+    promise(done.returncode == 0, f"{said(done)}\n{brief(mirror)}")
+    wait_for_row(mirror, row)

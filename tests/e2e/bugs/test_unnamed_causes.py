@@ -7,18 +7,17 @@ import pytest
 from small_labs import FOR_COMMANDS, bring_up
 from steps import brief, shows, within
 from story import LOSSLESS, commit, wait_for_row, wait_until_sent
+from test_carried_wal import gap_of
 from test_keys import Keeper
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab.disk import BadDisk, Snapshot
 
-REPAIRING = open_bug("the receiver takes WAL that it refuses for a hole in repair", race=True)
 
-
-@pytest.mark.parametrize("backup", ["disk", pytest.param("disk and key", marks=REPAIRING)])
+@pytest.mark.parametrize("backup", ["disk", "disk and key"])
 def test_wal_under_a_revoked_key_is_not_called_a_hole_in_repair(new_lab, backup):
     """The sender's machine is restored from before a rotation, and is then given its latest key file."""
-    lab = new_lab(FOR_COMMANDS, diode_args=LOSSLESS)
+    lab = new_lab(FOR_COMMANDS, diode_args=LOSSLESS, primary_settings={"wal_keep_size": "256MB"})
     h = lab.historian
     (mirror,), (receiver,), key_file = h.mirrors, h.receivers, h.key_file("sender")
     bring_up(lab)
@@ -55,6 +54,12 @@ def test_wal_under_a_revoked_key_is_not_called_a_hole_in_repair(new_lab, backup)
     if backup == "disk and key":
         settled = within(20, lambda: shows(mirror, row) or brief(mirror)["state"] == "halted")
         promise(settled, f"the hole neither closes nor halts the mirror: {brief(mirror)}")
+        receiver.wait_until(lambda status: old in status["trouble"], "name the key")
+        files = ["--wal-dir", h.primary.home / "data/pg_wal"]
+        h.sender.run("export", *gap_of(mirror), *files, "--out", "gap.pgdiode")
+        receiver.run("import", "gap.pgdiode")
+    wait_for_row(mirror, row)
+    mirror.wait_for_state("live")
 
 
 def test_a_receiver_whose_disk_hangs_does_not_blame_the_plant(new_lab):
