@@ -77,6 +77,8 @@ Result<FileChecker::Checked> FileChecker::Check(std::string_view path, uint32_t 
                                                               std::min<uint64_t>(pages, kPagesPerSegment)};
   if (mode == Mode::kChanged) checked.went_back = ratchet_.WentBack(manifest_, slice);
   if (name.kind != FileName::kVisibilityMap) return checked;
+  for (uint32_t index = first_page; index < first_page + Slice::kPages; ++index)
+    checked.unsettled_map |= PageLsn(slice.Page(index)) > manifest_.settled();
   if (mode != Mode::kTooEarly) checked.wrong_bits = TRY(JudgeMap(slice, mode, stop));
   if (mode == Mode::kTooEarly || mode == Mode::kStopped) TRY(Mend(slice));
   return checked;

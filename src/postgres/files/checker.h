@@ -65,6 +65,7 @@ class FileChecker {
     uint64_t bytes = 0;
     bool more = false;  // The file has further slices.
     WrongBits wrong_bits = WrongBits::kNone;
+    bool unsettled_map = false;  // Some of its bits can be judged only after a later restartpoint.
     bool went_back = false;  // It has lost something that only a start writes again.
   };
   Result<Checked> Check(std::string_view path, uint32_t first_page, Mode mode, const std::stop_token& stop);

@@ -90,6 +90,7 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
   owed_.clear();
   wrong_maps_.clear();
   hidden_maps_.clear();
+  map_verdict_.reset();
   restart_for_.clear();
   disputed_.reset();
   within_copy_ = control.within_copy;
@@ -114,6 +115,8 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
         !(redo_moved && expected != nullptr && expected->written_at > notes_.settled) &&
         std::ranges::find(alarms, path, &PageAlarm::path) == alarms.end() && !refused_.contains(path)) {
       trusted += stamp != kAbsent;
+      // It was judged by an older restartpoint. The first review does that again.
+      if (redo_moved && path.ends_with("_vm")) notes_.stamps.erase(known);
       continue;
     }
     suspects.emplace(path, stamp);
@@ -132,6 +135,7 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
       done += checked.bytes;
       more = checked.more;
       if (checked.wrong_bits == FileChecker::WrongBits::kUnsettled) hidden_maps_.insert(path);
+      if (checked.unsettled_map) changed_maps_.insert(path);
     }
     if (!hidden_maps_.contains(path)) (too_early ? owed_ : notes_.stamps)[path] = stamp;
   }
@@ -301,11 +305,13 @@ void Custody::Unlearn(const FileFinding& finding) {
   scrub_.Hurry();
 }
 
-Result<Instant> Custody::Work(const std::stop_token& stop) {
+Result<Instant> Custody::Work(Lsn replayed, const std::stop_token& stop) {
   return Remember([&]() -> Result<Instant> {
     if (ledger_ && !wrong_maps_.empty()) ledger_->ledger().EvictMapsAgain();
     TRY(checker_->CatchUp(stop));
     if (Now() >= next_review_) TRY(Review(stop));
+    if (map_verdict_ && replayed >= map_verdict_->holds_from)
+      ledger_->ledger().NoteMapsJudged(std::exchange(map_verdict_, std::nullopt)->judged_to);
     if (disputed_) TRY(Consult(FileFinding(*disputed_), stop));
     if (within_copy_) return Now() + kTraceInterval;
     VouchOnce();
@@ -337,8 +343,10 @@ Result<> Custody::Review(const std::stop_token& stop) {
   rotten_.clear();
   const bool settles = control.redo > notes_.settled;
   // A bit is wrong only once the record that should have cleared it is settled.
-  for (const std::string& path : settles ? std::exchange(changed_maps_, {}) : std::set<std::string>())
-    notes_.stamps.erase(path);
+  if (settles) {
+    for (Job& job : jobs_) job.first_page = changed_maps_.contains(job.path) ? 0 : job.first_page;
+    for (const std::string& path : std::exchange(changed_maps_, {})) notes_.stamps.erase(path);
+  }
   for (const auto& [path, stamp] : files) {
     const Expectation* expected = manifest_->Find(path);
     if (expected != nullptr && !expected->rotten.empty() && rotten_.size() < kMaxRottenNamed)
@@ -368,8 +376,9 @@ Result<> Custody::Review(const std::stop_token& stop) {
   const auto is_unjudged_map = [&](const Job& job) {
     return job.path.ends_with("_vm") && !hidden_maps_.contains(job.path);
   };
-  if (ledger_ && !settles && !within_copy_ && std::ranges::none_of(jobs_, is_unjudged_map))
-    ledger_->ledger().NoteMapsJudged(control.redo);
+  if (ledger_ && checker_->HasTraced(reach_at_start_) && !map_verdict_ && !settles && !within_copy_ &&
+      std::ranges::none_of(jobs_, is_unjudged_map))
+    map_verdict_ = {control.redo, manifest_->position()};
   manifest_->Settle(control.redo, control.within_copy);
   // An older pg_control would let readers in while some pages are ahead of the rest.
   notes_.open_from = std::max(notes_.open_from, control.reach);
@@ -392,6 +401,7 @@ Result<FileChecker::Checked> Custody::CheckRunning(const std::string& path, uint
                                                    : CheckOwnWork(path, first_page, mode, stop));
   if (checked.went_back)
     restart_for_ = path + " has gone back to an earlier state, and a start writes it again";
+  if (checked.unsettled_map) changed_maps_.insert(path);
   if (first_page == 0) wrong_maps_.erase(path);
   if (checked.wrong_bits == FileChecker::WrongBits::kNone) return checked;
   wrong_maps_.insert(path);

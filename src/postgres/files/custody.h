@@ -49,8 +49,8 @@ class Custody {
   Result<> Clear(const std::set<PageAlarm>& alarms, const OnProgress& progress, const std::stop_token& stop);
   // The descriptor of that start's PageLedger, until the next Clear(). -1 if it has none.
   int ledger() const { return ledger_ ? ledger_->descriptor() : -1; }
-  // While it runs. Returns when to call again.
-  Result<Instant> Work(const std::stop_token& stop);
+  // While it runs, with how far this start has replayed at least. Returns when to call again.
+  Result<Instant> Work(Lsn replayed, const std::stop_token& stop);
   Result<> Answer(const PageAlarm& alarm, const std::stop_token& stop);
   // The manifest, for a copy of the files that has just ended.
   Result<Bytes> Export(const std::stop_token& stop);
@@ -124,7 +124,14 @@ class Custody {
   // Those that have been so in this start. Replay does not clear a bit that it cannot see, so they stay
   // hidden.
   std::set<std::string> hidden_maps_;
-  std::set<std::string> changed_maps_;  // Since the last restartpoint.
+  std::set<std::string> changed_maps_;  // Since the last restartpoint, on the disk or by the WAL.
+  // Any record that the manifest has had may have excused a bit, so readers can rely on a verdict only once
+  // replay has had them too.
+  struct MapVerdict {
+    Lsn judged_to = 0;
+    Lsn holds_from = 0;
+  };
+  std::optional<MapVerdict> map_verdict_;
 
   Result<LedgerKeeper> ledger_ = Fail("");
   Lsn reach_at_start_ = 0;  // No later record had touched the files that the ledger began with.

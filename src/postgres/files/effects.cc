@@ -104,6 +104,18 @@ class EffectReader::Record {
     return !gets_tuples && !gets_link;
   }
 
+  // For an insert, a delete or an update, from access/heapam_xlog.h. An update names the page of the old row
+  // second, unless that is the page of the new one too.
+  bool ClearsBit(const BlockReference& block, uint8_t operation) const {
+    constexpr uint8_t kOldPage = 1, kNewPage = 2;
+    ByteReader data = in_;
+    data.Raw(operation == 0x00 ? 2 : 7);
+    const uint8_t flags = data.U8();
+    if (operation < 0x20 || block.id == 1) return flags & kOldPage;
+    const bool moves = named_.blocks.size() > 1 && named_.blocks[1].id == 1;
+    return flags & (moves ? kNewPage : kOldPage | kNewPage);
+  }
+
   void Describe(const BlockReference& block, ByteView payload) {
     const uint32_t fork = block.flags & 0x0F;
     if (fork != kMainFork && fork != kInitFork) return;
@@ -122,10 +134,11 @@ class EffectReader::Record {
     const uint8_t operation = kind_ & 0x70;
     if (header_.rmid == kHeap && (operation <= 0x20 || operation == 0x40)) {
       page.all_visible = false;  // An insert, a delete or an update.
+      page.clears_bit = ClearsBit(block, operation);
     } else if (header_.rmid == kHeap2 && operation == 0x50) {
       // COPY FREEZE adds rows to a page that stays visible.
-      if ((block.flags & BlockReference::kWillInit) || (ByteReader(in_.rest()).U8() & 1))
-        page.all_visible = false;
+      page.clears_bit = ByteReader(in_.rest()).U8() & 1;
+      if ((block.flags & BlockReference::kWillInit) || page.clears_bit) page.all_visible = false;
     } else if (header_.rmid == kHeap2 && operation == 0x40) {
       page.all_visible = true;
       if (!block.restores_image) page.how = effect::Page::kMadeVisible;

@@ -37,6 +37,7 @@ struct Page {
   std::optional<bool> all_visible;  // If the record decides that.
   bool whole = false;               // Replay does not read what the file holds.
   bool backed_up = false;           // By an image that only full_page_writes or a base backup asks for.
+  bool clears_bit = false;          // Replay clears its bit in the visibility map.
   FileMemo* memo = nullptr;         // If given, it is the same one whenever the path is.
 };
 // A fork is made, empty.

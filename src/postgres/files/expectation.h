@@ -56,9 +56,8 @@ struct Expectation {
 
   // Not stored, since the WAL after the redo point gives them again.
   std::vector<Lsn> page_written_at;  // Empty while no page is unsettled.
-  std::vector<Lsn>
-      hidden_at;  // When each last ceased, or may have ceased, to be all-visible. Empty likewise.
-  std::vector<bool> replaced;  // Pages that a record holds whole. True only until the redo point moves.
+  std::vector<Lsn> hidden_at;        // The last record that clears its bit in the map. Empty likewise.
+  std::vector<bool> replaced;        // Pages that a record holds whole. True only until the redo point moves.
   std::vector<Span> unsettled_spans;
 
   void Encode(ByteWriter& out) const;

@@ -104,8 +104,7 @@ void Manifest::Do(const effect::Page& page, Lsn end) {
   restarted_ &= !page.backed_up;
   Expectation* file = IsNew(end) ? &Edit(page) : FindMutable(page.path);
   if (file == nullptr) return;
-  const bool was_visible = page.index < file->tags.size() && !(file->tags[page.index] & kNotAllVisible);
-  if (page.all_visible == false && (was_visible || !IsNew(end))) {
+  if (page.clears_bit) {
     if (page.index >= file->hidden_at.size()) file->hidden_at.resize(page.index + 1);
     file->hidden_at[page.index] = end;
   }

@@ -97,7 +97,7 @@ Result<Instant> Custodian::Work(Custody& custody, const std::stop_token& stop) {
     TRY(custody.Answer(*alarm, stop));
     shared_.With([&](Shared& shared) { shared.alarms.erase(*alarm); });
   }
-  return custody.Work(stop);
+  return custody.Work(shared_.With([](const Shared& shared) { return shared.replayed; }), stop);
 }
 
 // A restart ends every session, and its cause may be on the plant. So mirrors that are open take turns.
