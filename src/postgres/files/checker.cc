@@ -76,6 +76,7 @@ Result<FileChecker::Checked> FileChecker::Check(std::string_view path, uint32_t 
   Checked checked{slice.bytes.size(), name.has_pages() && first_page + Slice::kPages <
                                                               std::min<uint64_t>(pages, kPagesPerSegment)};
   if (mode == Mode::kChanged) checked.went_back = ratchet_.WentBack(manifest_, slice);
+  if (name.kind == FileName::kLog) checked.log = slice.bytes;
   if (name.kind != FileName::kVisibilityMap) return checked;
   for (uint32_t index = first_page; index < first_page + Slice::kPages; ++index)
     checked.unsettled_map |= PageLsn(slice.Page(index)) > manifest_.settled();

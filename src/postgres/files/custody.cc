@@ -180,6 +180,34 @@ void Custody::BeginLedger(const FileStamps& files, const ControlFile& control) {
   ledger_ = LedgerKeeper::Make(files);
   TellWithheld();
   reach_at_start_ = control.unstarted_copy ? 0 : std::max(control.reach, wal_.Held());
+  unread_logs_.clear();
+  for (const auto& [path, stamp] : files) {
+    if (!ledger_ || stamp == kAbsent || FileName::Of(path).kind != FileName::kLog) continue;
+    unread_logs_.push_back(path);
+    // Nothing is compared within a copy, and readers come in before a review has seen its end.
+    if (control.within_copy && HasImage(path))
+      ledger_->VouchForLog(path, AsBytes(RealDisk().ReadFile(options_.pgdata / path).value_or("")));
+  }
+  std::ranges::sort(unread_logs_, {}, [&](const std::string& path) { return HasImage(path); });
+}
+
+bool Custody::HasImage(const std::string& path) const {
+  const Expectation* file = manifest_->Find(path);
+  return file != nullptr && file->form == Expectation::kImage;
+}
+
+// All of pg_xact, and whatever else the manifest holds whole, is checked at once. The old segments of the
+// other logs can be gigabytes, so they take turns with other work.
+Result<> Custody::VouchForLogs(const std::stop_token& stop) {
+  while (!unread_logs_.empty() && ledger_->has_vouched() && !stop.stop_requested() &&
+         (HasImage(unread_logs_.back()) || Now() >= next_log_)) {
+    const std::string path = std::move(unread_logs_.back());
+    unread_logs_.pop_back();
+    const FileChecker::Checked checked =
+        TRY(CheckRunning(path, 0, FileChecker::Mode::kChanged, /*touched=*/false, stop));
+    next_log_ = Now() + FromSeconds(static_cast<double>(checked.bytes) / kJobBytesPerSecond);
+  }
+  return {};
 }
 
 std::vector<std::string> Custody::TellWithheld() {
@@ -316,9 +344,11 @@ Result<Instant> Custody::Work(Lsn replayed, const std::stop_token& stop) {
     if (within_copy_) return Now() + kTraceInterval;
     VouchOnce();
     TRY(AnswerRefusal(stop));
+    TRY(VouchForLogs(stop));
     if (!jobs_.empty() && Now() >= next_job_) TRY(DoJob(stop));
     if (const std::string* path = scrub_.Next(Now())) TRY(Scrub(*path, stop));
-    return std::min({Now() + kTraceInterval, scrub_.ready_at(), jobs_.empty() ? Instant::max() : next_job_});
+    return std::min({Now() + kTraceInterval, scrub_.ready_at(), jobs_.empty() ? Instant::max() : next_job_,
+                     unread_logs_.empty() || !ledger_->has_vouched() ? Instant::max() : next_log_});
   }());
 }
 
@@ -329,6 +359,12 @@ Result<> Custody::Review(const std::stop_token& stop) {
   // In this order: the listing shows all that the restartpoint wrote, and the WAL explains all of the
   // listing.
   const ControlFile control = TRY(ReadControlFile(options_.pgdata));
+  if (control.redo < notes_.settled) {
+    // The server has the right one in memory, and writes it as it stops. If not, the next start finds damage.
+    constexpr const char* kWentBack = "global/pg_control has gone back to an earlier restartpoint";
+    if (std::exchange(restart_for_, kWentBack) != kWentBack) spdlog::warn("{}", kWentBack);
+    return {};
+  }
   const FileStamps files = TRY(ListFiles());
   next_review_ = std::max(next_review_, Now() + (Now() - began) * kRestPerWork);
   TRY(checker_->CatchUp(stop));
@@ -401,6 +437,7 @@ Result<FileChecker::Checked> Custody::CheckRunning(const std::string& path, uint
                                                    : CheckOwnWork(path, first_page, mode, stop));
   if (checked.went_back)
     restart_for_ = path + " has gone back to an earlier state, and a start writes it again";
+  if (ledger_ && !checked.log.empty()) ledger_->VouchForLog(path, checked.log);
   if (checked.unsettled_map) changed_maps_.insert(path);
   if (first_page == 0) wrong_maps_.erase(path);
   if (checked.wrong_bits == FileChecker::WrongBits::kNone) return checked;

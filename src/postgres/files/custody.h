@@ -87,6 +87,8 @@ class Custody {
   void Unlearn(const FileFinding& finding);
   void BeginLedger(const FileStamps& files, const ControlFile& control);
   void VouchOnce();
+  bool HasImage(const std::string& path) const;
+  Result<> VouchForLogs(const std::stop_token& stop);
   std::vector<std::string> TellWithheld();
   bool IsRefused(const FileFinding& finding) const;
   std::optional<PageLedger::Refusal> TakeRefusal();
@@ -134,7 +136,9 @@ class Custody {
   std::optional<MapVerdict> map_verdict_;
 
   Result<LedgerKeeper> ledger_ = Fail("");
-  Lsn reach_at_start_ = 0;  // No later record had touched the files that the ledger began with.
+  Lsn reach_at_start_ = 0;                // No later record had touched the files that the ledger began with.
+  std::vector<std::string> unread_logs_;  // Segments that this start has yet to check, from the back.
+  Instant next_log_;
   WithheldPages withheld_;
   std::set<std::string> refused_;  // Files that a read was refused in. The next start checks them.
 

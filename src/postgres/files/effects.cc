@@ -107,7 +107,8 @@ class EffectReader::Record {
   // For an insert, a delete or an update, from access/heapam_xlog.h. An update names the page of the old row
   // second, unless that is the page of the new one too.
   bool ClearsBit(const BlockReference& block, uint8_t operation) const {
-    constexpr uint8_t kOldPage = 1, kNewPage = 2;
+    constexpr uint8_t kOldPage = 1;
+    constexpr uint8_t kNewPage = 2;
     ByteReader data = in_;
     data.Raw(operation == 0x00 ? 2 : 7);
     const uint8_t flags = data.U8();

@@ -96,6 +96,12 @@ void LedgerKeeper::Vouch(const Manifest& manifest) {
   has_vouched_ = true;
 }
 
+void LedgerKeeper::VouchForLog(std::string_view path, ByteView bytes) {
+  const PageLedger::File file = ledger_->Find(path);
+  for (uint32_t page = 0; page < bytes.size() / kPageBytes; ++page)
+    ledger_->VouchForLog(file, page, AsText(bytes.subspan(page * kPageBytes, kPageBytes)).data());
+}
+
 std::vector<std::string> LedgerKeeper::Withhold(const WithheldPages& pages) {
   std::map<std::pair<std::string, uint32_t>, std::array<uint64_t, Withheld::kPages / 64>> wanted;
   for (const auto& [place, piece] : withheld_) wanted[place];

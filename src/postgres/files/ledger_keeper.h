@@ -22,6 +22,8 @@ class LedgerKeeper {
   // The manifest must have had all WAL that has touched those files, and be fit for Compare().
   void Vouch(const Manifest& manifest);
   bool has_vouched() const { return has_vouched_; }
+  // A log's pages have no LSN, so they are held to `bytes`, which were read from that file since Make().
+  void VouchForLog(std::string_view path, ByteView bytes);
 
   // All others are released. Returns the files for which it has just failed, and only a new ledger could.
   std::vector<std::string> Withhold(const WithheldPages& pages);

@@ -18,7 +18,7 @@
 namespace pgdiode {
 
 // What each page must be when one postmaster reads it from the disk: what it last wrote there, or else what
-// the manifest vouches for. Of any other page it knows nothing, and passes whatever comes.
+// the mirror vouches for. Of any other page it knows nothing, and passes whatever comes.
 //
 // It lies in memory that the mirror shares with all processes of that server, begins as zeros, and takes
 // memory only where it is used. Nobody waits for anybody, so any process may freeze or die at any point.
@@ -105,6 +105,14 @@ class PageLedger {
     if (page < tags.pages) tags_[tags.first + page].store(tag ^ kUnlearnedTag, std::memory_order_release);
   }
 
+  // For the mirror, at any time. It has read these bytes from a log's file. If the server has ever begun to
+  // write or cut that page, they may be out of date, and do not count.
+  void VouchForLog(File file, uint32_t page, const char* bytes) {
+    Mark unwritten = kUnwritten;
+    if (std::atomic<Mark>* mark = IsLog(file) ? UsedMark(file, page) : nullptr)
+      mark->compare_exchange_strong(unwritten, MarkOf(file, bytes));
+  }
+
   // A write lies between these two. Without the second, nothing is known of the page.
   void BeginWrite(File file, uint32_t page) { Note(file, page, kUnknown); }
   void EndWrite(File file, uint32_t page, const char* bytes) {
@@ -124,7 +132,7 @@ class PageLedger {
     }
     for (uint32_t page = pages; page < (IsLog(file) ? kLogPages : kFilePages); ++page) {
       if (std::atomic<Mark>* mark = UsedMark(file, page)) {
-        mark->store(kUnwritten, std::memory_order_release);
+        mark->store(IsLog(file) ? kUnknown : kUnwritten, std::memory_order_release);
       } else {
         page |= kPartPages - 1;
       }
@@ -158,7 +166,12 @@ class PageLedger {
   }
   // The file is at least so long. A visibility map may lose any part of itself.
   uint32_t LeastPages(File file) const {
-    const uint32_t pages = IsLog(file) || !file || IsMap(file) ? 0 : records_[file.number - 1].pages.load();
+    if (IsLog(file)) {
+      uint32_t pages = kLogPages;
+      while (pages > 0 && !(logs_[file.number - kMaxFiles - 1][pages - 1] & kWritten)) --pages;
+      return pages;
+    }
+    const uint32_t pages = !file || IsMap(file) ? 0 : records_[file.number - 1].pages.load();
     return IsLive(file) ? pages : 0;
   }
   static bool IsLog(File file) { return file.number > kMaxFiles; }

@@ -170,6 +170,23 @@ TEST_F(PageLedgerTest, EveryByteOfALogCounts) {
   EXPECT_TRUE(KnowsNothing(log, 31));
 }
 
+TEST_F(PageLedgerTest, WhatTheMirrorReadOfALogCountsUnlessTheServerHasBeenThere) {
+  const PageLedger::File log = ledger().Find("pg_xact/0001");
+  Write(log, 1, PageAt(2));
+  ledger().BeginWrite(log, 2);
+  const std::string read = PageAt(1) + PageAt(1) + PageAt(1) + "torn";
+  keeper_.VouchForLog("pg_xact/0001", AsBytes(read));
+  EXPECT_TRUE(Passes(log, 0, PageAt(1)) && !Passes(log, 0, PageAt(2)));
+  EXPECT_TRUE(Passes(log, 1, PageAt(2)) && !Passes(log, 1, PageAt(1)));
+  EXPECT_TRUE(KnowsNothing(log, 2) && KnowsNothing(log, 3));
+  EXPECT_EQ(ledger().LeastPages(log), 2);
+
+  ledger().Remove(log);
+  keeper_.VouchForLog("pg_xact/0001", AsBytes(read));
+  EXPECT_TRUE(KnowsNothing(log, 0));
+  EXPECT_EQ(ledger().LeastPages(log), 0);
+}
+
 TEST_F(PageLedgerTest, OtherFilesAreNotKnown) {
   for (const char* path : {"base/5/100_fsm", "base/5/t3_100", "base/pgsql_tmp/pgsql_tmp7.0.fileset/0.0",
                            "global/pg_control", "./base/5/101", "pg_xact/", "pg_xact/FFFFFF", "pg_xact/0x"})

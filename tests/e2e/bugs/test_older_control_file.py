@@ -1,14 +1,15 @@
 """pg_control may name no older restartpoint than was seen before."""
 
-from files_tools import overwrite, pgdata, settle
+from files_tools import builds, overwrite, pgdata, settle
 from small_labs import FOR_COPIES, bring_up
-from steps import within
+from steps import serving, within
 from story import commit
 from test_proof import SCRUB_OFTEN
-from verdict import open_bug, promise
+from verdict import promise
+
+from lab import wait_for
 
 
-@open_bug("a running standby's pg_control is not held against what was seen before", race=True)
 def test_an_older_control_file_under_a_running_standby_is_noticed(new_lab):
     lab = new_lab(FOR_COPIES, config=SCRUB_OFTEN)
     h = lab.historian
@@ -30,3 +31,5 @@ def test_an_older_control_file_under_a_running_standby_is_noticed(new_lab):
     noticed = "pg_control" in mirror.log()
     assert scrubbed or noticed
     promise(noticed or control.read_bytes() != old, "two scrubs passed it")
+    wait_for(lambda: control.read_bytes() != old and serving(mirror), "the mirror to mend it", 120)
+    assert builds(mirror) == 1

@@ -105,6 +105,7 @@ int OpenInLedger(const char* path, int flags, unsigned mode) {
   for (;;) {
     const PageLedger::File file = ledger->Find(path);
     if (flags & O_TRUNC) ledger->Cut(file, 0);
+    const uint32_t pages_before = ledger->LeastPages(file);
     const int fd = open();
     // Replay has made or removed it meanwhile, so this may be another file.
     if (ledger->Find(path) != file) {
@@ -113,7 +114,9 @@ int OpenInLedger(const char* path, int flags, unsigned mode) {
     }
     // Whoever only reads a relation's file is copying it, with no regard for its writers.
     if (!file || (!PageLedger::IsLog(file) && (flags & O_ACCMODE) == O_RDONLY)) return fd;
-    if (fd < 0) return errno == ENOENT && ledger->LeastPages(file) > 0 ? Refuse(file, 0) : fd;
+    // Replay would take a missing log for zeros.
+    if (fd < 0)
+      return errno == ENOENT && std::min(pages_before, ledger->LeastPages(file)) > 0 ? Refuse(file, 0) : fd;
     if (!HasPlace(fd)) {
       close(fd);
       errno = EMFILE;  // The server closes others, and tries again.
