@@ -12,6 +12,7 @@ byte for byte, and need different answers? If not, it can be fixed. This page so
 | A patch kept hints, and had no checksum | [Hints](bugs/old-hints-survived-a-patch.md), [checksum](bugs/a-stored-patch-had-no-checksum.md) |
 | Patches and resumed copies proved no pages | [Their digests are compared](bugs/patches-proved-no-pages.md) |
 | A wrong visibility bit in the plant's WAL counted until the standby wrote that page | [A map is trusted once it is judged](bugs/a-wrong-bit-in-the-wal-counted.md) |
+| Later WAL excused such a bit, and old pages of `pg_xact` were believed | [A verdict waits for replay](bugs/later-wal-excused-a-wrong-bit.md), and [each start checks the logs](bugs/an-old-page-of-pg-xact-was-believed.md) |
 | A fork in the second that a power cut took | [WAL is synced before it is shown](bugs/a-power-cut-took-what-was-shown.md) |
 | A run that nobody vouched for was lost | [A later run proves it](bugs/wal-that-could-be-proven-was-shunned.md) |
 | A delay that stood as a spare took over, and the state of a suspended machine | [The delay is kept](bugs/a-takeover-hid-a-delay.md), and [`live` expires](bugs/live-was-an-order-that-could-be-lost.md) |

@@ -15,4 +15,5 @@ Reading the code for the same mistake gave two more ways, and tests showed both.
 
 **Guessed wrongly.** Large maps looked as if they were stamped unread, like large tables. They are not: the manifest never calls a map busy.
 
-**Tests.** `test_map_judged_by_later_wal.py` has one for each row, and each failed before. None stages a restartpoint that the mirror did not see, or one between two slices of a map.
+**Tests.** `test_map_judged_by_later_wal.py` has one for each row, and each failed before. `test_pg_files.py` shows that no kind of change makes a sound bit look wrong.
+None stages a restartpoint that the mirror did not see, or one between two slices of a map.

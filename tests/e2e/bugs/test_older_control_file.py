@@ -21,9 +21,12 @@ def test_an_older_control_file_under_a_running_standby_is_noticed(new_lab):
     commit(h)
     settle(h)
 
+    def scrubbed_at():
+        return (mirror.status().get("files") or {}).get("scrubbed_at")
+
     def scrub():
-        last = mirror.status()["files"]["scrubbed_at"]
-        return within(60, lambda: mirror.status()["files"]["scrubbed_at"] != last)
+        last = scrubbed_at()
+        return within(60, lambda: scrubbed_at() not in (None, last))
 
     assert scrub() and scrub() and control.read_bytes() != old
     overwrite(control, 0, old)

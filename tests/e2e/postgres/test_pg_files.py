@@ -1,5 +1,7 @@
 """What each version's replay does to its files is foreseen exactly, so sound files raise no alarm."""
 
+from pathlib import Path
+
 import psycopg
 import pytest
 from files_tools import (
@@ -14,10 +16,13 @@ from files_tools import (
     make_visible,
     mending,
     overwrite,
+    pgdata,
     recheck,
     settle,
 )
-from plant_tools import assert_mirrored
+from plant_tools import PATIENCE, assert_mirrored
+
+from lab import wait_for
 
 KINDS_OF_CHANGE = """
 CREATE TABLE mix (n int, t text, p point, a int[], big text)
@@ -109,3 +114,34 @@ def test_a_page_that_a_power_cut_tore_costs_no_rebuild_but_one_that_rotted_does(
     with mending(mirror, ask(h.primary)):
         flip(path, PAGE - 8)
     assert mirror.value("SELECT sum(n) FROM rotten") == sum(range(901)) - 300
+
+
+def test_a_bit_that_replay_has_yet_to_clear_on_the_disk_is_no_wrong_bit(start_lab):
+    changes = {
+        "inserted": "INSERT INTO {} VALUES (0)",
+        "copied": "COPY {} FROM PROGRAM 'seq 5'",
+        "deleted": "DELETE FROM {} WHERE n = 1",
+        "stays": "UPDATE {} SET n = 0 WHERE n = 300",
+        "moves": "UPDATE {} SET n = 0 WHERE n = 1",
+        "joins": "DELETE FROM {0} WHERE n = 300; UPDATE {0} SET n = 0 WHERE n = 1",
+        "leaves": "DELETE FROM {0} WHERE n = 2; UPDATE {0} SET n = 0 WHERE n = 1",
+    }
+    h = start_lab(checksums=False).historian
+    (mirror,) = h.mirrors
+    for table in changes:  # A full page, and one with room.
+        h.primary.sql(f"CREATE TABLE {table} AS SELECT generate_series(1, 300) n")
+        make_visible(h, table)
+    settle(h)
+    for table, change in changes.items():
+        h.primary.sql(change.format(table))
+    h.sync()
+    maps = [Path(f"{file_of(h, mirror, table)}_vm") for table in changes]
+    for path in maps:
+        path.touch()
+
+    def judged():
+        stamps = (pgdata(mirror) / "pgdiode.stamps").read_bytes()
+        return all(path.stat().st_ctime_ns.to_bytes(8, "big") in stamps for path in maps)
+
+    wait_for(lambda: judged() or "wrong bits" in mirror.log(), "the maps to be checked", PATIENCE)
+    assert "wrong bits" not in mirror.log()
