@@ -14,6 +14,6 @@ A sender for over four historians packs each log on that log's own thread, and r
 **Cost.** While two others have a backlog, a third's flood is read back from its spool, which can start 200 ms late.
 Among over four historians, one thread packs each log, at 200 to 400 MB/s. Lag was not measured again. A sender for one historian is unchanged.
 
-**Open.** Each historian still has a frame in the making, and about 2.4 MB of repair. So well over 24 with a backlog probably still pass 512 MB. They were not run again, and have no test.
+**Open.** Each historian still has a frame in the making, and about 2.4 MB of repair. In one run each with WAL that packs, 40 historians stayed under 512 MB and 72 took 596 MB. The test has the latter as an expected failure.
 
 **Test.** `test_memory_of_a_shared_sender.py`.

@@ -9,7 +9,7 @@ import pytest
 from small_labs import FOR_COMMANDS, bring_up
 from steps import missed, within
 from story import during
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -31,11 +31,7 @@ def giving(node, *command):
         yield giver
 
 
-ABANDONED = open_bug("a node takes commands that nobody waits for, in the order of their names", race=True)
-SHARED = open_bug("the first to give up removes the file that both wait on", race=True)
-
-
-@pytest.mark.parametrize("reseed", [pytest.param("interrupted", marks=ABANDONED), "none"])
+@pytest.mark.parametrize("reseed", ["interrupted", "none"])
 def test_a_cancel_that_succeeds_keeps_the_database(new_lab, reseed):
     lab = new_lab(FOR_COMMANDS)
     (mirror,) = lab.historian.mirrors
@@ -53,7 +49,7 @@ def test_a_cancel_that_succeeds_keeps_the_database(new_lab, reseed):
     promise(not rebuilds, f"{said}{mirror.run('logbook').stdout}")
 
 
-@pytest.mark.parametrize("earlier", [pytest.param(True, marks=SHARED), False], ids=["twice", "once"])
+@pytest.mark.parametrize("earlier", [True, False], ids=["twice", "once"])
 def test_a_command_fails_while_its_node_is_down(new_lab, earlier):
     lab = new_lab(FOR_COMMANDS, mirrors=0)
     sender = lab.historian.sender

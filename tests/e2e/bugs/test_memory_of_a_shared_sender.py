@@ -6,22 +6,26 @@ from pathlib import Path
 
 import pytest
 from small_labs import FOR_LINK
-from verdict import promise
+from verdict import open_bug, promise
 
 from lab import wait_for
 
-HISTORIANS = 24
+EACH = open_bug("each historian has a frame in the making, and its own repair", race=True)
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(("backlog_mb", "bits"), [(56, 8), (32, 2)], ids=["link", "packers"])
-def test_backlogs_of_many_historians_fit_in_512_mb(new_lab, backlog_mb, bits):
+@pytest.mark.parametrize(
+    ("historians", "backlog_mb", "bits"),
+    [(24, 56, 8), (24, 32, 2), pytest.param(72, 32, 2, marks=EACH)],
+    ids=["link", "packers", "many"],
+)
+def test_backlogs_of_many_historians_fit_in_512_mb(new_lab, historians, backlog_mb, bits):
     """WAL with 8 random bits in a byte waits for the link, and WAL with 2 waits to be packed."""
-    lab = new_lab(FOR_LINK, historians=HISTORIANS, shared_link=True, mirrors=0, buffers_mb=16)
+    lab = new_lab(FOR_LINK, historians=historians, shared_link=True, mirrors=0, buffers_mb=16)
     lab.start()
     sender = lab.historians[0].sender
     copied = "has been sent in full"
-    wait_for(lambda: sender.log().count(copied) >= HISTORIANS, "the first copies", 600, 1)
+    wait_for(lambda: sender.log().count(copied) >= historians, "the first copies", 600, 1)
     sender.stop()
     noise = os.urandom(backlog_mb << 20).translate(bytes(n % (1 << bits) for n in range(256)))
     for h in lab.historians:
