@@ -1,0 +1,33 @@
+"""The plant makes one small write and pauses, and then writes its only flood."""
+
+import time
+
+import pytest
+from small_labs import FOR_LINK, bring_up
+from steps import brief, noise, shows, state, time_until
+from story import NO_CHANCE_BURSTS, commit, wait_for_row
+from verdict import open_bug, promise
+
+PAUSED = open_bug("a pause before the first flood counts as one between floods", race=True)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("pause", [pytest.param(8, marks=PAUSED), 0])
+def test_a_short_cut_is_repaired_though_a_small_write_came_before_the_flood(new_lab, pause):
+    """The flood is larger than the sender's spool, and the slot has room for all of it."""
+    config = {"sender": {"spool.quota_mb": 96}}
+    lab = new_lab(FOR_LINK, link_mbit=100, spool_mb=1024, config=config, diode_args=NO_CHANCE_BURSTS)
+    h = lab.historian
+    bring_up(lab)
+    (mirror,) = h.mirrors
+    wait_for_row(mirror, commit(h))
+    noise(h, 40)
+    time.sleep(pause)  # The plant is idle.
+    noise(h, 360)
+    time.sleep(7)  # And from here on.
+    row = commit(h)
+    h.proxy.cut()
+    time.sleep(1)
+    h.proxy.mend()
+    time_until(150, lambda: shows(mirror, row) or state(mirror).startswith("halted"))
+    promise(shows(mirror, row), f"the mirror is {brief(mirror)}")

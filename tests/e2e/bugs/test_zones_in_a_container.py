@@ -1,0 +1,38 @@
+"""The plant's server has files of its own, as in a container, and the sender reaches it over loopback."""
+
+import shutil
+
+import pytest
+from steps import within
+from test_zone_files import outcome, own_copy, zone_directory
+from verdict import open_bug, promise
+
+WRONG_FILES = open_bug("the sender watches its own zone files, and so asks for no sign", race=True)
+
+
+@pytest.mark.parametrize("senders_zones", [pytest.param("its own", marks=WRONG_FILES), "none"])
+def test_an_update_of_zones_that_the_sender_cannot_see_needs_no_round(create_lab, monkeypatch, senders_zones):
+    """The manual allows 5 s for a change to the present rules."""
+    lab = create_lab(receivers=1)
+    h = lab.historian
+    primary, mirror = h.primary, h.mirrors[0]
+    directory = zone_directory(primary)
+    zones, senders = (own_copy(daemon, directory, monkeypatch) for daemon in (primary, h.sender))
+    if senders_zones == "none":
+        shutil.rmtree(senders)
+        senders.mkdir()
+    primary.restart()
+    lab.start()
+    lab.wait_until_ready()
+    names = ("Africa/Lagos", "America/Lima", "Asia/Dubai", "Europe/Rome", "Pacific/Guam")
+    for name in names:
+        shutil.copy(zones / "Asia/Kathmandu", zones / f"{name}.dpkg-new")
+        (zones / f"{name}.dpkg-new").rename(zones / name)
+    there = "SELECT (timestamptz '2022-01-01 12:00+00' AT TIME ZONE '{}')::text".format
+
+    def wrong():
+        answers = {name: outcome(mirror, there(name)) for name in names}
+        return [n for n, rows in answers.items() if isinstance(rows, list) and rows != primary.sql(there(n))]
+
+    known = within(25, lambda: not wrong(), 0.5)
+    promise(known, f"it is {mirror.status()['state']}, with the old rules of {wrong()}")
