@@ -1,13 +1,10 @@
 #include "postgres/standby/file_copy_guard.h"
 
+#include <csignal>
+
 #include "postgres/files/control_file.h"
 
 namespace pgdiode {
-namespace {
-
-constexpr const char* kInternalError = "XX000";
-
-}  // namespace
 
 FileCopies::Files FileCopyGuard::ReadFiles() const {
   const auto control = [&](ControlField field) { return ReadControlField(pgdata_, field); };
@@ -26,7 +23,6 @@ FileCopies::Files FileCopyGuard::ReadFiles() const {
 Result<> FileCopyGuard::Begin() {
   if (const auto known = refusal()) return Fail(*known);
   copies_.Set(FileCopies(ReadFiles()));
-  asking_.reset();
   failing_ = false;
   return {};
 }
@@ -48,7 +44,8 @@ bool FileCopyGuard::MaySend(const WalFilter::Piece& piece) {
 
 std::optional<Error> FileCopyGuard::refusal() const { return copies_.Get().refusal(); }
 
-Result<> FileCopyGuard::Tend(Lsn replayed, const std::function<Result<Connection>()>& connect) {
+void FileCopyGuard::Tend(Lsn replayed, RestartpointRequest& request) {
+  using enum RestartpointRequest::State;
   const auto passed = [&](const std::optional<Lsn>& checkpoint) {
     return checkpoint && replayed >= *checkpoint;
   };
@@ -57,22 +54,19 @@ Result<> FileCopyGuard::Tend(Lsn replayed, const std::function<Result<Connection
     copies_.With([&](FileCopies& copies) { copies.NoteRestartpoint(redo); });
   }
   const FileCopies copies = copies_.Get();
+  if (const auto outcome = request.state.load(); outcome == kMade || outcome == kFailed) {
+    request.state = kNone;
+    next_try_ = Now() + (outcome == kMade ? 100ms : 0ms);  // After an error, the server pauses for a second.
+    failing_ = outcome == kFailed && passed(copies.hold());
+  }
   if (!passed(copies.hold()) && !passed(copies.shortcut())) {
-    asking_.reset();
     failing_ = false;
     next_try_ = {};
-  } else if (!asking_ && Now() >= next_try_) {
-    Connection session = TRY(connect());
-    TRY(session.Send("CHECKPOINT"));
-    asking_ = std::move(session);
-  } else if (asking_ && asking_->Answers(Now()).value_or(true)) {
-    const Result<Rows> made = asking_->Finish();
-    asking_.reset();
-    next_try_ = Now() + (made ? 100ms : 1s);
-    // Only the checkpointer's own failure counts, and not the end of our session.
-    if (made || made.error().code == kInternalError) failing_ = !made && passed(copies.hold());
+  } else if (request.state == kNone && Now() >= next_try_) {
+    request.state = kAsked;
   }
-  return {};
+  // To PostgreSQL it only says to look for messages.
+  if (request.state == kAsked && request.writer != 0) kill(request.writer, SIGUSR1);
 }
 
 }  // namespace pgdiode

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <functional>
-
 #include "base/disk.h"
 #include "base/thread.h"
-#include "postgres/client/connection.h"
 #include "postgres/standby/feed/wal_filter.h"
 #include "postgres/standby/file_copies.h"
+#include "postgres/standby/process/preload/restartpoints.h"
 
 namespace pgdiode {
 
@@ -27,8 +25,8 @@ class FileCopyGuard {
   }
 
   // Asks for the restartpoint that WAL waits for, or that is a shortcut. Without that, the standby makes one
-  // by its own timer.
-  Result<> Tend(Lsn replayed, const std::function<Result<Connection>()>& connect);
+  // by its own timer. It must need no session: the WAL that would let one in may be the WAL that waits.
+  void Tend(Lsn replayed, RestartpointRequest& request);
   // Whether the last try at that restartpoint failed, while WAL still waits for it.
   bool failing() const { return failing_; }
 
@@ -37,7 +35,6 @@ class FileCopyGuard {
 
   const Path pgdata_;
   mutable Guarded<FileCopies> copies_;
-  std::optional<Connection> asking_;  // It may take longer than our caller can wait.
   Instant next_try_;
   bool failing_ = false;
 };

@@ -114,6 +114,8 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   const Result<> examined = Examine(orders, progress, sample);
   if (!examined && session_ && !session_->Query("SELECT")) session_.reset();
   if (!examined && Passes(SetbackIn(examined.error())) && catalog_locks_.held()) GiveWay(progress);
+  if (session_ || server_.consistent())
+    file_copies_.Tend(std::max(status_.replayed, progress.replayed), storage_.board().restartpoint);
   if (audit_) deadlocks_.Tend(catalog_locks_.held(), /*answered=*/examined.has_value());
   failing_.Set(!examined, began);
   stranded_lock_.Settle(/*may_recall=*/!audit_ || !admitted_ || audits_.drained() ||
@@ -276,7 +278,6 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   if (!audit_ && reserved_for_ != progress.streams) TRY(ReserveCores(server_.pid(), *session_));
   reserved_for_ = progress.streams;
   TRY(directory_.BlockPromotion());
-  TRY(file_copies_.Tend(replayed, [this] { return ConnectTo(database_); }));
   if (const auto deaf = TRY(adopter_.Tend(*session_))) {
     restart_ = {.reason = *deaf, .at_once = true};
     return {};

@@ -1,19 +1,20 @@
-"""After a file copy, replay waits for a restartpoint. The mirror asks for that in a new session."""
+"""After a file copy, replay waits for a restartpoint. The mirror must get one though nobody can log in."""
 
 import contextlib
 
 import pytest
 from psycopg.conninfo import make_conninfo
 from small_labs import FOR_READERS, bring_up
-from steps import brief, time_until
-from verdict import open_bug, promise
+from steps import brief, time_until, within
+from verdict import promise
 
 PERFECT_LINK = ["--loss-percent=0", "--burst-ms=0"]
 # With these buffers, the standby's own timer makes a restartpoint only after two minutes.
 SLOW_TIMER = {"mirror": {"postgres.shared_buffers_mb": 4096}}
 MOVE = "ALTER DATABASE old SET TABLESPACE slow"
-LOCKED = open_bug("that login waits for a catalog, whose commit is held back", race=True)
-CLOSED = open_bug("it logs in to the database that it chose at the start, and tries no other", race=True)
+STAY = "ALTER DATABASE old SET TABLESPACE pg_default"  # It puts the session's own role in its cache.
+PATIENCE = 60
+LOCAL, SHARED = "REINDEX TABLE pg_class", "LOCK pg_authid"
 
 
 @pytest.fixture
@@ -36,7 +37,7 @@ def h(new_lab):
     return h
 
 
-def promise_replay(h, plant, seconds):
+def promise_replay(h, plant):
     (mirror,) = h.mirrors
     (lsn,) = plant.execute("SELECT pg_current_wal_insert_lsn()::text").fetchone()
 
@@ -44,25 +45,42 @@ def promise_replay(h, plant, seconds):
         with contextlib.closing(mirror.connect(dbname="works", connect_timeout=3)) as reader:
             return reader.execute("SELECT pg_last_wal_replay_lsn() > %s::pg_lsn", (lsn,)).fetchone()[0]
 
-    waited = time_until(seconds, replayed)
-    promise(waited, f"replayed after {waited or f'over {seconds}'} s: {brief(mirror)}")
+    waited = time_until(PATIENCE, replayed)
+    promise(waited, f"replayed after {waited or f'over {PATIENCE}'} s: {brief(mirror)}")
+    assert "restarting the standby" not in mirror.log()
 
 
-@pytest.mark.parametrize(
-    "locked_in, seconds",
-    [pytest.param("postgres", 12, marks=LOCKED), pytest.param("template1", 90, id="another database")],
-)
-def test_a_database_that_is_moved_during_a_catalogs_rebuild_does_not_stall_replay(h, locked_in, seconds):
-    with h.primary.connect(dbname="works") as plant, h.primary.connect(dbname=locked_in) as upkeep:
-        upkeep.execute("BEGIN; REINDEX TABLE pg_class")
+@pytest.mark.parametrize("lock", [LOCAL, SHARED], ids=["local", "shared"])
+def test_a_database_that_is_moved_during_a_catalogs_rebuild_does_not_stall_replay(h, lock):
+    with h.primary.connect(dbname="works") as plant, h.primary.connect(dbname="postgres") as upkeep:
+        plant.execute(STAY)
+        upkeep.execute(f"BEGIN; {lock}")
         plant.execute(MOVE)
         upkeep.execute("COMMIT")
-        promise_replay(h, plant, seconds)
+        promise_replay(h, plant)
 
 
-@CLOSED
+def test_nor_does_it_stall_a_standby_that_starts_under_that_lock(h):
+    """The mirror has no session at all, and can open none in any database."""
+    (mirror,) = h.mirrors
+    with h.primary.connect(dbname="works") as plant, h.primary.connect(dbname="postgres") as upkeep:
+        plant.execute(STAY)
+        with contextlib.closing(mirror.connect(dbname="works")) as reader:
+            position = "SELECT pg_last_wal_replay_lsn() >= %s::pg_lsn"
+            reader.execute(position, ("0/0",))
+            upkeep.execute(f"BEGIN; {SHARED}")
+            plant.execute("CHECKPOINT")
+            lsn = plant.execute("SELECT checkpoint_lsn::text FROM pg_control_checkpoint()").fetchone()
+            assert within(PATIENCE, lambda: reader.execute(position, lsn).fetchone()[0])
+        mirror.stop()
+        plant.execute(MOVE)
+        upkeep.execute("COMMIT")
+        mirror.start()
+        promise_replay(h, plant)
+
+
 def test_a_database_that_is_moved_after_postgres_was_closed_halts_no_mirror(h):
     with h.primary.connect(dbname="works") as plant:
         plant.execute("ALTER DATABASE postgres ALLOW_CONNECTIONS false")
         plant.execute(MOVE)
-        promise_replay(h, plant, 12)
+        promise_replay(h, plant)

@@ -15,6 +15,7 @@
 
 #include "lock_loan.h"
 #include "rebuild_list.h"
+#include "restartpoints.h"
 
 namespace pgdiode {
 
@@ -59,6 +60,7 @@ struct StandbyBoard {
 
   RebuildList rebuilds;
   LockLoan loan;
+  RestartpointRequest restartpoint;
 };
 
 // Waits while `word` is `value`, in any process, for less than a second.

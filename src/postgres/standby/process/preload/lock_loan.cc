@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "board.h"
+#include "restartpoints.h"
 #include "storage_calls.h"
 
 // PostgreSQL's own, which are the same in versions 14 to 18 but for a last argument that some lack.
@@ -65,6 +66,6 @@ extern "C" int AwaitEvents(int set, void* events, int most, int milliseconds) as
 // Any signal brings replay here again. A wait for a lock changes `set`, so the caller must begin anew, as it
 // does after a timeout.
 extern "C" int AwaitEvents(int set, void* events, int most, int milliseconds) {
-  if (pgdiode::TendLoan()) return 0;
+  if (pgdiode::TendLoan() || pgdiode::TendRestartpoint()) return 0;
   return static_cast<int>(syscall(SYS_epoll_pwait, set, events, most, milliseconds, nullptr, 0L));
 }
