@@ -1,5 +1,6 @@
 // What a session does as it reads a command. For readers/turns.h, a reader's next transaction can be made to
 // wait. For readers/buffer_room.h, the pinned buffers are counted.
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <cerrno>
@@ -9,6 +10,7 @@
 
 #include "board.h"
 #include "bulletin_calls.h"
+#include "held_command.h"
 #include "is_reader.h"
 #include "snapshot_calls.h"
 #include "storage_calls.h"
@@ -91,6 +93,7 @@ void AtTransactionEnd(int event, void* /*argument*/) {
   constexpr int kCommit = 0;  // From access/xact.h.
   constexpr int kAbort = 2;
   if (event != kCommit && event != kAbort) return;
+  if (event == kAbort) ForgetCancel();
   NoteTransactionMayBegin();
   follows_on = true;
 }
@@ -118,17 +121,20 @@ bool MayRead(int socket) {
   if (!IsBetweenTransactions() || !IsReader(socket)) return true;
   if (IsChained()) ShowStart(0);
   const bool straggler = IsStraggler(*board, let_in, now);
-  if (!straggler && now >= board->newcomers_wait_until) {
+  if (CommandIsCancelled() || (!straggler && now >= board->newcomers_wait_until)) {
     if (began_after == kNoReader) RegisterXactCallback(AtTransactionEnd, nullptr);
     NoteTransactionMayBegin();
     let_in_at_command = let_in;
     return true;
   }
+  if (pollfd arrived{socket, POLLIN, 0}; poll(&arrived, 1, 0) <= 0) return false;
+  HoldCommand();
   AwaitChange(board->newcomers_let_in, let_in, 100);
   return false;
 }
 
 void NoteRead(bool idle) {
+  if (idle) ForgetCancel();
   if (!let_in_at_command || !IsBetweenTransactions()) return;
   if (idle) return let_in_at_command.reset();
   if (IsChained()) ShowStart(GetCurrentTransactionStartTimestamp());
@@ -150,6 +156,7 @@ extern "C" ssize_t Receive(int socket, void* data, size_t size, int flags) asm("
 // A session that finds nothing to read attends to its signals, and tries again.
 extern "C" ssize_t Receive(int socket, void* data, size_t size, int flags) {
   if (!pgdiode::MayRead(socket)) return errno = EAGAIN, -1;
+  pgdiode::ReleaseCommand();
   const ssize_t bytes = syscall(SYS_recvfrom, socket, data, size, flags, nullptr, nullptr);
   pgdiode::NoteRead(/*idle=*/bytes < 0);
   if (bytes > 0) pgdiode::HearOfCatalogs();
