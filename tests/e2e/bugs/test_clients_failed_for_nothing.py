@@ -3,7 +3,7 @@
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import psycopg
@@ -28,26 +28,90 @@ def start(new_lab, schema, **options):
     return lab, lab.historian, lab.historian.mirrors[0]
 
 
-@open_bug("a query that waits for replay's turn is not read yet, so its session counts as idle", race=True)
-def test_ctrl_c_ends_a_query_that_waits_for_an_audit_mirrors_turn(new_lab):
-    _, h, mirror = start(new_lab, TABLES, **AUDIT)
+@contextmanager
+def long_turns(h, mirror):
+    """Reports overlap while the plant locks a table, so replay's turns grow to seconds."""
 
     def report():
         with mirror.connect() as session:
             session.execute("SELECT pg_sleep(3), count(*) FROM tags")
 
-    ran_on = False
-    with ThreadPoolExecutor(16) as pool, mirror.connect() as session:
+    with ThreadPoolExecutor(16) as pool:
         with repeating(lambda: pool.submit(report), 1), repeating(
             lambda: h.primary.sql("TRUNCATE staging"), 1
         ):
-            for _ in during(20):
-                query = pool.submit(session.execute, "SELECT pg_sleep(2)")
+            yield
+
+
+def outcome(session):
+    """Waits for the command that was sent, and gives its SQLSTATE, or None."""
+    (result,) = iter(session.pgconn.get_result, None)
+    return result.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
+
+
+def asleep(session):
+    return Path(f"/proc/{session.info.backend_pid}/stat").read_text().rpartition(")")[2].split()[0] == "S"
+
+
+def test_ctrl_c_ends_a_query_that_waits_for_an_audit_mirrors_turn(new_lab):
+    _, h, mirror = start(new_lab, TABLES, **AUDIT)
+    query = b"SELECT pg_sleep(30)"
+
+    def interrupt(kind):
+        with closing(mirror.connect(prepare_threshold=None)) as session:
+            session.pgconn.prepare(b"long", query)
+            for _ in during(15):
+                if kind == "chained":
+                    session.execute("BEGIN; COMMIT AND CHAIN")
+                    time.sleep(2)  # For a turn to begin in.
+                if kind == "prepared":
+                    session.pgconn.send_query_prepared(b"long", None)
+                else:
+                    session.pgconn.send_query(query)
                 time.sleep(0.5)
+                wait_for(lambda: asleep(session), "the server to notice the query", PATIENCE)
                 session.cancel()
-                if ran_on := query.exception() is None:
-                    break
-    promise(not ran_on, f"whether a query ran to its end after Ctrl-C: {ran_on}")
+                if outcome(session) != b"57014":
+                    return kind
+                if kind == "chained":
+                    session.execute("ROLLBACK")
+        return None
+
+    def cancel_nothing():
+        """A request that finds a session idle must not end its next query."""
+        with mirror.connect() as session:
+            for _ in during(15):
+                session.cancel()
+                wait_for(lambda: asleep(session), "the server to notice the request", PATIENCE)
+                session.execute("SELECT 1")
+
+    with long_turns(h, mirror), ThreadPoolExecutor(4) as pool:
+        bystander = pool.submit(cancel_nothing)
+        ran_on = list(filter(None, pool.map(interrupt, ["plain", "prepared", "chained"])))
+        bystander.result()
+    promise(not ran_on, f"the queries that ran to their end after Ctrl-C: {ran_on}")
+
+
+@pytest.mark.long
+def test_a_session_that_waits_for_an_audit_mirrors_turn_is_not_idle(new_lab):
+    _, h, mirror = start(new_lab, TABLES, **AUDIT)
+    # They are all sent at once, so the server never waits for this client.
+    commands = [b"SET idle_session_timeout = '2s'"] + [b"SELECT pg_sleep(0.1)"] * 120
+    with closing(mirror.connect()) as session:
+        connection = session.pgconn
+        with long_turns(h, mirror):
+            connection.enter_pipeline_mode()
+            for command in commands:
+                connection.send_query_params(command, None)
+                connection.pipeline_sync()
+            for _ in commands:
+                result = connection.get_result()
+                if result.status == psycopg.pq.ExecStatus.FATAL_ERROR:
+                    promise(False, result.error_message.decode())
+                assert connection.get_result() is None
+                assert connection.get_result().status == psycopg.pq.ExecStatus.PIPELINE_SYNC
+        process = Path(f"/proc/{session.info.backend_pid}")
+        wait_for(lambda: not process.exists(), "the limit to end the session once it is idle", PATIENCE)
 
 
 @pytest.mark.parametrize("change", ["VALID UNTIL '2099-01-01'", "CONNECTION LIMIT 50"])
@@ -63,7 +127,6 @@ def test_an_audit_outlives_a_change_that_gives_its_role_more(new_lab, change):
     promise(not why, why)
 
 
-@open_bug("the new partition's index counts as one that was built on a table with a past", race=True)
 def test_an_older_transaction_outlives_an_empty_partition_that_is_made_and_then_attached(new_lab):
     schema = """CREATE TABLE readings (day int PRIMARY KEY) PARTITION BY LIST (day);
         CREATE TABLE day1 PARTITION OF readings FOR VALUES IN (1); INSERT INTO readings VALUES (1)"""

@@ -41,6 +41,7 @@ class OmissionFinder {
            : rmid == kGin   ? FreesGinPage(info) || TakesGinPage(info)
                             : rmid == kHash || rmid == kBrin;
   }
+  static bool DeletesRow(uint8_t rmid, uint8_t info) { return rmid == kHeap && Deletes(info); }
   std::optional<Omission> Note(const WalRecord& record, ByteView bytes);
   // For a transaction, and for each of its subtransactions.
   void NoteEnd(uint32_t xid, std::optional<Moment> committed);

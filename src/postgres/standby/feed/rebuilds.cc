@@ -11,7 +11,6 @@ namespace {
 
 constexpr size_t kMostRemembered = 10'000;  // Far more than one stream reads ahead of what it has sent.
 
-constexpr uint8_t kWholePages = 0xB0;                                // XLOG_FPI, from catalog/pg_control.h.
 constexpr uint8_t kStandbyManager = 8, kRunningTransactions = 0x10;  // From storage/standbydefs.h.
 
 bool Precedes(uint32_t xid, uint32_t other) { return static_cast<int32_t>(xid - other) < 0; }
@@ -84,6 +83,7 @@ std::optional<Rebuild> RebuildFinder::Note(const WalRecord& record, ByteView byt
 }
 
 std::optional<Rebuild> RebuildFinder::Find(const WalRecord& record, ByteView bytes, Lsn after) {
+  whole_.Note(record, bytes);
   if (omissions_.Heeds(record.rmid, record.info)) {
     const auto omission = omissions_.Note(record, bytes);
     if (!omission) return std::nullopt;
@@ -110,7 +110,7 @@ std::optional<Rebuild> RebuildFinder::Find(const WalRecord& record, ByteView byt
   } else if (const auto number = WrittenSequence(record.rmid, bytes); number && open_.contains(record.xid)) {
     auto& files = open_.at(record.xid).files;
     if (files.contains(*number)) files.at(*number).sequence = true;
-  } else if (record.rmid == RecordHeader::kXlog && (record.info & RecordHeader::kKindMask) == kWholePages) {
+  } else if (WritesWholePages(record.rmid, record.info)) {
     NotePages(record, bytes);
   } else if (record.rmid == kStandbyManager &&
              (record.info & RecordHeader::kKindMask) == kRunningTransactions) {
@@ -158,6 +158,7 @@ std::optional<Rebuild> RebuildFinder::FindAtEnd(const WalRecord& record, ByteVie
   if (end) return end->invalidations.empty() ? std::nullopt : Judge(deeds, *end, {after, before}, at);
   // It was too long to read, so any file of any subtransaction may be its own.
   omissions_.NoteAnyCommitted(at);
+  whole_.Forget();
   if (!deeds.partial && deeds.files.empty() &&
       std::ranges::all_of(open_, [](const auto& open) { return open.second.files.empty(); }))
     return std::nullopt;
@@ -191,7 +192,9 @@ RebuildFinder::Deeds RebuildFinder::Conclude(uint32_t xid, const TransactionEnd&
     }
   }
   for (size_t at = 0; at < end.dropped_files.size(); at += 12) {
-    const auto file = all.files.find(LoadNative<uint32_t>(end.dropped_files, at + 8));
+    const auto number = LoadNative<uint32_t>(end.dropped_files, at + 8);
+    whole_.NoteDropped(number);
+    const auto file = all.files.find(number);
     if (file != all.files.end()) file->second.dropped = true;
   }
   return all;
@@ -201,6 +204,10 @@ std::optional<Rebuild> RebuildFinder::Judge(const Deeds& deeds, const Transactio
                                             Moment at) {
   const Invalidations invalid(end.invalidations, major_version_);
   Moment safe_from = LastRebuiltFile(deeds, end, invalid);
+  for (const auto& [number, file] : deeds.files) {
+    if (!file.dropped && file.database == end.database && invalid.CreatesOrDropsTable(number))
+      whole_.NoteCreated(end.database, number);
+  }
   bool plans = false;
   const auto stale_before = [&](Moment moment) {
     safe_from = std::max(safe_from, moment);
@@ -248,11 +255,13 @@ bool RebuildFinder::LocksOnlyCatalogs(const Deeds& deeds) {
 // Whoever deleted a row that such a file lacks had committed before it was created, since writers are locked
 // out.
 Moment RebuildFinder::LastRebuiltFile(const Deeds& deeds, const TransactionEnd& end,
-                                      const Invalidations& invalid) {
+                                      const Invalidations& invalid) const {
   Moment last;
   for (const auto& [number, file] : deeds.files) {
-    const bool harmless = invalid.ChangesIndex(number) ? deeds.files.contains(invalid.TableOfNewIndex(number))
-                                                       : invalid.CreatesOrDropsTable(number);
+    const uint32_t table = invalid.TableOfNewIndex(number);
+    const bool harmless = invalid.ChangesIndex(number)
+                              ? deeds.files.contains(table) || whole_.Contains(end.database, table)
+                              : invalid.CreatesOrDropsTable(number);
     if (!harmless && !file.sequence && !file.dropped && (file.database == end.database || file.database == 0))
       last = std::max(last, file.created);
   }

@@ -7,6 +7,7 @@
 
 #include "postgres/standby/feed/omissions.h"
 #include "postgres/standby/feed/wal_records.h"
+#include "postgres/standby/feed/whole_tables.h"
 #include "postgres/wal/record_scanner.h"
 
 namespace pgdiode {
@@ -29,7 +30,8 @@ struct Rebuild {
 // rows that none of its own readers can see. Its CONCURRENTLY commands wait for its own readers between their
 // steps. The WAL has no conflict for either, so they are told by what their transaction creates, locks and
 // invalidates:
-//   - a file that is neither a sequence's, nor a new table's, nor a new index's on a new table;
+//   - a file that is neither a sequence's, nor a new table's, nor a new index's on a table that is new or
+//     has lost no row;
 //   - a change to an index that it has not locked;
 //   - the second step of a concurrent detach, whose first only marks the parent.
 // A commit that drops a table, or gives it a file that is no copy of the old one, also misleads a snapshot
@@ -37,10 +39,13 @@ struct Rebuild {
 // I/O.
 class RebuildFinder {
  public:
-  explicit RebuildFinder(int major_version) : major_version_(major_version), omissions_(major_version) {}
+  explicit RebuildFinder(int major_version)
+      : major_version_(major_version), omissions_(major_version), whole_(major_version) {}
 
   // Whether Note() needs such a record, though it is none that MayMatter().
-  bool Heeds(uint8_t rmid, uint8_t info) const { return omissions_.Heeds(rmid, info); }
+  bool Heeds(uint8_t rmid, uint8_t info) const {
+    return omissions_.Heeds(rmid, info) || WholeTables::Heeds(rmid, info);
+  }
 
   // Takes the WAL's records in order. Any stretch of them may come again. `bytes` may be empty if it is huge.
   std::optional<Rebuild> Note(const WalRecord& record, ByteView bytes, Lsn after);
@@ -65,7 +70,7 @@ class RebuildFinder {
   std::optional<Rebuild> FindAtEnd(const WalRecord& record, ByteView bytes, Lsn after);
   Deeds Conclude(uint32_t xid, const TransactionEnd& end, std::optional<Moment> committed);
   std::optional<Rebuild> Judge(const Deeds& deeds, const TransactionEnd& end, Moment after, Moment at);
-  static Moment LastRebuiltFile(const Deeds& deeds, const TransactionEnd& end, const Invalidations& invalid);
+  Moment LastRebuiltFile(const Deeds& deeds, const TransactionEnd& end, const Invalidations& invalid) const;
   static bool HasOnlyCopies(const Deeds& deeds, const Invalidations& invalid);
   static bool DropsTable(const Deeds& deeds, const Invalidations& invalid);
   static bool LocksOnlyCatalogs(const Deeds& deeds);
@@ -74,6 +79,7 @@ class RebuildFinder {
 
   const int major_version_;
   OmissionFinder omissions_;
+  WholeTables whole_;
   Lsn seen_ = 0;
   std::optional<uint32_t> seen_from_;  // Note() has had every record of this transaction and of later ones.
   bool all_seen_ = false;              // The earlier ones have ended.

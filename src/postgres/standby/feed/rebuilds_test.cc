@@ -103,6 +103,29 @@ TEST_F(RebuildsTest, ANewFileForOldRowsIsOne) {
   EXPECT_EQ(Find({"COMMIT PREPARED 'p'"}).size(), 1);
 }
 
+TEST_F(RebuildsTest, AnIndexOnATableThatHasNeverLostARowIsNone) {
+  Find({"CREATE TABLE r3 (LIKE r)", "INSERT INTO r3 VALUES (3)", "UPDATE bare SET n = 2", "VACUUM r3"});
+  EXPECT_EQ(Find({"ALTER TABLE r ATTACH PARTITION r3 FOR VALUES IN (3)"}).size(), 0);
+  EXPECT_EQ(Find({"CREATE INDEX ON r (note)"}).size(), 1);
+  EXPECT_EQ(Find({"CREATE INDEX ON bare (n); CREATE INDEX ON r3 (note)"}).size(), 1);
+  EXPECT_EQ(Find({"CREATE INDEX ON r3 (note); CREATE INDEX ON bare (n)"}).size(), 1);
+  for (const std::vector<std::string>& past : std::vector<std::vector<std::string>>{
+           {"DELETE FROM y"},
+           {"UPDATE y SET n = 2"},
+           {"INSERT INTO y VALUES (1) ON CONFLICT (n) DO UPDATE SET n = 2"},
+           {"VACUUM FULL y", "DELETE FROM y"},
+           {"TRUNCATE y", "INSERT INTO y VALUES (1)", "DELETE FROM y"},
+           {"ALTER TABLE y SET UNLOGGED", "ALTER TABLE y SET LOGGED", "DELETE FROM y"},
+           {"DROP TABLE y; CREATE TABLE y AS SELECT 1 n; ALTER TABLE y ALTER n TYPE int8", "DELETE FROM y"},
+           {"ALTER TABLE y REPLICA IDENTITY FULL", "BEGIN; SAVEPOINT s; DELETE FROM y; COMMIT"},
+       }) {
+    Find({"CREATE TABLE y (n int UNIQUE); INSERT INTO y VALUES (1)"});
+    Find(past);
+    EXPECT_EQ(Find({"CREATE INDEX ON y (n)"}).size(), 1) << past[0];
+    Find({"DROP TABLE y"});
+  }
+}
+
 TEST_F(RebuildsTest, ReplayNeverWaitsWithTheRebuildOfACatalog) {
   const std::vector<Rebuild> found = Find(
       {"VACUUM FULL pg_authid, pg_proc, pg_class, pg_index, pg_description", "REINDEX TABLE pg_attribute"});

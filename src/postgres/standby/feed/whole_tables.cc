@@ -1,0 +1,41 @@
+#include "postgres/standby/feed/whole_tables.h"
+
+#include "postgres/files/record_blocks.h"
+#include "postgres/standby/feed/omissions.h"
+#include "postgres/standby/feed/wal_records.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr size_t kMostTables = 10'000;
+constexpr uint8_t kGeneric = 20, kMessage = 21;  // From access/rmgrlist.h. Extensions' own come after them.
+
+}  // namespace
+
+// A table with an extension's access method may lose rows unseen, so it counts once a page of it is written.
+bool WholeTables::Heeds(uint8_t rmid, uint8_t info) {
+  return OmissionFinder::DeletesRow(rmid, info) || WritesWholePages(rmid, info) ||
+         rmid == RecordHeader::kDatabase || (rmid >= kGeneric && rmid != kMessage);
+}
+
+void WholeTables::Note(const WalRecord& record, ByteView bytes) {
+  if (databases_.empty() || !Heeds(record.rmid, record.info)) return;
+  ByteReader in(bytes);
+  in.Raw(kRecordHeaderBytes);
+  RecordBlocks named;
+  // A new database can have the OID of an old one.
+  if (record.rmid == RecordHeader::kDatabase || !in.ok() || !named.Read(in, major_version_)) return Forget();
+  for (const BlockReference& page : named.blocks) databases_.erase(page.relation[2]);
+}
+
+void WholeTables::NoteCreated(uint32_t database, uint32_t table) {
+  if (databases_.size() >= kMostTables) databases_.erase(databases_.begin());
+  databases_[table] = database;
+}
+
+bool WholeTables::Contains(uint32_t database, uint32_t table) const {
+  const auto found = databases_.find(table);
+  return found != databases_.end() && found->second == database;
+}
+
+}  // namespace pgdiode
