@@ -280,7 +280,7 @@ Lifecycle::Report Lifecycle::Tick() {
   }
   at_gap_ = stopped_ = astray_ = false;
   bool awaits_order = false;
-  if (current) ReviewOrder(*current);
+  if (current) ReviewOrder(*current, report.outlook);
   if (current && notes_.WantAnother(current_.health)) {
     const Outlook outlook = report.outlook.For(current->log.run);
     const Situation situation{outlook, current->log, current->standby, now};
@@ -338,7 +338,7 @@ Lifecycle::Report Lifecycle::Tick() {
 }
 
 // An order is for what had stopped the mirror when it was given.
-void Lifecycle::ReviewOrder(const Replica::Report& current) {
+void Lifecycle::ReviewOrder(const Replica::Report& current, const Outlook& outlook) {
   const Health& health = current.log_health;
   const bool live = health.state == State::kLive;
   // Where it has met another history, its pages may hold hints that the plant's would not.
@@ -349,11 +349,19 @@ void Lifecycle::ReviewOrder(const Replica::Report& current) {
   stopped_ = current.health.state == State::kRepairing ||
              (current.health.state == State::kHalted && current.health.cause != kUnanswerableCause);
   if (at_gap_ && settings_.skips_gaps && current.log.unproven.empty() && notes_.HoldsHistory()) WantPastGap();
-  if (notes_.only_for_gap && (live || forked)) {
+  // A gap can heal with the fibre cut, or under a wrong clock.
+  const Beacon* beacon = outlook.heard ? &outlook.heard->beacon : nullptr;
+  const Lsn tip = current.log.tip.point.lsn;
+  const bool has_all = beacon && beacon->plant && beacon->run == current.log.run && !at_gap_ && !stopped_ &&
+                       !awaits_order_ && tip >= beacon->plant->cut.lsn &&
+                       !NextAbove(HeldLog(outlook.catalog.runs, current.log.system_id), tip);
+  const bool gap_is_over = live || forked || has_all;
+  if (notes_.only_for_gap && gap_is_over) {
     if (notes_.reseeding) spdlog::info("the reseed is withdrawn, since it was only to pass a gap");
     notes_.reseeding = notes_.only_for_gap = false;
   }
-  if (!notes_.reseeding || live || (forked && notes_.leave == Leave::kGap)) notes_.leave = Leave::kNothing;
+  if (!notes_.reseeding || live || (gap_is_over && notes_.leave == Leave::kGap))
+    notes_.leave = Leave::kNothing;
 }
 
 void Lifecycle::LogHalt(const Health& health) {

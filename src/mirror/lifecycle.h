@@ -83,7 +83,7 @@ class Lifecycle {
   void NoteFirstBuild();
   // These three are called with `mutex_` held.
   void WantPastGap();
-  void ReviewOrder(const Replica::Report& current);
+  void ReviewOrder(const Replica::Report& current, const Outlook& outlook);
   bool MaySwitch() const { return staged_.continues || notes_.MayPass(ahead_); }
   Result<> Launch(const Path& directory, Running& place);
   Result<> Discard(const Path& directory);

@@ -4,13 +4,11 @@ import pytest
 from steps import brief, within
 from story import commit, send_a_copy, wait_for_cause, wait_for_row, wait_until_held
 from test_operator_procedures import SMALL, carry, outlast_the_spool
-from verdict import open_bug, promise
-
-ONLY_WHEN_LIVE = open_bug("a reseed is withdrawn only once the mirror is live", race=True)
+from verdict import promise
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("fibre", [pytest.param("cut", marks=ONLY_WHEN_LIVE), "sound"])
+@pytest.mark.parametrize("fibre", ["cut", "sound"])
 def test_a_reseed_whose_gap_has_healed_passes_no_later_gap(start_lab, fibre):
     config = {"sender": {"spool.quota_mb": 32}, "receiver": {"spool.quota_mb": 256}}
     h = start_lab(commit, config=config, primary_settings={"wal_keep_size": "1GB"}, **SMALL).historian

@@ -1,0 +1,13 @@
+# A reseed outlived a gap that healed in silence
+
+**Found by** a model-run test of the operator's tools, aimed at [the first fix](a-healed-gap-left-a-reseed-pending.md).
+
+**It showed** as a mirror that passed a gap with no order. `reseed` had been ordered at an earlier gap, which an import then healed while the fibre was cut.
+
+**Cause.** The order was withdrawn only once the mirror was `live`.
+
+**Fix.** It is also withdrawn once the mirror has all the WAL that it knows of: what the last beacon names, and what the receivers hold.
+
+**Wrong guess.** That the beacon would do. A copy that is imported while the fibre is down lies beyond the last beacon, and the order for it would have been withdrawn at once.
+
+**Cost.** None. **Test.** `test_reseed_for_an_earlier_gap.py`.
