@@ -1,6 +1,6 @@
 # A full peer evicted an import as it fetched it
 
-**Found by** reading the fix for imports, and shown by a model-written test. `import` exited 0 at one receiver, and a mirror that followed only a full peer stayed at its gap.
+**Found by** reading the fix for imports, and shown by a model-written test. `import` exited 0 at one receiver, and a mirror that followed only a full peer stayed at its gap. Simulator seed 43002382, with `--clones 100`, met it too and is pinned.
 
 **Cause.** The peer took those frames for any others, evicted them before its mirror had read them, and never asked again. For the same reason a mirror halted for WAL that a larger peer held all along.
 

@@ -59,6 +59,12 @@ TEST(PinnedScenarioTest, ADatabaseThatStartsOnAClonesRunFollowsItNoFurtherThanIt
        "OPERATOR names the plant", "built a database from sibling mirror-1"});
 }
 
+TEST(PinnedScenarioTest, AFullReceiverAndItsPeerCloseAGapBetweenThem) {
+  ExpectToPassThrough(Plan::FromSeed(43002382, /*clones_percent=*/100),
+                      {"FAULT the fibre is cut while the plant writes more than the spool holds",
+                       "the courier arrives", "FAULT mirror-1: it finds damage in its files"});
+}
+
 TEST(PinnedScenarioTest, ACloneIsNamedBesideASenderWhoseDiskBreaksEachRun) {
   ExpectToPassThrough(
       Plan::FromSeed(23009033, /*clones_percent=*/100),
