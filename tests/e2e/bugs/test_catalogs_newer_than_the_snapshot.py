@@ -29,7 +29,7 @@ SWAP = "ALTER TABLE staged RENAME TO aside; ALTER TABLE spare RENAME TO staged"
 WAITS = "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted"
 NEW_PARTITION = "CREATE TABLE fifth PARTITION OF days FOR VALUES FROM (5) TO (6)"
 
-NEWEST = open_bug("operators and aggregates count as they are now", race=True)
+NEWEST = open_bug("operators count as they are now", race=True)
 FINISHED = open_bug("a finished plan is not made again before it runs", race=True)
 
 
@@ -137,12 +137,14 @@ def test_a_query_that_waits_for_a_migration_has_each_row_once_or_fails(start_lab
     "change",
     [
         "CREATE OR REPLACE AGGREGATE total(int) (sfunc = int4pl, stype = int, initcond = 100)",
-        "DROP OPERATOR === (int, int);"
-        "CREATE OPERATOR === (function = int4ne, leftarg = int, rightarg = int)",
+        pytest.param(
+            "DROP OPERATOR === (int, int);"
+            "CREATE OPERATOR === (function = int4ne, leftarg = int, rightarg = int)",
+            marks=NEWEST,
+        ),
     ],
     ids=["aggregate", "operator"],
 )
-@NEWEST
 def test_a_report_has_the_operators_and_aggregates_of_its_snapshot_or_fails(start_lab, change):
     commands = [f"{change}; UPDATE valves SET n = 1"]
     answer = answer_after(start_lab, commands, "SELECT total(n) FROM valves WHERE n === 8")

@@ -2,19 +2,17 @@
 
 import pytest
 from test_catalogs_newer_than_the_snapshot import answer_after
-from verdict import open_bug, promise
+from verdict import promise
 
-NEWEST = open_bug("columns count as they are now, unless one has taken another's name", race=True)
 CONVERT = "ALTER TABLE staged ADD tens float8; UPDATE staged SET tens = n / 10.0; ALTER TABLE staged DROP n"
 
 
 @pytest.mark.parametrize(
     "migration",
     [
-        pytest.param(CONVERT, marks=NEWEST, id="replaced"),
+        pytest.param(CONVERT, id="replaced"),
         pytest.param(
             "ALTER TABLE staged RENAME n TO halves; UPDATE staged SET halves = halves * 2",
-            marks=NEWEST,
             id="renamed",
         ),
         pytest.param("UPDATE staged SET n = n * 2", id="rows only"),

@@ -2,16 +2,15 @@
 
 import pytest
 from test_catalogs_newer_than_the_snapshot import answer_after
-from verdict import open_bug, promise
+from verdict import promise
 
 CLEAN_UP = "UPDATE child SET day = 2"
-NEWEST = open_bug("constraints count as they are now", race=True)
 
 
 @pytest.mark.parametrize(
     "commands",
     [
-        pytest.param([CLEAN_UP, "ALTER TABLE child ADD CHECK (day > 1)"], marks=NEWEST, id="constraint"),
+        pytest.param([CLEAN_UP, "ALTER TABLE child ADD CHECK (day > 1)"], id="constraint"),
         pytest.param([CLEAN_UP], id="rows only"),
     ],
 )

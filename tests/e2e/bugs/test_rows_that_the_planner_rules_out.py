@@ -5,7 +5,7 @@ from contextlib import closing
 import psycopg
 import pytest
 from small_labs import FOR_READERS, bring_up
-from verdict import open_bug, promise
+from verdict import promise
 
 ROWS = "SELECT generate_series(1, 100)"
 WITH_DEFAULT = f"""CREATE TABLE readings (n int) PARTITION BY RANGE (n);
@@ -45,13 +45,11 @@ def answers_of_older_reports(new_lab, schema, commands):
 @pytest.mark.parametrize(
     "commands", [[MOVE, "VACUUM FULL rest"], ["TRUNCATE rest", CREATE]], ids=["vacuum_full", "truncate"]
 )
-@open_bug("the rows that have left are looked for in the default partition's new file", race=True)
 def test_an_older_report_keeps_the_rows_of_a_default_partition_that_was_rebuilt_or_fails(new_lab, commands):
     answers = answers_of_older_reports(new_lab, WITH_DEFAULT, commands)
     promise(all(answer == 10 for answer in answers), f"{answers} rows for 10")
 
 
-@open_bug("nothing compares a table's constraints with the snapshot", race=True)
 def test_an_older_report_keeps_the_rows_that_a_newer_constraint_forbids_or_fails(new_lab):
     schema = (
         f"CREATE TABLE readings (n int); CREATE TABLE part () INHERITS (readings); INSERT INTO part {ROWS}"

@@ -14,7 +14,6 @@ TABLE = """
 CREATE TABLE captures (wave text); ALTER TABLE captures ALTER wave SET STORAGE EXTERNAL;
 INSERT INTO captures VALUES (repeat('a', 6000))"""
 UPDATE = "UPDATE captures SET wave = repeat('b', 6000)"
-UNSEEN = open_bug("a reader keeps no lock on a TOAST table, so it does not count as opened", race=True)
 KEPT = open_bug("a concurrent build does not wait for the rows that the sender keeps", race=True)
 
 
@@ -26,7 +25,7 @@ def start(new_lab, **options):
     return lab.historian
 
 
-@pytest.mark.parametrize("command", [pytest.param("REINDEX TABLE", marks=UNSEEN), "VACUUM FULL"])
+@pytest.mark.parametrize("command", ["REINDEX TABLE", "VACUUM FULL"])
 def test_a_report_gets_its_long_value_or_a_conflict_after_a_rebuild(new_lab, command):
     h = start(new_lab)
     with contextlib.closing(h.mirrors[0].connect()) as report:

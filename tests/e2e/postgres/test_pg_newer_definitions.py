@@ -15,7 +15,9 @@ CREATE FUNCTION inlined(int) RETURNS int LANGUAGE sql AS 'SELECT $1';
 CREATE FUNCTION parsed(n int) RETURNS int RETURN n + 0;
 CREATE FUNCTION folded() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 8; END';
 CREATE FUNCTION calls(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN inlined($1); END';
-CREATE FUNCTION listed() RETURNS SETOF plain STABLE LANGUAGE sql AS 'TABLE plain'"""
+CREATE FUNCTION listed() RETURNS SETOF plain STABLE LANGUAGE sql AS 'TABLE plain';
+CREATE AGGREGATE total(int) (sfunc = int4pl, stype = int, initcond = 0)"""
+TOTAL = "CREATE OR REPLACE AGGREGATE total(int) (sfunc = int4pl, stype = int, initcond = {})".format
 INLINED = "CREATE OR REPLACE FUNCTION inlined(int) RETURNS int LANGUAGE sql AS 'SELECT $1{}'".format
 RENAME = "ALTER TYPE state RENAME VALUE 'open' TO 'ajar'"
 
@@ -44,6 +46,8 @@ HARMFUL = {
         "listed()",
         8,
     ),
+    "aggregate": ([TOTAL(1)], "(SELECT total(n) AS n FROM plain) s", 8),
+    "window": (["DROP AGGREGATE total(int)", TOTAL(1)], "(SELECT total(n) OVER () AS n FROM plain) s", 8),
     "label renamed": ([RENAME], "valves WHERE state::text = 'open'", 8),
     "label renamed within": ([RENAME], "nested WHERE (pair).states::text = '{open}'", 8),
     "fields swapped": (
@@ -74,6 +78,7 @@ HARMLESS = {
     "function renamed": (["ALTER FUNCTION inlined RENAME TO other"], through("other(n)"), 8),
     "new function": (["CREATE FUNCTION new(n int) RETURNS int RETURN n"], through("new(n)"), 8),
     "another function": ([INLINED(" * 10")], through("parsed(n)"), 8),
+    "same aggregate": (["DROP AGGREGATE total(int)", TOTAL(0)], "(SELECT total(n) AS n FROM plain) s", 8),
     "label added": (["ALTER TYPE state ADD VALUE 'stuck' BEFORE 'open'"], "valves, plain p (m)", 8),
     "another table's label": ([RENAME], "plain", 8),
     "same policy anew": (

@@ -3,9 +3,12 @@
 // PostgreSQL leaves a function by longjmp, so nothing here may need a destructor.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
+#include <initializer_list>
 
 namespace pgdiode {
 // The start of HeapTupleData and HeapTupleHeaderData, from access/htup.h and access/htup_details.h.
@@ -43,6 +46,9 @@ extern "C" {
 [[gnu::weak]] bool TransactionIdDidCommit(uint32_t xid);
 [[gnu::weak]] uint64_t ReadNextFullTransactionId();
 [[gnu::weak]] uint32_t get_rel_type_id(uint32_t relation);
+[[gnu::weak]] char get_rel_relkind(uint32_t relation);
+[[gnu::weak]] char* get_rel_name(uint32_t relation);
+[[gnu::weak]] int16_t get_attnum(uint32_t relation, const char* name);
 [[gnu::weak]] void* lookup_rowtype_tupdesc(uint32_t type, int32_t modifier);
 [[gnu::weak]] void DecrTupleDescRefCount(void* layout);
 [[gnu::weak]] int SPI_fnumber(void* layout, const char* column);
@@ -64,12 +70,19 @@ struct Lookup {
   int16_t column;
   uint32_t equal;
 };
-inline constexpr Lookup kRelationByOid{1259, 2662, 1, kOidsEqual}, kColumnsOf{1249, 2659, 1, kOidsEqual};
-struct Named {  // pg_class, pg_namespace, pg_proc or pg_attribute.
+inline constexpr Lookup kRelationByOid{1259, 2662, 1, kOidsEqual}, kColumnsOf{1249, 2659, 1, kOidsEqual},
+    kChildrenOf{2611, 2187, 2, kOidsEqual};
+struct Named {  // pg_class, pg_namespace, pg_proc, pg_constraint or pg_attribute.
   uint32_t oid;
   std::array<char, 64> name;
   uint32_t schema;  // Or a column's type.
 };
+struct TableLink {  // pg_inherits.
+  uint32_t child, parent, order;
+  bool detach_pending;
+};
+inline constexpr char kTable = 'r', kPartitioned = 'p', kMaterialized = 'm', kView = 'v',
+                      kPartitionedIndex = 'I';
 
 template <typename Columns>
 const Columns& As(const StoredRow& row) {
@@ -115,6 +128,33 @@ bool WithText(const Lookup& lookup, const StoredRow& row, const char* column, au
   return result;
 }
 
+inline bool Says(const Lookup& lookup, const StoredRow& row, const char* column, char letter) {
+  return WithText(lookup, row, column, [&](const char* text) { return *text == letter; });
+}
+
+// A parsed expression also has each part's place in the statement that made it, up to version 16.
+inline bool SameButForPlaces(const char* one, const char* other) {
+  constexpr const char* kPlace = " :location ";
+  constexpr const char* kNumber = "-0123456789";
+  while (const char* place = strstr(one, kPlace)) {
+    const size_t bytes = place - one + strlen(kPlace);
+    if (strncmp(one, other, bytes) != 0) return false;
+    one += bytes + strspn(one + bytes, kNumber);
+    other += bytes + strspn(other + bytes, kNumber);
+  }
+  return strcmp(one, other) == 0;
+}
+
+inline bool Agree(const Lookup& lookup, const StoredRow& then, const StoredRow& now,
+                  std::initializer_list<const char*> columns) {
+  return std::ranges::all_of(columns, [&](const char* column) {
+    return WithText(lookup, then, column, [&](const char* old_text) {
+      return WithText(lookup, now, column,
+                      [&](const char* text) { return SameButForPlaces(old_text, text); });
+    });
+  });
+}
+
 // Tables and types nest, and PostgreSQL fails a statement that goes too deep.
 // NOLINTBEGIN(misc-no-recursion)
 bool AnyInScan(void* scan, auto test) {
@@ -151,5 +191,7 @@ bool IsWithoutPast(const StoredRow& now, const Lookup& lookup, uintptr_t value, 
          !AnyThen(lookup, value, [&](const StoredRow& then) { return !IsNewer(then) && same(then, now); });
 }
 // NOLINTEND(misc-no-recursion)
+
+inline bool IsNew(uint32_t relation) { return !AnyThen(kRelationByOid, relation, Exists); }
 
 }  // namespace pgdiode

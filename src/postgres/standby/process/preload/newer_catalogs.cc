@@ -12,12 +12,9 @@ extern "C" {
 [[gnu::weak]] void visibilitymap_count(void* table, uint32_t* all_visible, uint32_t* all_frozen);
 [[gnu::weak]] bool has_subclass(uint32_t relation);
 [[gnu::weak]] char get_rel_persistence(uint32_t relation);
-[[gnu::weak]] char* get_rel_name(uint32_t relation);
-[[gnu::weak]] char get_rel_relkind(uint32_t relation);
 [[gnu::weak]] bool get_rel_relispartition(uint32_t relation);
 [[gnu::weak]] uint32_t get_rel_namespace(uint32_t relation);
 [[gnu::weak]] char* get_namespace_name(uint32_t schema);
-[[gnu::weak]] int16_t get_attnum(uint32_t relation, const char* name);
 [[gnu::weak]] uint32_t get_default_partition_oid(uint32_t parent);
 [[gnu::weak]] void* RelationGetPartitionQual(void* table);
 [[gnu::weak]] void* CreateExecutorState();
@@ -38,12 +35,7 @@ namespace {
 // The numbers and the first columns are from the headers in catalog/.
 constexpr Lookup kRelationsByName{1259, 2663, 2, kNamesEqual}, kSchemaByOid{2615, 2685, 1, kOidsEqual},
     kSchemaByName{2615, 2684, 2, kNamesEqual}, kRulesOf{2618, 2693, 3, kOidsEqual},
-    kParentsOf{2611, 2680, 1, kOidsEqual}, kChildrenOf{2611, 2187, 2, kOidsEqual};
-struct Link {  // pg_inherits.
-  uint32_t child, parent, order;
-  bool detach_pending;
-};
-constexpr char kTable = 'r', kPartitioned = 'p', kMaterialized = 'm', kView = 'v', kPartitionedIndex = 'I';
+    kParentsOf{2611, 2680, 1, kOidsEqual};
 constexpr char kUnlogged = 'u';
 
 // It takes a name that PostgreSQL has allocated, or null.
@@ -54,8 +46,6 @@ bool AnyNamedThen(const Lookup& lookup, char* name, auto test) {
   pfree(name);
   return found;
 }
-
-bool IsNew(uint32_t relation) { return !AnyThen(kRelationByOid, relation, Exists); }
 
 // A rebuilt catalog cannot tell whose name a newer row has taken. This counts those rows.
 int UntracedNames(const Lookup& lookup, uint32_t oid) {
@@ -82,27 +72,19 @@ bool TookAnothersName(uint32_t relation) {
       });
 }
 
+// The index lists them by number, and a dropped one keeps its place. For a name to pass on, two rows change.
+bool ColumnTookAnothersName(uint32_t relation) {
+  int then = 0;
+  return UntracedNames(kColumnsOf, relation) > 1 || AnyThen(kColumnsOf, relation, [&](const StoredRow& row) {
+           const int now = get_attnum(relation, As<Named>(row).name.data());
+           if (now < 0) return false;
+           ++then;
+           return now != 0 && now != then;
+         });
+}
+
 // Tables nest, and PostgreSQL fails a statement that goes too deep.
 // NOLINTBEGIN(misc-no-recursion)
-
-// Whether the snapshot may see such a row there, or in a descendant.
-bool MayHaveRow(uint32_t relation, bool (*test)(const StoredRow&)) {
-  if (get_rel_persistence(relation) == kUnlogged || WasRebuilt(relation)) return true;
-  void* const table = try_table_open(relation, kAccessShareLock);
-  if (table == nullptr) return true;
-  const char kind = get_rel_relkind(relation);
-  bool found = kind != kPartitioned;
-  if (kind == kTable) {
-    // In a table that is newer than the snapshot, it sees only what COPY FREEZE wrote.
-    uint32_t all_visible = 0;
-    visibilitymap_count(table, &all_visible, nullptr);
-    found = (all_visible > 0 || !IsNew(relation) || WasRebuilt(kRelationByOid.catalog)) &&
-            AnyInTable(table, GetActiveSnapshot(), test);
-  }
-  table_close(table, kAccessShareLock);
-  return found || AnyNow(kChildrenOf, relation,
-                         [&](const StoredRow& row) { return MayHaveRow(As<Link>(row).child, test); });
-}
 
 // Whether the snapshot may see a row in a default partition that is now outside its bounds. Below the top of
 // a partitioned one, PostgreSQL may still have the older bounds.
@@ -132,18 +114,19 @@ bool MayHaveStrayRow(uint32_t rest) {
 // PostgreSQL itself goes by the snapshot while a detach is pending. A child that has left and come back
 // counts, since its bounds may be others.
 bool HasLeft(const StoredRow& row) {
-  const Link& link = As<Link>(row);
+  const auto& link = As<TableLink>(row);
   const uint32_t remover = Remover(row);
   return remover != 0 && !link.detach_pending && !AnyNow(kParentsOf, link.child, [&](const StoredRow& next) {
-           return As<Link>(next).detach_pending && next.header->writer == remover;
+           return As<TableLink>(next).detach_pending && next.header->writer == remover;
          });
 }
 
 bool HasJoined(const StoredRow& newest) {
-  const Link& now = As<Link>(newest);
+  const auto& now = As<TableLink>(newest);
   return XidInMVCCSnapshot(newest.header->writer, GetActiveSnapshot()) &&
          !AnyThen(kParentsOf, now.child, [&](const StoredRow& row) {
-           return As<Link>(row).parent == now.parent && (now.detach_pending || !As<Link>(row).detach_pending);
+           return As<TableLink>(row).parent == now.parent &&
+                  (now.detach_pending || !As<TableLink>(row).detach_pending);
          });
 }
 
@@ -157,7 +140,7 @@ bool HadOtherChildren(uint32_t parent) {
   if (AnyThen(kChildrenOf, parent, HasLeft)) return true;
   bool joined = false;
   const bool differs = AnyNow(kChildrenOf, parent, [&](const StoredRow& row) {
-    const Link& link = As<Link>(row);
+    const auto& link = As<TableLink>(row);
     if (!HasOpened(link.child)) return false;
     if (!HasJoined(row)) return !IsLeaf(link.child) && HadOtherChildren(link.child);
     joined = true;
@@ -171,8 +154,7 @@ bool HadOtherChildren(uint32_t parent) {
 // ANALYZE takes the mark from a table whose last child has left.
 bool MayHaveHadChildren(uint32_t relation) {
   return has_subclass(relation) || AnyThen(kRelationByOid, relation, [](const StoredRow& row) {
-           return WithText(kRelationByOid, row, "relhassubclass",
-                           [](const char* text) { return *text == 't'; });
+           return Says(kRelationByOid, row, "relhassubclass", 't');
          });
 }
 
@@ -194,16 +176,25 @@ bool HasOpened(uint32_t relation) {
   return LockHeldByMe(&own, kAccessShareLock, false) || LockHeldByMe(&shared, kAccessShareLock, false);
 }
 
-// The index lists them by number, and a dropped one keeps its place. For a name to pass on, two rows change.
-bool ColumnTookAnothersName(uint32_t relation) {
-  int then = 0;
-  return UntracedNames(kColumnsOf, relation) > 1 || AnyThen(kColumnsOf, relation, [&](const StoredRow& row) {
-           const int now = get_attnum(relation, As<Named>(row).name.data());
-           if (now < 0) return false;
-           ++then;
-           return now != 0 && now != then;
-         });
+// NOLINTBEGIN(misc-no-recursion)
+bool MayHaveRow(uint32_t relation, bool (*test)(const StoredRow&)) {
+  if (get_rel_persistence(relation) == kUnlogged || WasRebuilt(relation)) return true;
+  void* const table = try_table_open(relation, kAccessShareLock);
+  if (table == nullptr) return true;
+  const char kind = get_rel_relkind(relation);
+  bool found = kind != kPartitioned;
+  if (kind == kTable) {
+    // In a table that is newer than the snapshot, it sees only what COPY FREEZE wrote.
+    uint32_t all_visible = 0;
+    visibilitymap_count(table, &all_visible, nullptr);
+    found = (all_visible > 0 || !IsNew(relation) || WasRebuilt(kRelationByOid.catalog)) &&
+            AnyInTable(table, GetActiveSnapshot(), test);
+  }
+  table_close(table, kAccessShareLock);
+  return found || AnyNow(kChildrenOf, relation,
+                         [&](const StoredRow& row) { return MayHaveRow(As<TableLink>(row).child, test); });
 }
+// NOLINTEND(misc-no-recursion)
 
 bool MeantOtherRows(const NamedRelation& named) {
   const uint32_t relation = named.oid;
@@ -223,14 +214,14 @@ bool MeantOtherRows(const NamedRelation& named) {
 
 bool ChildrenChangedSince(void* older, bool count_empty) {
   // pg_inherits also has the parts of an index.
-  const auto matters = [](const Link& link) {
+  const auto matters = [](const TableLink& link) {
     return HasOpened(link.parent) && get_rel_relkind(link.parent) != kPartitionedIndex;
   };
   const auto has_left = [&](const StoredRow& row) {
-    return IsGone(row) && matters(As<Link>(row)) && HasOpened(As<Link>(row).child);
+    return IsGone(row) && matters(As<TableLink>(row)) && HasOpened(As<TableLink>(row).child);
   };
   const auto has_joined = [&](const StoredRow& row) {
-    const Link& link = As<Link>(row);
+    const auto& link = As<TableLink>(row);
     return !Sees(row.header->writer, older) && matters(link) && !HasOpened(link.child) &&
            (count_empty || MayHaveRow(link.child, Exists));
   };

@@ -6,6 +6,8 @@
 
 namespace pgdiode {
 
+struct StoredRow;
+
 // Whether this transaction has locked it.
 [[gnu::visibility("hidden")]] bool HasOpened(uint32_t relation);
 
@@ -13,12 +15,14 @@ namespace pgdiode {
 struct NamedRelation {
   uint32_t oid;
   bool with_children;
-  uint32_t role;  // Whose rights count, or 0 for the current one.
+  uint32_t role;        // Whose rights count, or 0 for the current one.
+  const void* columns;  // The Bitmapset of those that it reads.
 };
 
 // These go by the active snapshot.
 [[gnu::visibility("hidden")]] bool MeantOtherRows(const NamedRelation& named);
-[[gnu::visibility("hidden")]] bool ColumnTookAnothersName(uint32_t relation);
+// Whether the snapshot may see such a row there, or in a descendant.
+[[gnu::visibility("hidden")]] bool MayHaveRow(uint32_t relation, bool (*test)(const StoredRow&));
 // Whether a table that this transaction has opened has lost a child that it has opened, or gained another.
 [[gnu::visibility("hidden")]] bool ChildrenChangedSince(void* older, bool count_empty);
 

@@ -1,12 +1,11 @@
 // PostgreSQL leaves a function by longjmp, so nothing here may need a destructor.
 #include "newer_definitions.h"
 
-#include <algorithm>
 #include <cstdlib>
 #include <cstring>
-#include <initializer_list>
 
 #include "catalog_rows.h"
+#include "newer_columns.h"
 #include "snapshot_calls.h"
 
 // PostgreSQL's own, which are the same in versions 14 to 18.
@@ -29,7 +28,8 @@ namespace {
 
 // The numbers and the first columns are from the headers in catalog/.
 constexpr Lookup kFunctionByOid{1255, 2690, 1, kOidsEqual}, kFunctionsByName{1255, 2691, 2, kNamesEqual},
-    kLabelsOf{3501, 3503, 2, kOidsEqual}, kPoliciesOf{3256, 3258, 3, kOidsEqual};
+    kLabelsOf{3501, 3503, 2, kOidsEqual}, kPoliciesOf{3256, 3258, 3, kOidsEqual},
+    kAggregateByOid{2600, 2650, 1, kOidsEqual};
 struct Label {  // pg_enum.
   uint32_t oid, type;
   float order;
@@ -42,25 +42,13 @@ struct Policy {
   char command;
 };
 
-// A parsed expression also has each part's place in the statement that made it, up to version 16.
-bool SameButForPlaces(const char* one, const char* other) {
-  constexpr const char* kPlace = " :location ";
-  constexpr const char* kNumber = "-0123456789";
-  while (const char* place = strstr(one, kPlace)) {
-    const size_t bytes = place - one + strlen(kPlace);
-    if (strncmp(one, other, bytes) != 0) return false;
-    one += bytes + strspn(one + bytes, kNumber);
-    other += bytes + strspn(other + bytes, kNumber);
-  }
-  return strcmp(one, other) == 0;
-}
-
-bool Agree(const Lookup& lookup, const StoredRow& then, const StoredRow& now,
-           std::initializer_list<const char*> columns) {
-  return std::ranges::all_of(columns, [&](const char* column) {
-    return WithText(lookup, then, column, [&](const char* old_text) {
-      return WithText(lookup, now, column,
-                      [&](const char* text) { return SameButForPlaces(old_text, text); });
+bool SameAggregate(uint32_t old_one, uint32_t new_one) {
+  return AnyThen(kAggregateByOid, old_one, [&](const StoredRow& then) {
+    return !IsNewer(then) && AnyNow(kAggregateByOid, new_one, [&](const StoredRow& now) {
+      return Agree(kAggregateByOid, then, now,
+                   {"aggtransfn", "aggfinalfn", "aggcombinefn", "aggserialfn", "aggdeserialfn", "aggmtransfn",
+                    "aggminvtransfn", "aggmfinalfn", "aggsortop", "aggtranstype", "aggmtranstype",
+                    "agginitval", "aggminitval"});
     });
   });
 }
@@ -68,7 +56,9 @@ bool Agree(const Lookup& lookup, const StoredRow& then, const StoredRow& now,
 bool SameFunction(const StoredRow& then, const StoredRow& now) {
   return Agree(kFunctionByOid, then, now,
                {"prolang", "prosecdef", "proisstrict", "prorettype", "proargtypes", "proargdefaults",
-                "prosrc", "probin", "prosqlbody", "proconfig"});
+                "prosrc", "probin", "prosqlbody", "proconfig"}) &&
+         (!Says(kFunctionByOid, now, "prokind", 'a') ||
+          SameAggregate(As<Named>(then).oid, As<Named>(now).oid));
 }
 
 bool SamePolicy(const StoredRow& then, const StoredRow& now) {
@@ -134,7 +124,7 @@ bool WasOtherType(uint32_t type) {
     case 'e':
       return HadOtherLabels(type);
     case 'c':
-      return ColumnTookAnothersName(get_typ_typrelid(type)) || HadOtherTypes(get_typ_typrelid(type));
+      return HadOtherFields(get_typ_typrelid(type)) || HadOtherTypes(get_typ_typrelid(type));
     case 'd':
       return WasOtherType(getBaseType(type));
     case 'r':

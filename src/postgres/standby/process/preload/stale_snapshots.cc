@@ -1,15 +1,18 @@
 // The sessions' side of readers/rebuild_guard.h. A statement fails if its transaction has opened a relation
 // that was rebuilt since its snapshot was taken. PostgreSQL itself says what the snapshot sees, so it does
-// not matter where that came from. The same hooks serve withheld_pages.h, newer_catalogs.h and
-// newer_definitions.h.
+// not matter where that came from. The same hooks serve withheld_pages.h, newer_catalogs.h,
+// newer_columns.h and newer_definitions.h.
 //
 // PostgreSQL leaves a function by longjmp, so nothing here may need a destructor.
 #include <algorithm>
+#include <cstdlib>
+#include <utility>
 
 #include "board.h"
 #include "bulletin_calls.h"
 #include "catalog_rows.h"
 #include "newer_catalogs.h"
+#include "newer_columns.h"
 #include "newer_definitions.h"
 #include "snapshot_calls.h"
 #include "storage_calls.h"
@@ -69,11 +72,19 @@ bool HasScanned(const Entry& entry) {
 }
 
 constexpr int kError = 21;
+constexpr uint32_t kCatalog = 11, kToast = 99;  // From catalog/pg_namespace.dat.
+
+// No lock is kept on a TOAST table or its index. They are named for their table: pg_toast_16384.
+bool HasOpenedItsTable(uint32_t toast) {
+  char* const name = get_rel_namespace(toast) == kToast ? get_rel_name(toast) : nullptr;
+  if (name == nullptr) return false;
+  const uint32_t table = strtoul(name + strcspn(name, "0123456789"), nullptr, 10);
+  pfree(name);
+  return HasOpened(table);
+}
 
 // No lock is kept on a catalog or on TOAST, so any transaction may have read those.
 bool MayHaveRead(uint32_t database, uint32_t tablespace, uint32_t number) {
-  constexpr uint32_t kCatalog = 11;  // From catalog/pg_namespace.dat.
-  constexpr uint32_t kToast = 99;
   if (database != MyDatabaseId) return database == 0;
   const uint32_t relation = RelationOf(tablespace, number);
   const uint32_t schema = get_rel_namespace(relation);
@@ -105,11 +116,16 @@ void Check(bool (*uses)(const Entry&)) {
 }
 
 void CheckFiles() {
-  Check([](const Entry& entry) { return entry.tablespace == 0 && HasOpened(entry.relation); });
+  Check([](const Entry& entry) {
+    return entry.tablespace == 0 && (HasOpened(entry.relation) || HasOpenedItsTable(entry.relation));
+  });
 }
+
+bool starts_plan = false;  // From StartQuery until its CheckRights.
 
 // Only then has a stored plan locked its indexes. A later rebuild into a new file cannot reach it.
 void StartQuery(void* query, int flags) {
+  starts_plan = true;
   standard_ExecutorStart(query, flags);
   CheckFiles();
 }
@@ -120,6 +136,7 @@ bool CatalogsMayBeNewer() {
 
 // It is all that COPY calls. Rights are asked for on each relation that is named, and on no child.
 bool CheckRights(const void* range_table, const void* rights) {
+  const bool planned = std::exchange(starts_plan, false);
   CheckFiles();
   if (!CatalogsMayBeNewer()) return true;
   struct List {  // From nodes/pg_list.h.
@@ -128,10 +145,10 @@ bool CheckRights(const void* range_table, const void* rights) {
   };
   // From nodes/parsenodes.h, in words. Up to version 15 the range table has the rights too.
   struct Layout {
-    int relation, with_children_byte, rights, role;
+    int relation, with_children_byte, rights, role, columns;
   };
-  constexpr Layout kInRange{2, 193, 49, 50};
-  constexpr Layout kInRights{1, 8, 4, 6};
+  constexpr Layout kInRange{2, 193, 49, 50, 52};
+  constexpr Layout kInRights{1, 8, 4, 6, 8};
   const bool apart = &RelidByRelfilenode == nullptr;
   const Layout& at = apart ? kInRights : kInRange;
   const auto* list = static_cast<const List*>(apart ? rights : range_table);
@@ -139,8 +156,11 @@ bool CheckRights(const void* range_table, const void* rights) {
     const uint32_t* node = list->nodes[index];
     if (!apart && node[at.rights] == 0) continue;
     const NamedRelation named{node[at.relation], reinterpret_cast<const bool*>(node)[at.with_children_byte],
-                              node[at.role]};
+                              node[at.role], *reinterpret_cast<const void* const*>(node + at.columns)};
     if (MeantOtherRows(named)) FailAsConflict("replaced, or changed the parts of, a table");
+    if (HadOtherColumns(named)) FailAsConflict("changed the columns of a table");
+    if (planned && HadFewerConstraints(named, static_cast<const List*>(range_table)->length == 1))
+      FailAsConflict("added a constraint to a table");
     if (HadOtherDefinitions(named)) FailAsConflict("changed a type or a policy");
   }
   return true;
@@ -162,13 +182,14 @@ void RunQuery(void* query, int direction, uint64_t count, bool once) {
   if (CatalogsMayBeNewer()) AcceptInvalidationMessages();
 }
 
-// A client can read a large object with no query.
+// A client can read a large object with no query. An aggregate is never looked up as a function.
 void BeforeAccess(int access, uint32_t /*catalog*/, uint32_t object) {
   constexpr int kExecutesFunction = 4;
   // From catalog/pg_proc.dat: lo_open, loread, lo_lseek, lo_lseek64, and two of lo_get.
   constexpr std::array<uint32_t, 6> kReadLargeObjects = {952, 954, 956, 3170, 3458, 3459};
-  if (access == kExecutesFunction && std::ranges::count(kReadLargeObjects, object) > 0)
-    Check([](const Entry&) { return false; });
+  if (access != kExecutesFunction) return;
+  CheckFunction(object);
+  if (std::ranges::count(kReadLargeObjects, object) > 0) Check([](const Entry&) { return false; });
 }
 
 // No extension is loaded yet, so each will call these from its own hooks.
