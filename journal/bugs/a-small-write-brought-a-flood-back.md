@@ -8,8 +8,12 @@
 
 **Fix.** Once the lulls add up to 5 s, only another long flood ends one: the same 15 s of the link, beyond the calm rate, that made the first.
 
+**Missed at first.** A model-run test of this fix put the small write and the pause *before* the flood, and got the same gap. Pauses before the first long flood now count for nothing.
+
 **Cost.** A plant that pauses for 5 s and then stays busy has its WAL wait for repair once more, while it writes that much, and only if the spool is full of WAL that has had none.
 
 **Not taken.** The same rule for the shorter pauses too. A steady plant with a log of over half the link would then have been delayed after each pause of a second.
 
-**Tests.** `test_small_write_after_a_flood.py`, `PlantLoadTest.OnlyAnotherLongFloodBringsOneBackThatHasEnded`.
+**Open** for a second long flood, over 5 s after the first and before its debt is paid. Such a plant looks like one that writes in batches.
+
+**Tests.** `test_small_write_after_a_flood.py`, `test_small_write_before_a_flood.py`, `PlantLoadTest.OnlyAnotherLongFloodBringsOneBackThatHasEnded`.

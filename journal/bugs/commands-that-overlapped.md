@@ -9,6 +9,10 @@ And the second of two `resend --copy` exited 0 with no sender running.
 
 **Fix.** A command is taken only while its giver waits, and givers take turns by a lock on `commands/`.
 
+**What that broke.** A model-run test of the fix found that the node dropped root's command if it looked before the file was readable, under a strict umask. It now neither takes nor drops a file that it cannot open.
+
+**Open.** Two givers that both wait for a third get their turns in either order (`test_commands_out_of_turn.py`).
+
 **Cost.** A command waits up to 20 s for its turn, and fails if another still waits then.
 
-**Test.** `test_commands_that_overlap.py`.
+**Tests.** `test_commands_that_overlap.py`, `test_command_under_a_strict_umask.py`.

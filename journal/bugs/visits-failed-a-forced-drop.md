@@ -13,7 +13,9 @@ A drop that comes between the lock and the login waits for the one and blocks th
 **Cost.** No more connections, and three more short queries for each visit. A drop, rename or move can wait about 2 s, or 4 s if the sender freezes.
 A revocation in a database that is under 4 s old comes up to that much later.
 
-**Missed at first.** `pgdiode disclose` and a base copy's question about a skipped file entered databases without the lock. Both now use `Visit`, which costs the copy a login for each such file.
+**Missed at first.** `pgdiode disclose` and a base copy's question about a skipped file entered databases without the lock. Both now use `Visit`.
+A model-run test of that found two faults. A login for each file took so long, with 1,000 of them, that the plant ended the copy. And the copy's session could idle for longer than the lock lasts.
+One visit now lists a database's files, with the settings of any other visit (`test_many_stray_links.py`, `test_forced_drop_beside_a_frozen_question.py`).
 
 **Left.** A process leaves `pg_stat_activity` some microseconds before it leaves its database, and one whose login fails is not waited for.
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/clock.h"
 #include "postgres/wal/lsn.h"
@@ -23,12 +24,17 @@ class PlantLoad {
     const double written = flushed_ != 0 && flushed > flushed_ ? static_cast<double>(flushed - flushed_) : 0;
     if (!Indebted(now)) spell_ = {};
     debt_ = std::min(Left(debt_, now) + written / calm_rate_, kLongestMemorySeconds);
+    spell_.burst = (Left(surge_, now) > kSurgeSeconds ? Left(spell_.burst, now) : 0) + written / calm_rate_;
     surge_ = std::min(Left(surge_, now) + written / calm_rate_, 2 * kSurgeSeconds);
     spell_.since_lull = Left(spell_.since_lull, now) + written / calm_rate_;
     flushed_ = flushed;
     noted_at_ = now;
     spell_.flooded |= debt_ > kLongFloodSeconds;
     if (surge_ <= kSurgeSeconds) return;
+    if (spell_.burst > kLongFloodSeconds && !std::exchange(spell_.had_long_burst, true)) {
+      spell_.false_lulls = {};  // They came before the first long flood.
+      spell_.lull_from = Instant::max();
+    }
     const Duration lulls = spell_.false_lulls + (spell_.lull_from < now ? now - spell_.lull_from : 0s);
     if (spell_.flooded && lulls > kStalls && spell_.since_lull <= kLongFloodSeconds) return;
     spell_.false_lulls = lulls;
@@ -54,6 +60,8 @@ class PlantLoad {
     bool flooded = false;
     Instant lull_from = Instant::max();
     Duration false_lulls{};
+    double burst = 0;  // The debt of the surge under way.
+    bool had_long_burst = false;
     double since_lull = 0;  // The debt of what was written since the last surge that counted.
   };
 

@@ -39,6 +39,13 @@ TEST_F(PlantLoadTest, OnlyAnotherLongFloodBringsOneBackThatHasEnded) {
   EXPECT_TRUE(Write(0, 10s));
 }
 
+TEST_F(PlantLoadTest, PausesBeforeTheFirstLongFloodDoNotCount) {
+  EXPECT_TRUE(Write(3, 1s));
+  EXPECT_TRUE(Write(0, 8s));
+  EXPECT_TRUE(Write(10, 3s));
+  EXPECT_FALSE(Write(0, 2s));
+}
+
 TEST_F(PlantLoadTest, LongBatchesCountByTheirAverageFromTheSecondOn) {
   for (int batch = 0; batch < 5; ++batch) {
     EXPECT_TRUE(Write(10, 3s));

@@ -30,13 +30,14 @@ bool IsOurs(const Path& directory, const std::vector<std::string>& names) {
 
 // Whoever gives a command holds a lock on its file while waiting. One that was left behind must not take
 // effect later. If the file has gone meanwhile, its name may be a new command's.
-void DropIfAbandoned(const Path& path) {
+// Returns whether it is known to be awaited.
+bool DropUnlessAwaited(const Path& path) {
   const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  struct stat info {};
-  const bool abandoned =
-      file ? flock(file.get(), LOCK_EX | LOCK_NB) == 0 && fstat(file.get(), &info) == 0 && info.st_nlink > 0
-           : errno != ENOENT;
-  if (abandoned) std::ignore = RealDisk().Remove(path);
+  if (!file) return false;
+  if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) return true;
+  if (struct stat info{}; fstat(file.get(), &info) == 0 && info.st_nlink > 0)
+    std::ignore = RealDisk().Remove(path);
+  return false;
 }
 
 std::vector<std::string> CommandFiles(const Path& data_dir) {
@@ -146,12 +147,12 @@ Result<> SendCommand(const Path& data_dir, const std::string& command) {
   const auto not_running =
       Fail("no node is running in " + data_dir.string(), "start it, and run this on its machine");
   if (!disk.Exists(path.parent_path())) return not_running;
-  // Givers take turns, so that no two share a file, and a later command never overtakes an earlier one.
+  // Givers take turns, so that no two share a file, and none overtakes a command that has been posted.
   const Fd turn(open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!turn) return FailErrno("cannot open " + path.parent_path().string());
   if (!WaitUntil(2 * kPatience, [&] { return flock(turn.get(), LOCK_EX | LOCK_NB) == 0; }))
     return Fail("another command still waits for the node in " + data_dir.string(), "end it, and try again");
-  DropIfAbandoned(path);
+  DropUnlessAwaited(path);
   const Fd waiting = TRY(PostCommand(path));
   if (WaitUntil(kPatience, [&] { return !disk.Exists(path); })) return ReadAnswer(data_dir, waiting);
   TRY(disk.Remove(path));
@@ -161,8 +162,7 @@ Result<> SendCommand(const Path& data_dir, const std::string& command) {
 void TakeCommands(const Path& data_dir, const std::function<Result<>(const std::string&)>& act) {
   for (const std::string& name : CommandFiles(data_dir)) {
     const Path path = data_dir / kCommands / name;
-    DropIfAbandoned(path);
-    if (name.find(kSeparator) != std::string::npos || !IsPosted(path)) continue;
+    if (!DropUnlessAwaited(path) || name.find(kSeparator) != std::string::npos || !IsPosted(path)) continue;
     if (const Result<> outcome = act(name); !outcome) {
       AnswerWith(outcome.error(), path);
     } else {

@@ -1,5 +1,7 @@
 #include "postgres/client/backup_auditor.h"
 
+#include <set>
+
 #include "postgres/client/plant_session.h"
 #include "postgres/client/visit.h"
 
@@ -8,16 +10,21 @@ namespace {
 
 constexpr int64_t kControlFileBytes = 8192;
 
-// Whether the session's database has no relation for the file.
-Result<bool> HasNoRelation(Connection& sql, const FileOwner& owner) {
-  // An open transaction may have made the file, and holds a lock until the catalogs show that.
+// The relations' files in one database, each as "TABLESPACE/FILENODE".
+using Filenodes = std::set<std::string>;
+
+Result<Filenodes> ListFilenodes(Connection& sql) {
+  // An open transaction may have made a file, and holds a lock until the catalogs show that.
   const Rows locks = TRY(sql.Query(R"(
       SELECT FROM pg_locks WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
          AND database IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) LIMIT 1)"));
-  const std::string relation = TRY(sql.QueryValue(R"(
-      SELECT pg_filenode_relation($1::oid, n::int8::oid) FROM least($2::numeric, 4294967295) n)",
-                                                  {owner.tablespace, owner.filenode}));
-  return locks.empty() && relation.empty();
+  if (!locks.empty()) return Fail("a relation may be in the making");
+  constexpr const char* kFiles = R"(
+      SELECT concat(coalesce(nullif(reltablespace, 0), dattablespace), '/', pg_relation_filenode(c.oid))
+      FROM pg_class c, pg_database WHERE datname = current_database())";
+  Filenodes files;
+  for (const Row& row : TRY(QueryInPieces(sql, kFiles, 1))) files.insert(row.at(0));
+  return files;
 }
 
 // An Omissions::IsStray.
@@ -34,30 +41,38 @@ class Catalogs {
     if (!sql_) sql_ = TRY(server_.Connect());
     if (TRY(sql_->Query("SELECT FROM pg_tablespace WHERE oid::text = $1", {owner.tablespace})).empty())
       return true;
+    std::string name;
     if (!owner.database.empty()) {
-      const Rows found = TRY(sql_->Query(
-          "SELECT datname, current_database() FROM pg_database WHERE oid::text = $1", {owner.database}));
-      if (found.empty() || owner.filenode.empty()) return found.empty();
-      if (found[0][0] != found[0][1]) return IsStrayIn(found[0][0], owner);
+      const Rows found =
+          TRY(sql_->Query("SELECT datname FROM pg_database WHERE oid::text = $1", {owner.database}));
+      if (found.empty()) return true;
+      name = found[0][0];
     }
     if (owner.filenode.empty()) return false;
-    return HasNoRelation(*sql_, owner);
+    if (listed_ != owner.database) {
+      files_ = TRY(name.empty() ? ListFilenodes(*sql_) : ListInside(name, TRY(ParseInteger(owner.database))));
+      listed_ = owner.database;
+    }
+    return !files_.contains(owner.tablespace + '/' + owner.filenode);
   }
 
-  Result<bool> IsStrayIn(const std::string& database, const FileOwner& owner) {
-    ConnectOptions options = server_.options;
-    options.keywords["dbname"] = database;
-    bool stray = false;
-    const auto ask = [&](Connection& inside) -> Result<> {
-      stray = TRY(HasNoRelation(inside, owner));
+  Result<Filenodes> ListInside(const std::string& name, int64_t oid) {
+    ConnectOptions options = VisitBeside(*sql_, name);
+    options.keywords["target_session_attrs"] = "any";
+    options.timeout = server_.options.timeout;
+    Filenodes files;
+    const auto list = [&](Connection& inside) -> Result<> {
+      files = TRY(ListFilenodes(inside));
       return {};
     };
-    TRY(Visit(server_.conninfo, *sql_, TRY(ParseInteger(owner.database)), options, ask, server_.stop));
-    return stray;
+    TRY(Visit(server_.conninfo, *sql_, oid, options, list, server_.stop));
+    return files;
   }
 
   const BackupAuditor::Server& server_;
   std::optional<Connection> sql_;
+  std::optional<std::string> listed_;  // The database of `files_`.
+  Filenodes files_;
 };
 
 }  // namespace

@@ -7,17 +7,16 @@ import subprocess
 import pytest
 from small_labs import FOR_COMMANDS, bring_up
 from steps import missed, within
-from verdict import open_bug, promise
+from verdict import promise
 
 pytestmark = pytest.mark.skipif(
     os.geteuid() != 0 or not shutil.which("strace"), reason="needs root and strace"
 )
 
-UNREADABLE = open_bug("the node drops a file that it cannot open yet", race=True)
 SLOW_FCHMOD = ["strace", "-o", "/dev/null", "-e", "trace=fchmod", "-e", "inject=fchmod:delay_enter=2000000"]
 
 
-@pytest.mark.parametrize("umask", [pytest.param("027", marks=UNREADABLE), "022"])
+@pytest.mark.parametrize("umask", ["027", "022"])
 def test_a_command_that_succeeds_has_reached_its_node(new_lab, umask):
     if subprocess.run([*SLOW_FCHMOD, "true"], check=False).returncode != 0:
         pytest.skip("this machine allows no tracing")

@@ -3,16 +3,17 @@
 import contextlib
 
 import psycopg
+import pytest
 from small_labs import FOR_READERS
 from steps import missed, within
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
 WAITS = "SELECT pid FROM pg_locks WHERE NOT granted AND relation = 'pg_locks'::regclass"
 
 
-@open_bug("that session may idle for 15 s, and its lock lapses after 4", race=True)
+@pytest.mark.long
 def test_a_forced_drop_outwaits_a_frozen_question(new_lab, cleanup):
     lab = new_lab(FOR_READERS, mirrors=0)
     primary, sender = lab.historian.primary, lab.historian.sender

@@ -3,14 +3,12 @@
 import pytest
 from small_labs import FOR_READERS
 from steps import brief, serving
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
-LOGINS = open_bug("each costs a login, and meanwhile nobody reads the copy", race=True)
 
-
-@pytest.mark.parametrize("links", [pytest.param(1000, marks=LOGINS), 1])
+@pytest.mark.parametrize("links", [1000, 1])
 def test_stray_links_do_not_break_the_base_copy(new_lab, links):
     lab = new_lab(FOR_READERS)
     h = lab.historian

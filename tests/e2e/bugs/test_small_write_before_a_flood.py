@@ -6,13 +6,11 @@ import pytest
 from small_labs import FOR_LINK, bring_up
 from steps import brief, noise, shows, state, time_until
 from story import NO_CHANCE_BURSTS, commit, wait_for_row
-from verdict import open_bug, promise
-
-PAUSED = open_bug("a pause before the first flood counts as one between floods", race=True)
+from verdict import promise
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("pause", [pytest.param(8, marks=PAUSED), 0])
+@pytest.mark.parametrize("pause", [8, 0])
 def test_a_short_cut_is_repaired_though_a_small_write_came_before_the_flood(new_lab, pause):
     """The flood is larger than the sender's spool, and the slot has room for all of it."""
     config = {"sender": {"spool.quota_mb": 96}}
