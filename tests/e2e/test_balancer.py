@@ -74,3 +74,21 @@ def test_the_ordinary_port_falls_back_only_to_the_freshest(create_lab, fault):
         # Old data is better than none.
         ahead[1].kill()
         wait_to_reach(ports.ordinary, behind)
+
+
+def test_the_ordinary_port_soon_leaves_a_mirror_that_cannot_say_how_fresh_it_is(start_lab):
+    """Its PostgreSQL goes on answering, with data that the others may leave behind."""
+    h = start_lab(commit, receivers=1, mirrors=2).historian
+    frozen, sound = h.mirrors
+    with Balancer(h) as ports:
+        h.proxy.cut()
+        wait_to_reach(ports.strict)
+        wait_to_reach(ports.ordinary, frozen, sound)
+        frozen.pause(children=False)
+        try:
+            for _ in during(3.5):
+                pass
+            reached = sessions(ports.ordinary, 1.4)
+        finally:
+            frozen.resume()
+        assert set(reached) == {sql_port(sound)}

@@ -4,7 +4,7 @@ import bisect
 from collections.abc import Iterator
 
 from history.events import Alarm, Claim, History, Read
-from history.excuses import DAMAGED, RECOVERY_SECONDS, Excuses
+from history.excuses import KEEPS_ANSWERING, DAMAGED, RECOVERY_SECONDS, Excuses
 from history.truth import CLOCK_LIMIT, Truth
 from history.verdict import Verdict, Violation
 
@@ -42,8 +42,14 @@ class Claims:
         for claim in (claim for claim in claims if claim.sent < self._truth.end.at):
             times = sessions[claim.node]
             first = bisect.bisect_left(times, claim.sent - _ADMITTED_BEFORE)
-            if first == bisect.bisect_right(times, claim.returned + _ADMITS_WITHIN):
+            until = claim.returned + _ADMITS_WITHIN
+            if first == bisect.bisect_right(times, until) and not self._struck(claim.node, claim.sent, until):
                 yield Violation("false health", claim.node, claim.sent, "it says live, and lets no reader in")
+
+    def _struck(self, mirror: str, since: float, until: float) -> bool:
+        """Whether a fault of its own began then, so that a reader had no time to get in."""
+        own = (f for f in self._excuses.faults if f.node == mirror and f.kind not in KEEPS_ANSWERING)
+        return any(since <= fault.start <= until for fault in own)
 
     def _with_next_read(self) -> Iterator[tuple[Claim, Read]]:
         """A mirror never goes back, so what that read lacks was lacking when the claim was made."""

@@ -157,6 +157,9 @@ def test_live_means_that_a_new_reader_gets_in():
     assert record.broken(frozen, Claim("m", 24, 24.01, "live", "", None)) == set()
     assert record.broken(frozen, Claim("m", 26, 26.01, "halted", "unanswerable", None)) == set()
     assert record.broken(frozen, Claim("m", 26, 26.01, "live", "", None)) == {"false health"}
+    for start, found in [(26.05, set()), (29.5, {"false health"})]:
+        killed = fault("kill", start=start, end=32)
+        assert record.broken(frozen, killed, Claim("m", 26, 26.01, "live", "", None)) == found
 
 
 def test_a_reader_has_the_plants_settings():
