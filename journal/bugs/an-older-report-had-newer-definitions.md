@@ -10,8 +10,11 @@ Policies, and the enums and composite types of columns, are checked for each rel
 **Cost.** Only a transaction that is older than a commit to a catalog pays: a few more look-ups for each relation, and one for each function. A renamed label fails a statement that does not read that column.
 In 20 s of `ATTACH`, `ANALYZE`, `GRANT`, new labels, redeployed functions and autovacuum, these checks failed none of about 11,000 queries and 35 dumps on each of versions 14, 15 and 18.
 
-**Open.** Operators, casts and text search configurations still count as they are now, and so does an enum that no column of the statement's tables has. PostgreSQL calls no hook as it resolves an operator or a cast, and a plan keeps
-only the function, so a check would have to walk each version's query trees. That was not tried. A function or a label that changes while one statement is already using it can also change for that statement's later rows.
-`test_a_report_has_the_operators_and_aggregates_of_its_snapshot_or_fails` shows the first.
+**Aggregates, operators and casts.** `object_access_hook` names each function and aggregate that a plan executes, built in or not. An aggregate is compared like a function, with its row in `pg_aggregate`.
+PostgreSQL calls no hook as it resolves an operator or a cast, so a replaced one counts as used whenever its new function is. That can fail a statement that calls the function otherwise. It costs two more look-ups for each snapshot that may be old.
 
-**Tests.** `test_a_report_has_the_definitions_of_its_snapshot_or_fails` and `test_pg_newer_definitions.py`.
+**Open.** A cast that was dropped or calls no function leaves nothing to check, and `test_a_report_has_a_cast_that_is_dropped_since_or_fails` shows that. To fail every older statement at such a change would also fail them all at `DROP EXTENSION`.
+By reading, the same goes for an operator that the planner replaces by its negator or uses only to sort, for text search configurations, and for an enum that no column of the statement's tables has.
+A function or a label that changes while one statement is already using it can also change for that statement's later rows.
+
+**Tests.** `test_a_report_has_the_definitions_of_its_snapshot_or_fails`, `test_a_report_has_the_operators_and_aggregates_of_its_snapshot_or_fails` and `test_pg_newer_definitions.py`.

@@ -29,13 +29,13 @@ SWAP = "ALTER TABLE staged RENAME TO aside; ALTER TABLE spare RENAME TO staged"
 WAITS = "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted"
 NEW_PARTITION = "CREATE TABLE fifth PARTITION OF days FOR VALUES FROM (5) TO (6)"
 
-NEWEST = open_bug("operators count as they are now", race=True)
+NEWEST = open_bug("no hook names a cast that calls no function", race=True)
 FINISHED = open_bug("a finished plan is not made again before it runs", race=True)
 
 
-def answer_after(start_lab, commands, query, keep_old_rows=True):
+def answer_after(start_lab, commands, query, keep_old_rows=True, tables=TABLES):
     """Of a report that began before the commands, or "fails"."""
-    h, mirror = start(start_lab, TABLES)
+    h, mirror = start(start_lab, tables)
     h.primary.sql("VACUUM")  # So that the commands prune no catalog, which would end the report by chance.
     h.sync(PATIENCE)
     with contextlib.closing(h.primary.connect()) as keeper, contextlib.closing(mirror.connect()) as report:
@@ -137,11 +137,8 @@ def test_a_query_that_waits_for_a_migration_has_each_row_once_or_fails(start_lab
     "change",
     [
         "CREATE OR REPLACE AGGREGATE total(int) (sfunc = int4pl, stype = int, initcond = 100)",
-        pytest.param(
-            "DROP OPERATOR === (int, int);"
-            "CREATE OPERATOR === (function = int4ne, leftarg = int, rightarg = int)",
-            marks=NEWEST,
-        ),
+        "DROP OPERATOR === (int, int);"
+        "CREATE OPERATOR === (function = int4ne, leftarg = int, rightarg = int)",
     ],
     ids=["aggregate", "operator"],
 )
@@ -149,6 +146,17 @@ def test_a_report_has_the_operators_and_aggregates_of_its_snapshot_or_fails(star
     commands = [f"{change}; UPDATE valves SET n = 1"]
     answer = answer_after(start_lab, commands, "SELECT total(n) FROM valves WHERE n === 8")
     promise(answer in (8, "fails"), f"{answer} for 8")
+
+
+@NEWEST
+def test_a_report_has_a_cast_that_is_dropped_since_or_fails(start_lab):
+    cast = """
+    CREATE FUNCTION said(state) RETURNS text RETURN 'on'; CREATE CAST (state AS text) WITH FUNCTION said"""
+    commands = ["DROP CAST (state AS text); UPDATE valves SET n = 1"]
+    answer = answer_after(
+        start_lab, commands, "SELECT state::text || n FROM valves", tables=f"{TABLES}; {cast}"
+    )
+    promise(answer in ("on8", "fails"), f"{answer} for on8")
 
 
 @FINISHED

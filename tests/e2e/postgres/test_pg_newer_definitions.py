@@ -16,7 +16,13 @@ CREATE FUNCTION parsed(n int) RETURNS int RETURN n + 0;
 CREATE FUNCTION folded() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 8; END';
 CREATE FUNCTION calls(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN inlined($1); END';
 CREATE FUNCTION listed() RETURNS SETOF plain STABLE LANGUAGE sql AS 'TABLE plain';
-CREATE AGGREGATE total(int) (sfunc = int4pl, stype = int, initcond = 0)"""
+CREATE AGGREGATE total(int) (sfunc = int4pl, stype = int, initcond = 0);
+CREATE OPERATOR === (function = int4eq, leftarg = int, rightarg = int);
+CREATE FUNCTION zero(state) RETURNS int RETURN 0; CREATE FUNCTION eight(state) RETURNS int RETURN 8;
+CREATE CAST (state AS int) WITH FUNCTION eight"""
+OPERATOR = "CREATE OPERATOR {} (function = {}, leftarg = int, rightarg = int)".format
+NO_OPERATOR = "DROP OPERATOR === (int, int)"
+CAST = "DROP CAST (state AS int); CREATE CAST (state AS int) WITH FUNCTION {}".format
 TOTAL = "CREATE OR REPLACE AGGREGATE total(int) (sfunc = int4pl, stype = int, initcond = {})".format
 INLINED = "CREATE OR REPLACE FUNCTION inlined(int) RETURNS int LANGUAGE sql AS 'SELECT $1{}'".format
 RENAME = "ALTER TYPE state RENAME VALUE 'open' TO 'ajar'"
@@ -48,6 +54,17 @@ HARMFUL = {
     ),
     "aggregate": ([TOTAL(1)], "(SELECT total(n) AS n FROM plain) s", 8),
     "window": (["DROP AGGREGATE total(int)", TOTAL(1)], "(SELECT total(n) OVER () AS n FROM plain) s", 8),
+    "operator": ([NO_OPERATOR, OPERATOR("===", "int4ne")], "plain WHERE n === 8", 8),
+    "operator folded": ([NO_OPERATOR, OPERATOR("===", "int4ne")], "plain WHERE 8 === 8", 8),
+    "cast": ([CAST("zero")], "valves WHERE state::int = 8", 8),
+    "new cast": (
+        [
+            "CREATE FUNCTION said(state) RETURNS text RETURN ''",
+            "CREATE CAST (state AS text) WITH FUNCTION said",
+        ],
+        "valves WHERE state::text = 'open'",
+        8,
+    ),
     "label renamed": ([RENAME], "valves WHERE state::text = 'open'", 8),
     "label renamed within": ([RENAME], "nested WHERE (pair).states::text = '{open}'", 8),
     "fields swapped": (
@@ -79,6 +96,11 @@ HARMLESS = {
     "new function": (["CREATE FUNCTION new(n int) RETURNS int RETURN n"], through("new(n)"), 8),
     "another function": ([INLINED(" * 10")], through("parsed(n)"), 8),
     "same aggregate": (["DROP AGGREGATE total(int)", TOTAL(0)], "(SELECT total(n) AS n FROM plain) s", 8),
+    "same operator": ([NO_OPERATOR, OPERATOR("===", "int4eq")], "plain WHERE n === 8", 8),
+    "new operator": ([OPERATOR("!==", "int4ne")], "plain WHERE n !== 1", 8),
+    "another operator": ([NO_OPERATOR, OPERATOR("===", "int4ne")], "plain WHERE n = 8", 8),
+    "same cast": ([CAST("eight")], "valves WHERE state::int = 8", 8),
+    "new extension": (["CREATE EXTENSION citext"], "plain WHERE (n = 8)::text = 'true'", 8),
     "label added": (["ALTER TYPE state ADD VALUE 'stuck' BEFORE 'open'"], "valves, plain p (m)", 8),
     "another table's label": ([RENAME], "plain", 8),
     "same policy anew": (
@@ -117,6 +139,9 @@ def test_a_rebuilt_catalog_hides_no_change_of_definitions(start_lab):
     catalogs = {
         "inlined": "pg_proc",
         "made anew": "pg_proc",
+        "aggregate": "pg_aggregate",
+        "operator": "pg_operator",
+        "cast": "pg_cast",
         "label renamed": "pg_enum",
         "policy dropped": "pg_policy",
         "security on": "pg_class",

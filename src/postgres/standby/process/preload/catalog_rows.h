@@ -10,6 +10,8 @@
 #include <cstring>
 #include <initializer_list>
 
+#include "snapshot_calls.h"
+
 namespace pgdiode {
 // The start of HeapTupleData and HeapTupleHeaderData, from access/htup.h and access/htup_details.h.
 struct StoredRow {
@@ -68,7 +70,8 @@ inline constexpr uint32_t kOidsEqual = 184, kNamesEqual = 62;
 struct Lookup {
   uint32_t catalog, index;
   int16_t column;
-  uint32_t equal;
+  uint32_t compare;
+  uint16_t strategy = 3;  // "Equal", from access/stratnum.h.
 };
 inline constexpr Lookup kRelationByOid{1259, 2662, 1, kOidsEqual}, kColumnsOf{1249, 2659, 1, kOidsEqual},
     kChildrenOf{2611, 2187, 2, kOidsEqual};
@@ -106,6 +109,17 @@ inline bool Exists(const StoredRow& /*row*/) { return true; }
 inline bool KeepsOneSnapshot() {
   constexpr int kRepeatableRead = 2;
   return XactIsoLevel >= kRepeatableRead;
+}
+
+// It tells the active snapshot from others, for what is remembered about it.
+struct SnapshotKey {
+  uint64_t transaction;
+  uint32_t xmin, xmax;
+  bool operator==(const SnapshotKey&) const = default;
+};
+inline SnapshotKey KeyOfSnapshot() {
+  const auto* words = static_cast<const uint32_t*>(GetActiveSnapshot());  // From utils/snapshot.h.
+  return {began_after, words[1], words[2]};
 }
 
 inline bool Sees(uint32_t commit, void* snapshot = GetActiveSnapshot()) {
@@ -170,9 +184,8 @@ bool AnyInTable(void* table, void* snapshot, auto test) {
 }
 
 bool Any(void* snapshot, const Lookup& lookup, uintptr_t value, auto test) {
-  constexpr uint16_t kEqual = 3;
   std::array<uint64_t, 16> key{};  // Room for a ScanKeyData.
-  ScanKeyInit(key.data(), lookup.column, kEqual, lookup.equal, value);
+  ScanKeyInit(key.data(), lookup.column, lookup.strategy, lookup.compare, value);
   void* const catalog = try_table_open(lookup.catalog, kAccessShareLock);
   const bool found =
       AnyInScan(systable_beginscan(catalog, lookup.index, true, snapshot, 1, key.data()), test);

@@ -65,13 +65,13 @@ bool ColumnsDiffer(uint32_t relation, auto reads) {
 // until the snapshot or the `definition` is another.
 bool MayHaveChangedRow(uint32_t relation, uint64_t definition) {
   struct Known {
-    uint64_t transaction, definition;
-    uint32_t relation, xmin, xmax;
+    SnapshotKey snapshot;
+    uint64_t definition;
+    uint32_t relation;
     bool operator==(const Known&) const = default;
   };
   static std::array<Known, 1024> unchanged{};
-  const auto* snapshot = static_cast<const uint32_t*>(GetActiveSnapshot());  // From utils/snapshot.h.
-  const Known asked{began_after, definition, relation, snapshot[1], snapshot[2]};
+  const Known asked{KeyOfSnapshot(), definition, relation};
   Known& known = unchanged[(relation + definition) % unchanged.size()];
   if (known == asked) return false;
   if (MayHaveRow(relation, IsGone)) return true;

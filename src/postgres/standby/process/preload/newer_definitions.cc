@@ -3,6 +3,7 @@
 
 #include <cstdlib>
 #include <cstring>
+#include <utility>
 
 #include "catalog_rows.h"
 #include "newer_columns.h"
@@ -30,6 +31,18 @@ namespace {
 constexpr Lookup kFunctionByOid{1255, 2690, 1, kOidsEqual}, kFunctionsByName{1255, 2691, 2, kNamesEqual},
     kLabelsOf{3501, 3503, 2, kOidsEqual}, kPoliciesOf{3256, 3258, 3, kOidsEqual},
     kAggregateByOid{2600, 2650, 1, kOidsEqual};
+constexpr uint32_t kOidsAtLeast = 1639;
+constexpr uint16_t kAtLeast = 4;
+constexpr Lookup kOperatorsFrom{2617, 2688, 1, kOidsAtLeast, kAtLeast},
+    kCastsFrom{2605, 2660, 1, kOidsAtLeast, kAtLeast};
+struct Operator {
+  Named named;
+  std::array<uint32_t, 7> owner_to_negator;
+  uint32_t function;
+};
+struct Cast {
+  uint32_t oid, source, target, function;
+};
 struct Label {  // pg_enum.
   uint32_t oid, type;
   float order;
@@ -142,6 +155,40 @@ bool HadOtherTypes(uint32_t relation) {
 }
 // NOLINTEND(misc-no-recursion)
 
+// Whether a row is newer than the snapshot, which had another function under the same `key`.
+bool TookPlace(const Lookup& lookup, const StoredRow& now, std::initializer_list<const char*> key,
+               const char* function, bool new_counts) {
+  const auto in_place = [&](const StoredRow& then) { return Agree(lookup, then, now, key); };
+  const auto same = [&](const StoredRow& then, const StoredRow& /*now*/) {
+    return in_place(then) && Agree(lookup, then, now, {function});
+  };
+  return IsWithoutPast(now, lookup, kFirstUserOid, same) &&
+         (new_counts || WasRebuilt(lookup.catalog) || AnyThen(lookup, kFirstUserOid, in_place));
+}
+
+// No hook names an operator or a cast, so each counts as used with its function. Where a cast is new, the
+// snapshot may have converted by text.
+bool ServesOtherOperator(uint32_t function) {
+  static std::pair<SnapshotKey, uint64_t> none_newer{};
+  const std::pair asked{KeyOfSnapshot(), SharedInvalidMessageCounter};
+  if (asked == none_newer) return false;
+  if (!AnyNow(kOperatorsFrom, kFirstUserOid, IsNewer) && !AnyNow(kCastsFrom, kFirstUserOid, IsNewer)) {
+    none_newer = asked;
+    return false;
+  }
+  return AnyNow(kOperatorsFrom, kFirstUserOid,
+                [&](const StoredRow& now) {
+                  return As<Operator>(now).function == function &&
+                         TookPlace(kOperatorsFrom, now, {"oprname", "oprnamespace", "oprleft", "oprright"},
+                                   "oprcode", false);
+                }) ||
+         AnyNow(kCastsFrom, kFirstUserOid, [&](const StoredRow& now) {
+           return As<Cast>(now).function == function &&
+                  TookPlace(kCastsFrom, now, {"castsource", "casttarget"}, "castfunc",
+                            function >= kFirstUserOid);
+         });
+}
+
 }  // namespace
 
 bool HadOtherDefinitions(const NamedRelation& named) {
@@ -150,6 +197,7 @@ bool HadOtherDefinitions(const NamedRelation& named) {
 
 // One that is new under a name that none had is as good as the same words in the statement.
 bool WasOtherFunction(uint32_t function) {
+  if (ServesOtherOperator(function)) return true;
   // Some callers look a function up for each row. Its writer changes only with an invalidation.
   struct Known {
     uint32_t function, writer;
