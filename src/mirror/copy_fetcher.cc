@@ -46,7 +46,8 @@ Result<> CopyFetcher::Offer(const std::vector<Frame>& frames) {
     if (header.place.segment.run != pass.run || header.kind == FrameKind::kLog || header.start > from ||
         header.end <= from)
       continue;
-    if (!frame.SignedBy(verifier_)) {
+    refused_ = !frame.SignedBy(verifier_);
+    if (refused_) {
       return Fail(fmt::format("a frame of base copy {} is not signed by historian \"{}\"",
                               FormatRun(pass.run), verifier_.historian()));
     }

@@ -31,6 +31,7 @@ class CopyFetcher final : public FrameSink {
   std::vector<RunSummary> PassesAfter(uint64_t bytes) const;
   Lsn log_start() const;  // The redo point of the copy, once its first or last frame is here.
   bool ended() const;     // All of it has been fetched.
+  bool refused() const { return refused_; }  // The last frame that would have been next was not the plant's.
   // Once the last stretch has been taken.
   Branch branch() const;
 
@@ -48,6 +49,7 @@ class CopyFetcher final : public FrameSink {
   size_t buffered_ = 0;
   Branch branch_;
   bool ended_ = false;
+  std::atomic<bool> refused_ = false;
 };
 
 }  // namespace pgdiode

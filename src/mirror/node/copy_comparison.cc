@@ -74,6 +74,7 @@ class CopyComparison {
   Result<ByteView> Pull() {
     while (!stop_.stop_requested()) {
       if (auto next = fetcher_.Take(Now() + 1s, stop_)) return pulled_ = std::move(*next);
+      if (fetcher_.refused()) return OfNoUse("it is not signed with a key that is accepted");
       if (CannotRead(fetcher_.copy(), fetcher_.position(), context_.sources.outlook(Now())))
         return OfNoUse("it can no longer be completed");
       if (const auto now = own_.Describe(); now && now->lineage != database_)

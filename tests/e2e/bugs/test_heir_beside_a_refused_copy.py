@@ -6,15 +6,13 @@ from small_labs import FOR_COPIES, bring_up
 from steps import brief, serving, within
 from story import commit, wait_for_copy
 from test_keys import Keeper
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
-WAITS_FOR_EVER = open_bug("the comparison waits for frames that it will never accept", race=True)
-
 
 @pytest.mark.long
-@pytest.mark.parametrize("refused", [pytest.param(True, marks=WAITS_FOR_EVER), False])
+@pytest.mark.parametrize("refused", [True, False])
 def test_a_copy_under_a_revoked_key_keeps_no_heir_closed(new_lab, refused):
     lab = new_lab(FOR_COPIES, mirrors=2)
     h = lab.historian

@@ -131,7 +131,9 @@ def test_a_wrong_bit_shows_no_deleted_row_behind_an_audit(new_lab):
             plant.sql("VACUUM (DISABLE_PAGE_SKIPPING, INDEX_CLEANUP ON) samples")
         plant.sql("INSERT INTO late VALUES (1)")
         wait_for(lambda: found() or "replay waits" in str(brief(mirror)), "replay to be held", 120)
-        with contextlib.suppress(LabError):  # It may have found the bit, and be restarting.
+        try:
             as_superuser(h, mirror, "CHECKPOINT")
+        except LabError as error:
+            wait_for(found, f"a restart for the bit to explain this: {error}", 30)
         wrong = within(10, lambda: rows_by_index_alone(mirror) != 7)
         promise(not wrong, f"it counts a deleted row: {bool(wrong)}; {brief(mirror)}")
