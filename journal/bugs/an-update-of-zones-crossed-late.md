@@ -6,7 +6,8 @@
 
 **Fix.** Each zone has a cheap sign, and one whose sign has changed is asked for at once, 120 at a time. On the plant's machine the sign is a digest of
 the zone's file, and the directories' times are read at every look. Elsewhere it is the zone's rules for the nearest three years, read every 5 s.
-The rules still come only through SQL and the round goes on, so a sign from the wrong files costs only time. Signs are stored with the digests,
+The rules still come only through SQL and the round goes on, so a sign from the wrong files costs only time.
+(That time was a wrong answer: see the-sender-watched-the-wrong-zones.md.) Signs are stored with the digests,
 and 0.3.0 drops those lines as zones that the plant does not list.
 
 **Cost.** On another machine, 0.11 s of one of the plant's cores every 5 s, beside 0.07. All zones are asked for once after an upgrade, and there also once in 388 days, as the years move on.

@@ -19,6 +19,11 @@ constexpr size_t kMostSets = 6;
 constexpr std::string_view kNoSuchValue = "22023";
 constexpr std::string_view kZoneOfSetMissing = "F0000";  // The server can then list none of that set.
 
+// pg_timezone_names gives nothing if one entry of its directory dangles, is forbidden, or loops.
+constexpr std::array<std::string_view, 3> kBadEntry = {"58P01", "42501", "XX000"};
+// It leaves out the files that dpkg and rpm have yet to rename, and rules that are written out.
+constexpr const char* kListable = R"(name !~ '^posix/|[:;,<\s]|[.]dpkg-')";
+
 // $1 has the zones' names, and the others are a ZoneGrid. Each zone is made the session's own, since AT TIME
 // ZONE would take a name such as CET for an abbreviation.
 constexpr const char* kPeriods = R"(
@@ -69,6 +74,27 @@ Result<std::map<std::string, ZoneRules>> AskZones(Connection& sql, const std::ve
         {TRY(ParseInteger(row.at(1))), static_cast<int32_t>(TRY(ParseInteger(row.at(2)))), row.at(3)});
   }
   return zones;
+}
+
+// A row for each of the zones that the server has, with its own spelling of the name.
+Result<Rows> TryZones(Connection& sql, const std::vector<std::string>& names) {
+  const std::string query = fmt::format(
+      "SELECT name FROM string_to_table($1, ':') tried, set_config('timezone', tried, true) name WHERE {}",
+      kListable);
+  std::set<Row> found;
+  for (std::vector<std::span<const std::string>> batches = {names}; !batches.empty();) {
+    const std::span batch = batches.back();
+    batches.pop_back();
+    const Result<Rows> rows = sql.Query(query, {fmt::to_string(fmt::join(batch, ":"))});
+    if (rows) {
+      found.insert(rows->begin(), rows->end());
+    } else if (rows.error().code != kNoSuchValue) {
+      return Fail(rows.error());
+    } else if (const size_t half = batch.size() / 2; half > 0) {
+      batches.insert(batches.end(), {batch.first(half), batch.subspan(half)});
+    }
+  }
+  return Rows(found.begin(), found.end());
 }
 
 // At least a year each way. It moves once in 388 days.
@@ -131,21 +157,24 @@ bool ZoneSurvey::Outdated() const {
 
 Result<> ZoneSurvey::AddTo(Inventory& inventory, Connection& sql, const Path& directory) {
   const std::pair before(digests_, signs_when_asked_);
-  if (session_ != sql.server_pid()) TRY(ReadSigns(sql, directory));
+  directory_ = directory;
+  in_use_ = TRY(ValuesInUse("TimeZone", inventory, sql));
+  in_use_.emplace_back("localtime");  // It differs between machines, and pg_timezone_names lists it.
+  if (session_ != sql.server_pid()) TRY(ReadSigns(sql));
   session_ = sql.server_pid();
   if (to_do_.empty()) TRY(ListZones(sql));
   TRY(Digest(sql, TRY(ChooseZones(sql))));
   if (digests_ != before.first) abbreviations_as_of_.clear();  // Some follow a zone.
   inventory.zone_digests = PackDigests(digests_);
+  // With one that no mirror has, each refuses the zones that we missed, and its own list.
+  if (list_refused_) inventory.zone_digests += PackDigests({{"", 0}});
   inventory.zone_grids = kGridsForDigests.size();
   if (digests_ != before.first || signs_when_asked_ != before.second) Remember();
 
   for (const auto& [name, digest] : digests_) {
     if (IsAlsoRule(name)) inventory.rule_zones.insert(name);
   }
-  std::vector<std::string> used = TRY(ValuesInUse("TimeZone", inventory, sql));
-  used.emplace_back("localtime");  // It differs between machines, and pg_timezone_names lists it.
-  for (const std::string& name : used) {
+  for (const std::string& name : in_use_) {
     // One that is not listed is written out in full, as "EST5" is.
     const auto zone = std::ranges::find_if(digests_, [&](const auto& one) {
       return boost::iequals(one.first, name) || boost::iequals("posix/" + one.first, name);
@@ -183,26 +212,25 @@ Result<> ZoneSurvey::AddAbbreviations(Inventory& inventory, Connection& sql) {
   return {};
 }
 
-Result<> ZoneSurvey::ReadSigns(Connection& sql, const Path& directory) {
+Result<> ZoneSurvey::ReadSigns(Connection& sql) {
   directories_.clear();
-  if (!directory.empty()) directories_[directory] = TimeOfChange(directory);
+  if (!directory_.empty()) directories_[directory_] = TimeOfChange(directory_);
   std::error_code error;
-  for (std::filesystem::recursive_directory_iterator at(directory, error), end; !error && at != end;
+  for (std::filesystem::recursive_directory_iterator at(directory_, error), end; !error && at != end;
        at.increment(error)) {
     if (std::error_code ignored; at->is_directory(ignored)) directories_[*at] = TimeOfChange(*at);
   }
-  const Digests before = std::exchange(file_digests_, files_.Take(directory));
+  const Digests before = std::exchange(file_digests_, files_.Take(directory_));
   const auto same_name = [](const auto& a, const auto& b) { return a.first == b.first; };
   if (to_do_.empty() || !std::ranges::equal(before, file_digests_, same_name)) TRY(ListZones(sql));
-  signs_ = file_digests_;
-  if (!signs_.empty()) return {};
 
   auto zones = AskZones(sql, listed_, NearestYears());
   if (!zones && zones.error().code == kNoSuchValue) {
     TRY(ListZones(sql));
     zones = AskZones(sql, listed_, NearestYears());
   }
-  for (const auto& [name, rules] : TRY(std::move(zones))) signs_[name] = DigestOf(name, EncodeZone(rules));
+  signs_ = file_digests_;
+  for (const auto& [name, rules] : TRY(std::move(zones))) signs_[name] ^= DigestOf(name, EncodeZone(rules));
   return {};
 }
 
@@ -222,10 +250,33 @@ Result<std::vector<std::string>> ZoneSurvey::ChooseZones(Connection& sql) {
   return std::vector(chosen.begin(), chosen.end());
 }
 
-// Begins a round. It leaves out the files that dpkg and rpm have yet to rename.
+// Those that the server had, those that it uses, and those of this machine.
+Result<Rows> ZoneSurvey::TryLikelyZones(Connection& sql) const {
+  // A mirror that knew nothing of these might read them as rules.
+  std::set<std::string> names = {"EST5EDT", "CST6CDT", "MST7MDT", "PST8PDT"};
+  for (const auto& [name, digest] : digests_) names.insert(name);
+  for (const std::string& name : in_use_) {
+    if (!IsAlsoRule(name)) names.insert(name);
+  }
+  for (const Path& place : {directory_, Path("/usr/share/zoneinfo")}) {
+    FileDigests zones([](const std::string& file) {
+      return file.starts_with("TZif") ? std::optional<std::string>("") : std::nullopt;
+    });
+    for (const auto& [name, digest] : zones.Take(place)) names.insert(name);
+  }
+  std::erase_if(names, [](const std::string& name) { return name.find(':') != std::string::npos; });
+  return TryZones(sql, {names.begin(), names.end()});
+}
+
+// Begins a round.
 Result<> ZoneSurvey::ListZones(Connection& sql) {
-  const Rows rows =
-      TRY(sql.Query("SELECT name FROM pg_timezone_names WHERE name !~ '^posix/|[:;\\s]|[.]dpkg-'"));
+  const Result<Rows> list = sql.Query(fmt::format("SELECT name FROM pg_timezone_names WHERE {}", kListable));
+  const bool refused = !list && std::ranges::count(kBadEntry, list.error().code) > 0;
+  if (refused && !list_refused_)
+    spdlog::warn("the plant cannot list its time zones, so mirrors refuse pg_timezone_names too: {}",
+                 list.error().Text());
+  const Rows rows = TRY(refused ? TryLikelyZones(sql) : list);
+  list_refused_ = refused;
   listed_.clear();
   Digests digests;
   Digests signs;

@@ -21,26 +21,30 @@ class ZoneSurvey {
  public:
   explicit ZoneSurvey(Path memory);
 
-  // Needs the inventory's settings. `directory` has the server's zones, or is empty if we cannot see them.
+  // Needs the inventory's settings. `directory` probably has the server's zones. It may be wrong, or empty.
   Result<> AddTo(Inventory& inventory, Connection& sql, const Path& directory);
   // Whether zones may have changed that the last call has not reported. A session keeps the rules that it has
   // once read, so the next call needs a new one. It is cheap.
   bool Outdated() const;
 
  private:
-  Result<> ReadSigns(Connection& sql, const Path& directory);
+  Result<> ReadSigns(Connection& sql);
   Result<std::vector<std::string>> ChooseZones(Connection& sql);
   Result<> ListZones(Connection& sql);
+  Result<Rows> TryLikelyZones(Connection& sql) const;
   void Remember() const;
   Result<> Digest(Connection& sql, const std::vector<std::string>& names);
   Result<> AddAbbreviations(Inventory& inventory, Connection& sql);
 
   Path memory_;
+  Path directory_;
+  std::vector<std::string> in_use_;
   Digests digests_;
   std::vector<std::string> listed_;
+  bool list_refused_ = false;       // So the server may have more than listed_.
   std::vector<std::string> to_do_;  // In this round.
-  // A zone's sign is a digest of its file or, if we cannot see that, of its rules for the nearest years. It
-  // only says when to ask, so a wrong one costs time.
+  // A zone's sign is a digest of its rules for the nearest years, and of its file in directory_ if there is
+  // one. The file alone would not do, since nothing proves that the server reads it.
   Digests signs_;
   Digests signs_when_asked_;
   int session_ = 0;  // In which signs_ were read, before it had any zone.

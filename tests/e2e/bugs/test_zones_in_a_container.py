@@ -5,12 +5,10 @@ import shutil
 import pytest
 from steps import within
 from test_zone_files import outcome, own_copy, zone_directory
-from verdict import open_bug, promise
-
-WRONG_FILES = open_bug("the sender watches its own zone files, and so asks for no sign", race=True)
+from verdict import promise
 
 
-@pytest.mark.parametrize("senders_zones", [pytest.param("its own", marks=WRONG_FILES), "none"])
+@pytest.mark.parametrize("senders_zones", ["its own", "none"])
 def test_an_update_of_zones_that_the_sender_cannot_see_needs_no_round(create_lab, monkeypatch, senders_zones):
     """The manual allows 5 s for a change to the present rules."""
     lab = create_lab(receivers=1)
