@@ -3,7 +3,7 @@
 import pytest
 from small_labs import FOR_READERS, bring_up
 from steps import add_readings, ask
-from story import commit, wait_for_cause, wait_for_row
+from story import commit, position, wait_for_cause, wait_for_row
 from verdict import open_bug, promise
 
 from lab import wait_for
@@ -23,7 +23,9 @@ def h(new_lab):
     with h.primary.connect() as maintenance, h.primary.connect() as other:
         maintenance.execute(f"BEGIN; LOCK {CATALOG}")
         other.execute("SELECT pg_logical_emit_message(true, 'flush', '')")
-        h.sync()
+        # A query of the mirror, or of the plant in a new session, could itself wait for that lock.
+        flushed = position(other.execute("SELECT pg_current_wal_flush_lsn()::text").fetchone()[0])
+        mirror.wait_until(lambda status: position(status["replayed_lsn"]) >= flushed, "replay the lock", 120)
         h.proxy.cut()
         wait_for_cause(mirror, "stale", "silence")
         maintenance.execute("COMMIT")

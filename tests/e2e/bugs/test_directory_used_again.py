@@ -15,6 +15,7 @@ def test_a_mirror_opens_at_a_path_that_another_historians_has_left(new_lab, used
     old = second.home / "data" if used_before else first.home / "old"
     first.configure({"name": "live-1", "data_dir": str(old)})
     second.configure({"name": "live-1", "data_dir": str(second.home / "old")})
+    second.site.hand_over(second.home)  # The first may write there before the second has started.
     bring_up(lab)
 
     def move(historian, source, target):
