@@ -9,3 +9,5 @@
 **Fix.** It does now, by the world's own record of the histories. The product is unchanged.
 
 **Test.** `PinnedScenarioTest.AMirrorOnAHistoryThatThePlantLeftMayHaltBesideTheNewOnesWal`.
+
+**A check that had become looser.** A model-run review found that the simulated operator gave a reseed whenever a mirror asked for one, so a needless request passed. It now does so only if the world's record shows the mirror stranded.

@@ -187,6 +187,12 @@ bool MirrorChecker::CanGet(const MirrorHost::Serving& replica) const {
   return false;
 }
 
+bool MirrorChecker::IsStranded(const MirrorHost::Serving& replica) const {
+  const auto held = Held(replica);
+  if (held && world_.truth.Abandoned(*held)) return true;
+  return !CanGet(replica) && replica.log.tip.point.lsn < world_.plant.histories().back().end();
+}
+
 // Whether the run is in truth of a history that lacks `tip`. The mirror may not have seen it yet.
 bool MirrorChecker::Contradicts(Spool& spool, RunId run, const LogPoint& tip) const {
   if (tip.timeline == 0 || world_.plant.histories().size() == 1) return false;

@@ -20,6 +20,8 @@ class MirrorChecker {
   // The same for what it was about to show. It tells its receivers first, and cannot know later that it never
   // opened.
   bool AnnouncedAbandonedHistory() const;
+  // Whether its WAL is in truth of a history that the plant has left, or has nothing at hand to continue it.
+  bool IsStranded(const MirrorHost::Serving& replica) const;
   // An operator has allowed it to leave that history.
   void AllowSwitch() { may_switch_ = true; }
 

@@ -94,7 +94,7 @@ bool Operator::CopyComing() const {
 
 Operator::Need Operator::NeedOf(const MirrorHost& mirror, const MirrorChecker& checker) const {
   const MirrorHost::Serving* replica = mirror.current();
-  if (replica && mirror.lifecycle()->awaits_order()) return Need::kReseed;
+  if (replica && mirror.lifecycle()->awaits_order() && checker.IsStranded(*replica)) return Need::kReseed;
   if (!replica || mirror.reseeding() || replica->standby.damage)
     return CopyComing() ? Need::kNothing : Need::kCopy;
   const std::string& cause = replica->health.cause;
