@@ -15,6 +15,5 @@ PostgreSQL calls no hook as it resolves an operator or a cast, so a replaced one
 
 **Open.** A cast that was dropped or calls no function leaves nothing to check, and `test_a_report_has_a_cast_that_is_dropped_since_or_fails` shows that. To fail every older statement at such a change would also fail them all at `DROP EXTENSION`.
 By reading, the same goes for an operator that the planner replaces by its negator or uses only to sort, for text search configurations, and for an enum that no column of the statement's tables has.
-A function or a label that changes while one statement is already using it can also change for that statement's later rows.
 
 **Tests.** `test_a_report_has_the_definitions_of_its_snapshot_or_fails`, `test_a_report_has_the_operators_and_aggregates_of_its_snapshot_or_fails` and `test_pg_newer_definitions.py`.

@@ -13,6 +13,11 @@ PATIENCE = 120
 PRICED = """CREATE OR REPLACE FUNCTION priced(n int) RETURNS int STABLE LANGUAGE plpgsql
     AS 'BEGIN RETURN n * (SELECT rate FROM tariff) * {}; END'""".format
 SCALED = "CREATE OR REPLACE FUNCTION scaled(int) RETURNS int LANGUAGE sql AS 'SELECT $1 / {}'".format
+RATED = """CREATE OR REPLACE FUNCTION rated(int) RETURNS int STABLE LANGUAGE sql
+    AS 'SELECT $1 * rate * {} FROM tariff'""".format
+PATIENT = """DECLARE n int; BEGIN PERFORM pg_advisory_xact_lock(2);
+    BEGIN n := wrapped(0) / 0; EXCEPTION WHEN division_by_zero THEN NULL; END;
+    n := scaled(70); PERFORM scaled(v.n) FROM valves v;"""
 TABLES = f"""
 CREATE TYPE state AS ENUM ('open', 'shut');
 CREATE TABLE valves AS SELECT id, 1 AS n, 'open'::state AS state FROM generate_series(1, 4) id;
@@ -21,7 +26,12 @@ CREATE TABLE days (day int, n int) PARTITION BY LIST (day);
 CREATE TABLE first PARTITION OF days FOR VALUES IN (1);
 CREATE TABLE second PARTITION OF days FOR VALUES IN (2);
 INSERT INTO days VALUES (1, 3), (2, 4); ANALYZE days;
-{PRICED(1)}; {SCALED(1)};
+{PRICED(1)}; {SCALED(1)}; {RATED(1)};
+CREATE FUNCTION wrapped(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN scaled(n); END';
+CREATE FUNCTION steady() RETURNS bigint STABLE LANGUAGE plpgsql
+    AS 'BEGIN PERFORM pg_advisory_xact_lock(2); RETURN (SELECT sum(scaled(n)) FROM valves); END';
+CREATE FUNCTION patient() RETURNS int LANGUAGE plpgsql AS '{PATIENT} RETURN n; END';
+CREATE PROCEDURE patiently(INOUT n int) LANGUAGE plpgsql AS '{PATIENT.replace("n int;", "")} END';
 CREATE FUNCTION scaled(bigint) RETURNS int LANGUAGE sql AS 'SELECT $1::int * 10';
 CREATE FUNCTION latest() RETURNS int STABLE LANGUAGE sql AS 'SELECT max(day) FROM days';
 CREATE FUNCTION report() RETURNS bigint LANGUAGE plpgsql
@@ -32,8 +42,7 @@ GRANT USAGE ON SCHEMA api, next TO reader"""
 UPDATE = "UPDATE valves SET n = 2"
 RELOAD = "TRUNCATE first, second; INSERT INTO days VALUES (1, 30), (2, 40)"
 WAITS = "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted"
-
-UNDER_WAY = open_bug("definitions are checked as a query starts, but it hears of later changes", race=True)
+RENAME = "ALTER TYPE state RENAME VALUE 'open' TO 'ajar'"
 
 
 @pytest.fixture
@@ -64,44 +73,78 @@ def answer_behind(h, reader, migration, sql):
         return query.result()
 
 
-@UNDER_WAY
-def test_a_running_query_has_one_version_of_a_function_or_fails(sides):
-    h, reader = sides
-    sql = """SELECT sum(priced(n)) FROM valves
-        WHERE CASE WHEN id = 2 THEN pg_advisory_xact_lock(2)::text = '' ELSE true END"""
+def answer_across(h, reader, change, sql):
+    """Of a statement that takes advisory lock 2, and gets it after the change. None if it fails."""
     with ThreadPoolExecutor() as pool:
         with closing(h.mirrors[0].connect()) as holder:
             holder.execute("SELECT pg_advisory_lock(2)")
             query = pool.submit(count, reader, sql)
             wait_until_blocked(h, query)
-            h.primary.sql(PRICED(10))
+            h.primary.sql(change)
             h.sync(PATIENCE)
-        answer = query.result()
-    promise(answer in (4, None), f"{answer} for 4, which is 40 with the new function")
+        return query.result()
+
+
+PAUSING = "FROM valves WHERE CASE WHEN id = 2 THEN pg_advisory_xact_lock(2)::text = '' ELSE true END"
 
 
 @pytest.mark.parametrize(
-    "change",
+    "change, sql",
     [
-        pytest.param(PRICED(10), marks=UNDER_WAY, id="function"),
-        pytest.param("ALTER TYPE state RENAME VALUE 'open' TO 'ajar'", marks=UNDER_WAY, id="label"),
-        pytest.param("SELECT", id="rows only"),
+        pytest.param(PRICED(10), f"SELECT sum(priced(n)) {PAUSING}", id="function"),
+        pytest.param(RATED(10), f"SELECT sum(rated(n) * priced(1)) {PAUSING}", id="in SQL"),
+        pytest.param(SCALED(10), f"SELECT sum(wrapped(n) * priced(1)) {PAUSING}", id="helper"),
+        pytest.param(f"{SCALED(10)}; {UPDATE}", "SELECT steady()", id="stable"),
+        pytest.param(RENAME, f"SELECT sum(priced(n) * (state::text = 'open')::int) {PAUSING}", id="label"),
     ],
 )
-def test_a_cursor_keeps_its_definitions_or_fails(sides, change):
+def test_a_running_query_has_one_version_of_a_definition_or_fails(sides, change, sql):
+    answer = answer_across(*sides, change, sql)
+    promise(answer in (4, None), f"{answer} for 4")
+
+
+def test_a_running_query_outlasts_changes_that_leave_its_answer(sides):
+    change = f"{PRICED(1)}; {RATED(1)}; {SCALED(10)}; {RENAME}; {UPDATE}; ANALYZE"
+    assert answer_across(*sides, change, f"SELECT sum(priced(n) * rated(n)) {PAUSING}") == 4
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        pytest.param("SELECT patient()", id="function"),
+        pytest.param("CALL patiently(0)", id="procedure"),
+        pytest.param(f"SELECT 7; DO '{PATIENT} ASSERT n = 7; END'", id="block"),
+    ],
+)
+def test_each_statement_of_volatile_code_has_the_newest_helper(sides, sql):
+    assert answer_across(*sides, SCALED(10), sql) == 7
+
+
+@pytest.mark.parametrize("begin", ["BEGIN", BEGIN])
+@pytest.mark.parametrize(
+    "change, fails",
+    [
+        pytest.param(PRICED(10), True, id="function"),
+        pytest.param(RENAME, True, id="label"),
+        pytest.param(f"{PRICED(1)}; ALTER TYPE state ADD VALUE 'stuck'", False, id="harmless"),
+    ],
+)
+def test_a_cursor_keeps_its_definitions_or_fails(sides, begin, change, fails):
     h, reader = sides
-    reader.execute("BEGIN; DECLARE c CURSOR FOR SELECT concat(state, priced(n)) FROM valves; FETCH c")
+    reader.execute(f"{begin}; DECLARE c CURSOR FOR SELECT concat(state, priced(n)) FROM valves; FETCH c")
     h.primary.sql(f"{change}; {UPDATE}")
     h.sync(PATIENCE)
     row = count(reader, "FETCH c")
-    promise(row in ("open1", None), f"{row} for open1")
+    promise(row == "open1" or (fails and row is None), f"{row} for open1")
 
 
-@open_bug("a plan is made again only for other children, so it keeps an inlined function", race=True)
 def test_a_query_that_waits_for_a_partition_has_the_function_that_goes_with_its_rows(sides):
-    """The total is the same before and after the migration's one commit."""
-    answer = answer_behind(*sides, f"{RELOAD}; {SCALED(10)}", "SELECT sum(scaled(n)) FROM days")
-    promise(answer in (7, None), f"{answer} for 7")
+    """The total is the same before and after each migration's one commit."""
+    h, reader = sides
+    answer = answer_behind(h, reader, f"{RELOAD}; {SCALED(10)}", "SELECT sum(scaled(n)) FROM days")
+    promise(answer == 7, f"{answer} for 7")
+    migration = f"{RELOAD.replace('0)', '00)')}; {SCALED(100)}; DROP FUNCTION api.kwh"
+    assert answer_behind(h, reader, migration, "SELECT sum(api.kwh(scaled(n))) FROM days") is None
 
 
 @pytest.mark.parametrize(
@@ -110,10 +153,16 @@ def test_a_query_that_waits_for_a_partition_has_the_function_that_goes_with_its_
         pytest.param(
             "ALTER SCHEMA api RENAME TO past; ALTER SCHEMA next RENAME TO api", "api.kwh", id="schema"
         ),
-        pytest.param("DROP FUNCTION scaled(int)", "scaled", id="overload"),
+        pytest.param(
+            "DROP FUNCTION scaled(int)",
+            "scaled",
+            marks=open_bug(
+                "a function whose own row is old passes, though the name meant another", race=True
+            ),
+            id="overload",
+        ),
     ],
 )
-@open_bug("a function whose own row is old passes, though the name meant another", race=True)
 def test_a_report_calls_the_function_that_its_snapshot_names_or_fails(sides, change, call):
     h, reader = sides
     reader.execute(f"{BEGIN}; SELECT 1")
@@ -126,11 +175,16 @@ def test_a_report_calls_the_function_that_its_snapshot_names_or_fails(sides, cha
 @pytest.mark.parametrize(
     "migration, sql, expected",
     [
-        pytest.param("DROP TABLE first", "SELECT sum(n) FROM days WHERE day = latest()", 4, id="estimate"),
+        pytest.param(
+            "DROP TABLE first",
+            "SELECT sum(n) FROM days WHERE day = latest()",
+            4,
+            marks=open_bug("an estimate is held to a snapshot that the query will not run under", race=True),
+            id="estimate",
+        ),
         pytest.param(f"LOCK days; {RELOAD}; {SCALED(10)}", "SELECT report()", 7, id="volatile"),
     ],
 )
-@open_bug("the planner's work is checked against a snapshot that the query will not run under", race=True)
 def test_a_query_under_read_committed_answers_once_a_migration_has_ended(sides, migration, sql, expected):
     answer = answer_behind(*sides, migration, sql)
     promise(answer == expected, f"{answer} for {expected}")

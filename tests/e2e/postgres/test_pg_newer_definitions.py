@@ -3,7 +3,10 @@
 from test_pg_newer_catalogs import keeping_old_rows, rebuilt, totals
 
 DEFINITIONS = """
-DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; SET search_path = s;
+DROP SCHEMA IF EXISTS s, api, next, past CASCADE; CREATE SCHEMA s; SET search_path = s;
+CREATE SCHEMA api; CREATE SCHEMA next; GRANT USAGE ON SCHEMA api, next TO reader;
+CREATE FUNCTION api.kwh(int) RETURNS int RETURN $1; CREATE FUNCTION next.kwh(int) RETURNS int RETURN $1 * 10;
+CREATE FUNCTION api.kw(int) RETURNS int RETURN $1; CREATE FUNCTION next.kw(int) RETURNS int RETURN $1;
 CREATE TYPE state AS ENUM ('open', 'shut'); CREATE DOMAIN states AS state[];
 CREATE TYPE pair AS (a int, b int, states states);
 CREATE TABLE valves AS SELECT 'open'::state AS state, 8 AS n;
@@ -13,6 +16,7 @@ CREATE TABLE guarded AS SELECT generate_series(1, 3) AS n; ALTER TABLE guarded E
 CREATE POLICY low ON guarded USING (n < 2); CREATE POLICY high ON guarded FOR SELECT TO reader USING (n > 2);
 CREATE FUNCTION inlined(int) RETURNS int LANGUAGE sql AS 'SELECT $1';
 CREATE FUNCTION parsed(n int) RETURNS int RETURN n + 0;
+CREATE FUNCTION less(a int, b int) RETURNS int LANGUAGE sql AS 'SELECT a - b';
 CREATE FUNCTION folded() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 8; END';
 CREATE FUNCTION calls(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN inlined($1); END';
 CREATE FUNCTION listed() RETURNS SETOF plain STABLE LANGUAGE sql AS 'TABLE plain';
@@ -25,6 +29,7 @@ NO_OPERATOR = "DROP OPERATOR === (int, int)"
 CAST = "DROP CAST (state AS int); CREATE CAST (state AS int) WITH FUNCTION {}".format
 TOTAL = "CREATE OR REPLACE AGGREGATE total(int) (sfunc = int4pl, stype = int, initcond = {})".format
 INLINED = "CREATE OR REPLACE FUNCTION inlined(int) RETURNS int LANGUAGE sql AS 'SELECT $1{}'".format
+SWAP = "ALTER SCHEMA api RENAME TO past; ALTER SCHEMA next RENAME TO api"
 RENAME = "ALTER TYPE state RENAME VALUE 'open' TO 'ajar'"
 
 
@@ -50,6 +55,12 @@ HARMFUL = {
     "listed": (
         ["CREATE OR REPLACE FUNCTION listed() RETURNS SETOF plain STABLE LANGUAGE sql AS 'SELECT 1'"],
         "listed()",
+        8,
+    ),
+    "schemas swapped": ([SWAP], through("api.kwh(n)"), 8),
+    "arguments swapped": (
+        ["DROP FUNCTION less; CREATE FUNCTION less(b int, a int) RETURNS int LANGUAGE sql AS 'SELECT a - b'"],
+        through("less(n, 0)"),
         8,
     ),
     "aggregate": ([TOTAL(1)], "(SELECT total(n) AS n FROM plain) s", 8),
@@ -95,6 +106,9 @@ HARMLESS = {
     "function renamed": (["ALTER FUNCTION inlined RENAME TO other"], through("other(n)"), 8),
     "new function": (["CREATE FUNCTION new(n int) RETURNS int RETURN n"], through("new(n)"), 8),
     "another function": ([INLINED(" * 10")], through("parsed(n)"), 8),
+    "same words in the new schema": ([SWAP], through("api.kw(n)"), 8),
+    "schema renamed": ([SWAP], through("past.kwh(n)"), 8),
+    "schema granted": (["GRANT USAGE ON SCHEMA api TO PUBLIC"], through("api.kwh(n)"), 8),
     "same aggregate": (["DROP AGGREGATE total(int)", TOTAL(0)], "(SELECT total(n) AS n FROM plain) s", 8),
     "same operator": ([NO_OPERATOR, OPERATOR("===", "int4eq")], "plain WHERE n === 8", 8),
     "new operator": ([OPERATOR("!==", "int4ne")], "plain WHERE n !== 1", 8),

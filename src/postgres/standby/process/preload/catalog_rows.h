@@ -32,6 +32,7 @@ extern "C" {
 [[gnu::weak]] extern int XactIsoLevel;
 [[gnu::weak]] extern uint64_t SharedInvalidMessageCounter;
 [[gnu::weak]] extern void* ActivePortal;
+[[gnu::weak]] extern int ParallelWorkerNumber;
 [[gnu::weak]] void AcceptInvalidationMessages();
 [[gnu::weak]] bool ActiveSnapshotSet();
 [[gnu::weak]] void* GetActiveSnapshot();
@@ -74,7 +75,8 @@ struct Lookup {
   uint16_t strategy = 3;  // "Equal", from access/stratnum.h.
 };
 inline constexpr Lookup kRelationByOid{1259, 2662, 1, kOidsEqual}, kColumnsOf{1249, 2659, 1, kOidsEqual},
-    kChildrenOf{2611, 2187, 2, kOidsEqual};
+    kChildrenOf{2611, 2187, 2, kOidsEqual}, kFunctionByOid{1255, 2690, 1, kOidsEqual},
+    kSchemaByOid{2615, 2685, 1, kOidsEqual}, kSchemaByName{2615, 2684, 2, kNamesEqual};
 struct Named {  // pg_class, pg_namespace, pg_proc, pg_constraint or pg_attribute.
   uint32_t oid;
   std::array<char, 64> name;
@@ -114,12 +116,12 @@ inline bool KeepsOneSnapshot() {
 // It tells the active snapshot from others, for what is remembered about it.
 struct SnapshotKey {
   uint64_t transaction;
-  uint32_t xmin, xmax;
+  uint32_t xmin, xmax, running;
   bool operator==(const SnapshotKey&) const = default;
 };
 inline SnapshotKey KeyOfSnapshot() {
   const auto* words = static_cast<const uint32_t*>(GetActiveSnapshot());  // From utils/snapshot.h.
-  return {began_after, words[1], words[2]};
+  return {began_after, words[1], words[2], words[10]};
 }
 
 inline bool Sees(uint32_t commit, void* snapshot = GetActiveSnapshot()) {

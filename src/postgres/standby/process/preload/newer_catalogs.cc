@@ -33,8 +33,7 @@ namespace pgdiode {
 namespace {
 
 // The numbers and the first columns are from the headers in catalog/.
-constexpr Lookup kRelationsByName{1259, 2663, 2, kNamesEqual}, kSchemaByOid{2615, 2685, 1, kOidsEqual},
-    kSchemaByName{2615, 2684, 2, kNamesEqual}, kRulesOf{2618, 2693, 3, kOidsEqual},
+constexpr Lookup kRelationsByName{1259, 2663, 2, kNamesEqual}, kRulesOf{2618, 2693, 3, kOidsEqual},
     kParentsOf{2611, 2680, 1, kOidsEqual};
 constexpr char kUnlogged = 'u';
 

@@ -113,13 +113,15 @@ uint64_t NewConstraints(uint32_t table, bool with_checks) {
 
 }  // namespace
 
+bool Reads(const NamedRelation& named, int column) {
+  constexpr int kWholeRow = 7;  // Less FirstLowInvalidHeapAttributeNumber, from access/sysattr.h.
+  return bms_is_member(kWholeRow, named.columns) || bms_is_member(kWholeRow + column, named.columns);
+}
+
 // Under READ COMMITTED, a command such as COPY takes its snapshot before it waits for a migration's lock. If
 // that changed no row, the answer is the one after it. The statement's lock keeps the columns as they are.
 bool HadOtherColumns(const NamedRelation& named) {
-  constexpr int kWholeRow = 7;  // Less FirstLowInvalidHeapAttributeNumber, from access/sysattr.h.
-  const auto reads = [&](int number) {
-    return bms_is_member(kWholeRow, named.columns) || bms_is_member(kWholeRow + number, named.columns);
-  };
+  const auto reads = [&](int number) { return Reads(named, number); };
   return named.oid >= kFirstUserOid && ColumnsDiffer(named.oid, reads) &&
          (KeepsOneSnapshot() || MayHaveChangedRow(named.oid, 0));
 }

@@ -6,6 +6,7 @@
 
 namespace pgdiode {
 
+[[gnu::visibility("hidden")]] bool Reads(const NamedRelation& named, int column);
 // Of those that it reads. To read all that are left is to read those that were dropped too.
 [[gnu::visibility("hidden")]] bool HadOtherColumns(const NamedRelation& named);
 // Of a composite type.

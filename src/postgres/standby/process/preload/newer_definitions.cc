@@ -28,9 +28,8 @@ namespace pgdiode {
 namespace {
 
 // The numbers and the first columns are from the headers in catalog/.
-constexpr Lookup kFunctionByOid{1255, 2690, 1, kOidsEqual}, kFunctionsByName{1255, 2691, 2, kNamesEqual},
-    kLabelsOf{3501, 3503, 2, kOidsEqual}, kPoliciesOf{3256, 3258, 3, kOidsEqual},
-    kAggregateByOid{2600, 2650, 1, kOidsEqual};
+constexpr Lookup kFunctionsByName{1255, 2691, 2, kNamesEqual}, kLabelsOf{3501, 3503, 2, kOidsEqual},
+    kPoliciesOf{3256, 3258, 3, kOidsEqual}, kAggregateByOid{2600, 2650, 1, kOidsEqual};
 constexpr uint32_t kOidsAtLeast = 1639;
 constexpr uint16_t kAtLeast = 4;
 constexpr Lookup kOperatorsFrom{2617, 2688, 1, kOidsAtLeast, kAtLeast},
@@ -68,10 +67,27 @@ bool SameAggregate(uint32_t old_one, uint32_t new_one) {
 
 bool SameFunction(const StoredRow& then, const StoredRow& now) {
   return Agree(kFunctionByOid, then, now,
-               {"prolang", "prosecdef", "proisstrict", "prorettype", "proargtypes", "proargdefaults",
-                "prosrc", "probin", "prosqlbody", "proconfig"}) &&
+               {"prolang", "prosecdef", "proisstrict", "prorettype", "proargtypes", "proargnames",
+                "proargdefaults", "prosrc", "probin", "prosqlbody", "proconfig"}) &&
          (!Says(kFunctionByOid, now, "prokind", 'a') ||
           SameAggregate(As<Named>(then).oid, As<Named>(now).oid));
+}
+
+uintptr_t NameOf(const StoredRow& row) { return reinterpret_cast<uintptr_t>(As<Named>(row).name.data()); }
+
+// Whether its schema has taken the name of another, in which the function's name meant other words.
+bool SchemaTookName(const StoredRow& schema, const StoredRow& function) {
+  return IsNewer(schema) && AnyThen(kSchemaByName, NameOf(schema), [&](const StoredRow& owner) {
+           const auto in_it = [&](const StoredRow& then) {
+             return As<Named>(then).schema == As<Named>(owner).oid;
+           };
+           const auto same = [&](const StoredRow& then) {
+             return in_it(then) && SameFunction(then, function);
+           };
+           return As<Named>(owner).oid != As<Named>(schema).oid &&
+                  AnyThen(kFunctionsByName, NameOf(function), in_it) &&
+                  !AnyThen(kFunctionsByName, NameOf(function), same);
+         });
 }
 
 bool SamePolicy(const StoredRow& then, const StoredRow& now) {
@@ -118,7 +134,17 @@ bool HadOtherPolicies(const NamedRelation& named) {
 
 // No row of the snapshot has a label that was added since.
 bool HadOtherLabels(uint32_t type) {
-  return AnyNow(kLabelsOf, type, [&](const StoredRow& now) {
+  struct Known {
+    SnapshotKey snapshot;
+    uint64_t heard;
+    uint32_t type;
+    bool operator==(const Known&) const = default;
+  };
+  static std::array<Known, 251> unchanged{};
+  const Known asked{KeyOfSnapshot(), SharedInvalidMessageCounter, type};
+  Known& known = unchanged[type % unchanged.size()];
+  if (known == asked) return false;
+  const bool changed = AnyNow(kLabelsOf, type, [&](const StoredRow& now) {
     const auto is_it = [&](const StoredRow& then) { return As<Label>(then).oid == As<Label>(now).oid; };
     const auto same = [&](const StoredRow& then, const StoredRow& /*now*/) {
       return is_it(then) && As<Label>(then).name == As<Label>(now).name;
@@ -126,6 +152,8 @@ bool HadOtherLabels(uint32_t type) {
     return IsWithoutPast(now, kLabelsOf, type, same) &&
            (AnyThen(kLabelsOf, type, is_it) || WasRebuilt(kLabelsOf.catalog));
   });
+  if (!changed) known = asked;
+  return changed;
 }
 
 // NOLINTBEGIN(misc-no-recursion)
@@ -195,23 +223,35 @@ bool HadOtherDefinitions(const NamedRelation& named) {
   return named.oid >= kFirstUserOid && (HadOtherPolicies(named) || HadOtherTypes(named.oid));
 }
 
+bool ReadsOtherTypes(const NamedRelation& named) {
+  return AnyNow(kColumnsOf, named.oid, [&](const StoredRow& row) {
+    const auto& column = As<Named>(row);
+    return column.schema >= kFirstUserOid && Reads(named, get_attnum(named.oid, column.name.data())) &&
+           WasOtherType(column.schema);
+  });
+}
+
 // One that is new under a name that none had is as good as the same words in the statement.
 bool WasOtherFunction(uint32_t function) {
   if (ServesOtherOperator(function)) return true;
   // Some callers look a function up for each row. Its writer changes only with an invalidation.
   struct Known {
-    uint32_t function, writer;
+    uint32_t function, writer, schema_writer;
     uint64_t heard;
   };
   static std::array<Known, 16> recent{};
   Known& known = recent[function % recent.size()];
-  if (function < kFirstUserOid ||
-      (known.function == function && known.heard == SharedInvalidMessageCounter && Sees(known.writer)))
+  if (function < kFirstUserOid || (known.function == function && known.heard == SharedInvalidMessageCounter &&
+                                   Sees(known.writer) && Sees(known.schema_writer)))
     return false;
   const uint64_t heard = SharedInvalidMessageCounter;
   return AnyNow(kFunctionByOid, function, [&](const StoredRow& now) {
-    known = {function, now.header->writer, heard};
-    const auto name = reinterpret_cast<uintptr_t>(As<Named>(now).name.data());
+    if (AnyNow(kSchemaByOid, As<Named>(now).schema, [&](const StoredRow& schema) {
+          known = {function, now.header->writer, schema.header->writer, heard};
+          return SchemaTookName(schema, now);
+        }))
+      return true;
+    const uintptr_t name = NameOf(now);
     const auto same = [](const StoredRow& then, const StoredRow& next) {
       return As<Named>(then).schema == As<Named>(next).schema && SameFunction(then, next);
     };

@@ -10,6 +10,8 @@ namespace pgdiode {
 
 // Of its policies, and of its columns' types.
 [[gnu::visibility("hidden")]] bool HadOtherDefinitions(const NamedRelation& named);
+// Of only the columns that it reads.
+[[gnu::visibility("hidden")]] bool ReadsOtherTypes(const NamedRelation& named);
 [[gnu::visibility("hidden")]] bool WasOtherFunction(uint32_t function);
 
 }  // namespace pgdiode

@@ -10,6 +10,8 @@
 
 #include "board.h"
 #include "bulletin_calls.h"
+#include "catalog_rows.h"
+#include "function_calls.h"
 #include "held_command.h"
 #include "is_reader.h"
 #include "snapshot_calls.h"
@@ -95,6 +97,7 @@ void AtTransactionEnd(int event, void* /*argument*/) {
   if (event != kCommit && event != kAbort) return;
   if (event == kAbort) ForgetCancel();
   NoteTransactionMayBegin();
+  callers_snapshot = nullptr;
   follows_on = true;
 }
 
@@ -103,8 +106,13 @@ void RunUtility(void* statement, const char* text, bool read_only, int context, 
   EndIfBegunWhileClosed();
   const std::string_view tag = GetCommandTagName(CreateCommandTag(statement));
   if (tag == "LOCK TABLE") follows_on = false;  // No other statement keeps a lock and takes no snapshot.
+  constexpr int kFromClient = 0;                // From tcop/utility.h.
+  if (context == kFromClient) callers_snapshot = nullptr;  // An error may have left it.
+  const void* const outer = callers_snapshot;
+  if ((tag == "DO" || tag == "CALL") && ActiveSnapshotSet()) callers_snapshot = GetActiveSnapshot();
   StockUtility(statement, text, read_only, context, parameters, environment, receiver, outcome);
-  if (tag == "COPY") CheckWithheld();  // It reads a table without the executor.
+  if (callers_snapshot != nullptr) callers_snapshot = outer;  // Unless it has ended the transaction.
+  if (tag == "COPY") CheckWithheld();                         // It reads a table without the executor.
 }
 
 // No extension is loaded yet, so each will call it from its own hook.

@@ -19,6 +19,8 @@ inline constexpr uint64_t kNoReader = UINT64_MAX;
 [[gnu::visibility("hidden")]] void CheckWithheld();
 // Whether the active snapshot is too old for a rebuild of that relation, which it need not have opened.
 [[gnu::visibility("hidden")]] bool WasRebuilt(uint32_t relation);
+// Whether a catalog may have changed since the active snapshot.
+[[gnu::visibility("hidden")]] bool CatalogsMayBeNewer();
 // Raises the error 40001 for what the plant has done.
 [[gnu::visibility("hidden")]] void FailAsConflict(const char* deed);
 

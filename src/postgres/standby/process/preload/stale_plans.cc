@@ -1,10 +1,12 @@
 // The planner lists a table's children, and then waits for their locks. Under READ COMMITTED the statement
-// goes on to run under a new snapshot, which may have other children. So such a plan is made again.
+// goes on to run under a new snapshot, which may have other children, or other words for a function that
+// was inlined. So such a plan is made again.
 //
 // PostgreSQL leaves a function by longjmp, so nothing here may need a destructor.
 #include <cstring>
 
 #include "catalog_rows.h"
+#include "function_calls.h"
 #include "newer_catalogs.h"
 #include "snapshot_calls.h"
 
@@ -67,12 +69,14 @@ void* Plan(void* query, const char* text, int options, void* parameters) {
     AcceptInvalidationMessages();
     const uint64_t heard = SharedInvalidMessageCounter;
     const uint64_t parents = parents_planned;
+    const uint64_t functions = FunctionsPlanned();
     void* const plan = standard_planner(query, text, options, parameters);
     const uint64_t heard_by_planner = SharedInvalidMessageCounter;
     if (parents_planned == parents) return UnregisterSnapshot(before), plan;
     AcceptInvalidationMessages();
     const bool stale =
-        SharedInvalidMessageCounter != heard && ChildrenChangedSince(before, /*count_empty=*/true);
+        SharedInvalidMessageCounter != heard &&
+        (ChildrenChangedSince(before, /*count_empty=*/true) || FunctionsChangedSince(before, functions));
     if (stale && tries == kMostTries) FailUnlessRowsStayed(before);
     UnregisterSnapshot(before);
     if (!stale || unplanned == nullptr || tries == kMostTries) {

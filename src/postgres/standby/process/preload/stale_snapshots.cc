@@ -11,9 +11,11 @@
 #include "board.h"
 #include "bulletin_calls.h"
 #include "catalog_rows.h"
+#include "function_calls.h"
 #include "newer_catalogs.h"
 #include "newer_columns.h"
 #include "newer_definitions.h"
+#include "running_queries.h"
 #include "snapshot_calls.h"
 #include "storage_calls.h"
 #include "withheld_pages.h"
@@ -26,9 +28,7 @@ using Run = void(void* query, int direction, uint64_t count, bool once);
 [[gnu::weak]] extern void (*ExecutorStart_hook)(void* query, int flags);
 [[gnu::weak]] extern Run* ExecutorRun_hook;
 [[gnu::weak]] extern void (*object_access_hook)(int access, uint32_t catalog, uint32_t object);
-[[gnu::weak]] extern bool (*needs_fmgr_hook)(uint32_t function);
 [[gnu::weak]] extern uint32_t MyDatabaseId;
-[[gnu::weak]] extern int ParallelWorkerNumber;
 [[gnu::weak]] extern bool pgstat_track_counts;
 [[gnu::weak]] void standard_ExecutorStart(void* query, int flags);
 [[gnu::weak]] Run standard_ExecutorRun;
@@ -121,24 +121,21 @@ void CheckFiles() {
   });
 }
 
-bool starts_plan = false;  // From StartQuery until its CheckRights.
+const void* starting = nullptr;  // From StartQuery until its CheckRights.
 
 // Only then has a stored plan locked its indexes. A later rebuild into a new file cannot reach it.
 void StartQuery(void* query, int flags) {
-  starts_plan = true;
+  starting = query;
   standard_ExecutorStart(query, flags);
   CheckFiles();
 }
 
-bool CatalogsMayBeNewer() {
-  return (LastCatalogCommit() > began_after || ParallelWorkerNumber >= 0) && ActiveSnapshotSet();
-}
-
 // It is all that COPY calls. Rights are asked for on each relation that is named, and on no child.
 bool CheckRights(const void* range_table, const void* rights) {
-  const bool planned = std::exchange(starts_plan, false);
+  const void* const query = std::exchange(starting, nullptr);
+  const bool planned = query != nullptr;
   CheckFiles();
-  if (!CatalogsMayBeNewer()) return true;
+  const bool may_be_newer = CatalogsMayBeNewer();
   struct List {  // From nodes/pg_list.h.
     int tag, length, room;
     const uint32_t* const* nodes;
@@ -157,6 +154,8 @@ bool CheckRights(const void* range_table, const void* rights) {
     if (!apart && node[at.rights] == 0) continue;
     const NamedRelation named{node[at.relation], reinterpret_cast<const bool*>(node)[at.with_children_byte],
                               node[at.role], *reinterpret_cast<const void* const*>(node + at.columns)};
+    if (planned) NoteRelationOf(query, named);
+    if (!may_be_newer) continue;
     if (MeantOtherRows(named)) FailAsConflict("replaced, or changed the parts of, a table");
     if (HadOtherColumns(named)) FailAsConflict("changed the columns of a table");
     if (planned && HadFewerConstraints(named, static_cast<const List*>(range_table)->length == 1))
@@ -166,29 +165,22 @@ bool CheckRights(const void* range_table, const void* rights) {
   return true;
 }
 
-// PostgreSQL asks this as it looks up or inlines a function that is not built in. Under READ COMMITTED, a
-// client's statement is planned under a snapshot that it will not run under.
-bool CheckFunction(uint32_t function) {
-  const bool only_plans = ActivePortal == nullptr && ParallelWorkerNumber < 0 && !KeepsOneSnapshot();
-  if (!only_plans && CatalogsMayBeNewer() && WasOtherFunction(function))
-    FailAsConflict("replaced a function");
-  return false;
-}
-
 void RunQuery(void* query, int direction, uint64_t count, bool once) {
   standard_ExecutorRun(query, direction, count, once);
   Check([](const Entry& entry) { return entry.tablespace != 0 && HasScanned(entry); });
+  if (!CatalogsMayBeNewer()) return;
+  CheckLabelsOf(query);
   // A function's next statement may have a stored plan, and take no new lock.
-  if (CatalogsMayBeNewer()) AcceptInvalidationMessages();
+  AcceptInvalidationMessages();
 }
 
-// A client can read a large object with no query. An aggregate is never looked up as a function.
+// A client can read a large object with no query.
 void BeforeAccess(int access, uint32_t /*catalog*/, uint32_t object) {
   constexpr int kExecutesFunction = 4;
   // From catalog/pg_proc.dat: lo_open, loread, lo_lseek, lo_lseek64, and two of lo_get.
   constexpr std::array<uint32_t, 6> kReadLargeObjects = {952, 954, 956, 3170, 3458, 3459};
   if (access != kExecutesFunction) return;
-  CheckFunction(object);
+  BeforeExecuting(object);
   if (std::ranges::count(kReadLargeObjects, object) > 0) Check([](const Entry&) { return false; });
 }
 
@@ -199,10 +191,13 @@ void BeforeAccess(int access, uint32_t /*catalog*/, uint32_t object) {
   ExecutorStart_hook = StartQuery;
   ExecutorRun_hook = RunQuery;
   object_access_hook = BeforeAccess;
-  needs_fmgr_hook = CheckFunction;
 }
 
 }  // namespace
+
+bool CatalogsMayBeNewer() {
+  return (LastCatalogCommit() > began_after || ParallelWorkerNumber >= 0) && ActiveSnapshotSet();
+}
 
 void FailAsConflict(const char* deed) {
   constexpr int kSerializationFailure = 4 | 1 << 24;  // SQLSTATE 40001
