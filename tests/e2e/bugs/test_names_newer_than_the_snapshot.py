@@ -32,8 +32,9 @@ CASES = {
 UNSEEN = open_bug("the name is resolved by the newest catalogs, and nothing compares it", race=True)
 
 
-@UNSEEN
-@pytest.mark.parametrize("case", CASES)
+@pytest.mark.parametrize(
+    "case", [pytest.param("column", marks=UNSEEN), pytest.param("domain", marks=UNSEEN), "parameters"]
+)
 def test_a_name_means_what_it_did_at_the_snapshot_or_fails(start_lab, case):
     change, query, expected = CASES[case]
     answer = answer_after(start_lab, [f"{change}; {ROWS}"], query, tables=TABLES)
