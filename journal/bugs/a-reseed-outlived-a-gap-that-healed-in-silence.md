@@ -10,4 +10,8 @@
 
 **Wrong guess.** That the beacon would do. A copy that is imported while the fibre is down lies beyond the last beacon, and the order for it would have been withdrawn at once.
 
-**Cost.** None. **Test.** `test_reseed_for_an_earlier_gap.py`.
+**Missed at first.** While the primary is down, beacons name no position, and a model-run test of the fix got past a second gap that way. Then the receivers' WAL alone decides.
+
+**Left**, by reading: a gap that heals while the last beacon is of another run, or names WAL that never came, leaves the order in force.
+
+**Cost.** None. **Tests.** `test_reseed_for_an_earlier_gap.py`, `test_reseed_for_a_gap_healed_while_the_plant_is_down.py`.

@@ -349,11 +349,12 @@ void Lifecycle::ReviewOrder(const Replica::Report& current, const Outlook& outlo
   stopped_ = current.health.state == State::kRepairing ||
              (current.health.state == State::kHalted && current.health.cause != kUnanswerableCause);
   if (at_gap_ && settings_.skips_gaps && current.log.unproven.empty() && notes_.HoldsHistory()) WantPastGap();
-  // A gap can heal with the fibre cut, or under a wrong clock.
+  // A gap can heal with the fibre cut, with the primary down, or under a wrong clock.
   const Beacon* beacon = outlook.heard ? &outlook.heard->beacon : nullptr;
   const Lsn tip = current.log.tip.point.lsn;
-  const bool has_all = beacon && beacon->plant && beacon->run == current.log.run && !at_gap_ && !stopped_ &&
-                       !awaits_order_ && tip >= beacon->plant->cut.lsn &&
+  const bool none_is_named =
+      beacon && (!beacon->plant || (beacon->run == current.log.run && tip >= beacon->plant->cut.lsn));
+  const bool has_all = none_is_named && outlook.answering > 0 && !at_gap_ && !stopped_ && !awaits_order_ &&
                        !NextAbove(HeldLog(outlook.catalog.runs, current.log.system_id), tip);
   const bool gap_is_over = live || forked || has_all;
   if (notes_.only_for_gap && gap_is_over) {

@@ -1,5 +1,6 @@
 // Seeds that once failed. Each must still meet the faults that made it fail, or it would pass for nothing.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/sinks/ostream_sink.h>
 
 #include <sstream>
@@ -137,6 +138,15 @@ TEST(PinnedScenarioTest, AMirrorWhoseOldDiskForgotAForkFindsItAgainInEvictedWal)
 
 TEST(PinnedScenarioTest, AnImportBesideALargeRepairStaysWithinTheQuota) {
   ExpectToPassThrough(Plan::FromSeed(31500984), {"the courier arrives with"});
+}
+
+// The README's known issues have these.
+TEST(PinnedScenarioTest, SeedsOfOpenBugsAreExpectedToFail) {
+  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46016743), {}), "it took the clone's WAL");
+  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46005883), {}), "two plants were named");
+  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46029975), {}), "two plants were named");
+  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46008094), {}), "needless halt");
+  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46026907), {}), "over quota");
 }
 
 }  // namespace

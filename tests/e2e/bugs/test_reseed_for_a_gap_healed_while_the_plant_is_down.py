@@ -4,14 +4,13 @@ import pytest
 from steps import brief, within
 from story import commit, send_a_copy, wait_for_cause, wait_for_row, wait_until_held
 from test_operator_procedures import SMALL, carry, outlast_the_spool
-from verdict import open_bug, promise
+from verdict import promise
 
 REPLACED = "the new database replaces the old one"
-NO_POSITION = open_bug("the withdrawal needs the plant's position, which beacons then lack", race=True)
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("primary", [pytest.param("down", marks=NO_POSITION), "up"])
+@pytest.mark.parametrize("primary", ["down", "up"])
 def test_a_reseed_whose_gap_has_healed_in_the_plants_absence_passes_no_later_gap(start_lab, primary):
     config = {"sender": {"spool.quota_mb": 32}, "receiver": {"spool.quota_mb": 256}}
     h = start_lab(commit, config=config, primary_settings={"wal_keep_size": "1GB"}, **SMALL).historian
