@@ -140,9 +140,14 @@ TEST(PinnedScenarioTest, AnImportBesideALargeRepairStaysWithinTheQuota) {
   ExpectToPassThrough(Plan::FromSeed(31500984), {"the courier arrives with"});
 }
 
+TEST(PinnedScenarioTest, ACloneIsNotTakenForTheSuccessorOfARunThatBeganAfterIt) {
+  ExpectToPassThrough(Plan::FromSeed(46016743),
+                      {"FAULT the plant is cloned", "FAULT sender: crash loop (0.54 s)",
+                       "FAULT the fibre is cut for 0.29 s", "FAULT receiver-1: crash loop (3.43 s)"});
+}
+
 // The README's known issues have these.
 TEST(PinnedScenarioTest, SeedsOfOpenBugsAreExpectedToFail) {
-  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46016743), {}), "it took the clone's WAL");
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46005883), {}), "two plants were named");
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46029975), {}), "two plants were named");
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46008094), {}), "needless halt");

@@ -173,7 +173,8 @@ void Rivalry::Note(const Beacon& beacon, Instant at, Duration held_up, bool time
   for (auto& [run, other] : voices_) {
     if (run == beacon.run || Ignores(other)) continue;
     other.alone = 0;
-    other.interrupted |= in_step;
+    // A beacon that is out of step may be a late one, but not if its run cannot have come first.
+    other.interrupted |= in_step || (first_hand && !Precedes(voice, other));
     if (Together(voice, other)) roll_.NoteTogether(voice.speaker, other.speaker);
   }
   if (roll_.contested()) {
