@@ -14,3 +14,9 @@
 **Open.** By reading, a label that comes from no column of the query's tables, or that a `WITH HOLD` cursor prints after its commit, is the newest.
 
 **Tests.** `test_a_running_query_has_one_version_of_a_definition_or_fails` and `test_a_cursor_keeps_its_definitions_or_fails`. `test_a_running_query_outlasts_changes_that_leave_its_answer` guards against false alarms.
+
+**What the fix broke.** A model-run test of it got 2 for 4 from a stable function that passes its argument to a volatile one, where the query had failed before. A variable passed for a constant.
+A call is now free to take the newest words only if each call around it is (`nested in stable`).
+
+**Still open.** That rule was tried on two volatile functions, and did not cure them (`nested in volatile`), probably since the inner statement takes a new snapshot.
+On PostgreSQL 18 a window aggregate's final function hides its SQL step (`window`). No fix was tried for that.

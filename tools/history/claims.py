@@ -47,8 +47,9 @@ class Claims:
                 yield Violation("false health", claim.node, claim.sent, "it says live, and lets no reader in")
 
     def _struck(self, mirror: str, since: float, until: float) -> bool:
-        """Whether a fault of its own began then, so that a reader had no time to get in."""
-        own = (f for f in self._excuses.faults if f.node == mirror and f.kind not in KEEPS_ANSWERING)
+        """Whether a fault that stops its answers began then, so that a reader had no time to get in."""
+        harmless = {*KEEPS_ANSWERING, "freeze_supervisor"}
+        own = (f for f in self._excuses.faults if f.node == mirror and f.kind not in harmless)
         return any(since <= fault.start <= until for fault in own)
 
     def _with_next_read(self) -> Iterator[tuple[Claim, Read]]:

@@ -28,6 +28,10 @@ CREATE TABLE second PARTITION OF days FOR VALUES IN (2);
 INSERT INTO days VALUES (1, 3), (2, 4); ANALYZE days;
 {PRICED(1)}; {SCALED(1)}; {RATED(1)};
 CREATE FUNCTION wrapped(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN scaled(n); END';
+CREATE FUNCTION outers(n int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN wrapped(n); END';
+CREATE FUNCTION outerv(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN wrapped(n); END';
+CREATE FUNCTION rising(int, int) RETURNS int LANGUAGE sql AS 'SELECT $1 + $2';
+CREATE AGGREGATE rise(int) (sfunc = rising, stype = int, initcond = 0, finalfunc = wrapped);
 CREATE FUNCTION steady() RETURNS bigint STABLE LANGUAGE plpgsql
     AS 'BEGIN PERFORM pg_advisory_xact_lock(2); RETURN (SELECT sum(scaled(n)) FROM valves); END';
 CREATE FUNCTION patient() RETURNS int LANGUAGE plpgsql AS '{PATIENT} RETURN n; END';
@@ -94,6 +98,19 @@ PAUSING = "FROM valves WHERE CASE WHEN id = 2 THEN pg_advisory_xact_lock(2)::tex
         pytest.param(PRICED(10), f"SELECT sum(priced(n)) {PAUSING}", id="function"),
         pytest.param(RATED(10), f"SELECT sum(rated(n) * priced(1)) {PAUSING}", id="in SQL"),
         pytest.param(SCALED(10), f"SELECT sum(wrapped(n) * priced(1)) {PAUSING}", id="helper"),
+        pytest.param(SCALED(10), f"SELECT sum(outers(n) * priced(1)) {PAUSING}", id="nested in stable"),
+        pytest.param(
+            SCALED(10),
+            f"SELECT sum(outerv(n) * priced(1)) {PAUSING}",
+            id="nested in volatile",
+            marks=open_bug("the inner statement has a new snapshot", race=True),
+        ),
+        pytest.param(
+            "CREATE OR REPLACE FUNCTION rising(int, int) RETURNS int LANGUAGE sql AS 'SELECT $1 + $2 * 10'",
+            f"SELECT max(x) FROM (SELECT rise(priced(n)) OVER (ROWS UNBOUNDED PRECEDING) x {PAUSING}) s",
+            id="window",
+            marks=open_bug("on 18, the final function's look-up hides the step's", race=True),
+        ),
         pytest.param(f"{SCALED(10)}; {UPDATE}", "SELECT steady()", id="stable"),
         pytest.param(RENAME, f"SELECT sum(priced(n) * (state::text = 'open')::int) {PAUSING}", id="label"),
     ],

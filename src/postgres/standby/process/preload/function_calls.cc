@@ -100,6 +100,9 @@ bool HasOnlyConstants(CalledFunction* function) {
   return true;
 }
 
+// Stands for no snapshot, within a call that may hold its caller's rows. Its variables pass for constants.
+constexpr char kGivenRows = 0;
+
 void AroundCall(int event, CalledFunction* function, const void** kept) {
   constexpr int kStart = 0;  // From fmgr.h. The others are its return and its failure.
   if (event != kStart) {
@@ -114,7 +117,8 @@ void AroundCall(int event, CalledFunction* function, const void** kept) {
     Check(function->oid);
     if (Version& now = VersionOf(function->oid); now.writer == version.writer) now.passed = KeyOfSnapshot();
   }
-  if (version.is_volatile && HasOnlyConstants(function)) callers_snapshot = GetActiveSnapshot();
+  const bool anew = version.is_volatile && callers_snapshot != &kGivenRows && HasOnlyConstants(function);
+  callers_snapshot = anew ? static_cast<const void*>(GetActiveSnapshot()) : &kGivenRows;
 }
 
 // No extension is loaded yet, so each will call these from its own hooks.
