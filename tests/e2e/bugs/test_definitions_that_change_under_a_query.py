@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
+from test_deposed_primary import bin_dir_of
 from test_readers_the_guard_misses import BEGIN, count, start
 from verdict import open_bug, promise
 
@@ -50,9 +51,10 @@ RENAME = "ALTER TYPE state RENAME VALUE 'open' TO 'ajar'"
 
 
 @pytest.fixture
-def sides(start_lab):
+def sides(start_lab, request):
     """The historian and a reader. The plant prunes no catalog, which would end a query by chance."""
-    h, mirror = start(start_lab, TABLES)
+    options = {"pg_bin": bin_dir_of(18)} if request.node.name.endswith("[window]") else {}
+    h, mirror = start(start_lab, TABLES, **options)
     with closing(h.primary.connect()) as keeper:
         keeper.execute(f"{BEGIN}; SELECT 1")
         h.sync(PATIENCE)

@@ -22,13 +22,14 @@ BUILD = "CREATE INDEX ON meters (id)"
 COUNT = "SELECT count(*) FROM meters WHERE id BETWEEN 1 AND 100"
 
 
-def start(start_lab, sql, role="live"):
+def start(start_lab, sql, role="live", **options):
     h = start_lab(
         lambda h: h.primary.sql(sql),
         receivers=1,
         mirrors=int(role == "live"),
         audit_mirrors=int(role == "audit"),
         primary_settings={"autovacuum": "off"},
+        **options,
     ).historian
     return h, h.mirrors[0]
 
