@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "postgres/standby/access/tcp_sessions.h"
 #include "postgres/standby/process/process.h"
 #include "postgres/standby/readers/replay_wait.h"
 
@@ -121,7 +122,8 @@ Result<> AuditGuard::Tend(Connection& session, Lsn replayed, Lsn at_hand, Activi
     spdlog::warn("ending the session of {} in process {}: it and replay wait for each other", rows[0][1],
                  rows[0][0]);
     deadlocked_.Set(false);
-    TRY(session.Query("SELECT pg_terminate_backend($1)", {rows[0][0]}));
+    // A query could wait for the same lock.
+    EndSession(static_cast<pid_t>(TRY(ParseInteger(rows[0][0]))));
   }
   return {};
 }
