@@ -1,0 +1,69 @@
+"""`export`, `verify` and the logbook tell an operator or an auditor what is so."""
+
+import json
+import subprocess
+
+import pytest
+from small_labs import FOR_COMMANDS, bring_up
+from story import commit, wait_until_sent, write
+from verdict import open_bug, promise
+
+from lab.disk import BadDisk
+
+pytestmark = pytest.mark.long
+
+
+@open_bug("each retry after a failed sync appends the entry again", race=True)
+def test_the_logbook_has_a_command_once_though_its_sync_fails(new_lab):
+    lab = new_lab(FOR_COMMANDS)
+    (mirror,) = lab.historian.mirrors
+    disk = BadDisk(mirror)
+    bring_up(lab)
+
+    with disk.suffering("failed_sync"):
+        mirror.run("open", check=False)
+        mirror.wait_until(lambda status: "logbook" in status["trouble"], "name its logbook", 120)
+    mirror.wait_until(lambda status: "logbook" not in status["trouble"], "write its logbook", 120)
+
+    entries = json.loads(mirror.run("logbook", "--json").stdout)["entries"]
+    times = [entry["event"] for entry in entries].count("override")
+    promise(times == 1, f"`open` was run once, and the logbook has it {times} times")
+
+
+@open_bug("a segment that cannot be read is taken for one that is absent", race=True)
+def test_export_names_an_archive_that_it_may_not_read(new_lab):
+    """`cp` keeps a segment's mode of 600, and the command is run as another user than the server's."""
+    lab = new_lab(FOR_COMMANDS, primary_settings={"wal_keep_size": "256MB"})
+    bring_up(lab)
+    h = lab.historian
+    start = h.primary.lsn()
+    commit(h)
+    end = h.primary.lsn()
+    write(h, 20)
+    wait_until_sent(h)
+    archive = lab.site.home / "archive"
+    archive.mkdir()
+    lab.site.hand_over(archive)
+    lab.site.run(["cp", *(h.primary.home / "data/pg_wal").glob("?" * 24), archive])
+    export = ["export", "--from", start, "--to", end, "--wal-dir", archive, "--out"]
+    h.sender.run(*export, "readable.pgdiode")
+
+    for segment in archive.iterdir():
+        segment.chmod(0)
+    done = h.sender.run(*export, "unreadable.pgdiode", check=False)
+    promise("Permission denied" in done.stderr, done.stderr)
+
+
+@open_bug("the last write to standard output is not checked", race=True)
+def test_verify_fails_if_its_report_cannot_be_written(new_lab):
+    lab = new_lab(FOR_COMMANDS)
+    bring_up(lab)
+    h = lab.historian
+    h.sender.stop()
+    keys = h.key_file("auditor")
+    command = [lab.site.program("pgdiode"), "verify", "--json", "--keys", keys, h.sender.home / "data"]
+    lab.site.run(command)
+
+    with open("/dev/full", "w") as full:
+        done = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, text=True)
+    promise(done.returncode == 1, f"no byte of the report was written, and it exits {done.returncode}")
