@@ -1,0 +1,85 @@
+"""The plant renames or moves a database only while nobody is in it. A mirror's sessions stay."""
+
+from contextlib import closing
+
+import psycopg
+import pytest
+from small_labs import FOR_READERS, bring_up
+from steps import ask, serving, within
+from verdict import open_bug, promise
+
+from lab import wait_for
+
+PATIENCE = 120
+LATEST = "SELECT max(n) FROM readings"
+
+
+def with_works(new_lab, **options):
+    lab = new_lab(FOR_READERS, audit_mirrors=1, **options)
+    lab.historian.primary.sql("CREATE DATABASE works")
+    with lab.historian.primary.connect(dbname="works") as works:
+        works.execute("CREATE TABLE readings AS SELECT 1 AS n")
+    return lab
+
+
+def insist(primary, command):
+    """The sender visits each database now and then."""
+    wait_for(lambda: within(1, lambda: primary.sql(command) == []), command, PATIENCE)
+
+
+def open_sessions(historian, cleanup):
+    def session(mirror):
+        connection = cleanup.enter_context(closing(mirror.connect(dbname="works")))
+        return connection if connection.execute(LATEST).fetchone() == (1,) else None
+
+    return [wait_for(lambda: within(1, lambda: session(m)), "a session", PATIENCE) for m in historian.mirrors]
+
+
+def left_behind(historian, sessions):
+    """What the sessions answer as `live`, once new ones have a new row."""
+    with historian.primary.connect(dbname="works") as works:
+        works.execute("INSERT INTO readings VALUES (2)")
+    for mirror in historian.mirrors:
+        wait_for(lambda: ask(mirror, LATEST, dbname="works")[0] == 2 and serving(mirror), "the row", PATIENCE)
+
+    def answer(session):
+        try:
+            return session.execute(f"SELECT ({LATEST}), current_setting('pgdiode.state')").fetchone()
+        except psycopg.Error as error:
+            return str(error)
+
+    within(10, lambda: all(answer(session)[0] != 1 for session in sessions))
+    return [answer(session) for session in sessions]
+
+
+@pytest.mark.long
+@open_bug(
+    "sessions are told apart by their database's OID, so they stay in one that has lost its name", race=True
+)
+def test_no_session_stays_in_a_database_whose_name_another_has_taken(new_lab, cleanup):
+    lab = with_works(new_lab)
+    h = lab.historian
+    bring_up(lab)
+    sessions = open_sessions(h, cleanup)
+    insist(h.primary, "CREATE DATABASE migrated TEMPLATE works")
+    insist(h.primary, "ALTER DATABASE works RENAME TO retired")
+    insist(h.primary, "ALTER DATABASE migrated RENAME TO works")
+    seen = left_behind(h, sessions)
+    promise((1, "live") not in seen, f"the plant has row 2, and older sessions answer {seen}")
+
+
+@pytest.mark.long
+@open_bug("only the record that removes the old files ends sessions, and a crash can lose it", race=True)
+def test_no_session_reads_the_old_files_of_a_database_that_moved_as_the_plant_crashed(new_lab, cleanup):
+    settings = {"allow_in_place_tablespaces": "on", "wal_writer_delay": "10s", "autovacuum": "off"}
+    lab = with_works(new_lab, primary_settings=settings)
+    h = lab.historian
+    h.primary.sql("CREATE TABLESPACE larger LOCATION ''")
+    bring_up(lab)
+    sessions = open_sessions(h, cleanup)
+    h.sender.stop()  # Its next heartbeat would flush that record, and so end the time for the crash.
+    insist(h.primary, "ALTER DATABASE works SET TABLESPACE larger")
+    h.primary.restart(crash=True)
+    h.sender.start()
+    seen = left_behind(h, sessions)
+    promise((1, "live") not in seen, f"the plant has row 2, and older sessions answer {seen}")
