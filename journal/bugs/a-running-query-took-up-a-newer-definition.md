@@ -20,4 +20,4 @@ A call is now free to take the newest words only if each call around it is (`nes
 
 **Still open.** That rule was tried on two volatile functions, and did not cure them (`nested in volatile`), probably since the inner statement takes a new snapshot.
 A model-run test of 60 chains of calls found 24 that mix two versions, where the plant itself mixes 8.
-On PostgreSQL 18 a window aggregate's final function hides its SQL step (`window`). No fix was tried for that.
+[A later fix](two-ways-past-the-check-of-sql-functions.md) covers window aggregates and JIT on PostgreSQL 18.

@@ -53,7 +53,7 @@ RENAME = "ALTER TYPE state RENAME VALUE 'open' TO 'ajar'"
 @pytest.fixture
 def sides(start_lab, request):
     """The historian and a reader. The plant prunes no catalog, which would end a query by chance."""
-    options = {"pg_bin": bin_dir_of(18)} if request.node.name.endswith("[window]") else {}
+    options = {"pg_bin": bin_dir_of(18)} if request.node.name.endswith(("[window]", "on_18")) else {}
     h, mirror = start(start_lab, TABLES, **options)
     with closing(h.primary.connect()) as keeper:
         keeper.execute(f"{BEGIN}; SELECT 1")
@@ -111,7 +111,6 @@ PAUSING = "FROM valves WHERE CASE WHEN id = 2 THEN pg_advisory_xact_lock(2)::tex
             "CREATE OR REPLACE FUNCTION rising(int, int) RETURNS int LANGUAGE sql AS 'SELECT $1 + $2 * 10'",
             f"SELECT max(x) FROM (SELECT rise(priced(n)) OVER (ROWS UNBOUNDED PRECEDING) x {PAUSING}) s",
             id="window",
-            marks=open_bug("on 18, the final function's look-up hides the step's", race=True),
         ),
         pytest.param(f"{SCALED(10)}; {UPDATE}", "SELECT steady()", id="stable"),
         pytest.param(RENAME, f"SELECT sum(priced(n) * (state::text = 'open')::int) {PAUSING}", id="label"),
@@ -119,6 +118,17 @@ PAUSING = "FROM valves WHERE CASE WHEN id = 2 THEN pg_advisory_xact_lock(2)::tex
 )
 def test_a_running_query_has_one_version_of_a_definition_or_fails(sides, change, sql):
     answer = answer_across(*sides, change, sql)
+    promise(answer in (4, None), f"{answer} for 4")
+
+
+def test_a_compiled_query_has_one_version_of_a_function_or_fails_on_18(sides):
+    h, reader = sides
+    if not reader.execute("SELECT pg_jit_available()").fetchone()[0]:
+        pytest.skip("this PostgreSQL has no JIT")
+    reader.execute("SET jit_above_cost = 0")
+    sql = f"SELECT sum(rated(n) * priced(1)) {PAUSING}"
+    assert answer_across(h, reader, f"{RATED(1)}; {UPDATE}; UPDATE valves SET n = 1", sql) == 4
+    answer = answer_across(h, reader, RATED(10), sql)
     promise(answer in (4, None), f"{answer} for 4")
 
 

@@ -1,7 +1,8 @@
 // PostgreSQL leaves a function by longjmp, so nothing here may need a destructor.
 #include "function_calls.h"
 
-#include <utility>
+#include <dlfcn.h>
+#include <link.h>
 
 #include "catalog_rows.h"
 #include "newer_definitions.h"
@@ -22,6 +23,7 @@ extern "C" {
 [[gnu::weak]] extern void (*fmgr_hook)(int event, pgdiode::CalledFunction* function, const void** kept);
 [[gnu::weak]] bool get_fn_expr_arg_stable(pgdiode::CalledFunction* function, int argument);
 [[gnu::weak]] void cached_function_compile();  // Only from version 18, and never called here.
+[[gnu::weak]] void fmgr_symbol();              // Never called here either.
 }
 // NOLINTEND(readability-identifier-naming)
 
@@ -80,17 +82,37 @@ void Check(uint32_t function) {
 
 std::array<uint32_t, 256> planned{};
 uint64_t planned_count = 0;
-uint32_t about_to_execute = 0;
+
+// A window aggregate names its step, its inverse and its final function before it looks any of them up.
+std::array<uint32_t, 3> about_to_execute{};
+
+// A look-up of any other function shows that those are over.
+bool TakeIfAboutToExecute(uint32_t function) {
+  auto* const place = std::ranges::find(about_to_execute, function);
+  if (place == about_to_execute.end()) return about_to_execute = {}, false;
+  return *place = 0, true;
+}
+
+// JIT asks again what code to call, at any time in a run. All its answers for a function must agree, since
+// the wrapper and the function keep different things in the same place.
+bool IsInJitsLookUp(const void* code) {
+  static void* symbol = nullptr;
+  void* const start = reinterpret_cast<void*>(&fmgr_symbol);
+  if (Dl_info found; symbol == nullptr) dladdr1(start, &found, &symbol, RTLD_DL_SYMENT);
+  return symbol != nullptr && reinterpret_cast<uintptr_t>(code) - reinterpret_cast<uintptr_t>(start) <
+                                  static_cast<const ElfW(Sym)*>(symbol)->st_size;
+}
 
 // PostgreSQL asks this as it looks up or inlines a function that is not built in. After a "yes" it reports
 // each call, and does not inline. So one in SQL gets that only once a plan is about to execute it.
 bool LookUp(uint32_t function) {
-  const bool executes = std::exchange(about_to_execute, 0) == function;
+  const bool executes = TakeIfAboutToExecute(function);
   if (MustCheck()) Check(function);
   if (!MayChange(function)) return false;
   if (OnlyPlans()) planned[planned_count++ % planned.size()] = function;
   const Version& version = VersionOf(function);
-  return IsCompiledAnew(version) && !version.is_procedure && (executes || version.language != kSql);
+  return IsCompiledAnew(version) && !version.is_procedure &&
+         (executes || version.language != kSql || IsInJitsLookUp(__builtin_return_address(0)));
 }
 
 // Any other argument may come from a row of the caller's snapshot.
@@ -133,7 +155,7 @@ void AroundCall(int event, CalledFunction* function, const void** kept) {
 // An aggregate is never looked up as a function.
 void BeforeExecuting(uint32_t function) {
   if (MustCheck()) Check(function);
-  about_to_execute = function;
+  about_to_execute = {about_to_execute[1], about_to_execute[2], function};
 }
 
 uint64_t FunctionsPlanned() { return planned_count; }
