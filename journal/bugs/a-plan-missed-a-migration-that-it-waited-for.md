@@ -9,16 +9,13 @@ It does so on the plant too.
 `REPEATABLE READ`, `DECLARE`, `COPY` and `EXECUTE` run under the older snapshot, so they keep their plan. Stored plans are then reset, or PostgreSQL would keep a stale one for good if the changed parent is itself a partition.
 A session also catches up on invalidations after each query, so a function's next statement has a partition that came meanwhile.
 
-**Cost.** Each query that is planned under `READ COMMITTED` is copied first. A session plans its prepared statements again if a change to a catalog is replayed as it finishes a plan of a parent.
+**Cost.** Each query is copied before it is planned. A session plans its prepared statements again if a change to a catalog is replayed as it finishes a plan of a parent.
 The tenth stale plan in a row is used if it lacks only empty tables, and otherwise the statement fails with 40001. A `STABLE` function's query cannot be told from a volatile one's, so it is planned again too, and then fails with 40001
 if the new partition has rows, as its stored plan always did.
 
 **Tried, and wrong.** The first draft caught up on invalidations after every plan. PostgreSQL takes a plan for newer than all that it has heard, so that could have kept a stale one. It also took the parts of an index in
 `pg_inherits` for tables, which a run of attachments showed.
 
-**Open.** An `ATTACH` that locks nothing which the query reads can be replayed between the check of its plan and the taking of its snapshot. That is a moment, unless the process is paused, or the statement is a later one of
-a volatile function in SQL, which up to version 17 plans them all first. The statement then lacks that partition, which is wrong if the same commit deleted rows elsewhere. PostgreSQL has no hook there, and a finished plan has no query to plan again. Failing the statement as it starts was
-considered and not built: a plan does not say whether it would have pruned the new partition, so each routine `ATTACH` would fail some sound `READ COMMITTED` queries.
-`test_a_finished_plan_has_a_partition_that_is_attached_before_it_runs` shows it.
+**Left.** An `ATTACH` could still come between a finished plan and its snapshot. [A later fix](a-finished-plan-missed-an-attached-partition.md) covers that.
 
 **Tests.** `test_a_query_that_waits_for_a_migration_has_each_row_once_or_fails`, and those on waiting, runs of attachments and later statements in `test_pg_newer_catalogs.py`.
