@@ -1,0 +1,41 @@
+"""Replay holds a lock on a catalog, and must then prune rows that a client which does not read can see."""
+
+from contextlib import closing
+
+import pytest
+from steps import brief, lsn_number, within
+from test_readers_the_guard_misses import start
+from verdict import open_bug, promise
+
+from lab import wait_for
+
+PATIENCE = 60
+DEAF = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'ClientWrite'"
+NO_LOOK_UP = open_bug("the query that would end the client waits for the same lock", race=True)
+
+
+def pruned(plant):
+    plant.execute("VACUUM (TRUNCATE false) t")
+    return plant.execute("SELECT lp_flags FROM heap_page_items(get_raw_page('t', 0))").fetchone() != (1,)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("locked", [pytest.param("pg_proc", marks=NO_LOOK_UP), "other"])
+def test_a_live_mirror_gets_past_a_client_that_does_not_read(start_lab, locked):
+    tables = (
+        "CREATE EXTENSION pageinspect; CREATE TABLE t AS SELECT generate_series(1, 2); CREATE TABLE other ()"
+    )
+    h, mirror = start(start_lab, tables)
+    with closing(mirror.connect()) as deaf, h.primary.connect() as locker, h.primary.connect() as cleaner:
+        assert not pruned(cleaner)  # It has now looked up all that it needs.
+        h.sync(PATIENCE)
+        deaf.pgconn.send_query(b"SELECT repeat('x', 30000000) FROM t")
+        wait_for(lambda: mirror.value(DEAF), "the query to wait for its client", PATIENCE)
+        cleaner.execute("DELETE FROM t")
+        locker.execute(f"BEGIN; LOCK {locked}")
+        wait_for(lambda: pruned(cleaner), "the rows to be pruned", PATIENCE)
+        locker.execute("COMMIT")
+        lsn = lsn_number(h.primary.lsn())
+        went_on = within(25, lambda: lsn_number(mirror.status()["replayed_lsn"]) >= lsn)
+        saw = brief(mirror)
+    promise(went_on, str(saw))
