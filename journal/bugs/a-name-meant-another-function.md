@@ -6,7 +6,8 @@
 
 **Fix.** The names are compared. A function also counts as replaced if its schema has taken the name of one in which the function's name meant other words. That costs one more look-up in a transaction that is older than a change to a catalog.
 
-**Open.** A dropped overload. PostgreSQL's hooks give the function that a call resolved to, but not the types that the call had. So `scaled(n)`, which now falls to `scaled(bigint)`, looks the same as `scaled(n::bigint)`, which always meant it.
-To fail both was considered and not built: to drop an unused overload would then fail every older caller of the one in use. The case `overload` of `test_a_report_calls_the_function_that_its_snapshot_names_or_fails` shows it. By reading, a rebuild of `pg_namespace` hides the swap.
+**A dropped overload** is fixed in [names-that-a-migration-leaves-to-others.md](names-that-a-migration-leaves-to-others.md).
+
+**Open.** By reading, a rebuild of `pg_namespace` hides the swap.
 
 **Tests.** The case `schema` of that test, and the swaps in `test_pg_newer_definitions.py`.

@@ -13,7 +13,8 @@ In 20 s of `ATTACH`, `ANALYZE`, `GRANT`, new labels, redeployed functions and au
 **Aggregates, operators and casts.** `object_access_hook` names each function and aggregate that a plan executes, built in or not. An aggregate is compared like a function, with its row in `pg_aggregate`.
 PostgreSQL calls no hook as it resolves an operator or a cast, so a replaced one counts as used whenever its new function is. That can fail a statement that calls the function otherwise. It costs two more look-ups for each snapshot that may be old.
 
-**Open.** A cast that was dropped or calls no function leaves nothing to check, and `test_a_report_has_a_cast_that_is_dropped_since_or_fails` shows that. To fail every older statement at such a change would also fail them all at `DROP EXTENSION`.
-By reading, the same goes for an operator that the planner replaces by its negator or uses only to sort, for text search configurations, and for an enum that no column of the statement's tables has.
+A dropped cast and text search configurations are fixed in [names-that-a-migration-leaves-to-others.md](names-that-a-migration-leaves-to-others.md).
+
+**Open.** By reading, nothing checks an operator that the planner replaces by its negator or uses only to sort, or an enum that no column of the statement's tables has.
 
 **Tests.** `test_a_report_has_the_definitions_of_its_snapshot_or_fails`, `test_a_report_has_the_operators_and_aggregates_of_its_snapshot_or_fails` and `test_pg_newer_definitions.py`.

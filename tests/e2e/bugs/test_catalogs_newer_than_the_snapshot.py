@@ -29,7 +29,6 @@ SWAP = "ALTER TABLE staged RENAME TO aside; ALTER TABLE spare RENAME TO staged"
 WAITS = "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted"
 NEW_PARTITION = "CREATE TABLE fifth PARTITION OF days FOR VALUES FROM (5) TO (6)"
 
-NEWEST = open_bug("no hook names a cast that calls no function", race=True)
 FINISHED = open_bug("a finished plan is not made again before it runs", race=True)
 
 
@@ -148,7 +147,6 @@ def test_a_report_has_the_operators_and_aggregates_of_its_snapshot_or_fails(star
     promise(answer in (8, "fails"), f"{answer} for 8")
 
 
-@NEWEST
 def test_a_report_has_a_cast_that_is_dropped_since_or_fails(start_lab):
     cast = """
     CREATE FUNCTION said(state) RETURNS text RETURN 'on'; CREATE CAST (state AS text) WITH FUNCTION said"""

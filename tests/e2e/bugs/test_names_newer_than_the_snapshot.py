@@ -29,12 +29,9 @@ CASES = {
         5,
     ),
 }
-UNSEEN = open_bug("the name is resolved by the newest catalogs, and nothing compares it", race=True)
 
 
-@pytest.mark.parametrize(
-    "case", [pytest.param("column", marks=UNSEEN), pytest.param("domain", marks=UNSEEN), "parameters"]
-)
+@pytest.mark.parametrize("case", CASES)
 def test_a_name_means_what_it_did_at_the_snapshot_or_fails(start_lab, case):
     change, query, expected = CASES[case]
     answer = answer_after(start_lab, [f"{change}; {ROWS}"], query, tables=TABLES)
@@ -45,3 +42,12 @@ def test_with_no_migration_the_report_is_right(start_lab):
     parts = ", ".join(f"({query})::int" for _, query, _ in CASES.values())
     answer = answer_after(start_lab, [ROWS], f"SELECT ARRAY[{parts}]", tables=TABLES)
     promise(answer in ([expected for _, _, expected in CASES.values()], "fails"), answer)
+
+
+@pytest.mark.long
+@open_bug("a rebuilt catalog has no trace of the older name", race=True)
+def test_a_rebuilt_catalog_hides_no_change_of_names(start_lab):
+    change, query, expected = CASES["domain"]
+    commands = [f"{change}; {ROWS}", "VACUUM FULL pg_type"]
+    answer = answer_after(start_lab, commands, query, keep_old_rows=False, tables=TABLES)
+    promise(answer in (expected, "fails"), f"{answer} for {expected}")

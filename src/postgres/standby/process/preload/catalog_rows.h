@@ -9,6 +9,8 @@
 #include <cstdint>
 #include <cstring>
 #include <initializer_list>
+#include <new>
+#include <span>
 
 #include "snapshot_calls.h"
 
@@ -57,6 +59,7 @@ extern "C" {
 [[gnu::weak]] int SPI_fnumber(void* layout, const char* column);
 [[gnu::weak]] char* SPI_getvalue(const pgdiode::StoredRow* row, void* layout, int column);
 [[gnu::weak]] void check_stack_depth();
+[[gnu::weak]] void* palloc(size_t bytes);
 [[gnu::weak]] void pfree(void* memory);
 }
 // NOLINTEND(readability-identifier-naming)
@@ -67,7 +70,8 @@ inline constexpr int kAccessShareLock = 1;
 inline constexpr uint32_t kFirstUserOid = 16384;
 
 // The numbers and the first columns are from the headers in catalog/.
-inline constexpr uint32_t kOidsEqual = 184, kNamesEqual = 62;
+inline constexpr uint32_t kOidsEqual = 184, kNamesEqual = 62, kOidsAtLeast = 1639;
+inline constexpr uint16_t kAtLeast = 4;
 struct Lookup {
   uint32_t catalog, index;
   int16_t column;
@@ -76,11 +80,20 @@ struct Lookup {
 };
 inline constexpr Lookup kRelationByOid{1259, 2662, 1, kOidsEqual}, kColumnsOf{1249, 2659, 1, kOidsEqual},
     kChildrenOf{2611, 2187, 2, kOidsEqual}, kFunctionByOid{1255, 2690, 1, kOidsEqual},
-    kSchemaByOid{2615, 2685, 1, kOidsEqual}, kSchemaByName{2615, 2684, 2, kNamesEqual};
+    kSchemaByOid{2615, 2685, 1, kOidsEqual}, kSchemaByName{2615, 2684, 2, kNamesEqual},
+    kRelationsByName{1259, 2663, 2, kNamesEqual}, kFunctionsByName{1255, 2691, 2, kNamesEqual},
+    kOperatorsFrom{2617, 2688, 1, kOidsAtLeast, kAtLeast}, kCastsFrom{2605, 2660, 1, kOidsAtLeast, kAtLeast};
 struct Named {  // pg_class, pg_namespace, pg_proc, pg_constraint or pg_attribute.
   uint32_t oid;
   std::array<char, 64> name;
   uint32_t schema;  // Or a column's type.
+};
+struct Operator {
+  Named named;
+  uint32_t owner, flags, left, right, result, commutator, negator, function;
+};
+struct Cast {
+  uint32_t oid, source, target, function;
 };
 struct TableLink {  // pg_inherits.
   uint32_t child, parent, order;
@@ -92,6 +105,28 @@ inline constexpr char kTable = 'r', kPartitioned = 'p', kMaterialized = 'm', kVi
 template <typename Columns>
 const Columns& As(const StoredRow& row) {
   return *reinterpret_cast<const Columns*>(reinterpret_cast<const char*>(row.header) + row.header->bytes);
+}
+
+inline uintptr_t NameOf(const StoredRow& row) {
+  return reinterpret_cast<uintptr_t>(As<Named>(row).name.data());
+}
+
+// A copy in PostgreSQL's current memory context.
+template <typename Value>
+Value* Allocated(const Value& value) {
+  return new (palloc(sizeof value)) Value(value);
+}
+
+// Of one of PostgreSQL's lists, which is null if it is empty.
+template <typename Item>
+std::span<const Item* const> ItemsOf(const void* list) {
+  struct List {  // From nodes/pg_list.h.
+    int tag, length, room;
+    const Item* const* items;
+  };
+  if (list == nullptr) return {};
+  const auto& header = *static_cast<const List*>(list);
+  return {header.items, static_cast<size_t>(header.length)};
 }
 
 // The transaction that has since deleted or updated a row, or 0.

@@ -33,8 +33,7 @@ namespace pgdiode {
 namespace {
 
 // The numbers and the first columns are from the headers in catalog/.
-constexpr Lookup kRelationsByName{1259, 2663, 2, kNamesEqual}, kRulesOf{2618, 2693, 3, kOidsEqual},
-    kParentsOf{2611, 2680, 1, kOidsEqual};
+constexpr Lookup kRulesOf{2618, 2693, 3, kOidsEqual}, kParentsOf{2611, 2680, 1, kOidsEqual};
 constexpr char kUnlogged = 'u';
 
 // It takes a name that PostgreSQL has allocated, or null.

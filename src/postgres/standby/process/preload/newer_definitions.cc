@@ -7,6 +7,8 @@
 
 #include "catalog_rows.h"
 #include "newer_columns.h"
+#include "newer_names.h"
+#include "newer_searches.h"
 #include "snapshot_calls.h"
 
 // PostgreSQL's own, which are the same in versions 14 to 18.
@@ -28,20 +30,8 @@ namespace pgdiode {
 namespace {
 
 // The numbers and the first columns are from the headers in catalog/.
-constexpr Lookup kFunctionsByName{1255, 2691, 2, kNamesEqual}, kLabelsOf{3501, 3503, 2, kOidsEqual},
-    kPoliciesOf{3256, 3258, 3, kOidsEqual}, kAggregateByOid{2600, 2650, 1, kOidsEqual};
-constexpr uint32_t kOidsAtLeast = 1639;
-constexpr uint16_t kAtLeast = 4;
-constexpr Lookup kOperatorsFrom{2617, 2688, 1, kOidsAtLeast, kAtLeast},
-    kCastsFrom{2605, 2660, 1, kOidsAtLeast, kAtLeast};
-struct Operator {
-  Named named;
-  std::array<uint32_t, 7> owner_to_negator;
-  uint32_t function;
-};
-struct Cast {
-  uint32_t oid, source, target, function;
-};
+constexpr Lookup kLabelsOf{3501, 3503, 2, kOidsEqual}, kPoliciesOf{3256, 3258, 3, kOidsEqual},
+    kAggregateByOid{2600, 2650, 1, kOidsEqual};
 struct Label {  // pg_enum.
   uint32_t oid, type;
   float order;
@@ -72,8 +62,6 @@ bool SameFunction(const StoredRow& then, const StoredRow& now) {
          (!Says(kFunctionByOid, now, "prokind", 'a') ||
           SameAggregate(As<Named>(then).oid, As<Named>(now).oid));
 }
-
-uintptr_t NameOf(const StoredRow& row) { return reinterpret_cast<uintptr_t>(As<Named>(row).name.data()); }
 
 // Whether its schema has taken the name of another, in which the function's name meant other words.
 bool SchemaTookName(const StoredRow& schema, const StoredRow& function) {
@@ -233,7 +221,8 @@ bool ReadsOtherTypes(const NamedRelation& named) {
 
 // One that is new under a name that none had is as good as the same words in the statement.
 bool WasOtherFunction(uint32_t function) {
-  if (ServesOtherOperator(function)) return true;
+  if (ServesOtherOperator(function) || SearchedOtherwise(function) || BodyMeantOtherThings(function))
+    return true;
   // Some callers look a function up for each row. Its writer changes only with an invalidation.
   struct Known {
     uint32_t function, writer, schema_writer;

@@ -11,7 +11,6 @@
 // NOLINTBEGIN(readability-identifier-naming)
 extern "C" {
 [[gnu::weak]] extern void* CurrentMemoryContext;
-[[gnu::weak]] void* palloc(size_t bytes);
 [[gnu::weak]] void MemoryContextRegisterResetCallback(void* memory, void* callback);
 }
 // NOLINTEND(readability-identifier-naming)

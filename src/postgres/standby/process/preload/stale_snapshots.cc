@@ -1,7 +1,7 @@
 // The sessions' side of readers/rebuild_guard.h. A statement fails if its transaction has opened a relation
 // that was rebuilt since its snapshot was taken. PostgreSQL itself says what the snapshot sees, so it does
 // not matter where that came from. The same hooks serve withheld_pages.h, newer_catalogs.h,
-// newer_columns.h and newer_definitions.h.
+// newer_columns.h, newer_definitions.h and newer_names.h.
 //
 // PostgreSQL leaves a function by longjmp, so nothing here may need a destructor.
 #include <algorithm>
@@ -15,6 +15,7 @@
 #include "newer_catalogs.h"
 #include "newer_columns.h"
 #include "newer_definitions.h"
+#include "newer_names.h"
 #include "running_queries.h"
 #include "snapshot_calls.h"
 #include "storage_calls.h"
@@ -28,6 +29,8 @@ using Run = void(void* query, int direction, uint64_t count, bool once);
 [[gnu::weak]] extern void (*ExecutorStart_hook)(void* query, int flags);
 [[gnu::weak]] extern Run* ExecutorRun_hook;
 [[gnu::weak]] extern void (*object_access_hook)(int access, uint32_t catalog, uint32_t object);
+[[gnu::weak]] extern void (*post_parse_analyze_hook)(void* parser, void* query, void* jumble);
+[[gnu::weak]] extern const char* debug_query_string;
 [[gnu::weak]] extern uint32_t MyDatabaseId;
 [[gnu::weak]] extern bool pgstat_track_counts;
 [[gnu::weak]] void standard_ExecutorStart(void* query, int flags);
@@ -121,6 +124,14 @@ void CheckFiles() {
   });
 }
 
+constexpr const char* kRebound = "changed the meaning of a name";
+
+// The parser's second word is the statement's text. From parser/parse_node.h.
+void CheckNames(void* parser, void* query, void* /*jumble*/) {
+  if (CatalogsMayBeNewer() && MeantOtherThings(static_cast<const char**>(parser)[1], query))
+    FailAsConflict(kRebound);
+}
+
 const void* starting = nullptr;  // From StartQuery until its CheckRights.
 
 // Only then has a stored plan locked its indexes. A later rebuild into a new file cannot reach it.
@@ -136,10 +147,7 @@ bool CheckRights(const void* range_table, const void* rights) {
   const bool planned = query != nullptr;
   CheckFiles();
   const bool may_be_newer = CatalogsMayBeNewer();
-  struct List {  // From nodes/pg_list.h.
-    int tag, length, room;
-    const uint32_t* const* nodes;
-  };
+  if (may_be_newer && !planned && MeantOtherTable(debug_query_string)) FailAsConflict(kRebound);
   // From nodes/parsenodes.h, in words. Up to version 15 the range table has the rights too.
   struct Layout {
     int relation, with_children_byte, rights, role, columns;
@@ -148,9 +156,7 @@ bool CheckRights(const void* range_table, const void* rights) {
   constexpr Layout kInRights{1, 8, 4, 6, 8};
   const bool apart = &RelidByRelfilenode == nullptr;
   const Layout& at = apart ? kInRights : kInRange;
-  const auto* list = static_cast<const List*>(apart ? rights : range_table);
-  for (int index = 0; list != nullptr && index < list->length; ++index) {
-    const uint32_t* node = list->nodes[index];
+  for (const uint32_t* node : ItemsOf<uint32_t>(apart ? rights : range_table)) {
     if (!apart && node[at.rights] == 0) continue;
     const NamedRelation named{node[at.relation], reinterpret_cast<const bool*>(node)[at.with_children_byte],
                               node[at.role], *reinterpret_cast<const void* const*>(node + at.columns)};
@@ -158,7 +164,7 @@ bool CheckRights(const void* range_table, const void* rights) {
     if (!may_be_newer) continue;
     if (MeantOtherRows(named)) FailAsConflict("replaced, or changed the parts of, a table");
     if (HadOtherColumns(named)) FailAsConflict("changed the columns of a table");
-    if (planned && HadFewerConstraints(named, static_cast<const List*>(range_table)->length == 1))
+    if (planned && HadFewerConstraints(named, ItemsOf<uint32_t>(range_table).size() == 1))
       FailAsConflict("added a constraint to a table");
     if (HadOtherDefinitions(named)) FailAsConflict("changed a type or a policy");
   }
@@ -188,6 +194,7 @@ void BeforeAccess(int access, uint32_t /*catalog*/, uint32_t object) {
 [[gnu::constructor]] void InstallHooks() {
   if (&ExecutorRun_hook == nullptr) return;
   ExecutorCheckPerms_hook = CheckRights;
+  post_parse_analyze_hook = CheckNames;
   ExecutorStart_hook = StartQuery;
   ExecutorRun_hook = RunQuery;
   object_access_hook = BeforeAccess;
