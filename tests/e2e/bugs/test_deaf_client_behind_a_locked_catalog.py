@@ -1,6 +1,8 @@
-"""Replay holds a lock on a catalog, and must then prune rows that a client which does not read can see."""
+"""The plant locks a catalog while a client that does not read its rows is in the way of replay."""
 
+import subprocess
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 from steps import brief, lsn_number, within
@@ -38,4 +40,22 @@ def test_a_live_mirror_gets_past_a_client_that_does_not_read(start_lab, locked):
         lsn = lsn_number(h.primary.lsn())
         went_on = within(25, lambda: lsn_number(mirror.status()["replayed_lsn"]) >= lsn)
         saw = brief(mirror)
+    promise(went_on, str(saw))
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("rebuilt", [pytest.param("pg_proc", marks=NO_LOOK_UP), "t"])
+def test_a_live_mirror_gets_past_a_dump_whose_output_waits(start_lab, rebuilt):
+    """pg_dump keeps its locks on the catalogs that it has read. No socket has room for one of these rows."""
+    h, mirror = start(start_lab, "CREATE TABLE t AS SELECT repeat('x', 30000000) FROM generate_series(1, 3)")
+    command = [Path(h.primary.bin_dir, "pg_dump"), mirror.dsn]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as dump:
+        while not dump.stdout.readline(10).startswith(b"xxxxx"):
+            assert dump.poll() is None
+        wait_for(lambda: mirror.value(DEAF), "the query to wait for its client", PATIENCE)
+        h.primary.sql(f"VACUUM FULL {rebuilt}")
+        lsn = lsn_number(h.primary.lsn())
+        went_on = within(25, lambda: lsn_number(mirror.status()["replayed_lsn"]) >= lsn)
+        saw = brief(mirror)
+        dump.kill()
     promise(went_on, str(saw))
