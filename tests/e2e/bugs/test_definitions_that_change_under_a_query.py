@@ -182,14 +182,7 @@ def test_a_query_that_waits_for_a_partition_has_the_function_that_goes_with_its_
         pytest.param(
             "ALTER SCHEMA api RENAME TO past; ALTER SCHEMA next RENAME TO api", "api.kwh", id="schema"
         ),
-        pytest.param(
-            "DROP FUNCTION scaled(int)",
-            "scaled",
-            marks=open_bug(
-                "a function whose own row is old passes, though the name meant another", race=True
-            ),
-            id="overload",
-        ),
+        pytest.param("DROP FUNCTION scaled(int)", "scaled", id="overload"),
     ],
 )
 def test_a_report_calls_the_function_that_its_snapshot_names_or_fails(sides, change, call):
