@@ -8,6 +8,6 @@
 
 **Fix.** A copy whose next frame is refused, and of which nothing else comes for a second, is of no use for a comparison.
 
-**Left.** A first build may wait in the same way before it asks a sibling. That was seen once, and the status names the key.
+**Left.** A first build may wait in the same way before it asks a sibling. That was [fixed later](a-first-build-waited-for-a-refused-copy.md).
 
 **Cost.** None. **Test.** `test_heir_beside_a_refused_copy.py`.

@@ -325,11 +325,16 @@ std::optional<Result<>> Seeder::Watch() {
   const CopyFetcher& fetcher = *attempt.fetcher;
   const Outlook outlook = OutlookWith(fetcher.PassesAfter(fetcher.position()));
   if (fetcher.ended()) return std::nullopt;
+  const auto is_another = [&](const SeedSource& source) {
+    return source != SeedSource{SeedSource::Kind::kCopy, fetcher.copy()};
+  };
+  if (fetcher.refused() && std::ranges::any_of(OrderOf(outlook.For(0)), is_another))
+    return Fail(Error{"it is not signed with a key that is accepted", {}, kNoNews});
   // Its pieces stay in the workshop, so a look at the sources before it costs nothing.
   if (!attempt.check && fetcher.basis().pieces && fetcher.position() == attempt.bytes &&
       now - attempt.advanced_at >= kLookElsewhereAfter) {
     const std::vector<SeedSource> order = OrderOf(outlook.For(0));
-    if (!order.empty() && order.front() != SeedSource{SeedSource::Kind::kCopy, fetcher.copy()})
+    if (!order.empty() && is_another(order.front()))
       return Fail(Error{"nothing more of it has come", {}, kNoNews});
   }
   if (!CannotFinish(fetcher.copy(), 0, outlook)) return std::nullopt;
