@@ -12,8 +12,8 @@
 
 **Missed at first.** While the primary is down, beacons name no position, and a model-run test of the fix got past a second gap that way. Then the receivers' WAL alone decides.
 
-**What that broke.** If the mirror then restarts and its receivers have lost their spools, nothing shows the gap, and the order is withdrawn. The mirror halts again and needs another, which is the lesser harm. It is open (`test_reseed_withdrawn_at_its_gap.py`).
+**What that broke.** If the mirror then restarts and its receivers have lost their spools, nothing shows the gap, and the order is withdrawn. The mirror halts again and needs another, which is the lesser harm.
 
-**Left**, by reading: a gap that heals while the last beacon is of another run, or names WAL that never came, leaves the order in force.
+**Left**, by reading: a gap that heals while the last beacon is of another run, or names WAL that never came, leaves the order in force. Both were [fixed later](a-reseed-was-not-tied-to-its-gap.md).
 
 **Cost.** None. **Tests.** `test_reseed_for_an_earlier_gap.py`, `test_reseed_for_a_gap_healed_while_the_plant_is_down.py`.

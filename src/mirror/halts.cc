@@ -78,8 +78,8 @@ std::optional<Halt> Gap(const Situation& situation, const SenderRuns& runs, bool
   const Intervals offered = situation.Offered();
   const Lsn shipped = situation.plant()->cut.lsn;
   const auto present = shipped > tip ? offered.find(shipped - 1) : offered.end();
-  const std::string to =
-      FormatLsn(std::max(missing->upper(), present == offered.end() ? shipped : present->lower()));
+  const Lsn end = std::max(missing->upper(), present == offered.end() ? shipped : present->lower());
+  const std::string to = FormatLsn(end);
   const auto holds_tip = [&](RunId run) {
     const RunSummary* rival = situation.outlook.catalog.Find(run);
     return rival && Holds(rival->held, tip);
@@ -95,7 +95,8 @@ std::optional<Halt> Gap(const Situation& situation, const SenderRuns& runs, bool
                   to, besides),
       fmt::format("bring it across with `pgdiode export --from {} --to {}` and `pgdiode import`, or run "
                   "`pgdiode reseed` once a newer base copy has come",
-                  from, to)};
+                  from, to),
+      false, end};
 }
 
 }  // namespace

@@ -25,6 +25,7 @@ class Judge {
     WallTime plant_time;
   };
   const std::optional<Current>& current() const { return current_; }
+  Lsn gap_end() const { return halt_ ? halt_->gap_end : 0; }
 
  private:
   struct Milestone {

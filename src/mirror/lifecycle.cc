@@ -254,7 +254,7 @@ Result<> Lifecycle::Switch(const Path& from, const Path& to) {
   TRY(Follower::Destroy(machine_.disk(), from));
   lock.lock();
   notes_.reseeding = false;
-  notes_.leave = Leave::kNothing;
+  notes_.EndLeave();
   if (had_leave) notes_.has_served = false;
   lock.unlock();
   TRY(WriteNotes());
@@ -280,14 +280,17 @@ Lifecycle::Report Lifecycle::Tick() {
   }
   at_gap_ = stopped_ = astray_ = false;
   bool awaits_order = false;
-  if (current) ReviewOrder(*current, report.outlook);
+  if (current) ReviewOrder(*current, report.outlook, now);
   if (current && notes_.WantAnother(current_.health)) {
     const Outlook outlook = report.outlook.For(current->log.run);
     const Situation situation{outlook, current->log, current->standby, now};
     const Intervals offered = situation.Offered();
     current_.reach = std::max(current_.reach, ReachFrom(offered, situation.tip()));
     staged_.continues = staged && Continues(*staged, *current, current_.reach, offered);
-    awaits_order = !MaySwitch() && (patch_is_ready_ || staged_.health.state == State::kLive);
+    // Beside damaged files, it need not be live to be of use.
+    const bool will_do = staged && current->standby.damage && staged->standby.consistent &&
+                         staged->health.state == State::kStale;
+    awaits_order = !MaySwitch() && (patch_is_ready_ || staged_.health.state == State::kLive || will_do);
   }
   awaits_order_ = awaits_order;
   const bool at_gap = at_gap_ && !current->standby.damage;
@@ -338,31 +341,34 @@ Lifecycle::Report Lifecycle::Tick() {
 }
 
 // An order is for what had stopped the mirror when it was given.
-void Lifecycle::ReviewOrder(const Replica::Report& current, const Outlook& outlook) {
+void Lifecycle::ReviewOrder(const Replica::Report& current, const Outlook& outlook, Instant now) {
   const Health& health = current.log_health;
   const bool live = health.state == State::kLive;
   // Where it has met another history, its pages may hold hints that the plant's would not.
   const bool forked = health.cause == "fork" || !current.log.foreign.empty();
-  ahead_ = forked ? Leave::kFork : Leave::kGap;
+  // With no word from the plant, a fork does not show. Only damaged files are replaced in that state.
+  const bool blind =
+      current.standby.damage && !AtGapOrFork(current) && Staleness(outlook.For(current.log.run).heard, now);
+  ahead_ = forked || blind ? Leave::kFork : Leave::kGap;
+  shown_ = AtGapOrFork(current) && !current.standby.damage ? ahead_ : Leave::kGap;
   at_gap_ = AtGapOrFork(current) && !forked;
+  const Lsn tip = current.log.tip.point.lsn;
+  gap_end_ = at_gap_ || current.health.cause == "hole" ? std::max(current.gap_end, tip + 1) : 0;
   astray_ = current.astray;
   stopped_ = current.health.state == State::kRepairing ||
              (current.health.state == State::kHalted && current.health.cause != kUnanswerableCause);
   if (at_gap_ && settings_.skips_gaps && current.log.unproven.empty() && notes_.HoldsHistory()) WantPastGap();
-  // A gap can heal with the fibre cut, with the primary down, or under a wrong clock.
+  if (notes_.only_for_gap && notes_.gap_end == 0) notes_.gap_end = tip + 1;  // An earlier release stored it.
+  // A halt can end with the fibre cut, with the primary down, or under a wrong clock.
   const Beacon* beacon = outlook.heard ? &outlook.heard->beacon : nullptr;
-  const Lsn tip = current.log.tip.point.lsn;
   const bool none_is_named =
       beacon && (!beacon->plant || (beacon->run == current.log.run && tip >= beacon->plant->cut.lsn));
   const bool has_all = none_is_named && outlook.answering > 0 && !at_gap_ && !stopped_ && !awaits_order_ &&
                        !NextAbove(HeldLog(outlook.catalog.runs, current.log.system_id), tip);
-  const bool gap_is_over = live || forked || has_all;
-  if (notes_.only_for_gap && gap_is_over) {
-    if (notes_.reseeding) spdlog::info("the reseed is withdrawn, since it was only to pass a gap");
-    notes_.reseeding = notes_.only_for_gap = false;
-  }
-  if (!notes_.reseeding || live || (gap_is_over && notes_.leave == Leave::kGap))
-    notes_.leave = Leave::kNothing;
+  const bool gap_is_over = live || forked || (notes_.gap_end != 0 ? tip >= notes_.gap_end : has_all);
+  if (notes_.only_for_gap && gap_is_over && std::exchange(notes_.reseeding, false))
+    spdlog::info("the reseed is withdrawn, since it was only to pass a gap");
+  if (!notes_.reseeding || live || (gap_is_over && notes_.leave != Leave::kFork)) notes_.EndLeave();
 }
 
 void Lifecycle::LogHalt(const Health& health) {
@@ -389,7 +395,10 @@ void Lifecycle::Reseed() {
     const bool had_order = notes_.reseeding;
     // A first build that is still under way is as new as it can be.
     notes_.reseeding |= current_.replica || !notes_.replaceable;
-    if (stopped_ || awaits_order_) notes_.leave = ahead_;
+    if (stopped_ || awaits_order_) {
+      notes_.leave = std::max(notes_.leave, awaits_order_ ? ahead_ : shown_);
+      notes_.gap_end = gap_end_ == 0 ? 0 : std::max(notes_.gap_end, gap_end_);
+    }
     if (astray_) notes_.leave = Leave::kFork;
     if (std::exchange(notes_.only_for_gap, false) && had_order)
       notes_.leave = std::max(notes_.leave, Leave::kGap);
@@ -401,6 +410,7 @@ void Lifecycle::Reseed() {
 void Lifecycle::WantPastGap() {
   if (!std::exchange(notes_.reseeding, true)) notes_.only_for_gap = true;
   if (!notes_.only_for_gap) notes_.leave = std::max(notes_.leave, Leave::kGap);
+  notes_.gap_end = std::max(notes_.gap_end, gap_end_);
 }
 
 Result<bool> Lifecycle::ReseedIfAtGap() {
@@ -416,7 +426,7 @@ Result<bool> Lifecycle::ReseedIfAtGap() {
 void Lifecycle::CancelReseed() {
   std::unique_lock lock(mutex_);
   notes_.reseeding = false;
-  notes_.leave = Leave::kNothing;
+  notes_.EndLeave();
   lock.unlock();
   SaveNotes();
 }

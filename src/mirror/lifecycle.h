@@ -42,7 +42,7 @@ class Lifecycle {
   // Has another database built, which takes this one's place only if it continues its history.
   void Rebuild();
   // An operator's commands. A reseed may also pass over what has stopped the mirror by now, but nothing that
-  // comes later. One that is ordered at a gap ends if the gap heals.
+  // comes later. One that is ordered at a gap ends once the mirror has the WAL that was named.
   void Reseed();
   // For one that comes over the channel, which must not be able to replace a sound database or a fork's.
   Result<bool> ReseedIfAtGap();
@@ -83,7 +83,7 @@ class Lifecycle {
   void NoteFirstBuild();
   // These three are called with `mutex_` held.
   void WantPastGap();
-  void ReviewOrder(const Replica::Report& current, const Outlook& outlook);
+  void ReviewOrder(const Replica::Report& current, const Outlook& outlook, Instant now);
   bool MaySwitch() const { return staged_.continues || notes_.MayPass(ahead_); }
   Result<> Launch(const Path& directory, Running& place);
   Result<> Discard(const Path& directory);
@@ -120,7 +120,9 @@ class Lifecycle {
   bool at_gap_ = false;
   bool stopped_ = false;       // The status says that the database in service cannot go on.
   bool astray_ = false;        // As in Replica::Report. It is closed for that, so an order may pass anything.
-  Leave ahead_ = Leave::kGap;  // What a database that does not continue that one would pass over.
+  Leave ahead_ = Leave::kGap;  // What a database that does not continue that one could pass over.
+  Leave shown_ = Leave::kGap;  // As much of that as its state tells an operator.
+  Lsn gap_end_ = 0;            // Of the WAL that it is stopped for lack of, if any.
   bool fit_to_seed_ = false;
   bool fit_to_compare_ = false;
   std::optional<Error> obstacle_;  // That keeps a database from starting.

@@ -22,6 +22,7 @@ class Replica {
   struct Report {
     Health health;
     Health log_health;               // As if its files were sound.
+    Lsn gap_end = 0;                 // Of the missing WAL that this names, if any.
     bool cleared = false;            // By the opening rule.
     bool awaits_comparison = false;  // Only NoteCompared() is missing for that.
     bool astray = false;             // It is not cleared, and may not be of the history that was last shown.

@@ -37,9 +37,10 @@ Result<MirrorNotes> MirrorNotes::Load(Disk& disk, const Path& data_dir) {
   return MirrorNotes{order != 0,
                      replaceable != 0,
                      in.Time(),
-                     !in.rest().empty(),
+                     in.U8() != 0,
                      static_cast<Leave>(std::clamp(order - 1, 0, 2)),
-                     replaceable > 1};
+                     replaceable > 1,
+                     in.U64()};
 }
 
 Result<> MirrorNotes::Save(Disk& disk, const Path& data_dir) const {
@@ -48,7 +49,8 @@ Result<> MirrorNotes::Save(Disk& disk, const Path& data_dir) const {
   out.U8(reseeding ? 1 + static_cast<int>(leave) : 0);
   out.U8(replaceable ? 1 + static_cast<int>(has_served) : 0);
   out.Time(reseeded_at);
-  if (only_for_gap) out.U8(1);
+  if (only_for_gap || gap_end != 0) out.U8(only_for_gap);
+  if (gap_end != 0) out.U64(gap_end);
   return SaveState(disk, data_dir / kNotesName, bytes);
 }
 

@@ -29,10 +29,17 @@ struct MirrorNotes {
   bool only_for_gap = false;      // That reseed is forgotten if the gap heals, and never passes a fork.
   Leave leave = Leave::kNothing;  // What else had stopped the mirror when that reseed was ordered.
   bool has_served = false;        // It is replaceable, but its history is one that readers have seen.
+  Lsn gap_end = 0;                // If that reseed was ordered for missing WAL, where that WAL ends.
 
   // Blank ones if the file is missing or damaged.
   static Result<MirrorNotes> Load(Disk& disk, const Path& data_dir);
   Result<> Save(Disk& disk, const Path& data_dir) const;
+
+  void EndLeave() {
+    only_for_gap = false;
+    leave = Leave::kNothing;
+    gap_end = 0;
+  }
 
   bool WantAnother(const Health& current) const { return reseeding || (replaceable && current.DeadEnd()); }
   // Whether only a database that continues this one may take its place unasked.
