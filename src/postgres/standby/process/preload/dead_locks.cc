@@ -12,46 +12,21 @@
 #include <span>
 #include <utility>
 
-#include "builtin_calls.h"
+#include "replayed_records.h"
 
-// From access/xlogrecord.h, access/xlogreader.h, access/xact.h and storage/standbydefs.h, of versions 14 to
-// 18. Most are only the start of PostgreSQL's structure.
+// From access/xact.h, of versions 14 to 18.
 namespace pgdiode {
-struct ReplayedHeader {
-  uint32_t length, xid;
-  uint64_t previous;
-  uint8_t info;
-  uint32_t crc;
-};
-struct ReaderOf14 {
-  std::array<uint64_t, 7> unused;
-  const ReplayedHeader* header;
-  const uint32_t* data;
-};
-struct DecodedRecord {
-  std::array<uint64_t, 5> unused;
-  ReplayedHeader header;
-  uint32_t origin, top_xid;
-  const uint32_t* data;
-};
-struct ReaderFrom15 {
-  std::array<uint64_t, 13> unused;
-  const DecodedRecord* record;
-};
 struct ParsedPrepare {
   std::array<uint32_t, 5> unused;
   uint32_t subtransaction_count;
   const uint32_t* subtransactions;
   std::array<char, 1024> room;  // For the rest, which is about 300 bytes.
 };
-using Redo = void(const void* reader);
 }  // namespace pgdiode
 
 // NOLINTBEGIN(readability-identifier-naming)
 extern "C" {
-[[gnu::weak]] extern pgdiode::Redo* RmgrTable[];  // NOLINT(modernize-avoid-c-arrays): as its pointers.
-[[gnu::weak]] extern int standbyState;            // 0 unless replay takes locks.
-[[gnu::weak]] void RegisterCustomRmgr();          // From version 15 on.
+[[gnu::weak]] extern int standbyState;  // 0 unless replay takes locks.
 [[gnu::weak]] void ParsePrepareRecord(uint8_t info, const void* data, pgdiode::ParsedPrepare* parsed);
 [[gnu::weak]] bool TransactionIdDidCommit(uint32_t xid);
 [[gnu::weak]] bool TransactionIdDidAbort(uint32_t xid);
@@ -63,8 +38,7 @@ extern "C" {
 namespace pgdiode {
 namespace {
 
-// From access/rmgrlist.h, and the kinds of record of each.
-constexpr size_t kXlog = 0, kTransaction = 1, kStandby = 8;
+// The kinds of record of each manager.
 constexpr uint8_t kShutdownCheckpoint = 0x00, kEndOfRecovery = 0x90;
 constexpr uint8_t kPrepare = 0x10;
 constexpr uint8_t kLocks = 0x00, kRunningTransactions = 0x10;
@@ -102,21 +76,6 @@ void ForgetIf(auto is_over) {
 Redo* xlog_redo = nullptr;
 Redo* xact_redo = nullptr;
 Redo* standby_redo = nullptr;
-
-struct Record {
-  uint8_t kind;
-  const uint32_t* data;
-};
-
-Record RecordOf(const void* reader) {
-  constexpr uint8_t kKindMask = 0xF0;
-  if (&RegisterCustomRmgr == nullptr) {
-    const auto* old = static_cast<const ReaderOf14*>(reader);
-    return {static_cast<uint8_t>(old->header->info & kKindMask), old->data};
-  }
-  const DecodedRecord* record = static_cast<const ReaderFrom15*>(reader)->record;
-  return {static_cast<uint8_t>(record->header.info & kKindMask), record->data};
-}
 
 void RedoStandby(const void* reader) {
   standby_redo(reader);
@@ -156,20 +115,13 @@ void RedoXlog(const void* reader) {
   });
 }
 
-// Returns the function that it replaces. From access/xlog_internal.h: it is the second pointer of an entry.
-Redo* Wrap(size_t manager, Redo* ours) {
-  Redo*& redo = RmgrTable[manager * (&RegisterCustomRmgr == nullptr ? 7 : 8) + 1];
-  MakeWritable(static_cast<void*>(&redo));
-  return std::exchange(redo, ours);
-}
-
 // The library for faster replay takes locks without calling the function that it has replaced. It comes later
 // in LD_PRELOAD, so it is set up before this.
 [[gnu::constructor]] void WatchReplay() {
   if (&standbyState == nullptr) return;
-  xlog_redo = Wrap(kXlog, RedoXlog);
-  xact_redo = Wrap(kTransaction, RedoTransaction);
-  standby_redo = Wrap(kStandby, RedoStandby);
+  xlog_redo = WrapRedo(kXlog, RedoXlog);
+  xact_redo = WrapRedo(kTransaction, RedoTransaction);
+  standby_redo = WrapRedo(kStandby, RedoStandby);
 }
 
 }  // namespace
