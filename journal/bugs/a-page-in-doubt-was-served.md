@@ -16,7 +16,7 @@ Both the pages and what the witnesses said are saved, since a restart used to cl
 **Cost.** Availability. Of two mirrors that differ, the sound one also fails queries of that page, until a base copy or a third mirror decides. A mistake in the manifest about a log would fail all queries on all mirrors for one rebuild.
 With nothing withheld, a read and a statement each load a few more words.
 
-**Left.** A bit that comes wrong in the plant's WAL is known only once the standby writes that page. A doubted page that replay changes with no image, as with `full_page_writes` off, is released until the next pass finds it again.
-A session keeps what it has cached of a catalog's page.
+**Left.** A bit that comes wrong in the plant's WAL is known only once the standby writes that page.
+A session [keeps what it has cached](damage-that-the-proof-leaves-out.md) of a catalog's page.
 
 **Tests.** `test_pg_withheld.py` and `DisputesTest`.

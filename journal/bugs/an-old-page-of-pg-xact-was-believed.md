@@ -17,7 +17,6 @@ A base copy cannot be compared while it is replayed, so its newer segments are h
 
 **Cost.** Each start reads these logs once, beside replay. The ledger takes 128 bytes for each segment of 256 kB. Neither is measured.
 
-**Left.** A page is unknown until its check. For `pg_xact` that is the moment at which the ledger learns of tables, once the mirror has followed the WAL as far as the files reach.
-Old segments of the other two follow at 128 MB/s.
+**Left.** Old segments of `pg_multixact` and `pg_commit_ts` are [checked after the mirror has opened](pages-that-the-ledger-lacked.md).
 
 **Tests.** `test_old_pages_of_logs.py`, whose five cases each failed before, and `PageLedgerTest`.

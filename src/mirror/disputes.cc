@@ -9,6 +9,30 @@ constexpr Duration kAgainInDoubt = 2s;  // A sibling may have come back.
 constexpr Duration kAgainOfPlant = 1min;
 constexpr size_t kMaxNamed = 5;
 
+// Whether the WAL has given the page whole between two of our readings, which both have it.
+bool WasReplaced(const PieceReading& earlier, const PieceReading& later, size_t index) {
+  const PageReading& before = *earlier.pages[index];
+  const PageReading& now = *later.pages[index];
+  const auto crosses = [&](Lsn redo) {
+    return before.lsn <= redo && redo < now.lsn && redo >= later.images_from;
+  };
+  // The only change since the later redo point may be one that made it all-visible, which needs no image.
+  return crosses(earlier.complete_to) || (!now.all_visible && crosses(later.complete_to));
+}
+
+// Of `pages`, those of which the plant has spoken as we hold them, if it is a witness, or else every sibling.
+Intervals Heard(Intervals pages, const Evidence& ours, const Witnesses& witnesses) {
+  const auto of = [&](const Evidence& witness) {
+    const Comparison found = Compare(ours, witness);
+    return found.same + found.different;
+  };
+  if (witnesses.plant) return pages & of(*witnesses.plant);
+  for (const auto& [index, sibling] : witnesses.siblings) {
+    if (!sibling.retracted) pages &= of(sibling);
+  }
+  return pages;
+}
+
 }  // namespace
 
 void Disputes::Open(const Piece& piece) {
@@ -20,6 +44,22 @@ std::optional<Disputes::Hearing> Disputes::Due(Instant now) const {
       std::ranges::min_element(disputes_, {}, [](const auto& entry) { return entry.second.due; });
   if (first == disputes_.end() || first->second.due > now) return std::nullopt;
   return Hearing{first->first, first->second.verdict.empty()};
+}
+
+// Replay has built on these since a witness contradicted them, so they are no better than they were.
+Intervals Disputes::Dispute::BuiltUpon(const PieceReading& now) const {
+  Intervals contradicted = witnesses.plant ? Compare(ours, *witnesses.plant).different : Intervals();
+  for (const auto& [index, sibling] : witnesses.siblings) contradicted += Compare(ours, sibling).different;
+  const Intervals in_doubt = doubted();
+  Intervals found;
+  for (size_t index = 0; index < std::min(now.pages.size(), ours.reading.pages.size()); ++index) {
+    const std::optional<PageReading>& before = ours.reading.pages[index];
+    if (!Holds(in_doubt, index) || !before || !now.pages[index]) continue;
+    const bool changed = now.pages[index]->lsn != before->lsn;
+    if (changed ? !WasReplaced(ours.reading, now, index) : !Holds(contradicted, index))
+      found.add(Interval(index, index + 1));
+  }
+  return found;
 }
 
 Verdict Disputes::Hear(const Piece& piece, Evidence ours, Witnesses heard, const Standing& standing,
@@ -34,6 +74,7 @@ Verdict Disputes::Hear(const Piece& piece, Evidence ours, Witnesses heard, const
         Holds(dispute.doubted(), index))
       page->lsn = before->lsn;
   }
+  const Intervals built_upon = dispute.BuiltUpon(ours.reading);
   // A witness that has gone on to a later page says nothing of the one that we still have. Nor may a patch.
   const auto replaces = [&](const Evidence& now, const Evidence& said) {
     const Comparison found = Compare(ours, now);
@@ -46,7 +87,9 @@ Verdict Disputes::Hear(const Piece& piece, Evidence ours, Witnesses heard, const
     Evidence& said = dispute.witnesses.siblings[index];
     if (evidence.retracted || replaces(evidence, said)) said = std::move(evidence);
   }
-  Verdict verdict = dispute.verdict = Weigh(ours, dispute.witnesses, standing);
+  Verdict verdict = Weigh(ours, dispute.witnesses, standing);
+  verdict.in_doubt += built_upon - Heard(built_upon, ours, dispute.witnesses) - verdict.ours_wrong;
+  dispute.verdict = verdict;
   dispute.ours = std::move(ours);
   dispute.due =
       now + (verdict.in_doubt.empty() && verdict.ours_wrong.empty() ? kAgainOfPlant : kAgainInDoubt);

@@ -43,6 +43,7 @@ class Disputes {
     Verdict verdict;
 
     Intervals doubted() const { return verdict.in_doubt + verdict.ours_wrong; }
+    Intervals BuiltUpon(const PieceReading& now) const;
   };
 
   std::string Name(const std::function<Intervals(const Dispute&)>& pages_of) const;

@@ -144,6 +144,45 @@ TEST(DisputesTest, ThePlantsWordStandsForAsLongAsASiblingDiffers) {
   EXPECT_FALSE(disputes.Has(piece));
 }
 
+Evidence Changed(Lsn lsn, Lsn images_from) {
+  Evidence evidence = Holding(5, kBuilt, lsn);
+  evidence.reading.images_from = images_from;
+  return evidence;
+}
+
+TEST(DisputesTest, OnlyAnImageMendsAPageInDoubt) {
+  const Piece piece{"base/5/16384"};
+  const auto stays = [&](Lsn doubted_lsn, const Evidence& now) {
+    Disputes disputes;
+    disputes.Hear(piece, Holding(1, kBuilt, doubted_lsn), {Holding(2, kBuilt, doubted_lsn)}, {}, {});
+    EXPECT_TRUE(disputes.Has(piece));
+    return !disputes.Hear(piece, now, {}, {}, {}).in_doubt.empty();
+  };
+  EXPECT_FALSE(stays(2000, Changed(8500, 0)));
+  EXPECT_TRUE(stays(2000, Changed(8500, 8500))) << "full_page_writes is off";
+  EXPECT_TRUE(stays(8200, Changed(8500, 0))) << "no checkpoint lies between the two";
+  Evidence later = Changed(8500, 0);
+  later.reading.complete_to = 8300;
+  EXPECT_FALSE(stays(8200, later));
+  later.reading.pages[0]->all_visible = true;
+  EXPECT_TRUE(stays(8200, later)) << "only the vacuum may have come after the checkpoint";
+}
+
+TEST(DisputesTest, APageThatReplayHasBuiltUponIsInDoubtUntilItIsComparedAgain) {
+  const Piece piece{"base/5/16384"};
+  Disputes disputes;
+  disputes.Hear(piece, Holding(1), {.siblings = {{0, Holding(2)}}}, {}, {});
+  const Evidence ours = Changed(8500, 8500);
+  disputes.Hear(piece, ours, {}, {}, {});
+  disputes = Disputes::Parse(disputes.Encode());
+  const Verdict verdict = disputes.Hear(piece, ours, {.siblings = {{0, Holding(6, kBuilt, 8600)}}}, {}, {});
+  EXPECT_FALSE(verdict.in_doubt.empty());
+  EXPECT_TRUE(verdict.ours_wrong.empty());
+  for (const Witnesses& clears :
+       {Witnesses{ours}, {.siblings = {{0, ours}}}, {.siblings = {{0, {.retracted = true}}}}})
+    EXPECT_TRUE(Disputes(disputes).Hear(piece, ours, clears, {}, {}).empty());
+}
+
 TEST(DisputesTest, WhatASiblingSaidStandsUntilItIsRetracted) {
   const Piece piece{"base/5/16384", 128};
   const Instant now = Instant() + 1h;

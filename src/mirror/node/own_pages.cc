@@ -123,6 +123,10 @@ Result<std::pair<Evidence, std::optional<PageDigest>>> OwnPages::Read(const Piec
       if (is_vacuumed(page)) page->replayed = piece.first_page + index >= *first;
     }
   }
+  Lsn newest = 0;
+  for (const std::optional<PageReading>& page : reading.pages)
+    newest = std::max(newest, page && page->sound ? page->lsn : 0);
+  reading.images_from = loan.replica.standby().ImagesFrom(newest);
   reading.NoteDatabaseMadeAt(TRY(loan.replica.standby().DatabaseMadeAt(piece.path, database.redo)));
   return std::pair(
       Evidence{

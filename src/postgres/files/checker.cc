@@ -78,6 +78,7 @@ Result<FileChecker::Checked> FileChecker::Check(std::string_view path, uint32_t 
   if (mode == Mode::kChanged) checked.went_back = ratchet_.WentBack(manifest_, slice);
   if (name.kind == FileName::kLog) checked.log = slice.bytes;
   if (name.kind != FileName::kVisibilityMap) return checked;
+  checked.map = slice.bytes;
   for (uint32_t index = first_page; index < first_page + Slice::kPages; ++index)
     checked.unsettled_map |= PageLsn(slice.Page(index)) > manifest_.settled();
   if (mode != Mode::kTooEarly) checked.wrong_bits = TRY(JudgeMap(slice, mode, stop));

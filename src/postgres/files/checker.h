@@ -68,6 +68,7 @@ class FileChecker {
     bool unsettled_map = false;  // Some of its bits can be judged only after a later restartpoint.
     bool went_back = false;      // It has lost something that only a start writes again.
     ByteView log;                // What was read, if it is a log's segment. It lasts until the next check.
+    ByteView map;                // The same, if it is a visibility map.
   };
   Result<Checked> Check(std::string_view path, uint32_t first_page, Mode mode, const std::stop_token& stop);
   // Also fails for a page that is unsettled, since the standby has tripped over it.

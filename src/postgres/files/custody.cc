@@ -91,6 +91,7 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
   wrong_maps_.clear();
   hidden_maps_.clear();
   map_verdict_.reset();
+  rereads_maps_ = false;
   restart_for_.clear();
   disputed_.reset();
   within_copy_ = control.within_copy;
@@ -203,9 +204,13 @@ Result<> Custody::VouchForLogs(const std::stop_token& stop) {
          (HasImage(unread_logs_.back()) || Now() >= next_log_)) {
     const std::string path = std::move(unread_logs_.back());
     unread_logs_.pop_back();
-    const FileChecker::Checked checked =
-        TRY(CheckRunning(path, 0, FileChecker::Mode::kChanged, /*touched=*/false, stop));
-    next_log_ = Now() + FromSeconds(static_cast<double>(checked.bytes) / kJobBytesPerSecond);
+    const Result<FileChecker::Checked> checked =
+        CheckRunning(path, 0, FileChecker::Mode::kChanged, /*touched=*/false, stop);
+    if (!checked) {
+      notes_.stamps.erase(path);  // So each review tries again.
+      return Fail(checked.error());
+    }
+    next_log_ = Now() + FromSeconds(static_cast<double>(checked->bytes) / kJobBytesPerSecond);
   }
   return {};
 }
@@ -374,6 +379,10 @@ Result<> Custody::Review(const std::stop_token& stop) {
 
   std::erase_if(wrong_maps_, [&](const std::string& path) { return !files.contains(path); });
   std::erase_if(notes_.stamps, [&](const auto& known) { return !files.contains(known.first); });
+  // The manifest has no pages of maps. So each start has them all checked, and the ledger keeps what was
+  // read.
+  if (ledger_ && ledger_->has_vouched() && !within_copy_ && !std::exchange(rereads_maps_, true))
+    std::erase_if(notes_.stamps, [](const auto& known) { return known.first.ends_with("_vm"); });
   std::set<std::string> queued;
   for (const Job& job : jobs_) queued.insert(job.path);
   rotten_.clear();
@@ -412,7 +421,7 @@ Result<> Custody::Review(const std::stop_token& stop) {
   const auto is_unjudged_map = [&](const Job& job) {
     return job.path.ends_with("_vm") && !hidden_maps_.contains(job.path);
   };
-  if (ledger_ && checker_->HasTraced(reach_at_start_) && !map_verdict_ && !settles && !within_copy_ &&
+  if (rereads_maps_ && !map_verdict_ && !settles && !within_copy_ &&
       std::ranges::none_of(jobs_, is_unjudged_map))
     map_verdict_ = {control.redo, manifest_->position()};
   manifest_->Settle(control.redo, control.within_copy);
@@ -438,6 +447,7 @@ Result<FileChecker::Checked> Custody::CheckRunning(const std::string& path, uint
   if (checked.went_back)
     restart_for_ = path + " has gone back to an earlier state, and a start writes it again";
   if (ledger_ && !checked.log.empty()) ledger_->VouchForLog(path, checked.log);
+  if (ledger_) ledger_->VouchForMap(path, first_page, checked.map);
   if (checked.unsettled_map) changed_maps_.insert(path);
   if (first_page == 0) wrong_maps_.erase(path);
   if (checked.wrong_bits == FileChecker::WrongBits::kNone) return checked;
@@ -534,7 +544,9 @@ Custody::Summary Custody::summary() const {
           ledger_ ? "" : ledger_.error().Text(),
           restart_for_,
           on_trial_,
-          databases_};
+          databases_,
+          manifest_ ? manifest_->position() : 0,
+          manifest_ ? manifest_->images_from() : 0};
 }
 
 }  // namespace pgdiode

@@ -39,6 +39,8 @@ class Custody {
     std::string restart_for;  // Why the standby must be stopped and cleared again, once it is consistent.
     bool restart_when_current = false;  // Not before it has replayed as far as it would have to for opening.
     Databases databases;
+    Lsn traced_to = 0;    // The manifest's position.
+    Lsn images_from = 0;  // As in Manifest.
   };
   using OnProgress = std::function<void(std::string)>;
 
@@ -134,6 +136,7 @@ class Custody {
     Lsn holds_from = 0;
   };
   std::optional<MapVerdict> map_verdict_;
+  bool rereads_maps_ = false;  // A review of this start has had them all checked.
 
   Result<LedgerKeeper> ledger_ = Fail("");
   Lsn reach_at_start_ = 0;                // No later record had touched the files that the ledger began with.

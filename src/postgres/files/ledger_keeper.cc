@@ -74,8 +74,12 @@ Result<LedgerKeeper> LedgerKeeper::Make(const FileStamps& files) {
   for (const auto& [path, stamp] : files) {
     if (stamp == FileStamp{}) continue;
     const auto pages = static_cast<uint32_t>(std::min<uint64_t>(stamp.bytes / kPageBytes, kPagesPerSegment));
-    if (const PageLedger::File file = made.ledger_->Add(path, pages))
+    const PageLedger::File file = made.ledger_->Add(path, pages);
+    if (made.ledger_->IsMap(file)) {
+      made.maps_.emplace(path, made.ledger_->TagsOf(file));
+    } else if (file) {
       made.files_.emplace_back(path, made.ledger_->TagsOf(file));
+    }
   }
   return made;
 }
@@ -100,6 +104,16 @@ void LedgerKeeper::VouchForLog(std::string_view path, ByteView bytes) {
   const PageLedger::File file = ledger_->Find(path);
   for (uint32_t page = 0; page < bytes.size() / kPageBytes; ++page)
     ledger_->VouchForLog(file, page, AsText(bytes.subspan(page * kPageBytes, kPageBytes)).data());
+}
+
+// A tag does not count once the server has begun to write or cut its page.
+void LedgerKeeper::VouchForMap(const std::string& path, uint32_t first_page, ByteView bytes) {
+  const auto map = maps_.find(path);
+  if (map == maps_.end()) return;
+  for (uint32_t page = first_page; bytes.size() >= kPageBytes; ++page, bytes = bytes.subspan(kPageBytes)) {
+    if (!ledger_->Vouches(path, page))
+      ledger_->Vouch(map->second, page, PageLedger::TagOfMap(AsText(bytes).data()));
+  }
 }
 
 std::vector<std::string> LedgerKeeper::Withhold(const WithheldPages& pages) {

@@ -24,6 +24,8 @@ class LedgerKeeper {
   bool has_vouched() const { return has_vouched_; }
   // A log's pages have no LSN, so they are held to `bytes`, which were read from that file since Make().
   void VouchForLog(std::string_view path, ByteView bytes);
+  // The same for a visibility map, from `first_page` on. The first reading of each page stands.
+  void VouchForMap(const std::string& path, uint32_t first_page, ByteView bytes);
 
   // All others are released. Returns the files for which it has just failed, and only a new ledger could.
   std::vector<std::string> Withhold(const WithheldPages& pages);
@@ -36,6 +38,7 @@ class LedgerKeeper {
   Fd memory_;
   std::unique_ptr<PageLedger, Unmap> ledger_;
   std::vector<std::pair<std::string, PageLedger::Tags>> files_;
+  std::map<std::string, PageLedger::Tags> maps_;  // Which are not among `files_`.
   bool has_vouched_ = false;
   // By file and first page. Null where it has failed.
   std::map<std::pair<std::string, uint32_t>, PageLedger::Withheld*> withheld_;

@@ -20,6 +20,7 @@ void Manifest::Rewind(Lsn redo) {
   }
   prepared_.NoteCheckpoint(redo);
   settled_ = last_redo_ = setting_at_ = 0;
+  images_from_ = head_.position;
   Settle(redo, /*within_copy=*/true);  // For all we know.
 }
 
@@ -77,8 +78,9 @@ bool Manifest::MayLackImage(const Expectation& file, const effect::Page& page) c
 }
 
 // What the file may hold of a page that replay reads, until this record is settled.
-void Manifest::NoteHistory(Expectation& file, const effect::Page& page, Lsn end) const {
+void Manifest::NoteHistory(Expectation& file, const effect::Page& page, Lsn end) {
   const bool bare = !page.whole && MayLackImage(file, page);
+  if (bare) images_from_ = end;
   if (!bare && page.how != effect::Page::kMadeVisible && file.rotten.empty() && file.steps.empty() &&
       file.marked.empty())
     return;

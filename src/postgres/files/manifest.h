@@ -59,6 +59,9 @@ class Manifest {
   // Whether replay may be writing the file.
   bool IsBusy(std::string_view path) const;
 
+  // From a redo point at or after this, up to position(), each page's first change came with its image.
+  Lsn images_from() const { return images_from_; }
+
   // Whether a start would copy a database's files again, as they are then.
   bool CopiesAgain() const { return last_copy_ > settled_; }
   // When each database was last made or moved, by DatabaseOf(). Not those that the base copy brought.
@@ -100,7 +103,7 @@ class Manifest {
   void Do(const effect::FullPageWrites& setting, Lsn end);
   void Do(const effect::CommitTimes& setting, Lsn end);
   bool MayLackImage(const Expectation& file, const effect::Page& page) const;
-  void NoteHistory(Expectation& file, const effect::Page& page, Lsn end) const;
+  void NoteHistory(Expectation& file, const effect::Page& page, Lsn end);
   void SettleCommitTimes(bool within_copy);
 
   bool IsNew(Lsn end) const { return end > head_.position; }
@@ -119,6 +122,7 @@ class Manifest {
   Lsn last_redo_ = 0;       // Of the plant's last checkpoint.
   Lsn setting_at_ = 0;      // The last record that switched full_page_writes.
   bool restarted_ = false;  // And nothing has shown that setting since.
+  Lsn images_from_ = 0;
   ByPath<Expectation> files_;
   PreparedTransactions prepared_;
   ByPath<std::vector<Cut>> cuts_;  // Unsettled ones, by a fork's, a file's or a directory's path.

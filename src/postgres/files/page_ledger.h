@@ -105,6 +105,9 @@ class PageLedger {
     if (page < tags.pages) tags_[tags.first + page].store(tag ^ kUnlearnedTag, std::memory_order_release);
   }
 
+  // A map's page keeps its LSN as bits are cleared, so its tag covers its checksum too.
+  static PageTag TagOfMap(const char* bytes) { return TagOfLsn(Hash({bytes, kHeadBytes})); }
+
   // For the mirror, at any time. It has read these bytes from a log's file. If the server has ever begun to
   // write or cut that page, they may be out of date, and do not count.
   void VouchForLog(File file, uint32_t page, const char* bytes) {
@@ -156,6 +159,7 @@ class PageLedger {
   bool Fits(File file, Mark mark, const char* bytes) const {
     if (!IsTag(mark)) return mark == kUnknown || mark == MarkOf(file, bytes);
     const auto tag = static_cast<PageTag>(mark & ~kOrUnsettled);
+    if (IsMap(file)) return tag == TagOfMap(bytes);
     // PostgreSQL refuses any other page that begins so.
     constexpr std::array<char, kHeadBytes> kZeros{};
     if (memcmp(bytes, kZeros.data(), kHeadBytes) == 0) return tag == kZeroTag;

@@ -28,6 +28,8 @@ struct PieceReading {
   Lsn complete_to = 0;
   // If its server has no checksums: no change beyond here can have been under way. Otherwise 0.
   Lsn torn_until = 0;
+  // Of our own, and not sent. After a redo point from here on, a page's first change came with its image.
+  Lsn images_from = 0;
   std::vector<std::optional<PageReading>> pages;  // Nothing for one that has no mask.
 
   static PieceReading Of(ByteView piece, uint32_t first_block, Lsn complete_to);

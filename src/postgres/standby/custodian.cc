@@ -79,7 +79,10 @@ void Custodian::Watch(const std::stop_token& stop) {
     const Result<Instant> next = custody_.With([&](const auto& custody) { return Work(*custody, stop); });
     if (!next && next.error().code == kDamaged) return NoteDamage(next.error().message);
     if (stop.stop_requested()) return;
-    shared_.With([&](Shared& shared) { shared.trouble = next ? std::nullopt : std::optional(next.error()); });
+    shared_.With([&](Shared& shared) {
+      shared.trouble = next ? std::nullopt : std::optional(next.error());
+      shared.has_worked = true;
+    });
     TendRestart(stop);
     Sleep(next ? std::max<Duration>(*next - Now(), 100us) : kAfterTrouble, stop);
   }
@@ -182,8 +185,18 @@ bool Custodian::damaged() const {
   return shared_.With([](const Shared& shared) { return shared.damage.has_value(); });
 }
 
+bool Custodian::has_worked() const {
+  return shared_.With([](const Shared& shared) { return shared.has_worked; });
+}
+
 Custody::Databases Custodian::databases() const {
   return shared_.With([](const Shared& shared) { return shared.summary.databases; });
+}
+
+Lsn Custodian::ImagesFrom(Lsn until) const {
+  return shared_.With([&](const Shared& shared) {
+    return shared.summary.traced_to >= until ? shared.summary.images_from : until;
+  });
 }
 
 Lsn Custodian::OpenFrom(Lsn wanted) {

@@ -33,7 +33,10 @@ class Custodian {
   void Withhold(WithheldPages pages);
 
   bool damaged() const;
+  // Whether this start's first round of checks is over. It gives the ledger the tables' pages and pg_xact.
+  bool has_worked() const;
   Custody::Databases databases() const;
+  Lsn ImagesFrom(Lsn until) const;  // As in Standby.
   // Readers may come in once replay has got to `wanted`, or as much further as this returns.
   Lsn OpenFrom(Lsn wanted);
   // Why the standby must now be stopped, so that Clear() can run again. Or empty.
@@ -50,6 +53,7 @@ class Custodian {
     std::set<PageAlarm> alarms;
     std::optional<WithheldPages> withheld;  // Until the custody has them.
     bool cleared = false;
+    bool has_worked = false;
     bool consistent = false;
     bool open = false;
     Lsn replayed = 0;

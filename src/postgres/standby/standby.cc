@@ -83,6 +83,7 @@ class Supervisor final : public Standby {
   Result<Bytes> ExportManifest(const std::stop_token& stop) override { return custodian_.Export(stop); }
   void Condemn(const std::string& what) override { custodian_.Condemn(what); }
   void Withhold(const WithheldPages& pages) override { custodian_.Withhold(pages); }
+  Lsn ImagesFrom(Lsn until) const override { return custodian_.ImagesFrom(until); }
 
   Result<Lsn> DatabaseMadeAt(std::string_view path, Lsn redo) const override {
     const Lsn last_copy = file_copies_.latest();
@@ -202,7 +203,9 @@ class Supervisor final : public Standby {
       }
       TRY(storage.Check());
       const uint64_t seen = wake_.count();
-      const std::optional<Watch::Restart> restart = watch.Tick(shared_.Get().orders);
+      Watch::Orders orders = shared_.Get().orders;
+      if (!custodian_.has_worked()) orders.admit_at.reset();
+      const std::optional<Watch::Restart> restart = watch.Tick(orders);
       if (custodian_.damaged()) return SIGQUIT;
       if (const auto ended = server.Ended()) return Fail(*ended);
 

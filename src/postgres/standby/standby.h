@@ -85,6 +85,8 @@ class Standby {
   // When replay made the database of a file that has just been read, or 0 if that is of no account. `redo` is
   // from before the reading. Fails while the file may be of an earlier database with the same OID.
   virtual Result<Lsn> DatabaseMadeAt(std::string_view /*path*/, Lsn /*redo*/) const { return 0; }
+  // From a redo point at or after this, up to `until`, the WAL gave each page whole as it first changed it.
+  virtual Lsn ImagesFrom(Lsn /*until*/) const { return 0; }
 };
 
 }  // namespace pgdiode

@@ -93,6 +93,16 @@ off_t CheckedEnd(int fd, PageLedger::File file) {
   }
 }
 
+// Replay copies a database's files with calls that take no offset. Negative for any other file.
+off_t OffsetInCopy(int fd) {
+  const PageLedger::File file = FileOf(fd);
+  return file && !PageLedger::IsLog(file) && IsReplay() ? syscall(SYS_lseek, fd, off_t{0}, SEEK_CUR) : -1;
+}
+
+ssize_t WriteAtPosition(int fd, const iovec* part, int /*count*/, off_t /*offset*/) {
+  return syscall(SYS_write, fd, part->iov_base, part->iov_len);
+}
+
 }  // namespace
 
 PageLedger* LedgerOfMirror() { return ledger; }
@@ -112,8 +122,8 @@ int OpenInLedger(const char* path, int flags, unsigned mode) {
       if (fd >= 0) close(fd);
       continue;
     }
-    // Whoever only reads a relation's file is copying it, with no regard for its writers.
-    if (!file || (!PageLedger::IsLog(file) && (flags & O_ACCMODE) == O_RDONLY)) return fd;
+    // Whoever only reads a relation's file is copying it, and only replay has any regard for its writers.
+    if (!file || (!PageLedger::IsLog(file) && (flags & O_ACCMODE) == O_RDONLY && !IsReplay())) return fd;
     // Replay would take a missing log for zeros.
     if (fd < 0)
       return errno == ENOENT && std::min(pages_before, ledger->LeastPages(file)) > 0 ? Refuse(file, 0) : fd;
@@ -170,6 +180,8 @@ ssize_t Read64(int fd, void* data, size_t size, off_t offset) asm("pread64") __a
 ssize_t ReadParts(int fd, const iovec* parts, int count, off_t offset) asm("preadv");
 ssize_t ReadParts64(int fd, const iovec* parts, int count, off_t offset) asm("preadv64")
     __attribute__((alias("preadv")));
+ssize_t ReadOn(int fd, void* data, size_t size) asm("read");
+ssize_t WriteOn(int fd, const void* data, size_t size) asm("write");
 off_t Seek(int fd, off_t offset, int from) asm("lseek");
 off_t Seek64(int fd, off_t offset, int from) asm("lseek64") __attribute__((alias("lseek")));
 int Cut(int fd, off_t length) asm("ftruncate");
@@ -184,6 +196,18 @@ ssize_t Read(int fd, void* data, size_t size, off_t offset) {
 ssize_t ReadParts(int fd, const iovec* parts, int count, off_t offset) {
   const ssize_t size = syscall(SYS_preadv, fd, parts, count, offset, 0L);
   return size < 0 ? size : pgdiode::CheckRead(fd, std::span(parts, count), offset, size);
+}
+
+ssize_t ReadOn(int fd, void* data, size_t size) {
+  const iovec part{data, size};
+  const off_t offset = pgdiode::OffsetInCopy(fd);
+  const ssize_t got = syscall(SYS_read, fd, data, size);
+  return offset < 0 ? got : pgdiode::CheckRead(fd, {&part, 1}, offset, got);
+}
+
+ssize_t WriteOn(int fd, const void* data, size_t size) {
+  const iovec part{const_cast<void*>(data), size};
+  return pgdiode::WriteInLedger(pgdiode::WriteAtPosition, fd, &part, 1, pgdiode::OffsetInCopy(fd));
 }
 
 off_t Seek(int fd, off_t offset, int from) {
