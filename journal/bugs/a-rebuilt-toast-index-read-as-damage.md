@@ -8,6 +8,9 @@
 
 **Cost.** A look-up for each rebuilt relation that is newer than the snapshot. An older transaction fails even if it reads no long value of that table.
 
-**Left, by reading.** A statement that is already running when the rebuild is replayed can still get XX001, since the check is at its start. It gets no wrong row.
+**What that missed.** A statement that was already running still got XX001, since the check is at its start. PostgreSQL has no hook where it fetches a long value, so `preload/lost_chunks.cc` watches the errors of a query or a `COPY`.
+One from that fetch becomes 40001 if the snapshot is too old for any rebuild in its database. Real damage that coincides with a rebuild so shows only at the next try.
 
-**Test.** `test_a_report_gets_its_long_value_or_a_conflict_after_a_rebuild`.
+**Left, by reading.** A value that is fetched outside any query or `COPY`, as by a simple assignment in a `DO` block, can still get XX001. It gets no wrong row.
+
+**Tests.** `test_a_report_gets_its_long_value_or_a_conflict_after_a_rebuild`, `test_a_running_statement_gets_its_long_value_or_a_conflict` and `test_a_running_copy_gets_its_long_values_or_a_conflict`.

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 from test_readers_the_guard_misses import BEGIN, count, start
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -28,8 +28,6 @@ CREATE TABLE staged AS SELECT 5 AS day, 8 AS n"""
 SWAP = "ALTER TABLE staged RENAME TO aside; ALTER TABLE spare RENAME TO staged"
 WAITS = "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted"
 NEW_PARTITION = "CREATE TABLE fifth PARTITION OF days FOR VALUES FROM (5) TO (6)"
-
-FINISHED = open_bug("a finished plan is not made again before it runs", race=True)
 
 
 def answer_after(start_lab, commands, query, keep_old_rows=True, tables=TABLES):
@@ -157,7 +155,6 @@ def test_a_report_has_a_cast_that_is_dropped_since_or_fails(start_lab):
     promise(answer in ("on8", "fails"), f"{answer} for on8")
 
 
-@FINISHED
 def test_a_finished_plan_has_a_partition_that_is_attached_before_it_runs(start_lab):
     """Up to version 17, a function in SQL plans all its statements before it runs the first."""
     sums = """

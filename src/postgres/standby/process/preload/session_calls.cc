@@ -14,6 +14,7 @@
 #include "function_calls.h"
 #include "held_command.h"
 #include "is_reader.h"
+#include "lost_chunks.h"
 #include "snapshot_calls.h"
 #include "storage_calls.h"
 
@@ -110,7 +111,10 @@ void RunUtility(void* statement, const char* text, bool read_only, int context, 
   if (context == kFromClient) callers_snapshot = nullptr;  // An error may have left it.
   const void* const outer = callers_snapshot;
   if ((tag == "DO" || tag == "CALL") && ActiveSnapshotSet()) callers_snapshot = GetActiveSnapshot();
+  ErrorWatch watch{};
+  if (tag == "COPY") WatchForLostChunks(watch);
   StockUtility(statement, text, read_only, context, parameters, environment, receiver, outcome);
+  if (tag == "COPY") EndWatch(watch);
   if (callers_snapshot != nullptr) callers_snapshot = outer;  // Unless it has ended the transaction.
   if (tag == "COPY") CheckWithheld();                         // It reads a table without the executor.
 }

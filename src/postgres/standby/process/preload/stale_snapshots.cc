@@ -12,6 +12,7 @@
 #include "bulletin_calls.h"
 #include "catalog_rows.h"
 #include "function_calls.h"
+#include "lost_chunks.h"
 #include "newer_catalogs.h"
 #include "newer_columns.h"
 #include "newer_definitions.h"
@@ -172,7 +173,10 @@ bool CheckRights(const void* range_table, const void* rights) {
 }
 
 void RunQuery(void* query, int direction, uint64_t count, bool once) {
+  ErrorWatch watch{};
+  WatchForLostChunks(watch);
   standard_ExecutorRun(query, direction, count, once);
+  EndWatch(watch);
   Check([](const Entry& entry) { return entry.tablespace != 0 && HasScanned(entry); });
   if (!CatalogsMayBeNewer()) return;
   CheckLabelsOf(query);
@@ -206,18 +210,26 @@ bool CatalogsMayBeNewer() {
   return (LastCatalogCommit() > began_after || ParallelWorkerNumber >= 0) && ActiveSnapshotSet();
 }
 
-void FailAsConflict(const char* deed) {
+void DescribeConflict(const char* deed) {
   constexpr int kSerializationFailure = 4 | 1 << 24;  // SQLSTATE 40001
-  errstart(kError, nullptr);
   errcode(kSerializationFailure);
   errmsg_internal("canceling statement due to conflict with recovery");
   errdetail_internal("The plant has %s that this transaction uses, since it began.", deed);
+}
+
+void FailAsConflict(const char* deed) {
+  errstart(kError, nullptr);
+  DescribeConflict(deed);
   errfinish("stale_snapshots.cc", __LINE__, __func__);
 }
 
 bool WasRebuilt(uint32_t relation) {
   return MissesRebuild(
       [&](const Entry& entry) { return entry.tablespace == 0 && entry.relation == relation; });
+}
+
+bool AnyWasRebuilt() {
+  return MissesRebuild([](const Entry& entry) { return entry.tablespace == 0; });
 }
 
 void CheckWithheld() {
