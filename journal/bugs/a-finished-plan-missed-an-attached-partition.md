@@ -16,7 +16,7 @@ Beside an extension that sets `get_relation_info_hook`, the statement fails with
 A second try now drops the session's caches first. The same load then had no failure and no wrong answer in about 100,000 statements, on versions 14 to 18.
 It also looked for rows in a child that had been dropped, and failed with XX000, which an existing test showed.
 
-**Left, by reading.** A table with no child at all is planned as a plain one, so a finished plan misses its first `INHERITS` child. To cover that, every plan would have to carry its query.
-A finished plan also keeps a partition whose concurrent detach begins before it starts.
+**Left.** A table with no child at all is planned as a plain one, so a finished plan misses its first `INHERITS` child. To cover that, every plan would have to carry its query (`test_a_finished_plan_has_a_first_child`).
+By reading, a finished plan also keeps a partition whose concurrent detach begins before it starts.
 
 **Test.** `test_a_finished_plan_has_a_child_that_comes_before_it_starts`.

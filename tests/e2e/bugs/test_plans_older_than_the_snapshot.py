@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 from test_deposed_primary import bin_dir_of
 from test_readers_the_guard_misses import BEGIN, count, start
-from verdict import promise
+from verdict import open_bug, promise
 
 from lab import wait_for
 
@@ -84,3 +84,12 @@ def test_a_finished_plan_has_a_child_that_comes_before_it_starts(start_lab, majo
         found = {name: answer_across(h, function, commit) for name, (function, commit, _) in CASES.items()}
     wrong = {name: answer for name, answer in found.items() if answer != CASES[name][2]}
     promise(not wrong, str(wrong))
+
+
+@pytest.mark.long
+@open_bug("a table with no child is planned as a plain one", race=True)
+def test_a_finished_plan_has_a_first_child(start_lab):
+    h, _ = start(start_lab, "SELECT")
+    commit = MOVE(5, "child") + "ALTER TABLE spare INHERIT child"
+    answer = answer_across(h, STORED(SUM("child")), commit)
+    promise(answer in (34, None), f"{answer} for 34")
