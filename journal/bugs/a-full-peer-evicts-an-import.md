@@ -15,6 +15,6 @@ WAL that a mirror cannot use would have made all later WAL count as needed, and 
 
 **Cost.** Each fetch updates a small map. A receiver asks a peer again after 20 ms, and backs off to 250 ms, where it used to wait 250 ms at once.
 
-**Left.** A full importer knows a peer's mirror only through that peer. If the mirror is stopped, `import` exits 1 unless another mirror reads the WAL. If one does, it exits 0, and must be repeated once the mirror is back.
+**Left.** A peer's stopped mirror was not known, [until peers told of theirs](an-import-forgot-a-stopped-mirror.md).
 
 **Tests.** `test_import_through_a_peer.py`, `RetentionTest`. The first test had a larger peer that still held the gap, which now heals with no import. That is a case of its own, and the others have both receivers evict the gap.

@@ -10,7 +10,7 @@ If the export has that WAL, `import` goes back for it. The window still waits 1 
 
 **Cost.** At a full receiver, a mirror that was retired inside the export's range makes `import` exit 1, after it has served the others. That lasted until the receiver restarted.
 Now it lasts until the mirror has been silent for 10 minutes (`RetentionTest.AMirrorThatHasLongBeenSilentFailsNoImport`). One that returns later halts and names its range.
-Each fetch looks its mirror up by name. A stopped mirror that has not asked since the receiver started is not known.
+Each fetch looks its mirror up by name.
 
 **What lost.** To wait for the slowest reader with no limit would let one dead mirror stop the import for all.
 

@@ -1,6 +1,6 @@
 #include "receiver/imports.h"
 
-#include "receiver/testimonies.h"
+#include "receiver/known_mirrors.h"
 
 namespace pgdiode {
 namespace {
@@ -8,8 +8,6 @@ namespace {
 constexpr Duration kProtection = 10min;
 constexpr Duration kHeadStart = 1s;  // In which peers notice an import, and every reader asks.
 constexpr Duration kPatience = 2s;   // With a reader that has paused, if another goes on.
-constexpr Duration kStopped = 5s;    // A running mirror asks for the catalog several times a second.
-constexpr Duration kRetired = 10min;
 
 }  // namespace
 
@@ -25,33 +23,21 @@ void Imports::Offer(const FrameHeader& header, Instant now) {
   end_ = std::max(end_, header.end);
 }
 
-void Imports::Add(const FrameHeader& header) {
+void Imports::Add(const FrameHeader& header, Origin origin) {
   Part& part = segments_[header.place.segment];
-  if (header.end > part.stop) part = {header.end, part.bytes + header.place.bytes()};
+  if (header.end > part.stop)
+    part = {header.end, part.bytes + header.place.bytes(), header.start, part.from_media};
+  part.from_media |= origin == Origin::kMedia;
 }
 
-void Imports::NoteMirror(const FetchRequest& request, Instant now) {
-  if (!request.statement) return;
-  const auto& [name, shown, receivers] = *request.statement;
-  if (mirrors_.size() >= Testimonies::kMaxMirrors && !mirrors_.contains(name)) return;
-  Mirror& mirror = mirrors_[name];
-  mirror = {request.run != 0 ? request.from : std::max(mirror.position, shown.lsn), now};
-}
-
-void Imports::NoteHeard(const std::string& mirror, Instant now) {
-  if (const auto known = mirrors_.find(mirror); known != mirrors_.end()) known->second.heard = now;
-}
-
-bool Imports::HasReader(Instant now) const {
-  return std::ranges::any_of(mirrors_, [&](const auto& entry) {
-    const auto& [position, heard] = entry.second;
-    const Lsn reach = ReachFrom(held_, position);
-    return now - heard <= kStopped && reach >= needed_from() && position <= end_;
+bool Imports::HasReader(const std::vector<MirrorPlace>& mirrors) const {
+  return std::ranges::any_of(mirrors, [&](const MirrorPlace& mirror) {
+    return mirror.silence < KnownMirrors::kStopped && ReachFrom(held_, mirror.position) >= needed_from() &&
+           mirror.position <= end_;
   });
 }
 
 void Imports::NoteReply(const void* asker, const FetchRequest& request, Lsn given, Instant now) {
-  NoteMirror(request, now);
   // That is how a mirror looks ahead for changes of rights. It reads what is there, and needs none of it.
   if (request.wait == 0s && request.until == UINT64_MAX) return;
   const Lsn from = request.from;
@@ -66,8 +52,8 @@ void Imports::NoteReply(const void* asker, const FetchRequest& request, Lsn give
   readers_[asker] = {request.wait > 0s || given < request.until ? from : given, given, now};
 }
 
-void Imports::Follow(Intervals held, std::set<RunId> copies, Instant now) {
-  if (active() && now - *at_ >= kProtection) mirrors_ = std::exchange(*this, {}).mirrors_;
+void Imports::Follow(Intervals held, std::set<RunId> copies, Lsn evicted_to, Instant now) {
+  if (active() && now - *at_ >= kProtection) *this = {};
   if (!active()) return;
   held_ = std::move(held);
   copies_ = std::move(copies);
@@ -77,24 +63,44 @@ void Imports::Follow(Intervals held, std::set<RunId> copies, Instant now) {
     const bool left_behind = ReachFrom(held_, reader.has) < std::min(needed_from_, end_);
     if (!reader.paused && !left_behind) slowest = std::min(slowest, reader.has);
   }
-  if (slowest != UINT64_MAX && now - began_ >= kHeadStart) needed_from_ = slowest;
+  if (slowest == UINT64_MAX || now - began_ < kHeadStart) return;
+  needed_from_ = slowest;
+  for (auto& entry : segments_) {
+    Part& part = entry.second;
+    const auto reaches = [&](const auto& other) {
+      const Reader& reader = other.second;
+      return !reader.paused && reader.has < part.stop && ReachFrom(held_, reader.has) >= part.last_start;
+    };
+    part.spent = !part.from_media && part.stop > needed_from_ && part.stop <= evicted_to &&
+                 std::ranges::none_of(readers_, reaches);
+  }
 }
 
 bool Imports::Unread(const SegmentId& id) const {
   const auto found = segments_.find(id);
-  return found != segments_.end() && found->second.stop > needed_from_;
+  return found != segments_.end() && Unread(found->second);
+}
+
+bool Imports::Spent(const SegmentId& id) const {
+  const auto found = segments_.find(id);
+  return found != segments_.end() && found->second.spent;
 }
 
 // An earlier import of later WAL cannot be read before this one, so it must not hold this one up.
-uint64_t Imports::UnreadBytes() const {
+uint64_t Imports::UnreadBytes(Lsn up_to) const {
   uint64_t bytes = 0;
   for (const auto& [id, part] : segments_) {
-    if (part.stop > needed_from_ && part.stop <= end_) bytes += part.bytes;
+    if (Unread(part) && part.stop <= std::min(end_, up_to)) bytes += part.bytes;
   }
   return bytes;
 }
 
-std::optional<Interval> Imports::End(const Intervals& held, Instant now) {
+uint64_t Imports::UnreadBytesNextTo(const FrameHeader& header) const {
+  const auto stretch = header.start == 0 ? held_.end() : held_.find(header.start - 1);
+  return stretch == held_.end() ? 0 : UnreadBytes(header.end) - UnreadBytes(stretch->lower());
+}
+
+std::optional<Interval> Imports::End(const Intervals& held, const std::vector<MirrorPlace>& mirrors) {
   ended_ = true;
   if (!active()) return std::nullopt;
   Lsn lowest = ReachFrom(held, needed_from_);
@@ -103,9 +109,9 @@ std::optional<Interval> Imports::End(const Intervals& held, Instant now) {
     if (const Lsn reach = ReachFrom(held, position); reach >= start_ && reach <= end_)
       lowest = std::min(lowest, reach);
   };
-  for (const auto& [name, mirror] : mirrors_) {
-    if (now - mirror.heard < kRetired) note(mirror.position);
-  }
+  // A silent mirror may hold more than it last said. If not, it will need all of the import in the end.
+  for (const MirrorPlace& mirror : mirrors)
+    note(mirror.silence < KnownMirrors::kStopped ? mirror.position : std::max(mirror.position, start_));
   for (const auto& [asker, reader] : readers_) {
     if (!reader.paused) note(reader.has);
   }

@@ -32,6 +32,7 @@ Result<std::unique_ptr<Receiver>> Receiver::Open(Disk& disk, const ReceiverSetti
     ByteReader in(*state);
     receiver->beacons_.Restore(in);
     receiver->testimonies_.Restore(in);
+    receiver->retention_.RecallMirrors(receiver->testimonies_.by_mirror(), now);
   }
   const Bytes findings = TRY(LoadState(disk, settings.data_dir / kFindingsName)).value_or(Bytes());
   ByteReader in(findings);
@@ -324,6 +325,7 @@ void Receiver::HoldRoom(Instant now) {
   if (room == settings_.quota) retention_.EndShortage();
   const uint64_t target = SpaceLimit(room).target();
   Trim(target - std::min(target / 2, ScratchBytes()), now);
+  MakeRoom(0);  // An import's window can take what that has left for larger scratch files.
 }
 
 // A mirror must not wait for a hole that the quota has no room to repair.
@@ -412,6 +414,7 @@ Catalog Receiver::Describe(const DescribeRequest& request, Instant now) {
     evicted = std::max(evicted, refused.rbegin()->upper());
   }
   retention_.NoteHeard(request.mirror, now);
+  retention_.NotePeersMirrors(request.mirrors, now);
   std::unique_lock lock(mutex_);
   bool decided = beacons_.Learn(request.offset);
   decided |= beacons_.Learn(request.roll);
@@ -470,7 +473,7 @@ std::vector<FetchRequest> Receiver::WantedForMirrors(const Catalog& peer, RunId 
     }
     if (newest ? Holds(spool_->Held(newest->run), position) : Holds(ours + theirs, position)) continue;
     wanted.push_back({newest ? newest->run : live, position, position + kBeyondAnyReply});
-    if (newest) break;  // There is one window, and the hindmost has it.
+    if (newest) break;  // The hindmost comes first, and a full peer has one window for all.
   }
   return wanted;
 }

@@ -55,6 +55,8 @@ class Receiver {
   Result<std::vector<Frame>> Fetch(const FetchRequest& request, Spool::Cursor& cursor);
   const Signal& frames_stored() const { return frames_stored_; }
 
+  // How to ask a peer for its catalog.
+  DescribeRequest AskPeer(Instant now) const { return {.mirrors = retention_.MirrorsForPeer(now)}; }
   // What to ask a peer for, most urgent first. If that is nothing and our own fibre is silent, the next frame
   // of the log. WAL from before what it has evicted is asked for only as mirrors wait for it.
   std::vector<FetchRequest> Wanted(const Catalog& peer, Instant now, WallTime wall);

@@ -9,6 +9,7 @@ constexpr Duration kCrowdedFor = 500ms;
 
 // In the order of eviction.
 enum class Worth {
+  kPassedOn,
   kUselessCopy,
   kLogBeforeBestCopy,
   kBestCopy,
@@ -44,6 +45,14 @@ std::set<RunId> PassesOf(const RunSummary* copy, const std::vector<RunSummary>& 
   std::set<RunId> passes = {copy->run};
   for (const EarlierPass& pass : EarlierPasses(*copy, runs)) passes.insert(pass.run);
   return passes;
+}
+
+Intervals AllLog(const std::vector<RunSummary>& runs) {
+  Intervals held;
+  for (const RunSummary& run : runs) {
+    if (!run.facts.is_copy) held += run.held;
+  }
+  return held;
 }
 
 bool IsAbandoned(const RunSummary& log, const Beacon& beacon) {
@@ -126,13 +135,35 @@ void Retention::NoteFetch(RunId run, uint64_t from, Instant now) {
 
 void Retention::NoteReply(const void* asker, const FetchRequest& request, Lsn given, Instant now) {
   const std::lock_guard lock(mutex_);
+  mirrors_.NoteFetch(request, now);
   imports_.NoteReply(asker, request, given, now);
   waits_.NoteReply(asker, request, given, now);
 }
 
 void Retention::NoteHeard(const std::string& mirror, Instant now) {
   const std::lock_guard lock(mutex_);
-  imports_.NoteHeard(mirror, now);
+  mirrors_.NoteHeard(mirror, now);
+}
+
+void Retention::RecallMirrors(const std::map<std::string, Testimony>& testimonies, Instant now) {
+  const std::lock_guard lock(mutex_);
+  mirrors_.Recall(testimonies, now);
+}
+
+void Retention::NotePeersMirrors(const std::vector<MirrorPlace>& places, Instant now) {
+  const std::lock_guard lock(mutex_);
+  mirrors_.NotePeers(places, now);
+}
+
+std::vector<MirrorPlace> Retention::MirrorsForPeer(Instant now) const {
+  const Lsn evicted_to = EvictedTo();
+  const Intervals held = AllLog(spool_.Runs());
+  const std::lock_guard lock(mutex_);
+  std::vector<MirrorPlace> places = mirrors_.Own(now);
+  for (MirrorPlace& place : places) {
+    if (place.position >= evicted_to) place.position = ReachFrom(held, place.position);
+  }
+  return places;
 }
 
 std::optional<Lsn> Retention::ImportReadTo() const {
@@ -142,7 +173,7 @@ std::optional<Lsn> Retention::ImportReadTo() const {
 
 bool Retention::ImportHasReader(Instant now) const {
   const std::lock_guard lock(mutex_);
-  return imports_.HasReader(now);
+  return imports_.HasReader(mirrors_.Own(now));
 }
 
 // This and the next two need the lock.
@@ -300,8 +331,10 @@ std::optional<Retention::Victim> Retention::NextToEvict(uint64_t limit, const st
     }
     const uint64_t stop = spool_.Index(*oldest).stop();
     const bool unread = imports_.Unread(*oldest);
-    const bool spared = unread || after_import(run, stop);
-    const std::tuple rank(unread ? Worth::kUnreadImport : worth(run, stop), spared, age_order(run));
+    const bool spent = imports_.Spent(*oldest);
+    const bool spared = unread || (!spent && after_import(run, stop));
+    const Worth its_worth = spent ? Worth::kPassedOn : worth(run, stop);
+    const std::tuple rank(unread ? Worth::kUnreadImport : its_worth, spared, age_order(run));
     if (victim && rank >= victim_rank) continue;
     victim = {run, *oldest, spared};
     victim_rank = rank;
@@ -397,13 +430,13 @@ void Retention::FollowImports(Instant now) {
   if (!imports_.active()) return;
   lock.unlock();
   std::set<RunId> copies;
-  Intervals held;
-  for (const RunSummary& run : spool_.Runs()) {
+  const std::vector<RunSummary> runs = spool_.Runs();
+  for (const RunSummary& run : runs) {
     if (run.facts.is_copy) copies.insert(run.run);
-    if (!run.facts.is_copy) held += run.held;
   }
+  const Lsn evicted_to = EvictedTo();
   lock.lock();
-  imports_.Follow(std::move(held), std::move(copies), now);
+  imports_.Follow(AllLog(runs), std::move(copies), evicted_to, now);
 }
 
 Result<bool> Retention::Admit(const FrameHeader& header, uint64_t limit, const std::optional<Beacon>& beacon,
@@ -416,12 +449,16 @@ Result<bool> Retention::Admit(const FrameHeader& header, uint64_t limit, const s
   TRY(Shrink(limit - std::min(limit, bytes), beacon, now, Reason::kQuota, /*for_import=*/true));
   lock.lock();
   const uint64_t unread = imports_.UnreadBytes();
-  // The window is the import's own, since new WAL would otherwise fill it.
-  const bool fits =
-      bytes == 0 || spool_.bytes() + bytes <= limit || unread == 0 || unread + bytes <= Window(limit);
+  // What a peer has brought for a mirror further on must not hold up one that is behind.
+  const uint64_t before = origin == Origin::kPeer ? imports_.UnreadBytes(header.end) : unread;
+  const uint64_t in_window = origin == Origin::kPeer ? imports_.UnreadBytesNextTo(header) : unread;
+  // The window is the import's own, since new WAL would otherwise fill it. Leeway() has room for a second.
+  const bool window_has_room =
+      (in_window == 0 || in_window + bytes <= Window(limit)) && before - in_window <= Window(limit);
+  const bool fits = bytes == 0 || spool_.bytes() + bytes <= limit || window_has_room;
   // An import may not leave the live log without room.
   if (!fits || unread > limit / 4 * 3) return false;
-  imports_.Add(header);
+  imports_.Add(header, origin);
   if (origin == Origin::kMedia) ForgetFloor(header.place.segment.run);
   return true;
 }
@@ -440,7 +477,7 @@ Result<> Retention::EndImport(const std::optional<Beacon>& beacon, Instant now) 
     if (!run.facts.is_copy && !(beacon && IsAbandoned(run, *beacon))) coming += run.held;
   }
   const std::lock_guard lock(mutex_);
-  const std::optional<Interval> hole = imports_.End(coming, now);
+  const std::optional<Interval> hole = imports_.End(coming, mirrors_.All(now));
   if (!hole) return {};
   return Fail(
       fmt::format("WAL from {} to {} is still missing", FormatLsn(hole->lower()), FormatLsn(hole->upper())),

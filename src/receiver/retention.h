@@ -8,6 +8,7 @@
 #include "link/wire/beacon.h"
 #include "receiver/fetch_waits.h"
 #include "receiver/imports.h"
+#include "receiver/known_mirrors.h"
 #include "receiver/log_needs.h"
 
 namespace pgdiode {
@@ -56,14 +57,19 @@ class Retention {
   void NoteFetch(RunId run, uint64_t from, Instant now);
   // As in Imports.
   void NoteReply(const void* asker, const FetchRequest& request, Lsn given, Instant now);
-  void NoteHeard(const std::string& mirror, Instant now);
   bool ImportHasReader(Instant now) const;
   std::optional<Lsn> ImportReadTo() const;
+  // As in KnownMirrors.
+  void NoteHeard(const std::string& mirror, Instant now);
+  void RecallMirrors(const std::map<std::string, Testimony>& testimonies, Instant now);
+  void NotePeersMirrors(const std::vector<MirrorPlace>& places, Instant now);
+  // Where each of this receiver's mirrors will need WAL that it does not keep.
+  std::vector<MirrorPlace> MirrorsForPeer(Instant now) const;
 
   // Makes room for a frame that an operator brought, and evicts it last until it has been read. It displaces
   // nothing that its readers need later, so a full spool takes an import only as fast as that is read.
   // Returns false if there is no room yet. A peer's frame for a starved mirror passes in the same way.
-  enum class Origin { kPeer, kMedia };
+  using Origin = Imports::Origin;
   Result<bool> Admit(const FrameHeader& header, uint64_t limit, const std::optional<Beacon>& beacon,
                      Instant now, Origin origin = Origin::kMedia);
   // Whether new WAL would soon evict what an import's readers need to get beyond it.
@@ -121,6 +127,7 @@ class Retention {
   FetchWaits waits_;
   Instant crowded_until_;
   Imports imports_;
+  KnownMirrors mirrors_;
   std::set<RunId> disowned_;
   std::set<RunId> squeezed_;           // Runs whose floors a full disk has raised.
   std::optional<Beacon> beacon_;       // The last that Trim() was given.

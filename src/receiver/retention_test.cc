@@ -321,6 +321,73 @@ TEST_F(RetentionTest, AMirrorThatHasLongBeenSilentFailsNoImport) {
   EXPECT_FALSE(import(kStart + 13min));
 }
 
+// A statement names the end of a record, and an export begins where the mirror's WAL ends.
+TEST_F(RetentionTest, AnImportFailsForASilentMirrorThatIsKnownFromTheDiskOrThroughAPeer) {
+  const Frame frame = TestRun{.run = kMedia, .position = 100}.Next(1);
+  const Lsn start = frame.header().start;
+  beacon.plant->held = Intervals(Interval(starts[4], UINT64_MAX));
+  // Another reads the import to its end, and it is evicted.
+  const auto succeeds = [&](const auto& tell) {
+    Retention restarted(*spool, 0);
+    tell(restarted);
+    CHECK(restarted.Admit(frame.header(), 1 << 30, beacon, kStart).value());
+    restarted.NoteReply(&beacon, {kMedia, start, starts[1]}, starts[1], kStart + 1s);
+    return restarted.EndImport(beacon, kStart + 1s).has_value();
+  };
+  const auto recall = [&](Duration silent) {
+    return [&, silent](Retention& it) {
+      it.RecallMirrors(
+          {{"stopped", {{kNoon - silent, kSystem, start - 8}}}, {"sound", {{kNoon, kSystem, starts[5]}}}},
+          kStart);
+    };
+  };
+  EXPECT_FALSE(succeeds(recall(9min)));
+  EXPECT_TRUE(succeeds(recall(11min)));
+  const auto peers = [&](const std::vector<MirrorPlace>& places) {
+    return [places](Retention& it) { it.NotePeersMirrors(places, kStart); };
+  };
+  EXPECT_FALSE(succeeds(peers({{"stopped", start, 9min}})));
+  EXPECT_TRUE(succeeds(peers({{"retired", start, 11min}})));
+  EXPECT_TRUE(succeeds(peers({{"sound", starts[5]}})));
+  EXPECT_TRUE(succeeds(peers({{"of two peers", starts[5], 1min}, {"of two peers", start, 1min}})));
+}
+
+// The one behind may also stand at a gap that the peer cannot fill.
+TEST_F(RetentionTest, WalFromAPeerPassesThroughAFullSpoolForMirrorsThatAreApart) {
+  for (const size_t behind_reads : {60, 20}) {
+    MemoryDisk own_disk;
+    const auto full = Spool::Open(own_disk, "/spool", PlantVerifier()).value();
+    std::vector<Frame> at_peer;
+    TestRun log{.run = kLog, .position = 1000, .time = kNoon + 1h};
+    while (log.segment < 40) std::ranges::copy(log.Segment(4, 12), std::back_inserter(at_peer));
+    ASSERT_TRUE(full->Put(log.Segment(1, 2)[0]));
+    const Lsn gap_end = log.position;
+    while (log.segment < 520) ASSERT_TRUE(full->Put(log.Segment(1, 2)[0]));
+    const uint64_t limit = full->bytes() - 1;
+    Retention kept(*full, limit);
+    Instant now = kStart;
+    ASSERT_TRUE(kept.Trim(limit, beacon, now));
+
+    std::array<size_t, 2> next = {0, 80};
+    const std::array<size_t, 2> last = {behind_reads, 150};
+    for (int round = 0; round < 500; ++round, now += 100ms) {
+      for (const size_t mirror : {1, 0}) {
+        size_t& at = next.at(mirror);
+        while (at < last.at(mirror) && full->Holds(at_peer[at].header().place)) ++at;
+        const Lsn from = at_peer[at].header().start;
+        kept.NoteReply(&at, {kLog, from, UINT64_MAX, 100ms}, from, now);
+        for (size_t i = at; i < last.at(mirror); ++i) {
+          if (!kept.Admit(at_peer[i].header(), limit, beacon, now, Retention::Origin::kPeer).value()) break;
+          ASSERT_TRUE(full->Put(at_peer[i]));
+        }
+      }
+      ASSERT_TRUE(kept.Trim(limit, beacon, now));
+      ASSERT_EQ(ReachFrom(full->Held(kLog), gap_end), log.position);
+    }
+    EXPECT_EQ(next, last);
+  }
+}
+
 TEST_F(RetentionTest, AMirrorThatMakesNoUseOfWhatAPeerBroughtCrowdsOutNoCopy) {
   const Frame frame = TestRun{.run = kMedia}.Next(1);
   const FetchRequest request{kLog, frame.header().start, UINT64_MAX, 100ms};

@@ -16,6 +16,7 @@ class Testimonies {
   // Call before `frames` leave. Returns whether the mirror has moved to another run, which is worth a save.
   bool Note(const Statement& statement, const std::vector<Frame>& frames);
   std::optional<Testimony> About(const std::string& mirror) const;
+  const std::map<std::string, Testimony>& by_mirror() const { return by_mirror_; }
 
   // While it needs a copy its testimony stands, but it will not read on from there.
   void NoteNeed(const std::string& mirror, bool needs_copy);

@@ -138,6 +138,7 @@ TEST(PinnedScenarioTest, AMirrorWhoseOldDiskForgotAForkFindsItAgainInEvictedWal)
 
 TEST(PinnedScenarioTest, AnImportBesideALargeRepairStaysWithinTheQuota) {
   ExpectToPassThrough(Plan::FromSeed(31500984), {"the courier arrives with"});
+  ExpectToPassThrough(Plan::FromSeed(46026907), {"the courier arrives with"});
 }
 
 TEST(PinnedScenarioTest, ACloneIsNotTakenForTheSuccessorOfARunThatBeganAfterIt) {
@@ -151,7 +152,6 @@ TEST(PinnedScenarioTest, SeedsOfOpenBugsAreExpectedToFail) {
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46005883), {}), "two plants were named");
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46029975), {}), "two plants were named");
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46008094), {}), "needless halt");
-  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46026907), {}), "over quota");
 }
 
 }  // namespace

@@ -57,7 +57,7 @@ class ReceiverHost::Peer {
     const Instant now = host_.now();
     if (now < resume_at_) return resume_at_;
     if (wanted_.empty()) {
-      const auto catalog = client_.Describe({});
+      const auto catalog = client_.Describe(host_.receiver_->AskPeer(now));
       if (!catalog) return client_.due();
       if (*catalog) wanted_ = host_.receiver_->Wanted(**catalog, now, host_.wall());
       busy_ = false;

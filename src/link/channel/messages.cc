@@ -64,6 +64,11 @@ Bytes EncodeRequest(const Request& request) {
     describe->offset.Write(out);
     out.U8(describe->needs_copy);
     describe->roll.Write(out);
+    for (const auto& [mirror, position, silence] : describe->mirrors) {
+      out.Text(mirror);
+      out.U64(position);
+      out.Span(silence);
+    }
   } else if (const auto* fetch = std::get_if<FetchRequest>(&request)) {
     out.U8(kFetch);
     out.U64(fetch->run);
@@ -100,11 +105,16 @@ Result<Request> ParseRequest(ByteView bytes) {
   }
   std::optional<Request> request;
   switch (in.U8()) {
-    case kDescribe:
-      if (DescribeRequest describe{in.Text(), ClockOffset::Read(in), in.U8() != 0, Roll::Read(in)};
-          describe.mirror.size() <= kMaxNameSize)
-        request = describe;
+    case kDescribe: {
+      DescribeRequest describe{in.Text(), ClockOffset::Read(in), in.U8() != 0, Roll::Read(in)};
+      size_t longest = describe.mirror.size();
+      while (in.ok() && !in.rest().empty()) {
+        describe.mirrors.push_back({in.Text(), in.U64(), in.Span()});
+        longest = std::max(longest, describe.mirrors.back().mirror.size());
+      }
+      if (longest <= kMaxNameSize) request = std::move(describe);
       break;
+    }
     case kFetch: {
       FetchRequest fetch{in.U64(), in.U64(), in.U64(), in.Span()};
       if (in.U8() != 0) fetch.statement = {in.Text(), Shown::Read(in), in.U32()};

@@ -37,13 +37,21 @@ struct Testimony {
   std::optional<FirstHand> first_hand;
 };
 
+// Where a mirror needs WAL from, as far as a receiver knows.
+struct MirrorPlace {
+  std::string mirror;
+  Lsn position = 0;
+  Duration silence{};
+};
+
 // Asks for a Catalog.
 struct DescribeRequest {
   std::string mirror;  // Empty if no mirror asks.
   ClockOffset offset;  // The receiver keeps it, unless it knows of a later decision.
   // The mirror has no database that can go on, so it needs a copy more than the WAL that it last read.
   bool needs_copy = false;
-  Roll roll;  // The receiver merges it with its own.
+  Roll roll;                         // The receiver merges it with its own.
+  std::vector<MirrorPlace> mirrors;  // A peer's own, which an import must not leave behind.
 };
 
 // Asks for frames of a run, in order from the one that holds `from`, up to `until`, a hole or a few

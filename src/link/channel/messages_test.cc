@@ -30,6 +30,17 @@ TEST(MessagesTest, AMirrorsNameIsBounded) {
   EXPECT_FALSE(ParseRequest(EncodeRequest(FetchRequest{.statement = {{std::string(257, 'x')}}})));
 }
 
+TEST(MessagesTest, APeersMirrorsFollowARequestThatIsWholeWithoutThem) {
+  const Bytes plain = EncodeRequest(DescribeRequest{});
+  Bytes bytes = EncodeRequest(DescribeRequest{.mirrors = {{"north-1", 7, 2s}, {"north-2", 8}}});
+  EXPECT_TRUE(std::equal(plain.begin(), plain.end(), bytes.begin()));
+  EXPECT_EQ(std::get<DescribeRequest>(ParseRequest(bytes).value()).mirrors.at(0).silence, 2s);
+  EXPECT_EQ(EncodeRequest(ParseRequest(bytes).value()), bytes);
+  bytes.pop_back();
+  EXPECT_FALSE(ParseRequest(bytes));
+  EXPECT_FALSE(ParseRequest(EncodeRequest(DescribeRequest{.mirrors = {{std::string(257, 'x')}}})));
+}
+
 TEST(MessagesTest, OneDamagedFrameSpoilsTheBatch) {
   Bytes bytes = EncodeFrames(TestRun().Several(2, 1));
   EXPECT_EQ(ParseFrames(bytes)->size(), 2);

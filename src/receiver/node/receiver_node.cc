@@ -177,6 +177,17 @@ class ReceiverNode final : public Node {
     }
   }
 
+  // How an import has ended is certain only once mirrors are beyond it, and peers have told of theirs.
+  Result<size_t> EndImport(const std::stop_token& stop) {
+    const Instant deadline = Now() + kLongestImportWait;
+    while (receiver_->retention().ImportAtRisk() && Now() < deadline && Sleep(20ms, stop)) {
+    }
+    for (;;) {
+      auto ended = receiver_->Store({}, Receiver::Origin::kMedia, Now());
+      if (ended || Now() >= deadline || !Sleep(20ms, stop)) return ended;
+    }
+  }
+
   Result<> Answer(const Request& request, Channel& channel, Spool::Cursor& cursor,
                   const std::stop_token& stop) {
     if (const auto* describe = std::get_if<DescribeRequest>(&request)) {
@@ -185,12 +196,9 @@ class ReceiverNode final : public Node {
       return channel.Send(catalog.Encode());
     }
     if (const auto* store = std::get_if<StoreRequest>(&request)) {
-      // How an import has ended is certain only once mirrors are beyond it.
-      for (const Instant deadline = Now() + kLongestImportWait; store->frames.empty() &&
-                                                                receiver_->retention().ImportAtRisk() &&
-                                                                Now() < deadline && Sleep(20ms, stop);) {
-      }
-      const size_t left = TRY(receiver_->Store(store->frames, Receiver::Origin::kMedia, Now()));
+      const size_t left =
+          TRY(store->frames.empty() ? EndImport(stop)
+                                    : receiver_->Store(store->frames, Receiver::Origin::kMedia, Now()));
       NoteImport(std::span(store->frames).first(store->frames.size() - left));
       Bytes reply;
       if (left > 0) ByteWriter(reply).U64(left);
@@ -233,7 +241,7 @@ class ReceiverNode final : public Node {
 
   // Returns whether there may be more to get at once.
   Result<bool> FillFrom(ReceiverClient& client) {
-    const Catalog catalog = TRY(client.Describe({}));
+    const Catalog catalog = TRY(client.Describe(receiver_->AskPeer(Now())));
     bool busy = false;
     for (const FetchRequest& request : receiver_->Wanted(catalog, Now(), WallNow())) {
       const std::vector<Frame> frames = TRY(client.Fetch(request));

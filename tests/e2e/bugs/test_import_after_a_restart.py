@@ -5,13 +5,11 @@ from steps import brief, shows, within
 from story import wait_for_row
 from test_carried_wal import said
 from test_import_beside_a_paused_mirror import two_mirrors_at_a_gap
-from verdict import open_bug, promise
-
-FORGOTTEN = open_bug("an import knows only the mirrors that have asked since the start", race=True)
+from verdict import promise
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("restart", [pytest.param(True, marks=FORGOTTEN), False], ids=["restart", "none"])
+@pytest.mark.parametrize("restart", [True, False], ids=["restart", "none"])
 def test_an_import_that_succeeds_ends_the_halt_of_a_stopped_mirror(new_lab, restart):
     h, _, row = two_mirrors_at_a_gap(new_lab)
     (receiver,), (running, stopped) = h.receivers, h.mirrors

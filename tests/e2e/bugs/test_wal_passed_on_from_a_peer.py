@@ -7,11 +7,9 @@ from story import LOSSLESS, commit, wait_for_row, wait_until_held
 from test_carried_wal import a_mirror_that_was_down, stream
 from verdict import open_bug, promise
 
-STUCK = open_bug("what the later mirror has read fills the window that the earlier one needs", race=True)
-
 
 @pytest.mark.long
-@pytest.mark.parametrize("start", ["in turn", pytest.param("together", marks=STUCK)])
+@pytest.mark.parametrize("start", ["in turn", "together"])
 def test_mirrors_at_two_positions_get_the_wal_that_a_peer_holds(new_lab, start):
     config = {"sender": {"spool.quota_mb": 32}}
     lab = new_lab(FOR_COMMANDS, receivers=2, mirrors=2, link_mbit=400, diode_args=LOSSLESS, config=config)

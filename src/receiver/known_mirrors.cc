@@ -1,0 +1,71 @@
+#include "receiver/known_mirrors.h"
+
+#include "receiver/testimonies.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kRetired = 10min;
+constexpr Duration kWordLife = 1s;  // A peer tells of its mirrors several times a second.
+
+}  // namespace
+
+void KnownMirrors::NoteFetch(const FetchRequest& request, Instant now) {
+  if (!request.statement) return;
+  const auto& [name, shown, receivers] = *request.statement;
+  if (own_.size() >= Testimonies::kMaxMirrors && !own_.contains(name)) return;
+  Mirror& mirror = own_[name];
+  mirror = {request.run != 0 ? request.from : std::max(mirror.position, shown.lsn), now};
+}
+
+void KnownMirrors::NoteHeard(const std::string& mirror, Instant now) {
+  if (const auto known = own_.find(mirror); known != own_.end()) known->second.heard = now;
+}
+
+// No mirror could be heard while the receiver was down, so its silence counts up to the last statement of
+// any.
+void KnownMirrors::Recall(const std::map<std::string, Testimony>& testimonies, Instant now) {
+  WallTime last;
+  for (const auto& [name, testimony] : testimonies) last = std::max(last, testimony.shown.at);
+  for (const auto& [name, testimony] : testimonies) {
+    if (testimony.shown.at > last - kRetired) own_[name] = {testimony.shown.lsn, now - kStopped};
+  }
+}
+
+// A mirror may follow several peers, and gets as far as the best of them takes it.
+void KnownMirrors::NotePeers(const std::vector<MirrorPlace>& places, Instant now) {
+  for (const auto& [name, position, silence] : places) {
+    if (silence >= kRetired) continue;
+    if (!of_peers_.contains(name)) {
+      std::erase_if(of_peers_, [&](const auto& other) { return now - other.second.heard >= kRetired; });
+      if (of_peers_.size() >= Testimonies::kMaxMirrors) continue;
+    }
+    Mirror& mirror = of_peers_[name];
+    if (position >= mirror.position || now - mirror.told > kWordLife) mirror = {position, now - silence, now};
+  }
+}
+
+std::vector<MirrorPlace> KnownMirrors::Places(const ByName& mirrors, Instant now) {
+  std::vector<MirrorPlace> places;
+  for (const auto& [name, mirror] : mirrors) {
+    const Duration silence = std::max<Duration>(now - mirror.heard, 0s);
+    if (silence < kRetired) places.push_back({name, mirror.position, silence});
+  }
+  return places;
+}
+
+std::vector<MirrorPlace> KnownMirrors::Own(Instant now) const { return Places(own_, now); }
+
+std::vector<MirrorPlace> KnownMirrors::All(Instant now) const {
+  ByName all;
+  for (const ByName* mirrors : {&own_, &of_peers_}) {
+    for (const auto& [name, mirror] : *mirrors) {
+      if (now - mirror.heard >= kRetired) continue;
+      Mirror& merged = all.try_emplace(name, mirror).first->second;
+      merged = {std::max(merged.position, mirror.position), std::max(merged.heard, mirror.heard)};
+    }
+  }
+  return Places(all, now);
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "link/channel/messages.h"
+
+namespace pgdiode {
+
+// Where the mirrors of a receiver, and those of the peers that ask it, need WAL from. It does no I/O.
+class KnownMirrors {
+ public:
+  static constexpr Duration kStopped = 5s;  // A running mirror asks for the catalog several times a second.
+
+  void NoteFetch(const FetchRequest& request, Instant now);
+  // The mirror is running, whether or not it fetches.
+  void NoteHeard(const std::string& mirror, Instant now);
+  // Takes the mirrors' last statements from before a restart.
+  void Recall(const std::map<std::string, Testimony>& testimonies, Instant now);
+  void NotePeers(const std::vector<MirrorPlace>& places, Instant now);
+
+  // These leave out a mirror that has long been silent, and so is taken to be retired.
+  std::vector<MirrorPlace> Own(Instant now) const;
+  std::vector<MirrorPlace> All(Instant now) const;
+
+ private:
+  struct Mirror {
+    Lsn position = 0;
+    Instant heard;
+    Instant told;  // When a peer last gave that position.
+  };
+  using ByName = std::map<std::string, Mirror>;
+
+  static std::vector<MirrorPlace> Places(const ByName& mirrors, Instant now);
+
+  ByName own_;
+  ByName of_peers_;
+};
+
+}  // namespace pgdiode
