@@ -25,10 +25,11 @@ def test_no_export_is_made_from_an_archive_that_has_rotted(start_lab):
     path, text = mark(h, "needle")
     h.primary.sql("SELECT pg_switch_wal()")
     commit(h)
+    end = h.primary.lsn()  # The copy may lack a heartbeat that comes later.
     archive = h.sender.site.home / "archive"
     shutil.copytree(path.parent, archive)
     h.sender.site.hand_over(archive)
-    export = ["export", "--from", start, "--to", h.primary.lsn(), "--wal-dir", archive, "--out", "piece"]
+    export = ["export", "--from", start, "--to", end, "--wal-dir", archive, "--out", "piece"]
 
     places = {"record": text, "magic": PAGE, "timeline": PAGE + 7, "unused": PAGE + 21, "tail": SEGMENT // 2}
     for place, offset in places.items():

@@ -144,3 +144,11 @@ class Primary(Postgres):
     def lsn(self) -> str:
         """The end of the flushed WAL."""
         return str(self.value("SELECT pg_current_wal_flush_lsn()::text"))
+
+    def wait_for_snapshots(self) -> None:
+        """Until none is left that would keep a vacuum from the rows deleted so far. The sender takes many."""
+        xid = self.value("SELECT pg_current_xact_id()::xid::text")
+        older = (
+            "SELECT FROM pg_stat_activity WHERE greatest(age(backend_xmin), age(backend_xid)) >= age(%s::xid)"
+        )
+        wait_for(lambda: not self.sql(older, xid), "older snapshots to end")

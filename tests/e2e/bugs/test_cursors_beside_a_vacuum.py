@@ -7,8 +7,6 @@ import pytest
 from test_readers_the_guard_misses import let_replay, start
 from verdict import promise
 
-from lab import wait_for
-
 # The index has one leaf, on which tag 2 comes last. Its rows have pages of the table to themselves.
 TABLES = """
 CREATE TABLE samples (tag int, at int, note char(500) DEFAULT '', PRIMARY KEY (tag, at));
@@ -17,19 +15,12 @@ INSERT INTO samples SELECT 1, generate_series(1, 300)"""
 BY_INDEX = "SET enable_seqscan = off; SET enable_bitmapscan = off"
 
 
-def wait_for_snapshots(plant):
-    """Until none is left that could see the deleted rows. The sender's first surveys take a while."""
-    xid = plant.value("SELECT pg_current_xact_id()::xid::text")
-    older = "SELECT count(*) FROM pg_stat_activity WHERE age(backend_xmin) >= age(%s::xid)"
-    wait_for(lambda: plant.value(older, xid) == 0, "older snapshots to end")
-
-
 @pytest.mark.parametrize("role, vacuumed", [("live", True), ("audit", True), ("audit", False)])
 def test_a_cursor_gives_no_row_that_was_deleted_before_it_began(start_lab, role, vacuumed):
     h, mirror = start(start_lab, TABLES, role)
     h.primary.sql("VACUUM samples")
     h.primary.sql("DELETE FROM samples WHERE tag = 2")
-    wait_for_snapshots(h.primary)
+    h.primary.wait_for_snapshots()
     let_replay(h)
     with contextlib.closing(mirror.connect()) as report, h.primary.connect() as collector:
         report.execute(f"{BY_INDEX}; BEGIN")

@@ -3,7 +3,6 @@
 import contextlib
 
 import pytest
-from test_cursors_beside_a_vacuum import wait_for_snapshots
 from test_readers_the_guard_misses import BEGIN, count, let_replay, start
 from verdict import promise
 
@@ -25,7 +24,7 @@ def test_an_audit_keeps_its_rows_when_a_load_splits_the_first_bucket(start_lab, 
     with contextlib.closing(mirror.connect()) as report, h.primary.connect() as plant:
         report.execute(f"{BY_INDEX}; {BEGIN}; SELECT FROM loads")
         plant.execute(f"{BY_INDEX}; DELETE FROM hashed WHERE copy % 10 = 0")
-        wait_for_snapshots(h.primary)
+        h.primary.wait_for_snapshots()
         plant.execute(LOOK_UP)  # That marks their entries as dead.
         with plant.transaction():
             if updates:

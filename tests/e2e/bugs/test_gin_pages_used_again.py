@@ -4,7 +4,6 @@ import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from test_cursors_beside_a_vacuum import wait_for_snapshots
 from test_readers_the_guard_misses import BEGIN, count, start
 from verdict import promise
 
@@ -29,7 +28,7 @@ CASES = [(role, end) for role in ("live", "audit") for end in ("COMMIT", "ROLLBA
 def test_a_search_keeps_its_rows_when_the_plant_uses_a_page_again(start_lab, role, end):
     h, mirror = start(start_lab, TABLES, role)
     h.primary.sql("DELETE FROM events WHERE id BETWEEN 1001 AND 599000")
-    wait_for_snapshots(h.primary)
+    h.primary.wait_for_snapshots()
     h.sync()
     with ThreadPoolExecutor() as pool, contextlib.closing(mirror.connect()) as report:
         report.execute(BY_INDEX)
@@ -38,7 +37,7 @@ def test_a_search_keeps_its_rows_when_the_plant_uses_a_page_again(start_lab, rol
         h.primary.sql("VACUUM events")
         if end:  # Only a later vacuum offers the deleted pages.
             h.primary.sql(f"BEGIN; SELECT pg_current_xact_id(); {end}")
-            wait_for_snapshots(h.primary)
+            h.primary.wait_for_snapshots()
             h.primary.sql("VACUUM events")
         h.primary.sql("INSERT INTO events SELECT -i, ARRAY[2 + i % 20] FROM generate_series(1, 200000) i")
         rows = search.result()

@@ -33,6 +33,7 @@ def test_a_lost_write_is_mended_though_one_sibling_was_built_from_another(new_la
 
     def change_and_evict(*commands):
         for command in (*commands, "INSERT INTO filler SELECT generate_series(1, 15000)"):
+            h.primary.wait_for_snapshots()
             h.primary.sql(command)
         h.sync()
         return file_of(h, harmed, "t").read_bytes()

@@ -57,6 +57,7 @@ def test_two_younger_mirrors_and_the_plant_outvote_a_lost_write(new_lab):
 
     def change_and_evict(*commands):
         for command in (*commands, "INSERT INTO filler SELECT generate_series(1, 15000)"):
+            h.primary.wait_for_snapshots()
             h.primary.sql(command)
         h.sync()
         return file_of(h, harmed, "t").read_bytes()

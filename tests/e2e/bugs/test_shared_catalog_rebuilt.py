@@ -3,7 +3,6 @@
 import contextlib
 
 import pytest
-from test_cursors_beside_a_vacuum import wait_for_snapshots
 from test_readers_the_guard_misses import BEGIN, count, start
 from verdict import promise
 
@@ -16,7 +15,7 @@ def test_a_report_on_the_roles_keeps_one_that_is_dropped(start_lab, command):
     with contextlib.closing(mirror.connect()) as report:
         report.execute(f"{BEGIN}; SELECT FROM other")
         h.primary.sql("DROP ROLE shift2")
-        wait_for_snapshots(h.primary)
+        h.primary.wait_for_snapshots()
         with h.primary.connect(dbname="template1") as elsewhere:  # So nothing is pruned in the report's.
             elsewhere.execute(command)
         h.sync(120)

@@ -2,8 +2,6 @@
 
 import contextlib
 
-from lab import wait_for
-
 KINDS = ("btree", "gist", "spgist")
 # One leaf has all entries.
 TABLE = """
@@ -26,9 +24,7 @@ def test_a_cursor_on_an_index_alone_keeps_to_its_rows_through_a_vacuum(start_lab
     for kind in KINDS:
         plant.sql(f"VACUUM by_{kind}")
         plant.sql(f"DELETE FROM by_{kind} WHERE lower(span) BETWEEN 31 AND 70")
-    xid = plant.value("SELECT pg_current_xact_id()::xid::text")
-    older = "SELECT count(*) FROM pg_stat_activity WHERE age(backend_xmin) >= age(%s::xid)"
-    wait_for(lambda: plant.value(older, xid) == 0, "older snapshots to end")
+    plant.wait_for_snapshots()
     h.sync()
     expected = [(n,) for n in range(1, 101) if not 31 <= n <= 70]
 

@@ -181,6 +181,7 @@ def test_replay_wins_on_a_live_mirror_and_queries_on_an_audit_mirror(start_lab):
                     session.execute("SET statement_timeout = 0; BEGIN ISOLATION LEVEL REPEATABLE READ")
                     before = session.execute(count).fetchone()
                 for statement in statements:
+                    h.primary.wait_for_snapshots()  # Or a vacuum may find nothing to do.
                     h.primary.sql(statement)
                 writer.goes_on(2)
                 lsn, written = h.primary.lsn(), time.monotonic()
