@@ -36,13 +36,7 @@ def h(start_lab):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(
-    "change",
-    [
-        pytest.param(RENAME, marks=open_bug("labels are checked only before a COPY", race=True), id="rename"),
-        pytest.param(HARMLESS, id="harmless"),
-    ],
-)
+@pytest.mark.parametrize("change", [RENAME, HARMLESS], ids=["rename", "harmless"])
 def test_a_dump_has_one_version_of_a_label_or_fails(h, change):
     """The table is the last of the dump, so no later COPY fails in its place."""
     h.primary.sql("INSERT INTO waves SELECT 'open', repeat('x', 4000) FROM generate_series(1, 12000)")

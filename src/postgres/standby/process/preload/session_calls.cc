@@ -15,6 +15,7 @@
 #include "held_command.h"
 #include "is_reader.h"
 #include "lost_chunks.h"
+#include "running_queries.h"
 #include "snapshot_calls.h"
 #include "storage_calls.h"
 
@@ -116,7 +117,10 @@ void RunUtility(void* statement, const char* text, bool read_only, int context, 
   StockUtility(statement, text, read_only, context, parameters, environment, receiver, outcome);
   if (tag == "COPY") EndWatch(watch);
   if (callers_snapshot != nullptr) callers_snapshot = outer;  // Unless it has ended the transaction.
-  if (tag == "COPY") CheckWithheld();                         // It reads a table without the executor.
+  if (tag != "COPY") return;
+  // It reads a table without the executor.
+  CheckWithheld();
+  if (CatalogsMayBeNewer()) CheckLabelsOf(ActivePortal);
 }
 
 // No extension is loaded yet, so each will call it from its own hook.

@@ -161,7 +161,7 @@ bool CheckRights(const void* range_table, const void* rights) {
     if (!apart && node[at.rights] == 0) continue;
     const NamedRelation named{node[at.relation], reinterpret_cast<const bool*>(node)[at.with_children_byte],
                               node[at.role], *reinterpret_cast<const void* const*>(node + at.columns)};
-    if (planned) NoteRelationOf(query, named);
+    NoteRelationOf(planned ? query : ActivePortal, named);
     if (!may_be_newer) continue;
     if (MeantOtherRows(named)) FailAsConflict("replaced, or changed the parts of, a table");
     if (HadOtherColumns(named)) FailAsConflict("changed the columns of a table");
