@@ -1,5 +1,6 @@
-// Three functions of SQL that a stock standby would answer otherwise than the plant, or not at all. Each is
-// replaced in PostgreSQL's table of built-in functions. An expression that JIT has compiled bypasses that.
+// Functions of SQL that a stock standby would answer otherwise than the plant, or not at all. Each is
+// replaced in PostgreSQL's table of built-in functions. An expression that JIT has compiled bypasses that,
+// but for IsKeptFromJit().
 #include "builtin_calls.h"
 
 #include <strings.h>
@@ -11,6 +12,7 @@
 #include <span>
 
 #include "bulletin_calls.h"
+#include "catalog_rows.h"
 #include "shadow_files.h"
 
 // From utils/fmgrtab.h, which is the same in versions 14 to 18.
@@ -36,6 +38,7 @@ namespace {
 SqlFunction stock_replay_time = nullptr;
 SqlFunction stock_zone_names = nullptr;
 SqlFunction stock_setting = nullptr;
+SqlFunction stock_snapshot = nullptr;
 
 uintptr_t ReplayTime(SqlCall* call) {
   const uintptr_t time = stock_replay_time(call);
@@ -68,13 +71,48 @@ uintptr_t SettingOrNull(SqlCall* call) {
   return value;
 }
 
+// A standby's snapshot has all running transactions in its list of subtransactions, which PostgreSQL leaves
+// out of the answer. Nothing tells the real subtransactions apart, so those are listed too.
+uintptr_t CurrentSnapshot(SqlCall* call) {
+  struct Snapshot {  // The start of SnapshotData, from utils/snapshot.h.
+    uint32_t kind, xmin, xmax;
+    const uint32_t* running;
+    uint32_t running_count;
+    const uint32_t* parts;
+    uint32_t part_count;
+    bool overflowed, of_standby;
+  };
+  struct Answer {  // The start of pg_snapshot, from xid8funcs.c. The list follows, in order.
+    uint32_t header, count;
+    uint64_t xmin, xmax;
+  };
+  const uintptr_t value = stock_snapshot(call);
+  const auto& snapshot = *static_cast<const Snapshot*>(GetActiveSnapshot());
+  if (!snapshot.of_standby) return value;
+  const auto& stock = *reinterpret_cast<const Answer*>(value);  // NOLINT(performance-no-int-to-ptr)
+  const uint32_t bytes = sizeof(Answer) + snapshot.part_count * sizeof(uint64_t);
+  auto* const answer = new (palloc(bytes)) Answer{bytes << 2, snapshot.part_count, stock.xmin, stock.xmax};
+  const std::span listed(reinterpret_cast<uint64_t*>(answer + 1), answer->count);
+  std::ranges::transform(std::span(snapshot.parts, snapshot.part_count), listed.begin(),
+                         [&](uint32_t xid) { return stock.xmin + (xid - snapshot.xmin); });
+  std::ranges::sort(listed);
+  return reinterpret_cast<uintptr_t>(answer);
+}
+
 [[gnu::constructor]] void ReplaceBuiltins() {
+  ReplaceBuiltin("pg_current_snapshot", CurrentSnapshot, &stock_snapshot);
   ReplaceBuiltin("pg_last_xact_replay_timestamp", ReplayTime, &stock_replay_time);
   ReplaceBuiltin("pg_timezone_names", ZoneNames, &stock_zone_names);
   ReplaceBuiltin("show_config_by_name_missing_ok", SettingOrNull, &stock_setting);
 }
 
 }  // namespace
+
+bool IsKeptFromJit(uint32_t function) {
+  constexpr uint32_t kTxidCurrentSnapshot = 2944;  // From catalog/pg_proc.dat.
+  constexpr uint32_t kPgCurrentSnapshot = 5061;
+  return function == kTxidCurrentSnapshot || function == kPgCurrentSnapshot;
+}
 
 void MakeWritable(void* place) {
   const auto page_bytes = static_cast<uintptr_t>(getpagesize());

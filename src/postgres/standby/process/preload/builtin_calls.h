@@ -16,6 +16,9 @@ struct SqlCall {
 };
 using SqlFunction = uintptr_t (*)(SqlCall*);
 
+// Whether JIT must call it through PostgreSQL's wrapper, which finds the replacement, and not by its symbol.
+[[gnu::visibility("hidden")]] bool IsKeptFromJit(uint32_t function);
+
 // For a pointer in one of PostgreSQL's constant tables.
 [[gnu::visibility("hidden")]] void MakeWritable(void* place);
 

@@ -4,6 +4,7 @@
 #include <dlfcn.h>
 #include <link.h>
 
+#include "builtin_calls.h"
 #include "catalog_rows.h"
 #include "newer_definitions.h"
 #include "snapshot_calls.h"
@@ -108,7 +109,7 @@ bool IsInJitsLookUp(const void* code) {
 bool LookUp(uint32_t function) {
   const bool executes = TakeIfAboutToExecute(function);
   if (MustCheck()) Check(function);
-  if (!MayChange(function)) return false;
+  if (!MayChange(function)) return IsKeptFromJit(function);  // Only JIT asks about a built-in one.
   if (OnlyPlans()) planned[planned_count++ % planned.size()] = function;
   const Version& version = VersionOf(function);
   return IsCompiledAnew(version) && !version.is_procedure &&
