@@ -11,3 +11,5 @@ A vacuum under that snapshot removes nothing. Holding a snapshot by hand left th
 No assertion, limit or load changed.
 
 The same full run showed a second race: `test_no_export_is_made_from_an_archive_that_has_rotted` read the end of its range after it had copied the archive, so a heartbeat could lie beyond the copy. It now reads it before.
+
+At load 100, `test_a_mirror_yields_to_two_siblings` failed 1 run in 18: the mirror had found its forged page and built a new database before the set-up could see the wrong count. `assert_harmed` now accepts that, if the log shows both.

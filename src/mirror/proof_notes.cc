@@ -18,7 +18,11 @@ Result<ProofNotes> ProofNotes::Load(Disk& disk, const Path& data_dir) {
   const auto saved = TRY(LoadState(disk, data_dir / kName));
   if (!saved) return ProofNotes{};
   ByteReader in(*saved);
-  ProofNotes notes{in.U64(), in.U64(), {in.U64(), in.U64(), in.U8() != 0}, in.U64()};
+  ProofNotes notes{in.U64(), in.U64(), {in.U64(), in.U64()}};
+  const uint8_t origin = in.U8();
+  notes.database.inherited = origin % 2 != 0;
+  notes.database.turn = origin / 2;
+  notes.compared_copy = in.U64();
   if (const Proof last{in.Time(), in.U8() != 0, in.U64()}; last.at != WallTime()) notes.proof = last;
   notes.pass.scrub_after = in.Text();
   notes.pass.scrub_began = ReadTime(in);
@@ -35,7 +39,7 @@ Result<> ProofNotes::Save(Disk& disk, const Path& data_dir) const {
   out.U64(yielded_at);
   out.U64(database.copy);
   out.U64(database.built_at);
-  out.U8(database.inherited);
+  out.U8(2 * database.turn + static_cast<int>(database.inherited));
   out.U64(compared_copy);
   const Proof last = proof.value_or(Proof{});
   out.Time(last.at);

@@ -16,12 +16,18 @@ Path DatabaseDirectory(const Path& data_dir, uint64_t number) {
   return data_dir / fmt::format("{}{}", kDatabasePrefix, number);
 }
 
+uint64_t DatabaseNumber(const Path& directory) {
+  const std::string name = directory.filename();
+  uint64_t number = 0;
+  if (name.starts_with(kDatabasePrefix))
+    std::from_chars(&name[kDatabasePrefix.size()], name.data() + name.size(), number);
+  return number;
+}
+
 Result<std::map<uint64_t, Path>> ListDatabases(Disk& disk, const Path& data_dir) {
   std::map<uint64_t, Path> numbered;
   for (const std::string& name : TRY(disk.List(data_dir))) {
-    uint64_t number = 0;
-    if (name.starts_with(kDatabasePrefix))
-      std::from_chars(&name[kDatabasePrefix.size()], name.data() + name.size(), number);
+    const uint64_t number = DatabaseNumber(name);
     if (Path directory = DatabaseDirectory(data_dir, number); name == directory.filename())
       numbered[number] = std::move(directory);
   }

@@ -12,6 +12,7 @@ namespace pgdiode {
 inline constexpr const char* kDamageCause = "damage";  // Of a halt that only another database can end.
 
 Path DatabaseDirectory(const Path& data_dir, uint64_t number);
+uint64_t DatabaseNumber(const Path& directory);  // 0 if its name has none.
 inline Path PgdataOf(const Path& database) { return database / "pgdata"; }
 // This file says that it was built from a sibling.
 inline Path InheritedMarkOf(const Path& database) { return database / "inherited"; }

@@ -22,6 +22,7 @@ struct Lineage {
   RunId copy = 0;          // The plant's base copy that it grew from.
   Lsn built_at = 0;        // Branch::pinned_until.
   bool inherited = false;  // It was built from a sibling.
+  uint8_t turn = 0;        // From 1 to 127, to tell it from the last that this mirror built. No peer is told.
 
   // Whether one may have got its pages from the other, or both from a third.
   bool IsKinOf(const Lineage& other) const { return copy == other.copy && (inherited || other.inherited); }

@@ -78,7 +78,8 @@ def lose_a_write(h, path):
 def assert_harmed(mirror, table, rows):
     """It has that many rows, unless a sibling has contradicted it already."""
     try:
-        assert mirror.value(f"SELECT count(*) FROM {table}") == rows
+        found = mirror.value(f"SELECT count(*) FROM {table}")
+        assert found == rows or "built a database" in mirror.log().partition("other bytes in page 0")[2]
     except psycopg.Error:
         wait_for(lambda: "other bytes in page 0" in mirror.log(), "the reason for that error")
 

@@ -1,6 +1,7 @@
 #include "mirror/node/own_pages.h"
 
 #include "link/spool/state_file.h"
+#include "mirror/succession.h"
 #include "postgres/client/backup_files.h"
 #include "postgres/files/control_file.h"
 #include "postgres/files/file_name.h"
@@ -72,10 +73,11 @@ Result<OwnPages::Database> OwnPages::Describe(Replica& replica) {
   const ControlFile control = TRY(ReadControlFile(pgdata));
   const Lsn taken_over = TRY(LoadKeeper(replica.directory())).value_or(Keeper{}).since;
   const bool inherited = taken_over != 0 || RealDisk().Exists(InheritedMarkOf(replica.directory()));
+  const auto turn = static_cast<uint8_t>(1 + DatabaseNumber(replica.directory()) % 127);
 
   return Database{pgdata,
                   branch.layout.system_id,
-                  {branch.copy, std::max(branch.pinned_until, taken_over), inherited},
+                  {branch.copy, std::max(branch.pinned_until, taken_over), inherited, turn},
                   EndsOfRuns(branch),
                   control.redo,
                   branch.tip.point.lsn,

@@ -74,7 +74,8 @@ Prover::Prover(const MirrorConfig& config, Lifecycle& lifecycle)
 Result<OwnPages::Database> Prover::FollowDatabase() {
   const OwnPages::Database database = TRY(own_.Describe());
   state_.With([&](State& state) {
-    const ProofNotes& notes = state.notes;
+    ProofNotes& notes = state.notes;
+    if (notes.database.turn == 0) notes.database.turn = database.lineage.turn;  // Format 3 has none.
     if (notes.database == database.lineage) return;
     state = {
         {database.system_id, notes.system_id == database.system_id ? notes.yielded_at : 0, database.lineage}};

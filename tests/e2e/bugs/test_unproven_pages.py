@@ -66,6 +66,9 @@ def test_a_patch_that_leaves_the_page_out_shows_a_lone_mirror_that_it_is_wrong(n
     send_a_patch(h, h.primary.lsn())
     settle_until(h, lambda: "other bytes in pages 0-" in mirror.log(), "the patch's digest to be compared")
     wait_for(lambda: ask(mirror, ROWS)[0] == 1000, "the plant's answer", 120)
+    # The new database comes from the same copy as the old, and takes over none of its doubts.
+    wait_for(lambda: "pages are the same as in" in mirror.log() or settle(h), "the new one to be proven", 120)
+    assert mirror.value(ROWS) == 1000
     assert builds(mirror) == 2
 
 
