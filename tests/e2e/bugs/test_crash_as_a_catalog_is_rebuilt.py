@@ -7,7 +7,7 @@ import psycopg
 import pytest
 from small_labs import FOR_READERS, bring_up
 from steps import ask, serving, within
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import plant, wait_for
 
@@ -32,7 +32,6 @@ def crash_while_rebuilding(primary, catalog):
 
 
 @pytest.mark.long
-@open_bug("the crash loses the commit's invalidations, so sessions keep the catalog's old file", race=True)
 def test_no_session_keeps_the_old_file_of_a_catalog_that_was_rebuilt_as_the_plant_crashed(new_lab, cleanup):
     lab = new_lab(FOR_READERS, audit_mirrors=1, primary_settings={"autovacuum": "off"})
     h = lab.historian
@@ -58,7 +57,6 @@ def test_no_session_keeps_the_old_file_of_a_catalog_that_was_rebuilt_as_the_plan
 
 
 @pytest.mark.long
-@open_bug("the mirror's own session keeps the old file of pg_authid", race=True)
 def test_roles_are_still_watched_after_such_a_crash(new_lab):
     lab = new_lab(FOR_READERS, primary_settings={"autovacuum": "off"})
     h, (mirror,) = lab.historian, lab.historian.mirrors

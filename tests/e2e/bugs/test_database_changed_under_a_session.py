@@ -69,7 +69,6 @@ def test_no_session_stays_in_a_database_whose_name_another_has_taken(new_lab, cl
 
 
 @pytest.mark.long
-@open_bug("only the record that removes the old files ends sessions, and a crash can lose it", race=True)
 def test_no_session_reads_the_old_files_of_a_database_that_moved_as_the_plant_crashed(new_lab, cleanup):
     settings = {"allow_in_place_tablespaces": "on", "wal_writer_delay": "10s", "autovacuum": "off"}
     lab = with_works(new_lab, primary_settings=settings)
@@ -83,3 +82,41 @@ def test_no_session_reads_the_old_files_of_a_database_that_moved_as_the_plant_cr
     h.sender.start()
     seen = left_behind(h, sessions)
     promise((1, "live") not in seen, f"the plant has row 2, and older sessions answer {seen}")
+
+
+@pytest.mark.long
+def test_an_audit_outlasts_a_move_that_ended_in_a_crash(new_lab, cleanup):
+    settings = {"allow_in_place_tablespaces": "on", "wal_writer_delay": "10s", "autovacuum": "off"}
+    lab = with_works(new_lab, mirrors=0, primary_settings=settings)
+    h, (mirror,) = lab.historian, lab.historian.mirrors
+    h.primary.sql("CREATE TABLESPACE larger LOCATION ''")
+    bring_up(lab)
+    (session,) = open_sessions(h, cleanup)
+    h.sender.stop()
+    session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    session.execute(LATEST)
+    insist(h.primary, "ALTER DATABASE works SET TABLESPACE larger")
+    h.primary.restart(crash=True)
+    h.sender.start()
+    restarted = h.primary.lsn()
+    within(5, lambda: mirror.has_replayed(restarted))
+    assert session.execute(LATEST).fetchone() == (1,)
+    session.execute("COMMIT")
+    assert (1, "live") not in left_behind(h, [session])
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("crash", [False, True])
+def test_a_restart_of_the_plant_after_a_finished_move_ends_no_session(new_lab, cleanup, crash):
+    lab = with_works(new_lab, primary_settings={"allow_in_place_tablespaces": "on"})
+    h = lab.historian
+    h.primary.sql("CREATE TABLESPACE larger LOCATION ''")
+    bring_up(lab)
+    insist(h.primary, "ALTER DATABASE works SET TABLESPACE larger")
+    h.primary.sql("CREATE DATABASE another")
+    h.sync(PATIENCE)
+    sessions = open_sessions(h, cleanup)
+    cursors = [session.execute(f"BEGIN; DECLARE report CURSOR FOR {LATEST}") for session in sessions]
+    h.primary.restart(crash=crash)
+    h.sync(PATIENCE)
+    assert [cursor.execute("FETCH report").fetchone() for cursor in cursors] == [(1,), (1,)]

@@ -6,7 +6,7 @@ import psycopg
 import pytest
 from small_labs import FOR_READERS, bring_up
 from steps import ask, within
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import plant, wait_for
 
@@ -18,9 +18,6 @@ RELOAD = """BEGIN; TRUNCATE readings; INSERT INTO readings SELECT generate_serie
 
 @pytest.mark.long
 @pytest.mark.parametrize("role", ["live", "audit"])
-@open_bug(
-    "nothing takes the prepared transaction's lock, so its commit swaps the file under a query", race=True
-)
 def test_a_query_that_spans_the_commit_of_a_prepared_reload_is_right_or_fails(new_lab, cleanup, role):
     lab = new_lab(
         FOR_READERS,

@@ -80,6 +80,36 @@ TEST_F(WalFilterTest, ACommitSharesNoPieceWithLaterLocks) {
   EXPECT_GE(locks, 2);
 }
 
+TEST_F(WalFilterTest, TheEndOfACrashCountsAsALockOnlyIfItLostTheEndOfAMove) {
+  const Path location = plant_.scratch_directory() / "space";
+  std::filesystem::create_directory(location);
+  plant_.Sql(fmt::format("CREATE TABLESPACE space LOCATION '{}'", location.string()));
+  plant_.Sql("CREATE DATABASE works");
+  plant_.Set("wal_writer_delay", "10s");
+  const Lsn start = config_.layout.SegmentStart(feed_->end().lsn);
+  plant_.Sql("ALTER DATABASE works SET TABLESPACE space");
+  for (int crashes = 0; crashes < 2; ++crashes) {
+    plant_.Crash();
+    plant_.Start();
+  }
+  const Bytes wal = Wal(start);
+  std::set<Lsn> held;
+  for (const WalFilter::Piece& piece : Filter(wal, start, start, 1 << 30)) {
+    if (piece.lock) held.insert(piece.lock->after);
+  }
+  std::vector<bool> runs_held;
+  bool lost = false;  // The plant may have flushed the record in time.
+  Lsn after = 0;
+  ASSERT_TRUE(RecordScanner(config_.layout, start).Feed(wal, [&](const WalRecord& record) {
+    if (record.rmid == RecordHeader::kDatabase) lost = CopiesFiles(record.rmid, record.info);
+    if (BeginsRun(record.rmid, record.info)) runs_held.push_back(held.contains(after));
+    after = record.end;
+  }));
+  ASSERT_GE(runs_held.size(), 2);
+  EXPECT_EQ(runs_held.end()[-2], lost);
+  EXPECT_FALSE(runs_held.back());
+}
+
 TEST_F(WalFilterTest, RewritesATablespaceRecordAcrossSegmentsTheSameWayEveryTime) {
   ASSERT_TRUE(Opens());
   const Path location = plant_.scratch_directory() / "space";

@@ -13,7 +13,7 @@ namespace {
 // From access/xlogrecord.h, access/xact.h, catalog/pg_control.h, storage/sinval.h and utils/syscache.h, of
 // versions 14 to 18.
 constexpr uint8_t kShutdownCheckpoint = 0x00, kOnlineCheckpoint = 0x10, kBackupEnd = 0x50;
-constexpr uint8_t kParameterChange = 0x60;
+constexpr uint8_t kParameterChange = 0x60, kEndOfRecovery = 0x90;
 constexpr uint8_t kTablespaceManager = 5, kStandbyManager = 8;
 constexpr uint32_t kHasDatabase = 1, kHasSubtransactions = 2, kHasFiles = 4, kHasInvalidations = 8;
 constexpr uint32_t kWasPrepared = 16, kHasStatistics = 256;
@@ -133,6 +133,11 @@ bool MovesDatabase(ByteView record) {
   const uint32_t database = ReadNative(reader);
   reader.Raw(4);  // Its new tablespace.
   return ReadNative(reader) == database && reader.ok();
+}
+
+bool BeginsRun(uint8_t rmid, uint8_t info) {
+  const uint8_t kind = info & RecordHeader::kKindMask;
+  return rmid == RecordHeader::kXlog && (kind == kShutdownCheckpoint || kind == kEndOfRecovery);
 }
 
 bool ChangesParameters(uint8_t rmid, uint8_t info) {

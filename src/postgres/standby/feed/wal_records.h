@@ -82,6 +82,9 @@ std::optional<uint32_t> WrittenSequence(uint8_t rmid, ByteView record);
 // Whether a record that CopiesFiles() moves a database to another tablespace.
 bool MovesDatabase(ByteView record);
 
+// A shutdown checkpoint or the end of a recovery.
+bool BeginsRun(uint8_t rmid, uint8_t info);
+
 bool ChangesParameters(uint8_t rmid, uint8_t info);
 // Whether such a record announces wal_level = minimal.
 bool LowersWalLevel(ByteView record);

@@ -6,7 +6,6 @@
 //
 // PostgreSQL leaves a function by longjmp, so nothing here may need a destructor.
 #include <algorithm>
-#include <array>
 #include <cstdint>
 #include <cstdlib>
 #include <span>
@@ -14,20 +13,8 @@
 
 #include "replayed_records.h"
 
-// From access/xact.h, of versions 14 to 18.
-namespace pgdiode {
-struct ParsedPrepare {
-  std::array<uint32_t, 5> unused;
-  uint32_t subtransaction_count;
-  const uint32_t* subtransactions;
-  std::array<char, 1024> room;  // For the rest, which is about 300 bytes.
-};
-}  // namespace pgdiode
-
 // NOLINTBEGIN(readability-identifier-naming)
 extern "C" {
-[[gnu::weak]] extern int standbyState;  // 0 unless replay takes locks.
-[[gnu::weak]] void ParsePrepareRecord(uint8_t info, const void* data, pgdiode::ParsedPrepare* parsed);
 [[gnu::weak]] bool TransactionIdDidCommit(uint32_t xid);
 [[gnu::weak]] bool TransactionIdDidAbort(uint32_t xid);
 [[gnu::weak]] bool StandbyTransactionIdIsPrepared(uint32_t xid);  // Only by its file in pg_twophase.
@@ -39,7 +26,6 @@ namespace pgdiode {
 namespace {
 
 // The kinds of record of each manager.
-constexpr uint8_t kShutdownCheckpoint = 0x00, kEndOfRecovery = 0x90;
 constexpr uint8_t kPrepare = 0x10;
 constexpr uint8_t kLocks = 0x00, kRunningTransactions = 0x10;
 
@@ -103,11 +89,10 @@ void RedoTransaction(const void* reader) {
     Note(xid, /*prepared=*/true);
 }
 
-// One that was prepared before replay began has a file, and its locks were listed in its own name.
+// One that was prepared before replay began has a file, and its locks were taken in its own name.
 void RedoXlog(const void* reader) {
   xlog_redo(reader);
-  if (const uint8_t kind = RecordOf(reader).kind; kind != kShutdownCheckpoint && kind != kEndOfRecovery)
-    return;
+  if (!BeginsRun(RecordOf(reader).kind)) return;
   ForgetIf([](const Transaction& one) {
     if (one.prepared || StandbyTransactionIdIsPrepared(one.xid)) return false;
     StandbyReleaseLockTree(one.xid, 0, nullptr);
@@ -117,7 +102,7 @@ void RedoXlog(const void* reader) {
 
 // The library for faster replay takes locks without calling the function that it has replaced. It comes later
 // in LD_PRELOAD, so it is set up before this.
-[[gnu::constructor]] void WatchReplay() {
+[[gnu::constructor(kDeadLocks)]] void WatchReplay() {
   if (&standbyState == nullptr) return;
   xlog_redo = WrapRedo(kXlog, RedoXlog);
   xact_redo = WrapRedo(kTransaction, RedoTransaction);

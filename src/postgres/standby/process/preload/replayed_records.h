@@ -32,6 +32,17 @@ struct ReaderFrom15 {
   std::array<uint64_t, 13> unused;
   const DecodedRecord* record;
 };
+struct ParsedPrepare {  // From access/xact.h.
+  struct List {
+    uint32_t count;
+    const char* items;
+  };
+  std::array<uint32_t, 5> unused;
+  uint32_t subtransaction_count;
+  const uint32_t* subtransactions;
+  std::array<List, 3> lists;    // Files, statistics from version 15 on, and messages for caches.
+  std::array<char, 1024> room;  // For the rest, which is about 300 bytes.
+};
 using Redo = void(const void* reader);
 }  // namespace pgdiode
 
@@ -39,12 +50,19 @@ using Redo = void(const void* reader);
 extern "C" {
 [[gnu::weak]] extern pgdiode::Redo* RmgrTable[];  // NOLINT(modernize-avoid-c-arrays): as its pointers.
 [[gnu::weak]] void RegisterCustomRmgr();          // From version 15 on.
+[[gnu::weak]] extern int standbyState;            // 0 unless replay takes locks.
+[[gnu::weak]] void ParsePrepareRecord(uint8_t info, const void* data, pgdiode::ParsedPrepare* parsed);
 }
 // NOLINTEND(readability-identifier-naming)
 
 namespace pgdiode {
 
-inline constexpr size_t kXlog = 0, kTransaction = 1, kStandby = 8;  // From access/rmgrlist.h.
+inline constexpr size_t kXlog = 0, kTransaction = 1, kDatabase = 4, kStandby = 8;  // From access/rmgrlist.h.
+inline constexpr int kDeadLocks = 1000, kAfterDeadLocks = 1001;  // The order of two constructors.
+
+// Whether a record of kXlog is a shutdown checkpoint or the end of a recovery. None of the plant's sessions
+// outlives it.
+inline bool BeginsRun(uint8_t kind) { return kind == 0x00 || kind == 0x90; }
 
 struct ReplayedRecord {
   uint8_t kind;
