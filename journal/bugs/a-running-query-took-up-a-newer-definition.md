@@ -11,7 +11,7 @@
 
 **Rejected.** To check again, at the end of a query, all functions that it had looked up would fail a long call that rightly kept its old words.
 
-**Open.** By reading, a label that comes from no column of the query's tables, or that a `WITH HOLD` cursor prints after its commit, is the newest.
+**Open.** By reading, a label that comes from no column of the query's tables is the newest. [A later fix](a-cursor-took-up-newer-labels-and-helpers.md) covers cursors.
 
 **Tests.** `test_a_running_query_has_one_version_of_a_definition_or_fails` and `test_a_cursor_keeps_its_definitions_or_fails`. `test_a_running_query_outlasts_changes_that_leave_its_answer` guards against false alarms.
 

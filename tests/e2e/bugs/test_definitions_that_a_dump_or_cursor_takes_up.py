@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from test_readers_the_guard_misses import BEGIN, count, start
-from verdict import open_bug, promise
+from verdict import promise
 
 PATIENCE = 120
 SCALED = (
@@ -20,7 +20,9 @@ CREATE TABLE waves (state state, wave text); ALTER TABLE waves ALTER wave SET ST
 {SCALED(1)};
 CREATE FUNCTION priced(n int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN scaled(n); END';
 CREATE FUNCTION all_valves() RETURNS SETOF valves STABLE LANGUAGE plpgsql
-    AS 'BEGIN RETURN QUERY TABLE valves; END'"""
+    AS 'BEGIN RETURN QUERY TABLE valves; END';
+CREATE FUNCTION opened() RETURNS refcursor LANGUAGE plpgsql
+    AS 'DECLARE c refcursor := ''c''; BEGIN OPEN c FOR SELECT state FROM all_valves(); RETURN c; END'"""
 RENAME = "ALTER TYPE state RENAME VALUE 'open' TO 'ajar'"
 HARMLESS = "ALTER TYPE state ADD VALUE 'stuck'"
 
@@ -54,15 +56,7 @@ def test_a_dump_has_one_version_of_a_label_or_fails(h, change):
 
 @pytest.mark.long
 @pytest.mark.parametrize(
-    "between",
-    [
-        pytest.param(
-            "SELECT priced(n) FROM valves",
-            marks=open_bug("the function's stored plan has inlined the newer helper", race=True),
-            id="called",
-        ),
-        pytest.param("SELECT 1", id="not called"),
-    ],
+    "between", ["SELECT priced(n) FROM valves", "SELECT 1"], ids=["called", "not called"]
 )
 def test_a_cursor_keeps_a_function_that_a_later_statement_calls_too_or_fails(h, between):
     with closing(h.mirrors[0].connect()) as reader:
@@ -74,19 +68,62 @@ def test_a_cursor_keeps_a_function_that_a_later_statement_calls_too_or_fails(h, 
 
 
 @pytest.mark.long
-@open_bug("only the columns of a running query's tables are checked", race=True)
-@pytest.mark.parametrize(
-    "declare",
-    [
-        pytest.param("DECLARE c CURSOR WITH HOLD FOR SELECT state FROM valves", id="held"),
-        pytest.param("BEGIN; DECLARE c CURSOR FOR SELECT state FROM all_valves()", id="function"),
-    ],
-)
-def test_a_cursor_that_reads_no_table_keeps_its_labels_or_fails(h, declare):
+def test_a_cursor_outlasts_later_statements_that_call_newer_functions(h):
+    """Its own helper is replaced with the same words. The others are more than a session keeps track of."""
+    others = [f"other{n}" for n in range(70)]
     with closing(h.mirrors[0].connect()) as reader:
+        reader.execute("BEGIN; DECLARE c CURSOR FOR SELECT priced(n) FROM valves; FETCH c")
+        h.primary.sql(f"{SCALED(1)}; UPDATE valves SET n = 2")
+        for name in others:
+            h.primary.sql(SCALED(10).replace("scaled", name))
+        h.sync(PATIENCE)
+        for called in ([], others[:1], others):
+            total = " + ".join(f"{name}(n)" for name in ["priced", *called])
+            assert count(reader, f"SELECT {total} FROM valves") == 2 + 20 * len(called)
+            assert count(reader, "FETCH c") == 1
+
+
+HELD = "DECLARE c CURSOR WITH HOLD FOR SELECT {} FROM valves".format
+OF_FUNCTION = "BEGIN; DECLARE c CURSOR FOR SELECT {} FROM all_valves()".format
+# How each is opened, and what its rows are.
+CURSORS = {
+    f"{HELD('state')}; FETCH c": "open",
+    HELD("state"): "open",
+    HELD("ARRAY[valves]"): '{"(1,open)"}',
+    f"{HELD('ROW(state)')}; FETCH c": "(open)",
+    f"{OF_FUNCTION('state')}; FETCH c": "open",
+    "BEGIN; SELECT opened(); FETCH c": "open",
+}
+SWAP = f"{RENAME}; ALTER TYPE state RENAME VALUE 'shut' TO 'open'"
+
+
+def fetched(reader, binary=False):
+    return reader.execute("FETCH c", binary=binary).pgresult.get_value(0, 0).decode()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("change", [SWAP, HARMLESS], ids=["rename", "harmless"])
+def test_a_cursor_that_reads_no_table_keeps_its_labels(h, cleanup, change):
+    readers = {declare: cleanup.enter_context(closing(h.mirrors[0].connect())) for declare in CURSORS}
+    for declare, reader in readers.items():
         reader.execute(declare)
-        reader.execute("FETCH c")
-        h.primary.sql(RENAME)
+    h.primary.sql(change)
+    h.sync(PATIENCE)
+    for declare, reader in readers.items():
+        rows = {fetched(reader)}
+        assert count(reader, "SELECT state FROM valves") == ("ajar" if change == SWAP else "open")
+        rows.add(fetched(reader, binary=CURSORS[declare] == "open"))
+        promise(rows == {CURSORS[declare]}, f"{rows} from {declare}")
+        reader.execute(f"CLOSE c; {HELD('state')}")
+        assert fetched(reader) == ("ajar" if change == SWAP else "open")
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("change", [RENAME, HARMLESS], ids=["rename", "harmless"])
+def test_a_cursor_that_casts_a_functions_labels_keeps_them_or_fails(h, change):
+    with closing(h.mirrors[0].connect()) as reader:
+        reader.execute(f"{OF_FUNCTION('state::text')}; FETCH c")
+        h.primary.sql(change)
         h.sync(PATIENCE)
         label = count(reader, "FETCH c")
-    promise(label in ("open", None), f"{label} for open")
+    promise(label == "open" or (label is None and change == RENAME), f"{label} for open")

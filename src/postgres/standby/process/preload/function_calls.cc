@@ -23,6 +23,8 @@ extern "C" {
 [[gnu::weak]] extern bool (*needs_fmgr_hook)(uint32_t function);
 [[gnu::weak]] extern void (*fmgr_hook)(int event, pgdiode::CalledFunction* function, const void** kept);
 [[gnu::weak]] bool get_fn_expr_arg_stable(pgdiode::CalledFunction* function, int argument);
+[[gnu::weak]] extern uint32_t TransactionXmin;
+[[gnu::weak]] void ResetPlanCache();
 [[gnu::weak]] void cached_function_compile();  // Only from version 18, and never called here.
 [[gnu::weak]] void fmgr_symbol();              // Never called here either.
 }
@@ -84,6 +86,19 @@ void Check(uint32_t function) {
 std::array<uint32_t, 256> planned{};
 uint64_t planned_count = 0;
 
+// Of functions that stored plans may have inlined, and that an open cursor may not see. Once the list is
+// full, any may be missing.
+std::array<uint32_t, 64> recent_writers{};
+size_t recent_writer_count = 0;
+
+void NoteWriter(uint32_t writer) {
+  if (KeepsOneSnapshot() || !CatalogsMayBeNewer() || recent_writer_count == recent_writers.size()) return;
+  const uint32_t next = ReadNextFullTransactionId();
+  if (writer - TransactionXmin < next - TransactionXmin &&
+      std::ranges::count(std::span(recent_writers).first(recent_writer_count), writer) == 0)
+    recent_writers[recent_writer_count++] = writer;
+}
+
 // A window aggregate names its step, its inverse and its final function before it looks any of them up.
 std::array<uint32_t, 3> about_to_execute{};
 
@@ -112,6 +127,7 @@ bool LookUp(uint32_t function) {
   if (!MayChange(function)) return IsKeptFromJit(function);  // Only JIT asks about a built-in one.
   if (OnlyPlans()) planned[planned_count++ % planned.size()] = function;
   const Version& version = VersionOf(function);
+  NoteWriter(version.writer);
   return IsCompiledAnew(version) && !version.is_procedure &&
          (executes || version.language != kSql || IsInJitsLookUp(__builtin_return_address(0)));
 }
@@ -157,6 +173,17 @@ void AroundCall(int event, CalledFunction* function, const void** kept) {
 void BeforeExecuting(uint32_t function) {
   if (MustCheck()) Check(function);
   about_to_execute = {about_to_execute[1], about_to_execute[2], function};
+}
+
+// Not within a function, whose statements could take turns at planning for each row.
+void DropNewerPlans() {
+  if (recent_writer_count == 0 || callers_snapshot != nullptr || !CatalogsMayBeNewer()) return;
+  const auto writers = std::span(recent_writers).first(recent_writer_count);
+  if (writers.size() < recent_writers.size() &&
+      std::ranges::all_of(writers, [](uint32_t writer) { return Sees(writer); }))
+    return;
+  recent_writer_count = 0;
+  ResetPlanCache();
 }
 
 uint64_t FunctionsPlanned() { return planned_count; }

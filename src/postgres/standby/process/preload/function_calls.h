@@ -12,6 +12,10 @@ namespace pgdiode {
 // Call as PostgreSQL asks whether a plan may execute it.
 [[gnu::visibility("hidden")]] void BeforeExecuting(uint32_t function);
 
+// Call before each run of a query. A later statement may have stored a plan that has inlined a function which
+// the query's snapshot does not see. It is then planned again, and so checked.
+[[gnu::visibility("hidden")]] void DropNewerPlans();
+
 // It counts the functions that were looked up for a plan that will run under a new snapshot.
 [[gnu::visibility("hidden")]] uint64_t FunctionsPlanned();
 // Whether one of those, from the number `first` on, has been replaced since the snapshot `older`. It raises

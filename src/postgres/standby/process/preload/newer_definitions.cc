@@ -144,32 +144,39 @@ bool HadOtherLabels(uint32_t type) {
   return changed;
 }
 
+// It passes `test` each enum and each composite type that a value can hold, with its kind.
 // NOLINTBEGIN(misc-no-recursion)
-bool HadOtherTypes(uint32_t relation);
-
-bool WasOtherType(uint32_t type) {
+bool AnyPartOf(uint32_t type, const auto& test) {
   if (type < kFirstUserOid) return false;
   switch (get_typtype(type)) {
     case 'e':
-      return HadOtherLabels(type);
+      return test(type, 'e');
     case 'c':
-      return HadOtherFields(get_typ_typrelid(type)) || HadOtherTypes(get_typ_typrelid(type));
+      return test(type, 'c') || AnyNow(kColumnsOf, get_typ_typrelid(type), [&](const StoredRow& row) {
+               return AnyPartOf(As<Named>(row).schema, test);
+             });
     case 'd':
-      return WasOtherType(getBaseType(type));
+      return AnyPartOf(getBaseType(type), test);
     case 'r':
-      return WasOtherType(get_range_subtype(type));
+      return AnyPartOf(get_range_subtype(type), test);
     case 'm':
-      return WasOtherType(get_multirange_range(type));
+      return AnyPartOf(get_multirange_range(type), test);
     default:
-      return WasOtherType(get_element_type(type));
+      return AnyPartOf(get_element_type(type), test);
   }
+}
+// NOLINTEND(misc-no-recursion)
+
+bool WasOtherType(uint32_t type) {
+  return AnyPartOf(type, [](uint32_t part, char kind) {
+    return kind == 'e' ? HadOtherLabels(part) : HadOtherFields(get_typ_typrelid(part));
+  });
 }
 
 bool HadOtherTypes(uint32_t relation) {
   return AnyNow(kColumnsOf, relation,
                 [](const StoredRow& row) { return WasOtherType(As<Named>(row).schema); });
 }
-// NOLINTEND(misc-no-recursion)
 
 // Whether a row is newer than the snapshot, which had another function under the same `key`.
 bool TookPlace(const Lookup& lookup, const StoredRow& now, std::initializer_list<const char*> key,
@@ -216,6 +223,15 @@ bool ReadsOtherTypes(const NamedRelation& named) {
     const auto& column = As<Named>(row);
     return column.schema >= kFirstUserOid && Reads(named, get_attnum(named.oid, column.name.data())) &&
            WasOtherType(column.schema);
+  });
+}
+
+void ForEachLabel(uint32_t type, void (*take)(uint32_t label, const char* name)) {
+  AnyPartOf(type, [&](uint32_t part, char kind) {
+    return kind == 'e' && AnyThen(kLabelsOf, part, [&](const StoredRow& then) {
+             take(As<Label>(then).oid, As<Label>(then).name.data());
+             return false;
+           });
   });
 }
 

@@ -13,5 +13,8 @@ namespace pgdiode {
 // Of only the columns that it reads.
 [[gnu::visibility("hidden")]] bool ReadsOtherTypes(const NamedRelation& named);
 [[gnu::visibility("hidden")]] bool WasOtherFunction(uint32_t function);
+// Each that a value of the type can hold, as the active snapshot has it.
+[[gnu::visibility("hidden")]] void ForEachLabel(uint32_t type,
+                                                void (*take)(uint32_t label, const char* name));
 
 }  // namespace pgdiode

@@ -11,6 +11,7 @@
 #include "board.h"
 #include "bulletin_calls.h"
 #include "catalog_rows.h"
+#include "cursor_labels.h"
 #include "function_calls.h"
 #include "held_command.h"
 #include "is_reader.h"
@@ -112,11 +113,13 @@ void RunUtility(void* statement, const char* text, bool read_only, int context, 
   if (context == kFromClient) callers_snapshot = nullptr;  // An error may have left it.
   const void* const outer = callers_snapshot;
   if ((tag == "DO" || tag == "CALL") && ActiveSnapshotSet()) callers_snapshot = GetActiveSnapshot();
+  if (tag == "FETCH" && context == kFromClient) BeforeClientsFetch(statement);
   ErrorWatch watch{};
   if (tag == "COPY") WatchForLostChunks(watch);
   StockUtility(statement, text, read_only, context, parameters, environment, receiver, outcome);
   if (tag == "COPY") EndWatch(watch);
   if (callers_snapshot != nullptr) callers_snapshot = outer;  // Unless it has ended the transaction.
+  if (tag == "DECLARE CURSOR") AfterDeclare(statement);
   if (tag != "COPY") return;
   // It reads a table without the executor.
   CheckWithheld();

@@ -11,6 +11,7 @@
 #include "board.h"
 #include "bulletin_calls.h"
 #include "catalog_rows.h"
+#include "cursor_labels.h"
 #include "function_calls.h"
 #include "lost_chunks.h"
 #include "newer_catalogs.h"
@@ -173,6 +174,8 @@ bool CheckRights(const void* range_table, const void* rights) {
 }
 
 void RunQuery(void* query, int direction, uint64_t count, bool once) {
+  RememberLabelsOf(query);
+  DropNewerPlans();
   ErrorWatch watch{};
   WatchForLostChunks(watch);
   standard_ExecutorRun(query, direction, count, once);
