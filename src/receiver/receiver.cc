@@ -395,6 +395,13 @@ Roll Receiver::roll() const {
   return beacons_.rivalry().roll();
 }
 
+std::vector<RunSummary> Receiver::Offered() const {
+  std::vector<RunSummary> runs = spool_->Runs();
+  for (RunSummary& run : runs) run.held -= revoked_.Of(run.run);
+  std::erase_if(runs, [](const RunSummary& run) { return run.held.empty(); });
+  return runs;
+}
+
 Intervals Receiver::RepairableHoles() const {
   const auto heard = beacon();
   if (!heard || !heard->beacon.plant) return {};
@@ -402,14 +409,17 @@ Intervals Receiver::RepairableHoles() const {
   const Intervals held = HeldLog(spool_->Runs(), plant.system_id);
   if (held.empty()) return {};
   const Lsn from = std::max(held.begin()->lower(), retention_.FloorOf(heard->beacon.run).position);
-  return (plant.held & Interval(from, plant.cut.lsn)) - held;
+  return (plant.held & Interval(from, plant.cut.lsn)) - HeldLog(Offered(), plant.system_id);
 }
 
 Catalog Receiver::Describe(const DescribeRequest& request, Instant now) {
-  Catalog catalog{.runs = spool_->Runs(), .evicted = retention_.FloorPositions()};
-  std::erase_if(catalog.runs, [](const RunSummary& run) { return run.held.empty(); });
+  Catalog catalog{.runs = Offered(), .evicted = retention_.FloorPositions()};
   // A mirror must not wait for a repair that will be refused. It resumes if sound frames come after all.
-  if (Intervals refused = check_.revoked(); !refused.empty() && !(refused &= RepairableHoles()).empty()) {
+  Intervals refused = check_.revoked();
+  for (const RunSummary& run : spool_->Runs()) {
+    if (!run.facts.is_copy) refused += revoked_.Of(run.run);
+  }
+  if (!refused.empty() && !(refused &= RepairableHoles()).empty()) {
     Lsn& evicted = catalog.evicted[beacon().value_or(HeardBeacon{}).beacon.run];
     evicted = std::max(evicted, refused.rbegin()->upper());
   }
@@ -437,7 +447,7 @@ Catalog Receiver::Describe(const DescribeRequest& request, Instant now) {
 
 Result<std::vector<Frame>> Receiver::Fetch(const FetchRequest& request, Spool::Cursor& cursor) {
   retention_.NoteFetch(request.run, request.from, maintained_at_);
-  std::vector<Frame> frames = TRY(spool_->ReadBatch(request.run, request.from, request.until, cursor));
+  std::vector<Frame> frames = TRY(revoked_.ReadSound(request.run, request.from, request.until, cursor));
   retention_.NoteReply(&cursor, request, frames.empty() ? request.from : frames.back().header().end,
                        maintained_at_);
   if (!request.statement) return frames;

@@ -8,6 +8,7 @@
 #include "receiver/link_meter.h"
 #include "receiver/reassembler.h"
 #include "receiver/retention.h"
+#include "receiver/revoked_frames.h"
 #include "receiver/testimonies.h"
 #include "receiver/unblender.h"
 
@@ -120,6 +121,7 @@ class Receiver {
   void Save();
   bool SaveFindings();  // False if the disk fails.
   Result<> LoadRoll(ByteReader& old_findings);
+  std::vector<RunSummary> Offered() const;
   void Vouch(std::span<const Frame> frames);
   std::vector<FetchRequest> WantedForMirrors(const Catalog& peer, RunId live, Instant now) const;
 
@@ -128,6 +130,7 @@ class Receiver {
   const Verifier verifier_;
   FrameCheck check_{verifier_};
   std::unique_ptr<Spool> spool_;
+  RevokedFrames revoked_{*spool_, verifier_};
   Retention retention_;
   std::array<PacketOpener, 2> openers_;  // One for each fibre, so that a twin is no replay.
   SymbolRange unneeded_;             // The last, in this Take(). The next packet is mostly of the same range.

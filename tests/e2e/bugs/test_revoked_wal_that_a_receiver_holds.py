@@ -5,7 +5,7 @@ import pytest
 from small_labs import FOR_COMMANDS, bring_up
 from steps import brief, pgdiode, shows, state, within
 from story import commit, wait_for_copy, wait_for_row, wait_until_held, wait_until_sent
-from verdict import open_bug, promise
+from verdict import promise
 
 pytestmark = pytest.mark.long
 
@@ -15,7 +15,7 @@ def wait_for_key(node, wanted):
 
 
 def revoke_while_the_mirror_is_down(new_lab, held):
-    """Returns the historian, and the start of the WAL that the mirror lacks. The plant has a new key."""
+    """Returns the lab, and the start of the WAL that the mirror lacks. The plant has a new key."""
     lab = new_lab(FOR_COMMANDS, primary_settings={"wal_keep_size": "256MB"})
     bring_up(lab)
     h = lab.historian
@@ -49,22 +49,24 @@ def revoke_while_the_mirror_is_down(new_lab, held):
     mirror.wait_until(
         lambda status: "revoked" in status["trouble"] or status["cause"] == "gap", "say so", 120
     )
-    return h, start
+    return lab, start
 
 
-HELD = [pytest.param(True, marks=open_bug("the receiver goes on offering those frames", race=True)), False]
+HELD = [True, False]
 
 
 @pytest.mark.parametrize("held", HELD)
 def test_a_mirror_halts_before_revoked_wal(new_lab, held):
-    h, _ = revoke_while_the_mirror_is_down(new_lab, held)
+    lab, _ = revoke_while_the_mirror_is_down(new_lab, held)
+    h = lab.historian
     (mirror,) = h.mirrors
     promise(within(40, lambda: state(mirror) == "halted/gap"), brief(mirror))
 
 
 @pytest.mark.parametrize("held", HELD)
 def test_an_import_takes_the_place_of_revoked_wal(new_lab, held):
-    h, start = revoke_while_the_mirror_is_down(new_lab, held)
+    lab, start = revoke_while_the_mirror_is_down(new_lab, held)
+    h = lab.historian
     (mirror,) = h.mirrors
     commit(h)
     end = h.primary.lsn()
@@ -74,3 +76,16 @@ def test_an_import_takes_the_place_of_revoked_wal(new_lab, held):
     h.sender.run("export", "--from", start, "--to", end, "--wal-dir", files, "--out", "gap.pgdiode")
     h.receivers[0].run("import", "gap.pgdiode")
     promise(within(40, lambda: shows(mirror, row)), brief(mirror))
+
+
+def test_a_halted_mirror_goes_on_once_the_revocation_is_moved_on(new_lab):
+    lab, _ = revoke_while_the_mirror_is_down(new_lab, held=True)
+    h = lab.historian
+    (receiver,), (mirror,) = h.receivers, h.mirrors
+    mirror.wait_until(lambda status: status["cause"] == "gap", "halt", 120)
+    (old,) = [key["id"] for key in receiver.status(60)["keys"] if key["state"] == "revoked"]
+    receiver.wait_until(lambda status: old in status["trouble"], "name the key", 120)
+
+    channel = receiver.config()["channel.listen"]
+    pgdiode(lab, "keys", "revoke", h.key_file("receiver"), old, "--receiver", channel, "--again")
+    wait_for_row(mirror, commit(h))
