@@ -68,6 +68,22 @@ int Main(int argc, char** argv) {
   return 1;
 }
 
+// A report that is cut short must not pass for a whole one.
+int MainWithOutput(int argc, char** argv) {
+  int status = 0;
+  try {
+    status = Main(argc, argv);
+  } catch (const std::system_error&) {
+    if (std::ferror(stdout) == 0) throw;
+  }
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return status;
+  std::ignore = std::fputs(
+      "ERROR: cannot write to standard output, so the output is cut short\n"
+      "HINT: check that its disk has room. Whatever the command changed stays changed\n",
+      stderr);
+  return std::max(status, 1);
+}
+
 }  // namespace
 }  // namespace pgdiode
 
@@ -77,9 +93,8 @@ int main(int argc, char** argv) {
   for (const char* name : {"PGCLIENTENCODING", "PGDATESTYLE", "PGGEQO", "PGTZ"})
     unsetenv(name);  // NOLINT(concurrency-mt-unsafe): there is no other thread yet
   pgdiode::StartLog();
-  const int status = pgdiode::Main(argc, argv);
+  const int status = pgdiode::MainWithOutput(argc, argv);
   // An abandoned attempt to connect may still be inside libpq, and exit() would free OpenSSL under it.
-  std::ignore = std::fflush(stdout);
 #ifdef __SANITIZE_ADDRESS__
   __lsan_do_leak_check();
 #endif

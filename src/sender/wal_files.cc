@@ -92,6 +92,7 @@ struct WalDirectory {
 
 Result<WalDirectory> Survey(Disk& disk, const Path& directory, const ShippedLog& shipped, Lsn end) {
   std::optional<WalLayout> layout;
+  std::optional<Error> unread;
   std::vector<std::string> names = TRY(disk.List(directory));
   std::ranges::sort(names, std::greater());
   for (const std::string& file : names) {
@@ -99,9 +100,10 @@ Result<WalDirectory> Survey(Disk& disk, const Path& directory, const ShippedLog&
     if (name.size() != kSegmentNameSize || name.find_first_not_of("0123456789ABCDEF") != std::string::npos)
       continue;
     // The archiver may be writing it.
-    const std::string header = ReadArchived(disk, directory / name, sizeof(PageHeader)).value_or("");
-    if (header.size() < sizeof(PageHeader)) continue;
-    const auto found = LoadNative<WalLayout>(AsBytes(header), offsetof(PageHeader, layout));
+    const auto header = ReadArchived(disk, directory / name, sizeof(PageHeader));
+    if (!header) unread = header.error();
+    if (!header || header->size() < sizeof(PageHeader)) continue;
+    const auto found = LoadNative<WalLayout>(AsBytes(*header), offsetof(PageHeader, layout));
     if (std::has_single_bit(found.segment_bytes) && std::has_single_bit(found.page_bytes) &&
         found.page_bytes <= 1 << 16 && found.segment_bytes >= 1 << 20 &&
         found.system_id == shipped.system_id) {
@@ -109,6 +111,7 @@ Result<WalDirectory> Survey(Disk& disk, const Path& directory, const ShippedLog&
       break;
     }
   }
+  if (!layout && unread) return Fail(*unread);
   if (!layout) {
     return Fail(directory.string() + " holds no WAL segments of this plant",
                 "give its WAL archive, or its pg_wal");

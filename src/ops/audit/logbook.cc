@@ -37,9 +37,11 @@ Result<> Logbook::Flush() {
   const std::lock_guard one_at_a_time(flush_mutex_);
   const std::deque<Entry> entries = waiting_.Get();
   if (entries.empty()) return {};
-  // Entries are rare, so the end of the file is read each time, whatever the last try left there.
+  // Entries are rare, so the end of the file is read each time, whatever a crash has left there.
   const auto file = TRY(disk_.Open(path_, Disk::Mode::kWrite));
-  const uint64_t size = TRY(file->Size());
+  uint64_t size = TRY(file->Size());
+  // A try that failed is written over. This one begins with the same bytes, and is no shorter.
+  if (failed_from_ <= size && size <= failed_to_) size = failed_from_;
   Bytes tail(std::min<uint64_t>(size, kTail));
   TRY(file->Read(size - tail.size(), tail));
   std::string_view last = AsText(tail);
@@ -52,9 +54,12 @@ Result<> Logbook::Flush() {
     previous = HashOf(std::string_view(line).substr(0, line.size() - 1));
     lines += line;
   }
+  failed_from_ = size;
+  failed_to_ = size + lines.size();
   TRY(file->Write(size, AsBytes(lines)));
   TRY(file->Sync());
   TRY(disk_.SyncDirectory(path_.parent_path()));
+  failed_from_ = failed_to_ = 0;
   waiting_.With([&](std::deque<Entry>& waiting) {
     waiting.erase(waiting.begin(), waiting.begin() + std::ssize(entries));
   });

@@ -48,6 +48,8 @@ class Logbook {
   const Path path_;
   Guarded<std::deque<Entry>> waiting_;
   std::mutex flush_mutex_;
+  uint64_t failed_from_ = 0;  // The part of the file that the last Flush() may have written, if it failed.
+  uint64_t failed_to_ = 0;
 };
 
 }  // namespace pgdiode

@@ -64,6 +64,24 @@ TEST(LogbookTest, EntriesWaitForAFullDisk) {
   EXPECT_EQ(entries[1].event, "resume");
 }
 
+TEST(LogbookTest, FailedTriesLeaveNeitherRepeatsNorTornLines) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    MemoryDisk disk(seed);
+    ASSERT_TRUE(disk.MakeDirectories("/data"));
+    Logbook logbook(disk, "/data");
+    disk.SetFaults({.write = 0.3, .sync = 0.4});
+    for (int i = 0; i < 20; ++i) {
+      logbook.Note("halt", std::string(700, 'x'));
+      std::ignore = logbook.Flush();
+    }
+    disk.SetFaults({});
+    ASSERT_TRUE(logbook.Flush());
+    disk.CutPower();
+    EXPECT_EQ(ReadFrom(disk).entries.size(), 20) << seed;
+    EXPECT_EQ(ReadFrom(disk).faults(), 0) << seed;
+  }
+}
+
 TEST(LogbookTest, AChangedOrRemovedLineShows) {
   MemoryDisk disk;
   ASSERT_TRUE(disk.MakeDirectories("/data"));

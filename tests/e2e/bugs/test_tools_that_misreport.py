@@ -6,14 +6,13 @@ import subprocess
 import pytest
 from small_labs import FOR_COMMANDS, bring_up
 from story import commit, wait_until_sent, write
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab.disk import BadDisk
 
 pytestmark = pytest.mark.long
 
 
-@open_bug("each retry after a failed sync appends the entry again", race=True)
 def test_the_logbook_has_a_command_once_though_its_sync_fails(new_lab):
     lab = new_lab(FOR_COMMANDS)
     (mirror,) = lab.historian.mirrors
@@ -30,7 +29,6 @@ def test_the_logbook_has_a_command_once_though_its_sync_fails(new_lab):
     promise(times == 1, f"`open` was run once, and the logbook has it {times} times")
 
 
-@open_bug("a segment that cannot be read is taken for one that is absent", race=True)
 def test_export_names_an_archive_that_it_may_not_read(new_lab):
     """`cp` keeps a segment's mode of 600, and the command is run as another user than the server's."""
     lab = new_lab(FOR_COMMANDS, primary_settings={"wal_keep_size": "256MB"})
@@ -54,7 +52,6 @@ def test_export_names_an_archive_that_it_may_not_read(new_lab):
     promise("Permission denied" in done.stderr, done.stderr)
 
 
-@open_bug("the last write to standard output is not checked", race=True)
 def test_verify_fails_if_its_report_cannot_be_written(new_lab):
     lab = new_lab(FOR_COMMANDS)
     bring_up(lab)
@@ -67,3 +64,16 @@ def test_verify_fails_if_its_report_cannot_be_written(new_lab):
     with open("/dev/full", "w") as full:
         done = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, text=True)
     promise(done.returncode == 1, f"no byte of the report was written, and it exits {done.returncode}")
+
+
+def test_a_report_beyond_one_buffer_fails_without_a_crash(new_lab):
+    lab = new_lab(FOR_COMMANDS)
+    bring_up(lab)
+    lines = (lab.historian.mirrors[0].home / "data/logbook").read_text()
+    copy = lab.site.home / "logbook"
+    copy.write_text(lines * 200)
+
+    with open("/dev/full", "w") as full:
+        command = [lab.site.program("pgdiode"), "logbook", "--json", copy]
+        done = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, text=True)
+    promise(done.returncode == 1 and "cannot write to standard output" in done.stderr, done)
