@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 from small_labs import FOR_READERS, bring_up
 from steps import ask
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import Options, wait_for
 
@@ -19,7 +19,6 @@ BIN_DIRS = (os.environ.get("PGDIODE_PG_BINS") or Options.pg_bin).split(":")
 
 
 @pytest.mark.long
-@open_bug("an overflowed snapshot is exported without its running transactions, except by 15.20", race=True)
 @pytest.mark.parametrize("pg_bin", BIN_DIRS)
 def test_an_imported_snapshot_sees_no_later_commit(new_lab, cleanup, pg_bin):
     """PostgreSQL keeps 64 subtransactions of a transaction. With more, a snapshot is overflowed."""

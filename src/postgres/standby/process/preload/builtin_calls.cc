@@ -30,15 +30,29 @@ extern "C" {
 [[gnu::weak]] extern pgdiode::Builtin fmgr_builtins[];  // NOLINT(modernize-avoid-c-arrays)
 [[gnu::weak]] extern const int fmgr_nbuiltins;
 [[gnu::weak]] char* TextOf(const void* text) asm("text_to_cstring");
+[[gnu::weak]] extern bool has_snapshot asm("FirstSnapshotSet");
+[[gnu::weak]] void* SnapshotOfTransaction() asm("GetTransactionSnapshot");
+[[gnu::weak]] void PushCopy(const void* snapshot) asm("PushCopiedSnapshot");
+[[gnu::weak]] void PopCopy() asm("PopActiveSnapshot");
 }
 
 namespace pgdiode {
 namespace {
 
+struct Snapshot {  // The start of SnapshotData, from utils/snapshot.h.
+  uint32_t kind, xmin, xmax;
+  const uint32_t* running;
+  uint32_t running_count;
+  const uint32_t* parts;
+  uint32_t part_count;
+  bool overflowed, of_standby;
+};
+
 SqlFunction stock_replay_time = nullptr;
 SqlFunction stock_zone_names = nullptr;
 SqlFunction stock_setting = nullptr;
 SqlFunction stock_snapshot = nullptr;
+SqlFunction stock_export = nullptr;
 
 uintptr_t ReplayTime(SqlCall* call) {
   const uintptr_t time = stock_replay_time(call);
@@ -74,14 +88,6 @@ uintptr_t SettingOrNull(SqlCall* call) {
 // A standby's snapshot has all running transactions in its list of subtransactions, which PostgreSQL leaves
 // out of the answer. Nothing tells the real subtransactions apart, so those are listed too.
 uintptr_t CurrentSnapshot(SqlCall* call) {
-  struct Snapshot {  // The start of SnapshotData, from utils/snapshot.h.
-    uint32_t kind, xmin, xmax;
-    const uint32_t* running;
-    uint32_t running_count;
-    const uint32_t* parts;
-    uint32_t part_count;
-    bool overflowed, of_standby;
-  };
   struct Answer {  // The start of pg_snapshot, from xid8funcs.c. The list follows, in order.
     uint32_t header, count;
     uint64_t xmin, xmax;
@@ -99,7 +105,24 @@ uintptr_t CurrentSnapshot(SqlCall* call) {
   return reinterpret_cast<uintptr_t>(answer);
 }
 
+// PostgreSQL exports an overflowed snapshot without that list, so an importer would see those transactions
+// commit. Here it goes as one that is not overflowed. An entry in the other list, which a standby neither
+// fills nor searches, marks it for RestoreImportedSnapshot().
+uintptr_t ExportSnapshot(SqlCall* call) {
+  const auto* const active = static_cast<const Snapshot*>(GetActiveSnapshot());
+  if (!active->of_standby || !active->overflowed) return stock_export(call);
+  PushCopy(active);
+  auto& copy = *static_cast<Snapshot*>(GetActiveSnapshot());
+  copy.overflowed = false;
+  copy.running = &copy.xmin;
+  copy.running_count = 1;
+  const uintptr_t name = stock_export(call);
+  PopCopy();
+  return name;
+}
+
 [[gnu::constructor]] void ReplaceBuiltins() {
+  ReplaceBuiltin("pg_export_snapshot", ExportSnapshot, &stock_export);
   ReplaceBuiltin("pg_current_snapshot", CurrentSnapshot, &stock_snapshot);
   ReplaceBuiltin("pg_last_xact_replay_timestamp", ReplayTime, &stock_replay_time);
   ReplaceBuiltin("pg_timezone_names", ZoneNames, &stock_zone_names);
@@ -108,10 +131,19 @@ uintptr_t CurrentSnapshot(SqlCall* call) {
 
 }  // namespace
 
+void RestoreImportedSnapshot() {
+  if (!has_snapshot || !KeepsOneSnapshot()) return;  // Or the next line would take a snapshot.
+  auto& snapshot = *static_cast<Snapshot*>(SnapshotOfTransaction());
+  if (!snapshot.of_standby || snapshot.running_count == 0) return;
+  snapshot.running_count = 0;
+  snapshot.overflowed = true;
+}
+
 bool IsKeptFromJit(uint32_t function) {
   constexpr uint32_t kTxidCurrentSnapshot = 2944;  // From catalog/pg_proc.dat.
   constexpr uint32_t kPgCurrentSnapshot = 5061;
-  return function == kTxidCurrentSnapshot || function == kPgCurrentSnapshot;
+  constexpr uint32_t kPgExportSnapshot = 3809;
+  return function == kTxidCurrentSnapshot || function == kPgCurrentSnapshot || function == kPgExportSnapshot;
 }
 
 void MakeWritable(void* place) {

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "board.h"
+#include "builtin_calls.h"
 #include "bulletin_calls.h"
 #include "catalog_rows.h"
 #include "cursor_labels.h"
@@ -119,6 +120,7 @@ void RunUtility(void* statement, const char* text, bool read_only, int context, 
   StockUtility(statement, text, read_only, context, parameters, environment, receiver, outcome);
   if (tag == "COPY") EndWatch(watch);
   if (callers_snapshot != nullptr) callers_snapshot = outer;  // Unless it has ended the transaction.
+  if (tag == "SET") RestoreImportedSnapshot();
   if (tag == "DECLARE CURSOR") AfterDeclare(statement);
   if (tag != "COPY") return;
   // It reads a table without the executor.
