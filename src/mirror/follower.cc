@@ -19,7 +19,8 @@ Result<> Follower::Create(Disk& disk, const Path& directory, const Branch& branc
       const auto leg = branch.LegAt(header.end - 1);
       if (header.kind != FrameKind::kLog || !leg || leg->first != header.place.segment.run ||
           !frame.SignedBy(verifier)) {
-        return Fail(fmt::format("the frame at {} is not the plant's", FormatLsn(header.start)));
+        return Fail(Error{
+            fmt::format("the frame at {} is not the plant's", FormatLsn(header.start)), {}, kRefusedWal});
       }
       TRY(spool->Put(frame));
     }

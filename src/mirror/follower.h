@@ -5,6 +5,8 @@
 
 namespace pgdiode {
 
+inline constexpr const char* kRefusedWal = "refused WAL";  // An Error::code.
+
 // The WAL of one of a mirror's databases, between the receivers and the standby. It joins the parts that
 // choose frames (NextFetch, Scout), check and store them (BranchWriter), make them durable (BranchKeeper) and
 // give them out (BranchReader). Thread-safe.

@@ -377,7 +377,9 @@ void Seeder::Conclude(const Result<>& outcome) {
   // What fills a disk may be what halts the database in service.
   if (for_good || (code == kDiskFull && !finishing && (beside_bytes_ || !assembled)))
     std::ignore = workshop_.Clear();
-  const Duration rest = code == kDiskFull && beside_bytes_ ? kShunAfterHalt : kShunAfterFailure;
+  // A sibling's WAL is refused only after its whole database has been copied.
+  const Duration rest =
+      code == kRefusedWal || (code == kDiskFull && beside_bytes_) ? kShunAfterHalt : kShunAfterFailure;
   // The first damage may be this disk's, so only a second is held against the copy.
   const bool retry = for_good && (code == kDamaged || last_kind_ == SeedSource::Kind::kCopy) &&
                      once_damaged_.insert(last_source_).second;

@@ -5,13 +5,12 @@ from small_labs import FOR_COPIES, bring_up
 from steps import within
 from story import wait_for_copy
 from test_keys import Keeper
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
 
 @pytest.mark.long
-@open_bug("a sibling whose WAL is refused is copied again after 2 s", race=True)
 def test_a_sibling_is_not_copied_over_and_over(new_lab):
     lab = new_lab(FOR_COPIES, mirrors=2)
     h = lab.historian
@@ -33,5 +32,5 @@ def test_a_sibling_is_not_copied_over_and_over(new_lab):
         return sibling.log()[before:].count('skipping special file "./promote"') // 2
 
     heir.start()
-    wait_for(lambda: "is not signed" in heir.log(), "the copy to be refused", 120)
+    wait_for(lambda: "is not the plant's" in heir.log(), "the sibling's WAL to be refused", 120)
     promise(not within(30, lambda: copies() > 2), f"the sibling was copied {copies()} times")
