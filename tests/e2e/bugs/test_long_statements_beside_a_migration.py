@@ -6,7 +6,7 @@ import psutil
 import pytest
 from test_catalogs_newer_than_the_snapshot import PATIENCE, answer_after
 from test_readers_the_guard_misses import BEGIN, start
-from verdict import open_bug, promise
+from verdict import promise
 
 pytestmark = pytest.mark.long
 
@@ -19,13 +19,7 @@ NO_OPERATORS = "CREATE TABLE unrelated ()"
 LONG = f"SELECT n FROM meters WHERE id IN ({','.join(['1'] * 20_000)})"
 
 
-@pytest.mark.parametrize(
-    "change",
-    [
-        pytest.param(OPERATORS, marks=open_bug("a place in the text passes for an OID", race=True)),
-        NO_OPERATORS,
-    ],
-)
+@pytest.mark.parametrize("change", [OPERATORS, NO_OPERATORS])
 def test_a_long_statement_does_not_fail_for_nothing(start_lab, change):
     answer = answer_after(start_lab, [change], LONG, tables=TABLES)
     promise(answer == 8, f"{answer} for 8")
@@ -42,7 +36,6 @@ def cpu_seconds_after(h, mirror, change):
         return backend.cpu_times().user - before
 
 
-@open_bug("each statement compares all operators of each new one's name", race=True)
 def test_new_operators_do_not_slow_each_statement(start_lab):
     h, mirror = start(start_lab, TABLES)
     h.primary.sql("VACUUM")

@@ -2,6 +2,7 @@
 
 import subprocess
 
+import psutil
 import pytest
 from plant_tools import PATIENCE
 from psycopg.errors import SerializationFailure
@@ -219,3 +220,41 @@ def test_a_migration_of_names_fails_neither_a_dump_nor_read_committed(start_lab)
         migration = f"{NO_ID}; {NO_OVERLOAD}; {NO_CAST}; UPDATE meters SET n = 1"
         source = f"faulty, {INNER} AND kwh(n) = 10 AND state::text = 'shut'"
         assert after_waiting(h, migration, lambda reader: total(reader, source), NAMES) == 2
+
+
+@pytest.mark.long
+def test_a_session_does_not_grow_with_its_aliases(start_lab):
+    with keeping_old_rows(start_lab) as h, report_before(h, ["CREATE TABLE unrelated ()"]) as report:
+        backend = psutil.Process(report.info.backend_pid)
+        sizes = []
+        for first in range(0, 60_000, 500):
+            aliases = range(first, first + 500)
+            report.execute(";".join(f"SELECT a{i}.n FROM (SELECT 1 AS n) a{i}" for i in aliases))
+            sizes.append(backend.memory_info().data)
+    growth = sizes[-1] - sizes[10]
+    assert growth < 4 << 20
+
+
+@pytest.mark.long
+def test_a_dropped_explicit_cast_fails_only_what_may_use_it(start_lab):
+    tables = """
+    CREATE SCHEMA s; GRANT USAGE ON SCHEMA s TO reader; SET search_path = s;
+    CREATE TABLE plain AS SELECT 8 AS n; CREATE TYPE state AS ENUM ('open');
+    CREATE FUNCTION state_of(int) RETURNS state RETURN 'open'::state;
+    CREATE FUNCTION said(state) RETURNS json RETURN '1'::json;
+    CREATE FUNCTION said(date) RETURNS text RETURN 'today';
+    CREATE CAST (int AS state) WITH FUNCTION state_of; CREATE CAST (state AS json) WITH FUNCTION said(state);
+    CREATE CAST (date AS text) WITH FUNCTION said(date)"""
+    drops = ["DROP CAST (int AS state); DROP CAST (state AS json); DROP CAST (date AS text)"]
+    expected = {
+        "plain WHERE n + 1 = 9 AND n || 'x' = '8x'": 8,
+        "plain WHERE current_date::text = 'today'": "fails",
+        "plain WHERE to_jsonb('open'::state) = '1'": "fails",
+    }
+    found = {}
+    with keeping_old_rows(start_lab) as h, report_before(h, drops, tables=tables) as report:
+        report.execute("SAVEPOINT before")
+        for source in expected:
+            found[source] = total(report, source)
+            report.execute("ROLLBACK TO before")
+    assert found == expected

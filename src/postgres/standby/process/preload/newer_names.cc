@@ -3,6 +3,7 @@
 
 #include <climits>
 #include <cstdlib>
+#include <string_view>
 #include <utility>
 
 #include "catalog_rows.h"
@@ -33,7 +34,7 @@ namespace {
 
 // The numbers and the first columns are from the headers in catalog/.
 constexpr Lookup kTypesByName{1247, 2704, 2, kNamesEqual}, kCollationsByName{3456, 3164, 2, kNamesEqual},
-    kOperatorsByName{2617, 2689, 2, kNamesEqual};
+    kOperatorsByName{2617, 2689, 2, kNamesEqual}, kOperatorByOid{2617, 2688, 1, kOidsEqual};
 struct Function {  // pg_proc.
   Named named;
   uint32_t owner, language, cost, rows, variadic, support;
@@ -75,7 +76,7 @@ class Passed {
   uint64_t seed_;
   int doubts_ = 0;
 };
-enum Question : uint8_t { kStatement, kBody, kUnspelled, kName, kCall };
+enum Question : uint8_t { kStatement, kBody, kCasts, kOperators, kOperator, kName, kCall };
 
 // One thing that a name stands for.
 struct Meaning {
@@ -155,6 +156,47 @@ const Meaning* OperatorsNamed(uintptr_t name, void* snapshot) {
   return found;
 }
 
+// Whether it may stand in for one that is gone, or has come to win over another.
+bool HasRival(const Meaning& new_one, bool has_come, const Meaning* then, const Meaning* now) {
+  return AnyOf(then, [&](const Meaning& old_one) {
+    return old_one.fewest <= new_one.most && new_one.fewest <= old_one.most &&
+           (has_come || Lacks(now, old_one));
+  });
+}
+
+bool IsOperatorWithRival(uint32_t oid) {
+  return AnyNow(kOperatorByOid, oid, [&](const StoredRow& row) {
+    const Meaning* const then = OperatorsNamed(NameOf(row), GetActiveSnapshot());
+    const Meaning* const now = OperatorsNamed(NameOf(row), nullptr);
+    return AnyOf(now, [&](const Meaning& one) {
+      return one.oid == oid && HasRival(one, Lacks(then, one), then, now);
+    });
+  });
+}
+
+// A query's text has the OID of all that it names. A number that is something else errs on the safe side, so
+// those that can be as large as a new OID are left out.
+void ForEachOid(const char* tree, auto visit) {
+  constexpr std::array<std::string_view, 4> kOthers{"location ", "stmt_len ", "paramid ", "typmod "};
+  for (const char* at = tree; (at = strchr(at, ' ')) != nullptr;) {
+    const std::string_view before(tree, ++at);
+    if (*at >= '1' && *at <= '9' &&
+        std::ranges::none_of(kOthers, [&](std::string_view label) { return before.ends_with(label); }))
+      visit(static_cast<uint32_t>(strtoul(at, nullptr, 10)));
+  }
+}
+
+// Each once.
+std::span<const uint32_t> OidsIn(const char* tree) {
+  size_t count = 0;
+  ForEachOid(tree, [&](uint32_t /*oid*/) { ++count; });
+  auto* const oids = static_cast<uint32_t*>(palloc(count * sizeof(uint32_t)));
+  uint32_t* end = oids;
+  ForEachOid(tree, [&](uint32_t oid) { *end++ = oid; });
+  std::sort(oids, end);
+  return {oids, std::unique(oids, end)};
+}
+
 class Statement {
  public:
   Statement(const char* text, const void* query) : text_(text), query_(query) {}
@@ -162,8 +204,8 @@ class Statement {
   bool MeantOtherThings(Question whole) {
     return passed_.Ask(whole, text_, [&] {
       const auto differs = [&](const Word& word) { return WordDiffers(word); };
-      return passed_.Ask(kUnspelled, "", [&] { return LostCast() || HadOtherOperators(); }) ||
-             AnyOf(Words(), differs);
+      return passed_.Ask(kCasts, "", [&] { return LostCast(); }) ||
+             passed_.Ask(kOperators, "", [&] { return HadOtherOperators(); }) || AnyOf(Words(), differs);
     });
   }
 
@@ -192,18 +234,11 @@ class Statement {
     tree_ = nodeToString(std::exchange(query_, nullptr));
     const auto calls = [](const Word& word) { return word.is_keyword && strcmp(word.text, "call") == 0; };
     if (strstr(tree_, " :utilityStmt ? ") != nullptr && AnyOf(Words(), calls)) tree_ = nullptr;
+    if (tree_ != nullptr) oids_ = OidsIn(tree_);
     return tree_;
   }
 
-  // The text has the OID of all that the query names. A number that is something else errs on the safe side.
-  bool MayUse(auto test) {
-    const char* at = Tree();
-    if (at == nullptr) return true;
-    while ((at = strchr(at, ' ')) != nullptr) {
-      if (*++at >= '1' && *at <= '9' && test(static_cast<uint32_t>(strtoul(at, nullptr, 10)))) return true;
-    }
-    return false;
-  }
+  bool MayUse(auto test) { return Tree() == nullptr || std::ranges::any_of(oids_, test); }
 
   bool MayUseObject(const Meaning& meaning) {
     return MayUse([&](uint32_t oid) { return oid == meaning.oid; });
@@ -226,16 +261,11 @@ class Statement {
     return ((then != nullptr && then->oid != now->oid) || LostColumn(*now)) && used(*now);
   }
 
-  // Whether one that it uses may stand in for one that is gone, or has come to win over another.
-  // With no query to go by, a new one is left to newer_definitions.h.
+  // Whether one that it uses has a rival. With no query to go by, a new one is left to newer_definitions.h.
   bool Outbid(const Meaning* then, const Meaning* now) {
     return AnyOf(now, [&](const Meaning& new_one) {
       const bool has_come = Lacks(then, new_one) && Tree() != nullptr;
-      const auto is_rival = [&](const Meaning& old_one) {
-        return old_one.fewest <= new_one.most && new_one.fewest <= old_one.most &&
-               (has_come || Lacks(now, old_one));
-      };
-      return AnyOf(then, is_rival) && MayUseObject(new_one);
+      return HasRival(new_one, has_come, then, now) && MayUseObject(new_one);
     });
   }
 
@@ -294,17 +324,21 @@ class Statement {
 
   // Words such as IN stand for operators too, so these go by the changes and not by the text.
   bool HadOtherOperators() {
-    const auto differs = [&](const StoredRow& row) {
-      return (Tree() != nullptr || strstr(text_, As<Named>(row).name.data()) != nullptr) &&
+    if (!AnyNow(kOperatorsFrom, kFirstUserOid, IsNewer) && !AnyThen(kOperatorsFrom, kFirstUserOid, IsGone))
+      return false;
+    if (Tree() != nullptr) {
+      return MayUse([&](uint32_t oid) {
+        return passed_.Ask(uint64_t{oid} << 8 | kOperator, "", [&] { return IsOperatorWithRival(oid); });
+      });
+    }
+    return AnyThen(kOperatorsFrom, kFirstUserOid, [&](const StoredRow& row) {
+      return IsGone(row) && strstr(text_, As<Named>(row).name.data()) != nullptr &&
              Outbid(OperatorsNamed(NameOf(row), GetActiveSnapshot()), OperatorsNamed(NameOf(row), nullptr));
-    };
-    return AnyThen(kOperatorsFrom, kFirstUserOid,
-                   [&](const StoredRow& row) { return IsGone(row) && differs(row); }) ||
-           AnyNow(kOperatorsFrom, kFirstUserOid,
-                  [&](const StoredRow& row) { return IsNewer(row) && differs(row); });
+    });
   }
 
-  // A cast has no name, and may be implicit.
+  // A cast has no name, and may be implicit. An explicit one shows by its target, except that to_jsonb and
+  // its like look for one from a type that is not built in.
   bool LostCast() {
     return AnyThen(kCastsFrom, kFirstUserOid, [&](const StoredRow& then) {
       const auto& cast = As<Cast>(then);
@@ -313,13 +347,16 @@ class Statement {
                      {"castsource", "casttarget", "castfunc", "castcontext", "castmethod"});
       };
       return IsGone(then) && StillExists(cast.source) && StillExists(cast.target) &&
-             !AnyNow(kCastsFrom, kFirstUserOid, same) && MayUseType(cast.source);
+             !AnyNow(kCastsFrom, kFirstUserOid, same) && MayUseType(cast.source) &&
+             (cast.source >= kFirstUserOid || !Says(kCastsFrom, then, "castcontext", 'e') ||
+              MayUseType(cast.target));
     });
   }
 
   const char* text_;
   const void* query_;
   const char* tree_ = nullptr;
+  std::span<const uint32_t> oids_;
   const Word* words_ = nullptr;
   const Place* path_ = nullptr;
   Passed passed_;

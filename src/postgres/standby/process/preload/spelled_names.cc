@@ -16,7 +16,6 @@ extern "C" {
 [[gnu::weak]] int core_yylex(const char** value, int* place, void* scanner);
 [[gnu::weak]] bool SplitIdentifierString(char* text, char separator, const void** list);
 [[gnu::weak]] int fetch_search_path_array(uint32_t* schemas, int room);
-[[gnu::weak]] uint32_t get_namespace_oid(const char* name, bool missing_ok);
 [[gnu::weak]] uint32_t GetUserId();
 [[gnu::weak]] char* GetUserNameFromId(uint32_t role, bool missing_ok);
 [[gnu::weak]] char* pstrdup(const char* text);
@@ -26,8 +25,11 @@ extern "C" {
 namespace pgdiode {
 namespace {
 
+// Most words before a dot are aliases, and PostgreSQL's cache would keep each miss until the session ends.
 Place* NewPlace(const char* schema) {
-  Place* const place = Allocated(Place{.now = get_namespace_oid(schema, true)});
+  Place* const place = Allocated(Place{});
+  AnyNow(kSchemaByName, reinterpret_cast<uintptr_t>(schema),
+         [&](const StoredRow& row) { return place->now = As<Named>(row).oid, true; });
   AnyThen(kSchemaByName, reinterpret_cast<uintptr_t>(schema),
           [&](const StoredRow& row) { return place->then = As<Named>(row).oid, true; });
   return place;
