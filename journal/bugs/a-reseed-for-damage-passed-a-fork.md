@@ -17,6 +17,6 @@ It asks for the order as soon as the new database is consistent.
 
 **Guessed wrongly.** That such a mirror's log would be `stale`. Its standby fails to start, so the state is soon a halt of replay, and the test caught that.
 
-**Left**, by reading: a fork takes a beacon or two to show after the plant is heard again, and an earlier order could pass it in that time.
+**Left**, by reading: a fork takes a beacon or two to show after the plant is heard again, and an earlier order could pass it in that time. That was [fixed later](a-reseed-for-damage-passed-a-fork-after-a-restart.md).
 
 **Test.** `test_reseed_for_damage_at_a_fork.py`.

@@ -67,6 +67,7 @@ void Judge::TrackHalt(const Situation& situation, bool stale) {
     tip_moved_at_ = situation.now;
   }
   if (halt_ && !halt_->contradicted && Holds(situation.Offered(), situation.tip())) halt_.reset();
+  undecided_ = !situation.OnBranch();
   if (stale) return;
 
   const Beacon& beacon = heard->beacon;
@@ -75,6 +76,7 @@ void Judge::TrackHalt(const Situation& situation, bool stale) {
   if (std::any_of(others.begin(), others.end(), [&](const HeardBeacon& other) {
         return other.beacon.run == situation.log.run && other.beacon.plant;
       })) {
+    undecided_ = false;
     return;
   }
   sender_runs_.Note(beacon);
@@ -84,6 +86,7 @@ void Judge::TrackHalt(const Situation& situation, bool stale) {
   const Duration silence = beacon.plant->silence;
   const bool later =
       made - silence - tip_moved_at_ >= (beacon.time - silence > situation.log.tip.time ? 0s : kLiveLimit);
+  if (later) undecided_ = false;
   auto halt = LogHalt(situation, sender_runs_, later);
   // The plant may yet vouch for the run that has the next WAL.
   if (halt && !halt->contradicted && !sender_runs_.AllDescribed() &&

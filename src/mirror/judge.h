@@ -26,6 +26,8 @@ class Judge {
   };
   const std::optional<Current>& current() const { return current_; }
   Lsn gap_end() const { return halt_ ? halt_->gap_end : 0; }
+  // Whether the plant is not known to be on this branch, and no beacon so far could have shown a fork.
+  bool undecided() const { return undecided_; }
 
  private:
   struct Milestone {
@@ -50,6 +52,7 @@ class Judge {
   SenderRuns sender_runs_;
   Lsn last_tip_ = 0;
   Instant tip_moved_at_;
+  bool undecided_ = true;
 };
 
 }  // namespace pgdiode

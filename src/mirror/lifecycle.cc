@@ -346,9 +346,10 @@ void Lifecycle::ReviewOrder(const Replica::Report& current, const Outlook& outlo
   const bool live = health.state == State::kLive;
   // Where it has met another history, its pages may hold hints that the plant's would not.
   const bool forked = health.cause == "fork" || !current.log.foreign.empty();
-  // With no word from the plant, a fork does not show. Only damaged files are replaced in that state.
-  const bool blind =
-      current.standby.damage && !AtGapOrFork(current) && Staleness(outlook.For(current.log.run).heard, now);
+  // With no word from the plant, or only its first, a fork does not show. Only damaged files are replaced in
+  // that state.
+  const bool blind = current.standby.damage && !AtGapOrFork(current) &&
+                     (current.undecided || Staleness(outlook.For(current.log.run).heard, now));
   ahead_ = forked || blind ? Leave::kFork : Leave::kGap;
   shown_ = AtGapOrFork(current) && !current.standby.damage ? ahead_ : Leave::kGap;
   at_gap_ = AtGapOrFork(current) && !forked;

@@ -23,6 +23,7 @@ class Replica {
     Health health;
     Health log_health;               // As if its files were sound.
     Lsn gap_end = 0;                 // Of the missing WAL that this names, if any.
+    bool undecided = false;          // As in Judge.
     bool cleared = false;            // By the opening rule.
     bool awaits_comparison = false;  // Only NoteCompared() is missing for that.
     bool astray = false;             // It is not cleared, and may not be of the history that was last shown.

@@ -7,16 +7,14 @@ from files_tools import file_of, flip, settle
 from steps import within
 from story import LOSSLESS, commit, position, wait_for_cause, wait_for_copy, wait_for_row, write
 from test_unordered_passing import replaced, start
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import plant, wait_for
 from lab.disk import Snapshot
 
-UNSEEN = open_bug("the first beacon counts as word from the plant, but cannot show a fork", race=True)
-
 
 @pytest.mark.long
-@pytest.mark.parametrize("restart", [pytest.param(True, marks=UNSEEN), False], ids=["restart", "none"])
+@pytest.mark.parametrize("restart", [True, False], ids=["restart", "none"])
 def test_an_order_for_damage_passes_no_fork_as_the_plant_is_heard_again(new_lab, restart):
     h, mirror = start(partial(new_lab, diode_args=LOSSLESS))  # So the copy is whole when the fibre is cut.
     (receiver,) = h.receivers
