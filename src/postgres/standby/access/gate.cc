@@ -178,6 +178,7 @@ Result<> Gate::ChooseAnew(Connection& session, Lsn replayed, const Shared& seen,
     // The plant may have locked the catalog, and its commit may be behind one that we hold.
     if (!read && !grants_read_at_) return read;
     if (read) grants_read_at_ = replayed;
+    sweep_owed_ |= names_.Note(roles_.databases);
   }
   if (roles_due) {
     roles_.by_oid = TRY(ReadRoles(session));
@@ -353,7 +354,7 @@ Result<> Gate::EndOtherSessions(Connection& session) {
   for (const Instant began = Now();; Sleep(1ms, {})) {
     std::set<pid_t> refused;
     for (const Row& row : TRY(session.Query(
-             "SELECT pid, usesysid, client_addr IS NOT NULL, datid, xact_start FROM "
+             "SELECT pid, usesysid, client_addr IS NOT NULL, datid, xact_start, client_port FROM "
              "pg_stat_get_activity(NULL) "
              "WHERE usesysid IS NOT NULL OR backend_type NOT IN ('client backend', 'not initialized')"))) {
       const auto pid = static_cast<pid_t>(TRY(ParseInteger(row[0])));
@@ -363,7 +364,9 @@ Result<> Gate::EndOtherSessions(Connection& session) {
       const bool admitted = row[2] == "t" && found != allowed_.end() && found->role == wanted.role &&
                             found->database == wanted.database &&
                             !(row[4].empty() ? refused_ : for_all).Of(found->database_name, found->role_name);
-      if (row[2] == "t" && !admitted) {
+      const bool astray = names_.AnyWasTakenFrom(wanted.database) &&
+                          names_.WasTaken(wanted.database, ProcessTitle(pid), row[5]);
+      if (row[2] == "t" && (!admitted || astray)) {
         refused.insert(pid);
       } else {
         suspects.erase(pid);
@@ -386,8 +389,9 @@ Result<> Gate::EndOtherSessions(Connection& session) {
     }
     for (const pid_t pid : suspects) {
       if ((refused.contains(pid) || Now() > began + kLoginPatience) && told.insert(pid).second) {
-        spdlog::info("ending the standby's session in process {}, {}", pid,
-                     refused.contains(pid) ? "whose rights may have changed" : "which is slow to log in");
+        spdlog::info(
+            "ending the standby's session in process {}, {}", pid,
+            refused.contains(pid) ? "whose rights or database may have changed" : "which is slow to log in");
         EndSession(pid);
       }
     }

@@ -6,6 +6,7 @@
 #include "base/thread.h"
 #include "postgres/standby/access/catalog.h"
 #include "postgres/standby/access/data_directory.h"
+#include "postgres/standby/access/database_names.h"
 #include "postgres/standby/access/login_pause.h"
 #include "postgres/standby/access/lookout.h"
 #include "postgres/standby/access/losses.h"
@@ -43,8 +44,9 @@ class Gate {
   // Afterwards every new session gets what the configuration files held before the call.
   Result<> Reload(Connection& session);
 
-  // Ends the sessions that are not admitted, and logins that do not finish within a moment. Where only
-  // newcomers are refused, one in a transaction is spared. It ends by itself if it begins another.
+  // Ends the sessions that are not admitted, those whose database's name another has taken, and logins that
+  // do not finish within a moment. Where only newcomers are refused, one in a transaction is spared. It ends
+  // by itself if it begins another.
   Result<> EndOtherSessions(Connection& session);
 
   bool open() const { return open_; }
@@ -115,6 +117,7 @@ class Gate {
   std::shared_ptr<const Revocations> ahead_;
   LossFinder losses_;
   Roles roles_;
+  DatabaseNames names_;
   Readers readers_;
   Admissions allowed_;  // What pg_hba.conf is meant to hold.
   Refusals refused_;
