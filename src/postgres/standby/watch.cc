@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "postgres/standby/access/tcp_sessions.h"
 #include "postgres/standby/process/own_session.h"
 #include "postgres/standby/readers/cores.h"
 #include "postgres/standby/readers/fitness.h"
@@ -117,6 +118,7 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   if (session_ || server_.consistent())
     file_copies_.Tend(std::max(status_.replayed, progress.replayed), storage_.board().restartpoint);
   if (audit_) deadlocks_.Tend(catalog_locks_.held(), /*answered=*/examined.has_value());
+  if (progress.disk_full) EndLargestSpiller();
   failing_.Set(!examined, began);
   stranded_lock_.Settle(/*may_recall=*/!audit_ || !admitted_ || audits_.drained() ||
                         failing_.Over(kBeforeCure));
@@ -128,6 +130,11 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   faulty_.Set(!examined && !Passes(SetbackIn(examined.error())), began);
 
   if (!session_) early_.Describe(sample);
+  // Unless our queries got far enough to see to that themselves.
+  if (!audit_ && !examined && catalog_locks_.held() &&
+      sample.activity != StallDetector::Activity::kWaitingForReader &&
+      sample.activity != StallDetector::Activity::kStopped && deaf_.Tend(stalls_.readers_overstay()))
+    sample.activity = StallDetector::Activity::kWaitingForReader;
   if (sample.activity == StallDetector::Activity::kAsleep && storage_.awaited())
     sample.activity = StallDetector::Activity::kWaitingForSync;
   syncing_.Set(sample.activity == StallDetector::Activity::kWaitingForSync);
@@ -286,7 +293,6 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   if (!restart_ && adopter_.stale_zone())
     restart_ = {.reason = "the rules of the plant's time zone have changed"};
   if (!audit_ && admitted_) TRY(shedder_.Tend(*session_, progress.record_end, replayed));
-  if (progress.disk_full) TRY(EndLargestSpiller());
 
   const bool fit = admitted_ && replayed >= rebuilds_.unguarded_until() && !objection_ &&
                    !adopter_.objection() && !restart_;
@@ -428,15 +434,16 @@ Result<StallDetector::Activity> Watch::ReplayActivity() {
   return wait.activity;
 }
 
-Result<> Watch::EndLargestSpiller() {
-  if (Now() < next_spill_check_) return {};
+void Watch::EndLargestSpiller() {
+  if (Now() < next_spill_check_) return;
   next_spill_check_ = Now() + 500ms;
-  if (const auto pid = LargestSpiller(directory_.path())) {
+  // A file can outlast its process, whose number may then be anybody's.
+  const std::optional<pid_t> pid = LargestSpiller(directory_.path());
+  if (pid && IsServerProcess(*pid, directory_.path()) && *pid != server_.pid()) {
     spdlog::warn("ending the session in process {}: replay needs the disk that its temporary files take",
                  *pid);
-    TRY(session_->Query("SELECT pg_terminate_backend($1)", {std::to_string(*pid)}));
+    EndSession(*pid);
   }
-  return {};
 }
 
 std::optional<Error> Watch::Verdict(const std::optional<std::string>& stall, const Result<>& examined,

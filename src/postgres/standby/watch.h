@@ -17,6 +17,7 @@
 #include "postgres/standby/readers/buffer_room.h"
 #include "postgres/standby/readers/catalog_deadlocks.h"
 #include "postgres/standby/readers/catalog_locks.h"
+#include "postgres/standby/readers/deaf_sessions.h"
 #include "postgres/standby/readers/last_commit.h"
 #include "postgres/standby/readers/lock_room.h"
 #include "postgres/standby/readers/rebuild_guard.h"
@@ -85,7 +86,7 @@ class Watch {
   void RenewIdentity();
   Result<> HandlePause();
   Result<StallDetector::Activity> ReplayActivity();
-  Result<> EndLargestSpiller();
+  void EndLargestSpiller();
   std::optional<Error> Verdict(const std::optional<std::string>& stall, const Result<>& examined,
                                const WalServer::Progress& progress) const;
 
@@ -108,6 +109,7 @@ class Watch {
   LastCommit last_commit_{directory_};
   CatalogLocks catalog_locks_;
   CatalogDeadlocks deadlocks_{directory_.path()};
+  DeafSessions deaf_{directory_.path()};
   AuditGuard audits_;
   RebuildGuard rebuilds_;
   Shedder shedder_;

@@ -7,13 +7,12 @@ from pathlib import Path
 import pytest
 from steps import brief, lsn_number, within
 from test_readers_the_guard_misses import start
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
 PATIENCE = 60
 DEAF = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'ClientWrite'"
-NO_LOOK_UP = open_bug("the query that would end the client waits for the same lock", race=True)
 
 
 def pruned(plant):
@@ -22,7 +21,7 @@ def pruned(plant):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("locked", [pytest.param("pg_proc", marks=NO_LOOK_UP), "other"])
+@pytest.mark.parametrize("locked", ["pg_proc", "other"])
 def test_a_live_mirror_gets_past_a_client_that_does_not_read(start_lab, locked):
     tables = (
         "CREATE EXTENSION pageinspect; CREATE TABLE t AS SELECT generate_series(1, 2); CREATE TABLE other ()"
@@ -44,7 +43,7 @@ def test_a_live_mirror_gets_past_a_client_that_does_not_read(start_lab, locked):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("rebuilt", [pytest.param("pg_proc", marks=NO_LOOK_UP), "t"])
+@pytest.mark.parametrize("rebuilt", ["pg_proc", "t"])
 def test_a_live_mirror_gets_past_a_dump_whose_output_waits(start_lab, rebuilt):
     """pg_dump keeps its locks on the catalogs that it has read. No socket has room for one of these rows."""
     h, mirror = start(start_lab, "CREATE TABLE t AS SELECT repeat('x', 30000000) FROM generate_series(1, 3)")
@@ -59,3 +58,22 @@ def test_a_live_mirror_gets_past_a_dump_whose_output_waits(start_lab, rebuilt):
         saw = brief(mirror)
         dump.kill()
     promise(went_on, str(saw))
+
+
+@pytest.mark.long
+def test_a_client_that_does_not_read_is_spared_if_it_is_not_in_the_way(start_lab):
+    h, mirror = start(start_lab, "CREATE TABLE t AS SELECT 1 AS n")
+    rows = b"SELECT repeat('x', 30000000)"
+    with closing(mirror.connect()) as harmless, closing(mirror.connect()) as deaf:
+        harmless.pgconn.send_query(rows)
+        wait_for(lambda: mirror.value(DEAF) == 1, "the query to wait for its client", PATIENCE)
+        deaf.execute("BEGIN; SELECT FROM pg_proc LIMIT 1")
+        deaf.pgconn.send_query(rows)
+        wait_for(lambda: mirror.value(DEAF) == 2, "the query to wait for its client", PATIENCE)
+        with h.primary.connect() as locker:
+            locker.execute("BEGIN; LOCK pg_proc; COMMIT")
+        h.primary.sql("INSERT INTO t VALUES (2)")
+        lsn = lsn_number(h.primary.lsn())
+        promise(within(25, lambda: lsn_number(mirror.status()["replayed_lsn"]) >= lsn), str(brief(mirror)))
+        h.sync(PATIENCE)
+        assert mirror.value(f"{DEAF} AND pid = {harmless.info.backend_pid}") == 1

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "postgres/standby/process/process.h"
+#include "postgres/standby/access/tcp_sessions.h"
 
 namespace pgdiode {
 namespace {
@@ -16,10 +16,9 @@ constexpr const char* kOwnProcesses = R"(
     OR backend_type IN ('checkpointer', 'background writer', 'io worker') AND wait_event_type = 'IO')";
 
 // A base copy for a sibling is left alone, since we read that ourselves.
-constexpr const char* kEndDeafSessions = R"(
-  SELECT pg_terminate_backend(pid) FROM (
-    SELECT pid FROM pg_stat_get_activity(NULL) WHERE wait_event = 'ClientWrite' AND client_addr IS NOT NULL
-    ORDER BY pid = ANY (pg_blocking_pids($1)) DESC, xact_start LIMIT $2) likeliest)";
+constexpr const char* kDeafSessions = R"(
+  SELECT pid FROM pg_stat_get_activity(NULL) WHERE wait_event = 'ClientWrite' AND client_addr IS NOT NULL
+  ORDER BY pid = ANY (pg_blocking_pids($1)) DESC, xact_start LIMIT $2)";
 
 }  // namespace
 
@@ -53,7 +52,9 @@ Result<ReplayWait> AskReplayWait(Connection& session, bool storage_awaited) {
 }
 
 Result<bool> EndDeafSessions(Connection& session, const ReplayWait& wait, int count) {
-  return !TRY(session.Query(kEndDeafSessions, {wait.pid, std::to_string(count)})).empty();
+  const Rows deaf = TRY(session.Query(kDeafSessions, {wait.pid, std::to_string(count)}));
+  for (const Row& row : deaf) EndSession(static_cast<pid_t>(TRY(ParseInteger(row[0]))));
+  return !deaf.empty();
 }
 
 }  // namespace pgdiode
