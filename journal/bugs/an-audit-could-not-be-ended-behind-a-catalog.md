@@ -8,6 +8,6 @@
 
 **Fix.** It sends the signal itself, as it does for other sessions.
 
-**Left.** `watch.cc` and `replay_wait.cc` still end sessions by a query. Neither has been shown to hang.
+**Left.** `watch.cc` and `replay_wait.cc` still end sessions by a query. Neither had been shown to hang. The second did later, and both now send a signal.
 
 **Cost.** None. **Test.** `test_audit_behind_a_locked_catalog.py`.

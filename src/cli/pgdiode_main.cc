@@ -79,7 +79,7 @@ int MainWithOutput(int argc, char** argv) {
   if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return status;
   std::ignore = std::fputs(
       "ERROR: cannot write to standard output, so the output is cut short\n"
-      "HINT: check that its disk has room. Whatever the command changed stays changed\n",
+      "HINT: check its disk or pipe. Whatever the command changed stays changed\n",
       stderr);
   return std::max(status, 1);
 }

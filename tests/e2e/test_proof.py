@@ -75,11 +75,12 @@ def lose_a_write(h, path):
     h.sync()
 
 
-def assert_harmed(mirror, table, rows):
+def assert_harmed(h, mirror, table, rows):
     """It has that many rows, unless a sibling has contradicted it already."""
     try:
         found = mirror.value(f"SELECT count(*) FROM {table}")
-        assert found == rows or "built a database" in mirror.log().partition("other bytes in page 0")[2]
+        mended = "built a database" in mirror.log().partition("other bytes in page 0")[2]
+        assert found == rows or (mended and found == h.primary.value(f"SELECT count(*) FROM {table}"))
     except psycopg.Error:
         wait_for(lambda: "other bytes in page 0" in mirror.log(), "the reason for that error")
 
@@ -96,7 +97,7 @@ def harm(h, mirror):
     h.primary.sql("DROP TABLE filler")
     h.sync()
     assert count(h.primary) == 99_899 and ask(h.primary)
-    assert_harmed(mirror, "samples", 100_000)
+    assert_harmed(h, mirror, "samples", 100_000)
 
 
 def warned(mirror, words):

@@ -11,9 +11,11 @@ TABLES = """
 CREATE TABLE valves AS SELECT 1 AS n FROM generate_series(1, 4);
 CREATE SCHEMA site; CREATE VIEW factors AS SELECT 1 AS factor;
 CREATE FUNCTION scaled(n int) RETURNS int STABLE LANGUAGE plpgsql
-    AS 'BEGIN RETURN n * (SELECT factor FROM factors); END'"""
+    AS 'BEGIN RETURN n * (SELECT factor FROM factors); END';
+CREATE FUNCTION replaced(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 * 1'"""
 CHANGE = """
 CREATE VIEW site.factors AS SELECT 10 AS factor;
+CREATE OR REPLACE FUNCTION replaced(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1';
 CREATE FUNCTION unrelated(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1'"""
 
 
@@ -21,10 +23,11 @@ CREATE FUNCTION unrelated(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1'
 @pytest.mark.parametrize(
     "between",
     [
+        pytest.param("SELECT unrelated(n) FROM valves", id="called"),
         pytest.param(
-            "SELECT unrelated(n) FROM valves",
-            marks=open_bug("a call of any newer function has all stored plans parsed again", race=True),
-            id="called",
+            "SELECT replaced(n) FROM valves",
+            marks=open_bug("a call of a replaced function has all stored plans parsed again", race=True),
+            id="replaced",
         ),
         pytest.param("SELECT n FROM valves", id="not called"),
     ],

@@ -6,7 +6,7 @@ import psycopg
 import pytest
 from small_labs import FOR_READERS, bring_up
 from steps import ask, serving, within
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -53,9 +53,6 @@ def left_behind(historian, sessions):
 
 
 @pytest.mark.long
-@open_bug(
-    "sessions are told apart by their database's OID, so they stay in one that has lost its name", race=True
-)
 def test_no_session_stays_in_a_database_whose_name_another_has_taken(new_lab, cleanup):
     lab = with_works(new_lab)
     h = lab.historian

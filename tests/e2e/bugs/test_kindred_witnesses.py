@@ -51,7 +51,7 @@ def test_a_lost_write_is_mended_though_one_sibling_was_built_from_another(new_la
     h.primary.sql("DROP TABLE filler")
     h.sync()
     assert rows(h.primary) == 99
-    assert_harmed(harmed, "t", 98)
+    assert_harmed(h, harmed, "t", 98)
     settle(h, harmed)
 
     wait_for(lambda: "page 0 of base/" in harmed.log(), "the page to be compared")

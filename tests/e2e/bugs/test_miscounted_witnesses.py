@@ -74,7 +74,7 @@ def test_two_younger_mirrors_and_the_plant_outvote_a_lost_write(new_lab):
     h.primary.sql("DROP TABLE filler")
     h.sync()
     assert rows(h.primary) == 99
-    assert_harmed(harmed, "t", 98)
+    assert_harmed(h, harmed, "t", 98)
     settle(h, harmed)
     if not within(20, lambda: DAMAGE in harmed.log()):
         send_a_copy(h)  # As the warning advises.

@@ -226,7 +226,7 @@ def test_an_empty_mirror_prefers_a_signed_copy_to_its_sibling(new_lab):
     time.sleep(2)
     if not h.receivers[0].status()["spool"]["can_seed"]:
         raise LabError("no receiver can seed")
-    assert_harmed(harmed, "samples", 100_000)
+    assert_harmed(h, harmed, "samples", 100_000)
     emptied.start()
     within(60, emptied.answers)
     h.sync()

@@ -86,17 +86,17 @@ void Check(uint32_t function) {
 std::array<uint32_t, 256> planned{};
 uint64_t planned_count = 0;
 
-// Of functions that stored plans may have inlined, and that an open cursor may not see. Once the list is
+// Functions that stored plans may have inlined, and that an open cursor may not see. Once the list is
 // full, any may be missing.
-std::array<uint32_t, 64> recent_writers{};
-size_t recent_writer_count = 0;
+std::array<uint32_t, 64> recently_written{};
+size_t recently_written_count = 0;
 
-void NoteWriter(uint32_t writer) {
-  if (KeepsOneSnapshot() || !CatalogsMayBeNewer() || recent_writer_count == recent_writers.size()) return;
+void NoteWriter(uint32_t function, uint32_t writer) {
+  if (KeepsOneSnapshot() || !CatalogsMayBeNewer() || recently_written_count == recently_written.size()) return;
   const uint32_t next = ReadNextFullTransactionId();
   if (writer - TransactionXmin < next - TransactionXmin &&
-      std::ranges::count(std::span(recent_writers).first(recent_writer_count), writer) == 0)
-    recent_writers[recent_writer_count++] = writer;
+      std::ranges::count(std::span(recently_written).first(recently_written_count), function) == 0)
+    recently_written[recently_written_count++] = function;
 }
 
 // A window aggregate names its step, its inverse and its final function before it looks any of them up.
@@ -127,7 +127,7 @@ bool LookUp(uint32_t function) {
   if (!MayChange(function)) return IsKeptFromJit(function);  // Only JIT asks about a built-in one.
   if (OnlyPlans()) planned[planned_count++ % planned.size()] = function;
   const Version& version = VersionOf(function);
-  NoteWriter(version.writer);
+  NoteWriter(function, version.writer);
   return IsCompiledAnew(version) && !version.is_procedure &&
          (executes || version.language != kSql || IsInJitsLookUp(__builtin_return_address(0)));
 }
@@ -177,12 +177,10 @@ void BeforeExecuting(uint32_t function) {
 
 // Not within a function, whose statements could take turns at planning for each row.
 void DropNewerPlans() {
-  if (recent_writer_count == 0 || callers_snapshot != nullptr || !CatalogsMayBeNewer()) return;
-  const auto writers = std::span(recent_writers).first(recent_writer_count);
-  if (writers.size() < recent_writers.size() &&
-      std::ranges::all_of(writers, [](uint32_t writer) { return Sees(writer); }))
-    return;
-  recent_writer_count = 0;
+  if (recently_written_count == 0 || callers_snapshot != nullptr || !CatalogsMayBeNewer()) return;
+  const auto functions = std::span(recently_written).first(recently_written_count);
+  if (functions.size() < recently_written.size() && std::ranges::none_of(functions, WasOtherFunction)) return;
+  recently_written_count = 0;
   ResetPlanCache();
 }
 
