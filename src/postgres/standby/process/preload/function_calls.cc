@@ -92,7 +92,8 @@ std::array<uint32_t, 64> recently_written{};
 size_t recently_written_count = 0;
 
 void NoteWriter(uint32_t function, uint32_t writer) {
-  if (KeepsOneSnapshot() || !CatalogsMayBeNewer() || recently_written_count == recently_written.size()) return;
+  if (KeepsOneSnapshot() || !CatalogsMayBeNewer() || recently_written_count == recently_written.size())
+    return;
   const uint32_t next = ReadNextFullTransactionId();
   if (writer - TransactionXmin < next - TransactionXmin &&
       std::ranges::count(std::span(recently_written).first(recently_written_count), function) == 0)
