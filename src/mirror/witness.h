@@ -1,4 +1,5 @@
-// What a sibling, or the plant's copy, says of a piece of a file. docs/wire-format.md has the layout.
+// What a sibling, or the plant's copy, says of a piece of a file. docs/internals/wire-format.md has the
+// layout.
 #pragma once
 
 #include "mirror/branch.h"

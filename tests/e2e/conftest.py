@@ -1,4 +1,4 @@
-"""Fixtures for the end-to-end tests. Each test runs a lab of its own; docs/lab.md describes the API."""
+"""Fixtures for the end-to-end tests. docs/internals/lab.md describes the lab's API."""
 
 import dataclasses
 import itertools

@@ -1,4 +1,5 @@
-// A library for LD_PRELOAD that makes a process's disk fail on request. docs/lab.md describes its use.
+// A library for LD_PRELOAD that makes a process's disk fail on request. docs/internals/lab.md describes its
+// use.
 //
 // PGDIODE_BAD_DISK names a directory. A fault lasts while a file of its name is there, and that file grows by
 // a byte for each call that the fault hits. It hits only files that lie under that directory's parent.

@@ -31,7 +31,7 @@ class Proxy {
   // Applies to the packets in flight too, so that a change loses none and keeps their order.
   void SetDelay(Duration delay);
 
-  // The fields are listed in docs/lab.md.
+  // The fields are listed in docs/internals/lab.md.
   nlohmann::json Stats();
   const UdpInlet& inlet() const { return inlet_; }
 

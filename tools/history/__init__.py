@@ -1,1 +1,1 @@
-"""Records what SQL clients saw while nodes failed, and judges it. See docs/promises.md."""
+"""Records what SQL clients saw while nodes failed, and judges it. See docs/internals/promises.md."""

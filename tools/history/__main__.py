@@ -19,7 +19,7 @@ def _named(text: str) -> tuple[str, str]:
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(prog="python3 -m history", description="See docs/promises.md.")
+    parser = argparse.ArgumentParser(prog="python3 -m history", description="See docs/internals/promises.md.")
     commands = parser.add_subparsers(dest="command", required=True)
     add = commands.add_parser("record", help="run writers and readers until TERM or INT").add_argument
     add("--primary", required=True, metavar="DSN", help="a user who may create a schema")

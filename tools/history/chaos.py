@@ -295,7 +295,7 @@ def _first_copies(args: argparse.Namespace) -> int:
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(prog="scripts/chaos", description="See docs/promises.md.")
+    parser = argparse.ArgumentParser(prog="scripts/chaos", description="See docs/internals/promises.md.")
     add = parser.add_argument
     add(
         "--faults",

@@ -1,4 +1,4 @@
-"""A whole pgdiode installation on one machine. See docs/lab.md."""
+"""A whole pgdiode installation on one machine. See docs/internals/lab.md."""
 
 from lab.historian import Historian
 from lab.installation import Lab

@@ -1,4 +1,4 @@
-// Compresses a stretch of WAL on its own. docs/wal-packing.md has the format.
+// Compresses a stretch of WAL on its own. docs/internals/wal-packing.md has the format.
 #pragma once
 
 #include "base/bytes.h"

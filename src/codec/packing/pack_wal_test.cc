@@ -169,7 +169,7 @@ Result<Bytes> UnpackPayload(const Bytes& payload, size_t size) {
   return UnpackWal(packed, 8, size);
 }
 
-// The example in docs/wal-packing.md.
+// The example in docs/internals/wal-packing.md.
 Bytes Example() {
   return {0,    0,    0x20, 0,    0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0,  // Framing.
           1,    3,    4,    1,    1, 0, 1, 2, 1, 1,                    // Plan.

@@ -1,4 +1,4 @@
-// What corporate-side nodes say to each other. docs/wire-format.md has the layouts.
+// What corporate-side nodes say to each other. docs/internals/wire-format.md has the layouts.
 #pragma once
 
 #include <variant>

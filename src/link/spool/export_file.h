@@ -1,5 +1,5 @@
 // An export is a heading, then frames, each sealed by itself, then a sealed end. Those of format version 1
-// are not sealed. docs/spool-format.md has the layout.
+// are not sealed. docs/internals/spool-format.md has the layout.
 #pragma once
 
 #include "base/crypto/aead.h"

@@ -1,5 +1,5 @@
 // A segment file is a header that caches its index, then each symbol at its own offset, with holes where
-// symbols are missing. docs/spool-format.md has the layout.
+// symbols are missing. docs/internals/spool-format.md has the layout.
 #pragma once
 
 #include <functional>

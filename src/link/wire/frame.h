@@ -1,5 +1,5 @@
-// A frame is a signed, compressed piece of a run that says where it belongs. docs/wire-format.md has the
-// layout.
+// A frame is a signed, compressed piece of a run that says where it belongs. docs/internals/wire-format.md
+// has the layout.
 #pragma once
 
 #include <optional>

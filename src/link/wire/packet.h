@@ -1,4 +1,4 @@
-// A packet is one sealed datagram. docs/wire-format.md has the layout.
+// A packet is one sealed datagram. docs/internals/wire-format.md has the layout.
 #pragma once
 
 #include <list>

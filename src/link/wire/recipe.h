@@ -1,5 +1,5 @@
 // A blend is the XOR of several ranges, sent as one fountain. A receiver that holds all of them but one gets
-// that one, so one stream repairs many ages at once. docs/wire-format.md has the layout.
+// that one, so one stream repairs many ages at once. docs/internals/wire-format.md has the layout.
 #pragma once
 
 #include <optional>

@@ -1,5 +1,5 @@
-// A report of rights crosses in pieces, each in the notes of one WAL frame. docs/wire-format.md has the
-// layout.
+// A report of rights crosses in pieces, each in the notes of one WAL frame. docs/internals/wire-format.md has
+// the layout.
 #pragma once
 
 #include <deque>

@@ -1,6 +1,6 @@
 // What the run of a base copy holds: a piece for each MiB of each file, and then a listing. A piece may leave
-// out pages that its reader should have already, and then gives their digest. docs/wire-format.md has the
-// layout.
+// out pages that its reader should have already, and then gives their digest. docs/internals/wire-format.md
+// has the layout.
 #pragma once
 
 #include <functional>

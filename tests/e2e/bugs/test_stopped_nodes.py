@@ -279,7 +279,7 @@ def test_a_text_search_configuration_in_its_own_schema_stops_no_mirror(new_lab, 
 
 
 def test_a_node_that_has_lost_its_owner_file_starts(new_lab):
-    """docs/spool-format.md says that the file is written again."""
+    """docs/internals/spool-format.md says that the file is written again."""
     lab = new_lab(FOR_COMMANDS)
     h = lab.historian
     bring_up(lab)
