@@ -11,4 +11,4 @@ Once the slot was freed, the server found the blank file, so it never asked the 
 **Fix.** The library takes a blank file of a spent segment for a missing one. Removing the file when its slot is given would race with the restartpoint.
 It costs nothing.
 
-**Tests.** `StorageTest.ABlankSegmentOnTheDiskDoesNotHideThatWal`, `tests/e2e/bugs/test_held_wal.py`.
+**Tests.** `StorageTest.ABlankSegmentOnTheDiskDoesNotHideThatWal`, `tests/e2e/serving/test_held_wal.py`.

@@ -19,4 +19,4 @@ the end of a recovery is of another timeline.
 
 **Guessed wrongly.** The first try looked for PostgreSQL's functions in `RmgrTable`, where the library for faster replay had replaced one.
 
-**Tests.** `tests/e2e/postgres/test_pg_dead_locks.py`, `tests/e2e/bugs/test_lock_that_outlives_a_crash.py`.
+**Tests.** `tests/e2e/postgres/test_pg_dead_locks.py`, `tests/e2e/serving/test_lock_that_outlives_a_crash.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Both records of a move wait as a lock does, which costs an audit mirror that wait. Idle sessions in that database still end.
 
-**Test.** `tests/e2e/bugs/test_reports_beside_ddl.py`.
+**Test.** `tests/e2e/snapshots/test_reports_beside_ddl.py`.

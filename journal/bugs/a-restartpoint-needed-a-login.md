@@ -21,5 +21,5 @@ The checkpointer asking itself: once its timer is due, it retries a failing rest
 
 **The other holds** were read for the same mistake. Each gives way under a locked catalog, or needs no query.
 
-**Tests.** `tests/e2e/bugs/test_restartpoint_needs_a_login.py`, and `FileCopyGuardTest.ARestartpointThatFailsIsNamedAndTriedAgain`. The first try at a
+**Tests.** `tests/e2e/serving/test_restartpoint_needs_a_login.py`, and `FileCopyGuardTest.ARestartpointThatFailsIsNamedAndTriedAgain`. The first try at a
 start under the lock passed without the fix: it locked a catalog of `postgres` alone, where the mirror can turn to `template1`.

@@ -17,4 +17,4 @@ The new scenario then showed a false gap on a spool that holds under 3 s of the 
 and the beacon's account of the run called them lost. It now counts them as held. And mirrors said `repairing` for two thirds of any backlog, since its frames overtake each other.
 They now do so only once the log has stood still for 2.2 s.
 
-**Tests.** `SenderTest.ASenderThatWaitsForTheLink*`, `ScenarioTest.ABacklogBeyondTheSpool*`, and three in `tests/e2e/bugs/test_vouching.py`.
+**Tests.** `SenderTest.ASenderThatWaitsForTheLink*`, `ScenarioTest.ABacklogBeyondTheSpool*`, and three in `tests/e2e/histories/test_vouching.py`.

@@ -12,4 +12,4 @@ Letting them pass whenever replay has any lock was not chosen: one long transact
 
 **Cost.** Such an audit can find a table dropped that it has not read yet, as it could on the plant. [A rebuild](old-snapshots-read-rebuilt-tables.md) still waits for it.
 
-**Tests.** `AuditTest.AnAuditThatBeginsBetweenTwoLocksKeepsNobodyFromAnotherTable`, `tests/e2e/bugs/test_held_wal.py`.
+**Tests.** `AuditTest.AnAuditThatBeginsBetweenTwoLocksKeepsNobodyFromAnotherTable`, `tests/e2e/serving/test_held_wal.py`.

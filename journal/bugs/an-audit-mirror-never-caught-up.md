@@ -16,4 +16,4 @@ release, for up to 0.5 s. An audit that begins under a lock that the plant keeps
 
 **Cost.** A new transaction can wait: usually milliseconds, and under overlap a few times as long as the transactions last.
 
-**Tests.** `TurnsTest`, `AuditTest.TransactionsThatAlwaysOverlapAreNeitherEndedNorInReplaysWayForEver`, `tests/e2e/bugs/test_held_wal.py`.
+**Tests.** `TurnsTest`, `AuditTest.TransactionsThatAlwaysOverlapAreNeitherEndedNorInReplaysWayForEver`, `tests/e2e/serving/test_held_wal.py`.

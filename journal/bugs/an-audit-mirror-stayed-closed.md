@@ -10,4 +10,4 @@ that no receiver had noted.
 **Fix.** An open mirror also writes the memory as its tip moves. That costs at most one more write to memory for each reply of a receiver.
 A kill between storing a frame and that write still needs a receiver.
 
-**Tests.** `RecorderTest.WalThatWaitsForReplayNeedsNoReceiverAfterARestart`, `tests/e2e/bugs/test_held_wal.py`.
+**Tests.** `RecorderTest.WalThatWaitsForReplayNeedsNoReceiverAfterARestart`, `tests/e2e/serving/test_held_wal.py`.

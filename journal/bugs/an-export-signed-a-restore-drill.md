@@ -14,4 +14,4 @@ and takes only a directory with one timeline.
 
 The first idea needed the segment in which the sender's next frame lies, which an idle plant has not archived. That frame's digest of the segment before is tried first.
 
-**Tests.** `WalFilesTest`, `tests/e2e/bugs/test_signed_history.py`.
+**Tests.** `WalFilesTest`, `tests/e2e/exports/test_signed_history.py`.

@@ -10,4 +10,4 @@
 `verify`'s comparison drops it if a newer one contradicts it. `export` refuses while two plants are unnamed, and `import` refuses a run that its receiver has disowned.
 WAL from before a fork can no longer be exported from a spool.
 
-**Tests.** `MediaTest`, `ExportTest`, `tests/e2e/bugs/test_signed_history.py`, `test_a_receiver_exports_no_other_clusters_wal_for_a_gap`.
+**Tests.** `MediaTest`, `ExportTest`, `tests/e2e/exports/test_signed_history.py`, `test_a_receiver_exports_no_other_clusters_wal_for_a_gap`.

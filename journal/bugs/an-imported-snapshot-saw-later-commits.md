@@ -12,6 +12,6 @@ overflowed snapshot. Debian's 15.20 writes it, and did not have the bug.
 neither fills nor searches, marks it. After `SET`, a transaction whose snapshot has that mark gets the flag back. Other snapshots are
 exported as before. The cost is a check at each `SET`, and one copy of the snapshot at such an export.
 
-**Test.** `tests/e2e/bugs/test_exported_snapshots.py`, with and without JIT, and with a snapshot that its importer exports again.
+**Test.** `tests/e2e/snapshots/test_exported_snapshots.py`, with and without JIT, and with a snapshot that its importer exports again.
 
 **Guessed wrongly.** That every version had it. The test first passed without the fix, since it ran on 15.20.

@@ -12,5 +12,5 @@ was never moved back.
 keeps a backlog that only `wal_keep_size` held. It is safe [only on PostgreSQL 18](a-checkpoint-destroyed-the-slot-that-went-back.md). A new sender on a promoted standby first tries from where the promotion was.
 So a first start soon after a failover ships WAL that no mirror needs, [within a bound](first-mirror-waited-for-old-wal.md).
 
-**Tests.** `tests/e2e/bugs/test_plant_timelines.py`, `OnlyANewSlotGoesBackToWalThatIsReadAndOnlyWhereNoCheckpointCanDestroyIt` in `primary_test.cc`, and
+**Tests.** `tests/e2e/histories/test_plant_timelines.py`, `OnlyANewSlotGoesBackToWalThatIsReadAndOnlyWhereNoCheckpointCanDestroyIt` in `primary_test.cc`, and
 `ANewSenderOnAPromotedStandbyShipsFromWhereTheOldLogEnded` in `sender_test.cc`.

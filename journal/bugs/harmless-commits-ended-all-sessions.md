@@ -11,4 +11,4 @@ Telling a database-wide `ANALYZE` by the other catalogs that it names was weighe
 
 **Cost.** One more connection to the standby for such a commit, and memory for the largest commit record.
 
-**Tests.** Two in `tests/e2e/bugs/test_bystanders.py`. `test_an_open_session_never_reads_passwords_by_a_new_grant` holds the other side.
+**Tests.** Two in `tests/e2e/serving/test_bystanders.py`. `test_an_open_session_never_reads_passwords_by_a_new_grant` holds the other side.

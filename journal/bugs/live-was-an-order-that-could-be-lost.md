@@ -17,4 +17,4 @@ neither the disk nor a descriptor. It counts each setting that the postmaster pa
 
 **Cost.** `pg_hba.conf` on the disk is no longer what counts. No standby runs without the library. Nothing is on a commit's path.
 
-**Tests.** `tests/e2e/bugs/test_told_state.py`, `BulletinTest`, and `StandbyTest.AStateExpiresInsideAStatementWhileThePostmasterIsStopped` with its two neighbours. The history checker no longer excuses a waking machine's `live`.
+**Tests.** `tests/e2e/operating/test_told_state.py`, `BulletinTest`, and `StandbyTest.AStateExpiresInsideAStatementWhileThePostmasterIsStopped` with its two neighbours. The history checker no longer excuses a waking machine's `live`.

@@ -9,4 +9,4 @@ Remembering the last values in the shell script was weighed: it fails when the p
 
 **Cost.** PgBouncer's machine needs `python3`. The second or two before the next check stays open, for the reason given there.
 
-**Test.** `tests/e2e/bugs/test_intervals_through_pgbouncer.py`.
+**Test.** `tests/e2e/settings/test_intervals_through_pgbouncer.py`.

@@ -25,5 +25,5 @@ A client that names its zone and `DateStyle` is not affected.
 | The same, only if the pool's values are old | Not built. To learn them the hook must log in, and PAM's only thread is the one that runs the hook |
 | The mirror reports a marked value, such as `aSIA/tOKYO`, and so can tell an inherited SET from a client's wish | Clients are told the mark as they log in. Told that value through PgBouncer, psycopg took the session's zone for UTC. That would wrong every session to spare a few, so the mirror's half was not built. `standard_conforming_strings` has no second spelling that libpq reads |
 
-**Tests.** `test_pgbouncer_follows_the_plants_settings_and_ends_no_session`, `tests/e2e/bugs/test_told_state.py`. Expected to fail:
+**Tests.** `test_pgbouncer_follows_the_plants_settings_and_ends_no_session`, `tests/e2e/operating/test_told_state.py`. Expected to fail:
 `test_the_first_session_through_pgbouncer_after_a_change_has_the_new_time_zone`.

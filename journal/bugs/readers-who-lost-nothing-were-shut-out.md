@@ -15,4 +15,4 @@ unless replay has already stood still that long or the mirror is starting. The g
 
 **Open.** While replay stands still, any `ALTER ROLE` shuts the role out, since the standby lacks the row. A dropped view or function in a closed database counts as revoked. So does a policy with a join that is made again after a new column.
 
-**Tests.** `tests/e2e/bugs/test_migrations_that_take_no_right.py`, two in `test_rights_acted_on_late.py`, `LookoutTest`, `LossesTest`. `GateTest.AReaderMadePowerfulGainsNothing` holds the other side.
+**Tests.** `tests/e2e/rights/test_migrations_that_take_no_right.py`, two in `test_rights_acted_on_late.py`, `LookoutTest`, `LossesTest`. `GateTest.AReaderMadePowerfulGainsNothing` holds the other side.

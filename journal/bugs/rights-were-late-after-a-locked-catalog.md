@@ -10,4 +10,4 @@ A reading waits 100 ms for a lock, and a failed visit is no work unless it ran i
 
 **Cost.** While a catalog is locked, the plant's log gets a line every 2 s, and later fewer.
 
-**Tests.** `tests/e2e/bugs/test_rights_after_a_locked_catalog.py`.
+**Tests.** `tests/e2e/rights/test_rights_after_a_locked_catalog.py`.

@@ -14,4 +14,4 @@ other session goes to that address, and checks when the server there started. Th
 **Cost.** One more session at each reconnection, and one more query in each session. With a spare, both senders keep to 1% of the link
 while the synchronous standby is away, since that server cannot be told from a deposed one.
 
-**Tests.** `tests/e2e/bugs/test_deposed_primary.py`, `test_the_copy_after_pg_upgrade_builds_a_mirror_of_the_new_version`, and `plant_session_test.cc`.
+**Tests.** `tests/e2e/histories/test_deposed_primary.py`, `test_the_copy_after_pg_upgrade_builds_a_mirror_of_the_new_version`, and `plant_session_test.cc`.

@@ -13,5 +13,5 @@ which a timeline can end before it begins.
 corrected history. The code that followed the server's word is gone. WAL that only leads up to what is shipped is done without if it is
 damaged, as it was if it had been removed. A slot that lies beyond the end of the WAL counts as lost. None of this costs anything.
 
-**Tests.** `tests/e2e/bugs/test_plant_timelines.py`, and `ManyFailoversInOneSegmentAreNoBreak` in `sender_test.cc`.
+**Tests.** `tests/e2e/histories/test_plant_timelines.py`, and `ManyFailoversInOneSegmentAreNoBreak` in `sender_test.cc`.
 The simulator had missed it because its plant kept every timeline's file. It now keeps only the newest.

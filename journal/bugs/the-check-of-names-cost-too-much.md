@@ -17,6 +17,6 @@ in the tree. Dropping those still fails each statement with a value of the sourc
 Cost: while operators differ from the snapshot's, each statement still has its tree printed, and scans the operators
 that are not built in up to the first that changed. The notice that a name is truncated still comes twice.
 
-Tests, all `long`: `tests/e2e/bugs/test_long_statements_beside_a_migration.py` for the first and the last, and
+Tests, all `long`: `tests/e2e/snapshots/test_long_statements_beside_a_migration.py` for the first and the last, and
 `test_a_session_does_not_grow_with_its_aliases` and `test_a_dropped_explicit_cast_fails_only_what_may_use_it` in
 `tests/e2e/postgres/test_pg_newer_names.py`. No test times many calls beside a new overload.

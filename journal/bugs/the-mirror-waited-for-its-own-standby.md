@@ -18,4 +18,4 @@ snapshot of a login, which waited for the locked catalog. No view lists a login,
 **Cost.** Up to 0.5 s of lag for each such catalog. A change of roles under a locked catalog can end all sessions, where it restarted the standby.
 Each lock record is now a message of its own to the standby.
 
-**Tests.** `CatalogLocksTest`, `FileCopyGuardTest.ARestartpointThatFailsIsNamedAndTriedAgain`, `tests/e2e/bugs/test_held_wal.py`.
+**Tests.** `CatalogLocksTest`, `FileCopyGuardTest.ARestartpointThatFailsIsNamedAndTriedAgain`, `tests/e2e/serving/test_held_wal.py`.

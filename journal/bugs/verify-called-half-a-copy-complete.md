@@ -8,4 +8,4 @@
 
 **Fix.** It asks `HasAllPasses()`, as a receiver does, and lists a patch as one. It costs nothing.
 
-**Test.** `tests/e2e/bugs/test_signed_history.py`.
+**Test.** `tests/e2e/exports/test_signed_history.py`.

@@ -11,4 +11,4 @@ And an unproven overlap did not count if it ended beyond `--to`.
 
 The first try called sound runs a fork where the files begin inside a segment, since no commit can be found there. The next segment's frames tell of it.
 
-**Tests.** `VerifyRecordsTest`, `tests/e2e/bugs/test_signed_history.py`.
+**Tests.** `VerifyRecordsTest`, `tests/e2e/exports/test_signed_history.py`.

@@ -10,4 +10,4 @@ and nothing of a run that began inside a segment.
 **Fix.** The prover goes with the digest from run to run. Segments are still read in parallel, and each reader follows its last record
 into the segments after, so their first frames are read once more.
 
-**Tests.** `VerifyRecordsTest`, `tests/e2e/bugs/test_signed_history.py`.
+**Tests.** `VerifyRecordsTest`, `tests/e2e/exports/test_signed_history.py`.

@@ -1,10 +1,12 @@
 """Fixtures for the end-to-end tests. docs/internals/lab.md describes the lab's API."""
 
+import contextlib
 import dataclasses
 import itertools
 import shutil
 
 import pytest
+from isolation import Disks, unshared
 
 from lab import Lab, Options
 
@@ -15,6 +17,12 @@ SMALL = Options(mirrors=1, spool_mb=1024, buffers_mb=64)
 def pytest_addoption(parser):
     parser.addoption("--full", action="store_true", help="use a real plant's sizes and durations")
     parser.addoption("--keep-labs", action="store_true", help="leave each lab's files in place")
+
+
+def pytest_collection_modifyitems(config, items):
+    for item in items:
+        if item.get_closest_marker("long") and not config.getoption("full", False):
+            item.add_marker(pytest.mark.skip("takes minutes, so it needs --full"))
 
 
 @pytest.fixture
@@ -64,3 +72,43 @@ def start_lab(create_lab):
         return lab
 
     return start
+
+
+@pytest.fixture(autouse=True)
+def after_labs():
+    """An ExitStack that is closed once the test's labs are down."""
+    with contextlib.ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def cleanup(create_lab):
+    """An ExitStack that is closed before they go down."""
+    with contextlib.ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def new_lab(create_lab):
+    """`new_lab(kind, **options)` is `create_lab` for one of the kinds in small_labs.py."""
+
+    def create(kind, **options):
+        lab = create_lab(**kind.options(**options))
+        if kind.schema:
+            lab.historian.primary.sql(kind.schema)
+        return lab
+
+    return create
+
+
+@pytest.fixture
+def disks(after_labs):
+    """File systems that only this test and what it starts can see."""
+    after_labs.enter_context(unshared("mnt"))
+    return Disks(after_labs)
+
+
+@pytest.fixture
+def own_network(after_labs):
+    """The test, and what it starts, have a network with nothing but a loopback device."""
+    after_labs.enter_context(unshared("net"))

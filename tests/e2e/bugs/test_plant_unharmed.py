@@ -18,7 +18,6 @@ from lab import copies, plant
 TABLES = 8000
 
 
-@pytest.mark.long_while_open
 def test_a_sender_that_freezes_in_a_querys_result_holds_up_no_command(new_lab, cleanup):
     """The result is larger than the socket's buffers. The plant then builds an index, drops a database and
     shuts down."""
@@ -216,7 +215,6 @@ def test_disclose_tells_how_often_the_sender_commits(new_lab):
     promise(rate <= 1.1 * most, saw)
 
 
-@pytest.mark.long_while_open
 @open_bug("the WAL sender waits to write why it ends, and the checkpoint waits for it", race=True)
 def test_a_sender_on_a_unix_socket_that_freezes_with_its_watchdog_holds_up_no_checkpoint(new_lab, cleanup):
     """The slot passes its limit before the server has given the stream up."""

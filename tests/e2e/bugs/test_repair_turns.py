@@ -135,7 +135,6 @@ def test_a_cut_just_before_a_takeover_is_repaired(new_lab):
         writer.join()
 
 
-@pytest.mark.long_while_open
 def test_a_receiver_whose_disk_fills_once_goes_on_storing(disks, new_lab, cleanup):
     """Another program takes all the free space."""
     lab = new_lab(FOR_LINK, link_mbit=200, spool_mb=256)
@@ -218,7 +217,6 @@ def test_repair_heeds_a_lowered_max_payload_bytes(new_lab):
     promise(healed and oversize == 0, saw)
 
 
-@pytest.mark.long_while_open
 def test_a_receiver_with_no_room_to_gather_a_segment_heals_or_halts_the_mirror(new_lab):
     """A short outage loses one whole segment, which the sender still holds. The receiver's quota is 24 MB."""
     lab = new_lab(FOR_RECORDER, link_mbit=100, spool_mb=2048, config={"receiver": {"spool.quota_mb": 24}})

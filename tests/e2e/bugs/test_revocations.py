@@ -6,7 +6,6 @@ import resource
 import time
 
 import psycopg
-import pytest
 from small_labs import FOR_READERS, FOR_SHORTAGES, bring_up
 from steps import add_readings, ask, set_limit, within
 from story import wait_until_held
@@ -19,7 +18,6 @@ PATIENCE = 90
 NOISE = "SELECT string_agg(sha512(random()::text::bytea), '') FROM generate_series(1, 16384)"
 
 
-@pytest.mark.long_while_open
 def test_revocations_count_behind_an_audit_after_an_outage_has_healed(new_lab):
     """A password is changed during the outage, and a role is dropped after it."""
     lab = new_lab(FOR_READERS, mirrors=0, audit_mirrors=1, link_mbit=40)

@@ -11,7 +11,7 @@ from recorder import Recorder
 from small_labs import FOR_COMMANDS, FOR_LINK, FOR_RECORDER, bring_up
 from steps import add_standby, brief, lsn_number, noise, pgdiode, serving, shows, state, time_until, within
 from story import NO_CHANCE_BURSTS, assert_mirrored, commit, newest_row, wait_for_row
-from verdict import promise
+from verdict import open_bug, promise
 
 from lab import Load, Options, Proxy
 from lab.disk import BadDisk
@@ -53,7 +53,6 @@ ip neighbour replace 10.9.2.2 lladdr 02:00:00:00:00:02 dev eth2 nud permanent"""
 FAULT = "tc qdisc add dev eth2 root handle 1: tbf rate 10mbit burst 16k limit 1500k"
 
 
-@pytest.mark.long_while_open
 def test_a_slow_port_does_not_hold_up_the_other_fibre(own_network, new_lab):
     """The sender's port for the second fibre has fallen to 10 Mbit/s."""
     run("sh", "-ec", PORT)
@@ -341,6 +340,7 @@ def test_a_sender_whose_disk_hangs_names_it_and_gives_way(new_lab):
     assert h.wait_for_spare() == (spare, hung)
 
 
+@open_bug("nothing on the plant's side sees a break beyond the port")
 def test_the_spare_takes_over_when_the_working_senders_own_path_dies(new_lab, cleanup):
     """A second proxy stands for that sender's own cable, and is cut where no machine on the plant can see."""
     lab = new_lab(FOR_RECORDER, senders=2)

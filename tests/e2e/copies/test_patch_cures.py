@@ -15,7 +15,6 @@ from lab import LabError, compare, copies, wait_for
 from lab.plant import drop_slot, recycle_wal
 
 
-@pytest.mark.long_while_open
 def test_a_mirror_that_dies_in_a_patch_comes_back_with_a_database(new_lab):
     """While it is down, the log goes round the spools."""
     lab = new_lab(FOR_COPIES, spool_mb=64, config={"sender": {"copy.patch_from_mb": 0}})
@@ -89,7 +88,6 @@ LOAD = (
 )
 
 
-@pytest.mark.long_while_open
 @pytest.mark.parametrize("minimal", [False, True], ids=["subtransactions", "minimal"])
 def test_a_patch_that_cannot_be_applied_does_not_block_a_reseed(new_lab, minimal):
     """A gap opens during a transaction with over 64 subtransactions and the mirror restarts there, or its

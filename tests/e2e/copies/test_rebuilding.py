@@ -154,7 +154,6 @@ def test_a_sound_siblings_copy_is_not_called_damaged(disks, new_lab, cleanup, mu
     promise(not differences, f"it opened with no alarm, and differs in {differences}")
 
 
-@pytest.mark.long_while_open
 def test_a_mirror_that_began_on_a_failing_copy_builds_from_its_sibling(disks, new_lab):
     """The plant's copies fail half-way, on a file that its server cannot read. The sibling was down for a
     moment."""

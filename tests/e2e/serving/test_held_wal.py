@@ -11,7 +11,6 @@ from steps import add_readings, ask, brief, repeating, serving, time_until, with
 from verdict import BrokenPromise, promise
 
 
-@pytest.mark.long_while_open
 def test_an_audit_mirror_replays_vacuum_full(new_lab, cleanup):
     """The plant is busy, and the mirror has no reader."""
     lab = new_lab(FOR_READERS, mirrors=0, audit_mirrors=1)
@@ -83,7 +82,6 @@ def write_until(primary, target):
         primary.sql("INSERT INTO readings SELECT n, repeat('x', 100) FROM generate_series(1, 2000) n")
 
 
-@pytest.mark.long_while_open
 @pytest.mark.parametrize("restart", [False, True], ids=["file_copy", "restart"])
 def test_a_prepared_transaction_does_not_stop_restartpoints(new_lab, restart):
     """It is prepared in the segment after one in whose last quarter a restartpoint ended. Then the plant
