@@ -30,14 +30,13 @@ def identify(pid: int) -> str | None:
 
 
 def end(processes: list[psutil.Process]) -> None:
-    """Kills the processes and waits until they are gone."""
-    names = {process.pid: identify(process.pid) for process in processes}
+    """Kills the processes and waits until they are gone. One that has ended may have passed its id on."""
     for process in processes:
         with contextlib.suppress(psutil.NoSuchProcess):
             process.kill()
     wait_for(
-        lambda: all(name is None or identify(pid) != name for pid, name in names.items()),
-        f"killed processes {list(names)} to end",
+        lambda: not any(process.is_running() and identify(process.pid) for process in processes),
+        f"killed processes {[process.pid for process in processes]} to end",
     )
 
 

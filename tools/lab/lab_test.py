@@ -14,6 +14,7 @@ import psycopg
 import pytest
 
 from lab import Lab, LabError, Load, Options, build, compare, ports, report, toml, wait_for
+from lab.daemon import end
 
 PLAIN = Options(baseline=True, mirrors=1)
 
@@ -76,6 +77,15 @@ def test_down_ends_the_orphans_of_a_killed_server(tmp_path):
         wait_for(lambda: not lab.historian.primary.running, "the postmaster to die")
     assert orphans
     assert not [p for p in orphans if p.is_running() and p.status() != psutil.STATUS_ZOMBIE]
+
+
+def test_ending_a_process_that_is_gone_leaves_the_heir_of_its_id_alone():
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as stranger:
+        with subprocess.Popen(["true"]) as node:
+            listed = psutil.Process(node.pid)
+        listed._pid = stranger.pid  # Only root could have the kernel hand the id on.
+        end([listed])
+        assert stranger.poll() is None
 
 
 def test_claims_made_at_once_get_different_ports():
