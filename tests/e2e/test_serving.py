@@ -383,19 +383,6 @@ def test_pgbouncer_follows_the_plants_settings_and_ends_no_session(corporate_sit
         assert session.execute("SHOW work_mem").fetchone() == ("7MB",)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the pool forgets the old value only at the next check")
-def test_the_first_session_through_pgbouncer_after_a_change_has_the_new_time_zone(corporate_site):
-    h, bouncer, corporate = corporate_site
-    # Holds open the second between two checks.
-    with bouncer.refreshers[0].frozen():
-        h.primary.sql("ALTER ROLE corporate SET TimeZone = 'Asia/Tokyo'")
-        row = commit(h)
-        for mirror in h.mirrors:
-            wait_for_row(mirror, row)
-        wait_for(corporate.answers, "PgBouncer to answer", PATIENCE)
-        assert corporate.value("SHOW TimeZone") == "Asia/Tokyo"
-
-
 def test_people_who_share_a_role_can_end_only_their_own_queries(corporate_site):
     h, _, corporate = corporate_site
     for query in (

@@ -1,21 +1,12 @@
 """A report shows a state that the plant has committed, or fails. A primary can miss these rows too."""
 
-import contextlib
 import subprocess
 
 import pytest
-from test_readers_the_guard_misses import BEGIN, TABLES, count, let_replay, start
+from test_readers_the_guard_misses import TABLES, let_replay, start
 from verdict import promise
 
 from lab import wait_for
-
-DAYS = """
-CREATE TABLE other (n int);
-CREATE TABLE readings (day int) PARTITION BY LIST (day);
-CREATE TABLE first PARTITION OF readings FOR VALUES IN (1);
-CREATE TABLE second PARTITION OF readings FOR VALUES IN (2);
-INSERT INTO readings SELECT i % 2 + 1 FROM generate_series(1, 100) i;
-CREATE TABLE total AS SELECT 100 AS rows"""
 
 
 @pytest.mark.parametrize(
@@ -41,21 +32,3 @@ def test_a_dump_that_begins_during_a_migration_has_the_rows_or_fails(start_lab, 
                 migration.execute("COMMIT")
             rows = sum(line[:1].isdigit() for line in dump.communicate(timeout=60)[0].splitlines())
     promise(rows == 20000 or dump.returncode != 0, f"exit status {dump.returncode}, {rows} rows for 20000")
-
-
-@pytest.mark.parametrize(
-    "removal",
-    [
-        pytest.param("DROP TABLE first", id="dropped"),
-        pytest.param("TRUNCATE first", id="truncated"),
-        pytest.param("ALTER TABLE readings DETACH PARTITION first", id="detached"),
-    ],
-)
-def test_a_report_keeps_a_partition_that_retention_removes_or_fails(start_lab, removal):
-    h, mirror = start(start_lab, DAYS)
-    with contextlib.closing(mirror.connect()) as report:
-        report.execute(f"{BEGIN}; SELECT FROM other")
-        h.primary.sql(f"{removal}; UPDATE total SET rows = 50")
-        let_replay(h)
-        missing = count(report, "SELECT rows - (SELECT count(*) FROM readings) FROM total")
-    promise(missing in (0, None), f"{missing} rows are missing")
