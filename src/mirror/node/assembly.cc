@@ -14,24 +14,45 @@ namespace {
 constexpr Duration kSaveInterval = 500ms;
 constexpr Duration kRestartpointPatience = 30min;
 
-Result<> WritePieces(const Workshop& workshop, CopyFetcher& fetcher, const CopySource& source) {
+// The fetcher's bytes. Receivers may evict whatever has been fetched, so a stop request takes effect only
+// once that has been given. `rest` is called whenever the fetcher has nothing, and before the stop.
+CopySource Draining(TransferThread& thread, CopyFetcher& fetcher, const std::stop_token& stop,
+                    std::function<Result<>()> rest) {
+  return thread.Counting([&, rest = std::move(rest), end = UINT64_MAX]() mutable -> Result<Bytes> {
+    for (;;) {
+      if (stop.stop_requested()) end = std::min(end, fetcher.position());
+      if (thread.bytes() < end) {
+        if (auto stretch = fetcher.Take(Now() + kSaveInterval, stop)) return std::move(*stretch);
+      }
+      TRY(rest());
+      if (thread.bytes() >= end) return Fail("stopping");
+    }
+  });
+}
+
+Result<> WritePieces(const Workshop& workshop, CopyFetcher& fetcher, TransferThread& thread,
+                     const std::stop_token& stop) {
   Workshop::Notes notes = TRY(workshop.Load());
   notes.summed |= notes.passes.empty();
   SumsFile saved_sums = TRY(SumsFile::Open(workshop.sums()));
   CopySums sums;
   PieceWriter writer(workshop.pgdata());
+  uint64_t written = 0;
+  uint64_t saved = 0;
   Instant save_at = Now() + kSaveInterval;
-  // A later pass is on record before it writes, or an earlier one could be finished over its newer pages.
-  const auto note = [&](uint64_t position) -> Result<> {
-    const std::vector<RunSummary> begun = fetcher.PassesAfter(position);
-    const bool unrecorded = begun.back().facts.basis.parent != 0 &&
-                            std::ranges::count(notes.passes, begun.back().run, &RunSummary::run) == 0;
-    if (!unrecorded && Now() < save_at) return {};
+  const auto save = [&]() -> Result<> {
     TRY(writer.Sync());
     TRY(saved_sums.Append(std::exchange(sums, {})));
-    AddPasses(begun, notes.passes);
+    AddPasses(fetcher.PassesAfter(saved = written), notes.passes);
     save_at = Now() + kSaveInterval;
     return workshop.Save(notes);
+  };
+  // A later pass is on record before it writes, or an earlier one could be finished over its newer pages.
+  const auto note = [&](uint64_t position) {
+    const RunSummary pass = fetcher.PassesAfter(written = position).back();
+    const bool unrecorded =
+        pass.facts.basis.parent != 0 && std::ranges::count(notes.passes, pass.run, &RunSummary::run) == 0;
+    return unrecorded || Now() >= save_at ? save() : Result<>();
   };
   // A page that is left out, and yet newer here than the first pass, is of a history that the plant has lost.
   Lsn base = fetcher.PassesAfter(0).front().facts.log_start;
@@ -45,6 +66,8 @@ Result<> WritePieces(const Workshop& workshop, CopyFetcher& fetcher, const CopyS
     return note(position);
   };
   TRY(note(0));
+  const CopySource source =
+      Draining(thread, fetcher, stop, [&] { return saved < written ? save() : Result<>(); });
   const CopyListing listing = TRY(ReadPieces(source, put));
   TRY(writer.Finish(listing));
   sums.listing = listing;
@@ -101,7 +124,7 @@ class RealPatchCheck final : public PatchCheck {
 std::unique_ptr<Transfer> Assembly::Assemble(const Workshop& workshop, CopyFetcher& fetcher) {
   known_ = {};
   return std::make_unique<TransferThread>([&](TransferThread& thread, const std::stop_token& stop) {
-    return WritePieces(workshop, fetcher, thread.Counting(fetcher, stop));
+    return WritePieces(workshop, fetcher, thread, stop);
   });
 }
 

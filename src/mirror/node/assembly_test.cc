@@ -53,6 +53,12 @@ class AssemblyTest : public testing::Test {
     }
   }
 
+  // How much of the first pass the workshop's notes cover.
+  uint64_t RecordedBytes() const {
+    const std::vector<RunSummary> done = workshop_.Load().value().passes;
+    return done.empty() ? 0 : ReachFrom(done.front().held, 0);
+  }
+
   ScratchDirectory scratch_;
   const Workshop workshop_{RealDisk(), scratch_.path()};
   std::vector<RunSummary> passes_;
@@ -67,6 +73,28 @@ TEST_F(AssemblyTest, ALaterPassIsOnRecordBeforeItWritesAnything) {
   ASSERT_EQ(done.size(), 2);
   EXPECT_EQ(ReachFrom(done[0].held, 0), passes_[1].facts.basis.parent_bytes);
   EXPECT_TRUE(PassesToFetch(passes_[0], passes_, done).front().held.empty());
+}
+
+TEST_F(AssemblyTest, AllThatWasFetchedIsOnRecordOnceAnAttemptHasEnded) {
+  AddPass({Table("base/5/100", 2000, false), Table("base/5/101", 2000, false)});
+  ASSERT_TRUE(workshop_.Make());
+  CopyFetcher fetcher(passes_, PlantVerifier());
+  ASSERT_TRUE(fetcher.Offer(frames_));
+  Assembly().Assemble(workshop_, fetcher).reset();
+  EXPECT_EQ(RecordedBytes(), frames_.back().header().end);
+  EXPECT_TRUE(RealDisk().Exists(workshop_.pgdata() / "base/5/101"));
+}
+
+TEST_F(AssemblyTest, AllThatWasFetchedIsOnRecordWhileNoMoreComes) {
+  AddPass({Table("base/5/100", 2000, false), Table("base/5/101", 2000, false)});
+  ASSERT_TRUE(workshop_.Make());
+  CopyFetcher fetcher(passes_, PlantVerifier());
+  ASSERT_TRUE(fetcher.Offer(frames_));
+  Assembly assembly;
+  const auto transfer = assembly.Assemble(workshop_, fetcher);
+  for (const Instant deadline = Now() + 30s; RecordedBytes() < fetcher.position(); Sleep(10ms, {}))
+    ASSERT_LT(Now(), deadline);
+  EXPECT_FALSE(transfer->outcome());
 }
 
 TEST_F(AssemblyTest, AHintFromAHistoryThatThePlantHasLostIsDropped) {
