@@ -167,6 +167,7 @@ dirent* readdir(DIR* dirp) {
 }
 
 int open64(const char* path, int flags, unsigned mode) __attribute__((alias("open")));
+dirent* Readdir64(DIR* directory) asm("readdir64") __attribute__((alias("readdir"), nonnull));
 void* fopen64(const char* path, const char* mode) __attribute__((alias("fopen")));
 }
 // NOLINTEND(readability-identifier-naming)
