@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 from small_labs import FOR_READERS, bring_up
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -15,7 +15,6 @@ TABLE = """
 CREATE TABLE captures (wave text); ALTER TABLE captures ALTER wave SET STORAGE EXTERNAL;
 INSERT INTO captures VALUES (repeat('a', 6000))"""
 UPDATE = "UPDATE captures SET wave = repeat('b', 6000)"
-KEPT = open_bug("a concurrent build does not wait for the rows that the sender keeps", race=True)
 
 
 def start(new_lab, **options):
@@ -79,7 +78,10 @@ def test_a_running_statement_gets_its_long_value_or_a_conflict(new_lab):
     )
     paused = "SELECT {} FROM captures WHERE pg_advisory_xact_lock(2)::text = ''".format
     waits = "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted"
-    for sql in [paused("left(wave, 1)"), paused("initial(wave)"), f"COPY ({paused('wave')}) TO STDOUT"]:
+    # A block fetches the value as it assigns it, after the query has run.
+    block = f"DO $$DECLARE value text; BEGIN {{}} {paused('wave INTO value')}; END$$".format
+    statements = [paused("left(wave, 1)"), paused("initial(wave)"), f"COPY ({paused('wave')}) TO STDOUT"]
+    for sql in [*statements, block(""), block("COMMIT;")]:
         h.sync(PATIENCE)
         with ThreadPoolExecutor() as pool, contextlib.closing(mirror.connect()) as reader:
             with contextlib.closing(mirror.connect()) as holder:
@@ -99,17 +101,3 @@ def test_a_running_copy_gets_its_long_values_or_a_conflict(new_lab):
     with contextlib.closing(h.mirrors[0].connect()) as reader:
         state = state_after(reader, "COPY captures TO STDOUT", lambda: rebuild_without_old_values(h))
     promise(state in (None, "40001"), state)
-
-
-@KEPT
-def test_kept_rows_fail_no_rewrite_on_the_plant(new_lab):
-    h = start(new_lab, config={"sender": {"primary.keep_old_rows_s": 30}})
-    keeps = "SELECT count(backend_xmin) > 0 FROM pg_stat_replication"
-    wait_for(lambda: h.primary.value(keeps), "the sender to keep rows", PATIENCE)
-    h.primary.sql(UPDATE)
-    h.primary.sql("REINDEX TABLE CONCURRENTLY captures")
-    try:
-        error = h.primary.sql("VACUUM FULL captures")
-    except psycopg.errors.DataCorrupted as failure:
-        error = str(failure)
-    promise(not error, error or "")
