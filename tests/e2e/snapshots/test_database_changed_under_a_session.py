@@ -1,5 +1,6 @@
 """The plant renames or moves a database only while nobody is in it. A mirror's sessions stay."""
 
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import psycopg
@@ -14,8 +15,8 @@ PATIENCE = 120
 LATEST = "SELECT max(n) FROM readings"
 
 
-def with_works(new_lab, **options):
-    lab = new_lab(FOR_READERS, audit_mirrors=1, **options)
+def with_works(new_lab, audit_mirrors=1, **options):
+    lab = new_lab(FOR_READERS, audit_mirrors=audit_mirrors, **options)
     lab.historian.primary.sql("CREATE DATABASE works")
     with lab.historian.primary.connect(dbname="works") as works:
         works.execute("CREATE TABLE readings AS SELECT 1 AS n")
@@ -79,6 +80,38 @@ def test_no_session_reads_the_old_files_of_a_database_that_moved_as_the_plant_cr
     h.sender.start()
     seen = left_behind(h, sessions)
     promise((1, "live") not in seen, f"the plant has row 2, and older sessions answer {seen}")
+
+
+def test_sessions_end_after_a_move_that_began_before_the_mirrors_start(new_lab, cleanup):
+    """Replay sees neither the copying nor, since the plant crashes, the removal of the old files."""
+    settings = {"allow_in_place_tablespaces": "on", "wal_writer_delay": "10s", "autovacuum": "off"}
+    lab = with_works(new_lab, audit_mirrors=0, primary_settings=settings)
+    h, (mirror,) = lab.historian, lab.historian.mirrors
+    h.primary.sql("CREATE TABLESPACE larger LOCATION ''")
+    bring_up(lab)
+    with ThreadPoolExecutor() as pool, closing(h.primary.connect()) as holder:
+        holder.execute("BEGIN; SELECT FROM pg_database WHERE datname = 'works' FOR SHARE")
+        move = pool.submit(insist, h.primary, "ALTER DATABASE works SET TABLESPACE larger")
+        copied = "SELECT count(*) > 0 FROM pg_locks WHERE locktype = 'transactionid' AND NOT granted"
+        wait_for(lambda: h.primary.value(copied), "the move to wait before its commit", PATIENCE)
+        h.primary.sql("CHECKPOINT")
+        h.sync(PATIENCE)
+        mirror.stop()
+        mirror.start()
+        idle, begun = (open_sessions(h, cleanup)[0] for _ in range(2))
+        begun.execute(f"BEGIN; {LATEST}")
+        h.sender.stop()
+        holder.execute("ROLLBACK")
+        move.result()
+    h.primary.restart(crash=True)
+    h.sender.start()
+    with h.primary.connect(dbname="works") as works:
+        works.execute("INSERT INTO readings VALUES (2); CREATE TABLE newer ()")
+    wait_for(lambda: ask(mirror, LATEST, dbname="works")[0] == 2, "the row", PATIENCE)
+    for session, query in [(begun, LATEST), (idle, "TABLE newer")]:
+        with pytest.raises(psycopg.OperationalError):
+            session.execute(query)
+        assert session.closed
 
 
 @pytest.mark.long

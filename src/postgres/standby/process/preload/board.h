@@ -58,6 +58,9 @@ struct StandbyBoard {
   std::atomic<uint32_t> pinned_percent;
   std::atomic<int64_t> pins_counted_at;
 
+  // How often replay has passed a shutdown checkpoint or the end of a recovery of the plant.
+  std::atomic<uint64_t> plant_starts;
+
   RebuildList rebuilds;
   LockLoan loan;
   RestartpointRequest restartpoint;

@@ -1,69 +1,35 @@
-// A crash or a failover ends the plant's sessions, so PostgreSQL can afford to lose the records that would
-// have told them of a change. A mirror's sessions live on, and are told here, as the plant's next run begins:
-//
-// - A rebuilt catalog's new file counts from its relation map's record, but only the commit announces it.
-// - A database's move counts from its commit, but only the later removal of the old files ends sessions.
-//
 // PostgreSQL leaves a function by longjmp, so nothing here may need a destructor.
-#include <algorithm>
-#include <array>
+#include "outlived_sessions.h"
+
 #include <cstdint>
 
+#include "board.h"
 #include "replayed_records.h"
+#include "storage_calls.h"
 
 // PostgreSQL's own, which are the same in versions 14 to 18.
 // NOLINTBEGIN(readability-identifier-naming)
 extern "C" {
+[[gnu::weak]] extern uint32_t MyDatabaseId, MyDatabaseTableSpace;
+[[gnu::weak]] extern volatile int catchupInterruptPending;
+[[gnu::weak]] extern void* MyLatch;
+[[gnu::weak]] void SetLatch(void* latch);
 [[gnu::weak]] void SendSharedInvalidMessages(const void* messages, int count);
-[[gnu::weak]] void LockSharedObjectForSession(uint32_t catalog, uint32_t object, uint16_t part, int mode);
-[[gnu::weak]] void UnlockSharedObjectForSession(uint32_t catalog, uint32_t object, uint16_t part, int mode);
-[[gnu::weak]] void ResolveRecoveryConflictWithDatabase(uint32_t database);
+[[gnu::weak]] void AcceptInvalidationMessages();
+[[gnu::weak]] int16_t get_attnum(uint32_t relation, const char* name);
+[[gnu::weak]] uint32_t GetSysCacheOid(int cache, int16_t column, uintptr_t, uintptr_t, uintptr_t, uintptr_t);
+[[gnu::weak]] bool errstart(int level, const char* domain);
+[[gnu::weak]] int errcode(int code);
+[[gnu::weak]] int errmsg_internal(const char* format, ...);
+[[gnu::weak]] void errfinish(const char* file, int line, const char* function);
 }
 // NOLINTEND(readability-identifier-naming)
 
 namespace pgdiode {
 namespace {
 
-// One whose old files have not been removed. A cancelled move stays here, so the newest replaces the oldest.
-struct Move {
-  uint32_t database;
-  bool may_have_committed;
-};
-std::array<Move, 256> moves;
-size_t moves_begun = 0;
-
 Redo* xlog_redo = nullptr;
-Redo* xact_redo = nullptr;
-Redo* database_redo = nullptr;
-
-// From commands/dbcommands_xlog.h: each record begins with its database, and a copy's third word is its
-// source.
-void RedoDatabase(const void* reader) {
-  constexpr uint8_t kFileCopy = 0x00;
-  database_redo(reader);
-  const auto [kind, data] = RecordOf(reader);
-  std::ranges::replace(moves, data[0], Move{}, &Move::database);
-  if (kind == kFileCopy && data[2] == data[0]) moves[moves_begun++ % moves.size()] = {data[0], false};
-}
-
-// The copy names no transaction. But few commits other than a move's insist on being flushed.
-void RedoTransaction(const void* reader) {
-  constexpr uint8_t kCommitWithFlags = 0x80;  // From access/xact.h.
-  constexpr uint32_t kForcesFlush = 1U << 31;
-  xact_redo(reader);
-  const auto [kind, data] = RecordOf(reader);
-  if (kind != kCommitWithFlags || (data[2] & kForcesFlush) == 0) return;
-  for (Move& move : moves) move.may_have_committed = move.database != 0;
-}
-
-// As replay of the lost record would have done. The lock keeps newcomers out meanwhile.
-void EndSessionsIn(uint32_t database) {
-  constexpr uint32_t kDatabases = 1262;
-  constexpr int kAccessExclusiveLock = 8;
-  LockSharedObjectForSession(kDatabases, database, 0, kAccessExclusiveLock);
-  ResolveRecoveryConflictWithDatabase(database);
-  UnlockSharedObjectForSession(kDatabases, database, 0, kAccessExclusiveLock);
-}
+uint64_t checked_plant_starts = 0;  // StandbyBoard::plant_starts at this session's last check.
 
 void RedoXlog(const void* reader) {
   if (standbyState == 0 || !BeginsRun(RecordOf(reader).kind)) return xlog_redo(reader);
@@ -73,19 +39,47 @@ void RedoXlog(const void* reader) {
     uint32_t database = 0, relation = 0, unused = 0;
   } constexpr kForgetEveryRelation;
   SendSharedInvalidMessages(&kForgetEveryRelation, 1);
+  if (StandbyBoard* board = BoardOfMirror()) ++board->plant_starts;
   xlog_redo(reader);
-  for (Move& move : moves) {
-    if (const Move last = std::exchange(move, {}); last.may_have_committed) EndSessionsIn(last.database);
-  }
 }
 
-// Around dead_locks.cc, since a login that holds its database's lock may wait for one that is released there.
+bool CheckIsDue() {
+  return BoardOfMirror() != nullptr && MyDatabaseId != 0 &&
+         BoardOfMirror()->plant_starts != checked_plant_starts;
+}
+
+// Around dead_locks.cc, which releases the rebuild's lock.
 [[gnu::constructor(kAfterDeadLocks)]] void WatchRuns() {
-  if (&standbyState == nullptr) return;
-  xlog_redo = WrapRedo(kXlog, RedoXlog);
-  xact_redo = WrapRedo(kTransaction, RedoTransaction);
-  database_redo = WrapRedo(kDatabase, RedoDatabase);
+  if (&standbyState != nullptr) xlog_redo = WrapRedo(kXlog, RedoXlog);
 }
 
 }  // namespace
+
+void EndIfDatabaseMoved() {
+  constexpr int kDatabaseByOid = 21;  // DATABASEOID
+  constexpr uint32_t kDatabases = 1262;
+  constexpr int kFatal = 22;
+  constexpr int kSerializationFailure = 4 | 1 << 24;  // SQLSTATE 40001
+  if (!CheckIsDue()) return;
+  const uint64_t starts = BoardOfMirror()->plant_starts;
+  AcceptInvalidationMessages();
+  const int16_t column = get_attnum(kDatabases, "dattablespace");
+  if (GetSysCacheOid(kDatabaseByOid, column, MyDatabaseId, 0, 0, 0) == MyDatabaseTableSpace) {
+    checked_plant_starts = starts;
+    return;
+  }
+  errstart(kFatal, nullptr);
+  errcode(kSerializationFailure);
+  errmsg_internal("terminating connection because the plant has moved this database to another tablespace");
+  errfinish("outlived_sessions.cc", __LINE__, __func__);
+}
+
+// PostgreSQL answers this interrupt with an empty transaction.
+bool ScheduleTablespaceCheck() {
+  if (!CheckIsDue()) return false;
+  catchupInterruptPending = 1;
+  SetLatch(MyLatch);
+  return true;
+}
+
 }  // namespace pgdiode
