@@ -30,7 +30,7 @@ enum class KeyMatch { kSame, kEarlier, kUnknown };
 KeyMatch MatchKey(const SenderNotice& other, const Signer& signer) {
   const std::vector<KeyId> ids = signer.ids();
   const auto is_its = [&](KeyId id) { return other.key == id % SenderNotice::kKeyTags; };
-  if (!other.key || is_its(ids.back())) return KeyMatch::kSame;
+  if (is_its(ids.back())) return KeyMatch::kSame;
   return std::ranges::any_of(ids, is_its) ? KeyMatch::kEarlier : KeyMatch::kUnknown;
 }
 
@@ -49,18 +49,19 @@ Bytes Duty::Notice(Instant now) {
   // With a failing disk, each new run is ready until its first write.
   rank_ = Rank(ready && std::exchange(ready_run_, board.log_run) == board.log_run, unfitness_.has_value());
   if (!place_) return {};
-  return SenderNotice{.place = *place_,
-                      .ready = ready,
-                      .owes_copy = ledger.copy_owed,
-                      .asks_for_copy = asks_for_copy_,
-                      .sent = ledger.log ? ledger.log->sent : 0,
-                      .last_copy = ledger.last_copy,
-                      .last_copy_time = ledger.last_copy_time,
-                      .copy_pays_from = ledger.copies.whole_start + ledger.copies.whole_bytes,
-                      .unfit = unfitness_.has_value(),
-                      .skipped = ledger.skipped_to != 0,
-                      .count = ++count_,
-                      .key = sender_.yard().signer.ids().back() % SenderNotice::kKeyTags}
+  return SenderNotice{
+      .place = *place_,
+      .ready = ready,
+      .owes_copy = ledger.copy_owed,
+      .asks_for_copy = asks_for_copy_,
+      .sent = ledger.log ? ledger.log->sent : 0,
+      .last_copy = ledger.last_copy,
+      .last_copy_time = ledger.last_copy_time,
+      .copy_pays_from = ledger.copies.whole_start + ledger.copies.whole_bytes,
+      .unfit = unfitness_.has_value(),
+      .skipped = ledger.skipped_to != 0,
+      .count = ++count_,
+      .key = static_cast<uint16_t>(sender_.yard().signer.ids().back() % SenderNotice::kKeyTags)}
       .Encode();
 }
 
@@ -71,8 +72,7 @@ Duty::Line Duty::LineOf(const Roster::Reading& reading, Instant asked, Instant n
     Sighting& sighting = sightings_[entry.pid] = std::move(before[entry.pid]);
     if (sighting.notice != entry.notice) sighting = {entry.notice, now};
     const auto notice = SenderNotice::Parse(entry.notice);
-    if (notice && (!notice->key || asked - sighting.first_seen < kIgnoreAfter))
-      line[{notice->place, entry.pid}] = *notice;
+    if (notice && asked - sighting.first_seen < kIgnoreAfter) line[{notice->place, entry.pid}] = *notice;
   }
   return line;
 }

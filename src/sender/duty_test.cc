@@ -265,17 +265,6 @@ TEST_F(DutyTest, ANoticeThatStandsStillIsPassedOverOnceItsSenderHasGivenItUp) {
   EXPECT_TRUE(Works(b));
 }
 
-TEST_F(DutyTest, ASenderOfTheLastReleaseKeepsTheWorkThoughItsNoticeNeverChanges) {
-  Bytes notice = notices.at(a.session);
-  notice.resize(notice.size() - 4);
-  ByteWriter(notice).U32(3);
-  EXPECT_EQ(SenderNotice::Parse(notice)->copy_pays_from, 48 << 20);
-  Stop(a);
-  notices[a.session] = notice;
-  Run(20s);
-  EXPECT_TRUE(IsFitSpare(b));
-}
-
 TEST(SenderNoticeTest, SaysRoughlyWhereACopyPays) {
   constexpr Lsn kSent = Lsn{5} << 40;
   const auto heard = [](Lsn pays_from) {

@@ -5,9 +5,7 @@
 namespace pgdiode {
 namespace {
 
-// The notice can grow no longer, so its last four bytes are shared out. In 0.3.0 they were `copy_pays_from`
-// alone, in these units, which never came to the top bit.
-constexpr uint64_t kCoarseBytes = 16 << 20;
+// The notice can grow no longer, so its last four bytes are shared out. Their top bit is always set.
 constexpr uint32_t kShared = 1U << 31, kUnfit = 1U << 30, kSkipped = 1U << 29;
 constexpr int kCountShift = 24, kKeyShift = 11;
 // How far `copy_pays_from` lies beyond `sent` is given as the square root of its megabytes: up to 4 TB.
@@ -26,7 +24,7 @@ Bytes SenderNotice::Encode() const {
   const uint64_t megabytes = (std::max(copy_pays_from, sent) - sent) >> kMegabyteShift;
   const uint32_t root = std::min(static_cast<uint32_t>(std::sqrt(megabytes)), kLargestRoot);
   out.U32(kShared | (unfit ? kUnfit : 0) | (skipped ? kSkipped : 0) | count % kCounts << kCountShift |
-          key.value_or(0) % kKeyTags << kKeyShift | root);
+          key % kKeyTags << kKeyShift | root);
   return bytes;
 }
 
@@ -41,9 +39,7 @@ std::optional<SenderNotice> SenderNotice::Parse(ByteView bytes) {
                       .last_copy = in.U64(),
                       .last_copy_time = WallTime(std::chrono::seconds(in.U32()))};
   const uint32_t tail = in.U32();
-  if (!in.ok()) return std::nullopt;
-  notice.copy_pays_from = tail * kCoarseBytes;
-  if ((tail & kShared) == 0) return notice;
+  if (!in.ok() || (tail & kShared) == 0) return std::nullopt;
   const uint64_t root = tail & kLargestRoot;
   notice.copy_pays_from = notice.sent + (root * root << kMegabyteShift);
   notice.unfit = (tail & kUnfit) != 0;

@@ -21,12 +21,10 @@ struct SenderNotice {
   RunId last_copy = 0;
   WallTime last_copy_time;  // Rounded up to a second.
   Lsn copy_pays_from = 0;   // See CopySchedule. Roughly, and no less than `sent`.
-
-  // A sender of 0.3.0 says none of these.
-  bool unfit = false;           // It is ready, but the work is better left to another.
-  bool skipped = false;         // WAL before `sent` may not have been sent. See Ledger::skipped_to.
-  uint8_t count = 0;            // Of its notices, modulo kCounts.
-  std::optional<uint16_t> key;  // The id of its signing key, modulo kKeyTags.
+  bool unfit = false;       // It is ready, but the work is better left to another.
+  bool skipped = false;     // WAL before `sent` may not have been sent. See Ledger::skipped_to.
+  uint8_t count = 0;        // Of its notices, modulo kCounts.
+  uint16_t key = 0;         // The id of its signing key, modulo kKeyTags.
 
   Bytes Encode() const;
   static std::optional<SenderNotice> Parse(ByteView bytes);

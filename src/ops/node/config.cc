@@ -137,7 +137,7 @@ Result<SenderConfig> LoadSenderConfig(const Path& path) {
       static_cast<uint64_t>(file.Number("copy.max_mb_per_s", 1, 1024, 64) * kMegabyte)};
   const NodeConfig node = TRY(common.Finish(Role::kSender));
   primary.setting_names = node.data_dir / "setting-names";
-  return SenderConfig{node, primary, to, settings, backup, file.Has("link2")};
+  return SenderConfig{node, primary, to, settings, backup};
 }
 
 Result<ReceiverConfig> LoadReceiverConfig(const Path& path) {

@@ -24,7 +24,6 @@ struct SenderConfig : NodeConfig {
   std::vector<Endpoint> to;  // Of both fibres.
   SenderSettings settings;
   BackupOptions backup;
-  bool two_fibres = false;
 };
 
 struct ReceiverConfig : NodeConfig {

@@ -38,7 +38,7 @@ constexpr const char* kShared = R"(
     WHERE member = r.oid AND held) FROM pg_roles r)";
 
 // A policy's stored form tells where each word stood in the command, and which columns the tables that it
-// reads then had. Neither is part of its meaning, but a sender of 0.3.0 gives only the hash with the columns.
+// reads then had. Neither is part of its meaning, so neither is hashed.
 // The plant reports a dropped column as open to all, so that nobody loses it: version 18 clears its grants.
 constexpr const char* kObjects = R"(
   SELECT {}, kind, oid, concat(more, users, (SELECT string_agg(' r 0 ' || grantee, '')
@@ -52,11 +52,9 @@ constexpr const char* kObjects = R"(
         WHERE attacl IS NOT NULL AND privilege_type = 'SELECT'
         UNION ALL SELECT attrelid, attnum, 0 FROM pg_attribute WHERE attisdropped AND {}) c GROUP BY 1) a (oid, columns) USING (oid)
     LEFT JOIN (
-      SELECT polrelid, string_agg(concat(CASE WHEN polpermissive THEN ' p ' ELSE ' x ' END, hash & 4294967295, ' ', role,
-        CASE WHEN wording <> hash THEN concat(' w ', hash & 4294967295, ' ', wording & 4294967295) END), '')
+      SELECT polrelid, string_agg(concat(CASE WHEN polpermissive THEN ' p ' ELSE ' x ' END, hash & 4294967295, ' ', role), '')
       FROM pg_policy, regexp_replace(concat(polqual), ':(\w*location|list_start|list_end|stmt_len) -?\d+', '', 'g') form,
-        hashtext(form COLLATE "C") hash,
-        hashtext(regexp_replace(form, ':colnames \((\\.|[^\\)])*\)', '', 'g') COLLATE "C") wording, unnest(polroles) role
+        hashtext(regexp_replace(form, ':colnames \((\\.|[^\\)])*\)', '', 'g') COLLATE "C") hash, unnest(polroles) role
       WHERE polcmd IN ('r', '*') GROUP BY 1) p (oid, policies) USING (oid)
     WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relpersistence <> 't'
     UNION ALL SELECT 'n', oid, 0, nspacl, nspowner, 'USAGE', '' FROM pg_namespace

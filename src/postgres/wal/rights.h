@@ -63,7 +63,8 @@ struct Right {
     // and the owner has a permit unless it is forced.
     kPermit = 'p',
     kRestrict = 'x',
-    // No right. The policy `part` reads other tables, and `role` is its hash without their lists of columns.
+    // No right. A sender of 0.4.0 hashes a policy with the columns of the tables that it reads. `part` is
+    // that hash, and `role` is the hash without them.
     kWording = 'w',
   };
 

@@ -11,7 +11,6 @@ constexpr Duration kRefusalMemory = 1min;
 // A port that is behind the others may hold them up for this long at once, and for a fiftieth of the time.
 constexpr Duration kLongestWait = 20ms;
 constexpr int kTimePerWait = 50;
-constexpr Duration kKeyLife = 250ms;
 
 // The first key in which two [link] tables differ, if any. Both have as many addresses.
 const char* Difference(const LinkBudget& a, const LinkBudget& b) {
@@ -21,20 +20,10 @@ const char* Difference(const LinkBudget& a, const LinkBudget& b) {
   return a.max_payload != b.max_payload ? "link.max_payload_bytes" : nullptr;
 }
 
-// A receiver of 0.3.0 knows a packet's twin from the other fibre only within its last 16 keys, and its repair
-// stalls on twins that it does not know. These last for 4 s. A jump of either clock ends a key early.
-Transmitter::Fresh LastingKeys() {
-  return [number = FreshNumber(), drawn = Now(), drawn_wall = WallNow()]() mutable {
-    if (Now() - drawn >= kKeyLife || abs(WallNow() - drawn_wall) >= kKeyLife)
-      std::tie(number, drawn, drawn_wall) = std::tuple(FreshNumber(), Now(), WallNow());
-    return number;
-  };
-}
-
 }  // namespace
 
-Outflow::Outflow(const LinkBudget& budget, std::vector<UdpOutlet> outlets, bool two_fibres)
-    : link_(budget, two_fibres ? LastingKeys() : FreshNumber),
+Outflow::Outflow(const LinkBudget& budget, std::vector<UdpOutlet> outlets)
+    : link_(budget),
       ports_(PortsOf(std::move(outlets))),
       thread_(StartThread("link", [this](const std::stop_token& stop) { Transmit(stop); })) {}
 
@@ -149,8 +138,7 @@ Result<Outflow*> Outflows::For(const Path& file, const SenderConfig& config) {
   }
   std::vector<UdpOutlet> outlets;
   for (const Endpoint& to : config.to) outlets.push_back(TRY(UdpOutlet::Open(to)));
-  fibres_.push_back(
-      {addresses, budget, {file}, std::make_unique<Outflow>(budget, std::move(outlets), config.two_fibres)});
+  fibres_.push_back({addresses, budget, {file}, std::make_unique<Outflow>(budget, std::move(outlets))});
   return fibres_.back().outflow.get();
 }
 

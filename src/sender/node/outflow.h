@@ -11,7 +11,7 @@ namespace pgdiode {
 // Puts a link's packets on the fibre, from a thread that does nothing else.
 class Outflow {
  public:
-  Outflow(const LinkBudget& budget, std::vector<UdpOutlet> outlets, bool two_fibres);
+  Outflow(const LinkBudget& budget, std::vector<UdpOutlet> outlets);
 
   Link& link() { return link_; }
   uint64_t send_errors() const { return send_errors_; }

@@ -54,7 +54,7 @@ std::set<Right> WithoutDropped(std::set<Right> before, const std::set<Right>& af
   return before;
 }
 
-// Names each policy by its wording.
+// Names each policy by the hash of its wording, which a sender of 0.4.0 reports in an entry of its own.
 std::set<Right> ByWording(const std::set<Right>& rights) {
   std::map<uint32_t, uint32_t> wordings;
   for (const Right& right : rights) {
@@ -104,10 +104,8 @@ Losses FindLosses(const Roles& roles, const RightsReport& standby, const RightsR
     if (securable.kind == Securable::kOutline) {
       changes.push_back({securable.database,
                          WithoutDropped(before, holders.rights, roles, securable.database), holders.rights});
-    } else if (std::ranges::count(holders.rights, Right::kWording, &Right::kind) > 0) {
-      changes.push_back({securable.database, ByWording(before), ByWording(holders.rights)});
     } else {
-      changes.push_back({securable.database, before, holders.rights});
+      changes.push_back({securable.database, before, ByWording(holders.rights)});
     }
   }
 

@@ -65,16 +65,16 @@ TEST(LossesTest, ANewMembershipCountsIfItBringsARestriction) {
   EXPECT_EQ(join(Right::kPermit), Losses());
 }
 
-TEST(LossesTest, APolicyGoesByItsWordingIfTheSenderGivesThat) {
+TEST(LossesTest, APolicyFromASenderOfRelease040GoesByItsWording) {
   const auto policy = [](uint32_t hash, uint32_t wording) {
     std::set<Right> rights = {Use(kAlice), {Right::kRestrict, 0, kPublic}, {Right::kPermit, hash, kPublic}};
     if (wording != 0) rights.insert({Right::kWording, hash, wording});
     return rights;
   };
-  EXPECT_EQ(Compare(policy(7, 100), policy(8, 100)), Losses());
-  EXPECT_EQ(Compare(policy(7, 100), policy(8, 101)), Of(kAlice));
-  EXPECT_EQ(Compare(policy(7, 100), policy(7, 0)), Losses());
-  EXPECT_EQ(Compare(policy(7, 100), policy(8, 0)), Of(kAlice));
+  EXPECT_EQ(Compare(policy(100, 0), policy(8, 100)), Losses());
+  EXPECT_EQ(Compare(policy(100, 0), policy(8, 101)), Of(kAlice));
+  EXPECT_EQ(Compare(policy(100, 0), policy(100, 0)), Losses());
+  EXPECT_EQ(Compare(policy(100, 0), policy(8, 0)), Of(kAlice));
 }
 
 TEST(LossesTest, InAnOutlineOnlyWhatIsKnownToBeDroppedIsExcused) {

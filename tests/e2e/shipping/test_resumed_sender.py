@@ -1,19 +1,17 @@
 """A snapshot of a sender's memory holds no key that would seal anything new."""
 
-import time
-
 import pytest
 from small_labs import FOR_COMMANDS, bring_up
 from story import commit, wait_for_row
 from test_forgery import SESSION
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 from lab.tap import BEACON, Tap, kind
 
 
 def sessions_of_beacons(lab):
-    """Of twenty, and the sessions of all packets meanwhile."""
+    """The session values of twenty beacons."""
     h = lab.historian
     bring_up(lab)
     packets = []
@@ -21,20 +19,11 @@ def sessions_of_beacons(lab):
         tap.passes = lambda packet: packets.append((kind(packet), packet[SESSION])) or True
         wait_for_row(h.mirrors[0], commit(h))
         wait_for(lambda: sum(which == BEACON for which, _ in list(packets)) >= 20, "twenty beacons")
-    return [session for which, session in packets if which == BEACON], {session for _, session in packets}
+    return [session for which, session in packets if which == BEACON]
 
 
-@pytest.mark.parametrize(
-    "fibres", [1, pytest.param(2, marks=open_bug("a receiver of 0.3.0 needs keys that last", race=True))]
-)
+@pytest.mark.parametrize("fibres", [1, 2])
 def test_no_key_seals_two_beacons(new_lab, fibres):
     """A snapshot from between the two would repeat that key's nonces with another beacon."""
-    sessions, _ = sessions_of_beacons(new_lab(FOR_COMMANDS, fibres=fibres))
+    sessions = sessions_of_beacons(new_lab(FOR_COMMANDS, fibres=fibres))
     promise(len(set(sessions)) == len(sessions), f"{len(set(sessions))} keys seal {len(sessions)} beacons")
-
-
-def test_on_two_fibres_keys_change_but_no_more_than_four_times_a_second(new_lab):
-    lab = new_lab(FOR_COMMANDS, fibres=2)
-    began = time.monotonic()
-    _, sessions = sessions_of_beacons(lab)
-    assert 5 < len(sessions) <= 4 * (time.monotonic() - began) + 1
