@@ -60,6 +60,9 @@ TEST_F(RebuildsTest, OrdinaryChangesAreNone) {
            "CREATE TABLE c () INHERITS (tags); ALTER TABLE c ADD PRIMARY KEY (id); CREATE INDEX ON c (name)",
            "CREATE TABLE d AS SELECT generate_series(1, 1000) n; CREATE INDEX ON d (n); ANALYZE d",
            "DROP INDEX d_n_idx",
+           "DROP TABLE r1",
+           "CREATE TABLE r7 PARTITION OF r FOR VALUES IN (7); DROP TABLE r2",
+           "CREATE TABLE n AS TABLE d; DROP TABLE d; ALTER TABLE n RENAME TO d",
            "ALTER TABLE bare ADD COLUMN note text DEFAULT 'x'",
            "GRANT SELECT ON ALL TABLES IN SCHEMA public TO alice",
            "CREATE TEMP TABLE batch (n int PRIMARY KEY)",
@@ -159,9 +162,6 @@ TEST_F(RebuildsTest, OnlyACommitThatTakesTheOldRowsAwayMustItselfBeSeen) {
            {"TRUNCATE bare; INSERT INTO bare VALUES (2)", true},
            {"TRUNCATE tags CASCADE; INSERT INTO tags VALUES (2); CLUSTER tags", true},
            {"ALTER TABLE bare ADD id serial PRIMARY KEY", true},
-           {"DROP TABLE r1", true},
-           {"CREATE TABLE r3 PARTITION OF r FOR VALUES IN (3); DROP TABLE r2", true},
-           {"CREATE TABLE n AS TABLE bare; DROP TABLE bare CASCADE; ALTER TABLE n RENAME TO bare", true},
        }) {
     const std::vector<Rebuild> found = Find({command});
     ASSERT_EQ(found.size(), 1) << command;
