@@ -86,8 +86,7 @@ class EffectReader::Record {
   // Leaves `in_` at the main data.
   [[gnu::flatten]] bool ReadBlocks() {
     if (!named_.Read(in_, reader_.major_)) return false;
-    for (const BlockReference& block : named_.blocks)
-      Describe(block, named_.payload.subspan(block.payload_offset));
+    for (const BlockReference& block : named_) Describe(block);
     return true;
   }
 
@@ -104,8 +103,8 @@ class EffectReader::Record {
     return !gets_tuples && !gets_link;
   }
 
-  // For an insert, a delete or an update, from access/heapam_xlog.h. An update names the page of the old row
-  // second, unless that is the page of the new one too.
+  // For an insert, a delete or an update, from access/heapam_xlog.h. In an update, block 0 is the new row's
+  // page, and block 1 is the old row's if that differs.
   bool ClearsBit(const BlockReference& block, uint8_t operation) const {
     constexpr uint8_t kOldPage = 1;
     constexpr uint8_t kNewPage = 2;
@@ -113,12 +112,12 @@ class EffectReader::Record {
     data.Raw(operation == 0x00 ? 2 : 7);
     const uint8_t flags = data.U8();
     if (operation < 0x20 || block.id == 1) return flags & kOldPage;
-    const bool moves = named_.blocks.size() > 1 && named_.blocks[1].id == 1;
+    const bool moves = named_.Find(1) != nullptr;
     return flags & (moves ? kNewPage : kOldPage | kNewPage);
   }
 
-  void Describe(const BlockReference& block, ByteView payload) {
-    const uint32_t fork = block.flags & 0x0F;
+  void Describe(const BlockReference& block) {
+    const uint32_t fork = block.fork();
     if (fork != kMainFork && fork != kInitFork) return;
     // A hint that was logged while full_page_writes was off changes nothing.
     if (header_.rmid == kXlog && !(block.flags & BlockReference::kHasImage)) return;
@@ -146,8 +145,7 @@ class EffectReader::Record {
     }
     // Only an extension's own code knows what it does with a page.
     if (header_.rmid >= kFirstCustom) page.how = effect::Page::kUnforeseen;
-    if (block.restores_image && !block.has_hole &&
-        IsBlankImage(payload.first(block.image_bytes), block.compression))
+    if (block.restores_image && !block.has_hole && IsBlankImage(named_.ImageOf(block), block.compression))
       page.how = effect::Page::kZeroed;
     sink_(written);
   }
@@ -191,9 +189,9 @@ class EffectReader::Record {
     Write(kCommitLog, xid / kXactsPerPage, xid % kXactsPerPage / 4,
           BytesOf(static_cast<uint8_t>(state << shift)), 3 << shift);
     if (state != kCommitted) return;
-    std::array<uint8_t, sizeof time + sizeof named_.origin> entry{};
+    std::array<uint8_t, sizeof time + sizeof(uint16_t)> entry{};
     StoreNative(entry, 0, time);
-    StoreNative(entry, sizeof time, named_.origin);
+    StoreNative(entry, sizeof time, named_.origin());
     Write(kCommitTimes, xid / kTimesPerPage, xid % kTimesPerPage * entry.size(), entry);
   }
 

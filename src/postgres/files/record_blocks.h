@@ -1,6 +1,7 @@
 // The pages that a WAL record names. It is inline, since it runs for every record.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <boost/container/static_vector.hpp>
 
@@ -12,7 +13,9 @@ namespace pgdiode {
 
 struct BlockReference {
   // From access/xlogrecord.h.
-  static constexpr uint8_t kHasImage = 0x10, kWillInit = 0x40, kSameRelation = 0x80;
+  static constexpr uint8_t kForkMask = 0x0F, kHasImage = 0x10, kWillInit = 0x40, kSameRelation = 0x80;
+
+  uint32_t fork() const { return flags & kForkMask; }
 
   std::array<uint32_t, 3> relation{};  // Tablespace, database and number.
   uint8_t id = 0;
@@ -26,9 +29,10 @@ struct BlockReference {
   size_t payload_offset = 0;
 };
 
-struct RecordBlocks {
-  static constexpr uint8_t kMaxBlockId = 32;
-
+// A block's meaning is fixed by its id, as in XLogRecGetBlockTag(). Its position among the blocks is not: ids
+// can be absent, and a minor release can add one. So this class gives no access by position.
+class RecordBlocks {
+ public:
   // Takes `in` from the end of the record's header to its main data. False if the record is malformed.
   [[gnu::flatten]] bool Read(ByteReader& in, int major_version) {
     size_t block_bytes = 0;
@@ -40,33 +44,43 @@ struct RecordBlocks {
         break;
       }
       if (id == kOrigin) {
-        origin = ReadNative<uint16_t>(in);
+        origin_ = ReadNative<uint16_t>(in);
       } else if (id == kTopLevelXid) {
         in.Raw(4);
-      } else if (id > kMaxBlockId || blocks.size() > kMaxBlockId) {
+      } else if (id > kMaxBlockId || blocks_.size() > kMaxBlockId) {
         return false;
       } else {
         ReadBlock(in, id, major_version, block_bytes);
       }
     }
-    payload = in.Raw(block_bytes);
+    payload_ = in.Raw(block_bytes);
     return in.ok() && in.rest().size() == main_bytes;
   }
 
-  ByteView DataOf(const BlockReference& block) const {
-    return payload.subspan(block.payload_offset + block.image_bytes, block.data_bytes);
+  // Null if the record has no block with that id.
+  const BlockReference* Find(uint8_t id) const {
+    const auto found = std::ranges::find(blocks_, id, &BlockReference::id);
+    return found != blocks_.end() ? &*found : nullptr;
   }
+  auto begin() const { return blocks_.begin(); }
+  auto end() const { return blocks_.end(); }
 
-  boost::container::static_vector<BlockReference, kMaxBlockId + 1> blocks;
-  ByteView payload;
-  uint16_t origin = 0;  // Of logical replication.
+  ByteView ImageOf(const BlockReference& block) const {
+    return payload_.subspan(block.payload_offset, block.image_bytes);
+  }
+  ByteView DataOf(const BlockReference& block) const {
+    return payload_.subspan(block.payload_offset + block.image_bytes, block.data_bytes);
+  }
+  // The replication origin.
+  uint16_t origin() const { return origin_; }
 
  private:
+  static constexpr uint8_t kMaxBlockId = 32;
   static constexpr uint8_t kShortData = 255, kLongData = 254, kOrigin = 253, kTopLevelXid = 252;
 
   void ReadBlock(ByteReader& in, uint8_t id, int major_version, size_t& block_bytes) {
     constexpr uint8_t kImageHasHole = 0x01;
-    BlockReference& block = blocks.emplace_back();
+    BlockReference& block = blocks_.emplace_back();
     block.id = id;
     block.flags = in.U8();
     block.payload_offset = block_bytes;
@@ -84,11 +98,15 @@ struct RecordBlocks {
     }
     if (!(block.flags & BlockReference::kSameRelation)) {
       block.relation = {ReadNative(in), ReadNative(in), ReadNative(in)};
-    } else if (blocks.size() > 1) {
-      block.relation = blocks[blocks.size() - 2].relation;
+    } else if (blocks_.size() > 1) {
+      block.relation = blocks_[blocks_.size() - 2].relation;
     }
     block.block = ReadNative(in);
   }
+
+  boost::container::static_vector<BlockReference, kMaxBlockId + 1> blocks_;
+  ByteView payload_;
+  uint16_t origin_ = 0;
 };
 
 }  // namespace pgdiode

@@ -56,8 +56,9 @@ void Visit::Classify(const DecodedXLogRecord& record, int block_id) {
       case XLOG_HEAP_LOCK:
         return on_item(Use::kChange, offsetof(xl_heap_lock, offnum));
       case XLOG_HEAP_UPDATE:
-      case XLOG_HEAP_HOT_UPDATE:  // The old row is on the last page named.
-        if (block_id == record.max_block_id) on_item(Use::kChange, offsetof(xl_heap_update, old_offnum));
+      case XLOG_HEAP_HOT_UPDATE:  // The old row is in block 1, or else in block 0.
+        if (block_id == 1 || record.max_block_id < 1 || !record.blocks[1].in_use)
+          on_item(Use::kChange, offsetof(xl_heap_update, old_offnum));
         return;
       default:
         return;

@@ -28,19 +28,21 @@ std::optional<OmissionFinder::Omission> OmissionFinder::Note(const WalRecord& re
   ByteReader in(bytes);
   in.Raw(kRecordHeaderBytes);
   RecordBlocks named;
-  if (!named.Read(in, major_version_) || named.blocks.empty()) return std::nullopt;
-  if (record.rmid == kHeap || record.rmid == kHeap2) return NoteRows(record, named), std::nullopt;
-  if (record.rmid == kGin && FreesGinPage(record.info))
-    return NoteFreed(named.blocks[0], in.rest()), std::nullopt;
+  if (!named.Read(in, major_version_)) return std::nullopt;
+  // The records that compact a hash bucket can lack blocks 0 and 1. Block 2 is the page that loses the rows.
+  const BlockReference* const page = named.Find(record.rmid == kHash && kind != kSplitComplete ? 2 : 0);
+  if (page == nullptr) return std::nullopt;
+  if (record.rmid == kHeap || record.rmid == kHeap2) return NoteRows(record, *page, named), std::nullopt;
+  if (record.rmid == kGin && FreesGinPage(record.info)) return NoteFreed(*page, in.rest()), std::nullopt;
   const Moment deleted = record.rmid == kGin    ? BeforeReuse(named, record.end)
                          : record.rmid == kHash ? BeforeSplit(record.xid)
-                                                : BeforeSummary(record.info & 0x70, named, in.rest());
+                                                : BeforeSummary(record.info & 0x70, *page, named, in.rest());
   if (deleted.position == 0) return std::nullopt;
   if (reported_.size() > kMostIndexes) reported_.erase(reported_.begin());
-  Moment& reported = reported_[named.blocks[0].relation];
+  Moment& reported = reported_[page->relation];
   if (deleted.position <= reported.position) return std::nullopt;
   reported = deleted;
-  return Omission{named.blocks[0].relation, deleted};
+  return Omission{page->relation, deleted};
 }
 
 void OmissionFinder::NoteEnd(uint32_t xid, std::optional<Moment> committed) {
@@ -59,16 +61,18 @@ void OmissionFinder::NoteAnyCommitted(Moment committed) {
 
 void OmissionFinder::NoteUnseenCommitted(Moment committed) { unseen_ = last_deleted_ = committed; }
 
-void OmissionFinder::NoteRows(const WalRecord& record, const RecordBlocks& named) {
-  const BlockReference& page = named.blocks.back();  // An update names the old row's page last.
+void OmissionFinder::NoteRows(const WalRecord& record, const BlockReference& page,
+                              const RecordBlocks& named) {
   const uint32_t table = page.relation[2];
   const uint8_t operation = record.info & 0x70;
   // Until `hashes_`, an update is heeded and a later insertion is not.
   if (hashes_ &&
       (record.rmid == kHeap ? operation == kInsert || operation == kUpdate : operation == kMultiInsert))
     inserted_[record.xid % inserted_.size()] = {record.xid, table};
-  if (record.rmid == kHeap && Deletes(record.info) && table >= kFirstUserOid)
-    open_[record.xid].insert({table % kTableSlots, SlotOfPage(page.block)});
+  if (!DeletesRow(record.rmid, record.info) || table < kFirstUserOid) return;
+  // In an update, block 1 is the old row's page if the row moves. In a delete, it is the visibility map's.
+  const BlockReference* const moved_from = operation == kUpdate ? named.Find(1) : nullptr;
+  open_[record.xid].insert({table % kTableSlots, SlotOfPage((moved_from ? *moved_from : page).block)});
 }
 
 void OmissionFinder::NoteFreed(const BlockReference& page, ByteView data) {
@@ -82,7 +86,7 @@ void OmissionFinder::NoteFreed(const BlockReference& page, ByteView data) {
 
 Moment OmissionFinder::BeforeReuse(const RecordBlocks& named, Lsn end) {
   std::optional<FreePage> last;
-  for (const BlockReference& page : named.blocks) {
+  for (const BlockReference& page : named) {
     const auto freed = freed_.extract({page.relation, page.block});
     if (freed && (!last || static_cast<int32_t>(freed.mapped().next_xid - last->next_xid) >= 0))
       last = freed.mapped();
@@ -101,9 +105,10 @@ Moment OmissionFinder::BeforeSplit(uint32_t xid) const {
 
 // A placeholder is inserted, the range is read, and then the summary takes its place. Any other change only
 // widens a summary. A record with an image of the page does not tell which it is.
-Moment OmissionFinder::BeforeSummary(uint8_t operation, const RecordBlocks& named, ByteView data) {
-  const auto& index = named.blocks[0].relation;
-  ByteReader tuple(named.DataOf(named.blocks[0]));
+Moment OmissionFinder::BeforeSummary(uint8_t operation, const BlockReference& page, const RecordBlocks& named,
+                                     ByteView data) {
+  const auto& index = page.relation;
+  ByteReader tuple(named.DataOf(page));
   const uint32_t first = ReadNative(tuple);
   const bool placeholder = tuple.U8() & kPlaceholder;
   if (operation == kNewSummary && (placeholder || !tuple.ok())) {
@@ -117,8 +122,8 @@ Moment OmissionFinder::BeforeSummary(uint8_t operation, const RecordBlocks& name
   if (tuple.ok() && (placeholder || first != range.first)) return {};
   if (tuple.ok()) summarizing_.erase(index);
   Moment last = std::max(unseen_, deleted_[SlotOfPage(range.first + range.pages - 1)]);
-  for (uint32_t page = 0; page < range.pages; page += kPagesPerSlot)
-    last = std::max(last, deleted_[SlotOfPage(range.first + page)]);
+  for (uint32_t offset = 0; offset < range.pages; offset += kPagesPerSlot)
+    last = std::max(last, deleted_[SlotOfPage(range.first + offset)]);
   return last;
 }
 

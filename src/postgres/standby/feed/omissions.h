@@ -84,11 +84,12 @@ class OmissionFinder {
   }
   static uint32_t SlotOfPage(uint32_t page) { return kTableSlots + page / kPagesPerSlot % kPageSlots; }
 
-  void NoteRows(const WalRecord& record, const RecordBlocks& named);
+  void NoteRows(const WalRecord& record, const BlockReference& page, const RecordBlocks& named);
   void NoteFreed(const BlockReference& page, ByteView data);
   Moment BeforeReuse(const RecordBlocks& named, Lsn end);
   Moment BeforeSplit(uint32_t xid) const;
-  Moment BeforeSummary(uint8_t operation, const RecordBlocks& named, ByteView data);
+  Moment BeforeSummary(uint8_t operation, const BlockReference& page, const RecordBlocks& named,
+                       ByteView data);
 
   const int major_version_;
   bool hashes_ = false;                          // The plant has a hash index.

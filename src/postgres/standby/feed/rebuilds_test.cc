@@ -186,6 +186,27 @@ TEST_F(RebuildsTest, ASummaryOrASplitIsOneOnlyAfterADeletionThatItCouldLeaveOut)
   EXPECT_EQ(Find({"DELETE FROM hashed WHERE n = 0", split, split}).size(), 1);
 }
 
+// From 17.11 and 18.6, the first change to an all-visible page also names the visibility map's page.
+TEST_F(RebuildsTest, ASummaryIsOneAfterTheFirstChangeToAnAllVisiblePage) {
+  for (const auto& [fillfactor, change] : {std::pair{100, "DELETE FROM ranged"},
+                                           {100, "UPDATE ranged SET n = 0"},
+                                           {50, "UPDATE ranged SET n = 0"}}) {
+    Find({fmt::format(R"(CREATE TABLE ranged (n int) WITH (autovacuum_enabled = off, fillfactor = {});
+              INSERT INTO ranged SELECT generate_series(1, 20000))",
+                      fillfactor),
+          "CREATE INDEX by_range ON ranged USING brin (n) WITH (pages_per_range = 8)",
+          "VACUUM FREEZE ranged"});
+    BeginAnew();
+    const std::vector<Rebuild> found = Find({
+        fmt::format("{} WHERE n = 10000", change),
+        fmt::format("SELECT brin_desummarize_range('by_range', {})", fillfactor == 100 ? 44 : 88),
+        "SELECT brin_summarize_new_values('by_range'), pg_logical_emit_message(true, '', '')",
+    });
+    EXPECT_EQ(found.size(), 1) << change << " at a fillfactor of " << fillfactor;
+    Find({"DROP TABLE ranged"});
+  }
+}
+
 TEST_F(RebuildsTest, SoAreTheStepsThatWaitForThePlantsOwnReaders) {
   for (const auto& [command, steps] : {std::pair{"CREATE INDEX CONCURRENTLY by_n ON bare (n)", 2},
                                        {"REINDEX INDEX CONCURRENTLY by_n", 3},

@@ -19,7 +19,6 @@ constexpr uint32_t kHasDatabase = 1, kHasSubtransactions = 2, kHasFiles = 4, kHa
 constexpr uint32_t kWasPrepared = 16, kHasStatistics = 256;
 constexpr uint8_t kHasParts = 0x80;
 constexpr uint8_t kStorageManager = 2, kCreateFile = 0x10;
-constexpr uint8_t kBlockIsWrittenAnew = 0x40;
 constexpr uint32_t kLockBytes = 12;
 constexpr uint8_t kMembershipCache = 8, kRoleCache = 11;
 constexpr uint8_t kUncachedCatalog = 251;  // The message names a catalog instead of a row.
@@ -116,16 +115,6 @@ std::optional<NewFile> CreatedFile(uint8_t rmid, uint8_t info, ByteView record) 
   reader.Raw(4);  // The tablespace.
   const NewFile file{ReadNative(reader), ReadNative(reader)};
   return ReadNative(reader) == 0 && reader.ok() ? std::optional(file) : std::nullopt;
-}
-
-std::optional<uint32_t> WrittenSequence(uint8_t rmid, ByteView record) {
-  if (rmid != kSequenceManager) return std::nullopt;
-  ByteReader reader(record);
-  reader.Raw(kRecordHeaderBytes);
-  if (reader.U8() != 0 || reader.U8() != kBlockIsWrittenAnew) return std::nullopt;
-  reader.Raw(10);  // The block's length, tablespace and database.
-  const uint32_t number = ReadNative(reader);
-  return reader.ok() ? std::optional(number) : std::nullopt;
 }
 
 bool MovesDatabase(ByteView record) {

@@ -76,8 +76,6 @@ struct NewFile {
 };
 // If the record creates the main file of a relation that is logged.
 std::optional<NewFile> CreatedFile(uint8_t rmid, uint8_t info, ByteView record);
-// The number of its file, if the record writes a sequence.
-std::optional<uint32_t> WrittenSequence(uint8_t rmid, ByteView record);
 
 // Whether a record that CopiesFiles() moves a database to another tablespace.
 bool MovesDatabase(ByteView record);

@@ -7,15 +7,15 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (const int major_version : {14, 15, 18}) pgdiode::ParseCommit(record, major_version);
   pgdiode::ParseLocks(record);
   pgdiode::MovesDatabase(record);
-  pgdiode::WrittenSequence(15, record);
   pgdiode::RebuildFinder finder(15);
-  // As a file's creation, a lock and a commit.
+  // As a file's creation, a lock, a sequence's page and a commit.
   finder.Note({.end = 1, .xid = 1, .rmid = 2, .info = 0x10}, record, 0);
   finder.Note({.end = 2, .xid = 1, .rmid = 8}, record, 1);
-  finder.Note({.end = 3, .xid = 1, .rmid = 1, .info = 0x80}, record, 2);
+  finder.Note({.end = 3, .xid = 1, .rmid = 15}, record, 2);
+  finder.Note({.end = 4, .xid = 1, .rmid = 1, .info = 0x80}, record, 3);
   // As a deletion and its commit, the split of a hash bucket, and a BRIN range's placeholder and summary.
   // Then as a GIN page that is freed and used again.
-  pgdiode::Lsn end = 3;
+  pgdiode::Lsn end = 4;
   for (const auto& [rmid, info] : {std::pair<uint8_t, uint8_t>{10, 0x10},
                                    {1, 0},
                                    {12, 0x60},

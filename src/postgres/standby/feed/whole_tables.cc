@@ -25,7 +25,7 @@ void WholeTables::Note(const WalRecord& record, ByteView bytes) {
   RecordBlocks named;
   // A new database can have the OID of an old one.
   if (record.rmid == RecordHeader::kDatabase || !in.ok() || !named.Read(in, major_version_)) return Forget();
-  for (const BlockReference& page : named.blocks) databases_.erase(page.relation[2]);
+  for (const BlockReference& page : named) databases_.erase(page.relation[2]);
 }
 
 void WholeTables::NoteCreated(uint32_t database, uint32_t table) {
