@@ -25,6 +25,12 @@ constexpr uint8_t kUncachedCatalog = 251;  // The message names a catalog instea
 constexpr uint32_t kSharedDependCatalog = 1214;
 constexpr uint32_t kRoleSettingCatalog = 2964;
 
+// The system caches LANGOID and PROCOID.
+bool IsRoutineCache(uint8_t cache, int major_version) {
+  if (major_version >= 18) return cache == 36 || cache == 47;
+  return cache == 34 || cache == (major_version >= 15 ? 45 : 43);
+}
+
 }  // namespace
 
 uint32_t HashOid(uint32_t oid) {  // MurmurHash3's finalizer.
@@ -69,6 +75,7 @@ std::optional<CatalogChange> ParseCommit(ByteView record, int major_version) {
     const uint32_t key = ReadNative(message);
     change.grants |= cache == kUncachedCatalog && key == kSharedDependCatalog;
     change.settings |= cache == kUncachedCatalog && key == kRoleSettingCatalog;
+    change.routines |= IsRoutineCache(cache, major_version);
     if (cache == kRelationMessage) change.others.insert(HashOid(key));
     if (cache >= kFirstNonCache) continue;
     if (shared && cache > kRoleCache) {
