@@ -2,16 +2,22 @@
 
 import contextlib
 import dataclasses
+import fcntl
 import itertools
+import os
 import shutil
 
+import psutil
 import pytest
 from isolation import Disks, unshared
 
 from lab import Lab, Options
+from lab.templates import Templates
 
 # Many labs run at once, so each is as small as a test can usually do with.
 SMALL = Options(mirrors=1, spool_mb=1024, buffers_mb=64)
+# With less memory free, a new lab goes on the disk, since those that are in memory may still grow.
+_SPARE = 32 << 30
 
 
 def pytest_addoption(parser):
@@ -31,8 +37,38 @@ def size(request):
     return lambda quick, full: full if request.config.getoption("full", False) else quick
 
 
+@pytest.fixture(scope="session")
+def templates(request, tmp_path_factory):
+    """All workers of a run share them, and the last to finish removes them."""
+    run = tmp_path_factory.getbasetemp()
+    if hasattr(request.config, "workerinput"):
+        run = run.parent
+    users = os.open(run, os.O_RDONLY)
+    fcntl.flock(users, fcntl.LOCK_SH)
+    yield Templates(run / "templates")
+    with contextlib.suppress(BlockingIOError):
+        fcntl.flock(users, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        shutil.rmtree(run / "templates", ignore_errors=True)
+    os.close(users)
+
+
+@pytest.fixture(scope="session")
+def memory(request):
+    """A tmpfs for labs' files, which vanishes with this worker. None under --full, or if none can be mounted.
+
+    /dev/shm would not do. A standby's sandbox allows all of it, so no test would meet the sandbox.
+    """
+    with contextlib.ExitStack() as stack:
+        place = None
+        if not request.config.getoption("full", False):
+            with contextlib.suppress(pytest.skip.Exception):
+                stack.enter_context(unshared("mnt"))
+                place = Disks(stack).in_memory(psutil.virtual_memory().total >> 20)
+        yield place
+
+
 @pytest.fixture
-def create_lab(request, tmp_path):
+def create_lab(request, tmp_path, templates, memory):
     """`create_lab(**options)` makes a lab in which only the primaries run so far.
 
     `options` are those of `Options`, over SMALL. The lab goes down with the test. The end of each log is
@@ -41,17 +77,28 @@ def create_lab(request, tmp_path):
     numbers = itertools.count(1)
 
     def create(**options):
-        lab = Lab.create(tmp_path / f"lab{next(numbers)}", dataclasses.replace(SMALL, **options))
+        number = next(numbers)
+        # A test's second lab is another plant, so it needs a system identifier of its own.
+        cold = number > 1 or request.node.get_closest_marker("cold")
+        on_disk = request.node.get_closest_marker("real_disk") or psutil.virtual_memory().available < _SPARE
+        lab = Lab.create(
+            tmp_path / f"lab{number}",
+            dataclasses.replace(SMALL, **options),
+            None if cold else templates,
+            None if on_disk else memory,
+        )
 
         def finish():
             for daemon in lab.daemons:
                 print(daemon.log_tail(30))
-            lab.down()
+            lab.stop()
             try:
                 lab.require_no_sanitizer_report()
             finally:
-                if not request.config.getoption("keep_labs", False):
-                    shutil.rmtree(lab.directory)
+                if request.config.getoption("keep_labs", False):
+                    lab.down()
+                else:
+                    lab.remove()
 
         request.addfinalizer(finish)
         return lab

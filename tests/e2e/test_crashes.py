@@ -21,6 +21,8 @@ from story import (
 from lab import report, wait_for
 from lab.disk import Snapshot
 
+pytestmark = pytest.mark.real_disk
+
 ROLES = ["sender", "receiver", "mirror"]
 
 

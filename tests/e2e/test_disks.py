@@ -25,6 +25,8 @@ from story import (
 from lab import wait_for
 from lab.disk import BadDisk, flip_bits, tear, used_bytes
 
+pytestmark = pytest.mark.real_disk
+
 ROLES = ["sender", "receiver", "mirror"]
 HARMS = [flip_bits, tear, Path.unlink]
 

@@ -49,6 +49,7 @@ def test_upheavals_leave_the_judge_nothing_to_report(start_lab, checksums, uphea
     assert kinds <= {fault.kind for fault in history.all(Fault)}
 
 
+@pytest.mark.cold
 def test_a_first_copy_of_a_churning_plant_raises_no_alarm(create_lab, size):
     seed, seconds = 2, size(6, 60)  # With upserts, and without checksums.
     variant = first_copy.Variant.of(seed, seconds)

@@ -4,6 +4,7 @@ import itertools
 import random
 import time
 
+import pytest
 from story import (
     LOSSLESS,
     NO_CHANCE_BURSTS,
@@ -117,6 +118,7 @@ def test_a_backlog_never_overflows_the_queue_of_the_link(start_lab, size):
     assert_mirrored(h)
 
 
+@pytest.mark.cold
 def test_the_first_copy_is_taken_under_load(create_lab, size):
     plant = {"max_wal_size": "1GB"}
     lab = create_lab(

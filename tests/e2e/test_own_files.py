@@ -30,6 +30,8 @@ from story import assert_mirrored, commit, during, let_run, under_load, wait_for
 from lab import wait_for
 from lab.disk import Snapshot
 
+pytestmark = pytest.mark.real_disk
+
 
 @pytest.fixture
 def plant(start_lab):
@@ -85,7 +87,7 @@ def test_damage_done_while_it_was_down_is_found_before_it_opens(plant, harm, siz
 
 
 @pytest.mark.parametrize("stale", ["table", "map", "commits", "directory"])
-def test_a_file_from_an_earlier_time_is_found(plant, tmp_path, stale):
+def test_a_file_from_an_earlier_time_is_found(plant, stale):
     h = plant()
     (mirror,) = h.mirrors
     settle(h)
@@ -102,7 +104,7 @@ def test_a_file_from_an_earlier_time_is_found(plant, tmp_path, stale):
     settle(h)
     kill(mirror)
     with (keeping if stale == "map" else mending)(mirror, ask(h.primary)):  # A map's bits are just cleared.
-        path.rename(tmp_path / "replaced") if path.is_file() else shutil.rmtree(path)
+        path.rename(mirror.directory / "replaced") if path.is_file() else shutil.rmtree(path)
         earlier.rename(path)
 
 

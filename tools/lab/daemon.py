@@ -7,7 +7,8 @@ import signal
 import socket
 import subprocess
 import threading
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, Self
 
@@ -27,6 +28,21 @@ def identify(pid: int) -> str | None:
     state, threads, started = fields[0], fields[17], fields[19]
     # The main thread can turn zombie while others still hold the sockets.
     return None if state in "ZX" and int(threads) <= 1 else f"{pid} {started}"
+
+
+def with_descendants(pids: Iterable[int | None]) -> list[psutil.Process]:
+    """Parents come before their children. It reads all of /proc, so ask once for many processes."""
+    family = [pid for pid in pids if pid]
+    children = defaultdict(list)
+    for pid in psutil.pids() if family else []:
+        with contextlib.suppress(OSError, IndexError), open(f"/proc/{pid}/stat", "rb", buffering=0) as stat:
+            children[int(stat.read(256).rpartition(b")")[2].split()[1])].append(pid)
+    found = []
+    for pid in family:
+        family += children.pop(pid, [])
+        with contextlib.suppress(psutil.NoSuchProcess):
+            found.append(psutil.Process(pid))
+    return found
 
 
 def end(processes: list[psutil.Process]) -> None:
@@ -96,11 +112,7 @@ class Daemon:
 
     def processes(self) -> list[psutil.Process]:
         """The process, then its descendants."""
-        with contextlib.suppress(psutil.NoSuchProcess):
-            if pid := self.pid:
-                process = psutil.Process(pid)
-                return [process, *process.children(recursive=True)]
-        return []
+        return with_descendants([self.pid])
 
     def titles(self) -> dict[psutil.Process, str]:
         """The command line of each of `processes` that has not ended since it was listed."""

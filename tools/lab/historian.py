@@ -9,6 +9,7 @@ from lab.options import Options
 from lab.primary import READER, Primary
 from lab.site import Site
 from lab.sql import local_dsn
+from lab.templates import Templates, copy_tree
 from lab.waiting import LabError, wait_for
 
 Member = Node | Proxy | PlainStandby
@@ -28,6 +29,7 @@ class Historian:
         self._site = site
         self._options = options
         self._seed = options.seed + (number - 1 << 32)
+        self.surveyed_zones: Path | None = None  # A template of a sender's data directory.
 
         # Three ports a node: status, then the channel, then the link or SQL. The plant has the first three.
         blocks = iter(range(first_port + 3, first_port + ports.BLOCK, 3))
@@ -115,9 +117,9 @@ class Historian:
             "nodes": [node.describe() for node in self.nodes],
         }
 
-    def create(self) -> None:
+    def create(self, templates: Templates | None = None) -> None:
         """Starts an empty primary, and writes the other nodes' keys and configuration."""
-        self.primary.create()
+        self.primary.create(templates)
         if self._options.baseline:
             return
         keys = self.key_file("sender").parent
@@ -152,6 +154,8 @@ class Historian:
             for receiver in self.receivers:
                 for member in receiver.group:
                     member.wait_for_state()
+            if self.surveyed_zones and not sender.log_file.exists() and not sender.data_dir.exists():
+                copy_tree(self.surveyed_zones, sender.data_dir)
             sender.start()
             if self._spares:  # The first to come works.
                 sender.wait_for_state()

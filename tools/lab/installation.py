@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import json
+import os
 import secrets
 import shutil
 import signal
@@ -14,12 +15,13 @@ from typing import Self
 import psutil
 
 from lab import build, fleet, places, ports, sanitizers
-from lab.daemon import Daemon, end
+from lab.daemon import Daemon, end, with_descendants
 from lab.historian import Historian
 from lab.node import Json, Mirror
 from lab.options import Options
 from lab.primary import READER, SENDER, SUPERUSER, Postgres
 from lab.site import Site
+from lab.templates import Templates, copy_tree
 from lab.waiting import LabError, wait_for
 
 _PLAN = "plan.json"
@@ -74,8 +76,18 @@ class Lab:
         return lab
 
     @classmethod
-    def create(cls, directory: str | Path, options: Options = Options()) -> Self:
-        """Makes a lab in which only the primaries run so far. It replaces one that is down."""
+    def create(
+        cls,
+        directory: str | Path,
+        options: Options = Options(),
+        templates: Templates | None = None,
+        place: Path | None = None,
+    ) -> Self:
+        """Makes a lab in which only the primaries run so far. It replaces one that is down.
+
+        With `templates`, the first historian skips initdb and the survey of time zones, and shares its system
+        identifier with other such labs. With `place`, the nodes' files lie under it until `down`.
+        """
         programs = [] if options.baseline else ["pgdiode", "pgdiode-diode"]
         for name in programs:
             build.program(name)
@@ -86,10 +98,13 @@ class Lab:
 
         with contextlib.ExitStack() as claims, contextlib.ExitStack() as on_failure:
             first_ports = [claims.enter_context(ports.claim()) for _ in range(options.historians)]
+            passwords = {role: secrets.token_hex(12) for role in (SUPERUSER, SENDER, READER)}
+            if templates:
+                passwords[SUPERUSER] = templates.password
             plan = {
                 "options": {**dataclasses.asdict(options), "pg_bin": str(Path(options.pg_bin).resolve())},
                 "ports": first_ports,
-                "passwords": {role: secrets.token_hex(12) for role in (SUPERUSER, SENDER, READER)},
+                "passwords": passwords,
             }
             _write_private(directory / _PLAN, plan)
             on_failure.callback((directory / _PLAN).unlink)
@@ -98,14 +113,18 @@ class Lab:
             on_failure.pop_all()
 
             on_failure.callback(lab.down)
-            lab.site.create()
+            lab.site.create(place)
             (lab.site.nodes / "keys").mkdir()
             lab.site.hand_over(lab.site.home)
             for name in programs:
                 lab.site.program(name)
-            for name, place in options.places.items():
-                places.move(lab.node(name), place)
-            lab._for_each(Historian.create)
+            for name, disk in options.places.items():
+                places.move(lab.node(name), disk)
+            lab._for_each(lambda h: h.create(templates if h is lab.historian else None))
+            if templates and not options.baseline:
+                lab.historian.surveyed_zones = templates.get(
+                    ("zones", options.pg_bin), lambda template: cls._survey_zones(options.pg_bin, template)
+                )
             lab._reboot_mirrors()  # An earlier lab here may have been killed.
             _write_private(directory / "lab.json", {"historians": [h.describe() for h in lab.historians]})
             page = f"{Daemon.host}:{first_ports[0] + ports.BLOCK - 1}"
@@ -158,31 +177,43 @@ class Lab:
             return not waiting
 
         try:
-            wait_for(ready, "the mirrors to answer", timeout, interval=0.1)
+            wait_for(ready, "the mirrors to answer", timeout, interval=0.05)
         except LabError as error:
             if not all(daemon.running for daemon in self.processes):
                 raise
             raise LabError("\n".join([str(error), *(d.log_tail(5) for d in self.processes)])) from None
 
-    def down(self, grace: float = 10) -> None:
-        """Ends every process: by asking, and after `grace` seconds by force. The files stay."""
-        processes = [process for daemon in self.processes for process in daemon.processes()]
+    def stop(self, grace: float = 10) -> list[psutil.Process]:
+        """Ends every process, by asking and after `grace` seconds by force, and returns them."""
+        processes = with_descendants(daemon.pid for daemon in self.processes)
+        for process in processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.resume()
         for daemon in self.processes:
-            daemon.resume()
             # An immediate shutdown spares PostgreSQL a checkpoint that nobody needs.
             daemon.send_signal(signal.SIGQUIT if isinstance(daemon, Postgres) else signal.SIGTERM)
         with contextlib.suppress(LabError):
             wait_for(lambda: not any(daemon.running for daemon in self.processes), "the nodes to stop", grace)
-        processes += [process for daemon in self.processes for process in daemon.processes()]
+        processes += with_descendants(daemon.pid for daemon in self.processes)
         end(processes)
         while orphans := self._servers():
             end(orphans)
         self._reboot_mirrors()
-        self.site.gather()
         self._claims.close()
+        return processes
+
+    def down(self, grace: float = 10) -> None:
+        """As `stop`, and leaves all the files in the lab's directory."""
+        processes = self.stop(grace)
+        self.site.gather()
         # They linger as zombies until init collects them, which in some containers it never does.
         with contextlib.suppress(LabError):
             wait_for(lambda: not any(process.is_running() for process in processes), "init", timeout=3)
+
+    def remove(self) -> None:
+        """Deletes the files of a lab that has stopped."""
+        shutil.rmtree(self.site.home)
+        shutil.rmtree(self.directory)
 
     def require_no_sanitizer_report(self) -> None:
         """Call it after `down`, since leaks are found at a program's exit."""
@@ -199,12 +230,31 @@ class Lab:
     def _servers(self) -> list[psutil.Process]:
         """PostgreSQL's processes in this lab's data directories, which may have outlived a killed parent."""
         homes = [self.site.home, *(self.node(name).home for name in self.options.places)]
-        return [
-            process
-            for process in psutil.process_iter(["name", "cwd"])
-            if process.info["name"] == "postgres"
-            and any(map(Path(process.info["cwd"] or "/").is_relative_to, homes))
-        ]
+        prefixes = tuple(f"{home}/" for home in homes)
+        found = []
+        for pid in psutil.pids():
+            with contextlib.suppress(OSError, psutil.Error):
+                if f"{os.readlink(f'/proc/{pid}/cwd')}/".startswith(prefixes):
+                    process = psutil.Process(pid)
+                    if process.name() == "postgres":
+                        found.append(process)
+        return found
+
+    @classmethod
+    def _survey_zones(cls, pg_bin: str, template: Path) -> None:
+        """Makes a sender's data directory that holds nothing but its survey of the plant's time zones."""
+        options = Options(receivers=1, mirrors=0, spool_mb=256, buffers_mb=32, pg_bin=pg_bin)
+        with cls.create(template.with_name(f"{template.name}-lab"), options) as lab:
+            lab.start()
+            survey = lab.historian.sender.data_dir / "time-zones"
+            lab.historian.sender.wait_until(lambda _: survey.exists(), "survey the time zones", 300)
+        copy_tree(survey.parent, template)
+        lab.remove()
+        for path in template.iterdir():
+            if path.is_dir():
+                shutil.rmtree(path)
+            elif path.name not in (survey.name, "owner"):  # Without `owner`, a sender refuses the directory.
+                path.unlink()
 
     def _for_each(self, step: Callable[[Historian], object]) -> None:
         with ThreadPoolExecutor(psutil.cpu_count()) as pool:

@@ -15,6 +15,7 @@ import pytest
 
 from lab import Lab, LabError, Load, Options, build, compare, ports, report, toml, wait_for
 from lab.daemon import end
+from lab.templates import Templates
 
 PLAIN = Options(baseline=True, mirrors=1)
 
@@ -86,6 +87,33 @@ def test_ending_a_process_that_is_gone_leaves_the_heir_of_its_id_alone():
         listed._pid = stranger.pid  # Only root could have the kernel hand the id on.
         end([listed])
         assert stranger.poll() is None
+
+
+def test_labs_from_one_template_share_nothing_that_they_write(tmp_path):
+    templates = Templates(tmp_path / "templates")
+    for name in ("first", "second"):
+        with Lab.create(tmp_path / name, Options(baseline=True, mirrors=0), templates) as lab:
+            lab.historian.primary.sql("CREATE TABLE t ()")
+            assert lab.historian.primary.value("SHOW data_checksums") == "on"
+    with Lab.create(tmp_path / "third", Options(baseline=True, mirrors=0, checksums=False), templates) as lab:
+        assert lab.historian.primary.value("SHOW data_checksums") == "off"
+
+
+def test_a_template_is_made_once_and_never_seen_half_made(tmp_path):
+    def fail(path):
+        path.write_text("half")
+        raise LabError("interrupted")
+
+    def make(path):
+        made.append(path)
+        path.write_text("whole")
+
+    made = []
+    with pytest.raises(LabError, match="interrupted"):
+        Templates(tmp_path).get("key", fail)
+    with ThreadPoolExecutor(8) as pool:
+        found = set(pool.map(lambda _: Templates(tmp_path).get("key", make).read_text(), range(40)))
+    assert (found, len(made)) == ({"whole"}, 1)
 
 
 def test_claims_made_at_once_get_different_ports():

@@ -10,6 +10,7 @@ from lab.daemon import Daemon, end
 from lab.options import Options
 from lab.site import Command, Site
 from lab.sql import Database, local_dsn
+from lab.templates import Templates, copy_tree
 from lab.waiting import wait_for
 
 SUPERUSER = "postgres"
@@ -96,22 +97,22 @@ class Primary(Postgres):
         self.sender_dsn = local_dsn(port, SENDER, passwords[SENDER])
         self._passwords = passwords
 
-    def create(self) -> None:
+    def create(self, templates: Templates | None = None) -> None:
         """Makes an empty server with its roles, and leaves it running."""
         self.directory.mkdir(exist_ok=True)
         (self.directory / "password").write_text(self._passwords[SUPERUSER])
         self.site.hand_over(self.home)
-        self.site.run(
-            [
-                self.bin_dir / "initdb",
-                f"--pgdata={self.home / 'data'}",
-                f"--username={SUPERUSER}",
-                f"--pwfile={self.home / 'password'}",
-                *"--auth=scram-sha-256 --encoding=UTF8 --locale=C --no-sync".split(),
-                *self._checksum_flags(),
-                *self._options.initdb_args,
-            ]
-        )
+        data = self.home / "data"
+
+        def make_template(template: Path) -> None:
+            self._initdb()
+            copy_tree(data, template)
+
+        if templates:
+            key = (self._options.pg_bin, self._options.checksums, self._options.initdb_args)
+            copy_tree(templates.get(key, make_template), data)
+        else:
+            self._initdb()
         self.configure(
             {
                 "listen_addresses": "127.0.0.1",
@@ -134,6 +135,19 @@ class Primary(Postgres):
         for database in ("postgres", "template1"):
             with self.connect(dbname=database) as connection:
                 connection.execute(_GRANTS)
+
+    def _initdb(self) -> None:
+        self.site.run(
+            [
+                self.bin_dir / "initdb",
+                f"--pgdata={self.home / 'data'}",
+                f"--username={SUPERUSER}",
+                f"--pwfile={self.home / 'password'}",
+                *"--auth=scram-sha-256 --encoding=UTF8 --locale=C --no-sync".split(),
+                *self._checksum_flags(),
+                *self._options.initdb_args,
+            ]
+        )
 
     def _checksum_flags(self) -> list[str]:
         if self._options.checksums:

@@ -35,14 +35,16 @@ class Site:
         """Of the user that the programs run as."""
         return self._user.pw_uid if self._user else os.geteuid()
 
-    def create(self) -> None:
-        if self._can_execute(self.directory):
-            self.nodes.mkdir(mode=0o700)
-        else:
+    def create(self, place: Path | None = None) -> None:
+        """If a `place` is given, the nodes' files lie under it while the lab is up."""
+        if not place and not self._can_execute(self.directory):
             places = [place for place in (Path("/var/tmp"), Path("/tmp")) if self._can_execute(place)]
             device = self.directory.stat().st_dev
             place = min(places, key=lambda place: place.stat().st_dev != device)
+        if place:
             self.nodes.symlink_to(tempfile.mkdtemp(prefix="pgdiode-lab-", dir=place))
+        else:
+            self.nodes.mkdir(mode=0o700)
         self.hand_over(self.home)
 
     def gather(self) -> None:

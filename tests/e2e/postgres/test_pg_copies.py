@@ -48,6 +48,7 @@ def speak_german(primary):
     primary.configure({"lc_messages": "de_DE.UTF-8"})
 
 
+@pytest.mark.real_disk
 def test_whatever_postgres_leaves_out_fails_the_copy_by_name(add_tablespace, create_lab):
     lab = create_lab(primary_settings={"client_min_messages": "error"})
     h = lab.historian

@@ -115,6 +115,7 @@ def drop_from_cache(path):
         return resource.getrusage(resource.RUSAGE_SELF).ru_inblock > before
 
 
+@pytest.mark.real_disk
 def test_it_prefetches_only_while_pages_come_from_the_disk(create_lab):
     lab = create_lab(baseline=True, mirrors=0, primary_settings={"full_page_writes": "off"})
     primary = lab.historian.primary

@@ -24,6 +24,8 @@ from plant_tools import PATIENCE, assert_mirrored
 
 from lab import wait_for
 
+pytestmark = pytest.mark.real_disk
+
 KINDS_OF_CHANGE = """
 CREATE TABLE mix (n int, t text, p point, a int[], big text)
 CREATE INDEX ON mix (n); CREATE INDEX ON mix USING hash (n); CREATE INDEX ON mix USING gin (a)

@@ -13,6 +13,8 @@ from test_pg_same_answers import first_answer, on_plant
 
 from lab import wait_for
 
+pytestmark = pytest.mark.cold
+
 # Summer time last began in 2020, and by newer rules in 2024 or never.
 RULES = """
 Rule Test 1990 {last} - Oct Sun>=1 0:00 1:00 -

@@ -10,6 +10,8 @@ from verdict import promise
 
 from lab import wait_for
 
+pytestmark = pytest.mark.cold
+
 THERE = "SELECT (timestamptz '2006-03-20 12:00+00' AT TIME ZONE '{}')::text".format
 
 

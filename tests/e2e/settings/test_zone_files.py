@@ -12,6 +12,8 @@ from verdict import promise
 
 from lab import wait_for
 
+pytestmark = pytest.mark.cold
+
 
 def own_copy(daemon, directory, monkeypatch):
     """From its next start, the daemon alone sees the returned copy in place of `directory`."""

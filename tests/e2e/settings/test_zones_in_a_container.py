@@ -7,6 +7,8 @@ from steps import within
 from test_zone_files import outcome, own_copy, zone_directory
 from verdict import promise
 
+pytestmark = pytest.mark.cold
+
 
 @pytest.mark.parametrize("senders_zones", ["its own", "none"])
 def test_an_update_of_zones_that_the_sender_cannot_see_needs_no_round(create_lab, monkeypatch, senders_zones):
