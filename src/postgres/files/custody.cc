@@ -180,6 +180,11 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
 void Custody::BeginLedger(const FileStamps& files, const ControlFile& control) {
   ledger_ = LedgerKeeper::Make(files);
   TellWithheld();
+  if (ledger_) {
+    // The standby's buffers begin empty.
+    for (PageLedger::Withheld& piece : ledger_->ledger().withheld())
+      ledger_->ledger().NoteEvicted(piece, piece.evict_at);
+  }
   reach_at_start_ = control.unstarted_copy ? 0 : std::max(control.reach, wal_.Held());
   unread_logs_.clear();
   for (const auto& [path, stamp] : files) {

@@ -137,6 +137,8 @@ std::vector<std::string> LedgerKeeper::Withhold(const WithheldPages& pages) {
     for (size_t word = 0; word < words.size(); ++word)
       more |= (words[word] & ~piece->pages[word].exchange(words[word])) != 0;
     if (more) ledger_->Expose(*piece);
+    if (!piece->HasAny() && piece->evicted_at != piece->evict_at)
+      ledger_->NoteEvicted(*piece, piece->evict_at);
   }
   return failed;
 }

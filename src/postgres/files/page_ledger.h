@@ -190,7 +190,8 @@ class PageLedger {
     uint32_t tablespace, database, number, fork, first_block;  // As the server names its buffers.
     std::array<std::atomic<uint64_t>, kPages / 64> pages;
     std::atomic<uint64_t> evict_at, evicted_at;  // Buffers may hold its pages unless these are equal.
-    std::atomic<uint64_t> exposed_at;  // By alerts(). An older transaction may have read one from there.
+    std::atomic<uint64_t> exposed_at;     // By alerts(). An older transaction may have read one from there.
+    std::atomic<uint64_t> exposed_until;  // By alerts(). An older session may have cached rows of one.
 
     bool Has(uint32_t index) const {
       return fork == kMapFork ? HasAny() : index < kPages && (pages[index / 64] >> index % 64 & 1);
@@ -214,6 +215,16 @@ class PageLedger {
   void Expose(Withheld& piece) {
     ++piece.evict_at;
     piece.exposed_at = ++alerts_;
+  }
+  // The buffers hold none of its pages. `evict_at` must have been read before that was established.
+  void NoteEvicted(Withheld& piece, uint64_t evict_at) {
+    piece.exposed_until = ++alerts_;
+    piece.evicted_at = evict_at;
+  }
+  // Whether a page of a table or an index has been withheld at any time in this start.
+  bool HasWithheldPages() {
+    return std::ranges::any_of(withheld(),
+                               [](const Withheld& piece) { return piece.fork != Withheld::kMapFork; });
   }
   // The WAL can bring a map's page whole, with no read.
   void EvictMapsAgain() {

@@ -9,7 +9,7 @@ from forged_pages import forge_first_page
 from small_labs import FOR_COPIES, bring_up
 from steps import serving, within
 from story import commit, wait_for_copy
-from test_proof import IN_DOUBT, SCRUB_OFTEN, warned
+from test_proof import SCRUB_OFTEN
 from verdict import open_bug, promise
 
 from lab import wait_for
@@ -60,19 +60,3 @@ def test_another_kind_of_index_misses_no_row(new_lab):
 
     assert not is_not_wrong()
     promise(within(30, is_not_wrong), "8 rows for 9, after several passes")
-
-
-@open_bug("a session keeps what it has cached of a catalog's page")
-def test_a_session_forgets_a_catalogs_page_that_is_in_doubt(new_lab):
-    harmed, sound = forged(
-        new_lab,
-        "CREATE TYPE state AS ENUM ('open'); CREATE TABLE t AS SELECT 'open'::state s",
-        "pg_enum",
-        lambda page: page.replace(b"open", b"shut"),
-    )
-    question = "SELECT s::text FROM t"
-    with harmed.connect() as session:
-        assert answer(session, question) == "shut"
-        sound.start()
-        warned(harmed, IN_DOUBT)
-        promise(within(10, lambda: answer(session, question) != "shut"), "'shut' for 'open'")

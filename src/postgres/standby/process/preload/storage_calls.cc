@@ -134,6 +134,11 @@ int OpenInStorage(const char* path, int flags, unsigned mode) {
 
 bool IsNeedless(const char* path) {
   const std::string_view name = path;
+  // A relcache init file may have been made from a catalog page that has been withheld since.
+  if (PageLedger* ledger = LedgerOfMirror(); ledger != nullptr &&
+                                             name.find("/pg_internal.init") != std::string_view::npos &&
+                                             ledger->HasWithheldPages())
+    return true;
   // A login saves its cache of the catalogs under such a name, and fails if there is no room for it.
   if (struct statvfs disk{}; name.find("/pg_internal.init.") != std::string_view::npos)
     return statvfs(".", &disk) == 0 && disk.f_bavail * disk.f_frsize < kLeastForCaches;

@@ -9,7 +9,7 @@ struct StandbyBoard;
 [[gnu::visibility("hidden")]] StandbyBoard* BoardOfMirror();
 
 [[gnu::visibility("hidden")]] int OpenInStorage(const char* path, int flags, unsigned mode);
-// Whether the server would only write the file, and nobody would miss it.
+// Whether the server is to get /dev/null instead of that file, which it can do without.
 [[gnu::visibility("hidden")]] bool IsNeedless(const char* path);
 
 }  // namespace pgdiode

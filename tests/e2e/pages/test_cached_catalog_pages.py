@@ -1,0 +1,88 @@
+"""No session goes on with what it has cached of a catalog's page, once that page is in doubt."""
+
+import concurrent.futures
+import contextlib
+import os
+import signal
+from pathlib import Path
+
+import psycopg
+import pytest
+from files_tools import file_of, pgdata, settle
+from forged_pages import forge_first_page
+from steps import ask, serving
+from story import wait_for_copy
+from test_proof import SCRUB_OFTEN
+
+from lab import wait_for
+
+
+def forge(start_lab, schema, catalog, right, wrong):
+    """Returns the harmed mirror, which is open, and its sibling, which is down."""
+    h = start_lab(
+        lambda h: h.primary.sql(schema),
+        receivers=1,
+        mirrors=2,
+        buffers_mb=16,
+        config=SCRUB_OFTEN,
+        primary_settings={"autovacuum": "off"},
+    ).historian
+    wait_for_copy(h)
+    settle(h)
+    harmed, sound = h.mirrors
+    sound.stop()
+    harmed.stop()
+    path = file_of(h, harmed, catalog)
+    assert right in path.read_bytes()
+    forge_first_page(path, path.read_bytes().replace(right, wrong))
+    harmed.start()
+    wait_for(lambda: serving(harmed), "the mirror to open")
+    return harmed, sound
+
+
+def sleeps_in_login(pid):
+    with contextlib.suppress(OSError):
+        title, stat = (Path(f"/proc/{pid}/{name}").read_bytes() for name in ("cmdline", "stat"))
+        return b" reader " in title and b" startup" in title and b") S " in stat
+    return False
+
+
+def test_a_session_that_has_cached_a_wrong_label_ends(start_lab):
+    schema = "CREATE TYPE state AS ENUM ('open'); CREATE TABLE t AS SELECT 'open'::state s"
+    harmed, sound = forge(start_lab, schema, "pg_enum", b"open", b"shut")
+    query = "SELECT s::text FROM t"
+    with harmed.connect() as session:
+        assert session.execute(query).fetchone() == ("shut",)
+        sound.start()
+        wait_for(lambda: "could not read" in (ask(harmed, query)[1] or ""), "the page to be withheld")
+        with pytest.raises(psycopg.OperationalError, match="a page that is in doubt"):
+            session.execute(query)
+        assert session.closed
+    assert harmed.value("SELECT count(*) FROM t") == 1
+
+    # A relcache init file would pass such rows on to new sessions.
+    for path in pgdata(harmed).glob("base/*/pg_internal.init"):
+        path.unlink()
+    assert harmed.answers()
+    assert not [*pgdata(harmed).glob("base/*/pg_internal.init")]
+
+
+def test_a_session_that_read_a_shared_catalog_during_its_login_ends(start_lab):
+    schema = "ALTER ROLE reader SET site.valve = 'open'"
+    harmed, sound = forge(start_lab, schema, "pg_db_role_setting", b"open", b"shut")
+    query = "SELECT current_setting('site.valve')"
+    assert harmed.value(query) == "shut"
+
+    def delayed_backend():
+        return next((p.pid for p in harmed.processes() if sleeps_in_login(p.pid)), None)
+
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        login = pool.submit(ask, harmed, query, options="-c post_auth_delay=3", connect_timeout=120)
+        backend = wait_for(delayed_backend, "the login to have read its settings")
+        os.kill(backend, signal.SIGSTOP)
+        try:
+            sound.start()
+            wait_for(lambda: "could not read" in (ask(harmed, query)[1] or ""), "the page to be withheld")
+        finally:
+            os.kill(backend, signal.SIGCONT)
+        assert login.result()[0] is None
