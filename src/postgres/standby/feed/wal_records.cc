@@ -119,8 +119,7 @@ uint32_t LockEntries(uint8_t rmid, uint8_t info, uint32_t length) {
 std::optional<NewFile> CreatedFile(uint8_t rmid, uint8_t info, ByteView record) {
   if (rmid != kStorageManager || (info & RecordHeader::kKindMask) != kCreateFile) return std::nullopt;
   ByteReader reader(MainData(record));
-  reader.Raw(4);  // The tablespace.
-  const NewFile file{ReadNative(reader), ReadNative(reader)};
+  const NewFile file{ReadNative(reader), ReadNative(reader), ReadNative(reader)};
   return ReadNative(reader) == 0 && reader.ok() ? std::optional(file) : std::nullopt;
 }
 

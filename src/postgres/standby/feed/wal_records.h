@@ -72,6 +72,7 @@ LockedRelations ParseLocks(ByteView record);
 uint32_t LockEntries(uint8_t rmid, uint8_t info, uint32_t length);
 
 struct NewFile {
+  uint32_t tablespace = 0;
   uint32_t database = 0;
   uint32_t number = 0;
 };

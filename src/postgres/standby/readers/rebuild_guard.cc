@@ -66,10 +66,16 @@ bool RebuildGuard::Post(const Rebuild& rebuild, const Shared& shared) {
            .author = plans ? 0 : rebuild.author,
            .database = rebuild.database,
            .relation = 0,
-           .tablespace = rebuild.tablespace};
+           .tablespace = rebuild.tablespace,
+           .locked_from = 0,
+           .locked_after = 0,
+           .only_copies = rebuild.only_copies};
   if (any) return list_.Post(entry), true;
   for (const uint32_t relation : rebuild.relations) {
+    const Moment locked = rebuild.locked_out.contains(relation) ? rebuild.locked_out.at(relation) : Moment();
     entry.relation = relation;
+    entry.locked_from = locked.position;
+    entry.locked_after = locked.commit;
     list_.Post(entry);
   }
   return true;

@@ -108,6 +108,60 @@ TEST_F(RebuildGuardTest, OneThatBeganUnderTheLockFailsOnlyIfTheOldRowsAreGone) {
   EXPECT_TRUE(Conflicts(misled, "TABLE u"));
 }
 
+// The steps of a command are made one by one here, so that a report can begin between them.
+TEST_F(RebuildGuardTest, OneThatBeganBetweenTwoFilesFailsOnlyIfItsTableCouldStillLoseRows) {
+  plant_.Sql(R"(ALTER TABLE u ADD note text; CREATE INDEX first ON u (n); CREATE INDEX second ON u (n);
+      CREATE TABLE other (n int PRIMARY KEY); CREATE TABLE ticks (n int))");
+  Ship();
+  ASSERT_TRUE(Opens());
+  const Connection pin = KeepOldRows();
+  Connection builder = Connection::Open(plant_.Conninfo()).value();
+  const auto report_between = [&](const std::string& before, const std::string& meanwhile,
+                                  const std::string& after) {
+    EXPECT_TRUE(builder.Query("BEGIN; " + before));
+    EXPECT_TRUE(Mirrors("INSERT INTO ticks VALUES (1)"));
+    Connection report = Report();
+    EXPECT_TRUE(Mirrors(meanwhile));
+    EXPECT_TRUE(builder.Query(after + "; COMMIT"));
+    EXPECT_TRUE(Replays(Ship()));
+    return report;
+  };
+  for (const auto& [before, after] : {std::pair{"REINDEX INDEX first", "REINDEX INDEX second"},
+                                      {"REINDEX INDEX first", "REINDEX TABLE u"},
+                                      {"CREATE INDEX ON u (n)", "CREATE INDEX ON u (n)"},
+                                      {"CLUSTER u USING first", "REINDEX TABLE u"}}) {
+    Connection report = report_between(before, "UPDATE ticks SET n = 2", after);
+    EXPECT_EQ(Answer(report, "SELECT count(*) FROM u"), "100") << before << "; " << after;
+  }
+  Connection report = report_between("REINDEX TABLE other", "DELETE FROM u WHERE n = 1", "REINDEX TABLE u");
+  EXPECT_TRUE(Conflicts(report, "TABLE u"));
+}
+
+// As pg_repack does: one transaction fills a table, a second swaps the files, and a third drops the old one.
+TEST_F(RebuildGuardTest, AnOlderTransactionFailsOnceATableHasAnotherTablesFile) {
+  plant_.Sql(R"(CREATE TABLE parent (n int); ALTER TABLE u INHERIT parent; CREATE VIEW seen AS TABLE u;
+      CREATE TABLE kept AS TABLE u; GRANT SELECT ON parent, seen, kept TO alice)");
+  Ship();
+  ASSERT_TRUE(Opens());
+  const Connection pin = KeepOldRows();
+  for (const char* last_step : {"SELECT", "DROP TABLE filled", "VACUUM FULL pg_class"}) {
+    Connection older = Report();
+    ASSERT_TRUE(older.Query("PREPARE q AS TABLE u; SAVEPOINT s; EXECUTE q; ROLLBACK TO s"));
+    ASSERT_TRUE(Mirrors("DROP TABLE IF EXISTS filled; CREATE TABLE filled AS TABLE u"));
+    ASSERT_TRUE(Mirrors(R"(UPDATE pg_class c SET relfilenode = other.relfilenode FROM pg_class other
+        WHERE c.relname IN ('u', 'filled') AND other.relname IN ('u', 'filled') AND other.oid <> c.oid)"));
+    ASSERT_TRUE(Mirrors("GRANT SELECT ON kept TO bob"));
+    EXPECT_EQ(Answer(older, "SELECT count(*) FROM kept"), "100");
+    ASSERT_TRUE(Mirrors(last_step));
+    for (const char* query : {"TABLE u", "TABLE parent", "TABLE seen", "EXECUTE q", "COPY u TO STDOUT"}) {
+      EXPECT_TRUE(Conflicts(older, query)) << last_step;
+      ASSERT_TRUE(older.Query("ROLLBACK TO s"));
+    }
+    ASSERT_TRUE(older.Query("COMMIT"));
+    EXPECT_EQ(Answer(older, "SELECT count(*) FROM u"), "100");
+  }
+}
+
 // Its plan locks the index only as it starts to run.
 TEST_F(RebuildGuardTest, SoDoesAPreparedStatementThatWaitsForAnIndex) {
   plant_.Sql("CREATE INDEX by_n ON u (n)");
