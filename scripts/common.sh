@@ -5,6 +5,11 @@ set -euo pipefail
 checkout=$(dirname "$(dirname "$(realpath "${BASH_SOURCE[0]}")")")
 python=/usr/bin/python3 # Debian's own, which sees Debian's modules.
 
+# conda_create DIRECTORY PACKAGE...: installs packages from conda-forge.
+conda_create() {
+  micromamba create --yes --quiet --prefix "$1" --override-channels --channel conda-forge "${@:2}" >&2
+}
+
 # jobs_for CORES MEGABYTES: how many jobs with those needs fit this machine.
 jobs_for() {
   local bytes limit jobs

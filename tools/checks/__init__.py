@@ -1,0 +1,1 @@
+"""What scripts/lint and scripts/test are made of. docs/internals/testing.md describes them."""

@@ -1,0 +1,80 @@
+import json
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+CHECKOUT = Path(__file__).parents[2]
+SOUND = {
+    "src/part.h": "#pragma once\nint Part();\n",
+    "src/part.cc": '#include "part.h"\nint Part() { return 1; }\n',
+}
+
+
+@pytest.fixture
+def project(tmp_path):
+    """A small project that has passed once. Its "newer" clang-tidy notes each run in `runs`."""
+    (tmp_path / "src").mkdir()
+    for name, text in SOUND.items():
+        (tmp_path / name).write_text(text)
+    shutil.copy(CHECKOUT / ".clang-tidy", tmp_path)
+    (tmp_path / "counted").write_text(
+        '#!/bin/sh\n[ "$1" = --version ] || echo >>runs\nexec clang-tidy "$@"\n'
+    )
+    os.chmod(tmp_path / "counted", 0o755)
+    configure(tmp_path, "")
+    assert tidy(tmp_path).returncode == 0
+    return tmp_path
+
+
+def configure(project, flags):
+    source = str(project / "src/part.cc")
+    entry = {"directory": str(project), "file": source, "command": f"c++ -std=c++20 {flags} -c {source}"}
+    (project / "compile_commands.json").write_text(json.dumps([entry]))
+
+
+def tidy(project):
+    command = [sys.executable, CHECKOUT / "tools/checks/tidy.py", "--fast=./counted", "--build=."]
+    command += ["--cache=cache", "--jobs=1", "src/part.cc"]
+    return subprocess.run(command, cwd=project, capture_output=True, text=True)
+
+
+def test_a_file_that_has_passed_is_not_checked_again(project):
+    assert tidy(project).returncode == 0
+    assert (project / "runs").read_text() == "\n"
+
+
+@pytest.mark.parametrize(
+    "file, fault, check",
+    [
+        ("src/part.cc", "int* Nothing() { return 0; }", "modernize-use-nullptr"),
+        ("src/part.h", "class lower {};", "readability-identifier-naming"),
+        ("src/part.cc", "int Read() { int* p = nullptr; return *p; }", "clang-analyzer-core.NullDereference"),
+    ],
+)
+def test_a_new_fault_fails_every_time(project, file, fault, check):
+    (project / file).write_text(SOUND[file] + fault)
+    for _ in range(2):
+        run = tidy(project)
+        assert run.returncode == 1 and check in run.stdout
+
+
+def test_new_flags_or_checks_are_applied(project):
+    configure(project, "-DPart=")
+    assert tidy(project).returncode == 1
+    configure(project, "")
+    (project / ".clang-tidy").write_text(
+        "{Checks: modernize-use-trailing-return-type, WarningsAsErrors: '*'}"
+    )
+    assert tidy(project).returncode == 1
+
+
+@pytest.mark.parametrize("said", ["a.cc:1:1: error: no [clang-diagnostic-error]", "a crash"])
+def test_every_check_is_run_again_if_the_newer_clang_tidy_ends_early(project, said):
+    (project / "counted").write_text(f'#!/bin/sh\necho "{said}"\n[ "$1" = --version ]\n')
+    assert tidy(project).returncode == 0
+    (project / "src/part.cc").write_text("int* Nothing() { return 0; }")
+    assert "modernize-use-nullptr" in tidy(project).stdout
