@@ -1,0 +1,102 @@
+# The journal
+
+Each file records one design decision: the problem, the options that were tried with their numbers, and what failed.
+A file describes the code as it was when it was written. [The manual](../README.md#manual) describes it as it is.
+[bugs/](bugs) has a short note on each bug that was found.
+
+## The link and its codes
+
+- [Planning the waves](planning-the-waves.md)
+- [Early waves, and counting a flood once](early-waves.md)
+- [The order of waves](the-order-of-waves.md)
+- [Waves, or a sliding fountain](waves-or-a-sliding-fountain.md)
+- [Plain repair against the XOR of several ages](blends.md)
+- [The RaptorQ solver](raptorq-solver.md)
+- [The Reed-Solomon decoder](reed-solomon-decoder.md)
+- [Packing the WAL](packing-the-wal.md)
+- [Packing for thin links](packing-for-thin-links.md)
+- [Fair shares of one fibre](fair-shares.md)
+- [Symbols wait on disk](symbols-wait-on-disk.md)
+- [Measuring and forecasting a link that cannot answer](commissioning.md)
+
+## The sender and the plant
+
+- [Never harm the plant](never-harm-the-plant.md)
+- [What the plant has confirmed](what-the-plant-has-confirmed.md)
+- [Sending a frame before its fsync](send-before-fsync.md)
+- [A spare sender, and a second fibre](spare-sender.md)
+- [Many historians in one process](many-historians-in-one-process.md)
+- [The sender's open files](the-senders-files.md)
+- [The sender's memory](the-senders-memory.md)
+- [WAL that rots before it is signed](rotten-wal.md)
+
+## Lag
+
+- [The first mirror](first-mirror.md)
+- [From commit to visible](from-commit-to-visible.md)
+- [No timer on the way](no-timer-on-the-way.md)
+- [From a receiver's socket to the standby](the-corporate-path.md)
+- [The disk off the live path](disk-off-the-live-path.md)
+- [Looking ahead in the WAL](looking-ahead.md)
+- [Measuring lag](measuring-lag.md)
+
+## One history, and its age
+
+- [One run is one history](one-run-is-one-history.md)
+- [Proof of one history](proof-of-one-history.md)
+- [Two plants](two-plants.md)
+- [No disk is a witness](no-disk-is-a-witness.md)
+- [What "live" means](what-live-means.md)
+- [Delay or skew](delay-or-skew.md)
+- [Falling back to the freshest mirror](the-freshest-mirror.md)
+
+## Base copies and a mirror's files
+
+- [Copies that resume, and patches that cost what changed](copies-that-resume-and-patch.md)
+- [Copies that cannot be right](copies-that-cannot-be-right.md)
+- [Where an empty mirror builds from](where-an-empty-mirror-builds-from.md)
+- [The silence of a reseed](the-silence-of-a-reseed.md)
+- [Tablespaces stay inside the mirror's directory](tablespaces.md)
+- [The mirror's own files](the-mirrors-files.md)
+- [Older files that passed](older-files-that-passed.md)
+- [A sound mirror called itself damaged](no-false-alarm.md)
+- [Proving the content of pages](proving-content.md)
+
+## The standby and its readers
+
+- [Readers against replay](readers-against-replay.md)
+- [Room for replay](room-for-replay.md)
+- [Telling stuck replay from slow replay](watching-the-standby.md)
+- [Health is found by asking as a reader](asking-as-a-reader.md)
+- [Whose trouble it is](whose-trouble-it-is.md)
+- [Ports for readers and archivers](ports-for-readers.md)
+- [Carrying the plant's settings](the-plants-settings.md)
+- [The plant's time zones and dictionaries](plant-time-zones-and-dictionaries.md)
+
+## Rights and keys
+
+- [Who may enter where, and from when](who-may-enter-where.md)
+- [A reader that is made a superuser gains nothing](readers-gain-nothing.md)
+- [Rights by report](rights-by-report.md)
+- [Auditing a commit before replay](auditing-a-commit-before-replay.md)
+- [Changing keys with no back channel](changing-keys-blind.md)
+- [Sealed exports](sealed-exports.md)
+
+## Monitoring
+
+- [Silence on a dashboard](silence-on-a-dashboard.md)
+
+## Tests and reviews
+
+- [The simulator](simulator.md)
+- [An honest test diode](an-honest-test-diode.md)
+- [A lab that root can run anywhere](a-lab-for-root.md)
+- [Faults without privilege](faults-without-privilege.md)
+- [A checker that knows only SQL](history-checker.md)
+- [Judging forks and silence](judging-forks-and-silence.md)
+- [First copies under churn, and what else the fault runs excused](first-copies-under-churn.md)
+- [The tests on two cores](tests-on-two-cores.md)
+- [A source tree that stays in order](a-tree-that-stays-in-order.md)
+- [A second look at wrong answers and false alarms](a-second-look.md)
+- [Reading the code against its sources](reading-against-the-sources.md)
+- [The manual's exceptions](the-manuals-exceptions.md)
