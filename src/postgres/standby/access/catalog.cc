@@ -9,7 +9,7 @@ namespace {
 
 // Each is closed to PUBLIC when it is made, so only an explicit grant opens it.
 constexpr const char* kDangerousFunctions = R"(
-  SELECT p.oid, p.proname, a.grantee FROM pg_proc p LEFT JOIN aclexplode(p.proacl) a ON true
+  SELECT p.proname, a.grantee, p.oid FROM pg_proc p LEFT JOIN aclexplode(p.proacl) a ON true
   WHERE p.proacl IS NOT NULL AND p.proname IN (
     'pg_promote', 'pg_wal_replay_pause', 'pg_wal_replay_resume', 'pg_reload_conf', 'pg_start_backup',
     'pg_backup_start', 'pg_read_file', 'pg_read_binary_file', 'lo_import', 'lo_export', 'pg_file_write',
@@ -17,7 +17,7 @@ constexpr const char* kDangerousFunctions = R"(
 
 // These hold password hashes, samples of them, or passwords in the clear. All are closed to PUBLIC.
 constexpr const char* kSecretCatalogs = R"(
-  SELECT relname, a.grantee, c.oid, relkind FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
+  SELECT relname, a.grantee, c.oid FROM pg_class c JOIN pg_attribute t ON attrelid = c.oid
     LEFT JOIN aclexplode(relacl || attacl) a ON a.privilege_type = 'SELECT' AND a.grantee <> relowner
   WHERE relnamespace = 'pg_catalog'::regnamespace
     AND (relname, attname) IN (('pg_authid', 'rolpassword'), ('pg_shadow', 'passwd'), ('pg_statistic', 'stavalues1'),
@@ -39,9 +39,14 @@ constexpr const char* kSuperuserFunctions = R"(
     AND l.lanname NOT IN ('c', 'internal') AND a.grantee <> p.proowner)";
 
 // The ways for a superuser's SQL to write a file that the Sandbox cannot tell from the server's own work.
-constexpr const char* kFileWriters = R"(
-  SELECT 'language ' || lanname FROM pg_language WHERE lanispl AND NOT lanpltrusted
-  UNION ALL SELECT 'extension adminpack' FROM pg_extension WHERE extname = 'adminpack')";
+constexpr const char* kUntrustedLanguages =
+    "SELECT 'language ' || lanname FROM pg_language l WHERE lanispl AND NOT lanpltrusted";
+constexpr const char* kAdminpack =
+    "SELECT 'extension adminpack' FROM pg_extension e WHERE extname = 'adminpack'";
+
+// A limit of -2 marks a database whose DROP was interrupted.
+constexpr const char* kOpenDatabases =
+    "SELECT datname, datdba FROM pg_database WHERE datallowconn AND datconnlimit <> -2";
 
 // Nothing but replay can have a relation's lock in this mode.
 constexpr const char* kLockOfReplay = R"(
@@ -55,41 +60,67 @@ std::string InEveryVersion(const std::string& query) {
   return fmt::format("{} AND (SELECT pg_read_file('{}', 0, 0, true) IS NULL)", query, kEveryVersion);
 }
 
-struct Findings {
-  FunctionAudit audit;
-  std::map<Oid, std::string> superuser_functions;  // One for each role that may call any.
-  bool functions_by_ownership = false;
-  std::string file_writer;
-};
+// Narrows `query` to the rows of which a part, from one of `tables`, was written by a transaction in
+// progress. A frozen row's xmin can have any age, so only one in the range of the open transactions is looked
+// up.
+std::string Uncommitted(const std::string& query, std::initializer_list<const char*> tables) {
+  std::vector<std::string> tests;
+  for (const char* table : tables) {
+    tests.push_back(fmt::format(R"(CASE WHEN age({0}.xmin) BETWEEN 1 AND (SELECT {1}) THEN pg_xact_status(
+        ((SELECT pg_snapshot_xmin(pg_current_snapshot())::text::int8 + {1}) - age({0}.xmin))::text::xid8)
+        = 'in progress' END)",
+                                table, kAgeOfOldestOpen));
+  }
+  return InEveryVersion(fmt::format("{} AND ({})", query, fmt::join(tests, " OR ")));
+}
 
 Result<Oid> ParseOid(const std::string& text) { return static_cast<Oid>(TRY(ParseInteger(text))); }
 
-Result<> AuditDatabase(const std::string& database, Oid owner, const Connect& connect, Findings& findings) {
-  FunctionAudit& audit = findings.audit;
-  const auto grantee = [&](const std::string& text, bool& by_ownership) -> Result<Oid> {
+enum class Versions { kCommitted, kUncommitted };
+
+Result<> AuditDatabase(const Connect& connect, const std::string& database, Oid owner, Versions versions,
+                       PrivilegeAudit& audit) {
+  Connection session = TRY(connect(database));
+  // Of a row's versions on one page, a bitmap scan finds only the first.
+  if (versions == Versions::kUncommitted) TRY(session.Query("SET enable_bitmapscan = off"));
+  const auto select = [&](const char* query, std::initializer_list<const char*> tables) {
+    return session.Query(versions == Versions::kCommitted ? query : Uncommitted(query, tables));
+  };
+  const auto grantee = [&](const std::string& text, bool& to_owner) -> Result<Oid> {
     const Oid role = TRY(ParseOid(text));
-    by_ownership |= role == kDatabaseOwner;
+    to_owner |= role == kDatabaseOwner;
     return role == kDatabaseOwner ? owner : role;
   };
-  Connection session = TRY(connect(database));
-  for (const Row& row : TRY(session.Query(kDangerousFunctions))) {
-    audit.dangerous.insert(TRY(ParseOid(row[0])));
-    if (!row[2].empty())
-      audit.grants[TRY(grantee(row[2], audit.by_ownership))] =
-          fmt::format("execute {} in database {}", row[1], database);
-  }
-  for (const Row& row : TRY(session.Query(kSecretCatalogs))) {
-    (row[3] == "v" ? audit.dangerous : audit.secret_tables).insert(TRY(ParseOid(row[2])));
+  for (const Row& row : TRY(select(kDangerousFunctions, {"p"}))) {
+    audit.watched.insert(TRY(ParseOid(row[2])));
     if (!row[1].empty())
-      audit.grants[TRY(grantee(row[1], audit.by_ownership))] =
+      audit.grants[TRY(grantee(row[1], audit.grants_to_owner))] =
+          fmt::format("execute {} in database {}", row[0], database);
+  }
+  for (const Row& row : TRY(select(kSecretCatalogs, {"c", "t"}))) {
+    audit.watched.insert(TRY(ParseOid(row[2])));
+    if (!row[1].empty())
+      audit.grants[TRY(grantee(row[1], audit.grants_to_owner))] =
           fmt::format("read passwords in {} of database {}", row[0], database);
   }
-  for (const Row& row : TRY(session.Query(kSuperuserFunctions))) {
-    findings.superuser_functions[TRY(grantee(row[1], findings.functions_by_ownership))] =
+  for (const Row& row : TRY(select(kSuperuserFunctions, {"p"}))) {
+    audit.superuser_functions[TRY(grantee(row[1], audit.functions_to_owner))] =
         fmt::format("{} in database {}", row[0], database);
   }
-  for (const Row& row : TRY(session.Query(kFileWriters)))
-    findings.file_writer = fmt::format("{} in database {}", row[0], database);
+  for (const Rows& writers : {TRY(select(kUntrustedLanguages, {"l"})), TRY(select(kAdminpack, {"e"}))}) {
+    for (const Row& row : writers) audit.file_writer = fmt::format("{} in database {}", row[0], database);
+  }
+  return {};
+}
+
+Result<> AuditDatabases(const Rows& databases, const Connect& connect, const Refusals& refusals,
+                        Versions versions, PrivilegeAudit& audit) {
+  for (const Row& row : databases) {
+    const Result<> audited = AuditDatabase(connect, row[0], TRY(ParseOid(row[1])), versions, audit);
+    if (audited) continue;
+    if (!refusals.Of(row[0], "")) return audited;
+    audit.skipped.insert(row[0]);
+  }
   return {};
 }
 
@@ -129,42 +160,42 @@ Result<> ReadGrants(Connection& session, Roles& roles) {
   return {};
 }
 
-Result<FunctionAudit> AuditFunctions(Connection& session, const Connect& connect, const Refusals& refusals) {
-  Findings findings;
-  // A limit of -2 marks a database whose DROP was interrupted.
-  for (const Row& row : TRY(session.Query("SELECT datname, datdba FROM pg_database WHERE datallowconn AND "
-                                          "datconnlimit <> -2 ORDER BY oid"))) {
-    const Result<> audited = AuditDatabase(row[0], TRY(ParseOid(row[1])), connect, findings);
-    if (audited) continue;
-    if (!refusals.Of(row[0], "")) return Fail(audited.error());
-    findings.audit.skipped.insert(row[0]);
-  }
-  if (findings.file_writer.empty()) return findings.audit;
-  findings.audit.by_ownership |= findings.functions_by_ownership;
+std::map<Oid, std::string> PrivilegeAudit::DangerousGrants() const {
+  std::map<Oid, std::string> dangerous = grants;
+  if (file_writer.empty()) return dangerous;
   // With dblink, a function in one database reaches the others.
-  for (const auto& [grantee, function] : findings.superuser_functions) {
-    findings.audit.grants[grantee] =
-        fmt::format("execute {}, which runs as a superuser and so could write files with {}", function,
-                    findings.file_writer);
+  for (const auto& [grantee, function] : superuser_functions) {
+    dangerous[grantee] = fmt::format("execute {}, which runs as a superuser and so could write files with {}",
+                                     function, file_writer);
   }
-  return findings.audit;
+  return dangerous;
+}
+
+Result<PrivilegeAudit> AuditPrivileges(Connection& session, const Connect& connect,
+                                       const Refusals& refusals) {
+  PrivilegeAudit audit;
+  const Rows databases = TRY(session.Query(fmt::format("{} ORDER BY oid", kOpenDatabases)));
+  TRY(AuditDatabases(databases, connect, refusals, Versions::kCommitted, audit));
+  return audit;
+}
+
+Result<> AuditUncommitted(Connection& session, const Connect& connect, const Refusals& refusals, Oid database,
+                          PrivilegeAudit& audit) {
+  const Rows one = TRY(session.Query(fmt::format("{} AND oid = {}", kOpenDatabases, database)));
+  return AuditDatabases(one, connect, refusals, Versions::kUncommitted, audit);
+}
+
+Result<bool> RoleBecomesSuperuser(Connection& session, const Roles& roles) {
+  for (const Row& row :
+       TRY(session.Query(Uncommitted("SELECT oid FROM pg_authid r WHERE rolsuper", {"r"})))) {
+    const auto role = roles.by_oid.find(TRY(ParseOid(row[0])));
+    if (role != roles.by_oid.end() && !role->second.superuser) return true;
+  }
+  return false;
 }
 
 Result<bool> ReplayHoldsLock(Connection& session, uint32_t below) {
   return !TRY(session.Query(kLockOfReplay, {std::to_string(below)})).empty();
-}
-
-// A grant writes a new version of a row. ANALYZE and VACUUM write theirs in place. The old version's xmax
-// would not tell, since it may be a multixact, whose number has no age.
-Result<bool> SecretsAreChanging(Connection& session, const std::set<Oid>& secret_tables) {
-  // Of a row's versions on one page, a bitmap scan finds only the first.
-  TRY(session.Query("SET enable_bitmapscan = off"));
-  const std::string recent = fmt::format(R"(
-      SELECT count(*) FROM (SELECT oid, xmin FROM pg_class UNION ALL SELECT attrelid, xmin FROM pg_attribute) rows
-      WHERE oid = ANY ('{{{}}}') AND age(xmin) BETWEEN 0 AND {})",
-                                         fmt::join(secret_tables, ","), kAgeOfOldestOpen);
-  const std::string committed = TRY(session.QueryValue(recent));
-  return committed != TRY(session.QueryValue(InEveryVersion(recent)));
 }
 
 Result<std::set<uint32_t>> HarmlessRoleChanges(Connection& session) {

@@ -20,6 +20,12 @@ constexpr int kPauseShare = 10;
 constexpr Duration kPauseCredit = 3s;
 constexpr Duration kTendedWithin = 1s;
 
+// VACUUM FULL of a catalog of passwords names that catalog as a grant does, and locks out the question of
+// which it is. It passes unasked, and the standby's extension withholds a privilege that came with it.
+bool MayOnlyRebuild(const CatalogChange& change) {
+  return change.drops_files && change.functions == 0 && !change.languages;
+}
+
 }  // namespace
 
 Gate::Gate(const DataDirectory& directory, Postmaster& server, std::string reader_group, Connect connect,
@@ -39,6 +45,21 @@ void Gate::Shared::Pass(const CatalogCommit& commit, bool sensitive, bool grant)
   if (commit.change.settings) settings_commit = std::max(settings_commit, commit.end);
 }
 
+bool Gate::Shared::Learn(const PrivilegeAudit& privileges) {
+  const size_t known = watched.size();
+  for (const Oid oid : privileges.watched) watched.insert(HashOid(oid));
+  const bool had_file_writer = std::exchange(has_file_writer, !privileges.file_writer.empty());
+  const bool owners_gained = std::exchange(owners_gain, privileges.OwnersGain());
+  return watched.size() > known || (has_file_writer && !had_file_writer) || (owners_gain && !owners_gained);
+}
+
+// An audit takes 20 ms, so a script that makes functions one by one is spared where it can do no harm. An
+// extension that brings a dangerous function also revokes it from PUBLIC, which is a second write.
+bool Gate::Shared::NeedsAudit(const CatalogChange& change) const {
+  return change.languages || change.functions > (has_file_writer ? 0 : 1) ||
+         std::ranges::any_of(watched, [&](uint32_t hash) { return change.others.contains(hash); });
+}
+
 // A database may take the name of an open one, so a change to any is always worth a pause. So is a
 // setting, which could make answers wrong.
 bool Gate::Shared::MayPause(const CatalogChange& change) const {
@@ -49,17 +70,12 @@ bool Gate::Shared::MayPause(const CatalogChange& change) const {
 bool Gate::MaySend(const CatalogCommit& commit) {
   return shared_.With([&](Shared& shared) {
     const CatalogChange& change = commit.change;
-    const auto touches = [&](const std::set<uint32_t>& hashes) {
-      return std::ranges::any_of(hashes, [&](uint32_t hash) { return change.others.contains(hash); });
-    };
-    const bool dangerous = change.unknown || touches(shared.watched) ||
-                           (shared.by_ownership && change.databases && change.grants);
-    const bool secret = touches(shared.secret_tables);  // A grant to PUBLIC changes no pg_shdepend.
-    const bool grant = dangerous || (secret && change.grants);
+    const bool grant = change.unknown || (shared.owners_gain && change.databases && change.grants);
+    const bool auditable = shared.NeedsAudit(change);
     const bool opens = change.databases || (change.grants && !shared.open_to_all.contains(change.database));
     const bool evident = grant || change.settings || !change.roles.empty() || !change.memberships.empty() ||
                          (opens && shared.MayPause(change));
-    const bool sensitive = evident || secret;
+    const bool sensitive = evident || auditable;
     if (!shared.guarding || !sensitive || commit.end <= shared.sensitive_commit) {
       shared.Pass(commit, sensitive, grant);
       directory_.bulletin().PostCatalogCommit(shared.catalog_commit);
@@ -69,8 +85,8 @@ bool Gate::MaySend(const CatalogCommit& commit) {
     if (!shared.held) {
       shared.held = commit;
       shared.held->change.unknown = grant;  // The record does not say to whom.
-      shared.held_for_secrets = secret && !dangerous;
-      shared.held_only_to_ask = !evident;
+      shared.held_to_audit = auditable;
+      shared.held_only_to_audit = !evident;
       wake_.Notify();
     }
     return false;
@@ -97,7 +113,7 @@ Result<> Gate::Tend(Connection& session, Lsn replayed, bool admit, const Refusal
     return shared;
   });
   if (replayed >= seen.catalog_commit) last_change_ = seen.catalog_commit;
-  if (std::ranges::any_of(unaudited_,
+  if (std::ranges::any_of(privileges_.skipped,
                           [&](const auto& database) { return !refusals.ForAll().Of(database, ""); }))
     audited_at_.reset();
   if (!admit) {
@@ -123,7 +139,7 @@ Result<> Gate::Tend(Connection& session, Lsn replayed, bool admit, const Refusal
   if (release && open_ && !seen.MayPause({}))
     std::erase_if(allowed, [&](const Admission& admission) { return !allowed_.contains(admission); });
   if (release && replayed < seen.held->end) {
-    if (seen.held_for_secrets) AskAboutSecrets(session, seen);
+    AuditHeld(session, seen, refusals);
     std::set<uint32_t> harmless;
     if (!seen.held->change.roles.empty()) harmless = HarmlessRoleChanges(session).value_or(harmless);
     const std::set<Oid> at_risk =
@@ -137,20 +153,23 @@ Result<> Gate::Tend(Connection& session, Lsn replayed, bool admit, const Refusal
 }
 
 Result<> Gate::GiveWay(Connection* session, Lsn replayed) {
-  const Shared seen = shared_.Get();
+  Shared seen = shared_.Get();
   if (!seen.held || replayed < seen.held->after) return {};
-  if (seen.held_only_to_ask) {
+  CatalogChange& change = seen.held->change;
+  change.unknown |= (seen.held_to_audit && !MayOnlyRebuild(change)) ||
+                    (!change.roles.empty() && !privileges_.file_writer.empty());
+  if (seen.held_only_to_audit && !change.unknown) {
     LetGo(*seen.held);
     return {};
   }
   // Who is at risk can be told only if the last such commit has been followed.
   const bool known = roles_as_of_ >= seen.sensitive_commit && audited_at_ >= seen.grant_commit;
-  const std::set<Oid> at_risk = RolesAtRisk(roles_, seen.held->change, directory_.major_version());
+  const std::set<Oid> at_risk = RolesAtRisk(roles_, change, directory_.major_version());
   Admissions allowed = known ? allowed_ : Admissions();
   std::erase_if(allowed, [&](const Admission& admission) { return at_risk.contains(admission.role); });
   Intend(allowed, refused_);
   if (sweep_owed_ && !(session && Allow(*session, allowed, refused_))) {
-    spdlog::warn("ending all readers' sessions: the plant changes roles while it has a catalog locked");
+    spdlog::warn("ending all readers' sessions: the plant changes rights while it has a catalog locked");
     TRY(directory_.WriteReaders(allowed_, refused_));
     server_.Send(SIGHUP);
     Sleep(kLoginPatience, {});  // For a login that the postmaster had accepted before the signal.
@@ -257,36 +276,32 @@ Result<> Gate::Release(Connection& session, const Shared& seen, const Refusals& 
   return {};
 }
 
-// Replay stands right before the held commit, so its rows are there. If they cannot be seen, MaySend()'s
-// guess stands.
-void Gate::AskAboutSecrets(Connection& session, Shared& seen) {
-  // VACUUM FULL replaces the row too, and a login could wait for it.
-  if (!seen.held->change.unknown && ReplayHoldsLock(session, kFirstUserOid).value_or(true)) return;
-  const auto database = roles_.databases.find(seen.held->change.database);
-  if (database == roles_.databases.end()) return;
-  Result<Connection> inside = connect_(database->second);
-  bool& unknown = seen.held->change.unknown;
-  if (inside) unknown = SecretsAreChanging(*inside, secret_tables_).value_or(unknown);
+// Replay stands right before the held commit, so its rows are there to be read. Whatever they would grant
+// counts from now on. If they cannot be read, the commit may grant anything.
+void Gate::AuditHeld(Connection& session, Shared& seen, const Refusals& refusals) {
+  CatalogChange& change = seen.held->change;
+  // The functions that such a role owns, in any database, come to run as a superuser.
+  if (!change.roles.empty() && !privileges_.file_writer.empty())
+    change.unknown |= RoleBecomesSuperuser(session, roles_).value_or(true);
+  if (!seen.held_to_audit || change.unknown) return;
+  if (MayOnlyRebuild(change) && ReplayHoldsLock(session, kFirstUserOid).value_or(true)) return;
+  change.unknown = !AuditUncommitted(session, connect_, refusals.ForAll(), change.database, privileges_) ||
+                   (privileges_.OwnersGain() && change.databases && change.grants);
+  roles_.dangerous_grants = privileges_.DangerousGrants();
+  shared_.With([&](Shared& shared) { shared.Learn(privileges_); });
 }
 
 Result<> Gate::Audit(Connection& session, Lsn replayed, const Refusals& refusals) {
   const Instant began = Now();
-  Result<FunctionAudit> result = AuditFunctions(session, connect_, refusals.ForAll());
+  Result<PrivilegeAudit> result = AuditPrivileges(session, connect_, refusals.ForAll());
   next_audit_ = Now() + std::max<Duration>(kAuditInterval, 20 * (Now() - began));
-  FunctionAudit audit = TRY(std::move(result));
-  roles_.dangerous_grants = std::move(audit.grants);
-  unaudited_ = std::move(audit.skipped);
-  secret_tables_ = audit.secret_tables;
+  privileges_ = TRY(std::move(result));
+  roles_.dangerous_grants = privileges_.DangerousGrants();
   audited_at_ = replayed;
   roles_read_at_.reset();
   shared_.With([&](Shared& shared) {
-    const size_t known = shared.watched.size();
-    for (const Oid oid : audit.dangerous) shared.watched.insert(HashOid(oid));
-    for (const Oid oid : audit.secret_tables) shared.secret_tables.insert(HashOid(oid));
-    const bool by_ownership = std::exchange(shared.by_ownership, audit.by_ownership);
-    // Any commit that is already on its way may touch a function that was not watched then.
-    if (shared.watched.size() > known || (audit.by_ownership && !by_ownership))
-      shared.grant_commit = shared.sensitive_commit = shared.catalog_commit;
+    // A commit that is already on its way was let through without this knowledge.
+    if (shared.Learn(privileges_)) shared.grant_commit = shared.sensitive_commit = shared.catalog_commit;
   });
   wake_.Notify();
   return {};

@@ -18,12 +18,12 @@ namespace pgdiode {
 
 // Decides who may log in to one postmaster, which starts closed.
 //
-// While anybody may, a commit that changes roles or a dangerous function is not sent to the standby until the
-// roles that it could empower are locked out and their sessions are gone. Those that it left harmless are let
-// back in once it has been replayed. New connections wait from just before such a commit, or one that could
-// open a database, until pg_hba.conf agrees with it. So whoever has seen the commit can use what it grants.
-// They wait for one that sets something for a role or a database too, so none gets a value that is rejected
-// here.
+// While anybody may, a commit that changes roles, functions, languages or a catalog of passwords is not sent
+// to the standby until the roles that it could empower are locked out and their sessions are gone. Those that
+// it left harmless are let back in once it has been replayed. New connections wait from just before such a
+// commit, or one that could open a database, until pg_hba.conf agrees with it. So whoever has seen the commit
+// can use what it grants. They wait for one that sets something for a role or a database too, so none gets a
+// value that is rejected here.
 class Gate {
  public:
   // Notifies `wake` when Tend() has work.
@@ -64,14 +64,14 @@ class Gate {
  private:
   struct Shared {
     bool guarding = false;
-    std::set<uint32_t> watched;  // Hashes of FunctionAudit::dangerous.
-    // And of its secret tables. ANALYZE and VACUUM name these too, so the standby is asked what the commit
-    // does.
-    std::set<uint32_t> secret_tables;
-    bool by_ownership = false;  // As in FunctionAudit.
+    // From PrivilegeAudit.
+    std::set<uint32_t> watched;  // By HashOid().
+    bool has_file_writer = false;
+    bool owners_gain = false;
+
     std::optional<CatalogCommit> held;
-    bool held_for_secrets = false;  // It names one of `secret_tables`, and is otherwise not `unknown`.
-    bool held_only_to_ask = false;  // And nothing else in it is sensitive.
+    bool held_to_audit = false;       // Only its rows can tell whether it grants something dangerous.
+    bool held_only_to_audit = false;  // Nothing else in it is sensitive.
     // The ends of the last commits let through, of three kinds that each include the next.
     Lsn catalog_commit = 0;
     Lsn sensitive_commit = 0;
@@ -82,11 +82,14 @@ class Gate {
     Instant tended;
     Instant paused_until;  // Runs ahead by ten times the length of each pause.
 
+    // Returns whether more commits are dangerous than were thought to be.
+    bool Learn(const PrivilegeAudit& privileges);
+    bool NeedsAudit(const CatalogChange& change) const;
     bool MayPause(const CatalogChange& change) const;
     void Pass(const CatalogCommit& commit, bool sensitive, bool grant);
   };
 
-  void AskAboutSecrets(Connection& session, Shared& seen);
+  void AuditHeld(Connection& session, Shared& seen, const Refusals& refusals);
   Result<> Audit(Connection& session, Lsn replayed, const Refusals& refusals);
   Result<> ChooseAnew(Connection& session, Lsn replayed, const Shared& seen, bool urgent);
   void TrySettings(Connection& session, Lsn replayed);
@@ -106,8 +109,7 @@ class Gate {
   Lsn replayed_ = 0;
   Lsn last_change_ = 0;
   std::optional<Lsn> audited_at_;
-  std::set<std::string> unaudited_;  // Databases.
-  std::set<Oid> secret_tables_;
+  PrivilegeAudit privileges_;  // Of all that is replayed or let through. It may have too many.
   Instant next_audit_;
   std::optional<Lsn> roles_read_at_;
   Lsn roles_as_of_ = 0;  // The same, but it stays when another reading is due.

@@ -89,6 +89,20 @@ class GateTest : public StandbyTest {
     EXPECT_THAT(Ask("SELECT 1"), HasSubstr(kRefused));
     EXPECT_EQ(Answer(bystander, "SELECT 1"), "1");
   }
+
+  // Alice's session answers only if it outlives the replay of `empower`.
+  void ExpectAliceIsGoneBefore(const std::string& empower) {
+    SCOPED_TRACE(empower);
+    ASSERT_TRUE(Admits("alice"));
+    Connection session = Login("alice").value();
+    plant_.Sql(empower);
+    ASSERT_TRUE(
+        session.Send(fmt::format("DO $$ BEGIN WHILE pg_last_wal_replay_lsn() < '{}' LOOP END LOOP; END $$",
+                                 plant_.Sql("SELECT pg_current_wal_flush_lsn()"))));
+    ASSERT_TRUE(Replays(Ship()));
+    EXPECT_FALSE(session.Finish());
+    EXPECT_THAT(Ask("SELECT 1"), HasSubstr(kRefused));
+  }
 };
 
 TEST_F(GateTest, AdmitsOnlyOrdinaryMembersOfTheGroup) {
@@ -156,7 +170,8 @@ TEST_F(GateTest, EverydayChangesDisturbNobody) {
   for (const char* sql :
        {"CREATE USER carol PASSWORD 'secret' IN ROLE pgdiode_readers", "CREATE ROLE team",
         "GRANT team TO pgdiode_readers", "ALTER ROLE bob PASSWORD 'secret'", "DROP ROLE bob",
-        "CREATE DATABASE more", "CREATE FUNCTION f() RETURNS int RETURN 1", "ANALYZE",
+        "CREATE DATABASE more", "CREATE FUNCTION f() RETURNS int RETURN 1", "ANALYZE", kRunAsSuperuser,
+        "CREATE EXTENSION dblink", "DROP EXTENSION dblink",
         "ALTER ROLE alice CONNECTION LIMIT 90 VALID UNTIL '2200-01-01'",
         "CREATE ROLE crew ROLE pgdiode_readers",
         "BEGIN; GRANT SELECT ON pg_authid TO PUBLIC; ROLLBACK; CREATE TABLE later ()", "ANALYZE pg_authid",
@@ -188,6 +203,41 @@ TEST_F(GateTest, AGrantOfADangerousFunctionGainsNothing) {
     return testing::Value(status.warnings,
                           Contains(HasSubstr("PUBLIC may execute pg_promote in database postgres")));
   }));
+}
+
+TEST_F(GateTest, ANewWayToAnUntrustedLanguageGainsNothing) {
+  const std::string function =
+      fmt::format("{}; REVOKE EXECUTE ON FUNCTION run FROM PUBLIC; GRANT EXECUTE ON FUNCTION run TO alice",
+                  kRunAsSuperuser);
+  const std::string language = "CREATE LANGUAGE risky HANDLER plpgsql_call_handler";
+  const std::vector<std::pair<std::string, std::string>> ways = {
+      {function, language},
+      {language, function},
+      {"SELECT", language + ";" + function},
+      {function + "; ALTER FUNCTION run SECURITY INVOKER;" + language, "ALTER FUNCTION run SECURITY DEFINER"},
+      {function + "; CREATE ROLE maker; ALTER FUNCTION run OWNER TO maker;" + language,
+       "ALTER ROLE maker SUPERUSER"}};
+  ASSERT_TRUE(Opens());
+  for (const auto& [harmless, dangerous] : ways) {
+    ASSERT_TRUE(Mirrors(harmless));
+    ExpectAliceIsGoneBefore(dangerous);
+    ASSERT_TRUE(Mirrors("DROP FUNCTION run; DROP LANGUAGE risky"));
+  }
+}
+
+TEST_F(GateTest, AFunctionThatIsGrantedAsItsExtensionIsMadeGainsNothing) {
+  ASSERT_TRUE(Opens());
+  ExpectAliceIsGoneBefore(
+      "CREATE EXTENSION dblink; GRANT EXECUTE ON FUNCTION dblink_connect_u(text) TO PUBLIC");
+}
+
+TEST_F(GateTest, AGrantOnPasswordsBesideALockedCatalogGainsNothing) {
+  ASSERT_TRUE(Opens());
+  for (const char* catalog : {"pg_largeobject", "pg_authid", "pg_class"}) {
+    ExpectAliceIsGoneBefore(
+        fmt::format("BEGIN; LOCK {}; GRANT SELECT ON pg_authid TO PUBLIC; COMMIT", catalog));
+    ASSERT_TRUE(Mirrors("REVOKE SELECT ON pg_authid FROM PUBLIC"));
+  }
 }
 
 TEST_F(GateTest, ASuperusersFunctionCanNeitherPromoteNorRunPrograms) {

@@ -25,11 +25,9 @@ constexpr uint8_t kUncachedCatalog = 251;  // The message names a catalog instea
 constexpr uint32_t kSharedDependCatalog = 1214;
 constexpr uint32_t kRoleSettingCatalog = 2964;
 
-// The system caches LANGOID and PROCOID.
-bool IsRoutineCache(uint8_t cache, int major_version) {
-  if (major_version >= 18) return cache == 36 || cache == 47;
-  return cache == 34 || cache == (major_version >= 15 ? 45 : 43);
-}
+// The numbers of the system caches LANGOID and PROCOID.
+uint8_t LanguageCache(int major_version) { return major_version >= 18 ? 36 : 34; }
+uint8_t FunctionCache(int major_version) { return major_version >= 18 ? 47 : major_version >= 15 ? 45 : 43; }
 
 }  // namespace
 
@@ -75,7 +73,8 @@ std::optional<CatalogChange> ParseCommit(ByteView record, int major_version) {
     const uint32_t key = ReadNative(message);
     change.grants |= cache == kUncachedCatalog && key == kSharedDependCatalog;
     change.settings |= cache == kUncachedCatalog && key == kRoleSettingCatalog;
-    change.routines |= IsRoutineCache(cache, major_version);
+    change.languages |= cache == LanguageCache(major_version);
+    change.functions += cache == FunctionCache(major_version) ? 1 : 0;
     if (cache == kRelationMessage) change.others.insert(HashOid(key));
     if (cache >= kFirstNonCache) continue;
     if (shared && cache > kRoleCache) {

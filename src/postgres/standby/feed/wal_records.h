@@ -27,7 +27,8 @@ struct CatalogChange {
   bool databases = false;          // It may create, alter or drop one.
   bool grants = false;             // It changes who owns or has been granted something, in pg_shdepend.
   bool settings = false;           // It changes what is set for a role or a database.
-  bool routines = false;           // It changes a row of pg_proc or pg_language.
+  bool languages = false;
+  size_t functions = 0;  // How many times it writes a row of pg_proc.
   bool drops_files = false;
   uint32_t database = 0;  // In which it ran.
 };
