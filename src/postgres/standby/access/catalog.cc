@@ -118,7 +118,7 @@ Result<> AuditDatabases(const Rows& databases, const Connect& connect, const Ref
   for (const Row& row : databases) {
     const Result<> audited = AuditDatabase(connect, row[0], TRY(ParseOid(row[1])), versions, audit);
     if (audited) continue;
-    if (!refusals.Of(row[0], "")) return audited;
+    if (!refusals.Of(row[0], "")) return Fail(audited.error());
     audit.skipped.insert(row[0]);
   }
   return {};
