@@ -21,14 +21,17 @@ _SPARE = 32 << 30
 
 
 def pytest_addoption(parser):
-    parser.addoption("--full", action="store_true", help="use a real plant's sizes and durations")
+    parser.addoption("--long", action="store_true", help="also run the tests that take minutes")
+    parser.addoption("--full", action="store_true", help="as --long, with a real plant's sizes and durations")
     parser.addoption("--keep-labs", action="store_true", help="leave each lab's files in place")
 
 
 def pytest_collection_modifyitems(config, items):
+    if config.getoption("long", False) or config.getoption("full", False):
+        return
     for item in items:
-        if item.get_closest_marker("long") and not config.getoption("full", False):
-            item.add_marker(pytest.mark.skip("takes minutes, so it needs --full"))
+        if item.get_closest_marker("long"):
+            item.add_marker(pytest.mark.skip("takes minutes, so it needs --long"))
 
 
 @pytest.fixture

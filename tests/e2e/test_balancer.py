@@ -43,6 +43,7 @@ def partition(historian, mirror):
 
 
 @pytest.mark.parametrize("fault", [halt, partition])
+@pytest.mark.timed
 def test_the_ordinary_port_falls_back_only_to_the_freshest(create_lab, fault):
     lab = create_lab(receivers=2, mirrors=3)
     h = lab.historian
@@ -76,6 +77,7 @@ def test_the_ordinary_port_falls_back_only_to_the_freshest(create_lab, fault):
         wait_to_reach(ports.ordinary, behind)
 
 
+@pytest.mark.timed
 def test_the_ordinary_port_soon_leaves_a_mirror_that_cannot_say_how_fresh_it_is(start_lab):
     """Its PostgreSQL goes on answering, with data that the others may leave behind."""
     h = start_lab(commit, receivers=1, mirrors=2).historian

@@ -27,6 +27,7 @@ ROLES = ["sender", "receiver", "mirror"]
 
 
 @pytest.mark.parametrize("receivers", [1, 3])
+@pytest.mark.promise(4)
 def test_each_node_resumes_after_kill_9(start_lab, receivers):
     h = start_lab(receivers=receivers).historian
     copy = wait_for_copy(h)
@@ -101,6 +102,7 @@ def test_a_receiver_with_no_fibre_feeds_a_mirror_from_its_peer(create_lab):
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.timed
 def test_losing_two_of_three_receivers_costs_no_wait(start_lab, fault, size):
     h = start_lab(buffers_mb=size(64, 1024)).historian
     h.mirrors[0].wait_for_state("live")

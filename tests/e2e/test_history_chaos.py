@@ -25,6 +25,7 @@ def stressed():
     return {name: getattr(options, name) for name in ("diode_args", "primary_settings", "config")}
 
 
+@pytest.mark.timed
 def test_random_faults_leave_the_judge_nothing_to_report(start_lab, size):
     run = chaos.Chaos(start_lab(mirrors=2, **stressed()))
     faults = size(24, 200)
@@ -41,6 +42,7 @@ def test_random_faults_leave_the_judge_nothing_to_report(start_lab, size):
     ],
     ids=["fork", "failover_and_damage"],
 )
+@pytest.mark.timed
 def test_upheavals_leave_the_judge_nothing_to_report(start_lab, checksums, upheavals, kinds):
     lab = start_lab(receivers=2, mirrors=2, checksums=checksums, **stressed())
     run = chaos.Chaos(lab, haproxy=True, spares=True)
@@ -50,6 +52,7 @@ def test_upheavals_leave_the_judge_nothing_to_report(start_lab, checksums, uphea
 
 
 @pytest.mark.cold
+@pytest.mark.timed
 def test_a_first_copy_of_a_churning_plant_raises_no_alarm(create_lab, size):
     seed, seconds = 2, size(6, 60)  # With upserts, and without checksums.
     variant = first_copy.Variant.of(seed, seconds)

@@ -22,6 +22,8 @@ from lab import Load, compare, wait_for
 from lab.tap import BEACON, FOUNTAIN, Tap, kind, symbols_covered
 
 
+@pytest.mark.timed
+@pytest.mark.promise(3)
 def test_a_lone_commit_made_in_a_burst_arrives_within_3_s(start_lab):
     h = start_lab(diode_args=NO_CHANCE_BURSTS).historian
     assert_mirrored(h)

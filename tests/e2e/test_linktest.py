@@ -35,6 +35,7 @@ def linktest(diode_options, sender_options):
                 return end.returncode, out, err
 
 
+@pytest.mark.timed
 def test_the_settings_cover_a_known_link():
     # The fibre is so slow that a starved machine can still fill it, and no socket overflows.
     code, report, _ = linktest(

@@ -25,6 +25,7 @@ def site(start_lab):
 
 
 @pytest.mark.parametrize("going_down", ["kill", "reboot"])
+@pytest.mark.promise(6)
 def test_a_whole_site_of_old_snapshots_stays_closed_while_the_fibre_is_cut(site, going_down):
     h, snapshots = site
     (mirror,) = h.mirrors

@@ -74,6 +74,7 @@ def wait_for_events(node, *events):
     wait_for(written, f"{node.name}'s logbook to have {events}")
 
 
+@pytest.mark.promise(5)
 def test_export_and_import_end_a_halt(halted):
     h, missing = halted
     (mirror,) = h.mirrors

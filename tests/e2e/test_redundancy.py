@@ -71,6 +71,7 @@ def stream_frozen(historian, sender):
             process.resume()
 
 
+@pytest.mark.timed
 def test_the_spare_takes_over_whatever_becomes_of_the_other(pair):
     historian = pair()
     mirror = historian.mirrors[0]
@@ -157,6 +158,7 @@ def test_two_senders_hold_up_no_shutdown_and_say_that_the_plant_is_down(pair):
     assert_one_plant(historian)
 
 
+@pytest.mark.timed
 def test_either_fibre_carries_the_log_and_the_dark_one_is_named(start_lab):
     lab = start_lab(fibres=2, receivers=1, diode_args=NO_CHANCE_BURSTS, diode2_args=["--delay-ms=200"])
     historian, receiver, mirror = lab.historian, lab.historian.receivers[0], lab.historian.mirrors[0]

@@ -26,6 +26,8 @@ def assert_lag_keeps_time(mirror):
             assert second["lag_seconds"] - first["lag_seconds"] >= asked - answered
 
 
+@pytest.mark.timed
+@pytest.mark.promise(8)
 def test_a_cut_fibre_shows_within_3_s_and_heals_by_itself(start_lab):
     h = start_lab(mirrors=2).historian
     assert_mirrored(h)
@@ -86,6 +88,7 @@ def test_paused_replay_is_named_and_ends_by_itself(start_lab):
     assert_mirrored(h)
 
 
+@pytest.mark.timed
 def test_an_idle_plant_shows_no_lag(start_lab, size):
     h = start_lab().historian
     (mirror,) = h.mirrors

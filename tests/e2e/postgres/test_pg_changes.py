@@ -123,6 +123,7 @@ def test_the_mirror_adopts_each_raised_limit(start_lab):
     assert_mirrored(h)
 
 
+@pytest.mark.promise(1)
 def test_every_kind_of_write_is_mirrored(start_lab):
     settings = {"wal_compression": "on", "max_prepared_transactions": 2, "wal_level": "logical"}
     h = start_lab(compare.install_amcheck, primary_settings=settings).historian
@@ -157,6 +158,7 @@ def test_every_kind_of_write_is_mirrored(start_lab):
         mirror.sql("SELECT * FROM scratch")
 
 
+@pytest.mark.timed
 def test_an_idle_plant_is_current_and_its_last_commit_is_not_left_behind(start_lab):
     h = start_lab().historian
     mirror = h.mirrors[0]

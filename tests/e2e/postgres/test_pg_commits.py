@@ -4,6 +4,7 @@ import contextlib
 import time
 
 import psycopg
+import pytest
 from plant_tools import (
     PATIENCE,
     Reader,
@@ -109,6 +110,7 @@ def test_no_base_copy_and_no_restart_gets_past_a_synchronous_standby_that_is_awa
     assert_mirrored(h)
 
 
+@pytest.mark.timed
 def test_a_plant_that_does_not_wait_for_its_disk_has_live_mirrors_that_are_not_old(start_lab):
     h = start_lab(primary_settings={"synchronous_commit": "off", "wal_writer_delay": "10s"}).historian
     mirror = h.mirrors[0]

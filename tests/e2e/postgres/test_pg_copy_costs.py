@@ -71,6 +71,7 @@ def copy_of(status):
 
 
 @pytest.mark.parametrize("connection", ["tcp", "unix"])
+@pytest.mark.timed
 def test_no_command_waits_for_a_copy(add_tablespace, create_lab, connection):
     lab = create_lab(link_mbit=20)
     h = lab.historian

@@ -39,6 +39,7 @@ def started(session):
     return session.execute("SELECT pg_postmaster_start_time()").fetchone()[0]
 
 
+@pytest.mark.timed
 def test_clients_that_stop_reading_do_not_hold_up_a_live_mirror(start_lab):
     h = start_lab(with_spare_databases).historian
     mirror = h.mirrors[0]
@@ -50,6 +51,7 @@ def test_clients_that_stop_reading_do_not_hold_up_a_live_mirror(start_lab):
     assert_mirrored(h)
 
 
+@pytest.mark.timed
 def test_a_client_that_never_logs_in_does_not_hold_up_a_live_mirror(start_lab):
     h = start_lab(with_spare_databases).historian
     mirror = h.mirrors[0]

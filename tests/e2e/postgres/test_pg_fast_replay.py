@@ -59,6 +59,7 @@ def plant(create_lab):
     return lab.historian.primary, Recording(lab.historian.primary, lab.options)
 
 
+@pytest.mark.every_version
 def test_its_files_equal_a_stock_standbys(plant):
     primary, recording = plant
     with primary.connect() as session:
@@ -78,6 +79,7 @@ def test_its_files_equal_a_stock_standbys(plant):
                 assert files > 1000 and unequal == []
 
 
+@pytest.mark.every_version
 def test_replay_stops_just_before_a_bad_record_in_a_run_of_inserts(plant):
     primary, recording = plant
     primary.sql("CREATE TABLE runs (n int PRIMARY KEY)")
@@ -116,6 +118,7 @@ def drop_from_cache(path):
 
 
 @pytest.mark.real_disk
+@pytest.mark.every_version
 def test_it_prefetches_only_while_pages_come_from_the_disk(create_lab):
     lab = create_lab(baseline=True, mirrors=0, primary_settings={"full_page_writes": "off"})
     primary = lab.historian.primary
@@ -140,6 +143,7 @@ def test_it_prefetches_only_while_pages_come_from_the_disk(create_lab):
             assert compare(stock, ours)[1] == []
 
 
+@pytest.mark.every_version
 def test_a_mirror_uses_it_only_in_the_build_that_it_fits(start_lab, pg_bin, monkeypatch):
     h = start_lab(mirrors=1).historian
     mirror = h.mirrors[0]

@@ -128,6 +128,7 @@ def test_paused_replay_is_named_and_resumed(start_lab):
     assert_mirrored(h)
 
 
+@pytest.mark.timed
 def test_a_frozen_mirror_does_not_go_on_saying_live(start_lab):
     h = start_lab().historian
     mirror = h.mirrors[0]
@@ -161,6 +162,7 @@ CONFLICTS = {
 }
 
 
+@pytest.mark.timed
 def test_replay_wins_on_a_live_mirror_and_queries_on_an_audit_mirror(start_lab):
     def prepare(h):
         h.primary.sql(

@@ -119,6 +119,7 @@ def position(lsn):
 
 
 @pytest.mark.parametrize("link_mbit", [800, 50], ids=["keeping_up", "far_behind"])
+@pytest.mark.timed
 def test_either_end_stops_promptly_at_the_peak_load(start_lab, size, link_mbit):
     h = start_lab(link_mbit=800, spool_mb=size(1024, 8192), buffers_mb=256).historian
     first_copy = copy_run(h)

@@ -52,6 +52,7 @@ def wait_until_closed(mirror: Mirror, *phrases: str) -> None:
     wait_for(lambda: not mirror.answers(), "readers to be refused", PATIENCE)
 
 
+@pytest.mark.promise(9)
 def test_every_source_of_a_setting_counts_and_the_senders_own_do_not(
     start_lab: StartLab, monkeypatch: pytest.MonkeyPatch
 ) -> None:

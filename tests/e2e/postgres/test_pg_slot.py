@@ -86,6 +86,7 @@ def connect_by_socket(historian):
 @pytest.mark.parametrize(
     "prepare, whole", [(lambda h: None, True), (connect_by_socket, False)], ids=["tcp", "unix_socket"]
 )
+@pytest.mark.promise(7)
 def test_a_frozen_sender_costs_the_plant_no_more_than_the_limit(start_lab, prepare, whole):
     h = start_lab(prepare, initdb_args=SMALL_SEGMENTS, primary_settings=TIGHT).historian
     mirror = h.mirrors[0]
