@@ -36,6 +36,7 @@ std::pair<FrameSpot, Bytes> FrameQueue::Take() {
   Uncount(waiting_.front());
   Outgoing& frame = flying_.emplace_back(std::move(waiting_.front()));
   waiting_.pop_front();
+  flying_bytes_ += frame.place.bytes();
   return {FrameSpot(frame), std::exchange(frame.symbols, {})};
 }
 
@@ -44,6 +45,7 @@ void FrameQueue::Finish(const SymbolRange& place) {
   for (; !flying_.empty() && flying_.front().done; flying_.pop_front()) {
     progress_.run = flying_.front().place.segment.run;
     progress_.sent = flying_.front().end;
+    flying_bytes_ -= flying_.front().place.bytes();
   }
 }
 

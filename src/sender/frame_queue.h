@@ -44,6 +44,8 @@ class FrameQueue {
 
   bool Waits(const SegmentId& id) const;
   uint64_t waiting_wire_bytes() const { return waiting_wire_bytes_; }
+  // Spool bytes that have been taken, from the oldest frame that is not finished.
+  uint64_t flying_bytes() const { return flying_bytes_; }
 
   struct Progress {
     RunId run = 0;
@@ -68,6 +70,7 @@ class FrameQueue {
   size_t memory_ = 0;
   Subtotal shared_;  // `memory_`, with that of the others.
   uint64_t waiting_wire_bytes_ = 0;
+  uint64_t flying_bytes_ = 0;
   Progress progress_;
 };
 

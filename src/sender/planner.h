@@ -50,6 +50,9 @@ class Planner {
 
   const FrameLimits& limits() const { return limits_; }
   size_t historians() const { return budget_.historians; }
+  // The most log that may be in flight, from the oldest frame with a wave still to go. A receiver must hold
+  // all of it before it can pass any on, and may have no more than the sender's quota.
+  uint64_t window() const { return window_; }
   // What it costs on the wire to carry a frame through random loss, with no thought for bursts.
   size_t WireBytes(const Frame& frame) const;
   size_t WireBytes(uint32_t symbols, size_t symbol_bytes) const;
@@ -71,6 +74,8 @@ class Planner {
   EarlyWaves Early(uint32_t source_symbols, const Waves& live, uint32_t count) const;
   // The fewest symbols that still meet the loss budget: for base copies and repair.
   Waves Cheapest(uint32_t symbols_needed) const { return CheapestOf(symbols_needed, kMaxWaves); }
+  // The same for a live frame, as far as the window allows.
+  Waves CheapestLive(uint32_t source_symbols) const { return CheapestOf(source_symbols, MostLiveWaves()); }
   // The least time between frames, on average. Tiny frames are costly to protect, so it grows with the load.
   Duration frame_interval() const { return frame_interval_; }
 
@@ -89,6 +94,7 @@ class Planner {
   uint32_t Enough(uint32_t needed, double failure_chance) const;
   Waves CheapestOf(uint32_t needed, uint32_t max_waves) const;
   double Cost(uint32_t waves) const;
+  uint32_t MostLiveWaves() const;
   double Slack() const;
   double Harm(uint32_t waves, double queue, Duration stood, Duration overdue) const;
   void Choose(uint64_t backlog, Duration overdue, Instant now);
@@ -96,6 +102,7 @@ class Planner {
   void Decay(Instant now);
 
   LinkBudget budget_;
+  uint64_t window_;
   double share_;
   Duration gap_;
   std::vector<uint32_t> enough_;  // Enough(), for all that a frame can need.

@@ -8,15 +8,15 @@
 
 namespace pgdiode {
 
-// Tells whether the plant has lately written so much that the link cannot also carry all of it a second time.
+// Tells whether the plant has lately written more than a calm rate, at which all of its WAL can be repaired.
 //
-// What it writes beyond a sixth of the link is a debt, which a calmer time pays off. So a load that comes in
+// What it writes beyond that rate is a debt, which a calmer time pays off. So a load that comes in
 // batches counts by its average. But a long flood may well be the only one, and mirrors are far behind it
 // anyway. It counts no longer once it has ended, unless a lull has ended in another long flood.
 // WAL is counted unpacked, which errs towards busy.
 class PlantLoad {
  public:
-  explicit PlantLoad(double link_bytes_per_second) : calm_rate_(link_bytes_per_second / 6) {}
+  explicit PlantLoad(double calm_bytes_per_second) : calm_rate_(calm_bytes_per_second) {}
 
   // The first position only starts the count.
   void Note(Lsn flushed, Instant now) {
@@ -50,7 +50,7 @@ class PlantLoad {
  private:
   // A debt is measured by the time that it takes to pay off.
   static constexpr double kToleratedSeconds = 3;
-  static constexpr double kLongFloodSeconds = 90;  // 15 s of the link.
+  static constexpr double kLongFloodSeconds = 90;  // 15 s of a link with six times the calm rate.
   static constexpr double kLongestMemorySeconds = 3600;
   static constexpr double kSurgeSeconds = 1;  // A lull begins this long after a flood.
   static constexpr Duration kStalls = 5s;     // One flood may pause, as at a checkpoint.

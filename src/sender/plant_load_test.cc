@@ -14,7 +14,7 @@ class PlantLoadTest : public ::testing::Test {
     return load.Busy(now);
   }
 
-  PlantLoad load{1e6};
+  PlantLoad load{1e6 / 6};
   Instant now = Instant() + 1h;
   Lsn flushed = 1;
 };

@@ -22,6 +22,9 @@ class Repairer {
  public:
   // A segment stays until it has had repair this late, when its live waves are over.
   static constexpr Duration kLeastRepairAge = 2s;
+  // A spool must hold this much of the log. That repair lasts as long again, and the rest lets a backlog
+  // drain.
+  static constexpr Duration kLeastSpoolLife = 10s;
   // The bytes of log that are blended. A receiver with the sender's quota keeps this much, even beside a base
   // copy's share.
   static uint64_t BlendReach(uint64_t spool_quota) { return spool_quota / 8 * 5; }

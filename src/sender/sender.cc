@@ -14,6 +14,8 @@ constexpr const char* kSentFilesName = "sent-files";
 constexpr const char* kOverflowName = "overflow";
 // Last repairs begin this much of the link's time before eviction, so that new frames rarely wait for them.
 constexpr double kLastRepairSeconds = 4;
+// A link with this many times the log's rate can send all of it a second time, and still drain a backlog.
+constexpr double kLinkPerCalmLog = 6;
 
 SessionId DrawSession(const std::function<uint64_t()>& random) {
   Bytes bytes;
@@ -88,7 +90,8 @@ Sender::Sender(Disk& disk, SenderSettings settings, std::unique_ptr<Spool> spool
             settings_.budget.bytes_per_second / static_cast<double>(settings_.budget.historians)},
       log_(yard_),
       space_(settings_.quota),
-      load_(yard_.link_share),
+      link_load_(yard_.link_share / kLinkPerCalmLog),
+      spool_load_(static_cast<double>(settings_.quota) / Seconds(Repairer::kLeastSpoolLife)),
       maintained_at_(now),
       scrub_at_(now + Spool::kScrubInterval) {
   // A copy that may not have arrived, and cannot be repaired, is sent again.
@@ -219,9 +222,12 @@ void Sender::Maintain(Instant now) {
   troubles_.Note("old copies", DropOldCopies());
   maintained_at_ = now;
   board_.With([&](const Board& board) {
-    if (board.plant) load_.Note(board.plant->flushed, now);
+    if (!board.plant) return;
+    link_load_.Note(board.plant->flushed, now);
+    spool_load_.Note(board.plant->flushed, now);
   });
-  plant_busy_ = load_.Busy(now);
+  link_busy_ = link_load_.Busy(now);
+  spool_busy_ = spool_load_.Busy(now);
   if (const auto squeezed = space_.Squeeze(spool_->bytes(), now)) Trim(*squeezed, false);
   Trim(space_.ceiling(), false);  // A power cut can undo evictions.
   Trim(space_.target(), true);
@@ -325,19 +331,22 @@ bool Sender::FrameFits() {
 
 // To lose the slot would cost every mirror a gap, whereas WAL that was sent once has most likely arrived.
 // And while the plant is busy, a backlog that waited for repair would never drain.
-bool Sender::MayAwaitRepair() {
-  if (plant_busy_) return false;
+bool Sender::HasRoomForLastRepairs() {
+  if (link_busy_) return false;
   return board_.With([](const Board& board) {
     return board.slot_limit_bytes == 0 || board.slot_bytes < board.slot_limit_bytes / 2;
   });
 }
+
+// A spool that the plant fills sooner than repair takes would stop the log, and leave the link idle.
+bool Sender::MayAwaitRepair() { return !spool_busy_ && HasRoomForLastRepairs(); }
 
 void Sender::HastenLastRepairs(Instant now) {
   const uint64_t ahead = std::min(
       settings_.quota / 2, static_cast<uint64_t>(kLastRepairSeconds * settings_.budget.bytes_per_second) +
                                (settings_.quota - std::min(space_.target(), FrameLimit())));
   uint64_t bytes = spool_->bytes() + ahead;
-  if (bytes <= settings_.quota || !MayAwaitRepair()) return;
+  if (bytes <= settings_.quota || !HasRoomForLastRepairs()) return;
   std::set<std::pair<Duration, SegmentId>> oldest;  // Of each run, as NextToEvict() ranks them.
   for (const RunSummary& run : spool_->Runs()) {
     const auto id = run.facts.is_copy ? std::nullopt : spool_->Oldest(run.run);

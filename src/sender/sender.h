@@ -73,6 +73,7 @@ class Sender {
   Result<> DropOldCopies();
   uint64_t FrameLimit() const;
   bool FrameFits();
+  bool HasRoomForLastRepairs();
   bool MayAwaitRepair();
   void HastenLastRepairs(Instant now);
   // If `patient`, it stops at log that still awaits repair. Returns false if the disk fails.
@@ -94,8 +95,10 @@ class Sender {
   std::mutex save_mutex_;
   std::mutex trim_mutex_;
   std::atomic<uint64_t> beacons_ = 0;
-  PlantLoad load_;
-  std::atomic<bool> plant_busy_ = false;
+  PlantLoad link_load_;   // Against the rate that the link can send twice.
+  PlantLoad spool_load_;  // Against the rate that the spool can hold until it is repaired.
+  std::atomic<bool> link_busy_ = false;
+  std::atomic<bool> spool_busy_ = false;
   std::atomic<Instant> maintained_at_;
   DiskWatch disk_watch_;
   Instant scrub_at_;

@@ -16,9 +16,9 @@ enum class Claim { kLive, kSpareWave, kBackground, kNone };
 constexpr size_t kClaims = static_cast<size_t>(Claim::kNone);
 
 // Makes one historian's packets, in this order: beacons; booked waves without which a live frame cannot be
-// rebuilt; new live frames; their second, early and third whole waves, which matter only after a burst;
-// repair and base copies. But a second wave waits a second at most, and repair and copies each keep a small
-// share whatever the load. A Link decides when. Thread-safe.
+// rebuilt; new live frames, within the planner's window; their second, early and third whole waves, which
+// matter only after a burst; repair and base copies. But a second wave waits a second at most, and repair and
+// copies each keep a small share whatever the load. A Link decides when. Thread-safe.
 class Transmitter {
  public:
   using Fresh = std::function<uint64_t()>;  // As FreshNumber().

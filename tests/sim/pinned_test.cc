@@ -151,7 +151,6 @@ TEST(PinnedScenarioTest, ACloneIsNotTakenForTheSuccessorOfARunThatBeganAfterIt) 
 TEST(PinnedScenarioTest, SeedsOfOpenBugsAreExpectedToFail) {
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46005883), {}), "two plants were named");
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46029975), {}), "two plants were named");
-  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46008094), {}), "needless halt");
 }
 
 }  // namespace

@@ -1,0 +1,35 @@
+# Spools that hold only seconds of the link
+
+## The problem
+
+With 64 MB on both sides, a plant that wrote 28 MB/s of noise for 5 s left a gap in 3 of 3 runs, on a link of 800 Mbit/s with 2% of loss and no burst.
+0.3.0 had none. The sender shipped nothing for 1.5 s while the link was idle, and then released the backlog at full speed. There were two faults.
+
+**The stall.** A segment waits for a visit at an age of 2 s, whose waves take 1.6 s more. The spool was full after 2.1 s. The rule that lifts the wait for a busy plant
+looked only at the link, and took 4.4 s to call that load busy.
+
+**The flood.** A backlog takes the cheapest waves: six, of which a receiver needs five. So no frame is whole for 1.3 s, and the link carries about 100 MB of log in that time.
+A receiver of 64 MB cannot hold that. It dropped half-built frames, with no loss on the link at all. This fault is older than the wait: any backlog would do.
+
+## Options
+
+`SmallSpoolsScenarioTest` runs both cases in the simulator: the steady load, in which no commit may wait a second, and a flood of 200 MB through a burst.
+
+| Change | Steady load | Flood |
+|---|---|---|
+| None | Commits wait over 1 s from the 60th MB | A gap of 131 MB |
+| A window of half the quota, and no more waves than fit in it | The same | Crosses |
+| That, and no wait while the plant writes a quota in 10 s | Passes | Crosses |
+
+With both, the case on real processes had no gap in 3 of 3 runs. Of 3,000 fresh seeds, none failed before or after.
+
+Not built:
+
+- **A least quota of 256 MB.** It would refuse configurations that 0.4.0 took, and a faster link would bring the same fault back.
+- **The window alone, with the planner unaware of it.** A backlog would still choose six waves, and 32 MB in 1.6 s is less than the load.
+- **One calm rate, the lower of the link's and the spool's.** That was the first draft. It also stopped the sender from ordering last visits, which a roomy link can afford.
+  So the link's rate decides whether they are ordered, and both rates whether new WAL waits for them.
+
+## Cost
+
+A sender cannot learn a receiver's quota, so it takes it to be its own. A small sender beside a large receiver therefore drains a backlog more slowly than it could.

@@ -1,0 +1,58 @@
+// Spools that hold only a few seconds of the link, under the same checkers as the seeds.
+#include <gtest/gtest.h>
+
+#include "tests/sim/simulation.h"
+
+namespace pgdiode::sim {
+namespace {
+
+constexpr uint64_t kMegabyte = 1 << 20;
+
+// The sender and the receiver have 64 MB each, on the standard link. No WAL packs.
+class SmallSpoolsScenarioTest : public ::testing::Test {
+ protected:
+  SmallSpoolsScenarioTest() {
+    spdlog::set_level(spdlog::level::off);
+    simulation.emplace(Plan{.link = {.burst_mean_gap = 1000h},
+                            .receivers = 1,
+                            .mirrors = 1,
+                            .sender_quota = 64 * kMegabyte,
+                            .receiver_quota = 64 * kMegabyte});
+    EXPECT_TRUE(CatchesUp(2min));
+  }
+  void TearDown() override { EXPECT_EQ(simulation->world.violation, ""); }
+
+  bool CatchesUp(Duration limit) {
+    return simulation->RunUntil([&] { return simulation->CaughtUp(); }, limit);
+  }
+  Lsn Write(uint64_t bytes) {
+    const Lsn end = simulation->world.plant.Fill(bytes, 8000, 1);
+    simulation->world.PlantChanged();
+    return end;
+  }
+  Lsn Shown() { return simulation->site.mirrors[0]->Visible()->lsn; }
+
+  std::optional<Simulation> simulation;
+};
+
+TEST_F(SmallSpoolsScenarioTest, ALogThatTurnsThemOverInTwoSecondsNeverWaits) {
+  constexpr int kPerSecond = 28;
+  std::vector<Lsn> ends;
+  for (int megabyte = 0; megabyte < 150; ++megabyte) {
+    ends.push_back(Write(kMegabyte));
+    simulation->RunFor(Duration(1s) / kPerSecond);
+    if (megabyte < kPerSecond) continue;
+    ASSERT_GE(Shown(), ends[megabyte - kPerSecond]) << megabyte;
+  }
+  EXPECT_TRUE(CatchesUp(1s));
+}
+
+TEST_F(SmallSpoolsScenarioTest, AFloodOfThreeTimesTheirSizeCrossesThroughABurst) {
+  Write(200 * kMegabyte);
+  simulation->RunFor(700ms);
+  simulation->site.fibre.link().BurstNow(simulation->world.now(), 300ms);
+  EXPECT_TRUE(CatchesUp(10s)) << simulation->site.mirrors[0]->current()->health.reason;
+}
+
+}  // namespace
+}  // namespace pgdiode::sim
