@@ -108,7 +108,12 @@ ZoneRules AsFound(const ZoneRules& rules, const ZoneGrid& grid) {
   ZoneRules found;
   const auto add = [&](int64_t time) { found.emplace_back(At(rules, time)).from = time; };
   add(grid.from);
-  for (int64_t start = grid.from; start + grid.step <= grid.to; start += grid.step) {
+  for (int64_t start = grid.from;; start += grid.step) {
+    // Only a step in which a period begins can show a change.
+    const auto next = std::ranges::upper_bound(rules, start, {}, &ZonePeriod::from);
+    if (next == rules.end() || next->from > grid.to) break;
+    start += (next->from - 1 - start) / grid.step * grid.step;
+    if (start + grid.step > grid.to) break;
     const int32_t was = At(rules, start).offset;
     if (At(rules, start + grid.step).offset == was) continue;
     int64_t last = start;
