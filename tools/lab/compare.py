@@ -1,7 +1,7 @@
 """Checks mirrors against a primary that has stopped writing."""
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing
 
 import psycopg
 from psycopg import sql
@@ -25,23 +25,35 @@ WHERE amname = 'btree' AND relkind = 'i' AND relpersistence = 'p' AND indisvalid
 """
 
 
-def _insist(database: Database, query: psycopg.abc.Query, *parameters: object) -> list[Row]:
-    """On a live mirror replay wins, so a long query may need several tries."""
+class _Insistent:
+    """One session for many queries. On a live mirror replay wins, so a long query may need several tries."""
 
-    def attempt() -> tuple[list[Row]] | None:
-        with suppress(psycopg.errors.SerializationFailure, psycopg.errors.DeadlockDetected):
-            return (database.sql(query, *parameters),)
-        return None
+    def __init__(self, database: Database) -> None:
+        self._database = database
+        self._session = database.connect()
 
-    return wait_for(attempt, "a query to get past recovery conflicts", timeout=1800)[0]
+    def sql(self, query: psycopg.abc.Query, *parameters: object) -> list[Row]:
+        def attempt() -> tuple[list[Row]] | None:
+            try:
+                return (self._session.execute(query, parameters or None, prepare=False).fetchall(),)
+            except (psycopg.errors.SerializationFailure, psycopg.errors.DeadlockDetected):
+                self.close()  # A conflict may have ended it.
+                self._session = self._database.connect()
+                return None
+
+        return wait_for(attempt, "a query to get past recovery conflicts", timeout=1800)[0]
+
+    def close(self) -> None:
+        self._session.close()
 
 
 def contents(database: Database) -> dict[str, Row]:
     """The number of rows and a digest, for each of the users' tables."""
-    return {
-        ".".join(name): _insist(database, sql.SQL(_DIGEST).format(sql.Identifier(*name)))[0]
-        for name in _insist(database, _TABLES)
-    }
+    with closing(_Insistent(database)) as session:
+        return {
+            ".".join(name): session.sql(sql.SQL(_DIGEST).format(sql.Identifier(*name)))[0]
+            for name in session.sql(_TABLES)
+        }
 
 
 def _in(server: Database, name: str) -> Database:
@@ -74,9 +86,10 @@ def install_amcheck(historian: Historian) -> None:
 def corruption(mirror: Database) -> list[str]:
     """What amcheck finds in any B-tree, the catalogs' too, and in its agreement with its table."""
     found = []
-    for oid, name in _insist(mirror, _INDEXES):
-        try:
-            _insist(mirror, "SELECT bt_index_check(%s::oid::regclass, true)", oid)
-        except (psycopg.errors.DataCorrupted, psycopg.errors.IndexCorrupted) as error:
-            found.append(f"{name}: {error}")
+    with closing(_Insistent(mirror)) as session:
+        for oid, name in session.sql(_INDEXES):
+            try:
+                session.sql("SELECT bt_index_check(%s::oid::regclass, true)", oid)
+            except (psycopg.errors.DataCorrupted, psycopg.errors.IndexCorrupted) as error:
+                found.append(f"{name}: {error}")
     return found
