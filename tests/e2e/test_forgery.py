@@ -78,11 +78,13 @@ def test_forged_truncated_spliced_and_replayed_packets_change_only_a_counter(sta
         count = rejected(before)
         for name, packets in attacks.items():
             assert packets, name
-            for packet in packets:
-                tap.send(packet)
-                count += 1
+            for at in range(0, len(packets), 32):  # The smallest socket holds so many.
+                for packet in packets[at : at + 32]:
+                    tap.send(packet)
+                    count += 1
                 wait_for(lambda: rejected(receiver.status()) == count, f"a drop of: {name}", interval=0.001)
         after = receiver.status()
+        assert rejected(after) == count
         assert (after["spool"], after["repair"]) == (before["spool"], before["repair"])
         assert newest_row(mirror) == row - 1
 
