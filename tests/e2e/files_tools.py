@@ -43,14 +43,14 @@ def fill(historian: Historian) -> None:
         "CREATE TABLE late (n int) WITH (autovacuum_enabled = off);"
         "CREATE TABLE locked WITH (autovacuum_enabled = off) AS SELECT 1 n"
     )
-    primary.sql("VACUUM samples")
+    primary.vacuum("samples")
 
 
 def make_visible(historian: Historian, table: str) -> None:
-    """A vacuum marks no page while an unflushed commit, such as a heartbeat, is near its rows' in pg_xact."""
+    """A vacuum passes over a page that is pinned, as by a checkpoint that is writing it."""
 
     def marked() -> bool:
-        historian.primary.sql(f"VACUUM {table}")
+        historian.primary.vacuum(table)
         query = "SELECT relallvisible = relpages FROM pg_class WHERE oid = %s::regclass"
         return bool(historian.primary.value(query, table))
 

@@ -92,8 +92,7 @@ def harm(h, mirror):
     change_and_evict(h, path, "DELETE FROM samples WHERE id = 101")
     forge_first_page(path, old)
     # The plant must set that page's hints now. After a checkpoint they would bring its image, and mend it.
-    # It sets none while an unflushed heartbeat is among the same 32 transactions in pg_xact.
-    h.primary.sql("DO $$ BEGIN FOR n IN 1..32 LOOP PERFORM txid_current(); COMMIT; END LOOP; END $$")
+    h.primary.wait_for_snapshots()
     h.primary.sql("DROP TABLE filler")
     h.sync()
     assert count(h.primary) == 99_899 and ask(h.primary)

@@ -116,6 +116,19 @@ def test_a_template_is_made_once_and_never_seen_half_made(tmp_path):
     assert (found, len(made)) == ({"whole"}, 1)
 
 
+def test_heartbeats_do_not_keep_a_vacuum_from_marking_pages(tmp_path):
+    with Lab.create(tmp_path, Options(baseline=True, mirrors=0)) as lab:
+        primary, heartbeat = lab.historian.primary, "SELECT pg_current_xact_id()::text::int"
+        primary.process_titled("walwriter").suspend()  # It would flush them.
+        wait_for(lambda: primary.value(heartbeat) % 32 == 0, "a new group of transactions")
+        primary.sql("CREATE TABLE t WITH (autovacuum_enabled = off) AS SELECT 1 AS n")
+        primary.sql(heartbeat)
+        primary.wait_for_snapshots()
+        primary.sql(heartbeat)
+        primary.sql("VACUUM t")
+        assert primary.value("SELECT relallvisible FROM pg_class WHERE relname = 't'") == 1
+
+
 def test_claims_made_at_once_get_different_ports():
     with ExitStack() as claims, ThreadPoolExecutor(8) as pool:
         blocks = list(pool.map(lambda _: claims.enter_context(ports.claim()), range(60)))

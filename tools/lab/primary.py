@@ -32,6 +32,9 @@ ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO pgdiode_readers;
 ALTER DEFAULT PRIVILEGES GRANT SELECT ON SEQUENCES TO pgdiode_readers;
 """
 
+_USE_32_XIDS = "DO $$ BEGIN FOR n IN 1..32 LOOP PERFORM txid_current(); COMMIT; END LOOP; END $$"
+_OLDER = "SELECT FROM pg_stat_activity WHERE greatest(age(backend_xmin), age(backend_xid)) >= age(%s::xid)"
+
 
 class Postgres(Daemon, Database):
     """A stock server that the lab runs itself."""
@@ -121,7 +124,8 @@ class Primary(Postgres):
                 "log_checkpoints": "on",
                 "max_connections": 200,
                 "shared_buffers": f"{self._options.shared_buffers_mb}MB",
-                "wal_buffers": "64MB",
+                # Each start zeroes them, and a small server has no use for all 64 MB.
+                "wal_buffers": f"{min(64, max(4, self._options.shared_buffers_mb // 8))}MB",
                 "max_wal_size": "6GB",  # A checkpoint about every minute at 50 MB/s.
                 "max_slot_wal_keep_size": "8GB",
                 **self._options.primary_settings,
@@ -160,9 +164,19 @@ class Primary(Postgres):
         return str(self.value("SELECT pg_current_wal_flush_lsn()::text"))
 
     def wait_for_snapshots(self) -> None:
-        """Until none is left that would keep a vacuum from the rows deleted so far. The sender takes many."""
-        xid = self.value("SELECT pg_current_xact_id()::xid::text")
-        older = (
-            "SELECT FROM pg_stat_activity WHERE greatest(age(backend_xmin), age(backend_xid)) >= age(%s::xid)"
-        )
-        wait_for(lambda: not self.sql(older, xid), "older snapshots to end")
+        """Afterwards the sender cannot keep a vacuum or a read from removing or marking the rows so far.
+
+        Its snapshots would keep dead rows. Its heartbeats are asynchronous commits, and PostgreSQL sets no
+        hint bit while one of those is unflushed among the same 32 transactions in pg_xact.
+        """
+        with self.connect() as session:
+            session.execute(_USE_32_XIDS)
+            (xid,) = session.execute("SELECT pg_current_xact_id()::xid::text").fetchall()[0]
+            wait_for(lambda: not session.execute(_OLDER, [xid]).fetchall(), "older snapshots to end")
+            session.execute("SET synchronous_commit = local; SELECT pg_logical_emit_message(true, 'lab', '')")
+
+    def vacuum(self, arguments: str, **login: Any) -> None:
+        """`VACUUM arguments`, after `wait_for_snapshots`. `login` is as for `connect`."""
+        self.wait_for_snapshots()
+        with self.connect(**login) as session:
+            session.execute(f"VACUUM {arguments}")

@@ -30,8 +30,8 @@ def test_a_sibling_that_still_has_the_old_database_is_no_witness(new_lab, learne
     bring_up(lab)
     with h.primary.connect(dbname="again") as old:
         old.execute("DELETE FROM t WHERE n <= 100")
-        visible = "SELECT relallvisible FROM pg_class WHERE relname = 't'"
-        wait_for(lambda: old.execute("VACUUM t") and old.execute(visible).fetchone()[0], "a vacuum")
+        h.primary.vacuum("t", dbname="again")
+        assert old.execute("SELECT relallvisible FROM pg_class WHERE relname = 't'").fetchone()[0]
     settle(h)
 
     def restartpoint():

@@ -22,7 +22,7 @@ def test_a_cursor_on_an_index_alone_keeps_to_its_rows_through_a_vacuum(start_lab
     ).historian
     plant, (mirror,) = h.primary, h.mirrors
     for kind in KINDS:
-        plant.sql(f"VACUUM by_{kind}")
+        plant.vacuum(f"by_{kind}")
         plant.sql(f"DELETE FROM by_{kind} WHERE lower(span) BETWEEN 31 AND 70")
     plant.wait_for_snapshots()
     h.sync()

@@ -12,8 +12,7 @@ INSERT INTO hashed SELECT n % 20, n FROM generate_series(1, 60000) n
 
 def vacuum_away(h, rows):
     h.primary.sql(f"DELETE FROM hashed WHERE {rows}")
-    h.primary.wait_for_snapshots()
-    h.primary.sql("VACUUM (INDEX_CLEANUP on) hashed")
+    h.primary.vacuum("(INDEX_CLEANUP on) hashed")
 
 
 def test_an_older_page_of_a_vacuumed_hash_index_is_found(start_lab):

@@ -18,7 +18,7 @@ BY_INDEX = "SET enable_seqscan = off; SET enable_bitmapscan = off"
 @pytest.mark.parametrize("role, vacuumed", [("live", True), ("audit", True), ("audit", False)])
 def test_a_cursor_gives_no_row_that_was_deleted_before_it_began(start_lab, role, vacuumed):
     h, mirror = start(start_lab, TABLES, role)
-    h.primary.sql("VACUUM samples")
+    h.primary.vacuum("samples")
     h.primary.sql("DELETE FROM samples WHERE tag = 2")
     h.primary.wait_for_snapshots()
     let_replay(h)

@@ -37,8 +37,7 @@ def test_a_search_keeps_its_rows_when_the_plant_uses_a_page_again(start_lab, rol
         h.primary.sql("VACUUM events")
         if end:  # Only a later vacuum offers the deleted pages.
             h.primary.sql(f"BEGIN; SELECT pg_current_xact_id(); {end}")
-            h.primary.wait_for_snapshots()
-            h.primary.sql("VACUUM events")
+            h.primary.vacuum("events")
         h.primary.sql("INSERT INTO events SELECT -i, ARRAY[2 + i % 20] FROM generate_series(1, 200000) i")
         rows = search.result()
     h.sync()

@@ -26,11 +26,9 @@ def start(new_lab, **options):
 
 
 def rebuild_without_old_values(h):
-    """Of the TOAST index alone. The sender's own snapshots can keep the values for a moment."""
+    """Of the TOAST index alone."""
     h.primary.sql(UPDATE)
-    older = """SELECT count(*) FROM pg_stat_activity
-        WHERE pid <> pg_backend_pid() AND age(backend_xmin) >= (SELECT min(age(xmin)) FROM captures)"""
-    wait_for(lambda: h.primary.value(older) == 0, "the plant's older snapshots to end", PATIENCE)
+    h.primary.wait_for_snapshots()
     toast = h.primary.value("SELECT reltoastrelid::regclass::text FROM pg_class WHERE relname = 'captures'")
     h.primary.sql(f"REINDEX TABLE {toast}")
     h.sync(PATIENCE)
