@@ -16,4 +16,4 @@ at every gap, so the status warns. Its test is expected to fail.
 
 **Cost.** A mirror that starts far behind its receivers reads that WAL once before it opens, and waits 5 s for each receiver that hangs. 8 MB are read again on each side of a repaired hole.
 
-**Tests.** `LookoutTest`, `ServerProcessesTest`, and `tests/e2e/bugs/test_revocations.py`.
+**Tests.** `LookoutTest`, `ServerProcessesTest`, and `tests/e2e/rights/test_revocations.py`.

@@ -11,4 +11,4 @@ No release had it.
 It remembers an excess for up to an hour, or a plant that writes in batches would seem calm between them.
 The cost is that a busy plant's WAL may again be evicted with no repair.
 
-**Tests.** `SenderTest.ALogOfOverHalfTheLinkWaitsForNoRepairThoughTheSpoolIsFull`, `tests/e2e/bugs/test_needless_lag.py`.
+**Tests.** `SenderTest.ALogOfOverHalfTheLinkWaitsForNoRepairThoughTheSpoolIsFull`, `tests/e2e/shipping/test_needless_lag.py`.

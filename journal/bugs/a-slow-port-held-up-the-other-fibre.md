@@ -9,4 +9,4 @@
 **Fix.** Writes no longer block, and the quickest port sets the pace. Another may hold it up for 20 ms at once and a fiftieth of
 the time. Beyond that it loses packets, and `trouble` names its address. A lone port is waited for as before.
 
-**Tests.** `tests/e2e/bugs/test_twins.py`.
+**Tests.** `tests/e2e/shipping/test_twins.py`.

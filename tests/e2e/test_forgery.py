@@ -44,6 +44,7 @@ def rejected(status):
     return sum(status["drops"][cause] for cause in ("malformed", "other_key", "bad_seal", "replayed"))
 
 
+@pytest.mark.promise(2)
 def test_forged_truncated_spliced_and_replayed_packets_change_only_a_counter(start_lab):
     ours, theirs = start_lab(historians=2, receivers=1).historians
     (receiver,), (mirror,) = ours.receivers, ours.mirrors

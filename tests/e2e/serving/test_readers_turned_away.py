@@ -6,13 +6,12 @@ import time
 from pathlib import Path
 
 import psycopg
-import pytest
 from small_labs import FOR_READERS, bring_up
-from steps import add_readings, ask, brief, ended, missed, serving, within
+from steps import add_readings, ask, brief, ended, missed, within
 from test_forced_drop_beside_kept_rows import KEEPERS
 from test_rights_not_seen import ALICE, postgres_from
 from test_zone_files import fact, own_copy
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -78,23 +77,6 @@ def test_a_function_that_writes_a_file_ends_nobody_elses_session(new_lab):
     promise(not why, f"the caller gets: {failure}; the bystander: {why}")
 
 
-@open_bug("PostgreSQL lets nobody in until that transaction has ended", race=True)
-def test_a_mirror_opens_again_during_a_transaction_with_many_subtransactions(new_lab):
-    lab = new_lab(FOR_READERS)
-    h, mirror = lab.historian, lab.historian.mirrors[0]
-    add_readings(h)
-    bring_up(lab)
-    with h.primary.connect() as plant, plant.transaction():
-        for _ in range(70):
-            plant.execute("SAVEPOINT s; INSERT INTO readings DEFAULT VALUES")
-        h.primary.sql("CHECKPOINT")
-        h.sync(120)
-        mirror.stop()
-        mirror.start()
-        opened = within(20, lambda: ask(mirror)[0], 0.5)
-        promise(opened, f"20 s after its start: {brief(mirror)}")
-
-
 def test_a_login_trigger_that_records_addresses_still_halts_a_mirror(new_lab):
     """It writes, so it refuses every reader."""
     lab = new_lab(FOR_READERS, pg_bin=postgres_from(17))
@@ -124,21 +106,6 @@ def test_a_login_trigger_that_refuses_local_connections_halts_no_mirror(new_lab)
     mirror.wait_for_state("live", "halted", timeout=120)
     halted = within(10, lambda: mirror.status().get("state") == "halted")
     promise(not halted, f"{brief(mirror)}, and a reader gets {ask(mirror)}")
-
-
-@open_bug("without USAGE on that schema, PostgreSQL lists no settings, or refuses the login", race=True)
-@pytest.mark.parametrize("scope", ["SYSTEM", "DATABASE postgres"], ids=["system", "database"])
-def test_a_text_search_configuration_in_its_own_schema_needs_no_grant(new_lab, scope):
-    lab = new_lab(FOR_READERS)
-    h, mirror = lab.historian, lab.historian.mirrors[0]
-    bring_up(lab)
-    h.primary.sql("CREATE SCHEMA search; CREATE TEXT SEARCH CONFIGURATION search.tags (COPY = english)")
-    h.primary.sql(f"ALTER {scope} SET default_text_search_config = 'search.tags'")
-    h.primary.sql("SELECT pg_reload_conf()")
-    h.sender.stop()
-    h.sender.start()
-    time.sleep(5)
-    promise(within(15, lambda: serving(mirror)), f"20 s after the sender's start: {brief(mirror)}")
 
 
 def test_a_reader_with_an_md5_password_is_let_in_or_told_why_not(new_lab):

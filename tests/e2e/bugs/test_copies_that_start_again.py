@@ -1,4 +1,4 @@
-"""Plants from which no first copy ever comes."""
+"""No first copy comes, because each attempt is abandoned before it ends."""
 
 import contextlib
 import itertools
@@ -6,29 +6,13 @@ import itertools
 import psycopg
 from small_labs import FOR_COPIES
 from steps import repeating, within
+from test_copies_that_never_end import copied
 from verdict import open_bug, promise
+
 
 SLOW = {"sender": {"copy.max_mb_per_s": 8}}
 # 41 MB of pages, from little WAL.
 SPARSE = "CREATE TABLE sparse WITH (fillfactor = 10) AS SELECT generate_series(1, 110000) AS n"
-
-
-def copied(h):
-    return "has been sent in full" in h.sender.log()
-
-
-def test_a_plant_with_a_long_path_to_a_tablespace_is_copied(new_lab):
-    lab = new_lab(FOR_COPIES)
-    h = lab.historian
-    place = lab.site.home / ("t" * 100)
-    place.mkdir()
-    lab.site.hand_over(place)
-    h.primary.sql(f"CREATE TABLESPACE far LOCATION '{place}'")
-    h.primary.sql("CREATE TABLE t TABLESPACE far AS SELECT generate_series(1, 1000) n")
-    lab.start()
-    promise(within(60, lambda: copied(h)), h.sender.log_tail(3))
-    lab.wait_until_ready()
-    assert h.mirrors[0].value("SELECT count(*) FROM t") == 1000
 
 
 @open_bug("each such command makes the sender abandon its copy", race=True)

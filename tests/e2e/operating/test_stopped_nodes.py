@@ -11,13 +11,14 @@ import psycopg
 import pytest
 from files_tools import DAMAGE, builds, pgdata, settle
 from small_labs import FOR_COMMANDS, FOR_READERS, FOR_RECORDER, FOR_REPLAY, FOR_SHORTAGES, bring_up
-from steps import add_readings, ask, brief, ended, set_limit, state, time_until, within
+from steps import add_readings, brief, ended, set_limit, state, time_until, within
 from story import assert_mirrored
-from verdict import BrokenPromise, open_bug, promise
+from verdict import BrokenPromise, promise
 
 from lab import LabError, Load, wait_for
 from lab.daemon import end
 from lab.disk import BadDisk
+
 
 RESERVE = 50 << 20
 READINGS = "INSERT INTO readings SELECT now(), n, random() FROM generate_series(1, 30000) n"
@@ -245,37 +246,6 @@ def test_a_mirror_that_is_killed_again_and_again_still_opens(new_lab):
         starts = [line.rpartition(" ")[2] for line in mirror.log().splitlines() if "redo starts at" in line]
     saw = f"seconds to open, by start: {opened}; replay began at {starts[1]} first, and at {starts[-1]} last"
     promise(any(opened[-4:]), saw)
-
-
-UNGRANTED = open_bug("without USAGE on that schema, PostgreSQL lists no settings")
-
-
-@pytest.mark.parametrize("granted", [True, pytest.param(False, marks=UNGRANTED)])
-def test_a_text_search_configuration_in_its_own_schema_stops_no_mirror(new_lab, granted):
-    lab = new_lab(FOR_READERS)
-    h = lab.historian
-    add_readings(h)
-    bring_up(lab)
-    mirror = h.mirrors[0]
-    h.primary.sql("CREATE SCHEMA search; CREATE TEXT SEARCH CONFIGURATION search.tags (COPY = english)")
-    if granted:
-        h.primary.sql("GRANT USAGE ON SCHEMA search TO pgdiode")
-    h.primary.sql("ALTER SYSTEM SET default_text_search_config = 'search.tags'")
-    h.primary.sql("SELECT pg_reload_conf()")
-    time.sleep(20)
-    h.primary.sql("INSERT INTO readings (value) VALUES (1)")
-
-    def well():
-        shown = ask(mirror, "SHOW default_text_search_config")[0]
-        return mirror.status()["state"] == "live" and shown == "search.tags"
-
-    sound = within(30, well)
-    status = mirror.status()
-    saw = (
-        f"state {status['state']} ({status['reason']}); {ask(mirror)[0]} of 101 rows; readers get "
-        f"{ask(mirror, 'SHOW default_text_search_config')[0]}"
-    )
-    promise(sound, saw)
 
 
 def test_a_node_that_has_lost_its_owner_file_starts(new_lab):

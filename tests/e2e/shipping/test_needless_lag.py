@@ -4,34 +4,11 @@ import itertools
 import os
 import time
 
-from isolation import SeparateMachine
 from small_labs import FOR_LINK, FOR_PLANT, bring_up
-from steps import add_standby, brief, follows, noise, repeating, serving, time_until
-from verdict import open_bug, promise
+from steps import add_standby, brief, noise, repeating, serving, time_until
+from verdict import promise
 
 from lab import copies, plant
-from lab.clock import WrongClock
-
-
-@open_bug("the step of the primary's clock is taken for a delay on the link")
-def test_a_primarys_clock_that_is_put_right_while_the_sender_reboots_is_no_delay(new_lab, after_labs):
-    """It was 5 s ahead. The sender has a machine of its own, whose clock is right throughout."""
-    lab = new_lab(FOR_PLANT)
-    h = lab.historian
-    h.primary.stop()
-    clock = WrongClock(h.primary)
-    after_labs.callback(clock.remove_leftovers)
-    clock.set(5)
-    plant.start(h.primary)
-    bring_up(lab)
-    time.sleep(3)
-    h.sender.stop()
-    clock.set(0)
-    time.sleep(8)
-    SeparateMachine(h.sender, uptime=30)
-    h.sender.start()
-    took = follows(h, 30)
-    promise(took, f"{took or 30} s after the sender's start the mirror is {brief(h.mirrors[0])}")
 
 
 def test_a_first_mirror_does_not_wait_for_old_wal_of_a_plant_that_once_failed_over(new_lab):

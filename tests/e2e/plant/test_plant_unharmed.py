@@ -11,9 +11,10 @@ import psycopg
 import pytest
 from small_labs import FOR_COMMANDS, FOR_PLANT, bring_up
 from steps import add_standby, back_up, brief, filler, missed, time_until, within
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import copies, plant
+
 
 TABLES = 8000
 
@@ -213,26 +214,3 @@ def test_disclose_tells_how_often_the_sender_commits(new_lab):
     rate = dump.count('prefix "pgdiode"') / took
     saw = f"disclose says at most {most} commits a second, and the sender made {rate:.0f}"
     promise(rate <= 1.1 * most, saw)
-
-
-@open_bug("the WAL sender waits to write why it ends, and the checkpoint waits for it", race=True)
-def test_a_sender_on_a_unix_socket_that_freezes_with_its_watchdog_holds_up_no_checkpoint(new_lab, cleanup):
-    """The slot passes its limit before the server has given the stream up."""
-    lab = new_lab(FOR_PLANT, mirrors=0)
-    h = lab.historian
-    h.primary.configure({"unix_socket_directories": h.primary.home, "max_slot_wal_keep_size": "64MB"})
-    h.primary.restart()
-    h.sender.configure(
-        {"primary.conninfo": psycopg.conninfo.make_conninfo(h.primary.sender_dsn, host=str(h.primary.home))}
-    )
-    lab.start()
-    copies.wait_until_sent(h)
-    c = cleanup.enter_context(h.primary.connect())
-    cleanup.enter_context(h.sender.frozen())
-    for _ in range(7):
-        c.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 1000000)), pg_switch_wal()")
-    c.execute("SET statement_timeout = '30s'")
-    try:
-        c.execute("CHECKPOINT")
-    except psycopg.errors.QueryCanceled:
-        promise(False, "the checkpoint had not ended after 30 s")

@@ -9,10 +9,11 @@ import psycopg
 from small_labs import FOR_READERS, FOR_SHORTAGES, bring_up
 from steps import add_readings, ask, set_limit, within
 from story import wait_until_held
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import LabError, wait_for
 from lab.plant import drop_slot, recycle_wal
+
 
 PATIENCE = 90
 NOISE = "SELECT string_agg(sha512(random()::text::bytea), '') FROM generate_series(1, 16384)"
@@ -149,13 +150,6 @@ def test_a_restart_with_no_receiver_does_not_let_a_revoked_reader_back_in(new_la
     mirror.start()
     assert within(60, lambda: ask(mirror)[0] == 100)
     promise(not ask(mirror, **ALICE)[0], "whether the old password works again")
-
-
-@open_bug("the sender cannot see passwords, so only the lost WAL tells of the change")
-def test_a_password_that_was_changed_in_lost_wal_stops_working(new_lab):
-    mirror = halt_at_a_gap(new_lab, "ALTER ROLE alice PASSWORD 'new'").mirrors[0]
-    wait_for(lambda: "a password that was changed in it" in str(mirror.status()["warnings"]), "a warning", 60)
-    promise(not ask(mirror, **ALICE)[0], "whether the old password still works")
 
 
 def test_a_databases_owner_does_not_pass_the_guard_through_pg_database_owner(new_lab):

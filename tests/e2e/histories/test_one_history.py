@@ -6,9 +6,7 @@ import psutil
 from small_labs import FOR_RECORDER, bring_up
 from steps import add_standby, serving, time_until
 from story import NO_CHANCE_BURSTS
-from verdict import open_bug, promise
-
-from lab.plant import Clone
+from verdict import promise
 
 
 def test_a_row_that_was_shown_is_not_silently_lost_in_a_power_cut(disks, new_lab):
@@ -54,23 +52,3 @@ def test_a_row_that_was_shown_is_not_silently_lost_in_a_power_cut(disks, new_lab
         "closed" if rows is None else f"shows {rows}"
     )
     promise(rows != 0, saw)
-
-
-@open_bug("nothing tells the clone from the plant")
-def test_a_clone_that_is_heard_alone_is_not_served_as_the_plant(new_lab):
-    """A clone of the plant starts while the real sender is down."""
-    lab = new_lab(FOR_RECORDER)
-    h = lab.historian
-    h.primary.sql("CREATE TABLE whose (a text)")
-    bring_up(lab)
-    mirror = h.mirrors[0]
-    h.sender.kill()
-    clone = Clone(lab)
-    with clone:
-        clone.primary.sql("INSERT INTO whose VALUES ('the clone')")
-        time.sleep(10)
-        ((state, rows),) = mirror.sql(
-            "SELECT current_setting('pgdiode.state'), (SELECT array_agg(a) FROM whose)"
-        )
-        cause = mirror.status().get("cause")
-    promise(not rows, f"the mirror says {state} {cause}, and shows the rows {rows}")

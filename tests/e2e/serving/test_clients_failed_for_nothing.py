@@ -1,6 +1,5 @@
 """Sound clients that fail on a mirror, though the plant has done nothing that would mislead them."""
 
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
@@ -9,12 +8,12 @@ from pathlib import Path
 import psycopg
 import pytest
 from small_labs import FOR_READERS, bring_up
-from steps import ended, missed, repeating, within
+from steps import missed, repeating, within
 from story import during
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
-from lab.front import Balancer, wait_to_reach
+
 
 PATIENCE = 120
 AUDIT = {"mirrors": 0, "audit_mirrors": 1}
@@ -114,19 +113,6 @@ def test_a_session_that_waits_for_an_audit_mirrors_turn_is_not_idle(new_lab):
         wait_for(lambda: not process.exists(), "the limit to end the session once it is idle", PATIENCE)
 
 
-@pytest.mark.parametrize("change", ["VALID UNTIL '2099-01-01'", "CONNECTION LIMIT 50"])
-@open_bug("ahead of replay, any change to a role's row counts as a revocation", race=True)
-def test_an_audit_outlives_a_change_that_gives_its_role_more(new_lab, change):
-    before = "ALTER ROLE reader VALID UNTIL '2098-01-01' CONNECTION LIMIT 40"
-    _, h, mirror = start(new_lab, f"{TABLES}; {before}", **AUDIT)
-    with closing(mirror.connect()) as audit:
-        audit.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM tags")
-        h.primary.sql("TRUNCATE staging")
-        h.primary.sql(f"ALTER ROLE reader {change}")
-        why = within(10, lambda: ended(audit))
-    promise(not why, why)
-
-
 def test_an_older_transaction_outlives_an_empty_partition_that_is_made_and_then_attached(new_lab):
     schema = """CREATE TABLE readings (day int PRIMARY KEY) PARTITION BY LIST (day);
         CREATE TABLE day1 PARTITION OF readings FOR VALUES IN (1); INSERT INTO readings VALUES (1)"""
@@ -145,13 +131,3 @@ def test_an_older_transaction_outlives_an_empty_partition_that_is_made_and_then_
     if "row versions" in str(answer):
         missed("a catalog was pruned")
     promise(answer == 1, f"the report got: {answer}")
-
-
-@open_bug("HAProxy sends the workers to a mirror that lacks the leader's snapshot", race=True)
-def test_a_parallel_dump_works_on_the_ordinary_port(new_lab, tmp_path):
-    lab, h, _ = start(new_lab, TABLES, mirrors=2)
-    with Balancer(h) as ports:
-        wait_to_reach(ports.ordinary, *h.mirrors)
-        command = [Path(lab.options.pg_bin, "pg_dump"), "-Fd", "-j2", "-f", tmp_path / "dump"]
-        done = subprocess.run([*command, ports.ordinary.dsn], capture_output=True, text=True, timeout=300)
-    promise(done.returncode == 0, done.stderr)

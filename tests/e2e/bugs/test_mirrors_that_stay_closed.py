@@ -1,0 +1,40 @@
+"""A mirror of a sound plant lets no reader in."""
+
+import time
+
+import pytest
+from small_labs import FOR_READERS, bring_up
+from steps import add_readings, ask, brief, serving, within
+from verdict import open_bug, promise
+
+
+@open_bug("PostgreSQL lets nobody in until that transaction has ended", race=True)
+def test_a_mirror_opens_again_during_a_transaction_with_many_subtransactions(new_lab):
+    lab = new_lab(FOR_READERS)
+    h, mirror = lab.historian, lab.historian.mirrors[0]
+    add_readings(h)
+    bring_up(lab)
+    with h.primary.connect() as plant, plant.transaction():
+        for _ in range(70):
+            plant.execute("SAVEPOINT s; INSERT INTO readings DEFAULT VALUES")
+        h.primary.sql("CHECKPOINT")
+        h.sync(120)
+        mirror.stop()
+        mirror.start()
+        opened = within(20, lambda: ask(mirror)[0], 0.5)
+        promise(opened, f"20 s after its start: {brief(mirror)}")
+
+
+@open_bug("without USAGE on that schema, PostgreSQL lists no settings, or refuses the login", race=True)
+@pytest.mark.parametrize("scope", ["SYSTEM", "DATABASE postgres"], ids=["system", "database"])
+def test_a_text_search_configuration_in_its_own_schema_needs_no_grant(new_lab, scope):
+    lab = new_lab(FOR_READERS)
+    h, mirror = lab.historian, lab.historian.mirrors[0]
+    bring_up(lab)
+    h.primary.sql("CREATE SCHEMA search; CREATE TEXT SEARCH CONFIGURATION search.tags (COPY = english)")
+    h.primary.sql(f"ALTER {scope} SET default_text_search_config = 'search.tags'")
+    h.primary.sql("SELECT pg_reload_conf()")
+    h.sender.stop()
+    h.sender.start()
+    time.sleep(5)
+    promise(within(15, lambda: serving(mirror)), f"20 s after the sender's start: {brief(mirror)}")
