@@ -98,6 +98,7 @@ JUNK = (
 )
 
 
+@pytest.mark.timed
 def test_only_one_sender_works_when_a_failed_machine_boots_again(new_lab):
     """A machine with the primary and the working sender fails, and the standby and the spare take over. Then
     it returns."""

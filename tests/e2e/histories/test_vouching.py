@@ -16,6 +16,7 @@ LINK_MBIT = 50
 SPOOL_MB = 64
 
 
+@pytest.mark.timed
 def test_a_backlog_crosses_as_fast_with_a_spare_as_without(new_lab):
     """It is over half the sender's spool, and nothing fails."""
     config = {"sender": {"spool.quota_mb": SPOOL_MB}}

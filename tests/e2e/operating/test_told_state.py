@@ -23,6 +23,7 @@ from lab.front import Balancer, Port
 
 
 @pytest.mark.parametrize("read_only", [False, True], ids=["hangs", "read_only"])
+@pytest.mark.timed
 def test_sql_stops_saying_live_when_the_mirrors_disk_dies(disks, new_lab, cleanup, read_only):
     """The mirror's file system hangs, or turns read-only, for 20 s. Its log and configuration are on a sound
     one."""
@@ -161,6 +162,7 @@ def test_a_sender_whose_disk_hangs_does_not_say_that_all_is_well(new_lab):
     promise(shipped or not calm, saw)
 
 
+@pytest.mark.timed
 def test_a_takeover_does_not_hide_the_links_delay(new_lab, after_labs):
     """The link delays packets by 6 s, and a spare on another machine takes over, whose clock is 6 s ahead."""
     lab = new_lab(FOR_RECORDER, senders=2)
@@ -181,6 +183,7 @@ def test_a_takeover_does_not_hide_the_links_delay(new_lab, after_labs):
     promise(oldest <= 2.5, f"an answer that said live lacked a commit {oldest:.1f} s old")
 
 
+@pytest.mark.timed
 def test_one_slow_answer_of_a_receiver_is_not_taken_for_the_links_delay(new_lab):
     """A receiver takes 0.9 s over its first answer to a mirror that has just started."""
     lab = new_lab(FOR_RECORDER)

@@ -19,6 +19,7 @@ from lab import copies, plant
 TABLES = 8000
 
 
+@pytest.mark.timed
 def test_a_sender_that_freezes_in_a_querys_result_holds_up_no_command(new_lab, cleanup):
     """The result is larger than the socket's buffers. The plant then builds an index, drops a database and
     shuts down."""

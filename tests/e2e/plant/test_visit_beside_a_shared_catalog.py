@@ -3,6 +3,7 @@
 import contextlib
 import time
 
+import pytest
 from small_labs import FOR_READERS, bring_up
 from steps import missed, repeating, within
 from verdict import promise
@@ -16,6 +17,7 @@ BEFORE_THE_LOGIN = """
       AND now() - xact_start < '1 s'"""
 
 
+@pytest.mark.timed
 def test_a_visit_does_not_hold_up_the_rebuilding_of_a_shared_catalog(new_lab):
     """The visitor's login waits for the command, and so does every other login to the plant."""
     lab = new_lab(FOR_READERS, mirrors=0)

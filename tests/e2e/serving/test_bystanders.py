@@ -6,6 +6,7 @@ import time
 
 import psutil
 import psycopg
+import pytest
 from certificates import issue, present
 from psycopg.conninfo import make_conninfo
 from recorder import Recorder
@@ -208,6 +209,7 @@ def test_a_renewal_to_a_certificate_that_libpq_cannot_use_locks_nobody_out(new_l
     promise(rows == 100, saw)
 
 
+@pytest.mark.timed
 def test_one_frozen_mirror_does_not_silence_pgbouncer(new_lab):
     """With examples/pgbouncer.ini, a login reaches a mirror as its machine freezes. Another mirror is
     live."""

@@ -51,6 +51,7 @@ def test_catalogs_that_are_reindexed_in_an_outage_end_no_session(h, cleanup):
     )
 
 
+@pytest.mark.timed
 def test_reindexing_the_catalogs_does_not_stall_a_live_mirror(h):
     (mirror,) = h.mirrors
     waits, deadline = [], time.monotonic() + 30

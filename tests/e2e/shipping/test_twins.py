@@ -53,6 +53,7 @@ ip neighbour replace 10.9.2.2 lladdr 02:00:00:00:00:02 dev eth2 nud permanent"""
 FAULT = "tc qdisc add dev eth2 root handle 1: tbf rate 10mbit burst 16k limit 1500k"
 
 
+@pytest.mark.timed
 def test_a_slow_port_does_not_hold_up_the_other_fibre(own_network, new_lab):
     """The sender's port for the second fibre has fallen to 10 Mbit/s."""
     run("sh", "-ec", PORT)
@@ -83,6 +84,7 @@ def test_a_slow_port_does_not_hold_up_the_other_fibre(own_network, new_lab):
     promise(max(lags) < 3, saw)
 
 
+@pytest.mark.timed
 def test_a_spare_that_says_it_is_ready_takes_over_at_once(new_lab):
     """It has just returned, as in a rolling restart, and 100 MB were sent meanwhile."""
     lab = new_lab(FOR_LINK, senders=2, link_mbit=50, spool_mb=1024, diode_args=NO_CHANCE_BURSTS)

@@ -46,6 +46,7 @@ def readers(mirror, work):
         client.result()
 
 
+@pytest.mark.timed
 def test_a_live_mirror_keeps_up_with_a_reindex_of_many_tables(start_lab):
     def prepare(h):
         h.primary.sql(f"{TABLES}; CREATE SCHEMA many")
