@@ -87,13 +87,19 @@ def test_a_reseed_can_be_cancelled(start_lab):
     for node in (h.sender, receiver):
         node.stop()
     h.sender.configure(config["sender"])
-    receiver.wipe()
-    for node in (h.sender, receiver):
+    # Either would still have the first copy, from which a build ends before it can be cancelled.
+    for node in (receiver, h.sender):
+        node.wipe()
         node.start()
+        node.wait_for_state()
     h.sender.run("resend", "--copy")
     with under_load(h):
         mirror.run("reseed")
-        mirror.wait_until(lambda status: status.get("building", {}).get("bytes"), "begin to build")
+        # For a moment, the status still has the figures with which the first build finished.
+        mirror.wait_until(
+            lambda status: status["building"]["doing"].startswith("building") and status["building"]["bytes"],
+            "begin to build",
+        )
         mirror.run("reseed", "--cancel")
         mirror.wait_until(lambda status: not status.get("building"), "give that up")
     assert [path.name for path in mirror.data_dir.glob("db-*")] == ["db-1"]
