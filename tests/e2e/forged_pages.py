@@ -16,6 +16,10 @@ CHECKSUM_SEEDS = (
 
 
 def forge_first_page(path: Path, other: bytes) -> None:
+    forge_page(path, 0, other)
+
+
+def forge_page(path: Path, block: int, other: bytes) -> None:
     """Puts the rows of `other` under the page's LSN and checksum, as one rot in 65,000 would."""
 
     def mix(total: int, words: list[int]) -> int:
@@ -23,11 +27,11 @@ def forge_first_page(path: Path, other: bytes) -> None:
             total = ((total ^ word) * 16777619 ^ (total ^ word) >> 17) & 0xFFFFFFFF
         return total
 
-    head = path.read_bytes()[:16]
+    head = path.read_bytes()[block * PAGE :][:16]
     words = struct.unpack("=2048I", head[:8] + bytes(2) + head[10:] + other[16:PAGE])
     seeds = [int(seed, 16) for seed in CHECKSUM_SEEDS.split()]
     free = 5  # pd_prune_xid, which no standby reads.
-    others = 0
+    others = block
     for column in set(range(32)) - {free}:
         others ^= mix(seeds[column], [*words[column::32]])
     (wanted,) = struct.unpack_from("=H", head, 8)
@@ -35,4 +39,4 @@ def forge_first_page(path: Path, other: bytes) -> None:
     found = next(
         n for n in itertools.count() if (others ^ mix(seeds[free], [n, *rest])) % 65535 + 1 == wanted
     )
-    overwrite(path, 0, head + other[16:20] + struct.pack("=I", found) + other[24:PAGE])
+    overwrite(path, block * PAGE, head + other[16:20] + struct.pack("=I", found) + other[24:PAGE])

@@ -33,7 +33,7 @@ struct CopyPiece {
   size_t size() const { return std::min<uint64_t>(kBytes, file_bytes - offset()); }
   uint32_t first_block() const;
 
-  // For a piece that is whole. It leaves out the pages of tables and B-trees that last changed before `base`.
+  // For a piece that is whole. It leaves out the pages that have a mask and last changed before `base`.
   void LeaveOutBefore(Lsn base);
   // Fails with kMisfit unless `own`, which is this piece's place in the reader's file, has the pages that are
   // left out.

@@ -21,11 +21,39 @@ constexpr uint16_t kComboCommand = 0x0020, kXminBits = 0x0300, kXmaxHints = 0x0C
 constexpr uint16_t kSpeculativeToken = 0xFFFE;
 using TupleId = std::array<uint16_t, 3>;  // The block's two halves, and the item.
 
-// From access/nbtree.h. Other indexes with as much special space end in a number above any cycle id.
-constexpr size_t kTreeSpecial = kPageBytes - 16, kTreeFlags = kPageBytes - 4, kCycleId = kPageBytes - 2;
+// The last word of an index's page tells its access method. B-trees and BRIN have their flags before it.
+constexpr size_t kLastWord = kPageBytes - 2, kFlagsWord = kPageBytes - 4;
 constexpr size_t kIndexTupleHeaderBytes = 8;
+
+// From access/nbtree.h. The last word is a cycle id.
+constexpr size_t kTreeSpecial = kPageBytes - 16;
 constexpr uint16_t kMaxCycleId = 0xFF7F;
 constexpr uint16_t kDeleted = 4, kMeta = 8, kHalfDead = 16, kSplitEnd = 32, kHasGarbage = 64;
+
+// From access/brin_page.h and access/spgist_private.h.
+constexpr size_t kShortSpecial = kPageBytes - 8, kBrinMetaBytes = 16;
+constexpr uint16_t kBrinMetaType = 0xF091, kBrinRegularType = 0xF093, kBrinEvacuate = 1;
+constexpr uint16_t kSpgistId = 0xFF82, kSpgistMeta = 1;
+
+enum class Kind { kHeap, kBtree, kBrin, kBrinMeta, kSpgist };
+
+std::optional<Kind> KindOf(ByteView page, const Bounds& bounds) {
+  if (bounds.special == kPageBytes) return Kind::kHeap;
+  const auto last = LoadNative<uint16_t>(page, kLastWord);
+  if (bounds.special == kTreeSpecial && last <= kMaxCycleId &&
+      !(LoadNative<uint16_t>(page, kFlagsWord) & (kDeleted | kMeta | kHalfDead))) {
+    return Kind::kBtree;
+  }
+  if (bounds.special != kShortSpecial) return std::nullopt;
+  // CREATE DATABASE can log a page without what lies between pd_lower and pd_upper. That is all of a BRIN
+  // range map's page, and of a meta page from before version 11, so those differ on a sound standby. A wrong
+  // entry in the range map loses no row: brinGetTupleForHeapBlock() checks the summary that it leads to.
+  if (last == kBrinRegularType) return Kind::kBrin;
+  if (last == kBrinMetaType && bounds.lower == kPageHeaderBytes + kBrinMetaBytes) return Kind::kBrinMeta;
+  // SP-GiST's meta page holds only hints for inserts, and they change without WAL.
+  if (last == kSpgistId && !(LoadNative<uint16_t>(page, kShortSpecial) & kSpgistMeta)) return Kind::kSpgist;
+  return std::nullopt;
+}
 
 // Lock bits stay, though heap_mask() clears them: replay restores them, and a row's life depends on them.
 void MaskTuple(MutableBytes tuple, uint32_t block, uint16_t item) {
@@ -50,28 +78,31 @@ bool IsMainFork(std::string_view path) {
 bool MaskPage(ByteView page, uint32_t block, MutableBytes masked) {
   CHECK(page.size() == kPageBytes && masked.size() == kPageBytes);
   const auto bounds = LoadNative<Bounds>(page, kBoundsOffset);
-  const auto tree_flags = LoadNative<uint16_t>(page, kTreeFlags);
-  const bool heap = bounds.special == kPageBytes;
-  const bool tree = bounds.special == kTreeSpecial && LoadNative<uint16_t>(page, kCycleId) <= kMaxCycleId &&
-                    !(tree_flags & (kDeleted | kMeta | kHalfDead));
-  if (!(heap || tree) || bounds.size_and_version != kSizeAndVersion || bounds.lower < kPageHeaderBytes ||
+  const std::optional<Kind> kind = KindOf(page, bounds);
+  if (!kind || bounds.size_and_version != kSizeAndVersion || bounds.lower < kPageHeaderBytes ||
       bounds.lower % 4 != 0 || bounds.lower > bounds.upper || bounds.upper > bounds.special) {
     return false;
   }
 
   std::ranges::fill(masked, 0);
   const auto keep = [&](size_t at, size_t size) { std::memcpy(&masked[at], &page[at], size); };
+  const auto clear = [&](size_t at, uint16_t bits) {
+    StoreNative<uint16_t>(masked, at, LoadNative<uint16_t>(masked, at) & ~bits);
+  };
   keep(kBoundsOffset, sizeof bounds);
-  if (tree) {
-    keep(kTreeSpecial, kTreeFlags - kTreeSpecial);
-    StoreNative<uint16_t>(masked, kTreeFlags, tree_flags & ~(kSplitEnd | kHasGarbage));
-  }
+  if (kind != Kind::kHeap) keep(bounds.special, kPageBytes - bounds.special);
+  if (kind == Kind::kBtree) clear(kFlagsWord, kSplitEnd | kHasGarbage), clear(kLastWord, UINT16_MAX);
+  if (kind == Kind::kBrin) clear(kFlagsWord, kBrinEvacuate);
+  if (kind == Kind::kBrinMeta) return keep(kPageHeaderBytes, kBrinMetaBytes), true;
+
+  const bool heap = kind == Kind::kHeap;
+  const bool tree = kind == Kind::kBtree;
   uint16_t item = 1;
   for (size_t at = kPageHeaderBytes; at < bounds.lower; at += 4, ++item) {
     const auto pointer = LoadNative<uint32_t>(page, at);
-    // Any reader may mark an index's item dead.
+    // Any reader may mark a B-tree's item dead.
     StoreNative(masked, at, tree ? pointer & ~kPointerState : pointer);
-    if (heap && (pointer & kPointerState) != kNormalPointer) continue;
+    if (!tree && (pointer & kPointerState) != kNormalPointer) continue;
     const size_t start = pointer & 0x7FFF;
     const size_t size = pointer >> 17;
     if (start < bounds.upper || start + size > bounds.special ||

@@ -21,7 +21,11 @@ bool IsMainFork(std::string_view path);
 // restore: the LSN, the checksum, hints, command ids, free space and padding. `block` counts from the start
 // of the relation.
 //
-// False unless it is a table's page, or a B-tree's that is not its meta page, deleted or half dead.
+// False unless it is one of these:
+//   - a table's page;
+//   - a B-tree's that is not its meta page, deleted or half dead;
+//   - a BRIN index's that is not of its range map;
+//   - an SP-GiST index's that is not its meta page.
 [[nodiscard]] bool MaskPage(ByteView page, uint32_t block, MutableBytes masked);
 
 // SHA-256 of the masked page, if it has a mask.

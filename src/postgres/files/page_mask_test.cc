@@ -58,6 +58,53 @@ TEST(PageMaskTest, APiecesDigestCoversTheChosenPagesAndTheirPlaces) {
   EXPECT_NE(DigestPiece(piece, 0, 0b11), both);
 }
 
+TEST(PageMaskTest, OnlyTheEvacuationFlagAndFreeSpaceOfABrinPageDoNotCount) {
+  constexpr size_t kSpecial = kPageBytes - 8;
+  Bytes sound(kPageBytes);
+  StoreNative<std::array<uint16_t, 4>>(sound, 12, {28, kSpecial - 16, kSpecial, kPageBytes | 4});
+  StoreNative<uint32_t>(sound, 24, (kSpecial - 16) | 1 << 15 | 16 << 17);
+  StoreNative<uint16_t>(sound, kPageBytes - 2, 0xF093);
+  const PageDigest digest = DigestPage(sound, 2).value();
+  for (size_t at = 0; at < kPageBytes; ++at) {
+    Bytes page = sound;
+    page[at] ^= 1;
+    const bool unlogged = at < 12 || (at >= 20 && at < 24) || (at >= 28 && at < kSpecial - 16);
+    ASSERT_EQ(DigestPage(page, 2) == digest, unlogged || at == kPageBytes - 4) << at;
+  }
+}
+
+struct PageCounts {
+  size_t compared = 0;
+  size_t equal_only_when_masked = 0;
+};
+
+// Stops both servers, and expects the same digest of each page of each main fork. The result is by path.
+std::map<std::string, PageCounts> ComparePages(PostgresServer& primary, PostgresServer& standby) {
+  primary.Stop();  // It waits for the standby to have all WAL.
+  EXPECT_TRUE(Eventually(
+      [&] { return standby.Sql("SELECT pg_last_wal_receive_lsn() <= pg_last_wal_replay_lsn()") == "t"; }));
+  standby.Stop();
+  std::map<std::string, PageCounts> counts;
+  const FileStamps files = ReadStamps(standby.data_directory()).value();
+  for (const auto& [path, stamp] : files) {
+    if (!IsMainFork(path)) continue;
+    const std::string ours = RealDisk().ReadFile(standby.data_directory() / path, INT32_MAX).value();
+    const std::string theirs = RealDisk().ReadFile(primary.data_directory() / path, INT32_MAX).value();
+    for (uint32_t block = 0; block < std::min(ours.size(), theirs.size()) / kPageBytes; ++block) {
+      const ByteView one = AsBytes(ours).subspan(block * kPageBytes, kPageBytes);
+      const ByteView other = AsBytes(theirs).subspan(block * kPageBytes, kPageBytes);
+      // SP-GiST makes an empty page anew without WAL, and so with no LSN. ComparePieces() skips that too.
+      if (PageLsn(other) == 0 && LoadNative<uint16_t>(other, kPageBytes - 2) == 0xFF82) continue;
+      const auto digest = DigestPage(one, block);
+      EXPECT_EQ(digest, DigestPage(other, block)) << path << " " << block;
+      counts[path].compared += digest.has_value();
+      counts[path].equal_only_when_masked +=
+          digest && !std::ranges::equal(one.subspan(kPageHeaderBytes), other.subspan(kPageHeaderBytes));
+    }
+  }
+  return counts;
+}
+
 // No page is logged whole, so replay makes each one from its records.
 TEST(PageMaskTest, APrimaryAndItsStandbyAgreeOnEveryPage) {
   PostgresServer primary({.settings = {{"full_page_writes", "off"}, {"autovacuum", "off"}}});
@@ -88,29 +135,41 @@ TEST(PageMaskTest, APrimaryAndItsStandbyAgreeOnEveryPage) {
     primary.Sql("SET enable_seqscan = off; SELECT FROM t WHERE n < 9 AND id > 0 FOR KEY SHARE");
   }
   std::vector<std::string> unmasked;
-  for (const char* name : {"by_hash", "by_gist", "by_brin", "counter"})
+  for (const char* name : {"by_hash", "by_gist", "counter"})
     unmasked.push_back(primary.Sql(fmt::format("SELECT pg_relation_filepath('{}')", name)));
-  primary.Stop();  // It waits for the standby to have all WAL.
-  ASSERT_TRUE(Eventually(
-      [&] { return standby.Sql("SELECT pg_last_wal_receive_lsn() <= pg_last_wal_replay_lsn()") == "t"; }));
-  standby.Stop();
-
   size_t hidden = 0;
-  const FileStamps files = ReadStamps(standby.data_directory()).value();
-  for (const auto& [path, stamp] : files) {
-    if (!IsMainFork(path)) continue;
-    const std::string ours = RealDisk().ReadFile(standby.data_directory() / path, INT32_MAX).value();
-    const std::string theirs = RealDisk().ReadFile(primary.data_directory() / path, INT32_MAX).value();
-    for (uint32_t block = 0; block < std::min(ours.size(), theirs.size()) / kPageBytes; ++block) {
-      const ByteView one = AsBytes(ours).subspan(block * kPageBytes, kPageBytes);
-      const ByteView other = AsBytes(theirs).subspan(block * kPageBytes, kPageBytes);
-      const auto digest = DigestPage(one, block);
-      ASSERT_EQ(digest, DigestPage(other, block)) << path << " " << block;
-      ASSERT_FALSE(digest && std::ranges::count(unmasked, path) > 0) << path;
-      hidden += digest && !std::ranges::equal(one.subspan(kPageHeaderBytes), other.subspan(kPageHeaderBytes));
-    }
+  for (const auto& [path, pages] : ComparePages(primary, standby)) {
+    EXPECT_FALSE(pages.compared > 0 && std::ranges::count(unmasked, path) > 0) << path;
+    hidden += pages.equal_only_when_masked;
   }
   EXPECT_GT(hidden, 100);
+}
+
+TEST(PageMaskTest, TheyAgreeOnBrinAndSpgistPagesAlsoInACopiedDatabase) {
+  PostgresServer primary({.settings = {{"full_page_writes", "off"}, {"autovacuum", "off"}}});
+  PostgresServer standby(StandbyOf(primary));
+  // The range map outgrows its first page, so the summaries on the next one are evacuated.
+  primary.Sql(R"(
+      CREATE TABLE t (n int, words text, spot point, wide char(600) DEFAULT '') WITH (fillfactor = 20);
+      CREATE INDEX by_range ON t USING brin (n, words) WITH (pages_per_range = 1);
+      CREATE INDEX by_prefix ON t USING spgist (words);
+      CREATE INDEX by_spot ON t USING spgist (spot) INCLUDE (n))");
+  for (int round = 0; round < 3; ++round) {
+    primary.Sql(R"(
+        INSERT INTO t SELECT k, nullif(repeat(md5(k::text), k % 4), ''), point(k % 97, k % 89)
+            FROM generate_series(1, 1500) k;
+        SELECT brin_summarize_new_values('by_range');
+        UPDATE t SET n = n + 1, words = 'z' || words WHERE n % 7 = 0;
+        SELECT brin_desummarize_range('by_range', k) FROM generate_series(0, 900, 11) k;
+        DELETE FROM t WHERE n % 5 = 0)");
+    if (round < 2) primary.Sql("VACUUM t");
+  }
+  std::vector<std::string> paths;
+  for (const char* name : {"by_range", "by_prefix", "by_spot"})
+    paths.push_back(primary.Sql(fmt::format("SELECT pg_relation_filepath('{}')", name)));
+  primary.Sql("CREATE DATABASE copied TEMPLATE postgres");
+  const auto files = ComparePages(primary, standby);
+  for (const std::string& path : paths) EXPECT_GT(files.at(path).compared, 10) << path;
 }
 
 }  // namespace
