@@ -3,6 +3,10 @@
 namespace pgdiode {
 namespace {
 
+constexpr const char* kSwapFiles = R"(
+    UPDATE pg_class c SET relfilenode = other.relfilenode FROM pg_class other
+    WHERE c.relname IN ('u', 'filled') AND other.relname IN ('u', 'filled') AND other.oid <> c.oid)";
+
 class RebuildGuardTest : public StandbyTest {
  protected:
   RebuildGuardTest() {
@@ -144,12 +148,11 @@ TEST_F(RebuildGuardTest, AnOlderTransactionFailsOnceATableHasAnotherTablesFile) 
   Ship();
   ASSERT_TRUE(Opens());
   const Connection pin = KeepOldRows();
-  for (const char* last_step : {"SELECT", "DROP TABLE filled", "VACUUM FULL pg_class"}) {
+  for (const char* last_step : {"SELECT", "DROP TABLE filled"}) {
     Connection older = Report();
     ASSERT_TRUE(older.Query("PREPARE q AS TABLE u; SAVEPOINT s; EXECUTE q; ROLLBACK TO s"));
     ASSERT_TRUE(Mirrors("DROP TABLE IF EXISTS filled; CREATE TABLE filled AS TABLE u"));
-    ASSERT_TRUE(Mirrors(R"(UPDATE pg_class c SET relfilenode = other.relfilenode FROM pg_class other
-        WHERE c.relname IN ('u', 'filled') AND other.relname IN ('u', 'filled') AND other.oid <> c.oid)"));
+    ASSERT_TRUE(Mirrors(kSwapFiles));
     ASSERT_TRUE(Mirrors("GRANT SELECT ON kept TO bob"));
     EXPECT_EQ(Answer(older, "SELECT count(*) FROM kept"), "100");
     ASSERT_TRUE(Mirrors(last_step));
@@ -160,6 +163,18 @@ TEST_F(RebuildGuardTest, AnOlderTransactionFailsOnceATableHasAnotherTablesFile) 
     ASSERT_TRUE(older.Query("COMMIT"));
     EXPECT_EQ(Answer(older, "SELECT count(*) FROM u"), "100");
   }
+}
+
+TEST_F(RebuildGuardTest, ARebuildOfPgClassDoesNotHideThatATableHasAnotherFile) {
+  // Both tables' rows go to the last page of pg_class. It has room, so it is not pruned, which is a conflict.
+  plant_.Sql("VACUUM FULL pg_class");
+  plant_.Sql("GRANT SELECT ON u TO bob; CREATE TABLE filled AS TABLE u");
+  Ship();
+  ASSERT_TRUE(Opens());
+  Connection older = Report();
+  ASSERT_TRUE(Mirrors(kSwapFiles));
+  ASSERT_TRUE(Mirrors("VACUUM FULL pg_class"));
+  EXPECT_TRUE(Conflicts(older, "TABLE u"));
 }
 
 // Its plan locks the index only as it starts to run.
