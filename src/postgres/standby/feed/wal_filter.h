@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "postgres/standby/feed/definition_changes.h"
 #include "postgres/standby/feed/rebuilds.h"
 #include "postgres/standby/feed/wal_records.h"
 #include "postgres/wal/record_scanner.h"
@@ -13,6 +14,7 @@ struct CatalogCommit {
   Lsn after = 0;  // The end of the record before it.
   Lsn end = 0;
   CatalogChange change;
+  bool definitions = false;  // See DefinitionChanges.
 };
 
 // Turns the plant's WAL into what the standby is sent: tablespaces are moved into its own directory, and a
@@ -62,6 +64,7 @@ class WalFilter {
   WalLayout layout_;
   int major_version_;
   RebuildFinder* rebuilds_;
+  DefinitionChanges definitions_;
   RecordScanner scanner_;
   // In Feed(), the WAL from held_from_ to position(). It is the caller's own bytes, unless part of a record
   // was left from the last call, or one must be changed. Then it is `held_`.

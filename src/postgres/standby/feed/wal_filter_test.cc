@@ -69,6 +69,39 @@ TEST_F(WalFilterTest, ACommitThatChangesARoleStartsAPiece) {
   EXPECT_EQ(pieces[1].commit->change.roles, std::set{alice});
 }
 
+TEST_F(WalFilterTest, ACommitChangesDefinitionsUnlessItHasOnlyStatisticsOrSharedCatalogs) {
+  plant_.Sql(R"(CREATE TABLE days (day int PRIMARY KEY, n int) PARTITION BY LIST (day);
+      CREATE TABLE rest PARTITION OF days DEFAULT; CREATE STATISTICS s ON day, n FROM rest;
+      CREATE TRIGGER x BEFORE UPDATE ON t EXECUTE FUNCTION suppress_redundant_updates_trigger();
+      INSERT INTO days VALUES (0, 0); ANALYZE days)");
+  // Each command finds new rows in both tables, so ANALYZE has their counts to update.
+  int day = 0;
+  for (const auto& [command, expected] : {
+           std::pair{"ANALYZE t", false},
+           {"ANALYZE rest", false},
+           {"ANALYZE days", false},
+           {"ANALYZE pg_authid", false},
+           {"ALTER ROLE alice CONNECTION LIMIT 9", false},
+           {"CREATE DATABASE spare", false},
+           {"DROP DATABASE spare", false},
+           {"CREATE FUNCTION f() RETURNS int RETURN 1", true},
+           {"ALTER TABLE t DISABLE TRIGGER x", true},  // It lists a relation and no row.
+           {"ALTER TABLE t ENABLE TRIGGER x; ANALYZE t", true},
+           {"ANALYZE t; ALTER TABLE t DISABLE TRIGGER x", true},
+           {"ANALYZE t; ALTER TABLE t ENABLE ROW LEVEL SECURITY", true},
+           {"ALTER TABLE rest ENABLE ROW LEVEL SECURITY; ANALYZE t", true},
+       }) {
+    plant_.Sql(fmt::format("INSERT INTO t VALUES (1); INSERT INTO days VALUES ({}, 1)", ++day));
+    const Lsn before = InsertPosition();
+    const Lsn start = config_.layout.SegmentStart(before);
+    plant_.Sql(command);
+    bool found = false;
+    for (const WalFilter::Piece& piece : Filter(Wal(start), start, start, 1 << 30))
+      found |= piece.commit && piece.commit->end > before && piece.commit->definitions;
+    EXPECT_EQ(found, expected) << command;
+  }
+}
+
 TEST_F(WalFilterTest, ACommitSharesNoPieceWithLaterLocks) {
   const Lsn start = config_.layout.SegmentStart(feed_->end().lsn);
   plant_.Sql("BEGIN; LOCK t; COMMIT; ALTER ROLE alice SUPERUSER; COMMIT; BEGIN; LOCK t; COMMIT");

@@ -42,19 +42,34 @@ constexpr const char* kQueue = R"(
     SELECT FROM holders WHERE pid NOT IN (SELECT pid FROM locks WHERE NOT granted))
   FROM locks WHERE NOT granted AND locktype = 'relation')";
 
+// The same two answers, when replay stands before a commit.
+constexpr const char* kQueueAtCommit = R"(
+  SELECT NOT bool_and(granted) AND min(relation) >= $1 AND count(*) <= $2, NOT bool_and(granted)
+  FROM pg_lock_status() WHERE locktype = 'relation' AND (NOT granted OR mode = 'AccessExclusiveLock'))";
+
 }  // namespace
 
+std::optional<AuditGuard::Held> AuditGuard::RecordToHold(const WalFilter::Piece& piece) {
+  if (piece.lock) return Held{piece.lock->after, piece.lock->relations};
+  if (piece.commit && piece.commit->definitions) return Held{piece.commit->after, std::nullopt};
+  return std::nullopt;
+}
+
 bool AuditGuard::MaySend(const WalFilter::Piece& piece, bool catalog_locked) {
-  if (!piece.lock) return true;
+  const std::optional<Held> record = RecordToHold(piece);
+  if (!record) return true;
   return shared_.With([&](Shared& shared) {
     const Instant now = Now();
-    const bool cleared = piece.lock->after <= shared.cleared && now < shared.cleared_until;
+    // A new stream sends again what the last one had sent, and newcomers may be waiting for that.
+    const bool cleared = record->after < shared.commits_until ||
+                         (record->after <= shared.cleared && now < shared.cleared_until);
     if (shared.tended && !cleared && !(catalog_locked && now > *shared.tended + kPatience)) {
-      if (!std::exchange(shared.held, piece.lock)) wake_.Notify();
+      if (!std::exchange(shared.held, record)) wake_.Notify();
       return false;
     }
     shared.held.reset();
-    shared.locks_until = piece.record_end;
+    shared.passed_until = piece.record_end;
+    if (!record->locked) shared.commits_until = std::max(shared.commits_until, piece.record_end);
     return true;
   });
 }
@@ -69,31 +84,35 @@ Result<> AuditGuard::Tend(Connection& session, Lsn replayed, Lsn at_hand, Activi
   const bool waiting = activity == Activity::kWaitingForReader;
   // A look clears locks only if nobody can have begun since.
   const bool in_turn = turns_.locks_may_pass();
+  const bool settling = turns_.settling();
   KeepNewcomersWaiting(board_, turns_);
-  const bool on_their_way = replayed < seen.locks_until || (seen.held && seen.held->after <= seen.cleared);
+  const bool committing = replayed < seen.commits_until;
+  const bool on_their_way = replayed < seen.passed_until || (seen.held && seen.held->after <= seen.cleared);
   const bool locking = turns_.finishing() && (on_their_way || TRY(ReplayHoldsLock(session)));
-  const Rows rows = due || waiting || in_turn || drain_
+  const Rows rows = due || waiting || in_turn || drain_ || (committing && turns_.newcomers_wait())
                         ? TRY(session.Query(kFirstTransaction, {waiting ? "t" : "f"}))
                         : Rows();
-  const bool running = !rows.empty() && rows[0][3] == "f";
+  // A commit waits also for a transaction that waits for a lock.
+  const bool running = !rows.empty() && (rows[0][3] == "f" || (due && !seen.held->locked));
   turns_.Observe(
       {.replayed = replayed,
        .at_hand = drain_ ? UINT64_MAX : at_hand,
        .held_up = due || waiting || drain_,
        .idle = activity == Activity::kWaitingForWal && !seen.held && !on_their_way && !drain_,
        .locking = locking,
-       .oldest = running ? std::optional<Duration>(TRY(ParseInteger(rows[0][4])) * 1ms) : std::nullopt},
+       .oldest = running ? std::optional<Duration>(TRY(ParseInteger(rows[0][4])) * 1ms) : std::nullopt,
+       .committing = committing && rows.empty() && !waiting},
       Now());
   KeepNewcomersWaiting(board_, turns_);
 
-  drained_ = rows.empty() && in_turn && turns_.locks_may_pass();
+  drained_ = rows.empty() && ((in_turn && turns_.locks_may_pass()) || (settling && turns_.settling()));
   Lsn cleared = 0;
   queue_ = Queue::kNone;
   if (rows.empty()) {
     if (in_turn && turns_.locks_may_pass()) cleared = replayed + kClearedBytes;
     if (due && locking && turns_.finishing()) cleared = seen.held->after;
   } else if (due && (!running || Now() >= next_look_at_queue_)) {
-    TRY(LookAtQueue(session, seen.held->relations));
+    TRY(LookAtQueue(session, *seen.held));
     if (running ? queue_ == Queue::kBehindReplay : !wants_loan()) cleared = seen.held->after;
   }
   shared_.With([&](Shared& shared) {
@@ -143,11 +162,13 @@ Result<> AuditGuard::WakeStoppedReaders(Connection& session) {
   return {};
 }
 
-Result<> AuditGuard::LookAtQueue(Connection& session, const LockedRelations& next) {
-  const Row row =
-      TRY(OnlyRow(TRY(session.Query(kQueue, {std::to_string(next.first_database), std::to_string(next.first),
-                                             std::to_string(kFirstUserOid)})),
-                  2));
+Result<> AuditGuard::LookAtQueue(Connection& session, const Held& next) {
+  const std::string first_user_oid = std::to_string(kFirstUserOid);
+  const Result<Rows> rows =
+      next.locked ? session.Query(kQueue, {std::to_string(next.locked->first_database),
+                                           std::to_string(next.locked->first), first_user_oid})
+                  : session.Query(kQueueAtCommit, {first_user_oid, std::to_string(LockLoan::kMost)});
+  const Row row = TRY(OnlyRow(TRY(rows), 2));
   queue_ = row[0] == "t" ? Queue::kBehindAudit : row[1] == "t" ? Queue::kBehindReplay : Queue::kNone;
   if (queue_ != Queue::kBehindReplay) next_look_at_queue_ = Now() + kQueueInterval;
   return {};

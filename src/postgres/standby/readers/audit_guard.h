@@ -19,6 +19,10 @@ namespace pgdiode {
 // record that takes a lock is sent to the standby only in replay's turn, when no reader has a transaction
 // open. The exception is when somebody waits for a lock that replay has already, since only later WAL can
 // release that.
+//
+// A commit that changes definitions waits for a turn too, so a transaction keeps the catalogs of its
+// snapshot. Whoever waits for a lock of replay's meanwhile is lent it, and reads the table as it was. Only a
+// lock that cannot be lent, such as a catalog's, lets the commit pass an open transaction.
 class AuditGuard {
  public:
   // Notifies `wake` when Tend() has work.
@@ -45,16 +49,22 @@ class AuditGuard {
 
  private:
   enum class Queue { kNone, kBehindReplay, kBehindAudit };
+  struct Held {
+    Lsn after = 0;                          // The end of the record before it.
+    std::optional<LockedRelations> locked;  // Nothing for a commit.
+  };
   struct Shared {
     std::optional<Instant> tended;  // Nothing is held before the first time.
-    std::optional<WalFilter::Lock> held;
-    Lsn cleared = 0;  // Locks up to here may be sent before `cleared_until`.
+    std::optional<Held> held;
+    Lsn cleared = 0;  // Records up to here may be sent before `cleared_until`.
     Instant cleared_until;
-    Lsn locks_until = 0;  // The end of the last one that was.
+    Lsn passed_until = 0;   // The end of the last one that was.
+    Lsn commits_until = 0;  // The same, of the commits among them.
   };
 
+  static std::optional<Held> RecordToHold(const WalFilter::Piece& piece);
   Result<> WakeStoppedReaders(Connection& session);
-  Result<> LookAtQueue(Connection& session, const LockedRelations& next);
+  Result<> LookAtQueue(Connection& session, const Held& next);
 
   StandbyBoard& board_;
   Signal& wake_;

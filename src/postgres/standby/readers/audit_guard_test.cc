@@ -115,5 +115,93 @@ TEST_F(AuditTest, AReaderAndReplayDoNotWaitForEachOtherForEver) {
   EXPECT_EQ(Ask("SELECT count(*) FROM t"), "1");
 }
 
+class AuditCatalogsTest : public AuditTest {
+ protected:
+  static constexpr const char* kBegin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1";
+
+  AuditCatalogsTest() {
+    Replace(1);
+    Ship();
+  }
+
+  // It takes no lock that the WAL records.
+  void Replace(int result) {
+    plant_.Sql(fmt::format("CREATE OR REPLACE FUNCTION f() RETURNS int RETURN {}", result));
+  }
+};
+
+TEST_F(AuditCatalogsTest, AnAuditThatWaitsForAnAdvisoryLockKeepsItsDefinitions) {
+  ASSERT_TRUE(Opens());
+  Connection holder = Login("bob").value();
+  ASSERT_TRUE(holder.Query("SELECT pg_advisory_lock(1)"));
+  Connection audit = Login("alice").value();
+  ASSERT_TRUE(audit.Query(kBegin));
+  ASSERT_TRUE(audit.Send("SELECT pg_advisory_xact_lock(1)"));
+  ASSERT_TRUE(Eventually([&] { return Ask("SELECT count(*) FROM pg_locks WHERE NOT granted") == "1"; }));
+  Replace(2);
+  const Lsn end = Ship();
+  ASSERT_TRUE(WaitsFor("alice"));
+  ASSERT_TRUE(holder.Query("SELECT pg_advisory_unlock(1)"));
+  ASSERT_TRUE(audit.Finish());
+  EXPECT_EQ(Answer(audit, "SELECT f()"), "1");
+  ASSERT_TRUE(audit.Query("COMMIT"));
+  ASSERT_TRUE(Replays(end));
+  EXPECT_EQ(Answer(audit, "SELECT f()"), "2");
+}
+
+TEST_F(AuditCatalogsTest, AnAuditThatWaitsForAMigrationReadsTheTableAsItWas) {
+  ASSERT_TRUE(Opens());
+  Connection migration = Connection::Open(plant_.Conninfo()).value();
+  ASSERT_TRUE(migration.Query("BEGIN; ALTER TABLE u RENAME n TO old; ALTER TABLE u ADD n int DEFAULT 2"));
+  ASSERT_TRUE(Replays(Ship()));
+  Connection audit = Login("alice").value();
+  ASSERT_TRUE(audit.Query(kBegin));
+  ASSERT_TRUE(migration.Query("COMMIT"));
+  Replace(2);
+  const Lsn end = Ship();
+  EXPECT_EQ(Answer(audit, "SELECT concat(n, f()) FROM u"), "11");
+  ASSERT_TRUE(audit.Query("COMMIT"));
+  ASSERT_TRUE(Replays(end));
+  EXPECT_EQ(Answer(audit, "SELECT concat(n, f()) FROM u"), "22");
+}
+
+TEST_F(AuditCatalogsTest, ACommitPassesAnAuditThatWaitsForALockedCatalog) {
+  ASSERT_TRUE(Opens());
+  Connection migration = Connection::Open(plant_.Conninfo()).value();
+  ASSERT_TRUE(migration.Query("BEGIN; LOCK u, pg_description"));
+  ASSERT_TRUE(Replays(Ship()));
+  Connection audit = Login("alice").value();
+  ASSERT_TRUE(audit.Query(kBegin));
+  ASSERT_TRUE(migration.Query("ALTER TABLE u ADD m int; COMMIT"));
+  const Lsn end = Ship();
+  EXPECT_EQ(Answer(audit, "SELECT count(*) FROM u, pg_description WHERE objoid = 'u'::regclass"), "0");
+  EXPECT_TRUE(Replays(end));
+}
+
+// TimescaleDB moves a chunk's rows, notes that in a table of its own, and has sessions forget the old layout
+// by invalidating an empty table. DISABLE TRIGGER commits the same: no lock, and that one message.
+TEST_F(AuditCatalogsTest, ACommitThatOnlyInvalidatesARelationWaits) {
+  plant_.Sql("CREATE TRIGGER x BEFORE UPDATE ON v EXECUTE FUNCTION suppress_redundant_updates_trigger()");
+  Ship();
+  ASSERT_TRUE(Opens());
+  Connection audit = Login("alice").value();
+  ASSERT_TRUE(audit.Query("BEGIN; LOCK t, u IN ACCESS SHARE MODE"));
+  plant_.Sql("INSERT INTO u TABLE t; DELETE FROM t; ALTER TABLE v DISABLE TRIGGER x");
+  const Lsn end = Ship();
+  ASSERT_TRUE(WaitsFor("alice"));
+  EXPECT_EQ(Answer(audit, "SELECT count(*) FROM t"), "1");
+  ASSERT_TRUE(audit.Query("COMMIT"));
+  EXPECT_TRUE(Replays(end));
+}
+
+TEST_F(AuditCatalogsTest, NewRowsRolesAndStatisticsDoNotWaitForAnAudit) {
+  ASSERT_TRUE(Opens());
+  Connection audit = Login("alice").value();
+  ASSERT_TRUE(audit.Query(kBegin));
+  plant_.Sql("INSERT INTO t VALUES (2); CREATE ROLE dave");
+  plant_.Sql("ANALYZE t");
+  EXPECT_TRUE(Replays(Ship()));
+}
+
 }  // namespace
 }  // namespace pgdiode

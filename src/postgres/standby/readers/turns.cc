@@ -35,7 +35,11 @@ void Turns::Observe(const Sight& sight, Instant now) {
       }
       return Enter(Phase::kFinishing, now);
     case Phase::kFinishing:
-      if (!sight.locking || elapsed > kLongestFinish) Enter(Phase::kReaders, now);
+      if (sight.locking && elapsed <= kLongestFinish) return;
+      // While locks may pass, so may a commit that `sight` does not show yet.
+      return Enter(sight.locking || sight.committing ? Phase::kSettling : Phase::kReaders, now);
+    case Phase::kSettling:
+      if (!sight.committing || elapsed > kLongestSettling) Enter(Phase::kReaders, now);
   }
 }
 

@@ -22,6 +22,8 @@ namespace pgdiode {
 class Turns {
  public:
   static constexpr Duration kShortest = 250ms;
+  // A commit that has passed may yet wait for a transaction that the caller cannot see.
+  static constexpr Duration kLongestSettling = 5s;
 
   struct Sight {
     Lsn replayed = 0;
@@ -32,6 +34,8 @@ class Turns {
         false;  // It has locks of the plant's, or some are on their way. It counts only if finishing().
     // How long the oldest transaction has been open. It counts only if `held_up`, or during a turn.
     std::optional<Duration> oldest;
+    // A commit that changes definitions was let pass with no transaction open, and is not replayed yet.
+    bool committing = false;
   };
   void Observe(const Sight& sight, Instant now);
 
@@ -41,11 +45,14 @@ class Turns {
   // The turn is over but for the locks that replay has. A reader that began now could deadlock with it, so
   // replay gets a moment to reach their release, and only the locks that lie before that.
   bool finishing() const { return phase_ == Phase::kFinishing; }
+  // The turn is over, and nothing more may pass. A reader that began now could see the catalogs change, so
+  // newcomers wait until replay has the commits that did pass.
+  bool settling() const { return phase_ == Phase::kSettling; }
   // For how long a session that has outlasted the last turn waits for the next.
   Duration stragglers_wait() const { return outlasted_ && held_up_ ? limit_ : 0s; }
 
  private:
-  enum class Phase { kReaders, kReplay, kFinishing };
+  enum class Phase { kReaders, kReplay, kFinishing, kSettling };
 
   void Enter(Phase phase, Instant now);
   bool HasCaughtUp(const Sight& sight, Instant now);

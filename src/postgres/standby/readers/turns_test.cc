@@ -133,5 +133,25 @@ TEST_F(TurnsTest, NorDoAuditsOfAnHour) {
   EXPECT_LT(longest_lag_, 12h);
 }
 
+TEST_F(TurnsTest, NewcomersWaitUntilACommitThatHasPassedIsReplayed) {
+  turns_.Observe({.at_hand = 1, .held_up = true}, now_);
+  ASSERT_TRUE(turns_.locks_may_pass());
+  for (const Instant end = now_ + Turns::kLongestSettling; now_ < end; now_ += kStep) {
+    turns_.Observe({.at_hand = 1, .locking = true, .committing = true}, now_);
+    ASSERT_TRUE(turns_.newcomers_wait());
+  }
+  EXPECT_FALSE(turns_.locks_may_pass() ||
+               turns_.finishing());  // Or one commit could follow another for ever.
+  turns_.Observe({.replayed = 1, .at_hand = 2, .locking = true}, now_);
+  EXPECT_FALSE(turns_.newcomers_wait());
+}
+
+TEST_F(TurnsTest, ButNotForEver) {
+  turns_.Observe({.at_hand = 1, .held_up = true}, now_);
+  for (const Instant end = now_ + 2 * Turns::kLongestSettling; now_ < end; now_ += kStep)
+    turns_.Observe({.at_hand = 1, .locking = true, .committing = true}, now_);
+  EXPECT_FALSE(turns_.newcomers_wait());
+}
+
 }  // namespace
 }  // namespace pgdiode

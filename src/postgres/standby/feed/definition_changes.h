@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+
+#include "postgres/wal/record_scanner.h"
+
+namespace pgdiode {
+
+// Tells which commits may change what a query in their database means, by the cache invalidations that they
+// list. PostgreSQL reads its catalogs as they are now, and not by a transaction's snapshot. So does an
+// extension that keeps a table's layout in tables of its own, as TimescaleDB does, and it announces each
+// change by invalidating a relation. So any invalidation counts, except those of shared catalogs and those
+// of ANALYZE. It does no I/O.
+class DefinitionChanges {
+ public:
+  explicit DefinitionChanges(int major_version) : major_version_(major_version) {}
+
+  // Takes every record, in order.
+  void Note(const WalRecord& record) {
+    if (record.rmid == kHeap && (record.info & kInPlace) == kInPlace) NoteUpdateInPlace(record.xid);
+  }
+  // `commit` is a whole record. True if it is malformed, or if Note() missed a part of its ANALYZE.
+  bool AreIn(const WalRecord& record, ByteView commit);
+
+ private:
+  static constexpr uint8_t kHeap = 10, kInPlace = 0x70;  // From access/rmgrlist.h and access/heapam_xlog.h.
+
+  void NoteUpdateInPlace(uint32_t xid);
+
+  int major_version_;
+  std::map<uint32_t, int> updates_in_place_;  // By transaction.
+};
+
+}  // namespace pgdiode
