@@ -97,6 +97,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Judging forks and silence](judging-forks-and-silence.md)
 - [First copies under churn, and what else the fault runs excused](first-copies-under-churn.md)
 - [The tests on two cores](tests-on-two-cores.md)
+- [Labs that start faster](fast-labs.md)
 - [A source tree that stays in order](a-tree-that-stays-in-order.md)
 - [A second look at wrong answers and false alarms](a-second-look.md)
 - [Reading the code against its sources](reading-against-the-sources.md)
