@@ -3,9 +3,9 @@
 #include <stop_token>
 
 #include "postgres/files/alarm.h"
+#include "postgres/files/comparison.h"
 #include "postgres/files/control_file.h"
 #include "postgres/files/peers.h"
-#include "postgres/files/ratchet.h"
 #include "postgres/files/slice_reader.h"
 #include "postgres/files/wal_tracer.h"
 
@@ -47,8 +47,6 @@ class FileChecker {
   }
   Lsn last_checkpoint() const { return tracer_->last_checkpoint(); }
 
-  Ratchet& ratchet() { return ratchet_; }
-
   enum class Mode {
     kStopped,   // The standby is, so torn pages are mended and doubtful visibility bits are cleared.
     kTooEarly,  // The same, but it has yet to become consistent, so nothing is compared.
@@ -66,7 +64,6 @@ class FileChecker {
     bool more = false;  // The file has further slices.
     WrongBits wrong_bits = WrongBits::kNone;
     bool unsettled_map = false;  // Some of its bits can be judged only after a later restartpoint.
-    bool went_back = false;      // It has lost something that only a start writes again.
     ByteView log;                // What was read, if it is a log's segment. It lasts until the next check.
     ByteView map;                // The same, if it is a visibility map.
   };
@@ -90,7 +87,6 @@ class FileChecker {
   WitnessWal& wal_;
   std::optional<FileFinding> finding_;
   std::optional<WalTracer> tracer_;
-  Ratchet ratchet_;
   SliceReader reader_{pgdata_};
   SliceReader table_reader_{pgdata_};  // While the other holds its map.
 };

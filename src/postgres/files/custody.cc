@@ -380,7 +380,6 @@ Result<> Custody::Review(const std::stop_token& stop) {
   TRY(checker_->CatchUp(stop));
   within_copy_ = control.within_copy;
   databases_ = {manifest_->position(), manifest_->DatabasesMade()};
-  checker_->ratchet().Tend(*manifest_, control, files);
 
   std::erase_if(wrong_maps_, [&](const std::string& path) { return !files.contains(path); });
   std::erase_if(notes_.stamps, [&](const auto& known) { return !files.contains(known.first); });
@@ -449,8 +448,6 @@ Result<FileChecker::Checked> Custody::CheckRunning(const std::string& path, uint
                                                    const std::stop_token& stop) {
   const FileChecker::Checked checked = TRY(touched ? checker_->Check(path, first_page, mode, stop)
                                                    : CheckOwnWork(path, first_page, mode, stop));
-  if (checked.went_back)
-    restart_for_ = path + " has gone back to an earlier state, and a start writes it again";
   if (ledger_ && !checked.log.empty()) ledger_->VouchForLog(path, checked.log);
   if (ledger_) ledger_->VouchForMap(path, first_page, checked.map);
   if (checked.unsettled_map) changed_maps_.insert(path);

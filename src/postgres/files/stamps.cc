@@ -9,8 +9,8 @@ namespace pgdiode {
 namespace {
 
 constexpr const char* kName = "pgdiode.stamps";
-constexpr std::array kDataDirectories = {"base",        "global",    "pg_commit_ts", "pg_multixact",
-                                         "pg_subtrans", "pg_tblspc", "pg_xact"};
+constexpr std::array kDataDirectories = {"base",         "global",    "pg_commit_ts",
+                                         "pg_multixact", "pg_tblspc", "pg_xact"};
 constexpr int kMaxDepth = 4;  // pg_tblspc/OID/VERSION/DATABASE.
 
 // Replay makes and removes files and directories meanwhile.

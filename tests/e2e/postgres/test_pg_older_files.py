@@ -98,10 +98,8 @@ def test_files_that_go_back_under_a_running_mirror_are_written_again(start_lab):
         assert path.read_bytes() != old
         wait_until_looked_at(mirror, path)
         path.write_bytes(old)
+        wait_for_right_answer(mirror, ask(h.primary))
         wait_for(lambda: mirror.log().count(RESTART) > restarts, f"{path} to be found", timeout=20)
-        if h.primary.sql("SELECT gid FROM pg_prepared_xacts"):  # No standby opens while that one runs.
-            h.primary.sql("ROLLBACK PREPARED 'p'")
-            h.primary.sql("CHECKPOINT")
         wait_for_right_answer(mirror, ask(h.primary))
 
     settle(h)
@@ -121,13 +119,6 @@ def test_files_that_go_back_under_a_running_mirror_are_written_again(start_lab):
     h.primary.sql("DELETE FROM samples WHERE id = 2")
     h.sync(PATIENCE)
     put_back(path, old)
-
-    # Only pg_subtrans tells whose the later ones of so many subtransactions are.
-    h.primary.sql("BEGIN;" + "SAVEPOINT s; INSERT INTO late VALUES (1);" * 200 + "PREPARE TRANSACTION 'p'")
-    h.primary.sql("UPDATE locked SET n = 1")
-    settle(h)
-    path = pgdata(mirror) / "pg_subtrans/0000"
-    put_back(path, bytes(path.stat().st_size))
 
     cache = pgdata(mirror) / "global/pg_internal.init"
     cache.write_bytes(b"older")
