@@ -82,7 +82,8 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
                    wal_);
   jobs_.clear();
   TakeRefusal();  // Replay does not outlive one.
-  ledger_ = Fail("");
+  ledger_.reset();
+  checks_reads_ = false;
   // As in a base copy. The server would overwrite what is there, at some later time.
   for (const std::string& name :
        RealDisk().List(options_.pgdata / kSubtransactions).value_or(std::vector<std::string>()))
@@ -172,58 +173,43 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
   refused_.clear();
   databases_ = {manifest_->position(), manifest_->DatabasesMade()};
   // Anew, since pages may have been mended beyond a file's end.
-  BeginLedger(suspects.empty() ? files : TRY(ListFiles()), control);
+  TRY(BeginLedger(suspects.empty() ? files : TRY(ListFiles()), control));
   if (!too_early) VouchOnce();
+  if (!within_copy_) return {};
+  // Nothing is compared while a base copy is replayed, and readers come in before a review has seen its end.
+  // So the SLRU segments of a copy that was checked just now are held to what they are.
+  for (const std::string& path : ledger_->unread_logs())
+    ledger_->VouchForLog(path, AsBytes(TRY(RealDisk().ReadFile(options_.pgdata / path))));
   return {};
 }
 
-void Custody::BeginLedger(const FileStamps& files, const ControlFile& control) {
-  ledger_ = LedgerKeeper::Make(files);
+Result<> Custody::BeginLedger(const FileStamps& files, const ControlFile& control) {
+  ledger_ = TRY(LedgerKeeper::Make(files));
   TellWithheld();
-  if (ledger_) {
-    // The standby's buffers begin empty.
-    for (PageLedger::Withheld& piece : ledger_->ledger().withheld())
-      ledger_->ledger().NoteEvicted(piece, piece.evict_at);
-  }
+  // The standby's buffers begin empty.
+  for (PageLedger::Withheld& piece : ledger_->ledger().withheld())
+    ledger_->ledger().NoteEvicted(piece, piece.evict_at);
   reach_at_start_ = control.unstarted_copy ? 0 : std::max(control.reach, wal_.Held());
-  unread_logs_.clear();
-  for (const auto& [path, stamp] : files) {
-    if (!ledger_ || stamp == kAbsent || FileName::Of(path).kind != FileName::kLog) continue;
-    unread_logs_.push_back(path);
-    // Nothing is compared within a copy, and readers come in before a review has seen its end.
-    if (control.within_copy && HasImage(path))
-      ledger_->VouchForLog(path, AsBytes(RealDisk().ReadFile(options_.pgdata / path).value_or("")));
-  }
-  std::ranges::sort(unread_logs_, {}, [&](const std::string& path) { return HasImage(path); });
+  return {};
 }
 
-bool Custody::HasImage(const std::string& path) const {
-  const Expectation* file = manifest_->Find(path);
-  return file != nullptr && file->form == Expectation::kImage;
-}
-
-// All of pg_xact, and whatever else the manifest holds whole, is checked at once. The old segments of the
-// other logs can be gigabytes, so they take turns with other work.
-Result<> Custody::VouchForLogs(const std::stop_token& stop) {
-  while (!unread_logs_.empty() && ledger_->has_vouched() && !stop.stop_requested() &&
-         (HasImage(unread_logs_.back()) || Now() >= next_log_)) {
-    const std::string path = std::move(unread_logs_.back());
-    unread_logs_.pop_back();
-    const Result<FileChecker::Checked> checked =
-        CheckRunning(path, 0, FileChecker::Mode::kChanged, /*touched=*/false, stop);
-    if (!checked) {
-      notes_.stamps.erase(path);  // So each review tries again.
-      return Fail(checked.error());
-    }
-    next_log_ = Now() + FromSeconds(static_cast<double>(checked->bytes) / kJobBytesPerSecond);
+// Readers wait for this.
+Result<> Custody::FillLedger(const std::stop_token& stop) {
+  if (!within_copy_) VouchOnce();
+  if (!ledger_->has_vouched()) return {};
+  for (std::vector<std::string>& logs = ledger_->unread_logs(); !within_copy_ && !logs.empty();
+       logs.pop_back()) {
+    if (stop.stop_requested()) return Fail("stopping");
+    TRY(CheckRunning(logs.back(), 0, FileChecker::Mode::kChanged, /*touched=*/false, stop));
   }
+  checks_reads_ = true;
   return {};
 }
 
 std::vector<std::string> Custody::TellWithheld() {
   WithheldPages pages = withheld_;
   for (const std::string& path : hidden_maps_) pages[path].add(Interval(0, 1));
-  return ledger_ ? ledger_->Withhold(pages) : std::vector<std::string>();
+  return ledger_->Withhold(pages);
 }
 
 Result<> Custody::Withhold(const WithheldPages& pages) {
@@ -242,7 +228,7 @@ Result<> Custody::Withhold(const WithheldPages& pages) {
 
 // A page stays as it was at the start until the standby writes it, so once is enough.
 void Custody::VouchOnce() {
-  if (ledger_ && !ledger_->has_vouched() && checker_->HasTraced(reach_at_start_)) ledger_->Vouch(*manifest_);
+  if (!ledger_->has_vouched() && checker_->HasTraced(reach_at_start_)) ledger_->Vouch(*manifest_);
 }
 
 std::optional<PageLedger::Refusal> Custody::TakeRefusal() {
@@ -345,20 +331,19 @@ void Custody::Unlearn(const FileFinding& finding) {
 
 Result<Instant> Custody::Work(Lsn replayed, const std::stop_token& stop) {
   return Remember([&]() -> Result<Instant> {
-    if (ledger_ && !wrong_maps_.empty()) ledger_->ledger().EvictMapsAgain();
+    if (!wrong_maps_.empty()) ledger_->ledger().EvictMapsAgain();
     TRY(checker_->CatchUp(stop));
+    // Before the review, which fails on a full disk.
+    if (!disputed_) TRY(FillLedger(stop));
     if (Now() >= next_review_) TRY(Review(stop));
     if (map_verdict_ && replayed >= map_verdict_->holds_from)
       ledger_->ledger().NoteMapsJudged(std::exchange(map_verdict_, std::nullopt)->judged_to);
     if (disputed_) TRY(Consult(FileFinding(*disputed_), stop));
     if (within_copy_) return Now() + kTraceInterval;
-    VouchOnce();
     TRY(AnswerRefusal(stop));
-    TRY(VouchForLogs(stop));
     if (!jobs_.empty() && Now() >= next_job_) TRY(DoJob(stop));
     if (const std::string* path = scrub_.Next(Now())) TRY(Scrub(*path, stop));
-    return std::min({Now() + kTraceInterval, scrub_.ready_at(), jobs_.empty() ? Instant::max() : next_job_,
-                     unread_logs_.empty() || !ledger_->has_vouched() ? Instant::max() : next_log_});
+    return std::min({Now() + kTraceInterval, scrub_.ready_at(), jobs_.empty() ? Instant::max() : next_job_});
   }());
 }
 
@@ -385,7 +370,7 @@ Result<> Custody::Review(const std::stop_token& stop) {
   std::erase_if(notes_.stamps, [&](const auto& known) { return !files.contains(known.first); });
   // The manifest has no pages of maps. So each start has them all checked, and the ledger keeps what was
   // read.
-  if (ledger_ && ledger_->has_vouched() && !within_copy_ && !std::exchange(rereads_maps_, true))
+  if (ledger_->has_vouched() && !within_copy_ && !std::exchange(rereads_maps_, true))
     std::erase_if(notes_.stamps, [](const auto& known) { return known.first.ends_with("_vm"); });
   std::set<std::string> queued;
   for (const Job& job : jobs_) queued.insert(job.path);
@@ -448,8 +433,8 @@ Result<FileChecker::Checked> Custody::CheckRunning(const std::string& path, uint
                                                    const std::stop_token& stop) {
   const FileChecker::Checked checked = TRY(touched ? checker_->Check(path, first_page, mode, stop)
                                                    : CheckOwnWork(path, first_page, mode, stop));
-  if (ledger_ && !checked.log.empty()) ledger_->VouchForLog(path, checked.log);
-  if (ledger_) ledger_->VouchForMap(path, first_page, checked.map);
+  ledger_->VouchForLog(path, checked.log);
+  ledger_->VouchForMap(path, first_page, checked.map);
   if (checked.unsettled_map) changed_maps_.insert(path);
   if (first_page == 0) wrong_maps_.erase(path);
   if (checked.wrong_bits == FileChecker::WrongBits::kNone) return checked;
@@ -543,7 +528,7 @@ Custody::Summary Custody::summary() const {
           rotten_,
           {wrong_maps_.begin(), wrong_maps_.end()},
           mistake_,
-          ledger_ ? "" : ledger_.error().Text(),
+          checks_reads_,
           restart_for_,
           on_trial_,
           databases_,

@@ -35,8 +35,8 @@ class Custody {
     std::vector<std::string> rotten;      // Where pages are bad on the plant too.
     std::vector<std::string> wrong_maps;  // Visibility maps with bits that a start has yet to clear.
     std::string mistake;                  // A finding that a rebuild brought back, here or on a sibling.
-    std::string no_ledger;                // Why reads are not checked.
-    std::string restart_for;  // Why the standby must be stopped and cleared again, once it is consistent.
+    bool checks_reads = false;  // The ledger knows all that this start found. Nobody may read before.
+    std::string restart_for;    // Why the standby must be stopped and cleared again, once it is consistent.
     bool restart_when_current = false;  // Not before it has replayed as far as it would have to for opening.
     Databases databases;
     Lsn traced_to = 0;    // The manifest's position.
@@ -49,8 +49,8 @@ class Custody {
 
   // Before each start of the standby, which must not start unless it succeeds. The rest need it to have.
   Result<> Clear(const std::set<PageAlarm>& alarms, const OnProgress& progress, const std::stop_token& stop);
-  // The descriptor of that start's PageLedger, until the next Clear(). -1 if it has none.
-  int ledger() const { return ledger_ ? ledger_->descriptor() : -1; }
+  // The descriptor of that start's PageLedger, until the next Clear().
+  int ledger() const { return ledger_->descriptor(); }
   // While it runs, with how far this start has replayed at least. Returns when to call again.
   Result<Instant> Work(Lsn replayed, const std::stop_token& stop);
   Result<> Answer(const PageAlarm& alarm, const std::stop_token& stop);
@@ -87,10 +87,9 @@ class Custody {
                                             FileChecker::Mode mode, const std::stop_token& stop);
   Result<> Consult(const FileFinding& finding, const std::stop_token& stop);
   void Unlearn(const FileFinding& finding);
-  void BeginLedger(const FileStamps& files, const ControlFile& control);
+  Result<> BeginLedger(const FileStamps& files, const ControlFile& control);
   void VouchOnce();
-  bool HasImage(const std::string& path) const;
-  Result<> VouchForLogs(const std::stop_token& stop);
+  Result<> FillLedger(const std::stop_token& stop);
   std::vector<std::string> TellWithheld();
   bool IsRefused(const FileFinding& finding) const;
   std::optional<PageLedger::Refusal> TakeRefusal();
@@ -138,10 +137,9 @@ class Custody {
   std::optional<MapVerdict> map_verdict_;
   bool rereads_maps_ = false;  // A review of this start has had them all checked.
 
-  Result<LedgerKeeper> ledger_ = Fail("");
-  Lsn reach_at_start_ = 0;                // No later record had touched the files that the ledger began with.
-  std::vector<std::string> unread_logs_;  // Segments that this start has yet to check, from the back.
-  Instant next_log_;
+  std::optional<LedgerKeeper> ledger_;  // From a successful Clear() on.
+  Lsn reach_at_start_ = 0;              // No later record had touched the files that the ledger began with.
+  bool checks_reads_ = false;           // As in Summary.
   WithheldPages withheld_;
   std::set<std::string> refused_;  // Files that a read was refused in. The next start checks them.
 

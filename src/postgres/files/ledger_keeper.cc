@@ -59,20 +59,22 @@ Withheld* AddWithheld(PageLedger& ledger, const std::string& path, uint32_t firs
 static_assert(PageLedger::kPageBytes == kPageBytes);
 
 Result<LedgerKeeper> LedgerKeeper::Make(const FileStamps& files) {
-  constexpr const char* kHint = "lift the limits on the mirror's address space and on the size of its files";
+  constexpr const char* kHint =
+      "lift the limits on the mirror's address space and on the size of its files: ulimit -v and ulimit -f";
   // The kernel would answer with a signal.
   if (rlimit size{}; getrlimit(RLIMIT_FSIZE, &size) == 0 && size.rlim_cur < sizeof(PageLedger))
-    return Fail("cannot make a large file in memory", kHint);
+    return Fail("cannot make the file in memory against which pages are checked", kHint);
   LedgerKeeper made;
   made.memory_ = Fd(memfd_create(PageLedger::kName, MFD_CLOEXEC));
   if (!made.memory_ || ftruncate(made.memory_.get(), sizeof(PageLedger)) != 0)
     return FailErrno("cannot make a file in memory");
   void* memory = mmap(nullptr, sizeof(PageLedger), PROT_READ | PROT_WRITE, MAP_SHARED, made.memory_.get(), 0);
-  if (memory == MAP_FAILED) return FailErrno("cannot share memory with the standby", kHint);
+  if (memory == MAP_FAILED) return FailErrno("cannot map the memory against which pages are checked", kHint);
   madvise(memory, sizeof(PageLedger), MADV_DONTDUMP);
   made.ledger_.reset(static_cast<PageLedger*>(memory));
   for (const auto& [path, stamp] : files) {
     if (stamp == FileStamp{}) continue;
+    if (FileName::Of(path).kind == FileName::kLog) made.logs_.push_back(path);
     const auto pages = static_cast<uint32_t>(std::min<uint64_t>(stamp.bytes / kPageBytes, kPagesPerSegment));
     const PageLedger::File file = made.ledger_->Add(path, pages);
     if (made.ledger_->IsMap(file)) {
@@ -96,6 +98,13 @@ void LedgerKeeper::Vouch(const Manifest& manifest) {
       const bool settled = page < known && manifest.IsSettled(*file, page);
       ledger_->Vouch(place, page, settled ? TagToVouch(*file, page, manifest.settled()) : kUnlearnedTag);
     }
+  }
+  for (const std::string& path : logs_) {
+    const Expectation* file = manifest.Find(path);
+    const bool old = file != nullptr && file->form == Expectation::kDigest && file->image.empty() &&
+                     !manifest.IsBusy(path);
+    ledger_->ExpectDigest(ledger_->Find(path), old ? std::optional(file->digest) : std::nullopt);
+    if (!old && !has_vouched_) unread_logs_.push_back(path);
   }
   has_vouched_ = true;
 }

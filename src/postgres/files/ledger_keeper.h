@@ -22,6 +22,8 @@ class LedgerKeeper {
   // The manifest must have had all WAL that has touched those files, and be fit for Compare().
   void Vouch(const Manifest& manifest);
   bool has_vouched() const { return has_vouched_; }
+  // The SLRU segments that Vouch() gave no digest, and so need VouchForLog(). The standby verifies the rest.
+  std::vector<std::string>& unread_logs() { return unread_logs_; }
   // A log's pages have no LSN, so they are held to `bytes`, which were read from that file since Make().
   void VouchForLog(std::string_view path, ByteView bytes);
   // The same for a visibility map, from `first_page` on. The first reading of each page stands.
@@ -39,6 +41,8 @@ class LedgerKeeper {
   std::unique_ptr<PageLedger, Unmap> ledger_;
   std::vector<std::pair<std::string, PageLedger::Tags>> files_;
   std::map<std::string, PageLedger::Tags> maps_;  // Which are not among `files_`.
+  std::vector<std::string> logs_;
+  std::vector<std::string> unread_logs_;
   bool has_vouched_ = false;
   // By file and first page. Null where it has failed.
   std::map<std::pair<std::string, uint32_t>, PageLedger::Withheld*> withheld_;

@@ -30,6 +30,7 @@ class PageLedger {
   static constexpr const char* kName = "pgdiode-ledger";
   static constexpr uint32_t kMaxFiles = 1 << 18;  // Of relations. Further ones are not known.
   static constexpr size_t kPageBytes = 8192;
+  static constexpr uint32_t kLogPages = 32;  // In an SLRU segment.
   using Name = std::array<char, 96>;
 
   // Nothing is known through one whose file has been removed, even if another now has that path.
@@ -108,12 +109,26 @@ class PageLedger {
   // A map's page keeps its LSN as bits are cleared, so its tag covers its checksum too.
   static PageTag TagOfMap(const char* bytes) { return TagOfLsn(Hash({bytes, kHeadBytes})); }
 
-  // For the mirror, at any time. It has read these bytes from a log's file. If the server has ever begun to
+  // At any time, for bytes that were read from a log's file and verified. If the server has ever begun to
   // write or cut that page, they may be out of date, and do not count.
   void VouchForLog(File file, uint32_t page, const char* bytes) {
     Mark unwritten = kUnwritten;
     if (std::atomic<Mark>* mark = IsLog(file) ? UsedMark(file, page) : nullptr)
       mark->compare_exchange_strong(unwritten, MarkOf(file, bytes));
+  }
+
+  // For the mirror, at any time. The DigestOfLog() that an old SLRU segment had at the server's start, or
+  // nothing to take that back.
+  void ExpectDigest(File file, std::optional<uint32_t> digest) {
+    if (IsLog(file)) digests_[file.number - kMaxFiles - 1] = digest ? uint64_t{1} << 32 | *digest : 0;
+  }
+  // That digest, until any page of the segment has been verified, written or cut.
+  std::optional<uint32_t> PendingDigest(File file) const {
+    const uint64_t digest = IsLog(file) ? digests_[file.number - kMaxFiles - 1].load() : 0;
+    const auto is_unwritten = [](const std::atomic<Mark>& mark) { return mark == kUnwritten; };
+    if (digest == 0 || !std::ranges::all_of(logs_[file.number - kMaxFiles - 1], is_unwritten))
+      return std::nullopt;
+    return static_cast<uint32_t>(digest);
   }
 
   // A write lies between these two. Without the second, nothing is known of the page.
@@ -257,7 +272,7 @@ class PageLedger {
   }
 
  private:
-  static constexpr uint32_t kFilePages = 131072, kLogPages = 32, kLogFiles = 1 << 18;
+  static constexpr uint32_t kFilePages = 131072, kLogFiles = 1 << 18;
   static constexpr uint32_t kPartPages = 1024;  // Their marks take one page of memory.
   static constexpr uint32_t kFirstPages = 32;   // A small file takes none.
   static constexpr std::array<std::string_view, 5> kLogs = {"pg_xact/", "pg_subtrans/", "pg_commit_ts/",
@@ -341,6 +356,7 @@ class PageLedger {
   // First, so that each file's marks begin a page of memory.
   std::array<std::array<std::atomic<Mark>, kFilePages>, kMaxFiles> written_;
   std::array<std::array<std::atomic<Mark>, kLogPages>, kLogs.size() * kLogFiles> logs_;
+  std::array<std::atomic<uint64_t>, kLogs.size() * kLogFiles> digests_;
   std::array<std::atomic<PageTag>, size_t{1} << 32> tags_;  // XORed with kUnlearnedTag.
   std::array<Bucket, kMaxFiles / 32> buckets_;
   std::array<Record, kMaxFiles> records_;

@@ -187,6 +187,23 @@ TEST_F(PageLedgerTest, WhatTheMirrorReadOfALogCountsUnlessTheServerHasBeenThere)
   EXPECT_EQ(ledger().LeastPages(log), 0);
 }
 
+TEST_F(PageLedgerTest, OnlySegmentsThatTheManifestHasByTheirDigestAreLeftToTheStandby) {
+  constexpr const char* kOld = "pg_commit_ts/0000";
+  constexpr const char* kBusy = "pg_commit_ts/0001";
+  constexpr const char* kWhole = "pg_xact/0000";
+  manifest_.Edit(kOld) = {.form = Expectation::kDigest, .digest = 0};
+  manifest_.Edit(kBusy) = {.form = Expectation::kDigest, .written_at = manifest_.settled() + 1};
+  manifest_.Edit(kWhole) = {.form = Expectation::kImage};
+  keeper_ = LedgerKeeper::Make({{kOld, {1}}, {kBusy, {2}}, {kWhole, {3}}}).value();
+  keeper_.Vouch(manifest_);
+  EXPECT_EQ(keeper_.unread_logs(), (std::vector<std::string>{kBusy, kWhole}));
+  EXPECT_EQ(ledger().PendingDigest(ledger().Find(kBusy)), std::nullopt);
+  const PageLedger::File old = ledger().Find(kOld);
+  EXPECT_EQ(ledger().PendingDigest(old), 0);
+  ledger().BeginWrite(old, 31);
+  EXPECT_EQ(ledger().PendingDigest(old), std::nullopt);
+}
+
 TEST_F(PageLedgerTest, OtherFilesAreNotKnown) {
   for (const char* path : {"base/5/100_fsm", "base/5/t3_100", "base/pgsql_tmp/pgsql_tmp7.0.fileset/0.0",
                            "global/pg_control", "./base/5/101", "pg_xact/", "pg_xact/FFFFFF", "pg_xact/0x"})

@@ -76,7 +76,13 @@ void Custodian::Release() {
 
 void Custodian::Watch(const std::stop_token& stop) {
   for (std::vector<std::string> logged; !stop.stop_requested(); LogWarnings(logged)) {
-    const Result<Instant> next = custody_.With([&](const auto& custody) { return Work(*custody, stop); });
+    const Result<Instant> next = custody_.With([&](const auto& custody) {
+      Result<Instant> worked = Work(*custody, stop);
+      // After damage, `checks_reads` must not let a reader in.
+      if (worked || worked.error().code != kDamaged)
+        shared_.With([&](Shared& shared) { shared.summary = custody->summary(); });
+      return worked;
+    });
     if (!next && next.error().code == kDamaged) return NoteDamage(next.error().message);
     if (stop.stop_requested()) return;
     shared_.With([&](Shared& shared) {
@@ -92,7 +98,6 @@ Result<Instant> Custodian::Work(Custody& custody, const std::stop_token& stop) {
   if (const auto pages = shared_.With([](Shared& shared) { return std::exchange(shared.withheld, {}); }))
     TRY(custody.Withhold(*pages));
   const std::optional<PageAlarm> alarm = shared_.With([&](Shared& shared) -> std::optional<PageAlarm> {
-    shared.summary = custody.summary();
     if (!shared.consistent || shared.alarms.empty()) return std::nullopt;
     return *shared.alarms.begin();
   });
@@ -185,8 +190,8 @@ bool Custodian::damaged() const {
   return shared_.With([](const Shared& shared) { return shared.damage.has_value(); });
 }
 
-bool Custodian::has_worked() const {
-  return shared_.With([](const Shared& shared) { return shared.has_worked; });
+bool Custodian::checks_reads() const {
+  return shared_.With([](const Shared& shared) { return shared.summary.checks_reads; });
 }
 
 Custody::Databases Custodian::databases() const {
@@ -222,8 +227,11 @@ void Custodian::Describe(StandbyStatus& status) const {
     if (shared.damage) status.open = false;
     if (shared.trouble)
       status.warnings.push_back("its files are not being checked: " + shared.trouble->Text());
-    if (shared.cleared && !summary.no_ledger.empty())
-      status.warnings.push_back("its pages are not checked as they are read: " + summary.no_ledger);
+    if (shared.has_worked && shared.consistent && !summary.checks_reads) {
+      status.awaiting = "its pages cannot be checked yet: " +
+                        (shared.trouble ? shared.trouble->Text()
+                                        : "the checks have yet to follow all WAL that the standby has had");
+    }
     if (shared.cleared && summary.scrubbed_at && WallNow() - *summary.scrubbed_at > scrub_within_)
       status.warnings.emplace_back("its scrub is overdue");
     if (summary.unproven) {

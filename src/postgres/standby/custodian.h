@@ -33,8 +33,8 @@ class Custodian {
   void Withhold(WithheldPages pages);
 
   bool damaged() const;
-  // Whether this start's first round of checks is over. It gives the ledger the tables' pages and pg_xact.
-  bool has_worked() const;
+  // As in Custody::Summary.
+  bool checks_reads() const;
   Custody::Databases databases() const;
   Lsn ImagesFrom(Lsn until) const;  // As in Standby.
   // Readers may come in once replay has got to `wanted`, or as much further as this returns.
@@ -53,7 +53,7 @@ class Custodian {
     std::set<PageAlarm> alarms;
     std::optional<WithheldPages> withheld;  // Until the custody has them.
     bool cleared = false;
-    bool has_worked = false;
+    bool has_worked = false;  // Since this start.
     bool consistent = false;
     bool open = false;
     Lsn replayed = 0;

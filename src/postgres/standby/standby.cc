@@ -204,7 +204,7 @@ class Supervisor final : public Standby {
       TRY(storage.Check());
       const uint64_t seen = wake_.count();
       Watch::Orders orders = shared_.Get().orders;
-      if (!custodian_.has_worked()) orders.admit_at.reset();
+      if (!custodian_.checks_reads()) orders.admit_at.reset();
       const std::optional<Watch::Restart> restart = watch.Tick(orders);
       if (custodian_.damaged()) return SIGQUIT;
       if (const auto ended = server.Ended()) return Fail(*ended);

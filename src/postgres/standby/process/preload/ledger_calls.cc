@@ -93,6 +93,43 @@ off_t CheckedEnd(int fd, PageLedger::File file) {
   }
 }
 
+// As DigestOfLog() in files/expectation.h. This library cannot link with the CRC-32C that the mirror uses.
+uint32_t DigestOfSegment(std::string_view bytes) {
+  static constexpr auto kTable = [] {
+    std::array<uint32_t, 256> table{};
+    for (uint32_t byte = 0; byte < table.size(); ++byte) {
+      uint32_t& crc = table[byte] = byte;
+      for (int bit = 0; bit < 8; ++bit) crc = crc >> 1 ^ (crc & 1 ? 0x82F63B78 : 0);
+    }
+    return table;
+  }();
+  bytes.remove_suffix(bytes.size() - (bytes.find_last_not_of('\0') + 1));
+  uint32_t crc = UINT32_MAX;
+  for (const char byte : bytes) crc = crc >> 8 ^ kTable[static_cast<uint8_t>(crc ^ byte)];
+  return ~crc;
+}
+
+// An old SLRU segment is verified whole at its first open, and its pages are then held to what was read.
+// A missing one counts as empty. False, with errno set, if it must not be opened.
+bool VerifySegment(PageLedger::File file, const char* path) {
+  const std::optional<uint32_t> digest = ledger->PendingDigest(file);
+  if (!digest) return true;
+  static std::array<char, PageLedger::kLogPages * kPageBytes> bytes;
+  const auto fd = syscall(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC);
+  if (fd < 0 && errno != ENOENT) return false;
+  const ssize_t size = fd < 0 ? 0 : syscall(SYS_pread64, fd, bytes.data(), bytes.size(), off_t{0});
+  if (fd >= 0) syscall(SYS_close, fd);
+  if (size < 0 || DigestOfSegment({bytes.data(), static_cast<size_t>(size)}) != *digest) {
+    // Another process may have verified it meanwhile, and begun to write or remove it.
+    if (!ledger->PendingDigest(file)) return true;
+    Refuse(file, 0);
+    return false;
+  }
+  for (uint32_t page = 0; page < size / kPageBytes; ++page)
+    ledger->VouchForLog(file, page, &bytes[page * kPageBytes]);
+  return true;
+}
+
 // Replay copies a database's files with calls that take no offset. Negative for any other file.
 off_t OffsetInCopy(int fd) {
   const PageLedger::File file = FileOf(fd);
@@ -115,6 +152,7 @@ int OpenInLedger(const char* path, int flags, unsigned mode) {
   for (;;) {
     const PageLedger::File file = ledger->Find(path);
     if (flags & O_TRUNC) ledger->Cut(file, 0);
+    if (!VerifySegment(file, path)) return -1;
     const uint32_t pages_before = ledger->LeastPages(file);
     const int fd = open();
     // Replay has made or removed it meanwhile, so this may be another file.

@@ -11,15 +11,13 @@ import psycopg
 import pytest
 from files_tools import DAMAGE, PAGE, builds, commit_unhinted, fill, make_visible, overwrite, pgdata
 from small_labs import FOR_COPIES, bring_up
-from steps import brief, missed, serving, within
+from steps import brief, missed, serving, set_limit, within
 from story import commit, wait_for_row
 from test_map_judged_by_later_wal import rows_by_index_alone
 from test_old_pages_of_logs import USE_UP_A_PAGE, change_a_time, first_answer, lose_a_commit, wait_for_reviews
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
-
-pytestmark = pytest.mark.long
 
 SETTINGS = {"autovacuum": "off", "max_wal_size": "4GB", "checkpoint_timeout": "1h"}
 REFUSED = "the standby was refused page"
@@ -52,6 +50,7 @@ def answer_of(ask):
     return wait_for(answers, "an answer", 180)[0]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("which", ["first", "later"])
 def test_an_older_map_shows_no_deleted_row_in_a_start_that_has_not_written_it(new_lab, which):
     """With no checksums on the plant, its page would have none. So the older one is another table's."""
@@ -98,6 +97,7 @@ def rows_in_the_copy(mirror):
         return connection.execute("SELECT count(*) FROM t").fetchone()[0]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("harm", ["none", "zeros", "cut"])
 def test_damage_to_a_database_that_replay_has_copied_is_not_served(new_lab, harm):
     h, mirror, source = start(new_lab, make_a_template)
@@ -116,6 +116,7 @@ def test_damage_to_a_database_that_replay_has_copied_is_not_served(new_lab, harm
         assert not any(words in mirror.log() for words in (REFUSED, DAMAGE))
 
 
+@pytest.mark.long
 def test_replay_does_not_copy_a_damaged_page_into_a_new_database(new_lab):
     """The mirror leaves a large file that replay is writing to the scrub."""
     h, mirror, source = start(new_lab, make_a_template)
@@ -171,6 +172,7 @@ def checks_stand_still(mirror):
         ptrace(detach, task, None, None)
 
 
+@pytest.mark.long
 def test_readers_wait_until_the_commit_log_has_been_checked(new_lab):
     def prepare(h):
         lengthen(h.primary.data_dir / "pg_xact", 1, 12)
@@ -189,24 +191,45 @@ def test_readers_wait_until_the_commit_log_has_been_checked(new_lab):
 TIME = "SELECT pg_xact_commit_timestamp(xmin) FROM late"
 
 
-def test_a_segment_that_could_not_be_read_at_the_start_is_checked_later(new_lab):
-    """A lease makes the mirror's own attempt to open it fail."""
-    h, mirror, xid = start(new_lab, bury_a_commit, track_commit_timestamp="on")
+def test_a_mirror_stays_closed_and_says_why_while_it_cannot_check_its_commit_log(new_lab):
+    """A lease makes the mirror's own attempt to open an old segment fail. The standby has no use for that one."""
+    h, mirror, _ = start(new_lab, lambda h: lengthen(h.primary.data_dir / "pg_xact", 7, 1))
     wait_for_reviews(h, mirror)
     mirror.stop()
-    with (pgdata(mirror) / f"pg_commit_ts/{xid // 819 // 32:04X}").open("rb") as segment:
+    with (pgdata(mirror) / "pg_xact/0007").open("rb") as segment:
         fcntl.fcntl(segment, fcntl.F_SETSIG, signal.SIGURG)
         fcntl.fcntl(segment, fcntl.F_SETLEASE, fcntl.F_WRLCK)
         mirror.start()
-        wait_for(lambda: "cannot read pg_commit_ts" in mirror.log(), "the check to fail", 120)
+        status = mirror.wait_until(
+            lambda status: status["open"] or "cannot read pg_xact/0007" in (status["closed_because"] or ""),
+            "open, or say why not",
+        )
+        promise(not status["open"] and not mirror.answers(), str(brief(mirror)))
     wait_for(lambda: serving(mirror), "the mirror to open", 120)
-    wait_for_reviews(h, mirror)
-    change_a_time(pgdata(mirror), xid)
-    time, right = first_answer(mirror, TIME), h.primary.value(TIME)
-    promise(time == right, f"{time} for {right}: {brief(mirror)}")
+    assert builds(mirror) == 1
 
 
-@open_bug("old segments of pg_multixact and pg_commit_ts are checked after the mirror has opened", race=True)
+def test_a_mirror_whose_reads_cannot_be_checked_stays_closed_and_says_why(new_lab):
+    lab = new_lab(FOR_COPIES)
+    bring_up(lab)
+    (mirror,) = lab.historian.mirrors
+    postmaster = int((pgdata(mirror) / "postmaster.pid").read_text().split()[0])
+    set_limit(lab, mirror.pid, "fsize", 1 << 32)
+    starts = mirror.log().count("the standby is open to readers")
+    os.kill(postmaster, signal.SIGINT)
+
+    def has_opened():
+        return mirror.log().count("the standby is open to readers") > starts
+
+    mirror.wait_until(
+        lambda status: has_opened() or "ulimit -f" in str(status["reason"]), "open, or say why not"
+    )
+    promise(not mirror.answers(), str(brief(mirror)))
+    set_limit(lab, mirror.pid, "fsize", "unlimited")
+    wait_for(lambda: serving(mirror), "the mirror to open", 120)
+    assert builds(mirror) == 1
+
+
 def test_damage_to_an_old_segment_is_not_served_just_after_a_start(new_lab):
     def prepare(h):
         for log in ("members", "offsets"):
@@ -222,3 +245,4 @@ def test_damage_to_an_old_segment_is_not_served_just_after_a_start(new_lab):
     change_a_time(pgdata(mirror), xid)
     time = first_answer(mirror, TIME)
     promise(time == right, f"{time} for {right}: {brief(mirror)}")
+    wait_for(lambda: DAMAGE in mirror.log() and builds(mirror) == 2, "a new database", 180)
