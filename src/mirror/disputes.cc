@@ -33,10 +33,32 @@ Intervals Heard(Intervals pages, const Evidence& ours, const Witnesses& witnesse
   return pages;
 }
 
+// Counts them from the start of the file, and not of the piece.
+Intervals InFile(const Piece& piece, const Intervals& pages) {
+  Intervals moved;
+  for (const Interval& range : pages)
+    moved.add(Interval(piece.first_page + range.lower(), piece.first_page + range.upper()));
+  return moved;
+}
+
 }  // namespace
+
+bool MayBeCopies(const Path& one, const Path& other) {
+  return one != other && one.filename() == other.filename();
+}
 
 void Disputes::Open(const Piece& piece) {
   if (disputes_.size() < kMaxPieces) disputes_.try_emplace(piece);
+}
+
+void Disputes::Inherit(const std::string& path, const Intervals& pages) {
+  if (pages.empty()) return;
+  std::map<Piece, Dispute> copies;
+  for (const auto& [piece, dispute] : disputes_) {
+    if (MayBeCopies(piece.path, path) && boost::icl::intersects(pages, InFile(piece, dispute.doubted())))
+      copies.emplace(Piece{path, piece.first_page}, dispute);
+  }
+  for (auto& [piece, dispute] : copies) disputes_[piece] = std::move(dispute);
 }
 
 std::optional<Disputes::Hearing> Disputes::Due(Instant now) const {
@@ -64,6 +86,7 @@ Intervals Disputes::Dispute::BuiltUpon(const PieceReading& now) const {
 
 Verdict Disputes::Hear(const Piece& piece, Evidence ours, Witnesses heard, const Standing& standing,
                        Instant now) {
+  const bool has_room = Has(piece) || disputes_.size() < kMaxPieces;
   Dispute& dispute = disputes_[piece];
   // A vacuum moves a page's LSN past what its witnesses spoke of, and mends nothing.
   for (size_t index = 0; index < std::min(ours.reading.pages.size(), dispute.ours.reading.pages.size());
@@ -99,7 +122,7 @@ Verdict Disputes::Hear(const Piece& piece, Evidence ours, Witnesses heard, const
   };
   const bool needs_plant =
       dispute.witnesses.plant && std::ranges::any_of(dispute.witnesses.siblings, differs);
-  if ((verdict.empty() && !needs_plant) || disputes_.size() > kMaxPieces) disputes_.erase(piece);
+  if ((verdict.empty() && !needs_plant) || !has_room) disputes_.erase(piece);
   return verdict;
 }
 
@@ -112,8 +135,7 @@ std::string Disputes::WrongOnPlant() const {
 WithheldPages Disputes::Doubted() const {
   WithheldPages pages;
   for (const auto& [piece, dispute] : disputes_) {
-    for (const Interval& range : dispute.doubted())
-      pages[piece.path].add(Interval(piece.first_page + range.lower(), piece.first_page + range.upper()));
+    if (!dispute.doubted().empty()) pages[piece.path] += InFile(piece, dispute.doubted());
   }
   return pages;
 }

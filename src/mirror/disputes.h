@@ -13,7 +13,10 @@ class Disputes {
 
   // A sibling says that it has found a difference, so the piece is to be heard.
   void Open(const Piece& piece);
+  // Replay has copied a file with pages in doubt to `path`. What was said of the original holds for the copy.
+  void Inherit(const std::string& path, const Intervals& pages);
   bool Has(const Piece& piece) const { return disputes_.contains(piece); }
+  bool Doubts(const Piece& piece) const { return Has(piece) && !disputes_.at(piece).doubted().empty(); }
 
   struct Hearing {
     Piece piece;
@@ -50,6 +53,9 @@ class Disputes {
 
   std::map<Piece, Dispute> disputes_;
 };
+
+// Whether the two are of one name in different databases or tablespaces, so that one may be a copy.
+bool MayBeCopies(const Path& one, const Path& other);
 
 // Such as "page 130 of base/5/16384", or "pages 3-7, 9 of base/5/16384".
 std::string FormatPages(const Piece& piece, const Intervals& pages);

@@ -183,6 +183,21 @@ TEST(DisputesTest, APageThatReplayHasBuiltUponIsInDoubtUntilItIsComparedAgain) {
     EXPECT_TRUE(Disputes(disputes).Hear(piece, ours, clears, {}, {}).empty());
 }
 
+TEST(DisputesTest, ACopyInheritsWhatWasSaidOfItsOriginalAndOutlivesIt) {
+  const Piece original{"base/5/16384", 128};
+  const Piece copy{"base/6/16384", 128};
+  const Intervals page(Interval(128, 129));
+  Disputes disputes;
+  disputes.Hear(original, Holding(1), {.siblings = {{0, Holding(2)}}}, {}, {});
+  disputes.Inherit("base/6/16385", page);
+  disputes.Inherit("base/7/16384", Intervals(Interval(0, 1)));
+  disputes.Inherit(copy.path, page);
+  disputes.Hear(original, {}, {}, {}, {});  // Its file is gone.
+  disputes.Hear(copy, Holding(1), {}, {}, {});
+  EXPECT_EQ(disputes.Doubted(), (WithheldPages{{copy.path, page}}));
+  EXPECT_TRUE(disputes.Hear(copy, Holding(1), {.siblings = {{0, Holding(1)}}}, {}, {}).empty());
+}
+
 TEST(DisputesTest, WhatASiblingSaidStandsUntilItIsRetracted) {
   const Piece piece{"base/5/16384", 128};
   const Instant now = Instant() + 1h;

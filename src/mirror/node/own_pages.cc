@@ -143,10 +143,12 @@ Result<> OwnPages::Condemn(const Lineage& which, const std::string& why) const {
   return {};
 }
 
-Result<> OwnPages::Withhold(const Lineage& which, const WithheldPages& pages) const {
+Result<> OwnPages::Withhold(const Lineage& which,
+                            const std::function<WithheldPages(const WithheldPages&)>& choose) const {
   const Replica::Loan loan = TRY(lifecycle_.Lend());
   if (TRY(Describe(loan.replica)).lineage != which) return Fail("its database has been replaced");
-  loan.replica.standby().Withhold(pages);
+  const WithheldPages seen = loan.replica.standby().withheld();
+  loan.replica.standby().Withhold(seen, choose(seen));
   return {};
 }
 

@@ -47,8 +47,9 @@ class OwnPages {
                                                               const PieceMap& group) const;
   // Ends every session, and has another database built. Fails if `which` has been replaced already.
   Result<> Condemn(const Lineage& which, const std::string& why) const;
-  // As in Standby, and likewise.
-  Result<> Withhold(const Lineage& which, const WithheldPages& pages) const;
+  // Has the standby withhold what `choose` makes of the pages that it withholds now. It fails likewise.
+  Result<> Withhold(const Lineage& which,
+                    const std::function<WithheldPages(const WithheldPages&)>& choose) const;
   // Lets `which` open, once the pages that it was told to withhold are withheld. Likewise.
   Result<> NoteCompared(const Lineage& which, const WithheldPages& withheld) const;
   // Has another built while this one goes on serving.

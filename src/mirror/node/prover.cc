@@ -94,15 +94,32 @@ void Prover::EditNotes(const Lineage& database, const std::function<void(ProofNo
 
 Result<> Prover::WithholdDoubted() {
   const std::lock_guard one_at_a_time(withholding_);
-  std::optional<Bytes> unsaved;
-  const auto [database, pages] = state_.With([&](State& state) {
-    WithheldPages doubted = state.disputes.Doubted();
-    if (std::exchange(state.saved, doubted) != doubted) unsaved = state.disputes.Encode();
-    return std::pair(state.notes.database, std::move(doubted));
+  const Lineage database = state_.With([](const State& state) { return state.notes.database; });
+  Result<> told = own_.Withhold(database, [&](const WithheldPages& withheld) {
+    return state_.With([&](State& state) {
+      if (state.notes.database != database) return withheld;
+      // The standby adds the copies that replay makes.
+      for (const auto& [path, pages] : withheld)
+        state.disputes.Inherit(path, state.saved.contains(path) ? pages - state.saved.at(path) : pages);
+      return state.disputes.Doubted();
+    });
   });
-  Result<> told = own_.Withhold(database, pages);
-  if (unsaved) EditNotes(database, [&](ProofNotes& notes) { notes.disputes = std::move(*unsaved); });
+  const auto unsaved = state_.With([](State& state) {
+    const WithheldPages doubted = state.disputes.Doubted();
+    return std::exchange(state.saved, doubted) != doubted ? std::optional(state.disputes.Encode())
+                                                          : std::nullopt;
+  });
+  if (unsaved) EditNotes(database, [&](ProofNotes& notes) { notes.disputes = *unsaved; });
   return told;
+}
+
+// Replay may have copied the piece into another database before it came into doubt.
+Result<> Prover::QuestionCopiesOf(const Piece& piece) {
+  for (const auto& [path, stamp] : TRY(own_.ListMainForks())) {
+    if (MayBeCopies(path, piece.path))
+      state_.With([copy = Piece{path, piece.first_page}](State& state) { state.disputes.Open(copy); });
+  }
+  return {};
 }
 
 void Prover::NoteProof(const Lineage& database, bool by_plant, uint64_t pages) {
@@ -131,12 +148,17 @@ Result<> Prover::Hear(const Piece& piece, SiblingPanel& panel, SiblingPanel::Who
   const OwnPages::Database database = TRY(FollowDatabase());
   const Evidence ours = TRY(own_.Read(piece));
   for (auto& [index, evidence] : panel.Ask(piece, ours, whom)) heard.siblings[index] = std::move(evidence);
+  TRY(WithholdDoubted());  // If its database has moved, this hearing ends a dispute that the copy must
+                           // inherit.
+  bool is_news = false;
   const Verdict verdict = state_.With([&](State& state) {
     if (state.notes.database != ours.lineage) return Verdict{};
+    is_news = !state.disputes.Doubts(piece);
     const Standing standing{config_.siblings.empty(), state.notes.yielded_at};
     return state.disputes.Hear(piece, ours, std::move(heard), standing, Now());
   });
   TRY(WithholdDoubted());
+  if (is_news && !verdict.in_doubt.empty()) TRY(QuestionCopiesOf(piece));
   // A new database would skip whatever halts this one. The page stays withheld.
   if (verdict.ours_wrong.empty() || !database.follows) return {};
   // A reseed would take an older copy, and replay would make the same page again. With none it would wait,

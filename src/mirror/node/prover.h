@@ -48,6 +48,7 @@ class Prover {
   Result<OwnPages::Database> FollowDatabase();
   void EditNotes(const Lineage& database, const std::function<void(ProofNotes&)>& edit);
   Result<> WithholdDoubted();
+  Result<> QuestionCopiesOf(const Piece& piece);
   void NoteProof(const Lineage& database, bool by_plant, uint64_t pages);
   Result<Examined> Examine(const Piece& piece, SiblingPanel& panel, SiblingPanel::Whom whom);
   Result<> Hear(const Piece& piece, SiblingPanel& panel, SiblingPanel::Whom whom, Witnesses heard = {});

@@ -55,7 +55,7 @@ Result<> Custody::Load(const OnProgress& progress, const std::stop_token& stop) 
   }
   TRY(MarkTakenIn(options_.pgdata));
   saved_notes_ = notes_ = TRY(CustodyNotes::Load(RealDisk(), options_.pgdata));
-  withheld_ = TRY(LoadWithheld(options_.pgdata));
+  saved_withheld_ = withheld_ = TRY(LoadWithheld(options_.pgdata));
   manifest_ = TRY(file_.Load());
   saved_position_ = manifest_->position();
   return {};
@@ -214,15 +214,19 @@ std::vector<std::string> Custody::TellWithheld() {
 
 Result<> Custody::Withhold(const WithheldPages& pages) {
   if (pages != withheld_) {
-    withheld_ = pages;
-    withheld_is_saved_ = false;
-    for (const std::string& path : TellWithheld()) {
-      if (RealDisk().Exists(options_.pgdata / path))
-        restart_for_ = path + " has a page in doubt, and only a start can keep readers from it";
+    const WithheldPages before = std::exchange(withheld_, pages);
+    std::vector<std::string> failed = TellWithheld();
+    for (const auto& [path, set] : pages) {
+      if (!before.contains(path) && !ledger_->ledger().Find(path) &&
+          RealDisk().Exists(options_.pgdata / path))
+        failed.push_back(path);
     }
+    if (!failed.empty())
+      restart_for_ = failed.front() + " has a page in doubt, and only a start can keep readers from it";
   }
-  if (!withheld_is_saved_) TRY(SaveWithheld(options_.pgdata, withheld_));
-  withheld_is_saved_ = true;
+  if (saved_withheld_ == withheld_) return {};
+  TRY(SaveWithheld(options_.pgdata, withheld_));
+  saved_withheld_ = withheld_;
   return {};
 }
 
@@ -533,7 +537,9 @@ Custody::Summary Custody::summary() const {
           on_trial_,
           databases_,
           manifest_ ? manifest_->position() : 0,
-          manifest_ ? manifest_->images_from() : 0};
+          manifest_ ? manifest_->images_from() : 0,
+          saved_withheld_,
+          manifest_ ? manifest_->file_copies() : std::map<Lsn, effect::Directory>()};
 }
 
 }  // namespace pgdiode

@@ -39,8 +39,10 @@ class Custody {
     std::string restart_for;    // Why the standby must be stopped and cleared again, once it is consistent.
     bool restart_when_current = false;  // Not before it has replayed as far as it would have to for opening.
     Databases databases;
-    Lsn traced_to = 0;    // The manifest's position.
-    Lsn images_from = 0;  // As in Manifest.
+    Lsn traced_to = 0;                             // The manifest's position.
+    Lsn images_from = 0;                           // As in Manifest.
+    WithheldPages withheld;                        // As they are saved.
+    std::map<Lsn, effect::Directory> file_copies;  // As in Manifest.
   };
   using OnProgress = std::function<void(std::string)>;
 
@@ -116,7 +118,6 @@ class Custody {
   std::vector<std::string> rotten_;
   Databases databases_;
   bool within_copy_ = false;
-  bool withheld_is_saved_ = true;
   std::string restart_for_;
   bool on_trial_ = false;  // This start only replays, so that the next can look for the last damage.
   std::optional<FileFinding> disputed_;  // While a sibling rebuilds for the same.
@@ -141,6 +142,7 @@ class Custody {
   Lsn reach_at_start_ = 0;              // No later record had touched the files that the ledger began with.
   bool checks_reads_ = false;           // As in Summary.
   WithheldPages withheld_;
+  WithheldPages saved_withheld_;
   std::set<std::string> refused_;  // Files that a read was refused in. The next start checks them.
 
   Instant next_review_;

@@ -38,14 +38,14 @@ Withheld* AddWithheld(PageLedger& ledger, const std::string& path, uint32_t firs
   constexpr uint32_t kGlobalTablespace = 1664;
   static const std::regex pattern(R"((?:global|(?:base|pg_tblspc/(\d{1,10})/\w+)/(\d{1,10}))/(\d{1,10}).*)");
   std::smatch parts;
-  const PageLedger::File file = ledger.Find(path);
-  Withheld* piece = file && std::regex_match(path, parts, pattern) ? ledger.AddWithheld() : nullptr;
+  const bool fits = path.size() < PageLedger::Name().size() && std::regex_match(path, parts, pattern);
+  Withheld* piece = fits ? ledger.AddWithheld() : nullptr;
   if (piece == nullptr) return nullptr;
   const auto number = [&](int part, uint32_t otherwise) -> uint32_t {
     return parts[part].matched ? std::stoull(parts.str(part)) : otherwise;
   };
   const FileName name = FileName::Of(path);
-  piece->file = file;
+  std::ranges::copy(path, piece->path.begin());
   piece->tablespace = number(1, parts[2].matched ? kDefaultTablespace : kGlobalTablespace);
   piece->database = number(2, 0);
   piece->number = number(3, 0);
@@ -141,7 +141,6 @@ std::vector<std::string> LedgerKeeper::Withhold(const WithheldPages& pages) {
       failed.push_back(place.first);
     Withheld* const piece = known->second;
     if (piece == nullptr) continue;
-    piece->file = ledger_->Find(place.first);  // Replay may have made it again.
     bool more = false;
     for (size_t word = 0; word < words.size(); ++word)
       more |= (words[word] & ~piece->pages[word].exchange(words[word])) != 0;

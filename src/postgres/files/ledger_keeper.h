@@ -29,7 +29,7 @@ class LedgerKeeper {
   // The same for a visibility map, from `first_page` on. The first reading of each page stands.
   void VouchForMap(const std::string& path, uint32_t first_page, ByteView bytes);
 
-  // All others are released. Returns the files for which it has just failed, and only a new ledger could.
+  // All others are released. Returns the files for which it has just run out of room.
   std::vector<std::string> Withhold(const WithheldPages& pages);
 
  private:

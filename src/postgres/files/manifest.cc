@@ -33,6 +33,7 @@ void Manifest::Settle(Lsn redo, bool within_copy) {
   settled_ = redo;
   for (auto& [path, cuts] : cuts_) std::erase_if(cuts, [&](const Cut& cut) { return cut.lsn <= redo; });
   std::erase_if(cuts_, [](const auto& entry) { return entry.second.empty(); });
+  file_copies_.erase(file_copies_.begin(), file_copies_.upper_bound(redo));
   prepared_.Settle(redo);
   SettleCommitTimes(within_copy);
   for (auto& [path, file] : files_) {
@@ -169,7 +170,7 @@ void Manifest::Do(const effect::Drop& drop, Lsn end) {
 
 void Manifest::Do(const effect::Directory& directory, Lsn end) {
   NoteCut(directory.path, 0, end);
-  if (!directory.source.empty()) last_copy_ = std::max(last_copy_, end);
+  if (!directory.source.empty() && end > settled_) file_copies_[end] = directory;
   if (!IsNew(end)) return;
   for (const std::string& path : PathsIn(directory.path)) Erase(path);
   if (directory.source.empty()) return;

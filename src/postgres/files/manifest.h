@@ -62,8 +62,9 @@ class Manifest {
   // From a redo point at or after this, up to position(), each page's first change came with its image.
   Lsn images_from() const { return images_from_; }
 
-  // Whether a start would copy a database's files again, as they are then.
-  bool CopiesAgain() const { return last_copy_ > settled_; }
+  // The unsettled file-copy records, by their ends. A start would copy those files again, as they are then.
+  const std::map<Lsn, effect::Directory>& file_copies() const { return file_copies_; }
+  bool CopiesAgain() const { return !file_copies_.empty(); }
   // When each database was last made or moved, by DatabaseOf(). Not those that the base copy brought.
   std::map<std::string, Lsn, std::less<>> DatabasesMade() const;
 
@@ -117,7 +118,7 @@ class Manifest {
 
   Head head_;
   Lsn settled_ = 0;
-  Lsn last_copy_ = 0;
+  std::map<Lsn, effect::Directory> file_copies_;
   // Not stored, since the WAL after the redo point gives them again.
   Lsn last_redo_ = 0;       // Of the plant's last checkpoint.
   Lsn setting_at_ = 0;      // The last record that switched full_page_writes.

@@ -201,7 +201,7 @@ class PageLedger {
   struct Withheld {
     static constexpr uint32_t kPages = 128, kMapFork = 2;
 
-    File file;
+    Name path;                                                 // Replay may have yet to make that file.
     uint32_t tablespace, database, number, fork, first_block;  // As the server names its buffers.
     std::array<std::atomic<uint64_t>, kPages / 64> pages;
     std::atomic<uint64_t> evict_at, evicted_at;  // Buffers may hold its pages unless these are equal.
@@ -222,7 +222,8 @@ class PageLedger {
   Withheld* FindWithheld(File file, uint32_t page) {
     const auto pieces = withheld();
     const auto found = std::ranges::find_if(pieces, [&](const Withheld& piece) {
-      return piece.HasAny() && piece.file == file && piece.Has(page - piece.first_block % kFilePages);
+      return piece.Has(page - piece.first_block % kFilePages) && !IsLog(file) &&
+             piece.path == records_[file.number - 1].path;
     });
     return found != pieces.end() ? &*found : nullptr;
   }

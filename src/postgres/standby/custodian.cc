@@ -48,7 +48,9 @@ Result<> Custodian::Clear(const std::stop_token& stop) {
     if (cleared.error().code == kDamaged) NoteDamage(cleared.error().message);
     return cleared;
   }
-  shared_.With([](Shared& shared) { shared = {.summary = std::move(shared.summary)}; });
+  shared_.With([](Shared& shared) {
+    shared = {.summary = std::move(shared.summary), .withheld = std::move(shared.withheld)};
+  });
   return {};
 }
 
@@ -95,7 +97,7 @@ void Custodian::Watch(const std::stop_token& stop) {
 }
 
 Result<Instant> Custodian::Work(Custody& custody, const std::stop_token& stop) {
-  if (const auto pages = shared_.With([](Shared& shared) { return std::exchange(shared.withheld, {}); }))
+  if (const auto pages = shared_.With([](const Shared& shared) { return shared.withheld; }))
     TRY(custody.Withhold(*pages));
   const std::optional<PageAlarm> alarm = shared_.With([&](Shared& shared) -> std::optional<PageAlarm> {
     if (!shared.consistent || shared.alarms.empty()) return std::nullopt;
@@ -182,8 +184,30 @@ void Custodian::Condemn(const std::string& what) {
   NoteDamage(what);
 }
 
-void Custodian::Withhold(WithheldPages pages) {
-  shared_.With([&](Shared& shared) { shared.withheld = std::move(pages); });
+WithheldPages Custodian::withheld() const {
+  return shared_.With([](const Shared& shared) { return shared.withheld.value_or(shared.summary.withheld); });
+}
+
+void Custodian::Withhold(const WithheldPages& seen, const WithheldPages& pages) {
+  shared_.With([&](Shared& shared) {
+    if (shared.withheld.value_or(shared.summary.withheld) == seen) shared.withheld = pages;
+  });
+}
+
+bool Custodian::WithholdCopy(Lsn record) {
+  return shared_.With([&](Shared& shared) {
+    const WithheldPages before = shared.withheld.value_or(shared.summary.withheld);
+    if (before.empty()) return true;
+    const auto traced = shared.summary.file_copies.upper_bound(record);
+    if (traced == shared.summary.file_copies.end()) return false;
+    const effect::Directory& copy = traced->second;
+    WithheldPages& pages = shared.withheld.emplace(before);
+    for (const auto& [path, set] : before) {
+      if (FileName::Of(path).directory == copy.source)
+        pages[copy.path + path.substr(copy.source.size())] += set;
+    }
+    return pages == shared.summary.withheld;
+  });
 }
 
 bool Custodian::damaged() const {

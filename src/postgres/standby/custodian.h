@@ -30,7 +30,12 @@ class Custodian {
   void NoteRepeatedFailure(const std::string& complaint);
   Result<Bytes> Export(const std::stop_token& stop);
   void Condemn(const std::string& what);
-  void Withhold(WithheldPages pages);
+  // These two are as in Standby.
+  WithheldPages withheld() const;
+  void Withhold(const WithheldPages& seen, const WithheldPages& pages);
+  // Withholds the copies that the file-copy record at this position makes of withheld pages. Ask again until
+  // it returns true, and only then let the standby have the record.
+  bool WithholdCopy(Lsn record);
 
   bool damaged() const;
   // As in Custody::Summary.
@@ -51,7 +56,7 @@ class Custodian {
     std::optional<Error> damage;
     std::optional<Error> trouble;  // Why the checks cannot go on.
     std::set<PageAlarm> alarms;
-    std::optional<WithheldPages> withheld;  // Until the custody has them.
+    std::optional<WithheldPages> withheld;  // What the custody is to have, once that has been changed.
     bool cleared = false;
     bool has_worked = false;  // Since this start.
     bool consistent = false;

@@ -38,7 +38,9 @@ bool FileCopyGuard::MaySend(const WalFilter::Piece& piece) {
   return copies_.With([&](FileCopies& copies) {
     if (held(copies)) return false;
     if (piece.landmark) copies.Note(*piece.landmark);
-    return !copies.refusal();
+    if (copies.refusal()) return false;
+    // A start is also sent some records from before its redo point, which it does not replay.
+    return !piece.landmark || piece.landmark->start != copies.latest() || may_copy_(copies.latest());
   });
 }
 

@@ -12,7 +12,9 @@ namespace pgdiode {
 // sent all the WAL that it replays, so a checkpoint that shows the files to be wrong never reaches it.
 class FileCopyGuard {
  public:
-  explicit FileCopyGuard(Path pgdata) : pgdata_(std::move(pgdata)) {}
+  // A file-copy record waits until `may_copy` returns true for its start.
+  FileCopyGuard(Path pgdata, std::function<bool(Lsn)> may_copy)
+      : pgdata_(std::move(pgdata)), may_copy_(std::move(may_copy)) {}
 
   // Call before each start. Fails once the files have been refused.
   Result<> Begin();
@@ -34,6 +36,7 @@ class FileCopyGuard {
   FileCopies::Files ReadFiles() const;
 
   const Path pgdata_;
+  const std::function<bool(Lsn)> may_copy_;
   mutable Guarded<FileCopies> copies_;
   Instant next_try_;
   bool failing_ = false;

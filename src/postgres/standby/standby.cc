@@ -82,7 +82,10 @@ class Supervisor final : public Standby {
 
   Result<Bytes> ExportManifest(const std::stop_token& stop) override { return custodian_.Export(stop); }
   void Condemn(const std::string& what) override { custodian_.Condemn(what); }
-  void Withhold(const WithheldPages& pages) override { custodian_.Withhold(pages); }
+  WithheldPages withheld() const override { return custodian_.withheld(); }
+  void Withhold(const WithheldPages& seen, const WithheldPages& pages) override {
+    custodian_.Withhold(seen, pages);
+  }
   Lsn ImagesFrom(Lsn until) const override { return custodian_.ImagesFrom(until); }
 
   Result<Lsn> DatabaseMadeAt(std::string_view path, Lsn redo) const override {
@@ -271,7 +274,7 @@ class Supervisor final : public Standby {
   // For thread_ alone.
   Limits limits_;
   std::set<std::string> unloadable_;
-  FileCopyGuard file_copies_{directory_.path()};
+  FileCopyGuard file_copies_{directory_.path(), std::bind_front(&Custodian::WithholdCopy, &custodian_)};
   std::string slow_because_;
   std::string noted_superuser_;
   uint64_t starts_ = 0;

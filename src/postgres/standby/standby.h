@@ -80,8 +80,11 @@ class Standby {
   }
   // Others have shown that its files are wrong, which is damage like any other. It waits for the disk.
   virtual void Condemn(const std::string& /*what*/) {}
-  // Queries that need these pages fail, even after a restart, until a call leaves them out. Call it often.
-  virtual void Withhold(const WithheldPages& /*pages*/) {}
+  // Queries that need these pages fail, even after a restart. When replay copies a database's files, the
+  // copies of these pages are added.
+  virtual WithheldPages withheld() const { return {}; }
+  // Replaces them, unless they have changed since they were `seen`. So call it often.
+  virtual void Withhold(const WithheldPages& /*seen*/, const WithheldPages& /*pages*/) {}
   // When replay made the database of a file that has just been read, or 0 if that is of no account. `redo` is
   // from before the reading. Fails while the file may be of an earlier database with the same OID.
   virtual Result<Lsn> DatabaseMadeAt(std::string_view /*path*/, Lsn /*redo*/) const { return 0; }
