@@ -25,7 +25,8 @@ bool CopySchedule::Due(const Ledger& ledger, Lsn flushed, bool repairable, WallT
   const auto hour = static_cast<int>(wall.time_since_epoch() / 1h % 24);
   const bool allowed = from_hour <= until_hour ? from_hour <= hour && hour < until_hour
                                                : from_hour <= hour || hour < until_hour;
-  return allowed && age >= kLeastInterval && flushed >= copies.whole_start + copies.whole_bytes;
+  const bool pays = age >= kLeastInterval && flushed >= copies.whole_start + copies.whole_bytes;
+  return allowed && (pays || age >= kLongestDefaultInterval);
 }
 
 }  // namespace pgdiode

@@ -6,9 +6,13 @@ namespace pgdiode {
 
 // When a whole copy is sent that nobody has asked for.
 struct CopySchedule {
-  // Zero means never. With none, a copy is sent when it pays, and a first copy is repeated at growing ages.
+  // A mirror with no sibling has nothing but the copies to prove its pages by.
+  static constexpr Duration kLongestDefaultInterval = std::chrono::days(30);
+
+  // Zero means never. With none, a copy is sent when it pays or after kLongestDefaultInterval, and a first
+  // copy is repeated at growing ages.
   std::optional<Duration> interval;
-  // The hours of the day, in UTC, in which one that pays may begin. They may span midnight.
+  // The hours of the day, in UTC, in which one of the former two kinds may begin. They may span midnight.
   int from_hour = 0;
   int until_hour = 24;
 

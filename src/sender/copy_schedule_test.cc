@@ -34,7 +34,12 @@ TEST(CopyScheduleTest, ItWaitsForTheChosenHours) {
 }
 
 TEST(CopyScheduleTest, AFirstCopyThatCannotBeRepairedIsRepeatedAtGrowingAges) {
-  EXPECT_THAT(Starts({}, 100, 0, false), ElementsAre(20, 100, 420, 1700));
+  EXPECT_THAT(Starts({}, 45, 0, false), ElementsAre(20, 100, 420));
+}
+
+TEST(CopyScheduleTest, AQuietPlantSendsACopyEveryThirtyDaysInTheChosenHours) {
+  EXPECT_THAT(Starts({}, 70, 0, true), ElementsAre(725, 1450));
+  EXPECT_THAT(Starts({.from_hour = 22, .until_hour = 2}, 40, 0, true), ElementsAre(742));
 }
 
 TEST(CopyScheduleTest, APatchInTheSpoolDoesNotStandInForAWholeCopy) {

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "link/spool/space_limit.h"
+#include "sender/copy_schedule.h"
 #include "sender/link_limits.h"
 #include "sender/transmitter.h"
 
@@ -183,7 +184,8 @@ constexpr double kLeastCopyShare = 0.05;  // Of the link, that a sender keeps fo
 Duration CopyInterval(const Demand& demand) {
   constexpr double kDay = 86400;
   return demand.copy_interval.value_or(
-      FromSeconds(std::clamp(demand.database_bytes / demand.wal_bytes_per_second, kDay, 3650 * kDay)));
+      FromSeconds(std::clamp(demand.database_bytes / demand.wal_bytes_per_second, kDay,
+                             Seconds(CopySchedule::kLongestDefaultInterval))));
 }
 
 }  // namespace
