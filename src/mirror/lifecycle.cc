@@ -111,7 +111,7 @@ Result<> Lifecycle::Advance() {
   const std::optional<Health> current = current_.HealthIfRunning();
   std::optional<Health> staged = staged_.HealthIfRunning();
   const bool open = open_;
-  const bool allowed = MaySwitch();
+  const bool allowed = MaySwitch() && !staged_awaits_comparison_;
   seeder_.SetPatient(current ? patient_ : std::nullopt);
   lock.unlock();
   if (current && !notes.reseeding && !notes.replaceable) {
@@ -313,6 +313,8 @@ Lifecycle::Report Lifecycle::Tick() {
   // A page in doubt can be why nobody can be answered, and only a comparison ends the doubt.
   const bool unanswerable = current && current->health.cause == kUnanswerableCause;
   awaits_comparison_ = current && current->awaits_comparison;
+  staged_awaits_comparison_ = open_ && staged_.health.state == State::kLive && staged &&
+                              staged_.replica->uncompared() && !staged_.examined;
   fit_to_compare_ = awaits_comparison_ || ((open_ || unanswerable) && current->standby.checked);
   stands_still_ = open_ && current->health.state == State::kHalted && !unanswerable;
   follows_ =
@@ -324,6 +326,7 @@ Lifecycle::Report Lifecycle::Tick() {
     if (staged)
       doing =
           fmt::format("the new database is {}: {}", StateName(staged->health.state), staged->health.reason);
+    if (staged_awaits_comparison_) doing = "the new database is being compared with the plant's copy";
     if (awaits_order_) doing = kAwaitsOrder;
     if (obstacle_) doing = obstacle_->Text();
   }
@@ -438,8 +441,17 @@ void Lifecycle::Overrule() {
   overruled_ = !current_.replica;
 }
 
+void Lifecycle::EndStagedComparison() {
+  const std::lock_guard lock(mutex_);
+  staged_.examined = true;
+}
+
 Result<Replica::Loan> Lifecycle::Lend(Use use) {
   const std::lock_guard lock(mutex_);
+  if (use == Use::kCompareStaged) {
+    if (!staged_.replica) return Fail("it has no new database");
+    return staged_.replica->Lend();
+  }
   if (!current_.replica || !(use == Use::kSeed ? fit_to_seed_ : fit_to_compare_))
     return Fail("it has no sound database to copy");
   return current_.replica->Lend();

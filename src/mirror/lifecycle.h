@@ -12,7 +12,7 @@ namespace pgdiode {
 // that are made again and again is for one thread.
 class Lifecycle {
  public:
-  enum class Use { kSeed, kCompare };
+  enum class Use { kSeed, kCompare, kCompareStaged };
 
   static constexpr Duration kTick = 50ms;
   static constexpr Duration kDescribeInterval = 100ms;
@@ -52,7 +52,7 @@ class Lifecycle {
   // Once this succeeds, a reseed that has been ordered or cancelled stays so across a restart.
   Result<> WriteNotes();
 
-  // The database in service, for a sibling to copy or for its pages to be compared.
+  // The database in service, for a sibling to copy or for its pages to be compared. Or the staged one.
   Result<Replica::Loan> Lend(Use use = Use::kCompare);
 
   const MirrorContext& context() const { return context_; }
@@ -63,6 +63,11 @@ class Lifecycle {
   bool stands_still() const { return stands_still_; }
   // It came from a sibling, and opens once its pages have been held against the plant's.
   bool awaits_comparison() const { return awaits_comparison_; }
+  // The staged database came from a sibling and is live. The open one goes on serving until the staged one
+  // has been compared too, so that the switch costs readers no wait. Call EndStagedComparison() whatever the
+  // outcome.
+  bool staged_awaits_comparison() const { return staged_awaits_comparison_; }
+  void EndStagedComparison();
   // It is known to have no gap or fork ahead, which a new database would pass.
   bool follows() const { return follows_; }
 
@@ -72,6 +77,7 @@ class Lifecycle {
     Health health;
     Lsn reach = 0;           // Of the current one: how far the WAL at hand has led on from its own.
     bool continues = false;  // Of the staged one: it is proven to continue the current one.
+    bool examined = false;   // Of the staged one: EndStagedComparison() has been called.
 
     std::optional<Health> HealthIfRunning() const { return replica ? std::optional(health) : std::nullopt; }
   };
@@ -110,6 +116,7 @@ class Lifecycle {
   std::atomic<bool> follows_ = false;
   std::atomic<bool> patch_is_ready_ = false;
   std::atomic<bool> awaits_comparison_ = false;
+  std::atomic<bool> staged_awaits_comparison_ = false;
   std::atomic<bool> awaits_order_ = false;
 
   mutable std::mutex mutex_;

@@ -35,8 +35,9 @@ class Replica {
   // Tells the standby its state, and when it may open. One that is `replaceable` stays closed: at a dead end
   // for good, and otherwise until its owner has seen it cleared.
   Report Tick(const Outlook& outlook, Instant now, bool replaceable);
-  // Until then, one that came from a sibling stays closed if it is replaceable. Thread-safe.
-  void NoteCompared() { uncompared_ = false; }
+  // Until then, one that came from a sibling stays closed. Thread-safe.
+  Result<> NoteCompared();
+  bool uncompared() const { return uncompared_; }
   // An operator's decision.
   void Overrule();
   // While it rests it asks for no WAL, which receivers would keep for it at the cost of a base copy.

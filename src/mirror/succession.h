@@ -16,6 +16,8 @@ uint64_t DatabaseNumber(const Path& directory);  // 0 if its name has none.
 inline Path PgdataOf(const Path& database) { return database / "pgdata"; }
 // This file says that it was built from a sibling.
 inline Path InheritedMarkOf(const Path& database) { return database / "inherited"; }
+// While this file exists, such a database has yet to be compared with the plant's copy, and stays closed.
+inline Path UncomparedMarkOf(const Path& database) { return database / "uncompared"; }
 // Their directories, by number.
 Result<std::map<uint64_t, Path>> ListDatabases(Disk& disk, const Path& data_dir);
 

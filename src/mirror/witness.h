@@ -42,6 +42,9 @@ struct Evidence {
   RunEnds history;
   PieceReading reading;
   std::string mirror;  // Its name, since it may have several addresses. Empty if unknown.
+  // Of our own, if it came from a sibling, and not sent. That sibling's manifest names each database that was
+  // made from here on. Otherwise 0.
+  Lsn replayed_from = 0;
 
   // It cannot tell which databases were dropped and made again before its base copy.
   Lsn known_from() const { return lineage.copy != 0 ? lineage.built_at : reading.complete_to; }
@@ -51,8 +54,10 @@ struct Evidence {
 };
 
 inline Comparison Compare(const Evidence& ours, const Evidence& theirs) {
+  const bool of_plant = theirs.lineage.copy == 0;
+  const Lsn we_know_from = of_plant && ours.replayed_from != 0 ? ours.replayed_from : ours.known_from();
   return ComparePieces(ours.reading, theirs.reading, SharedTo(ours.history, theirs.history),
-                       std::max(ours.known_from(), theirs.known_from()));
+                       std::max(we_know_from, theirs.known_from()));
 }
 
 }  // namespace pgdiode

@@ -32,11 +32,10 @@ class CopyComparison {
     const Lsn end = copy.pinned_until;
     const RunEnds history = {{copy.legs.front().run, end}};
     // It cannot tell which databases were dropped and made again before the copy that it grew from. A
-    // sibling's manifest tells of those since. Readers wait for no restartpoint, since the comparison is
-    // repeated.
+    // sibling's manifest tells of those since.
     const bool knows = database_.built_at <= fetcher_.log_start() || database_.copy == fetcher_.copy() ||
                        (database_.inherited && database.replayed_from < fetcher_.log_start());
-    if (!knows || (database.awaits_comparison && database.redo < end)) unmatched_.clear();
+    if (!knows) unmatched_.clear();
     const bool needs_files = !unmatched_.empty() || (!has_checksums_ && !findings_.pieces.empty());
     const OwnPages::Database reached =
         TRY(Await([&](const OwnPages::Database& now) -> Result<OwnPages::Database> {
@@ -59,12 +58,17 @@ class CopyComparison {
 
   Result<> Pause(Duration duration) const { return Sleep(duration, stop_) ? Result<>() : Fail("stopping"); }
 
+  // The database in service can be closed for a while, but a staged one that cannot be had is gone.
+  bool IsReplaced(const Result<OwnPages::Database>& now) const {
+    return now ? now->lineage != database_ : own_.staged();
+  }
+
   // Until `attempt` succeeds. A restart of the standby must not cost the hours that a copy takes.
   template <typename Attempt>
   std::invoke_result_t<Attempt, const OwnPages::Database&> Await(Attempt attempt) const {
     for (const Instant deadline = Now() + kPatience;; TRY(Pause(200ms))) {
       const Result<OwnPages::Database> now = own_.Describe();
-      if (now && now->lineage != database_) return OfNoUse("its database has been replaced");
+      if (IsReplaced(now)) return OfNoUse("its database has been replaced");
       auto outcome = now ? attempt(*now) : Fail(now.error());
       if (outcome) return outcome;
       if (Now() > deadline) return OfNoUse(outcome.error().message);
@@ -77,8 +81,7 @@ class CopyComparison {
       if (fetcher_.refused()) return OfNoUse("it is not signed with a key that is accepted");
       if (CannotRead(fetcher_.copy(), fetcher_.position(), context_.sources.outlook(Now())))
         return OfNoUse("it can no longer be completed");
-      if (const auto now = own_.Describe(); now && now->lineage != database_)
-        return OfNoUse("its database has been replaced");
+      if (IsReplaced(own_.Describe())) return OfNoUse("its database has been replaced");
     }
     return Fail("stopping");
   }

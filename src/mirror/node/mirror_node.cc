@@ -57,6 +57,7 @@ class MirrorNode final : public Node {
     });
     threads_.Start("prove-siblings", std::bind_front(&Prover::CompareWithSiblings, &*prover_));
     threads_.Start("prove-copies", std::bind_front(&Prover::CompareWithCopies, &*prover_));
+    threads_.Start("prove-staged", std::bind_front(&Prover::CompareStagedDatabases, &*prover_));
     threads_.Every("certificate", 1s, [this] { NoteFingerprint(); });
     threads_.Every("notes", Lifecycle::kTick, [this] { lifecycle_->SaveNotes(); });
     threads_.Every("state", Lifecycle::kTick, [this] { Tick(); });

@@ -1,5 +1,7 @@
 #include "mirror/node/own_pages.h"
 
+#include <sys/stat.h>
+
 #include "link/spool/state_file.h"
 #include "mirror/succession.h"
 #include "postgres/client/backup_files.h"
@@ -86,10 +88,10 @@ Result<OwnPages::Database> OwnPages::Describe(Replica& replica) {
 }
 
 Result<OwnPages::Database> OwnPages::Describe() const {
-  Database database = TRY(Describe(TRY(lifecycle_.Lend()).replica));
-  database.halted = lifecycle_.stands_still();
+  Database database = TRY(Describe(TRY(Lend()).replica));
+  database.halted = !staged_ && lifecycle_.stands_still();
   database.follows = lifecycle_.follows();
-  database.awaits_comparison = lifecycle_.awaits_comparison();
+  database.awaits_comparison = staged_ || lifecycle_.awaits_comparison();
   return database;
 }
 
@@ -99,6 +101,13 @@ Result<FileStamps> OwnPages::ListMainForks() const {
   return files;
 }
 
+Result<WallTime> OwnPages::KeptSince() const {
+  const Path keeper = TRY(Lend()).replica.directory() / kKeeperName;
+  struct stat file {};
+  if (stat(keeper.c_str(), &file) != 0) return FailErrno("cannot examine " + keeper.string());
+  return WallTime(std::chrono::seconds(file.st_mtime));
+}
+
 Result<std::pair<Evidence, std::optional<PageDigest>>> OwnPages::Read(const Piece& piece,
                                                                       const PieceMap& group) const {
   // A sibling may have chosen it.
@@ -106,10 +115,10 @@ Result<std::pair<Evidence, std::optional<PageDigest>>> OwnPages::Read(const Piec
       piece.first_page % kPagesPerPiece != 0) {
     return Fail("that is no piece of a table or an index");
   }
-  const Replica::Loan loan = TRY(lifecycle_.Lend());
+  const Replica::Loan loan = TRY(Lend());
   Database database = TRY(Describe(loan.replica));  // First, so that the file has all up to its redo point.
   // A page that a sibling's copy has torn fails its checksum, and is compared with none.
-  if (!database.readable() && !lifecycle_.awaits_comparison())
+  if (!database.readable() && !staged_ && !lifecycle_.awaits_comparison())
     return Fail("it has made no restartpoint since its copy ended");
   SliceReader reader(database.pgdata);
   const Slice slice = TRY(reader.Read(piece.path, piece.first_page, SliceReader::From::kDisk));
@@ -130,14 +139,15 @@ Result<std::pair<Evidence, std::optional<PageDigest>>> OwnPages::Read(const Piec
     newest = std::max(newest, page && page->sound ? page->lsn : 0);
   reading.images_from = loan.replica.standby().ImagesFrom(newest);
   reading.NoteDatabaseMadeAt(TRY(loan.replica.standby().DatabaseMadeAt(piece.path, database.redo)));
-  return std::pair(
-      Evidence{
-          .lineage = database.lineage, .history = std::move(database.history), .reading = std::move(reading)},
-      DigestPiece(slice.bytes, piece.first_block(), group));
+  return std::pair(Evidence{.lineage = database.lineage,
+                            .history = std::move(database.history),
+                            .reading = std::move(reading),
+                            .replayed_from = database.lineage.inherited ? database.replayed_from : 0},
+                   DigestPiece(slice.bytes, piece.first_block(), group));
 }
 
 Result<> OwnPages::Condemn(const Lineage& which, const std::string& why) const {
-  const Replica::Loan loan = TRY(lifecycle_.Lend());
+  const Replica::Loan loan = TRY(Lend());
   if (TRY(Describe(loan.replica)).lineage != which) return Fail("its database has been replaced");
   loan.replica.standby().Condemn(why);
   return {};
@@ -145,7 +155,7 @@ Result<> OwnPages::Condemn(const Lineage& which, const std::string& why) const {
 
 Result<> OwnPages::Withhold(const Lineage& which,
                             const std::function<WithheldPages(const WithheldPages&)>& choose) const {
-  const Replica::Loan loan = TRY(lifecycle_.Lend());
+  const Replica::Loan loan = TRY(Lend());
   if (TRY(Describe(loan.replica)).lineage != which) return Fail("its database has been replaced");
   const WithheldPages seen = loan.replica.standby().withheld();
   loan.replica.standby().Withhold(seen, choose(seen));
@@ -153,13 +163,12 @@ Result<> OwnPages::Withhold(const Lineage& which,
 }
 
 Result<> OwnPages::NoteCompared(const Lineage& which, const WithheldPages& withheld) const {
-  const Replica::Loan loan = TRY(lifecycle_.Lend());
+  const Replica::Loan loan = TRY(Lend());
   const Database database = TRY(Describe(loan.replica));
   if (database.lineage != which) return Fail("its database has been replaced");
   if (!withheld.empty() && TRY(LoadWithheld(database.pgdata)) != withheld)
     return Fail("its standby has yet to withhold them");
-  loan.replica.NoteCompared();
-  return {};
+  return loan.replica.NoteCompared();
 }
 
 }  // namespace pgdiode

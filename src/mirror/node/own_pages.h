@@ -36,10 +36,15 @@ class OwnPages {
     bool readable() const { return redo >= lineage.built_at; }
   };
 
-  explicit OwnPages(Lifecycle& lifecycle) : lifecycle_(lifecycle) {}
+  // Or the one that is `staged` to replace it, which is treated as awaiting its comparison.
+  explicit OwnPages(Lifecycle& lifecycle, bool staged = false) : lifecycle_(lifecycle), staged_(staged) {}
+
+  bool staged() const { return staged_; }
 
   Result<Database> Describe() const;
   Result<FileStamps> ListMainForks() const;
+  // When this mirror first ran the database.
+  Result<WallTime> KeptSince() const;
   // From the disk, past the page cache.
   Result<Evidence> Read(const Piece& piece) const { return TRY(Read(piece, {})).first; }
   // The same, with the DigestPiece() of those pages in that reading.
@@ -57,8 +62,12 @@ class OwnPages {
 
  private:
   static Result<Database> Describe(Replica& replica);
+  Result<Replica::Loan> Lend() const {
+    return lifecycle_.Lend(staged_ ? Lifecycle::Use::kCompareStaged : Lifecycle::Use::kCompare);
+  }
 
   Lifecycle& lifecycle_;
+  const bool staged_;
 };
 
 }  // namespace pgdiode

@@ -11,6 +11,8 @@ constexpr Duration kIdle = 250ms;  // Also between hearings, each of which reads
 constexpr Duration kSiblingRest = 1s;
 constexpr Duration kAfterFailedCopy = 10s;
 constexpr Duration kBetweenSaves = 1min;
+// A sender's default is a copy at least every 30 days, so one that is lost or late raises no alarm.
+constexpr auto kProofOverdueAfter = std::chrono::days(75);
 
 }  // namespace
 
@@ -61,6 +63,7 @@ class Prover::Pass {
 
 Prover::Prover(const MirrorConfig& config, Lifecycle& lifecycle)
     : config_(config),
+      lifecycle_(lifecycle),
       context_(lifecycle.context()),
       own_(lifecycle),
       state_({ProofNotes::Load(RealDisk(), config.data_dir).value_or(ProofNotes{})}) {
@@ -193,7 +196,10 @@ void Prover::CompareWithSiblings(const std::stop_token& stop) {
       TRY(Hear(due->piece, hearings,
                due->hearsay ? SiblingPanel::Whom::kAll : SiblingPanel::Whom::kAllInDispute));
     }
-    if (config_.siblings.empty()) return Instant::max();
+    if (config_.siblings.empty()) {
+      state_.With([since = TRY(own_.KeptSince())](State& state) { state.kept_since = since; });
+      return Instant::max();
+    }
     if (!pass || pass->database() != database.lineage)
       pass.emplace(*this, state_.With([](const State& state) { return state.notes; }));
     return pass->Step(panel);
@@ -247,6 +253,32 @@ Result<> Prover::CompareBeforeOpening(const OwnPages::Database& database, Siblin
   const WithheldPages doubted = state_.With([](const State& state) { return state.disputes.Doubted(); });
   if (own_.NoteCompared(database.lineage, doubted)) compared_early_ = {};  // Or else the next round does.
   return {};
+}
+
+void Prover::CompareStagedDatabases(const std::stop_token& stop) {
+  while (Sleep(kIdle, stop)) {
+    if (!lifecycle_.staged_awaits_comparison()) continue;
+    const Result<> compared = CompareStaged(stop);
+    if (stop.stop_requested()) return;
+    if (!compared)
+      spdlog::info("the new database will be compared again before it opens: {}", compared.error().message);
+    lifecycle_.EndStagedComparison();
+  }
+}
+
+// Only the database in service can have disputes. So one that differs is left to CompareBeforeOpening().
+Result<> Prover::CompareStaged(const std::stop_token& stop) const {
+  const OwnPages staged(lifecycle_, /*staged=*/true);
+  const OwnPages::Database database = TRY(staged.Describe());
+  if (const RunId copy = NewestCopy(database, /*or_patch=*/false); copy != 0) {
+    const CopyFindings findings = TRY(CompareWithCopy(
+        context_, staged, copy, [](const Piece&) { return false; }, stop));
+    for (const auto& [piece, plants] : findings.pieces) {
+      if (const Intervals pages = Compare(TRY(staged.Read(piece)), plants).different; !pages.empty())
+        return Fail("the plant's copy differs in " + FormatPages(piece, pages));
+    }
+  }
+  return staged.NoteCompared(database.lineage, {});
 }
 
 // 0 if there is none that can be read to its end. Readers do not wait for one that is yet to arrive.
@@ -351,6 +383,14 @@ Prover::Report Prover::Tick(bool damaged) {
                       "disk, and repair "
                       "those relations on the plant from a mirror's rows",
                       pages));
+    }
+    const std::optional<WallTime> proved = state.notes.proof ? state.notes.proof->at : state.kept_since;
+    if (config_.siblings.empty() && proved && WallNow() - *proved > kProofOverdueAfter) {
+      told.warnings.push_back(
+          fmt::format("it has no sibling, and no base copy has been compared with its pages for over {} "
+                      "days. Hint: run `pgdiode resend --copy` on "
+                      "the plant, and check the sender's copy.every_hours",
+                      kProofOverdueAfter.count()));
     }
     return told;
   });

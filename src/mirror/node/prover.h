@@ -16,6 +16,7 @@ class Prover {
   // Each needs a thread of its own, and returns on a stop request.
   void CompareWithSiblings(const std::stop_token& stop);
   void CompareWithCopies(const std::stop_token& stop);
+  void CompareStagedDatabases(const std::stop_token& stop);
 
   Result<Evidence> Answer(const DigestRequest& request);
   // Fails if a page is in doubt, so that the database may not seed a sibling.
@@ -35,7 +36,8 @@ class Prover {
   struct State {
     ProofNotes notes;
     Disputes disputes;
-    WithheldPages saved;  // What the notes' disputes put in doubt.
+    WithheldPages saved;                 // What the notes' disputes put in doubt.
+    std::optional<WallTime> kept_since;  // As in OwnPages.
   };
   struct Examined {
     size_t pages = 0;
@@ -54,12 +56,14 @@ class Prover {
   Result<> Hear(const Piece& piece, SiblingPanel& panel, SiblingPanel::Whom whom, Witnesses heard = {});
   Result<> CompareBeforeOpening(const OwnPages::Database& database, SiblingPanel& panel,
                                 const std::stop_token& stop);
+  Result<> CompareStaged(const std::stop_token& stop) const;
   RunId NewestCopy(const OwnPages::Database& database, bool or_patch) const;
   bool HasWholeCopy(const OwnPages::Database& database) const;
   Result<> CompareWith(RunId copy, const OwnPages::Database& database, SiblingPanel& panel,
                        const std::stop_token& stop);
 
   const MirrorConfig& config_;
+  Lifecycle& lifecycle_;
   const MirrorContext& context_;
   const OwnPages own_;
   std::atomic<bool> damaged_ = false;

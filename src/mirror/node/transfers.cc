@@ -57,6 +57,7 @@ std::unique_ptr<Transfer> StartCopyingSibling(const MirrorConfig& config, const 
         TRY(Unpack(directory, transfer.Counting([&] { return channel->Receive(); })));
         TRY(TakeInFromSibling(PgdataOf(directory), TRY(ReceiveInPieces(*channel))));
         TRY(MarkInherited(directory));
+        TRY(RealDisk().ReplaceFile(UncomparedMarkOf(directory), ""));
         const auto branch = Branch::Parse(TRY(channel->Receive()));
         if (!branch) return Fail("it no longer knows where the WAL for its copy came from");
         return FinishDatabase(

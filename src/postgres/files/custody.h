@@ -118,6 +118,7 @@ class Custody {
   std::vector<std::string> rotten_;
   Databases databases_;
   bool within_copy_ = false;
+  bool checks_reads_ = false;  // As in Summary.
   std::string restart_for_;
   bool on_trial_ = false;  // This start only replays, so that the next can look for the last damage.
   std::optional<FileFinding> disputed_;  // While a sibling rebuilds for the same.
@@ -140,7 +141,6 @@ class Custody {
 
   std::optional<LedgerKeeper> ledger_;  // From a successful Clear() on.
   Lsn reach_at_start_ = 0;              // No later record had touched the files that the ledger began with.
-  bool checks_reads_ = false;           // As in Summary.
   WithheldPages withheld_;
   WithheldPages saved_withheld_;
   std::set<std::string> refused_;  // Files that a read was refused in. The next start checks them.

@@ -192,7 +192,7 @@ TIME = "SELECT pg_xact_commit_timestamp(xmin) FROM late"
 
 
 def test_a_mirror_stays_closed_and_says_why_while_it_cannot_check_its_commit_log(new_lab):
-    """A lease makes the mirror's own attempt to open an old segment fail. The standby has no use for that one."""
+    """A lease makes the mirror's own attempt to open a segment fail. The standby has no use for it."""
     h, mirror, _ = start(new_lab, lambda h: lengthen(h.primary.data_dir / "pg_xact", 7, 1))
     wait_for_reviews(h, mirror)
     mirror.stop()

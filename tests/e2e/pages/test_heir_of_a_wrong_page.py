@@ -1,7 +1,7 @@
 """A mirror that is built from a sibling inherits a page with the right LSN that lacks a row."""
 
 import pytest
-from files_tools import builds, settle
+from files_tools import builds, make_visible, settle
 from small_labs import FOR_COPIES
 from steps import ask, repeating, serving
 from story import send_a_copy
@@ -40,6 +40,46 @@ def assert_no_wrong_answer(h):
 @pytest.mark.parametrize("checksums", [False, True])
 def test_a_database_from_a_sibling_gives_no_wrong_answer(new_lab, checksums):
     assert_no_wrong_answer(start(new_lab, mirrors=2, checksums=checksums))
+
+
+def test_nor_does_it_if_a_vacuum_has_moved_the_pages_lsn_on_the_mirrors_alone(new_lab):
+    h = start(new_lab, mirrors=2)
+    make_visible(h, "t")
+    settle(h)
+    proven = f"same as in base copy {send_a_copy(h)}"
+    settle_until(h, lambda: proven in h.mirrors[0].log(), "the source to be done with that copy")
+    settle(h)
+    assert_no_wrong_answer(h)
+
+
+@pytest.mark.parametrize("harmed", [False, True])
+def test_a_reseed_from_a_sibling_is_compared_before_it_serves(new_lab, harmed):
+    h = start(new_lab, mirrors=2)
+    source, heir = h.mirrors
+    (receiver,) = h.receivers
+    for mirror in h.mirrors:  # The next pass is a day away.
+        mirror.wait_until(lambda status: status["files"]["proved_at"], "end its first pass")
+    if harmed:
+        lose_a_row(h, source)
+    source.configure({"channel.siblings": None})  # Or it would find the page as it seeds.
+    source.stop()
+    source.start()
+    wait_for(lambda: serving(source), "the source to open")
+    receiver.stop()  # So the sibling is all that it can build from.
+    heir.run("reseed")
+    wait_for(lambda: "built a database from sibling" in heir.log(), "the new database", 120)
+    receiver.start()
+
+    def is_served():
+        replaced = not (heir.data_dir / "db-1").exists()
+        rows, error = ask(heir, ROWS)
+        promise(rows in (None, 1000), f"it counted {rows} rows, which is one too few")
+        return replaced and ("in doubt" in error or "Input/output" in error if harmed and error else rows)
+
+    wait_for(is_served, "the new database to serve", 120, interval=0.01)
+    # Only a difference costs readers a comparison after the switch.
+    assert ("will be compared again before it opens" in heir.log()) == harmed
+    assert (ask(heir, ROWS)[0] is None) == harmed
 
 
 @pytest.mark.long
