@@ -24,4 +24,4 @@ No rule gives a new verdict of damage. A map that is refused reads as empty, and
 **Left.** Old segments of `pg_multixact` and `pg_commit_ts` are checked after the mirror opens, for 8 s a GB. The manifest has only a CRC of each, so a page cannot be checked alone.
 Waiting for them would keep every mirror of an old plant closed for minutes at each start, and failing reads of them would fail sound queries for as long. A cure needs a hash of each page in the manifest, which is a new format.
 
-**Tests.** `test_pages_that_the_ledger_lacked.py`. Its last test shows what is left, and is expected to fail.
+**Tests.** `test_checks_before_first_use.py`. What was left here [has been closed since](../checks-before-first-use.md).
