@@ -15,4 +15,6 @@
   It would also recur each time that replay reads the page.
 - Ending all sessions is simpler, but a doubt reaches the sound mirror too.
 
+**Since then,** [BRIN and SP-GiST are compared](../comparing-brin-and-spgist.md). Hash, GIN and GiST remain.
+
 **Tests.** `test_damage_that_the_proof_leaves_out.py`, which is expected to fail.

@@ -59,7 +59,7 @@ CopySource CopyOf(const Files& files, Lsn base) {
   return [copy]() mutable { return std::exchange(copy, {}); };
 }
 
-TEST(CopyPieceTest, OnlyOldSoundPagesOfTablesAndBTreesAreLeftOut) {
+TEST(CopyPieceTest, OnlyOldSoundPagesWithAMaskAreLeftOut) {
   Bytes file = Pages(6, kBase - 1, 1);
   StoreNative<uint32_t>(Page(file, 1), 4, kBase);
   StoreNative<uint32_t>(Page(file, 2), 4, 1);                // Written without WAL.

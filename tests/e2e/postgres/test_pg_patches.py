@@ -24,6 +24,8 @@ def prepare(historian):
     primary.sql("CREATE EXTENSION pg_visibility; GRANT ALL ON ALL FUNCTIONS IN SCHEMA public TO PUBLIC")
     for name in ("thinned", "shrunk", "dropped", "fresh"):
         primary.sql(f"CREATE TABLE {name} AS SELECT generate_series(1, 20000) n; CREATE INDEX ON {name} (n)")
+    primary.sql("CREATE INDEX ON thinned USING brin (n) WITH (pages_per_range = 1)")
+    primary.sql("CREATE INDEX ON thinned USING spgist ((n::text))")
     primary.sql("VACUUM thinned, shrunk")
     primary.sql("CREATE DATABASE model")
     with primary.connect(dbname="model") as model:
@@ -101,6 +103,7 @@ def test_a_gap_is_cured_in_place_through_kills(start_lab, checksums):
         session.execute(BY_INDEX)
         for query, expected in {
             "SELECT count(*) FROM thinned WHERE n > 0": 17143,
+            "SELECT count(*) FROM thinned WHERE n::text ~>=~ '9990'": 9,
             "SELECT count(*) FROM places WHERE p <@ box '(0,0),(9,9)'": 99,
             "SELECT count(*) FROM unlogged_load": 100000,
             "SELECT count(*) FROM history WHERE n > 0": 330000,
