@@ -98,6 +98,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [First copies under churn, and what else the fault runs excused](first-copies-under-churn.md)
 - [The tests on two cores](tests-on-two-cores.md)
 - [Labs that start faster](fast-labs.md)
+- [Checks that fit in 15 minutes](fast-checks.md)
 - [A source tree that stays in order](a-tree-that-stays-in-order.md)
 - [A second look at wrong answers and false alarms](a-second-look.md)
 - [Reading the code against its sources](reading-against-the-sources.md)

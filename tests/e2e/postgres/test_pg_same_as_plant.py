@@ -63,12 +63,14 @@ def differences(player, case):
 
 
 @pytest.mark.parametrize("shard", SHARDS)
+@pytest.mark.every_version
 def test_a_live_mirror_answers_as_the_plant_does_or_has_a_reason_to_fail(start_player, shard):
     player, major = start_player()
     found = [difference for case in SHARDS[shard](major) for difference in differences(player, case)]
     assert not found, "\n".join(found)
 
 
+@pytest.mark.every_version
 def test_an_audit_keeps_the_catalogs_of_its_snapshot(start_player):
     """It goes on once the live mirror has the changes, as an audit mirror that did not wait would too."""
     player, major = start_player(audit_mirrors=1)

@@ -1,0 +1,67 @@
+# Checks that fit in 15 minutes
+
+## The problem
+
+`.ci/run` took 38 to 41 minutes on 32 cores. Fifteen minutes are 28,800 CPU seconds, and it needed about 38,000: 3,600 to build,
+13,500 for clang-tidy, 1,000 for the unit tests and 20,000 for the end-to-end tests. Its stages also ran one after another, the last with
+16 workers. This page covers all but the cost of a lab.
+
+The figures are CPU seconds on samples of files. The machine had 32 cores and a load of 20 to 90, so single files vary by a fifth or more.
+
+## Lint
+
+On 16 files, each run through every variant in turn:
+
+| Variant | CPU s | Result |
+|---|---|---|
+| clang-tidy 14, as before | 333 | |
+| Matchers with 22, and the analyser with 14 | 51 + 142 | Parses each file twice |
+| The same, with a precompiled header for the analyser | 51 + 228 | Slower than none |
+| Everything with 22 | 151 | Chosen |
+
+All but the first had huge pages for `malloc`. By themselves those took 14's analyser from 82 to 72 s on seven files.
+Scaled by the sample, the tree takes 6,100 s in place of 13,500. A run over 336 of its 645 files took 3,790 s, which gives 7,300.
+
+**The aim of 4,000 s was missed, and the guess behind it was wrong.** We thought that most of the time went on the same third-party headers.
+That holds for 14's matchers, and 22 ends it. What is left is the analyser: about 100 of the 151 s, against 40 for parsing. Its time goes on functions that
+use up its budget of nodes, at 2 to 3 s each, and its profile is flat. A smaller budget would check less, so it stays.
+For the same reason we did not try a directory as one unit. It saves only parsing, and the analyser looks at the main file alone.
+
+**22 is stricter under the same names.** It failed 47 of those 336 files: for wider versions of six checks, for a deprecation inside libstdc++ 12, and for
+comparisons with Debian's nlohmann-json that it cannot compile. We began to suppress and fix these, and gave up, since the two versions would go on to disagree
+on new code. Now 14 decides. It runs only the checks that 22 reported, or all of them if 22 ended early or the analyser spoke. That costs a second parse of one file in seven.
+What 14 would find and 22 does not is still lost. Planted faults were all caught: a matcher's in a source file, a header and a test, and the analyser's in a source file and a test.
+
+**Passes are remembered** by the content of the file and its headers. A file that took over 10 s takes 0.5 s the second time. A cold run gains nothing.
+
+## The build
+
+On 14 files, through an empty ccache. The two rounds differ in load, so each has its own base.
+
+| Variant | Against the base |
+|---|---|
+| Precompiled headers alone | 8% less |
+| Huge pages, rarer garbage collection and ccache's depend mode, with no precompiled headers | 9% less |
+| Precompiled headers, huge pages and rarer garbage collection (chosen) | 15% less |
+| The same in ccache's depend mode, which loses hits after a change to a comment | 17% less |
+
+Without ccache, eight other files had promised 37%. But ccache preprocesses each file once more and hashes the precompiled header, and most of
+the time is optimisation, which no header saves. On 32 cores the gain is some 20 s. It is kept for machines of two cores, where it is minutes.
+A second checkout still hits the cache, precompiled header included. Lint strips the header from its commands, and caught a planted missing `#include` that g++ let pass.
+
+`.ci/run` installs PostgreSQL from conda-forge beside Debian's libraries, and the tests' own tools beside the build.
+
+## The pool
+
+CTest's tests became pytest items, so one scheduler sees all tests. xdist's own hands each worker a quarter of its share at the start, in the order of the files,
+so a long test can wait behind others while cores idle. Ours hands out one at a time, longest first. The unit tests are short, and fill the end.
+
+**`nice` did nothing for lint.** Linux shares the processors out by session where autogroups are on, and each of PostgreSQL's processes is a session. So lint now has a session of
+its own, with the lowest weight and `SCHED_IDLE`. Each worker has a session too, or all 32 together would weigh as much as one backend.
+
+Timed tests get cores by affinity, which needs no privilege. Real-time priority was not tried: a test that spins would stop the machine.
+
+`scripts/test --full` does not pass pytest's `--full`, since a real plant's sizes need gigabytes for each lab and up to ten minutes for one case.
+Long cases that do not depend on the version run on one. Running all of them on five would take most of the 40 minutes by itself, by a guess of 100 s each.
+
+The pool's gain by itself has not been measured.

@@ -1,0 +1,79 @@
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import psutil
+import pytest
+
+from checks.pool import Layout
+from lab import wait_for
+
+CHECKOUT = Path(__file__).parents[2]
+PLENTY = 1 << 40
+
+
+@pytest.mark.parametrize("cores, workers, timed", [(1, 1, 0), (2, 1, 0), (4, 2, 0), (8, 8, 1), (32, 32, 4)])
+def test_each_timed_worker_has_two_cores_that_no_other_uses(cores, workers, timed):
+    layout = Layout.of(list(range(cores)), PLENTY)
+    assert (layout.workers, layout.timed_workers, len(layout.timed_cores)) == (workers, timed, 2 * timed)
+    assert layout.other_cores + layout.timed_cores == list(range(cores))
+
+
+def test_memory_limits_the_workers():
+    assert Layout.of(list(range(32)), 24 << 30).workers == 8
+
+
+def run_pool(directory, tests, workers):
+    (directory / "test_sample.py").write_text("import os, pytest\n" + tests)
+    command = [sys.executable, "-m", "pytest", "-v", "-p", "checks.pool", "--reports=.", f"-n{workers}"]
+    environment = {"PYTHONPATH": str(CHECKOUT / "tools")}
+    return subprocess.run(command, cwd=directory, env=environment, capture_output=True, text=True)
+
+
+def test_the_longest_runs_first(tmp_path):
+    run = run_pool(tmp_path, "def test_short(): pass\n@pytest.mark.long\ndef test_slow(): pass\n", workers=1)
+    assert run.returncode == 0
+    assert run.stdout.index("test_slow") < run.stdout.index("test_short")
+
+
+def test_a_crash_fails_one_test_and_every_other_runs_once(tmp_path):
+    tests = """
+@pytest.mark.parametrize("n", range(12))
+def test_case(n):
+    open(f"ran-{n}", "x").close()
+    if n == 3:
+        os._exit(1)
+@pytest.mark.timed
+def test_timed(): pass
+"""
+    run = run_pool(tmp_path, tests, workers=2)
+    assert run.returncode == 1 and "1 failed, 12 passed" in run.stdout
+    assert (tmp_path / "summary.txt").read_text().endswith("FAILED: test_sample.py::test_case[3]\n")
+
+
+def start_run(directory, **scripts):
+    (directory / "scripts").mkdir()
+    for name, text in scripts.items():
+        (directory / "scripts" / name).write_text(f"#!/bin/sh\n{text}\n")
+        (directory / "scripts" / name).chmod(0o755)
+    command = [sys.executable, CHECKOUT / "tools/checks/run.py"]
+    return subprocess.Popen(command, cwd=directory, stdout=subprocess.PIPE, text=True)
+
+
+def test_a_failed_stage_hides_no_other(tmp_path):
+    run = start_run(tmp_path, install="true", build="false", lint="echo a finding; false")
+    said = run.communicate()[0]
+    assert run.returncode == 1 and "a finding" in said and said.endswith("FAILED: build, lint\n")
+
+
+def test_an_interrupt_ends_even_an_orphan_in_a_session_of_its_own(tmp_path):
+    orphan = "setsid --fork sh -c 'echo $$ >new; mv new orphan; exec sleep 600'"
+    run = start_run(tmp_path, install=orphan, build="exec sleep 600")
+    wait_for((tmp_path / "orphan").exists, "the orphan to start")
+    started = psutil.Process(run.pid).children(recursive=True)
+    assert int((tmp_path / "orphan").read_text()) in [process.pid for process in started]
+    os.kill(run.pid, signal.SIGINT)
+    assert run.wait() == 130
+    assert not any(process.is_running() for process in started)

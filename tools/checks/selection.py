@@ -1,0 +1,51 @@
+"""A pytest plugin that chooses the tests of each form of scripts/test."""
+
+from pathlib import Path
+
+import pytest
+
+from .unit_tests import UnitTest, UnitTests, major_version, servers
+
+_PROMISES = set(range(1, 10))  # As the README numbers them.
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--extent", choices=["quick", "usual", "full"], default="usual")
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    config.option.long = config.option.extent == "full"
+
+
+def pytest_collect_file(file_path: Path, parent: pytest.Collector) -> pytest.Collector | None:
+    if file_path != parent.config.rootpath / "tests/testing/CMakeLists.txt":
+        return None
+    tests: UnitTests = UnitTests.from_parent(parent, path=file_path, nodeid="unit")
+    return tests
+
+
+def _server_of(item: pytest.Item) -> object:
+    if isinstance(item, UnitTest):
+        return item.pg_bin
+    return item.callspec.params.get("pg_bin") if hasattr(item, "callspec") else None
+
+
+@pytest.hookimpl(tryfirst=True)  # type: ignore[misc]
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
+    default, by_age = servers()[0], sorted(servers(), key=major_version)
+    if config.option.extent == "usual":
+        between = set(by_age[1:-1]) - {default}
+        items[:] = [
+            item
+            for item in items
+            if _server_of(item) not in between or item.get_closest_marker("every_version")
+        ]
+    elif config.option.extent == "quick":
+        items[:] = [item for item in items if _server_of(item) in (None, default)]
+        cases: dict[int, pytest.Item] = {}
+        for item in items:
+            if mark := item.get_closest_marker("promise"):
+                cases.setdefault(mark.args[0], item)
+        if missing := _PROMISES - cases.keys():
+            raise pytest.UsageError(f"no test is marked for the promises {sorted(missing)}")
+        items[:] = [item for item in items if isinstance(item, UnitTest) or item in cases.values()]
