@@ -12,7 +12,7 @@ from lab import wait_for
 from lab.historian import Historian
 
 PATIENCE = 120
-DATABASE = "cases"  # No session of the sender's or the mirror's stays in it.
+DATABASE = "cases"
 CONFLICT = "error 40001"
 _FRESH = """DROP SCHEMA IF EXISTS s, api, aside, early, late, next, other, past, site CASCADE;
     CREATE SCHEMA s"""
@@ -115,23 +115,40 @@ class Server:
     def __init__(self, dsn: str, director_dsn: str) -> None:
         self._dsn = dsn
         self.director = Session(director_dsn)  # It holds the readers at their pauses, and sees who waits.
+        self._poller = Session(dsn)
         self._sessions: list[Session] = []
         self._begun: dict[Session, Reader] = {}  # Those that have yet to finish.
         self._seated: dict[Session, Reader] = {}
 
     def close(self) -> None:
-        for session in (self.director, *self._sessions):
+        for session in (self.director, self._poller, *self._sessions):
             session.close()
 
-    def blockers(self, session: Session) -> list[int]:
-        """Returns once its statement has ended, or waits for the locks of these processes."""
+    def has_replayed(self, lsn: str) -> bool:
+        """Replay may cancel this query too."""
+        self._poller.answers = []
+        self._poller.run(f"SELECT pg_last_wal_replay_lsn() >= '{lsn}'")
+        if self._poller.error is None:
+            return self._poller.answers == ["t"]
+        assert self._poller.answers[-1] == CONFLICT or self._poller.closed, self._poller.error
+        self._poller.close()
+        self._poller = Session(self._dsn)
+        return False
+
+    def blockers(self, session: Session, others: Sequence[Session] | None = None) -> list[int]:
+        """Returns once its statement has ended, or waits for the locks of these processes.
+
+        If `others` are given, only they and the readers count. The sender's locks go by themselves.
+        """
+        lasting = None if others is None else {known.pid for known in (*others, *self._begun)}
         pids: list[int] = []
 
         def settled() -> bool:
             if session.is_idle():
                 return True
             rows = self.director.ask(_BLOCKERS.format(session.pid))
-            pids.extend(int(pid) for pid in rows.split(";") if pid)
+            found = [int(pid) for pid in rows.split(";") if pid]
+            pids.extend(pid for pid in found if lasting is None or pid in lasting)
             return bool(pids)
 
         _soon(settled, "a statement to end or to wait")
@@ -248,7 +265,7 @@ class Player:
             self._writers[number].run()
             self._writers[number].send(sql)
             for writer in self._writers:
-                while numbers := self.plant.finish(self.plant.blockers(writer)):
+                while numbers := self.plant.finish(self.plant.blockers(writer, self._writers)):
                     self.waited_for.update(numbers)
 
     def _sync(self, mirrors: Sequence[Server]) -> None:
@@ -256,8 +273,6 @@ class Player:
             return
         # The commit flushes the WAL of other sessions too.
         self._admin.ask("SELECT pg_logical_emit_message(true, 'test', '')")
-        replayed = (
-            f"SELECT pg_last_wal_replay_lsn() >= '{self._admin.ask('SELECT pg_current_wal_flush_lsn()')}'"
-        )
+        lsn = self._admin.ask("SELECT pg_current_wal_flush_lsn()")
         for mirror in mirrors:
-            _soon(lambda: mirror.director.ask(replayed) == "t", "the mirror to replay")
+            _soon(lambda: mirror.has_replayed(lsn), "the mirror to replay")

@@ -84,11 +84,15 @@ def indexes() -> Iterator[Case]:
 
     # Looking the deleted rows up marks their entries as dead.
     look_up = ";".join([BY_INDEX, NO_BITMAP, *(f"SELECT FROM hashed WHERE key = {k}" for k in range(1, 41))])
-    split = [f"{look_up}; RESET ALL", "INSERT INTO hashed SELECT i, i FROM generate_series(1000, 4000) i"]
     reader = older(
         "SELECT count(*) FROM hashed WHERE key = ANY (ARRAY(SELECT generate_series(1, 100)))", BY_INDEX
     )
-    yield _forgetting("hash split", INDEXES, "DELETE FROM hashed WHERE copy <= 40", split, reader)
+    # A bucket must split before any fills its page, which would be a conflict. Versions differ in when.
+    for rows in (1300, 2500):
+        split = [f"{look_up}; RESET ALL", f"INSERT INTO hashed SELECT 1000 + generate_series(0, {rows}), 0"]
+        yield _forgetting(
+            f"hash split by {rows}", INDEXES, "DELETE FROM hashed WHERE copy <= 40", split, reader
+        )
 
     # The index has one leaf, on which tag 2 comes last. The insertion moves those entries to a new one.
     samples = """CREATE TABLE samples (tag int, at int, note char(500) DEFAULT '', PRIMARY KEY (tag, at));
