@@ -61,6 +61,9 @@ They are spread over all the workers, so few would meet the same lab. Keeping a 
 `test_a_reseed_can_be_cancelled` failed once. It meant to cancel a build from a slow copy, but the sender had repaired the first copy into the emptied receiver,
 and in memory a build from that takes half a second. Its sender now loses its spool too. The repaired test then passed too quickly: for a moment after `reseed`, the status shows the last build's figures, and the test took those for the new one's.
 
+`test_a_patch_that_holds_the_page_shows_a_lone_mirror_that_it_is_wrong` passed once and then failed in each of 12 runs. It orders a restartpoint so that the mirror compares the patch, but the mirror had begun its new database by then,
+and the order arrived between two standbys. The order may now fail. The verdict, which needs the wrong page to be named and the right answer to follow, is the same.
+
 ## One vacuum
 
 The sender can defeat a test's vacuum in two ways. Its snapshots keep dead rows. Its heartbeat is an asynchronous commit, and `SetHintBits` sets nothing while one is unflushed among the same 32 transactions in `pg_xact`, so no page becomes all-visible.

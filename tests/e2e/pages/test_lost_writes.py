@@ -1,5 +1,7 @@
 """A running mirror's disk loses a write, and replay changes that page again. No third mirror can tell."""
 
+import contextlib
+
 import pytest
 from files_tools import ask, file_of, settle, wait_for_right_answer
 from steps import brief, within
@@ -7,7 +9,7 @@ from story import wait_for_copy
 from test_proof import fill_loosely, harm, lose_a_write
 from verdict import promise
 
-from lab import wait_for
+from lab import LabError, wait_for
 
 
 @pytest.mark.parametrize("mirrors", [1, 2])
@@ -32,7 +34,8 @@ def test_a_patch_that_holds_the_page_shows_a_lone_mirror_that_it_is_wrong(start_
     settle(h)
     h.sender.run("resend", "--since", since)
     wait_for(lambda: wait_for_copy(h) != before, "the patch")
-    settle(h)
+    with contextlib.suppress(LabError):  # It may have found the page already, and be changing databases.
+        settle(h)
     found = within(12, lambda: "other bytes in page 0" in mirror.log(), 0.5)
     promise(found, f"{ask(mirror)} for {ask(h.primary)}: {brief(mirror)}")
     wait_for_right_answer(mirror, ask(h.primary))
