@@ -64,4 +64,10 @@ Timed tests get cores by affinity, which needs no privilege. Real-time priority 
 `scripts/test --full` does not pass pytest's `--full`, since a real plant's sizes need gigabytes for each lab and up to ten minutes for one case.
 Long cases that do not depend on the version run on one. Running all of them on five would take most of the 40 minutes by itself, by a guess of 100 s each.
 
+The 59 timed cases kept four workers busy for 1,307 s, so they end well before the rest. All passed on their eight cores at a load of about 70.
 The pool's gain by itself has not been measured.
+
+## Two cores
+
+`scripts/test --quick` passed its 1,315 tests in 924 CPU s, and a cold build took 3,230, both on the overloaded machine. That makes 35 minutes on two cores, against an aim of 30.
+Cores that are not shared should be faster, but it has not been timed on such a machine. The build is what is left to cut: the fuzz targets and benchmarks need not be in it.

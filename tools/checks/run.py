@@ -112,6 +112,8 @@ def main() -> int:
 
     pytest = [sys.executable, "-m", "pytest", "-p", "tools.checks.pool", "-p", "tools.checks.selection"]
     pytest += ["--extent", "quick" if arguments.quick else "full" if arguments.full else "usual"]
+    if arguments.quick and (cores := len(os.sched_getaffinity(0))) < 8:
+        pytest.append(f"--numprocesses={cores}")  # Nearly all are unit tests, which need only one core.
     pytest += [f"--reports={_REPORTS}", "--continue-on-collection-errors", *for_pytest]
     build = Stage("build", ["scripts/build"])
     first = [Stage("install", ["scripts/install", "test"], own_session=False), build]
