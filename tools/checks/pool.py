@@ -31,7 +31,7 @@ class Layout:
         workers = min(len(cores), fit)
         if workers < 8:  # No core can be spared, so every test gets two.
             return Layout([], cores, 0, max(min(len(cores) // 2, fit), 1))
-        timed = workers // 8
+        timed = round(workers / 8)
         return Layout(cores[-2 * timed :], cores[: -2 * timed], timed, workers)
 
 
