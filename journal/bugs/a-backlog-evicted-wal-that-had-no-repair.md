@@ -16,5 +16,5 @@ At first a run's first frame waited too, and beacons then said that the primary 
 While the plant is busy, waiting for repair [made lag grow without end](a-full-spool-halved-the-link.md), so the sender evicts as before.
 [A flood that has ended](a-flood-that-had-ended-got-no-repair.md) has a rule of its own.
 
-**Tests.** `SenderTest.ABacklogPushesOutNoWalThatHasHadNoRepairWhileTheSlotHasRoom`, `tests/e2e/bugs/test_repair_turns.py`.
+**Tests.** `SenderTest.ABacklogPushesOutNoWalThatHasHadNoRepairWhileTheSlotHasRoom`, `tests/e2e/shipping/test_repair_turns.py`.
 With blends and whole live waves beside the visits, a backlog took 48 s in a scenario that allows 40, so both now pause meanwhile.

@@ -10,4 +10,4 @@ spare was muted.
 **Fix.** A muted sender makes no visits. A spare's runs have a schedule of their own, with a quarter of the link, which begins at
 the takeover with the youngest ranges. Receivers therefore collect the spare's copy of the log sooner than before.
 
-**Tests.** `RepairScheduleTest.VisitsThatStartLateBeginWithTheYoungest`, `tests/e2e/bugs/test_repair_turns.py`.
+**Tests.** `RepairScheduleTest.VisitsThatStartLateBeginWithTheYoungest`, `tests/e2e/shipping/test_repair_turns.py`.

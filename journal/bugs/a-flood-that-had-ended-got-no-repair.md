@@ -16,4 +16,4 @@ writes in batches, and counts as busy. So a busy plant is delayed once, and its 
 **Tests.** `test_a_short_cut_is_repaired_while_a_flood_crosses`, `PlantLoadTest`.
 
 **Open** while the plant goes on writing, and for a shorter flood through a smaller spool. A log of over half the link cannot be sent twice, and the sender cannot learn
-which part to repeat. `test_a_short_cut_is_repaired_while_a_flood_goes_on` shows that.
+which part to repeat. The sender now [says so beforehand](../quotas-that-are-too-small.md).

@@ -11,4 +11,4 @@ the quota, and only the spool was trimmed.
 floors, which are forgotten afterwards. A disk that fills again within 10 minutes is given way to at once.
 
 **Tests.** `ReceiverTest.RepairOfOldWalDoesNotEatTheSpoolOfAFullDisk`,
-`RetentionTest.WhatGivesWayToAFullDiskIsRefusedOnlyWhileThatLasts`, `tests/e2e/bugs/test_repair_turns.py`.
+`RetentionTest.WhatGivesWayToAFullDiskIsRefusedOnlyWhileThatLasts`, `tests/e2e/shipping/test_repair_turns.py`.

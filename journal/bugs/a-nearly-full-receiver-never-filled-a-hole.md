@@ -13,5 +13,5 @@ need more than the quota.
 
 **Tests.** `RetentionTest.NeededWalThatGivesWayToAPassingShortageIsNeverSaidToBeEvicted`,
 `ReceiverTest.AHoleThatTheQuotaHasNoRoomToRepairIsGivenUp`, `ReceiverTest.OfTwoVisitsThatDoNotFitTogetherOneIsFinished`,
-`tests/e2e/bugs/test_repair_turns.py`.
+`tests/e2e/shipping/test_repair_turns.py`.
 The seed passes, but other changes had already moved it off this path, so it is not pinned.

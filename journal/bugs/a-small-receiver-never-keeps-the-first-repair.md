@@ -32,6 +32,6 @@ It was not kept, since it loses WAL that blends would have brought.
 Visits have 3% of the link for all ages together, and the test's log is that much by itself. So no order of eviction can catch up once their credit is spent.
 The sender would have to spend more on visits, at a cost in CPU to every plant, or the mirror keep WAL from beyond the hole.
 
-**Test.** `test_a_cut_heals_at_a_receiver_that_is_smaller_than_the_sender`.
+**Settled** as a limit of size: such a receiver [says so](../quotas-that-are-too-small.md) from its first beacon on.
 
-Open.
+**Test.** `tests/e2e/shipping/test_small_quotas.py`.

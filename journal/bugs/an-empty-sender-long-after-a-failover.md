@@ -8,10 +8,6 @@
 A lone sender now goes back by what its share of the link carries in 30 s, if that is more: 3 GB at 800 Mbit/s. That is the wait which 128 MiB cost a first mirror on a slow link.
 The cost is that a first mirror on a fast link can now wait as long, if the plant has failed over and kept that WAL.
 
-**Beyond that** the gap remains. The cure would be to ship the old WAL in a run of its own, behind the live log. There was no time to build it.
-Heartbeats in the WAL before the promotion would show that a sender had been there. But an application can write the same empty commit, a busy plant
-has none in the last two segments, and before PostgreSQL 18 [no slot can hold that WAL](a-checkpoint-destroyed-the-slot-that-went-back.md) while it is sent.
+**Beyond that** the gap remained, until [the old WAL got a run of its own](../backfill.md). That also took the bound back to 128 MiB.
 
-**Test.** `test_a_sender_with_an_empty_disk_ships_the_200_mb_since_a_failover`, which is expected to fail on the slow link.
-
-Open beyond 30 s of the link.
+**Test.** `test_a_sender_with_an_empty_disk_ships_the_200_mb_since_a_failover`.

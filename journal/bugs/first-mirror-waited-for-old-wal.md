@@ -7,7 +7,6 @@ back beyond its limit.
 
 **Cause.** A new sender with a new slot went back to the last promotion, however long ago. It cannot know whether any mirror waits there.
 
-**Fix.** It goes back only if the promotion is within 128 MiB of the slot, or since then [30 s of the link](an-empty-sender-long-after-a-failover.md). The cost: if a sender loses its disk around a failover, and
-returns later than that, the log has a gap and mirrors need a new copy.
+**Fix.** It goes back only if the promotion is within 128 MiB of the slot. Older WAL goes [in a run of its own](../backfill.md).
 
 **Test.** `test_a_first_mirror_does_not_wait_for_old_wal_of_a_plant_that_once_failed_over`.

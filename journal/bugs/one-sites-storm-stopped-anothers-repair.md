@@ -10,4 +10,4 @@
 equal share. A storm takes longer by that much.
 Doing so whenever repair had waited a second delayed a busy site that was keeping up, and so did letting visits in.
 
-**Tests.** `LinkTest.AStormAtOneSiteLeavesAnotherItsShareForRepair`, `tests/e2e/bugs/test_repair_turns.py`.
+**Tests.** `LinkTest.AStormAtOneSiteLeavesAnotherItsShareForRepair`, `tests/e2e/shipping/test_repair_turns.py`.

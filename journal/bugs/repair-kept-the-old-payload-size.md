@@ -11,4 +11,4 @@ rewriting the spool. A frame that would pass 255 symbols cannot be split, so its
 offered, and a mirror that lacks it halts.
 
 **Tests.** `SenderTest.AfterThePayloadIsLoweredOldWalIsRepairedInSmallerPacketsAndTheCopyIsOwed`,
-`tests/e2e/bugs/test_repair_turns.py`.
+`tests/e2e/shipping/test_repair_turns.py`.

@@ -20,8 +20,9 @@ struct Board {
   Ledger ledger;  // As it will next be saved.
 
   RunId log_run = 0;
-  Lsn log_start = 0;    // Of that run.
-  Lsn log_durable = 0;  // The ledger on disk says that the run was sent this far.
+  Lsn log_start = 0;       // Of that run.
+  Lsn log_durable = 0;     // The ledger on disk says that the run was sent this far.
+  RunId backfill_run = 0;  // While one is being shipped.
   std::optional<Beacon::Plant>
       plant;  // While the primary streams, and is known to continue what was shipped.
   Instant plant_heard;
@@ -119,7 +120,6 @@ struct Shipyard {
   // Whether the quota leaves room for the largest frame, once all that may be evicted has been.
   std::function<bool()> frame_fits = [] { return true; };
   std::optional<Overflow> overflow;  // An empty one, for each cutter.
-  double link_share = 0;             // In bytes a second.
 
   // The log's shipper calls this for every record that it reads, with a checkpoint's redo point.
   void NoteRecord(const WalRecord& record, std::optional<Lsn> redo = {}) const {

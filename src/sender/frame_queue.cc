@@ -37,6 +37,7 @@ std::pair<FrameSpot, Bytes> FrameQueue::Take() {
   Outgoing& frame = flying_.emplace_back(std::move(waiting_.front()));
   waiting_.pop_front();
   flying_bytes_ += frame.place.bytes();
+  progress_.taken += frame.place.bytes();
   return {FrameSpot(frame), std::exchange(frame.symbols, {})};
 }
 

@@ -51,6 +51,7 @@ class FrameQueue {
     RunId run = 0;
     uint64_t sent = 0;    // The position in `run` up to which every wave has left.
     uint64_t queued = 0;  // Spool bytes whose first wave has not.
+    uint64_t taken = 0;   // And all whose first wave has, in any run.
   };
   const Progress& progress() const { return progress_; }
 

@@ -50,6 +50,10 @@ Bytes Ledger::Encode() const {
   out.U64(copies.redo);
   out.U64(life);
   out.U64(skipped_to);
+  if (backfill) {
+    out.U64(backfill->lower());
+    out.U64(backfill->upper());
+  }
   return bytes;
 }
 
@@ -71,6 +75,7 @@ std::optional<Ledger> Ledger::Parse(ByteView bytes) {
                      in.Span(), in.U64(),     in.U64(),     in.U64()};
   if (!in.rest().empty()) ledger.life = in.U64();
   if (!in.rest().empty()) ledger.skipped_to = in.U64();
+  if (!in.rest().empty()) ledger.backfill = Interval{in.U64(), in.U64()};
   return in.ok() ? std::optional(std::move(ledger)) : std::nullopt;
 }
 

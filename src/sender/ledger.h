@@ -49,6 +49,8 @@ struct Ledger {
   Life life = 0;  // Of the primary, when it last streamed.
   // Where the log began, if the WAL before that is not known to have been sent. A partner may still have it.
   Lsn skipped_to = 0;
+  // WAL from before the log began that mirrors may wait for, and that Backfill has yet to ship.
+  std::optional<Interval> backfill;
 
   Bytes Encode() const;
   static std::optional<Ledger> Parse(ByteView bytes);

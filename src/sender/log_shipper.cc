@@ -15,15 +15,13 @@ constexpr Duration kFirstInventoryInterval = 1s, kInventoryInterval = 60s;
 // A frame takes in all the WAL that the primary has ready, so frames grow when the sender is busy. But it
 // does not wait for a stream that has stalled for this long.
 constexpr Duration kLongestPause = 5ms;
-// A new sender goes back to a promotion by this much of the link's time, or this many bytes if that is more.
-// There may be no mirror yet that needs that WAL, and the first would have to wait for all of it.
-constexpr double kRecentPromotionSeconds = 30;
+// A new sender's live log goes back to a promotion by this many WAL segments, and this many bytes at most.
+// There may be no mirror yet that needs that WAL, and the first would have to wait for all of it. More is
+// backfilled.
+constexpr uint64_t kRecentPromotionSegments = 8;
 constexpr uint64_t kRecentPromotionBytes = 128 << 20;
-
-// Where to start reading in order to know the digest at `lsn`.
-Lsn DigestStart(const WalLayout& layout, Lsn lsn) {
-  return layout.SegmentStart(lsn - 1) - layout.segment_bytes;
-}
+// The live log and a backfill each have the connection for this long. A change costs the plant a login.
+constexpr Duration kTurn = 500ms;
 
 // No checkpoint lies at a segment's first byte, and that is where a sender puts its slot.
 bool IsPlaced(const WalLayout& layout, const Slot& slot) {
@@ -58,6 +56,7 @@ void LogShipper::EndRun() {
 tl::unexpected<Error> LogShipper::Break(const std::string& reason, WallTime wall,
                                         std::optional<Lsn> forked_by) {
   EndRun();
+  EndBackfill();
   cutter_.reset();
   checks_.clear();
   reach_ = Reach::kAnchor;
@@ -86,29 +85,28 @@ bool LogShipper::HasRoom() const {
   return yard_.transmitter.progress(Lane::kLog).queued < yard_.quota / 4 && yard_.frame_fits();
 }
 
-// Where to read from if there is no log to go on with.
-Lsn LogShipper::FirstSegment(const Slot& slot, Lsn flushed) const {
+// For a sender that has no log to go on with.
+LogShipper::Plan LogShipper::FirstPlan(const Slot& slot, Lsn flushed) const {
+  // The first segment only feeds the digest. A base copy always begins in a later one.
+  const auto reading = [&](Lsn from) { return Plan{from, {}, from + layout_.segment_bytes}; };
   const Lsn kept = layout_.SegmentStart(slot.restart_lsn);
   // A slot that a sender has placed trails what mirrors have. One that is new on a promoted standby does not,
   // and if this sender is new too, the mirrors wait where the old primary's log ended.
-  const Lsn promoted_in = std::min(kept, layout_.SegmentStart(spans_.back().begin));
-  const uint64_t recent =
-      std::max(kRecentPromotionBytes, static_cast<uint64_t>(kRecentPromotionSeconds * yard_.link_share));
-  if (!IsPlaced(layout_, slot) && promoted_in > layout_.segment_bytes && kept - promoted_in <= recent &&
-      readable_from_ == 0 &&
-      yard_.board.With([](const Board& board) { return board.ledger.last_break.empty(); }))
-    return promoted_in - layout_.segment_bytes;
-  return readable_from_ <= flushed ? std::max(kept, readable_from_) : kept;
+  const Lsn promoted_in = std::min(kept, layout_.SegmentStart(timelines_.spans.back().begin));
+  if (IsPlaced(layout_, slot) || promoted_in <= layout_.segment_bytes || readable_from_ != 0 ||
+      yard_.board.With([](const Board& board) { return !board.ledger.last_break.empty(); }))
+    return reading(readable_from_ <= flushed ? std::max(kept, readable_from_) : kept);
+  if (kept - promoted_in <= std::min(kRecentPromotionBytes, kRecentPromotionSegments * layout_.segment_bytes))
+    return reading(promoted_in - layout_.segment_bytes);
+  Plan plan = reading(kept);
+  plan.backfill = Interval(promoted_in, plan.ship_from);
+  return plan;
 }
 
 LogShipper::Plan LogShipper::MakePlan(const std::optional<Ledger::Log>& log, const Slot& slot, Lsn flushed) {
   checks_.clear();
   leftovers_.reset();
-  if (!log) {
-    // The first segment only feeds the digest. A base copy always begins in a later one.
-    const Lsn from = FirstSegment(slot, flushed);
-    return {from, {}, from + layout_.segment_bytes};
-  }
+  if (!log) return FirstPlan(slot, flushed);
   const LogPoint& furthest = log->furthest;
   checks_.push_back(furthest);
   if (reach_ == Reach::kLastSegment) {
@@ -160,10 +158,10 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
   }
 
   const std::string history = TRY(source.History(source.timeline()));
-  spans_ = TRY(ParseTimelineHistory(source.timeline(), history));
+  timelines_.spans = TRY(ParseTimelineHistory(source.timeline(), history));
   if (log) {
     const LogPoint& furthest = log->furthest;
-    const Lsn left = LeftTimeline(spans_, furthest);
+    const Lsn left = LeftTimeline(timelines_.spans, furthest);
     if (source.flushed() < furthest.lsn) {
       return fork(
           fmt::format("the log has forked: the primary's WAL ends at {}, but WAL up to {} was shipped",
@@ -178,15 +176,19 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
   }
 
   // pg_resetwal can change their size. If the positions fit the new one too, the WAL turns out to be gone.
-  if (log && (log->proof_from % layout_.segment_bytes != 0 || log->sent <= layout_.segment_bytes))
+  const auto misfits = [&](Lsn lsn) { return lsn % layout_.segment_bytes != 0; };
+  if (log && (misfits(log->proof_from) || log->sent <= layout_.segment_bytes ||
+              (board.ledger.backfill && misfits(board.ledger.backfill->lower()))))
     return Break("the log has a gap: the size of the primary's WAL segments has changed", wall);
 
   const Slot slot = TRY(source.EnsureSlot());
   const Plan& plan = plan_ = MakePlan(log, slot, source.flushed());
-  histories_.clear();
-  for (const TimelineSpan& span : spans_) {
-    if (span.end > std::max(span.begin, plan.from))
-      histories_[span.timeline] = TRY(source.History(span.timeline));
+  const std::optional<Interval> backfill = log ? board.ledger.backfill : plan.backfill;
+  const Lsn read_from = backfill ? std::min(plan.from, backfill->lower() - layout_.segment_bytes) : plan.from;
+  timelines_.histories.clear();
+  for (const TimelineSpan& span : timelines_.spans) {
+    if (span.end > std::max(span.begin, read_from))
+      timelines_.histories[span.timeline] = TRY(source.History(span.timeline));
   }
   if (writer_ && (!last_cut_ || last_cut_->lsn != plan.ship_from)) EndRun();
   if (!writer_) {
@@ -199,12 +201,13 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
   checker_.emplace(layout_, plan.from, plan.previous);
   const bool on_trust = log && reach_ == Reach::kLastSegment;
   if (on_trust) cutter_->Learn(log->furthest.anchor.earlier);
-  timeline_ = SpanHolding(spans_, plan.from).timeline;
+  timeline_ = SpanHolding(timelines_.spans, plan.from).timeline;
   heir_ = on_trust && timeline_ < source.timeline();
 
   yard_.board.With([&](Board& b) {
     b.timeline = source.timeline();
     b.history = history;
+    b.ledger.backfill = backfill;
     b.reconnections.emplace(b.copy.bytes, plan.ship_from);
     // With an empty disk, only a slot that a sender has placed shows that all before it was sent.
     if (!log && (b.ledger.skipped_to != 0 || !b.ledger.last_break.empty() || !IsPlaced(layout_, slot)))
@@ -214,15 +217,45 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
   return Stream(source);
 }
 
-// A segment in which timelines part is only sure to be there in the newest one's file, which begins with a
-// copy of the others. Nor can the server be left to end a timeline: a later restore may have left it earlier.
 Result<> LogShipper::Stream(LogSource& source) {
-  const Lsn from = cutter_->received();
-  const Lsn segment = layout_.SegmentStart(from);
-  const TimelineSpan span = SpanHolding(spans_, segment + layout_.segment_bytes - 1);
-  stream_end_ = layout_.SegmentStart(span.end);
-  // From a segment's start, no message straddles that end, beyond which the server may find no file.
-  return source.StartStreaming(span.timeline, span.end == TimelineSpan::kOpen ? from : segment);
+  const WalRequest request = WalRequest::For(layout_, timelines_, cutter_->received());
+  stream_end_ = request.end;
+  return source.StartStreaming(request.timeline, request.start);
+}
+
+Result<> LogShipper::OfferBackfillTurn(LogSource& source, Instant now, WallTime wall) {
+  const auto [wal, spare] =
+      yard_.board.With([](const Board& board) { return std::pair(board.ledger.backfill, board.spare); });
+  if (spare) backfill_.reset();  // A spare's repair goes nowhere.
+  if (!wal || spare) return {};
+  const bool first = !backfill_;
+  if (first) backfill_.emplace(yard_, layout_, timelines_, *wal);
+  if (!checks_.empty()) return {};
+  if (backfill_->Settle(now)) {
+    spdlog::info("the earlier WAL has been shipped");
+    return EndBackfill(), Result<>();
+  }
+  if ((!first && now < turn_ends_) || !backfill_->WantsWal()) return {};
+  TRY(CutFrames(true, SIZE_MAX, now, wall));
+  if (waiting_) return {};
+  backfills_turn_ = true;
+  turn_ends_ = now + kTurn;
+  return backfill_->Stream(source);
+}
+
+Result<> LogShipper::TakeBackfill(LogSource& source, const StreamEvent& event, Instant now, WallTime wall) {
+  TRY(backfill_->Take(source, event, now, wall));
+  Publish(source, event.server_end);
+  if (now < turn_ends_ && event.start + event.bytes.size() < event.server_end && backfill_->WantsWal())
+    return {};
+  backfills_turn_ = false;
+  turn_ends_ = now + kTurn;
+  return Stream(source);
+}
+
+void LogShipper::EndBackfill() {
+  backfill_.reset();
+  yard_.board.With([](Board& board) { board.ledger.backfill.reset(); });
 }
 
 // Runs before the cutter sees the same bytes, so nothing is added to a run until its end has been confirmed.
@@ -267,10 +300,13 @@ Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant n
     return Fail("the spool lost WAL that was not yet safe, so it is read from the primary again",
                 "check the disk");
   }
+  if (backfills_turn_) return TakeBackfill(source, event, now, wall);
   if (event.kind == StreamEvent::Kind::kData) TRY(TakeWal(source, event, now, wall));
   if (leftovers_ && checks_.empty()) TRY(Reissue(source, event.server_end, now, wall));
   TRY(CutFrames(now >= CutDue(), event.kind == StreamEvent::Kind::kIdle ? 1 : 0, now, wall));
-  if (streaming()) Publish(source, event.server_end);
+  // Before a beacon or a base copy relies on this connection, since it ends if the backfill's WAL is gone.
+  TRY(OfferBackfillTurn(source, now, wall));
+  if (streaming() && !backfills_turn_) Publish(source, event.server_end);
   if (checks_.empty()) {
     reach_ = Reach::kAnchor;
     MoveSlot(source, event.server_end, now);
@@ -281,7 +317,7 @@ Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant n
 Result<> LogShipper::TakeWal(LogSource& source, const StreamEvent& event, Instant now, WallTime wall) {
   for (Lsn from = cutter_->received(); from < std::min(event.start + event.bytes.size(), stream_end_);
        from = cutter_->received()) {
-    const TimelineSpan span = SpanHolding(spans_, from);
+    const TimelineSpan span = SpanHolding(timelines_.spans, from);
     if (span.timeline != timeline_) {
       if (leftovers_ && checks_.empty()) TRY(Reissue(source, event.server_end, now, wall));
       TRY(CutFrames(true, SIZE_MAX, now, wall));
@@ -353,7 +389,7 @@ Result<> LogShipper::CutFrames(bool everything, size_t waits, Instant now, WallT
       break;
     }
     FrameNotes notes;
-    if (!last_cut_ || last_cut_->timeline != timeline_) notes.history = histories_.at(timeline_);
+    if (!last_cut_ || last_cut_->timeline != timeline_) notes.history = timelines_.histories.at(timeline_);
     // A mirror skips the frames whose WAL it has from an earlier run, and their notes with them.
     const bool first_news =
         !last_cut_ || (last_cut_->lsn <= overlap_end_ && cutter_->received() > overlap_end_);
@@ -390,8 +426,7 @@ void LogShipper::NoteCut(Instant now, WallTime wall) {
   cut_at_ = now;
   cuts_.Spend(now, yard_.transmitter.frame_interval());
   last_cut_ = hasher.point(timeline_);
-  const Lsn proof_from =
-      std::min(DigestStart(layout_, last_cut_->lsn), hasher.anchor_segment().value_or(UINT64_MAX));
+  const Lsn proof_from = ProofStart(layout_, hasher);
   if (proofs_.empty() || proofs_.back().second != proof_from)
     proofs_.emplace_back(last_cut_->lsn, proof_from);
   yard_.board.With([&](Board& board) {
@@ -450,6 +485,14 @@ Error LogShipper::Detach(Error error, Instant now, WallTime wall) {
   cutter_.reset();
   waiting_ = false;
   const auto log = yard_.board.With([](Board& board) { return board.plant.reset(), board.ledger.log; });
+  backfill_.reset();
+  if (std::exchange(backfills_turn_, false) &&
+      (error.code == kWalRemoved || error.code == Backfill::kUnusable)) {
+    EndBackfill();
+    if (!log) readable_from_ = std::max(readable_from_, plan_.from);
+    return {"the WAL from before the slot cannot be shipped: " + error.message,
+            "a mirror that waits for it will halt, and say what to do", kRetry};
+  }
   if (error.code != kWalRemoved && !(error.code == kWalDamaged && leading_up)) return error;
   if (!log) {
     if (leading_up) readable_from_ = std::max(readable_from_, plan_.ship_from);

@@ -2,13 +2,9 @@
 
 #include <atomic>
 #include <deque>
-#include <map>
 
 #include "base/allowance.h"
-#include "postgres/client/timeline_history.h"
-#include "sender/board.h"
-#include "sender/log_cutter.h"
-#include "sender/log_source.h"
+#include "sender/backfill.h"
 #include "sender/reissue.h"
 
 namespace pgdiode {
@@ -18,7 +14,8 @@ namespace pgdiode {
 // One run is one history. So on every connection it reads again the WAL that leads up to what was shipped,
 // back to a commit, and goes on only if that proves the same. If the primary contradicts what was shipped, or
 // no longer has the WAL to prove and continue it, that is a break: a new run begins from the slot, and a base
-// copy is owed. For one thread at a time.
+// copy is owed. The connection takes turns between the live log and a Backfill, if there is one. For one
+// thread at a time.
 class LogShipper {
  public:
   explicit LogShipper(const Shipyard& yard);
@@ -55,12 +52,16 @@ class LogShipper {
     Lsn from = 0;
     LogDigest::Hash previous{};
     Lsn ship_from = 0;
+    std::optional<Interval> backfill;
   };
 
   Plan MakePlan(const std::optional<Ledger::Log>& log, const Slot& slot, Lsn flushed);
-  Lsn FirstSegment(const Slot& slot, Lsn flushed) const;
+  Plan FirstPlan(const Slot& slot, Lsn flushed) const;
   Result<> Stream(LogSource& source);
   Result<> TakeWal(LogSource& source, const StreamEvent& event, Instant now, WallTime wall);
+  Result<> OfferBackfillTurn(LogSource& source, Instant now, WallTime wall);
+  Result<> TakeBackfill(LogSource& source, const StreamEvent& event, Instant now, WallTime wall);
+  void EndBackfill();
   Result<> Check(ByteView wal, WallTime wall);
   Instant CutDue() const;
   // Waits for up to `waits` frames that are still being packed.
@@ -109,16 +110,18 @@ class LogShipper {
   // The connection.
   WorkPool* packers_ = nullptr;
   WalLayout layout_;
-  std::vector<TimelineSpan> spans_;
-  std::map<Timeline, std::string> histories_;
+  Timelines timelines_;
   Plan plan_;
   Timeline timeline_ = 0;  // Of the WAL that is being read.
-  Lsn stream_end_ = 0;     // From here on, another timeline's files must be asked for.
+  Lsn stream_end_ = 0;     // As WalRequest::end.
   std::optional<LogCutter> cutter_;
   std::optional<LogHasher> checker_;
   std::deque<LogPoint> checks_;  // Shipped points that the stream has yet to pass.
   bool heir_ = false;            // Only the segment in which the primary was promoted is left to compare.
   std::atomic<bool> waiting_ = false;
+  bool backfills_turn_ = false;
+  std::optional<Backfill> backfill_;
+  Instant turn_ends_;
 };
 
 }  // namespace pgdiode

@@ -19,6 +19,7 @@ class LogSource {
   // Fails if its commits wait for a standby that does not answer.
   virtual Result<> ProveInService() { return {}; }
   virtual Result<> StartStreaming(Timeline timeline, Lsn start) = 0;
+  virtual Result<> StreamBehindSlot(Timeline timeline, Lsn start) { return StartStreaming(timeline, start); }
   virtual Result<StreamEvent> Read(Instant deadline) = 0;
   virtual Result<StreamEvent> Pause(Instant deadline) = 0;
   virtual void Keep(Lsn lsn) = 0;

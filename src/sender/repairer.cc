@@ -59,7 +59,7 @@ Repairer::Repairer(Lane lane, Spool& spool, uint64_t spool_quota, const LinkBudg
     for (const SegmentId& id : spool.Segments(run.run)) {
       const SegmentIndex index = spool.Index(id);
       const Instant sent = Resume(id, index, now);
-      if (index.stretches.empty() || IsSpareRun(id.run)) continue;
+      if (index.stretches.empty() || IsOnlyRepaired(id.run)) continue;
       const uint64_t bytes = uint64_t{index.stretches.back().end} * index.symbol_size;
       const Instant last = std::max(sent, before.value_or(sent));
       pieces.push_back(
@@ -92,7 +92,7 @@ Instant Repairer::Resume(const SegmentId& id, const SegmentIndex& index, Instant
 }
 
 void Repairer::Add(const FrameSpot& frame, Instant now) {
-  if (blender_ && !IsSpareRun(frame.place.segment.run))
+  if (blender_ && !IsOnlyRepaired(frame.place.segment.run))
     blender_->Add({frame.place.segment.run, frame.start, frame.end, frame.place.bytes(), now, now});
   const std::lock_guard lock(mutex_);
   Of(frame.place.segment).schedule.Add(frame.place, now);

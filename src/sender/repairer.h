@@ -16,8 +16,9 @@ enum class Lane { kLog, kCopy };
 // Makes fountain symbols for what the spool holds of the log, or of base copies.
 //
 // Both get plain visits, which any receiver can use. A log never ends, so no link could afford all of its
-// visits: they get an allowance, and blends do the rest. A spare's runs are in no blend, and have a larger
-// one. due(), BlendDue(), Short() and Encode() are for one thread at a time, and the others are thread-safe.
+// visits: they get an allowance, and blends do the rest. A spare's runs and a backfill are in no blend, and
+// have a larger one. due(), BlendDue(), Short() and Encode() are for one thread at a time, and the others are
+// thread-safe.
 class Repairer {
  public:
   // A segment stays until it has had repair this late, when its live waves are over.
@@ -75,8 +76,8 @@ class Repairer {
     RepairSchedule schedule;
   };
 
-  const Visits& Of(const SegmentId& id) const { return IsSpareRun(id.run) ? spare_visits_ : visits_; }
-  Visits& Of(const SegmentId& id) { return IsSpareRun(id.run) ? spare_visits_ : visits_; }
+  const Visits& Of(const SegmentId& id) const { return IsOnlyRepaired(id.run) ? spare_visits_ : visits_; }
+  Visits& Of(const SegmentId& id) { return IsOnlyRepaired(id.run) ? spare_visits_ : visits_; }
   void NoteBlended(const SegmentId& id, Instant at);
   Instant Resume(const SegmentId& id, const SegmentIndex& index, Instant now);
   Instant VisitDue() const;

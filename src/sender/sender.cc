@@ -34,6 +34,18 @@ bool IsUnderWay(const Board& board, RunId run) {
   return (board.copy.run != 0 || copies.resumable) && std::ranges::count(copies.passes, run) > 0;
 }
 
+// Adds the WAL that is still to be backfilled to the log's `runs`, so that mirrors wait for it and do not
+// halt. A mirror may hear of one connection's run only after the last one's, so each run claims it.
+void PromiseBackfill(const Board& board, std::vector<RunSummary>& runs) {
+  if (!board.ledger.backfill || board.backfill_run == 0) return;
+  const auto place = std::ranges::lower_bound(runs, board.backfill_run, {}, &RunSummary::run);
+  if (place == runs.end() || place->run != board.backfill_run)
+    runs.insert(place, {.run = board.backfill_run, .facts = {.system_id = board.plant->system_id}});
+  for (RunSummary& run : runs) {
+    if (IsBackfillRun(run.run)) run.held += *board.ledger.backfill;
+  }
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Sender>> Sender::Open(Disk& disk, const SenderSettings& settings,
@@ -86,12 +98,13 @@ Sender::Sender(Disk& disk, SenderSettings settings, std::unique_ptr<Spool> spool
               if (spool_->bytes() + bytes > space_.ceiling()) Trim(space_.target() - bytes, false);
             },
             [this] { return FrameFits(); },
-            Overflow(disk_, settings_.data_dir / kOverflowName),
-            settings_.budget.bytes_per_second / static_cast<double>(settings_.budget.historians)},
+            Overflow(disk_, settings_.data_dir / kOverflowName)},
       log_(yard_),
       space_(settings_.quota),
-      link_load_(yard_.link_share / kLinkPerCalmLog),
+      link_load_(settings_.budget.bytes_per_second / static_cast<double>(settings_.budget.historians) /
+                 kLinkPerCalmLog),
       spool_load_(static_cast<double>(settings_.quota) / Seconds(Repairer::kLeastSpoolLife)),
+      quota_gauge_(settings_.quota),
       maintained_at_(now),
       scrub_at_(now + Spool::kScrubInterval) {
   // A copy that may not have arrived, and cannot be repaired, is sent again.
@@ -185,6 +198,7 @@ Beacon Sender::Describe(Instant now, WallTime wall) {
     std::erase_if(runs, [&](const RunSummary& run) {
       return run.facts.system_id != beacon.plant->system_id || oversize_.contains(run.run);
     });
+    PromiseBackfill(board, runs);
     beacon.plant->held += HeldLog(runs, beacon.plant->system_id);
     const size_t turn = count % (runs.size() + 1);
     beacon.plant->sample = {turn > 0 ? runs[turn - 1].run : 0, UINT64_MAX};
@@ -232,6 +246,7 @@ void Sender::Maintain(Instant now) {
   Trim(space_.ceiling(), false);  // A power cut can undo evictions.
   Trim(space_.target(), true);
   HastenLastRepairs(now);
+  JudgeQuota(now);
   if (spool_->damage() > 0)
     troubles_.Set("spool", "it has lost frames to a damaged disk since the sender started");
   const Error outrun{
@@ -364,6 +379,22 @@ void Sender::HastenLastRepairs(Instant now) {
   }
 }
 
+void Sender::JudgeQuota(Instant now) {
+  if (const Board board = board_.Get(); board.plant && !board.spare) {
+    const Transmitter::Progress progress = transmitter_.progress(Lane::kLog);
+    const Lsn cut = board.plant->cut.lsn;
+    const Lsn sent = progress.run == board.log_run ? progress.sent : board.log_start;
+    quota_gauge_.Note({.sent_bytes = progress.taken,
+                       .queued_bytes = progress.queued,
+                       .queued_wal = cut - std::min(cut, sent),
+                       .slot_wal = log_.waiting() ? std::max(board.plant->flushed, cut) - cut : 0,
+                       .awaits_repair = MayAwaitRepair()},
+                      now);
+  }
+  const auto trouble = quota_gauge_.Trouble(now);
+  troubles_.Set("quota", trouble ? trouble->Text() : "");
+}
+
 bool Sender::Trim(uint64_t limit, bool patient) {
   const std::lock_guard lock(trim_mutex_);
   while (spool_->bytes() > limit) {
@@ -392,7 +423,10 @@ std::optional<SegmentId> Sender::NextToEvict() const {
     const bool crowding = run.facts.is_copy && copies_bytes >= CopyShipper::Share(settings_.quota);
     const bool being_written = run.run == board.log_run && oldest == spool_->Newest(run.run);
     const bool superseded = run.facts.is_copy && board.copy.run != 0 && !IsUnderWay(board, run.run);
-    if (being_written || (!superseded && !transmitter_.Evictable(LaneOf(run), *oldest))) continue;
+    // A backfill has no live waves, so only repair sends it.
+    const bool unsent = run.run == board.backfill_run && (oldest == spool_->Newest(run.run) ||
+                                                          !transmitter_.Repaired(*oldest, maintained_at_));
+    if (being_written || unsent || (!superseded && !transmitter_.Evictable(LaneOf(run), *oldest))) continue;
     const std::pair rank(!crowding, spool_->Index(*oldest).stamps.sent);
     if (!victim || rank < victim_rank) std::tie(victim, victim_rank) = std::pair(oldest, rank);
   }

@@ -8,6 +8,7 @@
 #include "sender/copy_schedule.h"
 #include "sender/log_shipper.h"
 #include "sender/plant_load.h"
+#include "sender/quota_gauge.h"
 
 namespace pgdiode {
 
@@ -76,6 +77,7 @@ class Sender {
   bool HasRoomForLastRepairs();
   bool MayAwaitRepair();
   void HastenLastRepairs(Instant now);
+  void JudgeQuota(Instant now);
   // If `patient`, it stops at log that still awaits repair. Returns false if the disk fails.
   bool Trim(uint64_t limit, bool patient);
   std::optional<SegmentId> NextToEvict() const;
@@ -97,6 +99,7 @@ class Sender {
   std::atomic<uint64_t> beacons_ = 0;
   PlantLoad link_load_;   // Against the rate that the link can send twice.
   PlantLoad spool_load_;  // Against the rate that the spool can hold until it is repaired.
+  QuotaGauge quota_gauge_;
   std::atomic<bool> link_busy_ = false;
   std::atomic<bool> spool_busy_ = false;
   std::atomic<Instant> maintained_at_;

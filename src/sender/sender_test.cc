@@ -271,6 +271,32 @@ TEST_F(SenderTest, ANewSenderOnAPromotedStandbyThatKeptNothingShipsFromItsSlot) 
             Intervals(Interval(plant.layout().SegmentStart(shipped) + kWalSegment, plant.flushed())));
 }
 
+TEST_F(SenderTest, ANewSenderLongAfterAPromotionPromisesTheOldWalAndLeavesTheSlotAlone) {
+  const Lsn promoted_at = plant.Fill(3 * kWalSegment);
+  plant.Failover(promoted_at);
+  plant.Fill(20 * kWalSegment);
+  plant.KeepAllWal();
+  plant.Checkpoint();
+  const Lsn checkpoint = plant.flushed();
+  Run(30ms);
+  EXPECT_FALSE(Holds(Spooled(), checkpoint - kWalSegment));
+  EXPECT_EQ(ReachFrom(Describe().plant->held, promoted_at), UINT64_MAX);
+  EXPECT_GT(plant.slot(), checkpoint - kWalSegment);
+}
+
+TEST_F(SenderTest, ANewSenderLongAfterAPromotionPromisesNoWalThatIsGone) {
+  const Lsn promoted_at = plant.Fill(3 * kWalSegment);
+  plant.Failover(promoted_at);
+  plant.Fill(20 * kWalSegment);
+  plant.Checkpoint();
+  Run(1s);
+  plant.Fill(2 * kWalSegment);
+  Run(2s);
+  EXPECT_FALSE(Holds(Describe().plant->held, promoted_at));
+  EXPECT_EQ(ledger().log->sent, plant.flushed());
+  EXPECT_EQ(ledger().last_break, "");
+}
+
 TEST_F(SenderTest, TheSlotOnAPromotedStandbyTrailsTheLogAtOnce) {
   const Lsn shipped = plant.Fill(3 * kWalSegment);
   Run(10s);
@@ -462,6 +488,38 @@ TEST_F(SenderTest, ALogOfOverHalfTheLinkWaitsForNoRepairThoughTheSpoolIsFull) {
       ASSERT_TRUE(Holds(Spooled(), end - 1)) << period << " " << second;
     }
   }
+}
+
+// The slot has room for ten times the spool in each case, which is no trouble by itself.
+TEST_F(SenderTest, ItSaysThatItsQuotaIsTooSmallOnlyForWalThatCannotWaitForRepair) {
+  const auto complains = [&] { return Describe().trouble.find("quota: ") != std::string::npos; };
+  const auto begin = [&](const char* directory) {
+    settings = {directory, {.bytes_per_second = 1e6}, 4 << 20};
+    Restart();
+    Run(1s);
+  };
+  const auto write = [&](uint64_t bytes_per_second, double noise) {
+    sender->NotePlant("{}", 0, 10 * settings.quota);
+    for (int tenth = 0; tenth < 200; ++tenth, Run(100ms)) plant.Fill(bytes_per_second / 10, 2000, noise);
+    return complains();
+  };
+  const auto catch_up = [&](uint64_t slot_bytes) {
+    const Lsn end = plant.Fill(2 * settings.quota, 2000, 1);
+    Restart();
+    sender->NotePlant("{}", slot_bytes, 10 * settings.quota);
+    while (!Holds(Spooled(), end - 1)) Run(100ms);
+    return complains();
+  };
+  begin("/load");
+  EXPECT_FALSE(write(200'000, 1));
+  EXPECT_FALSE(write(600'000, 0.02));
+  EXPECT_TRUE(write(600'000, 1));
+  Run(1min);
+  EXPECT_THAT(Describe().trouble, HasSubstr("set spool.quota_mb to 16 or more"));
+
+  begin("/slot");
+  EXPECT_FALSE(catch_up(4 * settings.quota));
+  EXPECT_TRUE(catch_up(6 * settings.quota));
 }
 
 TEST_F(SenderTest, AfterThePayloadIsLoweredOldWalIsRepairedInSmallerPacketsAndTheCopyIsOwed) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "link/wire/place.h"
+#include "link/spool/backfill_run.h"
 
 namespace pgdiode {
 
@@ -11,9 +11,12 @@ inline constexpr RunId kSpareRunMark = 0x5ba2'0000'0000'0000;
 
 inline bool IsSpareRun(RunId run) { return (run & kSpareRunMask) == kSpareRunMark; }
 
+// Whether no receiver has had the run live.
+inline bool IsOnlyRepaired(RunId run) { return IsSpareRun(run) || IsBackfillRun(run); }
+
 inline RunId RunIdentity(RunId random, bool spare) {
   if (spare) return (random & ~kSpareRunMask) | kSpareRunMark;
-  return IsSpareRun(random) ? ~random : random;
+  return IsOnlyRepaired(random) ? ~random : random;
 }
 
 }  // namespace pgdiode

@@ -31,7 +31,7 @@ class Transmitter {
   Transmitter(const LinkBudget& budget, uint64_t spool_quota, Spool& spool, const KeyRing& link_key,
               const SessionId& session, Instant clock_origin, Instant now);
 
-  // A frame that is in the spool. Each lane sends its frames in order.
+  // A frame that is in the spool. Each lane sends its frames in order, but a backfill's are only repaired.
   void Enqueue(const Frame& frame, Instant now);
   void SendBeacon(Bytes beacon);
   // While muted, it keeps to its schedule, but makes no packets and counts none.

@@ -69,6 +69,13 @@ class FakePlant::Stream final : public LogSource {
     if (start == span->end) return Fail(fmt::format("timeline {} ends at {}", timeline, FormatLsn(start)));
     span_ = span - spans.begin();
     position_ = start;
+    behind_slot_ = false;
+    return {};
+  }
+
+  Result<> StreamBehindSlot(Timeline timeline, Lsn start) override {
+    TRY(StartStreaming(timeline, start));
+    behind_slot_ = true;
     return {};
   }
 
@@ -83,7 +90,8 @@ class FakePlant::Stream final : public LogSource {
     if (position_ == timeline_end) return Fail("the primary ended the stream");
     if (position_ < available) {
       if (position_ < plant_.oldest_ || !HasFile()) return Removed(position_);
-      if (*slot_ != layout().SegmentStart(*slot_) && position_ < layout().SegmentStart(*slot_))
+      if (!behind_slot_ && *slot_ != layout().SegmentStart(*slot_) &&
+          position_ < layout().SegmentStart(*slot_))
         slot_ = layout().SegmentStart(position_);
       const uint64_t page = layout().page_bytes;
       position_ = std::min(available, (position_ / page + kPagesInMessage) * page);
@@ -127,6 +135,7 @@ class FakePlant::Stream final : public LogSource {
   std::optional<size_t> span_;  // The timeline being streamed.
   Lsn position_ = 0;
   Lsn keep_ = 0;
+  bool behind_slot_ = false;
   Instant heard_;
   Bytes message_;
 };
@@ -171,7 +180,7 @@ void FakePlant::Checkpoint(uint64_t slot_limit) {
   Writable().Append(WalHistory::kXlog, Payload(random_, 88, 0.2), kOnlineCheckpoint);
   if (slots_[0] && flushed() - std::min(*slots_[0], flushed()) > slot_limit) DropSlot();
   const Lsn kept = std::min({redo_, slots_[0].value_or(redo_), slots_[1].value_or(redo_)});
-  oldest_ = std::max(oldest_, layout().SegmentStart(kept));
+  if (!keeps_all_wal_) oldest_ = std::max(oldest_, layout().SegmentStart(kept));
 }
 
 Result<std::unique_ptr<LogSource>> FakePlant::Connect(size_t slot) {

@@ -31,6 +31,8 @@ class FakePlant {
   // Recycles the segments before this one that the slot does not keep. A slot that would keep more than
   // `slot_limit` bytes is lost, as under max_slot_wal_keep_size.
   void Checkpoint(uint64_t slot_limit = UINT64_MAX);
+  // From now on no checkpoint recycles any, as under a large wal_keep_size.
+  void KeepAllWal() { keeps_all_wal_ = true; }
 
   // Fails while the plant is stopped. Read() never waits, and takes its deadline for the time.
   Result<std::unique_ptr<LogSource>> Connect(size_t slot = 0);
@@ -79,6 +81,7 @@ class FakePlant {
   std::mt19937_64 random_;
   std::deque<WalHistory> histories_;
   Lsn oldest_;
+  bool keeps_all_wal_ = false;
   Lsn redo_;  // Of the last checkpoint. A new slot begins here.
   std::array<std::optional<Lsn>, 2> slots_;
   uint64_t life_ = 1;

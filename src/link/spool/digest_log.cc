@@ -1,5 +1,6 @@
 #include "link/spool/digest_log.h"
 
+#include "link/spool/backfill_run.h"
 #include "link/spool/state_file.h"
 
 namespace pgdiode {
@@ -22,7 +23,8 @@ size_t EntrySize() { return Encode({}).size(); }
 }  // namespace
 
 void DigestLog::Note(const FrameHeader& header) {
-  if (header.kind != FrameKind::kLog) return;
+  // A backfill goes back, but leaves what was shipped beyond it true.
+  if (header.kind != FrameKind::kLog || IsBackfillRun(header.place.segment.run)) return;
   const std::lock_guard lock(mutex_);
   if (last_ && last_->point.lsn < header.start) unsynced_.push_back(*last_);
   last_ = {header.system_id, header.time, header.point()};

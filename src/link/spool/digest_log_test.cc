@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "link/spool/backfill_run.h"
 #include "tests/fakes/memory_disk.h"
 
 namespace pgdiode {
@@ -56,6 +57,13 @@ TEST_F(DigestLogTest, RotAndATornEntryCostNoOther) {
   ASSERT_TRUE(file->Write(30, AsBytes("rot")) && file->Write(file->Size().value(), AsBytes("pgdio")));
   Ship(3 * kMega, 4 * kMega);
   EXPECT_THAT(Kept(), ElementsAre(3 * kMega, 4 * kMega));
+}
+
+TEST_F(DigestLogTest, ABackfillForgetsNothingOfTheLiveLog) {
+  Ship(8 * kMega, 9 * kMega);
+  log.Note({.place = {.segment = {.run = BackfillRun(1)}}, .start = kMega, .end = 2 * kMega, .timeline = 1});
+  Ship(9 * kMega, 10 * kMega);
+  EXPECT_THAT(Kept(), ElementsAre(9 * kMega, 10 * kMega));
 }
 
 }  // namespace

@@ -138,6 +138,7 @@ Result<> Primary::StartStreaming(Timeline timeline, Lsn start) {
   kept_ = TRY(SlotPosition());
   received_ = start;
   held_ = {};
+  behind_slot_ = false;
 
   TRY(ProveInService());
 
@@ -158,6 +159,12 @@ Result<> Primary::StartStreaming(Timeline timeline, Lsn start) {
   status_due_ = last_heard_ = Now();
   shutdown_check_due_ = Now() + kShutdownCheckInterval;
   return ArmWatchdog();
+}
+
+Result<> Primary::StreamBehindSlot(Timeline timeline, Lsn start) {
+  TRY(StartStreaming(timeline, start));
+  behind_slot_ = true;
+  return {};
 }
 
 // The kernel has no timeout for a Unix-domain socket.
@@ -305,7 +312,7 @@ Result<> Primary::TakeMessage(ByteView message) {
   if (type != 'w') return {};
   held_ = in.rest();
   // No checkpoint lies at a segment's first byte, and that is where a sender puts its slot.
-  if (!temporary_ && replication_.server_version() >= kSlotMayGoBackFrom &&
+  if (!temporary_ && !behind_slot_ && replication_.server_version() >= kSlotMayGoBackFrom &&
       start < layout().SegmentStart(kept_) && kept_ != layout().SegmentStart(kept_)) {
     kept_ = layout().SegmentStart(start);
     return replication_.WriteCopy({StatusMessage(kept_, kept_, false), StatusMessage(received_, 0, false)});

@@ -74,6 +74,8 @@ class Primary {
   // A new slot begins at the last checkpoint, which may be after WAL that is still needed. So one that has
   // never been moved goes back to `start`, once the server has shown that it has that WAL.
   Result<> StartStreaming(Timeline timeline, Lsn start);
+  // The same, but no slot goes back. So much WAL may lie between that the slot would pass its limit.
+  Result<> StreamBehindSlot(Timeline timeline, Lsn start);
   // Returns the next event, by `deadline` at the latest. It also answers the server, so call it at least
   // every few seconds: the server drops a client after 10 s of silence, lest it hold up a shutdown.
   Result<StreamEvent> Read(Instant deadline);
@@ -107,6 +109,7 @@ class Primary {
   bool temporary_ = false;  // The slot is.
 
   bool streaming_ = false;
+  bool behind_slot_ = false;
   std::unique_ptr<Watchdog> watchdog_;
   std::unique_ptr<Confirmer> confirmer_;
   Confirmer::Word word_;

@@ -170,6 +170,10 @@ TEST_F(PrimaryTest, OnlyANewSlotGoesBackToWalThatIsReadAndOnlyWhereNoCheckpointC
   const Lsn made_at = primary.EnsureSlot().value().restart_lsn;
   ASSERT_GT(made_at, oldest + (3 << 20));
   const bool safe = std::stoi(server.Sql("SHOW server_version_num")) >= 180000;
+  ASSERT_TRUE(primary.StreamBehindSlot(1, start = oldest));
+  ASSERT_TRUE(ReadTo(Flushed(server)));
+  AwaitStatus();
+  EXPECT_EQ(SlotPosition(), made_at);
   for (const Lsn from : {oldest + (1 << 20), oldest}) {
     wal.clear();
     ASSERT_TRUE(primary.StartStreaming(1, start = from));

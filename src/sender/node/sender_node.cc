@@ -31,6 +31,9 @@ class PrimarySource final : public LogSource {
   Result<> StartStreaming(Timeline timeline, Lsn start) override {
     return primary_.StartStreaming(timeline, start);
   }
+  Result<> StreamBehindSlot(Timeline timeline, Lsn start) override {
+    return primary_.StreamBehindSlot(timeline, start);
+  }
   Result<StreamEvent> Read(Instant deadline) override { return primary_.Read(deadline); }
   Result<StreamEvent> Pause(Instant deadline) override { return primary_.Pause(deadline); }
   void Keep(Lsn lsn) override { primary_.Keep(lsn); }

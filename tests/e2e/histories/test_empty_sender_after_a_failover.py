@@ -1,21 +1,16 @@
 """A sender that loses its disk as the plant fails over."""
 
-import pytest
 from small_labs import FOR_LINK, bring_up
 from steps import add_standby, brief, filler, shows, state, within
 from story import commit, wait_for_copy
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import plant
 
 
-TOO_FAR = open_bug("a new sender goes back to a promotion by only 30 s of the link", race=True)
-
-
-@pytest.mark.parametrize("link_mbit", [800, pytest.param(40, marks=TOO_FAR)])
-def test_a_sender_with_an_empty_disk_ships_the_200_mb_since_a_failover(new_lab, link_mbit):
-    """The new primary still has all that WAL."""
-    lab = new_lab(FOR_LINK, link_mbit=link_mbit, primary_settings={"wal_keep_size": "512MB"})
+def test_a_sender_with_an_empty_disk_ships_the_200_mb_since_a_failover(new_lab):
+    """The new primary still has all that WAL, which unpacked is 40 s of the link."""
+    lab = new_lab(FOR_LINK, link_mbit=40, primary_settings={"wal_keep_size": "512MB"})
     h, mirror = lab.historian, lab.historian.mirrors[0]
     standby = add_standby(lab)
     bring_up(lab)
