@@ -7,7 +7,7 @@ is. From a second to half a day that is 15 repeats, or 20 times the log with par
 for 10. So plain visits filled the link, and still took 3 hours or more to heal an hour's outage.
 
 A receiver lacks only one stretch of the past, so the repeats can be XORed together: it subtracts what it holds. We call
-the result a *blend*. [The manual](../docs/repair.md) says how it works now.
+the result a *blend*. [The manual](../docs/internals/repair.md) says how it works now.
 
 ## The options
 
