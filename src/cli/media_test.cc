@@ -124,7 +124,7 @@ TEST(ExportTest, AnOlderRunStandsInForARottenFrameUnlessItIsContradicted) {
 }
 
 // Release 0.3.0 wrote the newest run first.
-TEST(ImportTest, ItGoesUpwardsWhateverTheOrderOfTheFile) {
+TEST(ImportTest, AnyPositionIsFoundWhateverTheOrderOfTheFile) {
   const ImportTarget target;
   const Path key_file = target.site.path() / "h1.sender.key";
   const Keys keys = LoadKeys(key_file).value();
@@ -138,7 +138,6 @@ TEST(ImportTest, ItGoesUpwardsWhateverTheOrderOfTheFile) {
   file += AsText(writer.End());
   ASSERT_TRUE(target.Import(AsBytes(file)));
   EXPECT_EQ(target.given.Get(), Intervals(Interval(0, 30'000)));
-  EXPECT_TRUE(std::ranges::is_sorted(target.starts.Get()));
 }
 
 TEST(ExportTest, ARunForWhichNobodyVouchesIsTakenOnlyIfAllOfItIsProven) {

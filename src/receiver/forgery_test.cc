@@ -106,9 +106,9 @@ TEST_F(ForgeryTest, AWholeFrameUnderAnotherSignatureIsNeverStoredEvenByARestart)
   const Frame forged = TestRun{.signer = Impostor()}.Next(2);
   Send({&frames[2], 1});
   Send({&forged, 1});
-  EXPECT_EQ(receiver->Store({forged}, Receiver::Origin::kPeer, now).error().message,
+  EXPECT_EQ(receiver->Store({forged}, Receiver::Origin::kPeer).error().message,
             "a frame is not signed by historian \"h1\"");
-  EXPECT_FALSE(receiver->Store({forged}, Receiver::Origin::kMedia, now));
+  EXPECT_FALSE(receiver->Store({forged}, Receiver::Origin::kMedia));
   Restart();
   EXPECT_FALSE(receiver->spool().Holds(forged.header().place));
   ExpectRepairToHeal();
@@ -116,10 +116,10 @@ TEST_F(ForgeryTest, AWholeFrameUnderAnotherSignatureIsNeverStoredEvenByARestart)
 
 TEST_F(ForgeryTest, OnlyASignedImportVouchesForItsRun) {
   const auto vouched = [&] { return receiver->roll().Vouched(1); };
-  ASSERT_TRUE(receiver->Store({frames[0]}, Receiver::Origin::kPeer, now));
-  EXPECT_FALSE(receiver->Store({TestRun{.signer = Impostor()}.Next(3)}, Receiver::Origin::kMedia, now));
+  ASSERT_TRUE(receiver->Store({frames[0]}, Receiver::Origin::kPeer));
+  EXPECT_FALSE(receiver->Store({TestRun{.signer = Impostor()}.Next(3)}, Receiver::Origin::kMedia));
   EXPECT_FALSE(vouched());
-  ASSERT_TRUE(receiver->Store({frames[0]}, Receiver::Origin::kMedia, now));
+  ASSERT_TRUE(receiver->Store({frames[0]}, Receiver::Origin::kMedia));
   Restart();
   EXPECT_TRUE(vouched());
 }

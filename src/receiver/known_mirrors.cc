@@ -5,7 +5,7 @@
 namespace pgdiode {
 namespace {
 
-constexpr Duration kRetired = 10min;
+constexpr Duration kRetired = 7 * 24h;
 constexpr Duration kWordLife = 1s;  // A peer tells of its mirrors several times a second.
 
 }  // namespace

@@ -11,7 +11,9 @@ constexpr Duration kSweepInterval = 1s;
 constexpr size_t kMaxWanted = 8;
 constexpr Duration kFibreSilence = 1s;
 constexpr Duration kPeerWait = 100ms;
-constexpr uint64_t kBeyondAnyReply = uint64_t{1} << 40;
+// After an import, the spool may pass its target by this much, which is within SpaceLimit's ceiling.
+constexpr Duration kSlackAfterImport = 10min;
+constexpr uint64_t kTargetPerSlack = 30;
 // Of the room that it has, fountain symbols may take a half and blends a quarter.
 constexpr uint64_t kRoomPerScratch = 2;
 constexpr uint64_t kRoomPerBlends = 4;
@@ -32,7 +34,7 @@ Result<std::unique_ptr<Receiver>> Receiver::Open(Disk& disk, const ReceiverSetti
     ByteReader in(*state);
     receiver->beacons_.Restore(in);
     receiver->testimonies_.Restore(in);
-    receiver->retention_.RecallMirrors(receiver->testimonies_.by_mirror(), now);
+    receiver->mirrors_.Recall(receiver->testimonies_.by_mirror(), now);
   }
   const Bytes findings = TRY(LoadState(disk, settings.data_dir / kFindingsName)).value_or(Bytes());
   ByteReader in(findings);
@@ -102,7 +104,8 @@ bool Receiver::SaveFindings() {
   Bytes findings;
   ByteWriter out(findings);
   std::unique_lock lock(mutex_);
-  beacons_.rivalry().KeepVouched([&](RunId run) { return !spool_->Held(run).empty(); }, maintained_at_);
+  beacons_.rivalry().KeepVouched(
+      [&](RunId run) { return !spool_->Held(run).empty() || upstreams_.Offers(run); }, maintained_at_);
   beacons_.SaveFindings(out);
   const Roll roll = beacons_.rivalry().roll();
   lock.unlock();
@@ -302,11 +305,17 @@ uint64_t Receiver::ScratchBytes() {
   }) + unblender_.With([](const Unblender& unblender) { return unblender.scratch_bytes(); });
 }
 
+uint64_t Receiver::EvictionTarget() const {
+  const uint64_t target = SpaceLimit(room_).target();
+  return target + (maintained_at_.load() < slack_until_.load() ? target / kTargetPerSlack : 0);
+}
+
 void Receiver::MakeRoom(uint64_t bytes) {
   const uint64_t more = ScratchBytes() + bytes;
   const SpaceLimit room(room_);
   if (spool_->bytes() + more <= room.ceiling()) return;
-  Trim(room.target() - std::min(room.target(), more), maintained_at_);
+  const uint64_t target = EvictionTarget();
+  Trim(target - std::min(target, more), maintained_at_);
   // The segment that is arriving cannot go, and may be large beside a small quota.
   const uint64_t wanted = spool_->bytes() + ScratchBytes() + bytes;
   if (wanted <= room.ceiling()) return;
@@ -323,9 +332,9 @@ void Receiver::HoldRoom(Instant now) {
     unblender_.With([&](Unblender& unblender) { unblender.SetLimit(room / kRoomPerBlends); });
   }
   if (room == settings_.quota) retention_.EndShortage();
-  const uint64_t target = SpaceLimit(room).target();
+  const uint64_t target = EvictionTarget();
   Trim(target - std::min(target / 2, ScratchBytes()), now);
-  MakeRoom(0);  // An import's window can take what that has left for larger scratch files.
+  MakeRoom(0);  // Scratch files can take more than that has left for them.
 }
 
 // A mirror must not wait for a hole that the quota has no room to repair.
@@ -342,13 +351,23 @@ void Receiver::GiveUpHoles(Instant now) {
   troubles_.Set("quota", lately ? too_small.Text() : "");
 }
 
+void Receiver::NoteMirrors(Instant now) {
+  std::unique_lock lock(mutex_);
+  std::vector<Shown> statements = testimonies_.Statements();
+  const Interval imported = imported_;
+  lock.unlock();
+  retention_.NoteMirrors(std::move(statements));
+  if (is_empty(imported)) return;
+  Lsn lowest = UINT64_MAX;
+  for (const MirrorPlace& mirror : Mirrors(now)) lowest = std::min(lowest, mirror.position);
+  lowest = std::max(lowest, imported.lower());
+  retention_.NoteImport(imported, lowest < imported.upper() ? std::optional(lowest) : std::nullopt);
+}
+
 void Receiver::Trim(uint64_t limit, Instant now) {
   const auto reason = room_ < settings_.quota ? Retention::Reason::kDiskFull : Retention::Reason::kQuota;
   const auto heard = beacon();
-  std::unique_lock lock(mutex_);
-  std::vector<Shown> mirrors = testimonies_.Statements();
-  lock.unlock();
-  retention_.NoteMirrors(std::move(mirrors));
+  NoteMirrors(now);
   troubles_.Note("eviction",
                  retention_.Trim(limit, heard ? std::optional(heard->beacon) : std::nullopt, now, reason));
 }
@@ -412,6 +431,23 @@ Intervals Receiver::RepairableHoles() const {
   return (plant.held & Interval(from, plant.cut.lsn)) - HeldLog(Offered(), plant.system_id);
 }
 
+// Holes from here on are filled by repair, or by copying from a peer.
+Lsn Receiver::CollectedFrom() const {
+  const auto heard = beacon();
+  const Intervals at_sender = heard && heard->beacon.plant ? heard->beacon.plant->held : Intervals();
+  return std::max(retention_.EvictedTo(), at_sender.empty() ? 0 : at_sender.rbegin()->lower());
+}
+
+Intervals Receiver::Obtainable(uint64_t system_id) {
+  std::vector<RunSummary> runs = Offered();
+  upstreams_.AddOffers(runs, CollectedFrom());
+  const auto heard = beacon();
+  if (!heard) return HeldLog(runs, system_id);
+  std::erase_if(runs, [&](const RunSummary& run) { return IsAbandoned(run, heard->beacon); });
+  const Intervals at_sender = heard->beacon.plant ? heard->beacon.plant->held : Intervals();
+  return HeldLog(runs, system_id) + (at_sender - Interval(0, retention_.FloorPositions()[0]));
+}
+
 Catalog Receiver::Describe(const DescribeRequest& request, Instant now) {
   Catalog catalog{.runs = Offered(), .evicted = retention_.FloorPositions()};
   // A mirror must not wait for a repair that will be refused. It resumes if sound frames come after all.
@@ -423,9 +459,11 @@ Catalog Receiver::Describe(const DescribeRequest& request, Instant now) {
     Lsn& evicted = catalog.evicted[beacon().value_or(HeardBeacon{}).beacon.run];
     evicted = std::max(evicted, refused.rbegin()->upper());
   }
-  retention_.NoteHeard(request.mirror, now);
-  retention_.NotePeersMirrors(request.mirrors, now);
+  // Only mirrors are offered peers' WAL. Two peers would offer each other's for ever.
+  upstreams_.AddOffers(catalog.runs, request.mirror.empty() ? std::nullopt : std::optional(CollectedFrom()));
   std::unique_lock lock(mutex_);
+  mirrors_.NoteHeard(request.mirror, now);
+  mirrors_.NotePeers(request.mirrors, now);
   bool decided = beacons_.Learn(request.offset);
   decided |= beacons_.Learn(request.roll);
   catalog.TakeBeacons(beacons_, now);
@@ -448,10 +486,10 @@ Catalog Receiver::Describe(const DescribeRequest& request, Instant now) {
 Result<std::vector<Frame>> Receiver::Fetch(const FetchRequest& request, Spool::Cursor& cursor) {
   retention_.NoteFetch(request.run, request.from, maintained_at_);
   std::vector<Frame> frames = TRY(revoked_.ReadSound(request.run, request.from, request.until, cursor));
-  retention_.NoteReply(&cursor, request, frames.empty() ? request.from : frames.back().header().end,
-                       maintained_at_);
+  if (frames.empty()) frames = upstreams_.Forward(request);
   if (!request.statement) return frames;
   std::unique_lock lock(mutex_);
+  mirrors_.NoteFetch(request, maintained_at_);
   const bool other_run = testimonies_.Note(*request.statement, frames);
   lock.unlock();
   // A new database opens on this reply, so a crash should not bring back the record of the one before.
@@ -459,33 +497,14 @@ Result<std::vector<Frame>> Receiver::Fetch(const FetchRequest& request, Spool::C
   return frames;
 }
 
-// An import at a full peer moves on as its readers do. So some of these only tell it how far ours are.
-std::vector<FetchRequest> Receiver::WantedForMirrors(const Catalog& peer, RunId live, Instant now) const {
-  std::vector<FetchRequest> wanted;
-  const auto heard = beacon();
-  if (!heard || !heard->beacon.plant) return wanted;
-  const uint64_t system_id = heard->beacon.plant->system_id;
-  const std::set<Lsn> starved = retention_.Starved(now);
-  const std::optional<Lsn> read_to = retention_.ImportReadTo();
-  if (starved.empty() && !read_to) return wanted;
-  const Intervals ours = HeldLog(spool_->Runs(), system_id);
-  const Intervals theirs = HeldLog(peer.runs, system_id);
-  for (const Interval& stretch : theirs) {
-    if (read_to && stretch.upper() <= ReachFrom(ours, *read_to) && wanted.size() < kMaxWanted)
-      wanted.push_back({live, stretch.upper(), stretch.upper()});
-  }
-  for (const Lsn position : starved) {
-    const RunSummary* newest = nullptr;  // As an export is that was made for them.
-    for (const RunSummary& run : peer.runs) {
-      if (!run.facts.is_copy && run.facts.system_id == system_id && peer.roll.Vouched(run.run) &&
-          Holds(run.held, position) && (!newest || run.facts.time > newest->facts.time))
-        newest = &run;
-    }
-    if (newest ? Holds(spool_->Held(newest->run), position) : Holds(ours + theirs, position)) continue;
-    wanted.push_back({newest ? newest->run : live, position, position + kBeyondAnyReply});
-    if (newest) break;  // The hindmost comes first, and a full peer has one window for all.
-  }
-  return wanted;
+DescribeRequest Receiver::AskPeer(Instant now) const {
+  const std::lock_guard lock(mutex_);
+  return {.mirrors = mirrors_.Own(now)};
+}
+
+std::vector<MirrorPlace> Receiver::Mirrors(Instant now) const {
+  const std::lock_guard lock(mutex_);
+  return mirrors_.All(now);
 }
 
 std::vector<FetchRequest> Receiver::Wanted(const Catalog& peer, Instant now, WallTime wall) {
@@ -515,57 +534,52 @@ std::vector<FetchRequest> Receiver::Wanted(const Catalog& peer, Instant now, Wal
       next_frame = {run.run, held.rbegin()->upper(), UINT64_MAX, kPeerWait};
   }
   if (next_frame && wanted.empty()) wanted.push_back(*next_frame);
-  std::ranges::copy(WantedForMirrors(peer, live, now), std::back_inserter(wanted));
   return wanted;
 }
 
-Result<bool> Receiver::Admit(const FrameHeader& header, Origin origin, Instant now) {
-  const uint64_t target = SpaceLimit(room_).target();
-  const auto heard = beacon();
-  return retention_.Admit(header, target - std::min(target, ScratchBytes()),
-                          heard ? std::optional(heard->beacon) : std::nullopt, now, origin);
+Result<> Receiver::CheckSigned(const Frame& frame) {
+  if (frame.SignedBy(verifier_)) return {};
+  counters_.With([](Counters& counters) { ++counters.bad_frame; });
+  return Fail(fmt::format("a frame is not signed by historian \"{}\"", verifier_.historian()),
+              "check that it comes from this historian's sender, and that the keys are of one set");
 }
 
-Result<size_t> Receiver::Store(const std::vector<Frame>& frames, Origin origin, Instant now) {
-  if (origin == Origin::kMedia && frames.empty()) {
-    const auto heard = beacon();
-    TRY(retention_.EndImport(heard ? std::optional(heard->beacon) : std::nullopt, now));
-    return 0;
-  }
-  const auto begins = [&](Lsn position) {
-    const FrameHeader& first = frames.front().header();
-    return first.kind == FrameKind::kLog && first.start <= position && position < first.end;
-  };
-  const bool as_import =
-      origin == Origin::kMedia || (!frames.empty() && std::ranges::any_of(retention_.Starved(now), begins));
-  size_t taken = 0;
+Result<> Receiver::Store(const std::vector<Frame>& frames, Origin origin) {
   for (const Frame& frame : frames) {
     const SymbolRange& place = frame.header().place;
-    const bool held = spool_->Holds(place);
-    if (held && origin == Origin::kPeer) {
-      ++taken;
-      continue;
-    }
-    if (!frame.SignedBy(verifier_)) {
-      counters_.With([](Counters& counters) { ++counters.bad_frame; });
-      return Fail(fmt::format("a frame is not signed by historian \"{}\"", verifier_.historian()),
-                  "check that it comes from this historian's sender, and that the keys are of one set");
-    }
-    if (!as_import) MakeRoom(place.bytes());
-    if (as_import && !TRY(Admit(frame.header(), origin, now))) break;
+    if (origin == Origin::kPeer && spool_->Holds(place)) continue;
+    TRY(CheckSigned(frame));
+    MakeRoom(place.bytes());
     if (auto stored = spool_->Put(frame); !stored) {
       NoteDiskError(stored.error());
-      return Fail(stored.error());
+      return stored;
     }
-    ++taken;
-    counters_.With(
-        [&](Counters& c) { (origin == Origin::kPeer ? c.frames_from_peers : c.frames_from_media) += !held; });
+    counters_.With([&](Counters& counters) { counters.frames_from_peers += origin == Origin::kPeer; });
     frames_stored_.Notify();
   }
-  if (origin != Origin::kMedia) return frames.size() - taken;
-  Vouch(std::span(frames).first(taken));
-  TRY(spool_->Sync());
-  return frames.size() - taken;
+  if (origin == Origin::kPeer) return {};
+  Vouch(frames);
+  return spool_->Sync();
+}
+
+void Receiver::NoteImport(const Interval& wal, Instant now) {
+  slack_until_ = now + kSlackAfterImport;
+  const std::lock_guard lock(mutex_);
+  imported_ = wal;
+}
+
+Result<bool> Receiver::MakeRoomForImport(uint64_t bytes, Instant now) {
+  const uint64_t limit = Collectable(SpaceLimit(room_).target());
+  const uint64_t more = ScratchBytes() + bytes;
+  const auto heard = beacon();
+  NoteMirrors(now);
+  TRY(retention_.MakeRoomForImport(limit - std::min(limit, more),
+                                   heard ? std::optional(heard->beacon) : std::nullopt, now));
+  return spool_->bytes() + more <= limit;
+}
+
+void Receiver::CountImported(size_t frames) {
+  counters_.With([&](Counters& counters) { counters.frames_from_media += frames; });
 }
 
 // The plant never names a run that was made for an export. Whoever imports it speaks for it.

@@ -5,12 +5,14 @@
 #include "link/plants/roll_file.h"
 #include "link/spool/space_limit.h"
 #include "receiver/frame_gatherer.h"
+#include "receiver/known_mirrors.h"
 #include "receiver/link_meter.h"
 #include "receiver/reassembler.h"
 #include "receiver/retention.h"
 #include "receiver/revoked_frames.h"
 #include "receiver/testimonies.h"
 #include "receiver/unblender.h"
+#include "receiver/upstreams.h"
 
 namespace pgdiode {
 
@@ -52,19 +54,32 @@ class Receiver {
   void Maintain(Instant now);
 
   Catalog Describe(const DescribeRequest& request, Instant now);
-  // Does not wait: if there is nothing yet, wait for frames_stored().
+  // Reads what the spool lacks from the Upstreams. Otherwise it does not wait: if there is nothing yet, wait
+  // for frames_stored().
   Result<std::vector<Frame>> Fetch(const FetchRequest& request, Spool::Cursor& cursor);
   const Signal& frames_stored() const { return frames_stored_; }
 
   // How to ask a peer for its catalog.
-  DescribeRequest AskPeer(Instant now) const { return {.mirrors = retention_.MirrorsForPeer(now)}; }
+  DescribeRequest AskPeer(Instant now) const;
   // What to ask a peer for, most urgent first. If that is nothing and our own fibre is silent, the next frame
-  // of the log. WAL from before what it has evicted is asked for only as mirrors wait for it.
+  // of the log.
   std::vector<FetchRequest> Wanted(const Catalog& peer, Instant now, WallTime wall);
-  using Origin = Retention::Origin;
-  // Returns how many of the last frames it has no room for yet. No frames from media end an import, and that
-  // fails if it has left a gap.
-  Result<size_t> Store(const std::vector<Frame>& frames, Origin origin, Instant now);
+  Result<> CheckSigned(const Frame& frame);
+  enum class Origin { kPeer, kMedia };
+  Result<> Store(const std::vector<Frame>& frames, Origin origin);
+  Upstreams& upstreams() { return upstreams_; }
+
+  // The next six are for an Import.
+  // Keeps the WAL, once stored, for the mirrors that have yet to read it. For a while the spool may also grow
+  // a little beyond its usual size, so that the plant's new WAL does not evict what follows the import.
+  void NoteImport(const Interval& wal, Instant now);
+  // Makes room if that costs no mirror anything. Returns whether `bytes` more can be kept for long.
+  Result<bool> MakeRoomForImport(uint64_t bytes, Instant now);
+  void Vouch(std::span<const Frame> frames);
+  void CountImported(size_t frames);
+  std::vector<MirrorPlace> Mirrors(Instant now) const;
+  // All the WAL of the plant's present history that a mirror can get here, now or once it has been repaired.
+  Intervals Obtainable(uint64_t system_id);
 
   struct Counters {
     uint64_t packets = 0;  // That arrived, good or bad.
@@ -111,9 +126,10 @@ class Receiver {
   bool SolveNext(PacketType code);
   bool SolveBlend();
   void NoteOutcome(PacketType code, uint64_t missing, const Result<SolveJob::Outcome>& outcome);
+  uint64_t EvictionTarget() const;
   void MakeRoom(uint64_t bytes);
   void Trim(uint64_t limit, Instant now);
-  Result<bool> Admit(const FrameHeader& header, Origin origin, Instant now);
+  void NoteMirrors(Instant now);
   void HoldRoom(Instant now);
   void GiveUpHoles(Instant now);
   void NoteDiskError(const Error& error);
@@ -122,8 +138,7 @@ class Receiver {
   bool SaveFindings();  // False if the disk fails.
   Result<> LoadRoll(ByteReader& old_findings);
   std::vector<RunSummary> Offered() const;
-  void Vouch(std::span<const Frame> frames);
-  std::vector<FetchRequest> WantedForMirrors(const Catalog& peer, RunId live, Instant now) const;
+  Lsn CollectedFrom() const;
 
   Disk& disk_;
   const ReceiverSettings settings_;
@@ -132,6 +147,7 @@ class Receiver {
   std::unique_ptr<Spool> spool_;
   RevokedFrames revoked_{*spool_, verifier_};
   Retention retention_;
+  Upstreams upstreams_{std::bind_front(&Receiver::CheckSigned, this)};
   std::array<PacketOpener, 2> openers_;  // One for each fibre, so that a twin is no replay.
   SymbolRange unneeded_;             // The last, in this Take(). The next packet is mostly of the same range.
   Guarded<FrameGatherer> gatherer_;  // Taken before `reassembler_`.
@@ -147,6 +163,7 @@ class Receiver {
   std::atomic<uint64_t> room_;  // The quota, or less while the disk is full.
   std::optional<SegmentId> given_up_;
   std::atomic<Instant> maintained_at_;
+  std::atomic<Instant> slack_until_;
   Instant sweep_at_;
   Instant scrub_at_;
 
@@ -158,6 +175,8 @@ class Receiver {
   Roll saved_roll_;  // Or the last that the disk refused.
   std::optional<Instant> fibre_heard_;
   Testimonies testimonies_;
+  KnownMirrors mirrors_;
+  Interval imported_;  // The WAL of the latest import.
 };
 
 }  // namespace pgdiode

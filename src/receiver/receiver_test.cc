@@ -62,7 +62,7 @@ TEST_F(ReceiverTest, WhatArrivedLiveCountsTowardsTheFountain) {
 
 TEST_F(ReceiverTest, AFrameFromAPeerCompletesARangeThatWasWaiting) {
   Send(kFountain, all, 100, 110);
-  ASSERT_TRUE(receiver->Store({frames[1]}, Receiver::Origin::kPeer, now));
+  ASSERT_TRUE(receiver->Store({frames[1]}, Receiver::Origin::kPeer));
   Pass(1s);
   for (const Frame& frame : frames) EXPECT_TRUE(Serves(frame));
 }
@@ -121,7 +121,7 @@ TEST_F(ReceiverTest, ASenderThatIsClonedWithItsMemoryIsTwoPlantsAndARecordingOfI
 }
 
 TEST_F(ReceiverTest, ASpoolWhoseRollIsDamagedIsNotTakenForThatOfAnEarlierRelease) {
-  ASSERT_TRUE(receiver->Store(TestRun().Segment(1, 2), Receiver::Origin::kPeer, now));
+  ASSERT_TRUE(receiver->Store(TestRun().Segment(1, 2), Receiver::Origin::kPeer));
   receiver->Maintain(now += 2s);
   const auto reopened = [&] {
     return Receiver::Open(disk, {"/data", 1 << 30}, LinkKey(), PlantVerifier(), now).value()->roll();
@@ -239,7 +239,7 @@ TEST_F(ReceiverTest, TheLinkPeersAndUpkeepMayAllWorkAtOnce) {
     threads.Every("serve", 1ms, [&] { Serves(many[7]); });
     threads.Start("peer", [&](const std::stop_token&) {
       for (size_t i = 0; i < many.size(); i += 2)
-        EXPECT_TRUE(receiver->Store({many[i]}, Receiver::Origin::kPeer, now));
+        EXPECT_TRUE(receiver->Store({many[i]}, Receiver::Origin::kPeer));
     });
     for (size_t i = 0; i < many.size(); i += 3) Send({&many[i], 1});
     Send(kFountain, block, 1000, 1130);

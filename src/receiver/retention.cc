@@ -7,29 +7,6 @@ namespace {
 
 constexpr Duration kCrowdedFor = 500ms;
 
-// In the order of eviction.
-enum class Worth {
-  kPassedOn,
-  kUselessCopy,
-  kLogBeforeBestCopy,
-  kBestCopy,
-  kLogBeforeNextCopy,
-  kCrowdingNextCopy,  // It is too large to keep whole. Mirrors can still take it as it passes.
-  kLog,
-  kNextCopy,
-  kNeededLog,
-  kLogAfterImport,  // Only where room is made for the import itself.
-  kUnreadImport,
-};
-
-// How much WAL is worth collecting again under a limit. Any more would soon go again.
-uint64_t Collectable(uint64_t limit) { return limit / 8 * 7; }
-
-// How far an import may take the spool beyond a limit, and how far it and the WAL that arrives meanwhile may.
-// Together they are within SpaceLimit's margin.
-uint64_t Window(uint64_t limit) { return limit / 80; }
-uint64_t Leeway(uint64_t limit) { return limit / 20; }
-
 bool Precedes(const RunSummary& log, uint64_t stop, const RunSummary& copy) {
   return log.facts.system_id != copy.facts.system_id || stop <= copy.facts.log_start;
 }
@@ -47,20 +24,24 @@ std::set<RunId> PassesOf(const RunSummary* copy, const std::vector<RunSummary>& 
   return passes;
 }
 
-Intervals AllLog(const std::vector<RunSummary>& runs) {
-  Intervals held;
-  for (const RunSummary& run : runs) {
-    if (!run.facts.is_copy) held += run.held;
-  }
-  return held;
-}
+}  // namespace
+
+// In the order of eviction.
+enum class Retention::Worth {
+  kUselessCopy,
+  kLogBeforeBestCopy,
+  kBestCopy,
+  kLogBeforeNextCopy,
+  kCrowdingNextCopy,  // It is too large to keep whole. Mirrors can still take it as it passes.
+  kLog,
+  kNextCopy,
+  kNeededLog,
+};
 
 bool IsAbandoned(const RunSummary& log, const Beacon& beacon) {
   return log.run != beacon.run && (log.facts.time < beacon.forked_at ||
                                    (beacon.plant && log.facts.system_id != beacon.plant->system_id));
 }
-
-}  // namespace
 
 Retention::Floor Retention::FloorOf(RunId run) const {
   const std::lock_guard lock(mutex_);
@@ -87,19 +68,6 @@ Lsn Retention::EvictedTo() const {
       highest = std::max(highest, floor.position);
   }
   return highest;
-}
-
-std::set<Lsn> Retention::Starved(Instant now) const {
-  const Lsn evicted_to = EvictedTo();
-  std::unique_lock lock(mutex_);
-  if (waits_.Below(evicted_to, {}, now).empty()) return {};
-  std::set<RunId> copies = {beacon_->copy.run};
-  lock.unlock();
-  for (const RunSummary& run : spool_.Runs()) {
-    if (run.facts.is_copy) copies.insert(run.run);
-  }
-  lock.lock();
-  return waits_.Below(evicted_to, copies, now);
 }
 
 bool Retention::Refuses(const SymbolRange& range) const {
@@ -133,47 +101,10 @@ void Retention::NoteFetch(RunId run, uint64_t from, Instant now) {
   needs_.NoteFetch(run, from, now);
 }
 
-void Retention::NoteReply(const void* asker, const FetchRequest& request, Lsn given, Instant now) {
+void Retention::NoteImport(const Interval& wal, std::optional<Lsn> unread_from) {
   const std::lock_guard lock(mutex_);
-  mirrors_.NoteFetch(request, now);
-  imports_.NoteReply(asker, request, given, now);
-  waits_.NoteReply(asker, request, given, now);
-}
-
-void Retention::NoteHeard(const std::string& mirror, Instant now) {
-  const std::lock_guard lock(mutex_);
-  mirrors_.NoteHeard(mirror, now);
-}
-
-void Retention::RecallMirrors(const std::map<std::string, Testimony>& testimonies, Instant now) {
-  const std::lock_guard lock(mutex_);
-  mirrors_.Recall(testimonies, now);
-}
-
-void Retention::NotePeersMirrors(const std::vector<MirrorPlace>& places, Instant now) {
-  const std::lock_guard lock(mutex_);
-  mirrors_.NotePeers(places, now);
-}
-
-std::vector<MirrorPlace> Retention::MirrorsForPeer(Instant now) const {
-  const Lsn evicted_to = EvictedTo();
-  const Intervals held = AllLog(spool_.Runs());
-  const std::lock_guard lock(mutex_);
-  std::vector<MirrorPlace> places = mirrors_.Own(now);
-  for (MirrorPlace& place : places) {
-    if (place.position >= evicted_to) place.position = ReachFrom(held, place.position);
-  }
-  return places;
-}
-
-std::optional<Lsn> Retention::ImportReadTo() const {
-  const std::lock_guard lock(mutex_);
-  return imports_.active() ? std::optional(imports_.needed_from()) : std::nullopt;
-}
-
-bool Retention::ImportHasReader(Instant now) const {
-  const std::lock_guard lock(mutex_);
-  return imports_.HasReader(mirrors_.Own(now));
+  imported_ = wal;
+  import_unread_from_ = unread_from;
 }
 
 // This and the next two need the lock.
@@ -235,11 +166,13 @@ Lsn Retention::NeededFrom(uint64_t limit, const Beacon& beacon, Instant now) {
   }
   // One that is held must not hide a hole further on.
   Lsn lowest = UINT64_MAX;
-  for (const Lsn position : needs_.Positions(log_times, held, beacon, now)) {
-    // It leads only to the hole at which an import's readers wait, and that is judged by itself.
+  std::vector<Lsn> positions = needs_.Positions(log_times, held, beacon, now);
+  if (import_unread_from_) positions.push_back(*import_unread_from_);
+  for (const Lsn position : positions) {
+    // It leads only to a hole that an import has left, and that is judged by itself.
     const Lsn reach = ReachFrom(held, position);
-    if (reach > position && reach == imports_.needed_from() && NextAbove(held, reach)) continue;
-    // Or to a gap, as when a mirror makes no use of what a peer has brought for it.
+    if (reach > position && reach == imported_.upper() && NextAbove(held, reach)) continue;
+    // Or to WAL that neither this receiver nor the sender has kept.
     if (reach > position && reach < evicted_to && beacon.plant && !Holds(beacon.plant->held, reach)) continue;
     if (Holds(held, position) ||
         (beacon.plant && Holds(beacon.plant->held, position) && MakeCollectable(position, room, beacon)))
@@ -270,7 +203,7 @@ bool Retention::LostLastCopy() const {
 }
 
 std::optional<Retention::Victim> Retention::NextToEvict(uint64_t limit, const std::optional<Beacon>& beacon,
-                                                        Lsn needed_from, bool for_import) const {
+                                                        Lsn needed_from) const {
   const std::vector<RunSummary> runs = spool_.Runs();
   const std::lock_guard lock(mutex_);
   const auto age_order = [&](const RunSummary& run) {
@@ -295,15 +228,11 @@ std::optional<Retention::Victim> Retention::NextToEvict(uint64_t limit, const st
   uint64_t next_bytes = 0;
   for (const RunId pass : next_passes) next_bytes += spool_.RunBytes(pass);
 
-  const auto after_import = [&](const RunSummary& run, uint64_t stop) {
-    return !run.facts.is_copy && stop > imports_.needed_from() && !(beacon && IsAbandoned(run, *beacon));
-  };
   const auto worth = [&](const RunSummary& run, uint64_t stop) {
     if (best_passes.contains(run.run)) return Worth::kBestCopy;
     if (next_passes.contains(run.run))
       return next_bytes > limit / 2 ? Worth::kCrowdingNextCopy : Worth::kNextCopy;
     if (run.facts.is_copy) return Worth::kUselessCopy;
-    if (for_import && after_import(run, stop)) return Worth::kLogAfterImport;
     // A segment with no whole frame yet is a hole that is being filled.
     if (needed_from != UINT64_MAX && (stop >= needed_from || (stop == 0 && age_order(run).first)) &&
         !IsAbandoned(run, *beacon))
@@ -316,27 +245,16 @@ std::optional<Retention::Victim> Retention::NextToEvict(uint64_t limit, const st
     return next && Precedes(run, stop, *next) ? Worth::kLogBeforeNextCopy : Worth::kLog;
   };
   std::optional<Victim> victim;
-  std::tuple<Worth, bool, std::pair<bool, WallTime>> victim_rank;
+  std::pair<Worth, std::pair<bool, WallTime>> victim_rank;
   for (const RunSummary& run : runs) {
-    std::optional<SegmentId> oldest = spool_.Oldest(run.run);
+    const std::optional<SegmentId> oldest = spool_.Oldest(run.run);
     if (!oldest) continue;
     const bool written =
         beacon && (run.run == beacon->run || (run.run == beacon->copy.run && beacon->copy.bytes > 0));
     if (written && oldest == spool_.Newest(run.run)) continue;
-    if (imports_.Unread(*oldest)) {  // It may be of the live run.
-      std::vector<SegmentId> ids = spool_.Segments(run.run);
-      if (written && !ids.empty()) ids.pop_back();
-      const auto other = std::ranges::find_if(ids, [&](const SegmentId& id) { return !imports_.Unread(id); });
-      if (other != ids.end()) oldest = *other;
-    }
-    const uint64_t stop = spool_.Index(*oldest).stop();
-    const bool unread = imports_.Unread(*oldest);
-    const bool spent = imports_.Spent(*oldest);
-    const bool spared = unread || (!spent && after_import(run, stop));
-    const Worth its_worth = spent ? Worth::kPassedOn : worth(run, stop);
-    const std::tuple rank(unread ? Worth::kUnreadImport : its_worth, spared, age_order(run));
+    const std::pair rank(worth(run, spool_.Index(*oldest).stop()), age_order(run));
     if (victim && rank >= victim_rank) continue;
-    victim = {run, *oldest, spared};
+    victim = {run, *oldest, rank.first};
     victim_rank = rank;
   }
   return victim;
@@ -425,82 +343,37 @@ bool Retention::GiveUp(const SegmentId& id, Instant now) {
   return true;
 }
 
-void Retention::FollowImports(Instant now) {
-  std::unique_lock lock(mutex_);
-  if (!imports_.active()) return;
-  lock.unlock();
-  std::set<RunId> copies;
-  const std::vector<RunSummary> runs = spool_.Runs();
-  for (const RunSummary& run : runs) {
-    if (run.facts.is_copy) copies.insert(run.run);
-  }
-  const Lsn evicted_to = EvictedTo();
-  lock.lock();
-  imports_.Follow(AllLog(runs), std::move(copies), evicted_to, now);
-}
-
-Result<bool> Retention::Admit(const FrameHeader& header, uint64_t limit, const std::optional<Beacon>& beacon,
-                              Instant now, Origin origin) {
-  std::unique_lock lock(mutex_);
-  if (origin == Origin::kPeer) imports_.GoBackFor(header);
-  imports_.Offer(header, now);
-  lock.unlock();
-  const uint64_t bytes = spool_.Holds(header.place) ? 0 : header.place.bytes();
-  TRY(Shrink(limit - std::min(limit, bytes), beacon, now, Reason::kQuota, /*for_import=*/true));
-  lock.lock();
-  const uint64_t unread = imports_.UnreadBytes();
-  // What a peer has brought for a mirror further on must not hold up one that is behind.
-  const uint64_t before = origin == Origin::kPeer ? imports_.UnreadBytes(header.end) : unread;
-  const uint64_t in_window = origin == Origin::kPeer ? imports_.UnreadBytesNextTo(header) : unread;
-  // The window is the import's own, since new WAL would otherwise fill it. Leeway() has room for a second.
-  const bool window_has_room =
-      (in_window == 0 || in_window + bytes <= Window(limit)) && before - in_window <= Window(limit);
-  const bool fits = bytes == 0 || spool_.bytes() + bytes <= limit || window_has_room;
-  // An import may not leave the live log without room.
-  if (!fits || unread > limit / 4 * 3) return false;
-  imports_.Add(header, origin);
-  if (origin == Origin::kMedia) ForgetFloor(header.place.segment.run);
-  return true;
-}
-
-bool Retention::ImportAtRisk() const {
-  const std::lock_guard lock(mutex_);
-  return imports_.Awaited() && spool_.bytes() > capacity_;
-}
-
-Result<> Retention::EndImport(const std::optional<Beacon>& beacon, Instant now) {
+// A copy from before a gap seeds nobody until the gap is filled, so it gives way too.
+Result<> Retention::MakeRoomForImport(uint64_t limit, const std::optional<Beacon>& beacon, Instant now) {
   const std::lock_guard one_at_a_time(trim_mutex_);
-  FollowImports(now);
-  Intervals coming = beacon && beacon->plant ? beacon->plant->held : Intervals();
-  coming -= Interval(0, FloorPositions()[0]);
-  for (const RunSummary& run : spool_.Runs()) {
-    if (!run.facts.is_copy && !(beacon && IsAbandoned(run, *beacon))) coming += run.held;
+  const Lsn needed_from = beacon ? NeededFrom(capacity_, *beacon, now) : UINT64_MAX;
+  const Worth dearest = CanSeed() ? Worth::kLogBeforeBestCopy : Worth::kLog;
+  std::unique_lock lock(mutex_);
+  const Lsn start = imported_.lower();
+  lock.unlock();
+  while (spool_.bytes() > limit) {
+    const auto next = NextToEvict(capacity_, beacon, needed_from);
+    if (!next || next->worth > dearest) break;
+    const auto& [run, id, worth] = *next;
+    const bool precedes = run.facts.is_copy ? worth == Worth::kBestCopy && run.facts.log_start < start
+                                            : spool_.Index(id).stop() <= start;
+    if (!precedes && worth != Worth::kUselessCopy) break;
+    TRY(Evict(run, id, capacity_, now));
   }
-  const std::lock_guard lock(mutex_);
-  const std::optional<Interval> hole = imports_.End(coming, mirrors_.All(now));
-  if (!hole) return {};
-  return Fail(
-      fmt::format("WAL from {} to {} is still missing", FormatLsn(hole->lower()), FormatLsn(hole->upper())),
-      "export and import that too. A full receiver evicts more while the plant writes, so give a later --to");
+  return {};
 }
 
 Result<> Retention::Trim(uint64_t limit, const std::optional<Beacon>& beacon, Instant now, Reason reason) {
-  return Shrink(limit, beacon, now, reason, /*for_import=*/false);
-}
-
-Result<> Retention::Shrink(uint64_t limit, const std::optional<Beacon>& beacon, Instant now, Reason reason,
-                           bool for_import) {
   const std::lock_guard one_at_a_time(trim_mutex_);
   if (beacon) NoteCurrent(*beacon);
-  FollowImports(now);
   // With nothing evicted and nothing to evict, the answer would go unused.
   const bool idle = spool_.bytes() <= limit && FloorPositions().empty();
   const Lsn needed_from = beacon && !idle ? NeededFrom(limit, *beacon, now) : UINT64_MAX;
   while (spool_.bytes() > limit) {
-    const auto next = NextToEvict(limit, beacon, needed_from, for_import);
+    const auto next = NextToEvict(limit, beacon, needed_from);
     if (!next) break;
-    const auto& [run, victim, spared] = *next;
-    if (spared && (for_import || spool_.bytes() <= limit + Leeway(limit))) break;
+    const RunSummary& run = next->run;
+    const SegmentId& victim = next->id;
     // A mirror halts below a floor, so needed WAL gets none that a later pass would take back.
     const bool comes_back = !run.facts.is_copy && spool_.Index(victim).stop() > needed_from &&
                             !IsAbandoned(run, *beacon) && spool_.bytes() <= Collectable(capacity_);
@@ -508,7 +381,6 @@ Result<> Retention::Shrink(uint64_t limit, const std::optional<Beacon>& beacon, 
     std::unique_lock lock(mutex_);
     if (comes_back) crowded_until_ = now + kCrowdedFor;
     if (!comes_back && reason == Reason::kDiskFull) squeezed_.insert(run.run);
-    imports_.Forget(id);
     lock.unlock();
     TRY(comes_back ? spool_.Drop(id) : Evict(run, id, reason == Reason::kQuota ? limit : capacity_, now));
   }

@@ -6,12 +6,15 @@
 #include "base/thread.h"
 #include "link/spool/spool.h"
 #include "link/wire/beacon.h"
-#include "receiver/fetch_waits.h"
-#include "receiver/imports.h"
-#include "receiver/known_mirrors.h"
 #include "receiver/log_needs.h"
 
 namespace pgdiode {
+
+// Whether the WAL is of a history that the plant has left.
+bool IsAbandoned(const RunSummary& log, const Beacon& beacon);
+
+// How much WAL is worth collecting under a limit. Any more would soon go again.
+inline uint64_t Collectable(uint64_t limit) { return limit / 8 * 7; }
 
 // Holds a receiver's quota. It keeps the newest complete base copy and all later WAL for as long as they fit,
 // and after that the newest WAL. No copy displaces WAL that is still to be read. Thread-safe.
@@ -49,33 +52,14 @@ class Retention {
   std::map<RunId, uint64_t> FloorPositions() const;
   // The highest floor in the plant's present history.
   Lsn EvictedTo() const;
-  // Where mirrors wait below that. Only an import or a peer can bring that WAL.
-  std::set<Lsn> Starved(Instant now) const;
 
   // As in LogNeeds.
   void NoteMirrors(std::vector<Shown> mirrors);
   void NoteFetch(RunId run, uint64_t from, Instant now);
-  // As in Imports.
-  void NoteReply(const void* asker, const FetchRequest& request, Lsn given, Instant now);
-  bool ImportHasReader(Instant now) const;
-  std::optional<Lsn> ImportReadTo() const;
-  // As in KnownMirrors.
-  void NoteHeard(const std::string& mirror, Instant now);
-  void RecallMirrors(const std::map<std::string, Testimony>& testimonies, Instant now);
-  void NotePeersMirrors(const std::vector<MirrorPlace>& places, Instant now);
-  // Where each of this receiver's mirrors will need WAL that it does not keep.
-  std::vector<MirrorPlace> MirrorsForPeer(Instant now) const;
-
-  // Makes room for a frame that an operator brought, and evicts it last until it has been read. It displaces
-  // nothing that its readers need later, so a full spool takes an import only as fast as that is read.
-  // Returns false if there is no room yet. A peer's frame for a starved mirror passes in the same way.
-  using Origin = Imports::Origin;
-  Result<bool> Admit(const FrameHeader& header, uint64_t limit, const std::optional<Beacon>& beacon,
-                     Instant now, Origin origin = Origin::kMedia);
-  // Whether new WAL would soon evict what an import's readers need to get beyond it.
-  bool ImportAtRisk() const;
-  // Fails if those who read the import will halt in it or at its end, or have done so.
-  Result<> EndImport(const std::optional<Beacon>& beacon, Instant now);
+  // The WAL of the latest import, and the position from which a mirror has yet to read it, if any.
+  void NoteImport(const Interval& wal, std::optional<Lsn> unread_from);
+  // Evicts towards `limit`, but only what lies before the latest import and is of no use to any mirror.
+  Result<> MakeRoomForImport(uint64_t limit, const std::optional<Beacon>& beacon, Instant now);
   // Runs that may be a clone's. What was evicted of them is not collected again, so it needs no room.
   void Disown(std::set<RunId> runs);
 
@@ -94,15 +78,13 @@ class Retention {
     uint64_t bytes = 0;
   };
 
+  enum class Worth;
   struct Victim {
     RunSummary run;
     SegmentId id;
-    bool spared_by_imports = false;
+    Worth worth;
   };
 
-  Result<> Shrink(uint64_t limit, const std::optional<Beacon>& beacon, Instant now, Reason reason,
-                  bool for_import);
-  void FollowImports(Instant now);
   void NoteCurrent(const Beacon& beacon);
   void ForgetFloor(RunId run);
   Result<> Evict(const RunSummary& run, const SegmentId& id, uint64_t limit, Instant now);
@@ -112,8 +94,8 @@ class Retention {
   Lsn NeededFrom(uint64_t limit, const Beacon& beacon, Instant now);
   bool MakeCollectable(Lsn from, uint64_t room, const Beacon& beacon);
   bool Stranded(const RunSummary& copy) const;
-  std::optional<Victim> NextToEvict(uint64_t limit, const std::optional<Beacon>& beacon, Lsn needed_from,
-                                    bool for_import) const;
+  std::optional<Victim> NextToEvict(uint64_t limit, const std::optional<Beacon>& beacon,
+                                    Lsn needed_from) const;
 
   Spool& spool_;
   const uint64_t capacity_;
@@ -124,10 +106,9 @@ class Retention {
   uint64_t evicted_bytes_ = 0;        // Of those.
   std::map<RunId, Lsn> sender_ends_;  // Where the sender's part of an older run with a floor ends, or 0.
   LogNeeds needs_;
-  FetchWaits waits_;
   Instant crowded_until_;
-  Imports imports_;
-  KnownMirrors mirrors_;
+  Interval imported_;
+  std::optional<Lsn> import_unread_from_;
   std::set<RunId> disowned_;
   std::set<RunId> squeezed_;           // Runs whose floors a full disk has raised.
   std::optional<Beacon> beacon_;       // The last that Trim() was given.

@@ -234,188 +234,60 @@ TEST_F(RetentionTest, EvictedWalThatTheSenderDoesNotHoldTakesNoRoomFromWalThatIt
   EXPECT_EQ(retention.FloorOf(kLog).position, starts[1]);
 }
 
-TEST_F(RetentionTest, ImportedWalGoesLastForAWhile) {
-  const Frame frame = TestRun{.run = kMedia}.Next(1);
-  ASSERT_TRUE(retention.Admit(frame.header(), 1 << 30, beacon, kStart).value());
-  ASSERT_TRUE(spool->Put(frame));
-  ASSERT_TRUE(retention.Trim(spool->bytes() * 9 / 10, beacon, kStart));
-  EXPECT_FALSE(spool->Held(kMedia).empty());
-  ASSERT_TRUE(retention.Trim(spool->bytes() - 1, beacon, kStart + 11min));
-  EXPECT_TRUE(spool->Held(kMedia).empty());
-}
-
-// The import is of another run, or of the one whose start was evicted.
-TEST_F(RetentionTest, AnImportPassesThroughAFullSpoolAsItIsReadAndDisplacesNothingThatFollowsIt) {
-  for (const RunId run : {kMedia, kLog}) {
-    MemoryDisk own_disk;
-    const auto full = Spool::Open(own_disk, "/spool", PlantVerifier()).value();
-    std::vector<Frame> carried;
-    TestRun log{.run = run, .position = 1000, .time = kNoon + 1h};
-    while (log.segment < 12) std::ranges::copy(log.Segment(10, 2), std::back_inserter(carried));
-    const Lsn gap_end = log.position;
-    for (log.run = kLog; log.segment < 480;) ASSERT_TRUE(full->Put(log.Segment(1, 2)[0]));
-    const uint64_t limit = full->bytes();
-    Retention kept(*full, limit);
-    // A retired mirror is in the gap, and a sound one is at the end.
-    kept.NoteMirrors({{kNoon, kSystem, 1001, kLog}});
-    const int sound = 0;
-    const int halted = 0;
-    Instant now = kStart;
-    const auto ask = [&](const int& mirror, RunId of, Lsn from) {
-      kept.NoteFetch(of, from, now);
-      kept.NoteReply(&mirror, {of, from, UINT64_MAX, 100ms}, from, now);
-    };
-    int waits = 0;
-    for (const Frame& frame : carried) {
-      ask(sound, kLog, log.position);
-      if (!kept.Admit(frame.header(), limit, beacon, now).value()) {
-        ask(sound, kLog, log.position);
-        if (waits++ == 0) now += 1s;
-        ASSERT_FALSE(kept.Admit(frame.header(), limit, beacon, now).value());
-        ask(halted, run, frame.header().start);
-        ASSERT_TRUE(kept.Admit(frame.header(), limit, beacon, now).value());
-      }
-      // The plant writes a fiftieth of the quota meanwhile.
-      if (waits > 0 && log.segment < 490) CHECK(full->Put(log.Segment(1, 2)[0]));
-      ASSERT_TRUE(full->Put(frame) && kept.Trim(limit, beacon, now));
-      ASSERT_TRUE(Holds(full->Held(run), frame.header().start));
-      ASSERT_EQ(ReachFrom(full->Held(kLog), gap_end), log.position);
-      ASSERT_LE(full->bytes(), limit / 20 * 21);
-    }
-    EXPECT_TRUE(kept.EndImport(beacon, now));
-    while (log.segment < 520) ASSERT_TRUE(full->Put(log.Segment(1, 2)[0]) && kept.Trim(limit, beacon, now));
-    EXPECT_THAT(kept.EndImport(beacon, now).error().message,
-                ::testing::StartsWith("WAL from " + FormatLsn(gap_end)));
-    EXPECT_GT(waits, 0);
-  }
-}
-
 // It has replayed a little less than it has received, so its statement lies in the import.
 TEST_F(RetentionTest, AMirrorThatAnImportLeftAtAGapCrowdsOutNoCopy) {
   const Frame frame = TestRun{.run = kMedia}.Next(1);
   const Lsn end = frame.header().end;
-  ASSERT_TRUE(retention.Admit(frame.header(), 1 << 30, beacon, kStart).value());
+  retention.NoteImport(Interval(0, end), end - 1);
   ASSERT_TRUE(spool->Put(frame));
   beacon.plant->held = Intervals(Interval(starts[4], UINT64_MAX));
   retention.NoteMirrors({{kNoon, kSystem, end - 1, kMedia}});
-  retention.NoteReply(&frame, {kMedia, end, UINT64_MAX, 100ms}, end, kStart);
   AddCopy(kNewCopy, 4);
   ASSERT_TRUE(retention.Trim(spool->bytes() * 3 / 4, beacon, kStart + 1s));
   EXPECT_EQ(retention.FloorOf(kNewCopy).position, 0);
 }
 
-TEST_F(RetentionTest, AMirrorThatHasLongBeenSilentFailsNoImport) {
-  const Frame frame = TestRun{.run = kMedia}.Next(1);
-  const Lsn start = frame.header().start;
-  beacon.plant->held = Intervals(Interval(starts[4], UINT64_MAX));
-  retention.NoteReply(&frame, {kLog, start, UINT64_MAX, 100ms, Statement{"retired"}}, start, kStart);
-  // Another reads the import to its end, and it is evicted.
-  const auto import = [&](Instant now) {
-    CHECK(retention.Admit(frame.header(), 1 << 30, beacon, now).value());
-    retention.NoteReply(&beacon, {kMedia, start, starts[1]}, starts[1], now + 1s);
-    return retention.EndImport(beacon, now + 1s).has_value();
-  };
-  EXPECT_FALSE(import(kStart + 9min));
-  EXPECT_TRUE(import(kStart + 11min));
-  retention.NoteHeard("retired", kStart + 12min);
-  EXPECT_FALSE(import(kStart + 13min));
-}
-
-// A statement names the end of a record, and an export begins where the mirror's WAL ends.
-TEST_F(RetentionTest, AnImportFailsForASilentMirrorThatIsKnownFromTheDiskOrThroughAPeer) {
-  const Frame frame = TestRun{.run = kMedia, .position = 100}.Next(1);
-  const Lsn start = frame.header().start;
-  beacon.plant->held = Intervals(Interval(starts[4], UINT64_MAX));
-  // Another reads the import to its end, and it is evicted.
-  const auto succeeds = [&](const auto& tell) {
-    Retention restarted(*spool, 0);
-    tell(restarted);
-    CHECK(restarted.Admit(frame.header(), 1 << 30, beacon, kStart).value());
-    restarted.NoteReply(&beacon, {kMedia, start, starts[1]}, starts[1], kStart + 1s);
-    return restarted.EndImport(beacon, kStart + 1s).has_value();
-  };
-  const auto recall = [&](Duration silent) {
-    return [&, silent](Retention& it) {
-      it.RecallMirrors(
-          {{"stopped", {{kNoon - silent, kSystem, start - 8}}}, {"sound", {{kNoon, kSystem, starts[5]}}}},
-          kStart);
-    };
-  };
-  EXPECT_FALSE(succeeds(recall(9min)));
-  EXPECT_TRUE(succeeds(recall(11min)));
-  const auto peers = [&](const std::vector<MirrorPlace>& places) {
-    return [places](Retention& it) { it.NotePeersMirrors(places, kStart); };
-  };
-  EXPECT_FALSE(succeeds(peers({{"stopped", start, 9min}})));
-  EXPECT_TRUE(succeeds(peers({{"retired", start, 11min}})));
-  EXPECT_TRUE(succeeds(peers({{"sound", starts[5]}})));
-  EXPECT_TRUE(succeeds(peers({{"of two peers", starts[5], 1min}, {"of two peers", start, 1min}})));
-}
-
-// The one behind may also stand at a gap that the peer cannot fill.
-TEST_F(RetentionTest, WalFromAPeerPassesThroughAFullSpoolForMirrorsThatAreApart) {
-  for (const size_t behind_reads : {60, 20}) {
-    MemoryDisk own_disk;
-    const auto full = Spool::Open(own_disk, "/spool", PlantVerifier()).value();
-    std::vector<Frame> at_peer;
-    TestRun log{.run = kLog, .position = 1000, .time = kNoon + 1h};
-    while (log.segment < 40) std::ranges::copy(log.Segment(4, 12), std::back_inserter(at_peer));
-    ASSERT_TRUE(full->Put(log.Segment(1, 2)[0]));
-    const Lsn gap_end = log.position;
-    while (log.segment < 520) ASSERT_TRUE(full->Put(log.Segment(1, 2)[0]));
-    const uint64_t limit = full->bytes() - 1;
-    Retention kept(*full, limit);
-    Instant now = kStart;
-    ASSERT_TRUE(kept.Trim(limit, beacon, now));
-
-    std::array<size_t, 2> next = {0, 80};
-    const std::array<size_t, 2> last = {behind_reads, 150};
-    for (int round = 0; round < 500; ++round, now += 100ms) {
-      for (const size_t mirror : {1, 0}) {
-        size_t& at = next.at(mirror);
-        while (at < last.at(mirror) && full->Holds(at_peer[at].header().place)) ++at;
-        const Lsn from = at_peer[at].header().start;
-        kept.NoteReply(&at, {kLog, from, UINT64_MAX, 100ms}, from, now);
-        for (size_t i = at; i < last.at(mirror); ++i) {
-          if (!kept.Admit(at_peer[i].header(), limit, beacon, now, Retention::Origin::kPeer).value()) break;
-          ASSERT_TRUE(full->Put(at_peer[i]));
-        }
-      }
-      ASSERT_TRUE(kept.Trim(limit, beacon, now));
-      ASSERT_EQ(ReachFrom(full->Held(kLog), gap_end), log.position);
-    }
-    EXPECT_EQ(next, last);
-  }
-}
-
-TEST_F(RetentionTest, AMirrorThatMakesNoUseOfWhatAPeerBroughtCrowdsOutNoCopy) {
-  const Frame frame = TestRun{.run = kMedia}.Next(1);
-  const FetchRequest request{kLog, frame.header().start, UINT64_MAX, 100ms};
-  beacon.plant->held = Intervals(Interval(starts[4], UINT64_MAX));
-  retention.NoteReply(&frame, request, request.from, kStart);
-  EXPECT_TRUE(retention.Starved(kStart).empty());
-  Evict(1);
-  EXPECT_THAT(retention.Starved(kStart), ElementsAre(request.from));
-  EXPECT_TRUE(retention.Starved(kStart + 3s).empty());
-
-  ASSERT_TRUE(retention.Admit(frame.header(), 1 << 30, beacon, kStart, Retention::Origin::kPeer).value());
+TEST_F(RetentionTest, ImportedWalThatAMirrorHasYetToReadOutlastsACopy) {
+  const Frame frame = TestRun{.run = kMedia, .position = 10}.Next(1);
   ASSERT_TRUE(spool->Put(frame));
-  retention.NoteFetch(kLog, request.from, kStart);
+  ASSERT_TRUE(spool->Put(TestRun{.run = kMedia, .position = frame.header().end, .segment = 1}.Next(20)));
+  ASSERT_GE(ReachFrom(spool->Held(kMedia), 10), starts[0]);
+  AddCopy(kNewCopy, 4);
+  retention.NoteImport(Interval(10, starts[0]), 10);
+  EXPECT_THAT(Evict(2), ElementsAre(kNewCopy, kNewCopy));
+}
+
+TEST_F(RetentionTest, RoomForAnImportIsMadeOnlyFromWhatPrecedesItAndIsNotNeeded) {
+  const auto oldest_after_making_room = [&] {
+    CHECK(retention.MakeRoomForImport(0, beacon, kStart));
+    return spool->Held(kLog).begin()->lower();
+  };
+  retention.NoteImport(Interval(starts[4], starts[5]), std::nullopt);
+  retention.NoteMirrors({{kNoon, kSystem, starts[2] + 1, kLog}});
+  EXPECT_EQ(oldest_after_making_room(), starts[2]);
+  retention.NoteMirrors({});
+  EXPECT_EQ(oldest_after_making_room(), starts[4]);
+}
+
+TEST_F(RetentionTest, ANeedlessImportCostsNoCopyThatCanSeed) {
+  AddCopy(kNewCopy, 1);
+  beacon.plant->held = Intervals(Interval(starts[4], UINT64_MAX));
+  ASSERT_TRUE(retention.Trim(UINT64_MAX, beacon, kStart));
+  retention.NoteImport(Interval(starts[4], starts[5]), std::nullopt);
+  ASSERT_TRUE(retention.MakeRoomForImport(0, beacon, kStart));
+  EXPECT_EQ(spool->Held(kLog).begin()->lower(), starts[1]);
+  EXPECT_TRUE(retention.CanSeed());
+}
+
+TEST_F(RetentionTest, AMirrorWhoseWalLeadsOnlyToAGapCrowdsOutNoCopy) {
+  const Frame frame = TestRun{.run = kMedia}.Next(1);
+  beacon.plant->held = Intervals(Interval(starts[4], UINT64_MAX));
+  Evict(1);
+  ASSERT_TRUE(spool->Put(frame));
+  retention.NoteFetch(kLog, frame.header().start, kStart);
   AddCopy(kNewCopy, 4);
   ASSERT_TRUE(retention.Trim(spool->bytes() * 3 / 4, beacon, kStart));
   EXPECT_EQ(retention.FloorOf(kNewCopy).position, 0);
-}
-
-TEST_F(RetentionTest, WhoeverHasReadOneImportHasNotReadTheNext) {
-  const uint64_t limit = spool->bytes();
-  const std::vector<Frame> carried = TestRun{.run = kMedia}.Several(3, 1);
-  const int healed = 0;
-  ASSERT_TRUE(retention.Admit(carried[0].header(), limit, beacon, kStart).value());
-  retention.NoteReply(&healed, {kMedia, carried[0].header().start, starts[0]}, starts[0], kStart);
-  ASSERT_TRUE(retention.EndImport(beacon, kStart + 1s));
-  ASSERT_TRUE(retention.Admit(carried[1].header(), limit, beacon, kStart + 2s).value());
-  ASSERT_TRUE(spool->Put(carried[1]));
-  EXPECT_FALSE(retention.Admit(carried[2].header(), limit, beacon, kStart + 2s).value());
 }
 
 }  // namespace

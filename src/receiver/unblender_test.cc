@@ -68,7 +68,7 @@ TEST_F(UnblenderTest, OneSolveFreesTheBlendsThatWaitedForIt) {
 
 TEST_F(UnblenderTest, FramesFromAPeerFreeABlendToo) {
   Send(TestBlend(100, {a, b}), 14);
-  ASSERT_TRUE(receiver->Store(b, Receiver::Origin::kPeer, now));
+  ASSERT_TRUE(receiver->Store(b, Receiver::Origin::kPeer));
   Pass(1s);
   EXPECT_TRUE(ServesAll(a));
 }

@@ -82,9 +82,7 @@ void Storm::LongOutage() {
   }
   Later(kLength + 2s, [this] {
     spdlog::info("the courier arrives with {} frames", media_.size());
-    Receiver* receiver = site_.receivers.back()->receiver();
-    if (receiver && world_.plan.courier)
-      std::ignore = receiver->Store(media_, Receiver::Origin::kMedia, world_.now());
+    if (world_.plan.courier) site_.receivers.back()->StartImport(media_);
   });
 }
 

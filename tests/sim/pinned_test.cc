@@ -149,7 +149,7 @@ TEST(PinnedScenarioTest, ACloneIsNotTakenForTheSuccessorOfARunThatBeganAfterIt) 
 
 // The README's known issues have these.
 TEST(PinnedScenarioTest, SeedsOfOpenBugsAreExpectedToFail) {
-  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46005883), {}), "two plants were named");
+  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(90001211), {}), "two plants were named");
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46029975), {}), "two plants were named");
 }
 

@@ -1,5 +1,7 @@
 #include "tests/sim/receiver_host.h"
 
+#include "tests/fixtures/export_fixture.h"
+
 namespace pgdiode::sim {
 namespace {
 
@@ -51,7 +53,8 @@ std::optional<Result<std::vector<Frame>>> Client::Fetch(const FetchRequest& requ
 // Fills this receiver's holes from one other.
 class ReceiverHost::Peer {
  public:
-  Peer(ReceiverHost& host, ReceiverHost& peer) : host_(host), client_(host.world(), host, peer) {}
+  Peer(ReceiverHost& host, ReceiverHost& peer, Upstreams::Source& source)
+      : host_(host), source_(source), client_(host.world(), host, peer) {}
 
   Instant operator()() {
     const Instant now = host_.now();
@@ -59,15 +62,13 @@ class ReceiverHost::Peer {
     if (wanted_.empty()) {
       const auto catalog = client_.Describe(host_.receiver_->AskPeer(now));
       if (!catalog) return client_.due();
-      if (*catalog) wanted_ = host_.receiver_->Wanted(**catalog, now, host_.wall());
+      if (source_.Hear(*catalog)) wanted_ = host_.receiver_->Wanted(**catalog, now, host_.wall());
       busy_ = false;
     } else {
       const auto frames = client_.Fetch(wanted_.front());
       if (!frames) return client_.due();
-      const Result<size_t> left =
-          *frames ? host_.receiver_->Store(**frames, Receiver::Origin::kPeer, now) : Fail(frames->error());
-      if (left) {
-        busy_ |= wanted_.front().wait > 0s || *left < (*frames)->size();
+      if (*frames && host_.receiver_->Store(**frames, Receiver::Origin::kPeer)) {
+        busy_ |= wanted_.front().wait > 0s || !(*frames)->empty();
         wanted_.erase(wanted_.begin());
       } else {
         busy_ = false;
@@ -79,6 +80,7 @@ class ReceiverHost::Peer {
 
  private:
   ReceiverHost& host_;
+  Upstreams::Source& source_;
   Client client_;
   std::vector<FetchRequest> wanted_;
   bool busy_ = false;
@@ -100,9 +102,43 @@ Result<> ReceiverHost::Boot() {
   tasks_->Start([this] { return receiver_->Solve() ? now() : Scheduler::kNever; }, &solve_work_);
   tasks_->Every(Receiver::kTick, [this] { Maintain(); });
   for (const auto& peer : all_) {
-    if (peer.get() != this) tasks_->Start(Peer(*this, *peer), peer.get());
+    if (peer.get() == this) continue;
+    peers_.emplace_back(receiver_->upstreams(), peer->name(),
+                        std::bind_front(&ReceiverHost::Forward, this, std::cref(*peer)));
+    tasks_->Start(Peer(*this, *peer, peers_.back()), peer.get());
   }
   return {};
+}
+
+// A real one would wait for a peer that does not answer, and its mirror would ask again.
+Result<std::vector<Frame>> ReceiverHost::Forward(const ReceiverHost& peer, const FetchRequest& request) {
+  if (!peer.up() || peer.paused() || now() < std::max(isolated_until, peer.isolated_until))
+    return Fail("no answer");
+  Spool::Cursor cursor;
+  std::vector<Frame> frames = TRY(peer.receiver()->Fetch(request, cursor));
+  world().rare[Rare::kForwardedToPeer] += !frames.empty();
+  return frames;
+}
+
+void ReceiverHost::StartImport(std::vector<Frame> frames) {
+  if (!up() || frames.empty() || import_) return;
+  const ImportRequest offer = OfferOf(frames);
+  const auto read = [this, frames = std::move(frames)](const FetchRequest& request) {
+    std::vector<Frame> found = FramesFor(request, frames);
+    world().rare[Rare::kReadFromExport] += !found.empty() && import_->pause() > 0s;
+    return found;
+  };
+  import_outcome.reset();
+  import_.emplace(
+      *receiver_, offer, read, [](std::span<const Frame>) {}, now());
+  tasks_->Start([this] {
+    const Result<bool> done = import_->Step(now());
+    if (done && !*done) return now() + import_->pause();
+    spdlog::info("the import ends: {}", done ? "complete" : done.error().Text());
+    import_outcome = done ? Result<>() : Fail(done.error());
+    import_.reset();
+    return Scheduler::kNever;
+  });
 }
 
 void ReceiverHost::Halt() {
@@ -116,6 +152,8 @@ void ReceiverHost::Halt() {
   rare[Rare::kForgeryRejected] += counters.bad_frame;
   rare[Rare::kReceiverDamage] += receiver_->spool().damage();
   tasks_.reset();
+  import_.reset();
+  peers_.clear();
   receiver_.reset();
   sockets_ = {};
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "receiver/receiver.h"
+#include "receiver/import.h"
 #include "tests/sim/host.h"
 
 namespace pgdiode::sim {
@@ -14,12 +14,15 @@ class ReceiverHost final : public Host {
   ReceiverHost(World& world, size_t index, const Receivers& all);
 
   void Deliver(Instant at, std::shared_ptr<const Bytes> datagram, size_t fibre = 0);
+  // Runs `pgdiode import` of these frames, until that ends or the receiver goes down.
+  void StartImport(std::vector<Frame> frames);
   // Null while it is down.
   Receiver* receiver() const { return receiver_.get(); }
   uint64_t boots() const { return boots_; }
   bool has_fibre() const { return has_fibre_; }
 
   std::function<void(ByteView, Instant arrived)> on_datagram;  // Called for each that it reads.
+  std::optional<Result<>> import_outcome;                      // Of the latest, once it has ended.
   Instant dark_until;                                          // Its own branch of the fibre is cut.
 
  private:
@@ -30,6 +33,7 @@ class ReceiverHost final : public Host {
   void AfterStep() override;
   Instant Drain(size_t fibre);
   void Maintain();
+  Result<std::vector<Frame>> Forward(const ReceiverHost& peer, const FetchRequest& request);
 
   const Receivers& all_;
   const bool has_fibre_;
@@ -38,6 +42,8 @@ class ReceiverHost final : public Host {
   std::array<std::multimap<Instant, std::shared_ptr<const Bytes>>, 2> sockets_;  // For each fibre.
   uint64_t solve_work_ = 0;
   uint64_t frames_stored_ = 0;
+  std::deque<Upstreams::Source> peers_;
+  std::optional<Import> import_;
   std::optional<Tasks> tasks_;
 };
 

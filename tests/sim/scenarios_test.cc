@@ -273,8 +273,30 @@ TEST_F(ScenarioTest, AnOutageLongerThanTheSpoolHaltsUntilTheWalIsImported) {
   ASSERT_TRUE(simulation->RunUntil([&] { return health().cause == "gap"; }, 1min));
   EXPECT_EQ(site().mirrors[0]->Visible()->lsn, last_good);
 
-  ASSERT_TRUE(receiver().Store(media, Receiver::Origin::kMedia, world().now()));
+  site().receivers[0]->StartImport(media);
   EXPECT_TRUE(CatchesUp(5s));
+}
+
+TEST_F(ScenarioTest, MirrorsReadAnExportThatIsLargerThanAnyReceiver) {
+  Start({.receivers = 2, .mirrors = 2, .sender_quota = 4'000'000, .receiver_quota = 4'000'000});
+  for (const auto& mirror : site().mirrors) mirror->Kill(1h);
+  std::vector<Frame> media;
+  for (int i = 0; i < 20; ++i) {
+    const Lsn from = world().plant.flushed();
+    Write(500'000);
+    simulation->RunFor(1500ms);
+    site().sender.Export(from, media);
+  }
+  for (const auto& mirror : site().mirrors) mirror->Mend();
+  simulation->RunFor(10s);
+  ASSERT_EQ(health().cause, "gap");
+
+  ReceiverHost& host = *site().receivers[0];
+  host.StartImport(media);
+  ASSERT_TRUE(simulation->RunUntil([&] { return host.import_outcome.has_value(); }, 1min));
+  EXPECT_TRUE(*host.import_outcome);
+  EXPECT_TRUE(simulation->CaughtUp());
+  EXPECT_GT(world().rare[Rare::kReadFromExport], 0);
 }
 
 // Seed 7143163, in steps. The sender names only its last run as forked, and the mirror is on an earlier one.
@@ -342,7 +364,7 @@ TEST_F(ScenarioTest, EvictedWalComesAgainForAMirrorThoughOlderWalThatIsNeededIsH
   simulation->RunFor(10s);
   ASSERT_GT(receiver().retention().FloorOf(receiver().beacon()->beacon.run).position, tip);
 
-  ASSERT_TRUE(receiver().Store({oldest}, Receiver::Origin::kPeer, world().now()));
+  ASSERT_TRUE(receiver().Store({oldest}, Receiver::Origin::kPeer));
   Tasks reader(world().scheduler, world().outside);
   reader.Every(100ms, [&] { EXPECT_FALSE(receiver().Fetch(stuck, cursor).value().empty()); });
   site().mirrors[0]->Mend();

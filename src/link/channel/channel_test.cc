@@ -14,7 +14,8 @@
 namespace pgdiode {
 namespace {
 
-// The server stores by answering with nothing, refuses to fetch, and never answers anything else.
+// The server answers for a digest with `first_page` megabytes, refuses to fetch, and never answers anything
+// else.
 class ChannelTest : public ::testing::Test {
  protected:
   ChannelTest() { Listen(); }
@@ -25,8 +26,8 @@ class ChannelTest : public ::testing::Test {
                                   [this](const Request& request, Channel& channel, Spool::Cursor&,
                                          const std::stop_token& stop) -> Result<> {
                                     ++requests;
-                                    if (std::holds_alternative<StoreRequest>(request))
-                                      return channel.Send({});
+                                    if (const auto* digest = std::get_if<DigestRequest>(&request))
+                                      return channel.Send(Bytes(digest->first_page << 20));
                                     if (std::holds_alternative<FetchRequest>(request))
                                       return Fail("no frames here", "ask another");
                                     Sleep(1h, stop);
@@ -55,13 +56,13 @@ class ChannelTest : public ::testing::Test {
 
 TEST_F(ChannelTest, CarriesMegabytesAndErrorsAndConnectsAgainAfterOne) {
   ReceiverClient client(address, key, {});
-  EXPECT_TRUE(client.Store(std::vector(40, TestRun().Next(200))));
+  EXPECT_EQ(client.Digest({.first_page = 11}).value().size(), 11 << 20);
   EXPECT_EQ(client.Fetch({}).error().Text(), "no frames here. Hint: ask another");
-  EXPECT_TRUE(client.Store({}));
+  EXPECT_TRUE(client.Digest({}));
 }
 
 TEST_F(ChannelTest, AWrongKeyIsRefusedWithTheCure) {
-  EXPECT_EQ(ReceiverClient(address, TestKey(5), {}).Store({}).error().Text(),
+  EXPECT_EQ(ReceiverClient(address, TestKey(5), {}).Digest({}).error().Text(),
             "it does not have this node's channel key. Hint: give both nodes key files from one `pgdiode "
             "enrol`, and check the port");
   EXPECT_TRUE(RefusesOne());
@@ -73,12 +74,12 @@ TEST_F(ChannelTest, AKeyIsChangedOnEitherSideFirstWithNoError) {
     key.Replace(TestKey(4));
     const KeyRing ours = TestKey(4);
     ReceiverClient client(address, ours, {});
-    ASSERT_TRUE(client.Store({}));
+    ASSERT_TRUE(client.Digest({}));
     for (const KeyRing& step : {both, KeyRing(TestKey(5))}) {
       for (const KeyRing& side : {server_first ? key : ours, server_first ? ours : key}) {
         side.Replace(step);
-        EXPECT_TRUE(client.Store({}));
-        EXPECT_TRUE(ReceiverClient(address, ours, {}).Store({}));
+        EXPECT_TRUE(client.Digest({}));
+        EXPECT_TRUE(ReceiverClient(address, ours, {}).Digest({}));
       }
     }
   }
@@ -86,36 +87,36 @@ TEST_F(ChannelTest, AKeyIsChangedOnEitherSideFirstWithNoError) {
 
 TEST_F(ChannelTest, ARevokedKeyEndsTheChannelsThatItOpened) {
   ReceiverClient thief(address, TestKey(4), {});
-  ASSERT_TRUE(thief.Store({}));
+  ASSERT_TRUE(thief.Digest({}));
   key.Replace(TestKey(5));
-  EXPECT_EQ(thief.Store({}).error().message, "the connection was closed");
-  EXPECT_EQ(thief.Store({}).error().message, "it does not have this node's channel key");
+  EXPECT_EQ(thief.Digest({}).error().message, "the connection was closed");
+  EXPECT_EQ(thief.Digest({}).error().message, "it does not have this node's channel key");
   EXPECT_EQ(requests, 1);
 }
 
 TEST_F(ChannelTest, ARequestInTheClearIsRefused) {
   const Fd socket = ConnectPlainly();
   Bytes message{0};
-  ByteWriter(message).Sized(EncodeRequest(StoreRequest{}));
+  ByteWriter(message).Sized(EncodeRequest(DigestRequest{}));
   ASSERT_EQ(write(socket.get(), message.data(), message.size()), message.size());
   EXPECT_TRUE(RefusesOne());
 }
 
 TEST_F(ChannelTest, StrangersCannotTakeEveryPlace) {
   ReceiverClient early(address, key, {});
-  ASSERT_TRUE(early.Store({}));
+  ASSERT_TRUE(early.Digest({}));
   std::vector<Fd> strangers;
   while (strangers.size() < 270) strangers.push_back(ConnectPlainly());
-  EXPECT_TRUE(ReceiverClient(address, key, {}).Store({}));
-  EXPECT_TRUE(early.Store({}));
+  EXPECT_TRUE(ReceiverClient(address, key, {}).Digest({}));
+  EXPECT_TRUE(early.Digest({}));
 }
 
 TEST_F(ChannelTest, ARestartedServerCostsOneError) {
   ReceiverClient client(address, key, {});
-  ASSERT_TRUE(client.Store({}));
+  ASSERT_TRUE(client.Digest({}));
   Listen();
-  EXPECT_EQ(client.Store({}).error().message, "the connection was closed");
-  EXPECT_TRUE(client.Store({}));
+  EXPECT_EQ(client.Digest({}).error().message, "the connection was closed");
+  EXPECT_TRUE(client.Digest({}));
 }
 
 TEST_F(ChannelTest, AFrozenServerIsGivenUp) {

@@ -14,17 +14,6 @@ class ReceiverClient {
 
   Result<Catalog> Describe(const DescribeRequest& request) { return Catalog::Parse(TRY(Ask(request))); }
   Result<std::vector<Frame>> Fetch(const FetchRequest& request) { return ParseFrames(TRY(Ask(request))); }
-  struct Stored {
-    size_t left = 0;       // How many of the last frames it has no room for yet.
-    bool awaited = false;  // Whether a running mirror has yet to read what takes that room.
-  };
-  Result<Stored> Store(const std::vector<Frame>& frames) {
-    const Bytes reply = TRY(Ask(StoreRequest{frames}));
-    if (reply.empty()) return Stored{};
-    ByteReader in(reply);
-    const size_t left = std::min<size_t>(in.U64(), frames.size());
-    return Stored{left, !in.rest().empty() && in.U8() != 0};
-  }
   Result<Bytes> Digest(const DigestRequest& request) { return Ask(request); }
 
  private:

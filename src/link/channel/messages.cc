@@ -11,11 +11,11 @@ constexpr size_t kMaxIntervals = 256;
 enum RequestType : uint8_t {
   kDescribe = 1,
   kFetch = 2,
-  kStore = 3,
   kSeed = 4,
   kDigest = 5,
   kUpkeep = 6,
-  kMoveOn = 7
+  kMoveOn = 7,
+  kImport = 8
 };
 
 void WriteTestimony(ByteWriter& out, const std::optional<Testimony>& testimony) {
@@ -43,6 +43,21 @@ Intervals Shortened(Intervals held) {
   return held;
 }
 
+void WriteRuns(ByteWriter& out, const std::vector<RunSummary>& runs) {
+  for (const RunSummary& run : runs) {
+    out.U64(run.run);
+    run.facts.Write(out);
+    WriteIntervals(out, Shortened(run.held));
+  }
+}
+
+// Reads to the end.
+std::vector<RunSummary> ReadRuns(ByteReader& in) {
+  std::vector<RunSummary> runs;
+  while (!in.rest().empty()) runs.push_back({in.U64(), RunFacts::Read(in), ReadIntervals(in)});
+  return runs;
+}
+
 }  // namespace
 
 void Shown::Write(ByteWriter& out) const {
@@ -53,6 +68,12 @@ void Shown::Write(ByteWriter& out) const {
 }
 
 Shown Shown::Read(ByteReader& in) { return {in.Time(), in.U64(), in.U64(), in.U64()}; }
+
+void ImportRequest::Add(const FrameHeader& header) {
+  AddRun({header.place.segment.run, RunFacts::Of(header), Intervals(Interval(header.start, header.end))},
+         runs);
+  bytes += header.place.bytes();
+}
 
 Bytes EncodeRequest(const Request& request) {
   Bytes bytes;
@@ -81,9 +102,11 @@ Bytes EncodeRequest(const Request& request) {
       fetch->statement->shown.Write(out);
       out.U32(fetch->statement->receivers);
     }
-  } else if (const auto* store = std::get_if<StoreRequest>(&request)) {
-    out.U8(kStore);
-    out.Raw(EncodeFrames(store->frames));
+    if (fetch->forwarded) out.U8(1);
+  } else if (const auto* offer = std::get_if<ImportRequest>(&request)) {
+    out.U8(kImport);
+    out.U64(offer->bytes);
+    WriteRuns(out, offer->runs);
   } else if (const auto* digest = std::get_if<DigestRequest>(&request)) {
     out.U8(kDigest);
     out.Text(digest->path);
@@ -118,12 +141,16 @@ Result<Request> ParseRequest(ByteView bytes) {
     case kFetch: {
       FetchRequest fetch{in.U64(), in.U64(), in.U64(), in.Span()};
       if (in.U8() != 0) fetch.statement = {in.Text(), Shown::Read(in), in.U32()};
+      fetch.forwarded = !in.rest().empty() && in.U8() != 0;
       if (!fetch.statement || fetch.statement->mirror.size() <= kMaxNameSize) request = fetch;
       break;
     }
-    case kStore:
-      request = StoreRequest{TRY(ParseFrames(in.rest()))};
+    case kImport: {
+      ImportRequest offer{in.U64(), ReadRuns(in)};
+      const auto is_wal = [](const RunSummary& run) { return !run.facts.is_copy && !run.held.empty(); };
+      if (!offer.runs.empty() && std::ranges::all_of(offer.runs, is_wal)) request = std::move(offer);
       break;
+    }
     case kUpkeep:
       request = UpkeepRequest{};
       break;
@@ -202,11 +229,7 @@ Bytes Catalog::Encode() const {
     out.U64(run);
     out.U64(position);
   }
-  for (const RunSummary& run : runs) {
-    out.U64(run.run);
-    run.facts.Write(out);
-    WriteIntervals(out, Shortened(run.held));
-  }
+  WriteRuns(out, runs);
   return bytes;
 }
 
@@ -222,7 +245,7 @@ Result<Catalog> Catalog::Parse(ByteView bytes) {
   catalog.testimony = ReadTestimony(in);
   catalog.has_fibre = in.U8() != 0;
   for (uint32_t left = in.U32(); left > 0 && in.ok(); --left) catalog.evicted.insert({in.U64(), in.U64()});
-  while (!in.rest().empty()) catalog.runs.push_back({in.U64(), RunFacts::Read(in), ReadIntervals(in)});
+  catalog.runs = ReadRuns(in);
   if (!in.ok()) return Fail("a catalog is cut short");
   return catalog;
 }

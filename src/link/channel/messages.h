@@ -1,6 +1,7 @@
 // What corporate-side nodes say to each other. docs/internals/wire-format.md has the layouts.
 #pragma once
 
+#include <functional>
 #include <variant>
 
 #include "link/plants/beacon_tracker.h"
@@ -62,12 +63,20 @@ struct FetchRequest {
   uint64_t until = UINT64_MAX;
   Duration wait{};  // For the first of them.
   std::optional<Statement> statement;
-  bool scouting = false;  // Not on the wire. The asker will only look at them.
+  bool scouting = false;   // Not on the wire. The asker will only look at them.
+  bool forwarded = false;  // A receiver asks for one of its mirrors, so no other peer is asked in turn.
 };
 
-// Gives a receiver frames that came on removable media.
-struct StoreRequest {
-  std::vector<Frame> frames;
+// Answers a FetchRequest.
+using FrameReader = std::function<Result<std::vector<Frame>>(const FetchRequest&)>;
+
+// Offers a receiver the WAL of an export. The roles on the channel are then reversed: the receiver sends
+// FetchRequests, and ends the import with an empty message or an error.
+struct ImportRequest {
+  uint64_t bytes = 0;  // That its frames would take in a spool.
+  std::vector<RunSummary> runs;
+
+  void Add(const FrameHeader& header);
 };
 
 // Asks a mirror for a base copy of its own standby. The replies are the archive's pieces, an empty one, a
@@ -87,7 +96,7 @@ struct UpkeepRequest {};
 // An operator's order to reseed, for a mirror that is halted at a gap. The reply says whether it is (1).
 struct MoveOnRequest {};
 
-using Request = std::variant<DescribeRequest, FetchRequest, StoreRequest, SeedRequest, DigestRequest,
+using Request = std::variant<DescribeRequest, FetchRequest, ImportRequest, SeedRequest, DigestRequest,
                              UpkeepRequest, MoveOnRequest>;
 
 Bytes EncodeRequest(const Request& request);

@@ -41,6 +41,24 @@ TEST(MessagesTest, APeersMirrorsFollowARequestThatIsWholeWithoutThem) {
   EXPECT_FALSE(ParseRequest(EncodeRequest(DescribeRequest{.mirrors = {{std::string(257, 'x')}}})));
 }
 
+// A receiver of 0.4.0 ignores what follows a fetch.
+TEST(MessagesTest, AForwardedFetchIsMarkedAfterItsEnd) {
+  const Bytes plain = EncodeRequest(FetchRequest{1, 2});
+  const Bytes marked = EncodeRequest(FetchRequest{.run = 1, .from = 2, .forwarded = true});
+  EXPECT_TRUE(std::equal(plain.begin(), plain.end(), marked.begin()));
+  EXPECT_FALSE(std::get<FetchRequest>(ParseRequest(plain).value()).forwarded);
+  EXPECT_TRUE(std::get<FetchRequest>(ParseRequest(marked).value()).forwarded);
+}
+
+TEST(MessagesTest, AnImportOffersWalAndNothingElse) {
+  const Intervals held(Interval(10, 20));
+  const Bytes bytes = EncodeRequest(ImportRequest{7, {{.run = 1, .held = held}}});
+  EXPECT_EQ(std::get<ImportRequest>(ParseRequest(bytes).value()).runs.at(0).held, held);
+  EXPECT_FALSE(ParseRequest(EncodeRequest(ImportRequest{})));
+  EXPECT_FALSE(ParseRequest(EncodeRequest(ImportRequest{7, {{.run = 1}}})));
+  EXPECT_FALSE(ParseRequest(EncodeRequest(ImportRequest{7, {{1, {.is_copy = true}, held}}})));
+}
+
 TEST(MessagesTest, OneDamagedFrameSpoilsTheBatch) {
   Bytes bytes = EncodeFrames(TestRun().Several(2, 1));
   EXPECT_EQ(ParseFrames(bytes)->size(), 2);

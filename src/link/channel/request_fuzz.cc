@@ -16,13 +16,13 @@ void Examine(ByteView bytes) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   Examine({data, size});
-  // Frames have checksums, so a request to store them is made by editing a sound one.
+  // Frames have checksums, so a reply with them is made by editing a sound one.
   static const Frame sound = TestRun().Next(1);
   Bytes frame = Copy(sound.bytes());
   ApplyEdits({data, size}, frame);
   FixChecksum(frame);
-  Bytes store = EncodeRequest(StoreRequest{{sound}});
-  ByteWriter(store).Raw(frame);
-  Examine(store);
+  Bytes reply = EncodeFrames({sound});
+  ByteWriter(reply).Raw(frame);
+  if (const auto frames = ParseFrames(reply)) CHECK(ParseFrames(EncodeFrames(*frames)));
   return 0;
 }

@@ -32,6 +32,10 @@ bool HasAllPasses(const RunSummary& copy, const std::vector<RunSummary>& runs);
 
 // All the WAL of one cluster that `runs` hold.
 Intervals HeldLog(const std::vector<RunSummary>& runs, uint64_t system_id);
+// The same for any cluster.
+Intervals AllWal(const std::vector<RunSummary>& runs);
+// Adds `run` to `runs`, or to the entry that they have for it.
+void AddRun(const RunSummary& run, std::vector<RunSummary>& runs);
 
 // A directory of signed frames, found by run and position. Senders, receivers and mirrors each keep one.
 //

@@ -6,6 +6,7 @@
 #include "link/channel/client.h"
 #include "link/channel/server.h"
 #include "receiver/hole_watch.h"
+#include "receiver/import.h"
 #include "receiver/node/fibres.h"
 #include "receiver/node/turnstile.h"
 
@@ -15,7 +16,7 @@ namespace {
 constexpr int kSolvers = 3;  // In the whole process. Each needs about 60 MB for a whole segment.
 constexpr Duration kLongestSolve = 1s;
 constexpr Duration kLongestWait = 1s;
-constexpr Duration kLongestImportWait = 3s;  // Within the asker's patience.
+constexpr Duration kExportPatience = 30s;  // For `pgdiode import` to read from its media.
 
 class ReceiverNode final : public Node {
  public:
@@ -177,15 +178,17 @@ class ReceiverNode final : public Node {
     }
   }
 
-  // How an import has ended is certain only once mirrors are beyond it, and peers have told of theirs.
-  Result<size_t> EndImport(const std::stop_token& stop) {
-    const Instant deadline = Now() + kLongestImportWait;
-    while (receiver_->retention().ImportAtRisk() && Now() < deadline && Sleep(20ms, stop)) {
+  Result<> RunImport(const ImportRequest& request, Channel& channel, const std::stop_token& stop) {
+    channel.SetPatience(kExportPatience);
+    const auto read = [&](const FetchRequest& fetch) -> Result<std::vector<Frame>> {
+      TRY(channel.Send(EncodeRequest(fetch)));
+      return ParseFrames(TRY(channel.Receive()));
+    };
+    Import import(*receiver_, request, read, std::bind_front(&ReceiverNode::NoteImport, this), Now());
+    while (!TRY(import.Step(Now()))) {
+      if (!Sleep(import.pause(), stop)) return Fail("the receiver is stopping");
     }
-    for (;;) {
-      auto ended = receiver_->Store({}, Receiver::Origin::kMedia, Now());
-      if (ended || Now() >= deadline || !Sleep(20ms, stop)) return ended;
-    }
+    return {};
   }
 
   Result<> Answer(const Request& request, Channel& channel, Spool::Cursor& cursor,
@@ -195,15 +198,9 @@ class ReceiverNode final : public Node {
       if (describe->mirror.empty()) NoteDecisions();  // It may be an operator's command.
       return channel.Send(catalog.Encode());
     }
-    if (const auto* store = std::get_if<StoreRequest>(&request)) {
-      const size_t left =
-          TRY(store->frames.empty() ? EndImport(stop)
-                                    : receiver_->Store(store->frames, Receiver::Origin::kMedia, Now()));
-      NoteImport(std::span(store->frames).first(store->frames.size() - left));
-      Bytes reply;
-      if (left > 0) ByteWriter(reply).U64(left);
-      if (left > 0 && receiver_->retention().ImportHasReader(Now())) ByteWriter(reply).U8(1);
-      return channel.Send(reply);
+    if (const auto* offer = std::get_if<ImportRequest>(&request)) {
+      TRY(RunImport(*offer, channel, stop));
+      return channel.Send({});
     }
     const auto* fetch = std::get_if<FetchRequest>(&request);
     if (!fetch) return Fail("this is a receiver, not a mirror", "list it under channel.receivers");
@@ -231,22 +228,25 @@ class ReceiverNode final : public Node {
 
   void FollowPeer(const Endpoint& peer, const std::stop_token& stop) {
     ReceiverClient client(peer, *config_.keys.channel, stop);
+    ReceiverClient for_mirrors(peer, *config_.keys.channel, stop);
+    Upstreams::Source source(receiver_->upstreams(), peer.Text(),
+                             [&](const FetchRequest& request) { return for_mirrors.Fetch(request); });
     for (Duration pause{}; Sleep(pause, stop);) {
-      const auto busy = FillFrom(client);
+      const auto busy = FillFrom(client, source);
       if (!stop.stop_requested()) receiver_->troubles().Note("peer " + peer.Text(), busy);
-      // A mirror that reads through this receiver soon waits for more.
+      // A peer that has just had something for us may soon have more.
       pause = busy.value_or(false) ? 0s : std::clamp<Duration>(2 * pause, 20ms, Receiver::kPeerInterval);
     }
   }
 
   // Returns whether there may be more to get at once.
-  Result<bool> FillFrom(ReceiverClient& client) {
-    const Catalog catalog = TRY(client.Describe(receiver_->AskPeer(Now())));
+  Result<bool> FillFrom(ReceiverClient& client, Upstreams::Source& source) {
+    const Catalog catalog = TRY(source.Hear(client.Describe(receiver_->AskPeer(Now()))));
     bool busy = false;
     for (const FetchRequest& request : receiver_->Wanted(catalog, Now(), WallNow())) {
       const std::vector<Frame> frames = TRY(client.Fetch(request));
-      const size_t left = TRY(receiver_->Store(frames, Receiver::Origin::kPeer, Now()));
-      busy |= request.wait > 0s || left < frames.size();
+      TRY(receiver_->Store(frames, Receiver::Origin::kPeer));
+      busy |= request.wait > 0s || !frames.empty();
     }
     return busy;
   }

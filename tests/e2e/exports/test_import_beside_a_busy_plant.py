@@ -7,7 +7,7 @@ import pytest
 from steps import brief, noise, repeating, shows, within
 from story import commit, wait_for_row
 from test_carried_wal import a_mirror_that_was_down, gap_of, said, stream
-from verdict import open_bug, promise
+from verdict import promise
 
 
 def export(h, missing, out="gap.pgdiode"):
@@ -43,13 +43,6 @@ def carried_beside_the_plant(new_lab):
     export(h, gap_of(h.mirrors[0]))
     stream(h, 12)
     return h, h.receivers[0].run("import", "gap.pgdiode", check=False), row
-
-
-@open_bug("a full receiver must evict as much as the plant writes")
-def test_a_gap_does_not_grow_while_its_export_is_carried(new_lab):
-    h, done, row = carried_beside_the_plant(new_lab)
-    promise(done.returncode == 0, said(done))
-    wait_for_row(h.mirrors[0], row)
 
 
 def test_an_import_names_what_the_gap_has_grown_by_and_that_ends_the_halt(new_lab):

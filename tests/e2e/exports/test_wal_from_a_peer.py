@@ -5,7 +5,7 @@ from small_labs import FOR_COMMANDS, bring_up
 from steps import brief, shows, within
 from story import LOSSLESS, commit, wait_for_row, wait_until_held
 from test_carried_wal import a_mirror_that_was_down, stream
-from verdict import open_bug, promise
+from verdict import promise
 
 
 @pytest.mark.long
@@ -35,9 +35,7 @@ def test_mirrors_at_two_positions_get_the_wal_that_a_peer_holds(new_lab, start):
     promise(resumed, str([brief(mirror) for mirror in h.mirrors]))
 
 
-@pytest.mark.long
-@open_bug("the window stands still for its first second, and the mirror calls that a gap", race=True)
-def test_a_mirror_does_not_halt_while_that_wal_is_passed_on(new_lab):
+def test_a_mirror_does_not_halt_while_it_reads_that_wal(new_lab):
     h = a_mirror_that_was_down(new_lab, 200, peer=True)
     (mirror,) = h.mirrors
     wait_for_row(mirror, commit(h))
