@@ -31,9 +31,9 @@ std::optional<Error> QuotaGauge::Trouble(Instant now) const {
   // A power of two, so that the text changes seldom.
   uint64_t advised_mb = 1;
   while (Repairer::BlendReach(advised_mb << 20) < most_needed_) advised_mb *= 2;
-  return Error{
-      "the spool is too small to keep the plant's WAL until it is repaired, so a cut can leave a gap",
-      fmt::format("set spool.quota_mb to {} or more, here and on receivers", advised_mb)};
+  // Few words, since a beacon must carry them beside those about the backlog.
+  return Error{"it is too small, so a cut can leave a gap",
+               fmt::format("set spool.quota_mb to {}", advised_mb)};
 }
 
 }  // namespace pgdiode

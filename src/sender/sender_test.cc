@@ -515,7 +515,7 @@ TEST_F(SenderTest, ItSaysThatItsQuotaIsTooSmallOnlyForWalThatCannotWaitForRepair
   EXPECT_FALSE(write(600'000, 0.02));
   EXPECT_TRUE(write(600'000, 1));
   Run(1min);
-  EXPECT_THAT(Describe().trouble, HasSubstr("set spool.quota_mb to 16 or more"));
+  EXPECT_THAT(Describe().trouble, HasSubstr("set spool.quota_mb to 16"));
 
   begin("/slot");
   EXPECT_FALSE(catch_up(4 * settings.quota));

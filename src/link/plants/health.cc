@@ -54,6 +54,15 @@ std::optional<Error> PlantsTrouble(const HeardBeacon& heard) {
                "find the clone of the plant by the run in its sender's status, and stop that"};
 }
 
+std::optional<Error> QuotaTrouble(const Beacon& beacon, uint64_t quota) {
+  const uint64_t senders = beacon.limits.spool_quota_bytes;
+  if (quota >= senders) return std::nullopt;
+  return Error{fmt::format("the spool's quota of {} MB is below the sender's, by which repair is sized. So "
+                           "an outage or a backlog can leave a gap",
+                           quota >> 20),
+               fmt::format("set spool.quota_mb to {} or more", (senders + (1 << 20) - 1) >> 20)};
+}
+
 bool HearsPrimary(const Beacon& beacon) {
   return beacon.plant && beacon.plant->silence <= kPlantSilenceLimit;
 }

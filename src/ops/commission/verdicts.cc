@@ -109,14 +109,8 @@ Checklist JudgeBeacon(const std::optional<HeardBeacon>& heard, std::optional<uin
   }
   if (const auto trouble = ClockTrouble(*heard)) found.Add(Finding::kFailure, "clock", *trouble);
   if (const auto trouble = PlantsTrouble(*heard)) found.Add(Finding::kFailure, "plant", *trouble);
-  if (const uint64_t senders = beacon.limits.spool_quota_bytes; quota && *quota < senders) {
-    found.Add(
-        Finding::kWarning, "quota",
-        {fmt::format("the spool's quota is {}, and the sender's is {}. Repair mixes in log as old as the "
-                     "sender keeps, so long outages heal slowly",
-                     Size(*quota), Size(senders)),
-         fmt::format("set spool.quota_mb to {} or more", senders >> 20)});
-  }
+  if (const auto trouble = quota ? QuotaTrouble(beacon, *quota) : std::nullopt)
+    found.Add(Finding::kWarning, "quota", *trouble);
   found.Add(Finding::kUnknown, "plant",
             {"the primary's settings and the sender's disk can be checked only on the plant side"});
   return found;

@@ -51,6 +51,8 @@ class ReceiverNode final : public Node {
       const auto heard = receiver_->beacon();
       const auto plants = heard ? PlantsTrouble(*heard) : std::nullopt;
       receiver_->troubles().Set("plants", plants ? plants->Text() : "");
+      const auto quota = heard ? QuotaTrouble(heard->beacon, config_.settings.quota) : std::nullopt;
+      receiver_->troubles().Set("sender's quota", quota ? quota->Text() : "");
       receiver_->troubles().Set(
           "base copy",
           receiver_->retention().LostLastCopy()

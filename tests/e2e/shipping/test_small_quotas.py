@@ -1,0 +1,122 @@
+"""A node whose quota is too small says so before that costs WAL, and a small quota is kept."""
+
+import time
+
+import pytest
+from small_labs import FOR_LINK, bring_up
+from steps import brief, lsn_number, noise, repeating, serving, shows, state, within
+from story import NO_CHANCE_BURSTS, commit, during, wait_for_row
+from verdict import promise
+
+from lab.disk import used_bytes
+
+BELOW_THE_SENDERS = "set spool.quota_mb to 256 or more"
+LARGEST_SEGMENT_MB = 17
+
+
+def set_quota(node, megabytes):
+    node.stop()
+    node.configure({"spool.quota_mb": megabytes})
+    node.start()
+
+
+def test_a_receiver_says_that_its_quota_is_below_the_senders(new_lab):
+    lab = new_lab(FOR_LINK, config={"receiver": {"spool.quota_mb": 48}})
+    h = lab.historian
+    bring_up(lab)
+    (receiver,) = h.receivers
+    receiver.wait_until(lambda status: BELOW_THE_SENDERS in status["trouble"], "name the sender's quota")
+    set_quota(receiver, 256)
+    wait_for_row(h.mirrors[0], commit(h))
+    status = receiver.wait_for_state("live")
+    assert status["trouble"] == status["plant"]["trouble"] == ""
+
+
+def test_a_sender_says_that_a_flood_outgrows_its_spool_before_it_evicts_any_of_that(new_lab):
+    """The plant writes 75 MB at once, which a link of 100 Mbit/s cannot send twice. The spool holds 96."""
+    config = {"sender": {"spool.quota_mb": 96}}
+    lab = new_lab(FOR_LINK, link_mbit=100, config=config, diode_args=NO_CHANCE_BURSTS)
+    h = lab.historian
+    bring_up(lab)
+    wait_for_row(h.mirrors[0], commit(h))
+    assert h.sender.status()["plant"]["trouble"] == ""
+    before = lsn_number(h.primary.lsn())
+    noise(h, 75)
+    status = h.receivers[0].wait_until(lambda s: "quota: " in s["plant"]["trouble"], "hear of the quota")
+    assert lsn_number(status["plant"]["repairable_from_lsn"]) <= before
+
+
+@pytest.mark.long
+def test_a_cut_in_a_flood_that_goes_on_is_repaired_or_was_warned_of(new_lab):
+    """The plant writes faster than the link until after the cut, so no WAL can be sent twice."""
+    config = {"sender": {"spool.quota_mb": 96}}
+    lab = new_lab(FOR_LINK, link_mbit=100, spool_mb=1024, config=config, diode_args=NO_CHANCE_BURSTS)
+    h = lab.historian
+    bring_up(lab)
+    (mirror,) = h.mirrors
+    wait_for_row(mirror, commit(h))
+    first = lsn_number(h.primary.lsn())
+    with repeating(lambda: noise(h, 2), 0.1):
+        status = mirror.wait_until(lambda s: lsn_number(s["replayed_lsn"]) > first + 60e6, "replay 60 MB")
+        h.proxy.cut()
+        time.sleep(1)
+        h.proxy.mend()
+        within(15, lambda: state(mirror).startswith("halted"))
+    row = commit(h)
+    settled = within(150, lambda: shows(mirror, row) or state(mirror) == "halted/gap")
+    said = status["plant"]["trouble"]
+    promise(settled and "quota: " in said, f"the mirror is {state(mirror)}; before the cut: {said!r}")
+
+
+@pytest.mark.long
+def test_a_cut_at_a_receiver_that_is_smaller_than_the_sender_heals_or_was_warned_of(new_lab):
+    """The cut takes 30 MB. The sender may hold 256 MB, and the receiver 48."""
+    lab = new_lab(FOR_LINK, config={"receiver": {"spool.quota_mb": 48}})
+    h = lab.historian
+    bring_up(lab)
+    (mirror,), (receiver,) = h.mirrors, h.receivers
+    noise(h, 20)
+    h.sync()
+    said = receiver.status()["trouble"]
+    with repeating(lambda: noise(h, 1), 0.3):
+        h.proxy.cut()
+        time.sleep(10)
+        h.proxy.mend()
+        settled = within(120, lambda: serving(mirror) or state(mirror) == "halted/gap")
+    promise(settled and BELOW_THE_SENDERS in said, f"{brief(mirror)}; before the cut: {said!r}")
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(
+    "quota, senders, cuts", [(16, 16, True), (16, 16, False), (64, 256, True), (16, 256, True)]
+)
+def test_a_receiver_keeps_to_a_small_quota(new_lab, quota, senders, cuts):
+    """With no cut, the link still has its bursts. A sender of 256 MB has segments of 16 MB."""
+    lab = new_lab(FOR_LINK, link_mbit=400, config={"sender": {"spool.quota_mb": senders}})
+    h = lab.historian
+    (receiver,) = h.receivers
+    bring_up(lab)
+    set_quota(receiver, quota)
+    receiver.wait_until(lambda _: used_bytes(receiver.data_dir) < quota << 20, "be within its quota")
+    allowed = quota + 1  # For its small files.
+    if quota <= senders / 16:  # The segment that is arriving fills it, and cannot be evicted.
+        receiver.wait_until(lambda s: BELOW_THE_SENDERS in s.get("trouble", ""), "name the sender's quota")
+        allowed += LARGEST_SEGMENT_MB
+    most = 0
+
+    def measure():
+        nonlocal most
+        if used_bytes(receiver.data_dir) > most:
+            with receiver.frozen():
+                most = max(most, used_bytes(receiver.data_dir))
+
+    with repeating(measure, 0.02), repeating(lambda: noise(h, 1), 0.3):
+        for seconds in (2, 6, 10, 0):
+            for _ in during(8):
+                pass
+            if cuts:
+                h.proxy.cut()
+            for _ in during(seconds):
+                pass
+            h.proxy.mend()
+    promise(most < allowed << 20, f"{most / 2**20:.1f} MB under a quota of {quota}")
