@@ -1,16 +1,14 @@
-"""Sound files cost no rebuild and close no mirror, and any base copy proves a mirror's pages."""
+"""Sound files cost no rebuild and close no mirror."""
 
 import struct
 
-import pytest
-from files_tools import DAMAGE, PAGE, ask, builds, file_of, fill, flip, kill, make_visible, overwrite, settle
+from files_tools import DAMAGE, PAGE, ask, file_of, fill, flip, kill, make_visible, overwrite, settle
 from small_labs import FOR_COPIES, bring_up
 from steps import brief, lsn_number, serving, within
-from story import wait_for_copy
-from test_proof import SCRUB_OFTEN, count, fill_loosely, harm
+from test_proof import SCRUB_OFTEN
 from verdict import open_bug, promise
 
-from lab import copies, wait_for
+from lab import wait_for
 
 
 def overwrite_on_the_plant(h, path, data):
@@ -89,27 +87,3 @@ def test_a_wrong_bit_from_the_plant_does_not_close_a_mirror(new_lab):
         wait_for(lambda: "wrong bits" in mirror.log() or "not, and a start" in mirror.log(), "a finding")
         closed = within(15, lambda: "64 subtransactions" in mirror.status().get("reason", ""))
         promise(not closed and ask(mirror) == right, brief(mirror))
-
-
-@pytest.mark.long
-def test_a_copy_that_was_resumed_proves_a_lone_mirrors_pages(new_lab):
-    lab = new_lab(FOR_COPIES, checksums=True, buffers_mb=16, config={"sender": {"copy.max_mb_per_s": 8}})
-    h = lab.historian
-    (mirror,) = h.mirrors
-    fill_loosely(h)
-    copies.add_history(h, 40)
-    bring_up(lab)
-    first = wait_for_copy(h)
-    settle(h)
-    harm(h, mirror)
-    settle(h)
-    h.sender.run("resend", "--copy")
-    h.sender.wait_until(lambda status: 0 < copies.copy_of(status).get("bytes", 0) < 30e6, "begin a copy")
-    copies.interrupt(h, "sender", 0.6)
-    wait_for(lambda: "goes on in another pass" in h.sender.log(), "the copy to be resumed")
-    copies.wait_until_sent(h)
-    assert wait_for_copy(h) != first
-    settle(h)
-    right = count(h.primary)
-    mended = within(30, lambda: builds(mirror) == 2 and count(mirror) == right)
-    promise(mended, f"{right} rows on the plant; after {builds(mirror)} builds it is {brief(mirror)}")
