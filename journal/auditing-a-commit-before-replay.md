@@ -41,3 +41,14 @@ session at each database-wide `VACUUM FULL`. These ways to tell the two apart we
 
 So a commit that drops files while a catalog is locked passes unasked. A transaction can hold both `REINDEX` and a grant, so the standby's
 extension also refuses a statement that reads one of those catalogs while its role has the privilege to read a password.
+
+## What an independent check found
+
+- **A function, and then a language.** With no untrusted language, a single `CREATE FUNCTION` passes unaudited, and the periodic audit may be 2 s away.
+  A language that came in that time was audited by its own rows alone, so the function's callers kept their sessions. The commit that brings the first
+  such language now also has every database's committed rows read. A role that became a superuser in that commit was missed too, as it was looked for first.
+- **Versions that nobody will see.** `CREATE FUNCTION ... SECURITY DEFINER` and `REVOKE ... FROM PUBLIC` in one transaction is what PostgreSQL's manual advises.
+  The first version of that row is open to `PUBLIC`, and it ended every session. A version is now left out if its transaction has replaced it. Its `xmax` alone
+  does not say so, because a row lock sets that too.
+- **A plain `VACUUM` that truncates `pg_statistic`** locks and names that catalog and drops no file, so it ended every session. It now passes as `VACUUM FULL` does.
+  The exact count that tells `ANALYZE` apart does not work here, since the indexes' counts are updated before the transaction has an ID.

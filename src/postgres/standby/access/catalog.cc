@@ -60,18 +60,30 @@ std::string InEveryVersion(const std::string& query) {
   return fmt::format("{} AND (SELECT pg_read_file('{}', 0, 0, true) IS NULL)", query, kEveryVersion);
 }
 
+// An SQL test of a row's xmin or xmax. A frozen row's xmin can have any age, so only one in the range of the
+// open transactions is looked up.
+std::string InProgress(const std::string& xid) {
+  return fmt::format(R"(CASE WHEN age({0}) BETWEEN 1 AND (SELECT {1}) THEN pg_xact_status(
+      ((SELECT pg_snapshot_xmin(pg_current_snapshot())::text::int8 + {1}) - age({0}))::text::xid8)
+      = 'in progress' ELSE false END)",
+                     xid, kAgeOfOldestOpen);
+}
+
 // Narrows `query` to the rows of which a part, from one of `tables`, was written by a transaction in
-// progress. A frozen row's xmin can have any age, so only one in the range of the open transactions is looked
-// up.
+// progress.
 std::string Uncommitted(const std::string& query, std::initializer_list<const char*> tables) {
   std::vector<std::string> tests;
-  for (const char* table : tables) {
-    tests.push_back(fmt::format(R"(CASE WHEN age({0}.xmin) BETWEEN 1 AND (SELECT {1}) THEN pg_xact_status(
-        ((SELECT pg_snapshot_xmin(pg_current_snapshot())::text::int8 + {1}) - age({0}.xmin))::text::xid8)
-        = 'in progress' END)",
-                                table, kAgeOfOldestOpen));
-  }
+  for (const char* table : tables) tests.push_back(InProgress(fmt::format("{}.xmin", table)));
   return InEveryVersion(fmt::format("{} AND ({})", query, fmt::join(tests, " OR ")));
+}
+
+// Narrows a query of pg_proc to the versions that their own transaction has not replaced. A function is open
+// to PUBLIC between its CREATE and its REVOKE, which no reader will see. A mere row lock sets xmax too, so
+// the newer version must be found.
+std::string WithoutReplacedFunctions(const char* query) {
+  return fmt::format(
+      "{} AND NOT ({} AND EXISTS (SELECT FROM pg_proc n WHERE n.oid = p.oid AND {} AND NOT {}))", query,
+      InProgress("p.xmax"), InProgress("n.xmin"), InProgress("n.xmax"));
 }
 
 Result<Oid> ParseOid(const std::string& text) { return static_cast<Oid>(TRY(ParseInteger(text))); }
@@ -86,12 +98,17 @@ Result<> AuditDatabase(const Connect& connect, const std::string& database, Oid 
   const auto select = [&](const char* query, std::initializer_list<const char*> tables) {
     return session.Query(versions == Versions::kCommitted ? query : Uncommitted(query, tables));
   };
+  const auto select_functions = [&](const char* query) {
+    return versions == Versions::kCommitted
+               ? session.Query(query)
+               : session.Query(Uncommitted(WithoutReplacedFunctions(query), {"p"}));
+  };
   const auto grantee = [&](const std::string& text, bool& to_owner) -> Result<Oid> {
     const Oid role = TRY(ParseOid(text));
     to_owner |= role == kDatabaseOwner;
     return role == kDatabaseOwner ? owner : role;
   };
-  for (const Row& row : TRY(select(kDangerousFunctions, {"p"}))) {
+  for (const Row& row : TRY(select_functions(kDangerousFunctions))) {
     audit.watched.insert(TRY(ParseOid(row[2])));
     if (!row[1].empty())
       audit.grants[TRY(grantee(row[1], audit.grants_to_owner))] =
@@ -103,7 +120,7 @@ Result<> AuditDatabase(const Connect& connect, const std::string& database, Oid 
       audit.grants[TRY(grantee(row[1], audit.grants_to_owner))] =
           fmt::format("read passwords in {} of database {}", row[0], database);
   }
-  for (const Row& row : TRY(select(kSuperuserFunctions, {"p"}))) {
+  for (const Row& row : TRY(select_functions(kSuperuserFunctions))) {
     audit.superuser_functions[TRY(grantee(row[1], audit.functions_to_owner))] =
         fmt::format("{} in database {}", row[0], database);
   }
@@ -182,7 +199,11 @@ Result<PrivilegeAudit> AuditPrivileges(Connection& session, const Connect& conne
 Result<> AuditUncommitted(Connection& session, const Connect& connect, const Refusals& refusals, Oid database,
                           PrivilegeAudit& audit) {
   const Rows one = TRY(session.Query(fmt::format("{} AND oid = {}", kOpenDatabases, database)));
-  return AuditDatabases(one, connect, refusals, Versions::kUncommitted, audit);
+  const bool had_file_writer = !audit.file_writer.empty();
+  TRY(AuditDatabases(one, connect, refusals, Versions::kUncommitted, audit));
+  if (had_file_writer || audit.file_writer.empty()) return {};
+  // While there was no file writer, a superuser's new functions passed unaudited, in any database.
+  return AuditDatabases(TRY(session.Query(kOpenDatabases)), connect, refusals, Versions::kCommitted, audit);
 }
 
 Result<bool> RoleBecomesSuperuser(Connection& session, const Roles& roles) {

@@ -20,10 +20,10 @@ constexpr int kPauseShare = 10;
 constexpr Duration kPauseCredit = 3s;
 constexpr Duration kTendedWithin = 1s;
 
-// VACUUM FULL of a catalog of passwords names that catalog as a grant does, and locks out the question of
-// which it is. It passes unasked, and the standby's extension withholds a privilege that came with it.
-bool MayOnlyRebuild(const CatalogChange& change) {
-  return change.drops_files && change.functions == 0 && !change.languages;
+// A VACUUM that rebuilds or truncates a catalog of passwords names that catalog as a grant does, and its lock
+// blocks the audit. It passes unasked, and the standby's extension withholds a privilege that came with it.
+bool MayOnlyVacuum(const CatalogChange& change) {
+  return (change.drops_files || change.like_vacuum) && change.functions == 0 && !change.languages;
 }
 
 }  // namespace
@@ -156,7 +156,7 @@ Result<> Gate::GiveWay(Connection* session, Lsn replayed) {
   Shared seen = shared_.Get();
   if (!seen.held || replayed < seen.held->after) return {};
   CatalogChange& change = seen.held->change;
-  change.unknown |= (seen.held_to_audit && !MayOnlyRebuild(change)) ||
+  change.unknown |= (seen.held_to_audit && !MayOnlyVacuum(change)) ||
                     (!change.roles.empty() && !privileges_.file_writer.empty());
   if (seen.held_only_to_audit && !change.unknown) {
     LetGo(*seen.held);
@@ -280,15 +280,16 @@ Result<> Gate::Release(Connection& session, const Shared& seen, const Refusals& 
 // counts from now on. If they cannot be read, the commit may grant anything.
 void Gate::AuditHeld(Connection& session, Shared& seen, const Refusals& refusals) {
   CatalogChange& change = seen.held->change;
+  if (seen.held_to_audit && !change.unknown &&
+      !(MayOnlyVacuum(change) && ReplayHoldsLock(session, kFirstUserOid).value_or(true))) {
+    change.unknown = !AuditUncommitted(session, connect_, refusals.ForAll(), change.database, privileges_) ||
+                     (privileges_.OwnersGain() && change.databases && change.grants);
+    roles_.dangerous_grants = privileges_.DangerousGrants();
+    shared_.With([&](Shared& shared) { shared.Learn(privileges_); });
+  }
   // The functions that such a role owns, in any database, come to run as a superuser.
   if (!change.roles.empty() && !privileges_.file_writer.empty())
     change.unknown |= RoleBecomesSuperuser(session, roles_).value_or(true);
-  if (!seen.held_to_audit || change.unknown) return;
-  if (MayOnlyRebuild(change) && ReplayHoldsLock(session, kFirstUserOid).value_or(true)) return;
-  change.unknown = !AuditUncommitted(session, connect_, refusals.ForAll(), change.database, privileges_) ||
-                   (privileges_.OwnersGain() && change.databases && change.grants);
-  roles_.dangerous_grants = privileges_.DangerousGrants();
-  shared_.With([&](Shared& shared) { shared.Learn(privileges_); });
 }
 
 Result<> Gate::Audit(Connection& session, Lsn replayed, const Refusals& refusals) {

@@ -28,6 +28,7 @@ constexpr const char* kTryForever = R"(
 constexpr const char* kRunAsSuperuser =
     "CREATE FUNCTION run(sql text) RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; "
     "END'";
+constexpr const char* kUntrustedLanguage = "CREATE LANGUAGE risky HANDLER plpgsql_call_handler";
 
 class GateTest : public StandbyTest {
  protected:
@@ -209,7 +210,7 @@ TEST_F(GateTest, ANewWayToAnUntrustedLanguageGainsNothing) {
   const std::string function =
       fmt::format("{}; REVOKE EXECUTE ON FUNCTION run FROM PUBLIC; GRANT EXECUTE ON FUNCTION run TO alice",
                   kRunAsSuperuser);
-  const std::string language = "CREATE LANGUAGE risky HANDLER plpgsql_call_handler";
+  const std::string language = kUntrustedLanguage;
   const std::vector<std::pair<std::string, std::string>> ways = {
       {function, language},
       {language, function},
@@ -223,6 +224,58 @@ TEST_F(GateTest, ANewWayToAnUntrustedLanguageGainsNothing) {
     ExpectAliceIsGoneBefore(dangerous);
     ASSERT_TRUE(Mirrors("DROP FUNCTION run; DROP LANGUAGE risky"));
   }
+}
+
+TEST_F(GateTest, AnUntrustedLanguageMeetsFunctionsThatAreNotAuditedYet) {
+  const std::string owned =
+      fmt::format("CREATE ROLE maker; {}; ALTER FUNCTION run OWNER TO maker", kRunAsSuperuser);
+  ASSERT_TRUE(Opens());
+  ASSERT_TRUE(Mirrors(owned));
+  ExpectAliceIsGoneBefore(fmt::format("ALTER ROLE maker SUPERUSER; {}", kUntrustedLanguage));
+  ASSERT_TRUE(Mirrors("DROP FUNCTION run; DROP LANGUAGE risky"));
+  // The audit that has just let alice in is the last for two seconds.
+  ASSERT_TRUE(Admits("alice"));
+  ASSERT_TRUE(Mirrors(kRunAsSuperuser));
+  ExpectAliceIsGoneBefore(kUntrustedLanguage);
+}
+
+TEST_F(GateTest, AFunctionThatIsClosedAsItIsMadeDisturbsNobody) {
+  plant_.Sql(kUntrustedLanguage);
+  ASSERT_TRUE(Opens());
+  Connection session = Login("alice").value();
+  ASSERT_TRUE(Mirrors(fmt::format("{}; REVOKE EXECUTE ON FUNCTION run FROM PUBLIC", kRunAsSuperuser)));
+  EXPECT_EQ(Answer(session, "SELECT 1"), "1");
+  // A locked row looks like one that has been replaced.
+  ExpectAliceIsGoneBefore(
+      "GRANT EXECUTE ON FUNCTION run TO alice; SELECT FROM pg_proc WHERE proname = 'run' FOR UPDATE");
+}
+
+TEST_F(GateTest, AVacuumThatTruncatesTheStatisticsDisturbsNobody) {
+  ASSERT_TRUE(Opens());
+  std::string columns = "n";
+  for (int i = 0; i < 200; ++i) columns += fmt::format(", n AS n{}", i);
+  ASSERT_TRUE(Mirrors(
+      fmt::format("CREATE TABLE wide AS SELECT {} FROM generate_series(1, 200) n; ANALYZE wide", columns)));
+  ASSERT_TRUE(Mirrors("DROP TABLE wide"));
+  Connection session = Login("alice").value();
+  const char* size = "SELECT pg_relation_size('pg_statistic')";
+  const std::string before = plant_.Sql(size);
+  ASSERT_TRUE(Mirrors("VACUUM pg_statistic"));
+  ASSERT_NE(plant_.Sql(size), before);
+  EXPECT_EQ(Answer(session, "SELECT 1"), "1");
+}
+
+TEST_F(GateTest, AGrantAmongManySavepointsOfAPreparedTransactionGainsNothing) {
+  std::string savepoints;  // PostgreSQL keeps 64 of them in memory.
+  for (int i = 0; i < 70; ++i) savepoints += "SAVEPOINT s; INSERT INTO t VALUES (1);";
+  ASSERT_TRUE(Opens());
+  Connection bystander = Login("bob").value();
+  ASSERT_TRUE(
+      Mirrors(fmt::format("BEGIN; {0} GRANT SELECT ON pg_authid TO alice; {0} GRANT SELECT ON pg_shadow TO "
+                          "bob; ROLLBACK TO s; PREPARE TRANSACTION 'x'",
+                          savepoints)));
+  ExpectAliceIsGoneBefore("COMMIT PREPARED 'x'");
+  EXPECT_EQ(Answer(bystander, "SELECT 1"), "1");
 }
 
 TEST_F(GateTest, AFunctionThatIsGrantedAsItsExtensionIsMadeGainsNothing) {

@@ -27,11 +27,11 @@ void DefinitionChanges::NoteUpdateInPlace(uint32_t xid) {
   ++updates_in_place_[xid];
 }
 
-bool DefinitionChanges::AreIn(const WalRecord& record, ByteView commit) {
+DefinitionChanges::Verdict DefinitionChanges::Judge(const WalRecord& record, ByteView commit) {
   const auto noted = updates_in_place_.extract(record.xid);
   const int in_place = noted ? noted.mapped() : 0;
   const std::optional<TransactionEnd> end = ParseTransactionEnd(record.info, commit, major_version_);
-  if (!end) return true;
+  if (!end) return {};
   const Caches caches = CachesOf(major_version_);
   int class_rows = 0;
   int relations = 0;
@@ -44,11 +44,12 @@ bool DefinitionChanges::AreIn(const WalRecord& record, ByteView commit) {
       ++relations;
     } else if (database != 0 && kind != caches.class_by_name && kind != caches.statistics &&
                kind != caches.extended_statistics) {
-      return true;
+      return {};
     }
   }
-  if (class_rows == 0 && relations == 0) return false;  // DROP DATABASE updates pg_database in place.
-  return class_rows != in_place || relations != in_place;
+  // DROP DATABASE updates pg_database in place.
+  if (class_rows == 0 && relations == 0) return {.definitions = false};
+  return {.definitions = class_rows != in_place || relations != in_place, .like_vacuum = in_place > 0};
 }
 
 }  // namespace pgdiode

@@ -19,8 +19,14 @@ class DefinitionChanges {
   void Note(const WalRecord& record) {
     if (record.rmid == kHeap && (record.info & kInPlace) == kInPlace) NoteUpdateInPlace(record.xid);
   }
-  // `commit` is a whole record. True if it is malformed, or if Note() missed a part of its ANALYZE.
-  bool AreIn(const WalRecord& record, ByteView commit);
+  struct Verdict {
+    bool definitions = true;  // Also if the commit is malformed, or if Note() missed a part of its ANALYZE.
+    // It updates in place, and lists nothing but what VACUUM and ANALYZE do. The counts need not agree, since
+    // a VACUUM gets its transaction ID only when it truncates.
+    bool like_vacuum = false;
+  };
+  // `commit` is a whole record.
+  Verdict Judge(const WalRecord& record, ByteView commit);
 
  private:
   static constexpr uint8_t kHeap = 10, kInPlace = 0x70;  // From access/rmgrlist.h and access/heapam_xlog.h.

@@ -30,7 +30,8 @@ struct CatalogChange {
   bool languages = false;
   size_t functions = 0;  // How many times it writes a row of pg_proc.
   bool drops_files = false;
-  uint32_t database = 0;  // In which it ran.
+  bool like_vacuum = false;  // From DefinitionChanges.
+  uint32_t database = 0;     // In which it ran.
 };
 
 // The hash of a catalog key made of one OID. No two OIDs share one.
