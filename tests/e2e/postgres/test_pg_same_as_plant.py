@@ -5,10 +5,12 @@ No test here knows the right answer. Each case is played with its readers on the
 
 import contextlib
 import itertools
+import subprocess
 
 import pytest
-from interleavings import migrations, plans, rebuilds, running
+from interleavings import REPEATABLE, columns, migrations, plans, rebuilds, running
 from interleavings.player import CONFLICT, DATABASE, Player
+from psycopg.conninfo import make_conninfo
 from story import LOSSLESS
 
 GROUPS = migrations.GROUPS
@@ -68,6 +70,37 @@ def test_a_live_mirror_answers_as_the_plant_does_or_has_a_reason_to_fail(start_p
     player, major = start_player()
     found = [difference for case in SHARDS[shard](major) for difference in differences(player, case)]
     assert not found, "\n".join(found)
+
+
+@pytest.mark.every_version
+def test_a_dump_of_a_snapshot_from_before_a_migration_is_the_plants(start_lab, cleanup):
+    h = start_lab(diode_args=LOSSLESS, primary_settings={"autovacuum": "off"}).historian
+    h.primary.sql(columns.TABLES)
+    dsns = [make_conninfo(h.mirrors[0].dsn, port=h.primary.port), h.mirrors[0].dsn]
+    # The plant's own reader keeps the rows that the mirror's will need.
+    cleanup.enter_context(contextlib.closing(h.primary.connect())).execute(REPEATABLE)
+    h.primary.sql("INSERT INTO meters VALUES (NULL, 3)")
+    h.sync()
+    snapshots = []
+    for node in (h.primary, h.mirrors[0]):
+        leader = cleanup.enter_context(contextlib.closing(node.connect()))
+        leader.execute(REPEATABLE)
+        snapshots.append(leader.execute("SELECT pg_export_snapshot()").fetchone()[0])
+    for change in (
+        columns.ADD,
+        columns.FILL,
+        "ALTER TABLE meters ADD CHECK (day = 1), ALTER day SET NOT NULL",
+    ):
+        h.primary.sql(change)
+    h.sync()
+
+    def rows(dsn, snapshot):
+        command = [h.primary.bin_dir / "pg_dump", dsn, "--inserts", "-at", "meters", f"--snapshot={snapshot}"]
+        lines = subprocess.check_output(command, text=True).splitlines()
+        return [line for line in lines if line.startswith("INSERT")]
+
+    on_plant, on_mirror = map(rows, dsns, snapshots)
+    assert len(on_plant) == 3 and on_mirror == on_plant
 
 
 @pytest.mark.every_version
