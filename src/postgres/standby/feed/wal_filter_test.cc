@@ -84,6 +84,10 @@ TEST_F(WalFilterTest, ACommitChangesDefinitionsUnlessItHasOnlyStatisticsOrShared
            {"ALTER ROLE alice CONNECTION LIMIT 9", false},
            {"CREATE DATABASE spare", false},
            {"DROP DATABASE spare", false},
+           {"CREATE ROLE crew IN ROLE pgdiode_readers", false},
+           {"GRANT crew TO alice", true},  // A policy may name that group.
+           {"REVOKE crew FROM alice", true},
+           {"DROP ROLE crew", false},
            {"CREATE FUNCTION f() RETURNS int RETURN 1", true},
            {"ALTER TABLE t DISABLE TRIGGER x", true},  // It lists a relation and no row.
            {"ALTER TABLE t ENABLE TRIGGER x; ANALYZE t", true},
