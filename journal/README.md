@@ -67,6 +67,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Readers against replay](readers-against-replay.md)
 - [The plant is the reference](the-plant-is-the-reference.md)
 - [Room for replay](room-for-replay.md)
+- [One extension, built against PostgreSQL's headers](one-extension.md)
 - [Telling stuck replay from slow replay](watching-the-standby.md)
 - [Health is found by asking as a reader](asking-as-a-reader.md)
 - [Whose trouble it is](whose-trouble-it-is.md)

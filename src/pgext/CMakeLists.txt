@@ -1,4 +1,5 @@
-# One library for each PostgreSQL from 15 to 18 whose headers are here. Our program carries them all.
+# The two libraries that run inside a standby: the shim, and the extension for each major version of PostgreSQL
+# whose headers are here. Our program carries them all.
 set(PGDIODE_PG_BINS "$ENV{PGDIODE_PG_BINS}" CACHE STRING "PostgreSQL's bin directories besides Debian's, with colons")
 string(REPLACE ":" ";" bins "${PGDIODE_PG_BINS}")
 set(named)
@@ -6,46 +7,58 @@ foreach(bin IN LISTS bins)
   execute_process(COMMAND ${bin}/pg_config --includedir-server OUTPUT_VARIABLE found OUTPUT_STRIP_TRAILING_WHITESPACE)
   list(APPEND named ${found})
 endforeach()
-file(GLOB debians CONFIGURE_DEPENDS /usr/include/postgresql/*/server)
+file(GLOB packaged CONFIGURE_DEPENDS /usr/include/postgresql/*/server /usr/pgsql-*/include/server)
 
 # Headers that were configured on an older C library ask for this one, which <locale.h> has since absorbed.
 file(CONFIGURE OUTPUT xlocale.h CONTENT "#include <locale.h>\n")
 
-file(GLOB sources CONFIGURE_DEPENDS library/*.cc)
+# They run inside PostgreSQL, so they take none of our options, such as sanitizers.
+set_directory_properties(PROPERTIES LINK_OPTIONS "LINKER:--as-needed,-z,now,-Bsymbolic-functions" COMPILE_OPTIONS
+  "-O2;-Wall;-Wextra;-Wno-missing-field-initializers;-fno-exceptions;-fno-strict-aliasing;-fvisibility-inlines-hidden")
+include_directories(${PROJECT_SOURCE_DIR}/src)
+set(CMAKE_SHARED_MODULE_PREFIX "")
+set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+file(GLOB shim CONFIGURE_DEPENDS shim/*.cc)
+add_library(pgdiode-shim MODULE ${shim})
+target_compile_options(pgdiode-shim PRIVATE -fno-builtin -U_FORTIFY_SOURCE)
+
+file(GLOB common CONFIGURE_DEPENDS *.cc)
+file(GLOB fast_replay CONFIGURE_DEPENDS replay/*.cc)
+set(libraries pgdiode-shim)
 set(carried "")
-set(libraries)
-foreach(headers IN LISTS named debians)
+foreach(headers IN LISTS named packaged)
   if(NOT EXISTS ${headers}/postgres.h)
     continue()
   endif()
   file(STRINGS ${headers}/pg_config.h major REGEX "define PG_MAJORVERSION_NUM")
   string(REGEX MATCH "[0-9]+" major "${major}")
-  set(name pgdiode-replay-${major})
-  if(major LESS 15 OR major GREATER 18 OR TARGET ${name})
+  set(name pgdiode-pg${major})
+  if(major LESS 14 OR major GREATER 18 OR TARGET ${name})
     continue()
   endif()
-  message(STATUS "Faster replay for PostgreSQL ${major}, from ${headers}")
+  message(STATUS "Mirrors can run PostgreSQL ${major}, by the headers in ${headers}")
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${headers}/pg_config.h)
-
-  add_library(${name} MODULE ${sources})
-  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/src)
-  target_include_directories(${name} SYSTEM PRIVATE ${headers} ${CMAKE_CURRENT_BINARY_DIR})
-  # It runs inside PostgreSQL, so it takes none of our options, such as sanitizers.
-  set_target_properties(${name} PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}
-    COMPILE_OPTIONS "-O2;-Wall;-Wextra;-Wno-missing-field-initializers;-fno-exceptions;-fno-strict-aliasing"
-    LINK_OPTIONS "LINKER:--as-needed,-z,now" CXX_VISIBILITY_PRESET hidden)
-  if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
-    target_compile_options(${name} PRIVATE -flto)
+  set(sources ${common})
+  if(major GREATER 14)
+    list(APPEND sources ${fast_replay})
   endif()
+
+  # As one translation unit, PostgreSQL's headers are read once, and replay's small functions are inlined.
+  add_library(${name} MODULE ${sources})
+  target_include_directories(${name} SYSTEM PRIVATE ${headers} ${CMAKE_CURRENT_BINARY_DIR})
+  set_target_properties(${name} PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0 CXX_VISIBILITY_PRESET hidden
+                                           EXPORT_COMPILE_COMMANDS OFF)
   list(APPEND libraries ${name})
   string(APPEND carried "CARRY(${major}, \"${PROJECT_BINARY_DIR}/${name}.so\")\n")
+
+  # Nothing builds this target. It gives clang-tidy a command for each file, with one version's headers.
+  if(major GREATER 14 AND NOT TARGET pgext_for_lint)
+    add_library(pgext_for_lint OBJECT EXCLUDE_FROM_ALL ${sources})
+    target_include_directories(pgext_for_lint SYSTEM PRIVATE ${headers} ${CMAKE_CURRENT_BINARY_DIR})
+  endif()
 endforeach()
 
-file(CONFIGURE OUTPUT carried.inc CONTENT "${carried}")
-pgdiode_library(replay TEST_USES base)
-target_include_directories(replay PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
-list(TRANSFORM libraries REPLACE ".+" "${PROJECT_BINARY_DIR}/\\0.so" OUTPUT_VARIABLE files)
-set_source_files_properties(carried.cc PROPERTIES OBJECT_DEPENDS "${files}")
-if(libraries)
-  add_dependencies(replay ${libraries})
-endif()
+# For postgres/standby/process/libraries.cc.
+file(CONFIGURE OUTPUT ${PROJECT_BINARY_DIR}/carried/extensions.inc CONTENT "${carried}")
+set_property(GLOBAL PROPERTY PGDIODE_STANDBY_LIBRARIES ${libraries})

@@ -1,29 +1,27 @@
-// Replaces a function in PostgreSQL's table of built-in ones.
+// Functions of SQL that a stock standby would answer otherwise than the plant, or not at all. hooks.cc puts
+// each in PostgreSQL's table of built-in functions, and passes it the function that it replaces.
 #pragma once
 
-#include <cstdint>
-#include <string_view>
+#include "pgext/compat/server.h"
 
 namespace pgdiode {
 
-// From fmgr.h, which is the same in versions 14 to 18.
-struct SqlCall {
-  void *function, *context, *result_info;
-  uint32_t collation;
-  bool is_null;
-  int16_t argument_count;
-  const void* first_argument;
-};
-using SqlFunction = uintptr_t (*)(SqlCall*);
+// pg_last_xact_replay_timestamp() knows the commits that were replayed before this start.
+Datum ReplayTime(FunctionCallInfo call, PGFunction stock);
+// pg_timezone_names fails if this machine lacks some of the plant's zones.
+Datum ZoneNames(FunctionCallInfo call, PGFunction stock);
+// current_setting(name, missing_ok) gives NULL for a custom setting that the plant has no more.
+Datum SettingOrNull(FunctionCallInfo call, PGFunction stock);
+// pg_current_snapshot() lists the running transactions.
+Datum CurrentSnapshot(FunctionCallInfo call, PGFunction stock);
+// pg_export_snapshot() keeps the running transactions of an overflowed snapshot.
+Datum ExportSnapshot(FunctionCallInfo call, PGFunction stock);
 
 // Call after each SET. It undoes what was done to an overflowed snapshot for its export.
-[[gnu::visibility("hidden")]] void RestoreImportedSnapshot();
+void RestoreImportedSnapshot();
 
-// For a pointer in one of PostgreSQL's constant tables.
-[[gnu::visibility("hidden")]] void MakeWritable(void* place);
-
-// Call as the library loads. It does nothing in a program that is not PostgreSQL's server.
-[[gnu::visibility("hidden")]] void ReplaceBuiltin(std::string_view name, SqlFunction ours,
-                                                  SqlFunction* stock);
+// An expression that JIT has compiled bypasses the table. For these functions it must call PostgreSQL's
+// wrapper instead, which finds the replacement.
+bool IsKeptFromJit(Oid function);
 
 }  // namespace pgdiode

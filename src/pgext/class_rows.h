@@ -1,21 +1,20 @@
 // Reads a relation's row in pg_class, for stale_snapshots.cc.
 #pragma once
 
-#include <cstdint>
 #include <optional>
+
+#include "pgext/compat/server.h"
 
 namespace pgdiode {
 
-inline constexpr uint32_t kPgClass = 1259;
-
 struct ClassRow {
-  uint32_t xmin;
-  uint32_t relfilenode;
+  TransactionId xmin;
+  Oid relfilenode;
 };
 
 // From the catalog cache.
-[[gnu::visibility("hidden")]] std::optional<ClassRow> CurrentClassRow(uint32_t relation);
+std::optional<ClassRow> CurrentClassRow(Oid relation);
 // As the active snapshot sees it. This scans an index.
-[[gnu::visibility("hidden")]] std::optional<ClassRow> SnapshotClassRow(uint32_t relation);
+std::optional<ClassRow> SnapshotClassRow(Oid relation);
 
 }  // namespace pgdiode

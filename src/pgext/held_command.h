@@ -5,12 +5,14 @@
 namespace pgdiode {
 
 // Call whenever a command has arrived and is left unread.
-[[gnu::visibility("hidden")]] void HoldCommand();
+void HoldCommand();
 // If so it must be read at once, and fails as it starts.
-[[gnu::visibility("hidden")]] bool CommandIsCancelled();
+bool CommandIsCancelled();
 // Call before each read.
-[[gnu::visibility("hidden")]] void ReleaseCommand();
+void ReleaseCommand();
+// Call as a statement is analyzed, and as it starts, since a prepared one is not analyzed again.
+void RaiseHeldCancel();
 // Call once a command has failed or no more has come, so that the next is not cancelled in its place.
-[[gnu::visibility("hidden")]] void ForgetCancel();
+void ForgetCancel();
 
 }  // namespace pgdiode

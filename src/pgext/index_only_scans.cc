@@ -1,171 +1,112 @@
-// An index-only scan copies a leaf's entries, and later takes each for a row if the visibility map calls its
-// page all-visible. On the plant, a vacuum waits for the scan's pin on a B-tree's leaf before it frees any
-// row. Replay does not, and no vacuum does for GiST or SP-GiST. So a dead row's entry can outlast the row,
-// whose page is then all-visible.
-//
-// Here an index gives such a scan an entry only if its page has been all-visible since before the scan began,
-// or else if the table has that row for its snapshot. The answer is then right whatever the executor finds in
-// the map.
-//
-// The WAL can also bring a page of the map whole, with a wrong bit from the plant's disk. So that page must
-// be one that the mirror has judged.
-//
-// PostgreSQL leaves a function by longjmp, so nothing here may need a destructor.
+#include "pgext/index_only_scans.h"
+
 #include <algorithm>
 #include <array>
-#include <cstddef>
-#include <cstdint>
 #include <utility>
 
-#include "builtin_calls.h"
-#include "ledger_calls.h"
-
-namespace pgdiode {
-struct RowId {
-  uint16_t page_high, page_low, line;
-};
-// The start of IndexScanDescData, from access/relscan.h.
-struct IndexScan {
-  void *table, *index;
-  const int* snapshot_kind;
-  std::array<void*, 3> keys;
-  bool index_only;
-  void* opaque;
-  std::array<void*, 4> entry;  // Version 18 has one more.
-};
-}  // namespace pgdiode
-
-// PostgreSQL's own, which are the same in versions 14 to 18.
-// NOLINTBEGIN(readability-identifier-naming)
-extern "C" {
-using BeginScan = pgdiode::IndexScan*(void* index, int keys, int orderings);
-[[gnu::weak]] BeginScan btbeginscan, gistbeginscan, spgbeginscan;
-[[gnu::weak]] extern char* BufferBlocks;
-[[gnu::weak]] void* repalloc(void* memory, size_t bytes);
-[[gnu::weak]] uint64_t GetXLogReplayRecPtr(void* timeline);
-[[gnu::weak]] uint8_t visibilitymap_get_status(void* table, uint32_t page, int* buffer);
-[[gnu::weak]] void LockBuffer(int buffer, int mode);
-[[gnu::weak]] void ReleaseBuffer(int buffer);
-[[gnu::weak]] void* table_slot_create(void* table, void* list);
-[[gnu::weak]] void ExecDropSingleTupleTableSlot(void* slot);
-[[gnu::weak]] bool index_fetch_heap(pgdiode::IndexScan* scan, void* slot);
-[[gnu::weak]] void OnlyFromVersion18() asm("ProcessStartupProcInterrupts");
-}
-// NOLINTEND(readability-identifier-naming)
+#include "pgext/self_test.h"
+#include "pgext/shared/shim.h"
 
 namespace pgdiode {
 namespace {
 
-// Each scan is given room for ours behind PostgreSQL's own, which takes under 200 bytes.
+// Each scan is given room for our part behind PostgreSQL's own, which may grow at its end in a minor release.
 struct Scan {
   union {
-    IndexScan stock;
-    std::array<char, 384> room;
+    IndexScanDescData stock;
+    std::array<char, 2 * sizeof(IndexScanDescData)> room;
   };
   struct Own {
-    uint64_t trusted_to = 0;  // MapsTrustedTo() before the first entry was read.
+    XLogRecPtr trusted_to = 0;  // MapsTrustedTo() before the first entry was read.
     bool begun = false;
-    int map = 0;  // A pinned buffer, if any.
-    void* slot = nullptr;
+    Buffer map = InvalidBuffer;  // It is pinned.
+    TupleTableSlot* slot = nullptr;
   } own;
 };
 
-// A stretch of IndexAmRoutine, from access/amapi.h.
-struct ScanCalls {
-  BeginScan* begin;
-  void* restart;
-  bool (*next)(IndexScan*, int direction);
-  void* bitmap;
-  void (*end)(IndexScan*);
-};
+Scan::Own& OwnPart(IndexScanDesc scan) { return reinterpret_cast<Scan*>(scan)->own; }
 
-Scan::Own& OwnPart(IndexScan* scan) { return reinterpret_cast<Scan*>(scan)->own; }
-
-uint64_t MapsTrustedTo() {
+XLogRecPtr MapsTrustedTo() {
   const PageLedger* ledger = LedgerOfMirror();
-  const uint64_t judged = ledger != nullptr ? ledger->maps_judged_to() : UINT64_MAX;
+  const XLogRecPtr judged = ledger != nullptr ? ledger->maps_judged_to() : UINT64_MAX;
   return std::min(GetXLogReplayRecPtr(nullptr), judged);
 }
 
 // Replay stamps a page of the map as it sets a bit there, under that page's lock.
-bool WasAllVisible(IndexScan* scan, RowId row) {
-  constexpr int kAllVisible = 1;
-  constexpr int kUnlock = 0;
-  constexpr int kShare = 1;
-  constexpr size_t kPageBytes = 8192;
+bool WasAllVisible(IndexScanDesc scan) {
   Scan::Own& own = OwnPart(scan);
-  const uint32_t page = uint32_t{row.page_high} << 16 | row.page_low;
-  if ((visibilitymap_get_status(scan->table, page, &own.map) & kAllVisible) == 0) return false;
-  const auto* stamp = reinterpret_cast<const uint32_t*>(BufferBlocks + (own.map - 1) * kPageBytes);
-  LockBuffer(own.map, kShare);
-  const uint64_t changed = uint64_t{stamp[0]} << 32 | stamp[1];
-  LockBuffer(own.map, kUnlock);
+  if (!VM_ALL_VISIBLE(scan->heapRelation, ItemPointerGetBlockNumber(&scan->xs_heaptid), &own.map))
+    return false;
+  LockBuffer(own.map, BUFFER_LOCK_SHARE);
+  const XLogRecPtr changed = PageGetLSN(PageOf(own.map));
+  LockBuffer(own.map, BUFFER_LOCK_UNLOCK);
   return changed <= own.trusted_to;
 }
 
-bool HasRow(IndexScan* scan) {
-  RowId& row =
-      *reinterpret_cast<RowId*>(reinterpret_cast<void**>(scan + 1) + (&OnlyFromVersion18 != nullptr));
-  const RowId first = row;
-  if (WasAllVisible(scan, first)) return true;
+bool HasRow(IndexScanDesc scan) {
+  if (WasAllVisible(scan)) return true;
   Scan::Own& own = OwnPart(scan);
-  if (own.slot == nullptr) own.slot = table_slot_create(scan->table, nullptr);
+  if (own.slot == nullptr) own.slot = table_slot_create(scan->heapRelation, nullptr);
+  const ItemPointerData first = scan->xs_heaptid;
   const bool found = index_fetch_heap(scan, own.slot);
-  row = first;  // The fetch has moved it along the row's versions, and the executor may fetch it again.
+  // The fetch has moved it along the row's versions, and the executor may fetch it again.
+  scan->xs_heaptid = first;
   return found;
 }
 
-// For the kind of index whose scans begin with that function.
-template <BeginScan* kStockBegin>
+// For the access method whose scans have these three functions.
+template <ambeginscan_function kBegin, amgettuple_function kNext, amendscan_function kEnd>
 class IndexKind {
  public:
-  static void Install(const char* handler) { ReplaceBuiltin(handler, Describe, &stock_describe_); }
-
- private:
-  static uintptr_t Describe(SqlCall* call) {
-    const uintptr_t routine = stock_describe_(call);
-    auto* word = reinterpret_cast<BeginScan**>(routine);  // NOLINT(performance-no-int-to-ptr)
-    while (*word != kStockBegin) ++word;
-    ScanCalls& calls = *reinterpret_cast<ScanCalls*>(word);
-    stock_ = calls;
-    calls.begin = Begin;
-    calls.next = Next;
-    calls.end = End;
-    return routine;
+  static Datum Describe(Datum stock) {
+    auto* const routine = reinterpret_cast<IndexAmRoutine*>(stock);  // NOLINT(performance-no-int-to-ptr)
+    RequireLayout(
+        routine->ambeginscan == kBegin && routine->amgettuple == kNext && routine->amendscan == kEnd,
+        "index access methods");
+    routine->ambeginscan = Begin;
+    routine->amgettuple = Next;
+    routine->amendscan = End;
+    return stock;
   }
 
-  static IndexScan* Begin(void* index, int keys, int orderings) {
-    auto* scan = static_cast<IndexScan*>(repalloc(kStockBegin(index, keys, orderings), sizeof(Scan)));
+ private:
+  static IndexScanDesc Begin(Relation index, int keys, int orderings) {
+    auto* scan = static_cast<IndexScanDesc>(repalloc(kBegin(index, keys, orderings), sizeof(Scan)));
     OwnPart(scan) = {};
     return scan;
   }
 
-  static bool Next(IndexScan* scan, int direction) {
-    constexpr int kMvcc = 0;  // The planner looks at an index's ends with another kind.
-    if (!scan->index_only || *scan->snapshot_kind != kMvcc) return stock_.next(scan, direction);
+  static bool Next(IndexScanDesc scan, ScanDirection direction) {
+    // The planner looks at an index's ends with another type of snapshot.
+    if (!scan->xs_want_itup || scan->xs_snapshot->snapshot_type != SNAPSHOT_MVCC)
+      return kNext(scan, direction);
     if (!std::exchange(OwnPart(scan).begun, true)) OwnPart(scan).trusted_to = MapsTrustedTo();
-    while (stock_.next(scan, direction)) {
+    while (kNext(scan, direction)) {
       if (HasRow(scan)) return true;
     }
     return false;
   }
 
-  static void End(IndexScan* scan) {
+  static void End(IndexScanDesc scan) {
     const Scan::Own& own = OwnPart(scan);
-    if (own.map != 0) ReleaseBuffer(own.map);
+    if (own.map != InvalidBuffer) ReleaseBuffer(own.map);
     if (own.slot != nullptr) ExecDropSingleTupleTableSlot(own.slot);
-    stock_.end(scan);
+    kEnd(scan);
   }
-
-  static inline SqlFunction stock_describe_ = nullptr;
-  static inline ScanCalls stock_{};
 };
 
-[[gnu::constructor]] void WrapIndexes() {
-  IndexKind<btbeginscan>::Install("bthandler");
-  IndexKind<gistbeginscan>::Install("gisthandler");
-  IndexKind<spgbeginscan>::Install("spghandler");
+}  // namespace
+
+Datum DescribeBtree(FunctionCallInfo call, PGFunction stock) {
+  return IndexKind<btbeginscan, btgettuple, btendscan>::Describe(stock(call));
 }
 
-}  // namespace
+Datum DescribeGist(FunctionCallInfo call, PGFunction stock) {
+  return IndexKind<gistbeginscan, gistgettuple, gistendscan>::Describe(stock(call));
+}
+
+Datum DescribeSpGist(FunctionCallInfo call, PGFunction stock) {
+  return IndexKind<spgbeginscan, spggettuple, spgendscan>::Describe(stock(call));
+}
+
 }  // namespace pgdiode

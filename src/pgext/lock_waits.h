@@ -1,9 +1,13 @@
+// Replay dies if it finds the table of locks full, and a reader can fill that at any moment. With these it
+// waits a while instead, in which the mirror disconnects that reader.
 #pragma once
 
-namespace pgdiode::replay {
+#include "pgext/compat/server.h"
 
-// Replay dies if it finds the table of locks full, and a reader can fill that at any moment. From this call
-// on, it waits a while instead, in which the mirror disconnects that reader.
-void WaitForRoomForLocks();
+namespace pgdiode {
 
-}  // namespace pgdiode::replay
+// Each has `redo` replay the current record, once there is room for the locks that it takes.
+void RedoLocksWithRoom(XLogReaderState* reader, RedoFunction redo);         // XLOG_STANDBY_LOCK
+void RedoDatabaseDropWithRoom(XLogReaderState* reader, RedoFunction redo);  // XLOG_DBASE_DROP
+
+}  // namespace pgdiode

@@ -2,20 +2,18 @@
 // rebuilt without the values of its snapshot, and PostgreSQL reports damage. Here that becomes a conflict.
 #pragma once
 
-#include <cstdint>
+#include "pgext/compat/server.h"
 
 namespace pgdiode {
 
-struct ErrorWatch {  // It begins as ErrorContextCallback, from utils/elog.h.
-  ErrorWatch* outer;
-  void (*function)(void* argument);
-  void* argument;
-  void* snapshot;
-  int64_t transaction_start;  // A procedure that commits frees `snapshot`.
+struct ErrorWatch {
+  ErrorContextCallback callback;
+  Snapshot snapshot;
+  TimestampTz transaction_start;  // A procedure that commits frees `snapshot`.
 };
 
 // Call these around what reads rows by the active snapshot. An error ends the watch too.
-[[gnu::visibility("hidden")]] void WatchForLostChunks(ErrorWatch& watch);
-[[gnu::visibility("hidden")]] void EndWatch(const ErrorWatch& watch);
+void WatchForLostChunks(ErrorWatch& watch);
+void EndWatch(const ErrorWatch& watch);
 
 }  // namespace pgdiode

@@ -7,12 +7,16 @@
 
 namespace pgdiode {
 
+// Call before a shutdown checkpoint or the end of a recovery is replayed, while a rebuild's lock still keeps
+// sessions from the catalog.
+void AnnouncePlantStart();
+
 // Ends the session if its database has moved to another tablespace. Call within a transaction, after the
 // statement has taken its snapshot.
-[[gnu::visibility("hidden")]] void EndIfDatabaseMoved();
+void EndIfDatabaseMoved();
 
 // Call before an idle session reads a command, whose names it would look up in the old catalogs. If this is
 // true, the session must first attend to its interrupts, which run EndIfDatabaseMoved().
-[[gnu::visibility("hidden")]] bool ScheduleTablespaceCheck();
+bool ScheduleTablespaceCheck();
 
 }  // namespace pgdiode

@@ -1,93 +1,64 @@
-// A shutdown checkpoint has no list of locks, and PostgreSQL does not take those of prepared transactions
-// when a standby starts from one. Their commits would then swap files under open queries. So they are taken
-// here, from the files in pg_twophase, before any session can begin.
-//
-// PostgreSQL leaves a function by longjmp, so nothing here may need a destructor.
-#include <dirent.h>
+#include "pgext/prepared_locks.h"
+
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include <csignal>
-#include <cstdio>
-#include <cstdlib>
-#include <cstring>
+#include <utility>
 
-#include "replayed_records.h"
-
-// PostgreSQL's own, which are the same in versions 14 to 18.
-// NOLINTBEGIN(readability-identifier-naming)
-extern "C" {
-[[gnu::weak]] extern pid_t PostmasterPid;
-[[gnu::weak]] void* AllocateDir(const char* path);
-[[gnu::weak]] const dirent* ReadDir(void* directory, const char* path);
-[[gnu::weak]] int FreeDir(void* directory);
-[[gnu::weak]] int OpenTransientFile(const char* path, int flags);
-[[gnu::weak]] int CloseTransientFile(int file);
-[[gnu::weak]] void* palloc(size_t bytes);
-[[gnu::weak]] void pfree(void* memory);
-[[gnu::weak]] void lock_twophase_standby_recover(uint32_t xid, uint16_t info, const void* data,
-                                                 uint32_t bytes);
-}
-// NOLINTEND(readability-identifier-naming)
+#include "pgext/compat/server.h"
 
 namespace pgdiode {
 namespace {
 
-// From access/transam/twophase.c. These follow the messages, each before its data.
-struct StateRecord {
-  static constexpr uint8_t kEnd = 0, kLock = 1;
-  uint32_t bytes;
-  uint8_t manager;
-  uint16_t info;
+// twophase.c keeps this out of its header. It is part of the WAL's format, so no minor release can change it.
+struct TwoPhaseRecordOnDisk {
+  uint32 len;
+  TwoPhaseRmgrId rmid;
+  uint16 info;
 };
 
-void TakeLocksOf(const uint32_t* state) {
-  ParsedPrepare parsed{};
-  ParsePrepareRecord(0, state, &parsed);
-  const ParsedPrepare::List& messages = parsed.lists[&RegisterCustomRmgr == nullptr ? 1 : 2];
-  constexpr size_t kMessageBytes = 16;
-  const auto* record = reinterpret_cast<const StateRecord*>(messages.items + messages.count * kMessageBytes);
-  for (; record->manager != StateRecord::kEnd; record += 1 + (record->bytes + 7) / sizeof *record) {
-    if (record->manager == StateRecord::kLock)
-      lock_twophase_standby_recover(state[2], record->info, record + 1, record->bytes);
+// The records follow the invalidation messages, each before its data.
+void TakeLocksOf(xl_xact_prepare* state) {
+  xl_xact_parsed_prepare parsed;
+  ParsePrepareRecord(XLOG_XACT_PREPARE, state, &parsed);
+  for (char* next = reinterpret_cast<char*>(parsed.msgs) + MAXALIGN(parsed.nmsgs * sizeof *parsed.msgs);;) {
+    const auto* record = reinterpret_cast<const TwoPhaseRecordOnDisk*>(next);
+    if (record->rmid == TWOPHASE_RM_END_ID) return;
+    char* const data = next + MAXALIGN(sizeof *record);
+    if (record->rmid == TWOPHASE_RM_LOCK_ID)
+      lock_twophase_standby_recover(state->xid, record->info, data, record->len);
+    next = data + MAXALIGN(record->len);
   }
 }
 
 // PostgreSQL has just read and checked each file, and removed those that are not of this checkpoint.
 void TakePreparedLocks() {
   constexpr const char* kDirectory = "pg_twophase";
-  void* const directory = AllocateDir(kDirectory);
+  DIR* const directory = AllocateDir(kDirectory);
   while (const dirent* entry = ReadDir(directory, kDirectory)) {
     if (entry->d_name[strspn(entry->d_name, "0123456789ABCDEF")] != 0) continue;
-    std::array<char, 32> path{};
-    snprintf(path.data(), path.size(), "%s/%.16s", kDirectory, entry->d_name);
-    const int file = OpenTransientFile(path.data(), O_RDONLY);
+    const char* const path = psprintf("%s/%s", kDirectory, entry->d_name);
+    const int file = OpenTransientFile(path, O_RDONLY);
     struct stat facts {};
-    if (file < 0 || fstat(file, &facts) != 0) abort();
-    void* const state = palloc(facts.st_size);
-    if (read(file, state, facts.st_size) != facts.st_size) abort();
+    void* const state = file >= 0 && fstat(file, &facts) == 0 ? palloc(facts.st_size) : nullptr;
+    if (state == nullptr || read(file, state, facts.st_size) != facts.st_size)
+      ereport(FATAL, errcode_for_file_access(), errmsg_internal("could not read file \"%s\": %m", path));
     CloseTransientFile(file);
-    TakeLocksOf(static_cast<const uint32_t*>(state));
+    TakeLocksOf(static_cast<xl_xact_prepare*>(state));
     pfree(state);
   }
   FreeDir(directory);
 }
 
 }  // namespace
-}  // namespace pgdiode
 
-// The C library's headers have declared the real name in their own way.
-extern "C" int SendSignal(pid_t process, int signal) asm("kill");
-
-// Once it can take locks, replay's first word to the postmaster is that recovery begins. It has applied no
-// record yet, so only a shutdown checkpoint can have made it ready for snapshots.
-extern "C" int SendSignal(pid_t process, int signal) {
-  constexpr int kSnapshotReady = 3;  // From access/xlogutils.h.
+// Replay has applied no record yet, so only a shutdown checkpoint can have made it ready for snapshots.
+void TakePreparedLocksAtStart(pid_t signalled, int signal) {
   static bool begun = false;
-  if (&standbyState != nullptr && standbyState != 0 && process == PostmasterPid && signal == SIGUSR1 &&
-      !std::exchange(begun, true) && standbyState == kSnapshotReady)
-    pgdiode::TakePreparedLocks();
-  return static_cast<int>(syscall(SYS_kill, process, signal));
+  if (standbyState != STANDBY_DISABLED && signalled == PostmasterPid && signal == SIGUSR1 &&
+      !std::exchange(begun, true) && standbyState == STANDBY_SNAPSHOT_READY)
+    TakePreparedLocks();
 }
+
+}  // namespace pgdiode

@@ -1,48 +1,17 @@
-// What a session does as it reads a command. For readers/turns.h, a reader's next transaction can be made to
-// wait. For readers/buffer_room.h, the pinned buffers are counted.
-#include <poll.h>
-#include <sys/socket.h>
+#include "pgext/session_calls.h"
 
-#include <cerrno>
+#include <poll.h>
+
 #include <optional>
-#include <string_view>
 #include <utility>
 
-#include "board.h"
-#include "builtin_calls.h"
-#include "bulletin_calls.h"
-#include "held_command.h"
-#include "is_reader.h"
-#include "lost_chunks.h"
-#include "outlived_sessions.h"
-#include "server_calls.h"
-#include "snapshot_calls.h"
-#include "storage_calls.h"
-
-// PostgreSQL's own, which are the same in versions 14 to 18.
-extern "C" {
-[[gnu::weak]] extern int processing_mode asm("Mode");
-[[gnu::weak]] extern char* buffer_headers asm("BufferDescriptors");
-[[gnu::weak]] extern int buffer_count asm("NBuffers");
-[[gnu::weak]] extern void* client asm("MyProcPort");
-[[gnu::weak]] bool IsTransactionOrTransactionBlock();
-[[gnu::weak]] void RegisterXactCallback(void (*callback)(int event, void* argument), void* argument);
-[[gnu::weak]] extern bool has_snapshot asm("FirstSnapshotSet");
-[[gnu::weak]] bool IsTransactionState();
-[[gnu::weak]] int64_t GetCurrentTransactionStartTimestamp();
-[[gnu::weak]] void ShowStart(int64_t time) asm("pgstat_report_xact_timestamp");
-using Utility = void(void* statement, const char* text, bool read_only, int context, void* parameters,
-                     void* environment, void* receiver, void* outcome);
-[[gnu::weak]] extern Utility* utility_hook asm("ProcessUtility_hook");
-[[gnu::weak]] Utility StockUtility asm("standard_ProcessUtility");
-[[gnu::weak]] int CreateCommandTag(void* statement);
-[[gnu::weak]] const char* GetCommandTagName(int tag);
-}
+#include "pgext/held_command.h"
+#include "pgext/outlived_sessions.h"
+#include "pgext/shared/shim.h"
+#include "pgext/stale_snapshots.h"
 
 namespace pgdiode {
 namespace {
-
-constexpr int kNormalProcessing = 2;  // Its login is over.
 
 struct Straggling {
   uint32_t let_in;
@@ -52,10 +21,12 @@ std::optional<Straggling> straggled;
 std::optional<uint32_t> let_in_at_command;  // The last one that was read between transactions.
 bool follows_on = false;  // Since the last transaction ended, no command was let in, and no table was locked.
 
-bool IsSession() { return &client != nullptr && client != nullptr && processing_mode == kNormalProcessing; }
+bool IsSessionsSocket(int socket) {
+  return MyProcPort != nullptr && socket == MyProcPort->sock && IsNormalProcessingMode();
+}
 
 // One that began with no read, as by COMMIT AND CHAIN, counts as begun only with its first command.
-bool IsChained() { return follows_on && IsTransactionState() && !has_snapshot; }
+bool IsChained() { return follows_on && IsTransactionState() && !FirstSnapshotSet; }
 bool IsBetweenTransactions() { return !IsTransactionOrTransactionBlock() || IsChained(); }
 
 int64_t Nanoseconds() {
@@ -65,10 +36,6 @@ int64_t Nanoseconds() {
 }
 
 void CountPins(StandbyBoard& board, int64_t now) {
-  // From storage/buf_internals.h.
-  constexpr int64_t kHeaderBytes = 64;
-  constexpr int64_t kStateOffset = 24;
-  constexpr uint32_t kPinsMask = (1 << 18) - 1;
   constexpr int64_t kSamples = 100;
   if (now < board.pins_counted_at + StandbyBoard::kPinsCountedEveryMs * 1'000'000) return;
   board.pins_counted_at = now;
@@ -76,10 +43,8 @@ void CountPins(StandbyBoard& board, int64_t now) {
   for (int64_t sample = 0; sample < kSamples; ++sample) {
     // One from each stretch, with no stride that a pattern of pins could share.
     const int64_t buffer =
-        sample * buffer_count / kSamples + (now / 1000 + sample * sample) % (buffer_count / kSamples + 1);
-    const auto* state = reinterpret_cast<const uint32_t*>(
-        buffer_headers + buffer % buffer_count * kHeaderBytes + kStateOffset);
-    pinned += (__atomic_load_n(state, __ATOMIC_RELAXED) & kPinsMask) != 0;
+        sample * NBuffers / kSamples + (now / 1000 + sample * sample) % (NBuffers / kSamples + 1);
+    pinned += BUF_STATE_GET_REFCOUNT(pg_atomic_read_u32(&GetBufferDescriptor(buffer % NBuffers)->state)) != 0;
   }
   board.pinned_percent = pinned;
 }
@@ -91,50 +56,16 @@ bool IsStraggler(const StandbyBoard& board, uint32_t let_in, int64_t now) {
          !MirrorIsSilent();
 }
 
-// The next can begin with no read, as by ROLLBACK AND CHAIN.
-void AtTransactionEnd(int event, void* /*argument*/) {
-  constexpr int kCommit = 0;  // From access/xact.h.
-  constexpr int kAbort = 2;
-  constexpr int kPreCommit = 5;
-  if (event == kPreCommit && !has_snapshot) EndIfDatabaseMoved();
-  if (event != kCommit && event != kAbort) return;
-  if (event == kAbort) ForgetCancel();
-  NoteTransactionMayBegin();
-  follows_on = true;
-}
-
-void RunUtility(void* statement, const char* text, bool read_only, int context, void* parameters,
-                void* environment, void* receiver, void* outcome) {
-  EndIfBegunWhileClosed();
-  const std::string_view tag = GetCommandTagName(CreateCommandTag(statement));
-  if (tag == "LOCK TABLE") follows_on = false;  // No other statement keeps a lock and takes no snapshot.
-  ErrorWatch watch{};
-  const bool reads = tag == "COPY" || tag == "DO" || tag == "CALL";
-  if (reads) WatchForLostChunks(watch);
-  StockUtility(statement, text, read_only, context, parameters, environment, receiver, outcome);
-  if (reads) EndWatch(watch);
-  if (tag == "SET") RestoreImportedSnapshot();
-  if (tag == "COPY") CheckWithheld();  // It reads a table without the executor.
-}
-
-// No extension is loaded yet, so each will call it from its own hook.
-[[gnu::constructor]] void InstallUtilityHook() {
-  if (&utility_hook != nullptr) utility_hook = RunUtility;
-}
-
-bool MayRead(int socket) {
-  StandbyBoard* board = BoardOfMirror();
-  if (board == nullptr || !IsSession()) return true;
+bool MayRead(StandbyBoard* board, int socket) {
   const int64_t now = Nanoseconds();
   CountPins(*board, now);
   const uint32_t let_in = board->newcomers_let_in;
-  if (!IsBetweenTransactions() || !IsReader(socket)) return true;
+  if (!IsBetweenTransactions() || !IsReader()) return true;
   if (began_after != kNoReader && !IsTransactionOrTransactionBlock() && ScheduleTablespaceCheck())
     return false;
-  if (IsChained()) ShowStart(0);
+  if (IsChained()) pgstat_report_xact_timestamp(0);
   const bool straggler = IsStraggler(*board, let_in, now);
   if (CommandIsCancelled() || (!straggler && now >= board->newcomers_wait_until)) {
-    if (began_after == kNoReader) RegisterXactCallback(AtTransactionEnd, nullptr);
     NoteTransactionMayBegin();
     let_in_at_command = let_in;
     return true;
@@ -145,25 +76,35 @@ bool MayRead(int socket) {
   return false;
 }
 
-void NoteRead(bool idle) {
+}  // namespace
+
+bool BeforeRead(int socket) {
+  if (BoardOfMirror() == nullptr || !IsSessionsSocket(socket)) return true;
+  if (!MayRead(BoardOfMirror(), socket)) return false;
+  ReleaseCommand();
+  return true;
+}
+
+void AfterRead(int socket, ssize_t result) {
+  if (!IsSessionsSocket(socket)) return;
+  const bool idle = result < 0;
   if (idle) ForgetCancel();
   if (!let_in_at_command || !IsBetweenTransactions()) return;
   if (idle) return let_in_at_command.reset();
-  if (IsChained()) ShowStart(GetCurrentTransactionStartTimestamp());
+  if (IsChained()) pgstat_report_xact_timestamp(GetCurrentTransactionStartTimestamp());
   follows_on = false;
 }
 
-}  // namespace
-}  // namespace pgdiode
-
-// The C library's headers have declared the real name in their own way.
-extern "C" ssize_t Receive(int socket, void* data, size_t size, int flags) asm("recv");
-
-// A session that finds nothing to read attends to its signals, and tries again.
-extern "C" ssize_t Receive(int socket, void* data, size_t size, int flags) {
-  if (!pgdiode::MayRead(socket)) return errno = EAGAIN, -1;
-  pgdiode::ReleaseCommand();
-  const ssize_t bytes = syscall(SYS_recvfrom, socket, data, size, flags, nullptr, nullptr);
-  pgdiode::NoteRead(/*idle=*/bytes < 0);
-  return bytes;
+// The next transaction can begin with no read, as by ROLLBACK AND CHAIN.
+void AtTransactionEvent(XactEvent event, void* /*argument*/) {
+  if (began_after == kNoReader) return;
+  if (event == XACT_EVENT_PRE_COMMIT && !FirstSnapshotSet) EndIfDatabaseMoved();
+  if (event != XACT_EVENT_COMMIT && event != XACT_EVENT_ABORT) return;
+  if (event == XACT_EVENT_ABORT) ForgetCancel();
+  NoteTransactionMayBegin();
+  follows_on = true;
 }
+
+void NoteLockTable() { follows_on = false; }
+
+}  // namespace pgdiode

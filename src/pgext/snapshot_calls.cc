@@ -1,26 +1,16 @@
-// On an audit mirror, readers/rebuild_guard.h goes by the start that each transaction shows in
-// pg_stat_activity, so here that is made to tell how old its snapshot is.
-#include "snapshot_calls.h"
+#include "pgext/snapshot_calls.h"
 
 #include <fcntl.h>
 
-#include <cstdio>
+#include <array>
 #include <string_view>
 
-#include "board.h"
-#include "storage_calls.h"
-
-// PostgreSQL's own, which are the same in versions 14 to 18.
-extern "C" {
-[[gnu::weak]] extern void* client asm("MyProcPort");
-[[gnu::weak]] int64_t GetCurrentTransactionStartTimestamp();
-[[gnu::weak]] void ShowStart(int64_t time) asm("pgstat_report_xact_timestamp");
-}
+#include "pgext/compat/server.h"
+#include "pgext/shared/shim.h"
+#include "pgext/stale_snapshots.h"
 
 namespace pgdiode {
 namespace {
-
-bool HasClient() { return &client != nullptr && client != nullptr; }
 
 // The transaction that last imported a snapshot, by its own start, and the start of that snapshot's first.
 int64_t importer = 0;
@@ -31,12 +21,13 @@ int64_t imported = 0;
 // A snapshot's name begins with the number of its exporter's slot. Each slot has a file for the exporter's
 // start.
 bool PassOnSnapshotsAge(const char* path, const char* mode) {
-  if (BoardOfMirror() == nullptr || !HasClient() || !std::string_view(path).starts_with("pg_snapshots/"))
+  if (BoardOfMirror() == nullptr || MyProcPort == nullptr ||
+      !std::string_view(path).starts_with("pg_snapshots/"))
     return true;
   std::array<char, 32> name{};
   snprintf(name.data(), name.size(), "%.21s.began", path);
   const bool exports = mode[0] == 'w';
-  const int file = OpenInStorage(name.data(), (exports ? O_WRONLY | O_CREAT : O_RDONLY) | O_CLOEXEC, 0600);
+  const int file = open(name.data(), (exports ? O_WRONLY | O_CREAT : O_RDONLY) | O_CLOEXEC, 0600);
   if (file < 0) return false;
   const int64_t own = GetCurrentTransactionStartTimestamp();
   struct {
@@ -50,7 +41,7 @@ bool PassOnSnapshotsAge(const char* path, const char* mode) {
     importer = own;
     imported = began.time;
     began_after = began.replayed;
-    ShowStart(began.time);
+    pgstat_report_xact_timestamp(began.time);
   }
   return true;
 }

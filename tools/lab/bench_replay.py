@@ -130,8 +130,8 @@ def full_page_cache() -> Iterator[None]:
 
 
 def race(recording: Recording, shape: str, rate: float | None, fill_cache: bool) -> None:
-    with recording.standby("stock", [], STOCK) as stock:
-        with recording.standby("ours", recording.libraries(), OURS) as ours, ThreadPoolExecutor() as pool:
+    with recording.standby("stock", STOCK) as stock:
+        with recording.standby("ours", OURS, ours=True) as ours, ThreadPoolExecutor() as pool:
             with full_page_cache() if fill_cache else contextlib.nullcontext():
                 costs = list(pool.map(recording.replay, (stock, ours), (rate, rate)))
             for server, cost in zip((stock, ours), costs):

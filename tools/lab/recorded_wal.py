@@ -64,21 +64,19 @@ class Recording:
         self._primary.restart()  # Its checkpoint lets a standby write out every page when it stops.
         self._end = self._primary.lsn()
 
-    def libraries(self) -> list[Path]:
-        names = ["pgdiode-shim.so"] + [f"pgdiode-replay-{self._major}.so"] * (self._major >= 15)
-        return [self._site.program(name) for name in names]
-
     @contextlib.contextmanager
-    def standby(self, name: str, libraries: list[Path], settings: dict[str, Any]) -> Iterator[Postgres]:
-        """A server that is ready to start. Its files are removed at the end."""
+    def standby(self, name: str, settings: dict[str, Any], ours: bool = False) -> Iterator[Postgres]:
+        """A server that is ready to start, with our libraries if `ours`. Its files are removed at the end."""
         server = self._server(name)
         try:
             shutil.copytree(self._base.data_dir, server.data_dir)
             self._aim(server, self._primary.port)
             server.configure({"recovery_prefetch": "off"} if self._major >= 15 else {})
             server.configure({"wal_receiver_status_interval": 1, **settings})
-            for library in libraries:
-                server.preload(library)
+            if ours:
+                server.preload(self._site.program("pgdiode-shim.so"))
+                extension = self._site.program(f"pgdiode-pg{self._major}.so")
+                server.configure({"shared_preload_libraries": str(extension)})
             yield server
         finally:
             server.kill()

@@ -139,6 +139,7 @@ class MirrorNode final : public Node {
       status["lag_seconds"] = report->current ? Json(Seconds(now - report->current->at)) : Json();
       status["current_as_of"] = report->current ? Json(FormatTime(report->current->plant_time)) : Json();
       status["warnings"] = report->standby.warnings;
+      status["fast_replay"] = report->standby.slow_because.empty();
       status["slow_because"] = report->standby.slow_because;
       const auto scrubbed = report->standby.scrubbed_at;
       status["files"] = {

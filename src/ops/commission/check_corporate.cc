@@ -11,6 +11,7 @@
 #include "link/plants/health.h"
 #include "ops/commission/check.h"
 #include "ops/commission/forecast.h"
+#include "postgres/standby/process/libraries.h"
 #include "postgres/standby/process/programs.h"
 #include "postgres/standby/readers/fitness.h"
 
@@ -165,6 +166,7 @@ void CheckPrograms(const StandbyConfig& standby, std::optional<Inventory> plant,
   plant->collation_users.clear();  // One database that would be refused is worth a finding.
   if (const auto programs = FindPrograms(standby.bin_dir, major); found.Expect(programs, "postgres"))
     found.Ok("postgres", fmt::format("{} has PostgreSQL {}, as the plant does", programs->string(), major));
+  found.Expect(ExtensionLibrary(major), "postgres");
   if (const auto objection = ObjectionOfSystem(*plant, major)) {
     found.Add(Finding::kFailure, "locales", *objection);
   } else {

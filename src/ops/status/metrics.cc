@@ -89,6 +89,7 @@ constexpr std::initializer_list<Metric> kMetrics = {
     {"mirror", "files.proved_seconds_ago", "proof_age_seconds", "Since its pages last matched another machine's"},
     {"mirror", "received_lsn", "received_lsn_bytes", "End of the WAL that it holds"},
     {"mirror", "replayed_lsn", "replayed_lsn_bytes", "End of the WAL that it has replayed"},
+    {"mirror", "fast_replay", "fast_replay", "Whether its standby has fast replay"},
     {"mirror", "receivers_answering", "receivers_answering", "Receivers that answer it"},
     {"mirror", "building.bytes", "build_bytes", "Progress of a first build or a reseed"},
     {"mirror", "building.estimated_bytes", "build_estimated_bytes", "Expected size of that build"},

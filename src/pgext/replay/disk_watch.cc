@@ -1,4 +1,4 @@
-#include "postgres/replay/library/disk_watch.h"
+#include "pgext/replay/disk_watch.h"
 
 #include <sys/resource.h>
 

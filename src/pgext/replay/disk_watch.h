@@ -2,7 +2,7 @@
 // It overlaps those reads, but looks up every page in the buffer table, which is the miss that we avoid.
 #pragma once
 
-#include "postgres/replay/library/server.h"
+#include "pgext/compat/server.h"
 
 namespace pgdiode::replay {
 

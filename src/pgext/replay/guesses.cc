@@ -1,11 +1,11 @@
-#include "postgres/replay/library/guesses.h"
+#include "pgext/replay/guesses.h"
 
 #include <sys/mman.h>
 
 #include <algorithm>
 #include <bit>
 
-#include "postgres/replay/library/huge_pages.h"
+#include "pgext/replay/huge_pages.h"
 
 namespace pgdiode::replay {
 
@@ -22,7 +22,11 @@ void Guesses::Start() {
 
 Buffer Guesses::Learn(const DecodedBkpBlock& block) const {
   BufferTag tag;
-  SetTag(tag, block);
+#if PG_VERSION_NUM >= 160000
+  InitBufferTag(&tag, &block.rlocator, block.forknum, block.blkno);
+#else
+  INIT_BUFFERTAG(tag, block.rnode, block.forknum, block.blkno);
+#endif
   const uint32 hash = BufTableHashCode(&tag);
   LWLockAcquire(BufMappingPartitionLock(hash), LW_SHARED);
   const Buffer buffer = BufTableLookup(&tag, hash) + 1;  // It gives -1 for none, and counts from 0.

@@ -2,7 +2,7 @@
 // misses that cannot be foreseen. A guess may be out of date, or another page's: PostgreSQL checks it.
 #pragma once
 
-#include "postgres/replay/library/server.h"
+#include "pgext/compat/server.h"
 
 namespace pgdiode::replay {
 
@@ -12,7 +12,7 @@ class Guesses {
 
   // InvalidBuffer, or some shared buffer.
   Buffer& For(uint32 file, BlockNumber block) const { return table_[(file * 0x9E3779B1U + block) & mask_]; }
-  Buffer& For(const DecodedBkpBlock& block) const { return For(FileNumberOf(block), block.blkno); }
+  Buffer& For(const DecodedBkpBlock& block) const { return For(FileNumberOf(FileOf(block)), block.blkno); }
 
   // Asks PostgreSQL.
   Buffer Learn(const DecodedBkpBlock& block) const;

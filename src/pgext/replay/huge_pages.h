@@ -2,7 +2,7 @@
 // record. MADV_COLLAPSE, from Linux 6.1, needs no privilege and no setting. Where it fails, nothing changes.
 #pragma once
 
-#include "postgres/replay/library/server.h"
+#include "pgext/compat/server.h"
 
 namespace pgdiode::replay {
 

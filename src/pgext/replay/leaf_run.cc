@@ -1,4 +1,6 @@
-#include "postgres/replay/library/leaf_run.h"
+#include "pgext/replay/leaf_run.h"
+
+#include <dlfcn.h>
 
 namespace pgdiode::replay {
 namespace {
@@ -13,16 +15,32 @@ static_assert(LeafInsert::kTupleOffset == SizeOfXLogRecord + SizeOfXLogRecordBlo
                                               SizeOfXLogRecordDataHeaderShort);
 // NOLINTEND(misc-redundant-expression)
 
+using CrcFunction = pg_crc32c (*)(pg_crc32c, const void*, size_t);
+
+// Which of these a server has depends on the processors that it was built for, so linking with the one that
+// our headers name could keep the whole extension from loading. The first is a pointer to the best function.
+CrcFunction FindCrcFunction() {
+  if (void* chosen = dlsym(RTLD_DEFAULT, "pg_comp_crc32c")) return *static_cast<CrcFunction*>(chosen);
+  for (const char* name : {"pg_comp_crc32c_sse42", "pg_comp_crc32c_armv8", "pg_comp_crc32c_sb8"}) {
+    if (void* function = dlsym(RTLD_DEFAULT, name)) return reinterpret_cast<CrcFunction>(function);
+  }
+  return nullptr;
+}
+
+// The postmaster has read pg_control by the time that it loads the extension, so it has made its choice.
+const CrcFunction add_to_crc = FindCrcFunction();
+
+}  // namespace
+
 pg_crc32c CrcOf(std::span<const uint8_t> record) {
   pg_crc32c crc = 0;
+  if (add_to_crc == nullptr) return crc;
   INIT_CRC32C(crc);
-  COMP_CRC32C(crc, &record[SizeOfXLogRecord], record.size() - SizeOfXLogRecord);
-  COMP_CRC32C(crc, record.data(), offsetof(XLogRecord, xl_crc));
+  crc = add_to_crc(crc, &record[SizeOfXLogRecord], record.size() - SizeOfXLogRecord);
+  crc = add_to_crc(crc, record.data(), offsetof(XLogRecord, xl_crc));
   FIN_CRC32C(crc);
   return crc;
 }
-
-}  // namespace
 
 LeafScanner::LeafScanner(const XLogReaderState& reader, TransactionId known)
     : lsn_(reader.NextRecPtr), previous_(reader.DecodeRecPtr), known_(known) {

@@ -9,8 +9,8 @@
 
 #include <span>
 
-#include "postgres/replay/leaf_insert.h"
-#include "postgres/replay/library/server.h"
+#include "pgext/compat/server.h"
+#include "postgres/wal/leaf_insert.h"
 
 namespace pgdiode::replay {
 
@@ -18,6 +18,9 @@ struct TakenInsert {
   XLogRecPtr lsn;
   LeafInsert insert;
 };
+
+// What a whole record's xl_crc must be.
+pg_crc32c CrcOf(std::span<const uint8_t> record);
 
 // Reads the leaf inserts that the reader would decode next, with the checks that it would make. It changes
 // nothing, and stops at anything else, which is left to PostgreSQL to replay or to complain of.

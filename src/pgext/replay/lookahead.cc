@@ -1,4 +1,4 @@
-#include "postgres/replay/library/lookahead.h"
+#include "pgext/replay/lookahead.h"
 
 namespace pgdiode::replay {
 namespace {

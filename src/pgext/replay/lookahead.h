@@ -3,9 +3,9 @@
 
 #include <array>
 
-#include "postgres/replay/library/guesses.h"
-#include "postgres/replay/library/leaf_run.h"
-#include "postgres/replay/library/visit.h"
+#include "pgext/replay/guesses.h"
+#include "pgext/replay/leaf_run.h"
+#include "pgext/replay/visit.h"
 
 namespace pgdiode::replay {
 

@@ -1,4 +1,4 @@
-#include "postgres/replay/library/visit.h"
+#include "pgext/replay/visit.h"
 
 #include <algorithm>
 #include <cstring>

@@ -5,7 +5,7 @@
 // without a lock. What is read only ever chooses what to prefetch, which has no effect but on speed.
 #pragma once
 
-#include "postgres/replay/library/server.h"
+#include "pgext/compat/server.h"
 
 namespace pgdiode::replay {
 

@@ -13,9 +13,9 @@
 #include <cstdlib>
 #include <ctime>
 
-#include "lock_loan.h"
-#include "rebuild_list.h"
-#include "restartpoints.h"
+#include "pgext/shared/lock_loan.h"
+#include "pgext/shared/rebuild_list.h"
+#include "pgext/shared/restartpoints.h"
 
 namespace pgdiode {
 

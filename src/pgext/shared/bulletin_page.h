@@ -90,9 +90,11 @@ struct BulletinPage {
     }
   };
 
-  // The postmaster writes these two.
-  std::atomic<bool> heeded;            // It has defined pgdiode.state.
-  std::atomic<uint64_t> failed_loads;  // How often it has passed over a setting.
+  // The postmaster writes these.
+  std::atomic<uint32_t> loading_library;  // Which of the plant's libraries it is loading, from 1, or else 0.
+  std::array<char, 256> slow_replay;      // Why fast replay is off, or empty. It counts once `ready` is set.
+  std::atomic<bool> ready;                // The extension has loaded, and has passed its self-test.
+  std::atomic<uint64_t> failed_loads;     // How often it has passed over a setting.
 
   // The time of a commit that was replayed before this server's start, in microseconds since 1970, or 0.
   std::atomic<int64_t> earlier_commit;

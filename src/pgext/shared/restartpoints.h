@@ -16,7 +16,4 @@ struct RestartpointRequest {
   std::atomic<pid_t> writer;  // Any signal has it look. 0 until its first look.
 };
 
-// Call before each wait of any process. Returns whether it has waited in the caller's place.
-[[gnu::visibility("hidden")]] bool TendRestartpoint();
-
 }  // namespace pgdiode

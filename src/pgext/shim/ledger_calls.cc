@@ -1,6 +1,6 @@
 // The standby's side of files/page_ledger.h. A read that the ledger contradicts fails with EIO, and so does a
 // look at a file that has become shorter. The server works in its data directory, and names files from there.
-#include "ledger_calls.h"
+#include "pgext/shim/ledger_calls.h"
 
 #include <fcntl.h>
 #include <sys/syscall.h>
@@ -9,12 +9,7 @@
 #include <cerrno>
 #include <span>
 
-#include "inherited.h"
-
-// PostgreSQL's own, which is the same in versions 14 to 18.
-extern "C" {
-[[gnu::weak]] extern bool replaying asm("InRecovery");
-}
+#include "pgext/shim/inherited.h"
 
 namespace pgdiode {
 namespace {
@@ -26,7 +21,7 @@ std::array<PageLedger::File, 1 << 16> open_files;  // By descriptor.
 
 [[gnu::constructor]] void MapLedger() { ledger = MapInherited<PageLedger>(); }
 
-bool IsReplay() { return &replaying != nullptr && replaying; }
+bool IsReplay() { return server_calls.is_replay(); }
 bool HasPlace(int fd) { return fd >= 0 && fd < std::ssize(open_files); }
 PageLedger::File FileOf(int fd) { return HasPlace(fd) ? open_files[fd] : PageLedger::File{}; }
 uint32_t PageAt(off_t offset) {

@@ -4,21 +4,18 @@
 
 #include <sys/uio.h>
 
-#include "postgres/files/page_ledger.h"
+#include "pgext/shared/shim.h"
 
 namespace pgdiode {
 
-[[gnu::visibility("hidden")]] PageLedger* LedgerOfMirror();  // Or null.
-
-[[gnu::visibility("hidden")]] int OpenInLedger(const char* path, int flags, unsigned mode);
+int OpenInLedger(const char* path, int flags, unsigned mode);
 
 // Has `write` write them, in that call's way.
 using WriteCall = ssize_t (*)(int fd, const iovec* parts, int count, off_t offset);
-[[gnu::visibility("hidden")]] ssize_t WriteInLedger(WriteCall write, int fd, const iovec* parts, int count,
-                                                    off_t offset);
+ssize_t WriteInLedger(WriteCall write, int fd, const iovec* parts, int count, off_t offset);
 
 // Call these before the file is cut, or removed.
-[[gnu::visibility("hidden")]] void NoteCut(const char* path, off_t length);
-[[gnu::visibility("hidden")]] void NoteRemoval(const char* path);
+void NoteCut(const char* path, off_t length);
+void NoteRemoval(const char* path);
 
 }  // namespace pgdiode

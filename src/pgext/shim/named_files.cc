@@ -1,5 +1,5 @@
 // Keeps a superuser's SQL from the files that it names, where the kernel cannot, or can only by killing.
-#include "named_files.h"
+#include "pgext/shim/named_files.h"
 
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -11,9 +11,7 @@
 #include <cstdlib>
 #include <string_view>
 
-#include "shadow_files.h"
-
-extern "C" [[gnu::weak]] bool IsTransactionState();
+#include "pgext/shared/shim.h"
 
 namespace pgdiode {
 
@@ -40,11 +38,8 @@ bool MayOpen(const char* path) {
 
 }  // namespace pgdiode
 
-// PostgreSQL sets this mask before it opens a file that SQL has named for writing. The Sandbox would kill the
-// process for it, and PostgreSQL would then end all others.
+// PostgreSQL sets this mask before it opens a file that SQL has named for writing.
 extern "C" mode_t umask(mode_t mask) noexcept {  // NOLINT(readability-identifier-naming)
-  if (mask == (S_IWGRP | S_IWOTH) && &IsTransactionState != nullptr && IsTransactionState())
-    pgdiode::Refuse("%s cannot write a file", "a mirror",
-                    "Use COPY TO STDOUT, or psql's \\copy or \\lo_export.");
+  if (mask == (S_IWGRP | S_IWOTH)) pgdiode::server_calls.before_named_write();
   return static_cast<mode_t>(syscall(SYS_umask, mask));
 }

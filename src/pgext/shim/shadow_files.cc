@@ -1,13 +1,11 @@
-// A library that the loader puts into the standby, and that needs nothing of PostgreSQL's. No setting moves
-// the directories of time zones and dictionaries, so this lets a file of ours stand for one of theirs:
+// No setting moves the directories of time zones and dictionaries, so this lets a file of ours stand for one
+// of PostgreSQL's:
 //
 //     .../zoneinfo/Asia/Tokyo         pgdiode/shadow:zone:Asia:Tokyo
 //     .../timezonesets/Default        pgdiode/shadow:abbreviations:Default
 //     .../tsearch_data/english.stop   pgdiode/shadow:dictionary:english.stop
 //
 // If that file is empty, theirs cannot be opened. The server works in its data directory.
-#include "shadow_files.h"
-
 #include <dirent.h>
 #include <dlfcn.h>
 #include <linux/fcntl.h>  // The C library's header would declare open() in its own way.
@@ -21,24 +19,10 @@
 #include <cstring>
 #include <initializer_list>
 
-#include "bulletin_calls.h"
-#include "every_version.h"
-#include "is_reader.h"
-#include "named_files.h"
-#include "snapshot_calls.h"
-#include "storage_calls.h"
-
-// PostgreSQL's own, which are the same in versions 14 to 18.
-extern "C" {
-[[gnu::weak]] extern int processing_mode asm("Mode");
-[[gnu::weak]] extern const int* client asm("MyProcPort");  // It begins with the socket.
-[[gnu::weak]] bool IsTransactionState();
-[[gnu::weak]] bool BeginReport(int level, const char* domain) asm("errstart");
-[[gnu::weak]] int ReportCode(int code) asm("errcode");
-[[gnu::weak]] int ReportMessage(const char* format, ...) asm("errmsg_internal");
-[[gnu::weak]] int ReportHint(const char* format, ...) asm("errhint");
-[[gnu::weak]] void EndReport(const char* file, int line, const char* function) asm("errfinish");
-}
+#include "pgext/shared/shim.h"
+#include "pgext/shim/bulletin_calls.h"
+#include "pgext/shim/named_files.h"
+#include "pgext/shim/storage_calls.h"
 
 namespace pgdiode {
 
@@ -53,15 +37,6 @@ std::string_view ReadList(const char* name) {
   return size > 0 ? std::string_view(text.data(), size) : "\n";
 }
 
-void Refuse(const char* format, const char* name, const char* hint) {
-  constexpr int kError = 21;
-  BeginReport(kError, nullptr);
-  ReportCode(kInvalidValue);
-  ReportMessage(format, name);
-  ReportHint("%s", hint);
-  EndReport(__FILE__, __LINE__, __func__);
-}
-
 }  // namespace pgdiode
 
 namespace {
@@ -72,13 +47,6 @@ using Buffer = std::array<char, PATH_MAX>;
 DIR* zones_listed = nullptr;
 std::array<char, 1024> absent_zones;
 std::string_view yet_to_list;
-
-// An error would end the postmaster, or a login of the mirror's own.
-bool CanBeRefused() {
-  constexpr int kNormalProcessing = 2;
-  if (&processing_mode == nullptr || !IsTransactionState()) return false;
-  return processing_mode == kNormalProcessing || (client != nullptr && pgdiode::IsReader(*client));
-}
 
 // What follows `directory` in `path`, if it is there.
 const char* After(const char* path, const char* directory) {
@@ -111,9 +79,7 @@ const char* Choose(const char* path, Buffer& buffer) {
   if (file < 0) return errno == ENOENT ? path : nullptr;
   const bool empty = lseek(file, 0, SEEK_END) <= 0;
   close(file);
-  // Left to itself, PostgreSQL would read a name such as EST5EDT as a rule.
-  if (empty && is_zone && CanBeRefused())
-    pgdiode::Refuse("time zone \"%s\" is not as on the plant", name, pgdiode::kCureOfZones);
+  if (empty && is_zone) pgdiode::server_calls.on_missing_zone(name);
   if (empty) errno = ESTALE;
   return empty ? nullptr : shadow;
 }
@@ -129,15 +95,15 @@ int open(const char* path, int flags, unsigned mode) {
   return chosen == nullptr || !pgdiode::MayOpen(chosen) ? -1 : pgdiode::OpenInStorage(chosen, flags, mode);
 }
 
-void* fopen(const char* path, const char* mode) {
+void* OpenStream(const char* path, const char* mode) asm("fopen");
+void* OpenStream(const char* path, const char* mode) {
   if (void* posted = nullptr; path != nullptr && pgdiode::OpenPosted(path, mode, &posted)) return posted;
   Buffer shadow;
   const char* chosen = Choose(path, shadow);
-  if (chosen == nullptr || !pgdiode::MayOpen(chosen) || !pgdiode::PassOnSnapshotsAge(chosen, mode))
+  if (chosen == nullptr || !pgdiode::MayOpen(chosen) || !pgdiode::server_calls.before_fopen(chosen, mode))
     return nullptr;
-  pgdiode::ShowEveryVersionIfAsked(chosen);
   if (pgdiode::IsNeedless(chosen)) chosen = "/dev/null";
-  return reinterpret_cast<decltype(&fopen)>(dlsym(RTLD_NEXT, "fopen"))(chosen, mode);
+  return reinterpret_cast<decltype(&OpenStream)>(dlsym(RTLD_NEXT, "fopen"))(chosen, mode);
 }
 
 // PostgreSQL opens only a zone that it finds in the directory.
@@ -168,6 +134,6 @@ dirent* readdir(DIR* dirp) {
 
 int open64(const char* path, int flags, unsigned mode) __attribute__((alias("open")));
 dirent* Readdir64(DIR* directory) asm("readdir64") __attribute__((alias("readdir"), nonnull));
-void* fopen64(const char* path, const char* mode) __attribute__((alias("fopen")));
+void* OpenStream64(const char* path, const char* mode) asm("fopen64") __attribute__((alias("fopen")));
 }
 // NOLINTEND(readability-identifier-naming)

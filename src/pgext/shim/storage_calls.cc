@@ -1,6 +1,6 @@
 // The standby's side of storage/storage.h. The server works in its data directory, and names files from
 // there.
-#include "storage_calls.h"
+#include "pgext/shim/storage_calls.h"
 
 #include <fcntl.h>
 #include <sys/file.h>
@@ -12,10 +12,9 @@
 #include <cstring>
 #include <string_view>
 
-#include "board.h"
-#include "bulletin_calls.h"
-#include "inherited.h"
-#include "ledger_calls.h"
+#include "pgext/shared/shim.h"
+#include "pgext/shim/inherited.h"
+#include "pgext/shim/ledger_calls.h"
 
 namespace pgdiode {
 namespace {

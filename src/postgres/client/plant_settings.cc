@@ -139,11 +139,11 @@ Result<> PlantSettings::AddTo(Inventory& inventory, Connection& sql,
       if (inventory.Preloads(row.at(0))) inventory.possible_extensions.insert(row[0]);
     }
   }
-  const std::set<std::string> loaded = inventory.LibrariesToPreload();
+  const std::vector<std::string> loaded = inventory.LibrariesToPreload();
   for (const auto& [name, setting] : settings_) {
     if (!setting.restricted) {
       inventory.settings[name] = setting.value;
-    } else if (IsCustom(name) && loaded.contains(name.substr(0, name.find('.')))) {
+    } else if (IsCustom(name) && std::ranges::count(loaded, name.substr(0, name.find('.'))) > 0) {
       inventory.restricted_settings[name] = setting.value;
     } else {
       continue;

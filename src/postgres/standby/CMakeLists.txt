@@ -1,12 +1,12 @@
 pgdiode_library(standby PARTS process feed access readers storage
-                USES integrity net postgres replay wal Boost::headers OpenSSL::SSL PkgConfig::seccomp TEST_USES testing)
+                USES integrity net postgres wal Boost::headers OpenSSL::SSL PkgConfig::seccomp TEST_USES testing)
 
-# It runs inside PostgreSQL, so it takes none of our options, such as sanitizers. Our program carries it.
-set(shadow_files ${PROJECT_BINARY_DIR}/pgdiode-shim.so)
-file(GLOB preload CONFIGURE_DEPENDS process/preload/*.cc)
-file(GLOB preload_headers CONFIGURE_DEPENDS process/preload/*.h ../files/page_ledger.h ../files/page_tag.h)
-add_custom_command(OUTPUT ${shadow_files} DEPENDS ${preload} ${preload_headers}
-                   COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -O2 -Wall -s -shared -fPIC -fno-exceptions -fno-builtin
-                           -I${PROJECT_SOURCE_DIR}/src -Wl,--as-needed -o ${shadow_files} ${preload})
-set_source_files_properties(process/sandbox.cc PROPERTIES OBJECT_DEPENDS ${shadow_files}
-                            COMPILE_DEFINITIONS SHADOW_FILES="${shadow_files}")
+# Our program carries the libraries of src/pgext.
+get_property(libraries GLOBAL PROPERTY PGDIODE_STANDBY_LIBRARIES)
+list(TRANSFORM libraries REPLACE ".+" "${PROJECT_BINARY_DIR}/\\0.so" OUTPUT_VARIABLE files)
+set_source_files_properties(process/libraries.cc PROPERTIES OBJECT_DEPENDS "${files}"
+                            INCLUDE_DIRECTORIES ${PROJECT_BINARY_DIR}/carried
+                            COMPILE_DEFINITIONS SHIM_FILE="${PROJECT_BINARY_DIR}/pgdiode-shim.so")
+if(NOT CMAKE_GENERATOR STREQUAL Ninja)  # Ninja knows how to make those files, and compiles the rest meanwhile.
+  add_dependencies(standby ${libraries})
+endif()

@@ -2,9 +2,9 @@
 
 #include "base/disk.h"
 #include "base/thread.h"
+#include "pgext/shared/restartpoints.h"
 #include "postgres/standby/feed/wal_filter.h"
 #include "postgres/standby/file_copies.h"
-#include "postgres/standby/process/preload/restartpoints.h"
 
 namespace pgdiode {
 

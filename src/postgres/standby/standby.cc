@@ -5,11 +5,12 @@
 #include <algorithm>
 #include <atomic>
 #include <csignal>
+#include <cstring>
 
 #include "postgres/files/take_in.h"
 #include "postgres/standby/access/settings_choice.h"
 #include "postgres/standby/custodian.h"
-#include "postgres/standby/process/fast_replay.h"
+#include "postgres/standby/process/libraries.h"
 #include "postgres/standby/process/programs.h"
 #include "postgres/standby/process/sandbox.h"
 #include "postgres/standby/readers/fitness.h"
@@ -137,6 +138,7 @@ class Supervisor final : public Standby {
     const Inventory& inventory = *shared.orders.inventory;
     if (const auto objection = ObjectionOfSystem(inventory, directory_.major_version()))
       return Fail(*objection);
+    const std::string_view extension = TRY(ExtensionLibrary(directory_.major_version()));
     for (const auto& [name, value] : inventory.limits) limits_[name] = std::max(limits_[name], value);
     TRY(KillServerProcesses(directory_.path()));
     TRY(directory_.KeepPrivate());
@@ -151,8 +153,8 @@ class Supervisor final : public Standby {
     directory_.bulletin().ExpectServer();
 
     const std::shared_ptr<Postmaster> server =
-        TRY(Postmaster::Start(directory_.bin_dir(), directory_.path(), ChooseFastReplay(),
-                              custodian_.ledger(), directory_.bulletin().descriptor(), storage->descriptors(),
+        TRY(Postmaster::Start(directory_.bin_dir(), directory_.path(), extension, custodian_.ledger(),
+                              directory_.bulletin().descriptor(), storage->descriptors(),
                               [this](std::string_view line) { custodian_.NoteLogLine(line); }));
     starts_ = shared_.With([&](Shared& now) {
       now.orders.admit_at.reset();
@@ -174,25 +176,34 @@ class Supervisor final : public Standby {
 
     const std::string complaint = server->last_complaint();
     if (failures_ >= kFailuresUntilStuck) custodian_.NoteRepeatedFailure(complaint);
-    // Only the databases that have its extension need it.
-    if (const auto library = BlamedLibrary(complaint, preload.loaded)) unloadable_.insert(*library);
+    // Only the databases that have its extension need it. No library is to blame for a SIGKILL.
+    const uint32_t loading = directory_.bulletin().page().loading_library;
+    if (loading > 0 && loading <= preload.loaded.size() && !ended->ends_with("signal 9"))
+      unloadable_.insert(preload.loaded[loading - 1]);
     const std::optional<Shortage> shortage = ShortageIn(complaint, directory_.major_version());
     // The first time it may have been a reader, whom more room would not stop.
     if (shortage && !shortage->limit.empty() && failures_ > 0) limits_[shortage->limit] *= 2;
+    std::string hint = "it is started again by itself; free or repair its disk, or else reseed this mirror";
+    if (shortage) hint = shortage->hint;
+    if (complaint.find(kExtensionPath) != std::string::npos ||
+        complaint.find("pgdiode's extension") != std::string::npos) {
+      hint =
+          "build pgdiode with this PostgreSQL's headers. Also mount /proc, and let programs map files in "
+          "memory: see vm.memfd_noexec and SELinux";
+    }
     return Fail(fmt::format("the standby {}{}", *ended, complaint.empty() ? "" : " after " + complaint),
-                shortage
-                    ? shortage->hint
-                    : "it is started again by itself; free or repair its disk, or else reseed this mirror");
+                hint);
   }
 
-  // Anew for each start, since PostgreSQL may have been upgraded meanwhile.
-  std::string_view ChooseFastReplay() {
-    const Result<std::string_view> library =
-        FastReplayLibrary(directory_.bin_dir(), directory_.major_version());
-    const std::string why = library ? "" : library.error().Text();
-    if (!why.empty() && why != slow_because_) spdlog::info("{}", why);
-    slow_because_ = why;
-    return library.value_or("");
+  // Anew for each start, since PostgreSQL may have been updated meanwhile.
+  void NoteFastReplay(const BulletinPage& page) {
+    if (!page.ready) return;
+    const std::string_view why(page.slow_replay.data(),
+                               strnlen(page.slow_replay.data(), page.slow_replay.size()));
+    slow_because_ =
+        why.empty()
+            ? ""
+            : fmt::format("fast replay is off, so replay is two to three times slower, because {}", why);
   }
 
   // Returns the signal to end the server with, or fails if it has ended.
@@ -200,10 +211,7 @@ class Supervisor final : public Standby {
     const Lsn furthest_before = furthest_;
     Instant last_unwell = Now();
     while (!stop.stop_requested()) {
-      if (server.consistent() && !directory_.bulletin().page().heeded) {
-        return Fail("the standby does not run the mirror's library, so it could not tell readers its state",
-                    "mount /proc, and let programs map files in memory: see vm.memfd_noexec and SELinux");
-      }
+      NoteFastReplay(directory_.bulletin().page());
       TRY(storage.Check());
       const uint64_t seen = wake_.count();
       Watch::Orders orders = shared_.Get().orders;
@@ -248,6 +256,8 @@ class Supervisor final : public Standby {
   void Report(StandbyStatus status) {
     status.starts = starts_;
     status.slow_because = slow_because_;
+    // PostgreSQL 14 never has it, so there is nothing for an operator to do.
+    if (!slow_because_.empty() && directory_.major_version() >= 15) status.warnings.push_back(slow_because_);
     if (!status.stuck && failures_ >= kFailuresUntilStuck) status.stuck = last_failure_;
     const StandbyStatus before = status_.Get();
     if (status.open != before.open)

@@ -616,7 +616,7 @@ TEST_F(StandbyTest, AcceptsWhatThisMachineHasAndPreloadsOnlyExtensions) {
   inventory_.preloaded_libraries = "auto_explain, \"$libdir/pg_stat_statements\"";
   standby_->SetInventory(inventory_);
   ASSERT_TRUE(Opens(2));
-  EXPECT_EQ(AskAsSuperuser("SHOW shared_preload_libraries"), "pg_stat_statements");
+  EXPECT_EQ(AskAsSuperuser("SHOW shared_preload_libraries"), "/proc/self/fd/4,pg_stat_statements");
 }
 
 }  // namespace

@@ -368,11 +368,12 @@ Result<> Watch::CheckInventory(const std::shared_ptr<const Inventory>& inventory
 }
 
 Result<> Watch::CheckLibraries(const Inventory& inventory) {
-  const std::set<std::string> wanted = inventory.LibrariesToPreload();
+  const std::vector<std::string> wanted = inventory.LibrariesToPreload();
   std::set<std::string> awaited;
-  std::erase_if(preloaded_.unloadable, [&](const std::string& library) { return !wanted.contains(library); });
+  std::erase_if(preloaded_.unloadable,
+                [&](const std::string& library) { return std::ranges::count(wanted, library) == 0; });
   for (const std::string& library : wanted) {
-    if (preloaded_.loaded.contains(library)) continue;
+    if (std::ranges::count(preloaded_.loaded, library) > 0) continue;
     const bool installed =
         !TRY(session_->Query("SELECT FROM pg_available_extensions() WHERE name = $1", {library})).empty();
     if (installed && !absent_.contains(library) && preloaded_.unloadable.contains(library)) continue;

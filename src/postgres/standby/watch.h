@@ -41,7 +41,7 @@ class Watch {
         superuser;  // One that an earlier start logged in as. The inventory's may be newer than replay.
   };
   struct Libraries {
-    std::set<std::string> loaded;
+    std::vector<std::string> loaded;
     std::set<std::string> unloadable;  // They stopped an earlier start.
   };
   // Why the server must be started again.

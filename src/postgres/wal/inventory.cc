@@ -1,5 +1,6 @@
 #include "postgres/wal/inventory.h"
 
+#include <algorithm>
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <nlohmann/json.hpp>
@@ -41,20 +42,30 @@ Inventory Recoded(Inventory inventory, std::string (*recode)(const std::string&)
   return inventory;
 }
 
+// In the plant's order. The directories of a path are among them, and match no extension.
+std::vector<std::string> ListedLibraries(const Inventory& inventory) {
+  if (inventory.unseen.contains("shared_preload_libraries")) return {"citus", "timescaledb"};  // They insist.
+  std::vector<std::string> listed;
+  boost::split(listed, inventory.preloaded_libraries,
+               [](char c) { return c == ',' || c == ' ' || c == '"' || c == '/'; });
+  for (std::string& name : listed) {
+    if (name.ends_with(".so")) name.resize(name.size() - 3);
+  }
+  return listed;
+}
+
 }  // namespace
 
 bool Inventory::Preloads(const std::string& library) const {
-  std::set<std::string> listed;
-  boost::split(listed, preloaded_libraries,
-               [](char c) { return c == ',' || c == ' ' || c == '"' || c == '/'; });
-  if (unseen.contains("shared_preload_libraries")) listed = {"citus", "timescaledb"};  // They insist.
-  return listed.contains(library) || listed.contains(library + ".so");
+  return std::ranges::count(ListedLibraries(*this), library) > 0;
 }
 
-std::set<std::string> Inventory::LibrariesToPreload() const {
-  std::set<std::string> libraries = possible_extensions;
-  for (const Extension& extension : extensions) {
-    if (Preloads(extension.name)) libraries.insert(extension.name);
+std::vector<std::string> Inventory::LibrariesToPreload() const {
+  std::set<std::string> wanted = possible_extensions;
+  for (const Extension& extension : extensions) wanted.insert(extension.name);
+  std::vector<std::string> libraries;
+  for (const std::string& name : ListedLibraries(*this)) {
+    if (wanted.erase(name) > 0) libraries.push_back(name);
   }
   return libraries;
 }

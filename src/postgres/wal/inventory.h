@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 #include <tuple>
+#include <vector>
 
 #include "base/result.h"
 
@@ -81,8 +82,9 @@ struct Inventory {
   std::set<std::string> unseen;
 
   bool Preloads(const std::string& library) const;
-  // The preloaded libraries that belong to an extension, whose data or WAL may need them.
-  std::set<std::string> LibrariesToPreload() const;
+  // The preloaded libraries that belong to an extension, whose data or WAL may need them, in the plant's
+  // order.
+  std::vector<std::string> LibrariesToPreload() const;
 
   bool operator==(const Inventory&) const = default;
 };

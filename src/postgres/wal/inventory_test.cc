@@ -20,6 +20,13 @@ TEST(Inventory, SurvivesEncoding) {
   EXPECT_EQ(ParseInventory(EncodeInventory(inventory)).value(), inventory);
 }
 
+TEST(Inventory, LibrariesOfExtensionsArePreloadedOnceInThePlantsOrder) {
+  const Inventory inventory{.extensions = {{"alpha", "1"}, {"plpgsql", "1"}, {"zeta", "1"}},
+                            .possible_extensions = {"middle"},
+                            .preloaded_libraries = R"(zeta, auto_explain,"$libdir/middle.so",alpha,zeta)"};
+  EXPECT_EQ(inventory.LibrariesToPreload(), (std::vector<std::string>{"zeta", "middle", "alpha"}));
+}
+
 TEST(Inventory, UnknownKeysAreIgnored) {
   const auto parsed = ParseInventory(R"({"version":180006,"new":[1],"extensions":[{"name":"a","new":2}]})");
   EXPECT_EQ(parsed.value(), (Inventory{.version = 180006, .extensions = {{"a", ""}}}));

@@ -1,5 +1,5 @@
 #include "base/result.h"
-#include "postgres/replay/leaf_insert.h"
+#include "postgres/wal/leaf_insert.h"
 
 // A record needs all of its bytes, and no others.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

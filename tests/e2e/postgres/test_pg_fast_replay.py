@@ -1,4 +1,4 @@
-"""The library that speeds up replay changes no file, and a mirror that cannot use it is only slower."""
+"""Fast replay changes no file, and needs no new pgdiode after an update of PostgreSQL."""
 
 import os
 import re
@@ -55,7 +55,7 @@ def major(primary):
 def plant(create_lab):
     lab = create_lab(baseline=True, mirrors=0)
     if major(lab.historian.primary) < 15:
-        pytest.skip("there is no library for PostgreSQL 14")
+        pytest.skip("PostgreSQL 14 never has fast replay")
     return lab.historian.primary, Recording(lab.historian.primary, lab.options)
 
 
@@ -67,12 +67,12 @@ def test_its_files_equal_a_stock_standbys(plant):
             session.execute(statement)
     recording.finish()
 
-    with recording.standby("stock", [], STOCK) as stock:
+    with recording.standby("stock", STOCK) as stock:
         recording.replay(stock)
         # With the fewer buffers, guesses go out of date all the time.
         for buffers in ("64MB", "1MB"):
             settings = {**OURS, "shared_buffers": buffers}
-            with recording.standby(f"ours-{buffers}", recording.libraries(), settings) as ours:
+            with recording.standby(f"ours-{buffers}", settings, ours=True) as ours:
                 recording.replay(ours)
                 assert LOOKS_AHEAD in ours.log()
                 files, unequal = compare(stock, ours)
@@ -98,7 +98,7 @@ def test_replay_stops_just_before_a_bad_record_in_a_run_of_inserts(plant):
         file.seek(offset + 54)  # The tuple's key.
         file.write(b"\xff\xff")
 
-    with recording.standby("ours", recording.libraries(), OURS) as ours:
+    with recording.standby("ours", OURS, ours=True) as ours:
         ours.start()
         complaint = f"incorrect resource manager data checksum in record at {bad}"
         wait_for(lambda: complaint in ours.log(), "the complaint")
@@ -123,7 +123,7 @@ def test_it_prefetches_only_while_pages_come_from_the_disk(create_lab):
     lab = create_lab(baseline=True, mirrors=0, primary_settings={"full_page_writes": "off"})
     primary = lab.historian.primary
     if major(primary) < 15:
-        pytest.skip("there is no library for PostgreSQL 14")
+        pytest.skip("PostgreSQL 14 never has fast replay")
     primary.sql("CREATE TABLE cold AS SELECT n, repeat('x', 1500) FROM generate_series(1, 6000) n")
     primary.sql("CREATE TABLE runs (n int PRIMARY KEY)")
     file = primary.value("SELECT pg_relation_filepath('cold')")
@@ -133,8 +133,8 @@ def test_it_prefetches_only_while_pages_come_from_the_disk(create_lab):
     recording.finish()
 
     settings = {**OURS, "log_min_messages": "debug1"}
-    with recording.standby("stock", [], STOCK) as stock:
-        with recording.standby("ours", recording.libraries(), settings) as ours:
+    with recording.standby("stock", STOCK) as stock:
+        with recording.standby("ours", settings, ours=True) as ours:
             if not drop_from_cache(ours.data_dir / file):
                 pytest.skip("the lab's files are in memory")
             recording.replay(stock)
@@ -144,24 +144,20 @@ def test_it_prefetches_only_while_pages_come_from_the_disk(create_lab):
 
 
 @pytest.mark.every_version
-def test_a_mirror_uses_it_only_in_the_build_that_it_fits(start_lab, pg_bin, monkeypatch):
-    h = start_lab(mirrors=1).historian
+def test_a_mirror_has_it_in_another_build_of_the_same_major_version(start_lab, pg_bin, monkeypatch):
+    def update(h):
+        program = own_copy(h.mirrors[0], Path(pg_bin), monkeypatch) / "postgres"
+        program.write_bytes(re.sub(b", compiled by ", b", Compiled by ", program.read_bytes()))
+
+    h = start_lab(update).historian
     mirror = h.mirrors[0]
-
-    def slow_because(rows):
-        h.primary.sql("INSERT INTO ticks (era) VALUES ('one')")
-        wait_for_answer(mirror, "SELECT count(*) FROM ticks", rows)
-        return mirror.wait_for_state("live", timeout=PATIENCE)["slow_because"]
-
+    h.primary.sql("INSERT INTO ticks (era) VALUES ('one')")
+    wait_for_answer(mirror, "SELECT count(*) FROM ticks", 1)
+    assert mirror.value("SELECT version()") != h.primary.value("SELECT version()")
+    status = mirror.wait_for_state("live", timeout=PATIENCE)
+    assert status["warnings"] == []
     if major(h.primary) < 15:
-        assert "the plant runs PostgreSQL 14" in slow_because(1)
-        return
-    assert slow_because(1) == "" and mirror.log().count(LOOKS_AHEAD) == 1
-
-    mirror.stop()
-    program = own_copy(mirror, Path(pg_bin), monkeypatch) / "postgres"
-    program.write_bytes(re.sub(b", compiled by ", b", Compiled by ", program.read_bytes()))
-    mirror.start()
-    why = slow_because(2)
-    assert f"slower than it could be, because pgdiode fits only {h.primary.value('SELECT version()')}" in why
-    assert why in mirror.log() and mirror.log().count(LOOKS_AHEAD) == 1
+        assert not status["fast_replay"] and "the plant runs PostgreSQL 14" in status["slow_because"]
+    else:
+        assert status["fast_replay"] and status["slow_because"] == ""
+        wait_for(lambda: LOOKS_AHEAD in mirror.log(), "fast replay to begin")

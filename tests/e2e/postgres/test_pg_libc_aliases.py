@@ -8,6 +8,8 @@ import re
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from lab import build
 
 
@@ -27,6 +29,7 @@ def missed(names):
     return sorted(name for name in names - replaced if plain(name) in functions)
 
 
+@pytest.mark.every_version
 def test_the_server_imports_no_alias_that_is_not_replaced(pg_bin):
     assert missed(symbols(Path(pg_bin, "postgres"), "--undefined-only")) == []
 

@@ -42,7 +42,7 @@ class DataDirectory {
   // What the WAL replayed so far demands.
   Result<Limits> RequiredLimits() const;
   // Readies a start with no readers allowed, whatever the last server left. Returns the limits that it set.
-  Result<Limits> Prepare(const Limits& at_least, const std::set<std::string>& preload) const;
+  Result<Limits> Prepare(const Limits& at_least, const std::vector<std::string>& preload) const;
   // Makes pg_promote() and pg_ctl promote fail. Each start undoes this.
   Result<> BlockPromotion() const;
   // Undoes a chmod that would let others reach the private socket, or make PostgreSQL refuse its files.

@@ -8,11 +8,11 @@
 #include "base/clock.h"
 #include "base/fd.h"
 #include "base/result.h"
-#include "postgres/standby/process/preload/bulletin_page.h"
+#include "pgext/shared/bulletin_page.h"
 
 namespace pgdiode {
 
-// Memory that a standby reads through the library of process/preload. Posting there needs no disk, and
+// Memory that a standby reads through the libraries of src/pgext. Posting there needs no disk, and
 // reading needs no descriptor.
 //
 // A session reads the state whenever it is asked for it, and compares its expiry with the clock. So nothing
@@ -26,7 +26,7 @@ class Bulletin {
   int descriptor() const { return file_.get(); }
   const BulletinPage& page() const { return page_; }
   // Call before each start of a server.
-  void ExpectServer() { page_.heeded = false, page_.catalog_commit = 0; }
+  void ExpectServer() { page_.ready = false, page_.loading_library = 0, page_.catalog_commit = 0; }
 
   // `suspended` is how long this machine has been so in all, which an Instant leaves out.
   void PostState(std::string_view state, std::string_view reason, Instant expiry,

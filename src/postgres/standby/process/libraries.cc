@@ -1,20 +1,30 @@
-#include "postgres/replay/carried.h"
+#include "postgres/standby/process/libraries.h"
 
-// The build writes carried.inc, with a CARRY(major, path) for each library.
-#define CARRY(major, path)                                                                                  \
-  asm(".pushsection .rodata\nkReplay" #major ": .incbin \"" path "\"\nkReplayEnd" #major ":\n.popsection"); \
-  extern "C" const char kReplay##major[], kReplayEnd##major[];
-#include "carried.inc"
+#include <fmt/format.h>
+
+#define EMBED(name, path)                                                                   \
+  asm(".pushsection .rodata\n" #name ": .incbin \"" path "\"\n" #name "End:\n.popsection"); \
+  extern "C" const char name[], name##End[];  // NOLINT(bugprone-macro-parentheses)
+EMBED(kShim, SHIM_FILE)
+
+// The build writes extensions.inc, with a CARRY(major, path) for each extension.
+#define CARRY(major, path) EMBED(kExtension##major, path)
+#include "extensions.inc"
 #undef CARRY
 
 namespace pgdiode {
 
-std::string_view CarriedReplayLibrary([[maybe_unused]] int major) {
+std::string_view ShimLibrary() { return {&kShim[0], &kShimEnd[0]}; }
+
+Result<std::string_view> ExtensionLibrary(int major) {
 #define CARRY(carried, path) \
-  if (major == (carried)) return {&kReplay##carried[0], &kReplayEnd##carried[0]};
-#include "carried.inc"
+  if (major == (carried)) return std::string_view(&kExtension##carried[0], &kExtension##carried##End[0]);
+#include "extensions.inc"
 #undef CARRY
-  return {};
+  return Fail(fmt::format("this pgdiode was built without its extension for PostgreSQL {}", major),
+              fmt::format("install postgresql-server-dev-{}, or list that server's bin directory in "
+                          "PGDIODE_PG_BINS, and build pgdiode again",
+                          major));
 }
 
 }  // namespace pgdiode

@@ -14,10 +14,11 @@
 #include <cstring>
 #include <fstream>
 
+#include "pgext/shared/board.h"
+#include "pgext/shared/bulletin_page.h"
 #include "postgres/client/watchdog.h"
 #include "postgres/files/page_ledger.h"
-#include "postgres/standby/process/preload/board.h"
-#include "postgres/standby/process/preload/bulletin_page.h"
+#include "postgres/standby/process/libraries.h"
 #include "postgres/standby/process/sandbox.h"
 
 namespace pgdiode {
@@ -61,7 +62,8 @@ Result<Pipe> MakePipe() {
 
 // The child starts in `directory`, and gets SIGQUIT, PostgreSQL's immediate shutdown, when this thread ends.
 Result<Child> Spawn(std::vector<std::string> command, const Path& directory, const Sandbox* sandbox,
-                    const std::vector<std::string_view>& libraries, const std::vector<int>& shared = {}) {
+                    const std::vector<std::string_view>& libraries = {},
+                    const std::vector<int>& shared = {}) {
   std::vector<std::string> environment = {"LC_ALL=C"};  // No PG* variable of ours may reach it.
   for (const char* name : kLibraryVariables) {
     if (const char* value = secure_getenv(name)) environment.push_back(fmt::format("{}={}", name, value));
@@ -69,16 +71,15 @@ Result<Child> Spawn(std::vector<std::string> command, const Path& directory, con
   if (sandbox != nullptr) std::ranges::copy(sandbox->variables(), std::back_inserter(environment));
   // The server writes the titles of its processes over these strings, and we read the ends of those.
   environment.push_back("PGDIODE_TITLE_ROOM=" + std::string(400, ' '));
-  // The child finds the libraries as its first descriptors after the standard ones.
+  // The child finds the libraries as its first descriptors after the standard ones. The loader is given
+  // the first, and the second is at kExtensionPath.
   constexpr int kFirstInherited = 3;
   const int end_of_inherited = PageLedger::kFd + static_cast<int>(shared.size());
   std::vector<Fd> inherited;
-  std::string preload = "LD_PRELOAD=";
-  for (const std::string_view library : libraries) {
-    preload += fmt::format("/proc/self/fd/{} ", kFirstInherited + inherited.size());
+  inherited.reserve(end_of_inherited);
+  for (const std::string_view library : libraries)
     inherited.push_back(TRY(FileInMemory(library, end_of_inherited)));
-  }
-  environment.push_back(preload);
+  if (!libraries.empty()) environment.push_back(fmt::format("LD_PRELOAD=/proc/self/fd/{}", kFirstInherited));
   // The shared ones follow, from PageLedger::kFd on. A place that is -1 stays empty.
   inherited.resize(PageLedger::kFd - kFirstInherited);
   for (const int fd : shared) {
@@ -166,9 +167,8 @@ bool IsRoutine(std::string_view line) {
 
 }  // namespace
 
-Result<std::string> RunProgram(const std::vector<std::string>& command,
-                               const std::vector<std::string_view>& libraries) {
-  const Child child = TRY(Spawn(command, "/", nullptr, libraries));
+Result<std::string> RunProgram(const std::vector<std::string>& command) {
+  const Child child = TRY(Spawn(command, "/", nullptr));
   std::string output;
   while (ReadMore(child.output, output)) continue;
   int status = 0;
@@ -220,16 +220,15 @@ std::string ProcessTitle(pid_t pid) {
 }
 
 Result<std::shared_ptr<Postmaster>> Postmaster::Start(const Path& bin_dir, const Path& pgdata,
-                                                      std::string_view fast_replay, int ledger, int bulletin,
+                                                      std::string_view extension, int ledger, int bulletin,
                                                       const std::vector<int>& shared,
                                                       std::function<void(std::string_view)> on_line) {
   const Sandbox sandbox(bin_dir, pgdata);
-  std::vector<std::string_view> libraries = {Sandbox::ShadowLibrary()};
-  if (!fast_replay.empty()) libraries.push_back(fast_replay);
   static_assert(BulletinPage::kFd == PageLedger::kFd + 1 && StandbyBoard::kFd == BulletinPage::kFd + 1);
   std::vector<int> descriptors = {ledger, bulletin};
   descriptors.insert(descriptors.end(), shared.begin(), shared.end());
-  Child child = TRY(Spawn({bin_dir / "postgres", "-D", pgdata}, pgdata, &sandbox, libraries, descriptors));
+  Child child = TRY(
+      Spawn({bin_dir / "postgres", "-D", pgdata}, pgdata, &sandbox, {ShimLibrary(), extension}, descriptors));
   auto server = std::make_shared<Postmaster>();
   server->pgdata_ = pgdata;
   server->on_line_ = std::move(on_line);

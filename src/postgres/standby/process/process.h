@@ -18,9 +18,7 @@
 namespace pgdiode {
 
 // Runs a program in the C locale and returns what it printed. Fails unless it exits with 0.
-// `libraries` are the bytes of those to preload.
-Result<std::string> RunProgram(const std::vector<std::string>& command,
-                               const std::vector<std::string_view>& libraries = {});
+Result<std::string> RunProgram(const std::vector<std::string>& command);
 
 // The PostgreSQL processes of this user that work in `pgdata`, whoever started them.
 bool IsServerProcess(pid_t pid, const Path& pgdata);
@@ -41,10 +39,10 @@ std::string ProcessTitle(pid_t pid);
 // A running server in a Sandbox, whose log goes into ours. It does not outlive the thread that started it.
 class Postmaster {
  public:
-  // `fast_replay` is that library, or empty. `ledger` is from its Custody, `bulletin` from its Bulletin, and
+  // `extension` is from ExtensionLibrary(), `ledger` from its Custody, `bulletin` from its Bulletin, and
   // `shared` from its Storage. `on_line` gets each line of that log, on a thread of its own, until Stop().
   static Result<std::shared_ptr<Postmaster>> Start(const Path& bin_dir, const Path& pgdata,
-                                                   std::string_view fast_replay, int ledger, int bulletin,
+                                                   std::string_view extension, int ledger, int bulletin,
                                                    const std::vector<int>& shared,
                                                    std::function<void(std::string_view)> on_line);
 

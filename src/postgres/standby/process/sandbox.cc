@@ -18,11 +18,8 @@
 #include <sstream>
 
 #include "base/owned.h"
+#include "pgext/shim/named_files.h"
 #include "postgres/client/server_files.h"
-#include "postgres/standby/process/preload/named_files.h"
-
-asm(".pushsection .rodata\nkShadowFiles: .incbin \"" SHADOW_FILES "\"\nkShadowFilesEnd:\n.popsection");
-extern "C" const char kShadowFiles[], kShadowFilesEnd[];
 
 namespace pgdiode {
 namespace {
@@ -145,9 +142,10 @@ Sandbox::Sandbox(const Path& bin_dir, const Path& pgdata) : filter_(CompileFilte
   std::error_code error;
   const Path programs = std::filesystem::canonical(bin_dir / "postgres", error).parent_path();
   allow(programs.parent_path(), kRead);
-  // A dictionary may be a link to anywhere.
   const Path dictionaries = DictionaryDirectory(programs);
+  allow(dictionaries.parent_path(), kRead);  // Debian's share directory is outside the prefix.
   allow(dictionaries, kRead);
+  // A dictionary may be a link to anywhere.
   for (const std::string& name : RealDisk().List(dictionaries).value_or(std::vector<std::string>()))
     allow(dictionaries / name, kRead);
   for (const char* name : kLibraryVariables) {
@@ -159,8 +157,6 @@ Sandbox::Sandbox(const Path& bin_dir, const Path& pgdata) : filter_(CompileFilte
   // An operator may have linked pg_wal to another disk.
   for (const Path& path : {pgdata, pgdata / "pg_wal", Path("/dev/shm")}) allow(path, everything);
 }
-
-std::string_view Sandbox::ShadowLibrary() { return {&kShadowFiles[0], &kShadowFilesEnd[0]}; }
 
 bool Sandbox::Enter() const {
   umask(S_IRWXG | S_IRWXO);  // Code that reads the umask sets it back to what it was.

@@ -15,10 +15,10 @@ inline constexpr std::array kLibraryVariables = {"LD_LIBRARY_PATH", "LOCPATH"};
 
 // What the kernel denies a standby, so that even a superuser's SQL can do no harm in it:
 // - running programs;
-// - COPY TO a file and lo_export(), which kill the process if they get past preload/named_files.cc;
+// - COPY TO a file and lo_export(), which kill the process if they get past pgext/shim/named_files.cc;
 // - connecting by TCP, or to a socket with a path, such as the private one of a mirror of the same user;
 // - with Landlock, from Linux 5.13, files that are neither the system's, PostgreSQL's nor in its data
-// directory. Without Landlock, preload/named_files.cc denies those.
+// directory. Without Landlock, pgext/shim/named_files.cc denies those.
 class Sandbox {
  public:
   Sandbox(const Path& bin_dir, const Path& pgdata);
@@ -32,9 +32,6 @@ class Sandbox {
 
   // What the server's environment must hold besides.
   const std::vector<std::string>& variables() const { return variables_; }
-
-  // The library of preload/shadow_files.cc, for LD_PRELOAD.
-  static std::string_view ShadowLibrary();
 
  private:
   // Before Linux 6.7, Landlock cannot deny TCP, so seccomp does. That denies connected UDP too.

@@ -33,6 +33,25 @@ TEST(Sandbox, IsNoWeakerForAWantOfDescriptors) {
   EXPECT_FALSE(reads(false));
 }
 
+// As `dpkg -x` leaves Debian's package. A standby may read all of /dev/shm, so this is elsewhere.
+TEST(Sandbox, LetsAServerReadItsShareDirectoryOutsideItsPrefix) {
+  std::string root = "/var/tmp/pgdiode-prefix-XXXXXX";
+  ASSERT_NE(mkdtemp(root.data()), nullptr);
+  const Path bin = root + "/usr/lib/postgresql/15/bin";
+  const Path share = root + "/usr/share/postgresql/15";
+  for (const Path& file :
+       {bin / "postgres", share / "tsearch_data/english.stop", share / "timezonesets/Default"}) {
+    ASSERT_TRUE(RealDisk().MakeDirectories(file.parent_path()) && RealDisk().ReplaceFile(file, "text"));
+  }
+  const Sandbox sandbox(bin, "/nonexistent");
+  const pid_t child = fork();
+  if (child == 0) _exit(sandbox.Enter() && RealDisk().ReadFile(share / "timezonesets/Default") ? 0 : 1);
+  int status = 0;
+  CHECK(waitpid(child, &status, 0) == child);
+  std::filesystem::remove_all(root);
+  EXPECT_EQ(status, 0);
+}
+
 #ifdef __x86_64__
 // The same call has another number in the x32 convention.
 TEST(Sandbox, LetsNoCallThroughByAnotherConvention) {

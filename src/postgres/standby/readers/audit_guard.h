@@ -3,9 +3,9 @@
 #include <optional>
 
 #include "base/thread.h"
+#include "pgext/shared/board.h"
 #include "postgres/client/connection.h"
 #include "postgres/standby/feed/wal_filter.h"
-#include "postgres/standby/process/preload/board.h"
 #include "postgres/standby/process/spell.h"
 #include "postgres/standby/process/stall_detector.h"
 #include "postgres/standby/readers/turns.h"

@@ -2,8 +2,8 @@
 
 #include <optional>
 
+#include "pgext/shared/board.h"
 #include "postgres/client/connection.h"
-#include "postgres/standby/process/preload/board.h"
 
 namespace pgdiode {
 

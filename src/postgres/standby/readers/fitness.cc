@@ -99,15 +99,4 @@ Result<Objections> ObjectionsOfServer(const Inventory& inventory, Connection& se
   return objections;
 }
 
-std::optional<std::string> BlamedLibrary(const std::string& complaint,
-                                         const std::set<std::string>& libraries) {
-  for (const std::string& name : libraries) {
-    if (complaint.find(fmt::format("could not access file \"{}\"", name)) != std::string::npos ||
-        complaint.find(fmt::format("/{}.so\"", name)) != std::string::npos) {
-      return name;
-    }
-  }
-  return std::nullopt;
-}
-
 }  // namespace pgdiode

@@ -19,8 +19,4 @@ struct Objections {
 // Why it cannot, judging by the running standby too. Fails if the standby does not answer.
 Result<Objections> ObjectionsOfServer(const Inventory& inventory, Connection& session);
 
-// The one of the preloaded `libraries`, if any, that a server's dying words say it could not load.
-std::optional<std::string> BlamedLibrary(const std::string& complaint,
-                                         const std::set<std::string>& libraries);
-
 }  // namespace pgdiode

@@ -4,9 +4,9 @@
 
 #include "base/disk.h"
 #include "base/thread.h"
+#include "pgext/shared/board.h"
 #include "postgres/client/connection.h"
 #include "postgres/standby/feed/rebuilds.h"
-#include "postgres/standby/process/preload/board.h"
 #include "postgres/standby/process/spell.h"
 
 namespace pgdiode {

@@ -3,9 +3,9 @@
 #include <optional>
 
 #include "base/thread.h"
+#include "pgext/shared/lock_loan.h"
 #include "postgres/client/connection.h"
 #include "postgres/standby/feed/wal_filter.h"
-#include "postgres/standby/process/preload/lock_loan.h"
 #include "postgres/standby/process/spell.h"
 
 namespace pgdiode {

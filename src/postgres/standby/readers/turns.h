@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "base/clock.h"
-#include "postgres/standby/process/preload/board.h"
+#include "pgext/shared/board.h"
 #include "postgres/wal/lsn.h"
 
 namespace pgdiode {

@@ -6,8 +6,8 @@
 
 namespace pgdiode {
 
-// Keeps the disk off the way from a commit to its readers, for one postmaster. The library of
-// process/preload is its other half.
+// Keeps the disk off the way from a commit to its readers, for one postmaster. The library in
+// pgext/shim is its other half.
 //
 // pg_wal is in memory and holds only what replay has yet to pass. The durable log is the feed's, and the rule
 // of a write-ahead log holds for that: PostgreSQL changes no page on the disk before pg_control says that

@@ -6,7 +6,7 @@
 
 #include "base/clock.h"
 #include "base/fd.h"
-#include "postgres/standby/process/preload/board.h"
+#include "pgext/shared/board.h"
 #include "postgres/wal/lsn.h"
 
 namespace pgdiode {

@@ -5,12 +5,12 @@ import contextlib
 import psycopg
 from small_labs import FOR_READERS, bring_up
 from steps import add_readings, ended, repeating, within
-from verdict import open_bug, promise
+from verdict import promise
 
 HOARD = "SELECT count(pg_advisory_lock(n)) FROM generate_series(1, 5000000) n"
 
 
-def test_a_reader_that_fills_the_table_of_locks_again_and_again_does_not_crash_the_standby(new_lab, request):
+def test_a_reader_that_fills_the_table_of_locks_again_and_again_does_not_crash_the_standby(new_lab):
     lab = new_lab(FOR_READERS)
     h = lab.historian
     add_readings(h)
@@ -18,9 +18,6 @@ def test_a_reader_that_fills_the_table_of_locks_again_and_again_does_not_crash_t
     mirror = h.mirrors[0]
     h.primary.sql("INSERT INTO readings (value) VALUES (1)")
     h.sync()
-    if "pgdiode looks ahead in the WAL" not in mirror.log():
-        reason = "without the replay library, a reader can fill the table just before replay needs it"
-        request.applymarker(open_bug(reason, race=True))
 
     def hoard():
         with contextlib.suppress(psycopg.Error), mirror.connect() as hoarder:

@@ -1,0 +1,20 @@
+// Releases the locks of transactions that a crash or a failover of the plant has ended. They leave no record,
+// and PostgreSQL releases only those older than the oldest that still runs, which a prepared one does for as
+// long as it likes. Only prepared transactions outlive a shutdown checkpoint or the end of a recovery.
+//
+// It watches replay itself, which after a restart reads WAL that the mirror does not send again.
+#pragma once
+
+#include "pgext/compat/server.h"
+
+namespace pgdiode {
+
+// Call each of these after its record is replayed, if replay takes locks.
+void NoteLockHolders(const xl_standby_locks& record);
+void NotePrepared(xl_xact_prepare& record);
+void ForgetEndedTransactions(const xl_running_xacts& record);
+
+// Call after a shutdown checkpoint or the end of a recovery is replayed.
+void ReleaseDeadLocks();
+
+}  // namespace pgdiode

@@ -1,0 +1,37 @@
+#include "pgext/file_events.h"
+
+#include <string_view>
+
+#include "pgext/compat/server.h"
+#include "postgres/standby/process/preload/every_version.h"
+
+namespace pgdiode {
+
+void RefuseMissingZone(const char* name) {
+  // An error would end the postmaster, or a login of the mirror's own.
+  if (!IsTransactionState() || (!IsNormalProcessingMode() && !IsReader())) return;
+  ereport(ERROR, errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+          errmsg_internal("time zone \"%s\" is not as on the plant", name), errhint("%s", kCureOfZones));
+}
+
+void RefuseNamedWrite() {
+  if (!IsTransactionState()) return;
+  ereport(ERROR, errcode(ERRCODE_INVALID_PARAMETER_VALUE), errmsg_internal("a mirror cannot write a file"),
+          errhint("Use COPY TO STDOUT, or psql's \\copy or \\lo_export."));
+}
+
+void AdvanceMinRecoveryPoint(const char* removed_path) {
+  const std::string_view path = removed_path;
+  // Until it is consistent, pg_control is past the record already. A cache of the catalogs is made anew.
+  if (InRecovery && reachedConsistency && (path.starts_with("base/") || path.starts_with("pg_tblspc/")) &&
+      path.find("/pg_internal.init") == std::string_view::npos)
+    XLogFlush(GetXLogReplayRecPtr(nullptr) + 1);
+}
+
+// The active snapshot is the statement's own copy.
+void ShowEveryVersionIfAsked(const char* path) {
+  if (std::string_view(path) == kEveryVersion && IsOwnSession())
+    GetActiveSnapshot()->snapshot_type = SNAPSHOT_ANY;
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,22 @@
+// What the server's state means for a file that the shim is asked for. See ServerCalls in shared/shim.h.
+#pragma once
+
+namespace pgdiode {
+
+inline constexpr const char* kCureOfZones = "Install the plant's release of tzdata on this mirror's machine.";
+
+// Left to itself, PostgreSQL would read a name such as EST5EDT as a rule.
+void RefuseMissingZone(const char* name);
+
+// The Sandbox would kill the process for it, and PostgreSQL would then end all others.
+void RefuseNamedWrite();
+
+// Replay removes a dropped table's files only once pg_control says that it must get past that record. For a
+// dropped database it does not, so after a kill it would be consistent before the record that explains the
+// missing files, and panic at every start. This does the same for every file of a database.
+void AdvanceMinRecoveryPoint(const char* removed_path);
+
+// See process/preload/every_version.h.
+void ShowEveryVersionIfAsked(const char* path);
+
+}  // namespace pgdiode

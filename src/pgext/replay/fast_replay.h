@@ -1,0 +1,16 @@
+// Speeds up the replay of tables and indexes. docs/replay.md has the design. It needs PostgreSQL 15 or later.
+//
+// PostgreSQL's own functions still apply every record, in order. We write nothing to shared memory.
+#pragma once
+
+#include "pgext/compat/server.h"
+
+namespace pgdiode::replay {
+
+// Why fast replay must stay off in this server, or null. Call before hooks.cc wraps any redo function.
+const char* FindObstacle();
+
+// Has `redo` replay the reader's current record, after any leaf inserts that were taken from before it.
+void RedoFast(XLogReaderState* reader, RedoFunction redo);
+
+}  // namespace pgdiode::replay

@@ -1,0 +1,78 @@
+#include "pgext/settings.h"
+
+#include <algorithm>
+
+#include "pgext/self_test.h"
+#include "pgext/shared/shim.h"
+
+namespace pgdiode {
+namespace {
+
+BulletinPage::Notice shown;
+TimestampTz state_shown_in = 0;  // That statement's start.
+
+void TakeNotice() {
+  const int64_t age = std::max<int64_t>(0, GetCurrentTimestamp() - GetCurrentStatementStartTimestamp());
+  const int64_t began = UptimeNs() - 1000 * age;
+  BulletinOfMirror()->state.Read(
+      [&](const BulletinPage::State& state) { shown = state.For(began, UptimeNs()); });
+}
+
+const char* ShowState() {
+  TakeNotice();
+  state_shown_in = GetCurrentStatementStartTimestamp();
+  return shown.state.data();
+}
+
+// A statement that has asked for the state gets the reason for that one.
+const char* ShowReason() {
+  if (state_shown_in != GetCurrentStatementStartTimestamp()) TakeNotice();
+  return shown.reason.data();
+}
+
+// The plant's can change at any failover. Only the titles of running processes would need a restart.
+void LetClusterNameBeReloaded() {
+  int count = 0;
+#if PG_VERSION_NUM >= 160000
+  config_generic** const settings = get_guc_variables(&count);
+#else
+  config_generic** const settings = get_guc_variables();
+  count = GetNumConfigOptions();
+#endif
+  config_generic** const found = std::find_if(settings, settings + count, [](const config_generic* setting) {
+    return std::string_view(setting->name) == "cluster_name";
+  });
+  RequireLayout(found != settings + count && (*found)->context == PGC_POSTMASTER, "settings");
+  (*found)->context = PGC_SIGHUP;
+}
+
+bool WorksForSession() {
+#if PG_VERSION_NUM >= 180000
+  if (MyBackendType == B_IO_WORKER) return true;  // It logs the bad pages that readers ask for.
+#endif
+  return MyProcPort != nullptr || MyDatabaseId != InvalidOid;
+}
+
+}  // namespace
+
+// Anybody may set them, as any custom setting. It changes nothing.
+void DefineSettings() {
+  static char* state = nullptr;
+  static char* reason = nullptr;
+  if (BulletinOfMirror() == nullptr) return;
+  DefineCustomStringVariable("pgdiode.state", "The state of this mirror.", nullptr, &state, "", PGC_USERSET,
+                             GUC_NO_SHOW_ALL, nullptr, nullptr, ShowState);
+  DefineCustomStringVariable("pgdiode.reason", "Why it is in that state.", nullptr, &reason, "", PGC_USERSET,
+                             GUC_NO_SHOW_ALL, nullptr, nullptr, ShowReason);
+  LetClusterNameBeReloaded();
+}
+
+void NoteLogged(const ErrorData& message) {
+  if (BulletinOfMirror() == nullptr) return;
+  // What a session or its worker logs must not pass for the server's own word.
+  if (WorksForSession()) dup2(STDOUT_FILENO, STDERR_FILENO);
+  if (!IsUnderPostmaster && message.sqlerrcode == ERRCODE_INVALID_PARAMETER_VALUE)
+    ++BulletinOfMirror()->failed_loads;
+}
+
+}  // namespace pgdiode

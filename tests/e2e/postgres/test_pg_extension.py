@@ -1,0 +1,156 @@
+"""The mirror's extension shares the standby with the plant's own libraries."""
+
+import subprocess
+import urllib.request
+from pathlib import Path
+
+import psycopg
+import pytest
+from plant_extras import as_extension, compile_library
+from plant_tools import PATIENCE
+from test_pg_same_files import own_copy
+
+from lab.build import CHECKOUT
+
+HEAD = r"""
+#include "postgres.h"
+#include <unistd.h>
+#include "access/xlog_internal.h"
+#include "executor/executor.h"
+#include "fmgr.h"
+#include "tcop/utility.h"
+#include "utils/guc.h"
+PG_MODULE_MAGIC;
+"""
+# As Citus, it must be the first to take these hooks, and calls none before it.
+FIRST = """
+static int queries;
+static void Start(QueryDesc *query, int flags) { queries++; standard_ExecutorStart(query, flags); }
+PGDLLEXPORT void _PG_init(void) {
+  if (ExecutorStart_hook || ExecutorRun_hook || ProcessUtility_hook) elog(ERROR, "zeta must be loaded first");
+  DefineCustomIntVariable("zeta.queries", "", 0, &queries, 0, 0, 1000000, PGC_INTERNAL, 0, 0, 0, 0);
+  ExecutorStart_hook = Start;
+}
+"""
+# As pg_stat_kcache, it needs a setting of the library before it.
+SECOND = """
+static bool loaded = true;
+PGDLLEXPORT void _PG_init(void) {
+  GetConfigOption("zeta.queries", false, false);
+  DefineCustomBoolVariable("alpha.loaded", "", 0, &loaded, true, PGC_INTERNAL, 0, 0, 0, 0);
+}
+"""
+FAILS_ON_A_STANDBY = """
+PGDLLEXPORT void _PG_init(void) { if (access("standby.signal", F_OK) == 0) elog(ERROR, "not here"); }
+"""
+REPLAYS_BTREES = """
+static void (*stock)(XLogReaderState *);
+static void Redo(XLogReaderState *reader) { stock(reader); }
+PGDLLEXPORT void _PG_init(void) {
+  stock = RmgrTable[RM_BTREE_ID].rm_redo;
+  RmgrTable[RM_BTREE_ID].rm_redo = Redo;
+}
+"""
+
+
+@pytest.fixture
+def start_with(start_lab, monkeypatch):
+    """`start_with(name=source, ...)` has the plant preload those, for extensions in a side database."""
+
+    def start(**sources):
+        def prepare(h):
+            libraries = Path(h.primary.value("SELECT setting FROM pg_config WHERE name = 'PKGLIBDIR'"))
+            installed = own_copy(h.mirrors[0], libraries, monkeypatch)
+            h.primary.sql("CREATE DATABASE side")
+            for name, source in sources.items():
+                compile_library(h.primary, name, HEAD + source)
+                (installed / f"{name}.so").write_bytes((h.primary.home / f"{name}.so").read_bytes())
+                with h.primary.connect(dbname="side") as side:
+                    side.execute("CREATE EXTENSION hstore;" + as_extension(name, "1"))
+                    side.execute("DELETE FROM pg_depend WHERE deptype = 'e' AND refobjid >= 16384")
+                    side.execute(f"ALTER SCHEMA public RENAME TO of_{name}; CREATE SCHEMA public")
+            h.primary.configure({"shared_preload_libraries": ",".join(sources)})
+            h.primary.restart()
+
+        return start_lab(prepare).historian
+
+    return start
+
+
+@pytest.mark.every_version
+def test_the_plants_libraries_load_first_and_in_order_and_one_that_fails_is_left_out(start_with):
+    h = start_with(zeta=FIRST, broken=FAILS_ON_A_STANDBY, alpha=SECOND)
+    mirror = h.mirrors[0]
+    assert mirror.value("SHOW alpha.loaded") == "on"
+    h.primary.sql("INSERT INTO ticks (era) VALUES ('one')")
+    h.sync(PATIENCE)
+    with mirror.connect() as report:
+        before = int(report.execute("SHOW zeta.queries").fetchone()[0])
+        report.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        assert int(report.execute("SHOW zeta.queries").fetchone()[0]) == before + 1
+        # The mirror's own hooks still run.
+        h.primary.sql("TRUNCATE ticks")
+        h.sync(PATIENCE)
+        with pytest.raises(psycopg.errors.SerializationFailure, match="The plant has rebuilt"):
+            report.execute("TABLE ticks")
+
+
+def test_a_mirror_without_fast_replay_warns_and_shows_it_in_a_metric(start_with, request):
+    if "pg14" in request.node.name:
+        pytest.skip("PostgreSQL 14 never has fast replay")
+    h = start_with(trees=REPLAYS_BTREES)
+    mirror = h.mirrors[0]
+    h.primary.sql("INSERT INTO ticks (era) VALUES ('one')")
+    h.sync(PATIENCE)
+    warning = "fast replay is off, so replay is two to three times slower, because another library"
+    mirror.wait_until(lambda status: warning in " ".join(status["warnings"]), "warn", PATIENCE)
+    metrics = urllib.request.urlopen(mirror.status_url.replace("/status", "/metrics")).read().decode()
+    assert [line[-2:] for line in metrics.splitlines() if line.startswith("pgdiode_fast_replay")] == [" 0"]
+
+
+def test_it_notices_a_server_whose_structures_differ_from_its_headers(create_lab, request):
+    """As after a minor release that adds a field. One structure is fast replay's, and one is essential."""
+    if "pg14" in request.node.name:
+        pytest.skip("PostgreSQL 14 never has fast replay")
+    primary = create_lab(baseline=True, mirrors=0).historian.primary
+    headers = Path(primary.value("SELECT setting FROM pg_config WHERE name = 'INCLUDEDIR-SERVER'"))
+    changed = primary.home / "headers"
+    for name, before in [
+        ("access/xlogreader.h", "} DecodedBkpBlock;"),
+        ("storage/buf_internals.h", "} BufferTag;"),
+    ]:
+        (changed / name).parent.mkdir(parents=True)
+        (changed / name).write_text((headers / name).read_text().replace(before, f"long added; {before}"))
+    (changed / "xlocale.h").write_text("#include <locale.h>")
+    sources = [*CHECKOUT.glob("src/pgext/*.cc"), *CHECKOUT.glob("src/pgext/replay/*.cc")]
+    library = primary.home / "misfit.so"
+    includes = [f"-I{path}" for path in (CHECKOUT / "src", changed, headers)]
+    options = ["-std=c++20", "-w", "-fno-exceptions", "-shared", "-fPIC", "-xc++", "-", "-o", library]
+    whole = "".join(f'#include "{path}"\n' for path in sources)
+    subprocess.run(["c++", *includes, *options], input=whole, text=True, check=True)
+
+    primary.stop()
+    server = [
+        primary.bin_dir / "postgres",
+        "-D",
+        primary.home / "data",
+        f"--shared_preload_libraries={library}",
+    ]
+    shim = primary.site.program("pgdiode-shim.so")
+    said = primary.site.run(["timeout", str(PATIENCE), "env", f"LD_PRELOAD={shim}", *server], False).stderr
+    assert "fast replay is off, because this server's WAL reader differs" in said
+    assert "FATAL:  pgdiode's extension does not fit this server's buffer headers" in said
+
+
+def test_only_an_audit_mirror_compiles_queries(start_lab):
+    h = start_lab(audit_mirrors=1).historian
+    live, audit = h.mirrors
+    if not h.primary.value("SELECT pg_jit_available()"):
+        pytest.skip("this PostgreSQL has no JIT")
+    for mirror, compiles in [(live, False), (audit, True)]:
+        with mirror.connect() as session:
+            session.execute("SET jit = on; SET jit_above_cost = 0")
+            ((plan,),) = session.execute(
+                "EXPLAIN (ANALYZE, FORMAT JSON) SELECT sum(id) FROM ticks"
+            ).fetchone()
+            assert ("JIT" in plan) == compiles
