@@ -157,8 +157,10 @@ class Historian:
             if self.surveyed_zones and not sender.log_file.exists() and not sender.data_dir.exists():
                 copy_tree(self.surveyed_zones, sender.data_dir)
             sender.start()
-            if self._spares:  # The first to come works.
+            if self._spares:
                 sender.wait_for_state()
+            if self._spares and sender is self.sender:  # The first to reach the primary works.
+                sender.wait_until(lambda status: status["state"] != "starting", "take its place")
 
     def sync(self, timeout: float = 60) -> None:
         """Returns once every mirror shows all that the primary had flushed."""
