@@ -34,9 +34,13 @@ extern "C" {
 #include <access/xlogutils.h>
 #include <catalog/index.h>
 #include <catalog/objectaccess.h>
+#include <catalog/pg_authid.h>
 #include <catalog/pg_control.h>
 #include <catalog/pg_database.h>
 #include <catalog/pg_namespace.h>
+#include <catalog/pg_statistic.h>
+#include <catalog/pg_subscription.h>
+#include <catalog/pg_user_mapping.h>
 #include <commands/dbcommands_xlog.h>
 #include <executor/executor.h>
 #include <executor/instrument.h>
@@ -55,6 +59,7 @@ extern "C" {
 #include <storage/sinval.h>
 #include <storage/standby.h>
 #include <tcop/utility.h>
+#include <utils/acl.h>
 #include <utils/builtins.h>
 #include <utils/fmgroids.h>
 #include <utils/fmgrtab.h>

@@ -293,6 +293,25 @@ TEST_F(GateTest, AGrantOnPasswordsBesideALockedCatalogGainsNothing) {
   }
 }
 
+// The gate lets this commit pass as it does a VACUUM FULL.
+TEST_F(GateTest, AGrantOnPasswordsBesideARebuildOfTheirCatalogShowsNone) {
+  ASSERT_TRUE(Opens());
+  for (const char* column : {"", "(rolpassword)"}) {
+    ASSERT_TRUE(Admits("alice"));
+    Connection session = Login("alice").value();
+    EXPECT_EQ(Answer(session, "SELECT count(*) > 0 FROM pg_roles"), "t");
+    ASSERT_TRUE(session.Send(R"(
+      DO $$ BEGIN LOOP
+        BEGIN PERFORM rolpassword FROM pg_authid; RETURN; EXCEPTION WHEN insufficient_privilege THEN END;
+        COMMIT;
+      END LOOP; END $$)"));
+    ASSERT_TRUE(Mirrors(fmt::format(
+        "BEGIN; REINDEX TABLE pg_authid; GRANT SELECT {} ON pg_authid TO PUBLIC; COMMIT", column)));
+    EXPECT_FALSE(session.Finish()) << column;
+    ASSERT_TRUE(Mirrors("REVOKE SELECT ON pg_authid FROM PUBLIC"));
+  }
+}
+
 TEST_F(GateTest, ASuperusersFunctionCanNeitherPromoteNorRunPrograms) {
   ASSERT_TRUE(Opens());
   ASSERT_TRUE(Mirrors(kRunAsSuperuser));
