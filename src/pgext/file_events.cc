@@ -3,7 +3,7 @@
 #include <string_view>
 
 #include "pgext/compat/server.h"
-#include "postgres/standby/process/preload/every_version.h"
+#include "pgext/shared/every_version.h"
 
 namespace pgdiode {
 

@@ -16,7 +16,7 @@ void RefuseNamedWrite();
 // missing files, and panic at every start. This does the same for every file of a database.
 void AdvanceMinRecoveryPoint(const char* removed_path);
 
-// See process/preload/every_version.h.
+// See shared/every_version.h.
 void ShowEveryVersionIfAsked(const char* path);
 
 }  // namespace pgdiode

@@ -98,8 +98,6 @@ struct BulletinPage {
 
   // The time of a commit that was replayed before this server's start, in microseconds since 1970, or 0.
   std::atomic<int64_t> earlier_commit;
-  // The end of the last commit that changes a catalog. It is posted before replay is sent that.
-  std::atomic<uint64_t> catalog_commit;
   Posted<Databases> closed;  // No reader may begin a transaction there.
   Posted<State> state;
   std::array<Posted<File>, kFiles.size()> files;

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "postgres/standby/process/preload/every_version.h"
+#include "pgext/shared/every_version.h"
 
 namespace pgdiode {
 namespace {

@@ -78,7 +78,6 @@ bool Gate::MaySend(const CatalogCommit& commit) {
     const bool sensitive = evident || auditable;
     if (!shared.guarding || !sensitive || commit.end <= shared.sensitive_commit) {
       shared.Pass(commit, sensitive, grant);
-      directory_.bulletin().PostCatalogCommit(shared.catalog_commit);
       if (shared.held && shared.held->end == commit.end) shared.held.reset();
       return true;
     }

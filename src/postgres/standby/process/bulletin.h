@@ -26,14 +26,13 @@ class Bulletin {
   int descriptor() const { return file_.get(); }
   const BulletinPage& page() const { return page_; }
   // Call before each start of a server.
-  void ExpectServer() { page_.ready = false, page_.loading_library = 0, page_.catalog_commit = 0; }
+  void ExpectServer() { page_.ready = false, page_.loading_library = 0; }
 
   // `suspended` is how long this machine has been so in all, which an Instant leaves out.
   void PostState(std::string_view state, std::string_view reason, Instant expiry,
                  Duration suspended = TimeSuspended());
   // What pg_last_xact_replay_timestamp() says until the server has replayed a commit. The epoch is NULL.
   void PostEarlierCommit(WallTime time) { page_.earlier_commit = time.time_since_epoch() / 1us; }
-  void PostCatalogCommit(uint64_t end) { page_.catalog_commit = end; }
   // By OID. A reader's session there ends if it begins another transaction.
   void PostClosed(const std::set<uint32_t>& databases);
   // One of BulletinPage::kFiles. It takes effect at the next reload.
