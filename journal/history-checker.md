@@ -89,3 +89,41 @@ pool keeps from its busiest moment. Neither was measured. A longer soak that sam
   started the sender. Started by hand 7 minutes later, it had every mirror live in 24 s. The launcher was mended and the
   same faults were made again.
 - The tests first turned `fsync` off, to keep a busy disk from delaying commits. The sender refuses such a primary.
+
+## The runs for 0.4.0
+
+Each run was made once, beside other tests on one overloaded machine of 32 cores, with the lab in memory. No read was wrong, and no mirror went back. Only the first copies had a false alarm.
+
+### Storms
+
+`scripts/chaos --faults 50 --seed N`, with every upheaval, at `56f7c79`. Lag is that of the worst live mirror. Faults come so often that most commits are not due.
+
+| Seed | PostgreSQL, and further options | Faults | Commits | Reads | p99 lag when due | Worst lag, faults included | Broken |
+|---|---|---|---|---|---|---|---|
+| 12003 | 14 | 169 | 20,672 | 37,162 | None was due | 45 s | **answers** |
+| 12004 | 18, `--no-checksums` | 169 | 20,714 | 38,102 | 0.29 s | 38 s | |
+| 12002 | 15, `--senders 2 --fibres 2` | 178 | 32,787 | 65,179 | 1.37 s | 35 s | |
+| 7107 | 15, `--audit-mirrors 1` | 174 | 22,495 | 53,404 | 0.41 s | 48 s | |
+| 9070 | 15, `--faults 10 --upheavals lost_wal --set sender.copy.patch_from_mb=1 --set sender.copy.every_hours=` | 18 | 1,645 | 3,172 | 0.35 s | 29 s | **answers** |
+
+Both broken verdicts are one [known issue](../docs/known-issues.md): a mirror gave no answer for 3.0 or 3.1 s as it was reseeded, where 3 s are allowed.
+A mirror is closed while it switches databases or [applies a patch](../docs/base-copies.md#patches), so a busier machine misses that limit more often.
+
+### An hour's soak
+
+`scripts/chaos --soak 60 --seed 12000`, at `e9cceb1`, had 1,500 faults, 154,132 commits and 318,669 reads. p99 lag was 0.30 s for due commits on the first mirror, and all 15 series levelled off.
+It broke *freshest* in two of 25,708 sessions. [The cause](bugs/the-balancer-kept-a-frozen-mirror.md) is fixed, and the soak has not been repeated since.
+
+### Twelve first copies
+
+`scripts/chaos --first-copies 6` with seeds 31000 and 31006, at `293e402`, on a machine at a load of up to 200. No read was wrong, and no mirror found damage or was rebuilt.
+Six broke *no false alarm* by [a warning](../docs/known-issues.md): three that replay waits for a restartpoint, and three that a reader is refused in some databases until replay catches up. Those six were not followed to their end.
+
+### Power cuts
+
+The end-to-end tests cut the power of file systems on loop devices. 0.4.0 has not been run through power cuts [on separate machines](../docs/internals/promises.md#on-separate-machines), where a busy mirror can be too slow to reopen for *answers* and *lag*.
+A start reads the WAL since the last restartpoint twice, to check the files and to replay it, at about 10 s for each GB. A mirror that is cut again before its next restartpoint begins at the same place.
+
+### Not run
+
+0.4.0 has not had storms at peak load (`--seed 7108 --wal-mb-s 50 --mirrors 2 --spool-mb 2048`, which rebuilds make marginal), a batch of 100 first copies, or the end-to-end tests under the sanitizers.

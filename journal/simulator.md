@@ -140,3 +140,10 @@ Two more faults of the product showed in later runs, as of 5224602.
   was of another history. A run now counts as a repair unless the plant's true WAL shows that it contradicts the mirror's.
 - When its operator was first made to wait for evicted WAL that fits, it also waited for WAL of a history that the plant had left (1110100 at dfb29b7). Receivers
   keep no room for that on purpose, since it leads only to the fork.
+
+## The batches for 0.4.0
+
+At `293e402`, none failed of 10,000 seeds from 81,000,001. [Two earlier seeds](bugs/four-seeds-that-still-fail.md) still fail, with no wrong answer.
+At `49b1f8f`, none failed of 10,000 with `--clones 100` from 48,000,001, or of 6,000 with `--twins` from 47,000,001.
+
+Of the 4,185 of those 10,000 that had a clone, a mirror that [could not know](../docs/limits.md#where-an-answer-can-be-wrong) took it in 106, and halted in 4.
