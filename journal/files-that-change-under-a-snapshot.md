@@ -40,4 +40,8 @@ The WAL does not say which table an index belongs to, and `ShareLock` is not log
 
 Three cases keep the later date. `ALTER INDEX ... SET TABLESPACE` makes a file with no lock on the table. A lock that only a checkpoint lists may belong to a subtransaction that gives it up. A TOAST index's lock says nothing of the main table's writers.
 
+We first took any lock on an index as keeping its table's writers out. An independent test got 60 rows for 100 that way: `ALTER INDEX ... SET` locks only the index, a stored `DELETE` opens none, and a later `REINDEX` in that transaction left the rows out.
+So an index's lock now counts only if the next file is that index's own, and still is at the commit. A transaction that builds one index twice therefore keeps the later date.
+A catalog's lock never counts, since its writers unlock it before they commit.
+
 Afterwards no report failed in three tries each, with `VACUUM FULL` on 14 and 15, and with `REINDEX TABLE` on 18.

@@ -66,12 +66,20 @@ bool AnyEntrySince(uint64_t after, auto test) {
   return false;
 }
 
+// Whether the entry's lock kept this table's writers out. An index's did only if it was taken to build it.
+bool LocksOutWriters(const Entry& entry, Oid table) {
+  if (entry.relation == table) return true;
+  if (TableOf(entry.relation) != table) return false;
+  const std::optional<ClassRow> index = CurrentClassRow(entry.relation);
+  return index && index->relfilenode == entry.locked_file;
+}
+
 // A command rebuilds a table's files one after another, and its entries go by the last. But no row of the
 // table is deleted once its writers are locked out, so a snapshot from then on misses nothing in any of them.
 bool BeganAfterWritersWereLockedOut(const Entry& entry, Oid table) {
   return AnyEntrySince(entry.after, [&](const Entry& part) {
     return part.after == entry.after && part.locked_from != 0 && part.locked_from <= began_after &&
-           Sees(part.locked_after) && TableOf(part.relation) == table;
+           Sees(part.locked_after) && LocksOutWriters(part, table);
   });
 }
 

@@ -22,10 +22,11 @@ struct RebuildList {
     uint32_t relation;  // By OID, or 0 for any.
     // If this is set, `relation` is the number of an index's file, which changes even under a scan.
     uint32_t tablespace;
-    // If set, the plant had locked out the writers of this table, or of this index's table, once the WAL was
-    // at `locked_from`. The last transaction to commit before that was `locked_after`.
+    // If set, `author` made the file `locked_file` at `locked_from`, and had this relation locked from then
+    // on. The last transaction to commit before that was `locked_after`.
     uint64_t locked_from;
     uint32_t locked_after;
+    uint32_t locked_file;
     bool only_copies;  // Each file that `author` made holds the same rows as the one that it replaces.
   };
 

@@ -69,13 +69,16 @@ bool RebuildGuard::Post(const Rebuild& rebuild, const Shared& shared) {
            .tablespace = rebuild.tablespace,
            .locked_from = 0,
            .locked_after = 0,
+           .locked_file = 0,
            .only_copies = rebuild.only_copies};
   if (any) return list_.Post(entry), true;
   for (const uint32_t relation : rebuild.relations) {
-    const Moment locked = rebuild.locked_out.contains(relation) ? rebuild.locked_out.at(relation) : Moment();
+    const FileUnderLock file =
+        rebuild.locked_out.contains(relation) ? rebuild.locked_out.at(relation) : FileUnderLock();
     entry.relation = relation;
-    entry.locked_from = locked.position;
-    entry.locked_after = locked.commit;
+    entry.locked_from = file.created.position;
+    entry.locked_after = file.created.commit;
+    entry.locked_file = file.number;
     list_.Post(entry);
   }
   return true;

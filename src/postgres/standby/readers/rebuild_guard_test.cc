@@ -130,8 +130,10 @@ TEST_F(RebuildGuardTest, OneThatBeganBetweenTwoFilesFailsOnlyIfItsTableCouldStil
     EXPECT_TRUE(Replays(Ship()));
     return report;
   };
+  const char* const rest_of_table = R"(REINDEX INDEX second; DO $$ BEGIN EXECUTE 'REINDEX TABLE ' ||
+      (SELECT reltoastrelid::regclass FROM pg_class WHERE relname = 'u'); END $$)";
   for (const auto& [before, after] : {std::pair{"REINDEX INDEX first", "REINDEX INDEX second"},
-                                      {"REINDEX INDEX first", "REINDEX TABLE u"},
+                                      {"REINDEX INDEX first", rest_of_table},
                                       {"CREATE INDEX ON u (n)", "CREATE INDEX ON u (n)"},
                                       {"CLUSTER u USING first", "REINDEX TABLE u"}}) {
     Connection report = report_between(before, "UPDATE ticks SET n = 2", after);
@@ -139,6 +141,35 @@ TEST_F(RebuildGuardTest, OneThatBeganBetweenTwoFilesFailsOnlyIfItsTableCouldStil
   }
   Connection report = report_between("REINDEX TABLE other", "DELETE FROM u WHERE n = 1", "REINDEX TABLE u");
   EXPECT_TRUE(Conflicts(report, "TABLE u"));
+}
+
+// A stored plan deletes rows without opening the indexes, and whoever writes a catalog keeps no lock on it.
+TEST_F(RebuildGuardTest, NotEveryLockOfARebuildKeepsWritersOut) {
+  plant_.Sql(R"(CREATE INDEX by_n ON u USING gin ((ARRAY[n])); CREATE TABLE other (n int PRIMARY KEY);
+      CREATE TABLE ticks (n int))");
+  Ship();
+  ASSERT_TRUE(Opens());
+  const Connection pin = KeepOldRows();
+  Connection writer = Connection::Open(plant_.Conninfo()).value();
+  Connection builder = Connection::Open(plant_.Conninfo()).value();
+  ASSERT_TRUE(writer.Query("PREPARE d AS DELETE FROM u WHERE n <= 40; BEGIN; EXECUTE d; ROLLBACK"));
+  const auto report_between = [&](const std::string& deletion, const std::string& before,
+                                  const std::string& after) {
+    EXPECT_TRUE(writer.Query("BEGIN; " + deletion));
+    EXPECT_TRUE(builder.Query("BEGIN; " + before));
+    EXPECT_TRUE(Mirrors("INSERT INTO ticks VALUES (1)"));
+    Connection report = Report();
+    EXPECT_TRUE(writer.Query("COMMIT"));
+    EXPECT_TRUE(builder.Query(after + "; COMMIT"));
+    EXPECT_TRUE(Replays(Ship()));
+    return report;
+  };
+  Connection of_table = report_between(
+      "EXECUTE d", "ALTER INDEX by_n SET (fastupdate = off); REINDEX TABLE other", "REINDEX INDEX by_n");
+  EXPECT_TRUE(Conflicts(of_table, "TABLE u"));
+  Connection of_catalog =
+      report_between("DROP TABLE u", "REINDEX INDEX pg_depend_depender_index", "REINDEX TABLE pg_depend");
+  EXPECT_TRUE(Conflicts(of_catalog, "TABLE pg_depend"));
 }
 
 // As pg_repack does: one transaction fills a table, a second swaps the files, and a third drops the old one.
