@@ -140,6 +140,13 @@ bool HasNewerFile(Oid relation) {
 
 void FailAsTooOld() { ereport(ERROR, DescribeRebuildConflict()); }
 
+// The code is that of a read which the ledger refuses.
+void FailAsWithheld(int level) {
+  ereport(level, errcode(ERRCODE_IO_ERROR),
+          errmsg_internal("canceling statement because it may need a page that is in doubt"),
+          errdetail_internal("The warnings in the mirror's status name it."));
+}
+
 void Check(bool (*uses)(const Entry&)) {
   EndIfBegunWhileClosed();
   EndIfDatabaseMoved();
@@ -182,7 +189,7 @@ bool AnyWasRebuilt() {
   return MissesRebuild([](const Entry& entry) { return entry.tablespace == 0; });
 }
 
-void CheckWithheld() {
+void EndIfCachedWithheld() {
   if (began_after == kNoReader) return;
   const bool cached = MayHaveCachedWithheld([](Oid database, Oid tablespace, Oid number) {
     if (database != MyDatabaseId) return database == InvalidOid;
@@ -190,11 +197,12 @@ void CheckWithheld() {
     const Oid relation = RelationOfFile(tablespace, number);
     return relation != InvalidOid && relation < FirstGenbkiObjectId;
   });
-  if (!cached && IsClearOfWithheld(MayHaveRead)) return;
-  // The code is that of a read which the ledger refuses.
-  ereport(cached ? FATAL : ERROR, errcode(ERRCODE_IO_ERROR),
-          errmsg_internal("canceling statement because it may need a page that is in doubt"),
-          errdetail_internal("The warnings in the mirror's status name it."));
+  if (cached) FailAsWithheld(FATAL);
+}
+
+void CheckWithheld() {
+  EndIfCachedWithheld();
+  if (began_after != kNoReader && !IsClearOfWithheld(MayHaveRead)) FailAsWithheld(ERROR);
 }
 
 void EndIfBegunWhileClosed() {

@@ -21,6 +21,9 @@ void CheckRunQuery();
 void CheckFunctionCall(Oid function);  // A client can read a large object with no query.
 void CheckWithheld();
 
+// Ends the session if its caches may hold rows of a catalog's withheld page. CheckWithheld() does so too.
+void EndIfCachedWithheld();
+
 // Call before each statement. See BulletinPage::closed.
 void EndIfBegunWhileClosed();
 

@@ -48,16 +48,21 @@ def sleeps_in_login(pid):
 
 
 def test_a_session_that_has_cached_a_wrong_label_ends(start_lab):
-    schema = "CREATE TYPE state AS ENUM ('open'); CREATE TABLE t AS SELECT 'open'::state s"
+    schema = """CREATE TYPE state AS ENUM ('open'); CREATE TABLE t AS SELECT 'open'::state s;
+        CREATE PROCEDURE label(OUT l text) LANGUAGE plpgsql AS $$BEGIN l := 'open'::state; END$$"""
     harmed, sound = forge(start_lab, schema, "pg_enum", b"open", b"shut")
     query = "SELECT s::text FROM t"
-    with harmed.connect() as session:
-        assert session.execute(query).fetchone() == ("shut",)
+    with harmed.connect() as reader, harmed.connect() as caller, harmed.connect() as fetcher:
+        fetcher.execute("DECLARE c CURSOR WITH HOLD FOR SELECT s FROM t, generate_series(1, 2)")
+        statements = {reader: query, caller: "CALL label(NULL)", fetcher: "FETCH c"}
+        for session, statement in statements.items():
+            assert session.execute(statement).fetchone() == ("shut",)
         sound.start()
         wait_for(lambda: "could not read" in (ask(harmed, query)[1] or ""), "the page to be withheld")
-        with pytest.raises(psycopg.OperationalError, match="a page that is in doubt"):
-            session.execute(query)
-        assert session.closed
+        for session, statement in statements.items():
+            with pytest.raises(psycopg.OperationalError, match="a page that is in doubt"):
+                session.execute(statement)
+            assert session.closed
     assert harmed.value("SELECT count(*) FROM t") == 1
 
     # A relcache init file would pass such rows on to new sessions.
