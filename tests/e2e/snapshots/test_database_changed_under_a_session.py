@@ -98,8 +98,9 @@ def test_sessions_end_after_a_move_that_began_before_the_mirrors_start(new_lab, 
         h.sync(PATIENCE)
         mirror.stop()
         mirror.start()
-        idle, begun = (open_sessions(h, cleanup)[0] for _ in range(2))
+        idle, begun, calling = (open_sessions(h, cleanup)[0] for _ in range(3))
         begun.execute(f"BEGIN; {LATEST}")
+        calling.execute("BEGIN")
         h.sender.stop()
         holder.execute("ROLLBACK")
         move.result()
@@ -108,7 +109,7 @@ def test_sessions_end_after_a_move_that_began_before_the_mirrors_start(new_lab, 
     with h.primary.connect(dbname="works") as works:
         works.execute("INSERT INTO readings VALUES (2); CREATE TABLE newer ()")
     wait_for(lambda: ask(mirror, LATEST, dbname="works")[0] == 2, "the row", PATIENCE)
-    for session, query in [(begun, LATEST), (idle, "TABLE newer")]:
+    for session, query in [(begun, LATEST), (idle, "TABLE newer"), (calling, "DO $$BEGIN END$$")]:
         with pytest.raises(psycopg.OperationalError):
             session.execute(query)
         assert session.closed
