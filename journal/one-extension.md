@@ -62,3 +62,14 @@ every session, silently. An audit mirror keeps JIT, since it may wait.
   It is looked up at the start instead.
 - Each symbol that the extensions import was checked against the headers of 14.5, 15.0, 16.0, 17.0 and 18.0, and is declared there.
 - As one translation unit, a version compiles in about 2.5 s, and needs no link-time optimisation.
+
+## Lag at peak
+
+`scripts/bench-lag --dir /var/tmp/lab --receivers 1 --mirrors 2 --spool-mb 2048 --seconds 45 --seed 8601` ran on an idle machine of 32 cores,
+in turn on 0.4.0 and on `64487bf`, which also has the other fixes since 0.4.0. Every answer was right. No difference is beyond the runs' spread.
+
+| | 0.4.0 | With the extension |
+|---|---|---|
+| p50, ms | 11.1, 10.8, 11.1 | 10.9, 10.5, 11.1 |
+| p99, ms | 296, 297, 290 | 286, 295, 297 |
+| Cores of one standby's replay | 0.33, 0.32, 0.34 | 0.34, 0.32, 0.34 |
