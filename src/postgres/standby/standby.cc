@@ -132,7 +132,7 @@ class Supervisor final : public Standby {
     }
   }
 
-  // Succeeds if it was we who ended the server.
+  // Succeeds if it was we who ended the server, or if the next start leaves out the library that did.
   Result<> RunOnce(const std::stop_token& stop) {
     const Shared shared = shared_.Get();
     const Inventory& inventory = *shared.orders.inventory;
@@ -175,24 +175,30 @@ class Supervisor final : public Standby {
     if (!ended) return Fail(signal.error());
 
     const std::string complaint = server->last_complaint();
-    if (failures_ >= kFailuresUntilStuck) custodian_.NoteRepeatedFailure(complaint);
-    // Only the databases that have its extension need it. No library is to blame for a SIGKILL.
+    const std::string ending =
+        fmt::format("the standby {}{}", *ended, complaint.empty() ? "" : " after " + complaint);
+    // A library that does not load says nothing about the database, though its error can be that of a lost
+    // file. Only the databases that have its extension need it. No library is to blame for a SIGKILL.
     const uint32_t loading = directory_.bulletin().page().loading_library;
-    if (loading > 0 && loading <= preload.loaded.size() && !ended->ends_with("signal 9"))
+    if (loading > 0 && loading <= preload.loaded.size() && !ended->ends_with("signal 9")) {
+      spdlog::warn("{}, so it starts without the library {}", ending, preload.loaded[loading - 1]);
       unloadable_.insert(preload.loaded[loading - 1]);
+      return {};
+    }
+    if (complaint.find(kExtensionPath) != std::string::npos ||
+        complaint.find("pgdiode's extension") != std::string::npos) {
+      return Fail(ending,
+                  "build pgdiode with this PostgreSQL's headers. Also mount /proc, and let programs map "
+                  "files in memory: see vm.memfd_noexec and SELinux");
+    }
+    if (failures_ >= kFailuresUntilStuck) custodian_.NoteRepeatedFailure(complaint);
     const std::optional<Shortage> shortage = ShortageIn(complaint, directory_.major_version());
     // The first time it may have been a reader, whom more room would not stop.
     if (shortage && !shortage->limit.empty() && failures_ > 0) limits_[shortage->limit] *= 2;
-    std::string hint = "it is started again by itself; free or repair its disk, or else reseed this mirror";
-    if (shortage) hint = shortage->hint;
-    if (complaint.find(kExtensionPath) != std::string::npos ||
-        complaint.find("pgdiode's extension") != std::string::npos) {
-      hint =
-          "build pgdiode with this PostgreSQL's headers. Also mount /proc, and let programs map files in "
-          "memory: see vm.memfd_noexec and SELinux";
-    }
-    return Fail(fmt::format("the standby {}{}", *ended, complaint.empty() ? "" : " after " + complaint),
-                hint);
+    return Fail(ending,
+                shortage
+                    ? shortage->hint
+                    : "it is started again by itself; free or repair its disk, or else reseed this mirror");
   }
 
   // Anew for each start, since PostgreSQL may have been updated meanwhile.

@@ -8,6 +8,7 @@ import psycopg
 import pytest
 from plant_extras import as_extension, compile_library
 from plant_tools import PATIENCE
+from test_pg_fast_replay import LOOKS_AHEAD
 from test_pg_same_files import own_copy
 
 from lab.build import CHECKOUT
@@ -55,7 +56,10 @@ PGDLLEXPORT void _PG_init(void) {
 
 @pytest.fixture
 def start_with(start_lab, monkeypatch):
-    """`start_with(name=source, ...)` has the plant preload those, for extensions in a side database."""
+    """`start_with(name=source, ...)` has the plant preload those, for extensions in a side database.
+
+    The mirror's machine lacks those whose source is None.
+    """
 
     def start(**sources):
         def prepare(h):
@@ -63,8 +67,9 @@ def start_with(start_lab, monkeypatch):
             installed = own_copy(h.mirrors[0], libraries, monkeypatch)
             h.primary.sql("CREATE DATABASE side")
             for name, source in sources.items():
-                compile_library(h.primary, name, HEAD + source)
-                (installed / f"{name}.so").write_bytes((h.primary.home / f"{name}.so").read_bytes())
+                compile_library(h.primary, name, HEAD + (source or ""))
+                if source is not None:
+                    (installed / f"{name}.so").write_bytes((h.primary.home / f"{name}.so").read_bytes())
                 with h.primary.connect(dbname="side") as side:
                     side.execute("CREATE EXTENSION hstore;" + as_extension(name, "1"))
                     side.execute("DELETE FROM pg_depend WHERE deptype = 'e' AND refobjid >= 16384")
@@ -95,6 +100,17 @@ def test_the_plants_libraries_load_first_and_in_order_and_one_that_fails_is_left
             report.execute("TABLE ticks")
 
 
+def test_many_missing_libraries_are_not_taken_for_damage_to_the_database(start_with):
+    """The standby fails once for each, with the words that it has for a lost file of its own."""
+    h = start_with(one=None, two=None, three=None, four=None, five=None)
+    mirror = h.mirrors[0]
+    h.primary.sql("INSERT INTO ticks (era) VALUES ('one')")
+    h.sync(PATIENCE)
+    assert mirror.value("SELECT count(*) FROM ticks") == 1
+    assert "cannot be trusted" not in mirror.log() and "halted" not in mirror.log()
+    assert 'could not access file "five"' in mirror.log()
+
+
 def test_a_mirror_without_fast_replay_warns_and_shows_it_in_a_metric(start_with, request):
     if "pg14" in request.node.name:
         pytest.skip("PostgreSQL 14 never has fast replay")
@@ -104,6 +120,7 @@ def test_a_mirror_without_fast_replay_warns_and_shows_it_in_a_metric(start_with,
     h.sync(PATIENCE)
     warning = "fast replay is off, so replay is two to three times slower, because another library"
     mirror.wait_until(lambda status: warning in " ".join(status["warnings"]), "warn", PATIENCE)
+    assert warning in mirror.log() and LOOKS_AHEAD not in mirror.log()
     metrics = urllib.request.urlopen(mirror.status_url.replace("/status", "/metrics")).read().decode()
     assert [line[-2:] for line in metrics.splitlines() if line.startswith("pgdiode_fast_replay")] == [" 0"]
 
