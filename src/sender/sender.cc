@@ -35,12 +35,15 @@ bool IsUnderWay(const Board& board, RunId run) {
 }
 
 // Adds the WAL that is still to be backfilled to the log's `runs`, so that mirrors wait for it and do not
-// halt. A mirror may hear of one connection's run only after the last one's, so each run claims it.
+// halt. A mirror may hear of one connection's run only after the last one's, so each run claims it. So does
+// an empty run of a fixed identity, since a spare that takes over is heard before it has begun a run.
 void PromiseBackfill(const Board& board, std::vector<RunSummary>& runs) {
-  if (!board.ledger.backfill || board.backfill_run == 0) return;
-  const auto place = std::ranges::lower_bound(runs, board.backfill_run, {}, &RunSummary::run);
-  if (place == runs.end() || place->run != board.backfill_run)
-    runs.insert(place, {.run = board.backfill_run, .facts = {.system_id = board.plant->system_id}});
+  if (!board.ledger.backfill) return;
+  for (const RunId run : {BackfillRun(0), board.backfill_run}) {
+    const auto place = std::ranges::lower_bound(runs, run, {}, &RunSummary::run);
+    if (run != 0 && (place == runs.end() || place->run != run))
+      runs.insert(place, {.run = run, .facts = {.system_id = board.plant->system_id}});
+  }
   for (RunSummary& run : runs) {
     if (IsBackfillRun(run.run)) run.held += *board.ledger.backfill;
   }

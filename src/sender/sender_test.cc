@@ -284,6 +284,23 @@ TEST_F(SenderTest, ANewSenderLongAfterAPromotionPromisesTheOldWalAndLeavesTheSlo
   EXPECT_GT(plant.slot(), checkpoint - kWalSegment);
 }
 
+// Its first beacons leave before its connection has begun the backfill, and one of them could halt a mirror.
+TEST_F(SenderTest, ASpareThatTakesOverPromisesTheOldWalFromItsFirstBeacon) {
+  const Lsn promoted_at = plant.Fill(3 * kWalSegment);
+  plant.Failover(promoted_at);
+  plant.Fill(20 * kWalSegment);
+  plant.KeepAllWal();
+  plant.Checkpoint();
+  sender->yard().board.With([](Board& board) { board.spare = true; });
+  Run(1s);
+  sender->yard().board.With([](Board& board) { board.spare = false; });
+  EXPECT_TRUE(Holds(Describe().plant->held, promoted_at));
+  Intervals sampled;
+  for (int beacon = 0; beacon < 4; ++beacon, sender->Announce(now, kNoon, {}))
+    sampled += Describe().plant->sample.held;
+  EXPECT_TRUE(Holds(sampled, promoted_at));
+}
+
 TEST_F(SenderTest, ANewSenderLongAfterAPromotionPromisesNoWalThatIsGone) {
   const Lsn promoted_at = plant.Fill(3 * kWalSegment);
   plant.Failover(promoted_at);
