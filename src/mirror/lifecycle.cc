@@ -62,6 +62,13 @@ Lifecycle::Lifecycle(const MirrorSettings& settings, Machine& machine, std::uniq
   if (const auto shown = records_.memory->shown()) records_.clock.Hear(shown->at);
 }
 
+// A closed mirror's fetches carry no statement, and an old disk may have put it far behind its last one.
+DescribeRequest Lifecycle::Question() const {
+  DescribeRequest request{settings_.name, sources_.offset(), empty_ || given_up_, sources_.roll()};
+  if (const Lsn tip = closed_tip_; tip != 0) request.mirrors = {{settings_.name, tip}};
+  return request;
+}
+
 void Lifecycle::Hear(size_t receiver, Instant asked, Result<Catalog> catalog) {
   troubles_.Note("receiver " + settings_.receivers[receiver], catalog);
   if (!catalog) return sources_.NoteFailure(receiver, catalog.error());
@@ -308,6 +315,7 @@ Lifecycle::Report Lifecycle::Tick() {
   }
   given_up_ = current && current_.health.state == State::kHalted && notes_.WantAnother(current_.health);
   if (current) current_.replica->Rest(given_up_ && current_.health.cause == "fork");
+  closed_tip_ = current && !current_.replica->admitting() ? current->log.tip.point.lsn : 0;
   open_ = current && current->standby.open;
   fit_to_seed_ = open_ && current->standby.checked && current->health.state != State::kHalted;
   // A page in doubt can be why nobody can be answered, and only a comparison ends the doubt.

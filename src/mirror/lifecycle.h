@@ -20,9 +20,7 @@ class Lifecycle {
   static Result<std::unique_ptr<Lifecycle>> Open(const MirrorSettings& settings, Machine& machine,
                                                  std::unique_ptr<BootMemory> memory);
 
-  DescribeRequest Question() const {
-    return {settings_.name, sources_.offset(), empty_ || given_up_, sources_.roll()};
-  }
+  DescribeRequest Question() const;
   // Call for each receiver, every kDescribeInterval, with its answer to a Question() that was put at `asked`.
   void Hear(size_t receiver, Instant asked, Result<Catalog> catalog);
   // These two wait for disks and for PostgreSQL, so that Tick() never does. Step() says how long to pause
@@ -112,6 +110,7 @@ class Lifecycle {
   std::string halted_by_;               // Only for Tick(): the cause that the logbook last gave.
   std::atomic<bool> empty_ = false;     // No database was found on the disk.
   std::atomic<bool> given_up_ = false;  // The one in service has halted, and another is wanted.
+  std::atomic<Lsn> closed_tip_ = 0;     // Of the one in service, until it has begun to admit readers.
   std::atomic<bool> stands_still_ = false;
   std::atomic<bool> follows_ = false;
   std::atomic<bool> patch_is_ready_ = false;

@@ -140,6 +140,16 @@ TEST_F(ImportTest, ItFailsForAPeersMirrorUntilThatHasTakenTheWal) {
   EXPECT_TRUE(Run(gap));
 }
 
+TEST_F(ImportTest, AMirrorThatHasGoneBackCountsFromThereWhateverAStoppedPeerLastSaid) {
+  TestMirror{"restored", log.position}.Ask(*this);
+  receiver->Describe({.mirrors = {{"restored", log.position}}}, now);
+  Pass(1min);
+  receiver->Describe({.mirror = "restored", .mirrors = {{"restored", kGapStart}}}, now);
+  const Result<> imported = Run(gap);
+  ASSERT_FALSE(imported);
+  EXPECT_THAT(imported.error().message, StartsWith(R"(mirror "restored" is not reading it)"));
+}
+
 TEST_F(ImportTest, ItFailsWhileAPeerHasNeverAnswered) {
   Upstreams::Source peer(receiver->upstreams(), "peer:1", [](const FetchRequest&) { return Fail("down"); });
   EXPECT_THAT(Run(gap).error().message, StartsWith("peer peer:1 has not answered"));

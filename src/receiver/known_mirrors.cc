@@ -18,8 +18,11 @@ void KnownMirrors::NoteFetch(const FetchRequest& request, Instant now) {
   mirror = {request.run != 0 ? request.from : std::max(mirror.position, shown.lsn), now};
 }
 
-void KnownMirrors::NoteHeard(const std::string& mirror, Instant now) {
-  if (const auto known = own_.find(mirror); known != own_.end()) known->second.heard = now;
+void KnownMirrors::NoteDescribe(const DescribeRequest& request, Instant now) {
+  if (request.mirror.empty()) return NotePeers(request.mirrors, now);
+  if (!request.mirrors.empty() && (own_.size() < Testimonies::kMaxMirrors || own_.contains(request.mirror)))
+    own_[request.mirror].position = request.mirrors.front().position;
+  if (const auto known = own_.find(request.mirror); known != own_.end()) known->second.heard = now;
 }
 
 // No mirror could be heard while the receiver was down, so its silence counts up to the last statement of
@@ -62,6 +65,9 @@ std::vector<MirrorPlace> KnownMirrors::All(Instant now) const {
     for (const auto& [name, mirror] : *mirrors) {
       if (now - mirror.heard >= kRetired) continue;
       Mirror& merged = all.try_emplace(name, mirror).first->second;
+      // A mirror can go back, so a word that is much older than the other does not count.
+      if (merged.heard - mirror.heard > kStopped) continue;
+      if (mirror.heard - merged.heard > kStopped) merged = mirror;
       merged = {std::max(merged.position, mirror.position), std::max(merged.heard, mirror.heard)};
     }
   }

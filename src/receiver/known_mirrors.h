@@ -12,11 +12,10 @@ class KnownMirrors {
   static constexpr Duration kStopped = 5s;  // A running mirror asks for the catalog several times a second.
 
   void NoteFetch(const FetchRequest& request, Instant now);
-  // The mirror is running, whether or not it fetches.
-  void NoteHeard(const std::string& mirror, Instant now);
+  // From a peer, or from a mirror, which is thus running whether or not it fetches.
+  void NoteDescribe(const DescribeRequest& request, Instant now);
   // Takes the mirrors' last statements from before a restart.
   void Recall(const std::map<std::string, Testimony>& testimonies, Instant now);
-  void NotePeers(const std::vector<MirrorPlace>& places, Instant now);
 
   // These leave out a mirror that has long been silent, and so is taken to be retired.
   std::vector<MirrorPlace> Own(Instant now) const;
@@ -30,6 +29,7 @@ class KnownMirrors {
   };
   using ByName = std::map<std::string, Mirror>;
 
+  void NotePeers(const std::vector<MirrorPlace>& places, Instant now);
   static std::vector<MirrorPlace> Places(const ByName& mirrors, Instant now);
 
   ByName own_;

@@ -462,8 +462,7 @@ Catalog Receiver::Describe(const DescribeRequest& request, Instant now) {
   // Only mirrors are offered peers' WAL. Two peers would offer each other's for ever.
   upstreams_.AddOffers(catalog.runs, request.mirror.empty() ? std::nullopt : std::optional(CollectedFrom()));
   std::unique_lock lock(mutex_);
-  mirrors_.NoteHeard(request.mirror, now);
-  mirrors_.NotePeers(request.mirrors, now);
+  mirrors_.NoteDescribe(request, now);
   bool decided = beacons_.Learn(request.offset);
   decided |= beacons_.Learn(request.roll);
   catalog.TakeBeacons(beacons_, now);

@@ -299,6 +299,38 @@ TEST_F(ScenarioTest, MirrorsReadAnExportThatIsLargerThanAnyReceiver) {
   EXPECT_GT(world().rare[Rare::kReadFromExport], 0);
 }
 
+// The mirror is closed, so its last statement to the receiver is from beyond the export's end.
+TEST_F(ScenarioTest, AnImportFailsUntilAMirrorWithAnOldDiskHasTakenIt) {
+  Start({.receivers = 1, .mirrors = 1, .sender_quota = 4'000'000, .receiver_quota = 4'000'000});
+  MirrorHost& mirror = *site().mirrors[0];
+  const auto old_disk = mirror.SnapshotDisk();
+  std::vector<Frame> media;
+  for (int i = 0; i < 20; ++i) {
+    const Lsn from = world().plant.flushed();
+    Write(500'000);
+    simulation->RunFor(1500ms);
+    if (i < 18) site().sender.Export(from, media);
+  }
+  mirror.Kill(1h);
+  old_disk();
+  mirror.Mend();
+  simulation->RunFor(10s);
+  ASSERT_EQ(health().cause, "gap");
+
+  ReceiverHost& host = *site().receivers[0];
+  const auto import = [&] {
+    host.StartImport(media);
+    CHECK(simulation->RunUntil([&] { return host.import_outcome.has_value(); }, 1min));
+    return std::exchange(host.import_outcome, std::nullopt)->has_value();
+  };
+  mirror.Kill(1h);
+  EXPECT_FALSE(import());
+  mirror.Mend();
+  simulation->RunFor(2s);
+  EXPECT_TRUE(import());
+  EXPECT_TRUE(CatchesUp(10s));
+}
+
 // Seed 7143163, in steps. The sender names only its last run as forked, and the mirror is on an earlier one.
 TEST_F(ScenarioTest, AMirrorThatMissedAForkFindsItInWalThatWasEvicted) {
   Start({.receivers = 1,

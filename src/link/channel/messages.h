@@ -51,8 +51,9 @@ struct DescribeRequest {
   ClockOffset offset;  // The receiver keeps it, unless it knows of a later decision.
   // The mirror has no database that can go on, so it needs a copy more than the WAL that it last read.
   bool needs_copy = false;
-  Roll roll;                         // The receiver merges it with its own.
-  std::vector<MirrorPlace> mirrors;  // A peer's own, which an import must not leave behind.
+  Roll roll;  // The receiver merges it with its own.
+  // Those that an import must not leave behind: a peer's own, or the mirror that asks while it is closed.
+  std::vector<MirrorPlace> mirrors;
 };
 
 // Asks for frames of a run, in order from the one that holds `from`, up to `until`, a hole or a few
