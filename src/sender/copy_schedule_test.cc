@@ -34,7 +34,7 @@ TEST(CopyScheduleTest, ItWaitsForTheChosenHours) {
 }
 
 TEST(CopyScheduleTest, AFirstCopyThatCannotBeRepairedIsRepeatedAtGrowingAges) {
-  EXPECT_THAT(Starts({}, 45, 0, false), ElementsAre(20, 100, 420));
+  EXPECT_THAT(Starts({}, 100, 0, false), ElementsAre(20, 100, 420, 1145, 1870));
 }
 
 TEST(CopyScheduleTest, AQuietPlantSendsACopyEveryThirtyDaysInTheChosenHours) {
