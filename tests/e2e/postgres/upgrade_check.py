@@ -1,4 +1,4 @@
-"""An installation of an earlier release is upgraded under load, one side at a time.
+"""An installation of the last release is upgraded under load, one node at a time, in the changelog's order.
 
 It needs that release's program, so it is not part of the suite:
 
@@ -10,23 +10,30 @@ import shutil
 
 import pytest
 from plant_tools import PATIENCE, Reader, Writer, assert_mirrored, copy_run, rebuild, wait_for_answer
-from test_pg_admission import add_readers, begin_audit, has_ended, wait_for_end, wait_for_warning
+from steps import serving
+from story import during
+from test_pg_admission import add_readers, begin_audit, has_ended, wait_for_end
 
 from lab import Node, compare
-from lab.primary import Primary
 from lab.site import Site
 from lab.waiting import wait_for
+
+# The lab's templates are made by the new program.
+pytestmark = pytest.mark.cold
+
+POLICY = "CREATE POLICY by_site ON meters TO auditor USING (site IN (SELECT id FROM sites))"
+TABLES = f"""
+CREATE TABLE sites (id int);
+CREATE TABLE meters (site int);
+ALTER TABLE meters ENABLE ROW LEVEL SECURITY;
+{POLICY}"""
 
 
 @pytest.fixture
 def upgrade(monkeypatch):
     """The old program makes the keys, and runs each node until `upgrade(nodes, how_they_end)`."""
     upgraded = set()
-    program, command, create = Site.program, Node.command, Primary.create
-
-    def create_as_old_guide(primary):
-        create(primary)
-        primary.sql("GRANT EXECUTE ON FUNCTION pg_read_file(text) TO pgdiode")
+    program, command = Site.program, Node.command
 
     def old_program(site, name):
         path = program(site, name)
@@ -46,36 +53,46 @@ def upgrade(monkeypatch):
         for node in nodes:
             node.start()
 
-    monkeypatch.setattr(Primary, "create", create_as_old_guide)
     monkeypatch.setattr(Site, "program", old_program)
     monkeypatch.setattr(Node, "command", old_or_new)
     return restart_as_new
 
 
+def wait_until_well(h):
+    h.wait_for_spare()
+    nodes = [*h.senders, *h.receivers, *h.mirrors]
+
+    def complains(node):
+        status = node.status()
+        return status.get("trouble") or status.get("warnings") or (status.get("plant") or {}).get("trouble")
+
+    wait_for(lambda: all(map(serving, h.mirrors)), "the mirrors to be live", PATIENCE)
+    wait_for(lambda: not any(map(complains, nodes)), "every alarm to end")
+
+
 @pytest.mark.parametrize("end, checksums", [("stop", False), ("kill", True)])
-@pytest.mark.parametrize("first", ["sender", "corporate"])
-def test_an_upgrade_loses_nothing_and_rebuilds_nothing(upgrade, start_lab, first, end, checksums):
-    h = start_lab(receivers=2, mirrors=2, checksums=checksums).historian
+def test_an_upgrade_loses_nothing_and_rebuilds_nothing(upgrade, start_lab, end, checksums):
+    h = start_lab(receivers=2, mirrors=2, senders=2, fibres=2, checksums=checksums).historian
+    senders = h.wait_for_spare()
     first_copy = copy_run(h)
-    sides = [[h.sender], [*h.receivers, *h.mirrors]]
-    for side in sides if first == "sender" else reversed(sides):
-        with Writer(h) as writer, Reader(h.mirrors[0]):
+    for node in [*h.receivers, *h.mirrors, *(senders if end == "kill" else reversed(senders))]:
+        with Writer(h) as writer, Reader(h.mirrors[0]), Reader(h.mirrors[1]):
             writer.goes_on(100)
-            upgrade(side, end)
+            upgrade([node], end)
+            wait_until_well(h)
+            # Runs must be joined while the nodes differ, too.
+            worker, _ = h.wait_for_spare()
+            worker.kill()
+            worker.start()
             writer.goes_on(100)
-            h.sync(PATIENCE)
-            # Its runs must be joined while the sides differ, too.
-            h.sender.kill()
-            h.sender.start()
-            writer.goes_on(100)
-        # Mirrors may be stale until both sides are upgraded, but they lack nothing.
+            wait_until_well(h)
         assert compare.differences(h, PATIENCE) == []
 
     assert_mirrored(h)
     assert copy_run(h) == first_copy
-    assert "last_break" not in h.sender.status()
+    assert not any("last_break" in sender.status() for sender in h.senders)
     for mirror in h.mirrors:
-        assert "halted" not in mirror.log()
+        assert "halted" not in mirror.log() and "two_plants" not in mirror.log()
         assert mirror.log().count("built a database") == 1
 
 
@@ -88,34 +105,26 @@ def test_a_copy_that_the_old_release_stored_builds_a_mirror(upgrade, start_lab):
     assert h.mirrors[0].log().count(f"built a database from base copy {stored}") == 2
 
 
-def test_a_sender_that_reports_no_rights_is_named_and_memberships_still_count(upgrade, start_lab):
-    h = start_lab(lambda h: add_readers(h, "auditor", "alice"), mirrors=0, audit_mirrors=1).historian
-    mirror = h.mirrors[0]
+@pytest.mark.parametrize("revoked_under", ["the old sender", "the new sender"])
+def test_only_a_real_change_of_a_policy_ends_an_audit_that_holds_replay(upgrade, start_lab, revoked_under):
+    def prepare(h):
+        add_readers(h, "auditor")
+        h.primary.sql(TABLES)
+
+    h = start_lab(prepare, mirrors=0, audit_mirrors=1, senders=2, fibres=2).historian
+    (mirror,) = h.mirrors
     upgrade([*h.receivers, mirror], "stop")
     wait_for_answer(mirror, "SELECT 1", 1)
     with begin_audit(mirror, "auditor") as audit:
-        alice = begin_audit(mirror, "alice")
         h.primary.sql("TRUNCATE ticks")
-        h.primary.sql("REVOKE pgdiode_readers FROM alice")
-        wait_for_end(alice)
-        wait_for_warning(mirror, "the sender has not reported the readers' rights")
-        assert not has_ended(audit)
-        h.primary.sql("REVOKE SELECT ON ticks FROM pgdiode_readers")
-        upgrade([h.sender], "stop")
+        for number, sender in enumerate([None, *(h.senders if "new" in revoked_under else [])]):
+            if sender:
+                upgrade([sender], "stop")
+                h.wait_for_spare()
+            h.primary.sql(f"ALTER TABLE sites ADD note_{number} int; DROP POLICY by_site ON meters; {POLICY}")
+            for _ in during(6):
+                assert not has_ended(audit)
+        assert not mirror.has_replayed(h.primary.lsn())
+        h.primary.sql("ALTER POLICY by_site ON meters USING (site IN (SELECT id FROM sites WHERE id > 5))")
         wait_for_end(audit)
-
-
-def test_a_mirror_that_cannot_unpack_waits_unharmed_for_its_upgrade(upgrade, start_lab):
-    h = start_lab(receivers=1, mirrors=1, link_mbit=100).historian
-    mirror = h.mirrors[0]
-    first_copy = copy_run(h)
-    upgrade([h.sender], "stop")
-    h.primary.sql("CREATE TABLE late (tag int, ts bigint); CREATE INDEX ON late (tag, ts)")
-    h.primary.sql("INSERT INTO late SELECT random() * 999, g FROM generate_series(1, 20000) g")
-    wait_for(lambda: "method 2 is unknown" in mirror.log(), "the mirror to name the packing", PATIENCE)
-    assert not mirror.has_replayed(h.primary.lsn())
-
-    upgrade([*h.receivers, mirror], "stop")
-    wait_for_answer(mirror, "SELECT count(*) FROM late", 20000)
-    assert copy_run(h) == first_copy
-    assert mirror.log().count("built a database") == 1
+    assert_mirrored(h)
