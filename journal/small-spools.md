@@ -30,6 +30,12 @@ Not built:
 - **One calm rate, the lower of the link's and the spool's.** That was the first draft. It also stopped the sender from ordering last visits, which a roomy link can afford.
   So the link's rate decides whether they are ordered, and both rates whether new WAL waits for them.
 
+## A regression that only the long tests found
+
+The spool's rule first applied on every link. On 100 Mbit/s with 96 MB, the spool's calm rate is five times the link's. A flood of 360 MB was then a long one by the link,
+and so forgiven once it had ended, but a short one by the spool, which went on calling the plant busy. Its backlog did not wait for repair, and a cut of 1 s left a gap
+in six cases that 0.4.0 passed. The spool's rule now applies only where its rate is the lower one. `SmallSpoolsOnASlowLinkScenarioTest` holds that in seconds.
+
 ## Cost
 
 A sender cannot learn a receiver's quota, so it takes it to be its own. A small sender beside a large receiver therefore drains a backlog more slowly than it could.

@@ -244,7 +244,9 @@ void Sender::Maintain(Instant now) {
     spool_load_.Note(board.plant->flushed, now);
   });
   link_busy_ = link_load_.Busy(now);
-  spool_busy_ = spool_load_.Busy(now);
+  // Where the link is the tighter bound, it judges alone. By the spool's higher rate, a flood that has ended
+  // would not count as long, and would keep its own backlog from waiting for repair.
+  spool_busy_ = spool_load_.calm_rate() < link_load_.calm_rate() && spool_load_.Busy(now);
   if (const auto squeezed = space_.Squeeze(spool_->bytes(), now)) Trim(*squeezed, false);
   Trim(space_.ceiling(), false);  // A power cut can undo evictions.
   Trim(space_.target(), true);

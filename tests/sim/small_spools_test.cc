@@ -8,12 +8,12 @@ namespace {
 
 constexpr uint64_t kMegabyte = 1 << 20;
 
-// The sender and the receiver have 64 MB each, on the standard link. No WAL packs.
+// The sender and the receiver have 64 MB each, by default on the standard link. No WAL packs.
 class SmallSpoolsScenarioTest : public ::testing::Test {
  protected:
-  SmallSpoolsScenarioTest() {
+  explicit SmallSpoolsScenarioTest(double rate_mbit = 800) {
     spdlog::set_level(spdlog::level::off);
-    simulation.emplace(Plan{.link = {.burst_mean_gap = 1000h},
+    simulation.emplace(Plan{.link = {.rate_mbit = rate_mbit, .burst_mean_gap = 1000h},
                             .receivers = 1,
                             .mirrors = 1,
                             .sender_quota = 64 * kMegabyte,
@@ -52,6 +52,18 @@ TEST_F(SmallSpoolsScenarioTest, AFloodOfThreeTimesTheirSizeCrossesThroughABurst)
   simulation->RunFor(700ms);
   simulation->site.fibre.link().BurstNow(simulation->world.now(), 300ms);
   EXPECT_TRUE(CatchesUp(10s)) << simulation->site.mirrors[0]->current()->health.reason;
+}
+
+class SmallSpoolsOnASlowLinkScenarioTest : public SmallSpoolsScenarioTest {
+ protected:
+  SmallSpoolsOnASlowLinkScenarioTest() : SmallSpoolsScenarioTest(100) {}
+};
+
+TEST_F(SmallSpoolsOnASlowLinkScenarioTest, AFloodThatHasEndedWaitsForRepairThroughACut) {
+  Write(250 * kMegabyte);
+  simulation->RunFor(7s);
+  simulation->site.fibre.link().BurstNow(simulation->world.now(), 1s);
+  EXPECT_TRUE(CatchesUp(150s)) << simulation->site.mirrors[0]->current()->health.reason;
 }
 
 }  // namespace
