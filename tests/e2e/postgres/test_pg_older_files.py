@@ -26,7 +26,7 @@ from plant_tools import PATIENCE
 from lab import wait_for
 
 SETTINGS = {"max_prepared_transactions": 10, "track_commit_timestamp": "on"}
-RESTART = "restarting the standby"
+START = "entering standby mode"
 # No answer depends on these. The manifest is a log of which any prefix is true.
 HARMLESS = re.compile(
     r".*_fsm|pg_stat/.*|pg_stat_tmp/.*|pg_logical/.*|pg_wal/.*|postmaster\..*|pgdiode\.manifest"
@@ -94,12 +94,13 @@ def test_files_that_go_back_under_a_running_mirror_are_written_again(start_lab):
     (mirror,) = h.mirrors
 
     def put_back(path, old):
-        restarts = mirror.log().count(RESTART)
+        """Replay meets the page before the reader if the plant prunes it. Either causes a start."""
+        starts = mirror.log().count(START)
         assert path.read_bytes() != old
         wait_until_looked_at(mirror, path)
         path.write_bytes(old)
         wait_for_right_answer(mirror, ask(h.primary))
-        wait_for(lambda: mirror.log().count(RESTART) > restarts, f"{path} to be found", timeout=20)
+        wait_for(lambda: mirror.log().count(START) > starts, f"{path} to be found", timeout=20)
         wait_for_right_answer(mirror, ask(h.primary))
 
     settle(h)
