@@ -175,7 +175,9 @@ void CheckRunQuery() {
 void CheckFunctionCall(Oid function) {
   constexpr std::array<Oid, 6> kReadLargeObjects = {F_LO_OPEN,    F_LOREAD,     F_LO_LSEEK,
                                                     F_LO_LSEEK64, F_LO_GET_OID, F_LO_GET_OID_INT8_INT4};
-  if (std::ranges::count(kReadLargeObjects, function) > 0) Check([](const Entry&) { return false; });
+  const bool fast_path = debug_query_string == nullptr;  // The protocol's FunctionCall has no statement.
+  if (fast_path || std::ranges::count(kReadLargeObjects, function) > 0)
+    Check([](const Entry&) { return false; });
 }
 
 int DescribeRebuildConflict() {

@@ -18,7 +18,7 @@ void NoteTransactionMayBegin();
 void CheckRangeTable(List* range_table);
 void CheckStartedQuery();  // Only then has a stored plan locked its indexes.
 void CheckRunQuery();
-void CheckFunctionCall(Oid function);  // A client can read a large object with no query.
+void CheckFunctionCall(Oid function);  // A client can call one with no query.
 void CheckWithheld();
 
 // Ends the session if its caches may hold rows of a catalog's withheld page. CheckWithheld() does so too.

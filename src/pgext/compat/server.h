@@ -58,6 +58,7 @@ extern "C" {
 #include <storage/proc.h>
 #include <storage/sinval.h>
 #include <storage/standby.h>
+#include <tcop/tcopprot.h>
 #include <tcop/utility.h>
 #include <utils/acl.h>
 #include <utils/builtins.h>

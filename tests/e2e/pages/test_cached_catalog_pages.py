@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import ctypes
 import os
 import signal
 from pathlib import Path
@@ -70,6 +71,27 @@ def test_a_session_that_has_cached_a_wrong_label_ends(start_lab):
         path.unlink()
     assert harmed.answers()
     assert not [*pgdata(harmed).glob("base/*/pg_internal.init")]
+
+
+def fast_path_call(session, function):
+    """The text that a function with no arguments returns through PQfn(), or else the error."""
+    libpq, pgconn = ctypes.CDLL("libpq.so.5"), ctypes.c_void_p(session.pgconn.pgconn_ptr)
+    result, length = ctypes.create_string_buffer(64), ctypes.c_int()
+    libpq.PQfn(pgconn, function, result, ctypes.byref(length), 0, None, 0)
+    return (session.pgconn.error_message or result.value).decode()
+
+
+def test_a_fast_path_call_does_not_answer_from_a_wrong_label(start_lab):
+    schema = """CREATE TYPE state AS ENUM ('open');
+        CREATE FUNCTION label() RETURNS text LANGUAGE plpgsql AS $$BEGIN RETURN 'open'::state; END$$"""
+    harmed, sound = forge(start_lab, schema, "pg_enum", b"open", b"shut")
+    function = harmed.value("SELECT 'label'::regproc::oid")
+    with contextlib.closing(harmed.connect()) as session:
+        assert fast_path_call(session, function) == "shut"
+        sound.start()
+        query = "SELECT label()"
+        wait_for(lambda: "could not read" in (ask(harmed, query)[1] or ""), "the page to be withheld")
+        assert "a page that is in doubt" in fast_path_call(session, function)
 
 
 def test_a_session_that_read_a_shared_catalog_during_its_login_ends(start_lab):
