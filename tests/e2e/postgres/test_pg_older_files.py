@@ -93,15 +93,16 @@ def test_files_that_go_back_under_a_running_mirror_are_written_again(start_lab):
     h = start_lab(fill, buffers_mb=16, primary_settings={**SETTINGS, "max_wal_size": "2GB"}).historian
     (mirror,) = h.mirrors
 
-    def put_back(path, old):
+    def put_back(path, old, finding):
         """Replay meets the page before the reader if the plant prunes it. Either causes a start."""
-        starts = mirror.log().count(START)
+        starts, findings = mirror.log().count(START), mirror.log().count(finding)
         assert path.read_bytes() != old
         wait_until_looked_at(mirror, path)
         path.write_bytes(old)
         wait_for_right_answer(mirror, ask(h.primary))
         wait_for(lambda: mirror.log().count(START) > starts, f"{path} to be found", timeout=20)
         wait_for_right_answer(mirror, ask(h.primary))
+        assert mirror.log().count(finding) > findings
 
     settle(h)
     path = file_of(h, mirror, "twin")
@@ -110,7 +111,7 @@ def test_files_that_go_back_under_a_running_mirror_are_written_again(start_lab):
     # Its page must leave the standby's memory.
     h.primary.sql("CREATE TABLE flood WITH (fillfactor = 10) AS SELECT 1 FROM generate_series(1, 300000)")
     h.sync(PATIENCE)
-    put_back(path, old)
+    put_back(path, old, f"was refused page 0 of {path.relative_to(pgdata(mirror))},")
 
     # A page that is written after every restartpoint is never settled, but its bit in the map is.
     path = file_of(h, mirror, "samples").with_name(file_of(h, mirror, "samples").name + "_vm")
@@ -119,7 +120,7 @@ def test_files_that_go_back_under_a_running_mirror_are_written_again(start_lab):
     settle(h)
     h.primary.sql("DELETE FROM samples WHERE id = 2")
     h.sync(PATIENCE)
-    put_back(path, old)
+    put_back(path, old, "restarting the standby")
 
     cache = pgdata(mirror) / "global/pg_internal.init"
     cache.write_bytes(b"older")
