@@ -39,3 +39,6 @@ in six cases that 0.4.0 passed. The spool's rule now applies only where its rate
 ## Cost
 
 A sender cannot learn a receiver's quota, so it takes it to be its own. A small sender beside a large receiver therefore drains a backlog more slowly than it could.
+
+Where the quota holds under 1.7 s of the link, the spool's rule evicts WAL that 0.4.0 kept for repair by stalling. By reading, a sender of 16 MB on 800 Mbit/s that is cut
+for 1 s during a batch of 40 MB now leaves a gap, where 0.4.0 repaired it. That was not run. Such a cut is beyond the loss budget, and the sender says that its quota is too small.
