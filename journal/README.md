@@ -18,6 +18,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Fair shares of one fibre](fair-shares.md)
 - [Symbols wait on disk](symbols-wait-on-disk.md)
 - [Measuring and forecasting a link that cannot answer](commissioning.md)
+- [Reading through a receiver](reading-through-a-receiver.md)
 
 ## The sender and the plant
 
@@ -29,6 +30,9 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [The sender's open files](the-senders-files.md)
 - [The sender's memory](the-senders-memory.md)
 - [WAL that rots before it is signed](rotten-wal.md)
+- [Spools that hold only seconds of the link](small-spools.md)
+- [Quotas that are too small](quotas-that-are-too-small.md)
+- [WAL since a promotion, for a sender that has lost its disk](backfill.md)
 
 ## Lag
 
@@ -61,13 +65,18 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Older files that passed](older-files-that-passed.md)
 - [A sound mirror called itself damaged](no-false-alarm.md)
 - [Proving the content of pages](proving-content.md)
+- [Check before first use, or stay closed](checks-before-first-use.md)
+- [Whatever took bytes from a page in doubt](what-took-bytes-from-a-page-in-doubt.md)
+- [Comparing the pages of BRIN and SP-GiST indexes](comparing-brin-and-spgist.md)
+- [A record's blocks are found by id](blocks-by-id.md)
 
 ## The standby and its readers
 
-- [Readers against replay](readers-against-replay.md)
 - [The plant is the reference](the-plant-is-the-reference.md)
-- [Room for replay](room-for-replay.md)
 - [One extension, built against PostgreSQL's headers](one-extension.md)
+- [Files that change under a snapshot](files-that-change-under-a-snapshot.md)
+- [Readers against replay](readers-against-replay.md)
+- [Room for replay](room-for-replay.md)
 - [Telling stuck replay from slow replay](watching-the-standby.md)
 - [Health is found by asking as a reader](asking-as-a-reader.md)
 - [Whose trouble it is](whose-trouble-it-is.md)
@@ -98,9 +107,9 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Judging forks and silence](judging-forks-and-silence.md)
 - [First copies under churn, and what else the fault runs excused](first-copies-under-churn.md)
 - [The tests on two cores](tests-on-two-cores.md)
-- [Labs that start faster](fast-labs.md)
-- [Checks that fit in 15 minutes](fast-checks.md)
 - [A source tree that stays in order](a-tree-that-stays-in-order.md)
 - [A second look at wrong answers and false alarms](a-second-look.md)
 - [Reading the code against its sources](reading-against-the-sources.md)
 - [The manual's exceptions](the-manuals-exceptions.md)
+- [Labs that start faster](fast-labs.md)
+- [Checks that fit in 15 minutes](fast-checks.md)

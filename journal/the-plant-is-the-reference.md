@@ -88,3 +88,25 @@ in a round of its own, beside a stock standby. Three things made it cheap enough
 Cases do not run side by side. One's invalidations can make another's idle session catch up, at a different moment on each server, and that changes answers.
 
 On 0.4.0 every shard fails. With the rebuild guard off, 10 readers get wrong answers. With the audit mirror's wait off, 40 audits do.
+
+## An independent comparison afterwards
+
+A model-run test that had written none of the changes compared mirrors with the plant for about 50 minutes, with the new extension.
+
+| Test | Versions | Runs | Faults | Reads checked |
+|---|---|---|---|---|
+| `scripts/chaos` on fresh seeds, with live and audit mirrors | 14 to 18 | 6 | 643 | 226,667 |
+| Rebuilds and DDL under load, checked against a ledger table | 14 to 18 | 10 | 110 | 17,911, and 3,688 more got 40001 |
+| Audits beside 1,885 migrations | 14, 15, 16 and 18 | 5 | 52 | 9,404 |
+| Old `pg_multixact` and `pg_commit_ts` | 14, 17 and 18 | 3 | 184 | 1,776 |
+| The reads of PostgreSQL's regression scripts, beside a stock standby | 14 and 18 | 2 | None | 31,712 |
+| `pg_repack`, in 8 forms and with 14 kinds of reader | 15 | 1 | None | 448 |
+
+Those runs broke no promise. Cases that were aimed at the new code found four wrong answers, and each is fixed and has a test:
+
+- A lock on an index was taken to keep a table's writers out, so a report counted 60 rows of 100. This came with the fix for reports that begin during a rebuild.
+- `CALL` and `FETCH` answered from a cached catalog page that was in doubt.
+- So did a fast-path function call.
+- `CALL` answered from the old files of a database that had moved.
+
+The last three are one kind: the checks hung on the executor, and a session can answer without it. Peak load, power cuts and the soak were not run.
