@@ -67,6 +67,23 @@ Long cases that do not depend on the version run on one. Running all of them on 
 The 59 timed cases kept four workers busy for 1,307 s, so they end well before the rest. All passed on their eight cores at a load of about 70.
 The pool's gain by itself has not been measured.
 
+## Whole runs
+
+Each was of a clean clone, with PostgreSQL 14 to 18, on 32 cores.
+
+| Run | Other load | Build | Tests | Lint | In all | Result |
+|---|---|---|---|---|---|---|
+| `71b03fe`, warm ccache | Heavy: a load average of up to 140 | 158 CPU s | 17,201 | 8,955 | 25 minutes | One race in a lab's set-up, since fixed |
+| `64487bf`, `--full`, warm caches | Heavy: up to 200 | 556 | 28,985 | 6,148 | 28 minutes | Nine failures: see below |
+| `5a95f9b`, empty caches | Some, for its first 6 minutes | 2,964 | 19,214 | 9,663 | 19 minutes | Passed |
+
+**The aim of 15 minutes is missed.** The run is bound by the processors: 32,000 CPU seconds are 16.6 minutes of 32 cores, and a third of them are in the kernel.
+The samples had promised 7,300 s for lint, and it takes 9,700 on a full machine. The unit tests now run on five versions, and keep workers busy for 7,600 s.
+Labs are not shared between cases, since about 30 cases qualified. What is left to try is the analyser's time, a server that the unit tests share, and the cost of starting processes.
+
+`--full` found three things. Six cases showed [a loss of WAL](small-spools.md#a-regression-that-only-the-long-tests-found) that a fix had brought, and two a race in a test. Both are fixed.
+`test_backlogs_of_many_historians_fit_in_512_mb[many]` gave up after 600 s of waiting for its first copies. A sender for many historians is slow to start on a full machine, and that is open.
+
 ## Two cores
 
 `scripts/test --quick` passed its 1,315 tests in 924 CPU s, and a cold build took 3,230, both on the overloaded machine. That makes 35 minutes on two cores, against an aim of 30.
