@@ -40,5 +40,17 @@ in six cases that 0.4.0 passed. The spool's rule now applies only where its rate
 
 A sender cannot learn a receiver's quota, so it takes it to be its own. A small sender beside a large receiver therefore drains a backlog more slowly than it could.
 
-Where the quota holds under 1.7 s of the link, the spool's rule evicts WAL that 0.4.0 kept for repair by stalling. By reading, a sender of 16 MB on 800 Mbit/s that is cut
-for 1 s during a batch of 40 MB now leaves a gap, where 0.4.0 repaired it. That was not run. Such a cut is beyond the loss budget, and the sender says that its quota is too small.
+## The spool's rule lost WAL, and is gone
+
+Where the quota held under 1.7 s of the link, the rule evicted WAL that 0.4.0 kept for repair by stalling. `SmallestSenderScenarioTest` shows it: a sender of 16 MB on
+800 Mbit/s, a batch of 40 MB and a cut of 1 s.
+
+| | Cut at 0 s | Cut at 1 s | Worst lag at 28 MB/s through 64 MB |
+|---|---|---|---|
+| With the rule | A gap of 30 MB | A gap of 18 MB | Under 1 s |
+| Without it | Repaired | Repaired | 1.7 s, and 0.04 s once the link calls the plant busy |
+
+No rule can have both: WAL survives a cut only if it is sent again after it, and such a spool cannot hold it that long without stopping the log. Lost WAL is worse than
+a stall within the promised 3 s, so the rule was deleted. The window alone cures the gap that began all this. The steady test now asks for the promised 3 s in place of 1 s.
+
+Not built: evicting a segment once its last visit is encoded in memory. That would shorten the stall by 1.6 s, but a sender killed in that time would lose the visit.

@@ -18,8 +18,6 @@ class PlantLoad {
  public:
   explicit PlantLoad(double calm_bytes_per_second) : calm_rate_(calm_bytes_per_second) {}
 
-  double calm_rate() const { return calm_rate_; }
-
   // The first position only starts the count.
   void Note(Lsn flushed, Instant now) {
     if (flushed == flushed_) return;

@@ -106,7 +106,6 @@ Sender::Sender(Disk& disk, SenderSettings settings, std::unique_ptr<Spool> spool
       space_(settings_.quota),
       link_load_(settings_.budget.bytes_per_second / static_cast<double>(settings_.budget.historians) /
                  kLinkPerCalmLog),
-      spool_load_(static_cast<double>(settings_.quota) / Seconds(Repairer::kLeastSpoolLife)),
       quota_gauge_(settings_.quota),
       maintained_at_(now),
       scrub_at_(now + Spool::kScrubInterval) {
@@ -239,14 +238,9 @@ void Sender::Maintain(Instant now) {
   troubles_.Note("old copies", DropOldCopies());
   maintained_at_ = now;
   board_.With([&](const Board& board) {
-    if (!board.plant) return;
-    link_load_.Note(board.plant->flushed, now);
-    spool_load_.Note(board.plant->flushed, now);
+    if (board.plant) link_load_.Note(board.plant->flushed, now);
   });
   link_busy_ = link_load_.Busy(now);
-  // Where the link is the tighter bound, it judges alone. By the spool's higher rate, a flood that has ended
-  // would not count as long, and would keep its own backlog from waiting for repair.
-  spool_busy_ = spool_load_.calm_rate() < link_load_.calm_rate() && spool_load_.Busy(now);
   if (const auto squeezed = space_.Squeeze(spool_->bytes(), now)) Trim(*squeezed, false);
   Trim(space_.ceiling(), false);  // A power cut can undo evictions.
   Trim(space_.target(), true);
@@ -351,22 +345,19 @@ bool Sender::FrameFits() {
 
 // To lose the slot would cost every mirror a gap, whereas WAL that was sent once has most likely arrived.
 // And while the plant is busy, a backlog that waited for repair would never drain.
-bool Sender::HasRoomForLastRepairs() {
+bool Sender::MayAwaitRepair() {
   if (link_busy_) return false;
   return board_.With([](const Board& board) {
     return board.slot_limit_bytes == 0 || board.slot_bytes < board.slot_limit_bytes / 2;
   });
 }
 
-// A spool that the plant fills sooner than repair takes would stop the log, and leave the link idle.
-bool Sender::MayAwaitRepair() { return !spool_busy_ && HasRoomForLastRepairs(); }
-
 void Sender::HastenLastRepairs(Instant now) {
   const uint64_t ahead = std::min(
       settings_.quota / 2, static_cast<uint64_t>(kLastRepairSeconds * settings_.budget.bytes_per_second) +
                                (settings_.quota - std::min(space_.target(), FrameLimit())));
   uint64_t bytes = spool_->bytes() + ahead;
-  if (bytes <= settings_.quota || !HasRoomForLastRepairs()) return;
+  if (bytes <= settings_.quota || !MayAwaitRepair()) return;
   std::set<std::pair<Duration, SegmentId>> oldest;  // Of each run, as NextToEvict() ranks them.
   for (const RunSummary& run : spool_->Runs()) {
     const auto id = run.facts.is_copy ? std::nullopt : spool_->Oldest(run.run);

@@ -74,7 +74,6 @@ class Sender {
   Result<> DropOldCopies();
   uint64_t FrameLimit() const;
   bool FrameFits();
-  bool HasRoomForLastRepairs();
   bool MayAwaitRepair();
   void HastenLastRepairs(Instant now);
   void JudgeQuota(Instant now);
@@ -97,11 +96,9 @@ class Sender {
   std::mutex save_mutex_;
   std::mutex trim_mutex_;
   std::atomic<uint64_t> beacons_ = 0;
-  PlantLoad link_load_;   // Against the rate that the link can send twice.
-  PlantLoad spool_load_;  // Against the rate that the spool can hold until it is repaired.
+  PlantLoad link_load_;  // Against the rate that the link can send twice.
   QuotaGauge quota_gauge_;
   std::atomic<bool> link_busy_ = false;
-  std::atomic<bool> spool_busy_ = false;
   std::atomic<Instant> maintained_at_;
   DiskWatch disk_watch_;
   Instant scrub_at_;

@@ -147,7 +147,7 @@ TEST(PinnedScenarioTest, ACloneIsNotTakenForTheSuccessorOfARunThatBeganAfterIt) 
                        "FAULT the fibre is cut for 0.29 s", "FAULT receiver-1: crash loop (3.43 s)"});
 }
 
-// The README's known issues have these.
+// The known issues have these.
 TEST(PinnedScenarioTest, SeedsOfOpenBugsAreExpectedToFail) {
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(90001211), {}), "two plants were named");
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46029975), {}), "two plants were named");

@@ -8,16 +8,17 @@ namespace {
 
 constexpr uint64_t kMegabyte = 1 << 20;
 
-// The sender and the receiver have 64 MB each, by default on the standard link. No WAL packs.
+// By default the sender and the receiver have 64 MB each, on the standard link. No WAL packs.
 class SmallSpoolsScenarioTest : public ::testing::Test {
  protected:
-  explicit SmallSpoolsScenarioTest(double rate_mbit = 800) {
+  explicit SmallSpoolsScenarioTest(double rate_mbit = 800, uint64_t sender_mb = 64,
+                                   uint64_t receiver_mb = 64) {
     spdlog::set_level(spdlog::level::off);
     simulation.emplace(Plan{.link = {.rate_mbit = rate_mbit, .burst_mean_gap = 1000h},
                             .receivers = 1,
                             .mirrors = 1,
-                            .sender_quota = 64 * kMegabyte,
-                            .receiver_quota = 64 * kMegabyte});
+                            .sender_quota = sender_mb * kMegabyte,
+                            .receiver_quota = receiver_mb * kMegabyte});
     EXPECT_TRUE(CatchesUp(2min));
   }
   void TearDown() override { EXPECT_EQ(simulation->world.violation, ""); }
@@ -35,14 +36,15 @@ class SmallSpoolsScenarioTest : public ::testing::Test {
   std::optional<Simulation> simulation;
 };
 
-TEST_F(SmallSpoolsScenarioTest, ALogThatTurnsThemOverInTwoSecondsNeverWaits) {
+TEST_F(SmallSpoolsScenarioTest, ALogThatTurnsThemOverInTwoSecondsCrossesInTime) {
   constexpr int kPerSecond = 28;
+  constexpr int kPromisedLag = 3 * kPerSecond;
   std::vector<Lsn> ends;
   for (int megabyte = 0; megabyte < 150; ++megabyte) {
     ends.push_back(Write(kMegabyte));
     simulation->RunFor(Duration(1s) / kPerSecond);
-    if (megabyte < kPerSecond) continue;
-    ASSERT_GE(Shown(), ends[megabyte - kPerSecond]) << megabyte;
+    if (megabyte < kPromisedLag) continue;
+    ASSERT_GE(Shown(), ends[megabyte - kPromisedLag]) << megabyte;
   }
   EXPECT_TRUE(CatchesUp(1s));
 }
@@ -65,6 +67,19 @@ TEST_F(SmallSpoolsOnASlowLinkScenarioTest, AFloodThatHasEndedWaitsForRepairThrou
   simulation->site.fibre.link().BurstNow(simulation->world.now(), 1s);
   EXPECT_TRUE(CatchesUp(150s)) << simulation->site.mirrors[0]->current()->health.reason;
 }
+
+class SmallestSenderScenarioTest : public SmallSpoolsScenarioTest, public ::testing::WithParamInterface<int> {
+ protected:
+  SmallestSenderScenarioTest() : SmallSpoolsScenarioTest(800, 16, 256) {}
+};
+
+TEST_P(SmallestSenderScenarioTest, ABatchOfOverTwiceTheQuotaWaitsForRepairThroughACut) {
+  Write(40 * kMegabyte);
+  simulation->RunFor(GetParam() * 1ms);
+  simulation->site.fibre.link().BurstNow(simulation->world.now(), 1s);
+  EXPECT_TRUE(CatchesUp(30s)) << simulation->site.mirrors[0]->current()->health.reason;
+}
+INSTANTIATE_TEST_SUITE_P(CutAtMs, SmallestSenderScenarioTest, ::testing::Values(0, 1000));
 
 }  // namespace
 }  // namespace pgdiode::sim
