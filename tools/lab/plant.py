@@ -4,6 +4,7 @@ import contextlib
 import subprocess
 import time
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any, Self
 
 import psutil
@@ -35,6 +36,11 @@ def _first_port(lab: Lab) -> int:
 
 def _free_port(lab: Lab, number: int) -> int:
     return _first_port(lab) + ports.BLOCK - number
+
+
+def has_extension(pg_bin: str, name: str) -> bool:
+    share = subprocess.check_output([Path(pg_bin, "pg_config"), "--sharedir"], text=True).strip()
+    return Path(share, "extension", f"{name}.control").exists()
 
 
 def with_port(dsn: str, port: int) -> str:
