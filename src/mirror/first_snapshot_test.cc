@@ -50,7 +50,7 @@ TEST_F(FirstSnapshotTest, OrTheEndOfAllThatRanAtTheFirst) {
 
 TEST_F(FirstSnapshotTest, OrAShutdown) {
   ListRunning(true, 5, 100);
-  wal.Append(WalHistory::kXlog, Bytes(16), RecordHeader::kShutdown);
+  wal.Append(WalHistory::kXlog, Bytes(16), pg::kXlogCheckpointShutdown);
   EXPECT_TRUE(FoundFrom(wal.begin()));
 }
 

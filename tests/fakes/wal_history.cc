@@ -2,12 +2,9 @@
 
 #include <cstring>
 
+#include "postgres/wal/versions.h"
+
 namespace pgdiode {
-namespace {
-
-constexpr uint16_t kMagic = 0xD110;  // PostgreSQL 15's.
-
-}  // namespace
 
 WalHistory::WalHistory(const WalLayout& layout) : layout_(layout) {}
 
@@ -19,9 +16,9 @@ void WalHistory::Put(T value) {
 void WalHistory::BeginPage(uint32_t remaining) {
   const Lsn page = end();
   const bool first = layout_.SegmentStart(page) == page;
-  Put(kMagic);
-  Put<uint16_t>((remaining > 0 ? PageHeader::kContinuesRecord : 0) | (first ? PageHeader::kLong : 0) |
-                (std::exchange(unfinished_, false) ? PageHeader::kAbandonsRecord : 0));
+  Put(pg::kFormat15.xlog_page_magic);
+  Put<uint16_t>((remaining > 0 ? pg::kXlpFirstIsContrecord : 0) | (first ? pg::kXlpLongHeader : 0) |
+                (std::exchange(unfinished_, false) ? pg::kFormat15.xlp_first_is_overwrite_contrecord : 0));
   Put(timeline());
   Put(page);
   Put(remaining);
@@ -56,7 +53,7 @@ void WalHistory::Append(uint8_t rmid, ByteView payload, uint8_t info) {
   records_.push_back({start, end(), header.EndsTransaction(), header.ShutsDown()});
 }
 
-void WalHistory::SwitchSegment() { Append(kXlog, {}, RecordHeader::kSwitch); }
+void WalHistory::SwitchSegment() { Append(kXlog, {}, pg::kXlogSwitch); }
 
 void WalHistory::AppendUnfinished(ByteView payload) {
   const Lsn before = end();

@@ -10,8 +10,8 @@ namespace pgdiode {
 // It only grows. A fork is a copy.
 class WalHistory {
  public:
-  static constexpr uint8_t kXlog = RecordHeader::kXlog, kTransaction = RecordHeader::kTransaction,
-                           kHeap = 10;  // Resource managers.
+  static constexpr uint8_t kXlog = pg::kRmXlogId, kTransaction = pg::kRmXactId,
+                           kHeap = pg::kRmHeapId;  // Resource managers.
 
   // It begins at the second segment, as after initdb.
   explicit WalHistory(const WalLayout& layout);

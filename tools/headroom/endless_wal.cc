@@ -47,8 +47,7 @@ Result<Sample> Sample::Read(const Path& directory) {
 }
 
 Sample Sample::Noise(uint64_t seed) {
-  constexpr uint8_t kHeap = 10;
-  constexpr RecordHeader kHeader{.total_length = 2048, .rmid = kHeap};
+  constexpr RecordHeader kHeader{.total_length = 2048, .rmid = pg::kRmHeapId};
   std::mt19937_64 random(seed);
   Sample sample;
   ByteWriter out(sample.records);
@@ -70,8 +69,8 @@ ByteView EndlessWal::Next(size_t size) {
 void EndlessWal::BeginPage(size_t remaining) {
   const size_t size = PageHeaderBytes(kLayout, end());
   const PageHeader header{
-      .flags = static_cast<uint16_t>((remaining > 0 ? PageHeader::kContinuesRecord : 0) |
-                                     (size == kLongPageHeaderBytes ? PageHeader::kLong : 0)),
+      .flags = static_cast<uint16_t>((remaining > 0 ? pg::kXlpFirstIsContrecord : 0) |
+                                     (size == kLongPageHeaderBytes ? pg::kXlpLongHeader : 0)),
       .timeline = 1,
       .address = end(),
       .remaining_length = static_cast<uint32_t>(remaining),

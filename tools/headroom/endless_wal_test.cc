@@ -13,7 +13,7 @@ namespace {
 TEST(EndlessWalTest, IsValidAcrossLapsAndItsSegmentsGiveTheSampleBack) {
   Sample sample;
   for (const uint32_t length : {24, 61, 20'000, 104}) {
-    const RecordHeader header{.total_length = length, .xid = length, .rmid = RecordHeader::kTransaction};
+    const RecordHeader header{.total_length = length, .xid = length, .rmid = pg::kRmXactId};
     const size_t at = sample.records.size();
     sample.records.resize(at + (length + kRecordAlignment - 1) / kRecordAlignment * kRecordAlignment, 7);
     std::memcpy(&sample.records[at], &header, sizeof header);

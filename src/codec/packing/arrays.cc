@@ -57,10 +57,13 @@ void FindInData(ByteView data, size_t at, std::vector<Array>& arrays) {
 
 std::vector<Array> FindArrays(ByteView record) {
   std::vector<Array> arrays;
-  const RecordParts parts = SplitRecord(record);
-  for (const RecordParts::Block& block : parts.blocks) {
-    FindInImage(block.image, block.image.data() - record.data(), arrays);
-    FindInData(block.data, block.data.data() - record.data(), arrays);
+  DecodedRecord parts;
+  if (!SplitRecord(record, parts)) return arrays;
+  for (const BlockReference& block : parts) {
+    const ByteView image = parts.ImageOf(block);
+    const ByteView data = parts.DataOf(block);
+    FindInImage(image, image.data() - record.data(), arrays);
+    FindInData(data, data.data() - record.data(), arrays);
   }
   return arrays;
 }

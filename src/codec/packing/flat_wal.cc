@@ -52,8 +52,8 @@ uint32_t FirstRecord(ByteView page) {
   const auto flags = Field<uint16_t>(page, offsetof(PageHeader, flags));
   const auto remaining = Field<uint32_t>(page, offsetof(PageHeader, remaining_length));
   // The rest of a long header stays in the body.
-  return ((flags & PageHeader::kContinuesRecord) ? Align(remaining) : 0) +
-         ((flags & PageHeader::kLong) ? kLongPageHeaderBytes - kShortPageHeaderBytes : 0);
+  return ((flags & pg::kXlpFirstIsContrecord) ? Align(remaining) : 0) +
+         ((flags & pg::kXlpLongHeader) ? kLongPageHeaderBytes - kShortPageHeaderBytes : 0);
 }
 
 }  // namespace

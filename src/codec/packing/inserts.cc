@@ -1,5 +1,6 @@
 #include "codec/packing/inserts.h"
 
+#include <bit>
 #include <numeric>
 
 #include "codec/packing/record_parts.h"
@@ -7,17 +8,14 @@
 namespace pgdiode::packing {
 namespace {
 
-// From PostgreSQL's access/rmgrlist.h, access/heapam_xlog.h and access/nbtxlog.h.
-constexpr uint8_t kHeap2 = 9, kHeap = 10, kBtree = 11;
-constexpr uint8_t kHeapInsert = 0x00, kHeapUpdate = 0x20, kMultiInsert = 0x50, kInitPage = 0x80;
 constexpr size_t kRowHeaderBytes = 23;  // The log leaves it out, and has five bytes in its place.
 constexpr size_t kLoggedHeaderBytes = 5;
-constexpr size_t kUpdatedOffsetAt = 12;
+constexpr size_t kUpdatedOffsetAt = offsetof(pg::XlHeapUpdate, new_offnum);
 
 // An insert's record: the header, one block with data, and two bytes of main data.
 constexpr size_t kBlockHeaderAt = 24, kIndexAt = 28, kBlockAt = 40, kMainHeaderAt = 44, kTupleAt = 46;
-constexpr uint32_t kBlockWithData = 0x2000;
-constexpr uint16_t kTwoBytesOfMainData = 0x02FF;
+constexpr uint32_t kBlockWithData = pg::kBkpblockHasData << 8;
+constexpr uint16_t kTwoBytesOfMainData = 2 << 8 | pg::kXlrBlockIdDataShort;
 constexpr size_t kInsertBytes = kTupleAt + 2;  // And the tuple, so there is no padding.
 
 // Kinds from here on are inserts, by the writer of that rank. One beyond the last rank is a new writer.
@@ -47,8 +45,9 @@ uint32_t ColumnBytes(ByteView columns, size_t at) {
 std::optional<Insert> Insert::Read(ByteView padded) {
   const auto info = Field<uint16_t>(padded, kTupleAt + IndexTuple::kInfoAt);
   const uint32_t size = info & IndexTuple::kSizeMask;
-  if (Field<uint64_t>(padded, offsetof(RecordHeader, info)) != kBtree << 8 || !IndexTuple::Fits(info) ||
-      padded.size() != kInsertBytes + size || Field<uint32_t>(padded, 0) != padded.size() ||
+  if (Field<uint64_t>(padded, offsetof(RecordHeader, info)) != pg::kRmBtreeId << 8 ||
+      !IndexTuple::Fits(info) || padded.size() != kInsertBytes + size ||
+      Field<uint32_t>(padded, 0) != padded.size() ||
       Field<Lsn>(padded, offsetof(RecordHeader, previous)) != 0 ||
       Field<uint32_t>(padded, kBlockHeaderAt) != (size << 16 | kBlockWithData) ||
       Field<uint16_t>(padded, kMainHeaderAt) != kTwoBytesOfMainData) {
@@ -67,7 +66,7 @@ size_t Insert::PaddedSize() const { return kInsertBytes + tuple.size(); }
 void Insert::Write(uint8_t* padded) const {
   Store(padded, uint64_t{xid} << 32 | PaddedSize());
   Store(padded + offsetof(RecordHeader, previous), Lsn{0});
-  Store(padded + offsetof(RecordHeader, info), uint64_t{kBtree} << 8);
+  Store(padded + offsetof(RecordHeader, info), uint64_t{pg::kRmBtreeId} << 8);
   Store<uint32_t>(padded + kBlockHeaderAt, tuple.size() << 16 | kBlockWithData);
   Store(padded + kIndexAt, index);
   Store(padded + kBlockAt, place.block);
@@ -153,14 +152,16 @@ void InsertModel::Note(ByteView record) {
     std::rotate(by_rank_.begin() + rank, by_rank_.begin() + rank + 1, by_rank_.end());
     return;
   }
-  const uint8_t operation = header.info & RecordHeader::kOperationMask;
-  const bool many = header.rmid == kHeap2 && operation == kMultiInsert;
-  if (!many && (header.rmid != kHeap || (operation != kHeapInsert && operation != kHeapUpdate))) return;
-  const RecordParts parts = SplitRecord(record);
-  if (parts.blocks.empty()) return;
-  const RecordParts::Block& block = parts.blocks[0];
+  const uint8_t operation = header.info & pg::kXlogHeapOpmask;
+  const bool many = header.rmid == pg::kRmHeap2Id && operation == pg::kXlogHeap2MultiInsert;
+  if (!many && (header.rmid != pg::kRmHeapId ||
+                (operation != pg::kXlogHeapInsert && operation != pg::kXlogHeapUpdate)))
+    return;
+  DecodedRecord parts;
+  if (!SplitRecord(record, parts) || parts.begin() == parts.end()) return;
+  const BlockReference& block = *parts.begin();
   Writer& writer = Promote(Rank(header.xid), header.xid);
-  const auto table = Field<Relation>(block.relation, 0);
+  const auto table = std::bit_cast<Relation>(block.relation);
   writer.relation = Find(table);
   if (writer.relation == kMaxRelations) writer.relation = 0;
   if (writer.relation == relations_.size()) relations_.emplace_back().name = table;
@@ -168,15 +169,16 @@ void InsertModel::Note(ByteView record) {
   // The logged header ends with the distance from the true header to the columns.
   const auto add = [&](uint16_t offset, ByteView logged) {
     const size_t at = kLoggedHeaderBytes + Field<uint8_t>(logged, kLoggedHeaderBytes - 1) - kRowHeaderBytes;
-    if (at <= logged.size()) writer.rows.push_back({{block.number, offset}, logged.subspan(at)});
+    if (at <= logged.size()) writer.rows.push_back({{block.block, offset}, logged.subspan(at)});
   };
   if (!many)
-    return add(Field<uint16_t>(parts.main, operation == kHeapUpdate ? kUpdatedOffsetAt : 0), block.data);
-  for (size_t at = 0, row = 0; at < block.data.size(); ++row) {
-    const size_t size = kLoggedHeaderBytes + Field<uint16_t>(block.data, at);
-    if (at + 2 + size > block.data.size()) return;
-    add(header.info & kInitPage ? row + 1 : Field<uint16_t>(parts.main, 4 + 2 * row),
-        block.data.subspan(at + 2, size));
+    return add(Field<uint16_t>(parts.main_data(), operation == pg::kXlogHeapUpdate ? kUpdatedOffsetAt : 0),
+               parts.DataOf(block));
+  for (size_t at = 0, row = 0; at < parts.DataOf(block).size(); ++row) {
+    const size_t size = kLoggedHeaderBytes + Field<uint16_t>(parts.DataOf(block), at);
+    if (at + 2 + size > parts.DataOf(block).size()) return;
+    add(header.info & pg::kXlogHeapInitPage ? row + 1 : Field<uint16_t>(parts.main_data(), 4 + 2 * row),
+        parts.DataOf(block).subspan(at + 2, size));
     at = Align(at + 2 + size, 2);
   }
 }

@@ -7,23 +7,23 @@ namespace pgdiode::packing {
 namespace {
 
 constexpr size_t kMinLeafRecordBytes = 160;
-constexpr uint8_t kBtree = 11;
 
-using Leaves = boost::container::static_vector<Leaf, 2 * (kMaxBlockId + 1)>;
+using Leaves = boost::container::static_vector<Leaf, 2 * (pg::kXlrMaxBlockId + 1)>;
 
 // A record without its leaves is a shorter record, with new padding.
 Leaves FindLeaves(ByteView padded, size_t length) {
   Leaves leaves;
   if (length < kMinLeafRecordBytes) return leaves;
   const uint8_t rmid = padded[offsetof(RecordHeader, rmid)];
-  if ((rmid != kBtree && rmid != RecordHeader::kXlog) ||
+  if ((rmid != pg::kRmBtreeId && rmid != pg::kRmXlogId) ||
       std::ranges::any_of(padded.subspan(length), std::identity())) {
     return leaves;
   }
-  const RecordParts parts = SplitRecord(padded.first(length));
-  for (const RecordParts::Block& block : parts.blocks) {
-    if (const auto leaf = FindLeafInImage(block.image)) leaves.push_back(*leaf);
-    if (const auto leaf = FindLeafInData(block.data)) leaves.push_back(*leaf);
+  DecodedRecord parts;
+  if (!SplitRecord(padded.first(length), parts)) return leaves;
+  for (const BlockReference& block : parts) {
+    if (const auto leaf = FindLeafInImage(parts.ImageOf(block))) leaves.push_back(*leaf);
+    if (const auto leaf = FindLeafInData(parts.DataOf(block))) leaves.push_back(*leaf);
   }
   return leaves;
 }

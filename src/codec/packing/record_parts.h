@@ -1,29 +1,13 @@
-// Where a WAL record's page images and data lie. From PostgreSQL's access/xlogrecord.h.
+// Where a WAL record's page images and data lie.
 #pragma once
 
-#include <boost/container/static_vector.hpp>
-
-#include "base/bytes.h"
+#include "postgres/wal/decoded_record.h"
 
 namespace pgdiode::packing {
 
-constexpr uint8_t kMaxBlockId = 32;
-
-// The views lie within the record, in order.
-struct RecordParts {
-  struct Block {
-    ByteView relation;  // Tablespace, database and file.
-    uint32_t number = 0;
-    ByteView image;
-    ByteView data;
-  };
-
-  boost::container::static_vector<Block, kMaxBlockId + 1> blocks;
-  ByteView main;
-};
-
-// Takes any bytes. If they are no record, there are no blocks.
-RecordParts SplitRecord(ByteView record);
+// Takes any bytes, of any version of PostgreSQL. False if they are no record. Unpacking depends on the
+// result, so it is part of the packed format.
+bool SplitRecord(ByteView record, DecodedRecord& parts);
 
 // What an image says of its page. From storage/bufpage.h.
 struct PageBounds {

@@ -6,9 +6,6 @@ namespace pgdiode::replay {
 namespace {
 
 // NOLINTBEGIN(misc-redundant-expression)
-static_assert(LeafInsert::kBtree == RM_BTREE_ID && LeafInsert::kInsertLeaf == XLOG_BTREE_INSERT_LEAF);
-static_assert(LeafInsert::kMainForkWithData == (MAIN_FORKNUM | BKPBLOCK_HAS_DATA));
-static_assert(LeafInsert::kShortMainData == XLR_BLOCK_ID_DATA_SHORT);
 static_assert(sizeof(LeafInsert::place) == sizeof(xl_btree_insert));
 static_assert(LeafInsert::kTupleOffset == SizeOfXLogRecord + SizeOfXLogRecordBlockHeader +
                                               sizeof(LeafInsert::file) + sizeof(BlockNumber) +

@@ -1,24 +1,24 @@
 #include "postgres/files/control_file.h"
 
-#include <bit>
 #include <sstream>
 
 #include "base/thread.h"
 #include "postgres/files/page.h"
+#include "postgres/wal/format.h"
 #include "postgres/wal/native.h"
+#include "postgres/wal/versions.h"
 
 namespace pgdiode {
 namespace {
 
-// Offsets in catalog/pg_control.h, for PostgreSQL 14 to 18.
-constexpr size_t kVersion = 8, kCatalogVersion = 12, kState = 16, kFullPageWrites = 56, kNextXid = 64;
-constexpr size_t kCommitTimesKept = 200;
-constexpr size_t kBlockSize = 216, kSegmentBlocks = 220, kChecksumVersion = 252;
 constexpr size_t kSectorBytes = 512;
-constexpr uint32_t kShutDownInRecovery = 2, kInArchiveRecovery = 5;
 constexpr const char* kName = "global/pg_control";
 
-size_t CrcOffset(ByteView bytes) { return LoadNative<uint32_t>(bytes, kVersion) >= 1800 ? 292 : 288; }
+const pg::ControlFileLayout& LayoutOf(ByteView bytes) {
+  return pg::LayoutOfControlFile(LoadNative<pg::ControlFileData>(bytes, 0).pg_control_version);
+}
+
+size_t CrcOffset(ByteView bytes) { return LayoutOf(bytes).crc; }
 
 Result<ControlFile> ReadOnce(const Path& pgdata) {
   Disk& disk = RealDisk();
@@ -30,12 +30,12 @@ Result<ControlFile> ReadOnce(const Path& pgdata) {
 }
 
 template <typename T>
-Result<> SetField(const Path& pgdata, size_t offset, T value) {
+Result<> SetField(const Path& pgdata, size_t pg::ControlFileLayout::*field, T value) {
   const auto file = TRY(RealDisk().Open(pgdata / kName, Disk::Mode::kWrite));
   Bytes bytes(kSectorBytes);
   TRY(file->Read(0, bytes));
   TRY(ParseControlFile(bytes, std::nullopt));
-  StoreNative(bytes, offset, value);
+  StoreNative(bytes, LayoutOf(bytes).*field, value);
   StoreNative(bytes, CrcOffset(bytes), Crc32c(ByteView(bytes).first(CrcOffset(bytes))));
   TRY(file->Write(0, bytes));
   return file->Sync();
@@ -44,9 +44,22 @@ Result<> SetField(const Path& pgdata, size_t offset, T value) {
 }  // namespace
 
 Lsn ReadControlField(const Path& pgdata, ControlField field) {
-  std::array<uint8_t, sizeof(Lsn)> bytes{};
+  std::array<uint8_t, kSectorBytes> bytes{};
   const auto file = RealDisk().Open(pgdata / kName, Disk::Mode::kRead);
-  return file && (*file)->Read(static_cast<uint64_t>(field), bytes) ? std::bit_cast<Lsn>(bytes) : 0;
+  if (!file || !(*file)->Read(0, bytes)) return 0;
+  switch (field) {
+    case ControlField::kCheckpoint:
+      return LoadNative<pg::ControlFileData>(bytes, 0).checkpoint;
+    case ControlField::kRedo:
+      return LoadNative<pg::ControlFileData>(bytes, 0).checkpoint_copy.redo;
+    case ControlField::kMinRecoveryPoint:
+      return LoadNative<Lsn>(bytes, LayoutOf(bytes).min_recovery_point);
+    case ControlField::kBackupStart:
+      return LoadNative<Lsn>(bytes, LayoutOf(bytes).backup_start_point);
+    case ControlField::kBackupEnd:
+      return LoadNative<Lsn>(bytes, LayoutOf(bytes).backup_end_point);
+  }
+  return 0;
 }
 
 std::string ReadLabelField(const Path& pgdata, std::string_view name) {
@@ -67,24 +80,24 @@ Result<ControlFile> ParseControlFile(ByteView bytes, std::optional<std::string_v
       LoadNative<uint32_t>(bytes, CrcOffset(bytes)) != Crc32c(bytes.first(CrcOffset(bytes)))) {
     return FailDamaged(fmt::format("{} fails its checksum", kName));
   }
-  if (LoadNative<uint32_t>(bytes, kBlockSize) != kPageBytes ||
-      LoadNative<uint32_t>(bytes, kSegmentBlocks) != kPagesPerSegment) {
+  const pg::ControlFileLayout& layout = LayoutOf(bytes);
+  if (LoadNative<uint32_t>(bytes, layout.blcksz) != kPageBytes ||
+      LoadNative<uint32_t>(bytes, layout.relseg_size) != kPagesPerSegment) {
     return Fail("the plant's PostgreSQL was built with an unusual size of block or segment",
                 "only 8 kB blocks in 1 GB segments can be mirrored");
   }
-  const auto state = LoadNative<uint32_t>(bytes, kState);
+  const auto data = LoadNative<pg::ControlFileData>(bytes, 0);
   ControlFile control{
-      .system_id = LoadNative<uint64_t>(bytes, 0),
-      .catalog_version = LoadNative<uint32_t>(bytes, kCatalogVersion),
-      .redo = LoadNative<Lsn>(bytes, static_cast<size_t>(ControlField::kRedo)),
-      .reach = LoadNative<Lsn>(bytes, static_cast<size_t>(ControlField::kMinRecoveryPoint)),
-      .next_xid = LoadNative<uint64_t>(bytes, kNextXid),
-      .in_recovery = state == kShutDownInRecovery || state == kInArchiveRecovery,
-      .has_checksums = LoadNative<uint32_t>(bytes, kChecksumVersion) != 0,
-      .within_copy =
-          backup_label || LoadNative<Lsn>(bytes, static_cast<size_t>(ControlField::kBackupStart)) != 0,
-      .full_page_writes = bytes[kFullPageWrites] != 0,
-      .keeps_commit_times = bytes[kCommitTimesKept] != 0};
+      .system_id = data.system_identifier,
+      .catalog_version = data.catalog_version_no,
+      .redo = data.checkpoint_copy.redo,
+      .reach = LoadNative<Lsn>(bytes, layout.min_recovery_point),
+      .next_xid = LoadNative<uint64_t>(bytes, layout.next_xid),
+      .in_recovery = data.state == pg::kDbShutdownedInRecovery || data.state == pg::kDbInArchiveRecovery,
+      .has_checksums = LoadNative<uint32_t>(bytes, layout.data_checksum_version) != 0,
+      .within_copy = backup_label || LoadNative<Lsn>(bytes, layout.backup_start_point) != 0,
+      .full_page_writes = data.checkpoint_copy.full_page_writes != 0,
+      .keeps_commit_times = bytes[layout.track_commit_timestamp] != 0};
   if (!backup_label) return control;
 
   constexpr std::string_view kField = "START WAL LOCATION: ";
@@ -107,8 +120,12 @@ Result<> SyncControlFile(const Path& pgdata) {
   return TRY(RealDisk().Open(pgdata / kName, Disk::Mode::kRead))->Sync();
 }
 
-Result<> DeclareChecksums(const Path& pgdata) { return SetField<uint32_t>(pgdata, kChecksumVersion, 1); }
+Result<> DeclareChecksums(const Path& pgdata) {
+  return SetField<uint32_t>(pgdata, &pg::ControlFileLayout::data_checksum_version, 1);
+}
 
-Result<> SuspendCommitTimes(const Path& pgdata) { return SetField<uint8_t>(pgdata, kCommitTimesKept, 0); }
+Result<> SuspendCommitTimes(const Path& pgdata) {
+  return SetField<uint8_t>(pgdata, &pg::ControlFileLayout::track_commit_timestamp, 0);
+}
 
 }  // namespace pgdiode

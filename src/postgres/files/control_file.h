@@ -10,13 +10,13 @@ namespace pgdiode {
 inline constexpr const char* kDamaged = "damaged";
 tl::unexpected<Error> FailDamaged(std::string message);
 
-// Offsets in pg_control.
+// LSNs in pg_control.
 enum class ControlField : uint8_t {
-  kCheckpoint = 32,         // The record of the last restartpoint's checkpoint.
-  kRedo = 40,               // checkPointCopy.redo: where the next start begins its replay.
-  kMinRecoveryPoint = 136,  // How far the changes in the data files may reach.
-  kBackupStart = 152,       // Of a base copy that has been started and is not yet consistent. Otherwise 0.
-  kBackupEnd = 160,         // The same, if the copy is of a standby.
+  kCheckpoint,        // The record of the last restartpoint's checkpoint.
+  kRedo,              // checkPointCopy.redo: where the next start begins its replay.
+  kMinRecoveryPoint,  // How far the changes in the data files may reach.
+  kBackupStart,       // Of a base copy that has been started and is not yet consistent. Otherwise 0.
+  kBackupEnd,         // The same, if the copy is of a standby.
 };
 
 // 0 if it cannot be read.

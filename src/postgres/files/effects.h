@@ -1,4 +1,4 @@
-// What replaying a WAL record does to a standby's files, in PostgreSQL 14 to 18.
+// What replaying a WAL record does to a standby's files.
 #pragma once
 
 #include <functional>
@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "postgres/wal/lsn.h"
+#include "postgres/wal/versions.h"
 
 namespace pgdiode {
 
@@ -108,7 +109,7 @@ class EffectReader {
   using Sink = std::function<void(const Effect&)>;
 
   EffectReader(int major_version, uint32_t catalog_version)
-      : major_(major_version), catalog_version_(catalog_version) {}
+      : format_(pg::FormatOf(major_version)), catalog_version_(catalog_version) {}
   EffectReader(const EffectReader&) = delete;
   EffectReader& operator=(const EffectReader&) = delete;
 
@@ -131,7 +132,7 @@ class EffectReader {
   PagedFile& LookUp(const std::array<uint32_t, 3>& relation, uint32_t fork, uint32_t segment);
   const std::string& LogPath(std::string_view directory, uint32_t segment);
 
-  int major_;
+  const pg::Format& format_;
   uint32_t catalog_version_;
   std::map<FileKey, PagedFile> files_;
   std::array<PagedFile*, 256> by_number_{};  // Of those, the latest for each low byte of the number.

@@ -7,6 +7,8 @@
 namespace pgdiode {
 namespace {
 
+constexpr size_t kLongNameDigits = 15;  // See SlruFileName().
+
 bool IsNumber(std::string_view text, int base, uint32_t& value) {
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value, base);
   return error == std::errc() && end == text.data() + text.size();
@@ -22,7 +24,8 @@ FileName FileName::Of(std::string_view path) {
   for (const std::string_view log :
        {kCommitLog, kCommitTimes, kMultiOffsets, kMultiMembers, kSubtransactions}) {
     if (file.directory != log) continue;
-    if (IsNumber(name, 16, file.segment) && path == SegmentOfLog(log, file.segment))
+    file.long_name = log == kMultiMembers && name.size() == kLongNameDigits;
+    if (IsNumber(name, 16, file.segment) && path == SegmentOfLog(log, file.segment, file.long_name))
       file.kind = log == kSubtransactions ? kParents : kLog;
     return file;
   }
@@ -54,8 +57,8 @@ std::string SegmentOfFork(std::string_view fork, uint32_t segment) {
   return segment == 0 ? std::string(fork) : fmt::format("{}.{}", fork, segment);
 }
 
-std::string SegmentOfLog(std::string_view directory, uint32_t segment) {
-  return fmt::format("{}/{:04X}", directory, segment);
+std::string SegmentOfLog(std::string_view directory, uint32_t segment, bool long_name) {
+  return fmt::format("{}/{:0{}X}", directory, segment, long_name ? kLongNameDigits : 4);
 }
 
 }  // namespace pgdiode

@@ -32,6 +32,7 @@ struct FileName {
   std::string_view relation;  // The path of its main fork's first segment.
   std::string_view fork;      // The path of this fork's first segment.
   uint32_t segment = 0;
+  bool long_name = false;  // Of an SLRU segment, as in pg_multixact/members from PostgreSQL 19 on.
 
   bool has_pages() const { return kind == kPages || kind == kVisibilityMap || kind == kFreeSpaceMap; }
 };
@@ -39,6 +40,6 @@ struct FileName {
 // The OID of the file's database, in any tablespace, or "global".
 std::string_view DatabaseOf(std::string_view path);
 std::string SegmentOfFork(std::string_view fork, uint32_t segment);
-std::string SegmentOfLog(std::string_view directory, uint32_t segment);
+std::string SegmentOfLog(std::string_view directory, uint32_t segment, bool long_name = false);
 
 }  // namespace pgdiode

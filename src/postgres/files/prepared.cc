@@ -2,13 +2,16 @@
 
 #include <fmt/format.h>
 
+#include "postgres/wal/format.h"
 #include "postgres/wal/native.h"
+#include "postgres/wal/versions.h"
 
 namespace pgdiode {
 namespace {
 
 // From access/transam/twophase.c. A file is its record's main data and a CRC of that.
-constexpr size_t kLengthOffset = 4, kXidOffset = 8, kCrcBytes = 4;
+constexpr size_t kLengthOffset = offsetof(pg::XlXactPrepare, total_len),
+                 kXidOffset = offsetof(pg::XlXactPrepare, xid), kCrcBytes = 4;
 
 }  // namespace
 
@@ -49,7 +52,8 @@ std::map<std::string, Bytes> PreparedTransactions::Files(const ControlFile& cont
       continue;
     const uint64_t with_epoch = control.next_xid + static_cast<int32_t>(xid - control.next_xid);
     Bytes& file =
-        files[major_version >= 17 ? fmt::format("{:016X}", with_epoch) : fmt::format("{:08X}", xid)];
+        files[pg::FormatOf(major_version).twophase_names_have_epoch ? fmt::format("{:016X}", with_epoch)
+                                                                    : fmt::format("{:08X}", xid)];
     file = transaction.state;
     file.resize(file.size() + kCrcBytes);
     StoreNative(file, transaction.state.size(), Crc32c(transaction.state));

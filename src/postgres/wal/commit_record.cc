@@ -5,12 +5,8 @@
 namespace pgdiode {
 namespace {
 
-constexpr uint8_t kShortData = 255, kLongData = 254, kOrigin = 253, kTopLevelXid = 252;
-constexpr uint8_t kHasInfo = 0x80;
-constexpr uint32_t kHasInvalidations = 8;
 // The time, the flags, the database and its tablespace, and a list of one cache entry.
 constexpr size_t kLeastCatalogCommit = 8 + 4 + 8 + 4 + 16;
-constexpr uint8_t kOnlineCheckpoint = 0x10;
 
 Bytes Gather(const WalLayout& layout, const WalRecord& record, Lsn from, ByteView wal) {
   Bytes whole;
@@ -21,17 +17,28 @@ Bytes Gather(const WalLayout& layout, const WalRecord& record, Lsn from, ByteVie
 
 }  // namespace
 
-ByteView MainData(ByteView record) {
-  ByteReader reader(record);
-  reader.Raw(kRecordHeaderBytes);
-  uint8_t id = reader.U8();
-  for (; id == kOrigin || id == kTopLevelXid; id = reader.U8()) reader.Raw(id == kOrigin ? 2 : 4);
-  const size_t size = id == kShortData ? reader.U8() : id == kLongData ? ReadNative(reader) : 0;
-  return size == reader.rest().size() ? reader.rest() : ByteView();
+std::optional<TransactionEnd> ParseTransactionEnd(uint8_t info, ByteView data, const pg::Format& format) {
+  ByteReader in(data);
+  TransactionEnd end{.time = ReadNative<uint64_t>(in)};
+  const uint32_t xinfo = info & pg::kXlogXactHasInfo ? ReadNative(in) : 0;
+  if (xinfo & pg::kXactXinfoHasDbinfo) {
+    end.database = ReadNative(in);
+    ReadNative(in);  // Its tablespace.
+  }
+  if (xinfo & pg::kXactXinfoHasSubxacts) end.subtransactions = ReadCountedArray<uint32_t>(in);
+  if (xinfo & pg::kXactXinfoHasRelfilelocators) end.dropped_files = ReadCountedArray<pg::RelFileLocator>(in);
+  if (xinfo & pg::kXactXinfoHasDroppedStats) in.Raw(ReadNative(in) * format.xl_xact_stats_item_bytes);
+  if (xinfo & pg::kXactXinfoHasInvals)
+    end.invalidations = ReadCountedArray<pg::SharedInvalidationMessage>(in);
+  if (xinfo & pg::kXactXinfoHasTwophase) end.prepared = ReadNative(in);
+  // The time at its origin comes last.
+  if ((xinfo & pg::kXactXinfoHasOrigin) && in.rest().size() >= sizeof end.time)
+    end.time = LoadNative<uint64_t>(in.rest().last(sizeof end.time), 0);
+  return in.ok() ? std::optional(end) : std::nullopt;
 }
 
 bool MayChangeCatalogs(uint8_t rmid, uint8_t info) {
-  return RecordHeader{.info = info, .rmid = rmid}.Commits() && (info & kHasInfo);
+  return RecordHeader{.info = info, .rmid = rmid}.Commits() && (info & pg::kXlogXactHasInfo);
 }
 
 std::optional<uint32_t> ChangedDatabase(const WalLayout& layout, const WalRecord& record, Lsn from,
@@ -43,17 +50,14 @@ std::optional<uint32_t> ChangedDatabase(const WalLayout& layout, const WalRecord
   if (record.start < from) return kAnyDatabase;
   const Bytes whole = Gather(layout, record, from, wal);
   const ByteView data = MainData(whole);
-  if (data.size() < kLeastCatalogCommit || !(LoadNative<uint32_t>(data, 8) & kHasInvalidations))
+  if (data.size() < kLeastCatalogCommit || !(LoadNative<uint32_t>(data, 8) & pg::kXactXinfoHasInvals))
     return std::nullopt;
   return LoadNative<uint32_t>(data, 12);
 }
 
 std::optional<Lsn> RedoPoint(const WalLayout& layout, const WalRecord& record, Lsn from, ByteView wal) {
-  const uint8_t kind = record.info & RecordHeader::kKindMask;
-  if (record.rmid != RecordHeader::kXlog || record.start < from ||
-      (kind != RecordHeader::kShutdown && kind != kOnlineCheckpoint)) {
+  if (!RecordHeader{.info = record.info, .rmid = record.rmid}.IsCheckpoint() || record.start < from)
     return std::nullopt;
-  }
   const Bytes whole = Gather(layout, record, from, wal);
   const ByteView data = MainData(whole);
   return data.size() < sizeof(Lsn) ? std::nullopt : std::optional(LoadNative<Lsn>(data, 0));

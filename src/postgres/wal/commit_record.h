@@ -1,14 +1,24 @@
-// The start of a commit record, from access/xlogrecord.h and access/xact.h of versions 14 to 18.
+// Commit, abort and checkpoint records.
 #pragma once
 
 #include <optional>
 
+#include "postgres/wal/decoded_record.h"
 #include "postgres/wal/record_scanner.h"
 
 namespace pgdiode {
 
-// The payload of a whole record that names no blocks. Empty if it is malformed.
-ByteView MainData(ByteView record);
+// A commit or an abort, as ParseCommitRecord() and ParseAbortRecord() give it.
+struct TransactionEnd {
+  uint64_t time = 0;  // At its replication origin, if it has one.
+  uint32_t database = 0;
+  NativeArray<uint32_t> subtransactions;
+  NativeArray<pg::RelFileLocator> dropped_files;
+  NativeArray<pg::SharedInvalidationMessage> invalidations;
+  uint32_t prepared = 0;  // The transaction, if it was prepared.
+};
+// Takes the record's main data. Nothing if it is malformed.
+std::optional<TransactionEnd> ParseTransactionEnd(uint8_t info, ByteView data, const pg::Format& format);
 
 // Whether a record with this header is a commit that may list cache entries.
 bool MayChangeCatalogs(uint8_t rmid, uint8_t info);

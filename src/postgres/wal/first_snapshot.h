@@ -6,7 +6,7 @@ namespace pgdiode {
 
 // Finds where a standby first knows which transactions are running, and so can let readers in. A transaction
 // with over 64 subtransactions puts that off until it ends. It follows ProcArrayApplyRecoveryInfo() in
-// storage/ipc/procarray.c, which is the same from version 14 to 18.
+// storage/ipc/procarray.c, which is the same from version 14 to 19.
 class FirstSnapshot {
  public:
   // For a replay that begins at `redo`.

@@ -1,21 +1,16 @@
 // The headers of WAL pages and records, on a 64-bit server with this machine's byte order. PostgreSQL defines
-// them in access/xlog_internal.h, access/xlogrecord.h and catalog/pg_control.h. They are the same from
-// version 14 to 18.
+// them in access/xlog_internal.h and access/xlogrecord.h, alike in every supported version.
 #pragma once
 
 #include <cstddef>
 
 #include "base/bytes.h"
+#include "postgres/wal/format.h"
 #include "postgres/wal/lsn.h"
 
 namespace pgdiode {
 
 struct PageHeader {
-  // Flags.
-  static constexpr uint16_t kContinuesRecord = 0x1;
-  static constexpr uint16_t kLong = 0x2;
-  static constexpr uint16_t kAbandonsRecord = 0x8;
-
   uint16_t magic;
   uint16_t flags;
   Timeline timeline;
@@ -25,21 +20,11 @@ struct PageHeader {
   WalLayout layout;  // Only in a long header, which the first page of a segment has.
 };
 
+// The part of a record's `info` that its resource manager defines.
+constexpr uint8_t KindOf(uint8_t info) { return info & pg::kXlrRmgrInfoMask; }
+
 struct RecordHeader {
-  // Resource managers.
-  static constexpr uint8_t kXlog = 0;
-  static constexpr uint8_t kTransaction = 1;
-  static constexpr uint8_t kDatabase = 4;
-  // In `info`.
-  static constexpr uint8_t kKindMask = 0xF0;
-  static constexpr uint8_t kShutdown = 0x00;  // A checkpoint.
-  static constexpr uint8_t kSwitch = 0x40;
-  // In a transaction record's, from access/xact.h.
-  static constexpr uint8_t kOperationMask = 0x70;
-  static constexpr uint8_t kCommit = 0x00;
-  static constexpr uint8_t kAbort = 0x20;
-  static constexpr uint8_t kCommitPrepared = 0x30;
-  static constexpr uint8_t kAbortPrepared = 0x40;
+  static constexpr uint8_t kXlog = pg::kRmXlogId;
 
   uint32_t total_length;
   uint32_t xid;
@@ -49,12 +34,18 @@ struct RecordHeader {
   uint16_t padding;
   uint32_t crc;
 
-  bool SwitchesSegment() const { return rmid == kXlog && (info & kKindMask) == kSwitch; }
-  bool ShutsDown() const { return rmid == kXlog && (info & kKindMask) == kShutdown; }
+  bool SwitchesSegment() const { return IsXlog(pg::kXlogSwitch); }
+  bool ShutsDown() const { return IsXlog(pg::kXlogCheckpointShutdown); }
+  bool IsCheckpoint() const { return ShutsDown() || IsXlog(pg::kXlogCheckpointOnline); }
   // Of a prepared transaction or not.
-  bool Commits() const { return Does(kCommit) || Does(kCommitPrepared); }
-  bool EndsTransaction() const { return Commits() || Does(kAbort) || Does(kAbortPrepared); }
-  bool Does(uint8_t operation) const { return rmid == kTransaction && (info & kOperationMask) == operation; }
+  bool Commits() const { return IsXact(pg::kXlogXactCommit) || IsXact(pg::kXlogXactCommitPrepared); }
+  bool EndsTransaction() const {
+    return Commits() || IsXact(pg::kXlogXactAbort) || IsXact(pg::kXlogXactAbortPrepared);
+  }
+  bool IsXlog(uint8_t kind) const { return rmid == pg::kRmXlogId && KindOf(info) == kind; }
+  bool IsXact(uint8_t operation) const {
+    return rmid == pg::kRmXactId && (info & pg::kXlogXactOpmask) == operation;
+  }
 };
 
 constexpr size_t kShortPageHeaderBytes = offsetof(PageHeader, layout);
@@ -68,9 +59,9 @@ inline size_t PageHeaderBytes(const WalLayout& layout, Lsn page) {
 }
 
 // Whether such a record tells replay to copy a database's directory: CREATE DATABASE with STRATEGY file_copy,
-// which on 14 is the only kind, and ALTER DATABASE SET TABLESPACE. See commands/dbcommands_xlog.h.
+// which on 14 is the only kind, and ALTER DATABASE SET TABLESPACE.
 inline bool CopiesFiles(uint8_t rmid, uint8_t info) {
-  return rmid == RecordHeader::kDatabase && (info & RecordHeader::kKindMask) == 0;
+  return rmid == pg::kRmDbaseId && KindOf(info) == pg::kXlogDbaseCreateFileCopy;
 }
 
 // What a whole record's `crc` should be.

@@ -12,12 +12,13 @@
 #include <cstring>
 #include <span>
 
+#include "postgres/wal/format.h"
+
 namespace pgdiode::replay {
 
 struct LeafInsert {
   static constexpr size_t kTupleOffset = 46;
-  // PostgreSQL's numbers, the same from 15 to 18.
-  static constexpr uint8_t kBtree = 11, kInsertLeaf = 0, kMainForkWithData = 0x20, kShortMainData = 255;
+  static constexpr uint8_t kMainForkWithData = pg::kMainForknum | pg::kBkpblockHasData;
 
   size_t record_bytes() const { return kTupleOffset + tuple_bytes + sizeof place; }
 
@@ -34,9 +35,9 @@ struct LeafInsert {
 // Whether `wal` begins with a whole record of exactly that form. If so, `insert` has it.
 inline bool ParseLeafInsert(std::span<const uint8_t> wal, LeafInsert& insert) {
   const auto load = [&](size_t offset, auto& value) { std::memcpy(&value, &wal[offset], sizeof value); };
-  if (wal.size() < LeafInsert::kTupleOffset || wal[17] != LeafInsert::kBtree ||
-      wal[16] != LeafInsert::kInsertLeaf || wal[24] != 0 || wal[25] != LeafInsert::kMainForkWithData ||
-      wal[44] != LeafInsert::kShortMainData || wal[45] != sizeof insert.place)
+  if (wal.size() < LeafInsert::kTupleOffset || wal[17] != pg::kRmBtreeId ||
+      wal[16] != pg::kXlogBtreeInsertLeaf || wal[24] != 0 || wal[25] != LeafInsert::kMainForkWithData ||
+      wal[44] != pg::kXlrBlockIdDataShort || wal[45] != sizeof insert.place)
     return false;
   uint32_t length = 0;
   load(0, length);

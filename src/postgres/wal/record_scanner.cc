@@ -65,9 +65,9 @@ void RecordScanner::EnterPage(Lsn page) {
   if (proving_ && !IsSound(header)) return Reject(page, "the page's header is damaged");
   last_page_ = header;
 
-  const uint32_t continued = (header.flags & PageHeader::kContinuesRecord) ? header.remaining_length : 0;
+  const uint32_t continued = (header.flags & pg::kXlpFirstIsContrecord) ? header.remaining_length : 0;
   const uint32_t owed = taken_ > 0 ? record_.total_length - taken_ : 0;
-  if (header.flags & PageHeader::kAbandonsRecord) {
+  if (header.flags & pg::FormatOfWalPage(header.magic).xlp_first_is_overwrite_contrecord) {
     part_ = Part::kHeader;
     taken_ = 0;
   } else if (page == start_ && continued > 0) {
@@ -83,10 +83,9 @@ bool RecordScanner::IsSound(const PageHeader& header) const {
   const PageHeader& before = last_page_ ? *last_page_ : header;
   const bool first = layout_.SegmentStart(header.address) == header.address;
   return header.magic == before.magic && header.timeline >= before.timeline && header.timeline <= proving_ &&
-         header.flags < 2 * PageHeader::kAbandonsRecord &&
-         first == ((header.flags & PageHeader::kLong) != 0) &&
-         (header.remaining_length == 0 || (header.flags & PageHeader::kContinuesRecord)) &&
-         header.padding == 0;
+         (header.flags & ~pg::FormatOfWalPage(header.magic).xlp_all_flags) == 0 &&
+         first == ((header.flags & pg::kXlpLongHeader) != 0) &&
+         (header.remaining_length == 0 || (header.flags & pg::kXlpFirstIsContrecord)) && header.padding == 0;
 }
 
 bool RecordScanner::IsSound(ByteView padded_record, size_t length) {

@@ -10,7 +10,7 @@ std::optional<WalLayout> LayoutOfSegment(Lsn start, ByteView wal) {
   PageHeader header{};
   if (wal.size() < sizeof header) return std::nullopt;
   std::memcpy(&header, wal.data(), sizeof header);
-  if (header.address != start || !(header.flags & PageHeader::kLong)) return std::nullopt;
+  if (header.address != start || !(header.flags & pg::kXlpLongHeader)) return std::nullopt;
   return header.layout;
 }
 

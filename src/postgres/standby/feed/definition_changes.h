@@ -3,6 +3,7 @@
 #include <map>
 
 #include "postgres/wal/record_scanner.h"
+#include "postgres/wal/versions.h"
 
 namespace pgdiode {
 
@@ -13,11 +14,12 @@ namespace pgdiode {
 // of ANALYZE. It does no I/O.
 class DefinitionChanges {
  public:
-  explicit DefinitionChanges(int major_version) : major_version_(major_version) {}
+  explicit DefinitionChanges(int major_version) : format_(pg::FormatOf(major_version)) {}
 
   // Takes every record, in order.
   void Note(const WalRecord& record) {
-    if (record.rmid == kHeap && (record.info & kInPlace) == kInPlace) NoteUpdateInPlace(record.xid);
+    if (record.rmid == pg::kRmHeapId && (record.info & pg::kXlogHeapOpmask) == pg::kXlogHeapInplace)
+      NoteUpdateInPlace(record.xid);
   }
   struct Verdict {
     bool definitions = true;  // Also if the commit is malformed, or if Note() missed a part of its ANALYZE.
@@ -29,11 +31,9 @@ class DefinitionChanges {
   Verdict Judge(const WalRecord& record, ByteView commit);
 
  private:
-  static constexpr uint8_t kHeap = 10, kInPlace = 0x70;  // From access/rmgrlist.h and access/heapam_xlog.h.
-
   void NoteUpdateInPlace(uint32_t xid);
 
-  int major_version_;
+  const pg::Format& format_;
   std::map<uint32_t, int> updates_in_place_;  // By transaction.
 };
 

@@ -8,11 +8,6 @@
 namespace pgdiode {
 namespace {
 
-// From access/heapam_xlog.h, access/hash_xlog.h, access/brin_xlog.h and access/brin_tuple.h.
-constexpr uint8_t kInsert = 0x00, kUpdate = 0x20, kMultiInsert = 0x50;
-constexpr uint8_t kSplitComplete = 0x60, kMovePageContents = 0x70, kSqueezePage = 0x80;
-constexpr uint8_t kNewSummary = 0x10, kMovedSummary = 0x20, kChangedSummary = 0x30;
-constexpr uint8_t kPlaceholder = 0x40;
 constexpr uint32_t kMostPagesPerRange = 131072;
 
 constexpr size_t kMostIndexes = 10'000;
@@ -21,22 +16,25 @@ constexpr size_t kMostFreedPages = 100'000;
 }  // namespace
 
 std::optional<OmissionFinder::Omission> OmissionFinder::Note(const WalRecord& record, ByteView bytes) {
-  hashes_ |= record.rmid == kHash;
-  const uint8_t kind = record.info & RecordHeader::kKindMask;
-  if (record.rmid == kHash && kind != kSplitComplete && kind != kMovePageContents && kind != kSqueezePage)
+  hashes_ |= record.rmid == pg::kRmHashId;
+  const uint8_t kind = KindOf(record.info);
+  if (record.rmid == pg::kRmHashId && kind != pg::kXlogHashSplitComplete &&
+      kind != pg::kXlogHashMovePageContents && kind != pg::kXlogHashSqueezePage)
     return std::nullopt;
-  ByteReader in(bytes);
-  in.Raw(kRecordHeaderBytes);
-  RecordBlocks named;
-  if (!named.Read(in, major_version_)) return std::nullopt;
+  DecodedRecord named;
+  if (!named.Decode(bytes, format_.bkpimage)) return std::nullopt;
   // The records that compact a hash bucket can lack blocks 0 and 1. Block 2 is the page that loses the rows.
-  const BlockReference* const page = named.Find(record.rmid == kHash && kind != kSplitComplete ? 2 : 0);
+  const BlockReference* const page =
+      named.Find(record.rmid == pg::kRmHashId && kind != pg::kXlogHashSplitComplete ? 2 : 0);
   if (page == nullptr) return std::nullopt;
-  if (record.rmid == kHeap || record.rmid == kHeap2) return NoteRows(record, *page, named), std::nullopt;
-  if (record.rmid == kGin && FreesGinPage(record.info)) return NoteFreed(*page, in.rest()), std::nullopt;
-  const Moment deleted = record.rmid == kGin    ? BeforeReuse(named, record.end)
-                         : record.rmid == kHash ? BeforeSplit(record.xid)
-                                                : BeforeSummary(record.info & 0x70, *page, named, in.rest());
+  if (record.rmid == pg::kRmHeapId || record.rmid == pg::kRmHeap2Id)
+    return NoteRows(record, *page, named), std::nullopt;
+  if (record.rmid == pg::kRmGinId && FreesGinPage(record.info))
+    return NoteFreed(*page, named.main_data()), std::nullopt;
+  const Moment deleted = record.rmid == pg::kRmGinId    ? BeforeReuse(named, record.end)
+                         : record.rmid == pg::kRmHashId ? BeforeSplit(record.xid)
+                                                        : BeforeSummary(record.info & pg::kXlogBrinOpmask,
+                                                                        *page, named, named.main_data());
   if (deleted.position == 0) return std::nullopt;
   if (reported_.size() > kMostIndexes) reported_.erase(reported_.begin());
   Moment& reported = reported_[page->relation];
@@ -62,29 +60,29 @@ void OmissionFinder::NoteAnyCommitted(Moment committed) {
 void OmissionFinder::NoteUnseenCommitted(Moment committed) { unseen_ = last_deleted_ = committed; }
 
 void OmissionFinder::NoteRows(const WalRecord& record, const BlockReference& page,
-                              const RecordBlocks& named) {
+                              const DecodedRecord& named) {
   const uint32_t table = page.relation[2];
-  const uint8_t operation = record.info & 0x70;
+  const uint8_t operation = record.info & pg::kXlogHeapOpmask;
   // Until `hashes_`, an update is heeded and a later insertion is not.
   if (hashes_ &&
-      (record.rmid == kHeap ? operation == kInsert || operation == kUpdate : operation == kMultiInsert))
+      (record.rmid == pg::kRmHeapId ? operation == pg::kXlogHeapInsert || operation == pg::kXlogHeapUpdate
+                                    : operation == pg::kXlogHeap2MultiInsert))
     inserted_[record.xid % inserted_.size()] = {record.xid, table};
   if (!DeletesRow(record.rmid, record.info) || table < kFirstUserOid) return;
   // In an update, block 1 is the old row's page if the row moves. In a delete, it is the visibility map's.
-  const BlockReference* const moved_from = operation == kUpdate ? named.Find(1) : nullptr;
+  const BlockReference* const moved_from = operation == pg::kXlogHeapUpdate ? named.Find(1) : nullptr;
   open_[record.xid].insert({table % kTableSlots, SlotOfPage((moved_from ? *moved_from : page).block)});
 }
 
 void OmissionFinder::NoteFreed(const BlockReference& page, ByteView data) {
-  ByteReader in(data);
-  in.Raw(8);  // Its place in its parent, and its right link.
   if (!next_commit_) next_commit_ = std::make_shared<Moment>();
-  const FreePage freed{ReadNative(in), next_commit_};
+  const FreePage freed{Leading<pg::GinxlogDeletePage>(data).value_or(pg::GinxlogDeletePage{}).delete_xid,
+                       next_commit_};
   if (freed_.size() >= kMostFreedPages) freed_.clear(), forgotten_ = freed;
   freed_[{page.relation, page.block}] = freed;
 }
 
-Moment OmissionFinder::BeforeReuse(const RecordBlocks& named, Lsn end) {
+Moment OmissionFinder::BeforeReuse(const DecodedRecord& named, Lsn end) {
   std::optional<FreePage> last;
   for (const BlockReference& page : named) {
     const auto freed = freed_.extract({page.relation, page.block});
@@ -105,18 +103,19 @@ Moment OmissionFinder::BeforeSplit(uint32_t xid) const {
 
 // A placeholder is inserted, the range is read, and then the summary takes its place. Any other change only
 // widens a summary. A record with an image of the page does not tell which it is.
-Moment OmissionFinder::BeforeSummary(uint8_t operation, const BlockReference& page, const RecordBlocks& named,
-                                     ByteView data) {
+Moment OmissionFinder::BeforeSummary(uint8_t operation, const BlockReference& page,
+                                     const DecodedRecord& named, ByteView data) {
   const auto& index = page.relation;
   ByteReader tuple(named.DataOf(page));
   const uint32_t first = ReadNative(tuple);
-  const bool placeholder = tuple.U8() & kPlaceholder;
-  if (operation == kNewSummary && (placeholder || !tuple.ok())) {
+  const bool placeholder = tuple.U8() & pg::kBrinPlaceholderMask;
+  if (operation == pg::kXlogBrinInsert && (placeholder || !tuple.ok())) {
     if (summarizing_.size() > kMostIndexes) summarizing_.erase(summarizing_.begin());
-    ByteReader range(data);
-    summarizing_[index] = {ReadNative(range), std::min(ReadNative(range), kMostPagesPerRange)};
+    const auto insert = Leading<pg::XlBrinInsert>(data).value_or(pg::XlBrinInsert{});
+    summarizing_[index] = {insert.heap_block, std::min(insert.pages_per_range, kMostPagesPerRange)};
   }
-  if ((operation != kMovedSummary && operation != kChangedSummary) || !summarizing_.contains(index))
+  if ((operation != pg::kXlogBrinUpdate && operation != pg::kXlogBrinSamepageUpdate) ||
+      !summarizing_.contains(index))
     return {};
   const Range range = summarizing_.at(index);
   if (tuple.ok() && (placeholder || first != range.first)) return {};

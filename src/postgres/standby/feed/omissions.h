@@ -7,7 +7,7 @@
 #include <set>
 #include <vector>
 
-#include "postgres/files/record_blocks.h"
+#include "postgres/wal/decoded_record.h"
 #include "postgres/wal/record_scanner.h"
 
 namespace pgdiode {
@@ -32,16 +32,16 @@ class OmissionFinder {
     Moment deleted;                   // It can be the record's own end.
   };
 
-  explicit OmissionFinder(int major_version) : major_version_(major_version) {}
+  explicit OmissionFinder(int major_version) : format_(pg::FormatOf(major_version)) {}
 
   // Whether Note() needs that record.
   bool Heeds(uint8_t rmid, uint8_t info) const {
-    return rmid == kHeap    ? Deletes(info) || hashes_
-           : rmid == kHeap2 ? hashes_
-           : rmid == kGin   ? FreesGinPage(info) || TakesGinPage(info)
-                            : rmid == kHash || rmid == kBrin;
+    return rmid == pg::kRmHeapId    ? Deletes(info) || hashes_
+           : rmid == pg::kRmHeap2Id ? hashes_
+           : rmid == pg::kRmGinId   ? FreesGinPage(info) || TakesGinPage(info)
+                                    : rmid == pg::kRmHashId || rmid == pg::kRmBrinId;
   }
-  static bool DeletesRow(uint8_t rmid, uint8_t info) { return rmid == kHeap && Deletes(info); }
+  static bool DeletesRow(uint8_t rmid, uint8_t info) { return rmid == pg::kRmHeapId && Deletes(info); }
   std::optional<Omission> Note(const WalRecord& record, ByteView bytes);
   // For a transaction, and for each of its subtransactions.
   void NoteEnd(uint32_t xid, std::optional<Moment> committed);
@@ -51,8 +51,6 @@ class OmissionFinder {
   void NoteUnseenCommitted(Moment committed);
 
  private:
-  // From access/rmgrlist.h.
-  static constexpr uint8_t kHeap2 = 9, kHeap = 10, kHash = 12, kGin = 13, kBrin = 17;
   // Tables and stretches of pages share slots, which can only make a deletion seem later than it was.
   static constexpr uint32_t kTableSlots = 1 << 12, kPageSlots = 1 << 16, kPagesPerSlot = 8;
 
@@ -70,28 +68,29 @@ class OmissionFinder {
     std::shared_ptr<Moment> next_commit;  // At position 0 until there is one.
   };
 
-  // From access/heapam_xlog.h: a delete, an update, and one within a page.
   static bool Deletes(uint8_t info) {
-    const uint8_t operation = info & 0x70;
-    return operation == 0x10 || operation == 0x20 || operation == 0x40;
+    const uint8_t operation = info & pg::kXlogHeapOpmask;
+    return operation == pg::kXlogHeapDelete || operation == pg::kXlogHeapUpdate ||
+           operation == pg::kXlogHeapHotUpdate;
   }
-  // From access/ginxlog.h. The pending list's pages are safe to free, since a scan keeps its own locked.
-  static bool FreesGinPage(uint8_t info) { return (info & RecordHeader::kKindMask) == 0x50; }
+  // The pending list's pages are safe to free, since a scan keeps its own locked.
+  static bool FreesGinPage(uint8_t info) { return KindOf(info) == pg::kXlogGinDeletePage; }
   // A new posting tree, a split, and a page for the pending list.
   static bool TakesGinPage(uint8_t info) {
-    const uint8_t operation = info & RecordHeader::kKindMask;
-    return operation == 0x10 || operation == 0x30 || operation == 0x70;
+    const uint8_t operation = KindOf(info);
+    return operation == pg::kXlogGinCreatePtree || operation == pg::kXlogGinSplit ||
+           operation == pg::kXlogGinInsertListpage;
   }
   static uint32_t SlotOfPage(uint32_t page) { return kTableSlots + page / kPagesPerSlot % kPageSlots; }
 
-  void NoteRows(const WalRecord& record, const BlockReference& page, const RecordBlocks& named);
+  void NoteRows(const WalRecord& record, const BlockReference& page, const DecodedRecord& named);
   void NoteFreed(const BlockReference& page, ByteView data);
-  Moment BeforeReuse(const RecordBlocks& named, Lsn end);
+  Moment BeforeReuse(const DecodedRecord& named, Lsn end);
   Moment BeforeSplit(uint32_t xid) const;
-  Moment BeforeSummary(uint8_t operation, const BlockReference& page, const RecordBlocks& named,
+  Moment BeforeSummary(uint8_t operation, const BlockReference& page, const DecodedRecord& named,
                        ByteView data);
 
-  const int major_version_;
+  const pg::Format& format_;
   bool hashes_ = false;                          // The plant has a hash index.
   std::array<Insertion, 256> inserted_{};        // The latest of recent transactions, if `hashes_`.
   std::map<uint32_t, std::set<uint32_t>> open_;  // The slots in which each transaction has deleted.

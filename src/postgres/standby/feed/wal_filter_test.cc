@@ -138,7 +138,7 @@ TEST_F(WalFilterTest, TheEndOfACrashCountsAsALockOnlyIfItLostTheEndOfAMove) {
   bool lost = false;  // The plant may have flushed the record in time.
   Lsn after = 0;
   ASSERT_TRUE(RecordScanner(config_.layout, start).Feed(wal, [&](const WalRecord& record) {
-    if (record.rmid == RecordHeader::kDatabase) lost = CopiesFiles(record.rmid, record.info);
+    if (record.rmid == pg::kRmDbaseId) lost = CopiesFiles(record.rmid, record.info);
     if (BeginsRun(record.rmid, record.info)) runs_held.push_back(held.contains(after));
     after = record.end;
   }));

@@ -12,10 +12,9 @@
 
 namespace pgdiode {
 
-inline constexpr uint8_t kSequenceManager = 15;
 // False for the resource managers of tables and indexes, which write nearly all records and none of those
 // below.
-inline bool MayMatter(uint8_t rmid) { return rmid <= 8 || rmid == kSequenceManager; }
+inline bool MayMatter(uint8_t rmid) { return rmid <= pg::kRmStandbyId || rmid == pg::kRmSeqId; }
 
 // What a commit changes in the catalogs. A commit record lists the cache entries that sessions must forget,
 // each as a hash of the row's key.
@@ -39,31 +38,13 @@ uint32_t HashOid(uint32_t oid);
 // Whether the change creates or drops the table or sequence whose OID has this hash.
 bool CreatesOrDrops(const CatalogChange& change, uint32_t table);
 
-// The lists of a commit or an abort.
-struct TransactionEnd {
-  uint32_t database = 0;
-  ByteView subtransactions;
-  ByteView dropped_files;
-  ByteView invalidations;
-  uint32_t prepared = 0;  // The transaction, if it was prepared.
-};
-inline constexpr size_t kInvalidationBytes = 16;
-inline constexpr uint8_t kFirstNonCache = 128, kRelationMessage = 254;  // An invalidation's first byte.
-// Nothing if it is malformed.
-std::optional<TransactionEnd> ParseTransactionEnd(uint8_t info, ByteView record, int major_version);
-
 // Nothing if the commit lists no catalog rows.
 std::optional<CatalogChange> ParseCommit(ByteView record, int major_version);
 
 // Whether replay takes exclusive locks on tables for such a record.
 bool TakesLocks(uint8_t rmid, uint8_t info);
 inline constexpr uint32_t kFirstUserOid = 16384;
-struct PlantLock {
-  uint32_t xid = 0;
-  uint32_t database = 0;
-  uint32_t relation = 0;
-};
-std::vector<PlantLock> ListLocks(ByteView record);
+NativeArray<pg::XlStandbyLock> ListLocks(ByteView record);
 struct LockedRelations {
   uint32_t first_database = 0;
   uint32_t first = 0;    // Only a checkpoint's record lists more, which were all locked before.
@@ -73,13 +54,8 @@ LockedRelations ParseLocks(ByteView record);
 // At most how many entries replay needs in the table of locks, for a record of this length.
 uint32_t LockEntries(uint8_t rmid, uint8_t info, uint32_t length);
 
-struct NewFile {
-  uint32_t tablespace = 0;
-  uint32_t database = 0;
-  uint32_t number = 0;
-};
 // If the record creates the main file of a relation that is logged.
-std::optional<NewFile> CreatedFile(uint8_t rmid, uint8_t info, ByteView record);
+std::optional<pg::RelFileLocator> CreatedFile(uint8_t rmid, uint8_t info, ByteView record);
 
 // Whether a record that CopiesFiles() moves a database to another tablespace.
 bool MovesDatabase(ByteView record);

@@ -1,30 +1,27 @@
 #include "postgres/standby/feed/whole_tables.h"
 
-#include "postgres/files/record_blocks.h"
 #include "postgres/standby/feed/omissions.h"
 #include "postgres/standby/feed/wal_records.h"
+#include "postgres/wal/decoded_record.h"
 
 namespace pgdiode {
 namespace {
 
 constexpr size_t kMostTables = 10'000;
-constexpr uint8_t kGeneric = 20, kMessage = 21;  // From access/rmgrlist.h. Extensions' own come after them.
 
 }  // namespace
 
 // A table with an extension's access method may lose rows unseen, so it counts once a page of it is written.
 bool WholeTables::Heeds(uint8_t rmid, uint8_t info) {
-  return OmissionFinder::DeletesRow(rmid, info) || WritesWholePages(rmid, info) ||
-         rmid == RecordHeader::kDatabase || (rmid >= kGeneric && rmid != kMessage);
+  return OmissionFinder::DeletesRow(rmid, info) || WritesWholePages(rmid, info) || rmid == pg::kRmDbaseId ||
+         (rmid >= pg::kRmGenericId && rmid != pg::kRmLogicalmsgId);
 }
 
 void WholeTables::Note(const WalRecord& record, ByteView bytes) {
   if (databases_.empty() || !Heeds(record.rmid, record.info)) return;
-  ByteReader in(bytes);
-  in.Raw(kRecordHeaderBytes);
-  RecordBlocks named;
+  DecodedRecord named;
   // A new database can have the OID of an old one.
-  if (record.rmid == RecordHeader::kDatabase || !in.ok() || !named.Read(in, major_version_)) return Forget();
+  if (record.rmid == pg::kRmDbaseId || !named.Decode(bytes, format_.bkpimage)) return Forget();
   for (const BlockReference& page : named) databases_.erase(page.relation[2]);
 }
 

@@ -3,19 +3,19 @@
 #include <map>
 
 #include "postgres/wal/record_scanner.h"
+#include "postgres/wal/versions.h"
 
 namespace pgdiode {
 
 inline bool WritesWholePages(uint8_t rmid, uint8_t info) {
-  constexpr uint8_t kWholePages = 0xB0;  // XLOG_FPI, from catalog/pg_control.h.
-  return rmid == RecordHeader::kXlog && (info & RecordHeader::kKindMask) == kWholePages;
+  return RecordHeader{.info = info, .rmid = rmid}.IsXlog(pg::kXlogFpi);
 }
 
 // The tables that have lost no row since they were created. An index that is built on one leaves nothing out,
 // whatever the snapshot. It knows only those whose whole life it has seen, and does no I/O.
 class WholeTables {
  public:
-  explicit WholeTables(int major_version) : major_version_(major_version) {}
+  explicit WholeTables(int major_version) : format_(pg::FormatOf(major_version)) {}
 
   // Whether Note() needs such a record.
   static bool Heeds(uint8_t rmid, uint8_t info);
@@ -28,7 +28,7 @@ class WholeTables {
   bool Contains(uint32_t database, uint32_t table) const;
 
  private:
-  const int major_version_;
+  const pg::Format& format_;
   std::map<uint32_t, uint32_t> databases_;  // By table.
 };
 
