@@ -59,14 +59,18 @@ template <ambeginscan_function kBegin, amgettuple_function kNext, amendscan_func
 class IndexKind {
  public:
   static Datum Describe(Datum stock) {
-    auto* const routine = reinterpret_cast<IndexAmRoutine*>(stock);  // NOLINT(performance-no-int-to-ptr)
+    auto* routine = reinterpret_cast<IndexAmRoutine*>(stock);  // NOLINT(performance-no-int-to-ptr)
+#if PG_VERSION_NUM >= 190000
+    static IndexAmRoutine copy;  // The server's is constant, and callers keep the pointer.
+    routine = &(copy = *routine);
+#endif
     RequireLayout(
         routine->ambeginscan == kBegin && routine->amgettuple == kNext && routine->amendscan == kEnd,
         "index access methods");
     routine->ambeginscan = Begin;
     routine->amgettuple = Next;
     routine->amendscan = End;
-    return stock;
+    return PointerGetDatum(routine);
   }
 
  private:

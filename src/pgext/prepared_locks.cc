@@ -7,27 +7,27 @@
 #include <utility>
 
 #include "pgext/compat/server.h"
+#include "pgext/self_test.h"
+#include "postgres/wal/format.h"
 
 namespace pgdiode {
 namespace {
 
-// twophase.c keeps this out of its header. It is part of the WAL's format, so no minor release can change it.
-struct TwoPhaseRecordOnDisk {
-  uint32 len;
-  TwoPhaseRmgrId rmid;
-  uint16 info;
-};
-
-// The records follow the invalidation messages, each before its data.
+// The records follow the invalidation messages, each before its data. PostgreSQL walks them only in
+// ProcessRecords(), which is private, and whose callers end recovery or the transaction.
 void TakeLocksOf(xl_xact_prepare* state) {
   xl_xact_parsed_prepare parsed;
   ParsePrepareRecord(XLOG_XACT_PREPARE, state, &parsed);
+  const char* const last = reinterpret_cast<char*>(state) + state->total_len - sizeof(pg_crc32c) -
+                           MAXALIGN(sizeof(pg::TwoPhaseRecordOnDisk));
   for (char* next = reinterpret_cast<char*>(parsed.msgs) + MAXALIGN(parsed.nmsgs * sizeof *parsed.msgs);;) {
-    const auto* record = reinterpret_cast<const TwoPhaseRecordOnDisk*>(next);
-    if (record->rmid == TWOPHASE_RM_END_ID) return;
+    const auto* record = reinterpret_cast<const pg::TwoPhaseRecordOnDisk*>(next);
+    RequireLayout(next <= last && (next == last) == (record->rmid == TWOPHASE_RM_END_ID),
+                  "two-phase state files");
+    if (next == last) return;
     char* const data = next + MAXALIGN(sizeof *record);
     if (record->rmid == TWOPHASE_RM_LOCK_ID)
-      lock_twophase_standby_recover(state->xid, record->info, data, record->len);
+      lock_twophase_standby_recover(TwoPhaseIdOf(state->xid), record->info, data, record->len);
     next = data + MAXALIGN(record->len);
   }
 }

@@ -21,7 +21,7 @@ bool TendRestartpoint() {
   if (request.state == State::kBegun) request.state = State::kFailed;  // The call below never returned.
   if (request.state != State::kAsked) return false;
   request.state = State::kBegun;
-  RequestCheckpoint(CHECKPOINT_IMMEDIATE | CHECKPOINT_WAIT);
+  RequestCheckpoint(kCheckpointFast | CHECKPOINT_WAIT);
   request.state = State::kMade;
   return true;
 }

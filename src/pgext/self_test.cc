@@ -24,14 +24,13 @@ void TestStaticLayouts() {
       "snapshots");
 
   // Each of these calls checks an index's access method. See index_only_scans.cc.
-  for (const Oid handler : {F_BTHANDLER, F_GISTHANDLER, F_SPGHANDLER}) pfree(GetIndexAmRoutine(handler));
+  for (const Oid handler : {F_BTHANDLER, F_GISTHANDLER, F_SPGHANDLER}) GetIndexAmRoutine(handler);
 }
 
 void TestBufferLayout() {
   BufferDesc* const header = HeaderOf(NBuffers / 2);
-  RequireLayout(header->buf_id == NBuffers / 2 - 1 && header->freeNext == NBuffers / 2 &&
-                    header->tag.blockNum == InvalidBlockNumber && header->tag.forkNum == InvalidForkNumber &&
-                    pg_atomic_read_u32(&header->state) == 0,
+  RequireLayout(header->buf_id == NBuffers / 2 - 1 && header->tag.blockNum == InvalidBlockNumber &&
+                    header->tag.forkNum == InvalidForkNumber && StateOf(header) == 0,
                 "buffer headers");
 }
 

@@ -24,7 +24,7 @@ bool Evict(Buffer buffer, const Piece& piece) {
   BufferDesc* const header = HeaderOf(buffer);
   const BlockNumber block = header->tag.blockNum;
   const bool is_map = piece.fork == VISIBILITYMAP_FORKNUM;
-  if ((is_map || (pg_atomic_read_u32(&header->state) & BM_DIRTY)) && Holds(buffer, piece) &&
+  if ((is_map || (StateOf(header) & BM_DIRTY)) && Holds(buffer, piece) &&
       ReadRecentBuffer({piece.tablespace, piece.database, piece.number}, static_cast<ForkNumber>(piece.fork),
                        block, buffer)) {
     LockBuffer(buffer, is_map ? BUFFER_LOCK_EXCLUSIVE : BUFFER_LOCK_SHARE);
@@ -34,11 +34,11 @@ bool Evict(Buffer buffer, const Piece& piece) {
     UnlockReleaseBuffer(buffer);
     if (is_map) return true;
   }
-  uint32 state = pg_atomic_read_u32(&header->state);
+  const BufferState state = StateOf(header);
   pg_read_barrier();
   if (!Holds(buffer, piece)) return true;
   return !(state & (BUF_REFCOUNT_MASK | BM_LOCKED | BM_DIRTY)) &&
-         pg_atomic_compare_exchange_u32(&header->state, &state, state & ~BM_VALID);
+         ReplaceState(header, state, state & ~BM_VALID);
 }
 
 // False if a buffer may still hold one of its pages.

@@ -42,6 +42,7 @@ extern "C" {
 #include <catalog/pg_subscription.h>
 #include <catalog/pg_user_mapping.h>
 #include <commands/dbcommands_xlog.h>
+#include <common/hashfn.h>
 #include <executor/executor.h>
 #include <executor/instrument.h>
 #include <libpq/libpq-be.h>
@@ -73,6 +74,7 @@ extern "C" {
 #include <utils/syscache.h>
 #include <utils/timestamp.h>
 #include <utils/varlena.h>
+#include <utils/wait_event.h>
 #if PG_VERSION_NUM >= 150000
 #include <access/xlogprefetcher.h>
 #include <access/xlogrecovery.h>
@@ -122,6 +124,27 @@ inline LOCKTAG RelationLockTag(Oid database, Oid relation) {
 
 inline BufferDesc* HeaderOf(Buffer buffer) { return GetBufferDescriptor(buffer - 1); }
 inline char* PageOf(Buffer buffer) { return BufferBlocks + static_cast<size_t>(buffer - 1) * BLCKSZ; }
+
+#if PG_VERSION_NUM >= 190000
+using BufferState = uint64;
+inline BufferState StateOf(BufferDesc* header) { return pg_atomic_read_u64(&header->state); }
+inline bool ReplaceState(BufferDesc* header, BufferState expected, BufferState state) {
+  return pg_atomic_compare_exchange_u64(&header->state, &expected, state);
+}
+// As the callbacks of two-phase commit take it.
+inline FullTransactionId TwoPhaseIdOf(TransactionId xid) {
+  return FullTransactionIdFromAllowableAt(ReadNextFullTransactionId(), xid);
+}
+inline constexpr int kCheckpointFast = CHECKPOINT_FAST;
+#else
+using BufferState = uint32;
+inline BufferState StateOf(BufferDesc* header) { return pg_atomic_read_u32(&header->state); }
+inline bool ReplaceState(BufferDesc* header, BufferState expected, BufferState state) {
+  return pg_atomic_compare_exchange_u32(&header->state, &expected, state);
+}
+inline TransactionId TwoPhaseIdOf(TransactionId xid) { return xid; }
+inline constexpr int kCheckpointFast = CHECKPOINT_IMMEDIATE;
+#endif
 
 // A resource manager's function that replays the reader's current record.
 using RedoFunction = void (*)(XLogReaderState*);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "postgres/wal/format.h"
+
 namespace pgdiode::replay {
 namespace {
 
@@ -47,7 +49,8 @@ void Visit::Classify(const DecodedXLogRecord& record, int block_id) {
     } else {
       use = Use::kWhole;
     }
-  } else if (record.header.xl_rmid == RM_HEAP2_ID && (kind & XLOG_HEAP_OPMASK) < XLOG_HEAP2_VISIBLE) {
+  } else if (record.header.xl_rmid == RM_HEAP2_ID &&
+             (kind & XLOG_HEAP_OPMASK) <= pg::kXlogHeap2PruneVacuumCleanup) {
     use = Use::kWhole;  // Pruning, vacuuming or freezing.
   } else if (record.header.xl_rmid == RM_HEAP_ID) {
     switch (kind & XLOG_HEAP_OPMASK) {

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "postgres/wal/native.h"
+#include "postgres/wal/versions.h"
 #include "tests/testing/postgres_server.h"
 
 namespace pgdiode {
@@ -157,7 +158,9 @@ TEST_F(RecordScannerTest, RecordAbandonedByACrashIsSkipped) {
   std::filesystem::remove(SegmentFile(end));  // As if the crash had come before it was written.
   server.Start();
   const std::string wal = FinishAndRead();
-  ASSERT_TRUE(wal[layout.SegmentStart(end) - start + 2] & 0x8) << "no record was abandoned";
+  ASSERT_TRUE(wal[layout.SegmentStart(end) - start + 2] &
+              pg::FormatOfWalPage(LoadNative<uint16_t>(AsBytes(wal), 0)).xlp_first_is_overwrite_contrecord)
+      << "no record was abandoned";
   ExpectSameAsDump(wal);
 }
 
