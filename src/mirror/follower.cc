@@ -47,6 +47,7 @@ Result<std::unique_ptr<Follower>> Follower::Open(Disk& disk, const Path& directo
   auto branch = TRY(record.Load());
   if (!branch) return nullptr;
   auto spool = TRY(Spool::Open(disk, directory / "spool", verifier));
+  spool->ExpectFrequentSyncs();
   std::unique_ptr<Follower> follower(
       new Follower(std::move(record), std::move(*branch), std::move(spool), verifier));
   TRY(follower->writer_.With([](BranchWriter& writer) { return writer.Recover(); }));

@@ -48,6 +48,11 @@ class Spool {
   // From now on, a DigestLog in `data_dir` is as durable as the frames. Only before other threads use it.
   Result<> KeepDigests(const Path& data_dir);
 
+  // For a spool that is synced after every few frames. Its files then grow by zeros ahead of the frames, and
+  // their indexes are written only when they grow, so most syncs cost the disk one write and one flush.
+  // Only before other threads use it.
+  void ExpectFrequentSyncs() { frequent_syncs_ = true; }
+
   // Stores a frame whose signature has been checked. It can be read at once, and is durable after Sync().
   Result<> Put(const Frame& frame);
   // After a failure, what was not yet durable is forgotten, because the kernel may have dropped it.
@@ -119,6 +124,8 @@ class Spool {
     std::shared_ptr<File> file;
     std::vector<Stretch> before;  // What the segment held when it was last synced.
     bool stamped = false;
+    bool needs_index = false;        // More has happened than frames that were written over zeros.
+    uint64_t bytes = 0;              // Written.
     std::vector<SymbolRange> found;  // Frames that another process wrote, and may not have synced.
   };
 
@@ -136,7 +143,8 @@ class Spool {
 
   // These need the lock.
   const Segment* Find(const SegmentId& id) const;
-  Segment& Touch(const SegmentId& id);
+  Segment& Touch(const SegmentId& id, bool needs_index = true);
+  bool IsAllocated(const SegmentId& id, uint64_t end) const;
   void Grow(const SegmentId& id, uint64_t from, uint64_t to);
   void AddFrame(const FrameHeader& header);
   void SetStretches(const SegmentId& id, std::vector<Stretch> stretches);
@@ -145,6 +153,7 @@ class Spool {
   const Path directory_;
   const Verifier verifier_;
   std::optional<DigestLog> digests_;
+  bool frequent_syncs_ = false;
   std::atomic<uint64_t> bytes_ = 0;
   std::atomic<uint64_t> damage_ = 0;
 
@@ -152,6 +161,8 @@ class Spool {
   mutable std::mutex mutex_;
   std::map<RunId, Run> runs_;
   std::map<SegmentId, Unsynced> unsynced_;
+  std::set<SegmentId> unindexed_;  // Those with synced frames that their file's index lacks.
+  uint64_t last_sync_bytes_ = 0;
   std::set<SegmentId> busy_;  // Those at which a thread has its Turn.
   std::condition_variable turn_ended_;
   bool directory_changed_ = true;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <future>
+#include <numeric>
 
 #include "base/thread.h"
 #include "link/spool/state_file.h"
@@ -53,6 +54,56 @@ TEST_F(SpoolTest, ClosingAHoleJoinsWhatLiesBeyondIt) {
   EXPECT_EQ(ReachFrom(spool->Held(1), 0), frames[0].header().end);
   Put({1, 1});
   EXPECT_EQ(ReachFrom(spool->Held(1), 0), frames[3].header().end);
+}
+
+class FrequentSyncsTest : public SpoolTest {
+ protected:
+  FrequentSyncsTest() { spool->ExpectFrequentSyncs(); }
+
+  uint64_t Size() { return disk.Open(path, Disk::Mode::kRead).value()->Size().value(); }
+  uint64_t IndexedTo() {
+    return ReadSegmentIndex(*disk.Open(path, Disk::Mode::kRead).value(), path).value().value().stop();
+  }
+
+  TestRun long_run;
+  const std::vector<Frame> first = long_run.Segment(200, 3), second = long_run.Segment(40, 3);
+};
+
+TEST_F(FrequentSyncsTest, FewSyncsChangeTheLengthOrTheIndex) {
+  std::set<std::pair<uint64_t, uint64_t>> states;
+  for (const Frame& frame : first) {
+    ASSERT_TRUE(spool->Put(frame) && spool->Sync() && spool->Sync());
+    states.emplace(Size(), IndexedTo());
+    const SymbolRange& place = frame.header().place;
+    EXPECT_LE(Size(), SymbolOffset(place.end(), place.symbol_size) + 32 * place.bytes() + 4096);
+    EXPECT_EQ(spool->bytes(), disk.used());
+  }
+  EXPECT_LE(states.size(), first.size() / 32 + 1);
+  ASSERT_TRUE(spool->Put(second[0]) && spool->Sync());
+  EXPECT_EQ(IndexedTo(), first.back().header().end);
+}
+
+TEST_F(FrequentSyncsTest, NoPowerCutLosesASyncedFrame) {
+  frames = first;
+  frames.insert(frames.end(), second.begin(), second.end());
+  std::mt19937 random(1);
+  std::vector<size_t> order(frames.size());
+  std::iota(order.begin(), order.end(), 0);
+  // A frame that is fetched again lies before others, which its zeros must not reach.
+  for (size_t i = 0; i + 9 < order.size(); i += 10) std::swap(order[i], order[i + random() % 10]);
+  std::vector<size_t> synced;
+  for (size_t next = 0; next < order.size();) {
+    disk.SetFaults({.dies_after = 5 + random() % 90});
+    for (; next < order.size() && spool->Put(frames[order[next]]) && spool->Sync(); ++next)
+      synced.push_back(order[next]);
+    disk.CutPower();
+    disk.SetFaults({});
+    Reopen();
+    spool->ExpectFrequentSyncs();
+    std::ranges::sort(synced);
+    ASSERT_TRUE(std::ranges::includes(Readable(), synced));
+    EXPECT_EQ(spool->damage(), 0);
+  }
 }
 
 struct DiskThatIsSlowToRemove final : Disk {
