@@ -1,5 +1,6 @@
 #include "mirror/node/mirror_node.h"
 
+#include "base/resident_code.h"
 #include "base/units.h"
 #include "link/channel/client.h"
 #include "link/channel/server.h"
@@ -172,6 +173,7 @@ class MirrorNode final : public Node {
 }  // namespace
 
 Result<std::unique_ptr<Node>> StartMirror(const MirrorConfig& config) {
+  KeepCodeResident();
   MirrorConfig completed = config;
   if (config.standby.tls.key.empty())
     completed.standby.tls = TRY(KeepOwnIdentity(config.data_dir, config.name));

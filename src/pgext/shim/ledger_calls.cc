@@ -10,6 +10,7 @@
 #include <span>
 
 #include "pgext/shim/inherited.h"
+#include "pgext/shim/page_reads.h"
 
 namespace pgdiode {
 namespace {
@@ -223,11 +224,11 @@ int Close(int fd) asm("close");
 
 ssize_t Read(int fd, void* data, size_t size, off_t offset) {
   const iovec part{data, size};
-  return pgdiode::CheckRead(fd, {&part, 1}, offset, syscall(SYS_pread64, fd, data, size, offset));
+  return pgdiode::CheckRead(fd, {&part, 1}, offset, pgdiode::ReadPages(fd, &part, 1, offset));
 }
 
 ssize_t ReadParts(int fd, const iovec* parts, int count, off_t offset) {
-  const ssize_t size = syscall(SYS_preadv, fd, parts, count, offset, 0L);
+  const ssize_t size = pgdiode::ReadPages(fd, parts, count, offset);
   return size < 0 ? size : pgdiode::CheckRead(fd, std::span(parts, count), offset, size);
 }
 

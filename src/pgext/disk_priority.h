@@ -1,0 +1,19 @@
+// Puts replay first at the disk. While replay is behind and waits for the disk, all readers together get a
+// small share of it. A reader whose pages are in memory is never slowed.
+//
+// A reader pays after its read, by sleeping. It may hold a buffer or a lock meanwhile, so it goes on as soon
+// as replay waits for anything but the disk, and as soon as it is asked to cancel.
+#pragma once
+
+namespace pgdiode {
+
+// Call in the postmaster.
+void ShareDiskPriority();
+
+// Call in any process, after a read that may have used the disk.
+void AfterSlowRead();
+
+// Call in the startup process when it waits for readers with no wait event to show for it.
+void ReleaseWaitingReaders();
+
+}  // namespace pgdiode
