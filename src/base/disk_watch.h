@@ -15,17 +15,22 @@ class DiskWatch {
   void Begin(Instant now) { since_ = now; }
   void End() { since_ = Instant::max(); }
 
-  // Fails while a round has lasted for seconds.
+  // Other work has shown that the disk answers, so a long round means only that it is busy.
+  void NoteAnswer(Instant now) { answered_ = now; }
+
+  // Fails while a round has lasted for seconds with no such sign, or for a minute with them.
   Result<> Answers(std::string_view role, Instant now) const {
-    if (now - kPatience < since_.load()) return {};
+    if (now - (now - kPatience < answered_.load() ? kPatienceIfBusy : kPatience) < since_.load()) return {};
     return Fail(fmt::format("the {}'s disk has not answered for over {} s", role, kPatience / 1s),
                 "check that disk");
   }
 
  private:
   static constexpr Duration kPatience = 5s;
+  static constexpr Duration kPatienceIfBusy = 1min;
 
   std::atomic<Instant> since_ = Instant::max();
+  std::atomic<Instant> answered_ = Instant::min();
 };
 
 }  // namespace pgdiode

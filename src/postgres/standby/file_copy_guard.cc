@@ -46,12 +46,12 @@ bool FileCopyGuard::MaySend(const WalFilter::Piece& piece) {
 
 std::optional<Error> FileCopyGuard::refusal() const { return copies_.Get().refusal(); }
 
-void FileCopyGuard::Tend(Lsn replayed, RestartpointRequest& request) {
+void FileCopyGuard::Tend(Lsn replayed, bool open, RestartpointRequest& request) {
   using enum RestartpointRequest::State;
   const auto passed = [&](const std::optional<Lsn>& checkpoint) {
     return checkpoint && replayed >= *checkpoint;
   };
-  if (passed(copies_.Get().shortcut())) {
+  if (!open && passed(copies_.Get().shortcut())) {
     const Lsn redo = ReadControlField(pgdata_, ControlField::kRedo);
     copies_.With([&](FileCopies& copies) { copies.NoteRestartpoint(redo); });
   }
@@ -61,7 +61,7 @@ void FileCopyGuard::Tend(Lsn replayed, RestartpointRequest& request) {
     next_try_ = Now() + (outcome == kMade ? 100ms : 0ms);  // After an error, the server pauses for a second.
     failing_ = outcome == kFailed && passed(copies.hold());
   }
-  if (!passed(copies.hold()) && !passed(copies.shortcut())) {
+  if (!passed(copies.hold()) && (open || !passed(copies.shortcut()))) {
     failing_ = false;
     next_try_ = {};
   } else if (request.state == kNone && Now() >= next_try_) {

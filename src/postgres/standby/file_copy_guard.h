@@ -28,7 +28,8 @@ class FileCopyGuard {
 
   // Asks for the restartpoint that WAL waits for, or that is a shortcut. Without that, the standby makes one
   // by its own timer. It must need no session: the WAL that would let one in may be the WAL that waits.
-  void Tend(Lsn replayed, RestartpointRequest& request);
+  // A shortcut floods the disk for seconds, so none is asked for while the mirror is `open`.
+  void Tend(Lsn replayed, bool open, RestartpointRequest& request);
   // Whether the last try at that restartpoint failed, while WAL still waits for it.
   bool failing() const { return failing_; }
 

@@ -116,7 +116,8 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   if (!examined && session_ && !session_->Query("SELECT")) session_.reset();
   if (!examined && Passes(SetbackIn(examined.error())) && catalog_locks_.held()) GiveWay(progress);
   if (session_ || server_.consistent())
-    file_copies_.Tend(std::max(status_.replayed, progress.replayed), storage_.board().restartpoint);
+    file_copies_.Tend(std::max(status_.replayed, progress.replayed), admitted_,
+                      storage_.board().restartpoint);
   if (audit_) deadlocks_.Tend(catalog_locks_.held(), /*answered=*/examined.has_value());
   if (progress.disk_full) EndLargestSpiller();
   failing_.Set(!examined, began);
@@ -462,7 +463,9 @@ std::optional<Error> Watch::Verdict(const std::optional<std::string>& stall, con
         "replay was paused at " + at,
         "it resumes within 10 s; find out who calls pg_wal_replay_pause(), and revoke that on the plant"};
   }
-  if (const auto& cause = stall && progress.error ? progress.error : progress.disk_full) {
+  // On a full disk, replay goes on until it has used the WAL that it was sent.
+  const bool stopped = stall || status_.replayed >= progress.record_end;
+  if (const auto& cause = stall && progress.error ? progress.error : progress.disk_full; cause && stopped) {
     return Error{fmt::format("replay is stuck at {}: {}", at, cause->message),
                  cause->hint.empty() ? "if this lasts, reseed this mirror" : cause->hint};
   }
