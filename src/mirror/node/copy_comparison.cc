@@ -4,6 +4,7 @@
 #include "postgres/client/tar.h"
 #include "postgres/files/control_file.h"
 #include "postgres/files/copy_piece.h"
+#include "postgres/files/scrub_plan.h"
 
 namespace pgdiode {
 namespace {
@@ -152,7 +153,8 @@ class CopyComparison {
 
   Result<> Pace(Instant began, size_t bytes) const {
     if (!paced_) return {};
-    return Pause(began + FromSeconds(static_cast<double>(bytes) / kBytesPerSecond) - Now());
+    const double pace = kBytesPerSecond * (own_.ReplayHasBacklog() ? ScrubPlan::kShareInBacklog : 1);
+    return Pause(began + FromSeconds(static_cast<double>(bytes) / pace) - Now());
   }
 
   // As if no page were torn, and the history ours. Neither is known until the end.

@@ -108,6 +108,11 @@ Result<WallTime> OwnPages::KeptSince() const {
   return WallTime(std::chrono::seconds(file.st_mtime));
 }
 
+bool OwnPages::ReplayHasBacklog() const {
+  const Result<Replica::Loan> loan = Lend();
+  return loan && loan->replica.standby().Status().backlog;
+}
+
 Result<std::pair<Evidence, std::optional<PageDigest>>> OwnPages::Read(const Piece& piece,
                                                                       const PieceMap& group) const {
   // A sibling may have chosen it.

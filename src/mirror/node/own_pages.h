@@ -45,6 +45,7 @@ class OwnPages {
   Result<FileStamps> ListMainForks() const;
   // When this mirror first ran the database.
   Result<WallTime> KeptSince() const;
+  bool ReplayHasBacklog() const;
   // From the disk, past the page cache.
   Result<Evidence> Read(const Piece& piece) const { return TRY(Read(piece, {})).first; }
   // The same, with the DigestPiece() of those pages in that reading.

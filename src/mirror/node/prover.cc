@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kIdle = 250ms;  // Also between hearings, each of which reads a MiB on every mirror.
 constexpr Duration kSiblingRest = 1s;
+constexpr Duration kAnswerInBacklog = 100ms;  // So a sibling's pass reads 10 MB/s here at most.
 constexpr Duration kAfterFailedCopy = 10s;
 constexpr Duration kBetweenSaves = 1min;
 // A sender's default is a copy at least every 30 days, so one that is lost or late raises no alarm.
@@ -33,11 +34,15 @@ class Prover::Pass {
     const std::string* path = plan_.Next(Now());
     if (path == nullptr) return plan_.ready_at();
     const auto found = TRY(prover_.Examine({*path, page_}, panel, SiblingPanel::Whom::kOneStranger));
-    if (!found.answered) return Now() + kSiblingRest;
+    if (!found.answered) {
+      plan_.Interrupt();
+      return Now() + kSiblingRest;
+    }
     notes_.pass_pages += found.same_pages;
-    plan_.Spend(Now(), found.pages * kPageBytes);
+    plan_.Spend(Now(), found.pages * kPageBytes, prover_.own_.ReplayHasBacklog());
     page_ = found.more ? page_ + kPagesPerPiece : 0;
     if (!found.more) FinishFile();
+    prover_.pass_late_ = plan_.late();
     return plan_.ready_at();
   }
 
@@ -333,6 +338,7 @@ Result<Evidence> Prover::Answer(const DigestRequest& request) {
     if (yielded_.Get().contains(piece)) return Evidence{.retracted = true};
     return Fail("it has no database that can be compared");
   }
+  if (!request.disputed && own_.ReplayHasBacklog()) Sleep(kAnswerInBacklog, {});
   Evidence evidence = TRY(own_.Read(piece));
   evidence.mirror = config_.name;
   if (request.disputed) state_.With([&](State& state) { state.disputes.Open(piece); });
@@ -394,6 +400,7 @@ Prover::Report Prover::Tick(bool damaged) {
     }
     return told;
   });
+  if (pass_late_) report.warnings.push_back(ScrubPlan::LateWarning("comparison with its siblings"));
   if (const Result<> undisputed = CheckUndisputed(); !undisputed) {
     report.undisputed = false;
     report.warnings.push_back(undisputed.error().Text());

@@ -67,6 +67,7 @@ class Prover {
   const MirrorContext& context_;
   const OwnPages own_;
   std::atomic<bool> damaged_ = false;
+  std::atomic<bool> pass_late_ = false;
   Guarded<std::set<Piece>> yielded_;  // Where this process has given up a database for being outvoted.
   std::mutex withholding_;            // Taken before `saving_`.
   std::mutex saving_;                 // Taken before `state_`.

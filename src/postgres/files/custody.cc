@@ -470,7 +470,7 @@ Result<> Custody::DoJob(const std::stop_token& stop) {
 Result<> Custody::Scrub(const std::string& path, const std::stop_token& stop) {
   const FileChecker::Checked checked =
       TRY(CheckRunning(path, scrub_page_, FileChecker::Mode::kScrub, /*touched=*/false, stop));
-  scrub_.Spend(Now(), checked.bytes);
+  scrub_.Spend(Now(), checked.bytes, backlog_);
   scrub_page_ = checked.more ? scrub_page_ + Slice::kPages : 0;
   if (!checked.more) scrub_.FinishFile(WallNow());
   return {};
@@ -539,7 +539,8 @@ Custody::Summary Custody::summary() const {
           manifest_ ? manifest_->position() : 0,
           manifest_ ? manifest_->images_from() : 0,
           saved_withheld_,
-          manifest_ ? manifest_->file_copies() : std::map<Lsn, effect::Directory>()};
+          manifest_ ? manifest_->file_copies() : std::map<Lsn, effect::Directory>(),
+          scrub_.late()};
 }
 
 }  // namespace pgdiode

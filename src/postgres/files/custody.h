@@ -43,6 +43,7 @@ class Custody {
     Lsn images_from = 0;                           // As in Manifest.
     WithheldPages withheld;                        // As they are saved.
     std::map<Lsn, effect::Directory> file_copies;  // As in Manifest.
+    bool scrub_late = false;                       // As in ScrubPlan.
   };
   using OnProgress = std::function<void(std::string)>;
 
@@ -55,6 +56,8 @@ class Custody {
   int ledger() const { return ledger_->descriptor(); }
   // While it runs, with how far this start has replayed at least. Returns when to call again.
   Result<Instant> Work(Lsn replayed, const std::stop_token& stop);
+  // The scrub gives way while replay has a backlog.
+  void NoteBacklog(bool backlog) { backlog_ = backlog; }
   Result<> Answer(const PageAlarm& alarm, const std::stop_token& stop);
   // The manifest, for a copy of the files that has just ended.
   Result<Bytes> Export(const std::stop_token& stop);
@@ -149,6 +152,7 @@ class Custody {
   std::deque<Job> jobs_;
   Instant next_job_;
   ScrubPlan scrub_{options_.scrub_within, notes_};
+  bool backlog_ = false;
   uint32_t scrub_page_ = 0;
 };
 

@@ -13,13 +13,13 @@ class ScrubPlanTest : public testing::Test {
     for (int i = 0; i < 1000; ++i) files_[fmt::format("base/1/{}", 1000 + i)] = {.bytes = 1'000'000'000};
   }
 
-  void Run(ScrubPlan& plan, Duration time) {
+  void Run(ScrubPlan& plan, Duration time, bool backlog = false) {
     for (const Instant end = now_ + time; now_ < end; now_ += 1s, wall_ += 1s) {
       plan.Tend(wall_, files_);
       const std::string* path = plan.Next(now_);
       if (path == nullptr) continue;
       reads_[*path].push_back(now_);
-      plan.Spend(now_, files_.at(*path).bytes);
+      plan.Spend(now_, files_.at(*path).bytes, backlog);
       plan.FinishFile(wall_);
     }
   }
@@ -54,6 +54,28 @@ TEST_F(ScrubPlanTest, GoesOnAfterEachRestart) {
   EXPECT_TRUE(notes_.scrub_ended);
   ASSERT_EQ(reads_.size(), files_.size());
   for (const auto& [path, times] : reads_) EXPECT_EQ(times.size(), 1) << path;
+}
+
+TEST_F(ScrubPlanTest, GivesWayToABacklogAndMakesUpForIt) {
+  ScrubPlan plan(24h, notes_);
+  Run(plan, 2h, /*backlog=*/true);
+  EXPECT_NEAR(reads_.size(), 250 / 4.0, 2);
+  Run(plan, 6h + 1min);
+  EXPECT_TRUE(notes_.scrub_ended);
+}
+
+TEST_F(ScrubPlanTest, IsLateOnlyOnceItCannotEndBeforeTheNextPass) {
+  for (const Duration backlog : {7h + 50min, 8h + 10min}) {
+    notes_ = {};
+    ScrubPlan plan(24h, notes_);
+    Run(plan, backlog, /*backlog=*/true);
+    const bool late = plan.late();
+    EXPECT_EQ(late, backlog > 8h);
+    Run(plan, 12h - backlog);
+    EXPECT_EQ(notes_.scrub_ended.has_value(), !late);
+    Run(plan, 1h);
+    EXPECT_FALSE(plan.late());
+  }
 }
 
 TEST_F(ScrubPlanTest, AClockThatIsSetBackDoesNotPutItOff) {

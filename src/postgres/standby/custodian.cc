@@ -107,6 +107,7 @@ Result<Instant> Custodian::Work(Custody& custody, const std::stop_token& stop) {
     TRY(custody.Answer(*alarm, stop));
     shared_.With([&](Shared& shared) { shared.alarms.erase(*alarm); });
   }
+  custody.NoteBacklog(shared_.With([](const Shared& shared) { return shared.delay.HasBacklog(Now()); }));
   return custody.Work(shared_.With([](const Shared& shared) { return shared.replayed; }), stop);
 }
 
@@ -154,6 +155,7 @@ void Custodian::NoteStatus(const StandbyStatus& status) {
     shared.consistent |= status.consistent;
     shared.open = status.open;
     shared.replayed = status.replayed;
+    shared.delay.Observe(status.flushed, status.replayed, Now());
   });
 }
 
@@ -247,6 +249,7 @@ void Custodian::Describe(StandbyStatus& status) const {
     status.checked = shared.cleared && !shared.damage && !shared.trouble && !summary.unproven;
     status.checking = shared.checking;
     status.scrubbed_at = summary.scrubbed_at;
+    status.backlog = shared.delay.HasBacklog(Now());
     status.wal_needed_from = summary.wal_needed_from;
     if (shared.damage) status.open = false;
     if (shared.trouble)
@@ -256,8 +259,11 @@ void Custodian::Describe(StandbyStatus& status) const {
                         (shared.trouble ? shared.trouble->Text()
                                         : "the checks have yet to follow all WAL that the standby has had");
     }
-    if (shared.cleared && summary.scrubbed_at && WallNow() - *summary.scrubbed_at > scrub_within_)
+    if (shared.cleared && summary.scrubbed_at && WallNow() - *summary.scrubbed_at > scrub_within_) {
       status.warnings.emplace_back("its scrub is overdue");
+    } else if (summary.scrub_late) {
+      status.warnings.push_back(ScrubPlan::LateWarning("scrub"));
+    }
     if (summary.unproven) {
       status.warnings.emplace_back(
           "its pages had no checksums before the upgrade, so it seeds no sibling. Hint: run `pgdiode reseed` "

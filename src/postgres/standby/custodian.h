@@ -2,6 +2,7 @@
 
 #include "postgres/files/custody.h"
 #include "postgres/standby/feed/wal_tap.h"
+#include "postgres/standby/process/replay_delay.h"
 #include "postgres/standby/standby.h"
 
 namespace pgdiode {
@@ -62,6 +63,7 @@ class Custodian {
     bool consistent = false;
     bool open = false;
     Lsn replayed = 0;
+    ReplayDelay delay;
     std::optional<Lsn> present;  // As far as this start must replay before it could open.
     bool may_restart = false;
     bool condemned = false;

@@ -7,7 +7,6 @@ namespace {
 
 constexpr Duration kLate = 500ms;  // More than a conflict costs.
 constexpr Duration kLookInterval = 200ms;
-constexpr size_t kMaxOwed = 1000;
 
 // The oldest are spared, since most work would be lost with them.
 constexpr const char* kShed = R"(
@@ -21,9 +20,7 @@ constexpr const char* kShed = R"(
 
 Result<> Shedder::Tend(Connection& session, Lsn sent, Lsn replayed) {
   const Instant now = Now();
-  if (owed_.empty() || (sent > owed_.back().first && owed_.size() < kMaxOwed)) owed_.emplace_back(sent, now);
-  while (!owed_.empty() && owed_.front().first <= replayed) owed_.pop_front();
-  if (owed_.empty() || now - owed_.front().second < kLate || now < next_look_) return {};
+  if (delay_.Observe(sent, replayed, now) < kLate || now < next_look_) return {};
 
   next_look_ = now + kLookInterval;
   cpu_set_t cores;

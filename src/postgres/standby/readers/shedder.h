@@ -1,10 +1,9 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 
 #include "postgres/client/connection.h"
-#include "postgres/wal/lsn.h"
+#include "postgres/standby/process/replay_delay.h"
 
 namespace pgdiode {
 
@@ -22,7 +21,7 @@ class Shedder {
   std::optional<std::string> warning() const;
 
  private:
-  std::deque<std::pair<Lsn, Instant>> owed_;  // Record ends, and when each was seen to have been sent.
+  ReplayDelay delay_;
   Instant next_look_;
   Instant warn_until_;
 };
