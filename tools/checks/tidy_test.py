@@ -78,3 +78,13 @@ def test_every_check_is_run_again_if_the_newer_clang_tidy_ends_early(project, sa
     assert tidy(project).returncode == 0
     (project / "src/part.cc").write_text("int* Nothing() { return 0; }")
     assert "modernize-use-nullptr" in tidy(project).stdout
+
+
+@pytest.mark.parametrize("fault", ["EXPECT_EQ(*none, 1);", "EXPECT_TRUE(Part()) << *none + 1;"])
+def test_the_analyser_reaches_the_end_of_a_long_test(project, fault):
+    earlier = "EXPECT_EQ(Part(), 1); ASSERT_TRUE(Part());" * 30
+    (project / "src/part.cc").write_text(
+        f"#include <gtest/gtest.h>\nint Part();\nTEST(A, B) {{ int* none = nullptr; {earlier} {fault} }}"
+    )
+    (project / ".clang-tidy").write_text("{Checks: 'clang-analyzer-core.*', WarningsAsErrors: '*'}")
+    assert "clang-analyzer-core.N" in tidy(project).stdout

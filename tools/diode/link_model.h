@@ -83,7 +83,7 @@ class LinkModel {
   LinkShape shape_;
   Dice loss_dice_;
   Dice burst_dice_;
-  Instant last_offer_{};
+  Instant last_offer_;
   Instant busy_until_;
   Instant burst_end_;
   Instant next_burst_;

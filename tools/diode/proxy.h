@@ -43,7 +43,7 @@ class Proxy {
     size_t in_flight_bytes = 0;
     Duration delay{};
     Duration longest_delay{};
-    Instant delay_changed{};
+    Instant delay_changed;
     std::map<LinkModel::Fate, uint64_t> fates;
     uint64_t packets = 0;
     uint64_t wire_bytes = 0;
