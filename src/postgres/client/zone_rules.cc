@@ -116,6 +116,10 @@ ZoneRules AsFound(const ZoneRules& rules, const ZoneGrid& grid) {
     if (start + grid.step > grid.to) break;
     const int32_t was = At(rules, start).offset;
     if (At(rules, start + grid.step).offset == was) continue;
+    if (next + 1 == rules.end() || next[1].from > start + grid.step) {  // Halving would find the only change.
+      found.push_back(*next);
+      continue;
+    }
     int64_t last = start;
     for (int64_t half = grid.step / 2; half > 0; half /= 2) {
       if (At(rules, last + half).offset == was) last += half;
