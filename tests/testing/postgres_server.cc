@@ -1,11 +1,13 @@
 #include "tests/testing/postgres_server.h"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <grp.h>
 #include <netinet/in.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <atomic>
 #include <boost/algorithm/string/replace.hpp>
 #include <csignal>
 #include <fstream>
@@ -27,6 +29,7 @@ namespace {
 }
 
 const char* ChosenBin() { return std::getenv("PGDIODE_PG_BIN"); }
+const char* TemplateDirectory() { return std::getenv("PGDIODE_INITDB_TEMPLATES"); }
 // NOLINTEND(concurrency-mt-unsafe)
 
 template <typename T>
@@ -71,6 +74,27 @@ pid_t Spawn(const std::string& name, std::vector<std::string> arguments, const P
 }
 
 std::string Quoted(const std::string& text) { return "'" + boost::replace_all_copy(text, "'", "''") + "'"; }
+
+void Initdb(const Path& pgdata, std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), {"-D", pgdata, "--username=postgres", "--auth=trust", "--no-sync",
+                                       "--encoding=UTF8", "--locale=C"});
+  Must(RunPostgresTool("initdb", arguments));
+}
+
+// Each cluster of a process has a template of its own, and so a system identifier of its own.
+void CreateCluster(const Path& pgdata, const std::vector<std::string>& arguments) {
+  const char* const templates = TemplateDirectory();
+  if (templates == nullptr) return Initdb(pgdata, arguments);
+  static std::atomic<int> clusters = 0;
+  const std::string key = fmt::format("{} {} {}", ++clusters, PostgresBin().string(), arguments);
+  const Path source = Path(templates) / std::to_string(std::hash<std::string>()(key));
+  if (!exists(source)) {
+    const Path draft = fmt::format("{}.{}", source.string(), getpid());
+    Initdb(draft, arguments);
+    if (rename(draft.c_str(), source.c_str()) != 0) remove_all(draft);  // Another test was first.
+  }
+  copy(source, pgdata, std::filesystem::copy_options::recursive);
+}
 
 }  // namespace
 
@@ -125,11 +149,7 @@ PostgresServer::PostgresServer(const PostgresOptions& options)
   if (options.fill) {
     Must(options.fill(data_directory()));
   } else {
-    std::vector<std::string> arguments = {"-D",           data_directory(), "--username=postgres",
-                                          "--auth=trust", "--no-sync",      "--encoding=UTF8",
-                                          "--locale=C"};
-    arguments.insert(arguments.end(), options.initdb_arguments.begin(), options.initdb_arguments.end());
-    Must(RunPostgresTool("initdb", arguments));
+    CreateCluster(data_directory(), options.initdb_arguments);
   }
 
   std::map<std::string, std::string> settings = options.settings;

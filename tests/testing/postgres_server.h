@@ -2,6 +2,8 @@
 //
 // PostgreSQL refuses root, so a program that uses anything in this file becomes `nobody` before main() if it
 // was started as root.
+//
+// If PGDIODE_INITDB_TEMPLATES names a directory, the output of initdb is kept there for later tests to copy.
 #pragma once
 
 #include <sys/types.h>

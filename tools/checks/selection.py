@@ -1,10 +1,11 @@
 """A pytest plugin that chooses the tests of each form of scripts/test."""
 
+import contextlib
 from pathlib import Path
 
 import pytest
 
-from .unit_tests import UnitTest, UnitTests, major_version, servers
+from .unit_tests import UnitTest, UnitTests, major_version, servers, shared_templates
 
 _PROMISES = set(range(1, 10))  # As the README numbers them.
 
@@ -15,6 +16,10 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 def pytest_configure(config: pytest.Config) -> None:
     config.option.long = config.option.extent == "full"
+    if not hasattr(config, "workerinput"):
+        stack = contextlib.ExitStack()
+        stack.enter_context(shared_templates())
+        config.add_cleanup(stack.close)
 
 
 def pytest_collect_file(file_path: Path, parent: pytest.Collector) -> pytest.Collector | None:

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import functools
 import json
 import os
 import re
@@ -15,6 +16,7 @@ from typing import Any
 import pytest
 
 _TIMEOUT_S = 900
+_TEMPLATES = "PGDIODE_INITDB_TEMPLATES"
 # The programs whose tests run on several versions of PostgreSQL, and whether they run on every one.
 _VERSIONED = {"postgres_test": False, "wal_test": False, "standby_test": True}
 _PROPERTIES = set(
@@ -34,6 +36,24 @@ def major_version(server: str) -> int:
     return int(re.findall(r"\d+", said)[0])
 
 
+@contextlib.contextmanager
+def shared_templates() -> Iterator[None]:
+    """Within the block, the unit tests of all workers that start share the output of initdb."""
+    with tempfile.TemporaryDirectory(prefix="pgdiode-templates-") as directory:
+        os.chmod(directory, 0o1777)  # Root's tests run as nobody.
+        Path(directory, "tmpfs").mkdir()
+        os.environ[_TEMPLATES] = directory
+        yield
+
+
+@functools.cache
+def _in_memory() -> list[str]:
+    """The prefix that gives a command a tmpfs of its own as TMPDIR. It is empty if none can be mounted."""
+    script = 'mount -t tmpfs scratch "$0" && TMPDIR=$0 exec "$@"'
+    prefix = ["unshare", "--mount", "sh", "-c", script, f"{os.environ[_TEMPLATES]}/tmpfs"]
+    return [] if subprocess.run([*prefix, "true"], capture_output=True).returncode else prefix
+
+
 class UnitTest(pytest.Item):
     def __init__(self, *, test: dict[str, Any], pg_bin: str, **arguments: Any) -> None:
         super().__init__(**arguments)
@@ -48,10 +68,12 @@ class UnitTest(pytest.Item):
     def runtest(self) -> None:
         properties = self._properties
         environment = dict(setting.split("=", 1) for setting in properties.get("ENVIRONMENT", []))
+        # Each test meets a real disk on the default version. Other versions need not wait for it again.
+        prefix = [] if self.pg_bin == servers()[0] else _in_memory()
         # A pipe would not do, since a server that a test leaves behind would keep it open.
         with tempfile.TemporaryFile("w+", errors="replace") as output:
             process = subprocess.Popen(
-                self._command,
+                [*prefix, *self._command],
                 cwd=properties["WORKING_DIRECTORY"],
                 env={**os.environ, **environment, "PGDIODE_PG_BIN": self.pg_bin},
                 stdin=subprocess.DEVNULL,
