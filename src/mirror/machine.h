@@ -23,7 +23,17 @@ class Transfer : public Activity {
  public:
   // Nothing while it goes on.
   virtual std::optional<Result<>> outcome() const = 0;
-  virtual uint64_t bytes() const = 0;
+  virtual uint64_t bytes() const = 0;  // That have come.
+
+  // How far it has got with the whole database, where bytes() does not tell.
+  struct Stage {
+    bool checking = false;  // It reads files that it could not check as they arrived.
+    uint64_t bytes = 0;
+    uint64_t total_bytes = 0;
+
+    bool operator==(const Stage&) const = default;
+  };
+  virtual std::optional<Stage> stage() const { return std::nullopt; }
 };
 
 // A database that is halted at a gap, or may turn out to be.
@@ -72,9 +82,11 @@ class Machine : public Clocks {
 
   // Runs a Pull for each receiver.
   virtual std::unique_ptr<Activity> StartPulls(FrameSink& sink) = 0;
-  // These two end with FinishDatabase().
+  // For a copy that is a tar archive. It ends with FinishDatabase().
   virtual std::unique_ptr<Transfer> UnpackCopy(CopyFetcher& fetcher, const Path& directory) = 0;
-  virtual std::unique_ptr<Transfer> CopySibling(size_t sibling, const Path& directory) = 0;
+  // Goes on from what the workshop holds, and delivers it.
+  virtual std::unique_ptr<Transfer> CopySibling(size_t sibling, const Workshop& workshop,
+                                                const Path& directory) = 0;
 
   // For copies in pieces. The first leaves the workshop stocked, and the last delivers it.
   virtual std::unique_ptr<Transfer> Assemble(const Workshop& workshop, CopyFetcher& fetcher) = 0;

@@ -14,6 +14,7 @@ constexpr Duration kFirstAnswers = 3s;  // After a start, for the receivers to s
 constexpr Duration kLookElsewhereAfter = 10s;
 constexpr Duration kShunAfterFailure = 2s;
 constexpr Duration kShunAfterHalt = 1min;
+constexpr Duration kLongestWaitForSibling = 5min;
 constexpr uint64_t kSpareBytes = 1'000'000'000;  // For the WAL that both databases take meanwhile.
 constexpr uint64_t kLastBytes = 32 << 20;        // More than is written between two looks at the disk.
 constexpr Lsn kSearchStep = 16 << 20;
@@ -41,12 +42,10 @@ uint64_t EstimatedSize(RunId copy, const Outlook& outlook) {
 
 }  // namespace
 
-Result<> FinishDatabase(Disk& disk, const Path& directory, const Branch& branch, const Verifier& verifier,
-                        const std::function<Result<std::vector<Frame>>()>& frames) {
+Result<> FinishDatabase(Disk& disk, const Path& directory, const Branch& branch) {
   TRY(Origin::Of(branch).Save(disk, PgdataOf(directory)));
   // The branch is written last. It is what makes the directory a database.
-  return frames ? Follower::Create(disk, directory, branch, verifier, frames)
-                : Follower::Create(disk, directory, branch);
+  return Follower::Create(disk, directory, branch);
 }
 
 void Seeder::Build(const Path& directory, bool must_lead_on, const std::optional<Path>& beside) {
@@ -80,7 +79,9 @@ void Seeder::Stop() {
 
 void Seeder::Cancel() {
   Stop();
-  context_.troubles.Note("progress", workshop_.Clear());
+  sibling_awaited_until_ = {};
+  if (context_.troubles.Note("progress", workshop_.Clear()))
+    context_.troubles.Note("progress", sibling_workshop_.Clear());
   context_.troubles.Set("building", "");
   context_.troubles.Set("room", "");
 }
@@ -123,6 +124,7 @@ Result<> Seeder::CheckRoom(const SeedSource& source, const Outlook& outlook,
   uint64_t room = context_.machine.FreeBytes();
   if (room < needed && source.kind == SeedSource::Kind::kCopy && !notes.passes.empty())
     room += context_.machine.SizeOf(workshop_.pgdata());
+  if (room < needed) room += context_.machine.SizeOf(sibling_workshop_.pgdata());
   if (room >= needed) return {};
   return Fail(fmt::format("a new database needs {} beside the old one, and the disk has {} to spare",
                           FormatBytes(static_cast<double>(needed)), FormatBytes(static_cast<double>(room))),
@@ -138,13 +140,13 @@ Result<> Seeder::Start(const SeedSource& source, const std::vector<RunSummary>& 
   Machine& machine = context_.machine;
   Attempt& attempt = *attempt_;
   TRY(machine.disk().Remove(*directory_));
+  if (source.kind == SeedSource::Kind::kSibling) {
+    attempt.transfer = machine.CopySibling(source.id, sibling_workshop_, *directory_);
+    return {};
+  }
   const bool in_workshop = !passes.empty() && passes.back().facts.basis.pieces;
   if (in_workshop && passes.front().held.empty()) TRY(workshop_.Clear());
   TRY(in_workshop ? workshop_.Make() : machine.disk().MakeDirectories(*directory_));
-  if (source.kind == SeedSource::Kind::kSibling) {
-    attempt.transfer = machine.CopySibling(source.id, *directory_);
-    return {};
-  }
   attempt.fetcher = std::make_unique<CopyFetcher>(passes, context_.settings.verifier);
   attempt.pulls = machine.StartPulls(*attempt.fetcher);
   if (source.kind == SeedSource::Kind::kPatch) {
@@ -158,10 +160,29 @@ Result<> Seeder::Start(const SeedSource& source, const std::vector<RunSummary>& 
   return {};
 }
 
+std::string Seeder::NameOf(const SeedSource& source) const {
+  return source.kind == SeedSource::Kind::kSibling ? "sibling " + context_.settings.siblings[source.id]
+                                                   : "base copy " + FormatRun(source.id);
+}
+
+// Only the sibling that sent the workshop's pieces can tell which of its files have changed since.
+void Seeder::PreferBegunSibling(std::vector<SeedSource>& order) const {
+  const std::string begun = sibling_workshop_.sibling();
+  const auto is_sibling = [](const SeedSource& source) { return source.kind == SeedSource::Kind::kSibling; };
+  const auto found = std::ranges::find_if(order, [&](const SeedSource& source) {
+    return is_sibling(source) && context_.settings.siblings[source.id] == begun;
+  });
+  if (found == order.end()) return;
+  if (context_.machine.now() < sibling_awaited_until_) {
+    order = {SeedSource(*found)};
+  } else {
+    std::rotate(std::ranges::find_if(order, is_sibling), found, found + 1);
+  }
+}
+
 // An attempt can take long, so the order is worked out again after each.
 void Seeder::TryNext() {
   Machine& machine = context_.machine;
-  const MirrorSettings& settings = context_.settings;
   const Instant now = machine.now();
   std::erase_if(shunned_until_, [&](const auto& shunned) { return shunned.second <= now; });
   // A disk that fails for a moment must not cost what the workshop holds.
@@ -173,7 +194,7 @@ void Seeder::TryNext() {
     last_kind_ = SeedSource::Kind::kCopy;
     if (shunned_until_.contains(last_source_)) return;
     progress_.With([&](Progress& progress) { progress.doing = "finishing a database from " + last_source_; });
-    attempt_.emplace(Attempt{.finishing = true});
+    attempt_.emplace(Attempt{.finishing = true, .logged_at = now});
     if (const Result<> cleared = machine.disk().Remove(*directory_); !cleared) return Conclude(cleared);
     attempt_->transfer = machine.Finish(workshop_, *directory_);
     return;
@@ -190,11 +211,11 @@ void Seeder::TryNext() {
     order.clear();  // At a gap, no WAL will come to free a replay that stands still.
   }
   std::ranges::copy(OrderOf(outlook), std::back_inserter(order));
+  PreferBegunSibling(order);
   Result<> room;
   for (const SeedSource& source : order) {
     const bool copy = source.kind != SeedSource::Kind::kSibling;
-    const std::string name =
-        copy ? "base copy " + FormatRun(source.id) : "sibling " + settings.siblings[source.id];
+    const std::string name = NameOf(source);
     if (shunned_until_.contains(name)) continue;
     if (Result<> fits = CheckRoom(source, outlook, *notes); !fits) {
       room = std::move(fits);
@@ -297,20 +318,32 @@ Result<> Seeder::TakePatient(bool in_service, const std::function<Result<>()>& b
   return workshop_.TakeForPatching(patient.pgdata, branch, in_service);
 }
 
+void Seeder::NoteProgress() {
+  Attempt& attempt = *attempt_;
+  const Instant now = context_.machine.now();
+  const uint64_t bytes = attempt.transfer->bytes();
+  const std::optional<Transfer::Stage> stage = attempt.transfer->stage();
+  if (bytes == attempt.bytes && stage == attempt.stage) return;
+  // The disk need not hold a sibling's pieces beside the plant's.
+  if (attempt.fetcher && attempt.bytes == 0) std::ignore = sibling_workshop_.Clear();
+  attempt.bytes = bytes;
+  attempt.stage = stage;
+  attempt.advanced_at = now;
+  const Progress latest{
+      (stage && stage->checking ? "checking the files from " : "building a database from ") + last_source_,
+      stage ? stage->bytes : attempt.kept_bytes + bytes,
+      stage ? stage->total_bytes : progress().estimated_bytes};
+  progress_.Set(latest);
+  if (now - attempt.logged_at < kLogInterval) return;
+  attempt.logged_at = now;
+  spdlog::info("{}: {}", latest.doing, FormatProgress(latest.bytes, latest.estimated_bytes));
+}
+
 std::optional<Result<>> Seeder::Watch() {
   Attempt& attempt = *attempt_;
   const Instant now = context_.machine.now();
   auto outcome = attempt.transfer->outcome();
-  if (const uint64_t bytes = attempt.transfer->bytes(); std::exchange(attempt.bytes, bytes) != bytes) {
-    attempt.advanced_at = now;
-    const Progress latest{"building a database from " + last_source_, attempt.kept_bytes + bytes,
-                          progress().estimated_bytes};
-    progress_.Set(latest);
-    if (now - attempt.logged_at >= kLogInterval) {
-      attempt.logged_at = now;
-      spdlog::info("{}: {}", latest.doing, FormatProgress(latest.bytes, latest.estimated_bytes));
-    }
-  }
+  NoteProgress();
   if (beside_bytes_ && !attempt.finishing) {
     if (Result<> room = CheckRoomLeft(); !room) return room;
   }
@@ -358,6 +391,7 @@ void Seeder::Conclude(const Result<>& outcome) {
   const bool assembled = attempt_->fetcher && attempt_->fetcher->basis().pieces;
   // Those that failed before a long wait for a copy may work by now.
   if (attempt_->fetcher && machine.now() - attempt_->began_at >= kLookElsewhereAfter) tried_.clear();
+  const Duration took = attempt_->advanced_at - attempt_->began_at;
   attempt_.reset();
   if (outcome && assembled) return;  // The workshop is stocked, and finishing it is the next attempt.
   if (outcome) {
@@ -369,7 +403,7 @@ void Seeder::Conclude(const Result<>& outcome) {
   const std::string& code = outcome.error().code;
   const bool for_good = (assembled || finishing) && (code == kMisfit || code == kDamaged);
   // A sibling that is down, or is itself empty, is no news.
-  if ((bytes > 0 && code != kNoNews) || finishing || for_good || code == kDiskFull) {
+  if ((bytes > 0 && code != kNoNews) || finishing || for_good || code == kDiskFull || code == kOldSibling) {
     const Error error = WithHint(outcome, for_good ? "run `pgdiode resend --copy` on the plant" : "").error();
     context_.troubles.Set("building", last_source_ + ": " + error.Text());
   }
@@ -377,6 +411,13 @@ void Seeder::Conclude(const Result<>& outcome) {
   // What fills a disk may be what halts the database in service.
   if (for_good || (code == kDiskFull && !finishing && (beside_bytes_ || !assembled)))
     std::ignore = workshop_.Clear();
+  if (code == kDiskFull ||
+      (last_kind_ == SeedSource::Kind::kSibling && (code == kMisfit || code == kDamaged))) {
+    std::ignore = sibling_workshop_.Clear();
+  } else if (last_kind_ == SeedSource::Kind::kSibling && bytes > 0 && code != kRefusedWal) {
+    // Waiting as long as the pieces took to come at most doubles what a sibling that stays away costs.
+    sibling_awaited_until_ = machine.now() + std::min(took, kLongestWaitForSibling);
+  }
   // A sibling's WAL is refused only after its whole database has been copied.
   const Duration rest =
       code == kRefusedWal || (code == kDiskFull && beside_bytes_) ? kShunAfterHalt : kShunAfterFailure;

@@ -9,9 +9,11 @@
 
 namespace pgdiode {
 
-// Makes `directory` a database, once its pgdata is whole. `frames` gives a sibling's, until it gives none.
-Result<> FinishDatabase(Disk& disk, const Path& directory, const Branch& branch, const Verifier& verifier,
-                        const std::function<Result<std::vector<Frame>>()>& frames = {});
+// An Error::code: the sibling cannot send its database in pieces.
+inline constexpr const char* kOldSibling = "old sibling";
+
+// Makes `directory` a database, once its pgdata is whole.
+Result<> FinishDatabase(Disk& disk, const Path& directory, const Branch& branch);
 
 // Builds a database in a directory, from the first source in SeedOrder() that works. All but progress() is
 // for one thread at a time.
@@ -20,6 +22,7 @@ class Seeder {
   explicit Seeder(const MirrorContext& context)
       : context_(context),
         workshop_(context.machine.disk(), context.settings.data_dir),
+        sibling_workshop_(context.machine.disk(), context.settings.data_dir, Workshop::kForSibling),
         started_(context.machine.now()) {}
 
   // Begins to build, unless it is building. With `must_lead_on`, it passes over a copy whose WAL does not
@@ -67,23 +70,28 @@ class Seeder {
     bool finishing = false;   // What is in the workshop.
     uint64_t kept_bytes = 0;  // From earlier attempts.
     uint64_t bytes = 0;
+    std::optional<Transfer::Stage> stage;
     Instant began_at;
     Instant advanced_at;
     Instant logged_at;
   };
 
   void TryNext();
+  std::string NameOf(const SeedSource& source) const;
+  void PreferBegunSibling(std::vector<SeedSource>& order) const;
   Outlook OutlookWith(const std::vector<RunSummary>& passes) const;
   std::vector<SeedSource> OrderOf(const Outlook& outlook) const;
   Result<> CheckRoom(const SeedSource& source, const Outlook& outlook, const Workshop::Notes& notes) const;
   Result<> Start(const SeedSource& source, const std::vector<RunSummary>& passes);
   Result<bool> ReadyPatch();
   void Stop();
+  void NoteProgress();
   std::optional<Result<>> Watch();
   void Conclude(const Result<>& outcome);
 
   const MirrorContext context_;
   const Workshop workshop_;
+  const Workshop sibling_workshop_;
   const Instant started_;
   std::optional<Path> directory_;
   std::optional<uint64_t> beside_bytes_;
@@ -93,6 +101,7 @@ class Seeder {
   bool must_lead_on_ = false;
   std::vector<SeedSource> tried_;  // In this round.
   std::optional<Attempt> attempt_;
+  Instant sibling_awaited_until_;  // No other source is tried until then, so that its copy can go on.
   std::string last_source_;
   SeedSource::Kind last_kind_{};
   std::string last_damage_;

@@ -8,6 +8,7 @@ namespace pgdiode {
 namespace {
 
 constexpr const char* kNotesName = "progress";
+constexpr const char* kSiblingName = "sibling";
 constexpr uint8_t kPatching = 1, kSummed = 2, kInService = 4;
 
 }  // namespace
@@ -46,6 +47,12 @@ Result<> Workshop::Save(const Notes& notes) const {
   return SaveState(disk_, root_ / kNotesName, notes.Encode());
 }
 
+std::string Workshop::sibling() const { return disk_.ReadFile(root_ / kSiblingName).value_or(""); }
+
+Result<> Workshop::NoteSibling(const std::string& name) const {
+  return disk_.ReplaceFile(root_ / kSiblingName, name);
+}
+
 Path Workshop::pgdata() const { return PgdataOf(root_); }
 
 Result<> Workshop::Make() const {
@@ -57,6 +64,7 @@ Result<> Workshop::Make() const {
 Result<> Workshop::Clear() const {
   if (!disk_.Exists(root_)) return {};
   TRY(disk_.Remove(root_ / kNotesName));
+  if (disk_.Exists(root_ / kSiblingName)) TRY(disk_.Remove(root_ / kSiblingName));
   TRY(disk_.SyncDirectory(root_));
   return disk_.Remove(root_);
 }
@@ -68,10 +76,15 @@ Result<> Workshop::TakeForPatching(const Path& files, const Branch& branch, bool
   return disk_.SyncDirectory(files.parent_path());
 }
 
-Result<> Workshop::Deliver(const Branch& branch, const Verifier& verifier, const Path& directory) const {
+Result<> Workshop::Deliver(const Branch& branch, const Path& directory) const {
   TRY(disk_.Remove(patch()));
   TRY(disk_.Remove(sums()));
-  TRY(FinishDatabase(disk_, root_, branch, verifier));
+  TRY(FinishDatabase(disk_, root_, branch));
+  return MoveTo(directory);
+}
+
+Result<> Workshop::MoveTo(const Path& directory) const {
+  TRY(disk_.Remove(root_ / kSiblingName));
   TRY(disk_.Rename(root_, directory));
   TRY(disk_.SyncDirectory(directory.parent_path()));
   return disk_.Remove(directory / kNotesName);

@@ -9,7 +9,12 @@ namespace pgdiode {
 // is ever started there, so moving files in takes them out of service in one step.
 class Workshop {
  public:
-  Workshop(Disk& disk, const Path& data_dir) : disk_(disk), root_(data_dir / "building") {}
+  // A sibling's pieces lie apart from the plant's, which no receiver may have any more.
+  static constexpr const char* kForPlant = "building";
+  static constexpr const char* kForSibling = "building-from-sibling";
+
+  Workshop(Disk& disk, const Path& data_dir, const char* name = kForPlant)
+      : disk_(disk), root_(data_dir / name) {}
 
   struct Notes {
     std::vector<RunSummary> passes;  // What of each is durable in pgdata().
@@ -25,6 +30,10 @@ class Workshop {
   Result<Notes> Load() const;
   Result<> Save(const Notes& notes) const;
 
+  // Whose pieces it holds. Empty if none.
+  std::string sibling() const;
+  Result<> NoteSibling(const std::string& name) const;
+
   const Path& root() const { return root_; }
   Path pgdata() const;
   Path patch() const { return root_ / "patch"; }
@@ -37,7 +46,9 @@ class Workshop {
   // Takes a stopped standby's files, for the patch that has been checked against them and summed.
   Result<> TakeForPatching(const Path& files, const Branch& branch, bool in_service) const;
   // Makes it the database in `directory`, which must not exist, once pgdata() is whole.
-  Result<> Deliver(const Branch& branch, const Verifier& verifier, const Path& directory) const;
+  Result<> Deliver(const Branch& branch, const Path& directory) const;
+  // The same, if root() has its branch and WAL already.
+  Result<> MoveTo(const Path& directory) const;
 
  private:
   Disk& disk_;

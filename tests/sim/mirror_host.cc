@@ -84,9 +84,11 @@ class MirrorHost::Model final : public Machine {
   uint64_t FreeBytes() override { return UINT64_MAX; }
   uint64_t SizeOf(const Path& /*pgdata*/) override { return world_.plan.copy_bytes; }
 
-  std::unique_ptr<Transfer> CopySibling(size_t sibling, const Path& directory) override {
+  std::unique_ptr<Transfer> CopySibling(size_t sibling, const Workshop& workshop,
+                                        const Path& directory) override {
     return sim::CopySibling(
-        SiteAt(directory), [this, &other = *host_.siblings_[sibling]]() -> Result<Replica::Loan> {
+        SiteAt(directory), workshop, host_.siblings_[sibling]->name(),
+        [this, &other = *host_.siblings_[sibling]]() -> Result<Replica::Loan> {
           if (!other.up() || other.paused() || now() < std::max(host_.isolated_until, other.isolated_until))
             return Fail("no answer");
           return other.lifecycle_->Lend(Lifecycle::Use::kSeed);

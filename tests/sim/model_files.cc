@@ -41,4 +41,17 @@ CopyPiece FileOf(ByteView archive, size_t number) {
   return {.path = PathOfFile(number), .file_bytes = bytes.size(), .bytes = {bytes.begin(), bytes.end()}};
 }
 
+CopyPiece StandbyFile(size_t number, Lsn redo) {
+  Bytes archive(kNumberBytes + kFileBytes, number);
+  std::mt19937_64 unused(number);
+  MakePages(archive, nullptr, unused);
+  CopyPiece file = FileOf(archive, 2);
+  file.path = PathOfFile(2 + number);
+  if (number % 2 != 0) {
+    StoreNative<uint32_t>(file.bytes, 4, redo);
+    StoreNative<Lsn>(file.bytes, kPageBytes - sizeof(Lsn), redo);
+  }
+  return file;
+}
+
 }  // namespace pgdiode::sim

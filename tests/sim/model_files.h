@@ -15,4 +15,8 @@ size_t CountFiles(ByteView archive);
 CopyPiece FileOf(ByteView archive, size_t number);
 std::string PathOfFile(size_t number);
 
+// A mirror's file with that number, as a restartpoint at `redo` leaves it. Replay keeps changing one page of
+// each odd file.
+CopyPiece StandbyFile(size_t number, Lsn redo);
+
 }  // namespace pgdiode::sim

@@ -2,6 +2,7 @@
 
 #include "link/spool/state_file.h"
 #include "postgres/files/control_file.h"
+#include "postgres/files/sibling_pass.h"
 #include "tests/sim/model_files.h"
 
 namespace pgdiode::sim {
@@ -35,7 +36,9 @@ Result<> Finish(const BuildingSite& site, Database database, const Branch& branc
                 const std::function<Result<std::vector<Frame>>()>& frames = {}) {
   TRY(site.disk.MakeDirectories(PgdataOf(site.directory)));
   site.database = std::move(database);
-  return FinishDatabase(site.disk, site.directory, branch, site.world.verifier, frames);
+  if (!frames) return FinishDatabase(site.disk, site.directory, branch);
+  TRY(Origin::Of(branch).Save(site.disk, PgdataOf(site.directory)));
+  return Follower::Create(site.disk, site.directory, branch, site.world.verifier, frames);
 }
 
 Result<> Unpack(const BuildingSite& site, const Bytes& archive, const Branch& branch) {
@@ -126,6 +129,88 @@ Result<> Copy(const BuildingSite& site, Replica& sibling) {
                 *branch, [&] { return std::exchange(all, {}); });
 }
 
+class SiblingTransfer final : public Transfer {
+ public:
+  SiblingTransfer(const BuildingSite& site, const Workshop& workshop, std::string sibling,
+                  std::function<Result<Replica::Loan>()> lend)
+      : site_(site),
+        workshop_(workshop),
+        sibling_(std::move(sibling)),
+        lend_(std::move(lend)),
+        tasks_(site.world.scheduler, site.process) {
+    tasks_.Start([this] {
+      const Duration pause = site_.world.plan.sibling_piece_time;
+      while (!outcome_) {
+        const Result<bool> done = Step();
+        if (!done || *done) outcome_ = done ? Result<>() : Fail(done.error());
+        if (!outcome_ && pause > 0s) return site_.world.now() + pause;
+      }
+      return Scheduler::kNever;
+    });
+  }
+
+  std::optional<Result<>> outcome() const override { return outcome_; }
+  uint64_t bytes() const override { return bytes_; }
+
+ private:
+  static constexpr size_t kFiles = 6;
+
+  Result<> Begin(Lsn redo) {
+    if (workshop_.sibling() != sibling_) TRY(workshop_.Clear());
+    TRY(workshop_.Make());
+    TRY(workshop_.NoteSibling(sibling_));
+    record_.emplace(TRY(PassRecord::Load(site_.disk, workshop_.root())));
+    site_.world.rare[Rare::kSiblingCopyResumed] += !record_->held().empty();
+    PassPlan plan;
+    for (size_t number = 0; number < kFiles; ++number) {
+      const CopyPiece file = StandbyFile(number, redo);
+      plan.files[file.path] = {{number, Crc32c(file.bytes), file.file_bytes}, redo, file.file_bytes};
+      files_[file.path] = file.bytes;
+    }
+    TRY(record_->Begin(plan.files));
+    const auto read = [&](CopyPiece& piece) -> Result<bool> {
+      return piece.bytes = files_.at(piece.path), true;
+    };
+    const auto send = [&](const CopyPiece& piece) -> Result<> {
+      return wire_.Add(piece.Encode()), Result<>();
+    };
+    TRY(SendPass(plan, record_->held(), read, send));
+    return {};
+  }
+
+  // Returns whether the copy is complete.
+  Result<bool> Step() {
+    const Replica::Loan loan = TRY(lend_());
+    const auto& standby = dynamic_cast<ModelStandby&>(loan.replica.standby());
+    if (!record_) TRY(Begin(standby.database().restart_point));
+    if (const std::optional<CopyRecord> next = TRY(wire_.Next())) {
+      const auto& piece = std::get<CopyPiece>(*next);
+      bytes_ = wire_.position();
+      TRY(PutPiece(site_, workshop_, piece));
+      TRY(record_->Advance(piece));
+      return false;
+    }
+    for (const auto& [path, bytes] : files_) {
+      if (TRY(LoadFile(site_.disk, workshop_, path)) != bytes)
+        site_.world.Violation("the passes of a sibling's copy do not add up: {}", path);
+    }
+    TRY(workshop_.Clear());
+    TRY(Copy(site_, loan.replica));
+    return true;
+  }
+
+  const BuildingSite site_;
+  const Workshop& workshop_;
+  const std::string sibling_;
+  const std::function<Result<Replica::Loan>()> lend_;
+  std::optional<PassRecord> record_;
+  std::map<std::string, Bytes> files_;  // The sibling's.
+  CopyParser wire_;
+  uint64_t bytes_ = 0;
+  std::optional<Result<>> outcome_;
+  Tasks tasks_;
+};
+
 }  // namespace
 
 std::unique_ptr<Transfer> UnpackCopy(const BuildingSite& site, CopyFetcher& fetcher) {
@@ -163,12 +248,10 @@ std::unique_ptr<Transfer> FinishAssembly(const BuildingSite& site, const Worksho
   return std::make_unique<ModelTransfer>(site, step, nullptr);
 }
 
-std::unique_ptr<Transfer> CopySibling(const BuildingSite& site, std::function<Result<Replica::Loan>()> lend) {
-  const auto step = [site, lend = std::move(lend)](Bytes& /*archive*/) -> std::optional<Result<>> {
-    const auto loan = lend();
-    return loan ? Copy(site, loan->replica) : Fail(loan.error());
-  };
-  return std::make_unique<ModelTransfer>(site, step, nullptr);
+std::unique_ptr<Transfer> CopySibling(const BuildingSite& site, const Workshop& workshop,
+                                      const std::string& sibling,
+                                      std::function<Result<Replica::Loan>()> lend) {
+  return std::make_unique<SiblingTransfer>(site, workshop, sibling, std::move(lend));
 }
 
 }  // namespace pgdiode::sim

@@ -19,7 +19,9 @@ std::unique_ptr<Transfer> UnpackCopy(const BuildingSite& site, CopyFetcher& fetc
 // The same for a copy in pieces, in two steps. The model keeps those on the disk.
 std::unique_ptr<Transfer> Assemble(const BuildingSite& site, const Workshop& workshop, CopyFetcher& fetcher);
 std::unique_ptr<Transfer> FinishAssembly(const BuildingSite& site, const Workshop& workshop);
-// `lend` is called once.
-std::unique_ptr<Transfer> CopySibling(const BuildingSite& site, std::function<Result<Replica::Loan>()> lend);
+// `lend` is called for each piece. This is where the passes of a sibling's copy must add up to its files.
+std::unique_ptr<Transfer> CopySibling(const BuildingSite& site, const Workshop& workshop,
+                                      const std::string& sibling,
+                                      std::function<Result<Replica::Loan>()> lend);
 
 }  // namespace pgdiode::sim

@@ -41,6 +41,7 @@ Plan Plan::FromSeed(uint64_t seed, double clones_percent) {
     plan.copy_bytes = least_quota * 5 / 4;
   plan.copy_interval = OneOf<Duration>(dice, {0s, 0s, 0s, 15s});
   plan.pieces = seed % 4 != 0;
+  plan.sibling_piece_time = seed % 2 != 0 ? 200ms : 0ms;
 
   plan.wal_bytes_per_second = OneOf(dice, {500.0, 10e3, 40e3, 100e3});
   plan.write_gap = OneOf<Duration>(dice, {100ms, 300ms, 1s});

@@ -59,6 +59,7 @@ struct Plan {  // NOLINT(clang-analyzer-optin.performance.Padding): its fields a
   size_t receivers_without_fibre = 0;
   size_t mirrors = 2;
   bool siblings = true;
+  Duration sibling_piece_time{};  // For each piece of a sibling's copy, so that faults can interrupt it.
   uint64_t sender_quota = 1 << 30;
   uint64_t receiver_quota = 1 << 30;
   Duration channel_delay = 1ms;  // The longest that an answer takes on the corporate network.

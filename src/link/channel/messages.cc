@@ -11,11 +11,12 @@ constexpr size_t kMaxIntervals = 256;
 enum RequestType : uint8_t {
   kDescribe = 1,
   kFetch = 2,
-  kSeed = 4,
+  kTarSeed = 4,  // Of releases up to 0.4.0.
   kDigest = 5,
   kUpkeep = 6,
   kMoveOn = 7,
-  kImport = 8
+  kImport = 8,
+  kSeed = 9
 };
 
 void WriteTestimony(ByteWriter& out, const std::optional<Testimony>& testimony) {
@@ -157,6 +158,9 @@ Result<Request> ParseRequest(ByteView bytes) {
     case kMoveOn:
       request = MoveOnRequest{};
       break;
+    case kTarSeed:
+      return Fail("this mirror no longer sends its database as a tar archive",
+                  "upgrade the mirror that asks");
     case kSeed:
       request = SeedRequest{};
       break;

@@ -80,8 +80,7 @@ struct ImportRequest {
   void Add(const FrameHeader& header);
 };
 
-// Asks a mirror for a base copy of its own standby. The replies are the archive's pieces, an empty one, a
-// Branch, batches of the frames that the copy needs, and an empty one.
+// Asks a mirror for a base copy of its own standby, less what the asker holds from earlier passes.
 struct SeedRequest {};
 
 // Asks a mirror for the digests of the pages in a MiB of one of its files. The reply is Evidence.

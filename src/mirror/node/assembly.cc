@@ -30,19 +30,16 @@ CopySource Draining(TransferThread& thread, CopyFetcher& fetcher, const std::sto
   });
 }
 
-Result<> WritePieces(const Workshop& workshop, CopyFetcher& fetcher, TransferThread& thread,
+Result<> WritePieces(const Workshop& workshop, CopyFetcher& fetcher, CopyCheck& check, TransferThread& thread,
                      const std::stop_token& stop) {
   Workshop::Notes notes = TRY(workshop.Load());
   notes.summed |= notes.passes.empty();
-  SumsFile saved_sums = TRY(SumsFile::Open(workshop.sums()));
-  CopySums sums;
-  PieceWriter writer(workshop.pgdata());
+  CopyStore store = TRY(CopyStore::Open(workshop.pgdata(), workshop.sums(), check));
   uint64_t written = 0;
   uint64_t saved = 0;
   Instant save_at = Now() + kSaveInterval;
   const auto save = [&]() -> Result<> {
-    TRY(writer.Sync());
-    TRY(saved_sums.Append(std::exchange(sums, {})));
+    TRY(store.Sync());
     AddPasses(fetcher.PassesAfter(saved = written), notes.passes);
     save_at = Now() + kSaveInterval;
     return workshop.Save(notes);
@@ -59,19 +56,13 @@ Result<> WritePieces(const Workshop& workshop, CopyFetcher& fetcher, TransferThr
   for (const RunSummary& pass : notes.passes) base = std::min(base, pass.facts.log_start);
   const auto put = [&](CopyPiece& piece, uint64_t position) -> Result<> {
     const auto is_old = [&](ByteView page) { return PageLsn(page) < base; };
-    const Bytes own = TRY(SettlePiece(piece, workshop.pgdata(), is_old));
-    piece.Retouch(own);
-    sums.Note(piece, own);
-    TRY(writer.Put(piece));
+    TRY(store.Put(piece, is_old));
     return note(position);
   };
   TRY(note(0));
   const CopySource source =
       Draining(thread, fetcher, stop, [&] { return saved < written ? save() : Result<>(); });
-  const CopyListing listing = TRY(ReadPieces(source, put));
-  TRY(writer.Finish(listing));
-  sums.listing = listing;
-  TRY(saved_sums.Append(sums));
+  TRY(store.Finish(TRY(ReadPieces(source, put))));
   notes.branch = fetcher.branch();
   return workshop.Save(notes);
 }
@@ -123,22 +114,23 @@ class RealPatchCheck final : public PatchCheck {
 
 std::unique_ptr<Transfer> Assembly::Assemble(const Workshop& workshop, CopyFetcher& fetcher) {
   known_ = {};
+  if (!check_) check_ = std::make_unique<CopyCheck>(workshop.pgdata());
   return std::make_unique<TransferThread>([&](TransferThread& thread, const std::stop_token& stop) {
-    return WritePieces(workshop, fetcher, thread, stop);
+    return WritePieces(workshop, fetcher, *check_, thread, stop);
   });
 }
 
 std::unique_ptr<PatchCheck> Assembly::CheckPatch(const Workshop& workshop, CopyFetcher& fetcher,
                                                  const Patient& patient) {
+  check_.reset();
   return std::make_unique<RealPatchCheck>(workshop, fetcher, patient, known_);
 }
 
-std::unique_ptr<Transfer> Assembly::Finish(const Workshop& workshop, const Verifier& verifier,
-                                           const Path& directory) {
+std::unique_ptr<Transfer> Assembly::Finish(const Workshop& workshop, const Path& directory) {
   return std::make_unique<TransferThread>(
-      [this, &workshop, &verifier, directory](TransferThread& /*thread*/,
-                                              const std::stop_token& stop) -> Result<> {
-        KnownTags known = std::exchange(known_, {});
+      [this, &workshop, directory](TransferThread& thread, const std::stop_token& stop) -> Result<> {
+        const auto check = check_ ? std::move(check_)
+                                  : std::make_unique<CopyCheck>(workshop.pgdata(), std::exchange(known_, {}));
         Workshop::Notes notes = TRY(workshop.Load());
         if (!notes.branch) return FailDamaged("the notes of its progress are lost");
         if (std::exchange(notes.patching, false)) {
@@ -149,11 +141,12 @@ std::unique_ptr<Transfer> Assembly::Finish(const Workshop& workshop, const Verif
         if (!WasTakenIn(workshop.pgdata())) {
           if (notes.summed) {
             const SumsFile sums = TRY(SumsFile::Open(workshop.sums()));
-            known = TRY(ProveCopy(workshop.pgdata(), sums.found(), std::move(known), stop));
+            TRY(TrimToListing(workshop.pgdata(), sums.found()));
+            TRY(check->Prove(sums.found(), thread.Checking(), stop));
           }
-          TRY(TakeIn(workshop.pgdata(), ignore, stop, std::move(known)));
+          TRY(TakeIn(workshop.pgdata(), ignore, stop, notes.summed ? check->TakeTags() : KnownTags()));
         }
-        return workshop.Deliver(*notes.branch, verifier, directory);
+        return workshop.Deliver(*notes.branch, directory);
       });
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "mirror/machine.h"
-#include "postgres/files/known_tags.h"
+#include "postgres/files/copy_check.h"
 
 namespace pgdiode {
 
@@ -12,10 +12,11 @@ class Assembly {
   std::unique_ptr<Transfer> Assemble(const Workshop& workshop, CopyFetcher& fetcher);
   std::unique_ptr<PatchCheck> CheckPatch(const Workshop& workshop, CopyFetcher& fetcher,
                                          const Patient& patient);
-  std::unique_ptr<Transfer> Finish(const Workshop& workshop, const Verifier& verifier, const Path& directory);
+  std::unique_ptr<Transfer> Finish(const Workshop& workshop, const Path& directory);
 
  private:
-  KnownTags known_;  // Of the patch that has just been confirmed. Otherwise all files are read.
+  KnownTags known_;                   // Of the patch that has just been confirmed.
+  std::unique_ptr<CopyCheck> check_;  // Of the copy that is being assembled. It outlives an attempt.
 };
 
 }  // namespace pgdiode

@@ -98,8 +98,9 @@ std::unique_ptr<Transfer> RealMachine::UnpackCopy(CopyFetcher& fetcher, const Pa
   return StartUnpackingCopy(config_, fetcher, directory);
 }
 
-std::unique_ptr<Transfer> RealMachine::CopySibling(size_t sibling, const Path& directory) {
-  return StartCopyingSibling(config_, config_.siblings[sibling], directory);
+std::unique_ptr<Transfer> RealMachine::CopySibling(size_t sibling, const Workshop& workshop,
+                                                   const Path& directory) {
+  return StartCopyingSibling(config_, config_.siblings[sibling], workshop, directory);
 }
 
 std::unique_ptr<Transfer> RealMachine::Assemble(const Workshop& workshop, CopyFetcher& fetcher) {
@@ -112,7 +113,7 @@ std::unique_ptr<PatchCheck> RealMachine::CheckPatch(const Workshop& workshop, Co
 }
 
 std::unique_ptr<Transfer> RealMachine::Finish(const Workshop& workshop, const Path& directory) {
-  return assembly_.Finish(workshop, config_.keys.verifier, directory);
+  return assembly_.Finish(workshop, directory);
 }
 
 uint64_t RealMachine::FreeBytes() {

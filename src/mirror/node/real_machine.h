@@ -31,7 +31,8 @@ class RealMachine final : public Machine {
 
   std::unique_ptr<Activity> StartPulls(FrameSink& sink) override;
   std::unique_ptr<Transfer> UnpackCopy(CopyFetcher& fetcher, const Path& directory) override;
-  std::unique_ptr<Transfer> CopySibling(size_t sibling, const Path& directory) override;
+  std::unique_ptr<Transfer> CopySibling(size_t sibling, const Workshop& workshop,
+                                        const Path& directory) override;
   std::unique_ptr<Transfer> Assemble(const Workshop& workshop, CopyFetcher& fetcher) override;
   std::unique_ptr<PatchCheck> CheckPatch(const Workshop& workshop, CopyFetcher& fetcher,
                                          const Patient& patient) override;

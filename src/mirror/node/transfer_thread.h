@@ -16,6 +16,13 @@ class TransferThread final : public Transfer {
 
   std::optional<Result<>> outcome() const override { return outcome_.Get(); }
   uint64_t bytes() const override { return bytes_; }
+  std::optional<Stage> stage() const override { return stage_.Get(); }
+
+  void Report(const Stage& stage) { stage_.Set(stage); }
+  // For the progress of a check.
+  auto Checking() {
+    return [this](uint64_t bytes, uint64_t total_bytes) { Report({true, bytes, total_bytes}); };
+  }
 
   // `next` gives stretches of bytes, and then an empty one. So does the result, for good.
   std::function<Result<Bytes>()> Counting(std::function<Result<Bytes>()> next) {
@@ -37,6 +44,7 @@ class TransferThread final : public Transfer {
 
  private:
   Guarded<std::optional<Result<>>> outcome_;
+  Guarded<std::optional<Stage>> stage_;
   std::atomic<uint64_t> bytes_ = 0;
   bool ended_ = false;
   std::jthread thread_;

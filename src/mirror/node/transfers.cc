@@ -1,37 +1,194 @@
 #include "mirror/node/transfers.h"
 
+#include <regex>
+
 #include "mirror/node/transfer_thread.h"
 #include "mirror/seeder.h"
 #include "mirror/succession.h"
 #include "postgres/client/backup_archive.h"
-#include "postgres/files/take_in.h"
+#include "postgres/files/control_file.h"
+#include "postgres/files/copy_check.h"
+#include "postgres/files/sibling_pass.h"
+#include "postgres/standby/process/own_session.h"
 
 namespace pgdiode {
 namespace {
 
 constexpr Duration kSiblingPatience = 2min;  // It makes a restartpoint first.
+constexpr Duration kSaveInterval = 500ms;
+constexpr const char* kControlFile = "global/pg_control";
 
-Result<> SendInPieces(Channel& channel, ByteView bytes) {
-  constexpr size_t kPieceBytes = 1 << 20;
-  for (size_t at = 0; at < bytes.size(); at += kPieceBytes)
-    TRY(channel.Send(bytes.subspan(at, std::min(kPieceBytes, bytes.size() - at))));
+// The channel limits the size of a message, and an empty one ends a stream.
+Result<> SendBytes(Channel& channel, ByteView bytes) {
+  constexpr size_t kMessageBytes = 2 * CopyPiece::kBytes;
+  for (size_t at = 0; at < bytes.size(); at += kMessageBytes)
+    TRY(channel.Send(bytes.subspan(at, std::min(kMessageBytes, bytes.size() - at))));
+  return {};
+}
+
+Result<> SendStream(Channel& channel, ByteView bytes) {
+  TRY(SendBytes(channel, bytes));
   return channel.Send({});
 }
 
-Result<Bytes> ReceiveInPieces(Channel& channel) {
+Result<Bytes> ReceiveStream(Channel& channel) {
   Bytes whole;
-  for (Bytes piece = TRY(channel.Receive()); !piece.empty(); piece = TRY(channel.Receive())) {
-    if (whole.size() + piece.size() > INT32_MAX) return Fail("its manifest is too large");
-    whole.insert(whole.end(), piece.begin(), piece.end());
+  for (Bytes bytes = TRY(channel.Receive()); !bytes.empty(); bytes = TRY(channel.Receive())) {
+    if (whole.size() + bytes.size() > INT32_MAX) return Fail("its list of files is too large");
+    ByteWriter(whole).Raw(bytes);
   }
   return whole;
 }
 
-Result<> Unpack(const Path& directory, const std::function<Result<Bytes>()>& next) {
-  TRY(UnpackBackup(PgdataOf(directory), next));
-  while (!TRY(next()).empty()) {
+Result<PassFiles> ReceivePassFiles(Channel& channel) {
+  std::optional<PassFiles> files = ParsePassFiles(TRY(ReceiveStream(channel)));
+  if (!files) return Fail("its list of files is malformed");
+  return std::move(*files);
+}
+
+// PostgreSQL's non-exclusive backup mode on a running standby, whose files the caller reads itself.
+class StandbyBackup {
+ public:
+  static Result<StandbyBackup> Start(Replica& replica, const std::stop_token& stop) {
+    const int major_version = TRY(ParseInventory(replica.follower().branch().inventory)).version / 10000;
+    StandbyBackup backup(TRY(OpenOwnSession(replica.standby().private_conninfo(), major_version, stop)));
+    // The function would hold a snapshot for all of the restartpoint, and so conflict with replay.
+    TRY(backup.Run("CHECKPOINT"));
+    TRY(backup.Run(major_version < 15 ? "SELECT pg_start_backup('pgdiode', true, false)"
+                                      : "SELECT pg_backup_start('pgdiode', true)"));
+    return backup;
+  }
+
+  struct Label {
+    std::string text;  // Of backup_label.
+    Lsn start = 0;
+    Lsn end = 0;
+    Timeline timeline = 0;
+  };
+  // Fails if full_page_writes was off in any of the WAL since the start.
+  Result<Label> Stop() {
+    Label label{.start = TRY(start())};
+    TRY(Run(session_.server_version() < 150000 ? "SELECT lsn, labelfile FROM pg_stop_backup(false, false)"
+                                               : "SELECT lsn, labelfile FROM pg_backup_stop(false)"));
+    label.end = TRY(ParseLsn(row_.at(0)));
+    label.text = row_.at(1);
+    static const std::regex timeline(R"(START TIMELINE: (\d+))");
+    std::smatch found;
+    if (!std::regex_search(label.text, found, timeline)) return Fail("its backup_label names no timeline");
+    label.timeline = TRY(ParseInteger(found.str(1)));
+    return label;
+  }
+  // Until Stop().
+  Result<Lsn> start() const { return ParseLsn(row_.at(0)); }
+
+ private:
+  explicit StandbyBackup(Connection session) : session_(std::move(session)) {}
+
+  Result<> Run(const std::string& sql) {
+    TRY(session_.Send(sql));
+    for (;;) {
+      const Connection::Reply reply = TRY(session_.NextReply(kSiblingPatience));
+      if (reply.kind == Connection::Reply::Kind::kEnd) return {};
+      if (!reply.rows.empty()) row_ = reply.rows.front();
+    }
+  }
+
+  Connection session_;
+  Row row_;  // The last that was returned.
+};
+
+// A read can overlap the server's write.
+Result<std::string> ReadControlBytes(const Path& pgdata) {
+  for (int tries = 1;; ++tries, Sleep(20ms, {})) {
+    std::string bytes = TRY(RealDisk().ReadFile(pgdata / kControlFile));
+    const Result<ControlFile> parsed = ParseControlFile(AsBytes(bytes), std::nullopt);
+    if (parsed) return bytes;
+    if (tries == 5) return Fail(parsed.error());
+  }
+}
+
+Result<> AskForCopy(Channel& channel) {
+  TRY(channel.Send(EncodeRequest(SeedRequest{})));
+  const Result<Bytes> consent = channel.Receive();
+  if (consent) return {};
+  if (consent.error().message != "a request is malformed") return Fail(consent.error());
+  return Fail(Error{"it runs a release that cannot send its database in pieces",
+                    "upgrade it, or let this mirror build from the plant's base copy", kOldSibling});
+}
+
+// Removes all that an attempt made after its last piece.
+Result<> KeepOnlyPieces(const Workshop& workshop) {
+  for (const std::string& name : TRY(RealDisk().List(workshop.root()))) {
+    const Path path = workshop.root() / name;
+    if (path != workshop.pgdata() && path != workshop.sums() && name != PassRecord::kPlanName &&
+        name != PassRecord::kPositionName)
+      TRY(RealDisk().Remove(path));
   }
   return {};
+}
+
+Result<> ReceivePass(Channel& channel, const std::string& sibling, const Workshop& workshop, CopyCheck& check,
+                     TransferThread& transfer) {
+  // Inodes on another machine tell nothing of these pieces.
+  const bool goes_on = workshop.sibling() == sibling;
+  PassRecord record =
+      goes_on ? TRY(PassRecord::Load(RealDisk(), workshop.root())) : PassRecord(RealDisk(), workshop.root());
+  TRY(SendStream(channel, EncodePassFiles(record.held())));
+  const PassFiles planned = TRY(ReceivePassFiles(channel));
+  if (!goes_on) TRY(workshop.Clear());
+  TRY(workshop.Make());
+  TRY(KeepOnlyPieces(workshop));
+  TRY(workshop.NoteSibling(sibling));
+  TRY(record.Begin(planned));
+
+  Transfer::Stage stage;
+  for (const PassFiles::value_type& file : planned) {
+    stage.bytes += UnchangedBytes(file, record.held());
+    stage.total_bytes += file.second.bytes;
+  }
+  if (goes_on)
+    spdlog::info("going on with sibling {}: {} MB are here already", sibling, stage.bytes / 1'000'000);
+  CopyStore store = TRY(CopyStore::Open(workshop.pgdata(), workshop.sums(), check));
+  // No digest covers hints, and the sibling's files may have been put back to another history.
+  const auto has_no_hints = [](ByteView page) {
+    return HintsHold(page, [](uint32_t, bool) { return false; });
+  };
+  Instant save_at = Now() + kSaveInterval;
+  const auto put = [&](CopyPiece& piece, uint64_t /*position*/) -> Result<> {
+    TRY(store.Put(piece, has_no_hints));
+    stage.bytes += piece.size();
+    transfer.Report(stage);
+    if (Now() < save_at && piece.path != kControlFile) return {};
+    TRY(store.Sync());
+    save_at = Now() + kSaveInterval;
+    return record.Advance(piece);
+  };
+  return store.Finish(TRY(ReadPieces(transfer.Counting([&] { return channel.Receive(); }), put)));
+}
+
+Result<> CopySibling(const MirrorConfig& config, const Endpoint& sibling, const Workshop& workshop,
+                     const Path& directory, TransferThread& transfer, const std::stop_token& stop) {
+  auto channel = TRY(Channel::Connect(sibling, *config.keys.channel, stop));
+  channel->SetPatience(kSiblingPatience);
+  TRY(AskForCopy(*channel));
+  CopyCheck check(workshop.pgdata());
+  TRY(ReceivePass(*channel, sibling.Text(), workshop, check, transfer));
+  const Bytes manifest = TRY(ReceiveStream(*channel));
+  const auto branch = Branch::Parse(TRY(channel->Receive()));
+  if (!branch) return Fail("it no longer knows where the WAL for its copy came from");
+  const auto frames = [&]() -> Result<std::vector<Frame>> { return ParseFrames(TRY(channel->Receive())); };
+  TRY(Follower::Create(RealDisk(), workshop.root(), *branch, config.keys.verifier, frames));
+  channel.reset();
+
+  TRY(TakeInFromSibling(workshop.pgdata(), manifest));
+  TRY(check.Prove(TRY(SumsFile::Open(workshop.sums())).found(), transfer.Checking(), stop));
+  TRY(check.StampWhatMatchesManifest());
+  TRY(MarkInherited(workshop.root()));
+  TRY(RealDisk().ReplaceFile(UncomparedMarkOf(workshop.root()), ""));
+  TRY(Origin::Of(*branch).Save(RealDisk(), workshop.pgdata()));
+  TRY(PassRecord(RealDisk(), workshop.root()).Remove());
+  TRY(RealDisk().Remove(workshop.sums()));
+  return workshop.MoveTo(directory);
 }
 
 }  // namespace
@@ -40,60 +197,66 @@ std::unique_ptr<Transfer> StartUnpackingCopy(const MirrorConfig& config, CopyFet
                                              const Path& directory) {
   return std::make_unique<TransferThread>(
       [&config, &fetcher, directory](TransferThread& transfer, const std::stop_token& stop) -> Result<> {
-        TRY(Unpack(directory, transfer.Counting(fetcher, stop)));
-        TRY(TakeIn(
-            PgdataOf(directory), [](uint64_t, uint64_t) {}, stop));
-        return FinishDatabase(RealDisk(), directory, fetcher.branch(), config.keys.verifier);
+        const CopySource next = transfer.Counting(fetcher, stop);
+        TRY(UnpackBackup(PgdataOf(directory), next));
+        while (!TRY(next()).empty()) {
+        }
+        TRY(TakeIn(PgdataOf(directory), transfer.Checking(), stop));
+        return FinishDatabase(RealDisk(), directory, fetcher.branch());
       });
 }
 
 std::unique_ptr<Transfer> StartCopyingSibling(const MirrorConfig& config, const Endpoint& sibling,
-                                              const Path& directory) {
+                                              const Workshop& workshop, const Path& directory) {
   return std::make_unique<TransferThread>(
-      [&config, sibling, directory](TransferThread& transfer, const std::stop_token& stop) -> Result<> {
-        const auto channel = TRY(Channel::Connect(sibling, *config.keys.channel, stop));
-        channel->SetPatience(kSiblingPatience);
-        TRY(channel->Send(EncodeRequest(SeedRequest{})));
-        TRY(Unpack(directory, transfer.Counting([&] { return channel->Receive(); })));
-        TRY(TakeInFromSibling(PgdataOf(directory), TRY(ReceiveInPieces(*channel))));
-        TRY(MarkInherited(directory));
-        TRY(RealDisk().ReplaceFile(UncomparedMarkOf(directory), ""));
-        const auto branch = Branch::Parse(TRY(channel->Receive()));
-        if (!branch) return Fail("it no longer knows where the WAL for its copy came from");
-        return FinishDatabase(
-            RealDisk(), directory, *branch, config.keys.verifier,
-            [&]() -> Result<std::vector<Frame>> { return ParseFrames(TRY(channel->Receive())); });
-      });
+      std::bind_front(CopySibling, std::cref(config), sibling, std::cref(workshop), directory));
 }
 
 Result<> SeedSibling(const Replica::Loan& loan, Prover& prover, Channel& channel,
                      const std::stop_token& stop) {
   TRY(prover.CheckUndisputed());
+  TRY(channel.Send({}));
+  const PassFiles held = TRY(ReceivePassFiles(channel));
   std::stop_source either;
   const std::stop_callback on_stop(stop, [&] { either.request_stop(); });
   const std::stop_callback on_recall(loan.recalled, [&] { either.request_stop(); });
-  BackupStart start;
-  std::optional<TransferThread> vouching;
-  const auto begin = [&](const BackupStart& begun) -> Result<> {
-    start = begun;
-    // Now that the backup's restartpoint has put its pages on the disk.
-    vouching.emplace(
-        [&prover](TransferThread& /*thread*/, const std::stop_token& own) { return prover.Vouch(own); });
-    return {};
+  const Path pgdata = PgdataOf(loan.replica.directory());
+  StandbyBackup backup = TRY(StandbyBackup::Start(loan.replica, either.get_token()));
+  // Now that the backup's restartpoint has put its pages on the disk.
+  const TransferThread vouching(
+      [&prover](TransferThread& /*thread*/, const std::stop_token& own) { return prover.Vouch(own); });
+  const PassPlan plan = TRY(PlanPass(pgdata, TRY(backup.start()), WallNow()));
+  TRY(SendStream(channel, EncodePassFiles(plan.files)));
+
+  SliceReader reader(pgdata);
+  const auto read = [&](CopyPiece& piece) -> Result<bool> {
+    const Slice slice = TRY(reader.Read(piece.path, piece.index * kPagesPerPiece, SliceReader::From::kDisk));
+    piece.bytes.assign(slice.bytes.begin(), slice.bytes.end());
+    return slice.file_bytes.has_value();
   };
-  const auto send = [&](ByteView piece) -> Result<> {
-    if (vouching) TRY(vouching->outcome().value_or(Result<>()));
-    return piece.empty() ? Result<>() : channel.Send(piece);
+  const auto send = [&](ByteView bytes) -> Result<> {
+    if (either.stop_requested()) return Fail("stopping");
+    TRY(vouching.outcome().value_or(Result<>()));
+    return SendBytes(channel, bytes);
   };
-  const Lsn end = TRY(StreamBaseBackup(loan.replica.standby().private_conninfo(),
-                                       {.max_bytes_per_second = 256 << 20}, begin, send, either.get_token()));
-  // Zeros after the archive's end keep the sibling waiting.
-  while (!vouching->outcome()) TRY(Sleep(50ms, either.get_token()) ? send(Bytes(512)) : Fail("stopping"));
-  TRY(*vouching->outcome());
+  CopyListing listing =
+      TRY(SendPass(plan, held, read, [&](const CopyPiece& piece) { return send(piece.Encode()); }));
+  // Its minRecoveryPoint covers every page that has been read.
+  const std::string control = TRY(ReadControlBytes(pgdata));
+  const StandbyBackup::Label label = TRY(backup.Stop());
+  for (const auto& [path, text] : {std::pair("backup_label", label.text), std::pair(kControlFile, control)}) {
+    listing.files[path] = text.size();
+    TRY(send(
+        CopyPiece{.path = path, .file_bytes = text.size(), .bytes = {text.begin(), text.end()}}.Encode()));
+  }
+  TRY(send(listing.Encode()));
+  // Zeros after the listing keep the sibling waiting.
+  for (; !vouching.outcome(); Sleep(50ms, either.get_token())) TRY(send(Bytes(1)));
+  TRY(*vouching.outcome());
   TRY(channel.Send({}));
   // Before the branch, so that the frames reach as far as the manifest does.
-  TRY(SendInPieces(channel, TRY(loan.replica.standby().ExportManifest(either.get_token()))));
-  const Branch offshoot = loan.replica.Offshoot(start.timeline, start.start, end);
+  TRY(SendStream(channel, TRY(loan.replica.standby().ExportManifest(either.get_token()))));
+  const Branch offshoot = loan.replica.Offshoot(label.timeline, label.start, label.end);
   TRY(channel.Send(offshoot.Encode()));
   return loan.replica.SendFrames(
       offshoot, [&](const std::vector<Frame>& frames) { return channel.Send(EncodeFrames(frames)); });

@@ -12,7 +12,7 @@ namespace pgdiode {
 std::unique_ptr<Transfer> StartUnpackingCopy(const MirrorConfig& config, CopyFetcher& fetcher,
                                              const Path& directory);
 std::unique_ptr<Transfer> StartCopyingSibling(const MirrorConfig& config, const Endpoint& sibling,
-                                              const Path& directory);
+                                              const Workshop& workshop, const Path& directory);
 
 // Answers a SeedRequest. The copy ends only once `prover` has vouched for its pages.
 Result<> SeedSibling(const Replica::Loan& loan, Prover& prover, Channel& channel,

@@ -4,8 +4,7 @@
 
 #include <fstream>
 
-#include "postgres/client/base_backup.h"
-#include "postgres/client/tar.h"
+#include "tests/testing/backup_in_memory.h"
 #include "tests/testing/postgres_server.h"
 
 namespace pgdiode {
@@ -18,16 +17,9 @@ using ::testing::IsEmpty;
 using ::testing::Optional;
 
 std::set<std::string> FilesInABaseCopy(const PostgresServer& server) {
-  Bytes archive;
-  const auto add = [&](ByteView bytes) { return ByteWriter(archive).Raw(bytes), Result<>(); };
-  CHECK(StreamBaseBackup(server.Conninfo("pgdiode"), {.max_bytes_per_second = 0},
-                         [](const BackupStart&) { return Result<>(); }, add, {}));
-  ByteView rest = archive;
-  TarReader tar([&]() -> Result<ByteView> { return std::exchange(rest, {}); });
+  const BackupInMemory copy = BackupInMemory::Take(server.Conninfo("pgdiode")).value();
   std::set<std::string> paths;
-  while (const auto entry = tar.Next().value()) {
-    if (entry->kind == TarEntry::Kind::kFile) paths.insert(entry->path);
-  }
+  for (const auto& [path, content] : copy.files) paths.insert(path);
   return paths;
 }
 

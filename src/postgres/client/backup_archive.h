@@ -11,8 +11,8 @@ namespace pgdiode {
 // Those that every data directory has, whether or not a copy has files in them.
 std::span<const char* const> StandardDirectories();
 
-// Unpacks what StreamBaseBackup() made into `pgdata`, which must be missing or empty. `next` gives the
-// archive piece by piece, then an empty piece; if it fails, so does this, with that error.
+// Unpacks a base copy that an older release stored as one tar archive. `pgdata` must be missing or empty.
+// `next` gives the archive piece by piece, then an empty piece; if it fails, so does this, with that error.
 //
 // Refuses links, files that do not belong in a backup, and an archive that was cut short. After success,
 // everything is on disk and for its owner alone; configuration files are the caller's to write. After a

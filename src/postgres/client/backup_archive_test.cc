@@ -1,8 +1,10 @@
 #include "postgres/client/backup_archive.h"
 
+#include <archive.h>
+#include <archive_entry.h>
 #include <gmock/gmock.h>
 
-#include "postgres/client/tar.h"
+#include "base/owned.h"
 #include "tests/testing/postgres_server.h"
 
 namespace pgdiode {
@@ -13,17 +15,24 @@ using ::testing::HasSubstr;
 using Files = std::vector<std::pair<std::string, std::string>>;
 
 Bytes Pack(const Files& files) {
-  Bytes archive;
-  TarWriter tar([&](ByteView bytes) -> Result<> {
-    ByteWriter(archive).Raw(bytes);
-    return {};
-  });
+  size_t size = 1024;
+  for (const auto& [path, content] : files) size += 2048 + path.size() + content.size();
+  Bytes packed(size);
+  const Owned<archive, archive_write_free> tar(archive_write_new());
+  archive_write_set_format_gnutar(tar.get());
+  archive_write_set_bytes_in_last_block(tar.get(), 1);
+  EXPECT_EQ(archive_write_open_memory(tar.get(), packed.data(), packed.size(), &size), ARCHIVE_OK);
   for (const auto& [path, content] : files) {
-    EXPECT_TRUE(tar.Add({.path = path, .size = std::ssize(content)}));
-    EXPECT_TRUE(tar.Write(AsBytes(content)));
+    const Owned<archive_entry, archive_entry_free> header(archive_entry_new());
+    archive_entry_set_pathname(header.get(), path.c_str());
+    archive_entry_set_mode(header.get(), AE_IFREG | 0600);
+    archive_entry_set_size(header.get(), std::ssize(content));
+    EXPECT_EQ(archive_write_header(tar.get(), header.get()), ARCHIVE_OK);
+    EXPECT_EQ(archive_write_data(tar.get(), content.data(), content.size()), std::ssize(content));
   }
-  EXPECT_TRUE(tar.Finish());
-  return archive;
+  EXPECT_EQ(archive_write_close(tar.get()), ARCHIVE_OK);
+  packed.resize(size);
+  return packed;
 }
 
 Files BackupWith(const std::string& path, const std::string& content) {

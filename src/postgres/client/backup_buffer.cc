@@ -9,11 +9,10 @@ constexpr Duration kLookInterval = 2ms;
 
 }  // namespace
 
-Result<> BackupBuffer::Put(ByteView piece) {
-  if (piece.empty()) return {};
-  read_ += piece.size();
+Result<> BackupBuffer::Put(Chunk chunk) {
+  read_ += chunk.size();
   shared_.With([&](Shared& shared) {
-    shared.pieces.emplace_back(piece.begin(), piece.end());
+    shared.chunks.push_back(std::move(chunk));
     peak_bytes_ = std::max(peak_bytes_.load(), read_ - shared.taken);
   });
   put_.Notify();
@@ -39,18 +38,20 @@ void BackupBuffer::End(Result<> outcome) {
   put_.Notify();
 }
 
-Result<Bytes> BackupBuffer::Take() {
+Result<std::optional<BackupBuffer::Chunk>> BackupBuffer::Take() {
   while (true) {
     const uint64_t seen = put_.count();
-    auto next = shared_.With([](Shared& shared) -> std::optional<Result<Bytes>> {
-      if (shared.outcome && !*shared.outcome) return Fail(shared.outcome->error());
-      if (shared.pieces.empty()) return shared.outcome ? std::optional(Result<Bytes>()) : std::nullopt;
-      Bytes piece = std::move(shared.pieces.front());
-      shared.pieces.pop_front();
-      shared.taken += piece.size();
-      return piece;
+    std::optional<Chunk> next;
+    const std::optional<Result<>> outcome = shared_.With([&](Shared& shared) {
+      if (!shared.chunks.empty()) {
+        next = std::move(shared.chunks.front());
+        shared.chunks.pop_front();
+        shared.taken += next->size();
+      }
+      return shared.outcome;
     });
-    if (next) return std::move(*next);
+    if (outcome) TRY(*outcome);
+    if (next || outcome) return next;
     put_.Wait(seen, Now() + 1h);  // A stop request ends the reader, which then says so.
   }
 }

@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "base/thread.h"
 #include "postgres/client/backup_pace.h"
+#include "postgres/client/tar.h"
 
 namespace pgdiode {
 
@@ -19,18 +20,25 @@ class BackupBuffer {
   BackupBuffer(uint64_t bytes_per_second, std::function<bool()> command_may_wait, std::stop_token stop)
       : command_may_wait_(std::move(command_may_wait)), stop_(std::move(stop)), pace_(bytes_per_second) {}
 
-  // For the reader. It returns when the next piece should be read.
-  Result<> Put(ByteView piece);
+  struct Chunk {
+    std::optional<TarEntry> begins;  // The bytes of later chunks are this entry's.
+    Bytes bytes;
+
+    uint64_t size() const { return bytes.size() + (begins ? 512 : 0); }  // As the server sent it.
+  };
+
+  // For the reader. It returns when the next chunk should be read.
+  Result<> Put(Chunk chunk);
   void End(Result<> outcome);
 
-  // The next piece, or an empty one at the end. The reader's failure comes at once.
-  Result<Bytes> Take();
+  // The next chunk, or nothing at the end. The reader's failure comes at once.
+  Result<std::optional<Chunk>> Take();
   // The most that it has held at once.
   uint64_t peak_bytes() const { return peak_bytes_; }
 
  private:
   struct Shared {
-    std::deque<Bytes> pieces;
+    std::deque<Chunk> chunks;
     uint64_t taken = 0;
     std::optional<Result<>> outcome;
   };

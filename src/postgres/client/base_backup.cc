@@ -154,7 +154,7 @@ class Archives {
 
 // `directory` is empty for the data directory itself.
 Result<> CopyAllowedFiles(Archives& archives, const std::string& directory, BackupAuditor& auditor,
-                          TarWriter& out) {
+                          BackupBuffer& out) {
   TarReader in([&] { return archives.Read(); });
   const auto explained = [&](auto result) {
     if (!result) result.error() = archives.Explain(result.error());
@@ -165,19 +165,19 @@ Result<> CopyAllowedFiles(Archives& archives, const std::string& directory, Back
   for (; entry; entry = TRY(explained(in.Next()))) {
     if (!directory.empty()) entry->path = directory + "/" + entry->path;
     TRY(auditor.CheckEntry(*entry));
-    if (entry->kind == TarEntry::Kind::kDirectory && IsBackupDirectory(entry->path)) TRY(out.Add(*entry));
+    if (entry->kind == TarEntry::Kind::kDirectory && IsBackupDirectory(entry->path)) TRY(out.Put({entry}));
     if (entry->kind != TarEntry::Kind::kFile || !IsBackupFile(entry->path)) continue;
-    TRY(out.Add(*entry));
-    for (ByteView bytes; !(bytes = TRY(explained(in.Read()))).empty();) TRY(out.Write(bytes));
+    TRY(out.Put({entry}));
+    for (ByteView bytes; !(bytes = TRY(explained(in.Read()))).empty();)
+      TRY(out.Put({.bytes = {bytes.begin(), bytes.end()}}));
   }
   return {};
 }
 
 // Reads the rest of the server's answer, and returns the backup's end.
 Result<Lsn> ReadArchives(Connection& replication, const std::vector<std::string>& directories,
-                         BackupAuditor& auditor, const TarWriter::Sink& sink) {
+                         BackupAuditor& auditor, BackupBuffer& out) {
   Archives archives(replication);
-  TarWriter out(sink);
   for (const std::string& directory : directories) {
     TRY(archives.Begin());
     TRY(CopyAllowedFiles(archives, directory, auditor, out));
@@ -185,8 +185,34 @@ Result<Lsn> ReadArchives(Connection& replication, const std::vector<std::string>
   const Lsn end = TRY(ParseLsn(TRY(OnlyRow(TRY(Expect(replication, Reply::Kind::kRows)), 1))[0]));
   TRY(Expect(replication, Reply::Kind::kEnd));
   TRY(auditor.CheckWarnings());
-  TRY(out.Finish());
   return end;
+}
+
+Result<> CutIntoPieces(BackupBuffer& buffer, const std::function<Result<>(BackupPiece)>& on_piece) {
+  while (const std::optional<BackupBuffer::Chunk> head = TRY(buffer.Take())) {
+    CHECK(head->begins.has_value());
+    const TarEntry& entry = *head->begins;
+    uint64_t left = entry.kind == TarEntry::Kind::kFile ? entry.size : 0;
+    std::optional<BackupBuffer::Chunk> chunk;
+    ByteView rest;
+    for (uint32_t index = 0; index == 0 || left > 0; ++index) {
+      BackupPiece piece{entry, index};
+      const size_t size = std::min<uint64_t>(left, BackupPiece::kBytes);
+      for (piece.bytes.reserve(size); piece.bytes.size() < size;) {
+        if (rest.empty()) {
+          chunk = TRY(buffer.Take());
+          if (!chunk || chunk->begins) return Fail("the backup ends within " + entry.path);
+          rest = chunk->bytes;
+        }
+        const size_t step = std::min(rest.size(), size - piece.bytes.size());
+        ByteWriter(piece.bytes).Raw(rest.first(step));
+        rest = rest.subspan(step);
+      }
+      left -= size;
+      TRY(on_piece(std::move(piece)));
+    }
+  }
+  return {};
 }
 
 // While it lives, the connection is broken if this process freezes. The server's kernel does that for TCP,
@@ -205,20 +231,10 @@ Result<std::jthread> BreakIfFrozen(const Connection& replication) {
 
 }  // namespace
 
-Result<Lsn> StreamBaseBackup(const std::string& conninfo, const BackupOptions& options,
-                             const std::function<Result<>(const BackupStart&)>& on_start,
-                             const std::function<Result<>(ByteView)>& on_data, const std::stop_token& stop) {
-  const auto pass_on = [&](const TarReader::Source& source) -> Result<> {
-    for (ByteView piece; !(piece = TRY(source())).empty();) TRY(on_data(piece));
-    return {};
-  };
-  return ReadBaseBackup(conninfo, options, on_start, pass_on, stop);
-}
-
 Result<Lsn> ReadBaseBackup(const std::string& conninfo, const BackupOptions& options,
                            const std::function<Result<>(const BackupStart&)>& on_start,
-                           const std::function<Result<>(const TarReader::Source&)>& read,
-                           const std::stop_token& stop, uint64_t* peak_buffered_bytes) {
+                           const std::function<Result<>(BackupPiece)>& on_piece, const std::stop_token& stop,
+                           uint64_t* peak_buffered_bytes) {
   std::stop_source over;
   const std::stop_callback pass_on_stop(stop, [&] { over.request_stop(); });
   Connection replication = TRY(OpenSource(conninfo, options.server, over.get_token()));
@@ -259,8 +275,7 @@ Result<Lsn> ReadBaseBackup(const std::string& conninfo, const BackupOptions& opt
   Lsn end = 0;
   const std::jthread reader = StartThread("backup", [&](const std::stop_token& ended) {
     const std::stop_callback pass_on_end(ended, [&] { over.request_stop(); });
-    const Result<Lsn> whole =
-        ReadArchives(replication, directories, auditor, std::bind_front(&BackupBuffer::Put, &buffer));
+    const Result<Lsn> whole = ReadArchives(replication, directories, auditor, buffer);
     end = whole.value_or(0);
     // Our caller may be blocked, and the server must not be.
     watchdog = {};
@@ -268,8 +283,7 @@ Result<Lsn> ReadBaseBackup(const std::string& conninfo, const BackupOptions& opt
     buffer.End(whole ? Result<>() : Fail(whole.error()));
   });
   TRY(on_start(start));
-  Bytes piece;
-  TRY(read([&]() -> Result<ByteView> { return piece = TRY(buffer.Take()); }));
+  TRY(CutIntoPieces(buffer, on_piece));
   if (peak_buffered_bytes) *peak_buffered_bytes = buffer.peak_bytes();
   return end;
 }

@@ -30,6 +30,15 @@ struct BackupStart {
   bool has_checksums = true;
 };
 
+// A directory, or a MiB of a file, or the rest of it. An empty file has one piece.
+struct BackupPiece {
+  static constexpr size_t kBytes = 1 << 20;
+
+  TarEntry entry;
+  uint32_t index = 0;  // In its file.
+  Bytes bytes;
+};
+
 // Copies a whole cluster, from a primary or a standby, and returns the position that replay must reach before
 // the copy is consistent. The copy holds no WAL, and nothing here keeps that WAL on the server.
 //
@@ -37,19 +46,13 @@ struct BackupStart {
 //
 // Of several hosts in `conninfo`, a primary is preferred.
 //
-// `on_start` is called once, then `on_data` with the pieces of one tar archive, for UnpackBackup(). It holds
-// only files that PostgreSQL needs, with each tablespace as a plain directory pg_tblspc/OID, so the copy must
-// run with allow_in_place_tablespaces. If a callback fails, the backup ends with that error. One that blocks
-// holds up no command on the server: the backup is buffered, and given up once that would take too much
-// memory.
-Result<Lsn> StreamBaseBackup(const std::string& conninfo, const BackupOptions& options,
-                             const std::function<Result<>(const BackupStart&)>& on_start,
-                             const std::function<Result<>(ByteView)>& on_data, const std::stop_token& stop);
-
-// The same, for a caller that pulls the archive. `read` is called once, and must read it to its end.
+// `on_start` is called once, then `on_piece` for each piece in order. The copy holds only files that
+// PostgreSQL needs, with each tablespace as a plain directory pg_tblspc/OID, so it must run with
+// allow_in_place_tablespaces. If a callback fails, the backup ends with that error. One that blocks holds up
+// no command on the server: the backup is buffered, and given up once that would take too much memory.
 Result<Lsn> ReadBaseBackup(const std::string& conninfo, const BackupOptions& options,
                            const std::function<Result<>(const BackupStart&)>& on_start,
-                           const std::function<Result<>(const TarReader::Source&)>& read,
-                           const std::stop_token& stop, uint64_t* peak_buffered_bytes = nullptr);
+                           const std::function<Result<>(BackupPiece)>& on_piece, const std::stop_token& stop,
+                           uint64_t* peak_buffered_bytes = nullptr);
 
 }  // namespace pgdiode

@@ -6,8 +6,8 @@
 #include <fstream>
 #include <thread>
 
-#include "postgres/client/backup_archive.h"
 #include "postgres/client/connection.h"
+#include "tests/testing/backup_in_memory.h"
 #include "tests/testing/postgres_server.h"
 
 namespace pgdiode {
@@ -18,34 +18,18 @@ using ::testing::HasSubstr;
 const BackupOptions kUnlimited{.max_bytes_per_second = 0};
 
 Result<> IgnoreStart(const BackupStart& /*start*/) { return {}; }
-Result<> IgnoreData(ByteView /*bytes*/) { return {}; }
+Result<> IgnoreData(const BackupPiece& /*piece*/) { return {}; }
 
-struct Copy {
-  BackupStart start;
-  Lsn end = 0;
-  Bytes archive;
-};
+using Copy = BackupInMemory;
 
 Copy Take(const std::string& conninfo, const BackupOptions& options = kUnlimited) {
-  Copy copy;
-  const Result<Lsn> end = StreamBaseBackup(
-      conninfo, options,
-      [&](const BackupStart& start) -> Result<> {
-        copy.start = start;
-        return {};
-      },
-      [&](ByteView bytes) -> Result<> {
-        ByteWriter(copy.archive).Raw(bytes);
-        return {};
-      },
-      {});
-  EXPECT_TRUE(end) << end.error().Text();
-  copy.end = end.value();
-  return copy;
+  Result<Copy> copy = Copy::Take(conninfo, options);
+  EXPECT_TRUE(copy) << copy.error().Text();
+  return std::move(copy).value();
 }
 
 std::string Failure(const std::string& conninfo) {
-  const Result<Lsn> end = StreamBaseBackup(conninfo, kUnlimited, IgnoreStart, IgnoreData, {});
+  const Result<Lsn> end = ReadBaseBackup(conninfo, kUnlimited, IgnoreStart, IgnoreData, {});
   return end ? "none" : end.error().message;
 }
 
@@ -59,8 +43,7 @@ void LinkBack(const Path& file) {
 PostgresOptions Restoring(const Copy& copy, const PostgresServer& primary) {
   return {.settings = {{"primary_conninfo", primary.Conninfo()}, {"allow_in_place_tablespaces", "on"}},
           .fill = [&](const Path& pgdata) -> Result<> {
-            Bytes rest = copy.archive;
-            TRY(UnpackBackup(pgdata, [&] { return std::exchange(rest, {}); }));
+            TRY(copy.Restore(pgdata));
             return RealDisk().ReplaceFile(pgdata / "standby.signal", "");
           }};
 }
@@ -95,8 +78,7 @@ TEST_F(BaseBackupTest, CopyOfABusyPrimaryAndCopyOfThatCopyAreWhole) {
   EXPECT_EQ(copy.start.layout.segment_bytes, 1 << 20);
   EXPECT_EQ(copy.start.timeline, 1);
   EXPECT_LT(copy.start.start, copy.end);
-  EXPECT_NEAR(static_cast<double>(copy.start.estimated_bytes) / static_cast<double>(copy.archive.size()), 1,
-              0.2);
+  EXPECT_NEAR(static_cast<double>(copy.start.estimated_bytes) / static_cast<double>(copy.bytes), 1, 0.2);
 
   const auto restoring = [&](const Copy& from) {
     PostgresOptions options = Restoring(from, server);
@@ -137,7 +119,8 @@ TEST_F(BaseBackupTest, NothingStrayLeavesThePlant) {
   const Copy copy = Take(conninfo);
   for (const std::string& text : {secret, std::string("127.0.0.1/32 trust"), std::string("tablespace_map"),
                                   server.scratch_directory().string()}) {
-    EXPECT_EQ(AsText(copy.archive).find(text), std::string_view::npos) << text;
+    EXPECT_THAT(copy.files, ::testing::Each(::testing::Pair(Not(HasSubstr(text)), Not(HasSubstr(text)))))
+        << text;
   }
 }
 
@@ -176,10 +159,9 @@ TEST_F(BaseBackupTest, WhatIsLeftOutWithoutAWarningFailsTheCopyToo) {
     return;
   }
   // Later minor releases send the whole file through the link.
-  const Bytes archive = Take(conninfo).archive;
-  EXPECT_TRUE(
-      AsText(archive).find(RealDisk().ReadFile(server.data_directory() / "global/pg_control").value()) !=
-      std::string_view::npos);
+  const Copy copy = Take(conninfo);
+  EXPECT_TRUE(copy.files.at("global/pg_control") ==
+              RealDisk().ReadFile(server.data_directory() / "global/pg_control").value());
 }
 
 TEST_F(BaseBackupTest, ALinkFailsTheCopyOfAStandbyAndOneThatIsUnderWay) {
@@ -198,14 +180,14 @@ TEST_F(BaseBackupTest, ALinkFailsTheCopyOfAStandbyAndOneThatIsUnderWay) {
     LinkBack(server.data_directory() / "pg_xact/0000");
     return {};
   };
-  EXPECT_THAT(StreamBaseBackup(conninfo, kUnlimited, link_now, IgnoreData, {}).error().message,
+  EXPECT_THAT(ReadBaseBackup(conninfo, kUnlimited, link_now, IgnoreData, {}).error().message,
               HasSubstr("leaves out pg_xact/0000"));
 }
 
 TEST_F(BaseBackupTest, ReadingIsLimitedToTheRate) {
   const Instant began = Now();
   const Copy copy = Take(conninfo, {.max_bytes_per_second = 16 << 20});
-  EXPECT_GT(Seconds(Now() - began), 0.8 * static_cast<double>(copy.archive.size()) / (16 << 20));
+  EXPECT_GT(Seconds(Now() - began), 0.8 * static_cast<double>(copy.bytes) / (16 << 20));
 }
 
 TEST_F(BaseBackupTest, CallbackErrorEndsTheBackup) {
@@ -214,8 +196,8 @@ TEST_F(BaseBackupTest, CallbackErrorEndsTheBackup) {
     ++calls;
     return Fail("the spool is full");
   };
-  EXPECT_EQ(StreamBaseBackup(conninfo, {}, refuse, IgnoreData, {}).error().message, "the spool is full");
-  EXPECT_EQ(StreamBaseBackup(conninfo, {}, IgnoreStart, refuse, {}).error().message, "the spool is full");
+  EXPECT_EQ(ReadBaseBackup(conninfo, {}, refuse, IgnoreData, {}).error().message, "the spool is full");
+  EXPECT_EQ(ReadBaseBackup(conninfo, {}, IgnoreStart, refuse, {}).error().message, "the spool is full");
   EXPECT_EQ(calls, 2);
   EXPECT_TRUE(Eventually([&] { return server.Sql("SELECT count(*) FROM pg_stat_replication") == "0"; }));
 }
@@ -224,16 +206,16 @@ TEST_F(BaseBackupTest, ServerErrorIsPassedOn) {
   const Path unreadable = server.data_directory() / "base/1/99999";
   std::ofstream(unreadable) << "x";
   std::filesystem::permissions(unreadable, std::filesystem::perms::none);
-  EXPECT_THAT(StreamBaseBackup(conninfo, kUnlimited, IgnoreStart, IgnoreData, {}).error().message,
+  EXPECT_THAT(ReadBaseBackup(conninfo, kUnlimited, IgnoreStart, IgnoreData, {}).error().message,
               HasSubstr("99999"));
 }
 
 TEST_F(BaseBackupTest, BlockedCopyDoesNotBlockShutdown) {
-  const auto stall = [&](ByteView /*bytes*/) -> Result<> {
+  const auto stall = [&](const BackupPiece& /*piece*/) -> Result<> {
     server.Stop();
     return {};
   };
-  EXPECT_FALSE(StreamBaseBackup(conninfo, kUnlimited, IgnoreStart, stall, {}));
+  EXPECT_FALSE(ReadBaseBackup(conninfo, kUnlimited, IgnoreStart, stall, {}));
   EXPECT_THAT(server.Log(), HasSubstr("database system is shut down"));
 }
 
@@ -241,13 +223,13 @@ TEST_F(BaseBackupTest, LargeCheckpointIsSpreadAndAbandonedWaitsDoNotPileUp) {
   server.Sql("CREATE TABLE t AS SELECT generate_series(1, 300000)");
   const BackupOptions options{.max_checkpoint_burst_bytes = 1 << 20};
   std::jthread waiting([&](const std::stop_token& stop) {
-    EXPECT_EQ(StreamBaseBackup(conninfo, options, IgnoreStart, IgnoreData, stop).error().code, kStopped);
+    EXPECT_EQ(ReadBaseBackup(conninfo, options, IgnoreStart, IgnoreData, stop).error().code, kStopped);
   });
   ASSERT_TRUE(Eventually([&] {
     return server.Sql("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'CheckpointDone'") == "1";
   }));
   waiting = {};
-  EXPECT_THAT(StreamBaseBackup(conninfo, options, IgnoreStart, IgnoreData, {}).error().message,
+  EXPECT_THAT(ReadBaseBackup(conninfo, options, IgnoreStart, IgnoreData, {}).error().message,
               HasSubstr("still waiting"));
 }
 

@@ -6,8 +6,6 @@
 namespace pgdiode {
 namespace {
 
-constexpr int kPieceBytes = 256 << 10;
-
 std::string_view Complaint(archive* archive) {
   const char* text = archive_error_string(archive);
   return text ? text : "it is malformed";
@@ -81,51 +79,6 @@ Result<ByteView> TarReader::Read() {
 tl::unexpected<Error> TarReader::Failure() const {
   if (source_error_) return Fail(*source_error_);
   return Fail(fmt::format("cannot read the base copy's archive: {}", Complaint(archive_)));
-}
-
-TarWriter::TarWriter(Sink sink) : sink_(std::move(sink)), archive_(archive_write_new()) {
-  const auto push = [](archive*, void* writer, const void* data, size_t size) -> la_ssize_t {
-    auto& self = *static_cast<TarWriter*>(writer);
-    if (self.sink_error_) return ARCHIVE_FATAL;
-    const Result<> taken = self.sink_({static_cast<const uint8_t*>(data), size});
-    if (taken) return static_cast<la_ssize_t>(size);
-    self.sink_error_ = taken.error();
-    return ARCHIVE_FATAL;
-  };
-  CHECK(archive_ != nullptr);
-  archive_write_set_format_gnutar(archive_);  // Unlike ustar, it has room for any size and name.
-  archive_write_set_bytes_per_block(archive_, kPieceBytes);
-  archive_write_set_bytes_in_last_block(archive_, 1);
-  CHECK(archive_write_open(archive_, this, nullptr, push, nullptr) == ARCHIVE_OK);
-}
-
-TarWriter::~TarWriter() {
-  // Closing would otherwise pad an unfinished file and end the archive as if all were well.
-  sink_error_ = Error{};
-  archive_write_close(archive_);
-  archive_write_free(archive_);
-}
-
-Result<> TarWriter::Add(const TarEntry& entry) {
-  const bool is_file = entry.kind == TarEntry::Kind::kFile;
-  const std::unique_ptr<archive_entry, decltype(&archive_entry_free)> header(archive_entry_new(),
-                                                                             archive_entry_free);
-  archive_entry_set_pathname(header.get(), entry.path.c_str());
-  archive_entry_set_mode(header.get(), is_file ? AE_IFREG | 0600 : AE_IFDIR | 0700);
-  archive_entry_set_size(header.get(), is_file ? entry.size : 0);
-  return Outcome(archive_write_header(archive_, header.get()) == ARCHIVE_OK);
-}
-
-Result<> TarWriter::Write(ByteView bytes) {
-  return Outcome(archive_write_data(archive_, bytes.data(), bytes.size()) == std::ssize(bytes));
-}
-
-Result<> TarWriter::Finish() { return Outcome(archive_write_close(archive_) == ARCHIVE_OK); }
-
-Result<> TarWriter::Outcome(bool ok) const {
-  if (sink_error_) return Fail(*sink_error_);
-  if (!ok) return Fail(fmt::format("cannot write the base copy's archive: {}", Complaint(archive_)));
-  return {};
 }
 
 }  // namespace pgdiode

@@ -1,4 +1,4 @@
-// Streaming tar archives, on libarchive.
+// Reads a tar archive as it streams, with libarchive.
 #pragma once
 
 #include <functional>
@@ -45,27 +45,6 @@ class TarReader {
   bool source_ended_ = false;
   std::optional<Error> source_error_;
   int64_t offset_ = 0;  // In the current entry.
-};
-
-class TarWriter {
- public:
-  using Sink = std::function<Result<>(ByteView)>;
-
-  explicit TarWriter(Sink sink);
-  TarWriter(const TarWriter&) = delete;
-  ~TarWriter();  // Writes nothing more.
-
-  // Begins a directory, or a file whose content Write() then gives.
-  Result<> Add(const TarEntry& entry);
-  Result<> Write(ByteView bytes);
-  Result<> Finish();
-
- private:
-  Result<> Outcome(bool ok) const;
-
-  Sink sink_;
-  archive* archive_;
-  std::optional<Error> sink_error_;
 };
 
 }  // namespace pgdiode

@@ -2,9 +2,6 @@
 
 #include "link/spool/state_file.h"
 #include "postgres/files/control_file.h"
-#include "postgres/files/file_name.h"
-#include "postgres/files/piece_writer.h"
-#include "postgres/files/take_in.h"
 
 namespace pgdiode {
 
@@ -64,36 +61,6 @@ Result<> SumsFile::Append(const CopySums& sums) {
   TRY(file_->Sync());
   end_ += record.size();
   return {};
-}
-
-Result<KnownTags> ProveCopy(const Path& pgdata, const CopySums& sums, KnownTags known,
-                            const std::stop_token& stop) {
-  if (!sums.listing) return FailDamaged("the record of what its files should hold is damaged");
-  CopyListing listing = *sums.listing;
-  for (const std::string& path : HiddenSegments(listing.files)) listing.files.erase(path);
-  TRY(PieceWriter(pgdata).Finish(listing));
-
-  // TakeIn() reads again the files that have no pages, so they come just before it.
-  std::vector<CopyPiece> files;
-  for (const auto& [path, size] : listing.files) files.push_back({path, size});
-  std::stable_partition(files.begin(), files.end(),
-                        [](const auto& file) { return FileName::Of(file.path).has_pages(); });
-  for (CopyPiece& piece : files) {
-    // No map is believed, and TakeIn() may have begun to mend them.
-    const FileName::Kind kind = FileName::Of(piece.path).kind;
-    if (kind == FileName::kVisibilityMap || kind == FileName::kFreeSpaceMap) continue;
-    for (; piece.offset() < piece.file_bytes; ++piece.index) {
-      if (stop.stop_requested()) return Fail("stopping");
-      if (known.Has(piece)) continue;
-      piece.bytes = TRY(ReadPlaceOf(piece, pgdata));
-      const auto sum = sums.pieces.find({piece.path, piece.index});
-      if (piece.bytes.size() < piece.size() || sum == sums.pieces.end() || sum->second != Crc32c(piece.bytes))
-        return FailDamaged(fmt::format("MiB {} of {} has changed on this disk", piece.index, piece.path));
-      known.Note(piece, {});
-    }
-    piece.bytes = Bytes();
-  }
-  return known;
 }
 
 }  // namespace pgdiode

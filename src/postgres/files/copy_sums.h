@@ -1,8 +1,6 @@
-// What the files of a copy must hold, by the plant's signed pieces. They may lie on a mirror's disk for hours
+// What the files of a copy must hold, by the pieces that came. They may lie on a mirror's disk for hours
 // before it has a manifest of them, and nothing is learned from them until they are held against this.
 #pragma once
-
-#include <stop_token>
 
 #include "base/disk.h"
 #include "postgres/files/known_tags.h"
@@ -38,10 +36,5 @@ class SumsFile {
   uint64_t end_ = 0;
   CopySums found_;
 };
-
-// Makes `pgdata` hold only what is listed, and fails with kDamaged unless that has those sums. It reads all
-// but the pieces that are `known`, and returns what TakeIn() then need not read again.
-Result<KnownTags> ProveCopy(const Path& pgdata, const CopySums& sums, KnownTags known,
-                            const std::stop_token& stop);
 
 }  // namespace pgdiode

@@ -6,8 +6,9 @@
 
 #include "base/thread.h"
 #include "postgres/files/control_file.h"
-#include "postgres/files/piece_writer.h"
+#include "postgres/files/copy_check.h"
 #include "postgres/wal/native.h"
+#include "tests/fixtures/table_pages.h"
 #include "tests/testing/postgres_server.h"
 
 namespace pgdiode {
@@ -18,23 +19,7 @@ namespace fs = std::filesystem;
 using Files = std::map<std::string, Bytes>;
 
 constexpr Lsn kBase = 5000;
-constexpr size_t kRow = kPageBytes - 32;
 constexpr const char* kTable = "base/5/100";
-
-// A table's pages, each with one row that holds `value`.
-Bytes Pages(size_t count, Lsn lsn, uint8_t value) {
-  Bytes pages(count * kPageBytes);
-  for (uint32_t block = 0; block < count; ++block) {
-    const MutableBytes page = MutableBytes(pages).subspan(block * kPageBytes, kPageBytes);
-    StoreNative<uint32_t>(page, 4, lsn);
-    StoreNative<std::array<uint16_t, 4>>(page, 12, {28, kRow, kPageBytes, kPageBytes | 4});
-    StoreNative<uint32_t>(page, 24, kRow | 1 << 15 | 28 << 17);
-    page[kRow + 21] = 8;  // It has no xmax.
-    page[kRow + 24] = value;
-    SetChecksum(page, block);
-  }
-  return pages;
-}
 
 MutableBytes Page(Bytes& file, size_t block) {
   return MutableBytes(file).subspan(block * kPageBytes, kPageBytes);
@@ -60,7 +45,7 @@ CopySource CopyOf(const Files& files, Lsn base) {
 }
 
 TEST(CopyPieceTest, OnlyOldSoundPagesWithAMaskAreLeftOut) {
-  Bytes file = Pages(6, kBase - 1, 1);
+  Bytes file = TablePages(6, kBase - 1, 1);
   StoreNative<uint32_t>(Page(file, 1), 4, kBase);
   StoreNative<uint32_t>(Page(file, 2), 4, 1);                // Written without WAL.
   StoreNative<uint16_t>(Page(file, 3), 16, kPageBytes - 8);  // Another kind of index.
@@ -73,7 +58,7 @@ TEST(CopyPieceTest, OnlyOldSoundPagesWithAMaskAreLeftOut) {
 }
 
 TEST(CopyPieceTest, RecordsAreFoundHoweverTheBytesAreCut) {
-  const CopyPiece piece = PieceOf(kTable, Pages(129, 2000, 1), 1, kBase);
+  const CopyPiece piece = PieceOf(kTable, TablePages(129, 2000, 1), 1, kBase);
   CopyParser parser;
   for (const uint8_t byte : piece.Encode()) {
     ASSERT_EQ(parser.Next().value(), std::nullopt);
@@ -95,6 +80,11 @@ TEST(CopyPieceTest, StrayPathsAndWrongSizesAreRefused) {
   EXPECT_THAT(error(CopyPiece{kTable, 10}.Encode()), HasSubstr("malformed"));
   EXPECT_THAT(error(CopyPiece{kTable, 10, 1}.Encode()), HasSubstr("malformed"));
   EXPECT_THAT(error(CopyListing{}.Encode()), HasSubstr("incomplete"));
+}
+
+Result<> ProveCopy(const Path& pgdata, const CopySums& sums, KnownTags known = {}) {
+  TRY(TrimToListing(pgdata, sums));
+  return CopyCheck(pgdata, std::move(known)).Prove(sums, [](uint64_t, uint64_t) {}, {});
 }
 
 class PatchTest : public testing::Test {
@@ -133,19 +123,19 @@ class PatchTest : public testing::Test {
   PostgresServer server_;
   const Path pgdata_ = server_.data_directory() / "mirror";
   const Path patch_ = server_.data_directory() / "patch";
-  Files mirror_ = {{kTable, Pages(200, 2000, 1)}, {"pg_xact/0000", {0b01'10'00'01}}};
+  Files mirror_ = {{kTable, TablePages(200, 2000, 1)}, {"pg_xact/0000", {0b01'10'00'01}}};
   Files plant_;
 };
 
 TEST_F(PatchTest, ItCanBeAppliedAgainWhateverAPowerCutHasLeft) {
-  std::ranges::copy(Pages(20, kBase, 2), plant_[kTable].begin());
+  std::ranges::copy(TablePages(20, kBase, 2), plant_[kTable].begin());
   SetAllVisible(Page(plant_[kTable], 150), true);
   SetChecksum(Page(plant_[kTable], 150), 150);
   plant_[kTable].resize(160 * kPageBytes);
-  plant_["base/5/101"] = Pages(3, kBase + 1, 3);
+  plant_["base/5/101"] = TablePages(3, kBase + 1, 3);
   plant_["base/5/102"] = {};
   plant_["pg_xact/0000"] = {0b01'10'01'01, 1};
-  mirror_["base/5/100.1"] = mirror_["base/6/7"] = mirror_["pg_wal/old"] = Pages(1, 2000, 4);
+  mirror_["base/5/100.1"] = mirror_["base/6/7"] = mirror_["pg_wal/old"] = TablePages(1, 2000, 4);
   ASSERT_TRUE(Check().value().Confirm(UINT64_MAX));
   EXPECT_EQ(Load(), mirror_);
   EXPECT_LT(fs::file_size(patch_), 26 * kPageBytes);
@@ -177,7 +167,7 @@ TEST_F(PatchTest, NothingIsRemovedThroughALink) {
 
 TEST_F(PatchTest, OtherContentRotAndAShortFileAreRefused) {
   const Bytes sound = mirror_[kTable];
-  mirror_[kTable] = Pages(200, 2000, 9);
+  mirror_[kTable] = TablePages(200, 2000, 9);
   EXPECT_EQ(Check().error().message, "it builds on pages in MiB 0 of base/5/100 that differ here");
   mirror_[kTable] = sound;
   Page(mirror_[kTable], 130)[kRow + 21] ^= 1;  // A hint, which no digest covers.
@@ -254,7 +244,7 @@ TEST_F(PatchTest, APageThatRotsBeforeItIsRetouchedIsNotTakenForKnown) {
             .value()
             ->Write(150 * kPageBytes + kRow + 24, AsBytes("x")));
   ASSERT_TRUE(ApplyPatch(patch_, pgdata_, {}));
-  EXPECT_EQ(ProveCopy(pgdata_, patch.sums(), std::move(known), {}).error().code, kDamaged);
+  EXPECT_EQ(ProveCopy(pgdata_, patch.sums(), std::move(known)).error().code, kDamaged);
 }
 
 TEST_F(PatchTest, OneThatRotsWhileItWaitsIsRefusedBeforeAnythingIsWritten) {
@@ -264,13 +254,13 @@ TEST_F(PatchTest, OneThatRotsWhileItWaitsIsRefusedBeforeAnythingIsWritten) {
 }
 
 TEST_F(PatchTest, AfterARestartEveryFileIsHeldAgainstWhatThePlantSigned) {
-  plant_["base/5/100.1"] = Pages(1, kBase, 3);  // The server would never see it.
+  plant_["base/5/100.1"] = TablePages(1, kBase, 3);  // The server would never see it.
   CheckedPatch patch = Check().value();
   ASSERT_TRUE(patch.Confirm(UINT64_MAX) && ApplyPatch(patch_, pgdata_, {}));
   const Path saved = server_.data_directory() / "sums";
   ASSERT_TRUE(SumsFile::Open(saved).value().Append({patch.sums().pieces}));
   CHECK(RealDisk().Open(saved, Disk::Mode::kWrite).value()->Write(fs::file_size(saved), AsBytes("torn")));
-  const auto prove = [&] { return ProveCopy(pgdata_, SumsFile::Open(saved).value().found(), {}, {}); };
+  const auto prove = [&] { return ProveCopy(pgdata_, SumsFile::Open(saved).value().found()); };
   EXPECT_EQ(prove().error().code, kDamaged) << "it has no listing yet";
   ASSERT_TRUE(SumsFile::Open(saved).value().Append({.listing = patch.sums().listing}));
   ASSERT_TRUE(prove());
@@ -295,13 +285,13 @@ TEST_F(PatchTest, AfterARestartEveryFileIsHeldAgainstWhatThePlantSigned) {
 
 TEST_F(PatchTest, WhatTheStandbyWritesAfterTheCheckIsCheckedToo) {
   CheckedPatch patch = Check().value();
-  CHECK(RealDisk().Open(pgdata_ / kTable, Disk::Mode::kWrite).value()->Write(0, Pages(1, kBase, 9)));
+  CHECK(RealDisk().Open(pgdata_ / kTable, Disk::Mode::kWrite).value()->Write(0, TablePages(1, kBase, 9)));
   EXPECT_EQ(patch.Confirm(UINT64_MAX).error().code, kMisfit);
 }
 
 TEST_F(PatchTest, HintsAndMarksThatTheStandbyWritesAfterTheCheckAreDroppedToo) {
   CheckedPatch patch = Check().value();
-  Bytes page = Pages(1, kBase, 1);
+  Bytes page = TablePages(1, kBase, 1);
   page[kRow + 21] |= 1;
   SetAllVisible(page, true);
   SetChecksum(page, 0);

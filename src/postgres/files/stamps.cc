@@ -13,6 +13,11 @@ constexpr std::array kDataDirectories = {"base",         "global",    "pg_commit
                                          "pg_multixact", "pg_tblspc", "pg_xact"};
 constexpr int kMaxDepth = 4;  // pg_tblspc/OID/VERSION/DATABASE.
 
+FileStamp StampOf(const struct stat& info) {
+  return {info.st_ino, static_cast<uint64_t>(info.st_ctim.tv_sec * 1'000'000'000 + info.st_ctim.tv_nsec),
+          static_cast<uint64_t>(info.st_size)};
+}
+
 // Replay makes and removes files and directories meanwhile.
 Result<> Walk(const Path& pgdata, FileStamps& stamps, std::vector<std::pair<std::string, int>>& directories) {
   const auto [directory, depth] = std::move(directories.back());
@@ -30,16 +35,18 @@ Result<> Walk(const Path& pgdata, FileStamps& stamps, std::vector<std::pair<std:
       return FailErrno("cannot examine " + (pgdata / path).string());
     }
     if (S_ISDIR(info.st_mode) && depth < kMaxDepth) directories.emplace_back(path + "/", depth + 1);
-    if (S_ISREG(info.st_mode) && data) {
-      stamps[path] = {info.st_ino,
-                      static_cast<uint64_t>(info.st_ctim.tv_sec * 1'000'000'000 + info.st_ctim.tv_nsec),
-                      static_cast<uint64_t>(info.st_size)};
-    }
+    if (S_ISREG(info.st_mode) && data) stamps[path] = StampOf(info);
   }
   return {};
 }
 
 }  // namespace
+
+Result<std::optional<FileStamp>> ReadStamp(const Path& file) {
+  struct stat info {};
+  if (stat(file.c_str(), &info) != 0 && errno != ENOENT) return FailErrno("cannot examine " + file.string());
+  return S_ISREG(info.st_mode) ? std::optional(StampOf(info)) : std::nullopt;
+}
 
 Result<FileStamps> ReadStamps(const Path& pgdata) {
   FileStamps stamps;

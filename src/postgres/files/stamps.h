@@ -19,6 +19,8 @@ struct FileStamp {
 };
 using FileStamps = std::map<std::string, FileStamp>;
 
+// Nothing unless that is a regular file.
+Result<std::optional<FileStamp>> ReadStamp(const Path& file);
 // Of each file in the directory whose FileName::Kind is not kOther.
 Result<FileStamps> ReadStamps(const Path& pgdata);
 

@@ -4,10 +4,9 @@
 
 #include <csignal>
 
-#include "postgres/client/backup_archive.h"
-#include "postgres/client/base_backup.h"
 #include "postgres/files/control_file.h"
 #include "tests/fixtures/standby_fixture.h"
+#include "tests/testing/backup_in_memory.h"
 
 namespace pgdiode {
 namespace {
@@ -22,14 +21,11 @@ class FileCopyGuardTest : public StandbyTest {
 
   // Replaces the standby's files with a copy of `source`, during which `meanwhile` happens.
   void Copy(const std::string& source, const std::function<void()>& meanwhile) {
-    Bytes archive;
-    const auto begin = [&](const BackupStart& /*start*/) -> Result<> { return meanwhile(), Result<>(); };
-    const auto add = [&](ByteView bytes) -> Result<> { return ByteWriter(archive).Raw(bytes), Result<>(); };
-    const auto copied = StreamBaseBackup(source, {.max_bytes_per_second = 0}, begin, add, {});
+    const auto copied = BackupInMemory::Take(source, {.max_bytes_per_second = 0}, meanwhile);
     ASSERT_TRUE(copied) << copied.error().Text();
     standby_.reset();
     config_.pgdata = scratch_.path() / "copy/pgdata";
-    ASSERT_TRUE(UnpackBackup(config_.pgdata, [&] { return std::exchange(archive, {}); }));
+    ASSERT_TRUE(copied->Restore(config_.pgdata));
   }
 
   void ExpectRefusal(const std::string& when) {

@@ -6,7 +6,6 @@
 #include <csignal>
 #include <fstream>
 
-#include "postgres/client/base_backup.h"
 #include "postgres/files/control_file.h"
 #include "postgres/standby/process/pgdata.h"
 #include "postgres/standby/process/process.h"
@@ -219,14 +218,10 @@ TEST_F(StandbyTest, RefusesToShareItsDirectoryOrUseTheWrongPrograms) {
   EXPECT_THAT(Standby::Start(config_, inventory_, *feed_).error().hint, HasSubstr("install postgresql-"));
 }
 
-TEST_F(StandbyTest, RunsWithoutTcpAndServesABaseBackup) {
+TEST_F(StandbyTest, RunsWithoutTcp) {
   config_.port = 0;
   ASSERT_TRUE(Opens());
   EXPECT_EQ(AskAsSuperuser("SHOW listen_addresses"), "");
-  const auto copied = StreamBaseBackup(
-      standby_->private_conninfo(), {.max_bytes_per_second = 0},
-      [](const BackupStart&) { return Result<>(); }, [](ByteView) { return Result<>(); }, {});
-  EXPECT_TRUE(copied) << copied.error().Text();
 }
 
 TEST_F(StandbyTest, GoesOnWithoutThePostgresDatabase) {

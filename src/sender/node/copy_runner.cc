@@ -11,22 +11,7 @@ constexpr double kMostCompression = 8;
 constexpr Duration kLastWaves =
     3s;  // The queue and the waves of a failed pass take about this long to leave.
 
-Result<> AddFile(TarReader& tar, const TarEntry& file, const std::function<Result<>(CopyPiece)>& add) {
-  ByteView rest;
-  for (uint32_t index = 0; index == 0 || int64_t{index} * int64_t{CopyPiece::kBytes} < file.size; ++index) {
-    CopyPiece piece{file.path, static_cast<uint64_t>(file.size), index};
-    piece.bytes.reserve(piece.size());
-    while (piece.bytes.size() < piece.size()) {
-      if (rest.empty() && (rest = TRY(tar.Read())).empty())
-        return Fail("the backup ends within " + file.path);
-      const size_t size = std::min(rest.size(), piece.size() - piece.bytes.size());
-      ByteWriter(piece.bytes).Raw(rest.first(size));
-      rest = rest.subspan(size);
-    }
-    TRY(add(std::move(piece)));
-  }
-  return {};
-}
+static_assert(BackupPiece::kBytes == CopyPiece::kBytes);
 
 Result<> ShipCopy(CopyPass& copy, const std::string& conninfo, const BackupOptions& options,
                   CopyRetry::Attempt& attempt, const std::stop_token& stop) {
@@ -40,22 +25,20 @@ Result<> ShipCopy(CopyPass& copy, const std::string& conninfo, const BackupOptio
     attempt.estimated_bytes = start.estimated_bytes;
     return copy.Begin(start);
   };
-  const auto add = [&](CopyPiece piece) -> Result<> {
+  const auto add = [&](BackupPiece piece) -> Result<> {
+    const TarEntry& entry = piece.entry;
+    if (entry.kind == TarEntry::Kind::kDirectory) return copy.AddDirectory(entry.path), Result<>();
     TRY(until([&] { return copy.HasRoom(Now()); }));
-    attempt.bytes += piece.size();
-    return copy.Add(std::move(piece), Now());
-  };
-  const auto read = [&](const TarReader::Source& source) -> Result<> {
-    TarReader tar(source);
-    while (const std::optional<TarEntry> entry = TRY(tar.Next())) {
-      if (entry->kind == TarEntry::Kind::kDirectory) copy.AddDirectory(entry->path);
-      if (entry->kind == TarEntry::Kind::kFile) TRY(AddFile(tar, *entry, add));
-    }
-    return {};
+    attempt.bytes += piece.bytes.size();
+    return copy.Add({.path = entry.path,
+                     .file_bytes = static_cast<uint64_t>(entry.size),
+                     .index = piece.index,
+                     .bytes = std::move(piece.bytes)},
+                    Now());
   };
   if (copy.MayBePatch()) copy.NoteRelations(RelationFiles::Survey(conninfo, options.server, stop));
   uint64_t read_ahead = 0;
-  const Lsn end = TRY(ReadBaseBackup(conninfo, options, begin, read, stop, &read_ahead));
+  const Lsn end = TRY(ReadBaseBackup(conninfo, options, begin, add, stop, &read_ahead));
   return until([&] { return copy.Finish(end, Now(), read_ahead); });
 }
 

@@ -14,7 +14,7 @@ from lab import wait_for
 def test_a_sibling_is_not_copied_over_and_over(new_lab):
     lab = new_lab(FOR_COPIES, mirrors=2)
     h = lab.historian
-    sibling, heir = h.mirrors
+    heir = h.mirrors[1]
     bring_up(lab)
     wait_for_copy(h)
     keeper = Keeper(h)
@@ -26,10 +26,9 @@ def test_a_sibling_is_not_copied_over_and_over(new_lab):
     keeper.run("keys", "revoke", h.key_file("receiver"), old, "--everything")
     heir.stop()
     heir.wipe()
-    before = len(sibling.log())
 
-    def copies():  # PostgreSQL warns of that file twice in each.
-        return sibling.log()[before:].count('skipping special file "./promote"') // 2
+    def copies():
+        return 1 + heir.log().count("going on with sibling")
 
     heir.start()
     wait_for(lambda: "is not the plant's" in heir.log(), "the sibling's WAL to be refused", 120)

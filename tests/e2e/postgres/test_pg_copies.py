@@ -154,8 +154,7 @@ def test_a_siblings_copy_that_a_file_copy_falls_into_is_never_opened(add_tablesp
         sibling.wait_for_lsn(h.primary.lsn(), PATIENCE)
         relay.hurry.set()
         assert_first_answer_is_right(mirror, database)
-    # From 15 on, the sibling's replay waits for the copy, so the sibling may give that up first.
-    assert "while this base copy was being taken" in mirror.log() or "held up the server" in mirror.log()
+    assert "while this base copy was being taken" in mirror.log()
     assert_mirrored(h)
 
 

@@ -1,0 +1,35 @@
+# One copy format, checked as it arrives
+
+## The problem
+
+With 18.5 GB on a disk of 250 MiB/s, one pass over the database takes 71 s. A first copy took 200 s, of which 69 read the finished copy again and showed no progress.
+A sibling's copy took 328 s: 112 to copy, 85 to check it against the manifest, 42 to replay and 85 to compare it with the plant's copy. It was one tar stream, capped at 256 MB/s,
+and any restart of either mirror threw it away. At 1 TB that is four hours without a restart.
+
+## How a sibling reads its files
+
+| Option | Verdict |
+|---|---|
+| `BASE_BACKUP` on the standby, cut into pieces, with old pages left out as the plant does | It saves the network, but a later pass reads everything again on both machines. Where the disk is the limit, that resumes nothing. And without a rate limit the server's process never sleeps, so replay of `DROP DATABASE` waits for a file of 1 GB |
+| The mirror reads the files itself, in backup mode, and skips those that the manifest says no WAL has written | It works across different siblings, but rests on our model of PostgreSQL |
+| The same, but it skips files whose inode, size and change time are as they were | **Chosen.** The mirror trusts those stamps at every start already, and equal stamps mean equal bytes whatever the history |
+
+A file whose stamp has changed is read again, and costs only its new pages, by the digests that the plant's later passes use. No digest covers hint bits, and the sibling may have been put back to
+another history meanwhile, so those pages lose their hints. Only main forks are skipped: maps and SLRU segments always come again.
+
+The stamps are of one machine. So a new mirror waits for the sibling that it began with, for as long as the last attempt took and at most 5 minutes, before it starts afresh from another source.
+
+With the tar stream gone, nothing wrote a tar archive but the sender, which wrote one in memory only to parse it again. It now passes on the entries, and the writer is deleted.
+
+## When the copy is read back
+
+| Option | Reads for each byte written | What it would miss |
+|---|---|---|
+| At the end, through the page cache, as in 0.4.0 | 1, after the copy. Less if the copy fits in memory, and then the disk is not checked at all | |
+| Never: take the page tags from the pieces in memory | 0 | A bad write would be found by a 16-bit checksum when a reader or the scrub met it, and a reseed would by then have removed a sound database |
+| Each file once it is synced, past the page cache, on a second thread. **Chosen** | 1, beside the writes | Nothing. A file whose stamp changes afterwards is read again at the end |
+
+The choice costs time on a disk whose reads and writes share one budget. There the limit is two passes, and not one.
+
+For a sibling's copy the same reading gives the tags to hold against the sibling's manifest. A file that agrees in every page, and that none of the copy's WAL writes, gets its stamp, and the first start
+does not read it. Files that the WAL does write are checked by that start as before, since only the traced WAL can tell which of their pages may differ.
