@@ -196,7 +196,7 @@ Result<> CopySibling(const MirrorConfig& config, const Endpoint& sibling, const 
 std::unique_ptr<Transfer> StartUnpackingCopy(const MirrorConfig& config, CopyFetcher& fetcher,
                                              const Path& directory) {
   return std::make_unique<TransferThread>(
-      [&config, &fetcher, directory](TransferThread& transfer, const std::stop_token& stop) -> Result<> {
+      [&fetcher, directory](TransferThread& transfer, const std::stop_token& stop) -> Result<> {
         const CopySource next = transfer.Counting(fetcher, stop);
         TRY(UnpackBackup(PgdataOf(directory), next));
         while (!TRY(next()).empty()) {
