@@ -15,7 +15,7 @@ from typing import Any, Self
 import psutil
 
 from lab import ports
-from lab.site import Command, Site
+from lab.site import Command, Site, launch_arguments
 from lab.waiting import LabError, wait_for
 
 
@@ -157,12 +157,11 @@ class Daemon:
         with contextlib.ExitStack() as held, self.log_file.open("ab") as log:
             locks = [held.enter_context(ports.hold(member._first_port)) for member in self.group]
             process = subprocess.Popen(
-                self.command(),
                 stdout=log,
                 stderr=log,
                 pass_fds=locks,
                 start_new_session=True,
-                **self.site.popen_arguments(**self._environment),
+                **launch_arguments(self.command(), self.site.popen_arguments(**self._environment)),
             )
         self.pids.append(process.pid)
         self._identity_file.write_text(identify(process.pid) or "")

@@ -19,6 +19,19 @@ from lab.waiting import LabError
 Command = Sequence[str | Path]
 
 
+def launch_arguments(command: Command, arguments: dict[str, Any]) -> dict[str, Any]:
+    """All that `subprocess` needs to run `command` with `arguments`, but setpriv changes the user.
+
+    To do that itself, Python forks, which takes 25 ms in a large process. A preloaded library rules setpriv
+    out, since it would first run as root.
+    """
+    if "user" not in arguments or arguments.get("env", os.environ).get("LD_PRELOAD"):
+        return {"args": command, **arguments}
+    become = ["setpriv", f"--reuid={arguments['user']}", f"--regid={arguments['group']}", "--clear-groups"]
+    rest = {name: value for name, value in arguments.items() if name not in ("user", "group", "extra_groups")}
+    return {"args": [*become, "--", *command], **rest}
+
+
 class Site:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
@@ -88,9 +101,8 @@ class Site:
         self, command: Command, check: bool = True, timeout: float = 600
     ) -> subprocess.CompletedProcess[str]:
         """Runs a command to its end as the lab's user."""
-        done = subprocess.run(
-            command, capture_output=True, text=True, timeout=timeout, **self.popen_arguments()
-        )
+        launch = launch_arguments(command, self.popen_arguments())
+        done = subprocess.run(capture_output=True, text=True, timeout=timeout, **launch)
         if (check and done.returncode != 0) or sanitizers.in_output(done.stderr):
             raise LabError(f"{command[0]} failed with status {done.returncode}:\n{done.stdout}{done.stderr}")
         return done
@@ -101,4 +113,4 @@ class Site:
         )
 
     def _can_execute(self, path: Path) -> bool:
-        return subprocess.run(["test", "-x", path], **self._identity()).returncode == 0
+        return subprocess.run(**launch_arguments(["test", "-x", path], self._identity())).returncode == 0
