@@ -3,6 +3,7 @@ if(PGDIODE_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)
   add_custom_target(fuzzers)
 endif()
+add_custom_target(unit_tests)  # Builds every NAME_test.
 
 # pgdiode_library(NAME [PARTS directories...] [USES libraries...] [TEST_USES libraries...])
 #
@@ -28,6 +29,7 @@ function(pgdiode_library name)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test ${name} ${arg_TEST_USES} GTest::gmock_main ${RAPIDCHECK})
     pgdiode_precompiled(${name}_test tests)
+    add_dependencies(unit_tests ${name}_test)
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES ENVIRONMENT RC_PARAMS=seed=1)
   endif()
 

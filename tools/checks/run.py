@@ -16,6 +16,8 @@ import psutil
 _PR_SET_CHILD_SUBREAPER = 36
 _GRACE_S = 30  # How long interrupted tests may take to remove their labs.
 _REPORTS = Path("build/checks")
+# What --quick builds. That leaves out the fuzz targets and the benchmarks.
+_QUICK_TARGETS = "unit_tests raptorq_vectors pgdiode pgdiode-sim pgdiode-diode pgdiode-load pgdiode-bad-disk"
 
 
 @dataclasses.dataclass
@@ -115,7 +117,7 @@ def main() -> int:
     if arguments.quick and (cores := len(os.sched_getaffinity(0))) < 8:
         pytest.append(f"--numprocesses={cores}")  # Nearly all are unit tests, which need only one core.
     pytest += [f"--reports={_REPORTS}", "--continue-on-collection-errors", *for_pytest]
-    build = Stage("build", ["scripts/build"])
+    build = Stage("build", ["scripts/build", *(_QUICK_TARGETS.split() if arguments.quick else [])])
     first = [Stage("install", ["scripts/install", "test"], own_session=False), build]
     second = [] if arguments.quick else [Stage("lint", ["scripts/lint"], _REPORTS / "lint.log")]
     began = time.monotonic()
