@@ -24,7 +24,7 @@ _DEBIANS = "clang-tidy"
 _HEADER_LINE = re.compile(r"^\.+ (.*)\n", re.MULTILINE)  # As -H prints it.
 # What g++ needs for precompiled headers. They would hide a missing #include, and clang cannot read them.
 _PRECOMPILED = re.compile(r" -Winvalid-pch| -include \S+/cmake_pch\.hxx| --param=ggc-\S+")
-_STAND_INS = Path(__file__).resolve().with_name("tidy_include")  # For GoogleTest's headers.
+_STAND_INS = Path(__file__).resolve().with_name("tidy_include")  # For some third-party headers.
 _FINDING = re.compile(r": error: .* \[([\w.-]+)(?:,[\w.,-]+)?\]$", re.MULTILINE)
 _NOISE = re.compile(r"^\d+ warnings? generated\.\n", re.MULTILINE)
 
@@ -96,7 +96,8 @@ class Tidy:
 
     def _run(self, program: str, file: str, *options: str) -> subprocess.CompletedProcess[str]:
         command = [program, "-p", str(self._scratch), "--quiet", "--extra-arg=-H"]
-        command += [f"--extra-arg=-isystem{_STAND_INS}", *options, file]
+        # g++ checks fmt's format strings, so the analyser need not step through that.
+        command += ["--extra-arg=-DFMT_CONSTEVAL=", f"--extra-arg=-isystem{_STAND_INS}", *options, file]
         return subprocess.run(command, capture_output=True, text=True, errors="replace")
 
     def _remember(self, passes: Path, inputs: set[str]) -> None:
