@@ -121,7 +121,7 @@ class EffectReader {
   // Tablespace, database, number, fork and segment.
   using FileKey = std::tuple<uint32_t, uint32_t, uint32_t, uint32_t, uint32_t>;
   struct PagedFile {
-    FileKey key{};
+    FileKey key;
     std::string path;
     FileMemo memo;
   };
