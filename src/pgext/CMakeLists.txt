@@ -1,20 +1,5 @@
 # The two libraries that run inside a standby: the shim, and the extension for each major version of PostgreSQL
 # whose headers are here. Our program carries them all.
-set(PGDIODE_PG_BINS "$ENV{PGDIODE_PG_BINS}" CACHE STRING "PostgreSQL's bin directories besides Debian's, with colons")
-string(REPLACE ":" ";" bins "${PGDIODE_PG_BINS}")
-set(named)
-foreach(bin IN LISTS bins)
-  execute_process(COMMAND ${bin}/pg_config --includedir-server OUTPUT_VARIABLE found OUTPUT_STRIP_TRAILING_WHITESPACE)
-  if(NOT EXISTS "${found}/postgres.h")
-    message(WARNING "No extension is built for ${bin}, since no pg_config there leads to a server's headers")
-  endif()
-  list(APPEND named ${found})
-endforeach()
-file(GLOB packaged CONFIGURE_DEPENDS /usr/include/postgresql/*/server /usr/pgsql-*/include/server)
-
-# Headers that were configured on an older C library ask for this one, which <locale.h> has since absorbed.
-file(CONFIGURE OUTPUT xlocale.h CONTENT "#include <locale.h>\n")
-
 # They run inside PostgreSQL, so they take none of our options, such as sanitizers.
 set_directory_properties(PROPERTIES LINK_OPTIONS "LINKER:--as-needed,-z,now,-Bsymbolic-functions" COMPILE_OPTIONS
   "-O2;-Wall;-Wextra;-Wno-missing-field-initializers;-fno-exceptions;-fno-strict-aliasing;-fvisibility-inlines-hidden")
@@ -30,18 +15,13 @@ file(GLOB common CONFIGURE_DEPENDS *.cc)
 file(GLOB fast_replay CONFIGURE_DEPENDS replay/*.cc)
 set(libraries pgdiode-shim)
 set(carried "")
-foreach(headers IN LISTS named packaged)
-  if(NOT EXISTS ${headers}/postgres.h)
-    continue()
-  endif()
-  file(STRINGS ${headers}/pg_config.h major REGEX "define PG_MAJORVERSION_NUM")
-  string(REGEX MATCH "[0-9]+" major "${major}")
+foreach(major IN LISTS PGDIODE_PG_MAJORS)
   set(name pgdiode-pg${major})
-  if(major LESS 14 OR major GREATER 18 OR TARGET ${name})
+  if(major LESS 14 OR major GREATER 18)
     continue()
   endif()
+  list(GET PGDIODE_PG${major}_INCLUDES 0 headers)
   message(STATUS "Mirrors can run PostgreSQL ${major}, by the headers in ${headers}")
-  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${headers}/pg_config.h)
   set(sources ${common})
   if(major GREATER 14)
     list(APPEND sources ${fast_replay})
@@ -49,7 +29,7 @@ foreach(headers IN LISTS named packaged)
 
   # As one translation unit, PostgreSQL's headers are read once, and replay's small functions are inlined.
   add_library(${name} MODULE ${sources})
-  target_include_directories(${name} SYSTEM PRIVATE ${headers} ${CMAKE_CURRENT_BINARY_DIR})
+  target_include_directories(${name} SYSTEM PRIVATE ${PGDIODE_PG${major}_INCLUDES})
   set_target_properties(${name} PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0 CXX_VISIBILITY_PRESET hidden
                                            EXPORT_COMPILE_COMMANDS OFF)
   list(APPEND libraries ${name})
@@ -58,7 +38,7 @@ foreach(headers IN LISTS named packaged)
   # Nothing builds this target. It gives clang-tidy a command for each file, with one version's headers.
   if(major GREATER 14 AND NOT TARGET pgext_for_lint)
     add_library(pgext_for_lint OBJECT EXCLUDE_FROM_ALL ${sources})
-    target_include_directories(pgext_for_lint SYSTEM PRIVATE ${headers} ${CMAKE_CURRENT_BINARY_DIR})
+    target_include_directories(pgext_for_lint SYSTEM PRIVATE ${PGDIODE_PG${major}_INCLUDES})
   endif()
 endforeach()
 
