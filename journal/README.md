@@ -83,6 +83,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Ports for readers and archivers](ports-for-readers.md)
 - [Carrying the plant's settings](the-plants-settings.md)
 - [The plant's time zones and dictionaries](plant-time-zones-and-dictionaries.md)
+- [A wrapper for all historians](a-wrapper-for-all-historians.md)
 
 ## Rights and keys
 

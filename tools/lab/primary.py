@@ -80,6 +80,28 @@ class Postgres(Daemon, Database):
                 text = str(value).replace("\\", "\\\\").replace("'", "''").replace("\n", "\\n")
                 print(f"{name} = '{text}'", file=file)
 
+    def initdb(self, password: str) -> None:
+        """Makes the data directory, whose superuser has that password."""
+        (self.directory / "password").write_text(password)
+        self.site.hand_over(self.home)
+        self.site.run(
+            [
+                self.bin_dir / "initdb",
+                f"--pgdata={self.home / 'data'}",
+                f"--username={SUPERUSER}",
+                f"--pwfile={self.home / 'password'}",
+                *"--auth=scram-sha-256 --encoding=UTF8 --locale=C --no-sync".split(),
+                *self._checksum_flags(),
+                *self._options.initdb_args,
+            ]
+        )
+
+    def _checksum_flags(self) -> list[str]:
+        if self._options.checksums:
+            return ["--data-checksums"]
+        off = "--no-data-checksums"  # From 18 on. Before that, it is the default and has no flag.
+        return [off] if off in self.site.run([self.bin_dir / "initdb", "--help"]).stdout else []
+
     def clone(self, source: "Primary") -> None:
         """Makes the data directory, as a streaming standby with a slot of its own."""
         slot = self.name.replace("-", "_")
@@ -103,19 +125,18 @@ class Primary(Postgres):
     def create(self, templates: Templates | None = None) -> None:
         """Makes an empty server with its roles, and leaves it running."""
         self.directory.mkdir(exist_ok=True)
-        (self.directory / "password").write_text(self._passwords[SUPERUSER])
         self.site.hand_over(self.home)
         data = self.home / "data"
 
         def make_template(template: Path) -> None:
-            self._initdb()
+            self.initdb(self._passwords[SUPERUSER])
             copy_tree(data, template)
 
         if templates:
             key = (self._options.pg_bin, self._options.checksums, self._options.initdb_args)
             copy_tree(templates.get(key, make_template), data)
         else:
-            self._initdb()
+            self.initdb(self._passwords[SUPERUSER])
         self.configure(
             {
                 "listen_addresses": "127.0.0.1",
@@ -139,25 +160,6 @@ class Primary(Postgres):
         for database in ("postgres", "template1"):
             with self.connect(dbname=database) as connection:
                 connection.execute(_GRANTS)
-
-    def _initdb(self) -> None:
-        self.site.run(
-            [
-                self.bin_dir / "initdb",
-                f"--pgdata={self.home / 'data'}",
-                f"--username={SUPERUSER}",
-                f"--pwfile={self.home / 'password'}",
-                *"--auth=scram-sha-256 --encoding=UTF8 --locale=C --no-sync".split(),
-                *self._checksum_flags(),
-                *self._options.initdb_args,
-            ]
-        )
-
-    def _checksum_flags(self) -> list[str]:
-        if self._options.checksums:
-            return ["--data-checksums"]
-        off = "--no-data-checksums"  # From 18 on. Before that, it is the default and has no flag.
-        return [off] if off in self.site.run([self.bin_dir / "initdb", "--help"]).stdout else []
 
     def lsn(self) -> str:
         """The end of the flushed WAL."""

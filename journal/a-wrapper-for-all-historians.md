@@ -1,0 +1,61 @@
+# A wrapper for all historians
+
+## The problem
+
+A query across 14 historians needed 14 connections. `postgres_fdw` under a `UNION ALL` was tried first. It took 761 ms for a top 20 where each mirror
+waited 50 ms, since ordered scans run one after another. It pulled whole tables for `now() - interval`. With a fibre cut it counted 10 rows of 20 without
+a word, and since it forces GMT, a policy showed a row that the mirror hides. PL/Proxy was fast, but needs a function for each query.
+
+A prototype wrapper of 516 lines took 58 ms. It held answers in memory, hung on a frozen mirror, trusted types, and took 530 ms for a join
+that took 10 ms with its tags listed. These are the decisions that made a product of it. [The hub](../docs/internals/hub.md#speed) has the figures.
+An option without a figure was rejected by reasoning, and not built.
+
+## Values cross in binary
+
+Text needs `DateStyle`, `IntervalStyle` and `extra_float_digits` set on the mirror, which changes what a plant's view with `ts::text` returns.
+The binary form depends on no setting, so the mirror's session is left alone. Constants are binary parameters too, so no value is ever quoted.
+Two traps came with it. `textrecv` converts from the encoding of the hub's *client*. And an infinite interval of PostgreSQL 17 is a valid, finite one in 16.
+
+PostgreSQL's own deparser leaves out `pg_catalog`, which is right only if the search path is forced, and that broke a plant's function. So the wrapper has its own.
+It sends a list of functions rather than all immutable ones, since a hub of 18 has functions that a mirror of 14 lacks.
+
+## Joins
+
+| Option | Verdict |
+|---|---|
+| Pull the table | 2,100 ms at 14 historians, through `postgres_fdw` |
+| A parameterized scan under a nested loop | One round trip for each asset, one after another |
+| A join node of our own | It would repeat PostgreSQL's outer, semi and anti joins |
+| The scan runs a second copy of the local side's plan, and sends arrays of keys | **Chosen.** 18.5 ms, beside 20.5 with the tags listed |
+
+The local side runs twice, so it must give the same rows twice. The first version ran that copy in the scan's own memory context. A hash join in it built its table
+there, the scan freed it, and the backend crashed. The generated queries found that in their first run.
+
+## Aggregates
+
+SQL cannot return a transition state. Rewriting `avg` as `sum / count` would have to imitate the scale of each numeric division. So mirrors return counts and sums, and the
+wrapper writes them in the format that parallel workers use. PostgreSQL's own final functions then give the same digits as a local table.
+
+Two mistakes needed thousands of generated queries to show. A NaN was counted both as a value and as a NaN, so the deviation of a lone NaN was NaN in place of null.
+And one query in 40,000 came back empty: it grouped by its own condition on `historian`, so the planner made that condition read the grouping column, which is
+still null when historians are chosen. Now the hub computes whatever depends on `historian` alone, and the generator often repeats an expression within a query.
+The generator also met two faults of PostgreSQL's own, which it now avoids: the rows of a `ROLLUP` are not sorted by a key that seems constant, and a lone `min()` can fail `WITH TIES`.
+
+## A frozen mirror, and Ctrl-C
+
+A time limit cannot tell a frozen mirror from a long report, and a frozen process's kernel still answers keepalives. Health from a supervisor would make
+every answer depend on a second program. So after a second of silence the wrapper opens an empty connection, which a running server closes.
+
+`PQcancel` waits without limit for a frozen server, and its replacement needs libpq 17. Closing the connection alone left the prototype's mirror working for 4.5 s.
+With `client_connection_check_interval` it stops in 100 ms, also if the hub crashes. The price is a new login after every cancelled or failed attempt.
+
+## Never back in time
+
+The position is read before the query and compared with the session's, and read again after it and kept. That is not quite enough: replay makes a commit
+visible a moment before it moves the position. So if a mirror had received more than it had replayed, a sibling must be strictly beyond it.
+Requiring that always would make a failover on an idle plant wait up to a second for the next heartbeat.
+
+## Drift
+
+A column that is `integer` at one plant and `text` at another could be read as text, but then the maximum of 9 and 10 turns into 9 for everybody. It is left out.
+A column that only some plants have is kept, since a migration reaches the plants one by one. Its absence is checked by each query, or its nulls would hide new values.

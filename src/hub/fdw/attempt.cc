@@ -1,0 +1,263 @@
+#include "hub/fdw/attempt.h"
+
+extern "C" {
+#include <mb/pg_wchar.h>
+#include <port/pg_bswap.h>
+}
+
+namespace pgdiode::hub {
+namespace {
+
+constexpr int kLoginLimitMs = 10'000;
+
+constexpr const char* kStateSql =
+    "SELECT pg_catalog.current_setting('pgdiode.state'), pg_catalog.current_setting('pgdiode.reason'), "
+    "pg_catalog.pg_last_wal_replay_lsn(), pg_catalog.pg_last_xact_replay_timestamp()";
+constexpr const char* kCatalogSettingsSql =
+    "pg_catalog.set_config('search_path', 'pg_catalog', true), pg_catalog.set_config('jit', 'off', true)";
+constexpr const char* kPositionSql =
+    "SELECT pg_catalog.pg_last_wal_replay_lsn(), pg_catalog.pg_last_wal_receive_lsn()";
+
+// A pg_lsn or a timestamp of the first row. Null is 0.
+uint64 Uint64At(const PGresult* result, int column) {
+  uint64 value = 0;
+  if (PQgetlength(result, 0, column) == sizeof value)
+    memcpy(&value, PQgetvalue(result, 0, column), sizeof value);
+  return pg_ntoh64(value);
+}
+
+const char* LsnText(uint64 lsn) {
+  return psprintf("%X/%X", static_cast<uint32>(lsn >> 32), static_cast<uint32>(lsn));
+}
+
+const char* FirstLine(const char* message) { return pnstrdup(message, strcspn(message, "\n")); }
+
+bool SendStatement(PGconn* connection, const char* sql, const Parameters& parameters = {}) {
+  return sql == nullptr || PQsendQueryParams(connection, sql, static_cast<int>(parameters.types.size()),
+                                             parameters.types.data(), parameters.values.data(),
+                                             parameters.lengths.data(), parameters.formats.data(), 1) == 1;
+}
+
+bool SendDescribe(PGconn* connection, const char* sql) {
+  return sql == nullptr ||
+         (PQsendPrepare(connection, "", sql, 0, nullptr) == 1 && PQsendDescribePrepared(connection, "") == 1);
+}
+
+}  // namespace
+
+void Attempt::Start(const Question& question, const MirrorAddress& mirror, uint64 stale_from,
+                    RowStore& store) {
+  question_ = &question;
+  store_ = &store;
+  stale_from_ = stale_from;
+  batch_ = store.BeginBatch();
+  answer_ = {.historian = question.historian, .mirror = pstrdup(mirror.label)};
+  started_at_ms_ = MonotonicMs();
+  liveness_.Heard();
+  step_ = Step::kLogin;
+  events_ = POLLOUT;
+
+  Historian& historian = *question.historian;
+  if (historian.connection.Resume(mirror, historian.login)) return Send();
+  historian.connection.Open(mirror, historian.login);
+  if (PQstatus(connection()) == CONNECTION_BAD) FailLogin();
+}
+
+void Attempt::Want(Sockets sockets) const {
+  sockets[0] = {running() ? PQsocket(connection()) : -1, events_};
+  sockets[1] = liveness_.Wanted();
+}
+
+void Attempt::Advance(Sockets sockets, int64 polled_at_ms) {
+  if (sockets[0].revents != 0) {
+    step_ == Step::kLogin ? ContinueLogin() : Receive();
+    liveness_.Heard();
+  } else if (!liveness_.Check(sockets[0].fd, sockets[1].revents, polled_at_ms)) {
+    Fail(Outcome::kUnreachable, psprintf("no sign of life for %d ms", Liveness::kSilenceLimitMs));
+  } else if (step_ == Step::kLogin && polled_at_ms - started_at_ms_ > kLoginLimitMs) {
+    Fail(Outcome::kUnreachable, psprintf("the login took over %d ms", kLoginLimitMs));
+  }
+}
+
+void Attempt::Abandon() {
+  PQclear(result_);
+  result_ = nullptr;
+  liveness_.EndProbe();
+  if (running()) question_->historian->connection.Close();
+  step_ = Step::kEnded;
+}
+
+void Attempt::ContinueLogin() {
+  const PostgresPollingStatusType status = PQconnectPoll(connection());
+  if (status == PGRES_POLLING_FAILED) return FailLogin();
+  if (status != PGRES_POLLING_OK) {
+    events_ = status == PGRES_POLLING_READING ? POLLIN : POLLOUT;
+    return;
+  }
+  if (PQsetnonblocking(connection(), 1) != 0 || PQenterPipelineMode(connection()) != 1) return FailAsLost();
+  Send();
+}
+
+void Attempt::FailLogin() {
+  const char* const message = PQerrorMessage(connection());
+  // A wrong password, a role that is not admitted, and no right to connect.
+  for (const char* sqlstate : {" 28P01: ", " 28000: ", " 42501: "}) {
+    if (const char* found = strstr(message, sqlstate))
+      return Fail(Outcome::kRefused, FirstLine(found + strlen(sqlstate)));
+  }
+  Fail(Outcome::kUnreachable, FirstLine(message));
+}
+
+void Attempt::Send() {
+  PGconn* const to = connection();
+  step_ = Step::kState;
+  const char* const state_sql =
+      question_->reads_catalog ? psprintf("%s, %s", kStateSql, kCatalogSettingsSql) : kStateSql;
+  // The state is flushed by itself, so that no time is spent on a long query whose answer would be rejected.
+  const bool sent = SendStatement(to, state_sql) && PQsendFlushRequest(to) == 1 &&
+                    SendDescribe(to, question_->columns_sql) &&
+                    SendStatement(to, question_->rows_sql, question_->parameters) &&
+                    SendStatement(to, question_->absence_sql) && SendStatement(to, kPositionSql) &&
+                    PQpipelineSync(to) == 1;
+  sent ? Flush() : FailAsLost();
+}
+
+void Attempt::Flush() {
+  const int unsent = PQflush(connection());
+  if (unsent < 0 || PQstatus(connection()) == CONNECTION_BAD) return FailAsLost();
+  events_ = unsent == 0 ? POLLIN : POLLIN | POLLOUT;
+}
+
+void Attempt::Receive() {
+  if ((events_ & POLLOUT) != 0) Flush();
+  if (!running()) return;
+  // libpq may leave the end of a TLS record in OpenSSL's buffer, where poll() cannot see it. A record has at
+  // most 16 kB and each read has room for 8 kB, so reading goes on while a read completes anything.
+  for (int fruitless_reads = 0; running() && fruitless_reads < 2; ++fruitless_reads) {
+    const bool open = PQconsumeInput(connection()) == 1;
+    while (running() && PQstatus(connection()) == CONNECTION_OK && PQisBusy(connection()) == 0) {
+      result_ = PQgetResult(connection());
+      result_ == nullptr ? NextStep() : Take(result_);
+      PQclear(result_);
+      result_ = nullptr;
+      fruitless_reads = -1;
+    }
+    if (running() && (!open || PQstatus(connection()) != CONNECTION_OK)) FailAsLost();
+    CHECK_FOR_INTERRUPTS();
+  }
+}
+
+void Attempt::NextStep() {
+  if (step_ == Step::kSync) return FailAsLost();
+  step_ = static_cast<Step>(static_cast<int>(step_) + 1);
+  if (step_ == Step::kParse && question_->columns_sql == nullptr) step_ = Step::kRows;
+  if (step_ == Step::kRows && question_->rows_sql == nullptr) step_ = Step::kAbsence;
+  if (step_ == Step::kAbsence && question_->absence_sql == nullptr) step_ = Step::kPosition;
+  if (step_ == Step::kRows && PQsetSingleRowMode(connection()) != 1)
+    elog(ERROR, "could not read a mirror's rows one by one");
+}
+
+void Attempt::Take(const PGresult* result) {
+  if (PQresultStatus(result) == PGRES_FATAL_ERROR) return TakeError(result);
+  switch (step_) {
+    case Step::kState:
+      return TakeState(result);
+    case Step::kColumns:
+      return TakeColumns(result);
+    case Step::kRows:
+      answer_.rows += PQntuples(result);
+      return store_->Add(batch_, result);
+    case Step::kAbsence:
+      if (PQntuples(result) > 0) FailAsChanged(psprintf("\"%s\" is new there", PQgetvalue(result, 0, 0)));
+      return;
+    case Step::kPosition:
+      answer_.position = Uint64At(result, 0);
+      replaying_ = Uint64At(result, 1) != answer_.position;
+      return;
+    case Step::kSync:
+      return PQresultStatus(result) == PGRES_PIPELINE_SYNC ? Complete() : FailAsLost();
+    default:
+      return;
+  }
+}
+
+void Attempt::TakeState(const PGresult* result) {
+  if (PQntuples(result) != 1 || PQnfields(result) < 4) return FailAsLost();
+  answer_.state = pstrdup(PQgetvalue(result, 0, 0));
+  answer_.reason = pstrdup(PQgetvalue(result, 0, 1));
+  answer_.position = Uint64At(result, 2);
+  answer_.data_from = {UInt64GetDatum(Uint64At(result, 3)), PQgetisnull(result, 0, 3) != 0};
+
+  const bool live = strcmp(answer_.state, "live") == 0;
+  answer_.outcome = live ? Outcome::kAnswered : Outcome::kAnsweredStale;
+  if (!live && answer_.position < stale_from_) return Fail(Outcome::kNotLive, answer_.reason);
+
+  const Seen& seen = question_->historian->seen;
+  const bool must_pass = seen.replaying && strcmp(seen.mirror.data(), answer_.mirror) != 0;
+  if (answer_.position < seen.position + (must_pass ? 1 : 0)) {
+    Fail(Outcome::kBehind, psprintf("it is at %s, and this session has seen %s%s", LsnText(answer_.position),
+                                    must_pass ? "the record after " : "", LsnText(seen.position)));
+  }
+}
+
+void Attempt::TakeColumns(const PGresult* result) {
+  const char* const encoding = PQparameterStatus(connection(), "server_encoding");
+  if (question_->needs_same_encoding &&
+      (encoding == nullptr || strcmp(encoding, GetDatabaseEncodingName()) != 0))
+    return FailAsChanged("its encoding is not the hub's");
+  int i = 0;
+  for (const ExpectedColumn* column : Each<ExpectedColumn>(question_->columns)) {
+    // A domain is described as its base type.
+    if (!CanHold(column->type, PQftype(result, i)) ||
+        (column->typmod != -1 && column->typmod != PQfmod(result, i))) {
+      return FailAsChanged(psprintf("column \"%s\" is no longer of type %s", column->name,
+                                    format_type_with_typemod(column->type, column->typmod)));
+    }
+    ++i;
+  }
+}
+
+void Attempt::TakeError(const PGresult* result) {
+  const char* const code = PQresultErrorField(result, PG_DIAG_SQLSTATE);
+  const char* message = PQresultErrorField(result, PG_DIAG_MESSAGE_PRIMARY);
+  if (code == nullptr || strlen(code) != 5 || message == nullptr) return FailAsLost();
+  message = pstrdup(message);
+  answer_.sqlstate = MAKE_SQLSTATE(code[0], code[1], code[2], code[3], code[4]);
+  if (answer_.sqlstate == ERRCODE_INSUFFICIENT_PRIVILEGE) return Fail(Outcome::kRefused, message);
+  // No such table, column or schema.
+  if (step_ == Step::kParse && IsOneOf(code, {"42P01", "42703", "3F000"})) return FailAsChanged(message);
+  // The classes that are the mirror's trouble: the connection, a conflict with replay, a lack of resources, a
+  // cancellation or shutdown, an I/O error, and damage.
+  if (IsOneOf(pnstrdup(code, 2), {"08", "40", "53", "57", "58", "XX"}))
+    return Fail(Outcome::kInterrupted, message);
+  if (step_ == Step::kState) return Fail(Outcome::kUnreachable, psprintf("it is no mirror: %s", message));
+  Fail(Outcome::kError, message);
+}
+
+void Attempt::Complete() {
+  Historian* const historian = question_->historian;
+  // A mirror that is not live may never get another record, so its siblings need not be beyond it.
+  historian->seen = {answer_.position, replaying_ && answer_.outcome == Outcome::kAnswered};
+  strlcpy(historian->seen.mirror.data(), answer_.mirror, historian->seen.mirror.size());
+  store_->CompleteBatch(batch_, historian);
+  historian->connection.Rest();
+  step_ = Step::kEnded;
+}
+
+void Attempt::Fail(Outcome outcome, const char* reason) {
+  answer_.outcome = outcome;
+  answer_.reason = reason;
+  answer_.rows = 0;
+  Abandon();
+}
+
+void Attempt::FailAsChanged(const char* how) {
+  Fail(Outcome::kChanged, psprintf("%s: %s", question_->table, how));
+}
+
+void Attempt::FailAsLost() {
+  Fail(Outcome::kInterrupted,
+       psprintf("the connection was lost: %s", FirstLine(PQerrorMessage(connection()))));
+}
+
+}  // namespace pgdiode::hub

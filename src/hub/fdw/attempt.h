@@ -1,0 +1,63 @@
+// One attempt to put a question to one mirror. It never waits.
+//
+// All statements leave together in libpq's pipeline mode, so an answer takes one round trip, and leaves no
+// transaction open.
+#pragma once
+
+#include "hub/fdw/liveness.h"
+#include "hub/fdw/question.h"
+#include "hub/fdw/row_store.h"
+
+namespace pgdiode::hub {
+
+// The connection to a mirror, and the probe of its liveness.
+using Sockets = std::span<pollfd, 2>;
+
+class Attempt {
+ public:
+  static constexpr uint64 kOnlyLive = PG_UINT64_MAX;
+
+  // A mirror that is not live is accepted if its position is at least `stale_from`.
+  void Start(const Question& question, const MirrorAddress& mirror, uint64 stale_from, RowStore& store);
+  void Want(Sockets sockets) const;
+  void Advance(Sockets sockets, int64 polled_at_ms);
+  // Closes the connection if the attempt is running.
+  void Abandon();
+
+  bool running() const { return step_ != Step::kEnded; }
+  const Answer& answer() const { return answer_; }
+
+ private:
+  // What the attempt waits for, in order.
+  enum class Step { kLogin, kState, kParse, kColumns, kRows, kAbsence, kPosition, kSync, kEnded };
+
+  PGconn* connection() const { return question_->historian->connection.get(); }
+  void ContinueLogin();
+  void FailLogin();
+  void Send();
+  void Flush();
+  void Receive();
+  void NextStep();
+  void Take(const PGresult* result);
+  void TakeState(const PGresult* result);
+  void TakeColumns(const PGresult* result);
+  void TakeError(const PGresult* result);
+  void Complete();
+  void Fail(Outcome outcome, const char* reason);
+  void FailAsChanged(const char* how);
+  void FailAsLost();
+
+  const Question* question_ = nullptr;
+  RowStore* store_ = nullptr;
+  uint64 stale_from_ = kOnlyLive;
+  Step step_ = Step::kEnded;
+  int16 events_ = 0;
+  int batch_ = 0;
+  int64 started_at_ms_ = 0;
+  bool replaying_ = false;
+  PGresult* result_ = nullptr;  // Kept here so that Abandon() can free it after an error.
+  Liveness liveness_;
+  Answer answer_;
+};
+
+}  // namespace pgdiode::hub

@@ -1,0 +1,153 @@
+#include "hub/fdw/connection.h"
+
+#include <sys/socket.h>
+
+#include <ctime>
+
+#include "hub/fdw/settings.h"
+
+extern "C" {
+#include <mb/pg_wchar.h>
+#include <storage/fd.h>
+}
+
+namespace pgdiode::hub {
+namespace {
+
+// The first makes a mirror notice a closed connection. A cancel request would need a connection of its own,
+// for which libpq waits without limit before version 17. The second gives each statement a new snapshot, so
+// that the WAL position which is read before a statement is no later than its data.
+constexpr const char* kSessionOptions =
+    R"(-c client_connection_check_interval=100 -c default_transaction_isolation=read\ committed)";
+
+Connection* volatile first_connection = nullptr;
+
+// An idle backend runs no code of ours, and PostgreSQL cancels its own timeouts at every error. So the
+// wrapper has a timer of its own.
+timer_t idle_timer;
+volatile int64 idle_timer_due_ms = 0;  // 0 if it is not set.
+
+void CreateIdleTimer(void (*handler)(int)) {
+  struct sigaction action {};
+  action.sa_handler = handler;
+  action.sa_flags = SA_RESTART;
+  sigevent event{};
+  event.sigev_notify = SIGEV_SIGNAL;
+  event.sigev_signo = SIGRTMIN;
+  if (sigaction(SIGRTMIN, &action, nullptr) != 0 || timer_create(CLOCK_MONOTONIC, &event, &idle_timer) != 0)
+    ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_RESOURCES), errmsg("could not create a timer: %m"));
+}
+
+void SetIdleTimerBy(int64 due_ms) {
+  if (idle_timer_due_ms != 0 && idle_timer_due_ms <= due_ms) return;
+  idle_timer_due_ms = due_ms;
+  const itimerspec when{.it_value = {due_ms / 1000, due_ms % 1000 * 1'000'000}};
+  timer_settime(idle_timer, TIMER_ABSTIME, &when, nullptr);
+}
+
+const char* Identity(const MirrorAddress& mirror, const List* login) {
+  const char* identity = psprintf("%u %s", GetSessionUserId(), mirror.conninfo);
+  for (const DefElem* option : Each<DefElem>(login))
+    identity = psprintf("%s %s=%s", identity, option->defname, quote_literal_cstr(strVal(option->arg)));
+  return identity;
+}
+
+}  // namespace
+
+int64 MonotonicMs() {
+  timespec now{};
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  return now.tv_sec * 1000 + now.tv_nsec / 1'000'000;
+}
+
+void ReserveSocket() {
+  if (AcquireExternalFD()) return;
+  ereport(
+      ERROR, errcode(ERRCODE_INSUFFICIENT_RESOURCES),
+      errmsg("this session has too many connections to mirrors"),
+      errhint(
+          "max_files_per_process and the hub's limit on open files must allow seven for each historian."));
+}
+
+bool Connection::Resume(const MirrorAddress& mirror, const List* login) {
+  idle_until_ms_ = PG_INT64_MAX;  // From here on, the signal handler leaves it alone.
+  const bool open = idle_socket_ != -1;
+  idle_socket_ = -1;
+  return open && strcmp(identity_, Identity(mirror, login)) == 0;
+}
+
+void Connection::Open(const MirrorAddress& mirror, const List* login) {
+  Close();
+  if (!listed_) {
+    if (first_connection == nullptr) CreateIdleTimer(ShutIdleSockets);
+    next_ = first_connection;
+    first_connection = this;
+    listed_ = true;
+  }
+
+  const std::initializer_list<std::array<const char*, 2>> fixed = {
+      {"dbname", mirror.conninfo},  // libpq expands the first dbname, and takes a later one as a name.
+      {"sslmode", "require"},
+      {"gssencmode", "disable"},
+      {"client_encoding", GetDatabaseEncodingName()},
+      {"application_name", GetUserNameFromId(GetSessionUserId(), false)},
+      {"options", kSessionOptions}};
+  const auto keywords = NewArray<const char*>(fixed.size() + list_length(login) + 1);
+  const auto values = NewArray<const char*>(keywords.size());
+  size_t count = 0;
+  for (const auto& [keyword, value] : fixed) {
+    keywords[count] = keyword;
+    values[count++] = value;
+  }
+  for (const DefElem* option : Each<DefElem>(login)) {
+    keywords[count] = option->defname;
+    values[count++] = strVal(option->arg);
+  }
+
+  identity_ = MemoryContextStrdup(TopMemoryContext, Identity(mirror, login));
+  ReserveSocket();
+  connection_ = PQconnectStartParams(keywords.data(), values.data(), 1);
+  if (connection_ == nullptr) {
+    ReleaseExternalFD();
+    ereport(ERROR, errcode(ERRCODE_OUT_OF_MEMORY), errmsg("out of memory"));
+  }
+  PQsetErrorVerbosity(connection_, PQERRORS_VERBOSE);  // Only so does a failed login show its SQLSTATE.
+  PQsetNoticeProcessor(
+      connection_, [](void*, const char*) {}, nullptr);
+}
+
+void Connection::Rest() {
+  idle_until_ms_ = MonotonicMs() + settings.idle_connection_timeout_ms;
+  idle_socket_ = PQsocket(connection_);
+  SetIdleTimerBy(idle_until_ms_);
+}
+
+void Connection::Close() {
+  idle_socket_ = -1;
+  if (connection_ != nullptr) {
+    PQfinish(connection_);
+    ReleaseExternalFD();
+  }
+  if (identity_ != nullptr) pfree(identity_);
+  connection_ = nullptr;
+  identity_ = nullptr;
+}
+
+// A signal handler cannot call libpq, so the descriptor and its memory are freed at the next use.
+void Connection::ShutIdleSockets(int /*signal*/) {
+  const int saved_errno = errno;
+  const int64 now = MonotonicMs();
+  idle_timer_due_ms = 0;
+  for (Connection* each = first_connection; each != nullptr; each = each->next_) {
+    if (each->idle_socket_ == -1) continue;
+    if (each->idle_until_ms_ <= now) {
+      shutdown(each->idle_socket_, SHUT_RDWR);
+      each->idle_socket_ = -1;
+    } else {
+      SetIdleTimerBy(each->idle_until_ms_);
+    }
+  }
+  errno = saved_errno;
+}
+
+}  // namespace pgdiode::hub

@@ -1,0 +1,42 @@
+// A session's connection to one of a historian's mirrors, which closes by itself when it is idle.
+#pragma once
+
+#include <csignal>
+
+#include "hub/fdw/options.h"
+
+namespace pgdiode::hub {
+
+int64 MonotonicMs();
+
+// Counts a socket against the process's limit on files, or raises an error. ReleaseExternalFD() undoes it.
+void ReserveSocket();
+
+// It must stay in place for the rest of the session, since a timer's signal handler visits it.
+class Connection {
+ public:
+  // Takes up the idle connection, if there is one to that mirror with that login.
+  bool Resume(const MirrorAddress& mirror, const List* login);
+  // Begins to connect, without waiting. `login` has libpq's options as DefElem, and the last of a name
+  // counts.
+  void Open(const MirrorAddress& mirror, const List* login);
+  // Leaves it open for pgdiode.idle_connection_timeout.
+  void Rest();
+  // Never waits. The mirror ends a running statement within 100 ms.
+  void Close();
+
+  PGconn* get() const { return connection_; }
+
+ private:
+  static void ShutIdleSockets(int signal);
+
+  PGconn* connection_ = nullptr;
+  char* identity_ = nullptr;  // The mirror and the login.
+  // While this is not -1, the signal handler may shut the socket down. It then sets this to -1.
+  volatile sig_atomic_t idle_socket_ = -1;
+  volatile int64 idle_until_ms_ = 0;
+  bool listed_ = false;
+  Connection* volatile next_ = nullptr;
+};
+
+}  // namespace pgdiode::hub

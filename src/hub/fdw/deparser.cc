@@ -1,0 +1,273 @@
+#include "hub/fdw/deparser.h"
+
+#include "hub/fdw/fleet_table.h"
+
+extern "C" {
+#include <catalog/pg_proc.h>
+#include <optimizer/clauses.h>
+#include <optimizer/optimizer.h>
+#include <utils/fmgroids.h>
+#undef USE_ICU  // Or pg_locale.h would need ICU's headers. No field that is used here depends on it.
+#include <utils/pg_locale.h>
+}
+
+namespace pgdiode::hub {
+namespace {
+
+bool DependsOnRow(Node* node, void* /*context*/) {
+  if (node == nullptr) return false;
+  // Its CaseTestExpr stands for an element of its own argument.
+  if (IsA(node, ArrayCoerceExpr)) return DependsOnRow(As(As<ArrayCoerceExpr>(node)->arg), nullptr);
+  return IsA(node, Var) || IsA(node, PlaceHolderVar) || IsA(node, Aggref) || IsA(node, GroupingFunc) ||
+         IsA(node, WindowFunc) || IsA(node, CaseTestExpr) || AnyChild(node, DependsOnRow);
+}
+
+bool OrdersByBytes(Oid collation) {
+#if PG_VERSION_NUM >= 180000
+  return pg_newlocale_from_collation(collation)->collate_is_c;
+#else
+  return lc_collate_is_c(collation);
+#endif
+}
+
+bool IsImmutableBuiltin(Oid function) {
+  return function < FirstGenbkiObjectId && func_volatile(function) == PROVOLATILE_IMMUTABLE;
+}
+
+Node* Argument(const List* arguments, int place) { return As(list_nth(arguments, place)); }
+
+// The value of a text constant, and otherwise "".
+const char* ConstantText(Node* node) {
+  const auto* const constant = As<Const>(node);
+  if (!IsA(node, Const) || constant->consttype != TEXTOID || constant->constisnull) return "";
+  return TextDatumGetCString(constant->constvalue);
+}
+
+// Whether it is sure not to be an abbreviation, whose meaning is a setting.
+bool IsZoneName(Node* node) {
+  const char* const zone = ConstantText(node);
+  return strchr(zone, '/') != nullptr || pg_strcasecmp(zone, "UTC") == 0;
+}
+
+// Whether every supported version has the function, and gives the same result whatever the locale.
+bool IsPortableCall(const FuncExpr& call) {
+  if (call.funcid == F_DATE_TRUNC_TEXT_TIMESTAMPTZ_TEXT) return IsZoneName(Argument(call.args, 2));
+  if (call.funcid == F_TIMEZONE_TEXT_TIMESTAMPTZ || call.funcid == F_TIMEZONE_TEXT_TIMESTAMP)
+    return IsZoneName(Argument(call.args, 0));
+  if (call.funcid == F_EXTRACT_TEXT_TIMESTAMPTZ || call.funcid == F_DATE_PART_TEXT_TIMESTAMPTZ)
+    return IsOneOf(ConstantText(Argument(call.args, 0)), {"epoch"});
+  if (!IsImmutableBuiltin(call.funcid) || !EqualsByBytes(call.inputcollid)) return false;
+  const char* const name = get_func_name(call.funcid);
+  if (IsOneOf(name, {"date_bin"})) return true;
+  for (const Node* argument : Each<Node>(call.args)) {
+    const Oid type = exprType(argument);
+    if (type == BYTEAOID || type == JSONBOID || type == INTERVALOID) return false;  // These changed in 18.
+  }
+  return IsOneOf(
+      name, {"int2",        "int4",   "int8",      "float4", "float8",      "numeric",   "bool",    "text",
+             "date",        "time",   "timestamp", "abs",    "ceil",        "ceiling",   "floor",   "round",
+             "trunc",       "sign",   "sqrt",      "mod",    "date_trunc",  "date_part", "extract", "length",
+             "char_length", "substr", "left",      "right",  "starts_with", "split_part"});
+}
+
+}  // namespace
+
+bool IsScanConstant(Node* node) {
+  return !DependsOnRow(node, nullptr) && !contain_subplans(node) && !contain_volatile_functions(node) &&
+         !expression_returns_set(node);
+}
+
+bool IsHistorianColumn(Node* node) {
+  while (IsA(node, RelabelType)) node = As(As<RelabelType>(node)->arg);
+  return IsA(node, Var) && As<Var>(node)->varattno == kHistorianColumn;
+}
+
+bool EqualsByBytes(Oid collation) {
+  return !OidIsValid(collation) || get_collation_isdeterministic(collation);
+}
+
+const char* Deparser::Sql(Node* node) {
+  check_stack_depth();
+  if (!IsPortable(exprType(node))) return nullptr;
+  if (IsScanConstant(node)) return ParameterSql(node);
+  switch (nodeTag(node)) {
+    case T_Var: {
+      const auto* const var = As<Var>(node);
+      const bool ours =
+          static_cast<Index>(var->varno) == varno_ && var->varlevelsup == 0 && var->varattno > 0;
+      return ours ? ColumnSql(var->varattno) : nullptr;
+    }
+    case T_RelabelType:
+      return Compose("%s::%s", Sql(As(As<RelabelType>(node)->arg)), TypeSql(exprType(node)));
+    case T_OpExpr:
+      return OperationSql(*As<OpExpr>(node));
+    case T_ScalarArrayOpExpr: {
+      const auto* const test = As<ScalarArrayOpExpr>(node);
+      return OperatorSql(test->opno, test->inputcollid, Argument(test->args, 0),
+                         Compose(test->useOr ? "ANY (%s)" : "ALL (%s)", Sql(Argument(test->args, 1))));
+    }
+    case T_DistinctExpr: {  // The syntax of this and of NULLIF would look for "=" in the search path.
+      const auto* const test = As<OpExpr>(node);
+      return Compose("(NOT COALESCE(%s, %s IS NULL AND %s IS NULL))", OperationSql(*test),
+                     Sql(Argument(test->args, 0)), Sql(Argument(test->args, 1)));
+    }
+    case T_NullIfExpr: {
+      const auto* const test = As<OpExpr>(node);
+      return Compose("(CASE WHEN %s THEN NULL ELSE %s END)", OperationSql(*test),
+                     Sql(Argument(test->args, 0)));
+    }
+    case T_FuncExpr:
+      return FunctionSql(*As<FuncExpr>(node));
+    case T_BoolExpr: {
+      const auto* const logic = As<BoolExpr>(node);
+      return Compose(logic->boolop == NOT_EXPR ? "(NOT %s)" : "(%s)",
+                     ListSql(logic->args, logic->boolop == AND_EXPR ? " AND " : " OR "));
+    }
+    case T_NullTest: {
+      const auto* const test = As<NullTest>(node);
+      return Compose(test->nulltesttype == IS_NULL ? "(%s IS NULL)" : "(%s IS NOT NULL)", Sql(As(test->arg)));
+    }
+    case T_BooleanTest: {
+      constexpr std::array kTests = {"TRUE", "NOT TRUE", "FALSE", "NOT FALSE", "UNKNOWN", "NOT UNKNOWN"};
+      const auto* const test = As<BooleanTest>(node);
+      return Compose("(%s IS %s)", Sql(As(test->arg)), kTests[test->booltesttype]);
+    }
+    case T_CoalesceExpr:
+      return Compose("COALESCE(%s)", ListSql(As<CoalesceExpr>(node)->args));
+    case T_CaseExpr:
+      return CaseSql(*As<CaseExpr>(node));
+    case T_CaseTestExpr:
+      return case_value_;
+    default:
+      return nullptr;
+  }
+}
+
+// Locales of the same name differ between machines, so only the order of bytes is left to a mirror.
+const char* Deparser::OrderedSql(Node* node, Oid collation) {
+  const Oid type = exprType(node);
+  if (type == JSONBOID || type == JSONBARRAYOID) return nullptr;  // Its strings follow the database's locale.
+  if (!OidIsValid(collation)) return Sql(node);
+  return OrdersByBytes(collation) && HasHubEncoding(table_) ? Compose("(%s%s)", Sql(node), kByBytes)
+                                                            : nullptr;
+}
+
+const char* Deparser::OperatorSql(Oid op, Oid collation, Node* left, const char* right_sql) {
+  if (op >= FirstGenbkiObjectId || !IsImmutableBuiltin(get_opcode(op))) return nullptr;
+  const char* const name = get_opname(op);
+  const char* left_sql = nullptr;
+  if (IsOneOf(name, {"<", "<=", ">", ">="})) {
+    left_sql = OrderedSql(left, collation);
+  } else if (EqualsByBytes(collation) &&
+             IsOneOf(name,
+                     {"=",  "<>",  "~~",  "!~~", "||", "+",  "-",  "*",   "/",  "%",   "&", "|",  "#", "<<",
+                      ">>", "<<=", ">>=", "@>",  "<@", "&&", "->", "->>", "#>", "#>>", "?", "?|", "?&"})) {
+    left_sql = Sql(left);
+  }
+  return Compose("(%s OPERATOR(pg_catalog.%s) %s)", left_sql, name, right_sql);
+}
+
+const char* Deparser::ColumnSql(AttrNumber column) {
+  if (column == kHistorianColumn) return psprintf("$%d", kHistorianParameter + 1);
+  columns_ = list_append_unique_int(columns_, column);
+  return psprintf("t.%s", Quoted(get_attname(table_, column, false)));
+}
+
+int Deparser::AddParameter(Node* value) {
+  parameters_ = lappend(parameters_, value);
+  return kFixedParameters + list_length(parameters_) - 1;
+}
+
+const char* Deparser::ListSql(const List* nodes, const char* separator) {
+  SqlList list(separator);
+  for (Node* node : Each<Node>(nodes)) list.Add(Sql(node));
+  return list.sql();
+}
+
+// Equal values share a parameter, so that a mirror can see which expressions are the same.
+const char* Deparser::ParameterSql(Node* value) {
+  int number = kFixedParameters;
+  for (const Node* each : Each<Node>(parameters_)) {
+    ++number;
+    if (equal(each, value)) return psprintf("$%d", number);
+  }
+  return psprintf("$%d", AddParameter(value) + 1);
+}
+
+const char* Deparser::ZoneSql() {
+  uses_zone_ = true;
+  return psprintf("$%d", kZoneParameter + 1);
+}
+
+const char* Deparser::OperationSql(const OpExpr& operation) {
+  if (operation.opno >= FirstGenbkiObjectId) return nullptr;
+  Node* const first = Argument(operation.args, 0);
+  if (list_length(operation.args) == 1)
+    return IsOneOf(get_opname(operation.opno), {"-"}) ? Compose("(OPERATOR(pg_catalog.-) %s)", Sql(first))
+                                                      : nullptr;
+  if (!IsImmutableBuiltin(get_opcode(operation.opno))) return ZonedComparisonSql(operation);
+  return OperatorSql(operation.opno, operation.inputcollid, first, Sql(Argument(operation.args, 1)));
+}
+
+// In ts >= current_date and its like, the hub works out the instant.
+const char* Deparser::ZonedComparisonSql(const OpExpr& comparison) {
+  const char* const name = get_opname(comparison.opno);
+  if (!IsOneOf(name, {"=", "<>", "<", "<=", ">", ">="})) return nullptr;
+  List* instants = NIL;
+  for (Node* side : Each<Node>(comparison.args)) {
+    const Oid type = exprType(side);
+    if ((type == DATEOID || type == TIMESTAMPOID) && IsScanConstant(side)) {
+      side = As(makeFuncExpr(type == DATEOID ? F_TIMESTAMPTZ_DATE : F_TIMESTAMPTZ_TIMESTAMP, TIMESTAMPTZOID,
+                             lappend(NIL, side), InvalidOid, InvalidOid, COERCE_EXPLICIT_CAST));
+    } else if (type != TIMESTAMPTZOID) {
+      return nullptr;
+    }
+    instants = lappend(instants, side);
+  }
+  return Compose("(%s)", ListSql(instants, psprintf(" OPERATOR(pg_catalog.%s) ", name)));
+}
+
+const char* Deparser::FunctionSql(const FuncExpr& call) {
+  if (!IsPortableCall(call)) return ZonedFunctionSql(call);
+  return Compose("pg_catalog.%s(%s)", get_func_name(call.funcid), ListSql(call.args));
+}
+
+// Functions that use the session's time zone.
+const char* Deparser::ZonedFunctionSql(const FuncExpr& call) {
+  const auto local_time = [&] {
+    return Compose("pg_catalog.timezone(%s, %s)", ZoneSql(), Sql(As(llast(call.args))));
+  };
+  switch (call.funcid) {
+    case F_DATE_TRUNC_TEXT_TIMESTAMPTZ:
+      return Compose("pg_catalog.date_trunc(%s, %s)", ListSql(call.args), ZoneSql());
+    case F_TIMESTAMP_TIMESTAMPTZ:
+      return local_time();
+    case F_DATE_TIMESTAMPTZ:
+      return Compose("pg_catalog.date(%s)", local_time());
+    case F_EXTRACT_TEXT_TIMESTAMPTZ:
+    case F_DATE_PART_TEXT_TIMESTAMPTZ: {
+      Node* const field = Argument(call.args, 0);
+      if (!IsOneOf(ConstantText(field), {"year", "isoyear", "quarter", "month", "week", "day", "doy", "dow",
+                                         "isodow", "hour", "minute", "second"}))
+        return nullptr;
+      return Compose("pg_catalog.%s(%s, %s)", get_func_name(call.funcid), Sql(field), local_time());
+    }
+    default:
+      return nullptr;
+  }
+}
+
+const char* Deparser::CaseSql(const CaseExpr& choice) {
+  const char* const outer_value = case_value_;
+  const char* const value = choice.arg == nullptr ? outer_value : Sql(As(choice.arg));
+  SqlList branches(" ");
+  for (const CaseWhen* branch : Each<CaseWhen>(choice.args)) {
+    case_value_ = value;
+    const char* const condition = Sql(As(branch->expr));
+    case_value_ = outer_value;
+    branches.Add(Compose("WHEN %s THEN %s", condition, Sql(As(branch->result))));
+  }
+  return Compose("(CASE %s ELSE %s END)", branches.sql(), Sql(As(choice.defresult)));
+}
+
+}  // namespace pgdiode::hub

@@ -1,0 +1,221 @@
+#include "hub/fdw/fanout.h"
+
+#include "hub/fdw/attempt.h"
+#include "hub/fdw/settings.h"
+
+extern "C" {
+#include <common/pg_prng.h>
+#include <storage/pmsignal.h>
+#include <utils/wait_event.h>
+}
+
+namespace pgdiode::hub {
+namespace {
+
+constexpr int kAttemptsPerMirror = 4;
+// A live mirror is at most 2.2 s old, so a sibling that is behind gets this long to catch up.
+constexpr int kCatchUpMs = 2500;
+constexpr int kFirstPauseMs = 10;
+constexpr int kLongestPauseMs = 200;
+// A signal ends poll() at once, unless it comes just before the call.
+constexpr int kPollMs = 10;
+
+bool IsUnhealthy(const MirrorAddress& mirror) {
+  return *settings.unhealthy_mirrors != '\0' &&
+         strstr(psprintf(" %s ", settings.unhealthy_mirrors), psprintf(" %s ", mirror.label)) != nullptr;
+}
+
+// Gets one historian's answer, by as many attempts as it takes.
+class Inquiry {
+ public:
+  void Start(const Question& question, bool allow_stale, RowStore& store) {
+    question_ = &question;
+    allow_stale_ = allow_stale;
+    store_ = &store;
+    const Historian& historian = *question.historian;
+    if (historian.login == NIL) {
+      return End({.historian = &historian,
+                  .outcome = Outcome::kRefused,
+                  .reason = psprintf("\"%s\" is mapped to no role of that plant",
+                                     GetUserNameFromId(GetSessionUserId(), false))});
+    }
+    const List* const mirrors = settings.use_audit_mirrors ? historian.audit_mirrors : historian.mirrors;
+    if (mirrors == NIL)
+      return End({.historian = &historian,
+                  .reason = settings.use_audit_mirrors ? "it has no audit mirror" : "it has no live mirror"});
+
+    // Sessions spread over the mirrors, and each stays with the one that answered it last.
+    candidates_ = NewArray<Candidate>(list_length(mirrors));
+    size_t place = pg_prng_uint32(&pg_global_prng_state);
+    for (const MirrorAddress* mirror : Each<MirrorAddress>(mirrors)) {
+      candidates_[place++ % candidates_.size()] = {
+          .mirror = mirror,
+          .unhealthy = IsUnhealthy(*mirror),
+          .answered_last = strcmp(mirror->label, historian.seen.mirror.data()) == 0};
+    }
+    Proceed();
+  }
+
+  void Want(Sockets sockets) const { attempt_.Want(sockets); }
+
+  void Advance(Sockets sockets, int64 polled_at_ms) {
+    if (attempt_.running()) attempt_.Advance(sockets, polled_at_ms);
+    Proceed();
+  }
+
+  void Abandon() { attempt_.Abandon(); }
+
+  // Null until the inquiry has ended.
+  Answer* answer() const { return answer_; }
+
+ private:
+  struct Candidate {
+    // The lowest is asked first.
+    int Rank() const {
+      return 2 * (attempts + (unhealthy ? kAttemptsPerMirror : 0)) + (answered_last ? 0 : 1);
+    }
+
+    const MirrorAddress* mirror = nullptr;
+    bool unhealthy = false;
+    bool answered_last = false;
+    int attempts = 0;
+    bool worth_asking = true;
+    Answer failure;
+  };
+
+  void Proceed() {
+    while (answer_ == nullptr && !attempt_.running()) {
+      if (asked_ != nullptr) {
+        NoteEndOfAttempt();
+      } else if (MonotonicMs() >= resume_at_ms_) {
+        StartAttempt();
+      } else {
+        return;
+      }
+    }
+  }
+
+  void NoteEndOfAttempt() {
+    const Answer& answer = attempt_.answer();
+    if (answer.HasRows() || answer.outcome >= Outcome::kChanged) return End(answer);
+    asked_->failure = answer;
+    asked_->worth_asking = MayPass(answer);
+    if (answer.outcome == Outcome::kBehind && asked_->attempts > 1) {
+      resume_at_ms_ = MonotonicMs() + pause_ms_;
+      pause_ms_ = Min(2 * pause_ms_, kLongestPauseMs);
+    }
+    asked_ = nullptr;
+  }
+
+  // Whether the same mirror should be asked again.
+  bool MayPass(const Answer& failure) {
+    if (failure.outcome == Outcome::kBehind) {
+      if (behind_since_ms_ == 0) behind_since_ms_ = MonotonicMs();
+      return MonotonicMs() - behind_since_ms_ < kCatchUpMs;
+    }
+    // A mirror that is overloaded, or whose limit on time or room the query has reached, is not asked twice.
+    return failure.outcome == Outcome::kInterrupted && failure.sqlstate != ERRCODE_QUERY_CANCELED &&
+           ERRCODE_TO_CATEGORY(failure.sqlstate) != ERRCODE_INSUFFICIENT_RESOURCES &&
+           asked_->attempts < kAttemptsPerMirror;
+  }
+
+  void StartAttempt() {
+    Candidate* next = nullptr;
+    Candidate* freshest_stale = nullptr;
+    const Candidate* most_telling = candidates_.data();
+    int worth_asking = 0;
+    for (Candidate& each : candidates_) {
+      if (each.worth_asking) {
+        ++worth_asking;
+        if (next == nullptr || each.Rank() < next->Rank()) next = &each;
+      } else if (each.failure.outcome == Outcome::kNotLive) {
+        if (freshest_stale == nullptr || each.failure.position > freshest_stale->failure.position)
+          freshest_stale = &each;
+      }
+      if (each.failure.outcome < most_telling->failure.outcome) most_telling = &each;
+    }
+
+    uint64 stale_from = Attempt::kOnlyLive;
+    if (allow_stale_ && worth_asking == 1)
+      stale_from = freshest_stale == nullptr ? 0 : freshest_stale->failure.position;
+    if (allow_stale_ && worth_asking == 0) {
+      next = freshest_stale;
+      stale_from = 0;
+    }
+    if (next == nullptr) return End(most_telling->failure);
+    asked_ = next;
+    ++next->attempts;
+    attempt_.Start(*question_, *next->mirror, stale_from, *store_);
+  }
+
+  void End(const Answer& answer) {
+    answer_ = New<Answer>(answer);
+    for (const Candidate& each : candidates_) answer_->attempts += each.attempts;
+  }
+
+  const Question* question_ = nullptr;
+  RowStore* store_ = nullptr;
+  bool allow_stale_ = false;
+  std::span<Candidate> candidates_;
+  Candidate* asked_ = nullptr;
+  Attempt attempt_;
+  int64 behind_since_ms_ = 0;
+  int64 resume_at_ms_ = 0;
+  int pause_ms_ = kFirstPauseMs;
+  Answer* answer_ = nullptr;
+};
+
+bool MustWait(std::span<const Inquiry> inquiries, Tolerance tolerance) {
+  bool waiting = false;
+  for (const Inquiry& inquiry : inquiries) {
+    if (inquiry.answer() == nullptr) {
+      waiting = true;
+    } else if (!tolerance.Allows(*inquiry.answer())) {
+      return false;
+    }
+  }
+  return waiting;
+}
+
+// A WaitEventSet cannot drop a socket, so it would have to be built again whenever a mirror has answered.
+void WaitForAnswers(std::span<Inquiry> inquiries, Tolerance tolerance) {
+  const auto sockets = NewArray<pollfd>(Sockets::extent * inquiries.size());
+  const auto sockets_of = [&](size_t i) { return Sockets(&sockets[Sockets::extent * i], Sockets::extent); };
+  while (MustWait(inquiries, tolerance)) {
+    for (size_t i = 0; i < inquiries.size(); ++i) inquiries[i].Want(sockets_of(i));
+    const int64 polled_at_ms = MonotonicMs();
+    pgstat_report_wait_start(PG_WAIT_EXTENSION);
+    const int ready = poll(sockets.data(), sockets.size(), kPollMs);
+    pgstat_report_wait_end();
+    if (ready < 0 && errno != EINTR)
+      ereport(ERROR, errcode(ERRCODE_SYSTEM_ERROR), errmsg("poll() failed: %m"));
+    CHECK_FOR_INTERRUPTS();
+    if (!PostmasterIsAlive())
+      ereport(FATAL, errcode(ERRCODE_ADMIN_SHUTDOWN),
+              errmsg("terminating connection due to unexpected postmaster exit"));
+    if (ready < 0) continue;
+    for (size_t i = 0; i < inquiries.size(); ++i) inquiries[i].Advance(sockets_of(i), polled_at_ms);
+  }
+}
+
+}  // namespace
+
+List* AskAll(std::span<const Question> questions, Tolerance tolerance, RowStore& store) {
+  const auto inquiries = NewArray<Inquiry>(questions.size());
+  Finally(
+      [&] {
+        for (size_t i = 0; i < questions.size(); ++i)
+          inquiries[i].Start(questions[i], tolerance.stale, store);
+        WaitForAnswers(inquiries, tolerance);
+      },
+      [&] {
+        for (Inquiry& inquiry : inquiries) inquiry.Abandon();
+      });
+  List* answers = NIL;
+  for (const Inquiry& inquiry : inquiries) {
+    if (inquiry.answer() != nullptr) answers = lappend(answers, inquiry.answer());
+  }
+  return answers;
+}
+
+}  // namespace pgdiode::hub

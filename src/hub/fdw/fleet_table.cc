@@ -1,0 +1,83 @@
+#include "hub/fdw/fleet_table.h"
+
+#include "hub/fdw/sql_text.h"
+
+extern "C" {
+#include <foreign/foreign.h>
+}
+
+namespace pgdiode::hub {
+
+bool HasHubEncoding(Oid table) { return BoolOption(GetForeignTable(table)->options, "same_encoding"); }
+
+FleetTable::FleetTable(Oid table, const List* columns)
+    : schema_(get_namespace_name(get_rel_namespace(table))),
+      name_(get_rel_name(table)),
+      name_sql_(psprintf("%s.%s", Quoted(schema_), Quoted(name_))),
+      absent_at_(ListOption(GetForeignTable(table)->options, "absent_at")),
+      same_encoding_(HasHubEncoding(table)),
+      columns_(NewArray<Column>(list_length(columns))) {
+  int i = 0;
+  for (Column& column : columns_) {
+    const auto number = static_cast<AttrNumber>(list_nth_int(columns, i++));
+    const List* const options = GetForeignColumnOptions(table, number);
+    const char* const hub_name = get_attname(table, number, false);
+    const char* const plant_name = TextOption(options, "column_name");
+    column.expected.name = plant_name == nullptr ? hub_name : plant_name;
+    Oid collation = InvalidOid;
+    get_atttypetypmodcoll(table, number, &column.expected.type, &column.expected.typmod, &collation);
+    column.plant_name_sql = Quoted(column.expected.name);
+    column.conversion_sql =
+        psprintf("::%s%s AS %s", TypeSql(column.expected.type),
+                 BoolOption(options, "nondeterministic") ? kByBytes : "", Quoted(hub_name));
+    column.absent_at = ListOption(options, "absent_at");
+  }
+}
+
+Question FleetTable::QuestionFor(Historian* historian, const char* select_list, const char* clauses) const {
+  const auto listed_in = [&](const List* names) {
+    return historian != nullptr && IsOneOf(historian->name, names);
+  };
+  Question question{.historian = historian, .table = name_sql_};
+  if (listed_in(absent_at_)) {
+    question.absence_sql = AbsenceSql(nullptr);
+    return question;
+  }
+
+  SqlList present;
+  SqlList absent;
+  SqlList converted;
+  for (Column& column : columns_) {
+    const bool lacking = listed_in(column.absent_at);
+    if (lacking) {
+      absent.Add(quote_literal_cstr(column.expected.name));
+    } else {
+      present.Add(column.plant_name_sql);
+      question.columns = lappend(question.columns, &column.expected);
+    }
+    converted.Add(psprintf("%s%s", lacking ? "NULL" : column.plant_name_sql, column.conversion_sql));
+  }
+  if (!absent.empty()) question.absence_sql = AbsenceSql(absent.sql());
+  question.needs_same_encoding = same_encoding_;
+  // Without an alias, the name of a dropped column could be taken for the table's whole row.
+  question.columns_sql = psprintf("SELECT %s FROM %s AS \"pgdiode table\"", present.sql(), name_sql_);
+  question.rows_sql =
+      psprintf("SELECT %s FROM (SELECT %s FROM %s) t%s", select_list, converted.sql(), name_sql_, clauses);
+  return question;
+}
+
+// Finds the table's columns of those names or, given null, the table itself.
+const char* FleetTable::AbsenceSql(const char* column_literals) const {
+  const char* const table = psprintf(
+      "pg_catalog.pg_class c, pg_catalog.pg_namespace n WHERE n.oid OPERATOR(pg_catalog.=) relnamespace "
+      "AND nspname OPERATOR(pg_catalog.=) %s AND relname OPERATOR(pg_catalog.=) %s "
+      "AND relkind OPERATOR(pg_catalog.=) ANY ('{r,p,v,m,f}')",
+      quote_literal_cstr(schema_), quote_literal_cstr(name_));
+  if (column_literals == nullptr) return psprintf("SELECT relname FROM %s", table);
+  return psprintf(
+      "SELECT attname FROM pg_catalog.pg_attribute, %s AND attrelid OPERATOR(pg_catalog.=) c.oid "
+      "AND attname OPERATOR(pg_catalog.=) ANY (ARRAY[%s]::pg_catalog.name[])",
+      table, column_literals);
+}
+
+}  // namespace pgdiode::hub

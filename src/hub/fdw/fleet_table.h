@@ -1,0 +1,41 @@
+// A foreign table, which stands for the table of the same name at every plant.
+#pragma once
+
+#include "hub/fdw/question.h"
+
+namespace pgdiode::hub {
+
+// The column `historian` comes first, in a foreign table and in the rows of every scan.
+constexpr AttrNumber kHistorianColumn = 1;
+
+// Whether every plant that has the table is known to use the hub's encoding, so that bytes sort alike.
+bool HasHubEncoding(Oid table);
+
+class FleetTable {
+ public:
+  // `columns` has the numbers of those that a query uses. No other is named, since the reader may have no
+  // right to it.
+  FleetTable(Oid table, const List* columns);
+
+  // Asks for `SELECT select_list FROM (the table) t clauses`. A null `historian` is one that lacks nothing.
+  Question QuestionFor(Historian* historian, const char* select_list, const char* clauses) const;
+
+ private:
+  struct Column {
+    ExpectedColumn expected;
+    const char* plant_name_sql;
+    const char* conversion_sql;  // Follows the value, and gives it the hub's type and name.
+    const List* absent_at;
+  };
+
+  const char* AbsenceSql(const char* column_literals) const;
+
+  const char* schema_;
+  const char* name_;
+  const char* name_sql_;
+  const List* absent_at_;
+  bool same_encoding_;
+  std::span<Column> columns_;
+};
+
+}  // namespace pgdiode::hub

@@ -1,0 +1,34 @@
+// The historians that the hub's catalog names, and what this session knows of each.
+#pragma once
+
+#include "hub/fdw/connection.h"
+
+namespace pgdiode::hub {
+
+// The latest data that this session has had from a historian.
+struct Seen {
+  uint64 position = 0;
+  // A commit is visible a moment before the position passes it. If the mirror was replaying, another mirror
+  // must therefore be beyond `position`.
+  bool replaying = false;
+  std::array<char, 80> mirror{};  // Its label.
+};
+
+// It lasts as long as the session, even if its server is dropped.
+struct Historian {
+  const char* name = nullptr;
+  Datum name_as_text = 0;
+
+  // These three are valid until the next call of Historians().
+  List* mirrors = NIL;  // Of MirrorAddress.
+  List* audit_mirrors = NIL;
+  List* login = NIL;  // libpq's options as DefElem. NIL if no user mapping applies to the session's user.
+
+  Connection connection;
+  Seen seen;
+};
+
+// Every historian, sorted by strcmp() of its name. The array is in the current memory context.
+std::span<Historian*> Historians();
+
+}  // namespace pgdiode::hub

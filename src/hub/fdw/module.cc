@@ -1,0 +1,151 @@
+// The library's entry points: its start, and the functions that the SQL files declare.
+
+#include "hub/fdw/join_planner.h"
+#include "hub/fdw/planner.h"
+#include "hub/fdw/report.h"
+#include "hub/fdw/scan.h"
+#include "hub/fdw/settings.h"
+
+extern "C" {
+#include <access/reloptions.h>
+#include <funcapi.h>
+}
+
+namespace pgdiode::hub {
+namespace {
+
+// Questions about the historians themselves take whatever answers there are.
+constexpr Tolerance kAnyAnswer{.stale = true, .partial = true};
+
+NullableDatum TextOrNull(const char* words) {
+  return {words == nullptr ? 0 : CStringGetTextDatum(words), words == nullptr};
+}
+
+void ReturnRow(FunctionCallInfo call, std::initializer_list<NullableDatum> row) {
+  const auto values = NewArray<Datum>(row.size());
+  const auto nulls = NewArray<bool>(row.size());
+  size_t count = 0;
+  for (const NullableDatum& item : row) {
+    values[count] = item.value;
+    nulls[count++] = item.isnull;
+  }
+  const auto* const result = As<ReturnSetInfo>(call->resultinfo);
+  tuplestore_putvalues(result->setResult, result->setDesc, values.data(), nulls.data());
+}
+
+// As a set of pgdiode.answer.
+Datum ReturnAnswers(FunctionCallInfo call, const List* answers) {
+  InitMaterializedSRF(call, 0);
+  for (const Answer* answer : Each<Answer>(answers)) {
+    ReturnRow(call, {{answer->historian->name_as_text},
+                     TextOrNull(OutcomeName(answer->outcome)),
+                     TextOrNull(answer->state),
+                     TextOrNull(answer->reason),
+                     answer->data_from,
+                     {UInt64GetDatum(answer->position), answer->position == 0},
+                     TextOrNull(answer->mirror),
+                     {Int64GetDatum(answer->rows)},
+                     {Int32GetDatum(answer->attempts)}});
+  }
+  return 0;
+}
+
+// Runs `sql`, which may be null, on the historians that `names` lists, or on all if that is null.
+List* AskByName(const char* sql, NullableDatum names, RowStore& rows) {
+  const List* const wanted = names.isnull ? NIL : TextList(names.value);
+  const std::span<Historian*> historians = Historians();
+  const auto questions = NewArray<Question>(historians.size());
+  size_t count = 0;
+  for (Historian* historian : historians) {
+    if (names.isnull || IsOneOf(historian->name, wanted))
+      questions[count++] = {.historian = historian, .reads_catalog = true, .rows_sql = sql};
+  }
+  List* const answers = AskAll(questions.first(count), kAnyAnswer, rows);
+  RequireAllowed(answers, kAnyAnswer);
+  return answers;
+}
+
+Datum AskStates(FunctionCallInfo call) {
+  auto* const rows = New<RowStore>(NIL);
+  const List* const answers = AskByName(nullptr, {0, true}, *rows);
+  rows->End();
+  return ReturnAnswers(call, answers);
+}
+
+Datum Ask(FunctionCallInfo call) {
+  InitMaterializedSRF(call, 0);
+  if (call->args[0].isnull) return 0;
+  auto* const rows = New<RowStore>(lappend_oid(NIL, TEXTOID));
+  for (const Answer* answer :
+       Each<Answer>(AskByName(TextDatumGetCString(call->args[0].value), call->args[1], *rows))) {
+    if (!answer->HasRows())
+      ReturnRow(call, {{answer->historian->name_as_text}, TextOrNull(nullptr), TextOrNull(answer->reason)});
+  }
+  while (const Historian* historian = rows->Next())
+    ReturnRow(call, {{historian->name_as_text}, rows->Value(0), TextOrNull(nullptr)});
+  rows->End();
+  return 0;
+}
+
+// The one of the plants' types that holds the values of all, or InvalidOid.
+Oid WidestType(ArrayType* plant_types) {
+  Datum* items = nullptr;
+  int count = 0;
+  deconstruct_array(plant_types, OIDOID, sizeof(Oid), true, TYPALIGN_INT, &items, nullptr, &count);
+  const std::span<Datum> types(items, count);
+  for (const Datum candidate : types) {
+    const Oid wide = HubType(DatumGetObjectId(candidate));
+    bool holds_all = true;
+    for (const Datum other : types) holds_all &= CanHold(wide, DatumGetObjectId(other));
+    if (holds_all) return wide;
+  }
+  return InvalidOid;
+}
+
+}  // namespace
+}  // namespace pgdiode::hub
+
+#pragma GCC visibility push(default)
+extern "C" {
+
+PG_MODULE_MAGIC;
+
+void _PG_init() {  // NOLINT(bugprone-reserved-identifier)
+  pgdiode::hub::DefineSettings();
+  pgdiode::hub::InstallJoinPlanner();
+}
+
+PG_FUNCTION_INFO_V1(pgdiode_handler);
+Datum pgdiode_handler(FunctionCallInfo /*fcinfo*/) {
+  auto* const routine = makeNode(FdwRoutine);
+  pgdiode::hub::SetPlannerCallbacks(*routine);
+  pgdiode::hub::SetScanCallbacks(*routine);
+  PG_RETURN_POINTER(routine);
+}
+
+PG_FUNCTION_INFO_V1(pgdiode_validator);
+Datum pgdiode_validator(PG_FUNCTION_ARGS) {
+  pgdiode::hub::ValidateOptions(untransformRelOptions(PG_GETARG_DATUM(0)), PG_GETARG_OID(1));
+  PG_RETURN_VOID();
+}
+
+PG_FUNCTION_INFO_V1(pgdiode_last_answers);
+Datum pgdiode_last_answers(PG_FUNCTION_ARGS) {
+  return pgdiode::hub::ReturnAnswers(fcinfo, pgdiode::hub::LastAnswers());
+}
+
+PG_FUNCTION_INFO_V1(pgdiode_ask_states);
+Datum pgdiode_ask_states(PG_FUNCTION_ARGS) { return pgdiode::hub::AskStates(fcinfo); }
+
+PG_FUNCTION_INFO_V1(pgdiode_ask);
+Datum pgdiode_ask(PG_FUNCTION_ARGS) { return pgdiode::hub::Ask(fcinfo); }
+
+PG_FUNCTION_INFO_V1(pgdiode_widest_type);
+Datum pgdiode_widest_type(PG_FUNCTION_ARGS) {
+  const Oid type = pgdiode::hub::WidestType(PG_GETARG_ARRAYTYPE_P(0));
+  fcinfo->isnull = !OidIsValid(type);
+  PG_RETURN_OID(type);
+}
+
+}  // extern "C"
+#pragma GCC visibility pop

@@ -1,0 +1,105 @@
+#include "hub/fdw/options.h"
+
+extern "C" {
+#include <catalog/pg_attribute.h>
+#include <catalog/pg_foreign_server.h>
+#include <catalog/pg_foreign_table.h>
+#include <catalog/pg_user_mapping.h>
+#include <utils/fmgroids.h>
+}
+
+namespace pgdiode::hub {
+namespace {
+
+MirrorAddress* ParseMirror(const char* conninfo) {
+  PQconninfoOption* const parsed = PQconninfoParse(conninfo, nullptr);
+  const char* host = nullptr;
+  const char* port = nullptr;
+  bool only_address = true;
+  for (const PQconninfoOption* option = parsed; option != nullptr && option->keyword != nullptr; ++option) {
+    if (option->val == nullptr) continue;
+    only_address &= IsOneOf(option->keyword, {"host", "hostaddr", "port"}) && *option->val != '\0' &&
+                    strchr(option->val, ',') == nullptr;
+    if (IsOneOf(option->keyword, {"hostaddr"})) host = pstrdup(option->val);
+    if (IsOneOf(option->keyword, {"port"})) port = pstrdup(option->val);
+  }
+  PQconninfoFree(parsed);
+  // Without hostaddr, libpq would resolve the name, and every other mirror would wait for that.
+  if (host == nullptr || port == nullptr || !only_address) {
+    ereport(ERROR, errcode(ERRCODE_FDW_INVALID_ATTRIBUTE_VALUE),
+            errmsg("\"%s\" is not a mirror's address", conninfo),
+            errhint("Give one hostaddr, one port, and optionally the host that its certificate names."));
+  }
+  return New<MirrorAddress>(MirrorAddress{conninfo, psprintf("%s:%s", host, port)});
+}
+
+bool IsAllowed(const char* name, Oid catalog) {
+  switch (catalog) {
+    case ForeignServerRelationId:
+      return ListsMirrors(name) || IsOneOf(name, {"dbname", "sslmode", "sslrootcert", "sslcrl", "sslcert",
+                                                  "sslkey", "channel_binding"});
+    case UserMappingRelationId:
+      return IsOneOf(name, {"user", "password", "sslcert", "sslkey"});
+    case ForeignTableRelationId:
+      return IsOneOf(name, {"absent_at", "same_encoding"});
+    case AttributeRelationId:
+      return IsOneOf(name, {"absent_at", "column_name", "nondeterministic"});
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+List* TextList(Datum array) {
+  Datum* items = nullptr;
+  int count = 0;
+  deconstruct_array(DatumGetArrayTypeP(array), TEXTOID, -1, false, TYPALIGN_INT, &items, nullptr, &count);
+  List* texts = NIL;
+  for (const Datum item : std::span(items, count)) texts = lappend(texts, TextDatumGetCString(item));
+  return texts;
+}
+
+const char* TextOption(const List* options, const char* name) {
+  for (const DefElem* option : Each<DefElem>(options)) {
+    if (strcmp(option->defname, name) == 0) return strVal(option->arg);
+  }
+  return nullptr;
+}
+
+bool BoolOption(const List* options, const char* name) {
+  const char* const value = TextOption(options, name);
+  return value != nullptr && DatumGetBool(DirectFunctionCall1(boolin, CStringGetDatum(value)));
+}
+
+List* ListOption(const List* options, const char* name) {
+  const char* const literal = TextOption(options, name);
+  if (literal == nullptr) return NIL;
+  return TextList(OidInputFunctionCall(F_ARRAY_IN, pstrdup(literal), TEXTOID, -1));
+}
+
+List* MirrorsOption(const List* options, const char* name) {
+  List* mirrors = NIL;
+  for (const char* conninfo : Each<char>(ListOption(options, name)))
+    mirrors = lappend(mirrors, ParseMirror(conninfo));
+  return mirrors;
+}
+
+bool ListsMirrors(const char* name) { return IsOneOf(name, {"mirrors", "audit_mirrors"}); }
+
+void ValidateOptions(const List* options, Oid catalog) {
+  for (const DefElem* option : Each<DefElem>(options)) {
+    const char* const name = option->defname;
+    if (!IsAllowed(name, catalog))
+      ereport(ERROR, errcode(ERRCODE_FDW_INVALID_OPTION_NAME), errmsg("invalid option \"%s\"", name));
+    if (ListsMirrors(name)) MirrorsOption(options, name);
+    if (IsOneOf(name, {"absent_at"})) ListOption(options, name);
+    if (IsOneOf(name, {"same_encoding", "nondeterministic"})) BoolOption(options, name);
+  }
+  const char* const user = TextOption(options, "user");
+  if (catalog == UserMappingRelationId && (user == nullptr || *user == '\0'))
+    ereport(ERROR, errcode(ERRCODE_FDW_OPTION_NAME_NOT_FOUND),
+            errmsg("a user mapping needs the option \"user\""));
+}
+
+}  // namespace pgdiode::hub

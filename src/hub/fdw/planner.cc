@@ -1,0 +1,192 @@
+#include "hub/fdw/planner.h"
+
+#include "hub/fdw/fleet_table.h"
+
+extern "C" {
+#include <optimizer/clauses.h>
+#include <optimizer/cost.h>
+#include <optimizer/optimizer.h>
+#include <optimizer/pathnode.h>
+#include <optimizer/planmain.h>
+#include <optimizer/planner.h>
+#include <optimizer/prep.h>
+#include <optimizer/tlist.h>
+}
+
+namespace pgdiode::hub {
+namespace {
+
+// The hub has no statistics. These figures make the planner send all that it can, and keep it from nested
+// loops that would suit only a handful of rows.
+constexpr double kAssumedTuples = 100'000;
+constexpr double kFewestRows = 1000;
+constexpr double kAssumedGroups = 200;
+constexpr Cost kScanCost = 10'000;
+
+// A condition on `historian` alone that `clause` implies, or null. It is `clause` itself if that is one.
+Node* HistorianTest(Node* clause, Index varno) {
+  if (DependsOnlyOnHistorian(clause, varno)) return clause;
+  if ((!is_andclause(clause) && !is_orclause(clause)) || contain_subplans(clause)) return nullptr;
+  List* tests = NIL;
+  for (Node* part : Each<Node>(As<BoolExpr>(clause)->args)) {
+    if (Node* test = HistorianTest(part, varno)) {
+      tests = lappend(tests, test);
+    } else if (is_orclause(clause)) {
+      return nullptr;
+    }
+  }
+  return As(is_orclause(clause) ? make_orclause(tests) : make_ands_explicit(tests));
+}
+
+void EstimateSize(PlannerInfo* root, RelOptInfo* rel, Oid table) {
+  if (get_atttype(table, kHistorianColumn) != TEXTOID) {
+    ereport(ERROR, errcode(ERRCODE_FDW_INVALID_DATA_TYPE),
+            errmsg("the first column of \"%s\" must be the historian, of type text", get_rel_name(table)));
+  }
+  auto* const relation = New<FleetRelation>(FleetRelation{table, rel->relid});
+
+  for (RestrictInfo* condition : Each<RestrictInfo>(rel->baserestrictinfo)) {
+    if (condition->pseudoconstant) continue;  // PostgreSQL tests it above the scan.
+    Node* const clause = As(condition->clause);
+    Node* const test = HistorianTest(clause, rel->relid);
+    if (test != nullptr) relation->historian_tests = lappend(relation->historian_tests, test);
+    if (test == clause) continue;
+    List*& place =
+        Deparser(table, rel->relid).Sql(clause) != nullptr ? relation->on_mirrors : relation->on_hub;
+    place = lappend(place, condition);
+  }
+  rel->fdw_private = relation;
+  rel->tuples = kAssumedTuples;
+  set_baserel_size_estimates(root, rel);
+  rel->rows = Max(rel->rows, kFewestRows);
+}
+
+// Whether the query's LIMIT counts this scan's rows, so that each historian's first rows hold the fleet's.
+bool LimitAppliesToScan(const PlannerInfo& root, const RelOptInfo& rel) {
+  const Query& query = *root.parse;
+  const FleetRelation* const relation = AsFleetRelation(rel);
+  return relation != nullptr && relation->on_hub == NIL && bms_equal(root.all_baserels, rel.relids) &&
+         query.limitCount != nullptr && query.limitOption != LIMIT_OPTION_WITH_TIES &&
+         query.groupClause == NIL && query.groupingSets == NIL && query.distinctClause == NIL &&
+         !query.hasAggs && !query.hasWindowFuncs && !query.hasTargetSRFs && !root.hasHavingQual;
+}
+
+void AddScanPaths(PlannerInfo* root, RelOptInfo* rel, Oid /*table*/) {
+  const auto write = [&](bool limited) {
+    StatementWriter writer(*As<FleetRelation>(rel->fdw_private));
+    writer.SelectRows(*rel);
+    if (limited) writer.KeepFirstRows(*root->parse);
+    return writer.Finish();
+  };
+  PlannedStatement* const limited = LimitAppliesToScan(*root, *rel) ? write(true) : nullptr;
+  add_path(rel, ScanPath(root, rel, limited != nullptr ? limited : write(false), nullptr));
+}
+
+// What the second half of the aggregation reads, as in PostgreSQL's make_partial_grouping_target().
+PathTarget* PartialTarget(PlannerInfo* root, const PathTarget* final_target, List* group_clause,
+                          Node* having) {
+  PathTarget* const target = create_empty_pathtarget();
+  List* others = lappend(NIL, having);
+  int place = 0;
+  for (Expr* value : Each<Expr>(final_target->exprs)) {
+    const Index reference = get_pathtarget_sortgroupref(final_target, place);
+    ++place;
+    if (reference != 0 && get_sortgroupref_clause_noerr(reference, group_clause) != nullptr) {
+      add_column_to_pathtarget(target, value, reference);
+    } else {
+      others = lappend(others, value);
+    }
+  }
+  constexpr int kParts = PVC_INCLUDE_AGGREGATES | PVC_RECURSE_WINDOWFUNCS | PVC_INCLUDE_PLACEHOLDERS;
+  for (Expr* part : Each<Expr>(pull_var_clause(As(others), kParts))) {
+    if (IsA(part, Aggref)) {
+      part = As<Expr>(copyObjectImpl(part));
+      mark_partial_aggref(As<Aggref>(part), AGGSPLIT_INITIAL_SERIAL);
+    }
+    add_new_column_to_pathtarget(target, part);
+  }
+  return set_pathtarget_cost_width(root, target);
+}
+
+void AddAggregatePaths(PlannerInfo* root, UpperRelationKind stage, RelOptInfo* input, RelOptInfo* output,
+                       void* extra) {
+  const FleetRelation* const relation = AsFleetRelation(*input);
+  const Query& query = *root->parse;
+  if (stage != UPPERREL_GROUP_AGG || relation == nullptr || relation->on_hub != NIL || IS_DUMMY_REL(input) ||
+      query.groupingSets != NIL || root->hasNonPartialAggs || root->hasNonSerialAggs) {
+    return;
+  }
+#if PG_VERSION_NUM >= 160000
+  List* const group_clause = root->processed_groupClause;
+#else
+  List* const group_clause = query.groupClause;
+#endif
+  if (!grouping_is_hashable(group_clause)) return;
+
+  // Nothing above this scan tests the conditions that use no column, so they choose all historians or none.
+  auto* const gated = New<FleetRelation>(*relation);
+  for (RestrictInfo* condition : Each<RestrictInfo>(input->baserestrictinfo)) {
+    if (condition->pseudoconstant)
+      gated->historian_tests = lcons(condition->clause, list_copy(gated->historian_tests));
+  }
+  Node* const having = As<GroupPathExtraData>(extra)->havingQual;
+  PathTarget* const target = PartialTarget(root, output->reltarget, group_clause, having);
+  StatementWriter writer(*gated);
+  writer.SelectGroups(target->exprs);
+  PlannedStatement* const planned = writer.Finish();
+  if (planned == nullptr) return;
+
+  ForeignPath* const partial =
+      create_foreign_upper_path(root, output, target, kAssumedGroups, SINCE_18(0) kScanCost / 2,
+                                kScanCost / 2, NIL, nullptr, SINCE_17(NIL) lappend(NIL, planned));
+  AggClauseCosts costs{};
+  get_agg_clause_costs(root, AGGSPLIT_FINAL_DESERIAL, &costs);
+  // If the planner has found every grouping column redundant, no rows must still make no group.
+  const AggStrategy strategy = group_clause != NIL        ? AGG_HASHED
+                               : query.groupClause != NIL ? AGG_SORTED
+                                                          : AGG_PLAIN;
+  add_path(output, As<Path>(create_agg_path(root, output, As<Path>(partial), output->reltarget, strategy,
+                                            AGGSPLIT_FINAL_DESERIAL, group_clause, As<List>(having), &costs,
+                                            kAssumedGroups)));
+}
+
+ForeignScan* MakePlan(PlannerInfo* /*root*/, RelOptInfo* rel, Oid /*table*/, ForeignPath* path,
+                      List* target_list, List* conditions, Plan* keys) {
+  const auto& planned = *As<PlannedStatement>(linitial(path->fdw_private));
+  const FleetRelation& relation = *planned.relation;
+  List* on_hub = NIL;
+  for (const RestrictInfo* condition : Each<RestrictInfo>(conditions)) {
+    // A scan with lateral references may be given a join's conditions too.
+    if (list_member_ptr(relation.on_hub, condition) || !list_member_ptr(rel->baserestrictinfo, condition))
+      on_hub = lappend(on_hub, condition->clause);
+  }
+
+  List* const expressions =
+      lcons(make_ands_explicit(relation.historian_tests), list_copy(planned.parameters));
+  return make_foreignscan(target_list, on_hub, rel->relid, expressions, planned.statement.ToNodes(),
+                          add_to_flat_tlist(NIL, planned.scan_values), NIL, keys);
+}
+
+}  // namespace
+
+void SetPlannerCallbacks(FdwRoutine& routine) {
+  routine.GetForeignRelSize = EstimateSize;
+  routine.GetForeignPaths = AddScanPaths;
+  routine.GetForeignUpperPaths = AddAggregatePaths;
+  routine.GetForeignPlan = MakePlan;
+}
+
+const FleetRelation* AsFleetRelation(const RelOptInfo& rel) {
+  const bool ours = rel.reloptkind == RELOPT_BASEREL && rel.rtekind == RTE_RELATION &&
+                    rel.fdwroutine != nullptr && rel.fdwroutine->GetForeignRelSize == EstimateSize;
+  return ours ? As<FleetRelation>(rel.fdw_private) : nullptr;
+}
+
+Path* ScanPath(PlannerInfo* root, RelOptInfo* rel, PlannedStatement* planned, Path* keys) {
+  const Cost startup = kScanCost / (1 + list_length(planned->statement.keys));
+  return As<Path>(create_foreignscan_path(root, rel, nullptr, rel->rows, SINCE_18(0) startup,
+                                          startup + cpu_tuple_cost * rel->rows, NIL, rel->lateral_relids,
+                                          keys, SINCE_17(NIL) lappend(NIL, planned)));
+}
+
+}  // namespace pgdiode::hub

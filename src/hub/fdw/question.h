@@ -1,0 +1,59 @@
+// What the hub asks of one historian, and how that ended.
+#pragma once
+
+#include "hub/fdw/historians.h"
+#include "hub/fdw/types.h"
+
+namespace pgdiode::hub {
+
+// A plant's column, as the hub has declared it.
+struct ExpectedColumn {
+  const char* name;
+  Oid type;
+  int32 typmod;
+};
+
+// Any of the statements may be null. They run in one transaction, so the table cannot change between them.
+struct Question {
+  Historian* historian = nullptr;
+  const char* table = "";  // For messages.
+  // Returns the name of anything that the hub believes this plant to lack, and that it has.
+  const char* absence_sql = nullptr;
+  // Is only described. Its columns must fit `columns`, a list of ExpectedColumn.
+  const char* columns_sql = nullptr;
+  List* columns = NIL;
+  bool needs_same_encoding = false;
+  bool reads_catalog = false;  // The search path is then pg_catalog, and not the plant's.
+  const char* rows_sql = nullptr;
+  Parameters parameters;
+};
+
+// From the best to the worst.
+enum class Outcome {
+  kAnswered,
+  kAnsweredStale,
+  kNotLive,
+  kBehind,  // Every mirror is behind what the session has seen.
+  kRefused,
+  kInterrupted,
+  kUnreachable,
+  kChanged,  // The table is not as the hub has declared it.
+  kError,    // The statement itself failed, as by a division by zero.
+};
+
+struct Answer {
+  bool HasRows() const { return outcome <= Outcome::kAnsweredStale; }
+
+  const Historian* historian = nullptr;
+  Outcome outcome = Outcome::kUnreachable;
+  int sqlstate = 0;  // Of the mirror's error, if it sent one.
+  const char* reason = "";
+  const char* mirror = nullptr;
+  const char* state = nullptr;  // The mirror's pgdiode.state, if it got as far as saying that.
+  NullableDatum data_from{0, true};
+  uint64 position = 0;
+  int64 rows = 0;
+  int attempts = 0;
+};
+
+}  // namespace pgdiode::hub

@@ -1,0 +1,126 @@
+#include "hub/fdw/report.h"
+
+extern "C" {
+#include <access/xact.h>
+}
+
+namespace pgdiode::hub {
+namespace {
+
+struct Wording {
+  const char* name;
+  const char* predicate;
+  // Never of class 08 or 57, by which a client would take its own connection for broken.
+  int sqlstate;
+  const char* hint;
+};
+
+Wording WordingOf(Outcome outcome) {
+  constexpr const char* kLeaveOut =
+      "Leave it out by a condition on the column historian, or SET pgdiode.allow_partial = on.";
+  switch (outcome) {
+    case Outcome::kAnswered:
+      return {"answered", "answered"};
+    case Outcome::kAnsweredStale:
+      return {"answered_stale", "answered with old data"};
+    case Outcome::kNotLive:
+      return {"not_live", "is not live", ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "SET pgdiode.allow_stale = on to read its old data, or pgdiode.allow_partial = on to leave it "
+              "out."};
+    case Outcome::kBehind:
+      return {"behind", "is behind what this session has seen", ERRCODE_T_R_SERIALIZATION_FAILURE,
+              "Try again later. A new session can read the older data."};
+    case Outcome::kRefused:
+      return {"refused", "refuses this reader", ERRCODE_INSUFFICIENT_PRIVILEGE, kLeaveOut};
+    case Outcome::kInterrupted:
+      return {"interrupted", "could not finish the query", ERRCODE_T_R_SERIALIZATION_FAILURE,
+              "Try again. For a long report, SET pgdiode.use_audit_mirrors = on."};
+    case Outcome::kUnreachable:
+      return {"unreachable", "cannot be reached", ERRCODE_FDW_UNABLE_TO_ESTABLISH_CONNECTION, kLeaveOut};
+    case Outcome::kChanged:
+      return {"changed", "has changed a table's definition", ERRCODE_FDW_INCONSISTENT_DESCRIPTOR_INFORMATION,
+              "Try again once the hub has followed the change."};
+    case Outcome::kError:
+      break;
+  }
+  return {"error", "failed"};
+}
+
+const char* DetailOf(const Answer& answer) {
+  if (answer.mirror == nullptr) return answer.reason;
+  if (answer.outcome > Outcome::kNotLive) return psprintf("Mirror %s: %s", answer.mirror, answer.reason);
+  return psprintf("Mirror %s is %s: %s", answer.mirror, answer.state, answer.reason);
+}
+
+MemoryContext report_memory = nullptr;
+TimestampTz reported_statement = 0;  // When it started.
+List* last_answers = NIL;
+
+// Returns whether `answer` is the historian's worst so far.
+bool Record(const Answer& answer) {
+  Answer* kept = nullptr;
+  for (Answer* each : Each<Answer>(last_answers)) {
+    if (each->historian == answer.historian) kept = each;
+  }
+  const bool worst = kept == nullptr || answer.outcome > kept->outcome;
+  MemoryContext caller = MemoryContextSwitchTo(report_memory);
+  Answer merged = worst ? answer : *kept;
+  if (worst) {
+    for (const char** words : {&merged.reason, &merged.mirror, &merged.state}) {
+      if (*words != nullptr) *words = pstrdup(*words);
+    }
+  }
+  if (kept == nullptr) {
+    last_answers = lappend(last_answers, New<Answer>(merged));
+  } else {
+    merged.rows = kept->rows + answer.rows;
+    merged.attempts = kept->attempts + answer.attempts;
+    *kept = merged;
+  }
+  MemoryContextSwitchTo(caller);
+  return worst;
+}
+
+}  // namespace
+
+void BeginReport() {
+  if (report_memory == nullptr) report_memory = NewMemoryContext(TopMemoryContext, "pgdiode last query");
+  if (reported_statement == GetCurrentStatementStartTimestamp()) return;
+  reported_statement = GetCurrentStatementStartTimestamp();
+  last_answers = NIL;
+  MemoryContextReset(report_memory);
+}
+
+void Report(const List* answers, Tolerance tolerance) {
+  // A client's Bind and Execute have different start times, and a function may set up a scan after either.
+  reported_statement = GetCurrentStatementStartTimestamp();
+  List* news = NIL;
+  for (Answer* answer : Each<Answer>(answers)) {
+    if (Record(*answer) && answer->outcome != Outcome::kAnswered) news = lappend(news, answer);
+  }
+  RequireAllowed(answers, tolerance);
+  for (const Answer* answer : Each<Answer>(news)) {
+    ereport(WARNING,
+            errmsg("historian \"%s\" %s%s", answer->historian->name, WordingOf(answer->outcome).predicate,
+                   answer->HasRows() ? "" : ", and is left out"),
+            errdetail("%s", DetailOf(*answer)));
+  }
+}
+
+void RequireAllowed(const List* answers, Tolerance tolerance) {
+  for (const Answer* answer : Each<Answer>(answers)) {
+    if (tolerance.Allows(*answer)) continue;
+    const char* const name = answer->historian->name;
+    if (answer->outcome == Outcome::kError)
+      ereport(ERROR, errcode(answer->sqlstate), errmsg("historian \"%s\": %s", name, answer->reason));
+    const Wording wording = WordingOf(answer->outcome);
+    ereport(ERROR, errcode(wording.sqlstate), errmsg("historian \"%s\" %s", name, wording.predicate),
+            errdetail("%s", DetailOf(*answer)), errhint("%s", wording.hint));
+  }
+}
+
+const List* LastAnswers() { return last_answers; }
+
+const char* OutcomeName(Outcome outcome) { return WordingOf(outcome).name; }
+
+}  // namespace pgdiode::hub

@@ -1,0 +1,92 @@
+#include "hub/fdw/row_store.h"
+
+#include "hub/fdw/settings.h"
+
+namespace pgdiode::hub {
+namespace {
+
+constexpr int kRowOverheadBytes = 16;  // About what a row takes in the temporary file, besides its values.
+
+int64 session_bytes = 0;
+
+}  // namespace
+
+RowStore::RowStore(const List* types)
+    : memory_(CurrentMemoryContext),
+      row_memory_(NewMemoryContext(memory_, "pgdiode row")),
+      decoders_(NewArray<Decoder>(list_length(types))),
+      values_(NewArray<Datum>(decoders_.size() + 1)),
+      nulls_(NewArray<bool>(values_.size())) {
+  TupleDesc description = CreateTemplateTupleDesc(static_cast<int>(values_.size()));
+  AttrNumber number = 0;
+  for (Decoder& decoder : decoders_) {
+    decoder.Prepare(list_nth_oid(types, number));
+    TupleDescInitEntry(description, ++number, nullptr, decoder.type(), -1, 0);
+  }
+  TupleDescInitEntry(description, ++number, nullptr, INT4OID, -1, 0);
+  slot_ = MakeSingleTupleTableSlot(description, &TTSOpsMinimalTuple);
+  rows_ = tuplestore_begin_heap(false, false, work_mem);
+  on_reset_.func = [](void* store) { session_bytes -= As<RowStore>(store)->bytes_; };
+  on_reset_.arg = this;
+  MemoryContextRegisterResetCallback(memory_, &on_reset_);
+}
+
+int RowStore::BeginBatch() {
+  MemoryContext caller = MemoryContextSwitchTo(memory_);
+  batches_ = lappend(batches_, nullptr);
+  MemoryContextSwitchTo(caller);
+  return list_length(batches_) - 1;
+}
+
+void RowStore::Add(int batch, const PGresult* rows) {
+  MemoryContext caller = MemoryContextSwitchTo(row_memory_);
+  values_.back() = Int32GetDatum(batch);
+  for (int row = 0; row < PQntuples(rows); ++row) {
+    int64 bytes = kRowOverheadBytes;
+    for (int i = 0; i < static_cast<int>(decoders_.size()); ++i) {
+      if (PQftype(rows, i) != decoders_[i].type())
+        elog(ERROR, "a mirror sent type %u in place of %u", PQftype(rows, i), decoders_[i].type());
+      const int length = PQgetlength(rows, row, i);
+      nulls_[i] = PQgetisnull(rows, row, i) != 0;
+      if (!nulls_[i]) values_[i] = decoders_[i].Decode(PQgetvalue(rows, row, i), length);
+      bytes += length;
+    }
+    Count(bytes);
+    tuplestore_putvalues(rows_, slot_->tts_tupleDescriptor, values_.data(), nulls_.data());
+    MemoryContextReset(row_memory_);
+  }
+  MemoryContextSwitchTo(caller);
+}
+
+void RowStore::Count(int64 bytes) {
+  bytes_ += bytes;
+  session_bytes += bytes;
+  if (session_bytes <= int64{settings.max_pull_kb} * 1024) return;
+  ereport(ERROR, errcode(ERRCODE_CONFIGURATION_LIMIT_EXCEEDED),
+          errmsg("this session has pulled more than pgdiode.max_pull (%d kB) from the mirrors",
+                 settings.max_pull_kb),
+          errdetail("The rows of the running query and of open cursors count."),
+          errhint("Ask for fewer rows or columns. EXPLAIN shows which conditions the mirrors apply."));
+}
+
+void RowStore::CompleteBatch(int batch, Historian* historian) {
+  lfirst(list_nth_cell(batches_, batch)) = historian;
+}
+
+const Historian* RowStore::Next() {
+  MemoryContext caller = MemoryContextSwitchTo(memory_);  // The slot frees a row when it takes the next.
+  const Historian* historian = nullptr;
+  while (historian == nullptr && tuplestore_gettupleslot(rows_, true, false, slot_)) {
+    CHECK_FOR_INTERRUPTS();
+    slot_getallattrs(slot_);
+    historian = As<Historian>(list_nth(batches_, DatumGetInt32(slot_->tts_values[decoders_.size()])));
+  }
+  MemoryContextSwitchTo(caller);
+  return historian;
+}
+
+void RowStore::Rewind() { tuplestore_rescan(rows_); }
+
+void RowStore::End() { tuplestore_end(rows_); }
+
+}  // namespace pgdiode::hub

@@ -1,0 +1,178 @@
+#include "hub/fdw/scan.h"
+
+#include "hub/fdw/fleet_table.h"
+#include "hub/fdw/join_keys.h"
+#include "hub/fdw/report.h"
+#include "hub/fdw/settings.h"
+#include "hub/fdw/statement.h"
+
+extern "C" {
+#include <access/xact.h>
+#include <commands/explain.h>
+#include <pgtime.h>
+#if PG_VERSION_NUM >= 180000
+#include <commands/explain_format.h>
+#endif
+}
+
+namespace pgdiode::hub {
+namespace {
+
+// The session's time zone, as an argument of timezone() or date_trunc().
+Datum ZoneArgument() {
+  const char* const zone = pg_get_timezone_name(session_timezone);
+  if (pg_strcasecmp(zone, "localtime") == 0) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("time zone \"localtime\" means another zone on each mirror"),
+            errhint("SET TimeZone to the zone's name."));
+  }
+  // Those functions would take CET for an abbreviation, which has no summer time. A colon asks for the file.
+  bool only_letters = true;
+  for (const char* letter = zone; *letter != '\0'; ++letter)
+    only_letters &= isalpha(static_cast<unsigned char>(*letter)) != 0;
+  return CStringGetTextDatum(only_letters && !IsOneOf(zone, {"UTC", "GMT"}) ? psprintf(":%s", zone) : zone);
+}
+
+class FleetScan {
+ public:
+  explicit FleetScan(ForeignScanState* node)
+      : node_(node),
+        statement_(Statement::FromNodes(plan().fdw_private)),
+        table_(statement_.table, statement_.columns),
+        historian_test_(ExecInitQual(lappend(NIL, linitial(plan().fdw_exprs)), &node->ss.ps)),
+        parameters_(ExecInitExprList(list_copy_tail(plan().fdw_exprs, 1), &node->ss.ps)),
+        memory_(NewMemoryContext(CurrentMemoryContext, "pgdiode scan")) {}
+
+  TupleTableSlot* Next() {
+    if (rows_ == nullptr) Fetch();
+    const Historian* const historian = rows_->Next();
+    if (historian == nullptr) return ExecClearTuple(slot());
+    StartRow(*historian);
+    for (int i = 0; i < list_length(statement_.targets); ++i) {
+      NullableDatum item = rows_->Value(i);
+      if (conversion(i) != Conversion::kNone && !item.isnull)
+        item.value = SerializeState(conversion(i), item.value);
+      slot()->tts_values[target(i)] = item.value;
+      slot()->tts_isnull[target(i)] = item.isnull;
+    }
+    return slot();
+  }
+
+  void Rescan() { rows_ != nullptr && node_->ss.ps.chgParam == nullptr ? rows_->Rewind() : End(); }
+
+  void End() {
+    if (rows_ != nullptr) rows_->End();
+    rows_ = nullptr;
+    MemoryContextReset(memory_);
+  }
+
+  void Explain(ExplainState* output) const {
+    ExplainPropertyText("Mirror SQL",
+                        table_.QuestionFor(nullptr, statement_.select_list, statement_.clauses).rows_sql,
+                        output);
+  }
+
+ private:
+  const ForeignScan& plan() const { return *As<ForeignScan>(node_->ss.ps.plan); }
+  TupleTableSlot* slot() const { return node_->ss.ss_ScanTupleSlot; }
+  ExprContext* context() const { return node_->ss.ps.ps_ExprContext; }
+  int target(int item) const { return list_nth_int(statement_.targets, item) - 1; }
+  Conversion conversion(int item) const {
+    return static_cast<Conversion>(list_nth_int(statement_.conversions, item));
+  }
+
+  // Leaves a row in the slot that has only its historian.
+  void StartRow(const Historian& historian) const {
+    ExecClearTuple(slot());
+    memset(slot()->tts_isnull, 1, slot()->tts_tupleDescriptor->natts);
+    slot()->tts_values[kHistorianColumn - 1] = historian.name_as_text;
+    slot()->tts_isnull[kHistorianColumn - 1] = false;
+    ExecStoreVirtualTuple(slot());
+  }
+
+  bool IsChosen(const Historian& historian) const {
+    StartRow(historian);
+    context()->ecxt_scantuple = slot();
+    return ExecQual(historian_test_, context());
+  }
+
+  Parameters EvaluateParameters() const {
+    const Parameters parameters = Parameters::OfCount(kFixedParameters + list_length(parameters_));
+    parameters.Set(kZoneParameter, TEXTOID, statement_.uses_zone ? ZoneArgument() : 0, !statement_.uses_zone);
+    int place = kFixedParameters;
+    for (ExprState* expression : Each<ExprState>(parameters_)) {
+      bool is_null = false;
+      const Datum value = ExecEvalExprSwitchContext(expression, context(), &is_null);
+      parameters.Set(place++, exprType(As(expression->expr)), value, is_null);
+    }
+    return parameters;
+  }
+
+  // Conditions, parameters and keys may run other scans, so all are evaluated before any mirror is asked.
+  std::span<Question> WriteQuestions() const {
+    const std::span<Historian*> historians = Historians();
+    const Parameters parameters = EvaluateParameters();
+    const JoinKeys* const keys =
+        statement_.keys == NIL ? nullptr : New<JoinKeys>(outerPlanState(node_), statement_.keys, historians);
+    const auto questions = NewArray<Question>(historians.size());
+    size_t count = 0;
+    for (size_t i = 0; i < historians.size(); ++i) {
+      if (!IsChosen(*historians[i]) || (keys != nullptr && !keys->SetParameters(i, parameters))) continue;
+      parameters.Set(kHistorianParameter, TEXTOID, historians[i]->name_as_text, false);
+      questions[count] = table_.QuestionFor(historians[i], statement_.select_list, statement_.clauses);
+      questions[count++].parameters = parameters.Copy();
+    }
+    return questions.first(count);
+  }
+
+  void Fetch() {
+    MemoryContext caller = MemoryContextSwitchTo(memory_);
+    List* types = NIL;
+    for (int i = 0; i < list_length(statement_.targets); ++i) {
+      const Oid type = TupleDescAttr(slot()->tts_tupleDescriptor, target(i))->atttypid;
+      types = lappend_oid(types, conversion(i) == Conversion::kNone ? type : NUMERICARRAYOID);
+    }
+    const std::span<Question> questions = WriteQuestions();
+    auto* const rows = New<RowStore>(types);
+    const Tolerance tolerance{settings.allow_stale, settings.allow_partial};
+    Report(AskAll(questions, tolerance, *rows), tolerance);
+    rows_ = rows;
+    MemoryContextSwitchTo(caller);
+  }
+
+  ForeignScanState* node_;
+  Statement statement_;
+  FleetTable table_;
+  ExprState* historian_test_;
+  List* parameters_;      // Of ExprState.
+  MemoryContext memory_;  // For one fetch.
+  RowStore* rows_ = nullptr;
+};
+
+FleetScan& ScanOf(ForeignScanState* node) { return *As<FleetScan>(node->fdw_state); }
+
+void BeginScan(ForeignScanState* node, int flags) {
+  node->fdw_state = New<FleetScan>(node);
+  if ((flags & EXEC_FLAG_EXPLAIN_ONLY) != 0) return;
+  if (IsolationUsesXactSnapshot()) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("the plants' tables cannot be read under REPEATABLE READ or SERIALIZABLE"),
+            errdetail("Historians share no snapshot, and each scan sees their latest data."),
+            errhint("Use READ COMMITTED. To read the same rows twice, copy them to a temporary table."));
+  }
+  BeginReport();
+}
+
+}  // namespace
+
+void SetScanCallbacks(FdwRoutine& routine) {
+  routine.BeginForeignScan = BeginScan;
+  routine.IterateForeignScan = [](ForeignScanState* node) { return ScanOf(node).Next(); };
+  routine.ReScanForeignScan = [](ForeignScanState* node) { ScanOf(node).Rescan(); };
+  routine.EndForeignScan = [](ForeignScanState* node) { ScanOf(node).End(); };
+  routine.ExplainForeignScan = [](ForeignScanState* node, ExplainState* output) {
+    ScanOf(node).Explain(output);
+  };
+}
+
+}  // namespace pgdiode::hub

@@ -1,0 +1,19 @@
+// The wrapper's settings, which docs/internals/hub.md describes.
+#pragma once
+
+namespace pgdiode::hub {
+
+struct Settings {
+  bool allow_stale = false;
+  bool allow_partial = false;
+  bool use_audit_mirrors = false;
+  int max_pull_kb = 1 << 20;
+  int idle_connection_timeout_ms = 60'000;
+  char* unhealthy_mirrors = nullptr;
+};
+
+inline Settings settings;
+
+void DefineSettings();
+
+}  // namespace pgdiode::hub

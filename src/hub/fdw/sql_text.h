@@ -1,0 +1,46 @@
+// Pieces of the SQL that mirrors are sent.
+#pragma once
+
+#include "hub/fdw/server.h"
+
+namespace pgdiode::hub {
+
+// Follows a text value, and makes it compare byte by byte.
+constexpr const char* kByBytes = R"( COLLATE pg_catalog."C")";
+
+// Always in quotes, since a mirror's version may have keywords that the hub's lacks.
+inline const char* Quoted(const char* identifier) {
+  const char* const quoted = quote_identifier(identifier);
+  return quoted == identifier ? psprintf(R"("%s")", identifier) : quoted;
+}
+
+// As psprintf() with strings, but null if any of them is.
+template <typename... Strings>
+const char* Compose(const char* format, Strings... strings) {
+  return ((strings == nullptr) || ...) ? nullptr : psprintf(format, strings...);
+}
+
+// Items with a separator between them.
+class SqlList {
+ public:
+  explicit SqlList(const char* separator = ", ") : separator_(separator) { initStringInfo(&text_); }
+
+  void Add(const char* item) {
+    whole_ &= item != nullptr;
+    if (item != nullptr) appendStringInfo(&text_, "%s%s", empty() ? "" : separator_, item);
+  }
+  bool empty() const { return text_.len == 0; }
+  // Null if any item was.
+  const char* sql() const { return whole_ ? text_.data : nullptr; }
+  // With `keyword` before it, unless it is empty.
+  const char* Clause(const char* keyword) const {
+    return empty() ? sql() : Compose(" %s %s", keyword, sql());
+  }
+
+ private:
+  const char* separator_;
+  StringInfoData text_{};
+  bool whole_ = true;
+};
+
+}  // namespace pgdiode::hub

@@ -1,0 +1,151 @@
+#include "hub/fdw/statement.h"
+
+#include "hub/fdw/fleet_table.h"
+
+extern "C" {
+#include <access/sysattr.h>
+#include <catalog/pg_operator.h>
+#include <optimizer/optimizer.h>
+#include <utils/typcache.h>
+}
+
+namespace pgdiode::hub {
+
+bool DependsOnlyOnHistorian(Node* node, Index varno) {
+  Bitmapset* used = nullptr;
+  pull_varattnos(node, varno, &used);
+  return bms_is_subset(used, bms_make_singleton(kHistorianColumn - FirstLowInvalidHeapAttributeNumber)) &&
+         !IsA(node, Aggref) && !contain_volatile_functions(node) && !expression_returns_set(node);
+}
+
+List* Statement::ToNodes() const {
+  List* nodes = NIL;
+  for (void* node : std::initializer_list<void*>{
+           makeString(pstrdup(select_list)), makeString(pstrdup(clauses)), lappend_oid(NIL, table),
+           makeBoolean(uses_zone), columns, targets, conversions, keys}) {
+    nodes = lappend(nodes, node);
+  }
+  return nodes;
+}
+
+Statement Statement::FromNodes(const List* nodes) {
+  const auto list = [&](int place) { return As<List>(list_nth(nodes, place)); };
+  return {strVal(list_nth(nodes, 0)),
+          strVal(list_nth(nodes, 1)),
+          linitial_oid(list(2)),
+          boolVal(list_nth(nodes, 3)),
+          list(4),
+          list(5),
+          list(6),
+          list(7)};
+}
+
+StatementWriter::StatementWriter(const FleetRelation& relation)
+    : relation_(relation), deparser_(relation.table, relation.varno) {
+  for (const RestrictInfo* condition : Each<RestrictInfo>(relation.on_mirrors))
+    conditions_.Add(deparser_.Sql(As(condition->clause)));
+}
+
+void StatementWriter::Select(const char* sql, int target, Conversion conversion) {
+  select_list_.Add(sql);
+  statement_.targets = lappend_int(statement_.targets, target);
+  statement_.conversions = lappend_int(statement_.conversions, static_cast<int>(conversion));
+}
+
+void StatementWriter::SelectRows(const RelOptInfo& rel) {
+  Bitmapset* used = nullptr;
+  pull_varattnos(As(rel.reltarget->exprs), rel.relid, &used);
+  for (const RestrictInfo* condition : Each<RestrictInfo>(relation_.on_hub))
+    pull_varattnos(As(condition->clause), rel.relid, &used);
+  const auto uses = [&](int column) {
+    return bms_is_member(column - FirstLowInvalidHeapAttributeNumber, used);
+  };
+  for (int column = FirstLowInvalidHeapAttributeNumber + 1; column < 0; ++column) {
+    if (column != TableOidAttributeNumber && uses(column))
+      ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+              errmsg("the hub does not show the plants' system columns"));
+  }
+  const bool whole_row = uses(InvalidAttrNumber);
+  for (AttrNumber column = kHistorianColumn + 1; column <= rel.max_attr; ++column) {
+    const bool wanted =
+        uses(column) || (whole_row && OidIsValid(get_atttype(relation_.table, column)));  // Not dropped.
+    if (wanted) Select(deparser_.ColumnSql(column), column);
+  }
+}
+
+void StatementWriter::SelectGroups(const List* values) {
+  Var* const historian =
+      makeVar(static_cast<int>(relation_.varno), kHistorianColumn, InvalidOid, -1, InvalidOid, 0);
+  get_atttypetypmodcoll(relation_.table, kHistorianColumn, &historian->vartype, &historian->vartypmod,
+                        &historian->varcollid);
+  scan_values_ = lappend(NIL, historian);
+  SqlList groups;
+  for (Node* value : Each<Node>(values)) {
+    // The hub must compute these. PostgreSQL would make an equal parameter or test of the historian read the
+    // scan's
+    // column, and those are evaluated before there is a row.
+    if (DependsOnlyOnHistorian(value, relation_.varno) || list_member(scan_values_, value)) continue;
+    scan_values_ = lappend(scan_values_, value);
+    if (IsA(value, Aggref)) {
+      const PartialAggregate partial = DeparseAggregate(*As<Aggref>(value), deparser_);
+      Select(partial.sql, list_length(scan_values_), partial.conversion);
+    } else {
+      Select(deparser_.Sql(value), list_length(scan_values_));
+      groups.Add(psprintf("%d", list_length(statement_.targets)));
+    }
+  }
+  // A historian without rows must not make a group.
+  last_clauses_ =
+      groups.empty() ? " HAVING pg_catalog.count(*) OPERATOR(pg_catalog.>) 0" : groups.Clause("GROUP BY");
+}
+
+void StatementWriter::KeepFirstRows(const Query& query) {
+  SqlList order;
+  for (SortGroupClause* key : Each<SortGroupClause>(query.sortClause)) {
+    Node* const value = get_sortgroupclause_expr(key, query.targetList);
+    if (DependsOnlyOnHistorian(value, relation_.varno)) continue;
+    const TypeCacheEntry* const type =
+        lookup_type_cache(exprType(value), TYPECACHE_LT_OPR | TYPECACHE_GT_OPR);
+    const char* const direction = key->sortop == type->lt_opr   ? "ASC"
+                                  : key->sortop == type->gt_opr ? "DESC"
+                                                                : nullptr;
+    order.Add(Compose("%s %s NULLS %s", deparser_.OrderedSql(value, exprCollation(value)), direction,
+                      key->nulls_first ? "FIRST" : "LAST"));
+  }
+  const char* count = deparser_.Sql(query.limitCount);
+  if (query.limitOffset != nullptr) {
+    const char* const sum = Compose("(%s::pg_catalog.numeric OPERATOR(pg_catalog.+) COALESCE(%s, 0))", count,
+                                    deparser_.Sql(query.limitOffset));
+    count =
+        Compose("CASE WHEN %s OPERATOR(pg_catalog.<) 1e18 THEN %s END", sum, sum);  // Or it might overflow.
+  }
+  last_clauses_ = Compose("%s LIMIT %s", order.Clause("ORDER BY"), count);
+}
+
+void StatementWriter::MatchKeys(Node* value, Oid op, Oid collation, Oid key_type) {
+  if (IsHistorianColumn(value) && op == TextEqualOperator && EqualsByBytes(collation)) {
+    statement_.keys = lappend_int(statement_.keys, kHistorianKey);
+    return;
+  }
+  const Oid array_type = get_array_type(key_type);
+  if (!OidIsValid(op) || !IsPortable(array_type)) return conditions_.Add(nullptr);
+  // The parameter stays null if there are too many keys.
+  const int parameter = deparser_.AddParameter(As(makeNullConst(array_type, -1, InvalidOid)));
+  const char* const keys = psprintf("$%d", parameter + 1);
+  conditions_.Add(Compose("(%s IS NULL OR %s)", keys,
+                          deparser_.OperatorSql(op, collation, value, Compose("ANY (%s)", keys))));
+  statement_.keys = lappend_int(statement_.keys, parameter);
+}
+
+PlannedStatement* StatementWriter::Finish() {
+  statement_.select_list = select_list_.sql();
+  statement_.clauses = Compose("%s%s", conditions_.Clause("WHERE"), last_clauses_);
+  if (statement_.select_list == nullptr || statement_.clauses == nullptr) return nullptr;
+  statement_.table = relation_.table;
+  statement_.uses_zone = deparser_.uses_zone();
+  statement_.columns = deparser_.columns();
+  return New<PlannedStatement>(
+      PlannedStatement{&relation_, statement_, deparser_.parameters(), scan_values_});
+}
+
+}  // namespace pgdiode::hub

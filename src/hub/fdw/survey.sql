@@ -1,0 +1,96 @@
+-- Reads the plants' catalogs.
+
+-- Runs a query of one text column on those historians, or on all, with pg_catalog as the search path.
+-- A stale mirror may answer. A historian that does not answer gives one row, with the failure.
+CREATE FUNCTION pgdiode.ask(query text, historians text[]) RETURNS TABLE (historian text, value text, failure text)
+  LANGUAGE c AS 'pgdiode_hub', 'pgdiode_ask';
+REVOKE ALL ON FUNCTION pgdiode.ask FROM PUBLIC;
+
+-- Describes each collation by what it does, since names differ between servers. Rows are read as JSON, since
+-- these catalogs have other columns in each version.
+CREATE FUNCTION pgdiode.collations_sql() RETURNS text LANGUAGE sql IMMUTABLE RETURN $$
+  SELECT c.oid, c.collname, c.collencoding,
+         CASE WHEN locale IN ('C', 'POSIX') THEN 'C'
+              ELSE concat_ws(' ', CASE provider WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END,
+                             replace(lower(locale COLLATE "C"), 'utf-8', 'utf8'), j ->> 'collicurules',
+                             j ->> 'daticurules', CASE WHEN NOT collisdeterministic THEN 'nondeterministic' END)
+         END AS description
+  FROM pg_collation c,
+       LATERAL (SELECT CASE collprovider WHEN 'd' THEN to_jsonb(d) ELSE to_jsonb(c) END
+                FROM pg_database d WHERE datname = current_database() OFFSET 0) source (j),
+       coalesce(j ->> 'collprovider', j ->> 'datlocprovider') provider,
+       coalesce(j ->> 'colllocale', j ->> 'colliculocale', j ->> 'collcollate',
+                j ->> 'datlocale', j ->> 'daticulocale', j ->> 'datcollate') locale
+$$;
+
+-- Gives each table and view as a row of pgdiode.plant_tables, in JSON. A domain counts as its base type.
+CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql IMMUTABLE RETURN $$
+  WITH RECURSIVE domains (oid, base, typmod) AS (
+    SELECT d.oid, d.typbasetype, d.typtypmod
+    FROM pg_type d JOIN pg_type b ON b.oid = d.typbasetype WHERE b.typtype <> 'd'
+    UNION ALL
+    SELECT d.oid, base, typmod FROM pg_type d JOIN domains ON domains.oid = d.typbasetype
+  ), tables AS (
+    SELECT c.oid, nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND NOT relispartition
+      AND nspname !~ '^(pg_|_timescaledb_|timescaledb_(information|experimental)$|information_schema$)'
+      AND NOT (relname ~ '_[0-9]+_chunk$' AND c.oid IN (SELECT inhrelid FROM pg_inherits))
+  ), columns AS (
+    SELECT attrelid, attnum, attname, atttypid, atttypmod, attcollation
+    FROM pg_attribute JOIN tables ON tables.oid = attrelid WHERE attnum > 0 AND NOT attisdropped
+  ), collations AS MATERIALIZED (
+    $$ || pgdiode.collations_sql() || $$ WHERE c.oid = ANY (ARRAY(SELECT DISTINCT attcollation FROM columns))
+  )
+  SELECT jsonb_build_object(
+    'schema_name', nspname, 'table_name', relname, 'encoding', getdatabaseencoding(),
+    'columns', coalesce(jsonb_agg(jsonb_build_object(
+      'name', attname, 'type', coalesce(base, atttypid), 'typmod', coalesce(typmod, atttypmod),
+      'type_name', format_type(coalesce(base, atttypid), coalesce(typmod, atttypmod)), 'collated', description
+    ) ORDER BY attnum) FILTER (WHERE attnum IS NOT NULL), '[]'))::text AS definition
+  FROM tables LEFT JOIN columns ON attrelid = tables.oid
+       LEFT JOIN domains ON domains.oid = atttypid LEFT JOIN collations ON collations.oid = attcollation
+  GROUP BY nspname, relname
+$$;
+
+CREATE FUNCTION pgdiode.catalog_digests() RETURNS TABLE (historian text, digest text, failure text)
+BEGIN ATOMIC
+  SELECT * FROM pgdiode.ask($$
+    SELECT encode(sha256(coalesce(string_agg(digest, '' ORDER BY digest), '')), 'hex')
+    FROM ($$ || pgdiode.tables_sql() || $$) t, sha256(textsend(definition)) digest$$, NULL);
+END;
+
+-- What each plant had when it last answered.
+CREATE TABLE pgdiode.surveyed (historian text COLLATE "C" PRIMARY KEY);
+CREATE TABLE pgdiode.plant_tables (
+  historian text COLLATE "C" REFERENCES pgdiode.surveyed ON DELETE CASCADE,
+  schema_name text COLLATE "C",
+  table_name text COLLATE "C",
+  encoding text NOT NULL,
+  columns jsonb NOT NULL,
+  PRIMARY KEY (historian, schema_name, table_name)
+);
+
+-- Refreshes those two tables. Returns the historians that did not answer, whose rows stay as they were.
+CREATE FUNCTION pgdiode.survey(historians text[]) RETURNS TABLE (historian text, failure text)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  tables jsonb;
+BEGIN
+  DELETE FROM pgdiode.surveyed s WHERE s.historian NOT IN (
+    SELECT srvname FROM pg_foreign_server JOIN pg_foreign_data_wrapper w ON w.oid = srvfdw WHERE fdwname = 'pgdiode');
+  FOR historian, tables, failure IN
+    SELECT * FROM pgdiode.ask(
+      format('SELECT json_agg(definition::json)::text FROM (%s) t', pgdiode.tables_sql()), historians)
+  LOOP
+    IF failure IS NOT NULL THEN
+      RETURN NEXT;
+      CONTINUE;
+    END IF;
+    DELETE FROM pgdiode.surveyed s WHERE s.historian = survey.historian;
+    INSERT INTO pgdiode.surveyed VALUES (survey.historian);
+    INSERT INTO pgdiode.plant_tables
+      SELECT survey.historian, schema_name, table_name, encoding, columns
+      FROM jsonb_populate_recordset(NULL::pgdiode.plant_tables, tables);
+  END LOOP;
+END
+$$;

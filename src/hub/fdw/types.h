@@ -1,0 +1,49 @@
+// Which types cross between a mirror and the hub, and how.
+//
+// Values cross in PostgreSQL's binary form. It depends on no setting, so a mirror's session keeps the plant's
+// DateStyle, TimeZone and extra_float_digits, which its views and policies may depend on.
+#pragma once
+
+#include "hub/fdw/server.h"
+
+namespace pgdiode::hub {
+
+// Whether `type` has the same OID, name and binary form in every supported version of PostgreSQL.
+bool IsPortable(Oid type);
+
+// The type that a plant's base type is read as: itself if it is portable, and otherwise text.
+Oid HubType(Oid plant_type);
+
+// Whether a cast to `hub_type` keeps every value of a plant's base type exactly.
+bool CanHold(Oid hub_type, Oid plant_type);
+
+// With its schema, and with no implied length.
+const char* TypeSql(Oid type);
+
+// The parameters of a statement, as libpq takes them. All are null at first.
+struct Parameters {
+  static Parameters OfCount(int count);
+  Parameters Copy() const;
+  void Set(int index, Oid type, Datum value, bool is_null) const;
+
+  std::span<Oid> types;
+  std::span<const char*> values;
+  std::span<int> lengths;
+  std::span<int> formats;
+};
+
+// Reads values of one type from their binary form.
+class Decoder {
+ public:
+  void Prepare(Oid type);
+  Oid type() const { return type_; }
+  // A zero byte must follow the value, as it does in libpq's results.
+  Datum Decode(char* bytes, int length);
+
+ private:
+  Oid type_ = InvalidOid;
+  Oid io_parameter_ = InvalidOid;
+  FmgrInfo receive_{};
+};
+
+}  // namespace pgdiode::hub

@@ -1,0 +1,207 @@
+"""Random queries of the tables in test_answers.py. Each has one right answer, and cannot fail."""
+
+import random
+
+ZONES = "UTC CET America/New_York Asia/Kathmandu Australia/Lord_Howe <+03>-03 EST5EDT Japan".split()
+
+_COLUMNS = {
+    "int": ["r.tag", "r.quality", "r.id", "r.counter"],
+    "float": ["r.value", "r.spread"],
+    "numeric": ["r.energy", "r.odd"],
+    "text": ["r.label", "r.note", "r.unit", "r.historian", "r.mode", "r.code::text", "(r.extra ->> 'k')"],
+    "time": ["r.ts"],
+    "date": ["r.day"],
+    "bool": ["r.alarm"],
+}
+_CONSTANTS = {
+    "int": ["0", "3", "7", "(-2)", "150", "NULL::int", "(SELECT min(tag) + 2 FROM assets)", "5000000000"],
+    "float": ["0.5::float8", "12.25::float8", "(-3)::float4"],
+    "numeric": ["1.5", "100.001", "0.00001"],
+    "text": ["'a'", "'B'", "'é'", "'north'", "'south'", "'o''k\\'", "'auto'", "''", "'kV'"],
+    "time": [
+        "'2026-03-29 02:30'::timestamptz",
+        "'2026-07-01+00'::timestamptz",
+        "('2026-05-05'::timestamptz - interval '2 months')",
+    ],
+    "date": ["'2026-03-29'::date", "'2026-10-04'::date"],
+    "bool": ["(1 = 1)", "(now() > '2000-01-01')", "(now() < '2000-01-01')"],
+}
+_FORMS = {
+    "int": [
+        "({int}::int8 + {int})",
+        "({int} % 5)",
+        "abs({int})",
+        "(- {int})",
+        "length({text})",
+        "nullif({int}, {int})",
+        "CASE {int} WHEN 3 THEN {int} WHEN 1 THEN 9 END",
+        "greatest({int}, {int})",
+        "({date} - {date})",
+    ],
+    "float": ["({float} * 2)", "({float} - {float})", "floor({float})", "date_part('dow', {time})"],
+    "numeric": [
+        "({numeric} + {int})",
+        "round({numeric}, 1)",
+        "extract(hour FROM {time})",
+        "extract(epoch FROM r.ts)",
+        "extract(timezone FROM {time})",
+        "{int}::numeric(20, 2)",
+    ],
+    "text": [
+        "({text} || {text})",
+        "upper({text})",
+        "left({text}, 1)",
+        "{int}::text",
+        "r.ts::text",
+        "r.value::text",
+    ],
+    "time": [
+        "date_trunc('day', {time})",
+        "date_trunc('month', {time}, 'Asia/Tokyo')",
+        "({time} + interval '1 day')",
+        "date_bin('30 days', {time}, '1900-01-01')",
+        "{date}::timestamptz",
+    ],
+    "date": [
+        "{time}::date",
+        "({time} AT TIME ZONE 'Europe/Oslo')::date",
+        "({time} AT TIME ZONE 'EST')::date",
+        "({date} + 1)",
+    ],
+    "bool": [
+        *(
+            f"({{{kind}}} {{op}} {{{kind}}})"
+            for kind in ("int", "int", "float", "numeric", "text", "text", "time", "date")
+        ),
+        "({time} {op} {date})",
+        "(r.ts::timestamp {op} '2026-06-01 23:00')",
+        "(r.ts {op} '2026-06-01 23:00'::timestamp)",
+        "({text} {op} {text} {collate})",
+        "({bool} AND {bool})",
+        "({bool} OR {bool})",
+        "(NOT {bool})",
+        "({bool} IS NOT TRUE)",
+        "({text} IS NULL)",
+        "({int} IN (1, 2, 5, NULL))",
+        "({text} NOT IN ('a', 'north'))",
+        "({text} LIKE '_')",
+        "({text} ILIKE 'É%')",
+        "({int} IS DISTINCT FROM {int})",
+        "(r.historian = 'north')",
+        "(r.samples @> '{{1}}')",
+        "(r.tag IN (SELECT tag FROM assets WHERE kind = 'pump'))",
+        "(r.extra ? 'k')",
+        "(r.code = 'x')",
+    ],
+}
+_AGGREGATES = [
+    "count(*)",
+    "count({text})",
+    "count(DISTINCT {int})",
+    "bool_or({bool})",
+    "every({bool})",
+    "bit_or({int})",
+    "min({text} {collate})",
+    "avg(r.ts - '2026-01-01+00')",
+    "sum(r.ts - '2026-01-01+00')",
+    *(
+        f"{name}({{{kind}}})"
+        for name in ("min", "max")
+        for kind in ("int", "float", "numeric", "text", "date")
+    ),
+    *(
+        f"{name}({{{kind}}})"
+        for name in ("sum", "avg", "stddev", "var_pop")
+        for kind in ("int", "float", "numeric")
+    ),
+]
+_SOURCES = [
+    *["readings r"] * 12,
+    *["recent r", "guarded r"] * 2,
+    "readings r JOIN assets a USING (historian, tag)",
+    "readings r JOIN assets a ON a.tag = r.tag AND a.kind = 'pump'",
+    "readings r JOIN assets a ON a.label = r.label AND r.tag + 1 = a.tag JOIN kinds k USING (kind)",
+    "readings r JOIN (VALUES ('north', 1), ('west', 2), (NULL, 3)) a (h, t) ON (h, t) = (r.historian, r.tag)",
+    "assets a LEFT JOIN readings r ON (a.historian, a.tag) = (r.historian, r.tag) AND a.kind = 'pump'",
+    "kinds k LEFT JOIN assets a USING (kind) LEFT JOIN readings r ON coalesce(a.tag, 4) = r.id",
+    "kinds k LEFT JOIN (SELECT 5 AS five, * FROM assets) a USING (kind) JOIN readings r ON r.id = five",
+    "readings r LEFT JOIN assets a USING (historian, tag)",
+    "readings r FULL JOIN assets a USING (historian, tag)",
+    "readings r JOIN readings s ON (r.historian, r.id) = (s.historian, s.id + 1)",
+    "readings r JOIN (SELECT historian, tag FROM setpoints) s USING (historian, tag)",
+    "(SELECT * FROM readings x WHERE NOT EXISTS (SELECT FROM assets a WHERE a.tag = x.tag)) r",
+    "(SELECT * FROM readings UNION ALL SELECT * FROM guarded) r",
+    "(SELECT * FROM readings ORDER BY value, id, historian LIMIT 40) r",
+    "assets a, LATERAL (SELECT * FROM readings x WHERE (x.historian, x.tag) = (a.historian, a.tag)"
+    " ORDER BY id DESC LIMIT 2) r",
+]
+
+
+class Generator:
+    def __init__(self, seed, collations):
+        self.random = random.Random(seed)
+        self._collations = collations
+        self._depth = 0
+
+    def __getitem__(self, kind):
+        """An expression of that kind, for `format_map`."""
+        if kind == "op":
+            return self.random.choice(["=", "<>", "<", "<=", ">", ">="])
+        if kind == "collate":
+            return f'COLLATE "{self._collation}"'
+        # The planner treats equal expressions as one, so a query often repeats its own.
+        earlier = self._earlier.setdefault(kind, [])
+        repeat = earlier and self.random.random() < 0.25
+        earlier.append(self.random.choice(earlier) if repeat else self._new(kind))
+        return earlier[-1]
+
+    def _new(self, kind):
+        choose, chance = self.random.choice, self.random.random()
+        if self._depth < 3 and chance < (0.9 if kind == "bool" else 0.35):
+            self._depth += 1
+            shared = [f"coalesce({{{kind}}}, {{{kind}}})", f"CASE WHEN {{bool}} THEN {{{kind}}} END"]
+            expression = choose(_FORMS[kind] + shared).format_map(self)
+            self._depth -= 1
+            return expression
+        if chance > 0.75:
+            return choose(_CONSTANTS[kind]) + ("::text" if kind == "text" else "")
+        return choose(_COLUMNS[kind])
+
+    def query(self):
+        choose = self.random.choice
+        self._collation = choose(self._collations)
+        self._earlier = {}
+        where = " AND ".join(self["bool"] for _ in range(choose([0, 1, 1, 2]))) or "true"
+        source = f"FROM {choose(_SOURCES)} WHERE {where}"
+        values = [self._value() for _ in range(choose([1, 2, 3]))]
+        shape = choose(["rows", "rows", "rows", "groups", "groups", "groups", "total", "total", "other"])
+        if shape == "rows":
+            values += choose([[], [], ["r.id"], ["r::text"]])
+        elif shape == "other":
+            values[0] = choose(
+                ["DISTINCT {int}", "count(*) OVER ()", "generate_series(1, r.tag % 2)"]
+            ).format_map(self)
+        else:
+            values = values[:2] if shape == "groups" else []
+            if values:
+                keys = ", ".join("12"[: len(values)])
+                source += f" GROUP BY ROLLUP ({keys})" if self.random.random() < 0.1 else f" GROUP BY {keys}"
+            source += choose(["", "", "", " HAVING count(*) > 2"])
+            for _ in range(choose([1, 2, 4] if shape == "total" else [0, 1, 1, 3])):
+                values.append(
+                    (choose(_AGGREGATES) + choose(["", "", "", " FILTER (WHERE {bool})"])).format_map(self)
+                )
+        query = f"SELECT {', '.join(values)} {source}"
+        if "ROLLUP" in query:  # Before 18, PostgreSQL does not sort its rows by a key that seems constant.
+            query = f"SELECT * FROM ({query}) rolled"
+        # Rows are ordered by every column, so that tied rows are alike.
+        order = (
+            f"{i + 1} {choose(['', 'DESC', 'NULLS FIRST', 'DESC NULLS LAST'])}" for i in range(len(values))
+        )
+        # PostgreSQL itself can fail on a lone min() or max() WITH TIES.
+        ties = "" if shape == "total" else "FETCH FIRST 4 ROWS WITH TIES"
+        limit = choose(["", "LIMIT 7", "LIMIT 20", "LIMIT 5 OFFSET 30", "LIMIT (SELECT 3)", ties])
+        return f"{query} ORDER BY {', '.join(order)} {limit}"
+
+    def _value(self):
+        return self[self.random.choice(list(_COLUMNS))]

@@ -1,0 +1,74 @@
+"""What the hub's tests share."""
+
+import contextlib
+import re
+
+import psycopg
+import pytest
+
+from checks.unit_tests import servers
+from lab import Options, wait_for
+from lab.hub import MAJORS, Hub, major_of
+
+# The link loses nothing, since a hub fails its queries whenever a mirror is not live.
+SMALLEST = Options(
+    receivers=1,
+    mirrors=1,
+    spool_mb=256,
+    buffers_mb=32,
+    link_mbit=200,
+    diode_args=["--loss-percent=0", "--burst-ms=0"],
+)
+BY_AGE = sorted(servers(), key=major_of)
+HUB_SERVERS = [server for server in servers() if major_of(server) in MAJORS]
+
+needs_hub = pytest.mark.skipif(not HUB_SERVERS, reason="a hub needs PostgreSQL 15 to 18")
+
+
+@contextlib.contextmanager
+def hub_over(labs, pg_bin, **settings):
+    """`labs` has a lab for each historian's name. They are started if need be."""
+    for lab in labs.values():
+        lab.start()
+    for lab in labs.values():
+        lab.wait_until_ready()
+        lab.historian.sync()
+        wait_until_live(*lab.historian.mirrors)
+    with Hub.over(lab.site, {name: lab.historian for name, lab in labs.items()}, pg_bin, **settings) as hub:
+        yield hub
+        assert "terminated by signal" not in hub.log(), hub.log_tail()
+
+
+def is_live(mirror):
+    return mirror.answers() and mirror.value("SHOW pgdiode.state") == "live"
+
+
+def wait_until_live(*mirrors):
+    wait_for(lambda: all(map(is_live, mirrors)), "the mirrors to be live", 120, 0.1)
+
+
+def change(lab, statements):
+    lab.historian.primary.sql(statements)
+    lab.historian.sync()
+
+
+def rows(session, query, *parameters):
+    return session.execute(query, parameters or None).fetchall()
+
+
+def last_query(session, column):
+    return dict(rows(session, f"SELECT historian, {column} FROM pgdiode.last_query"))
+
+
+@contextlib.contextmanager
+def fails(sqlstate, words):
+    with pytest.raises(psycopg.Error, match=re.compile(words, re.DOTALL)) as caught:
+        yield
+    assert caught.value.sqlstate == sqlstate, caught.value.sqlstate
+
+
+def warnings_of(session):
+    """A list that gains each warning from now on."""
+    seen = []
+    session.add_notice_handler(lambda notice: seen.append(notice.message_primary))
+    return seen

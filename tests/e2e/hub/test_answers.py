@@ -1,0 +1,355 @@
+"""A hub of each version answers as a local union of the plants' tables would, and leaves the work to mirrors.
+
+The three plants differ in version, time zone, date style, search path, collation, and their columns' types.
+"""
+
+import decimal
+import math
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psycopg
+import pytest
+from generated_queries import ZONES, Generator
+from hub_tools import BY_AGE, HUB_SERVERS, fails, hub_over, last_query, needs_hub, rows
+
+from lab import wait_for
+from lab.hub import login_of, major_of
+
+pytestmark = needs_hub
+
+_COLUMNS = """id int, tag {tag}, ts timestamptz, value {value}, spread float4, quality {quality},
+    counter int8, energy numeric(14, 6), odd numeric, label text {collate}, unit varchar(8), code char(3),
+    mode {mode}, alarm bool, day date, extra jsonb, samples int[], note text"""
+_ON_HUB = dict(tag="int8", value="float8", quality="int2", collate="", mode="text")
+
+_PLANT = """
+CREATE TYPE mode AS ENUM ('manual', 'auto');
+CREATE DOMAIN quality AS int2;
+CREATE TABLE readings ({columns}) PARTITION BY HASH (id);
+CREATE TABLE readings_0 PARTITION OF readings FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+CREATE TABLE readings_1 PARTITION OF readings FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+CREATE FUNCTION pick(VARIADIC a text[]) RETURNS text LANGUAGE sql
+  AS 'SELECT a[floor(random() * (cardinality(a) + 0.7))::int + 1]';
+SELECT setseed({seed});
+INSERT INTO readings
+  SELECT i, random() * 12, '2026-03-01+00'::timestamptz + floor(random() * 24000) * interval '15 min',
+         nullif(round(random() * 200) / 4 - 10, 0), round(random() * 64) / 8,
+         pick('0', '3', '192')::int, random() * 1e10, random() ^ 12 * 1e4 - 0.01,
+         CASE WHEN random() < 0.02 THEN pick('NaN', 'Infinity', '-Infinity')::numeric ELSE i / 8.0 END,
+         pick('a', 'A', 'b', 'B', 'é', 'É', 'z', '', 'o''k\\'), pick('kV', 'A', '°C'), pick('x', 'yy'),
+         pick('manual', 'auto')::mode, pick('t', 'f')::bool, '2026-03-01'::date + (random() * 250)::int,
+         pick('{{"k": "a"}}', '{{"k": "B"}}', '[]')::jsonb,
+         pick('{{1,2}}', '{{}}', '{{NULL,3}}')::int[], pick('a', 'north')
+  FROM generate_series(1, 200) i;
+{drift};
+
+-- What these show depends on the reader's time zone, date style and search path.
+CREATE FUNCTION newest() RETURNS date STABLE LANGUAGE plpgsql
+  AS 'BEGIN RETURN (SELECT max(day) FROM readings); END';
+CREATE VIEW recent AS SELECT * FROM readings WHERE day > (SELECT newest()) - 150 AND ts::text NOT LIKE '1%';
+CREATE TABLE guarded AS TABLE readings;
+ALTER TABLE guarded ENABLE ROW LEVEL SECURITY;
+CREATE POLICY day_shift ON guarded USING (extract(hour FROM ts) BETWEEN 6 AND 17);
+
+CREATE VIEW sleeping AS SELECT pg_sleep(600) IS NULL AS woke;
+CREATE VIEW forever AS SELECT 'infinity'::text::interval AS span;
+
+CREATE TABLE setpoints AS SELECT i AS tag, i AS secret FROM generate_series(1, 4) i;
+REVOKE ALL ON setpoints FROM pgdiode_readers;
+GRANT SELECT (tag) ON setpoints TO pgdiode_readers;
+
+-- These hide PostgreSQL's own from a name that lacks its schema.
+CREATE SCHEMA own;
+CREATE FUNCTION own.never(text, text) RETURNS bool RETURN false;
+CREATE OPERATOR own.= (LEFTARG = text, RIGHTARG = text, FUNCTION = own.never);
+CREATE FUNCTION own.abs(int8) RETURNS int8 RETURN 0;
+CREATE AGGREGATE own.sum(float8) (SFUNC = float8mi, STYPE = float8);
+CREATE DOMAIN own.int8 AS bool;
+ALTER ROLE reader SET search_path = own, pg_catalog, public;
+ALTER ROLE reader SET timezone = '{zone}';
+ALTER ROLE reader SET datestyle = '{style}';
+ALTER ROLE reader SET timezone_abbreviations = 'Australia';
+ALTER ROLE reader SET extra_float_digits = -14;
+"""
+_PLANTS = {
+    "north": dict(tag="int2", value="float8", zone="America/Los_Angeles", style="German", drift=""),
+    "south": dict(
+        tag="int4",
+        value="float4",
+        zone="Asia/Tokyo",
+        style="SQL, MDY",
+        drift="ALTER TABLE readings DROP note",
+    ),
+    "east": dict(tag="int8", value="float8", zone="Europe/Oslo", style="ISO", drift=""),
+}
+
+_VALUES = {
+    "bool": "t",
+    "oid": "4000000000",
+    "float4": "-0",
+    "float8": "NaN",
+    "numeric": "1e-400",
+    "bytea": "\\x00ff",
+    "date": "-infinity",
+    "time(2)": "24:00",
+    "timetz": "01:02+05:45",
+    "timestamp": "0044-03-15 BC",
+    "timestamptz": "infinity",
+    "interval": "-1 mon 2 days",
+    "uuid": "a" * 32,
+    "json": '{"b":  1}',
+    "jsonb": "null",
+    "inet": "::1/64",
+    "cidr": "10/8",
+    "macaddr": "0" * 12,
+    "bit(3)": "101",
+    "varbit": "10",
+    "point": "(1,2)",
+    "pg_lsn": "1/2",
+    "int4range": "[1,2]",
+    "int8range": "empty",
+    "numrange": "(,1.0]",
+    "daterange": "[epoch,)",
+    "tsrange": "(,)",
+    "tstzrange": "[epoch,infinity]",
+    "char(2)[]": "[0:0][1:2]={{a,NULL}}",
+}
+_TYPED = "CREATE TABLE typed AS SELECT " + ", ".join(
+    f"'{value}'::{kind} AS c{i}" for i, (kind, value) in enumerate(_VALUES.items())
+)
+
+_LOCAL = """
+CREATE TABLE assets (historian text, tag int, kind text, label varchar);
+INSERT INTO assets VALUES ('north', 1, 'pump', 'a'), ('north', 2, 'valve', 'B'),
+  ('south', 2, 'pump', 'é'), ('south', 2, 'pump', 'é'), ('east', NULL, 'pump', NULL),
+  ('east', 7, 'valve', 'z'), ('gone', 3, 'pump', 'b');
+CREATE TABLE kinds AS SELECT unnest('{pump,fan}'::text[]) AS kind;
+GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC;
+GRANT UPDATE ON assets TO PUBLIC;
+ANALYZE assets, kinds;
+"""
+_HAS_ICU = "SELECT EXISTS (SELECT FROM pg_collation WHERE collname = 'en-x-icu')"
+
+
+@pytest.fixture(scope="module")
+def labs(create_plant):
+    labs = {
+        name: create_plant(pg_bin=server)
+        for name, server in zip(_PLANTS, (BY_AGE[0], HUB_SERVERS[0], BY_AGE[-1]))
+    }
+    for seed, (name, lab) in enumerate(labs.items()):
+        collate = 'COLLATE "en-x-icu"' if name != "north" and lab.historian.primary.value(_HAS_ICU) else ""
+        columns = _COLUMNS.format(**_PLANTS[name], quality="quality", mode="mode", collate=collate)
+        lab.historian.primary.sql(_PLANT.format(**_PLANTS[name], columns=columns, seed=seed / 10))
+        lab.historian.primary.sql(_TYPED)
+    return labs
+
+
+def _copy_union(labs, union):
+    """Fills tables with what each plant itself shows the reader."""
+    tables = dict.fromkeys(("readings", "recent", "guarded"), _COLUMNS.format(**_ON_HUB)) | {
+        "setpoints": "tag int"
+    }
+    for table, columns in tables.items():
+        union.execute(f"CREATE TABLE {table} (historian text, {columns})")
+    for name, lab in labs.items():
+        with lab.historian.primary.connect(**login_of(lab.historian.mirrors[0])) as plant:
+            plant.execute("SET extra_float_digits = 3")
+            for table in tables:
+                granted = "tag" if table == "setpoints" else "*"
+                ((content,),) = rows(
+                    plant, f"SELECT json_agg(t)::text FROM (SELECT {granted} FROM {table}) t"
+                )
+                union.execute(
+                    f"INSERT INTO {table} SELECT *"
+                    f" FROM json_populate_recordset(json_populate_record(NULL::{table}, %s), %s)",
+                    [f'{{"historian": "{name}"}}', content],
+                )
+
+
+@pytest.fixture(scope="module", params=HUB_SERVERS, ids=lambda server: f"hub{major_of(server)}")
+def hub(request, labs):
+    """Its database `local` has the union. On a busy machine a mirror can be stale, which changes no row."""
+    with hub_over(labs, request.param, **{"pgdiode.allow_stale": "on"}) as hub:
+        hub.sql(_LOCAL)
+        hub.sql("CREATE DATABASE local")
+        with hub.connect(dbname="local") as union:
+            _copy_union(labs, union)
+            union.execute(f"{_TYPED}; {_LOCAL}")
+        yield hub
+
+
+@pytest.fixture
+def sessions(hub):
+    with hub.session() as fleet, hub.session(dbname="local") as union:
+        yield fleet, union
+
+
+def _answer(session, query):
+    try:
+        result = session.execute(query).pgresult
+    except psycopg.Error as error:
+        raise AssertionError(f"{error}, in the database {session.info.dbname}: {query}") from error
+    types = [psycopg.postgres.types[result.ftype(column)].name for column in range(result.nfields)]
+    return types, [
+        [result.get_value(row, column) for column in range(result.nfields)] for row in range(result.ntuples)
+    ]
+
+
+def _same(kind, a, b):
+    """Floats are added in another order, and 1.0 may stand for a group that also has 1.00."""
+    if a == b or a is None or b is None:
+        return a == b
+    if kind.startswith("float"):
+        return math.isclose(float(a), float(b), rel_tol=1e-11, abs_tol=1e-11)
+    return kind == "numeric" and decimal.Decimal(a.decode()) == decimal.Decimal(b.decode())
+
+
+def _compare(sessions, query, context=""):
+    (wanted_types, wanted), (types, got) = (_answer(session, query) for session in reversed(sessions))
+    assert (types, len(got)) == (wanted_types, len(wanted)), f"{context} {query}"
+    for row, wanted_row in zip(got, wanted):
+        assert row == wanted_row or all(map(_same, types, row, wanted_row)), f"{context} {query}"
+    return got
+
+
+@pytest.mark.parametrize("count", [100, pytest.param(10_000, marks=pytest.mark.long)])
+def test_generated_queries_equal_those_of_a_local_union(hub, sessions, count):
+    generator = Generator(f"{hub.major} {count}", ["C", "en-x-icu"] if hub.value(_HAS_ICU) else ["C"])
+    with_rows = 0
+    for _ in range(count):
+        zone = f"SET timezone = '{generator.random.choice(ZONES)}';"
+        for session in sessions:
+            session.execute(zone)
+        with_rows += bool(_compare(sessions, generator.query(), zone))
+    assert with_rows > count * 0.6
+
+
+def test_awkward_queries_do_too(sessions):
+    for hash_joins in ("on", "off"):
+        sessions[0].execute(f"SET enable_hashjoin = {hash_joins}")
+        for query in Path(__file__).with_name("awkward_queries.sql").read_text().split(";")[:-1]:
+            _compare(sessions, query)
+
+
+# Each with the most rows that any one mirror may send, of its 200.
+_PUSHED_DOWN = {
+    "SELECT id FROM readings WHERE id < 4 AND ts < now() + interval '99 years' ORDER BY 1": 3,
+    "SELECT count(*) FROM readings WHERE ts >= '2026-06-01'::date AND label < 'b' AND mode = 'auto'": 1,
+    "SELECT value FROM readings ORDER BY value DESC NULLS LAST LIMIT 5 OFFSET 2": 7,
+    "SELECT label FROM readings ORDER BY historian, label LIMIT 30": 30,
+    "SELECT id FROM readings ORDER BY 1 LIMIT 9223372036854775807 OFFSET 590": 200,
+    "SELECT sum(energy)::text, avg(energy)::text, stddev(energy)::text FROM readings": 1,
+    "SELECT sum(odd), variance(odd) FROM readings": 1,
+    "SELECT historian, id, stddev(odd) FROM readings WHERE odd > 99 GROUP BY 1, 2 ORDER BY 1, 2": 9,
+    "SELECT historian < 'o', count(*) FROM readings WHERE historian < 'o' GROUP BY 1": 1,
+    "SELECT sum(counter), avg(counter), stddev(counter) FROM readings": 1,
+    "SELECT avg(id), stddev(id), stddev(quality) FROM readings": 1,
+    "SELECT historian, avg(value), stddev(value), min(label) FROM guarded GROUP BY 1 ORDER BY 1": 1,
+    "SELECT date_trunc('month', ts), count(*) FROM readings GROUP BY 1 ORDER BY 1": 9,
+    "SELECT extract(hour FROM ts), count(*) FROM readings GROUP BY 1 ORDER BY 1": 24,
+    "SELECT historian, count(*) FROM readings WHERE historian = 'east' AND id < 0 GROUP BY 1": 0,
+    "SELECT count(*) FROM readings r JOIN assets a ON a.tag = r.id WHERE kind = 'valve'": 2,
+    "SELECT count(*) FROM readings r JOIN assets a ON a.tag = r.id JOIN kinds USING (kind)": 4,
+    "SELECT count(r.id) FROM assets a LEFT JOIN readings r ON (a.historian, a.tag) = (r.historian, r.id)": 2,
+    "SELECT count(*) FROM readings WHERE id IN (SELECT tag FROM assets)": 4,
+    "SELECT count(*) FROM assets a WHERE NOT EXISTS (SELECT FROM readings WHERE id = a.tag)": 4,
+    "SELECT count(*) FROM assets a WHERE EXISTS (SELECT FROM readings WHERE id = a.tag)": 4,
+    "WITH s AS MATERIALIZED (SELECT tag FROM setpoints) SELECT sum(id) FROM readings JOIN s ON s.tag = id": 8,
+    "SELECT to_jsonb(r), tableoid::regclass::text FROM readings r WHERE id = 9 ORDER BY historian": 1,
+}
+
+
+def test_mirrors_filter_limit_aggregate_and_match_keys(sessions):
+    for session in sessions:
+        session.execute("SET timezone = 'CET'")  # Also an abbreviation, which has no summer time.
+    for query, most in _PUSHED_DOWN.items():
+        _compare(sessions, query)
+        assert max(last_query(sessions[0], "rows").values()) <= most, query
+
+
+def test_only_the_historians_that_can_match_are_asked(sessions):
+    fleet = sessions[0]
+    for session in sessions:
+        session.execute("SET plan_cache_mode = force_generic_plan")
+        session.execute(
+            "PREPARE top (text, int) AS SELECT id FROM readings WHERE historian = $1 ORDER BY 1 LIMIT $2"
+        )
+    for query, asked in {
+        "SELECT count(*) FROM readings WHERE historian ~ 'th$'": {"north": 1, "south": 1},
+        "SELECT count(*) FROM readings WHERE historian = (SELECT min(historian) FROM assets)": {"east": 1},
+        "SELECT count(*) FROM readings WHERE historian = 'nowhere'": {},
+        "EXECUTE top ('north', 2)": {"north": 2},
+        "EXECUTE top ('south', 9)": {"south": 9},
+        "EXECUTE top ('east', NULL)": {"east": 200},
+        "SELECT count(*) FROM readings WHERE (historian, id) IN (('north', 1), ('east', 2))": {
+            "north": 1,
+            "east": 1,
+        },
+        "SELECT count(*) FROM readings r JOIN assets a ON (a.historian, a.tag) = (r.historian, r.id)"
+        " WHERE kind = 'pump'": {"north": 1, "south": 1},
+    }.items():
+        _compare(sessions, query)
+        assert last_query(fleet, "rows") == asked, query
+
+
+def test_a_join_is_right_with_too_many_keys_and_with_keys_that_cannot_be_read_twice(sessions):
+    for session in sessions:
+        session.execute(
+            "CREATE TEMP TABLE many AS SELECT repeat(i::text, 1 << 20) label FROM generate_series(10, 19) i"
+        )
+        session.execute("INSERT INTO many VALUES ('a'); CREATE TEMP SEQUENCE turns")
+    _compare(sessions, "SELECT count(*) FROM readings JOIN many USING (label)")
+    assert set(last_query(sessions[0], "rows").values()) == {200}
+    _compare(
+        sessions,
+        "SELECT count(*) FROM readings JOIN assets a ON a.tag = id WHERE nextval('turns') + 0 * a.tag < 8",
+    )
+
+
+def test_every_portable_type_crosses_between_any_two_versions(hub, sessions):
+    fleet, union = sessions
+    columns = ", ".join(f"c{i}" for i in range(len(_VALUES)))
+    types, (row,) = _answer(union, "TABLE typed")
+    assert _answer(fleet, f"SELECT {columns} FROM typed") == (types, [row] * 3)
+    if hub.major < 17 <= major_of(BY_AGE[-1]):
+        with fails("22008", "infinite interval"):
+            fleet.execute("SELECT span FROM forever WHERE historian = 'east'")
+
+
+def test_a_cancelled_query_ends_on_mirrors_of_any_version(labs, sessions):
+    def sleepers():
+        query = "SELECT count(*) FROM pg_stat_activity WHERE wait_event LIKE 'PgSleep'"
+        return sum(lab.historian.mirrors[0].value(query) for lab in labs.values())
+
+    with ThreadPoolExecutor(1) as pool:
+        query = pool.submit(rows, sessions[0], "TABLE sleeping")
+        try:
+            wait_for(lambda: sleepers() == 3, "every mirror to run the query")
+        finally:
+            sessions[0].cancel()
+        assert isinstance(query.exception(), psycopg.errors.QueryCanceled)
+    wait_for(lambda: sleepers() == 0, "the mirrors to end the query", 30, 0.1)
+    assert rows(sessions[0], "SELECT count(*) FROM readings") == [(600,)]
+
+
+def test_text_crosses_whatever_the_clients_encoding(hub):
+    query = "SELECT DISTINCT label, unit FROM readings WHERE label = %s AND unit = '°C'"
+    with hub.session(client_encoding="LATIN1") as session:
+        assert rows(session, query, "é") == [("é", "°C")]
+
+
+def test_what_a_hub_cannot_do_is_refused(sessions):
+    fleet = sessions[0]
+    with fails("42501", 'historian "south" refuses this reader.*permission denied for table setpoints'):
+        fleet.execute("SELECT secret FROM setpoints WHERE historian = 'south'")
+    fleet.execute("SET pgdiode.allow_partial = on")
+    with fails("22012", 'historian "east": division by zero'):
+        fleet.execute("SELECT sum(1 / (id - 7)) FROM readings WHERE historian = 'east'")
+    with fails("0A000", "system columns"):
+        fleet.execute("SELECT ctid FROM readings")
+    with fails("42501", "permission denied for foreign table"):
+        fleet.execute("DELETE FROM readings")
+    with fails("0A000", "cannot be read under REPEATABLE READ"):
+        fleet.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM readings")

@@ -1,0 +1,234 @@
+"""The hub's tables follow the plants', and each person reads with the rights of the mapped role."""
+
+import pytest
+from hub_tools import HUB_SERVERS, change, fails, hub_over, last_query, needs_hub, rows, warnings_of
+from psycopg import sql
+
+pytestmark = needs_hub
+
+_COLUMNS = """SELECT attname || ' ' || format_type(atttypid, atttypmod) FROM pg_attribute
+    WHERE attrelid = %s::regclass AND attnum > 0 ORDER BY attnum"""
+_DRIFT = "SELECT column_name, historian, on_plant, on_hub FROM pgdiode.drift WHERE table_name = %s"
+
+
+@pytest.fixture(scope="module")
+def north(create_plant):
+    return create_plant(pg_bin=HUB_SERVERS[0])
+
+
+@pytest.fixture(scope="module")
+def south(create_plant):
+    return create_plant(pg_bin=HUB_SERVERS[0], initdb_args=["--encoding=WIN1252"])
+
+
+@pytest.fixture(scope="module")
+def hub(north, south):
+    with hub_over({"north": north, "south": south}, HUB_SERVERS[0], **{"pgdiode.allow_stale": "on"}) as hub:
+        yield hub
+
+
+@pytest.fixture
+def alice(hub):
+    with hub.session() as session:
+        yield session
+
+
+def columns(hub, table):
+    return [column for (column,) in hub.sql(_COLUMNS, table)]
+
+
+def test_each_table_and_view_appears_once_and_the_digest_tells_of_changes(hub, alice, north, south):
+    def digests():
+        return dict(hub.sql("SELECT historian, digest FROM pgdiode.catalog_digests()"))
+
+    for lab in (north, south):
+        change(
+            lab,
+            """CREATE SCHEMA grid; SET search_path = grid; CREATE TABLE parted (n int) PARTITION BY LIST (n);
+            CREATE TABLE part PARTITION OF parted DEFAULT; INSERT INTO parted VALUES (1);
+            CREATE VIEW seen AS TABLE parted; CREATE MATERIALIZED VIEW kept AS TABLE parted;
+            CREATE TABLE hyper (); CREATE TABLE _hyper_1_1_chunk () INHERITS (hyper)""",
+        )
+    assert hub.sync_tables() == {f"grid.{name}": "created" for name in ("parted", "seen", "kept", "hyper")}
+    assert hub.sync_tables() == {}
+    assert sorted(rows(alice, "TABLE grid.kept")) == [("north", 1), ("south", 1)]
+
+    before = digests()
+    change(north, "CREATE TABLE grid.part_2 PARTITION OF grid.parted FOR VALUES IN (2); ANALYZE grid.parted")
+    change(south, "DROP VIEW grid.seen")
+    assert [name for name, digest in digests().items() if digest != before[name]] == ["south"]
+    with fails("HV021", 'historian "south" has changed.*"grid.seen" does not exist'):
+        alice.execute("TABLE grid.seen")
+    assert hub.sync_tables() == {"grid.seen": "altered"}
+    assert rows(alice, "TABLE grid.seen") == [("north", 1)]
+    assert rows(alice, _DRIFT, "seen") == [(None, "south", "absent", "read as empty")]
+
+    change(south, "CREATE VIEW grid.seen AS SELECT 2 AS n")
+    with fails("HV021", 'historian "south" has changed.*"seen" is new there'):
+        alice.execute("SELECT count(*) FROM grid.seen")
+    for lab in (north, south):
+        change(lab, "DROP VIEW grid.seen")
+    assert hub.sync_tables() == {"grid.seen": "dropped"}
+
+
+def test_no_value_is_misread_while_columns_drift(hub, alice, north, south):
+    for lab in (north, south):
+        change(
+            lab, "CREATE TABLE t (v int, w int, s varchar(2)); INSERT INTO t VALUES (9, 1, 'a'), (10, 1, 'a')"
+        )
+    hub.sync_tables()
+    hub.sql("CREATE VIEW on_t AS TABLE t")
+    alice.execute("PREPARE highest AS SELECT max(v) FROM t; EXECUTE highest")
+
+    change(north, "ALTER TABLE t ADD extra int DEFAULT 5")
+    assert hub.sync_tables() == {"public.t": "altered"}
+    assert rows(alice, "SELECT historian, sum(extra) FROM t GROUP BY 1 ORDER BY 1") == [
+        ("north", 10),
+        ("south", None),
+    ]
+
+    change(
+        south,
+        "ALTER TABLE t ALTER v TYPE text, ALTER w TYPE numeric USING 1.4,"
+        " ALTER s TYPE varchar(9), ADD extra int",
+    )
+    for query, how in {
+        "EXECUTE highest": 'column "v" is no longer of type integer',
+        "SELECT count(*) FROM t WHERE w = 1": 'column "w" is no longer',
+        "SELECT s FROM t": 'column "s" is no longer',
+        "SELECT extra FROM t": '"extra" is new there',
+    }.items():
+        with fails("HV021", f'historian "south" has changed.*{how}'):
+            alice.execute(query)
+    assert rows(alice, "SELECT count(*) FROM t") == [(4,)]
+
+    with alice.transaction():
+        alice.execute("SELECT FROM t")
+        assert hub.sync_tables() == {"public.t": "busy"}
+    assert hub.sync_tables() == {"public.t": "replaced"}
+    assert columns(hub, "t") == ["historian text", "w numeric", "s character varying", "extra integer"]
+    assert rows(alice, "SELECT sum(w)::text FROM t") == [("4.8",)]
+    left_out = "left out, since none of the plants' types holds the values of all"
+    assert {row for row in rows(alice, _DRIFT, "t") if row[0] != "s"} == {
+        ("v", "north", "integer", left_out),
+        ("v", "south", "text collated as C", left_out),
+        ("w", "north", "integer", "read as numeric"),
+    }
+
+
+def test_text_is_ordered_alike_wherever_the_work_is_done(hub, alice, north, south):
+    if not hub.sql("SELECT 1 FROM pg_collation WHERE collname = 'en-x-icu'"):
+        pytest.skip("this PostgreSQL has no ICU")
+    for lab in (north, south):
+        change(
+            lab,
+            """CREATE COLLATION blind (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+            CREATE TABLE names (spoken text COLLATE "en-x-icu", bytes text, loose text COLLATE blind);
+            INSERT INTO names VALUES ('a', 'é', 'x'), ('B', '€', 'X')""",
+        )
+    hub.sync_tables()
+    # The euro sign comes before the letter in WIN1252, and after it in UTF-8.
+    query = "SELECT min(spoken), min(bytes) FROM names WHERE historian = 'south'"
+    assert rows(alice, query) == [("a", "é")]
+    for column, first in (("spoken", "a"), ("bytes", "é")):
+        assert rows(alice, f"SELECT {column} FROM names WHERE historian = 'south' ORDER BY 1 LIMIT 1") == [
+            (first,)
+        ]
+    assert rows(alice, "SELECT count(*) FROM names WHERE loose = 'x'") == [(2,)]
+    assert {(row[0], row[3]) for row in rows(alice, _DRIFT, "names")} == {
+        ("loose", "compared by the hub's default collation")
+    }
+
+
+def test_names_from_the_plants_stay_text(hub, alice, north):
+    odd = """a"b'; DROP SCHEMA pgdiode; -- \\ $$ %s {x,y}=é"""
+    name = sql.Identifier(odd)
+    hub.sql("CREATE TABLE taken AS SELECT 1 AS mine")
+    change(
+        north,
+        sql.SQL(
+            """CREATE SCHEMA {0}; CREATE TYPE {0} AS ENUM ('on');
+            CREATE TABLE {0}.{0} AS SELECT 'on'::{0} AS {0}, 7 AS historian, 8 AS "select";
+            CREATE TABLE taken (n int); CREATE SCHEMA pgdiode; CREATE TABLE pgdiode.extra ()"""
+        ).format(name),
+    )
+    hub.add_historian(odd, north.historian)
+    try:
+        outcomes = hub.sync_tables()
+        assert (outcomes.pop("public.taken"), outcomes.pop("pgdiode.extra"), *outcomes.values()) == (
+            "failed",
+            "failed",
+            "created",
+        )
+        cursor = alice.execute(sql.SQL("SELECT * FROM {0}.{0} WHERE {0} = 'on' ORDER BY 1").format(name))
+        assert [column.name for column in cursor.description] == [
+            "historian",
+            odd,
+            "plant_historian",
+            "select",
+        ]
+        assert cursor.fetchall() == [(odd, "on", 7, 8), ("north", "on", 7, 8)]
+        assert hub.sql("TABLE taken") == [(1,)]
+        assert (None, "north", "present", 'not followed: relation "taken" already exists') in rows(
+            alice, _DRIFT, "taken"
+        )
+    finally:
+        hub.sql(sql.SQL("DROP SERVER {} CASCADE").format(name))
+        change(north, "DROP TABLE taken, pgdiode.extra")
+        hub.sync_tables()
+    assert rows(alice, "SELECT historian FROM pgdiode.historians") == [("north",), ("south",)]
+
+
+def test_a_person_reads_as_the_mapped_role_or_is_refused_by_name(hub, alice, north, south):
+    for lab in (north, south):
+        change(
+            lab,
+            "CREATE VIEW me AS SELECT current_user AS role, current_setting('application_name') AS person",
+        )
+    change(north, "CREATE USER crew PASSWORD 'crew' IN ROLE pgdiode_readers")
+    hub.sync_tables()
+    hub.add_person("bob")
+    hub.sql("CREATE ROLE fitters; CREATE VIEW shared AS TABLE me; GRANT SELECT ON shared TO PUBLIC")
+    hub.map_role("fitters", "north", user="crew", password="crew")
+    everywhere = "SELECT role, person FROM shared ORDER BY historian"
+    with hub.session("bob") as bob:
+        assert rows(bob, everywhere) == [("reader", "bob")] * 2
+        hub.sql("GRANT fitters TO bob; ALTER VIEW shared OWNER TO bob")
+        assert rows(bob, everywhere) == [("crew", "bob"), ("reader", "bob")]
+        assert rows(alice, everywhere) == [("reader", "alice")] * 2
+        assert rows(bob, "SELECT DISTINCT umoptions FROM pg_user_mappings") == [(None,)]
+
+        hub.map_role("bob", user="crew", password="crew")
+        with fails("42501", 'historian "south" refuses this reader'):
+            bob.execute(everywhere)
+        assert ("south", "refused") in rows(bob, "SELECT historian, state FROM pgdiode.historians")
+        warnings = warnings_of(bob)
+        bob.execute("SET pgdiode.allow_partial = on")
+        assert rows(bob, everywhere) == [("crew", "bob")]
+        assert 'historian "south" refuses this reader, and is left out' in warnings
+        assert last_query(bob, "outcome")["south"] == "refused"
+
+    hub.sql("CREATE SERVER west FOREIGN DATA WRAPPER pgdiode")
+    try:
+        with fails("42501", 'historian "west" refuses this reader.*"alice" is mapped to no role'):
+            alice.execute(everywhere)
+    finally:
+        hub.sql("DROP SERVER west")
+
+
+def test_bad_options_and_a_readers_use_of_the_supervisors_interface_are_refused(hub, alice):
+    for option, sqlstate, words in (
+        ("mirrors '{host=example.invalid port=1}'", "HV024", "not a mirror's address"),
+        ("mirrors '{hostaddr=127.0.0.1 port=1 password=x}'", "HV024", "not a mirror's address"),
+        ("mirrors 'one'", "22P02", "malformed array"),
+        ("password 'x'", "HV00D", 'invalid option "password"'),
+    ):
+        with fails(sqlstate, words):
+            hub.sql(f"CREATE SERVER bad FOREIGN DATA WRAPPER pgdiode OPTIONS ({option})")
+    for statement in (
+        "SELECT pgdiode.ask('SELECT 1', NULL)",
+        "SELECT pgdiode.sync_tables()",
+        "SET pgdiode.max_pull = '9GB'",
+    ):
+        with fails("42501", "permission denied"):
+            alice.execute(statement)
