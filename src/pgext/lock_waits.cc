@@ -2,6 +2,8 @@
 
 #include <span>
 
+#include "pgext/lock_table.h"
+
 namespace pgdiode {
 namespace {
 
@@ -19,7 +21,7 @@ bool AwaitLock(const LOCKTAG& tag) {
     if (LockAcquireExtended(&tag, AccessExclusiveLock, true, false, false, nullptr)) return true;
     HandleStartupProcInterrupts();
 #endif
-    pg_usleep(kNapMicroseconds);
+    AwaitLockRoom(kNapMicroseconds);
   }
   return false;
 }

@@ -35,20 +35,6 @@ int64_t Nanoseconds() {
   return now.tv_sec * 1'000'000'000 + now.tv_nsec;
 }
 
-void CountPins(StandbyBoard& board, int64_t now) {
-  constexpr int64_t kSamples = 100;
-  if (now < board.pins_counted_at + StandbyBoard::kPinsCountedEveryMs * 1'000'000) return;
-  board.pins_counted_at = now;
-  uint32_t pinned = 0;
-  for (int64_t sample = 0; sample < kSamples; ++sample) {
-    // One from each stretch, with no stride that a pattern of pins could share.
-    const int64_t buffer =
-        sample * NBuffers / kSamples + (now / 1000 + sample * sample) % (NBuffers / kSamples + 1);
-    pinned += BUF_STATE_GET_REFCOUNT(pg_atomic_read_u32(&GetBufferDescriptor(buffer % NBuffers)->state)) != 0;
-  }
-  board.pinned_percent = pinned;
-}
-
 // Call before each read that may begin a transaction.
 bool IsStraggler(const StandbyBoard& board, uint32_t let_in, int64_t now) {
   if (std::exchange(let_in_at_command, std::nullopt).value_or(let_in) != let_in) straggled = {let_in, now};
@@ -58,7 +44,6 @@ bool IsStraggler(const StandbyBoard& board, uint32_t let_in, int64_t now) {
 
 bool MayRead(StandbyBoard* board, int socket) {
   const int64_t now = Nanoseconds();
-  CountPins(*board, now);
   const uint32_t let_in = board->newcomers_let_in;
   if (!IsBetweenTransactions() || !IsReader()) return true;
   if (began_after != kNoReader && !IsTransactionOrTransactionBlock() && ScheduleTablespaceCheck())

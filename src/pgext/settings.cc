@@ -46,13 +46,6 @@ void LetClusterNameBeReloaded() {
   (*found)->context = PGC_SIGHUP;
 }
 
-bool WorksForSession() {
-#if PG_VERSION_NUM >= 180000
-  if (MyBackendType == B_IO_WORKER) return true;  // It logs the bad pages that readers ask for.
-#endif
-  return MyProcPort != nullptr || MyDatabaseId != InvalidOid;
-}
-
 }  // namespace
 
 // Anybody may set them, as any custom setting. It changes nothing.
@@ -65,14 +58,6 @@ void DefineSettings() {
   DefineCustomStringVariable("pgdiode.reason", "Why it is in that state.", nullptr, &reason, "", PGC_USERSET,
                              GUC_NO_SHOW_ALL, nullptr, nullptr, ShowReason);
   LetClusterNameBeReloaded();
-}
-
-void NoteLogged(const ErrorData& message) {
-  if (BulletinOfMirror() == nullptr) return;
-  // What a session or its worker logs must not pass for the server's own word.
-  if (WorksForSession()) dup2(STDOUT_FILENO, STDERR_FILENO);
-  if (!IsUnderPostmaster && message.sqlerrcode == ERRCODE_INVALID_PARAMETER_VALUE)
-    ++BulletinOfMirror()->failed_loads;
 }
 
 }  // namespace pgdiode

@@ -1,4 +1,4 @@
-// The extension's side of process/bulletin.h: the mirror's state as a setting, and failed reloads.
+// The extension's side of process/bulletin.h: the mirror's state as a setting.
 #pragma once
 
 #include "pgext/compat/server.h"
@@ -7,8 +7,5 @@ namespace pgdiode {
 
 // Defines pgdiode.state and pgdiode.reason, and lets cluster_name be reloaded.
 void DefineSettings();
-
-// Call before each message is written to the server's log.
-void NoteLogged(const ErrorData& message);
 
 }  // namespace pgdiode

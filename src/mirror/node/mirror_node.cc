@@ -60,7 +60,7 @@ class MirrorNode final : public Node {
     threads_.Start("prove-copies", std::bind_front(&Prover::CompareWithCopies, &*prover_));
     threads_.Start("prove-staged", std::bind_front(&Prover::CompareStagedDatabases, &*prover_));
     threads_.Every("certificate", 1s, [this] { NoteFingerprint(); });
-    threads_.Every("notes", Lifecycle::kTick, [this] { lifecycle_->SaveNotes(); });
+    threads_.Start("notes", std::bind_front(&MirrorNode::SaveNotes, this));
     threads_.Every("state", Lifecycle::kTick, [this] { Tick(); });
     return {};
   }
@@ -106,6 +106,15 @@ class MirrorNode final : public Node {
     return Fail("this is a mirror, not a receiver", "list it under channel.siblings");
   }
 
+  // Tick() tells of changes. The timer is for a write that has failed.
+  void SaveNotes(const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      const uint64_t seen = notes_changed_.count();
+      lifecycle_->SaveNotes();
+      notes_changed_.Wait(seen, Now() + 500ms, stop);
+    }
+  }
+
   // Files that are of no use leave the old certificate in service.
   void NoteFingerprint() {
     if (auto fingerprint = Fingerprint(config_.standby.tls)) fingerprint_.Set(std::move(*fingerprint));
@@ -115,6 +124,8 @@ class MirrorNode final : public Node {
     const Instant now = Now();
     const auto [health, outlook, report, building] = lifecycle_->Tick();
     health_log_.Note(health);
+    const std::pair notes(lifecycle_->notes(), lifecycle_->context().sources.roll());
+    if (std::exchange(last_notes_, notes) != notes) notes_changed_.Notify();
     const Prover::Report proof = prover_->Tick(report && report->standby.damage);
 
     Json status = StatusOf(config_.keys, health);
@@ -165,6 +176,8 @@ class MirrorNode final : public Node {
   Guarded<std::pair<Json, Instant>> status_;
   Guarded<std::string> fingerprint_;
   HealthLog health_log_;
+  std::pair<MirrorNotes, Roll> last_notes_;
+  Signal notes_changed_;
   ClockRepeats clock_repeats_;
   std::unique_ptr<ChannelServer> server_;
   Threads threads_;

@@ -20,7 +20,10 @@ ReceiversWal::ReceiversWal(const MirrorConfig& config, uint64_t system_id, Path 
   }
   saved_ = std::make_shared<RightsReport>(rights_);
   saver_ = StartThread("revocations", [this](const std::stop_token& end) {
-    while (Sleep(200ms, end)) Save();
+    while (Sleep(200ms, end)) {
+      const uint64_t seen = changed_.count();
+      if (Save()) changed_.Wait(seen, Now() + 1h, end);
+    }
   });
 }
 
@@ -29,12 +32,13 @@ ReceiversWal::~ReceiversWal() {
   Save();
 }
 
-void ReceiversWal::Save() {
+bool ReceiversWal::Save() {
   const std::shared_ptr<const RightsReport> wanted = wanted_.Get();
-  if (!wanted || wanted == saved_) return;
+  if (!wanted || wanted == saved_) return true;
   Bytes bytes;
   for (const Bytes& piece : CutIntoPieces(*wanted)) ByteWriter(bytes).Sized(piece);
   if (*wanted == *saved_ || RealDisk().ReplaceFile(notes_, AsText(bytes))) saved_ = wanted;
+  return saved_ == wanted;
 }
 
 Result<Intervals> ReceiversWal::Survey() {

@@ -21,7 +21,10 @@ class ReceiversWal final : public WalAhead {
   Result<Intervals> Survey() override;
   std::optional<WalFeed::Chunk> ReadFrom(Lsn from) override;
   RightsReport TakeRights() override { return std::exchange(rights_, {}); }
-  void Remember(const RightsReport& found) override { wanted_.Set(std::make_shared<RightsReport>(found)); }
+  void Remember(const RightsReport& found) override {
+    wanted_.Set(std::make_shared<RightsReport>(found));
+    changed_.Notify();
+  }
 
  private:
   struct Source {
@@ -32,7 +35,8 @@ class ReceiversWal final : public WalAhead {
 
   // Fills `frames_`.
   Result<> Fetch(Source& source, Lsn from);
-  void Save();
+  // False if the disk refused.
+  bool Save();
 
   const MirrorConfig& config_;
   const uint64_t system_id_;
@@ -43,6 +47,7 @@ class ReceiversWal final : public WalAhead {
   const Path notes_;
   Guarded<std::shared_ptr<const RightsReport>> wanted_;
   std::shared_ptr<const RightsReport> saved_;  // For Save().
+  Signal changed_;
   std::jthread saver_;
 };
 

@@ -53,11 +53,6 @@ struct StandbyBoard {
   // ended.
   std::atomic<int64_t> stragglers_wait_ns;
 
-  // Of the buffers, by a sample that sessions take as they read their commands.
-  static constexpr int64_t kPinsCountedEveryMs = 10;
-  std::atomic<uint32_t> pinned_percent;
-  std::atomic<int64_t> pins_counted_at;
-
   // How often replay has passed a shutdown checkpoint or the end of a recovery of the plant.
   std::atomic<uint64_t> plant_starts;
 

@@ -9,6 +9,8 @@
 #include <ctime>
 #include <string_view>
 
+#include "pgext/shared/activity_report.h"
+
 namespace pgdiode {
 
 // It goes on while the machine is suspended.
@@ -72,9 +74,9 @@ struct BulletinPage {
   };
 
   // The server reads these here, and not in its data directory.
-  static constexpr std::array<std::string_view, 8> kFiles = {
+  static constexpr std::array<std::string_view, 7> kFiles = {
       "postgresql.conf",    "postgresql.auto.conf", "pg_hba.conf",         "pg_ident.conf",
-      "pgdiode/plant.conf", "pgdiode/refused.conf", "pgdiode/reload.conf", "pgdiode/identity.pem"};
+      "pgdiode/plant.conf", "pgdiode/refused.conf", "pgdiode/identity.pem"};
   struct File {
     uint32_t size;
     std::array<char, 8 << 20> text;
@@ -96,11 +98,35 @@ struct BulletinPage {
   std::atomic<bool> ready;                // The extension has loaded, and has passed its self-test.
   std::atomic<uint64_t> failed_loads;     // How often it has passed over a setting.
 
+  // The startup process writes these.
+  std::atomic<bool> consistent;        // Replay has reached a consistent state.
+  std::atomic<uint64_t> failed_reads;  // How often it could not read its WAL. Once is usual at each start.
+
+  // The last message in which the server itself, rather than a session, told of a failure.
+  using Message = std::array<char, 1024>;
+  Message last_failure;
+  // The latest errors with the SQLSTATE of corrupt data. A process takes the next number of `corruptions`,
+  // writes the message and then sets `written`, which the mirror clears.
+  struct Corruption {
+    std::atomic<bool> written;
+    Message message;
+  };
+  std::atomic<uint32_t> corruptions;
+  std::array<Corruption, 64> latest_corruptions;
+
+  // The limit on what sessions log: see pgext/server_log.h.
+  struct SessionMessages {
+    std::atomic<int64_t> second;
+    std::atomic<uint32_t> count;     // In that second.
+    std::atomic<uint32_t> left_out;  // Since the mirror last said so.
+  } session_messages;
+
   // The time of a commit that was replayed before this server's start, in microseconds since 1970, or 0.
   std::atomic<int64_t> earlier_commit;
   Posted<Databases> closed;  // No reader may begin a transaction there.
   Posted<State> state;
   std::array<Posted<File>, kFiles.size()> files;
+  ActivityReport activity;
 };
 
 }  // namespace pgdiode

@@ -71,8 +71,9 @@ class Supervisor final : public Standby {
 
   void SetInventory(const Inventory& inventory) override {
     shared_.With([&](Shared& shared) {
-      if (inventory != *shared.orders.inventory)
-        shared.orders.inventory = std::make_shared<Inventory>(inventory);
+      if (inventory == *shared.orders.inventory) return;
+      shared.orders.inventory = std::make_shared<Inventory>(inventory);
+      wake_.Notify();
     });
   }
 
@@ -154,8 +155,7 @@ class Supervisor final : public Standby {
 
     const std::shared_ptr<Postmaster> server =
         TRY(Postmaster::Start(directory_.bin_dir(), directory_.path(), extension, custodian_.ledger(),
-                              directory_.bulletin().descriptor(), storage->descriptors(),
-                              [this](std::string_view line) { custodian_.NoteLogLine(line); }));
+                              directory_.bulletin(), storage->descriptors()));
     starts_ = shared_.With([&](Shared& now) {
       now.orders.admit_at.reset();
       now.server = server;
@@ -168,6 +168,7 @@ class Supervisor final : public Standby {
     const std::optional<std::string> ended = server->Ended();
     Report({});
     server->Stop(abandoned_ ? SIGQUIT : signal.value_or(SIGQUIT));
+    NoteCorruptions();
     if (abandoned_ && stop.stop_requested()) return {};
     custodian_.Release();
     if (signal) unloadable_.clear();
@@ -177,6 +178,11 @@ class Supervisor final : public Standby {
     const std::string complaint = server->last_complaint();
     const std::string ending =
         fmt::format("the standby {}{}", *ended, complaint.empty() ? "" : " after " + complaint);
+    if (complaint.ends_with("Bad system call")) {
+      spdlog::warn(
+          "a session tried to write a file, so the standby starts again. Hint: on the plant, revoke EXECUTE "
+          "on the SECURITY DEFINER function that allows this");
+    }
     // A library that does not load says nothing about the database, though its error can be that of a lost
     // file. Only the databases that have its extension need it. No library is to blame for a SIGKILL.
     const uint32_t loading = directory_.bulletin().page().loading_library;
@@ -201,6 +207,11 @@ class Supervisor final : public Standby {
                     : "it is started again by itself; free or repair its disk, or else reseed this mirror");
   }
 
+  void NoteCorruptions() {
+    for (const std::string& message : directory_.bulletin().TakeCorruptions())
+      custodian_.NoteLogLine(message);
+  }
+
   // Anew for each start, since PostgreSQL may have been updated meanwhile.
   void NoteFastReplay(const BulletinPage& page) {
     if (!page.ready) return;
@@ -218,6 +229,7 @@ class Supervisor final : public Standby {
     Instant last_unwell = Now();
     while (!stop.stop_requested()) {
       NoteFastReplay(directory_.bulletin().page());
+      NoteCorruptions();
       TRY(storage.Check());
       const uint64_t seen = wake_.count();
       Watch::Orders orders = shared_.Get().orders;

@@ -4,15 +4,15 @@
 
 #include <csignal>
 
-#include "postgres/standby/access/tcp_sessions.h"
+#include "postgres/files/control_file.h"
 #include "postgres/standby/process/own_session.h"
 #include "postgres/standby/readers/cores.h"
 #include "postgres/standby/readers/fitness.h"
-#include "postgres/standby/readers/replay_wait.h"
 
 namespace pgdiode {
 namespace {
 
+using Activity = StallDetector::Activity;
 using Piece = WalFilter::Piece;
 
 // Long enough for the trouble to be seen and for a passing one to pass.
@@ -42,13 +42,14 @@ Watch::Watch(const StandbyConfig& config, const DataDirectory& directory, Postma
       has_port_(config.port != 0),
       gate_(
           directory, server, config.reader_group, [this](const std::string& name) { return ConnectTo(name); },
-          wake),
+          [this] { return Observe(); }, wake),
       audits_(storage.board(), wake),
       rebuilds_(audit_, storage.board(), wake),
       lock_room_(wake),
       stranded_lock_(storage.board().loan, wake),
       lookout_(config.layout, directory.major_version(), feed, config.wal_ahead),
-      stalls_(ConflictPatience(config.role)) {}
+      stalls_(ConflictPatience(config.role)),
+      backup_checkpoint_(ParseLsn(ReadLabelField(directory.path(), "CHECKPOINT LOCATION")).value_or(0)) {}
 
 Result<std::unique_ptr<Watch>> Watch::Start(const StandbyConfig& config, const DataDirectory& directory,
                                             Postmaster& server, Limits limits, Libraries preloaded,
@@ -59,8 +60,8 @@ Result<std::unique_ptr<Watch>> Watch::Start(const StandbyConfig& config, const D
   watch->limits_ = std::move(limits);
   watch->installation_.Follow(directory.bin_dir() / "postgres");
   watch->preloaded_ = std::move(preloaded);
-  const auto on_send = [&storage, &locks = watch->catalog_locks_](Timeline timeline, const Piece& piece) {
-    locks.Note(piece);
+  const auto on_send = [&storage, &wake, &quiet = watch->quiet_](Timeline timeline, const Piece& piece) {
+    if (quiet) wake.Notify();
     storage.Expect(timeline, piece.start, piece.start + piece.bytes.size());
   };
   watch->wal_server_ =
@@ -77,24 +78,33 @@ Result<std::unique_ptr<Watch>> Watch::Start(const StandbyConfig& config, const D
   return watch;
 }
 
-// None may wait for what only the WAL that it holds can bring: see CatalogLocks. The room for locks is
-// counted as taken, so it comes last.
+// The room for locks is counted as taken, so it comes last.
 std::vector<WalServer::Guard> Watch::Guards() {
   return {
       {"a restartpoint, since the plant has copied or moved a database's files",
        std::bind_front(&FileCopyGuard::MaySend, &file_copies_)},
-      {"readers' transactions to end",
-       [this](const Piece& piece) { return audits_.MaySend(piece, catalog_locks_.held()); }},
+      {"readers' transactions to end", std::bind_front(&AuditGuard::MaySend, &audits_)},
       {"readers to give back the plant's locks", std::bind_front(&StrandedLock::MaySend, &stranded_lock_)},
       {"transactions that are older than a table or an index that the plant has rebuilt",
        [this](const Piece& piece) { return !piece.rebuild || rebuilds_.MaySend(*piece.rebuild); }},
       {"readers to be locked out before a change of roles",
        [this](const Piece& piece) { return !piece.commit || gate_.MaySend(*piece.commit); }},
-      {"room for its locks",
-       [this](const Piece& piece) { return lock_room_.MaySend(piece, catalog_locks_.held()); }}};
+      {"room for its locks", std::bind_front(&LockRoom::MaySend, &lock_room_)}};
+}
+
+// Replay keeps up with a plant that writes little but heartbeats, and no reader is at work.
+bool Watch::IsQuiet() const {
+  const auto at_work = [](const Backend& backend) {
+    return backend.type == Backend::Type::kReader &&
+           (backend.xact_start != 0 || backend.untracked_transaction != 0);
+  };
+  return status_.open && !failing_.Over(0s) && !restart_ && !after_audits_ && !audits_.busy() &&
+         seen_.replay_locks.empty() && !seen_.Any(at_work) && Now() - last_advance_ < 2s &&
+         Now() - advance_before_ > 500ms && feed_.end().lsn <= status_.replayed;
 }
 
 Duration Watch::interval() const {
+  if (quiet_) return 250ms;
   return (gate_.busy() || audits_.busy() || rebuilds_.busy() || lock_room_.holding()) &&
                  Now() - last_advance_ < 200ms
              ? 1ms
@@ -110,15 +120,19 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
                                .streams = progress.streams,
                                .record_end = progress.record_end,
                                .flushed = progress.flushed,
-                               .failed_reads = server_.failed_reads()};
+                               .failed_reads = directory_.bulletin().page().failed_reads};
   const Instant began = Now();
-  const Result<> examined = Examine(orders, progress, sample);
-  if (!examined && session_ && !session_->Query("SELECT")) session_.reset();
-  if (!examined && Passes(SetbackIn(examined.error())) && catalog_locks_.held()) GiveWay(progress);
-  if (session_ || server_.consistent())
+  const Result<> supervised = Supervise(orders, progress, sample);
+  const Result<> examined = supervised ? Examine(orders, progress) : supervised;
+  if (supervised && !examined && session_ && !session_->Query("SELECT")) session_.reset();
+  own_query_waits_ =
+      supervised && !examined && Passes(SetbackIn(examined.error())) && seen_.ReplayLocksCatalog();
+  if (const Result<> released = own_query_waits_ ? gate_.ReleaseUnread(status_.replayed) : Result<>();
+      !released)
+    spdlog::debug("cannot let a change of roles pass: {}", released.error().Text());
+  if (session_ || directory_.bulletin().page().consistent)
     file_copies_.Tend(std::max(status_.replayed, progress.replayed), admitted_,
                       storage_.board().restartpoint);
-  if (audit_) deadlocks_.Tend(catalog_locks_.held(), /*answered=*/examined.has_value());
   if (progress.disk_full) EndLargestSpiller();
   failing_.Set(!examined, began);
   stranded_lock_.Settle(/*may_recall=*/!audit_ || !admitted_ || audits_.drained() ||
@@ -130,16 +144,11 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   }
   faulty_.Set(!examined && !Passes(SetbackIn(examined.error())), began);
 
-  if (!session_) early_.Describe(sample);
-  // Unless our queries got far enough to see to that themselves.
-  if (!audit_ && !examined && catalog_locks_.held() &&
-      sample.activity != StallDetector::Activity::kWaitingForReader &&
-      sample.activity != StallDetector::Activity::kStopped && deaf_.Tend(stalls_.readers_overstay()))
-    sample.activity = StallDetector::Activity::kWaitingForReader;
-  if (sample.activity == StallDetector::Activity::kAsleep && storage_.awaited())
-    sample.activity = StallDetector::Activity::kWaitingForSync;
+  // That record may be gigabytes on, and until it comes nothing can be replayed.
+  if (!session_ && sample.record_end <= backup_checkpoint_) sample.record_end = 0;
   syncing_.Set(sample.activity == StallDetector::Activity::kWaitingForSync);
-  sample.toiled = stalls_.slow() && effort_.HasGrown();
+  const Backend* const startup = seen_.Find(Backend::Type::kStartup);
+  sample.toiled = stalls_.slow() && startup != nullptr && effort_.HasGrown(startup->pid);
   sample.replayed = status_.replayed;
   const std::optional<std::string> stall = stalls_.Observe(sample, Now());
   status_.consistent = session_.has_value();
@@ -167,11 +176,13 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   RenewIdentity();
   if (!renewed_) status_.warnings.push_back("the last certificate stays in use: " + renewed_.error().Text());
   status_.stuck = Verdict(stall, examined, progress);
+  quiet_ = true;  // First, so that WAL which comes meanwhile is not missed.
+  quiet_ = IsQuiet();
 
   // A server that has once read bad bytes can go on tripping over them after they were streamed afresh.
   looping_.Set(stall && !progress.error && !paused_.Over(0s) &&
                sample.activity != StallDetector::Activity::kStopped);
-  if (failing_.Over(kBeforeCure) && (gate_.holding() || lock_room_.holding())) {
+  if (failing_.Over(kBeforeCure) && (gate_.holding() || (!supervised && lock_room_.holding()))) {
     return Restart{.reason = "a change of roles or a lock waits, and " + examined.error().message,
                    .at_once = true};
   }
@@ -184,20 +195,90 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   return restart_;
 }
 
-// Our queries may be waiting for replay, so the standby's own reports have to do.
-void Watch::GiveWay(const WalServer::Progress& progress) {
-  status_.replayed = std::max(status_.replayed, progress.replayed);
-  rebuilds_.GiveWay(directory_.path(), progress.replayed);
-  if (const Result<> gave = gate_.GiveWay(session_ ? &*session_ : nullptr, progress.replayed); !gave)
-    spdlog::debug("cannot let a change of roles pass: {}", gave.error().Text());
+Result<Observation> Watch::Observe(const ActivityRequest& request) const {
+  return pgdiode::Observe(directory_.bulletin().page().activity, request,
+                          [this] { return stop_.stop_requested() || server_.Ended(); });
+}
+
+Result<> Watch::Supervise(const Orders& orders, const WalServer::Progress& progress,
+                          StallDetector::Sample& sample) {
+  if (directory_.bulletin().page().activity.worker == 0) {
+    if (IsStopped(server_.pid())) sample.activity = Activity::kStopped;
+    return directory_.IsReady() ? Fail("its background worker has not started") : Result<>();
+  }
+  admitted_ |= session_ && orders.admit_at &&
+               (status_.replayed >= *orders.admit_at || progress.IsOverAt(status_.replayed));
+  seen_ = TRY(Observe({.relation = audit_ && admitted_ ? audits_.Prepare() : LockLoan::Relation(),
+                       .locks_needed = lock_room_.needed()}));
+  if (session_ && !seen_.Find(session_->server_pid())) session_.reset();
+  if (!directory_.bulletin().page().consistent) {
+    // It may wait for a long time as it starts, whatever for.
+    sample.activity = JudgeActivity();
+    if (sample.activity == Activity::kWaitingForWal || sample.activity == Activity::kWaitingForReader)
+      sample.activity = storage_.awaited() ? Activity::kWaitingForSync : Activity::kAsleep;
+    return {};
+  }
+  if (!seen_.in_recovery) restart_ = {.reason = "it has left recovery", .at_once = true};
+  if (seen_.replayed > std::exchange(status_.replayed, seen_.replayed))
+    advance_before_ = std::exchange(last_advance_, seen_.at);
+  sample.activity = JudgeActivity();
+  for (const Backend& backend : seen_.backends) sample.blockers += backend.conflicts ? backend.pid : 0;
+  for (const Termination& session : GuardReplay(progress, sample.activity)) Terminate(session);
+  if (cpu_set_t cores; !audit_ && admitted_ && sched_getaffinity(0, sizeof cores, &cores) == 0) {
+    for (const pid_t pid : shedder_.Decide(seen_, progress.record_end, CPU_COUNT(&cores))) kill(pid, SIGINT);
+  }
+  if (!restart_ && audits_.drained()) restart_ = after_audits_;
+  if (audit_ && sample.activity == Activity::kWaitingForReader) ResumeStoppedReaders();
+  return {};
+}
+
+Activity Watch::JudgeActivity() const {
+  if (seen_.at - last_advance_ < 100ms) return Activity::kWorking;  // Short waits are part of its work.
+  for (const Backend::Type type :
+       {Backend::Type::kStartup, Backend::Type::kWalReceiver, Backend::Type::kWriter}) {
+    const auto stopped = [&](const Backend& backend) {
+      return backend.type == type && (type != Backend::Type::kWriter || backend.wait == Backend::Wait::kIo) &&
+             IsStopped(backend.pid);
+    };
+    if (seen_.Any(stopped)) return Activity::kStopped;
+  }
+  const Activity activity = ReplayActivity(seen_, storage_.awaited());
+  // It takes its locks back inside its wait for WAL, and may go on reporting that.
+  return activity == Activity::kWaitingForWal && stranded_lock_.taking_back() ? Activity::kWaitingForReader
+                                                                              : activity;
+}
+
+Terminations Watch::GuardReplay(const WalServer::Progress& progress, Activity activity) {
+  Terminations ended = buffer_room_.Decide(seen_, PrivateMemory);
+  const auto add = [&](const Terminations& more) { ended.insert(ended.end(), more.begin(), more.end()); };
+  add(blocked_clients_.Decide(seen_, activity == Activity::kWaitingForReader && stalls_.readers_overstay()));
+  audits_.WantDrained(after_audits_.has_value() || stranded_lock_.recalling());
+  if (admitted_) {
+    add(lock_room_.Decide(seen_));
+    rebuilds_.Decide(seen_);
+    if (audit_) add(audits_.Decide(seen_, {feed_.end().lsn, activity, own_query_waits_}));
+  }
+  const bool starved = activity == Activity::kWaitingForWal && progress.awaited.empty() && !audits_.busy() &&
+                       !rebuilds_.busy();
+  stranded_lock_.Decide(seen_, {.starved = starved, .behind_audit = audits_.wants_loan()});
+  return ended;
+}
+
+// Replay can wait for a session that has no transaction, as when a database is dropped. No one would look
+// there.
+void Watch::ResumeStoppedReaders() {
+  if (Now() < next_resume_) return;
+  next_resume_ = Now() + 1s;
+  for (const Backend& reader : seen_.Readers([](const Backend& backend) { return IsStopped(backend.pid); })) {
+    spdlog::warn("resuming the stopped session in process {}: replay may be waiting for it", reader.pid);
+    kill(reader.pid, SIGCONT);
+  }
 }
 
 // The commit that would free a catalog may lie behind a record that only this thread lets go. A login that is
 // given up goes on waiting in the server, so no other follows it there.
 Result<Connection> Watch::ConnectTo(const std::string& database) const {
-  const auto waits_for_lock = [&] {
-    return catalog_locks_.held() && OwnLoginWaits(directory_.path(), database);
-  };
+  const auto waits_for_lock = [&] { return gate_.LoginWouldWait(database); };
   return OpenOwnSession(directory_.Conninfo(superuser_, database), directory_.major_version(), stop_,
                         waits_for_lock);
 }
@@ -237,53 +318,36 @@ Result<> Watch::KeepAWayIn() {
                     "RemoveIPC=no in logind.conf",
                 .at_once = true};
   }
-  if (const Result<std::string> found = FindSuperuser(*session_)) {  // The plant may have locked the catalog.
-    no_superuser_ = found->empty();
-    if (!no_superuser_) superuser_ = *found;
+  if (Now() >= next_superuser_ || superuser_as_of_ != gate_.last_change() || failing_.Over(0s)) {
+    if (const Result<std::string> found =
+            FindSuperuser(*session_)) {  // The plant may have locked the catalog.
+      no_superuser_ = found->empty();
+      if (!no_superuser_) superuser_ = *found;
+      superuser_as_of_ = gate_.last_change();
+      next_superuser_ = Now() + 1min;
+    }
   }
   return directory_.KeepPrivate();
 }
 
-Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progress,
-                        StallDetector::Sample& sample) {
+Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progress) {
+  if (!seen_.in_recovery) return {};
   if (!session_) {
     if (!directory_.IsReady()) return {};
     TRY(OpenSession(orders));
+    wake_.Notify();  // The next round may admit readers.
   }
   TRY(KeepAWayIn());
 
-  const Row row = TRY(
-      OnlyRow(TRY(session_->Query("SELECT pg_is_in_recovery(), "
-                                  "(extract(epoch FROM pg_last_xact_replay_timestamp()) * 1000000)::int8, "
-                                  "pg_last_wal_replay_lsn(), "
-                                  "CASE WHEN pg_is_in_recovery() THEN pg_is_wal_replay_paused() END")),
-              4));
-  if (row[0] != "t") {
-    restart_ = {.reason = "it has left recovery", .at_once = true};
-    return {};
-  }
-  const Lsn replayed = TRY(ParseLsn(row[2]));
-  if (replayed > std::exchange(status_.replayed, replayed)) last_advance_ = Now();
-  std::optional<WallTime> time;
-  if (!row[1].empty()) time = WallTime(TRY(ParseInteger(row[1])) * 1us);
+  const Lsn replayed = status_.replayed = seen_.replayed;
+  const auto time = seen_.commit_time != 0 ? std::optional(WallTime(seen_.commit_time * 1us)) : std::nullopt;
   status_.replayed_time = TRY(last_commit_.Note(time, replayed, *session_));
-  if (admitted_) TRY(lock_room_.Tend(*session_, replayed));  // Our other queries need room too.
-  TRY(buffer_room_.Tend(*session_));
-  sample.activity = TRY(ReplayActivity());
-  TRY(catalog_locks_.Tend(*session_, replayed));
-  admitted_ |= orders.admit_at && (replayed >= *orders.admit_at || progress.IsOverAt(replayed));
-  if (admitted_) TRY(rebuilds_.Tend(*session_, replayed));
-  audits_.WantDrained(after_audits_.has_value() || stranded_lock_.recalling());
-  if (audit_ && admitted_) TRY(audits_.Tend(*session_, replayed, feed_.end().lsn, sample.activity));
-  if (!restart_ && audits_.drained()) restart_ = after_audits_;
-  const bool starved = sample.activity == StallDetector::Activity::kWaitingForWal &&
-                       progress.awaited.empty() && !audits_.busy() && !rebuilds_.busy();
-  TRY(stranded_lock_.Tend(*session_,
-                          {.replayed = replayed, .starved = starved, .behind_audit = audits_.wants_loan()}));
-  paused_.Set(row[3] == "t");
-  if (row[3] == "t") TRY(HandlePause());
+  paused_.Set(seen_.paused);
+  if (seen_.paused) TRY(HandlePause());
 
-  if (!audit_ && reserved_for_ != progress.streams) TRY(ReserveCores(server_.pid(), *session_));
+  const pid_t worker = directory_.bulletin().page().activity.worker;
+  if (!audit_ && reserved_for_ != progress.streams)
+    ReserveCores(server_.pid(), seen_, {session_->server_pid(), worker});
   reserved_for_ = progress.streams;
   TRY(directory_.BlockPromotion());
   if (const auto deaf = TRY(adopter_.Tend(*session_))) {
@@ -293,14 +357,15 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   TRY(CheckInventory(orders.inventory));
   if (!restart_ && adopter_.stale_zone())
     restart_ = {.reason = "the rules of the plant's time zone have changed"};
-  if (!audit_ && admitted_) TRY(shedder_.Tend(*session_, progress.record_end, replayed));
 
   const bool fit = admitted_ && replayed >= rebuilds_.unguarded_until() && !objection_ &&
                    !adopter_.objection() && !restart_;
   if (fit && !prober_) prober_.emplace(directory_, wake_);
   if (prober_) {
+    const bool nearly_full = std::ssize(seen_.backends) + 16 > limits_.at("max_connections");
     prober_->Order({superuser_, database_, gate_.open() ? gate_.admissions() : Admissions(),
-                    preloaded_.unloadable, awaited_, unfit_, gate_.last_change() + inventories_});
+                    preloaded_.unloadable, awaited_, unfit_, gate_.last_change() + inventories_,
+                    nearly_full});
   }
   const auto probed = prober_ ? prober_->report() : nullptr;
   return gate_.Tend(*session_, replayed, fit && probed && probed->inspected,
@@ -330,7 +395,7 @@ void Watch::ReportOnReaders() {
   status_.open = verdict && !verdict->fault;
   status_.awaiting = verdict && verdict->slow ? verdict->fault->Text() : "";
   // Consistency is all else that a standby waits for before it accepts connections.
-  no_snapshot_.Set(!session_ && server_.consistent() && !directory_.IsReady());
+  no_snapshot_.Set(!session_ && directory_.bulletin().page().consistent && !directory_.IsReady());
   if (no_snapshot_.Over(1s)) {
     status_.awaiting =
         "PostgreSQL lets nobody in, because a transaction with over 64 subtransactions was open on the plant "
@@ -418,33 +483,13 @@ Result<> Watch::HandlePause() {
   return {};
 }
 
-Result<StallDetector::Activity> Watch::ReplayActivity() {
-  // A busy plant never leaves replay still for this long, and the query below is not cheap.
-  if (Now() - last_advance_ < 100ms) {
-    to_end_ = 1;
-    return StallDetector::Activity::kWorking;
-  }
-  ReplayWait wait = TRY(AskReplayWait(*session_, storage_.awaited()));
-  // It takes its locks back inside its wait for WAL, and may go on reporting that.
-  if (wait.activity == StallDetector::Activity::kWaitingForWal && stranded_lock_.taking_back())
-    wait.activity = StallDetector::Activity::kWaitingForReader;
-  if (wait.activity == StallDetector::Activity::kWaitingForReader && stalls_.readers_overstay()) {
-    // Twice as many go each round, until replay moves. A client that never finishes its login is deaf too.
-    if (!TRY(EndDeafSessions(*session_, wait, to_end_))) TRY(gate_.EndOtherSessions(*session_));
-    to_end_ = std::min(2 * to_end_, 1024);
-  }
-  return wait.activity;
-}
-
 void Watch::EndLargestSpiller() {
   if (Now() < next_spill_check_) return;
   next_spill_check_ = Now() + 500ms;
   // A file can outlast its process, whose number may then be anybody's.
   const std::optional<pid_t> pid = LargestSpiller(directory_.path());
   if (pid && IsServerProcess(*pid, directory_.path()) && *pid != server_.pid()) {
-    spdlog::warn("ending the session in process {}: replay needs the disk that its temporary files take",
-                 *pid);
-    EndSession(*pid);
+    Terminate({*pid, "replay needs the disk that its temporary files take"});
   }
 }
 

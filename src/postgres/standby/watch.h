@@ -7,7 +7,6 @@
 #include "postgres/standby/access/setback.h"
 #include "postgres/standby/feed/wal_server.h"
 #include "postgres/standby/file_copy_guard.h"
-#include "postgres/standby/process/early_replay.h"
 #include "postgres/standby/process/installation.h"
 #include "postgres/standby/process/replay_effort.h"
 #include "postgres/standby/process/spell.h"
@@ -15,12 +14,10 @@
 #include "postgres/standby/readers/adopter.h"
 #include "postgres/standby/readers/audit_guard.h"
 #include "postgres/standby/readers/buffer_room.h"
-#include "postgres/standby/readers/catalog_deadlocks.h"
-#include "postgres/standby/readers/catalog_locks.h"
-#include "postgres/standby/readers/deaf_sessions.h"
 #include "postgres/standby/readers/last_commit.h"
 #include "postgres/standby/readers/lock_room.h"
 #include "postgres/standby/readers/rebuild_guard.h"
+#include "postgres/standby/readers/replay_wait.h"
 #include "postgres/standby/readers/shedder.h"
 #include "postgres/standby/readers/stranded_lock.h"
 #include "postgres/standby/standby.h"
@@ -74,18 +71,26 @@ class Watch {
 
   std::vector<WalServer::Guard> Guards();
 
-  void GiveWay(const WalServer::Progress& progress);
+  Result<Observation> Observe(const ActivityRequest& request = {}) const;
+  // The half of a round that needs no query, and so works whatever replay has locked.
+  Result<> Supervise(const Orders& orders, const WalServer::Progress& progress,
+                     StallDetector::Sample& sample);
+  StallDetector::Activity JudgeActivity() const;
+  Terminations GuardReplay(const WalServer::Progress& progress, StallDetector::Activity activity);
+  void ResumeStoppedReaders();
+  bool IsQuiet() const;
+
   Result<Connection> ConnectTo(const std::string& database) const;
   Result<> OpenSession(const Orders& orders);
   Result<> KeepAWayIn();
-  Result<> Examine(const Orders& orders, const WalServer::Progress& progress, StallDetector::Sample& sample);
+  // The half that reads the catalogs and the settings, when they may have changed.
+  Result<> Examine(const Orders& orders, const WalServer::Progress& progress);
   Result<> CheckInventory(const std::shared_ptr<const Inventory>& inventory);
   Result<> CheckLibraries(const Inventory& inventory);
   void RestartAfterAudits(std::string reason);
   void ReportOnReaders();
   void RenewIdentity();
   Result<> HandlePause();
-  Result<StallDetector::Activity> ReplayActivity();
   void EndLargestSpiller();
   std::optional<Error> Verdict(const std::optional<std::string>& stall, const Result<>& examined,
                                const WalServer::Progress& progress) const;
@@ -104,25 +109,27 @@ class Watch {
   const bool audit_;
   const bool has_port_;
   Gate gate_;
-  Adopter adopter_{directory_, [this](Connection& session) { return gate_.Reload(session); },
-                   [this] { return ConnectTo(database_); }};
+  Adopter adopter_{directory_, [this] { return gate_.Reload(); }, [this] { return ConnectTo(database_); }};
   LastCommit last_commit_{directory_};
-  CatalogLocks catalog_locks_;
-  CatalogDeadlocks deadlocks_{directory_.path()};
-  DeafSessions deaf_{directory_.path()};
   AuditGuard audits_;
   RebuildGuard rebuilds_;
   Shedder shedder_;
+  BlockedClients blocked_clients_;
   LockRoom lock_room_;
   StrandedLock stranded_lock_;
-  BufferRoom buffer_room_{storage_.board()};
+  BufferRoom buffer_room_;
   Lookout lookout_;
   StallDetector stalls_;
-  EarlyReplay early_{directory_.path()};
-  ReplayEffort effort_{directory_.path()};
+  ReplayEffort effort_;
+  std::atomic<bool> quiet_ = false;        // Rounds are rare, so new WAL must wake us.
   std::unique_ptr<WalServer> wal_server_;  // Uses the guards above.
 
+  const Lsn backup_checkpoint_;  // A base copy's replay begins only once it has the record here. Otherwise 0.
+  Observation seen_{};           // In this round.
+  bool own_query_waits_ = false;  // In the last, for a catalog that replay has locked.
   std::string superuser_;
+  Lsn superuser_as_of_ = 0;
+  Instant next_superuser_;
   bool no_superuser_ = false;  // None may log in any more, so our session is the last.
   Instant next_way_in_;
   std::string database_ = "postgres";
@@ -135,7 +142,7 @@ class Watch {
   Instant next_check_;
   Instant next_renewal_;
   Instant next_spill_check_;
-  int to_end_ = 1;  // Sessions in replay's way, in the next round.
+  Instant next_resume_;
   Result<> renewed_;
   std::optional<uint64_t> reserved_for_;  // The stream whose walreceiver may use every core.
   bool admitted_ = false;
@@ -149,6 +156,7 @@ class Watch {
   Spell looping_;
   Spell syncing_;
   Instant last_advance_;
+  Instant advance_before_;
   std::optional<Restart> restart_;
   std::optional<Restart> after_audits_;
   StandbyStatus status_;

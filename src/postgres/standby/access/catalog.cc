@@ -48,10 +48,6 @@ constexpr const char* kAdminpack =
 constexpr const char* kOpenDatabases =
     "SELECT datname, datdba FROM pg_database WHERE datallowconn AND datconnlimit <> -2";
 
-// Nothing but replay can have a relation's lock in this mode.
-constexpr const char* kLockOfReplay = R"(
-  SELECT FROM pg_lock_status() WHERE mode = 'AccessExclusiveLock' AND relation < $1 LIMIT 1)";
-
 // No transaction that has yet to commit is older.
 constexpr const char* kAgeOfOldestOpen = "age(pg_snapshot_xmin(pg_current_snapshot())::xid)";
 
@@ -213,10 +209,6 @@ Result<bool> RoleBecomesSuperuser(Connection& session, const Roles& roles) {
     if (role != roles.by_oid.end() && !role->second.superuser) return true;
   }
   return false;
-}
-
-Result<bool> ReplayHoldsLock(Connection& session, uint32_t below) {
-  return !TRY(session.Query(kLockOfReplay, {std::to_string(below)})).empty();
 }
 
 Result<std::set<uint32_t>> HarmlessRoleChanges(Connection& session) {

@@ -42,8 +42,6 @@ Result<> AuditUncommitted(Connection& session, const Connect& connect, const Ref
                           PrivilegeAudit& audit);
 // Whether a transaction that has yet to commit makes a superuser of a role that exists.
 Result<bool> RoleBecomesSuperuser(Connection& session, const Roles& roles);
-// Whether replay holds one of the plant's locks, on a relation whose OID is below that.
-Result<bool> ReplayHoldsLock(Connection& session, uint32_t below = UINT32_MAX);
 // By HashOid(), the roles that transactions which have yet to commit create with no power of their own, or
 // alter in nothing that bears on an open session.
 Result<std::set<uint32_t>> HarmlessRoleChanges(Connection& session);

@@ -52,7 +52,6 @@ class DataDirectory {
   Result<bool> WriteIdentity() const;  // For TLS. Returns whether it has changed.
   Result<> WriteReaders(const Admissions& admissions, const Refusals& refusals) const;
   Result<> WritePlantSettings(const SettingValues& settings) const;
-  Result<> WriteReloadMark(uint64_t mark) const;  // SHOW pgdiode.reload
   // What the server reads in place of "zone/NAME", "abbreviations/NAME" or "dictionary/NAME", from now on. An
   // empty one is an error. Those under "list/" are for our library.
   Result<> WriteShadows(const std::map<std::string, std::string>& files) const;

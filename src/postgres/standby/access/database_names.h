@@ -3,7 +3,6 @@
 #include <map>
 #include <set>
 #include <string>
-#include <string_view>
 
 #include "postgres/standby/access/roles.h"
 
@@ -16,9 +15,8 @@ class DatabaseNames {
   // Returns whether a database has newly taken a name that another has had.
   bool Note(const std::map<Oid, std::string>& databases);
 
-  bool AnyWasTakenFrom(Oid database) const;
-  // Whether the session with this process title and client's port asked for such a name.
-  bool WasTaken(Oid database, std::string_view title, std::string_view port) const;
+  // Whether a session in `database` that asked for it by `name` would now get another.
+  bool WasTaken(Oid database, const std::string& name) const { return taken_.contains({database, name}); }
 
  private:
   std::map<Oid, std::set<std::string>> had_;  // Today's names too.

@@ -5,12 +5,13 @@
 #include <algorithm>
 #include <csignal>
 
-#include "postgres/standby/access/tcp_sessions.h"
-
 namespace pgdiode {
 namespace {
 
-constexpr Duration kRolesInterval = 1s;
+// Roles are read after each commit that changes them, and also this often.
+constexpr Duration kRolesInterval = 10s;
+constexpr Duration kUnsettledInterval =
+    1s;                                  // While a revocation is ahead of replay, or a setting is in doubt.
 constexpr Duration kAuditInterval = 2s;  // At the most often, and only while catalogs change.
 constexpr Duration kLoginPatience = 250ms;
 constexpr Duration kTimeout = 2s;
@@ -29,11 +30,12 @@ bool MayOnlyVacuum(const CatalogChange& change) {
 }  // namespace
 
 Gate::Gate(const DataDirectory& directory, Postmaster& server, std::string reader_group, Connect connect,
-           Signal& wake)
+           std::function<Result<Observation>()> observe, Signal& wake)
     : directory_(directory),
       server_(server),
       reader_group_(std::move(reader_group)),
       connect_(std::move(connect)),
+      observe_(std::move(observe)),
       wake_(wake) {}
 
 void Gate::Shared::Pass(const CatalogCommit& commit, bool sensitive, bool grant) {
@@ -117,7 +119,7 @@ Result<> Gate::Tend(Connection& session, Lsn replayed, bool admit, const Refusal
     audited_at_.reset();
   if (!admit) {
     open_ = false;
-    TRY(Allow(session, {}, refusals));
+    TRY(Allow({}, refusals));
   }
   // What we read of the catalogs stays true only if no sensitive commit is on its way.
   if (!seen.guarding || replayed < seen.sensitive_commit) return {};
@@ -145,13 +147,13 @@ Result<> Gate::Tend(Connection& session, Lsn replayed, bool admit, const Refusal
         RolesAtRisk(roles_, seen.held->change, directory_.major_version(), harmless);
     std::erase_if(allowed, [&](const Admission& admission) { return at_risk.contains(admission.role); });
   }
-  TRY(Allow(session, allowed, refusals));
+  TRY(Allow(allowed, refusals));
   open_ = admit;
   shared_.With([](Shared& shared) { shared.tended = Now(); });
   return release ? Release(session, seen, refusals) : Result<>();
 }
 
-Result<> Gate::GiveWay(Connection* session, Lsn replayed) {
+Result<> Gate::ReleaseUnread(Lsn replayed) {
   Shared seen = shared_.Get();
   if (!seen.held || replayed < seen.held->after) return {};
   CatalogChange& change = seen.held->change;
@@ -166,15 +168,7 @@ Result<> Gate::GiveWay(Connection* session, Lsn replayed) {
   const std::set<Oid> at_risk = RolesAtRisk(roles_, change, directory_.major_version());
   Admissions allowed = known ? allowed_ : Admissions();
   std::erase_if(allowed, [&](const Admission& admission) { return at_risk.contains(admission.role); });
-  Intend(allowed, refused_);
-  if (sweep_owed_ && !(session && Allow(*session, allowed, refused_))) {
-    spdlog::warn("ending all readers' sessions: the plant changes rights while it has a catalog locked");
-    TRY(directory_.WriteReaders(allowed_, refused_));
-    server_.Send(SIGHUP);
-    Sleep(kLoginPatience, {});  // For a login that the postmaster had accepted before the signal.
-    TRY(EndTcpSessions(directory_.path(), server_.pid(), kTimeout));
-    sweep_owed_ = false;
-  }
+  TRY(Allow(allowed, refused_));
   LetGo(*seen.held);
   return {};
 }
@@ -215,7 +209,10 @@ Result<> Gate::ChooseAnew(Connection& session, Lsn replayed, const Shared& seen,
     if (settings_tried_at_ < seen.settings_commit || !refused_for_settings_.Places().empty())
       TrySettings(session, replayed);
     roles_read_at_ = roles_as_of_ = replayed;
-    next_roles_read_ = Now() + kRolesInterval;
+    const bool unsettled = !ahead_->rights.empty() || !ahead_->roles.empty() ||
+                           !ahead_->memberships.empty() || settings_tried_at_ < seen.settings_commit ||
+                           !refused_for_settings_.Places().empty();
+    next_roles_read_ = Now() + (unsettled ? kUnsettledInterval : kRolesInterval);
   }
   readers_ = ChooseReaders(roles_, reader_group_);
   if (ahead_->unreported) {
@@ -262,11 +259,11 @@ Result<> Gate::Release(Connection& session, const Shared& seen, const Refusals& 
   Lsn replayed = replayed_;
   while (replayed < commit.end && Now() < began + LoginPause::kLongest / 2) {
     Sleep(200us, {});
-    replayed = TRY(ParseLsn(TRY(session.QueryValue("SELECT pg_last_wal_replay_lsn()"))));
+    replayed = TRY(observe_()).replayed;
   }
   if (replayed >= commit.end) {
     TRY(ChooseAnew(session, replayed, passed, /*urgent=*/true));
-    TRY(Allow(session, readers_.admissions, refusals, std::move(pause)));
+    TRY(Allow(readers_.admissions, refusals, std::move(pause)));
   }
   shared_.With([&](Shared& shared) {
     shared.paused_until = std::max(shared.paused_until, began) + kPauseShare * (Now() - began);
@@ -279,8 +276,11 @@ Result<> Gate::Release(Connection& session, const Shared& seen, const Refusals& 
 // counts from now on. If they cannot be read, the commit may grant anything.
 void Gate::AuditHeld(Connection& session, Shared& seen, const Refusals& refusals) {
   CatalogChange& change = seen.held->change;
-  if (seen.held_to_audit && !change.unknown &&
-      !(MayOnlyVacuum(change) && ReplayHoldsLock(session, kFirstUserOid).value_or(true))) {
+  const auto catalog_locked = [&] {
+    const Result<Observation> now = observe_();
+    return !now || now->ReplayLocksCatalog();
+  };
+  if (seen.held_to_audit && !change.unknown && !(MayOnlyVacuum(change) && catalog_locked())) {
     change.unknown = !AuditUncommitted(session, connect_, refusals.ForAll(), change.database, privileges_) ||
                      (privileges_.OwnersGain() && change.databases && change.grants);
     roles_.dangerous_grants = privileges_.DangerousGrants();
@@ -324,30 +324,29 @@ void Gate::Intend(const Admissions& admissions, Refusals refusals) {
 }
 
 // Afterwards no other role has a session or can begin one, and none has one where it is refused.
-Result<> Gate::Allow(Connection& session, const Admissions& admissions, Refusals refusals,
-                     std::unique_ptr<LoginPause> pause) {
+Result<> Gate::Allow(const Admissions& admissions, Refusals refusals, std::unique_ptr<LoginPause> pause) {
   Intend(admissions, std::move(refusals));
   if (reload_owed_) TRY(directory_.WriteReaders(allowed_, refused_));
   // The postmaster attends to a signal before it accepts a connection.
   if (reload_owed_ && pause) kill(server_.pid(), SIGHUP);
   pause.reset();
-  const Result<> reloaded = reload_owed_ ? Reload(session) : Result<>();
+  const Result<> reloaded = reload_owed_ ? Reload() : Result<>();
   if (reloaded) reload_owed_ = false;
   // Even if they can come back for now. Then it stays owed.
-  if (sweep_owed_) TRY(EndOtherSessions(session));
+  if (sweep_owed_) TRY(EndOtherSessions());
   TRY(reloaded);
   sweep_owed_ = false;
   return {};
 }
 
-Result<> Gate::Reload(Connection& session) {
-  // Our session may owe the first mark to a reload that began before the files were written. It can owe the
+Result<> Gate::Reload() {
+  // The worker may owe the first signal to a reload that began before the files were written. It can owe the
   // second only to one that began later, and the postmaster accepts nobody during a reload.
-  for (int marks = 0; marks < 2; ++marks) {
-    TRY(directory_.WriteReloadMark(++reload_mark_));
+  for (int signals = 0; signals < 2; ++signals) {
+    const uint32_t before = TRY(observe_()).reloads;
     server_.Send(SIGHUP);
     const Instant deadline = Now() + kTimeout;
-    while (TRY(session.QueryValue("SHOW pgdiode.reload")) != std::to_string(reload_mark_)) {
+    while (TRY(observe_()).reloads == before) {
       if (Now() > deadline) return Fail("the postmaster does not reload pg_hba.conf");
       Sleep(1ms, {});
     }
@@ -355,44 +354,49 @@ Result<> Gate::Reload(Connection& session) {
   return {};
 }
 
-Result<> Gate::EndOtherSessions(Connection& session) {
-  // A process that is still logging in goes by the rules from before the reload, and is nobody's yet. So
-  // every process that exists now must prove harmless or end.
+bool Gate::LoginWouldWait(const std::string& database) const {
+  const Result<Observation> now = observe_();
+  return now && now->ReplayLocksCatalog() && now->Any([&](const Backend& login) {
+    // One that has yet to find its database waits for a shared catalog.
+    const auto named = roles_.databases.find(login.database);
+    return login.type == Backend::Type::kLogin && login.awaited_relation != 0 &&
+           (named == roles_.databases.end() || named->second == database);
+  });
+}
+
+// Where only newcomers are refused, a session in a transaction stays. It ends by itself if it begins another.
+bool Gate::MayStay(const Backend& reader, const Refusals& for_all) const {
+  const auto found = allowed_.lower_bound({reader.role, reader.database});
+  return found != allowed_.end() && found->role == reader.role && found->database == reader.database &&
+         !(reader.xact_start == 0 ? refused_ : for_all).Of(found->database_name, found->role_name) &&
+         !names_.WasTaken(reader.database, reader.login.database.data());
+}
+
+// Ends the sessions that may not stay, and the logins that do not finish within a moment.
+Result<> Gate::EndOtherSessions() {
+  // A process that is still logging in goes by the rules from before the reload, and PostgreSQL lists it
+  // nowhere until its client has spoken. So every process that has a TCP connection now must prove harmless
+  // or end.
   const Result<std::set<pid_t>> listed = ServerProcesses(directory_.path());
   std::set<pid_t> suspects = listed.value_or(std::set<pid_t>());
-  std::erase_if(suspects, [&](pid_t pid) {
-    return pid == server_.pid() ||
-           ProcessTitle(pid).ends_with(": stats collector");  // Version 14 lists it nowhere.
-  });
+  suspects.erase(server_.pid());
   std::set<pid_t> told;
   const Refusals for_all = refused_.ForAll();
   for (const Instant began = Now();; Sleep(1ms, {})) {
+    const Observation now = TRY(observe_());
     std::set<pid_t> refused;
-    for (const Row& row : TRY(session.Query(
-             "SELECT pid, usesysid, client_addr IS NOT NULL, datid, xact_start, client_port FROM "
-             "pg_stat_get_activity(NULL) "
-             "WHERE usesysid IS NOT NULL OR backend_type NOT IN ('client backend', 'not initialized')"))) {
-      const auto pid = static_cast<pid_t>(TRY(ParseInteger(row[0])));
-      const Admission wanted{static_cast<Oid>(ParseInteger(row[1]).value_or(kPublic)),
-                             static_cast<Oid>(ParseInteger(row[3]).value_or(0))};
-      const auto found = allowed_.lower_bound(wanted);
-      const bool admitted = row[2] == "t" && found != allowed_.end() && found->role == wanted.role &&
-                            found->database == wanted.database &&
-                            !(row[4].empty() ? refused_ : for_all).Of(found->database_name, found->role_name);
-      const bool astray = names_.AnyWasTakenFrom(wanted.database) &&
-                          names_.WasTaken(wanted.database, ProcessTitle(pid), row[5]);
-      if (row[2] == "t" && (!admitted || astray)) {
-        refused.insert(pid);
-      } else {
-        suspects.erase(pid);
+    for (const Backend& backend : now.backends) {
+      if (backend.type == Backend::Type::kReader && !MayStay(backend, for_all)) {
+        refused.insert(backend.pid);
+      } else if (backend.type != Backend::Type::kLogin) {
+        suspects.erase(backend.pid);
       }
     }
-    const Result<std::set<pid_t>> alive = listed ? ServerProcesses(directory_.path()) : listed;
-    if (!alive) {
-      for (const pid_t pid : refused) EndSession(pid);
-      return Fail(alive.error());
+    for (const pid_t pid : refused) {
+      if (told.insert(pid).second) Terminate({pid, "its rights or its database may have changed"});
     }
-    std::erase_if(suspects, [&](pid_t pid) { return !alive->contains(pid); });
+    const std::set<pid_t> alive = TRY(listed ? ServerProcesses(directory_.path()) : listed);
+    std::erase_if(suspects, [&](pid_t pid) { return !alive.contains(pid) || !HasTcpSocket(pid); });
     std::erase_if(refused_since_, [&](const auto& entry) { return !refused.contains(entry.first); });
     for (const pid_t pid : refused) refused_since_.try_emplace(pid, Now());
     ignored_ = std::ranges::any_of(refused_since_, [&](const auto& entry) {
@@ -403,12 +407,9 @@ Result<> Gate::EndOtherSessions(Connection& session) {
       return Fail(fmt::format("the session in process {} does not end", *suspects.begin()));
     }
     for (const pid_t pid : suspects) {
-      if ((refused.contains(pid) || Now() > began + kLoginPatience) && told.insert(pid).second) {
-        spdlog::info(
-            "ending the standby's session in process {}, {}", pid,
-            refused.contains(pid) ? "whose rights or database may have changed" : "which is slow to log in");
-        EndSession(pid);
-      }
+      if (now.asked_at > began + kLoginPatience && IsServerProcess(pid, directory_.path()) &&
+          told.insert(pid).second)
+        Terminate({pid, "it is slow to log in"});
     }
   }
 }

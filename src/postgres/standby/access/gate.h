@@ -28,7 +28,7 @@ class Gate {
  public:
   // Notifies `wake` when Tend() has work.
   Gate(const DataDirectory& directory, Postmaster& server, std::string reader_group, Connect connect,
-       Signal& wake);
+       std::function<Result<Observation>()> observe, Signal& wake);
 
   // For WalServer. The only method that another thread may call.
   bool MaySend(const CatalogCommit& commit);
@@ -38,17 +38,14 @@ class Gate {
   // on.
   Result<> Tend(Connection& session, Lsn replayed, bool admit, const Refusals& refusals,
                 const std::shared_ptr<const Revocations>& ahead);
-  // In place of a Tend() that failed because replay has locked a catalog, which it may do until after the
-  // commit that is held. This needs no answer, but may have to lock out more readers for want of one.
-  Result<> GiveWay(Connection* session, Lsn replayed);
+  // Replay may keep a catalog locked until after the held commit, so that Tend() cannot read what that commit
+  // does. This locks out whomever it might empower, and lets it go.
+  Result<> ReleaseUnread(Lsn replayed);
   // Afterwards every new session gets what the configuration files held before the call.
-  Result<> Reload(Connection& session);
+  Result<> Reload();
 
-  // Ends the sessions that are not admitted, those whose database's name another has taken, and logins that
-  // do not finish within a moment. Where only newcomers are refused, one in a transaction is spared. It ends
-  // by itself if it begins another.
-  Result<> EndOtherSessions(Connection& session);
-
+  // Whether a login to this database would wait for a lock, as another is doing.
+  bool LoginWouldWait(const std::string& database) const;
   bool open() const { return open_; }
   // Whether a session that is not admitted has outlasted the order to end for so long that it never will.
   bool ignored() const { return ignored_; }
@@ -96,13 +93,16 @@ class Gate {
   Shared LetGo(const CatalogCommit& commit);
   Result<> Release(Connection& session, const Shared& seen, const Refusals& refusals);
   void Intend(const Admissions& admissions, Refusals refusals);
-  Result<> Allow(Connection& session, const Admissions& admissions, Refusals refusals,
+  Result<> Allow(const Admissions& admissions, Refusals refusals,
                  std::unique_ptr<LoginPause> pause = nullptr);
+  bool MayStay(const Backend& reader, const Refusals& for_all) const;
+  Result<> EndOtherSessions();
 
   const DataDirectory& directory_;
   Postmaster& server_;
   const std::string reader_group_;
   const Connect connect_;
+  const std::function<Result<Observation>()> observe_;
   Signal& wake_;
   mutable Guarded<Shared> shared_;
 
@@ -130,7 +130,6 @@ class Gate {
   bool sweep_owed_ = false;
   std::map<pid_t, Instant> refused_since_;
   bool ignored_ = false;
-  uint64_t reload_mark_ = 0;
   bool open_ = false;
 };
 

@@ -4,10 +4,12 @@
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 
 #include <csignal>
 
 #include "base/fd.h"
+#include "postgres/standby/process/process.h"
 #include "tests/fixtures/standby_fixture.h"
 
 namespace pgdiode {
@@ -411,6 +413,40 @@ TEST_F(GateTest, WorksWhileReadersHoldEveryConnection) {
   ASSERT_TRUE(Mirrors("ALTER ROLE alice SUPERUSER"));
   EXPECT_FALSE(sessions.front().Query("SELECT 1"));
   EXPECT_TRUE(sessions.back().Query("SELECT 1"));
+}
+
+// The child stands for a parallel worker that is exiting, which PostgreSQL no longer lists.
+TEST_F(GateTest, AProcessWithNoClientIsNotTakenForASlowLogin) {
+  ASSERT_TRUE(Opens());
+  const pid_t child = fork();
+  if (child == 0) {
+    closefrom(0);
+    if (chdir(config_.pgdata.c_str()) == 0 && prctl(PR_SET_NAME, "postgres") == 0 &&
+        prctl(PR_SET_DUMPABLE, 1) == 0)
+      pause();
+    _exit(1);
+  }
+  ASSERT_GT(child, 0);
+  EXPECT_TRUE(Eventually([&] { return IsServerProcess(child, config_.pgdata); }));
+  EXPECT_TRUE(Mirrors("ALTER ROLE alice SUPERUSER"));
+  ASSERT_EQ(waitpid(child, nullptr, WNOHANG), 0);
+  kill(child, SIGKILL);
+  waitpid(child, nullptr, 0);
+}
+
+TEST_F(GateTest, WorksAfterTheBackgroundWorkerWasTerminated) {
+  ASSERT_TRUE(Opens());
+  Connection alice = Login("alice").value();
+  Connection bob = Login("bob").value();
+  ASSERT_EQ(std::ranges::count_if(ServerProcesses(config_.pgdata).value(),
+                                  [](pid_t pid) {
+                                    return ProcessTitle(pid).find("activity worker") != std::string::npos &&
+                                           kill(pid, SIGTERM) == 0;
+                                  }),
+            1);
+  ASSERT_TRUE(Mirrors("ALTER ROLE alice SUPERUSER"));
+  EXPECT_FALSE(alice.Query("SELECT 1"));
+  EXPECT_EQ(Answer(bob, "SELECT 1"), "1");
 }
 
 TEST_F(GateTest, ALoginThatBeganBeforeTheChangeCannotFinishAfterIt) {

@@ -36,7 +36,10 @@ std::shared_ptr<const Revocations> Lookout::Tend(Lsn replayed) {
   const Instant now = Now();
   const bool moved = std::exchange(replayed_, replayed) != replayed;
   if (moved) moved_at_ = now;
-  const bool still = now - moved_at_ > (replayable_.end().lsn > replayed ? kStillWithWal : kStillWithout);
+  // The first round after a quiet time begins as new WAL is sent, so one sight of such WAL means nothing.
+  const bool behind = replayable_.end().lsn > replayed;
+  const bool stays_behind = std::exchange(behind_, behind) && behind;
+  const bool still = now - moved_at_ > (stays_behind ? kStillWithWal : kStillWithout);
   shared_.With([&](Shared& shared) {
     bool looking = shared.look_from.has_value();
     if (still || now >= goal_due_) {
@@ -63,8 +66,10 @@ std::shared_ptr<const Revocations> Lookout::Tend(Lsn replayed) {
         ForgetUpTo(found.dropped, replayed) + ForgetUpTo(found.roles, replayed) +
         ForgetUpTo(found.memberships, replayed) +
         std::erase_if(found.rights, [&](const auto& entry) { return entry.second.at <= replayed; });
-    if (std::exchange(shared.changed, false) || forgotten > 0)
+    if (std::exchange(shared.changed, false) || forgotten > 0) {
       shared.unsaved = published_ = std::make_shared<Revocations>(found);
+      if (!looking) begun_.Notify();  // To save it.
+    }
   });
   return published_;
 }
@@ -91,7 +96,7 @@ void Lookout::Run(const OpenWalAhead& open, const std::stop_token& stop) {
         shared.changed |= !std::exchange(shared.found.looked, true);
     });
     Save(*wal);
-    begun_.Wait(seen, Now() + kPollInterval, stop);
+    begun_.Wait(seen, Now() + (from ? kPollInterval : 1h), stop);
   }
   Save(*wal);
 }

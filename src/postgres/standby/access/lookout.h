@@ -63,6 +63,7 @@ class Lookout {
 
   // For Tend() alone.
   Lsn replayed_ = 0;
+  bool behind_ = false;
   Instant moved_at_ = Now();
   Lsn goal_ = 0;  // Replay has caught up if it gets here by `goal_due_`.
   Instant goal_due_;

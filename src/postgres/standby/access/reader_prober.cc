@@ -8,10 +8,12 @@
 namespace pgdiode {
 namespace {
 
-constexpr Duration kInterval = 1s;
+constexpr Duration kInterval = 1s;  // Between rounds, while something changes or is amiss.
+constexpr Duration kQuietInterval = 10s;
 constexpr Duration kSecondTry = 250ms;
 constexpr Duration kAfterFailure = 2s;  // Each is a line in the log.
 constexpr Duration kAfterSuccess = 20s;
+constexpr Duration kAfterInspection = 1min;  // Unless a catalog changes.
 constexpr Duration kPatience = 5s;
 constexpr Duration kFullFor = 5s;
 constexpr const char* kNoVerdict = "no verdict";  // An Error::code.
@@ -120,6 +122,14 @@ Error WhyShutOut(Error error) {
   return error;
 }
 
+bool Differ(const ReaderProber::Orders& one, const ReaderProber::Orders& other) {
+  const auto key = [](const ReaderProber::Orders& orders) {
+    return std::tie(orders.superuser, orders.home, orders.readers, orders.unloaded, orders.awaited,
+                    orders.changes);
+  };
+  return key(one) != key(other) || one.unfit.size() != other.unfit.size();
+}
+
 }  // namespace
 
 void ReaderProber::Check::Note(const Result<>& outcome, Duration valid_for) {
@@ -145,25 +155,34 @@ void ReaderProber::Order(Orders orders) {
 
 void ReaderProber::Run(const std::stop_token& stop) {
   Check rounds;
+  Orders last;
+  Instant quiet_until;  // No round is needed before this, unless the orders change.
   while (!stop.stop_requested()) {
     const uint64_t seen = ordered_.count();
     const Instant began = Now();
-    if (const std::optional<Orders> orders = orders_.Get()) {
+    const std::optional<Orders> orders = orders_.Get();
+    const bool due = orders && (began >= quiet_until || orders->nearly_full || Differ(*orders, last));
+    if (due) {
+      last = *orders;
       Result<Report> report = Round(*orders, stop);
       if (stop.stop_requested()) return;
+      const bool well = report && report->refusals.Places().empty() && began > full_until_ + kInterval &&
+                        !(report->verdict && report->verdict->fault);
+      quiet_until = well ? std::min(began + kQuietInterval, NextDue()) : began;
       if (report || TellsOfServer(SetbackIn(report.error())))
         rounds.Note(report ? Result<>() : Fail(report.error()), kInterval);
       if (!report && session_ && !session_->Query("SELECT")) session_.reset();
       if (!report && rounds.failure) {
         const Error cause = Explain(*rounds.failure);
-        const auto last = report_.Get();
-        report = last ? *last : Report();
+        const auto before = report_.Get();
+        report = before ? *before : Report();
         report->verdict = {Error{"the standby does not answer: " + cause.message, cause.hint}};
       }
       if (report) Publish(std::move(*report));
       wake_.Notify();
     }
-    const Instant next = std::clamp(std::min(rounds.due, NextDue()), began + kSecondTry, began + kInterval);
+    const Instant next = std::clamp(due ? std::min(rounds.due, NextDue()) : quiet_until, began + kSecondTry,
+                                    began + kInterval);
     // However many roles and databases there are, we take at most a fifth of a core.
     const Duration rest = std::min<Duration>(4 * (Now() - began), 2s);
     ordered_.Wait(seen, std::max(next, Now() + rest), stop);
@@ -241,7 +260,7 @@ Result<> ReaderProber::Inspect(const Orders& orders, const std::stop_token& stop
     }
     if (session || is_new) check->failures = 1;  // That is proof enough.
     const bool was_fit = !check->failure;
-    check->Note(outcome, kAfterSuccess);
+    check->Note(outcome, kAfterInspection);
     if (was_fit == !check->failure) continue;
     for (auto& [role, trial] : databases_[name].trials) trial.due = Instant();
   }

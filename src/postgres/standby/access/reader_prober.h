@@ -12,10 +12,10 @@
 
 namespace pgdiode {
 
-// Finds out whether readers can be answered, by doing as they do: about once a second it logs in as one and
-// asks a query. Readers with the same settings and limits count as one, until that one fails. It also looks
-// into each database for what would give wrong answers. It has a thread of its own, since a sick server keeps
-// it waiting.
+// Finds out whether readers can be answered, by doing as they do: it logs in as one and asks a query, after
+// each change and every 10 s. Readers with the same settings and limits count as one, until that one fails.
+// It also looks into each database for what would give wrong answers. It has a thread of its own, since a
+// sick server keeps it waiting.
 class ReaderProber {
  public:
   struct Orders {
@@ -26,6 +26,7 @@ class ReaderProber {
     std::set<std::string> awaited;   // And those whose library the next start will try.
     std::map<int64_t, Error> unfit;  // Databases that this machine would sort wrongly, by OID.
     uint64_t changes = 0;            // Differs whenever catalogs or settings may have changed.
+    bool nearly_full = false;        // Few of the connections are left.
   };
   struct Report {
     bool inspected = false;  // It has looked into every database, so `refusals` is complete.

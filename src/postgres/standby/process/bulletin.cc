@@ -33,6 +33,22 @@ Result<std::unique_ptr<Bulletin>> Bulletin::Make() {
 
 Bulletin::~Bulletin() { munmap(&page_, sizeof page_); }
 
+void Bulletin::ExpectServer() {
+  page_.ready = page_.consistent = page_.activity.replay_lacks_lock_room = false;
+  page_.loading_library = 0;
+  page_.failed_reads = 0;
+  page_.last_failure = {};
+  page_.activity.worker = 0;
+}
+
+std::vector<std::string> Bulletin::TakeCorruptions() {
+  std::vector<std::string> messages;
+  for (BulletinPage::Corruption& slot : page_.latest_corruptions) {
+    if (slot.written && slot.written.exchange(false)) messages.emplace_back(slot.message.data());
+  }
+  return messages;
+}
+
 Duration Bulletin::TimeSuspended() {
   // We may lose the processor between two clocks.
   while (true) {

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <set>
 #include <string_view>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/fd.h"
@@ -24,9 +25,11 @@ class Bulletin {
 
   // For Postmaster::Start().
   int descriptor() const { return file_.get(); }
-  const BulletinPage& page() const { return page_; }
+  BulletinPage& page() const { return page_; }
   // Call before each start of a server.
-  void ExpectServer() { page_.ready = false, page_.loading_library = 0; }
+  void ExpectServer();
+  // The server's errors about corrupt data since the last call. If there were very many, only the latest.
+  std::vector<std::string> TakeCorruptions();
 
   // `suspended` is how long this machine has been so in all, which an Instant leaves out.
   void PostState(std::string_view state, std::string_view reason, Instant expiry,

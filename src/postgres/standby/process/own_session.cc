@@ -27,6 +27,9 @@ Result<Connection> OpenOwnSession(const std::string& conninfo, int major_version
                                       {"lc_messages", "C"},
                                       {"log_min_error_statement", "panic"},
                                       {"log_statement", "none"},
+                                      {"pgaudit.log", "none"},
+                                      {"pgaudit.role", ""},
+                                      {"auto_explain.log_min_duration", "-1"},
                                       {"jit", "off"}},
                          .timeout = 5s,
                          .waits_for_lock = std::move(waits_for_lock)};

@@ -7,6 +7,7 @@
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
+#include <sys/xattr.h>
 
 #include <array>
 #include <csignal>
@@ -55,8 +56,6 @@ struct Pipe {
 Result<Pipe> MakePipe() {
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC) != 0) return FailErrno("cannot make a pipe");
-  // While we are frozen it loses its log, rather than its ears: a blocked postmaster would not reload.
-  fcntl(ends[1], F_SETFL, O_NONBLOCK);
   return Pipe{Fd(ends[0]), Fd(ends[1])};
 }
 
@@ -69,8 +68,6 @@ Result<Child> Spawn(std::vector<std::string> command, const Path& directory, con
     if (const char* value = secure_getenv(name)) environment.push_back(fmt::format("{}={}", name, value));
   }
   if (sandbox != nullptr) std::ranges::copy(sandbox->variables(), std::back_inserter(environment));
-  // The server writes the titles of its processes over these strings, and we read the ends of those.
-  environment.push_back("PGDIODE_TITLE_ROOM=" + std::string(400, ' '));
   // The child finds the libraries as its first descriptors after the standard ones. The loader is given
   // the first, and the second is at kExtensionPath.
   constexpr int kFirstInherited = 3;
@@ -90,6 +87,10 @@ Result<Child> Spawn(std::vector<std::string> command, const Path& directory, con
   const std::vector<char*> variables = Pointers(environment);
   Pipe output = TRY(MakePipe());
   Pipe errors = sandbox != nullptr ? TRY(MakePipe()) : Pipe();
+  if (errors.theirs) {
+    // While we are frozen the postmaster loses its log, since it would not reload if it were blocked.
+    fcntl(errors.theirs.get(), F_SETFL, O_NONBLOCK);
+  }
 
   const pid_t parent = getpid();
   const pid_t pid = ForkWithSignalsBlocked();
@@ -158,10 +159,9 @@ bool HasAny(std::string_view line, std::initializer_list<std::string_view> phras
   return false;
 }
 
-// What our own reloads and probes, and every end of WAL, make the server say.
+// What our own reloads and every end of WAL make the server say.
 bool IsRoutine(std::string_view line) {
   return HasAny(line, {"LOG:  received SIGHUP", "LOG:  parameter \"", "LOG:  waiting for WAL",
-                       "FATAL:  the database system is", "DETAIL:  Consistent recovery state has not",
                        "FATAL:  terminating walreceiver process due to administrator command"});
 }
 
@@ -214,24 +214,44 @@ bool HasLostSharedMemory(pid_t pid) {
   return false;
 }
 
-std::string ProcessTitle(pid_t pid) {
-  const std::string title = ReadProcFile(pid, "cmdline");
-  return title.substr(0, title.find_last_not_of(std::string_view(" \0", 2)) + 1);
+int64_t PrivateMemory(pid_t pid) {
+  int64_t all = 0;
+  int64_t resident = 0;
+  int64_t shared = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> all >> resident >> shared;
+  return resident - shared;
+}
+
+bool HasTcpSocket(pid_t pid) {
+  const Path descriptors = fmt::format("/proc/{}/fd", pid);
+  const Result<std::vector<std::string>> names = RealDisk().List(descriptors);
+  return !names || std::ranges::any_of(*names, [&](const std::string& name) {
+    std::array<char, 32> protocol{};
+    return getxattr((descriptors / name).c_str(), "system.sockprotoname", protocol.data(),
+                    protocol.size() - 1) > 0 &&
+           std::string_view(protocol.data()).starts_with("TCP");
+  });
+}
+
+void Terminate(const Termination& session) {
+  spdlog::warn("ending the session in process {}: {}", session.pid, session.reason);
+  kill(session.pid, SIGTERM);
+  kill(session.pid, SIGCONT);
 }
 
 Result<std::shared_ptr<Postmaster>> Postmaster::Start(const Path& bin_dir, const Path& pgdata,
-                                                      std::string_view extension, int ledger, int bulletin,
-                                                      const std::vector<int>& shared,
-                                                      std::function<void(std::string_view)> on_line) {
+                                                      std::string_view extension, int ledger,
+                                                      const Bulletin& bulletin,
+                                                      const std::vector<int>& shared) {
   const Sandbox sandbox(bin_dir, pgdata);
   static_assert(BulletinPage::kFd == PageLedger::kFd + 1 && StandbyBoard::kFd == BulletinPage::kFd + 1);
-  std::vector<int> descriptors = {ledger, bulletin};
+  std::vector<int> descriptors = {ledger, bulletin.descriptor()};
   descriptors.insert(descriptors.end(), shared.begin(), shared.end());
   Child child = TRY(
       Spawn({bin_dir / "postgres", "-D", pgdata}, pgdata, &sandbox, {ShimLibrary(), extension}, descriptors));
   auto server = std::make_shared<Postmaster>();
   server->pgdata_ = pgdata;
-  server->on_line_ = std::move(on_line);
+  server->bulletin_ = &bulletin.page();
   server->pid_ = child.pid;
   server->log_thread_ = StartThread(
       "standby-log", [self = server.get(), child = std::move(child)](const std::stop_token& stop) {
@@ -275,67 +295,42 @@ void Postmaster::Stop(int signal) {
 // A reader chooses much of what its session logs, line ends included. So the library sends that to standard
 // output, and only standard error is believed.
 void Postmaster::RelayLogs(const Fd& server_log, const Fd& sessions_log, const std::stop_token& stop) {
-  constexpr size_t kMaxLineBytes = 2000;
-  constexpr int kMaxLinesPerSecond = 100;  // Readers can make errors as fast as they like.
-  Instant second_end;
-  int lines = 0;
+  constexpr size_t kMaxLineBytes = 2000;  // A longer line is logged in parts.
   const auto relay = [&](const std::string& line, bool own) {
-    if (IsRoutine(line)) return;
-    on_line_(line);
-    const bool fatal = own && NoteOwnLine(line);
-    if (Now() > second_end) {
-      if (lines > kMaxLinesPerSecond) spdlog::info("postgres: {} lines left out", lines - kMaxLinesPerSecond);
-      second_end = Now() + 1s;
-      lines = 0;
-    }
-    if (fatal) {
-      spdlog::warn("postgres {}", line);
-    } else if (++lines <= kMaxLinesPerSecond) {
-      spdlog::info("postgres {}", line);
-    }
+    if (own && IsRoutine(line)) return;
+    const std::string_view body = std::string_view(line).substr(line.find(' ') + 1);  // After "[pid] ".
+    const bool fatal = own && (body.starts_with("FATAL:") || body.starts_with("PANIC:"));
+    spdlog::log(fatal ? spdlog::level::warn : spdlog::level::info, "postgres {}", line);
+    if (fatal) last_fatal_line_.Set(std::string(body));
   };
+  std::atomic<uint32_t>& left_out = bulletin_->session_messages.left_out;
+  Instant next_count;
   const std::array logs = {&server_log, &sessions_log};
   std::array<pollfd, 2> waiting = {{{server_log.get(), POLLIN, 0}, {sessions_log.get(), POLLIN, 0}}};
   std::array<std::string, 2> texts;
   while (waiting[0].fd >= 0 || waiting[1].fd >= 0) {
-    if (poll(waiting.data(), waiting.size(), 100) <= 0) {
+    if (left_out > 0 && Now() >= next_count) {
+      spdlog::info("postgres: {} messages of sessions left out", left_out.exchange(0));
+      next_count = Now() + 1s;
+    }
+    if (poll(waiting.data(), waiting.size(), 1000) <= 0) {
       if (stop.stop_requested()) return;
       continue;
     }
     for (size_t index = 0; index < logs.size(); ++index) {
       std::string& text = texts[index];
       if (waiting[index].revents != 0 && !ReadMore(*logs[index], text)) waiting[index].fd = -1;
-      for (size_t end = 0; (end = text.find('\n')) != std::string::npos; text.erase(0, end + 1))
-        relay(text.substr(0, std::min(end, kMaxLineBytes)), logs[index] == &server_log);
-      text.resize(std::min(text.size(), kMaxLineBytes));  // The rest of a long line is dropped.
+      for (size_t end = 0; (end = std::min(text.find('\n'), kMaxLineBytes)) < text.size();) {
+        relay(text.substr(0, end), logs[index] == &server_log);
+        text.erase(0, text[end] == '\n' ? end + 1 : end);
+      }
     }
   }
 }
 
-bool Postmaster::NoteOwnLine(std::string_view line) {
-  if (!line.starts_with('[')) return false;
-  const std::string_view body = line.substr(line.find(' ') + 1);  // After "[pid] ".
-  const bool fatal = body.starts_with("FATAL:  ") || body.starts_with("PANIC:  ");
-  const bool logged = body.starts_with("LOG:  ");
-  const bool failed_read =
-      logged && HasAny(body, {"invalid ", "incorrect ", "could not read from", "unexpected "});
-  failed_reads_ += failed_read;
-  if (body.starts_with("LOG:  consistent recovery state reached")) consistent_ = true;
-  const bool trouble = failed_read || (logged && HasAny(body, {"forked off", "terminated by signal"}));
-  if (logged && HasAny(body, {"Bad system call"})) {
-    spdlog::warn(
-        "a session tried to write a file, so the standby starts again. Hint: on the plant, revoke EXECUTE on "
-        "the SECURITY DEFINER function that allows this");
-  }
-  last_complaint_.With([&](std::string& last) {
-    // That one quotes a reader's query.
-    if (just_complained_ && body.starts_with("DETAIL:  ") && !body.starts_with("DETAIL:  Failed process was"))
-      last += fmt::format(":{}", body.substr(std::strlen("DETAIL: ")));
-    just_complained_ =
-        (fatal || trouble) && !last.starts_with("PANIC");  // All that follows one is its effect.
-    if (just_complained_) last = body;
-  });
-  return fatal;
+std::string Postmaster::last_complaint() const {
+  const BulletinPage::Message failure = bulletin_->last_failure;
+  return failure[0] != 0 ? failure.data() : last_fatal_line_.Get();
 }
 
 }  // namespace pgdiode

@@ -3,8 +3,6 @@
 
 #include <sys/types.h>
 
-#include <atomic>
-#include <functional>
 #include <memory>
 #include <optional>
 #include <set>
@@ -14,6 +12,8 @@
 #include "base/disk.h"
 #include "base/fd.h"
 #include "base/thread.h"
+#include "postgres/standby/process/bulletin.h"
+#include "postgres/standby/process/observation.h"
 
 namespace pgdiode {
 
@@ -33,18 +33,22 @@ bool IsStopped(pid_t pid);
 bool IsAsleep(pid_t pid);
 // Whether a file of PostgreSQL's in /dev/shm that it uses has been removed, as systemd does at a logout.
 bool HasLostSharedMemory(pid_t pid);
-// Its name in ps, such as "postgres: checkpointer".
-std::string ProcessTitle(pid_t pid);
+// In pages. What it has touched of the buffers does not count.
+int64_t PrivateMemory(pid_t pid);
+// Whether it has a TCP socket, as a reader's process has from its fork on. True if that cannot be told.
+bool HasTcpSocket(pid_t pid);
+
+// Tells a session to end, even if a signal has stopped it, and logs that.
+void Terminate(const Termination& session);
 
 // A running server in a Sandbox, whose log goes into ours. It does not outlive the thread that started it.
 class Postmaster {
  public:
-  // `extension` is from ExtensionLibrary(), `ledger` from its Custody, `bulletin` from its Bulletin, and
-  // `shared` from its Storage. `on_line` gets each line of that log, on a thread of its own, until Stop().
+  // `extension` is from ExtensionLibrary(), `ledger` from its Custody, and
+  // `shared` from its Storage.
   static Result<std::shared_ptr<Postmaster>> Start(const Path& bin_dir, const Path& pgdata,
-                                                   std::string_view extension, int ledger, int bulletin,
-                                                   const std::vector<int>& shared,
-                                                   std::function<void(std::string_view)> on_line);
+                                                   std::string_view extension, int ledger,
+                                                   const Bulletin& bulletin, const std::vector<int>& shared);
 
   // Safe from any thread, and at any time.
   void Send(int signal);
@@ -54,26 +58,18 @@ class Postmaster {
   void Stop(int signal);
 
   pid_t pid() const { return pid_; }
-  // Whether it has said that replay has reached a consistent state.
-  bool consistent() const { return consistent_; }
-  // The last line that the server itself, rather than a session, logged about a failure.
-  std::string last_complaint() const { return last_complaint_.Get(); }
-  // How often it has said that it cannot read its WAL. Once is usual at each start.
-  uint64_t failed_reads() const { return failed_reads_; }
+  // The last failure that the server itself, rather than a session, reported. One from before the extension
+  // had loaded is quoted from the log.
+  std::string last_complaint() const;
 
  private:
   void RelayLogs(const Fd& server_log, const Fd& sessions_log, const std::stop_token& stop);
-  // Returns whether it tells of a failure that ended a process.
-  bool NoteOwnLine(std::string_view line);
 
   Path pgdata_;
-  std::function<void(std::string_view)> on_line_;
+  BulletinPage* bulletin_ = nullptr;
   pid_t pid_ = 0;
   Guarded<std::optional<std::string>> ended_;
-  Guarded<std::string> last_complaint_;
-  std::atomic<uint64_t> failed_reads_ = 0;
-  std::atomic<bool> consistent_ = false;
-  bool just_complained_ = false;  // For log_thread_ alone.
+  Guarded<std::string> last_fatal_line_;
   std::jthread log_thread_;
 };
 

@@ -10,7 +10,7 @@ namespace pgdiode {
 class Spell {
  public:
   void Set(bool so, Instant when = Now()) { since_ = so ? since_.value_or(when) : std::optional<Instant>(); }
-  bool Over(Duration duration) const { return since_ && Now() - *since_ > duration; }
+  bool Over(Duration duration, Instant now = Now()) const { return since_ && now - *since_ > duration; }
 
  private:
   std::optional<Instant> since_;

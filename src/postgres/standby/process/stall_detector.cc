@@ -15,6 +15,7 @@ std::optional<std::string> StallDetector::Observe(const Sample& sample, Instant 
                        sample.activity != Activity::kStopped &&
                        sample.activity != Activity::kWaitingForReader;
   if (content || sample.replayed != last_.replayed) stall_ = {};
+  if (sample.blockers != last_.blockers) stall_.blocked_by_same = {};
   last_ = sample;
   last_time_ = now;
 
@@ -28,6 +29,7 @@ std::optional<std::string> StallDetector::Observe(const Sample& sample, Instant 
     stall_.stopped += elapsed;
   } else if (sample.activity == Activity::kWaitingForReader && !starting) {
     stall_.blocked += elapsed;
+    stall_.blocked_by_same += elapsed;
   } else if (sample.activity == Activity::kWaitingForWal && could_go_on && !starting) {
     stall_.idle += elapsed;
   } else if (sample.activity != Activity::kWorking && could_go_on) {
@@ -40,7 +42,7 @@ std::optional<std::string> StallDetector::Observe(const Sample& sample, Instant 
   if (stall_.retries > 8) return "the standby keeps trying the same WAL";
   if (stall_.idle > 1500ms || stall_.asleep > 20s)
     return "the standby does not take the WAL that is ready for it";
-  if (stall_.blocked > conflict_patience_ + 2s) return "a session that is in its way does not end";
+  if (stall_.blocked_by_same > conflict_patience_ + 2s) return "a session that is in its way does not end";
   if (stall_.working > 10min) return "it has done nothing on one record for 10 minutes";
   return std::nullopt;
 }

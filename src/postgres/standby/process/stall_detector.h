@@ -28,6 +28,7 @@ class StallDetector {
     Lsn replayed = 0;
     uint64_t failed_reads = 0;  // Counts too.
     bool toiled = false;        // As ReplayEffort has it.
+    uint64_t blockers = 0;  // Differs whenever replay has cancelled another session, or one has given way.
   };
 
   explicit StallDetector(Duration conflict_patience) : conflict_patience_(conflict_patience) {}
@@ -49,6 +50,7 @@ class StallDetector {
     Duration idle{};
     Duration asleep{};
     Duration blocked{};
+    Duration blocked_by_same{};  // The part of that since `blockers` last changed.
     Duration working{};
   };
 

@@ -25,6 +25,17 @@ TEST(StallDetectorTest, IdlingOverAFlushedRecordIsStuckWithinTwoSeconds) {
   EXPECT_LT(TimeToAlarm({.activity = Activity::kStopped}), 2s);
 }
 
+TEST(StallDetectorTest, SessionsThatEndOneAfterAnotherAreNoStall) {
+  StallDetector detector(200ms);
+  StallDetector::Sample sample{
+      .activity = Activity::kWaitingForReader, .streams = 1, .record_end = 9, .flushed = 9, .replayed = 5};
+  for (Duration time{}; time < 30s; time += 50ms) {
+    sample.blockers = 1000 + time / 1s;
+    ASSERT_EQ(detector.Observe(sample, Instant(1h) + time), std::nullopt);
+  }
+  EXPECT_TRUE(detector.readers_overstay());
+}
+
 TEST(StallDetectorTest, AnIdlePlantOrHalfARecordIsNeverStuck) {
   EXPECT_EQ(TimeToAlarm({.activity = Activity::kWaitingForWal, .record_end = 5, .flushed = 9, .replayed = 5}),
             kNever);

@@ -31,7 +31,7 @@ constexpr const char* kProofZone = "pgdiode";
 
 }  // namespace
 
-Adopter::Adopter(const DataDirectory& directory, std::function<Result<>(Connection&)> reload,
+Adopter::Adopter(const DataDirectory& directory, std::function<Result<>()> reload,
                  std::function<Result<Connection>()> connect)
     : directory_(directory), reload_(std::move(reload)), connect_(std::move(connect)) {}
 
@@ -72,7 +72,7 @@ Result<> Adopter::Adopt(const Inventory& inventory, Connection& session) {
   }
   if (taken != choice.values) TRY(directory_.WritePlantSettings(taken));
   if (objection) objection_ = objection;  // It stands if the reload fails.
-  if (!TRY(Reload(session)) && !objection) {
+  if (!TRY(Reload()) && !objection) {
     return Fail("the postmaster could not take the plant's settings",
                 "its log says why, and it is asked again by itself");
   }
@@ -85,10 +85,11 @@ Result<> Adopter::Adopt(const Inventory& inventory, Connection& session) {
 
 // The postmaster passes a reload on even if it could not take it all itself, as when it cannot open a time
 // zone's file. New sessions would inherit what it had before.
-Result<bool> Adopter::Reload(Connection& session) {
+Result<bool> Adopter::Reload() {
   const std::atomic<uint64_t>& failed_loads = directory_.bulletin().page().failed_loads;
   const uint64_t before = failed_loads;
-  TRY(reload_(session));
+  files_due_ = {};
+  TRY(reload_());
   made_good_ = before;
   return failed_loads == before;
 }
@@ -97,8 +98,11 @@ Result<std::optional<std::string>> Adopter::Tend(Connection& session) {
   if (Now() < due_) return std::nullopt;
   due_ = Now() + 1s;
   std::ignore = directory_.Restore();
-  for (const Row& row : TRY(session.Query(kVoid))) return "it rejects its configuration: " + row.at(0);
-  if (directory_.bulletin().page().failed_loads != made_good_) TRY(Reload(session));
+  if (Now() >= files_due_) {
+    for (const Row& row : TRY(session.Query(kVoid))) return "it rejects its configuration: " + row.at(0);
+    files_due_ = Now() + 1min;
+  }
+  if (directory_.bulletin().page().failed_loads != made_good_) TRY(Reload());
   if (inventory_ && !unshaded_) TRY(Shade(session));
   if (unshaded_) objection_ = unshaded_;
   return std::nullopt;
@@ -129,7 +133,7 @@ Result<> Adopter::Shade(Connection& session) {
   // The postmaster reads abbreviations at a reload, and sessions inherit them.
   std::map<std::string, std::string> sets = choice.files;
   std::erase_if(sets, [](const auto& file) { return !file.first.starts_with("abbreviations/"); });
-  if (adopted_ && sets != sets_) TRY(Reload(session));
+  if (adopted_ && sets != sets_) TRY(Reload());
   sets_ = std::move(sets);
   unshaded_ = TRY(ReadBack(choice, session));
   if (!unshaded_) shaded_ = std::move(choice);

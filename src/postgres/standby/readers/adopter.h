@@ -13,7 +13,7 @@ namespace pgdiode {
 class Adopter {
  public:
   // `reload` returns once every new session would get what the files hold now.
-  Adopter(const DataDirectory& directory, std::function<Result<>(Connection&)> reload,
+  Adopter(const DataDirectory& directory, std::function<Result<>()> reload,
           std::function<Result<Connection>()> connect);
 
   // Afterwards new sessions have the inventory's settings, unless there is an objection.
@@ -32,12 +32,12 @@ class Adopter {
 
  private:
   // Returns whether the postmaster has taken every setting.
-  Result<bool> Reload(Connection& session);
+  Result<bool> Reload();
   Result<> Shade(Connection& session);
   Result<std::optional<Error>> ReadBack(const Shadows::Choice& choice, Connection& session);
 
   const DataDirectory& directory_;
-  const std::function<Result<>(Connection&)> reload_;
+  const std::function<Result<>()> reload_;
   const std::function<Result<Connection>()> connect_;
   std::optional<SettingValues> adopted_;  // If the server has taken all that it had to.
   std::set<std::string> custom_;
@@ -49,6 +49,7 @@ class Adopter {
   std::optional<Error> unshaded_;            // Why it does not.
   bool has_zones_ = false;                   // The postmaster may have cached some.
   Instant due_;
+  Instant files_due_;       // When the server is next asked whether it can read its configuration.
   uint64_t made_good_ = 0;  // How many of the postmaster's failures have been followed by a reload.
   std::optional<Error> objection_;
   bool stale_zone_ = false;

@@ -1,12 +1,6 @@
 #include "postgres/standby/readers/audit_guard.h"
 
-#include <spdlog/spdlog.h>
-
-#include <csignal>
-
-#include "postgres/standby/access/tcp_sessions.h"
-#include "postgres/standby/process/process.h"
-#include "postgres/standby/readers/replay_wait.h"
+#include <fmt/format.h>
 
 namespace pgdiode {
 namespace {
@@ -19,33 +13,22 @@ constexpr Duration kBeforeDeadlock = 5s;
 // What a look has cleared lapses before newcomers stop waiting, in case we freeze.
 constexpr Duration kClearedFor = 200ms;
 constexpr Lsn kClearedBytes = 16 << 20;  // Replay can take them within a moment.
-// With a catalog locked, a guard that has had no answer for this long will get none.
-constexpr Duration kPatience = 500ms;
-constexpr Duration kQueueInterval = 200ms;
+constexpr Duration kBeforeLogins = 1s;
 
 // Those that can go on come first, and the oldest first among them. One whose client does not read can hold
 // up replay without a transaction, and is the likeliest to.
-constexpr const char* kFirstTransaction = R"(
-  SELECT pid, pg_get_userbyid(usesysid), date_trunc('second', began), wait_event_type IS NOT DISTINCT FROM 'Lock',
-    (extract(epoch FROM clock_timestamp() - began) * 1000)::int8
-  FROM pg_stat_get_activity(NULL), coalesce(xact_start, query_start, backend_start) began
-  WHERE client_addr IS NOT NULL AND (xact_start IS NOT NULL OR $1 AND wait_event = 'ClientWrite')
-  ORDER BY 4, ($1 AND wait_event = 'ClientWrite') IS NOT TRUE, xact_start LIMIT 1)";
-
-// Only replay's locks on relations are in anybody's way, a login's too. It is no use to go on if replay would
-// next wait for a reader that is at work, and it would deadlock with one that waits. It can lend its locks
-// then, unless one on a catalog is needed.
-constexpr const char* kQueue = R"(
-  WITH locks AS (SELECT * FROM pg_lock_status() WHERE NOT granted OR database = $1 AND relation = $2),
-    holders AS (SELECT pid FROM locks WHERE granted AND mode <> 'AccessExclusiveLock')
-  SELECT min(relation) >= $3 AND EXISTS (SELECT FROM holders), count(*) > 0 AND NOT EXISTS (
-    SELECT FROM holders WHERE pid NOT IN (SELECT pid FROM locks WHERE NOT granted))
-  FROM locks WHERE NOT granted AND locktype = 'relation')";
-
-// The same two answers, when replay stands before a commit.
-constexpr const char* kQueueAtCommit = R"(
-  SELECT NOT bool_and(granted) AND min(relation) >= $1 AND count(*) <= $2, NOT bool_and(granted)
-  FROM pg_lock_status() WHERE locktype = 'relation' AND (NOT granted OR mode = 'AccessExclusiveLock'))";
+std::optional<Backend> FirstTransaction(const Observation& seen, bool replay_waits) {
+  const auto writes = [&](const Backend& reader) {
+    return replay_waits && reader.wait == Backend::Wait::kClientWrite;
+  };
+  const std::vector<Backend> open =
+      seen.Readers([&](const Backend& reader) { return reader.xact_start != 0 || writes(reader); });
+  if (open.empty()) return std::nullopt;
+  return std::ranges::min(open, {}, [&](const Backend& reader) {
+    return std::tuple(reader.wait == Backend::Wait::kLock, !writes(reader), reader.xact_start == 0,
+                      reader.xact_start);
+  });
+}
 
 }  // namespace
 
@@ -55,7 +38,7 @@ std::optional<AuditGuard::Held> AuditGuard::RecordToHold(const WalFilter::Piece&
   return std::nullopt;
 }
 
-bool AuditGuard::MaySend(const WalFilter::Piece& piece, bool catalog_locked) {
+bool AuditGuard::MaySend(const WalFilter::Piece& piece) {
   const std::optional<Held> record = RecordToHold(piece);
   if (!record) return true;
   return shared_.With([&](Shared& shared) {
@@ -63,7 +46,7 @@ bool AuditGuard::MaySend(const WalFilter::Piece& piece, bool catalog_locked) {
     // A new stream sends again what the last one had sent, and newcomers may be waiting for that.
     const bool cleared = record->after < shared.commits_until ||
                          (record->after <= shared.cleared && now < shared.cleared_until);
-    if (shared.tended && !cleared && !(catalog_locked && now > *shared.tended + kPatience)) {
+    if (shared.guarding && !cleared) {
       if (!std::exchange(shared.held, record)) wake_.Notify();
       return false;
     }
@@ -74,104 +57,112 @@ bool AuditGuard::MaySend(const WalFilter::Piece& piece, bool catalog_locked) {
   });
 }
 
-Result<> AuditGuard::Tend(Connection& session, Lsn replayed, Lsn at_hand, Activity activity) {
-  const bool still = std::exchange(replayed_, replayed) == replayed;
-  const Shared seen = shared_.With([](Shared& shared) {
-    if (!shared.tended) shared.tended = Now();
+LockLoan::Relation AuditGuard::Prepare() {
+  prepared_ = shared_.With([](Shared& shared) {
+    shared.guarding = true;
     return shared;
   });
-  const bool due = seen.held && replayed >= seen.held->after;
-  const bool waiting = activity == Activity::kWaitingForReader;
-  // A look clears locks only if nobody can have begun since.
+  KeepNewcomersWaiting(board_, turns_);
+  if (!prepared_.held || !prepared_.held->locked) return {};
+  return {prepared_.held->locked->first_database, prepared_.held->locked->first};
+}
+
+Terminations AuditGuard::Decide(const Observation& seen, const Sight& sight) {
+  const Lsn replayed = seen.replayed;
+  const std::optional<Held>& held = prepared_.held;
+  const bool still = std::exchange(replayed_, replayed) == replayed;
+  const bool due = held && replayed >= held->after;
+  const bool waiting = sight.activity == Activity::kWaitingForReader;
+  // An observation clears locks only if nobody can have begun since.
   const bool in_turn = turns_.locks_may_pass();
   const bool settling = turns_.settling();
-  KeepNewcomersWaiting(board_, turns_);
-  const bool committing = replayed < seen.commits_until;
-  const bool on_their_way = replayed < seen.passed_until || (seen.held && seen.held->after <= seen.cleared);
-  const bool locking = turns_.finishing() && (on_their_way || TRY(ReplayHoldsLock(session)));
-  const Rows rows = due || waiting || in_turn || drain_ || (committing && turns_.newcomers_wait())
-                        ? TRY(session.Query(kFirstTransaction, {waiting ? "t" : "f"}))
-                        : Rows();
+  const bool committing = replayed < prepared_.commits_until;
+  const bool on_their_way = replayed < prepared_.passed_until || (held && held->after <= prepared_.cleared);
+  const bool locking = turns_.finishing() && (on_their_way || !seen.replay_locks.empty());
+  const std::optional<Backend> first =
+      due || waiting || in_turn || drain_ || (committing && turns_.newcomers_wait())
+          ? FirstTransaction(seen, waiting)
+          : std::nullopt;
   // A commit waits also for a transaction that waits for a lock.
-  const bool running = !rows.empty() && (rows[0][3] == "f" || (due && !seen.held->locked));
+  const bool running = first && (first->wait != Backend::Wait::kLock || (due && !held->locked));
   turns_.Observe(
       {.replayed = replayed,
-       .at_hand = drain_ ? UINT64_MAX : at_hand,
+       .at_hand = drain_ ? UINT64_MAX : sight.at_hand,
        .held_up = due || waiting || drain_,
-       .idle = activity == Activity::kWaitingForWal && !seen.held && !on_their_way && !drain_,
+       .idle = sight.activity == Activity::kWaitingForWal && !held && !on_their_way && !drain_,
        .locking = locking,
-       .oldest = running ? std::optional<Duration>(TRY(ParseInteger(rows[0][4])) * 1ms) : std::nullopt,
-       .committing = committing && rows.empty() && !waiting},
-      Now());
+       .oldest = running ? std::optional<Duration>((seen.clock - BeginningOf(*first)) * 1us) : std::nullopt,
+       .committing = committing && !first && !waiting},
+      seen.at);
   KeepNewcomersWaiting(board_, turns_);
 
-  drained_ = rows.empty() && ((in_turn && turns_.locks_may_pass()) || (settling && turns_.settling()));
+  drained_ = !first && ((in_turn && turns_.locks_may_pass()) || (settling && turns_.settling()));
   Lsn cleared = 0;
   queue_ = Queue::kNone;
-  if (rows.empty()) {
+  if (!first) {
     if (in_turn && turns_.locks_may_pass()) cleared = replayed + kClearedBytes;
-    if (due && locking && turns_.finishing()) cleared = seen.held->after;
-  } else if (due && (!running || Now() >= next_look_at_queue_)) {
-    TRY(LookAtQueue(session, *seen.held));
-    if (running ? queue_ == Queue::kBehindReplay : !wants_loan()) cleared = seen.held->after;
+    if (due && locking && turns_.finishing()) cleared = held->after;
+  } else if (due) {
+    queue_ = QueueBefore(*held, seen, sight.own_query_waits);
+    if (running ? queue_ == Queue::kBehindReplay : !wants_loan()) cleared = held->after;
   }
   shared_.With([&](Shared& shared) {
-    shared.tended = Now();
     shared.cleared = cleared;
-    shared.cleared_until = Now() + kClearedFor;
+    shared.cleared_until = seen.at + kClearedFor;
   });
   if (!in_turn && turns_.locks_may_pass()) wake_.Notify();
 
-  if (still && waiting) TRY(WakeStoppedReaders(session));
-  held_up_.Set(still && running && (due || waiting || drain_));
-  newcomers_wait_.Set(turns_.newcomers_wait());
-  deadlocked_.Set(still && waiting && !rows.empty() && !running);
+  held_up_.Set(still && running && (due || waiting || drain_), seen.at);
+  newcomers_wait_.Set(turns_.newcomers_wait(), seen.at);
+  const bool newcomers_wait = newcomers_wait_.Over(kBeforeWarning, seen.at);
   warning_.reset();
-  if (held_up_.Over(kBeforeWarning)) {
-    warning_ = fmt::format(
-        "replay waits for the transaction that {} began at {} in process {}{}", rows[0][1], rows[0][2],
-        rows[0][0], newcomers_wait_.Over(kBeforeWarning) ? ", and new transactions wait for replay" : "");
-  } else if (newcomers_wait_.Over(kBeforeWarning)) {
+  if (first && held_up_.Over(kBeforeWarning, seen.at)) {
+    warning_ = fmt::format("replay waits for {}{}", DescribeTransaction(*first),
+                           newcomers_wait ? ", and new transactions wait for replay" : "");
+  } else if (newcomers_wait) {
     warning_ =
         "new transactions wait until replay has caught up, since overlapping ones have long held it up";
   }
-  // It began while the plant held a lock. PostgreSQL does not see this kind of deadlock, which would never
-  // end.
-  if (deadlocked_.Over(kBeforeDeadlock)) {
-    spdlog::warn("ending the session of {} in process {}: it and replay wait for each other", rows[0][1],
-                 rows[0][0]);
-    deadlocked_.Set(false);
-    // A query could wait for the same lock.
-    EndSession(static_cast<pid_t>(TRY(ParseInteger(rows[0][0]))));
-  }
-  return {};
+  return BreakDeadlocks(seen, still && waiting, running ? std::nullopt : first);
 }
 
-// Replay can wait for a session that has no transaction, as when a database is dropped. No one would look
-// there.
-Result<> AuditGuard::WakeStoppedReaders(Connection& session) {
-  if (Now() < next_wake_) return {};
-  next_wake_ = Now() + 1s;
-  for (const Row& row :
-       TRY(session.Query("SELECT pid FROM pg_stat_get_activity(NULL) WHERE client_addr IS NOT NULL"))) {
-    const auto pid = static_cast<pid_t>(TRY(ParseInteger(row[0])));
-    if (!IsStopped(pid)) continue;
-    spdlog::warn("resuming the stopped session in process {}: replay may be waiting for it", pid);
-    kill(pid, SIGCONT);
+// Replay waits without limit for the snapshot of a process that may itself wait for one of replay's locks.
+// PostgreSQL does not see that deadlock. `blocked` is the oldest transaction, if all of them wait for locks.
+Terminations AuditGuard::BreakDeadlocks(const Observation& seen, bool replay_waits,
+                                        const std::optional<Backend>& blocked) {
+  replay_waits_.Set(replay_waits, seen.at);
+  deadlocked_.Set(replay_waits && blocked, seen.at);
+  const bool logins = replay_waits_.Over(kBeforeLogins, seen.at) && seen.at >= next_logins_;
+  const bool sessions = blocked && deadlocked_.Over(kBeforeDeadlock, seen.at);
+  if (logins) next_logins_ = seen.at + kBeforeDeadlock;
+  if (sessions) deadlocked_.Set(false);
+  Terminations ended;
+  for (const Backend& backend : seen.backends) {
+    // Every session of a pool may be waiting for a catalog, and one at a time would take too long.
+    const bool suspect = IsCatalog(backend.awaited_relation) && backend.has_snapshot;
+    if ((logins && backend.type == Backend::Type::kLogin && suspect) ||
+        (sessions && backend.type == Backend::Type::kReader && (suspect || backend.pid == blocked->pid)))
+      ended.emplace_back(backend.pid, "it and replay wait for each other");
   }
-  return {};
+  return ended;
 }
 
-Result<> AuditGuard::LookAtQueue(Connection& session, const Held& next) {
-  const std::string first_user_oid = std::to_string(kFirstUserOid);
-  const Result<Rows> rows =
-      next.locked ? session.Query(kQueue, {std::to_string(next.locked->first_database),
-                                           std::to_string(next.locked->first), first_user_oid})
-                  : session.Query(kQueueAtCommit, {first_user_oid, std::to_string(LockLoan::kMost)});
-  const Row row = TRY(OnlyRow(TRY(rows), 2));
-  queue_ = row[0] == "t" ? Queue::kBehindAudit : row[1] == "t" ? Queue::kBehindReplay : Queue::kNone;
-  if (queue_ != Queue::kBehindReplay) next_look_at_queue_ = Now() + kQueueInterval;
-  return {};
+// Only replay's locks on relations are in anybody's way, a login's too. It is no use to go on if replay would
+// next wait for a reader that is at work, and it would deadlock with one that waits. It can lend its locks
+// then, unless one on a catalog is needed.
+AuditGuard::Queue AuditGuard::QueueBefore(const Held& next, const Observation& seen, bool own_query_waits) {
+  if (!own_query_waits && !seen.Any(&Backend::awaited_relation)) return Queue::kNone;
+  const bool may_lend = !own_query_waits &&
+                        !seen.Any([](const Backend& backend) { return IsCatalog(backend.awaited_relation); });
+  if (!next.locked) {
+    const bool lends_all =
+        may_lend && !seen.ReplayLocksCatalog() && seen.replay_locks.size() <= LockLoan::kMost;
+    return lends_all ? Queue::kBehindAudit : Queue::kBehindReplay;
+  }
+  if (may_lend && seen.Any(&Backend::holds_relation)) return Queue::kBehindAudit;
+  const bool holder_works = seen.Any(
+      [](const Backend& backend) { return backend.holds_relation && backend.wait != Backend::Wait::kLock; });
+  return holder_works ? Queue::kNone : Queue::kBehindReplay;
 }
 
 }  // namespace pgdiode

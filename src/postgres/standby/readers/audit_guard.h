@@ -4,8 +4,8 @@
 
 #include "base/thread.h"
 #include "pgext/shared/board.h"
-#include "postgres/client/connection.h"
 #include "postgres/standby/feed/wal_filter.h"
+#include "postgres/standby/process/observation.h"
 #include "postgres/standby/process/spell.h"
 #include "postgres/standby/process/stall_detector.h"
 #include "postgres/standby/readers/turns.h"
@@ -25,24 +25,31 @@ namespace pgdiode {
 // lock that cannot be lent, such as a catalog's, lets the commit pass an open transaction.
 class AuditGuard {
  public:
-  // Notifies `wake` when Tend() has work.
+  // Notifies `wake` when Decide() has work.
   AuditGuard(StandbyBoard& board, Signal& wake) : board_(board), wake_(wake) {}
 
-  // For WalServer. The only method that another thread may call. `catalog_locked` is from CatalogLocks.
-  bool MaySend(const WalFilter::Piece& piece, bool catalog_locked);
+  // For WalServer. The only method that another thread may call.
+  bool MaySend(const WalFilter::Piece& piece);
 
-  // Call often, from the moment that readers may be admitted. `at_hand` is the end of the mirror's WAL.
-  Result<> Tend(Connection& session, Lsn replayed, Lsn at_hand, StallDetector::Activity activity);
+  struct Sight {
+    Lsn at_hand = 0;  // The end of the mirror's WAL.
+    StallDetector::Activity activity = StallDetector::Activity::kWorking;
+    bool own_query_waits = false;  // The mirror's last query gave up on a catalog that replay has locked.
+  };
+  // Call these before and after each observation, from the moment that readers may be admitted. The first
+  // returns ActivityRequest::relation.
+  LockLoan::Relation Prepare();
+  Terminations Decide(const Observation& seen, const Sight& sight);
 
   // While this is set, it takes turns though replay has no need, until drained().
   void WantDrained(bool wanted) { drain_ = wanted; }
-  // Whether the last Tend() found no transaction open, and none can begin for a moment.
+  // Whether the last Decide() found no transaction open, and none can begin for a moment.
   bool drained() const { return drained_; }
 
   // Whether somebody waits for a lock of replay's, and replay's next is on a table that a reader has.
   bool wants_loan() const { return queue_ == Queue::kBehindAudit; }
 
-  // Whether the next Tend() should come soon.
+  // Whether the next Decide() should come soon.
   bool busy() const { return turns_.newcomers_wait() || shared_.Get().held.has_value(); }
   // Names the transaction that has long kept replay waiting, if one has.
   const std::optional<std::string>& warning() const { return warning_; }
@@ -54,7 +61,7 @@ class AuditGuard {
     std::optional<LockedRelations> locked;  // Nothing for a commit.
   };
   struct Shared {
-    std::optional<Instant> tended;  // Nothing is held before the first time.
+    bool guarding = false;
     std::optional<Held> held;
     Lsn cleared = 0;  // Records up to here may be sent before `cleared_until`.
     Instant cleared_until;
@@ -63,19 +70,21 @@ class AuditGuard {
   };
 
   static std::optional<Held> RecordToHold(const WalFilter::Piece& piece);
-  Result<> WakeStoppedReaders(Connection& session);
-  Result<> LookAtQueue(Connection& session, const Held& next);
+  static Queue QueueBefore(const Held& next, const Observation& seen, bool own_query_waits);
+  Terminations BreakDeadlocks(const Observation& seen, bool replay_waits,
+                              const std::optional<Backend>& blocked);
 
   StandbyBoard& board_;
   Signal& wake_;
   Guarded<Shared> shared_;
+  Shared prepared_;  // As it was before the observation.
   Turns turns_;
   bool drain_ = false;
   bool drained_ = false;
   Lsn replayed_ = 0;
   Queue queue_ = Queue::kNone;
-  Instant next_look_at_queue_;
-  Instant next_wake_;
+  Instant next_logins_;
+  Spell replay_waits_;
   Spell held_up_;
   Spell newcomers_wait_;
   Spell deadlocked_;

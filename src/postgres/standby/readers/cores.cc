@@ -15,17 +15,15 @@ cpu_set_t ReadersCores(const cpu_set_t& all) {
 }
 
 // If the kernel refuses, the mirror is only slower under load.
-Result<> ReserveCores(pid_t postmaster, Connection& session) {
+void ReserveCores(pid_t postmaster, const Observation& seen, std::vector<pid_t> ours) {
   cpu_set_t all;
-  if (sched_getaffinity(0, sizeof all, &all) != 0) return {};
+  if (sched_getaffinity(0, sizeof all, &all) != 0) return;
   const cpu_set_t rest = ReadersCores(all);
   sched_setaffinity(postmaster, sizeof rest, &rest);
-  for (const Row& row :
-       TRY(session.Query("SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid() "
-                         "OR backend_type IN ('startup', 'walreceiver')"))) {
-    sched_setaffinity(static_cast<pid_t>(TRY(ParseInteger(row[0]))), sizeof all, &all);
+  for (const Backend::Type type : {Backend::Type::kStartup, Backend::Type::kWalReceiver}) {
+    if (const Backend* backend = seen.Find(type)) ours.push_back(backend->pid);
   }
-  return {};
+  for (const pid_t pid : ours) sched_setaffinity(pid, sizeof all, &all);
 }
 
 }  // namespace pgdiode

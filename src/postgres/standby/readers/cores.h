@@ -6,7 +6,7 @@
 
 #include <sched.h>
 
-#include "postgres/client/connection.h"
+#include "postgres/standby/process/observation.h"
 
 namespace pgdiode {
 
@@ -14,7 +14,7 @@ namespace pgdiode {
 cpu_set_t ReadersCores(const cpu_set_t& all);
 
 // Confines all that the postmaster starts from now on to ReadersCores(), and frees the processes that replay
-// needs, with `session`'s own. Call it again when one of those is new.
-Result<> ReserveCores(pid_t postmaster, Connection& session);
+// needs, with those in `ours`. Call it again when one of those is new.
+void ReserveCores(pid_t postmaster, const Observation& seen, std::vector<pid_t> ours);
 
 }  // namespace pgdiode

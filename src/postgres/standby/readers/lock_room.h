@@ -3,26 +3,28 @@
 #include <optional>
 
 #include "base/thread.h"
-#include "postgres/client/connection.h"
 #include "postgres/standby/feed/wal_filter.h"
+#include "postgres/standby/process/observation.h"
 
 namespace pgdiode {
 
 // Keeps room for replay in the table of locks, which it shares with readers. Replay dies if it finds none,
 // and nobody can log in.
 //
-// The room is measured by taking that many locks: once a second, and before WAL that takes locks is sent. If
-// it is lacking, the readers that hold the most are disconnected.
+// WAL that takes locks is sent only once room for them has been seen. If it is lacking, the readers that hold
+// the most are disconnected. No I/O.
 class LockRoom {
  public:
-  // Notifies `wake` when Tend() has work.
+  // Notifies `wake` when Decide() has work.
   explicit LockRoom(Signal& wake) : wake_(wake) {}
 
-  // For WalServer. The only method that another thread may call. `catalog_locked` is from CatalogLocks.
-  bool MaySend(const WalFilter::Piece& piece, bool catalog_locked);
+  // For WalServer. The only method that another thread may call.
+  bool MaySend(const WalFilter::Piece& piece);
 
-  // Call often, from the moment that readers may be admitted.
-  Result<> Tend(Connection& session, Lsn replayed);
+  // For ActivityRequest::locks_needed.
+  uint64_t needed() const;
+  // Call with each observation, from the moment that readers may be admitted.
+  Terminations Decide(const Observation& seen);
 
   bool holding() const { return shared_.Get().wanted > 0; }
   // For a minute after it has disconnected any.
@@ -36,16 +38,12 @@ class LockRoom {
     Lsn in_flight_until = 0;
     uint64_t credit = 0;  // May be sent before `credit_until`.
     Instant credit_until;
-    Instant tended;
   };
-
-  // Returns whether there was anybody to disconnect.
-  Result<bool> Shed(Connection& session, uint64_t locks);
 
   Signal& wake_;
   Guarded<Shared> shared_;
-  Instant looked_;
-  Instant warn_until_;
+  Terminations ended_;  // The last time that any were.
+  Instant ended_at_;
 };
 
 }  // namespace pgdiode

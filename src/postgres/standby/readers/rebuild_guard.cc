@@ -1,9 +1,5 @@
 #include "postgres/standby/readers/rebuild_guard.h"
 
-#include <fmt/format.h>
-
-#include "postgres/standby/readers/catalog_deadlocks.h"
-
 namespace pgdiode {
 namespace {
 
@@ -13,22 +9,15 @@ constexpr size_t kMostNotes = 100'000;
 constexpr uint64_t kMostAhead = RebuildList::kEntries / 2;
 constexpr size_t kMostRelations = RebuildList::kEntries / 4;
 constexpr Duration kLongestQueue = 1s;
-constexpr Duration kQueueInterval = 200ms;
-constexpr Duration kPatience = 300ms;  // For an answer, while a catalog is locked.
 constexpr Duration kBeforeWarning = 5s;
 
-// With track_activities off, a transaction has no start, and only its lock on itself tells it from the next.
-constexpr const char* kOlder = R"(
-  SELECT pid, identity, pg_get_userbyid(usesysid),
-    date_trunc('second', coalesce(xact_start, backend_start))
-  FROM pg_stat_get_activity(NULL) a, coalesce(xact_start::text, CASE WHEN state = 'disabled' THEN (
-    SELECT virtualtransaction FROM pg_lock_status() l WHERE l.pid = a.pid AND virtualxid = virtualtransaction) END) identity
-  WHERE client_addr IS NOT NULL AND $1::oid IN (0, datid) AND ($2 OR backend_xmin IS NOT NULL)
-    AND identity IS NOT NULL AND coalesce(xact_start, backend_start) <= now() - $3 * interval '1 microsecond'
-  ORDER BY 4, 2)";
-
-constexpr const char* kQueue = R"(
-  SELECT FROM pg_lock_status() WHERE NOT granted AND locktype = 'relation' AND mode <> 'AccessExclusiveLock' LIMIT 1)";
+// With track_activities off, a transaction has no start, and only its local ID tells it from the next. 0 for
+// none.
+int64_t TransactionOf(const Backend& reader) {
+  return reader.untracked_transaction == 0 || reader.xact_start != 0
+             ? reader.xact_start
+             : -(int64_t{reader.pid} << 32 | reader.untracked_transaction);
+}
 
 }  // namespace
 
@@ -84,44 +73,33 @@ bool RebuildGuard::Post(const Rebuild& rebuild, const Shared& shared) {
   return true;
 }
 
-Result<> RebuildGuard::Tend(Connection& session, Lsn replayed) {
+void RebuildGuard::Decide(const Observation& seen) {
   const std::optional<Rebuild> held = shared_.With([&](Shared& shared) {
     shared.guarding = true;
-    shared.replayed = replayed;
+    shared.replayed = seen.replayed;
     return shared.held;
   });
-  if (audit_) NoteReplayed(replayed);
-  if (!held || replayed < held->safe_from) return {};
-  const Rows older = TRY(FindOlder(session, *held));
-  answered_ = Now();
-  if (older.empty()) return Clear(*held, /*older_remain=*/false), Result<>();
+  if (audit_) NoteReplayed(seen);
+  if (!held || seen.replayed < held->safe_from) return;
+  const std::vector<Backend> older = FindOlder(seen, *held);
+  if (older.empty()) return Clear(*held, /*older_remain=*/false);
 
-  waiting_.Set(true);
-  if (waiting_.Over(kBeforeWarning)) {
-    const Row& first = older.front();
-    warning_ = fmt::format("replay waits for the transaction that {} began at {} in process {}", first[2],
-                           first[3], first[0]);
-  }
+  waiting_.Set(true, seen.at);
+  if (waiting_.Over(kBeforeWarning, seen.at))
+    warning_ = "replay waits for " + DescribeTransaction(older.front());
   // What was sent before may yet release the lock.
-  if (replayed < held->after || Now() < next_look_at_queue_) return {};
-  queue_.Set(!TRY(session.Query(kQueue)).empty());
-  if (queue_.Over(kLongestQueue)) return Clear(*held, /*older_remain=*/true), Result<>();
-  next_look_at_queue_ = Now() + kQueueInterval;
-  return {};
+  if (seen.replayed < held->after) return;
+  queue_.Set(seen.Any([](const Backend& backend) {
+    return backend.awaited_relation != 0 && backend.type != Backend::Type::kStartup;
+  }),
+             seen.at);
+  if (queue_.Over(kLongestQueue, seen.at)) Clear(*held, /*older_remain=*/true);
 }
 
-void RebuildGuard::GiveWay(const Path& pgdata, Lsn replayed) {
-  const std::optional<Rebuild> held = shared_.With([&](Shared& shared) {
-    shared.replayed = std::max(shared.replayed, replayed);
-    return shared.held;
-  });
-  unanswered_.Set(held && replayed >= held->after && Now() > answered_ + kPatience);
-  if (unanswered_.Over(kPatience) && ReadWaits(pgdata).working.empty()) Clear(*held, /*older_remain=*/true);
-}
-
-void RebuildGuard::NoteReplayed(Lsn replayed) {
-  const Instant now = Now();
-  if (passed_.empty() || now > passed_.rbegin()->second + kNoteInterval) passed_.try_emplace(replayed, now);
+void RebuildGuard::NoteReplayed(const Observation& seen) {
+  const Instant now = seen.at;
+  if (passed_.empty() || now > passed_.rbegin()->second + kNoteInterval)
+    passed_.try_emplace(seen.replayed, now);
   if (passed_.size() > kMostNotes) passed_.erase(passed_.begin());
   // The standby tells the age of a transaction by the wall clock, and it must never seem younger than it is.
   const Duration offset = WallNow().time_since_epoch() - now.time_since_epoch();
@@ -130,22 +108,26 @@ void RebuildGuard::NoteReplayed(Lsn replayed) {
 }
 
 // The oldest come first.
-Result<Rows> RebuildGuard::FindOlder(Connection& session, const Rebuild& rebuild) {
+std::vector<Backend> RebuildGuard::FindOlder(const Observation& seen, const Rebuild& rebuild) {
   const auto passed = passed_.lower_bound(rebuild.safe_from);
-  const Duration age = (passed != passed_.end() && !older_ ? Now() - passed->second : 0s) - clock_setbacks_;
-  Rows rows = TRY(session.Query(
-      kOlder, {std::to_string(rebuild.database), rebuild.plans ? "t" : "f", std::to_string(age / 1us)}));
-  if (older_) std::erase_if(rows, [&](const Row& row) { return !older_->contains(row[1]); });
+  const Duration age =
+      (passed != passed_.end() && !older_ ? seen.asked_at - passed->second : 0s) - clock_setbacks_;
+  std::vector<Backend> older = seen.Readers([&](const Backend& reader) {
+    return (rebuild.database == 0 || rebuild.database == reader.database) &&
+           (rebuild.plans || reader.has_snapshot) && TransactionOf(reader) != 0 &&
+           BeginningOf(reader) <= seen.clock - age / 1us &&
+           (!older_ || older_->contains(TransactionOf(reader)));
+  });
+  std::ranges::stable_sort(older, {}, BeginningOf);
   older_.emplace();
-  for (const Row& row : rows) older_->insert(row[1]);
-  return rows;
+  for (const Backend& reader : older) older_->insert(TransactionOf(reader));
+  return older;
 }
 
 void RebuildGuard::Clear(const Rebuild& rebuild, bool older_remain) {
   older_.reset();
   warning_.reset();
   waiting_.Set(false);
-  unanswered_.Set(false);
   if (!older_remain) queue_.Set(false);
   shared_.With([&](Shared& shared) {
     shared.cleared = rebuild.end;

@@ -1,12 +1,12 @@
 #pragma once
 
 #include <map>
+#include <set>
 
-#include "base/disk.h"
 #include "base/thread.h"
 #include "pgext/shared/board.h"
-#include "postgres/client/connection.h"
 #include "postgres/standby/feed/rebuilds.h"
+#include "postgres/standby/process/observation.h"
 #include "postgres/standby/process/spell.h"
 
 namespace pgdiode {
@@ -19,21 +19,18 @@ namespace pgdiode {
 // release.
 class RebuildGuard {
  public:
-  // Notifies `wake` when Tend() has work.
+  // Notifies `wake` when Decide() has work.
   RebuildGuard(bool audit, StandbyBoard& board, Signal& wake);
 
   // For WalServer. The only method that another thread may call.
   bool MaySend(const Rebuild& rebuild);
 
-  // Call often, from before readers are admitted.
-  Result<> Tend(Connection& session, Lsn replayed);
-  // In place of a Tend() that failed because replay has locked a catalog. Every reader's transaction then
-  // counts.
-  void GiveWay(const Path& pgdata, Lsn replayed);
+  // Call with each observation, from before readers are admitted.
+  void Decide(const Observation& seen);
 
-  // Readers must stay out until replay has passed those that were sent before the first Tend().
+  // Readers must stay out until replay has passed those that were sent before the first Decide().
   Lsn unguarded_until() const { return shared_.Get().unguarded_until; }
-  // Whether the next Tend() should come soon.
+  // Whether the next Decide() should come soon.
   bool busy() const { return shared_.Get().held.has_value(); }
   // Names the transaction that has long kept replay waiting, if one has.
   const std::optional<std::string>& warning() const { return warning_; }
@@ -50,8 +47,8 @@ class RebuildGuard {
   };
 
   bool Post(const Rebuild& rebuild, const Shared& shared);
-  void NoteReplayed(Lsn replayed);
-  Result<Rows> FindOlder(Connection& session, const Rebuild& rebuild);
+  void NoteReplayed(const Observation& seen);
+  std::vector<Backend> FindOlder(const Observation& seen, const Rebuild& rebuild);
   void Clear(const Rebuild& rebuild, bool older_remain);
 
   const bool audit_;
@@ -62,10 +59,7 @@ class RebuildGuard {
   std::optional<Duration> clock_offset_;
   Duration clock_setbacks_{};
   // The starts of those that the held record waits for. One that imports a snapshot shows its exporter's.
-  std::optional<std::set<std::string>> older_;
-  Instant answered_;
-  Instant next_look_at_queue_;
-  Spell unanswered_;
+  std::optional<std::set<int64_t>> older_;
   Spell waiting_;
   Spell queue_;
   std::optional<std::string> warning_;

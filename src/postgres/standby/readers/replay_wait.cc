@@ -1,60 +1,47 @@
 #include "postgres/standby/readers/replay_wait.h"
 
-#include <algorithm>
-
-#include "postgres/standby/access/tcp_sessions.h"
-
 namespace pgdiode {
-namespace {
 
 using Activity = StallDetector::Activity;
+using Type = Backend::Type;
+using Wait = Backend::Wait;
 
-// The server's own processes that replay can wait for. All but the first two only ever do so at a disk.
-constexpr const char* kOwnProcesses = R"(
-  SELECT pid, backend_type, wait_event_type, wait_event FROM pg_stat_get_activity(NULL)
-  WHERE backend_type IN ('startup', 'walreceiver')
-    OR backend_type IN ('checkpointer', 'background writer', 'io worker') AND wait_event_type = 'IO')";
-
-// A base copy for a sibling is left alone, since we read that ourselves.
-constexpr const char* kDeafSessions = R"(
-  SELECT pid FROM pg_stat_get_activity(NULL) WHERE wait_event = 'ClientWrite' AND client_addr IS NOT NULL
-  ORDER BY pid = ANY (pg_blocking_pids($1)) DESC, xact_start LIMIT $2)";
-
-}  // namespace
-
-Result<ReplayWait> AskReplayWait(Connection& session, bool storage_awaited) {
-  const Rows rows = TRY(session.Query(kOwnProcesses));
-  const bool at_disk =
-      std::ranges::any_of(rows, [](const Row& row) { return row[1] != "walreceiver" && row[2] == "IO"; });
-  ReplayWait wait;
-  for (const Row& row : rows) {
-    const auto pid = static_cast<pid_t>(TRY(ParseInteger(row[0])));
-    if (IsStopped(pid)) return ReplayWait{Activity::kStopped};
-    if (row[1] != "startup") continue;
-    wait.pid = row[0];
-    const std::string& type = row[2];
-    const std::string& event = row[3];
-    if (event == "RecoveryWalStream" || event == "RecoveryRetrieveRetryInterval") {
-      wait.activity = Activity::kWaitingForWal;
-    } else if (storage_awaited && (type.empty() || type == "LWLock")) {
-      wait.activity = Activity::kWaitingForSync;
-    } else if (event == "ControlFile" || event == "BufferIO" || event == "BufferIo") {
-      wait.activity = Activity::kWorking;  // Whoever has that is at a disk, though it be a reader.
-    } else if (type.empty()) {
-      // Once its patience is over, replay naps between cancels, and reports no wait event at all.
-      if (IsAsleep(pid)) wait.activity = Activity::kWaitingForReader;
-    } else if (type == "Lock" || type == "BufferPin" || event.starts_with("RecoveryConflict") ||
-               (!at_disk && type != "Timeout" && event != "RecoveryPause")) {
-      wait.activity = Activity::kWaitingForReader;
-    }
-  }
-  return wait;
+Activity ReplayActivity(const Observation& seen, bool storage_awaited) {
+  const Backend* const startup = seen.Find(Type::kStartup);
+  if (startup == nullptr) return Activity::kWorking;
+  const Wait wait = startup->wait;
+  if (wait == Wait::kWal) return Activity::kWaitingForWal;
+  if (storage_awaited && (wait == Wait::kNone || wait == Wait::kLwLock || wait == Wait::kOthersIo))
+    return Activity::kWaitingForSync;
+  const bool writer_at_disk = seen.Any(
+      [](const Backend& backend) { return backend.type == Type::kWriter && backend.wait == Wait::kIo; });
+  // Once its patience is over, replay naps between cancels, and reports no wait event at all.
+  const bool for_reader = wait == Wait::kLock || wait == Wait::kConflict ||
+                          (wait == Wait::kNone && seen.Any(&Backend::conflicts)) ||
+                          ((wait == Wait::kLwLock || wait == Wait::kOther) && !writer_at_disk);
+  return for_reader ? Activity::kWaitingForReader : Activity::kWorking;
 }
 
-Result<bool> EndDeafSessions(Connection& session, const ReplayWait& wait, int count) {
-  const Rows deaf = TRY(session.Query(kDeafSessions, {wait.pid, std::to_string(count)}));
-  for (const Row& row : deaf) EndSession(static_cast<pid_t>(TRY(ParseInteger(row[0]))));
-  return !deaf.empty();
+Terminations BlockedClients::Decide(const Observation& seen, bool too_long) {
+  std::erase_if(logins_, [&](const auto& login) { return seen.Find(login.first) == nullptr; });
+  // Replay names those in its way, except when it waits for a buffer pin or a barrier.
+  const bool named = seen.Any(&Backend::conflicts);
+  std::vector<Backend> blocked;
+  for (const Backend& backend : seen.backends) {
+    const bool writes = backend.type == Type::kReader && backend.wait == Wait::kClientWrite;
+    const bool slow_login = backend.type == Type::kLogin &&
+                            seen.at > logins_.try_emplace(backend.pid, seen.at).first->second + 250ms;
+    if (too_long && (writes || slow_login) && (backend.conflicts || !named)) blocked.push_back(backend);
+  }
+  std::ranges::sort(blocked, {}, [](const Backend& backend) {
+    return std::tuple(backend.type, backend.xact_start == 0, backend.xact_start);
+  });
+  blocked.resize(std::min(blocked.size(), count_));
+  count_ = too_long ? count_ + blocked.size() : 1;
+  Terminations ended;
+  for (const Backend& backend : blocked)
+    ended.emplace_back(backend.pid, "it waits for its client, and replay waits");
+  return ended;
 }
 
 }  // namespace pgdiode

@@ -1,23 +1,27 @@
-// What replay is waiting for, and the cure if that is a reader.
+// What replay is waiting for, and the cure if that is a reader. No I/O.
 #pragma once
 
-#include "postgres/client/connection.h"
-#include "postgres/standby/access/catalog.h"
+#include <map>
+
+#include "postgres/standby/process/observation.h"
 #include "postgres/standby/process/stall_detector.h"
 
 namespace pgdiode {
 
-struct ReplayWait {
-  StallDetector::Activity activity = StallDetector::Activity::kWorking;
-  std::string pid;  // Of the process that replays.
-};
-
 // Any wait counts as one for a reader, unless it is known to be for WAL, a disk or an operator.
 // `storage_awaited` is from Storage.
-Result<ReplayWait> AskReplayWait(Connection& session, bool storage_awaited);
+StallDetector::Activity ReplayActivity(const Observation& seen, bool storage_awaited);
 
-// A session that waits for its client to read heeds nothing that replay asks of it, and there is no telling
-// which one replay waits for. This ends the `count` likeliest, and returns whether there were any.
-Result<bool> EndDeafSessions(Connection& session, const ReplayWait& wait, int count);
+// A session that waits for its client to read heeds no cancel, and nor does a login whose client is silent.
+class BlockedClients {
+ public:
+  // Call with each observation. While replay has waited for a reader `too_long`, this picks the likeliest of
+  // them, and twice as many each time.
+  Terminations Decide(const Observation& seen, bool too_long);
+
+ private:
+  size_t count_ = 1;
+  std::map<pid_t, Instant> logins_;  // When each was first seen.
+};
 
 }  // namespace pgdiode

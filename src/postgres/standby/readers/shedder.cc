@@ -1,32 +1,28 @@
 #include "postgres/standby/readers/shedder.h"
 
-#include <sched.h>
-
 namespace pgdiode {
 namespace {
 
 constexpr Duration kLate = 500ms;  // More than a conflict costs.
 constexpr Duration kLookInterval = 200ms;
 
-// The oldest are spared, since most work would be lost with them.
-constexpr const char* kShed = R"(
-  SELECT pg_cancel_backend(pid) FROM (
-    SELECT pid FROM pg_stat_get_activity(NULL)
-    WHERE client_addr IS NOT NULL AND backend_type = 'client backend' AND state = 'active'
-      AND query_start < now() - interval '1 s' AND coalesce(wait_event_type, '') NOT IN ('Client', 'Lock', 'Timeout')
-    ORDER BY query_start OFFSET $1) excess)";
-
 }  // namespace
 
-Result<> Shedder::Tend(Connection& session, Lsn sent, Lsn replayed) {
-  const Instant now = Now();
-  if (delay_.Observe(sent, replayed, now) < kLate || now < next_look_) return {};
-
-  next_look_ = now + kLookInterval;
-  cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof cores, &cores) != 0) return {};  // There are over a thousand.
-  if (!TRY(session.Query(kShed, {std::to_string(CPU_COUNT(&cores))})).empty()) warn_until_ = now + 1min;
-  return {};
+std::vector<pid_t> Shedder::Decide(const Observation& seen, Lsn sent, size_t processors) {
+  if (delay_.Observe(sent, seen.replayed, seen.at) < kLate || seen.at < next_look_) return {};
+  next_look_ = seen.at + kLookInterval;
+  std::vector<Backend> running = seen.Readers([&](const Backend& reader) {
+    using enum Backend::Wait;
+    const bool asleep = reader.wait == kClient || reader.wait == kClientWrite || reader.wait == kLock ||
+                        reader.wait == kTimer;
+    return reader.active && !asleep && reader.query_start < seen.clock - 1s / 1us;
+  });
+  // The oldest are spared, since most work would be lost with them.
+  std::ranges::sort(running, {}, &Backend::query_start);
+  std::vector<pid_t> excess;
+  for (size_t index = processors; index < running.size(); ++index) excess.push_back(running[index].pid);
+  if (!excess.empty()) warn_until_ = seen.at + 1min;
+  return excess;
 }
 
 std::optional<std::string> Shedder::warning() const {

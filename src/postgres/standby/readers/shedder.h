@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "postgres/client/connection.h"
+#include "postgres/standby/process/observation.h"
 #include "postgres/standby/process/replay_delay.h"
 
 namespace pgdiode {
@@ -13,9 +13,9 @@ namespace pgdiode {
 // dozens one nearly always does. No priority helps replay then, but only fewer readers.
 class Shedder {
  public:
-  // Call often. While replay is late, it cancels long queries until there are no more of them than
-  // processors.
-  Result<> Tend(Connection& session, Lsn sent, Lsn replayed);
+  // Call with each observation. While replay is late, it returns the processes whose queries are to be
+  // cancelled, so that no more long ones remain than `processors`. No I/O.
+  std::vector<pid_t> Decide(const Observation& seen, Lsn sent, size_t processors);
 
   // For a minute after it has cancelled any.
   std::optional<std::string> warning() const;

@@ -10,13 +10,7 @@ namespace {
 using State = LockLoan::State;
 
 constexpr Duration kLongestWait = 3s;
-constexpr Duration kLookInterval = 1s;
-
-// The lowest is the likeliest to be a table that was there before.
-constexpr const char* kLocksOfReplay = R"(
-  SELECT relation, database, pid, EXISTS (
-    SELECT FROM pg_lock_status() WHERE NOT granted AND locktype = 'relation' AND relation >= $1)
-  FROM pg_lock_status() WHERE mode = 'AccessExclusiveLock' AND locktype = 'relation' AND granted ORDER BY relation)";
+constexpr Duration kBetweenLoans = 1s;
 
 }  // namespace
 
@@ -38,41 +32,34 @@ void StrandedLock::Settle(bool may_recall) {
     kill(replay_, SIGUSR1);
 }
 
-Result<> StrandedLock::Tend(Connection& session, const Sight& sight) {
-  starved_.Set(sight.starved);
-  if (!sight.starved) warning_.reset();
-  if ((!starved_.Over(kLongestWait) && !sight.behind_audit) || Now() < next_look_) return {};
-  next_look_ = Now() + kLookInterval;
-  return Lend(session, sight.replayed);
-}
-
-Result<> StrandedLock::Lend(Connection& session, Lsn replayed) {
-  const Rows locks = TRY(session.Query(kLocksOfReplay, {std::to_string(kFirstUserOid)}));
+void StrandedLock::Decide(const Observation& seen, const Sight& sight) {
+  starved_.Set(sight.starved, seen.at);
   warning_.reset();
-  if (locks.empty()) return {};
-  const Row& first = locks.front();
-  if (starved_.Over(kLongestWait) && TRY(ParseInteger(first[0])) < kFirstUserOid) {
+  const bool stranded = starved_.Over(kLongestWait, seen.at);
+  const Backend* const startup = seen.Find(Backend::Type::kStartup);
+  if ((!stranded && !sight.behind_audit) || seen.replay_locks.empty() || startup == nullptr) return;
+  if (const LockLoan::Relation& first = seen.replay_locks.front(); stranded && IsCatalog(first.oid)) {
     warning_ = fmt::format(
         "the WAL ends within a transaction that has locked relation {} of database {} (by OID), a catalog, "
-        "so "
-        "queries that need it wait until its commit arrives",
-        first[0], first[1]);
+        "so queries that need it wait until its commit arrives",
+        first.oid, first.database);
   }
-  if (first[3] != "t" || loan_.state != State::kNone) return {};
-  replay_ = static_cast<pid_t>(TRY(ParseInteger(first[2])));
+  const bool wanted =
+      seen.Any([](const Backend& backend) { return backend.awaited_relation >= kFirstUserOid; });
+  if (!wanted || loan_.state != State::kNone || seen.at < next_loan_) return;
+  next_loan_ = seen.at + kBetweenLoans;
+  replay_ = startup->pid;
   loan_.count = 0;
-  for (const Row& lock : locks) {
-    const auto oid = static_cast<uint32_t>(TRY(ParseInteger(lock[0])));
-    if (oid >= kFirstUserOid && loan_.count < LockLoan::kMost)
-      loan_.relations.at(loan_.count++) = {static_cast<uint32_t>(TRY(ParseInteger(lock[1]))), oid};
+  for (const LockLoan::Relation& relation : seen.replay_locks) {
+    if (!IsCatalog(relation.oid) && loan_.count < LockLoan::kMost)
+      loan_.relations.at(loan_.count++) = relation;
   }
   shared_.With([&](Shared& shared) {
-    if (replayed < shared.sent) return;
+    if (seen.replayed < shared.sent) return;
     shared.wal_waits = false;
     loan_.state = State::kAsked;
     spdlog::info("readers may pass {} of the plant's locks until replay goes on", loan_.count);
   });
-  return {};
 }
 
 }  // namespace pgdiode

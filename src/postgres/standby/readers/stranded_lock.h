@@ -4,8 +4,8 @@
 
 #include "base/thread.h"
 #include "pgext/shared/lock_loan.h"
-#include "postgres/client/connection.h"
 #include "postgres/standby/feed/wal_filter.h"
+#include "postgres/standby/process/observation.h"
 #include "postgres/standby/process/spell.h"
 
 namespace pgdiode {
@@ -16,19 +16,18 @@ namespace pgdiode {
 class StrandedLock {
  public:
   struct Sight {
-    Lsn replayed = 0;
     bool starved = false;       // Replay waits for WAL that the mirror does not have.
     bool behind_audit = false;  // Or for an audit, while somebody waits for replay's lock.
   };
 
-  // Notifies `wake` when Tend() has work.
+  // Notifies `wake` when Decide() has work.
   StrandedLock(LockLoan& loan, Signal& wake) : loan_(loan), wake_(wake) {}
 
   // For WalServer. The only method that another thread may call.
   bool MaySend(const WalFilter::Piece& piece);
 
-  // Call often.
-  Result<> Tend(Connection& session, const Sight& sight);
+  // Call with each observation.
+  void Decide(const Observation& seen, const Sight& sight);
   // Call often too, even while the standby gives no answers. `may_recall` is false while an audit could be in
   // the way.
   void Settle(bool may_recall);
@@ -44,14 +43,12 @@ class StrandedLock {
     bool wal_waits = false;
   };
 
-  Result<> Lend(Connection& session, Lsn replayed);
-
   LockLoan& loan_;
   Signal& wake_;
   Guarded<Shared> shared_;
   pid_t replay_ = 0;
   Spell starved_;
-  Instant next_look_;
+  Instant next_loan_;
   std::optional<std::string> warning_;
 };
 
