@@ -68,7 +68,7 @@ HARMS = {
     "multixact_bit": lambda file, root, xid: flip(root / "pg_multixact/members/0000", 2, 4),
     "control_file": lambda file, root, xid: flip(root / "global/pg_control", 41),
     "manifest": lambda file, root, xid: (
-        [path.unlink() for path in root.glob("pgdiode.[ms]*")],
+        [path.unlink() for path in root.glob("pgdiode.[ps]*")],
         os.truncate(file("twin"), 0),
     ),
 }

@@ -17,7 +17,7 @@
 #include "ops/node/data_dir.h"
 #include "ops/node/key_watch.h"
 #include "postgres/files/copy_sums.h"
-#include "postgres/files/manifest_file.h"
+#include "postgres/files/page_map_file.h"
 #include "postgres/files/stamps.h"
 #include "postgres/wal/inventory.h"
 #include "sender/copy_pass.h"
@@ -237,13 +237,15 @@ TEST_P(Formats, MirrorsBranchSpoolAndNotes) {
 
 TEST_P(Formats, MirrorsManifestAndStamps) {
   const Path pgdata = DatabaseDirectory(mirror.data_dir, 1) / "pgdata";
-  ManifestFile file(RealDisk(), pgdata);
+  PageMapFile file(RealDisk(), pgdata);
   ASSERT_EQ(file.Exists(), GetParam() != "v1");
   if (!file.Exists()) return;
+  ASSERT_TRUE(file.Load());  // Converts a pgdiode.manifest.
+  EXPECT_FALSE(RealDisk().Exists(pgdata / "pgdiode.manifest"));
   const Manifest manifest = file.Load().value();
   EXPECT_EQ(std::tie(manifest.head().system_id, manifest.head().position), std::tie(system_id, to));
   ASSERT_THAT(manifest.Paths(), ::testing::UnorderedElementsAre("global/pg_filenode.map", "base/1/2"));
-  EXPECT_THAT(manifest.Find("base/1/2")->tags, ElementsAre(kZeroTag, TagOfLsn(to)));
+  EXPECT_THAT(manifest.Find("base/1/2")->tags.ToVector(), ElementsAre(kZeroTag, TagOfLsn(to)));
   EXPECT_EQ(CustodyNotes::Load(RealDisk(), pgdata).value(),
             (CustodyNotes{.stamps = {{"base/1/2", {3, 4, 5}}}, .settled = to, .scrub_ended = began}));
 }

@@ -7,7 +7,7 @@
 #include "mirror/succession.h"
 #include "ops/node/data_dir.h"
 #include "ops/node/key_watch.h"
-#include "postgres/files/manifest_file.h"
+#include "postgres/files/page_map_file.h"
 #include "postgres/files/stamps.h"
 #include "postgres/wal/inventory.h"
 #include "sender/link.h"
@@ -174,7 +174,8 @@ std::vector<Captured> Thinned(const std::vector<Captured>& capture, const KeyRin
 Result<> RecordFiles(const Path& pgdata, const Json& expected) {
   const Lsn to = expected["to"];
   Manifest manifest({expected["system_id"], expected["from"]});
-  ManifestFile file(RealDisk(), pgdata);
+  PageMapFile file(RealDisk(), pgdata);
+  TRY(file.Create(manifest));
   manifest.Apply(effect::Whole{"global/pg_filenode.map", AsBytes("map")}, expected["second_part"]);
   manifest.Advance(expected["second_part"]);
   TRY(file.Save(manifest));

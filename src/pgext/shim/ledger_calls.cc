@@ -20,7 +20,13 @@ constexpr off_t kPageBytes = PageLedger::kPageBytes;
 PageLedger* ledger = nullptr;
 std::array<PageLedger::File, 1 << 16> open_files;  // By descriptor.
 
-[[gnu::constructor]] void MapLedger() { ledger = MapInherited<PageLedger>(); }
+constinit BlockReader blocks;
+
+[[gnu::constructor]] void MapLedger() {
+  ledger = MapInherited<PageLedger>();
+  if (ledger != nullptr)
+    blocks.Open(static_cast<int>(syscall(SYS_openat, AT_FDCWD, kPageMapName, O_RDONLY | O_CLOEXEC)));
+}
 
 bool IsReplay() { return server_calls.is_replay(); }
 bool HasPlace(int fd) { return fd >= 0 && fd < std::ssize(open_files); }
@@ -29,8 +35,8 @@ uint32_t PageAt(off_t offset) {
   return static_cast<uint32_t>(std::min<off_t>(offset / kPageBytes, UINT32_MAX));
 }
 
-int Refuse(PageLedger::File file, uint32_t page, bool by_tag = false) {
-  ledger->Refuse(file, page, by_tag);
+int Refuse(PageLedger::File file, uint32_t page, PageLedger::Mark expected = 0) {
+  ledger->Refuse(file, page, expected);
   errno = EIO;
   return -1;
 }
@@ -59,12 +65,15 @@ bool Passes(int fd, PageLedger::File file, off_t offset, char* bytes) {
     }
     ledger->Expose(*piece);
   }
-  if (ledger->Fits(file, ledger->Expected(file, page), bytes)) return true;
+  if (ledger->Fits(file, ledger->Expected(file, page, blocks), bytes)) return true;
   // pg_prewarm can read a page while it is being written.
-  const PageLedger::Mark expected = ledger->Expected(file, page);
+  const PageLedger::Mark expected = ledger->Expected(file, page, blocks);
   const bool whole = syscall(SYS_pread64, fd, bytes, kPageBytes, offset) == kPageBytes;
-  if (whole && (ledger->Fits(file, expected, bytes) || ledger->Expected(file, page) != expected)) return true;
-  Refuse(file, page, PageLedger::IsTag(expected));
+  const PageLedger::Mark later = ledger->Expected(file, page, blocks);
+  const bool written =
+      later != expected && later != PageLedger::kUnreadable && expected != PageLedger::kUnreadable;
+  if (whole && (written || ledger->Fits(file, expected, bytes))) return true;
+  Refuse(file, page, expected);
   memset(bytes, 0, kPageBytes);
   return ledger->IsMap(file);  // A clear bit is always safe.
 }
@@ -89,20 +98,10 @@ off_t CheckedEnd(int fd, PageLedger::File file) {
   }
 }
 
-// As DigestOfLog() in files/expectation.h. This library cannot link with the CRC-32C that the mirror uses.
+// As DigestOfLog() in files/expectation.h.
 uint32_t DigestOfSegment(std::string_view bytes) {
-  static constexpr auto kTable = [] {
-    std::array<uint32_t, 256> table{};
-    for (uint32_t byte = 0; byte < table.size(); ++byte) {
-      uint32_t& crc = table[byte] = byte;
-      for (int bit = 0; bit < 8; ++bit) crc = crc >> 1 ^ (crc & 1 ? 0x82F63B78 : 0);
-    }
-    return table;
-  }();
   bytes.remove_suffix(bytes.size() - (bytes.find_last_not_of('\0') + 1));
-  uint32_t crc = UINT32_MAX;
-  for (const char byte : bytes) crc = crc >> 8 ^ kTable[static_cast<uint8_t>(crc ^ byte)];
-  return ~crc;
+  return InlineCrc32c(bytes);
 }
 
 // An old SLRU segment is verified whole at its first open, and its pages are then held to what was read.
@@ -143,8 +142,11 @@ PageLedger* LedgerOfMirror() { return ledger; }
 int OpenInLedger(const char* path, int flags, unsigned mode) {
   const auto open = [&] { return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, flags, mode)); };
   if (ledger == nullptr) return open();
-  if ((flags & O_CREAT) && IsReplay() && !ledger->Find(path) && access(path, F_OK) != 0 && errno == ENOENT)
-    ledger->Add(path);
+  if ((flags & O_CREAT) && IsReplay() && !ledger->Find(path) && access(path, F_OK) != 0 && errno == ENOENT &&
+      !ledger->Add(path) && ledger->IsFull()) {
+    errno = EDQUOT;
+    return -1;
+  }
   for (;;) {
     const PageLedger::File file = ledger->Find(path);
     if (flags & O_TRUNC) ledger->Cut(file, 0);
@@ -176,8 +178,11 @@ ssize_t WriteInLedger(WriteCall write, int fd, const iovec* parts, int count, of
   if (!file || count <= 0 || offset < 0) return write(fd, parts, count, offset);
   off_t end = offset;
   for (const iovec& part : std::span(parts, count)) end += static_cast<off_t>(part.iov_len);
-  for (off_t at = offset - offset % kPageBytes; at < end; at += kPageBytes)
-    ledger->BeginWrite(file, PageAt(at));
+  for (off_t at = offset - offset % kPageBytes; at < end; at += kPageBytes) {
+    if (ledger->BeginWrite(file, PageAt(at))) continue;
+    errno = ENOMEM;
+    return -1;
+  }
   // Others go on changing a log's page while it is written.
   std::array<char, kPageBytes> copy;
   const iovec copied{copy.data(), copy.size()};
@@ -192,6 +197,10 @@ ssize_t WriteInLedger(WriteCall write, int fd, const iovec* parts, int count, of
     return true;
   });
   return size;
+}
+
+void PrefetchInLedger(int fd, off_t offset) {
+  if (const PageLedger::File file = FileOf(fd)) ledger->Prefetch(file, PageAt(offset), blocks);
 }
 
 void NoteCut(const char* path, off_t length) {

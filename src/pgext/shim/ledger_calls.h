@@ -14,6 +14,9 @@ int OpenInLedger(const char* path, int flags, unsigned mode);
 using WriteCall = ssize_t (*)(int fd, const iovec* parts, int count, off_t offset);
 ssize_t WriteInLedger(WriteCall write, int fd, const iovec* parts, int count, off_t offset);
 
+// Call before the page at that offset is prefetched or read.
+void PrefetchInLedger(int fd, off_t offset);
+
 // Call these before the file is cut, or removed.
 void NoteCut(const char* path, off_t length);
 void NoteRemoval(const char* path);

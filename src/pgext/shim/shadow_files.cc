@@ -8,7 +8,7 @@
 // If that file is empty, theirs cannot be opened. The server works in its data directory.
 #include <dirent.h>
 #include <dlfcn.h>
-#include <linux/fcntl.h>  // The C library's header would declare open() in its own way.
+#include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -89,7 +89,9 @@ const char* Choose(const char* path, Buffer& buffer) {
 // NOLINTBEGIN(readability-identifier-naming)
 extern "C" {
 
-int open(const char* path, int flags, unsigned mode) {
+// The C library's headers have declared the real names in their own way.
+int Open(const char* path, int flags, unsigned mode) asm("open");
+int Open(const char* path, int flags, unsigned mode) {
   Buffer shadow;
   const char* chosen = Choose(path, shadow);
   return chosen == nullptr || !pgdiode::MayOpen(chosen) ? -1 : pgdiode::OpenInStorage(chosen, flags, mode);
@@ -132,7 +134,7 @@ dirent* readdir(DIR* dirp) {
   return &added;
 }
 
-int open64(const char* path, int flags, unsigned mode) __attribute__((alias("open")));
+int Open64(const char* path, int flags, unsigned mode) asm("open64") __attribute__((alias("open")));
 dirent* Readdir64(DIR* directory) asm("readdir64") __attribute__((alias("readdir"), nonnull));
 void* OpenStream64(const char* path, const char* mode) asm("fopen64") __attribute__((alias("fopen")));
 }

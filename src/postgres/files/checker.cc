@@ -37,6 +37,7 @@ Result<> FileChecker::TraceTo(Lsn target, const std::stop_token& stop) {
     Result<> fed = bytes && bytes->empty() ? Fail("it has not come") : Result<>();
     if (!bytes) fed = Fail(bytes.error());
     if (fed && !(fed = tracer_->Feed(*bytes))) tracer_.emplace(manifest_, server_, manifest_.settled());
+    TRY(manifest_.blocks().Check());
     if (!fed) {
       return Fail(Error{fmt::format("its files cannot be checked without the WAL at {}: {}", FormatLsn(from),
                                     fed.error().message),
@@ -49,6 +50,7 @@ Result<> FileChecker::TraceTo(Lsn target, const std::stop_token& stop) {
 
 Result<bool> FileChecker::Mend(const Slice& slice) {
   const std::map<uint32_t, Bytes> pages = MendTornPages(manifest_, slice);
+  TRY(manifest_.blocks().Check());
   if (pages.empty()) return false;
   TRY(WritePages(pgdata_ / slice.path, pages));
   spdlog::info("{} had {} torn or doubtful pages from page {} on, which were made good", slice.path,
@@ -97,6 +99,7 @@ Result<Slice> FileChecker::ReadAndCompare(SliceReader& reader, std::string_view 
     if (may_be_torn && TRY(Mend(slice))) slice = TRY(reader.Read(path, first_page, from));
     if (mode == Mode::kTooEarly) return slice;
     std::optional<std::string> mismatch = Compare(manifest_, slice);
+    TRY(manifest_.blocks().Check());
     // Replay puts any other page right that is too new, but would copy this one into another database.
     if (!mismatch && mode == Mode::kStopped && manifest_.CopiesAgain() && !control_.within_copy)
       mismatch = FindPageBeyond(slice, control_.reach);
@@ -131,6 +134,7 @@ Result<FileChecker::WrongBits> FileChecker::JudgeMap(const Slice& map, Mode mode
     if (IsDoubtful(manifest_, path, bit.block % kPagesPerSegment))
       wrong = std::max(wrong, bit.unsettled ? WrongBits::kUnsettled : WrongBits::kSettled);
   }
+  TRY(manifest_.blocks().Check());
   return wrong;
 }
 

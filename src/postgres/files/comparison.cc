@@ -47,8 +47,7 @@ bool IsFinishedSegment(const Manifest& manifest, const Slice& slice, const FileN
 }
 
 void LearnImage(Manifest& manifest, const Slice& slice) {
-  manifest.Edit(slice.path) = {.form = Expectation::kImage,
-                               .image = {slice.bytes.begin(), slice.bytes.end()}};
+  manifest.Edit(slice.path) = {.form = Expectation::kImage, .image = {manifest.blocks(), slice.bytes}};
 }
 
 void LearnDigest(Manifest& manifest, const Slice& slice) {
@@ -108,8 +107,8 @@ std::optional<Mismatch> ComparePages(Manifest& manifest, const Slice& slice, con
          (PageLsn(page) >= mark->second.first && PageLsn(page) <= mark->second.last))) {
       if (!mark->second.digest) manifest.Edit(slice.path).marked[index].digest = DigestWithoutHints(page);
     } else if (expected == kUnlearnedTag) {
-      PageTag& tag = manifest.Edit(slice.path).tags[index];
-      tag = (tag & kNotAllVisible) | found;
+      manifest.Edit(slice.path)
+          .tags.Set(manifest.blocks(), index, (file.tags[index] & kNotAllVisible) | found);
     } else if (found != expected) {
       if (!slice.file_bytes) return Wrong(slice, "is missing");
       return wrong(index >= slice.first_page + PagesIn(slice) ? "ends too soon,"
@@ -118,7 +117,7 @@ std::optional<Mismatch> ComparePages(Manifest& manifest, const Slice& slice, con
     }
     // The WAL does not say this of a page that it gives as an image.
     if (IsAllVisible(page) && !MayBeVisible(known, index) && !marked)
-      manifest.Edit(slice.path).tags[index] &= ~kNotAllVisible;
+      manifest.Edit(slice.path).tags.Set(manifest.blocks(), index, file.tags[index] & ~kNotAllVisible);
   }
 
   // The server sees no further than the first segment that is not full.
@@ -149,7 +148,7 @@ std::map<uint32_t, Bytes> ClearDoubtfulBits(const Manifest& manifest, const Slic
 }
 
 std::optional<Mismatch> CompareImage(const Expectation& file, const Slice& slice, const FileName& name) {
-  Bytes expected = file.image;
+  Bytes expected = file.image.ToVector();
   Bytes found(slice.bytes.begin(), slice.bytes.end());
   expected.resize(kLogSegmentBytes);
   found.resize(kLogSegmentBytes);
@@ -177,7 +176,8 @@ std::optional<Mismatch> CompareWhole(Manifest& manifest, const Slice& slice) {
   if (file == nullptr || manifest.IsBusy(slice.path)) return std::nullopt;
   if (!slice.file_bytes) return Wrong(slice, "is missing");
   const bool has_image = file->form == Expectation::kImage;  // A manifest of format 2 has only that CRC.
-  if (has_image ? !std::ranges::equal(slice.bytes, file->image) : Crc32c(slice.bytes) != file->digest)
+  if (has_image ? !std::ranges::equal(slice.bytes, file->image.ToVector())
+                : Crc32c(slice.bytes) != file->digest)
     return Wrong(slice, "has changed");
   if (!has_image) LearnImage(manifest, slice);
   return std::nullopt;
@@ -191,11 +191,11 @@ std::optional<Mismatch> CompareKnownCommits(const Expectation& file, const Slice
   std::set<size_t> unsettled;
   for (const Expectation::Span& span : file.unsettled_spans) unsettled.insert(span.offset);
   Bytes rest(slice.bytes.begin(), slice.bytes.end());
-  rest.resize(std::max(rest.size(), file.image.size()));
-  for (size_t page = 0; page < file.image.size(); page += kPageBytes) {
-    for (size_t at = page; at + kEntryBytes <= std::min(page + kPageBytes, file.image.size());
-         at += kEntryBytes) {
-      const ByteView known = ByteView(file.image).subspan(at, kEntryBytes);
+  const Bytes image = file.image.ToVector();
+  rest.resize(std::max(rest.size(), image.size()));
+  for (size_t page = 0; page < image.size(); page += kPageBytes) {
+    for (size_t at = page; at + kEntryBytes <= std::min(page + kPageBytes, image.size()); at += kEntryBytes) {
+      const ByteView known = ByteView(image).subspan(at, kEntryBytes);
       if (std::ranges::none_of(known, std::identity())) continue;
       const MutableBytes found = MutableBytes(rest).subspan(at, kEntryBytes);
       if (!unsettled.contains(at) && !std::ranges::equal(known, found))
@@ -212,7 +212,8 @@ std::optional<Mismatch> CompareLog(Manifest& manifest, const Slice& slice, const
   const Expectation* file = manifest.Find(slice.path);
   const bool busy = manifest.IsBusy(slice.path);
   if (file != nullptr && file->form == Expectation::kImage) {
-    if (auto mismatch = CompareImage(*file, slice, name); mismatch || busy) return mismatch;
+    if (auto mismatch = CompareImage(*file, slice, name); mismatch || busy || manifest.blocks().failed())
+      return mismatch;
     // A word that the file has once had at rest, it must keep.
     const auto is_there = [&](uint32_t at) {
       return at + 4 <= slice.bytes.size() && LoadNative<uint32_t>(slice.bytes, at) != 0;
@@ -257,15 +258,15 @@ bool Learn(Manifest& manifest, const Slice& slice, Provenance provenance) {
 
   bool sound = true;
   Expectation& file = manifest.Edit(slice.path);
-  file.tags.resize(slice.first_page + PagesIn(slice));
+  file.tags.Resize(slice.first_page + PagesIn(slice));
   for (uint32_t index = slice.first_page; index < file.tags.size(); ++index) {
     const ByteView page = slice.Page(index);
     const PageState state = StateOfPage(page, name.segment * kPagesPerSegment + index);
     if (state != PageState::kInvalid) {
-      file.tags[index] = TagOfCopiedPage(page, state);
+      file.tags.Set(manifest.blocks(), index, TagOfCopiedPage(page, state));
       continue;
     }
-    file.tags[index] = kUnlearnedTag;
+    file.tags.Set(manifest.blocks(), index, kUnlearnedTag);
     if (provenance == Provenance::kPlant) file.rotten.insert(index);
     sound &= provenance == Provenance::kPlant;
   }
@@ -288,7 +289,7 @@ bool IsDoubtful(const Manifest& manifest, const std::string& table_path, uint32_
   const Expectation* table = manifest.Find(table_path);
   // However busy the page is, the map must have had the record that cleared its bit.
   return table != nullptr && !MayBeVisible(table, index) &&
-         (index >= table->hidden_at.size() || table->hidden_at[index] <= manifest.settled()) &&
+         table->unsettled_pages.HiddenAt(index) <= manifest.settled() &&
          index < manifest.UnsettledFrom(table_path).value_or(kPagesPerSegment);
 }
 
@@ -312,7 +313,7 @@ std::map<uint32_t, Bytes> MendTornPages(const Manifest& manifest, const Slice& s
   for (uint32_t index = slice.first_page; index < slice.first_page + PagesIn(slice); ++index) {
     const ByteView page = slice.Page(index);
     const uint32_t block = name.segment * kPagesPerSegment + index;
-    const bool doomed = index >= cut || (index < file.replaced.size() && file.replaced[index]);
+    const bool doomed = index >= cut || file.unsettled_pages.IsReplaced(index);
     const auto mark = file.marked.find(index);
     const bool guarded = mark != file.marked.end() && mark->second.digest;
     if ((!doomed && !guarded) || StateOfPage(page, block) != PageState::kInvalid) continue;

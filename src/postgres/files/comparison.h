@@ -1,4 +1,5 @@
-// Holds what was read from a standby's files against its Manifest. It does no I/O.
+// Holds what was read from a standby's files against its Manifest. No result counts until the manifest's
+// blocks() have passed Check().
 #pragma once
 
 #include "postgres/files/manifest.h"

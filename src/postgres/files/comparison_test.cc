@@ -3,9 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "postgres/files/alarm.h"
-#include "postgres/files/manifest_file.h"
 #include "postgres/wal/native.h"
-#include "tests/fakes/memory_disk.h"
 
 namespace pgdiode {
 namespace {
@@ -383,25 +381,6 @@ TEST_F(ComparisonTest, ATornPageIsMendedOnlyIfItsContentIsProvenOrWillBeReplaced
   const std::map<uint32_t, Bytes> mended = MendTornPages(manifest_, slice);
   EXPECT_THAT(mended, testing::ElementsAre(testing::Key(0), testing::Key(2)));
   for (const auto& [index, page] : mended) EXPECT_EQ(StateOfPage(page, index), PageState::kSound);
-}
-
-TEST_F(ComparisonTest, APowerCutLeavesTheLastSavedManifestOrTheNext) {
-  for (uint64_t seed = 0; seed < 100; ++seed) {
-    MemoryDisk disk(seed);
-    ASSERT_TRUE(disk.MakeDirectories("/pgdata"));
-    ManifestFile file(disk, "/pgdata");
-    manifest_ = Manifest();
-    Lsn saved = Write("base/1/7", 0);
-    ASSERT_TRUE(file.Save(manifest_));
-    disk.SetFaults({.dies_after = seed});
-    // Each save is of 256 kB, so the file is also written afresh now and then.
-    for (Write("base/1/7", kPagesPerSegment - 1); file.Save(manifest_); Write("base/1/7", 0)) saved = end_;
-    disk.CutPower();
-    disk.SetFaults({});
-    const Manifest loaded = ManifestFile(disk, "/pgdata").Load().value();
-    EXPECT_THAT(loaded.position(), testing::AnyOf(saved, end_));
-    EXPECT_EQ(loaded.Find("base/1/7")->written_at, loaded.position());
-  }
 }
 
 TEST(PageAlarmTest, ReadsEachVersionsWordsAndNoOtherPath) {

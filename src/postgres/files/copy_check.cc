@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "postgres/files/control_file.h"
-#include "postgres/files/manifest_file.h"
+#include "postgres/files/page_map_file.h"
 
 namespace pgdiode {
 namespace {
@@ -60,6 +60,7 @@ void CopyCheck::Work(const std::stop_token& stop) {
 
 Result<uint32_t> CopyCheck::Read(CopyPiece& piece, const std::stop_token& stop) {
   if (stop.stop_requested()) return Fail("stopping");
+  TRY(known_.SpillTo(pgdata_.parent_path()));
   const auto from =
       FileName::Of(piece.path).has_pages() ? SliceReader::From::kDisk : SliceReader::From::kCache;
   const ByteView bytes = TRY(reader_.Read(piece.path, piece.index * kPagesPerPiece, from)).bytes;
@@ -124,15 +125,16 @@ Result<> CopyCheck::Prove(const CopySums& sums, const OnBytes& progress, const s
 }
 
 Result<> CopyCheck::StampWhatMatchesManifest() {
-  const Manifest manifest = TRY(ManifestFile(RealDisk(), pgdata_).Load());
+  const Manifest manifest = TRY(PageMapFile(RealDisk(), pgdata_).Load());
   const WallTime now = WallNow();
   CustodyNotes notes{.settled = TRY(ReadControlFile(pgdata_)).redo,
                      .open_from = manifest.position(),
                      .scrub_began = now,
                      .scrub_ended = now};
   for (const auto& [path, reading] : readings_) {
-    if (Matches(manifest, path, known_.Take(path), notes.settled)) notes.stamps[path] = reading.stamp;
+    if (Matches(manifest, path, TRY(known_.Take(path)), notes.settled)) notes.stamps[path] = reading.stamp;
   }
+  TRY(manifest.blocks().Check());
   return notes.Save(RealDisk(), pgdata_);
 }
 

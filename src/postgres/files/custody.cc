@@ -45,9 +45,7 @@ Result<> Custody::Clear(const std::set<PageAlarm>& alarms, const OnProgress& pro
 }
 
 Result<> Custody::Load(const OnProgress& progress, const std::stop_token& stop) {
-  if (!file_.Exists()) {
-    if (WasTakenIn(options_.pgdata))
-      return FailDamaged("pgdiode.manifest is missing, so nothing can be checked");
+  if (!file_.Exists() && !WasTakenIn(options_.pgdata)) {
     const auto report = [&](uint64_t bytes, uint64_t total) {
       progress("it is reading all of its files once, to know them: " + FormatProgress(bytes, total));
     };
@@ -83,6 +81,8 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
   jobs_.clear();
   TakeRefusal();  // Replay does not outlive one.
   ledger_.reset();
+  // The standby reads the file, so a block that it could not use must not pass from the cache here.
+  manifest_->blocks().DropUnchanged();
   checks_reads_ = false;
   // As in a base copy. The server would overwrite what is there, at some later time.
   for (const std::string& name :
@@ -174,7 +174,7 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
   databases_ = {manifest_->position(), manifest_->DatabasesMade()};
   // Anew, since pages may have been mended beyond a file's end.
   TRY(BeginLedger(suspects.empty() ? files : TRY(ListFiles()), control));
-  if (!too_early) VouchOnce();
+  if (!too_early) TRY(VouchOnce());
   if (!within_copy_) return {};
   // Nothing is compared while a base copy is replayed, and readers come in before a review has seen its end.
   // So the SLRU segments of a copy that was checked just now are held to what they are.
@@ -184,7 +184,7 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
 }
 
 Result<> Custody::BeginLedger(const FileStamps& files, const ControlFile& control) {
-  ledger_ = TRY(LedgerKeeper::Make(files));
+  ledger_ = TRY(LedgerKeeper::Make(files, manifest_->blocks()));
   TellWithheld();
   // The standby's buffers begin empty.
   for (PageLedger::Withheld& piece : ledger_->ledger().withheld())
@@ -195,7 +195,7 @@ Result<> Custody::BeginLedger(const FileStamps& files, const ControlFile& contro
 
 // Readers wait for this.
 Result<> Custody::FillLedger(const std::stop_token& stop) {
-  if (!within_copy_) VouchOnce();
+  if (!within_copy_) TRY(VouchOnce());
   if (!ledger_->has_vouched()) return {};
   for (std::vector<std::string>& logs = ledger_->unread_logs(); !within_copy_ && !logs.empty();
        logs.pop_back()) {
@@ -231,8 +231,17 @@ Result<> Custody::Withhold(const WithheldPages& pages) {
 }
 
 // A page stays as it was at the start until the standby writes it, so once is enough.
-void Custody::VouchOnce() {
-  if (!ledger_->has_vouched() && checker_->HasTraced(reach_at_start_)) ledger_->Vouch(*manifest_);
+Result<> Custody::VouchOnce() {
+  if (ledger_->has_vouched() || !checker_->HasTraced(reach_at_start_)) return {};
+  return ledger_->Vouch(*manifest_);
+}
+
+Result<> Custody::SpillMarks() {
+  const bool restartpoint = std::exchange(spilled_at_, notes_.settled) != notes_.settled;
+  Result<> spilled = ledger_->SpillMarks(restartpoint ? 1 : MarkSpiller::kBuffersPerEpoch);
+  if (spilled || spilled.error().code != kDamaged) return spilled;
+  restart_for_ = spilled.error().message + ", which a start does not need";
+  return {};
 }
 
 std::optional<PageLedger::Refusal> Custody::TakeRefusal() {
@@ -244,9 +253,12 @@ std::optional<PageLedger::Refusal> Custody::TakeRefusal() {
       path.find("..") != std::string_view::npos)
     return std::nullopt;
   refusal->page = std::min(refusal->page, kPagesPerSegment - 1);
-  if (refused_.emplace(path).second)
-    spdlog::warn("the standby was refused page {} of {}, which is not as it was written", refusal->page,
-                 path);
+  if (refused_.emplace(path).second) {
+    spdlog::warn("the standby was refused page {} of {}, {}", refusal->page, path,
+                 refusal->expected == PageLedger::kUnreadable
+                     ? "whose block of the page map is damaged or unreadable"
+                     : "which is not as it was written");
+  }
   return refusal;
 }
 
@@ -257,9 +269,11 @@ Result<> Custody::AnswerRefusal(const std::stop_token& stop) {
   const std::string path = refusal->path.data();
   TRY(CheckRunning(path, refusal->page - refusal->page % Slice::kPages, FileChecker::Mode::kChanged,
                    /*touched=*/false, stop));
-  // The manifest may have been found wrong meanwhile.
-  if (!refusal->by_tag || ledger_->ledger().Vouches(path, refusal->page))
+  if (refusal->expected == PageLedger::kUnreadable) {
+    restart_for_ = "it could not read the page map for " + path + ", and a start verifies that again";
+  } else if (ledger_->StillRefuses(*refusal)) {  // The manifest may have been found wrong meanwhile.
     restart_for_ = path + " has lost a write, and a start writes it again";
+  }
   return {};
 }
 
@@ -327,7 +341,7 @@ Result<> Custody::Consult(const FileFinding& finding, const std::stop_token& sto
 
 void Custody::Unlearn(const FileFinding& finding) {
   manifest_->Unlearn(finding.path, finding.file_pages);
-  if (ledger_ && ledger_->has_vouched()) ledger_->Vouch(*manifest_);
+  if (ledger_) ledger_->Withdraw(*manifest_);
   mistake_ = finding.what;
   learned_ = true;
   scrub_.Hurry();
@@ -342,6 +356,7 @@ Result<Instant> Custody::Work(Lsn replayed, const std::stop_token& stop) {
     if (Now() >= next_review_) TRY(Review(stop));
     if (map_verdict_ && replayed >= map_verdict_->holds_from)
       ledger_->ledger().NoteMapsJudged(std::exchange(map_verdict_, std::nullopt)->judged_to);
+    TRY(SpillMarks());
     if (disputed_) TRY(Consult(FileFinding(*disputed_), stop));
     if (within_copy_) return Now() + kTraceInterval;
     TRY(AnswerRefusal(stop));
@@ -484,7 +499,10 @@ Result<Bytes> Custody::Export(const std::stop_token& stop) {
   TRY(checker_->CatchUp(stop));
   // The sibling finds any damage that we have not. If we did not look too, it would ask us again.
   scrub_.Hurry();
-  return manifest_->EncodeWhole();
+  const ByteSource flat = TRY(ExportFlat(*manifest_, RealDisk(), options_.pgdata.parent_path()));
+  Bytes whole;
+  for (Bytes piece = TRY(flat()); !piece.empty(); piece = TRY(flat())) ByteWriter(whole).Raw(piece);
+  return whole;
 }
 
 void Custody::Condemn(const std::string& what) { std::ignore = Remember<void>(FailDamaged(what)); }

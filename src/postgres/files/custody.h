@@ -1,8 +1,9 @@
 #pragma once
 
 #include "postgres/files/checker.h"
+#include "postgres/files/flat_manifest.h"
 #include "postgres/files/ledger_keeper.h"
-#include "postgres/files/manifest_file.h"
+#include "postgres/files/page_map_file.h"
 #include "postgres/files/scrub_plan.h"
 
 namespace pgdiode {
@@ -93,7 +94,8 @@ class Custody {
   Result<> Consult(const FileFinding& finding, const std::stop_token& stop);
   void Unlearn(const FileFinding& finding);
   Result<> BeginLedger(const FileStamps& files, const ControlFile& control);
-  void VouchOnce();
+  Result<> VouchOnce();
+  Result<> SpillMarks();
   Result<> FillLedger(const std::stop_token& stop);
   std::vector<std::string> TellWithheld();
   bool IsRefused(const FileFinding& finding) const;
@@ -109,7 +111,7 @@ class Custody {
 
   const Options options_;
   WitnessWal& wal_;
-  ManifestFile file_{RealDisk(), options_.pgdata};
+  PageMapFile file_{RealDisk(), options_.pgdata};
   std::optional<Manifest> manifest_;
   std::optional<FileChecker> checker_;
   CustodyNotes notes_;
@@ -142,8 +144,9 @@ class Custody {
   std::optional<MapVerdict> map_verdict_;
   bool rereads_maps_ = false;  // A review of this start has had them all checked.
 
-  std::optional<LedgerKeeper> ledger_;  // From a successful Clear() on.
-  Lsn reach_at_start_ = 0;              // No later record had touched the files that the ledger began with.
+  std::unique_ptr<LedgerKeeper> ledger_;  // From a successful Clear() on.
+  Lsn reach_at_start_ = 0;                // No later record had touched the files that the ledger began with.
+  Lsn spilled_at_ = 0;                    // The redo point at the last SpillMarks().
   WithheldPages withheld_;
   WithheldPages saved_withheld_;
   std::set<std::string> refused_;  // Files that a read was refused in. The next start checks them.

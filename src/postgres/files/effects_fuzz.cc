@@ -1,4 +1,6 @@
 #include "postgres/files/comparison.h"
+#include "postgres/files/page_map_file.h"
+#include "tests/fakes/memory_disk.h"
 
 // Whatever a record says, the manifest stays one that can be stored, read back and compared with.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
@@ -11,7 +13,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const std::vector<std::string> paths = manifest.Paths();
     if (!paths.empty()) Compare(manifest, {.path = paths.front()});
     manifest.Settle(8);
-    CHECK(Manifest().Merge(manifest.EncodeWhole()));
+    MemoryDisk disk;
+    PageMapFile file(disk, "/pgdata");
+    CHECK(disk.MakeDirectories("/pgdata") && file.Create(manifest) && file.Save(manifest) && file.Load());
   }
   return 0;
 }

@@ -7,6 +7,8 @@
 
 #include "base/bytes.h"
 #include "postgres/files/page_tag.h"
+#include "postgres/files/paged_array.h"
+#include "postgres/files/unsettled_pages.h"
 #include "postgres/wal/lsn.h"
 
 namespace pgdiode {
@@ -44,24 +46,26 @@ struct Expectation {
 
   Form form = kTags;
   Lsn written_at = 0;  // The end of the last record that writes it.
-  std::vector<PageTag> tags;
+  PagedArray<PageTag> tags;
   std::map<uint32_t, Marked> marked;
   std::map<uint32_t, std::vector<Step>>
       steps;                  // The unsettled ones. The file has the page from before one, or after all.
   std::set<uint32_t> early;   // Where the image has a word that the file may still lack.
   std::set<uint32_t> rotten;  // Pages that came so from the plant.
-  Bytes
-      image;  // In another form than kImage, of a segment of commit times: just the commits that came since.
+  // In another form than kImage, of a segment of commit times: just the commits that came since.
+  PagedArray<uint8_t> image;
   uint32_t digest = 0;
 
   // Not stored, since the WAL after the redo point gives them again.
-  std::vector<Lsn> page_written_at;  // Empty while no page is unsettled.
-  std::vector<Lsn> hidden_at;        // The last record that clears its bit in the map. Empty likewise.
-  std::vector<bool> replaced;        // Pages that a record holds whole. True only until the redo point moves.
+  UnsettledPages unsettled_pages;
   std::vector<Span> unsettled_spans;
 
-  void Encode(ByteWriter& out) const;
-  static std::optional<Expectation> Parse(ByteReader& in);
+  enum class Encoding {
+    kPaged,  // Has the places of its arrays' blocks.
+    kFlat,   // Has their content.
+  };
+  void Encode(ByteWriter& out, Encoding encoding) const;
+  static std::optional<Expectation> Parse(ByteReader& in, Encoding encoding, BlockCache& blocks);
 };
 
 }  // namespace pgdiode

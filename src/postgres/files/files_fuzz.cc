@@ -1,6 +1,7 @@
 #include "postgres/files/alarm.h"
 #include "postgres/files/comparison.h"
 #include "postgres/files/control_file.h"
+#include "postgres/files/flat_manifest.h"
 #include "postgres/files/stamps.h"
 
 // Everything that is read from a standby's directory or its log.
@@ -15,7 +16,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
 
   Bytes page(bytes.begin(), bytes.end());
   page.resize(kPageBytes);
-  if (Manifest manifest; manifest.Merge(bytes)) {
+  ByteReader in(bytes);
+  const ByteSource in_pieces = [&]() -> Result<Bytes> {
+    const ByteView piece = in.Raw(std::min<size_t>(in.rest().size(), 50));
+    return Bytes(piece.begin(), piece.end());
+  };
+  if (Manifest manifest; ImportFlat(in_pieces, manifest)) {
     manifest.prepared().Files({.redo = 8}, 18);
     for (const std::string& path : manifest.Paths()) {
       const Slice slice{path, 0, kPageBytes, page};

@@ -3,6 +3,7 @@
 #include <regex>
 
 #include "postgres/files/comparison.h"
+#include "postgres/wal/native.h"
 
 namespace pgdiode {
 namespace {
@@ -58,47 +59,122 @@ Withheld* AddWithheld(PageLedger& ledger, const std::string& path, uint32_t firs
 
 static_assert(PageLedger::kPageBytes == kPageBytes);
 
-Result<LedgerKeeper> LedgerKeeper::Make(const FileStamps& files) {
+Result<std::unique_ptr<LedgerKeeper>> LedgerKeeper::Make(const FileStamps& files, BlockCache& blocks) {
   constexpr const char* kHint =
       "lift the limits on the mirror's address space and on the size of its files: ulimit -v and ulimit -f";
   // The kernel would answer with a signal.
   if (rlimit size{}; getrlimit(RLIMIT_FSIZE, &size) == 0 && size.rlim_cur < sizeof(PageLedger))
     return Fail("cannot make the file in memory against which pages are checked", kHint);
-  LedgerKeeper made;
-  made.memory_ = Fd(memfd_create(PageLedger::kName, MFD_CLOEXEC));
-  if (!made.memory_ || ftruncate(made.memory_.get(), sizeof(PageLedger)) != 0)
+  if (files.size() > PageLedger::kMaxFiles) {
+    return Fail(fmt::format("the database has {} files, and pages can be checked in at most {}", files.size(),
+                            PageLedger::kMaxFiles));
+  }
+  Fd descriptor(memfd_create(PageLedger::kName, MFD_CLOEXEC));
+  if (!descriptor || ftruncate(descriptor.get(), sizeof(PageLedger)) != 0)
     return FailErrno("cannot make a file in memory");
-  void* memory = mmap(nullptr, sizeof(PageLedger), PROT_READ | PROT_WRITE, MAP_SHARED, made.memory_.get(), 0);
+  void* memory = mmap(nullptr, sizeof(PageLedger), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor.get(), 0);
   if (memory == MAP_FAILED) return FailErrno("cannot map the memory against which pages are checked", kHint);
   madvise(memory, sizeof(PageLedger), MADV_DONTDUMP);
-  made.ledger_.reset(static_cast<PageLedger*>(memory));
+  std::unique_ptr<LedgerKeeper> made(
+      new LedgerKeeper(std::move(descriptor), static_cast<PageLedger*>(memory), blocks));
+  PageLedger& ledger = *made->ledger_;
   for (const auto& [path, stamp] : files) {
     if (stamp == FileStamp{}) continue;
-    if (FileName::Of(path).kind == FileName::kLog) made.logs_.push_back(path);
+    if (FileName::Of(path).kind == FileName::kLog) made->logs_.push_back(path);
     const auto pages = static_cast<uint32_t>(std::min<uint64_t>(stamp.bytes / kPageBytes, kPagesPerSegment));
-    const PageLedger::File file = made.ledger_->Add(path, pages);
-    if (made.ledger_->IsMap(file)) {
-      made.maps_.emplace(path, made.ledger_->TagsOf(file));
+    const PageLedger::File file = ledger.Add(path, pages);
+    if (ledger.IsMap(file)) {
+      PageLedger::Record& record = ledger.records_[file.number - 1];
+      record.first = made->AllocateTags(pages);
+      std::fill_n(&ledger.tags_[record.first], pages, kUnlearnedTag);
+      record.published = true;
+      made->maps_.emplace(path, StartFile{file.number, pages, record.first});
     } else if (file) {
-      made.files_.emplace_back(path, made.ledger_->TagsOf(file));
+      made->files_.emplace_back(path, StartFile{file.number, pages});
     }
   }
   return made;
 }
 
-void LedgerKeeper::Vouch(const Manifest& manifest) {
-  if (!has_vouched_) ledger_->NoteSettled(manifest.settled());
-  for (const auto& [path, place] : files_) {
-    const FileName name = FileName::Of(path);
-    const Expectation* file = manifest.Find(path);
-    size_t known = 0;
-    if (name.kind == FileName::kPages && file != nullptr && !IsUnlogged(manifest, name))
-      known = std::min<size_t>(file->tags.size(), manifest.UnsettledFrom(path).value_or(kPagesPerSegment));
-    for (uint32_t page = 0; page < place.pages; ++page) {
-      const bool settled = page < known && manifest.IsSettled(*file, page);
-      ledger_->Vouch(place, page, settled ? TagToVouch(*file, page, manifest.settled()) : kUnlearnedTag);
-    }
+LedgerKeeper::~LedgerKeeper() {
+  for (const uint32_t block : retained_) blocks_->file()->Release(block);
+}
+
+uint32_t LedgerKeeper::AllocateTags(size_t count) {
+  CHECK(tags_used_ + count < ledger_->tags_.size());
+  return std::exchange(tags_used_, tags_used_ + count);
+}
+
+Result<> LedgerKeeper::Vouch(const Manifest& manifest) {
+  // First all that can fail, so that a failure publishes nothing.
+  std::vector<std::vector<PageLedger::TagRun>> runs;
+  runs.reserve(files_.size());
+  for (const auto& [path, start] : files_) runs.push_back(FindRuns(manifest, path));
+  TRY(blocks_->Check());
+  ledger_->settled_ = manifest.settled();
+  for (size_t i = 0; i < files_.size(); ++i) {
+    if (const Expectation* file = manifest.Find(files_[i].first))
+      PublishFile(files_[i].second, *file, runs[i]);
   }
+  PublishDigests(manifest);
+  has_vouched_ = true;
+  return {};
+}
+
+std::vector<PageLedger::TagRun> LedgerKeeper::FindRuns(const Manifest& manifest, const std::string& path) {
+  const FileName name = FileName::Of(path);
+  const Expectation* file = manifest.Find(path);
+  if (name.kind != FileName::kPages || file == nullptr || IsUnlogged(manifest, name))
+    return {{0, kPagesPerSegment, kUnlearnedTag}};
+  const uint32_t known =
+      std::min<size_t>(file->tags.size(), manifest.UnsettledFrom(path).value_or(kPagesPerSegment));
+  std::vector<uint32_t> pages(file->rotten.begin(), file->rotten.end());
+  for (const auto& [page, mark] : file->marked) pages.push_back(page);
+  for (const auto& [page, steps] : file->steps) pages.push_back(page);
+  file->unsettled_pages.ForEachWrittenAfter(manifest.settled(),
+                                            [&](uint32_t page) { pages.push_back(page); });
+  std::ranges::sort(pages);
+
+  std::vector<PageLedger::TagRun> runs;
+  for (const uint32_t page : pages) {
+    if (page >= known) break;
+    const PageTag tag =
+        manifest.IsSettled(*file, page) ? TagToVouch(*file, page, manifest.settled()) : kUnlearnedTag;
+    if (runs.empty() || runs.back().end_page < page || runs.back().tag != tag)
+      runs.push_back({page, page, tag});
+    runs.back().end_page = page + 1;
+  }
+  if (known < kPagesPerSegment) runs.push_back({known, kPagesPerSegment, kUnlearnedTag});
+  return runs;
+}
+
+void LedgerKeeper::PublishFile(const StartFile& start, const Expectation& file,
+                               std::span<const PageLedger::TagRun> runs) {
+  PageLedger::Record& record = ledger_->records_[start.number - 1];
+  record.first_run = tag_runs_used_;
+  record.runs = runs.size();
+  for (const PageLedger::TagRun& run : runs) ledger_->tag_runs_.at(tag_runs_used_++) = run;
+
+  record.first = tag_blocks_used_;
+  for (size_t page = 0; page < std::min<size_t>(file.tags.size(), start.pages);
+       page += PageLedger::kBlockTags) {
+    const PagedBytes::Place place = file.tags.bytes().PlaceOf(page / PageLedger::kBlockTags);
+    PageLedger::TagBlock& block = ledger_->tag_blocks_.at(tag_blocks_used_++) = {place.stored};
+    if (place.stored) {
+      CHECK(blocks_->file()->Retain(retained_.emplace_back(place.stored.number)));
+      continue;
+    }
+    // It is not written first, since a full disk must not keep readers out.
+    const uint32_t count = block.tags = place.bytes.size() / sizeof(PageTag);
+    const uint32_t first = block.first_tag = AllocateTags(count);
+    for (uint32_t i = 0; i < count; ++i)
+      ledger_->tags_[first + i].store(LoadNative<PageTag>(place.bytes, i * sizeof(PageTag)),
+                                      std::memory_order_relaxed);
+  }
+  record.published = true;
+}
+
+void LedgerKeeper::PublishDigests(const Manifest& manifest) {
   for (const std::string& path : logs_) {
     const Expectation* file = manifest.Find(path);
     const bool old = file != nullptr && file->form == Expectation::kDigest && file->image.empty() &&
@@ -106,7 +182,17 @@ void LedgerKeeper::Vouch(const Manifest& manifest) {
     ledger_->ExpectDigest(ledger_->Find(path), old ? std::optional(file->digest) : std::nullopt);
     if (!old && !has_vouched_) unread_logs_.push_back(path);
   }
-  has_vouched_ = true;
+}
+
+void LedgerKeeper::Withdraw(const Manifest& manifest) {
+  if (!has_vouched_) return;
+  for (const auto& [path, start] : files_) ledger_->records_[start.number - 1].published = false;
+  PublishDigests(manifest);
+  withdrawn_ = true;
+}
+
+bool LedgerKeeper::StillRefuses(const PageLedger::Refusal& refusal) const {
+  return !withdrawn_ || !PageLedger::IsTag(refusal.expected) || maps_.contains(refusal.path.data());
 }
 
 void LedgerKeeper::VouchForLog(std::string_view path, ByteView bytes) {
@@ -120,8 +206,9 @@ void LedgerKeeper::VouchForMap(const std::string& path, uint32_t first_page, Byt
   const auto map = maps_.find(path);
   if (map == maps_.end()) return;
   for (uint32_t page = first_page; bytes.size() >= kPageBytes; ++page, bytes = bytes.subspan(kPageBytes)) {
-    if (!ledger_->Vouches(path, page))
-      ledger_->Vouch(map->second, page, PageLedger::TagOfMap(AsText(bytes).data()));
+    if (page >= map->second.pages) break;
+    std::atomic<PageTag>& tag = ledger_->tags_[map->second.first_tag + page];
+    if (tag == kUnlearnedTag) tag = PageLedger::TagOfMap(AsText(bytes).data());
   }
 }
 

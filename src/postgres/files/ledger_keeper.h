@@ -1,9 +1,12 @@
 #pragma once
 
+#include <sys/mman.h>
+
 #include <memory>
 
 #include "base/fd.h"
 #include "postgres/files/manifest.h"
+#include "postgres/files/mark_spiller.h"
 #include "postgres/files/page_ledger.h"
 #include "postgres/files/stamps.h"
 #include "postgres/files/withheld.h"
@@ -13,14 +16,23 @@ namespace pgdiode {
 // The mirror's side of the PageLedger of one start of its standby.
 class LedgerKeeper {
  public:
-  // `files` are all that the stopped standby has.
-  static Result<LedgerKeeper> Make(const FileStamps& files);
+  // `files` are all that the stopped standby has. `blocks` are those of the page map that it will open.
+  static Result<std::unique_ptr<LedgerKeeper>> Make(const FileStamps& files, BlockCache& blocks);
+  LedgerKeeper(const LedgerKeeper&) = delete;
+  LedgerKeeper& operator=(const LedgerKeeper&) = delete;
+  // That standby must have stopped, since its blocks are now put to other uses.
+  ~LedgerKeeper();
 
   int descriptor() const { return memory_.get(); }
   PageLedger& ledger() const { return *ledger_; }
 
-  // The manifest must have had all WAL that has touched those files, and be fit for Compare().
-  void Vouch(const Manifest& manifest);
+  // The manifest must have had all WAL that has touched those files, and be fit for Compare(). Call it until
+  // it succeeds.
+  Result<> Vouch(const Manifest& manifest);
+  // Takes back the tags of all tables and indexes, after Manifest::Unlearn().
+  void Withdraw(const Manifest& manifest);
+  // Whether a read that was refused for this would be again.
+  bool StillRefuses(const PageLedger::Refusal& refusal) const;
   bool has_vouched() const { return has_vouched_; }
   // The SLRU segments that Vouch() gave no digest, and so need VouchForLog(). The standby verifies the rest.
   std::vector<std::string>& unread_logs() { return unread_logs_; }
@@ -32,15 +44,41 @@ class LedgerKeeper {
   // All others are released. Returns the files for which it has just run out of room.
   std::vector<std::string> Withhold(const WithheldPages& pages);
 
+  // Call it often while the standby runs. As in MarkSpiller.
+  Result<> SpillMarks(uint32_t least_buffers) { return spiller_.Spill(least_buffers); }
+
  private:
   struct Unmap {
     void operator()(PageLedger* ledger) const { munmap(ledger, sizeof(PageLedger)); }
   };
 
+  // As it was at the start. Replay may since have given its record to another file, which has no tagged
+  // pages.
+  struct StartFile {
+    uint32_t number = 0;
+    uint32_t pages = 0;
+    uint32_t first_tag = 0;  // Of a visibility map.
+  };
+
+  LedgerKeeper(Fd memory, PageLedger* ledger, BlockCache& blocks)
+      : memory_(std::move(memory)), ledger_(ledger), blocks_(&blocks), spiller_(ledger->written_, blocks) {}
+  uint32_t AllocateTags(size_t count);
+  // In order, the pages of the file that need not have the manifest's tag.
+  static std::vector<PageLedger::TagRun> FindRuns(const Manifest& manifest, const std::string& path);
+  void PublishFile(const StartFile& start, const Expectation& file, std::span<const PageLedger::TagRun> runs);
+  void PublishDigests(const Manifest& manifest);
+
   Fd memory_;
   std::unique_ptr<PageLedger, Unmap> ledger_;
-  std::vector<std::pair<std::string, PageLedger::Tags>> files_;
-  std::map<std::string, PageLedger::Tags> maps_;  // Which are not among `files_`.
+  BlockCache::Ptr blocks_;
+  MarkSpiller spiller_;
+  std::vector<uint32_t> retained_;  // The blocks that have been published.
+  uint32_t tags_used_ = 0;
+  uint32_t tag_blocks_used_ = 0;
+  uint32_t tag_runs_used_ = 0;
+  bool withdrawn_ = false;
+  std::vector<std::pair<std::string, StartFile>> files_;
+  std::map<std::string, StartFile> maps_;  // Which are not among `files_`.
   std::vector<std::string> logs_;
   std::vector<std::string> unread_logs_;
   bool has_vouched_ = false;

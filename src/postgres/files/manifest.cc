@@ -13,9 +13,7 @@ constexpr uint8_t kUnproven = 1, kNoFullPageWrites = 2, kKeepsCommitTimes = 4;  
 void Manifest::Rewind(Lsn redo) {
   cuts_.clear();
   for (auto& [path, file] : files_) {
-    file.replaced.clear();
-    file.page_written_at.clear();
-    file.hidden_at.clear();
+    file.unsettled_pages = {};
     file.unsettled_spans.clear();
   }
   prepared_.NoteCheckpoint(redo);
@@ -37,11 +35,7 @@ void Manifest::Settle(Lsn redo, bool within_copy) {
   prepared_.Settle(redo);
   SettleCommitTimes(within_copy);
   for (auto& [path, file] : files_) {
-    if (file.written_at <= redo) {
-      file.page_written_at = std::vector<Lsn>();
-      file.hidden_at = std::vector<Lsn>();
-    }
-    file.replaced = std::vector<bool>();
+    file.unsettled_pages.Settle(redo);
     std::erase_if(file.unsettled_spans, [&](const Expectation::Span& span) { return span.lsn <= redo; });
     file.unsettled_spans.shrink_to_fit();
     if (std::erase_if(file.marked, [&](const auto& mark) { return mark.second.last <= redo; }) > 0)
@@ -63,8 +57,9 @@ void Manifest::SettleCommitTimes(bool within_copy) {
       Erase(path);
     } else if (file.form == Expectation::kImage && !within_copy &&
                Find(SegmentOfLog(kCommitTimes, FileName::Of(path).segment + 2)) != nullptr) {
-      Edit(path) = {
-          .form = Expectation::kDigest, .written_at = file.written_at, .digest = DigestOfLog(file.image)};
+      const uint32_t digest = DigestOfLog(file.image.ToVector());
+      if (blocks_->failed()) return;
+      Edit(path) = {.form = Expectation::kDigest, .written_at = file.written_at, .digest = digest};
     }
   }
 }
@@ -74,8 +69,7 @@ void Manifest::SettleCommitTimes(bool within_copy) {
 bool Manifest::MayLackImage(const Expectation& file, const effect::Page& page) const {
   if (!head_.full_page_writes) return true;
   return page.how != effect::Page::kMadeVisible &&
-         (restarted_ || page.index >= file.page_written_at.size() ||
-          file.page_written_at[page.index] <= std::max(last_redo_, settled_));
+         (restarted_ || file.unsettled_pages.WrittenAt(page.index) <= std::max(last_redo_, settled_));
 }
 
 // What the file may hold of a page that replay reads, until this record is settled.
@@ -107,10 +101,7 @@ void Manifest::Do(const effect::Page& page, Lsn end) {
   restarted_ &= !page.backed_up;
   Expectation* file = IsNew(end) ? &Edit(page) : FindMutable(page.path);
   if (file == nullptr) return;
-  if (page.clears_bit) {
-    if (page.index >= file->hidden_at.size()) file->hidden_at.resize(page.index + 1);
-    file->hidden_at[page.index] = end;
-  }
+  if (page.clears_bit) file->unsettled_pages.NoteHidden(page.index, end);
   if (IsNew(end)) {
     // Replay fills a relation with zeros up to the page that it writes.
     if (file->tags.empty()) {
@@ -118,14 +109,16 @@ void Manifest::Do(const effect::Page& page, Lsn end) {
       for (uint32_t segment = name.segment; segment-- > 0 && !Find(SegmentOfFork(name.fork, segment));)
         Edit(SegmentOfFork(name.fork, segment)).written_at = end;
     }
-    if (page.index >= file->tags.size()) file->tags.resize(page.index + 1, kZeroTag);
-    PageTag& tag = file->tags[page.index];
+    if (page.index >= file->tags.size()) file->tags.Resize(page.index + 1);
+    PageTag tag = file->tags[page.index];
+    if (blocks_->failed()) return;
     NoteHistory(*file, page, end);
     const bool all_visible = page.all_visible.value_or(!(tag & kNotAllVisible));
     tag = page.how == effect::Page::kZeroed       ? kZeroTag
           : page.how == effect::Page::kUnforeseen ? kUnlearnedTag
                                                   : TagOfLsn(end);
     if (!all_visible) tag |= kNotAllVisible;
+    file->tags.Set(*blocks_, page.index, tag);
     file->written_at = end;
   }
   if (end <= settled_) return;
@@ -134,10 +127,7 @@ void Manifest::Do(const effect::Page& page, Lsn end) {
     if (mark != file->marked.end() && mark->second.first <= end) return;
   }
   if (!page.whole && file->steps.contains(page.index)) return;
-  if (page.index >= file->replaced.size()) file->replaced.resize(page.index + 1);
-  if (page.whole) file->replaced[page.index] = true;
-  if (page.index >= file->page_written_at.size()) file->page_written_at.resize(page.index + 1);
-  file->page_written_at[page.index] = end;
+  file->unsettled_pages.NoteWrite(page.index, end, page.whole);
 }
 
 void Manifest::Do(const effect::Fork& fork, Lsn end) {
@@ -154,7 +144,7 @@ void Manifest::Do(const effect::Truncation& truncation, Lsn end) {
   const std::string path = SegmentOfFork(truncation.relation, segment);
   if (Find(path) == nullptr) return;
   Expectation& file = Edit(path);
-  file.tags.resize(std::min<size_t>(file.tags.size(), pages));
+  file.tags.Resize(std::min<size_t>(file.tags.size(), pages));
   file.marked.erase(file.marked.lower_bound(pages), file.marked.end());
   file.steps.erase(file.steps.lower_bound(pages), file.steps.end());
   file.rotten.erase(file.rotten.lower_bound(pages), file.rotten.end());
@@ -205,13 +195,15 @@ void Manifest::Do(const effect::Cells& cells, Lsn end) {
       if (!known_commit) return;
     }
     const size_t pages = (cells.offset + cells.size + kPageBytes - 1) / kPageBytes;
-    if (file.image.size() < pages * kPageBytes) file.image.resize(pages * kPageBytes);
+    if (file.image.size() < pages * kPageBytes) file.image.Resize(pages * kPageBytes);
+    cells_.resize(cells.size);
+    file.image.bytes().Read(cells.offset, cells_);
+    if (blocks_->failed()) return;
     if (!cells.early) file.early.erase(cells.offset);
-    if (cells.early && LoadNative<uint32_t>(file.image, cells.offset) == 0) file.early.insert(cells.offset);
-    for (size_t i = 0; i < cells.size; ++i) {
-      uint8_t& byte = file.image[cells.offset + i];
-      byte = (byte & ~cells.mask) | (cells.value.empty() ? 0 : cells.value[i] & cells.mask);
-    }
+    if (cells.early && std::ranges::none_of(cells_, std::identity())) file.early.insert(cells.offset);
+    for (size_t i = 0; i < cells.size; ++i)
+      cells_[i] = (cells_[i] & ~cells.mask) | (cells.value.empty() ? 0 : cells.value[i] & cells.mask);
+    file.image.Write(*blocks_, cells.offset, cells_);
   }
   if (Expectation* file = FindMutable(cells.path); file && !file->image.empty() && end > settled_)
     file->unsettled_spans.push_back({end, cells.offset, static_cast<uint16_t>(cells.size), cells.mask});
@@ -229,9 +221,7 @@ void Manifest::Do(const effect::Expiry& expiry, Lsn end) {
 void Manifest::Do(const effect::Whole& whole, Lsn end) {
   NoteCut(whole.path, 0, end);
   if (IsNew(end))
-    Edit(whole.path) = {.form = Expectation::kImage,
-                        .written_at = end,
-                        .image = {whole.content.begin(), whole.content.end()}};
+    Edit(whole.path) = {.form = Expectation::kImage, .written_at = end, .image = {*blocks_, whole.content}};
 }
 
 void Manifest::Do(const effect::Prepared& prepared, Lsn end) {
@@ -290,11 +280,15 @@ void Manifest::Unlearn(const std::string& path, uint32_t file_pages) {
     Edit(path) = {.form = Expectation::kUnlearned, .written_at = head_.position};
   } else if (kind != FileName::kPages || (file_pages == 0 && !IsBusy(path))) {
     Erase(path);
-  } else if (std::vector<PageTag>& tags = Edit(path).tags; tags.size() < file_pages) {
-    tags.resize(std::min(file_pages, kPagesPerSegment), kNotAllVisible);
+  } else if (PagedArray<PageTag>& tags = Edit(path).tags; tags.size() < file_pages) {
+    while (tags.size() < std::min(file_pages, kPagesPerSegment))
+      tags.Set(*blocks_, tags.size(), kNotAllVisible);
   }
   for (auto& [name, file] : files_) {
-    for (PageTag& tag : file.tags) tag = (tag & kNotAllVisible) | kUnlearnedTag;
+    std::vector<PageTag> tags = file.tags.ToVector();
+    if (blocks_->failed()) return;
+    for (PageTag& tag : tags) tag = (tag & kNotAllVisible) | kUnlearnedTag;
+    file.tags = {*blocks_, tags};
     changed_.insert(name);
   }
 }
@@ -354,9 +348,7 @@ bool Manifest::IsBusy(std::string_view path) const {
   return (file != nullptr && file->written_at > settled_) || UnsettledFrom(path);
 }
 
-Bytes Manifest::Encode(const std::vector<std::string>& paths) const {
-  Bytes bytes;
-  ByteWriter out(bytes);
+void Manifest::EncodeHead(ByteWriter& out) const {
   out.U64(head_.system_id);
   out.U64(head_.position);
   out.U8((head_.unproven ? kUnproven : 0) | (head_.full_page_writes ? 0 : kNoFullPageWrites) |
@@ -366,41 +358,58 @@ Bytes Manifest::Encode(const std::vector<std::string>& paths) const {
     out.Text(kPreparedDirectory);
     prepared_.Encode(out);
   }
-  for (const std::string& path : paths) {
-    const Expectation* file = Find(path);
-    out.Text(path);
-    out.U8(file != nullptr);
-    if (file != nullptr) file->Encode(out);
-  }
+}
+
+void Manifest::EncodeEntry(ByteWriter& out, const std::string& path, Expectation::Encoding encoding) const {
+  const Expectation* file = Find(path);
+  out.Text(path);
+  out.U8(file != nullptr);
+  if (file != nullptr) file->Encode(out, encoding);
+}
+
+Bytes Manifest::Encode(const std::vector<std::string>& paths) const {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  EncodeHead(out);
+  for (const std::string& path : paths) EncodeEntry(out, path, Expectation::Encoding::kPaged);
   return bytes;
 }
 
 Bytes Manifest::EncodeWhole() const { return Encode(Paths()); }
 Bytes Manifest::EncodeChanges() const { return Encode({changed_.begin(), changed_.end()}); }
 
-bool Manifest::Merge(ByteView encoded) {
-  ByteReader in(encoded);
+bool Manifest::MergeHead(ByteReader& in) {
   head_ = {in.U64(), in.U64()};
   const uint8_t flags = in.U8();
   head_.unproven = flags & kUnproven;
   head_.full_page_writes = !(flags & kNoFullPageWrites);
   if (flags & kKeepsCommitTimes) head_.commit_times_from = in.U64();
   prepared_ = {};
-  ++epoch_;
-  while (!in.rest().empty()) {
-    const std::string path = in.Text();
-    if (path == kPreparedDirectory) {
-      prepared_.Parse(in);
-      continue;
-    }
-    files_.erase(path);
-    if (in.U8() == 0) continue;
-    std::optional<Expectation> file = Expectation::Parse(in);
-    // A sibling may have written it, so no path in it may lead out of the data directory.
-    if (!file || path.starts_with('/') || path.find("..") != std::string::npos) return false;
-    files_.emplace(path, std::move(*file));
-  }
   return in.ok();
+}
+
+bool Manifest::MergeEntry(ByteReader& in, Expectation::Encoding encoding) {
+  const std::string path = in.Text();
+  if (path == kPreparedDirectory) {
+    prepared_ = {};
+    prepared_.Parse(in);
+    return in.ok();
+  }
+  files_.erase(path);
+  ++epoch_;
+  if (in.U8() == 0) return in.ok();
+  std::optional<Expectation> file = Expectation::Parse(in, encoding, *blocks_);
+  // A sibling may have written it, so no path in it may lead out of the data directory.
+  if (!file || path.starts_with('/') || path.find("..") != std::string::npos) return false;
+  files_.emplace(path, std::move(*file));
+  return true;
+}
+
+bool Manifest::Merge(ByteView encoded) {
+  ByteReader in(encoded);
+  bool sound = MergeHead(in);
+  while (sound && !in.rest().empty()) sound = MergeEntry(in, Expectation::Encoding::kPaged);
+  return sound;
 }
 
 }  // namespace pgdiode

@@ -15,7 +15,10 @@ namespace pgdiode {
 // base copy, and from then on follows the plant's signed WAL and not the files.
 //
 // What was written after the standby's redo point is *unsettled*: the files may not have it yet, and the next
-// start writes it again whatever they hold. All else is settled, and must be on the disk. It does no I/O.
+// start writes it again whatever they hold. All else is settled, and must be on the disk.
+//
+// What it has for each page lies in blocks(), which reports failed reads. A record that was applied during
+// one must be applied again, and nothing else that was asked may be believed.
 class Manifest {
  public:
   struct Head {
@@ -27,8 +30,10 @@ class Manifest {
   };
 
   Manifest() = default;
-  explicit Manifest(const Head& head) : head_(head), settled_(head.position) {}
+  explicit Manifest(const Head& head, BlockCache::Ptr blocks = BlockCache::Make())
+      : blocks_(std::move(blocks)), head_(head), settled_(head.position) {}
 
+  BlockCache& blocks() const { return *blocks_; }
   const Head& head() const { return head_; }
   Lsn position() const { return head_.position; }
   Lsn settled() const { return settled_; }
@@ -54,7 +59,7 @@ class Manifest {
   // From which page on the file is unsettled because it, or its directory, was made, cut or removed.
   std::optional<uint32_t> UnsettledFrom(std::string_view path) const;
   bool IsSettled(const Expectation& file, uint32_t page) const {
-    return page >= file.page_written_at.size() || file.page_written_at[page] <= settled_;
+    return file.unsettled_pages.WrittenAt(page) <= settled_;
   }
   // Whether replay may be writing the file.
   bool IsBusy(std::string_view path) const;
@@ -68,7 +73,8 @@ class Manifest {
   // When each database was last made or moved, by DatabaseOf(). Not those that the base copy brought.
   std::map<std::string, Lsn, std::less<>> DatabasesMade() const;
 
-  // Applying what these give, in order, to an empty manifest makes this one.
+  // Applying what these give, in order, to an empty manifest with the same file makes this one. blocks() must
+  // have been flushed.
   Bytes EncodeWhole() const;
   Bytes EncodeChanges() const;
   void ForgetChanges() {
@@ -77,6 +83,11 @@ class Manifest {
   }
   // False, with the manifest in no useful state, if they are malformed.
   [[nodiscard]] bool Merge(ByteView encoded);
+  // Their parts: a head, and then an entry for each file.
+  void EncodeHead(ByteWriter& out) const;
+  void EncodeEntry(ByteWriter& out, const std::string& path, Expectation::Encoding encoding) const;
+  [[nodiscard]] bool MergeHead(ByteReader& in);
+  [[nodiscard]] bool MergeEntry(ByteReader& in, Expectation::Encoding encoding);
 
  private:
   struct Hash : std::hash<std::string_view> {
@@ -116,6 +127,7 @@ class Manifest {
   std::vector<std::string> PathsIn(std::string_view directory) const;
   Bytes Encode(const std::vector<std::string>& paths) const;
 
+  BlockCache::Ptr blocks_ = BlockCache::Make();
   Head head_;
   Lsn settled_ = 0;
   std::map<Lsn, effect::Directory> file_copies_;
@@ -128,6 +140,7 @@ class Manifest {
   PreparedTransactions prepared_;
   ByPath<std::vector<Cut>> cuts_;  // Unsettled ones, by a fork's, a file's or a directory's path.
   std::unordered_set<std::string, Hash, std::equal_to<>> changed_;
+  Bytes cells_;         // Working space.
   uint64_t epoch_ = 1;  // Until it moves, a file that was edited stays in `files_` and in `changed_`.
 };
 

@@ -1,8 +1,6 @@
 // The standby's library includes this too, and links with nothing but the C library. So all of it is inline.
 #pragma once
 
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <array>
 #include <atomic>
@@ -14,11 +12,14 @@
 #include <string_view>
 
 #include "postgres/files/page_tag.h"
+#include "postgres/files/write_marks.h"
 
 namespace pgdiode {
 
-// What each page must be when one postmaster reads it from the disk: what it last wrote there, or else what
-// the mirror vouches for. Of any other page it knows nothing, and passes whatever comes.
+// One postmaster's index to the page map, by which it verifies each page that it reads. The page must be what
+// it last wrote there, or else have the tag that the mirror has published. Of any other page it knows
+// nothing, and passes whatever comes. Most tags and marks are in blocks of the file, which a BlockReader
+// fetches.
 //
 // It lies in memory that the mirror shares with all processes of that server, begins as zeros, and takes
 // memory only where it is used. Nobody waits for anybody, so any process may freeze or die at any point.
@@ -28,7 +29,7 @@ class PageLedger {
   // The descriptor under which the server inherits it, and the name of its file.
   static constexpr int kFd = 6;
   static constexpr const char* kName = "pgdiode-ledger";
-  static constexpr uint32_t kMaxFiles = 1 << 18;  // Of relations. Further ones are not known.
+  static constexpr uint32_t kMaxFiles = WriteMarks::kMaxFiles;  // Of relations.
   static constexpr size_t kPageBytes = 8192;
   static constexpr uint32_t kLogPages = 32;  // In an SLRU segment.
   using Name = std::array<char, 96>;
@@ -43,68 +44,52 @@ class PageLedger {
   // Paths are from the data directory.
   File Find(std::string_view path) const {
     if (!IsRelation(path)) return FindLog(path);
-    const uint32_t hash = Hash(path);
-    for (const std::atomic<uint64_t>& slot : buckets_[hash % buckets_.size()]) {
-      const uint64_t held = slot;
-      const auto number = static_cast<uint32_t>(held);
-      if (number == 0 || held >> 32 != hash) continue;
-      const File file{number, records_[number - 1].generation};
-      if (records_[number - 1].path.data() == path && slot == held) return file;
+    for (;;) {
+      const uint32_t removals = removals_;
+      File file;
+      uint32_t number = chains_[Hash(path) % chains_.size()];
+      for (; number != 0 && !file && removals_ == removals; number = records_[number - 1].next) {
+        if (records_[number - 1].path.data() == path) file = {number, records_[number - 1].generation};
+      }
+      // Otherwise a record on the way may have moved to another chain.
+      if (removals_ == removals) return file;
     }
-    return {};
   }
 
   // These two are for one process at a time: the mirror, and from the server's start on, its replay. A file
   // must be added before the server can open it, and only the mirror may give it pages.
   File Add(std::string_view path, uint32_t pages = 0) {
-    if (!IsRelation(path) || Find(path) || (free_ == 0 && used_ == kMaxFiles)) return {};
-    const uint32_t hash = Hash(path);
-    Bucket& bucket = buckets_[hash % buckets_.size()];
-    auto* const slot = std::ranges::find_if(bucket, [](const auto& held) { return held == 0; });
-    if (slot == bucket.end()) return {};
+    if (!IsRelation(path) || Find(path) || IsFull()) return {};
     const uint32_t number = free_ != 0 ? free_ : ++used_;
     Record& record = records_[number - 1];
-    if (free_ != 0) free_ = record.next_free;
+    if (free_ != 0) free_ = record.next;
     record.path = {};
     std::ranges::copy(path, record.path.begin());
     record.is_map = path.find("_vm", path.rfind('/')) != std::string_view::npos;
-    record.pages = pages = std::min(pages, kFilePages);
-    record.first_tag = tags_used_;
-    record.tagged_pages = pages <= tags_.size() - tags_used_ ? pages : 0;
-    tags_used_ += record.tagged_pages;
-    *slot = uint64_t{hash} << 32 | number;
+    record.pages = record.tagged_pages = std::min(pages, kFilePages);
+    std::atomic<uint32_t>& chain = chains_[Hash(path) % chains_.size()];
+    record.next = chain.load();
+    chain = number;
     return {number, record.generation};
   }
-  // Call before the file goes. Any process may remove a log's.
+  // Call before the file goes. Any process may remove an SLRU segment.
   void Remove(File file) {
     Cut(file, 0);
     if (!IsLive(file) || IsLog(file)) return;
     Record& record = records_[file.number - 1];
-    for (std::atomic<uint64_t>& slot : buckets_[Hash(record.path.data()) % buckets_.size()]) {
-      if (static_cast<uint32_t>(slot) == file.number) slot = 0;
-    }
+    std::atomic<uint32_t>* link = &chains_[Hash(record.path.data()) % chains_.size()];
+    while (*link != file.number) link = &records_[*link - 1].next;
+    *link = record.next.load();
+    ++removals_;
     ++record.generation;
-    madvise(&written_[file.number - 1], sizeof written_[0], MADV_REMOVE);
-    for (std::atomic<bool>& used : record.used_parts) used = false;
-    record.next_free = free_;
+    record.has_chunks = false;
+    record.next = free_;
     free_ = file.number;
   }
+  bool IsFull() const { return free_ == 0 && used_ == kMaxFiles; }
 
-  // For the mirror, at any time. Where the tags of a file that it has just added are, and how many.
-  struct Tags {
-    uint64_t first = 0;
-    uint32_t pages = 0;
-  };
-  Tags TagsOf(File file) const {
-    return {records_[file.number - 1].first_tag, records_[file.number - 1].tagged_pages};
-  }
-  // The page had this tag at the server's start. kUnlearnedTag takes that back. With kOrUnsettled, it may
-  // instead have had any LSN after the one that NoteSettled() was given before.
+  // With this, the page may instead have any LSN after the redo point.
   static constexpr PageTag kOrUnsettled = kNotAllVisible;
-  void NoteSettled(uint64_t lsn) { settled_ = lsn; }
-  void Vouch(const Tags& tags, uint32_t page, PageTag tag) {
-    if (page < tags.pages) tags_[tags.first + page].store(tag ^ kUnlearnedTag, std::memory_order_release);
-  }
 
   // A map's page keeps its LSN as bits are cleared, so its tag covers its checksum too.
   static PageTag TagOfMap(const char* bytes) { return TagOfLsn(Hash({bytes, kHeadBytes})); }
@@ -113,7 +98,7 @@ class PageLedger {
   // write or cut that page, they may be out of date, and do not count.
   void VouchForLog(File file, uint32_t page, const char* bytes) {
     Mark unwritten = kUnwritten;
-    if (std::atomic<Mark>* mark = IsLog(file) ? UsedMark(file, page) : nullptr)
+    if (std::atomic<Mark>* mark = IsLog(file) ? DirectMark(file, page) : nullptr)
       mark->compare_exchange_strong(unwritten, MarkOf(file, bytes));
   }
 
@@ -131,8 +116,9 @@ class PageLedger {
     return static_cast<uint32_t>(digest);
   }
 
-  // A write lies between these two. Without the second, nothing is known of the page.
-  void BeginWrite(File file, uint32_t page) { Note(file, page, kUnknown); }
+  // A write lies between these two. Without the second, nothing is known of the page. If the first fails,
+  // there is no room for its mark, and it must not be written.
+  bool BeginWrite(File file, uint32_t page) { return Note(file, page, kUnknown); }
   void EndWrite(File file, uint32_t page, const char* bytes) {
     Note(file, page, MarkOf(file, bytes));
     if (!IsLive(file) || IsLog(file) || page >= kFilePages) return;
@@ -143,34 +129,46 @@ class PageLedger {
   // Call before the file is cut to so many pages.
   void Cut(File file, uint32_t pages) {
     if (!IsLive(file)) return;
-    if (!IsLog(file)) {
-      Record& record = records_[file.number - 1];
-      if (pages < record.pages) record.pages = pages;
-      if (pages < record.tagged_pages) record.tagged_pages = pages;
+    if (IsLog(file)) {
+      for (uint32_t page = pages; page < kLogPages; ++page) *DirectMark(file, page) = kUnknown;
+      return;
     }
-    for (uint32_t page = pages; page < (IsLog(file) ? kLogPages : kFilePages); ++page) {
-      if (std::atomic<Mark>* mark = UsedMark(file, page)) {
-        mark->store(IsLog(file) ? kUnknown : kUnwritten, std::memory_order_release);
-      } else {
-        page |= kPartPages - 1;
-      }
+    Record& record = records_[file.number - 1];
+    if (pages < record.pages) record.pages = pages;
+    if (pages < record.tagged_pages) record.tagged_pages = pages;
+    for (uint32_t page = pages; page < kFirstPages; ++page) record.first_written[page] = kUnwritten;
+    if (!record.has_chunks) return;
+    uint32_t page = pages;
+    for (; page < kFilePages && page % WriteMarks::kChunkPages != 0; ++page) {
+      if (written_.HasChunk(file.number - 1, page)) Note(file, page, kUnknown);
     }
+    for (; page < kFilePages; page += WriteMarks::kChunkPages) written_.ClearChunk(file.number - 1, page);
   }
 
   // Stands for what a page must be.
-  using Mark = uint32_t;
-  Mark Expected(File file, uint32_t page) {
+  using Mark = WriteMarks::Mark;
+  // No page fits it. Its block of the page map is damaged or cannot be read, or with kNo, has yet to be.
+  static constexpr Mark kUnreadable = 2;
+  Mark Expected(File file, uint32_t page, BlockReader& reader,
+                BlockReader::Wait wait = BlockReader::Wait::kYes) {
     if (!IsLive(file)) return kUnknown;
-    const std::atomic<Mark>* written = UsedMark(file, page);
-    Mark mark = written != nullptr ? written->load() : kUnwritten;
+    Mark mark = kUnwritten;
+    if (const std::atomic<Mark>* direct = DirectMark(file, page)) {
+      mark = *direct;
+    } else if (!IsLog(file) && page < kFilePages && records_[file.number - 1].has_chunks) {
+      mark = written_.Get(file.number - 1, page, reader, wait).value_or(kUnreadable);
+    }
     if (mark == kUnwritten && !IsLog(file)) {
-      const Record& record = records_[file.number - 1];
-      if (page < record.tagged_pages) mark = kTagged | (tags_[record.first_tag + page] ^ kUnlearnedTag);
+      const std::optional<PageTag> tag = PublishedTag(records_[file.number - 1], page, reader, wait);
+      mark = tag ? kTagged | *tag : kUnreadable;
     }
     return mark != kUnwritten && mark != (kTagged | kUnlearnedTag) && IsLive(file) ? mark : kUnknown;
   }
+  // Has the disk fetch what Expected() will need, beside the page itself.
+  void Prefetch(File file, uint32_t page, BlockReader& reader) {
+    Expected(file, page, reader, BlockReader::Wait::kNo);
+  }
   static bool IsTag(Mark mark) { return (mark & (kWritten | kTagged)) == kTagged; }
-  bool Vouches(std::string_view path, uint32_t page) { return IsTag(Expected(Find(path), page)); }
   bool Fits(File file, Mark mark, const char* bytes) const {
     if (!IsTag(mark)) return mark == kUnknown || mark == MarkOf(file, bytes);
     const auto tag = static_cast<PageTag>(mark & ~kOrUnsettled);
@@ -257,11 +255,11 @@ class PageLedger {
   struct Refusal {
     Name path;
     uint32_t page;
-    bool by_tag;  // And not by what was written.
+    Mark expected;  // 0 if the file as a whole was refused.
   };
-  void Refuse(File file, uint32_t page, bool by_tag) {
+  void Refuse(File file, uint32_t page, Mark expected) {
     if (Post empty = Post::kEmpty; !post_.compare_exchange_strong(empty, Post::kFilling)) return;
-    refusal_ = {IsLog(file) ? NameOfLog(file) : records_[file.number - 1].path, page, by_tag};
+    refusal_ = {IsLog(file) ? NameOfLog(file) : records_[file.number - 1].path, page, expected};
     post_ = Post::kFull;
   }
   std::optional<Refusal> TakeRefusal() {
@@ -273,28 +271,40 @@ class PageLedger {
   }
 
  private:
-  static constexpr uint32_t kFilePages = 131072, kLogFiles = 1 << 18;
-  static constexpr uint32_t kPartPages = 1024;  // Their marks take one page of memory.
-  static constexpr uint32_t kFirstPages = 32;   // A small file takes none.
+  friend class LedgerKeeper;
+  static constexpr uint32_t kFilePages = WriteMarks::kFilePages, kLogFiles = 1 << 18;
+  static constexpr uint32_t kFirstPages = 32;  // Their marks are in the file's record.
+  static constexpr uint32_t kBlockTags = BlockRef::kBytes / sizeof(PageTag);
   static constexpr std::array<std::string_view, 5> kLogs = {"pg_xact/", "pg_subtrans/", "pg_commit_ts/",
                                                             "pg_multixact/offsets/", "pg_multixact/members/"};
   static constexpr Mark kUnwritten = 0, kUnknown = 1, kTagged = 1U << 30, kWritten = 1U << 31;
   // It has a relation's page's LSN and checksum, and PostgreSQL holds the rest against that checksum.
   static constexpr size_t kHeadBytes = 16;
 
+  // The tags of kBlockTags pages: a block of the file, or else so many in `tags_`, and then zeros.
+  struct TagBlock {
+    BlockRef stored;
+    uint32_t first_tag, tags;
+  };
+  // Pages that replay will write or read again have this tag in place of their block's.
+  struct TagRun {
+    uint32_t first_page, end_page;
+    PageTag tag;
+  };
   struct Record {
     Name path;
     std::atomic<uint32_t> generation;
-    uint32_t next_free;
-    bool is_map;
+    std::atomic<uint32_t> next;  // In its chain, or among the free ones.
     std::atomic<uint32_t> pages;
-    std::atomic<uint32_t> tagged_pages;
-    uint64_t first_tag;
+    std::atomic<uint32_t> tagged_pages;  // Those that it had at the start, and has not lost since.
+    // Of a visibility map, `first` is in `tags_`, with one for each page. Of any other file, in
+    // `tag_blocks_`.
+    uint32_t first, first_run, runs;
+    std::atomic<bool> published;   // Those three are set.
+    std::atomic<bool> has_chunks;  // In `written_`. Even to read shared memory takes it.
+    bool is_map;
     std::array<std::atomic<Mark>, kFirstPages> first_written;
-    // Even to read shared memory takes it.
-    std::array<std::atomic<bool>, kFilePages / kPartPages> used_parts;
   };
-  using Bucket = std::array<std::atomic<uint64_t>, 64>;  // A path's hash and its record's number, or 0.
   enum class Post : uint8_t { kEmpty, kFilling, kFull };
 
   static uint32_t Hash(std::string_view bytes) {
@@ -339,27 +349,45 @@ class PageLedger {
   bool IsLive(File file) const {
     return IsLog(file) || (file && records_[file.number - 1].generation == file.generation);
   }
-  // Null if none near it has been written.
-  std::atomic<Mark>* UsedMark(File file, uint32_t page) {
+  // Null unless the page's mark has a fixed place.
+  std::atomic<Mark>* DirectMark(File file, uint32_t page) {
     if (IsLog(file)) return page < kLogPages ? &logs_[file.number - kMaxFiles - 1][page] : nullptr;
-    Record& record = records_[file.number - 1];
-    if (page < kFirstPages) return &record.first_written[page];
-    return page < kFilePages && record.used_parts[page / kPartPages] ? &written_[file.number - 1][page]
-                                                                     : nullptr;
+    return page < kFirstPages ? &records_[file.number - 1].first_written[page] : nullptr;
   }
-  void Note(File file, uint32_t page, Mark mark) {
-    if (!IsLive(file)) return;
-    if (!IsLog(file) && page >= kFirstPages && page < kFilePages)
-      records_[file.number - 1].used_parts[page / kPartPages] = true;
-    if (std::atomic<Mark>* place = UsedMark(file, page)) *place = mark;
+  bool Note(File file, uint32_t page, Mark mark) {
+    if (!IsLive(file)) return true;
+    if (std::atomic<Mark>* direct = DirectMark(file, page)) {
+      *direct = mark;
+    } else if (!IsLog(file) && page < kFilePages) {
+      if (std::atomic<bool>& has_chunks = records_[file.number - 1].has_chunks; !has_chunks)
+        has_chunks = true;
+      return written_.Set(file.number - 1, page, mark);
+    }
+    return true;
+  }
+  std::optional<PageTag> PublishedTag(const Record& record, uint32_t page, BlockReader& reader,
+                                      BlockReader::Wait wait) const {
+    if (page >= record.tagged_pages || !record.published) return kUnlearnedTag;
+    if (record.is_map) return tags_[record.first + page].load();
+    const std::span runs = std::span(tag_runs_).subspan(record.first_run, record.runs);
+    const auto run = std::ranges::upper_bound(runs, page, {}, &TagRun::end_page);
+    if (run != runs.end() && run->first_page <= page) return run->tag;
+    const TagBlock& block = tag_blocks_[record.first + page / kBlockTags];
+    const uint32_t index = page % kBlockTags;
+    const auto tag = index < block.tags ? tags_[block.first_tag + index].load()
+                                        : reader.Get<PageTag>(block.stored, index, wait);
+    return tag ? std::optional<PageTag>(*tag & ~kNotAllVisible) : std::nullopt;
   }
 
-  // First, so that each file's marks begin a page of memory.
-  std::array<std::array<std::atomic<Mark>, kFilePages>, kMaxFiles> written_;
+  WriteMarks written_;
   std::array<std::array<std::atomic<Mark>, kLogPages>, kLogs.size() * kLogFiles> logs_;
   std::array<std::atomic<uint64_t>, kLogs.size() * kLogFiles> digests_;
-  std::array<std::atomic<PageTag>, size_t{1} << 32> tags_;  // XORed with kUnlearnedTag.
-  std::array<Bucket, kMaxFiles / 32> buckets_;
+  // The mirror fills these three from the front.
+  std::array<std::atomic<PageTag>, size_t{1} << 31> tags_;
+  std::array<TagBlock, size_t{1} << 28> tag_blocks_;
+  std::array<TagRun, size_t{1} << 29> tag_runs_;
+  std::array<std::atomic<uint32_t>, 1 << 19> chains_;  // By the hash of a path, its first record's number.
+  std::atomic<uint32_t> removals_;
   std::array<Record, kMaxFiles> records_;
   uint32_t used_;
   uint32_t free_;

@@ -1,8 +1,14 @@
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
+#include <random>
+#include <thread>
+
+#include "postgres/files/control_file.h"
 #include "postgres/files/ledger_keeper.h"
 #include "postgres/files/page.h"
+#include "postgres/files/page_map_file.h"
+#include "tests/testing/postgres_server.h"
 
 namespace pgdiode {
 namespace {
@@ -21,30 +27,42 @@ std::string PageAt(uint32_t lsn, uint16_t checksum = 0) {
 class PageLedgerTest : public testing::Test {
  protected:
   PageLedgerTest() {
-    manifest_.Edit(kTable).tags.assign(kPages, TagOfLsn(500) | kNotAllVisible);
-    keeper_ = LedgerKeeper::Make({{kTable, {1, 1, kPages * kPageBytes}}}).value();
+    CHECK(file_.Create(manifest_) && file_.Save(manifest_));
+    descriptor_ = Fd(open((directory_.path() / kPageMapName).c_str(), O_RDWR | O_CLOEXEC));
+    reader_.Open(descriptor_.get());
+    Start(kPages);
+  }
+
+  void Start(uint32_t pages) {
+    manifest_.Edit(kTable).tags = {manifest_.blocks(),
+                                   std::vector<PageTag>(pages, TagOfLsn(500) | kNotAllVisible)};
+    keeper_ = LedgerKeeper::Make({{kTable, {1, 1, pages * kPageBytes}}}, manifest_.blocks()).value();
     table_ = ledger().Find(kTable);
   }
 
-  PageLedger& ledger() const { return keeper_.ledger(); }
+  PageLedger& ledger() const { return keeper_->ledger(); }
   void Write(PageLedger::File file, uint32_t page, const std::string& bytes) const {
     ledger().BeginWrite(file, page);
     ledger().EndWrite(file, page, bytes.data());
   }
   bool Passes(PageLedger::File file, uint32_t page, const std::string& bytes) const {
-    return ledger().Fits(file, ledger().Expected(file, page), bytes.data());
+    return ledger().Fits(file, ledger().Expected(file, page, reader_), bytes.data());
   }
   bool KnowsNothing(PageLedger::File file, uint32_t page) const {
     return Passes(file, page, PageAt(0)) && Passes(file, page, PageAt(12345));
   }
   int64_t BytesInUse() const {
     struct stat memory {};
-    fstat(keeper_.descriptor(), &memory);
+    fstat(keeper_->descriptor(), &memory);
     return memory.st_blocks * 512;
   }
 
+  ScratchDirectory directory_;
+  PageMapFile file_{RealDisk(), directory_.path()};
   Manifest manifest_{{.position = 1000}};
-  LedgerKeeper keeper_;
+  Fd descriptor_;
+  mutable BlockReader reader_;
+  std::unique_ptr<LedgerKeeper> keeper_;
   PageLedger::File table_;
 };
 
@@ -63,7 +81,7 @@ TEST_F(PageLedgerTest, APageMustBeAsItWasLastWritten) {
 TEST_F(PageLedgerTest, AWriteCountsAboveTheManifestWheneverThatVouches) {
   Write(table_, 1, PageAt(2000));
   ledger().BeginWrite(table_, 2);  // It fails.
-  keeper_.Vouch(manifest_);
+  ASSERT_TRUE(keeper_->Vouch(manifest_));
   Write(table_, 3, PageAt(2000));
   EXPECT_TRUE(Passes(table_, 0, PageAt(500)));
   EXPECT_FALSE(Passes(table_, 0, PageAt(400)) || Passes(table_, 0, PageAt(0)));
@@ -74,19 +92,19 @@ TEST_F(PageLedgerTest, AWriteCountsAboveTheManifestWheneverThatVouches) {
 
 TEST_F(PageLedgerTest, TheManifestVouchesOnlyForWhatItIsCertainOf) {
   Expectation& file = manifest_.Edit(kTable);
-  file.tags[0] = kZeroTag;
-  file.tags[1] = kUnlearnedTag;
+  file.tags.Set(manifest_.blocks(), 0, kZeroTag);
+  file.tags.Set(manifest_.blocks(), 1, kUnlearnedTag);
   file.rotten.insert(2);
   file.marked[3] = {};
   file.steps[4] = {};
   manifest_.Apply(effect::Page{.path = kTable, .index = 5, .whole = true}, 1100);
   manifest_.Apply(effect::Truncation{kTable, 7}, 1200);
-  keeper_.Vouch(manifest_);
+  ASSERT_TRUE(keeper_->Vouch(manifest_));
   EXPECT_TRUE(Passes(table_, 0, PageAt(0)) && !Passes(table_, 0, PageAt(500)));
   for (uint32_t page = 1; page <= kPages; ++page) EXPECT_EQ(KnowsNothing(table_, page), page != 6) << page;
 
   manifest_.Unlearn(kTable, kPages);
-  keeper_.Vouch(manifest_);
+  keeper_->Withdraw(manifest_);
   EXPECT_TRUE(KnowsNothing(table_, 6));
 }
 
@@ -96,20 +114,20 @@ TEST_F(PageLedgerTest, APageThatReplayWillReadMustBeOnItsWay) {
     manifest_.Apply(effect::FullPageWrites{false}, end);
     manifest_.Apply(effect::Page{.path = kTable, .index = 1}, end);
   }
-  keeper_.Vouch(manifest_);
+  ASSERT_TRUE(keeper_->Vouch(manifest_));
   for (const uint32_t page : {0, 1}) {
     for (const uint32_t lsn : {500, 1100, 1200}) EXPECT_TRUE(Passes(table_, page, PageAt(lsn))) << page;
     for (const uint32_t lsn : {0, 400}) EXPECT_FALSE(Passes(table_, page, PageAt(lsn))) << page;
   }
   manifest_.Unlearn(kTable, kPages);
-  keeper_.Vouch(manifest_);
+  keeper_->Withdraw(manifest_);
   EXPECT_TRUE(KnowsNothing(table_, 0) && KnowsNothing(table_, 1));
 }
 
 TEST_F(PageLedgerTest, WhatIsCutOffIsForgottenForGood) {
   for (const uint32_t page : {9, 20, 35, 5000}) Write(table_, page, PageAt(2000));
   ledger().Cut(table_, 10);
-  keeper_.Vouch(manifest_);
+  ASSERT_TRUE(keeper_->Vouch(manifest_));
   EXPECT_EQ(ledger().LeastPages(table_), 10);
   EXPECT_FALSE(KnowsNothing(table_, 8) || KnowsNothing(table_, 9));
   for (const uint32_t page : {10, 20, 35, 5000}) EXPECT_TRUE(KnowsNothing(table_, page)) << page;
@@ -121,7 +139,7 @@ TEST_F(PageLedgerTest, ANewFileUnderAnOldPathInheritsNothing) {
   EXPECT_FALSE(ledger().Find(kTable));
   const PageLedger::File next = ledger().Add(kTable);
   ASSERT_EQ(next, ledger().Find(kTable));
-  keeper_.Vouch(manifest_);
+  ASSERT_TRUE(keeper_->Vouch(manifest_));
   Write(table_, 2, PageAt(2000));  // By a process that has the old one open.
   Write(next, 36, PageAt(3000));
   ledger().Cut(table_, 0);
@@ -132,26 +150,96 @@ TEST_F(PageLedgerTest, ANewFileUnderAnOldPathInheritsNothing) {
 }
 
 TEST_F(PageLedgerTest, FilesThatComeAndGoNeverFillIt) {
-  for (uint32_t number = 0; number <= PageLedger::kMaxFiles; ++number) {
+  for (uint32_t number = 0; number < 1000; ++number) {
     const PageLedger::File file = ledger().Add(fmt::format("base/6/{}", number));
-    ASSERT_TRUE(file);
+    ASSERT_EQ(file.number, table_.number + 1);
     ledger().Remove(file);
   }
 }
 
-TEST_F(PageLedgerTest, ReadingTakesNoMemoryAndAFileGivesBackWhatItTook) {
+TEST_F(PageLedgerTest, EachOfThreeHundredThousandFilesIsVerified) {
+  constexpr uint32_t kFiles = 300'000;
+  const auto path = [](uint32_t number) { return fmt::format("base/6/{}", number); };
+  const std::string written = PageAt(2000);
+  const std::string stale = PageAt(500);
+  for (uint32_t number = 0; number < kFiles; ++number) Write(ledger().Add(path(number)), 0, written);
+  for (uint32_t number = 0; number < kFiles; number += 7) ledger().Remove(ledger().Find(path(number)));
+  for (uint32_t number = 0; number < kFiles; ++number)
+    ASSERT_EQ(Passes(ledger().Find(path(number)), 0, stale), number % 7 == 0) << number;
+}
+
+TEST_F(PageLedgerTest, TagsStayAsTheyWerePublishedWhileTheManifestMovesOn) {
+  Start(5000);
+  ASSERT_TRUE(file_.Save(manifest_));
+  manifest_.Edit(kTable).tags.Set(manifest_.blocks(), 2048, TagOfLsn(600));  // Its block is not written.
+  ASSERT_TRUE(keeper_->Vouch(manifest_));
+  for (const Lsn end : {1100, 1200, 1300}) {
+    for (const uint32_t page : {1, 2048, 4999})
+      manifest_.Apply(effect::Page{.path = kTable, .index = page, .whole = true}, end);
+    ASSERT_TRUE(file_.Save(manifest_));
+  }
+  for (const uint32_t page : {1, 2047, 2048, 2049, 4999}) {
+    EXPECT_TRUE(Passes(table_, page, PageAt(page == 2048 ? 600 : 500))) << page;
+    EXPECT_FALSE(Passes(table_, page, PageAt(400)) || Passes(table_, page, PageAt(1300))) << page;
+  }
+}
+
+TEST_F(PageLedgerTest, NoPagePassesWhileItsBlockIsDamagedOrCutOff) {
+  Start(5000);
+  ASSERT_TRUE(file_.Save(manifest_) && keeper_->Vouch(manifest_));
+  Write(table_, 4000, PageAt(2000));
+  ASSERT_TRUE(keeper_->SpillMarks(1));
+  for (const off_t size : {0, 1 << 20}) {
+    ASSERT_EQ(ftruncate(descriptor_.get(), size), 0);
+    for (const uint32_t page : {100, 4000}) {
+      for (const uint32_t lsn : {0, 500, 2000}) EXPECT_FALSE(Passes(table_, page, PageAt(lsn)));
+    }
+  }
+  Write(table_, 4001, PageAt(2000));
+  EXPECT_EQ(keeper_->SpillMarks(1).error().code, kDamaged);
+  EXPECT_TRUE(Passes(table_, 4001, PageAt(2000)));
+}
+
+TEST_F(PageLedgerTest, SpillsBesideWritesAndCutsChangeNoAnswer) {
+  std::atomic<int> spills = 0;
+  const auto work = [&](PageLedger::File file) {
+    std::mt19937 random(file.number);
+    const auto reader = std::make_unique<BlockReader>();
+    reader->Open(descriptor_.get());
+    std::map<uint32_t, uint32_t> lsns;
+    const auto any_page = [&] { return static_cast<uint32_t>(random() % 40 * 200); };
+    for (uint32_t lsn = 1; spills < 300 || lsn < 20'000; ++lsn) {
+      if (const uint32_t page = any_page(); random() % 50 == 0) {
+        ledger().Cut(file, page);
+        lsns.erase(lsns.lower_bound(page), lsns.end());
+      } else if (random() % 4 == 0) {
+        Write(file, page, PageAt(lsns[page] = lsn));
+      }
+      const uint32_t page = any_page();
+      const PageLedger::Mark mark = ledger().Expected(file, page, *reader);
+      ASSERT_TRUE(ledger().Fits(file, mark, PageAt(lsns.contains(page) ? lsns[page] : 1).data()));
+      ASSERT_EQ(ledger().Fits(file, mark, PageAt(0).data()), !lsns.contains(page));
+    }
+  };
+  const std::jthread mirror([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++spills) CHECK(keeper_->SpillMarks(0));
+  });
+  const std::jthread other(work, ledger().Add("base/6/1"));
+  work(ledger().Add("base/6/2"));
+}
+
+TEST_F(PageLedgerTest, ReadingTakesNoMemoryAndASpillGivesBackWhatWritingTook) {
   // A kernel may be set to give shared memory in pages of 2 MB, of which it frees only whole ones.
   std::ignore = madvise(&ledger(), sizeof(PageLedger), MADV_NOHUGEPAGE);
   const int64_t before = BytesInUse();
-  for (uint32_t page = 0; page < kPagesPerSegment; ++page) ledger().Expected(table_, page);
+  for (uint32_t page = 0; page < kPagesPerSegment; ++page) ledger().Expected(table_, page, reader_);
   const int64_t read = BytesInUse();
   const std::string bytes = PageAt(2000);
   for (uint32_t page = 0; page < kPagesPerSegment; ++page) Write(table_, page, bytes);
   const int64_t written = BytesInUse();
-  ledger().Remove(table_);
+  ASSERT_TRUE(keeper_->SpillMarks(1));
   EXPECT_LE(read - before, getpagesize());
-  EXPECT_EQ(written - read, kPagesPerSegment * 4);
-  EXPECT_EQ(BytesInUse(), read);
+  EXPECT_EQ(written - BytesInUse(), kPagesPerSegment * 4);
 }
 
 TEST_F(PageLedgerTest, EveryByteOfALogCounts) {
@@ -163,7 +251,7 @@ TEST_F(PageLedgerTest, EveryByteOfALogCounts) {
   EXPECT_FALSE(Passes(log, 31, bytes));
   EXPECT_TRUE(KnowsNothing(ledger().Find("pg_multixact/offsets/1400A"), 31));
 
-  ledger().Refuse(log, 31, /*by_tag=*/false);
+  ledger().Refuse(log, 31, 0);
   EXPECT_STREQ(ledger().TakeRefusal().value().path.data(), "pg_multixact/members/1400A");
   EXPECT_FALSE(ledger().TakeRefusal());
   ledger().Remove(log);
@@ -175,14 +263,14 @@ TEST_F(PageLedgerTest, WhatTheMirrorReadOfALogCountsUnlessTheServerHasBeenThere)
   Write(log, 1, PageAt(2));
   ledger().BeginWrite(log, 2);
   const std::string read = PageAt(1) + PageAt(1) + PageAt(1) + "torn";
-  keeper_.VouchForLog("pg_xact/0001", AsBytes(read));
+  keeper_->VouchForLog("pg_xact/0001", AsBytes(read));
   EXPECT_TRUE(Passes(log, 0, PageAt(1)) && !Passes(log, 0, PageAt(2)));
   EXPECT_TRUE(Passes(log, 1, PageAt(2)) && !Passes(log, 1, PageAt(1)));
   EXPECT_TRUE(KnowsNothing(log, 2) && KnowsNothing(log, 3));
   EXPECT_EQ(ledger().LeastPages(log), 2);
 
   ledger().Remove(log);
-  keeper_.VouchForLog("pg_xact/0001", AsBytes(read));
+  keeper_->VouchForLog("pg_xact/0001", AsBytes(read));
   EXPECT_TRUE(KnowsNothing(log, 0));
   EXPECT_EQ(ledger().LeastPages(log), 0);
 }
@@ -194,9 +282,9 @@ TEST_F(PageLedgerTest, OnlySegmentsThatTheManifestHasByTheirDigestAreLeftToTheSt
   manifest_.Edit(kOld) = {.form = Expectation::kDigest, .digest = 0};
   manifest_.Edit(kBusy) = {.form = Expectation::kDigest, .written_at = manifest_.settled() + 1};
   manifest_.Edit(kWhole) = {.form = Expectation::kImage};
-  keeper_ = LedgerKeeper::Make({{kOld, {1}}, {kBusy, {2}}, {kWhole, {3}}}).value();
-  keeper_.Vouch(manifest_);
-  EXPECT_EQ(keeper_.unread_logs(), (std::vector<std::string>{kBusy, kWhole}));
+  keeper_ = LedgerKeeper::Make({{kOld, {1}}, {kBusy, {2}}, {kWhole, {3}}}, manifest_.blocks()).value();
+  ASSERT_TRUE(keeper_->Vouch(manifest_));
+  EXPECT_EQ(keeper_->unread_logs(), (std::vector<std::string>{kBusy, kWhole}));
   EXPECT_EQ(ledger().PendingDigest(ledger().Find(kBusy)), std::nullopt);
   const PageLedger::File old = ledger().Find(kOld);
   EXPECT_EQ(ledger().PendingDigest(old), 0);

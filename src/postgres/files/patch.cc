@@ -70,6 +70,7 @@ Result<CheckedPatch> CheckedPatch::Store(const CopySource& source, const Path& p
   CheckedPatch patch;
   patch.pgdata_ = pgdata;
   patch.file_ = file;
+  TRY(patch.known_.SpillTo(file.parent_path()));
   const uint64_t recent_ns = (WallNow() - kStampTick).time_since_epoch() / 1ns;
   patch.settled_ = TRY(ReadStamps(pgdata));
   std::erase_if(patch.settled_, [&](const auto& stamp) { return stamp.second.changed_ns >= recent_ns; });

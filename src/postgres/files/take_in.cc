@@ -5,7 +5,7 @@
 #include "base/fd.h"
 #include "postgres/files/checker.h"
 #include "postgres/files/control_file.h"
-#include "postgres/files/manifest_file.h"
+#include "postgres/files/page_map_file.h"
 #include "postgres/files/slice_reader.h"
 #include "postgres/files/stamps.h"
 
@@ -80,6 +80,8 @@ Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_tok
                      .unproven = provenance == Provenance::kInherited && !control.has_checksums,
                      .full_page_writes = control.full_page_writes,
                      .commit_times_from = control.keeps_commit_times ? std::optional<Lsn>(0) : std::nullopt});
+  PageMapFile page_map(RealDisk(), pgdata);
+  TRY(page_map.Create(manifest));
   TRY(LearnPrepared(pgdata, manifest.prepared()));
   if (control.unstarted_copy) TRY(RemoveHiddenSegments(pgdata));
   const FileStamps files = TRY(ReadStamps(pgdata));
@@ -100,13 +102,13 @@ Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_tok
   uint64_t done = 0;
   for (const std::string_view path : paths) {
     const bool has_pages = FileName::Of(path).has_pages();
-    const std::vector<PageTag> tags = known.Take(path);
+    const std::vector<PageTag> tags = TRY(known.Take(path));
     const bool same_size = tags.size() * kPageBytes == files.at(std::string(path)).bytes;
     for (uint32_t page = 0; page < kPagesPerSegment; page += Slice::kPages) {
       if (stop.stop_requested()) return Fail("stopping");
       if (same_size && page < tags.size() && tags[page] != kUnlearnedTag) {
         const size_t count = std::min<size_t>(Slice::kPages, tags.size() - page);
-        std::ranges::copy(std::span(tags).subspan(page, count), std::back_inserter(manifest.Edit(path).tags));
+        manifest.Edit(path).tags.Write(manifest.blocks(), page, std::span(tags).subspan(page, count));
         if (count < Slice::kPages) break;
         continue;
       }
@@ -115,11 +117,15 @@ Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_tok
         TRY(AddChecksums(pgdata, slice, reader.buffer().first(slice.bytes.size())));
       if (!Learn(manifest, slice, provenance)) doubtful.emplace(path);
       // A bit that the plant set after it read the table's page comes again in the WAL.
-      if (path.ends_with("_vm")) TRY(WritePages(pgdata / path, MendTornPages(manifest, slice)));
+      const auto mended =
+          path.ends_with("_vm") ? MendTornPages(manifest, slice) : std::map<uint32_t, Bytes>();
+      TRY(manifest.blocks().Check());
+      TRY(WritePages(pgdata / path, mended));
       progress(done += slice.bytes.size(), total);
       if (!has_pages || slice.bytes.size() < Slice::kBytes) break;
     }
     if (!control.has_checksums) TRY(WriteBack(pgdata / path, /*wait=*/false));
+    TRY(manifest.blocks().Trim());
   }
   for (const std::string_view path : paths) {
     if (!control.has_checksums) TRY(WriteBack(pgdata / path, /*wait=*/true));
@@ -130,15 +136,24 @@ Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_tok
       .stamps = TRY(ReadStamps(pgdata)), .settled = control.redo, .scrub_began = now, .scrub_ended = now};
   for (const std::string& path : doubtful) notes.stamps.erase(path);
   TRY(notes.Save(RealDisk(), pgdata));
-  TRY(ManifestFile(RealDisk(), pgdata).Save(manifest));
+  TRY(page_map.Save(manifest));
   return MarkTakenIn(pgdata);
 }
 
-Result<> TakeInFromSibling(const Path& pgdata, ByteView manifest) {
-  if (!Manifest().Merge(manifest)) return Fail("it sent no manifest of its files");
+Result<> TakeInFromSibling(const Path& pgdata, ByteView flat) {
+  const ByteSource flat_manifest = [&]() -> Result<Bytes> {
+    const ByteView piece = flat.first(std::min<size_t>(flat.size(), 1 << 20));
+    flat = flat.subspan(piece.size());
+    return Bytes(piece.begin(), piece.end());
+  };
+  Manifest manifest;
+  PageMapFile page_map(RealDisk(), pgdata);
+  TRY(page_map.Create(manifest));
+  if (const Result<> read = ImportFlat(flat_manifest, manifest); !read)
+    return read.error().code == kDamaged ? Fail("it sent no manifest of its files") : read;
   TRY(RemoveHiddenSegments(pgdata));
   TRY(CustodyNotes::Discard(RealDisk(), pgdata));
-  TRY(ManifestFile(RealDisk(), pgdata).Replace(manifest));
+  TRY(page_map.Save(manifest));
   return MarkTakenIn(pgdata);
 }
 

@@ -5,6 +5,7 @@
 #include <stop_token>
 
 #include "base/disk.h"
+#include "postgres/files/flat_manifest.h"
 #include "postgres/files/known_tags.h"
 
 namespace pgdiode {
@@ -24,9 +25,9 @@ using OnBytes = std::function<void(uint64_t, uint64_t)>;
 Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_token& stop,
                 KnownTags known = {});
 
-// For a sibling's copy, with the sibling's Manifest::EncodeWhole() from after the copy's end. All its files
+// For a sibling's copy, with the sibling's ExportFlat() from after the copy's end. All its files
 // will be held against that before they are served.
-Result<> TakeInFromSibling(const Path& pgdata, ByteView manifest);
+Result<> TakeInFromSibling(const Path& pgdata, ByteView flat);
 
 // Whether the directory in this place was ever taken in. The mark lies beside it, so that neither losing the
 // manifest nor putting back older files can pass for an upgrade.

@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "postgres/files/control_file.h"
-#include "postgres/files/manifest_file.h"
 #include "postgres/files/page.h"
+#include "postgres/files/page_map_file.h"
 #include "tests/testing/postgres_server.h"
 
 namespace pgdiode {
@@ -64,7 +64,7 @@ TEST_F(TakeInTest, WeAcceptPostgresqlsChecksumsAndNoFlippedBit) {
 
 TEST_F(TakeInTest, WhenInterruptedItLeavesADirectoryThatRunsAndCanBeTakenInLater) {
   EXPECT_FALSE(Run(/*stop_after=*/10 << 20));
-  EXPECT_FALSE(WasTakenIn(pgdata_) || ManifestFile(RealDisk(), pgdata_).Exists());
+  EXPECT_FALSE(WasTakenIn(pgdata_) || PageMapFile(RealDisk(), pgdata_).Exists());
   server_.Start();
   server_.Sql("UPDATE t SET n = 0");
   server_.Stop();
@@ -72,7 +72,7 @@ TEST_F(TakeInTest, WhenInterruptedItLeavesADirectoryThatRunsAndCanBeTakenInLater
   ASSERT_TRUE(Run());
   ASSERT_TRUE(DeclareChecksums(pgdata_));
   EXPECT_TRUE(RunPostgresTool("pg_checksums", {"--check", "-D", pgdata_}));
-  EXPECT_TRUE(ManifestFile(RealDisk(), pgdata_).Load().value().head().unproven);
+  EXPECT_TRUE(PageMapFile(RealDisk(), pgdata_).Load().value().head().unproven);
 }
 
 TEST_F(TakeInTest, ADamagedControlFileIsNotGivenAFreshChecksum) {

@@ -29,6 +29,7 @@ const char* WalTracer::Trace(const WalRecord& record, const EffectReader::Sink& 
   if (RecordCrc(bytes) != LoadNative<uint32_t>(bytes, offsetof(RecordHeader, crc)))
     return "fails its checksum";
   if (!effects_.Read(bytes, sink)) return "is malformed";
+  if (manifest_.blocks().failed()) return "needs a block of the page map that cannot be read";
   manifest_.Advance(record.end);
   if (record.rmid == RecordHeader::kXlog && IsCheckpoint(bytes)) last_checkpoint_ = record.end;
   return nullptr;

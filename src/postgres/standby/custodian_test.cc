@@ -19,7 +19,7 @@ class CustodianTest : public StandbyTest {
 
   // As release 0.1.0 would have left it.
   void ForgetTheManifest() const {
-    for (const Path& path : {config_.pgdata / "pgdiode.manifest", config_.pgdata / "pgdiode.stamps",
+    for (const Path& path : {config_.pgdata / "pgdiode.pagemap", config_.pgdata / "pgdiode.stamps",
                              Path(config_.pgdata.string() + ".kept")}) {
       ASSERT_TRUE(std::filesystem::remove(path));
     }

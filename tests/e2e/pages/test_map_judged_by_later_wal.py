@@ -67,7 +67,7 @@ def test_a_wrong_bit_shows_no_deleted_row_after_a_crash(new_lab):
     lose_a_write_to_the_map(h)
     settle(h)
     ship_the_map(h)
-    manifest = pgdata(mirror) / "pgdiode.manifest"
+    manifest = pgdata(mirror) / "pgdiode.pagemap"
     h.primary.sql("CHECKPOINT")
     h.primary.sql("DELETE FROM samples WHERE id = 9")
     h.sync()

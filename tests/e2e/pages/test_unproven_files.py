@@ -91,7 +91,7 @@ def test_a_bit_that_flips_in_a_stored_patch_loses_no_rows(new_lab):
         pass
     mirror.kill()
     patch = building / "patch"
-    if not patch.exists() or not (building / "pgdata/pgdiode.manifest").exists():
+    if not patch.exists() or not (building / "pgdata/pgdiode.pagemap").exists():
         missed("the kill came too late")
     own = (h.primary.data_dir / "pg_xact/0000").read_bytes()[: xid // 4]
     stored = patch.read_bytes()

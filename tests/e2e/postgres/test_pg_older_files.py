@@ -27,9 +27,9 @@ from lab import wait_for
 
 SETTINGS = {"max_prepared_transactions": 10, "track_commit_timestamp": "on"}
 START = "entering standby mode"
-# No answer depends on these. The manifest is a log of which any prefix is true.
+# No answer depends on these. An older page map is still true as of its own LSN.
 HARMLESS = re.compile(
-    r".*_fsm|pg_stat/.*|pg_stat_tmp/.*|pg_logical/.*|pg_wal/.*|postmaster\..*|pgdiode\.manifest"
+    r".*_fsm|pg_stat/.*|pg_stat_tmp/.*|pg_logical/.*|pg_wal/.*|postmaster\..*|pgdiode\.pagemap"
 )
 
 

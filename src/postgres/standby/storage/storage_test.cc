@@ -136,7 +136,7 @@ TEST_F(StorageTest, NeitherPgControlNorTheManifestGetsAheadOfTheDurableWal) {
   ASSERT_TRUE(Opens());
   feed_->FailSyncs(true);
   const Lsn durable = feed_->end().lsn;
-  const auto manifest = [&] { return RealDisk().ReadFile(config_.pgdata / "pgdiode.manifest").value(); };
+  const auto manifest = [&] { return RealDisk().ReadFile(config_.pgdata / "pgdiode.pagemap").value(); };
   const std::string before = manifest();
   plant_.Sql("INSERT INTO t VALUES (1)");
   ASSERT_TRUE(Mirrors("CHECKPOINT"));
