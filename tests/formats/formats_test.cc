@@ -250,6 +250,22 @@ TEST_P(Formats, MirrorsManifestAndStamps) {
             (CustodyNotes{.stamps = {{"base/1/2", {3, 4, 5}}}, .settled = to, .scrub_ended = began}));
 }
 
+TEST(PageMapFormat, Version1) {
+  MemoryDisk disk;
+  const std::string content = RealDisk().ReadFile(Path(PGDIODE_FIXTURES) / "version-1.pagemap").value();
+  ASSERT_TRUE(disk.MakeDirectories("/pgdata") && disk.ReplaceFile("/pgdata/pgdiode.pagemap", content));
+  const Manifest manifest = PageMapFile(disk, "/pgdata").Load().value();
+  EXPECT_EQ(std::tie(manifest.head().system_id, manifest.head().position), std::tuple(7U, 300U));
+  ASSERT_THAT(manifest.Paths(), ::testing::UnorderedElementsAre("global/pg_filenode.map", "base/1/2"));
+  EXPECT_EQ(AsText(manifest.Find("global/pg_filenode.map")->image.ToVector()), "map");
+  // A stored block, one of zeros, and an inline one.
+  std::vector<PageTag> tags(4098, kZeroTag);
+  tags[1000] = TagOfLsn(200);
+  tags[4097] = TagOfLsn(300) | kNotAllVisible;
+  EXPECT_EQ(manifest.Find("base/1/2")->tags.ToVector(), tags);
+  EXPECT_TRUE(manifest.blocks().Check());
+}
+
 TEST_P(Formats, Export) {
   ExportReader reader = ExportReader::Open(RealDisk(), root / "log.export", "h1",
                                            KeyFile::Read(receiver.keys.file)->export_keys())
@@ -431,7 +447,10 @@ TEST_P(Samples, ProgressAndItsBranch) {
 
 TEST_P(Samples, SumsOfWhichTheLaterPrevail) {
   const CopySums sums = SumsFile::Open(workshop.sums()).value().found();
-  EXPECT_THAT(sums.pieces, ElementsAre(Pair(Pair(kTable, 0), 63), Pair(Pair(kTable, 1), 65)));
+  PieceSums pieces;
+  pieces.Set(kTable, 0, 63);
+  pieces.Set(kTable, 1, 65);
+  EXPECT_TRUE(sums.pieces == pieces);
   EXPECT_EQ(sums.listing, listing);
 }
 

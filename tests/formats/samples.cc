@@ -64,8 +64,13 @@ Result<> OfWorkshop(const Path& directory) {
 
   const CopyListing listing{{{"backup_label", 61}, {"global/pg_control", 62}}, {"base/5"}};
   SumsFile sums = TRY(SumsFile::Open(workshop.sums()));
-  TRY(sums.Append({.pieces = {{{kTable, 0}, 63}, {{kTable, 1}, 64}}}));
-  TRY(sums.Append({.pieces = {{{kTable, 1}, 65}}, .listing = listing}));
+  CopySums first;
+  CopySums second{.listing = listing};
+  first.pieces.Set(kTable, 0, 63);
+  first.pieces.Set(kTable, 1, 64);
+  second.pieces.Set(kTable, 1, 65);
+  TRY(sums.Append(first));
+  TRY(sums.Append(second));
 
   const CopyPiece piece{.path = kTable,
                         .file_bytes = 3 * kPageBytes,

@@ -43,7 +43,7 @@ def main() -> int:
     args = parser.parse_args()
     options = Options(receivers=1, mirrors=1, config={"mirror": {"postgres.scrub_hours": 0.003}})
 
-    with arguments.lab_directory(args.dir) as directory, Lab.create(directory, options) as lab:
+    with arguments.lab_directory(args.dir) as directory, Lab.up(directory, options) as lab:
         historian = lab.historian
         (mirror,) = historian.mirrors
         mirror.stop()

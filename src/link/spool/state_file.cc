@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::string_view kMagic = "pgdiode";
 constexpr uint8_t kVersion = 1;
+constexpr uint64_t kMaxStateBytes = 1 << 30;  // A mirror notes 50 bytes for each file of its standby.
 
 }  // namespace
 
@@ -35,13 +36,20 @@ Result<std::optional<ByteView>> UnwrapRecord(ByteView bytes, const Path& path) {
   return content;
 }
 
+Result<std::optional<uint64_t>> FindRecordEnd(File& file, uint64_t offset) {
+  std::array<uint8_t, sizeof(uint32_t)> length{};
+  TRY(file.Read(offset + kMagic.size() + sizeof kVersion, length));
+  const uint64_t end = offset + WrapRecord({}).size() + ByteReader(length).U32();
+  return end <= TRY(file.Size()) ? std::optional(end) : std::nullopt;
+}
+
 Result<> SaveState(Disk& disk, const Path& path, ByteView content) {
   return disk.ReplaceFile(path, AsText(WrapRecord(content)));
 }
 
 Result<std::optional<Bytes>> LoadState(Disk& disk, const Path& path) {
   if (!disk.Exists(path)) return std::nullopt;
-  const std::string record = TRY(disk.ReadFile(path));
+  const std::string record = TRY(disk.ReadFile(path, kMaxStateBytes));
   const auto content = TRY(UnwrapRecord(AsBytes(record), path));
   if (content) return Bytes(content->begin(), content->end());
   spdlog::error("{} is damaged, and is treated as lost", path.string());

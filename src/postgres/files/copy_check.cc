@@ -109,8 +109,9 @@ Result<> CopyCheck::Prove(const CopySums& sums, const OnBytes& progress, const s
     }
     for (; piece.offset() < piece.file_bytes; ++piece.index) {
       progress(done += piece.size(), total);
-      const auto sum = sums.pieces.find({piece.path, piece.index});
-      const auto is_right = [&](uint32_t found) { return sum != sums.pieces.end() && sum->second == found; };
+      const auto is_right = [&](uint32_t found) {
+        return sums.pieces.Find(piece.path, piece.index) == found;
+      };
       if (known_.Has(piece) && (piece.index >= reading.sums.size() || is_right(reading.sums[piece.index])))
         continue;
       if (!is_right(TRY(Read(piece, stop))))
@@ -140,9 +141,9 @@ Result<> CopyCheck::StampWhatMatchesManifest() {
 
 Result<CopyStore> CopyStore::Open(const Path& pgdata, const Path& sums, CopyCheck& check) {
   SumsFile file = TRY(SumsFile::Open(sums));
-  for (const auto& [place, sum] : file.found().pieces) {
-    if (place.second == 0) check.Queue(place.first);
-  }
+  file.found().pieces.ForEach([&](const std::string& path, uint32_t index, uint32_t /*crc*/) {
+    if (index == 0) check.Queue(path);
+  });
   return CopyStore(pgdata, std::move(file), check);
 }
 

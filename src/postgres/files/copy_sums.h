@@ -2,15 +2,42 @@
 // before it has a manifest of them, and nothing is learned from them until they are held against this.
 #pragma once
 
+#include <bitset>
+
 #include "base/disk.h"
 #include "postgres/files/known_tags.h"
 
 namespace pgdiode {
 
-struct CopySums {
-  using Place = std::pair<std::string, uint32_t>;  // A piece's path and index.
+// The CRC-32C of each piece, with the pages that it left out, by its path and index. It takes 6 MB for each
+// TB.
+class PieceSums {
+ public:
+  void Set(const std::string& path, uint32_t index, uint32_t crc);
+  std::optional<uint32_t> Find(const std::string& path, uint32_t index) const;
+  // Calls `visit(path, index, crc)` for each, in order.
+  void ForEach(auto visit) const {
+    for (const auto& [first, group] : groups_) {
+      for (uint32_t i = 0; i < kGroupPieces; ++i) {
+        if (group.known[i]) visit(first.first, first.second + i, group.crcs[i]);
+      }
+    }
+  }
+  bool operator==(const PieceSums&) const = default;
 
-  std::map<Place, uint32_t> pieces;  // The CRC-32C of each, with the pages that it left out.
+ private:
+  static constexpr uint32_t kGroupPieces = 64;
+  struct Group {
+    std::bitset<kGroupPieces> known;
+    std::array<uint32_t, kGroupPieces> crcs{};
+    bool operator==(const Group&) const = default;
+  };
+
+  std::map<std::pair<std::string, uint32_t>, Group> groups_;  // By their first pieces.
+};
+
+struct CopySums {
+  PieceSums pieces;
   std::optional<CopyListing> listing;
 
   // For a piece that has been settled against `own`. It replaces what was known of its place.
@@ -32,6 +59,8 @@ class SumsFile {
   Result<> Append(const CopySums& sums);
 
  private:
+  Result<> WriteRecord(const CopySums& sums);
+
   std::shared_ptr<File> file_;
   uint64_t end_ = 0;
   CopySums found_;

@@ -78,26 +78,23 @@ Result<> ImportFlat(const ByteSource& source, Manifest& manifest) {
 
 Result<> ReadManifestFile(Disk& disk, const Path& path, Manifest& manifest) {
   const std::shared_ptr<File> file = TRY(disk.Open(path, Disk::Mode::kRead));
-  const uint64_t size = TRY(file->Size());
   // A record is a magic number with a version, a length, the content and a CRC.
   const Bytes empty = WrapRecord({});
   const ByteView magic = ByteView(empty).first(empty.size() - 2 * sizeof(uint32_t));
   Bytes head(magic.size() + sizeof(uint32_t));
   Bytes crc(sizeof(uint32_t));
   uint64_t at = 0;
-  while (at < size) {
+  while (const std::optional<uint64_t> record_end = TRY(FindRecordEnd(*file, at))) {
     TRY(file->Read(at, head));
-    ByteReader in(head);
-    if (!std::ranges::equal(in.Raw(magic.size()), magic)) break;
-    const uint64_t end = at + head.size() + in.U32();
-    if (end + crc.size() > size) break;
+    if (!AsText(head).starts_with(AsText(magic))) break;
+    const uint64_t end = *record_end - crc.size();
     TRY(file->Read(end, crc));
     const auto content = [&] {
       return ReadRange(file, at + head.size(), end, Crc32c(head), ByteReader(crc).U32());
     };
     if (!TRY(IsWhole(content()))) break;
     TRY(ImportFlat(content(), manifest));
-    at = end + crc.size();
+    at = *record_end;
   }
   if (at == 0) return FailDamaged(path.filename().string() + " is damaged, so nothing can be checked");
   return {};

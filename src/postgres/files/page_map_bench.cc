@@ -45,7 +45,7 @@ Result<> FirstCopy(const Database& database) {
     resize_file(database.pgdata / piece.path, piece.file_bytes);
     CopySums of_file;
     for (piece.index = 0; piece.offset() < piece.file_bytes; ++piece.index) {
-      of_file.pieces[{piece.path, piece.index}] = 1;
+      of_file.pieces.Set(piece.path, piece.index, 1);
       known.Note(piece, {});
     }
     TRY(sums.Append(of_file));
