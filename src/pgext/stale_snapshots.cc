@@ -140,7 +140,7 @@ bool HasNewerFile(Oid relation) {
 
 void FailAsTooOld() { ereport(ERROR, DescribeRebuildConflict()); }
 
-// The code is that of a read which the ledger refuses.
+// The code is that of a read which the shared page map refuses.
 void FailAsWithheld(int level) {
   ereport(level, errcode(ERRCODE_IO_ERROR),
           errmsg_internal("canceling statement because it may need a page that is in doubt"),

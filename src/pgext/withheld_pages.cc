@@ -1,5 +1,5 @@
-// The ledger keeps readers from a withheld page on the disk. This takes it out of the server's buffers, where
-// it may have been before, or replay may have put it since.
+// The shared page map keeps readers from a withheld page on the disk. This takes it out of the server's
+// buffers, where it may have been before, or replay may have put it since.
 #include "pgext/withheld_pages.h"
 
 #include "pgext/compat/server.h"
@@ -42,45 +42,45 @@ bool Evict(Buffer buffer, const Piece& piece) {
 }
 
 // False if a buffer may still hold one of its pages.
-bool Evict(PageLedger& ledger, Piece& piece) {
+bool Evict(PageLedger& page_map, Piece& piece) {
   const uint64_t evict_at = piece.evict_at;
   if (piece.evicted_at == evict_at) return true;
   bool all = true;
   for (Buffer buffer = 1; buffer <= NBuffers; ++buffer) all &= !Holds(buffer, piece) || Evict(buffer, piece);
-  if (all) ledger.NoteEvicted(piece, evict_at);
+  if (all) page_map.NoteEvicted(piece, evict_at);
   return all;
 }
 
 }  // namespace
 
 void NoteFork() {
-  if (const PageLedger* ledger = LedgerOfMirror()) alerts_before_session = ledger->alerts();
+  if (const PageLedger* page_map = LedgerOfMirror()) alerts_before_session = page_map->alerts();
 }
 
 void NoteWithheldSoFar() {
-  if (const PageLedger* ledger = LedgerOfMirror()) alerts_before_transaction = ledger->alerts();
+  if (const PageLedger* page_map = LedgerOfMirror()) alerts_before_transaction = page_map->alerts();
 }
 
 // A page that has been released counts too, since the WAL may have replaced it and left the caches alone.
 bool MayHaveCachedWithheld(UsesFile cached) {
-  PageLedger* const ledger = LedgerOfMirror();
-  if (ledger == nullptr) return false;
+  PageLedger* const page_map = LedgerOfMirror();
+  if (page_map == nullptr) return false;
   bool found = false;
-  for (Piece& piece : ledger->withheld()) {
+  for (Piece& piece : page_map->withheld()) {
     if (piece.fork == Piece::kMapFork) continue;
-    const bool exposed = !Evict(*ledger, piece) || piece.exposed_until > alerts_before_session;
+    const bool exposed = !Evict(*page_map, piece) || piece.exposed_until > alerts_before_session;
     found = found || (exposed && cached(piece.database, piece.tablespace, piece.number));
   }
   return found;
 }
 
 bool IsClearOfWithheld(UsesFile uses) {
-  PageLedger* const ledger = LedgerOfMirror();
-  if (ledger == nullptr) return true;
-  if (ledger->withholds_all()) return false;
-  for (Piece& piece : ledger->withheld()) {
+  PageLedger* const page_map = LedgerOfMirror();
+  if (page_map == nullptr) return true;
+  if (page_map->withholds_all()) return false;
+  for (Piece& piece : page_map->withheld()) {
     if (!piece.HasAny()) continue;
-    const bool in_buffers = !Evict(*ledger, piece) && piece.fork != Piece::kMapFork;
+    const bool in_buffers = !Evict(*page_map, piece) && piece.fork != Piece::kMapFork;
     const bool exposed = in_buffers || piece.exposed_at > alerts_before_transaction;
     if (exposed && uses(piece.database, piece.tablespace, piece.number)) return false;
   }

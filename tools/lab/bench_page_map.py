@@ -28,7 +28,7 @@ def show(step: str, mirror: Mirror, do: Callable[[], object]) -> None:
     seconds = time.monotonic() - began
     process = Path(f"/proc/{mirror.pid}")
     resident = 1024 * int(re.findall(r"VmHWM:\s*(\d+)", (process / "status").read_text())[0])
-    shared = next(fd for fd in (process / "fd").iterdir() if "memfd:pgdiode-ledger" in str(fd.resolve()))
+    shared = next(fd for fd in (process / "fd").iterdir() if "memfd:pgdiode-page-map" in str(fd.resolve()))
     print(f"{step:58}{seconds:8.3f} s{(resident + 512 * shared.stat().st_blocks) >> 20:6} MB", flush=True)
 
 

@@ -9,7 +9,7 @@
 
 #include "pgext/shared/read_runs.h"
 #include "pgext/shared/shim.h"
-#include "pgext/shim/ledger_calls.h"
+#include "pgext/shim/verified_calls.h"
 
 namespace pgdiode {
 namespace {
@@ -21,7 +21,7 @@ constinit ReadRuns runs;
 }  // namespace
 
 ssize_t ReadPages(int fd, const iovec* parts, int count, off_t offset) {
-  PrefetchInLedger(fd, offset);
+  PrefetchPageMap(fd, offset);
   const int64_t began = UptimeNs();
   const ssize_t size = count == 1 ? syscall(SYS_pread64, fd, parts->iov_base, parts->iov_len, offset)
                                   : syscall(SYS_preadv, fd, parts, count, offset, 0L);
@@ -39,7 +39,7 @@ int Advise64(int fd, off_t offset, off_t size, int advice) asm("posix_fadvise64"
     __attribute__((alias("posix_fadvise")));
 
 int Advise(int fd, off_t offset, off_t size, int advice) {
-  if (advice == POSIX_FADV_WILLNEED) pgdiode::PrefetchInLedger(fd, offset);
+  if (advice == POSIX_FADV_WILLNEED) pgdiode::PrefetchPageMap(fd, offset);
   int error = 0;
   const auto advise = [&](off_t from, off_t bytes) {
     if (syscall(SYS_fadvise64, fd, from, bytes, advice) != 0) error = errno;

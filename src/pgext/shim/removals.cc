@@ -2,7 +2,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include "pgext/shim/ledger_calls.h"
+#include "pgext/shim/verified_calls.h"
 
 // The C library's headers have declared the real name in their own way.
 extern "C" int Remove(const char* path) asm("unlink");

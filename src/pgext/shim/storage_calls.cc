@@ -14,7 +14,7 @@
 
 #include "pgext/shared/shim.h"
 #include "pgext/shim/inherited.h"
-#include "pgext/shim/ledger_calls.h"
+#include "pgext/shim/verified_calls.h"
 
 namespace pgdiode {
 namespace {
@@ -122,21 +122,21 @@ StandbyBoard* BoardOfMirror() { return board; }
 
 int OpenInStorage(const char* path, int flags, unsigned mode) {
   const std::string_view name = path;
-  if (board == nullptr) return OpenInLedger(path, flags, mode);
+  if (board == nullptr) return OpenVerified(path, flags, mode);
   if (name.starts_with(kWal) && name.size() == kWal.size() + kNameLength &&
       strspn(path + kWal.size(), "0123456789ABCDEF") == kNameLength) {
     return OpenSegment(path, flags, mode);
   }
   if ((flags & O_ACCMODE) != O_RDONLY && name.ends_with("global/pg_control")) Ask(/*only_to_sync=*/true);
-  return OpenInLedger(path, flags, mode);
+  return OpenVerified(path, flags, mode);
 }
 
 bool IsNeedless(const char* path) {
   const std::string_view name = path;
   // A relcache init file may have been made from a catalog page that has been withheld since.
-  if (PageLedger* ledger = LedgerOfMirror(); ledger != nullptr &&
-                                             name.find("/pg_internal.init") != std::string_view::npos &&
-                                             ledger->HasWithheldPages())
+  if (PageLedger* page_map = LedgerOfMirror(); page_map != nullptr &&
+                                               name.find("/pg_internal.init") != std::string_view::npos &&
+                                               page_map->HasWithheldPages())
     return true;
   // A login saves its cache of the catalogs under such a name, and fails if there is no room for it.
   if (struct statvfs disk{}; name.find("/pg_internal.init.") != std::string_view::npos)

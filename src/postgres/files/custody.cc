@@ -80,7 +80,7 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
                    wal_);
   jobs_.clear();
   TakeRefusal();  // Replay does not outlive one.
-  ledger_.reset();
+  publisher_.reset();
   // The standby reads the file, so a block that it could not use must not pass from the cache here.
   manifest_->blocks().DropUnchanged();
   checks_reads_ = false;
@@ -173,31 +173,31 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
   refused_.clear();
   databases_ = {manifest_->position(), manifest_->DatabasesMade()};
   // Anew, since pages may have been mended beyond a file's end.
-  TRY(BeginLedger(suspects.empty() ? files : TRY(ListFiles()), control));
-  if (!too_early) TRY(VouchOnce());
+  TRY(SharePageMap(suspects.empty() ? files : TRY(ListFiles()), control));
+  if (!too_early) TRY(PublishOnce());
   if (!within_copy_) return {};
   // Nothing is compared while a base copy is replayed, and readers come in before a review has seen its end.
   // So the SLRU segments of a copy that was checked just now are held to what they are.
-  for (const std::string& path : ledger_->unread_logs())
-    ledger_->VouchForLog(path, AsBytes(TRY(RealDisk().ReadFile(options_.pgdata / path))));
+  for (const std::string& path : publisher_->unread_slrus())
+    publisher_->PublishSlru(path, AsBytes(TRY(RealDisk().ReadFile(options_.pgdata / path))));
   return {};
 }
 
-Result<> Custody::BeginLedger(const FileStamps& files, const ControlFile& control) {
-  ledger_ = TRY(LedgerKeeper::Make(files, manifest_->blocks()));
+Result<> Custody::SharePageMap(const FileStamps& files, const ControlFile& control) {
+  publisher_ = TRY(PageMapPublisher::Make(files, manifest_->blocks()));
   TellWithheld();
   // The standby's buffers begin empty.
-  for (PageLedger::Withheld& piece : ledger_->ledger().withheld())
-    ledger_->ledger().NoteEvicted(piece, piece.evict_at);
+  for (PageLedger::Withheld& piece : publisher_->shared().withheld())
+    publisher_->shared().NoteEvicted(piece, piece.evict_at);
   reach_at_start_ = control.unstarted_copy ? 0 : std::max(control.reach, wal_.Held());
   return {};
 }
 
 // Readers wait for this.
-Result<> Custody::FillLedger(const std::stop_token& stop) {
-  if (!within_copy_) TRY(VouchOnce());
-  if (!ledger_->has_vouched()) return {};
-  for (std::vector<std::string>& logs = ledger_->unread_logs(); !within_copy_ && !logs.empty();
+Result<> Custody::PublishForReaders(const std::stop_token& stop) {
+  if (!within_copy_) TRY(PublishOnce());
+  if (!publisher_->has_published()) return {};
+  for (std::vector<std::string>& logs = publisher_->unread_slrus(); !within_copy_ && !logs.empty();
        logs.pop_back()) {
     if (stop.stop_requested()) return Fail("stopping");
     TRY(CheckRunning(logs.back(), 0, FileChecker::Mode::kChanged, /*touched=*/false, stop));
@@ -209,7 +209,7 @@ Result<> Custody::FillLedger(const std::stop_token& stop) {
 std::vector<std::string> Custody::TellWithheld() {
   WithheldPages pages = withheld_;
   for (const std::string& path : hidden_maps_) pages[path].add(Interval(0, 1));
-  return ledger_->Withhold(pages);
+  return publisher_->Withhold(pages);
 }
 
 Result<> Custody::Withhold(const WithheldPages& pages) {
@@ -217,7 +217,7 @@ Result<> Custody::Withhold(const WithheldPages& pages) {
     const WithheldPages before = std::exchange(withheld_, pages);
     std::vector<std::string> failed = TellWithheld();
     for (const auto& [path, set] : pages) {
-      if (!before.contains(path) && !ledger_->ledger().Find(path) &&
+      if (!before.contains(path) && !publisher_->shared().Find(path) &&
           RealDisk().Exists(options_.pgdata / path))
         failed.push_back(path);
     }
@@ -231,21 +231,21 @@ Result<> Custody::Withhold(const WithheldPages& pages) {
 }
 
 // A page stays as it was at the start until the standby writes it, so once is enough.
-Result<> Custody::VouchOnce() {
-  if (ledger_->has_vouched() || !checker_->HasTraced(reach_at_start_)) return {};
-  return ledger_->Vouch(*manifest_);
+Result<> Custody::PublishOnce() {
+  if (publisher_->has_published() || !checker_->HasTraced(reach_at_start_)) return {};
+  return publisher_->Publish(*manifest_);
 }
 
 Result<> Custody::SpillMarks() {
   const bool restartpoint = std::exchange(spilled_at_, notes_.settled) != notes_.settled;
-  Result<> spilled = ledger_->SpillMarks(restartpoint ? 1 : MarkSpiller::kBuffersPerEpoch);
+  Result<> spilled = publisher_->SpillMarks(restartpoint ? 1 : MarkSpiller::kBuffersPerEpoch);
   if (spilled || spilled.error().code != kDamaged) return spilled;
   restart_for_ = spilled.error().message + ", which a start does not need";
   return {};
 }
 
 std::optional<PageLedger::Refusal> Custody::TakeRefusal() {
-  std::optional<PageLedger::Refusal> refusal = ledger_ ? ledger_->ledger().TakeRefusal() : std::nullopt;
+  std::optional<PageLedger::Refusal> refusal = publisher_ ? publisher_->shared().TakeRefusal() : std::nullopt;
   if (!refusal) return std::nullopt;
   // Any process of the standby could have written this.
   const std::string_view path = refusal->path.data();
@@ -271,7 +271,7 @@ Result<> Custody::AnswerRefusal(const std::stop_token& stop) {
                    /*touched=*/false, stop));
   if (refusal->expected == PageLedger::kUnreadable) {
     restart_for_ = "it could not read the page map for " + path + ", and a start verifies that again";
-  } else if (ledger_->StillRefuses(*refusal)) {  // The manifest may have been found wrong meanwhile.
+  } else if (publisher_->StillRefuses(*refusal)) {  // The manifest may have been found wrong meanwhile.
     restart_for_ = path + " has lost a write, and a start writes it again";
   }
   return {};
@@ -315,16 +315,16 @@ Result<FileChecker::Checked> Custody::CheckOwnWork(const std::string& path, uint
   return checker_->Check(path, first_page, mode, stop);
 }
 
-// Whether the ledger has kept readers from what was found, since the start.
+// Whether the shared page map has kept readers from what was found, since the start.
 bool Custody::IsRefused(const FileFinding& finding) const {
-  return FileName::Of(finding.path).kind == FileName::kPages && ledger_ && ledger_->has_vouched() &&
-         ledger_->ledger().Find(finding.path);
+  return FileName::Of(finding.path).kind == FileName::kPages && publisher_ && publisher_->has_published() &&
+         publisher_->shared().Find(finding.path);
 }
 
-// Succeeds if the finding was a mistake. Until then no reader is answered, unless the ledger refuses the
-// page.
+// Succeeds if the finding was a mistake. Until then no reader is answered, unless the shared page map refuses
+// the page.
 Result<> Custody::Consult(const FileFinding& finding, const std::stop_token& stop) {
-  if (ledger_ && !IsRefused(finding)) ledger_->ledger().withholds_all() = true;
+  if (publisher_ && !IsRefused(finding)) publisher_->shared().withholds_all() = true;
   const Peers::Verdict verdict = options_.peers->Consult(finding, stop);
   if (verdict == Peers::Verdict::kBeingTried) {
     disputed_ = finding;
@@ -334,14 +334,14 @@ Result<> Custody::Consult(const FileFinding& finding, const std::stop_token& sto
                 "if that cures it, this mirror rebuilds next");
   }
   if (verdict == Peers::Verdict::kMistake) Unlearn(finding);
-  if (verdict == Peers::Verdict::kMistake && ledger_) ledger_->ledger().withholds_all() = false;
+  if (verdict == Peers::Verdict::kMistake && publisher_) publisher_->shared().withholds_all() = false;
   disputed_.reset();
   return verdict == Peers::Verdict::kDamage ? FailDamaged(finding.what) : Result<>();
 }
 
 void Custody::Unlearn(const FileFinding& finding) {
   manifest_->Unlearn(finding.path, finding.file_pages);
-  if (ledger_) ledger_->Withdraw(*manifest_);
+  if (publisher_) publisher_->Withdraw(*manifest_);
   mistake_ = finding.what;
   learned_ = true;
   scrub_.Hurry();
@@ -349,13 +349,13 @@ void Custody::Unlearn(const FileFinding& finding) {
 
 Result<Instant> Custody::Work(Lsn replayed, const std::stop_token& stop) {
   return Remember([&]() -> Result<Instant> {
-    if (!wrong_maps_.empty()) ledger_->ledger().EvictMapsAgain();
+    if (!wrong_maps_.empty()) publisher_->shared().EvictMapsAgain();
     TRY(checker_->CatchUp(stop));
     // Before the review, which fails on a full disk.
-    if (!disputed_) TRY(FillLedger(stop));
+    if (!disputed_) TRY(PublishForReaders(stop));
     if (Now() >= next_review_) TRY(Review(stop));
     if (map_verdict_ && replayed >= map_verdict_->holds_from)
-      ledger_->ledger().NoteMapsJudged(std::exchange(map_verdict_, std::nullopt)->judged_to);
+      publisher_->shared().NoteMapsJudged(std::exchange(map_verdict_, std::nullopt)->judged_to);
     TRY(SpillMarks());
     if (disputed_) TRY(Consult(FileFinding(*disputed_), stop));
     if (within_copy_) return Now() + kTraceInterval;
@@ -387,9 +387,9 @@ Result<> Custody::Review(const std::stop_token& stop) {
 
   std::erase_if(wrong_maps_, [&](const std::string& path) { return !files.contains(path); });
   std::erase_if(notes_.stamps, [&](const auto& known) { return !files.contains(known.first); });
-  // The manifest has no pages of maps. So each start has them all checked, and the ledger keeps what was
-  // read.
-  if (ledger_->has_vouched() && !within_copy_ && !std::exchange(rereads_maps_, true))
+  // The manifest has no pages of maps. So each start has them all checked, and the shared page map keeps what
+  // was read.
+  if (publisher_->has_published() && !within_copy_ && !std::exchange(rereads_maps_, true))
     std::erase_if(notes_.stamps, [](const auto& known) { return known.first.ends_with("_vm"); });
   std::set<std::string> queued;
   for (const Job& job : jobs_) queued.insert(job.path);
@@ -452,8 +452,8 @@ Result<FileChecker::Checked> Custody::CheckRunning(const std::string& path, uint
                                                    const std::stop_token& stop) {
   const FileChecker::Checked checked = TRY(touched ? checker_->Check(path, first_page, mode, stop)
                                                    : CheckOwnWork(path, first_page, mode, stop));
-  ledger_->VouchForLog(path, checked.log);
-  ledger_->VouchForMap(path, first_page, checked.map);
+  publisher_->PublishSlru(path, checked.log);
+  publisher_->PublishVisibilityMap(path, first_page, checked.map);
   if (checked.unsettled_map) changed_maps_.insert(path);
   if (first_page == 0) wrong_maps_.erase(path);
   if (checked.wrong_bits == FileChecker::WrongBits::kNone) return checked;

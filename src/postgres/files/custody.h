@@ -2,8 +2,8 @@
 
 #include "postgres/files/checker.h"
 #include "postgres/files/flat_manifest.h"
-#include "postgres/files/ledger_keeper.h"
 #include "postgres/files/page_map_file.h"
+#include "postgres/files/page_map_publisher.h"
 #include "postgres/files/scrub_plan.h"
 
 namespace pgdiode {
@@ -36,8 +36,9 @@ class Custody {
     std::vector<std::string> rotten;      // Where pages are bad on the plant too.
     std::vector<std::string> wrong_maps;  // Visibility maps with bits that a start has yet to clear.
     std::string mistake;                  // A finding that a rebuild brought back, here or on a sibling.
-    bool checks_reads = false;  // The ledger knows all that this start found. Nobody may read before.
-    std::string restart_for;    // Why the standby must be stopped and cleared again, once it is consistent.
+    bool checks_reads =
+        false;                // The shared page map knows all that this start found. Nobody may read before.
+    std::string restart_for;  // Why the standby must be stopped and cleared again, once it is consistent.
     bool restart_when_current = false;  // Not before it has replayed as far as it would have to for opening.
     Databases databases;
     Lsn traced_to = 0;                             // The manifest's position.
@@ -54,7 +55,7 @@ class Custody {
   // Before each start of the standby, which must not start unless it succeeds. The rest need it to have.
   Result<> Clear(const std::set<PageAlarm>& alarms, const OnProgress& progress, const std::stop_token& stop);
   // The descriptor of that start's PageLedger, until the next Clear().
-  int ledger() const { return ledger_->descriptor(); }
+  int page_map() const { return publisher_->descriptor(); }
   // While it runs, with how far this start has replayed at least. Returns when to call again.
   Result<Instant> Work(Lsn replayed, const std::stop_token& stop);
   // The scrub gives way while replay has a backlog.
@@ -93,10 +94,10 @@ class Custody {
                                             FileChecker::Mode mode, const std::stop_token& stop);
   Result<> Consult(const FileFinding& finding, const std::stop_token& stop);
   void Unlearn(const FileFinding& finding);
-  Result<> BeginLedger(const FileStamps& files, const ControlFile& control);
-  Result<> VouchOnce();
+  Result<> SharePageMap(const FileStamps& files, const ControlFile& control);
+  Result<> PublishOnce();
   Result<> SpillMarks();
-  Result<> FillLedger(const std::stop_token& stop);
+  Result<> PublishForReaders(const std::stop_token& stop);
   std::vector<std::string> TellWithheld();
   bool IsRefused(const FileFinding& finding) const;
   std::optional<PageLedger::Refusal> TakeRefusal();
@@ -144,9 +145,9 @@ class Custody {
   std::optional<MapVerdict> map_verdict_;
   bool rereads_maps_ = false;  // A review of this start has had them all checked.
 
-  std::unique_ptr<LedgerKeeper> ledger_;  // From a successful Clear() on.
-  Lsn reach_at_start_ = 0;                // No later record had touched the files that the ledger began with.
-  Lsn spilled_at_ = 0;                    // The redo point at the last SpillMarks().
+  std::unique_ptr<PageMapPublisher> publisher_;  // From a successful Clear() on.
+  Lsn reach_at_start_ = 0;  // No later record had touched the files that the shared page map began with.
+  Lsn spilled_at_ = 0;      // The redo point at the last SpillMarks().
   WithheldPages withheld_;
   WithheldPages saved_withheld_;
   std::set<std::string> refused_;  // Files that a read was refused in. The next start checks them.

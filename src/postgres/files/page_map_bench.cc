@@ -5,8 +5,8 @@
 
 #include "postgres/files/control_file.h"
 #include "postgres/files/copy_sums.h"
-#include "postgres/files/ledger_keeper.h"
 #include "postgres/files/page_map_file.h"
+#include "postgres/files/page_map_publisher.h"
 #include "postgres/files/take_in.h"
 
 namespace pgdiode {
@@ -169,10 +169,10 @@ Result<> Serve(const Database& database) {
   Instant began = Now();
   PageMapFile file(RealDisk(), database.pgdata);
   Manifest manifest = TRY(file.Load());
-  const auto keeper = TRY(LedgerKeeper::Make(TRY(ReadStamps(database.pgdata)), manifest.blocks()));
-  TRY(keeper->Vouch(manifest));
+  const auto publisher = TRY(PageMapPublisher::Make(TRY(ReadStamps(database.pgdata)), manifest.blocks()));
+  TRY(publisher->Publish(manifest));
   Report("a start: loading the catalog, and publishing the tags", began);
-  PageLedger& shared = keeper->ledger();
+  PageLedger& shared = publisher->shared();
   TRY(Reads(database, shared).Run());
 
   began = Now();
@@ -183,7 +183,7 @@ Result<> Serve(const Database& database) {
       CHECK(shared.BeginWrite(written, page));
       shared.EndWrite(written, page, bytes.data());
     }
-    TRY(keeper->SpillMarks(MarkSpiller::kBuffersPerEpoch));
+    TRY(publisher->SpillMarks(MarkSpiller::kBuffersPerEpoch));
   }
   Report("marking every page as written by the standby", began);
   TRY(Trace(database, file, manifest, /*scattered=*/false));

@@ -54,8 +54,8 @@ Result<> Custodian::Clear(const std::stop_token& stop) {
   return {};
 }
 
-int Custodian::ledger() {
-  return custody_.With([](const auto& custody) { return custody->ledger(); });
+int Custodian::page_map() {
+  return custody_.With([](const auto& custody) { return custody->page_map(); });
 }
 
 void Custodian::Guard() {

@@ -19,7 +19,7 @@ class Custodian {
   // For the supervisor's thread. The standby may start only if Clear() succeeds. Guard() follows its start,
   // and Release() its end.
   Result<> Clear(const std::stop_token& stop);
-  int ledger();  // As in Custody.
+  int page_map();  // As in Custody.
   void Guard();
   void Release();
 

@@ -154,7 +154,7 @@ class Supervisor final : public Standby {
     directory_.bulletin().ExpectServer();
 
     const std::shared_ptr<Postmaster> server =
-        TRY(Postmaster::Start(directory_.bin_dir(), directory_.path(), extension, custodian_.ledger(),
+        TRY(Postmaster::Start(directory_.bin_dir(), directory_.path(), extension, custodian_.page_map(),
                               directory_.bulletin(), storage->descriptors()));
     starts_ = shared_.With([&](Shared& now) {
       now.orders.admit_at.reset();

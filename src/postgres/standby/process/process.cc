@@ -18,7 +18,7 @@
 #include "pgext/shared/board.h"
 #include "pgext/shared/bulletin_page.h"
 #include "postgres/client/watchdog.h"
-#include "postgres/files/page_ledger.h"
+#include "postgres/files/shared_page_map.h"
 #include "postgres/standby/process/libraries.h"
 #include "postgres/standby/process/sandbox.h"
 
@@ -240,12 +240,12 @@ void Terminate(const Termination& session) {
 }
 
 Result<std::shared_ptr<Postmaster>> Postmaster::Start(const Path& bin_dir, const Path& pgdata,
-                                                      std::string_view extension, int ledger,
+                                                      std::string_view extension, int page_map,
                                                       const Bulletin& bulletin,
                                                       const std::vector<int>& shared) {
   const Sandbox sandbox(bin_dir, pgdata);
   static_assert(BulletinPage::kFd == PageLedger::kFd + 1 && StandbyBoard::kFd == BulletinPage::kFd + 1);
-  std::vector<int> descriptors = {ledger, bulletin.descriptor()};
+  std::vector<int> descriptors = {page_map, bulletin.descriptor()};
   descriptors.insert(descriptors.end(), shared.begin(), shared.end());
   Child child = TRY(
       Spawn({bin_dir / "postgres", "-D", pgdata}, pgdata, &sandbox, {ShimLibrary(), extension}, descriptors));

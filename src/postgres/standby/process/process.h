@@ -44,10 +44,10 @@ void Terminate(const Termination& session);
 // A running server in a Sandbox, whose log goes into ours. It does not outlive the thread that started it.
 class Postmaster {
  public:
-  // `extension` is from ExtensionLibrary(), `ledger` from its Custody, and
+  // `extension` is from ExtensionLibrary(), `page_map` from its Custody, and
   // `shared` from its Storage.
   static Result<std::shared_ptr<Postmaster>> Start(const Path& bin_dir, const Path& pgdata,
-                                                   std::string_view extension, int ledger,
+                                                   std::string_view extension, int page_map,
                                                    const Bulletin& bulletin, const std::vector<int>& shared);
 
   // Safe from any thread, and at any time.

@@ -1,4 +1,4 @@
-#include "postgres/files/ledger_keeper.h"
+#include "postgres/files/page_map_publisher.h"
 
 #include <regex>
 
@@ -9,7 +9,7 @@ namespace pgdiode {
 namespace {
 
 // For a settled page. It passes all that Compare() would.
-PageTag TagToVouch(const Expectation& file, uint32_t index, Lsn settled) {
+PageTag TagToPublish(const Expectation& file, uint32_t index, Lsn settled) {
   const PageTag last = file.tags[index] & ~kNotAllVisible;
   const auto or_unsettled = [&](PageTag before, Lsn first) -> PageTag {
     return before != kUnlearnedTag && first > settled ? before | PageLedger::kOrUnsettled : kUnlearnedTag;
@@ -34,13 +34,13 @@ PageTag TagToVouch(const Expectation& file, uint32_t index, Lsn settled) {
 
 using Withheld = PageLedger::Withheld;
 
-Withheld* AddWithheld(PageLedger& ledger, const std::string& path, uint32_t first_page) {
+Withheld* AddWithheld(PageLedger& shared, const std::string& path, uint32_t first_page) {
   constexpr uint32_t kDefaultTablespace = 1663;
   constexpr uint32_t kGlobalTablespace = 1664;
   static const std::regex pattern(R"((?:global|(?:base|pg_tblspc/(\d{1,10})/\w+)/(\d{1,10}))/(\d{1,10}).*)");
   std::smatch parts;
   const bool fits = path.size() < PageLedger::Name().size() && std::regex_match(path, parts, pattern);
-  Withheld* piece = fits ? ledger.AddWithheld() : nullptr;
+  Withheld* piece = fits ? shared.AddWithheld() : nullptr;
   if (piece == nullptr) return nullptr;
   const auto number = [&](int part, uint32_t otherwise) -> uint32_t {
     return parts[part].matched ? std::stoull(parts.str(part)) : otherwise;
@@ -59,7 +59,8 @@ Withheld* AddWithheld(PageLedger& ledger, const std::string& path, uint32_t firs
 
 static_assert(PageLedger::kPageBytes == kPageBytes);
 
-Result<std::unique_ptr<LedgerKeeper>> LedgerKeeper::Make(const FileStamps& files, BlockCache& blocks) {
+Result<std::unique_ptr<PageMapPublisher>> PageMapPublisher::Make(const FileStamps& files,
+                                                                 BlockCache& blocks) {
   constexpr const char* kHint =
       "lift the limits on the mirror's address space and on the size of its files: ulimit -v and ulimit -f";
   // The kernel would answer with a signal.
@@ -75,18 +76,18 @@ Result<std::unique_ptr<LedgerKeeper>> LedgerKeeper::Make(const FileStamps& files
   void* memory = mmap(nullptr, sizeof(PageLedger), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor.get(), 0);
   if (memory == MAP_FAILED) return FailErrno("cannot map the memory against which pages are checked", kHint);
   madvise(memory, sizeof(PageLedger), MADV_DONTDUMP);
-  std::unique_ptr<LedgerKeeper> made(
-      new LedgerKeeper(std::move(descriptor), static_cast<PageLedger*>(memory), blocks));
-  PageLedger& ledger = *made->ledger_;
+  std::unique_ptr<PageMapPublisher> made(
+      new PageMapPublisher(std::move(descriptor), static_cast<PageLedger*>(memory), blocks));
+  PageLedger& shared = *made->shared_;
   for (const auto& [path, stamp] : files) {
     if (stamp == FileStamp{}) continue;
-    if (FileName::Of(path).kind == FileName::kLog) made->logs_.push_back(path);
+    if (FileName::Of(path).kind == FileName::kLog) made->slrus_.push_back(path);
     const auto pages = static_cast<uint32_t>(std::min<uint64_t>(stamp.bytes / kPageBytes, kPagesPerSegment));
-    const PageLedger::File file = ledger.Add(path, pages);
-    if (ledger.IsMap(file)) {
-      PageLedger::Record& record = ledger.records_[file.number - 1];
+    const PageLedger::File file = shared.Add(path, pages);
+    if (shared.IsMap(file)) {
+      PageLedger::Record& record = shared.records_[file.number - 1];
       record.first = made->AllocateTags(pages);
-      std::fill_n(&ledger.tags_[record.first], pages, kUnlearnedTag);
+      std::fill_n(&shared.tags_[record.first], pages, kUnlearnedTag);
       record.published = true;
       made->maps_.emplace(path, StartFile{file.number, pages, record.first});
     } else if (file) {
@@ -96,32 +97,33 @@ Result<std::unique_ptr<LedgerKeeper>> LedgerKeeper::Make(const FileStamps& files
   return made;
 }
 
-LedgerKeeper::~LedgerKeeper() {
+PageMapPublisher::~PageMapPublisher() {
   for (const uint32_t block : retained_) blocks_->file()->Release(block);
 }
 
-uint32_t LedgerKeeper::AllocateTags(size_t count) {
-  CHECK(tags_used_ + count < ledger_->tags_.size());
+uint32_t PageMapPublisher::AllocateTags(size_t count) {
+  CHECK(tags_used_ + count < shared_->tags_.size());
   return std::exchange(tags_used_, tags_used_ + count);
 }
 
-Result<> LedgerKeeper::Vouch(const Manifest& manifest) {
+Result<> PageMapPublisher::Publish(const Manifest& manifest) {
   // First all that can fail, so that a failure publishes nothing.
   std::vector<std::vector<PageLedger::TagRun>> runs;
   runs.reserve(files_.size());
   for (const auto& [path, start] : files_) runs.push_back(FindRuns(manifest, path));
   TRY(blocks_->Check());
-  ledger_->settled_ = manifest.settled();
+  shared_->settled_ = manifest.settled();
   for (size_t i = 0; i < files_.size(); ++i) {
     if (const Expectation* file = manifest.Find(files_[i].first))
       PublishFile(files_[i].second, *file, runs[i]);
   }
   PublishDigests(manifest);
-  has_vouched_ = true;
+  has_published_ = true;
   return {};
 }
 
-std::vector<PageLedger::TagRun> LedgerKeeper::FindRuns(const Manifest& manifest, const std::string& path) {
+std::vector<PageLedger::TagRun> PageMapPublisher::FindRuns(const Manifest& manifest,
+                                                           const std::string& path) {
   const FileName name = FileName::Of(path);
   const Expectation* file = manifest.Find(path);
   if (name.kind != FileName::kPages || file == nullptr || IsUnlogged(manifest, name))
@@ -139,7 +141,7 @@ std::vector<PageLedger::TagRun> LedgerKeeper::FindRuns(const Manifest& manifest,
   for (const uint32_t page : pages) {
     if (page >= known) break;
     const PageTag tag =
-        manifest.IsSettled(*file, page) ? TagToVouch(*file, page, manifest.settled()) : kUnlearnedTag;
+        manifest.IsSettled(*file, page) ? TagToPublish(*file, page, manifest.settled()) : kUnlearnedTag;
     if (runs.empty() || runs.back().end_page < page || runs.back().tag != tag)
       runs.push_back({page, page, tag});
     runs.back().end_page = page + 1;
@@ -148,18 +150,18 @@ std::vector<PageLedger::TagRun> LedgerKeeper::FindRuns(const Manifest& manifest,
   return runs;
 }
 
-void LedgerKeeper::PublishFile(const StartFile& start, const Expectation& file,
-                               std::span<const PageLedger::TagRun> runs) {
-  PageLedger::Record& record = ledger_->records_[start.number - 1];
+void PageMapPublisher::PublishFile(const StartFile& start, const Expectation& file,
+                                   std::span<const PageLedger::TagRun> runs) {
+  PageLedger::Record& record = shared_->records_[start.number - 1];
   record.first_run = tag_runs_used_;
   record.runs = runs.size();
-  for (const PageLedger::TagRun& run : runs) ledger_->tag_runs_.at(tag_runs_used_++) = run;
+  for (const PageLedger::TagRun& run : runs) shared_->tag_runs_.at(tag_runs_used_++) = run;
 
   record.first = tag_blocks_used_;
   for (size_t page = 0; page < std::min<size_t>(file.tags.size(), start.pages);
        page += PageLedger::kBlockTags) {
     const PagedBytes::Place place = file.tags.bytes().PlaceOf(page / PageLedger::kBlockTags);
-    PageLedger::TagBlock& block = ledger_->tag_blocks_.at(tag_blocks_used_++) = {place.stored};
+    PageLedger::TagBlock& block = shared_->tag_blocks_.at(tag_blocks_used_++) = {place.stored};
     if (place.stored) {
       CHECK(blocks_->file()->Retain(retained_.emplace_back(place.stored.number)));
       continue;
@@ -168,51 +170,51 @@ void LedgerKeeper::PublishFile(const StartFile& start, const Expectation& file,
     const uint32_t count = block.tags = place.bytes.size() / sizeof(PageTag);
     const uint32_t first = block.first_tag = AllocateTags(count);
     for (uint32_t i = 0; i < count; ++i)
-      ledger_->tags_[first + i].store(LoadNative<PageTag>(place.bytes, i * sizeof(PageTag)),
+      shared_->tags_[first + i].store(LoadNative<PageTag>(place.bytes, i * sizeof(PageTag)),
                                       std::memory_order_relaxed);
   }
   record.published = true;
 }
 
-void LedgerKeeper::PublishDigests(const Manifest& manifest) {
-  for (const std::string& path : logs_) {
+void PageMapPublisher::PublishDigests(const Manifest& manifest) {
+  for (const std::string& path : slrus_) {
     const Expectation* file = manifest.Find(path);
     const bool old = file != nullptr && file->form == Expectation::kDigest && file->image.empty() &&
                      !manifest.IsBusy(path);
-    ledger_->ExpectDigest(ledger_->Find(path), old ? std::optional(file->digest) : std::nullopt);
-    if (!old && !has_vouched_) unread_logs_.push_back(path);
+    shared_->ExpectDigest(shared_->Find(path), old ? std::optional(file->digest) : std::nullopt);
+    if (!old && !has_published_) unread_slrus_.push_back(path);
   }
 }
 
-void LedgerKeeper::Withdraw(const Manifest& manifest) {
-  if (!has_vouched_) return;
-  for (const auto& [path, start] : files_) ledger_->records_[start.number - 1].published = false;
+void PageMapPublisher::Withdraw(const Manifest& manifest) {
+  if (!has_published_) return;
+  for (const auto& [path, start] : files_) shared_->records_[start.number - 1].published = false;
   PublishDigests(manifest);
   withdrawn_ = true;
 }
 
-bool LedgerKeeper::StillRefuses(const PageLedger::Refusal& refusal) const {
+bool PageMapPublisher::StillRefuses(const PageLedger::Refusal& refusal) const {
   return !withdrawn_ || !PageLedger::IsTag(refusal.expected) || maps_.contains(refusal.path.data());
 }
 
-void LedgerKeeper::VouchForLog(std::string_view path, ByteView bytes) {
-  const PageLedger::File file = ledger_->Find(path);
+void PageMapPublisher::PublishSlru(std::string_view path, ByteView bytes) {
+  const PageLedger::File file = shared_->Find(path);
   for (uint32_t page = 0; page < bytes.size() / kPageBytes; ++page)
-    ledger_->VouchForLog(file, page, AsText(bytes.subspan(page * kPageBytes, kPageBytes)).data());
+    shared_->PublishSlru(file, page, AsText(bytes.subspan(page * kPageBytes, kPageBytes)).data());
 }
 
 // A tag does not count once the server has begun to write or cut its page.
-void LedgerKeeper::VouchForMap(const std::string& path, uint32_t first_page, ByteView bytes) {
+void PageMapPublisher::PublishVisibilityMap(const std::string& path, uint32_t first_page, ByteView bytes) {
   const auto map = maps_.find(path);
   if (map == maps_.end()) return;
   for (uint32_t page = first_page; bytes.size() >= kPageBytes; ++page, bytes = bytes.subspan(kPageBytes)) {
     if (page >= map->second.pages) break;
-    std::atomic<PageTag>& tag = ledger_->tags_[map->second.first_tag + page];
+    std::atomic<PageTag>& tag = shared_->tags_[map->second.first_tag + page];
     if (tag == kUnlearnedTag) tag = PageLedger::TagOfMap(AsText(bytes).data());
   }
 }
 
-std::vector<std::string> LedgerKeeper::Withhold(const WithheldPages& pages) {
+std::vector<std::string> PageMapPublisher::Withhold(const WithheldPages& pages) {
   std::map<std::pair<std::string, uint32_t>, std::array<uint64_t, Withheld::kPages / 64>> wanted;
   for (const auto& [place, piece] : withheld_) wanted[place];
   for (const auto& [path, set] : pages) {
@@ -224,16 +226,16 @@ std::vector<std::string> LedgerKeeper::Withhold(const WithheldPages& pages) {
   std::vector<std::string> failed;
   for (const auto& [place, words] : wanted) {
     const auto [known, added] = withheld_.try_emplace(place);
-    if (added && !(known->second = AddWithheld(*ledger_, place.first, place.second)))
+    if (added && !(known->second = AddWithheld(*shared_, place.first, place.second)))
       failed.push_back(place.first);
     Withheld* const piece = known->second;
     if (piece == nullptr) continue;
     bool more = false;
     for (size_t word = 0; word < words.size(); ++word)
       more |= (words[word] & ~piece->pages[word].exchange(words[word])) != 0;
-    if (more) ledger_->Expose(*piece);
+    if (more) shared_->Expose(*piece);
     if (!piece->HasAny() && piece->evicted_at != piece->evict_at)
-      ledger_->NoteEvicted(*piece, piece->evict_at);
+      shared_->NoteEvicted(*piece, piece->evict_at);
   }
   return failed;
 }

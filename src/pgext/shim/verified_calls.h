@@ -1,5 +1,5 @@
-// What the library's other calls must tell files/page_ledger.h. In a server that no mirror has started, they
-// only make the call.
+// What the library's other calls must tell files/shared_page_map.h. In a server that no mirror has started,
+// they only make the call.
 #pragma once
 
 #include <sys/uio.h>
@@ -8,14 +8,14 @@
 
 namespace pgdiode {
 
-int OpenInLedger(const char* path, int flags, unsigned mode);
+int OpenVerified(const char* path, int flags, unsigned mode);
 
 // Has `write` write them, in that call's way.
 using WriteCall = ssize_t (*)(int fd, const iovec* parts, int count, off_t offset);
-ssize_t WriteInLedger(WriteCall write, int fd, const iovec* parts, int count, off_t offset);
+ssize_t WriteAndMark(WriteCall write, int fd, const iovec* parts, int count, off_t offset);
 
 // Call before the page at that offset is prefetched or read.
-void PrefetchInLedger(int fd, off_t offset);
+void PrefetchPageMap(int fd, off_t offset);
 
 // Call these before the file is cut, or removed.
 void NoteCut(const char* path, off_t length);

@@ -5,9 +5,9 @@
 #include <thread>
 
 #include "postgres/files/control_file.h"
-#include "postgres/files/ledger_keeper.h"
 #include "postgres/files/page.h"
 #include "postgres/files/page_map_file.h"
+#include "postgres/files/page_map_publisher.h"
 #include "tests/testing/postgres_server.h"
 
 namespace pgdiode {
@@ -24,9 +24,9 @@ std::string PageAt(uint32_t lsn, uint16_t checksum = 0) {
   return page;
 }
 
-class PageLedgerTest : public testing::Test {
+class SharedPageMapTest : public testing::Test {
  protected:
-  PageLedgerTest() {
+  SharedPageMapTest() {
     CHECK(file_.Create(manifest_) && file_.Save(manifest_));
     descriptor_ = Fd(open((directory_.path() / kPageMapName).c_str(), O_RDWR | O_CLOEXEC));
     reader_.Open(descriptor_.get());
@@ -36,24 +36,24 @@ class PageLedgerTest : public testing::Test {
   void Start(uint32_t pages) {
     manifest_.Edit(kTable).tags = {manifest_.blocks(),
                                    std::vector<PageTag>(pages, TagOfLsn(500) | kNotAllVisible)};
-    keeper_ = LedgerKeeper::Make({{kTable, {1, 1, pages * kPageBytes}}}, manifest_.blocks()).value();
-    table_ = ledger().Find(kTable);
+    publisher_ = PageMapPublisher::Make({{kTable, {1, 1, pages * kPageBytes}}}, manifest_.blocks()).value();
+    table_ = shared().Find(kTable);
   }
 
-  PageLedger& ledger() const { return keeper_->ledger(); }
+  PageLedger& shared() const { return publisher_->shared(); }
   void Write(PageLedger::File file, uint32_t page, const std::string& bytes) const {
-    ledger().BeginWrite(file, page);
-    ledger().EndWrite(file, page, bytes.data());
+    shared().BeginWrite(file, page);
+    shared().EndWrite(file, page, bytes.data());
   }
   bool Passes(PageLedger::File file, uint32_t page, const std::string& bytes) const {
-    return ledger().Fits(file, ledger().Expected(file, page, reader_), bytes.data());
+    return shared().Fits(file, shared().Expected(file, page, reader_), bytes.data());
   }
   bool KnowsNothing(PageLedger::File file, uint32_t page) const {
     return Passes(file, page, PageAt(0)) && Passes(file, page, PageAt(12345));
   }
   int64_t BytesInUse() const {
     struct stat memory {};
-    fstat(keeper_->descriptor(), &memory);
+    fstat(publisher_->descriptor(), &memory);
     return memory.st_blocks * 512;
   }
 
@@ -62,11 +62,11 @@ class PageLedgerTest : public testing::Test {
   Manifest manifest_{{.position = 1000}};
   Fd descriptor_;
   mutable BlockReader reader_;
-  std::unique_ptr<LedgerKeeper> keeper_;
+  std::unique_ptr<PageMapPublisher> publisher_;
   PageLedger::File table_;
 };
 
-TEST_F(PageLedgerTest, APageMustBeAsItWasLastWritten) {
+TEST_F(SharedPageMapTest, APageMustBeAsItWasLastWritten) {
   for (const uint32_t page : {0U, 31U, 32U, 1024U, kPagesPerSegment - 1}) {
     EXPECT_TRUE(KnowsNothing(table_, page));
     Write(table_, page, PageAt(2000, 1));
@@ -74,14 +74,14 @@ TEST_F(PageLedgerTest, APageMustBeAsItWasLastWritten) {
     EXPECT_TRUE(Passes(table_, page, PageAt(2000, 2)));
     for (const std::string& other : {PageAt(2000, 1), PageAt(500, 2), PageAt(0)})
       EXPECT_FALSE(Passes(table_, page, other));
-    EXPECT_GT(ledger().LeastPages(table_), page);
+    EXPECT_GT(shared().LeastPages(table_), page);
   }
 }
 
-TEST_F(PageLedgerTest, AWriteCountsAboveTheManifestWheneverThatVouches) {
+TEST_F(SharedPageMapTest, AWriteCountsAboveTheManifestWheneverThatVouches) {
   Write(table_, 1, PageAt(2000));
-  ledger().BeginWrite(table_, 2);  // It fails.
-  ASSERT_TRUE(keeper_->Vouch(manifest_));
+  shared().BeginWrite(table_, 2);  // It fails.
+  ASSERT_TRUE(publisher_->Publish(manifest_));
   Write(table_, 3, PageAt(2000));
   EXPECT_TRUE(Passes(table_, 0, PageAt(500)));
   EXPECT_FALSE(Passes(table_, 0, PageAt(400)) || Passes(table_, 0, PageAt(0)));
@@ -90,7 +90,7 @@ TEST_F(PageLedgerTest, AWriteCountsAboveTheManifestWheneverThatVouches) {
     EXPECT_TRUE(Passes(table_, page, PageAt(2000)) && !Passes(table_, page, PageAt(500)));
 }
 
-TEST_F(PageLedgerTest, TheManifestVouchesOnlyForWhatItIsCertainOf) {
+TEST_F(SharedPageMapTest, TheManifestVouchesOnlyForWhatItIsCertainOf) {
   Expectation& file = manifest_.Edit(kTable);
   file.tags.Set(manifest_.blocks(), 0, kZeroTag);
   file.tags.Set(manifest_.blocks(), 1, kUnlearnedTag);
@@ -99,80 +99,80 @@ TEST_F(PageLedgerTest, TheManifestVouchesOnlyForWhatItIsCertainOf) {
   file.steps[4] = {};
   manifest_.Apply(effect::Page{.path = kTable, .index = 5, .whole = true}, 1100);
   manifest_.Apply(effect::Truncation{kTable, 7}, 1200);
-  ASSERT_TRUE(keeper_->Vouch(manifest_));
+  ASSERT_TRUE(publisher_->Publish(manifest_));
   EXPECT_TRUE(Passes(table_, 0, PageAt(0)) && !Passes(table_, 0, PageAt(500)));
   for (uint32_t page = 1; page <= kPages; ++page) EXPECT_EQ(KnowsNothing(table_, page), page != 6) << page;
 
   manifest_.Unlearn(kTable, kPages);
-  keeper_->Withdraw(manifest_);
+  publisher_->Withdraw(manifest_);
   EXPECT_TRUE(KnowsNothing(table_, 6));
 }
 
-TEST_F(PageLedgerTest, APageThatReplayWillReadMustBeOnItsWay) {
+TEST_F(SharedPageMapTest, APageThatReplayWillReadMustBeOnItsWay) {
   for (const Lsn end : {1100, 1200}) {
     manifest_.Apply(effect::Page{.path = kTable, .index = 0, .how = effect::Page::kMadeVisible}, end);
     manifest_.Apply(effect::FullPageWrites{false}, end);
     manifest_.Apply(effect::Page{.path = kTable, .index = 1}, end);
   }
-  ASSERT_TRUE(keeper_->Vouch(manifest_));
+  ASSERT_TRUE(publisher_->Publish(manifest_));
   for (const uint32_t page : {0, 1}) {
     for (const uint32_t lsn : {500, 1100, 1200}) EXPECT_TRUE(Passes(table_, page, PageAt(lsn))) << page;
     for (const uint32_t lsn : {0, 400}) EXPECT_FALSE(Passes(table_, page, PageAt(lsn))) << page;
   }
   manifest_.Unlearn(kTable, kPages);
-  keeper_->Withdraw(manifest_);
+  publisher_->Withdraw(manifest_);
   EXPECT_TRUE(KnowsNothing(table_, 0) && KnowsNothing(table_, 1));
 }
 
-TEST_F(PageLedgerTest, WhatIsCutOffIsForgottenForGood) {
+TEST_F(SharedPageMapTest, WhatIsCutOffIsForgottenForGood) {
   for (const uint32_t page : {9, 20, 35, 5000}) Write(table_, page, PageAt(2000));
-  ledger().Cut(table_, 10);
-  ASSERT_TRUE(keeper_->Vouch(manifest_));
-  EXPECT_EQ(ledger().LeastPages(table_), 10);
+  shared().Cut(table_, 10);
+  ASSERT_TRUE(publisher_->Publish(manifest_));
+  EXPECT_EQ(shared().LeastPages(table_), 10);
   EXPECT_FALSE(KnowsNothing(table_, 8) || KnowsNothing(table_, 9));
   for (const uint32_t page : {10, 20, 35, 5000}) EXPECT_TRUE(KnowsNothing(table_, page)) << page;
 }
 
-TEST_F(PageLedgerTest, ANewFileUnderAnOldPathInheritsNothing) {
+TEST_F(SharedPageMapTest, ANewFileUnderAnOldPathInheritsNothing) {
   for (const uint32_t page : {1, 35}) Write(table_, page, PageAt(2000));
-  ledger().Remove(table_);
-  EXPECT_FALSE(ledger().Find(kTable));
-  const PageLedger::File next = ledger().Add(kTable);
-  ASSERT_EQ(next, ledger().Find(kTable));
-  ASSERT_TRUE(keeper_->Vouch(manifest_));
+  shared().Remove(table_);
+  EXPECT_FALSE(shared().Find(kTable));
+  const PageLedger::File next = shared().Add(kTable);
+  ASSERT_EQ(next, shared().Find(kTable));
+  ASSERT_TRUE(publisher_->Publish(manifest_));
   Write(table_, 2, PageAt(2000));  // By a process that has the old one open.
   Write(next, 36, PageAt(3000));
-  ledger().Cut(table_, 0);
+  shared().Cut(table_, 0);
   for (uint32_t page = 0; page < kPages; ++page) {
     EXPECT_EQ(KnowsNothing(next, page), page != 36) << page;
     EXPECT_TRUE(KnowsNothing(table_, page));
   }
 }
 
-TEST_F(PageLedgerTest, FilesThatComeAndGoNeverFillIt) {
+TEST_F(SharedPageMapTest, FilesThatComeAndGoNeverFillIt) {
   for (uint32_t number = 0; number < 1000; ++number) {
-    const PageLedger::File file = ledger().Add(fmt::format("base/6/{}", number));
+    const PageLedger::File file = shared().Add(fmt::format("base/6/{}", number));
     ASSERT_EQ(file.number, table_.number + 1);
-    ledger().Remove(file);
+    shared().Remove(file);
   }
 }
 
-TEST_F(PageLedgerTest, EachOfThreeHundredThousandFilesIsVerified) {
+TEST_F(SharedPageMapTest, EachOfThreeHundredThousandFilesIsVerified) {
   constexpr uint32_t kFiles = 300'000;
   const auto path = [](uint32_t number) { return fmt::format("base/6/{}", number); };
   const std::string written = PageAt(2000);
   const std::string stale = PageAt(500);
-  for (uint32_t number = 0; number < kFiles; ++number) Write(ledger().Add(path(number)), 0, written);
-  for (uint32_t number = 0; number < kFiles; number += 7) ledger().Remove(ledger().Find(path(number)));
+  for (uint32_t number = 0; number < kFiles; ++number) Write(shared().Add(path(number)), 0, written);
+  for (uint32_t number = 0; number < kFiles; number += 7) shared().Remove(shared().Find(path(number)));
   for (uint32_t number = 0; number < kFiles; ++number)
-    ASSERT_EQ(Passes(ledger().Find(path(number)), 0, stale), number % 7 == 0) << number;
+    ASSERT_EQ(Passes(shared().Find(path(number)), 0, stale), number % 7 == 0) << number;
 }
 
-TEST_F(PageLedgerTest, TagsStayAsTheyWerePublishedWhileTheManifestMovesOn) {
+TEST_F(SharedPageMapTest, TagsStayAsTheyWerePublishedWhileTheManifestMovesOn) {
   Start(5000);
   ASSERT_TRUE(file_.Save(manifest_));
   manifest_.Edit(kTable).tags.Set(manifest_.blocks(), 2048, TagOfLsn(600));  // Its block is not written.
-  ASSERT_TRUE(keeper_->Vouch(manifest_));
+  ASSERT_TRUE(publisher_->Publish(manifest_));
   for (const Lsn end : {1100, 1200, 1300}) {
     for (const uint32_t page : {1, 2048, 4999})
       manifest_.Apply(effect::Page{.path = kTable, .index = page, .whole = true}, end);
@@ -184,11 +184,11 @@ TEST_F(PageLedgerTest, TagsStayAsTheyWerePublishedWhileTheManifestMovesOn) {
   }
 }
 
-TEST_F(PageLedgerTest, NoPagePassesWhileItsBlockIsDamagedOrCutOff) {
+TEST_F(SharedPageMapTest, NoPagePassesWhileItsBlockIsDamagedOrCutOff) {
   Start(5000);
-  ASSERT_TRUE(file_.Save(manifest_) && keeper_->Vouch(manifest_));
+  ASSERT_TRUE(file_.Save(manifest_) && publisher_->Publish(manifest_));
   Write(table_, 4000, PageAt(2000));
-  ASSERT_TRUE(keeper_->SpillMarks(1));
+  ASSERT_TRUE(publisher_->SpillMarks(1));
   for (const off_t size : {0, 1 << 20}) {
     ASSERT_EQ(ftruncate(descriptor_.get(), size), 0);
     for (const uint32_t page : {100, 4000}) {
@@ -196,11 +196,11 @@ TEST_F(PageLedgerTest, NoPagePassesWhileItsBlockIsDamagedOrCutOff) {
     }
   }
   Write(table_, 4001, PageAt(2000));
-  EXPECT_EQ(keeper_->SpillMarks(1).error().code, kDamaged);
+  EXPECT_EQ(publisher_->SpillMarks(1).error().code, kDamaged);
   EXPECT_TRUE(Passes(table_, 4001, PageAt(2000)));
 }
 
-TEST_F(PageLedgerTest, SpillsBesideWritesAndCutsChangeNoAnswer) {
+TEST_F(SharedPageMapTest, SpillsBesideWritesAndCutsChangeNoAnswer) {
   std::atomic<int> spills = 0;
   const auto work = [&](PageLedger::File file) {
     std::mt19937 random(file.number);
@@ -210,92 +210,92 @@ TEST_F(PageLedgerTest, SpillsBesideWritesAndCutsChangeNoAnswer) {
     const auto any_page = [&] { return static_cast<uint32_t>(random() % 40 * 200); };
     for (uint32_t lsn = 1; spills < 300 || lsn < 20'000; ++lsn) {
       if (const uint32_t page = any_page(); random() % 50 == 0) {
-        ledger().Cut(file, page);
+        shared().Cut(file, page);
         lsns.erase(lsns.lower_bound(page), lsns.end());
       } else if (random() % 4 == 0) {
         Write(file, page, PageAt(lsns[page] = lsn));
       }
       const uint32_t page = any_page();
-      const PageLedger::Mark mark = ledger().Expected(file, page, *reader);
-      ASSERT_TRUE(ledger().Fits(file, mark, PageAt(lsns.contains(page) ? lsns[page] : 1).data()));
-      ASSERT_EQ(ledger().Fits(file, mark, PageAt(0).data()), !lsns.contains(page));
+      const PageLedger::Mark mark = shared().Expected(file, page, *reader);
+      ASSERT_TRUE(shared().Fits(file, mark, PageAt(lsns.contains(page) ? lsns[page] : 1).data()));
+      ASSERT_EQ(shared().Fits(file, mark, PageAt(0).data()), !lsns.contains(page));
     }
   };
   const std::jthread mirror([&](const std::stop_token& stop) {
-    for (; !stop.stop_requested(); ++spills) CHECK(keeper_->SpillMarks(0));
+    for (; !stop.stop_requested(); ++spills) CHECK(publisher_->SpillMarks(0));
   });
-  const std::jthread other(work, ledger().Add("base/6/1"));
-  work(ledger().Add("base/6/2"));
+  const std::jthread other(work, shared().Add("base/6/1"));
+  work(shared().Add("base/6/2"));
 }
 
-TEST_F(PageLedgerTest, ReadingTakesNoMemoryAndASpillGivesBackWhatWritingTook) {
+TEST_F(SharedPageMapTest, ReadingTakesNoMemoryAndASpillGivesBackWhatWritingTook) {
   // A kernel may be set to give shared memory in pages of 2 MB, of which it frees only whole ones.
-  std::ignore = madvise(&ledger(), sizeof(PageLedger), MADV_NOHUGEPAGE);
+  std::ignore = madvise(&shared(), sizeof(PageLedger), MADV_NOHUGEPAGE);
   const int64_t before = BytesInUse();
-  for (uint32_t page = 0; page < kPagesPerSegment; ++page) ledger().Expected(table_, page, reader_);
+  for (uint32_t page = 0; page < kPagesPerSegment; ++page) shared().Expected(table_, page, reader_);
   const int64_t read = BytesInUse();
   const std::string bytes = PageAt(2000);
   for (uint32_t page = 0; page < kPagesPerSegment; ++page) Write(table_, page, bytes);
   const int64_t written = BytesInUse();
-  ASSERT_TRUE(keeper_->SpillMarks(1));
+  ASSERT_TRUE(publisher_->SpillMarks(1));
   EXPECT_LE(read - before, getpagesize());
   EXPECT_EQ(written - BytesInUse(), kPagesPerSegment * 4);
 }
 
-TEST_F(PageLedgerTest, EveryByteOfALogCounts) {
-  const PageLedger::File log = ledger().Find("pg_multixact/members/1400A");
+TEST_F(SharedPageMapTest, EveryByteOfALogCounts) {
+  const PageLedger::File log = shared().Find("pg_multixact/members/1400A");
   std::string bytes = PageAt(0);
   Write(log, 31, bytes);
   EXPECT_TRUE(Passes(log, 31, bytes));
   bytes.back() = 1;
   EXPECT_FALSE(Passes(log, 31, bytes));
-  EXPECT_TRUE(KnowsNothing(ledger().Find("pg_multixact/offsets/1400A"), 31));
+  EXPECT_TRUE(KnowsNothing(shared().Find("pg_multixact/offsets/1400A"), 31));
 
-  ledger().Refuse(log, 31, 0);
-  EXPECT_STREQ(ledger().TakeRefusal().value().path.data(), "pg_multixact/members/1400A");
-  EXPECT_FALSE(ledger().TakeRefusal());
-  ledger().Remove(log);
+  shared().Refuse(log, 31, 0);
+  EXPECT_STREQ(shared().TakeRefusal().value().path.data(), "pg_multixact/members/1400A");
+  EXPECT_FALSE(shared().TakeRefusal());
+  shared().Remove(log);
   EXPECT_TRUE(KnowsNothing(log, 31));
 }
 
-TEST_F(PageLedgerTest, WhatTheMirrorReadOfALogCountsUnlessTheServerHasBeenThere) {
-  const PageLedger::File log = ledger().Find("pg_xact/0001");
+TEST_F(SharedPageMapTest, WhatTheMirrorReadOfALogCountsUnlessTheServerHasBeenThere) {
+  const PageLedger::File log = shared().Find("pg_xact/0001");
   Write(log, 1, PageAt(2));
-  ledger().BeginWrite(log, 2);
+  shared().BeginWrite(log, 2);
   const std::string read = PageAt(1) + PageAt(1) + PageAt(1) + "torn";
-  keeper_->VouchForLog("pg_xact/0001", AsBytes(read));
+  publisher_->PublishSlru("pg_xact/0001", AsBytes(read));
   EXPECT_TRUE(Passes(log, 0, PageAt(1)) && !Passes(log, 0, PageAt(2)));
   EXPECT_TRUE(Passes(log, 1, PageAt(2)) && !Passes(log, 1, PageAt(1)));
   EXPECT_TRUE(KnowsNothing(log, 2) && KnowsNothing(log, 3));
-  EXPECT_EQ(ledger().LeastPages(log), 2);
+  EXPECT_EQ(shared().LeastPages(log), 2);
 
-  ledger().Remove(log);
-  keeper_->VouchForLog("pg_xact/0001", AsBytes(read));
+  shared().Remove(log);
+  publisher_->PublishSlru("pg_xact/0001", AsBytes(read));
   EXPECT_TRUE(KnowsNothing(log, 0));
-  EXPECT_EQ(ledger().LeastPages(log), 0);
+  EXPECT_EQ(shared().LeastPages(log), 0);
 }
 
-TEST_F(PageLedgerTest, OnlySegmentsThatTheManifestHasByTheirDigestAreLeftToTheStandby) {
+TEST_F(SharedPageMapTest, OnlySegmentsThatTheManifestHasByTheirDigestAreLeftToTheStandby) {
   constexpr const char* kOld = "pg_commit_ts/0000";
   constexpr const char* kBusy = "pg_commit_ts/0001";
   constexpr const char* kWhole = "pg_xact/0000";
   manifest_.Edit(kOld) = {.form = Expectation::kDigest, .digest = 0};
   manifest_.Edit(kBusy) = {.form = Expectation::kDigest, .written_at = manifest_.settled() + 1};
   manifest_.Edit(kWhole) = {.form = Expectation::kImage};
-  keeper_ = LedgerKeeper::Make({{kOld, {1}}, {kBusy, {2}}, {kWhole, {3}}}, manifest_.blocks()).value();
-  ASSERT_TRUE(keeper_->Vouch(manifest_));
-  EXPECT_EQ(keeper_->unread_logs(), (std::vector<std::string>{kBusy, kWhole}));
-  EXPECT_EQ(ledger().PendingDigest(ledger().Find(kBusy)), std::nullopt);
-  const PageLedger::File old = ledger().Find(kOld);
-  EXPECT_EQ(ledger().PendingDigest(old), 0);
-  ledger().BeginWrite(old, 31);
-  EXPECT_EQ(ledger().PendingDigest(old), std::nullopt);
+  publisher_ = PageMapPublisher::Make({{kOld, {1}}, {kBusy, {2}}, {kWhole, {3}}}, manifest_.blocks()).value();
+  ASSERT_TRUE(publisher_->Publish(manifest_));
+  EXPECT_EQ(publisher_->unread_slrus(), (std::vector<std::string>{kBusy, kWhole}));
+  EXPECT_EQ(shared().PendingDigest(shared().Find(kBusy)), std::nullopt);
+  const PageLedger::File old = shared().Find(kOld);
+  EXPECT_EQ(shared().PendingDigest(old), 0);
+  shared().BeginWrite(old, 31);
+  EXPECT_EQ(shared().PendingDigest(old), std::nullopt);
 }
 
-TEST_F(PageLedgerTest, OtherFilesAreNotKnown) {
+TEST_F(SharedPageMapTest, OtherFilesAreNotKnown) {
   for (const char* path : {"base/5/100_fsm", "base/5/t3_100", "base/pgsql_tmp/pgsql_tmp7.0.fileset/0.0",
                            "global/pg_control", "./base/5/101", "pg_xact/", "pg_xact/FFFFFF", "pg_xact/0x"})
-    EXPECT_FALSE(ledger().Add(path) || ledger().Find(path)) << path;
+    EXPECT_FALSE(shared().Add(path) || shared().Find(path)) << path;
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
-// The standby's side of files/page_ledger.h. A read that the ledger contradicts fails with EIO, and so does a
-// look at a file that has become shorter. The server works in its data directory, and names files from there.
-#include "pgext/shim/ledger_calls.h"
+// The standby's side of files/shared_page_map.h. A read that the shared page map contradicts fails with EIO,
+// and so does a look at a file that has become shorter. The server works in its data directory, and names
+// files from there.
+#include "pgext/shim/verified_calls.h"
 
 #include <fcntl.h>
 #include <sys/syscall.h>
@@ -17,14 +18,14 @@ namespace {
 
 constexpr off_t kPageBytes = PageLedger::kPageBytes;
 
-PageLedger* ledger = nullptr;
+PageLedger* shared = nullptr;
 std::array<PageLedger::File, 1 << 16> open_files;  // By descriptor.
 
 constinit BlockReader blocks;
 
 [[gnu::constructor]] void MapLedger() {
-  ledger = MapInherited<PageLedger>();
-  if (ledger != nullptr)
+  shared = MapInherited<PageLedger>();
+  if (shared != nullptr)
     blocks.Open(static_cast<int>(syscall(SYS_openat, AT_FDCWD, kPageMapName, O_RDONLY | O_CLOEXEC)));
 }
 
@@ -36,7 +37,7 @@ uint32_t PageAt(off_t offset) {
 }
 
 int Refuse(PageLedger::File file, uint32_t page, PageLedger::Mark expected = 0) {
-  ledger->Refuse(file, page, expected);
+  shared->Refuse(file, page, expected);
   errno = EIO;
   return -1;
 }
@@ -57,25 +58,25 @@ bool ForEachPage(std::span<const iovec> parts, off_t offset, ssize_t size, auto 
 
 bool Passes(int fd, PageLedger::File file, off_t offset, char* bytes) {
   const uint32_t page = PageAt(offset);
-  if (PageLedger::Withheld* piece = ledger->FindWithheld(file, page)) {
-    if (ledger->IsMap(file) || !IsReplay()) {
+  if (PageLedger::Withheld* piece = shared->FindWithheld(file, page)) {
+    if (shared->IsMap(file) || !IsReplay()) {
       memset(bytes, 0, kPageBytes);
       errno = EIO;
-      return ledger->IsMap(file);
+      return shared->IsMap(file);
     }
-    ledger->Expose(*piece);
+    shared->Expose(*piece);
   }
-  if (ledger->Fits(file, ledger->Expected(file, page, blocks), bytes)) return true;
+  if (shared->Fits(file, shared->Expected(file, page, blocks), bytes)) return true;
   // pg_prewarm can read a page while it is being written.
-  const PageLedger::Mark expected = ledger->Expected(file, page, blocks);
+  const PageLedger::Mark expected = shared->Expected(file, page, blocks);
   const bool whole = syscall(SYS_pread64, fd, bytes, kPageBytes, offset) == kPageBytes;
-  const PageLedger::Mark later = ledger->Expected(file, page, blocks);
+  const PageLedger::Mark later = shared->Expected(file, page, blocks);
   const bool written =
       later != expected && later != PageLedger::kUnreadable && expected != PageLedger::kUnreadable;
-  if (whole && (written || ledger->Fits(file, expected, bytes))) return true;
+  if (whole && (written || shared->Fits(file, expected, bytes))) return true;
   Refuse(file, page, expected);
   memset(bytes, 0, kPageBytes);
-  return ledger->IsMap(file);  // A clear bit is always safe.
+  return shared->IsMap(file);  // A clear bit is always safe.
 }
 
 ssize_t CheckRead(int fd, std::span<const iovec> parts, off_t offset, ssize_t size) {
@@ -91,9 +92,9 @@ ssize_t CheckRead(int fd, std::span<const iovec> parts, off_t offset, ssize_t si
 off_t CheckedEnd(int fd, PageLedger::File file) {
   // Replay may cut it and fill it again at any time.
   for (int looks = 3;;) {
-    const uint32_t before = ledger->LeastPages(file);
+    const uint32_t before = shared->LeastPages(file);
     const off_t end = syscall(SYS_lseek, fd, off_t{0}, SEEK_END);
-    if (end < 0 || PageAt(end) >= std::min(before, ledger->LeastPages(file))) return end;
+    if (end < 0 || PageAt(end) >= std::min(before, shared->LeastPages(file))) return end;
     if (--looks == 0) return Refuse(file, PageAt(end));
   }
 }
@@ -107,28 +108,28 @@ uint32_t DigestOfSegment(std::string_view bytes) {
 // An old SLRU segment is verified whole at its first open, and its pages are then held to what was read.
 // A missing one counts as empty. False, with errno set, if it must not be opened.
 bool VerifySegment(PageLedger::File file, const char* path) {
-  const std::optional<uint32_t> digest = ledger->PendingDigest(file);
+  const std::optional<uint32_t> digest = shared->PendingDigest(file);
   if (!digest) return true;
-  static std::array<char, PageLedger::kLogPages * kPageBytes> bytes;
+  static std::array<char, PageLedger::kSlruPages * kPageBytes> bytes;
   const auto fd = syscall(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC);
   if (fd < 0 && errno != ENOENT) return false;
   const ssize_t size = fd < 0 ? 0 : syscall(SYS_pread64, fd, bytes.data(), bytes.size(), off_t{0});
   if (fd >= 0) syscall(SYS_close, fd);
   if (size < 0 || DigestOfSegment({bytes.data(), static_cast<size_t>(size)}) != *digest) {
     // Another process may have verified it meanwhile, and begun to write or remove it.
-    if (!ledger->PendingDigest(file)) return true;
+    if (!shared->PendingDigest(file)) return true;
     Refuse(file, 0);
     return false;
   }
   for (uint32_t page = 0; page < size / kPageBytes; ++page)
-    ledger->VouchForLog(file, page, &bytes[page * kPageBytes]);
+    shared->PublishSlru(file, page, &bytes[page * kPageBytes]);
   return true;
 }
 
 // Replay copies a database's files with calls that take no offset. Negative for any other file.
 off_t OffsetInCopy(int fd) {
   const PageLedger::File file = FileOf(fd);
-  return file && !PageLedger::IsLog(file) && IsReplay() ? syscall(SYS_lseek, fd, off_t{0}, SEEK_CUR) : -1;
+  return file && !PageLedger::IsSlru(file) && IsReplay() ? syscall(SYS_lseek, fd, off_t{0}, SEEK_CUR) : -1;
 }
 
 ssize_t WriteAtPosition(int fd, const iovec* part, int /*count*/, off_t /*offset*/) {
@@ -137,32 +138,32 @@ ssize_t WriteAtPosition(int fd, const iovec* part, int /*count*/, off_t /*offset
 
 }  // namespace
 
-PageLedger* LedgerOfMirror() { return ledger; }
+PageLedger* LedgerOfMirror() { return shared; }
 
-int OpenInLedger(const char* path, int flags, unsigned mode) {
+int OpenVerified(const char* path, int flags, unsigned mode) {
   const auto open = [&] { return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, flags, mode)); };
-  if (ledger == nullptr) return open();
-  if ((flags & O_CREAT) && IsReplay() && !ledger->Find(path) && access(path, F_OK) != 0 && errno == ENOENT &&
-      !ledger->Add(path) && ledger->IsFull()) {
+  if (shared == nullptr) return open();
+  if ((flags & O_CREAT) && IsReplay() && !shared->Find(path) && access(path, F_OK) != 0 && errno == ENOENT &&
+      !shared->Add(path) && shared->IsFull()) {
     errno = EDQUOT;
     return -1;
   }
   for (;;) {
-    const PageLedger::File file = ledger->Find(path);
-    if (flags & O_TRUNC) ledger->Cut(file, 0);
+    const PageLedger::File file = shared->Find(path);
+    if (flags & O_TRUNC) shared->Cut(file, 0);
     if (!VerifySegment(file, path)) return -1;
-    const uint32_t pages_before = ledger->LeastPages(file);
+    const uint32_t pages_before = shared->LeastPages(file);
     const int fd = open();
     // Replay has made or removed it meanwhile, so this may be another file.
-    if (ledger->Find(path) != file) {
+    if (shared->Find(path) != file) {
       if (fd >= 0) close(fd);
       continue;
     }
     // Whoever only reads a relation's file is copying it, and only replay has any regard for its writers.
-    if (!file || (!PageLedger::IsLog(file) && (flags & O_ACCMODE) == O_RDONLY && !IsReplay())) return fd;
+    if (!file || (!PageLedger::IsSlru(file) && (flags & O_ACCMODE) == O_RDONLY && !IsReplay())) return fd;
     // Replay would take a missing log for zeros.
     if (fd < 0)
-      return errno == ENOENT && std::min(pages_before, ledger->LeastPages(file)) > 0 ? Refuse(file, 0) : fd;
+      return errno == ENOENT && std::min(pages_before, shared->LeastPages(file)) > 0 ? Refuse(file, 0) : fd;
     if (!HasPlace(fd)) {
       close(fd);
       errno = EMFILE;  // The server closes others, and tries again.
@@ -173,42 +174,42 @@ int OpenInLedger(const char* path, int flags, unsigned mode) {
   }
 }
 
-ssize_t WriteInLedger(WriteCall write, int fd, const iovec* parts, int count, off_t offset) {
+ssize_t WriteAndMark(WriteCall write, int fd, const iovec* parts, int count, off_t offset) {
   const PageLedger::File file = FileOf(fd);
   if (!file || count <= 0 || offset < 0) return write(fd, parts, count, offset);
   off_t end = offset;
   for (const iovec& part : std::span(parts, count)) end += static_cast<off_t>(part.iov_len);
   for (off_t at = offset - offset % kPageBytes; at < end; at += kPageBytes) {
-    if (ledger->BeginWrite(file, PageAt(at))) continue;
+    if (shared->BeginWrite(file, PageAt(at))) continue;
     errno = ENOMEM;
     return -1;
   }
-  // Others go on changing a log's page while it is written.
+  // Others go on changing an SLRU's page while it is written.
   std::array<char, kPageBytes> copy;
   const iovec copied{copy.data(), copy.size()};
-  if (PageLedger::IsLog(file)) {
+  if (PageLedger::IsSlru(file)) {
     if (count != 1 || parts->iov_len != copy.size()) return write(fd, parts, count, offset);
     memcpy(copy.data(), parts->iov_base, copy.size());
     parts = &copied;
   }
   const ssize_t size = write(fd, parts, count, offset);
   ForEachPage(std::span(parts, count), offset, size, [&](off_t at, const char* bytes) {
-    ledger->EndWrite(file, PageAt(at), bytes);
+    shared->EndWrite(file, PageAt(at), bytes);
     return true;
   });
   return size;
 }
 
-void PrefetchInLedger(int fd, off_t offset) {
-  if (const PageLedger::File file = FileOf(fd)) ledger->Prefetch(file, PageAt(offset), blocks);
+void PrefetchPageMap(int fd, off_t offset) {
+  if (const PageLedger::File file = FileOf(fd)) shared->Prefetch(file, PageAt(offset), blocks);
 }
 
 void NoteCut(const char* path, off_t length) {
-  if (ledger != nullptr) ledger->Cut(ledger->Find(path), PageAt(length));
+  if (shared != nullptr) shared->Cut(shared->Find(path), PageAt(length));
 }
 
 void NoteRemoval(const char* path) {
-  if (ledger != nullptr && IsReplay()) return ledger->Remove(ledger->Find(path));
+  if (shared != nullptr && IsReplay()) return shared->Remove(shared->Find(path));
   NoteCut(path, 0);
 }
 
@@ -250,7 +251,7 @@ ssize_t ReadOn(int fd, void* data, size_t size) {
 
 ssize_t WriteOn(int fd, const void* data, size_t size) {
   const iovec part{const_cast<void*>(data), size};
-  return pgdiode::WriteInLedger(pgdiode::WriteAtPosition, fd, &part, 1, pgdiode::OffsetInCopy(fd));
+  return pgdiode::WriteAndMark(pgdiode::WriteAtPosition, fd, &part, 1, pgdiode::OffsetInCopy(fd));
 }
 
 off_t Seek(int fd, off_t offset, int from) {
@@ -261,7 +262,7 @@ off_t Seek(int fd, off_t offset, int from) {
 
 int Cut(int fd, off_t length) {
   if (const pgdiode::PageLedger::File file = pgdiode::FileOf(fd))
-    pgdiode::ledger->Cut(file, pgdiode::PageAt(length));
+    pgdiode::shared->Cut(file, pgdiode::PageAt(length));
   return static_cast<int>(syscall(SYS_ftruncate, fd, length));
 }
 

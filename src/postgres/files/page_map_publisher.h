@@ -7,39 +7,40 @@
 #include "base/fd.h"
 #include "postgres/files/manifest.h"
 #include "postgres/files/mark_spiller.h"
-#include "postgres/files/page_ledger.h"
+#include "postgres/files/shared_page_map.h"
 #include "postgres/files/stamps.h"
 #include "postgres/files/withheld.h"
 
 namespace pgdiode {
 
 // The mirror's side of the PageLedger of one start of its standby.
-class LedgerKeeper {
+class PageMapPublisher {
  public:
   // `files` are all that the stopped standby has. `blocks` are those of the page map that it will open.
-  static Result<std::unique_ptr<LedgerKeeper>> Make(const FileStamps& files, BlockCache& blocks);
-  LedgerKeeper(const LedgerKeeper&) = delete;
-  LedgerKeeper& operator=(const LedgerKeeper&) = delete;
+  static Result<std::unique_ptr<PageMapPublisher>> Make(const FileStamps& files, BlockCache& blocks);
+  PageMapPublisher(const PageMapPublisher&) = delete;
+  PageMapPublisher& operator=(const PageMapPublisher&) = delete;
   // That standby must have stopped, since its blocks are now put to other uses.
-  ~LedgerKeeper();
+  ~PageMapPublisher();
 
   int descriptor() const { return memory_.get(); }
-  PageLedger& ledger() const { return *ledger_; }
+  PageLedger& shared() const { return *shared_; }
 
   // The manifest must have had all WAL that has touched those files, and be fit for Compare(). Call it until
   // it succeeds.
-  Result<> Vouch(const Manifest& manifest);
+  Result<> Publish(const Manifest& manifest);
   // Takes back the tags of all tables and indexes, after Manifest::Unlearn().
   void Withdraw(const Manifest& manifest);
   // Whether a read that was refused for this would be again.
   bool StillRefuses(const PageLedger::Refusal& refusal) const;
-  bool has_vouched() const { return has_vouched_; }
-  // The SLRU segments that Vouch() gave no digest, and so need VouchForLog(). The standby verifies the rest.
-  std::vector<std::string>& unread_logs() { return unread_logs_; }
-  // A log's pages have no LSN, so they are held to `bytes`, which were read from that file since Make().
-  void VouchForLog(std::string_view path, ByteView bytes);
+  bool has_published() const { return has_published_; }
+  // The SLRU segments that Publish() gave no digest, and so need PublishSlru(). The standby verifies the
+  // rest.
+  std::vector<std::string>& unread_slrus() { return unread_slrus_; }
+  // An SLRU's pages have no LSN, so they are held to `bytes`, which were read from that file since Make().
+  void PublishSlru(std::string_view path, ByteView bytes);
   // The same for a visibility map, from `first_page` on. The first reading of each page stands.
-  void VouchForMap(const std::string& path, uint32_t first_page, ByteView bytes);
+  void PublishVisibilityMap(const std::string& path, uint32_t first_page, ByteView bytes);
 
   // All others are released. Returns the files for which it has just run out of room.
   std::vector<std::string> Withhold(const WithheldPages& pages);
@@ -49,7 +50,7 @@ class LedgerKeeper {
 
  private:
   struct Unmap {
-    void operator()(PageLedger* ledger) const { munmap(ledger, sizeof(PageLedger)); }
+    void operator()(PageLedger* shared) const { munmap(shared, sizeof(PageLedger)); }
   };
 
   // As it was at the start. Replay may since have given its record to another file, which has no tagged
@@ -60,8 +61,8 @@ class LedgerKeeper {
     uint32_t first_tag = 0;  // Of a visibility map.
   };
 
-  LedgerKeeper(Fd memory, PageLedger* ledger, BlockCache& blocks)
-      : memory_(std::move(memory)), ledger_(ledger), blocks_(&blocks), spiller_(ledger->written_, blocks) {}
+  PageMapPublisher(Fd memory, PageLedger* shared, BlockCache& blocks)
+      : memory_(std::move(memory)), shared_(shared), blocks_(&blocks), spiller_(shared->written_, blocks) {}
   uint32_t AllocateTags(size_t count);
   // In order, the pages of the file that need not have the manifest's tag.
   static std::vector<PageLedger::TagRun> FindRuns(const Manifest& manifest, const std::string& path);
@@ -69,7 +70,7 @@ class LedgerKeeper {
   void PublishDigests(const Manifest& manifest);
 
   Fd memory_;
-  std::unique_ptr<PageLedger, Unmap> ledger_;
+  std::unique_ptr<PageLedger, Unmap> shared_;
   BlockCache::Ptr blocks_;
   MarkSpiller spiller_;
   std::vector<uint32_t> retained_;  // The blocks that have been published.
@@ -79,9 +80,9 @@ class LedgerKeeper {
   bool withdrawn_ = false;
   std::vector<std::pair<std::string, StartFile>> files_;
   std::map<std::string, StartFile> maps_;  // Which are not among `files_`.
-  std::vector<std::string> logs_;
-  std::vector<std::string> unread_logs_;
-  bool has_vouched_ = false;
+  std::vector<std::string> slrus_;
+  std::vector<std::string> unread_slrus_;
+  bool has_published_ = false;
   // By file and first page. Null where it has failed.
   std::map<std::pair<std::string, uint32_t>, PageLedger::Withheld*> withheld_;
 };

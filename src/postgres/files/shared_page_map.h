@@ -28,10 +28,10 @@ class PageLedger {
  public:
   // The descriptor under which the server inherits it, and the name of its file.
   static constexpr int kFd = 6;
-  static constexpr const char* kName = "pgdiode-ledger";
+  static constexpr const char* kName = "pgdiode-page-map";
   static constexpr uint32_t kMaxFiles = WriteMarks::kMaxFiles;  // Of relations.
   static constexpr size_t kPageBytes = 8192;
-  static constexpr uint32_t kLogPages = 32;  // In an SLRU segment.
+  static constexpr uint32_t kSlruPages = 32;  // In an SLRU segment.
   using Name = std::array<char, 96>;
 
   // Nothing is known through one whose file has been removed, even if another now has that path.
@@ -43,7 +43,7 @@ class PageLedger {
   };
   // Paths are from the data directory.
   File Find(std::string_view path) const {
-    if (!IsRelation(path)) return FindLog(path);
+    if (!IsRelation(path)) return FindSlru(path);
     for (;;) {
       const uint32_t removals = removals_;
       File file;
@@ -75,7 +75,7 @@ class PageLedger {
   // Call before the file goes. Any process may remove an SLRU segment.
   void Remove(File file) {
     Cut(file, 0);
-    if (!IsLive(file) || IsLog(file)) return;
+    if (!IsLive(file) || IsSlru(file)) return;
     Record& record = records_[file.number - 1];
     std::atomic<uint32_t>* link = &chains_[Hash(record.path.data()) % chains_.size()];
     while (*link != file.number) link = &records_[*link - 1].next;
@@ -94,24 +94,24 @@ class PageLedger {
   // A map's page keeps its LSN as bits are cleared, so its tag covers its checksum too.
   static PageTag TagOfMap(const char* bytes) { return TagOfLsn(Hash({bytes, kHeadBytes})); }
 
-  // At any time, for bytes that were read from a log's file and verified. If the server has ever begun to
+  // At any time, for bytes that were read from an SLRU's file and verified. If the server has ever begun to
   // write or cut that page, they may be out of date, and do not count.
-  void VouchForLog(File file, uint32_t page, const char* bytes) {
+  void PublishSlru(File file, uint32_t page, const char* bytes) {
     Mark unwritten = kUnwritten;
-    if (std::atomic<Mark>* mark = IsLog(file) ? DirectMark(file, page) : nullptr)
+    if (std::atomic<Mark>* mark = IsSlru(file) ? DirectMark(file, page) : nullptr)
       mark->compare_exchange_strong(unwritten, MarkOf(file, bytes));
   }
 
   // For the mirror, at any time. The DigestOfLog() that an old SLRU segment had at the server's start, or
   // nothing to take that back.
   void ExpectDigest(File file, std::optional<uint32_t> digest) {
-    if (IsLog(file)) digests_[file.number - kMaxFiles - 1] = digest ? uint64_t{1} << 32 | *digest : 0;
+    if (IsSlru(file)) digests_[file.number - kMaxFiles - 1] = digest ? uint64_t{1} << 32 | *digest : 0;
   }
   // That digest, until any page of the segment has been verified, written or cut.
   std::optional<uint32_t> PendingDigest(File file) const {
-    const uint64_t digest = IsLog(file) ? digests_[file.number - kMaxFiles - 1].load() : 0;
+    const uint64_t digest = IsSlru(file) ? digests_[file.number - kMaxFiles - 1].load() : 0;
     const auto is_unwritten = [](const std::atomic<Mark>& mark) { return mark == kUnwritten; };
-    if (digest == 0 || !std::ranges::all_of(logs_[file.number - kMaxFiles - 1], is_unwritten))
+    if (digest == 0 || !std::ranges::all_of(slrus_[file.number - kMaxFiles - 1], is_unwritten))
       return std::nullopt;
     return static_cast<uint32_t>(digest);
   }
@@ -121,7 +121,7 @@ class PageLedger {
   bool BeginWrite(File file, uint32_t page) { return Note(file, page, kUnknown); }
   void EndWrite(File file, uint32_t page, const char* bytes) {
     Note(file, page, MarkOf(file, bytes));
-    if (!IsLive(file) || IsLog(file) || page >= kFilePages) return;
+    if (!IsLive(file) || IsSlru(file) || page >= kFilePages) return;
     std::atomic<uint32_t>& pages = records_[file.number - 1].pages;
     for (uint32_t before = pages; before <= page && !pages.compare_exchange_weak(before, page + 1);) {
     }
@@ -129,8 +129,8 @@ class PageLedger {
   // Call before the file is cut to so many pages.
   void Cut(File file, uint32_t pages) {
     if (!IsLive(file)) return;
-    if (IsLog(file)) {
-      for (uint32_t page = pages; page < kLogPages; ++page) *DirectMark(file, page) = kUnknown;
+    if (IsSlru(file)) {
+      for (uint32_t page = pages; page < kSlruPages; ++page) *DirectMark(file, page) = kUnknown;
       return;
     }
     Record& record = records_[file.number - 1];
@@ -155,10 +155,10 @@ class PageLedger {
     Mark mark = kUnwritten;
     if (const std::atomic<Mark>* direct = DirectMark(file, page)) {
       mark = *direct;
-    } else if (!IsLog(file) && page < kFilePages && records_[file.number - 1].has_chunks) {
+    } else if (!IsSlru(file) && page < kFilePages && records_[file.number - 1].has_chunks) {
       mark = written_.Get(file.number - 1, page, reader, wait).value_or(kUnreadable);
     }
-    if (mark == kUnwritten && !IsLog(file)) {
+    if (mark == kUnwritten && !IsSlru(file)) {
       const std::optional<PageTag> tag = PublishedTag(records_[file.number - 1], page, reader, wait);
       mark = tag ? kTagged | *tag : kUnreadable;
     }
@@ -183,16 +183,16 @@ class PageLedger {
   }
   // The file is at least so long. A visibility map may lose any part of itself.
   uint32_t LeastPages(File file) const {
-    if (IsLog(file)) {
-      uint32_t pages = kLogPages;
-      while (pages > 0 && !(logs_[file.number - kMaxFiles - 1][pages - 1] & kWritten)) --pages;
+    if (IsSlru(file)) {
+      uint32_t pages = kSlruPages;
+      while (pages > 0 && !(slrus_[file.number - kMaxFiles - 1][pages - 1] & kWritten)) --pages;
       return pages;
     }
     const uint32_t pages = !file || IsMap(file) ? 0 : records_[file.number - 1].pages.load();
     return IsLive(file) ? pages : 0;
   }
-  static bool IsLog(File file) { return file.number > kMaxFiles; }
-  bool IsMap(File file) const { return file && !IsLog(file) && records_[file.number - 1].is_map; }
+  static bool IsSlru(File file) { return file.number > kMaxFiles; }
+  bool IsMap(File file) const { return file && !IsSlru(file) && records_[file.number - 1].is_map; }
 
   // A MiB of a relation's file in which pages may be wrong, so that only replay can read those. Or all of a
   // visibility map, which then reads as empty.
@@ -220,7 +220,7 @@ class PageLedger {
   Withheld* FindWithheld(File file, uint32_t page) {
     const auto pieces = withheld();
     const auto found = std::ranges::find_if(pieces, [&](const Withheld& piece) {
-      return piece.Has(page - piece.first_block % kFilePages) && !IsLog(file) &&
+      return piece.Has(page - piece.first_block % kFilePages) && !IsSlru(file) &&
              piece.path == records_[file.number - 1].path;
     });
     return found != pieces.end() ? &*found : nullptr;
@@ -259,7 +259,7 @@ class PageLedger {
   };
   void Refuse(File file, uint32_t page, Mark expected) {
     if (Post empty = Post::kEmpty; !post_.compare_exchange_strong(empty, Post::kFilling)) return;
-    refusal_ = {IsLog(file) ? NameOfLog(file) : records_[file.number - 1].path, page, expected};
+    refusal_ = {IsSlru(file) ? NameOfSlru(file) : records_[file.number - 1].path, page, expected};
     post_ = Post::kFull;
   }
   std::optional<Refusal> TakeRefusal() {
@@ -271,12 +271,12 @@ class PageLedger {
   }
 
  private:
-  friend class LedgerKeeper;
-  static constexpr uint32_t kFilePages = WriteMarks::kFilePages, kLogFiles = 1 << 18;
+  friend class PageMapPublisher;
+  static constexpr uint32_t kFilePages = WriteMarks::kFilePages, kSlruFiles = 1 << 18;
   static constexpr uint32_t kFirstPages = 32;  // Their marks are in the file's record.
   static constexpr uint32_t kBlockTags = BlockRef::kBytes / sizeof(PageTag);
-  static constexpr std::array<std::string_view, 5> kLogs = {"pg_xact/", "pg_subtrans/", "pg_commit_ts/",
-                                                            "pg_multixact/offsets/", "pg_multixact/members/"};
+  static constexpr std::array<std::string_view, 5> kSlrus = {
+      "pg_xact/", "pg_subtrans/", "pg_commit_ts/", "pg_multixact/offsets/", "pg_multixact/members/"};
   static constexpr Mark kUnwritten = 0, kUnknown = 1, kTagged = 1U << 30, kWritten = 1U << 31;
   // It has a relation's page's LSN and checksum, and PostgreSQL holds the rest against that checksum.
   static constexpr size_t kHeadBytes = 16;
@@ -318,7 +318,7 @@ class PageLedger {
     return static_cast<uint32_t>(hash * 0x9E3779B97F4A7C15 >> 32);
   }
   static Mark MarkOf(File file, const char* bytes) {
-    return kWritten | Hash({bytes, IsLog(file) ? kPageBytes : kHeadBytes});
+    return kWritten | Hash({bytes, IsSlru(file) ? kPageBytes : kHeadBytes});
   }
 
   // No answer depends on a free space map.
@@ -329,36 +329,37 @@ class PageLedger {
            path.size() < Name().size() && !name.empty() && name[0] >= '0' && name[0] <= '9' &&
            name.find("_fsm") == std::string_view::npos && path.find("/pgsql_tmp") == std::string_view::npos;
   }
-  // Any process may make a log's file, so each has a place of its own.
-  static File FindLog(std::string_view path) {
-    for (uint32_t log = 0; log < kLogs.size(); ++log) {
-      if (!path.starts_with(kLogs[log])) continue;
-      uint32_t segment = kLogFiles;
-      const auto parsed = std::from_chars(path.begin() + kLogs[log].size(), path.end(), segment, 16);
-      if (parsed.ptr == path.end() && segment < kLogFiles) return {kMaxFiles + 1 + log * kLogFiles + segment};
+  // Any process may make an SLRU's file, so each has a place of its own.
+  static File FindSlru(std::string_view path) {
+    for (uint32_t log = 0; log < kSlrus.size(); ++log) {
+      if (!path.starts_with(kSlrus[log])) continue;
+      uint32_t segment = kSlruFiles;
+      const auto parsed = std::from_chars(path.begin() + kSlrus[log].size(), path.end(), segment, 16);
+      if (parsed.ptr == path.end() && segment < kSlruFiles)
+        return {kMaxFiles + 1 + log * kSlruFiles + segment};
     }
     return {};
   }
-  static Name NameOfLog(File file) {
+  static Name NameOfSlru(File file) {
     const uint32_t place = file.number - kMaxFiles - 1;
     Name name{};
-    snprintf(name.data(), name.size(), "%s%04X", kLogs[place / kLogFiles].data(), place % kLogFiles);
+    snprintf(name.data(), name.size(), "%s%04X", kSlrus[place / kSlruFiles].data(), place % kSlruFiles);
     return name;
   }
 
   bool IsLive(File file) const {
-    return IsLog(file) || (file && records_[file.number - 1].generation == file.generation);
+    return IsSlru(file) || (file && records_[file.number - 1].generation == file.generation);
   }
   // Null unless the page's mark has a fixed place.
   std::atomic<Mark>* DirectMark(File file, uint32_t page) {
-    if (IsLog(file)) return page < kLogPages ? &logs_[file.number - kMaxFiles - 1][page] : nullptr;
+    if (IsSlru(file)) return page < kSlruPages ? &slrus_[file.number - kMaxFiles - 1][page] : nullptr;
     return page < kFirstPages ? &records_[file.number - 1].first_written[page] : nullptr;
   }
   bool Note(File file, uint32_t page, Mark mark) {
     if (!IsLive(file)) return true;
     if (std::atomic<Mark>* direct = DirectMark(file, page)) {
       *direct = mark;
-    } else if (!IsLog(file) && page < kFilePages) {
+    } else if (!IsSlru(file) && page < kFilePages) {
       if (std::atomic<bool>& has_chunks = records_[file.number - 1].has_chunks; !has_chunks)
         has_chunks = true;
       return written_.Set(file.number - 1, page, mark);
@@ -380,8 +381,8 @@ class PageLedger {
   }
 
   WriteMarks written_;
-  std::array<std::array<std::atomic<Mark>, kLogPages>, kLogs.size() * kLogFiles> logs_;
-  std::array<std::atomic<uint64_t>, kLogs.size() * kLogFiles> digests_;
+  std::array<std::array<std::atomic<Mark>, kSlruPages>, kSlrus.size() * kSlruFiles> slrus_;
+  std::array<std::atomic<uint64_t>, kSlrus.size() * kSlruFiles> digests_;
   // The mirror fills these three from the front.
   std::array<std::atomic<PageTag>, size_t{1} << 31> tags_;
   std::array<TagBlock, size_t{1} << 28> tag_blocks_;
