@@ -59,3 +59,15 @@ Requiring that always would make a failover on an idle plant wait up to a second
 
 A column that is `integer` at one plant and `text` at another could be read as text, but then the maximum of 9 and 10 turns into 9 for everybody. It is left out.
 A column that only some plants have is kept, since a migration reaches the plants one by one. Its absence is checked by each query, or its nulls would hide new values.
+
+Enums were first read as text. Then `level > 'low'` silently missed `high`. So the hub makes an enum of the same labels, and mirrors only test labels for equality.
+
+## Three runs
+
+The machine was shared, and never idle. These are the wrapper's medians in milliseconds. The second run ended early, on a fault in the benchmark.
+
+| Load on 32 cores | Top 20 at 14; at 200 | Aggregate | First query |
+|---|---|---|---|
+| About 35 | 55; 80 | 55; 82 | 82; 1,120 |
+| About 55 | 58 | 61 | 120 |
+| About 60 | 61; 76 | 62; 90 | 126; 1,276 |

@@ -23,7 +23,10 @@ from lab.sql import Row, local_dsn
 
 MAJORS = range(15, 19)
 PERSON = "alice"
-_SCRIPTS = [build.CHECKOUT / "src/hub/fdw" / name for name in ("install.sql", "survey.sql", "sync.sql")]
+_SCRIPTS = [
+    build.CHECKOUT / "src/hub/fdw" / name
+    for name in ("install.sql", "survey.sql", "definitions.sql", "sync.sql")
+]
 
 
 def major_of(pg_bin: str) -> int:

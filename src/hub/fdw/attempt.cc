@@ -165,8 +165,7 @@ void Attempt::Take(const PGresult* result) {
     case Step::kColumns:
       return TakeColumns(result);
     case Step::kRows:
-      answer_.rows += PQntuples(result);
-      return store_->Add(batch_, result);
+      return TakeRows(result);
     case Step::kAbsence:
       if (PQntuples(result) > 0) FailAsChanged(psprintf("\"%s\" is new there", PQgetvalue(result, 0, 0)));
       return;
@@ -215,6 +214,17 @@ void Attempt::TakeColumns(const PGresult* result) {
     }
     ++i;
   }
+}
+
+void Attempt::TakeRows(const PGresult* result) {
+  const auto name_historian = [](void* historian) {
+    errcontext("reading a row from historian \"%s\"", As<Historian>(historian)->name);
+  };
+  ErrorContextCallback context{error_context_stack, name_historian, question_->historian};
+  error_context_stack = &context;
+  store_->Add(batch_, result);
+  error_context_stack = context.previous;
+  answer_.rows += PQntuples(result);
 }
 
 void Attempt::TakeError(const PGresult* result) {

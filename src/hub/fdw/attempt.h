@@ -41,6 +41,7 @@ class Attempt {
   void Take(const PGresult* result);
   void TakeState(const PGresult* result);
   void TakeColumns(const PGresult* result);
+  void TakeRows(const PGresult* result);
   void TakeError(const PGresult* result);
   void Complete();
   void Fail(Outcome outcome, const char* reason);

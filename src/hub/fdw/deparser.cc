@@ -34,6 +34,8 @@ bool IsImmutableBuiltin(Oid function) {
   return function < FirstGenbkiObjectId && func_volatile(function) == PROVOLATILE_IMMUTABLE;
 }
 
+bool ComparesLabels(Oid op) { return get_opcode(op) == F_ENUM_EQ || get_opcode(op) == F_ENUM_NE; }
+
 Node* Argument(const List* arguments, int place) { return As(list_nth(arguments, place)); }
 
 // The value of a text constant, and otherwise "".
@@ -103,6 +105,8 @@ const char* Deparser::Sql(Node* node) {
       return OperationSql(*As<OpExpr>(node));
     case T_ScalarArrayOpExpr: {
       const auto* const test = As<ScalarArrayOpExpr>(node);
+      if (ComparesLabels(test->opno))
+        return LabelTestSql(test->opno, test->args, test->useOr ? "ANY " : "ALL ");
       return OperatorSql(test->opno, test->inputcollid, Argument(test->args, 0),
                          Compose(test->useOr ? "ANY (%s)" : "ALL (%s)", Sql(Argument(test->args, 1))));
     }
@@ -125,7 +129,8 @@ const char* Deparser::Sql(Node* node) {
     }
     case T_NullTest: {
       const auto* const test = As<NullTest>(node);
-      return Compose(test->nulltesttype == IS_NULL ? "(%s IS NULL)" : "(%s IS NOT NULL)", Sql(As(test->arg)));
+      return Compose(test->nulltesttype == IS_NULL ? "(%s IS NULL)" : "(%s IS NOT NULL)",
+                     EquatedSql(As(test->arg)));
     }
     case T_BooleanTest: {
       constexpr std::array kTests = {"TRUE", "NOT TRUE", "FALSE", "NOT FALSE", "UNKNOWN", "NOT UNKNOWN"};
@@ -141,6 +146,25 @@ const char* Deparser::Sql(Node* node) {
     default:
       return nullptr;
   }
+}
+
+const char* Deparser::EquatedSql(Node* node) {
+  const Oid type = exprType(node);
+  if (!type_is_enum(type) && !type_is_enum(get_element_type(type))) return Sql(node);
+  if (IsA(node, Var)) {
+    auto* const label = As<Var>(copyObjectImpl(node));
+    label->vartype = TEXTOID;
+    return Sql(As(label));
+  }
+  auto* const labels = makeNode(CoerceViaIO);
+  labels->arg = As<Expr>(node);
+  labels->resulttype = type_is_enum(type) ? TEXTOID : TEXTARRAYOID;
+  return Sql(As(labels));  // Only a parameter can be sent.
+}
+
+const char* Deparser::LabelTestSql(Oid op, const List* sides, const char* quantifier) {
+  return Compose("(%s OPERATOR(pg_catalog.%s) %s(%s))", EquatedSql(Argument(sides, 0)),
+                 get_opcode(op) == F_ENUM_EQ ? "=" : "<>", quantifier, EquatedSql(Argument(sides, 1)));
 }
 
 // Locales of the same name differ between machines, so only the order of bytes is left to a mirror.
@@ -201,6 +225,7 @@ const char* Deparser::ZoneSql() {
 
 const char* Deparser::OperationSql(const OpExpr& operation) {
   if (operation.opno >= FirstGenbkiObjectId) return nullptr;
+  if (ComparesLabels(operation.opno)) return LabelTestSql(operation.opno, operation.args, "");
   Node* const first = Argument(operation.args, 0);
   if (list_length(operation.args) == 1)
     return IsOneOf(get_opname(operation.opno), {"-"}) ? Compose("(OPERATOR(pg_catalog.-) %s)", Sql(first))

@@ -29,6 +29,8 @@ class Deparser {
   Deparser(Oid table, Index varno) : table_(table), varno_(varno) {}
 
   const char* Sql(Node* node);
+  // For a value that will only be tested for equality. An enum is then its label.
+  const char* EquatedSql(Node* node);
   // For a value that will be ordered under `collation`, which may be none.
   const char* OrderedSql(Node* node, Oid collation);
   // `left operator right_sql`
@@ -45,6 +47,7 @@ class Deparser {
   const char* ListSql(const List* nodes, const char* separator = ", ");
   const char* ParameterSql(Node* value);
   const char* ZoneSql();
+  const char* LabelTestSql(Oid op, const List* sides, const char* quantifier);
   const char* OperationSql(const OpExpr& operation);
   const char* ZonedComparisonSql(const OpExpr& comparison);
   const char* FunctionSql(const FuncExpr& call);

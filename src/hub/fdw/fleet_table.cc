@@ -26,6 +26,7 @@ FleetTable::FleetTable(Oid table, const List* columns)
     column.expected.name = plant_name == nullptr ? hub_name : plant_name;
     Oid collation = InvalidOid;
     get_atttypetypmodcoll(table, number, &column.expected.type, &column.expected.typmod, &collation);
+    column.expected.type = HubType(column.expected.type);  // An enum crosses as its label.
     column.plant_name_sql = Quoted(column.expected.name);
     column.conversion_sql =
         psprintf("::%s%s AS %s", TypeSql(column.expected.type),

@@ -44,8 +44,8 @@ void RowStore::Add(int batch, const PGresult* rows) {
   for (int row = 0; row < PQntuples(rows); ++row) {
     int64 bytes = kRowOverheadBytes;
     for (int i = 0; i < static_cast<int>(decoders_.size()); ++i) {
-      if (PQftype(rows, i) != decoders_[i].type())
-        elog(ERROR, "a mirror sent type %u in place of %u", PQftype(rows, i), decoders_[i].type());
+      if (PQftype(rows, i) != decoders_[i].sent_type())
+        elog(ERROR, "a mirror sent type %u in place of %u", PQftype(rows, i), decoders_[i].sent_type());
       const int length = PQgetlength(rows, row, i);
       nulls_[i] = PQgetisnull(rows, row, i) != 0;
       if (!nulls_[i]) values_[i] = decoders_[i].Decode(PQgetvalue(rows, row, i), length);

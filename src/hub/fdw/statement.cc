@@ -90,7 +90,7 @@ void StatementWriter::SelectGroups(const List* values) {
       const PartialAggregate partial = DeparseAggregate(*As<Aggref>(value), deparser_);
       Select(partial.sql, list_length(scan_values_), partial.conversion);
     } else {
-      Select(deparser_.Sql(value), list_length(scan_values_));
+      Select(deparser_.EquatedSql(value), list_length(scan_values_));
       groups.Add(psprintf("%d", list_length(statement_.targets)));
     }
   }

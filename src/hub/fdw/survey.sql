@@ -45,7 +45,9 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql IMMUTABLE RETURN 
     'schema_name', nspname, 'table_name', relname, 'encoding', getdatabaseencoding(),
     'columns', coalesce(jsonb_agg(jsonb_build_object(
       'name', attname, 'type', coalesce(base, atttypid), 'typmod', coalesce(typmod, atttypmod),
-      'type_name', format_type(coalesce(base, atttypid), coalesce(typmod, atttypmod)), 'collated', description
+      'type_name', format_type(coalesce(base, atttypid), coalesce(typmod, atttypmod)), 'collated', description,
+      'labels', (SELECT jsonb_agg(enumlabel ORDER BY enumsortorder) FROM pg_enum
+                 WHERE enumtypid = coalesce(base, atttypid))
     ) ORDER BY attnum) FILTER (WHERE attnum IS NOT NULL), '[]'))::text AS definition
   FROM tables LEFT JOIN columns ON attrelid = tables.oid
        LEFT JOIN domains ON domains.oid = atttypid LEFT JOIN collations ON collations.oid = attcollation

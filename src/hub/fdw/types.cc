@@ -116,6 +116,7 @@ void Parameters::Set(int index, Oid type, Datum value, bool is_null) const {
 
 void Decoder::Prepare(Oid type) {
   type_ = type;
+  sent_type_ = HubType(type);  // The binary form of an enum is that of its label.
   Oid receive = InvalidOid;
   getTypeBinaryInputInfo(type, &receive, &io_parameter_);
   fmgr_info(receive, &receive_);

@@ -11,7 +11,7 @@ namespace pgdiode::hub {
 // Whether `type` has the same OID, name and binary form in every supported version of PostgreSQL.
 bool IsPortable(Oid type);
 
-// The type that a plant's base type is read as: itself if it is portable, and otherwise text.
+// The type that a base type's values cross as: itself if it is portable, and otherwise text.
 Oid HubType(Oid plant_type);
 
 // Whether a cast to `hub_type` keeps every value of a plant's base type exactly.
@@ -37,11 +37,13 @@ class Decoder {
  public:
   void Prepare(Oid type);
   Oid type() const { return type_; }
+  Oid sent_type() const { return sent_type_; }
   // A zero byte must follow the value, as it does in libpq's results.
   Datum Decode(char* bytes, int length);
 
  private:
   Oid type_ = InvalidOid;
+  Oid sent_type_ = InvalidOid;
   Oid io_parameter_ = InvalidOid;
   FmgrInfo receive_{};
 };

@@ -8,7 +8,15 @@ _COLUMNS = {
     "int": ["r.tag", "r.quality", "r.id", "r.counter"],
     "float": ["r.value", "r.spread"],
     "numeric": ["r.energy", "r.odd"],
-    "text": ["r.label", "r.note", "r.unit", "r.historian", "r.mode", "r.code::text", "(r.extra ->> 'k')"],
+    "text": [
+        "r.label",
+        "r.note",
+        "r.unit",
+        "r.historian",
+        "r.mode::text",
+        "r.code::text",
+        "(r.extra ->> 'k')",
+    ],
     "time": ["r.ts"],
     "date": ["r.day"],
     "bool": ["r.alarm"],
@@ -92,6 +100,8 @@ _FORMS = {
         "(r.tag IN (SELECT tag FROM assets WHERE kind = 'pump'))",
         "(r.extra ? 'k')",
         "(r.code = 'x')",
+        "(r.mode {op} 'auto')",
+        "(r.mode <> ALL ('{{auto,NULL}}') OR r.mode IS NULL)",
     ],
 }
 _AGGREGATES = [

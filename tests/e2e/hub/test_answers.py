@@ -20,8 +20,8 @@ pytestmark = needs_hub
 
 _COLUMNS = """id int, tag {tag}, ts timestamptz, value {value}, spread float4, quality {quality},
     counter int8, energy numeric(14, 6), odd numeric, label text {collate}, unit varchar(8), code char(3),
-    mode {mode}, alarm bool, day date, extra jsonb, samples int[], note text"""
-_ON_HUB = dict(tag="int8", value="float8", quality="int2", collate="", mode="text")
+    mode mode, alarm bool, day date, extra jsonb, samples int[], note text"""
+_ON_HUB = dict(tag="int8", value="float8", quality="int2", collate="")
 
 _PLANT = """
 CREATE TYPE mode AS ENUM ('manual', 'auto');
@@ -140,7 +140,7 @@ def labs(create_plant):
     }
     for seed, (name, lab) in enumerate(labs.items()):
         collate = 'COLLATE "en-x-icu"' if name != "north" and lab.historian.primary.value(_HAS_ICU) else ""
-        columns = _COLUMNS.format(**_PLANTS[name], quality="quality", mode="mode", collate=collate)
+        columns = _COLUMNS.format(**_PLANTS[name], quality="quality", collate=collate)
         lab.historian.primary.sql(_PLANT.format(**_PLANTS[name], columns=columns, seed=seed / 10))
         lab.historian.primary.sql(_TYPED)
     return labs
@@ -151,6 +151,7 @@ def _copy_union(labs, union):
     tables = dict.fromkeys(("readings", "recent", "guarded"), _COLUMNS.format(**_ON_HUB)) | {
         "setpoints": "tag int"
     }
+    union.execute("CREATE TYPE mode AS ENUM ('manual', 'auto')")
     for table, columns in tables.items():
         union.execute(f"CREATE TABLE {table} (historian text, {columns})")
     for name, lab in labs.items():
@@ -244,6 +245,7 @@ _PUSHED_DOWN = {
     "SELECT sum(odd), variance(odd) FROM readings": 1,
     "SELECT historian, id, stddev(odd) FROM readings WHERE odd > 99 GROUP BY 1, 2 ORDER BY 1, 2": 9,
     "SELECT historian < 'o', count(*) FROM readings WHERE historian < 'o' GROUP BY 1": 1,
+    "SELECT count(*) FROM readings WHERE mode IN ('auto', 'manual') GROUP BY mode ORDER BY mode": 2,
     "SELECT sum(counter), avg(counter), stddev(counter) FROM readings": 1,
     "SELECT avg(id), stddev(id), stddev(quality) FROM readings": 1,
     "SELECT historian, avg(value), stddev(value), min(label) FROM guarded GROUP BY 1 ORDER BY 1": 1,

@@ -140,6 +140,29 @@ def test_text_is_ordered_alike_wherever_the_work_is_done(hub, alice, north, sout
     }
 
 
+def test_an_enum_keeps_its_order_while_plants_add_labels(hub, alice, north, south):
+    for lab in (north, south):
+        change(lab, "CREATE TYPE level AS ENUM ('low', 'high')")
+        change(lab, "CREATE TABLE alarms AS SELECT unnest('{low,high}'::level[]) AS level")
+    hub.sync_tables()
+    above = "SELECT level, count(*) FROM alarms WHERE level > 'low' GROUP BY 1 ORDER BY 1"
+    assert rows(alice, above) == [("high", 2)]
+    assert rows(alice, _DRIFT, "alarms") == []
+
+    change(south, "ALTER TYPE level ADD VALUE 'mi''d' BEFORE 'high'")
+    change(south, "INSERT INTO alarms VALUES ('mi''d')")
+    with fails("22P02", 'invalid input value for enum.*historian "south"'):
+        alice.execute(above)
+    assert hub.sync_tables() == {"public.alarms": "replaced"}
+    assert rows(alice, above) == [("mi'd", 1), ("high", 2)]
+    assert rows(alice, "SELECT historian FROM alarms WHERE level = 'mi''d'") == [("south",)]
+
+    change(north, "ALTER TYPE level ADD VALUE 'trip'")
+    hub.sync_tables()
+    assert {row[3] for row in rows(alice, _DRIFT, "alarms")} == {"read as text"}
+    assert hub.sql("TABLE pg_enum") == []
+
+
 def test_names_from_the_plants_stay_text(hub, alice, north):
     odd = """a"b'; DROP SCHEMA pgdiode; -- \\ $$ %s {x,y}=é"""
     name = sql.Identifier(odd)
@@ -174,7 +197,7 @@ def test_names_from_the_plants_stay_text(hub, alice, north):
         )
     finally:
         hub.sql(sql.SQL("DROP SERVER {} CASCADE").format(name))
-        change(north, "DROP TABLE taken, pgdiode.extra")
+        change(north, sql.SQL("DROP TABLE taken, pgdiode.extra, {0}.{0}").format(name))
         hub.sync_tables()
     assert rows(alice, "SELECT historian FROM pgdiode.historians") == [("north",), ("south",)]
 
