@@ -35,12 +35,21 @@ PGDLLEXPORT void _PG_init(void) {
 def test_an_idle_mirror_runs_under_two_statements_a_second_and_audits_none(start_with):  # noqa: F811
     h = start_with(auditor=AUDITOR)
     mirror = h.mirrors[0]
+    # Autovacuum changes the catalogs, and each such change is rightly followed by the mirror's checks.
+    h.primary.sql("ALTER SYSTEM SET autovacuum = off")
+    h.primary.sql("SELECT pg_reload_conf()")
     h.primary.sql("DROP DATABASE side WITH (FORCE)")  # Its extension has no script, so it is refused.
     h.sync(PATIENCE)
     mirror.wait_until(lambda status: not status["warnings"], "no warning", PATIENCE)
-    time.sleep(3)  # The checks that follow a change are not idleness.
+
+    def checks_have_ended():
+        statements = mirror.log().count("LOG:  OWN")
+        time.sleep(6)
+        return mirror.log().count("LOG:  OWN") == statements
+
+    wait_for(checks_have_ended, "a pause in the mirror's own statements", PATIENCE)
     before, began = len(mirror.log()), time.monotonic()
-    time.sleep(15)
+    time.sleep(20)
     idle = mirror.log()[before:]
     assert 0 < idle.count("LOG:  OWN") < 2 * (time.monotonic() - began)
     assert set(re.findall("AUDIT: (.*)", idle)) <= {"SELECT 1"}  # The trial login prepares it as a reader.
