@@ -6,6 +6,7 @@
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace pgdiode;
   for (const int major_version : {14, 18}) {
+    MemoryDisk disk;
     Manifest manifest;
     const auto apply = [&](const Effect& effect) { manifest.Apply(effect, 8); };
     std::ignore = EffectReader(major_version, 1).Read({data, size}, apply);
@@ -13,7 +14,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const std::vector<std::string> paths = manifest.Paths();
     if (!paths.empty()) Compare(manifest, {.path = paths.front()});
     manifest.Settle(8);
-    MemoryDisk disk;
     PageMapFile file(disk, "/pgdata");
     CHECK(disk.MakeDirectories("/pgdata") && file.Create(manifest) && file.Save(manifest) && file.Load());
   }

@@ -5,12 +5,12 @@
 namespace pgdiode {
 namespace {
 
-constexpr uint32_t kFileChunks = WriteMarks::kFileChunks;
+constexpr uint32_t kMaxFiles = WriteMarks::kMaxFiles;
 
 }  // namespace
 
 MarkSpiller::~MarkSpiller() {
-  for (const auto& [file, blocks] : retained_) {
+  for (const std::vector<uint32_t>& blocks : retained_) {
     for (const uint32_t block : blocks) {
       if (block != 0) blocks_->file()->Release(block);
     }
@@ -68,7 +68,9 @@ Result<> MarkSpiller::SpillBatch(size_t side, uint32_t end) {
     WriteMarks::Chunk& chunk = marks_.chunks_[batch[i].chunk];
     chunk.spilled.compare_exchange_strong(batch[i].before, written[i]);
     chunk.buffers[side] = 0;
-    uint32_t& retained = retained_[batch[i].chunk / kFileChunks][batch[i].chunk % kFileChunks];
+    std::vector<uint32_t>& by_file = retained_[batch[i].chunk / kMaxFiles];
+    by_file.resize(std::max<size_t>(by_file.size(), batch[i].chunk % kMaxFiles + 1));
+    uint32_t& retained = by_file[batch[i].chunk % kMaxFiles];
     if (const uint32_t block = std::exchange(retained, written[i].number)) file.Release(block);
   }
   next_buffer_ = end;
@@ -77,11 +79,11 @@ Result<> MarkSpiller::SpillBatch(size_t side, uint32_t end) {
 
 // Frees the blocks of files that have been cut or removed.
 void MarkSpiller::ReleaseCleared() {
-  for (auto& [file, blocks] : retained_) {
-    for (uint32_t index = 0; index < kFileChunks; ++index) {
-      if (blocks[index] != 0 &&
-          marks_.chunks_[file * kFileChunks + index].spilled.load().number != blocks[index])
-        blocks_->file()->Release(std::exchange(blocks[index], 0));
+  for (uint32_t index = 0; index < retained_.size(); ++index) {
+    for (uint32_t id = index * kMaxFiles; uint32_t & block : retained_[index]) {
+      if (block != 0 && marks_.chunks_[id].spilled.load().number != block)
+        blocks_->file()->Release(std::exchange(block, 0));
+      ++id;
     }
   }
 }

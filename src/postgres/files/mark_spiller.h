@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "postgres/files/paged_array.h"
 #include "postgres/files/write_marks.h"
 
@@ -29,9 +27,9 @@ class MarkSpiller {
   WriteMarks& marks_;
   const BlockCache::Ptr blocks_;
   uint64_t epoch_ = 0;
-  bool spilling_ = false;                                                       // The last epoch's buffers.
-  uint32_t next_buffer_ = 0;                                                    // Of those.
-  std::map<uint32_t, std::array<uint32_t, WriteMarks::kFileChunks>> retained_;  // Blocks, by file and chunk.
+  bool spilling_ = false;                                                // The last epoch's buffers.
+  uint32_t next_buffer_ = 0;                                             // Of those.
+  std::array<std::vector<uint32_t>, WriteMarks::kFileChunks> retained_;  // Blocks, by chunk and file.
 };
 
 }  // namespace pgdiode

@@ -193,6 +193,13 @@ void PageMapPublisher::Withdraw(const Manifest& manifest) {
   withdrawn_ = true;
 }
 
+Result<> PageMapPublisher::SpillMarks(uint32_t least_buffers) {
+  constexpr Duration kRestAfterFailure = 5s;
+  Result<> spilled = Now() >= next_spill_ ? spiller_.Spill(least_buffers) : Result<>();
+  if (!spilled) next_spill_ = Now() + kRestAfterFailure;
+  return spilled;
+}
+
 bool PageMapPublisher::StillRefuses(const PageLedger::Refusal& refusal) const {
   return !withdrawn_ || !PageLedger::IsTag(refusal.expected) || maps_.contains(refusal.path.data());
 }

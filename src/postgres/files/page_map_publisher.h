@@ -45,8 +45,9 @@ class PageMapPublisher {
   // All others are released. Returns the files for which it has just run out of room.
   std::vector<std::string> Withhold(const WithheldPages& pages);
 
-  // Call it often while the standby runs. As in MarkSpiller.
-  Result<> SpillMarks(uint32_t least_buffers) { return spiller_.Spill(least_buffers); }
+  // Call it often while the standby runs. As in MarkSpiller, but after a failure it rests for some seconds,
+  // so that the caller gets to its other work.
+  Result<> SpillMarks(uint32_t least_buffers);
 
  private:
   struct Unmap {
@@ -73,6 +74,7 @@ class PageMapPublisher {
   std::unique_ptr<PageLedger, Unmap> shared_;
   BlockCache::Ptr blocks_;
   MarkSpiller spiller_;
+  Instant next_spill_;
   std::vector<uint32_t> retained_;  // The blocks that have been published.
   uint32_t tags_used_ = 0;
   uint32_t tag_blocks_used_ = 0;

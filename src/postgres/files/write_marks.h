@@ -86,7 +86,8 @@ class WriteMarks {
     std::atomic<uint32_t> writers;  // The processes that are in Set().
   };
 
-  static uint32_t ChunkOf(uint32_t file, uint32_t page) { return file * kFileChunks + page / kChunkPages; }
+  // The first chunks of all files lie together, since most files are small.
+  static uint32_t ChunkOf(uint32_t file, uint32_t page) { return page / kChunkPages * kMaxFiles + file; }
   size_t Enter() {
     for (;;) {
       const uint64_t epoch = epoch_;
