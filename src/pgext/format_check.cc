@@ -201,6 +201,8 @@ static_assert(pg::kXlhInsertAllFrozenSet == XLH_INSERT_ALL_FROZEN_SET);
 static_assert(pg::kXlhDeleteAllVisibleCleared == XLH_DELETE_ALL_VISIBLE_CLEARED);
 static_assert(pg::kXlhUpdateOldAllVisibleCleared == XLH_UPDATE_OLD_ALL_VISIBLE_CLEARED);
 static_assert(pg::kXlhUpdateNewAllVisibleCleared == XLH_UPDATE_NEW_ALL_VISIBLE_CLEARED);
+static_assert(pg::kXlhUpdatePrefixFromOld == XLH_UPDATE_PREFIX_FROM_OLD);
+static_assert(pg::kXlhUpdateSuffixFromOld == XLH_UPDATE_SUFFIX_FROM_OLD);
 SAME_FIELD(XlHeapInsert, offnum, xl_heap_insert, offnum);
 SAME_FIELD(XlHeapInsert, flags, xl_heap_insert, flags);
 SAME_FIELD(XlHeapMultiInsert, flags, xl_heap_multi_insert, flags);

@@ -24,6 +24,7 @@ struct BlockReference {
   uint32_t block = 0;
   uint16_t image_bytes = 0;
   uint16_t data_bytes = 0;  // They follow the image.
+  uint16_t hole_offset = 0;
   bool has_hole = false;
   ImageCompression compression = ImageCompression::kNone;
   bool restores_image = false;
@@ -90,7 +91,7 @@ class DecodedRecord {
     block_bytes += block.data_bytes = ReadNative<uint16_t>(in);
     if (block.flags & pg::kBkpblockHasImage) {
       block_bytes += block.image_bytes = ReadNative<uint16_t>(in);
-      in.Raw(2);  // The hole's offset.
+      block.hole_offset = ReadNative<uint16_t>(in);
       const uint8_t info = in.U8();
       block.has_hole = info & pg::kBkpimageHasHole;
       if (info & bkpimage.compress_pglz) block.compression = ImageCompression::kPglz;

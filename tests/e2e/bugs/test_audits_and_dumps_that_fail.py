@@ -1,28 +1,12 @@
-"""An audit or a parallel dump fails on a mirror, though the plant has done nothing that would mislead it."""
+"""A parallel dump fails on a mirror, though the plant has done nothing that would mislead it."""
 
 import subprocess
-from contextlib import closing
 from pathlib import Path
 
-import pytest
-from steps import ended, within
-from test_clients_failed_for_nothing import AUDIT, TABLES, start
+from test_clients_failed_for_nothing import TABLES, start
 from verdict import open_bug, promise
 
 from lab.front import Balancer, wait_to_reach
-
-
-@pytest.mark.parametrize("change", ["VALID UNTIL '2099-01-01'", "CONNECTION LIMIT 50"])
-@open_bug("ahead of replay, any change to a role's row counts as a revocation", race=True)
-def test_an_audit_outlives_a_change_that_gives_its_role_more(new_lab, change):
-    before = "ALTER ROLE reader VALID UNTIL '2098-01-01' CONNECTION LIMIT 40"
-    _, h, mirror = start(new_lab, f"{TABLES}; {before}", **AUDIT)
-    with closing(mirror.connect()) as audit:
-        audit.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM tags")
-        h.primary.sql("TRUNCATE staging")
-        h.primary.sql(f"ALTER ROLE reader {change}")
-        why = within(10, lambda: ended(audit))
-    promise(not why, why)
 
 
 @open_bug("HAProxy sends the workers to a mirror that lacks the leader's snapshot", race=True)

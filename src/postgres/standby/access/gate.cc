@@ -195,8 +195,9 @@ Result<> Gate::ChooseAnew(Connection& session, Lsn replayed, const Shared& seen,
   if (roles_due) {
     roles_.by_oid = TRY(ReadRoles(session));
     CatalogChange change;
+    const auto renewals = TRY(FindRenewals(session, ahead_->role_updates));
     for (const auto& [role, at] : ahead_->roles) {
-      if (at > replayed) change.roles.insert(role);
+      if (at > replayed && !renewals.contains({at, role})) change.roles.insert(role);
     }
     if (ahead_->unreported) {
       for (const auto& membership : ahead_->memberships) change.memberships.insert(membership.first);

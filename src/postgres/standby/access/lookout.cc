@@ -15,6 +15,7 @@ constexpr Duration kReportDue = 5s;
 constexpr Duration kRepairDue = 5s;
 // So much is read again on both sides of a hole, for the records that cross its ends.
 constexpr Lsn kOverlap = WalFilter::kMaxHeldBytes;
+constexpr size_t kMostUpdates = 100'000;
 
 size_t ForgetUpTo(auto& found, Lsn position) {
   return std::erase_if(found, [&](const auto& entry) { return entry.second <= position; });
@@ -62,6 +63,7 @@ std::shared_ptr<const Revocations> Lookout::Tend(Lsn replayed) {
     const bool unreported = !shared.awaited.empty() && now > shared.awaited.begin()->second + kReportDue;
     shared.changed |= std::exchange(found.unreported, unreported) != unreported;
     if (!moved && !shared.changed) return;
+    found.role_updates.erase(found.role_updates.begin(), found.role_updates.upper_bound(replayed));
     const size_t forgotten =
         ForgetUpTo(found.dropped, replayed) + ForgetUpTo(found.roles, replayed) +
         ForgetUpTo(found.memberships, replayed) +
@@ -138,6 +140,7 @@ void Lookout::Save(WalAhead& wal) {
 // Records can be found only from a page's header on.
 void Lookout::BeginAt(Lsn lsn) {
   next_ = lsn;
+  updates_.clear();
   const Lsn page = (lsn + layout_.page_bytes - 1) / layout_.page_bytes * layout_.page_bytes;
   filter_.emplace(layout_, major_version_, page, page);
 }
@@ -147,7 +150,8 @@ void Lookout::Scan(const WalFeed::Chunk& chunk) {
   while (filter_->position() < end) {
     const Lsn at = filter_->position();
     const Lsn until = std::min(end, at - at % layout_.page_bytes + layout_.page_bytes);
-    const auto pieces = filter_->Feed(ByteView(chunk.bytes).subspan(at - chunk.start, until - at));
+    const auto pieces = filter_->Feed(ByteView(chunk.bytes).subspan(at - chunk.start, until - at),
+                                      [&](const WalRecord& record, ByteView whole) { Note(record, whole); });
     // As at a fork.
     if (!pieces || filter_->dead_end()) {
       BeginAt(until);
@@ -161,6 +165,15 @@ void Lookout::Scan(const WalFeed::Chunk& chunk) {
   shared_.With([&](Shared& shared) { shared.position = std::max(shared.position, end); });
 }
 
+void Lookout::Note(const WalRecord& record, ByteView whole) {
+  // If pg_authid moves to another file, an update of the old one must not stand for a later one.
+  if (record.rmid == pg::kRmRelmapId) updates_.clear();
+  if (record.rmid != pg::kRmHeapId) return;
+  if (auto update = ParseSharedRowUpdate(record.info, whole, major_version_))
+    updates_.emplace(record.end, std::move(*update));
+  if (updates_.size() > kMostUpdates) updates_.erase(updates_.begin());
+}
+
 // What is read late, or again, must not undo what is known.
 void Lookout::Note(const CatalogCommit& commit) {
   const CatalogChange& change = commit.change;
@@ -171,7 +184,11 @@ void Lookout::Note(const CatalogCommit& commit) {
       if (CreatesOrDrops(change, table)) dropped.emplace_back(change.database, table);
     }
   }
+  std::vector<SharedRowUpdate> updates;
+  while (!change.roles.empty() && !updates_.empty() && updates_.begin()->first < commit.end)
+    updates.push_back(std::move(updates_.extract(updates_.begin()).mapped()));
   shared_.With([&](Shared& shared) {
+    if (!updates.empty()) shared.found.role_updates.try_emplace(commit.end, std::move(updates));
     const auto note = [&](const auto& keys, auto& found) {
       for (const auto& key : keys) found[key] = std::max(found[key], commit.end);
       shared.changed |= !keys.empty();

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/thread.h"
+#include "postgres/standby/access/role_updates.h"
 #include "postgres/standby/feed/wal_feed.h"
 #include "postgres/standby/feed/wal_filter.h"
 
@@ -15,6 +16,7 @@ struct Revocations {
   RightsReport rights;  // The sender's latest word on each.
   // As in CatalogChange, with the end of the last such commit. The sender cannot see a password change.
   std::map<uint32_t, Lsn> roles;
+  UpdatesByCommit role_updates;         // They can show that such a commit took nothing away.
   std::map<uint32_t, Lsn> memberships;  // Those changed since the last report.
   // Tables that are dropped, or new, by database and HashOid(). A copy of a database has the same OIDs.
   std::map<std::pair<uint32_t, uint32_t>, Lsn> dropped;
@@ -53,6 +55,7 @@ class Lookout {
   void BeginAt(Lsn lsn);
   void Note(RightsReport report);
   void Scan(const WalFeed::Chunk& chunk);
+  void Note(const WalRecord& record, ByteView whole);
   void Note(const CatalogCommit& commit);
 
   const WalLayout layout_;
@@ -73,6 +76,7 @@ class Lookout {
   Intervals read_;  // Or replayed.
   Lsn next_ = 0;    // After the last chunk. The filter may wait for a later page.
   std::optional<WalFilter> filter_;
+  std::map<Lsn, SharedRowUpdate> updates_;  // Since the last commit that altered roles.
   std::jthread thread_;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -47,8 +48,9 @@ class WalFilter {
   WalFilter(const WalLayout& layout, int major_version, Lsn scan_from, Lsn send_from,
             RebuildFinder* rebuilds = nullptr);
 
-  // Takes the bytes at position(), cut anywhere. Fails if they are not WAL.
-  Result<std::vector<Piece>> Feed(ByteView next);
+  // Takes the bytes at position(), cut anywhere. Fails if they are not WAL. `observe` is shown each record that they complete.
+  using Observer = std::function<void(const WalRecord&, ByteView whole)>;
+  Result<std::vector<Piece>> Feed(ByteView next, const Observer& observe = {});
   Lsn position() const { return scanner_.position(); }
   // Where the pieces end for good, because the plant went on with wal_level = minimal. A standby that read
   // the next record would die of it, at this start and at every later one.

@@ -1,10 +1,12 @@
 #include "base/result.h"
+#include "postgres/standby/access/role_updates.h"
 #include "postgres/standby/feed/rebuilds.h"
 #include "postgres/standby/feed/wal_records.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   pgdiode::Bytes record(data, data + size);
   for (const int major_version : {14, 15, 18}) pgdiode::ParseCommit(record, major_version);
+  pgdiode::ParseSharedRowUpdate(pgdiode::pg::kXlogHeapUpdate, record, 15);
   pgdiode::ParseLocks(record);
   pgdiode::MovesDatabase(record);
   pgdiode::RebuildFinder finder(15);
