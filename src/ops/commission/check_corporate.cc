@@ -164,8 +164,11 @@ void CheckPrograms(const StandbyConfig& standby, std::optional<Inventory> plant,
   }
   const int major = plant->version / 10000;
   plant->collation_users.clear();  // One database that would be refused is worth a finding.
-  if (const auto programs = FindPrograms(standby.bin_dir, major); found.Expect(programs, "postgres"))
+  if (const auto programs = FindPrograms(standby.bin_dir, major); found.Expect(programs, "postgres")) {
     found.Ok("postgres", fmt::format("{} has PostgreSQL {}, as the plant does", programs->string(), major));
+    if (const auto older = WarningOfOlderRelease(*plant, VersionOfPrograms(*programs).value_or(0)))
+      found.Add(Finding::kWarning, "postgres", *older);
+  }
   found.Expect(ExtensionLibrary(major), "postgres");
   if (const auto objection = ObjectionOfSystem(*plant, major)) {
     found.Add(Finding::kFailure, "locales", *objection);

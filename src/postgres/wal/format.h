@@ -165,7 +165,8 @@ inline constexpr uint8_t kXlogHeap2PruneOnAccess = 0x10, kXlogHeap2PruneVacuumCl
                          kXlogHeap2Visible = 0x40, kXlogHeap2MultiInsert = 0x50;
 inline constexpr uint8_t kXlhInsertAllVisibleCleared = 0x01, kXlhInsertAllFrozenSet = 0x20,
                          kXlhDeleteAllVisibleCleared = 0x01, kXlhUpdateOldAllVisibleCleared = 0x01,
-                         kXlhUpdateNewAllVisibleCleared = 0x02, kXlhUpdatePrefixFromOld = 0x20, kXlhUpdateSuffixFromOld = 0x40;
+                         kXlhUpdateNewAllVisibleCleared = 0x02, kXlhUpdatePrefixFromOld = 0x20,
+                         kXlhUpdateSuffixFromOld = 0x40;
 inline constexpr uint16_t kXlhpHasFreezePlans = 0x10, kXlhpHasRedirections = 0x20, kXlhpHasDeadItems = 0x40,
                           kXlhpHasNowUnusedItems = 0x80, kXlhpVmAllVisible = 0x100;
 struct [[gnu::packed]] XlHeapInsert {

@@ -48,7 +48,8 @@ class WalFilter {
   WalFilter(const WalLayout& layout, int major_version, Lsn scan_from, Lsn send_from,
             RebuildFinder* rebuilds = nullptr);
 
-  // Takes the bytes at position(), cut anywhere. Fails if they are not WAL. `observe` is shown each record that they complete.
+  // Takes the bytes at position(), cut anywhere. Fails if they are not WAL. `observe` is shown each record
+  // that they complete.
   using Observer = std::function<void(const WalRecord&, ByteView whole)>;
   Result<std::vector<Piece>> Feed(ByteView next, const Observer& observe = {});
   Lsn position() const { return scanner_.position(); }

@@ -5,6 +5,7 @@
 
 #include "postgres/client/zone_survey.h"
 #include "postgres/standby/access/settings_choice.h"
+#include "postgres/standby/readers/fitness.h"
 
 namespace pgdiode {
 namespace {
@@ -44,6 +45,7 @@ Result<> Adopter::Adopt(const Inventory& inventory, Connection& session) {
   std::erase_if(removed_, [&](const std::string& name) { return choice.values.contains(name); });
   if (!removed_.empty()) choice.values["jit"] = "off";  // Compiled expressions would bypass the library.
   inventory_ = inventory;
+  older_release_ = WarningOfOlderRelease(inventory, session.server_version());
   TRY(Shade(session));
   if (!choice.objection) choice.objection = unshaded_;
   if (choice.objection || choice.values == adopted_) {
@@ -109,12 +111,14 @@ Result<std::optional<std::string>> Adopter::Tend(Connection& session) {
 }
 
 std::optional<std::string> Adopter::warning() const {
-  if (!shaded_ || shaded_->withheld.empty()) return std::nullopt;
+  if (!shaded_ || shaded_->withheld.empty())
+    return older_release_ ? std::optional(older_release_->Text()) : std::nullopt;
   constexpr size_t kMostNamed = 10;
   const std::span names(shaded_->withheld);
   return fmt::format(
-      "queries fail if they need a time zone or dictionary that is not as the plant's: {}{}. Hint: install "
+      "{}queries fail if they need a time zone or dictionary that is not as the plant's: {}{}. Hint: install "
       "the plant's release of tzdata, or copy its files of tsearch_data and timezonesets",
+      older_release_ ? older_release_->Text() + "; " : "",
       fmt::join(names.first(std::min(names.size(), kMostNamed)), ", "),
       names.size() > kMostNamed ? fmt::format(" and {} more", names.size() - kMostNamed) : "");
 }

@@ -51,6 +51,7 @@ class Adopter {
   Instant due_;
   Instant files_due_;       // When the server is next asked whether it can read its configuration.
   uint64_t made_good_ = 0;  // How many of the postmaster's failures have been followed by a reload.
+  std::optional<Error> older_release_;
   std::optional<Error> objection_;
   bool stale_zone_ = false;
 };

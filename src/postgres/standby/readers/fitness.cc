@@ -79,6 +79,14 @@ std::optional<Error> ObjectionOfSystem(const Inventory& inventory, int major_ver
   return std::nullopt;
 }
 
+std::optional<Error> WarningOfOlderRelease(const Inventory& inventory, int version) {
+  const int major = version / 10000;
+  if (inventory.version <= version || inventory.version / 10000 != major) return std::nullopt;
+  return Error{fmt::format("the plant runs PostgreSQL {0}.{1}, and this mirror the older {0}.{2}", major,
+                           inventory.version % 10000, version % 10000),
+               "update PostgreSQL here. Mirrors should be updated before the plant"};
+}
+
 Result<Objections> ObjectionsOfServer(const Inventory& inventory, Connection& session) {
   const std::string built = TRY(session.QueryValue("SELECT version()"));
   if (built.find(" on " + inventory.machine) == std::string::npos) {

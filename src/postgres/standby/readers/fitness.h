@@ -12,6 +12,10 @@ namespace pgdiode {
 // Why it cannot in any database, judging by the operating system alone.
 std::optional<Error> ObjectionOfSystem(const Inventory& inventory, int major_version);
 
+// A newer minor release can write WAL that an older one replays wrongly. `version` is that of this machine's
+// programs, as in server_version_num.
+std::optional<Error> WarningOfOlderRelease(const Inventory& inventory, int version);
+
 struct Objections {
   std::optional<Error> to_all;
   std::map<int64_t, Error> to_databases;  // By OID.

@@ -24,5 +24,12 @@ TEST(FitnessTest, LocalesThatSortByBytesNeedNoVersion) {
     EXPECT_EQ(Objection({"libc", locale, ""}), "") << locale;
 }
 
+TEST(FitnessTest, OnlyAnOlderMinorReleaseIsWarnedOf) {
+  const Inventory plant{.version = 170010};
+  EXPECT_EQ(WarningOfOlderRelease(plant, 170002).value_or(Error{}).message,
+            "the plant runs PostgreSQL 17.10, and this mirror the older 17.2");
+  for (const int version : {170010, 170011, 160014, 0}) EXPECT_FALSE(WarningOfOlderRelease(plant, version));
+}
+
 }  // namespace
 }  // namespace pgdiode
