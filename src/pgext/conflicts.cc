@@ -45,7 +45,7 @@ void CancelOthersInConflict(pid_t process, int signal) {
   if (lock_conflicts == nullptr || signal != SIGUSR1 || cancelling_others ||
       !LWLockHeldByMeInMode(ProcArrayLock, LW_SHARED) || !StandbyDelayHasPassed())
     return;
-  ReleaseWaitingReaders();
+  NoteReplayCancelsReaders();
   const PGPROC* const session = BackendPidGetProcWithLock(process);
   if (session == nullptr) return;
   VirtualTransactionId cancelled;

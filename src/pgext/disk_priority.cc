@@ -9,6 +9,7 @@
 
 #include "pgext/compat/server.h"
 #include "pgext/shared/bulletin_page.h"
+#include "pgext/shared/readers_share.h"
 
 extern "C" {
 #include <replication/walreceiver.h>
@@ -17,50 +18,31 @@ extern "C" {
 namespace pgdiode {
 namespace {
 
-constexpr int64_t kNsPerMs = 1'000'000;
 constexpr int kBehindAfterMs = 20;
-// Once readers have given way, replay is rarely seen waiting, though it would be if they came back.
-constexpr int64_t kNeedLastsNs = 1000 * kNsPerMs;
-// The readers' share is 300 requests or 25 MB a second, which is a tenth of an ordinary disk.
-constexpr int64_t kNsPerRequest = 3'333'333, kNsPerSector = 20'480;
-constexpr int64_t kLongestPauseNs = 1000 * kNsPerMs;  // Another session may be waiting for the same page.
-constexpr int64_t kLookIntervalNs = 10 * kNsPerMs;
+constexpr int64_t kLookIntervalNs = 10'000'000;
 
-// Times are of UptimeNs().
 struct DiskPriority {
-  std::atomic<const volatile uint32*> replays_wait_event;  // Null until replay has met a slow read.
-  std::atomic<int64_t> needed_until;
-  std::atomic<int64_t> share_spent_until;
+  std::atomic<const volatile uint32*> replays_wait_event;  // Null until replay has needed the disk.
+  ReadersShare share;
 };
 DiskPriority* priority = nullptr;
 
-bool ReplayNeedsDisk(int64_t now) {
+ReadersShare::Replay LookAtReplay() {
+  using enum ReadersShare::Replay;
   const volatile uint32* const event = priority->replays_wait_event;
-  if (event == nullptr) return false;
-  const uint32 waits_for = *event & 0xFF000000;
-  const bool at_disk = waits_for == PG_WAIT_IO;
-  if (!at_disk && (waits_for != 0 || now >= priority->needed_until)) return false;
-  if (GetReplicationApplyDelay() < kBehindAfterMs) return false;
-  if (at_disk) priority->needed_until = now + kNeedLastsNs;
-  return true;
+  if (event == nullptr) return kOther;
+  const uint32 wait_class = *event & 0xFF000000;
+  if ((wait_class != 0 && wait_class != PG_WAIT_IO) || GetReplicationApplyDelay() < kBehindAfterMs)
+    return kOther;
+  return wait_class == 0 ? kWorking : kAtDisk;
 }
 
 // Since the last call, with the kernel's read-ahead and this process's prefetches.
-int64_t NewSectorsRead() {
+int64_t NewBytesFromDisk() {
   static int64_t counted = 0;
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
-  return usage.ru_inblock - std::exchange(counted, usage.ru_inblock);
-}
-
-// Returns when the readers' share will have covered `cost`.
-int64_t SpendShare(int64_t now, int64_t cost) {
-  int64_t before = priority->share_spent_until;
-  int64_t after = 0;
-  do {
-    after = std::min(std::max(before, now) + cost, now + kLongestPauseNs);
-  } while (!priority->share_spent_until.compare_exchange_weak(before, after));
-  return after;
+  return 512 * (usage.ru_inblock - std::exchange(counted, usage.ru_inblock));
 }
 
 }  // namespace
@@ -78,19 +60,19 @@ void AfterSlowRead() {
     return;
   }
   if (*my_wait_event_info != WAIT_EVENT_DATA_FILE_READ || IsOwnSession()) return;
-  const int64_t sectors = NewSectorsRead();
-  int64_t now = UptimeNs();
-  if (sectors == 0 || !ReplayNeedsDisk(now)) return;
-  const int64_t until = SpendShare(now, std::max(kNsPerRequest, sectors * kNsPerSector));
-  for (; now < until && InterruptPending == 0; now = UptimeNs()) {
-    if (!ReplayNeedsDisk(now)) {
-      priority->share_spent_until = 0;
-      return;
-    }
-    pg_usleep(std::min(until - now, kLookIntervalNs) / 1000 + 1);
-  }
+  const auto gives_way = [] {
+    return priority->share.Applies(LookAtReplay(), /*io_worker=*/MyDatabaseId == InvalidOid, UptimeNs());
+  };
+  const int64_t bytes = NewBytesFromDisk();
+  if (bytes == 0 || !gives_way()) return;
+  const int64_t until = priority->share.Spend(bytes, UptimeNs());
+  for (int64_t left = 0; (left = until - UptimeNs()) > 0 && InterruptPending == 0 && gives_way();)
+    pg_usleep(std::min(left, kLookIntervalNs) / 1000 + 1);
 }
 
-void ReleaseWaitingReaders() { priority->needed_until = 0; }
+void NoteReplayCancelsReaders() {
+  priority->replays_wait_event = my_wait_event_info;
+  priority->share.NoteCancelling(UptimeNs());
+}
 
 }  // namespace pgdiode

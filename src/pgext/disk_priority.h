@@ -2,7 +2,7 @@
 // small share of it. A reader whose pages are in memory is never slowed.
 //
 // A reader pays after its read, by sleeping. It may hold a buffer or a lock meanwhile, so it goes on as soon
-// as replay waits for anything but the disk, and as soon as it is asked to cancel.
+// as replay waits for a buffer or a lock, and as soon as it is asked to cancel.
 #pragma once
 
 namespace pgdiode {
@@ -13,7 +13,7 @@ void ShareDiskPriority();
 // Call in any process, after a read that may have used the disk.
 void AfterSlowRead();
 
-// Call in the startup process when it waits for readers with no wait event to show for it.
-void ReleaseWaitingReaders();
+// Call in the startup process when it cancels readers. Others then leave them the disk, to end sooner.
+void NoteReplayCancelsReaders();
 
 }  // namespace pgdiode

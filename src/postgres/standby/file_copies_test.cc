@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "postgres/standby/file_copy_guard.h"
 #include "postgres/standby/standby.h"
 
 namespace pgdiode {
@@ -33,6 +34,17 @@ TEST(FileCopiesTest, ACopyOfAStandbyIsRefusedUpToItsEnd) {
   const FileCopies::Files copy{.redo = 100, .newest = 200, .copied_until = 200};
   EXPECT_TRUE(After(copy, {BackupEnd(100, 150), FileCopy(190)}).refusal());
   EXPECT_FALSE(After(copy, {FileCopy(200), Checkpoint(210, 220)}).refusal());
+}
+
+TEST(FileCopiesTest, AShortcutIsAskedForOnlyWhileTheMirrorIsClosed) {
+  constexpr Lsn kFar = 200 << 20;
+  FileCopyGuard guard("/nonexistent", [](Lsn) { return true; });
+  ASSERT_TRUE(guard.MaySend({.start = kFar, .landmark = Checkpoint(kFar, kFar)}));
+  RestartpointRequest request{};
+  guard.Tend(2 * kFar, /*open=*/true, request);
+  EXPECT_EQ(request.state, RestartpointRequest::State::kNone);
+  guard.Tend(2 * kFar, /*open=*/false, request);
+  EXPECT_EQ(request.state, RestartpointRequest::State::kAsked);
 }
 
 TEST(FileCopiesTest, AStartsFirstRestartpointIsAShortcutIfItSavesMuch) {
