@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <fstream>
+
 #include "base/fd.h"
 #include "postgres/files/stamps.h"
 
@@ -10,9 +12,20 @@ namespace {
 
 // Neighbouring pages that are written meanwhile go in one request.
 constexpr Duration kRest = 2s;
+// A standby with much to write cuts its rest short if the kernel may soon flush. A quiet one never looks.
+constexpr Duration kShortestRest = 100ms;
+constexpr Duration kBusyPass = 100ms;
+constexpr Duration kStaysBusy = 1min;
 constexpr int kRestPerListing = 20;  // For a database of 100,000 files.
 
 }  // namespace
+
+bool KernelMaySoonFlush(std::istream&& vmstat) {
+  constexpr uint64_t kMargin = 16;  // A vacuum dirties hundreds of MB in a second.
+  std::map<std::string, uint64_t> pages;
+  for (std::string name; vmstat >> name;) vmstat >> pages[name];
+  return pages["nr_dirty"] * kMargin > pages["nr_dirty_background_threshold"];
+}
 
 WriteBack::WriteBack(Path pgdata)
     : pgdata_(std::move(pgdata)),
@@ -20,17 +33,25 @@ WriteBack::WriteBack(Path pgdata)
 
 void WriteBack::Run(const std::stop_token& stop) {
   std::optional<FileStamps> before;
-  for (Duration rest{}; Sleep(rest, stop);) {
+  Instant rested;
+  Instant busy_until;
+  for (Duration rest{}; Sleep(std::exchange(rest, kShortestRest), stop);) {
+    if (Now() < rested && !KernelMaySoonFlush(std::ifstream("/proc/vmstat"))) continue;
     const Instant began = Now();
     Result<FileStamps> files = ReadStamps(pgdata_);  // The checks of the files report a failure.
-    rest = std::max(kRest, (Now() - began) * kRestPerListing);
+    const Duration for_listing = (Now() - began) * kRestPerListing;
+    rest = std::max(kRest, for_listing);
     if (!files) continue;
+    const Instant listed = Now();
     for (const auto& [path, stamp] : *files) {
       if (!before) break;
       const auto known = before->find(path);
       if (known == before->end() || known->second != stamp) WriteFile(pgdata_ / path, stamp.bytes, stop);
     }
     before = std::move(*files);
+    rested = Now() + kRest;
+    if (Now() - listed >= kBusyPass) busy_until = Now() + kStaysBusy;
+    if (Now() < busy_until) rest = std::max(kShortestRest, for_listing);
   }
 }
 

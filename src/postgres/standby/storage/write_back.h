@@ -1,11 +1,16 @@
 #pragma once
 
 #include <atomic>
+#include <istream>
 
 #include "base/disk.h"
 #include "base/thread.h"
 
 namespace pgdiode {
+
+// Whether the machine's dirty pages, by the text of /proc/vmstat, are on their way to the number at which the
+// kernel queues them all for writing. With 4 GB of memory that is about 250 MB.
+bool KernelMaySoonFlush(std::istream&& vmstat);
 
 // Writes a standby's changed files to the disk all the time, one short piece after another. Left alone, the
 // kernel and the restartpoint's fsync queue gigabytes at once, and whatever needs the disk next waits for
