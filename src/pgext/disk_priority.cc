@@ -7,6 +7,7 @@
 #include <atomic>
 #include <utility>
 
+#include "pgext/compat/processes.h"
 #include "pgext/compat/server.h"
 #include "pgext/shared/bulletin_page.h"
 #include "pgext/shared/readers_share.h"
@@ -30,10 +31,11 @@ DiskPriority* priority = nullptr;
 ReadersShare::Replay LookAtReplay() {
   using enum ReadersShare::Replay;
   const volatile uint32* const event = priority->replays_wait_event;
-  if (event == nullptr) return kOther;
+  if (event == nullptr) return kBlocked;
   const uint32 wait_class = *event & 0xFF000000;
-  if ((wait_class != 0 && wait_class != PG_WAIT_IO) || GetReplicationApplyDelay() < kBehindAfterMs)
-    return kOther;
+  if (wait_class == PG_WAIT_ACTIVITY) return kCurrent;
+  if (wait_class != 0 && wait_class != PG_WAIT_IO) return kBlocked;
+  if (GetReplicationApplyDelay() < kBehindAfterMs) return kCurrent;
   return wait_class == 0 ? kWorking : kAtDisk;
 }
 
@@ -59,12 +61,15 @@ void AfterSlowRead() {
     priority->replays_wait_event = my_wait_event_info;
     return;
   }
-  if (*my_wait_event_info != WAIT_EVENT_DATA_FILE_READ || IsOwnSession()) return;
+  if (*my_wait_event_info != WAIT_EVENT_DATA_FILE_READ) return;
   const auto gives_way = [] {
-    return priority->share.Applies(LookAtReplay(), /*io_worker=*/MyDatabaseId == InvalidOid, UptimeNs());
+    return priority->share.Applies(LookAtReplay(), IsIoWorker(MyBackendType), UptimeNs());
   };
   const int64_t bytes = NewBytesFromDisk();
-  if (bytes == 0 || !gives_way()) return;
+  if (bytes == 0) return;
+  if (!IsReader() && !IsParallelWorker() && !IsIoWorker(MyBackendType))
+    return priority->share.NoteOwnRead(UptimeNs());
+  if (!gives_way()) return;
   const int64_t until = priority->share.Spend(bytes, UptimeNs());
   for (int64_t left = 0; (left = until - UptimeNs()) > 0 && InterruptPending == 0 && gives_way();)
     pg_usleep(std::min(left, kLookIntervalNs) / 1000 + 1);

@@ -1,5 +1,6 @@
 // Puts replay first at the disk. While replay is behind and waits for the disk, all readers together get a
-// small share of it. A reader whose pages are in memory is never slowed.
+// small share of it. So they do while the mirror reads the catalogs from the disk.
+// A reader whose pages are in memory is never slowed.
 //
 // A reader pays after its read, by sleeping. It may hold a buffer or a lock meanwhile, so it goes on as soon
 // as replay waits for a buffer or a lock, and as soon as it is asked to cancel.

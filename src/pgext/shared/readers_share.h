@@ -13,20 +13,24 @@ class ReadersShare {
   enum class Replay {
     kAtDisk,   // It is behind, and in a read, a write or a sync.
     kWorking,  // It is behind, and waits for nothing.
-    kOther,    // It has caught up, or waits for a lock, a buffer or a reader.
+    kCurrent,  // It has replayed all that it was sent, or nearly.
+    kBlocked,  // It waits for a lock, a buffer or a reader.
   };
 
   // Replay waits for cancelled readers, who must each finish a read first.
   void NoteCancelling(int64_t now) { cancelling_until_ = now + kNeedLasts; }
 
+  // A process that works for the mirror has read from the disk. WAL may be held back until it has done.
+  void NoteOwnRead(int64_t now) { own_reads_until_ = now + kNeedLasts / 2; }
+
   // An I/O worker reads for others, and one of those may have been cancelled.
   bool Applies(Replay replay, bool io_worker, int64_t now) {
-    if (replay == Replay::kOther) {
+    if (replay == Replay::kBlocked || (replay == Replay::kCurrent && now >= own_reads_until_)) {
       spent_until_ = 0;
       return false;
     }
     if (replay == Replay::kAtDisk) needed_until_ = now + kNeedLasts;
-    return now < cancelling_until_ ? !io_worker : now < needed_until_;
+    return now < cancelling_until_ ? !io_worker : now < needed_until_ || now < own_reads_until_;
   }
 
   // Returns when the share will have covered this read too.
@@ -48,7 +52,7 @@ class ReadersShare {
   static constexpr int64_t kPerRequest = kSecond / 250, kPerByte = kSecond / 25'000'000;
   static constexpr int64_t kLongestPause = kSecond;  // Another session may be waiting for the same page.
 
-  std::atomic<int64_t> needed_until_, cancelling_until_, spent_until_;
+  std::atomic<int64_t> needed_until_, cancelling_until_, own_reads_until_, spent_until_;
 };
 
 }  // namespace pgdiode
