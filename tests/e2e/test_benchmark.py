@@ -6,6 +6,8 @@ import subprocess
 import tempfile
 from pathlib import Path
 
+import pytest
+
 from lab import build
 
 
@@ -36,3 +38,25 @@ def test_the_headroom_benchmark_checks_what_it_carries(tmp_path):
     done = subprocess.run(command, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
     assert "every byte right, packed 1.0 times" in done.stdout
+
+
+@pytest.mark.long
+def test_the_large_benchmark_checks_its_readers_answers(create_lab):
+    lab = create_lab(receivers=1)
+    primary = lab.historian.primary
+
+    def run(words, status=0):
+        command = [build.CHECKOUT / "scripts/bench-large", *words.split(), "--dir", lab.directory]
+        done = subprocess.run(command, capture_output=True, text=True)
+        assert done.returncode == status, done.stdout + done.stderr
+        return done.stdout
+
+    primary.stop()
+    run("fill --days 2 --tags 10")
+    primary.restart()
+    lab.start()
+    assert "vacuum on h1-mirror-1" in run("vacuum --mb 2")
+    load = "load --seconds 1 --wal-mb-s 0.5 --trends 1 --reports 1"
+    assert "lag on h1-mirror-1" in run(load)
+    primary.sql("UPDATE old.history SET value = value + 1")
+    assert "WRONG: h1-mirror-1 gave a wrong trend" in run(load, status=1)

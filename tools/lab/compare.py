@@ -47,12 +47,13 @@ class _Insistent:
         self._session.close()
 
 
-def contents(database: Database) -> dict[str, Row]:
-    """The number of rows and a digest, for each of the users' tables."""
+def contents(database: Database, schema: str | None = None) -> dict[str, Row]:
+    """The number of rows and a digest, for each of the users' tables, or of those in `schema`."""
     with closing(_Insistent(database)) as session:
         return {
             ".".join(name): session.sql(sql.SQL(_DIGEST).format(sql.Identifier(*name)))[0]
             for name in session.sql(_TABLES)
+            if schema in (None, name[0])
         }
 
 
@@ -62,12 +63,14 @@ def _in(server: Database, name: str) -> Database:
     return database
 
 
-def differences(historian: Historian, timeout: float = 60, database: str = "postgres") -> list[str]:
+def differences(
+    historian: Historian, timeout: float = 60, database: str = "postgres", schema: str | None = None
+) -> list[str]:
     """Waits for the mirrors to catch up, and says where their tables differ from the primary's."""
     historian.sync(timeout)
     with ThreadPoolExecutor() as pool:
         servers = list[Database]([historian.primary, *historian.replicas])
-        expected, *copies = pool.map(contents, (_in(server, database) for server in servers))
+        expected, *copies = pool.map(lambda server: contents(_in(server, database), schema), servers)
     return [
         f"{mirror.name}: {table} has (rows, digest) {copy.get(table)}, not {expected.get(table)}"
         for mirror, copy in zip(historian.replicas, copies)

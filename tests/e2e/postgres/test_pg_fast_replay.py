@@ -107,14 +107,18 @@ def test_replay_stops_just_before_a_bad_record_in_a_run_of_inserts(plant):
         assert ours.value("SELECT pg_last_wal_replay_lsn()::text") == bad
 
 
+def takes_the_disk(file, page):
+    before = resource.getrusage(resource.RUSAGE_THREAD).ru_inblock
+    os.pread(file.fileno(), 1, page * 8192)
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_inblock > before
+
+
 def drop_from_cache(path):
     """Returns whether reading it now takes the disk."""
     with path.open("rb", buffering=0) as file:
         os.fsync(file.fileno())
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        before = resource.getrusage(resource.RUSAGE_SELF).ru_inblock
-        file.read(1)
-        return resource.getrusage(resource.RUSAGE_SELF).ru_inblock > before
+        return takes_the_disk(file, 0)
 
 
 @pytest.mark.real_disk
@@ -141,6 +145,31 @@ def test_it_prefetches_only_while_pages_come_from_the_disk(create_lab):
             recording.replay(ours)
             assert re.findall(r"turns recovery_prefetch (\w+)", ours.log()) == ["on", "off"]
             assert compare(stock, ours)[1] == []
+
+
+@pytest.mark.real_disk
+def test_it_reads_ahead_of_a_run_of_pages(create_lab):
+    lab = create_lab(baseline=True, mirrors=0, primary_settings={"full_page_writes": "off"})
+    primary = lab.historian.primary
+    if major(primary) < 15:
+        pytest.skip("PostgreSQL 14 never has fast replay")
+    primary.sql(
+        """CREATE TABLE cold WITH (autovacuum_enabled = off) AS
+        SELECT n, repeat('x', 200) FROM generate_series(1, 70000) n"""
+    )
+    file = primary.value("SELECT pg_relation_filepath('cold')")
+    recording = Recording(primary, lab.options)
+    # Scattered pages turn prefetching on. Read backwards, they start no read-ahead of the kernel's.
+    pages = [*range(900, 100, -10), *range(1000, 1200)]
+    primary.sql(";".join(f"DELETE FROM cold WHERE ctid BETWEEN '({n},0)' AND '({n},999)'" for n in pages))
+    recording.finish()
+
+    with recording.standby("ours", OURS, ours=True) as ours, (ours.data_dir / file).open("rb", 0) as cold:
+        if not drop_from_cache(ours.data_dir / file):
+            pytest.skip("the lab's files are in memory")
+        recording.replay(ours)
+        os.posix_fadvise(cold.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+        assert [takes_the_disk(cold, page) for page in (505, 1300, 1900)] == [True, False, True]
 
 
 @pytest.mark.every_version
