@@ -33,3 +33,17 @@ The choice costs time on a disk whose reads and writes share one budget. There t
 
 For a sibling's copy the same reading gives the tags to hold against the sibling's manifest. A file that agrees in every page, and that none of the copy's WAL writes, gets its stamp, and the first start
 does not read it. Files that the WAL does write are checked by that start as before, since only the traced WAL can tell which of their pages may differ.
+
+## Measured
+
+`scripts/bench-copies --megabytes 60 --builds 22`, with 1.08 GB, three times alternately with 0.4.0. The machine was overloaded and its disk read about 1 GB/s, so the times say little, and the counts are what matters.
+
+| Source | Release | Read for the check after the copy's end | Read, for each byte | CPU seconds for each GB | Live after |
+|---|---|---|---|---|---|
+| Plant | 0.4.0 | All | 1.04 to 1.12 | 3.9, 3.9, 5.0 | 7.3, 7.3, 5.9 s |
+| Plant | New | 35, 0, 26 MB | 1.00 | 3.7, 4.3, 4.1 | 5.6, 7.7, 5.8 s |
+| Sibling | 0.4.0 | All | 2.03 to 2.15 | 9.8, 9.3, 8.6 | 17.9, 18.0, 14.1 s |
+| Sibling | New | 60, 14, 110 MB | 1.99 | 8.8, 9.8, 8.8 | 17.7, 17.7, 12.1 s |
+
+So the work is the same, but the check no longer follows the copy. On the capped disk that should turn 200 s into about 135, and 328 into about 240. Neither was measured, and both miss the target of 120.
+What is left is the 105 s in which the plant's copy arrives, replay, and for a sibling the comparison with the plant's copy, which still reads everything before the mirror opens.

@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kSlowAnswer = 1s;  // After this, there is no telling when its beacon came.
 constexpr Duration kFirstWord = 2s;   // Silence is no news until a beacon has had time to come.
 constexpr Duration kPauseAfterFailure = 1s;
+// Each costs a start's checks, and so many damaged files are a sign that more will be found.
+constexpr int kMaxRepairs = 8;
 constexpr const char* kAwaitsOrder =
     "a new database is ready, but is not proven to continue this one. Hint: to pass over the gap or the "
     "fork, "
@@ -125,6 +127,8 @@ Result<> Lifecycle::Advance() {
     seeder_.Cancel();
     if (open) seeder_.AcceptLast();
   }
+  if (open) repairs_ = 0;
+  if (repair_ && StepRepair()) return {};
   const bool building = seeder_.Step();
   patch_is_ready_ = seeder_.PatchIsReady();
   if (building) {
@@ -153,6 +157,12 @@ Result<> Lifecycle::Advance() {
       // The remains of a replaced one can take long to remove, or refuse to go.
       return Launch(Follower::Exists(disk, oldest->second) ? oldest->second : newest->second, current_);
     case Succession::kBuildAnother:
+      if (!notes.reseeding && current->cause == kDamageCause && !settings_.siblings.empty() &&
+          repairs_ < kMaxRepairs) {
+        ++repairs_;
+        repair_ = machine_.Repair(*current_.replica);
+        break;
+      }
       if (!notes.reseeding) seeder_.RejectLast(*current);
       // Whatever a first build would take is better than files that nobody may read.
       seeder_.Build(DatabaseDirectory(settings_.data_dir, oldest->first + 1),
@@ -174,6 +184,20 @@ Result<> Lifecycle::Advance() {
       return disk.Remove(oldest->second);
   }
   return {};
+}
+
+// Returns false once the repair has failed, so that another database is needed.
+bool Lifecycle::StepRepair() {
+  const std::optional<Result<>> outcome = repair_->outcome();
+  if (!outcome) return true;
+  repair_.reset();
+  if (*outcome) {
+    Retire(current_);
+  } else {
+    spdlog::info("its database is not repaired in place: {}", outcome->error().message);
+    repairs_ = kMaxRepairs;
+  }
+  return outcome->has_value();
 }
 
 // A patched database has had readers, so it must open even if another gap has come meanwhile. If this machine

@@ -84,6 +84,7 @@ class Lifecycle {
             const MirrorNotes& notes);
 
   Result<> Advance();
+  bool StepRepair();
   void NoteFirstBuild();
   // These three are called with `mutex_` held.
   void WantPastGap();
@@ -135,6 +136,10 @@ class Lifecycle {
   std::optional<Patient> patient_;
   Running current_;
   Running staged_;
+
+  // Only for Step().
+  std::unique_ptr<Transfer> repair_;  // Of the database in service.
+  int repairs_ = 0;                   // Since a database was last open.
 
   Seeder seeder_;
 };

@@ -94,6 +94,10 @@ class Machine : public Clocks {
                                                  const Patient& patient) = 0;
   virtual std::unique_ptr<Transfer> Finish(const Workshop& workshop, const Path& directory) = 0;
 
+  // Replaces the damaged pages of one file with a sibling's. After a good outcome, start the replica anew,
+  // which checks that file.
+  virtual std::unique_ptr<Transfer> Repair(Replica& replica) = 0;
+
   // Of the disk that has the databases, less the standby's reserve.
   virtual uint64_t FreeBytes() = 0;
   virtual uint64_t SizeOf(const Path& pgdata) = 0;

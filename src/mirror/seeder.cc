@@ -416,7 +416,7 @@ void Seeder::Conclude(const Result<>& outcome) {
     std::ignore = sibling_workshop_.Clear();
   } else if (last_kind_ == SeedSource::Kind::kSibling && bytes > 0 && code != kRefusedWal) {
     // Waiting as long as the pieces took to come at most doubles what a sibling that stays away costs.
-    sibling_awaited_until_ = machine.now() + std::min(took, kLongestWaitForSibling);
+    sibling_awaited_until_ = machine.now() + kShunAfterFailure + std::min(took, kLongestWaitForSibling);
   }
   // A sibling's WAL is refused only after its whole database has been copied.
   const Duration rest =

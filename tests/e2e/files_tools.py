@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import subprocess
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -126,6 +127,11 @@ def flip(path: Path, offset: int, mask: int = 1) -> None:
 
 def builds(mirror: Mirror) -> int:
     return mirror.log().count("built a database")
+
+
+def repairs(mirror: Mirror) -> list[int]:
+    """How many pages it has taken from a sibling, for each damaged file."""
+    return [int(pages) for pages in re.findall(r"replaced (\d+) pages", mirror.log())]
 
 
 def wait_for_right_answer(mirror: Mirror, right: Row | None) -> None:

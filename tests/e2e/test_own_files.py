@@ -22,6 +22,7 @@ from files_tools import (
     mending,
     overwrite,
     pgdata,
+    repairs,
     settle,
     wait_for_right_answer,
 )
@@ -178,12 +179,12 @@ def test_a_readers_checksum_error_ends_all_sessions_and_a_sibling_mends_it(plant
         flip(file_of(h, mirror, "fresh"), 2 * PAGE - 8)
         with pytest.raises(psycopg.Error):
             mirror.sql("SELECT sum(n) FROM fresh")
-        mirror.wait_until(lambda status: status["cause"] == "damage" or builds(mirror) == 2, "find it")
-        wait_for(lambda: builds(mirror) == 2, "a new database", timeout=120)
+        mirror.wait_until(lambda status: status["cause"] == "damage" or repairs(mirror), "find it")
+        wait_for(lambda: repairs(mirror), "a sibling's page", timeout=120)
         with pytest.raises(psycopg.OperationalError):
             bystander.execute("SELECT 1")
-    assert "built a database from sibling" in mirror.log()
     assert_mirrored(h)
+    assert repairs(mirror) == [1] and builds(mirror) == 1
 
 
 def test_a_reader_cannot_take_a_mirror_down_by_claiming_damage(plant):

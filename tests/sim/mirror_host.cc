@@ -86,13 +86,20 @@ class MirrorHost::Model final : public Machine {
 
   std::unique_ptr<Transfer> CopySibling(size_t sibling, const Workshop& workshop,
                                         const Path& directory) override {
-    return sim::CopySibling(
-        SiteAt(directory), workshop, host_.siblings_[sibling]->name(),
-        [this, &other = *host_.siblings_[sibling]]() -> Result<Replica::Loan> {
-          if (!other.up() || other.paused() || now() < std::max(host_.isolated_until, other.isolated_until))
-            return Fail("no answer");
-          return other.lifecycle_->Lend(Lifecycle::Use::kSeed);
-        });
+    MirrorHost& other = *host_.siblings_[sibling];
+    return sim::CopySibling(SiteAt(directory), workshop, other.name(),
+                            [this, &other] { return Borrow(other); });
+  }
+
+  std::unique_ptr<Transfer> Repair(Replica& replica) override {
+    return RepairFromSibling(SiteAt(replica.directory()), replica,
+                             [this] { return Borrow(*host_.siblings_.front()); });
+  }
+
+  Result<Replica::Loan> Borrow(MirrorHost& other) const {
+    if (!other.up() || other.paused() || now() < std::max(host_.isolated_until, other.isolated_until))
+      return Fail("no answer");
+    return other.lifecycle_->Lend(Lifecycle::Use::kSeed);
   }
 
   Scheduler::Step Watcher(size_t index) {

@@ -14,8 +14,9 @@ struct Database {
   size_t history = 0;         // One that the copy and `wal` both belong to.
   bool damaged = false;
   uint64_t damaged_page = 0;
-  Lsn given = end();   // How far its files say that it was given WAL.
-  Lsn synced = end();  // A power cut takes `given` back to here.
+  bool repaired = false;  // The next standby finds no damage.
+  Lsn given = end();      // How far its files say that it was given WAL.
+  Lsn synced = end();     // A power cut takes `given` back to here.
 
   Lsn end() const { return start + wal.size(); }
 };
@@ -27,6 +28,7 @@ class ModelStandby final : public Standby {
   // It wakes when the feed is woken as a topic.
   ModelStandby(World& world, Process& process, Database& database, WalFeed& feed)
       : world_(world), database_(database), feed_(feed), tasks_(world.scheduler, process) {
+    if (std::exchange(database_.repaired, false)) database_.damaged = false;
     Restart();
     tasks_.Start([this] { return Step(); }, dynamic_cast<void*>(&feed));
   }

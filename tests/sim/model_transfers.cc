@@ -1,6 +1,7 @@
 #include "tests/sim/model_transfers.h"
 
 #include "link/spool/state_file.h"
+#include "mirror/page_repair.h"
 #include "postgres/files/control_file.h"
 #include "postgres/files/sibling_pass.h"
 #include "tests/sim/model_files.h"
@@ -129,6 +130,38 @@ Result<> Copy(const BuildingSite& site, Replica& sibling) {
                 *branch, [&] { return std::exchange(all, {}); });
 }
 
+// Damage to an even page stands for the kinds that only another database cures.
+Result<> Repair(const BuildingSite& site, Replica& replica, Replica& sibling) {
+  Database& database = site.database;
+  const auto& standby = dynamic_cast<ModelStandby&>(sibling.standby());
+  if (!database.damaged || database.damaged_page % 2 == 0) return Fail("the damage is not to a page");
+  if (standby.replayed().lsn < database.restart_point) return Fail("it has yet to replay so far");
+  const Branch branch = replica.follower().branch();
+  TRY(CheckRepairSource(branch, sibling.follower().branch()));
+  TRY(replica.follower().Sync());
+
+  CopyPiece piece = StandbyFile(1, standby.replayed().lsn);
+  Bytes own = StandbyFile(1, database.restart_point).bytes;
+  for (uint32_t page = 0; page < 2; ++page) {
+    for (Bytes* file : {&piece.bytes, &own})
+      SetChecksum(MutableBytes(*file).subspan(page * kPageBytes, kPageBytes), page);
+  }
+  own.back() ^= 1;
+  KeepPagesForRepair(piece, PageVersions(own, 0), database.restart_point);
+  if (!piece.left_out[0]) site.world.Violation("a repair took a page that was sound: {}", piece.path);
+  if (piece.bytes.empty()) return Fail("it has no better pages");
+  // Replay must reach that moment, in that history, before anybody reads.
+  if (standby.replayed().lsn > branch.tip.point.lsn)
+    site.world.Violation("a repair took a page from beyond the WAL: {}", FormatLsn(standby.replayed().lsn));
+  if (standby.replayed().lsn <= database.end() &&
+      !site.world.truth.Includes({database.history, database.end()}, standby.replayed()))
+    site.world.Violation("a repair took a page of another history: {}", FormatLsn(standby.replayed().lsn));
+  if (standby.replayed().lsn > database.copy_end.lsn) database.copy_end = standby.replayed();
+  database.repaired = true;
+  ++site.world.rare[Rare::kRepairedFromSibling];
+  return {};
+}
+
 class SiblingTransfer final : public Transfer {
  public:
   SiblingTransfer(const BuildingSite& site, const Workshop& workshop, std::string sibling,
@@ -188,6 +221,10 @@ class SiblingTransfer final : public Transfer {
       bytes_ = wire_.position();
       TRY(PutPiece(site_, workshop_, piece));
       TRY(record_->Advance(piece));
+      // Few faults fall into a copy by chance, so the first pass of a slow one always breaks halfway.
+      if (site_.world.plan.sibling_piece_time > 0s && record_->held().empty() &&
+          piece.path == StandbyFile(kFiles / 2, 0).path)
+        return Fail("the connection broke");
       return false;
     }
     for (const auto& [path, bytes] : files_) {
@@ -252,6 +289,15 @@ std::unique_ptr<Transfer> CopySibling(const BuildingSite& site, const Workshop& 
                                       const std::string& sibling,
                                       std::function<Result<Replica::Loan>()> lend) {
   return std::make_unique<SiblingTransfer>(site, workshop, sibling, std::move(lend));
+}
+
+std::unique_ptr<Transfer> RepairFromSibling(const BuildingSite& site, Replica& replica,
+                                            std::function<Result<Replica::Loan>()> lend) {
+  const auto step = [site, &replica, lend = std::move(lend)](Bytes& /*archive*/) -> std::optional<Result<>> {
+    const auto loan = lend();
+    return loan ? Repair(site, replica, loan->replica) : Fail(loan.error());
+  };
+  return std::make_unique<ModelTransfer>(site, step, nullptr);
 }
 
 }  // namespace pgdiode::sim

@@ -23,5 +23,8 @@ std::unique_ptr<Transfer> FinishAssembly(const BuildingSite& site, const Worksho
 std::unique_ptr<Transfer> CopySibling(const BuildingSite& site, const Workshop& workshop,
                                       const std::string& sibling,
                                       std::function<Result<Replica::Loan>()> lend);
+// This is where a sibling's page must be of this mirror's history, and no older than its restartpoint.
+std::unique_ptr<Transfer> RepairFromSibling(const BuildingSite& site, Replica& replica,
+                                            std::function<Result<Replica::Loan>()> lend);
 
 }  // namespace pgdiode::sim

@@ -259,6 +259,16 @@ TEST_F(ScenarioTest, ADamagedDatabaseIsReplacedWithNoOperatorEvenInSilence) {
   EXPECT_TRUE(simulation->RunUntil([&] { return mirror.Visible().has_value(); }, 5s));
 }
 
+TEST_F(ScenarioTest, ADamagedPageIsTakenFromASibling) {
+  Start({});
+  Write(50'000);
+  ASSERT_TRUE(CatchesUp(5s));
+  site().mirrors[0]->current()->model.FindDamage(1);
+  ASSERT_TRUE(simulation->RunUntil([&] { return site().mirrors[0]->Visible().has_value(); }, 5s));
+  EXPECT_EQ(world().rare[Rare::kRepairedFromSibling], 1);
+  EXPECT_EQ(world().rare[Rare::kReseeded], 0);
+}
+
 TEST_F(ScenarioTest, AnOutageLongerThanTheSpoolHaltsUntilTheWalIsImported) {
   Start({.receivers = 1, .mirrors = 1, .sender_quota = 16'000'000});
   const Lsn last_good = world().plant.flushed();

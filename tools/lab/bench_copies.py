@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import os
 import re
 import shutil
 import time
@@ -14,6 +15,7 @@ from lab import arguments, compare, copies
 from lab.historian import Historian
 from lab.installation import Lab
 from lab.load import Load
+from lab.node import Mirror
 from lab.options import Options
 from lab.waiting import LabError
 
@@ -26,7 +28,7 @@ def plant(args: argparse.Namespace) -> Iterator[Lab]:
     options = Options(
         receivers=1,
         mirrors=0,
-        audit_mirrors=1,  # So that the long checks are not cancelled.
+        audit_mirrors=2 if args.builds else 1,  # So that the long checks are not cancelled.
         places={"h1-primary": args.plant_dir} if args.plant_dir else {},
         seed=args.seed,
         spool_mb=args.spool_mb,
@@ -37,6 +39,9 @@ def plant(args: argparse.Namespace) -> Iterator[Lab]:
     lab = Lab.create(Path(args.dir), options)
     try:
         copies.add_history(lab.historian, args.megabytes)
+        for number in range(args.builds):
+            lab.historian.primary.sql(f"CREATE TABLE history_{number} AS TABLE history")
+            lab.historian.primary.sql(f"VACUUM history_{number}")
         compare.install_amcheck(lab.historian)
         lab.historian.primary.sql("CHECKPOINT")  # Or the sender would first ship the WAL of all that.
         yield lab
@@ -85,6 +90,65 @@ def first_copy(lab: Lab, victim: str | None) -> int:
     return sent
 
 
+def usage(mirror: Mirror) -> tuple[int, int, float]:
+    """The bytes that its processes have read from the disk and written to it, and their CPU seconds."""
+    read, written, seconds = 0, 0, 0.0
+    for process in mirror.processes():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            counters = process.io_counters()
+            read, written = read + counters.read_bytes, written + counters.write_bytes
+            seconds += sum(process.cpu_times()[:4])
+    return read, written, seconds
+
+
+def evict(directory: Path) -> None:
+    """Drops a tree's large files from the page cache, as a database beyond memory would."""
+    for parent, _, names in os.walk(directory):
+        for name in filter(lambda name: name[0].isdigit() and "spool" not in parent, names):
+            with contextlib.suppress(OSError), Path(parent, name).open("rb") as file:
+                if os.fstat(file.fileno()).st_size > 1 << 20:
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def builds(lab: Lab) -> None:
+    """Empties a mirror twice: to build from the copy that a receiver holds, and then from its sibling."""
+    h = lab.historian
+    mirror, sibling = h.mirrors
+    lab.start()
+    copies.wait_until_sent(h, _PATIENCE)
+    sibling.wait_for_state("live", timeout=_PATIENCE)
+    size = float(h.primary.value("SELECT sum(pg_database_size(oid)) FROM pg_database"))
+    for source in ("base copy", "sibling"):
+        mirror.stop()
+        mirror.wipe()
+        logged, before = len(mirror.log()), usage(sibling)
+        if source == "sibling":
+            h.receivers[0].stop()
+        began = time.monotonic()
+        mirror.start()
+        if source == "sibling":
+            mirror.wait_until(lambda status: status.get("building", {}).get("bytes"), "begin to copy")
+            h.receivers[0].start()
+        while mirror.status().get("state") != "live":
+            mirror.require_running()
+            evict(mirror.data_dir)
+            time.sleep(0.02)
+        took = time.monotonic() - began
+        read, written, seconds = usage(mirror)
+        if f"built a database from {source}" not in mirror.log()[logged:]:
+            raise LabError(f"{mirror.name} did not build from a {source}")
+        print(
+            f"{size / 1e9:.2f} GB from a {source:9}: live after {took:.1f} s. "
+            f"For each GB, {read / size:.2f} read, "
+            f"{written / size:.2f} written, and {seconds * 1e9 / size:.1f} CPU seconds, "
+            f"and {(usage(sibling)[2] - before[2]) * 1e9 / size:.1f} on the sibling",
+            *re.findall("checked .*", mirror.log()[logged:]),
+            sep="\n  ",
+            flush=True,
+        )
+        verify(h)
+
+
 def gap(historian: Historian, megabytes: int, whole: int) -> None:
     mirror = historian.mirrors[0]
     copies.stop_shipping(historian)
@@ -114,8 +178,19 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--no-checksums", action="store_true")
     parser.add_argument("--restart", nargs="*", choices=copies.VICTIMS, default=copies.VICTIMS)
+    parser.add_argument(
+        "--builds",
+        type=int,
+        default=0,
+        metavar="TABLES",
+        help="add so many copies of the table, and measure only what it costs a mirror to build",
+    )
     args = parser.parse_args()
 
+    if args.builds:
+        with plant(args) as lab:
+            builds(lab)
+        return 0
     with plant(args) as lab:
         whole = first_copy(lab, None)
         gap(lab.historian, args.megabytes, copies.copy_bytes(lab.historian.sender))

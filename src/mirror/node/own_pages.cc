@@ -61,11 +61,16 @@ Result<> MarkInherited(const Path& directory) {
 Result<> NoteKeeper(const Path& directory, const std::string& mirror, Lsn tip) {
   const std::optional<Keeper> last = TRY(LoadKeeper(directory));
   if (last && last->mirror == mirror) return {};
-  if (last && RealDisk().Exists(directory / kHeritageName)) TRY(RealDisk().Remove(directory / kHeritageName));
+  return NoteInheritedPages(directory, mirror, last ? tip : 0);
+}
+
+Result<> NoteInheritedPages(const Path& directory, const std::string& mirror, Lsn tip) {
+  if (tip != 0 && RealDisk().Exists(directory / kHeritageName))
+    TRY(RealDisk().Remove(directory / kHeritageName));
   Bytes bytes;
   ByteWriter out(bytes);
   out.Text(mirror);
-  out.U64(last ? tip : 0);
+  out.U64(tip);
   return SaveState(RealDisk(), directory / kKeeperName, bytes);
 }
 

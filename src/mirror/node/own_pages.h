@@ -15,6 +15,9 @@ Result<> MarkInherited(const Path& directory);
 // Records which mirror runs the database, whose WAL reaches `tip`. One that another has run came as a copy of
 // that mirror's directory, and so has inherited its pages too.
 Result<> NoteKeeper(const Path& directory, const std::string& mirror, Lsn tip);
+// Records that any page up to `tip` may have come from a sibling, as if the database had been taken over
+// there.
+Result<> NoteInheritedPages(const Path& directory, const std::string& mirror, Lsn tip);
 
 // The database that is in service, as a witness. Each call fails unless it is open and sound. Thread-safe.
 class OwnPages {

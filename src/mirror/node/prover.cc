@@ -374,6 +374,12 @@ Result<> Prover::Vouch(const std::stop_token& stop) {
   return {};
 }
 
+Result<> Prover::VouchFor(const Piece& piece, const std::stop_token& stop) {
+  SiblingPanel panel(config_, kSiblingRest, stop);
+  if (TRY(FollowDatabase()).readable()) TRY(Examine(piece, panel, SiblingPanel::Whom::kAll));
+  return CheckUndisputed();
+}
+
 Prover::Report Prover::Tick(bool damaged) {
   damaged_ = damaged;
   Report report = state_.With([&](State& state) {

@@ -23,6 +23,8 @@ class Prover {
   Result<> CheckUndisputed() const;
   // The same, after it has compared all pages with every sibling that answers.
   Result<> Vouch(const std::stop_token& stop);
+  // The same for one piece.
+  Result<> VouchFor(const Piece& piece, const std::stop_token& stop);
 
   struct Report {
     std::optional<ProofNotes::Proof> proof;

@@ -4,6 +4,7 @@
 #include "mirror/node/archive_feed.h"
 #include "mirror/node/own_pages.h"
 #include "mirror/node/receivers_wal.h"
+#include "mirror/node/repairs.h"
 #include "mirror/node/transfers.h"
 #include "mirror/pull.h"
 #include "postgres/files/stamps.h"
@@ -95,7 +96,7 @@ std::unique_ptr<Activity> RealMachine::StartPulls(FrameSink& sink) {
 }
 
 std::unique_ptr<Transfer> RealMachine::UnpackCopy(CopyFetcher& fetcher, const Path& directory) {
-  return StartUnpackingCopy(config_, fetcher, directory);
+  return StartUnpackingCopy(fetcher, directory);
 }
 
 std::unique_ptr<Transfer> RealMachine::CopySibling(size_t sibling, const Workshop& workshop,
@@ -115,6 +116,8 @@ std::unique_ptr<PatchCheck> RealMachine::CheckPatch(const Workshop& workshop, Co
 std::unique_ptr<Transfer> RealMachine::Finish(const Workshop& workshop, const Path& directory) {
   return assembly_.Finish(workshop, directory);
 }
+
+std::unique_ptr<Transfer> RealMachine::Repair(Replica& replica) { return StartRepair(config_, replica); }
 
 uint64_t RealMachine::FreeBytes() {
   std::error_code error;  // What is unknown counts as plenty.

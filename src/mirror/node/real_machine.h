@@ -37,6 +37,7 @@ class RealMachine final : public Machine {
   std::unique_ptr<PatchCheck> CheckPatch(const Workshop& workshop, CopyFetcher& fetcher,
                                          const Patient& patient) override;
   std::unique_ptr<Transfer> Finish(const Workshop& workshop, const Path& directory) override;
+  std::unique_ptr<Transfer> Repair(Replica& replica) override;
   uint64_t FreeBytes() override;
   uint64_t SizeOf(const Path& pgdata) override;
 

@@ -2,6 +2,7 @@
 
 #include <regex>
 
+#include "mirror/node/repairs.h"
 #include "mirror/node/transfer_thread.h"
 #include "mirror/seeder.h"
 #include "mirror/succession.h"
@@ -107,15 +108,6 @@ Result<std::string> ReadControlBytes(const Path& pgdata) {
   }
 }
 
-Result<> AskForCopy(Channel& channel) {
-  TRY(channel.Send(EncodeRequest(SeedRequest{})));
-  const Result<Bytes> consent = channel.Receive();
-  if (consent) return {};
-  if (consent.error().message != "a request is malformed") return Fail(consent.error());
-  return Fail(Error{"it runs a release that cannot send its database in pieces",
-                    "upgrade it, or let this mirror build from the plant's base copy", kOldSibling});
-}
-
 // Removes all that an attempt made after its last piece.
 Result<> KeepOnlyPieces(const Workshop& workshop) {
   for (const std::string& name : TRY(RealDisk().List(workshop.root()))) {
@@ -170,7 +162,8 @@ Result<> CopySibling(const MirrorConfig& config, const Endpoint& sibling, const 
                      const Path& directory, TransferThread& transfer, const std::stop_token& stop) {
   auto channel = TRY(Channel::Connect(sibling, *config.keys.channel, stop));
   channel->SetPatience(kSiblingPatience);
-  TRY(AskForCopy(*channel));
+  TRY(BorrowDatabase(*channel));
+  TRY(channel->Send({}));
   CopyCheck check(workshop.pgdata());
   TRY(ReceivePass(*channel, sibling.Text(), workshop, check, transfer));
   const Bytes manifest = TRY(ReceiveStream(*channel));
@@ -193,8 +186,16 @@ Result<> CopySibling(const MirrorConfig& config, const Endpoint& sibling, const 
 
 }  // namespace
 
-std::unique_ptr<Transfer> StartUnpackingCopy(const MirrorConfig& config, CopyFetcher& fetcher,
-                                             const Path& directory) {
+Result<> BorrowDatabase(Channel& channel) {
+  TRY(channel.Send(EncodeRequest(SeedRequest{})));
+  const Result<Bytes> consent = channel.Receive();
+  if (consent) return {};
+  if (consent.error().message != "a request is malformed") return Fail(consent.error());
+  return Fail(Error{"it runs a release that cannot send its database in pieces",
+                    "upgrade it, or let this mirror build from the plant's base copy", kOldSibling});
+}
+
+std::unique_ptr<Transfer> StartUnpackingCopy(CopyFetcher& fetcher, const Path& directory) {
   return std::make_unique<TransferThread>(
       [&fetcher, directory](TransferThread& transfer, const std::stop_token& stop) -> Result<> {
         const CopySource next = transfer.Counting(fetcher, stop);
@@ -216,10 +217,12 @@ Result<> SeedSibling(const Replica::Loan& loan, Prover& prover, Channel& channel
                      const std::stop_token& stop) {
   TRY(prover.CheckUndisputed());
   TRY(channel.Send({}));
-  const PassFiles held = TRY(ReceivePassFiles(channel));
   std::stop_source either;
   const std::stop_callback on_stop(stop, [&] { either.request_stop(); });
   const std::stop_callback on_recall(loan.recalled, [&] { either.request_stop(); });
+  if (Bytes request = TRY(channel.Receive()); !request.empty())
+    return ServeRepair(std::move(request), loan.replica, prover, channel, either.get_token());
+  const PassFiles held = TRY(ReceivePassFiles(channel));
   const Path pgdata = PgdataOf(loan.replica.directory());
   StandbyBackup backup = TRY(StandbyBackup::Start(loan.replica, either.get_token()));
   // Now that the backup's restartpoint has put its pages on the disk.

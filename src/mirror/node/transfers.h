@@ -9,12 +9,14 @@
 namespace pgdiode {
 
 // Each runs on a thread of its own, and makes `directory` a database.
-std::unique_ptr<Transfer> StartUnpackingCopy(const MirrorConfig& config, CopyFetcher& fetcher,
-                                             const Path& directory);
+std::unique_ptr<Transfer> StartUnpackingCopy(CopyFetcher& fetcher, const Path& directory);
 std::unique_ptr<Transfer> StartCopyingSibling(const MirrorConfig& config, const Endpoint& sibling,
                                               const Workshop& workshop, const Path& directory);
 
-// Answers a SeedRequest. The copy ends only once `prover` has vouched for its pages.
+// Sends a SeedRequest, and waits for consent. Then send an empty message for a whole copy, or PagesRequests.
+Result<> BorrowDatabase(Channel& channel);
+
+// Answers a SeedRequest. A whole copy ends only once `prover` has vouched for its pages.
 Result<> SeedSibling(const Replica::Loan& loan, Prover& prover, Channel& channel,
                      const std::stop_token& stop);
 

@@ -60,5 +60,9 @@ def test_a_siblings_copy_goes_on_after_either_side_is_killed(start_lab):
         assert_mirrored(h)
     kept = [int(mb) for mb in re.findall(r"going on with sibling \S+: (\d+) MB", heir.log())]
     assert len(kept) >= 2 and kept[-1] > 0
+    checked, files = re.search(
+        r"checked (\d+) of the standby's (\d+)", heir.log().split("going on")[-1]
+    ).groups()
+    assert int(checked) < int(files), "its first start has read every file again"
     assert compare.corruption(heir) == []
     assert not position.parent.exists()

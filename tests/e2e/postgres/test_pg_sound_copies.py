@@ -20,6 +20,7 @@ from files_tools import (
     overwrite,
     pgdata,
     recheck,
+    repairs,
     settle,
     wait_for_right_answer,
 )
@@ -306,11 +307,11 @@ def test_the_same_damage_on_every_mirror_is_mended_on_each_in_turn(start_lab):
     for mirror in h.mirrors:
         overwrite(file_of(h, mirror, "samples"), 7 * PAGE, bytes(PAGE))
 
-    def all_are_rebuilt():
+    def all_are_mended():
         assert one_is_open(h.mirrors)
-        return all(builds(mirror) == 2 for mirror in h.mirrors)
+        return all(builds(mirror) + len(repairs(mirror)) == 2 for mirror in h.mirrors)
 
-    wait_for(all_are_rebuilt, "every mirror to rebuild", PATIENCE)
+    wait_for(all_are_mended, "every mirror to be mended", PATIENCE)
     for mirror in h.mirrors:
         wait_for_right_answer(mirror, ask(h.primary))
         assert "mistake" not in mirror.log()

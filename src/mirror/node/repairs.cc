@@ -1,0 +1,168 @@
+#include "mirror/node/repairs.h"
+
+#include "mirror/node/transfer_thread.h"
+#include "mirror/node/transfers.h"
+#include "mirror/page_repair.h"
+#include "mirror/succession.h"
+#include "postgres/client/connection.h"
+#include "postgres/files/control_file.h"
+#include "postgres/files/piece_writer.h"
+#include "postgres/files/slice_reader.h"
+#include "postgres/standby/process/process.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kRestartpointPatience = 2min;
+constexpr Duration kWalPatience = 5s;  // Siblings get the same WAL at about the same time.
+
+// The repair of one file from one sibling. The record of the damage stays until all pages are durable, so no
+// standby starts on a file that is half repaired.
+class FileRepair {
+ public:
+  FileRepair(const MirrorConfig& config, Replica& replica, std::string path, Lsn redo,
+             const std::stop_token& stop)
+      : config_(config), replica_(replica), path_(std::move(path)), redo_(redo), stop_(stop) {}
+
+  // Returns how many pages it has replaced.
+  Result<size_t> From(const Endpoint& sibling) {
+    const auto channel = TRY(Channel::Connect(sibling, *config_.keys.channel, stop_));
+    TRY(BorrowDatabase(*channel));
+    channel->SetPatience(kRestartpointPatience);
+    SliceReader reader(pgdata_);
+    PieceWriter writer(pgdata_);
+    size_t pages = 0;
+    uint64_t file_bytes = 1;
+    for (Piece piece{path_};
+         piece.first_page < kPagesPerSegment && piece.first_page * kPageBytes < file_bytes;
+         piece.first_page += kPagesPerPiece) {
+      const Slice own = TRY(reader.Read(path_, piece.first_page, SliceReader::From::kDisk));
+      const PagesRequest request{path_, piece.first_page / kPagesPerPiece, redo_,
+                                 PageVersions(own.bytes, piece.first_block())};
+      TRY(channel->Send(request.Encode()));
+      CopyParser parser;
+      parser.Add(TRY(channel->Receive()));
+      const std::optional<CopyRecord> record = TRY(parser.Next());
+      const auto* given = record ? std::get_if<CopyPiece>(&*record) : nullptr;
+      if (given == nullptr || given->path != path_ || given->index != request.index)
+        return Fail("it sent another piece than was asked for");
+      file_bytes = given->file_bytes;
+      if (given->bytes.empty()) continue;
+      const std::optional<Branch> theirs = Branch::Parse(TRY(channel->Receive()));
+      if (!theirs) return Fail("its branch is malformed");
+      TRY(Prepare(*theirs));
+      TRY(writer.Put(*given));
+      pages += given->bytes.size() / kPageBytes;
+    }
+    TRY(writer.Sync());
+    return pages;
+  }
+
+ private:
+  // Makes durable all that a page of that sibling's needs, before one is written.
+  Result<> Prepare(const Branch& theirs) {
+    Follower& follower = replica_.follower();
+    for (const Instant deadline = Now() + kWalPatience;;) {
+      Result<> fit = CheckRepairSource(follower.branch(), theirs);
+      if (fit) break;
+      if (fit.error().code != kWalAwaited || Now() > deadline || !Sleep(10ms, stop_)) return fit;
+    }
+    if (theirs.tip.point.lsn <= prepared_to_) return {};
+    const Tip tip = follower.branch().tip;
+    TRY(follower.Sync());
+    CustodyNotes notes = TRY(CustodyNotes::Load(RealDisk(), pgdata_));
+    notes.open_from = std::max(notes.open_from, tip.record_end);
+    notes.stamps.erase(path_);
+    TRY(notes.Save(RealDisk(), pgdata_));
+    TRY(NoteInheritedPages(replica_.directory(), config_.name, tip.point.lsn));
+    TRY(RealDisk().ReplaceFile(UncomparedMarkOf(replica_.directory()), ""));
+    prepared_to_ = tip.point.lsn;
+    return {};
+  }
+
+  const MirrorConfig& config_;
+  Replica& replica_;
+  const Path pgdata_ = PgdataOf(replica_.directory());
+  const std::string path_;
+  const Lsn redo_;
+  const std::stop_token& stop_;
+  Lsn prepared_to_ = 0;
+};
+
+Result<> Repair(const MirrorConfig& config, Replica& replica, const std::stop_token& stop) {
+  const Path pgdata = PgdataOf(replica.directory());
+  // A finding of the manifest's begins with the file's path.
+  const std::string damage = TRY(CustodyNotes::Load(RealDisk(), pgdata)).damage;
+  const std::string path = damage.substr(0, damage.find(' '));
+  if (!IsProvable(path)) return Fail("the damage is not a bad or missing page of a table or an index");
+  TRY(KillServerProcesses(pgdata));
+  const ControlFile control = TRY(ReadControlFile(pgdata));
+  if (control.within_copy) return Fail("the damage came with its base copy");
+  std::string failures;
+  for (const Endpoint& sibling : config.siblings) {
+    const Result<size_t> pages = FileRepair(config, replica, path, control.redo, stop).From(sibling);
+    if (pages.value_or(0) == 0) {
+      failures += fmt::format("{}sibling {}: {}", failures.empty() ? "" : "; ", sibling.Text(),
+                              pages ? "it has no better pages" : pages.error().message);
+      continue;
+    }
+    CustodyNotes notes = TRY(CustodyNotes::Load(RealDisk(), pgdata));
+    notes.damage.clear();
+    TRY(notes.Save(RealDisk(), pgdata));
+    const std::string text =
+        fmt::format("replaced {} pages of {} with those of sibling {}", *pages, path, sibling.Text());
+    spdlog::info("{}", text);
+    config.logbook->Note("build", text);
+    return {};
+  }
+  return Fail(failures);
+}
+
+// Makes the standby's files hold every change before `redo`.
+Result<> FlushTo(Lsn redo, Replica& replica, const std::stop_token& stop) {
+  const Path pgdata = PgdataOf(replica.directory());
+  if (TRY(ReadControlFile(pgdata)).redo >= redo) return {};
+  Connection session = TRY(Connection::Open(replica.standby().private_conninfo(), {}, stop));
+  TRY(session.Send("CHECKPOINT"));
+  TRY(session.NextReply(kRestartpointPatience));
+  if (TRY(ReadControlFile(pgdata)).redo >= redo) return {};
+  return Fail("it has yet to replay up to " + FormatLsn(redo));
+}
+
+Result<> SendPages(const PagesRequest& request, Replica& replica, Prover& prover, Channel& channel,
+                   const std::stop_token& stop) {
+  TRY(prover.CheckUndisputed());
+  TRY(FlushTo(request.redo, replica, stop));
+  const Piece place{request.path, request.index * kPagesPerPiece};
+  SliceReader reader(PgdataOf(replica.directory()));
+  const Slice slice = TRY(reader.Read(place.path, place.first_page, SliceReader::From::kDisk));
+  if (slice.bytes.size() < kPageBytes) return Fail("it has no such piece of " + place.path);
+  CopyPiece piece{
+      .path = place.path, .index = request.index, .bytes = {slice.bytes.begin(), slice.bytes.end()}};
+  // Replay may be extending or cutting the file.
+  piece.file_bytes =
+      std::max<uint64_t>(slice.file_bytes.value_or(0), piece.offset() + kPageBytes) / kPageBytes * kPageBytes;
+  piece.bytes.resize(piece.size());
+  KeepPagesForRepair(piece, request.versions, request.redo);
+  if (piece.bytes.empty()) return channel.Send(piece.Encode());
+  const Branch branch = replica.follower().branch();
+  TRY(prover.VouchFor(place, stop));
+  TRY(channel.Send(piece.Encode()));
+  return channel.Send(branch.Encode());
+}
+
+}  // namespace
+
+std::unique_ptr<Transfer> StartRepair(const MirrorConfig& config, Replica& replica) {
+  return std::make_unique<TransferThread>(
+      [&](TransferThread& /*thread*/, const std::stop_token& stop) { return Repair(config, replica, stop); });
+}
+
+Result<> ServeRepair(Bytes request, Replica& replica, Prover& prover, Channel& channel,
+                     const std::stop_token& stop) {
+  for (; !stop.stop_requested(); request = TRY(channel.Receive()))
+    TRY(SendPages(TRY(PagesRequest::Parse(request)), replica, prover, channel, stop));
+  return Fail("stopping");
+}
+
+}  // namespace pgdiode

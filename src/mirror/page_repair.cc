@@ -1,0 +1,61 @@
+#include "mirror/page_repair.h"
+
+#include "postgres/client/backup_files.h"
+
+namespace pgdiode {
+
+Bytes PagesRequest::Encode() const {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  out.Text(path);
+  out.U32(index);
+  out.U64(redo);
+  for (const Lsn version : versions) out.U64(version);
+  return bytes;
+}
+
+Result<PagesRequest> PagesRequest::Parse(ByteView bytes) {
+  ByteReader in(bytes);
+  PagesRequest request{in.Text(), in.U32(), in.U64()};
+  while (request.versions.size() < kPagesPerPiece) request.versions.push_back(in.U64());
+  if (!in.ok() || !IsBackupFile(request.path) || !IsMainFork(request.path) ||
+      request.index >= kPagesPerSegment / kPagesPerPiece)
+    return Fail("a request names no piece of a table or an index");
+  return request;
+}
+
+std::vector<Lsn> PageVersions(ByteView bytes, uint32_t first_block) {
+  std::vector<Lsn> versions(kPagesPerPiece);
+  for (uint32_t i = 0; i < bytes.size() / kPageBytes; ++i) {
+    const ByteView page = bytes.subspan(i * kPageBytes, kPageBytes);
+    const PageState state = StateOfPage(page, first_block + i);
+    // A page that was written without WAL has the LSN 0, and must still differ from zeros.
+    if (state != PageState::kZero)
+      versions.at(i) = state == PageState::kInvalid ? kInvalidPage : std::max<Lsn>(PageLsn(page), 1);
+  }
+  return versions;
+}
+
+void KeepPagesForRepair(CopyPiece& piece, const std::vector<Lsn>& damaged, Lsn redo) {
+  const std::vector<Lsn> sound = PageVersions(piece.bytes, piece.first_block());
+  Bytes kept;
+  for (size_t i = 0; i < piece.bytes.size() / kPageBytes; ++i) {
+    // Replay writes a page again that has changed since the redo point.
+    const bool stale = damaged.at(i) < sound[i] && sound[i] <= redo;
+    piece.left_out[i] = sound[i] == kInvalidPage || (damaged.at(i) != kInvalidPage && !stale);
+    if (!piece.left_out[i]) ByteWriter(kept).Raw(ByteView(piece.bytes).subspan(i * kPageBytes, kPageBytes));
+  }
+  piece.bytes = std::move(kept);
+}
+
+Result<> CheckRepairSource(const Branch& ours, const Branch& theirs) {
+  // Only databases of one base copy are known as kin when they vote on a page.
+  if (ours.layout.system_id != theirs.layout.system_id || ours.copy != theirs.copy)
+    return Fail("its database grew from another base copy");
+  const Lsn end = theirs.tip.point.lsn;
+  if (SharedTo(EndsOfRuns(ours), EndsOfRuns(theirs)) >= end) return {};
+  return Fail(Error{
+      fmt::format("its WAL up to {} is not proven to be this mirror's", FormatLsn(end)), {}, kWalAwaited});
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,34 @@
+// Which of a sibling's pages may replace damaged ones in a stopped standby. It does no I/O.
+// journal/repair-by-the-piece.md has the argument.
+#pragma once
+
+#include "mirror/witness.h"
+#include "postgres/files/copy_piece.h"
+
+namespace pgdiode {
+
+// For each page of a piece: its LSN, 0 if it is zeros or missing, or kInvalidPage.
+inline constexpr Lsn kInvalidPage = UINT64_MAX;
+std::vector<Lsn> PageVersions(ByteView bytes, uint32_t first_block);
+
+// Asks a sibling for the pages that would repair a MiB of a table or an index.
+struct PagesRequest {
+  std::string path;
+  uint32_t index = 0;         // Of that MiB.
+  Lsn redo = 0;               // Where the asker's replay begins.
+  std::vector<Lsn> versions;  // Of the asker's pages.
+
+  Bytes Encode() const;
+  static Result<PagesRequest> Parse(ByteView bytes);
+};
+
+// Leaves out of the sibling's whole piece all but the pages that a standby needs which has the versions
+// `damaged`, and whose replay begins at `redo`.
+void KeepPagesForRepair(CopyPiece& piece, const std::vector<Lsn>& damaged, Lsn redo);
+
+// An Error::code: ask again once more WAL has come.
+inline constexpr const char* kWalAwaited = "WAL awaited";
+// Whether pages may be taken from a sibling whose branch was `theirs` after it had read them.
+Result<> CheckRepairSource(const Branch& ours, const Branch& theirs);
+
+}  // namespace pgdiode
