@@ -10,10 +10,12 @@ namespace {
 // A file that is written twice within one tick of its file system's clock keeps its stamp.
 constexpr Duration kStampTick = 2s;
 
-// What is held of the very file that is planned, if that is of a table or an index.
+// What is held of the very file that is planned, if that is of a table or an index. A standby that has been
+// put back to an earlier restartpoint has older pages than those held.
 const PassFile* FindHeld(const PassFiles::value_type& planned, const PassFiles& held) {
   const auto found = held.find(planned.first);
-  const bool same = found != held.end() && found->second.stamp.inode == planned.second.stamp.inode;
+  const bool same = found != held.end() && found->second.stamp.inode == planned.second.stamp.inode &&
+                    found->second.redo <= planned.second.redo;
   return same && IsMainFork(planned.first) ? &found->second : nullptr;
 }
 
@@ -131,7 +133,6 @@ Result<> PassRecord::Begin(const PassFiles& planned) {
     const PassFile* had = FindHeld(file, held_);
     if (had == nullptr) continue;
     PassFile& keep = kept[file.first] = *had;
-    keep.redo = std::min(keep.redo, file.second.redo);
     keep.bytes = std::min(keep.bytes, file.second.bytes);
     if (had->stamp != file.second.stamp) keep.stamp.changed_ns = 0;
   }

@@ -91,6 +91,13 @@ TEST_F(SiblingPassTest, AChangeIsNotForgottenByAPassThatNeverGotToIt) {
   EXPECT_TRUE(IsCopied());
 }
 
+TEST_F(SiblingPassTest, ASiblingThatWasPutBackInTimeSendsEverything) {
+  Pass(3000);
+  Write(source_ / kFirst, TablePages(7, 1500, 2));
+  EXPECT_EQ(Pass(2500).pages_sent, 6 * kPagesPerPiece);
+  EXPECT_TRUE(IsCopied());
+}
+
 TEST_F(SiblingPassTest, PiecesThatWereNotRecordedComeAgain) {
   Pass(3000, 5, 1);
   EXPECT_EQ(Pass(4000).pieces_read, 5);
