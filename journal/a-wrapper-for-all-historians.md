@@ -41,6 +41,20 @@ And one query in 40,000 came back empty: it grouped by its own condition on `his
 still null when historians are chosen. Now the hub computes whatever depends on `historian` alone, and the generator often repeats an expression within a query.
 The generator also met two faults of PostgreSQL's own, which it now avoids: the rows of a `ROLLUP` are not sorted by a key that seems constant, and a lone `min()` can fail `WITH TIES`.
 
+## Time zones
+
+The first version sent the zone's name. That gave wrong answers with stock servers: release 2026c of the time zone database keeps Vancouver on summer time
+in November 2026 and 2025b does not, so a day began an hour apart on the hub and on two of three mirrors.
+
+| Option | Result |
+|---|---|
+| Keep such expressions on the hub | Not built. Every daily report would pull its table |
+| Compare the rules, and fail if they differ | Not built. One upgrade of a package would fail every such query, also over years on which both agree |
+| Send the hub's offsets, and look them up with `width_bucket` | **Chosen.** It equals PostgreSQL's own functions in 601 zones, around changes of offset |
+
+Medians of five runs over 500,000 rows in Europe/Berlin, on a busy machine and not in turn, by name and by offsets: days took 189 and 291 ms, hours 171 and 122,
+and `ts::date` 183 and 145. Days cost more because the local time is worked out twice. A plant's index on an expression with a zone's name no longer serves. UTC is still sent by name.
+
 ## A frozen mirror, and Ctrl-C
 
 A time limit cannot tell a frozen mirror from a long report, and a frozen process's kernel still answers keepalives. Health from a supervisor would make

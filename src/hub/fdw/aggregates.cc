@@ -76,11 +76,12 @@ PartialAggregate DeparseAggregate(const Aggref& aggregate, Deparser& deparser) {
   if (aggregate.aggstar) return {call(name, "*")};
 
   Node* const argument = As(As<TargetEntry>(linitial(aggregate.args))->expr);
-  if (IsOneOf(name, {"min", "max"})) {
-    if (aggregate.aggtype == BYTEAOID) return {};  // New in PostgreSQL 18.
-    return {call(name, deparser.OrderedSql(argument, aggregate.inputcollid))};
-  }
-  const char* const x = deparser.Sql(argument);
+  const bool orders = IsOneOf(name, {"min", "max"});
+  const char* const x = deparser.Branch([&] {
+    if (aggregate.aggfilter != nullptr) deparser.Assume(As(aggregate.aggfilter), IS_TRUE);
+    return orders ? deparser.OrderedSql(argument, aggregate.inputcollid) : deparser.Sql(argument);
+  });
+  if (orders) return {aggregate.aggtype == BYTEAOID ? nullptr : call(name, x)};  // Of bytea, new in 18.
   const FormData_pg_aggregate definition = AggregateDefinition(aggregate.aggfnoid);
   if (!OidIsValid(definition.aggfinalfn))  // The state is the result.
     return {IsOneOf(name, {"count", "sum", "bool_and", "bool_or", "every", "bit_and", "bit_or"})

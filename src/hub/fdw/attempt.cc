@@ -201,9 +201,8 @@ void Attempt::TakeState(const PGresult* result) {
 
 void Attempt::TakeColumns(const PGresult* result) {
   const char* const encoding = PQparameterStatus(connection(), "server_encoding");
-  if (question_->needs_same_encoding &&
-      (encoding == nullptr || strcmp(encoding, GetDatabaseEncodingName()) != 0))
-    return FailAsChanged("its encoding is not the hub's");
+  if (encoding == nullptr || !IsOneOf(encoding, question_->encodings))
+    return FailAsChanged("its encoding is not one that the hub expects");
   int i = 0;
   for (const ExpectedColumn* column : Each<ExpectedColumn>(question_->columns)) {
     // A domain is described as its base type.

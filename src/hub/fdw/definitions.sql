@@ -70,7 +70,7 @@ CREATE VIEW pgdiode.wanted_columns AS
 
 CREATE VIEW pgdiode.wanted_tables AS
   SELECT schema_name, table_name, pgdiode.all_but(array_agg(historian)) AS absent_at,
-         bool_and(encoding = getdatabaseencoding()) AS same_encoding
+         array_agg(DISTINCT encoding ORDER BY encoding) AS encodings
   FROM pgdiode.plant_tables GROUP BY 1, 2;
 
 -- Each foreign table as it should be, and as it is. Options are written as the catalog has them.
@@ -78,7 +78,7 @@ CREATE TYPE pgdiode.column_definition AS
   (name text COLLATE "C", type oid, typmod int, collation_oid oid, options text[]);
 
 CREATE VIEW pgdiode.wanted_definitions AS
-  SELECT schema_name, table_name, ARRAY['absent_at=' || absent_at::text, 'same_encoding=' || same_encoding] AS options,
+  SELECT schema_name, table_name, ARRAY['absent_at=' || absent_at::text, 'encodings=' || encodings::text] AS options,
          coalesce(columns, '{}') AS columns
   FROM pgdiode.wanted_tables LEFT JOIN (
     SELECT schema_name, table_name,

@@ -6,6 +6,9 @@ extern "C" {
 #include <catalog/pg_proc.h>
 #include <optimizer/clauses.h>
 #include <optimizer/optimizer.h>
+#include <parser/scansup.h>
+#include <pgtime.h>
+#include <utils/datetime.h>
 #include <utils/fmgroids.h>
 #undef USE_ICU  // Or pg_locale.h would need ICU's headers. No field that is used here depends on it.
 #include <utils/pg_locale.h>
@@ -45,17 +48,59 @@ const char* ConstantText(Node* node) {
   return TextDatumGetCString(constant->constvalue);
 }
 
-// Whether it is sure not to be an abbreviation, whose meaning is a setting.
-bool IsZoneName(Node* node) {
-  const char* const zone = ConstantText(node);
-  return strchr(zone, '/') != nullptr || pg_strcasecmp(zone, "UTC") == 0;
+// Whether the hub knows the zone, and it is sure not to be an abbreviation, whose meaning is a setting.
+bool IsZoneName(const char* zone) { return strchr(zone, '/') != nullptr && pg_tzset(zone) != nullptr; }
+
+// For SQL that is written more than once, which nesting would make grow exponentially.
+const char* IfShort(const char* sql) { return sql != nullptr && strlen(sql) <= 4096 ? sql : nullptr; }
+
+// CASE WHEN condition THEN value END
+Node* NullUnless(Expr* condition, Node* value) {
+  auto* const branch = makeNode(CaseWhen);
+  branch->expr = condition;
+  branch->result = As<Expr>(value);
+  auto* const choice = makeNode(CaseExpr);
+  choice->casetype = exprType(value);
+  choice->casecollid = exprCollation(value);
+  choice->args = lappend(NIL, branch);
+  choice->defresult = As<Expr>(makeNullConst(choice->casetype, -1, choice->casecollid));
+  return As(choice);
+}
+
+// The condition of a branch, which for CASE x WHEN y is x = y.
+Node* BranchCondition(const CaseExpr& choice, const CaseWhen& branch) {
+  if (choice.arg == nullptr || !IsA(branch.expr, OpExpr)) return As(branch.expr);
+  auto* const equality = As<OpExpr>(copyObjectImpl(branch.expr));
+  void*& left = linitial(equality->args);
+  if (IsA(left, CaseTestExpr)) {
+    left = choice.arg;
+  } else if (IsA(left, RelabelType) && IsA(As<RelabelType>(left)->arg, CaseTestExpr)) {
+    As<RelabelType>(left)->arg = choice.arg;
+  }
+  return As(equality);
+}
+
+bool CountsCharacters(const FuncExpr& call) {
+  return IsOneOf(get_func_name(call.funcid), {"length", "char_length", "substr", "left", "right"});
+}
+
+// Whether the operator is LIKE or NOT LIKE, and its pattern may have the wildcard for one character.
+bool CountsCharacters(Oid op, const List* sides) {
+  if (!IsOneOf(get_opname(op), {"~~", "!~~"})) return false;
+  const char* const pattern = ConstantText(As(llast(sides)));
+  return *pattern == '\0' || strchr(pattern, '_') != nullptr;
 }
 
 // Whether every supported version has the function, and gives the same result whatever the locale.
 bool IsPortableCall(const FuncExpr& call) {
-  if (call.funcid == F_DATE_TRUNC_TEXT_TIMESTAMPTZ_TEXT) return IsZoneName(Argument(call.args, 2));
   if (call.funcid == F_TIMEZONE_TEXT_TIMESTAMPTZ || call.funcid == F_TIMEZONE_TEXT_TIMESTAMP)
-    return IsZoneName(Argument(call.args, 0));
+    return pg_strcasecmp(ConstantText(Argument(call.args, 0)), "UTC") == 0;
+  if (call.funcid == F_DATE_TRUNC_TEXT_TIMESTAMPTZ_TEXT)
+    return pg_strcasecmp(ConstantText(Argument(call.args, 2)), "UTC") == 0;
+  if (call.funcid == F_NUMERIC_NUMERIC_INT4) {  // In PostgreSQL 14, the scale is from 0 to the precision.
+    const int32 typmod = exprTypmod(reinterpret_cast<const Node*>(&call)) - VARHDRSZ;
+    return (typmod & 0xffff) <= typmod >> 16;
+  }
   if (call.funcid == F_EXTRACT_TEXT_TIMESTAMPTZ || call.funcid == F_DATE_PART_TEXT_TIMESTAMPTZ)
     return IsOneOf(ConstantText(Argument(call.args, 0)), {"epoch"});
   if (!IsImmutableBuiltin(call.funcid) || !EqualsByBytes(call.inputcollid)) return false;
@@ -107,26 +152,27 @@ const char* Deparser::Sql(Node* node) {
       const auto* const test = As<ScalarArrayOpExpr>(node);
       if (ComparesLabels(test->opno))
         return LabelTestSql(test->opno, test->args, test->useOr ? "ANY " : "ALL ");
+      if (CountsCharacters(test->opno, test->args) && !encodings_.CountCharacters()) return nullptr;
       return OperatorSql(test->opno, test->inputcollid, Argument(test->args, 0),
                          Compose(test->useOr ? "ANY (%s)" : "ALL (%s)", Sql(Argument(test->args, 1))));
     }
     case T_DistinctExpr: {  // The syntax of this and of NULLIF would look for "=" in the search path.
       const auto* const test = As<OpExpr>(node);
-      return Compose("(NOT COALESCE(%s, %s IS NULL AND %s IS NULL))", OperationSql(*test),
-                     Sql(Argument(test->args, 0)), Sql(Argument(test->args, 1)));
+      const char* const equal = IfShort(OperationSql(*test));
+      if (equal == nullptr) return nullptr;
+      return Compose("(NOT COALESCE(%s, %s IS NULL AND %s IS NULL))", equal, Sql(Argument(test->args, 0)),
+                     Sql(Argument(test->args, 1)));
     }
     case T_NullIfExpr: {
       const auto* const test = As<OpExpr>(node);
-      return Compose("(CASE WHEN %s THEN NULL ELSE %s END)", OperationSql(*test),
-                     Sql(Argument(test->args, 0)));
+      const char* const equal = IfShort(OperationSql(*test));
+      if (equal == nullptr) return nullptr;
+      return Compose("(CASE WHEN %s THEN NULL ELSE %s END)", equal, Sql(Argument(test->args, 0)));
     }
     case T_FuncExpr:
       return FunctionSql(*As<FuncExpr>(node));
-    case T_BoolExpr: {
-      const auto* const logic = As<BoolExpr>(node);
-      return Compose(logic->boolop == NOT_EXPR ? "(NOT %s)" : "(%s)",
-                     ListSql(logic->args, logic->boolop == AND_EXPR ? " AND " : " OR "));
-    }
+    case T_BoolExpr:
+      return Branch([&] { return LogicSql(*As<BoolExpr>(node)); });
     case T_NullTest: {
       const auto* const test = As<NullTest>(node);
       return Compose(test->nulltesttype == IS_NULL ? "(%s IS NULL)" : "(%s IS NOT NULL)",
@@ -140,7 +186,7 @@ const char* Deparser::Sql(Node* node) {
     case T_CoalesceExpr:
       return Compose("COALESCE(%s)", ListSql(As<CoalesceExpr>(node)->args));
     case T_CaseExpr:
-      return CaseSql(*As<CaseExpr>(node));
+      return Branch([&] { return CaseSql(*As<CaseExpr>(node)); });
     case T_CaseTestExpr:
       return case_value_;
     default:
@@ -172,8 +218,7 @@ const char* Deparser::OrderedSql(Node* node, Oid collation) {
   const Oid type = exprType(node);
   if (type == JSONBOID || type == JSONBARRAYOID) return nullptr;  // Its strings follow the database's locale.
   if (!OidIsValid(collation)) return Sql(node);
-  return OrdersByBytes(collation) && HasHubEncoding(table_) ? Compose("(%s%s)", Sql(node), kByBytes)
-                                                            : nullptr;
+  return OrdersByBytes(collation) && encodings_.AreHubs() ? Compose("(%s%s)", Sql(node), kByBytes) : nullptr;
 }
 
 const char* Deparser::OperatorSql(Oid op, Oid collation, Node* left, const char* right_sql) {
@@ -202,6 +247,22 @@ int Deparser::AddParameter(Node* value) {
   return kFixedParameters + list_length(parameters_) - 1;
 }
 
+int Deparser::ReserveParameter(Oid type) {
+  constexpr int32 kUnsharedTypmod = -2;  // No null of the query's own has it, so none shares the parameter.
+  return AddParameter(As(makeNullConst(type, kUnsharedTypmod, InvalidOid)));
+}
+
+void Deparser::Assume(Node* condition, BoolTestType test) {
+  if (IsScanConstant(condition)) {
+    auto* const passes = makeNode(BooleanTest);
+    passes->arg = As<Expr>(condition);
+    passes->booltesttype = test;
+    assumptions_ = lappend(assumptions_, passes);
+  } else if (test == IS_NOT_TRUE ? is_orclause(condition) : is_andclause(condition)) {
+    for (Node* part : Each<Node>(As<BoolExpr>(condition)->args)) Assume(part, test);
+  }
+}
+
 const char* Deparser::ListSql(const List* nodes, const char* separator) {
   SqlList list(separator);
   for (Node* node : Each<Node>(nodes)) list.Add(Sql(node));
@@ -210,6 +271,13 @@ const char* Deparser::ListSql(const List* nodes, const char* separator) {
 
 // Equal values share a parameter, so that a mirror can see which expressions are the same.
 const char* Deparser::ParameterSql(Node* value) {
+  if (IsA(value, Const)) {
+    const auto* const constant = As<Const>(value);
+    if (!constant->constisnull && !encodings_.CanRepresent(constant->consttype, constant->constvalue))
+      return nullptr;
+  } else if (assumptions_ != NIL) {
+    value = NullUnless(make_ands_explicit(list_copy(assumptions_)), value);
+  }
   int number = kFixedParameters;
   for (const Node* each : Each<Node>(parameters_)) {
     ++number;
@@ -218,9 +286,14 @@ const char* Deparser::ParameterSql(Node* value) {
   return psprintf("$%d", AddParameter(value) + 1);
 }
 
-const char* Deparser::ZoneSql() {
-  uses_zone_ = true;
-  return psprintf("$%d", kZoneParameter + 1);
+ZoneRules Deparser::RulesOf(const char* zone) {
+  for (const DefElem* known : Each<DefElem>(zones_)) {
+    if (strcmp(known->defname, zone) == 0) return ZoneRules(intVal(known->arg));
+  }
+  const int first = kFixedParameters + list_length(parameters_);
+  for (const Oid type : ZoneRules::kParameterTypes) ReserveParameter(type);
+  zones_ = lappend(zones_, makeDefElem(pstrdup(zone), As(makeInteger(first)), -1));
+  return ZoneRules(first);
 }
 
 const char* Deparser::OperationSql(const OpExpr& operation) {
@@ -231,6 +304,7 @@ const char* Deparser::OperationSql(const OpExpr& operation) {
     return IsOneOf(get_opname(operation.opno), {"-"}) ? Compose("(OPERATOR(pg_catalog.-) %s)", Sql(first))
                                                       : nullptr;
   if (!IsImmutableBuiltin(get_opcode(operation.opno))) return ZonedComparisonSql(operation);
+  if (CountsCharacters(operation.opno, operation.args) && !encodings_.CountCharacters()) return nullptr;
   return OperatorSql(operation.opno, operation.inputcollid, first, Sql(Argument(operation.args, 1)));
 }
 
@@ -254,17 +328,25 @@ const char* Deparser::ZonedComparisonSql(const OpExpr& comparison) {
 
 const char* Deparser::FunctionSql(const FuncExpr& call) {
   if (!IsPortableCall(call)) return ZonedFunctionSql(call);
+  if (CountsCharacters(call) && !encodings_.CountCharacters()) return nullptr;
   return Compose("pg_catalog.%s(%s)", get_func_name(call.funcid), ListSql(call.args));
 }
 
-// Functions that use the session's time zone.
+// Functions that use a time zone's rules.
 const char* Deparser::ZonedFunctionSql(const FuncExpr& call) {
-  const auto local_time = [&] {
-    return Compose("pg_catalog.timezone(%s, %s)", ZoneSql(), Sql(As(llast(call.args))));
-  };
+  const auto local_time = [&] { return AtTimeZoneSql(kSessionZone, As(llast(call.args))); };
   switch (call.funcid) {
+    case F_TIMEZONE_TEXT_TIMESTAMPTZ:
+    case F_TIMEZONE_TEXT_TIMESTAMP: {
+      const char* const zone = ConstantText(Argument(call.args, 0));
+      return IsZoneName(zone) ? AtTimeZoneSql(zone, Argument(call.args, 1)) : nullptr;
+    }
+    case F_DATE_TRUNC_TEXT_TIMESTAMPTZ_TEXT: {
+      const char* const zone = ConstantText(Argument(call.args, 2));
+      return IsZoneName(zone) ? TruncatedSql(zone, Argument(call.args, 0), Argument(call.args, 1)) : nullptr;
+    }
     case F_DATE_TRUNC_TEXT_TIMESTAMPTZ:
-      return Compose("pg_catalog.date_trunc(%s, %s)", ListSql(call.args), ZoneSql());
+      return TruncatedSql(kSessionZone, Argument(call.args, 0), Argument(call.args, 1));
     case F_TIMESTAMP_TIMESTAMPTZ:
       return local_time();
     case F_DATE_TIMESTAMPTZ:
@@ -282,15 +364,57 @@ const char* Deparser::ZonedFunctionSql(const FuncExpr& call) {
   }
 }
 
+const char* Deparser::AtTimeZoneSql(const char* zone, Node* time) {
+  const ZoneRules rules = RulesOf(zone);
+  const char* const x = IfShort(Sql(time));
+  const char* const offset =
+      exprType(time) == TIMESTAMPTZOID ? rules.OffsetAtInstantSql(x) : rules.OffsetAtLocalTimeSql(x);
+  return Compose("COALESCE(pg_catalog.timezone(%s, %s), pg_catalog.timezone(%s, %s))", offset, x,
+                 rules.NameSql(), x);
+}
+
+// As timestamptz_trunc_internal() in PostgreSQL: below a day, the result keeps the instant's own offset.
+const char* Deparser::TruncatedSql(const char* zone, Node* unit, Node* instant) {
+  const char* const name = ConstantText(unit);
+  int code = 0;
+  if (DecodeUnits(0, downcase_truncate_identifier(name, static_cast<int>(strlen(name)), false), &code) !=
+      UNITS)
+    return nullptr;
+  const bool below_day = code == DTK_HOUR || code == DTK_MINUTE || code == DTK_SECOND ||
+                         code == DTK_MILLISEC || code == DTK_MICROSEC;
+  const ZoneRules rules = RulesOf(zone);
+  const char* const x = IfShort(Sql(instant));
+  const char* const offset = rules.OffsetAtInstantSql(x);
+  const char* const local =
+      Compose("pg_catalog.date_trunc(%s, pg_catalog.timezone(%s, %s))", Sql(unit), offset, x);
+  return Compose("COALESCE(pg_catalog.timezone(%s, %s), pg_catalog.date_trunc(%s, %s, %s))",
+                 below_day ? offset : rules.OffsetAtLocalTimeSql(local), local, Sql(unit), x,
+                 rules.NameSql());
+}
+
+const char* Deparser::LogicSql(const BoolExpr& logic) {
+  SqlList parts(logic.boolop == AND_EXPR ? " AND " : " OR ");
+  for (Node* part : Each<Node>(logic.args)) {
+    parts.Add(Sql(part));
+    Assume(part, logic.boolop == AND_EXPR ? IS_NOT_FALSE : IS_NOT_TRUE);
+  }
+  return Compose(logic.boolop == NOT_EXPR ? "(NOT %s)" : "(%s)", parts.sql());
+}
+
 const char* Deparser::CaseSql(const CaseExpr& choice) {
   const char* const outer_value = case_value_;
-  const char* const value = choice.arg == nullptr ? outer_value : Sql(As(choice.arg));
+  const char* const value = choice.arg == nullptr ? outer_value : IfShort(Sql(As(choice.arg)));
   SqlList branches(" ");
   for (const CaseWhen* branch : Each<CaseWhen>(choice.args)) {
     case_value_ = value;
     const char* const condition = Sql(As(branch->expr));
     case_value_ = outer_value;
-    branches.Add(Compose("WHEN %s THEN %s", condition, Sql(As(branch->result))));
+    Node* const test = BranchCondition(choice, *branch);
+    branches.Add(Branch([&] {
+      Assume(test, IS_TRUE);
+      return Compose("WHEN %s THEN %s", condition, Sql(As(branch->result)));
+    }));
+    Assume(test, IS_NOT_TRUE);
   }
   return Compose("(CASE %s ELSE %s END)", branches.sql(), Sql(As(choice.defresult)));
 }

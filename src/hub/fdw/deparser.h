@@ -1,17 +1,17 @@
 // Writes an expression as SQL that means the same on every mirror as on the hub, or finds that there is none.
 //
 // A mirror's session has the plant's search_path, time zone and collations, and any version of PostgreSQL. So
-// every name is qualified, every value is a parameter, and the hub's time zone is an argument.
+// every name is qualified, and every value is a parameter, as are the rules of each time zone.
 #pragma once
 
-#include "hub/fdw/sql_text.h"
+#include "hub/fdw/encodings.h"
+#include "hub/fdw/zone_rules.h"
 
 namespace pgdiode::hub {
 
 // Every statement's first parameters, counted from 0.
 constexpr int kHistorianParameter = 0;
-constexpr int kZoneParameter = 1;
-constexpr int kFixedParameters = 2;
+constexpr int kFixedParameters = 1;
 
 // Whether the hub can work `node` out once for a scan, as it can now() - interval '1 hour'.
 bool IsScanConstant(Node* node);
@@ -26,7 +26,7 @@ bool EqualsByBytes(Oid collation);
 class Deparser {
  public:
   // `varno` is the foreign table's place in the range table.
-  Deparser(Oid table, Index varno) : table_(table), varno_(varno) {}
+  Deparser(Oid table, Index varno) : table_(table), varno_(varno), encodings_(table) {}
 
   const char* Sql(Node* node);
   // For a value that will only be tested for equality. An enum is then its label.
@@ -36,29 +36,47 @@ class Deparser {
   // `left operator right_sql`
   const char* OperatorSql(Oid op, Oid collation, Node* left, const char* right_sql);
   const char* ColumnSql(AttrNumber column);
-  // Returns the new parameter's place, counted from 0.
-  int AddParameter(Node* value);
+  // Adds a parameter that is null until the scan sets it. Returns its place, counted from 0.
+  int ReserveParameter(Oid type);
+
+  // Says that what is written next matters only if `condition` passes `test`. The hub then does not work out
+  // 100 / $1 in CASE WHEN $1 <> 0 THEN value * (100 / $1) END if $1 is 0.
+  void Assume(Node* condition, BoolTestType test);
+  // Returns `write()`, and forgets what that assumed.
+  template <typename Write>
+  const char* Branch(const Write& write) {
+    const int outer = list_length(assumptions_);
+    const char* const sql = write();
+    assumptions_ = list_truncate(assumptions_, outer);
+    return sql;
+  }
 
   List* parameters() const { return parameters_; }  // The expressions of those after the fixed ones.
   List* columns() const { return columns_; }        // The numbers of the plants' columns that were used.
-  bool uses_zone() const { return uses_zone_; }
+  List* zones() const { return zones_; }            // DefElems of each time zone's name and first parameter.
 
  private:
   const char* ListSql(const List* nodes, const char* separator = ", ");
   const char* ParameterSql(Node* value);
-  const char* ZoneSql();
+  int AddParameter(Node* value);
+  ZoneRules RulesOf(const char* zone);
   const char* LabelTestSql(Oid op, const List* sides, const char* quantifier);
   const char* OperationSql(const OpExpr& operation);
   const char* ZonedComparisonSql(const OpExpr& comparison);
   const char* FunctionSql(const FuncExpr& call);
   const char* ZonedFunctionSql(const FuncExpr& call);
+  const char* AtTimeZoneSql(const char* zone, Node* time);
+  const char* TruncatedSql(const char* zone, Node* unit, Node* instant);
+  const char* LogicSql(const BoolExpr& logic);
   const char* CaseSql(const CaseExpr& choice);
 
   Oid table_;
   Index varno_;
+  PlantEncodings encodings_;
   List* parameters_ = NIL;
   List* columns_ = NIL;
-  bool uses_zone_ = false;
+  List* zones_ = NIL;
+  List* assumptions_ = NIL;           // Conditions that use no column.
   const char* case_value_ = nullptr;  // The x of the innermost CASE x WHEN.
 };
 

@@ -8,14 +8,12 @@ extern "C" {
 
 namespace pgdiode::hub {
 
-bool HasHubEncoding(Oid table) { return BoolOption(GetForeignTable(table)->options, "same_encoding"); }
-
 FleetTable::FleetTable(Oid table, const List* columns)
     : schema_(get_namespace_name(get_rel_namespace(table))),
       name_(get_rel_name(table)),
       name_sql_(psprintf("%s.%s", Quoted(schema_), Quoted(name_))),
       absent_at_(ListOption(GetForeignTable(table)->options, "absent_at")),
-      same_encoding_(HasHubEncoding(table)),
+      encodings_(table),
       columns_(NewArray<Column>(list_length(columns))) {
   int i = 0;
   for (Column& column : columns_) {
@@ -59,7 +57,7 @@ Question FleetTable::QuestionFor(Historian* historian, const char* select_list, 
     converted.Add(psprintf("%s%s", lacking ? "NULL" : column.plant_name_sql, column.conversion_sql));
   }
   if (!absent.empty()) question.absence_sql = AbsenceSql(absent.sql());
-  question.needs_same_encoding = same_encoding_;
+  question.encodings = encodings_.names();
   // Without an alias, the name of a dropped column could be taken for the table's whole row.
   question.columns_sql = psprintf("SELECT %s FROM %s AS \"pgdiode table\"", present.sql(), name_sql_);
   question.rows_sql =

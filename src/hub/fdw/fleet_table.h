@@ -1,15 +1,13 @@
 // A foreign table, which stands for the table of the same name at every plant.
 #pragma once
 
+#include "hub/fdw/encodings.h"
 #include "hub/fdw/question.h"
 
 namespace pgdiode::hub {
 
 // The column `historian` comes first, in a foreign table and in the rows of every scan.
 constexpr AttrNumber kHistorianColumn = 1;
-
-// Whether every plant that has the table is known to use the hub's encoding, so that bytes sort alike.
-bool HasHubEncoding(Oid table);
 
 class FleetTable {
  public:
@@ -19,6 +17,8 @@ class FleetTable {
 
   // Asks for `SELECT select_list FROM (the table) t clauses`. A null `historian` is one that lacks nothing.
   Question QuestionFor(Historian* historian, const char* select_list, const char* clauses) const;
+
+  PlantEncodings encodings() const { return encodings_; }
 
  private:
   struct Column {
@@ -34,7 +34,7 @@ class FleetTable {
   const char* name_;
   const char* name_sql_;
   const List* absent_at_;
-  bool same_encoding_;
+  PlantEncodings encodings_;
   std::span<Column> columns_;
 };
 

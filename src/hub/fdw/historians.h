@@ -14,6 +14,12 @@ struct Seen {
   std::array<char, 80> mirror{};  // Its label.
 };
 
+// The warnings that a statement has given about a historian.
+struct Warned {
+  int64 statement = 0;    // When it started.
+  unsigned outcomes = 0;  // A bit for each Outcome.
+};
+
 // It lasts as long as the session, even if its server is dropped.
 struct Historian {
   const char* name = nullptr;
@@ -26,6 +32,7 @@ struct Historian {
 
   Connection connection;
   Seen seen;
+  mutable Warned warned;
 };
 
 // Every historian, sorted by strcmp() of its name. The array is in the current memory context.

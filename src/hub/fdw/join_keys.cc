@@ -7,9 +7,11 @@ namespace pgdiode::hub {
 // For all historians together, which is about a million numbers. Beyond it, mirrors send every row.
 constexpr size_t kMaxKeyBytes = 16 << 20;
 
-JoinKeys::JoinKeys(PlanState* source, const List* keys, std::span<Historian*> historians)
+JoinKeys::JoinKeys(PlanState* source, const List* keys, std::span<Historian*> historians,
+                   PlantEncodings encodings)
     : keys_(keys),
       historians_(historians),
+      encodings_(encodings),
       memory_(NewMemoryContext(CurrentMemoryContext, "pgdiode join keys")) {
   for (int i = 0; i < list_length(keys); ++i) {
     if (list_nth_int(keys, i) == kHistorianKey) historian_key_ = i;
@@ -43,21 +45,22 @@ void JoinKeys::Add(const TupleTableSlot& row) {
   Group* const group = GroupOf(row);
   if (group == nullptr) return;
   group->matched = true;
-  if (too_many_) return;
+  if (unsendable_) return;
   for (int i = 0; i < list_length(keys_); ++i) {
     if (list_nth_int(keys_, i) == kHistorianKey) continue;
     const Oid type = TupleDescAttr(row.tts_tupleDescriptor, i)->atttypid;
+    unsendable_ |= !encodings_.CanRepresent(type, row.tts_values[i]);
     group->arrays[i] = accumArrayResult(
         group->arrays[i] != nullptr ? group->arrays[i] : initArrayResult(type, memory_, false),
         row.tts_values[i], false, type, memory_);
   }
-  too_many_ = MemoryContextMemAllocated(memory_, false) > kMaxKeyBytes;
-  if (too_many_) MemoryContextReset(memory_);
+  unsendable_ |= MemoryContextMemAllocated(memory_, false) > kMaxKeyBytes;
+  if (unsendable_) MemoryContextReset(memory_);
 }
 
 bool JoinKeys::SetParameters(size_t historian, const Parameters& parameters) const {
   Group& group = groups_[historian_key_ == -1 ? 0 : historian];
-  for (int i = 0; i < list_length(keys_) && !too_many_; ++i) {
+  for (int i = 0; i < list_length(keys_) && !unsendable_; ++i) {
     ArrayBuildState* const array = group.arrays[i];
     if (array == nullptr) continue;
     parameters.Set(list_nth_int(keys_, i), get_array_type(array->element_type),

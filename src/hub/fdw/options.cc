@@ -41,7 +41,7 @@ bool IsAllowed(const char* name, Oid catalog) {
     case UserMappingRelationId:
       return IsOneOf(name, {"user", "password", "sslcert", "sslkey"});
     case ForeignTableRelationId:
-      return IsOneOf(name, {"absent_at", "same_encoding"});
+      return IsOneOf(name, {"absent_at", "encodings"});
     case AttributeRelationId:
       return IsOneOf(name, {"absent_at", "column_name", "nondeterministic"});
     default:
@@ -93,8 +93,8 @@ void ValidateOptions(const List* options, Oid catalog) {
     if (!IsAllowed(name, catalog))
       ereport(ERROR, errcode(ERRCODE_FDW_INVALID_OPTION_NAME), errmsg("invalid option \"%s\"", name));
     if (ListsMirrors(name)) MirrorsOption(options, name);
-    if (IsOneOf(name, {"absent_at"})) ListOption(options, name);
-    if (IsOneOf(name, {"same_encoding", "nondeterministic"})) BoolOption(options, name);
+    if (IsOneOf(name, {"absent_at", "encodings"})) ListOption(options, name);
+    if (IsOneOf(name, {"nondeterministic"})) BoolOption(options, name);
   }
   const char* const user = TextOption(options, "user");
   if (catalog == UserMappingRelationId && (user == nullptr || *user == '\0'))

@@ -22,6 +22,9 @@ constexpr double kAssumedTuples = 100'000;
 constexpr double kFewestRows = 1000;
 constexpr double kAssumedGroups = 200;
 constexpr Cost kScanCost = 10'000;
+// For each condition or limit that stays on the hub. Some can be sent only if a parameter's value is known,
+// and a prepared statement must then not change to its generic plan.
+constexpr Cost kUnsentCost = 10'000;
 
 // A condition on `historian` alone that `clause` implies, or null. It is `clause` itself if that is one.
 Node* HistorianTest(Node* clause, Index varno) {
@@ -78,8 +81,14 @@ void AddScanPaths(PlannerInfo* root, RelOptInfo* rel, Oid /*table*/) {
     if (limited) writer.KeepFirstRows(*root->parse);
     return writer.Finish();
   };
-  PlannedStatement* const limited = LimitAppliesToScan(*root, *rel) ? write(true) : nullptr;
-  add_path(rel, ScanPath(root, rel, limited != nullptr ? limited : write(false), nullptr));
+  const bool has_limit = LimitAppliesToScan(*root, *rel);
+  PlannedStatement* const limited = has_limit ? write(true) : nullptr;
+  Path* const path = ScanPath(root, rel, limited != nullptr ? limited : write(false), nullptr);
+  if (has_limit && limited == nullptr) {
+    path->startup_cost += kUnsentCost;
+    path->total_cost += kUnsentCost;
+  }
+  add_path(rel, path);
 }
 
 // What the second half of the aggregation reads, as in PostgreSQL's make_partial_grouping_target().
@@ -183,7 +192,8 @@ const FleetRelation* AsFleetRelation(const RelOptInfo& rel) {
 }
 
 Path* ScanPath(PlannerInfo* root, RelOptInfo* rel, PlannedStatement* planned, Path* keys) {
-  const Cost startup = kScanCost / (1 + list_length(planned->statement.keys));
+  const Cost startup = kScanCost / (1 + list_length(planned->statement.keys)) +
+                       kUnsentCost * list_length(planned->relation->on_hub);
   return As<Path>(create_foreignscan_path(root, rel, nullptr, rel->rows, SINCE_18(0) startup,
                                           startup + cpu_tuple_cost * rel->rows, NIL, rel->lateral_relids,
                                           keys, SINCE_17(NIL) lappend(NIL, planned)));

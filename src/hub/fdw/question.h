@@ -22,8 +22,8 @@ struct Question {
   // Is only described. Its columns must fit `columns`, a list of ExpectedColumn.
   const char* columns_sql = nullptr;
   List* columns = NIL;
-  bool needs_same_encoding = false;
-  bool reads_catalog = false;  // The search path is then pg_catalog, and not the plant's.
+  const List* encodings = NIL;  // With `columns_sql`, the plant's must be one of these.
+  bool reads_catalog = false;   // The search path is then pg_catalog, and not the plant's.
   const char* rows_sql = nullptr;
   Parameters parameters;
 };

@@ -56,8 +56,21 @@ MemoryContext report_memory = nullptr;
 TimestampTz reported_statement = 0;  // When it started.
 List* last_answers = NIL;
 
-// Returns whether `answer` is the historian's worst so far.
-bool Record(const Answer& answer) {
+// Each statement warns once of each outcome, also if it only fetches from a cursor.
+void Warn(const Answer& answer) {
+  Warned& warned = answer.historian->warned;
+  if (warned.statement != reported_statement) warned = {reported_statement};
+  const unsigned bit = 1U << static_cast<int>(answer.outcome);
+  if (answer.outcome == Outcome::kAnswered || (warned.outcomes & bit) != 0) return;
+  warned.outcomes |= bit;
+  ereport(WARNING,
+          errmsg("historian \"%s\" %s%s", answer.historian->name, WordingOf(answer.outcome).predicate,
+                 answer.HasRows() ? "" : ", and is left out"),
+          errdetail("%s", DetailOf(answer)));
+}
+
+// Keeps the historian's worst outcome.
+void Record(const Answer& answer) {
   Answer* kept = nullptr;
   for (Answer* each : Each<Answer>(last_answers)) {
     if (each->historian == answer.historian) kept = each;
@@ -78,7 +91,6 @@ bool Record(const Answer& answer) {
     *kept = merged;
   }
   MemoryContextSwitchTo(caller);
-  return worst;
 }
 
 }  // namespace
@@ -94,17 +106,9 @@ void BeginReport() {
 void Report(const List* answers, Tolerance tolerance) {
   // A client's Bind and Execute have different start times, and a function may set up a scan after either.
   reported_statement = GetCurrentStatementStartTimestamp();
-  List* news = NIL;
-  for (Answer* answer : Each<Answer>(answers)) {
-    if (Record(*answer) && answer->outcome != Outcome::kAnswered) news = lappend(news, answer);
-  }
+  for (const Answer* answer : Each<Answer>(answers)) Record(*answer);
   RequireAllowed(answers, tolerance);
-  for (const Answer* answer : Each<Answer>(news)) {
-    ereport(WARNING,
-            errmsg("historian \"%s\" %s%s", answer->historian->name, WordingOf(answer->outcome).predicate,
-                   answer->HasRows() ? "" : ", and is left out"),
-            errdetail("%s", DetailOf(*answer)));
-  }
+  for (const Answer* answer : Each<Answer>(answers)) Warn(*answer);
 }
 
 void RequireAllowed(const List* answers, Tolerance tolerance) {

@@ -9,7 +9,6 @@
 extern "C" {
 #include <access/xact.h>
 #include <commands/explain.h>
-#include <pgtime.h>
 #if PG_VERSION_NUM >= 180000
 #include <commands/explain_format.h>
 #endif
@@ -17,21 +16,6 @@ extern "C" {
 
 namespace pgdiode::hub {
 namespace {
-
-// The session's time zone, as an argument of timezone() or date_trunc().
-Datum ZoneArgument() {
-  const char* const zone = pg_get_timezone_name(session_timezone);
-  if (pg_strcasecmp(zone, "localtime") == 0) {
-    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-            errmsg("time zone \"localtime\" means another zone on each mirror"),
-            errhint("SET TimeZone to the zone's name."));
-  }
-  // Those functions would take CET for an abbreviation, which has no summer time. A colon asks for the file.
-  bool only_letters = true;
-  for (const char* letter = zone; *letter != '\0'; ++letter)
-    only_letters &= isalpha(static_cast<unsigned char>(*letter)) != 0;
-  return CStringGetTextDatum(only_letters && !IsOneOf(zone, {"UTC", "GMT"}) ? psprintf(":%s", zone) : zone);
-}
 
 class FleetScan {
  public:
@@ -98,26 +82,35 @@ class FleetScan {
 
   Parameters EvaluateParameters() const {
     const Parameters parameters = Parameters::OfCount(kFixedParameters + list_length(parameters_));
-    parameters.Set(kZoneParameter, TEXTOID, statement_.uses_zone ? ZoneArgument() : 0, !statement_.uses_zone);
     int place = kFixedParameters;
     for (ExprState* expression : Each<ExprState>(parameters_)) {
       bool is_null = false;
       const Datum value = ExecEvalExprSwitchContext(expression, context(), &is_null);
       parameters.Set(place++, exprType(As(expression->expr)), value, is_null);
     }
+    for (const DefElem* zone : Each<DefElem>(statement_.zones))
+      ZoneRules(intVal(zone->arg)).SetParameters(zone->defname, parameters);
     return parameters;
   }
 
   // Conditions, parameters and keys may run other scans, so all are evaluated before any mirror is asked.
   std::span<Question> WriteQuestions() const {
-    const std::span<Historian*> historians = Historians();
+    std::span<Historian*> historians = Historians();
+    size_t chosen = 0;
+    for (Historian* historian : historians) {
+      if (IsChosen(*historian)) historians[chosen++] = historian;
+    }
+    if (chosen == 0) return {};  // A parameter may fail where the conditions do not hold.
+    historians = historians.first(chosen);
     const Parameters parameters = EvaluateParameters();
     const JoinKeys* const keys =
-        statement_.keys == NIL ? nullptr : New<JoinKeys>(outerPlanState(node_), statement_.keys, historians);
+        statement_.keys == NIL
+            ? nullptr
+            : New<JoinKeys>(outerPlanState(node_), statement_.keys, historians, table_.encodings());
     const auto questions = NewArray<Question>(historians.size());
     size_t count = 0;
     for (size_t i = 0; i < historians.size(); ++i) {
-      if (!IsChosen(*historians[i]) || (keys != nullptr && !keys->SetParameters(i, parameters))) continue;
+      if (keys != nullptr && !keys->SetParameters(i, parameters)) continue;
       parameters.Set(kHistorianParameter, TEXTOID, historians[i]->name_as_text, false);
       questions[count] = table_.QuestionFor(historians[i], statement_.select_list, statement_.clauses);
       questions[count++].parameters = parameters.Copy();

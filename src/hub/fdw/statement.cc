@@ -20,9 +20,9 @@ bool DependsOnlyOnHistorian(Node* node, Index varno) {
 
 List* Statement::ToNodes() const {
   List* nodes = NIL;
-  for (void* node : std::initializer_list<void*>{
-           makeString(pstrdup(select_list)), makeString(pstrdup(clauses)), lappend_oid(NIL, table),
-           makeBoolean(uses_zone), columns, targets, conversions, keys}) {
+  for (void* node :
+       std::initializer_list<void*>{makeString(pstrdup(select_list)), makeString(pstrdup(clauses)),
+                                    lappend_oid(NIL, table), zones, columns, targets, conversions, keys}) {
     nodes = lappend(nodes, node);
   }
   return nodes;
@@ -33,7 +33,7 @@ Statement Statement::FromNodes(const List* nodes) {
   return {strVal(list_nth(nodes, 0)),
           strVal(list_nth(nodes, 1)),
           linitial_oid(list(2)),
-          boolVal(list_nth(nodes, 3)),
+          list(3),
           list(4),
           list(5),
           list(6),
@@ -130,7 +130,7 @@ void StatementWriter::MatchKeys(Node* value, Oid op, Oid collation, Oid key_type
   const Oid array_type = get_array_type(key_type);
   if (!OidIsValid(op) || !IsPortable(array_type)) return conditions_.Add(nullptr);
   // The parameter stays null if there are too many keys.
-  const int parameter = deparser_.AddParameter(As(makeNullConst(array_type, -1, InvalidOid)));
+  const int parameter = deparser_.ReserveParameter(array_type);
   const char* const keys = psprintf("$%d", parameter + 1);
   conditions_.Add(Compose("(%s IS NULL OR %s)", keys,
                           deparser_.OperatorSql(op, collation, value, Compose("ANY (%s)", keys))));
@@ -142,7 +142,7 @@ PlannedStatement* StatementWriter::Finish() {
   statement_.clauses = Compose("%s%s", conditions_.Clause("WHERE"), last_clauses_);
   if (statement_.select_list == nullptr || statement_.clauses == nullptr) return nullptr;
   statement_.table = relation_.table;
-  statement_.uses_zone = deparser_.uses_zone();
+  statement_.zones = deparser_.zones();
   statement_.columns = deparser_.columns();
   return New<PlannedStatement>(
       PlannedStatement{&relation_, statement_, deparser_.parameters(), scan_values_});

@@ -33,7 +33,7 @@ struct Statement {
   const char* select_list = "";
   const char* clauses = "";
   Oid table = InvalidOid;
-  bool uses_zone = false;
+  List* zones = NIL;  // As Deparser::zones().
   // These are lists of integers.
   List* columns = NIL;      // The table's columns that the statement uses.
   List* targets = NIL;      // For each item of the select list, its column in the scan's rows.

@@ -56,3 +56,4 @@ SELECT length(string_agg(label, '')) FROM readings;
 SELECT count(*)
   FROM readings WHERE samples || id = '{1,2,3}' OR id = ANY(samples) OR extra @> '{"k":"a"}'
   OR nullif(unit,'kV') IS NULL AND -value > 1 OR day + time '01:00' > '2026-10-01' OR code LIKE 'x%';
+SELECT energy::numeric(8,-2), max(energy::numeric(8,2)) FROM readings GROUP BY 1 ORDER BY 1;

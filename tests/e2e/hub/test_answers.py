@@ -119,6 +119,12 @@ _TYPED = "CREATE TABLE typed AS SELECT " + ", ".join(
     f"'{value}'::{kind} AS c{i}" for i, (kind, value) in enumerate(_VALUES.items())
 )
 
+# Around changes of summer time, where releases of the time zone database differ, and at the ends of time.
+_INSTANTS = """CREATE TABLE instants AS SELECT ts, ts AT TIME ZONE 'UTC' AS local FROM (
+  SELECT day + n * interval '30 min' FROM generate_series(-30, 30) n, unnest(
+    '{2026-03-08Z, 2026-03-29Z, 2026-04-05Z, 2026-09-06Z, 2026-10-04Z, 2026-10-25Z, 2026-11-01Z, 1945-09-16Z,
+      1800-01-01Z, 2100-01-01Z, -infinity, infinity, NULL}'::timestamptz[]) day) t (ts)"""
+
 _LOCAL = """
 CREATE TABLE assets (historian text, tag int, kind text, label varchar);
 INSERT INTO assets VALUES ('north', 1, 'pump', 'a'), ('north', 2, 'valve', 'B'),
@@ -142,7 +148,7 @@ def labs(create_plant):
         collate = 'COLLATE "en-x-icu"' if name != "north" and lab.historian.primary.value(_HAS_ICU) else ""
         columns = _COLUMNS.format(**_PLANTS[name], quality="quality", collate=collate)
         lab.historian.primary.sql(_PLANT.format(**_PLANTS[name], columns=columns, seed=seed / 10))
-        lab.historian.primary.sql(_TYPED)
+        lab.historian.primary.sql(f"{_TYPED}; {_INSTANTS}")
     return labs
 
 
@@ -177,7 +183,7 @@ def hub(request, labs):
         hub.sql("CREATE DATABASE local")
         with hub.connect(dbname="local") as union:
             _copy_union(labs, union)
-            union.execute(f"{_TYPED}; {_LOCAL}")
+            union.execute(f"{_TYPED}; {_INSTANTS}; {_LOCAL}")
         yield hub
 
 
@@ -269,6 +275,63 @@ def test_mirrors_filter_limit_aggregate_and_match_keys(sessions):
     for query, most in _PUSHED_DOWN.items():
         _compare(sessions, query)
         assert max(last_query(sessions[0], "rows").values()) <= most, query
+
+
+def test_local_time_follows_the_hubs_rules_whatever_a_mirrors_are(sessions):
+    """Vancouver's rules changed in release 2026b, and Oslo's past depends on how the database was built."""
+    differing = ["America/Vancouver", "Europe/Oslo", "CET", "EST5EDT"]
+    for zone in [*differing, "UTC", "America/Santiago", "America/Havana", "Australia/Lord_Howe", "AAA3BBB"]:
+        for session in sessions:
+            session.execute(f"SET timezone = '{zone}'")
+        named = zone if "/" in zone else "UTC"
+        years = "WHERE ts BETWEEN '1802-01-01' AND '2099-01-01'" if zone in differing else ""
+        query = f"""SELECT ts, ts::timestamp, date_trunc('Hours', ts), date_trunc('day', ts),
+            date_trunc('year', ts, '{named}'), local AT TIME ZONE '{named}'
+            FROM instants {years} GROUP BY 1, 2, 3, 4, 5, 6 ORDER BY 1"""
+        _compare(sessions, query, zone)
+        assert "GROUP BY" in str(rows(sessions[0], f"EXPLAIN {query}"))
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT count(*) FROM readings WHERE $1 = '' OR tag = $1::int",
+        "SELECT count(*) FROM readings WHERE $1 <> '' AND tag = $1::int",
+        "SELECT count(*) FROM readings WHERE alarm OR $1 <> '' AND tag = $1::int",
+        "SELECT count(*) FROM readings WHERE CASE $1::varchar WHEN '' THEN alarm ELSE tag = $1::int END",
+        "SELECT sum(CASE WHEN alarm AND $1 <> '' THEN id * $1::int ELSE length($1) END) FROM readings",
+        "SELECT sum(id * $1::int) FILTER (WHERE $1 <> ''), sum(id + length($1)) FROM readings",
+    ],
+    ids=["or", "and", "and_within_or", "simple_case", "case", "filter"],
+)
+def test_a_parameter_is_not_worked_out_where_the_query_guards_against_it(sessions, query):
+    for session in sessions:
+        session.execute(f"SET plan_cache_mode = force_generic_plan; PREPARE guarded (text) AS {query}")
+    for value in ("3", ""):
+        _compare(sessions, f"EXECUTE guarded ('{value}')")
+        assert set(last_query(sessions[0], "rows").values()) <= {1}
+
+
+def test_a_prepared_statement_goes_on_leaving_its_work_to_mirrors(sessions):
+    for rest in (
+        "WHERE ts AT TIME ZONE $1 > '2030-01-01'",
+        "ORDER BY ts AT TIME ZONE $1, id LIMIT 1",
+    ):
+        for session in sessions:
+            session.execute(f"DEALLOCATE ALL; PREPARE zoned (text) AS SELECT id FROM readings {rest}")
+        for _ in range(7):  # PostgreSQL considers a generic plan after five.
+            _compare(sessions, "EXECUTE zoned ('Asia/Tokyo')")
+        assert max(last_query(sessions[0], "rows").values()) <= 1, rest
+
+
+def test_nesting_does_not_make_a_mirrors_statement_huge(sessions):
+    for form in ("nullif({}, 1)", "({} IS DISTINCT FROM 1)::int", "CASE {} WHEN 1 THEN 2 WHEN 2 THEN 1 END"):
+        value = "id"
+        for _ in range(12):
+            value = form.format(value)
+        query = f"SELECT sum({value}) FROM readings"
+        assert len(str(rows(sessions[0], f"EXPLAIN {query}"))) < 20_000
+        _compare(sessions, query)
 
 
 def test_only_the_historians_that_can_match_are_asked(sessions):

@@ -140,6 +140,49 @@ def test_text_is_ordered_alike_wherever_the_work_is_done(hub, alice, north, sout
     }
 
 
+def test_a_query_may_have_characters_that_a_plants_encoding_lacks(hub, alice, north, south):
+    change(north, "CREATE TABLE units AS SELECT unnest('{Ω,°C,V}'::text[]) AS unit")
+    change(south, "CREATE TABLE units AS SELECT unnest('{°C,V}'::text[]) AS unit")
+    hub.sync_tables()
+    assert rows(alice, "SELECT historian FROM units WHERE unit = 'Ω'") == [("north",)]
+    join = "SELECT count(*) FROM units JOIN (VALUES ('{}'), ('°C')) v (unit) USING (unit)"
+    assert rows(alice, join.format("Ω")) == [(3,)]
+    for query in (join.format("€"), "SELECT FROM units WHERE unit = '°C'"):
+        alice.execute(query)
+        assert last_query(alice, "rows") == {"north": 1, "south": 1}
+
+
+def test_characters_are_not_counted_by_a_plant_in_sql_ascii(hub, alice, create_plant, monkeypatch):
+    monkeypatch.setenv("PGCLIENTENCODING", "UTF8")  # Or psycopg would give the lab bytes.
+    old = create_plant(pg_bin=HUB_SERVERS[0], initdb_args=["--encoding=SQL_ASCII"])
+    old.start()
+    old.wait_until_ready()
+    change(old, "CREATE TABLE raw AS SELECT '°C' AS unit")
+    hub.add_historian("old", old.historian)
+    try:
+        hub.sync_tables()
+        for test in ("length(unit) = 2", "unit LIKE '_C'", "unit LIKE ANY ('{__}')", "left(unit, 1) = '°'"):
+            assert rows(alice, f"SELECT unit FROM raw WHERE {test}") == [("°C",)], test
+    finally:
+        hub.sql("DROP SERVER old CASCADE")
+        hub.sync_tables()
+        old.stop()
+
+
+def test_each_cursor_warns_of_a_historian_that_it_leaves_out(hub, north):
+    change(north, "CREATE TABLE fetched ()")
+    hub.sync_tables()
+    hub.add_person("carol")
+    hub.map_role("carol", "south", user="nobody", password="wrong")
+    with hub.session("carol") as carol:
+        warnings = warnings_of(carol)
+        carol.execute("SET pgdiode.allow_partial = on")
+        carol.execute("BEGIN; DECLARE a CURSOR FOR TABLE fetched; DECLARE b CURSOR FOR TABLE fetched")
+        for cursor in "ab":
+            carol.execute(f"FETCH ALL {cursor}")
+    assert warnings == ['historian "south" refuses this reader, and is left out'] * 2
+
+
 def test_an_enum_keeps_its_order_while_plants_add_labels(hub, alice, north, south):
     for lab in (north, south):
         change(lab, "CREATE TYPE level AS ENUM ('low', 'high')")
