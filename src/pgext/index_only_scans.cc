@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "pgext/replay/visibility_clears.h"
 #include "pgext/self_test.h"
 #include "pgext/shared/shim.h"
 
@@ -40,6 +41,9 @@ bool WasAllVisible(IndexScanDesc scan) {
   LockBuffer(own.map, BUFFER_LOCK_SHARE);
   const XLogRecPtr changed = PageGetLSN(PageOf(own.map));
   LockBuffer(own.map, BUFFER_LOCK_UNLOCK);
+#if PG_VERSION_NUM >= 150000
+  if (changed > own.trusted_to) return replay::LastBitSetAt(own.map, changed) <= own.trusted_to;
+#endif
   return changed <= own.trusted_to;
 }
 
