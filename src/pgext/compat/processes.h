@@ -7,6 +7,7 @@ extern "C" {
 #include <libpq/auth.h>
 #include <postmaster/bgworker.h>
 #include <storage/pmsignal.h>
+#include <storage/procarray.h>
 #include <storage/shmem.h>
 }
 
@@ -44,6 +45,14 @@ inline bool HasRecoveryConflict(PGPROC& process) {
   return process.recoveryConflictPending;
 #endif
 }
+
+#if PG_VERSION_NUM >= 190000
+inline constexpr auto PROCSIG_RECOVERY_CONFLICT_LOCK = RECOVERY_CONFLICT_LOCK;
+inline constexpr auto PROCSIG_RECOVERY_CONFLICT_SNAPSHOT = RECOVERY_CONFLICT_SNAPSHOT;
+inline void CancelVirtualTransaction(VirtualTransactionId transaction, RecoveryConflictReason reason) {
+  SignalRecoveryConflictWithVirtualXID(transaction, reason);
+}
+#endif
 
 // The head of a ring that runs through PROCLOCK::procLink.
 inline auto* LocksOf(PGPROC& process, int partition) {

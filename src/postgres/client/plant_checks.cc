@@ -2,12 +2,13 @@
 
 #include <boost/algorithm/string.hpp>
 
+#include "postgres/wal/versions.h"
+
 namespace pgdiode {
 namespace {
 
 // A standby of 14.0 cannot get past a record that a crash left unfinished.
 constexpr int kOldestVersion = 140001;
-constexpr int kNewestMajor = 18;
 
 struct Rule {
   const char* setting;
@@ -95,9 +96,9 @@ ConnectOptions PlantSession(const ServerLife& server) {
 ConnectOptions PlantSessionBeside(const Connection& peer) { return PlantSession(peer.server()); }
 
 Result<> CheckVersion(int server_version) {
-  if (server_version >= kOldestVersion && server_version / 10000 <= kNewestMajor) return {};
+  if (server_version >= kOldestVersion && server_version / 10000 <= pg::kNewestMajor) return {};
   return Unsafe(fmt::format("the server is PostgreSQL {}.{}, but pgdiode works with 14.1 to {}",
-                            server_version / 10000, server_version % 10000, kNewestMajor),
+                            server_version / 10000, server_version % 10000, pg::kNewestMajor),
                 server_version < kOldestVersion ? "upgrade PostgreSQL" : "upgrade pgdiode");
 }
 

@@ -45,12 +45,12 @@ TEST(PlantChecks, AllFaultsAreNamedAtOnce) {
   }
 }
 
-TEST(PlantChecks, VersionsFrom14Point1To18AreAccepted) {
+TEST(PlantChecks, VersionsFrom14Point1To19AreAccepted) {
   EXPECT_TRUE(CheckVersion(140001));
-  EXPECT_TRUE(CheckVersion(180099));
+  EXPECT_TRUE(CheckVersion(190099));
   EXPECT_EQ(CheckVersion(140000).error().Text(),
-            "the server is PostgreSQL 14.0, but pgdiode works with 14.1 to 18. Hint: upgrade PostgreSQL");
-  EXPECT_EQ(CheckVersion(190000).error().hint, "upgrade pgdiode");
+            "the server is PostgreSQL 14.0, but pgdiode works with 14.1 to 19. Hint: upgrade PostgreSQL");
+  EXPECT_EQ(CheckVersion(200000).error().hint, "upgrade pgdiode");
 }
 
 TEST(PlantChecks, SlotNameCannotCarryACommand) {

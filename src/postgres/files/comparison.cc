@@ -43,7 +43,7 @@ bool MayBeVisible(const Expectation* table, uint32_t index) {
 // The WAL has long since moved on from such a segment, and there can be gigabytes of them.
 bool IsFinishedSegment(const Manifest& manifest, const Slice& slice, const FileName& name) {
   return name.directory != kCommitLog && slice.bytes.size() == kLogSegmentBytes &&
-         manifest.Find(SegmentOfLog(name.directory, name.segment + 2)) != nullptr;
+         manifest.Find(SegmentOfLog(name.directory, name.segment + 2, name.long_name)) != nullptr;
 }
 
 void LearnImage(Manifest& manifest, const Slice& slice) {

@@ -275,8 +275,11 @@ class PageLedger {
   static constexpr uint32_t kFilePages = WriteMarks::kFilePages, kSlruFiles = 1 << 18;
   static constexpr uint32_t kFirstPages = 32;  // Their marks are in the file's record.
   static constexpr uint32_t kBlockTags = BlockRef::kBytes / sizeof(PageTag);
-  static constexpr std::array<std::string_view, 5> kSlrus = {
-      "pg_xact/", "pg_subtrans/", "pg_commit_ts/", "pg_multixact/offsets/", "pg_multixact/members/"};
+  // From PostgreSQL 19 on, those names have 15 digits. The last five cover kSlruFiles.
+  static constexpr std::string_view kLongMembers = "pg_multixact/members/0000000000";
+  static constexpr std::array<std::string_view, 6> kSlrus = {"pg_xact/",      "pg_subtrans/",
+                                                             "pg_commit_ts/", "pg_multixact/offsets/",
+                                                             kLongMembers,    "pg_multixact/members/"};
   static constexpr Mark kUnwritten = 0, kUnknown = 1, kTagged = 1U << 30, kWritten = 1U << 31;
   // It has a relation's page's LSN and checksum, and PostgreSQL holds the rest against that checksum.
   static constexpr size_t kHeadBytes = 16;
@@ -343,7 +346,9 @@ class PageLedger {
   static Name NameOfSlru(File file) {
     const uint32_t place = file.number - kMaxFiles - 1;
     Name name{};
-    snprintf(name.data(), name.size(), "%s%04X", kSlrus[place / kSlruFiles].data(), place % kSlruFiles);
+    const std::string_view prefix = kSlrus[place / kSlruFiles];
+    snprintf(name.data(), name.size(), "%s%0*X", prefix.data(), prefix == kLongMembers ? 5 : 4,
+             place % kSlruFiles);
     return name;
   }
 

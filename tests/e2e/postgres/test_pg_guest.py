@@ -31,7 +31,10 @@ def test_settings_of_the_senders_role_do_not_reach_its_sessions(create_lab):
     h = lab.historian
     h.primary.sql("GRANT pgdiode_readers TO pgdiode")
     h.primary.sql('CREATE DATABASE "北"')
-    newer = {"transaction_timeout": "1s"} if int(h.primary.value("SHOW server_version_num")) >= 170000 else {}
+    version = int(h.primary.value("SHOW server_version_num"))
+    newer = {"transaction_timeout": "1s"} if version >= 170000 else {}
+    if version >= 190000:
+        newer["standard_conforming_strings"] = "on"  # It has no other value.
     for name, value in {**HOSTILE, **newer}.items():
         h.primary.sql(f"ALTER ROLE pgdiode SET {name} = {value if name == 'search_path' else repr(value)}")
     lab.start()

@@ -231,6 +231,8 @@ def test_the_plant_cannot_configure_the_mirror_or_its_own_sessions(start_lab: St
     def prepare(h: Historian) -> None:
         reload(h.primary, **{name: plants for name, (plants, _) in kept.items()})
         h.primary.sql('CREATE DATABASE "pümpe"')
+        if int(h.primary.value("SHOW server_version_num")) >= 190000:
+            del hostile["standard_conforming_strings"]  # It is always on.
         for name, value in hostile.items():
             h.primary.sql(f"ALTER ROLE postgres IN DATABASE \"pümpe\" SET {name} = '{value}'")
         h.primary.sql("ALTER ROLE postgres SET client_encoding = LATIN1")

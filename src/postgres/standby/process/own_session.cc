@@ -4,9 +4,10 @@ namespace pgdiode {
 namespace {
 
 // A value that the session has set outranks a reload too. The first two sources are this machine's.
+// The column `setting` is for display, and may be no valid value, as for timing_clock_source.
 constexpr const char* kPinAllOthers = R"(
     SELECT count(set_config(
-        name, CASE WHEN source IN ('default', 'environment variable') THEN setting ELSE boot_val END, false))
+        name, CASE WHEN source IN ('default', 'environment variable') THEN reset_val ELSE boot_val END, false))
     FROM pg_settings WHERE context IN ('user', 'superuser') AND source NOT IN ('client', 'override')
         AND boot_val IS NOT NULL AND strpos(name, '.') = 0 AND NOT starts_with(name, 'transaction_'))";
 
