@@ -1,4 +1,4 @@
-// A page of a table or an index, as storage/bufpage.h lays it out in PostgreSQL 14 to 18.
+// A page of a table or an index, as storage/bufpage.h lays it out in PostgreSQL 14 to 19.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-// The bytes of a page on which a primary and all its standbys agree, in PostgreSQL 14 to 18, and their
+// The bytes of a page on which a primary and all its standbys agree, in PostgreSQL 14 to 19, and their
 // digests.
 //
 // Only pages of a main fork may be given: a map's page can look like an empty page of a table.

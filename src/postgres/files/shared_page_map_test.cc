@@ -253,6 +253,8 @@ TEST_F(SharedPageMapTest, EveryByteOfALogCounts) {
 
   shared().Refuse(log, 31, 0);
   EXPECT_STREQ(shared().TakeRefusal().value().path.data(), "pg_multixact/members/1400A");
+  shared().Refuse(shared().Find("pg_multixact/members/00000000000000A"), 31, 0);
+  EXPECT_STREQ(shared().TakeRefusal().value().path.data(), "pg_multixact/members/00000000000000A");
   EXPECT_FALSE(shared().TakeRefusal());
   shared().Remove(log);
   EXPECT_TRUE(KnowsNothing(log, 31));
