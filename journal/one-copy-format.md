@@ -17,6 +17,8 @@ and any restart of either mirror threw it away. At 1 TB that is four hours witho
 A file whose stamp has changed is read again, and costs only its new pages, by the digests that the plant's later passes use. No digest covers hint bits, and the sibling may have been put back to
 another history meanwhile, so those pages lose their hints. Only main forks are skipped: maps and SLRU segments always come again.
 
+The simulator found a case that the first design missed. A sibling that has itself been rebuilt or restored has older pages than those held, so their digests failed. A file is now sent whole if the redo point has gone back.
+
 The stamps are of one machine. So a new mirror waits for the sibling that it began with, for as long as the last attempt took and at most 5 minutes, before it starts afresh from another source.
 
 With the tar stream gone, nothing wrote a tar archive but the sender, which wrote one in memory only to parse it again. It now passes on the entries, and the writer is deleted.

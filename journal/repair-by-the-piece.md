@@ -34,3 +34,8 @@ it finds no page to take, and rebuilds.
 **A sibling's page may be wrong under the right checksum and LSN.** The same holds for a sibling's whole database, so the same three guards apply. The sibling first compares the piece with its other siblings.
 The repaired database counts as inherited, so that the two are one witness in a vote; that rule knows kin by their base copy, so a sibling of another base copy is refused.
 And if a receiver holds a whole copy, the database is compared with it before it opens. That comparison still reads the whole database, and could be narrowed to the repaired files.
+
+## Tried
+
+- Under a load that keeps a table's sum, eight pages were damaged and the mirror was killed within 0.15 s of finding that, twelve times each on PostgreSQL 14 and 18. That gave 23 repairs, one rebuild and no wrong answer.
+- Two runs of `scripts/chaos` with damaged files had 64 faults and 20 repairs, and kept every promise that they tested. One was on 18, with a plant that has no checksums.

@@ -1,9 +1,27 @@
 """Damage to a table or an index costs its pages, which a sibling gives."""
 
 import os
+import random
+import time
 
-from files_tools import PAGE, as_superuser, ask, builds, file_of, fill, flip, kill, overwrite, repairs, settle
+import pytest
+from files_tools import (
+    DAMAGE,
+    PAGE,
+    as_superuser,
+    ask,
+    builds,
+    file_of,
+    fill,
+    flip,
+    kill,
+    overwrite,
+    repairs,
+    settle,
+    wait_for_right_answer,
+)
 from plant_tools import assert_mirrored
+from steps import repeating
 
 from lab import compare, wait_for
 
@@ -36,3 +54,40 @@ def test_bad_stale_and_missing_pages_are_replaced_without_a_rebuild(start_lab):
     assert compare.corruption(mirror) == []
     assert builds(mirror) == 1
     assert sorted(repairs(mirror)) in ([2, 5], [3, 5])
+
+
+@pytest.mark.long
+def test_kills_in_a_repair_under_load_give_no_wrong_answer(start_lab):
+    """Each transaction keeps the table's sum, so a page of another moment would change it."""
+    h = start_lab(fill, mirrors=2).historian
+    sibling, mirror = h.mirrors
+    right = ask(h.primary)
+    draw = random.Random(43)
+
+    def move_a_unit():
+        one, other = random.sample(range(1, 4000), 2)
+        h.primary.sql(
+            "UPDATE samples SET value = value + CASE id WHEN %s THEN 1 ELSE -1 END WHERE id IN (%s, %s)",
+            *(one, one, other),
+        )
+
+    with repeating(move_a_unit, 0.01):
+        for _ in range(12):
+            settle(h)
+            table = file_of(h, mirror, "samples")
+            kill(mirror)
+            for page in (*draw.sample(range(20), 5), 200, 300, 400):
+                flip(table, (page + 1) * PAGE - 8)
+            h.primary.sql("CHECKPOINT")
+            sibling.wait_for_lsn(h.primary.lsn(), 60)
+            as_superuser(h, sibling, "CHECKPOINT")
+            found = mirror.log().count(DAMAGE)
+            mirror.start()
+            wait_for(lambda: mirror.log().count(DAMAGE) > found, "the damage to be found", interval=0.002)
+            time.sleep(draw.uniform(0, 0.15))
+            kill(mirror)
+            mirror.start()
+            wait_for_right_answer(mirror, right)
+    assert repairs(mirror)
+    print(f"{len(repairs(mirror))} repairs and {builds(mirror) - 1} rebuilds")
+    assert_mirrored(h)
