@@ -21,7 +21,7 @@ SHARDS = {
     "names": lambda major: [*migrations.cases(GROUPS["names"], major)],
     "running": lambda major: [*running.definitions(), *running.call_chains()],
     "rebuilds": lambda major: [
-        *rebuilds.new_files(),
+        *rebuilds.new_files(major),
         *rebuilds.long_values(),
         *rebuilds.indexes(),
         *rebuilds.concurrent_commands(),

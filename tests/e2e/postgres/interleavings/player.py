@@ -18,7 +18,7 @@ _FRESH = """DROP SCHEMA IF EXISTS s, api, aside, early, late, next, other, past,
     CREATE SCHEMA s"""
 _CASES_PER_VACUUM = 20
 # PostgreSQL does not say whose pin a process waits for, so it may be any reader's.
-_BLOCKERS = """SELECT unnest(CASE WHEN wait_event_type = 'BufferPin'
+_BLOCKERS = """SELECT unnest(CASE WHEN wait_event IN ('BufferPin', 'BufferCleanup')
     THEN ARRAY(SELECT pid FROM pg_stat_activity WHERE usename = 'reader') ELSE pg_blocking_pids(pid) END)
     FROM pg_stat_get_activity({})"""
 

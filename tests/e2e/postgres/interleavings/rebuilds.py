@@ -32,7 +32,7 @@ def _forgetting(name: str, tables: str, deletion: str, changes: list[str], *read
     return Case(name, tables, [deletion, FORGET, *changes], numbered, forgets=True)
 
 
-def new_files() -> Iterator[Case]:
+def new_files(major: int) -> Iterator[Case]:
     query = "SELECT count(*) FROM meters WHERE {} BETWEEN 1 AND 100".format
     for change in [
         "VACUUM meters",
@@ -45,6 +45,7 @@ def new_files() -> Iterator[Case]:
         "ALTER TABLE meters ADD UNIQUE (tag)",
         "ALTER TABLE meters ALTER tag TYPE bigint",
         "TRUNCATE meters",
+        *(["REPACK meters", "REPACK (CONCURRENTLY) meters"] if major >= 19 else []),
     ]:
         deletion = "DELETE FROM meters WHERE id <= 40"
         yield _forgetting(change, METERS, deletion, [change], older(query("id")), older(query("tag")))
