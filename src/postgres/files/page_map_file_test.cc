@@ -86,6 +86,26 @@ TEST(PageMapFileTest, AfterFailuresAndAPowerCutItHasTheLastSaveOrALaterAttempt) 
   }
 }
 
+TEST(PageMapFileTest, AFailedReadChangesNothingAndIsDamageOnlyIfItLasts) {
+  Rig rig(9);
+  for (Manifest* each : {&rig.manifest, &rig.model}) each->Edit("base/3/1").tags.Set(each->blocks(), 100, 5);
+  ASSERT_TRUE(rig.file.Save(rig.manifest));
+  rig.manifest.blocks().DropUnchanged();
+  const effect::Page vacuum{"base/3/1", 100, effect::Page::kMadeVisible};
+  const Lsn end = rig.model.position() + 8;
+
+  rig.disk.SetFaults({.read = 1});
+  for (int attempt = 1; attempt <= 5; ++attempt) {
+    rig.manifest.Apply(vacuum, end);
+    const Result<> read = rig.manifest.blocks().Check();
+    ASSERT_FALSE(read);
+    EXPECT_EQ(read.error().code == kDamaged, attempt == 5);
+  }
+  rig.disk.SetFaults({});
+  for (Manifest* each : {&rig.manifest, &rig.model}) each->Apply(vacuum, end);
+  EXPECT_EQ(Flat(rig.manifest).value(), Flat(rig.model).value());
+}
+
 TEST(PageMapFileTest, AFullDiskFailsTheSaveAndLosesNothing) {
   Rig rig(1);
   rig.disk.SetFaults({.capacity = 0});
