@@ -166,14 +166,13 @@ Result<> CopySibling(const MirrorConfig& config, const Endpoint& sibling, const 
   TRY(channel->Send({}));
   CopyCheck check(workshop.pgdata());
   TRY(ReceivePass(*channel, sibling.Text(), workshop, check, transfer));
-  const Bytes manifest = TRY(ReceiveStream(*channel));
+  TRY(TakeInFromSibling(workshop.pgdata(), [&] { return channel->Receive(); }));
   const auto branch = Branch::Parse(TRY(channel->Receive()));
   if (!branch) return Fail("it no longer knows where the WAL for its copy came from");
   const auto frames = [&]() -> Result<std::vector<Frame>> { return ParseFrames(TRY(channel->Receive())); };
   TRY(Follower::Create(RealDisk(), workshop.root(), *branch, config.keys.verifier, frames));
   channel.reset();
 
-  TRY(TakeInFromSibling(workshop.pgdata(), manifest));
   TRY(check.Prove(TRY(SumsFile::Open(workshop.sums())).found(), transfer.Checking(), stop));
   TRY(check.StampWhatMatchesManifest());
   TRY(MarkInherited(workshop.root()));

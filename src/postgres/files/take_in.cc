@@ -140,12 +140,7 @@ Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_tok
   return MarkTakenIn(pgdata);
 }
 
-Result<> TakeInFromSibling(const Path& pgdata, ByteView flat) {
-  const ByteSource flat_manifest = [&]() -> Result<Bytes> {
-    const ByteView piece = flat.first(std::min<size_t>(flat.size(), 1 << 20));
-    flat = flat.subspan(piece.size());
-    return Bytes(piece.begin(), piece.end());
-  };
+Result<> TakeInFromSibling(const Path& pgdata, const ByteSource& flat_manifest) {
   Manifest manifest;
   PageMapFile page_map(RealDisk(), pgdata);
   TRY(page_map.Create(manifest));

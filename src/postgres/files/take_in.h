@@ -27,7 +27,7 @@ Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_tok
 
 // For a sibling's copy, with the sibling's ExportFlat() from after the copy's end. All its files
 // will be held against that before they are served.
-Result<> TakeInFromSibling(const Path& pgdata, ByteView flat);
+Result<> TakeInFromSibling(const Path& pgdata, const ByteSource& flat_manifest);
 
 // Whether the directory in this place was ever taken in. The mark lies beside it, so that neither losing the
 // manifest nor putting back older files can pass for an upgrade.
