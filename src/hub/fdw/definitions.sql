@@ -78,7 +78,9 @@ CREATE TYPE pgdiode.column_definition AS
   (name text COLLATE "C", type oid, typmod int, collation_oid oid, options text[]);
 
 CREATE VIEW pgdiode.wanted_definitions AS
-  SELECT schema_name, table_name, ARRAY['absent_at=' || absent_at::text, 'encodings=' || encodings::text] AS options,
+  SELECT schema_name, table_name,
+         ARRAY['schema_name=' || schema_name, 'table_name=' || table_name,
+               'absent_at=' || absent_at::text, 'encodings=' || encodings::text] AS options,
          coalesce(columns, '{}') AS columns
   FROM pgdiode.wanted_tables LEFT JOIN (
     SELECT schema_name, table_name,
@@ -90,11 +92,12 @@ CREATE VIEW pgdiode.wanted_definitions AS
   ) c USING (schema_name, table_name);
 
 CREATE VIEW pgdiode.present_definitions AS
-  SELECT nspname::text AS schema_name, relname::text AS table_name, ftoptions AS options,
+  SELECT (SELECT option_value FROM pg_options_to_table(ftoptions) WHERE option_name = 'schema_name') AS schema_name,
+         (SELECT option_value FROM pg_options_to_table(ftoptions) WHERE option_name = 'table_name') AS table_name,
+         ftoptions AS options,
          ARRAY(SELECT (attname, atttypid, atttypmod, attcollation, attfdwoptions)::pgdiode.column_definition
-               FROM pg_attribute WHERE attrelid = c.oid AND attnum > 1 AND NOT attisdropped ORDER BY attnum) AS columns
+               FROM pg_attribute WHERE attrelid = ftrelid AND attnum > 1 AND NOT attisdropped ORDER BY attnum) AS columns
   FROM pg_foreign_table JOIN pg_foreign_server s ON s.oid = ftserver
-       JOIN pg_class c ON c.oid = ftrelid JOIN pg_namespace n ON n.oid = relnamespace
   WHERE srvname = 'all historians';
 
 CREATE VIEW pgdiode.column_drift AS

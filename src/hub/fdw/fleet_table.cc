@@ -7,10 +7,22 @@ extern "C" {
 }
 
 namespace pgdiode::hub {
+namespace {
+
+const char* RequiredOption(Oid table, const char* name) {
+  const char* const value = TextOption(GetForeignTable(table)->options, name);
+  if (value == nullptr) {
+    ereport(ERROR, errcode(ERRCODE_FDW_OPTION_NAME_NOT_FOUND),
+            errmsg("foreign table \"%s\" needs the option \"%s\"", get_rel_name(table), name));
+  }
+  return value;
+}
+
+}  // namespace
 
 FleetTable::FleetTable(Oid table, const List* columns)
-    : schema_(get_namespace_name(get_rel_namespace(table))),
-      name_(get_rel_name(table)),
+    : schema_(RequiredOption(table, "schema_name")),
+      name_(RequiredOption(table, "table_name")),
       name_sql_(psprintf("%s.%s", Quoted(schema_), Quoted(name_))),
       absent_at_(ListOption(GetForeignTable(table)->options, "absent_at")),
       encodings_(table),

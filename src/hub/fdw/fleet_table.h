@@ -1,4 +1,4 @@
-// A foreign table, which stands for the table of the same name at every plant.
+// A foreign table, which stands for the table that its options name at every plant.
 #pragma once
 
 #include "hub/fdw/encodings.h"

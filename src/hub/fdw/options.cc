@@ -41,7 +41,7 @@ bool IsAllowed(const char* name, Oid catalog) {
     case UserMappingRelationId:
       return IsOneOf(name, {"user", "password", "sslcert", "sslkey"});
     case ForeignTableRelationId:
-      return IsOneOf(name, {"absent_at", "encodings"});
+      return IsOneOf(name, {"schema_name", "table_name", "absent_at", "encodings"});
     case AttributeRelationId:
       return IsOneOf(name, {"absent_at", "column_name", "nondeterministic"});
     default:

@@ -36,15 +36,22 @@ CREATE FUNCTION pgdiode.options_sql(options text[], verb text) RETURNS text LANG
   SELECT 'OPTIONS (' || string_agg(format('%s %I %L', verb, option_name, option_value), ', ') || ')'
   FROM pg_options_to_table(options));
 
--- Creates, alters or drops one foreign table. Returns 'dropped' or 'replaced' if the views on it are gone.
+-- Creates, alters or drops one foreign table, and the view that shows it under the plants' name: SQLAlchemy, and
+-- with it pandas, overlooks foreign tables. Returns 'dropped' or 'replaced' if the views on it are gone.
 CREATE FUNCTION pgdiode.sync_table(schema_name text, table_name text, wanted pgdiode.wanted_definitions,
                                    present pgdiode.column_definition[]) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  target text := format('FOREIGN TABLE %I.%I', schema_name, table_name);
+  shown text := format('%I.%I', schema_name, table_name);
+  hidden text := 'pgdiode.table_' ||
+    left(encode(sha256(convert_to(ARRAY[schema_name, table_name]::text, 'UTF8')), 'hex'), 32);
+  target text := 'FOREIGN TABLE ' || hidden;
   outcome text := CASE WHEN present IS NULL THEN 'created' ELSE 'altered' END;
   c record;
 BEGIN
+  IF present IS NOT NULL THEN
+    EXECUTE 'LOCK ' || shown;  -- The view and then its table, in the same order as a query.
+  END IF;
   -- Columns are only ever added at the end, so that every hub has them in the same order.
   IF wanted.columns IS NULL OR EXISTS (
        SELECT FROM generate_subscripts(present, 1) i, LATERAL (SELECT present[i] AS p, wanted.columns[i] AS w) pair
@@ -70,8 +77,10 @@ BEGIN
       EXECUTE format('CREATE SCHEMA %1$I; GRANT USAGE ON SCHEMA %1$I TO PUBLIC', schema_name);
     END IF;
     -- The mirrors decide who may read what.
-    EXECUTE format('CREATE %s (historian text NOT NULL) SERVER "all historians" %s; GRANT SELECT ON %I.%I TO PUBLIC',
-                   target, pgdiode.options_sql(wanted.options, ''), schema_name, table_name);
+    EXECUTE format('CREATE %s (historian text NOT NULL) SERVER "all historians" %s; GRANT SELECT ON %s TO PUBLIC',
+                   target, pgdiode.options_sql(wanted.options, ''), hidden);
+    -- This fails if an object of the hub's has that name.
+    EXECUTE format('CREATE VIEW %1$s AS SELECT; GRANT SELECT ON %1$s TO PUBLIC', shown);
   END IF;
 
   FOR c IN SELECT * FROM unnest(wanted.columns) WITH ORDINALITY LOOP
@@ -82,6 +91,7 @@ BEGIN
                      pgdiode.options_sql(c.options, ''), 'COLLATE ' || nullif(c.collation_oid, 0)::regcollation);
     END IF;
   END LOOP;
+  EXECUTE format('CREATE OR REPLACE VIEW %s WITH (security_invoker) AS SELECT * FROM %s %I', shown, hidden, table_name);
   RETURN outcome;
 END
 $$;

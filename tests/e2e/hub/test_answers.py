@@ -265,7 +265,7 @@ _PUSHED_DOWN = {
     "SELECT count(*) FROM assets a WHERE NOT EXISTS (SELECT FROM readings WHERE id = a.tag)": 4,
     "SELECT count(*) FROM assets a WHERE EXISTS (SELECT FROM readings WHERE id = a.tag)": 4,
     "WITH s AS MATERIALIZED (SELECT tag FROM setpoints) SELECT sum(id) FROM readings JOIN s ON s.tag = id": 8,
-    "SELECT to_jsonb(r), tableoid::regclass::text FROM readings r WHERE id = 9 ORDER BY historian": 1,
+    "SELECT to_jsonb(r) FROM readings r WHERE id = 9 ORDER BY historian": 1,
 }
 
 
@@ -412,9 +412,10 @@ def test_what_a_hub_cannot_do_is_refused(sessions):
     fleet.execute("SET pgdiode.allow_partial = on")
     with fails("22012", 'historian "east": division by zero'):
         fleet.execute("SELECT sum(1 / (id - 7)) FROM readings WHERE historian = 'east'")
+    ((foreign_table,),) = rows(fleet, "SELECT min(ftrelid)::regclass::text FROM pg_foreign_table")
     with fails("0A000", "system columns"):
-        fleet.execute("SELECT ctid FROM readings")
-    with fails("42501", "permission denied for foreign table"):
+        fleet.execute(f"SELECT ctid FROM {foreign_table}")
+    with fails("42501", "permission denied for view"):
         fleet.execute("DELETE FROM readings")
     with fails("0A000", "cannot be read under REPEATABLE READ"):
         fleet.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM readings")

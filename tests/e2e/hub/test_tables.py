@@ -52,6 +52,9 @@ def test_each_table_and_view_appears_once_and_the_digest_tells_of_changes(hub, a
     assert hub.sync_tables() == {f"grid.{name}": "created" for name in ("parted", "seen", "kept", "hyper")}
     assert hub.sync_tables() == {}
     assert sorted(rows(alice, "TABLE grid.kept")) == [("north", 1), ("south", 1)]
+    # Some tools list only tables and views, and no foreign tables.
+    listed = "SELECT table_type FROM information_schema.tables WHERE table_schema = 'grid'"
+    assert rows(alice, listed) == [("VIEW",)] * 4
 
     before = digests()
     change(north, "CREATE TABLE grid.part_2 PARTITION OF grid.parted FOR VALUES IN (2); ANALYZE grid.parted")
@@ -209,7 +212,7 @@ def test_an_enum_keeps_its_order_while_plants_add_labels(hub, alice, north, sout
 def test_names_from_the_plants_stay_text(hub, alice, north):
     odd = """a"b'; DROP SCHEMA pgdiode; -- \\ $$ %s {x,y}=é"""
     name = sql.Identifier(odd)
-    hub.sql("CREATE TABLE taken AS SELECT 1 AS mine")
+    hub.sql("CREATE VIEW taken AS SELECT 1 AS mine")
     change(
         north,
         sql.SQL(
