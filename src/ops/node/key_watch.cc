@@ -1,5 +1,7 @@
 #include "ops/node/key_watch.h"
 
+#include <sys/stat.h>
+
 #include "link/spool/state_file.h"
 
 namespace pgdiode {
@@ -7,6 +9,8 @@ namespace {
 
 constexpr Duration kInterval = 500ms;
 constexpr Duration kStrangerMemory = 5s;
+// A file system's clock may be so coarse that a second change leaves a file's time as it was.
+constexpr int kLoadsOfOneStamp = 6;
 
 const KeyState* Find(const std::vector<KeyState>& keys, const KeyState& wanted) {
   const auto found = std::ranges::find(keys, wanted.Name(), &KeyState::Name);
@@ -98,6 +102,18 @@ Result<> KeyWatch::Reload(const std::function<void()>& changed) {
   return {};
 }
 
+Result<> KeyWatch::ReloadIfChanged(const std::function<void()>& changed) {
+  struct stat file {};
+  const bool found = stat(config_.keys.file.c_str(), &file) == 0;
+  const std::array<int64_t, 3> stamp = {static_cast<int64_t>(file.st_ino), file.st_ctim.tv_sec,
+                                        file.st_ctim.tv_nsec};
+  if (!found || std::exchange(stamp_, stamp) != stamp) loads_ = 0;
+  if (loads_ >= kLoadsOfOneStamp) return {};
+  TRY(Reload(changed));
+  ++loads_;
+  return {};
+}
+
 // The logbook comes first, so a crash may repeat an entry but cannot lose one.
 Result<> KeyWatch::Save() {
   TRY(config_.logbook->Flush());
@@ -114,7 +130,7 @@ Result<> KeyWatch::Save() {
 void KeyWatch::Poll(Instant now, const std::function<void()>& changed) {
   if (now >= due_) {
     due_ = now + kInterval;
-    const Result<> reloaded = Reload(changed);
+    const Result<> reloaded = ReloadIfChanged(changed);
     troubles_.Set("key file", reloaded ? "" : "the keys in use stay, since " + reloaded.error().Text());
     const Verifier& verifier = config_.keys.verifier;
     const auto stranger = verifier.TakeStranger();

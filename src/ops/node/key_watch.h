@@ -32,12 +32,15 @@ class KeyWatch {
   Result<> Check(const std::vector<KeyState>& next, bool running) const;
   void Adopt(const std::vector<KeyState>& next);
   Result<> Reload(const std::function<void()>& changed);
+  Result<> ReloadIfChanged(const std::function<void()>& changed);
   Result<> Save();
 
   const NodeConfig config_;
   Guarded<std::vector<KeyState>> in_force_;
   std::vector<KeyState> known_;  // Those, and any others that were ever seen to be revoked.
   std::vector<KeyState> saved_;
+  std::array<int64_t, 3> stamp_{};  // It changes with the key file.
+  int loads_ = 0;                   // Of the file with that stamp.
   Instant due_;
   Instant stranger_until_;
   Troubles troubles_;

@@ -19,22 +19,24 @@ Fibres::Fibres(Receiver& receiver, std::vector<Inlet> inlets)
   for (const Inlet& inlet : inlets_) inlet.queue->WakeFor(std::bind_front(&Receiver::Awaits, &receiver_));
 }
 
-void Fibres::Start(Threads& threads) {
+void Fibres::Start(Threads& threads, const std::function<void()>& on_job) {
   for (size_t i = 0; i < inlets_.size(); ++i)
-    threads.Start("open", [this, i](const std::stop_token& stop) { Open(i, stop); });
+    threads.Start("open", [this, i, on_job](const std::stop_token& stop) { Open(i, on_job, stop); });
 }
 
 void Fibres::Want(const std::vector<KeyId>& tags) {
   for (const Inlet& inlet : inlets_) inlet.queue->Want(tags);
 }
 
-void Fibres::Open(size_t fibre, const std::stop_token& stop) {
+void Fibres::Open(size_t fibre, const std::function<void()>& on_job, const std::stop_token& stop) {
   while (const auto batch = inlets_[fibre].queue->Take(stop)) {
     const std::lock_guard lock(taking_);
     const uint64_t missed = receiver_.counters().missed;
+    const uint64_t jobs = receiver_.solve_work().count();
     // In this order, so that a pause in between cannot make a beacon look younger.
     const Duration waited = Now() - batch->arrived;
     receiver_.Take(batch->datagrams.Views(), batch->arrived, WallNow() - waited, fibre);
+    if (receiver_.solve_work().count() != jobs) on_job();
     // The kernel counts joined datagrams as one drop, but the gap in the sender's count gives their number.
     if (batch->after_overflow) missed_at_socket_ += std::max(receiver_.counters().missed, missed) - missed;
   }

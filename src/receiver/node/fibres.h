@@ -15,8 +15,9 @@ class Fibres {
   };
   Fibres(Receiver& receiver, std::vector<Inlet> inlets);
 
-  // `threads` must end before this does.
-  void Start(Threads& threads);
+  // `threads` must end before this does. `on_job` is called when packets have given the receiver something to
+  // solve.
+  void Start(Threads& threads, const std::function<void()>& on_job);
   void Want(const std::vector<KeyId>& tags);
 
   // The receiver's counters, with what came to a socket and was for no historian.
@@ -29,7 +30,7 @@ class Fibres {
   std::string Trouble(Instant now) const;
 
  private:
-  void Open(size_t fibre, const std::stop_token& stop);
+  void Open(size_t fibre, const std::function<void()>& on_job, const std::stop_token& stop);
   uint64_t Sum(const std::function<uint64_t(Intake::Queue&)>& count) const;
   bool Dark(size_t fibre, Instant now) const;
 

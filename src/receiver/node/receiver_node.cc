@@ -3,12 +3,13 @@
 #include <fmt/ranges.h>
 
 #include "base/disk_watch.h"
+#include "base/task.h"
+#include "base/turnstile.h"
 #include "link/channel/client.h"
 #include "link/channel/server.h"
 #include "receiver/hole_watch.h"
 #include "receiver/import.h"
 #include "receiver/node/fibres.h"
-#include "receiver/node/turnstile.h"
 
 namespace pgdiode {
 namespace {
@@ -30,19 +31,24 @@ class ReceiverNode final : public Node {
   Result<> Start() {
     server_ = TRY(ChannelServer::Start(config_.channel, *config_.keys.channel,
                                        std::bind_front(&ReceiverNode::Answer, this)));
-    fibres_.Start(threads_);
-    for (int i = 0; i < kSolvers; ++i)
-      threads_.Start("solve", [this](const std::stop_token& stop) { Solve(stop); });
+    // Each wakes the one before it, which outlives it.
+    for (Task* helper = nullptr; std::optional<Task> & solver : solvers_)
+      helper = &solver.emplace([this, helper](const std::stop_token&) { return Solve(helper); });
+    fibres_.Start(threads_, [this] {
+      for (std::optional<Task>& solver : solvers_) solver->Wake();
+    });
     for (const Endpoint& peer : config_.peers) {
       threads_.Start("peer", [this, peer](const std::stop_token& stop) { FollowPeer(peer, stop); });
     }
-    threads_.Every("disk", Receiver::kTick, [this] {
+    maintaining_.emplace(Receiver::kTick, [this] {
       disk_watch_.Begin(Now());
+      const uint64_t jobs = receiver_->solve_work().count();
       receiver_->Maintain(Now());
+      if (receiver_->solve_work().count() != jobs) solvers_.back()->Wake();
       gathered_bytes_ = receiver_->ScratchBytes();  // It can wait for the disk, which Status() must not.
       disk_watch_.End();
     });
-    threads_.Every("health", Receiver::kTick, [this] {
+    assessing_.emplace(Receiver::kTick, [this] {
       const Health health = Assess();
       health_log_.Note(health);
       receiver_->troubles().Note("data_dir", disk_watch_.Answers("receiver", Now()));
@@ -172,12 +178,10 @@ class ReceiverNode final : public Node {
     }
   }
 
-  void Solve(const std::stop_token& stop) {
-    while (!stop.stop_requested()) {
-      const uint64_t seen = receiver_->solve_work().count();
-      if (!solving_.Pass([this] { return receiver_->Solve(); }))
-        receiver_->solve_work().Wait(seen, Now() + 1h, stop);
-    }
+  Instant Solve(Task* helper) {
+    if (!solving_.Pass([this] { return receiver_->Solve(); })) return Instant::max();
+    if (helper) helper->Wake();  // One solution may allow several more.
+    return Now();
   }
 
   Result<> RunImport(const ImportRequest& request, Channel& channel, const std::stop_token& stop) {
@@ -267,6 +271,9 @@ class ReceiverNode final : public Node {
   DiskWatch disk_watch_;
   HealthLog health_log_;
   std::unique_ptr<ChannelServer> server_;
+  std::array<std::optional<Task>, kSolvers> solvers_;
+  std::optional<Task> maintaining_;
+  std::optional<Task> assessing_;
   Threads threads_;
 };
 

@@ -1,4 +1,4 @@
-#include "receiver/node/turnstile.h"
+#include "base/turnstile.h"
 
 #include <gtest/gtest.h>
 

@@ -17,25 +17,35 @@ class Turnstile {
   template <typename Work>
   auto Pass(Work work) {
     std::unique_lock lock(mutex_);
-    const auto mine = line_.insert(line_.end(), Instant::max());
-    const auto counts = [](Instant expiry) { return expiry > Now(); };
-    while (static_cast<size_t>(std::count_if(line_.begin(), mine, counts)) >= places_)
-      left_.wait_for(lock, patience_ / 4);
-    *mine = Now() + patience_;
+    const auto mine = line_.emplace(line_.end());
+    while (!MayEnter(mine)) mine->called.wait_for(lock, patience_ / 4);
+    mine->expiry = Now() + patience_;
     lock.unlock();
     auto result = work();
     lock.lock();
     line_.erase(mine);
-    left_.notify_all();
+    for (auto next = line_.begin(); next != line_.end() && MayEnter(next); ++next) next->called.notify_one();
     return result;
   }
 
  private:
+  struct Visitor {
+    Instant expiry = Instant::max();  // When it stops counting, which one that still waits never does.
+    std::condition_variable called;
+  };
+
+  bool MayEnter(std::list<Visitor>::const_iterator visitor) const {
+    const Instant now = Now();
+    size_t ahead = 0;
+    for (auto other = line_.begin(); other != visitor && ahead < places_; ++other)
+      ahead += other->expiry > now;
+    return ahead < places_;
+  }
+
   const size_t places_;
   const Duration patience_;
   std::mutex mutex_;
-  std::condition_variable left_;
-  std::list<Instant> line_;  // When each stops counting, which one that still waits never does.
+  std::list<Visitor> line_;
 };
 
 }  // namespace pgdiode
