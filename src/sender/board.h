@@ -32,6 +32,7 @@ struct Board {
   std::string inventory;
   std::optional<InventoryLease> inventory_lease;  // Without one, the inventory never grows old.
   std::set<uint32_t> changed_databases;  // Whose catalogs the log has changed since their rights were read.
+  uint64_t catalog_commits = 0;          // Counts those changes.
   std::deque<Bytes> rights_pieces;       // Each waits for a WAL frame to carry it.
 
   uint64_t copy_requests =

@@ -8,12 +8,15 @@ namespace pgdiode {
 
 // Settings change with no trace in the WAL. So the plant counts as heard only up to when they were
 // last found unchanged, and no mirror is live or opens on settings that nobody has looked at.
+//
+// The questions that date the plant also show whether it has reloaded. While it has not, one look holds until
+// the next is due.
 class InventoryLease {
  public:
-  // From one look to the next. It adds to every mirror's age.
-  static constexpr Duration kInterval = 200ms;
+  static constexpr Duration kInterval = 1s;  // From one look to the next.
 
-  explicit InventoryLease(Instant now) : from_(now), earlier_(now - kAgeAtStart), until_(earlier_) {}
+  explicit InventoryLease(Instant now)
+      : from_(now), earlier_(now - kAgeAtStart), until_(earlier_), reloaded_(now) {}
 
   // The inventory was still right at `checked`, and WAL that carries it was committed by `committed`.
   void Renew(Instant checked, Instant committed) {
@@ -23,8 +26,13 @@ class InventoryLease {
   }
   // Nothing has changed from the last renewal up to `checked`.
   void Extend(Instant checked) { until_ = std::max(until_, checked); }
-  // Given that the log covers all commits up to `heard`.
-  Instant Limit(Instant heard) const { return std::min(heard, heard >= from_ ? until_ : earlier_); }
+  // The settings may have changed by `now`.
+  void NoteReload(Instant now) { reloaded_ = now; }
+  // Given that the log covers all commits up to `heard`, and that every reload until then has been noted.
+  Instant Limit(Instant heard) const {
+    const Instant checked = heard >= from_ ? until_ : earlier_;
+    return std::min(heard, checked > reloaded_ ? checked + kInterval : checked);
+  }
 
  private:
   static constexpr Duration kAgeAtStart = 5s;  // More than a live mirror may have.
@@ -32,6 +40,7 @@ class InventoryLease {
   Instant from_;
   Instant earlier_;
   Instant until_;
+  Instant reloaded_;
 };
 
 }  // namespace pgdiode

@@ -12,14 +12,15 @@ TEST(InventoryLease, ThePlantIsNotHeardUntilTheLogCarriesTheFirstInventory) {
   EXPECT_LT(lease.Limit(kStart + 1s), kStart);
   lease.Renew(kStart + 1s, kStart + 2s);
   EXPECT_LT(lease.Limit(kStart + 1500ms), kStart);
-  EXPECT_EQ(lease.Limit(kStart + 2s), kStart + 1s);
+  EXPECT_EQ(lease.Limit(kStart + 1min), kStart + 1s + InventoryLease::kInterval);
 }
 
-TEST(InventoryLease, ThePlantIsNeverHeardLaterThanItsSettingsWereSeen) {
+TEST(InventoryLease, APlantThatHasReloadedIsNeverHeardLaterThanItsSettingsWereSeen) {
   InventoryLease lease(kStart);
   lease.Renew(kStart, kStart);
   lease.Extend(kStart + 800ms);
   lease.Renew(kStart + 1s, kStart + 2s);
+  lease.NoteReload(kStart + 1100ms);
   EXPECT_EQ(lease.Limit(kStart + 500ms), kStart + 500ms);
   EXPECT_EQ(lease.Limit(kStart + 1500ms), kStart + 800ms);
   EXPECT_EQ(lease.Limit(kStart + 1min), kStart + 1s);

@@ -13,7 +13,11 @@ namespace {
 constexpr Duration kAskSpacing = 1ms;
 constexpr Duration kCommitSpacing = 4ms;
 constexpr Duration kPromptAnswer = 2ms;
-constexpr Duration kIdleInterval = 200ms;
+// Otherwise it is asked this often while it has WAL that may not leave yet,
+constexpr Duration kWaitingInterval = 150ms;
+// and once between two heartbeats while it has none. That adds to the age of an idle plant's mirrors.
+constexpr Duration kIdleInterval = 550ms;
+constexpr Duration kLoneCommitSpacing = 200ms;
 // The WAL writer takes 200 ms by default, and may be told to take 10 s.
 constexpr Duration kFlushAfter = 300ms;
 constexpr Duration kRetryRefusedFlush = 30s;  // Each refusal is a line in the plant's log.
@@ -30,8 +34,7 @@ constexpr const char* kCommit =
     "DO $$BEGIN PERFORM pg_logical_emit_message(true, 'pgdiode', ''); COMMIT; END$$";
 
 constexpr const char* kReading =
-    "SELECT pg_current_wal_insert_lsn(), pg_current_wal_flush_lsn(), "
-    "current_setting('synchronous_standby_names')";
+    "SELECT pg_current_wal_insert_lsn(),pg_current_wal_flush_lsn(),pg_conf_load_time()";
 
 // Whether as many standbys are connected as commits wait for. It decides only how long we wait.
 constexpr const char* kStandbysAreConnected = R"sql(
@@ -205,11 +208,13 @@ Result<bool> MayConfirm(Connection& sql) {
          "t";
 }
 
-Confirmer::Confirmer(std::string conninfo, const Connection& stream, const WalLayout& layout)
+Confirmer::Confirmer(std::string conninfo, const Connection& stream, const WalLayout& layout,
+                     std::function<void()> on_reload)
     : conninfo_(std::move(conninfo)),
       options_(ConfirmingSession(stream.server())),
       stream_pid_(stream.server_pid()),
       first_patience_(StandbyPatience(stream.server())),
+      on_reload_(std::move(on_reload)),
       clearance_(layout, Now() - 24h),
       thread_(StartThread("confirm", [this](const std::stop_token& stop) { Run(stop); })) {}
 
@@ -291,6 +296,7 @@ Result<> Confirmer::Adopt(Connection sql) {
   }
   sql_ = std::move(sql);
   question_.reset();
+  load_time_.clear();
   tend_at_ = Now() + kTendInterval;
   return {};
 }
@@ -307,14 +313,21 @@ Result<> Confirmer::Follow(std::unique_lock<std::mutex>& lock, const std::stop_t
       return {};
     }
     steps_.Spend(began, has_standby_ == true ? kCommitSpacing : kAskSpacing);
-    const uint64_t seen = wants_.count();
-    if (std::max(wanted_.load(), flushed_) <= clearance_.end()) {
+    // A question in passing puts the next one off.
+    for (uint64_t seen = wants_.count(); !question_ && std::max(wanted_.load(), flushed_) <= clearance_.end();
+         seen = wants_.count()) {
+      const Instant next = NextQuestion();
+      if (Now() >= next || stop.stop_requested()) break;
       lock.unlock();
-      wants_.Wait(seen, began + kIdleInterval, stop);
+      wants_.Wait(seen, next, stop);
       lock.lock();
     }
     if (const Duration rest = steps_.next() - Now(); rest > 0s) Sleep(rest, stop);
   }
+}
+
+Instant Confirmer::NextQuestion() const {
+  return asked_at_ + (clearance_.waiting_since() ? kWaitingInterval : kIdleInterval);
 }
 
 // A smart shutdown waits for every session, and tells none of them. And a walsender is only borrowed.
@@ -339,7 +352,13 @@ Result<WalReading> Confirmer::ReadPositions() {
   const Row row = TRY(OnlyRow(TRY(sql_->Finish()), 3));
   const WalReading reading{question.asked, TRY(ParseLsn(row[0])), TRY(ParseLsn(row[1]))};
   flushed_ = reading.flushed;
-  has_standby_ = !row[2].empty();
+  asked_at_ = question.asked;
+  if (row[2] != load_time_) {
+    on_reload_();
+    has_standby_.reset();
+    has_standby_ = TRY(NamesStandby(*sql_));
+    load_time_ = row[2];
+  }
   clearance_.Note(reading);
   // A session takes in a reload between commands. So its word that there is no standby holds only for WAL
   // that was flushed before the command.
@@ -357,7 +376,7 @@ Result<> Confirmer::Step(const std::stop_token& stop) {
   if (*has_standby_) {
     // Two senders on one plant would otherwise answer each other's commits at full speed.
     const bool slight = reading.inserted - clearance_.end() < Clearance::kLoneCommitBytes &&
-                        Now() - committed_at_ < kIdleInterval;
+                        Now() - committed_at_ < kLoneCommitSpacing;
     return overdue || (reading.flushed > clearance_.end() && !slight) ? Commit(reading, stop) : Result<>();
   }
   if (!overdue || Now() < flush_allowed_at_) return {};

@@ -41,7 +41,10 @@ Result<> ProveInServicePatiently(Connection& sql, const std::string& conninfo, c
 class Confirmer {
  public:
   // `stream` is the replication connection. Only the server at its other end is believed.
-  Confirmer(std::string conninfo, const Connection& stream, const WalLayout& layout);
+  // `on_reload` is called if the server may have reloaded its settings, before any word of a later date.
+  Confirmer(
+      std::string conninfo, const Connection& stream, const WalLayout& layout,
+      std::function<void()> on_reload = [] {});
 
   struct Word {
     Lsn end = 0;    // As Clearance::end(). 0 until the server has first answered.
@@ -74,18 +77,22 @@ class Confirmer {
   Result<WalReading> ReadPositions();
   Result<> TendSession(const std::stop_token& stop);
   Result<> Adopt(Connection sql);
+  Instant NextQuestion() const;
   void Publish();
 
   const std::string conninfo_;
   const ConnectOptions options_;
   const int stream_pid_;
   const Duration first_patience_;
+  const std::function<void()> on_reload_;
 
   std::mutex mutex_;  // For these. The thread holds it unless it is idle.
   std::optional<Connection> sql_;
   std::optional<Question> question_;  // Whose answer has yet to be read.
   Clearance clearance_;
   std::optional<bool> has_standby_;  // As synchronous_standby_names last was.
+  std::string load_time_;            // Of the settings that this was read from.
+  Instant asked_at_;
   Lsn flushed_ = 0;
   Allowance steps_{20ms};
   Instant committed_at_;

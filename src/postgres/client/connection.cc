@@ -109,9 +109,9 @@ tl::unexpected<Error> NotConnected(PGconn* conn) {
 }
 
 tl::unexpected<Error> Unanswered(Keywords keywords, std::string_view how) {
-  return Fail(
+  return Fail(Error{
       fmt::format("cannot log in to PostgreSQL at {} port {}: {}", keywords["host"], keywords["port"], how),
-      "check the server, the network, and whether a command has locked the database");
+      "check the server, the network, and whether a command has locked the database", kLoginUnanswered});
 }
 
 Result<Keywords> AllKeywords(const std::string& conninfo, const ConnectOptions& options) {
@@ -364,7 +364,11 @@ Result<> Connection::LearnLife() {
 }
 
 std::future<bool> Connection::RefusesClients() const {
-  auto asked = InBackground(keywords_, [](auto keys, auto values) {
+  // The server says so before it asks for a password, and proving one takes milliseconds of CPU.
+  Keywords keywords = keywords_;
+  keywords.erase("password");
+  keywords["passfile"] = "/dev/null/none";
+  auto asked = InBackground(std::move(keywords), [](auto keys, auto values) {
     return PQpingParams(keys, values, /*expand_dbname=*/0) == PQPING_REJECT;
   });
   if (asked) return std::move(*asked);

@@ -21,6 +21,8 @@ namespace pgdiode {
 
 // Error::code of a wait that a stop request ended.
 inline constexpr const char* kStopped = "stopped";
+// The same for a login that has timed out, as it does while a catalog is locked.
+inline constexpr const char* kLoginUnanswered = "login unanswered";
 
 // What the server knows us by, in pg_stat_replication and synchronous_standby_names.
 inline constexpr const char* kApplicationName = "pgdiode";

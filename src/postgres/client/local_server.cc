@@ -47,7 +47,9 @@ Result<LocalServer> FindLocalServer(Connection& sql) {
     std::error_code error;
     const Path program = std::filesystem::read_symlink(*postmaster / "exe", error);
     if (!error) {
-      root = *postmaster / "root";
+      server.same_files = std::filesystem::read_symlink(*postmaster / "root", error) == "/" &&
+                          std::filesystem::equivalent(*postmaster / "ns/mnt", "/proc/self/ns/mnt", error);
+      if (!server.same_files) root = *postmaster / "root";
       places = {root / program.parent_path().relative_path()};
     } else if (!server.command.empty() && server.command[0].starts_with('/')) {
       places.insert(places.begin(), Path(server.command[0]).parent_path());

@@ -11,6 +11,7 @@ struct LocalServer {
   std::vector<std::string> command;  // The postmaster's. Empty too if other users' processes are hidden.
   Path dictionaries;
   Path zones;
+  bool same_files = false;  // The server is known to see these paths as this process does.
 };
 
 Result<LocalServer> FindLocalServer(Connection& sql);

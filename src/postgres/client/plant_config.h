@@ -25,7 +25,8 @@ struct PrimaryConfig {
   std::string partner_slot;  // That of the historian's other sender, if it has two.
 
   // The sender fills in the rest.
-  ServerLife server;  // The one to use. If unknown, it is looked for.
+  ServerLife server;                        // The one to use. If unknown, it is looked for.
+  std::function<void()> on_reload = [] {};  // See Confirmer.
   Timeline shipped_on = 0;
   bool has_shipped =
       false;  // Mirrors may depend on it, so it does not refuse a server for having no slot limit.

@@ -7,8 +7,24 @@
 namespace pgdiode {
 namespace {
 
-constexpr auto kRefreshInterval = 5s;
+constexpr Duration kSurveyInterval = 5s;
+constexpr Duration kShutdownCheckInterval = 2s;
+constexpr Duration kUntilVisible = 1500ms;  // A commit is in the WAL a moment before other sessions see it.
+// The slot is read at each poll from when the plant writes this much until the slot has had time to follow.
+constexpr uint64_t kNotableWalBytes = 64 << 10;
+constexpr Duration kUntilSlotFollows = 10s;
+constexpr Duration kQuietSlotInterval = 1min;
+
+// It reads no table or view, so no lock on a catalog holds it up.
+constexpr const char* kHeartbeat = "SELECT txid_current(),pg_conf_load_time()";
 constexpr auto kKeeperLapsesAfter = 5s;  // Once its renewal is due.
+
+Result<Connection> OpenSession(const std::string& conninfo, const ServerLife& server,
+                               const std::stop_token& stop) {
+  ConnectOptions options = PlantSession(server);
+  options.settings["lock_timeout"] = "100ms";  // The heartbeat waits meanwhile.
+  return OpenPlantSession(conninfo, options, Need::kOptional, stop);
+}
 
 std::string SlotWarning(const std::string& name, const SlotState& slot, uint64_t limit_bytes) {
   if (!slot.restart_lsn) {
@@ -45,53 +61,108 @@ PlantMonitor::PlantMonitor(PrimaryConfig config, std::stop_token stop, Connectio
       stop_(std::move(stop)),
       sql_(std::move(sql)),
       guard_(std::move(guard)),
-      refresh_due_(Now() + kRefreshInterval),
-      survey_(config_.conninfo, stop_, config_.setting_names) {}
+      survey_(config_.conninfo, stop_, config_.setting_names),
+      catalogs_quiet_from_(Now()),
+      reopen_due_(Now() + kSurveyInterval) {}
 
 Result<PlantMonitor> PlantMonitor::Connect(const PrimaryConfig& config, const std::stop_token& stop,
                                            std::shared_ptr<SlotGuard> guard) {
-  return PlantMonitor(
-      config, stop,
-      TRY(OpenPlantSession(config.conninfo, PlantSession(config.server), Need::kOptional, stop)),
-      std::move(guard));
+  return PlantMonitor(config, stop, TRY(OpenSession(config.conninfo, config.server, stop)), std::move(guard));
 }
 
-Result<PlantHealth> PlantMonitor::Poll(const std::function<void()>& meanwhile) {
-  if (Now() >= refresh_due_ || survey_.ZonesOutdated()) {
-    // A smart shutdown waits for every session and admits no new one, so no session of ours lasts long.
-    const ConnectOptions options = PlantSessionBeside(sql_);
+Result<const PlantHealth*> PlantMonitor::Poll(const WalSigns& signs,
+                                              const std::function<void(Instant)>& unchanged) {
+  // A walsender is only borrowed, until the plant has room for an ordinary session.
+  if (sql_.is_walsender() && Now() >= reopen_due_) {
+    const ServerLife server = sql_.server();
     sql_.Abandon({"the connection to the primary was closed"});
-    sql_ = TRY(OpenPlantSession(config_.conninfo, options, Need::kOptional, stop_));
-    refresh_due_ = Now() + kRefreshInterval;
-    inventory_.reset();
+    sql_ = TRY(OpenSession(config_.conninfo, server, stop_));
+    reopen_due_ = Now() + kSurveyInterval;
   }
+  const Row beat = TRY(OnlyRow(TRY(sql_.Query(kHeartbeat)), 2));
+  outdated_ |= std::exchange(load_time_, beat[1]) != beat[1];
+  outdated_ |= survey_.FilesOutdated();
+  NoteSigns(signs);
+  if (!signs.current) TRY(YieldToShutdown());
+
+  // A check that meets a locked catalog is put off, unless the inventory is known to have changed.
+  const auto unless_locked = [&](const Result<>& done) {
+    constexpr std::string_view kLockNotAvailable = "55P03";
+    const bool locked =
+        !done && (done.error().code == kLockNotAvailable || done.error().code == kLoginUnanswered);
+    return locked && !outdated_ ? Result<>() : done;
+  };
+  if (outdated_ || Now() < std::max(catalogs_quiet_from_, slot_quiet_from_) || Now() >= slot_due_)
+    TRY(unless_locked(CheckSlot()));
+  // The cause may be a shutdown that lets in no more sessions.
+  if (const Result<> done = unless_locked(Survey(unchanged)); !done) return sql_.Abandon(done.error());
+
+  health_.warning = slot_warning_;
+  if (const auto kept = KeepOldRows(); !kept && health_.warning.empty())
+    health_.warning = "cannot keep old rows for the mirrors' queries: " + kept.error().message;
+  return &health_;
+}
+
+void PlantMonitor::NoteSigns(const WalSigns& signs) {
+  if (std::exchange(signs_.catalog_commits, signs.catalog_commits) != signs.catalog_commits ||
+      !signs.current || Now() - catalogs_quiet_from_ > PlantSurvey::kLongestLife) {
+    catalogs_quiet_from_ = Now() + kUntilVisible;
+  }
+  if (signs.flushed - signs_.flushed >= kNotableWalBytes) {
+    signs_.flushed = signs.flushed;
+    slot_quiet_from_ = Now() + kUntilSlotFollows;
+  }
+}
+
+// A smart shutdown waits for every session, and tells none of them. It soon stops the stream from being
+// current.
+Result<> PlantMonitor::YieldToShutdown() {
+  if (!shutting_down_.valid() && Now() >= shutdown_check_due_) {
+    shutdown_check_due_ = Now() + kShutdownCheckInterval;
+    shutting_down_ = sql_.RefusesClients();
+  }
+  if (shutting_down_.valid() && shutting_down_.wait_for(20ms) == std::future_status::ready &&
+      shutting_down_.get())
+    return sql_.Abandon({"the primary is shutting down"});
+  return {};
+}
+
+Result<> PlantMonitor::CheckSlot() {
   const Result<SlotGuard::Limit> limit = guard_->Tend(sql_, config_);
-  TRY(CheckPlant(sql_, config_.slot, /*needs_limit=*/false));
-  TRY(sql_.Query("SELECT pg_current_xact_id()"));
-
-  if (!inventory_ || TRY(survey_.Outdated(sql_))) {
-    Result<Inventory> taken = survey_.Take(sql_, meanwhile);
-    if (!taken) return sql_.Abandon(taken.error());  // It may be a shutdown that lets in no more sessions.
-    inventory_ = std::move(*taken);
-  }
-
-  PlantHealth health{.inventory = *inventory_};
-  health.slot_limit_bytes = TRY(limit).bytes;
-  if (const std::optional<SlotState> slot = TRY(ReadSlot(sql_, config_.slot))) {
-    health.slot_held_bytes = slot->held_bytes;
-    health.warning = SlotWarning(config_.slot, *slot, health.slot_limit_bytes);
-  }
+  if (outdated_ || Now() < catalogs_quiet_from_) TRY(CheckPlant(sql_, config_.slot, /*needs_limit=*/false));
+  health_.slot_limit_bytes = TRY(limit).bytes;
+  const std::optional<SlotState> slot = TRY(ReadSlot(sql_, config_.slot));
+  health_.slot_held_bytes = slot ? slot->held_bytes : 0;
+  slot_warning_ = slot ? SlotWarning(config_.slot, *slot, limit->bytes) : "";
   if (limit->lifted) {
-    health.warning = fmt::format(
+    slot_warning_ = fmt::format(
         "max_slot_wal_keep_size is '-1', so no slot is both safe and sure to keep WAL while the sender is "
         "down. "
         "Meanwhile the sender lets go of WAL beyond {} MB. Set the limit to what the WAL disk can spare, and "
         "reload",
         limit->bytes >> 20);
   }
-  if (const auto kept = KeepOldRows(); !kept && health.warning.empty())
-    health.warning = "cannot keep old rows for the mirrors' queries: " + kept.error().message;
-  return health;
+  slot_due_ = slot_warning_.empty() ? Now() + kQuietSlotInterval : Now();
+  return {};
+}
+
+Result<> PlantMonitor::Survey(const std::function<void(Instant)>& unchanged) {
+  const Instant began = Now();
+  if (!outdated_ && began < catalogs_quiet_from_) outdated_ = TRY(survey_.SettingsOutdated(sql_));
+  const bool wanted = surveyed_at_ < catalogs_quiet_from_ || survey_.HasMoreToFind(catalogs_quiet_from_);
+  if (!outdated_ && !(wanted && began >= survey_allowed_at_)) return {};
+  Result<Inventory> taken = survey_.Take(sql_, [&] {
+    const Instant asked = Now();
+    outdated_ = outdated_ || sql_.QueryValue("SELECT pg_conf_load_time()") != load_time_;
+    if (!outdated_) unchanged(asked);
+  });
+  survey_allowed_at_ = (taken ? began : Now()) + kSurveyInterval - 100ms;  // Polls are not exactly on time.
+  if (!taken) return Fail(taken.error());
+  if (*taken != health_.inventory) ++health_.inventories;
+  health_.inventory = std::move(*taken);
+  surveyed_at_ = began;
+  outdated_ = false;
+  return {};
 }
 
 // A snapshot would keep rows only in its own database, and its session would be in the way of a DROP. A WAL

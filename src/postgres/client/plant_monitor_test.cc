@@ -21,9 +21,9 @@ PlantMonitor Watch(const PostgresServer& server) {
 }
 
 PlantHealth Poll(PlantMonitor& monitor) {
-  Result<PlantHealth> health = monitor.Poll();
+  Result<const PlantHealth*> health = monitor.Poll();
   EXPECT_TRUE(health) << health.error().Text();
-  return health.value();
+  return *health.value();
 }
 
 TEST(PlantMonitor, HeartbeatReachesStandbysAndWaitsForNone) {

@@ -150,7 +150,7 @@ TEST(PlantSession, WithNoLimitASlotIsHeldToTheLastOneAndOutlivesNoConnection) {
   ASSERT_TRUE(monitor.Poll());
   server.Set("max_slot_wal_keep_size", "-1");
   server.Sql(write);
-  EXPECT_THAT(monitor.Poll().value().warning, HasSubstr("lets go of WAL beyond 8 MB"));
+  EXPECT_THAT(monitor.Poll().value()->warning, HasSubstr("lets go of WAL beyond 8 MB"));
   EXPECT_EQ(slots(), "a false, b false, theirs false");
   server.Sql(write);
   ASSERT_TRUE(monitor.Poll());

@@ -1,6 +1,5 @@
 #include "postgres/client/plant_survey.h"
 
-#include "postgres/client/local_server.h"
 #include "postgres/client/plant_checks.h"
 #include "postgres/client/plant_session.h"
 #include "postgres/client/visit.h"
@@ -12,6 +11,9 @@ namespace {
 constexpr auto kRetryRefusedDatabase = 10min;
 // New databases beyond these wait for the next pass, so that the heartbeat is not held up for long.
 constexpr auto kTimeForNewDatabases = 1s;
+// Together with a caller's second, these find an overwritten zone file within 5 s.
+constexpr Duration kZoneFilesInterval = 1500ms;
+constexpr Duration kZoneFilesAge = 2s;
 
 // Every database needs its libc locales, whichever provider sorts its text. $1 is their version.
 constexpr const char* kDatabaseLocales = R"(
@@ -126,7 +128,7 @@ PlantSurvey::PlantSurvey(const std::string& conninfo, const std::stop_token& sto
       zones_(names_file.empty() ? Path() : names_file.parent_path() / "time-zones") {}
 
 Result<> PlantSurvey::LookInto(Database& database, Connection& sql) {
-  Database found{.name = database.name, .seen = true, .due = Now()};
+  Database found{.name = database.name, .seen = true, .due = Now(), .read_at = Now()};
   for (const Row& row : TRY(QueryInPieces(sql, kCollationsInUse, 3)))
     found.collations.insert(CollationIn(row));
   for (const Row& row : TRY(sql.Query("SELECT extname, extversion FROM pg_extension"))) {
@@ -137,8 +139,48 @@ Result<> PlantSurvey::LookInto(Database& database, Connection& sql) {
   return {};
 }
 
-Result<bool> PlantSurvey::Outdated(Connection& sql) {
-  return TRY(settings_.Outdated(sql)) || dictionary_files_.Take(dictionaries_) != dictionary_digests_;
+bool PlantSurvey::FilesOutdated() {
+  bool zones_changed = zones_.Outdated();
+  if (zones_hold_for_ && Now() >= zone_files_due_) {
+    zone_files_due_ = Now() + kZoneFilesInterval;
+    zones_changed |= zones_.Overwritten(kZoneFilesAge);
+  }
+  if (zones_changed) zones_hold_for_.reset();
+  return zones_changed || dictionary_files_.Take(dictionaries_) != dictionary_digests_;
+}
+
+bool PlantSurvey::HasMoreToFind(Instant quiet_from) const {
+  if (!zones_hold_for_ || Now() >= zones_expire_at_ || enter_from_->size() > databases_.size()) return true;
+  return std::ranges::any_of(databases_, [&](const auto& entry) {
+    return entry.second.read_at < quiet_from && entry.second.due <= Now();
+  });
+}
+
+Result<> PlantSurvey::AddZones(Inventory& inventory, Connection& sql, const LocalServer& local,
+                               const std::function<void()>& meanwhile) {
+  const std::optional<Rows> settings = local.same_files && !local.zones.empty()
+                                           ? std::optional(TRY(ZoneSettings(inventory, sql)))
+                                           : std::nullopt;
+  if (!settings || settings != zones_hold_for_ || Now() >= zones_expire_at_) {
+    zones_hold_for_.reset();
+    // A session keeps the rules that it has once read, so this takes a new one.
+    ConnectOptions options = PlantSessionBeside(sql);
+    options.waits_for_lock = [&] { return meanwhile(), false; };
+    Connection fresh = TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_));
+    Inventory found{.settings = inventory.settings};
+    TRY(zones_.AddTo(found, fresh, local.zones));
+    found.settings.clear();
+    last_zones_ = std::move(found);
+    if (zones_.complete()) zones_hold_for_ = settings;
+    zones_expire_at_ = Now() + kLongestLife;
+    zone_files_due_ = Now() + kZoneFilesAge;
+  }
+  inventory.zones = last_zones_.zones;
+  inventory.zone_digests = last_zones_.zone_digests;
+  inventory.zone_grids = last_zones_.zone_grids;
+  inventory.rule_zones = last_zones_.rule_zones;
+  inventory.abbreviations = last_zones_.abbreviations;
+  return {};
 }
 
 Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>& meanwhile) {
@@ -206,7 +248,7 @@ Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>
   AddCollations(inventory, users);
   TRY(settings_.AddTo(inventory, sql, settings_read));
   const LocalServer local = TRY(FindLocalServer(sql));
-  TRY(zones_.AddTo(inventory, sql, local.zones));
+  TRY(AddZones(inventory, sql, local, meanwhile));
   dictionaries_ = local.dictionaries;
   dictionary_digests_ = dictionary_files_.Take(dictionaries_);
   inventory.dictionary_digests = PackDigests(dictionary_digests_);

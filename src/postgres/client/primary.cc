@@ -15,7 +15,7 @@ using CopyMessage = Connection::CopyMessage;
 
 // The server can miss a wake-up and sit on a commit until the client next says something.
 constexpr auto kStatusInterval = 100ms;
-constexpr auto kAskAfterSilence = 150ms;
+constexpr auto kAskAfterSilence = 350ms;
 constexpr auto kGiveUpAfterSilence = 10s;
 constexpr auto kShutdownCheckInterval = 3s;
 // A walsender that is told to end first writes the reason to its client, and wal_sender_timeout does not
@@ -125,7 +125,8 @@ Result<Lsn> Primary::SlotPosition() const {
 }
 
 Result<> Primary::ProveInService() {
-  if (!confirmer_) confirmer_ = std::make_unique<Confirmer>(config_.conninfo, replication_, layout());
+  if (!confirmer_)
+    confirmer_ = std::make_unique<Confirmer>(config_.conninfo, replication_, layout(), config_.on_reload);
   word_ = confirmer_->Await(0, server_end_, Now() + kGiveUpAfterSilence, stop_);
   if (word_.end == 0) return replication_.Abandon(word_.error.value_or(NoWord()));
   return {};
@@ -198,7 +199,8 @@ Result<StreamEvent> Primary::Read(Instant deadline) {
   while (true) {
     const Instant now = Now();
     TRY(YieldToShutdown(now));
-    if (now >= status_due_) TRY(SendStatus(now));
+    // A little early is better than another wake-up.
+    if (now >= status_due_ - kStatusInterval / 4) TRY(SendStatus(now));
 
     if (held_.empty()) {
       const CopyMessage message = TRY(replication_.ReadCopy(std::min(deadline, status_due_)));

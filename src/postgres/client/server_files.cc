@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "base/thread.h"
+
 namespace pgdiode {
 namespace {
 
@@ -65,6 +67,23 @@ Digests FileDigests::Take(const Path& directory) {
     if (known.digest) digests[name] = *known.digest;
   }
   return digests;
+}
+
+std::shared_ptr<const Digests> RecentDigests(const Path& directory, Duration age) {
+  struct Reading {
+    FileDigests files;
+    Instant began;
+    std::shared_ptr<const Digests> digests;
+  };
+  static auto* const kReadings =
+      new Guarded<std::map<Path, Guarded<Reading>>>;  // Threads may outlive main().
+  return kReadings->With([&](auto& readings) { return &readings[directory]; })->With([&](Reading& reading) {
+    if (!reading.digests || Now() - reading.began >= age) {
+      reading.began = Now();
+      reading.digests = std::make_shared<Digests>(reading.files.Take(directory));
+    }
+    return reading.digests;
+  });
 }
 
 }  // namespace pgdiode

@@ -3,10 +3,12 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
 
+#include "base/clock.h"
 #include "base/disk.h"
 
 namespace pgdiode {
@@ -44,5 +46,8 @@ class FileDigests {
   Essence essence_;
   std::map<std::string, Known> known_;
 };
+
+// As FileDigests::Take(), at most `age` ago. The historians of a process share each reading. Thread-safe.
+std::shared_ptr<const Digests> RecentDigests(const Path& directory, Duration age);
 
 }  // namespace pgdiode

@@ -54,6 +54,8 @@ constexpr const char* kValuesOfRoles = R"(
     WHERE lower(split_part(item, '=', 1) COLLATE "C") = lower($1 COLLATE "C")
     GROUP BY 1 ORDER BY min(setrole), 1 LIMIT 50)";
 
+constexpr const char* kLoadTime = "SELECT extract(epoch FROM pg_conf_load_time())";
+
 // The server's first.
 Result<std::vector<std::string>> ValuesInUse(const char* setting, const Inventory& inventory,
                                              Connection& sql) {
@@ -131,6 +133,12 @@ Result<Abbreviations> AskAbbreviations(Connection& sql, const std::string& name)
   return set;
 }
 
+Result<Rows> ZoneSettings(const Inventory& inventory, Connection& sql) {
+  return Rows{TRY(ValuesInUse("TimeZone", inventory, sql)),
+              TRY(ValuesInUse("timezone_abbreviations", inventory, sql)),
+              {TRY(sql.QueryValue(kLoadTime))}};
+}
+
 ZoneSurvey::ZoneSurvey(Path memory) : memory_(std::move(memory)) {
   std::istringstream lines(memory_.empty() ? "" : RealDisk().ReadFile(memory_).value_or(""));
   std::string name;
@@ -192,7 +200,7 @@ Result<> ZoneSurvey::AddAbbreviations(Inventory& inventory, Connection& sql) {
     if (std::ranges::count(sets, name) == 0 && sets.size() < kMostSets) sets.push_back(name);
   }
   std::vector<std::string> as_of = sets;
-  as_of.push_back(TRY(sql.QueryValue("SELECT extract(epoch FROM pg_conf_load_time())")));
+  as_of.push_back(TRY(sql.QueryValue(kLoadTime)));
   if (as_of != abbreviations_as_of_) {
     std::map<std::string, std::string> found;
     Abbreviations base;

@@ -14,6 +14,9 @@ Result<ZoneRules> AskZone(Connection& sql, const std::string& name);
 // The meanings that a session gets from the set of abbreviations `name`.
 Result<Abbreviations> AskAbbreviations(Connection& sql, const std::string& name);
 
+// All that a ZoneSurvey's result depends on, other than the server's files.
+Result<Rows> ZoneSettings(const Inventory& inventory, Connection& sql);
+
 // Finds a server's rules for time zones through SQL, so wherever it runs and whatever it has cached. All its
 // zones take a second, so after the first call each looks at a few: those that show a sign of change, and the
 // next in turn. `memory` is a file that spares a restart that second. It may be empty.
@@ -26,6 +29,10 @@ class ZoneSurvey {
   // Whether zones may have changed that the last call has not reported. A session keeps the rules that it has
   // once read, so the next call needs a new one. It is cheap.
   bool Outdated() const;
+  // Whether a file in the last call's directory had been overwritten `age` ago.
+  bool Overwritten(Duration age) const { return *RecentDigests(directory_, age) != file_digests_; }
+  // Whether the server could list its zones.
+  bool complete() const { return !list_refused_; }
 
  private:
   Result<> ReadSigns(Connection& sql);

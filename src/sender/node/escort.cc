@@ -7,18 +7,29 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kRetry = 500ms;
+constexpr Duration kCurrentWithin = 1500ms;
+
+void ChangeLease(Sender& sender, const std::function<void(InventoryLease&)>& change) {
+  sender.yard().board.With([&](Board& board) {
+    if (board.inventory_lease) change(*board.inventory_lease);
+  });
+}
 
 }  // namespace
 
+void NoteReload(Sender& sender) {
+  ChangeLease(sender, [](InventoryLease& lease) { lease.NoteReload(Now()); });
+}
+
 Escort::Escort(Sender& sender, Duty* duty, PrimaryConfig config)
     : sender_(sender), duty_(duty), config_(std::move(config)) {
-  sender_.NoteLease(lease_);
+  sender_.NoteLease(InventoryLease(Now()));
   sender_.NotePlant("", 0, 0);
   sender_.yard().board.With([](Board& board) { board.rights_pieces.clear(); });
   for (const char* subject : {"monitor", "slot", "settings", "rights"}) sender_.troubles().Set(subject, "");
   Doubt();
-  threads_.Start("monitor", [this](const std::stop_token& stop) { Monitor(stop); });
-  threads_.Start("rights", [this](const std::stop_token& stop) { ReportRights(sender_, config_, stop); });
+  monitoring_.emplace(std::bind_front(&Escort::Monitor, this));
+  reporting_rights_.emplace(ReportRights(sender_, config_));
 }
 
 std::optional<Error> Escort::TakeUnsafe() {
@@ -32,49 +43,55 @@ void Escort::Doubt() {
       "duty", [this](const std::stop_token& stop) { RunDuty(*duty_, sender_.troubles(), config_, stop); });
 }
 
-void Escort::Monitor(const std::stop_token& stop) {
-  do {
-    const Error error = Watch(stop).error();
-    if (error.code == kUnsafe) unsafe_.Set(error);
-    // While the log is down too, its error says it all.
-    const bool streaming = sender_.Describe(Now(), WallNow()).plant.has_value();
-    if (!stop.stop_requested()) sender_.troubles().Set("monitor", streaming ? error.Text() : "");
-  } while (Sleep(kRetry, stop));
+Instant Escort::Monitor(const std::stop_token& stop) {
+  const Result<Instant> next = Poll(stop);
+  if (next) return *next;
+  monitor_.reset();
+  if (next.error().code == kUnsafe) unsafe_.Set(next.error());
+  // While the log is down too, its error says it all.
+  const bool streaming = sender_.Describe(Now(), WallNow()).plant.has_value();
+  if (!stop.stop_requested()) sender_.troubles().Set("monitor", streaming ? next.error().Text() : "");
+  return Now() + kRetry;
 }
 
-// Returns only with an error.
-Result<> Escort::Watch(const std::stop_token& stop) {
-  PlantMonitor monitor = TRY(PlantMonitor::Connect(config_, stop, guard_));
-  std::optional<Inventory> noted;
-  bool changed = true;
-  do {
-    const Instant began = Now();
-    const PlantHealth health = TRY(monitor.Poll([&] {
-      if (!changed) ExtendLease(monitor);
-    }));
-    // Only WAL carries an inventory across, so a new one is followed by a heartbeat at once.
-    changed = std::exchange(noted, health.inventory) != health.inventory;
-    if (!changed) {
-      lease_.Renew(began, Now());
-      sender_.NoteLease(lease_);
-    }
-    sender_.NotePlant(EncodeInventory(health.inventory), health.slot_held_bytes, health.slot_limit_bytes);
-    sender_.troubles().Set("monitor", "");
-    sender_.troubles().Set("slot", health.warning);
-    sender_.troubles().Set("settings", SettingsTrouble(health.inventory).value_or(Error{}).Text());
-    for (Duration rest = 1s; !changed && rest > 0s && ExtendLease(monitor); rest -= InventoryLease::kInterval)
-      Sleep(InventoryLease::kInterval, stop);
-  } while (!stop.stop_requested());
-  return Fail("stopping");
+WalSigns Escort::ReadSigns() {
+  const bool backlog =
+      sender_.log().waiting() || sender_.transmitter().progress(Lane::kLog).queued > kMaxFrameContent;
+  return sender_.yard().board.With([&](const Board& board) {
+    // A new run may follow a gap.
+    if (std::exchange(run_, board.log_run) != board.log_run || !board.plant) return WalSigns{};
+    const Beacon::Plant& plant = *board.plant;
+    return WalSigns{.current = !backlog && Now() - board.plant_heard < kCurrentWithin &&
+                               plant.flushed <= plant.cut.lsn + kMaxFrameContent,
+                    .catalog_commits = board.catalog_commits,
+                    .flushed = plant.flushed};
+  });
 }
 
-// Returns false if the settings may have changed, or cannot be seen.
-bool Escort::ExtendLease(PlantMonitor& monitor) {
+// Returns when to poll again.
+Result<Instant> Escort::Poll(const std::stop_token& stop) {
+  if (!monitor_) {
+    monitor_.emplace(TRY(PlantMonitor::Connect(config_, stop, guard_)));
+    noted_ = 0;
+  }
   const Instant began = Now();
-  if (monitor.Outdated().value_or(true)) return false;
-  lease_.Extend(began);
-  sender_.NoteLease(lease_);
-  return true;
+  const PlantHealth& health = *TRY(monitor_->Poll(ReadSigns(), [&](Instant checked) {
+    if (renewed_) ChangeLease(sender_, [&](InventoryLease& lease) { lease.Extend(checked); });
+  }));
+  renewed_ = std::exchange(noted_, health.inventories) == health.inventories;
+  if (renewed_) {
+    ChangeLease(sender_, [&](InventoryLease& lease) { lease.Renew(began, Now()); });
+  } else {
+    NoteReload(sender_);
+    inventory_ = EncodeInventory(health.inventory);
+    sender_.troubles().Set("settings", SettingsTrouble(health.inventory).value_or(Error{}).Text());
+  }
+  sender_.NotePlant(inventory_, health.slot_held_bytes, health.slot_limit_bytes);
+  sender_.troubles().Set("monitor", "");
+  sender_.troubles().Set("slot", health.warning);
+  // Only WAL carries an inventory across, so a new one is followed by a heartbeat at once.
+  if (!renewed_) return Now();
+  return std::min(Task::NextPeriod(InventoryLease::kInterval), began + InventoryLease::kInterval);
 }
 
 }  // namespace pgdiode

@@ -1,9 +1,13 @@
 #pragma once
 
+#include "base/task.h"
 #include "postgres/client/plant_monitor.h"
 #include "sender/duty.h"
 
 namespace pgdiode {
+
+// Tells the sender that the plant's settings may have changed. Thread-safe.
+void NoteReload(Sender& sender);
 
 // All that goes on beside the stream of WAL, for one life of one server: the monitor, the readers' rights and
 // the roster. It talks to no other server, and nothing that it has learnt outlives it. For the log's thread.
@@ -18,19 +22,24 @@ class Escort {
   void Doubt();
 
  private:
-  void Monitor(const std::stop_token& stop);
-  Result<> Watch(const std::stop_token& stop);
-  bool ExtendLease(PlantMonitor& monitor);
+  Instant Monitor(const std::stop_token& stop);
+  Result<Instant> Poll(const std::stop_token& stop);
+  WalSigns ReadSigns();
 
   Sender& sender_;
   Duty* const duty_;
   const PrimaryConfig config_;
   Guarded<std::optional<Error>> unsafe_;
-  // For the monitor's thread.
-  InventoryLease lease_{Now()};
+  // For the monitor's task.
+  std::optional<PlantMonitor> monitor_;
+  uint64_t noted_ = 0;     // Which of the monitor's inventories the sender has.
+  std::string inventory_;  // That one, encoded.
+  bool renewed_ = false;   // The lease is for that one.
+  RunId run_ = 0;
   const std::shared_ptr<SlotGuard> guard_ = std::make_shared<SlotGuard>();
   std::jthread in_line_;
-  Threads threads_;
+  std::optional<Task> monitoring_;
+  std::optional<Task> reporting_rights_;
 };
 
 }  // namespace pgdiode

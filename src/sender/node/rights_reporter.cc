@@ -90,9 +90,13 @@ class RightsReporter {
 
 }  // namespace
 
-void ReportRights(Sender& sender, const PrimaryConfig& config, const std::stop_token& stop) {
-  RightsReporter reporter(sender, config, stop);
-  while (Sleep(kTick, stop)) reporter.Tick();
+Task::Step ReportRights(Sender& sender, const PrimaryConfig& config) {
+  return
+      [&sender, config, reporter = std::shared_ptr<RightsReporter>()](const std::stop_token& stop) mutable {
+        if (!reporter) reporter = std::make_shared<RightsReporter>(sender, config, stop);
+        reporter->Tick();
+        return Task::NextPeriod(kTick);
+      };
 }
 
 }  // namespace pgdiode

@@ -1,11 +1,12 @@
 #pragma once
 
+#include "base/task.h"
 #include "sender/sender.h"
 
 namespace pgdiode {
 
-// Until `stop`, tells the mirrors who may read what on the plant: what changes at once, and all of it each
+// A task that tells the mirrors who may read what on the plant: what changes at once, and all of it each
 // minute.
-void ReportRights(Sender& sender, const PrimaryConfig& config, const std::stop_token& stop);
+Task::Step ReportRights(Sender& sender, const PrimaryConfig& config);
 
 }  // namespace pgdiode

@@ -52,16 +52,13 @@ class SenderNode final : public Node {
         sender_(std::move(sender)) {
     if (!config_.primary.partner_slot.empty()) duty_.emplace(*sender_, outflow_.link(), Now());
     outflow_.link().Attach(sender_->transmitter());
+    announcing_.emplace(Sender::kTick, [this] { Announce(); });
     threads_.Start("log", [this](const std::stop_token& stop) { ShipLog(stop); });
     threads_.Start("copy", [this](const std::stop_token& stop) {
       RunCopies(*sender_, config_.primary.conninfo, server_, config_.backup, config_.settings.budget, stop);
     });
-    threads_.Start("repair", [this](const std::stop_token& stop) {
-      while (Sleep(sender_->transmitter().Prepare(Now()) - Now(), stop)) {
-      }
-    });
-    threads_.Start("beacon", [this](const std::stop_token& stop) { Announce(stop); });
-    threads_.Every("disk", Sender::kTick, [this] { sender_->Maintain(Now()); });
+    repairing_.emplace([this](const std::stop_token&) { return sender_->transmitter().Prepare(Now()); });
+    maintaining_.emplace(Sender::kTick, [this] { sender_->Maintain(Now()); });
   }
 
   ~SenderNode() override { outflow_.link().Detach(sender_->transmitter()); }
@@ -126,18 +123,13 @@ class SenderNode final : public Node {
   std::optional<Error> Fatal() override { return fatal_.Get(); }
 
  private:
-  void Announce(const std::stop_token& stop) {
-    const Signal& news = sender_->log().news();
-    while (!stop.stop_requested()) {
-      const uint64_t seen = news.count();
-      // In this order, so that a pause in between cannot date a beacon after its lease.
-      const WallTime wall = WallNow();
-      duty_ ? duty_->Announce(Now(), wall, ThisBoot()) : sender_->Announce(Now(), wall, ThisBoot());
-      const Result<> way = outflow_.WayOut();
-      sender_->troubles().Note("link", way ? outflow_.Outcome() : way);
-      if (duty_) duty_->NoteWayOut(way);
-      news.Wait(seen, Now() + Sender::kTick, stop);
-    }
+  void Announce() {
+    // In this order, so that a pause in between cannot date a beacon after its lease.
+    const WallTime wall = WallNow();
+    duty_ ? duty_->Announce(Now(), wall, ThisBoot()) : sender_->Announce(Now(), wall, ThisBoot());
+    const Result<> way = outflow_.WayOut();
+    sender_->troubles().Note("link", way ? outflow_.Outcome() : way);
+    if (duty_) duty_->NoteWayOut(way);
   }
 
   uint64_t Term() const { return duty_ ? duty_->terms().count() : 0; }
@@ -165,6 +157,7 @@ class SenderNode final : public Node {
     primary.server = server_.Get();
     primary.shipped_on = sender_->ledger().log.value_or(Ledger::Log{}).furthest.timeline;
     primary.has_shipped = sender_->yard().spool.bytes() > 0;
+    primary.on_reload = [this] { NoteReload(*sender_); };
     auto source = connect_(primary, stop);
     if (primary.server != server_.Get()) {
       escort_.emplace(*sender_, duty_ ? &*duty_ : nullptr, primary);
@@ -185,7 +178,9 @@ class SenderNode final : public Node {
     TRY(log.Attach(*source, WallNow(), &SharedPackers()));
     for (bool reported = false;;) {
       const StreamEvent event = TRY(log.Read(*source, std::min(log.deadline(), Now() + 100ms)));
+      const uint64_t news = log.news().count();
       TRY(log.Take(*source, event, Now(), WallNow()));
+      if (log.news().count() != news) announcing_->Wake();
       if (const auto unsafe = escort_ ? escort_->TakeUnsafe() : std::nullopt) return Fail(*unsafe);
       if (stop.stop_requested()) return Fail("stopping");
       if (!reported && log.streaming()) {
@@ -203,6 +198,9 @@ class SenderNode final : public Node {
   Guarded<ServerLife> server_;  // The one that the log comes from. The board has no other's inventory.
   std::optional<Escort> escort_;
   Guarded<std::optional<Error>> fatal_;
+  std::optional<Task> announcing_;
+  std::optional<Task> repairing_;
+  std::optional<Task> maintaining_;
   Threads threads_;
 };
 
