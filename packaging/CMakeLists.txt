@@ -4,7 +4,10 @@ include(GNUInstallDirs)
 function(service name command config description)
   set(system_service "@system-service")
   set(confinement "MemoryDenyWriteExecute=yes")
-  if(command STREQUAL mirror)
+  if(command STREQUAL receive)
+    # A receiver that waits long for a processor loses packets.
+    string(APPEND confinement "\nCPUWeight=1000")
+  elseif(command STREQUAL mirror)
     # PostgreSQL compiles queries, and the mirror confines it further.
     set(confinement "SystemCallFilter=seccomp landlock_create_ruleset landlock_add_rule landlock_restrict_self")
   endif()

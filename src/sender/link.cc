@@ -10,6 +10,7 @@ constexpr Duration kShareInterval = 50ms;
 constexpr double kMissedSeconds = 0.5;  // Over which late waking is averaged.
 // A longer one is a pause of the process, and says nothing of what follows.
 constexpr Duration kLongestMiss = 20ms;
+constexpr Duration kPromptSend = 3ms;  // The planner's narrowest margin allows for this much.
 
 }  // namespace
 
@@ -69,12 +70,26 @@ void Link::ShareOut(Instant now) {
   }
 }
 
+// Most historians have nothing to send at any one moment, and are passed over without taking their locks.
+void Link::FindClaimants(Instant now) {
+  claimants_.clear();
+  for (Member& member : members_) {
+    if (member.need.claim != Claim::kNone || now >= std::min(member.need.idle_until, share_out_at_) ||
+        member.transmitter->changed_) {
+      member.need = member.transmitter->Ask(now, asked_at_);
+    }
+    if (member.need.claim != Claim::kNone) claimants_.push_back(&member);
+  }
+  asked_at_ = now;
+}
+
 Link::Member* Link::Next() {
   Member* next = nullptr;
   const auto rank = [](const Member& member) {
     return std::pair(member.need.claim, member.served[static_cast<size_t>(member.need.claim)]);
   };
-  for (Member& member : members_) {
+  for (Member* claimant : claimants_) {
+    Member& member = *claimant;
     if (member.need.claim == Claim::kNone) continue;
     const auto claim = static_cast<size_t>(member.need.claim);
     member.served[claim] = std::max(member.served[claim], served_[claim]);  // Idle time earns nothing.
@@ -99,11 +114,25 @@ void Link::NoteMissed(double bytes, bool was_full, Instant now) {
 
 Instant Link::Poll(Instant now, Datagrams& out) {
   const std::lock_guard lock(mutex_);
+  if (now - kLongestMiss > poll_due_) {
+    for (const Member& member : members_) member.transmitter->NoteStall(now - poll_due_, std::nullopt);
+  }
+  return poll_due_ = Serve(now, out);
+}
+
+void Link::NoteSent(Instant now) {
+  const std::lock_guard lock(mutex_);
+  if (now - asked_at_ <= kPromptSend) return;
+  for (const Member& member : members_) member.transmitter->NoteStall(now - asked_at_, asked_at_);
+  poll_due_ = std::max(poll_due_, now);
+}
+
+Instant Link::Serve(Instant now, Datagrams& out) {
   Pacer& pacer = now < lease_until_.load() ? pacer_ : trickle_;
   const bool ready = pacer.Ready(now);
   NoteMissed(pacer.TakeMissed(), full_.exchange(true), now);
   if (!ready) return pacer.NextReady(Needed());
-  for (Member& member : members_) member.need = member.transmitter->Ask(now);
+  FindClaimants(now);
   if (now >= share_out_at_) {
     ShareOut(now);
     share_out_at_ = now + kShareInterval;

@@ -28,6 +28,8 @@ class Link {
   // Appends the packets to send now, and returns when to call again, unless work() signals first. It never
   // waits for a disk.
   Instant Poll(Instant now, Datagrams& out);
+  // The packets of the last Poll() have left. A caller whose thread can be held up in between must say so.
+  void NoteSent(Instant now);
   const Signal& work() const { return *work_; }
   // Whether the last Poll() stopped at the link's rate. New work then cannot leave much sooner than it said.
   bool full() const { return full_; }
@@ -42,6 +44,8 @@ class Link {
 
   uint32_t RoomForEarlyWaves() const;
   void ShareOut(Instant now);
+  Instant Serve(Instant now, Datagrams& out);
+  void FindClaimants(Instant now);
   Member* Next();
   bool Needed() const;
   void NoteMissed(double bytes, bool was_full, Instant now);
@@ -59,6 +63,9 @@ class Link {
   Pacer trickle_;
   std::vector<Member> members_;
   std::array<uint64_t, kClaims> served_{};  // Those of the members that were served last.
+  std::vector<Member*> claimants_;          // Within a Poll(), those that had a claim at its start.
+  Instant asked_at_;
+  Instant poll_due_ = Instant::max();
   Instant share_out_at_;
   uint32_t early_waves_ = 0;
   double missed_ = 0;  // Bytes a second that were needed, and lost to waking late.

@@ -69,6 +69,7 @@ class LinkTest : public ::testing::Test {
       }
       Datagrams batch;
       link.Poll(now, batch);
+      if (!batch.sizes.empty()) link.NoteSent(now += std::exchange(next_send_takes, 0s));
       for (const ByteView datagram : batch.Views()) {
         for (Site& site : sites) {
           const auto packet = site.opener.Open(datagram);
@@ -83,9 +84,41 @@ class LinkTest : public ::testing::Test {
   }
 
   Instant now = kStart;
+  Duration next_send_takes{};
   std::list<Site> sites;
   Link link{kBudget};
 };
+
+TEST_F(LinkTest, AWaveThatLeavesLateIsStillABurstAwayFromTheNext) {
+  Site& site = Add(0.01);
+  site.symbols = 0;
+  Run(kFrameEvery);
+  site.symbols = 2;
+  next_send_takes = 200ms;
+  Run(1s);
+  const std::vector<Instant>& times = site.left.begin()->second;
+  const size_t wave = std::ranges::count(times, times.front());
+  EXPECT_GT(times[times.size() - 2 * wave], times.front() + kBudget.burst);
+}
+
+TEST_F(LinkTest, FramesWhoseWavesAStallHasSpreadOutliveTwoBursts) {
+  for (const double load : {0.3, 0.5}) {  // Two whole waves, and waves that are parts.
+    Site& site = Add(load);
+    Run(6s);
+    const Instant stall = std::exchange(now, now + 2s);
+    Run(4s);
+    int spread = 0;
+    for (const auto& [place, times] : site.left) {
+      if (times.front() >= stall || times.back() < stall) continue;
+      ++spread;
+      const auto first = std::ranges::upper_bound(times, times.front() + kBudget.burst);
+      EXPECT_GE(std::ranges::lower_bound(times, times.back() - kBudget.burst) - first, place.count) << load;
+    }
+    EXPECT_GT(spread, 0);
+    link.Detach(site.transmitter);
+    sites.clear();
+  }
+}
 
 TEST_F(LinkTest, AStormAtOneSiteDoesNotDelayAnothersFirstOrSecondWaves) {
   const Site& storm = Add(1.2);

@@ -1,5 +1,7 @@
 #include "sender/log_cutter.h"
 
+#include "base/turnstile.h"
+
 namespace pgdiode {
 namespace {
 
@@ -7,6 +9,14 @@ namespace {
 constexpr size_t kMaxPackers = 4;
 constexpr size_t kLeastKeptBytes = 64 << 10;
 constexpr size_t kMaxAhead = 2 * kMaxPackers;
+constexpr size_t kSmallFrameBytes = 32 << 10;
+
+// Packing takes several times a frame's size in working space, so few large frames are packed at once.
+FrameBody Pack(const FrameNotes& notes, const WalLayout& layout, Lsn start, ByteView wal, Effort effort) {
+  static auto* const kPacking = new Turnstile(2 * kMaxPackers, 1s);  // Packers may outlive main().
+  const auto pack = [&] { return FrameBody(notes, layout, start, wal, effort); };
+  return wal.size() <= kSmallFrameBytes ? pack() : kPacking->Pass(pack);
+}
 
 }  // namespace
 
@@ -98,7 +108,7 @@ LogCutter::Ahead LogCutter::MarkOut(Lsn from, Lsn to, Effort effort) const {
   const ByteView content = Content(from, to);
   return {to, std::async(std::launch::deferred,
                          [layout = layout_, from, effort, wal = Bytes(content.begin(), content.end())] {
-                           return FrameBody({}, layout, from, wal, effort);
+                           return Pack({}, layout, from, wal, effort);
                          })};
 }
 
@@ -140,7 +150,7 @@ Result<Frame> LogCutter::Cut(RunWriter& writer, FrameNotes notes, WallTime time)
     end = next ? next->end : ChooseEnd(start(), writer.TargetContent());
     CHECK(end > start());
     return next ? next->body.get().With(notes)
-                : FrameBody(notes, layout_, start(), Content(start(), end), writer.effort());
+                : Pack(notes, layout_, start(), Content(start(), end), writer.effort());
   };
   FrameBody body = pack_next();
   while (!writer.Fits(body)) {

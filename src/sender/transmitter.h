@@ -80,7 +80,8 @@ class Transmitter {
 
   struct Need {
     Claim claim = Claim::kNone;
-    Instant due;  // With no claim, when to ask again.
+    Instant due;         // With no claim, when to ask again.
+    Instant idle_until;  // With no claim, it gets none before then unless `changed_` is set.
   };
   struct Wants : Planner::Wants {
     bool more = false;   // Its log's repair or its base copy is short of link.
@@ -96,7 +97,11 @@ class Transmitter {
   void Join(std::shared_ptr<Signal> work, Subtotal::Total copy_repair, Subtotal::Total waiting_log);
   void SetShare(const Share& share);
   Wants wants(Instant now);
-  Need Ask(Instant now);
+  // It is known to have had no claim from the last call until `idle_at`.
+  Need Ask(Instant now, Instant idle_at = {});
+  void NoteWork();
+  // The link's thread has stood still. It was holding the packets that were made at `holding`, if any.
+  void NoteStall(Duration length, std::optional<Instant> holding);
   // Appends packets while `claim` holds and the pacer allows, until `bytes` are passed. Returns their bytes.
   // `fresh` chooses their key.
   size_t Send(Claim claim, size_t bytes, Pacer& pacer, const Fresh& fresh, Instant now, Datagrams& out);
@@ -131,6 +136,7 @@ class Transmitter {
   void NoteLeaving(LaneState& lane, const FrameSpot& frame, Instant now);
   size_t Emit(Flow* flow, Instant now, Datagrams& out);
   void Rebook(Flow& flow, WaveBlock block, Instant now);
+  void CoverStall(WaveBlock& block, Instant now) const;
   void BookEarlyWaves(const WaveBlock& block, Instant now);
   void LoadFrames(LaneState& lane);
   bool BookRepair(LaneState& lane, bool copy_waits, Instant now);
@@ -142,6 +148,7 @@ class Transmitter {
   const Duration repair_retry_;
 
   std::atomic<bool> muted_ = false;
+  std::atomic<bool> changed_ = true;  // Since the last Ask().
 
   mutable std::mutex mutex_;
   std::shared_ptr<Signal> work_ = std::make_shared<Signal>();
@@ -150,6 +157,7 @@ class Transmitter {
   Planner planner_;
   PacketSealer sealer_;
   Instant asked_at_;
+  Duration stalled_{};  // In all.
   Bytes beacon_;
   std::array<LaneState, 2> lanes_;
   Flow second_waves_;

@@ -21,7 +21,10 @@ struct WaveBlock {
   uint32_t recipes_left = 0;  // In this wave.
   // If `symbols` holds only the next wave. Each is then freed as it leaves, which nearly halves what waits.
   std::vector<Bytes> later_waves;
-  Instant spare_before;  // The last wave is left out if the others have gone by then.
+  Instant spare_before;       // The last wave is left out if the others have gone by then.
+  Instant began;              // When a live frame's first wave was made,
+  Duration stalled_before{};  // and how long the link had stood still until then.
+  Instant last_wave;          // When the latest wave was made.
 
   size_t bytes() const { return symbols.size() * (1 + later_waves.size()); }
   // Keeps the waves apart. `fill(first_id, out)` writes one.
@@ -72,6 +75,19 @@ class WaveQueue {
       taken.TakeNextWave();
     }
     return taken;
+  }
+
+  // Puts off the blocks whose latest wave was made at `made`.
+  void Postpone(Instant made, Duration delay) {
+    std::multimap<Instant, WaveBlock> later;
+    for (auto at = blocks_.lower_bound(made); at != blocks_.end();) {
+      const auto block = at++;
+      if (block->second.last_wave != made) continue;
+      auto node = blocks_.extract(block);
+      node.key() += delay;
+      later.insert(std::move(node));
+    }
+    blocks_.merge(later);
   }
 
   WaveBlock Take() {

@@ -41,7 +41,7 @@ class UdpInlet {
   // `arrived` is when the kernel got the datagram, however long it then waited for us.
   using Handler = std::function<void(ByteView datagram, Instant arrived)>;
 
-  static constexpr size_t kWantedBuffer = 64 << 20;  // Over half a second at 800 Mbit/s.
+  static constexpr size_t kWantedBuffer = 256 << 20;  // About 2 s at 800 Mbit/s.
 
   // Fails, with the cure, if a socket buffer of this size is too small for a fast link.
   static Result<> Suffices(size_t buffer_bytes);

@@ -4,7 +4,7 @@ namespace pgdiode {
 
 size_t RunWriter::TargetContent() const {
   return static_cast<size_t>(
-      std::min<double>(ratio_ * limits_.target_symbols * limits_.symbol_size, kMaxFrameContent));
+      std::min<double>(ratio_ * limits_.target_symbols * limits_.symbol_size, limits_.log_content));
 }
 
 bool RunWriter::Fits(const FrameBody& body) {

@@ -10,6 +10,7 @@ struct FrameLimits {
   uint32_t target_symbols = 64;
   uint32_t max_symbols = 100;
   uint32_t segment_symbols = kMaxSegmentSymbols;
+  size_t log_content = kMaxFrameContent;   // The most that TargetContent() gives.
   size_t copy_content = kMaxFrameContent;  // In a base copy's frame, which gathers in memory.
   Effort effort = Effort::kQuick;
 };

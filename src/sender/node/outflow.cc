@@ -6,6 +6,7 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kFailureMemory = 1s;
+constexpr Duration kProbeInterval = 50ms;
 constexpr Duration kLongestRefusal = 500ms;
 constexpr Duration kRefusalMemory = 1min;
 // A port that is behind the others may hold them up for this long at once, and for a fiftieth of the time.
@@ -88,6 +89,7 @@ void Outflow::Transmit(const std::stop_token& stop) {
     const uint64_t seen = link_.work().count();
     const Instant next = link_.Poll(Now(), batch);
     Send(batch.Views(), stop);
+    if (!batch.sizes.empty()) link_.NoteSent(Now());
     batch.Clear();
     // Waking for each new frame would break a full link's batches into ever more, and smaller, ones.
     if (link_.full()) {
@@ -103,11 +105,14 @@ Result<> Outflow::Outcome() const {
 }
 
 Result<> Outflow::WayOut() const {
-  Result<> probed;
-  for (const Port& port : ports_) {
-    if (probed = port.outlet.Probe(); probed) break;
-  }
-  TRY(probed);
+  TRY(probe_.With([&](Probe& probe) {
+    if (Now() < probe.due) return probe.outcome;
+    probe.due = Now() + kProbeInterval;
+    for (const Port& port : ports_) {
+      if (probe.outcome = port.outlet.Probe(); probe.outcome) break;
+    }
+    return probe.outcome;
+  }));
   const auto refusal = refusal_.Get();
   if (!refusal || refusal->last - refusal->since < kLongestRefusal || Now() - refusal->last > kRefusalMemory)
     return {};

@@ -44,6 +44,11 @@ class Outflow {
     Instant last;
   };
   Guarded<std::optional<Refusal>> refusal_;  // While no port takes packets.
+  struct Probe {
+    Instant due;
+    Result<> outcome;
+  };
+  mutable Guarded<Probe> probe_;  // The historians on the link share each look at its routes.
   std::jthread thread_;
 };
 
