@@ -9,20 +9,25 @@
 
 namespace pgdiode {
 
-// glibc maps each block from `mapped_mb` up afresh, and returns the heap's top once `top_mb` of it is free.
-// mallopt() locks only the first arena, so call this while the process has one thread or one arena.
+inline int allocator_arenas = 1;  // As TuneAllocator() was last told.
+
+// glibc maps each block from `mapped_mb` up afresh, and returns the arenas' tops once `top_mb` of them are
+// free. mallopt() locks only the first arena, so call this while the process has one thread or one arena.
 inline void SetAllocatorThresholds(int mapped_mb, int top_mb) {
-  mallopt(M_MMAP_THRESHOLD, mapped_mb << 20);  // NOLINT(concurrency-mt-unsafe): see above
-  mallopt(M_TRIM_THRESHOLD, top_mb << 20);     // NOLINT(concurrency-mt-unsafe)
+  mallopt(M_MMAP_THRESHOLD, mapped_mb << 20);                    // NOLINT(concurrency-mt-unsafe): see above
+  mallopt(M_TRIM_THRESHOLD, (top_mb << 20) / allocator_arenas);  // NOLINT(concurrency-mt-unsafe)
 }
 
 // Frames come and go by the thousand. Left to itself, glibc would return their pages to the kernel each time.
 inline void KeepSmallBlocks() { SetAllocatorThresholds(4, 16); }
 // So do repair's blocks at peak, and fresh pages for each would cost a sender an eighth of its CPU.
-inline void KeepLargeBlocks() { SetAllocatorThresholds(32, 256); }
+inline void KeepLargeBlocks() {
+  if (allocator_arenas == 1) SetAllocatorThresholds(32, 256);
+}
 
 // Call it while the process has one thread.
 inline void TuneAllocator(int arenas) {
+  allocator_arenas = arenas;
   KeepSmallBlocks();
   mallopt(M_ARENA_MAX, arenas);  // NOLINT(concurrency-mt-unsafe): there is one thread
 }
@@ -32,13 +37,19 @@ inline constexpr int kArenas = 8;
 // A node runs for months, and malloc_trim() leaves the top of every arena but the first. Also, a sender's
 // live frames, repair and base copies take turns to fill the link, each from other threads. So what one of
 // them frees must serve the others.
-inline constexpr int kNodeArenas = 1;
+//
+// But the threads of many historians would stand in line for one arena's lock. They can share several, since
+// each arena then has threads of every kind, and their blocks shrink with their number (see Planner).
+constexpr int NodeArenas(size_t historians) {
+  constexpr size_t kHistoriansPerArena = 28;
+  return static_cast<int>(1 + historians / kHistoriansPerArena);
+}
 
 // Gives the kernel back all that is not in use. Left to itself, glibc keeps every free page below the highest
 // block in use, so a process would stay as large as its worst moment. Other threads cannot allocate
 // meanwhile, which is about 1 ms for each 10 MB.
 inline void ReturnSpareMemory() {
-  KeepSmallBlocks();
+  if (allocator_arenas == 1) KeepSmallBlocks();
   FreeIdleScratch();
   malloc_trim(0);
 }

@@ -1,6 +1,5 @@
 #include <unistd.h>
 
-#include "base/allocator.h"
 #include "cli/commands.h"
 #include "mirror/node/mirror_node.h"
 
@@ -8,7 +7,6 @@ namespace pgdiode {
 
 Action DeclareMirror(CLI::App& app) {
   return [path = AddConfigOption(app, "mirror's")]() -> Result<> {
-    TuneAllocator(kNodeArenas);
     const MirrorConfig config = TRY(LoadMirrorConfig(Value(path)));
     if (geteuid() == 0)
       return Fail("PostgreSQL does not run as root", "run the mirror as the user that owns its data_dir");

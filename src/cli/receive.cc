@@ -1,4 +1,3 @@
-#include "base/allocator.h"
 #include "cli/commands.h"
 #include "cli/config_files.h"
 #include "receiver/node/receiver_node.h"
@@ -7,7 +6,6 @@ namespace pgdiode {
 
 Action DeclareReceive(CLI::App& app) {
   return [paths = AddConfigsOption(app, "receiver's")]() -> Result<> {
-    TuneAllocator(kNodeArenas);
     return RunReceivers(TRY(ConfigFiles(paths)));
   };
 }

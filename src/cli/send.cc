@@ -1,4 +1,3 @@
-#include "base/allocator.h"
 #include "cli/commands.h"
 #include "cli/config_files.h"
 #include "sender/node/sender_node.h"
@@ -7,7 +6,6 @@ namespace pgdiode {
 
 Action DeclareSend(CLI::App& app) {
   return [paths = AddConfigsOption(app, "sender's")]() -> Result<> {
-    TuneAllocator(kNodeArenas);
     return RunSenders(TRY(ConfigFiles(paths)));
   };
 }

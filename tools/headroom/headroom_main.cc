@@ -19,7 +19,7 @@ Result<> Send(const Path& config_file, const Sample& sample, const Pace& pace) {
                                  const std::stop_token&) -> Result<std::unique_ptr<LogSource>> {
     return std::make_unique<PacedSource>(sample, pace);
   };
-  TuneAllocator(kNodeArenas);
+  TuneAllocator(NodeArenas(1));
   return RunSenders({config_file}, connect);
 }
 

@@ -157,6 +157,7 @@ Result<> StoreCommand(const std::function<Result<>()>& save) {
 }
 
 Result<> RunNodes(const std::vector<Path>& files, const Loader& load, Duration spare_memory_kept) {
+  TuneAllocator(NodeArenas(files.size()));
   const sigset_t ending = BlockEndingSignals();
   const bool alone = files.size() == 1;
   if (!alone) AllowManyFiles();
