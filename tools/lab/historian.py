@@ -68,14 +68,18 @@ class Historian:
                 replica.dsn = local_dsn(port + 2, READER, passwords[READER], replica.host)
 
     def share_link(self, first: "Historian") -> None:
-        """Puts it on `first`'s fibre: one sender process, one proxy, and one process for each receiver."""
+        """Puts it in `first`'s receiver processes and, without `own_senders`, on its sender and fibre."""
+        for receiver, host in zip(self.receivers, first.receivers):
+            receiver.join(host)
+        if self._options.own_senders:
+            for proxy, host_proxy in zip(self.proxies, first.proxies):
+                proxy.to = host_proxy.to
+            return
         if self._spares:
             raise LabError("a sender for several historians cannot have a spare")
         self.sender.join(first.sender)
         for proxy, host_proxy in zip(self.proxies, first.proxies):
             proxy.join(host_proxy)
-        for receiver, host in zip(self.receivers, first.receivers):
-            receiver.join(host)
 
     @property
     def senders(self) -> list[Node]:
@@ -152,7 +156,7 @@ class Historian:
             for proxy in self.proxies:
                 proxy.stats()
             for receiver in self.receivers:
-                for member in receiver.group:
+                for member in receiver.group if sender.group[1:] else [receiver]:
                     member.wait_for_state()
             if self.surveyed_zones and not sender.log_file.exists() and not sender.data_dir.exists():
                 copy_tree(self.surveyed_zones, sender.data_dir)

@@ -173,11 +173,12 @@ class Lab:
         def ready() -> bool:
             for daemon in self.processes:
                 daemon.require_running()
-            waiting[:] = [replica for replica in waiting if not replica.answers()]
+            while waiting and waiting[-1].answers():
+                waiting.pop()
             return not waiting
 
         try:
-            wait_for(ready, "the mirrors to answer", timeout, interval=0.05)
+            wait_for(ready, "the mirrors to answer", timeout, interval=max(0.05, len(waiting) / 400))
         except LabError as error:
             if not all(daemon.running for daemon in self.processes):
                 raise

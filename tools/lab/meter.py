@@ -50,6 +50,9 @@ class Meter:
                 self.sample_processes(f"{daemon.name} postgres", processes[1:])
         if isinstance(daemon, Replica):
             self._sample_replica(daemon)
+        self.sample_status(daemon, processes[0])
+
+    def sample_status(self, daemon: Daemon, process: psutil.Process) -> None:
         status: Json = {}
         if isinstance(daemon, Node):
             status = daemon.status(timeout=1)
@@ -60,7 +63,7 @@ class Meter:
             self.status[daemon.name] = toml.flatten(status)
             for key, value in self.status[daemon.name].items():
                 if isinstance(value, int):
-                    counts[key] += int(self._growth(f"{daemon.name} status", (processes[0], key), value))
+                    counts[key] += int(self._growth(f"{daemon.name} status", (process, key), value))
             self._known.add(f"{daemon.name} status")
 
     def sample_processes(self, name: str, processes: list[psutil.Process]) -> None:

@@ -11,6 +11,8 @@ class Options:
     historians: int = 1
     # All historians cross one fibre, through one sender process and one process for each receiver.
     shared_link: bool = False
+    # With that, each historian still has a sender and a fibre of its own. They lead to the same receivers.
+    own_senders: bool = False
     senders: int = 1  # Or 2, of which one is the spare.
     fibres: int = 1  # Or 2, each with a proxy of its own.
     receivers: int = 3
