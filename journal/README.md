@@ -29,6 +29,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Many historians in one process](many-historians-in-one-process.md)
 - [The sender's open files](the-senders-files.md)
 - [The sender's memory](the-senders-memory.md)
+- [Two hundred historians](two-hundred-historians.md)
 - [WAL that rots before it is signed](rotten-wal.md)
 - [Spools that hold only seconds of the link](small-spools.md)
 - [Quotas that are too small](quotas-that-are-too-small.md)
