@@ -31,15 +31,33 @@ a second (2.8), opens packets (2.6), and the sender repairs, sends, and tells th
 | The link asks only those historians that have news or a wave due | Not measured by itself | Chosen |
 | Coroutines for the streams and sessions | A thread that waits for a socket costs no CPU, and each message would still cost a wake-up | Not built |
 | All of that, with one arena of `malloc` | 200 were not up after 180 s, on a machine that was 75% idle | We had guessed that less work would be enough |
-| The same with 8 arenas, and with 13 | Live after 96 s, and 88 s | Chosen: one more arena for each 28 historians |
+| The same with 8 arenas, and with 13 | Live after 80 to 96 s in four runs, and after 88 s in one | Chosen: one more arena for each 28 historians |
 | jemalloc | | Not tried. It is a new dependency |
 
 ## Memory is still over its target
 
 With 72 historians that each had a backlog of 32 MB, the sender took 628 MB in one arena. We then let only eight frames be packed and six blocks
-be encoded at once, and made frames and segments smaller with the number of historians. With those changes and five arenas it took 726 MB, and 200 historians took 955 in 13.
-So the arenas cost more than those limits saved, and we did not measure either alone. The limits on waiting frames, waves in flight
+be encoded at once, and made frames and segments smaller with the number of historians. With those changes it took 767 MB in three arenas and 726 in five, and 200 historians took 955 in 13. Each is one run.
+So memory got worse, and we did not separate the arenas from those limits. The limits on waiting frames, waves in flight
 and the two kinds of repair are separate, and add up to more than 512 MB. They need one budget.
+
+## Lag at 200
+
+    scripts/bench-fleet --historians 200 --wal-mb-s 60 --skew 1 --tags 2000 --batch-rows 200 --poll-ms 20 --receivers 1 --mirrors 1 \
+      --buffers-mb 32 --link-mbit 2500 --spool-mb 256 --initdb-args=--wal-segsize=4 --primary-setting max_wal_size=256MB --dir /dev/shm/fleet
+
+On an idle machine of 32 cores, with `net.core.rmem_max` at 128 MB, all mirrors were `live` after 87, 80 and 80 s, of which about 30 went on making the primaries.
+That machine cannot carry the load: PostgreSQL alone takes over half of it, and lag grows without end. These lighter runs had `--poll-ms 50 --bursts 0`.
+Each is one run of 30 to 45 s, just after the start, with a checkpoint of every historian.
+
+| Further options | Cores busy | The worst historian's p99 | Sender | Receiver |
+|---|---|---|---|---|
+| `--wal-mb-s 10 --link-cores 6` | 22 | **2.8 s** | 3.1 cores, **924 MB** | 1.2 cores, 223 MB |
+| `--wal-mb-s 20 --link-cores 6 --disturbed 50 --disturbance-noise-mb 100` | 30 | **28 s** where it hit, and **22 s** elsewhere | 3.4 cores, **907 MB** | 1.4 cores, 253 MB |
+| `--wal-mb-s 20 --own-senders --link-mbit 100` | Not measured | Live after 90 s, but under load **over 100 s and rising** | | |
+
+All miss 0.5 s. PostgreSQL and the mirrors' own processes take two thirds of a full machine. But one run
+reached 2.8 s with a third of the machine idle on average, and we did not find why. In another, without cores of its own, the link's thread got under 0.1 core.
 
 ## Why a short stall cost 10 to 20 s
 

@@ -3,8 +3,8 @@
 namespace pgdiode {
 
 size_t RunWriter::TargetContent() const {
-  return static_cast<size_t>(
-      std::min<double>(ratio_ * limits_.target_symbols * limits_.symbol_size, limits_.log_content));
+  return static_cast<size_t>(std::min<double>(ratio_ * limits_.target_symbols * limits_.symbol_size,
+                                              static_cast<double>(limits_.log_content)));
 }
 
 bool RunWriter::Fits(const FrameBody& body) {

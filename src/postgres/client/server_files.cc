@@ -71,7 +71,7 @@ Digests FileDigests::Take(const Path& directory) {
 
 std::shared_ptr<const Digests> RecentDigests(const Path& directory, Duration age) {
   struct Reading {
-    FileDigests files;
+    FileDigests files = FileDigests();
     Instant began;
     std::shared_ptr<const Digests> digests;
   };
