@@ -42,6 +42,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [No timer on the way](no-timer-on-the-way.md)
 - [From a receiver's socket to the standby](the-corporate-path.md)
 - [The disk off the live path](disk-off-the-live-path.md)
+- [Replay first at the disk](replay-first-at-the-disk.md)
 - [Looking ahead in the WAL](looking-ahead.md)
 - [Measuring lag](measuring-lag.md)
 
@@ -70,6 +71,10 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Whatever took bytes from a page in doubt](what-took-bytes-from-a-page-in-doubt.md)
 - [Comparing the pages of BRIN and SP-GiST indexes](comparing-brin-and-spgist.md)
 - [A record's blocks are found by id](blocks-by-id.md)
+- [One page map in a file](one-page-map.md)
+- [One copy format, checked as it arrives](one-copy-format.md)
+- [Repair by the piece](repair-by-the-piece.md)
+- [One WAL decoder, and one table for each major version](one-wal-decoder.md)
 
 ## The standby and its readers
 
@@ -85,6 +90,8 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Carrying the plant's settings](the-plants-settings.md)
 - [The plant's time zones and dictionaries](plant-time-zones-and-dictionaries.md)
 - [A wrapper for all historians](a-wrapper-for-all-historians.md)
+- [A worker observes the standby](a-worker-observes-the-standby.md)
+- [Bounding a reader's memory](a-readers-memory.md)
 
 ## Rights and keys
 
@@ -94,6 +101,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Auditing a commit before replay](auditing-a-commit-before-replay.md)
 - [Changing keys with no back channel](changing-keys-blind.md)
 - [Sealed exports](sealed-exports.md)
+- [Telling a renewed account from a revoked one, ahead of replay](renewals-ahead-of-replay.md)
 
 ## Monitoring
 
