@@ -9,14 +9,21 @@
 
 namespace pgdiode {
 
+// How many writes the device that holds `path` has completed, for anybody. 0 if the kernel does not tell.
+uint64_t CompletedWrites(const std::string& path);
+
 // Times a node's rounds of upkeep, since a call to a disk that never returns gives no error. Thread-safe.
 class DiskWatch {
  public:
   void Begin(Instant now) { since_ = now; }
   void End() { since_ = Instant::max(); }
 
-  // Other work has shown that the disk answers, so a long round means only that it is busy.
-  void NoteAnswer(Instant now) { answered_ = now; }
+  // `count()` changes whenever the disk has done other work, which shows that it is only busy. It is called
+  // only during a long round.
+  void LookForProgress(Instant now, auto count) {
+    if (now - kLongRound < since_.load()) return;
+    if (const uint64_t counted = count(); progress_.exchange(counted) != counted) answered_ = now;
+  }
 
   // Fails while a round has lasted for seconds with no such sign, or for a minute with them.
   Result<> Answers(std::string_view role, Instant now) const {
@@ -26,11 +33,13 @@ class DiskWatch {
   }
 
  private:
+  static constexpr Duration kLongRound = 500ms;
   static constexpr Duration kPatience = 5s;
   static constexpr Duration kPatienceIfBusy = 1min;
 
   std::atomic<Instant> since_ = Instant::max();
   std::atomic<Instant> answered_ = Instant::min();
+  std::atomic<uint64_t> progress_ = 0;
 };
 
 }  // namespace pgdiode

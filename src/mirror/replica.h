@@ -80,7 +80,6 @@ class Replica {
   std::optional<Opening> opening_;
   LostTail lost_tail_;
   DiskWatch disk_watch_;
-  Lsn replayed_ = 0;  // At the last Tick().
   bool cleared_ = false;
   std::atomic<bool> uncompared_;
   bool overruled_ = false;  // Until the standby has been told.
