@@ -57,6 +57,27 @@ Result<> BlockFile::Commit(ByteView root) {
   return {};
 }
 
+Result<bool> BlockFile::SharesRootWith(File& other) {
+  Bytes ours(BlockRef::kBytes);
+  Bytes theirs(BlockRef::kBytes);
+  TRY(file_->Read(0, ours));
+  TRY(other.Read(0, theirs));
+  return ours == theirs;
+}
+
+Result<> BlockFile::MoveTo(std::shared_ptr<File> other) {
+  const uint64_t size = TRY(file_->Size());
+  Bytes batch;
+  for (uint64_t at = 0; at < size; at += batch.size()) {
+    batch.resize(std::min<uint64_t>(kBatch * BlockRef::kBytes, size - at));
+    TRY(file_->Read(at, batch));
+    TRY(other->Write(at, batch));
+  }
+  TRY(other->Sync());
+  file_ = std::move(other);
+  return {};
+}
+
 uint32_t BlockFile::Allocate() {
   while (first_free_ < slots_.size() && (slots_[first_free_].users > 0 || slots_[first_free_].committed))
     ++first_free_;

@@ -22,6 +22,11 @@ class BlockFile {
   // blocks that it leads to must be retained during the call.
   Result<> Commit(ByteView root);
 
+  // After a Commit(): whether `other` has that root too, as it must if it is the same file.
+  Result<bool> SharesRootWith(File& other);
+  // Copies all blocks into that empty file and syncs it. If that succeeds, it is used from then on.
+  Result<> MoveTo(std::shared_ptr<File> other);
+
   // Stores each, padded with zeros, and syncs. The caller must release them.
   Result<std::vector<BlockRef>> Write(std::span<const ByteView> blocks);
   // Fails with kDamaged if the block fails its checksum, or stays unreadable.

@@ -1,5 +1,7 @@
 #include "postgres/files/page_map_file.h"
 
+#include <spdlog/spdlog.h>
+
 #include "postgres/files/control_file.h"
 #include "postgres/files/flat_manifest.h"
 
@@ -93,6 +95,13 @@ Result<> PageMapFile::Save(Manifest& manifest) {
   }
   TRY(cache.file()->Commit(root));
 
+  // A restore may have put another file under the name, and each standby opens the file by that name.
+  if (!is_draft_ && !TRY(cache.file()->SharesRootWith(*TRY(disk_.Open(path_, Disk::Mode::kRead))))) {
+    spdlog::warn("{} was replaced while the mirror ran, so the mirror writes it again", path_.string());
+    TRY(disk_.Remove(DraftPath()));
+    TRY(cache.file()->MoveTo(TRY(disk_.Open(DraftPath(), Disk::Mode::kWrite))));
+    is_draft_ = true;
+  }
   if (is_draft_) {
     if (disk_.Exists(DraftPath())) TRY(disk_.Rename(DraftPath(), path_));
     TRY(disk_.SyncDirectory(path_.parent_path()));

@@ -121,6 +121,16 @@ TEST(PageMapFileTest, AFullDiskFailsTheSaveAndLosesNothing) {
   EXPECT_EQ(rig.Stored().value(), Flat(rig.model).value());
 }
 
+TEST(PageMapFileTest, ASaveTakesItsNameBackFromAnotherFile) {
+  Rig rig(3);
+  ASSERT_TRUE(rig.disk.ReplaceFile(kPath, rig.disk.ReadFile(kPath).value()));
+  for (int save = 0; save < 2; ++save) {
+    rig.Log(100);
+    ASSERT_TRUE(rig.file.Save(rig.manifest));
+    EXPECT_EQ(rig.Stored().value(), Flat(rig.model).value());
+  }
+}
+
 TEST(PageMapFileTest, ARottenOrStaleBlockIsDetectedOrUnused) {
   Rig rig(2);
   std::string older = rig.disk.ReadFile(kPath).value();
