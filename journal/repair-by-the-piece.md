@@ -38,4 +38,6 @@ And if a receiver holds a whole copy, the database is compared with it before it
 ## Tried
 
 - Under a load that keeps a table's sum, eight pages were damaged and the mirror was killed within 0.15 s of finding that, twelve times each on PostgreSQL 14 and 18. That gave 23 repairs, one rebuild and no wrong answer.
+- At first each sibling was asked once. When both mirrors were started together, as after a power cut, the damaged one asked before the other had opened, and rebuilt. It now asks again for a second for each GB, which is less than a rebuild takes, so a sibling that never comes costs less than a second rebuild would.
+- At first the sibling alone chose the pages. A page of zeros whose table was vacuumed while the mirror was down looked like one that replay would write, so nothing was sent and the mirror rebuilt. The mirror now always asks for the page that its finding names.
 - Two runs of `scripts/chaos` with damaged files had 64 faults and 20 repairs, and kept every promise that they tested. One was on 18, with a plant that has no checksums.

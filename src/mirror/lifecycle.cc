@@ -128,6 +128,7 @@ Result<> Lifecycle::Advance() {
     if (open) seeder_.AcceptLast();
   }
   if (open) repairs_ = 0;
+  if (notes.reseeding) repair_.reset();  // It may be waiting for a sibling.
   if (repair_ && StepRepair()) return {};
   const bool building = seeder_.Step();
   patch_is_ready_ = seeder_.PatchIsReady();

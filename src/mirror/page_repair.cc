@@ -1,5 +1,7 @@
 #include "mirror/page_repair.h"
 
+#include <charconv>
+
 #include "postgres/client/backup_files.h"
 
 namespace pgdiode {
@@ -34,6 +36,16 @@ std::vector<Lsn> PageVersions(ByteView bytes, uint32_t first_block) {
       versions.at(i) = state == PageState::kInvalid ? kInvalidPage : std::max<Lsn>(PageLsn(page), 1);
   }
   return versions;
+}
+
+std::optional<uint32_t> PageOfFinding(std::string_view finding) {
+  constexpr std::string_view kWords = " at page ";
+  const size_t at = finding.rfind(kWords);
+  if (at == std::string_view::npos) return std::nullopt;
+  finding.remove_prefix(at + kWords.size());
+  uint32_t page = 0;
+  const auto parsed = std::from_chars(finding.data(), finding.data() + finding.size(), page);
+  return parsed.ec == std::errc() ? std::optional(page) : std::nullopt;
 }
 
 void KeepPagesForRepair(CopyPiece& piece, const std::vector<Lsn>& damaged, Lsn redo) {

@@ -11,6 +11,9 @@ namespace pgdiode {
 inline constexpr Lsn kInvalidPage = UINT64_MAX;
 std::vector<Lsn> PageVersions(ByteView bytes, uint32_t first_block);
 
+// The page of its file that a finding of the manifest's names, if it names one.
+std::optional<uint32_t> PageOfFinding(std::string_view finding);
+
 // Asks a sibling for the pages that would repair a MiB of a table or an index.
 struct PagesRequest {
   std::string path;

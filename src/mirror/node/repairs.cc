@@ -1,5 +1,7 @@
 #include "mirror/node/repairs.h"
 
+#include <deque>
+
 #include "mirror/node/transfer_thread.h"
 #include "mirror/node/transfers.h"
 #include "mirror/page_repair.h"
@@ -15,14 +17,27 @@ namespace {
 
 constexpr Duration kRestartpointPatience = 2min;
 constexpr Duration kWalPatience = 5s;  // Siblings get the same WAL at about the same time.
+// After a power cut, a mirror finds its damage before its siblings have opened. It waits for them for less
+// time than a new database would take to build.
+constexpr double kFastestBuildBytesPerSecond = 1e9;
+constexpr Duration kLongestWaitForSibling = 10min;
+constexpr Duration kBetweenAttempts = 500ms;
 
 // The repair of one file from one sibling. The record of the damage stays until all pages are durable, so no
 // standby starts on a file that is half repaired.
 class FileRepair {
  public:
-  FileRepair(const MirrorConfig& config, Replica& replica, std::string path, Lsn redo,
-             const std::stop_token& stop)
-      : config_(config), replica_(replica), path_(std::move(path)), redo_(redo), stop_(stop) {}
+  FileRepair(const MirrorConfig& config, Replica& replica, std::string path,
+             std::optional<uint32_t> wrong_page, Lsn redo, const std::stop_token& stop)
+      : config_(config),
+        replica_(replica),
+        path_(std::move(path)),
+        wrong_page_(wrong_page),
+        redo_(redo),
+        stop_(stop) {}
+
+  // Whether the sibling has answered a request for pages. One that is down, closed or behind has not.
+  bool answered() const { return answered_; }
 
   // Returns how many pages it has replaced.
   Result<size_t> From(const Endpoint& sibling) {
@@ -37,8 +52,11 @@ class FileRepair {
          piece.first_page < kPagesPerSegment && piece.first_page * kPageBytes < file_bytes;
          piece.first_page += kPagesPerPiece) {
       const Slice own = TRY(reader.Read(path_, piece.first_page, SliceReader::From::kDisk));
-      const PagesRequest request{path_, piece.first_page / kPagesPerPiece, redo_,
-                                 PageVersions(own.bytes, piece.first_block())};
+      const std::vector<Lsn> versions = PageVersions(own.bytes, piece.first_block());
+      PagesRequest request{path_, piece.first_page / kPagesPerPiece, redo_, versions};
+      // The sibling cannot see that a page is stale once it has changed its own after our redo point.
+      const uint32_t wrong = wrong_page_.value_or(UINT32_MAX) - piece.first_page;
+      if (wrong < kPagesPerPiece) request.versions[wrong] = kInvalidPage;
       TRY(channel->Send(request.Encode()));
       CopyParser parser;
       parser.Add(TRY(channel->Receive()));
@@ -46,10 +64,15 @@ class FileRepair {
       const auto* given = record ? std::get_if<CopyPiece>(&*record) : nullptr;
       if (given == nullptr || given->path != path_ || given->index != request.index)
         return Fail("it sent another piece than was asked for");
+      answered_ = true;
       file_bytes = given->file_bytes;
       if (given->bytes.empty()) continue;
       const std::optional<Branch> theirs = Branch::Parse(TRY(channel->Receive()));
       if (!theirs) return Fail("its branch is malformed");
+      // Its page is no better if it is the same as ours.
+      if (wrong < kPagesPerPiece && given->bytes.size() == kPageBytes && !given->left_out[wrong] &&
+          PageVersions(given->bytes, piece.first_block() + wrong).front() == versions[wrong])
+        continue;
       TRY(Prepare(*theirs));
       TRY(writer.Put(*given));
       pages += given->bytes.size() / kPageBytes;
@@ -84,10 +107,18 @@ class FileRepair {
   Replica& replica_;
   const Path pgdata_ = PgdataOf(replica_.directory());
   const std::string path_;
+  const std::optional<uint32_t> wrong_page_;
   const Lsn redo_;
   const std::stop_token& stop_;
   Lsn prepared_to_ = 0;
+  bool answered_ = false;
 };
+
+Result<Duration> PatienceForSiblings(const Path& pgdata) {
+  double bytes = 0;
+  for (const auto& [path, stamp] : TRY(ReadStamps(pgdata))) bytes += static_cast<double>(stamp.bytes);
+  return std::min(FromSeconds(bytes / kFastestBuildBytesPerSecond), kLongestWaitForSibling);
+}
 
 Result<> Repair(const MirrorConfig& config, Replica& replica, const std::stop_token& stop) {
   const Path pgdata = PgdataOf(replica.directory());
@@ -98,9 +129,17 @@ Result<> Repair(const MirrorConfig& config, Replica& replica, const std::stop_to
   TRY(KillServerProcesses(pgdata));
   const ControlFile control = TRY(ReadControlFile(pgdata));
   if (control.within_copy) return Fail("the damage came with its base copy");
+  const Instant deadline = Now() + TRY(PatienceForSiblings(pgdata));
   std::string failures;
-  for (const Endpoint& sibling : config.siblings) {
-    const Result<size_t> pages = FileRepair(config, replica, path, control.redo, stop).From(sibling);
+  for (std::deque<Endpoint> siblings(config.siblings.begin(), config.siblings.end()); !siblings.empty();
+       siblings.pop_front()) {
+    const Endpoint sibling = siblings.front();
+    FileRepair repair(config, replica, path, PageOfFinding(damage), control.redo, stop);
+    const Result<size_t> pages = repair.From(sibling);
+    if (!repair.answered() && Now() + kBetweenAttempts < deadline && Sleep(kBetweenAttempts, stop)) {
+      siblings.push_back(sibling);
+      continue;
+    }
     if (pages.value_or(0) == 0) {
       failures += fmt::format("{}sibling {}: {}", failures.empty() ? "" : "; ", sibling.Text(),
                               pages ? "it has no better pages" : pages.error().message);

@@ -56,6 +56,30 @@ def test_bad_stale_and_missing_pages_are_replaced_without_a_rebuild(start_lab):
     assert sorted(repairs(mirror)) in ([2, 5], [3, 5])
 
 
+def test_a_lost_page_is_taken_from_a_sibling_that_has_changed_it_and_opens_later(start_lab):
+    h = start_lab(fill, mirrors=2).historian
+    sibling, mirror = h.mirrors
+    settle(h)
+    table = file_of(h, mirror, "samples")
+    kill(mirror)
+    overwrite(table, PAGE, bytes(PAGE))
+    # The larger its database, the longer a mirror waits. It reads no free space map.
+    with table.with_name("999999_fsm").open("wb") as sparse:
+        sparse.truncate(200 << 30)
+    mirror.site.hand_over(table.parent)
+
+    h.primary.sql("UPDATE samples SET value = 0 WHERE ctid = '(1,1)'")
+    h.primary.sql("CHECKPOINT")
+    sibling.wait_for_lsn(h.primary.lsn(), 60)
+    as_superuser(h, sibling, "CHECKPOINT")
+    kill(sibling)
+    mirror.start()
+    mirror.wait_until(lambda status: status["cause"] == "damage" or builds(mirror) > 1, "find the damage")
+    sibling.start()
+    wait_for_right_answer(mirror, ask(h.primary))
+    assert builds(mirror) == 1 and repairs(mirror) == [1]
+
+
 @pytest.mark.long
 def test_kills_in_a_repair_under_load_give_no_wrong_answer(start_lab):
     """Each transaction keeps the table's sum, so a page of another moment would change it."""
