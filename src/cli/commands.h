@@ -31,6 +31,7 @@ Action DeclarePlan(CLI::App& app);
 Action DeclareReceive(CLI::App& app);
 Action DeclareResend(CLI::App& app);
 Action DeclareReseed(CLI::App& app);
+Action DeclareRestart(CLI::App& app);
 Action DeclareSend(CLI::App& app);
 Action DeclareStatus(CLI::App& app);
 Action DeclareVerify(CLI::App& app);

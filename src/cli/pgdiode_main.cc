@@ -34,6 +34,7 @@ constexpr std::initializer_list<Subcommand> kSubcommands = {
     {"import", DeclareImport, "Give an export to a running receiver"},
     {"reseed", DeclareReseed, "Move a mirror to a newer base copy, keeping the old data until the new works"},
     {"open", DeclareOpen, "Open a closed mirror, even if that shows older data than before"},
+    {"restart", DeclareRestart, "End a mirror in its turn among its siblings, for systemd to start it again"},
     {"accept-clock", DeclareAcceptClock,
      "Accept that the plant's clock differs from ours, for all its mirrors"},
     {"name-plant", DeclareNamePlant, "Say which of two plants under one key is the real one"},

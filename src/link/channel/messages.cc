@@ -16,7 +16,8 @@ enum RequestType : uint8_t {
   kUpkeep = 6,
   kMoveOn = 7,
   kImport = 8,
-  kSeed = 9
+  kSeed = 9,
+  kPresence = 10
 };
 
 void WriteTestimony(ByteWriter& out, const std::optional<Testimony>& testimony) {
@@ -115,6 +116,8 @@ Bytes EncodeRequest(const Request& request) {
     out.U8(digest->disputed);
   } else if (std::holds_alternative<MoveOnRequest>(request)) {
     out.U8(kMoveOn);
+  } else if (std::holds_alternative<PresenceRequest>(request)) {
+    out.U8(kPresence);
   } else {
     out.U8(std::holds_alternative<SeedRequest>(request) ? kSeed : kUpkeep);
   }
@@ -154,6 +157,9 @@ Result<Request> ParseRequest(ByteView bytes) {
     }
     case kUpkeep:
       request = UpkeepRequest{};
+      break;
+    case kPresence:
+      request = PresenceRequest{};
       break;
     case kMoveOn:
       request = MoveOnRequest{};

@@ -93,11 +93,14 @@ struct DigestRequest {
 // Asks a mirror for its Upkeep.
 struct UpkeepRequest {};
 
+// Asks a mirror for its Presence.
+struct PresenceRequest {};
+
 // An operator's order to reseed, for a mirror that is halted at a gap. The reply says whether it is (1).
 struct MoveOnRequest {};
 
 using Request = std::variant<DescribeRequest, FetchRequest, ImportRequest, SeedRequest, DigestRequest,
-                             UpkeepRequest, MoveOnRequest>;
+                             UpkeepRequest, PresenceRequest, MoveOnRequest>;
 
 Bytes EncodeRequest(const Request& request);
 Result<Request> ParseRequest(ByteView bytes);

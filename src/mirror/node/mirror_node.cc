@@ -1,5 +1,9 @@
 #include "mirror/node/mirror_node.h"
 
+#include <unistd.h>
+
+#include <csignal>
+
 #include "base/resident_code.h"
 #include "base/units.h"
 #include "link/channel/client.h"
@@ -31,7 +35,8 @@ void AddProof(const Prover::Report& report, Json& status) {
 
 class MirrorNode final : public Node {
  public:
-  explicit MirrorNode(MirrorConfig config) : config_(std::move(config)), machine_(config_) {}
+  MirrorNode(MirrorConfig config, std::stop_source retire)
+      : config_(std::move(config)), retire_(std::move(retire)), machine_(config_) {}
 
   Result<> Start() {
     TRY(machine_.CheckPostgres());
@@ -75,6 +80,10 @@ class MirrorNode final : public Node {
       lifecycle_->Overrule();
       return {};
     }
+    if (command == kRestartCommand) {
+      retire_.request_stop();
+      return {};
+    }
     if (command == kReseedCommand) lifecycle_->Reseed();
     if (command == kCancelReseedCommand) lifecycle_->CancelReseed();
     return StoreCommand([this] { return lifecycle_->WriteNotes(); });
@@ -94,16 +103,25 @@ class MirrorNode final : public Node {
   Result<> Answer(const Request& request, Channel& channel, Spool::Cursor& /*cursor*/,
                   const std::stop_token& stop) {
     // All mirrors may be given one list of siblings, and none may take its own word for another's.
-    if (channel.IsFromItself()) return Fail("it is this mirror itself");
+    if (channel.IsFromItself()) return Fail(Siblings::kItself);
     if (std::holds_alternative<SeedRequest>(request))
       return SeedSibling(TRY(lifecycle_->Lend(Lifecycle::Use::kSeed)), *prover_, channel, stop);
     if (const auto* digest = std::get_if<DigestRequest>(&request))
       return channel.Send(TRY(prover_->Answer(*digest)).Encode());
     if (std::holds_alternative<UpkeepRequest>(request))
       return channel.Send(machine_.siblings().upkeep().Encode());
+    if (std::holds_alternative<PresenceRequest>(request)) return channel.Send(OwnPresence().Encode());
     if (std::holds_alternative<MoveOnRequest>(request))
       return channel.Send(Bytes{static_cast<uint8_t>(TRY(lifecycle_->ReseedIfAtGap()))});
     return Fail("this is a mirror, not a receiver", "list it under channel.siblings");
+  }
+
+  // The supervisor does not know of a halt at a gap or a fork, and a frozen standby can hold it up.
+  Presence OwnPresence() const {
+    Presence presence = machine_.siblings().presence();
+    presence.name = config_.name;
+    if (presence.phase == Presence::kServing) presence.phase = phase_by_status_;
+    return presence;
   }
 
   // Tick() tells of changes. The timer is for a write that has failed.
@@ -127,12 +145,17 @@ class MirrorNode final : public Node {
     const std::pair notes(lifecycle_->notes(), lifecycle_->context().sources.roll());
     if (std::exchange(last_notes_, notes) != notes) notes_changed_.Notify();
     const Prover::Report proof = prover_->Tick(report && report->standby.damage);
+    const bool open = report && report->standby.open;
+    const Presence::Phase phase = open ? Presence::kServing : Presence::kReturning;
+    phase_by_status_ = health.state == State::kHalted ? Presence::kOut : phase;
+    // The process ends as at any stop, and its service manager starts it again.
+    if (retire_.stop_requested() && !(report && report->standby.admitting)) kill(getpid(), SIGTERM);
 
     Json status = StatusOf(config_.keys, health);
     status["name"] = config_.name;
     status["mirror_role"] = config_.standby.role == StandbyConfig::kLive ? "live" : "audit";
     status["tls_fingerprint"] = fingerprint_.Get();
-    status["open"] = report && report->standby.open;
+    status["open"] = open;
     status["closed_because"] = report ? report->closed_because : "it has no database yet";
     status["trouble"] = lifecycle_->context().troubles.Text();
     if (report) {
@@ -170,6 +193,8 @@ class MirrorNode final : public Node {
   }
 
   const MirrorConfig config_;
+  std::stop_source retire_;  // Of StandbyConfig::retire.
+  std::atomic<Presence::Phase> phase_by_status_ = Presence::kReturning;
   RealMachine machine_;
   std::unique_ptr<Lifecycle> lifecycle_;
   std::optional<Prover> prover_;
@@ -190,7 +215,9 @@ Result<std::unique_ptr<Node>> StartMirror(const MirrorConfig& config) {
   MirrorConfig completed = config;
   if (config.standby.tls.key.empty())
     completed.standby.tls = TRY(KeepOwnIdentity(config.data_dir, config.name));
-  auto node = std::make_unique<MirrorNode>(std::move(completed));
+  const std::stop_source retire;
+  completed.standby.retire = retire.get_token();
+  auto node = std::make_unique<MirrorNode>(std::move(completed), retire);
   TRY(node->Start());
   return node;
 }

@@ -7,34 +7,56 @@ namespace {
 
 constexpr Duration kPatience = 1s;  // Readers may be getting wrong answers meanwhile.
 constexpr size_t kMaxMistakes = 16;
-// A standby may have to replay all the WAL since the plant's last checkpoint.
+constexpr Duration kBetweenPolls = 250ms;
+// A sibling of release 0.4.0 sets no bound on its own wait for Upkeep::restarting to end.
 constexpr Duration kLongestTurn = 10min;
-constexpr Duration kAfterOpening = 3s;  // For a balancer to notice.
 
 // Two that have both given way must not tie again.
 void GiveWay(const std::stop_token& stop) { Sleep(static_cast<int>(RandomNumber() % 300) * 1ms, stop); }
 
+Result<Upkeep> AskUpkeep(Channel& channel) {
+  TRY(channel.Send(EncodeRequest(UpkeepRequest{})));
+  return Upkeep::Parse(TRY(channel.Receive()));
+}
+
+// A mirror of release 0.4.0 answers the first question, and refuses the second.
+Result<Presence> AskPresence(Channel& channel) {
+  const Result<Upkeep> upkeep = AskUpkeep(channel);
+  if (!upkeep && upkeep.error().message.ends_with(Siblings::kItself)) return Presence{Presence::kOut};
+  if (!upkeep) return Fail(upkeep.error());
+  TRY(channel.Send(EncodeRequest(PresenceRequest{})));
+  const Result<Bytes> reply = channel.Receive();
+  if (reply) return Presence::Parse(*reply);
+  if (!reply.error().message.ends_with("a request is malformed")) return Fail(reply.error());
+  return Presence{upkeep->restarting ? Presence::kReturning : Presence::kOut};
+}
+
 }  // namespace
+
+Siblings::Siblings(std::vector<Endpoint> siblings, KeyRing keys)
+    : siblings_(std::move(siblings)),
+      keys_(std::move(keys)),
+      poller_(StartThread("restart-queue", [this](const std::stop_token& stop) { Poll(stop); })) {}
 
 Upkeep Siblings::upkeep() const {
   const Own own = own_.Get();
-  const bool away = Now() < own.away_until;
-  return {away && own.away_for.empty(), away ? own.away_for : "", {own.mistakes.begin(), own.mistakes.end()}};
+  const Presence::Phase phase = own.announcement.presence.phase;
+  const bool away = phase == Presence::kReturning && Now() - own.announced_at < kLongestTurn;
+  return {
+      away || phase == Presence::kClaiming, own.rebuilding_for, {own.mistakes.begin(), own.mistakes.end()}};
 }
 
-std::vector<Upkeep> Siblings::AskAll(const std::stop_token& stop) const {
-  const auto ask = [&](const Endpoint& sibling, const std::stop_token& late) -> Result<Upkeep> {
-    const auto channel = TRY(Channel::Connect(sibling, keys_, late));
-    TRY(channel->Send(EncodeRequest(UpkeepRequest{})));
-    return Upkeep::Parse(TRY(channel->Receive()));
-  };
-  Guarded<std::vector<Upkeep>> answers;
+template <typename Answer>
+std::vector<std::optional<Answer>> Siblings::AskAll(Result<Answer> (*ask)(Channel&),
+                                                    const std::stop_token& stop) const {
+  Guarded<std::vector<std::optional<Answer>>> answers{std::vector<std::optional<Answer>>(siblings_.size())};
   Signal done;
   Threads threads;
-  for (const Endpoint& sibling : siblings_) {
-    threads.Start("ask-sibling", [&](const std::stop_token& late) {
-      if (auto answer = ask(sibling, late))
-        answers.With([&](auto& all) { all.push_back(std::move(*answer)); });
+  for (size_t index = 0; index < siblings_.size(); ++index) {
+    threads.Start("ask-sibling", [&, index](const std::stop_token& late) {
+      if (const auto channel = Channel::Connect(siblings_[index], keys_, late)) {
+        if (auto answer = ask(**channel)) answers.With([&](auto& all) { all[index] = std::move(*answer); });
+      }
       done.Notify();
     });
   }
@@ -50,14 +72,15 @@ Peers::Verdict Siblings::Consult(const FileFinding& finding, const std::stop_tok
   if (last_damage()) return Verdict::kDamage;
   NoteDamage(finding);
   Verdict verdict = Verdict::kDamage;
-  for (const Upkeep& sibling : AskAll(stop)) {
-    if (sibling.damage == finding.what) verdict = std::max(verdict, Verdict::kBeingTried);
-    if (std::ranges::count(sibling.mistakes, finding.what) > 0) verdict = Verdict::kMistake;
+  for (const std::optional<Upkeep>& sibling : AskAll(AskUpkeep, stop)) {
+    if (!sibling) continue;
+    if (sibling->damage == finding.what) verdict = std::max(verdict, Verdict::kBeingTried);
+    if (std::ranges::count(sibling->mistakes, finding.what) > 0) verdict = Verdict::kMistake;
   }
   if (verdict == Verdict::kDamage) return verdict;
   own_.With([](Own& own) {
     own.last_damage.reset();
-    own.away_until = {};
+    own.rebuilding_for.clear();
   });
   if (verdict == Verdict::kBeingTried) GiveWay(stop);
   return verdict;
@@ -67,8 +90,7 @@ void Siblings::NoteDamage(const FileFinding& finding) {
   own_.With([&](Own& own) {
     if (own.last_damage) return;
     own.last_damage = finding;
-    own.away_for = finding.what;
-    own.away_until = Instant::max();
+    own.rebuilding_for = finding.what;
   });
 }
 
@@ -80,19 +102,29 @@ void Siblings::Conclude(bool came_back) {
   });
 }
 
-bool Siblings::TakeTurn(const std::stop_token& stop) {
-  own_.With([](Own& own) {
-    own.away_for.clear();
-    own.away_until = Now() + kLongestTurn;
+void Siblings::Announce(const Announcement& announcement) {
+  own_.With([&](Own& own) {
+    if (announcement.presence.phase == Presence::kServing && !own.last_damage) own.rebuilding_for.clear();
+    if (std::exchange(own.announcement, announcement) == announcement) return;
+    own.announced_at = Now();
+    announced_.Notify();
   });
-  if (std::ranges::none_of(AskAll(stop), &Upkeep::restarting)) return true;
-  own_.With([](Own& own) { own.away_until = {}; });
-  GiveWay(stop);
-  return false;
 }
 
-void Siblings::EndTurn() {
-  own_.With([](Own& own) { own.away_until = std::min(own.away_until, Now() + kAfterOpening); });
+void Siblings::Poll(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    const uint64_t seen = announced_.count();
+    const Announcement own = own_.Get().announcement;
+    std::optional<SiblingPoll> poll;
+    if (own.polling) {
+      poll = {Now(), own.claim};
+      const auto answers = AskAll(AskPresence, stop);
+      for (size_t index = 0; index < answers.size(); ++index)
+        poll->answers.push_back({siblings_[index].Text(), answers[index]});
+    }
+    last_poll_.Set(std::move(poll));
+    announced_.Wait(seen, Now() + (own.polling ? kBetweenPolls : 1h), stop);
+  }
 }
 
 }  // namespace pgdiode

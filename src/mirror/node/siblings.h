@@ -13,32 +13,43 @@ namespace pgdiode {
 // the same at once, at least one sees the other.
 class Siblings final : public Peers {
  public:
-  Siblings(std::vector<Endpoint> siblings, KeyRing keys)
-      : siblings_(std::move(siblings)), keys_(std::move(keys)) {}
+  // A mirror's error for a request from itself, since all mirrors may be given one list of siblings.
+  static constexpr const char* kItself = "it is this mirror itself";
 
-  // The answer to a UpkeepRequest.
+  Siblings(std::vector<Endpoint> siblings, KeyRing keys);
+
+  // For the answers to an UpkeepRequest and a PresenceRequest.
   Upkeep upkeep() const;
+  Presence presence() const { return own_.Get().announcement.presence; }
 
   Verdict Consult(const FileFinding& finding, const std::stop_token& stop) override;
   void NoteDamage(const FileFinding& finding) override;
   std::optional<FileFinding> last_damage() const override { return own_.Get().last_damage; }
   void Conclude(bool came_back) override;
-  bool TakeTurn(const std::stop_token& stop) override;
-  void EndTurn() override;
+  void Announce(const Announcement& announcement) override;
+  std::optional<SiblingPoll> last_poll() const override { return last_poll_.Get(); }
 
  private:
   struct Own {
     std::deque<std::string> mistakes;
     std::optional<FileFinding> last_damage;
-    Instant away_until;    // Siblings wait for us till then.
-    std::string away_for;  // The damage that we rebuild for. Empty for a restart.
+    std::string rebuilding_for;  // The damage, until the new database serves.
+    Announcement announcement;
+    Instant announced_at = Now();
   };
 
-  std::vector<Upkeep> AskAll(const std::stop_token& stop) const;
+  // By sibling, with none for each that fails or is late.
+  template <typename Answer>
+  std::vector<std::optional<Answer>> AskAll(Result<Answer> (*ask)(Channel&),
+                                            const std::stop_token& stop) const;
+  void Poll(const std::stop_token& stop);
 
   const std::vector<Endpoint> siblings_;
   const KeyRing keys_;
   Guarded<Own> own_;
+  Guarded<std::optional<SiblingPoll>> last_poll_;
+  Signal announced_;
+  std::jthread poller_;
 };
 
 }  // namespace pgdiode

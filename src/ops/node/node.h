@@ -42,5 +42,6 @@ inline constexpr const char* kResendCommand = "resend";
 inline constexpr const char* kReseedCommand = "reseed";
 inline constexpr const char* kCancelReseedCommand = "cancel-reseed";
 inline constexpr const char* kOpenCommand = "open";
+inline constexpr const char* kRestartCommand = "restart";
 
 }  // namespace pgdiode

@@ -93,7 +93,7 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
   hidden_maps_.clear();
   map_verdict_.reset();
   rereads_maps_ = false;
-  restart_for_.clear();
+  restart_for_.reset();
   disputed_.reset();
   within_copy_ = control.within_copy;
   // Until replay touches a copy, it is what the manifest was learned from, or older than a sibling's
@@ -152,11 +152,13 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
   open_from_ = notes_.open_from;
   if (!owed_.empty()) {
     open_from_ = std::numeric_limits<Lsn>::max();
-    restart_for_ = "it has become consistent, so files that changed while it was down can now be checked";
+    NeedRestart(RestartCause::kPrompt,
+                "it has become consistent, so files that changed while it was down can now be checked");
     on_trial_ = false;
   } else if (on_trial_) {
     open_from_ = std::numeric_limits<Lsn>::max();
-    restart_for_ = "before it opens, it is checked for what was wrong with the last database";
+    NeedRestart(RestartCause::kPrompt,
+                "before it opens, it is checked for what was wrong with the last database");
   }
   if (redo_moved) TRY(SyncControlFile(options_.pgdata));
   notes_.settled = control.redo;
@@ -212,6 +214,11 @@ std::vector<std::string> Custody::TellWithheld() {
   return publisher_->Withhold(pages);
 }
 
+// The most urgent cause stands.
+void Custody::NeedRestart(RestartCause::Urgency urgency, std::string reason) {
+  if (!restart_for_ || urgency < restart_for_->urgency) restart_for_ = {urgency, std::move(reason)};
+}
+
 Result<> Custody::Withhold(const WithheldPages& pages) {
   if (pages != withheld_) {
     const WithheldPages before = std::exchange(withheld_, pages);
@@ -222,7 +229,8 @@ Result<> Custody::Withhold(const WithheldPages& pages) {
         failed.push_back(path);
     }
     if (!failed.empty())
-      restart_for_ = failed.front() + " has a page in doubt, and only a start can keep readers from it";
+      NeedRestart(RestartCause::kPrompt,
+                  failed.front() + " has a page in doubt, and only a start can keep readers from it");
   }
   if (saved_withheld_ == withheld_) return {};
   TRY(SaveWithheld(options_.pgdata, withheld_));
@@ -240,7 +248,7 @@ Result<> Custody::SpillMarks() {
   const bool restartpoint = std::exchange(spilled_at_, notes_.settled) != notes_.settled;
   Result<> spilled = publisher_->SpillMarks(restartpoint ? 1 : MarkSpiller::kBuffersPerEpoch);
   if (spilled || spilled.error().code != kDamaged) return spilled;
-  restart_for_ = spilled.error().message + ", which a start does not need";
+  NeedRestart(RestartCause::kDegraded, spilled.error().message + ", which a start does not need");
   return {};
 }
 
@@ -270,9 +278,10 @@ Result<> Custody::AnswerRefusal(const std::stop_token& stop) {
   TRY(CheckRunning(path, refusal->page - refusal->page % Slice::kPages, FileChecker::Mode::kChanged,
                    /*touched=*/false, stop));
   if (refusal->expected == PageLedger::kUnreadable) {
-    restart_for_ = "it could not read the page map for " + path + ", and a start verifies that again";
+    NeedRestart(RestartCause::kDegraded,
+                "it could not read the page map for " + path + ", and a start verifies that again");
   } else if (publisher_->StillRefuses(*refusal)) {  // The manifest may have been found wrong meanwhile.
-    restart_for_ = path + " has lost a write, and a start writes it again";
+    NeedRestart(RestartCause::kDegraded, path + " has lost a write, and a start writes it again");
   }
   return {};
 }
@@ -375,8 +384,7 @@ Result<> Custody::Review(const std::stop_token& stop) {
   const ControlFile control = TRY(ReadControlFile(options_.pgdata));
   if (control.redo < notes_.settled) {
     // The server has the right one in memory, and writes it as it stops. If not, the next start finds damage.
-    constexpr const char* kWentBack = "global/pg_control has gone back to an earlier restartpoint";
-    if (std::exchange(restart_for_, kWentBack) != kWentBack) spdlog::warn("{}", kWentBack);
+    NeedRestart(RestartCause::kDegraded, "global/pg_control has gone back to an earlier restartpoint");
     return {};
   }
   const FileStamps files = TRY(ListFiles());
@@ -464,7 +472,8 @@ Result<FileChecker::Checked> Custody::CheckRunning(const std::string& path, uint
     TRY(SaveNotes());
   }
   if (checked.wrong_bits == FileChecker::WrongBits::kSettled)
-    restart_for_ = path + " calls a page all-visible that is not, and a start clears such bits";
+    NeedRestart(RestartCause::kPlanned,
+                path + " calls a page all-visible that is not, and a start clears such bits");
   return checked;
 }
 

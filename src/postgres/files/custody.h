@@ -1,5 +1,6 @@
 #pragma once
 
+#include "instance/restart_cause.h"
 #include "postgres/files/checker.h"
 #include "postgres/files/flat_manifest.h"
 #include "postgres/files/page_map_file.h"
@@ -37,8 +38,9 @@ class Custody {
     std::vector<std::string> wrong_maps;  // Visibility maps with bits that a start has yet to clear.
     std::string mistake;                  // A finding that a rebuild brought back, here or on a sibling.
     bool checks_reads =
-        false;                // The shared page map knows all that this start found. Nobody may read before.
-    std::string restart_for;  // Why the standby must be stopped and cleared again, once it is consistent.
+        false;  // The shared page map knows all that this start found. Nobody may read before.
+    // Why the standby must be stopped and cleared again, once it is consistent.
+    std::optional<RestartCause> restart_for;
     bool restart_when_current = false;  // Not before it has replayed as far as it would have to for opening.
     Databases databases;
     Lsn traced_to = 0;                             // The manifest's position.
@@ -101,6 +103,7 @@ class Custody {
   std::vector<std::string> TellWithheld();
   bool IsRefused(const FileFinding& finding) const;
   std::optional<PageLedger::Refusal> TakeRefusal();
+  void NeedRestart(RestartCause::Urgency urgency, std::string reason);
   Result<> AnswerRefusal(const std::stop_token& stop);
   Result<> DoJob(const std::stop_token& stop);
   Result<> Scrub(const std::string& path, const std::stop_token& stop);
@@ -125,7 +128,7 @@ class Custody {
   Databases databases_;
   bool within_copy_ = false;
   bool checks_reads_ = false;  // As in Summary.
-  std::string restart_for_;
+  std::optional<RestartCause> restart_for_;
   bool on_trial_ = false;  // This start only replays, so that the next can look for the last damage.
   std::optional<FileFinding> disputed_;  // While a sibling rebuilds for the same.
   std::string mistake_;

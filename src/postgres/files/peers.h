@@ -6,6 +6,7 @@
 #include <stop_token>
 #include <string>
 
+#include "instance/restart_queue.h"
 #include "postgres/wal/lsn.h"
 
 namespace pgdiode {
@@ -20,10 +21,8 @@ struct FileFinding {
 
 // The historian's other databases: its siblings', and the one that this mirror last gave up. Thread-safe.
 // Siblings that do not answer within a second do not count.
-class Peers {
+class Peers : public RestartQueue {
  public:
-  virtual ~Peers() = default;
-
   enum class Verdict {
     kDamage,      // For all that anybody knows. It is now last_damage().
     kBeingTried,  // A sibling has found the same, and is rebuilding. Ask again.
@@ -35,11 +34,6 @@ class Peers {
   virtual void NoteDamage(const FileFinding& finding) = 0;
   virtual std::optional<FileFinding> last_damage() const = 0;
   virtual void Conclude(bool came_back) = 0;
-
-  // Whether this mirror may restart its standby now, since no sibling is doing so. Ask until it may.
-  virtual bool TakeTurn(const std::stop_token& stop) = 0;
-  // It is open again, after a restart or a rebuild. Call as often as is handy.
-  virtual void EndTurn() = 0;
 };
 
 }  // namespace pgdiode

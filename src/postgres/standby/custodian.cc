@@ -20,7 +20,6 @@ constexpr size_t kMaxAlarms = 100;  // Readers can raise as many as they like.
 
 Custodian::Custodian(const Custody::Options& options, WalFeed& feed, std::function<void()> on_damage)
     : scrub_within_(options.scrub_within),
-      peers_(options.peers),
       tap_(feed, options.pgdata),
       on_damage_(std::move(on_damage)),
       custody_(std::make_unique<Custody>(options, tap_)) {}
@@ -91,7 +90,6 @@ void Custodian::Watch(const std::stop_token& stop) {
       shared.trouble = next ? std::nullopt : std::optional(next.error());
       shared.has_worked = true;
     });
-    TendRestart(stop);
     Sleep(next ? std::max<Duration>(*next - Now(), 100us) : kAfterTrouble, stop);
   }
 }
@@ -109,19 +107,6 @@ Result<Instant> Custodian::Work(Custody& custody, const std::stop_token& stop) {
   }
   custody.NoteBacklog(shared_.With([](const Shared& shared) { return shared.delay.HasBacklog(Now()); }));
   return custody.Work(shared_.With([](const Shared& shared) { return shared.replayed; }), stop);
-}
-
-// A restart ends every session, and its cause may be on the plant. So mirrors that are open take turns.
-void Custodian::TendRestart(const std::stop_token& stop) {
-  const Shared now = shared_.Get();
-  if (now.may_restart || !now.consistent) return;
-  if (now.summary.restart_for.empty()) {
-    if (now.open && peers_ != nullptr) peers_->EndTurn();
-    return;
-  }
-  if (now.summary.restart_when_current && (!now.present || now.replayed < *now.present)) return;
-  if (now.open && peers_ != nullptr && !peers_->TakeTurn(stop)) return;
-  shared_.With([](Shared& shared) { shared.may_restart = true; });
 }
 
 void Custodian::LogWarnings(std::vector<std::string>& logged) const {
@@ -153,7 +138,6 @@ void Custodian::NoteLogLine(std::string_view line) {
 void Custodian::NoteStatus(const StandbyStatus& status) {
   shared_.With([&](Shared& shared) {
     shared.consistent |= status.consistent;
-    shared.open = status.open;
     shared.replayed = status.replayed;
     shared.delay.Observe(status.flushed, status.replayed, Now());
   });
@@ -237,9 +221,13 @@ Lsn Custodian::OpenFrom(Lsn wanted) {
   });
 }
 
-std::string Custodian::restart_for() const {
-  return shared_.With(
-      [](const Shared& shared) { return shared.may_restart ? shared.summary.restart_for : ""; });
+std::optional<RestartCause> Custodian::restart_cause() const {
+  return shared_.With([](const Shared& shared) {
+    const bool current = shared.present && shared.replayed >= *shared.present;
+    const bool useful =
+        shared.has_worked && shared.consistent && (current || !shared.summary.restart_when_current);
+    return useful ? shared.summary.restart_for : std::nullopt;
+  });
 }
 
 void Custodian::Describe(StandbyStatus& status) const {

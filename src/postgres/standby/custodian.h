@@ -45,8 +45,8 @@ class Custodian {
   Lsn ImagesFrom(Lsn until) const;  // As in Standby.
   // Readers may come in once replay has got to `wanted`, or as much further as this returns.
   Lsn OpenFrom(Lsn wanted);
-  // Why the standby must now be stopped, so that Clear() can run again. Or empty.
-  std::string restart_for() const;
+  // Why the standby must be stopped, so that Clear() can run again.
+  std::optional<RestartCause> restart_cause() const;
   // Fills in the fields that are about its files.
   void Describe(StandbyStatus& status) const;
 
@@ -61,22 +61,18 @@ class Custodian {
     bool cleared = false;
     bool has_worked = false;  // Since this start.
     bool consistent = false;
-    bool open = false;
     Lsn replayed = 0;
     ReplayDelay delay;
     std::optional<Lsn> present;  // As far as this start must replay before it could open.
-    bool may_restart = false;
     bool condemned = false;
   };
 
   void Watch(const std::stop_token& stop);
   Result<Instant> Work(Custody& custody, const std::stop_token& stop);
-  void TendRestart(const std::stop_token& stop);
   void LogWarnings(std::vector<std::string>& logged) const;
   void NoteDamage(const std::string& what);
 
   const Duration scrub_within_;
-  Peers* const peers_;
   WalTap tap_;
   const std::function<void()> on_damage_;
   Guarded<std::unique_ptr<Custody>> custody_;  // Held while the disk works.

@@ -7,6 +7,8 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/crypto/secret.h"
+#include "instance/supervisor.h"
 #include "postgres/files/take_in.h"
 #include "postgres/standby/access/settings_choice.h"
 #include "postgres/standby/custodian.h"
@@ -19,18 +21,16 @@
 namespace pgdiode {
 namespace {
 
-// One crash may be bad luck, and so may two.
-constexpr int kFailuresUntilStuck = 3;
 constexpr Duration kFirstStateWithin = 1s;
 
 // The superuser that last logged in. Replay may be far from the one that the plant now names.
 constexpr const char* kSuperuserNote = "superuser";
 
-// Starts the postmaster, and starts it again whenever it ends.
-class Supervisor final : public Standby {
+// The Supervisor's shell: it starts, observes and stops postmasters as that decides.
+class SupervisedStandby final : public Standby {
  public:
-  Supervisor(StandbyConfig config, DataDirectory directory, int version, const Inventory& inventory,
-             WalFeed& feed)
+  SupervisedStandby(StandbyConfig config, DataDirectory directory, int version, const Inventory& inventory,
+                    WalFeed& feed)
       : config_(std::move(config)),
         directory_(std::move(directory)),
         own_feed_(feed),
@@ -120,16 +120,23 @@ class Supervisor final : public Standby {
     wake_.Notify();
   }
 
+  Supervisor::Actions Decide(const Supervisor::Observed& observed) {
+    Supervisor::Actions actions = supervisor_.Decide(observed, Now());
+    if (config_.peers != nullptr) config_.peers->Announce(actions.announcement);
+    return actions;
+  }
+
   void Run(const std::stop_token& stop) {
-    while (!stop.stop_requested()) {
+    while (!stop.stop_requested() && !config_.retire.stop_requested()) {
+      if (const Supervisor::Actions actions = Decide(Supervisor::Down{}); !actions.start) {
+        Sleep(actions.sleep, stop);
+        continue;
+      }
       const Result<> ran = RunOnce(stop);
-      if (ran || stop.stop_requested()) continue;
-      if (ran.error().message != last_failure_.message && !custodian_.damaged())
-        spdlog::warn("{}", ran.error().Text());
-      last_failure_ = ran.error();
-      ++failures_;
+      const auto failure = ran || stop.stop_requested() ? std::nullopt : std::optional(ran.error());
+      if (Decide(Supervisor::Exited{failure, custodian_.damaged()}).log_failure && failure)
+        spdlog::warn("{}", failure->Text());
       Report({});
-      Sleep(std::min<Duration>(50ms * (1 << std::min(failures_ - 1, 6)), 2s), stop);
     }
   }
 
@@ -166,6 +173,7 @@ class Supervisor final : public Standby {
                                     file_copies_, wake_, stop);
     const Result<int> signal = watch ? Follow(*server, **watch, *storage, stop) : Fail(watch.error());
     const std::optional<std::string> ended = server->Ended();
+    Decide(Supervisor::Closing{});
     Report({});
     server->Stop(abandoned_ ? SIGQUIT : signal.value_or(SIGQUIT));
     NoteCorruptions();
@@ -197,10 +205,10 @@ class Supervisor final : public Standby {
                   "build pgdiode with this PostgreSQL's headers. Also mount /proc, and let programs map "
                   "files in memory: see vm.memfd_noexec and SELinux");
     }
-    if (failures_ >= kFailuresUntilStuck) custodian_.NoteRepeatedFailure(complaint);
+    if (supervisor_.lasting_failure()) custodian_.NoteRepeatedFailure(complaint);
     const std::optional<Shortage> shortage = ShortageIn(complaint, directory_.major_version());
     // The first time it may have been a reader, whom more room would not stop.
-    if (shortage && !shortage->limit.empty() && failures_ > 0) limits_[shortage->limit] *= 2;
+    if (shortage && !shortage->limit.empty() && supervisor_.failures() > 0) limits_[shortage->limit] *= 2;
     return Fail(ending,
                 shortage
                     ? shortage->hint
@@ -223,10 +231,26 @@ class Supervisor final : public Standby {
             : fmt::format("fast replay is off, so replay is two to three times slower, because {}", why);
   }
 
+  Supervisor::Running Observe(const Watch& watch) const {
+    const StandbyStatus& status = watch.status();
+    Supervisor::Running running{.replayed = status.replayed,
+                                .consistent = status.consistent,
+                                .admitting = status.admitting && config_.port != 0,
+                                .answering = status.open,
+                                .faulty = status.stuck || status.unanswerable,
+                                .drained = watch.drained(),
+                                .causes = watch.RestartCauses()};
+    if (auto cause = custodian_.restart_cause()) running.causes.push_back(std::move(*cause));
+    if (config_.retire.stop_requested())
+      running.causes.push_back({RestartCause::kPlanned, "pgdiode has been told to restart"});
+    running.alone = config_.peers == nullptr;
+    if (!running.alone) running.poll = config_.peers->last_poll();
+    return running;
+  }
+
   // Returns the signal to end the server with, or fails if it has ended.
   Result<int> Follow(Postmaster& server, Watch& watch, const Storage& storage, const std::stop_token& stop) {
-    const Lsn furthest_before = furthest_;
-    Instant last_unwell = Now();
+    Supervisor::Actions actions;
     while (!stop.stop_requested()) {
       NoteFastReplay(directory_.bulletin().page());
       NoteCorruptions();
@@ -234,17 +258,19 @@ class Supervisor final : public Standby {
       const uint64_t seen = wake_.count();
       Watch::Orders orders = shared_.Get().orders;
       if (!custodian_.checks_reads()) orders.admit_at.reset();
-      const std::optional<Watch::Restart> restart = watch.Tick(orders);
-      if (custodian_.damaged()) return SIGQUIT;
+      orders.drain = actions.drain;
+      watch.Tick(orders);
+      if (custodian_.damaged()) return SIGQUIT;  // EndServer() has sent it already.
       if (const auto ended = server.Ended()) return Fail(*ended);
 
-      const StandbyStatus& status = watch.status();
-      furthest_ = std::max(furthest_, status.replayed);
-      if (!status.consistent) last_unwell = Now();
+      actions = Decide(Observe(watch));
+      StandbyStatus status = watch.status();
       custodian_.NoteStatus(status);
-      if (status.replayed > furthest_before || (status.replayed == furthest_ && Now() - last_unwell > 1s)) {
-        failures_ = 0;
-        last_failure_ = {};
+      if (!actions.waits_for.empty()) {
+        status.warnings.push_back(fmt::format("a restart of the standby waits for the sibling {}: {}",
+                                              actions.waits_for, actions.reason));
+      } else if (actions.drain) {
+        status.warnings.push_back("the standby restarts once no transaction is open: " + actions.reason);
       }
       Report(status);
       if (status.consistent && noted_superuser_ != watch.superuser() &&
@@ -253,18 +279,12 @@ class Supervisor final : public Standby {
       shared_.With([&](Shared& shared) {
         shared.database = watch.database();
         if (status.consistent) shared.orders.superuser = watch.superuser();
-        if (!restart) shared.adopted = watch.checked();
+        if (!actions.stop) shared.adopted = watch.checked();
       });
 
-      if (const std::string reason = custodian_.restart_for(); !reason.empty()) {
-        spdlog::warn("restarting the standby: {}", reason);
-        return SIGINT;
-      }
-      if (restart && (!restart->for_stall || Now() >= next_stall_restart_)) {
-        if (restart->for_stall)
-          next_stall_restart_ = Now() + 5min;  // It may be no cure, and it ends all sessions.
-        spdlog::warn("restarting the standby: {}", restart->reason);
-        return restart->at_once ? SIGQUIT : SIGINT;
+      if (actions.stop) {
+        spdlog::warn("restarting the standby: {}", actions.reason);
+        return actions.stop == Supervisor::Shutdown::kImmediate ? SIGQUIT : SIGINT;
       }
       wake_.Wait(seen, Now() + watch.interval(), stop);
     }
@@ -276,7 +296,7 @@ class Supervisor final : public Standby {
     status.slow_because = slow_because_;
     // PostgreSQL 14 never has it, so there is nothing for an operator to do.
     if (!slow_because_.empty() && directory_.major_version() >= 15) status.warnings.push_back(slow_because_);
-    if (!status.stuck && failures_ >= kFailuresUntilStuck) status.stuck = last_failure_;
+    if (!status.stuck) status.stuck = supervisor_.lasting_failure();
     const StandbyStatus before = status_.Get();
     if (status.open != before.open)
       spdlog::info("the standby is {} readers", status.open ? "open to" : "closed to");
@@ -306,10 +326,8 @@ class Supervisor final : public Standby {
   std::string slow_because_;
   std::string noted_superuser_;
   uint64_t starts_ = 0;
-  int failures_ = 0;
-  Error last_failure_;
-  Lsn furthest_ = 0;
-  Instant next_stall_restart_;
+  Supervisor supervisor_{config_.role == StandbyConfig::kAudit ? Presence::kAudit : Presence::kLive,
+                         RandomNumber()};
 
   std::jthread thread_;  // The postmaster's parent.
 };
@@ -330,7 +348,8 @@ Result<std::unique_ptr<Standby>> Standby::Start(StandbyConfig config, const Inve
   DataDirectory directory = TRY(DataDirectory::Open(config));
   const int version = TRY(VersionOfPrograms(directory.bin_dir()));
   directory.bulletin().PostState("starting", "", Now() + kFirstStateWithin);
-  return std::make_unique<Supervisor>(std::move(config), std::move(directory), version, inventory, feed);
+  return std::make_unique<SupervisedStandby>(std::move(config), std::move(directory), version, inventory,
+                                             feed);
 }
 
 }  // namespace pgdiode

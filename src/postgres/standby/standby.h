@@ -42,6 +42,7 @@ struct StandbyStatus {
   Lsn unanswerable_from = 0;  // What it had replayed when that began.
   bool adopting = false;      // It has yet to act on the last inventory.
   bool backlog = false;       // Replay is working through one, so other work should leave it the disk.
+  bool admitting = false;     // Logins are allowed. It is `open` only while a trial login succeeds too.
   std::vector<std::string> warnings;
   std::string slow_because;  // Why it replays at stock speed, if it does.
 };

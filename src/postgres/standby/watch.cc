@@ -98,7 +98,7 @@ bool Watch::IsQuiet() const {
     return backend.type == Backend::Type::kReader &&
            (backend.xact_start != 0 || backend.untracked_transaction != 0);
   };
-  return status_.open && !failing_.Over(0s) && !restart_ && !after_audits_ && !audits_.busy() &&
+  return status_.open && !failing_.Over(0s) && RestartCauses().empty() && !audits_.busy() &&
          seen_.replay_locks.empty() && !seen_.Any(at_work) && Now() - last_advance_ < 2s &&
          Now() - advance_before_ > 500ms && feed_.end().lsn <= status_.replayed;
 }
@@ -111,7 +111,7 @@ Duration Watch::interval() const {
              : 40ms;
 }
 
-std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
+void Watch::Tick(const Orders& orders) {
   const WalServer::Progress progress = wal_server_->progress();
   status_.flushed = progress.flushed;
   if (!session_) status_.replayed = std::max(status_.replayed, progress.replayed);
@@ -139,8 +139,9 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
                         failing_.Over(kBeforeCure));
   // No revocation waits for whatever else has failed.
   if (!examined && SetbackIn(examined.error()) != Setback::kInTheWay && session_ && gate_.open()) {
-    std::ignore = gate_.Tend(*session_, status_.replayed, !objection_ && !adopter_.objection() && !restart_,
-                             prober_->report()->refusals, lookout_.Tend(status_.replayed));
+    std::ignore =
+        gate_.Tend(*session_, status_.replayed, !objection_ && !adopter_.objection() && !RestartBarsReaders(),
+                   prober_->report()->refusals, lookout_.Tend(status_.replayed));
   }
   faulty_.Set(!examined && !Passes(SetbackIn(examined.error())), began);
 
@@ -150,7 +151,7 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   const Backend* const startup = seen_.Find(Backend::Type::kStartup);
   sample.toiled = stalls_.slow() && startup != nullptr && effort_.HasGrown(startup->pid);
   sample.replayed = status_.replayed;
-  const std::optional<std::string> stall = stalls_.Observe(sample, Now());
+  stall_ = stalls_.Observe(sample, Now());
   status_.consistent = session_.has_value();
   status_.warnings = gate_.warnings();
   ReportOnReaders();
@@ -159,8 +160,6 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
     status_.warnings.push_back(*warning);
   if (const auto warning = lock_room_.warning()) status_.warnings.push_back(*warning);
   if (stranded_lock_.warning()) status_.warnings.push_back(*stranded_lock_.warning());
-  if (after_audits_)
-    status_.warnings.push_back("the standby restarts once no transaction is open: " + after_audits_->reason);
   if (const auto warning = buffer_room_.warning()) status_.warnings.push_back(*warning);
   if (syncing_.Over(5s))
     status_.warnings.emplace_back("replay waits for the disk to sync the mirror's WAL: check that disk");
@@ -175,24 +174,41 @@ std::optional<Watch::Restart> Watch::Tick(const Orders& orders) {
   }
   RenewIdentity();
   if (!renewed_) status_.warnings.push_back("the last certificate stays in use: " + renewed_.error().Text());
-  status_.stuck = Verdict(stall, examined, progress);
+  status_.stuck = Verdict(stall_, examined, progress);
   quiet_ = true;  // First, so that WAL which comes meanwhile is not missed.
   quiet_ = IsQuiet();
 
   // A server that has once read bad bytes can go on tripping over them after they were streamed afresh.
-  looping_.Set(stall && !progress.error && !paused_.Over(0s) &&
+  looping_.Set(stall_ && !progress.error && !paused_.Over(0s) &&
                sample.activity != StallDetector::Activity::kStopped);
   if (failing_.Over(kBeforeCure) && (gate_.holding() || (!supervised && lock_room_.holding()))) {
-    return Restart{.reason = "a change of roles or a lock waits, and " + examined.error().message,
-                   .at_once = true};
+    unusable_ = "a change of roles or a lock waits, and " + examined.error().message;
+  } else if (looping_.Over(kBeforeCure) && stalls_.readers_overstay()) {
+    unusable_ = stall_;  // A session that heeds no signal cannot be ended alone.
+  } else if (!audit_ && gate_.ignored()) {
+    unusable_ = "a session that has lost its rights does not end";
   }
-  // A session that heeds no signal cannot be ended alone.
-  if (looping_.Over(kBeforeCure) && stalls_.readers_overstay())
-    return Restart{.reason = *stall, .at_once = true};
-  if (!audit_ && gate_.ignored())
-    return Restart{.reason = "a session that has lost its rights does not end", .at_once = true};
-  if (!restart_ && looping_.Over(kBeforeCure)) return Restart{.reason = *stall, .for_stall = true};
-  return restart_;
+}
+
+std::vector<RestartCause> Watch::RestartCauses() const {
+  using enum RestartCause::Urgency;
+  std::vector<RestartCause> causes;
+  if (unusable_) causes.push_back({kImmediate, *unusable_});
+  if (adopter_.stale_zone()) causes.push_back({kPrompt, "the rules of the plant's time zone have changed"});
+  if (!awaited_.empty()) causes.push_back({kAfterAudits, "the plant now preloads " + *awaited_.begin()});
+  if (!adopter_.removed().empty())
+    causes.push_back({kAfterAudits, "the plant has removed the setting " + *adopter_.removed().begin()});
+  if (raised_limit_) causes.push_back({kDegraded, *raised_limit_});
+  if (stall_ && looping_.Over(kBeforeCure)) causes.push_back({kStalled, *stall_});
+  if (installation_.settled()) causes.push_back({kPlanned, "PostgreSQL has been updated"});
+  return causes;
+}
+
+// A closed standby is restarted at once for any cause, so it does not open first.
+bool Watch::RestartBarsReaders() const {
+  return std::ranges::any_of(RestartCauses(), [this](const RestartCause& cause) {
+    return gate_.open() ? !cause.AllowsReaders(audit_) : cause.urgency != RestartCause::kStalled;
+  });
 }
 
 Result<Observation> Watch::Observe(const ActivityRequest& request) const {
@@ -202,6 +218,7 @@ Result<Observation> Watch::Observe(const ActivityRequest& request) const {
 
 Result<> Watch::Supervise(const Orders& orders, const WalServer::Progress& progress,
                           StallDetector::Sample& sample) {
+  drained_ = false;
   if (directory_.bulletin().page().activity.worker == 0) {
     if (IsStopped(server_.pid())) sample.activity = Activity::kStopped;
     return directory_.IsReady() ? Fail("its background worker has not started") : Result<>();
@@ -218,16 +235,16 @@ Result<> Watch::Supervise(const Orders& orders, const WalServer::Progress& progr
       sample.activity = storage_.awaited() ? Activity::kWaitingForSync : Activity::kAsleep;
     return {};
   }
-  if (!seen_.in_recovery) restart_ = {.reason = "it has left recovery", .at_once = true};
+  if (!seen_.in_recovery) unusable_ = "it has left recovery";
   if (seen_.replayed > std::exchange(status_.replayed, seen_.replayed))
     advance_before_ = std::exchange(last_advance_, seen_.at);
   sample.activity = JudgeActivity();
   for (const Backend& backend : seen_.backends) sample.blockers += backend.conflicts ? backend.pid : 0;
-  for (const Termination& session : GuardReplay(progress, sample.activity)) Terminate(session);
+  for (const Termination& session : GuardReplay(progress, sample.activity, orders.drain)) Terminate(session);
   if (cpu_set_t cores; !audit_ && admitted_ && sched_getaffinity(0, sizeof cores, &cores) == 0) {
     for (const pid_t pid : shedder_.Decide(seen_, progress.record_end, CPU_COUNT(&cores))) kill(pid, SIGINT);
   }
-  if (!restart_ && audits_.drained()) restart_ = after_audits_;
+  drained_ = orders.drain && audits_.drained();
   if (audit_ && sample.activity == Activity::kWaitingForReader) ResumeStoppedReaders();
   return {};
 }
@@ -248,11 +265,11 @@ Activity Watch::JudgeActivity() const {
                                                                               : activity;
 }
 
-Terminations Watch::GuardReplay(const WalServer::Progress& progress, Activity activity) {
+Terminations Watch::GuardReplay(const WalServer::Progress& progress, Activity activity, bool drain) {
   Terminations ended = buffer_room_.Decide(seen_, PrivateMemory);
   const auto add = [&](const Terminations& more) { ended.insert(ended.end(), more.begin(), more.end()); };
   add(blocked_clients_.Decide(seen_, activity == Activity::kWaitingForReader && stalls_.readers_overstay()));
-  audits_.WantDrained(after_audits_.has_value() || stranded_lock_.recalling());
+  audits_.WantDrained(drain || stranded_lock_.recalling());
   if (admitted_) {
     add(lock_room_.Decide(seen_));
     rebuilds_.Decide(seen_);
@@ -309,15 +326,7 @@ Result<> Watch::KeepAWayIn() {
   if (Now() < next_way_in_ && !failing_.Over(0s)) return {};
   next_way_in_ = Now() + 1s;
   installation_.Look(Now());
-  if (!restart_ && installation_.settled()) restart_ = {.reason = "PostgreSQL has been updated"};
-  // From version 15 on, every new session needs those files, for its statistics.
-  if (directory_.major_version() >= 15 &&
-      (HasLostSharedMemory(server_.pid()) || HasLostSharedMemory(session_->server_pid()))) {
-    restart_ = {.reason =
-                    "its files in /dev/shm were removed. Hint: run the mirror as a system user, or set "
-                    "RemoveIPC=no in logind.conf",
-                .at_once = true};
-  }
+  CheckSharedMemory();
   if (Now() >= next_superuser_ || superuser_as_of_ != gate_.last_change() || failing_.Over(0s)) {
     if (const Result<std::string> found =
             FindSuperuser(*session_)) {  // The plant may have locked the catalog.
@@ -328,6 +337,16 @@ Result<> Watch::KeepAWayIn() {
     }
   }
   return directory_.KeepPrivate();
+}
+
+// From version 15 on, every new session needs the server's files in /dev/shm, for its statistics.
+void Watch::CheckSharedMemory() {
+  if (directory_.major_version() >= 15 && session_ &&
+      (HasLostSharedMemory(server_.pid()) || HasLostSharedMemory(session_->server_pid()))) {
+    unusable_ =
+        "its files in /dev/shm were removed. Hint: run the mirror as a system user, or set RemoveIPC=no in "
+        "logind.conf";
+  }
 }
 
 Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progress) {
@@ -351,15 +370,13 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   reserved_for_ = progress.streams;
   TRY(directory_.BlockPromotion());
   if (const auto deaf = TRY(adopter_.Tend(*session_))) {
-    restart_ = {.reason = *deaf, .at_once = true};
+    unusable_ = deaf;
     return {};
   }
   TRY(CheckInventory(orders.inventory));
-  if (!restart_ && adopter_.stale_zone())
-    restart_ = {.reason = "the rules of the plant's time zone have changed"};
 
   const bool fit = admitted_ && replayed >= rebuilds_.unguarded_until() && !objection_ &&
-                   !adopter_.objection() && !restart_;
+                   !adopter_.objection() && !RestartBarsReaders();
   if (fit && !prober_) prober_.emplace(directory_, wake_);
   if (prober_) {
     const bool nearly_full = std::ssize(seen_.backends) + 16 > limits_.at("max_connections");
@@ -392,6 +409,7 @@ void Watch::ReportOnReaders() {
   } else if (probed && (gate_.open() || !probed->inspected)) {
     verdict = probed->verdict;
   }
+  status_.admitting = gate_.open();
   status_.open = verdict && !verdict->fault;
   status_.awaiting = verdict && verdict->slow ? verdict->fault->Text() : "";
   // Consistency is all else that a standby waits for before it accepts connections.
@@ -404,7 +422,10 @@ void Watch::ReportOnReaders() {
   }
   // One that is being built has no readers, and must not wait for them.
   if (!status_.unanswerable) status_.unanswerable_from = status_.replayed;
-  status_.unanswerable = has_port_ && verdict && !verdict->slow ? verdict->fault : std::nullopt;
+  const bool unanswerable = has_port_ && verdict && verdict->fault && !verdict->slow;
+  // A fault that a restart is about to cure is no halt.
+  if (unanswerable && !status_.unanswerable) CheckSharedMemory();
+  status_.unanswerable = unanswerable && !unusable_ ? verdict->fault : std::nullopt;
   if (!probed) return;
   std::ranges::copy(probed->refusals.Sentences(), std::back_inserter(status_.warnings));
   if (verdict) std::ranges::copy(verdict->warnings, std::back_inserter(status_.warnings));
@@ -424,8 +445,6 @@ Result<> Watch::CheckInventory(const std::shared_ptr<const Inventory>& inventory
   if (!objection) {
     TRY(CheckLibraries(*inventory));
     TRY(adopter_.Adopt(*inventory, *session_));
-    if (!adopter_.removed().empty())
-      RestartAfterAudits("the plant has removed the setting " + *adopter_.removed().begin());
   }
   objection_ = objection;
   inventories_ += std::exchange(checked_, inventory) != inventory;
@@ -451,13 +470,7 @@ Result<> Watch::CheckLibraries(const Inventory& inventory) {
     }
   }
   awaited_ = std::move(awaited);
-  after_audits_.reset();
-  if (!awaited_.empty()) RestartAfterAudits("the plant now preloads " + *awaited_.begin());
   return {};
-}
-
-void Watch::RestartAfterAudits(std::string reason) {
-  (audit_ && gate_.open() ? after_audits_ : restart_) = {.reason = std::move(reason)};
 }
 
 void Watch::RenewIdentity() {
@@ -473,10 +486,9 @@ void Watch::RenewIdentity() {
 Result<> Watch::HandlePause() {
   // Replay pauses itself at a limit that is higher than ours, once it has put that in pg_control.
   for (const auto& [name, value] : TRY(directory_.RequiredLimits())) {
-    if (value > limits_.at(name))
-      restart_ = {.reason = fmt::format("the plant raised {} to {}", name, value)};
+    if (value > limits_.at(name)) raised_limit_ = fmt::format("the plant raised {} to {}", name, value);
   }
-  if (!restart_ && paused_.Over(kBeforeCure)) {
+  if (!raised_limit_ && paused_.Over(kBeforeCure)) {
     spdlog::warn("resuming the standby's replay, which somebody paused");
     TRY(session_->Query("SELECT pg_wal_replay_resume()"));
   }
@@ -503,7 +515,8 @@ std::optional<Error> Watch::Verdict(const std::optional<std::string>& stall, con
                  "run `pgdiode resend --copy` on the plant side, and then `pgdiode reseed` here",
                  kNeedsNewerCopy};
   }
-  if (paused_.Over(0s) && !restart_) {
+  if (raised_limit_) return std::nullopt;  // The restart that cures it is only waiting for its turn.
+  if (paused_.Over(0s)) {
     return Error{
         "replay was paused at " + at,
         "it resumes within 10 s; find out who calls pg_wal_replay_pause(), and revoke that on the plant"};

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "instance/restart_cause.h"
 #include "postgres/standby/access/gate.h"
 #include "postgres/standby/access/reader_prober.h"
 #include "postgres/standby/access/setback.h"
@@ -35,17 +36,12 @@ class Watch {
     std::shared_ptr<const Inventory> inventory;  // A new object for every change.
     std::optional<Lsn> admit_at;
     std::string
-        superuser;  // One that an earlier start logged in as. The inventory's may be newer than replay.
+        superuser;       // One that an earlier start logged in as. The inventory's may be newer than replay.
+    bool drain = false;  // Bring about a moment in which no reader has a transaction open.
   };
   struct Libraries {
     std::vector<std::string> loaded;
     std::set<std::string> unloadable;  // They stopped an earlier start.
-  };
-  // Why the server must be started again.
-  struct Restart {
-    std::string reason;
-    bool at_once = false;  // No reader may get another answer.
-    bool for_stall = false;
   };
 
   // `limits` and `preloaded` are what the server was started with.
@@ -55,11 +51,15 @@ class Watch {
                                               Signal& wake, std::stop_token stop);
 
   // One round of looking and acting. Call again after interval(), or when `wake` is notified.
-  std::optional<Restart> Tick(const Orders& orders);
+  void Tick(const Orders& orders);
   Duration interval() const;
 
   // All but `starts`.
   const StandbyStatus& status() const { return status_; }
+  // The reasons to restart the server that the last round found.
+  std::vector<RestartCause> RestartCauses() const;
+  // Whether the last round brought about the moment that Orders::drain asks for.
+  bool drained() const { return drained_; }
   // The last inventory that it has acted on.
   const std::shared_ptr<const Inventory>& checked() const { return checked_; }
   const std::string& database() const { return database_; }
@@ -76,18 +76,19 @@ class Watch {
   Result<> Supervise(const Orders& orders, const WalServer::Progress& progress,
                      StallDetector::Sample& sample);
   StallDetector::Activity JudgeActivity() const;
-  Terminations GuardReplay(const WalServer::Progress& progress, StallDetector::Activity activity);
+  Terminations GuardReplay(const WalServer::Progress& progress, StallDetector::Activity activity, bool drain);
   void ResumeStoppedReaders();
   bool IsQuiet() const;
 
   Result<Connection> ConnectTo(const std::string& database) const;
   Result<> OpenSession(const Orders& orders);
   Result<> KeepAWayIn();
+  void CheckSharedMemory();
   // The half that reads the catalogs and the settings, when they may have changed.
   Result<> Examine(const Orders& orders, const WalServer::Progress& progress);
   Result<> CheckInventory(const std::shared_ptr<const Inventory>& inventory);
   Result<> CheckLibraries(const Inventory& inventory);
-  void RestartAfterAudits(std::string reason);
+  bool RestartBarsReaders() const;
   void ReportOnReaders();
   void RenewIdentity();
   Result<> HandlePause();
@@ -126,11 +127,9 @@ class Watch {
 
   const Lsn backup_checkpoint_;  // A base copy's replay begins only once it has the record here. Otherwise 0.
   Observation seen_{};           // In this round.
-  bool own_query_waits_ = false;  // In the last, for a catalog that replay has locked.
   std::string superuser_;
   Lsn superuser_as_of_ = 0;
   Instant next_superuser_;
-  bool no_superuser_ = false;  // None may log in any more, so our session is the last.
   Instant next_way_in_;
   std::string database_ = "postgres";
   std::optional<Connection> session_;
@@ -146,6 +145,9 @@ class Watch {
   Result<> renewed_;
   std::optional<uint64_t> reserved_for_;  // The stream whose walreceiver may use every core.
   bool admitted_ = false;
+  bool drained_ = false;
+  bool no_superuser_ = false;     // None may log in any more, so our session is the last.
+  bool own_query_waits_ = false;  // In the last round, for a catalog that replay has locked.
   std::optional<ReaderProber> prober_;
   Instant last_round_ = Now();
   Spell frozen_;
@@ -157,8 +159,9 @@ class Watch {
   Spell syncing_;
   Instant last_advance_;
   Instant advance_before_;
-  std::optional<Restart> restart_;
-  std::optional<Restart> after_audits_;
+  std::optional<std::string> unusable_;      // Why this postmaster can be of no more use.
+  std::optional<std::string> raised_limit_;  // Why replay has paused itself.
+  std::optional<std::string> stall_;
   StandbyStatus status_;
 };
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <stop_token>
 #include <string>
 
 #include "base/clock.h"
@@ -36,6 +37,7 @@ struct StandbyConfig {
   Duration scrub_within = 24h;  // Damage under a running standby is found within this time.
   OpenWalAhead wal_ahead;       // Where to look for revocations while replay stands still.
   Peers* peers = nullptr;       // If there are any. They must outlive the standby.
+  std::stop_token retire;       // Asks the standby to stop in its turn, for a restart of pgdiode.
 };
 
 }  // namespace pgdiode

@@ -1,0 +1,1 @@
+pgdiode_library(instance USES base wal)
