@@ -81,6 +81,42 @@ void RedoNotingClears(XLogReaderState* reader, RedoFunction redo) {
   for (const MapBefore& map : std::span(maps).first(count)) NoteIfOnlyCleared(map);
 }
 
+#if PG_VERSION_NUM >= 190000
+namespace {
+
+// Whether the record adds or removes a row on a page that was all-visible.
+bool ClearsAllVisible(XLogReaderState* reader) {
+  const uint8 kind = KindOf(reader) & XLOG_HEAP_OPMASK;
+  if (XLogRecGetRmid(reader) == RM_HEAP2_ID && kind == XLOG_HEAP2_MULTI_INSERT)
+    return DataOf<xl_heap_multi_insert>(reader)->flags & XLH_INSERT_ALL_VISIBLE_CLEARED;
+  if (XLogRecGetRmid(reader) != RM_HEAP_ID) return false;
+  if (kind == XLOG_HEAP_INSERT) return DataOf<xl_heap_insert>(reader)->flags & XLH_INSERT_ALL_VISIBLE_CLEARED;
+  if (kind == XLOG_HEAP_DELETE) return DataOf<xl_heap_delete>(reader)->flags & XLH_DELETE_ALL_VISIBLE_CLEARED;
+  return (kind == XLOG_HEAP_UPDATE || kind == XLOG_HEAP_HOT_UPDATE) &&
+         (DataOf<xl_heap_update>(reader)->flags &
+          (XLH_UPDATE_OLD_ALL_VISIBLE_CLEARED | XLH_UPDATE_NEW_ALL_VISIBLE_CLEARED));
+}
+
+}  // namespace
+
+void ClearBitsOfChangedPages(XLogReaderState* reader) {
+  if (!ClearsAllVisible(reader)) return;
+  for (int id = 0; id <= XLogRecMaxBlockId(reader); ++id) {
+    const DecodedBkpBlock& block = *XLogRecGetBlock(reader, id);
+    if (!block.in_use || block.forknum != MAIN_FORKNUM) continue;
+    Relation table = CreateFakeRelcacheEntry(FileOf(block));
+    Buffer map = InvalidBuffer;
+    if (visibilitymap_get_status(table, block.blkno, &map) != 0) {
+      LockBuffer(map, BUFFER_LOCK_EXCLUSIVE);
+      visibilitymap_clear(table, block.blkno, map, VISIBILITYMAP_VALID_BITS);
+      LockBuffer(map, BUFFER_LOCK_UNLOCK);
+    }
+    if (map != InvalidBuffer) ReleaseBuffer(map);
+    FreeFakeRelcacheEntry(table);
+  }
+}
+#endif
+
 XLogRecPtr LastBitSetAt(Buffer map, XLogRecPtr stamp) {
   if (stamp == InvalidXLogRecPtr || clear_notes == MAP_FAILED) return stamp;
   const ClearNote& note = ClearNoteOf(map);

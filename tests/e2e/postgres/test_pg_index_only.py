@@ -3,6 +3,8 @@
 import contextlib
 
 import pytest
+from files_tools import settle
+from test_needless_alarms import file_on_the_plant, overwrite_on_the_plant
 from test_pg_fast_replay import major
 
 from lab import wait_for
@@ -16,6 +18,7 @@ INSERT INTO by_{0} SELECT int4range(n, n + 1) FROM generate_series(1, 100) n;
 CREATE INDEX ON by_{0} USING {0} (span)"""
 BY_INDEX = "SET enable_seqscan = off; SET enable_bitmapscan = off"
 QUERY = "SELECT lower(span) FROM by_{} WHERE span {} '[0,1000)'"
+COUNT = "SELECT count(tag) FROM readings WHERE tag >= 0"
 
 
 def test_a_cursor_on_an_index_alone_keeps_to_its_rows_through_a_vacuum(start_lab):
@@ -79,26 +82,65 @@ def test_a_bit_is_cleared_on_a_page_of_the_visibility_map_that_reads_as_zeros(cr
         assert "invalid pages" not in ours.log()
 
 
-def test_changes_to_a_few_rows_leave_the_scan_off_the_rest_of_the_table(start_lab):
+def count_readings(server):
+    with server.connect() as report:
+        report.execute(BY_INDEX)
+        return report.execute(COUNT).fetchone()[0]
+
+
+def trusts_the_map(mirror):
+    with mirror.connect() as report:
+        report.execute(BY_INDEX)
+        plan = report.execute(f"EXPLAIN (ANALYZE, BUFFERS, FORMAT json) {COUNT}").fetchone()[0][0]["Plan"]
+    return plan["Shared Hit Blocks"] + plan["Shared Read Blocks"] < 2000
+
+
+@pytest.fixture
+def all_visible(start_lab):
+    """A historian whose mirror counts 20,000 readings from an index alone."""
+
     def prepare(h):
         h.primary.sql("CREATE TABLE readings AS SELECT n, mod(n, 997) tag FROM generate_series(1, 20000) n")
         h.primary.sql("CREATE INDEX ON readings (tag)")
         h.primary.sql("VACUUM FREEZE readings")
 
     h = start_lab(prepare, mirrors=1, primary_settings={"autovacuum": "off"}).historian
-    with h.mirrors[0].connect() as report:
-        report.execute(BY_INDEX)
+    wait_for(lambda: trusts_the_map(h.mirrors[0]), "the mirror to trust the visibility map")
+    return h
 
-        def pages():
-            query = "EXPLAIN (ANALYZE, BUFFERS, FORMAT json) SELECT count(tag) FROM readings WHERE tag >= 0"
-            plan = report.execute(query).fetchone()[0][0]["Plan"]
-            return plan["Shared Hit Blocks"] + plan["Shared Read Blocks"]
 
-        wait_for(lambda: pages() < 2000, "the mirror to trust the visibility map")
-        # From 17.11 and 18.6 on, the first of these brings an image of the map's page, and each stamps it.
-        h.primary.sql("UPDATE readings SET n = 0 WHERE n = 1")
-        h.primary.sql("SELECT FROM readings WHERE n = 5000 FOR KEY SHARE")
-        h.primary.sql("DELETE FROM readings WHERE n = 10000")
+def test_changes_to_a_few_rows_leave_the_map_trusted_until_its_image_brings_a_wrong_bit(all_visible):
+    h = all_visible
+    plant, (mirror,) = h.primary, h.mirrors
+    plant.sql("CHECKPOINT")
+    path = file_on_the_plant(h, "readings", "_vm")
+    old = path.read_bytes()
+    # From 17.11 and 18.6 on, the first of these brings an image of the map's page, and each stamps it.
+    plant.sql("UPDATE readings SET n = 0 WHERE n = 1")
+    plant.sql("SELECT FROM readings WHERE n = 5000 FOR KEY SHARE")
+    plant.sql("DELETE FROM readings WHERE n = 10000")
+    h.sync()
+    assert count_readings(mirror) == 19999
+    assert trusts_the_map(mirror)
+
+    overwrite_on_the_plant(h, path, old)
+    settle(h)
+    # The second record adds no bit to the image that the first brings.
+    for row, left in ((12000, 19998), (15000, 19997)):
+        plant.sql(f"DELETE FROM readings WHERE n = {row}")
         h.sync()
-        assert report.execute("SELECT count(tag) FROM readings WHERE tag >= 0").fetchone() == (19999,)
-        assert pages() < 2000
+        assert count_readings(mirror) == left < count_readings(plant)
+
+
+def test_a_change_clears_a_bit_that_the_plant_had_already_lost(all_visible):
+    """Its record then names no page of the map, and PostgreSQL 19 alone leaves the standby's bit set."""
+    h = all_visible
+    overwrite_on_the_plant(h, file_on_the_plant(h, "readings", "_vm"), bytes(8192))
+    for change in (
+        "DELETE FROM readings WHERE n = 1",
+        "BEGIN; INSERT INTO readings VALUES (0, 0); ROLLBACK",
+        "UPDATE readings SET tag = 1000 WHERE n = 5000",
+    ):
+        h.primary.sql(change)
+    h.sync()
+    assert count_readings(h.mirrors[0]) == count_readings(h.primary) == 19999
