@@ -40,7 +40,10 @@ inline LocalTransactionId LocalTransactionOf(const PGPROC& process) {
 
 inline bool HasRecoveryConflict(PGPROC& process) {
 #if PG_VERSION_NUM >= 190000
-  return pg_atomic_read_u32(&process.pendingRecoveryConflicts) != 0;
+  // These only ask a session whether it is in the way, and stay pending while it waits for its client.
+  constexpr uint32 kQuestions = 1 << RECOVERY_CONFLICT_BUFFERPIN | 1 << RECOVERY_CONFLICT_BUFFERPIN_DEADLOCK |
+                                1 << RECOVERY_CONFLICT_STARTUP_DEADLOCK;
+  return (pg_atomic_read_u32(&process.pendingRecoveryConflicts) & ~kQuestions) != 0;
 #else
   return process.recoveryConflictPending;
 #endif

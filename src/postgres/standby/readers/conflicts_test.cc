@@ -58,5 +58,32 @@ TEST_F(ConflictsTest, AllHoldersOfALockAreCancelledTogether) {
   ExpectCancelledTogether("BEGIN; SELECT FROM t", {"DROP TABLE t"});
 }
 
+// When replay waits for a buffer's pin, it asks every session whether it holds that. One that waits for its
+// client leaves the question pending.
+TEST_F(ConflictsTest, ASlowClientInNobodysWayIsSpared) {
+  plant_.Sql("INSERT INTO t VALUES (1), (2)");
+  plant_.Sql("BEGIN; INSERT INTO t VALUES (3); ROLLBACK");
+  ASSERT_TRUE(Opens());
+  ASSERT_TRUE(Mirrors("INSERT INTO t VALUES (4)"));
+  const auto blocked = [&] {
+    return AskAsSuperuser(
+        "SELECT array(SELECT usename FROM pg_stat_activity WHERE wait_event = 'ClientWrite' ORDER BY 1)");
+  };
+  Connection bystander = Login("alice").value();
+  ASSERT_TRUE(bystander.Send("SELECT repeat('x', 50000000)"));
+  ASSERT_TRUE(Eventually([&] { return blocked() == "{alice}"; }));
+  Connection pinning = Login("bob").value();
+  ASSERT_TRUE(pinning.Query("BEGIN; DECLARE c CURSOR FOR TABLE t; FETCH c"));
+  ASSERT_TRUE(Mirrors("VACUUM t"));
+  ASSERT_TRUE(Mirrors("INSERT INTO t VALUES (5)"));
+  ASSERT_FALSE(pinning.Query("SELECT"));
+
+  Connection locking = Login("bob").value();
+  ASSERT_TRUE(locking.Send("SELECT repeat('x', 50000000 + n) FROM t"));
+  ASSERT_TRUE(Eventually([&] { return blocked() == "{alice,bob}"; }));
+  ASSERT_TRUE(Mirrors("TRUNCATE t"));
+  EXPECT_TRUE(bystander.Finish());
+}
+
 }  // namespace
 }  // namespace pgdiode
