@@ -28,6 +28,7 @@ ENDED = {
     "password_after": (LIMITED, [RENEW, PASSWORD]),
     "dropped": (LIMITED, [RENEW + "; DROP ROLE {0}"]),
     "after_a_rewrite": (LIMITED, [f"BEGIN; {RENEW}; ROLLBACK", "VACUUM FULL pg_authid", PASSWORD]),
+    "split": (LIMITED, []),  # The test commits another role's change within this one's transaction.
 }
 
 
@@ -47,6 +48,10 @@ def test_only_a_renewal_is_spared(new_lab, compression):
         }
         sessions["renewed"].execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM staging")
         plant.sql("TRUNCATE staging")
+        with plant.connect() as admin:
+            admin.execute("BEGIN; ALTER ROLE split VALID UNTIL '2001-01-01'")
+            plant.sql(RENEW.format("renewed"))
+            admin.execute(f"SAVEPOINT s; {RENEW.format('split')}; ROLLBACK TO s; COMMIT")
         for role, (_, changes) in roles.items():
             for change in changes:
                 plant.sql(change.format(role))

@@ -90,7 +90,8 @@ ByteView TupleOnPage(ByteView page, uint16_t offset) {
 
 std::optional<RoleRow> Apply(const SharedRowUpdate& update, const std::map<ItemPointer, RoleRow>& rows) {
   const auto found = rows.find(update.from);
-  const ByteView old = found != rows.end() ? ByteView(found->second.data) : ByteView();
+  if (found == rows.end()) return std::nullopt;
+  const ByteView old = found->second.data;
   if (!update.to || update.prefix + update.suffix > old.size()) return std::nullopt;
   RoleRow row{.not_null = update.not_null};
   for (const ByteView part : {old.first(update.prefix), ByteView(update.middle), old.last(update.suffix)})
@@ -147,9 +148,10 @@ Result<std::set<std::pair<Lsn, uint32_t>>> FindRenewals(Connection& session, con
       all_known &= row.has_value();
       if (!row) continue;
       const auto old = replayed.find(row->oid());
-      renewed.try_emplace(row->oid(), true).first->second &=
-          old != replayed.end() && row->Renews(old->second);
-      rows[*update.to] = *row;
+      const bool renews = old != replayed.end() && row->Renews(old->second);
+      renewed.try_emplace(row->oid(), true).first->second &= renews;
+      // An update that undoes a loss may be rolled back, while the loss is in an earlier commit's list.
+      if (renews) rows[*update.to] = *row;
     }
     for (const auto& [role, is_renewed] : renewed) {
       if (all_known && is_renewed) renewals.emplace(end, HashOid(role));
