@@ -45,9 +45,10 @@ def test_an_idle_mirror_runs_under_two_statements_a_second_and_audits_none(start
     def checks_have_ended():
         statements = mirror.log().count("LOG:  OWN")
         time.sleep(3)  # Idle checks run on timers of 10 s, which can leave no longer pause between them.
-        return mirror.log().count("LOG:  OWN") == statements
+        # There may never be silence, since roles and logins are checked on separate timers of 10 s.
+        return mirror.log().count("LOG:  OWN") - statements < 12
 
-    wait_for(checks_have_ended, "a pause in the mirror's own statements", PATIENCE)
+    wait_for(checks_have_ended, "the end of the checks that follow a change", PATIENCE)
     before, began = len(mirror.log()), time.monotonic()
     time.sleep(20)
     idle = mirror.log()[before:]
