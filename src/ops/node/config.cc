@@ -174,6 +174,7 @@ Result<MirrorConfig> LoadMirrorConfig(const Path& path) {
       file.Choice("role", {"live", "audit"}) == "live" ? StandbyConfig::kLive : StandbyConfig::kAudit;
   standby.reader_group = file.Text("postgres.reader_group", standby.reader_group);
   standby.shared_buffers_mb = file.Whole("postgres.shared_buffers_mb", 16, 1e7, standby.shared_buffers_mb);
+  standby.reader_memory_mb = file.Whole("postgres.reader_memory_mb", 64, 1e7, standby.reader_memory_mb);
   standby.scrub_within = FromSeconds(
       3600 * file.Number("postgres.scrub_hours", 0.001, 720, Seconds(standby.scrub_within) / 3600));
   standby.max_connections =

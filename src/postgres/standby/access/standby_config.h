@@ -30,7 +30,8 @@ struct StandbyConfig {
   Role role = kLive;
   std::string reader_group = "pgdiode_readers";  // A role made on the plant.
   uint64_t shared_buffers_mb = 1024;
-  int max_connections = 500;  // For readers.
+  uint64_t reader_memory_mb = 0;  // 0: an eighth of the machine's.
+  int max_connections = 500;      // For readers.
   WalLayout layout;
   // With less free space than this, replay waits and readers go on. Unset: 512 MB, or 5% of a small disk.
   std::optional<uint64_t> disk_reserve_bytes;

@@ -1,0 +1,12 @@
+// Limits the private memory of each process that works for a reader. work_mem bounds only what can spill to
+// disk, and a reader may raise it. Past this limit malloc() fails, so the query ends with "out of memory"
+// before the kernel has to kill a process, which would restart the standby.
+#pragma once
+
+namespace pgdiode {
+
+void DefineReaderMemory();
+// Call in a reader's backend or in a parallel worker. Shared memory does not count.
+void LimitReaderMemory();
+
+}  // namespace pgdiode
