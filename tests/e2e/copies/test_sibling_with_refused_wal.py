@@ -1,5 +1,7 @@
 """An empty mirror must refuse both the receiver's base copy and the WAL of its sibling."""
 
+import contextlib
+
 import pytest
 from small_labs import FOR_COPIES, bring_up
 from steps import within
@@ -27,9 +29,14 @@ def test_a_sibling_is_not_copied_over_and_over(new_lab):
     heir.stop()
     heir.wipe()
 
-    def copies():
-        return 1 + heir.log().count("going on with sibling")
+    plans = set()
+
+    def copies():  # Each saves its plan, whether it goes on from the last or begins afresh.
+        with contextlib.suppress(FileNotFoundError):
+            plans.add((heir.data_dir / "building-from-sibling/pass").stat().st_mtime_ns)
+        return max(len(plans), 1 + heir.log().count("going on with sibling"))
 
     heir.start()
     wait_for(lambda: "is not the plant's" in heir.log(), "the sibling's WAL to be refused", 120)
     promise(not within(30, lambda: copies() > 2), f"the sibling was copied {copies()} times")
+    assert plans
