@@ -160,6 +160,17 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
     NeedRestart(RestartCause::kPrompt,
                 "before it opens, it is checked for what was wrong with the last database");
   }
+  // Only a checkpoint after a file copy lets the next start begin beyond it.
+  const std::vector<std::string> copies = manifest_->UnverifiedCopies(checker_->last_checkpoint());
+  copies_unverified_ = !copies.empty();
+  for (const std::string& path : copies) {
+    notes_.stamps.erase(path);
+    owed_.emplace(path, kAbsent);
+  }
+  if (copies_unverified_) {
+    open_from_ = std::numeric_limits<Lsn>::max();
+    NeedRestart(RestartCause::kPrompt, "before it opens, a database that replay has copied must be checked");
+  }
   if (redo_moved) TRY(SyncControlFile(options_.pgdata));
   notes_.settled = control.redo;
   if (trusted == 0 && !too_early) {
@@ -561,7 +572,7 @@ Custody::Summary Custody::summary() const {
           mistake_,
           checks_reads_,
           restart_for_,
-          on_trial_,
+          on_trial_ || copies_unverified_,
           databases_,
           manifest_ ? manifest_->position() : 0,
           manifest_ ? manifest_->images_from() : 0,

@@ -129,7 +129,8 @@ class Custody {
   bool within_copy_ = false;
   bool checks_reads_ = false;  // As in Summary.
   std::optional<RestartCause> restart_for_;
-  bool on_trial_ = false;  // This start only replays, so that the next can look for the last damage.
+  bool on_trial_ = false;           // This start only replays, so that the next can look for the last damage.
+  bool copies_unverified_ = false;  // The same, so that it can check Manifest::UnverifiedCopies().
   std::optional<FileFinding> disputed_;  // While a sibling rebuilds for the same.
   std::string mistake_;
   // Files that a start could not check yet. Their stamps are kept out of the notes, so that the next does.

@@ -310,6 +310,25 @@ std::map<std::string, Lsn, std::less<>> Manifest::DatabasesMade() const {
   return made;
 }
 
+std::vector<std::string> Manifest::UnverifiedCopies(Lsn until) const {
+  const auto changes_after = [&](const std::string& directory, Lsn lsn) {
+    const auto is_written = [&](const std::string& path) { return Find(path)->written_at > lsn; };
+    const auto is_cut = [&](const auto& cuts) {
+      return (cuts.first + '/').starts_with(directory + '/') &&
+             std::ranges::max(cuts.second, {}, &Cut::lsn).lsn > lsn;
+    };
+    return std::ranges::any_of(PathsIn(directory), is_written) || std::ranges::any_of(cuts_, is_cut);
+  };
+  std::vector<std::string> paths;
+  bool unverified = false;
+  for (const auto& [end, copy] : file_copies_) {
+    if (end > until) break;
+    unverified = unverified || changes_after(copy.source, end);
+    if (unverified) std::ranges::move(PathsIn(copy.path), std::back_inserter(paths));
+  }
+  return paths;
+}
+
 std::vector<std::string> Manifest::PathsIn(std::string_view directory) const {
   std::vector<std::string> paths;
   for (const auto& [path, file] : files_) {

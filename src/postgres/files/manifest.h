@@ -70,6 +70,10 @@ class Manifest {
   // The unsettled file-copy records, by their ends. A start would copy those files again, as they are then.
   const std::map<Lsn, effect::Directory>& file_copies() const { return file_copies_; }
   bool CopiesAgain() const { return !file_copies_.empty(); }
+  // The files that those records make, from the first whose source the WAL changes later. The manifest no
+  // longer knows what that source must hold, so replay would copy any damage unseen. Only records that end by
+  // `until` count.
+  std::vector<std::string> UnverifiedCopies(Lsn until) const;
   // When each database was last made or moved, by DatabaseOf(). Not those that the base copy brought.
   std::map<std::string, Lsn, std::less<>> DatabasesMade() const;
 

@@ -9,9 +9,20 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from files_tools import DAMAGE, PAGE, builds, commit_unhinted, fill, make_visible, overwrite, pgdata
+from files_tools import (
+    DAMAGE,
+    PAGE,
+    builds,
+    commit_unhinted,
+    fill,
+    kill,
+    make_visible,
+    overwrite,
+    pgdata,
+    settle,
+)
 from small_labs import FOR_COPIES, bring_up
-from steps import brief, missed, serving, set_limit, within
+from steps import brief, lsn_number, missed, serving, set_limit, within
 from story import commit, wait_for_row
 from test_map_judged_by_later_wal import rows_by_index_alone
 from test_old_pages_of_logs import USE_UP_A_PAGE, change_a_time, first_answer, lose_a_commit, wait_for_reviews
@@ -126,6 +137,26 @@ def test_replay_does_not_copy_a_damaged_page_into_a_new_database(new_lab):
     wait_for_row(mirror, commit(h))
     overwrite(pgdata(mirror) / source, 7 * PAGE, bytes(PAGE))
     copy_the_template(h)
+    rows = answer_of(lambda: rows_in_the_copy(mirror))
+    promise(rows == 60000, f"{rows} rows for 60000: {brief(mirror)}")
+
+
+@pytest.mark.parametrize(
+    "change", ["DELETE FROM t WHERE ctid = '(7,1)'", "DROP TABLE t"], ids=["delete", "drop"]
+)
+def test_a_start_serves_no_copy_of_a_damaged_page_that_later_wal_replaces(new_lab, change):
+    h, mirror, source = start(new_lab, make_a_template)
+    settle(h)
+    (replay,) = (process for process, title in mirror.titles().items() if "startup" in title)
+    replay.suspend()
+    copy_the_template(h)
+    with h.primary.connect(dbname="source") as connection:
+        connection.execute(change)
+    end = lsn_number(h.primary.lsn())
+    mirror.wait_until(lambda status: lsn_number(status["received_lsn"]) >= end, "fetch that WAL")
+    kill(mirror)
+    overwrite(pgdata(mirror) / source, 7 * PAGE, bytes(PAGE))
+    mirror.start()
     rows = answer_of(lambda: rows_in_the_copy(mirror))
     promise(rows == 60000, f"{rows} rows for 60000: {brief(mirror)}")
 
