@@ -46,8 +46,8 @@ def send_a_patch(h, since):
     return wait_for_copy(h)
 
 
-def settle_until(h, condition, what):
-    wait_for(lambda: settle(h) or condition(), what, 120)
+def settle_until(h, condition, what, harmed=None):
+    wait_for(lambda: settle(h, harmed) or condition(), what, 120)
 
 
 def assert_withheld(mirror):
@@ -64,10 +64,16 @@ def test_a_patch_that_leaves_the_page_out_shows_a_lone_mirror_that_it_is_wrong(n
     lose_a_row(h, mirror)
     assert mirror.value(ROWS) == 999
     send_a_patch(h, h.primary.lsn())
-    settle_until(h, lambda: "other bytes in pages 0-" in mirror.log(), "the patch's digest to be compared")
+    settle_until(
+        h, lambda: "other bytes in pages 0-" in mirror.log(), "the patch's digest to be compared", mirror
+    )
     wait_for(lambda: ask(mirror, ROWS)[0] == 1000, "the plant's answer", 120)
     # The new database comes from the same copy as the old, and takes over none of its doubts.
-    wait_for(lambda: "pages are the same as in" in mirror.log() or settle(h), "the new one to be proven", 120)
+    wait_for(
+        lambda: "pages are the same as in" in mirror.log() or settle(h, mirror),
+        "the new one to be proven",
+        120,
+    )
     assert mirror.value(ROWS) == 1000
     assert builds(mirror) == 2
 
