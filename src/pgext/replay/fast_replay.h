@@ -7,7 +7,7 @@
 
 namespace pgdiode::replay {
 
-// Why fast replay must stay off in this server, or null. Call before hooks.cc wraps any redo function.
+// Why fast replay cannot use this server's WAL reader, or null.
 const char* FindObstacle();
 
 // Has `redo` replay the reader's current record, after any leaf inserts that were taken from before it.

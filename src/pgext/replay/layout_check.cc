@@ -105,8 +105,6 @@ bool CanTakeRun(XLogReaderState& reader) {
 }  // namespace
 
 const char* FindObstacle() {
-  if (RmgrTable[RM_BTREE_ID].rm_redo != btree_redo)
-    return "another library has replaced the replay of B-trees";
   XLogReaderRoutine routine = {.page_read = ReadPage};
   XLogReaderState* const reader = XLogReaderAllocate(DEFAULT_XLOG_SEG_SIZE, nullptr, &routine, nullptr);
   if (reader == nullptr) ereport(FATAL, errcode(ERRCODE_OUT_OF_MEMORY), errmsg_internal("out of memory"));

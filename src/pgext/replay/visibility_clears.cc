@@ -59,8 +59,6 @@ bool MayOnlyClear(XLogReaderState* reader) {
          (KindOf(reader) & XLOG_HEAP_OPMASK) >= XLOG_HEAP2_MULTI_INSERT;
 }
 
-}  // namespace
-
 void RedoNotingClears(XLogReaderState* reader, RedoFunction redo) {
   static std::array<MapBefore, 2> maps;  // An update can clear bits on two pages.
   size_t count = 0;
@@ -82,8 +80,6 @@ void RedoNotingClears(XLogReaderState* reader, RedoFunction redo) {
 }
 
 #if PG_VERSION_NUM >= 190000
-namespace {
-
 // Whether the record adds or removes a row on a page that was all-visible.
 bool ClearsAllVisible(XLogReaderState* reader) {
   const uint8 kind = KindOf(reader) & XLOG_HEAP_OPMASK;
@@ -97,8 +93,9 @@ bool ClearsAllVisible(XLogReaderState* reader) {
           (XLH_UPDATE_OLD_ALL_VISIBLE_CLEARED | XLH_UPDATE_NEW_ALL_VISIBLE_CLEARED));
 }
 
-}  // namespace
-
+// If the plant's map had lost a bit already, as by a bad page, the record that changes the table names no
+// page of the map. PostgreSQL 19 then leaves the standby's bit set, and index-only scans would show dead
+// rows. This clears it, as earlier versions do.
 void ClearBitsOfChangedPages(XLogReaderState* reader) {
   if (!ClearsAllVisible(reader)) return;
   for (int id = 0; id <= XLogRecMaxBlockId(reader); ++id) {
@@ -116,6 +113,15 @@ void ClearBitsOfChangedPages(XLogReaderState* reader) {
   }
 }
 #endif
+
+}  // namespace
+
+void RedoGuardingMaps(XLogReaderState* reader, RedoFunction redo) {
+  XLogRecMaxBlockId(reader) > 0 ? RedoNotingClears(reader, redo) : redo(reader);
+#if PG_VERSION_NUM >= 190000
+  ClearBitsOfChangedPages(reader);
+#endif
+}
 
 XLogRecPtr LastBitSetAt(Buffer map, XLogRecPtr stamp) {
   if (stamp == InvalidXLogRecPtr || clear_notes == MAP_FAILED) return stamp;

@@ -10,15 +10,8 @@
 
 namespace pgdiode::replay {
 
-// Replays a record by calling `redo`.
-void RedoNotingClears(XLogReaderState* reader, RedoFunction redo);
-
-#if PG_VERSION_NUM >= 190000
-// Call after replaying a record. If the plant's map had lost a bit already, as by a bad page, the record that
-// changes the table names no page of the map. PostgreSQL 19 then leaves the standby's bit set, and index-only
-// scans would show dead rows. This clears it, as earlier versions do.
-void ClearBitsOfChangedPages(XLogReaderState* reader);
-#endif
+// Replays a record by calling `redo`. Use it even if fast replay is off.
+void RedoGuardingMaps(XLogReaderState* reader, RedoFunction redo);
 
 // An LSN after which the pinned page of a map had gained no bit when its own LSN was `stamp`.
 XLogRecPtr LastBitSetAt(Buffer map, XLogRecPtr stamp);

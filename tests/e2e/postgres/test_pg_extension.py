@@ -155,6 +155,9 @@ def test_it_notices_a_server_whose_structures_differ_from_its_headers(create_lab
     ]
     shim = primary.site.program("pgdiode-shim.so")
     said = primary.site.run(["timeout", str(PATIENCE), "env", f"LD_PRELOAD={shim}", *server], False).stderr
+    if "pg19" in request.node.name:  # There the first is essential too.
+        assert "FATAL:  pgdiode's extension does not fit this server's WAL reader" in said
+        return
     assert "fast replay is off, because this server's WAL reader differs" in said
     assert "FATAL:  pgdiode's extension does not fit this server's buffer headers" in said
 
