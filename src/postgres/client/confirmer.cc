@@ -307,19 +307,23 @@ Result<> Confirmer::Follow(std::unique_lock<std::mutex>& lock, const std::stop_t
     const Instant began = Now();
     TRY(Step(stop));
     Publish();
-    TRY(TendSession(stop));
-    if (shutting_down_.valid() && shutting_down_.wait_for(0s) == std::future_status::ready &&
-        shutting_down_.get()) {
-      return {};
-    }
     steps_.Spend(began, has_standby_ == true ? kCommitSpacing : kAskSpacing);
-    // A question in passing puts the next one off.
-    for (uint64_t seen = wants_.count(); !question_ && std::max(wanted_.load(), flushed_) <= clearance_.end();
-         seen = wants_.count()) {
+    // A question in passing puts the next one off, so on a busy plant this loop may never end.
+    while (true) {
+      const uint64_t seen = wants_.count();
+      TRY(TendSession(stop));
+      if (shutting_down_.valid() && shutting_down_.wait_for(0s) == std::future_status::ready &&
+          shutting_down_.get()) {
+        return {};
+      }
       const Instant next = NextQuestion();
-      if (Now() >= next || stop.stop_requested()) break;
+      if (question_ || std::max(wanted_.load(), flushed_) > clearance_.end() || Now() >= next ||
+          stop.stop_requested()) {
+        break;
+      }
+      const Instant wake = std::min(next, shutting_down_.valid() ? Now() + kWaitingInterval : tend_at_);
       lock.unlock();
-      wants_.Wait(seen, next, stop);
+      wants_.Wait(seen, wake, stop);
       lock.lock();
     }
     if (const Duration rest = steps_.next() - Now(); rest > 0s) Sleep(rest, stop);

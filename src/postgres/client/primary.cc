@@ -252,7 +252,8 @@ StreamEvent Primary::Release() {
 StreamEvent Primary::Event(StreamEvent::Kind kind) const {
   return {.kind = kind,
           .start = received_,
-          .server_end = word_.unwatched ? std::max(word_.end, server_end_) : word_.end};
+          .server_end = word_.unwatched ? std::max(word_.end, server_end_) : word_.end,
+          .shutting_down = word_.unwatched};
 }
 
 // The slot follows the flush position that we report. But a client with a flush position can be chosen as a

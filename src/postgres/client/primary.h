@@ -36,6 +36,7 @@ struct StreamEvent {
   // The end of the WAL that may be read. Every commit that had returned by heard() lies before it. Set for
   // every kind.
   Lsn server_end = 0;
+  bool shutting_down = false;  // The server is known to be waiting for its sessions to end.
 };
 
 // The plant's writable server, as the source of WAL. It gives none that a synchronous standby has yet to

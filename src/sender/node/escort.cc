@@ -43,6 +43,13 @@ void Escort::Doubt() {
       "duty", [this](const std::stop_token& stop) { RunDuty(*duty_, sender_.troubles(), config_, stop); });
 }
 
+void Escort::NoteShutdown() {
+  if (Now() < shutdown_noted_at_ + kRetry) return;
+  shutdown_noted_at_ = Now();
+  shutting_down_ = true;
+  monitoring_->Wake();
+}
+
 Instant Escort::Monitor(const std::stop_token& stop) {
   const Result<Instant> next = Poll(stop);
   if (next) return *next;
@@ -70,6 +77,7 @@ WalSigns Escort::ReadSigns() {
 
 // Returns when to poll again.
 Result<Instant> Escort::Poll(const std::stop_token& stop) {
+  if (shutting_down_.exchange(false)) return Fail("the primary is shutting down");
   if (!monitor_) {
     monitor_.emplace(TRY(PlantMonitor::Connect(config_, stop, guard_)));
     noted_ = 0;

@@ -20,6 +20,8 @@ class Escort {
   std::optional<Error> TakeUnsafe();
   // Leaves the roster, until the server proves to be in service. Another may have taken its place.
   void Doubt();
+  // Ends the monitor's session at once, since a smart shutdown waits for it.
+  void NoteShutdown();
 
  private:
   Instant Monitor(const std::stop_token& stop);
@@ -30,6 +32,8 @@ class Escort {
   Duty* const duty_;
   const PrimaryConfig config_;
   Guarded<std::optional<Error>> unsafe_;
+  std::atomic<bool> shutting_down_ = false;  // Since the monitor's last step.
+  Instant shutdown_noted_at_;
   // For the monitor's task.
   std::optional<PlantMonitor> monitor_;
   uint64_t noted_ = 0;     // Which of the monitor's inventories the sender has.

@@ -181,6 +181,7 @@ class SenderNode final : public Node {
       const uint64_t news = log.news().count();
       TRY(log.Take(*source, event, Now(), WallNow()));
       if (log.news().count() != news) announcing_->Wake();
+      if (event.shutting_down && escort_) escort_->NoteShutdown();
       if (const auto unsafe = escort_ ? escort_->TakeUnsafe() : std::nullopt) return Fail(*unsafe);
       if (stop.stop_requested()) return Fail("stopping");
       if (!reported && log.streaming()) {
