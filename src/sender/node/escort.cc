@@ -47,7 +47,7 @@ void Escort::NoteShutdown() {
   if (Now() < shutdown_noted_at_ + kRetry) return;
   shutdown_noted_at_ = Now();
   shutting_down_ = true;
-  monitoring_->Wake();
+  PollNow();
 }
 
 Instant Escort::Monitor(const std::stop_token& stop) {

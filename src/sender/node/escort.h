@@ -20,6 +20,7 @@ class Escort {
   std::optional<Error> TakeUnsafe();
   // Leaves the roster, until the server proves to be in service. Another may have taken its place.
   void Doubt();
+  void PollNow() { monitoring_->Wake(); }
   // Ends the monitor's session at once, since a smart shutdown waits for it.
   void NoteShutdown();
 

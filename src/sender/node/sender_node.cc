@@ -157,7 +157,10 @@ class SenderNode final : public Node {
     primary.server = server_.Get();
     primary.shipped_on = sender_->ledger().log.value_or(Ledger::Log{}).furthest.timeline;
     primary.has_shipped = sender_->yard().spool.bytes() > 0;
-    primary.on_reload = [this] { NoteReload(*sender_); };
+    primary.on_reload = [this] {
+      NoteReload(*sender_);
+      reloaded_ = true;
+    };
     auto source = connect_(primary, stop);
     if (primary.server != server_.Get()) {
       escort_.emplace(*sender_, duty_ ? &*duty_ : nullptr, primary);
@@ -181,6 +184,7 @@ class SenderNode final : public Node {
       const uint64_t news = log.news().count();
       TRY(log.Take(*source, event, Now(), WallNow()));
       if (log.news().count() != news) announcing_->Wake();
+      if (reloaded_.exchange(false) && escort_) escort_->PollNow();
       if (event.shutting_down && escort_) escort_->NoteShutdown();
       if (const auto unsafe = escort_ ? escort_->TakeUnsafe() : std::nullopt) return Fail(*unsafe);
       if (stop.stop_requested()) return Fail("stopping");
@@ -198,6 +202,7 @@ class SenderNode final : public Node {
   std::optional<Duty> duty_;    // Only if it has a partner.
   Guarded<ServerLife> server_;  // The one that the log comes from. The board has no other's inventory.
   std::optional<Escort> escort_;
+  std::atomic<bool> reloaded_ = false;  // The mirrors grow older until the escort has read the new settings.
   Guarded<std::optional<Error>> fatal_;
   std::optional<Task> announcing_;
   std::optional<Task> repairing_;
