@@ -9,14 +9,16 @@ namespace {
 
 constexpr Duration kSurveyInterval = 5s;
 constexpr Duration kShutdownCheckInterval = 2s;
-constexpr Duration kUntilVisible = 1500ms;  // A commit is in the WAL a moment before other sessions see it.
+constexpr Duration kUntilQuiet =
+    1500ms;  // After a sign of change, this poll and the next check the catalogs.
 // The slot is read at each poll from when the plant writes this much until the slot has had time to follow.
 constexpr uint64_t kNotableWalBytes = 64 << 10;
 constexpr Duration kUntilSlotFollows = 10s;
 constexpr Duration kQuietSlotInterval = 1min;
 
 // It reads no table or view, so no lock on a catalog holds it up.
-constexpr const char* kHeartbeat = "SELECT txid_current(),pg_conf_load_time()";
+constexpr const char* kHeartbeat =
+    "SELECT txid_current(),pg_conf_load_time(),pg_snapshot_xmin(pg_current_snapshot())";
 constexpr auto kKeeperLapsesAfter = 5s;  // Once its renewal is due.
 
 Result<Connection> OpenSession(const std::string& conninfo, const ServerLife& server,
@@ -79,10 +81,10 @@ Result<const PlantHealth*> PlantMonitor::Poll(const WalSigns& signs,
     sql_ = TRY(OpenSession(config_.conninfo, server, stop_));
     reopen_due_ = Now() + kSurveyInterval;
   }
-  const Row beat = TRY(OnlyRow(TRY(sql_.Query(kHeartbeat)), 2));
+  const Row beat = TRY(OnlyRow(TRY(sql_.Query(kHeartbeat)), 3));
   outdated_ |= std::exchange(load_time_, beat[1]) != beat[1];
   outdated_ |= survey_.FilesOutdated();
-  NoteSigns(signs);
+  NoteSigns(signs, TRY(ParseInteger(beat[0])), TRY(ParseInteger(beat[2])));
   if (!signs.current) TRY(YieldToShutdown());
 
   // A check that meets a locked catalog is put off, unless the inventory is known to have changed.
@@ -103,11 +105,13 @@ Result<const PlantHealth*> PlantMonitor::Poll(const WalSigns& signs,
   return &health_;
 }
 
-void PlantMonitor::NoteSigns(const WalSigns& signs) {
-  if (std::exchange(signs_.catalog_commits, signs.catalog_commits) != signs.catalog_commits ||
-      !signs.current || Now() - catalogs_quiet_from_ > PlantSurvey::kLongestLife) {
-    catalogs_quiet_from_ = Now() + kUntilVisible;
-  }
+void PlantMonitor::NoteSigns(const WalSigns& signs, int64_t xid, int64_t xmin) {
+  // A commit is in the WAL before other sessions see it, and long before if it waits for a standby's replay.
+  if (std::exchange(signs_.catalog_commits, signs.catalog_commits) != signs.catalog_commits || !signs.current)
+    awaited_xmin_ = xid;
+  if (awaited_xmin_ != 0 || Now() - catalogs_quiet_from_ > PlantSurvey::kLongestLife)
+    catalogs_quiet_from_ = Now() + kUntilQuiet;
+  if (xmin >= awaited_xmin_) awaited_xmin_ = 0;
   if (signs.flushed - signs_.flushed >= kNotableWalBytes) {
     signs_.flushed = signs.flushed;
     slot_quiet_from_ = Now() + kUntilSlotFollows;

@@ -52,7 +52,8 @@ class PlantMonitor {
     Instant due;
   };
 
-  void NoteSigns(const WalSigns& signs);
+  // `xid` and `xmin` are those of a heartbeat that came after the signs were read.
+  void NoteSigns(const WalSigns& signs, int64_t xid, int64_t xmin);
   Result<> YieldToShutdown();
   Result<> CheckSlot();
   Result<> Survey(const std::function<void(Instant)>& unchanged);
@@ -65,9 +66,10 @@ class PlantMonitor {
   PlantSurvey survey_;
   PlantHealth health_;
   std::string slot_warning_;
-  std::string load_time_;  // When the server had last read its configuration files, at the last heartbeat.
-  bool outdated_ = true;   // The inventory is known to be, or there is none.
-  WalSigns signs_;         // As of their last change that mattered.
+  std::string load_time_;     // When the server had last read its configuration files, at the last heartbeat.
+  bool outdated_ = true;      // The inventory is known to be, or there is none.
+  WalSigns signs_;            // As of their last change that mattered.
+  int64_t awaited_xmin_ = 0;  // From this xmin on, every commit that the signs have shown is visible.
   Instant catalogs_quiet_from_;
   Instant slot_quiet_from_;
   Instant slot_due_;

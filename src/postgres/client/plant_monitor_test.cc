@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "base/thread.h"
 #include "tests/testing/postgres_server.h"
 
 namespace pgdiode {
@@ -97,6 +98,27 @@ TEST(PlantMonitor, DoesNotBlockASmartShutdown) {
   EXPECT_TRUE(Eventually([&] { return !monitor.Poll(); }));
   EXPECT_TRUE(Eventually(
       [&] { return server.Log().find("database system is shut down") != std::string::npos; }, 10s));
+}
+
+TEST(PlantMonitor, FindsAnExtensionWhoseCommitShowsLongAfterItsWal) {
+  const PostgresServer server({.settings = {{"autovacuum", "off"}}});
+  server.Sql("ALTER DATABASE template1 ALLOW_CONNECTIONS false");  // One survey then covers every database.
+  server.Set("synchronous_standby_names", "absent");
+  server.Sql("CHECKPOINT");  // Commits wait only once the checkpointer has reloaded.
+  Connection creator = Connection::Open(server.Conninfo()).value();
+  ASSERT_TRUE(creator.Send("CREATE EXTENSION amcheck"));
+  const std::string waiting = " FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+  ASSERT_TRUE(Eventually([&] { return server.Sql("SELECT count(*)" + waiting) == "1"; }));
+
+  PlantMonitor monitor = Watch(server);
+  const auto found = [&] {
+    return monitor.Poll({.current = true, .catalog_commits = 1}).value()->inventory.extensions.size() == 2;
+  };
+  EXPECT_FALSE(found());
+  Sleep(5s, {});  // The least time between two surveys.
+  EXPECT_FALSE(found());
+  server.Sql("SELECT pg_cancel_backend(pid)" + waiting);
+  EXPECT_TRUE(Eventually([&] { return Sleep(200ms, {}) && found(); }, 30s));
 }
 
 TEST(PlantMonitor, InventoryHasTheServersSettingsButNotTheSendersOwn) {
