@@ -139,8 +139,19 @@ Result<> PlantSurvey::LookInto(Database& database, Connection& sql) {
   return {};
 }
 
+// A session that chooses a set of abbreviations reads its file afresh, with no reload.
+bool PlantSurvey::NoteAbbreviationFiles() {
+  if (dictionaries_.empty()) return false;
+  Digests digests = abbreviation_files_.Take(dictionaries_.parent_path() / "timezonesets");
+  if (digests == abbreviation_digests_) return false;
+  abbreviation_digests_ = std::move(digests);
+  zones_.ExpireAbbreviations();
+  zones_hold_for_.reset();
+  return true;
+}
+
 bool PlantSurvey::FilesOutdated() {
-  bool zones_changed = zones_.Outdated();
+  bool zones_changed = NoteAbbreviationFiles() || zones_.Outdated();
   if (zones_hold_for_ && Now() >= zone_files_due_) {
     zone_files_due_ = Now() + kZoneFilesInterval;
     zones_changed |= zones_.Overwritten(kZoneFilesAge);
@@ -248,8 +259,9 @@ Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>
   AddCollations(inventory, users);
   TRY(settings_.AddTo(inventory, sql, settings_read));
   const LocalServer local = TRY(FindLocalServer(sql));
-  TRY(AddZones(inventory, sql, local, meanwhile));
   dictionaries_ = local.dictionaries;
+  NoteAbbreviationFiles();
+  TRY(AddZones(inventory, sql, local, meanwhile));
   dictionary_digests_ = dictionary_files_.Take(dictionaries_);
   inventory.dictionary_digests = PackDigests(dictionary_digests_);
   FitInFrame(inventory);

@@ -47,6 +47,8 @@ class PlantSurvey {
   };
 
   static Result<> LookInto(Database& database, Connection& sql);
+  // Returns whether they have changed since the last call.
+  bool NoteAbbreviationFiles();
   Result<> AddZones(Inventory& inventory, Connection& sql, const LocalServer& local,
                     const std::function<void()>& meanwhile);
 
@@ -59,6 +61,8 @@ class PlantSurvey {
   std::optional<Rows> zones_hold_for_;
   Instant zones_expire_at_;
   Instant zone_files_due_;
+  FileDigests abbreviation_files_;
+  Digests abbreviation_digests_;
   Path dictionaries_;
   FileDigests dictionary_files_;
   Digests dictionary_digests_;                            // As in the last inventory.

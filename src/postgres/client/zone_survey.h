@@ -31,6 +31,8 @@ class ZoneSurvey {
   bool Outdated() const;
   // Whether a file in the last call's directory had been overwritten `age` ago.
   bool Overwritten(Duration age) const { return *RecentDigests(directory_, age) != file_digests_; }
+  // Makes the next call ask for the sets of abbreviations again.
+  void ExpireAbbreviations() { abbreviations_as_of_.clear(); }
   // Whether the server could list its zones.
   bool complete() const { return !list_refused_; }
 

@@ -216,3 +216,29 @@ def test_an_update_of_all_zones_needs_no_round(create_lab, monkeypatch, sender):
     promise(within(40, lambda: not old(), 0.5), f"after 40 s it has the old rules of {old()}")
     assert outcome(mirror, there("Asia/Tokyo")) == primary.sql(there("Asia/Tokyo"))
     mirror.wait_for_state("live")
+
+
+def test_an_edited_set_of_abbreviations_needs_no_reload_where_only_files_are_watched(create_lab, monkeypatch):
+    lab = create_lab(receivers=1)
+    primary, mirror = lab.historian.primary, lab.historian.mirrors[0]
+    # The server must keep the sender's mounts. It finds its files relative to its program.
+    program, *arguments = primary.command()
+    binaries, libraries, share = (fact(primary, name) for name in ("BINDIR", "PKGLIBDIR", "SHAREDIR"))
+    own = primary.home / "own"
+    shutil.copytree(share, f"{own}{share}", symlinks=True)
+    Path(f"{own}{binaries}").mkdir(parents=True)
+    Path(f"{own}{libraries}").symlink_to(libraries)
+    command = [shutil.copy(program, f"{own}{binaries}"), *arguments]
+    monkeypatch.setattr(primary, "command", lambda: command)
+    primary.restart()
+    lab.start()
+    lab.wait_until_ready()
+    noon = "SELECT (timestamptz '2022-07-01 12:00 IST' AT TIME ZONE 'UTC')::text"
+    india = {"options": "-c timezone_abbreviations=India"}
+    assert outcome(mirror, noon, **india) == [("2022-07-01 06:30:00",)]
+
+    with open(f"{own}{share}/timezonesets/India", "a") as file:
+        file.write("IST 19860\n")
+    expected = [("2022-07-01 06:29:00",)]
+    assert outcome(primary, noon, **india) == expected
+    wait_for(lambda: outcome(mirror, noon, **india) == expected, "the new meaning", 30)
