@@ -26,8 +26,13 @@ class InventoryLease {
   }
   // Nothing has changed from the last renewal up to `checked`.
   void Extend(Instant checked) { until_ = std::max(until_, checked); }
-  // The settings may have changed by `now`.
-  void NoteReload(Instant now) { reloaded_ = now; }
+  // The settings may have changed between `heard` and `now`. The limit that `heard` has had still holds.
+  void NoteReload(Instant heard, Instant now) {
+    const Instant limit = Limit(heard);
+    if (heard < from_) earlier_ = std::max(earlier_, limit);
+    Extend(limit);
+    reloaded_ = now;
+  }
   // Given that the log covers all commits up to `heard`, and that every reload until then has been noted.
   Instant Limit(Instant heard) const {
     const Instant checked = heard >= from_ ? until_ : earlier_;

@@ -18,7 +18,8 @@ void ChangeLease(Sender& sender, const std::function<void(InventoryLease&)>& cha
 }  // namespace
 
 void NoteReload(Sender& sender) {
-  ChangeLease(sender, [](InventoryLease& lease) { lease.NoteReload(Now()); });
+  const Instant heard = sender.yard().board.With([](const Board& board) { return board.plant_heard; });
+  ChangeLease(sender, [&](InventoryLease& lease) { lease.NoteReload(heard, Now()); });
 }
 
 Escort::Escort(Sender& sender, Duty* duty, PrimaryConfig config)
