@@ -257,7 +257,9 @@ Result<> SeedSibling(const Replica::Loan& loan, Prover& prover, Channel& channel
   TRY(*vouching.outcome());
   TRY(channel.Send({}));
   // Before the branch, so that the frames reach as far as the manifest does.
-  TRY(SendStream(channel, TRY(loan.replica.standby().ExportManifest(either.get_token()))));
+  const ByteSource manifest = TRY(loan.replica.standby().ExportManifest(either.get_token()));
+  for (Bytes bytes = TRY(manifest()); !bytes.empty(); bytes = TRY(manifest())) TRY(SendBytes(channel, bytes));
+  TRY(channel.Send({}));
   const Branch offshoot = loan.replica.Offshoot(label.timeline, label.start, label.end);
   TRY(channel.Send(offshoot.Encode()));
   return loan.replica.SendFrames(

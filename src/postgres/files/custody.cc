@@ -515,14 +515,11 @@ Result<> Custody::Answer(const PageAlarm& alarm, const std::stop_token& stop) {
   return Remember(checker_->Check(alarm, FileChecker::Mode::kChanged, stop));
 }
 
-Result<Bytes> Custody::Export(const std::stop_token& stop) {
+Result<ByteSource> Custody::Export(const std::stop_token& stop) {
   TRY(checker_->CatchUp(stop));
   // The sibling finds any damage that we have not. If we did not look too, it would ask us again.
   scrub_.Hurry();
-  const ByteSource flat = TRY(ExportFlat(*manifest_, RealDisk(), options_.pgdata.parent_path()));
-  Bytes whole;
-  for (Bytes piece = TRY(flat()); !piece.empty(); piece = TRY(flat())) ByteWriter(whole).Raw(piece);
-  return whole;
+  return ExportFlat(*manifest_, RealDisk(), options_.pgdata.parent_path());
 }
 
 void Custody::Condemn(const std::string& what) { std::ignore = Remember<void>(FailDamaged(what)); }

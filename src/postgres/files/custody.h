@@ -64,7 +64,7 @@ class Custody {
   void NoteBacklog(bool backlog) { backlog_ = backlog; }
   Result<> Answer(const PageAlarm& alarm, const std::stop_token& stop);
   // The manifest, for a copy of the files that has just ended.
-  Result<Bytes> Export(const std::stop_token& stop);
+  Result<ByteSource> Export(const std::stop_token& stop);
   // Records damage that was found by other means.
   void Condemn(const std::string& what);
   // No reader gets these pages, in this start or a later one, until a call leaves them out.

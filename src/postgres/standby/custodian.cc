@@ -153,7 +153,7 @@ void Custodian::NoteRepeatedFailure(const std::string& complaint) {
   shared_.With([](Shared& shared) { shared.condemned = true; });
 }
 
-Result<Bytes> Custodian::Export(const std::stop_token& stop) {
+Result<ByteSource> Custodian::Export(const std::stop_token& stop) {
   const auto fit = [&] {
     StandbyStatus status;
     Describe(status);

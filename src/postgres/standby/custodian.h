@@ -29,7 +29,7 @@ class Custodian {
   void NoteStatus(const StandbyStatus& status);
   // The standby keeps dying with these words. That counts as damage if only its files can explain them.
   void NoteRepeatedFailure(const std::string& complaint);
-  Result<Bytes> Export(const std::stop_token& stop);
+  Result<ByteSource> Export(const std::stop_token& stop);
   void Condemn(const std::string& what);
   // These two are as in Standby.
   WithheldPages withheld() const;

@@ -82,7 +82,7 @@ class SupervisedStandby final : public Standby {
     return directory_.Conninfo(shared.orders.superuser, shared.database);
   }
 
-  Result<Bytes> ExportManifest(const std::stop_token& stop) override { return custodian_.Export(stop); }
+  Result<ByteSource> ExportManifest(const std::stop_token& stop) override { return custodian_.Export(stop); }
   void Condemn(const std::string& what) override { custodian_.Condemn(what); }
   WithheldPages withheld() const override { return custodian_.withheld(); }
   void Withhold(const WithheldPages& seen, const WithheldPages& pages) override {

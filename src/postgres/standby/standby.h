@@ -77,7 +77,7 @@ class Standby {
   virtual std::string private_conninfo() const = 0;
 
   // For TakeInFromSibling(), with a base backup that has just ended. It waits for the disk and for WAL.
-  virtual Result<Bytes> ExportManifest(const std::stop_token& /*stop*/) {
+  virtual Result<std::function<Result<Bytes>()>> ExportManifest(const std::stop_token& /*stop*/) {
     return Fail("it keeps no manifest");
   }
   // Others have shown that its files are wrong, which is damage like any other. It waits for the disk.
