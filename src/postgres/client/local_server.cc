@@ -64,6 +64,10 @@ Result<LocalServer> FindLocalServer(Connection& sql) {
   for (const Path& place : {share / "timezone", share / "zoneinfo", root / "usr/share/zoneinfo"}) {
     if (server.zones.empty() && RealDisk().Exists(place)) server.zones = place;
   }
+  // Only a distribution's build is known to use that last one. Another may have been given any directory.
+  const std::string bin = places.front();
+  if (server.zones.parent_path() != share)
+    server.same_files &= bin.starts_with("/usr/lib/postgresql/") || bin.starts_with("/usr/pgsql-");
   return server;
 }
 
