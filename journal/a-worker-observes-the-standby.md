@@ -47,3 +47,14 @@ and a `stat` of every time zone file each second.
 - Waking the supervisor as WAL is sent made replay look stalled at each heartbeat, so the search for revocations began each second. It now takes two rounds to say so.
 - The first count of idle statements left the plant's autovacuum on. One run counted 60 in 15 s, with the checks that follow a change to the catalogs.
 - `recv`, `epoll_wait` and `kill` stay in the shim. They act inside a session or the startup process, and a restartpoint would keep the worker from answering.
+
+## Lag at peak
+
+`scripts/bench-lag` ran on seed 8702, alternately, on an idle machine of 32 cores. The new build, `c1b3e6a`, also has the page map and the cheaper sync.
+
+| | p99, ms | p50, ms | IOPS |
+|---|---|---|---|
+| 0.4.0 | 287, 282, 285 | 10.9, 10.4, 10.4 | 4,323, 4,376, 4,427 |
+| New | 295, 282, 286 | 11.9, 9.8, 9.9 | 3,253, 3,454, 3,490 |
+
+The link's bursts set p99 in both. The new build wrote 5% more bytes.
