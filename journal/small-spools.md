@@ -51,6 +51,16 @@ Where the quota held under 1.7 s of the link, the rule evicted WAL that 0.4.0 ke
 | Without it | Repaired | Repaired | 1.7 s, and 0.04 s once the link calls the plant busy |
 
 No rule can have both: WAL survives a cut only if it is sent again after it, and such a spool cannot hold it that long without stopping the log. Lost WAL is worse than
-a stall within the promised 3 s, so the rule was deleted. The window alone cures the gap that began all this. The steady test now asks for the promised 3 s in place of 1 s.
+lag, so the rule was deleted. The window alone cures the gap that began all this. The steady test now allows each megabyte 2 s in place of 1 s.
+
+We took the 1.7 s for the whole cost, and that was wrong. The stall ends only because 28 MB/s makes the link call the plant busy. A slower plant stays calm, and waits for as long
+as its load lasts. These are p99 on real processes, after 30 s of WAL that does not pack, on a busy machine. No row was lost.
+
+| Quota and load | Now, s | 0.4.0, s |
+|---|---|---|
+| 256 MB, 8 MB/s | 0.36 | |
+| 64 MB, 15 MB/s | 8.1, 5.1, 2.2, 2.2, still rising | 2.9, 3.5, 2.8, 2.4 |
+| 32 MB, 12 MB/s | 17.3 | |
+| 16 MB, 8 MB/s | 24.5 | 25.6 |
 
 Not built: evicting a segment once its last visit is encoded in memory. That would shorten the stall by 1.6 s, but a sender killed in that time would lose the visit.

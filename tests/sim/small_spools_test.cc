@@ -38,13 +38,14 @@ class SmallSpoolsScenarioTest : public ::testing::Test {
 
 TEST_F(SmallSpoolsScenarioTest, ALogThatTurnsThemOverInTwoSecondsCrossesInTime) {
   constexpr int kPerSecond = 28;
-  constexpr int kPromisedLag = 3 * kPerSecond;
+  constexpr int kTotal = 150;
+  constexpr int kMostLag = 2 * kPerSecond;
   std::vector<Lsn> ends;
-  for (int megabyte = 0; megabyte < 150; ++megabyte) {
-    ends.push_back(Write(kMegabyte));
+  for (int megabyte = 0; megabyte < kTotal + kMostLag; ++megabyte) {
+    if (megabyte < kTotal) ends.push_back(Write(kMegabyte));
     simulation->RunFor(Duration(1s) / kPerSecond);
-    if (megabyte < kPromisedLag) continue;
-    ASSERT_GE(Shown(), ends[megabyte - kPromisedLag]) << megabyte;
+    if (megabyte < kMostLag) continue;
+    ASSERT_GE(Shown(), ends[megabyte - kMostLag]) << megabyte;
   }
   EXPECT_TRUE(CatchesUp(1s));
 }

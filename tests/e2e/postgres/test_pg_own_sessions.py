@@ -44,7 +44,7 @@ def test_an_idle_mirror_runs_under_two_statements_a_second_and_audits_none(start
 
     def checks_have_ended():
         statements = mirror.log().count("LOG:  OWN")
-        time.sleep(3)  # Idle checks run on timers of 10 s, which can leave no longer pause between them.
+        time.sleep(3)
         # There may never be silence, since roles and logins are checked on separate timers of 10 s.
         return mirror.log().count("LOG:  OWN") - statements < 12
 
