@@ -78,3 +78,11 @@ socket four times as large, which the package allows, and its service has a high
 Reading the sender showed two more ways to a hole, which unit tests now cover, but which we have not seen in a run. A wave that was made and
 then held up left too close to the next, so that one burst could take both. And a stall could spread a frame's waves over two bursts. The link now puts the next wave
 off in the first case, and adds a wave in the second.
+
+## The question for separate machines
+
+One machine of 32 cores is full at 20 MB/s, so it cannot tell pgdiode's delays from waits for a core. With primaries, the sender, the receiver and
+mirrors on machines of their own, at which stage does a slow commit of 200 historians wait, at 10 and at 200 MB/s, and what holds the sender's memory?
+
+By the figures above, that takes about five machines of 8 cores for primaries, five for mirrors, and one each for the sender and the receiver.
+Two machines must first show whether the network between them can carry 2.5 Gbit/s in packets of 1,472 bytes, and at what cost in CPU.
