@@ -97,14 +97,14 @@ std::string Owner(const NodeConfig& config) {
 
 }  // namespace
 
-Result<bool> VetDataDir(const NodeConfig& config) {
+Result<bool> VetDataDir(const NodeConfig& config) { return VetDataDir(config.data_dir, Owner(config)); }
+
+Result<bool> VetDataDir(const Path& directory, const std::string& owner) {
   Disk& disk = RealDisk();
-  const Path& directory = config.data_dir;
   if (const auto saved = TRY(LoadState(disk, directory / kOwner))) {
-    if (AsText(*saved) == Owner(config)) return true;
-    return Fail(
-        fmt::format("{} belongs to {}, and this is {}", directory.string(), AsText(*saved), Owner(config)),
-        "give each node a data_dir of its own. Nothing was changed");
+    if (AsText(*saved) == owner) return true;
+    return Fail(fmt::format("{} belongs to {}, and this is {}", directory.string(), AsText(*saved), owner),
+                "give each node a data_dir of its own. Nothing was changed");
   }
   std::vector<std::string> names = TRY(disk.List(directory));
   std::erase(names, "lost+found");
@@ -122,9 +122,10 @@ bool DataDirInUse(const Path& data_dir) {
   return lock && flock(lock.get(), LOCK_SH | LOCK_NB) != 0;
 }
 
-Result<Fd> ClaimDataDir(const NodeConfig& config) {
+Result<Fd> ClaimDataDir(const NodeConfig& config) { return ClaimDataDir(config.data_dir, Owner(config)); }
+
+Result<Fd> ClaimDataDir(const Path& directory, const std::string& owner) {
   Disk& disk = RealDisk();
-  const Path& directory = config.data_dir;
   if (!disk.Exists(directory)) TRY(disk.MakeDirectories(directory));
   Fd lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!lock) return FailErrno("cannot open " + directory.string());
@@ -136,7 +137,7 @@ Result<Fd> ClaimDataDir(const NodeConfig& config) {
                 "give each node a data_dir of its own");
   }
 
-  if (!TRY(VetDataDir(config))) TRY(SaveState(disk, directory / kOwner, AsBytes(Owner(config))));
+  if (!TRY(VetDataDir(directory, owner))) TRY(SaveState(disk, directory / kOwner, AsBytes(owner)));
   TRY(disk.MakeDirectories(directory / kCommands));
   return lock;
 }

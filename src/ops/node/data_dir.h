@@ -13,6 +13,9 @@ Result<Fd> ClaimDataDir(const NodeConfig& config);
 // The same refusals, of a directory that exists, with no change to it. Returns whether it has been claimed
 // before.
 Result<bool> VetDataDir(const NodeConfig& config);
+// Both, for a node that has no NodeConfig. `owner` is like "a hub".
+Result<Fd> ClaimDataDir(const Path& directory, const std::string& owner);
+Result<bool> VetDataDir(const Path& directory, const std::string& owner);
 bool DataDirInUse(const Path& data_dir);
 
 // An operator's command reaches a running node as an empty file in its data directory, named for the command.

@@ -2,9 +2,8 @@
 
 #include <fmt/format.h>
 
-#define EMBED(name, path)                                                                   \
-  asm(".pushsection .rodata\n" #name ": .incbin \"" path "\"\n" #name "End:\n.popsection"); \
-  extern "C" const char name[], name##End[];  // NOLINT(bugprone-macro-parentheses)
+#include "base/embed.h"
+
 EMBED(kShim, SHIM_FILE)
 
 // The build writes extensions.inc, with a CARRY(major, path) for each extension.

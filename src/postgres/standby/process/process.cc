@@ -61,8 +61,8 @@ Result<Pipe> MakePipe() {
 
 // The child starts in `directory`, and gets SIGQUIT, PostgreSQL's immediate shutdown, when this thread ends.
 Result<Child> Spawn(std::vector<std::string> command, const Path& directory, const Sandbox* sandbox,
-                    const std::vector<std::string_view>& libraries = {},
-                    const std::vector<int>& shared = {}) {
+                    const std::vector<std::string_view>& libraries = {}, const std::vector<int>& shared = {},
+                    int standard_output = -1) {
   std::vector<std::string> environment = {"LC_ALL=C"};  // No PG* variable of ours may reach it.
   for (const char* name : kLibraryVariables) {
     if (const char* value = secure_getenv(name)) environment.push_back(fmt::format("{}={}", name, value));
@@ -76,7 +76,8 @@ Result<Child> Spawn(std::vector<std::string> command, const Path& directory, con
   inherited.reserve(end_of_inherited);
   for (const std::string_view library : libraries)
     inherited.push_back(TRY(FileInMemory(library, end_of_inherited)));
-  if (!libraries.empty()) environment.push_back(fmt::format("LD_PRELOAD=/proc/self/fd/{}", kFirstInherited));
+  if (!libraries.empty() && !libraries[0].empty())
+    environment.push_back(fmt::format("LD_PRELOAD=/proc/self/fd/{}", kFirstInherited));
   // The shared ones follow, from PageLedger::kFd on. A place that is -1 stays empty.
   inherited.resize(PageLedger::kFd - kFirstInherited);
   for (const int fd : shared) {
@@ -104,7 +105,7 @@ Result<Child> Spawn(std::vector<std::string> command, const Path& directory, con
   sigemptyset(&signals);
   pthread_sigmask(SIG_SETMASK, &signals, nullptr);
   prctl(PR_SET_PDEATHSIG, SIGQUIT);
-  dup2(output.theirs.get(), STDOUT_FILENO);
+  dup2(standard_output >= 0 ? standard_output : output.theirs.get(), STDOUT_FILENO);
   dup2((errors.theirs ? errors : output).theirs.get(), STDERR_FILENO);
   dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
   if (sandbox != nullptr && !sandbox->Enter()) {
@@ -249,13 +250,26 @@ Result<std::shared_ptr<Postmaster>> Postmaster::Start(const Path& bin_dir, const
   descriptors.insert(descriptors.end(), shared.begin(), shared.end());
   Child child = TRY(
       Spawn({bin_dir / "postgres", "-D", pgdata}, pgdata, &sandbox, {ShimLibrary(), extension}, descriptors));
+  return Adopt(child.pid, pgdata, &bulletin.page(), std::move(child.errors), std::move(child.output));
+}
+
+Result<std::shared_ptr<Postmaster>> Postmaster::StartPlain(const Path& bin_dir, const Path& pgdata,
+                                                           const Sandbox& sandbox, std::string_view library) {
+  Child child =
+      TRY(Spawn({bin_dir / "postgres", "-D", pgdata}, pgdata, &sandbox, {"", library}, {}, STDERR_FILENO));
+  return Adopt(child.pid, pgdata, nullptr, std::move(child.errors), std::move(child.output));
+}
+
+std::shared_ptr<Postmaster> Postmaster::Adopt(pid_t pid, const Path& pgdata, BulletinPage* bulletin,
+                                              Fd server_log, Fd sessions_log) {
   auto server = std::make_shared<Postmaster>();
   server->pgdata_ = pgdata;
-  server->bulletin_ = &bulletin.page();
-  server->pid_ = child.pid;
-  server->log_thread_ = StartThread(
-      "standby-log", [self = server.get(), child = std::move(child)](const std::stop_token& stop) {
-        self->RelayLogs(child.errors, child.output, stop);
+  server->bulletin_ = bulletin;
+  server->pid_ = pid;
+  server->log_thread_ =
+      StartThread("standby-log", [self = server.get(), server_log = std::move(server_log),
+                                  sessions_log = std::move(sessions_log)](const std::stop_token& stop) {
+        self->RelayLogs(server_log, sessions_log, stop);
       });
   return server;
 }
@@ -303,7 +317,8 @@ void Postmaster::RelayLogs(const Fd& server_log, const Fd& sessions_log, const s
     spdlog::log(fatal ? spdlog::level::warn : spdlog::level::info, "postgres {}", line);
     if (fatal) last_fatal_line_.Set(std::string(body));
   };
-  std::atomic<uint32_t>& left_out = bulletin_->session_messages.left_out;
+  std::atomic<uint32_t> none = 0;
+  std::atomic<uint32_t>& left_out = bulletin_ != nullptr ? bulletin_->session_messages.left_out : none;
   Instant next_count;
   const std::array logs = {&server_log, &sessions_log};
   std::array<pollfd, 2> waiting = {{{server_log.get(), POLLIN, 0}, {sessions_log.get(), POLLIN, 0}}};
@@ -329,6 +344,7 @@ void Postmaster::RelayLogs(const Fd& server_log, const Fd& sessions_log, const s
 }
 
 std::string Postmaster::last_complaint() const {
+  if (bulletin_ == nullptr) return last_fatal_line_.Get();
   const BulletinPage::Message failure = bulletin_->last_failure;
   return failure[0] != 0 ? failure.data() : last_fatal_line_.Get();
 }

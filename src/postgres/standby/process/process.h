@@ -17,6 +17,8 @@
 
 namespace pgdiode {
 
+class Sandbox;
+
 // Runs a program in the C locale and returns what it printed. Fails unless it exits with 0.
 Result<std::string> RunProgram(const std::vector<std::string>& command);
 
@@ -49,6 +51,10 @@ class Postmaster {
   static Result<std::shared_ptr<Postmaster>> Start(const Path& bin_dir, const Path& pgdata,
                                                    std::string_view extension, int page_map,
                                                    const Bulletin& bulletin, const std::vector<int>& shared);
+  // A server that is no standby, and has no shim. It finds `library` at kExtensionPath, and its standard
+  // output is our standard error.
+  static Result<std::shared_ptr<Postmaster>> StartPlain(const Path& bin_dir, const Path& pgdata,
+                                                        const Sandbox& sandbox, std::string_view library);
 
   // Safe from any thread, and at any time.
   void Send(int signal);
@@ -63,6 +69,8 @@ class Postmaster {
   std::string last_complaint() const;
 
  private:
+  static std::shared_ptr<Postmaster> Adopt(pid_t pid, const Path& pgdata, BulletinPage* bulletin,
+                                           Fd server_log, Fd sessions_log);
   void RelayLogs(const Fd& server_log, const Fd& sessions_log, const std::stop_token& stop);
 
   Path pgdata_;

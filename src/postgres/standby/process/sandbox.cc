@@ -54,6 +54,8 @@ constexpr std::array kSystem = {"/usr",
                                 "/etc/nsswitch.conf",
                                 "/etc/crypto-policies",
                                 "/var/cache/postgresql/dicts"};
+constexpr std::array kNetworkSettings = {"/etc/gss",  "/etc/krb5.conf", "/etc/krb5.conf.d",
+                                         "/etc/ldap", "/etc/openldap",  "/var/lib/sss/pubconf"};
 
 int64_t LandlockVersion() {
   return syscall(SYS_landlock_create_ruleset, nullptr, 0, LANDLOCK_CREATE_RULESET_VERSION);
@@ -117,10 +119,12 @@ std::string Sandbox::ListenAddresses(const std::string& host) {
   return fmt::to_string(fmt::join(addresses, ","));
 }
 
-Sandbox::Sandbox(const Path& bin_dir, const Path& pgdata) : filter_(CompileFilter(FiltersConnect())) {
+Sandbox::Sandbox(const Path& bin_dir, const Path& pgdata, Network network)
+    : filter_(CompileFilter(network == Network::kDenied && FiltersConnect())) {
   const int64_t version = LandlockVersion();
   const uint64_t everything = kRead | kWrite | kArrange | (version >= 2 ? kMove : 0);
-  const std::array<uint64_t, 2> handled = {everything, FiltersConnect() ? 0 : kConnectTcp};
+  const std::array<uint64_t, 2> handled = {
+      everything, network == Network::kAllowed || FiltersConnect() ? 0 : kConnectTcp};
   ruleset_ = Fd(static_cast<int>(syscall(SYS_landlock_create_ruleset, handled.data(), sizeof handled, 0)));
   has_landlock_ = version >= 1;
   if (has_landlock_ && !ruleset_) return;  // For want of descriptors or memory. Enter() fails.
@@ -139,6 +143,9 @@ Sandbox::Sandbox(const Path& bin_dir, const Path& pgdata) : filter_(CompileFilte
     if (!absent) variables_[0] += real.string() + '\n';
   };
   for (const char* path : kSystem) allow(path, kRead);
+  if (network == Network::kAllowed) {
+    for (const char* path : kNetworkSettings) allow(path, kRead);
+  }
   std::error_code error;
   const Path programs = std::filesystem::canonical(bin_dir / "postgres", error).parent_path();
   allow(programs.parent_path(), kRead);

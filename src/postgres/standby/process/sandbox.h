@@ -21,7 +21,10 @@ inline constexpr std::array kLibraryVariables = {"LD_LIBRARY_PATH", "LOCPATH"};
 // directory. Without Landlock, pgext/shim/named_files.cc denies those.
 class Sandbox {
  public:
-  Sandbox(const Path& bin_dir, const Path& pgdata);
+  // With kAllowed, the server may connect by TCP, and read the system's settings for LDAP and Kerberos.
+  enum class Network { kDenied, kAllowed };
+
+  Sandbox(const Path& bin_dir, const Path& pgdata, Network network = Network::kDenied);
 
   // `host` as a list that the server can listen on, even where it may not ask a name server.
   static std::string ListenAddresses(const std::string& host);
@@ -32,6 +35,9 @@ class Sandbox {
 
   // What the server's environment must hold besides.
   const std::vector<std::string>& variables() const { return variables_; }
+  void AddVariable(const std::string& name, const std::string& value) {
+    variables_.push_back(name + '=' + value);
+  }
 
  private:
   // Before Linux 6.7, Landlock cannot deny TCP, so seccomp does. That denies connected UDP too.

@@ -1,0 +1,43 @@
+#include "postgres/standby/process/conf_files.h"
+
+#include <fcntl.h>
+
+#include <boost/algorithm/string/replace.hpp>
+
+namespace pgdiode {
+
+std::string QuoteForConf(std::string_view text) {
+  std::string quoted = "'";
+  for (const char c : text) {
+    if (c == '\'' || c == '\\') quoted += c;
+    quoted += static_cast<uint8_t>(c) < ' ' ? fmt::format("\\{:03o}", int{c}) : std::string(1, c);
+  }
+  return quoted + "'";
+}
+
+std::string QuoteForHba(const std::string& text) {
+  return '"' + boost::replace_all_copy(text, "\"", "\"\"") + '"';
+}
+
+Result<> PutFile(const Path& path, std::string_view text) {
+  const Path next = path.string() + ".next";
+  const Fd file(open(next.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  const auto size = static_cast<ssize_t>(text.size());
+  if (file && write(file.get(), text.data(), text.size()) == size && ftruncate(file.get(), size) == 0 &&
+      rename(next.c_str(), path.c_str()) == 0)
+    return {};
+  return FailErrno("cannot write " + path.string(), "free some space on that disk, or repair it");
+}
+
+Path SocketHost(const Path& directory, const Fd& opened) {
+  // A socket's whole path has at most 107 bytes, and libpq takes a comma for a list of hosts.
+  const std::string& plain = directory.native();
+  if (plain.size() <= 90 && plain.find(',') == std::string::npos) return plain;
+  return fmt::format("/proc/{}/fd/{}", getpid(), opened.get());
+}
+
+bool IsServerReady(const Path& pgdata) {
+  return RealDisk().ReadFile(pgdata / "postmaster.pid").value_or("").find("\nready") != std::string::npos;
+}
+
+}  // namespace pgdiode
