@@ -10,10 +10,12 @@
 #include <set>
 #include <sstream>
 
+#include "base/text/quote.h"
+
 namespace pgdiode {
 namespace {
 
-constexpr uint64_t kMaxBytes = 2 << 20;
+constexpr size_t kMostKeysListed = 60;
 // Each dot of a key is a table within a table, and the parser recurses through those with no limit of its
 // own.
 constexpr int kMaxDotsInALine = 250;
@@ -24,6 +26,14 @@ bool IsWords(const std::string& key) {
   return key.size() <= 40 && std::regex_match(key, words);
 }
 
+std::optional<std::string> ScalarText(const toml::node& node) {
+  if (node.is_boolean()) return fmt::format("{}", node.as_boolean()->get());
+  if (node.is_integer()) return fmt::format("{}", node.as_integer()->get());
+  if (node.is_floating_point()) return fmt::format("{}", node.as_floating_point()->get());
+  std::optional<std::string> text = node.value<std::string>();
+  return text && text->find('\0') != std::string::npos ? std::nullopt : text;
+}
+
 }  // namespace
 
 struct TomlFile::State {
@@ -31,7 +41,9 @@ struct TomlFile::State {
   bool secret;
   toml::table table;
   std::set<std::string> asked;
+  std::set<std::string> listed;  // The tables whose names were asked for.
   std::optional<Error> problem;
+  bool misshapen = false;  // A table could not be read, so that nothing has asked for its keys.
 
   const toml::node* Find(const std::string& key) {
     asked.insert(key);
@@ -42,12 +54,37 @@ struct TomlFile::State {
     return node ? fmt::format("{}, line {}", path.string(), node->source().begin.line) : path.string();
   }
 
+  void Note(const toml::node* node, const std::string& what, const std::string& hint = {}) {
+    if (!problem) problem = Error{Where(node) + ": " + what, hint};
+  }
+
   // ", not 12", to end a complaint.
   std::string Given(const toml::node& node) const {
     if (secret || node.is_table() || node.is_array()) return "";
     std::ostringstream text;
     node.visit([&](const auto& value) { text << value; });
     return ", not " + text.str();
+  }
+
+  // A hint that lists the keys. Of many like tables, only those of the one at `prefix` are worth listing.
+  std::string KeysNear(std::string prefix) const {
+    std::set<std::string> known;
+    for (const std::string& each : asked) {
+      if (prefix.ends_with("].") ? each.starts_with(prefix) : each.find('[') == std::string::npos)
+        known.insert(each);
+    }
+    if (known.size() <= kMostKeysListed && listed.empty())
+      return fmt::format("its keys are {}", fmt::join(known, ", "));
+    known.insert(listed.begin(), listed.end());
+    for (;; prefix.resize(prefix.rfind('.', std::max<size_t>(prefix.size(), 2) - 2) + 1)) {
+      if (prefix == ".") prefix.clear();
+      std::set<std::string> names;
+      for (auto each = known.lower_bound(prefix); each != known.end() && each->starts_with(prefix); ++each)
+        names.insert(each->substr(prefix.size(), each->find('.', prefix.size()) - prefix.size()));
+      if (prefix.empty()) return fmt::format("at its top it takes {}", fmt::join(names, ", "));
+      if (!names.empty())
+        return fmt::format("[{}] takes {}", prefix.substr(0, prefix.size() - 1), fmt::join(names, ", "));
+    }
   }
 
   Result<> CheckAllAsked() const {
@@ -66,15 +103,9 @@ struct TomlFile::State {
           tables.emplace_back(key + ".", node.as_table());
           continue;
         }
-        // Of many like tables, only this one's keys are worth listing.
-        std::vector<std::string> known;
-        for (const std::string& each : asked) {
-          if (prefix.ends_with("].") ? each.starts_with(prefix) : each.find('[') == std::string::npos)
-            known.push_back(each);
-        }
         return Fail(fmt::format("{}: {} is not a key of this file", Where(&node),
                                 secret && !IsWords(key) ? "this" : '"' + key + '"'),
-                    fmt::format("its keys are {}", fmt::join(known, ", ")));
+                    KeysNear(prefix));
       }
     }
     return {};
@@ -86,7 +117,10 @@ TomlFile::TomlFile(TomlFile&&) noexcept = default;
 TomlFile::~TomlFile() = default;
 
 Result<TomlFile> TomlFile::Load(const Path& path, bool secret) {
-  const std::string text = TRY(RealDisk().ReadFile(path, kMaxBytes));
+  return Parse(TRY(RealDisk().ReadFile(path, kMaxBytes)), path, secret);
+}
+
+Result<TomlFile> TomlFile::Parse(const std::string& text, const Path& path, bool secret) {
   std::istringstream lines(text);
   std::string line;
   for (size_t number = 1; std::getline(lines, line); ++number) {
@@ -105,11 +139,16 @@ Result<TomlFile> TomlFile::Load(const Path& path, bool secret) {
 }
 
 void TomlFile::Complain(const std::string& key, const std::string& problem, const std::string& hint) {
-  if (!state_->problem)
-    state_->problem = Error{fmt::format("{}: {} {}", state_->Where(state_->Find(key)), key, problem), hint};
+  state_->Note(state_->Find(key), key + " " + problem, hint);
+}
+
+void TomlFile::ComplainOfTable(const std::string& key, const std::string& problem, const std::string& hint) {
+  state_->Note(state_->table.at_path(key).node(), fmt::format("[{}] {}", key, problem), hint);
 }
 
 bool TomlFile::Has(const std::string& key) const { return state_->Find(key) != nullptr; }
+
+bool TomlFile::HasTable(const std::string& key) const { return state_->table.at_path(key).is_table(); }
 
 std::string TomlFile::Text(const std::string& key, const std::optional<std::string>& fallback) {
   const toml::node* node = state_->Find(key);
@@ -183,6 +222,72 @@ std::vector<Endpoint> TomlFile::Addresses(const std::string& key, size_t least) 
   return endpoints;
 }
 
+std::vector<std::string> TomlFile::Words(const std::string& key) {
+  const toml::node* node = state_->Find(key);
+  if (!node || !node->is_array()) return {Text(key)};
+  std::vector<std::string> words;
+  for (size_t i = 0; i < node->as_array()->size(); ++i) words.push_back(Text(fmt::format("{}[{}]", key, i)));
+  return words;
+}
+
+bool TomlFile::Flag(const std::string& key) {
+  const toml::node* node = state_->Find(key);
+  if (node && node->is_boolean()) return node->as_boolean()->get();
+  Complain(key, node ? "must be true or false, with no quotes" + state_->Given(*node) : "is missing");
+  return false;
+}
+
+std::map<std::string, std::string> TomlFile::Table(const std::string& key) {
+  const toml::node* top = state_->Find(key);
+  if (!top || !top->is_table()) {
+    Complain(key, top ? "must be a table" : "is missing");
+    return {};
+  }
+  std::map<std::string, std::string> values;
+  for (std::vector<std::pair<std::string, const toml::table*>> tables{{"", top->as_table()}};
+       !tables.empty();) {
+    const auto [prefix, next] = tables.back();
+    tables.pop_back();
+    for (const auto& [part, node] : *next) {
+      const std::string name = prefix + std::string(part.str());
+      if (node.is_table()) {
+        tables.emplace_back(name + ".", node.as_table());
+      } else if (const std::optional<std::string> text = ScalarText(node); !text) {
+        state_->Note(&node, fmt::format("{}.{} must be text, a number, true or false", key, name));
+      } else if (!values.emplace(name, *text).second) {
+        state_->Note(&node, fmt::format("{}.{} is given twice", key, name));
+      }
+    }
+  }
+  return values;
+}
+
+std::vector<std::string> TomlFile::Names(const std::string& key) {
+  state_->listed.insert(key);
+  const toml::node* top = state_->table.at_path(key).node();
+  if (top && !top->is_table()) {
+    Complain(key, "must be a table", "write its heading with one pair of brackets");
+    state_->misshapen = true;
+  }
+  if (!top || !top->is_table()) return {};
+  std::vector<std::string> names;
+  for (const auto& [name, node] : *top->as_table()) {
+    const auto plain = [](unsigned char c) { return std::isalnum(c) || c == '-' || c == '_'; };
+    if (!name.empty() && std::ranges::all_of(name.str(), plain)) {
+      names.emplace_back(name.str());
+    } else {
+      state_->Note(&node, fmt::format("{} cannot be a name in [{}]", Quoted(name.str()), key),
+                   "use letters, digits, hyphens and underscores");
+      state_->misshapen = true;
+    }
+  }
+  return names;
+}
+
+std::string TomlFile::Where(const std::string& key) const {
+  return state_->Where(state_->table.at_path(key).node());
+}
+
 size_t TomlFile::CountTables(const std::string& key) {
   const toml::node* node = state_->Find(key);
   if (node && node->is_array_of_tables()) return node->as_array()->size();
@@ -191,7 +296,7 @@ size_t TomlFile::CountTables(const std::string& key) {
 }
 
 Result<> TomlFile::Finish() const {
-  TRY(state_->CheckAllAsked());
+  if (!state_->misshapen) TRY(state_->CheckAllAsked());
   return FirstProblem();
 }
 

@@ -4,7 +4,9 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
+#include "ops/node/node_settings.h"
 #include "tests/fixtures/node_fixture.h"
+#include "tests/testing/manual.h"
 
 namespace pgdiode {
 namespace {
@@ -90,6 +92,23 @@ TEST_F(ConfigTest, AMisspeltKeyIsReportedRatherThanTheOneThatIsMissing) {
   EXPECT_THAT(
       error, StartsWith("c.toml, line 7: \"link.Rate_Mbit\" is not a key of this file. Hint: its keys are "));
   EXPECT_THAT(error, HasSubstr("link.rate_mbit"));
+}
+
+TEST_F(ConfigTest, AMisspeltKeyOfTheSecondFibreIsReported) {
+  EXPECT_THAT(SenderError("[spool]", "[link2]\nto = '127.0.0.1:9'\nrate_mbit = 80\nburst = 900\n[spool]"),
+              HasSubstr("\"link2.burst\" is not a key of this file"));
+}
+
+TEST(NodeSettingsTest, TheManualHasEachTableAsItIsDeclared) {
+  for (const auto& [heading, settings] :
+       std::map<std::string, SettingList>{{"Every node", CommonSettingList()},
+                                          {"Sender", SenderSettingList()},
+                                          {"The sender's link", FibreSettingList()},
+                                          {"Receiver", ReceiverSettingList()},
+                                          {"Mirror", MirrorSettingList()}}) {
+    const std::string fault = ManualFault("configuration.md", heading, settings);
+    EXPECT_TRUE(fault.empty()) << fault;
+  }
 }
 
 TEST_F(ConfigTest, BadSyntaxIsNamedWithItsLine) {
