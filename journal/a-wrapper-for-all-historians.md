@@ -53,7 +53,15 @@ in November 2026 and 2025b does not, so a day began an hour apart on the hub and
 | Send the hub's offsets, and look them up with `width_bucket` | **Chosen.** It equals PostgreSQL's own functions in 601 zones, around changes of offset |
 
 Medians of five runs over 500,000 rows in Europe/Berlin, on a busy machine and not in turn, by name and by offsets: days took 189 and 291 ms, hours 171 and 122,
-and `ts::date` 183 and 145. Days cost more because the local time is worked out twice. A plant's index on an expression with a zone's name no longer serves. UTC is still sent by name.
+and `ts::date` 183 and 145. Days cost more because the local time is worked out twice. A plant's index on an expression with a zone's name no longer serves.
+
+Years outside 1800 to 2099 first fell back to the zone's name, and so could still differ silently. Such dates are not rare: 9999-12-31 is a common "valid until".
+
+| Option | Result |
+|---|---|
+| Fail outside those years | Not built. One such row would fail every daily report on its table |
+| Always send 400 years more, and fold later dates into them | Not built. About 35 kB more for each mirror and query, for a case that few queries meet |
+| Make the mirror fail, and then ask again with every year up to 10000 | **Chosen.** It costs other queries nothing, and no zone's name is sent any more |
 
 ## A frozen mirror, and Ctrl-C
 
@@ -75,6 +83,9 @@ A column that is `integer` at one plant and `text` at another could be read as t
 A column that only some plants have is kept, since a migration reaches the plants one by one. Its absence is checked by each query, or its nulls would hide new values.
 
 Enums were first read as text. Then `level > 'low'` silently missed `high`. So the hub makes an enum of the same labels, and mirrors only test labels for equality.
+
+Composite values were first read as text too. That text was in each plant's date style, sorted as text, and was not `IS NULL` when all its fields were. Now the hub makes
+the same composite type. A record's binary form has no field names, so each query has the mirror describe `(column).*`, which catches two fields that have swapped names.
 
 ## Three runs
 

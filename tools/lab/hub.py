@@ -21,7 +21,7 @@ from lab.primary import SUPERUSER, Postgres
 from lab.site import Site
 from lab.sql import Row, local_dsn
 
-MAJORS = range(15, 19)
+MAJORS = range(15, 20)
 PERSON = "alice"
 _SCRIPTS = [
     build.CHECKOUT / "src/hub/fdw" / name

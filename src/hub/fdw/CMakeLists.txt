@@ -8,7 +8,7 @@ set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 foreach(major IN LISTS PGDIODE_PG_MAJORS)
-  if(major LESS 15 OR major GREATER 18)
+  if(major LESS 15 OR major GREATER 19)
     continue()
   endif()
   set(name pgdiode-hub-pg${major})

@@ -1,5 +1,7 @@
 #include "hub/fdw/aggregates.h"
 
+#include <string_view>
+
 #include "hub/fdw/types.h"
 
 extern "C" {
@@ -10,7 +12,7 @@ extern "C" {
 }
 
 // SerializeState() follows numeric_serialize() and its kin in PostgreSQL's utils/adt/numeric.c.
-static_assert(PG_MAJORVERSION_NUM >= 15 && PG_MAJORVERSION_NUM <= 18, "check the formats of the states");
+static_assert(PG_MAJORVERSION_NUM >= 15 && PG_MAJORVERSION_NUM <= 19, "check the formats of the states");
 
 namespace pgdiode::hub {
 namespace {
@@ -57,6 +59,17 @@ void AppendSum(StringInfo state, Datum sum) {
   pq_sendint32(state, pq_getmsgint(&fields, 2));                      // The sign.
   pq_sendint32(state, pq_getmsgint(&fields, 2));                      // The scale.
   pq_sendbytes(state, fields.data + fields.cursor, fields.len - fields.cursor);
+}
+
+// From PostgreSQL 19 on, a state holds a sum of integers in 128 bits.
+void AppendInt128(StringInfo state, Datum sum) {
+  const std::string_view text = DatumGetCString(DirectFunctionCall1(numeric_out, sum));
+  const bool negative = text.starts_with('-');
+  __uint128_t value = 0;
+  for (const char digit : text.substr(negative ? 1 : 0)) value = 10 * value + (digit - '0');
+  if (negative) value = -value;
+  pq_sendint64(state, static_cast<uint64>(value >> 64));
+  pq_sendint64(state, static_cast<uint64>(value));
 }
 
 }  // namespace
@@ -120,8 +133,10 @@ Datum SerializeState(Conversion conversion, Datum sums) {
   // A sum that is not finite is counted below, as one such value.
   pq_sendint64(&state,
                DatumGetInt64(DirectFunctionCall1(numeric_int8, items[0])) - (IsFinite(items[1]) ? 0 : 1));
-  for (int i = 1; i < length; ++i) AppendSum(&state, items[i]);
-  if (conversion == Conversion::kNumericSum || conversion == Conversion::kNumericSquares) {
+  const bool of_numerics = conversion == Conversion::kNumericSum || conversion == Conversion::kNumericSquares;
+  const auto append = of_numerics || PG_MAJORVERSION_NUM < 19 ? AppendSum : AppendInt128;
+  for (int i = 1; i < length; ++i) append(&state, items[i]);
+  if (of_numerics) {
     pq_sendint32(&state, 0);  // maxScale and maxScaleCount, which only window functions use.
     pq_sendint64(&state, 0);
     const char* const sum = DatumGetCString(DirectFunctionCall1(numeric_out, items[1]));

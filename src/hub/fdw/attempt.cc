@@ -205,14 +205,21 @@ void Attempt::TakeColumns(const PGresult* result) {
     return FailAsChanged("its encoding is not one that the hub expects");
   int i = 0;
   for (const ExpectedColumn* column : Each<ExpectedColumn>(question_->columns)) {
-    // A domain is described as its base type.
-    if (!CanHold(column->type, PQftype(result, i)) ||
-        (column->typmod != -1 && column->typmod != PQfmod(result, i))) {
+    // A domain is described as its base type. A field is not cast, and crosses without its name.
+    const bool fits =
+        i < PQnfields(result) && (column->typmod == -1 || column->typmod == PQfmod(result, i)) &&
+        (column->field == nullptr
+             ? CanHold(column->type, PQftype(result, i))
+             : column->type == PQftype(result, i) && strcmp(column->field, PQfname(result, i)) == 0);
+    if (!fits && column->field != nullptr)
+      return FailAsChanged(psprintf("column \"%s\" no longer has the same fields", column->name));
+    if (!fits) {
       return FailAsChanged(psprintf("column \"%s\" is no longer of type %s", column->name,
                                     format_type_with_typemod(column->type, column->typmod)));
     }
     ++i;
   }
+  if (i != PQnfields(result)) FailAsChanged("a composite column has a new field");
 }
 
 void Attempt::TakeRows(const PGresult* result) {
@@ -233,8 +240,9 @@ void Attempt::TakeError(const PGresult* result) {
   message = pstrdup(message);
   answer_.sqlstate = MAKE_SQLSTATE(code[0], code[1], code[2], code[3], code[4]);
   if (answer_.sqlstate == ERRCODE_INSUFFICIENT_PRIVILEGE) return Fail(Outcome::kRefused, message);
-  // No such table, column or schema.
-  if (step_ == Step::kParse && IsOneOf(code, {"42P01", "42703", "3F000"})) return FailAsChanged(message);
+  // No such table, column or schema, or a column that is no longer composite or an array.
+  if (step_ == Step::kParse && IsOneOf(code, {"42P01", "42703", "3F000", "42809", "42804"}))
+    return FailAsChanged(message);
   // The classes that are the mirror's trouble: the connection, a conflict with replay, a lack of resources, a
   // cancellation or shutdown, an I/O error, and damage.
   if (IsOneOf(pnstrdup(code, 2), {"08", "40", "53", "57", "58", "XX"}))

@@ -20,8 +20,8 @@ CREATE VIEW pgdiode.plant_columns AS
         FROM pgdiode.plant_tables GROUP BY 1, 2, 3) t,
        ROWS FROM (jsonb_to_recordset(columns)
                   AS (name text COLLATE "C", type oid, typmod int, type_name text, collated text COLLATE "C",
-                      labels text[]))
-         WITH ORDINALITY c (plant_name, type, typmod, type_name, collated, labels, place);
+                      labels text[], composite jsonb))
+         WITH ORDINALITY c (plant_name, type, typmod, type_name, collated, labels, composite, place);
 
 -- The surveyed historians that are not among these.
 CREATE FUNCTION pgdiode.all_but(historians text[]) RETURNS text[] LANGUAGE sql STABLE
@@ -47,14 +47,37 @@ CREATE VIEW pgdiode.present_enums AS
   SELECT oid AS enum_type, typname::text AS enum_name FROM pg_type
   WHERE typnamespace = 'pgdiode'::regnamespace AND typtype = 'e';
 
+-- The fields of a plant's composite type. A definition is null if the hub has no such type or collation.
+CREATE FUNCTION pgdiode.field_definitions(composite jsonb) RETURNS text[] LANGUAGE sql STABLE RETURN ARRAY(
+  SELECT CASE WHEN type = pgdiode.widest_type(ARRAY[type]) AND (collated IS NULL OR collation_oid IS NOT NULL)
+                   AND name = name::name::text
+              THEN format('%I %s %s', name, format_type(type, typmod), 'COLLATE ' || collation_oid::regcollation) END
+  FROM ROWS FROM (jsonb_to_recordset(composite -> 'fields') AS (name text, type oid, typmod int, collated text))
+         WITH ORDINALITY
+       LEFT JOIN pgdiode.collations ON description = collated
+  ORDER BY ordinality);
+
+CREATE VIEW pgdiode.wanted_composites AS
+  SELECT schema_name, table_name, plant_name, fields, (composite -> 'is_array')::bool AS is_array,
+         'composite_' || left(encode(sha256(convert_to(composite ->> 'fields', 'UTF8')), 'hex'), 32) AS composite_name
+  FROM (SELECT schema_name, table_name, plant_name, jsonb_agg(composite) -> 0 AS composite FROM pgdiode.plant_columns
+        GROUP BY 1, 2, 3 HAVING every(composite IS NOT NULL) AND count(DISTINCT composite) = 1) c,
+       pgdiode.field_definitions(composite) fields
+  WHERE array_position(fields, NULL) IS NULL;
+
+CREATE VIEW pgdiode.present_composites AS
+  SELECT oid AS composite_type, typarray AS array_type, typname::text AS composite_name FROM pg_type
+  WHERE typnamespace = 'pgdiode'::regnamespace AND typtype = 'c' AND starts_with(typname, 'composite_');
+
 -- A column is left out if its type or its column_name is null.
 CREATE VIEW pgdiode.wanted_columns AS
-  SELECT schema_name, table_name, plant_name, place, coalesce(enum_type, type) AS type, typmod, labels, absent_at,
-         nondeterministic, collated,
+  SELECT schema_name, table_name, plant_name, place, typmod, labels, absent_at, nondeterministic, collated, is_composite,
+         CASE WHEN NOT is_composite THEN coalesce(enum_type, type) WHEN is_array THEN array_type
+              ELSE composite_type END AS type,
          CASE WHEN plant_name <> 'historian' THEN plant_name
               WHEN bool_and(plant_name <> 'plant_historian') OVER (PARTITION BY schema_name, table_name)
               THEN 'plant_historian' END AS column_name,
-         CASE WHEN typcollation <> 0 AND enum_type IS NULL THEN coalesce(collation_oid, typcollation)
+         CASE WHEN typcollation <> 0 AND enum_type IS NULL AND NOT is_composite THEN coalesce(collation_oid, typcollation)
               ELSE 0 END AS collation_oid,
          collation_oid IS NOT NULL AS has_plants_collation
   FROM (SELECT schema_name, table_name, plant_name, max(place) AS place, pgdiode.widest_type(array_agg(type)) AS type,
@@ -62,10 +85,13 @@ CREATE VIEW pgdiode.wanted_columns AS
                     THEN min(typmod) ELSE -1 END AS typmod,
                CASE WHEN count(DISTINCT collated) = 1 THEN min(collated) END AS collated,
                count(*) FILTER (WHERE collated LIKE '% nondeterministic') > 0 AS nondeterministic,
+               count(composite) > 0 AS is_composite,
                pgdiode.all_but(pgdiode.array_cat_agg(historians)) AS absent_at
         FROM pgdiode.plant_columns GROUP BY 1, 2, 3) c
        LEFT JOIN pg_type ON pg_type.oid = type LEFT JOIN pgdiode.collations ON description = collated
        LEFT JOIN (pgdiode.wanted_enums JOIN pgdiode.present_enums USING (enum_name))
+         USING (schema_name, table_name, plant_name)
+       LEFT JOIN (pgdiode.wanted_composites JOIN pgdiode.present_composites USING (composite_name))
          USING (schema_name, table_name, plant_name);
 
 CREATE VIEW pgdiode.wanted_tables AS
@@ -103,9 +129,12 @@ CREATE VIEW pgdiode.present_definitions AS
 CREATE VIEW pgdiode.column_drift AS
   SELECT schema_name, table_name, plant_name, historians,
          type_name || coalesce(' collated as ' || p.collated, ' ' || p.labels::text, '') AS on_plant,
-         CASE WHEN w.type IS NULL THEN 'left out, since none of the plants'' types holds the values of all'
+         CASE WHEN w.type IS NULL AND is_composite
+              THEN 'left out, since its fields differ between plants, or the hub lacks a field''s type or collation'
+              WHEN w.type IS NULL THEN 'left out, since none of the plants'' types holds the values of all'
               WHEN column_name IS NULL THEN 'left out, since its name is taken'
               WHEN column_name <> plant_name THEN 'named ' || column_name
+              WHEN is_composite THEN NULL
               WHEN w.labels IS NOT NULL THEN 'read as an enum of ' || nullif(w.labels, p.labels)::text
               WHEN (w.type, w.typmod) <> (p.type, p.typmod) THEN 'read as ' || format_type(w.type, w.typmod)
               WHEN p.collated IS NOT NULL AND NOT has_plants_collation THEN 'compared by the hub''s default collation'

@@ -51,6 +51,14 @@ const char* ConstantText(Node* node) {
 // Whether the hub knows the zone, and it is sure not to be an abbreviation, whose meaning is a setting.
 bool IsZoneName(const char* zone) { return strchr(zone, '/') != nullptr && pg_tzset(zone) != nullptr; }
 
+// PostgreSQL can compare such a date with a timestamp, but cannot convert it to one.
+bool IsBeyondTimestamps(Node* node) {
+  const auto* const constant = As<Const>(node);
+  if (!IsA(node, Const) || constant->consttype != DATEOID || constant->constisnull) return false;
+  const int32 day = DatumGetInt32(constant->constvalue);
+  return day >= TIMESTAMP_END_JULIAN - POSTGRES_EPOCH_JDATE && day != PG_INT32_MAX;  // That is infinity.
+}
+
 // For SQL that is written more than once, which nesting would make grow exponentially.
 const char* IfShort(const char* sql) { return sql != nullptr && strlen(sql) <= 4096 ? sql : nullptr; }
 
@@ -315,7 +323,7 @@ const char* Deparser::ZonedComparisonSql(const OpExpr& comparison) {
   List* instants = NIL;
   for (Node* side : Each<Node>(comparison.args)) {
     const Oid type = exprType(side);
-    if ((type == DATEOID || type == TIMESTAMPOID) && IsScanConstant(side)) {
+    if ((type == DATEOID || type == TIMESTAMPOID) && IsScanConstant(side) && !IsBeyondTimestamps(side)) {
       side = As(makeFuncExpr(type == DATEOID ? F_TIMESTAMPTZ_DATE : F_TIMESTAMPTZ_TIMESTAMP, TIMESTAMPTZOID,
                              lappend(NIL, side), InvalidOid, InvalidOid, COERCE_EXPLICIT_CAST));
     } else if (type != TIMESTAMPTZOID) {
@@ -369,8 +377,7 @@ const char* Deparser::AtTimeZoneSql(const char* zone, Node* time) {
   const char* const x = IfShort(Sql(time));
   const char* const offset =
       exprType(time) == TIMESTAMPTZOID ? rules.OffsetAtInstantSql(x) : rules.OffsetAtLocalTimeSql(x);
-  return Compose("COALESCE(pg_catalog.timezone(%s, %s), pg_catalog.timezone(%s, %s))", offset, x,
-                 rules.NameSql(), x);
+  return Compose("pg_catalog.timezone(%s, %s)", offset, x);
 }
 
 // As timestamptz_trunc_internal() in PostgreSQL: below a day, the result keeps the instant's own offset.
@@ -387,9 +394,8 @@ const char* Deparser::TruncatedSql(const char* zone, Node* unit, Node* instant) 
   const char* const offset = rules.OffsetAtInstantSql(x);
   const char* const local =
       Compose("pg_catalog.date_trunc(%s, pg_catalog.timezone(%s, %s))", Sql(unit), offset, x);
-  return Compose("COALESCE(pg_catalog.timezone(%s, %s), pg_catalog.date_trunc(%s, %s, %s))",
-                 below_day ? offset : rules.OffsetAtLocalTimeSql(local), local, Sql(unit), x,
-                 rules.NameSql());
+  return Compose("pg_catalog.timezone(%s, %s)", below_day ? offset : rules.OffsetAtLocalTimeSql(local),
+                 local);
 }
 
 const char* Deparser::LogicSql(const BoolExpr& logic) {

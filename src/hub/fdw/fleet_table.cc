@@ -28,21 +28,41 @@ FleetTable::FleetTable(Oid table, const List* columns)
       encodings_(table),
       columns_(NewArray<Column>(list_length(columns))) {
   int i = 0;
-  for (Column& column : columns_) {
-    const auto number = static_cast<AttrNumber>(list_nth_int(columns, i++));
-    const List* const options = GetForeignColumnOptions(table, number);
-    const char* const hub_name = get_attname(table, number, false);
-    const char* const plant_name = TextOption(options, "column_name");
-    column.expected.name = plant_name == nullptr ? hub_name : plant_name;
-    Oid collation = InvalidOid;
-    get_atttypetypmodcoll(table, number, &column.expected.type, &column.expected.typmod, &collation);
-    column.expected.type = HubType(column.expected.type);  // An enum crosses as its label.
-    column.plant_name_sql = Quoted(column.expected.name);
-    column.conversion_sql =
-        psprintf("::%s%s AS %s", TypeSql(column.expected.type),
-                 BoolOption(options, "nondeterministic") ? kByBytes : "", Quoted(hub_name));
-    column.absent_at = ListOption(options, "absent_at");
+  for (Column& column : columns_)
+    column = ColumnOf(table, static_cast<AttrNumber>(list_nth_int(columns, i++)));
+}
+
+FleetTable::Column FleetTable::ColumnOf(Oid table, AttrNumber number) {
+  const List* const options = GetForeignColumnOptions(table, number);
+  const char* const hub_name = get_attname(table, number, false);
+  const char* const renamed = TextOption(options, "column_name");
+  const char* const name = renamed == nullptr ? hub_name : renamed;
+  Column column{
+      .plant_name = name, .plant_name_sql = Quoted(name), .absent_at = ListOption(options, "absent_at")};
+  const auto expect = [&](const ExpectedColumn& expected) {
+    column.expected = lappend(column.expected, New<ExpectedColumn>(expected));
+  };
+  Oid type = InvalidOid;
+  int32 typmod = -1;
+  Oid collation = InvalidOid;
+  get_atttypetypmodcoll(table, number, &type, &typmod, &collation);
+
+  if (const Oid composite = CompositeIn(type); OidIsValid(composite)) {
+    column.described_sql = psprintf("(%s%s).*", column.plant_name_sql, composite == type ? "" : "[1]");
+    column.conversion_sql = psprintf(" AS %s", Quoted(hub_name));
+    TupleDesc fields = FieldsOf(composite);
+    for (int i = 0; i < fields->natts; ++i) {
+      const FormData_pg_attribute& field = *TupleDescAttr(fields, i);
+      expect({name, field.atttypid, field.atttypmod, NameStr(field.attname)});
+    }
+    return column;
   }
+  type = HubType(type);  // An enum crosses as its label.
+  column.described_sql = column.plant_name_sql;
+  column.conversion_sql = psprintf("::%s%s AS %s", TypeSql(type),
+                                   BoolOption(options, "nondeterministic") ? kByBytes : "", Quoted(hub_name));
+  expect({name, type, typmod});
+  return column;
 }
 
 Question FleetTable::QuestionFor(Historian* historian, const char* select_list, const char* clauses) const {
@@ -58,13 +78,13 @@ Question FleetTable::QuestionFor(Historian* historian, const char* select_list, 
   SqlList present;
   SqlList absent;
   SqlList converted;
-  for (Column& column : columns_) {
+  for (const Column& column : columns_) {
     const bool lacking = listed_in(column.absent_at);
     if (lacking) {
-      absent.Add(quote_literal_cstr(column.expected.name));
+      absent.Add(quote_literal_cstr(column.plant_name));
     } else {
-      present.Add(column.plant_name_sql);
-      question.columns = lappend(question.columns, &column.expected);
+      present.Add(column.described_sql);
+      question.columns = list_concat(question.columns, column.expected);
     }
     converted.Add(psprintf("%s%s", lacking ? "NULL" : column.plant_name_sql, column.conversion_sql));
   }

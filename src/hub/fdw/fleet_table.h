@@ -22,12 +22,15 @@ class FleetTable {
 
  private:
   struct Column {
-    ExpectedColumn expected;
+    const char* plant_name;
     const char* plant_name_sql;
+    const char* described_sql;   // The column, or else its fields.
+    List* expected;              // An ExpectedColumn for each of those.
     const char* conversion_sql;  // Follows the value, and gives it the hub's type and name.
     const List* absent_at;
   };
 
+  static Column ColumnOf(Oid table, AttrNumber number);
   const char* AbsenceSql(const char* column_literals) const;
 
   const char* schema_;

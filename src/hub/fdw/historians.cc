@@ -107,9 +107,9 @@ void ReadConfiguration(Oid person) {
 std::span<Historian*> Historians() {
   if (configuration_memory == nullptr) {
     configuration_memory = NewMemoryContext(TopMemoryContext, "pgdiode historians");
-    for (const int cache : {FOREIGNSERVEROID, USERMAPPINGOID, AUTHMEMROLEMEM, AUTHOID})
+    for (const auto cache : {FOREIGNSERVEROID, USERMAPPINGOID, AUTHMEMROLEMEM, AUTHOID})
       CacheRegisterSyscacheCallback(
-          cache, [](Datum, int, uint32) { configuration_changed = true; }, 0);
+          cache, [](Datum, auto, uint32) { configuration_changed = true; }, 0);
   }
   AcceptInvalidationMessages();  // A changed mapping counts even within a transaction.
   // The session's user, so that neither a view's owner nor a function's lends anybody their rights.

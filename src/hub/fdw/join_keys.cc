@@ -24,6 +24,7 @@ JoinKeys::JoinKeys(PlanState* source, const List* keys, std::span<Historian*> hi
     slot_getallattrs(row);
     Add(*row);
   }
+  ExecReScan(source);  // The scan may have to ask again.
   MemoryContextSwitchTo(caller);
 }
 

@@ -3,6 +3,7 @@
 #include "hub/fdw/fleet_table.h"
 
 extern "C" {
+#include <access/sysattr.h>
 #include <optimizer/clauses.h>
 #include <optimizer/cost.h>
 #include <optimizer/optimizer.h>
@@ -11,6 +12,7 @@ extern "C" {
 #include <optimizer/planner.h>
 #include <optimizer/prep.h>
 #include <optimizer/tlist.h>
+#include <parser/parse_relation.h>
 }
 
 namespace pgdiode::hub {
@@ -41,12 +43,23 @@ Node* HistorianTest(Node* clause, Index varno) {
   return As(is_orclause(clause) ? make_orclause(tests) : make_ands_explicit(tests));
 }
 
+bool NamesWholeRow(const PlannerInfo& root, const RelOptInfo& rel) {
+  RangeTblEntry* const entry = root.simple_rte_array[rel.relid];
+#if PG_VERSION_NUM >= 160000
+  if (entry->perminfoindex == 0) return true;
+  const Bitmapset* const named = getRTEPermissionInfo(root.parse->rteperminfos, entry)->selectedCols;
+#else
+  const Bitmapset* const named = entry->selectedCols;
+#endif
+  return bms_is_member(InvalidAttrNumber - FirstLowInvalidHeapAttributeNumber, named);
+}
+
 void EstimateSize(PlannerInfo* root, RelOptInfo* rel, Oid table) {
   if (get_atttype(table, kHistorianColumn) != TEXTOID) {
     ereport(ERROR, errcode(ERRCODE_FDW_INVALID_DATA_TYPE),
             errmsg("the first column of \"%s\" must be the historian, of type text", get_rel_name(table)));
   }
-  auto* const relation = New<FleetRelation>(FleetRelation{table, rel->relid});
+  auto* const relation = New<FleetRelation>(FleetRelation{table, rel->relid, NamesWholeRow(*root, *rel)});
 
   for (RestrictInfo* condition : Each<RestrictInfo>(rel->baserestrictinfo)) {
     if (condition->pseudoconstant) continue;  // PostgreSQL tests it above the scan.

@@ -6,11 +6,12 @@
 
 namespace pgdiode::hub {
 
-// A plant's column, as the hub has declared it.
+// A plant's column, or one field of a composite column, as the hub has declared it.
 struct ExpectedColumn {
   const char* name;
   Oid type;
   int32 typmod;
+  const char* field = nullptr;
 };
 
 // Any of the statements may be null. They run in one transaction, so the table cannot change between them.

@@ -24,6 +24,9 @@ RowStore::RowStore(const List* types)
     TupleDescInitEntry(description, ++number, nullptr, decoder.type(), -1, 0);
   }
   TupleDescInitEntry(description, ++number, nullptr, INT4OID, -1, 0);
+#if PG_VERSION_NUM >= 190000
+  TupleDescFinalize(description);
+#endif
   slot_ = MakeSingleTupleTableSlot(description, &TTSOpsMinimalTuple);
   rows_ = tuplestore_begin_heap(false, false, work_mem);
   on_reset_.func = [](void* store) { session_bytes -= As<RowStore>(store)->bytes_; };
@@ -44,8 +47,8 @@ void RowStore::Add(int batch, const PGresult* rows) {
   for (int row = 0; row < PQntuples(rows); ++row) {
     int64 bytes = kRowOverheadBytes;
     for (int i = 0; i < static_cast<int>(decoders_.size()); ++i) {
-      if (PQftype(rows, i) != decoders_[i].sent_type())
-        elog(ERROR, "a mirror sent type %u in place of %u", PQftype(rows, i), decoders_[i].sent_type());
+      if (!decoders_[i].Accepts(PQftype(rows, i)))
+        elog(ERROR, "a mirror sent type %u in place of %u", PQftype(rows, i), decoders_[i].type());
       const int length = PQgetlength(rows, row, i);
       nulls_[i] = PQgetisnull(rows, row, i) != 0;
       if (!nulls_[i]) values_[i] = decoders_[i].Decode(PQgetvalue(rows, row, i), length);
@@ -83,6 +86,12 @@ const Historian* RowStore::Next() {
   }
   MemoryContextSwitchTo(caller);
   return historian;
+}
+
+void RowStore::Clear() {
+  tuplestore_clear(rows_);
+  session_bytes -= bytes_;
+  bytes_ = 0;
 }
 
 void RowStore::Rewind() { tuplestore_rescan(rows_); }

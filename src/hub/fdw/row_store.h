@@ -31,6 +31,7 @@ class RowStore {
   // Valid until the next call of Next().
   NullableDatum Value(int column) const { return {slot_->tts_values[column], slot_->tts_isnull[column]}; }
   void Rewind();
+  void Clear();
   // Removes the temporary file. After an error, PostgreSQL does so.
   void End();
 

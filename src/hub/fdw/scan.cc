@@ -17,6 +17,14 @@ extern "C" {
 namespace pgdiode::hub {
 namespace {
 
+// The answer of a mirror that needs more years of a time zone's offsets, or null.
+const Answer* LackOfOffsets(const List* answers) {
+  for (const Answer* answer : Each<Answer>(answers)) {
+    if (ZoneRules::LacksOffset(answer->sqlstate, answer->reason)) return answer;
+  }
+  return nullptr;
+}
+
 class FleetScan {
  public:
   explicit FleetScan(ForeignScanState* node)
@@ -80,7 +88,7 @@ class FleetScan {
     return ExecQual(historian_test_, context());
   }
 
-  Parameters EvaluateParameters() const {
+  Parameters EvaluateParameters(ZoneYears years) const {
     const Parameters parameters = Parameters::OfCount(kFixedParameters + list_length(parameters_));
     int place = kFixedParameters;
     for (ExprState* expression : Each<ExprState>(parameters_)) {
@@ -89,12 +97,12 @@ class FleetScan {
       parameters.Set(place++, exprType(As(expression->expr)), value, is_null);
     }
     for (const DefElem* zone : Each<DefElem>(statement_.zones))
-      ZoneRules(intVal(zone->arg)).SetParameters(zone->defname, parameters);
+      ZoneRules(intVal(zone->arg)).SetParameters(zone->defname, years, parameters);
     return parameters;
   }
 
   // Conditions, parameters and keys may run other scans, so all are evaluated before any mirror is asked.
-  std::span<Question> WriteQuestions() const {
+  std::span<Question> WriteQuestions(ZoneYears years) const {
     std::span<Historian*> historians = Historians();
     size_t chosen = 0;
     for (Historian* historian : historians) {
@@ -102,7 +110,7 @@ class FleetScan {
     }
     if (chosen == 0) return {};  // A parameter may fail where the conditions do not hold.
     historians = historians.first(chosen);
-    const Parameters parameters = EvaluateParameters();
+    const Parameters parameters = EvaluateParameters(years);
     const JoinKeys* const keys =
         statement_.keys == NIL
             ? nullptr
@@ -125,10 +133,19 @@ class FleetScan {
       const Oid type = TupleDescAttr(slot()->tts_tupleDescriptor, target(i))->atttypid;
       types = lappend_oid(types, conversion(i) == Conversion::kNone ? type : NUMERICARRAYOID);
     }
-    const std::span<Question> questions = WriteQuestions();
-    auto* const rows = New<RowStore>(types);
     const Tolerance tolerance{settings.allow_stale, settings.allow_partial};
-    Report(AskAll(questions, tolerance, *rows), tolerance);
+    auto* const rows = New<RowStore>(types);
+    const List* answers = AskAll(WriteQuestions(ZoneYears::k1800To2099), tolerance, *rows);
+    if (LackOfOffsets(answers) != nullptr) {
+      rows->Clear();
+      answers = AskAll(WriteQuestions(ZoneYears::kAllTo10000), tolerance, *rows);
+    }
+    if (const Answer* lacking = LackOfOffsets(answers)) {
+      ereport(ERROR, errcode(ERRCODE_DATETIME_VALUE_OUT_OF_RANGE),
+              errmsg("historian \"%s\" cannot work out summer time after the year 10000",
+                     lacking->historian->name));
+    }
+    Report(answers, tolerance);
     rows_ = rows;
     MemoryContextSwitchTo(caller);
   }

@@ -65,7 +65,8 @@ void StatementWriter::SelectRows(const RelOptInfo& rel) {
       ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
               errmsg("the hub does not show the plants' system columns"));
   }
-  const bool whole_row = uses(InvalidAttrNumber);
+  // UPDATE and FOR UPDATE keep a copy of the row to test it again, which needs no further column.
+  const bool whole_row = uses(InvalidAttrNumber) && relation_.names_whole_row;
   for (AttrNumber column = kHistorianColumn + 1; column <= rel.max_attr; ++column) {
     const bool wanted =
         uses(column) || (whole_row && OidIsValid(get_atttype(relation_.table, column)));  // Not dropped.

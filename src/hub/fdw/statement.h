@@ -14,6 +14,7 @@ namespace pgdiode::hub {
 struct FleetRelation {
   Oid table = InvalidOid;
   Index varno = 0;
+  bool names_whole_row = false;  // The query itself does so, and not only PostgreSQL's plan for it.
   List* on_mirrors = NIL;
   List* on_hub = NIL;
   List* historian_tests = NIL;  // Expressions that choose whom to ask. They use no column but `historian`.

@@ -35,22 +35,34 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql IMMUTABLE RETURN 
     WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND NOT relispartition
       AND nspname !~ '^(pg_|_timescaledb_|timescaledb_(information|experimental)$|information_schema$)'
       AND NOT (relname ~ '_[0-9]+_chunk$' AND c.oid IN (SELECT inhrelid FROM pg_inherits))
+  ), attributes AS NOT MATERIALIZED (
+    SELECT attrelid, attnum, attname, coalesce(base, atttypid) AS type, coalesce(typmod, atttypmod) AS typmod, attcollation
+    FROM pg_attribute LEFT JOIN domains ON domains.oid = atttypid WHERE attnum > 0 AND NOT attisdropped
   ), columns AS (
-    SELECT attrelid, attnum, attname, atttypid, atttypmod, attcollation
-    FROM pg_attribute JOIN tables ON tables.oid = attrelid WHERE attnum > 0 AND NOT attisdropped
+    SELECT attributes.* FROM attributes JOIN tables ON tables.oid = attrelid
+  ), composites (type, is_array, relation) AS (
+    SELECT t.oid, t.typelem <> 0, e.typrelid
+    FROM pg_type t LEFT JOIN domains ON domains.oid = t.typelem
+         JOIN pg_type e ON e.oid = coalesce(base, nullif(t.typelem, 0), t.oid)
+    WHERE e.typtype = 'c' AND t.oid = ANY (ARRAY(SELECT DISTINCT type FROM columns))
+  ), fields AS (
+    SELECT * FROM attributes WHERE attrelid = ANY (ARRAY(SELECT relation FROM composites))
   ), collations AS MATERIALIZED (
-    $$ || pgdiode.collations_sql() || $$ WHERE c.oid = ANY (ARRAY(SELECT DISTINCT attcollation FROM columns))
+    $$ || pgdiode.collations_sql() || $$
+    WHERE c.oid = ANY (ARRAY(SELECT attcollation FROM columns UNION SELECT attcollation FROM fields))
   )
   SELECT jsonb_build_object(
     'schema_name', nspname, 'table_name', relname, 'encoding', getdatabaseencoding(),
     'columns', coalesce(jsonb_agg(jsonb_build_object(
-      'name', attname, 'type', coalesce(base, atttypid), 'typmod', coalesce(typmod, atttypmod),
-      'type_name', format_type(coalesce(base, atttypid), coalesce(typmod, atttypmod)), 'collated', description,
-      'labels', (SELECT jsonb_agg(enumlabel ORDER BY enumsortorder) FROM pg_enum
-                 WHERE enumtypid = coalesce(base, atttypid))
+      'name', attname, 'type', type, 'typmod', typmod, 'type_name', format_type(type, typmod), 'collated', description,
+      'labels', (SELECT jsonb_agg(enumlabel ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = type),
+      'composite', (
+        SELECT jsonb_build_object('is_array', is_array, 'fields', ARRAY(
+          SELECT jsonb_build_object('name', f.attname, 'type', f.type, 'typmod', f.typmod, 'collated', c.description)
+          FROM fields f LEFT JOIN collations c ON c.oid = f.attcollation WHERE f.attrelid = relation ORDER BY f.attnum))
+        FROM composites WHERE composites.type = columns.type)
     ) ORDER BY attnum) FILTER (WHERE attnum IS NOT NULL), '[]'))::text AS definition
-  FROM tables LEFT JOIN columns ON attrelid = tables.oid
-       LEFT JOIN domains ON domains.oid = atttypid LEFT JOIN collations ON collations.oid = attcollation
+  FROM tables LEFT JOIN columns ON attrelid = tables.oid LEFT JOIN collations ON collations.oid = attcollation
   GROUP BY nspname, relname
 $$;
 

@@ -1,6 +1,6 @@
 -- Gives the foreign tables the definitions that definitions.sql derives.
 
-CREATE PROCEDURE pgdiode.create_enums() LANGUAGE plpgsql AS $$
+CREATE PROCEDURE pgdiode.create_types() LANGUAGE plpgsql AS $$
 DECLARE
   e record;
 BEGIN
@@ -13,15 +13,22 @@ BEGIN
       NULL;  -- A label is too long in the hub's encoding, so the column is read as text.
     END;
   END LOOP;
+  FOR e IN SELECT DISTINCT composite_name, fields FROM pgdiode.wanted_composites
+           WHERE composite_name NOT IN (SELECT composite_name FROM pgdiode.present_composites) LOOP
+    EXECUTE format('CREATE TYPE pgdiode.%I AS (%s)', e.composite_name, array_to_string(e.fields, ', '));
+  END LOOP;
 END
 $$;
 
-CREATE PROCEDURE pgdiode.drop_unused_enums() LANGUAGE plpgsql AS $$
+CREATE PROCEDURE pgdiode.drop_unused_types() LANGUAGE plpgsql AS $$
 DECLARE
   unused regtype;
 BEGIN
-  FOR unused IN SELECT enum_type FROM pgdiode.present_enums WHERE NOT EXISTS (
-    SELECT FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = enum_type AND deptype = 'n')
+  FOR unused IN
+    SELECT oid FROM pg_type
+    WHERE oid IN (SELECT enum_type FROM pgdiode.present_enums UNION SELECT composite_type FROM pgdiode.present_composites)
+      AND NOT EXISTS (SELECT FROM pg_depend
+                      WHERE refclassid = 'pg_type'::regclass AND refobjid IN (oid, typarray) AND deptype = 'n')
   LOOP
     BEGIN
       EXECUTE format('DROP TYPE %s', unused);
@@ -117,7 +124,7 @@ DECLARE
 BEGIN
   RETURN QUERY SELECT historian, 'unanswered', failure FROM pgdiode.survey(sync_tables.historians);
   DELETE FROM pgdiode.found_drift;
-  CALL pgdiode.create_enums();
+  CALL pgdiode.create_types();
   FOR t IN
     SELECT schema_name, table_name, w AS wanted, p.columns AS present
     FROM pgdiode.wanted_definitions w FULL JOIN pgdiode.present_definitions p USING (schema_name, table_name)
@@ -141,7 +148,7 @@ BEGIN
       GROUP BY 1, 2;
     RETURN NEXT;
   END LOOP;
-  CALL pgdiode.drop_unused_enums();
+  CALL pgdiode.drop_unused_types();
   INSERT INTO pgdiode.found_drift SELECT * FROM pgdiode.column_drift WHERE on_hub IS NOT NULL;
   INSERT INTO pgdiode.found_drift
     SELECT schema_name, table_name, NULL, absent_at, 'absent', 'read as empty'

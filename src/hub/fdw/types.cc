@@ -1,8 +1,10 @@
 #include "hub/fdw/types.h"
 
 extern "C" {
+#include <executor/executor.h>
 #include <mb/pg_wchar.h>
 #include <utils/timestamp.h>
+#include <utils/typcache.h>
 }
 
 namespace pgdiode::hub {
@@ -40,10 +42,19 @@ void RequireKnownInterval(Datum value) {
 
 void RequireKnownIntervals(Oid type, Datum value) {
   if (type == INTERVALOID) RequireKnownInterval(value);
-  if (type != INTERVALARRAYOID) return;
-  ArrayIterator elements = array_create_iterator(DatumGetArrayTypeP(value), 0, nullptr);
-  for (bool is_null = false; array_iterate(elements, &value, &is_null);) {
-    if (!is_null) RequireKnownInterval(value);
+  bool is_null = false;
+  if (type_is_array(type)) {
+    ArrayIterator elements = array_create_iterator(DatumGetArrayTypeP(value), 0, nullptr);
+    while (array_iterate(elements, &value, &is_null)) {
+      if (!is_null) RequireKnownIntervals(get_element_type(type), value);
+    }
+  } else if (type_is_rowtype(type)) {
+    TupleDesc fields = FieldsOf(type);
+    for (int i = 0; i < fields->natts; ++i) {
+      const FormData_pg_attribute& field = *TupleDescAttr(fields, i);
+      const Datum part = GetAttributeByNum(DatumGetHeapTupleHeader(value), field.attnum, &is_null);
+      if (!is_null) RequireKnownIntervals(field.atttypid, part);
+    }
   }
 }
 
@@ -54,16 +65,64 @@ bool IsPortable(Oid type) {
   if (type >= FirstGenbkiObjectId) return false;
   const Oid element = get_element_type(type);
   if (OidIsValid(element) && get_array_type(element) == type) type = element;
-  return PlaceIn(
-             {BOOLOID,      INT2OID,      INT4OID,        INT8OID,      FLOAT4OID,  FLOAT8OID,   NUMERICOID,
-              OIDOID,       TEXTOID,      VARCHAROID,     BPCHAROID,    BYTEAOID,   DATEOID,     TIMEOID,
-              TIMETZOID,    TIMESTAMPOID, TIMESTAMPTZOID, INTERVALOID,  UUIDOID,    JSONOID,     JSONBOID,
-              INETOID,      CIDROID,      MACADDROID,     BITOID,       VARBITOID,  POINTOID,    PG_LSNOID,
-              INT4RANGEOID, INT8RANGEOID, NUMRANGEOID,    DATERANGEOID, TSRANGEOID, TSTZRANGEOID},
-             type) >= 0;
+  return PlaceIn({BOOLOID,
+                  INT2OID,
+                  INT4OID,
+                  INT8OID,
+                  FLOAT4OID,
+                  FLOAT8OID,
+                  NUMERICOID,
+                  OIDOID,
+                  TEXTOID,
+                  VARCHAROID,
+                  BPCHAROID,
+                  BYTEAOID,
+                  DATEOID,
+                  TIMEOID,
+                  TIMETZOID,
+                  TIMESTAMPOID,
+                  TIMESTAMPTZOID,
+                  INTERVALOID,
+                  UUIDOID,
+                  JSONOID,
+                  JSONBOID,
+                  INETOID,
+                  CIDROID,
+                  MACADDROID,
+                  BITOID,
+                  VARBITOID,
+                  POINTOID,
+                  PG_LSNOID,
+                  INT4RANGEOID,
+                  INT8RANGEOID,
+                  NUMRANGEOID,
+                  DATERANGEOID,
+                  TSRANGEOID,
+                  TSTZRANGEOID,
+                  LINEOID,
+                  LSEGOID,
+                  BOXOID,
+                  PATHOID,
+                  POLYGONOID,
+                  CIRCLEOID,
+                  MACADDR8OID,
+                  INT4MULTIRANGEOID,
+                  INT8MULTIRANGEOID,
+                  NUMMULTIRANGEOID,
+                  DATEMULTIRANGEOID,
+                  TSMULTIRANGEOID,
+                  TSTZMULTIRANGEOID},
+                 type) >= 0;
 }
 
 Oid HubType(Oid plant_type) { return IsPortable(plant_type) ? plant_type : TEXTOID; }
+
+Oid CompositeIn(Oid type) {
+  const Oid element = type_is_array(type) ? get_element_type(type) : type;
+  return type_is_rowtype(element) ? element : InvalidOid;
+}
+
+TupleDesc FieldsOf(Oid composite) { return lookup_rowtype_tupdesc_copy(composite, -1); }
 
 bool CanHold(Oid hub_type, Oid plant_type) {
   const Oid narrow = HubType(plant_type);
@@ -116,6 +175,7 @@ void Parameters::Set(int index, Oid type, Datum value, bool is_null) const {
 
 void Decoder::Prepare(Oid type) {
   type_ = type;
+  composite_ = OidIsValid(CompositeIn(type));
   sent_type_ = HubType(type);  // The binary form of an enum is that of its label.
   Oid receive = InvalidOid;
   getTypeBinaryInputInfo(type, &receive, &io_parameter_);
@@ -133,7 +193,8 @@ Datum Decoder::Decode(char* bytes, int length) {
     ereport(ERROR, errcode(ERRCODE_INVALID_BINARY_REPRESENTATION),
             errmsg("a mirror sent a malformed value of type %s", format_type_be(type_)));
   }
-  if (PG_VERSION_NUM < 170000) RequireKnownIntervals(type_, value);
+  if (PG_VERSION_NUM < 170000 && (composite_ || type_ == INTERVALOID || type_ == INTERVALARRAYOID))
+    RequireKnownIntervals(type_, value);
   return value;
 }
 

@@ -14,6 +14,11 @@ bool IsPortable(Oid type);
 // The type that a base type's values cross as: itself if it is portable, and otherwise text.
 Oid HubType(Oid plant_type);
 
+// The hub's composite type that `type` is, or is an array of, or else InvalidOid. Its values cross as they
+// are, since the plants' types have the same fields.
+Oid CompositeIn(Oid type);
+TupleDesc FieldsOf(Oid composite);
+
 // Whether a cast to `hub_type` keeps every value of a plant's base type exactly.
 bool CanHold(Oid hub_type, Oid plant_type);
 
@@ -37,13 +42,15 @@ class Decoder {
  public:
   void Prepare(Oid type);
   Oid type() const { return type_; }
-  Oid sent_type() const { return sent_type_; }
+  // A composite type has another OID on each plant.
+  bool Accepts(Oid sent_type) const { return composite_ || sent_type == sent_type_; }
   // A zero byte must follow the value, as it does in libpq's results.
   Datum Decode(char* bytes, int length);
 
  private:
   Oid type_ = InvalidOid;
   Oid sent_type_ = InvalidOid;
+  bool composite_ = false;
   Oid io_parameter_ = InvalidOid;
   FmgrInfo receive_{};
 };

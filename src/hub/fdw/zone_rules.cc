@@ -1,5 +1,7 @@
 #include "hub/fdw/zone_rules.h"
 
+#include <optional>
+
 extern "C" {
 #include <pgtime.h>
 #include <utils/timestamp.h>
@@ -10,61 +12,81 @@ namespace {
 
 constexpr pg_time_t kYear1800 = -5'364'662'400;
 constexpr pg_time_t kYear2100 = 4'102'444'800;
+constexpr pg_time_t kYear10001 = 253'433'923'200;
+// A timestamp can hold this instant's local time in every zone.
+constexpr pg_time_t kEarliest = (DATETIME_MIN_JULIAN + 8 - UNIX_EPOCH_JDATE) * pg_time_t{SECS_PER_DAY};
 
-// The session's time zone, as an argument of timezone() or date_trunc().
-const char* SessionZoneArgument() {
-  const char* const zone = pg_get_timezone_name(session_timezone);
-  if (pg_strcasecmp(zone, "localtime") == 0) {
-    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-            errmsg("time zone \"localtime\" means another zone on each mirror"),
-            errhint("SET TimeZone to the zone's name."));
-  }
-  // Those functions would take CET for an abbreviation, which has no summer time. A colon asks for the file.
-  bool only_letters = true;
-  for (const char* letter = zone; *letter != '\0'; ++letter)
-    only_letters &= isalpha(static_cast<unsigned char>(*letter)) != 0;
-  return only_letters && !IsOneOf(zone, {"UTC", "GMT"}) ? psprintf(":%s", zone) : zone;
+constexpr const char* kNoOffset = "pgdiode sent no offset for this year";
+
+// The stretch from `start` in which a zone's offset stays the same.
+struct Period {
+  int64 offset_s = 0;
+  std::optional<pg_time_t> end;
+};
+
+Period PeriodFrom(pg_time_t start, const pg_tz* zone) {
+  // At the very instant of the last change that it has stored, PostgreSQL overlooks that the rules go on.
+  const pg_time_t within = start + 1;
+  Period period;
+  int64 next_offset_s = 0;
+  int is_summer = 0;
+  pg_time_t end = 0;
+  const int found =
+      pg_next_dst_boundary(&within, &period.offset_s, &is_summer, &end, &next_offset_s, &is_summer, zone);
+  if (found < 0) elog(ERROR, "could not read the rules of a time zone");
+  if (found > 0) period.end = end;
+  return period;
 }
 
 }  // namespace
 
+// SQL cannot raise an error by itself, so this casts a text that is no interval. A null time gives null.
 const char* ZoneRules::OffsetSql(const char* time, Parameter starts) const {
   if (time == nullptr) return nullptr;
-  return psprintf("$%d[pg_catalog.width_bucket(%s, $%d)]", first_ + kOffsets + 1, time, first_ + starts + 1);
+  return psprintf(
+      "COALESCE($%d[pg_catalog.width_bucket(%s, $%d)], "
+      "(CASE WHEN pg_catalog.isfinite(%s) THEN '%s' END)::pg_catalog.interval)",
+      first_ + kOffsets + 1, time, first_ + starts + 1, time, kNoOffset);
 }
 
-void ZoneRules::SetParameters(const char* zone_name, const Parameters& parameters) const {
-  const bool of_session = strcmp(zone_name, kSessionZone) == 0;
-  pg_tz* const zone = of_session ? session_timezone : pg_tzset(zone_name);
+bool ZoneRules::LacksOffset(int sqlstate, const char* message) {
+  return sqlstate == ERRCODE_INVALID_DATETIME_FORMAT && strstr(message, kNoOffset) != nullptr;
+}
+
+void ZoneRules::SetParameters(const char* zone_name, ZoneYears years, const Parameters& parameters) const {
+  const pg_tz* const zone = strcmp(zone_name, kSessionZone) == 0 ? session_timezone : pg_tzset(zone_name);
   if (zone == nullptr) elog(ERROR, "time zone \"%s\" is gone", zone_name);
-  parameters.Set(first_ + kName, TEXTOID, CStringGetTextDatum(of_session ? SessionZoneArgument() : zone_name),
-                 false);
-  if (IsOneOf(pg_get_timezone_name(zone), {"UTC", "Etc/UTC", "GMT"})) return;
 
   std::array<ArrayBuildState*, kParameterTypes.size()> arrays{};
-  const auto append = [&](Parameter array, Oid type, Datum value) {
-    arrays[array] = accumArrayResult(arrays[array], value, false, type, CurrentMemoryContext);
+  const auto append = [&](TimestampTz start, std::optional<int64> offset_s) {
+    const auto to = [&](Parameter array, Oid type, Datum value, bool is_null = false) {
+      arrays[array] = accumArrayResult(arrays[array], value, is_null, type, CurrentMemoryContext);
+    };
+    const Interval offset{.time = offset_s.value_or(0) * USECS_PER_SEC};
+    to(kOffsets, INTERVALOID, IntervalPGetDatum(&offset), !offset_s);
+    to(kStarts, TIMESTAMPTZOID, TimestampTzGetDatum(start));
+    // PostgreSQL reads a skipped local time by the earlier offset, and a repeated one by the later. So in
+    // both cases an offset applies from the first local time that it gives. None is over 7 days.
+    const int64 to_local = offset_s ? offset.time : -7 * USECS_PER_DAY;
+    to(kLocalStarts, TIMESTAMPOID,
+       TimestampGetDatum(TIMESTAMP_NOT_FINITE(start) ? start : Max(start + to_local, MIN_TIMESTAMP)));
   };
-  // PostgreSQL reads a skipped local time by the earlier offset, and a repeated one by the later. So in both
-  // cases an offset applies from the first local time that it gives.
-  const auto append_start = [&](pg_time_t start, int64 offset_s) {
-    append(kStarts, TIMESTAMPTZOID, TimestampTzGetDatum(time_t_to_timestamptz(start)));
-    append(kLocalStarts, TIMESTAMPOID, TimestampGetDatum(time_t_to_timestamptz(start + offset_s)));
-  };
-  int64 offset_s = 0;
-  for (pg_time_t start = kYear1800; start < kYear2100;) {
-    int64 next_offset_s = 0;
-    int is_summer = 0;
-    pg_time_t next_start = 0;
-    const int found =
-        pg_next_dst_boundary(&start, &offset_s, &is_summer, &next_start, &next_offset_s, &is_summer, zone);
-    if (found < 0) elog(ERROR, "could not read the rules of a time zone");
-    const Interval offset{.time = offset_s * USECS_PER_SEC};
-    append(kOffsets, INTERVALOID, IntervalPGetDatum(&offset));
-    append_start(start, offset_s);
-    start = found == 0 ? kYear2100 : next_start;
+
+  const bool all = years == ZoneYears::kAllTo10000;
+  const pg_time_t first = all ? kEarliest : kYear1800;
+  const pg_time_t limit = all ? kYear10001 : kYear2100;
+  // Most zones had only one offset until after 1800. One that is given as a POSIX rule has no beginning.
+  const Period oldest = PeriodFrom(kEarliest - 366 * pg_time_t{SECS_PER_DAY}, zone);
+  append(DT_NOBEGIN, oldest.offset_s);
+  if (oldest.end && *oldest.end < first) append(MIN_TIMESTAMP, std::nullopt);
+  std::optional<pg_time_t> start = first;
+  while (start && *start < limit) {
+    const Period period = PeriodFrom(*start, zone);
+    append(time_t_to_timestamptz(*start), period.offset_s);
+    start = period.end;
   }
-  append_start(kYear2100, offset_s);
+  if (start) append(time_t_to_timestamptz(*start), std::nullopt);
+  append(DT_NOEND, 0);
   for (const Parameter array : {kOffsets, kStarts, kLocalStarts}) {
     parameters.Set(first_ + array, kParameterTypes[array],
                    makeArrayResult(arrays[array], CurrentMemoryContext), false);

@@ -1,7 +1,7 @@
 // Local time on a mirror, by the hub's rules.
 //
 // Servers have different releases of the time zone database, so one zone's name can mean different offsets.
-// The hub therefore sends the zone's offsets from 1800 to 2099 as parameters.
+// The hub therefore never sends the name, and sends the zone's offsets as parameters.
 #pragma once
 
 #include "hub/fdw/sql_text.h"
@@ -12,25 +12,29 @@ namespace pgdiode::hub {
 // In place of a zone's name: the zone that the session has when the scan runs.
 constexpr const char* kSessionZone = "";
 
-// One zone's parameters in a statement. The methods that return SQL return null if their argument is null,
-// and their SQL gives NULL outside those years and for UTC, where the zone's name must do.
+// The years whose offsets are sent, at least. With summer time, the second takes up to 1 MB.
+enum class ZoneYears { k1800To2099, kAllTo10000 };
+
+// One zone's parameters in a statement. The methods that return SQL return null if their argument is null.
+// Their SQL fails for a time whose offset was not sent.
 class ZoneRules {
  public:
-  static constexpr std::array<Oid, 4> kParameterTypes = {TEXTOID, INTERVALARRAYOID, TIMESTAMPTZARRAYOID,
+  static constexpr std::array<Oid, 3> kParameterTypes = {INTERVALARRAYOID, TIMESTAMPTZARRAYOID,
                                                          TIMESTAMPARRAYOID};
 
   // `first_parameter` is counted from 0.
   explicit ZoneRules(int first_parameter) : first_(first_parameter) {}
 
-  const char* NameSql() const { return psprintf("$%d", first_ + kName + 1); }
   const char* OffsetAtInstantSql(const char* timestamptz) const { return OffsetSql(timestamptz, kStarts); }
   const char* OffsetAtLocalTimeSql(const char* timestamp) const { return OffsetSql(timestamp, kLocalStarts); }
+  // Whether a mirror's error is that failure.
+  static bool LacksOffset(int sqlstate, const char* message);
 
-  void SetParameters(const char* zone_name, const Parameters& parameters) const;
+  void SetParameters(const char* zone_name, ZoneYears years, const Parameters& parameters) const;
 
  private:
-  // The last two say when each offset begins, and when the last one ends.
-  enum Parameter { kName, kOffsets, kStarts, kLocalStarts };
+  // The last two say when each offset begins.
+  enum Parameter { kOffsets, kStarts, kLocalStarts };
 
   const char* OffsetSql(const char* time, Parameter starts) const;
 

@@ -22,7 +22,7 @@ SMALLEST = Options(
 BY_AGE = sorted(servers(), key=major_of)
 HUB_SERVERS = [server for server in servers() if major_of(server) in MAJORS]
 
-needs_hub = pytest.mark.skipif(not HUB_SERVERS, reason="a hub needs PostgreSQL 15 to 18")
+needs_hub = pytest.mark.skipif(not HUB_SERVERS, reason="a hub needs PostgreSQL 15 to 19")
 
 
 @contextlib.contextmanager

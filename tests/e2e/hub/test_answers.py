@@ -113,6 +113,15 @@ _VALUES = {
     "daterange": "[epoch,)",
     "tsrange": "(,)",
     "tstzrange": "[epoch,infinity]",
+    "line": "{1,2,0.1}",
+    "lseg": "[(0,0),(1,0.123)]",
+    "box": "(0,0),(1,0.123)",
+    "path": "[(0,0),(1,0.123)]",
+    "polygon": "((0,0),(1,0.123),(2,0))",
+    "circle": "<(0,0),0.123>",
+    "macaddr8": "0" * 16,
+    **dict.fromkeys(("int4multirange", "int8multirange", "nummultirange"), "{[1,2),[4,)}"),
+    **dict.fromkeys(("datemultirange", "tsmultirange", "tstzmultirange"), "{[epoch,)}"),
     "char(2)[]": "[0:0][1:2]={{a,NULL}}",
 }
 _TYPED = "CREATE TABLE typed AS SELECT " + ", ".join(
@@ -123,7 +132,15 @@ _TYPED = "CREATE TABLE typed AS SELECT " + ", ".join(
 _INSTANTS = """CREATE TABLE instants AS SELECT ts, ts AT TIME ZONE 'UTC' AS local FROM (
   SELECT day + n * interval '30 min' FROM generate_series(-30, 30) n, unnest(
     '{2026-03-08Z, 2026-03-29Z, 2026-04-05Z, 2026-09-06Z, 2026-10-04Z, 2026-10-25Z, 2026-11-01Z, 1945-09-16Z,
-      1800-01-01Z, 2100-01-01Z, -infinity, infinity, NULL}'::timestamptz[]) day) t (ts)"""
+      1800-01-01Z, 2100-01-01Z, 0044-07-15Z BC, 2100-03-14Z, 2150-12-01Z, 2999-07-01Z, 9999-12-31Z,
+      -infinity, infinity, NULL}'::timestamptz[]) day) t (ts)"""
+
+_COMPOSITES = """CREATE DOMAIN level AS float8;
+CREATE TYPE sample AS (ts timestamptz, gone int, value level, "Note" varchar(3));
+ALTER TYPE sample DROP ATTRIBUTE gone;
+CREATE TABLE samples (id int, one sample, many sample[]);
+INSERT INTO samples VALUES (1, ('2026-03-04Z', 10.125, 'é'), '{"(,9,)",NULL}'), (2, (NULL, NULL, NULL), '{}'),
+  (3, NULL, NULL), (4, ('2026-03-04Z', 9, NULL), '{"(2026-01-02Z,0.125,a)"}')"""
 
 _LOCAL = """
 CREATE TABLE assets (historian text, tag int, kind text, label varchar);
@@ -148,7 +165,7 @@ def labs(create_plant):
         collate = 'COLLATE "en-x-icu"' if name != "north" and lab.historian.primary.value(_HAS_ICU) else ""
         columns = _COLUMNS.format(**_PLANTS[name], quality="quality", collate=collate)
         lab.historian.primary.sql(_PLANT.format(**_PLANTS[name], columns=columns, seed=seed / 10))
-        lab.historian.primary.sql(f"{_TYPED}; {_INSTANTS}")
+        lab.historian.primary.sql(f"{_TYPED}; {_INSTANTS}; {_COMPOSITES}")
     return labs
 
 
@@ -183,7 +200,7 @@ def hub(request, labs):
         hub.sql("CREATE DATABASE local")
         with hub.connect(dbname="local") as union:
             _copy_union(labs, union)
-            union.execute(f"{_TYPED}; {_INSTANTS}; {_LOCAL}")
+            union.execute(f"{_TYPED}; {_INSTANTS}; {_COMPOSITES}; {_LOCAL}")
         yield hub
 
 
@@ -253,6 +270,7 @@ _PUSHED_DOWN = {
     "SELECT historian < 'o', count(*) FROM readings WHERE historian < 'o' GROUP BY 1": 1,
     "SELECT count(*) FROM readings WHERE mode IN ('auto', 'manual') GROUP BY mode ORDER BY mode": 2,
     "SELECT sum(counter), avg(counter), stddev(counter) FROM readings": 1,
+    "SELECT sum(counter * -900000000), avg(-counter), stddev(-id) FROM readings": 1,
     "SELECT avg(id), stddev(id), stddev(quality) FROM readings": 1,
     "SELECT historian, avg(value), stddev(value), min(label) FROM guarded GROUP BY 1 ORDER BY 1": 1,
     "SELECT date_trunc('month', ts), count(*) FROM readings GROUP BY 1 ORDER BY 1": 9,
@@ -284,12 +302,43 @@ def test_local_time_follows_the_hubs_rules_whatever_a_mirrors_are(sessions):
         for session in sessions:
             session.execute(f"SET timezone = '{zone}'")
         named = zone if "/" in zone else "UTC"
-        years = "WHERE ts BETWEEN '1802-01-01' AND '2099-01-01'" if zone in differing else ""
-        query = f"""SELECT ts, ts::timestamp, date_trunc('Hours', ts), date_trunc('day', ts),
-            date_trunc('year', ts, '{named}'), local AT TIME ZONE '{named}'
-            FROM instants {years} GROUP BY 1, 2, 3, 4, 5, 6 ORDER BY 1"""
-        _compare(sessions, query, zone)
-        assert "GROUP BY" in str(rows(sessions[0], f"EXPLAIN {query}"))
+        for years in ("WHERE ts BETWEEN '1802-01-01' AND '2099-01-01'", ""):
+            query = f"""SELECT ts, ts::timestamp, date_trunc('Hours', ts), date_trunc('day', ts),
+                date_trunc('year', ts, '{named}'), local AT TIME ZONE '{named}'
+                FROM instants {years} GROUP BY 1, 2, 3, 4, 5, 6 ORDER BY 1"""
+            _compare(sessions, query, zone)
+            assert "GROUP BY" in str(rows(sessions[0], f"EXPLAIN {query}"))
+
+
+def test_times_far_ahead_are_right_or_fail(sessions):
+    ahead = "SELECT count(*), max((day + interval '{} years') AT TIME ZONE '{}') FROM readings"
+    _compare(sessions, ahead.format(90_000, "Asia/Tokyo"))
+    with fails("22008", "cannot work out summer time after the year 10000"):
+        sessions[0].execute(ahead.format(90_000, "Europe/Oslo"))
+    _compare(sessions, "SELECT count(*) FROM readings WHERE ts < '300000-01-01'::date")
+    # The mirrors are asked twice, and must get the join's keys both times.
+    assert _compare(
+        sessions,
+        """SELECT id FROM readings JOIN assets a ON a.tag = id
+        WHERE (day + interval '900 years') AT TIME ZONE 'Europe/Oslo' > ts ORDER BY 1""",
+    )
+
+
+def test_composite_values_are_rows_as_on_the_plants(sessions):
+    for query in (
+        "SELECT DISTINCT id, one::text, many::text, one IS NULL, one IS NOT NULL FROM samples ORDER BY 1",
+        "SELECT min(id), (one).value FROM samples GROUP BY one ORDER BY one",
+        "SELECT DISTINCT id FROM samples WHERE one IS NULL OR (many[1]).value < 1 ORDER BY 1",
+    ):
+        assert _compare(sessions, query)
+
+
+def test_a_join_that_locks_local_rows_needs_only_the_columns_that_it_names(sessions):
+    for query in (
+        "UPDATE assets a SET tag = s.tag FROM setpoints s WHERE s.tag = a.tag RETURNING a.tag",
+        "SELECT tag FROM assets a JOIN setpoints USING (tag) FOR UPDATE OF a",
+    ):
+        assert _compare(sessions, f"WITH locked AS ({query}) SELECT tag FROM locked ORDER BY 1")
 
 
 @pytest.mark.parametrize(

@@ -209,6 +209,30 @@ def test_an_enum_keeps_its_order_while_plants_add_labels(hub, alice, north, sout
     assert hub.sql("TABLE pg_enum") == []
 
 
+def test_no_field_is_misread_while_a_composite_type_changes(hub, alice, north, south):
+    change(north, "CREATE TYPE span AS (low int, high int); CREATE TABLE spans AS SELECT (1, 2)::span AS s")
+    change(south, "CREATE TABLE spans AS SELECT")
+    hub.sync_tables()
+    query = "SELECT (s).low FROM spans ORDER BY 1"
+    assert rows(alice, query) == [(1,), (None,)]
+    for alterations, low in (
+        (['RENAME ATTRIBUTE low TO "a\'; --"', "RENAME ATTRIBUTE high TO low"], 2),
+        (["ADD ATTRIBUTE more text"], 2),
+        (["DROP ATTRIBUTE more, DROP ATTRIBUTE low, ADD ATTRIBUTE low float4"], None),
+    ):
+        change(north, ";".join(f"ALTER TYPE span {each}" for each in alterations))
+        with fails("HV021", 'historian "north" has changed.*field'):
+            alice.execute(query)
+        assert hub.sync_tables() == {"public.spans": "replaced"}
+        assert rows(alice, query) == [(low,), (None,)]
+
+    change(north, "ALTER TYPE span ADD ATTRIBUTE price money")
+    hub.sync_tables()
+    assert columns(hub, "spans") == ["historian text"]
+    assert "the hub lacks a field's type" in rows(alice, _DRIFT, "spans")[0][3]
+    assert hub.sql("TABLE pgdiode.present_composites") == []
+
+
 def test_names_from_the_plants_stay_text(hub, alice, north):
     odd = """a"b'; DROP SCHEMA pgdiode; -- \\ $$ %s {x,y}=é"""
     name = sql.Identifier(odd)
