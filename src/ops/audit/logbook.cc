@@ -1,9 +1,13 @@
 #include "ops/audit/logbook.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <boost/algorithm/hex.hpp>
 #include <sstream>
 
 #include "base/crypto/sha256.h"
+#include "base/fd.h"
 #include "base/text/json.h"
 #include "base/units.h"
 
@@ -24,6 +28,16 @@ std::string HashOf(std::string_view line) {
   return boost::algorithm::hex_lower(std::string(AsText(hash.value())));
 }
 
+// A restore or a drill appends from a process of its own. A simulated disk has no file to lock.
+Result<Fd> LockForAppend(const Path& path) {
+  Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  for (int tries = 200; file && flock(file.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+       Sleep(10ms, {})) {
+    if (--tries == 0) return Fail("another process keeps " + path.string() + " locked");
+  }
+  return file;
+}
+
 }  // namespace
 
 void Logbook::Note(const std::string& event, const std::string& text) {
@@ -39,9 +53,18 @@ Result<> Logbook::Flush() {
   if (entries.empty()) return {};
   // Entries are rare, so the end of the file is read each time, whatever a crash has left there.
   const auto file = TRY(disk_.Open(path_, Disk::Mode::kWrite));
+  const Fd lock = TRY(LockForAppend(path_));
   uint64_t size = TRY(file->Size());
-  // A try that failed is written over. This one begins with the same bytes, and is no shorter.
-  if (failed_from_ <= size && size <= failed_to_) size = failed_from_;
+  // A try that failed is written over. This one begins with the same bytes, and is no shorter. What another
+  // process has appended since is left alone.
+  if (failed_from_ <= size && size - failed_from_ <= failed_lines_.size()) {
+    Bytes found(size - failed_from_);
+    TRY(file->Read(failed_from_, found));
+    const auto ours_or_lost = [](uint8_t byte, char ours) {
+      return byte == 0 || byte == static_cast<uint8_t>(ours);
+    };
+    if (std::equal(found.begin(), found.end(), failed_lines_.begin(), ours_or_lost)) size = failed_from_;
+  }
   Bytes tail(std::min<uint64_t>(size, kTail));
   TRY(file->Read(size - tail.size(), tail));
   std::string_view last = AsText(tail);
@@ -55,11 +78,11 @@ Result<> Logbook::Flush() {
     lines += line;
   }
   failed_from_ = size;
-  failed_to_ = size + lines.size();
+  failed_lines_ = lines;
   TRY(file->Write(size, AsBytes(lines)));
   TRY(file->Sync());
   TRY(disk_.SyncDirectory(path_.parent_path()));
-  failed_from_ = failed_to_ = 0;
+  failed_lines_.clear();
   waiting_.With([&](std::deque<Entry>& waiting) {
     waiting.erase(waiting.begin(), waiting.begin() + std::ssize(entries));
   });

@@ -11,7 +11,7 @@
 
 namespace pgdiode {
 
-// Thread-safe.
+// Thread-safe, and several processes may append to one file.
 class Logbook {
  public:
   static constexpr const char* kFileName = "logbook";
@@ -48,8 +48,8 @@ class Logbook {
   const Path path_;
   Guarded<std::deque<Entry>> waiting_;
   std::mutex flush_mutex_;
-  uint64_t failed_from_ = 0;  // The part of the file that the last Flush() may have written, if it failed.
-  uint64_t failed_to_ = 0;
+  std::string failed_lines_;  // What the last Flush() may have written, if it failed, and where.
+  uint64_t failed_from_ = 0;
 };
 
 }  // namespace pgdiode

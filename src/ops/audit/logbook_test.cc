@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/fakes/memory_disk.h"
+#include "tests/testing/postgres_server.h"
 #include "tests/testing/text_edits.h"
 
 namespace pgdiode {
@@ -80,6 +81,40 @@ TEST(LogbookTest, FailedTriesLeaveNeitherRepeatsNorTornLines) {
     EXPECT_EQ(ReadFrom(disk).entries.size(), 20) << seed;
     EXPECT_EQ(ReadFrom(disk).faults(), 0) << seed;
   }
+}
+
+TEST(LogbookTest, WritersOfOneFileLoseNoEntry) {
+  const ScratchDirectory scratch;
+  {
+    Threads writers;
+    for (int writer = 0; writer < 4; ++writer) {
+      writers.Start("writer", [&](const std::stop_token&) {
+        Logbook logbook(RealDisk(), scratch.path());
+        for (int i = 0; i < 25; ++i) {
+          logbook.Note("drill", std::string(4000, 'x'));
+          while (!logbook.Flush()) continue;
+        }
+      });
+    }
+  }
+  const Logbook::Contents contents = Logbook::Parse(RealDisk().ReadFile(scratch.path() / "logbook").value());
+  EXPECT_EQ(contents.entries.size(), 100);
+  EXPECT_EQ(contents.faults(), 0);
+}
+
+TEST(LogbookTest, ARetryKeepsWhatAnotherWriterHasAppended) {
+  MemoryDisk disk;
+  ASSERT_TRUE(disk.MakeDirectories("/data"));
+  Logbook mirror(disk, "/data");
+  Logbook drill(disk, "/data");
+  mirror.Note("halt", std::string(4000, 'x'));
+  disk.SetFaults({.write = 1});
+  ASSERT_FALSE(mirror.Flush());
+  disk.SetFaults({});
+  drill.Note("drill", "passed");
+  ASSERT_TRUE(drill.Flush());
+  ASSERT_TRUE(mirror.Flush());
+  EXPECT_EQ(ReadFrom(disk).entries.size(), 2);
 }
 
 TEST(LogbookTest, AChangedOrRemovedLineShows) {

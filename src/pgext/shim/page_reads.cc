@@ -9,6 +9,7 @@
 
 #include "pgext/shared/read_runs.h"
 #include "pgext/shared/shim.h"
+#include "pgext/shim/snapshot_reads.h"
 #include "pgext/shim/verified_calls.h"
 
 namespace pgdiode {
@@ -21,6 +22,7 @@ constinit ReadRuns runs;
 }  // namespace
 
 ssize_t ReadPages(int fd, const iovec* parts, int count, off_t offset) {
+  if (IsSnapshotFile(fd)) return ReadThroughSnapshot(fd, parts, count, offset);
   PrefetchPageMap(fd, offset);
   const int64_t began = UptimeNs();
   const ssize_t size = count == 1 ? syscall(SYS_pread64, fd, parts->iov_base, parts->iov_len, offset)

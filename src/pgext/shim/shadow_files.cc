@@ -22,6 +22,7 @@
 #include "pgext/shared/shim.h"
 #include "pgext/shim/bulletin_calls.h"
 #include "pgext/shim/named_files.h"
+#include "pgext/shim/snapshot_reads.h"
 #include "pgext/shim/storage_calls.h"
 
 namespace pgdiode {
@@ -94,7 +95,10 @@ int Open(const char* path, int flags, unsigned mode) asm("open");
 int Open(const char* path, int flags, unsigned mode) {
   Buffer shadow;
   const char* chosen = Choose(path, shadow);
-  return chosen == nullptr || !pgdiode::MayOpen(chosen) ? -1 : pgdiode::OpenInStorage(chosen, flags, mode);
+  if (chosen == nullptr || !pgdiode::MayOpen(chosen)) return -1;
+  const int fd = pgdiode::OpenInStorage(chosen, flags, mode);
+  pgdiode::NoteOpenedInSnapshot(fd, flags);
+  return fd;
 }
 
 void* OpenStream(const char* path, const char* mode) asm("fopen");

@@ -12,6 +12,7 @@
 
 #include "pgext/shim/inherited.h"
 #include "pgext/shim/page_reads.h"
+#include "pgext/shim/snapshot_reads.h"
 
 namespace pgdiode {
 namespace {
@@ -205,6 +206,7 @@ void PrefetchPageMap(int fd, off_t offset) {
 }
 
 void NoteCut(const char* path, off_t length) {
+  CutSnapshotFile(path, length);
   if (shared != nullptr) shared->Cut(shared->Find(path), PageAt(length));
 }
 
@@ -244,6 +246,7 @@ ssize_t ReadParts(int fd, const iovec* parts, int count, off_t offset) {
 
 ssize_t ReadOn(int fd, void* data, size_t size) {
   const iovec part{data, size};
+  if (pgdiode::IsSnapshotFile(fd)) return pgdiode::ReadOnThroughSnapshot(fd, part);
   const off_t offset = pgdiode::OffsetInCopy(fd);
   const ssize_t got = syscall(SYS_read, fd, data, size);
   return offset < 0 ? got : pgdiode::CheckRead(fd, {&part, 1}, offset, got);
@@ -261,12 +264,14 @@ off_t Seek(int fd, off_t offset, int from) {
 }
 
 int Cut(int fd, off_t length) {
+  pgdiode::CutSnapshotFile(fd, length);
   if (const pgdiode::PageLedger::File file = pgdiode::FileOf(fd))
     pgdiode::shared->Cut(file, pgdiode::PageAt(length));
   return static_cast<int>(syscall(SYS_ftruncate, fd, length));
 }
 
 int Close(int fd) {
+  pgdiode::NoteClosedInSnapshot(fd);
   if (pgdiode::FileOf(fd)) pgdiode::open_files[fd] = {};
   return static_cast<int>(syscall(SYS_close, fd));
 }

@@ -18,15 +18,23 @@ constexpr size_t kMaxAlarms = 100;  // Readers can raise as many as they like.
 
 }  // namespace
 
-Custodian::Custodian(const Custody::Options& options, WalFeed& feed, std::function<void()> on_damage)
+Custodian::Custodian(const Custody::Options& options, WalFeed& feed, std::function<void()> on_damage,
+                     const std::optional<PastInstance>& past)
     : scrub_within_(options.scrub_within),
+      lay_out_past_(past ? past->lay_out_files : nullptr),
       tap_(feed, options.pgdata),
+      feed_(past ? feed : tap_),
       on_damage_(std::move(on_damage)),
       custody_(std::make_unique<Custody>(options, tap_)) {}
 
 Result<> Custodian::Clear(const std::stop_token& stop) {
   const Shared before = shared_.Get();
   if (before.condemned) return Fail(*before.damage);
+  if (lay_out_past_) {
+    overlay_ = TRY(lay_out_past_());
+    shared_.With([](Shared& shared) { shared.summary.checks_reads = true; });
+    return {};
+  }
   const auto progress = [&](std::string doing) {
     shared_.With([&](Shared& shared) { shared.checking = std::move(doing); });
   };
@@ -54,15 +62,18 @@ Result<> Custodian::Clear(const std::stop_token& stop) {
 }
 
 int Custodian::page_map() {
+  if (lay_out_past_) return overlay_;
   return custody_.With([](const auto& custody) { return custody->page_map(); });
 }
 
 void Custodian::Guard() {
+  if (lay_out_past_) return;
   shared_.With([](Shared& shared) { shared.cleared = true; });
   thread_ = StartThread("standby-files", [this](const std::stop_token& stop) { Watch(stop); });
 }
 
 void Custodian::Release() {
+  if (lay_out_past_) return;
   shared_.With([](Shared& shared) { shared.cleared = shared.consistent = false; });
   thread_ = {};
   Signal done;
@@ -144,6 +155,7 @@ void Custodian::NoteStatus(const StandbyStatus& status) {
 }
 
 void Custodian::NoteRepeatedFailure(const std::string& complaint) {
+  if (lay_out_past_) return;
   // Files that the server checks itself, and directories that are gone. Its WAL is simply streamed again.
   static const std::regex of_its_files(
       "references to invalid pages|two-phase state|checksum does not match value stored in file|replication "

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "postgres/files/custody.h"
+#include "postgres/standby/access/past_instance.h"
 #include "postgres/standby/feed/wal_tap.h"
 #include "postgres/standby/process/replay_delay.h"
 #include "postgres/standby/standby.h"
@@ -10,11 +11,13 @@ namespace pgdiode {
 // Runs the Custody of one data directory around each start of its standby, and says what it finds.
 class Custodian {
  public:
-  // `on_damage` may be called from any thread.
-  Custodian(const Custody::Options& options, WalFeed& feed, std::function<void()> on_damage);
+  // `on_damage` may be called from any thread. A server of the past has no Custody: each start gets new files
+  // from the vault, which checks them itself.
+  Custodian(const Custody::Options& options, WalFeed& feed, std::function<void()> on_damage,
+            const std::optional<PastInstance>& past = {});
 
   // The standby must get its WAL from here.
-  WalFeed& feed() { return tap_; }
+  WalFeed& feed() { return feed_; }
 
   // For the supervisor's thread. The standby may start only if Clear() succeeds. Guard() follows its start,
   // and Release() its end.
@@ -73,7 +76,10 @@ class Custodian {
   void NoteDamage(const std::string& what);
 
   const Duration scrub_within_;
+  const std::function<Result<int>()> lay_out_past_;
+  int overlay_ = -1;  // What that last returned.
   WalTap tap_;
+  WalFeed& feed_;
   const std::function<void()> on_damage_;
   Guarded<std::unique_ptr<Custody>> custody_;  // Held while the disk works.
   mutable Guarded<Shared> shared_;

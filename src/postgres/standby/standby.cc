@@ -12,8 +12,10 @@
 #include "postgres/files/take_in.h"
 #include "postgres/standby/access/settings_choice.h"
 #include "postgres/standby/custodian.h"
+#include "postgres/standby/past_standby.h"
 #include "postgres/standby/process/libraries.h"
 #include "postgres/standby/process/programs.h"
+#include "postgres/standby/process/running_standby.h"
 #include "postgres/standby/process/sandbox.h"
 #include "postgres/standby/readers/fitness.h"
 #include "postgres/standby/watch.h"
@@ -22,9 +24,6 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kFirstStateWithin = 1s;
-
-// The superuser that last logged in. Replay may be far from the one that the plant now names.
-constexpr const char* kSuperuserNote = "superuser";
 
 // The Supervisor's shell: it starts, observes and stops postmasters as that decides.
 class SupervisedStandby final : public Standby {
@@ -35,8 +34,9 @@ class SupervisedStandby final : public Standby {
         directory_(std::move(directory)),
         own_feed_(feed),
         shared_(Shared(inventory, directory_.ReadNote(kSuperuserNote))),
-        custodian_({directory_.path(), config_.layout, version, config_.scrub_within, config_.peers}, feed,
-                   [this] { EndServer(); }),
+        custodian_(
+            {directory_.path(), config_.layout, version, config_.scrub_within, config_.peers}, feed,
+            [this] { EndServer(); }, directory_.past()),
         thread_(StartThread("standby", [this](const std::stop_token& stop) { Run(stop); })) {}
 
   StandbyStatus Status() const override {
@@ -336,6 +336,11 @@ class SupervisedStandby final : public Standby {
 
 Result<std::unique_ptr<Standby>> Standby::Start(StandbyConfig config, const Inventory& inventory,
                                                 WalFeed& feed) {
+  return StartStandby(std::move(config), std::nullopt, inventory, feed);
+}
+
+Result<std::unique_ptr<Standby>> StartStandby(StandbyConfig config, std::optional<PastInstance> past,
+                                              const Inventory& inventory, WalFeed& feed) {
   if (geteuid() == 0) {
     return Fail("a mirror cannot run as root, because PostgreSQL refuses to",
                 "run it as an ordinary user that owns " + config.pgdata.string());
@@ -345,7 +350,7 @@ Result<std::unique_ptr<Standby>> Standby::Start(StandbyConfig config, const Inve
   const std::string major = fmt::format("{}\n", inventory.version / 10000);
   if (WasTakenIn(config.pgdata) && RealDisk().ReadFile(config.pgdata / "PG_VERSION").value_or("") != major)
     TRY(RealDisk().ReplaceFile(config.pgdata / "PG_VERSION", major));
-  DataDirectory directory = TRY(DataDirectory::Open(config));
+  DataDirectory directory = TRY(DataDirectory::Open(config, std::move(past)));
   const int version = TRY(VersionOfPrograms(directory.bin_dir()));
   directory.bulletin().PostState("starting", "", Now() + kFirstStateWithin);
   return std::make_unique<SupervisedStandby>(std::move(config), std::move(directory), version, inventory,

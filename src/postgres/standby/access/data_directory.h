@@ -8,6 +8,7 @@
 #include "base/fd.h"
 #include "base/thread.h"
 #include "postgres/standby/access/answerability.h"
+#include "postgres/standby/access/past_instance.h"
 #include "postgres/standby/access/roles.h"
 #include "postgres/standby/access/standby_config.h"
 #include "postgres/standby/process/bulletin.h"
@@ -27,11 +28,12 @@ inline Duration ConflictPatience(StandbyConfig::Role role) {
 class DataDirectory {
  public:
   // Takes the directory for this object alone, and finds the programs of its major version.
-  static Result<DataDirectory> Open(const StandbyConfig& config);
+  static Result<DataDirectory> Open(const StandbyConfig& config, std::optional<PastInstance> past = {});
 
   const Path& path() const { return config_.pgdata; }
   const Path& bin_dir() const { return config_.bin_dir; }
   int major_version() const { return major_version_; }
+  const std::optional<PastInstance>& past() const { return past_; }
   const WalSocket& wal_socket() const { return wal_socket_; }
   // For the private socket. If the path is long, it is good only while this object lives.
   std::string Conninfo(const std::string& user, const std::string& database) const;
@@ -72,6 +74,7 @@ class DataDirectory {
   uint16_t port() const { return config_.port != 0 ? config_.port : 5432; }
 
   StandbyConfig config_;
+  std::optional<PastInstance> past_;
   int major_version_ = 0;
   Fd lock_;  // On the socket's directory.
   WalSocket wal_socket_;

@@ -27,6 +27,13 @@ bool MayOnlyVacuum(const CatalogChange& change) {
   return (change.drops_files || change.like_vacuum) && change.functions == 0 && !change.languages;
 }
 
+Admissions Among(Admissions admissions, const RightsOverride::Logins& logins) {
+  std::erase_if(admissions, [&](const Admission& one) {
+    return !logins.contains({one.role_name, one.database_name});
+  });
+  return admissions;
+}
+
 }  // namespace
 
 Gate::Gate(const DataDirectory& directory, Postmaster& server, std::string reader_group, Connect connect,
@@ -36,7 +43,9 @@ Gate::Gate(const DataDirectory& directory, Postmaster& server, std::string reade
       reader_group_(std::move(reader_group)),
       connect_(std::move(connect)),
       observe_(std::move(observe)),
-      wake_(wake) {}
+      wake_(wake) {
+  if (directory.past() && directory.past()->rights) override_ = directory.past()->rights();
+}
 
 void Gate::Shared::Pass(const CatalogCommit& commit, bool sensitive, bool grant) {
   catalog_commit = std::max(catalog_commit, commit.end);
@@ -124,6 +133,7 @@ Result<> Gate::Tend(Connection& session, Lsn replayed, bool admit, const Refusal
   // What we read of the catalogs stays true only if no sensitive commit is on its way.
   if (!seen.guarding || replayed < seen.sensitive_commit) return {};
 
+  if (override_) TRY(FollowOverride(session, refusals));
   if (!audited_at_ || *audited_at_ < seen.grant_commit) return Audit(session, replayed, refusals);
   if (*audited_at_ < seen.catalog_commit && Now() >= next_audit_) {
     const Result<> audited = Audit(session, replayed, refusals);
@@ -151,6 +161,23 @@ Result<> Gate::Tend(Connection& session, Lsn replayed, bool admit, const Refusal
   open_ = admit;
   shared_.With([](Shared& shared) { shared.tended = Now(); });
   return release ? Release(session, seen, refusals) : Result<>();
+}
+
+// Those whom it shuts out come back only after the catalogs have been audited and read again.
+Result<> Gate::FollowOverride(Connection& session, const Refusals& refusals) {
+  const Result<bool> changed = override_->Update(
+      session, connect_,
+      [&](const RightsOverride::Logins& logins) { return Allow(Among(allowed_, logins), refusals); });
+  if (changed && !*changed) return {};
+  audited_at_.reset();
+  grants_read_at_.reset();
+  ++override_changes_;
+  if (!changed) {
+    TRY(Allow({}, refusals));
+    return Fail(changed.error());
+  }
+  TrySettings(session, replayed_);
+  return {};
 }
 
 Result<> Gate::ReleaseUnread(Lsn replayed) {
@@ -215,7 +242,12 @@ Result<> Gate::ChooseAnew(Connection& session, Lsn replayed, const Shared& seen,
                            !refused_for_settings_.Places().empty();
     next_roles_read_ = Now() + (unsettled ? kUnsettledInterval : kRolesInterval);
   }
+  if (override_) {
+    // It says who may enter which database, in place of pg_shdepend.
+    for (const auto& database : roles_.databases) roles_.granted_in[kPublic].insert(database.first);
+  }
   readers_ = ChooseReaders(roles_, reader_group_);
+  if (override_) readers_.admissions = Among(readers_.admissions, override_->logins());
   if (ahead_->unreported) {
     readers_.warnings.emplace_back(
         "the sender has not reported the readers' rights since the plant's catalogs changed, so a revoked "

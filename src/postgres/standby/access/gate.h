@@ -55,7 +55,8 @@ class Gate {
   bool busy() const;
   const Admissions& admissions() const { return readers_.admissions; }
   // The end of the last commit that changed a catalog, once it has been replayed.
-  Lsn last_change() const { return last_change_; }
+  // Each change by a RightsOverride adds one.
+  Lsn last_change() const { return last_change_ + override_changes_; }
   const std::vector<std::string>& warnings() const { return readers_.warnings; }
 
  private:
@@ -86,6 +87,7 @@ class Gate {
     void Pass(const CatalogCommit& commit, bool sensitive, bool grant);
   };
 
+  Result<> FollowOverride(Connection& session, const Refusals& refusals);
   void AuditHeld(Connection& session, Shared& seen, const Refusals& refusals);
   Result<> Audit(Connection& session, Lsn replayed, const Refusals& refusals);
   Result<> ChooseAnew(Connection& session, Lsn replayed, const Shared& seen, bool urgent);
@@ -106,6 +108,8 @@ class Gate {
   Signal& wake_;
   mutable Guarded<Shared> shared_;
 
+  std::unique_ptr<RightsOverride> override_;  // Only in a server of the past.
+  uint64_t override_changes_ = 0;
   Lsn replayed_ = 0;
   Lsn last_change_ = 0;
   std::optional<Lsn> audited_at_;

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 
 #include <boost/algorithm/string/replace.hpp>
+#include <iomanip>
+#include <sstream>
 
 namespace pgdiode {
 
@@ -34,6 +36,16 @@ Path SocketHost(const Path& directory, const Fd& opened) {
   const std::string& plain = directory.native();
   if (plain.size() <= 90 && plain.find(',') == std::string::npos) return plain;
   return fmt::format("/proc/{}/fd/{}", getpid(), opened.get());
+}
+
+std::string SocketConninfo(const Path& host, uint16_t port, const std::string& user,
+                           const std::string& database) {
+  const auto quote = [](const std::string& value) {
+    std::ostringstream quoted;
+    quoted << std::quoted(value, '\'');
+    return quoted.str();
+  };
+  return fmt::format("host={} port={} user={} dbname={}", quote(host), port, quote(user), quote(database));
 }
 
 bool IsServerReady(const Path& pgdata) {

@@ -16,6 +16,8 @@ Result<> PutFile(const Path& path, std::string_view text);
 
 // libpq's `host` for a socket in `directory`, which must stay `opened`.
 Path SocketHost(const Path& directory, const Fd& opened);
+std::string SocketConninfo(const Path& host, uint16_t port, const std::string& user,
+                           const std::string& database);
 
 // Whether postmaster.pid says that the server accepts connections.
 bool IsServerReady(const Path& pgdata);

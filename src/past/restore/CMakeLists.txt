@@ -1,0 +1,1 @@
+pgdiode_library(past_restore USES mirror standby TEST_USES testing)

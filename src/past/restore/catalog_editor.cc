@@ -1,0 +1,183 @@
+#include "past/restore/catalog_editor.h"
+
+#include <fmt/ranges.h>
+
+#include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string/replace.hpp>
+#include <iomanip>
+#include <sstream>
+
+namespace pgdiode {
+namespace {
+
+using Columns = std::map<std::string, std::string>;  // An empty value is NULL.
+using Oids = std::map<std::string, Oid>;
+
+// OIDs need be unique only within one catalog. These are counted down from here.
+constexpr Oid kLastOid = 4'000'000'000;
+constexpr const char* kBootstrapSuperuser = "10";
+
+// Names may be in any encoding, so they travel in hexadecimal, and rows are chosen by numbers alone.
+std::string Encode(const Columns& columns) {
+  std::string text;
+  for (const auto& [name, value] : columns)
+    text += fmt::format("{}{}{}{}", name, value.empty() ? "" : "=", value, '\0');
+  return boost::algorithm::hex(text);
+}
+
+Result<> Insert(Connection& session, const std::string& catalog, const Columns& columns) {
+  TRY(session.Query("SELECT binary_upgrade_set_missing_value($1::regclass, '', $2)",
+                    {catalog, Encode(columns)}));
+  return {};
+}
+
+// With no columns, it deletes the rows.
+Result<> Update(Connection& session, std::string_view catalog, std::string_view where,
+                const Columns& columns) {
+  TRY(session.Query(
+      fmt::format("SELECT count(binary_upgrade_set_missing_value(tableoid, ctid::text, $1)) FROM {} WHERE {}",
+                  catalog, where),
+      {Encode(columns)}));
+  return {};
+}
+
+Result<std::string> FreeOid(Connection& session, std::string_view catalog) {
+  return session.QueryValue(
+      fmt::format("SELECT max(n) FROM generate_series({1} - (SELECT count(*) FROM {0}), {1}) n "
+                  "WHERE n::oid NOT IN (SELECT oid FROM {0})",
+                  catalog, kLastOid));
+}
+
+Result<std::string> OidOf(const Oids& roles, const std::string& role) {
+  const auto found = roles.find(role);
+  if (found == roles.end()) return Fail(fmt::format("there is no role {}", role));
+  return std::to_string(found->second);
+}
+
+Result<> WriteMemberships(Connection& session, const Oids& roles, const std::string& member,
+                          const RoleDefinition& definition) {
+  TRY(Update(session, "pg_auth_members", "member = " + member, {}));
+  for (const auto& [group, membership] : definition.member_of) {
+    Columns row = {{"roleid", TRY(OidOf(roles, group))},
+                   {"member", member},
+                   {"grantor", kBootstrapSuperuser},
+                   {"admin_option", "f"}};
+    if (session.server_version() >= 160000) {
+      row["oid"] = TRY(FreeOid(session, "pg_auth_members"));
+      row["inherit_option"] = fmt::to_string(membership.inherit);
+      row["set_option"] = fmt::to_string(membership.set);
+    } else if (!membership.set) {
+      continue;  // Before version 16, every member may use SET ROLE.
+    }
+    TRY(Insert(session, "pg_auth_members", row));
+  }
+  return {};
+}
+
+Result<> WriteSettings(Connection& session, const std::string& role, const RoleDefinition& definition) {
+  TRY(Update(session, "pg_db_role_setting", "setrole = " + role, {}));
+  Oids databases = TRY(ReadOpenDatabases(session));
+  databases[""] = 0;
+  for (const auto& [database, settings] : definition.settings) {
+    if (!databases.contains(database)) continue;
+    TRY(Insert(
+        session, "pg_db_role_setting",
+        {{"setdatabase", std::to_string(databases[database])}, {"setrole", role}, {"setconfig", settings}}));
+  }
+  return {};
+}
+
+// The text of an aclitem[] with the grants on one column, or on the whole object.
+std::string Acl(const Privileges& privileges, int column) {
+  const auto name = [](const std::string& role) {
+    return role.empty() ? "" : '"' + boost::replace_all_copy(role, "\"", "\"\"") + '"';
+  };
+  std::ostringstream items;
+  for (const Grant& grant : privileges.grants) {
+    if (grant.column != column) continue;
+    if (items.tellp() > 0) items << ',';
+    items << std::quoted(fmt::format("{}={}/{}", name(grant.role), grant.privilege, name(privileges.owner)));
+  }
+  return '{' + items.str() + '}';
+}
+
+Result<> WriteColumnGrants(Connection& session, Oid relation, const Privileges& had,
+                           const Privileges& wanted) {
+  std::map<int, std::string> columns;
+  for (const Grant& grant : wanted.grants) columns[grant.column] = grant.column_name;
+  columns.erase(0);
+  if (std::ranges::any_of(had.grants, &Grant::column))
+    TRY(Update(session, "pg_attribute", fmt::format("attrelid = {} AND attacl IS NOT NULL", relation),
+               {{"attacl", ""}}));
+  for (const auto& [number, name] : columns) {
+    TRY(Update(session, "pg_attribute",
+               fmt::format("attrelid = {} AND attnum = {} AND namesend(attname) = decode('{}', 'hex')",
+                           relation, number, boost::algorithm::hex(name)),
+               {{"attacl", Acl(wanted, number)}}));
+  }
+  return {};
+}
+
+struct CatalogOfKind {
+  const char* name;
+  const char* owner;
+  const char* acl;
+};
+
+CatalogOfKind CatalogOf(ObjectId::Kind kind) {
+  static const std::map<ObjectId::Kind, CatalogOfKind> catalogs = {
+      {ObjectId::kDatabase, {"pg_database", "datdba", "datacl"}},
+      {ObjectId::kSchema, {"pg_namespace", "nspowner", "nspacl"}},
+      {ObjectId::kRelation, {"pg_class", "relowner", "relacl"}},
+      {ObjectId::kFunction, {"pg_proc", "proowner", "proacl"}},
+      {ObjectId::kLargeObject, {"pg_largeobject_metadata", "lomowner", "lomacl"}}};
+  return catalogs.at(kind);
+}
+
+}  // namespace
+
+Result<> WriteRoles(Connection& session, const RoleDefinitions& roles) {
+  const std::string own = TRY(session.QueryValue("SELECT session_user"));
+  RoleDefinitions had = TRY(ReadRoleDefinitions(session));
+  Oids oids = TRY(ReadRoleOids(session));
+  for (const auto& [name, role] : roles) {
+    if (name == own || had[name].attributes == role.attributes) continue;
+    if (oids.contains(name)) {
+      TRY(Update(session, "pg_authid", fmt::format("oid = {}", oids[name]), role.attributes));
+      continue;
+    }
+    Columns row = role.attributes;
+    row["oid"] = TRY(FreeOid(session, "pg_authid"));
+    row["rolname"] = name;
+    TRY(Insert(session, "pg_authid", row));
+  }
+  oids = TRY(ReadRoleOids(session));
+  for (const auto& [name, role] : roles) {
+    const std::string oid = TRY(OidOf(oids, name));
+    if (had[name].member_of != role.member_of) TRY(WriteMemberships(session, oids, oid, role));
+    if (had[name].settings != role.settings) TRY(WriteSettings(session, oid, role));
+  }
+  return {};
+}
+
+Result<> WritePrivileges(Connection& session, const std::map<ObjectId, Privileges>& wanted) {
+  const Oids roles = TRY(ReadRoleOids(session));
+  // One query serves all that get the same, as thousands of partitions may.
+  std::map<std::pair<ObjectId::Kind, Columns>, std::vector<Oid>> batches;
+  for (const auto& [id, object] : TRY(ReadObjects(session, BuiltIns::kAll))) {
+    const auto found = wanted.find(id);
+    if (found == wanted.end() || found->second == object.privileges) continue;
+    const Privileges& privileges = found->second;
+    const CatalogOfKind catalog = CatalogOf(id.kind);
+    const Columns row = {{catalog.owner, TRY(OidOf(roles, privileges.owner))},
+                         {catalog.acl, Acl(privileges, 0)}};
+    batches[{id.kind, row}].push_back(id.oid);
+    TRY(WriteColumnGrants(session, id.oid, object.privileges, privileges));
+  }
+  for (const auto& [edit, oids] : batches)
+    TRY(Update(session, CatalogOf(edit.first).name, fmt::format("oid = ANY ('{{{}}}')", fmt::join(oids, ",")),
+               edit.second));
+  return {};
+}
+
+}  // namespace pgdiode

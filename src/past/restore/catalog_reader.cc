@@ -1,0 +1,134 @@
+#include "past/restore/catalog_reader.h"
+
+#include <fmt/ranges.h>
+
+namespace pgdiode {
+namespace {
+
+constexpr std::array kRoleAttributes = {"rolsuper",    "rolinherit",     "rolcreaterole", "rolcreatedb",
+                                        "rolcanlogin", "rolreplication", "rolbypassrls",  "rolconnlimit",
+                                        "rolpassword", "rolvaliduntil"};
+
+// The options are new in version 16. Read through JSON, a missing column is NULL.
+constexpr const char* kMemberships = R"(
+  SELECT r.rolname, pg_get_userbyid(roleid), bool_or(coalesce((j->'inherit_option')::bool, rolinherit)),
+    bool_or(coalesce((j->'set_option')::bool, true))
+  FROM pg_auth_members m JOIN pg_authid r ON r.oid = member, to_jsonb(m) j GROUP BY 1, 2)";
+
+constexpr const char* kRoleSettings = R"(
+  SELECT rolname, datname, setconfig FROM pg_db_role_setting JOIN pg_authid r ON r.oid = setrole
+    LEFT JOIN pg_database d ON d.oid = setdatabase)";
+
+// A row for each grant, or one without any. $1 is whether to list built-in functions with default privileges.
+// Definitions are digests of stored trees, since pg_get_viewdef() would wait for the plant's locks.
+constexpr const char* kObjects = R"(
+  WITH objects (kind, oid, name, schema, owner, acl, definition, flag, attnum, attname) AS (
+    SELECT 'r', c.oid, nspname || '.' || relname, relnamespace, relowner,
+      coalesce(relacl, acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner)),
+      CASE WHEN c.oid < 16384 THEN NULL
+        WHEN relkind IN ('v', 'm') THEN (SELECT concat(ev_action, CASE relkind WHEN 'v' THEN reloptions END)
+          FROM pg_rewrite WHERE ev_class = c.oid AND ev_type = '1')
+        WHEN relrowsecurity THEN concat(relforcerowsecurity, ARRAY(
+          SELECT concat(polpermissive, polroles::regrole[], polqual) COLLATE "C" FROM pg_policy
+          WHERE polrelid = c.oid AND polcmd IN ('r', '*') ORDER BY 1)) END,
+      c.oid IN (SELECT inhrelid FROM pg_inherits), 0, ''
+    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relpersistence <> 't'
+    UNION ALL
+    SELECT 'f', oid, oid::regprocedure::text, pronamespace, proowner, coalesce(proacl, acldefault('f', proowner)),
+      CASE WHEN oid >= 16384 THEN (prosecdef, prosrc, probin, prosqlbody, proconfig)::text END, prosecdef, 0, ''
+    FROM pg_proc WHERE $1 OR oid >= 16384 OR proacl IS NOT NULL
+    UNION ALL
+    SELECT 'n', oid, nspname::text, 0, nspowner, coalesce(nspacl, acldefault('n', nspowner)), NULL, false, 0, ''
+    FROM pg_namespace
+    UNION ALL
+    SELECT 'L', oid, oid::text, 0, lomowner, coalesce(lomacl, acldefault('L', lomowner)), NULL, false, 0, ''
+    FROM pg_largeobject_metadata
+    UNION ALL
+    SELECT 'd', oid, datname::text, 0, datdba, coalesce(datacl, acldefault('d', datdba)), NULL, false, 0, ''
+    FROM pg_database WHERE datname = current_database()
+    UNION ALL
+    SELECT 'r', attrelid, '', 0, 0, attacl, NULL, false, attnum, attname::text
+    FROM pg_attribute WHERE attacl IS NOT NULL AND NOT attisdropped)
+  SELECT kind, oid, name, schema, pg_get_userbyid(owner), sha256(textsend(definition)), flag, attnum, attname,
+    CASE WHEN grantee <> 0 THEN pg_get_userbyid(grantee) END,
+    CASE privilege_type WHEN 'SELECT' THEN 'r' WHEN 'USAGE' THEN 'U' WHEN 'EXECUTE' THEN 'X' WHEN 'CONNECT' THEN 'c' END
+  FROM objects LEFT JOIN aclexplode(nullif(acl, '{}')) ON privilege_type IN ('SELECT', 'USAGE', 'EXECUTE', 'CONNECT'))";
+
+constexpr const char* kPoliciesThatReadTables = R"(
+  SELECT polrelid FROM pg_policy p JOIN pg_class c ON c.oid = polrelid
+  WHERE relrowsecurity AND polcmd IN ('r', '*') AND strpos(polqual, ':relid ') > 0)";
+
+constexpr const char* kDependents = R"(
+  SELECT CASE refclassid WHEN 'pg_class'::regclass THEN 'r' ELSE 'f' END, refobjid, kind, dependent
+  FROM pg_depend JOIN (
+      SELECT tableoid, oid, 'r', ev_class FROM pg_rewrite WHERE ev_type = '1'
+      UNION ALL SELECT tableoid, oid, 'r', polrelid FROM pg_policy WHERE polcmd IN ('r', '*')
+      UNION ALL SELECT tableoid, oid, 'f', oid FROM pg_proc) users (classid, objid, kind, dependent)
+    USING (classid, objid)
+  WHERE refclassid IN ('pg_class'::regclass, 'pg_proc'::regclass) AND refobjid >= 16384 GROUP BY 1, 2, 3, 4)";
+
+Result<Oid> ParseOid(const std::string& text) { return static_cast<Oid>(TRY(ParseInteger(text))); }
+
+Result<ObjectId> ParseId(const std::string& kind, const std::string& oid) {
+  return ObjectId{static_cast<ObjectId::Kind>(kind.at(0)), TRY(ParseOid(oid))};
+}
+
+Result<std::map<std::string, Oid>> ReadOids(Connection& session, const char* query) {
+  std::map<std::string, Oid> oids;
+  for (const Row& row : TRY(session.Query(query))) oids[row[0]] = TRY(ParseOid(row[1]));
+  return oids;
+}
+
+}  // namespace
+
+Result<RoleDefinitions> ReadRoleDefinitions(Connection& session) {
+  RoleDefinitions roles;
+  for (const Row& row : TRY(session.Query(
+           fmt::format("SELECT rolname, {} FROM pg_authid", fmt::join(kRoleAttributes, ", "))))) {
+    for (size_t at = 0; at < kRoleAttributes.size(); ++at)
+      roles[row[0]].attributes[kRoleAttributes.at(at)] = row[at + 1];
+  }
+  for (const Row& row : TRY(session.Query(kMemberships)))
+    roles[row[0]].member_of[row[1]] = {.inherit = row[2] == "t", .set = row[3] == "t"};
+  for (const Row& row : TRY(session.Query(kRoleSettings))) roles[row[0]].settings[row[1]] = row[2];
+  return roles;
+}
+
+Result<std::map<std::string, Oid>> ReadRoleOids(Connection& session) {
+  return ReadOids(session, "SELECT rolname, oid FROM pg_authid");
+}
+
+Result<std::map<std::string, Oid>> ReadOpenDatabases(Connection& session) {
+  return ReadOids(session,
+                  "SELECT datname, oid FROM pg_database WHERE datallowconn AND datconnlimit NOT IN (-2, 0)");
+}
+
+Result<CatalogObjects> ReadObjects(Connection& session, BuiltIns built_ins) {
+  CatalogObjects objects;
+  for (const Row& row : TRY(session.Query(kObjects, {built_ins == BuiltIns::kAll ? "t" : "f"}))) {
+    const ObjectId id = TRY(ParseId(row[0], row[1]));
+    CatalogObject& object = objects[id];
+    const auto column = static_cast<int>(TRY(ParseInteger(row[7])));
+    if (!row[10].empty()) object.privileges.grants.insert({column, row[8], row[9], row[10][0]});
+    if (column != 0) continue;
+    object.name = row[2];
+    object.schema = TRY(ParseOid(row[3]));
+    object.privileges.owner = row[4];
+    object.definition = row[5];
+    (id.kind == ObjectId::kFunction ? object.security_definer : object.is_child) = row[6] == "t";
+  }
+  for (const Row& row : TRY(session.Query(kPoliciesThatReadTables)))
+    objects[TRY(ParseId("r", row[0]))].policy_reads_tables = true;
+  std::erase_if(objects, [](const auto& entry) { return entry.second.name.empty(); });  // Temporary tables.
+  return objects;
+}
+
+Result<Dependents> ReadDependents(Connection& session) {
+  Dependents dependents;
+  for (const Row& row : TRY(session.Query(kDependents)))
+    dependents.emplace(TRY(ParseId(row[0], row[1])), TRY(ParseId(row[2], row[3])));
+  return dependents;
+}
+
+}  // namespace pgdiode

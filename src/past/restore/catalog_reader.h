@@ -1,0 +1,37 @@
+// Reads roles and privileges from a server's catalogs, as a superuser. No query locks a user's table.
+#pragma once
+
+#include "past/restore/privileges.h"
+#include "postgres/client/connection.h"
+
+namespace pgdiode {
+
+struct RoleDefinition {
+  struct Membership {
+    bool inherit = true;
+    bool set = true;
+
+    bool operator==(const Membership&) const = default;
+  };
+
+  // Columns of pg_authid, as text. An empty one is NULL.
+  std::map<std::string, std::string> attributes;
+  std::map<std::string, Membership> member_of;
+  std::map<std::string, std::string> settings;  // An array of them for each database. "" stands for all.
+
+  bool operator==(const RoleDefinition&) const = default;
+};
+using RoleDefinitions = std::map<std::string, RoleDefinition>;  // By name.
+
+Result<RoleDefinitions> ReadRoleDefinitions(Connection& session);
+// The OIDs of roles, or of databases, by name.
+Result<std::map<std::string, Oid>> ReadRoleOids(Connection& session);
+Result<std::map<std::string, Oid>> ReadOpenDatabases(Connection& session);
+
+// The objects of the session's database, and that database itself. With `kOnlyChanged`, it leaves out the
+// 3,000 built-in functions that have default privileges.
+enum class BuiltIns { kAll, kOnlyChanged };
+Result<CatalogObjects> ReadObjects(Connection& session, BuiltIns built_ins);
+Result<Dependents> ReadDependents(Connection& session);
+
+}  // namespace pgdiode

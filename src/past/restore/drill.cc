@@ -1,0 +1,119 @@
+#include "past/restore/drill.h"
+
+#include <random>
+
+#include "base/units.h"
+#include "past/restore/snapshot_files.h"
+#include "past/restore/target.h"
+#include "postgres/standby/process/running_standby.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr int kMostDraws = 1000;
+
+// The last column says whether a B-tree has an entry for every row.
+constexpr const char* kTables = R"(
+  SELECT t.oid::regclass, relkind <> 't' AND t.oid >= 16384, EXISTS (
+    SELECT FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_am a ON a.oid = i.relam
+    WHERE indrelid = t.oid AND indisvalid AND indpred IS NULL AND amname = 'btree')
+  FROM pg_class t WHERE relkind IN ('r', 'm', 't') AND relpersistence = 'p' AND relispopulated)";
+
+struct Totals {
+  uint64_t tables = 0;  // These are the plant's own, without the catalogs.
+  uint64_t rows = 0;
+  uint64_t indexed_tables = 0;
+};
+
+Result<int64_t> CountRows(Connection& session, const std::string& table, bool by_index,
+                          const std::stop_token& stop) {
+  TRY(session.Query(fmt::format("SET enable_seqscan = {}; SET enable_indexscan = {}", !by_index, by_index)));
+  TRY(session.Send("SELECT count(*) FROM ONLY " + table));
+  while (!TRY(session.Answers(Now() + 100ms))) {
+    if (stop.stop_requested()) return Fail("it was interrupted");
+  }
+  return ParseInteger(TRY(OnlyRow(TRY(session.Finish()), 1))[0]);
+}
+
+Result<> CheckTables(Connection& session, Totals& totals, const std::stop_token& stop) {
+  TRY(session.Query("SET lock_timeout = '1min'; SET enable_bitmapscan = off"));
+  for (const Row& table : TRY(session.Query(kTables))) {
+    const int64_t rows = TRY(CountRows(session, table[0], /*by_index=*/false, stop));
+    const int64_t entries =
+        table[2] == "t" ? TRY(CountRows(session, table[0], /*by_index=*/true, stop)) : rows;
+    if (entries != rows)
+      return Fail(fmt::format("{} has {} rows, and its index has {}", table[0], rows, entries));
+    if (table[1] != "t") continue;
+    ++totals.tables;
+    totals.rows += rows;
+    totals.indexed_tables += table[2] == "t";
+  }
+  return {};
+}
+
+// The vault checks the seal of all that it reads. Returns the size.
+Result<uint64_t> ReadSnapshot(RestoreSource& source, const OnRestoreProgress& progress,
+                              const std::stop_token& stop) {
+  uint64_t total = 0;
+  uint64_t done = 0;
+  for (const auto& [name, size] : source.listing().files) total += size;
+  for (const auto& [name, size] : source.listing().files) {
+    TRY(ReadSnapshotFile(source, name, size, [&](uint64_t /*offset*/, ByteView part) {
+      progress(done += part.size(), total);
+      return stop.stop_requested() ? Fail("it was interrupted") : Result<>();
+    }));
+  }
+  return total;
+}
+
+}  // namespace
+
+Result<RestorePlan> DrawMoment(Vault& vault, uint64_t seed) {
+  const std::vector<VaultSpan> spans = TRY(vault.Spans());
+  if (spans.empty()) return Fail("the vault holds no moment that can be restored", "see `pgdiode past`");
+  std::vector<int64_t> microseconds;
+  microseconds.reserve(spans.size());
+  for (const VaultSpan& span : spans) microseconds.push_back((span.to - span.from) / 1us + 1);
+  std::mt19937_64 random(seed);
+  std::discrete_distribution<size_t> which(microseconds.begin(), microseconds.end());
+  for (int draws = 1;; ++draws) {
+    const size_t at = which(random);
+    const WallTime time =
+        spans[at].from + std::uniform_int_distribution<int64_t>(0, microseconds[at] - 1)(random) * 1us;
+    const RestoreAnswer answer = TRY(vault.Find({time, spans[at].period}));
+    if (const auto* plan = std::get_if<RestorePlan>(&answer)) return *plan;
+    const auto& refusal = std::get<RestoreRefusal>(answer);
+    if (refusal.reason != RestoreRefusal::kAmbiguous || draws == kMostDraws) return Fail(refusal.error);
+  }
+}
+
+Result<std::string> CheckRestore(const RestorePlan& plan, RestoreSource& source, const PastServer& server,
+                                 const OnRestoreProgress& progress, const std::stop_token& stop) {
+  const uint64_t bytes = TRY(ReadSnapshot(source, progress, stop));
+  const Connect connect = TRY(ConnectToRunningStandby(server.pgdata()));
+  Result<Connection> first = connect("postgres");
+  Connection home = TRY(first ? std::move(first) : connect("template1"));
+  const Row reached =
+      TRY(OnlyRow(TRY(home.Query("SELECT pg_last_wal_replay_lsn(), pg_last_xact_replay_timestamp() > $1",
+                                 {FormatExactTime(plan.time)})),
+                  2));
+  if (TRY(ParseLsn(reached[0])) != plan.stop) return Fail("replay stopped at " + reached[0]);
+  if (reached[1] == "t") return Fail("a later commit was replayed");
+
+  Totals totals;
+  const auto databases = TRY(ReadOpenDatabases(home));
+  for (const auto& [database, oid] : databases) {
+    Connection session = TRY(connect(database));
+    if (const Result<> checked = CheckTables(session, totals, stop); !checked)
+      return Fail(fmt::format("in database {}: {}", database, checked.error().message));
+  }
+  return fmt::format(
+      "verified {} of snapshot, replayed {} of signed WAL, and read {} rows in {} tables of {} databases. "
+      "The {} "
+      "tables with a B-tree have as many entries as rows",
+      FormatBytes(static_cast<double>(bytes)),
+      FormatBytes(static_cast<double>(plan.stop - plan.snapshot.start)), totals.rows, totals.tables,
+      databases.size(), totals.indexed_tables);
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,87 @@
+#include "past/restore/past_rights.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "past/restore/catalog_editor.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr size_t kMostNamesListed = 10;
+
+// Whether a role and all of its groups are the same in all that bears on an open session.
+bool IsUnchanged(const std::string& name, const RoleDefinitions& before, const RoleDefinitions& after) {
+  std::set<std::string> seen;
+  for (std::vector<std::string> next = {name}; !next.empty();) {
+    const std::string role = std::move(next.back());
+    next.pop_back();
+    if (!seen.insert(role).second) continue;
+    if (!before.contains(role) || !after.contains(role) || before.at(role) != after.at(role)) return false;
+    for (const auto& [group, membership] : after.at(role).member_of) next.push_back(group);
+  }
+  return true;
+}
+
+std::string ClosedWarning(const std::string& database, std::vector<std::string> names) {
+  const size_t count = names.size();
+  names.resize(std::min(count, kMostNamesListed));
+  return fmt::format(
+      "in database {}, readers may not read {}{}: dropped or redefined since, or under a policy that reads "
+      "other tables. Hint: --allow NAME opens one to those who could read it then",
+      database, fmt::join(names, ", "),
+      count > names.size() ? fmt::format(" and {} more", count - names.size()) : "");
+}
+
+}  // namespace
+
+Result<bool> PastRights::Update(Connection& session, const Connect& connect, const AdmitOnly& admit_only) {
+  const std::shared_ptr<const TodaysRights> today = poller_.Latest().value_or(nullptr);
+  if (today == written_) return false;
+
+  // A session keeps a role that it has set, and outlives its password. So those whose roles change go first.
+  const std::shared_ptr<const TodaysRights> before = std::exchange(written_, nullptr);
+  Logins staying = std::exchange(logins_, {});
+  std::erase_if(staying, [&](const auto& login) {
+    return !today || !today->logins.contains(login) || !IsUnchanged(login.first, before->roles, today->roles);
+  });
+  TRY(admit_only(staying));
+  if (!today) return true;
+  TRY(Write(*today, session, connect));
+  written_ = today;
+  logins_ = today->logins;
+  std::erase_if(logins_, [&](const auto& login) { return !originals_.contains(login.second); });
+  return true;
+}
+
+Result<> PastRights::Write(const TodaysRights& today, Connection& session, const Connect& connect) {
+  TRY(WriteRoles(session, today.roles));
+  std::set<std::string> unknown = allowed_;
+  for (const auto& [database, oid] : TRY(ReadOpenDatabases(session))) {
+    if (!today.databases.contains(database)) continue;
+    Connection inside = TRY(connect(database));
+    if (!originals_.contains(database)) {
+      Original original{TRY(ReadObjects(inside, BuiltIns::kAll))};
+      original.dependents = TRY(ReadDependents(inside));
+      originals_[database] = std::move(original);
+    }
+    const Original& then = originals_[database];
+    const PrivilegePlan plan =
+        PlanPrivileges(then.objects, then.dependents, today.databases.at(database), allowed_);
+    TRY(WritePrivileges(inside, plan.privileges));
+    if (!plan.closed.empty()) Warn(ClosedWarning(database, plan.closed));
+    for (const auto& [id, object] : then.objects) {
+      if (id.kind == ObjectId::kRelation) unknown.erase(object.name);
+    }
+  }
+  for (const std::string& name : unknown)
+    Warn(fmt::format("--allow {} names no table or view of that time. Hint: give SCHEMA.NAME, without quotes",
+                     name));
+  return {};
+}
+
+void PastRights::Warn(const std::string& warning) {
+  if (warned_.insert(warning).second) spdlog::warn("{}", warning);
+}
+
+}  // namespace pgdiode

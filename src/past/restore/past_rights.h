@@ -1,0 +1,35 @@
+#pragma once
+
+#include "past/restore/todays_rights.h"
+
+namespace pgdiode {
+
+// Keeps the catalogs of one postmaster of the past in step with today's rights.
+class PastRights final : public RightsOverride {
+ public:
+  // `allowed` is as for PlanPrivileges(). `poller` must outlive this.
+  PastRights(const RightsPoller& poller, std::set<std::string> allowed)
+      : poller_(poller), allowed_(std::move(allowed)) {}
+
+  Result<bool> Update(Connection& session, const Connect& connect, const AdmitOnly& admit_only) override;
+  const Logins& logins() const override { return logins_; }
+
+ private:
+  // A database as replay left it.
+  struct Original {
+    CatalogObjects objects;
+    Dependents dependents;
+  };
+
+  Result<> Write(const TodaysRights& today, Connection& session, const Connect& connect);
+  void Warn(const std::string& warning);
+
+  const RightsPoller& poller_;
+  const std::set<std::string> allowed_;
+  std::map<std::string, Original> originals_;
+  std::shared_ptr<const TodaysRights> written_;  // Null unless the catalogs have all of it.
+  Logins logins_;
+  std::set<std::string> warned_;
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,119 @@
+#include "past/restore/past_server.h"
+
+#include <fmt/ranges.h>
+
+#include "base/net/endpoint.h"
+#include "past/restore/past_rights.h"
+#include "past/restore/target.h"
+#include "postgres/standby/past_standby.h"
+#include "postgres/standby/process/spell.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kRound = 20ms;
+constexpr Duration kStateLasts = 1min;
+// With all its WAL, a server that still lets nobody in is waiting for a record that will never come.
+constexpr Duration kPatienceAtStop = 30s;
+
+std::string Obstacles(const StandbyStatus& status) {
+  std::vector<std::string> all = status.warnings;
+  if (!status.awaiting.empty()) all.push_back(status.awaiting.substr(0, status.awaiting.find(". Hint: ")));
+  return all.empty() ? "PostgreSQL accepts no connection" : fmt::to_string(fmt::join(all, "; "));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<PastServer>> PastServer::Restore(const RestorePlan& plan, RestoreSource& source,
+                                                        Options options, const OnRestoreProgress& progress,
+                                                        const std::stop_token& stop) {
+  std::unique_ptr<PastServer> server(new PastServer(plan, source));
+  TRY(server->Start(std::move(options)));
+  TRY(server->AwaitRestored(progress, stop));
+  return server;
+}
+
+Result<> PastServer::Start(Options options) {
+  StandbyConfig& config = options.standby;
+  if (config.port != 0)
+    TRY(WithHint(Listen({config.host, config.port}),
+                 "give --listen an address of this machine, and a free port"));
+  directory_ = TRY(WorkDirectory::Make(options.work_dir));
+  files_.Set(TRY(SparseFiles::LayOut(source_, pgdata())));
+
+  config.pgdata = pgdata();
+  config.layout = plan_.layout;
+  config.role = StandbyConfig::kAudit;
+  PastInstance past{FormatExactTime(plan_.time), [this] { return LayOutFiles(); }};
+  if (config.port != 0) {
+    rights_.emplace(options.mirror_data_dir);
+    past.rights = [this, allowed = options.allowed] {
+      return std::make_unique<PastRights>(*rights_, allowed);
+    };
+  }
+  standby_ = TRY(StartStandby(std::move(config), past, TRY(ParseInventory(plan_.inventory)), feed_));
+  standby_->Abandon();  // No shutdown need write anything.
+  thread_.Every("past-state", kRound, [this] { Tend(); });
+  return {};
+}
+
+// A server that has crashed may have left pages with today's rights, on which no WAL can be replayed.
+Result<int> PastServer::LayOutFiles() {
+  if (std::exchange(files_used_, true)) files_.Set(TRY(SparseFiles::LayOut(source_, pgdata())));
+  return files_.Get()->descriptor();
+}
+
+bool PastServer::IsRestored(const StandbyStatus& status) const {
+  return status.consistent && status.replayed == plan_.stop && !status.adopting;
+}
+
+void PastServer::Tend() {
+  const std::lock_guard one_at_a_time(tend_mutex_);
+  const StandbyStatus status = standby_->Status();
+  const bool restored = IsRestored(status);
+  standby_->Publish(restored ? "past" : "restoring",
+                    fmt::format("{} the database as it was at {} (position {})",
+                                restored ? "this is" : "it is replaying to reach",
+                                FormatExactTime(plan_.time), FormatLsn(plan_.stop)),
+                    Now() + kStateLasts);
+  if (restored) standby_->Admit(status.starts, plan_.stop);
+}
+
+Result<> PastServer::AwaitRestored(const OnRestoreProgress& progress, const std::stop_token& stop) {
+  const Lsn start = plan_.snapshot.start;
+  const auto fail = [&](const Error& cause) {
+    return Fail(fmt::format("cannot restore {}: {}", FormatExactTime(plan_.time), cause.message), cause.hint);
+  };
+  Lsn replayed = 0;
+  for (Spell at_stop; Sleep(kRound / 4, stop);) {
+    const StandbyStatus status = standby_->Status();
+    if (const auto failure = vault_failure()) return fail(*failure);
+    if (status.stuck) return fail(*status.stuck);
+    if (IsRestored(status)) {
+      Tend();
+      return {};
+    }
+    at_stop.Set(feed_.exhausted() && std::exchange(replayed, status.replayed) == status.replayed);
+    if (at_stop.Over(kPatienceAtStop))
+      return fail(
+          {Obstacles(status), "choose a time a little earlier or later, or restore this one with --out"});
+    progress(std::max(status.replayed, start) - start, plan_.stop - start);
+  }
+  return fail({"it was interrupted"});
+}
+
+Result<> PastServer::CheckOpen() const {
+  if (!rights_) return Fail("it has no address for readers", "give --listen");
+  TRY(rights_->Latest());
+  const StandbyStatus status = standby_->Status();
+  if (status.open) return {};
+  if (const auto& fault = status.stuck ? status.stuck : status.unanswerable) return Fail(*fault);
+  return Fail(Error{"the server is opening", "", kOpening});
+}
+
+std::optional<Error> PastServer::vault_failure() const {
+  const std::optional<Error> of_wal = feed_.failure();
+  return of_wal ? of_wal : files_.Get()->failure();
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,97 @@
+#include "past/restore/privileges.h"
+
+#include <algorithm>
+
+namespace pgdiode {
+namespace {
+
+constexpr Oid kFirstNormalObjectId = 16384;
+
+// What stands for an object of the past in today's catalogs.
+struct Successors {
+  std::vector<const CatalogObject*> objects;  // The one with its OID, the one with its name, or both.
+  bool exact = false;                         // One object has both.
+};
+
+class SuccessorFinder {
+ public:
+  explicit SuccessorFinder(const CatalogObjects& today) : today_(today) {
+    for (const auto& [id, object] : today) by_name_[{id.kind, object.name}] = &object;
+  }
+
+  Successors Of(ObjectId id, const CatalogObject& then) const {
+    Successors found;
+    // One that has moved to another schema may have been put out of reach, whatever its own grants say.
+    if (const auto same = today_.find(id); same != today_.end() && same->second.schema == then.schema) {
+      found = {{&same->second}, same->second.name == then.name};
+      if (found.exact) return found;
+    }
+    if (const auto named = by_name_.find({id.kind, then.name}); named != by_name_.end())
+      found.objects.push_back(named->second);
+    return found;
+  }
+
+ private:
+  const CatalogObjects& today_;
+  std::map<std::pair<ObjectId::Kind, std::string_view>, const CatalogObject*> by_name_;
+};
+
+// The objects whose old definition may show what today's hides, and all that use them.
+std::set<ObjectId> Outdated(const CatalogObjects& then, const Dependents& dependents,
+                            const SuccessorFinder& finder) {
+  std::vector<ObjectId> next;
+  for (const auto& [id, object] : then) {
+    if (object.policy_reads_tables) next.push_back(id);
+    for (const CatalogObject* successor : finder.Of(id, object).objects) {
+      if (successor->definition != object.definition) next.push_back(id);
+    }
+  }
+  std::set<ObjectId> outdated;
+  while (!next.empty()) {
+    const ObjectId id = next.back();
+    next.pop_back();
+    if (!outdated.insert(id).second) continue;
+    for (auto [at, end] = dependents.equal_range(id); at != end; ++at) next.push_back(at->second);
+  }
+  return outdated;
+}
+
+// What was granted then, and still is on each successor.
+Privileges Common(Privileges then, const Successors& successors) {
+  for (const CatalogObject* successor : successors.objects) {
+    then.owner = successor->privileges.owner;
+    std::erase_if(then.grants,
+                  [&](const Grant& grant) { return !successor->privileges.grants.contains(grant); });
+  }
+  return then;
+}
+
+}  // namespace
+
+PrivilegePlan PlanPrivileges(const CatalogObjects& then, const Dependents& dependents,
+                             const CatalogObjects& today, const std::set<std::string>& allowed) {
+  const SuccessorFinder finder(today);
+  const std::set<ObjectId> outdated = Outdated(then, dependents, finder);
+  PrivilegePlan plan;
+  for (const auto& [id, object] : then) {
+    const Successors successors = finder.Of(id, object);
+    const bool gone =
+        successors.objects.empty() && (id.oid >= kFirstNormalObjectId || id.kind == ObjectId::kLargeObject);
+    // A schema holds no rows, and any other function reads with its caller's rights.
+    const bool shows_data =
+        id.kind == ObjectId::kRelation || id.kind == ObjectId::kLargeObject || object.security_definer;
+    const bool in_doubt = shows_data && (gone || outdated.contains(id));
+
+    Privileges& privileges = plan.privileges[id];
+    privileges = successors.exact && !in_doubt ? successors.objects[0]->privileges
+                                               : Common(object.privileges, successors);
+    if (!in_doubt || (id.kind == ObjectId::kRelation && allowed.contains(object.name))) continue;
+    const bool had_readers = std::ranges::any_of(
+        privileges.grants, [&](const Grant& grant) { return grant.role != privileges.owner; });
+    if (id.kind == ObjectId::kRelation && had_readers && !object.is_child) plan.closed.push_back(object.name);
+    privileges.grants.clear();
+  }
+  return plan;
+}
+
+}  // namespace pgdiode

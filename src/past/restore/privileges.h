@@ -1,0 +1,72 @@
+// Who may read what in one database, and what that makes of an earlier state of it.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "postgres/wal/rights.h"
+
+namespace pgdiode {
+
+struct ObjectId {
+  enum Kind : char { kDatabase = 'd', kSchema = 'n', kRelation = 'r', kFunction = 'f', kLargeObject = 'L' };
+
+  Kind kind = kRelation;  // The letters are those of acldefault().
+  Oid oid = 0;
+
+  auto operator<=>(const ObjectId&) const = default;  // NOLINT(modernize-use-nullptr): a false alarm
+};
+
+// A privilege that lets a role read. Roles go by name, since an OID can be used again after a fork.
+struct Grant {
+  int column = 0;  // 0 for the whole object.
+  std::string column_name;
+  std::string role;      // Empty for PUBLIC.
+  char privilege = 'r';  // As in an aclitem: SELECT, USAGE, EXECUTE or CONNECT.
+
+  bool operator==(const Grant&) const = default;
+  bool operator<(const Grant& other) const {
+    return std::tie(column, column_name, role, privilege) <
+           std::tie(other.column, other.column_name, other.role, other.privilege);
+  }
+};
+
+struct Privileges {
+  std::string owner;
+  std::set<Grant> grants;
+
+  bool operator==(const Privileges&) const = default;
+};
+
+struct CatalogObject {
+  std::string name;  // With its schema's.
+  Oid schema = 0;
+  Privileges privileges;
+  // A digest of all else that decides what a reader gets from it: a view's query, a table's row security, or
+  // a function's body.
+  std::string definition;
+  bool security_definer = false;
+  bool is_child = false;             // A partition, or a table that inherits.
+  bool policy_reads_tables = false;  // So its rights are partly in those tables' rows.
+
+  bool operator==(const CatalogObject&) const = default;
+};
+using CatalogObjects = std::map<ObjectId, CatalogObject>;
+// For each object, the views, functions and tables with policies that use it.
+using Dependents = std::multimap<ObjectId, ObjectId>;
+
+struct PrivilegePlan {
+  std::map<ObjectId, Privileges> privileges;  // For each object of the past.
+  // The relations that are closed because nothing today says who may read them, but for children.
+  std::vector<std::string> closed;
+};
+
+// The privileges that today's give to the objects of the past, by the rules of docs/past.md. `allowed` names
+// the relations that the operator has opened. No I/O.
+PrivilegePlan PlanPrivileges(const CatalogObjects& then, const Dependents& dependents,
+                             const CatalogObjects& today, const std::set<std::string>& allowed);
+
+}  // namespace pgdiode

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string_view>
+#include <variant>
+
+#include "base/clock.h"
+#include "postgres/wal/lsn.h"
+
+namespace pgdiode {
+
+// Reads what a user gives for `--at`: a WAL position, or a time in one of the forms of docs/past.md. It
+// refuses a time that could mean two moments, or none, and then the hint says what to type.
+Result<std::variant<WallTime, Lsn>> ParseRestoreTarget(std::string_view text, WallTime now);
+
+// As PostgreSQL prints it in UTC, with every microsecond: "2027-01-05 19:03:00.25+00".
+std::string FormatExactTime(WallTime time);
+
+}  // namespace pgdiode

@@ -1,0 +1,14 @@
+#include "base/bytes.h"
+#include "past/restore/target.h"
+
+using namespace pgdiode;
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  const WallTime now(1'800'000'000s);
+  const auto target = ParseRestoreTarget(AsText({data, size}), now);
+  const WallTime* const time = target ? std::get_if<WallTime>(&*target) : nullptr;
+  // An offset can lead out of the range of years.
+  if (time == nullptr || *time < WallTime(100'000'000s) || *time > WallTime(4'000'000'000s)) return 0;
+  CHECK(ParseRestoreTarget(FormatExactTime(*time), now).value() == *target);
+  return 0;
+}

@@ -1,0 +1,75 @@
+#include "past/restore/target.h"
+
+#include <gmock/gmock.h>
+
+namespace pgdiode {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+// The time in UTC, the position, or the refusal. It is now 2027-01-05 20:03:00 UTC.
+std::string Read(std::string_view text) {
+  const auto target = ParseRestoreTarget(text, WallTime(1'799'179'380s));
+  if (!target) return target.error().Text();
+  const WallTime* const time = std::get_if<WallTime>(&*target);
+  return time != nullptr ? FormatExactTime(*time) : FormatLsn(std::get<Lsn>(*target));
+}
+
+TEST(RestoreTarget, ReadsATimeAsPeopleAndProgramsWriteIt) {
+  for (const char* text : {"2027-01-05 14:03:00-05",
+                           "2027-01-05 14:03-05:00",
+                           "2027-01-05 14:03:00 -0500",
+                           "2027-01-05T19:03:00Z",
+                           "2027-01-05t19:03:00.000z",
+                           "2027-1-5 19:03 utc",
+                           "2027/01/05 19:03:00 GMT",
+                           "2027-01-06 00:33+05:30",
+                           "2027-01-05 14:03:00 EST",
+                           "2027-01-05 2:03 PM EST",
+                           "2027-01-06 12:03am +5",
+                           " '2027-01-05 20:03 CET'\n",
+                           "2027-01-05 14:03 America/New_York",
+                           "2027-01-05 16:03 America/Argentina/Buenos_Aires",
+                           "Tue Jan  5 19:03:00 UTC 2027",
+                           "Tue Jan  5 04:03:00 PM -03 2027",
+                           "Tue, 05 Jan 2027 14:03:00 -0500",
+                           "5 January 2027 19:03 UTC",
+                           "January 5, 2027, 2:03 pm EST",
+                           "05-Jan-2027 19:03:00 UTC",
+                           "@1799175780",
+                           "1 hour ago",
+                           "60min ago",
+                           "3600 seconds ago"}) {
+    EXPECT_EQ(Read(text), "2027-01-05 19:03:00+00") << text;
+  }
+  EXPECT_EQ(Read("2027-01-05 19:03:10.12345+00"), "2027-01-05 19:03:10.12345+00");
+  EXPECT_EQ(Read("2027-01-05 19:03:00,123456789+00:00"), "2027-01-05 19:03:00.123456+00");
+  EXPECT_EQ(Read("2027-07-05 14:03 America/New_York"), "2027-07-05 18:03:00+00");
+  EXPECT_EQ(Read("2027-01-05 Europe/Berlin"), "2027-01-04 23:00:00+00");
+  EXPECT_EQ(Read("2a/7F000000"), "2A/7F000000");
+}
+
+TEST(RestoreTarget, RefusesWhatCouldMeanTwoMoments) {
+  EXPECT_THAT(Read("2027-01-05 14:03"),
+              AllOf(HasSubstr("no time zone"), HasSubstr("2027-01-05 14:03:00+00:00")));
+  EXPECT_THAT(Read("2026-11-01 01:30 America/New_York"),
+              AllOf(HasSubstr("occurred twice"), HasSubstr("01:30:00-04:00"), HasSubstr("01:30:00-05:00")));
+  EXPECT_THAT(Read("01/05/2027 14:03 UTC"), HasSubstr("the day or the month first"));
+  for (const char* zone : {"CST", "IST", "UTC+2", "Mars/Olympus", "../../../etc/localtime", "+25"})
+    EXPECT_THAT(Read(std::string("2027-01-05 14:03 ") + zone), HasSubstr("is not a time zone, or has more"));
+}
+
+TEST(RestoreTarget, RefusesWhatMeansNoMoment) {
+  EXPECT_THAT(Read("2027-03-14 02:30 America/New_York"),
+              AllOf(HasSubstr("skipped"), HasSubstr("01:59:59-05:00"), HasSubstr("03:00:00-04:00")));
+  EXPECT_THAT(Read("2027-02-29 10:00Z"), HasSubstr("no such date"));
+  EXPECT_THAT(Read("9999-01-01 10:00Z"), HasSubstr("no such date"));
+  EXPECT_THAT(Read("2027-01-05 24:10Z"), HasSubstr("no such time"));
+  EXPECT_THAT(Read("2027-01-05 13:10 pm UTC"), HasSubstr("no such time"));
+  for (const char* text : {"", "yesterday", "14:03 UTC", "2A/"})
+    EXPECT_THAT(Read(text), HasSubstr("give one like"));
+}
+
+}  // namespace
+}  // namespace pgdiode

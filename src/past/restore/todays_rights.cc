@@ -1,0 +1,100 @@
+#include "past/restore/todays_rights.h"
+
+#include "mirror/succession.h"
+#include "postgres/standby/process/running_standby.h"
+
+namespace pgdiode {
+namespace {
+
+using Logins = RightsOverride::Logins;
+
+constexpr Duration kPollInterval = 250ms;
+constexpr Duration kObjectsInterval = 1s;
+constexpr int kObjectsShare = 5;  // With very many tables, their privileges are read a fifth of the time.
+
+// The mirror's pg_hba.conf is its whole verdict on who may log in now. The first rule that matches counts.
+constexpr const char* kLogins = R"(
+  WITH rules AS MATERIALIZED (SELECT * FROM pg_hba_file_rules)
+  SELECT role, db FROM rules a, unnest(user_name) role, unnest(database) db
+  WHERE auth_method = 'scram-sha-256' AND NOT EXISTS (
+    SELECT FROM rules r WHERE r.auth_method = 'reject' AND r.line_number < a.line_number
+      AND r.user_name && ARRAY[role, 'all'] AND r.database && ARRAY[db, 'all']))";
+
+// All but `databases`.
+Result<TodaysRights> ReadLoginsAndRoles(Connection& session) {
+  TodaysRights rights{.roles = TRY(ReadRoleDefinitions(session))};
+  const auto databases = TRY(ReadOpenDatabases(session));
+  std::set<std::string> readers;
+  for (const Row& row : TRY(session.Query(kLogins))) {
+    if (!databases.contains(row[1])) continue;
+    rights.logins.emplace(row[0], row[1]);
+    readers.insert(row[0]);
+  }
+  if (readers.empty() && TRY(session.QueryValue("SHOW pgdiode.state")) != "live")
+    return Fail("the mirror is closed to readers");
+  for (auto& [name, role] : rights.roles) {
+    if (!readers.contains(name)) role.attributes["rolpassword"].clear();
+  }
+  return rights;
+}
+
+}  // namespace
+
+RightsPoller::RightsPoller(Path mirror_data_dir) : data_dir_(std::move(mirror_data_dir)) {
+  Poll();
+  thread_.Every("past-rights", kPollInterval, [this] { Poll(); });
+}
+
+Result<std::shared_ptr<const TodaysRights>> RightsPoller::Latest() const {
+  const Answer answer = answer_.Get();
+  if (Now() < answer.valid_until) return answer.rights;
+  return Fail("no running mirror can say what today's rights are: " +
+                  (answer.last_failure.message.empty() ? "it does not answer" : answer.last_failure.message),
+              "readers can log in once the mirror is open");
+}
+
+void RightsPoller::Poll() {
+  const Result<> asked = Ask();
+  if (!asked) mirror_.reset();
+  answer_.With([&](Answer& answer) { answer.last_failure = asked ? Error{} : asked.error(); });
+}
+
+Result<> RightsPoller::Ask() {
+  if (!mirror_) mirror_ = TRY(FindMirror());
+  const Instant began = Now();
+  std::shared_ptr<const TodaysRights> known = answer_.Get().rights;
+  TodaysRights rights = TRY(ReadLoginsAndRoles(mirror_->session));
+  if (!known || rights.logins != known->logins || rights.roles != known->roles || began >= objects_due_) {
+    for (const auto& [role, database] : rights.logins) rights.databases[database];
+    for (auto& [database, objects] : rights.databases) {
+      Connection session = TRY(mirror_->connect(database));
+      objects = TRY(ReadObjects(session, BuiltIns::kOnlyChanged));
+    }
+    // An old membership and a new grant could add up to a right that nobody ever had.
+    const TodaysRights again = TRY(ReadLoginsAndRoles(mirror_->session));
+    if (again.roles != rights.roles || again.logins != rights.logins) return Fail("its roles keep changing");
+    objects_take_ = Now() - began;
+    objects_due_ = began + std::max(kObjectsInterval, kObjectsShare * objects_take_);
+    if (!known || rights != *known) known = std::make_shared<TodaysRights>(std::move(rights));
+  }
+  answer_.Set({known, Now() + kAnswerLasts + objects_take_});
+  return {};
+}
+
+// During a reseed the mirror has two databases, and only one admits readers.
+Result<RightsPoller::Mirror> RightsPoller::FindMirror() const {
+  Error failure{"the mirror is not running"};
+  for (const auto& [number, directory] : TRY(ListDatabases(RealDisk(), data_dir_))) {
+    const Result<Connect> connect = ConnectToRunningStandby(PgdataOf(directory));
+    if (!connect) continue;
+    for (const char* database : {"postgres", "template1"}) {  // The plant may have dropped either.
+      Result<Connection> session = (*connect)(database);
+      const Result<TodaysRights> rights = session ? ReadLoginsAndRoles(*session) : Fail(session.error());
+      if (rights) return Mirror{std::move(*session), *connect};
+      failure = rights.error();
+    }
+  }
+  return Fail(failure);
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "base/disk.h"
+#include "base/thread.h"
+#include "past/restore/catalog_reader.h"
+#include "postgres/standby/access/past_instance.h"
+
+namespace pgdiode {
+
+// Who may read what on a running mirror.
+struct TodaysRights {
+  RightsOverride::Logins logins;  // Less those whose revocation the mirror has yet to replay.
+  RoleDefinitions roles;          // Only those in `logins` have their password.
+  std::map<std::string, CatalogObjects> databases;  // Those in `logins`.
+
+  bool operator==(const TodaysRights&) const = default;
+};
+
+// Keeps asking a mirror on this machine for today's rights, through its private socket. Thread-safe.
+class RightsPoller {
+ public:
+  // A mirror's restart takes less, so it ends no session in the past.
+  static constexpr Duration kAnswerLasts = 10s;
+
+  // It has asked once by the time it returns.
+  explicit RightsPoller(Path mirror_data_dir);
+
+  // The same object for as long as nothing changes. Fails if the mirror has not lately said what they are.
+  Result<std::shared_ptr<const TodaysRights>> Latest() const;
+
+ private:
+  struct Answer {
+    std::shared_ptr<const TodaysRights> rights;
+    Instant valid_until;
+    Error last_failure;
+  };
+  // A session on the mirror's standby, and the way to its other databases.
+  struct Mirror {
+    Connection session;
+    Connect connect;
+  };
+
+  void Poll();
+  Result<> Ask();
+  Result<Mirror> FindMirror() const;
+
+  const Path data_dir_;
+  Guarded<Answer> answer_;
+  std::optional<Mirror> mirror_;
+  Instant objects_due_;
+  Duration objects_take_{};
+  Threads thread_;
+};
+
+}  // namespace pgdiode
