@@ -10,6 +10,7 @@ extern "C" {
 #include <access/subtrans.h>
 #include <access/toast_compression.h>
 #include <access/toast_internals.h>
+#include <executor/spi.h>
 #include <parser/parse_relation.h>
 }
 
@@ -77,6 +78,7 @@ Buffer LockPageForEdit(Relation catalog, BlockNumber block) {
 
 // The hint bits say that `xid` has committed, so nobody looks for it in pg_xact.
 void AppendRow(Relation catalog, HeapTuple row, TransactionId xid) {
+  row->t_data->t_infomask &= ~HEAP_XACT_MASK;  // As heap_prepare_insert() does.
   row->t_data->t_infomask |= HEAP_XMIN_COMMITTED | HEAP_XMAX_INVALID;
   HeapTupleHeaderSetXmin(row->t_data, xid);
   HeapTupleHeaderSetXmax(row->t_data, InvalidTransactionId);
@@ -107,8 +109,9 @@ void ExpireRow(Relation catalog, ItemPointerData place, TransactionId xid) {
 void IndexRow(Relation catalog, Relation index, HeapTuple row) {
   std::array<Datum, INDEX_MAX_KEYS> values{};
   std::array<bool, INDEX_MAX_KEYS> nulls{};
+  // heap_getattr() is inline, and calls functions that older minor releases lack.
   for (int key = 0; key < index->rd_index->indnatts; ++key)
-    values[key] = heap_getattr(row, index->rd_index->indkey.values[key], catalog->rd_att, &nulls[key]);
+    values[key] = SPI_getbinval(row, catalog->rd_att, index->rd_index->indkey.values[key], &nulls[key]);
   // For an unlogged index, PostgreSQL writes no WAL.
   const char persistence = std::exchange(index->rd_rel->relpersistence, RELPERSISTENCE_UNLOGGED);
   btinsert(index, values.data(), nulls.data(), &row->t_self, catalog, UNIQUE_CHECK_NO,

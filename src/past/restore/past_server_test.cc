@@ -51,15 +51,16 @@ class PastServerTest : public StandbyTest {
     source_.emplace(backup_, *feed_);
   }
 
-  Result<std::unique_ptr<PastServer>> Restore() {
+  Result<std::unique_ptr<PastServer>> Restore(uint16_t port = 0) {
     const RestorePlan plan{.layout = config_.layout,
                            .stop = Ship(),
                            .time = WallTime(1'799'175'780s),
                            .first_timeline = 1,
                            .timeline = 1,
                            .inventory = EncodeInventory(inventory_)};
-    config_.port = 0;
-    return PastServer::Restore(plan, *source_, {config_, scratch_.path()}, [](uint64_t, uint64_t) {}, {});
+    config_.port = port;
+    return PastServer::Restore(plan, *source_, {config_, scratch_.path(), scratch_.path()},
+                               [](uint64_t, uint64_t) {}, {});
   }
   static std::string AskPast(const PastServer& server, const std::string& sql,
                              const std::string& database = "postgres") {
@@ -106,6 +107,33 @@ TEST_F(PastServerTest, ATransactionThatWasOpenIsNotSeenAndItsLockGivesWay) {
   Connection open = Connection::Open(plant_.Conninfo()).value();
   open.Query("BEGIN; TRUNCATE a; INSERT INTO a VALUES (1)").value();
   EXPECT_EQ(AskPast(*Restore().value(), "SELECT count(*) FROM a"), "20000");
+}
+
+// PostgreSQL leaves out a child table whose row in pg_class it cannot see, with no error.
+TEST_F(PastServerTest, AReaderSeesEachCatalogRowOnceWhileRightsAreRewritten) {
+  const auto for_children = [&](const std::string& sql) {
+    return fmt::format("DO $$ BEGIN FOR n IN 1..200 LOOP EXECUTE format('{}', n); END LOOP; END $$", sql);
+  };
+  const Path pgdata = scratch_.path() / "db-1/pgdata";
+  std::filesystem::create_directory(pgdata.parent_path());
+  std::filesystem::rename(std::exchange(config_.pgdata, pgdata), pgdata);
+  ASSERT_TRUE(Opens());
+  ASSERT_TRUE(Mirrors(for_children("CREATE TABLE t%s () INHERITS (t); INSERT INTO t%1$s VALUES (1)")));
+  const auto server = Restore(FreePort()).value();
+  ASSERT_TRUE(Eventually([&] { return server->CheckOpen().has_value(); }))
+      << server->CheckOpen().error().Text();
+
+  Connection reader = Login("alice").value();
+  for (const bool granted : {false, true, false}) {
+    ASSERT_TRUE(Mirrors(
+        for_children(granted ? "GRANT SELECT ON t%s TO alice" : "REVOKE ALL ON t%s FROM alice, PUBLIC")));
+    const Instant deadline = Now() + 1min;
+    do {
+      ASSERT_EQ(Answer(reader, "SELECT sum(n) FROM t"), "200");
+      ASSERT_EQ(Answer(reader, "SELECT count(*) FROM pg_class WHERE relname ~ '^t[0-9]'"), "200");
+      ASSERT_LT(Now(), deadline);
+    } while (Answer(reader, "SELECT has_table_privilege('t200', 'SELECT')") != (granted ? "t" : "f"));
+  }
 }
 
 TEST_F(PastServerTest, ADamagedPageFailsOnlyTheQueryThatNeedsIt) {
