@@ -98,7 +98,7 @@ Result<Slice> FileChecker::ReadAndCompare(SliceReader& reader, std::string_view 
     TRY(CatchUp(stop));
     if (may_be_torn && TRY(Mend(slice))) slice = TRY(reader.Read(path, first_page, from));
     if (mode == Mode::kTooEarly) return slice;
-    std::optional<std::string> mismatch = Compare(manifest_, slice);
+    std::optional<std::string> mismatch = Compare(manifest_, slice, pg::FormatOf(server_.version / 10000));
     TRY(manifest_.blocks().Check());
     // Replay puts any other page right that is too new, but would copy this one into another database.
     if (!mismatch && mode == Mode::kStopped && manifest_.CopiesAgain() && !control_.within_copy)

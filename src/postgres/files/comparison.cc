@@ -147,7 +147,8 @@ std::map<uint32_t, Bytes> ClearDoubtfulBits(const Manifest& manifest, const Slic
   return cleared;
 }
 
-std::optional<Mismatch> CompareImage(const Expectation& file, const Slice& slice, const FileName& name) {
+std::optional<Mismatch> CompareImage(const Expectation& file, const Slice& slice, const FileName& name,
+                                     const pg::Format& format) {
   Bytes expected = file.image.ToVector();
   Bytes found(slice.bytes.begin(), slice.bytes.end());
   expected.resize(kLogSegmentBytes);
@@ -156,14 +157,14 @@ std::optional<Mismatch> CompareImage(const Expectation& file, const Slice& slice
     for (size_t at = span.offset; at < span.offset + span.size; ++at)
       found[at] = (found[at] & ~span.mask) | (expected[at] & span.mask);
   }
+  // Of the minor releases with offsets of 32 bits, only some write the next multixact's ahead of its record.
+  const bool releases_differ =
+      name.directory == kMultiOffsets && format.multixact_offset_bytes == sizeof(uint32_t);
   for (size_t at = 0; at < kLogSegmentBytes; at += 4) {
     const auto want = LoadNative<uint32_t>(expected, at);
     const auto have = LoadNative<uint32_t>(found, at);
     if (want == have) continue;
-    // Minor releases differ in whether they write the offset of the next multixact ahead of its record.
-    if (name.directory == kMultiOffsets && (want == 0 || (have == 0 && file.early.contains(at)))) {
-      continue;
-    }
+    if (releases_differ && (want == 0 || (have == 0 && file.early.contains(at)))) continue;
     return Wrong(slice,
                  slice.file_bytes ? fmt::format("contradicts the plant's WAL at byte {}", at) : "is missing");
   }
@@ -208,11 +209,13 @@ std::optional<Mismatch> CompareKnownCommits(const Expectation& file, const Slice
   return std::nullopt;
 }
 
-std::optional<Mismatch> CompareLog(Manifest& manifest, const Slice& slice, const FileName& name) {
+std::optional<Mismatch> CompareLog(Manifest& manifest, const Slice& slice, const FileName& name,
+                                   const pg::Format& format) {
   const Expectation* file = manifest.Find(slice.path);
   const bool busy = manifest.IsBusy(slice.path);
   if (file != nullptr && file->form == Expectation::kImage) {
-    if (auto mismatch = CompareImage(*file, slice, name); mismatch || busy || manifest.blocks().failed())
+    if (auto mismatch = CompareImage(*file, slice, name, format);
+        mismatch || busy || manifest.blocks().failed())
       return mismatch;
     // A word that the file has once had at rest, it must keep.
     const auto is_there = [&](uint32_t at) {
@@ -273,10 +276,10 @@ bool Learn(Manifest& manifest, const Slice& slice, Provenance provenance) {
   return sound;
 }
 
-std::optional<Mismatch> Compare(Manifest& manifest, const Slice& slice) {
+std::optional<Mismatch> Compare(Manifest& manifest, const Slice& slice, const pg::Format& format) {
   const FileName name = FileName::Of(slice.path);
   if (name.kind == FileName::kPages) return ComparePages(manifest, slice, name);
-  if (name.kind == FileName::kLog) return CompareLog(manifest, slice, name);
+  if (name.kind == FileName::kLog) return CompareLog(manifest, slice, name, format);
   if (name.kind == FileName::kWhole) return CompareWhole(manifest, slice);
   return std::nullopt;
 }

@@ -4,6 +4,7 @@
 
 #include "postgres/files/manifest.h"
 #include "postgres/files/page.h"
+#include "postgres/wal/versions.h"
 
 namespace pgdiode {
 
@@ -37,7 +38,8 @@ bool Learn(Manifest& manifest, const Slice& slice, Provenance provenance);
 // The first way in which the slice is wrong. It must have been read after the standby reached the manifest's
 // settled(), and before it was given any WAL beyond position(). What the manifest could not foresee is
 // learned.
-std::optional<std::string> Compare(Manifest& manifest, const Slice& slice);
+std::optional<std::string> Compare(Manifest& manifest, const Slice& slice,
+                                   const pg::Format& format = pg::kFormats.front());
 
 // Whether it is the main fork of an unlogged relation, which the server removes at each start.
 bool IsUnlogged(const Manifest& manifest, const FileName& name);

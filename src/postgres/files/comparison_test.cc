@@ -249,6 +249,16 @@ TEST_F(ComparisonTest, OnlyAnOffsetWhoseOwnRecordHasNotComeMayBeMissing) {
   EXPECT_NE(Check(path, {1, 0, 0, 0, 0, 0, 0, 0, 3}), kSound);
 }
 
+TEST_F(ComparisonTest, BothHalvesOfAnOffsetOf64BitsCount) {
+  const char* path = "pg_multixact/offsets/0000";
+  Bytes offset = {7, 0, 0, 0, 0, 0, 0, 0};
+  Log(effect::Cells{path, 0, 8, 0xFF, offset});
+  Settle();
+  EXPECT_EQ(Compare(manifest_, {path, 0, offset.size(), offset}, pg::kFormat19), kSound);
+  offset[5] = 1;
+  EXPECT_NE(Compare(manifest_, {path, 0, offset.size(), offset}, pg::kFormat19), kSound);
+}
+
 TEST_F(ComparisonTest, AStrayInitForkIsDamage) {
   Write("base/1/7", 0);
   Settle();

@@ -275,11 +275,14 @@ class PageLedger {
   static constexpr uint32_t kFilePages = WriteMarks::kFilePages, kSlruFiles = 1 << 18;
   static constexpr uint32_t kFirstPages = 32;  // Their marks are in the file's record.
   static constexpr uint32_t kBlockTags = BlockRef::kBytes / sizeof(PageTag);
-  // From PostgreSQL 19 on, those names have 15 digits. The last five cover kSlruFiles.
-  static constexpr std::string_view kLongMembers = "pg_multixact/members/0000000000";
-  static constexpr std::array<std::string_view, 6> kSlrus = {"pg_xact/",      "pg_subtrans/",
-                                                             "pg_commit_ts/", "pg_multixact/offsets/",
-                                                             kLongMembers,    "pg_multixact/members/"};
+  // From PostgreSQL 19 on, these names have 15 digits and never wrap around. The last seven are enough for 14
+  // trillion members. They come last in kSlrus, since they need more places.
+  static constexpr std::string_view kLongMembers = "pg_multixact/members/00000000";
+  static constexpr uint32_t kLongMemberFiles = 1 << 28;
+  static constexpr std::array<std::string_view, 6> kSlrus = {
+      "pg_xact/",  "pg_subtrans/", "pg_commit_ts/", "pg_multixact/offsets/", "pg_multixact/members/",
+      kLongMembers};
+  static constexpr size_t kSlruPlaces = (kSlrus.size() - 1) * kSlruFiles + kLongMemberFiles;
   static constexpr Mark kUnwritten = 0, kUnknown = 1, kTagged = 1U << 30, kWritten = 1U << 31;
   // It has a relation's page's LSN and checksum, and PostgreSQL holds the rest against that checksum.
   static constexpr size_t kHeadBytes = 16;
@@ -334,21 +337,22 @@ class PageLedger {
   }
   // Any process may make an SLRU's file, so each has a place of its own.
   static File FindSlru(std::string_view path) {
-    for (uint32_t log = 0; log < kSlrus.size(); ++log) {
-      if (!path.starts_with(kSlrus[log])) continue;
-      uint32_t segment = kSlruFiles;
-      const auto parsed = std::from_chars(path.begin() + kSlrus[log].size(), path.end(), segment, 16);
-      if (parsed.ptr == path.end() && segment < kSlruFiles)
-        return {kMaxFiles + 1 + log * kSlruFiles + segment};
+    for (uint32_t slru = kSlrus.size(); slru-- > 0;) {
+      if (!path.starts_with(kSlrus[slru])) continue;
+      const uint32_t files = kSlrus[slru] == kLongMembers ? kLongMemberFiles : kSlruFiles;
+      uint32_t segment = files;
+      const auto parsed = std::from_chars(path.begin() + kSlrus[slru].size(), path.end(), segment, 16);
+      if (parsed.ptr == path.end() && segment < files) return {kMaxFiles + 1 + slru * kSlruFiles + segment};
     }
     return {};
   }
   static Name NameOfSlru(File file) {
     const uint32_t place = file.number - kMaxFiles - 1;
+    const uint32_t slru = std::min<uint32_t>(place / kSlruFiles, kSlrus.size() - 1);
+    const std::string_view prefix = kSlrus[slru];
     Name name{};
-    const std::string_view prefix = kSlrus[place / kSlruFiles];
-    snprintf(name.data(), name.size(), "%s%0*X", prefix.data(), prefix == kLongMembers ? 5 : 4,
-             place % kSlruFiles);
+    snprintf(name.data(), name.size(), "%s%0*X", prefix.data(), prefix == kLongMembers ? 7 : 4,
+             place - slru * kSlruFiles);
     return name;
   }
 
@@ -386,8 +390,8 @@ class PageLedger {
   }
 
   WriteMarks written_;
-  std::array<std::array<std::atomic<Mark>, kSlruPages>, kSlrus.size() * kSlruFiles> slrus_;
-  std::array<std::atomic<uint64_t>, kSlrus.size() * kSlruFiles> digests_;
+  std::array<std::array<std::atomic<Mark>, kSlruPages>, kSlruPlaces> slrus_;
+  std::array<std::atomic<uint64_t>, kSlruPlaces> digests_;
   // The mirror fills these three from the front.
   std::array<std::atomic<PageTag>, size_t{1} << 31> tags_;
   std::array<TagBlock, size_t{1} << 28> tag_blocks_;

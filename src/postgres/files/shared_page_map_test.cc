@@ -255,6 +255,12 @@ TEST_F(SharedPageMapTest, EveryByteOfALogCounts) {
   EXPECT_STREQ(shared().TakeRefusal().value().path.data(), "pg_multixact/members/1400A");
   shared().Refuse(shared().Find("pg_multixact/members/00000000000000A"), 31, 0);
   EXPECT_STREQ(shared().TakeRefusal().value().path.data(), "pg_multixact/members/00000000000000A");
+  const PageLedger::File late = shared().Find("pg_multixact/members/00000000FFFFFFF");
+  ASSERT_TRUE(late);
+  Write(late, 31, PageAt(0));
+  EXPECT_FALSE(Passes(late, 31, bytes));
+  shared().Refuse(late, 31, 0);
+  EXPECT_STREQ(shared().TakeRefusal().value().path.data(), "pg_multixact/members/00000000FFFFFFF");
   EXPECT_FALSE(shared().TakeRefusal());
   shared().Remove(log);
   EXPECT_TRUE(KnowsNothing(log, 31));
