@@ -1,1 +1,2 @@
 pgdiode_library(postgres USES wal Boost::headers PkgConfig::pq PkgConfig::archive TEST_USES testing)
+set_source_files_properties(plant_survey.cc PROPERTIES COMPILE_DEFINITIONS PGDIODE_VERSION="${PROJECT_VERSION}")

@@ -167,9 +167,12 @@ TEST(PlantMonitor, InventoryCoversEveryDatabaseThatTheRoleMayEnter) {
   // The database that it cannot enter may use any collation that the server has.
   expected.insert(
       {"libc", "C", server.Sql("SELECT max(collversion) FROM pg_collation WHERE collprovider = 'c'")});
-  if (!icu.empty())
+  for (const std::string locale : {"und", "sv"}) {
+    if (icu.empty()) break;
     expected.insert(
-        {"icu", "und", server.Sql("SELECT collversion FROM pg_collation WHERE collname = 'und-x-icu'")});
+        {"icu", locale,
+         server.Sql("SELECT collversion FROM pg_collation WHERE collname = '" + locale + "-x-icu'")});
+  }
   EXPECT_EQ(inventory.collations, expected);
 
   server.Sql("GRANT pg_read_all_settings TO pgdiode");

@@ -1,5 +1,6 @@
 #include "postgres/client/plant_survey.h"
 
+#include "postgres/client/collations.h"
 #include "postgres/client/plant_checks.h"
 #include "postgres/client/plant_session.h"
 #include "postgres/client/visit.h"
@@ -15,29 +16,6 @@ constexpr auto kTimeForNewDatabases = 1s;
 constexpr Duration kZoneFilesInterval = 1500ms;
 constexpr Duration kZoneFilesAge = 2s;
 
-// Every database needs its libc locales, whichever provider sorts its text. $1 is their version.
-constexpr const char* kDatabaseLocales = R"(
-    SELECT 'c', locale, CASE WHEN locale !~* '^(C|POSIX|C[.].*)$' THEN $1 END, oid
-    FROM pg_database, unnest(ARRAY[datcollate::text, datctype::text]) locale)";
-// Catalog columns come and go between versions. Read through JSON, a missing one is NULL.
-constexpr const char* kDatabaseProviders = R"(
-    SELECT datlocprovider, coalesce(j->>'datlocale', j->>'daticulocale'),
-           pg_database_collation_actual_version(oid), oid
-    FROM pg_database, to_jsonb(pg_database) j WHERE datlocprovider <> 'c')";
-// pg_depend leaves out built-in collations such as "unicode", so indexes are asked too.
-constexpr const char* kCollationsInUse = R"(
-    SELECT collprovider, coalesce(j->>'colllocale', j->>'colliculocale', j->>'collcollate'),
-           pg_collation_actual_version(oid)
-    FROM pg_collation, to_jsonb(pg_collation) j
-    WHERE collprovider <> 'd' AND oid IN (
-        SELECT refobjid FROM pg_depend WHERE refclassid = 'pg_collation'::regclass AND deptype <> 'p'
-        UNION SELECT unnest(indcollation::oid[]) FROM pg_index))";
-
-// What a database that we cannot look into may be using. $1 is the version of libc's locales.
-constexpr const char* kAnyCollation = R"(
-    SELECT 'c', 'C', $1 UNION ALL
-    SELECT 'i', 'und', pg_collation_actual_version(oid) FROM pg_collation WHERE collname = 'und-x-icu')";
-
 // The custom settings that functions, views and row-security policies read by name. Printing a policy would
 // lock its table, so the name is taken from its stored form: the bytes of a constant, after a header of four.
 constexpr const char* kSettingsRead = R"(
@@ -51,14 +29,6 @@ constexpr const char* kSettingsRead = R"(
             regexp_matches(tree,
             ':funcid (?:2077|3294) [^{]*[{]CONST [^[]*[[] (?:-?\d+ ){4}([\d ]*\d) []]', 'g') m) names (name)
     WHERE name ~ '^[\w$]+([.][\w$]+)+$')";
-
-using CollationUsers = std::map<Inventory::Collation, std::set<int64_t>>;
-
-Inventory::Collation CollationIn(const Row& row) {
-  const std::map<std::string, std::string> providers = {{"c", "libc"}, {"i", "icu"}, {"b", "builtin"}};
-  const auto provider = providers.find(row.at(0));
-  return {provider == providers.end() ? row[0] : provider->second, row.at(1), row.at(2)};
-}
 
 void AddCollations(Inventory& inventory, const CollationUsers& users) {
   constexpr int64_t kTemplate = 1;  // What it uses is the whole server's.
@@ -76,22 +46,10 @@ Result<std::map<std::string, int64_t>> ReadNumbers(Connection& sql, const char* 
   return numbers;
 }
 
-// All of glibc's locales have its version. PostgreSQL 14 tells it only for a named collation, and there is
-// none for a locale that was installed after initdb.
-Result<std::string> ReadLibcVersion(Connection& sql) {
-  if (sql.server_version() >= 150000) {
-    const std::string version = TRY(sql.QueryValue(
-        "SELECT max(pg_database_collation_actual_version(oid)) FROM pg_database WHERE datlocprovider = 'c'"));
-    if (!version.empty()) return version;
-  }
-  return sql.QueryValue(
-      "SELECT pg_collation_actual_version(min(oid)) FROM pg_collation"
-      " WHERE collprovider = 'c' AND collcollate !~* '^(C|POSIX|C[.].*)$'");
-}
-
 Result<Inventory> ReadServerFacts(Connection& sql) {
   Inventory inventory;
   inventory.version = sql.server_version();
+  inventory.sender_version = PGDIODE_VERSION;
   inventory.superuser =
       TRY(sql.QueryValue("SELECT rolname FROM pg_roles WHERE rolsuper OR oid = 10 ORDER BY NOT (rolsuper AND "
                          "rolcanlogin), oid LIMIT 1"));
@@ -110,15 +68,6 @@ Result<Inventory> ReadServerFacts(Connection& sql) {
   return inventory;
 }
 
-Result<CollationUsers> ReadDefaultCollations(Connection& sql) {
-  Rows rows = TRY(sql.Query(kDatabaseLocales, {TRY(ReadLibcVersion(sql))}));
-  if (sql.server_version() >= 150000)
-    std::ranges::copy(TRY(sql.Query(kDatabaseProviders)), std::back_inserter(rows));
-  CollationUsers users;
-  for (const Row& row : rows) users[CollationIn(row)].insert(TRY(ParseInteger(row.at(3))));
-  return users;
-}
-
 }  // namespace
 
 PlantSurvey::PlantSurvey(const std::string& conninfo, const std::stop_token& stop, const Path& names_file)
@@ -129,8 +78,7 @@ PlantSurvey::PlantSurvey(const std::string& conninfo, const std::stop_token& sto
 
 Result<> PlantSurvey::LookInto(Database& database, Connection& sql) {
   Database found{.name = database.name, .seen = true, .due = Now(), .read_at = Now()};
-  for (const Row& row : TRY(QueryInPieces(sql, kCollationsInUse, 3)))
-    found.collations.insert(CollationIn(row));
+  found.collations = TRY(ReadCollationsInUse(sql));
   for (const Row& row : TRY(sql.Query("SELECT extname, extversion FROM pg_extension"))) {
     found.extensions.insert({row.at(0), row.at(1)});
   }
@@ -252,9 +200,10 @@ Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>
     inventory.unseen.insert("database " + database.name);
     unseen.insert(oid);
   }
-  if (!unseen.empty()) {
-    for (const Row& row : TRY(sql.Query(kAnyCollation, {TRY(ReadLibcVersion(sql))})))
-      users[CollationIn(row)].insert(unseen.begin(), unseen.end());
+  inventory.collators = TRY(ReadCollators(sql));
+  // A database that we cannot look into may use any collation.
+  for (const int64_t oid : unseen) {
+    for (const Inventory::Collation& collator : inventory.collators) users[collator].insert(oid);
   }
   AddCollations(inventory, users);
   TRY(settings_.AddTo(inventory, sql, settings_read));

@@ -44,7 +44,9 @@ struct StandbyStatus {
   bool backlog = false;       // Replay is working through one, so other work should leave it the disk.
   bool admitting = false;     // Logins are allowed. It is `open` only while a trial login succeeds too.
   std::vector<std::string> warnings;
-  std::string slow_because;  // Why it replays at stock speed, if it does.
+  std::string slow_because;            // Why it replays at stock speed, if it does.
+  int version = 0, plant_version = 0;  // As server_version_num, or 0 while unknown.
+  std::string sender_version;
 };
 
 // All methods are safe to call from any thread, and none waits for PostgreSQL.

@@ -1,11 +1,13 @@
 #include "postgres/standby/standby.h"
 
+#include <gnu/libc-version.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <fstream>
 
+#include "postgres/client/collations.h"
 #include "postgres/files/control_file.h"
 #include "postgres/standby/process/pgdata.h"
 #include "postgres/standby/process/process.h"
@@ -568,6 +570,36 @@ TEST_F(StandbyTest, RefusesAnInventoryThatWouldGiveWrongAnswers) {
     EXPECT_THAT(Ask("SELECT 1"), HasSubstr("pg_hba.conf rejects connection"));
     standby_->SetInventory(inventory_);
   }
+}
+
+// The sender's survey stands still while the plant has a catalog locked.
+TEST_F(StandbyTest, JudgesACollationThatTheSurveyHasYetToFind) {
+  Connection sql = Connection::Open(plant_.Conninfo(), {}, {}).value();
+  inventory_.collators = ReadCollators(sql).value();
+  ASSERT_EQ(inventory_.collators.size(), 3);
+  Inventory other_icu = inventory_;
+  other_icu.collators = {{"icu", "und", "2.2"}, {"libc", "C", gnu_get_libc_version()}};
+  ASSERT_TRUE(Opens());
+  standby_->SetInventory(other_icu);
+  plant_.Sql("CREATE TABLE names (name text COLLATE \"da-x-icu\" PRIMARY KEY)");
+  ASSERT_TRUE(Replays(Ship()));
+  ASSERT_TRUE(Eventually([&] { return !Login("alice"); }));
+  EXPECT_TRUE(Eventually([&] {
+    return testing::Value(standby_->Status().warnings, testing::Contains(HasSubstr("icu locale \"da\"")));
+  }));
+  standby_->SetInventory(inventory_);
+  EXPECT_TRUE(Eventually([&] { return Ask("SELECT 1") == "1"; }));
+}
+
+TEST_F(StandbyTest, LetsNobodyInToAPreloadedExtensionThatTheSurveyHasYetToFind) {
+  inventory_.preloaded_libraries = "pg_stat_statements";
+  ASSERT_TRUE(Opens());
+  plant_.Sql("CREATE EXTENSION pg_stat_statements");
+  ASSERT_TRUE(Replays(Ship()));
+  EXPECT_TRUE(Eventually([&] {
+    return testing::Value(standby_->Status().warnings, testing::Contains(HasSubstr("now preloads")));
+  }));
+  EXPECT_FALSE(Login("alice"));
 }
 
 TEST_F(StandbyTest, ATimeZoneThatThisMachineLacksClosesItUntilThePlantDropsIt) {

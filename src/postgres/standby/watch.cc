@@ -381,8 +381,8 @@ Result<> Watch::Examine(const Orders& orders, const WalServer::Progress& progres
   if (prober_) {
     const bool nearly_full = std::ssize(seen_.backends) + 16 > limits_.at("max_connections");
     prober_->Order({superuser_, database_, gate_.open() ? gate_.admissions() : Admissions(),
-                    preloaded_.unloadable, awaited_, unfit_, gate_.last_change() + inventories_,
-                    nearly_full});
+                    preloaded_.unloadable, awaited_, unfit_, gate_.last_change() + inventories_, nearly_full,
+                    orders.inventory});
   }
   const auto probed = prober_ ? prober_->report() : nullptr;
   return gate_.Tend(*session_, replayed, fit && probed && probed->inspected,
@@ -436,6 +436,9 @@ Result<> Watch::CheckInventory(const std::shared_ptr<const Inventory>& inventory
   const bool lacking =
       objection_ || adopter_.objection() || !unfit_.empty() || !preloaded_.unloadable.empty();
   if (inventory == checked_ && (!lacking || Now() < next_check_)) return {};
+  status_.version = session_->server_version();
+  status_.plant_version = inventory->version;
+  status_.sender_version = inventory->sender_version;
   std::optional<Error> objection = ObjectionOfSystem(*inventory, directory_.major_version());
   if (!objection) {
     Objections objections = TRY(ObjectionsOfServer(*inventory, *session_));

@@ -15,7 +15,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory, version, superuser, l
                                                 settings, restricted_settings, changed_settings,
                                                 possible_extensions, zones, zone_digests, dictionary_digests,
                                                 settings_trouble, settings_cure, tablespaces, unseen,
-                                                zone_grids, rule_zones, abbreviations)
+                                                zone_grids, rule_zones, abbreviations, collators,
+                                                sender_version)
 
 namespace {
 

@@ -46,6 +46,7 @@ struct Inventory {
   };
 
   int version = 0;                        // As server_version_num.
+  std::string sender_version;             // pgdiode's. Empty from 0.4.0.
   std::string superuser;                  // The oldest that may log in, if any may.
   std::map<std::string, int64_t> limits;  // max_connections and the others that a standby must match.
   std::string machine;                    // The processor that the server was built for, such as "x86_64".
@@ -55,6 +56,8 @@ struct Inventory {
   std::set<Collation> collations;  // Of all databases.
   // By Collation::Key(), the OIDs of the only databases that may use it. Any may use one that is not here.
   std::map<std::string, std::set<int64_t>> collation_users;
+  // One collation for each version that the plant's C library and ICU can give, in use or not.
+  std::set<Collation> collators;
   std::set<Extension> extensions;  // Of all databases.
   // Preloaded libraries whose extension may be installed in a database that is unseen.
   std::set<std::string> possible_extensions;

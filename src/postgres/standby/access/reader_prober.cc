@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "postgres/client/collations.h"
 #include "postgres/standby/access/setback.h"
 #include "postgres/standby/process/own_session.h"
 
@@ -277,6 +278,7 @@ Result<> ReaderProber::InspectOne(Connection& session, const Orders& orders, Dat
   database.has_tables = !TRY(ask(kHasTables)).empty();
   database.unreadable_columns = !TRY(ask(kUnreadableColumns)).empty();
   const Rows extensions = TRY(ask("SELECT extname, extversion FROM pg_extension ORDER BY 1"));
+  const std::vector<std::string> surveyed = orders.plant->LibrariesToPreload();
   database.awaited.reset();
   for (const Row& row : extensions) {
     const std::pair extension(row.at(0), row.at(1));
@@ -285,14 +287,26 @@ Result<> ReaderProber::InspectOne(Connection& session, const Orders& orders, Dat
                   "install the plant's release of its package for this PostgreSQL version");
     }
     have_.insert(extension);
-    if (orders.awaited.contains(row[0])) database.awaited = row[0];
+    const bool unsurveyed = orders.plant->Preloads(row[0]) && std::ranges::count(surveyed, row[0]) == 0;
+    if (unsurveyed || orders.awaited.contains(row[0])) database.awaited = row[0];
     if (orders.unloaded.contains(row[0])) {
       return Fail(
           fmt::format("the plant preloads the library of its extension {}, which does not load here", row[0]),
           "the log says why. Repair it, and restart the mirror");
     }
   }
-  return {};
+  // Without the collators, nothing is known of a version that is not in use yet.
+  if (orders.plant->collators.empty()) return {};
+  const auto unmatched = FindUnmatchedCollation(session, *orders.plant);
+  // The last verdict stands. A collation that this build cannot open fails readers' queries too.
+  if (!unmatched)
+    return database.inspection.failure ? Fail(Error{unmatched.error().message, "", kNoVerdict}) : Result<>();
+  if (!*unmatched) return {};
+  return Fail(
+      fmt::format("this machine sorts its {} locale \"{}\" by version {}, and the plant does not, so text "
+                  "indexes could give wrong rows",
+                  (*unmatched)->provider, (*unmatched)->locale, (*unmatched)->version),
+      "run the mirror on the same operating system release as the plant");
 }
 
 Result<Refusals> ReaderProber::Refuse(const Orders& orders, const std::stop_token& stop) {

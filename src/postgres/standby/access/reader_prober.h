@@ -9,6 +9,7 @@
 #include "postgres/standby/access/role_settings.h"
 #include "postgres/standby/access/roles.h"
 #include "postgres/standby/process/spell.h"
+#include "postgres/wal/inventory.h"
 
 namespace pgdiode {
 
@@ -27,6 +28,7 @@ class ReaderProber {
     std::map<int64_t, Error> unfit;  // Databases that this machine would sort wrongly, by OID.
     uint64_t changes = 0;            // Differs whenever catalogs or settings may have changed.
     bool nearly_full = false;        // Few of the connections are left.
+    std::shared_ptr<const Inventory> plant = std::make_shared<Inventory>();
   };
   struct Report {
     bool inspected = false;  // It has looked into every database, so `refusals` is complete.

@@ -3,8 +3,9 @@
 #include <gnu/libc-version.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/predicate.hpp>
 #include <clocale>
+
+#include "postgres/client/collations.h"
 
 namespace pgdiode {
 namespace {
@@ -14,11 +15,6 @@ bool HasLocale(const std::string& name) {
   if (locale == nullptr) return false;
   freelocale(locale);
   return true;
-}
-
-// These sort by bytes everywhere, so PostgreSQL gives them no version.
-bool SortsByBytes(const std::string& locale) {
-  return boost::iequals(locale, "C") || boost::iequals(locale, "POSIX") || boost::istarts_with(locale, "C.");
 }
 
 Error WrongOrder(const Inventory::Collation& collation, const std::string& here) {
