@@ -1,1 +1,1 @@
-pgdiode_library(http USES net)
+pgdiode_library(http USES net PkgConfig::zlib)

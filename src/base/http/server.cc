@@ -1,5 +1,7 @@
 #include "base/http/server.h"
 
+#include <zlib.h>
+
 #include <list>
 #include <optional>
 
@@ -89,6 +91,10 @@ class Server final : public HttpServer {
     response.set(http::field::cache_control, "no-store");
     response.set("Content-Security-Policy", kPolicy);
     response.set("X-Content-Type-Options", "nosniff");
+    if (!answer.deflated.empty() && http::ext_list(request[http::field::accept_encoding]).exists("deflate")) {
+      response.set(http::field::content_encoding, "deflate");
+      answer.body = std::move(answer.deflated);
+    }
     response.keep_alive(request.keep_alive());
     response.content_length(answer.body.size());
     if (verb != http::verb::head) response.body() = std::move(answer.body);
@@ -112,6 +118,14 @@ class Server final : public HttpServer {
 };
 
 }  // namespace
+
+void HttpResponse::Deflate() {
+  uLongf size = compressBound(body.size());
+  deflated.resize(size);
+  const int outcome = compress(reinterpret_cast<Bytef*>(deflated.data()), &size,
+                               reinterpret_cast<const Bytef*>(body.data()), body.size());
+  deflated.resize(outcome == Z_OK ? size : 0);
+}
 
 Result<std::unique_ptr<HttpServer>> HttpServer::Start(const Endpoint& listen, Answer answer) {
   const Fd socket = TRY(Listen(listen));

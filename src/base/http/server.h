@@ -12,6 +12,9 @@ struct HttpResponse {
   int status = 200;
   std::string type = "text/plain; charset=utf-8";
   std::string body;
+  std::string deflated;  // If set, what a client gets that accepts it.
+
+  void Deflate();
 };
 
 // Answers GET, HEAD and OPTIONS on one thread that never waits for a client, so slow ones delay nobody.

@@ -154,6 +154,7 @@ class MirrorNode final : public Node {
     Json status = StatusOf(config_.keys, health);
     status["name"] = config_.name;
     status["mirror_role"] = config_.standby.role == StandbyConfig::kLive ? "live" : "audit";
+    status["listen"] = Endpoint{config_.standby.host, config_.standby.port}.Text();
     status["tls_fingerprint"] = fingerprint_.Get();
     status["open"] = open;
     status["closed_because"] = report ? report->closed_because : "it has no database yet";
@@ -174,6 +175,12 @@ class MirrorNode final : public Node {
       status["lag_seconds"] = report->current ? Json(Seconds(now - report->current->at)) : Json();
       status["current_as_of"] = report->current ? Json(FormatTime(report->current->plant_time)) : Json();
       status["warnings"] = report->standby.warnings;
+      if (const StandbyStatus& standby = report->standby; standby.version != 0) {
+        const auto text = [](int version) { return fmt::format("{}.{}", version / 10000, version % 10000); };
+        status["postgres_version"] = text(standby.version);
+        status["plant_postgres_version"] = text(standby.plant_version);
+        status["sender_version"] = standby.sender_version.empty() ? "0.4.0 or older" : standby.sender_version;
+      }
       status["fast_replay"] = report->standby.slow_because.empty();
       status["slow_because"] = report->standby.slow_because;
       const auto scrubbed = report->standby.scrubbed_at;

@@ -25,6 +25,7 @@ Result<Fleet> ReadFleet(TomlFile& file) {
         fleet.members.push_back({name, role, address});
       }
     }
+    fleet.balancers[name] = file.Addresses(table + ".balancers", 0);
     if (fleet.members.size() == before)
       file.Complain(table, "has no nodes", "list the status_listen addresses of its receivers and mirrors");
   }

@@ -1,6 +1,8 @@
 // The fleet file lists each historian's nodes by their status_listen addresses. It holds no keys.
 #pragma once
 
+#include <map>
+
 #include "base/text/toml_file.h"
 
 namespace pgdiode {
@@ -12,11 +14,13 @@ struct Fleet {
     std::string historian;  // Empty if any will do, and so is the role then.
     std::string role;
     Endpoint address;
+    std::string name;  // For a node that gives none, or does not answer. It may be empty.
   };
 
   std::optional<Endpoint> listen;
   std::vector<Member> members;  // A historian's are together: senders, then receivers, then mirrors.
   bool of_one_node = false;     // It stands for a node's own file.
+  std::map<std::string, std::vector<Endpoint>> balancers;  // Where each historian's readers should connect.
 };
 
 // Tells a fleet file from a node's configuration.

@@ -79,8 +79,8 @@ TEST(SummaryTest, EachKindOfProblemDegradesALiveHistorian) {
   for (const auto& [node, text] : cases) {
     Json summary = Sum({node, Mirror("a", "live", 0.2)});
     EXPECT_EQ(summary["state"], "degraded") << text;
-    EXPECT_EQ(summary["problems"],
-              Json::array({{{"text", text}, {"nodes", summary["problems"][0]["nodes"]}}}));
+    ASSERT_EQ(summary["problems"].size(), 1);
+    EXPECT_EQ(summary["problems"][0]["text"], text);
   }
 }
 
@@ -101,6 +101,17 @@ TEST(SummaryTest, ABaseCopyHasGotAsFarAsItHasArrived) {
       {"spool", {{"copy_bytes", 250}}}};
   EXPECT_THAT(NodeTable(Node("receiver", "live", copying)),
               HasSubstr("sending a base copy: 250 B of about 1.0 kB (25%)\n"));
+}
+
+TEST(SummaryTest, AReceiverHasOneNameThoughItsPeersKnowAnotherPort) {
+  Json summary = Sum({Node("receiver", "live", {{"listen", "a:22"}}),
+                      Mirror("m", "live", 0, {{"trouble", "receiver a:22: reset; receiver a:222: reset"}})});
+  EXPECT_EQ(summary["problems"][0]["text"], "receiver a:1: reset; receiver a:222: reset");
+}
+
+TEST(ReportTest, ANodeThatListensEverywhereIsFoundWhereItsStatusIs) {
+  const std::string answer = Dump(Node("mirror", "live", {{"listen", "0.0.0.0:5433"}}));
+  EXPECT_EQ(ReportOf({"h1", "mirror", {"corp-a", 6190}}, answer)["listen"], "corp-a:5433");
 }
 
 TEST(ReportTest, OnlyTheNodeThatWasMeantIsBelieved) {
@@ -163,6 +174,23 @@ TEST_F(MonitorTest, ALongSpanKeepsAShortOutageAndTimeUnwatchedIsAGap) {
   EXPECT_EQ(history["lag_seconds"].back(), 9);
   Hear("live", 0.2, 125s);
   EXPECT_EQ(Get("/view/2m/1", 125s)["history"]["states"], std::string(119, '-') + "7");
+}
+
+TEST_F(MonitorTest, AHistorianKeepsItsPastInAChangedFleet) {
+  Hear("stale", 9, 0s);
+  Monitor next({.members = {{"h2", "mirror", {"b", 2}}}}, &monitor);
+  next.Note(0, Mirror("b", "live", 0.2, {{"historian", "h2"}}), start + 1s);
+  next.Tick(start + 1s);
+  EXPECT_EQ(Json::parse(next.Answer("/view/2m/0", start + 1s).body)["history"]["states"],
+            std::string(118, '-') + "27");
+}
+
+TEST_F(MonitorTest, AReceiverAloneDoesNotMakeAHistorianLive) {
+  Monitor partial({.members = {{"h1", "receiver", {"a", 1}}}});
+  partial.Note(0, Node("receiver", "live"), start);
+  partial.Tick(start);
+  EXPECT_THAT(partial.Answer("/status", start).body, HasSubstr("no mirror is listed"));
+  EXPECT_EQ(Json::parse(partial.Answer("/status", start).body)["state"], "degraded");
 }
 
 TEST_F(MonitorTest, OldReportsAreNeverServedAsThePresent) {

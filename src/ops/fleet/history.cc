@@ -25,7 +25,8 @@ Json History::ToJson(Instant now, bool all_measures) const {
     states += watched ? static_cast<char>('0' + step.rank) : '-';
     for (size_t i = 0; i < measures.size(); ++i) {
       const auto& value = step.highest[i];
-      measures[i].push_back(watched && value ? Json(std::round(*value * 1e4) / 1e4) : Json());
+      const double unit = all_measures ? 1e4 : value < 10 ? 10 : 1;
+      measures[i].push_back(watched && value ? Json(std::round(*value * unit) / unit) : Json());
     }
   }
   Json json = {{"states", states}};

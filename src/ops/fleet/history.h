@@ -18,7 +18,8 @@ class History {
   void Note(const Json& summary, Instant now);
 
   // Oldest first. `states` has each step's rank as a digit, or "-" if it was not watched. Each measure has
-  // numbers, and nulls where it was unknown. Without `all_measures` there is only the lag.
+  // numbers, and nulls where it was unknown. Without `all_measures` there is only the lag, and only as
+  // exactly as a sparkline shows it, so that it compresses well.
   Json ToJson(Instant now, bool all_measures) const;
 
  private:
@@ -26,8 +27,9 @@ class History {
     const char* name;
     const char* path;  // In a summary.
   };
-  static constexpr std::array<Measure, 4> kMeasures = {{{"lag_seconds", "lag_seconds"},
+  static constexpr std::array<Measure, 5> kMeasures = {{{"lag_seconds", "data_age_seconds"},
                                                         {"loss_ratio", "link.loss_ratio"},
+                                                        {"longest_gap_seconds", "link.longest_gap_seconds"},
                                                         {"hole_bytes", "holes.bytes"},
                                                         {"bytes_per_second", "link.bytes_per_second"}}};
   struct Step {

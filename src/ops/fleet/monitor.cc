@@ -1,5 +1,6 @@
 #include "ops/fleet/monitor.h"
 
+#include "base/units.h"
 #include "ops/fleet/assets.h"
 
 namespace pgdiode {
@@ -8,20 +9,51 @@ namespace {
 // Past this, something here has stalled, and what was heard says nothing about the present.
 constexpr Duration kOldest = Monitor::kPollInterval + kStatusPatience + Monitor::kTick;
 
-constexpr std::array<std::pair<const char*, Duration>, 3> kSpans = {{{"2m", 2min}, {"1h", 1h}, {"24h", 24h}}};
+constexpr std::array<std::pair<const char*, Duration>, 4> kSpans = {
+    {{"2m", 2min}, {"10m", 10min}, {"1h", 1h}, {"24h", 24h}}};
+
+WallTime Ago(Duration age) { return WallNow() - std::chrono::duration_cast<WallTime::duration>(age); }
 
 HttpResponse JsonResponse(std::string body) { return {.type = "application/json", .body = std::move(body)}; }
 
+// What the overview does not draw would only cost a slow connection time.
+Json ForOverview(Json summary) {
+  const Json plant = std::exchange(summary["plant"], Json::object());
+  for (const char* key : {"state", "budget"}) summary["plant"][key] = At(plant, key);
+  if (Is(plant, "state", "silent")) summary["plant"]["heard_seconds_ago"] = At(plant, "heard_seconds_ago");
+  summary.erase("lag_seconds");
+  for (Json* object : {&summary, &summary["plant"], &summary["link"]}) {
+    for (Json& value : *object) {
+      if (value.is_number_float()) value = std::round(value.get<double>() * 1000) / 1000;
+    }
+  }
+  return summary;
+}
+
 }  // namespace
 
-Monitor::Monitor(Fleet fleet) : fleet_(std::move(fleet)), heard_(fleet_.members.size()) {
+Monitor::Monitor(Fleet fleet, const Monitor* before)
+    : fleet_(std::move(fleet)), heard_(fleet_.members.size()) {
   for (const Fleet::Member& member : fleet_.members) {
-    Past& past = pasts_.try_emplace(member.historian, Past{pasts_.size()}).first->second;
+    const auto [entry, is_new] = pasts_.try_emplace(member.historian);
+    if (!is_new) continue;
+    Past& past = entry->second;
+    if (before != nullptr && before->pasts_.contains(member.historian))
+      past = before->pasts_.at(member.historian);
+    past.number = pasts_.size() - 1;
     for (const auto& [name, span] : kSpans) past.spans.try_emplace(name, span);
   }
 }
 
 void Monitor::Note(size_t member, Json report, Instant now) {
+  // A node that does not answer is still the one that did.
+  if (const Report& last = heard_.at(member).report; last && Is(report, "state", "unreachable")) {
+    for (const char* key : {"name", "mirror_role", "listen", "unreachable_since"}) {
+      if (last->contains(key)) report[key] = (*last)[key];
+    }
+    if (!Is(*last, "state", "unreachable"))
+      report["unreachable_since"] = FormatTime(Ago(now - heard_[member].at));
+  }
   heard_.at(member) = {std::make_shared<Json>(std::move(report)), now};
 }
 
@@ -31,7 +63,7 @@ void Monitor::Tick(Instant now) {
     if (!heard.report || now - heard.at > kOldest) return;
     reports.push_back(heard.report);
   }
-  snapshot_.emplace(reports);
+  snapshot_.emplace(reports, [this](Json& summary) { Amend(summary); });
   snapshot_at_ = now;
   rendered_.clear();
   for (const FleetSnapshot::Historian& historian : snapshot_->historians()) {
@@ -40,16 +72,45 @@ void Monitor::Tick(Instant now) {
   }
 }
 
+void Monitor::Amend(Json& summary) {
+  const std::string name = TextAt(summary, "name");
+  if (const auto found = fleet_.balancers.find(name);
+      found != fleet_.balancers.end() && !found->second.empty()) {
+    Json& addresses = summary["readers"]["addresses"] = Json::array();
+    for (const Endpoint& balancer : found->second) addresses.push_back(balancer.Text());
+  }
+  if (Is(summary["nodes"].back(), "role", "receiver")) {
+    summary["problems"].push_back({{"text", "no mirror is listed, so nobody knows what readers get"},
+                                   {"nodes", Json::array({"fleet file"})},
+                                   {"hint", "list this historian's mirrors"}});
+    if (Is(summary, "state", "live")) summary["state"] = "degraded";
+  }
+
+  Past& past = pasts_.at(name);
+  if (Is(summary, "state", "live")) {
+    past.was_live = true;
+    return past.unwell_since.reset();
+  }
+  // Data stops being current when the trouble begins, which may be before we began to watch.
+  constexpr double kOldestData = 1e9;
+  const double age = Is(summary, "state", "degraded") ? 0 : NumberAt(summary, "data_age_seconds").value_or(0);
+  const Duration known = FromSeconds(std::clamp(age, 0.0, kOldestData));
+  if (!past.unwell_since) past.unwell_since = Ago(past.was_live ? std::min(known, kOldest) : known);
+  summary["since"] = {{"time", FormatTime(*past.unwell_since)}, {"or_earlier", !past.was_live}};
+}
+
 HttpResponse Monitor::Answer(std::string_view path, Instant now) {
   if (auto asset = FindAsset(path)) return std::move(*asset);
   if (path == "/targets") return JsonResponse(Dump(Targets()));
   if (!snapshot_ || now - snapshot_at_ > 4 * kTick)
     return {.status = 503, .body = "the nodes have not all been asked lately\n"};
   if (path == "/health/alive") return {.body = "alive\n"};
-  if (const auto found = rendered_.find(path); found != rendered_.end()) return JsonResponse(found->second);
+  if (const auto found = rendered_.find(path); found != rendered_.end()) return found->second;
   const std::optional<Json> json = Render(path);
   if (!json) return {.status = 404, .body = "there are /, /status, /targets and /health/alive\n"};
-  return JsonResponse(rendered_[std::string(path)] = Dump(*json));
+  HttpResponse& response = rendered_[std::string(path)] = JsonResponse(Dump(*json));
+  if (path != "/status") response.Deflate();
+  return response;
 }
 
 // The page asks for /view/SPAN, and for /view/SPAN/NUMBER to have one historian in full.
@@ -60,7 +121,7 @@ std::optional<Json> Monitor::Render(std::string_view path) const {
     if (!path.starts_with(prefix)) continue;
     const auto view = [&](const FleetSnapshot::Historian& historian, bool in_full) {
       const Past& past = pasts_.at(TextAt(historian.summary, "name"));
-      Json json = in_full ? historian.InFull() : historian.summary;
+      Json json = in_full ? historian.InFull() : ForOverview(historian.summary);
       json["number"] = past.number;
       json["history"] = past.spans.at(span.first).ToJson(snapshot_at_, in_full);
       return json;

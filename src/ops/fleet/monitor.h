@@ -16,7 +16,8 @@ class Monitor {
   static constexpr Duration kPollInterval = 1s;
   static constexpr Duration kTick = 500ms;
 
-  explicit Monitor(Fleet fleet);
+  // The historians that `before` watched too keep their past.
+  explicit Monitor(Fleet fleet, const Monitor* before = nullptr);
 
   void Note(size_t member, Json report, Instant now);
   // Takes a snapshot, once every node has been asked. Call every kTick.
@@ -31,8 +32,12 @@ class Monitor {
   struct Past {
     size_t number = 0;  // In the fleet file, from 0.
     std::map<std::string, History> spans;
+    bool was_live = false;
+    std::optional<WallTime> unwell_since;
   };
 
+  // Adds what only the fleet file, or one who has been watching, can know.
+  void Amend(Json& summary);
   std::optional<Json> Render(std::string_view path) const;
   Json Targets() const;
 
@@ -42,7 +47,7 @@ class Monitor {
   std::optional<FleetSnapshot> snapshot_;
   Instant snapshot_at_;
   // Of this snapshot, by path, so that a hundred screens cost what one does.
-  std::map<std::string, std::string, std::less<>> rendered_;
+  std::map<std::string, HttpResponse, std::less<>> rendered_;
 };
 
 }  // namespace pgdiode

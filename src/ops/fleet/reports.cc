@@ -30,10 +30,23 @@ bool IsModest(const std::string& text) {
   }
 }
 
+Json Located(Json status, const Fleet::Member& member) {
+  status["address"] = member.address.Text();
+  if (!member.name.empty() && TextAt(status, "name").empty()) status["name"] = member.name;
+  // A node that listens on every address can be reached at the one that we know.
+  if (const auto listen = Endpoint::Parse(TextAt(status, "listen"));
+      listen && (listen->host == "0.0.0.0" || listen->host == "::"))
+    status["listen"] = Endpoint{member.address.host, listen->port}.Text();
+  return status;
+}
+
 Json Unreachable(const Fleet::Member& member, const char* cause, const std::string& reason) {
-  return {{"role", member.role},    {"historian", member.historian},
-          {"state", "unreachable"}, {"cause", cause},
-          {"reason", reason},       {"address", member.address.Text()}};
+  return Located({{"role", member.role},
+                  {"historian", member.historian},
+                  {"state", "unreachable"},
+                  {"cause", cause},
+                  {"reason", reason}},
+                 member);
 }
 
 }  // namespace
@@ -48,8 +61,7 @@ Json ReportOf(const Fleet::Member& member, const Result<std::string>& answer) {
   if (!member.historian.empty() && (historian != member.historian || role != member.role))
     return Unreachable(member, "wrong_node",
                        fmt::format("a {} of historian \"{}\" answers there", role, historian));
-  status["address"] = member.address.Text();
-  return status;
+  return Located(std::move(status), member);
 }
 
 void PollReports(const Fleet& fleet, Duration patience, std::optional<Duration> interval,

@@ -3,19 +3,17 @@
 #include <algorithm>
 #include <cfloat>
 #include <cmath>
+#include <set>
 
 #include "base/units.h"
 #include "link/plants/health.h"
+#include "ops/fleet/problems.h"
 
 namespace pgdiode {
 namespace {
 
 using Reports = std::span<const Report>;
 
-bool Is(const Json& report, std::string_view key, std::string_view word) {
-  return TextAt(report, key) == word;
-}
-bool IsAudit(const Json& report) { return Is(report, "mirror_role", "audit"); }
 double LagOf(const Json& report) { return NumberAt(report, "lag_seconds").value_or(HUGE_VAL); }
 
 template <typename Score>
@@ -51,53 +49,6 @@ Json PlantOf(Reports reports) {
   return plant;
 }
 
-// Nodes that have the same problem share an entry.
-class Problems {
- public:
-  void Add(const std::string& who, const std::string& text) {
-    if (text.empty()) return;
-    const auto same = std::ranges::find_if(list_, [&](const Json& known) { return Is(known, "text", text); });
-    if (same == list_.end()) return list_.push_back({{"text", text}, {"nodes", Json::array({who})}});
-    Json& nodes = (*same)["nodes"];
-    const auto place = std::lower_bound(nodes.begin(), nodes.end(), Json(who));
-    if (place == nodes.end() || *place != who) nodes.insert(place, who);
-  }
-  const Json& list() const { return list_; }
-
- private:
-  Json list_ = Json::array();
-};
-
-// Those that explain the historian's state come first.
-Json ProblemsOf(Reports reports, const Json& representative, const Json& plant) {
-  std::vector<Report> ordered(reports.begin(), reports.end());
-  std::ranges::stable_sort(
-      ordered, {}, [&](const Report& r) { return std::pair(r.get() != &representative, RankOf(*r)); });
-  Problems problems;
-  for (const Report& r : ordered) {
-    if (Is(*r, "state", "live") || Is(*r, "state", "spare") || (IsAudit(*r) && Is(*r, "cause", "backlog")))
-      continue;
-    const std::string state = TextAt(*r, "state");
-    const std::string reason = TextAt(*r, "reason");
-    problems.Add(NameOf(*r), reason.empty()                    ? state
-                             : reason.starts_with(state + " ") ? reason
-                                                               : fmt::format("{}: {}", state, reason));
-  }
-  if (Is(plant, "state", "trouble")) problems.Add("plant", TextAt(plant, "trouble"));
-  for (const Report& r : reports) {
-    if (IsTrueAt(*r, "link.recent.over_budget"))
-      problems.Add(NameOf(*r), "the link loses more than its budget");
-    if (Is(*r, "state", "live") && IsTrueAt(*r, "link.has_fibre") && At(*r, "link.recent").is_null())
-      problems.Add(NameOf(*r), "nothing comes over its fibre, and it follows its peers");
-  }
-  for (const Report& r : reports) {
-    problems.Add(NameOf(*r), TextAt(*r, "trouble"));
-    for (const Json& warning : At(*r, "warnings"))
-      problems.Add(NameOf(*r), warning.is_string() ? warning.get<std::string>() : "");
-  }
-  return problems.list();
-}
-
 // Base copies that are crossing, and databases that are being built.
 Json WorkOf(Reports reports, const Json& plant) {
   Json work = Json::array();
@@ -121,9 +72,55 @@ Json WorkOf(Reports reports, const Json& plant) {
   return work;
 }
 
-// The `object` of the node in which its `field` is greatest.
-const Json& Worst(Reports reports, std::string_view object, std::string_view field) {
-  return At(Highest(reports, [&](const Json& r) { return NumberAt(At(r, object), field); }), object);
+Json LinkOf(Reports reports, const Json& plant) {
+  const auto badness = [](const Json& r) {
+    return std::pair(IsTrueAt(r, "link.recent.over_budget"), NumberAt(r, "link.recent.loss_ratio"));
+  };
+  Json link = At(Highest(reports, badness), "link.recent");
+  if (link.is_object()) link["long_bursts"] = HasLongBursts(link, plant);
+  return link;
+}
+
+// A mirror that has not heard the plant since it started knows only the time of its last commit.
+std::optional<double> DataAgeOf(const Json& report) {
+  if (const std::optional<double> lag = NumberAt(report, "lag_seconds")) return lag;
+  const std::optional<double> from_ms = NumberAt(report, "data_from_ms");
+  if (!from_ms) return std::nullopt;
+  return std::max(0.0, Seconds(WallNow().time_since_epoch()) - *from_ms / 1000);
+}
+
+Json ReadersOf(Reports reports) {
+  int mirrors = 0;
+  int serving = 0;
+  Json addresses = Json::array();
+  for (const Report& r : reports) {
+    if (!Is(*r, "role", "mirror")) continue;
+    ++mirrors;
+    if (!IsTrueAt(*r, "open")) continue;
+    ++serving;
+    if (!TextAt(*r, "listen").empty()) addresses.push_back(TextAt(*r, "listen"));
+  }
+  return {{"mirrors", mirrors}, {"serving", serving}, {"addresses", std::move(addresses)}};
+}
+
+Json VersionsOf(Reports reports) {
+  const auto distinct = [&](std::string_view field) {
+    std::set<std::string> values;
+    for (const Report& r : reports) values.insert(TextAt(*r, field));
+    values.erase("");
+    return values;
+  };
+  return {{"pgdiode", distinct("version")},
+          {"postgres", distinct("postgres_version")},
+          {"plant_pgdiode", distinct("sender_version")},
+          {"plant_postgres", distinct("plant_postgres_version")}};
+}
+
+// Lower is worse. Ages count only as they double, so historians that failed together keep their order.
+std::pair<size_t, int> PlaceOf(const Json& summary) {
+  const bool current = Is(summary, "state", "live") || Is(summary, "state", "degraded");
+  const double age = current ? 0 : NumberAt(summary, "data_age_seconds").value_or(HUGE_VAL);
+  return {RankOf(summary), -std::ilogb(std::max(age, 1.0))};
 }
 
 }  // namespace
@@ -149,14 +146,18 @@ Json Summarize(Reports reports) {
     nodes.push_back({{"name", NameOf(*r)}, {"role", TextAt(*r, "role")}, {"state", TextAt(*r, "state")}});
   // A receiver that hears nothing cannot know what it lacks.
   const bool heard = !Is(plant, "state", "silent") && !Is(plant, "state", "unknown");
-  Json holes = heard ? Worst(reports, "holes", "bytes") : Json();
+  Json holes = heard ? At(Highest(reports, [](const Json& r) { return NumberAt(r, "holes.bytes"); }), "holes")
+                     : Json();
   if (Is(representative, "cause", "gap")) holes = {{"lost", true}};
   return {{"name", TextAt(representative, "historian")},
           {"state", state == "live" && !problems.empty() ? "degraded" : state},
           {"lag_seconds", OrNull(NumberAt(representative, "lag_seconds"))},
+          {"data_age_seconds", OrNull(DataAgeOf(representative))},
+          {"readers", ReadersOf(reports)},
+          {"versions", VersionsOf(reports)},
           {"problems", std::move(problems)},
           {"work", WorkOf(reports, plant)},
-          {"link", heard ? Worst(reports, "link.recent", "loss_ratio") : Json()},
+          {"link", heard ? LinkOf(reports, plant) : Json()},
           {"holes", std::move(holes)},
           {"plant", std::move(plant)},
           {"nodes", std::move(nodes)}};
@@ -171,16 +172,18 @@ Json FleetSnapshot::Historian::InFull() const {
   return full;
 }
 
-FleetSnapshot::FleetSnapshot(Reports reports) : time_(FormatTime(WallNow())) {
+FleetSnapshot::FleetSnapshot(Reports reports, const std::function<void(Json&)>& amend)
+    : time_(FormatTime(WallNow())) {
   for (auto first = reports.begin(); first != reports.end();) {
     const std::string name = TextAt(**first, "historian");
     const auto end =
         std::find_if(first, reports.end(), [&](const Report& r) { return !Is(*r, "historian", name); });
     historians_.push_back({Summarize({first, end}), {first, end}});
+    amend(historians_.back().summary);
     first = end;
   }
   std::ranges::stable_sort(historians_, {},
-                           [](const Historian& historian) { return RankOf(historian.summary); });
+                           [](const Historian& historian) { return PlaceOf(historian.summary); });
 }
 
 Json FleetSnapshot::ToJson(const std::function<Json(const Historian&)>& view) const {

@@ -19,7 +19,12 @@ size_t RankOf(const Json& described);
 
 using Report = std::shared_ptr<const Json>;
 
-// A mirror's name, or another node's role and address.
+inline bool Is(const Json& report, std::string_view key, std::string_view word) {
+  return TextAt(report, key) == word;
+}
+inline bool IsAudit(const Json& report) { return Is(report, "mirror_role", "audit"); }
+
+// The node's name, or else its role and address.
 std::string NameOf(const Json& report);
 
 // Sums up one historian's reports, of which there must be at least one.
@@ -36,10 +41,11 @@ class FleetSnapshot {
     Json InFull() const;
   };
 
-  // Each historian's reports must be together.
-  explicit FleetSnapshot(std::span<const Report> reports);
+  // Each historian's reports must be together. `amend` may change each summary.
+  explicit FleetSnapshot(
+      std::span<const Report> reports, const std::function<void(Json&)>& amend = [](Json&) {});
 
-  // Worst first, and otherwise in the order given.
+  // The worst state first, then the oldest data, and otherwise in the order given.
   const std::vector<Historian>& historians() const { return historians_; }
   // The fleet's time and state, with `view` of each historian.
   Json ToJson(const std::function<Json(const Historian&)>& view = &Historian::InFull) const;

@@ -4,6 +4,7 @@
 
 #include <boost/locale/encoding_utf.hpp>
 
+#include "base/result.h"
 #include "base/text/printable.h"
 #include "base/units.h"
 #include "ops/fleet/summary.h"
@@ -86,6 +87,10 @@ std::string Who(const Json& problem) {
   return fmt::format("{} nodes", nodes.size());
 }
 
+std::string Explained(const Json& problem) {
+  return Error{TextAt(problem, "text"), TextAt(problem, "hint")}.Text();
+}
+
 std::string Progress(const Json& work) {
   const auto size = [&](const char* key) {
     return static_cast<uint64_t>(std::clamp(NumberAt(work, key).value_or(0), 0.0, 1e18));
@@ -104,8 +109,7 @@ std::string FleetTable(const Json& fleet) {
     rows.push_back({name, TextAt(h, "state"), Shown(h, "lag_seconds", FormatSeconds), LiveOfAll(h, "mirror"),
                     LiveOfAll(h, "receiver"), Loss(h), Holes(h), Plant(h)});
     std::ranges::replace(rows.back(), "", "-");
-    for (const Json& problem : At(h, "problems"))
-      notes.push_back({name, Who(problem), TextAt(problem, "text")});
+    for (const Json& problem : At(h, "problems")) notes.push_back({name, Who(problem), Explained(problem)});
     for (const Json& work : At(h, "work")) notes.push_back({name, TextAt(work, "node"), Progress(work)});
   }
   return Aligned(rows) + (notes.empty() ? "" : "\n" + Aligned(notes));
@@ -137,7 +141,7 @@ std::string NodeTable(const Json& report) {
     rows.push_back(
         {"Key", fmt::format("{} {} {}", TextAt(key, "kind"), TextAt(key, "id"), TextAt(key, "state"))});
   for (const Json& work : At(summary, "work")) rows.push_back({"Progress", Progress(work)});
-  for (const Json& problem : At(summary, "problems")) rows.push_back({"Problem", TextAt(problem, "text")});
+  for (const Json& problem : At(summary, "problems")) rows.push_back({"Problem", Explained(problem)});
   std::erase_if(rows, [](const Row& row) { return row.back().empty(); });
   return Aligned(rows);
 }

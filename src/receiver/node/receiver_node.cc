@@ -104,6 +104,7 @@ class ReceiverNode final : public Node {
                        {"can_seed", receiver_->retention().CanSeed()},
                        {"copy_bytes", heard ? length(receiver_->spool().Held(heard->beacon.copy.run)) : 0},
                        {"wal", held}};
+    status["listen"] = config_.channel.Text();
     status["channel"] = {{"refused", server_->refused()}};
     status["plant"] = ToJson(heard, Now());
     return status;

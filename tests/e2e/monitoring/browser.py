@@ -34,6 +34,36 @@ class Browser:
     def wait_for(self, selector, *texts):
         self.wait_until(selector, lambda found: found == list(texts))
 
+    def run(self, script, *arguments):
+        return self.driver.execute_script(script, *arguments)
+
+    def find(self, selector):
+        return self.driver.find_element("css selector", selector)
+
+    def least_contrast(self, selector):
+        """Of those elements' text against what lies behind it, as WCAG 2 reckons it."""
+        script = """
+            const canvas = new OffscreenCanvas(1, 1).getContext("2d", { willReadFrequently: true });
+            const paint = (colour) => {
+              canvas.fillStyle = colour;
+              canvas.fillRect(0, 0, 1, 1);
+              return [...canvas.getImageData(0, 0, 1, 1).data.slice(0, 3)];
+            };
+            const behind = (e) => e && (behind(e.parentElement), paint(getComputedStyle(e).backgroundColor));
+            const all = [...document.querySelectorAll(arguments[0])];
+            return all.map((e) => [behind(e), paint(getComputedStyle(e).color)]);"""
+
+        def luminance(rgb):
+            linear = [c / 3294.6 if c <= 10 else ((c / 255 + 0.055) / 1.055) ** 2.4 for c in rgb]
+            return 0.05 + sum(weight * c for weight, c in zip((0.2126, 0.7152, 0.0722), linear))
+
+        pairs = [sorted(map(luminance, pair)) for pair in self.run(script, selector)]
+        return min(light / dark for dark, light in pairs)
+
+    def resize(self, width, height):
+        size = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": False}
+        self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", size)
+
 
 @contextlib.contextmanager
 def start_browser(width=1920, height=1080):
@@ -46,6 +76,6 @@ def start_browser(width=1920, height=1080):
     options.ignore_local_proxy_environment_variables()
     options.set_capability("goog:loggingPrefs", {"browser": "WARNING"})
     with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
-        size = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": False}
-        driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", size)
-        yield Browser(driver)
+        browser = Browser(driver)
+        browser.resize(width, height)
+        yield browser

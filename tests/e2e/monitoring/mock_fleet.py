@@ -103,7 +103,7 @@ class MockFleet:
             self.change(name, "receivers", holes={"count": 2, "bytes": 310e6})
         elif state == "starting":
             building = {"doing": "building a database", "bytes": 120e9, "estimated_bytes": 480e9}
-            mirrors("no_database", building["doing"], None, open=False, building=building)
+            mirrors("no_database", building["doing"], None, open=False, data_from_ms=None, building=building)
         elif state == "catching_up":
             mirrors("backlog", "there is WAL still to replay", 7.5)
         elif state == "degraded":

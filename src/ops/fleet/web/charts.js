@@ -1,7 +1,7 @@
 // Drawings of a historian's history. They stretch to the box that the style sheet gives them.
 
 import { html, svg } from "./dom.js";
-import { STATES } from "./format.js";
+import { STATES, clock, words } from "./format.js";
 
 export const PROMISED_LAG = 3; // Seconds.
 
@@ -51,16 +51,27 @@ export function sparkline(history) {
 }
 
 // `limit` is drawn as a dashed line, if it is not so far above the values as to flatten them.
-export function chart({ title, values, format, now, limit = 0, limitName, least, span }, states) {
+export function chart({ title, values, format, now, limit = 0, limitName, least }, states, period) {
+  const known = values.filter((value) => value != null);
   const highest = Math.max(least, ...values);
   const shown = limit <= 10 * highest ? limit : 0;
   const top = 1.25 * Math.max(highest, shown);
   return html("figure", {},
     html("figcaption", {}, html("h3", {}, title), html("b", {}, now),
-      limit > 0 && html("span", { class: "faint" }, `${limitName} ${format(limit)}`)),
+      known.length > 0 && html("span", { class: "peak faint" }, `peak ${format(Math.max(...known))}`),
+      limit > 0 && html("span", { class: "faint" }, shown > 0 && "┄ ", `${limitName} ${format(limit)}`)),
     html("div", { class: "axis" }, html("span", {}, format(top)), html("span", {}, "0")),
     html("div", { class: "canvas" }, plot(values, top, shown), strip(states)),
-    html("div", { class: "times" }, html("span", {}, `${span} ago`), html("span", {}, "now")));
+    html("div", { class: "times" }, [1, 0.5, 0].map((share) =>
+      html("span", {}, clock(period.end - share * period.length, period.end)))));
+}
+
+// Names the colours of the bands under the charts.
+export function key(states) {
+  const seen = STATES.filter((state, rank) => states.includes(rank));
+  return html("p", { class: "key faint" }, "The band under each chart:",
+    [...seen, ...(states.includes("-") ? ["unwatched"] : [])].map((state) =>
+      html("span", {}, html("i", { "data-state": state }), words(state))));
 }
 
 // A bar that is filled to `share`, with a tick at `mark`.

@@ -1,16 +1,16 @@
 // One historian: its problems, its past, the plant side and each node.
 
-import { PROMISED_LAG, chart, gauge } from "./charts.js";
+import { PROMISED_LAG, chart, gauge, key } from "./charts.js";
 import { html } from "./dom.js";
-import { at, bytes, count, lag, percent, rate, seconds } from "./format.js";
-import { badge, holes, plantState, problem, progress } from "./parts.js";
+import { at, bytes, clock, count, lag, percent, rate, seconds } from "./format.js";
+import { badge, holes, plantState, problem, progress, served, since } from "./parts.js";
 
-function charts(historian, span) {
+function charts(historian, period) {
   const { history } = historian;
   const value = (path) => at(historian, path);
   return [
     {
-      title: "Lag", values: history.lag_seconds, format: seconds, now: lag(historian.lag_seconds),
+      title: "Lag", values: history.lag_seconds, format: seconds, now: lag(historian.data_age_seconds),
       limit: PROMISED_LAG, limitName: "promised", least: 1,
     },
     {
@@ -18,13 +18,18 @@ function charts(historian, span) {
       now: percent(value("link.loss_ratio")), limit: value("plant.budget.loss_ratio"), limitName: "budget",
       least: 0.01,
     },
+    {
+      title: "Longest burst", values: history.longest_gap_seconds, format: seconds,
+      now: seconds(value("link.longest_gap_seconds")), limit: 2 * value("plant.budget.burst_seconds"),
+      limitName: "budget, for two in a row", least: 0.1,
+    },
     { title: "Holes", values: history.hole_bytes, format: bytes, now: holes(historian), least: 8e5 },
     {
       title: "Link", values: history.bytes_per_second, format: rate,
       now: rate(value("link.bytes_per_second")), limit: value("plant.budget.bytes_per_second"),
       limitName: "rate", least: 1e5,
     },
-  ].map((options) => chart({ ...options, span }, history.states));
+  ].map((options) => chart(options, history.states, period));
 }
 
 function usage(used, limit) {
@@ -35,8 +40,29 @@ function position(lsn) {
   return html("code", {}, lsn == null ? "–" : lsn);
 }
 
+function address(text) {
+  return html("div", { class: "address" }, position(text));
+}
+
+function terms(pairs) {
+  return html("dl", {}, pairs.map(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]));
+}
+
 function section(title, ...children) {
   return html("section", {}, html("h3", {}, title), children);
+}
+
+function readersSide(historian) {
+  const { readers, versions } = historian;
+  if (!readers) return null;
+  const list = (found) => found.join(", ") || "–";
+  return section("Readers and versions", terms([
+    ["Query at", readers.addresses.length > 0 ? readers.addresses.map(address) : "–"],
+    ["PostgreSQL here", list(versions.postgres)],
+    ["PostgreSQL on the plant", list(versions.plant_postgres)],
+    ["pgdiode here", list(versions.pgdiode)],
+    ["pgdiode on the plant", list(versions.plant_pgdiode)],
+  ]));
 }
 
 function plantSide({ plant }) {
@@ -54,8 +80,7 @@ function plantSide({ plant }) {
     ...(plant.trouble ? [["Trouble", html("bdi", {}, plant.trouble)]] : []),
   ];
   return section(plant.state === "silent" ? "Plant, when it was last heard" : "Plant, from its beacons",
-    html("dl", {}, [["State", plantState(plant)], ...facts].map(([name, value]) =>
-      [html("dt", {}, name), html("dd", {}, value)])));
+    terms([["State", plantState(plant)], ...facts]));
 }
 
 const field = (path, format) => (node) => format(at(node, path));
@@ -64,13 +89,14 @@ const yesOrNo = (value) => (value ? "yes" : "no");
 
 const ROLES = [
   ["mirror", "Mirrors", [
-    ["Role", field("mirror_role", (role) => role)],
+    ["Kind", field("mirror_role", (role) => (role === "live" ? "ordinary" : role))],
     ["Lag", field("lag_seconds", lag)],
     ["Admits readers", field("open", yesOrNo)],
     ["Received", field("received_lsn", position)],
     ["Replayed", field("replayed_lsn", position)],
     ["Receivers answering", field("receivers_answering", count)],
-    ["Address", field("address", position)],
+    ["Readers' address", field("listen", position)],
+    ["PostgreSQL", field("postgres_version", position)],
   ]],
   ["receiver", "Receivers", [
     ["Loss", field("link.recent.loss_ratio", percent)],
@@ -90,27 +116,40 @@ const ROLES = [
   ]],
 ];
 
-function nodeTable([role, title, columns], nodes) {
+function whyUnknown(node, now) {
+  return [node.unreachable_since && `since ${clock(node.unreachable_since, now)}: `, node.reason];
+}
+
+function nodeTable([role, title, ownColumns], nodes, now) {
+  const columns = [...ownColumns, ["pgdiode", field("version", position)]];
   const rows = nodes.filter((node) => node.role === role).map((node) => html("tr", { class: "node" },
-    html("td", { class: "name", title: node.name }, node.name),
+    html("td", { class: "name", title: node.address || node.name }, node.name),
     html("td", {}, badge(node.state)),
     node.state === "unreachable" || node.state === "unknown"
-      ? html("td", { colspan: columns.length, class: "faint" }, node.reason)
+      ? html("td", { colspan: columns.length, class: "faint" }, whyUnknown(node, now))
       : columns.map(([, cell]) => html("td", {}, cell(node)))));
   const headings = ["Node", "State", ...columns.map(([name]) => name)].map((name) => html("th", {}, name));
   return rows.length > 0 &&
     section(title, html("table", {}, html("thead", {}, html("tr", {}, headings)), html("tbody", {}, rows)));
 }
 
-export function detail(historian, span) {
+export function heading(name, ...more) {
+  return html("div", { class: "title" },
+    html("a", { href: "#" }, "← Fleet"), html("h2", { tabindex: -1 }, name), more);
+}
+
+// `period` has the `end` and the `length` of the charts, in milliseconds.
+export function detail(historian, period) {
+  const hint = (text) => text && html("div", { class: "hint" }, `What to do: ${text}.`);
   return [
-    html("div", { class: "title" },
-      html("a", { href: "#" }, "← Fleet"), html("h2", {}, historian.name), badge(historian.state)),
+    heading(historian.name, badge(historian.state), since(historian, period.end), served(historian)),
     html("ul", { class: "problems", "data-state": historian.state },
-      historian.problems.map((each) => html("li", {}, problem(each, 3))),
+      historian.problems.map((each) => html("li", {}, problem(each, 6), hint(each.hint))),
       historian.work.map((each) => html("li", {}, progress(each)))),
-    html("div", { class: "charts" }, charts(historian, span)),
+    html("div", { class: "charts" }, readersSide(historian), charts(historian, period)),
+    key(historian.history.states),
     html("div", { class: "facts" },
-      plantSide(historian), html("div", {}, ROLES.map((role) => nodeTable(role, historian.nodes)))),
+      plantSide(historian),
+      html("div", {}, ROLES.map((role) => nodeTable(role, historian.nodes, period.end)))),
   ];
 }

@@ -36,3 +36,10 @@ export const seconds = quantity((value) => {
 export function lag(value) {
   return Number.isFinite(value) ? seconds(value) : "unknown";
 }
+
+// A time of day in UTC. It has its date too, unless that is the date of `now`.
+export function clock(time, now = time) {
+  const [text, today] = [time, now].map((each) => new Date(each).toISOString());
+  const date = text.slice(0, 10);
+  return `${today.startsWith(date) ? "" : `${date} `}${text.slice(11, 19)} UTC`;
+}

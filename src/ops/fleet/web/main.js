@@ -1,9 +1,10 @@
 // Asks the server each second and draws the answer. An answer that has grown old is not drawn as the present.
 
-import { detail } from "./detail.js";
+import { detail, heading } from "./detail.js";
 import { html, patch } from "./dom.js";
-import { STATES, seconds, words } from "./format.js";
-import { overview } from "./overview.js";
+import { STATES, clock, words } from "./format.js";
+import { chosenName, follow, show } from "./navigation.js";
+import { matches, overview } from "./overview.js";
 
 const INTERVAL_MS = 1000;
 const OLDEST_MS = 4000;
@@ -21,14 +22,6 @@ function mark() {
 
 function age() {
   return Math.max(Date.now() - latest.asked.wall, performance.now() - latest.asked.steady);
-}
-
-function chosenName() {
-  try {
-    return decodeURIComponent(location.hash.slice(1));
-  } catch (malformed) {
-    return location.hash;
-  }
 }
 
 async function get(path) {
@@ -49,44 +42,48 @@ function forgotten({ name, nodes, history }) {
     nodes: nodes.map((node) => ({ name: node.name, role: node.role, state: "unknown" })),
     history: {
       states: "-".repeat(blank.length),
-      lag_seconds: blank, loss_ratio: blank, hole_bytes: blank, bytes_per_second: blank,
+      lag_seconds: blank, loss_ratio: blank, longest_gap_seconds: blank, hole_bytes: blank,
+      bytes_per_second: blank,
     },
   };
 }
 
+function viewOf(historians, lost) {
+  const now = Date.parse(latest.fleet.time);
+  const name = chosenName();
+  const filter = $("#filter").value.trim().toLowerCase();
+  if (!name) return overview(historians.filter((historian) => matches(historian, filter)), now);
+  const listed = historians.find((historian) => historian.name === name);
+  const chosen = lost ? listed : latest.chosen;
+  if (listed && chosen && chosen.name === name) return detail(chosen, { end: now, length: latest.spanMs });
+  const message = listed ? "Asking the fleet server." : "The fleet has no historian of this name.";
+  return [heading(name), html("p", { class: "empty" }, message)];
+}
+
 function draw() {
   const lost = age() > OLDEST_MS;
-  const present = lost ? forgotten : (historian) => historian;
-  $("#lost").hidden = !lost;
-  $("#lost").textContent = `No word from the fleet server for ${seconds(Math.round(age() / 1000))}. ` +
+  // A screen reader would repeat the alert each time that its words changed.
+  const alert = `No word from the fleet server since ${clock(latest.asked.wall)}. ` +
     "The state of every mirror is unknown.";
+  patch($("#lost"), lost ? [new Text(alert)] : []);
   if (!latest.fleet) return;
-  $("#clock").textContent = `as of ${latest.fleet.time.slice(11, 19)} UTC`;
+  $("#clock").textContent = `as of ${clock(latest.fleet.time)}`;
 
-  const historians = latest.fleet.historians.map(present);
+  const historians = lost ? latest.fleet.historians.map(forgotten) : latest.fleet.historians;
   const counts = ["unknown", ...STATES]
     .map((state) => [state, historians.filter((historian) => historian.state === state).length])
     .filter(([, number]) => number > 0);
   patch($("#counts"), counts.map(([state, number]) =>
     html("span", { class: "badge", "data-state": state }, html("b", {}, number), ` ${words(state)}`)));
-  document.title = `${counts[0][1]} ${words(counts[0][0])} · pgdiode`;
+  const open = historians.find((historian) => historian.name === chosenName());
+  const [worst, number] = counts[0];
+  document.title = `${open ? `${open.name} ${words(open.state)}` : `${number} ${words(worst)}`} · pgdiode`;
 
-  const filter = $("#filter").value.trim().toLowerCase();
-  const matches = ({ name, state }) => name.toLowerCase().includes(filter) || words(state) === filter;
   let view = [html("p", { class: "empty" }, "What the nodes say cannot be shown. Try pgdiode status.")];
   try {
-    view = latest.chosen
-      ? detail(present(latest.chosen), $("#span").selectedOptions[0].text)
-      : overview(historians.filter(matches));
+    view = viewOf(historians, lost);
   } finally {
-    const focused = document.activeElement.matches("main a") && document.activeElement.href;
-    patch($("main"), view); // Whatever went wrong, the last figures must not stay up.
-    // The list sorts itself, so the link that has the focus may now be another historian's.
-    if (focused && document.activeElement.href !== focused) {
-      document.activeElement.blur();
-      const same = [...$("main").querySelectorAll("a")].find((link) => link.href === focused);
-      if (same) same.focus({ preventScroll: true });
-    }
+    show($("main"), view); // Whatever went wrong, the last figures must not stay up.
   }
 }
 
@@ -94,11 +91,12 @@ async function refresh() {
   const mine = ++round;
   const asked = mark();
   try {
-    const path = `view/${$("#span").value}`;
+    const [span] = $("#span").selectedOptions;
+    const path = `view/${span.value}`;
     const fleet = await get(path);
     const wanted = fleet.historians.find((historian) => historian.name === chosenName());
     const chosen = wanted && await get(`${path}/${wanted.number}`);
-    if (mine === round) latest = { asked, fleet, chosen };
+    if (mine === round) latest = { asked, fleet, chosen, spanMs: 1000 * span.dataset.seconds };
   } catch (error) {
     // The latest answer then grows old, which is what the page shows.
   }
@@ -107,19 +105,10 @@ async function refresh() {
   draw();
 }
 
-// The address keeps the span and the filter, so that a wall comes back as it was.
-for (const input of [$("#span"), $("#filter")]) {
-  input.value = new URLSearchParams(location.search).get(input.id) || input.value;
-  input.addEventListener("input", () => {
-    const url = new URL(location);
-    url.searchParams.set(input.id, input.value);
-    if (input.id === "filter") url.hash = "";
-    history.replaceState(null, "", url);
-    refresh();
-  });
-}
-if (!$("#span").value) $("#span").selectedIndex = 0;
-addEventListener("hashchange", refresh);
+follow($("main"), [$("#span"), $("#filter")], () => {
+  refresh();
+  draw();
+});
 document.addEventListener("visibilitychange", refresh);
 // This does not depend on any request ending.
 setInterval(() => age() > OLDEST_MS && draw(), INTERVAL_MS / 2);

@@ -2,8 +2,8 @@
 
 import { gauge, sparkline } from "./charts.js";
 import { html } from "./dom.js";
-import { at, lag, percent, rate, words } from "./format.js";
-import { addressOf, badge, holes, plantState, problem, progress } from "./parts.js";
+import { STATES, at, lag, percent, rate, seconds, words } from "./format.js";
+import { addressOf, badge, holes, plantState, problem, progress, served, since } from "./parts.js";
 
 const MOST_ROWS = 20;
 const MOST_ROWS_ABOVE_TILES = 10;
@@ -19,19 +19,34 @@ function dots(historian) {
 
 function loss({ link, plant }) {
   if (!link) return html("span", { class: "faint" }, "–");
-  const budget = at(plant, "budget.loss_ratio");
+  const [measured, budget, format] = link.long_bursts
+    ? [link.longest_gap_seconds, at(plant, "budget.burst_seconds"), seconds]
+    : [link.loss_ratio, at(plant, "budget.loss_ratio"), percent];
   const state = link.over_budget ? "degraded" : "live";
   return [
-    gauge(link.loss_ratio / (2 * budget), state, 0.5),
-    html("span", { class: "toned", "data-state": state }, percent(link.loss_ratio)),
-    html("span", { class: "faint" }, ` of ${percent(budget)}`),
+    link.long_bursts ? html("div", {}, "bursts") : gauge(measured / (2 * budget), state, 0.5),
+    html("span", { class: "toned", "data-state": state }, format(measured)),
+    html("span", { class: "faint" }, ` of ${format(budget)}`),
   ];
 }
 
-function note({ problems, work }) {
+function plantVersions({ versions }) {
+  if (!versions || versions.plant_postgres.length === 0) return "–";
+  const line = (name, found) => found.length > 0 && html("div", {}, `${name} ${found.join(", ")}`);
+  return [line("PostgreSQL", versions.plant_postgres), line("pgdiode", versions.plant_pgdiode)];
+}
+
+function note(historian, now) {
+  const { problems, work } = historian;
+  const [address] = at(historian, "readers.addresses") || [];
+  if (problems.length + work.length === 0) return address && html("code", { class: "faint" }, address);
+  // The name is the news about a dead node. What all nodes say needs no names.
+  const mostNames = problems.length > 0 && problems[0].nodes.length < historian.nodes.length ? 2 : 0;
   const more = problems.length > 1 && html("b", { class: "more" }, `+${problems.length - 1}`);
   return [
-    problems.length > 0 && html("div", { title: problems[0].text }, more, problem(problems[0], 1)),
+    problems.length > 0 && html("div", {}, since(historian, now), " · ", served(historian)),
+    problems.length > 0 &&
+      html("div", { class: "reason", title: problems[0].text }, more, problem(problems[0], mostNames)),
     work.length > 0 && html("div", {}, progress(work[0])),
   ];
 }
@@ -39,30 +54,32 @@ function note({ problems, work }) {
 const COLUMNS = [
   ["Historian", "name", (h) => html("a", { href: addressOf(h), title: h.name }, h.name)],
   ["State", "state", (h) => badge(h.state)],
-  ["Lag", "lag", (h) => lag(h.lag_seconds)],
+  ["Lag", "lag", (h) => lag(h.data_age_seconds)],
   ["Lag and state over time", "past", (h) => sparkline(h.history)],
   ["Nodes", "nodes", dots],
   ["Loss against budget", "loss", loss],
   ["Link", "rate", (h) => rate(at(h, "link.bytes_per_second"))],
   ["Holes", "holes", holes],
   ["Plant", "plant", (h) => plantState(h.plant)],
-  ["", "note", note],
+  ["Plant runs", "versions", plantVersions],
+  ["What is wrong, or the address to query", "note", note],
 ];
 
-function row(historian) {
+function row(historian, now) {
   return html("tr", { class: "historian", "data-state": historian.state },
-    COLUMNS.map(([, name, cell]) => html("td", { class: name }, cell(historian))));
+    COLUMNS.map(([, name, cell]) => html("td", { class: name }, cell(historian, now))));
 }
 
 function tile(historian) {
   const { name, state } = historian;
   return html("a", { class: "historian tile", href: addressOf(historian), "data-state": state, title: name },
     html("span", { class: "name" }, name),
-    html("span", { class: "lag" }, state === "live" ? lag(historian.lag_seconds) : badge(state)),
+    html("span", { class: "lag" }, lag(historian.data_age_seconds)),
+    state !== "live" && state !== "unknown" && badge(state),
     sparkline(historian.history));
 }
 
-export function overview(historians) {
+export function overview(historians, now) {
   if (historians.length === 0) return [html("p", { class: "empty" }, "No historian matches the filter.")];
   const notable = (h) => h.state !== "live" || h.work.length > 0;
   const rows = historians.length <= MOST_ROWS
@@ -72,7 +89,20 @@ export function overview(historians) {
   const heading = html("tr", {}, COLUMNS.map(([title, name]) => html("th", { class: name }, title)));
   return [
     html("table", { class: tiles.length > 0 ? "fleet tight" : "fleet" },
-      rows.length > 0 && [html("thead", {}, heading), html("tbody", {}, rows.map(row))]),
+      rows.length > 0 && [html("thead", {}, heading), html("tbody", {}, rows.map((h) => row(h, now)))]),
     html("div", { class: "tiles" }, tiles.map(tile)),
   ];
+}
+
+// Whether anything that the overview can show of the historian has these words.
+export function matches(historian, filter) {
+  const { name, state, nodes, problems, versions = {} } = historian;
+  const states = [state, ...nodes.map((node) => node.state).filter((each) => each !== "live")];
+  const texts = [
+    name, ...nodes.map((node) => node.name), ...problems.map((each) => each.text),
+    ...Object.values(versions).flat(),
+  ];
+  return STATES.map(words).includes(words(filter))
+    ? states.map(words).includes(words(filter)) || name.toLowerCase().includes(filter)
+    : texts.some((text) => text.toLowerCase().includes(filter));
 }

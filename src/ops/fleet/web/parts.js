@@ -2,7 +2,7 @@
 
 import { gauge } from "./charts.js";
 import { html } from "./dom.js";
-import { at, bytes, seconds, words } from "./format.js";
+import { at, bytes, clock, seconds, words } from "./format.js";
 
 export function badge(state) {
   return html("span", { class: "badge", "data-state": state }, words(state));
@@ -26,9 +26,27 @@ export function holes(historian) {
   return html("span", { class: "toned", "data-state": "repairing" }, text);
 }
 
+export function served({ readers, state: overall }) {
+  if (!readers) return null;
+  if (readers.mirrors === 0) return html("span", { class: "faint" }, "No mirror is watched from here");
+  const { serving, mirrors } = readers;
+  const state = serving === 0 ? "halted" : serving < mirrors ? "degraded" : "live";
+  const who = serving === 0 ? "No mirror" : `${serving} of ${mirrors} ${mirrors > 1 ? "mirrors" : "mirror"}`;
+  const verb = overall === "unreachable" ? "is known to serve" : serving > 1 ? "serve" : "serves";
+  const text = `${who} ${verb} readers`;
+  return html("span", { class: "served toned", "data-state": state }, text);
+}
+
+export function since(historian, now) {
+  if (!historian.since) return null;
+  const { time, or_earlier: orEarlier } = historian.since;
+  return html("span", { class: "since faint" }, `since ${clock(time, now)}${orEarlier ? " or earlier" : ""}`);
+}
+
 export function problem({ nodes, text }, mostNames) {
-  const who = nodes.length <= mostNames ? nodes.join(", ") : `${nodes.length} nodes`;
-  return [html("bdi", { class: "faint" }, `${who} ·`), " ", html("bdi", {}, text)];
+  const others = nodes.length - mostNames;
+  const who = nodes.slice(0, mostNames).join(", ") + (others > 0 ? ` and ${others} more` : "");
+  return [mostNames > 0 && [html("bdi", { class: "faint" }, `${who} ·`), " "], html("bdi", {}, text)];
 }
 
 export function progress(work) {

@@ -1,0 +1,106 @@
+#include "ops/fleet/problems.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
+#include <map>
+
+namespace pgdiode {
+namespace {
+
+using Reports = std::span<const Report>;
+
+constexpr const char* kMeasureLink =
+    "clean or replace the fibre, or measure it with pgdiode linktest and give the sender what that prints";
+
+std::string HintFor(const Json& report) {
+  static const std::map<std::string, const char*> hints = {
+      {"no_answer", "start its service, or check its machine and the network. Its log says why it stopped"},
+      {"wrong_node", "correct its address in the fleet file"},
+      {"silence",
+       "check the fibre and the diode, then run pgdiode status on the plant's side. Mirrors catch up "
+       "by themselves once the link is back"},
+      {"plant_down", "run pgdiode check with the sender's file, on the plant's side"},
+      {"receivers_down", "start a receiver"}};
+  const auto hint = hints.find(TextAt(report, "cause"));
+  return hint == hints.end() ? "" : hint->second;
+}
+
+// Nodes that have the same problem share an entry.
+class Problems {
+ public:
+  void Add(const std::string& who, const std::string& text, const std::string& hint = "") {
+    if (text.empty()) return;
+    const auto same = std::ranges::find_if(list_, [&](const Json& known) { return Is(known, "text", text); });
+    if (same == list_.end()) {
+      list_.push_back({{"text", text}, {"nodes", Json::array({who})}});
+      if (!hint.empty()) list_.back()["hint"] = hint;
+      return;
+    }
+    Json& nodes = (*same)["nodes"];
+    const auto place = std::lower_bound(nodes.begin(), nodes.end(), Json(who));
+    if (place == nodes.end() || *place != who) nodes.insert(place, who);
+  }
+  const Json& list() const { return list_; }
+
+ private:
+  Json list_ = Json::array();
+};
+
+// Nodes know a receiver by the address of its channel. This gives it the name that it has everywhere else.
+std::string WithReceiversNamed(std::string trouble, Reports reports) {
+  for (const Report& r : reports) {
+    if (trouble.empty() || !Is(*r, "role", "receiver") || TextAt(*r, "listen").empty()) continue;
+    for (const char* word : {"receiver", "peer"})
+      boost::replace_all(trouble, fmt::format("{} {}:", word, TextAt(*r, "listen")), NameOf(*r) + ":");
+  }
+  return trouble;
+}
+
+}  // namespace
+
+bool HasLongBursts(const Json& recent, const Json& plant) {
+  return IsTrueAt(recent, "over_budget") &&
+         NumberAt(recent, "longest_gap_seconds") > 2 * NumberAt(plant, "budget.burst_seconds").value_or(0) &&
+         NumberAt(recent, "loss_ratio") <= 1.5 * NumberAt(plant, "budget.loss_ratio").value_or(0);
+}
+
+Json ProblemsOf(Reports reports, const Json& representative, const Json& plant) {
+  std::vector<Report> ordered(reports.begin(), reports.end());
+  std::ranges::stable_sort(
+      ordered, {}, [&](const Report& r) { return std::pair(r.get() != &representative, RankOf(*r)); });
+  Problems problems;
+  for (const Report& r : ordered) {
+    if (Is(*r, "state", "live") || Is(*r, "state", "spare") || (IsAudit(*r) && Is(*r, "cause", "backlog")))
+      continue;
+    const std::string state = TextAt(*r, "state");
+    const std::string reason = TextAt(*r, "reason");
+    const std::string text = reason.empty()                    ? state
+                             : reason.starts_with(state + " ") ? reason
+                                                               : fmt::format("{}: {}", state, reason);
+    problems.Add(NameOf(*r), text, HintFor(*r));
+  }
+  if (Is(plant, "state", "trouble")) problems.Add("plant", TextAt(plant, "trouble"));
+  for (const Report& r : reports) {
+    const Json& recent = At(*r, "link.recent");
+    if (IsTrueAt(recent, "over_budget")) {
+      problems.Add(NameOf(*r),
+                   HasLongBursts(recent, plant) ? "the link's bursts of loss last longer than its budget"
+                                                : "the link loses more than its budget",
+                   kMeasureLink);
+    }
+    if (Is(*r, "state", "live") && IsTrueAt(*r, "link.has_fibre") && recent.is_null()) {
+      problems.Add(NameOf(*r), "nothing comes over its fibre, and it follows its peers",
+                   "check its cable, and that the sender's link.to reaches it");
+    }
+  }
+  for (const Report& r : reports) {
+    problems.Add(NameOf(*r), WithReceiversNamed(TextAt(*r, "trouble"), reports));
+    for (const Json& warning : At(*r, "warnings"))
+      problems.Add(NameOf(*r), warning.is_string() ? warning.get<std::string>() : "");
+  }
+  return problems.list();
+}
+
+}  // namespace pgdiode
