@@ -18,6 +18,25 @@ bool AtGapOrFork(const Replica::Report& report) {
   return health.state == State::kHalted && (health.cause == "gap" || health.cause == "fork");
 }
 
+// Where it has met another history, its pages may hold hints that the plant's would not.
+bool HasMetFork(const Replica::Report& report) {
+  return report.log_health.cause == "fork" || !report.log.foreign.empty();
+}
+
+bool AtGap(const Replica::Report& report) { return AtGapOrFork(report) && !HasMetFork(report); }
+
+// Whether its status says that it cannot go on.
+bool HasStopped(const Health& health) {
+  return health.state == State::kRepairing ||
+         (health.state == State::kHalted && health.cause != kUnanswerableCause);
+}
+
+// The end of the WAL that it is stopped for lack of, or 0.
+Lsn GapEnd(const Replica::Report& report) {
+  const bool lacks_wal = AtGap(report) || report.health.cause == "hole";
+  return lacks_wal ? std::max(report.gap_end, report.log.tip.point.lsn + 1) : 0;
+}
+
 // Whether `staged` has the history of `current`, and begins within `reach` of it.
 bool Continues(const Replica::Report& staged, const Replica::Report& current, Lsn reach,
                const Intervals& offered) {
@@ -58,7 +77,7 @@ Lifecycle::Lifecycle(const MirrorSettings& settings, Machine& machine, std::uniq
       saved_notes_(notes),
       roll_file_(RollFile(machine.disk(), settings.data_dir)),
       notes_(notes),
-      replaceable_on_disk_(notes.replaceable),
+      replaceable_on_disk_(notes.replaceable()),
       seeder_(context_) {
   records_.clock.Hear(notes.reseeded_at);
   if (const auto shown = records_.memory->shown()) records_.clock.Hear(shown->at);
@@ -66,8 +85,10 @@ Lifecycle::Lifecycle(const MirrorSettings& settings, Machine& machine, std::uniq
 
 // A closed mirror's fetches carry no statement, and an old disk may have put it far behind its last one.
 DescribeRequest Lifecycle::Question() const {
-  DescribeRequest request{settings_.name, sources_.offset(), empty_ || given_up_, sources_.roll()};
-  if (const Lsn tip = closed_tip_; tip != 0) request.mirrors = {{settings_.name, tip}};
+  const std::lock_guard lock(mutex_);
+  DescribeRequest request{settings_.name, sources_.offset(), empty_ || HasGivenUp(), sources_.roll()};
+  if (const Lsn tip = current_.report.log.tip.point.lsn; tip != 0 && !current_.replica->admitting())
+    request.mirrors = {{settings_.name, tip}};
   return request;
 }
 
@@ -91,13 +112,13 @@ Result<> Lifecycle::WriteNotes() {
   return saved_notes_.With([&](MirrorNotes& saved) -> Result<> {
     std::unique_lock lock(mutex_);
     const MirrorNotes notes = notes_;
-    replaceable_on_disk_ |= notes.replaceable;  // A write that fails may still reach it.
-    if (notes == saved && replaceable_on_disk_ == notes.replaceable) return {};
+    replaceable_on_disk_ |= notes.replaceable();  // A write that fails may still reach it.
+    if (notes == saved && replaceable_on_disk_ == notes.replaceable()) return {};
     lock.unlock();
     TRY(notes.Save(machine_.disk(), settings_.data_dir));
     saved = notes;
     lock.lock();
-    replaceable_on_disk_ = notes.replaceable;
+    replaceable_on_disk_ = notes.replaceable();
     return {};
   });
 }
@@ -105,6 +126,13 @@ Result<> Lifecycle::WriteNotes() {
 void Lifecycle::SaveNotes() {
   troubles_.Note("notes", WriteNotes());
   troubles_.Note("roll", roll_file_.With([&](RollFile& file) { return file.Save(sources_.roll()); }));
+}
+
+// Afterwards its standby is gone, so another can take its port or its directory.
+void Lifecycle::Retire(std::derived_from<Running> auto& place) {
+  std::unique_lock lock(mutex_);
+  const auto retired = std::exchange(place, {});
+  lock.unlock();
 }
 
 Duration Lifecycle::Step() {
@@ -119,16 +147,16 @@ Result<> Lifecycle::Advance() {
   const MirrorNotes notes = notes_;
   const std::optional<Health> current = current_.HealthIfRunning();
   std::optional<Health> staged = staged_.HealthIfRunning();
-  const bool open = open_;
-  const bool allowed = MaySwitch() && !staged_awaits_comparison_;
-  seeder_.SetPatient(current ? patient_ : std::nullopt);
+  const bool open = current_.report.standby.open;
+  const bool allowed = MaySwitch() && !StagedAwaitsComparison();
+  seeder_.SetPatient(current_.patient);
   lock.unlock();
-  if (current && !notes.reseeding && !notes.replaceable) {
+  if (current && !notes.order && !notes.replaceable()) {
     seeder_.Cancel();
     if (open) seeder_.AcceptLast();
   }
   if (open) repairs_ = 0;
-  if (notes.reseeding) repair_.reset();  // It may be waiting for a sibling.
+  if (notes.order) repair_.reset();  // It may be waiting for a sibling.
   if (repair_ && StepRepair()) return {};
   const bool building = seeder_.Step();
   patch_is_ready_ = seeder_.PatchIsReady();
@@ -158,16 +186,16 @@ Result<> Lifecycle::Advance() {
       // The remains of a replaced one can take long to remove, or refuse to go.
       return Launch(Follower::Exists(disk, oldest->second) ? oldest->second : newest->second, current_);
     case Succession::kBuildAnother:
-      if (!notes.reseeding && current->cause == kDamageCause && !settings_.siblings.empty() &&
+      if (!notes.order && current->cause == kDamageCause && !settings_.siblings.empty() &&
           repairs_ < kMaxRepairs) {
         ++repairs_;
         repair_ = machine_.Repair(*current_.replica);
         break;
       }
-      if (!notes.reseeding) seeder_.RejectLast(*current);
+      if (!notes.order) seeder_.RejectLast(*current);
       // Whatever a first build would take is better than files that nobody may read.
       seeder_.Build(DatabaseDirectory(settings_.data_dir, oldest->first + 1),
-                    notes.reseeding || current->cause != kDamageCause, oldest->second);
+                    notes.order || current->cause != kDamageCause, oldest->second);
       break;
     case Succession::kLaunchStaged:
       return Launch(newest->second, staged_);
@@ -206,7 +234,8 @@ bool Lifecycle::StepRepair() {
 void Lifecycle::NoteFirstBuild() {
   const std::optional<Branch>& patched = seeder_.successor();
   std::unique_lock lock(mutex_);
-  notes_ = {.replaceable = !patched, .reseeded_at = notes_.reseeded_at};
+  notes_ = {.service = patched ? MirrorNotes::kInService : MirrorNotes::kExpendable,
+            .reseeded_at = notes_.reseeded_at};
   overruled_ = false;
   const WallTime just_before = notes_.reseeded_at - 1us;
   lock.unlock();
@@ -225,7 +254,7 @@ Result<> Lifecycle::Launch(const Path& directory, Running& place) {
   if (!replica) return Discard(directory);
   if (opening) current_directory_ = directory;
   const std::lock_guard lock(mutex_);
-  place = {std::move(replica)};
+  place.replica = std::move(replica);
   if (opening && std::exchange(overruled_, false)) place.replica->Overrule();
   return {};
 }
@@ -234,13 +263,6 @@ Result<> Lifecycle::Launch(const Path& directory, Running& place) {
 Result<> Lifecycle::Discard(const Path& directory) {
   TRY(Follower::Destroy(machine_.disk(), directory));
   return machine_.disk().Remove(directory);
-}
-
-// Afterwards its standby is gone, so another can take its port or its directory.
-void Lifecycle::Retire(Running& place) {
-  std::unique_lock lock(mutex_);
-  const Running retired = std::exchange(place, {});
-  lock.unlock();
 }
 
 Result<> Lifecycle::NoteReseeded(bool ordered) {
@@ -254,12 +276,11 @@ Result<> Lifecycle::NoteReseeded(bool ordered) {
 // build finds its files in the workshop. So does one after a crash.
 Result<> Lifecycle::Patch() {
   std::unique_lock lock(mutex_);
-  if (!patient_ || !patient_->ready || !notes_.WantAnother(current_.health) || !notes_.MayPass(ahead_))
+  if (!current_.patient || !current_.patient->ready || !WantsAnother() || !notes_.MayPass(current_.ahead))
     return {};
-  patient_.reset();
-  const bool ordered = notes_.reseeding;
-  const bool in_service = !notes_.replaceable;
-  Running retired = std::exchange(current_, {});
+  const bool ordered = notes_.order.has_value();
+  const bool in_service = !notes_.replaceable();
+  Current retired = std::exchange(current_, {});
   lock.unlock();
   retired = {};
   TRY(seeder_.TakePatient(in_service, [&] { return NoteReseeded(ordered); }));
@@ -270,10 +291,10 @@ Result<> Lifecycle::Patch() {
 Result<> Lifecycle::Switch(const Path& from, const Path& to) {
   Retire(staged_);
   std::unique_lock lock(mutex_);
-  if (!notes_.reseeding && !notes_.replaceable) return {};  // It has just opened after all.
-  const bool ordered = notes_.reseeding;
-  const bool had_leave = notes_.MayPass(ahead_);
-  Running retired = std::exchange(current_, {});
+  if (!notes_.order && !notes_.replaceable()) return {};  // It has just opened after all.
+  const bool ordered = notes_.order.has_value();
+  const bool may_pass = notes_.MayPass(current_.ahead);
+  Current retired = std::exchange(current_, {});
   lock.unlock();
   if (retired.replica) retired.replica->standby().Abandon();  // Readers have no answer from here on.
   retired = {};
@@ -285,9 +306,8 @@ Result<> Lifecycle::Switch(const Path& from, const Path& to) {
   TRY(NoteReseeded(ordered));
   TRY(Follower::Destroy(machine_.disk(), from));
   lock.lock();
-  notes_.reseeding = false;
-  notes_.EndLeave();
-  if (had_leave) notes_.has_served = false;
+  notes_.order.reset();
+  if (may_pass && notes_.replaceable()) notes_.service = MirrorNotes::kExpendable;
   lock.unlock();
   TRY(WriteNotes());
   return Launch(to, current_);
@@ -297,72 +317,17 @@ Lifecycle::Report Lifecycle::Tick() {
   const Instant now = machine_.now();
   Report report{.outlook = sources_.outlook(now)};
   const std::lock_guard lock(mutex_);
-  const auto tick = [&](Running& running) -> std::optional<Replica::Report> {
-    if (!running.replica) return std::nullopt;
-    Replica::Report told =
-        running.replica->Tick(report.outlook, now, notes_.replaceable || replaceable_on_disk_);
-    running.health = told.health;
-    return told;
-  };
-  const auto& current = report.current = tick(current_);
-  const auto staged = tick(staged_);
-  if (current && (current->cleared || current->standby.damage)) {
-    notes_.has_served = current->standby.damage && notes_.HoldsHistory();
-    notes_.replaceable = current->standby.damage.has_value();
+  for (Running* running : std::initializer_list<Running*>{&current_, &staged_}) {
+    if (running->replica)
+      running->report =
+          running->replica->Tick(report.outlook, now, notes_.replaceable() || replaceable_on_disk_);
   }
-  at_gap_ = stopped_ = astray_ = false;
-  bool awaits_order = false;
-  if (current) ReviewOrder(*current, report.outlook, now);
-  if (current && notes_.WantAnother(current_.health)) {
-    const Outlook outlook = report.outlook.For(current->log.run);
-    const Situation situation{outlook, current->log, current->standby, now};
-    const Intervals offered = situation.Offered();
-    current_.reach = std::max(current_.reach, ReachFrom(offered, situation.tip()));
-    staged_.continues = staged && Continues(*staged, *current, current_.reach, offered);
-    // Beside damaged files, it need not be live to be of use.
-    const bool will_do = staged && current->standby.damage && staged->standby.consistent &&
-                         staged->health.state == State::kStale;
-    awaits_order = !MaySwitch() && (patch_is_ready_ || staged_.health.state == State::kLive || will_do);
+  if (current_.replica) {
+    report.current = current_.report;
+    ReviewCurrent(report.outlook, now);
   }
-  awaits_order_ = awaits_order;
-  const bool at_gap = at_gap_ && !current->standby.damage;
-  patient_.reset();
-  const bool undecided = current_.health.state != State::kHalted && current_.health.state != State::kLive;
-  if (current && (at_gap || undecided) && !current->log.pinned) {
-    patient_ = {
-        PgdataOf(current_.replica->directory()),
-        current_.replica->standby().private_conninfo(),
-        current->log.system_id,
-        current->log.tip.point.lsn,
-        current->standby.replayed,
-        !current->standby.checking.empty(),
-        at_gap && current->standby.consistent && current->standby.replayed >= current->log.tip.record_end};
-  }
-  given_up_ = current && current_.health.state == State::kHalted && notes_.WantAnother(current_.health);
-  if (current) current_.replica->Rest(given_up_ && current_.health.cause == "fork");
-  closed_tip_ = current && !current_.replica->admitting() ? current->log.tip.point.lsn : 0;
-  open_ = current && current->standby.open;
-  fit_to_seed_ = open_ && current->standby.checked && current->health.state != State::kHalted;
-  // A page in doubt can be why nobody can be answered, and only a comparison ends the doubt.
-  const bool unanswerable = current && current->health.cause == kUnanswerableCause;
-  awaits_comparison_ = current && current->awaits_comparison;
-  staged_awaits_comparison_ = open_ && staged_.health.state == State::kLive && staged &&
-                              staged_.replica->uncompared() && !staged_.examined;
-  fit_to_compare_ = awaits_comparison_ || ((open_ || unanswerable) && current->standby.checked);
-  stands_still_ = open_ && current->health.state == State::kHalted && !unanswerable;
-  follows_ =
-      current && (current->health.state == State::kLive ||
-                  (unanswerable && current->current && now - current->current->at <= Judge::kLiveLimit));
-
-  if (!current || staged || notes_.WantAnother(current_.health)) {
-    std::string& doing = report.building.emplace(seeder_.progress()).doing;
-    if (staged)
-      doing =
-          fmt::format("the new database is {}: {}", StateName(staged->health.state), staged->health.reason);
-    if (staged_awaits_comparison_) doing = "the new database is being compared with the plant's copy";
-    if (awaits_order_) doing = kAwaitsOrder;
-    if (obstacle_) doing = obstacle_->Text();
-  }
+  const auto& current = report.current;
+  if (!current || staged_.replica || WantsAnother()) report.building = Building();
   Health& health = report.health;
   health = current ? current->health : Health{State::kStarting, "no_database", report.building->doing};
   if (const auto stale = Staleness(report.outlook.heard, now);
@@ -376,36 +341,112 @@ Lifecycle::Report Lifecycle::Tick() {
   return report;
 }
 
-// An order is for what had stopped the mirror when it was given.
-void Lifecycle::ReviewOrder(const Replica::Report& current, const Outlook& outlook, Instant now) {
-  const Health& health = current.log_health;
-  const bool live = health.state == State::kLive;
-  // Where it has met another history, its pages may hold hints that the plant's would not.
-  const bool forked = health.cause == "fork" || !current.log.foreign.empty();
+void Lifecycle::ReviewCurrent(const Outlook& outlook, Instant now) {
+  const Replica::Report& current = current_.report;
+  const StandbyStatus& standby = current.standby;
+  const Health& health = current.health;
+  if (standby.damage && !notes_.replaceable()) notes_.service = MirrorNotes::kDamaged;
+  if (!standby.damage && current.cleared) notes_.service = MirrorNotes::kInService;
+
   // With no word from the plant, or only its first, a fork does not show. Only damaged files are replaced in
   // that state.
-  const bool blind = current.standby.damage && !AtGapOrFork(current) &&
+  const bool blind = standby.damage && !AtGapOrFork(current) &&
                      (current.undecided || Staleness(outlook.For(current.log.run).heard, now));
-  ahead_ = forked || blind ? Leave::kFork : Leave::kGap;
-  shown_ = AtGapOrFork(current) && !current.standby.damage ? ahead_ : Leave::kGap;
-  at_gap_ = AtGapOrFork(current) && !forked;
+  current_.ahead = HasMetFork(current) || blind ? Discontinuity::kFork : Discontinuity::kGap;
+  ReviewOrder(outlook);
+  if (WantsAnother()) {
+    const Outlook own = outlook.For(current.log.run);
+    const Situation situation{own, current.log, standby, now};
+    const Intervals offered = situation.Offered();
+    current_.reach = std::max(current_.reach, ReachFrom(offered, situation.tip()));
+    staged_.continues = staged_.replica && Continues(staged_.report, current, current_.reach, offered);
+  }
+  current_.replica->Rest(HasGivenUp() && health.cause == "fork");
+  current_.follows = health.state == State::kLive || (health.cause == kUnanswerableCause && current.current &&
+                                                      now - current.current->at <= Judge::kLiveLimit);
+
+  const bool at_gap = AtGap(current) && !standby.damage;
+  const bool undecided = health.state != State::kHalted && health.state != State::kLive;
+  current_.patient.reset();
+  if ((at_gap || undecided) && !current.log.pinned) {
+    current_.patient = {PgdataOf(current_.replica->directory()),
+                        current_.replica->standby().private_conninfo(),
+                        current.log.system_id,
+                        current.log.tip.point.lsn,
+                        standby.replayed,
+                        !standby.checking.empty(),
+                        at_gap && standby.consistent && standby.replayed >= current.log.tip.record_end};
+  }
+}
+
+// An order is for what had stopped the mirror when it was given.
+void Lifecycle::ReviewOrder(const Outlook& outlook) {
+  const Replica::Report& current = current_.report;
+  if (AtGap(current) && settings_.skips_gaps && current.log.unproven.empty() &&
+      notes_.service != MirrorNotes::kExpendable)
+    WantPastGap();
+  if (!notes_.order) return;
+  auto& [scope, gap_end] = *notes_.order;
   const Lsn tip = current.log.tip.point.lsn;
-  gap_end_ = at_gap_ || current.health.cause == "hole" ? std::max(current.gap_end, tip + 1) : 0;
-  astray_ = current.astray;
-  stopped_ = current.health.state == State::kRepairing ||
-             (current.health.state == State::kHalted && current.health.cause != kUnanswerableCause);
-  if (at_gap_ && settings_.skips_gaps && current.log.unproven.empty() && notes_.HoldsHistory()) WantPastGap();
-  if (notes_.only_for_gap && notes_.gap_end == 0) notes_.gap_end = tip + 1;  // An earlier release stored it.
+  if (scope == ReseedOrder::kOnlyForGap && gap_end == 0) gap_end = tip + 1;  // An earlier release stored it.
   // A halt can end with the fibre cut, with the primary down, or under a wrong clock.
   const Beacon* beacon = outlook.heard ? &outlook.heard->beacon : nullptr;
   const bool none_is_named =
       beacon && (!beacon->plant || (beacon->run == current.log.run && tip >= beacon->plant->cut.lsn));
-  const bool has_all = none_is_named && outlook.answering > 0 && !at_gap_ && !stopped_ && !awaits_order_ &&
+  const bool has_all = none_is_named && outlook.answering > 0 && !AtGap(current) &&
+                       !HasStopped(current.health) && !AwaitsOrder() &&
                        !NextAbove(HeldLog(outlook.catalog.runs, current.log.system_id), tip);
-  const bool gap_is_over = live || forked || (notes_.gap_end != 0 ? tip >= notes_.gap_end : has_all);
-  if (notes_.only_for_gap && gap_is_over && std::exchange(notes_.reseeding, false))
+  const bool live = current.log_health.state == State::kLive;
+  const bool gap_is_over = live || HasMetFork(current) || (gap_end != 0 ? tip >= gap_end : has_all);
+  if (scope == ReseedOrder::kOnlyForGap && gap_is_over) {
     spdlog::info("the reseed is withdrawn, since it was only to pass a gap");
-  if (!notes_.reseeding || live || (gap_is_over && notes_.leave != Leave::kFork)) notes_.EndLeave();
+    notes_.order.reset();
+  } else if (live || (gap_is_over && scope != ReseedOrder::kPastFork)) {
+    notes_.order = ReseedOrder();
+  }
+}
+
+bool Lifecycle::AwaitsOrder() const {
+  const Replica::Report& staged = staged_.report;
+  // Beside damaged files, it need not be live to be of use.
+  const bool will_do =
+      staged.health.state == State::kLive ||
+      (current_.report.standby.damage && staged.standby.consistent && staged.health.state == State::kStale);
+  return WantsAnother() && !MaySwitch() && (patch_is_ready_ || will_do);
+}
+
+bool Lifecycle::StagedAwaitsComparison() const {
+  return current_.report.standby.open && staged_.report.health.state == State::kLive &&
+         staged_.replica->uncompared() && !staged_.compared;
+}
+
+Seeder::Progress Lifecycle::Building() const {
+  Seeder::Progress progress = seeder_.progress();
+  if (const auto staged = staged_.HealthIfRunning())
+    progress.doing = fmt::format("the new database is {}: {}", StateName(staged->state), staged->reason);
+  if (StagedAwaitsComparison()) progress.doing = "the new database is being compared with the plant's copy";
+  if (AwaitsOrder()) progress.doing = kAwaitsOrder;
+  if (obstacle_) progress.doing = obstacle_->Text();
+  return progress;
+}
+
+bool Lifecycle::awaits_order() const {
+  const std::lock_guard lock(mutex_);
+  return AwaitsOrder();
+}
+
+bool Lifecycle::staged_awaits_comparison() const {
+  const std::lock_guard lock(mutex_);
+  return StagedAwaitsComparison();
+}
+
+Lifecycle::Condition Lifecycle::condition() const {
+  const std::lock_guard lock(mutex_);
+  const Replica::Report& current = current_.report;
+  return {.stands_still =
+              current.standby.open && current.health.state == State::kHalted && HasStopped(current.health),
+          .awaits_comparison = current.awaits_comparison,
+          .follows = current_.follows};
 }
 
 void Lifecycle::LogHalt(const Health& health) {
@@ -419,40 +460,43 @@ void Lifecycle::LogHalt(const Health& health) {
 
 void Lifecycle::Rebuild() {
   std::unique_lock lock(mutex_);
-  if (!std::exchange(notes_.reseeding, true)) notes_.only_for_gap = false;
+  if (!notes_.order) notes_.order = ReseedOrder();
   lock.unlock();
   SaveNotes();
 }
 
 void Lifecycle::Reseed() {
   std::unique_lock lock(mutex_);
-  if (at_gap_) {
+  const Replica::Report& current = current_.report;
+  if (AtGap(current)) {
     WantPastGap();
-  } else {
-    const bool had_order = notes_.reseeding;
-    // A first build that is still under way is as new as it can be.
-    notes_.reseeding |= current_.replica || !notes_.replaceable;
-    if (stopped_ || awaits_order_) {
-      notes_.leave = std::max(notes_.leave, awaits_order_ ? ahead_ : shown_);
-      notes_.gap_end = gap_end_ == 0 ? 0 : std::max(notes_.gap_end, gap_end_);
+  } else if (current_.replica || notes_.order ||
+             !notes_.replaceable()) {  // A first build is as new as can be.
+    const bool awaits_order = AwaitsOrder();
+    auto [scope, gap_end] = notes_.order.value_or(ReseedOrder());
+    if (scope == ReseedOrder::kOnlyForGap) scope = ReseedOrder::kPastGap;
+    if (HasStopped(current.health) || awaits_order) {
+      // It passes a fork only if the status has told the operator of one.
+      const bool fork = awaits_order ? current_.ahead == Discontinuity::kFork
+                                     : AtGapOrFork(current) && !current.standby.damage;
+      scope = std::max(scope, fork ? ReseedOrder::kPastFork : ReseedOrder::kPastGap);
+      gap_end = GapEnd(current) == 0 ? 0 : std::max(gap_end, GapEnd(current));
     }
-    if (astray_) notes_.leave = Leave::kFork;
-    if (std::exchange(notes_.only_for_gap, false) && had_order)
-      notes_.leave = std::max(notes_.leave, Leave::kGap);
+    notes_.order = {current.astray ? ReseedOrder::kPastFork : scope, gap_end};
   }
   lock.unlock();
   SaveNotes();
 }
 
 void Lifecycle::WantPastGap() {
-  if (!std::exchange(notes_.reseeding, true)) notes_.only_for_gap = true;
-  if (!notes_.only_for_gap) notes_.leave = std::max(notes_.leave, Leave::kGap);
-  notes_.gap_end = std::max(notes_.gap_end, gap_end_);
+  const auto [scope, gap_end] = notes_.order.value_or(ReseedOrder{ReseedOrder::kOnlyForGap});
+  notes_.order = {scope == ReseedOrder::kSameHistory ? ReseedOrder::kPastGap : scope,
+                  std::max(gap_end, GapEnd(current_.report))};
 }
 
 Result<bool> Lifecycle::ReseedIfAtGap() {
   std::unique_lock lock(mutex_);
-  if (!at_gap_) return false;
+  if (!AtGap(current_.report)) return false;
   WantPastGap();
   lock.unlock();
   machine_.Log("reseed", "it is asked over the channel to move on from its gap", true);
@@ -462,8 +506,7 @@ Result<bool> Lifecycle::ReseedIfAtGap() {
 
 void Lifecycle::CancelReseed() {
   std::unique_lock lock(mutex_);
-  notes_.reseeding = false;
-  notes_.EndLeave();
+  notes_.order.reset();
   lock.unlock();
   SaveNotes();
 }
@@ -476,7 +519,7 @@ void Lifecycle::Overrule() {
 
 void Lifecycle::EndStagedComparison() {
   const std::lock_guard lock(mutex_);
-  staged_.examined = true;
+  staged_.compared = staged_.replica != nullptr;
 }
 
 Result<Replica::Loan> Lifecycle::Lend(Use use) {
@@ -485,8 +528,14 @@ Result<Replica::Loan> Lifecycle::Lend(Use use) {
     if (!staged_.replica) return Fail("it has no new database");
     return staged_.replica->Lend();
   }
-  if (!current_.replica || !(use == Use::kSeed ? fit_to_seed_ : fit_to_compare_))
-    return Fail("it has no sound database to copy");
+  const Replica::Report& current = current_.report;
+  const StandbyStatus& standby = current.standby;
+  const bool fit_to_seed = standby.open && standby.checked && current.health.state != State::kHalted;
+  // A page in doubt can be why nobody can be answered, and only a comparison ends the doubt.
+  const bool fit_to_compare =
+      current.awaits_comparison ||
+      ((standby.open || current.health.cause == kUnanswerableCause) && standby.checked);
+  if (!(use == Use::kSeed ? fit_to_seed : fit_to_compare)) return Fail("it has no sound database to copy");
   return current_.replica->Lend();
 }
 

@@ -56,28 +56,39 @@ class Lifecycle {
   const MirrorContext& context() const { return context_; }
   MirrorNotes notes() const;
   // Only a Reseed() can let another database take the place of this one.
-  bool awaits_order() const { return awaits_order_; }
-  // The database in service is open, but its replay has halted, as at a gap.
-  bool stands_still() const { return stands_still_; }
-  // It came from a sibling, and opens once its pages have been held against the plant's.
-  bool awaits_comparison() const { return awaits_comparison_; }
+  bool awaits_order() const;
+  // Of the database in service.
+  struct Condition {
+    bool stands_still = false;       // It is open, but its replay has halted, as at a gap.
+    bool awaits_comparison = false;  // It came from a sibling, and opens once compared with the plant's copy.
+    bool follows = false;  // It is known to have no gap or fork ahead, which a new database would pass.
+  };
+  Condition condition() const;
   // The staged database came from a sibling and is live. The open one goes on serving until the staged one
   // has been compared too, so that the switch costs readers no wait. Call EndStagedComparison() whatever the
   // outcome.
-  bool staged_awaits_comparison() const { return staged_awaits_comparison_; }
+  bool staged_awaits_comparison() const;
   void EndStagedComparison();
-  // It is known to have no gap or fork ahead, which a new database would pass.
-  bool follows() const { return follows_; }
 
  private:
+  // All that is known of a database ends with its run.
   struct Running {
     std::unique_ptr<Replica> replica;
-    Health health;
-    Lsn reach = 0;           // Of the current one: how far the WAL at hand has led on from its own.
-    bool continues = false;  // Of the staged one: it is proven to continue the current one.
-    bool examined = false;   // Of the staged one: EndStagedComparison() has been called.
+    Replica::Report report;  // Of the last Tick().
 
-    std::optional<Health> HealthIfRunning() const { return replica ? std::optional(health) : std::nullopt; }
+    std::optional<Health> HealthIfRunning() const {
+      return replica ? std::optional(report.health) : std::nullopt;
+    }
+  };
+  struct Current : Running {
+    Lsn reach = 0;                               // How far the WAL at hand has led on from its own.
+    Discontinuity ahead = Discontinuity::kFork;  // The worst that a new database could pass over.
+    bool follows = false;
+    std::optional<Patient> patient;
+  };
+  struct Staged : Running {
+    bool continues = false;  // It is proven to continue the current one.
+    bool compared = false;   // EndStagedComparison() has been called.
   };
 
   Lifecycle(const MirrorSettings& settings, Machine& machine, std::unique_ptr<BootMemory> memory,
@@ -86,13 +97,20 @@ class Lifecycle {
   Result<> Advance();
   bool StepRepair();
   void NoteFirstBuild();
-  // These three are called with `mutex_` held.
+  // These are called with `mutex_` held.
   void WantPastGap();
-  void ReviewOrder(const Replica::Report& current, const Outlook& outlook, Instant now);
-  bool MaySwitch() const { return staged_.continues || notes_.MayPass(ahead_); }
+  void ReviewCurrent(const Outlook& outlook, Instant now);
+  void ReviewOrder(const Outlook& outlook);
+  Seeder::Progress Building() const;
+  bool MaySwitch() const { return staged_.continues || notes_.MayPass(current_.ahead); }
+  bool WantsAnother() const { return current_.replica && notes_.WantAnother(current_.report.health); }
+  bool HasGivenUp() const { return WantsAnother() && current_.report.health.state == State::kHalted; }
+  bool AwaitsOrder() const;
+  bool StagedAwaitsComparison() const;
+
   Result<> Launch(const Path& directory, Running& place);
   Result<> Discard(const Path& directory);
-  void Retire(Running& place);
+  void Retire(std::derived_from<Running> auto& place);
   Result<> Switch(const Path& from, const Path& to);
   Result<> NoteReseeded(bool ordered);
   Result<> Patch();
@@ -107,35 +125,18 @@ class Lifecycle {
   Records records_;
   Guarded<MirrorNotes> saved_notes_;  // Taken before `mutex_`.
   Guarded<RollFile> roll_file_;
-  Path current_directory_;              // Only for Step().
-  std::string halted_by_;               // Only for Tick(): the cause that the logbook last gave.
-  std::atomic<bool> empty_ = false;     // No database was found on the disk.
-  std::atomic<bool> given_up_ = false;  // The one in service has halted, and another is wanted.
-  std::atomic<Lsn> closed_tip_ = 0;     // Of the one in service, until it has begun to admit readers.
-  std::atomic<bool> stands_still_ = false;
-  std::atomic<bool> follows_ = false;
+  Path current_directory_;           // Only for Step().
+  std::string halted_by_;            // Only for Tick(): the cause that the logbook last gave.
+  std::atomic<bool> empty_ = false;  // No database was found on the disk.
   std::atomic<bool> patch_is_ready_ = false;
-  std::atomic<bool> awaits_comparison_ = false;
-  std::atomic<bool> staged_awaits_comparison_ = false;
-  std::atomic<bool> awaits_order_ = false;
 
   mutable std::mutex mutex_;
   MirrorNotes notes_;
-  bool replaceable_on_disk_;  // Until that is put right, a crash could get the database replaced.
-  bool open_ = false;
-  bool overruled_ = false;  // For a database that is yet to be started.
-  bool at_gap_ = false;
-  bool stopped_ = false;       // The status says that the database in service cannot go on.
-  bool astray_ = false;        // As in Replica::Report. It is closed for that, so an order may pass anything.
-  Leave ahead_ = Leave::kGap;  // What a database that does not continue that one could pass over.
-  Leave shown_ = Leave::kGap;  // As much of that as its state tells an operator.
-  Lsn gap_end_ = 0;            // Of the WAL that it is stopped for lack of, if any.
-  bool fit_to_seed_ = false;
-  bool fit_to_compare_ = false;
+  bool replaceable_on_disk_;       // Until that is put right, a crash could get the database replaced.
+  bool overruled_ = false;         // For a database that is yet to be started.
   std::optional<Error> obstacle_;  // That keeps a database from starting.
-  std::optional<Patient> patient_;
-  Running current_;
-  Running staged_;
+  Current current_;
+  Staged staged_;
 
   // Only for Step().
   std::unique_ptr<Transfer> repair_;  // Of the database in service.

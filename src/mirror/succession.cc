@@ -38,22 +38,24 @@ Result<MirrorNotes> MirrorNotes::Load(Disk& disk, const Path& data_dir) {
   const auto saved = TRY(LoadState(disk, data_dir / kNotesName));
   if (!saved) return MirrorNotes{};
   ByteReader in(*saved);
-  const uint8_t order = in.U8();
-  const uint8_t replaceable = in.U8();
-  return MirrorNotes{order != 0,
-                     replaceable != 0,
-                     in.Time(),
-                     in.U8() != 0,
-                     static_cast<Leave>(std::clamp(order - 1, 0, 2)),
-                     replaceable > 1,
-                     in.U64()};
+  const uint8_t scope = in.U8();
+  MirrorNotes notes{.service = std::min(static_cast<Service>(in.U8()), kDamaged), .reseeded_at = in.Time()};
+  if (scope == 0) return notes;
+  using enum ReseedOrder::Scope;
+  const bool only_for_gap = in.U8() != 0;
+  notes.order = {scope == 1 ? kSameHistory : std::min(static_cast<ReseedOrder::Scope>(scope), kPastFork),
+                 in.U64()};
+  if (only_for_gap) notes.order->scope = kOnlyForGap;
+  return notes;
 }
 
 Result<> MirrorNotes::Save(Disk& disk, const Path& data_dir) const {
   Bytes bytes;
   ByteWriter out(bytes);
-  out.U8(reseeding ? 1 + static_cast<int>(leave) : 0);
-  out.U8(replaceable ? 1 + static_cast<int>(has_served) : 0);
+  const auto [scope, gap_end] = order.value_or(ReseedOrder());
+  const bool only_for_gap = scope == ReseedOrder::kOnlyForGap;
+  out.U8(order ? std::max<uint8_t>(scope, 1) : 0);
+  out.U8(service);
   out.Time(reseeded_at);
   if (only_for_gap || gap_end != 0) out.U8(only_for_gap);
   if (gap_end != 0) out.U64(gap_end);
@@ -68,7 +70,7 @@ Succession NextInSuccession(const MirrorNotes& notes, size_t databases, bool swi
   if (switched) return Succession::kRemoveReplaced;
   const bool wanted = notes.WantAnother(*current);
   if (databases == 1) return wanted ? Succession::kBuildAnother : Succession::kWait;
-  if (!wanted && !notes.replaceable) return Succession::kCancelStaged;
+  if (!wanted && !notes.replaceable()) return Succession::kCancelStaged;
   if (!staged) return Succession::kLaunchStaged;
   if (staged->DeadEnd()) return Succession::kRejectStaged;
   if (!allowed) return Succession::kWait;

@@ -21,34 +21,47 @@ inline Path UncomparedMarkOf(const Path& database) { return database / "uncompar
 // Their directories, by number.
 Result<std::map<uint64_t, Path>> ListDatabases(Disk& disk, const Path& data_dir);
 
-// What a new database may pass over. Each includes those before it.
-enum class Leave : uint8_t { kNothing, kGap, kFork };
+// A new database has been asked for.
+struct ReseedOrder {
+  // What that database may pass over. Each includes those before it.
+  enum Scope : uint8_t {
+    kSameHistory,
+    kOnlyForGap,  // As kPastGap, but the order is withdrawn if the gap heals.
+    kPastGap,
+    kPastFork,
+  };
+
+  Scope scope = kSameHistory;
+  Lsn gap_end = 0;  // If it was ordered for missing WAL, where that WAL ends.
+
+  bool operator==(const ReseedOrder&) const = default;
+};
+
+// What lies between a database and a new one that does not continue it.
+enum class Discontinuity { kGap, kFork };
 
 // What a mirror remembers about its databases across a restart.
 struct MirrorNotes {
-  bool reseeding = false;
-  bool replaceable = false;  // The database has never been open, or is damaged, so nothing is lost with it.
+  // Of the current database. The values are on the disk.
+  enum Service : uint8_t {
+    kInService,
+    kExpendable,  // Nothing is lost with it, since no reader has seen its history.
+    kDamaged,     // It can serve no more, but readers have seen its history.
+  };
+
+  std::optional<ReseedOrder> order;
+  Service service = kInService;
   WallTime reseeded_at;
-  bool only_for_gap = false;      // That reseed is forgotten if the gap heals, and never passes a fork.
-  Leave leave = Leave::kNothing;  // What else had stopped the mirror when that reseed was ordered.
-  bool has_served = false;        // It is replaceable, but its history is one that readers have seen.
-  Lsn gap_end = 0;                // If that reseed was ordered for missing WAL, where that WAL ends.
 
   // Blank ones if the file is missing or damaged.
   static Result<MirrorNotes> Load(Disk& disk, const Path& data_dir);
   Result<> Save(Disk& disk, const Path& data_dir) const;
 
-  void EndLeave() {
-    only_for_gap = false;
-    leave = Leave::kNothing;
-    gap_end = 0;
-  }
-
-  bool WantAnother(const Health& current) const { return reseeding || (replaceable && current.DeadEnd()); }
-  // Whether only a database that continues this one may take its place unasked.
-  bool HoldsHistory() const { return !replaceable || has_served; }
-  bool MayPass(Leave needed) const {
-    return !HoldsHistory() || (reseeding && (only_for_gap ? Leave::kGap : leave) >= needed);
+  bool replaceable() const { return service != kInService; }
+  bool WantAnother(const Health& current) const { return order || (replaceable() && current.DeadEnd()); }
+  bool MayPass(Discontinuity ahead) const {
+    const auto needed = ahead == Discontinuity::kGap ? ReseedOrder::kOnlyForGap : ReseedOrder::kPastFork;
+    return service == kExpendable || (order && order->scope >= needed);
   }
   bool operator==(const MirrorNotes&) const = default;
 };

@@ -2,14 +2,38 @@
 
 #include <gtest/gtest.h>
 
+#include "link/spool/state_file.h"
+#include "tests/fakes/memory_disk.h"
+
 namespace pgdiode {
 namespace {
 
 TEST(SuccessionTest, ADatabaseInServiceIsNeverTakenForAStagedOneWhileTheOldOneLingers) {
   const Health live{State::kLive};
-  for (const MirrorNotes& notes : {MirrorNotes{}, {.reseeding = true}, {.replaceable = true}})
+  for (const MirrorNotes& notes :
+       {MirrorNotes{}, {.order = ReseedOrder()}, {.service = MirrorNotes::kExpendable}})
     EXPECT_EQ(NextInSuccession(notes, 2, true, live, std::nullopt, true), Succession::kRemoveReplaced);
   EXPECT_EQ(NextInSuccession({}, 2, false, live, std::nullopt, true), Succession::kCancelStaged);
+}
+
+TEST(SuccessionTest, EachScopeOfAnOrderIsStoredAsEarlierReleasesStoredIt) {
+  using enum ReseedOrder::Scope;
+  MemoryDisk disk;
+  ASSERT_TRUE(disk.MakeDirectories("/mirror"));
+  for (const auto& [scope, first_byte] :
+       {std::pair(kSameHistory, 1), {kOnlyForGap, 1}, {kPastGap, 2}, {kPastFork, 3}}) {
+    const MirrorNotes notes{ReseedOrder{scope, 0x1000}, MirrorNotes::kDamaged};
+    ASSERT_TRUE(notes.Save(disk, "/mirror"));
+    Bytes expected;
+    ByteWriter out(expected);
+    out.U8(first_byte);
+    out.U8(2);
+    out.Time({});
+    out.U8(scope == kOnlyForGap);
+    out.U64(0x1000);
+    EXPECT_EQ(LoadState(disk, "/mirror/notes").value(), expected);
+    EXPECT_EQ(MirrorNotes::Load(disk, "/mirror").value(), notes);
+  }
 }
 
 }  // namespace

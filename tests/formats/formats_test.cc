@@ -213,7 +213,8 @@ TEST_P(Formats, ReceiversSpoolAndState) {
 }
 
 TEST_P(Formats, MirrorsBranchSpoolAndNotes) {
-  EXPECT_EQ(MirrorNotes::Load(RealDisk(), mirror.data_dir).value(), (MirrorNotes{true, false, began}));
+  EXPECT_EQ(MirrorNotes::Load(RealDisk(), mirror.data_dir).value(),
+            (MirrorNotes{.order = ReseedOrder(), .reseeded_at = began}));
   const auto follower =
       Follower::Open(RealDisk(), DatabaseDirectory(mirror.data_dir, 1), mirror.keys.verifier).value();
   ASSERT_TRUE(follower);
@@ -432,7 +433,8 @@ TEST_P(Samples, FindingsShowTheDelayOfAnotherMachinesBeacon) {
 }
 
 TEST_P(Samples, NotesOfAReseedForAGap) {
-  EXPECT_EQ(MirrorNotes::Load(RealDisk(), samples).value(), (MirrorNotes{true, false, began, true}));
+  EXPECT_EQ(MirrorNotes::Load(RealDisk(), samples).value(),
+            (MirrorNotes{.order = ReseedOrder{ReseedOrder::kOnlyForGap}, .reseeded_at = began}));
 }
 
 TEST_P(Samples, ProgressAndItsBranch) {

@@ -209,7 +209,7 @@ Result<> Mirror(const Site& site, const MirrorConfig& config, Diode& diode, cons
   Spool::Cursor cursor;
   TRY(follower->Offer(TRY(diode.receiver().Fetch(fetch, cursor))));
   TRY(follower->Maintain(from));
-  TRY((MirrorNotes{.reseeding = true, .reseeded_at = kNoon}.Save(RealDisk(), config.data_dir)));
+  TRY((MirrorNotes{.order = ReseedOrder(), .reseeded_at = kNoon}.Save(RealDisk(), config.data_dir)));
 
   const DescribeRequest describe{config.name};
   site.Write("describe.request", AsText(EncodeRequest(describe)));

@@ -124,8 +124,8 @@ Result<> WriteSamples(const Path& directory, const SenderConfig& sender, const M
   TRY(OfWorkshop(directory));
   TRY(OfProof(directory));
   TRY(OfDatabase(DatabaseDirectory(directory, 1), mirror));
-  return MirrorNotes{.reseeding = true, .reseeded_at = kNoon, .only_for_gap = true}.Save(RealDisk(),
-                                                                                         directory);
+  return MirrorNotes{.order = ReseedOrder{ReseedOrder::kOnlyForGap}, .reseeded_at = kNoon}.Save(RealDisk(),
+                                                                                                directory);
 }
 
 }  // namespace pgdiode

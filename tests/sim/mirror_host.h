@@ -31,7 +31,7 @@ class MirrorHost final : public Host {
   std::optional<Moment> Visible() const;
   // Whether its status says `live`.
   bool live() const { return Visible() && current()->health.state == State::kLive; }
-  bool reseeding() const { return lifecycle_ && lifecycle_->notes().reseeding; }
+  bool reseeding() const { return lifecycle_ && lifecycle_->notes().order; }
   // Null while it is down.
   Lifecycle* lifecycle() const { return lifecycle_.get(); }
 

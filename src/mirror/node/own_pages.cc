@@ -94,9 +94,10 @@ Result<OwnPages::Database> OwnPages::Describe(Replica& replica) {
 
 Result<OwnPages::Database> OwnPages::Describe() const {
   Database database = TRY(Describe(TRY(Lend()).replica));
-  database.halted = !staged_ && lifecycle_.stands_still();
-  database.follows = lifecycle_.follows();
-  database.awaits_comparison = staged_ || lifecycle_.awaits_comparison();
+  const Lifecycle::Condition condition = lifecycle_.condition();
+  database.halted = !staged_ && condition.stands_still;
+  database.follows = condition.follows;
+  database.awaits_comparison = staged_ || condition.awaits_comparison;
   return database;
 }
 
@@ -128,7 +129,7 @@ Result<std::pair<Evidence, std::optional<PageDigest>>> OwnPages::Read(const Piec
   const Replica::Loan loan = TRY(Lend());
   Database database = TRY(Describe(loan.replica));  // First, so that the file has all up to its redo point.
   // A page that a sibling's copy has torn fails its checksum, and is compared with none.
-  if (!database.readable() && !staged_ && !lifecycle_.awaits_comparison())
+  if (!database.readable() && !staged_ && !lifecycle_.condition().awaits_comparison)
     return Fail("it has made no restartpoint since its copy ended");
   SliceReader reader(database.pgdata);
   const Slice slice = TRY(reader.Read(piece.path, piece.first_page, SliceReader::From::kDisk));
