@@ -1,5 +1,7 @@
 #include "mirror/next_fetch.h"
 
+#include "mirror/wal_reader.h"
+
 namespace pgdiode {
 namespace {
 
@@ -16,11 +18,14 @@ bool CannotContinue(const Holdings& holdings, const Catalog& catalog, RunId run)
 std::optional<FetchRequest> NextFetch(Holdings& holdings, const Catalog& catalog, const LiveRuns& runs) {
   const Branch& branch = holdings.branch;
   const Lsn tip = holdings.tip();
+  const auto usable = [&](RunId run) { return !holdings.Refuses(run) && holdings.Limit(runs, run) > tip; };
+  const auto is_held = [&](const std::optional<FetchRequest>& request) {
+    const RunSummary* summary = request ? catalog.Find(request->run) : nullptr;
+    return summary && Holds(summary->held, request->from);
+  };
   for (const std::optional<Lsn>& lost : {holdings.lost, holdings.anchor_lost}) {
-    const auto leg = lost ? branch.LegAt(*lost) : std::nullopt;
-    const RunSummary* summary = leg ? catalog.Find(leg->first) : nullptr;
-    if (summary && Holds(summary->held, *lost))
-      return FetchRequest{leg->first, *lost, std::min(leg->second, tip)};
+    if (!lost || *lost >= tip || !branch.LegAt(*lost)) continue;
+    if (auto again = ChooseRun(*lost, branch, catalog, runs, usable); is_held(again)) return again;
   }
   if (tip > holdings.read_to + std::min(kMaxAhead, holdings.room)) return std::nullopt;
   const RunId own = branch.LegAt(tip)->first;
@@ -32,43 +37,17 @@ std::optional<FetchRequest> NextFetch(Holdings& holdings, const Catalog& catalog
   }
 
   holdings.scout.Review(holdings, runs);
-  const auto limit = [&](RunId run) { return holdings.Limit(runs, run); };
-
-  // Runs usually agree. Where they do not, the newest is the one that the plant still writes, so the branch
-  // moves to a newer run as soon as it can, before an older one can lead it past a fork.
-  const RunId live = runs.latest;
-  const auto rank = [&](const RunSummary& run) {
-    return std::tuple(run.run == live, !runs.barred.contains(run.run), run.facts.time);
-  };
-  const auto usable = [&](const RunSummary& run) {
-    return holdings.MayContinue(run) && limit(run.run) > tip;
-  };
-  // Another run stands in where the newest has a hole, or has fallen silent short of the plant's WAL, as an
-  // export that was made since then shows too.
-  const auto stands_in = [&](const RunSummary& run, const RunSummary& newest) {
-    return !Holds(newest.held, tip) && (NextAbove(newest.held, tip) || run.facts.time > newest.facts.time ||
-                                        (tip < runs.unfinished && run.facts.time >= runs.forked_at));
-  };
-  const bool own_goes_on = limit(own) > tip;
-  const RunSummary* best = own_goes_on ? catalog.Find(own) : nullptr;
-  // The catalog may be older than our tip, so a run that reaches that far needs no entry to go on.
-  if (best && own != live && !Holds(best->held, tip)) best = nullptr;
-  for (const RunSummary& run : catalog.runs) {
-    if (!usable(run) || !Holds(run.held, tip)) continue;
-    if (!best || rank(run) > rank(*best) || stands_in(run, *best)) best = &run;
-  }
-  if (!best || !Holds(best->held, tip)) {
+  const bool own_goes_on = holdings.Limit(runs, own) > tip;
+  // The catalog may be older than our tip, so the plant's latest run need not be seen to hold that.
+  const bool stays = own_goes_on && (own == runs.latest || is_held(request));
+  const auto best = ChooseRun(tip, branch, catalog, runs, usable, stays ? catalog.Find(own) : nullptr);
+  if (!is_held(best)) {
     if (auto ahead = holdings.scout.Next(holdings, catalog, runs)) return ahead;
   }
   // Receivers keep room for whoever asks, and a branch that the plant has left needs that room for a copy.
-  if (!best && (!own_goes_on || CannotContinue(holdings, catalog, live))) return std::nullopt;
-  if (best) request.run = best->run;
-  request.until = std::min(request.until, limit(request.run));
-  if (!best) return request;
-  for (const RunSummary& run : catalog.runs) {
-    if (usable(run) && rank(run) > rank(*best))
-      request.until = std::min(request.until, NextAbove(run.held, tip).value_or(UINT64_MAX));
-  }
+  if (!best && (!own_goes_on || CannotContinue(holdings, catalog, runs.latest))) return std::nullopt;
+  if (best) request = {best->run, tip, std::min(leg_end, best->until), kFetchWait};
+  request.until = std::min(request.until, holdings.Limit(runs, request.run));
   return request;
 }
 

@@ -109,6 +109,11 @@ std::pair<std::shared_ptr<const Catalog>, LiveRuns> Sources::Latest(size_t recei
   return {sources_[receiver].catalog, live_};
 }
 
+LiveRuns Sources::live_runs() const {
+  const std::lock_guard lock(mutex_);
+  return live_;
+}
+
 void Sources::NoteFailure(size_t receiver, const Error& error) {
   const std::lock_guard lock(mutex_);
   sources_[receiver].catalog.reset();

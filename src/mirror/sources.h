@@ -38,6 +38,7 @@ class Sources {
   Outlook outlook(Instant now) const;
   // The receiver's latest catalog, or null, and the runs that carry a log now.
   std::pair<std::shared_ptr<const Catalog>, LiveRuns> Latest(size_t receiver) const;
+  LiveRuns live_runs() const;
   // To tell the receivers, so that one which was emptied learns them again.
   ClockOffset offset() const;
   Roll roll() const;

@@ -501,7 +501,8 @@ TEST_P(Samples, KeeperAndHeritage) {
 TEST_P(Samples, Revocations) {
   const RightsReport report{{{5, Securable::kRelation, 16384}, {91, {{Right::kUse, 92, 93}}}},
                             {kEndOfReport, {94}}};
-  EXPECT_EQ(ReceiversWal(mirror, 0, database / "revocations", {}).TakeRights(), report);
+  const Sources sources({}, mirror.keys.verifier, {});
+  EXPECT_EQ(ReceiversWal(mirror, sources, 0, database / "revocations", {}).TakeRights(), report);
 }
 
 INSTANTIATE_TEST_SUITE_P(Pinned, Samples, ::testing::ValuesIn(Versions("samples")),

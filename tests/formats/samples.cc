@@ -110,7 +110,8 @@ Result<> OfDatabase(const Path& directory, const MirrorConfig& config) {
   TRY(NoteKeeper(directory, "south", 84));
   TRY(NoteKeeper(directory, "north", 85));
   TRY(MarkInherited(directory));
-  ReceiversWal(config, 0, directory / "revocations", {})
+  const Sources sources({}, config.keys.verifier, {});
+  ReceiversWal(config, sources, 0, directory / "revocations", {})
       .Remember({{{5, Securable::kRelation, 16384}, {91, {{Right::kUse, 92, 93}}}}, {kEndOfReport, {94}}});
   return {};
 }

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <deque>
-
-#include "link/channel/client.h"
 #include "mirror/follower.h"
+#include "mirror/wal_reader.h"
 #include "ops/node/config.h"
 
 namespace pgdiode {
@@ -19,19 +17,9 @@ class ArchiveFeed final : public WalFeed {
   Result<std::optional<Chunk>> Read(Lsn from, Instant deadline, std::stop_token stop) override;
 
  private:
-  Result<std::vector<Frame>> Fetch(Lsn from, Lsn tip);
-  // With `earlier_`.
-  Branch TracedBranch() const;
-  // Of those, the frames of `run` that are the plant's, and end after `from`.
-  std::vector<Frame> Sift(std::vector<Frame> frames, RunId run, Lsn from) const;
-  bool TraceBackTo(Lsn from);
-
-  const MirrorConfig& config_;
   Follower& follower_;
   Spool::Cursor cursor_;
-  std::deque<ReceiverClient> receivers_;  // The last that helped comes first.
-  std::deque<Frame> frames_;
-  std::vector<Branch::Leg> earlier_;  // They stand in for the branch's first leg, and end with it.
+  WalReader reader_;
 };
 
 }  // namespace pgdiode

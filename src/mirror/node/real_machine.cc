@@ -56,7 +56,7 @@ Result<std::unique_ptr<Standby>> RealMachine::StartStandby(const Path& pgdata, c
     config.peers = &siblings_;
     config.wal_ahead = [this, system_id = branch.layout.system_id,
                         notes = pgdata.parent_path() / "revocations"](const std::stop_token& stop) {
-      return std::make_unique<ReceiversWal>(config_, system_id, notes, stop);
+      return std::make_unique<ReceiversWal>(config_, context_->sources, system_id, notes, stop);
     };
   }
   return Standby::Start(config, TRY(ParseInventory(branch.inventory)), feed);

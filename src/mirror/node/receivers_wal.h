@@ -1,21 +1,20 @@
 #pragma once
 
-#include <deque>
-
 #include "base/disk.h"
 #include "base/thread.h"
-#include "link/channel/client.h"
 #include "link/wire/rights_pieces.h"
+#include "mirror/sources.h"
+#include "mirror/wal_reader.h"
 #include "ops/node/config.h"
-#include "postgres/standby/feed/wal_feed.h"
 
 namespace pgdiode {
 
-// Reads one cluster's WAL straight from the receivers, and keeps none. Where runs differ, the newest counts.
+// Reads one cluster's WAL straight from the receivers, and keeps only the revocations found in it.
 class ReceiversWal final : public WalAhead {
  public:
   // `notes` is the file for Remember().
-  ReceiversWal(const MirrorConfig& config, uint64_t system_id, Path notes, const std::stop_token& stop);
+  ReceiversWal(const MirrorConfig& config, const Sources& sources, uint64_t system_id, Path notes,
+               const std::stop_token& stop);
   ~ReceiversWal() override;
 
   Result<Intervals> Survey() override;
@@ -27,21 +26,12 @@ class ReceiversWal final : public WalAhead {
   }
 
  private:
-  struct Source {
-    ReceiverClient receiver;
-    std::vector<RunSummary> runs;  // Of this cluster's WAL, as of the last survey.
-    Instant next_survey;
-  };
-
-  // Fills `frames_`.
-  Result<> Fetch(Source& source, Lsn from);
   // False if the disk refused.
   bool Save();
 
-  const MirrorConfig& config_;
+  const Sources& sources_;
   const uint64_t system_id_;
-  std::deque<Source> sources_;
-  std::deque<Frame> frames_;
+  WalReader reader_;
   RightsAssembler assembler_;
   RightsReport rights_;
   const Path notes_;
