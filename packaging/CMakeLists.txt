@@ -4,8 +4,8 @@ include(GNUInstallDirs)
 function(service name command config description)
   set(system_service "@system-service")
   set(confinement "MemoryDenyWriteExecute=yes")
-  if(command STREQUAL receive)
-    # A receiver that waits long for a processor loses packets.
+  if(command MATCHES "^(send|receive)$")
+    # A sender that waits for a processor delays every mirror, and a receiver loses packets.
     string(APPEND confinement "\nCPUWeight=1000")
   elseif(command STREQUAL mirror)
     # PostgreSQL compiles queries, and the mirror confines it further.

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "base/clock.h"
 #include "base/result.h"
 
 namespace pgdiode {
@@ -16,6 +17,20 @@ inline sigset_t BlockEndingSignals() {
   CHECK(pthread_sigmask(SIG_BLOCK, &ending, nullptr) == 0);
   CHECK(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR && std::signal(SIGXFSZ, SIG_IGN) != SIG_ERR);
   return ending;
+}
+
+// The same with SIGHUP, which asks for a reload.
+inline sigset_t BlockEndingSignalsAndHangup() {
+  sigset_t signals = BlockEndingSignals();
+  sigaddset(&signals, SIGHUP);
+  CHECK(pthread_sigmask(SIG_BLOCK, &signals, nullptr) == 0);
+  return signals;
+}
+
+// Returns one of the blocked `signals`, or -1 if none comes in time.
+inline int WaitForSignal(const sigset_t& signals, Duration patience) {
+  const timespec limit{patience / 1s, (patience % 1s).count()};
+  return sigtimedwait(&signals, nullptr, &limit);
 }
 
 }  // namespace pgdiode

@@ -68,7 +68,7 @@ Result<> Check(const std::vector<Path>& files) {
 Action DeclareCheck(CLI::App& app) {
   const auto* configs = AddConfigsOption(app, "node's");
   app.footer("Run it as the node's user. It exits with 1 if anything failed, and with 0 despite warnings.");
-  return [=]() -> Result<> { return Check(TRY(ConfigFiles(configs))); };
+  return [=]() -> Result<> { return Check(TRY(ListConfigFiles(ConfigPaths(configs)))); };
 }
 
 }  // namespace pgdiode

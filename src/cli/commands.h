@@ -29,6 +29,7 @@ Action DeclareNamePlant(CLI::App& app);
 Action DeclareOpen(CLI::App& app);
 Action DeclarePlan(CLI::App& app);
 Action DeclareReceive(CLI::App& app);
+Action DeclareReload(CLI::App& app);
 Action DeclareResend(CLI::App& app);
 Action DeclareReseed(CLI::App& app);
 Action DeclareRestart(CLI::App& app);

@@ -9,7 +9,8 @@ namespace pgdiode {
 
 // Adds the option, which may be repeated. `whose` is "sender's", say.
 CLI::Option* AddConfigsOption(CLI::App& app, std::string_view whose);
-// The files that it names. A directory stands for the .toml files in it.
-Result<std::vector<Path>> ConfigFiles(const CLI::Option* option);
+inline std::vector<Path> ConfigPaths(const CLI::Option* option) {
+  return {option->results().begin(), option->results().end()};
+}
 
 }  // namespace pgdiode

@@ -1,5 +1,5 @@
 #include "cli/commands.h"
-#include "ops/node/data_dir.h"
+#include "ops/node/control.h"
 #include "ops/node/node.h"
 
 namespace pgdiode {

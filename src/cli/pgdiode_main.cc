@@ -27,6 +27,7 @@ constexpr std::initializer_list<Subcommand> kSubcommands = {
     {"send", DeclareSend, "Ship a primary's log across the link (plant side)"},
     {"receive", DeclareReceive, "Rebuild and keep the log that comes over the link"},
     {"mirror", DeclareMirror, "Run a read-only PostgreSQL that follows the receivers"},
+    {"reload", DeclareReload, "Have a running process take up new, changed and removed configuration files"},
     {"status", DeclareStatus, "Show the state of a node, or of the whole fleet"},
     {"fleet", DeclareFleet, "Serve a web page of the whole fleet"},
     {"resend", DeclareResend, "Have the sender send a range of WAL again, or a new base copy"},

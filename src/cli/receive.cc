@@ -6,7 +6,7 @@ namespace pgdiode {
 
 Action DeclareReceive(CLI::App& app) {
   return [paths = AddConfigsOption(app, "receiver's")]() -> Result<> {
-    return RunReceivers(TRY(ConfigFiles(paths)));
+    return RunReceivers(ConfigPaths(paths));
   };
 }
 

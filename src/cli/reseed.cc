@@ -1,7 +1,7 @@
 #include "cli/commands.h"
 #include "link/channel/channel.h"
 #include "link/channel/messages.h"
-#include "ops/node/data_dir.h"
+#include "ops/node/control.h"
 #include "ops/node/node.h"
 
 namespace pgdiode {

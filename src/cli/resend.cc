@@ -1,7 +1,7 @@
 #include "cli/commands.h"
 #include "cli/lsn_ranges.h"
 #include "cli/media_history.h"
-#include "ops/node/data_dir.h"
+#include "ops/node/control.h"
 #include "ops/node/node.h"
 
 namespace pgdiode {

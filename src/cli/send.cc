@@ -5,9 +5,7 @@
 namespace pgdiode {
 
 Action DeclareSend(CLI::App& app) {
-  return [paths = AddConfigsOption(app, "sender's")]() -> Result<> {
-    return RunSenders(TRY(ConfigFiles(paths)));
-  };
+  return [paths = AddConfigsOption(app, "sender's")]() -> Result<> { return RunSenders(ConfigPaths(paths)); };
 }
 
 }  // namespace pgdiode

@@ -37,6 +37,7 @@ std::string Printable(std::string_view text) {
 }
 
 void StartLog() {
+  if (const char* name = secure_getenv(kLogNameVariable)) thread_owner = name;
   spdlog::set_default_logger(spdlog::stderr_color_mt("pgdiode"));
   auto formatter = std::make_unique<spdlog::pattern_formatter>();
   formatter->add_flag<MessageFlag>('*').set_pattern("%Y-%m-%d %T.%e %^%l%$: %*");

@@ -10,6 +10,9 @@ namespace pgdiode {
 // out.
 std::string Printable(std::string_view text);
 
+// In the environment, it names a process that shares its log with others.
+inline constexpr const char* kLogNameVariable = "PGDIODE_LOG_NAME";
+
 // Sends the log to stderr, with each message on one printable line, after its thread's `thread_owner`.
 void StartLog();
 

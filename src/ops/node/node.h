@@ -29,11 +29,25 @@ struct Launch {
 // Reads a configuration file. Several threads call it at once.
 using Loader = std::function<Result<Launch>(const Path& file)>;
 
-// Runs a node for each file until SIGINT or SIGTERM: claims its data directory, starts it, and serves its
-// status and commands. One that fails is loaded and started again while the others run on. Returns an error
-// once all have failed. Memory that they have freed goes back to the kernel within `spare_memory_kept`, or
-// later if the process is busy.
-Result<> RunNodes(const std::vector<Path>& files, const Loader& load, Duration spare_memory_kept = 1s);
+// The files that `paths` name. A directory stands for the .toml files in it.
+Result<std::vector<Path>> ListConfigFiles(const std::vector<Path>& paths);
+
+struct HostOptions {
+  // Memory that the nodes have freed goes back to the kernel within this, or later if the process is busy.
+  Duration spare_memory_kept = 1s;
+  // Is given all the files at a reload, as its last check. The reload goes ahead unless this fails.
+  std::function<Result<>(const std::vector<Path>& files)> admit = [](const auto&) { return Result<>(); };
+  // Is called once the node of a file that was removed has stopped.
+  std::function<void(const Path& file)> removed = [](const auto&) {};
+};
+
+// Runs a node for each file of `paths` until SIGINT or SIGTERM: claims its data directory, starts it, and
+// serves its status and commands. One that fails is loaded and started again while the others run on. Returns
+// an error once all have failed.
+//
+// SIGHUP, or kReloadCommand to any of the nodes, starts those whose files are new, stops those whose files
+// have gone and restarts those whose files have changed. If a new or changed file is wrong, nothing changes.
+Result<> RunNodes(const std::vector<Path>& paths, const Loader& load, const HostOptions& options = {});
 
 // Commands, for SendCommand(). A resend is followed by two decimal positions, and a copy by one if a patch
 // will do.
@@ -43,5 +57,7 @@ inline constexpr const char* kReseedCommand = "reseed";
 inline constexpr const char* kCancelReseedCommand = "cancel-reseed";
 inline constexpr const char* kOpenCommand = "open";
 inline constexpr const char* kRestartCommand = "restart";
+inline constexpr const char* kReloadCommand = "reload";
+inline constexpr Duration kReloadPatience = 2min;
 
 }  // namespace pgdiode

@@ -127,9 +127,8 @@ Result<Outflow*> Outflows::For(const Path& file, const SenderConfig& config) {
     addresses.emplace(reinterpret_cast<const char*>(address.get()), address.size);
   }
   const LinkBudget& budget = config.settings.budget;
+  Release(file);  // Its node is down, and the file may have changed.
   const std::lock_guard lock(mutex_);
-  for (Fibre& fibre : fibres_) fibre.files.erase(file);  // Its node is down, and the file may have changed.
-  fibres_.remove_if([](const Fibre& fibre) { return fibre.files.empty(); });
   for (Fibre& fibre : fibres_) {
     if (std::ranges::find_first_of(addresses, fibre.addresses) == addresses.end()) continue;
     if (const char* key = addresses != fibre.addresses ? "link.to" : Difference(budget, fibre.budget)) {
@@ -145,6 +144,12 @@ Result<Outflow*> Outflows::For(const Path& file, const SenderConfig& config) {
   for (const Endpoint& to : config.to) outlets.push_back(TRY(UdpOutlet::Open(to)));
   fibres_.push_back({addresses, budget, {file}, std::make_unique<Outflow>(budget, std::move(outlets))});
   return fibres_.back().outflow.get();
+}
+
+void Outflows::Release(const Path& file) {
+  const std::lock_guard lock(mutex_);
+  for (Fibre& fibre : fibres_) fibre.files.erase(file);
+  fibres_.remove_if([](const Fibre& fibre) { return fibre.files.empty(); });
 }
 
 }  // namespace pgdiode

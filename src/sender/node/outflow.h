@@ -60,6 +60,8 @@ class Outflows {
   // Refuses a sender that has an address in common with an earlier one, unless all of [link] is the same.
   // `file` is where `config` came from.
   Result<Outflow*> For(const Path& file, const SenderConfig& config);
+  // The node of that file has stopped, and no longer has a say in its fibre's [link].
+  void Release(const Path& file);
 
  private:
   struct Fibre {

@@ -210,6 +210,14 @@ class SenderNode final : public Node {
   Threads threads_;
 };
 
+// Each plant would choose its sender by itself, and so both machines could use the whole fibre.
+Result<> CheckSpare(const Path& file, const SenderConfig& config, size_t historians) {
+  if (historians == 1 || config.primary.partner_slot.empty()) return {};
+  return Fail(
+      fmt::format("{}: a sender for several historians cannot have a spare", file.string()),
+      "remove primary.partner_slot, or give this historian a process and a share of the rate of its own");
+}
+
 }  // namespace
 
 Result<> CheckAgreement(const std::vector<Path>& files) {
@@ -229,18 +237,22 @@ Result<std::unique_ptr<LogSource>> ConnectPrimary(PrimaryConfig& config, const s
   return std::make_unique<PrimarySource>(TRY(Primary::Connect(config, stop)));
 }
 
-Result<> RunSenders(const std::vector<Path>& files, const ConnectLog& connect) {
-  TRY(CheckAgreement(files));
+Result<> CheckSharing(const std::vector<Path>& files) {
+  for (const Path& file : files) {
+    if (const auto config = LoadSenderConfig(file)) TRY(CheckSpare(file, *config, files.size()));
+  }
+  return CheckAgreement(files);
+}
+
+Result<> RunSenders(const std::vector<Path>& paths, const ConnectLog& connect) {
+  const std::vector<Path> first_files = TRY(ListConfigFiles(paths));
+  TRY(CheckAgreement(first_files));
+  std::atomic<size_t> historians = first_files.size();
   Outflows outflows;
   const Loader load = [&](const Path& file) -> Result<Launch> {
     SenderConfig config = TRY(LoadSenderConfig(file));
-    config.settings.budget.historians = files.size();
-    // Each plant would choose by itself, and so both machines could use the whole fibre.
-    if (files.size() > 1 && !config.primary.partner_slot.empty()) {
-      return Fail(
-          fmt::format("{}: a sender for several historians cannot have a spare", file.string()),
-          "remove primary.partner_slot, or give this historian a process and a share of the rate of its own");
-    }
+    config.settings.budget.historians = historians;
+    TRY(CheckSpare(file, config, historians));
     return Launch{config, [&, file, config]() -> Result<std::unique_ptr<Node>> {
                     Outflow& outflow = *TRY(outflows.For(file, config));
                     auto sender = TRY(Sender::Open(RealDisk(), config.settings, *config.keys.link,
@@ -249,7 +261,12 @@ Result<> RunSenders(const std::vector<Path>& files, const ConnectLog& connect) {
                     return std::make_unique<SenderNode>(config, connect, outflow, std::move(sender));
                   }};
   };
-  return RunNodes(files, load, kSpareMemoryKept);
+  const auto admit = [&](const std::vector<Path>& files) -> Result<> {
+    TRY(CheckSharing(files));
+    historians = files.size();
+    return {};
+  };
+  return RunNodes(paths, load, {kSpareMemoryKept, admit, std::bind_front(&Outflows::Release, &outflows)});
 }
 
 }  // namespace pgdiode

@@ -13,7 +13,9 @@ Result<std::unique_ptr<LogSource>> ConnectPrimary(PrimaryConfig& config, const s
 // When two files disagree about their fibre, nothing says which is right, so neither may start. Any other
 // error stops only its own historian, later. It sends nothing.
 Result<> CheckAgreement(const std::vector<Path>& files);
+// The same, and that no sender has a spare if there are several.
+Result<> CheckSharing(const std::vector<Path>& files);
 // Those with the same link.to share one paced link.
-Result<> RunSenders(const std::vector<Path>& files, const ConnectLog& connect = ConnectPrimary);
+Result<> RunSenders(const std::vector<Path>& paths, const ConnectLog& connect = ConnectPrimary);
 
 }  // namespace pgdiode

@@ -1,14 +1,16 @@
 """A command's exit code is true, though another waits for the same node."""
 
 import contextlib
+import os
+import re
 import signal
 import subprocess
+from pathlib import Path
 
 import psutil
 import pytest
 from small_labs import FOR_COMMANDS, bring_up
 from steps import missed, within
-from story import during
 from verdict import promise
 
 from lab import wait_for
@@ -21,13 +23,13 @@ def giving(node, *command):
     output = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
 
     def waits():
-        with contextlib.suppress(psutil.Error):
-            return any("/commands/" in file.path for file in psutil.Process(giver.pid).open_files())
+        with contextlib.suppress(psutil.Error, OSError):
+            opened = [os.readlink(file) for file in Path(f"/proc/{giver.pid}/fd").iterdir()]
+            begun = any(path.endswith("/commands") for path in opened)
+            return begun and psutil.Process(giver.pid).status() == psutil.STATUS_SLEEPING
 
     with subprocess.Popen(arguments, **output, **node.site.popen_arguments()) as giver:
         wait_for(lambda: giver.poll() is not None or waits(), "the command to wait")
-        for _ in during(0.5):  # It has opened its file, and is yet to post it.
-            pass
         yield giver
 
 
@@ -58,3 +60,18 @@ def test_a_command_fails_while_its_node_is_down(new_lab, earlier):
     with giving(sender, "resend", "--copy") if earlier else contextlib.nullcontext():
         done = sender.run("resend", "--copy", check=False)
     promise(done.returncode == 1, f"exit {done.returncode}: {done.stdout}{done.stderr}")
+
+
+def test_a_cancel_does_not_overtake_its_reseed(new_lab):
+    lab = new_lab(FOR_COMMANDS)
+    (mirror,) = lab.historian.mirrors
+    bring_up(lab)
+    for _ in range(6):
+        with contextlib.ExitStack() as stack:
+            with mirror.frozen():
+                commands = ("open", "reseed", "reseed --cancel")
+                givers = [stack.enter_context(giving(mirror, *words.split())) for words in commands]
+            if any([giver.wait() for giver in givers]):
+                missed("a command gave up")
+        taken = re.findall('an operator asks for "(.*)"', mirror.log())[-3:]
+        promise(taken == ["open", "reseed", "cancel-reseed"], f"all exit 0, and the mirror took {taken}")

@@ -1,14 +1,11 @@
 """`pgdiode reseed --cancel` keeps the database, whenever it says so."""
 
-import concurrent.futures
-
 import pytest
 from small_labs import FOR_COMMANDS, bring_up
 from steps import filler, within
 from story import commit, wait_for_cause, wait_for_row
+from test_commands_that_overlap import giving
 from verdict import promise
-
-from lab import wait_for
 
 
 @pytest.mark.parametrize("when", ["after", "across"])
@@ -29,11 +26,11 @@ def test_a_reseed_that_is_cancelled_around_a_start_replaces_nothing(new_lab, whe
     if when == "after":
         mirror.start()
         mirror.wait_until(lambda status: status["open"], "open")
-    with concurrent.futures.ThreadPoolExecutor() as pool:
-        cancel = pool.submit(mirror.run, "reseed", "--cancel")
+    with giving(mirror, "reseed", "--cancel") as cancel:
         if when == "across":
-            wait_for(lambda: any((mirror.data_dir / "commands").iterdir()), "the command to wait")
             mirror.start()
+        said, _ = cancel.communicate()
+    assert cancel.returncode == 0, said
     receiver.start()
     replaced = within(15, lambda: "replaces the old one" in mirror.log())
-    promise(not replaced, f"{cancel.result().stdout}{mirror.run('logbook').stdout}")
+    promise(not replaced, f"{said}{mirror.run('logbook').stdout}")

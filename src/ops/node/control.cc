@@ -1,0 +1,123 @@
+#include "ops/node/control.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+
+#include "base/crypto/secret.h"
+#include "base/thread.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr size_t kMaxMessage = 32 << 10;
+constexpr Duration kCommandPatience = 1s;  // From a giver's connecting until its command.
+// A reply is kDone, or else kFailed, the message, a zero byte and the hint.
+constexpr char kDone = '+';
+constexpr char kFailed = '-';
+
+Fd OpenDirectory(const Path& path) { return Fd(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)); }
+
+// Makes a socket and binds or connects it. The directory's own path may be too long for an address.
+Fd SocketAt(const Fd& directory, const std::string& name, int (*attach)(int, const sockaddr*, socklen_t)) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format("/proc/self/fd/{}/{}", directory.get(), name)
+      .copy(address.sun_path, sizeof address.sun_path - 1);
+  Fd made(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!made || attach(made.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
+    return Fd();
+  return made;
+}
+
+bool Send(const Fd& socket, std::string_view message) {
+  return send(socket.get(), message.data(), std::min(message.size(), kMaxMessage), MSG_NOSIGNAL) > 0;
+}
+
+// Empty if the deadline comes first, or the other end has closed.
+std::string Receive(const Fd& socket, Instant deadline) {
+  pollfd ready{.fd = socket.get(), .events = POLLIN};
+  while (poll(&ready, 1, 100) <= 0 && Now() < deadline) {
+  }
+  std::string message(kMaxMessage, '\0');
+  message.resize(std::max<ssize_t>(0, recv(socket.get(), message.data(), message.size(), MSG_DONTWAIT)));
+  return message;
+}
+
+bool HasClosed(const Fd& peer) {
+  pollfd closed{.fd = peer.get(), .events = POLLRDHUP};
+  return poll(&closed, 1, 0) > 0;
+}
+
+Fd Connect(const Path& path, const Fd& directory) {
+  for (const std::string& name : RealDisk().List(path).value_or(std::vector<std::string>())) {
+    if (Fd node = SocketAt(directory, name, connect)) return node;
+  }
+  return Fd();
+}
+
+}  // namespace
+
+ControlSocket::ControlSocket(const Path& data_dir) : directory_(data_dir / kDirectory) {
+  if (const Result<> opened = Open(); !opened)
+    spdlog::warn("no command can reach this node for now: {}", opened.error().message);
+}
+
+ControlSocket::~ControlSocket() {
+  if (listener_) std::ignore = RealDisk().Remove(path_);
+}
+
+// A mirror's PostgreSQL runs as the same user, and Landlock cannot keep it from connecting to a socket. It
+// does keep it from listing this directory, so the name is random. /proc/net/unix shows only the name of the
+// draft.
+Result<> ControlSocket::Open() {
+  Disk& disk = RealDisk();
+  for (const std::string& name : TRY(disk.List(directory_))) TRY(disk.Remove(directory_ / name));
+  const Path draft = directory_ / "draft";
+  Fd listener = SocketAt(OpenDirectory(directory_), draft.filename(), bind);
+  if (!listener || chmod(draft.c_str(), 0600) != 0) return FailErrno("cannot create " + draft.string());
+  path_ = directory_ / fmt::format("{:016x}{:016x}", RandomNumber(), RandomNumber());
+  TRY(disk.Rename(draft, path_));
+  if (listen(listener.get(), SOMAXCONN) != 0) return FailErrno("cannot listen in " + directory_.string());
+  listener_ = std::move(listener);
+  return {};
+}
+
+void ControlSocket::Serve(const Act& act) {
+  if (!listener_ && !Open()) return;
+  while (const Fd giver{accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)}) {
+    const std::string command = Receive(giver, Now() + kCommandPatience);
+    if (command.empty() || HasClosed(giver)) continue;
+    const Result<> outcome = act(command);
+    Send(giver,
+         outcome ? std::string(1, kDone) : kFailed + outcome.error().message + '\0' + outcome.error().hint);
+  }
+}
+
+Result<> SendCommand(const Path& data_dir, const std::string& command, Duration patience) {
+  const auto not_running =
+      Fail("no node is running in " + data_dir.string(), "start it, and run this on its machine");
+  const Path path = data_dir / ControlSocket::kDirectory;
+  const Fd directory = OpenDirectory(path);
+  if (!directory && errno == ENOENT) return not_running;
+  if (!directory || (eaccess(path.c_str(), W_OK) != 0 && errno == EACCES))
+    return FailErrno("cannot use " + path.string(), "run this as the node's user");
+  const Instant deadline = Now() + patience;
+  Fd node;
+  while (!(node = Connect(path, directory))) {
+    if (Now() > deadline) return not_running;
+    Sleep(10ms, {});
+  }
+  const std::string reply = Send(node, command) ? Receive(node, Now() + patience) : "";
+  if (reply.starts_with(kDone)) return {};
+  if (reply.empty()) {
+    return Fail(fmt::format("the node in {} did not answer", data_dir.string()),
+                "it will not begin the command now. Its log says whether it had begun already");
+  }
+  const size_t end = std::min(reply.find('\0'), reply.size());
+  return Fail(reply.substr(1, end - 1), reply.substr(std::min(end + 1, reply.size())));
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,62 @@
+#include "ops/node/control.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/fixtures/node_fixture.h"
+
+namespace pgdiode {
+namespace {
+
+using ::testing::ElementsAre;
+
+class ControlTest : public ::testing::Test {
+ protected:
+  ControlTest() { CHECK(RealDisk().MakeDirectories(directory / ControlSocket::kDirectory)); }
+
+  // Gives a command while `control` is served. Only "open" succeeds.
+  Result<> Give(ControlSocket& control, const std::string& command) {
+    Threads threads;
+    threads.Every("node", 1ms, [&] {
+      control.Serve([&](const std::string& given) -> Result<> {
+        taken.push_back(given);
+        if (given == "open") return {};
+        return Fail(long_message, "make some room");
+      });
+    });
+    return SendCommand(directory, command, 5min);
+  }
+
+  Site site;
+  const Path directory = site.path() / std::string(200, 'd');  // Longer than a socket's address.
+  const std::string long_message = std::string(3000, '/');
+  std::vector<std::string> taken;
+};
+
+TEST_F(ControlTest, EachCommandIsTakenOnceAndItsGiverGetsTheWholeOutcome) {
+  ControlSocket control(directory);
+  EXPECT_TRUE(Give(control, "open"));
+  EXPECT_EQ(Give(control, "reseed").error().Text(), long_message + ". Hint: make some room");
+  EXPECT_THAT(taken, ElementsAre("open", "reseed"));
+}
+
+TEST_F(ControlTest, ACommandWhoseGiverHasGivenUpIsNeverTaken) {
+  ControlSocket control(directory);
+  EXPECT_THAT(SendCommand(directory, "reseed", 1ms).error().message, testing::EndsWith("did not answer"));
+  EXPECT_TRUE(Give(control, "open"));
+  EXPECT_THAT(taken, ElementsAre("open"));
+}
+
+TEST_F(ControlTest, WhatAnEarlierProcessLeftIsRemovedAndSoIsTheSocket) {
+  ASSERT_TRUE(RealDisk().ReplaceFile(directory / "commands/reseed", ""));
+  {
+    ControlSocket control(directory);
+    EXPECT_TRUE(Give(control, "open"));
+  }
+  EXPECT_THAT(taken, ElementsAre("open"));
+  EXPECT_THAT(RealDisk().List(directory / "commands").value(), ElementsAre());
+  EXPECT_EQ(SendCommand(directory, "open", 1ms).error().message,
+            "no node is running in " + directory.string());
+}
+
+}  // namespace
+}  // namespace pgdiode
