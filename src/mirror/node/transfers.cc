@@ -1,8 +1,7 @@
 #include "mirror/node/transfers.h"
 
-#include <regex>
-
 #include "mirror/node/repairs.h"
+#include "mirror/node/standby_backup.h"
 #include "mirror/node/transfer_thread.h"
 #include "mirror/seeder.h"
 #include "mirror/succession.h"
@@ -10,7 +9,6 @@
 #include "postgres/files/control_file.h"
 #include "postgres/files/copy_check.h"
 #include "postgres/files/sibling_pass.h"
-#include "postgres/standby/process/own_session.h"
 
 namespace pgdiode {
 namespace {
@@ -45,67 +43,6 @@ Result<PassFiles> ReceivePassFiles(Channel& channel) {
   std::optional<PassFiles> files = ParsePassFiles(TRY(ReceiveStream(channel)));
   if (!files) return Fail("its list of files is malformed");
   return std::move(*files);
-}
-
-// PostgreSQL's non-exclusive backup mode on a running standby, whose files the caller reads itself.
-class StandbyBackup {
- public:
-  static Result<StandbyBackup> Start(Replica& replica, const std::stop_token& stop) {
-    const int major_version = TRY(ParseInventory(replica.follower().branch().inventory)).version / 10000;
-    StandbyBackup backup(TRY(OpenOwnSession(replica.standby().private_conninfo(), major_version, stop)));
-    // The function would hold a snapshot for all of the restartpoint, and so conflict with replay.
-    TRY(backup.Run("CHECKPOINT"));
-    TRY(backup.Run(major_version < 15 ? "SELECT pg_start_backup('pgdiode', true, false)"
-                                      : "SELECT pg_backup_start('pgdiode', true)"));
-    return backup;
-  }
-
-  struct Label {
-    std::string text;  // Of backup_label.
-    Lsn start = 0;
-    Lsn end = 0;
-    Timeline timeline = 0;
-  };
-  // Fails if full_page_writes was off in any of the WAL since the start.
-  Result<Label> Stop() {
-    Label label{.start = TRY(start())};
-    TRY(Run(session_.server_version() < 150000 ? "SELECT lsn, labelfile FROM pg_stop_backup(false, false)"
-                                               : "SELECT lsn, labelfile FROM pg_backup_stop(false)"));
-    label.end = TRY(ParseLsn(row_.at(0)));
-    label.text = row_.at(1);
-    static const std::regex timeline(R"(START TIMELINE: (\d+))");
-    std::smatch found;
-    if (!std::regex_search(label.text, found, timeline)) return Fail("its backup_label names no timeline");
-    label.timeline = TRY(ParseInteger(found.str(1)));
-    return label;
-  }
-  // Until Stop().
-  Result<Lsn> start() const { return ParseLsn(row_.at(0)); }
-
- private:
-  explicit StandbyBackup(Connection session) : session_(std::move(session)) {}
-
-  Result<> Run(const std::string& sql) {
-    TRY(session_.Send(sql));
-    for (;;) {
-      const Connection::Reply reply = TRY(session_.NextReply(kSiblingPatience));
-      if (reply.kind == Connection::Reply::Kind::kEnd) return {};
-      if (!reply.rows.empty()) row_ = reply.rows.front();
-    }
-  }
-
-  Connection session_;
-  Row row_;  // The last that was returned.
-};
-
-// A read can overlap the server's write.
-Result<std::string> ReadControlBytes(const Path& pgdata) {
-  for (int tries = 1;; ++tries, Sleep(20ms, {})) {
-    std::string bytes = TRY(RealDisk().ReadFile(pgdata / kControlFile));
-    const Result<ControlFile> parsed = ParseControlFile(AsBytes(bytes), std::nullopt);
-    if (parsed) return bytes;
-    if (tries == 5) return Fail(parsed.error());
-  }
 }
 
 // Removes all that an attempt made after its last piece.
@@ -223,11 +160,11 @@ Result<> SeedSibling(const Replica::Loan& loan, Prover& prover, Channel& channel
     return ServeRepair(std::move(request), loan.replica, prover, channel, either.get_token());
   const PassFiles held = TRY(ReceivePassFiles(channel));
   const Path pgdata = PgdataOf(loan.replica.directory());
-  StandbyBackup backup = TRY(StandbyBackup::Start(loan.replica, either.get_token()));
+  StandbyBackup backup = TRY(StandbyBackup::Start(loan.replica, kSiblingPatience, either.get_token()));
   // Now that the backup's restartpoint has put its pages on the disk.
   const TransferThread vouching(
       [&prover](TransferThread& /*thread*/, const std::stop_token& own) { return prover.Vouch(own); });
-  const PassPlan plan = TRY(PlanPass(pgdata, TRY(backup.start()), WallNow()));
+  const PassPlan plan = TRY(PlanPass(pgdata, backup.start(), WallNow()));
   TRY(SendStream(channel, EncodePassFiles(plan.files)));
 
   SliceReader reader(pgdata);
@@ -243,13 +180,10 @@ Result<> SeedSibling(const Replica::Loan& loan, Prover& prover, Channel& channel
   };
   CopyListing listing =
       TRY(SendPass(plan, held, read, [&](const CopyPiece& piece) { return send(piece.Encode()); }));
-  // Its minRecoveryPoint covers every page that has been read.
-  const std::string control = TRY(ReadControlBytes(pgdata));
-  const StandbyBackup::Label label = TRY(backup.Stop());
-  for (const auto& [path, text] : {std::pair("backup_label", label.text), std::pair(kControlFile, control)}) {
-    listing.files[path] = text.size();
-    TRY(send(
-        CopyPiece{.path = path, .file_bytes = text.size(), .bytes = {text.begin(), text.end()}}.Encode()));
+  const StandbyBackup::End end = TRY(backup.Stop());
+  for (const CopyPiece& file : end.files) {
+    listing.files[file.path] = file.file_bytes;
+    TRY(send(file.Encode()));
   }
   TRY(send(listing.Encode()));
   // Zeros after the listing keep the sibling waiting.
@@ -260,7 +194,7 @@ Result<> SeedSibling(const Replica::Loan& loan, Prover& prover, Channel& channel
   const ByteSource manifest = TRY(loan.replica.standby().ExportManifest(either.get_token()));
   for (Bytes bytes = TRY(manifest()); !bytes.empty(); bytes = TRY(manifest())) TRY(SendBytes(channel, bytes));
   TRY(channel.Send({}));
-  const Branch offshoot = loan.replica.Offshoot(label.timeline, label.start, label.end);
+  const Branch offshoot = loan.replica.Offshoot(end.timeline, backup.start(), end.lsn);
   TRY(channel.Send(offshoot.Encode()));
   return loan.replica.SendFrames(
       offshoot, [&](const std::vector<Frame>& frames) { return channel.Send(EncodeFrames(frames)); });
