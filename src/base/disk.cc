@@ -1,6 +1,7 @@
 #include "base/disk.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include "base/fd.h"
@@ -53,6 +54,12 @@ class RealFile final : public File {
     // The kernel has marked the unwritten pages clean. Left in its cache, they would pass for durable.
     posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_DONTNEED);
     return failure;
+  }
+
+  Result<bool> TryLock(Lock lock) override {
+    if (flock(fd_.get(), LOCK_NB | (lock == Lock::kShared ? LOCK_SH : LOCK_EX)) == 0) return true;
+    if (errno == EWOULDBLOCK) return false;
+    return FailErrno("cannot lock " + path_.string());
   }
 
  private:

@@ -23,6 +23,11 @@ class File {
   virtual Result<> Write(uint64_t offset, ByteView bytes) = 0;
   virtual Result<uint64_t> Size() = 0;
   virtual Result<> Sync() = 0;
+
+  enum class Lock { kShared, kExclusive };
+  // False if another opening of the file, in any process, has a lock that conflicts. It lasts until this one
+  // is closed.
+  virtual Result<bool> TryLock(Lock lock) = 0;
 };
 
 class Disk {

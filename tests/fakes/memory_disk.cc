@@ -44,7 +44,11 @@ class MemoryDisk::Handle final : public File {
       : disk_(disk), inode_(std::move(inode)), mode_(mode), boot_(disk.boots_) {
     ++disk_.open_files_;
   }
-  ~Handle() override { --disk_.open_files_; }
+  ~Handle() override {
+    const std::lock_guard lock(disk_.mutex_);
+    inode_->locks.erase(this);
+    --disk_.open_files_;
+  }
 
   Result<> Read(uint64_t offset, MutableBytes out) override {
     const std::lock_guard lock(disk_.mutex_);
@@ -108,6 +112,16 @@ class MemoryDisk::Handle final : public File {
     for (const uint64_t number : dirty) inode_->durable.blocks[number] = inode_->cached.blocks.at(number);
     inode_->durable.size = inode_->cached.size;
     return {};
+  }
+
+  Result<bool> TryLock(Lock wanted) override {
+    const std::lock_guard lock(disk_.mutex_);
+    if (Gone()) return IoError("lock");
+    for (const auto& [holder, held] : inode_->locks) {
+      if (holder != this && (held == Lock::kExclusive || wanted == Lock::kExclusive)) return false;
+    }
+    inode_->locks[this] = wanted;
+    return true;
   }
 
  private:

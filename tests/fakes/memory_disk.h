@@ -69,6 +69,7 @@ class MemoryDisk final : public Disk {
     Content cached;
     Content durable;
     std::set<uint64_t> dirty;  // Blocks.
+    std::map<const File*, File::Lock> locks;
   };
   using Names = std::map<std::string, std::shared_ptr<Inode>>;
 

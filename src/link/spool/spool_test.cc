@@ -227,6 +227,7 @@ TEST_F(SpoolTest, NoFrameIsHeldThatWasWrittenAsASyncFailed) {
     }
     Result<uint64_t> Size() override { return file->Size(); }
     Result<> Sync() override { return file->Sync(); }
+    Result<bool> TryLock(Lock lock) override { return file->TryLock(lock); }
   };
   struct Interrupting final : Disk {
     Disk* disk = nullptr;

@@ -1,0 +1,36 @@
+// Which moments a period can restore, and where each lies in its WAL.
+#pragma once
+
+#include "past/vault/period_wal.h"
+
+namespace pgdiode::vault {
+
+// The part of one ClockStretch that has a snapshot before it, and all the WAL in between.
+struct Cover {
+  VaultSpan span;
+  ClockStretch clock;
+  // Before this, the mirror was serving another period, if any. So that one goes first.
+  WallTime certain_from;
+  std::shared_ptr<PeriodWal> wal;
+  WalLayout layout;
+  Lsn wal_from = 0;  // The first byte of the segment in which its first snapshot starts.
+};
+
+// With a verifier, only WAL that its keys vouch for counts.
+Result<std::vector<Cover>> FindCovers(const std::shared_ptr<PeriodWal>& wal, const Verifier* verifier);
+
+// A time that the plant's clock leapt over means the moment of the leap, unless the clock has been set back
+// since, so that the time may yet come. This takes the latter out. `covers` are those of all periods.
+void ForgetUndoneLeaps(std::vector<Cover>& covers);
+
+struct StopPoint {
+  Lsn lsn = 0;           // The end of a record.
+  WallTime last_commit;  // In its stretch. The epoch if there is none.
+
+  bool operator==(const StopPoint&) const = default;
+};
+// Both take a target within the cover's span.
+Result<StopPoint> StopAt(const Cover& cover, WallTime time);
+Result<StopPoint> StopAt(const Cover& cover, Lsn lsn);
+
+}  // namespace pgdiode::vault

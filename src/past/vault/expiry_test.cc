@@ -1,0 +1,265 @@
+// Expiry, power cuts and rot.
+#include "past/vault/expiry.h"
+
+#include <gmock/gmock.h>
+
+#include "past/vault/schedule.h"
+#include "past/vault/scrub.h"
+#include "past/vault/signed_history.h"
+#include "tests/fakes/memory_disk.h"
+#include "tests/fixtures/vault_fixture.h"
+
+namespace pgdiode::vault {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+struct KeptVault {
+  explicit KeptVault(uint64_t seed = 1) : disk(seed) {
+    plant.Work(1, 0s);
+    CHECK(plant.Record(*writer) && plant.SendCopy(period()));
+  }
+
+  const Period& period() const { return writer->period(); }
+  // Each ends with a snapshot, and takes about a WAL segment.
+  void Days(int days) {
+    for (; days > 0; --days) {
+      plant.Work(48, 30min);
+      CHECK(plant.Record(*writer) && plant.TakeSnapshot(period()));
+    }
+  }
+  Result<> Expire(Duration keep) { return expiry.Run(plant.keeper.age - keep); }
+  std::unique_ptr<Vault> Open() { return Vault::Open(disk, store.directory, store.keys).value(); }
+  Result<> Restore(size_t commit) {
+    const auto vault = TRY(Vault::Open(disk, store.directory, store.keys));
+    const RestoreAnswer answer = TRY(vault->Find({plant.commits.at(commit).time}));
+    if (const auto* refusal = std::get_if<RestoreRefusal>(&answer)) return Fail(refusal->error);
+    const auto& plan = std::get<RestorePlan>(answer);
+    if (plan.stop <= plant.commits[commit].after || plan.stop > plant.StopAfter(commit))
+      return Fail("the stop is wrong");
+    return plant.Check(*vault, plan);
+  }
+  std::vector<std::string> Damage() const {
+    std::vector<std::string> found;
+    CHECK(Scrub(store, {.found = [&](const Error& error, DataId) { found.push_back(error.message); }}));
+    return found;
+  }
+  std::vector<Path> Files() {
+    std::vector<Path> files;
+    for (std::vector<Path> pending{store.directory}; !pending.empty();) {
+      const Path path = pending.back();
+      pending.pop_back();
+      const auto names = disk.List(path);
+      if (!names) files.push_back(path);
+      for (const std::string& name : names.value_or(std::vector<std::string>()))
+        pending.push_back(path / name);
+    }
+    return files;
+  }
+
+  MemoryDisk disk;
+  Store store = TestStore(disk);
+  TestPlant plant;
+  std::unique_ptr<WalWriter> writer = plant.Begin(store, plant.wal.begin());
+  Expiry expiry{store};
+};
+
+std::string Why(const Result<>& outcome) { return outcome ? "" : outcome.error().message; }
+
+TEST(ExpiryTest, TheWholeWindowStaysAndTheVaultStopsGrowing) {
+  KeptVault vault;
+  std::vector<uint64_t> sizes;
+  for (int round = 0; round < 8; ++round) {
+    vault.Days(3);
+    vault.plant.SendCopy(vault.period()).value();
+    ASSERT_TRUE(vault.Expire(60h));
+    sizes.push_back(PeriodBytes(vault.period()).value());
+    ASSERT_EQ(Why(vault.Restore(vault.plant.commits.size() - 1 - 120)), "");
+  }
+  EXPECT_THAT(Why(vault.Restore(vault.plant.commits.size() - 2 - 144)), HasSubstr("before the oldest"));
+  EXPECT_LT(sizes.back(), sizes[1] * 3 / 2);
+  EXPECT_THAT(vault.Damage(), IsEmpty());
+}
+
+TEST(ExpiryTest, TheNewestSignedCopyKeepsAllWalAfterIt) {
+  KeptVault vault;
+  vault.Days(6);
+  ASSERT_TRUE(vault.Expire(24h));
+  EXPECT_EQ(vault.period().Snapshots()->size(), 3);
+  EXPECT_EQ(Why(vault.Restore(100)), "");
+}
+
+TEST(ExpiryTest, TheSignedHistoryIsTheNewestCopyAndAllWalSince) {
+  KeptVault vault;
+  vault.Days(2);
+  const SnapshotId copy = vault.plant.SendCopy(vault.period()).value();
+  Bytes expected = CopyBytes(PiecesOf(vault.plant.files), ListingOf(vault.plant.files));
+  vault.Days(2);
+  const WalHistory& wal = vault.plant.wal;
+  ByteWriter(expected).Raw(wal.Read(wal.layout().SegmentStart(copy.start), wal.end()));
+  const SignedHistory history = SignedHistory::Open(vault.store, 0).value();
+  vault.Days(2);
+  vault.plant.SendCopy(vault.period()).value();
+  ASSERT_TRUE(vault.Expire(0s));
+  Bytes content;
+  ASSERT_TRUE(history.ForEachFrame([&](const Frame& frame) -> Result<> {
+    ByteWriter(content).Raw(TRY(frame.Open()).content);
+    return {};
+  }));
+  EXPECT_TRUE(content == expected);
+
+  vault.writer = vault.plant.Begin(vault.store, wal.end());
+  vault.Days(1);
+  EXPECT_EQ(SignedHistory::Open(vault.store, 0).error().message,
+            "period 2 of the vault has no signed base copy");
+  EXPECT_TRUE(SignedHistory::Open(vault.store, 1));
+}
+
+TEST(ExpiryTest, OneSignedCopyAWeekIsKept) {
+  std::map<SnapshotId, Duration> ages;
+  for (int day = 0; day < 10; ++day) ages[{1, Lsn{100} + day, 0, true}] = day * 24h;
+  for (const SnapshotId& id : ExpiredSnapshots(ages, -1h)) ages.erase(id);
+  EXPECT_THAT(ages, ElementsAre(testing::Pair(testing::_, 0h), testing::Pair(testing::_, 7 * 24h),
+                                testing::Pair(testing::_, 9 * 24h)));
+}
+
+TEST(ExpiryTest, NoJumpOfAClockExpiresAnything) {
+  KeptVault vault;
+  vault.Days(2);
+  vault.plant.clock = vault.plant.keeper.wall += 10'000h;
+  vault.Days(1);
+  vault.plant.SendCopy(vault.period()).value();
+  ASSERT_TRUE(vault.Expire(96h));
+  EXPECT_EQ(Why(vault.Restore(0)), "");
+}
+
+TEST(ExpiryTest, ARunningRestorePinsItsFiles) {
+  KeptVault vault;
+  vault.Days(3);
+  const auto plan = std::get<RestorePlan>(vault.Open()->Find({kNoon + 47h}).value());
+  auto source = vault.Open()->Pin(plan).value();
+  vault.Days(3);
+  vault.plant.SendCopy(vault.period()).value();
+  ASSERT_TRUE(vault.Expire(0s));
+  EXPECT_TRUE(ReadAllFiles(*source).value() == vault.plant.snapshots.at(plan.snapshot));
+  EXPECT_TRUE(ReadAllWal(*source, plan.layout.SegmentStart(plan.snapshot.start)));
+
+  source.reset();
+  const auto opened = vault.Open();
+  ASSERT_TRUE(vault.Expire(0s));
+  EXPECT_THAT(opened->Pin(plan).error().message, HasSubstr("has just expired"));
+}
+
+TEST(ExpiryTest, AnOldPeriodStaysUntilALaterOneHasASignedCopy) {
+  KeptVault vault;
+  vault.Days(1);
+  vault.writer = vault.plant.Begin(vault.store, vault.plant.wal.end());
+  vault.Days(3);
+  ASSERT_TRUE(vault.Expire(24h));
+  EXPECT_EQ(Why(vault.Restore(10)), "");
+  vault.plant.SendCopy(vault.period()).value();
+  ASSERT_TRUE(vault.Expire(73h));
+  EXPECT_EQ(Period::List(vault.store)->size(), 2);
+  ASSERT_TRUE(vault.Expire(72h));
+  EXPECT_EQ(Period::List(vault.store)->size(), 1);
+}
+
+TEST(ScheduleTest, ASnapshotWaitsForItsTimeAndForEnoughWal) {
+  const PastConfig config{.keep = 35 * 24h};
+  EXPECT_FALSE(SnapshotIsDue(config, 14min, 1 << 30));
+  EXPECT_TRUE(SnapshotIsDue(config, 15min, 1 << 30));
+  EXPECT_TRUE(SnapshotIsDue(config, 1min, uint64_t{20} << 30));
+  EXPECT_FALSE(SnapshotIsDue(config, 23h, 1 << 20));
+  EXPECT_TRUE(SnapshotIsDue(config, 24h, 1 << 20));
+  EXPECT_FALSE(SnapshotIsDue(config, 100h, 0));
+}
+
+// Does a mirror's work until the disk fails. `synced` counts the commits that were confirmed as stored.
+Result<> KeepUntilFailure(KeptVault& vault, std::mt19937_64& random, size_t& synced) {
+  const Period period = TRY(Period::List(vault.store)).back();
+  vault.writer = TRY(WalWriter::Resume(period, kSmallFiles));
+  CHECK(vault.writer != nullptr);
+  vault.expiry = Expiry(vault.store);
+  for (int step = 0; step < 50; ++step) {
+    vault.plant.Work(1 + static_cast<int>(random() % 12), 1h);
+    if (random() % 8 == 0) ++vault.plant.run.run;
+    TRY(vault.plant.Record(*vault.writer));
+    synced = vault.plant.commits.size();
+    if (random() % 2 == 0) TRY(vault.plant.TakeSnapshot(period));
+    if (random() % 5 == 0) TRY(vault.plant.SendCopy(period));
+    TRY(vault.Expire(30h));
+  }
+  return {};
+}
+
+TEST(VaultFaultTest, KillsPowerCutsAndFailedSyncsLoseNothingThatWasStored) {
+  size_t expired = 0;
+  for (uint64_t seed = 1; seed <= 25; ++seed) {
+    std::mt19937_64 random(seed);
+    KeptVault vault(seed);
+    size_t synced = 1;
+    for (int round = 0; round < 16; ++round) {
+      SCOPED_TRACE(fmt::format("seed {}, round {}", seed, round));
+      const double flaky = seed % 3 == 0 ? 0.03 : 0;
+      vault.disk.SetFaults({.write = flaky, .sync = flaky, .dies_after = random() % 100});
+      std::ignore = KeepUntilFailure(vault, random, synced);
+      // A kill leaves what is unsynced in the kernel's cache, for a later power cut to take.
+      if (random() % 3 != 0) vault.disk.CutPower();
+      vault.disk.SetFaults({});
+      ASSERT_THAT(vault.Damage(), IsEmpty());
+      for (const size_t back : {size_t{0}, random() % 30, size_t{30}})
+        ASSERT_EQ(Why(vault.Restore(synced - 1 - std::min(back, synced - 1))), "");
+    }
+    expired += vault.Restore(0) ? 0 : 1;
+  }
+  EXPECT_GT(expired, 15);
+}
+
+TEST(VaultFaultTest, EachDamagedOrMissingFileIsNamedAndNeverServed) {
+  KeptVault vault;
+  vault.Days(2);
+  ASSERT_TRUE(vault.writer->Close(vault.plant.keeper));
+  const MemoryDisk::Image sound = vault.disk.Snapshot();
+  const std::vector<Path> files = vault.Files();
+  std::mt19937_64 random(1);
+  size_t failed = 0;
+  for (size_t index = 0; index < files.size(); ++index) {
+    const Path& file = files[index];
+    for (int kind = 0; kind < 8; ++kind) {
+      SCOPED_TRACE(fmt::format("{}, kind {}", file.string(), kind));
+      vault.disk.Restore(sound);
+      const std::string content = vault.disk.ReadFile(file).value();
+      const std::string other = vault.disk.ReadFile(files[(index + 1) % files.size()]).value();
+      const size_t at = kind == 3 ? 9 : kind == 4 ? content.size() - 1 : random() % content.size();
+      ASSERT_TRUE(kind == 0 ? vault.disk.Remove(file).has_value()
+                  : kind <= 2
+                      ? vault.disk.ReplaceFile(file, kind == 1 ? other : content.substr(0, at)).has_value()
+                      : vault.disk.FlipBit(file, at));
+      // Nothing depends on a snapshot's own file, so its absence cannot be told from its expiry.
+      const size_t reports = kind == 0 && file.parent_path().filename() == "snapshots" ? 0 : 1;
+      ASSERT_THAT(vault.Damage(), AllOf(testing::SizeIs(reports), Each(HasSubstr(file.string()))));
+      for (const size_t commit : {47, 95, 96}) {
+        const std::string why = Why(vault.Restore(commit));
+        failed += why.empty() ? 0 : 1;
+        ASSERT_THAT(why, testing::AnyOf("", HasSubstr(file.parent_path()), HasSubstr("cannot be restored")));
+      }
+    }
+  }
+  EXPECT_GT(failed, 4 * files.size());
+}
+
+TEST(VaultFaultTest, ALaterVersionOfTheFormatIsNotTakenForDamage) {
+  KeptVault vault;
+  const Path path = vault.period().PathOf(WalName(0) + kUnfinished);
+  Bytes header = Copy(AsBytes(vault.disk.ReadFile(path).value()).first(kFirstBlock));
+  ++header[8];
+  FixChecksum(header);
+  ASSERT_TRUE(vault.disk.Open(path, Disk::Mode::kWrite).value()->Write(0, header));
+  EXPECT_EQ(WalWriter::Resume(vault.period(), {}).error().hint, "upgrade pgdiode");
+  EXPECT_TRUE(vault.disk.Exists(path));
+}
+
+}  // namespace
+}  // namespace pgdiode::vault

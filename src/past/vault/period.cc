@@ -1,0 +1,144 @@
+#include "past/vault/period.h"
+
+#include <charconv>
+
+namespace pgdiode::vault {
+namespace {
+
+constexpr std::string_view kCopySuffix = ".copy";
+
+// Takes the number that `text` begins with, or 0, and the separator after it.
+uint64_t TakeNumber(std::string_view& text, int base = 16) {
+  uint64_t number = 0;
+  const char* end = std::from_chars(text.data(), text.data() + text.size(), number, base).ptr;
+  text.remove_prefix(std::min<size_t>(end - text.data() + 1, text.size()));
+  return number;
+}
+
+std::string PeriodName(uint32_t number, uint64_t random) {
+  return fmt::format("{:06}-{:016x}", number, random);
+}
+
+// Object storage keeps no empty directory, and expiry may remove one at any moment.
+Result<std::vector<std::string>> NamesIn(Disk& disk, const Path& directory) {
+  auto names = disk.List(directory);
+  if (!names && !disk.Exists(directory)) return std::vector<std::string>();
+  return names;
+}
+
+// The ids that `parse` finds in the names of a subdirectory, if `name_of` gives those names back.
+template <typename Parse, typename NameOf, typename Id = std::invoke_result_t<Parse, std::string_view>>
+Result<std::vector<Id>> ListIds(const Period& period, const Path& directory, Parse parse, NameOf name_of) {
+  std::vector<Id> ids;
+  for (const std::string& name : TRY(NamesIn(period.disk(), period.PathOf(directory)))) {
+    if (const Id id = parse(name); name_of(id) == (directory / name).native()) ids.push_back(id);
+  }
+  return ids;
+}
+
+}  // namespace
+
+std::string VolumeName(uint32_t volume) { return fmt::format("wal/{:07}", volume); }
+
+std::string CatalogueName(uint32_t volume) { return VolumeName(volume) + "/catalogue"; }
+
+std::string WalName(uint32_t number) {
+  return fmt::format("{}/{:010}.wal", VolumeName(number / kFilesPerVolume), number);
+}
+
+std::string ContextName(const ContextId& id) {
+  return fmt::format("contexts/{:016x}-{:016x}-{:08x}.context", id.from, id.run, id.key);
+}
+
+std::string SnapshotName(const SnapshotId& id) {
+  return fmt::format("snapshots/{:016x}-{:016x}{}", id.consistent_at, id.start,
+                     id.signed_copy ? kCopySuffix : ".snapshot");
+}
+
+std::string DataName(DataId id) { return fmt::format("data/{:016x}.data", id); }
+
+Result<std::vector<Period>> Period::List(const Store& store) {
+  std::vector<Period> periods;
+  for (const std::string& name : TRY(store.disk->List(store.directory))) {
+    std::string_view rest = name;
+    const auto number = static_cast<uint32_t>(TakeNumber(rest, 10));
+    if (number == 0 || PeriodName(number, TakeNumber(rest)) != name) continue;
+    if (!periods.empty() && periods.back().number() == number) {
+      return Fail(fmt::format("{} and {} in {} belong to two different vaults", periods.back().name(), name,
+                              store.directory.string()),
+                  "give each vault a directory of its own");
+    }
+    periods.push_back({store, number, name});
+  }
+  return periods;
+}
+
+Result<Period> Period::Create(const Store& store) {
+  const std::vector<Period> earlier = TRY(List(store));
+  const uint32_t number = earlier.empty() ? 1 : earlier.back().number() + 1;
+  Period period(store, number, PeriodName(number, RandomNumber()));
+  TRY(store.disk->MakeDirectories(store.directory / period.name()));
+  return period;
+}
+
+Result<std::vector<uint32_t>> Period::Volumes() const {
+  const auto parse = [](std::string_view name) { return static_cast<uint32_t>(TakeNumber(name, 10)); };
+  return ListIds(*this, "wal", parse, VolumeName);
+}
+
+Result<std::vector<uint32_t>> Period::WalFiles(uint32_t volume) const {
+  std::vector<uint32_t> numbers;
+  for (const std::string& name : TRY(NamesIn(disk(), PathOf(VolumeName(volume))))) {
+    std::string_view rest = name;
+    const auto number = static_cast<uint32_t>(TakeNumber(rest, 10));
+    const std::string path = VolumeName(volume) + '/' + name;
+    const bool ours = path == WalName(number) || path == WalName(number) + kUnfinished;
+    if (ours && (numbers.empty() || numbers.back() != number)) numbers.push_back(number);
+  }
+  return numbers;
+}
+
+Result<std::vector<ContextId>> Period::Contexts() const {
+  const auto parse = [](std::string_view name) {
+    return ContextId{TakeNumber(name), TakeNumber(name), static_cast<KeyId>(TakeNumber(name))};
+  };
+  return ListIds(*this, "contexts", parse, ContextName);
+}
+
+Result<std::vector<SnapshotId>> Period::Snapshots() const {
+  const auto parse = [&](std::string_view name) {
+    const bool signed_copy = name.ends_with(kCopySuffix);
+    return SnapshotId{number_, TakeNumber(name), TakeNumber(name), signed_copy};
+  };
+  return ListIds(*this, "snapshots", parse, SnapshotName);
+}
+
+Result<std::vector<DataId>> Period::DataFiles() const {
+  const auto parse = [](std::string_view name) { return TakeNumber(name); };
+  return ListIds(*this, "data", parse, DataName);
+}
+
+Result<> Period::RemoveUnfinishedSnapshots() const {
+  for (const Path& directory : {PathOf("snapshots"), PathOf("data")}) {
+    for (const std::string& name : TRY(NamesIn(disk(), directory))) {
+      if (name.ends_with(kUnfinished)) TRY(disk().Remove(directory / name));
+    }
+  }
+  return {};
+}
+
+Result<bool> Period::RemoveIfEmpty() const {
+  for (const uint32_t volume : TRY(Volumes())) {
+    if (!TRY(WalFiles(volume)).empty()) return false;
+  }
+  if (!TRY(Snapshots()).empty()) return false;
+  TRY(disk().Remove(store_.directory / name_));
+  return true;
+}
+
+tl::unexpected<Error> Period::Damaged(const std::string& file, std::string_view how) const {
+  return Fail(Error{fmt::format("the vault's file {} {}", PathOf(file).string(), how),
+                    "put that file back from a copy of the vault", kVaultDamaged});
+}
+
+}  // namespace pgdiode::vault

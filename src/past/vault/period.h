@@ -1,0 +1,80 @@
+// The names of a vault's files. docs/internals/vault-format.md describes each kind.
+#pragma once
+
+#include <functional>
+
+#include "past/vault/vault.h"
+
+namespace pgdiode::vault {
+
+// A vault's directory. Copies are cheap, and share the keys.
+struct Store {
+  Disk* disk = nullptr;
+  Path directory;
+  VaultKeys keys;
+  // If set, it is asked before so many bytes are written, and may refuse.
+  std::function<Result<>(uint64_t)> reserve;
+};
+
+using DataId = uint64_t;  // Names a data file. It is random, so a name never has two contents.
+
+// From `from` on, a period's WAL came in frames of this run and key.
+struct ContextId {
+  Lsn from = 0;
+  RunId run = 0;
+  KeyId key = 0;
+
+  bool operator==(const ContextId&) const = default;
+};
+
+// WAL files are numbered from 0, and each volume of so many has a directory and a catalogue.
+inline constexpr uint32_t kFilesPerVolume = 1000;
+// Ends the name of a file that is being written. Only a WAL file is ever read under such a name.
+inline constexpr const char* kUnfinished = ".part";
+
+// An empty file in the vault's directory. The mirror that keeps the vault holds a lock on it.
+inline constexpr const char* kLockName = "vault.lock";
+
+// Paths within a period's directory.
+std::string VolumeName(uint32_t volume);
+std::string CatalogueName(uint32_t volume);
+std::string WalName(uint32_t number);
+std::string ContextName(const ContextId& id);
+std::string SnapshotName(const SnapshotId& id);
+std::string DataName(DataId id);
+
+// The directory of one period. Its listings are in ascending order, and pass over names that are not ours.
+class Period {
+ public:
+  static Result<std::vector<Period>> List(const Store& store);
+  // Makes the one after the last.
+  static Result<Period> Create(const Store& store);
+
+  const Store& store() const { return store_; }
+  Disk& disk() const { return *store_.disk; }
+  uint32_t number() const { return number_; }
+  const std::string& name() const { return name_; }
+  Path PathOf(const std::string& file) const { return store_.directory / name_ / file; }
+
+  Result<std::vector<uint32_t>> Volumes() const;
+  Result<std::vector<uint32_t>> WalFiles(uint32_t volume) const;  // Finished or not.
+  Result<std::vector<ContextId>> Contexts() const;
+  Result<std::vector<SnapshotId>> Snapshots() const;
+  Result<std::vector<DataId>> DataFiles() const;
+
+  // Removes what an interrupted snapshot left. Only while none is being written.
+  Result<> RemoveUnfinishedSnapshots() const;
+  // Removes the period if it has neither WAL nor a snapshot, and says whether it did.
+  Result<bool> RemoveIfEmpty() const;
+  tl::unexpected<Error> Damaged(const std::string& file, std::string_view how) const;
+
+ private:
+  Period(Store store, uint32_t number, std::string name)
+      : store_(std::move(store)), number_(number), name_(std::move(name)) {}
+
+  Store store_;
+  uint32_t number_;
+  std::string name_;
+};
+
+}  // namespace pgdiode::vault

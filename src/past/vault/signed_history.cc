@@ -1,0 +1,45 @@
+#include "past/vault/signed_history.h"
+
+#include "past/vault/signed_copy.h"
+
+namespace pgdiode::vault {
+
+Result<SignedHistory> SignedHistory::Open(const Store& store, uint32_t period) {
+  std::vector<Period> periods = TRY(Period::List(store));
+  std::erase_if(periods, [&](const Period& each) { return period != 0 && each.number() != period; });
+  if (periods.empty()) {
+    return Fail(period == 0 ? store.directory.string() + " holds no vault"
+                            : fmt::format("the vault has no period {}", period));
+  }
+  std::vector<SnapshotId> copies = TRY(periods.back().Snapshots());
+  std::erase_if(copies, [](const SnapshotId& id) { return !id.signed_copy; });
+  if (copies.empty()) {
+    return Fail(fmt::format("period {} of the vault has no signed base copy", periods.back().number()),
+                "run `pgdiode resend --copy` on the plant, or choose an earlier period with --period");
+  }
+  SignedHistory history;
+  history.copy_ = copies.back();
+  history.pin_ = TRY(PinSnapshot(periods.back(), history.copy_));
+  history.wal_ = TRY(PeriodWal::Open(periods.back()));
+  const Lsn start =
+      TRY(history.wal_->ContextAt(history.copy_.start)).layout.SegmentStart(history.copy_.start);
+  history.range_ = Interval(start, history.wal_->total()->end);
+  return history;
+}
+
+Result<> SignedHistory::ForEachFrame(const std::function<Result<>(const Frame&)>& visit) const {
+  const auto checked = [&](const Frame& frame) -> Result<> {
+    if (frame.SignedBy(wal_->period().store().keys.verifier)) return visit(frame);
+    return Fail(fmt::format("key {} does not vouch for the vault's frames", FormatKeyId(frame.key())),
+                "`pgdiode verify` says why");
+  };
+  TRY(ForEachCopyFrame(wal_->period(), copy_, checked));
+  for (Lsn at = range_.lower(); at < std::max(range_.upper(), copy_.consistent_at);) {
+    const auto frame = TRY(wal_->FrameHolding(at));
+    TRY(checked(*frame));
+    at = frame->header().end;
+  }
+  return {};
+}
+
+}  // namespace pgdiode::vault

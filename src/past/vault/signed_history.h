@@ -1,0 +1,28 @@
+// What of a vault the plant has signed, and so may go back to the plant: a base copy, and all WAL since.
+#pragma once
+
+#include "past/vault/period_wal.h"
+
+namespace pgdiode::vault {
+
+// It pins its files.
+class SignedHistory {
+ public:
+  // That of the period's newest signed copy. With a `period` of 0, it takes the last.
+  static Result<SignedHistory> Open(const Store& store, uint32_t period);
+
+  const SnapshotId& copy() const { return copy_; }
+  // From the first byte of the segment in which the copy starts, to the end of the period.
+  const Interval& wal() const { return range_; }
+
+  // The copy's frames, and then the WAL's, in order. Fails at a frame that no key vouches for.
+  Result<> ForEachFrame(const std::function<Result<>(const Frame&)>& visit) const;
+
+ private:
+  std::shared_ptr<File> pin_;
+  std::shared_ptr<PeriodWal> wal_;
+  SnapshotId copy_;
+  Interval range_;
+};
+
+}  // namespace pgdiode::vault

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <atomic>
+
+#include "past/vault/past_config.h"
+
+namespace pgdiode::vault {
+
+// Holds a vault to its limit, and keeps it from filling a disk that the mirror may share. Thread-safe.
+class Space {
+ public:
+  explicit Space(PastConfig config) : config_(std::move(config)) {}
+
+  // Both fail with kDiskFull. Only Reserve() counts the bytes as used.
+  Result<> Check(uint64_t bytes) const;
+  Result<> Reserve(uint64_t bytes);
+  // Takes the size that has been measured.
+  void Set(uint64_t bytes) { used_ = bytes; }
+
+  uint64_t used() const { return used_; }
+  uint64_t room() const { return std::min(RoomUnderLimit(), RoomOnDisk()); }
+
+ private:
+  uint64_t RoomUnderLimit() const { return config_.max_bytes - std::min(config_.max_bytes, used()); }
+  uint64_t RoomOnDisk() const;
+
+  const PastConfig config_;
+  std::atomic<uint64_t> used_ = 0;
+};
+
+}  // namespace pgdiode::vault

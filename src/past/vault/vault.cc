@@ -1,0 +1,194 @@
+#include "past/vault/vault.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/range/adaptor/reversed.hpp>
+
+#include "past/vault/choice.h"
+#include "past/vault/data_files.h"
+
+namespace pgdiode {
+namespace vault {
+namespace {
+
+class PinnedSource final : public RestoreSource {
+ public:
+  PinnedSource(std::shared_ptr<File> pin, SnapshotIndex index, std::shared_ptr<PeriodWal> wal, Lsn stop)
+      : pin_(std::move(pin)),
+        index_(std::move(index)),
+        listing_{.directories = index_.directories},
+        wal_(std::move(wal)),
+        data_(wal_->period()),
+        stop_(stop) {
+    for (const auto& [path, file] : index_.files) listing_.files[path] = file.stamp.bytes;
+  }
+
+  const CopyListing& listing() const override { return listing_; }
+
+  Result<> Read(const std::string& path, uint64_t offset, MutableBytes out) override {
+    const auto file = index_.files.find(path);
+    if (file == index_.files.end()) return Fail("the snapshot has no file " + path);
+    return data_.Read(path, file->second, offset, out);
+  }
+
+  Result<std::optional<WalFeed::Chunk>> ReadWal(Lsn from) override {
+    if (from >= stop_) return std::nullopt;
+    const auto frame = TRY(wal_->FrameHolding(from));
+    if (!frame->SignedBy(wal_->period().store().keys.verifier)) {
+      return wal_->period().Damaged(WalName(TRY(wal_->FileHolding(from))),
+                                    fmt::format("has WAL at {} that no key vouches for", FormatLsn(from)));
+    }
+    const FrameHeader& header = frame->header();
+    Bytes bytes = TRY(frame->Open()).content;
+    bytes.resize(std::min(header.end, stop_) - header.start);
+    bytes.erase(bytes.begin(), bytes.begin() + static_cast<ptrdiff_t>(from - header.start));
+    return WalFeed::Chunk{header.timeline, from, std::move(bytes)};
+  }
+
+ private:
+  const std::shared_ptr<File> pin_;
+  const SnapshotIndex index_;
+  CopyListing listing_;
+  const std::shared_ptr<PeriodWal> wal_;
+  DataReader data_;
+  const Lsn stop_;
+};
+
+// A missing file is found now, and not once a query needs it.
+Result<> CheckPresent(const Period& period, const SnapshotId& id) {
+  const SnapshotSummary summary = TRY(SnapshotSummary::Load(period, id));
+  TRY(TRY(SealedReader::Open(period, SnapshotName(id))).Read(kFirstBlock));
+  for (const auto& [data, file] : summary.data) {
+    if (!period.disk().Exists(period.PathOf(DataName(data))))
+      return period.Damaged(DataName(data), "is missing");
+  }
+  return {};
+}
+
+// The last one before `stop` that is whole. An earlier one only takes longer to replay.
+Result<SnapshotId> ChooseSnapshot(const Cover& cover, Lsn stop) {
+  const Period& period = cover.wal->period();
+  const std::vector<SnapshotId> snapshots = TRY(period.Snapshots());
+  std::optional<Error> damage;
+  for (const SnapshotId& id : boost::adaptors::reverse(snapshots)) {
+    if (id.consistent_at > stop || id.start < cover.wal_from) continue;
+    const Result<> present = CheckPresent(period, id);
+    if (present) {
+      if (damage) spdlog::warn("{}, so an earlier snapshot is used", damage->message);
+      return id;
+    }
+    if (!damage) damage = present.error();
+  }
+  return Fail(damage.value_or(Error{"the snapshot before that moment has just expired"}));
+}
+
+Result<RestorePlan> MakePlan(const Cover& cover, Lsn stop, WallTime time) {
+  const SnapshotId snapshot = TRY(ChooseSnapshot(cover, stop));
+  WalContext context = TRY(cover.wal->ContextAt(stop - 1));
+  std::erase_if(context.histories, [&](const auto& history) {
+    return history.first > context.timeline || history.second.empty();
+  });
+  return RestorePlan{snapshot,
+                     cover.layout,
+                     stop,
+                     time,
+                     TRY(cover.wal->ContextAt(snapshot.start)).timeline,
+                     context.timeline,
+                     std::move(context.histories),
+                     std::move(context.inventory)};
+}
+
+class OpenVault final : public Vault {
+ public:
+  Result<> Load(const Store& store) {
+    for (const Period& period : TRY(Period::List(store))) periods_.push_back(TRY(PeriodWal::Open(period)));
+    covers_ = TRY(AllCovers(&store.keys.verifier));
+    return {};
+  }
+
+  // A leap forward of the plant's clock does not end a span.
+  Result<std::vector<VaultSpan>> Spans() override {
+    std::vector<VaultSpan> spans;
+    for (const Cover& cover : covers_) {
+      const VaultSpan& next = cover.span;
+      if (spans.empty() || spans.back().period != next.period || spans.back().to + 1us != next.from)
+        spans.push_back(next);
+      spans.back().to = next.to;
+      spans.back().to_lsn = next.to_lsn;
+    }
+    return spans;
+  }
+
+  Result<RestoreAnswer> Find(const RestoreTarget& target) override {
+    const auto is_wanted = [&](const auto& wal) { return wal->period().number() == target.period; };
+    if (target.period != 0 && std::ranges::none_of(periods_, is_wanted))
+      return Fail(fmt::format("the vault has no period {}", target.period), "`pgdiode past` lists them");
+    return std::visit([&](auto at) { return Resolve(at, target.period); }, target.at);
+  }
+
+  Result<std::unique_ptr<RestoreSource>> Pin(const RestorePlan& plan) override {
+    for (const std::shared_ptr<PeriodWal>& wal : periods_) {
+      if (wal->period().number() != plan.snapshot.period) continue;
+      std::shared_ptr<File> pin = TRY(PinSnapshot(wal->period(), plan.snapshot));
+      SnapshotIndex index = TRY(Snapshot::Load(wal->period(), plan.snapshot)).index;
+      return std::make_unique<PinnedSource>(std::move(pin), std::move(index), wal, plan.stop);
+    }
+    return Fail("that plan is not of this vault");
+  }
+
+ private:
+  Result<std::vector<Cover>> AllCovers(const Verifier* verifier) const {
+    std::vector<Cover> covers;
+    for (const std::shared_ptr<PeriodWal>& wal : periods_)
+      std::ranges::move(TRY(FindCovers(wal, verifier)), std::back_inserter(covers));
+    ForgetUndoneLeaps(covers);
+    return covers;
+  }
+
+  static std::vector<Cover> Within(std::vector<Cover> covers, uint32_t period) {
+    std::erase_if(covers, [&](const Cover& cover) { return period != 0 && cover.span.period != period; });
+    return covers;
+  }
+
+  // Whether a cover would have it if all keys were in force.
+  template <typename At>
+  Result<bool> NeedsRevokedKey(At at, uint32_t period) const {
+    return !CoversOf(Within(TRY(AllCovers(nullptr)), period), at).empty();
+  }
+
+  template <typename At>
+  Result<RestoreAnswer> Resolve(At at, uint32_t period) const {
+    const std::vector<Cover> covers = Within(covers_, period);
+    Meanings meanings;
+    for (const Cover* cover : CoversOf(covers, at)) {
+      // Periods may overlap. Two that have one commit, to the microsecond, are one history up to there.
+      const StopPoint stop = TRY(StopAt(*cover, at));
+      const auto same = [&](const Meanings::value_type& other) {
+        return other.second.lsn == stop.lsn && (other.first->span.period == cover->span.period ||
+                                                (other.second == stop && stop.last_commit != WallTime()));
+      };
+      if (std::ranges::none_of(meanings, same)) meanings.emplace_back(cover, stop);
+    }
+    if (meanings.empty()) return RefuseUncovered(covers, at, TRY(NeedsRevokedKey(at, period)));
+    if (meanings.size() > 1) return RefuseAmbiguous(covers, at, meanings);
+    const Cover& cover = *meanings.front().first;
+    const StopPoint& stop = meanings.front().second;
+    WallTime time = std::max(stop.last_commit, cover.span.from);
+    if constexpr (std::is_same_v<At, WallTime>) time = at;
+    return TRY(MakePlan(cover, stop.lsn, time));
+  }
+
+  std::vector<std::shared_ptr<PeriodWal>> periods_;
+  std::vector<Cover> covers_;
+};
+
+}  // namespace
+}  // namespace vault
+
+Result<std::unique_ptr<Vault>> Vault::Open(Disk& disk, const Path& directory, const VaultKeys& keys) {
+  auto opened = std::make_unique<vault::OpenVault>();
+  TRY(opened->Load({&disk, directory, keys}));
+  return opened;
+}
+
+}  // namespace pgdiode

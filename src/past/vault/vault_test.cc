@@ -1,0 +1,283 @@
+// From a time or a position to a plan, or to a refusal.
+#include <gmock/gmock.h>
+
+#include "tests/fakes/memory_disk.h"
+#include "tests/fixtures/vault_fixture.h"
+
+namespace pgdiode::vault {
+namespace {
+
+using testing::HasSubstr;
+
+class VaultTest : public testing::Test {
+ protected:
+  VaultTest() {
+    Work(10);
+    plant_.SendCopy(writer_->period()).value();
+  }
+
+  void Work(int transactions, Duration each = 1s) {
+    plant_.Work(transactions, each);
+    ASSERT_TRUE(plant_.Record(*writer_));
+  }
+  void Idle(Duration time) {
+    plant_.Pass(time);
+    writer_->NoteQuiet(plant_.wal.RecordEnd(), plant_.clock, plant_.keeper);
+    ASSERT_TRUE(writer_->Sync(plant_.keeper));
+  }
+  SnapshotId TakeSnapshot() { return plant_.TakeSnapshot(writer_->period()).value(); }
+  // As after a reseed.
+  void BeginPeriod() {
+    ASSERT_TRUE(writer_->Close(plant_.keeper));
+    writer_ = plant_.Begin(store_, plant_.wal.end());
+    Work(1);
+    TakeSnapshot();
+  }
+  void Fork(size_t commits_kept) {
+    plant_.wal = plant_.wal.Fork(plant_.commits[commits_kept].after, 1);
+    plant_.commits.resize(commits_kept);
+    ++plant_.run.run;
+  }
+
+  std::unique_ptr<Vault> Open() { return Vault::Open(disk_, store_.directory, store_.keys).value(); }
+  RestorePlan Plan(const RestoreTarget& target) {
+    const RestoreAnswer answer = Open()->Find(target).value();
+    if (const auto* refusal = std::get_if<RestoreRefusal>(&answer)) ADD_FAILURE() << refusal->error.Text();
+    return std::get<RestorePlan>(answer);
+  }
+  // The times that it offers must be good ones.
+  RestoreRefusal Refusal(const RestoreTarget& target, RestoreRefusal::Reason reason) {
+    auto refusal = std::get<RestoreRefusal>(Open()->Find(target).value());
+    EXPECT_EQ(refusal.reason, reason) << refusal.error.Text();
+    for (const std::optional<WallTime>& time : {refusal.before, refusal.after}) {
+      if (time) Plan({*time});
+    }
+    return refusal;
+  }
+
+  MemoryDisk disk_;
+  Store store_ = TestStore(disk_);
+  TestPlant plant_;
+  std::unique_ptr<WalWriter> writer_ = plant_.Begin(store_, plant_.wal.begin());
+};
+
+TEST_F(VaultTest, EachMomentStopsBeforeTheNextCommit) {
+  for (int round = 0; round < 5; ++round) {
+    Work(40, 300ms);
+    TakeSnapshot();
+    if (round == 1) plant_.wal.SwitchSegment();
+    if (round == 2) plant_.wal.AppendUnfinished(Noise(5000, 1));
+    if (round == 3) plant_.wal.Append(WalHistory::kHeap, Noise(150'000, 1));
+  }
+  const auto vault = Open();
+  for (size_t i = 9; i + 1 < plant_.commits.size(); ++i) {
+    for (const WallTime time : {plant_.commits[i].time, plant_.commits[i + 1].time - 1us}) {
+      const auto plan = std::get<RestorePlan>(vault->Find({time}).value());
+      ASSERT_EQ(plan.stop, plant_.StopAfter(i)) << i;
+      ASSERT_EQ(plan.snapshot, std::prev(plant_.snapshots.lower_bound({1, plan.stop + 1}))->first);
+    }
+    const auto plan = std::get<RestorePlan>(vault->Find({plant_.StopAfter(i) + 9}).value());
+    ASSERT_EQ(plan.stop, plant_.StopAfter(i));
+    ASSERT_EQ(plan.time, plant_.commits[i].time);
+    ASSERT_TRUE(plant_.Check(*vault, plan));
+  }
+}
+
+TEST_F(VaultTest, TimesBeyondBothEndsAreRefused) {
+  Work(10);
+  EXPECT_EQ(Refusal({kNoon + 9s}, RestoreRefusal::kTooEarly).after, kNoon + 10s);
+  const RestoreRefusal late = Refusal({kNoon + 20s + 1us}, RestoreRefusal::kTooLate);
+  EXPECT_EQ(late.error.hint, "the nearest time that can be restored is 2027-01-15T08:00:20.000Z");
+  Refusal({plant_.wal.end() + 1}, RestoreRefusal::kTooLate);
+  Refusal({plant_.wal.begin()}, RestoreRefusal::kTooEarly);
+  EXPECT_EQ(Open()->Find({kNoon, 7}).error().message, "the vault has no period 7");
+}
+
+TEST_F(VaultTest, NothingIsRestoredWithoutASnapshot) {
+  ASSERT_TRUE(disk_.Remove(writer_->period().PathOf("snapshots")));
+  Refusal({kNoon + 10s}, RestoreRefusal::kEmpty);
+}
+
+TEST_F(VaultTest, AnIdlePlantsSpanGrowsWithItsBeacons) {
+  Idle(1h);
+  EXPECT_EQ(Plan({kNoon + 1h}).stop, plant_.wal.RecordEnd());
+  // These two tell nothing of the time since the last commit.
+  writer_->NoteQuiet(plant_.commits.back().after, kNoon + 2h, plant_.keeper);
+  writer_->NoteQuiet(plant_.wal.end() + 8, kNoon + 2h, plant_.keeper);
+  Idle(0s);
+  Refusal({kNoon + 90min}, RestoreRefusal::kTooLate);
+}
+
+TEST_F(VaultTest, CommitsThatAreALittleOutOfOrderAreNoStepOfTheClock) {
+  Work(1, -200ms);
+  Work(5);
+  EXPECT_EQ(Open()->Spans()->size(), 1);
+}
+
+TEST_F(VaultTest, ATimeThatOccurredTwiceIsRefusedWithBothPositions) {
+  Work(90);
+  plant_.clock -= 30s;
+  Work(60);
+  EXPECT_EQ(Open()->Spans()->size(), 2);
+  const RestoreRefusal refusal = Refusal({kNoon + 80s}, RestoreRefusal::kAmbiguous);
+  EXPECT_THAT(refusal.error.message,
+              HasSubstr(fmt::format("at {} in period 1, and {} in period 1", FormatLsn(plant_.StopAfter(79)),
+                                    FormatLsn(plant_.StopAfter(109)))));
+  EXPECT_EQ(refusal.before, kNoon + 71s - 1ms);
+  EXPECT_EQ(refusal.after, kNoon + 100s + 1ms);
+  EXPECT_EQ(Plan({kNoon + 70s}).stop, plant_.StopAfter(69));
+  EXPECT_EQ(Plan({kNoon + 101s}).stop, plant_.StopAfter(130));
+  EXPECT_EQ(Plan({plant_.StopAfter(109)}).time, kNoon + 80s);
+}
+
+TEST_F(VaultTest, AClockThatIsSetBackWhileThePlantIsIdleIsNoticed) {
+  Idle(1h);
+  plant_.clock -= 30min;
+  Work(60, 1min);
+  Refusal({kNoon + 45min}, RestoreRefusal::kAmbiguous);
+  EXPECT_EQ(Plan({kNoon + 20min}).stop, plant_.StopAfter(9));
+}
+
+TEST_F(VaultTest, AClockThatLeaptAheadDoesNotSpoilTheTimesThatItSkipped) {
+  plant_.clock += 1000h;
+  Work(5);
+  EXPECT_EQ(Open()->Spans()->size(), 1);
+  plant_.clock -= 1000h;
+  Work(20);
+  EXPECT_EQ(Plan({kNoon + 25s}).stop, plant_.StopAfter(24));
+  EXPECT_EQ(Plan({kNoon + 1000h + 12s}).stop, plant_.StopAfter(11));
+  // It has not come yet, and must not be given the rows from before the leap.
+  Refusal({kNoon + 40s}, RestoreRefusal::kInGap);
+}
+
+TEST_F(VaultTest, ATimeInAGapIsRefusedWithBothEnds) {
+  Work(10);
+  plant_.Work(100);
+  BeginPeriod();
+  Work(10);
+  const RestoreRefusal refusal = Refusal({kNoon + 60s}, RestoreRefusal::kInGap);
+  EXPECT_EQ(refusal.before, kNoon + 20s);
+  EXPECT_EQ(refusal.after, kNoon + 121s);
+  Refusal({plant_.StopAfter(60)}, RestoreRefusal::kInGap);
+  EXPECT_EQ(Plan({kNoon + 125s}).snapshot.period, 2);
+}
+
+TEST_F(VaultTest, BothSidesOfAForkAreKeptApartByTimeAndByPeriod) {
+  Work(40);
+  const TestPlant abandoned = plant_;
+  Fork(20);
+  BeginPeriod();
+  Work(40);
+  EXPECT_TRUE(abandoned.Check(*Open(), Plan({kNoon + 40s})));
+  EXPECT_TRUE(plant_.Check(*Open(), Plan({kNoon + 80s})));
+  const Lsn shared = abandoned.StopAfter(35);
+  EXPECT_THAT(Refusal({shared}, RestoreRefusal::kAmbiguous).error.hint, HasSubstr("--period"));
+  EXPECT_EQ(Plan({shared, 1}).time, kNoon + 36s);
+  EXPECT_GT(Plan({shared, 2}).time, kNoon + 50s);
+}
+
+TEST_F(VaultTest, WhereTwoHistoriesRanAtOnceTheOneThatWasServedCounts) {
+  Work(40);
+  Fork(20);
+  plant_.clock = kNoon + 20s + 1ms;
+  plant_.Work(1);
+  TestPlant clone = plant_;
+  plant_.Work(50);
+  writer_ = plant_.Begin(store_, plant_.wal.begin(), plant_.wal.end());
+  Work(5);
+  clone.SendCopy(writer_->period()).value();
+  EXPECT_EQ(Plan({kNoon + 40s}).snapshot.period, 1);
+  EXPECT_EQ(Plan({kNoon + 40s, 2}).snapshot.period, 2);
+  EXPECT_EQ(Plan({kNoon + 60s}).snapshot.period, 2);
+}
+
+TEST_F(VaultTest, APlanAcrossAFailoverHasBothTimelines) {
+  plant_.wal = plant_.wal.Fork(plant_.wal.end(), 2);
+  Work(10);
+  const RestorePlan plan = Plan({kNoon + 15s});
+  EXPECT_EQ(std::pair(plan.first_timeline, plan.timeline), std::pair(1U, 2U));
+  EXPECT_EQ(plan.histories.at(2), plant_.wal.HistoryFile(2));
+  EXPECT_TRUE(plant_.Check(*Open(), plan));
+  const RestorePlan before = Plan({plant_.wal.timelines().back().begin});
+  EXPECT_EQ(before.timeline, 1);
+  EXPECT_TRUE(before.histories.empty());
+}
+
+TEST_F(VaultTest, APlanHasTheInventoryOfItsTime) {
+  Work(2);
+  plant_.wal.Append(WalHistory::kHeap, Noise(10, 1));
+  TestRun run{.position = writer_->end()};
+  const Frame frame = run.Next(plant_.wal.Read(writer_->end(), plant_.wal.end()), {.inventory = "new"}, {1});
+  ASSERT_TRUE(writer_->Add(frame, plant_.keeper));
+  Work(2);
+  EXPECT_EQ(Plan({kNoon + 11s}).inventory, "inventory");
+  EXPECT_EQ(Plan({kNoon + 13s}).inventory, "new");
+
+  const std::string lost = ContextName(writer_->period().Contexts()->back());
+  ASSERT_TRUE(disk_.Remove(writer_->period().PathOf(lost)));
+  EXPECT_THAT(Open()->Find({kNoon + 13s}).error().message, HasSubstr(lost + " is missing"));
+}
+
+TEST_F(VaultTest, ARevokedKeyVouchesOnlyUpToItsPosition) {
+  const Signer next("h1", TestKey(4));
+  Work(20);
+  const Lsn change = plant_.wal.end();
+  plant_.run.signer = next;
+  store_.keys.seals.Replace(KeyRing(std::vector{TestKey(9), TestKey(10)}));
+  Work(100);
+  TakeSnapshot();
+  Work(10);
+  Refusal({kNoon + 40s}, RestoreRefusal::kRevokedKey);  // It is unknown.
+
+  const auto revoke = [&](Extent at) {
+    store_.keys.verifier = Verifier("h1", {{PlantSigner().public_key(), at}, {next.public_key()}});
+  };
+  revoke({kSystem, change});
+  EXPECT_TRUE(plant_.Check(*Open(), Plan({kNoon + 40s})));
+  revoke({kSystem, plant_.StopAfter(19)});
+  EXPECT_EQ(Refusal({kNoon + 25s}, RestoreRefusal::kRevokedKey).before, kNoon + 20s);
+  revoke({});
+  EXPECT_EQ(Refusal({kNoon + 15s}, RestoreRefusal::kRevokedKey).after, kNoon + 130s);
+  EXPECT_TRUE(plant_.Check(*Open(), Plan({kNoon + 135s})));
+}
+
+TEST_F(VaultTest, AnotherHistoriansKeyOpensNothing) {
+  const auto opened = Vault::Open(disk_, store_.directory, {PlantVerifier(), TestKey(8)});
+  EXPECT_THAT(opened.error().message, HasSubstr("is sealed with a key that the key file lacks"));
+}
+
+TEST_F(VaultTest, AFrameThatThePlantDidNotSignIsNeverServed) {
+  plant_.run.signer = Signer("another historian", TestKey(2));
+  Work(5);
+  EXPECT_THAT(plant_.Check(*Open(), Plan({kNoon + 14s})).error().message, HasSubstr("no key vouches for"));
+}
+
+TEST_F(VaultTest, AnEarlierSnapshotStandsInForADamagedOne) {
+  Work(10);
+  ASSERT_TRUE(disk_.FlipBit(writer_->period().PathOf(SnapshotName(TakeSnapshot())), 70));
+  const RestorePlan plan = Plan({kNoon + 20s});
+  EXPECT_TRUE(plan.snapshot.signed_copy);
+  EXPECT_TRUE(plant_.Check(*Open(), plan));
+}
+
+TEST_F(VaultTest, CataloguesSpareReadingTheFilesAndCanBeLost) {
+  for (int round = 0; round < 21; ++round) {
+    for (int file = 0; file < 100; ++file) {
+      Idle(20s);
+      ASSERT_TRUE(writer_->Close(plant_.keeper));
+    }
+    Work(1);
+  }
+  const auto bytes_to_find = [&] {
+    const uint64_t before = disk_.bytes_read();
+    EXPECT_EQ(Plan({plant_.commits[24].time + 5min}).stop, plant_.StopAfter(24));
+    return disk_.bytes_read() - before;
+  };
+  const uint64_t with = bytes_to_find();
+  ASSERT_TRUE(disk_.Remove(writer_->period().PathOf(CatalogueName(0))));
+  ASSERT_TRUE(disk_.FlipBit(writer_->period().PathOf(CatalogueName(1)), 100));
+  EXPECT_GT(bytes_to_find(), 3 * with);
+}
+
+}  // namespace
+}  // namespace pgdiode::vault
