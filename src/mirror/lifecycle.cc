@@ -247,15 +247,16 @@ void Lifecycle::NoteFirstBuild() {
 
 // Starts the database in `directory`, or removes the directory if it holds none.
 Result<> Lifecycle::Launch(const Path& directory, Running& place) {
-  std::optional<Opening> opening;
+  std::optional<HighWaterMark> mark;
   if (&place == &current_)
-    opening = Opening({records_.changed_at, records_.memory->shown(), notes().reseeded_at}, machine_.now());
-  auto replica = TRY(Replica::Start(context_, directory, records_, opening));
+    mark =
+        HighWaterMark({records_.changed_at, records_.memory->shown(), notes().reseeded_at}, machine_.now());
+  auto replica = TRY(Replica::Start(context_, directory, records_, mark));
   if (!replica) return Discard(directory);
-  if (opening) current_directory_ = directory;
+  if (mark) current_directory_ = directory;
   const std::lock_guard lock(mutex_);
   place.replica = std::move(replica);
-  if (opening && std::exchange(overruled_, false)) place.replica->Overrule();
+  if (mark && std::exchange(overruled_, false)) place.replica->Overrule();
   return {};
 }
 

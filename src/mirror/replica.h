@@ -3,8 +3,8 @@
 #include <shared_mutex>
 
 #include "base/disk_watch.h"
+#include "mirror/high_water_mark.h"
 #include "mirror/judge.h"
-#include "mirror/opening.h"
 #include "mirror/recorder.h"
 
 namespace pgdiode {
@@ -13,9 +13,9 @@ namespace pgdiode {
 // two while one is replacing the other. Tick() and Overrule() are for one thread at a time.
 class Replica {
  public:
-  // With no `opening` it admits no readers. Null if `directory` holds no database that can be trusted.
+  // With no `mark` it admits no readers. Null if `directory` holds no database that can be trusted.
   static Result<std::unique_ptr<Replica>> Start(const MirrorContext& context, const Path& directory,
-                                                Records& records, const std::optional<Opening>& opening);
+                                                Records& records, const std::optional<HighWaterMark>& mark);
   // Ends its loans first.
   ~Replica();
 
@@ -24,7 +24,7 @@ class Replica {
     Health log_health;               // As if its files were sound.
     Lsn gap_end = 0;                 // Of the missing WAL that this names, if any.
     bool undecided = false;          // As in Judge.
-    bool cleared = false;            // By the opening rule.
+    bool cleared = false;            // By the AdmissionPolicy.
     bool awaits_comparison = false;  // Only NoteCompared() is missing for that.
     bool astray = false;             // It is not cleared, and may not be of the history that was last shown.
     std::string closed_because;
@@ -32,8 +32,8 @@ class Replica {
     StandbyStatus standby;
     std::optional<Judge::Current> current;
   };
-  // Tells the standby its state, and when it may open. One that is `replaceable` stays closed: at a dead end
-  // for good, and otherwise until its owner has seen it cleared.
+  // Tells the standby its state, and what is known of its history. One that is `replaceable` stays closed: at
+  // a dead end for good, and otherwise until its owner has seen it cleared.
   Report Tick(const Outlook& outlook, Instant now, bool replaceable);
   // Until then, one that came from a sibling stays closed. Thread-safe.
   Result<> NoteCompared();
@@ -59,32 +59,33 @@ class Replica {
   Result<> SendFrames(const Branch& offshoot, const std::function<Result<>(const std::vector<Frame>&)>& send);
 
   const Path& directory() const { return directory_; }
-  bool for_readers() const { return opening_.has_value(); }
+  bool for_readers() const { return mark_.has_value(); }
   // Until then, its branch may be one that the plant has left.
-  bool admitting() const { return admitting_; }
+  bool admitting() const { return standing_ == Standing::kInUse; }
   Follower& follower() const { return *follower_; }
   Standby& standby() const { return *standby_; }
 
  private:
+  using Standing = AdmissionPolicy::Standing;
+
   Replica(const MirrorContext& context, Path directory, std::unique_ptr<Follower> follower, Records& records,
-          std::optional<Opening> opening);
+          std::optional<HighWaterMark> mark);
 
   Result<> CheckOrigin();
-  std::string Admit(const Situation& situation, const Health& health, bool replaceable);
+  std::optional<std::string> ReportHistory(const Situation& situation, const Health& health,
+                                           bool replaceable);
 
   const MirrorContext context_;
   const Path directory_;
   const std::unique_ptr<Follower> follower_;
   Recorder recorder_;
   Judge judge_;
-  std::optional<Opening> opening_;
+  std::optional<HighWaterMark> mark_;
   LostTail lost_tail_;
   DiskWatch disk_watch_;
-  bool cleared_ = false;
+  std::atomic<Standing> standing_ = Standing::kUnproven;
   std::atomic<bool> uncompared_;
   bool overruled_ = false;  // Until the standby has been told.
-  std::atomic<bool> admitting_ = false;
-  uint64_t admitted_start_ = 0;
   std::optional<Lsn> damaged_at_;
   // The last start of the standby after which its files still named this history. Start() vouches for the
   // first.

@@ -3,9 +3,8 @@
 namespace pgdiode::sim {
 
 void ModelStandby::Restart() {
-  status_ = {.starts = status_.starts + 1};
+  status_ = {.starts = admission_.NoteStart()};
   if (database_.damaged) status_.damage = Error{fmt::format("page {} is damaged", database_.damaged_page)};
-  admit_at_.reset();
   running_at_ = world_.now() + UpTo(world_.dice, 300ms);
   // The real one keeps no WAL, and streams whole segments.
   position_ = std::max(database_.start, world_.plan.layout.SegmentStart(database_.restart_point));
@@ -15,10 +14,6 @@ void ModelStandby::FindDamage(uint64_t page) {
   if (!database_.damaged) database_.damaged_page = page;
   database_.damaged = true;
   Restart();
-}
-
-void ModelStandby::Admit(uint64_t start, Lsn replayed_at_least) {
-  if (start == status_.starts) admit_at_ = replayed_at_least;
 }
 
 Instant ModelStandby::Step() {
@@ -41,7 +36,14 @@ Instant ModelStandby::Step() {
     if (status_.consistent && world_.dice.Percent(40))
       database_.restart_point = std::max(database_.restart_point, wal().RecordEnd(status_.replayed - 1));
   }
-  status_.open |= status_.consistent && admit_at_ && status_.replayed >= *admit_at_;
+  status_.open = status_.admitting = admission_
+                                         .Decide({.connected = status_.consistent,
+                                                  .replayed = status_.replayed,
+                                                  .verified_from = 0,
+                                                  .guarded_from = 0,
+                                                  .inspected = true,
+                                                  .revocations_known = true})
+                                         .admit;
   bool busy = std::exchange(status_.flushed, position_) != position_ ||
               (!status_.stuck && replayable > std::max(status_.replayed, database_.start));
 

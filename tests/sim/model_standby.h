@@ -34,7 +34,9 @@ class ModelStandby final : public Standby {
   }
 
   StandbyStatus Status() const override { return status_; }
-  void Admit(uint64_t start, Lsn replayed_at_least) override;
+  AdmissionPolicy::Clearance Admit(const AdmissionPolicy::History& history) override {
+    return admission_.Decide(history);
+  }
   void Publish(std::string /*state*/, std::string /*reason*/, Instant /*expiry*/) override {}
   void SetInventory(const Inventory& /*inventory*/) override {}
   std::string private_conninfo() const override { return ""; }
@@ -61,7 +63,7 @@ class ModelStandby final : public Standby {
   StandbyStatus status_;
   Instant running_at_;
   Lsn position_ = 0;  // Of the stream.
-  std::optional<Lsn> admit_at_;
+  AdmissionPolicy admission_{/*audit=*/false};
   Tasks tasks_;
 };
 

@@ -76,7 +76,7 @@ void PastServer::Tend() {
                                 restored ? "this is" : "it is replaying to reach",
                                 FormatExactTime(plan_.time), FormatLsn(plan_.stop)),
                     Now() + kStateLasts);
-  if (restored) standby_->Admit(status.starts, plan_.stop);
+  if (restored) standby_->Admit({.start = status.starts, .replay_to = plan_.stop});
 }
 
 Result<> PastServer::AwaitRestored(const OnRestoreProgress& progress, const std::stop_token& stop) {

@@ -11,21 +11,21 @@
 #include "instance/supervisor.h"
 #include "postgres/files/take_in.h"
 #include "postgres/standby/access/settings_choice.h"
-#include "postgres/standby/custodian.h"
+#include "postgres/standby/file_verifier.h"
 #include "postgres/standby/past_standby.h"
 #include "postgres/standby/process/libraries.h"
 #include "postgres/standby/process/programs.h"
 #include "postgres/standby/process/running_standby.h"
 #include "postgres/standby/process/sandbox.h"
 #include "postgres/standby/readers/fitness.h"
-#include "postgres/standby/watch.h"
+#include "postgres/standby/running_server.h"
 
 namespace pgdiode {
 namespace {
 
 constexpr Duration kFirstStateWithin = 1s;
 
-// The Supervisor's shell: it starts, observes and stops postmasters as that decides.
+// The shell of the Supervisor and the AdmissionPolicy: it starts, opens and stops postmasters as they decide.
 class SupervisedStandby final : public Standby {
  public:
   SupervisedStandby(StandbyConfig config, DataDirectory directory, int version, const Inventory& inventory,
@@ -34,7 +34,7 @@ class SupervisedStandby final : public Standby {
         directory_(std::move(directory)),
         own_feed_(feed),
         shared_(Shared(inventory, directory_.ReadNote(kSuperuserNote))),
-        custodian_(
+        verifier_(
             {directory_.path(), config_.layout, version, config_.scrub_within, config_.peers}, feed,
             [this] { EndServer(); }, directory_.past()),
         thread_(StartThread("standby", [this](const std::stop_token& stop) { Run(stop); })) {}
@@ -42,10 +42,10 @@ class SupervisedStandby final : public Standby {
   StandbyStatus Status() const override {
     const Shared shared = shared_.Get();  // First, so that the status is no older.
     StandbyStatus status = status_.Get();
-    custodian_.Describe(status);
+    verifier_.Describe(status);
     status.adopting = shared.adopted != shared.orders.inventory;
     // Our own question to a frozen server takes longer to time out than this may take to show.
-    if (!status.stuck && Now() - reported_.load() > Watch::kLongRound) {
+    if (!status.stuck && Now() - reported_.load() > RunningServer::kLongRound) {
       if (shared.server && IsStopped(shared.server->pid())) {
         status.stuck = {"the standby has been stopped by a signal", "send its processes SIGCONT"};
         status.open = false;
@@ -54,12 +54,11 @@ class SupervisedStandby final : public Standby {
     return status;
   }
 
-  void Admit(uint64_t start, Lsn replayed_at_least) override {
-    replayed_at_least = custodian_.OpenFrom(replayed_at_least);
-    shared_.With([&](Shared& shared) {
-      if (start != shared.start || shared.orders.admit_at == replayed_at_least) return;
-      shared.orders.admit_at = replayed_at_least;
-      wake_.Notify();
+  AdmissionPolicy::Clearance Admit(const AdmissionPolicy::History& history) override {
+    return admission_.With([&](AdmissionPolicy& policy) {
+      AdmissionPolicy::Clearance clearance = policy.Decide(history);
+      if (clearance.new_target) wake_.Notify();
+      return clearance;
     });
   }
 
@@ -82,17 +81,17 @@ class SupervisedStandby final : public Standby {
     return directory_.Conninfo(shared.orders.superuser, shared.database);
   }
 
-  Result<ByteSource> ExportManifest(const std::stop_token& stop) override { return custodian_.Export(stop); }
-  void Condemn(const std::string& what) override { custodian_.Condemn(what); }
-  WithheldPages withheld() const override { return custodian_.withheld(); }
+  Result<ByteSource> ExportManifest(const std::stop_token& stop) override { return verifier_.Export(stop); }
+  void Condemn(const std::string& what) override { verifier_.Condemn(what); }
+  WithheldPages withheld() const override { return verifier_.withheld(); }
   void Withhold(const WithheldPages& seen, const WithheldPages& pages) override {
-    custodian_.Withhold(seen, pages);
+    verifier_.Withhold(seen, pages);
   }
-  Lsn ImagesFrom(Lsn until) const override { return custodian_.ImagesFrom(until); }
+  Lsn ImagesFrom(Lsn until) const override { return verifier_.ImagesFrom(until); }
 
   Result<Lsn> DatabaseMadeAt(std::string_view path, Lsn redo) const override {
     const Lsn last_copy = file_copies_.latest();
-    const Custody::Databases known = custodian_.databases();
+    const Custody::Databases known = verifier_.databases();
     const auto found = known.made_at.find(DatabaseOf(path));
     const Lsn made_at = found != known.made_at.end() ? found->second : 0;
     if (last_copy >= known.as_of || (made_at > redo && last_copy >= redo))
@@ -107,9 +106,8 @@ class SupervisedStandby final : public Standby {
       orders.superuser = superuser.empty() ? inventory.superuser : superuser;
     }
 
-    Watch::Orders orders;
+    RunningServer::Orders orders;
     std::shared_ptr<const Inventory> adopted;
-    uint64_t start = 0;
     std::shared_ptr<Postmaster> server;
     std::string database = "postgres";
   };
@@ -134,7 +132,7 @@ class SupervisedStandby final : public Standby {
       }
       const Result<> ran = RunOnce(stop);
       const auto failure = ran || stop.stop_requested() ? std::nullopt : std::optional(ran.error());
-      if (Decide(Supervisor::Exited{failure, custodian_.damaged()}).log_failure && failure)
+      if (Decide(Supervisor::Exited{failure, verifier_.damaged()}).log_failure && failure)
         spdlog::warn("{}", failure->Text());
       Report({});
     }
@@ -150,8 +148,8 @@ class SupervisedStandby final : public Standby {
     for (const auto& [name, value] : inventory.limits) limits_[name] = std::max(limits_[name], value);
     TRY(KillServerProcesses(directory_.path()));
     TRY(directory_.KeepPrivate());
-    TRY(custodian_.Clear(stop));
-    Watch::Libraries preload{inventory.LibrariesToPreload(), unloadable_};
+    TRY(verifier_.Clear(stop));
+    InventoryCheck::Libraries preload{inventory.LibrariesToPreload(), unloadable_};
     std::erase_if(preload.loaded, [&](const std::string& name) { return unloadable_.contains(name); });
     limits_ = TRY(directory_.Prepare(limits_, preload.loaded));
     TRY(directory_.WritePlantSettings({{kClusterName, ClusterName(inventory)}}));
@@ -161,24 +159,21 @@ class SupervisedStandby final : public Standby {
     directory_.bulletin().ExpectServer();
 
     const std::shared_ptr<Postmaster> server =
-        TRY(Postmaster::Start(directory_.bin_dir(), directory_.path(), extension, custodian_.page_map(),
+        TRY(Postmaster::Start(directory_.bin_dir(), directory_.path(), extension, verifier_.page_map(),
                               directory_.bulletin(), storage->descriptors()));
-    starts_ = shared_.With([&](Shared& now) {
-      now.orders.admit_at.reset();
-      now.server = server;
-      return ++now.start;
-    });
-    custodian_.Guard();
-    const auto watch = Watch::Start(config_, directory_, *server, limits_, preload, feed_, *storage,
-                                    file_copies_, wake_, stop);
-    const Result<int> signal = watch ? Follow(*server, **watch, *storage, stop) : Fail(watch.error());
+    shared_.With([&](Shared& now) { now.server = server; });
+    starts_ = admission_.With(std::mem_fn(&AdmissionPolicy::NoteStart));
+    verifier_.Guard();
+    RunningServer running({config_, directory_, *server, feed_, *storage, file_copies_, wake_}, limits_,
+                          preload, stop);
+    const Result<int> signal = Follow(*server, running, *storage, stop);
     const std::optional<std::string> ended = server->Ended();
     Decide(Supervisor::Closing{});
     Report({});
     server->Stop(abandoned_ ? SIGQUIT : signal.value_or(SIGQUIT));
     NoteCorruptions();
     if (abandoned_ && stop.stop_requested()) return {};
-    custodian_.Release();
+    verifier_.Release();
     if (signal) unloadable_.clear();
     if (signal) return {};
     if (!ended) return Fail(signal.error());
@@ -205,7 +200,7 @@ class SupervisedStandby final : public Standby {
                   "build pgdiode with this PostgreSQL's headers. Also mount /proc, and let programs map "
                   "files in memory: see vm.memfd_noexec and SELinux");
     }
-    if (supervisor_.lasting_failure()) custodian_.NoteRepeatedFailure(complaint);
+    if (supervisor_.lasting_failure()) verifier_.NoteRepeatedFailure(complaint);
     const std::optional<Shortage> shortage = ShortageIn(complaint, directory_.major_version());
     // The first time it may have been a reader, whom more room would not stop.
     if (shortage && !shortage->limit.empty() && supervisor_.failures() > 0) limits_[shortage->limit] *= 2;
@@ -216,8 +211,7 @@ class SupervisedStandby final : public Standby {
   }
 
   void NoteCorruptions() {
-    for (const std::string& message : directory_.bulletin().TakeCorruptions())
-      custodian_.NoteLogLine(message);
+    for (const std::string& message : directory_.bulletin().TakeCorruptions()) verifier_.NoteLogLine(message);
   }
 
   // Anew for each start, since PostgreSQL may have been updated meanwhile.
@@ -231,16 +225,16 @@ class SupervisedStandby final : public Standby {
             : fmt::format("fast replay is off, so replay is two to three times slower, because {}", why);
   }
 
-  Supervisor::Running Observe(const Watch& watch) const {
-    const StandbyStatus& status = watch.status();
+  Supervisor::Running Observe(const RunningServer& server, const StandbyStatus& status,
+                              bool caught_up) const {
     Supervisor::Running running{.replayed = status.replayed,
                                 .consistent = status.consistent,
                                 .admitting = status.admitting && config_.port != 0,
                                 .answering = status.open,
                                 .faulty = status.stuck || status.unanswerable,
-                                .drained = watch.drained(),
-                                .causes = watch.RestartCauses()};
-    if (auto cause = custodian_.restart_cause()) running.causes.push_back(std::move(*cause));
+                                .drained = server.drained(),
+                                .causes = server.RestartCauses()};
+    if (auto cause = verifier_.restart_cause(caught_up)) running.causes.push_back(std::move(*cause));
     if (config_.retire.stop_requested())
       running.causes.push_back({RestartCause::kPlanned, "pgdiode has been told to restart"});
     running.alone = config_.peers == nullptr;
@@ -249,23 +243,27 @@ class SupervisedStandby final : public Standby {
   }
 
   // Returns the signal to end the server with, or fails if it has ended.
-  Result<int> Follow(Postmaster& server, Watch& watch, const Storage& storage, const std::stop_token& stop) {
+  Result<int> Follow(Postmaster& server, RunningServer& running, const Storage& storage,
+                     const std::stop_token& stop) {
+    TRY(running.StartFeeding());
     Supervisor::Actions actions;
     while (!stop.stop_requested()) {
       NoteFastReplay(directory_.bulletin().page());
       NoteCorruptions();
       TRY(storage.Check());
       const uint64_t seen = wake_.count();
-      Watch::Orders orders = shared_.Get().orders;
-      if (!custodian_.checks_reads()) orders.admit_at.reset();
+      RunningServer::Orders orders = shared_.Get().orders;
       orders.drain = actions.drain;
-      watch.Tick(orders);
-      if (custodian_.damaged()) return SIGQUIT;  // EndServer() has sent it already.
+      AdmissionPolicy::Server observed = running.Observe(orders);
+      observed.verified_from = verifier_.verified_from();
+      const AdmissionPolicy::Actions admission =
+          admission_.With([&](AdmissionPolicy& policy) { return policy.Decide(observed); });
+      StandbyStatus status = running.Act(admission);
+      if (verifier_.damaged()) return SIGQUIT;  // EndServer() has sent it already.
       if (const auto ended = server.Ended()) return Fail(*ended);
 
-      actions = Decide(Observe(watch));
-      StandbyStatus status = watch.status();
-      custodian_.NoteStatus(status);
+      actions = Decide(Observe(running, status, admission.caught_up));
+      verifier_.NoteStatus(status);
       if (!actions.waits_for.empty()) {
         status.warnings.push_back(fmt::format("a restart of the standby waits for the sibling {}: {}",
                                               actions.waits_for, actions.reason));
@@ -273,20 +271,21 @@ class SupervisedStandby final : public Standby {
         status.warnings.push_back("the standby restarts once no transaction is open: " + actions.reason);
       }
       Report(status);
-      if (status.consistent && noted_superuser_ != watch.superuser() &&
-          directory_.WriteNote(kSuperuserNote, watch.superuser()))
-        noted_superuser_ = watch.superuser();
+      const AdminSession& admin = running.admin();
+      if (status.consistent && noted_superuser_ != admin.superuser() &&
+          directory_.WriteNote(kSuperuserNote, admin.superuser()))
+        noted_superuser_ = admin.superuser();
       shared_.With([&](Shared& shared) {
-        shared.database = watch.database();
-        if (status.consistent) shared.orders.superuser = watch.superuser();
-        if (!actions.stop) shared.adopted = watch.checked();
+        shared.database = admin.database();
+        if (status.consistent) shared.orders.superuser = admin.superuser();
+        if (!actions.stop) shared.adopted = running.inventory().checked();
       });
 
       if (actions.stop) {
         spdlog::warn("restarting the standby: {}", actions.reason);
         return actions.stop == Supervisor::Shutdown::kImmediate ? SIGQUIT : SIGINT;
       }
-      wake_.Wait(seen, Now() + watch.interval(), stop);
+      wake_.Wait(seen, Now() + running.interval(), stop);
     }
     return SIGINT;
   }
@@ -312,8 +311,9 @@ class SupervisedStandby final : public Standby {
   const DataDirectory directory_;
   WalFeed& own_feed_;  // For what is not the standby's stream.
   Guarded<Shared> shared_;
-  Custodian custodian_;
-  WalFeed& feed_ = custodian_.feed();
+  Guarded<AdmissionPolicy> admission_{AdmissionPolicy(config_.role == StandbyConfig::kAudit)};
+  FileVerifier verifier_;
+  WalFeed& feed_ = verifier_.feed();
   Guarded<StandbyStatus> status_;
   std::atomic<Instant> reported_{Now()};
   std::atomic<bool> abandoned_ = false;
@@ -322,7 +322,7 @@ class SupervisedStandby final : public Standby {
   // For thread_ alone.
   Limits limits_;
   std::set<std::string> unloadable_;
-  FileCopyGuard file_copies_{directory_.path(), std::bind_front(&Custodian::WithholdCopy, &custodian_)};
+  FileCopyGuard file_copies_{directory_.path(), std::bind_front(&FileVerifier::WithholdCopy, &verifier_)};
   std::string slow_because_;
   std::string noted_superuser_;
   uint64_t starts_ = 0;

@@ -10,6 +10,7 @@
 #include "base/clock.h"
 #include "base/disk.h"
 #include "base/result.h"
+#include "instance/admission_policy.h"
 #include "postgres/files/withheld.h"
 #include "postgres/standby/access/standby_config.h"
 #include "postgres/standby/feed/wal_feed.h"
@@ -62,9 +63,9 @@ class Standby {
   // At most about 100 ms old.
   virtual StandbyStatus Status() const = 0;
 
-  // Lets readers in once replay has reached `replayed_at_least`, for postmaster start number `start` only.
-  // Every start begins closed. A later call replaces the target, but never closes an open standby.
-  virtual void Admit(uint64_t start, Lsn replayed_at_least) = 0;
+  // Tells its AdmissionPolicy what is known of the database's history. Every start of the postmaster begins
+  // closed, so call it often. It never closes an open standby.
+  virtual AdmissionPolicy::Clearance Admit(const AdmissionPolicy::History& history) = 0;
 
   // Sets what SHOW pgdiode.state and SHOW pgdiode.reason say, in existing sessions too. From `expiry` on they
   // say `stale`, whatever has frozen or failed.

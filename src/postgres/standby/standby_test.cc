@@ -36,8 +36,8 @@ TEST_F(StandbyTest, StaysClosedUntilReplayReachesTheTargetOfThisStart) {
   Start();
   const Lsn end = feed_->end().lsn;
   ASSERT_TRUE(Replays(end));
-  standby_->Admit(1, end + 1);
-  standby_->Admit(2, 0);
+  standby_->Admit({.start = 1, .replay_to = end + 1});
+  standby_->Admit({.start = 2, .replay_to = 0});
   EXPECT_FALSE(Eventually([&] { return standby_->Status().open; }, 300ms));
   EXPECT_THAT(Ask("SELECT 1"), HasSubstr("pg_hba.conf rejects connection"));
   Ship();

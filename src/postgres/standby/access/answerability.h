@@ -1,4 +1,4 @@
-// Decides from the ReaderProber's findings whether readers can be answered. No I/O.
+// Decides from the LoginProbe's findings whether readers can be answered. No I/O.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-#include "postgres/standby/custodian.h"
+#include "postgres/standby/file_verifier.h"
 
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
@@ -18,8 +18,8 @@ constexpr size_t kMaxAlarms = 100;  // Readers can raise as many as they like.
 
 }  // namespace
 
-Custodian::Custodian(const Custody::Options& options, WalFeed& feed, std::function<void()> on_damage,
-                     const std::optional<PastInstance>& past)
+FileVerifier::FileVerifier(const Custody::Options& options, WalFeed& feed, std::function<void()> on_damage,
+                           const std::optional<PastInstance>& past)
     : scrub_within_(options.scrub_within),
       lay_out_past_(past ? past->lay_out_files : nullptr),
       tap_(feed, options.pgdata),
@@ -27,7 +27,7 @@ Custodian::Custodian(const Custody::Options& options, WalFeed& feed, std::functi
       on_damage_(std::move(on_damage)),
       custody_(std::make_unique<Custody>(options, tap_)) {}
 
-Result<> Custodian::Clear(const std::stop_token& stop) {
+Result<> FileVerifier::Clear(const std::stop_token& stop) {
   const Shared before = shared_.Get();
   if (before.condemned) return Fail(*before.damage);
   if (lay_out_past_) {
@@ -61,18 +61,18 @@ Result<> Custodian::Clear(const std::stop_token& stop) {
   return {};
 }
 
-int Custodian::page_map() {
+int FileVerifier::page_map() {
   if (lay_out_past_) return overlay_;
   return custody_.With([](const auto& custody) { return custody->page_map(); });
 }
 
-void Custodian::Guard() {
+void FileVerifier::Guard() {
   if (lay_out_past_) return;
   shared_.With([](Shared& shared) { shared.cleared = true; });
-  thread_ = StartThread("standby-files", [this](const std::stop_token& stop) { Watch(stop); });
+  thread_ = StartThread("standby-files", [this](const std::stop_token& stop) { Run(stop); });
 }
 
-void Custodian::Release() {
+void FileVerifier::Release() {
   if (lay_out_past_) return;
   shared_.With([](Shared& shared) { shared.cleared = shared.consistent = false; });
   thread_ = {};
@@ -86,7 +86,7 @@ void Custodian::Release() {
   done.Wait(0, Now() + kPatienceAtStop);
 }
 
-void Custodian::Watch(const std::stop_token& stop) {
+void FileVerifier::Run(const std::stop_token& stop) {
   for (std::vector<std::string> logged; !stop.stop_requested(); LogWarnings(logged)) {
     const Result<Instant> next = custody_.With([&](const auto& custody) {
       Result<Instant> worked = Work(*custody, stop);
@@ -105,7 +105,7 @@ void Custodian::Watch(const std::stop_token& stop) {
   }
 }
 
-Result<Instant> Custodian::Work(Custody& custody, const std::stop_token& stop) {
+Result<Instant> FileVerifier::Work(Custody& custody, const std::stop_token& stop) {
   if (const auto pages = shared_.With([](const Shared& shared) { return shared.withheld; }))
     TRY(custody.Withhold(*pages));
   const std::optional<PageAlarm> alarm = shared_.With([&](Shared& shared) -> std::optional<PageAlarm> {
@@ -120,7 +120,7 @@ Result<Instant> Custodian::Work(Custody& custody, const std::stop_token& stop) {
   return custody.Work(shared_.With([](const Shared& shared) { return shared.replayed; }), stop);
 }
 
-void Custodian::LogWarnings(std::vector<std::string>& logged) const {
+void FileVerifier::LogWarnings(std::vector<std::string>& logged) const {
   StandbyStatus status;
   Describe(status);
   if (status.warnings == logged) return;
@@ -128,7 +128,7 @@ void Custodian::LogWarnings(std::vector<std::string>& logged) const {
   if (!logged.empty()) spdlog::warn("{}", fmt::join(logged, "; "));
 }
 
-void Custodian::NoteDamage(const std::string& what) {
+void FileVerifier::NoteDamage(const std::string& what) {
   const Error damage{"its database cannot be trusted: " + what,
                      "it builds a new one by itself; check this machine's disk, and what else writes there"};
   const bool news = shared_.With([&](Shared& shared) {
@@ -138,7 +138,7 @@ void Custodian::NoteDamage(const std::string& what) {
   if (news) spdlog::error("{}", damage.Text());
 }
 
-void Custodian::NoteLogLine(std::string_view line) {
+void FileVerifier::NoteLogLine(std::string_view line) {
   const std::optional<PageAlarm> alarm = PageAlarm::Parse(line);
   if (!alarm) return;
   shared_.With([&](Shared& shared) {
@@ -146,7 +146,7 @@ void Custodian::NoteLogLine(std::string_view line) {
   });
 }
 
-void Custodian::NoteStatus(const StandbyStatus& status) {
+void FileVerifier::NoteStatus(const StandbyStatus& status) {
   shared_.With([&](Shared& shared) {
     shared.consistent |= status.consistent;
     shared.replayed = status.replayed;
@@ -154,7 +154,7 @@ void Custodian::NoteStatus(const StandbyStatus& status) {
   });
 }
 
-void Custodian::NoteRepeatedFailure(const std::string& complaint) {
+void FileVerifier::NoteRepeatedFailure(const std::string& complaint) {
   if (lay_out_past_) return;
   // Files that the server checks itself, and directories that are gone. Its WAL is simply streamed again.
   static const std::regex of_its_files(
@@ -165,7 +165,7 @@ void Custodian::NoteRepeatedFailure(const std::string& complaint) {
   shared_.With([](Shared& shared) { shared.condemned = true; });
 }
 
-Result<ByteSource> Custodian::Export(const std::stop_token& stop) {
+Result<ByteSource> FileVerifier::Export(const std::stop_token& stop) {
   const auto fit = [&] {
     StandbyStatus status;
     Describe(status);
@@ -177,22 +177,22 @@ Result<ByteSource> Custodian::Export(const std::stop_token& stop) {
   return custody_.With([&](const auto& custody) { return fit() ? custody->Export(stop) : unfit; });
 }
 
-void Custodian::Condemn(const std::string& what) {
+void FileVerifier::Condemn(const std::string& what) {
   custody_.With([&](const auto& custody) { custody->Condemn(what); });
   NoteDamage(what);
 }
 
-WithheldPages Custodian::withheld() const {
+WithheldPages FileVerifier::withheld() const {
   return shared_.With([](const Shared& shared) { return shared.withheld.value_or(shared.summary.withheld); });
 }
 
-void Custodian::Withhold(const WithheldPages& seen, const WithheldPages& pages) {
+void FileVerifier::Withhold(const WithheldPages& seen, const WithheldPages& pages) {
   shared_.With([&](Shared& shared) {
     if (shared.withheld.value_or(shared.summary.withheld) == seen) shared.withheld = pages;
   });
 }
 
-bool Custodian::WithholdCopy(Lsn record) {
+bool FileVerifier::WithholdCopy(Lsn record) {
   return shared_.With([&](Shared& shared) {
     const WithheldPages before = shared.withheld.value_or(shared.summary.withheld);
     if (before.empty()) return true;
@@ -208,41 +208,35 @@ bool Custodian::WithholdCopy(Lsn record) {
   });
 }
 
-bool Custodian::damaged() const {
+bool FileVerifier::damaged() const {
   return shared_.With([](const Shared& shared) { return shared.damage.has_value(); });
 }
 
-bool Custodian::checks_reads() const {
-  return shared_.With([](const Shared& shared) { return shared.summary.checks_reads; });
-}
-
-Custody::Databases Custodian::databases() const {
+Custody::Databases FileVerifier::databases() const {
   return shared_.With([](const Shared& shared) { return shared.summary.databases; });
 }
 
-Lsn Custodian::ImagesFrom(Lsn until) const {
+Lsn FileVerifier::ImagesFrom(Lsn until) const {
   return shared_.With([&](const Shared& shared) {
     return shared.summary.traced_to >= until ? shared.summary.images_from : until;
   });
 }
 
-Lsn Custodian::OpenFrom(Lsn wanted) {
-  return shared_.With([&](Shared& shared) {
-    shared.present = wanted;
-    return std::max(wanted, shared.summary.open_from);
+std::optional<Lsn> FileVerifier::verified_from() const {
+  return shared_.With([](const Shared& shared) {
+    return shared.summary.checks_reads ? std::optional(shared.summary.open_from) : std::nullopt;
   });
 }
 
-std::optional<RestartCause> Custodian::restart_cause() const {
-  return shared_.With([](const Shared& shared) {
-    const bool current = shared.present && shared.replayed >= *shared.present;
+std::optional<RestartCause> FileVerifier::restart_cause(bool caught_up) const {
+  return shared_.With([&](const Shared& shared) {
     const bool useful =
-        shared.has_worked && shared.consistent && (current || !shared.summary.restart_when_current);
+        shared.has_worked && shared.consistent && (caught_up || !shared.summary.restart_when_current);
     return useful ? shared.summary.restart_for : std::nullopt;
   });
 }
 
-void Custodian::Describe(StandbyStatus& status) const {
+void FileVerifier::Describe(StandbyStatus& status) const {
   shared_.With([&](const Shared& shared) {
     const Custody::Summary& summary = shared.summary;
     status.damage = shared.damage;

@@ -1,4 +1,4 @@
-#include "postgres/standby/access/reader_prober.h"
+#include "postgres/standby/access/login_probe.h"
 
 #include <algorithm>
 
@@ -123,8 +123,8 @@ Error WhyShutOut(Error error) {
   return error;
 }
 
-bool Differ(const ReaderProber::Orders& one, const ReaderProber::Orders& other) {
-  const auto key = [](const ReaderProber::Orders& orders) {
+bool Differ(const LoginProbe::Orders& one, const LoginProbe::Orders& other) {
+  const auto key = [](const LoginProbe::Orders& orders) {
     return std::tie(orders.superuser, orders.home, orders.readers, orders.unloaded, orders.awaited,
                     orders.changes);
   };
@@ -133,19 +133,19 @@ bool Differ(const ReaderProber::Orders& one, const ReaderProber::Orders& other) 
 
 }  // namespace
 
-void ReaderProber::Check::Note(const Result<>& outcome, Duration valid_for) {
+void LoginProbe::Check::Note(const Result<>& outcome, Duration valid_for) {
   tried = Now();
   failures = outcome ? 0 : std::min(failures + 1, 2);
   if (failures != 1) failure = outcome ? std::nullopt : std::optional(outcome.error());
   due = tried + (outcome ? valid_for : failure ? kAfterFailure : kSecondTry);
 }
 
-ReaderProber::ReaderProber(const DataDirectory& directory, Signal& wake)
+LoginProbe::LoginProbe(const DataDirectory& directory, Signal& wake)
     : directory_(directory),
       wake_(wake),
       thread_(StartThread("standby-prober", [this](const std::stop_token& stop) { Run(stop); })) {}
 
-void ReaderProber::Order(Orders orders) {
+void LoginProbe::Order(Orders orders) {
   orders_.With([&](std::optional<Orders>& held) {
     // Only an opening or a closing waits for us.
     if (!held || held->readers.empty() != orders.readers.empty() || held->unfit.size() != orders.unfit.size())
@@ -154,7 +154,7 @@ void ReaderProber::Order(Orders orders) {
   });
 }
 
-void ReaderProber::Run(const std::stop_token& stop) {
+void LoginProbe::Run(const std::stop_token& stop) {
   Check rounds;
   Orders last;
   Instant quiet_until;  // No round is needed before this, unless the orders change.
@@ -175,8 +175,7 @@ void ReaderProber::Run(const std::stop_token& stop) {
       if (!report && session_ && !session_->Query("SELECT")) session_.reset();
       if (!report && rounds.failure) {
         const Error cause = Explain(*rounds.failure);
-        const auto before = report_.Get();
-        report = before ? *before : Report();
+        report = *report_.Get();
         report->verdict = {Error{"the standby does not answer: " + cause.message, cause.hint}};
       }
       if (report) Publish(std::move(*report));
@@ -190,7 +189,7 @@ void ReaderProber::Run(const std::stop_token& stop) {
   }
 }
 
-void ReaderProber::Publish(Report report) {
+void LoginProbe::Publish(Report report) {
   std::optional<Answerability>& verdict = report.verdict;
   const bool slow = verdict && verdict->fault && SetbackIn(*verdict->fault) == Setback::kSlow;
   slow_.Set(slow);
@@ -198,7 +197,7 @@ void ReaderProber::Publish(Report report) {
   report_.Set(std::make_shared<const Report>(std::move(report)));
 }
 
-Instant ReaderProber::NextDue() const {
+Instant LoginProbe::NextDue() const {
   Instant next = Instant::max();
   for (const auto& [name, database] : databases_) {
     next = std::min(next, database.inspection.due);
@@ -207,7 +206,7 @@ Instant ReaderProber::NextDue() const {
   return next;
 }
 
-Result<ReaderProber::Report> ReaderProber::Round(const Orders& orders, const std::stop_token& stop) {
+Result<LoginProbe::Report> LoginProbe::Round(const Orders& orders, const std::stop_token& stop) {
   if (!session_) session_ = TRY(Enter(orders, orders.home, stop));
   TRY(ListDatabases());
   if (std::exchange(changes_, orders.changes) != orders.changes) {
@@ -223,12 +222,12 @@ Result<ReaderProber::Report> ReaderProber::Round(const Orders& orders, const std
   return report;
 }
 
-Result<Connection> ReaderProber::Enter(const Orders& orders, const std::string& database,
-                                       const std::stop_token& stop) const {
+Result<Connection> LoginProbe::Enter(const Orders& orders, const std::string& database,
+                                     const std::stop_token& stop) const {
   return OpenOwnSession(directory_.Conninfo(orders.superuser, database), directory_.major_version(), stop);
 }
 
-Result<> ReaderProber::ListDatabases() {
+Result<> LoginProbe::ListDatabases() {
   const Rows rows =
       TRY(session_->Query("SELECT datname FROM pg_database WHERE datallowconn AND datconnlimit <> -2"));
   std::map<std::string, Database> known = std::exchange(databases_, {});
@@ -236,7 +235,7 @@ Result<> ReaderProber::ListDatabases() {
   return {};
 }
 
-Result<> ReaderProber::Inspect(const Orders& orders, const std::stop_token& stop) {
+Result<> LoginProbe::Inspect(const Orders& orders, const std::stop_token& stop) {
   std::multimap<Instant, std::pair<std::string, Check*>> queue;
   const Instant began = Now();
   for (auto& [name, database] : databases_) {
@@ -269,7 +268,7 @@ Result<> ReaderProber::Inspect(const Orders& orders, const std::stop_token& stop
 }
 
 // A failure that is no verdict on the database has a code.
-Result<> ReaderProber::InspectOne(Connection& session, const Orders& orders, Database& database) {
+Result<> LoginProbe::InspectOne(Connection& session, const Orders& orders, Database& database) {
   const auto ask = [&](const char* query, const Row& params = {}) {
     Result<Rows> rows = session.Query(query, params);
     if (!rows && rows.error().code.empty()) rows.error().code = kNoVerdict;
@@ -309,7 +308,7 @@ Result<> ReaderProber::InspectOne(Connection& session, const Orders& orders, Dat
       "run the mirror on the same operating system release as the plant");
 }
 
-Result<Refusals> ReaderProber::Refuse(const Orders& orders, const std::stop_token& stop) {
+Result<Refusals> LoginProbe::Refuse(const Orders& orders, const std::stop_token& stop) {
   Refusals refusals;
   for (const auto& [oid, why] : orders.unfit) {
     for (const Row& row : TRY(session_->Query(
@@ -330,7 +329,7 @@ Result<Refusals> ReaderProber::Refuse(const Orders& orders, const std::stop_toke
   return refusals;
 }
 
-Result<> ReaderProber::ListTrials(const Admissions& readers, const Refusals& refusals) {
+Result<> LoginProbe::ListTrials(const Admissions& readers, const Refusals& refusals) {
   const Rows rows = TRY(session_->Query(
       kTrials, {OidArray(readers, &Admission::role), OidArray(readers, &Admission::database)}));
   std::map<std::string, std::map<std::string, Trial>> known;
@@ -359,7 +358,7 @@ Result<> ReaderProber::ListTrials(const Admissions& readers, const Refusals& ref
   return {};
 }
 
-void ReaderProber::Try(const Orders& orders, const std::stop_token& stop) {
+void LoginProbe::Try(const Orders& orders, const std::stop_token& stop) {
   struct Entry {
     const std::string* database;
     const std::string* role;
@@ -416,8 +415,8 @@ void ReaderProber::Try(const Orders& orders, const std::stop_token& stop) {
 }
 
 // Nothing if that cannot be found out now.
-std::optional<bool> ReaderProber::AsksForRoute(const Orders& orders, const std::string& database,
-                                               const std::stop_token& stop) const {
+std::optional<bool> LoginProbe::AsksForRoute(const Orders& orders, const std::string& database,
+                                             const std::stop_token& stop) const {
   Result<Connection> session = Enter(orders, database, stop);
   if (!session) return std::nullopt;
   const Result<std::string> asks = session->QueryValue(kAsksForRoute);
@@ -425,7 +424,7 @@ std::optional<bool> ReaderProber::AsksForRoute(const Orders& orders, const std::
 }
 
 // A login trigger or a privilege may single one reader out. Each call goes on where the last one stopped.
-void ReaderProber::TryOthers(const std::string& database, Trial& trial, const std::stop_token& stop) {
+void LoginProbe::TryOthers(const std::string& database, Trial& trial, const std::stop_token& stop) {
   const std::optional<std::string> last = std::exchange(trial.stand_in, {});
   for (size_t tried = 0; tried < std::min(kOthersPerTrial, trial.others.size());
        ++tried, ++trial.next_other) {
@@ -439,7 +438,7 @@ void ReaderProber::TryOthers(const std::string& database, Trial& trial, const st
   }
 }
 
-Result<Answerability> ReaderProber::Conclude(const Admissions& readers) {
+Result<Answerability> LoginProbe::Conclude(const Admissions& readers) {
   std::set<std::string> warnings;
   std::vector<DatabaseFindings> databases;
   for (const Row& row : TRY(session_->Query("SELECT datname FROM pg_database WHERE datname !~ "

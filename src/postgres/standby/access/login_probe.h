@@ -17,7 +17,7 @@ namespace pgdiode {
 // each change and every 10 s. Readers with the same settings and limits count as one, until that one fails.
 // It also looks into each database for what would give wrong answers. It has a thread of its own, since a
 // sick server keeps it waiting.
-class ReaderProber {
+class LoginProbe {
  public:
   struct Orders {
     std::string superuser;
@@ -37,11 +37,10 @@ class ReaderProber {
   };
 
   // `wake` is notified of each report.
-  ReaderProber(const DataDirectory& directory, Signal& wake);
+  LoginProbe(const DataDirectory& directory, Signal& wake);
 
   // It does nothing until the first call.
   void Order(Orders orders);
-  // Null until it has something to say.
   std::shared_ptr<const Report> report() const { return report_.Get(); }
 
  private:
@@ -92,7 +91,7 @@ class ReaderProber {
   Signal& wake_;
   Signal ordered_;
   Guarded<std::optional<Orders>> orders_;
-  Guarded<std::shared_ptr<const Report>> report_;
+  Guarded<std::shared_ptr<const Report>> report_{std::make_shared<const Report>()};
 
   // For thread_ alone.
   std::optional<Connection> session_;

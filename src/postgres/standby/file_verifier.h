@@ -9,12 +9,12 @@
 namespace pgdiode {
 
 // Runs the Custody of one data directory around each start of its standby, and says what it finds.
-class Custodian {
+class FileVerifier {
  public:
   // `on_damage` may be called from any thread. A server of the past has no Custody: each start gets new files
   // from the vault, which checks them itself.
-  Custodian(const Custody::Options& options, WalFeed& feed, std::function<void()> on_damage,
-            const std::optional<PastInstance>& past = {});
+  FileVerifier(const Custody::Options& options, WalFeed& feed, std::function<void()> on_damage,
+               const std::optional<PastInstance>& past = {});
 
   // The standby must get its WAL from here.
   WalFeed& feed() { return feed_; }
@@ -42,14 +42,11 @@ class Custodian {
   bool WithholdCopy(Lsn record);
 
   bool damaged() const;
-  // As in Custody::Summary.
-  bool checks_reads() const;
-  Custody::Databases databases() const;
-  Lsn ImagesFrom(Lsn until) const;  // As in Standby.
-  // Readers may come in once replay has got to `wanted`, or as much further as this returns.
-  Lsn OpenFrom(Lsn wanted);
-  // Why the standby must be stopped, so that Clear() can run again.
-  std::optional<RestartCause> restart_cause() const;
+  Custody::Databases databases() const;      // As in Custody::Summary.
+  Lsn ImagesFrom(Lsn until) const;           // As in Standby.
+  std::optional<Lsn> verified_from() const;  // As in AdmissionPolicy::Server.
+  // Why the standby must be stopped, so that Clear() can run again. `caught_up` is the AdmissionPolicy's.
+  std::optional<RestartCause> restart_cause(bool caught_up) const;
   // Fills in the fields that are about its files.
   void Describe(StandbyStatus& status) const;
 
@@ -66,11 +63,10 @@ class Custodian {
     bool consistent = false;
     Lsn replayed = 0;
     ReplayDelay delay;
-    std::optional<Lsn> present;  // As far as this start must replay before it could open.
     bool condemned = false;
   };
 
-  void Watch(const std::stop_token& stop);
+  void Run(const std::stop_token& stop);
   Result<Instant> Work(Custody& custody, const std::stop_token& stop);
   void LogWarnings(std::vector<std::string>& logged) const;
   void NoteDamage(const std::string& what);

@@ -32,7 +32,7 @@ constexpr const char* kRunAsSuperuser =
     "END'";
 constexpr const char* kUntrustedLanguage = "CREATE LANGUAGE risky HANDLER plpgsql_call_handler";
 
-class GateTest : public StandbyTest {
+class LoginGuardTest : public StandbyTest {
  protected:
   bool Admits(const std::string& user) const {
     return Eventually([&] { return Ask("SELECT 1", user) == "1"; });
@@ -108,7 +108,7 @@ class GateTest : public StandbyTest {
   }
 };
 
-TEST_F(GateTest, AdmitsOnlyOrdinaryMembersOfTheGroup) {
+TEST_F(LoginGuardTest, AdmitsOnlyOrdinaryMembersOfTheGroup) {
   const std::map<std::string, std::string> refused = {{"outsider", ""},
                                                       {"root", "SUPERUSER IN ROLE pgdiode_readers"},
                                                       {"heir", "NOINHERIT IN ROLE pgdiode_readers, root"},
@@ -131,7 +131,7 @@ TEST_F(GateTest, AdmitsOnlyOrdinaryMembersOfTheGroup) {
       fmt::format("host=127.0.0.1 port={} dbname=postgres user=alice password=x", config_.port)));
 }
 
-TEST_F(GateTest, AReaderMadePowerfulGainsNothing) {
+TEST_F(LoginGuardTest, AReaderMadePowerfulGainsNothing) {
   plant_.Sql("CREATE ROLE team ROLE alice; CREATE ROLE manager; GRANT postgres TO manager WITH ADMIN OPTION");
   Ship();
   ASSERT_TRUE(Opens());
@@ -155,7 +155,7 @@ TEST_F(GateTest, AReaderMadePowerfulGainsNothing) {
   EXPECT_EQ(standby_->Status().starts, 1);
 }
 
-TEST_F(GateTest, ARoleThatWasSetAndThenRevokedGainsNothing) {
+TEST_F(LoginGuardTest, ARoleThatWasSetAndThenRevokedGainsNothing) {
   plant_.Sql("CREATE ROLE team ROLE alice");
   Ship();
   ASSERT_TRUE(Opens());
@@ -167,7 +167,7 @@ TEST_F(GateTest, ARoleThatWasSetAndThenRevokedGainsNothing) {
   EXPECT_TRUE(Admits("alice"));
 }
 
-TEST_F(GateTest, EverydayChangesDisturbNobody) {
+TEST_F(LoginGuardTest, EverydayChangesDisturbNobody) {
   ASSERT_TRUE(Opens());
   Connection session = Login("alice").value();
   for (const char* sql :
@@ -185,14 +185,14 @@ TEST_F(GateTest, EverydayChangesDisturbNobody) {
   EXPECT_TRUE(Admits("carol"));
 }
 
-TEST_F(GateTest, ANewPasswordEndsSessionsWhateverElseIsAltered) {
+TEST_F(LoginGuardTest, ANewPasswordEndsSessionsWhateverElseIsAltered) {
   ASSERT_TRUE(Opens());
   Connection session = Login("alice").value();
   ASSERT_TRUE(Mirrors("ALTER ROLE alice CONNECTION LIMIT 90; ALTER ROLE alice PASSWORD 'new'"));
   EXPECT_FALSE(session.Query("SELECT 1"));
 }
 
-TEST_F(GateTest, AGrantOfADangerousFunctionGainsNothing) {
+TEST_F(LoginGuardTest, AGrantOfADangerousFunctionGainsNothing) {
   ASSERT_TRUE(Opens());
   Connection session = Login("alice").value();
   ASSERT_TRUE(session.Send(kTryForever));
@@ -208,7 +208,7 @@ TEST_F(GateTest, AGrantOfADangerousFunctionGainsNothing) {
   }));
 }
 
-TEST_F(GateTest, ANewWayToAnUntrustedLanguageGainsNothing) {
+TEST_F(LoginGuardTest, ANewWayToAnUntrustedLanguageGainsNothing) {
   const std::string function =
       fmt::format("{}; REVOKE EXECUTE ON FUNCTION run FROM PUBLIC; GRANT EXECUTE ON FUNCTION run TO alice",
                   kRunAsSuperuser);
@@ -228,7 +228,7 @@ TEST_F(GateTest, ANewWayToAnUntrustedLanguageGainsNothing) {
   }
 }
 
-TEST_F(GateTest, AnUntrustedLanguageMeetsFunctionsThatAreNotAuditedYet) {
+TEST_F(LoginGuardTest, AnUntrustedLanguageMeetsFunctionsThatAreNotAuditedYet) {
   const std::string owned =
       fmt::format("CREATE ROLE maker; {}; ALTER FUNCTION run OWNER TO maker", kRunAsSuperuser);
   ASSERT_TRUE(Opens());
@@ -241,7 +241,7 @@ TEST_F(GateTest, AnUntrustedLanguageMeetsFunctionsThatAreNotAuditedYet) {
   ExpectAliceIsGoneBefore(kUntrustedLanguage);
 }
 
-TEST_F(GateTest, AFunctionThatIsClosedAsItIsMadeDisturbsNobody) {
+TEST_F(LoginGuardTest, AFunctionThatIsClosedAsItIsMadeDisturbsNobody) {
   plant_.Sql(kUntrustedLanguage);
   ASSERT_TRUE(Opens());
   Connection session = Login("alice").value();
@@ -252,7 +252,7 @@ TEST_F(GateTest, AFunctionThatIsClosedAsItIsMadeDisturbsNobody) {
       "GRANT EXECUTE ON FUNCTION run TO alice; SELECT FROM pg_proc WHERE proname = 'run' FOR UPDATE");
 }
 
-TEST_F(GateTest, AVacuumThatTruncatesTheStatisticsDisturbsNobody) {
+TEST_F(LoginGuardTest, AVacuumThatTruncatesTheStatisticsDisturbsNobody) {
   ASSERT_TRUE(Opens());
   std::string columns = "n";
   for (int i = 0; i < 200; ++i) columns += fmt::format(", n AS n{}", i);
@@ -267,7 +267,7 @@ TEST_F(GateTest, AVacuumThatTruncatesTheStatisticsDisturbsNobody) {
   EXPECT_EQ(Answer(session, "SELECT 1"), "1");
 }
 
-TEST_F(GateTest, AGrantAmongManySavepointsOfAPreparedTransactionGainsNothing) {
+TEST_F(LoginGuardTest, AGrantAmongManySavepointsOfAPreparedTransactionGainsNothing) {
   std::string savepoints;  // PostgreSQL keeps 64 of them in memory.
   for (int i = 0; i < 70; ++i) savepoints += "SAVEPOINT s; INSERT INTO t VALUES (1);";
   ASSERT_TRUE(Opens());
@@ -280,13 +280,13 @@ TEST_F(GateTest, AGrantAmongManySavepointsOfAPreparedTransactionGainsNothing) {
   EXPECT_EQ(Answer(bystander, "SELECT 1"), "1");
 }
 
-TEST_F(GateTest, AFunctionThatIsGrantedAsItsExtensionIsMadeGainsNothing) {
+TEST_F(LoginGuardTest, AFunctionThatIsGrantedAsItsExtensionIsMadeGainsNothing) {
   ASSERT_TRUE(Opens());
   ExpectAliceIsGoneBefore(
       "CREATE EXTENSION dblink; GRANT EXECUTE ON FUNCTION dblink_connect_u(text) TO PUBLIC");
 }
 
-TEST_F(GateTest, AGrantOnPasswordsBesideALockedCatalogGainsNothing) {
+TEST_F(LoginGuardTest, AGrantOnPasswordsBesideALockedCatalogGainsNothing) {
   ASSERT_TRUE(Opens());
   for (const char* catalog : {"pg_largeobject", "pg_authid", "pg_class"}) {
     ExpectAliceIsGoneBefore(
@@ -296,7 +296,7 @@ TEST_F(GateTest, AGrantOnPasswordsBesideALockedCatalogGainsNothing) {
 }
 
 // The gate lets this commit pass as it does a VACUUM FULL.
-TEST_F(GateTest, AGrantOnPasswordsBesideARebuildOfTheirCatalogShowsNone) {
+TEST_F(LoginGuardTest, AGrantOnPasswordsBesideARebuildOfTheirCatalogShowsNone) {
   ASSERT_TRUE(Opens());
   for (const char* column : {"", "(rolpassword)"}) {
     ASSERT_TRUE(Admits("alice"));
@@ -314,7 +314,7 @@ TEST_F(GateTest, AGrantOnPasswordsBesideARebuildOfTheirCatalogShowsNone) {
   }
 }
 
-TEST_F(GateTest, ASuperusersFunctionCanNeitherPromoteNorRunPrograms) {
+TEST_F(LoginGuardTest, ASuperusersFunctionCanNeitherPromoteNorRunPrograms) {
   ASSERT_TRUE(Opens());
   ASSERT_TRUE(Mirrors(kRunAsSuperuser));
   EXPECT_THAT(Ask("SELECT run('INSERT INTO t VALUES (1)')"), HasSubstr("read-only transaction"));
@@ -324,7 +324,7 @@ TEST_F(GateTest, ASuperusersFunctionCanNeitherPromoteNorRunPrograms) {
   EXPECT_EQ(Ask("SELECT pg_is_in_recovery()"), "t");
 }
 
-TEST_F(GateTest, ASuperusersFunctionCannotWriteFiles) {
+TEST_F(LoginGuardTest, ASuperusersFunctionCannotWriteFiles) {
   ASSERT_TRUE(Opens());
   plant_.Sql("SELECT lo_from_bytea(4242, 'spoilt')");
   ASSERT_TRUE(Mirrors(kRunAsSuperuser));
@@ -338,14 +338,14 @@ TEST_F(GateTest, ASuperusersFunctionCannotWriteFiles) {
               testing::ContainsRegex("could not open file|not allowed"));
 }
 
-TEST_F(GateTest, ASuperusersFunctionCannotReadTheMirrorsKey) { ExpectKeyIsHidden(); }
+TEST_F(LoginGuardTest, ASuperusersFunctionCannotReadTheMirrorsKey) { ExpectKeyIsHidden(); }
 
-TEST_F(GateTest, ASuperusersFunctionCannotReadTheMirrorsKeyOnAKernelWithoutLandlock) {
+TEST_F(LoginGuardTest, ASuperusersFunctionCannotReadTheMirrorsKeyOnAKernelWithoutLandlock) {
   StartWithoutLandlock();
   ExpectKeyIsHidden();
 }
 
-TEST_F(GateTest, ASuperusersFunctionShutsItsCallersOutOnlyBesideAnUntrustedLanguage) {
+TEST_F(LoginGuardTest, ASuperusersFunctionShutsItsCallersOutOnlyBesideAnUntrustedLanguage) {
   plant_.Sql(kRunAsSuperuser);
   plant_.Sql("REVOKE EXECUTE ON FUNCTION run FROM PUBLIC; GRANT EXECUTE ON FUNCTION run TO alice");
   Ship();
@@ -361,7 +361,7 @@ TEST_F(GateTest, ASuperusersFunctionShutsItsCallersOutOnlyBesideAnUntrustedLangu
   EXPECT_TRUE(Admits("alice"));
 }
 
-TEST_F(GateTest, DblinkReachesNeitherThePrivateSocketNorTheNetwork) {
+TEST_F(LoginGuardTest, DblinkReachesNeitherThePrivateSocketNorTheNetwork) {
   ASSERT_TRUE(Opens());
   ASSERT_TRUE(Mirrors("CREATE EXTENSION dblink"));
   const auto link = [&](const std::string& conninfo) {
@@ -372,7 +372,7 @@ TEST_F(GateTest, DblinkReachesNeitherThePrivateSocketNorTheNetwork) {
   EXPECT_THAT(link(plant_.Conninfo()), HasSubstr("could not establish connection"));
 }
 
-TEST_F(GateTest, DblinkDoesNotReachTheNetworkOnAKernelWithoutLandlock) {
+TEST_F(LoginGuardTest, DblinkDoesNotReachTheNetworkOnAKernelWithoutLandlock) {
   config_.host = "localhost";
   StartWithoutLandlock();
   ASSERT_TRUE(Opens());
@@ -383,14 +383,14 @@ TEST_F(GateTest, DblinkDoesNotReachTheNetworkOnAKernelWithoutLandlock) {
 }
 
 // PostgreSQL 14 sends its statistics to a socket of its own.
-TEST_F(GateTest, StatisticsAreKeptOnAKernelWithoutLandlock) {
+TEST_F(LoginGuardTest, StatisticsAreKeptOnAKernelWithoutLandlock) {
   StartWithoutLandlock();
   ASSERT_TRUE(Opens());
   EXPECT_TRUE(Eventually(
       [&] { return Ask("SELECT xact_commit > 0 FROM pg_stat_database WHERE datname = 'postgres'") == "t"; }));
 }
 
-TEST_F(GateTest, APromotionForcedFromTheShellNeverBecomesWritable) {
+TEST_F(LoginGuardTest, APromotionForcedFromTheShellNeverBecomesWritable) {
   ASSERT_TRUE(Opens());
   Connection session = Login("alice").value();
   ASSERT_TRUE(session.Send("DO $$ BEGIN WHILE pg_is_in_recovery() LOOP END LOOP; END $$"));
@@ -398,11 +398,11 @@ TEST_F(GateTest, APromotionForcedFromTheShellNeverBecomesWritable) {
   kill(ProcessOf("postmaster"), SIGUSR1);
   EXPECT_FALSE(session.Finish());
   EXPECT_THAT(Stuck(), HasSubstr("reseed"));
-  standby_->Admit(standby_->Status().starts, 0);
+  standby_->Admit({.start = standby_->Status().starts, .replay_to = 0});
   EXPECT_FALSE(Eventually([&] { return standby_->Status().open; }, 300ms));
 }
 
-TEST_F(GateTest, WorksWhileReadersHoldEveryConnection) {
+TEST_F(LoginGuardTest, WorksWhileReadersHoldEveryConnection) {
   ASSERT_TRUE(Opens());
   std::vector<Connection> sessions;
   for (Result<Connection> session = Login("alice"); session; session = Login("bob")) {
@@ -416,7 +416,7 @@ TEST_F(GateTest, WorksWhileReadersHoldEveryConnection) {
 }
 
 // The child stands for a parallel worker that is exiting, which PostgreSQL no longer lists.
-TEST_F(GateTest, AProcessWithNoClientIsNotTakenForASlowLogin) {
+TEST_F(LoginGuardTest, AProcessWithNoClientIsNotTakenForASlowLogin) {
   ASSERT_TRUE(Opens());
   const pid_t child = fork();
   if (child == 0) {
@@ -434,7 +434,7 @@ TEST_F(GateTest, AProcessWithNoClientIsNotTakenForASlowLogin) {
   waitpid(child, nullptr, 0);
 }
 
-TEST_F(GateTest, WorksAfterTheBackgroundWorkerWasTerminated) {
+TEST_F(LoginGuardTest, WorksAfterTheBackgroundWorkerWasTerminated) {
   ASSERT_TRUE(Opens());
   Connection alice = Login("alice").value();
   Connection bob = Login("bob").value();
@@ -449,7 +449,7 @@ TEST_F(GateTest, WorksAfterTheBackgroundWorkerWasTerminated) {
   EXPECT_EQ(Answer(bob, "SELECT 1"), "1");
 }
 
-TEST_F(GateTest, ALoginThatBeganBeforeTheChangeCannotFinishAfterIt) {
+TEST_F(LoginGuardTest, ALoginThatBeganBeforeTheChangeCannotFinishAfterIt) {
   ASSERT_TRUE(Opens());
   const Fd client(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const sockaddr_in address{

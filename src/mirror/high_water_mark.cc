@@ -1,4 +1,4 @@
-#include "mirror/opening.h"
+#include "mirror/high_water_mark.h"
 
 namespace pgdiode {
 namespace {
@@ -23,7 +23,7 @@ std::optional<std::string> ReceiversDoubt(const Situation& situation) {
 
 }  // namespace
 
-std::optional<std::string> Opening::Obstacle(const Situation& situation) {
+std::optional<std::string> HighWaterMark::Doubt(const Situation& situation) {
   Listen(situation);
   const Follower::View& log = situation.log;
   const bool plant = PlantVouches(situation);
@@ -48,7 +48,7 @@ std::optional<std::string> Opening::Obstacle(const Situation& situation) {
                      situation.outlook.plants == Plants::kTwo ? "only one plant" : "the plant", *doubt);
 }
 
-void Opening::Listen(const Situation& situation) {
+void HighWaterMark::Listen(const Situation& situation) {
   for (const auto& [name, testimony] : situation.outlook.testimonies) {
     if (testimony && (!latest_ || testimony->shown.at > latest_->at)) latest_ = testimony->shown;
   }
@@ -60,7 +60,7 @@ void Opening::Listen(const Situation& situation) {
   if (!plant_ || plant_->first != heard->beacon.run) plant_ = {heard->beacon.run, plant->committed};
 }
 
-bool Opening::PlantVouches(const Situation& situation) const {
+bool HighWaterMark::PlantVouches(const Situation& situation) const {
   if (!plant_ || situation.tip() < plant_->second) return false;
   return situation.log.run == plant_->first ||
          (situation.OnBranch() && situation.outlook.heard->beacon.run == plant_->first);

@@ -4,23 +4,24 @@
 
 namespace pgdiode {
 
-// The opening rule: a database admits readers only once a witness says that it holds all that the mirror can
-// have shown. No disk is a witness, since any disk can be an old one. There are three:
+// What a mirror can have shown its readers, by the word of witnesses. The AdmissionPolicy opens a database
+// only once one of them says that it holds all of that. No disk is a witness, since any disk can be an old
+// one. There are three:
 //   - the plant, in a beacon certainly made since readers last saw anything new;
 //   - this machine's memory, if it has not rebooted;
 //   - all the receivers together, if none has restarted since the mirror last fetched from it.
 // A record from a disk can only hold it back.
-class Opening {
+class HighWaterMark {
  public:
   struct Past {
     Instant changed_at;              // Readers have seen nothing new since.
     std::optional<Shown> this_boot;  // As BootMemory has it.
     WallTime replaced_at;            // Earlier records are of a database that an operator has replaced.
   };
-  Opening(const Past& past, Instant now) : past_(past), started_(now), latest_(past.this_boot) {}
+  HighWaterMark(const Past& past, Instant now) : past_(past), started_(now), latest_(past.this_boot) {}
 
-  // Why the mirror must stay closed. Once that is nothing, it may open when replay reaches its tip.
-  std::optional<std::string> Obstacle(const Situation& situation);
+  // Why the database's WAL is not known to reach the mark.
+  std::optional<std::string> Doubt(const Situation& situation);
   // Whether the mirror is known to have shown WAL that this database cannot be proven to hold.
   bool Lacks(const Follower::View& log) const { return latest_ && !log.Includes(*latest_); }
 

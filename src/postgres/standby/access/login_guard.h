@@ -16,19 +16,20 @@
 
 namespace pgdiode {
 
-// Decides who may log in to one postmaster, which starts closed.
+// Keeps one postmaster's pg_hba.conf and sessions to the roles that have the right, or to none while the
+// AdmissionPolicy keeps readers out.
 //
-// While anybody may, a commit that changes roles, functions, languages or a catalog of passwords is not sent
-// to the standby until the roles that it could empower are locked out and their sessions are gone. Those that
-// it left harmless are let back in once it has been replayed. New connections wait from just before such a
-// commit, or one that could open a database, until pg_hba.conf agrees with it. So whoever has seen the commit
-// can use what it grants. They wait for one that sets something for a role or a database too, so none gets a
-// value that is rejected here.
-class Gate {
+// While anybody may log in, a commit that changes roles, functions, languages or a catalog of passwords is
+// not sent to the standby until the roles that it could empower are locked out and their sessions are gone.
+// Those that it left harmless are let back in once it has been replayed. New connections wait from just
+// before such a commit, or one that could open a database, until pg_hba.conf agrees with it. So whoever has
+// seen the commit can use what it grants. They wait for one that sets something for a role or a database too,
+// so none gets a value that is rejected here.
+class LoginGuard {
  public:
   // Notifies `wake` when Tend() has work.
-  Gate(const DataDirectory& directory, Postmaster& server, std::string reader_group, Connect connect,
-       std::function<Result<Observation>()> observe, Signal& wake);
+  LoginGuard(const DataDirectory& directory, Postmaster& server, std::string reader_group, Connect connect,
+             std::function<Result<Observation>()> observe, Signal& wake);
 
   // For WalServer. The only method that another thread may call.
   bool MaySend(const CatalogCommit& commit);

@@ -6,7 +6,7 @@ namespace {
 
 using testing::HasSubstr;
 
-class CustodianTest : public StandbyTest {
+class FileVerifierTest : public StandbyTest {
  protected:
   // Leaves a stopped standby whose table t has 10,000 rows that no start replays again.
   void SetUp() override {
@@ -38,7 +38,7 @@ class CustodianTest : public StandbyTest {
   Path table_;
 };
 
-TEST_F(CustodianTest, AnOlderReleasesDatabaseGetsChecksumsAndIsServedButSeedsNoOther) {
+TEST_F(FileVerifierTest, AnOlderReleasesDatabaseGetsChecksumsAndIsServedButSeedsNoOther) {
   ForgetTheManifest();
   RunPostgresTool("pg_checksums", {"--disable", "-D", config_.pgdata}).value();
   Overwrite(8, Bytes(2));
@@ -51,21 +51,21 @@ TEST_F(CustodianTest, AnOlderReleasesDatabaseGetsChecksumsAndIsServedButSeedsNoO
               testing::Contains(HasSubstr("had no checksums before the upgrade")));
 }
 
-TEST_F(CustodianTest, AnOlderReleasesDatabaseWithSoundChecksumsSeedsOthers) {
+TEST_F(FileVerifierTest, AnOlderReleasesDatabaseWithSoundChecksumsSeedsOthers) {
   ForgetTheManifest();
   ASSERT_TRUE(Opens());
   EXPECT_TRUE(standby_->Status().checked);
   EXPECT_TRUE(standby_->ExportManifest({}));
 }
 
-TEST_F(CustodianTest, AnOlderReleasesBadPageIsNotGivenAFreshChecksum) {
+TEST_F(FileVerifierTest, AnOlderReleasesBadPageIsNotGivenAFreshChecksum) {
   ForgetTheManifest();
   Overwrite(kPageBytes - 8, AsBytes("rot"));
   EXPECT_THAT(Damage(), HasSubstr("fails its checksum at page 0"));
   EXPECT_EQ(standby_->Status().starts, 0);
 }
 
-TEST_F(CustodianTest, DamageIsNotForgottenByARestart) {
+TEST_F(FileVerifierTest, DamageIsNotForgottenByARestart) {
   ASSERT_TRUE(Opens());
   Connection reader = Login("alice").value();
   Overwrite(kPageBytes, Bytes(kPageBytes));
@@ -76,7 +76,7 @@ TEST_F(CustodianTest, DamageIsNotForgottenByARestart) {
   EXPECT_EQ(standby_->Status().starts, 0);
 }
 
-TEST_F(CustodianTest, AFileThatMayNotBeReadIsNeitherDamageNorServed) {
+TEST_F(FileVerifierTest, AFileThatMayNotBeReadIsNeitherDamageNorServed) {
   std::filesystem::permissions(table_, std::filesystem::perms::none);
   Start();
   EXPECT_THAT(Stuck(), HasSubstr("Permission denied"));
@@ -86,17 +86,17 @@ TEST_F(CustodianTest, AFileThatMayNotBeReadIsNeitherDamageNorServed) {
   EXPECT_TRUE(Opens());
 }
 
-TEST_F(CustodianTest, ADirectoryThatIsGoneIsDamage) {
+TEST_F(FileVerifierTest, ADirectoryThatIsGoneIsDamage) {
   std::filesystem::remove_all(config_.pgdata / "pg_replslot");
   EXPECT_THAT(Damage(), HasSubstr("pg_replslot"));
 }
 
-TEST_F(CustodianTest, ItsVersionFileIsWrittenAgain) {
+TEST_F(FileVerifierTest, ItsVersionFileIsWrittenAgain) {
   ASSERT_TRUE(RealDisk().ReplaceFile(config_.pgdata / "PG_VERSION", ""));
   EXPECT_TRUE(Opens());
 }
 
-TEST_F(CustodianTest, ChangedFilesStayClosedUntilReplayHasWrittenAllThatWasNotChecked) {
+TEST_F(FileVerifierTest, ChangedFilesStayClosedUntilReplayHasWrittenAllThatWasNotChecked) {
   ASSERT_TRUE(Opens());
   ASSERT_TRUE(Mirrors("UPDATE t SET n = -n"));
   const Lsn written = standby_->Status().replayed;
@@ -104,7 +104,7 @@ TEST_F(CustodianTest, ChangedFilesStayClosedUntilReplayHasWrittenAllThatWasNotCh
   Overwrite(0, Bytes(kPageBytes));
   Start();
   ASSERT_TRUE(Reaches([&](const StandbyStatus& status) {
-    standby_->Admit(status.starts, 0);
+    standby_->Admit({.start = status.starts, .replay_to = 0});
     return status.open;
   }));
   EXPECT_GE(standby_->Status().replayed, written);

@@ -1,4 +1,4 @@
-#include "postgres/standby/access/gate.h"
+#include "postgres/standby/access/login_guard.h"
 
 #include <spdlog/spdlog.h>
 
@@ -36,8 +36,8 @@ Admissions Among(Admissions admissions, const RightsOverride::Logins& logins) {
 
 }  // namespace
 
-Gate::Gate(const DataDirectory& directory, Postmaster& server, std::string reader_group, Connect connect,
-           std::function<Result<Observation>()> observe, Signal& wake)
+LoginGuard::LoginGuard(const DataDirectory& directory, Postmaster& server, std::string reader_group,
+                       Connect connect, std::function<Result<Observation>()> observe, Signal& wake)
     : directory_(directory),
       server_(server),
       reader_group_(std::move(reader_group)),
@@ -47,7 +47,7 @@ Gate::Gate(const DataDirectory& directory, Postmaster& server, std::string reade
   if (directory.past() && directory.past()->rights) override_ = directory.past()->rights();
 }
 
-void Gate::Shared::Pass(const CatalogCommit& commit, bool sensitive, bool grant) {
+void LoginGuard::Shared::Pass(const CatalogCommit& commit, bool sensitive, bool grant) {
   catalog_commit = std::max(catalog_commit, commit.end);
   if (sensitive) sensitive_commit = std::max(sensitive_commit, commit.end);
   if (grant) grant_commit = std::max(grant_commit, commit.end);
@@ -56,7 +56,7 @@ void Gate::Shared::Pass(const CatalogCommit& commit, bool sensitive, bool grant)
   if (commit.change.settings) settings_commit = std::max(settings_commit, commit.end);
 }
 
-bool Gate::Shared::Learn(const PrivilegeAudit& privileges) {
+bool LoginGuard::Shared::Learn(const PrivilegeAudit& privileges) {
   const size_t known = watched.size();
   for (const Oid oid : privileges.watched) watched.insert(HashOid(oid));
   const bool had_file_writer = std::exchange(has_file_writer, !privileges.file_writer.empty());
@@ -66,19 +66,19 @@ bool Gate::Shared::Learn(const PrivilegeAudit& privileges) {
 
 // An audit takes 20 ms, so a script that makes functions one by one is spared where it can do no harm. An
 // extension that brings a dangerous function also revokes it from PUBLIC, which is a second write.
-bool Gate::Shared::NeedsAudit(const CatalogChange& change) const {
+bool LoginGuard::Shared::NeedsAudit(const CatalogChange& change) const {
   return change.languages || change.functions > (has_file_writer ? 0 : 1) ||
          std::ranges::any_of(watched, [&](uint32_t hash) { return change.others.contains(hash); });
 }
 
 // A database may take the name of an open one, so a change to any is always worth a pause. So is a
 // setting, which could make answers wrong.
-bool Gate::Shared::MayPause(const CatalogChange& change) const {
+bool LoginGuard::Shared::MayPause(const CatalogChange& change) const {
   return Now() < tended + kTendedWithin &&
          (change.databases || change.settings || paused_until < Now() + kPauseCredit);
 }
 
-bool Gate::MaySend(const CatalogCommit& commit) {
+bool LoginGuard::MaySend(const CatalogCommit& commit) {
   return shared_.With([&](Shared& shared) {
     const CatalogChange& change = commit.change;
     const bool grant = change.unknown || (shared.owners_gain && change.databases && change.grants);
@@ -103,21 +103,20 @@ bool Gate::MaySend(const CatalogCommit& commit) {
   });
 }
 
-bool Gate::holding() const {
+bool LoginGuard::holding() const {
   return shared_.With([](const Shared& shared) { return shared.held.has_value(); });
 }
 
-bool Gate::busy() const {
+bool LoginGuard::busy() const {
   return shared_.With([&](const Shared& shared) {
     return shared.held || (shared.guarding && shared.sensitive_commit > replayed_);
   });
 }
 
-Result<> Gate::Tend(Connection& session, Lsn replayed, bool admit, const Refusals& refusals,
-                    const std::shared_ptr<const Revocations>& ahead) {
+Result<> LoginGuard::Tend(Connection& session, Lsn replayed, bool admit, const Refusals& refusals,
+                          const std::shared_ptr<const Revocations>& ahead) {
   replayed_ = replayed;
   if (std::exchange(ahead_, ahead) != ahead) roles_read_at_.reset();
-  admit &= ahead->looked;
   Shared seen = shared_.With([&](Shared& shared) {
     shared.guarding |= admit;
     return shared;
@@ -164,7 +163,7 @@ Result<> Gate::Tend(Connection& session, Lsn replayed, bool admit, const Refusal
 }
 
 // Those whom it shuts out come back only after the catalogs have been audited and read again.
-Result<> Gate::FollowOverride(Connection& session, const Refusals& refusals) {
+Result<> LoginGuard::FollowOverride(Connection& session, const Refusals& refusals) {
   const Result<bool> changed = override_->Update(
       session, connect_,
       [&](const RightsOverride::Logins& logins) { return Allow(Among(allowed_, logins), refusals); });
@@ -180,7 +179,7 @@ Result<> Gate::FollowOverride(Connection& session, const Refusals& refusals) {
   return {};
 }
 
-Result<> Gate::ReleaseUnread(Lsn replayed) {
+Result<> LoginGuard::ReleaseUnread(Lsn replayed) {
   Shared seen = shared_.Get();
   if (!seen.held || replayed < seen.held->after) return {};
   CatalogChange& change = seen.held->change;
@@ -202,7 +201,7 @@ Result<> Gate::ReleaseUnread(Lsn replayed) {
 
 // Reads what has changed. Unless it is `urgent`, the grants may be a moment old, since there can be very
 // many.
-Result<> Gate::ChooseAnew(Connection& session, Lsn replayed, const Shared& seen, bool urgent) {
+Result<> LoginGuard::ChooseAnew(Connection& session, Lsn replayed, const Shared& seen, bool urgent) {
   const bool roles_due =
       !roles_read_at_ || *roles_read_at_ < seen.sensitive_commit || Now() >= next_roles_read_;
   // What was revoked ahead of replay must not come back for that moment.
@@ -262,7 +261,7 @@ Result<> Gate::ChooseAnew(Connection& session, Lsn replayed, const Shared& seen,
 }
 
 // If the plant has locked the catalog, the last findings stand. Nobody can log in then.
-void Gate::TrySettings(Connection& session, Lsn replayed) {
+void LoginGuard::TrySettings(Connection& session, Lsn replayed) {
   Refusals found;
   const auto no_other = []() -> Result<Connection> { return Fail("logins may be paused"); };
   if (!role_settings_.Refuse(session, no_other, found)) return;
@@ -270,7 +269,7 @@ void Gate::TrySettings(Connection& session, Lsn replayed) {
   settings_tried_at_ = replayed;
 }
 
-Gate::Shared Gate::LetGo(const CatalogCommit& commit) {
+LoginGuard::Shared LoginGuard::LetGo(const CatalogCommit& commit) {
   return shared_.With([&](Shared& shared) {
     shared.Pass(commit, /*sensitive=*/true, /*grant=*/commit.change.unknown);
     if (shared.held && shared.held->end == commit.end) shared.held.reset();
@@ -279,7 +278,7 @@ Gate::Shared Gate::LetGo(const CatalogCommit& commit) {
 }
 
 // Lets the held commit go. If it can, it keeps logins waiting until pg_hba.conf has followed.
-Result<> Gate::Release(Connection& session, const Shared& seen, const Refusals& refusals) {
+Result<> LoginGuard::Release(Connection& session, const Shared& seen, const Refusals& refusals) {
   const CatalogCommit& commit = *seen.held;
   const Instant began = Now();
   // After one that is unknown, we must log in ourselves to look at the functions.
@@ -307,7 +306,7 @@ Result<> Gate::Release(Connection& session, const Shared& seen, const Refusals& 
 
 // Replay stands right before the held commit, so its rows are there to be read. Whatever they would grant
 // counts from now on. If they cannot be read, the commit may grant anything.
-void Gate::AuditHeld(Connection& session, Shared& seen, const Refusals& refusals) {
+void LoginGuard::AuditHeld(Connection& session, Shared& seen, const Refusals& refusals) {
   CatalogChange& change = seen.held->change;
   const auto catalog_locked = [&] {
     const Result<Observation> now = observe_();
@@ -324,7 +323,7 @@ void Gate::AuditHeld(Connection& session, Shared& seen, const Refusals& refusals
     change.unknown |= RoleBecomesSuperuser(session, roles_).value_or(true);
 }
 
-Result<> Gate::Audit(Connection& session, Lsn replayed, const Refusals& refusals) {
+Result<> LoginGuard::Audit(Connection& session, Lsn replayed, const Refusals& refusals) {
   const Instant began = Now();
   Result<PrivilegeAudit> result = AuditPrivileges(session, connect_, refusals.ForAll());
   next_audit_ = Now() + std::max<Duration>(kAuditInterval, 20 * (Now() - began));
@@ -340,7 +339,7 @@ Result<> Gate::Audit(Connection& session, Lsn replayed, const Refusals& refusals
   return {};
 }
 
-void Gate::Intend(const Admissions& admissions, Refusals refusals) {
+void LoginGuard::Intend(const Admissions& admissions, Refusals refusals) {
   refusals.Add(refused_for_settings_);
   if (refusals.Places() != refused_.Places() || refusals.Sentences() != refused_.Sentences()) {
     reload_owed_ = true;
@@ -357,7 +356,8 @@ void Gate::Intend(const Admissions& admissions, Refusals refusals) {
 }
 
 // Afterwards no other role has a session or can begin one, and none has one where it is refused.
-Result<> Gate::Allow(const Admissions& admissions, Refusals refusals, std::unique_ptr<LoginPause> pause) {
+Result<> LoginGuard::Allow(const Admissions& admissions, Refusals refusals,
+                           std::unique_ptr<LoginPause> pause) {
   Intend(admissions, std::move(refusals));
   if (reload_owed_) TRY(directory_.WriteReaders(allowed_, refused_));
   // The postmaster attends to a signal before it accepts a connection.
@@ -372,7 +372,7 @@ Result<> Gate::Allow(const Admissions& admissions, Refusals refusals, std::uniqu
   return {};
 }
 
-Result<> Gate::Reload() {
+Result<> LoginGuard::Reload() {
   // The worker may owe the first signal to a reload that began before the files were written. It can owe the
   // second only to one that began later, and the postmaster accepts nobody during a reload.
   for (int signals = 0; signals < 2; ++signals) {
@@ -387,7 +387,7 @@ Result<> Gate::Reload() {
   return {};
 }
 
-bool Gate::LoginWouldWait(const std::string& database) const {
+bool LoginGuard::LoginWouldWait(const std::string& database) const {
   const Result<Observation> now = observe_();
   return now && now->ReplayLocksCatalog() && now->Any([&](const Backend& login) {
     // One that has yet to find its database waits for a shared catalog.
@@ -398,7 +398,7 @@ bool Gate::LoginWouldWait(const std::string& database) const {
 }
 
 // Where only newcomers are refused, a session in a transaction stays. It ends by itself if it begins another.
-bool Gate::MayStay(const Backend& reader, const Refusals& for_all) const {
+bool LoginGuard::MayStay(const Backend& reader, const Refusals& for_all) const {
   const auto found = allowed_.lower_bound({reader.role, reader.database});
   return found != allowed_.end() && found->role == reader.role && found->database == reader.database &&
          !(reader.xact_start == 0 ? refused_ : for_all).Of(found->database_name, found->role_name) &&
@@ -406,7 +406,7 @@ bool Gate::MayStay(const Backend& reader, const Refusals& for_all) const {
 }
 
 // Ends the sessions that may not stay, and the logins that do not finish within a moment.
-Result<> Gate::EndOtherSessions() {
+Result<> LoginGuard::EndOtherSessions() {
   // A process that is still logging in goes by the rules from before the reload, and PostgreSQL lists it
   // nowhere until its client has spoken. So every process that has a TCP connection now must prove harmless
   // or end.

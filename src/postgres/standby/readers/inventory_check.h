@@ -1,0 +1,46 @@
+#pragma once
+
+#include "instance/restart_cause.h"
+#include "postgres/standby/access/login_probe.h"
+#include "postgres/standby/readers/adopter.h"
+
+namespace pgdiode {
+
+// Holds one postmaster against the plant's inventory: its collations, preloaded libraries and settings.
+class InventoryCheck {
+ public:
+  struct Libraries {
+    std::vector<std::string> loaded;
+    std::set<std::string> unloadable;  // They stopped an earlier start.
+  };
+
+  InventoryCheck(int major_version, Libraries preloaded, Adopter& adopter)
+      : major_version_(major_version), preloaded_(std::move(preloaded)), adopter_(adopter) {}
+
+  // Call it often, with a new object for every change.
+  Result<> Check(const std::shared_ptr<const Inventory>& inventory, Connection& session);
+
+  // The last inventory that it has acted on.
+  const std::shared_ptr<const Inventory>& checked() const { return checked_; }
+  // Why this machine would answer otherwise than the plant, in every database.
+  const std::optional<Error>& objection() const { return objection_; }
+  std::vector<RestartCause> RestartCauses() const;
+  // Fills in what concerns single databases, once Check() has succeeded.
+  void Describe(LoginProbe::Orders& orders) const;
+
+ private:
+  Result<> CheckLibraries(const Inventory& inventory, Connection& session);
+
+  const int major_version_;
+  Libraries preloaded_;
+  Adopter& adopter_;
+  std::set<std::string> absent_;   // Unloadable libraries that no start has tried.
+  std::set<std::string> awaited_;  // Libraries that are installed, for the next start to try.
+  std::shared_ptr<const Inventory> checked_;
+  uint64_t inventories_ = 0;
+  std::optional<Error> objection_;
+  std::map<int64_t, Error> unfit_;  // Databases, by OID.
+  Instant next_check_;
+};
+
+}  // namespace pgdiode
