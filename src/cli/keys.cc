@@ -123,7 +123,7 @@ Action DeclareKeys(CLI::App& app) {
   const auto* activate =
       verb("activate", "Have the sender move to its new key, once that is enrolled", "The sender's key file");
   const auto* reissue =
-      verb("reissue", "Write the mirrors' and auditors' files again", "The receivers' key file");
+      verb("reissue", "Write the mirrors', auditors' and hubs' files again", "The receivers' key file");
 
   auto* revoke = verb("revoke", "Stop accepting a key (corporate side)", "The receivers' key file");
   const auto revocation = std::make_shared<Revocation>();

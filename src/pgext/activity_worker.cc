@@ -7,6 +7,7 @@
 #include <span>
 #include <string_view>
 
+#include "pgext/hub_sessions.h"
 #include "pgext/lock_table.h"
 #include "pgext/shared/shim.h"
 
@@ -156,6 +157,12 @@ uint32_t SamplePinnedPercent(int64_t seed) {
   return pinned;
 }
 
+void EndRevokedHubSessions(const ActivityReport& report) {
+  for (const Backend& backend : std::span(report.backends.data(), report.backend_count)) {
+    if (backend.login.by_hub && !IsHubKeyInForce(backend.login.hub_key)) kill(backend.pid, SIGTERM);
+  }
+}
+
 void WriteReport(ActivityReport& report) {
   const ActivityRequest request = report.request;
   ServerActivity& server = report.server;
@@ -202,6 +209,7 @@ void RunActivityWorker() {
       continue;
     }
     WriteReport(report);
+    EndRevokedHubSessions(report);
     report.answered = asked;
     AnnounceChange(report.answered);
     MemoryContextReset(CurrentMemoryContext);
@@ -209,11 +217,13 @@ void RunActivityWorker() {
   proc_exit(1);  // So it is started again, unless the server is shutting down.
 }
 
-void NoteLogin(const Port& port) {
+void NoteLogin(const Port& port, std::optional<uint32_t> hub_key) {
   if (BulletinOfMirror() == nullptr) return;
   Backend::Login& login = BulletinOfMirror()->activity.logins[MyProc - ProcGlobal->allProcs];
   strlcpy(login.user.data(), port.user_name, login.user.size());
   strlcpy(login.database.data(), port.database_name, login.database.size());
+  login.by_hub = hub_key.has_value();
+  login.hub_key = hub_key.value_or(0);
 }
 
 }  // namespace pgdiode

@@ -2,6 +2,8 @@
 // the postmaster's start, and no lock on a catalog can keep it waiting.
 #pragma once
 
+#include <optional>
+
 #include "pgext/compat/processes.h"
 
 namespace pgdiode {
@@ -12,7 +14,7 @@ void RegisterActivityWorker();
 // Its main function.
 [[noreturn]] void RunActivityWorker();
 
-// Call as each client is authenticated.
-void NoteLogin(const Port& port);
+// Call as each client is authenticated. The worker ends a hub's session once its key is revoked.
+void NoteLogin(const Port& port, std::optional<uint32_t> hub_key);
 
 }  // namespace pgdiode

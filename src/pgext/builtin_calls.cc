@@ -84,7 +84,8 @@ void RestoreImportedSnapshot() {
 
 bool IsKeptFromJit(Oid function) {
   return function == F_TXID_CURRENT_SNAPSHOT || function == F_PG_CURRENT_SNAPSHOT ||
-         function == F_PG_EXPORT_SNAPSHOT;
+         function == F_PG_EXPORT_SNAPSHOT || function == F_PG_STAT_GET_BACKEND_ACTIVITY ||
+         function == F_PG_CANCEL_BACKEND || function == F_PG_TERMINATE_BACKEND;
 }
 
 }  // namespace pgdiode

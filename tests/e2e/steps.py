@@ -1,6 +1,7 @@
 """Steps that the tests of bugs share. Unlike those of story.py, they leave the verdict to the test."""
 
 import contextlib
+import json
 import os
 import subprocess
 import threading
@@ -72,6 +73,11 @@ def serving(mirror):
 
 def shows(mirror, row):
     return (newest_row(mirror) or 0) >= row
+
+
+def records(node):
+    """What a mirror or a hub has logged of its readers."""
+    return [json.loads(line) for line in node.log().split("\n")[:-1] if line.startswith("{")]
 
 
 def lsn_number(lsn):

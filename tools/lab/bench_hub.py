@@ -250,7 +250,13 @@ def main() -> int:
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     options = Options(
-        historians=args.historians, shared_link=True, receivers=1, mirrors=2, spool_mb=256, buffers_mb=32
+        historians=args.historians,
+        shared_link=True,
+        receivers=1,
+        mirrors=2,
+        spool_mb=256,
+        buffers_mb=32,
+        config={"mirror": {"hub.roles": ["reader"]}},
     )
     with arguments.lab_directory(args.dir) as directory, Lab.up(directory, options, prepare) as lab:
         fleet = {historian.name: historian for historian in lab.historians}

@@ -6,6 +6,7 @@ import secrets
 import shutil
 import signal
 import subprocess
+import tomllib
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, Self
@@ -38,6 +39,12 @@ def login_of(mirror: Mirror) -> dict[str, str]:
     """The user and password of the lab's ordinary reader."""
     options = psycopg.conninfo.conninfo_to_dict(mirror.dsn)
     return {"user": options["user"], "password": options["password"]}
+
+
+def wrapper_keys(historian: Historian) -> str:
+    """The text of the file that a server's option `key_file` names."""
+    keys = tomllib.loads(historian.key_file("hub").read_text())["channel"].values()
+    return "".join(f"{key['id']} {key['hub_key']}\n" for key in reversed(keys) if "hub_key" in key)
 
 
 def addresses(mirrors: Iterable[Mirror]) -> str:
@@ -88,8 +95,10 @@ class Hub(Postgres):
             for option, role in (("mirrors", "mirror"), ("audit_mirrors", "audit-mirror"))
         }
         create = sql.SQL("CREATE SERVER {} FOREIGN DATA WRAPPER pgdiode {}")
-        self.sql(create.format(sql.Identifier(name), options_sql(mirrors)))
-        self.map_role(None, name, **login_of(historian.mirrors[0]))
+        key_file = self.home / f"{secrets.token_hex(8)}.key"
+        key_file.write_text(wrapper_keys(historian))
+        self.sql(create.format(sql.Identifier(name), options_sql({**mirrors, "key_file": str(key_file)})))
+        self.map_role(None, name, user="reader")
 
     def add_person(self, name: str) -> None:
         self.sql(sql.SQL("CREATE USER {} PASSWORD {}").format(sql.Identifier(name), self._password))

@@ -1,5 +1,7 @@
 #include "hub/fdw/attempt.h"
 
+#include "pgext/shared/hub_login.h"
+
 extern "C" {
 #include <mb/pg_wchar.h>
 #include <port/pg_bswap.h>
@@ -48,19 +50,31 @@ bool SendDescribe(PGconn* connection, const char* sql) {
 void Attempt::Start(const Question& question, const MirrorAddress& mirror, uint64 stale_from,
                     RowStore& store) {
   question_ = &question;
+  mirror_ = &mirror;
   store_ = &store;
+  keys_tried_ = 0;
   stale_from_ = stale_from;
   batch_ = store.BeginBatch();
   answer_ = {.historian = question.historian, .mirror = pstrdup(mirror.label)};
   started_at_ms_ = MonotonicMs();
   liveness_.Heard();
   step_ = Step::kLogin;
-  events_ = POLLOUT;
 
   Historian& historian = *question.historian;
   if (historian.connection.Resume(mirror, historian.login)) return Send();
-  historian.connection.Open(mirror, historian.login);
-  if (PQstatus(connection()) == CONNECTION_BAD) FailLogin();
+  if (!TryNextKey()) Fail(Outcome::kRefused, "the hub has no key for this historian");
+}
+
+// Begins a login, unless no key is left.
+bool Attempt::TryNextKey() {
+  Historian& historian = *question_->historian;
+  const std::optional<HubKey> key = ReadHubKey(historian.login.key_file, keys_tried_++);
+  if (!key) return false;
+  events_ = POLLOUT;
+  historian.connection.Open(*mirror_, historian.login, *key);
+  if (PQstatus(connection()) == CONNECTION_BAD)
+    Fail(Outcome::kUnreachable, FirstLine(PQerrorMessage(connection())));
+  return true;
 }
 
 void Attempt::Want(Sockets sockets) const {
@@ -100,7 +114,11 @@ void Attempt::ContinueLogin() {
 
 void Attempt::FailLogin() {
   const char* const message = PQerrorMessage(connection());
-  // A wrong password, a role that is not admitted, and no right to connect.
+  // While a key is being rotated, the mirror may have only an older one.
+  if (strstr(message, " 28P01: ") != nullptr && TryNextKey()) return;
+  if (strstr(message, kHubUser) != nullptr)
+    return Fail(Outcome::kRefused, "it is not a mirror whose configuration has hub.roles");
+  // A wrong key, a role that is not admitted, and no right to connect.
   for (const char* sqlstate : {" 28P01: ", " 28000: ", " 42501: "}) {
     if (const char* found = strstr(message, sqlstate))
       return Fail(Outcome::kRefused, FirstLine(found + strlen(sqlstate)));

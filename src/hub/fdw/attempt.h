@@ -32,6 +32,7 @@ class Attempt {
   enum class Step { kLogin, kState, kParse, kColumns, kRows, kAbsence, kPosition, kSync, kEnded };
 
   PGconn* connection() const { return question_->historian->connection.get(); }
+  bool TryNextKey();
   void ContinueLogin();
   void FailLogin();
   void Send();
@@ -49,7 +50,9 @@ class Attempt {
   void FailAsLost();
 
   const Question* question_ = nullptr;
+  const MirrorAddress* mirror_ = nullptr;
   RowStore* store_ = nullptr;
+  int keys_tried_ = 0;
   uint64 stale_from_ = kOnlyLive;
   Step step_ = Step::kEnded;
   int16 events_ = 0;

@@ -5,6 +5,8 @@
 #include <ctime>
 
 #include "hub/fdw/settings.h"
+#include "pgext/reader_log.h"
+#include "pgext/shared/hub_login.h"
 
 extern "C" {
 #include <mb/pg_wchar.h>
@@ -45,11 +47,16 @@ void SetIdleTimerBy(int64 due_ms) {
   timer_settime(idle_timer, TIMER_ABSTIME, &when, nullptr);
 }
 
-const char* Identity(const MirrorAddress& mirror, const List* login) {
-  const char* identity = psprintf("%u %s", GetSessionUserId(), mirror.conninfo);
-  for (const DefElem* option : Each<DefElem>(login))
-    identity = psprintf("%s %s=%s", identity, option->defname, quote_literal_cstr(strVal(option->arg)));
-  return identity;
+const char* Identity(const MirrorAddress& mirror, const Login& login) {
+  return psprintf("%u %s %s %s %s", GetSessionUserId(), mirror.conninfo, quote_literal_cstr(login.role),
+                  quote_literal_cstr(login.database), login.key_file);
+}
+
+const char* NameInHex(const char* name) {
+  const size_t length = strnlen(name, NAMEDATALEN - 1);
+  char* const hex = NewArray<char>(2 * length + 1).data();
+  hex_encode(name, length, hex);
+  return hex;
 }
 
 }  // namespace
@@ -69,14 +76,14 @@ void ReserveSocket() {
           "max_files_per_process and the hub's limit on open files must allow seven for each historian."));
 }
 
-bool Connection::Resume(const MirrorAddress& mirror, const List* login) {
+bool Connection::Resume(const MirrorAddress& mirror, const Login& login) {
   idle_until_ms_ = PG_INT64_MAX;  // From here on, the signal handler leaves it alone.
   const bool open = idle_socket_ != -1;
   idle_socket_ = -1;
   return open && strcmp(identity_, Identity(mirror, login)) == 0;
 }
 
-void Connection::Open(const MirrorAddress& mirror, const List* login) {
+void Connection::Open(const MirrorAddress& mirror, const Login& login, const HubKey& key) {
   Close();
   if (!listed_) {
     if (first_connection == nullptr) CreateIdleTimer(ShutIdleSockets);
@@ -85,23 +92,29 @@ void Connection::Open(const MirrorAddress& mirror, const List* login) {
     listed_ = true;
   }
 
-  const std::initializer_list<std::array<const char*, 2>> fixed = {
+  const char* const person = GetUserNameFromId(GetSessionUserId(), false);
+  const char* const options = psprintf(kHubOptionsToPrint, key.id, NameInHex(login.role), NameInHex(person),
+                                       NameInHex(AddressOfClient()), kSessionOptions);
+  const auto parameters = std::to_array<std::array<const char*, 2>>({
       {"dbname", mirror.conninfo},  // libpq expands the first dbname, and takes a later one as a name.
+      {"dbname", login.database},
+      {"user", kHubUser},
+      {"password", key.password.data()},
+      {"options", options},
+      // With these two, libpq goes on only if the other end of this very connection has proved that it knows
+      // the key. So the mirror's certificate needs no check.
       {"sslmode", "require"},
+      {"channel_binding", "require"},
       {"gssencmode", "disable"},
       {"client_encoding", GetDatabaseEncodingName()},
-      {"application_name", GetUserNameFromId(GetSessionUserId(), false)},
-      {"options", kSessionOptions}};
-  const auto keywords = NewArray<const char*>(fixed.size() + list_length(login) + 1);
-  const auto values = NewArray<const char*>(keywords.size());
-  size_t count = 0;
-  for (const auto& [keyword, value] : fixed) {
-    keywords[count] = keyword;
-    values[count++] = value;
-  }
-  for (const DefElem* option : Each<DefElem>(login)) {
-    keywords[count] = option->defname;
-    values[count++] = strVal(option->arg);
+      {"application_name", person},
+      {nullptr, nullptr},
+  });
+  const auto keywords = NewArray<const char*>(parameters.size());
+  const auto values = NewArray<const char*>(parameters.size());
+  for (size_t i = 0; i < parameters.size(); ++i) {
+    keywords[i] = parameters[i][0];
+    values[i] = parameters[i][1];
   }
 
   identity_ = MemoryContextStrdup(TopMemoryContext, Identity(mirror, login));

@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "hub/fdw/hub_keys.h"
 #include "hub/fdw/options.h"
 
 namespace pgdiode::hub {
@@ -12,14 +13,20 @@ int64 MonotonicMs();
 // Counts a socket against the process's limit on files, or raises an error. ReleaseExternalFD() undoes it.
 void ReserveSocket();
 
+// How a session logs in to one historian's mirrors.
+struct Login {
+  const char* role = nullptr;  // The plant's. Null if no user mapping applies to the session's user.
+  const char* database = "";
+  const char* key_file = "";
+};
+
 // It must stay in place for the rest of the session, since a timer's signal handler visits it.
 class Connection {
  public:
   // Takes up the idle connection, if there is one to that mirror with that login.
-  bool Resume(const MirrorAddress& mirror, const List* login);
-  // Begins to connect, without waiting. `login` has libpq's options as DefElem, and the last of a name
-  // counts.
-  void Open(const MirrorAddress& mirror, const List* login);
+  bool Resume(const MirrorAddress& mirror, const Login& login);
+  // Begins to connect, without waiting.
+  void Open(const MirrorAddress& mirror, const Login& login, const HubKey& key);
   // Leaves it open for pgdiode.idle_connection_timeout.
   void Rest();
   // Never waits. The mirror ends a running statement within 100 ms.

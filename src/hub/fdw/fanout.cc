@@ -33,7 +33,7 @@ class Inquiry {
     allow_stale_ = allow_stale;
     store_ = &store;
     const Historian& historian = *question.historian;
-    if (historian.login == NIL) {
+    if (historian.login.role == nullptr) {
       return End({.historian = &historian,
                   .outcome = Outcome::kRefused,
                   .reason = psprintf("\"%s\" is mapped to no role of that plant",

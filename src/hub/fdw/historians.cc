@@ -70,8 +70,10 @@ Historian* HistorianNamed(const char* name) {
 }
 
 void ReadConfiguration(Oid person) {
-  for (Historian* historian : Each<Historian>(every_historian))
-    historian->mirrors = historian->audit_mirrors = historian->login = NIL;
+  for (Historian* historian : Each<Historian>(every_historian)) {
+    historian->mirrors = historian->audit_mirrors = NIL;
+    historian->login = {};
+  }
   configured_historians = NIL;
   MemoryContextReset(configuration_memory);
   MemoryContext caller = MemoryContextSwitchTo(configuration_memory);
@@ -90,11 +92,13 @@ void ReadConfiguration(Oid person) {
     historian->audit_mirrors = MirrorsOption(server->options, "audit_mirrors");
     const Mapping* const best = BestMapping(mappings, server->serverid, person, default_mapping);
     if (best == nullptr) continue;
-    const List* const mapping = GetUserMapping(best->umuser, best->umserver)->options;
-    for (DefElem* option :
-         Each<DefElem>(list_concat(list_concat_copy(fleet->options, server->options), mapping))) {
-      if (!ListsMirrors(option->defname)) historian->login = lappend(historian->login, option);
-    }
+    const List* const options = list_concat_copy(server->options, fleet->options);
+    const auto option = [&](const char* name) {
+      const char* const value = TextOption(options, name);
+      return value != nullptr ? value : "";
+    };
+    historian->login = {TextOption(GetUserMapping(best->umuser, best->umserver)->options, "user"),
+                        option("dbname"), option("key_file")};
   }
   list_sort(configured_historians, [](const ListCell* a, const ListCell* b) {
     return strcmp(As<Historian>(a->ptr_value)->name, As<Historian>(b->ptr_value)->name);

@@ -28,7 +28,7 @@ struct Historian {
   // These three are valid until the next call of Historians().
   List* mirrors = NIL;  // Of MirrorAddress.
   List* audit_mirrors = NIL;
-  List* login = NIL;  // libpq's options as DefElem. NIL if no user mapping applies to the session's user.
+  Login login;
 
   Connection connection;
   Seen seen;

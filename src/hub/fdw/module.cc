@@ -1,10 +1,13 @@
 // The library's entry points: its start, and the functions that the SQL files declare.
 
+#include <unistd.h>
+
 #include "hub/fdw/join_planner.h"
 #include "hub/fdw/planner.h"
 #include "hub/fdw/report.h"
 #include "hub/fdw/scan.h"
 #include "hub/fdw/settings.h"
+#include "pgext/reader_log.h"
 
 extern "C" {
 #include <access/reloptions.h>
@@ -111,6 +114,7 @@ extern "C" {
 PG_MODULE_MAGIC;
 
 void _PG_init() {  // NOLINT(bugprone-reserved-identifier)
+  pgdiode::StartReaderLog(STDOUT_FILENO);
   pgdiode::hub::DefineSettings();
   pgdiode::hub::InstallJoinPlanner();
 }

@@ -18,7 +18,7 @@ MirrorAddress* ParseMirror(const char* conninfo) {
   bool only_address = true;
   for (const PQconninfoOption* option = parsed; option != nullptr && option->keyword != nullptr; ++option) {
     if (option->val == nullptr) continue;
-    only_address &= IsOneOf(option->keyword, {"host", "hostaddr", "port"}) && *option->val != '\0' &&
+    only_address &= IsOneOf(option->keyword, {"hostaddr", "port"}) && *option->val != '\0' &&
                     strchr(option->val, ',') == nullptr;
     if (IsOneOf(option->keyword, {"hostaddr"})) host = pstrdup(option->val);
     if (IsOneOf(option->keyword, {"port"})) port = pstrdup(option->val);
@@ -27,19 +27,19 @@ MirrorAddress* ParseMirror(const char* conninfo) {
   // Without hostaddr, libpq would resolve the name, and every other mirror would wait for that.
   if (host == nullptr || port == nullptr || !only_address) {
     ereport(ERROR, errcode(ERRCODE_FDW_INVALID_ATTRIBUTE_VALUE),
-            errmsg("\"%s\" is not a mirror's address", conninfo),
-            errhint("Give one hostaddr, one port, and optionally the host that its certificate names."));
+            errmsg("\"%s\" is not a mirror's address", conninfo), errhint("Give one hostaddr and one port."));
   }
   return New<MirrorAddress>(MirrorAddress{conninfo, psprintf("%s:%s", host, port)});
 }
 
+bool ListsMirrors(const char* name) { return IsOneOf(name, {"mirrors", "audit_mirrors"}); }
+
 bool IsAllowed(const char* name, Oid catalog) {
   switch (catalog) {
     case ForeignServerRelationId:
-      return ListsMirrors(name) || IsOneOf(name, {"dbname", "sslmode", "sslrootcert", "sslcrl", "sslcert",
-                                                  "sslkey", "channel_binding"});
+      return ListsMirrors(name) || IsOneOf(name, {"dbname", "key_file"});
     case UserMappingRelationId:
-      return IsOneOf(name, {"user", "password", "sslcert", "sslkey"});
+      return IsOneOf(name, {"user"});
     case ForeignTableRelationId:
       return IsOneOf(name, {"schema_name", "table_name", "absent_at", "encodings"});
     case AttributeRelationId:
@@ -84,8 +84,6 @@ List* MirrorsOption(const List* options, const char* name) {
     mirrors = lappend(mirrors, ParseMirror(conninfo));
   return mirrors;
 }
-
-bool ListsMirrors(const char* name) { return IsOneOf(name, {"mirrors", "audit_mirrors"}); }
 
 void ValidateOptions(const List* options, Oid catalog) {
   for (const DefElem* option : Each<DefElem>(options)) {

@@ -19,9 +19,6 @@ bool BoolOption(const List* options, const char* name);
 List* ListOption(const List* options, const char* name);     // Of C strings, from an array's literal.
 List* MirrorsOption(const List* options, const char* name);  // Of MirrorAddress.
 
-// Whether a server's option lists mirrors. Its other options are libpq's.
-bool ListsMirrors(const char* name);
-
 // Raises an error unless `options` suit an object of the catalog with that OID.
 void ValidateOptions(const List* options, Oid catalog);
 

@@ -1,5 +1,7 @@
 #include "hub/fdw/report.h"
 
+#include "pgext/reader_log.h"
+
 extern "C" {
 #include <access/xact.h>
 }
@@ -106,7 +108,11 @@ void BeginReport() {
 void Report(const List* answers, Tolerance tolerance) {
   // A client's Bind and Execute have different start times, and a function may set up a scan after either.
   reported_statement = GetCurrentStatementStartTimestamp();
-  for (const Answer* answer : Each<Answer>(answers)) Record(*answer);
+  for (const Answer* answer : Each<Answer>(answers)) {
+    Record(*answer);
+    const Historian& historian = *answer->historian;
+    LogAnswer(historian.name, historian.login.role, answer->position, OutcomeName(answer->outcome));
+  }
   RequireAllowed(answers, tolerance);
   for (const Answer* answer : Each<Answer>(answers)) Warn(*answer);
 }

@@ -34,7 +34,7 @@ Result<KeyChange> Save(const KeyFile& keys, const Path& path, std::initializer_l
   return change;
 }
 
-constexpr std::initializer_list<Holder> kCorporate = {Holder::kMirror, Holder::kAuditor};
+constexpr std::initializer_list<Holder> kCorporate = {Holder::kMirror, Holder::kAuditor, Holder::kHub};
 
 template <typename Edit>
 Result<KeyChange> Change(Holder holder, const Path& path, std::initializer_list<Holder> others, Edit edit) {

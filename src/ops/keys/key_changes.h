@@ -21,7 +21,7 @@ Result<KeyChange> RotatePlantKey(const Path& sender_file);
 // Moves on to the waiting key, and drops the secrets of the one before.
 Result<KeyChange> ActivatePlantKey(const Path& sender_file);
 
-// On the corporate side. These write the mirrors' and auditors' files beside the receivers'.
+// On the corporate side. These write the mirrors', auditors' and hubs' files beside the receivers'.
 // Adds the enrolment's keys to those in `directory`. The first also makes a channel key.
 Result<KeyChange> Enrol(const Path& enrolment, const Path& directory);
 Result<KeyChange> RotateChannelKey(const Path& receiver_file);

@@ -9,6 +9,7 @@
 #include <charconv>
 
 #include "base/text/toml_file.h"
+#include "postgres/standby/access/hub_access.h"
 #include "postgres/wal/lsn.h"
 
 namespace pgdiode {
@@ -22,6 +23,7 @@ struct Share {
   const char* name;
   bool signing, link, channel;
   const char* warning;
+  const char* channel_field = "channel_key";
 };
 constexpr std::array kShares = {
     Share{"sender", true, true, false, "It can sign. Keep it secret, and on the plant side."},
@@ -29,6 +31,7 @@ constexpr std::array kShares = {
     Share{"mirror", false, false, true, "Keep it secret."},
     Share{"enrolment", false, true, false, "Keep it secret, and delete it after `pgdiode enrol`."},
     Share{"auditor", false, false, false, "It opens exports, so keep it apart from them."},
+    Share{"hub", false, false, true, "It logs in to mirrors. Keep it secret.", "hub_key"},
 };
 
 const Share& ShareOf(Holder holder) { return kShares.at(static_cast<size_t>(holder)); }
@@ -53,7 +56,8 @@ struct Body {
     for (size_t i = 0; i < file.channel.size(); ++i) {
       text += fmt::format("\n[channel.{}]\n", i + 1);
       Add("id", FormatKeyId(file.channel[i].id));
-      if (file.channel[i].secret) Add("channel_key", Hex(file.channel[i].secret->bytes()));
+      if (file.channel[i].secret)
+        Add(ShareOf(file.holder).channel_field, Hex(file.channel[i].secret->bytes()));
     }
   }
   ~Body() { OPENSSL_cleanse(text.data(), text.size()); }
@@ -112,7 +116,7 @@ void ReadKeys(TomlFile& file, const Share& share, KeyFile& keys) {
   for (std::string table = "channel.1."; share.channel && file.Has(table + "id");
        table = fmt::format("channel.{}.", keys.channel.size() + 1)) {
     keys.channel.push_back({ByteReader(ReadHex<sizeof(KeyId)>(file, table + "id")).U32(),
-                            ReadSecret(file, table + "channel_key")});
+                            ReadSecret(file, table + share.channel_field)});
   }
 }
 
@@ -164,7 +168,7 @@ Result<KeyFile> KeyFile::Read(const Path& path) {
   }
   // An enrolment comes on removable media, whose files have no modes.
   std::error_code unknown;
-  if (keys.holder < Holder::kEnrolment &&
+  if (keys.holder != Holder::kEnrolment && keys.holder != Holder::kAuditor &&
       (status(path, unknown).permissions() & std::filesystem::perms::others_all) !=
           std::filesystem::perms::none) {
     return Fail(fmt::format("key file {} is open to all users", path.string()), "run chmod 600 on it");
@@ -213,11 +217,14 @@ KeyFile KeyFile::For(Holder other) const {
   const Share& share = ShareOf(other);
   for (PlantKey& key : file.plant) {
     if (!share.signing) key.signing.reset();
-    key.exports = other == Holder::kEnrolment ? std::nullopt : key.ExportKey();
+    key.exports = other == Holder::kEnrolment || other == Holder::kHub ? std::nullopt : key.ExportKey();
     // An enrolment that goes astray must not give away the key in use as well.
     if (!share.link || (other == Holder::kEnrolment && &key != &file.plant.back())) key.link.reset();
   }
   if (share.channel) file.channel = channel;
+  for (ChannelKey& key : file.channel) {
+    if (key.secret && other == Holder::kHub && holder != Holder::kHub) key.secret = HubKeyOf(*key.secret);
+  }
   return file;
 }
 
@@ -240,6 +247,15 @@ KeyRing KeyFile::export_keys() const {
     if (const auto secret = key.ExportKey()) secrets.push_back(*secret);
   }
   return KeyRing(secrets);
+}
+
+std::string KeyFile::ForWrapper() const {
+  CHECK(holder == Holder::kHub);
+  std::string text;
+  for (const ChannelKey& key : channel) {
+    if (key.secret) text.insert(0, fmt::format("{} {}\n", FormatKeyId(key.id), Hex(key.secret->bytes())));
+  }
+  return text;
 }
 
 std::vector<KeyState> KeyFile::States() const {

@@ -10,7 +10,7 @@
 namespace pgdiode {
 
 // Each file has only what its holder needs.
-enum class Holder { kSender, kReceiver, kMirror, kEnrolment, kAuditor };
+enum class Holder { kSender, kReceiver, kMirror, kEnrolment, kAuditor, kHub };
 
 const char* HolderName(Holder holder);
 
@@ -31,7 +31,7 @@ struct PlantKey : Verifier::Key {
 
 struct ChannelKey {
   KeyId id = 0;
-  std::optional<Secret> secret;  // Until it is revoked.
+  std::optional<Secret> secret;  // Until it is revoked. A hub has only what HubKeyOf() makes of it.
 };
 
 // All that may be told of a key.
@@ -73,6 +73,8 @@ struct KeyFile {
   const PlantKey* Signing() const;
   Verifier verifier() const;
   KeyRing export_keys() const;
+  // Of a hub's keys, the secret text that the wrapper's option key_file names.
+  std::string ForWrapper() const;
   std::vector<KeyState> States() const;  // The plant's keys, then the channel's.
 };
 

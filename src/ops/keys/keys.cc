@@ -29,6 +29,8 @@ Result<Keys> LoadKeys(const Path& path) {
   TRY(WithHint(RealDisk().Open(path, Disk::Mode::kRead),
                "check key_file, and run as a user who can read it, as with `sudo -u pgdiode`"));
   const KeyFile file = TRY(KeyFile::Read(path));
+  if (file.holder == Holder::kHub)
+    return Fail(path.string() + " is a hub's file, and no other node runs on that", "give this node its own");
   if (file.holder > Holder::kMirror) {
     return Fail(
         fmt::format("{} is an {}'s file, and no node runs on that", path.string(), HolderName(file.holder)),

@@ -47,6 +47,16 @@ TEST_F(KeysTest, EachRoleHasWhatItNeedsAndNoMore) {
               Not(HasSubstr(text.substr(text.find("channel_key = \"") + 15, 64))));
 }
 
+TEST_F(KeysTest, AHubHasOnlyAKeyOfItsOwn) {
+  const KeyFile hub = KeyFile::Read(site.path() / "h1.hub.key").value();
+  const std::string line = hub.ForWrapper();
+  EXPECT_EQ(line.substr(0, 9), FormatKeyId(Load("mirror").channel->tags().at(0)) + " ");
+  EXPECT_THAT(site.Read("h1.hub.key"), HasSubstr("hub_key = \"" + line.substr(9, 64) + '"'));
+  EXPECT_THAT(text, Not(HasSubstr(line.substr(9, 64))));
+  EXPECT_TRUE(hub.export_keys().keys().empty());
+  EXPECT_THAT(LoadKeys(site.path() / "h1.hub.key").error().message, HasSubstr("is a hub's file"));
+}
+
 TEST_F(KeysTest, NoFileIsEverReplacedAndANameIsNoPath) {
   EXPECT_THAT(GenerateKeys("h1", site.path()).error().message,
               HasSubstr("h1.sender.key exists already, and nothing was written"));
@@ -86,8 +96,9 @@ TEST_F(KeysTest, ALaterFormatIsNamed) {
 }
 
 TEST_F(KeysTest, AMisspeltRoleIsNamed) {
-  EXPECT_EQ(ErrorOf("\"receiver\"", "\"reciever\""),
-            R"(k, line 4: role must be "sender" or "receiver" or "mirror" or "enrolment" or "auditor")");
+  EXPECT_EQ(
+      ErrorOf("\"receiver\"", "\"reciever\""),
+      R"(k, line 4: role must be "sender" or "receiver" or "mirror" or "enrolment" or "auditor" or "hub")");
 }
 
 TEST_F(KeysTest, AMisspeltKeyIsNamedWithItsLine) {

@@ -2,7 +2,9 @@
 
 #include "ops/node/node_settings.h"
 #include "postgres/client/connection.h"
+#include "postgres/client/operator_settings.h"
 #include "postgres/client/plant_checks.h"
+#include "postgres/standby/access/hub_access.h"
 #include "sender/link.h"
 #include "sender/link_limits.h"
 
@@ -148,6 +150,15 @@ Result<ReceiverConfig> LoadReceiverConfig(const Path& path) {
   return ReceiverConfig{TRY(common.Finish(Role::kReceiver)), link, channel, peers, settings, link2};
 }
 
+std::map<std::string, std::string> ReadOperatorSettings(TomlFile& file, const ConfigValues& values) {
+  std::map<std::string, std::string> settings = values.Table("postgres.settings");
+  for (const auto& [name, value] : settings) {
+    if (const auto valid = CheckOperatorSetting(name, value); !valid)
+      file.Complain("postgres.settings." + name, valid.error().message, valid.error().hint);
+  }
+  return settings;
+}
+
 Result<MirrorConfig> LoadMirrorConfig(const Path& path) {
   TomlFile file = TRY(TomlFile::Load(path));
   const Common common(file);
@@ -165,9 +176,17 @@ Result<MirrorConfig> LoadMirrorConfig(const Path& path) {
   standby.reader_memory_mb = values.Whole("postgres.reader_memory_mb");
   standby.scrub_within = FromSeconds(3600 * values.Number("postgres.scrub_hours"));
   standby.max_connections = static_cast<int>(values.Whole("postgres.max_connections"));
+  standby.settings = ReadOperatorSettings(file, values);
+  standby.hub_roles = values.Words("hub.roles");
+  if (const auto valid = CheckHubRoles(standby.hub_roles); !valid)
+    file.Complain("hub.roles", "is wrong: " + valid.error().message, valid.error().hint);
+  standby.log_readers = values.Text("log.readers");
+  standby.node_name = values.Text("name");
   standby.tls = Tls(file, values);
   const std::optional<ArchiveConfig> archive = Archive(file, values);
-  return MirrorConfig{TRY(common.Finish(Role::kMirror)),
+  const NodeConfig node = TRY(common.Finish(Role::kMirror));
+  standby.channel_keys = *node.keys.channel;
+  return MirrorConfig{node,
                       values.Text("name"),
                       values.Addresses("channel.receivers"),
                       values.OptionalAddress("channel.listen"),

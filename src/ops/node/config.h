@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/net/endpoint.h"
+#include "base/text/settings.h"
 #include "ops/audit/logbook.h"
 #include "ops/keys/keys.h"
 #include "postgres/client/plant_config.h"
@@ -47,6 +48,9 @@ struct MirrorConfig : NodeConfig {
 
 // The role of the node that a configuration file is for, as its key file says.
 Result<Role> ConfiguredRole(const Path& path);
+
+// The table [postgres.settings] of a mirror or a hub. Problems are noted in `file`.
+std::map<std::string, std::string> ReadOperatorSettings(TomlFile& file, const ConfigValues& values);
 
 Result<SenderConfig> LoadSenderConfig(const Path& path);
 Result<ReceiverConfig> LoadReceiverConfig(const Path& path);

@@ -86,6 +86,11 @@ TEST_F(ConfigTest, AWrongValueIsNamedWithItsLineAndRule) {
               StartsWith("c.toml, line 6: link.to is wrong: \"far\" is not a host and a port"));
 }
 
+TEST_F(ConfigTest, ASettingThatCouldChangeAnAnswerIsRefusedByName) {
+  EXPECT_THAT(MirrorError("max_connections = 50", "settings = {work_mem = '1GB', timezone = 'UTC'}"),
+              StartsWith("c.toml, line 9: postgres.settings.timezone is not among the settings"));
+}
+
 TEST_F(ConfigTest, AMisspeltKeyIsReportedRatherThanTheOneThatIsMissing) {
   EXPECT_EQ(SenderError("rate_mbit = 800", ""), "c.toml: link.rate_mbit is missing");
   const std::string error = SenderError("rate_mbit", "Rate_Mbit");

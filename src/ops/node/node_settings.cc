@@ -118,6 +118,12 @@ const SettingList& MirrorSettingList() {
        "[The scrub](files.md#when-they-are-checked) finds damage within this time. Less means more reading"},
       {"postgres.max_connections", Whole{1, 10'000}, static_cast<double>(usual.max_connections),
        "For readers"},
+      {"postgres.settings", setting::Table{}, Unset{},
+       "A table of [PostgreSQL's harmless settings](standby.md#your-own-settings), such as `work_mem`"},
+      {"hub.roles", setting::Words{}, Unset{},
+       "The plant's roles that [a hub may read as](standby.md#hubs). With none, no hub gets in"},
+      {"log.readers", Choice{{"logins", "statements", "none"}}, usual.log_readers,
+       "What the mirror [records of its readers](reader-log.md)"},
       {"tls.certificate", setting::File{}, Unset{"self-signed"},
        "What the mirror [shows to readers](readers.md#tls) and archivers. A change to the file takes effect "
        "at once"},

@@ -42,6 +42,8 @@ struct Backend {
   };
   struct Login {
     std::array<char, 64> user, database;  // As the client named them.
+    bool by_hub;
+    uint32_t hub_key;  // The ID of the key that admitted it.
   };
 
   pid_t pid;

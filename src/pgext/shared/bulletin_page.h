@@ -10,8 +10,12 @@
 #include <string_view>
 
 #include "pgext/shared/activity_report.h"
+#include "pgext/shared/hub_login.h"
 
 namespace pgdiode {
+
+// The descriptor under which the server inherits the mirror's own standard error, for pgext/reader_log.h.
+inline constexpr int kMirrorsLogFd = 5;
 
 // It goes on while the machine is suspended.
 inline int64_t UptimeNs() {
@@ -124,6 +128,7 @@ struct BulletinPage {
   // The time of a commit that was replayed before this server's start, in microseconds since 1970, or 0.
   std::atomic<int64_t> earlier_commit;
   Posted<Databases> closed;  // No reader may begin a transaction there.
+  Posted<HubAccess> hub_access;
   Posted<State> state;
   std::array<Posted<File>, kFiles.size()> files;
   ActivityReport activity;

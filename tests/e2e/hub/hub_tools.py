@@ -18,6 +18,7 @@ SMALLEST = Options(
     buffers_mb=32,
     link_mbit=200,
     diode_args=["--loss-percent=0", "--burst-ms=0"],
+    config=dict.fromkeys(("mirror", "audit-mirror"), {"hub.roles": ["reader", "crew"]}),
 )
 BY_AGE = sorted(servers(), key=major_of)
 HUB_SERVERS = [server for server in servers() if major_of(server) in MAJORS]

@@ -102,7 +102,9 @@ def test_a_sibling_takes_over_half_way_and_no_row_comes_twice(alice, pair, fault
     used, sibling = pair
     with halted(alice, used) as (query, holder), contextlib.ExitStack() as stack:
         if fault == "cancel":
-            holder.execute("SELECT pg_cancel_backend(%s)", waiting_backends(holder))
+            psutil.Process(*waiting_backends(holder)).send_signal(
+                signal.SIGINT
+            )  # As pg_cancel_backend() does.
         elif fault == "freeze":
             stack.enter_context(used.frozen())
         else:

@@ -176,7 +176,7 @@ def test_each_cursor_warns_of_a_historian_that_it_leaves_out(hub, north):
     change(north, "CREATE TABLE fetched ()")
     hub.sync_tables()
     hub.add_person("carol")
-    hub.map_role("carol", "south", user="nobody", password="wrong")
+    hub.map_role("carol", "south", user="nobody")
     with hub.session("carol") as carol:
         warnings = warnings_of(carol)
         carol.execute("SET pgdiode.allow_partial = on")
@@ -282,7 +282,7 @@ def test_a_person_reads_as_the_mapped_role_or_is_refused_by_name(hub, alice, nor
     hub.sync_tables()
     hub.add_person("bob")
     hub.sql("CREATE ROLE fitters; CREATE VIEW shared AS TABLE me; GRANT SELECT ON shared TO PUBLIC")
-    hub.map_role("fitters", "north", user="crew", password="crew")
+    hub.map_role("fitters", "north", user="crew")
     everywhere = "SELECT role, person FROM shared ORDER BY historian"
     with hub.session("bob") as bob:
         assert rows(bob, everywhere) == [("reader", "bob")] * 2
@@ -291,7 +291,7 @@ def test_a_person_reads_as_the_mapped_role_or_is_refused_by_name(hub, alice, nor
         assert rows(alice, everywhere) == [("reader", "alice")] * 2
         assert rows(bob, "SELECT DISTINCT umoptions FROM pg_user_mappings") == [(None,)]
 
-        hub.map_role("bob", user="crew", password="crew")
+        hub.map_role("bob", user="crew")
         with fails("42501", 'historian "south" refuses this reader'):
             bob.execute(everywhere)
         assert ("south", "refused") in rows(bob, "SELECT historian, state FROM pgdiode.historians")
@@ -318,6 +318,8 @@ def test_bad_options_and_a_readers_use_of_the_supervisors_interface_are_refused(
     ):
         with fails(sqlstate, words):
             hub.sql(f"CREATE SERVER bad FOREIGN DATA WRAPPER pgdiode OPTIONS ({option})")
+    with fails("HV00D", 'invalid option "password"'):
+        hub.map_role("alice", user="crew", password="crew")
     for statement in (
         "SELECT pgdiode.ask('SELECT 1', NULL)",
         "SELECT pgdiode.sync_tables()",

@@ -50,8 +50,10 @@ class DataDirectory {
   // Undoes a chmod that would let others reach the private socket, or make PostgreSQL refuse its files.
   Result<> KeepPrivate() const;
 
+  // What the server proves itself with: the keys for hubs, which count at once, and the certificate. Returns
+  // whether the latter has changed, and so needs a reload.
+  Result<bool> WriteIdentity() const;
   // These take effect at the next reload.
-  Result<bool> WriteIdentity() const;  // For TLS. Returns whether it has changed.
   Result<> WriteReaders(const Admissions& admissions, const Refusals& refusals) const;
   Result<> WritePlantSettings(const SettingValues& settings) const;
   // What the server reads in place of "zone/NAME", "abbreviations/NAME" or "dictionary/NAME", from now on. An

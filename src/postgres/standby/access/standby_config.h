@@ -2,11 +2,14 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <stop_token>
 #include <string>
+#include <vector>
 
 #include "base/clock.h"
+#include "base/crypto/key_ring.h"
 #include "base/disk.h"
 #include "postgres/standby/feed/wal_feed.h"
 #include "postgres/standby/process/tls.h"
@@ -29,6 +32,11 @@ struct StandbyConfig {
   TlsFiles tls;
   Role role = kLive;
   std::string reader_group = "pgdiode_readers";  // A role made on the plant.
+  std::vector<std::string> hub_roles;            // The readers that a hub may log in as.
+  KeyRing channel_keys{std::vector<Secret>()};   // A hub's keys are derived from these.
+  std::string log_readers = "logins";            // Or "statements", or "none".
+  std::string node_name;                         // For those records.
+  std::map<std::string, std::string> settings;   // Each has passed CheckOperatorSetting().
   uint64_t shared_buffers_mb = 1024;
   uint64_t reader_memory_mb = 0;  // 0: an eighth of the machine's.
   int max_connections = 500;      // For readers.

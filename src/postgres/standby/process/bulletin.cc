@@ -89,6 +89,11 @@ void Bulletin::PostClosed(const std::set<uint32_t>& databases) {
   });
 }
 
+void Bulletin::PostHubAccess(const HubAccess& access) {
+  const std::lock_guard lock(mutex_);
+  page_.hub_access.Write([&](HubAccess& posted) { posted = access; });
+}
+
 Result<> Bulletin::PostFile(std::string_view name, std::string_view text) {
   const size_t index = std::ranges::find(BulletinPage::kFiles, name) - BulletinPage::kFiles.begin();
   CHECK(index < page_.files.size());

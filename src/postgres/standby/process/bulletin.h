@@ -38,6 +38,8 @@ class Bulletin {
   void PostEarlierCommit(WallTime time) { page_.earlier_commit = time.time_since_epoch() / 1us; }
   // By OID. A reader's session there ends if it begins another transaction.
   void PostClosed(const std::set<uint32_t>& databases);
+  // It takes effect at once, and ends the sessions of a key that is no longer among those.
+  void PostHubAccess(const HubAccess& access);
   // One of BulletinPage::kFiles. It takes effect at the next reload.
   Result<> PostFile(std::string_view name, std::string_view text);
 

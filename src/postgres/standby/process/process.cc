@@ -80,6 +80,8 @@ Result<Child> Spawn(std::vector<std::string> command, const Path& directory, con
     environment.push_back(fmt::format("LD_PRELOAD=/proc/self/fd/{}", kFirstInherited));
   // The shared ones follow, from PageLedger::kFd on. A place that is -1 stays empty.
   inherited.resize(PageLedger::kFd - kFirstInherited);
+  if (sandbox != nullptr)
+    inherited[kMirrorsLogFd - kFirstInherited] = Fd(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, end_of_inherited));
   for (const int fd : shared) {
     if (!inherited.emplace_back(fcntl(fd, F_DUPFD_CLOEXEC, end_of_inherited)) && fd >= 0)
       return FailErrno("cannot start " + command[0]);

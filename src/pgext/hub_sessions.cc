@@ -1,0 +1,141 @@
+#include "pgext/hub_sessions.h"
+
+#include <algorithm>
+
+#include "pgext/compat/logins.h"
+#include "pgext/reader_log.h"
+#include "pgext/shared/shim.h"
+
+namespace pgdiode {
+namespace {
+
+// What a hub says in its startup packet.
+struct HubRequest {
+  uint32_t key_id;
+  const char* role;
+  const char* person;
+  const char* address;
+};
+
+// Takes it off the front of the packet's options.
+HubRequest TakeHubRequest(Port& port) {
+  using Word = std::array<char, 2 * NAMEDATALEN>;
+  std::array<Word, 4> words{};
+  int length = 0;
+  if (port.cmdline_options == nullptr ||
+      sscanf(port.cmdline_options, kHubOptionsToScan, words[0].data(), words[1].data(), words[2].data(),
+             words[3].data(), &length) != 4)
+    ereport(FATAL, errcode(ERRCODE_PROTOCOL_VIOLATION), errmsg_internal("this is not the login of a hub"));
+  port.cmdline_options += length;
+  const auto decode = [](const Word& word) {
+    auto* const text = static_cast<char*>(MemoryContextAllocZero(TopMemoryContext, NAMEDATALEN));
+    hex_decode(word.data(), strlen(word.data()), text);
+    return text;
+  };
+  return {static_cast<uint32_t>(strtoul(words[0].data(), nullptr, 16)), decode(words[1]), decode(words[2]),
+          decode(words[3])};
+}
+
+// What `ask` makes of the mirror's HubAccess. It may be called on a mixture of two, and then again.
+auto AskHubAccess(auto ask) {
+  decltype(ask(HubAccess{})) answer{};
+  if (const BulletinPage* bulletin = BulletinOfMirror())
+    bulletin->hub_access.Read([&](const HubAccess& access) { answer = ask(access); });
+  return answer;
+}
+
+std::optional<HubAccess::Key> FindHubKey(uint32_t id) {
+  return AskHubAccess([&](const HubAccess& access) {
+    const auto* const key = std::ranges::find(access.keys, id, &HubAccess::Key::id);
+    return key != access.keys.end() && key->scram_secret[0] != 0 ? std::optional(*key) : std::nullopt;
+  });
+}
+
+bool HubMayTake(const char* role) {
+  return *role != 0 && AskHubAccess([&](const HubAccess& access) {
+    return std::ranges::any_of(
+        access.roles, [&](const auto& name) { return strncmp(name.data(), role, name.size()) == 0; });
+  });
+}
+
+// The checks that a login with the role's password would have passed by now. PostgreSQL makes the others
+// later: LOGIN, CONNECT and the limits on connections.
+void CheckRoleForHub(Port& port) {
+  const auto refuse = [&](const char* why) {
+    ereport(FATAL, errcode(ERRCODE_INVALID_AUTHORIZATION_SPECIFICATION),
+            errmsg_internal("a hub may not read as \"%s\": %s", port.user_name, why));
+  };
+  if (!HubMayTake(port.user_name)) refuse("this mirror's hub.roles does not list that role");
+  hba_getauthmethod(&port);
+  if (port.hba->auth_method != uaSCRAM)
+    refuse("this mirror is closed, or does not admit that role to this database");
+  // It fails if the password has expired or has been removed.
+  if (LogDetail why = nullptr; get_role_password(port.user_name, &why) == nullptr) refuse(why);
+}
+
+// The process of the session that `process` works for.
+const PGPROC* SessionOf(const PGPROC* process) {
+  const PGPROC* const leader = static_cast<const volatile PGPROC*>(process)->lockGroupLeader;
+  return leader != nullptr ? leader : process;
+}
+
+bool WorksForHub(const PGPROC* process) {
+  return BulletinOfMirror()->activity.logins[SessionOf(process) - ProcGlobal->allProcs].by_hub;
+}
+
+bool SharesMirrorWithHubs() {
+  return !IsOwnSession() && AskHubAccess([](const HubAccess& access) { return access.roles[0][0] != 0; });
+}
+
+bool IsKeptApart(const PGPROC* other) {
+  return SessionOf(other) != SessionOf(MyProc) && (WorksForHub(MyProc) || WorksForHub(other));
+}
+
+}  // namespace
+
+std::optional<uint32_t> AuthenticateHub(Port& port) {
+  if (strcmp(port.user_name, kHubUser) != 0) return std::nullopt;
+  const HubRequest request = TakeHubRequest(port);
+  std::optional<HubAccess::Key> key = FindHubKey(request.key_id);
+  if (!key || !ExchangeScram(port, key->scram_secret.data())) {
+    ereport(FATAL, errcode(ERRCODE_INVALID_PASSWORD),
+            errmsg_internal("this mirror does not accept the hub's key %08x", request.key_id));
+  }
+  // In place, since InitPostgres() has been given this pointer.
+  strlcpy(port.user_name, request.role, NAMEDATALEN);
+  NotePersonAtHub(request.person, request.address);
+  CheckRoleForHub(port);
+  NoteAuthenticated(port);
+  // It would show the queries to all who share the role.
+  if (GetConfigOption("pg_stat_statements.track", true, false) != nullptr)
+    SetConfigOption("pg_stat_statements.track", "none", PGC_SUSET, PGC_S_OVERRIDE);
+  return request.key_id;
+}
+
+bool IsHubKeyInForce(uint32_t id) { return FindHubKey(id).has_value(); }
+
+Datum HideOthersQueries(FunctionCallInfo call, PGFunction stock) {
+  if (!SharesMirrorWithHubs() ||
+      (!WorksForHub(MyProc) && has_privs_of_role(GetUserId(), ROLE_PG_READ_ALL_STATS)))
+    return stock(call);
+  // These are this transaction's own copies. A process that has ended since may have been a hub's.
+  for (int index = pgstat_fetch_stat_numbackends(); index > 0; --index) {
+    auto* const status = const_cast<PgBackendStatus*>(BackendStatusAt(index));
+    if (*status->st_activity_raw == 0) continue;
+    const PGPROC* const other = BackendPidGetProc(status->st_procpid);
+    if (other == nullptr || IsKeptApart(other))
+      status->st_activity_raw = const_cast<char*>("<insufficient privilege>");
+  }
+  return stock(call);
+}
+
+Datum SignalOnlyOwn(FunctionCallInfo call, PGFunction stock) {
+  const PGPROC* const other = BackendPidGetProc(DatumGetInt32(call->args[0].value));
+  if (other != nullptr && SharesMirrorWithHubs() && IsKeptApart(other)) {
+    ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+            errmsg_internal("permission denied to signal another person's session"));
+  }
+  return stock(call);
+}
+
+}  // namespace pgdiode

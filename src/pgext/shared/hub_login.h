@@ -1,0 +1,35 @@
+// How a hub logs in to a mirror. The wrapper, the extension and the mirror's process share this header, and
+// docs/internals/hub.md has the design.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace pgdiode {
+
+// The user in a hub's startup packet. PostgreSQL reserves the prefix, so no plant has such a role, and a
+// server without our extension refuses the login. The extension overwrites the name with that of the plant's
+// role, so it is as long as a name can be.
+inline constexpr const char* kHubUser = "pg_hub_________________________________________________________";
+static_assert(std::string_view(kHubUser).size() == 63);
+
+// The packet's `options` begin with the ID of the channel key, and then the role, the person and the person's
+// address. Each of those three is at most 63 bytes, in hexadecimal. PostgreSQL's own options follow.
+inline constexpr const char* kHubOptionsToPrint = "hub %08x %s %s %s %s";
+inline constexpr const char* kHubOptionsToScan = "hub %8[0-9a-f] %126[0-9a-f] %126[0-9a-f] %126[0-9a-f] %n";
+
+// What a mirror lets hubs do. An entry that is all zeros is unused.
+struct HubAccess {
+  static constexpr size_t kMostKeys = 16;
+  static constexpr size_t kMostRoles = 256;
+
+  struct Key {
+    uint32_t id;
+    std::array<char, 160> scram_secret;  // As in pg_authid.rolpassword.
+  };
+  std::array<Key, kMostKeys> keys;
+  std::array<std::array<char, 64>, kMostRoles> roles;
+};
+
+}  // namespace pgdiode
