@@ -93,6 +93,13 @@ constexpr std::initializer_list<Metric> kMetrics = {
     {"mirror", "receivers_answering", "receivers_answering", "Receivers that answer it"},
     {"mirror", "building.bytes", "build_bytes", "Progress of a first build or a reseed"},
     {"mirror", "building.estimated_bytes", "build_estimated_bytes", "Expected size of that build"},
+    {"mirror", "past.bytes", "vault_bytes", "Size of its vault"},
+    {"mirror", "past.room_bytes", "vault_room_bytes", "How much its vault may still grow"},
+    {"mirror", "past.full", "vault_full", "Whether its vault stores nothing for lack of room"},
+    {"mirror", "past.behind_seconds", "vault_behind_seconds", "Since its vault last had all of its WAL"},
+    {"mirror", "past.snapshot_seconds_ago", "vault_snapshot_age_seconds", "Since its vault's last snapshot"},
+    {"mirror", "past.damaged_files", "vault_damaged_files", "Files of its vault that are damaged or missing"},
+    {"mirror", "past.scrubbed_seconds_ago", "vault_scrub_age_seconds", "Since its vault was last read in full"},
 };
 // clang-format on
 
