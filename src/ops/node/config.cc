@@ -57,20 +57,6 @@ LinkBudget Fibre(TomlFile& file, const std::string& table, std::vector<Endpoint>
           static_cast<uint32_t>(values.Whole("max_payload_bytes"))};
 }
 
-// Whether either of two keys that need each other is given.
-bool HasPair(TomlFile& file, const std::string& first, const std::string& second) {
-  if (file.Has(first) != file.Has(second)) file.Complain(file.Has(first) ? second : first, "is missing");
-  return file.Has(first) || file.Has(second);
-}
-
-TlsFiles Tls(TomlFile& file, const ConfigValues& values) {
-  if (!HasPair(file, "tls.certificate", "tls.key")) return {};
-  TlsFiles tls{values.File("tls.certificate"), values.File("tls.key")};
-  if (const auto loaded = LoadIdentity(tls); !loaded)
-    file.Complain("tls.certificate", "is of no use: " + loaded.error().message, loaded.error().hint);
-  return tls;
-}
-
 std::optional<ArchiveConfig> Archive(TomlFile& file, const ConfigValues& values) {
   if (!HasPair(file, "archive.listen", "archive.clients")) return std::nullopt;
   ArchiveConfig archive{values.Address("archive.listen"), values.File("archive.clients")};
@@ -97,6 +83,19 @@ PrimaryConfig PrimaryOf(TomlFile& file, const ConfigValues& values) {
 }
 
 }  // namespace
+
+bool HasPair(TomlFile& file, const std::string& first, const std::string& second) {
+  if (file.Has(first) != file.Has(second)) file.Complain(file.Has(first) ? second : first, "is missing");
+  return file.Has(first) || file.Has(second);
+}
+
+TlsFiles ReadTls(TomlFile& file, const ConfigValues& values) {
+  if (!HasPair(file, "tls.certificate", "tls.key")) return {};
+  TlsFiles tls{values.File("tls.certificate"), values.File("tls.key")};
+  if (const auto loaded = LoadIdentity(tls); !loaded)
+    file.Complain("tls.certificate", "is of no use: " + loaded.error().message, loaded.error().hint);
+  return tls;
+}
 
 Result<Role> ConfiguredRole(const Path& path) {
   TomlFile file = TRY(TomlFile::Load(path));
@@ -182,7 +181,7 @@ Result<MirrorConfig> LoadMirrorConfig(const Path& path) {
     file.Complain("hub.roles", "is wrong: " + valid.error().message, valid.error().hint);
   standby.log_readers = values.Text("log.readers");
   standby.node_name = values.Text("name");
-  standby.tls = Tls(file, values);
+  standby.tls = ReadTls(file, values);
   const std::optional<ArchiveConfig> archive = Archive(file, values);
   const NodeConfig node = TRY(common.Finish(Role::kMirror));
   standby.channel_keys = *node.keys.channel;

@@ -49,7 +49,10 @@ struct MirrorConfig : NodeConfig {
 // The role of the node that a configuration file is for, as its key file says.
 Result<Role> ConfiguredRole(const Path& path);
 
-// The table [postgres.settings] of a mirror or a hub. Problems are noted in `file`.
+// Whether either of two keys that need each other is given.
+bool HasPair(TomlFile& file, const std::string& first, const std::string& second);
+// The tables [tls] and [postgres.settings] of a mirror or a hub. Problems are noted in `file`.
+TlsFiles ReadTls(TomlFile& file, const ConfigValues& values);
 std::map<std::string, std::string> ReadOperatorSettings(TomlFile& file, const ConfigValues& values);
 
 Result<SenderConfig> LoadSenderConfig(const Path& path);

@@ -21,6 +21,11 @@ std::string QuoteForHba(const std::string& text) {
   return '"' + boost::replace_all_copy(text, "\"", "\"\"") + '"';
 }
 
+uint64_t ReaderMemoryMb(uint64_t configured) {
+  const uint64_t machine_mb = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGE_SIZE) >> 20;
+  return configured != 0 ? configured : std::max<uint64_t>(512, machine_mb / 8);
+}
+
 Result<> PutFile(const Path& path, std::string_view text) {
   const Path next = path.string() + ".next";
   const Fd file(open(next.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));

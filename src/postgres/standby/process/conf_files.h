@@ -11,6 +11,10 @@ std::string QuoteForConf(std::string_view text);
 // A name or an option in pg_hba.conf, which cannot hold a line end.
 std::string QuoteForHba(const std::string& text);
 
+// The setting pgdiode.reader_memory. If `configured` is 0, it is an eighth of the machine's, and at least
+// 512.
+uint64_t ReaderMemoryMb(uint64_t configured);
+
 // Replaces a file in one step, with mode 0600. Nothing is synced: every start writes these files again.
 Result<> PutFile(const Path& path, std::string_view text);
 
