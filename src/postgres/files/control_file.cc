@@ -30,12 +30,12 @@ Result<ControlFile> ReadOnce(const Path& pgdata) {
 }
 
 template <typename T>
-Result<> SetField(const Path& pgdata, size_t pg::ControlFileLayout::*field, T value) {
+Result<> SetField(const Path& pgdata, size_t pg::ControlFileLayout::*field, T value, size_t beyond = 0) {
   const auto file = TRY(RealDisk().Open(pgdata / kName, Disk::Mode::kWrite));
   Bytes bytes(kSectorBytes);
   TRY(file->Read(0, bytes));
   TRY(ParseControlFile(bytes, std::nullopt));
-  StoreNative(bytes, LayoutOf(bytes).*field, value);
+  StoreNative(bytes, LayoutOf(bytes).*field + beyond, value);
   StoreNative(bytes, CrcOffset(bytes), Crc32c(ByteView(bytes).first(CrcOffset(bytes))));
   TRY(file->Write(0, bytes));
   return file->Sync();
@@ -122,6 +122,10 @@ Result<> SyncControlFile(const Path& pgdata) {
 
 Result<> DeclareChecksums(const Path& pgdata) {
   return SetField<uint32_t>(pgdata, &pg::ControlFileLayout::data_checksum_version, 1);
+}
+
+Result<> SetRecoveryTimeline(const Path& pgdata, Timeline timeline) {
+  return SetField(pgdata, &pg::ControlFileLayout::min_recovery_point, timeline, /*beyond=*/sizeof(Lsn));
 }
 
 Result<> SuspendCommitTimes(const Path& pgdata) {

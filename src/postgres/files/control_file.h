@@ -53,5 +53,7 @@ Result<> DeclareChecksums(const Path& pgdata);
 // For a stopped standby whose replay will meet the record that switches them on. It would otherwise keep
 // times for the commits before that, on pages that no record makes, and fail at every start.
 Result<> SuspendCommitTimes(const Path& pgdata);
+// Sets minRecoveryPointTLI, which is the last timeline that crash recovery follows.
+Result<> SetRecoveryTimeline(const Path& pgdata, Timeline timeline);
 
 }  // namespace pgdiode
