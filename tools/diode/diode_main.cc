@@ -8,6 +8,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "base/signals.h"
 #include "tools/diode/proxy.h"
 
 namespace pgdiode::diode {
@@ -42,6 +43,7 @@ void AddOptions(CLI::App& app, ProxyOptions& options) {
          },
          "Receivers, as ADDRESS:PORT")
       ->multi_option_policy(CLI::MultiOptionPolicy::TakeAll);
+  app.add_flag("--tunnel", options.tunnel, "Reach each receiver over TCP, through its --tunnel-exit");
 
   LinkShape& link = options.link;
   app.add_option("--seed", link.seed, "Decides every loss");
@@ -131,6 +133,14 @@ Result<> Run(const ProxyOptions& options, const std::string& stats_file) {
               "raise net.core.rmem_max, or leave it more CPU");
 }
 
+Result<> RunTunnelExit(const Endpoint& address) {
+  const sigset_t ending = BlockEndingSignals();
+  const auto server = TRY(StartTunnelExit(address));
+  while (sigwaitinfo(&ending, nullptr) < 0) {
+  }
+  return {};
+}
+
 }  // namespace
 }  // namespace pgdiode::diode
 
@@ -144,10 +154,13 @@ int main(int argc, char** argv) {
   std::string stats_file;
   pgdiode::diode::AddOptions(app, options);
   app.add_option("--stats-file", stats_file, "Keep counters in this JSON file");
+  bool tunnel_exit = false;
+  app.add_flag("--tunnel-exit", tunnel_exit, "Only pass what comes to --listen by TCP on to its UDP port");
   CLI11_PARSE(app, argc, argv);
 
   spdlog::set_default_logger(spdlog::stderr_logger_mt("diode"));
-  const pgdiode::Result<> result = pgdiode::diode::Run(options, stats_file);
+  const pgdiode::Result<> result =
+      tunnel_exit ? pgdiode::diode::RunTunnelExit(options.listen) : pgdiode::diode::Run(options, stats_file);
   if (!result) spdlog::error("{}", result.error().Text());
   return result ? 0 : 1;
 }

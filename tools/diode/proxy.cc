@@ -26,13 +26,19 @@ Result<std::unique_ptr<Proxy>> Proxy::Start(const ProxyOptions& options) {
     return Fail("the shortest pause within a pair of bursts is above the longest",
                 "raise --paired-burst-gap-ms");
   }
-  std::vector<UdpOutlet> outlets;
-  for (const Endpoint& to : options.to) outlets.push_back(TRY(UdpOutlet::Open(to)));
+  std::vector<Outlet> outlets;
+  for (const Endpoint& to : options.to) {
+    if (options.tunnel) {
+      outlets.emplace_back(TRY(TunnelEntrance::Open(to)));
+    } else {
+      outlets.emplace_back(TRY(UdpOutlet::Open(to)));
+    }
+  }
   UdpInlet inlet = TRY(UdpInlet::Open(options.listen));
   return std::unique_ptr<Proxy>(new Proxy(options, std::move(inlet), std::move(outlets)));
 }
 
-Proxy::Proxy(const ProxyOptions& options, UdpInlet inlet, std::vector<UdpOutlet> outlets)
+Proxy::Proxy(const ProxyOptions& options, UdpInlet inlet, std::vector<Outlet> outlets)
     : options_(options),
       inlet_(std::move(inlet)),
       outlets_(std::move(outlets)),
@@ -134,13 +140,13 @@ void Proxy::Deliver(const std::vector<Bytes>& packets) {
   uint64_t lost = 0;
   uint64_t refused = 0;
   std::vector<ByteView> kept;
-  for (const UdpOutlet& outlet : outlets_) {
+  for (Outlet& outlet : outlets_) {
     kept.clear();
     for (const Bytes& packet : packets) {
       if (!destination_dice_.Percent(options_.destination_loss_percent)) kept.emplace_back(packet);
     }
     lost += packets.size() - kept.size();
-    if (!outlet.Send(kept)) refused += kept.size();  // At most.
+    if (!std::visit([&](auto& way) { return way.Send(kept); }, outlet)) refused += kept.size();  // At most.
   }
   state_.With([&](State& state) {
     state.destination_drops += lost;

@@ -4,10 +4,12 @@
 #include <map>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
+#include <variant>
 
 #include "base/net/udp.h"
 #include "base/thread.h"
 #include "tools/diode/mangler.h"
+#include "tools/diode/tunnel.h"
 
 namespace pgdiode::diode {
 
@@ -19,6 +21,7 @@ struct ProxyOptions {
   double destination_loss_percent = 0;  // Further random loss, drawn for each destination apart.
   Duration delay{};
   bool start_cut = false;
+  bool tunnel = false;  // Each of `to` is reached through its StartTunnelExit().
 };
 
 // One thread drains the socket and decides each packet's fate. Another sends what is due.
@@ -53,7 +56,9 @@ class Proxy {
     Duration worst_delay{};
   };
 
-  Proxy(const ProxyOptions& options, UdpInlet inlet, std::vector<UdpOutlet> outlets);
+  using Outlet = std::variant<UdpOutlet, TunnelEntrance>;
+
+  Proxy(const ProxyOptions& options, UdpInlet inlet, std::vector<Outlet> outlets);
   bool HasRoom(const State& state) const;
   void ReadLoop(const std::stop_token& stop);
   void WriteLoop(const std::stop_token& stop);
@@ -61,7 +66,7 @@ class Proxy {
 
   const ProxyOptions options_;
   UdpInlet inlet_;
-  const std::vector<UdpOutlet> outlets_;
+  std::vector<Outlet> outlets_;
   Dice destination_dice_;
   Guarded<State> state_;
   Signal arrivals_;

@@ -61,6 +61,7 @@ def fill(lab: Lab, args: argparse.Namespace) -> list[str]:
     primary = lab.historian.primary
     if primary.running or lab.historian.sender.log_file.exists():
         raise LabError("the old readings are not logged, so fill a lab that scripts/lab create has just made")
+    primary.bring_up()
     with _configured(primary, _FILL_SETTINGS), contextlib.ExitStack() as running:
         running.callback(primary.stop)
         primary.restart()

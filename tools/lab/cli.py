@@ -23,6 +23,7 @@ def main() -> int:
         add = command.add_argument
         add("--historians", type=arguments.at_least(1), default=1, metavar="N", help="primaries (1)")
         add("--shared-link", action="store_true", help="put all historians on one fibre")
+        add("--own-senders", action="store_true", help="with that, share only the receivers")
         arguments.add_lab_options(command)
     up.add_argument("--timeout", type=float, default=300, help="seconds to wait for the mirrors (300)")
     create.add_argument(
@@ -31,8 +32,12 @@ def main() -> int:
         action="append",
         default=[],
         metavar="WHO=HOST",
-        help="such as mirror-1=m1",
+        help="such as mirror-1=m1, or primary=p1,p2 for historians in turn",
     )
+    create.add_argument(
+        "--first-port", type=arguments.at_least(1024), metavar="N", help="use ports from N up"
+    )
+    create.add_argument("--tunnel", action="store_true", help="carry the fibre between machines over TCP")
     start.add_argument(
         "node",
         nargs="?",
@@ -53,9 +58,7 @@ def main() -> int:
         Lab(args.dir).node(args.node).start()
     elif args.command == "start":
         lab = Lab(args.dir)
-        for historian in lab.historians:
-            if historian.primary.here and not historian.primary.running:
-                historian.primary.start()
+        lab.start_primaries()
         lab.start()
     elif args.command == "down":
         Lab(args.dir).down()

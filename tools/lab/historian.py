@@ -4,7 +4,7 @@ from pathlib import Path
 
 from lab import ports
 from lab.daemon import Daemon
-from lab.node import Json, Mirror, Node, PlainStandby, Proxy, Replica
+from lab.node import Json, Mirror, Node, PlainStandby, Proxy, Replica, TunnelExit
 from lab.options import Options
 from lab.primary import READER, Primary
 from lab.site import Site
@@ -12,7 +12,7 @@ from lab.sql import local_dsn
 from lab.templates import Templates, copy_tree
 from lab.waiting import LabError, wait_for
 
-Member = Node | Proxy | PlainStandby
+Member = Node | Proxy | TunnelExit | PlainStandby
 
 _LINK_TABLES = ("link", "link2")
 
@@ -23,9 +23,10 @@ class Historian:
     def __init__(
         self, site: Site, number: int, first_port: int, options: Options, passwords: dict[str, str]
     ) -> None:
-        if 3 * (1 + options.receivers + options.mirrors + options.audit_mirrors) > ports.BLOCK:
+        if options.ports_each > ports.BLOCK:
             raise LabError(f"a historian has room for {ports.BLOCK // 3 - 1} receivers and mirrors in all")
         self.name = f"h{number}"
+        self._number = number
         self._site = site
         self._options = options
         self._seed = options.seed + (number - 1 << 32)
@@ -34,6 +35,8 @@ class Historian:
         # Three ports a node: status, then the channel, then the link or SQL. The plant has the first three.
         blocks = iter(range(first_port + 3, first_port + ports.BLOCK, 3))
         self.primary = Primary(site, f"{self.name}-primary", first_port, options, passwords)
+        plant = self._host(f"{self.name}-plant")
+        self.primary.place(self._host(self.primary.name, plant), sender_host=plant)
         self.sender = Node(site, f"{self.name}-sender", first_port, "sender", first_port + 1)
         self.receivers = [
             Node(site, f"{self.name}-receiver-{i + 1}", first_port, "receiver", next(blocks))
@@ -51,8 +54,9 @@ class Historian:
             fibres = [receiver.address(1) for receiver in self.receivers]
             listen = f"{Daemon.host}:{first_port + 1}"
             self.proxies.append(Proxy(site, f"{self.name}-proxy-2", first_port, listen, fibres))
-        for daemon in (self.primary, *self.senders, *self.proxies):
-            daemon.host = self._host(f"{self.name}-plant")
+        for daemon in (*self.senders, *self.proxies):
+            daemon.host = plant
+        self._tunnels = [TunnelExit(receiver, first_port) for receiver in self.receivers if options.tunnel]
 
         self.mirrors: list[Mirror] = []  # The live ones first.
         self.standbys: list[PlainStandby] = []
@@ -71,6 +75,7 @@ class Historian:
         """Puts it in `first`'s receiver processes and, without `own_senders`, on its sender and fibre."""
         for receiver, host in zip(self.receivers, first.receivers):
             receiver.join(host)
+        self._tunnels = []
         if self._options.own_senders:
             for proxy, host_proxy in zip(self.proxies, first.proxies):
                 proxy.to = host_proxy.to
@@ -105,7 +110,7 @@ class Historian:
     def nodes(self) -> list[Member]:
         if self._options.baseline:
             return [*self.standbys]
-        return [*self.senders, *self.proxies, *self.receivers, *self.mirrors]
+        return [*self.senders, *self.proxies, *self._tunnels, *self.receivers, *self.mirrors]
 
     def key_file(self, kind: str) -> Path:
         """`kind` is sender, receiver or mirror."""
@@ -122,8 +127,9 @@ class Historian:
         }
 
     def create(self, templates: Templates | None = None) -> None:
-        """Starts an empty primary, and writes the other nodes' keys and configuration."""
-        self.primary.create(templates)
+        """Starts an empty primary if it belongs here, and writes the other nodes' keys and configuration."""
+        if self.primary.here:
+            self.primary.create(templates)
         if self._options.baseline:
             return
         keys = self.key_file("sender").parent
@@ -135,6 +141,10 @@ class Historian:
             for i, proxy in enumerate(self.proxies):
                 proxy.create(self._options, self._seed + (i << 48))
                 proxy.configure(*self._options.diode2_args * i)
+            if self._options.tunnel:
+                self.proxy.configure("--tunnel")
+        for tunnel in self._tunnels:
+            tunnel.directory.mkdir()
         for sender in self.senders:
             self._configure(sender, "sender", self._sender_settings(sender))
         for receiver in self.receivers:
@@ -174,9 +184,10 @@ class Historian:
         for replica in self.replicas:
             replica.wait_for_lsn(lsn, timeout)
 
-    def _host(self, name: str) -> str:
+    def _host(self, name: str, default: str = Daemon.host) -> str:
         hosts = self._options.hosts
-        return hosts.get(name, hosts.get(name.removeprefix(f"{self.name}-"), Daemon.host))
+        choice = hosts.get(name, hosts.get(name.removeprefix(f"{self.name}-"), default)).split(",")
+        return choice[(self._number - 1) % len(choice)]
 
     def _configure(self, node: Node, key: str, settings: Json) -> None:
         node.configure(

@@ -97,7 +97,10 @@ class Lab:
         cls._clear(directory)
 
         with contextlib.ExitStack() as claims, contextlib.ExitStack() as on_failure:
-            first_ports = [claims.enter_context(ports.claim()) for _ in range(options.historians)]
+            if options.first_port:
+                first_ports = [options.first_port + i * options.ports_each for i in range(options.historians)]
+            else:
+                first_ports = [claims.enter_context(ports.claim()) for _ in range(options.historians)]
             passwords = {role: secrets.token_hex(12) for role in (SUPERUSER, SENDER, READER)}
             if templates:
                 passwords[SUPERUSER] = templates.password
@@ -127,7 +130,7 @@ class Lab:
                 )
             lab._reboot_mirrors()  # An earlier lab here may have been killed.
             _write_private(directory / "lab.json", {"historians": [h.describe() for h in lab.historians]})
-            page = f"{Daemon.host}:{first_ports[0] + ports.BLOCK - 1}"
+            page = f"{Daemon.host}:{first_ports[-1] + ports.BLOCK - 1}"
             fleet.write_file(lab.fleet_file, page, {h.name: fleet.corporate_side(h) for h in lab.historians})
             on_failure.pop_all()
             lab._claims = claims.pop_all()
@@ -160,6 +163,10 @@ class Lab:
             if daemon.name == name:
                 return daemon
         raise LabError(f"no node is called {name}. There are: {', '.join(d.name for d in self.daemons)}")
+
+    def start_primaries(self) -> None:
+        """Those that belong on this machine."""
+        self._for_each(lambda historian: historian.primary.bring_up() if historian.primary.here else None)
 
     def start(self) -> None:
         if self.options.shared_link:
@@ -268,7 +275,7 @@ class Lab:
         for name in self.options.places:
             self.node(name)
         machines = {node.name for h in self.historians for node in (*h.receivers, *h.mirrors)}
-        machines |= {f"{historian.name}-plant" for historian in self.historians}
+        machines |= {f"{h.name}-{part}" for h in self.historians for part in ("plant", "primary")}
         if (
             unknown := set(self.options.hosts)
             - machines

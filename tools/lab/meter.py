@@ -38,6 +38,9 @@ class Meter:
         busy = cores - (spent["idle"] + spent["iowait"] + spent["steal"]) / per_core
         return {"cores": cores, "busy": busy, "stolen": spent["steal"] / per_core}
 
+    def sample_machine(self) -> None:
+        self._first_times = self._first_times or psutil.cpu_times()
+
     def sample(self, daemon: Daemon) -> None:
         processes = daemon.processes()
         if not processes:
@@ -67,7 +70,7 @@ class Meter:
             self._known.add(f"{daemon.name} status")
 
     def sample_processes(self, name: str, processes: list[psutil.Process]) -> None:
-        self._first_times = self._first_times or psutil.cpu_times()
+        self.sample_machine()
         private_kb = shared_kb = peak_kb = 0
         for process in processes:
             with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError, ProcessLookupError):

@@ -154,6 +154,20 @@ class PlainStandby(Postgres, Replica):
         return {"name": self.name, "role": "mirror", **paths, "dsn": self.dsn}
 
 
+class TunnelExit(Daemon):
+    """On a receiver's machine, it turns the proxies' TCP streams into datagrams again."""
+
+    def __init__(self, receiver: Node, first_port: int) -> None:
+        super().__init__(receiver.site, receiver.name.replace("receiver", "tunnel"), first_port)
+        self.host, self._address = receiver.host, receiver.address(2)
+
+    def command(self) -> Command:
+        return [self.site.program("pgdiode-diode"), "--tunnel-exit", f"--listen={self._address}"]
+
+    def describe(self) -> Json:
+        return {"name": self.name, "role": "tunnel", "pid_file": str(self.pid_file)}
+
+
 class Proxy(Daemon):
     """The test diode."""
 

@@ -28,7 +28,11 @@ class Options:
     # The mirrors are plain streaming standbys, and there is no pgdiode at all.
     baseline: bool = False
     # Where processes run, if not all on one machine. Keys are like "plant", "receiver-1" or "h2-mirror-3".
+    # Historians take turns among hosts that are separated by commas.
     hosts: dict[str, str] = field(default_factory=dict)
+    # Ports are taken in order from this one, on machines that run nothing else. None chooses free ones.
+    first_port: int | None = None
+    tunnel: bool = False  # The first fibre reaches each receiver's machine over TCP, which adds no loss.
     # By node name, a directory on another disk for that node's files.
     places: dict[str, str] = field(default_factory=dict)
     initdb_args: list[str] = field(default_factory=list)
@@ -37,6 +41,11 @@ class Options:
     primary_settings: dict[str, Any] = field(default_factory=dict)
     # By role or node name, then by dotted key: {"sender": {"spool.quota_mb": 64}}. None removes a key.
     config: dict[str, dict[str, Any]] = field(default_factory=dict)
+
+    @property
+    def ports_each(self) -> int:
+        """How many ports a historian uses."""
+        return 3 * (1 + self.receivers + self.mirrors + self.audit_mirrors)
 
     @property
     def shared_buffers_mb(self) -> int:

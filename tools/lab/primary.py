@@ -121,6 +121,21 @@ class Primary(Postgres):
         self.dsn = local_dsn(port, SUPERUSER, passwords[SUPERUSER])
         self.sender_dsn = local_dsn(port, SENDER, passwords[SENDER])
         self._passwords = passwords
+        self._addresses = [Daemon.host]
+
+    def place(self, host: str, sender_host: str) -> None:
+        """Puts it on `host`. It takes connections from other machines only if its sender is on one."""
+        self.host = host
+        if host not in (sender_host, Daemon.host):
+            self._addresses.append(host)
+            self.sender_dsn = local_dsn(self.port, SENDER, self._passwords[SENDER], host)
+
+    def bring_up(self) -> None:
+        """Starts it unless it runs. If the lab was made on another machine, it is created first."""
+        if not self.data_dir.exists():
+            self.create()
+        elif not self.running:
+            self.start()
 
     def create(self, templates: Templates | None = None) -> None:
         """Makes an empty server with its roles, and leaves it running."""
@@ -139,7 +154,7 @@ class Primary(Postgres):
             self.initdb(self._passwords[SUPERUSER])
         self.configure(
             {
-                "listen_addresses": "127.0.0.1",
+                "listen_addresses": ",".join(self._addresses),
                 "unix_socket_directories": "",  # A socket's path has room for only 107 bytes.
                 "dynamic_shared_memory_type": "mmap",  # A killed server leaves nothing in /dev/shm.
                 "log_checkpoints": "on",
@@ -152,7 +167,9 @@ class Primary(Postgres):
                 **self._options.primary_settings,
             }
         )
-        self.host = Daemon.host  # It is made here, wherever it will run.
+        if self._addresses[1:]:
+            with (data / "pg_hba.conf").open("a") as rules:
+                rules.writelines(f"host {to} {SENDER} all scram-sha-256\n" for to in ("all", "replication"))
         self.start()
         self.wait_until_ready()
         passwords = {role: sql.Literal(password) for role, password in self._passwords.items()}

@@ -1,0 +1,70 @@
+#include "tools/diode/tunnel.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <cstring>
+
+namespace pgdiode::diode {
+namespace {
+
+constexpr size_t kMaxEntrances = 1000;
+constexpr timeval kSendPatience{.tv_sec = 10};
+
+void Forward(const Fd& socket, const UdpOutlet& outlet) {
+  Bytes buffer(1 << 18);
+  std::vector<ByteView> datagrams;
+  for (size_t held = 0;;) {
+    const ssize_t received = recv(socket.get(), buffer.data() + held, buffer.size() - held, 0);
+    if (received <= 0) return;
+    ByteView rest = ByteView(buffer).first(held + received);
+    datagrams.clear();
+    for (ByteReader in(rest);; rest = in.rest()) {
+      const ByteView datagram = in.Raw(in.U16());
+      if (!in.ok()) break;
+      datagrams.push_back(datagram);
+    }
+    std::ignore = outlet.Send(datagrams);  // The receiver counts what it misses.
+    held = rest.size();
+    std::memmove(buffer.data(), rest.data(), held);
+  }
+}
+
+}  // namespace
+
+Result<TunnelEntrance> TunnelEntrance::Open(const Endpoint& exit) {
+  return TunnelEntrance(TRY(Address::Resolve(exit)));
+}
+
+Result<> TunnelEntrance::Send(std::span<const ByteView> datagrams) {
+  Fd socket = std::move(socket_);
+  if (!socket) {
+    socket = TRY(exit_.OpenSocket(SOCK_STREAM));
+    SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+    SetOption(socket, SOL_SOCKET, SO_SNDTIMEO, kSendPatience);
+    if (connect(socket.get(), exit_.get(), exit_.size) != 0)
+      return FailErrno("cannot reach the tunnel's exit");
+  }
+  stream_.clear();
+  ByteWriter out(stream_);
+  for (const ByteView datagram : datagrams) {
+    out.U16(datagram.size());
+    out.Raw(datagram);
+  }
+  if (send(socket.get(), stream_.data(), stream_.size(), MSG_NOSIGNAL) != std::ssize(stream_))
+    return Fail("the tunnel has broken");
+  socket_ = std::move(socket);
+  return {};
+}
+
+Result<std::unique_ptr<TcpServer>> StartTunnelExit(const Endpoint& address) {
+  const auto outlet = std::make_shared<UdpOutlet>(TRY(UdpOutlet::Open(address)));
+  return TcpServer::Start(address, kMaxEntrances,
+                          [outlet](Fd socket, std::atomic<bool>& known, const std::stop_token& stop) {
+                            known = true;
+                            const std::stop_callback on_stop(stop, [&] { shutdown(socket.get(), SHUT_RD); });
+                            Forward(socket, *outlet);
+                          });
+}
+
+}  // namespace pgdiode::diode
