@@ -1,4 +1,4 @@
--- For haproxy.cfg. Ctrl-C comes on a connection of its own, and names its session by a key that HAProxy never saw.
+-- For HAProxy. Ctrl-C comes on a connection of its own, and names its session by a key that HAProxy never saw.
 -- So it goes to every mirror of that port. The others know no such key, and ignore it.
 core.register_service("cancel", "tcp", function(applet)
     local request = applet:get_var("txn.cancel")

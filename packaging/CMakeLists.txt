@@ -7,14 +7,23 @@ function(service name command config description)
   if(command MATCHES "^(send|receive)$")
     # A sender that waits for a processor delays every mirror, and a receiver loses packets.
     string(APPEND confinement "\nCPUWeight=1000")
-  elseif(command STREQUAL mirror)
+  elseif(command MATCHES "^(mirror|site run)$")
     # PostgreSQL compiles queries, and the mirror confines it further.
     set(confinement "SystemCallFilter=seccomp landlock_create_ruleset landlock_add_rule landlock_restrict_self")
+  endif()
+  if(command STREQUAL "site run")
+    # The receivers run ahead of the mirrors beside them. Each reader's session is a task.
+    string(APPEND confinement "\nLimitNICE=-15\nTasksMax=infinity\nExecReload=pgdiode site reload")
+  elseif(command STREQUAL fleet)
+    string(APPEND confinement "\nExecReload=kill -HUP $MAINPID")
+  else()
+    string(APPEND confinement "\nExecReload=pgdiode reload --config /etc/pgdiode/${config}")
   endif()
   configure_file(node.service.in ${name}.service @ONLY)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${name}.service DESTINATION lib/systemd/system)
 endfunction()
 
+service(pgdiode-site "site run" site.toml "on this machine of the site")
 service(pgdiode-send@ send sender/%i.toml "sender %i")
 service(pgdiode-receive@ receive receiver/%i.toml "receiver %i")
 service(pgdiode-mirror@ mirror mirror/%i.toml "mirror %i")
@@ -29,7 +38,7 @@ find_program(MD2MAN go-md2man REQUIRED)
 add_custom_command(OUTPUT pgdiode.1.gz pgdiode.toml.5.gz
   COMMAND ${CMAKE_COMMAND} -DPROGRAM=$<TARGET_FILE:pgdiode> -DMD2MAN=${MD2MAN} -DSOURCE=${PROJECT_SOURCE_DIR}
           -DPROJECT_VERSION=${PROJECT_VERSION} -P ${CMAKE_CURRENT_SOURCE_DIR}/ManPages.cmake
-  DEPENDS pgdiode ManPages.cmake pgdiode.1.md.in ../docs/configuration.md ../docs/status.md)
+  DEPENDS pgdiode ManPages.cmake pgdiode.1.md.in ../docs/configuration.md ../docs/site-file.md ../docs/status.md)
 add_custom_target(man ALL DEPENDS pgdiode.1.gz pgdiode.toml.5.gz)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/pgdiode.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/pgdiode.toml.5.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man5)

@@ -41,7 +41,10 @@ write_page(pgdiode.1 "${page}")
 
 file(READ ${SOURCE}/docs/configuration.md page)
 string(REPLACE "# Configuration\n" "# pgdiode.toml 5 \"\" \"pgdiode ${PROJECT_VERSION}\"\n
-# NAME\n\npgdiode.toml - the configuration of a sender, receiver or mirror\n\n# DESCRIPTION\n" page "${page}")
+# NAME\n\npgdiode.toml - the configuration of a sender, receiver, mirror or site\n\n# DESCRIPTION\n" page "${page}")
+file(READ ${SOURCE}/docs/site-file.md site)
+string(REGEX REPLACE "^.*(\n## At the top.*)\n## Services.*(\n### A balancer.*)\n## Ports.*" "\\1\\2" site "${site}")
+string(APPEND page "\n# THE SITE FILE\n\nsite-file.md in the manual says how it places services on machines.\n${site}")
 # Its tables are wider than a terminal, so each row becomes an entry of a list.
 set(cell " *([^|\n]*[^|\n ]) \\|")
 string(REGEX REPLACE "\\| Key \\|[^\n]*\n[-|]+\n" "" page "${page}")

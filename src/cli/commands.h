@@ -28,12 +28,14 @@ Action DeclareMirror(CLI::App& app);
 Action DeclareNamePlant(CLI::App& app);
 Action DeclareOpen(CLI::App& app);
 Action DeclarePlan(CLI::App& app);
+Action DeclarePrepare(CLI::App& app);
 Action DeclareReceive(CLI::App& app);
 Action DeclareReload(CLI::App& app);
 Action DeclareResend(CLI::App& app);
 Action DeclareReseed(CLI::App& app);
 Action DeclareRestart(CLI::App& app);
 Action DeclareSend(CLI::App& app);
+Action DeclareSite(CLI::App& app);
 Action DeclareStatus(CLI::App& app);
 Action DeclareVerify(CLI::App& app);
 

@@ -18,6 +18,9 @@ struct Subcommand {
 };
 
 constexpr std::initializer_list<Subcommand> kSubcommands = {
+    {"prepare", DeclarePrepare,
+     "Set up a substation's sender, and write the file to carry across (plant side)"},
+    {"site", DeclareSite, "Run the corporate side from one file, and add substations to it"},
     {"keygen", DeclareKeygen, "Make a historian's first key, and an enrolment to carry across (plant side)"},
     {"enrol", DeclareEnrol, "Make or update the receivers' and mirrors' key files from an enrolment"},
     {"keys", DeclareKeys, "Show, rotate and revoke keys"},
@@ -65,6 +68,7 @@ int Main(int argc, char** argv) {
     return 2;
   }
   if (outcome) return 0;
+  std::ignore = std::fflush(stdout);  // The error comes after what led to it.
   fmt::print(stderr, "ERROR: {}\n", outcome.error().message);
   if (!outcome.error().hint.empty()) fmt::print(stderr, "HINT: {}\n", outcome.error().hint);
   return 1;

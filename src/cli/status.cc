@@ -3,6 +3,7 @@
 #include "ops/fleet/summary.h"
 #include "ops/fleet/table.h"
 #include "ops/keys/keys.h"
+#include "site/site_plan.h"
 
 namespace pgdiode {
 namespace {
@@ -24,7 +25,7 @@ Result<Fleet> WhomToAsk(const Options& options) {
   if (std::error_code error; is_directory(Path(options.config), error))
     return Fail(options.config + " is a directory", "name one file in it, or list its nodes in a fleet file");
   TomlFile file = TRY(TomlFile::Load(options.config));
-  if (IsFleetFile(file)) return ReadFleet(file);
+  if (IsFleetFile(file)) return ReadFleetOrSite(file, options.config);
   const Endpoint address = file.Address("status_listen");
   TRY(WithHint(file.FirstProblem(), "a node has a status only if that is set"));
   const Result<Keys> keys = LoadKeys(file.FilePath("key_file"));
@@ -67,8 +68,9 @@ Result<int> ShowStatus(const Options& options) {
 
 Action DeclareStatus(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  auto* config = app.add_option("-c,--config", options->config, "A node's TOML file, or a fleet file")
-                     ->type_name("FILE");
+  auto* config =
+      app.add_option("-c,--config", options->config, "A node's TOML file, a site file or a fleet file")
+          ->type_name("FILE");
   app.add_option("url", options->url, "Or the address of a node's status, or of the fleet page")
       ->type_name("URL")
       ->excludes(config);

@@ -1,14 +1,29 @@
 """A throwaway copy of this machine that boots its own systemd, with a network of its own."""
 
 import contextlib
+import fcntl
 import os
+import re
+import shutil
 import signal
 import subprocess
 from pathlib import Path
 
 import psutil
 
+from lab.build import CHECKOUT
 from lab.waiting import wait_for
+
+# What a plant has before pgdiode comes.
+PLANT_DATABASE = """
+CREATE ROLE collector LOGIN;
+CREATE DATABASE historian OWNER collector;
+REVOKE CONNECT ON DATABASE historian FROM PUBLIC;
+\\connect historian
+SET ROLE collector;
+CREATE TABLE readings AS SELECT n % 100 AS tag, n::float8 AS value FROM generate_series(1, 100000) n;
+CREATE TABLE marks (n int);
+"""
 
 # Changes go to memory, so nothing that is installed there reaches the real machine.
 BOOT = """
@@ -20,6 +35,22 @@ exec systemd-nspawn --quiet --boot --directory=root --private-network --register
   --system-call-filter='landlock_create_ruleset landlock_add_rule landlock_restrict_self' \\
   -- --unit=basic.target --show-status=no systemd.mask=timers.target
 """
+
+
+def code_blocks(page):
+    """The language and text of each fenced block in a page of the manual."""
+    return re.findall(r"^```(\w+)\n(.*?)^```", (CHECKOUT / "docs" / page).read_text(), re.M | re.S)
+
+
+def package_media(directory):
+    """Returns a new directory that holds the package."""
+    media = directory / "media"
+    media.mkdir(mode=0o755)
+    with open(CHECKOUT / "scripts/package") as script:
+        fcntl.flock(script, fcntl.LOCK_EX)  # Every test builds it in the same place.
+        built = subprocess.run([script.name], check=True, stdout=subprocess.PIPE, text=True)
+        shutil.copy(built.stdout.strip(), media)
+    return media
 
 
 def cgroup_roots():
@@ -44,6 +75,14 @@ class Machine:
             text=True,
             timeout=600,
         )
+
+    def read(self, path):
+        return Path(f"/proc/{self.init}/root{path}").read_text()
+
+    def write(self, path, text, mode=0o644):
+        file = Path(f"/proc/{self.init}/root{path}")
+        file.write_text(text)
+        file.chmod(mode)
 
     def run(self, script, **options):
         done = self.attempt(script, **options)

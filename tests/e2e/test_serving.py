@@ -221,9 +221,9 @@ class Bouncer(Daemon):
         text = self.localise((front.EXAMPLES / "pgbouncer.ini").read_text())
         for old, new in {
             "host=north.example.com": "host=127.0.0.1",
-            "port=5432 ": f"port={balancer.ordinary.number} ",
-            "port=5434 ": f"port={balancer.strict.number} ",
-            "port=5435 ": f"port={balancer.audit.number} ",
+            "port=20001 ": f"port={balancer.ordinary.number} ",
+            "port=21001 ": f"port={balancer.strict.number} ",
+            "port=22001 ": f"port={balancer.audit.number} ",
             "listen_addr = *": "listen_addr = 127.0.0.1",
             "dbname=historian": f"dbname={conninfo_to_dict(balancer.ordinary.dsn)['dbname']}",
             "/etc/pgbouncer/north.crt": identity.certificate,

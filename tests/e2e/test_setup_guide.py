@@ -1,21 +1,17 @@
-"""The package and docs/setup.md as a new user meets them: a real systemd, and a database that no lab made."""
+"""The package and its guides as a new user meets them: a real systemd, and a database that no lab made."""
 
 import os
-import re
 import shlex
-import shutil
-import subprocess
-from pathlib import Path
 
 import pytest
-from machine import booted
+from machine import PLANT_DATABASE, booted, code_blocks, package_media
 
 from lab.waiting import wait_for
 
-CHECKOUT = Path(__file__).parents[2]
-UNITS = ["pgdiode-receive@north", "pgdiode-send@north", "pgdiode-mirror@north"]
+UNITS = ["pgdiode-site", "pgdiode-send"]
+NODE_UNITS = ["pgdiode-receive@north", "pgdiode-send@north", "pgdiode-mirror@north"]
 
-THE_SITE = """
+THE_SITE = f"""
 ip address add 10.0.0.2/32 dev lo
 echo "127.0.0.1 localhost $(hostname)" > /etc/hosts
 mkdir -p /media/usb
@@ -25,12 +21,7 @@ rm -rf /etc/postgresql/15 /var/lib/postgresql/15
 pg_createcluster --locale C.UTF-8 15 plant
 systemctl start postgresql@15-plant
 sudo -u postgres psql -v ON_ERROR_STOP=1 <<'SQL'
-CREATE ROLE collector LOGIN;
-CREATE DATABASE historian OWNER collector;
-REVOKE CONNECT ON DATABASE historian FROM PUBLIC;
-\\connect historian
-SET ROLE collector;
-CREATE TABLE readings AS SELECT n % 100 AS tag, n::float8 AS value FROM generate_series(1, 100000) n;
+{PLANT_DATABASE}
 SQL
 """
 
@@ -41,8 +32,8 @@ def on_the_plant(machine, sql):
     return machine.run(f"sudo -u postgres psql -Atq -v ON_ERROR_STOP=1 historian <<< {shlex.quote(sql)}")
 
 
-def mirror_shows(machine, sql, expected):
-    command = f"psql -At 'host=localhost port=5433 user=alice dbname=historian' -c {shlex.quote(sql)}"
+def mirror_shows(machine, sql, expected, port=20001):
+    command = f"psql -At 'host=10.0.0.2 port={port} user=alice dbname=historian' -c {shlex.quote(sql)}"
     wait_for(
         lambda: machine.attempt(command, PGPASSWORD="alice-password").stdout.strip() == expected,
         f"{sql} to give {expected}",
@@ -52,37 +43,31 @@ def mirror_shows(machine, sql, expected):
 
 @pytest.fixture
 def machine(tmp_path):
-    media = tmp_path / "media"
-    media.mkdir(mode=0o755)
-    built = subprocess.run([CHECKOUT / "scripts/package"], check=True, stdout=subprocess.PIPE, text=True)
-    shutil.copy(built.stdout.strip(), media)
-    with booted(tmp_path / "machine", media) as machine:
+    with booted(tmp_path / "machine", package_media(tmp_path)) as machine:
         machine.run(THE_SITE)
         yield machine
 
 
 def test_the_guide_leads_from_the_package_to_a_mirror(machine):
-    steps = re.findall(r"^```(sh|sql)\n(.*?)^```", (CHECKOUT / "docs/setup.md").read_text(), re.M | re.S)
-    for language, text in steps:
+    """The one machine is both sides."""
+    for language, text in code_blocks("setup.md") + code_blocks("add-a-substation.md"):
+        if language == "toml":
+            text = "sudo cp /usr/share/pgdiode/examples/site.toml /etc/pgdiode/"
         if language == "sql":
             text = f"sudo -u postgres psql -v ON_ERROR_STOP=1 <<< {shlex.quote(text)}"
+        text = text.replace("10.0.0.255", "10.0.0.2").replace("10.1.0.11", "10.0.0.2")
         said = machine.run(text, user="operator1", PGPASSWORD="alice-password")
     assert "pgdiode.state" in said.splitlines()[-4]
     mirror_shows(machine, "SELECT sum(value) FROM readings", "5000050000")
     on_the_plant(machine, "SET ROLE collector; CREATE TABLE later AS SELECT 7 AS n")
     mirror_shows(machine, "SELECT n, current_setting('pgdiode.state') FROM later", "7|live")
 
-    # HAProxy and the fleet page ask from other machines, at the ports that their examples name.
-    for port, example in ((6191, "fleet.toml"), (6192, "fleet.toml"), (6192, "haproxy.cfg")):
-        machine.run(f"grep -w {port} /usr/share/pgdiode/examples/{example}")
-        assert "north" in machine.attempt(f"pgdiode status http://10.0.0.2:{port}").stdout
-
     # The services are confined, and the standby is as well as it is outside them.
-    for unit in UNITS:
+    for unit in UNITS + NODE_UNITS:
         machine.run(f"systemd-analyze security --no-pager --threshold=20 {unit} | tail -n 1")
     standby = machine.run("head -q -n 1 /var/lib/pgdiode/north.mirror/db-*/pgdata/postmaster.pid")
     filters = "awk '/^Seccomp_filters/ {{ print $2 }}' /proc/{}/status"
-    mirror = machine.run("systemctl show -P MainPID pgdiode-mirror@north")
+    mirror = machine.run("systemctl show -P MainPID pgdiode-site")
     assert int(machine.run(filters.format(standby))) > int(machine.run(filters.format(mirror)))
 
     # They come back after a crash, and after an upgrade.
@@ -96,12 +81,24 @@ def test_the_guide_leads_from_the_package_to_a_mirror(machine):
     on_the_plant(machine, "UPDATE later SET n = 9")
     mirror_shows(machine, "SELECT n FROM later", "9")
 
-    # The other three services run the same files.
+    # The services of single nodes run the same data from the examples' files.
+    machine.run(f"systemctl stop {' '.join(UNITS)}")
+    for role in ("receiver", "mirror"):
+        machine.run(f"cp /usr/share/pgdiode/examples/{role}.toml /etc/pgdiode/{role}/north.toml")
+    machine.run(f"systemctl start {' '.join(NODE_UNITS)}")
+    machine.run(f"systemctl reload {' '.join(NODE_UNITS)}")
+    on_the_plant(machine, "UPDATE later SET n = 10")
+    mirror_shows(machine, "SELECT n FROM later", "10", port=5433)
     machine.run("systemctl stop pgdiode-send@north pgdiode-receive@north")
     machine.run("cp /usr/share/pgdiode/examples/fleet.toml /etc/pgdiode/")
     machine.run("systemctl start pgdiode-receive pgdiode-send pgdiode-fleet")
-    on_the_plant(machine, "UPDATE later SET n = 10")
-    mirror_shows(machine, "SELECT n FROM later", "10")
+    on_the_plant(machine, "UPDATE later SET n = 11")
+    mirror_shows(machine, "SELECT n FROM later", "11", port=5433)
+
+    # The fleet page asks from another machine, at the ports that its example names.
+    for port in (6191, 6192):
+        machine.run(f"grep -w {port} /usr/share/pgdiode/examples/fleet.toml")
+        assert "north" in machine.attempt(f"pgdiode status http://10.0.0.2:{port}").stdout
 
     manual = machine.run("dpkg --fsys-tarfile pgdiode_*.deb | tar -xO --wildcards '*.1.gz' | man -l -")
     assert "pgdiode keys revoke" in manual and "is a wrong" in " ".join(manual.split())

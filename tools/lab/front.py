@@ -1,22 +1,19 @@
-"""What stands between readers and the mirrors, run from the files in examples/."""
+"""What stands between readers and the mirrors."""
 
 import contextlib
-import re
-import shutil
 import time
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Self
 
 import psycopg
 
-from lab import ports
+from lab import ports, toml
 from lab.daemon import Daemon
 from lab.historian import Historian
-from lab.node import Mirror
+from lab.node import Json, Mirror
 from lab.site import Command
 from lab.sql import Database, Row
-from lab.waiting import LabError, wait_for
+from lab.waiting import wait_for
 
 EXAMPLES = Path(__file__).resolve().parents[2] / "examples"
 INSTALLED_EXAMPLES = "/usr/share/pgdiode/examples"
@@ -33,9 +30,12 @@ class Port(Database):
 
 
 class Balancer(Daemon):
-    """HAProxy, for up to three live mirrors and an audit mirror. It runs within a `with` block."""
+    """HAProxy, as a site file configures it. It runs within a `with` block.
 
-    def __init__(self, historian: Historian) -> None:
+    A lab's clients all have one address, so it spreads sessions. A `spread` of None is a site's default.
+    """
+
+    def __init__(self, historian: Historian, spread: str | None = "sessions") -> None:
         self._claims = contextlib.ExitStack()
         first = self._claims.enter_context(ports.claim())
         super().__init__(historian.primary.site, f"{historian.name}-haproxy", first)
@@ -43,11 +43,13 @@ class Balancer(Daemon):
         self.ordinary, self.strict, self.audit = (Port(dsn, first + i) for i in range(3))
         self.spare_port = first + 3
         self.directory.mkdir(exist_ok=True)
-        shutil.copy(EXAMPLES / "haproxy-cancel.lua", self.directory)
-        (self.directory / "haproxy.cfg").write_text("".join(self._configuration(historian)))
+        (self.directory / "site.toml").write_text(toml.dumps(self._site_file(historian, spread)))
+        self.site.hand_over(self.home)
+        where: Command = ["--config", self.home / "site.toml", "--machine", "front", "--out", self.home]
+        self.site.run([self.site.program("pgdiode"), "site", "render", *where])
 
     def command(self) -> Command:
-        return ["/usr/sbin/haproxy", "-W", "-db", "-f", self.home / "haproxy.cfg"]
+        return ["/usr/sbin/haproxy", "-W", "-db", "-f", self.home / "balancer/north.cfg"]
 
     def __enter__(self) -> Self:
         self.start()
@@ -57,22 +59,25 @@ class Balancer(Daemon):
         with self._claims:
             self.stop()
 
-    def _configuration(self, historian: Historian) -> Iterator[str]:
-        """The example, with nothing changed but addresses and paths."""
-        live = [mirror for mirror in historian.mirrors if mirror.role == "mirror"]
-        if len(live) > 3 or len(historian.mirrors) > len(live) + 1:
-            raise LabError("examples/haproxy.cfg is for three live mirrors and one audit mirror")
-        mirrors = {f"north-{i + 1}": mirror for i, mirror in enumerate(live)}
-        mirrors |= {"north-audit": mirror for mirror in historian.mirrors[len(live) :]}
-        binds = {"5432": self.ordinary, "5434": self.strict, "5435": self.audit}
-        for line in (EXAMPLES / "haproxy.cfg").read_text().splitlines(keepends=True):
-            if server := re.search(r"(north-\w+)\.example\.com:5433", line):
-                if mirror := mirrors.get(server[1]):
-                    line = line.replace("port 6192", f"port {mirror.status_port}")
-                    yield line.replace(server[0], f"127.0.0.1:{sql_port(mirror)}")
-            else:
-                line = re.sub(r"bind :(\d+)", lambda bind: f"bind 127.0.0.1:{binds[bind[1]].number}", line)
-                yield line.replace("/dev/log", "stderr").replace(INSTALLED_EXAMPLES, str(self.home))
+    def _site_file(self, historian: Historian, spread: str | None) -> Json:
+        """Each mirror has a machine of its own, and its real addresses."""
+        settings: Json = {
+            "machine.front.address": "127.0.0.1",
+            "receiver.machines": ["front"],
+            "receiver.spool.quota_mb": 16,
+            "balancer.machines": ["front"],
+            "balancer.spread": spread,
+            "historian.north.number": 1,
+        }
+        for use, port in (("ordinary", self.ordinary), ("strict", self.strict), ("audit", self.audit)):
+            settings[f"balancer.{use}_listen"] = f"127.0.0.1:{port.number}"
+        for mirror in historian.mirrors:
+            kind = mirror.role.replace("-", "_")
+            settings.setdefault(f"{kind}.machines", []).append(mirror.name)
+            settings[f"machine.{mirror.name}.address"] = f"{mirror.name}.invalid"
+            settings[f"machine.{mirror.name}.{kind}.postgres.listen"] = f"127.0.0.1:{sql_port(mirror)}"
+            settings[f"machine.{mirror.name}.{kind}.status_listen"] = f"127.0.0.1:{mirror.status_port}"
+        return settings
 
 
 def sql_port(mirror: Mirror) -> int:

@@ -97,7 +97,7 @@ TEST(FreshestTest, TheHealthPathGivesAMarkOnlyWhileTheMirrorIsOpen) {
   const HttpResponse behind = AnswerFromStatus("/health/freshest/5000_5000." + ahead.Text() + "_", status);
   EXPECT_EQ(behind.status, 503);
   EXPECT_THAT(behind.body, StartsWith(mark + " "));
-  EXPECT_THAT(AnswerFromStatus("/health/freshest", status).body, HasSubstr("haproxy.cfg"));
+  EXPECT_THAT(AnswerFromStatus("/health/freshest", status).body, HasSubstr("balancer"));
   EXPECT_EQ(AnswerFromStatus("/health/freshest", status).status, 400);
 
   status["open"] = false;

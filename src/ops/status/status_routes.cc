@@ -20,7 +20,7 @@ HttpResponse Freshest(bool ready, const Json& status, std::string_view relayed) 
   const std::optional<bool> freshest = IsAmongFreshest(own, relayed.substr(relayed.starts_with('/') ? 1 : 0));
   if (!freshest) {
     return {.status = 400,
-            .body = "this check needs the other mirrors' answers, as examples/haproxy.cfg passes them on\n"};
+            .body = "this check needs the other mirrors' answers, as a site's balancer passes them on\n"};
   }
   HttpResponse answer = Verdict(ready && *freshest, status);
   answer.body = fmt::format("{} {}{}", ready ? own.Text() : "closed",

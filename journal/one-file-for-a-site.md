@@ -1,0 +1,28 @@
+# A whole site from one file
+
+## The problem
+
+By the manual of 0.4.0, 14 substations with three receivers and four mirrors each took about 868 commands, 112 TOML files, 112 key files and 770 lines
+of HAProxy configuration. Adding one restarted the shared sender and receivers, and reloading HAProxy ended every session.
+
+## Options
+
+Only the chosen ones were built. The others were dropped for the reasons given, and have no figures.
+
+| Question | Chosen | Dropped |
+|---|---|---|
+| How one service runs many nodes | It writes each node's ordinary file and runs the ordinary programs as children. Every operator's command and every setting then works unchanged, and a crash stays with one mirror | All nodes as threads of one process, where one crash ends every historian's sessions. Generated systemd units, which need root for each change |
+| Ports | Each historian has a `number`, and each kind of port has a block of 1,000 | Its position in the file, which moves. A hash of its name, which collides: among 14 names and 1,000 places the chance is 9% |
+| HAProxy | A process for each historian | One process. Its reload must end the old process's sessions within 0.5 s, or the strict port would break its limit of 5 s |
+| One mirror for each client | A consistent hash of the client's address | A stick table. Two balancers would disagree, and after a rolling restart the clients would stay on the mirrors that came back first |
+| Reaching the other machines | `ssh`, with the file and the keys on standard input. Every machine tries the file before any stores it | A channel of our own, which would be a second way to become root on every machine |
+| Commands | A Unix socket | Files in `commands/`. They could be taken out of order, and an error had to fit in a file's name |
+
+## What was not foreseen
+
+- Landlock keeps a mirror's PostgreSQL from writing in `commands/`, but not from connecting to a socket there. So the socket has a random name, in a directory
+  that the server cannot list. `/proc/net/unix` shows the name under which a socket was bound, so it is renamed afterwards.
+- A receiver's own service had `CPUWeight=1000`. In one service with the mirrors it would have lost that, so the receivers' process gets a niceness of -15.
+- With one command on each side, the sender starts before any receiver has its keys, and the first copy comes through repair.
+- Debian resolves a machine's own name to 127.0.1.1. So a machine whose `address` is a name listens on every address.
+- Asking whether `[link2]` exists had counted as asking for all its keys, so a misspelt one was ignored. Declaring the settings showed that.

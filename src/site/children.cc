@@ -1,0 +1,89 @@
+#include "site/children.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "base/thread.h"
+#include "site/subprocess.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kFirstPause = 1s;
+constexpr Duration kLongestPause = 16s;
+constexpr Duration kStopPatience = 100s;  // A mirror's stop waits for its PostgreSQL.
+
+}  // namespace
+
+Children::~Children() {
+  Want({}, Now());
+  while (!children_.empty() && Sleep(10ms, {})) Tend(Now());
+}
+
+void Children::Want(const SitePrograms& programs, Instant now) {
+  for (auto& [name, child] : children_) {
+    if (programs.contains(name)) continue;
+    child.wanted.reset();
+    Stop(child, now);
+  }
+  for (const auto& [name, program] : programs) {
+    Child& child = children_[name];
+    if (child.wanted == program) continue;
+    if (child.pid != 0 && program.reloads && child.wanted && child.wanted->command == program.command) {
+      kill(child.pid, SIGHUP);
+    } else {
+      Stop(child, now);
+    }
+    child.wanted = program;
+    child.start_at = now;
+  }
+}
+
+void Children::Tend(Instant now) {
+  for (auto& [name, child] : children_) {
+    if (child.pid != 0) Reap(name, child, now);
+    if (child.pid != 0 && child.kill_at && now >= *child.kill_at) kill(child.pid, SIGKILL);
+    if (child.pid == 0 && child.wanted && now >= child.start_at) Start(name, child, now);
+  }
+  std::erase_if(children_, [](const auto& entry) { return entry.second.pid == 0 && !entry.second.wanted; });
+}
+
+void Children::Stop(Child& child, Instant now) {
+  if (child.pid == 0 || child.kill_at) return;
+  kill(child.pid, SIGTERM);
+  child.kill_at = now + kStopPatience;
+}
+
+void Children::Reap(const std::string& name, Child& child, Instant now) {
+  int status = 0;
+  if (waitpid(child.pid, &status, WNOHANG) == 0) return;
+  child.pid = 0;
+  if (std::exchange(child.kill_at, std::nullopt) || ExitStatus(status) == 0) {
+    spdlog::info("{}: stopped", name);
+    child.start_at = std::max(now, child.started_at + kFirstPause);
+    return;
+  }
+  const bool ran_well = now - child.started_at > 2 * kLongestPause;
+  child.pause = ran_well ? kFirstPause : std::clamp(2 * child.pause, kFirstPause, kLongestPause);
+  child.start_at = now + child.pause;
+  spdlog::error("{}: ended with status {}. Starting it again in {} s", name, ExitStatus(status),
+                Seconds(child.pause));
+}
+
+void Children::Start(const std::string& name, Child& child, Instant now) const {
+  std::vector<std::string> command = child.wanted->command;
+  if (command.front() == SiteProgram::kPgdiode) command.front() = pgdiode_;
+  const Result<pid_t> pid = StartProgram(std::move(command), name, child.wanted->niceness);
+  child.pid = pid.value_or(0);
+  child.started_at = now;
+  child.start_at = now + kFirstPause;
+  if (pid) {
+    spdlog::info("{}: started as process {}", name, *pid);
+  } else {
+    spdlog::error("{}: {}", name, pid.error().message);
+  }
+}
+
+}  // namespace pgdiode

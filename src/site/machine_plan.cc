@@ -1,0 +1,180 @@
+#include "site/machine_plan.h"
+
+#include <fmt/ranges.h>
+#include <ifaddrs.h>
+#include <netdb.h>
+#include <netinet/in.h>
+
+#include <boost/algorithm/string/predicate.hpp>
+#include <charconv>
+
+#include "base/owned.h"
+#include "base/text/quote.h"
+#include "ops/node/config.h"
+#include "site/acting_as.h"
+#include "site/balancer.h"
+#include "site/subprocess.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr const char* kHeading = "# pgdiode wrote this from the site file. Make changes there.\n";
+constexpr const char* kScript = "balancer/cancel.lua";
+
+Path FileOf(const SiteService& service) {
+  return Path(service.kind->name) /
+         (service.historian + (service.kind == &Kinds().balancer ? ".cfg" : ".toml"));
+}
+
+std::string NodeFile(const SiteService& service) { return kHeading + service.values.Toml(); }
+
+// Turns "`file`, line N" at the start of an error into the place in the site file that gave that line.
+Error Relocated(Error error, const Path& file, const SiteService& service) {
+  const std::string prefix = file.string() + ", line ";
+  size_t line = 0;
+  if (error.message.starts_with(prefix))
+    std::from_chars(error.message.data() + prefix.size(), error.message.data() + error.message.size(), line);
+  if (error.message.starts_with(file.string())) error.message.erase(0, error.message.find(": ") + 2);
+  std::string key;
+  for (size_t number = 2; const auto& entry : service.values.given()) {
+    if (number++ == line) key = entry.first;
+  }
+  error.message = fmt::format("{}: for {}, {}", service.Where(key), service.Title(), error.message);
+  return error;
+}
+
+Result<> LoadNode(const SiteService& service, const Path& file) {
+  const Keys keys = service.kind == &Kinds().receiver ? TRY(LoadReceiverConfig(file)).keys
+                                                      : TRY(LoadMirrorConfig(file)).keys;
+  if (keys.verifier.historian() == service.historian) return {};
+  return Fail(fmt::format("{} holds the keys of \"{}\"", keys.file.string(), keys.verifier.historian()),
+              "name each historian as its plant does");
+}
+
+Result<> TryService(const SiteService& service, const Path& state_dir) {
+  if (service.kind == &Kinds().balancer && access(service.values.Text("program").c_str(), X_OK) != 0) {
+    return FailErrno(fmt::format("{}: {} cannot run {}", service.Where("program"), service.Title(),
+                                 service.values.Text("program")),
+                     "install haproxy on that machine");
+  }
+  if (service.kind->key_role.empty()) return {};
+  const std::string text = NodeFile(service);
+  if (RealDisk().ReadFile(state_dir / FileOf(service)).value_or("") == text) return {};
+  const Fd memory = TRY(MemoryFile(text));
+  const Path file = PathOf(memory);
+  if (const Result<> loaded = LoadNode(service, file); !loaded)
+    return Fail(Relocated(loaded.error(), file, service));
+  return {};
+}
+
+std::string NumericHost(const sockaddr* address) {
+  std::array<char, NI_MAXHOST> host{};
+  if (address == nullptr || (address->sa_family != AF_INET && address->sa_family != AF_INET6)) return "";
+  const socklen_t size = address->sa_family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6);
+  getnameinfo(address, size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+  return host.data();
+}
+
+Result<std::set<std::string>> OwnAddresses() {
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) return FailErrno("cannot list this machine's addresses");
+  const Owned<ifaddrs, freeifaddrs> owned(first);
+  std::set<std::string> addresses;
+  for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next)
+    addresses.insert(NumericHost(each->ifa_addr));
+  return addresses;
+}
+
+}  // namespace
+
+SitePrograms ProgramsOf(const SitePlan& plan, const std::string& machine, const Path& state_dir) {
+  SitePrograms programs;
+  const auto pgdiode = [&](const char* command, const Path& config) {
+    return std::vector<std::string>{SiteProgram::kPgdiode, command, "--config", state_dir / config};
+  };
+  for (const SiteHistorian& historian : plan.historians) {
+    for (const SiteService& service : historian.services) {
+      if (service.machine->name != machine) continue;
+      const Path file = FileOf(service);
+      const std::string name = service.kind->name + " " + historian.name;
+      if (service.kind == &Kinds().receiver) {
+        // Historians on one fibre share a socket, and so a process.
+        programs["receivers"].command = pgdiode("receive", file.parent_path());
+        programs["receivers"].niceness = -15;  // One that waits behind readers' queries loses packets.
+        programs["receivers"].files[file] = NodeFile(service);
+      } else if (service.kind == &Kinds().balancer) {
+        programs[name] = {{service.values.Text("program"), "-db", "-f", state_dir / file},
+                          {{file, kHeading + BalancerConfig(historian, service, state_dir / kScript)},
+                           {kScript, std::string(CancelScript())}},
+                          false};
+      } else {
+        programs[name] = {pgdiode("mirror", file), {{file, NodeFile(service)}}};
+      }
+    }
+  }
+  for (const SiteService& service : plan.shared) {
+    if (service.machine->name != machine || plan.ToFleet().members.empty()) continue;
+    SiteProgram& fleet =
+        programs["fleet"] = {pgdiode("fleet", "fleet/site.toml"), {{"fleet/site.toml", plan.text}}};
+    fleet.command.push_back("--listen=" + service.values.Text("listen"));
+  }
+  return programs;
+}
+
+Result<std::set<Path>> WriteProgramFiles(const SitePrograms& programs, const Path& state_dir) {
+  std::set<Path> paths;
+  for (const auto& program : programs) {
+    for (const auto& file : program.second.files) {
+      const Path path = state_dir / file.first;
+      if (!paths.insert(path).second) continue;
+      TRY(RealDisk().MakeDirectories(path.parent_path()));
+      TRY(WriteConfigFile(path, file.second));
+    }
+  }
+  return paths;
+}
+
+std::set<std::string> KeyFilesOf(const SitePlan& plan, const std::string& machine) {
+  std::set<std::string> names;
+  for (const SiteService* service : plan.Services()) {
+    if (service->machine->name == machine && !service->kind->key_role.empty())
+      names.insert(service->values.File("key_file").filename());
+  }
+  return names;
+}
+
+Result<> TryServices(const SitePlan& plan, const std::string& machine, const Path& state_dir) {
+  for (const SiteService* service : plan.Services()) {
+    if (service->machine->name == machine) TRY(TryService(*service, state_dir));
+  }
+  return {};
+}
+
+Result<std::string> FindThisMachine(const SitePlan& plan, const std::string& named) {
+  if (plan.machines.contains(named)) return named;
+  if (!named.empty()) return Fail(fmt::format("{} has no machine {}", plan.path.string(), Quoted(named)));
+  std::array<char, HOST_NAME_MAX + 1> buffer{};
+  gethostname(buffer.data(), buffer.size() - 1);
+  const std::string_view host = buffer.data();
+  for (const auto& [name, machine] : plan.machines) {
+    if (boost::iequals(name, host.substr(0, host.find('.')))) return name;
+  }
+  const std::set<std::string> own = TRY(OwnAddresses());
+  std::vector<std::string> found;
+  for (const auto& [name, machine] : plan.machines) {
+    const Result<Address> address = Address::Resolve({machine->address, 1});
+    if (address && own.contains(NumericHost(address->get()))) found.push_back(name);
+  }
+  if (found.size() <= 1) return found.empty() ? "" : found.front();
+  return Fail(fmt::format("this machine has the addresses of {}", fmt::join(found, " and ")),
+              "say which it is with --machine");
+}
+
+Result<std::string> ThisMachine(const SitePlan& plan, const std::string& named) {
+  Result<std::string> machine = FindThisMachine(plan, named);
+  if (!machine || !machine->empty()) return machine;
+  return Fail(plan.path.string() + " has no machine with this one's name or address",
+              "correct the file, or say which it is with --machine");
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,40 @@
+// One machine's part of a site: the programs that it runs, and their files.
+#pragma once
+
+#include <set>
+
+#include "site/site_plan.h"
+
+namespace pgdiode {
+
+struct SiteProgram {
+  static constexpr const char* kPgdiode =
+      "pgdiode";  // As a command's first word, it stands for this program.
+
+  std::vector<std::string> command;
+  std::map<Path, std::string> files;  // By their paths within the state directory.
+  bool reloads = true;                // It takes up changed files on SIGHUP. Otherwise it must be restarted.
+  int niceness = 0;  // Below 0, it gets the processor ahead of the others, if RLIMIT_NICE allows that.
+
+  bool operator==(const SiteProgram&) const = default;
+};
+using SitePrograms = std::map<std::string, SiteProgram>;  // By a name like "mirror north".
+
+SitePrograms ProgramsOf(const SitePlan& plan, const std::string& machine, const Path& state_dir);
+// Writes those that have changed, and returns the paths of all.
+Result<std::set<Path>> WriteProgramFiles(const SitePrograms& programs, const Path& state_dir);
+// The names of the key files that it needs. It should hold no others.
+std::set<std::string> KeyFilesOf(const SitePlan& plan, const std::string& machine);
+
+// Has each service's configuration read as its program would, with the keys and certificates on this machine.
+// Those whose files are in `state_dir` already are passed over, so that one historian's trouble holds up no
+// change to another. Errors name the site file's line.
+Result<> TryServices(const SitePlan& plan, const std::string& machine, const Path& state_dir);
+
+// The machine `named`, or if that is empty the one with this host's name, or else with one of its addresses.
+// Empty if there is none.
+Result<std::string> FindThisMachine(const SitePlan& plan, const std::string& named);
+// The same, but it fails if there is none.
+Result<std::string> ThisMachine(const SitePlan& plan, const std::string& named);
+
+}  // namespace pgdiode

@@ -1,0 +1,28 @@
+// The SQL that readies a plant's server for a sender and for readers.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "postgres/client/connection.h"
+
+namespace pgdiode {
+
+inline constexpr const char* kSenderRole = "pgdiode";
+
+struct PlantGrants {
+  std::string password;                // For the sender's role, if that is new.
+  std::vector<std::string> databases;  // Readers may read these schemas in each of these.
+  std::vector<std::string> schemas;
+  std::optional<int> slot_limit_gb;  // Unset: 50 GB, if there is no limit and no slot that it could harm.
+};
+
+// As a script for psql. It holds the password's hash, and not the password.
+Result<std::string> PlantScript(const PlantGrants& grants);
+// Runs the same, as the superuser that `conninfo` names. Running it twice does no harm.
+Result<> ApplyPlantSql(const PlantGrants& grants, const std::string& conninfo);
+
+// The superuser's connection string, with the sender's role and password file in place of its credentials.
+Result<std::string> SenderConninfo(const std::string& conninfo, const std::string& passfile);
+
+}  // namespace pgdiode

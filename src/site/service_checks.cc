@@ -1,0 +1,78 @@
+#include "site/service_checks.h"
+
+#include "base/text/quote.h"
+
+namespace pgdiode {
+namespace {
+
+// What only one service can have.
+class Claims {
+ public:
+  // `scope` is a machine or a historian. Two claims on one thing clash unless their `part`s are set and
+  // differ.
+  Result<> Add(const SiteService& service, const std::string& key, const std::string& scope,
+               const std::string& thing, const std::string& part = "") {
+    std::vector<Claim>& earlier = claims_[{scope, thing}];
+    for (const Claim& other : earlier) {
+      if (!part.empty() && !other.part.empty() && part != other.part) continue;
+      const bool given = service.given_at.contains(key);
+      return Fail(fmt::format("{}: {} and {} would both have {}",
+                              given ? service.Where(key) : other.service->Where(other.key),
+                              other.service->Title(), service.Title(), thing),
+                  fmt::format("set {} for one of them alone, or leave it out", given ? key : other.key));
+    }
+    earlier.push_back({&service, key, part});
+    return {};
+  }
+
+ private:
+  struct Claim {
+    const SiteService* service;
+    std::string key;
+    std::string part;
+  };
+  std::map<std::pair<std::string, std::string>, std::vector<Claim>> claims_;
+};
+
+Result<> CheckRequired(const SiteService& service) {
+  for (const SettingSpec& spec : service.kind->settings) {
+    if (!std::holds_alternative<setting::Required>(spec.fallback) || service.values.Has(spec.key)) continue;
+    return Fail(fmt::format("{}: {} needs {}", service.placed_at, service.Title(), spec.key),
+                fmt::format("set it under [{}]", service.kind->name));
+  }
+  return {};
+}
+
+Result<> CheckMirrorName(const SiteService& service, Claims& claims) {
+  const std::string name = service.values.Text("name");
+  if (name.size() > 63) {
+    return Fail(
+        fmt::format("{}: {} has a name of more than 63 bytes", service.Where("name"), service.Title()),
+        fmt::format("set name under [historian.{}.{}.on.{}]", service.historian, service.kind->name,
+                    service.machine->name));
+  }
+  return claims.Add(service, "name", service.historian, "the name " + Quoted(name));
+}
+
+}  // namespace
+
+Result<> CheckServices(const SitePlan& plan) {
+  Claims claims;
+  for (const SiteService* service : plan.Services()) {
+    TRY(CheckRequired(*service));
+    const std::string& machine = service->machine->name;
+    for (const auto& port : service->kind->ports) {
+      if (const auto address = service->values.OptionalAddress(port.first)) {
+        TRY(claims.Add(*service, port.first, machine, fmt::format("port {}", address->port),
+                       IsWildcard(*address) ? "" : address->host));
+      }
+    }
+    if (service->kind->key_role.empty()) continue;
+    const Path data_dir = (service->values.File("data_dir") / "").lexically_normal();
+    TRY(claims.Add(*service, "data_dir", machine, "the directory " + data_dir.string()));
+    if (service->kind->key_role == "mirror") TRY(CheckMirrorName(*service, claims));
+  }
+  return {};
+}
+
+}  // namespace pgdiode

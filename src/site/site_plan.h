@@ -1,0 +1,65 @@
+// What a site file says: every service of the corporate side, with its machine and all its settings.
+// docs/site-file.md describes the file.
+#pragma once
+
+#include "ops/fleet/fleet_file.h"
+#include "site/site_settings.h"
+
+namespace pgdiode {
+
+inline bool IsWildcard(const Endpoint& address) { return address.host == "0.0.0.0" || address.host == "::"; }
+
+struct SiteMachine {
+  std::string name;
+  std::string address;
+  std::string listen;
+  bool has_fibre = true;
+  std::vector<std::string> remote_shell;
+};
+
+struct SiteService {
+  const ServiceKind* kind;
+  std::string historian;  // Empty if it serves all.
+  std::shared_ptr<const SiteMachine> machine;
+  ConfigValues values;
+  std::string placed_at;                        // "FILE, line N" of its historian, or else of its table.
+  std::map<std::string, std::string> given_at;  // The same for each value that the site file gives.
+
+  // Such as: the mirror of "north" on corp-a.
+  std::string Title() const;
+  // The place in the site file that answers for a value.
+  const std::string& Where(const std::string& key) const;
+  // Where other machines reach the address on which it listens.
+  Endpoint Reached(const std::string& key) const;
+};
+
+struct SiteHistorian {
+  std::string name;
+  int number = 0;
+  std::vector<SiteService> services;  // By kind, and then by the machine's name.
+
+  std::vector<const SiteService*> Of(const ServiceKind& kind) const;
+  // A line for each port of its balancers, or of its mirrors if it has no balancer.
+  std::string ReaderAddresses() const;
+};
+
+struct SitePlan {
+  // These read no other file and ask no name server, so every machine comes to the same plan.
+  static Result<SitePlan> Parse(const std::string& text, const Path& path);
+  static Result<SitePlan> Load(const Path& path);
+
+  std::vector<const SiteService*> Services() const;
+  Fleet ToFleet() const;
+
+  Path path;
+  std::string text;
+  Path key_dir;
+  std::map<std::string, std::shared_ptr<const SiteMachine>> machines;
+  std::vector<SiteHistorian> historians;  // By name, so that their order in the file changes nothing.
+  std::vector<SiteService> shared;        // Those that serve all historians.
+};
+
+// The nodes of a fleet file or a site file. `file` was loaded from `path`.
+Result<Fleet> ReadFleetOrSite(TomlFile& file, const Path& path);
+
+}  // namespace pgdiode

@@ -1,0 +1,164 @@
+#include "site/site_plan.h"
+
+#include <gmock/gmock.h>
+
+#include "site/delivery.h"
+#include "site/machine_plan.h"
+#include "tests/fixtures/node_fixture.h"
+#include "tests/fixtures/site_sample.h"
+#include "tests/testing/manual.h"
+
+namespace pgdiode {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
+
+// The sample with more at its end, from line 20 on.
+Result<SitePlan> Parse(const std::string& more) { return SitePlan::Parse(kSiteSample + more, "/etc/s.toml"); }
+
+const ConfigValues& ValuesOf(const SitePlan& plan, const ServiceKind& kind, size_t index) {
+  return plan.historians.at(0).Of(kind).at(index)->values;
+}
+
+TEST(SitePlanTest, PortsPeersAndSiblingsFollowFromTheFile) {
+  const SitePlan plan = Parse("").value();
+  EXPECT_EQ(ValuesOf(plan, Kinds().mirror, 1).Toml(), R"(channel.listen = "0.0.0.0:24007"
+channel.receivers = ["10.1.0.1:29007", "b.example.com:29007"]
+channel.siblings = ["10.1.0.1:24007", "[fd00::3]:27007"]
+data_dir = "/var/lib/pgdiode/h1.mirror"
+key_file = "/etc/pgdiode/keys/h1.mirror.key"
+name = "h1-b"
+postgres.listen = "0.0.0.0:23007"
+role = "live"
+status_listen = "0.0.0.0:25007"
+)");
+  EXPECT_THAT(ValuesOf(plan, Kinds().receiver, 0).Words("channel.peers"), ElementsAre("b.example.com:29007"));
+  const Fleet fleet = plan.ToFleet();
+  EXPECT_EQ(fleet.members.size(), 5);
+  EXPECT_EQ(fleet.members.back().address.Text(), "[fd00::3]:28007");
+  EXPECT_EQ(fleet.balancers.at("h1").at(0).Text(), "10.1.0.1:20007");
+  EXPECT_THAT(KeyFilesOf(plan, "c"), ElementsAre("h1.mirror.key"));
+}
+
+TEST(SitePlanTest, AnotherHistorianChangesNoFileOfTheFirstWhereverItStands) {
+  const SitePrograms alone = ProgramsOf(Parse("").value(), "a", "/state");
+  const std::string other = "[historian.a0]\nnumber = 1\n";
+  for (const std::string& text : {other + kSiteSample, kSiteSample + other}) {
+    const SitePrograms both = ProgramsOf(SitePlan::Parse(text, "/etc/s.toml").value(), "a", "/state");
+    for (const char* name : {"mirror h1", "balancer h1"})
+      EXPECT_TRUE(both.at(name) == alone.at(name)) << name;
+    EXPECT_THAT(both.at("receivers").files, testing::IsSupersetOf(alone.at("receivers").files));
+    for (const auto& [name, program] : alone) EXPECT_EQ(both.at(name).command, program.command);
+  }
+}
+
+TEST(SitePlanTest, TheNarrowerTableWinsAndAnAuditMirrorStartsFromALiveOne) {
+  const SitePlan plan =
+      SitePlan::Parse(Replaced(kSiteSample, "[mirror]",
+                               "[mirror]\npostgres = {max_connections = 1, reader_group = 'few'}") +
+                          R"(
+      mirror.max_clock_skew_s = 3
+      mirror.postgres.listen = "0.0.0.0:5433"
+      mirror.on.b.max_clock_skew_s = 4
+      [machine.a.mirror]
+      max_clock_skew_s = 9
+      postgres.max_connections = 2
+      postgres.bin_dir = "bin")",
+                      "/etc/s.toml")
+          .value();
+  const auto settings = [&](const ServiceKind& kind, size_t index) {
+    const ConfigValues& values = ValuesOf(plan, kind, index);
+    return fmt::format("{} {} {} {} {}", values.Number("postgres.max_connections"),
+                       values.Number("max_clock_skew_s"), values.Text("postgres.reader_group"),
+                       values.Address("postgres.listen").port, values.Text("postgres.bin_dir"));
+  };
+  EXPECT_EQ(settings(Kinds().mirror, 0), "2 3 few 5433 /etc/bin");
+  EXPECT_EQ(settings(Kinds().mirror, 1), "1 4 few 5433 ");
+  EXPECT_EQ(settings(Kinds().audit_mirror, 0), "1 3 few 26007 ");
+}
+
+TEST(SitePlanTest, AMistakeIsNamedWithItsLine) {
+  for (
+      const auto& [more, problem] : std::map<std::string, std::string>{
+          {"numbr = 8",
+           "20: \"historian.h1.numbr\" is not a key of this file. Hint: [historian.h1] takes audit_mirror, "},
+          {"mirror.postgres.buffers = 8", "20: \"historian.h1.mirror.postgres.buffers\" is not a key"},
+          {"[miror]\nmachines = []",
+           "21: \"miror.machines\" is not a key of this file. Hint: at its top it takes"},
+          {"[machine.a.mirror]\nmachines = []", "21: \"machine.a.mirror.machines\" is not a key"},
+          {"[historian.h2]", "20: [historian.h2] needs number"},
+          {"[historian.h2]\nnumber = 7", "21: historian.h2.number is that of \"h1\" too"},
+          {"[historian.'../x']\nnumber = 8", "20: \"../x\" cannot be a name in [historian]"},
+          {"[[historian.h2]]\nnumber = 8", "20: historian.h2 must be a table"},
+          {"mirror.machines = ['d']", "20: historian.h1.mirror.machines lists \"d\", which is not a machine"},
+          {"mirror.machines = ['a', 'a']", "20: historian.h1.mirror.machines lists \"a\" twice"},
+          {"mirror.on.c.name = 'x'", "20: [historian.h1.mirror.on.c] is for a machine that runs no mirror"},
+          {"receiver.machines = []", "18: [historian.h1] has no receiver"},
+          {"mirror.role = 'audit'", "20: historian.h1.mirror.role cannot be set in a site file"},
+          {"mirror.max_clock_skew_s = 0",
+           "20: historian.h1.mirror.max_clock_skew_s must be a number from 1 to 60"},
+          {"mirror.name = 'x'",
+           R"(20: the mirror of "h1" on a and the mirror of "h1" on b would both have the name "x")"},
+          {"receiver.status_listen = '0.0.0.0:25007'",
+           R"(20: the receiver of "h1" on a and the mirror of "h1" on a would both have port 25007)"},
+          {"mirror.data_dir = '/var/lib/pgdiode/h1.receiver/'",
+           "20: the receiver of \"h1\" on a and the mirror"},
+          {R"(balancer.strict_listen = "a\nprogram:5")",
+           R"(20: historian.h1.balancer.strict_listen has "a\x0aprogram")"},
+          {"[machine.d]\naddress = '-oProxyCommand'",
+           "21: machine.d.address has \"-oProxyCommand\", which is not"},
+          {"[machine.d]\naddress = '10.1.0.4:22'", "21: machine.d.address has \"10.1.0.4:22\", which is not"},
+          {"[machine.d]\naddress = '10.1.0.010'", "21: machine.d.address has \"10.1.0.010\", which is not"},
+          {"[machine.d]\naddress = '10.1.0.1'", "21: machine.d.address is that of machine a too"}}) {
+    const Result<SitePlan> plan = Parse(more);
+    EXPECT_THAT(plan ? more : plan.error().Text(), StartsWith("/etc/s.toml, line " + problem));
+  }
+  EXPECT_EQ(SitePlan::Parse(Replaced(kSiteSample, "spool.quota_mb = 64", ""), "s").error().Text(),
+            "s, line 18: the receiver of \"h1\" on a needs spool.quota_mb. Hint: set it under [receiver]");
+}
+
+TEST(SitePlanTest, AThousandHistoriansHavePortsOfTheirOwn) {
+  std::string text = Replaced(kSiteSample, "[fleet]\nmachines = 'a'", "");
+  for (int number = 1; number <= 1000; ++number) {
+    if (number != 7) text += fmt::format("[historian.site{0}]\nnumber = {0}\n", number);
+  }
+  EXPECT_EQ(SitePlan::Parse(text, "s").value().Services().size(), 6000);
+}
+
+TEST(SitePlanTest, AMachineRefusesAnotherHistoriansKeysUnderThisOnesName) {
+  const Site site;
+  const std::string text = fmt::format("key_dir = '{}'\n{}", site.path().string(), kSiteSample);
+  EXPECT_TRUE(TryServices(SitePlan::Parse(text, "s").value(), "c", site.path()));
+  ASSERT_TRUE(RealDisk().Rename(site.path() / "h1.mirror.key", site.path() / "h2.mirror.key"));
+  const SitePlan renamed = SitePlan::Parse(Replaced(text, "historian.h1", "historian.h2"), "s").value();
+  EXPECT_THAT(TryServices(renamed, "c", site.path()).error().message,
+              HasSubstr("h2.mirror.key holds the keys of \"h1\""));
+}
+
+TEST(SitePlanTest, ADeliveryWritesOnlyTheKeyFilesThatItsMachineNeeds) {
+  const Site site;
+  const std::string text = fmt::format("key_dir = 'keys'\n{}", kSiteSample);
+  for (const char* name : {"../h1.mirror.key", "h1.receiver.key"}) {
+    const Delivery delivery = Delivery::Decode(Delivery{"c", text, {{name, "x"}}}.Encode()).value();
+    EXPECT_THAT(AcceptDelivery(delivery, {site.path() / "site.toml", site.path() / "state"}).error().message,
+                StartsWith("this machine needs no key file"));
+  }
+  EXPECT_FALSE(RealDisk().Exists(site.path() / "site.toml"));
+}
+
+TEST(SitePlanTest, TheManualHasEachTableAsItIsDeclared) {
+  for (const auto& [heading, settings] :
+       std::map<std::string, SettingList>{{"At the top", SiteSettingList()},
+                                          {"A machine", MachineSettingList()},
+                                          {"A historian", HistorianSettingList()},
+                                          {"A balancer", Kinds().balancer.settings},
+                                          {"The fleet page", Kinds().fleet.settings}}) {
+    const std::string fault = ManualFault("site-file.md", heading, settings);
+    EXPECT_TRUE(fault.empty()) << fault;
+  }
+}
+
+}  // namespace
+}  // namespace pgdiode

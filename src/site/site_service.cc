@@ -1,0 +1,94 @@
+#include "site/site_service.h"
+
+#include <systemd/sd-daemon.h>
+
+#include "base/signals.h"
+#include "ops/node/control.h"
+#include "ops/node/data_dir.h"
+#include "ops/node/node.h"
+#include "site/acting_as.h"
+#include "site/children.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr const char* kLastGood = "site.toml";
+
+class MachineService {
+ public:
+  MachineService(SiteOptions options, const Path& pgdiode)
+      : options_(std::move(options)), children_(pgdiode) {}
+
+  Result<> Start() {
+    Result<> loaded = Reload();
+    const auto last_good = RealDisk().ReadFile(options_.state_dir / kLastGood);
+    if (loaded || !last_good) return loaded;
+    spdlog::error("{}. The last good site file stays in force", loaded.error().Text());
+    return Adopt(TRY(SitePlan::Parse(*last_good, options_.file)));
+  }
+
+  Result<> Reload() { return Adopt(TRY(SitePlan::Load(options_.file))); }
+  void Tend() { children_.Tend(Now()); }
+
+ private:
+  Result<> Adopt(const SitePlan& plan) {
+    const std::string machine = TRY(ThisMachine(plan, options_.machine));
+    TRY(TryServices(plan, machine, options_.state_dir));
+    const SitePrograms programs = ProgramsOf(plan, machine, options_.state_dir);
+    TRY(WriteFiles(programs));
+    TRY(WriteConfigFile(options_.state_dir / kLastGood, plan.text));
+    children_.Want(programs, Now());
+    spdlog::info("machine {} runs {} programs of the site", machine, programs.size());
+    return {};
+  }
+
+  Result<> WriteFiles(const SitePrograms& programs) const {
+    Disk& disk = RealDisk();
+    const Path& top = options_.state_dir;
+    const std::set<Path> wanted = TRY(WriteProgramFiles(programs, top));
+    for (const ServiceKind* kind : Kinds().All()) {
+      for (const std::string& name : disk.List(top / kind->name).value_or(std::vector<std::string>())) {
+        if (!wanted.contains(top / kind->name / name)) TRY(disk.Remove(top / kind->name / name));
+      }
+    }
+    return {};
+  }
+
+  const SiteOptions options_;
+  Children children_;
+};
+
+}  // namespace
+
+Result<> ReloadSite(const SiteOptions& options) {
+  return SendCommand(options.state_dir, kReloadCommand, kReloadPatience);
+}
+
+Result<> RunSite(const SiteOptions& options) {
+  if (geteuid() == 0) return Fail("the site's programs do not run as root", "run this as the user pgdiode");
+  const sigset_t signals = BlockEndingSignalsAndHangup();
+  // Children are started by this path, so after an upgrade they run the new program.
+  std::error_code error;
+  const Path pgdiode = std::filesystem::read_symlink("/proc/self/exe", error);
+  if (error) return Fail("cannot find this program's path: " + error.message());
+  const Fd lock = TRY(ClaimDataDir(options.state_dir, "a site's service"));
+  ControlSocket control(options.state_dir);
+  MachineService service({options.file, absolute(options.state_dir), options.machine}, pgdiode);
+  TRY(service.Start());
+  sd_notify(0, "READY=1");
+  const auto act = [&](const std::string& command) -> Result<> {
+    if (command != kReloadCommand) return Fail("this is a site's service, and not a node");
+    Result<> reloaded = service.Reload();
+    if (!reloaded) spdlog::error("{}. The last good site file stays in force", reloaded.error().Text());
+    return reloaded;
+  };
+  for (int signal = 0; signal != SIGINT && signal != SIGTERM; signal = WaitForSignal(signals, 100ms)) {
+    if (signal == SIGHUP) std::ignore = act(kReloadCommand);
+    control.Serve(act);
+    service.Tend();
+  }
+  spdlog::info("stopping");
+  return {};
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,32 @@
+// The keys of the site file, and the kinds of service that it places on machines.
+#pragma once
+
+#include "base/text/settings.h"
+
+namespace pgdiode {
+
+const SettingList& SiteSettingList();       // At the top of the file.
+const SettingList& MachineSettingList();    // Under [machine.NAME].
+const SettingList& HistorianSettingList();  // Under [historian.NAME].
+const SettingList& PlacementSettingList();  // Under each kind's table, beside its own.
+
+struct ServiceKind {
+  std::string name;  // Of its tables in the site file.
+  SettingList settings;
+  // The keys on which it listens by TCP. Its port is this one plus its historian's number, if it has a
+  // historian.
+  std::vector<std::pair<std::string, int>> ports;
+  std::string key_role;  // It needs the key file HISTORIAN.ROLE.key, unless this is empty.
+};
+
+struct ServiceKinds {
+  ServiceKind receiver, mirror, audit_mirror, balancer;  // One for each historian.
+  ServiceKind fleet;                                     // One for all.
+
+  std::vector<const ServiceKind*> All() const {
+    return {&receiver, &mirror, &audit_mirror, &balancer, &fleet};
+  }
+};
+const ServiceKinds& Kinds();
+
+}  // namespace pgdiode

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <vector>
+
+#include "base/fd.h"
+#include "base/result.h"
+
+namespace pgdiode {
+
+// A file that holds `content`, and is never on a disk. It is open at its start.
+Result<Fd> MemoryFile(std::string_view content);
+inline std::string PathOf(const Fd& file) { return fmt::format("/proc/self/fd/{}", file.get()); }
+
+// Runs a command, which is looked up in PATH, with `input` as its standard input and with our outputs.
+// Returns its exit status, or 128 plus the signal that ended it.
+Result<int> RunCommand(std::vector<std::string> command, std::string_view input = {});
+
+// Starts a program, which gets SIGTERM if the calling thread ends. SIGHUP is blocked in it, so that one which
+// comes before the program is ready waits. If it is pgdiode, `log_name` begins each line of its log.
+Result<pid_t> StartProgram(std::vector<std::string> command, const std::string& log_name, int niceness);
+
+// From a status of waitpid(), in the same form as RunCommand().
+int ExitStatus(int wait_status);
+
+}  // namespace pgdiode

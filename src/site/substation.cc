@@ -1,0 +1,215 @@
+#include "site/substation.h"
+
+#include <fmt/ranges.h>
+#include <pwd.h>
+
+#include <csignal>
+
+#include "base/text/printable.h"
+#include "ops/commission/check.h"
+#include "ops/keys/key_changes.h"
+#include "ops/node/node_settings.h"
+#include "postgres/client/plant_checks.h"
+#include "postgres/client/plant_survey.h"
+#include "sender/node/sender_node.h"
+#include "site/acting_as.h"
+#include "site/subprocess.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr uint16_t kFirstStatusPort = 6201;
+
+const SettingList& SenderFileSettings() {
+  static const SettingList settings = [] {
+    SettingList link = FibreSettingList();
+    for (SettingSpec& spec : link) spec.key = "link." + spec.key;
+    return CommonSettingList() + SenderSettingList() + link;
+  }();
+  return settings;
+}
+
+// A local server knows root by no role, and admits its own user by peer authentication.
+ActingAs AsPostgres(const std::string& conninfo) {
+  const passwd* user = getpwnam("postgres");  // NOLINT(concurrency-mt-unsafe): there is one thread
+  const auto servers = ListServers(conninfo).value_or(std::vector<ServerAddress>());
+  const bool local = std::ranges::all_of(servers, [](const ServerAddress& server) {
+    return server.at("hostaddr").empty() && (server.at("host").empty() || server.at("host").starts_with('/'));
+  });
+  return user != nullptr && local ? ActingAs(user->pw_uid, user->pw_gid) : ActingAs(0, 0);
+}
+
+Result<std::vector<std::string>> NeedsOfMirrors(const std::string& conninfo) {
+  Connection sql = TRY(Connection::Open(conninfo, PlantSession()));
+  const Inventory inventory = TRY(PlantSurvey(conninfo).Take(sql));
+  std::vector<std::string> needs = {
+      fmt::format("PostgreSQL {} on {}", inventory.version / 10000, inventory.machine)};
+  for (const Inventory::Collation& collation : inventory.collations) {
+    if (collation.provider == "builtin" || collation.locale == "C" || collation.locale == "POSIX") continue;
+    needs.push_back(fmt::format("the locale {} of {}{}", collation.locale,
+                                collation.provider == "icu" ? "ICU" : "the C library",
+                                collation.version.empty() ? "" : ", at version " + collation.version));
+  }
+  for (const Inventory::Extension& extension : inventory.extensions) {
+    if (extension.name != "plpgsql")
+      needs.push_back(fmt::format("the extension {} {}", extension.name, extension.version));
+  }
+  for (std::string& need : needs) need = fmt::format("{}{}.", kNeedsPrefix, Printable(need));
+  return needs;
+}
+
+class Preparation {
+ public:
+  explicit Preparation(Substation substation)
+      : substation_(std::move(substation)),
+        key_dir_(absolute(substation_.config_dir) / "keys"),
+        sender_dir_(absolute(substation_.config_dir) / "sender"),
+        config_(sender_dir_ / (substation_.historian + ".toml")),
+        passfile_(key_dir_ / (substation_.historian + ".pgpass")),
+        others_(ListConfigFiles({sender_dir_}).value_or(std::vector<Path>())) {
+    std::erase(others_, config_);
+  }
+
+  Result<> Run() {
+    TRY(Configure());
+    substation_.grants.password = TRY(KeepPassword());
+    if (substation_.sql == Substation::Sql::kPrint) {
+      fmt::print("-- Run this in psql as a superuser. Then repeat the command with --sql=skip.\n{}",
+                 TRY(PlantScript(substation_.grants)));
+      return {};
+    }
+    if (substation_.sql == Substation::Sql::kApply) {
+      const ActingAs postgres = AsPostgres(substation_.primary);
+      TRY(ApplyPlantSql(substation_.grants, substation_.primary));
+    }
+    // The sender takes no file whose name begins with a dot.
+    const Path draft = sender_dir_ / ("." + config_.filename().string());
+    TRY(WriteConfigFile(draft, text_));
+    const Result<> checked = MakeKeysAndCheck(draft);
+    TRY(RealDisk().Remove(draft));
+    TRY(checked);
+    TRY(WriteEnrolment());
+    TRY(WriteConfigFile(config_, text_));
+    fmt::print("Wrote {}.\n", config_.string());
+    if (values_.Number("primary.keep_old_rows_s") == 0) {
+      fmt::print(
+          "If the plant updates rows all the time, live mirrors will cancel reports that take a few seconds. "
+          "To spare them, set primary.keep_old_rows_s = 30 there now, since only the plant side can.\n");
+    }
+    return substation_.start ? StartSender() : Result<>();
+  }
+
+ private:
+  Result<> Configure() {
+    const std::string& name = substation_.historian;
+    TRY(CheckHistorianName(name));
+    for (const Path& directory : {key_dir_, sender_dir_})
+      TRY(WithHint(RealDisk().List(directory), "install pgdiode's package, and run this as root"));
+    TRY(WithHint(RealDisk().List(substation_.out), "mount the medium that is to carry the enrolment"));
+    for (const auto& [key, value] : substation_.settings) values_.Set(key, value);
+    values_.Set("key_file", (key_dir_ / (name + ".sender.key")).string());
+    values_.Set("data_dir", (absolute(substation_.data_dir) / (name + ".sender")).string());
+    values_.Set("status_listen", StatusAddress().Text());
+    values_.Set("primary.conninfo", TRY(SenderConninfo(substation_.primary, passfile_)));
+    text_ = "# A historian's sender. pgdiode.toml(5) has every key.\n" + values_.Toml();
+    TomlFile file = TRY(TomlFile::Parse(text_, config_));
+    ConfigValues::Read(file, SenderFileSettings());
+    TRY(file.Finish());
+    if (RealDisk().Exists(config_) && RealDisk().ReadFile(config_).value_or("") != text_)
+      return Fail(config_.string() + " exists already, with other settings",
+                  "edit it, and reload the sender. Nothing was changed");
+    return {};
+  }
+
+  // The one that it has already, or else the first port after those of the other senders.
+  Endpoint StatusAddress() const {
+    const auto address_in = [](const Path& path) {
+      Result<TomlFile> file = TomlFile::Load(path);
+      return file ? file->OptionalAddress("status_listen") : std::nullopt;
+    };
+    std::set<uint16_t> taken;
+    for (const Path& other : others_) taken.insert(address_in(other).value_or(Endpoint{}).port);
+    Endpoint unused{"127.0.0.1", kFirstStatusPort};
+    while (taken.contains(unused.port)) ++unused.port;
+    return address_in(config_).value_or(unused);
+  }
+
+  Result<std::string> KeepPassword() const {
+    const ActingAs owner = ActingAs::OwnerOf(key_dir_);
+    const std::string prefix = fmt::format("*:*:*:{}:", kSenderRole);
+    if (!RealDisk().Exists(passfile_))
+      TRY(RealDisk().ReplaceFile(passfile_,
+                                 fmt::format("{}{:016x}{:016x}\n", prefix, RandomNumber(), RandomNumber())));
+    const std::string line = TRY(RealDisk().ReadFile(passfile_));
+    if (!line.starts_with(prefix))
+      return Fail(fmt::format("{} does not begin with {}", passfile_.string(), prefix));
+    return line.substr(prefix.size(), line.find_first_of("\r\n") - prefix.size());
+  }
+
+  Result<> MakeKeysAndCheck(const Path& draft) {
+    const ActingAs owner = ActingAs::OwnerOf(key_dir_);
+    if (!RealDisk().Exists(values_.File("key_file"))) {
+      const KeyChange made = TRY(GenerateKeys(substation_.historian, key_dir_));
+      TRY(RealDisk().Remove(made.written.at(Holder::kEnrolment)));
+    }
+    enrolment_ = TRY(KeyFile::Read(values_.File("key_file"))).For(Holder::kEnrolment);
+    Checkup checkup = CheckNode(draft);
+    if (checkup.space) checkup.found.Add(JudgeSpace({*checkup.space}));
+    std::vector<Path> all = others_;
+    all.push_back(draft);
+    checkup.found.Expect(CheckSharing(all), "config");
+    fmt::print("{}\n", checkup.found.Text());
+    if (checkup.found.Count(Finding::kFailure) > 0) {
+      return Fail(
+          "the check has failed, so no sender was set up",
+          fmt::format(
+              "mend that, and run this again. If the role {} was there before, put its password in {}",
+              kSenderRole, passfile_.string()));
+    }
+    needs_ = TRY(NeedsOfMirrors(values_.Text("primary.conninfo")));
+    return {};
+  }
+
+  Result<> WriteEnrolment() const {
+    const Path path = substation_.out / enrolment_.UsualName();
+    TRY(enrolment_.Write(path));
+    TRY(RealDisk().ReplaceFile(
+        path, fmt::format("{}\n# {}\n", TRY(RealDisk().ReadFile(path)), fmt::join(needs_, "\n# "))));
+    fmt::print("Historian \"{}\" has the fingerprint {}.\n{}\n", enrolment_.historian,
+               enrolment_.plant.back().Fingerprint(), fmt::join(needs_, "\n"));
+    fmt::print("Wrote {}, which is secret. Carry it across, and give it to `pgdiode site add`.\n",
+               path.string());
+    return {};
+  }
+
+  // A sender that runs already takes up the new file, and its other historians go on.
+  static Result<> StartSender() {
+    for (const char* verb : {"enable", "reload-or-restart"}) {
+      if (TRY(RunCommand({"systemctl", verb, "pgdiode-send"})) != 0)
+        return Fail("the service pgdiode-send has not taken up the historian",
+                    "`journalctl -u pgdiode-send` says why");
+    }
+    fmt::print("The sender is running.\n");
+    return {};
+  }
+
+  Substation substation_;
+  const Path key_dir_;
+  const Path sender_dir_;
+  const Path config_;
+  const Path passfile_;
+  std::vector<Path> others_;  // The files of the sender's other historians.
+  ConfigValues values_{SenderFileSettings()};
+  std::string text_;
+  KeyFile enrolment_;
+  std::vector<std::string> needs_;
+};
+
+}  // namespace
+
+Result<> PrepareSubstation(Substation substation) {
+  CHECK(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR);
+  return Preparation(std::move(substation)).Run();
+}
+
+}  // namespace pgdiode

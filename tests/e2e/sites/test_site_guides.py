@@ -1,0 +1,147 @@
+"""A site of three corporate machines, from the package and the manual alone."""
+
+import concurrent.futures
+import re
+import statistics
+import threading
+import time
+
+import psycopg
+import pytest
+from guided_site import SITE_FILE, GuidedSite
+from machine import package_media
+from site_machines import site_machines
+from story import PROMISED
+
+from lab import wait_for
+
+# A sender, three receivers, four mirrors and a balancer.
+ONE_START_EACH = 9
+
+
+@pytest.fixture
+def site(own_network, tmp_path):
+    with site_machines(tmp_path / "machines", package_media(tmp_path)) as machines:
+        yield GuidedSite(machines)
+
+
+def refusal(machine, command):
+    done = machine.attempt(command)
+    assert done.returncode == 1, done.stdout
+    return done.stdout
+
+
+def join_with_printed_sql(site, substation):
+    script = site.follow(site.prepare_block(substation, "--sql=print"))
+    password = site.plant.read(f"/etc/pgdiode/keys/{substation.name}.pgpass").strip().split(":")[-1]
+    assert password not in script
+    assert "no sender was set up" in refusal(site.plant, site.prepare_block(substation, "--sql=skip"))
+    assert site.plant.run("ls -A /etc/pgdiode/sender") == "north.toml"
+    substation.sql(script)
+    site.join(substation, "--sql=skip")
+
+
+def make_mistakes(site):
+    """One that any machine can see, one that only corp-b can, and one that reaches corp-c by hand."""
+    good = site.home.read(SITE_FILE)
+    line = f"site.toml, line {len(good.splitlines()) + 2}: "
+    site.home.write(SITE_FILE, good + "[historian.west]\nnumber = 1\n")
+    assert line + 'historian.west.number is that of "north" too' in refusal(site.home, "pgdiode site apply")
+    site.home.write(
+        SITE_FILE, good + "[machine.corp-b.mirror]\ntls = {certificate = 'no.crt', key = 'no.key'}\n"
+    )
+    said = refusal(site.home, "pgdiode site apply")
+    assert line + 'for the mirror of "north" on corp-b, tls.certificate is of no use' in said
+    assert site.machines["corp-b"].read(SITE_FILE) == site.machines["corp-c"].read(SITE_FILE) == good
+    site.home.write(SITE_FILE, good)
+    site.machines["corp-c"].write(SITE_FILE, good + "[miror]\nmachines = []\n")
+    assert line in refusal(site.machines["corp-c"], "systemctl reload pgdiode-site")
+
+
+def rotate_keys(site):
+    """corp-c cannot be reached at first."""
+    site.plant.run("sudo -u pgdiode pgdiode keys rotate /etc/pgdiode/keys/north.sender.key")
+    site.plant.run("mv /etc/pgdiode/keys/north.enrolment /media/usb")
+    site.home.run("mv /run/machines/10.1.0.13 /run/machines/away")
+    assert "has not reached corp-c" in refusal(site.home, site.add)
+    site.home.run("mv /run/machines/away /run/machines/10.1.0.13")
+    site.follow(site.add)
+    site.wait_for_nodes("north", lambda status: len(status["keys"]) == 3, "list the new key")
+    site.plant.run("sudo -u pgdiode pgdiode keys activate /etc/pgdiode/keys/north.sender.key")
+
+
+def test_substations_come_and_go_and_the_first_never_notices(site):
+    north = site.new_substation()
+    on_the_plant, at_home = site.join(north)
+    assert re.search("fingerprint [0-9a-f ]{35}", on_the_plant)[0] in at_home
+    assert "Its mirrors need PostgreSQL 15" in at_home and "10.1.0.11:22001" in at_home
+    assert site.home.run("ls -A /media/usb") == ""
+    assert site.machines["corp-b"].run("ls /etc/pgdiode/keys").split() == [
+        "north.mirror.key",
+        "north.receiver.key",
+    ]
+    assert "pgdiode.state" in site.follow(site.trial).splitlines()[-4]
+    site.wait_until_live(north)
+    north.connect()
+    north.lag()
+
+    second = site.new_substation()
+    join_with_printed_sql(site, second)
+    site.wait_until_live(second)
+    second.connect()
+    second.lag()
+
+    site.edit("number = 2", "number = 2\nretired = true")
+    site.home.run("pgdiode site apply")
+    with pytest.raises(psycopg.OperationalError):
+        wait_for(lambda: not second.reader.execute("SELECT 1"), "the retired historian's session to end")
+    wait_for(lambda: "site2" not in site.home.run("ps -u pgdiode -o args="), "its programs to stop", 180, 0.5)
+
+    rotate_keys(site)
+    make_mistakes(site)
+    north.lag()
+    assert site.starts("north") == ONE_START_EACH
+
+    # corp-c still has the file with a mistake, and starts from the last good one.
+    site.machines["corp-c"].run("systemctl stop pgdiode-site; systemctl start pgdiode-site")
+    site.wait_until_live(north)
+
+
+@pytest.mark.long
+@pytest.mark.timed
+def test_fourteen_historians_take_45_commands_and_a_fifteenth_disturbs_none(site):
+    for _ in range(14):
+        site.join(site.new_substation())
+    site.follow(site.trial)
+    commands, first = site.commands, list(site.substations)
+    for substation in first:
+        site.wait_until_live(substation)
+        substation.connect()
+    fifteenth = site.new_substation()
+    lags, done = [], threading.Event()
+
+    def load(substation):
+        while not done.wait(0.05):
+            lags.append((time.monotonic(), substation.lag()))
+
+    with concurrent.futures.ThreadPoolExecutor(len(first)) as pool:
+        loads = [pool.submit(load, substation) for substation in first]
+        try:
+            time.sleep(20)
+            began = time.monotonic()
+            site.join(fifteenth)
+            site.wait_until_live(fifteenth)
+            ended = time.monotonic()
+            time.sleep(20)
+        finally:
+            done.set()
+    for each in loads:
+        each.result()  # It raises if a session was ended.
+    for name, start, end in (("before", 0, began), ("during", began, ended), ("after", ended, float("inf"))):
+        chosen = [lag for at, lag in lags if start <= at < end]
+        median, p99 = (statistics.quantiles(chosen, n=100)[i] for i in (49, 98))
+        print(f"FIGURE {name}: {len(chosen)} commits, median {median * 1000:.0f} ms, p99 {p99 * 1000:.0f} ms")
+        assert p99 < PROMISED
+    print(f"FIGURE {commands} commands, and {ended - began:.0f} s until the fifteenth was live")
+    assert commands <= 45
+    assert [site.starts(substation.name) for substation in first] == [ONE_START_EACH] * 14
