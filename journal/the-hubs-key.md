@@ -31,3 +31,6 @@ session is an ordinary one of that role.
 
 The first design sent the records through the pipe that carries sessions' messages to the mirror's process. Whatever was in that pipe would have been lost at a `kill -9`,
 and a frozen mirror would have stopped all logins after about 250. Sessions now write to the mirror's own standard error, in lines that are short enough for a pipe to keep whole.
+
+At first, a session ended if the log refused its record. That shut readers out of a mirror whose log is a file on its own full disk, which had served them before.
+So records of logins now wait in memory. Only a mirror that records statements still refuses.

@@ -9,6 +9,7 @@
 
 #include "pgext/hub_sessions.h"
 #include "pgext/lock_table.h"
+#include "pgext/reader_log.h"
 #include "pgext/shared/shim.h"
 
 namespace pgdiode {
@@ -213,6 +214,7 @@ void RunActivityWorker() {
     report.answered = asked;
     AnnounceChange(report.answered);
     MemoryContextReset(CurrentMemoryContext);
+    WriteDeferredRecords();
   }
   proc_exit(1);  // So it is started again, unless the server is shutting down.
 }

@@ -1,13 +1,12 @@
 #include "pgext/reader_log.h"
 
-#include <poll.h>
-#include <unistd.h>
-
 #include <array>
 #include <climits>
 #include <ctime>
 #include <string_view>
 #include <utility>
+
+#include "pgext/log_sink.h"
 
 // The others need this one first.
 extern "C" {
@@ -38,7 +37,7 @@ namespace {
 enum ReaderLogLevel { kLogNothing, kLogLogins, kLogStatements };
 
 struct {
-  int descriptor = -1;
+  LogSink sink;
   int level = kLogLogins;
   char* node = nullptr;
   emit_log_hook_type previous_hook = nullptr;
@@ -72,18 +71,9 @@ class JsonLine {
   // False, with errno set, if the log refuses it.
   bool Write() {
     Append("}\n");
-    for (std::string_view rest(bytes_.data(), size_); !rest.empty();) {
-      pollfd room{reader_log.descriptor, POLLOUT, 0};
-      const ssize_t written = write(room.fd, rest.data(), rest.size());
-      if (written >= 0) {
-        rest.remove_prefix(written);
-      } else if (errno == EAGAIN) {
-        poll(&room, 1, -1);
-      } else if (errno != EINTR) {
-        return false;
-      }
-    }
-    return true;
+    const std::string_view line(bytes_.data(), size_);
+    // A full disk must not shut readers out, unless the operator has asked for an audit of their statements.
+    return reader_log.sink.Write(line) || (reader_log.level == kLogLogins && reader_log.sink.Defer(line));
   }
 
  private:
@@ -262,7 +252,7 @@ void RecordMessage(ErrorData* message) {
 void StartReaderLog(int descriptor) {
   static constexpr std::array<config_enum_entry, 4> kLevels = {
       {{"none", kLogNothing}, {"logins", kLogLogins}, {"statements", kLogStatements}, {}}};
-  reader_log.descriptor = descriptor;
+  reader_log.sink = LogSink(descriptor);
   DefineCustomEnumVariable("pgdiode.log_readers", "What is recorded of the sessions that begin from now on.",
                            nullptr, &reader_log.level, kLogLogins, kLevels.data(), PGC_SIGHUP,
                            GUC_NO_SHOW_ALL, nullptr, nullptr, nullptr);
@@ -271,6 +261,8 @@ void StartReaderLog(int descriptor) {
   RegisterXactCallback(RecordLogin, nullptr);
   reader_log.previous_hook = std::exchange(emit_log_hook, RecordMessage);
 }
+
+void WriteDeferredRecords() { reader_log.sink.WriteBacklog(); }
 
 const char* AddressOfClient() { return MyProcPort != nullptr ? MyProcPort->remote_host : "[local]"; }
 

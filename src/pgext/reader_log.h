@@ -12,6 +12,9 @@ namespace pgdiode {
 // pgdiode.node. Sessions that come by a Unix-domain socket are not recorded.
 void StartReaderLog(int descriptor);
 
+// Writes the records that the log refused before. Each new record does that too.
+void WriteDeferredRecords();
+
 // As the records give it.
 const char* AddressOfClient();
 

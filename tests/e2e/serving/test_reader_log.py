@@ -7,7 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from steps import lsn_number, records
+from steps import lsn_number, records, set_limit
+
+from lab import wait_for
 
 
 def test_each_login_and_refusal_is_recorded_even_while_the_mirrors_process_is_frozen(start_lab):
@@ -42,7 +44,24 @@ def test_each_login_and_refusal_is_recorded_even_while_the_mirrors_process_is_fr
     assert stranger["person"] == 'x"\n{"event":"forged"}'
 
 
-@pytest.mark.every_version
+@pytest.mark.parametrize("level", ["logins", "statements"])
+def test_nobody_reads_without_a_record_while_the_log_is_full(start_lab, level):
+    lab = start_lab(receivers=1, mirrors=1, config={"mirror": {"log.readers": level}})
+    mirror = lab.historian.mirrors[0]
+    # New sessions inherit a limit on the size of files, and only the log is beyond it.
+    with mirror.log_file.open("a") as log:
+        log.write("padding\n" * (1 << 18))
+    set_limit(lab, mirror.process_titled("startup").ppid(), "fsize", 1 << 20)
+    if level == "statements":
+        with pytest.raises(psycopg.OperationalError, match="could not write to the log of readers"):
+            mirror.connect()
+    else:
+        sessions = [f"[{mirror.value('SELECT pg_backend_pid()')}] reader@postgres" for _ in range(3)]
+        wait_for(
+            lambda: [record["session"] for record in records(mirror)[-3:]] == sessions, "the records", 30
+        )
+
+
 def test_no_statement_is_left_out_and_the_operators_settings_apply(start_lab):
     settings = {
         "log.readers": "statements",
