@@ -28,6 +28,8 @@ auto* XidCounters() {
 }
 
 Datum ParseColumnValue(const FormData_pg_attribute& column, char* text) {
+  // An empty array has no dimension, and an ACL must have one.
+  if (column.atttypid == ACLITEMARRAYOID && strcmp(text, "{}") == 0) return PointerGetDatum(make_empty_acl());
   Oid input = InvalidOid;
   Oid parameter = InvalidOid;
   getTypeInputInfo(column.atttypid, &input, &parameter);

@@ -36,7 +36,8 @@ constexpr const char* kObjects = R"(
     WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relpersistence <> 't'
     UNION ALL
     SELECT 'f', oid, oid::regprocedure::text, pronamespace, proowner, coalesce(proacl, acldefault('f', proowner)),
-      CASE WHEN oid >= 16384 THEN (prosecdef, prosrc, probin, prosqlbody, proconfig)::text END, prosecdef, 0, ''
+      CASE WHEN oid >= 16384 THEN (prosecdef, prosrc, probin, prosqlbody, proconfig)::text END,
+      prosecdef OR prolang IN (SELECT l.oid FROM pg_language l WHERE lanispl AND NOT lanpltrusted), 0, ''
     FROM pg_proc WHERE $1 OR oid >= 16384 OR proacl IS NOT NULL
     UNION ALL
     SELECT 'n', oid, nspname::text, 0, nspowner, coalesce(nspacl, acldefault('n', nspowner)), NULL, false, 0, ''
@@ -116,7 +117,7 @@ Result<CatalogObjects> ReadObjects(Connection& session, BuiltIns built_ins) {
     object.schema = TRY(ParseOid(row[3]));
     object.privileges.owner = row[4];
     object.definition = row[5];
-    (id.kind == ObjectId::kFunction ? object.security_definer : object.is_child) = row[6] == "t";
+    (id.kind == ObjectId::kFunction ? object.privileged : object.is_child) = row[6] == "t";
   }
   for (const Row& row : TRY(session.Query(kPoliciesThatReadTables)))
     objects[TRY(ParseId("r", row[0]))].policy_reads_tables = true;

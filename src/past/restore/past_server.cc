@@ -44,6 +44,8 @@ Result<> PastServer::Start(Options options) {
   config.pgdata = pgdata();
   config.layout = plan_.layout;
   config.role = StandbyConfig::kAudit;
+  config.hub_roles.clear();  // A hub asks for the present.
+  config.node_name += " at " + FormatExactTime(plan_.time);
   PastInstance past{FormatExactTime(plan_.time), [this] { return LayOutFiles(); }};
   if (config.port != 0) {
     rights_.emplace(options.mirror_data_dir);

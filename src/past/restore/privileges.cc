@@ -79,12 +79,15 @@ PrivilegePlan PlanPrivileges(const CatalogObjects& then, const Dependents& depen
         successors.objects.empty() && (id.oid >= kFirstNormalObjectId || id.kind == ObjectId::kLargeObject);
     // A schema holds no rows, and any other function reads with its caller's rights.
     const bool shows_data =
-        id.kind == ObjectId::kRelation || id.kind == ObjectId::kLargeObject || object.security_definer;
+        id.kind == ObjectId::kRelation || id.kind == ObjectId::kLargeObject || object.privileged;
     const bool in_doubt = shows_data && (gone || outdated.contains(id));
 
     Privileges& privileges = plan.privileges[id];
     privileges = successors.exact && !in_doubt ? successors.objects[0]->privileges
                                                : Common(object.privileges, successors);
+    // A function that only some could call may have had power of its own, as one of an extension can.
+    if (gone && id.kind == ObjectId::kFunction)
+      std::erase_if(privileges.grants, [](const Grant& grant) { return !grant.role.empty(); });
     if (!in_doubt || (id.kind == ObjectId::kRelation && allowed.contains(object.name))) continue;
     const bool had_readers = std::ranges::any_of(
         privileges.grants, [&](const Grant& grant) { return grant.role != privileges.owner; });

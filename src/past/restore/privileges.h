@@ -48,7 +48,7 @@ struct CatalogObject {
   // A digest of all else that decides what a reader gets from it: a view's query, a table's row security, or
   // a function's body.
   std::string definition;
-  bool security_definer = false;
+  bool privileged = false;           // A function that is SECURITY DEFINER, or in an untrusted language.
   bool is_child = false;             // A partition, or a table that inherits.
   bool policy_reads_tables = false;  // So its rights are partly in those tables' rows.
 

@@ -72,8 +72,14 @@ TEST_F(PrivilegesTest, ANewDefinitionClosesAllThatUsedTheOldOne) {
   EXPECT_THAT(Plan().closed, ElementsAre("s.t", "s.v"));
   EXPECT_EQ(ReadersOf(kOther), "ab");
   EXPECT_EQ(ReadersOf(kFunction), "ab");
-  then_[kFunction].security_definer = true;
+  then_[kFunction].privileged = true;
   EXPECT_EQ(ReadersOf(kFunction), "");
+}
+
+TEST_F(PrivilegesTest, ADroppedFunctionKeepsOnlyItsGrantToPublic) {
+  then_[kFunction] = Object("s.f()", "a");
+  then_[kFunction].privileges.grants.insert(Grant{});
+  EXPECT_THAT(Plan().privileges[kFunction].grants, ElementsAre(Grant{}));
 }
 
 TEST_F(PrivilegesTest, AnAllowedTableStillLosesWhatIsRevoked) {
