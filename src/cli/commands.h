@@ -27,6 +27,7 @@ Action DeclareLogbook(CLI::App& app);
 Action DeclareMirror(CLI::App& app);
 Action DeclareNamePlant(CLI::App& app);
 Action DeclareOpen(CLI::App& app);
+Action DeclarePast(CLI::App& app);
 Action DeclarePlan(CLI::App& app);
 Action DeclarePrepare(CLI::App& app);
 Action DeclareReceive(CLI::App& app);

@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "mirror/node/mirror_node.h"
+#include "ops/node/past_settings.h"
 
 namespace pgdiode {
 
@@ -12,7 +13,8 @@ Action DeclareMirror(CLI::App& app) {
       return Fail("PostgreSQL does not run as root", "run the mirror as the user that owns its data_dir");
     return RunNodes({Value(path)}, [](const Path& file) -> Result<Launch> {
       const MirrorConfig config = TRY(LoadMirrorConfig(file));
-      return Launch{config, [config] { return StartMirror(config); }};
+      const std::optional<PastConfig> past = TRY(LoadPastConfig(file));
+      return Launch{config, [config, past] { return StartMirror(config, past); }};
     });
   };
 }

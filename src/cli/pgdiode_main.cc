@@ -42,7 +42,8 @@ constexpr std::initializer_list<Subcommand> kSubcommands = {
     {"accept-clock", DeclareAcceptClock,
      "Accept that the plant's clock differs from ours, for all its mirrors"},
     {"name-plant", DeclareNamePlant, "Say which of two plants under one key is the real one"},
-    {"verify", DeclareVerify, "Prove that spools and exports are the plant's signed, unbroken log"},
+    {"past", DeclarePast, "List the times that a mirror's vault can restore, and its size"},
+    {"verify", DeclareVerify, "Prove that spools, exports and vaults are the plant's signed, unbroken log"},
     {"disclose", DeclareDisclose, "Say exactly what leaves the plant (plant side)"},
     {"logbook", DeclareLogbook, "List a node's halts, reseeds, overrides and key changes"},
 };

@@ -18,6 +18,7 @@ struct Options {
   double copy_hours = -1;  // Unless it is given.
   double outage_hours = Seconds(demand.outage) / 3600;
   uint64_t quota_mb = 0;
+  double keep_days = 0;
 };
 
 Result<> Plan(const Options& options) {
@@ -28,6 +29,7 @@ Result<> Plan(const Options& options) {
   if (options.copy_hours >= 0) demand.copy_interval = FromSeconds(options.copy_hours * 3600);
   demand.outage = FromSeconds(options.outage_hours * 3600);
   demand.sender_quota = options.quota_mb << 20;
+  demand.past = FromSeconds(options.keep_days * 86400);
   const LinkBudget link{options.rate_mbit * kMbit, options.loss_percent / 100,
                         FromSeconds(options.burst_ms / 1000), options.link.max_payload};
   fmt::print("{}", ForecastReport(demand, link));
@@ -62,6 +64,8 @@ Action DeclarePlan(CLI::App& app) {
   AddNumber(app, "--quota-mb", o->quota_mb, 16, 1e8, "Or take this spool.quota_mb for the sender")
       ->default_str("")
       ->excludes(outage);
+  AddNumber(app, "--keep-days", o->keep_days, 0, 36500, "Size a vault for this past.keep_days")
+      ->default_str("");
   return [o] { return Plan(*o); };
 }
 

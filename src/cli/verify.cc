@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
+#include "cli/vault_options.h"
 #include "ops/keys/key_file.h"
 
 namespace pgdiode {
@@ -163,6 +164,13 @@ struct Options {
 
 Result<> Run(const Options& options, const std::optional<Interval>& wanted) {
   const KeyFile keys = TRY(KeyFile::Read(options.keys));
+  for (const Path& path : options.paths) {
+    const vault::Store store{&RealDisk(), path, {keys.verifier(), keys.export_keys()}};
+    if (!IsVault(store)) continue;
+    if (options.paths.size() == 1 && !wanted) return VerifyVault(store, options.threads, options.json);
+    return Fail(path.string() + " is a vault, which is verified whole and by itself",
+                "leave out the other paths, --from and --to");
+  }
   std::optional<Progress> progress;
   const Findings findings = TRY(Verify(RealDisk(), options.paths, keys.verifier(), keys.export_keys(),
                                        options.threads, [&](uint64_t done, uint64_t total) {
@@ -194,7 +202,7 @@ Result<> Run(const Options& options, const std::optional<Interval>& wanted) {
 
 Action DeclareVerify(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  app.add_option("paths", options->paths, "Exports, spools or data directories, taken together")
+  app.add_option("paths", options->paths, "Exports, spools or data directories, taken together; or a vault")
       ->required()
       ->type_name("PATH");
   app.add_option("--keys", options->keys, "The auditor's key file, or any other of this historian")

@@ -126,11 +126,17 @@ bool WalReader::TraceBackTo(Lsn from, Branch branch) {
   return traced;
 }
 
-Result<std::pair<WalFeed::Chunk, FrameNotes>> WalReader::Take() {
-  const Frame frame = std::move(frames_.front());
+Frame WalReader::TakeFrame() {
+  Frame frame = std::move(frames_.front());
   frames_.pop_front();
+  next_ = std::min(frame.header().end, until_);
+  return frame;
+}
+
+Result<std::pair<WalFeed::Chunk, FrameNotes>> WalReader::Take() {
+  const Lsn from = next_;
+  const Frame frame = TakeFrame();
   const FrameHeader& header = frame.header();
-  const Lsn from = std::exchange(next_, std::min(header.end, until_));
   Frame::Opened opened = TRY(frame.Open());
   Bytes& bytes = opened.content;
   bytes.resize(next_ - header.start);

@@ -36,6 +36,8 @@ class WalReader {
   bool Buffered(Lsn from) const { return !frames_.empty() && next_ == from; }
   bool Fetch(Lsn from, const Branch& branch, const LiveRuns& runs = {});
   Result<std::pair<WalFeed::Chunk, FrameNotes>> Take();
+  // The same, as the plant signed it. On a branch, the next WAL to ask for is at the frame's end.
+  Frame TakeFrame();
 
  private:
   struct Receiver {

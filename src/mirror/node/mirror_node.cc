@@ -11,6 +11,7 @@
 #include "mirror/node/real_machine.h"
 #include "mirror/node/shared_memory.h"
 #include "mirror/node/transfers.h"
+#include "mirror/node/vault_keeper.h"
 #include "ops/status/freshest.h"
 
 namespace pgdiode {
@@ -38,7 +39,7 @@ class MirrorNode final : public Node {
   MirrorNode(MirrorConfig config, std::stop_source retire)
       : config_(std::move(config)), retire_(std::move(retire)), machine_(config_) {}
 
-  Result<> Start() {
+  Result<> Start(const std::optional<PastConfig>& past) {
     TRY(machine_.CheckPostgres());
     auto memory = OpenBootMemory(config_.name, config_.keys.states.at(0).id, config_.data_dir);
     lifecycle_ = TRY(
@@ -46,7 +47,8 @@ class MirrorNode final : public Node {
                          config_.keys.verifier, config_.max_skew, kQuickReplay, config_.skips_gaps},
                         machine_, memory ? std::move(*memory) : std::make_unique<BootMemory>()));
     lifecycle_->context().troubles.Note("memory of this boot", memory);
-    machine_.Serve(lifecycle_->context());
+    if (past) vault_ = std::make_unique<VaultKeeper>(config_, *past);
+    machine_.Serve(lifecycle_->context(), vault_.get());
     prover_.emplace(config_, *lifecycle_);
     if (config_.channel) {
       server_ = TRY(ChannelServer::Start(*config_.channel, *config_.keys.channel,
@@ -64,6 +66,10 @@ class MirrorNode final : public Node {
     threads_.Start("prove-siblings", std::bind_front(&Prover::CompareWithSiblings, &*prover_));
     threads_.Start("prove-copies", std::bind_front(&Prover::CompareWithCopies, &*prover_));
     threads_.Start("prove-staged", std::bind_front(&Prover::CompareStagedDatabases, &*prover_));
+    if (vault_) {
+      threads_.Start("vault", [this](const std::stop_token& stop) { vault_->Maintain(*lifecycle_, stop); });
+      threads_.Start("vault-scrub", std::bind_front(&VaultKeeper::Scrub, vault_.get()));
+    }
     threads_.Every("certificate", 1s, [this] { NoteFingerprint(); });
     threads_.Start("notes", std::bind_front(&MirrorNode::SaveNotes, this));
     threads_.Every("state", Lifecycle::kTick, [this] { Tick(); });
@@ -84,6 +90,9 @@ class MirrorNode final : public Node {
       retire_.request_stop();
       return {};
     }
+    if (command == VaultKeeper::kSnapshotCommand)
+      return vault_ ? vault_->RequestSnapshot()
+                    : Fail("the mirror keeps no vault yet", "run `pgdiode reload`");
     if (command == kReseedCommand) lifecycle_->Reseed();
     if (command == kCancelReseedCommand) lifecycle_->CancelReseed();
     return StoreCommand([this] { return lifecycle_->WriteNotes(); });
@@ -194,6 +203,7 @@ class MirrorNode final : public Node {
       status["building"] = {{"doing", building->doing},
                             {"bytes", building->bytes},
                             {"estimated_bytes", building->estimated_bytes}};
+    if (vault_) vault_->Describe(status);
     status["receivers_answering"] = outlook.answering;
     status["plant"] = ToJson(outlook.heard, now);
     status_.Set({std::move(status), now});
@@ -202,6 +212,7 @@ class MirrorNode final : public Node {
   const MirrorConfig config_;
   std::stop_source retire_;  // Of StandbyConfig::retire.
   std::atomic<Presence::Phase> phase_by_status_ = Presence::kReturning;
+  std::unique_ptr<VaultKeeper> vault_;  // Outlives the databases whose WAL it stores.
   RealMachine machine_;
   std::unique_ptr<Lifecycle> lifecycle_;
   std::optional<Prover> prover_;
@@ -217,7 +228,7 @@ class MirrorNode final : public Node {
 
 }  // namespace
 
-Result<std::unique_ptr<Node>> StartMirror(const MirrorConfig& config) {
+Result<std::unique_ptr<Node>> StartMirror(const MirrorConfig& config, const std::optional<PastConfig>& past) {
   KeepCodeResident();
   MirrorConfig completed = config;
   if (config.standby.tls.key.empty())
@@ -225,7 +236,7 @@ Result<std::unique_ptr<Node>> StartMirror(const MirrorConfig& config) {
   const std::stop_source retire;
   completed.standby.retire = retire.get_token();
   auto node = std::make_unique<MirrorNode>(std::move(completed), retire);
-  TRY(node->Start());
+  TRY(node->Start(past));
   return node;
 }
 

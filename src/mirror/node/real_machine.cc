@@ -6,6 +6,7 @@
 #include "mirror/node/receivers_wal.h"
 #include "mirror/node/repairs.h"
 #include "mirror/node/transfers.h"
+#include "mirror/node/vault_keeper.h"
 #include "mirror/pull.h"
 #include "postgres/files/stamps.h"
 #include "postgres/standby/process/disk_reserve.h"
@@ -73,6 +74,11 @@ Result<std::unique_ptr<Activity>> RealMachine::Attend(Replica& replica) {
     const int major_version = TRY(ParseInventory(branch.inventory)).version / 10000;
     services->archive =
         TRY(StartArchiveServer(*config_.archive, config_.standby.tls, {branch.layout, major_version, open}));
+  }
+  if (replica.for_readers() && vault_ != nullptr) {
+    services->threads.Start("vault-wal", [this, &replica](const std::stop_token& stop) {
+      vault_->RecordWal(replica, context_->sources, stop);
+    });
   }
   services->threads.Every("disk", 1s, [this, &replica, tip = replica.follower().end().lsn] {
     context_->troubles.Note("keeper", NoteKeeper(replica.directory(), config_.name, tip));

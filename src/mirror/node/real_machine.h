@@ -7,6 +7,8 @@
 
 namespace pgdiode {
 
+class VaultKeeper;
+
 // This machine's threads, sockets, clocks and PostgreSQL, for a mirror's lifecycle.
 class RealMachine final : public Machine {
  public:
@@ -14,8 +16,11 @@ class RealMachine final : public Machine {
 
   // Mistakes that would otherwise show only once a base copy had come.
   Result<> CheckPostgres() const;
-  // Call before the lifecycle's first step.
-  void Serve(const MirrorContext& context) { context_ = &context; }
+  // Call before the lifecycle's first step. `vault` may be null.
+  void Serve(const MirrorContext& context, VaultKeeper* vault) {
+    context_ = &context;
+    vault_ = vault;
+  }
   const Siblings& siblings() const { return siblings_; }
 
   Instant now() const override { return Now(); }
@@ -45,6 +50,7 @@ class RealMachine final : public Machine {
   const MirrorConfig& config_;
   Siblings siblings_{config_.siblings, *config_.keys.channel};
   const MirrorContext* context_ = nullptr;
+  VaultKeeper* vault_ = nullptr;
   Assembly assembly_;
 };
 

@@ -240,6 +240,17 @@ std::optional<CopyForecast> ForecastCopies(const Demand& demand, const LinkBudge
                       FromSeconds(link_seconds / std::max(1 - lag->load, kLeastCopyShare))};
 }
 
+VaultForecast ForecastVault(const Demand& demand) {
+  constexpr double kSnapshotsPerWal = 1.3;
+  constexpr Duration kWeek = 7 * 24h;
+  const double packed_rate = demand.wal_bytes_per_second / demand.packing;
+  const Duration interval = CopyInterval(demand);
+  // WAL is kept from the newest copy on, and snapshots build on the first. One more copy may be arriving.
+  const int weekly = interval > 0s ? static_cast<int>(demand.past / std::max(interval, kWeek)) : 0;
+  return {packed_rate * Seconds(std::max(demand.past, interval)),
+          packed_rate * kSnapshotsPerWal * Seconds(demand.past), interval > 0s ? weekly + 3 : 1};
+}
+
 DiskForecast ForecastDisks(const Demand& demand, const LinkBudget& link) {
   const double rate = SpooledRate(demand, link);
   const double reach = static_cast<double>(Repairer::BlendReach(kAmpleQuota)) / kAmpleQuota;

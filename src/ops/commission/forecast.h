@@ -22,6 +22,7 @@ struct Demand {
   std::optional<Duration> copy_interval;  // As in CopySchedule.
   Duration outage = 8h;                   // To size the sender's spool for,
   uint64_t sender_quota = 0;              // unless this is given.
+  Duration past{};                        // That a vault is to keep.
 };
 
 // The link's part of a commit's lag.
@@ -57,6 +58,14 @@ struct DiskForecast {
   Duration longest_outage{};  // That is repaired before the sender's blends leave it behind.
 };
 DiskForecast ForecastDisks(const Demand& demand, const LinkBudget& link);
+
+// A vault at its largest.
+struct VaultForecast {
+  double wal_bytes = 0;
+  double snapshot_bytes = 0;
+  int copies = 0;  // Of the whole database, packed.
+};
+VaultForecast ForecastVault(const Demand& demand);
 
 struct CopyForecast {
   Duration interval{};    // Zero for never.

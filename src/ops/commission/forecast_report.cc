@@ -81,6 +81,21 @@ std::string CopySection(const Demand& demand, const LinkBudget& link) {
          "\n";
 }
 
+std::string VaultSection(const Demand& demand) {
+  if (demand.past == 0s) return "";
+  const VaultForecast vault = ForecastVault(demand);
+  const double copy_bytes = vault.copies * demand.database_bytes / demand.copy_packing;
+  return "The vault\n" +
+         Line("WAL",
+              FormatBytes(vault.wal_bytes) +
+                  (demand.copy_interval == 0s ? ", and it grows until another base copy is sent" : "")) +
+         Line("Snapshots", FormatBytes(vault.snapshot_bytes)) +
+         Line("In all", FormatBytes(vault.wal_bytes + vault.snapshot_bytes + copy_bytes) +
+                            fmt::format(", {} {} base cop{}", copy_bytes > 0 ? "with" : "and", vault.copies,
+                                        vault.copies == 1 ? "y" : "ies")) +
+         "\n";
+}
+
 std::string LinkSection(const Demand& demand, const LinkBudget& link) {
   const std::map<Repair, double> rates = LeastRates(demand, link);
   const auto least = [&](const char* name, Repair level) {
@@ -96,9 +111,9 @@ std::string LinkSection(const Demand& demand, const LinkBudget& link) {
 
 std::string ForecastReport(const Demand& demand, const LinkBudget& link) {
   const DiskForecast disks = ForecastDisks(demand, link);
-  return fmt::format("{}\n{}\n{}\n{}{}", LagSection(demand, link),
+  return fmt::format("{}\n{}\n{}\n{}{}{}", LagSection(demand, link),
                      OutageSection(demand, link, disks.longest_outage), DiskSection(demand, link, disks),
-                     CopySection(demand, link), LinkSection(demand, link));
+                     CopySection(demand, link), VaultSection(demand), LinkSection(demand, link));
 }
 
 }  // namespace pgdiode

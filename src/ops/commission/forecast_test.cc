@@ -46,6 +46,14 @@ TEST(Forecast, ALinkThatIsTooSlowIsCalledSo) {
   EXPECT_THAT(report, HasSubstr("an outage may not heal"));
 }
 
+TEST(Forecast, AVaultHoldsItsWindowAndAllWalSinceTheNewestCopy) {
+  Demand demand{.wal_bytes_per_second = 7e6, .database_bytes = 1e11, .past = 35 * 24h};
+  EXPECT_DOUBLE_EQ(ForecastVault(demand).wal_bytes, 35 * 86400e6);
+  EXPECT_THAT(ForecastReport(demand, {}), HasSubstr("with 8 base copies"));
+  demand.copy_interval = 70 * 24h;
+  EXPECT_DOUBLE_EQ(ForecastVault(demand).wal_bytes, 70 * 86400e6);
+}
+
 TEST(Forecast, TheEndsOfEveryRangeGiveAnAnswer) {
   for (const double wal : {1e3, 2e9}) {
     for (const LinkBudget& link : {LinkBudget{kLeastMbit * kMbit, 0, 0s, kMostPayload},

@@ -23,6 +23,7 @@ void Keys::Replace(const Keys& other) const {
   if (signer) signer->Replace(*other.signer);
   if (link) link->Replace(*other.link);
   if (channel) channel->Replace(*other.channel);
+  exports.Replace(other.exports);
 }
 
 Result<Keys> LoadKeys(const Path& path) {
@@ -39,7 +40,8 @@ Result<Keys> LoadKeys(const Path& path) {
   Keys keys{.role = static_cast<Role>(file.holder),
             .verifier = file.verifier(),
             .file = path,
-            .states = file.States()};
+            .states = file.States(),
+            .exports = file.export_keys()};
   if (const PlantKey* current = file.Signing()) {
     keys.signer.emplace(file.historian, *current->signing,
                         std::vector<Verifier::Key>(file.plant.begin(), file.plant.end()));

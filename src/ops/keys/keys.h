@@ -18,7 +18,8 @@ struct Keys {
   std::optional<KeyRing> link;     // Seals packets: the sender and receivers.
   std::optional<KeyRing> channel;  // Receivers and mirrors.
   Path file;
-  std::vector<KeyState> states;  // As they were when the file was read.
+  std::vector<KeyState> states;            // As they were when the file was read.
+  KeyRing exports{std::vector<Secret>()};  // Seals a mirror's vault.
 
   // Puts `other`'s keys in place of these, everywhere. It must be of the same role.
   void Replace(const Keys& other) const;

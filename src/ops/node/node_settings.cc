@@ -132,6 +132,14 @@ const SettingList& MirrorSettingList() {
        "For [`pg_receivewal`](readers.md#archiving-with-pg_receivewal)"},
       {"archive.clients", setting::File{}, Unset{"required with that"},
        "A file of the certificates that may archive. A change to it takes effect at once"},
+      {"past.keep_days", setting::Number{0.00001, 36500}, Unset{},
+       "Keeps [a vault](vault.md), from which any moment of so many days can be restored"},
+      {"past.directory", setting::File{}, Unset{"`vault` in `data_dir`"},
+       "The vault's directory, which no other mirror may share"},
+      {"past.max_gb", setting::Number{0.001, 1e9}, Unset{},
+       "The size at which the vault [counts as full](vault.md#room)"},
+      {"past.snapshot_minutes", setting::Number{0.01, 1440}, 15.0,
+       "Between snapshots. Fewer of them take less room, and make a restore replay more"},
   };
   return settings;
 }

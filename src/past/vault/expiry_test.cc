@@ -46,18 +46,6 @@ struct KeptVault {
     CHECK(Scrub(store, {.found = [&](const Error& error, DataId) { found.push_back(error.message); }}));
     return found;
   }
-  std::vector<Path> Files() {
-    std::vector<Path> files;
-    for (std::vector<Path> pending{store.directory}; !pending.empty();) {
-      const Path path = pending.back();
-      pending.pop_back();
-      const auto names = disk.List(path);
-      if (!names) files.push_back(path);
-      for (const std::string& name : names.value_or(std::vector<std::string>()))
-        pending.push_back(path / name);
-    }
-    return files;
-  }
 
   MemoryDisk disk;
   Store store = TestStore(disk);
@@ -222,7 +210,7 @@ TEST(VaultFaultTest, EachDamagedOrMissingFileIsNamedAndNeverServed) {
   vault.Days(2);
   ASSERT_TRUE(vault.writer->Close(vault.plant.keeper));
   const MemoryDisk::Image sound = vault.disk.Snapshot();
-  const std::vector<Path> files = vault.Files();
+  const std::vector<Path> files = FilesUnder(vault.disk, vault.store.directory);
   std::mt19937_64 random(1);
   size_t failed = 0;
   for (size_t index = 0; index < files.size(); ++index) {

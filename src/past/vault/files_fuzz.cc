@@ -16,10 +16,7 @@ struct Sample {
     CHECK(plant.Record(*writer) && plant.SendCopy(period) && writer->Close(plant.keeper));
     plant.Work(2);
     CHECK(plant.Record(*writer) && plant.TakeSnapshot(period));
-    for (const std::string& directory : {VolumeName(0), {"contexts"}, {"snapshots"}, {"data"}}) {
-      const std::vector<std::string> names = disk.List(period.PathOf(directory)).value();
-      for (const std::string& name : names) files.push_back(period.PathOf(directory) / name);
-    }
+    files = FilesUnder(disk, store.directory);
     image = disk.Snapshot();
   }
 

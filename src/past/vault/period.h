@@ -14,6 +14,8 @@ struct Store {
   VaultKeys keys;
   // If set, it is asked before so many bytes are written, and may refuse.
   std::function<Result<>(uint64_t)> reserve;
+  // If set, it is told of each finished file, by its path within the vault.
+  std::function<void(const std::string& name, const Sha256::Value& sum)> finished;
 };
 
 using DataId = uint64_t;  // Names a data file. It is random, so a name never has two contents.

@@ -93,6 +93,7 @@ Result<> SealedWriter::Append(ByteView bytes) {
   if (store_.reserve) TRY(store_.reserve(bytes.size()));
   TRY(file->Write(size_, bytes));
   size_ += bytes.size();
+  if (store_.finished) sum_.Add(bytes);
   file_ = std::move(file);
   return {};
 }
@@ -114,7 +115,9 @@ Result<> SealedWriter::Finish(ByteView trailer) {
   TRY(Append(end));
   TRY(file_->Sync());
   TRY(store_.disk->Rename(draft_, path_));
-  return store_.disk->SyncDirectory(path_.parent_path());
+  TRY(store_.disk->SyncDirectory(path_.parent_path()));
+  if (store_.finished) store_.finished(path_.lexically_relative(store_.directory), sum_.value());
+  return {};
 }
 
 Result<SealedReader> SealedReader::Open(const Period& period, const std::string& name, const char* suffix) {

@@ -40,6 +40,7 @@ class SealedWriter {
   Secret key_;
   std::shared_ptr<File> file_;
   uint32_t size_ = 0;
+  Sha256 sum_;
   bool name_synced_ = false;
 };
 

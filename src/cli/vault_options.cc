@@ -1,0 +1,88 @@
+#include "cli/vault_options.h"
+
+#include "base/units.h"
+#include "ops/node/config.h"
+#include "ops/node/past_settings.h"
+#include "past/vault/expiry.h"
+
+namespace pgdiode {
+namespace {
+
+// Both times, as they are printed, can be restored.
+Json ToJson(const VaultSpan& span) {
+  return {{"from", FormatTime(std::min(span.from + 999us, span.to))},
+          {"to", FormatTime(span.to)},
+          {"from_lsn", FormatLsn(span.from_lsn)},
+          {"to_lsn", FormatLsn(span.to_lsn)}};
+}
+
+}  // namespace
+
+VaultOptions::VaultOptions(CLI::App& app, CLI::Option* config)
+    : config_(config->required(false)),
+      directory_(app.add_option("--vault", "A vault or a copy of one, in place of --config")
+                     ->type_name("DIR")
+                     ->excludes(config)),
+      keys_(app.add_option("--keys", "With --vault: the mirror's key file, or any other of this historian")
+                ->type_name("FILE")
+                ->needs(directory_)) {
+  directory_->needs(keys_);
+}
+
+Result<vault::Store> VaultOptions::Open() const {
+  if (names_a_copy()) {
+    const KeyFile keys = TRY(KeyFile::Read(Value(keys_)));
+    vault::Store store{&RealDisk(), Value(directory_), {keys.verifier(), keys.export_keys()}};
+    TRY(RealDisk().List(store.directory));
+    if (!IsVault(store)) return Fail(store.directory.string() + " holds no vault");
+    return store;
+  }
+  if (config_->empty()) throw CLI::RequiredError("--config or --vault");
+  const MirrorConfig config = TRY(LoadMirrorConfig(Value(config_)));
+  const std::optional<PastConfig> past = TRY(LoadPastConfig(Value(config_)));
+  if (!past) return Fail("this mirror keeps no vault", "set past.keep_days");
+  return vault::Store{&RealDisk(), past->directory, {config.keys.verifier, config.keys.exports}};
+}
+
+bool IsVault(const vault::Store& store) {
+  if (!store.disk->List(store.directory)) return false;
+  const auto periods = vault::Period::List(store);
+  return !periods || !periods->empty() || store.disk->Exists(store.directory / vault::kLockName);
+}
+
+Result<Json> DescribeVault(const vault::Store& store) {
+  const auto spans = TRY(TRY(Vault::Open(*store.disk, store.directory, store.keys))->Spans());
+  Json periods = Json::array();
+  uint64_t total = 0;
+  for (const vault::Period& period : TRY(vault::Period::List(store))) {
+    const uint64_t bytes = TRY(vault::PeriodBytes(period));
+    total += bytes;
+    const std::vector<SnapshotId> snapshots = TRY(period.Snapshots());
+    const auto copies = std::ranges::count(snapshots, true, &SnapshotId::signed_copy);
+    Json& json = periods.emplace_back(Json{{"period", period.number()},
+                                           {"bytes", bytes},
+                                           {"snapshots", std::ssize(snapshots) - copies},
+                                           {"signed_copies", copies},
+                                           {"spans", Json::array()}});
+    for (const VaultSpan& span : spans) {
+      if (span.period == period.number()) json["spans"].push_back(ToJson(span));
+    }
+  }
+  return Json{{"historian", store.keys.verifier.historian()}, {"bytes", total}, {"periods", periods}};
+}
+
+void PrintPeriods(const Json& description) {
+  fmt::print("The vault of historian \"{}\" holds {}.\n", TextAt(description, "historian"),
+             FormatBytes(description["bytes"]));
+  for (const Json& period : description["periods"]) {
+    fmt::print("Period {}: {}, snapshots: {}, signed base copies: {}\n", period["period"].dump(),
+               FormatBytes(period["bytes"]), period["snapshots"].dump(), period["signed_copies"].dump());
+    for (const Json& span : period["spans"]) {
+      fmt::print("  {} to {}  ({} to {})\n", TextAt(span, "from"), TextAt(span, "to"),
+                 TextAt(span, "from_lsn"), TextAt(span, "to_lsn"));
+    }
+    if (period["spans"].empty()) fmt::print("  No time in it can be restored.\n");
+  }
+}
+
+}  // namespace pgdiode

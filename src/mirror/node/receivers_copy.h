@@ -1,0 +1,43 @@
+// Reads the plant's newest base copy from the receivers, as the frames that the plant signed.
+#pragma once
+
+#include <deque>
+
+#include "link/channel/client.h"
+#include "mirror/sources.h"
+#include "ops/node/config.h"
+#include "past/vault/signed_copy.h"
+
+namespace pgdiode {
+
+// For one thread.
+class ReceiversCopy {
+ public:
+  // Null unless the receivers hold all of a copy of that cluster which is no patch.
+  static const RunSummary* Newest(const Outlook& outlook, uint64_t system_id);
+
+  ReceiversCopy(const MirrorConfig& config, const Outlook& outlook, RunSummary copy,
+                const std::stop_token& stop);
+
+  struct Facts {
+    Lsn start = 0;
+    Lsn consistent_at = 0;
+    RunId log_run = 0;  // Whose WAL makes it consistent.
+    std::string inventory;
+  };
+  // From its first and last frames.
+  Result<Facts> ReadFacts();
+  Result<vault::NewSnapshot> Store(const vault::Period& period,
+                                   const vault::SnapshotWriter::Options& options);
+
+ private:
+  // The first holds that position, and is the plant's.
+  Result<std::vector<Frame>> Fetch(RunId run, uint64_t position, uint64_t until);
+
+  const Verifier verifier_;
+  const RunSummary copy_;
+  std::vector<vault::SignedCopyWriter::Pass> passes_;
+  std::deque<ReceiverClient> receivers_;  // The last that helped comes first.
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,355 @@
+#include "mirror/node/vault_keeper.h"
+
+#include "base/units.h"
+#include "mirror/node/receivers_copy.h"
+#include "mirror/node/vault_recorder.h"
+#include "mirror/node/vault_snapshot.h"
+#include "past/vault/period_wal.h"
+#include "past/vault/schedule.h"
+#include "past/vault/scrub.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kBetweenSteps = 500ms;
+constexpr Duration kBetweenExpiries = 10min;
+constexpr Duration kRetry = 1min;
+constexpr int kRestPerFailure = 5;  // Work that fails gets a sixth of the time.
+constexpr uint64_t kLeastRoom = 1 << 20;
+// A scrub reads this fast, or as fast as it must to finish within kLongestScrub.
+constexpr double kScrubBytesPerSecond = 20e6;
+constexpr Duration kLongestScrub = 7 * 24h;
+
+Json Milliseconds(const std::optional<WallTime>& time) {
+  return time ? Json(time->time_since_epoch() / 1ms) : Json();
+}
+
+}  // namespace
+
+VaultKeeper::VaultKeeper(const MirrorConfig& config, PastConfig past)
+    : config_(config),
+      past_(std::move(past)),
+      space_(past_),
+      sums_(config.data_dir, *config.logbook),
+      store_{&RealDisk(),
+             past_.directory,
+             {config.keys.verifier, config.keys.exports},
+             std::bind_front(&vault::Space::Reserve, &space_),
+             [this](const std::string& name, const Sha256::Value& sum) {
+               troubles_.Note("the vault's files are not listed", sums_.Add(name, sum));
+             }},
+      expiry_(store_) {
+  std::ignore = RealDisk().Remove(config.data_dir / kOutcomeName);  // Nobody will answer an earlier request.
+}
+
+Result<> VaultKeeper::Open() {
+  return lock_.With([&](std::shared_ptr<File>& held) -> Result<> {
+    if (held && RealDisk().Exists(past_.directory / vault::kLockName)) return {};
+    held.reset();
+    TRY(RealDisk().MakeDirectories(past_.directory));
+    const auto lock = TRY(RealDisk().Open(past_.directory / vault::kLockName, Disk::Mode::kWrite));
+    if (!TRY(lock->TryLock(File::Lock::kExclusive))) {
+      return Fail("another mirror keeps its vault in " + past_.directory.string(),
+                  "give each mirror a past.directory of its own");
+    }
+    Duration age{};
+    uint64_t bytes = 0;
+    for (const vault::Period& period : TRY(vault::Period::List(store_))) {
+      age = std::max(age, TRY(vault::PeriodWal::Open(period))->total().value_or(vault::WalSummary()).age);
+      bytes += TRY(vault::PeriodBytes(period));
+    }
+    born_ = Now() - age;
+    space_.Set(bytes);
+    held = lock;
+    return {};
+  });
+}
+
+void VaultKeeper::RecordWal(Replica& replica, const Sources& sources, const std::stop_token& stop) {
+  // Until then, its WAL may be of a history that the plant has left.
+  while (!replica.admitting()) {
+    if (!Sleep(50ms, stop)) return;
+  }
+  const std::lock_guard one_at_a_time(recorder_);
+  VaultRecorder recorder(config_, store_, replica, stop);
+  const WalLayout layout = replica.follower().branch().layout;
+  const auto step = [&]() -> Result<bool> {
+    TRY(Open());
+    TRY(space_.Check(kLeastRoom));
+    return recorder.Step(sources.outlook(Now()), now());
+  };
+  // The step after a stop request takes what the database has gained since the last.
+  for (bool last = false; !last;) {
+    last = stop.stop_requested();
+    const Instant began = Now();
+    const Result<bool> caught_up = step();
+    const uint64_t room = space_.room();
+    if (!stop.stop_requested()) troubles_.Note("no WAL is stored in the vault", caught_up);
+    state_.With([&](State& state) {
+      state.room = room;
+      state.full.reset();
+      if (!caught_up && caught_up.error().code == kDiskFull) state.full = caught_up.error();
+      const vault::WalWriter* writer = recorder.writer();
+      if (writer == nullptr) return state.recording.reset();
+      if (!state.recording) changed_.Notify();
+      state.recording = {&replica, writer->period(), layout, writer->record_end(), writer->latest_time()};
+      if (caught_up.value_or(false)) state.caught_up_at = began;
+    });
+    if (!caught_up) Sleep(1s + (Now() - began) * kRestPerFailure, stop);
+    if (caught_up.value_or(false)) Sleep(kBetweenSteps, stop);
+  }
+  state_.With([](State& state) { state.recording.reset(); });
+  std::ignore = recorder.Close(now());  // The next start finishes the file otherwise.
+}
+
+void VaultKeeper::Maintain(Lifecycle& lifecycle, const std::stop_token& stop) {
+  Instant next_survey;
+  Instant next_note;
+  for (Instant next_expiry; !stop.stop_requested();) {
+    if (Now() >= next_note) {
+      troubles_.Note("the list of the vault's files is not read", sums_.NoteInLogbook());
+      next_note = Now() + 24h;
+    }
+    const uint64_t seen = changed_.count();
+    const State state = state_.Get();
+    const std::optional<Recording>& recording = state.recording;
+    const bool unsurveyed = recording && (recording->period.name() != state.surveyed ||
+                                          (state.snapshot && !state.until && recording->until != WallTime()));
+    if (Now() >= next_expiry || (unsurveyed && Now() >= next_survey)) {
+      const Instant began = Now();
+      const bool done = troubles_.Note("the vault is not expired", Expire());
+      next_expiry = Now() + std::min(done ? kBetweenExpiries : kRetry, past_.keep / 4);
+      next_survey = Now() + (Now() - began) * kRestPerFailure;
+    }
+    bool copy_waits = false;
+    if (recording && Now() >= next_copy_) {
+      const Instant began = Now();
+      const Result<bool> settled = StoreCopy(*recording, lifecycle.context().sources.outlook(began), stop);
+      if (stop.stop_requested()) return;
+      if (!troubles_.Note("the plant's base copy is not stored in the vault", settled)) {
+        next_copy_ = Now() + kRetry + (Now() - began) * kRestPerFailure;
+        next_expiry = {};
+      }
+      copy_waits = !settled.value_or(true);
+    }
+    // A first snapshot shares the copy's pages.
+    if ((!copy_waits || state.snapshot) && SnapshotIfDue(lifecycle, stop)) next_expiry = {};
+    if (Now() < next_expiry) changed_.Wait(seen, Now() + kBetweenSteps, stop);
+  }
+}
+
+Result<> VaultKeeper::Expire() {
+  TRY(Open());
+  Result<> expired = expiry_.Run(now().age - past_.keep);
+  TRY(Survey());
+  return expired;
+}
+
+Result<> VaultKeeper::Survey() {
+  const std::vector<vault::Period> periods = TRY(vault::Period::List(store_));
+  uint64_t bytes = 0;
+  for (const vault::Period& period : periods) bytes += TRY(vault::PeriodBytes(period));
+  space_.Set(bytes);
+  if (periods.empty()) return {};
+  const vault::Period& last = periods.back();
+  std::optional<Newest> snapshot;
+  std::optional<SnapshotId> signed_copy;
+  for (const SnapshotId& id : TRY(last.Snapshots())) {
+    snapshot = {id};
+    if (id.signed_copy) signed_copy = id;
+  }
+  // One that is damaged counts as old.
+  if (snapshot)
+    snapshot->age = vault::SnapshotSummary::Load(last, snapshot->id).value_or(vault::SnapshotSummary()).age;
+  state_.With([&](State& state) {
+    state.surveyed = last.name();
+    state.snapshot = snapshot;
+    state.signed_copy = signed_copy;
+    if (!snapshot) state.until.reset();
+  });
+  const auto spans = TRY(TRY(Vault::Open(RealDisk(), past_.directory, store_.keys))->Spans());
+  state_.With([&](State& state) {
+    state.from = spans.empty() ? std::nullopt : std::optional(spans.front().from + 999us);
+    const bool current = !spans.empty() && spans.back().period == last.number();
+    state.until = current ? std::optional(spans.back().to) : std::nullopt;
+  });
+  return {};
+}
+
+vault::SnapshotWriter::Options VaultKeeper::WriterOptions() const {
+  vault::SnapshotWriter::Options options{now().age};
+  for (const auto& [text, id] : state_.Get().damage) options.damaged.insert(id);
+  return options;
+}
+
+Result<bool> VaultKeeper::StoreCopy(const Recording& recording, const Outlook& outlook,
+                                    const std::stop_token& stop) {
+  const vault::Period& period = recording.period;
+  const RunSummary* newest = ReceiversCopy::Newest(outlook, recording.layout.system_id);
+  if (newest == nullptr || judged_copy_ == std::pair(period.name(), newest->run)) return true;
+  const auto is_as_new = [&](const SnapshotId& id) {
+    return id.signed_copy && id.start >= newest->facts.log_start;
+  };
+  if (std::ranges::none_of(TRY(period.Snapshots()), is_as_new)) {
+    if (recording.end < newest->facts.log_start) return false;
+    ReceiversCopy copy(config_, outlook, *newest, stop);
+    const ReceiversCopy::Facts facts = TRY(copy.ReadFacts());
+    if (recording.end < facts.consistent_at) return false;
+    const auto wal = TRY(vault::PeriodWal::Open(period));
+    if (ReachFrom(wal->held(), recording.layout.SegmentStart(facts.start)) >= facts.consistent_at &&
+        TRY(wal->SharesHistory(facts.log_run, facts.consistent_at))) {
+      TRY(Publish(recording, TRY(copy.Store(period, WriterOptions()))));
+    }
+  }
+  judged_copy_ = {period.name(), newest->run};
+  return true;
+}
+
+bool VaultKeeper::SnapshotIfDue(Lifecycle& lifecycle, const std::stop_token& stop) {
+  const State state = state_.Get();
+  const bool requested = state.requests != answered_;
+  const bool ready = state.recording && state.recording->period.name() == state.surveyed;
+  const auto is_due = [&] {
+    if (!state.snapshot || state.healing) return true;
+    const Lsn since = std::min(state.snapshot->id.consistent_at, state.recording->end);
+    return vault::SnapshotIsDue(past_, now().age - state.snapshot->age, state.recording->end - since);
+  };
+  if (!requested && !(ready && Now() >= next_snapshot_ && is_due())) return false;
+  const Result<Replica::Loan> loan = lifecycle.Lend();
+  if (!ready || !loan || &loan->replica != state.recording->replica) {
+    // A request outlasts the moments in which a mirror opens.
+    if (requested && (state.full || Now() - state.requested_at > kRetry))
+      Answer(state.requests,
+             Fail(state.full.value_or(Error{"the mirror is not open, or is storing no WAL"})));
+    return false;
+  }
+  const Instant began = Now();
+  const Result<std::string> outcome = TakeSnapshot(*loan, state, stop);
+  if (requested) Answer(state.requests, outcome);
+  // A restart of the standby ends a snapshot, and is no trouble of the vault's.
+  if (outcome || std::exchange(snapshot_failed_, true) || outcome.error().code == kDiskFull)
+    troubles_.Note("no snapshot is stored in the vault", outcome);
+  snapshot_failed_ = !outcome;
+  const Duration pause =
+      std::min(state.snapshot ? kRetry : 5s, std::min(past_.between_snapshots, past_.keep / 4));
+  next_snapshot_ = Now() + pause + (outcome ? 0s : (Now() - began) * kRestPerFailure);
+  return !outcome;
+}
+
+Result<std::string> VaultKeeper::TakeSnapshot(const Replica::Loan& loan, const State& state,
+                                              const std::stop_token& stop) {
+  std::stop_source either;
+  const std::stop_callback on_stop(stop, [&] { either.request_stop(); });
+  const std::stop_callback on_recall(loan.recalled, [&] { either.request_stop(); });
+  TRY(space_.Check(kLeastRoom));
+  const vault::Period& period = state.recording->period;
+  const SnapshotId last = state.snapshot && !state.healing ? state.snapshot->id : SnapshotId();
+  const Lsn after = last.signed_copy ? last.consistent_at - 1 : last.start;
+  const vault::SnapshotWriter::Options options = WriterOptions();
+  const auto snapshot = TRY(SnapshotStandby(loan.replica, period, after, options, either.get_token()));
+  const bool repeats = snapshot && RealDisk().Exists(period.PathOf(vault::SnapshotName(snapshot->id)));
+  state_.With([&](State& latest) { latest.healing &= latest.damage != state.damage; });
+  if (!snapshot || repeats)
+    return "The last snapshot is of the plant's latest checkpoint, so none is needed.";
+  for (;;) {
+    const std::optional<Recording> recording = state_.Get().recording;
+    if (!recording || recording->period.name() != period.name()) return Fail("its WAL could not be stored");
+    if (recording->end >= snapshot->id.consistent_at) break;
+    TRY(space_.Check(kLeastRoom));
+    if (!Sleep(50ms, either.get_token())) return Fail("stopping");
+  }
+  TRY(Publish(*state.recording, *snapshot));
+  return fmt::format("The vault has a snapshot for the moments from {} on.",
+                     FormatLsn(snapshot->id.consistent_at));
+}
+
+Result<> VaultKeeper::Publish(const Recording& recording, const vault::NewSnapshot& snapshot) {
+  TRY(snapshot.snapshot.Publish(recording.period, snapshot.id));
+  spdlog::info("the vault has stored {} of {}",
+               snapshot.id.signed_copy ? "the plant's base copy" : "a snapshot",
+               FormatLsn(snapshot.id.start));
+  return Survey();
+}
+
+Result<> VaultKeeper::RequestSnapshot() {
+  const std::lock_guard lock(outcome_);
+  if (!RealDisk().ReplaceFile(config_.data_dir / kOutcomeName, ""))
+    return Fail("the mirror cannot write to its data_dir", "check its disk");
+  state_.With([](State& state) {
+    ++state.requests;
+    state.requested_at = Now();
+  });
+  changed_.Notify();
+  return {};
+}
+
+// A request that came meanwhile needs a snapshot of its own, whose outcome then answers both.
+void VaultKeeper::Answer(uint64_t requests, const Result<std::string>& outcome) {
+  const std::lock_guard lock(outcome_);
+  answered_ = requests;
+  if (state_.Get().requests != requests) return;
+  const Json answer = outcome ? Json{{"done", *outcome}}
+                              : Json{{"error", outcome.error().message}, {"hint", outcome.error().hint}};
+  const Path path = config_.data_dir / kOutcomeName;
+  if (!RealDisk().ReplaceFile(path, Dump(answer))) std::ignore = RealDisk().Remove(path);
+}
+
+void VaultKeeper::Scrub(const std::stop_token& stop) {
+  while (Sleep(config_.standby.scrub_within, stop)) {
+    const Result<> outcome = ScrubOnce(stop);
+    if (!stop.stop_requested()) troubles_.Note("the vault is not scrubbed", outcome);
+  }
+}
+
+Result<> VaultKeeper::ScrubOnce(const std::stop_token& stop) {
+  TRY(Open());
+  const double rate =
+      std::max(kScrubBytesPerSecond, static_cast<double>(space_.used()) / Seconds(kLongestScrub));
+  std::map<std::string, vault::DataId> damage;
+  vault::ScrubOptions options;
+  options.pace = [&, due = Now()](uint64_t bytes) mutable {
+    due = std::max(due, Now() - 1s) + FromSeconds(static_cast<double>(bytes) / rate);
+    return due - Now() > 10ms ? Sleep(due - Now(), stop) : !stop.stop_requested();
+  };
+  options.found = [&](const Error& error, vault::DataId data) {
+    damage[error.Text()] = data;
+    state_.With([&](State& state) {
+      if (!state.damage.emplace(error.Text(), data).second) return;
+      state.healing = true;
+      spdlog::error("{}", error.Text());
+      config_.logbook->Note("vault", error.message);
+    });
+  };
+  TRY(vault::Scrub(store_, options));
+  state_.With([&](State& state) {
+    state.damage = damage;
+    state.scrubbed_at = Now();
+  });
+  return {};
+}
+
+void VaultKeeper::Describe(Json& status) const {
+  const State state = state_.Get();
+  const bool growing = state.until && state.recording && state.recording->period.name() == state.surveyed;
+  status["past"] = {
+      {"bytes", space_.used()},
+      {"room_bytes", state.room},
+      {"full", state.full.has_value()},
+      {"from_ms", Milliseconds(state.from)},
+      {"until_ms", Milliseconds(growing ? state.recording->until : state.until)},
+      {"stored_lsn", state.recording ? Json(FormatLsn(state.recording->end)) : Json()},
+      {"behind_seconds", Seconds(Now() - state.caught_up_at)},
+      {"snapshot_lsn", state.snapshot ? Json(FormatLsn(state.snapshot->id.start)) : Json()},
+      {"snapshot_seconds_ago", state.snapshot ? Json(Seconds(now().age - state.snapshot->age)) : Json()},
+      {"signed_copy_lsn", state.signed_copy ? Json(FormatLsn(state.signed_copy->start)) : Json()},
+      {"damaged_files", state.damage.size()},
+      {"scrubbed_seconds_ago", state.scrubbed_at ? Json(Seconds(Now() - *state.scrubbed_at)) : Json()}};
+  const auto warn = [&](const std::string& text) { status["warnings"].push_back(text); };
+  if (const std::string text = troubles_.Text(); !text.empty()) warn(text);
+  if (state.recording && !state.full && state.room < space_.used() / 10)
+    warn("the vault is over 90% full. Hint: give it more room, or lower past.keep_days");
+  if (!state.damage.empty())
+    warn(state.damage.begin()->first + (state.damage.size() > 1 ? ". `pgdiode verify` lists others" : ""));
+}
+
+}  // namespace pgdiode

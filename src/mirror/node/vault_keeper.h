@@ -1,0 +1,102 @@
+#pragma once
+
+#include "base/text/json.h"
+#include "mirror/lifecycle.h"
+#include "mirror/node/vault_sums.h"
+#include "ops/node/config.h"
+#include "past/vault/expiry.h"
+#include "past/vault/signed_copy.h"
+#include "past/vault/space.h"
+#include "past/vault/wal_writer.h"
+
+namespace pgdiode {
+
+// Keeps a mirror's vault. Nothing that goes wrong here holds the mirror up: it becomes a warning, and is
+// tried again. Thread-safe.
+class VaultKeeper {
+ public:
+  static constexpr const char* kSnapshotCommand = "snapshot";
+  // In the data directory. It is empty from RequestSnapshot() until it has the outcome, for the operator.
+  static constexpr const char* kOutcomeName = "snapshot-outcome";
+
+  VaultKeeper(const MirrorConfig& config, PastConfig past);
+
+  // Each needs a thread of its own, and returns on a stop request.
+  void RecordWal(Replica& replica, const Sources& sources, const std::stop_token& stop);
+  // Stores signed copies, takes snapshots, and expires.
+  void Maintain(Lifecycle& lifecycle, const std::stop_token& stop);
+  void Scrub(const std::stop_token& stop);
+
+  Result<> RequestSnapshot();
+  // Adds `past`, and any warnings, to the mirror's status. It never waits for the disk.
+  void Describe(Json& status) const;
+
+ private:
+  // The period that is being written.
+  struct Recording {
+    const Replica* replica = nullptr;  // Only to be compared.
+    vault::Period period;
+    WalLayout layout;
+    Lsn end = 0;  // Durable.
+    WallTime until;
+  };
+  struct Newest {
+    SnapshotId id;
+    Duration age{};
+  };
+  struct State {
+    std::optional<Recording> recording;
+    Instant caught_up_at = Now();
+    std::optional<Error> full;
+    uint64_t room = 0;
+    uint64_t requests = 0;  // For a snapshot.
+    Instant requested_at;
+    bool healing = false;  // The newest snapshot may use a damaged file.
+    // What the last period holds.
+    std::string surveyed;
+    std::optional<Newest> snapshot;
+    std::optional<SnapshotId> signed_copy;
+    std::optional<WallTime> from;
+    std::optional<WallTime> until;
+    std::map<std::string, vault::DataId> damage;  // By its description.
+    std::optional<Instant> scrubbed_at;
+  };
+
+  Result<> Open();
+  vault::KeeperTime now() const { return {Now() - born_.load(), WallNow()}; }
+  vault::SnapshotWriter::Options WriterOptions() const;
+  Result<> Expire();
+  Result<> Survey();
+  // False while a copy waits for its WAL.
+  Result<bool> StoreCopy(const Recording& recording, const Outlook& outlook, const std::stop_token& stop);
+  // Returns whether one failed, and so may have left files to remove.
+  bool SnapshotIfDue(Lifecycle& lifecycle, const std::stop_token& stop);
+  Result<std::string> TakeSnapshot(const Replica::Loan& loan, const State& state,
+                                   const std::stop_token& stop);
+  Result<> Publish(const Recording& recording, const vault::NewSnapshot& snapshot);
+  void Answer(uint64_t requests, const Result<std::string>& outcome);
+  Result<> ScrubOnce(const std::stop_token& stop);
+
+  const MirrorConfig& config_;
+  const PastConfig past_;
+  vault::Space space_;
+  VaultSums sums_;
+  const vault::Store store_;
+  Troubles troubles_;
+  Guarded<std::shared_ptr<File>> lock_;  // Keeps other mirrors out of the directory.
+  std::atomic<Instant> born_ = Now();    // When the vault's age was zero.
+  std::mutex recorder_;                  // Held by the one RecordWal() that writes.
+  Guarded<State> state_;
+  Signal changed_;
+  std::mutex outcome_;  // Held while that file is written.
+
+  // Only for Maintain().
+  vault::Expiry expiry_;
+  std::pair<std::string, RunId> judged_copy_;  // By the period's name.
+  Instant next_copy_;
+  Instant next_snapshot_;
+  bool snapshot_failed_ = false;
+  uint64_t answered_ = 0;
+};
+
+}  // namespace pgdiode

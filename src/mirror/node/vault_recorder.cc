@@ -1,0 +1,138 @@
+#include "mirror/node/vault_recorder.h"
+
+#include "mirror/node/receivers_copy.h"
+#include "mirror/seeder.h"
+#include "mirror/succession.h"
+#include "postgres/standby/process/pgdata.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kStep = 1s;
+// A new period costs a whole snapshot, so WAL is given up soon only if every receiver says that it lacks it.
+constexpr Duration kPatience = 3s, kPatienceWithSilentReceivers = 10min;
+
+}  // namespace
+
+VaultRecorder::VaultRecorder(const MirrorConfig& config, vault::Store store, Replica& replica,
+                             const std::stop_token& stop)
+    : config_(config),
+      store_(std::move(store)),
+      replica_(replica),
+      stop_(stop),
+      feed_(config, replica.follower(), stop) {}
+
+Result<> VaultRecorder::Written(Result<> outcome) {
+  if (!outcome) {
+    writer_.reset();
+    attached_ = false;
+  }
+  return outcome;
+}
+
+bool VaultRecorder::GivesUp(const Outlook& outlook) {
+  if (!missing_since_) missing_since_ = Now();
+  const Duration patience = outlook.silent.empty() ? kPatience : kPatienceWithSilentReceivers;
+  return !stop_.stop_requested() && Now() - *missing_since_ >= patience;
+}
+
+Result<bool> VaultRecorder::Step(const Outlook& outlook, const vault::KeeperTime& now) {
+  if (!attached_) TRY(Attach(outlook, now));
+  return attached_ ? Copy(outlook, now) : true;
+}
+
+// A run is one history, so the branch continues the period if both have its last byte from the same run.
+Result<> VaultRecorder::Attach(const Outlook& outlook, const vault::KeeperTime& now) {
+  if (!writer_) {
+    const std::vector<vault::Period> periods = TRY(vault::Period::List(store_));
+    if (periods.empty()) return BeginPeriod(outlook, 0, now, "the vault is new");
+    writer_ = TRY(vault::WalWriter::Resume(periods.back(), {}));
+    if (!writer_ && TRY(periods.back().RemoveIfEmpty())) return {};
+    if (!writer_) return BeginPeriod(outlook, 0, now, "the end of the last one is damaged or missing");
+  }
+  const Lsn last = writer_->end() - 1;
+  const Branch branch = replica_.follower().branch();
+  RunId run = branch.LegAt(std::max(last, branch.legs.front().from))->first;
+  if (run != writer_->run() && last < branch.legs.front().from) {
+    const Result<std::optional<Frame>> frame = feed_.ReadFrame(last);
+    if (!frame && !GivesUp(outlook)) return Fail(frame.error());
+    if (frame && *frame) run = (*frame)->header().place.segment.run;
+  }
+  if (run != writer_->run())
+    return BeginPeriod(outlook, 0, now, "the mirror has passed a gap or a fork since the last one");
+  attached_ = last < branch.tip.point.lsn;  // Until then, the branch may yet turn to another run.
+  return {};
+}
+
+// It begins with the plant's newest copy if the receivers have all WAL since, and otherwise where the
+// standby's next snapshot can start. The copy must start beyond `after`.
+Result<> VaultRecorder::BeginPeriod(const Outlook& outlook, Lsn after, const vault::KeeperTime& now,
+                                    std::string_view why) {
+  attached_ = false;
+  const Branch branch = replica_.follower().branch();
+  const WalLayout& layout = branch.layout;
+  const Lsn restartpoint = RestartPoint(PgdataOf(replica_.directory()));
+  if (restartpoint == 0) return Fail("cannot read the standby's pg_control");
+  vault::WalContext context{layout, branch.tip.point.lsn, 0, branch.histories, branch.inventory};
+  Lsn start = layout.SegmentStart(restartpoint);
+  if (const RunSummary* copy = ReceiversCopy::Newest(outlook, layout.system_id)) {
+    const Lsn from = layout.SegmentStart(copy->facts.log_start);
+    if (from > after && from < start &&
+        ReachFrom(HeldLog(outlook.catalog.runs, layout.system_id), from) >= start && feed_.ReadFrame(from)) {
+      context.inventory = TRY(ReceiversCopy(config_, outlook, *copy, stop_).ReadFacts()).inventory;
+      start = from;
+    }
+  }
+  const std::optional<Frame> first = TRY(feed_.ReadFrame(start));
+  if (!first) return {};
+
+  TRY(Written(Close(now)));
+  const vault::Period period = TRY(vault::Period::Create(store_));
+  writer_ = std::make_unique<vault::WalWriter>(period, context, start, vault::WalWriter::Limits());
+  TRY(Written(writer_->Add(*first, now)));
+  TRY(Written(writer_->Sync(now)));
+  attached_ = true;
+  missing_since_.reset();
+  const std::string text =
+      fmt::format("period {} of the vault begins at {}, as {}", period.number(), FormatLsn(start), why);
+  spdlog::info("{}", text);
+  config_.logbook->Note("vault", text);
+  return {};
+}
+
+Result<bool> VaultRecorder::Copy(const Outlook& outlook, const vault::KeeperTime& now) {
+  const Lsn goal = replica_.follower().end().lsn;
+  for (const Instant deadline = Now() + kStep; writer_->end() < goal && Now() < deadline;) {
+    const Result<std::optional<Frame>> frame = feed_.ReadFrame(writer_->end());
+    if (!frame) {
+      TRY(Written(writer_->Sync(now)));
+      if (!GivesUp(outlook)) return Fail(frame.error());
+      // The mirror itself fetches again what it needs, and a period could not begin beyond that.
+      const WalLayout layout = replica_.follower().branch().layout;
+      if (writer_->end() >= layout.SegmentStart(RestartPoint(PgdataOf(replica_.directory()))))
+        return Fail(frame.error());
+      TRY(BeginPeriod(outlook, writer_->end(), now, "nobody has the WAL after the last one any more"));
+      return false;
+    }
+    missing_since_.reset();
+    if (!*frame) break;
+    TRY(Written(writer_->Add(**frame, now)));
+  }
+
+  // Only a beacon of this history can say that it has had no more commits.
+  if (outlook.heard && (!beacon_ || beacon_->run != outlook.heard->beacon.run)) {
+    const Beacon& beacon = outlook.heard->beacon;
+    const bool ours = beacon.plant && beacon.plant->clock != WallTime() && outlook.plants != Plants::kTwo &&
+                      (beacon.run == writer_->run() ||
+                       Compare(beacon.plant->cut, replica_.follower().view().tip.point) == Kinship::kSame);
+    beacon_ = ours ? std::optional(beacon) : std::nullopt;
+  }
+  if (beacon_ && beacon_->plant->committed <= writer_->end()) {
+    const Beacon::Plant plant = *std::exchange(beacon_, std::nullopt)->plant;
+    writer_->NoteQuiet(plant.committed, plant.clock - plant.silence, now);
+  }
+  TRY(Written(writer_->Sync(now)));
+  return writer_->end() >= std::min(goal, replica_.follower().Secure(0));
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "mirror/node/archive_feed.h"
+#include "mirror/replica.h"
+#include "past/vault/wal_writer.h"
+
+namespace pgdiode {
+
+// Copies the WAL of one of a mirror's databases into its vault. It goes on in the vault's last period if the
+// database is proven to continue that, and otherwise begins another. For one thread.
+class VaultRecorder {
+ public:
+  VaultRecorder(const MirrorConfig& config, vault::Store store, Replica& replica,
+                const std::stop_token& stop);
+
+  // Works for about a second at most, and makes that durable. Returns whether it has caught up.
+  Result<bool> Step(const Outlook& outlook, const vault::KeeperTime& now);
+  Result<> Close(const vault::KeeperTime& now) { return writer_ ? writer_->Close(now) : Result<>(); }
+
+  // Null until the period is known to be of this database's history.
+  const vault::WalWriter* writer() const { return attached_ ? writer_.get() : nullptr; }
+
+ private:
+  Result<> Attach(const Outlook& outlook, const vault::KeeperTime& now);
+  Result<> BeginPeriod(const Outlook& outlook, Lsn after, const vault::KeeperTime& now, std::string_view why);
+  Result<bool> Copy(const Outlook& outlook, const vault::KeeperTime& now);
+  // For WAL that could not be fetched: whether to stop waiting for it.
+  bool GivesUp(const Outlook& outlook);
+  // Drops the writer if `outcome` is its failure.
+  Result<> Written(Result<> outcome);
+
+  const MirrorConfig& config_;
+  const vault::Store store_;
+  Replica& replica_;
+  const std::stop_token stop_;
+  ArchiveFeed feed_;
+  std::unique_ptr<vault::WalWriter> writer_;
+  bool attached_ = false;
+  std::optional<Instant> missing_since_;
+  std::optional<Beacon> beacon_;  // Whose WAL has not all been copied yet.
+};
+
+}  // namespace pgdiode

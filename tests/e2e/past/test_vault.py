@@ -1,0 +1,178 @@
+"""A mirror keeps its vault through kills, reseeds, a full disk and rot, and never stops for it."""
+
+import json
+import shutil
+import subprocess
+
+import pytest
+from steps import lsn_number, pgdiode
+from story import LOSSLESS, commit, send_a_copy, wait_for_cause, wait_for_row, write
+
+from lab import plant, wait_for
+from lab.disk import Snapshot, flip_bits
+
+
+def start(start_lab, settings=None):
+    lab = start_lab(diode_args=LOSSLESS, config={"mirror": {"past.keep_days": 1, **(settings or {})}})
+    return lab, lab.historian, lab.historian.mirrors[0]
+
+
+def wait_until_stored(h):
+    """Commits a row. Returns a position after it, once the vault can restore that."""
+    commit(h)
+    lsn, now = h.primary.lsn(), h.primary.value("SELECT extract(epoch FROM clock_timestamp()) * 1000")
+    h.mirrors[0].wait_until(lambda status: (status["past"]["until_ms"] or 0) > now, "store it", 120)
+    return lsn_number(lsn)
+
+
+def periods(mirror):
+    return json.loads(mirror.run("past", "--json").stdout)["periods"]
+
+
+def spans(mirror):
+    return [
+        range(lsn_number(span["from_lsn"]), lsn_number(span["to_lsn"]) + 1)
+        for period in periods(mirror)
+        for span in period["spans"]
+    ]
+
+
+def take_snapshot(h):
+    commit(h)
+    h.primary.sql("CHECKPOINT")
+    h.sync()
+    assert "has a snapshot" in h.mirrors[0].run("past", "--snapshot").stdout
+
+
+def verify(lab, vault):
+    done = pgdiode(lab, "verify", vault, "--json", "--keys", lab.historian.key_file("auditor"), check=False)
+    faults = json.loads(done.stdout)["faults"]
+    assert done.returncode == bool(faults)
+    return faults
+
+
+def restart(mirror, settings):
+    mirror.stop()
+    mirror.configure(settings)
+    mirror.start()
+
+
+def test_one_span_outlasts_kills_and_a_new_database_and_a_copy_of_the_vault_shows_it(start_lab):
+    lab, h, mirror = start(start_lab)
+    first = wait_until_stored(h)
+    before = periods(mirror)[0]["bytes"]
+    take_snapshot(h)
+    assert periods(mirror)[0]["bytes"] < 1.3 * before, "the snapshot did not share the signed copy's pages"
+    assert "none is needed" in mirror.run("past", "--snapshot").stdout
+    for node in (mirror, h.sender, mirror):
+        wait_for_row(mirror, commit(h, 300))
+        node.kill()
+        node.start()
+    wait_until_stored(h)
+
+    mirror.stop()
+    h.sender.stop()
+    h.sender.start()
+    send_a_copy(h)
+    for database in mirror.data_dir.glob("db-*"):
+        shutil.rmtree(database)
+    mirror.start()
+    last = wait_until_stored(h)
+    wait_for(lambda: periods(mirror)[0]["signed_copies"] == 2, "the new copy to be stored")
+    mirror.stop()
+    (span,) = spans(mirror)
+    assert first in span and last in span
+
+    copy = lab.site.home / "copy"
+    lab.site.run(["cp", "-r", mirror.home / "data/vault", copy])
+    listed = pgdiode(lab, "past", "--vault", copy, "--keys", h.key_file("mirror")).stdout
+    assert listed == mirror.run("past").stdout and "Period 1" in listed
+    assert verify(lab, copy) == []
+    sums = ["sha256sum", "--check", "--ignore-missing", mirror.data_dir / "vault.sha256"]
+    assert ".wal: OK" in subprocess.check_output(sums, cwd=copy, text=True)
+
+
+@pytest.mark.parametrize("copy_is_held", [True, False], ids=["copy_held", "copy_evicted"])
+def test_a_mirror_that_has_long_been_running_begins_a_vault(start_lab, copy_is_held):
+    lab = start_lab(diode_args=LOSSLESS, **({} if copy_is_held else {"spool_mb": 32}))
+    h, mirror = lab.historian, lab.historian.mirrors[0]
+    commit(h)
+    early = lsn_number(h.primary.lsn())
+    for _ in range(1 if copy_is_held else 12):
+        wait_for_row(mirror, write(h, 4))
+    plant.recycle_wal(h.primary)
+    h.sync()
+    h.receivers[0].wait_until(lambda status: status["spool"]["can_seed"] == copy_is_held, "settle")
+    assert "keeps no vault" in mirror.run("past", check=False).stderr
+
+    restart(mirror, {"past.keep_days": 1})
+    mirror.wait_until(lambda status: status["past"]["snapshot_lsn"], "have a first snapshot")
+    last = wait_until_stored(h)
+    (span,) = spans(mirror)
+    assert last in span and (early in span) == copy_is_held
+    assert periods(mirror)[0]["signed_copies"] == copy_is_held
+    assert verify(lab, mirror.home / "data/vault") == []
+
+
+def test_a_fork_begins_a_period_and_the_abandoned_history_stays(start_lab):
+    lab, h, mirror = start(start_lab)
+    h.primary.stop()
+    backup = Snapshot(h.primary)
+    plant.start(h.primary)
+    abandoned = wait_until_stored(h)
+    h.primary.stop()
+    backup.restore()
+    plant.start(h.primary)
+    commit(h, 500)
+    wait_for_cause(mirror, "halted", "fork", 120)
+    mirror.run("reseed")
+    mirror.wait_for_state("live", timeout=120)
+    last = wait_until_stored(h)
+    old, new = spans(mirror)
+    assert abandoned in old and last in new
+    assert [period["signed_copies"] for period in periods(mirror)] == [1, 1]
+    assert "period 2 of the vault begins" in (mirror.data_dir / "logbook").read_text()
+
+
+def test_a_full_vault_warns_and_later_stores_what_it_missed(start_lab):
+    lab, h, mirror = start(start_lab, {"past.max_gb": 0.012})
+    first = wait_until_stored(h)
+    write(h, 12)
+    status = mirror.wait_until(lambda status: status["past"]["full"], "fill its vault")
+    assert "raise past.max_gb" in " ".join(status["warnings"])
+    assert sum(file.stat().st_size for file in (mirror.data_dir / "vault").rglob("*.*")) <= 12e6
+    assert "the vault is full" in mirror.run("past", "--snapshot", check=False).stderr
+    wait_for_row(mirror, commit(h))
+    mirror.wait_for_state("live")
+
+    restart(mirror, {"past.max_gb": 1})
+    last = wait_until_stored(h)
+    (span,) = spans(mirror)
+    assert first in span and last in span
+    assert "vault" not in " ".join(mirror.status()["warnings"])
+
+
+def test_old_moments_expire_once_there_is_a_later_copy(start_lab):
+    lab, h, mirror = start(start_lab, {"past.keep_days": 0.00003})
+    first = wait_until_stored(h)
+    send_a_copy(h)
+    last = wait_until_stored(h)
+    wait_for(lambda: first not in spans(mirror)[0], "the first moment to expire", interval=0.5)
+    assert last in spans(mirror)[0]
+    assert verify(lab, mirror.home / "data/vault") == []
+
+
+def test_the_scrub_and_verify_name_a_damaged_file(start_lab):
+    lab, h, mirror = start(start_lab, {"postgres.scrub_hours": 0.001})
+    wait_until_stored(h)
+    file = max((mirror.data_dir / "vault").rglob("*.data"), key=lambda file: file.stat().st_size)
+    sound = file.read_bytes()
+    flip_bits(file)
+    status = mirror.wait_until(lambda status: status["past"]["damaged_files"], "find the damage")
+    assert file.name in " ".join(status["warnings"])
+    (fault,) = verify(lab, mirror.home / "data/vault")
+    assert file.name in fault
+    wait_for(lambda: periods(mirror)[0]["snapshots"], "a snapshot that does without it", interval=0.5)
+
+    file.write_bytes(sound)
+    mirror.wait_until(lambda status: not status["past"]["damaged_files"], "find it sound again")
