@@ -10,6 +10,16 @@ constexpr Timeline kNoTimeline = 0;
 
 }  // namespace
 
+Branch Branch::OfCopy(const FrameHeader& header, const FrameNotes& notes) {
+  return {.layout = {header.system_id, notes.segment_bytes, notes.page_bytes},
+          .copy = header.place.segment.run,
+          .legs = {{notes.log_run, header.mark}},
+          .first_timeline = header.timeline,
+          .tip = {{0, header.mark}},
+          .histories = {{header.timeline, notes.history}},
+          .inventory = notes.inventory};
+}
+
 std::optional<std::pair<RunId, Lsn>> Branch::LegAt(Lsn lsn) const {
   const auto next =
       std::partition_point(legs.begin(), legs.end(), [&](const Leg& leg) { return leg.from <= lsn; });

@@ -36,6 +36,9 @@ struct Branch {
   // If the last leg's run was taken on the Scout's proof: it may be a clone's beyond this.
   std::optional<Lsn> proven_until;
 
+  // That of a base copy, from a frame whose notes describe it.
+  static Branch OfCopy(const FrameHeader& header, const FrameNotes& notes);
+
   // The leg that holds `lsn`, and where it ends. There is none before the first.
   std::optional<std::pair<RunId, Lsn>> LegAt(Lsn lsn) const;
 

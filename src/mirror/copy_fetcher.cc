@@ -61,15 +61,8 @@ Result<> CopyFetcher::Offer(const std::vector<Frame>& frames) {
     const FrameNotes& notes = opened.notes;
 
     const std::lock_guard lock(mutex_);
-    if (pass.run == copy() && (header.start == 0 || notes.log_run != 0)) {
-      branch_ = {.layout = {header.system_id, notes.segment_bytes, notes.page_bytes},
-                 .copy = copy(),
-                 .legs = {{notes.log_run, header.mark}},
-                 .first_timeline = header.timeline,
-                 .tip = {{0, header.mark}},
-                 .histories = {{header.timeline, notes.history}},
-                 .inventory = notes.inventory};
-    }
+    if (pass.run == copy() && (header.start == 0 || notes.log_run != 0))
+      branch_ = Branch::OfCopy(header, notes);
     ended_ = pass.run == copy() && header.kind == FrameKind::kCopyEnd;
     branch_.pinned_until = notes.consistent_at;
     position_ += opened.content.size();

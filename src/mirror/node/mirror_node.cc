@@ -109,7 +109,7 @@ class MirrorNode final : public Node {
     } while (Sleep(Lifecycle::kDescribeInterval, stop));
   }
 
-  Result<> Answer(const Request& request, Channel& channel, Spool::Cursor& /*cursor*/,
+  Result<> Answer(const Request& request, Channel& channel, Spool::Cursor& cursor,
                   const std::stop_token& stop) {
     // All mirrors may be given one list of siblings, and none may take its own word for another's.
     if (channel.IsFromItself()) return Fail(Siblings::kItself);
@@ -117,6 +117,11 @@ class MirrorNode final : public Node {
       return SeedSibling(TRY(lifecycle_->Lend(Lifecycle::Use::kSeed)), *prover_, channel, stop);
     if (const auto* digest = std::get_if<DigestRequest>(&request))
       return channel.Send(TRY(prover_->Answer(*digest)).Encode());
+    if (const auto* fetch = std::get_if<FetchRequest>(&request); fetch && fetch->run == 0) {
+      const Replica::Loan database = TRY(lifecycle_->Lend());
+      return channel.Send(
+          EncodeFrames(TRY(database.replica.follower().Frames(fetch->from, fetch->until, cursor))));
+    }
     if (std::holds_alternative<UpkeepRequest>(request))
       return channel.Send(machine_.siblings().upkeep().Encode());
     if (std::holds_alternative<PresenceRequest>(request)) return channel.Send(OwnPresence().Encode());
