@@ -90,6 +90,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Carrying the plant's settings](the-plants-settings.md)
 - [The plant's time zones and dictionaries](plant-time-zones-and-dictionaries.md)
 - [A wrapper for all historians](a-wrapper-for-all-historians.md)
+- [Running a hub](running-a-hub.md)
 - [The hub's key](the-hubs-key.md)
 - [A worker observes the standby](a-worker-observes-the-standby.md)
 - [Bounding a reader's memory](a-readers-memory.md)

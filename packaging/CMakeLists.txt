@@ -7,8 +7,8 @@ function(service name command config description)
   if(command MATCHES "^(send|receive)$")
     # A sender that waits for a processor delays every mirror, and a receiver loses packets.
     string(APPEND confinement "\nCPUWeight=1000")
-  elseif(command MATCHES "^(mirror|site run)$")
-    # PostgreSQL compiles queries, and the mirror confines it further.
+  elseif(command MATCHES "^(hub|mirror|site run)$")
+    # PostgreSQL compiles queries, and pgdiode confines it further.
     set(confinement "SystemCallFilter=seccomp landlock_create_ruleset landlock_add_rule landlock_restrict_self")
   endif()
   if(command STREQUAL "site run")
@@ -29,6 +29,7 @@ service(pgdiode-receive@ receive receiver/%i.toml "receiver %i")
 service(pgdiode-mirror@ mirror mirror/%i.toml "mirror %i")
 service(pgdiode-send send sender "sender of every historian")
 service(pgdiode-receive receive receiver "receiver of every historian")
+service(pgdiode-hub hub hub.toml "hub")
 service(pgdiode-fleet fleet fleet.toml "fleet page")
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME pgdiode.conf)
 install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME pgdiode.conf)

@@ -31,6 +31,8 @@ constexpr std::initializer_list<Subcommand> kSubcommands = {
     {"receive", DeclareReceive, "Rebuild and keep the log that comes over the link"},
     {"mirror", DeclareMirror, "Run a read-only PostgreSQL that follows the receivers"},
     {"reload", DeclareReload, "Have a running process take up new, changed and removed configuration files"},
+    {"hub", DeclareHub, "Run one PostgreSQL that answers for the mirrors of all historians"},
+    {"password", DeclarePassword, "Print the line that gives a person a password on a hub"},
     {"status", DeclareStatus, "Show the state of a node, or of the whole fleet"},
     {"fleet", DeclareFleet, "Serve a web page of the whole fleet"},
     {"resend", DeclareResend, "Have the sender send a range of WAL again, or a new base copy"},

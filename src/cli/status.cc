@@ -1,4 +1,5 @@
 #include "cli/commands.h"
+#include "hub/node/hub_config.h"
 #include "ops/fleet/reports.h"
 #include "ops/fleet/summary.h"
 #include "ops/fleet/table.h"
@@ -25,7 +26,7 @@ Result<Fleet> WhomToAsk(const Options& options) {
   if (std::error_code error; is_directory(Path(options.config), error))
     return Fail(options.config + " is a directory", "name one file in it, or list its nodes in a fleet file");
   TomlFile file = TRY(TomlFile::Load(options.config));
-  if (IsFleetFile(file)) return ReadFleetOrSite(file, options.config);
+  if (!IsHubFile(file) && IsFleetFile(file)) return ReadFleetOrSite(file, options.config);
   const Endpoint address = file.Address("status_listen");
   TRY(WithHint(file.FirstProblem(), "a node has a status only if that is set"));
   const Result<Keys> keys = LoadKeys(file.FilePath("key_file"));

@@ -6,7 +6,14 @@
 #include <climits>
 #include <utility>
 
-#include "pgext/compat/server.h"
+// A hub's library has this file too, so it does without compat/server.h. The others need this header first.
+extern "C" {
+#include <postgres.h>
+}
+
+extern "C" {
+#include <utils/guc.h>
+}
 
 namespace pgdiode {
 namespace {

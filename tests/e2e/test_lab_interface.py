@@ -103,7 +103,8 @@ def test_the_default_lab_loses_disks_and_takes_another_proxy(lab_script):
 
 def test_two_historians_each_have_their_own_link_and_mirrors(lab_script):
     lab_script(
-        *"up --historians 2 --receivers 1 --mirrors 1 --audit-mirrors 1 --link-mbit 100 --seed 7".split()
+        *"up --historians 2 --receivers 1 --mirrors 1 --audit-mirrors 1 --link-mbit 100 --seed 7".split(),
+        "--hubs=2",
     )
     historians = json.loads((lab_script.directory / "lab.json").read_text())["historians"]
     assert [historian["name"] for historian in historians] == ["h1", "h2"]
@@ -112,6 +113,20 @@ def test_two_historians_each_have_their_own_link_and_mirrors(lab_script):
         roles = sorted(node["role"] for node in historian["nodes"])
         assert roles == ["audit-mirror", "mirror", "proxy", "receiver", "sender"]
         assert_arrives(historian, "whose")
+
+    hubs = json.loads((lab_script.directory / "lab.json").read_text())["hubs"]
+    assert [hub["name"] for hub in hubs] == ["hub-1", "hub-2"]
+    os.kill(pid_of(hubs[1]), signal.SIGKILL)
+    lab_script("start", "hub-2")
+    for hub in hubs:
+
+        def count():
+            with contextlib.suppress(psycopg.Error):  # The hub has yet to follow the new table.
+                return ask(hub["dsn"], "SELECT count(*) FROM whose WHERE historian = name")
+
+        assert wait_for(count, hub["name"], interval=0.2) == 2
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(hub["status_url"]) as answer:
+            assert json.load(answer)["role"] == "hub"
 
 
 def test_historians_can_share_a_link_and_its_processes(lab_script):
@@ -158,4 +173,5 @@ def test_the_demo_shows_lag_and_prints_a_psql_command_that_works():
         wait_for(shows_readings, "the printed command to show readings")
         rest = demo.stdout.read()
     assert demo.returncode == 0, rest
+    assert all(f"\n h{number} " in rest for number in (1, 2, 3)), rest
     assert "live" in rest and "commits reached every mirror, in order" in rest

@@ -48,22 +48,29 @@ def machine(tmp_path):
         yield machine
 
 
-def test_the_guide_leads_from_the_package_to_a_mirror(machine):
-    """The one machine is both sides."""
-    for language, text in code_blocks("setup.md") + code_blocks("add-a-substation.md"):
+def follow(machine, steps):
+    """Returns what the last step printed."""
+    for language, text in steps:
         if language == "toml":
             text = "sudo cp /usr/share/pgdiode/examples/site.toml /etc/pgdiode/"
         if language == "sql":
             text = f"sudo -u postgres psql -v ON_ERROR_STOP=1 <<< {shlex.quote(text)}"
         text = text.replace("10.0.0.255", "10.0.0.2").replace("10.1.0.11", "10.0.0.2")
+        text = text.replace("pgdiode password", "echo alice-password | pgdiode password")
         said = machine.run(text, user="operator1", PGPASSWORD="alice-password")
+    return said
+
+
+def test_the_guide_leads_from_the_package_to_a_mirror(machine):
+    """The one machine is both sides."""
+    said = follow(machine, code_blocks("setup.md") + code_blocks("add-a-substation.md"))
     assert "pgdiode.state" in said.splitlines()[-4]
     mirror_shows(machine, "SELECT sum(value) FROM readings", "5000050000")
     on_the_plant(machine, "SET ROLE collector; CREATE TABLE later AS SELECT 7 AS n")
     mirror_shows(machine, "SELECT n, current_setting('pgdiode.state') FROM later", "7|live")
 
     # The services are confined, and the standby is as well as it is outside them.
-    for unit in UNITS + NODE_UNITS:
+    for unit in (*UNITS, *NODE_UNITS, "pgdiode-hub"):
         machine.run(f"systemd-analyze security --no-pager --threshold=20 {unit} | tail -n 1")
     standby = machine.run("head -q -n 1 /var/lib/pgdiode/north.mirror/db-*/pgdata/postmaster.pid")
     filters = "awk '/^Seccomp_filters/ {{ print $2 }}' /proc/{}/status"
@@ -99,6 +106,9 @@ def test_the_guide_leads_from_the_package_to_a_mirror(machine):
     for port in (6191, 6192):
         machine.run(f"grep -w {port} /usr/share/pgdiode/examples/fleet.toml")
         assert "north" in machine.attempt(f"pgdiode status http://10.0.0.2:{port}").stdout
+
+    assert "north | live" in " ".join(follow(machine, code_blocks("hub.md")).split())
+    machine.run("systemctl reload pgdiode-hub")
 
     manual = machine.run("dpkg --fsys-tarfile pgdiode_*.deb | tar -xO --wildcards '*.1.gz' | man -l -")
     assert "pgdiode keys revoke" in manual and "is a wrong" in " ".join(manual.split())

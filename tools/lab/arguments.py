@@ -41,12 +41,13 @@ def add_lab_options(parser: argparse.ArgumentParser) -> None:
         ("receivers", 1, "receivers for each historian"),
         ("mirrors", 0, "live mirrors for each historian"),
         ("audit_mirrors", 0, "audit mirrors for each historian"),
+        ("hubs", 0, "hubs, each over all historians"),
         ("link_mbit", 1, "rate of each link"),
         ("seed", 0, "decides the losses, and the data of any load"),
         ("spool_mb", 1, "quota of each spool"),
     ):
         flag, default = "--" + name.replace("_", "-"), getattr(Options, name)
-        add(flag, type=at_least(least), default=default, metavar="N", help=f"{meaning} ({default})")
+        add(flag, type=at_least(least), default=default, metavar="N", help=f"{meaning} (%(default)s)")
     add("--senders", type=int, choices=(1, 2), default=1, help="2 gives each historian a spare sender (1)")
     add("--fibres", type=int, choices=(1, 2), default=1, help="fibres for each historian (1)")
     add("--buffers-mb", type=at_least(16), metavar="N", help="each server's shared buffers (sized for peak)")

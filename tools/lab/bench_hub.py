@@ -1,4 +1,4 @@
-"""scripts/bench-hub: times the hub's wrapper beside postgres_fdw, and compares their answers."""
+"""scripts/bench-hub: times a hub beside postgres_fdw, and compares their answers."""
 
 import argparse
 import contextlib
@@ -16,11 +16,12 @@ from psycopg import sql
 from lab import arguments
 from lab.daemon import end
 from lab.historian import Historian
-from lab.hub import Hub, login_of, options_sql
+from lab.hub import Hub, login_of
 from lab.installation import Lab
+from lab.node import Json
 from lab.options import Options
 from lab.sql import Row
-from lab.waiting import LabError
+from lab.waiting import LabError, wait_for
 
 Session = psycopg.Connection[Row]
 
@@ -39,12 +40,8 @@ _ASSETS = """
 CREATE TABLE assets AS SELECT 'h' || h AS historian, tag, tag < 10 AS transformer, tag % 3 AS maker
   FROM generate_series(1, 200) h, generate_series(0, 99) tag;
 CREATE INDEX ON assets (transformer);
-ANALYZE assets;
-CREATE EXTENSION postgres_fdw;
-CREATE SCHEMA stock;
-GRANT USAGE ON SCHEMA stock TO PUBLIC;
-GRANT SELECT ON assets TO PUBLIC;
 """
+_STOCK = "CREATE EXTENSION postgres_fdw; CREATE SCHEMA stock; GRANT USAGE ON SCHEMA stock TO PUBLIC"
 
 # The wrapper's tables are in the schema public, and the views over postgres_fdw's are in stock.
 _SCHEMAS = ("public", "stock")
@@ -71,10 +68,15 @@ def prepare(historian: Historian) -> None:
         )
 
 
+def options_sql(options: dict[str, str]) -> sql.Composable:
+    pairs = (sql.SQL("{} {}").format(sql.Identifier(name), value) for name, value in options.items())
+    return sql.SQL("OPTIONS ({})").format(sql.SQL(", ").join(pairs))
+
+
 def add_to_postgres_fdw(hub: Hub, fleet: dict[str, Historian]) -> None:
     """With its best settings: asynchronous scans, parallel commits and large fetches."""
     tables = ("readings", *_WAITING_VIEWS)
-    with hub.connect() as admin:
+    with hub.admin.connect() as admin:
         for name, historian in fleet.items():
             host, port = historian.mirrors[0].address(2).split(":")
             server = dict(
@@ -111,6 +113,13 @@ def timed(session: Session, query: str) -> tuple[float, list[Row]]:
     began = time.perf_counter()
     rows = session.execute(query).fetchall()
     return 1000 * (time.perf_counter() - began), rows
+
+
+def timed_reload(hub: Hub, settings: Json) -> float:
+    hub.configure(settings)
+    began = time.perf_counter()
+    hub.run("reload")
+    return 1000 * (time.perf_counter() - began)
 
 
 def report(title: str, *columns: list[float]) -> None:
@@ -178,9 +187,11 @@ def count_cancellations(hub: Hub, lab: Lab, queries: int) -> None:
 
 def serve_crowd(hub: Hub, lab: Lab, people: int, seconds: float) -> None:
     """Everybody has a session and has looked at one historian. One in 20 asks all of them about every 5 s."""
+    alice = hub.config()["person"][0]
+    crowd = [{**alice, "name": f"person{number}"} for number in range(people)]
+    report(f"A reload that adds {people} people", [], [timed_reload(hub, {"person": [alice, *crowd]})])
 
     def arrive(number: int) -> Session:
-        hub.add_person(f"person{number}")
         session = hub.session(f"person{number}")
         session.execute(_POINT.format("public").replace("h1", random.choice(lab.historians).name))
         return session
@@ -235,6 +246,34 @@ def lose_mirrors(hub: Hub, lab: Lab) -> None:
         report(f"A mirror is {fault}", [], times[fault])
 
 
+def time_supervisor(hub: Hub, lab: Lab) -> None:
+    def cpu_seconds() -> float:
+        return math.fsum(sum(process.cpu_times()[:4]) for process in hub.processes())
+
+    before = cpu_seconds()
+    time.sleep(20)
+    print(f"An idle hub takes {(cpu_seconds() - before) / 20:.1%} of a core")
+    report("A reload that changes nothing", [], [timed_reload(hub, {}) for _ in range(3)])
+    times: dict[str, list[float]] = {"A plant's new table shows": [], "A start": []}
+    for run in range(3):
+        began = time.perf_counter()
+        lab.historian.primary.sql(f"CREATE TABLE new_{run} ()")
+        with hub.session() as session:
+            wait_for(
+                lambda: timed(session, f"SELECT to_regclass('new_{run}')")[1] != [(None,)],
+                "the table",
+                interval=0.05,
+            )
+        times["A plant's new table shows"].append(1000 * (time.perf_counter() - began))
+        hub.stop()
+        began = time.perf_counter()
+        hub.start()
+        hub.wait_for_state("live")
+        times["A start"].append(1000 * (time.perf_counter() - began))
+    for title, each in times.items():
+        report(title, [], each)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(prog="scripts/bench-hub", description=__doc__)
     add = parser.add_argument
@@ -256,30 +295,31 @@ def main() -> int:
         mirrors=2,
         spool_mb=256,
         buffers_mb=32,
-        config={"mirror": {"hub.roles": ["reader"]}},
+        hubs=1,
+        config={"hub": {"postgres.bin_dir": args.hub_bin, "postgres.max_connections": args.people + 100}},
     )
     with arguments.lab_directory(args.dir) as directory, Lab.up(directory, options, prepare) as lab:
         fleet = {historian.name: historian for historian in lab.historians}
         for historian in lab.historians:
             for mirror in historian.mirrors:
                 mirror.wait_for_state("live")
-        with Hub.over(lab.site, fleet, args.hub_bin, max_connections=args.people + 100) as hub:
-            hub.sql(_ASSETS)
+        (hub,) = lab.hubs
+        (hub.sql_dir / "assets.sql").write_text(_ASSETS)
+        hub.reload()
+        hub.admin.sql(_STOCK)
+        add_to_postgres_fdw(hub, fleet)
+        compare_speed(hub, lab, len(fleet), args.runs)
+        count_cancellations(hub, lab, args.vacuum_queries)
+        if args.people >= 20:
+            serve_crowd(hub, lab, args.people, seconds=30)
+        lose_mirrors(hub, lab)
+        for number in range(args.historians, args.aliases):
+            fleet[f"h{number + 1}"] = lab.historians[number % args.historians]
+        if args.aliases > args.historians:
+            hub.reload({"historian": [hub.entry(name, historian) for name, historian in fleet.items()]})
             add_to_postgres_fdw(hub, fleet)
             compare_speed(hub, lab, len(fleet), args.runs)
-            count_cancellations(hub, lab, args.vacuum_queries)
-            if args.people >= 20:
-                serve_crowd(hub, lab, args.people, seconds=30)
-            lose_mirrors(hub, lab)
-            for number in range(args.historians, args.aliases):
-                fleet[f"h{number + 1}"] = lab.historians[number % args.historians]
-                hub.add_historian(f"h{number + 1}", fleet[f"h{number + 1}"])
-            if args.aliases > args.historians:
-                add_to_postgres_fdw(hub, fleet)
-                compare_speed(hub, lab, len(fleet), args.runs)
-            with hub.connect() as admin:
-                for function in ("catalog_digests()", "sync_tables()", "sync_tables('{h1}')"):
-                    report(function, [], [timed(admin, f"SELECT pgdiode.{function}")[0] for _ in range(3)])
+        time_supervisor(hub, lab)
     return 0
 
 

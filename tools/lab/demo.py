@@ -1,9 +1,11 @@
-"""scripts/demo: a plant under load, a lossy one-way link, and mirrors to query."""
+"""scripts/demo: plants under load, lossy one-way links, and mirrors and a hub to query."""
 
 import argparse
 import contextlib
 import shlex
+import subprocess
 import time
+from pathlib import Path
 
 import psutil
 
@@ -15,6 +17,22 @@ from lab.waiting import wait_for
 
 _QUERY = "SELECT ts, now() - ts AS age, value FROM readings WHERE tag = {} ORDER BY ts DESC LIMIT 5"
 _BUSIEST = "SELECT mode() WITHIN GROUP (ORDER BY tag) FROM (SELECT tag FROM readings LIMIT 10000) AS sample"
+_ACROSS = (
+    "SELECT historian, count(*) AS readings, now() - max(ts) AS age FROM readings"
+    " WHERE ts > now() - interval '10 s' GROUP BY 1 ORDER BY 1"
+)
+
+
+def ask_the_hub(lab: Lab) -> None:
+    def answer() -> str:
+        """Empty until the hub has followed every plant's new table."""
+        psql = [str(Path(lab.options.pg_bin, "psql")), "-X", lab.hubs[0].dsn, "-c", _ACROSS]
+        table = subprocess.run(psql, capture_output=True, text=True).stdout
+        return table if f"({len(lab.historians)} row" in table else ""
+
+    print("The hub answers for all historians at once:\n")
+    print(f'  psql {shlex.quote(lab.hubs[0].dsn)} \\\n    -c "{_ACROSS}"\n', flush=True)
+    print(wait_for(answer, "the hub to show every plant's readings", interval=0.3), end="")
 
 
 def introduce(lab: Lab, page: str) -> None:
@@ -22,12 +40,14 @@ def introduce(lab: Lab, page: str) -> None:
     query = _QUERY.format(wait_for(lambda: int(historian.primary.value(_BUSIEST) or 0), "the first readings"))
     print("\nThe mirrors are up. In another terminal, try:\n")
     print(f"  psql {shlex.quote(historian.replicas[0].dsn)} \\\n    -c {shlex.quote(query)}\n")
+    if lab.hubs:
+        ask_the_hub(lab)
     if historian.mirrors:
         proxy = historian.proxy.pid
         print(f"The fleet page is at {page}")
-        print(f"Cut the fibre with `kill -USR1 {proxy}`, and mend it with `kill -USR2 {proxy}`.")
+        print(f"Cut h1's fibre with `kill -USR1 {proxy}`, and mend it with `kill -USR2 {proxy}`.")
     print(f"Logs are in {lab.site.nodes}. Ctrl-C ends the demo.")
-    print("Lag is the longest time in the last second from a commit on the plant to its rows on a mirror.")
+    print("Lag is the longest time in the last second from a commit on h1's plant to its rows on a mirror.")
 
 
 def show(historian: Historian, load: Load, heading: bool) -> None:
@@ -52,21 +72,28 @@ def main() -> int:
         "--wal-mb-s",
         type=float,
         default=min(10, len(psutil.Process().cpu_affinity())),
-        help="the plant's WAL rate (%(default)s on this machine; a plant's peak is 50)",
+        help="the first plant's WAL rate (%(default)s here; a plant's peak is 50). The others have a tenth",
     )
+    parser.add_argument("--historians", type=arguments.at_least(1), default=3, metavar="N", help="plants (3)")
     arguments.add_lab_options(parser)
     # Modest limits, since a demo may be left running on a small disk.
-    parser.set_defaults(spool_mb=1024, primary_setting=[("max_wal_size", "1GB")])
+    parser.set_defaults(hubs=1, spool_mb=1024, primary_setting=[("max_wal_size", "1GB")])
     args = parser.parse_args()
+    if args.baseline or not args.mirrors:
+        args.hubs = 0
 
     build.program("pgdiode-load")
-    print("Starting a plant, a diode, receivers and mirrors.", flush=True)
+    print("Starting plants, diodes, receivers, mirrors and a hub.", flush=True)
     with arguments.lab_directory(args.dir) as directory, Lab.up(
         directory, arguments.lab_options(args)
     ) as lab, contextlib.ExitStack() as stack:
         page = stack.enter_context(fleet.serve(lab.fleet_file))[0] if lab.historian.mirrors else ""
         historian = lab.historian
         rate = args.wal_mb_s
+        for other in lab.historians[1:]:
+            stack.enter_context(
+                Load(other, wal_mb_s=rate / 10, seed=args.seed + int(other.name[1:]), retain_seconds=60)
+            )
         with Load(historian, historian.replicas, wal_mb_s=rate, seed=args.seed, retain_seconds=60) as load:
             wait_for(lambda: bool(load.progress()["wal_mb_s"]), "the load to get going")
             introduce(lab, page)

@@ -230,6 +230,7 @@ class Historian:
             "channel.receivers": [_channel(receiver) for receiver in self.receivers],
             "channel.listen": _channel(mirror),
             "channel.siblings": [_channel(sibling) for sibling in self.mirrors if sibling is not mirror],
+            "hub.roles": [READER] if self._options.hubs else None,
             "postgres.listen": mirror.address(2),
             "postgres.bin_dir": self._options.pg_bin,
             "postgres.shared_buffers_mb": self._options.shared_buffers_mb,

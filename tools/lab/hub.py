@@ -1,37 +1,29 @@
-"""A stock PostgreSQL with the hub's foreign-data wrapper, configured as docs/internals/hub.md says."""
+"""A hub over a lab's historians."""
 
 import contextlib
 import re
 import secrets
 import shutil
-import signal
 import subprocess
-import tomllib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, Self
 
 import psycopg
-from psycopg import sql
 
 from lab import build, ports
 from lab.historian import Historian
-from lab.node import Mirror
-from lab.options import Options
-from lab.primary import SUPERUSER, Postgres
+from lab.node import Json, Mirror, Node
+from lab.primary import READER
 from lab.site import Site
-from lab.sql import Row, local_dsn
+from lab.sql import Database, Row
 
 MAJORS = range(15, 20)
 PERSON = "alice"
-_SCRIPTS = [
-    build.CHECKOUT / "src/hub/fdw" / name
-    for name in ("install.sql", "survey.sql", "definitions.sql", "sync.sql")
-]
 
 
 def major_of(pg_bin: str) -> int:
-    said = subprocess.check_output([Path(pg_bin, "pg_config"), "--version"], text=True)
+    said = subprocess.check_output([Path(pg_bin, "postgres"), "--version"], text=True)
     return int(re.findall(r"\d+", said)[0])
 
 
@@ -41,103 +33,117 @@ def login_of(mirror: Mirror) -> dict[str, str]:
     return {"user": options["user"], "password": options["password"]}
 
 
-def wrapper_keys(historian: Historian) -> str:
-    """The text of the file that a server's option `key_file` names."""
-    keys = tomllib.loads(historian.key_file("hub").read_text())["channel"].values()
-    return "".join(f"{key['id']} {key['hub_key']}\n" for key in reversed(keys) if "hub_key" in key)
+def verifier_of(password: str) -> str:
+    """What a [[person]] has in its place."""
+    line = subprocess.check_output([build.program("pgdiode"), "password"], input=password, text=True)
+    return line.split('"')[1]
 
 
-def addresses(mirrors: Iterable[Mirror]) -> str:
-    """As a server's option `mirrors` takes them."""
-    each = ('"hostaddr={} port={}"'.format(*mirror.address(2).split(":")) for mirror in mirrors)
-    return "{" + ",".join(each) + "}"
+class Hub(Node, Database):
+    """Its `dsn` is PERSON's. Everybody reads as the lab's reader, unless an earlier mapping fits."""
 
-
-def options_sql(options: dict[str, str]) -> sql.Composable:
-    pairs = (sql.SQL("{} {}").format(sql.Identifier(name), value) for name, value in options.items())
-    return sql.SQL("OPTIONS ({})").format(sql.SQL(", ").join(pairs))
-
-
-class Hub(Postgres):
-    """Its `dsn` is a superuser's. Everybody reads as the lab's reader, unless `map_role` says otherwise."""
-
-    stop_signal = signal.SIGQUIT  # It holds nothing that matters.
-
-    def __init__(self, site: Site, port: int, pg_bin: str) -> None:
-        super().__init__(site, f"hub-{port}", port, port, Options(pg_bin=pg_bin))
-        self.major = major_of(pg_bin)
-        self._password = secrets.token_hex(12)
-        self.dsn = local_dsn(port, SUPERUSER, self._password)
+    def __init__(self, site: Site, name: str, first_port: int, password: str, host: str = Node.host) -> None:
+        super().__init__(site, name, first_port, "hub", first_port)
+        self.host = host
+        self._password = password
+        self.dsn = f"host={host} port={first_port + 2} dbname=historian user={PERSON} password={password}"
+        self.sql_dir = self.directory / "sql"
 
     @classmethod
     @contextlib.contextmanager
     def over(
         cls, site: Site, historians: dict[str, Historian], pg_bin: str, **settings: Any
     ) -> Iterator[Self]:
-        """A running hub with the tables of those historians, under those names, and the person PERSON."""
+        """A running hub of those historians, under those names. They may be of several labs."""
         with ports.claim() as port:
-            hub = cls(site, port, pg_bin)
-            hub.directory.mkdir()
+            hub = cls(site, f"hub-{port}", port, secrets.token_hex(12))
             try:
-                hub._create(settings)
-                hub.add_person(PERSON)
-                for name, historian in historians.items():
-                    hub.add_historian(name, historian)
-                hub.sync_tables()
+                hub.create(historians, pg_bin)
+                hub.configure(settings)
+                hub.start()
+                hub.wait_for_historians()
                 yield hub
             finally:
                 hub.stop()
+                print(hub.log_tail(40))
                 shutil.rmtree(hub.home)
 
-    def add_historian(self, name: str, historian: Historian) -> None:
-        mirrors = {
-            option: addresses(mirror for mirror in historian.mirrors if mirror.role == role)
-            for option, role in (("mirrors", "mirror"), ("audit_mirrors", "audit-mirror"))
-        }
-        create = sql.SQL("CREATE SERVER {} FOREIGN DATA WRAPPER pgdiode {}")
-        key_file = self.home / f"{secrets.token_hex(8)}.key"
-        key_file.write_text(wrapper_keys(historian))
-        self.sql(create.format(sql.Identifier(name), options_sql({**mirrors, "key_file": str(key_file)})))
-        self.map_role(None, name, user="reader")
+    def create(self, historians: dict[str, Historian], pg_bin: str) -> None:
+        """If `pg_bin` is too old for a hub, the hub looks for another PostgreSQL."""
+        self.sql_dir.mkdir(parents=True)
+        self.configure(
+            {
+                "name": self.name,
+                "data_dir": str(self.home / "data"),
+                "key_dir": str(self.site.home / "keys"),
+                "sql_dir": self.sql_dir.name,
+                "status_listen": self.address(0),
+                "postgres.listen": self.address(2),
+                "postgres.bin_dir": pg_bin if major_of(pg_bin) in MAJORS else None,
+                "postgres.shared_buffers_mb": 32,
+                "historian": [self.entry(name, historian) for name, historian in historians.items()],
+                "person": [{"name": PERSON, "password": verifier_of(self._password)}],
+                "mapping": [{"role": READER}],
+            }
+        )
 
-    def add_person(self, name: str) -> None:
-        self.sql(sql.SQL("CREATE USER {} PASSWORD {}").format(sql.Identifier(name), self._password))
+    def entry(self, name: str, historian: Historian) -> Json:
+        """A [[historian]] table."""
+        entry: Json = {"name": name, "database": "postgres"}
+        for key, role in (("mirrors", "mirror"), ("audit_mirrors", "audit-mirror")):
+            entry[key] = [mirror.address(2) for mirror in historian.mirrors if mirror.role == role]
+        if historian.key_file("hub") != self.site.home / "keys" / f"{name}.hub.key":
+            entry["key_file"] = str(historian.key_file("hub"))
+        return entry
 
-    def map_role(self, role: str | None, historian: str = "all historians", **login: str) -> None:
-        """Lets a person, a group or, given None, everybody read as the plant's role that `login` names."""
-        whom = sql.Identifier(role) if role else sql.SQL("PUBLIC")
-        create = sql.SQL("CREATE USER MAPPING FOR {} SERVER {} {}")
-        self.sql(create.format(whom, sql.Identifier(historian), options_sql(login)))
+    def person(self, name: str, **more: Any) -> Json:
+        """A [[person]] table with PERSON's password."""
+        return {"name": name, "password": self.config()["person"][0]["password"], **more}
 
-    def sync_tables(self) -> dict[str, str]:
-        """The outcome for each table that had to change, and for each historian that did not answer."""
-        return {row[0]: row[1] for row in self.sql("SELECT * FROM pgdiode.sync_tables()")}
+    def reload(self, settings: Json | None = None) -> None:
+        """Returns once the hub has taken up its configuration, and has looked at every historian's tables."""
+        self.configure(settings or {})
+        self.run("reload")
+
+    @contextlib.contextmanager
+    def also(self, **tables: list[Json]) -> Iterator[None]:
+        """For a while, it has these tables before its own, as in `also(person=[...])`."""
+        before = {key: self.config().get(key) for key in tables}
+        try:
+            self.reload({key: more + (before[key] or []) for key, more in tables.items()})
+            yield
+        finally:
+            self.reload(before)
+
+    def wait_for_historians(self, timeout: float = 120) -> None:
+        """Until the hub finds every historian live."""
+        self.wait_until(
+            lambda status: all(historian["state"] == "live" for historian in status["historians"]),
+            "find every historian live",
+            timeout,
+        )
 
     def session(self, person: str = PERSON, **options: Any) -> psycopg.Connection[Row]:
         connection = self.connect(user=person, **options)
         connection.prepare_threshold = None
         return connection
 
-    def _create(self, settings: dict[str, Any]) -> None:
-        shutil.copy(build.program(f"pgdiode-hub-pg{self.major}.so"), self.directory / "pgdiode_hub.so")
-        self.initdb(self._password)
-        self.configure(
-            {
-                "listen_addresses": self.host,
-                "unix_socket_directories": "",
-                "dynamic_shared_memory_type": "mmap",
-                "shared_buffers": "32MB",
-                "fsync": "off",
-                "jit": "off",
-                "timezone": "UTC",
-                "max_files_per_process": 4096,
-                "dynamic_library_path": f"{self.home}:$libdir",
-                "shared_preload_libraries": "pgdiode_hub",
-                **settings,
-            }
+    @property
+    def major(self) -> int:
+        return int((self.data_dir / "pgdata/PG_VERSION").read_text())
+
+    @property
+    def postmaster(self) -> int:
+        return int((self.data_dir / "pgdata/postmaster.pid").read_text().split()[0])
+
+    @property
+    def admin(self) -> Database:
+        """The hub's own superuser, on the private socket. This path is short enough for one."""
+        admin = Database()
+        admin.dsn = (
+            f"host=/proc/{self.postmaster}/cwd port={self.status_port + 2} dbname=historian user=pgdiode"
         )
-        self.start()
-        self.wait_until_ready()
-        for script in _SCRIPTS:
-            self.sql(script.read_bytes())
-        self.sql("""ALTER SERVER "all historians" OPTIONS (dbname 'postgres')""")
+        return admin
+
+    def describe(self) -> Json:
+        return {**super().describe(), "dsn": self.dsn}

@@ -17,6 +17,7 @@ import psutil
 from lab import build, fleet, places, ports, sanitizers
 from lab.daemon import Daemon, end, with_descendants
 from lab.historian import Historian
+from lab.hub import Hub
 from lab.node import Json, Mirror
 from lab.options import Options
 from lab.primary import READER, SENDER, SUPERUSER, Postgres
@@ -49,6 +50,16 @@ class Lab:
         self.historians = [
             Historian(self.site, i + 1, first_port, self.options, plan["passwords"])
             for i, first_port in enumerate(plan["ports"])
+        ]
+        self.hubs = [
+            Hub(
+                self.site,
+                f"hub-{i}",
+                port,
+                plan["passwords"][READER],
+                self.options.hosts.get(f"hub-{i}", Hub.host),
+            )
+            for i, port in enumerate(plan.get("hub_ports", []), 1)
         ]
         if self.options.shared_link:
             for historian in self.historians[1:]:
@@ -93,6 +104,8 @@ class Lab:
             build.program(name)
         if not Path(options.pg_bin, "initdb").exists():
             raise LabError(f"there is no initdb in {options.pg_bin}. Run scripts/install, or give --pg-bin")
+        if options.hubs and (options.baseline or not options.mirrors):
+            raise LabError("a hub needs live mirrors")
         directory = Path(directory)
         cls._clear(directory)
 
@@ -107,6 +120,7 @@ class Lab:
             plan = {
                 "options": {**dataclasses.asdict(options), "pg_bin": str(Path(options.pg_bin).resolve())},
                 "ports": first_ports,
+                "hub_ports": [claims.enter_context(ports.claim()) for _ in range(options.hubs)],
                 "passwords": passwords,
             }
             _write_private(directory / _PLAN, plan)
@@ -129,7 +143,17 @@ class Lab:
                     ("zones", options.pg_bin), lambda template: cls._survey_zones(options.pg_bin, template)
                 )
             lab._reboot_mirrors()  # An earlier lab here may have been killed.
-            _write_private(directory / "lab.json", {"historians": [h.describe() for h in lab.historians]})
+            for hub in lab.hubs:
+                hub.create({h.name: h for h in lab.historians}, options.pg_bin)
+                for scope in (hub.role, hub.name):
+                    hub.configure(options.config.get(scope, {}))
+            _write_private(
+                directory / "lab.json",
+                {
+                    "historians": [h.describe() for h in lab.historians],
+                    "hubs": [hub.describe() for hub in lab.hubs],
+                },
+            )
             page = f"{Daemon.host}:{first_ports[-1] + ports.BLOCK - 1}"
             fleet.write_file(lab.fleet_file, page, {h.name: fleet.corporate_side(h) for h in lab.historians})
             on_failure.pop_all()
@@ -150,8 +174,8 @@ class Lab:
 
     @property
     def daemons(self) -> list[Daemon]:
-        """The primaries and the nodes."""
-        return [daemon for h in self.historians for daemon in list[Daemon]([h.primary, *h.nodes])]
+        """The primaries, the nodes and the hubs."""
+        return [*(d for h in self.historians for d in list[Daemon]([h.primary, *h.nodes])), *self.hubs]
 
     @property
     def processes(self) -> list[Daemon]:
@@ -172,9 +196,12 @@ class Lab:
         if self.options.shared_link:
             self.historian.start()  # Alone, since it starts the processes that all share.
         self._for_each(Historian.start)
+        for hub in self.hubs:
+            if hub.here and not hub.running:
+                hub.start()
 
     def wait_until_ready(self, timeout: float = 300) -> None:
-        """Waits until every mirror answers, and gives up as soon as any node has died."""
+        """Waits until every mirror and hub answers, and gives up as soon as any node has died."""
         waiting = [replica for historian in self.historians for replica in historian.replicas]
 
         def ready() -> bool:
@@ -190,6 +217,8 @@ class Lab:
             if not all(daemon.running for daemon in self.processes):
                 raise
             raise LabError("\n".join([str(error), *(d.log_tail(5) for d in self.processes)])) from None
+        for hub in self.hubs:
+            hub.wait_for_historians(timeout)
 
     def stop(self, grace: float = 10) -> list[psutil.Process]:
         """Ends every process, by asking and after `grace` seconds by force, and returns them."""
@@ -269,7 +298,14 @@ class Lab:
             list(pool.map(step, self.historians))
 
     def _check_scopes(self) -> None:
-        known = {"sender", "receiver", "mirror", "audit-mirror", *(daemon.name for daemon in self.daemons)}
+        known = {
+            "sender",
+            "receiver",
+            "mirror",
+            "audit-mirror",
+            "hub",
+            *(daemon.name for daemon in self.daemons),
+        }
         if unknown := set(self.options.config) - known:
             raise LabError(f"settings for {', '.join(sorted(unknown))} name neither a role nor a node")
         for name in self.options.places:
@@ -279,6 +315,7 @@ class Lab:
         if (
             unknown := set(self.options.hosts)
             - machines
+            - {hub.name for hub in self.hubs}
             - {machine.partition("-")[2] for machine in machines}
         ):
             raise LabError(f"no host can be given for {', '.join(sorted(unknown))}. Try plant or receiver-1")

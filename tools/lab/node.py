@@ -24,11 +24,11 @@ from lab.waiting import LabError, wait_for
 
 Json = dict[str, Any]
 
-_SUBCOMMANDS = {"sender": "send", "receiver": "receive", "mirror": "mirror", "audit-mirror": "mirror"}
+_SUBCOMMANDS = {"sender": "send", "receiver": "receive", "audit-mirror": "mirror"}
 
 
 class Node(Daemon):
-    """A pgdiode sender, receiver or mirror."""
+    """A pgdiode sender, receiver, mirror or hub."""
 
     def __init__(self, site: Site, name: str, first_port: int, role: str, status_port: int) -> None:
         super().__init__(site, name, first_port)
@@ -45,7 +45,7 @@ class Node(Daemon):
         return f"{self.host}:{self.status_port + offset}"
 
     def command(self) -> Command:
-        return self._pgdiode(_SUBCOMMANDS[self.role], self.group)
+        return self._pgdiode(_SUBCOMMANDS.get(self.role, self.role), self.group)
 
     def describe(self) -> Json:
         paths = {"pid_file": str(self.pid_file), "data_dir": str(self.data_dir)}

@@ -18,6 +18,7 @@ class Options:
     receivers: int = 3
     mirrors: int = 3
     audit_mirrors: int = 0
+    hubs: int = 0  # Each is over all the historians.
     link_mbit: int = 800
     seed: int = 1
     spool_mb: int = 8192

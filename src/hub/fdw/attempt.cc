@@ -15,8 +15,10 @@ constexpr int kLoginLimitMs = 10'000;
 constexpr const char* kStateSql =
     "SELECT pg_catalog.current_setting('pgdiode.state'), pg_catalog.current_setting('pgdiode.reason'), "
     "pg_catalog.pg_last_wal_replay_lsn(), pg_catalog.pg_last_xact_replay_timestamp()";
+// All historians are asked together, so one plant's locked catalog must not keep the others waiting.
 constexpr const char* kCatalogSettingsSql =
-    "pg_catalog.set_config('search_path', 'pg_catalog', true), pg_catalog.set_config('jit', 'off', true)";
+    "pg_catalog.set_config('search_path', 'pg_catalog', true), pg_catalog.set_config('jit', 'off', true), "
+    "pg_catalog.set_config('lock_timeout', '1s', true)";
 constexpr const char* kPositionSql =
     "SELECT pg_catalog.pg_last_wal_replay_lsn(), pg_catalog.pg_last_wal_receive_lsn()";
 

@@ -9,11 +9,12 @@ namespace pgdiode::hub {
 struct Tolerance {
   // Whether `answer` leaves the others of any use.
   bool Allows(const Answer& answer) const {
-    return answer.HasRows() || (partial && answer.outcome != Outcome::kError);
+    return answer.HasRows() || (answer.outcome == Outcome::kError ? errors : partial);
   }
 
-  bool stale;    // If no mirror of a historian is live, the freshest may answer.
-  bool partial;  // A historian may be left out.
+  bool stale;           // If no mirror of a historian is live, the freshest may answer.
+  bool partial;         // A historian may be left out.
+  bool errors = false;  // So may one whose statement has failed.
 };
 
 // Returns a list of Answer, in the order of `questions`, and leaves the rows in `store`. At the first answer

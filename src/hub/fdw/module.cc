@@ -8,9 +8,11 @@
 #include "hub/fdw/scan.h"
 #include "hub/fdw/settings.h"
 #include "pgext/reader_log.h"
+#include "pgext/reader_memory.h"
 
 extern "C" {
 #include <access/reloptions.h>
+#include <commands/user.h>
 #include <funcapi.h>
 }
 
@@ -18,7 +20,7 @@ namespace pgdiode::hub {
 namespace {
 
 // Questions about the historians themselves take whatever answers there are.
-constexpr Tolerance kAnyAnswer{.stale = true, .partial = true};
+constexpr Tolerance kAnyAnswer{.stale = true, .partial = true, .errors = true};
 
 NullableDatum TextOrNull(const char* words) {
   return {words == nullptr ? 0 : CStringGetTextDatum(words), words == nullptr};
@@ -63,9 +65,7 @@ List* AskByName(const char* sql, NullableDatum names, RowStore& rows) {
     if (names.isnull || IsOneOf(historian->name, wanted))
       questions[count++] = {.historian = historian, .reads_catalog = true, .rows_sql = sql};
   }
-  List* const answers = AskAll(questions.first(count), kAnyAnswer, rows);
-  RequireAllowed(answers, kAnyAnswer);
-  return answers;
+  return AskAll(questions.first(count), kAnyAnswer, rows);
 }
 
 Datum AskStates(FunctionCallInfo call) {
@@ -105,6 +105,15 @@ Oid WidestType(ArrayType* plant_types) {
   return InvalidOid;
 }
 
+// A password that a person set would hold on this hub alone, and only until it restarts.
+void RefuseOwnPassword(const char* /*role*/, const char* /*password*/, PasswordType /*type*/,
+                       Datum /*valid_until*/, bool /*always_valid*/) {
+  if (superuser()) return;
+  ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+          errmsg("a hub takes passwords only from its configuration"),
+          errhint("Run \"pgdiode password\", and give its line to the hub's operator."));
+}
+
 }  // namespace
 }  // namespace pgdiode::hub
 
@@ -115,8 +124,11 @@ PG_MODULE_MAGIC;
 
 void _PG_init() {  // NOLINT(bugprone-reserved-identifier)
   pgdiode::StartReaderLog(STDOUT_FILENO);
+  pgdiode::DefineReaderMemory();
+  pgdiode::LimitReaderMemory();  // Every process inherits it from the postmaster.
   pgdiode::hub::DefineSettings();
   pgdiode::hub::InstallJoinPlanner();
+  check_password_hook = pgdiode::hub::RefuseOwnPassword;
 }
 
 PG_FUNCTION_INFO_V1(pgdiode_handler);

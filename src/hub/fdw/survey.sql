@@ -66,15 +66,13 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql IMMUTABLE RETURN 
   GROUP BY nspname, relname
 $$;
 
-CREATE FUNCTION pgdiode.catalog_digests() RETURNS TABLE (historian text, digest text, failure text)
-BEGIN ATOMIC
-  SELECT * FROM pgdiode.ask($$
-    SELECT encode(sha256(coalesce(string_agg(digest, '' ORDER BY digest), '')), 'hex')
-    FROM ($$ || pgdiode.tables_sql() || $$) t, sha256(textsend(definition)) digest$$, NULL);
-END;
+-- An aggregate over the rows of tables_sql(). It changes with a table or a column, and not with a partition.
+CREATE FUNCTION pgdiode.digest_sql() RETURNS text LANGUAGE sql IMMUTABLE RETURN $$
+  encode(sha256(coalesce(string_agg(sha256(textsend(definition)), '' ORDER BY sha256(textsend(definition))), '')), 'hex')
+$$;
 
 -- What each plant had when it last answered.
-CREATE TABLE pgdiode.surveyed (historian text COLLATE "C" PRIMARY KEY);
+CREATE TABLE pgdiode.surveyed (historian text COLLATE "C" PRIMARY KEY, digest text NOT NULL);
 CREATE TABLE pgdiode.plant_tables (
   historian text COLLATE "C" REFERENCES pgdiode.surveyed ON DELETE CASCADE,
   schema_name text COLLATE "C",
@@ -88,23 +86,24 @@ CREATE TABLE pgdiode.plant_tables (
 CREATE FUNCTION pgdiode.survey(historians text[]) RETURNS TABLE (historian text, failure text)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  tables jsonb;
+  answer jsonb;  -- The digest and the tables, from one snapshot.
 BEGIN
   DELETE FROM pgdiode.surveyed s WHERE s.historian NOT IN (
     SELECT srvname FROM pg_foreign_server JOIN pg_foreign_data_wrapper w ON w.oid = srvfdw WHERE fdwname = 'pgdiode');
-  FOR historian, tables, failure IN
+  FOR historian, answer, failure IN
     SELECT * FROM pgdiode.ask(
-      format('SELECT json_agg(definition::json)::text FROM (%s) t', pgdiode.tables_sql()), historians)
+      format('SELECT json_build_array(%s, coalesce(json_agg(definition::json), ''[]''))::text FROM (%s) t',
+             pgdiode.digest_sql(), pgdiode.tables_sql()), historians)
   LOOP
     IF failure IS NOT NULL THEN
       RETURN NEXT;
       CONTINUE;
     END IF;
     DELETE FROM pgdiode.surveyed s WHERE s.historian = survey.historian;
-    INSERT INTO pgdiode.surveyed VALUES (survey.historian);
+    INSERT INTO pgdiode.surveyed VALUES (survey.historian, answer ->> 0);
     INSERT INTO pgdiode.plant_tables
       SELECT survey.historian, schema_name, table_name, encoding, columns
-      FROM jsonb_populate_recordset(NULL::pgdiode.plant_tables, tables);
+      FROM jsonb_populate_recordset(NULL::pgdiode.plant_tables, answer -> 1);
   END LOOP;
 END
 $$;

@@ -156,4 +156,4 @@ BEGIN
 END
 $$;
 
-REVOKE ALL ON FUNCTION pgdiode.catalog_digests, pgdiode.survey, pgdiode.sync_table, pgdiode.sync_tables FROM PUBLIC;
+REVOKE ALL ON FUNCTION pgdiode.survey, pgdiode.sync_table, pgdiode.sync_tables FROM PUBLIC;

@@ -1,1 +1,1 @@
-pgdiode_library(commission USES node TEST_USES diode fakes testing)
+pgdiode_library(commission USES hub_node node TEST_USES diode fakes testing)

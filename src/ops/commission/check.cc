@@ -5,6 +5,7 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include "hub/node/hub_node.h"
 #include "ops/node/data_dir.h"
 #include "ops/node/key_watch.h"
 
@@ -63,11 +64,12 @@ Result<> TryToWrite(const Path& directory) {
   return FailErrno("cannot write in " + directory.string());
 }
 
-// Returns whether it will do.
-bool CheckDataDir(const NodeConfig& config, Checkup& checkup) {
+// Returns whether it will do. `may_be_root` is false of a node that cannot run as root.
+bool CheckDataDir(const Path& data_dir, const std::string& owner, bool may_be_root, Checkup& checkup) {
   Checklist& found = checkup.found;
-  const Path place = Existing(config.data_dir);
-  const bool exists = RealDisk().Exists(config.data_dir);
+  checkup.claims.insert("the data_dir " + (absolute(data_dir) / "").lexically_normal().string());
+  const Path place = Existing(data_dir);
+  const bool exists = RealDisk().Exists(data_dir);
   if (!found.Expect(TryToWrite(place), "data_dir", "check that disk, and how it is mounted")) return false;
   if (!S_ISDIR(Stat(place).st_mode) || access(place.c_str(), R_OK | W_OK | X_OK) != 0) {
     found.Add(Finding::kFailure, "data_dir",
@@ -75,13 +77,13 @@ bool CheckDataDir(const NodeConfig& config, Checkup& checkup) {
                "run the check as the node's user, and give data_dir to that user"});
     return false;
   }
-  if (exists && !found.Expect(VetDataDir(config), "data_dir", "check its owner and mode")) return false;
-  checkup.running = DataDirInUse(config.data_dir);
-  found.Ok("data_dir", config.data_dir.string() + (checkup.running ? " is in use: the node is running"
-                                                   : exists        ? " is ready, and the node is not running"
-                                                                   : " can be made"));
-  if (geteuid() == 0 &&
-      (config.keys.role == Role::kMirror || Stat(exists ? config.data_dir : config.keys.file).st_uid != 0)) {
+  if (exists && !found.Expect(VetDataDir(data_dir, owner), "data_dir", "check its owner and mode"))
+    return false;
+  checkup.running = DataDirInUse(data_dir);
+  found.Ok("data_dir", data_dir.string() + (checkup.running ? " is in use: the node is running"
+                                            : exists        ? " is ready, and the node is not running"
+                                                            : " can be made"));
+  if (geteuid() == 0 && !may_be_root) {
     found.Add(Finding::kWarning, "user",
               {"the node runs as another user, who may not be able to open what root can",
                "run the check as that user, as with `sudo -u pgdiode`"});
@@ -94,17 +96,30 @@ void CheckAs(const Result<Config>& config, void (*check_role)(const Config&, Che
   if (!checkup.found.Expect(config, "config", "see pgdiode.toml(5)")) return;
   checkup.found.Ok("config", fmt::format("a {} of historian \"{}\"", RoleName(config->keys.role),
                                          config->keys.verifier.historian()));
-  checkup.claims.insert("the data_dir " + (absolute(config->data_dir) / "").lexically_normal().string());
-  const bool usable = CheckDataDir(*config, checkup);
+  const Path& owned = RealDisk().Exists(config->data_dir) ? config->data_dir : config->keys.file;
+  const bool may_be_root = config->keys.role != Role::kMirror && Stat(owned).st_uid == 0;
+  const bool usable = CheckDataDir(config->data_dir, DataDirOwner(*config), may_be_root, checkup);
   if (usable) CheckKeys(*config, checkup.found);
   CheckPort("status_listen", config->status_listen, checkup);
   check_role(*config, checkup);
   if (!usable) checkup.space.reset();
 }
 
+Checkup CheckAsHub(const Result<HubConfig>& config) {
+  Checkup checkup;
+  if (!checkup.found.Expect(config, "config", "see pgdiode.toml(5)")) return checkup;
+  checkup.found.Ok("config", fmt::format("a hub of {} historians", config->historians.size()));
+  CheckDataDir(config->data_dir, kHubOwner, false, checkup);
+  CheckPort("status_listen", config->status_listen, checkup);
+  CheckHub(*config, checkup);
+  return checkup;
+}
+
 }  // namespace
 
 Checkup CheckNode(const Path& config_file) {
+  if (const auto file = TomlFile::Load(config_file); file && IsHubFile(*file))
+    return CheckAsHub(LoadHubConfig(config_file));
   Checkup checkup;
   const Result<Role> role = ConfiguredRole(config_file);
   if (!checkup.found.Expect(role, "config", "see pgdiode.toml(5)")) return checkup;

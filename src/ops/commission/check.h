@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "base/text/json.h"
+#include "hub/node/hub_config.h"
 #include "ops/commission/verdicts.h"
 #include "ops/node/config.h"
 
@@ -22,10 +24,15 @@ Checkup CheckNode(const Path& config_file);
 void CheckSender(const SenderConfig& config, Checkup& checkup);
 void CheckReceiver(const ReceiverConfig& config, Checkup& checkup);
 void CheckMirror(const MirrorConfig& config, Checkup& checkup);
+void CheckHub(const HubConfig& config, Checkup& checkup);
 
 // Notes that the data directory may come to hold `bytes`.
 void NeedSpace(const NodeConfig& config, uint64_t bytes, Checkup& checkup);
 // Whether the node could listen there by TCP. If it is running, it has shown that already.
 void CheckPort(const char* key, const std::optional<Endpoint>& address, Checkup& checkup);
+// Whether the certificates that readers see are valid, now and in a month.
+void CheckTls(const TlsFiles& tls, Checklist& found);
+// What a running node says of itself. It is no object if the node does not answer.
+Json AskStatus(const Endpoint& status_listen);
 
 }  // namespace pgdiode

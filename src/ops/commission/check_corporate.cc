@@ -187,9 +187,23 @@ void CheckPrograms(const StandbyConfig& standby, std::optional<Inventory> plant,
   }
 }
 
+// Only the running mirror knows what keeps its standby from answering.
+void CheckState(const Endpoint& status_listen, Checklist& found) {
+  const Json status = AskStatus(status_listen);
+  if (TextAt(status, "state") != StateName(State::kHalted)) return;
+  constexpr std::string_view kHint = ". Hint: ";
+  const std::string reason = TextAt(status, "reason");
+  const size_t hint = reason.find(kHint);
+  found.Add(Finding::kFailure, "state",
+            {reason.substr(0, hint),
+             hint == std::string::npos ? "see `pgdiode status`" : reason.substr(hint + kHint.size())});
+}
+
+}  // namespace
+
 // Loading the configuration has shown that the files can be read, and that the key fits and is private.
 void CheckTls(const TlsFiles& tls, Checklist& found) {
-  if (tls.key.empty()) return found.Ok("tls", "the mirror will sign its own certificate");
+  if (tls.key.empty()) return found.Ok("tls", "it will sign its own certificate");
   const auto chain = LoadCertificates(tls.certificate);
   if (!found.Expect(chain, "tls")) return;
   time_t soon = time(nullptr) + kRenewalNotice;
@@ -207,21 +221,13 @@ void CheckTls(const TlsFiles& tls, Checklist& found) {
   }
 }
 
-// Only the running mirror knows what keeps its standby from answering.
-void CheckState(const Endpoint& status_listen, Checklist& found) {
+Json AskStatus(const Endpoint& status_listen) {
+  Json status;
   PollHttp({{status_listen}, "/status", 2s}, [&](size_t /*index*/, const Result<std::string>& answer) {
-    const Json status = Json::parse(answer.value_or(""), nullptr, /*allow_exceptions=*/false);
-    if (TextAt(status, "state") != StateName(State::kHalted)) return;
-    constexpr std::string_view kHint = ". Hint: ";
-    const std::string reason = TextAt(status, "reason");
-    const size_t hint = reason.find(kHint);
-    found.Add(Finding::kFailure, "state",
-              {reason.substr(0, hint),
-               hint == std::string::npos ? "see `pgdiode status`" : reason.substr(hint + kHint.size())});
+    status = Json::parse(answer.value_or(""), nullptr, /*allow_exceptions=*/false);
   });
+  return status;
 }
-
-}  // namespace
 
 void CheckReceiver(const ReceiverConfig& config, Checkup& checkup) {
   Checklist& found = checkup.found;

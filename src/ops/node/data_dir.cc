@@ -38,14 +38,12 @@ bool WaitUntil(Duration patience, Done done) {
   return true;
 }
 
-std::string Owner(const NodeConfig& config) {
+}  // namespace
+
+std::string DataDirOwner(const NodeConfig& config) {
   return fmt::format("a {} of historian \"{}\"", RoleName(config.keys.role),
                      config.keys.verifier.historian());
 }
-
-}  // namespace
-
-Result<bool> VetDataDir(const NodeConfig& config) { return VetDataDir(config.data_dir, Owner(config)); }
 
 Result<bool> VetDataDir(const Path& directory, const std::string& owner) {
   Disk& disk = RealDisk();
@@ -70,7 +68,9 @@ bool DataDirInUse(const Path& data_dir) {
   return lock && flock(lock.get(), LOCK_SH | LOCK_NB) != 0;
 }
 
-Result<Fd> ClaimDataDir(const NodeConfig& config) { return ClaimDataDir(config.data_dir, Owner(config)); }
+Result<Fd> ClaimDataDir(const NodeConfig& config) {
+  return ClaimDataDir(config.data_dir, DataDirOwner(config));
+}
 
 Result<Fd> ClaimDataDir(const Path& directory, const std::string& owner) {
   Disk& disk = RealDisk();

@@ -100,6 +100,13 @@ constexpr std::initializer_list<Metric> kMetrics = {
     {"mirror", "past.snapshot_seconds_ago", "vault_snapshot_age_seconds", "Since its vault's last snapshot"},
     {"mirror", "past.damaged_files", "vault_damaged_files", "Files of its vault that are damaged or missing"},
     {"mirror", "past.scrubbed_seconds_ago", "vault_scrub_age_seconds", "Since its vault was last read in full"},
+
+    {"hub", "warnings", "warnings", "Whether it has warnings about its database", Kind::kNotEmpty},
+    {"hub", "people", "hub_people", "People who may log in"},
+    {"hub", "sessions", "hub_sessions", "People's open sessions"},
+    {"hub", "max_sessions", "hub_max_sessions", "Limit of those sessions"},
+    {"hub", "mirrors", "hub_mirrors", "Mirrors that it may ask"},
+    {"hub", "mirrors_answering", "hub_mirrors_answering", "Mirrors whose servers answer it"},
 };
 // clang-format on
 
@@ -149,7 +156,8 @@ class Exposition {
 
 std::string Metrics(const Json& status) {
   const std::string role = TextAt(status, "role");
-  Exposition out(Label("historian", TextAt(status, "historian")).substr(1) + Label("role", role));
+  const std::string historian = role == "hub" ? "" : Label("historian", TextAt(status, "historian"));
+  Exposition out((historian + Label("role", role)).substr(1));
   std::string about;
   for (const char* key : {"version", "name", "mirror_role"}) about += Label(key, TextAt(status, key));
   out.Add("info", "What the node is", 1, about);
@@ -170,6 +178,10 @@ std::string Metrics(const Json& status) {
     for (const auto& [cause, count] : json.items()) {
       if (count.is_number()) out.Add(metric.name, metric.help, count, Label("cause", cause));
     }
+  }
+  for (const Json& each : At(status, "historians")) {
+    out.Add("hub_historian_live", "Whether a live mirror of the historian answers the hub",
+            TextAt(each, "state") == "live", Label("historian", TextAt(each, "name")));
   }
   return out.text();
 }

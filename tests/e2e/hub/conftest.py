@@ -23,3 +23,14 @@ def create_plant(tmp_path_factory, templates, memory):
             return lab
 
         yield create
+
+
+@pytest.fixture
+def hub(shared_hub):
+    """The file's `shared_hub`, whose configuration is put back after the test."""
+    before = shared_hub.config_file.read_text()
+    yield shared_hub
+    shared_hub.config_file.write_text(before)
+    for file in shared_hub.sql_dir.iterdir():
+        file.unlink()
+    shared_hub.reload()

@@ -5,6 +5,7 @@ import re
 
 import psycopg
 import pytest
+from steps import ended
 
 from checks.unit_tests import servers
 from lab import Options, wait_for
@@ -27,7 +28,7 @@ needs_hub = pytest.mark.skipif(not HUB_SERVERS, reason="a hub needs PostgreSQL 1
 
 
 @contextlib.contextmanager
-def hub_over(labs, pg_bin, **settings):
+def hub_over(labs, pg_bin, allow_stale=False, **settings):
     """`labs` has a lab for each historian's name. They are started if need be."""
     for lab in labs.values():
         lab.start()
@@ -36,8 +37,24 @@ def hub_over(labs, pg_bin, **settings):
         lab.historian.sync()
         wait_until_live(*lab.historian.mirrors)
     with Hub.over(lab.site, {name: lab.historian for name, lab in labs.items()}, pg_bin, **settings) as hub:
+        if allow_stale:
+            hub.dsn += " options=-cpgdiode.allow_stale=on"
         yield hub
         assert "terminated by signal" not in hub.log(), hub.log_tail()
+
+
+def refused_reload(hub, settings):
+    """The error of a reload with those settings, which are then taken back."""
+    before = hub.config_file.read_text()
+    hub.configure(settings)
+    answer = hub.run("reload", check=False)
+    hub.config_file.write_text(before)
+    assert answer.returncode == 1, settings
+    return answer.stderr
+
+
+def wait_until_ended(session):
+    wait_for(lambda: ended(session), "the session to end", interval=0.1)
 
 
 def is_live(mirror):

@@ -195,10 +195,11 @@ def _copy_union(labs, union):
 @pytest.fixture(scope="module", params=HUB_SERVERS, ids=lambda server: f"hub{major_of(server)}")
 def hub(request, labs):
     """Its database `local` has the union. On a busy machine a mirror can be stale, which changes no row."""
-    with hub_over(labs, request.param, **{"pgdiode.allow_stale": "on"}) as hub:
-        hub.sql(_LOCAL)
-        hub.sql("CREATE DATABASE local")
-        with hub.connect(dbname="local") as union:
+    with hub_over(labs, request.param, allow_stale=True, **{"postgres.locale": "C"}) as hub:
+        (hub.sql_dir / "local.sql").write_text(_LOCAL)
+        hub.reload()
+        hub.admin.sql("CREATE DATABASE local")
+        with hub.admin.connect(dbname="local") as union:
             _copy_union(labs, union)
             union.execute(f"{_TYPED}; {_INSTANTS}; {_COMPOSITES}; {_LOCAL}")
         yield hub
@@ -206,7 +207,8 @@ def hub(request, labs):
 
 @pytest.fixture
 def sessions(hub):
-    with hub.session() as fleet, hub.session(dbname="local") as union:
+    with hub.session() as fleet, hub.admin.connect(user="alice", dbname="local") as union:
+        union.prepare_threshold = None
         yield fleet, union
 
 

@@ -25,7 +25,6 @@ from hub_tools import (
 
 from lab import wait_for
 from lab.daemon import end
-from lab.hub import addresses
 
 # Every mirror must stay live, which is a limit of 2 s.
 pytestmark = [needs_hub, pytest.mark.timed]
@@ -64,6 +63,8 @@ def mirrors(labs, hub):
         lab.start()
         lab.historian.sync()
     wait_until_live(*mirrors.values())
+    hub.reload()
+    hub.wait_until(lambda status: status["mirrors_answering"] == len(mirrors), "reach every mirror")
     return mirrors
 
 
@@ -125,13 +126,14 @@ def test_a_long_query_is_not_taken_for_a_frozen_mirror(alice, pair):
 
 def test_a_historian_with_no_mirror_fails_the_query_and_keeps_its_tables(hub, alice, labs):
     change(labs["south"], "CREATE TABLE only_south ()")
-    hub.sync_tables()
+    hub.reload()
     end(labs["south"].historian.mirrors[0].processes())
     with fails("HV00N", 'historian "south" cannot be reached'):
         alice.execute(_COUNT)
     assert last_query(alice, "outcome")["south"] == "unreachable"
     assert rows(alice, f"{_COUNT} WHERE historian <> 'south'") == [(1000,)]
-    assert hub.sync_tables() == {"south": "unanswered"}
+    hub.reload()
+    assert hub.value("SELECT to_regclass('only_south')")
 
     warnings = warnings_of(alice)
     alice.execute("SET pgdiode.allow_partial = on")
@@ -181,26 +183,26 @@ def test_a_session_never_sees_a_historian_go_back_in_time(hub, alice, labs):
         alice.execute(_COUNT)
 
 
-def test_sessions_follow_what_the_supervisor_says_of_mirrors(hub, alice, pair):
+def test_sessions_avoid_a_mirror_that_the_hub_finds_frozen_or_no_longer_lists(hub, alice, pair):
     used, sibling = pair
 
-    def tell(unhealthy):
-        hub.configure({"pgdiode.unhealthy_mirrors": unhealthy})
-        hub.send_signal(signal.SIGHUP)
-        wait_for(lambda: rows(alice, "SHOW pgdiode.unhealthy_mirrors") == [(unhealthy,)], "the reload")
-
-    def answering():
+    with used.frozen():
+        wait_for(
+            lambda: rows(alice, "SHOW pgdiode.unhealthy_mirrors") == [(used.address(2),)],
+            "the news",
+            interval=0.1,
+        )
         alice.execute(_COUNT)
-        return last_query(alice, "mirror")["north"]
-
+        assert last_query(alice, "mirror")["north"] == sibling.address(2)
+        assert last_query(alice, "attempts")["north"] == 1
+    wait_until_live(used)
+    north, south = hub.config()["historian"]
     try:
-        tell(used.address(2))
-        assert answering() == sibling.address(2)
-        hub.sql(f"ALTER SERVER north OPTIONS (SET mirrors '{addresses([used])}')")
-        assert answering() == used.address(2)  # It is asked last, and not left out.
+        hub.reload({"historian": [{**north, "mirrors": [used.address(2)]}, south]})
+        alice.execute(_COUNT)
+        assert last_query(alice, "mirror")["north"] == used.address(2)
     finally:
-        hub.sql(f"ALTER SERVER north OPTIONS (SET mirrors '{addresses(pair)}')")
-        tell("")
+        hub.reload({"historian": [north, south]})
 
 
 def test_memory_does_not_grow_with_an_answer_and_the_pull_has_a_limit(hub, mirrors):
@@ -209,7 +211,7 @@ def test_memory_does_not_grow_with_an_answer_and_the_pull_has_a_limit(hub, mirro
             return next(int(line.split()[1]) for line in status if line.startswith("VmHWM"))
 
     pull = "SELECT sum(length(filler)) FROM (SELECT filler FROM large WHERE n <= {} OFFSET 0) l"
-    with hub.connect() as session:
+    with hub.admin.connect() as session:
         session.execute(pull.format(1))
         before = peak_kb()
         assert rows(session, pull.format(500)) == [(100_000_000,)]
@@ -232,7 +234,7 @@ def test_connections_open_on_first_use_and_close_when_idle(hub, labs, mirrors):
         )
 
     south = f"{_COUNT} WHERE historian = 'south'"
-    with hub.connect() as session:
+    with hub.admin.connect() as session:
         session.execute(f"EXPLAIN {_COUNT}")
         assert connections() == set()
         session.execute(south)
@@ -250,7 +252,7 @@ def test_no_answer_is_short_or_older_than_the_last_under_random_faults(hub, labs
     over = threading.Event()
     for lab in labs.values():
         change(lab, "CREATE TABLE ticks AS SELECT 1 AS n")
-    hub.sync_tables()
+    hub.reload()
 
     def write(lab):
         with lab.historian.primary.connect() as session:

@@ -11,7 +11,7 @@ from hub_tools import BY_AGE, HUB_SERVERS, change, fails, hub_over, needs_hub, r
 from steps import records
 
 from lab import wait_for
-from lab.hub import major_of, wrapper_keys
+from lab.hub import major_of
 
 pytestmark = needs_hub
 
@@ -43,15 +43,19 @@ def north(request, create_plant):
 
 @pytest.fixture(scope="module")
 def hub(north):
-    settings = {"pgdiode.allow_stale": "on", "pgdiode.log_readers": "statements"}
-    with hub_over({"north": north}, HUB_SERVERS[-1], **settings) as hub:
+    with hub_over({"north": north}, HUB_SERVERS[-1], allow_stale=True, log={"readers": "statements"}) as hub:
         yield hub
 
 
 def person_as(hub, role):
     name = f"{_ODD[:20]} {secrets.token_hex(4)}"
-    hub.add_person(name)
-    hub.map_role(name, user=role)
+    config = hub.config()
+    hub.reload(
+        {
+            "person": [*config["person"], hub.person(name)],
+            "mapping": [{"role": role, "for": name}, *config["mapping"]],
+        }
+    )
     return name
 
 
@@ -65,16 +69,19 @@ def role_of(hub, person):
 
 
 @contextlib.contextmanager
-def option(hub, name, value):
-    query = (
-        "SELECT option_value FROM pg_foreign_server, pg_options_to_table(srvoptions) WHERE option_name = %s"
-    )
-    before = hub.value(query, name)
-    hub.sql(f"ALTER SERVER north OPTIONS (SET {name} '{value}')")
+def north_with(hub, **settings):
+    (before,) = hub.config()["historian"]
+    hub.reload({"historian": [before | settings]})
     try:
         yield
     finally:
-        hub.sql(f"ALTER SERVER north OPTIONS (SET {name} '{before}')")
+        hub.reload({"historian": [before]})
+
+
+def key_copy(hub):
+    """The file that the hub's server reads at each login to a mirror."""
+    (copy,) = (hub.data_dir / "pgdata").glob("*.key")
+    return copy
 
 
 def test_a_hub_takes_only_roles_that_the_mirror_lists_and_admits(hub):
@@ -102,11 +109,11 @@ def test_each_way_of_shutting_a_role_out_holds_for_a_hub(hub, north):
 
 
 def test_a_client_without_the_key_is_refused_before_it_learns_anything(hub, north):
-    key_id, key = wrapper_keys(north.historian).split()
+    key_id, key = key_copy(hub).read_text().split()
     for text, reason in ((f"{key_id} {key[::-1]}", "does not accept the hub's key"), ("", "has no key")):
-        (hub.directory / "other.key").write_text(text)
-        with option(hub, "key_file", hub.home / "other.key"):
-            assert reason in role_of(hub, "alice")
+        key_copy(hub).write_text(text)
+        assert reason in role_of(hub, "alice")
+    key_copy(hub).write_text(f"{key_id} {key}\n")
 
     mirror = north.historian.mirrors[0]
     password = psycopg.conninfo.conninfo_to_dict(mirror.dsn)["password"]
@@ -134,7 +141,7 @@ def test_a_hub_does_not_believe_a_server_that_lacks_the_key(hub, north):
         primary.sql(f"ALTER SYSTEM SET {name} = '{value}'")
     primary.sql("SELECT pg_reload_conf()")
     wait_for(lambda: primary.value("SHOW ssl") == "on", "the reload")
-    with option(hub, "mirrors", f"{{hostaddr=127.0.0.1 port={primary.port}}}"), hub.session() as alice:
+    with north_with(hub, mirrors=f"127.0.0.1:{primary.port}"), hub.session() as alice:
         with fails("HV00N", "authenticated client without channel binding"):
             alice.execute(_ROLE)
 
@@ -183,17 +190,17 @@ def test_the_key_is_rotated_with_the_channel_key_and_a_revocation_ends_its_sessi
             [north.site.program("pgdiode"), "keys", arguments[0], h.key_file("receiver"), *arguments[1:]]
         )
 
-    file = hub.directory / "rotated.key"
-    old = wrapper_keys(h)
-    file.write_text(f"00000001 {'1' * 64}\n{old}")  # The hub has a newer key than the mirror.
-    with option(hub, "key_file", hub.home / file.name), hub.session() as alice:
+    old, key = key_copy(hub).read_text().split()
+    key_copy(hub).write_text(
+        f"00000001 {'1' * 64}\n{old} {key}\n"
+    )  # The hub has a newer key than the mirror.
+    with hub.session() as alice:
         ((pid,),) = rows(alice, "SELECT pid FROM me")
         keys("rotate")
-        keys("revoke", old.split()[0])
+        keys("revoke", old)
         alive = f"SELECT FROM pg_stat_activity WHERE pid = {pid}"
         wait_for(lambda: h.mirrors[0].value(f"SELECT NOT EXISTS ({alive})"), "the session to end", 30)
-        with fails("42501", re.escape(f"does not accept the hub's key {old.split()[0]}")):
+        with fails("42501", re.escape(f"does not accept the hub's key {old}")):
             alice.execute(_ROLE)
-        file.write_text(wrapper_keys(h))
+        hub.reload()
         assert rows(alice, _ROLE) == [("reader",)]
-    hub.sql(f"ALTER SERVER north OPTIONS (SET key_file '{hub.home / file.name}')")

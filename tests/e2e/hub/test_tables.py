@@ -4,6 +4,8 @@ import pytest
 from hub_tools import HUB_SERVERS, change, fails, hub_over, last_query, needs_hub, rows, warnings_of
 from psycopg import sql
 
+from lab import wait_for
+
 pytestmark = needs_hub
 
 _COLUMNS = """SELECT attname || ' ' || format_type(atttypid, atttypmod) FROM pg_attribute
@@ -22,8 +24,10 @@ def south(create_plant):
 
 
 @pytest.fixture(scope="module")
-def hub(north, south):
-    with hub_over({"north": north, "south": south}, HUB_SERVERS[0], **{"pgdiode.allow_stale": "on"}) as hub:
+def shared_hub(north, south):
+    with hub_over(
+        {"north": north, "south": south}, HUB_SERVERS[0], allow_stale=True, **{"postgres.locale": "C"}
+    ) as hub:
         yield hub
 
 
@@ -33,14 +37,31 @@ def alice(hub):
         yield session
 
 
+@pytest.fixture
+def sync_tables(hub):
+    """Freezes the supervisor between transactions, so that the test decides when the tables change."""
+
+    def freeze():
+        hub.pause(children=False)
+        busy = hub.admin.sql(
+            "SELECT 1 FROM pg_stat_activity WHERE application_name = 'pgdiode' AND state <> 'idle'"
+        )
+        if busy:
+            hub.resume()
+        return not busy
+
+    wait_for(freeze, "the supervisor to be idle", interval=0.1)
+    yield lambda: dict(hub.admin.sql("SELECT subject, outcome FROM pgdiode.sync_tables()"))
+    hub.resume()
+
+
 def columns(hub, table):
     return [column for (column,) in hub.sql(_COLUMNS, table)]
 
 
-def test_each_table_and_view_appears_once_and_the_digest_tells_of_changes(hub, alice, north, south):
-    def digests():
-        return dict(hub.sql("SELECT historian, digest FROM pgdiode.catalog_digests()"))
-
+def test_each_table_and_view_appears_once_and_the_digest_tells_of_changes(
+    hub, alice, north, south, sync_tables
+):
     for lab in (north, south):
         change(
             lab,
@@ -49,20 +70,19 @@ def test_each_table_and_view_appears_once_and_the_digest_tells_of_changes(hub, a
             CREATE VIEW seen AS TABLE parted; CREATE MATERIALIZED VIEW kept AS TABLE parted;
             CREATE TABLE hyper (); CREATE TABLE _hyper_1_1_chunk () INHERITS (hyper)""",
         )
-    assert hub.sync_tables() == {f"grid.{name}": "created" for name in ("parted", "seen", "kept", "hyper")}
-    assert hub.sync_tables() == {}
+    assert sync_tables() == {f"grid.{name}": "created" for name in ("parted", "seen", "kept", "hyper")}
+    assert sync_tables() == {}
     assert sorted(rows(alice, "TABLE grid.kept")) == [("north", 1), ("south", 1)]
     # Some tools list only tables and views, and no foreign tables.
     listed = "SELECT table_type FROM information_schema.tables WHERE table_schema = 'grid'"
     assert rows(alice, listed) == [("VIEW",)] * 4
 
-    before = digests()
     change(north, "CREATE TABLE grid.part_2 PARTITION OF grid.parted FOR VALUES IN (2); ANALYZE grid.parted")
     change(south, "DROP VIEW grid.seen")
-    assert [name for name, digest in digests().items() if digest != before[name]] == ["south"]
+    assert hub.admin.sql("SELECT historian FROM pgdiode_supervisor.look(NULL) WHERE changed") == [("south",)]
     with fails("HV021", 'historian "south" has changed.*"grid.seen" does not exist'):
         alice.execute("TABLE grid.seen")
-    assert hub.sync_tables() == {"grid.seen": "altered"}
+    assert sync_tables() == {"grid.seen": "altered"}
     assert rows(alice, "TABLE grid.seen") == [("north", 1)]
     assert rows(alice, _DRIFT, "seen") == [(None, "south", "absent", "read as empty")]
 
@@ -71,20 +91,20 @@ def test_each_table_and_view_appears_once_and_the_digest_tells_of_changes(hub, a
         alice.execute("SELECT count(*) FROM grid.seen")
     for lab in (north, south):
         change(lab, "DROP VIEW grid.seen")
-    assert hub.sync_tables() == {"grid.seen": "dropped"}
+    assert sync_tables() == {"grid.seen": "dropped"}
 
 
-def test_no_value_is_misread_while_columns_drift(hub, alice, north, south):
+def test_no_value_is_misread_while_columns_drift(hub, alice, north, south, sync_tables):
     for lab in (north, south):
         change(
             lab, "CREATE TABLE t (v int, w int, s varchar(2)); INSERT INTO t VALUES (9, 1, 'a'), (10, 1, 'a')"
         )
-    hub.sync_tables()
-    hub.sql("CREATE VIEW on_t AS TABLE t")
+    sync_tables()
+    hub.admin.sql("CREATE VIEW on_t AS TABLE t")
     alice.execute("PREPARE highest AS SELECT max(v) FROM t; EXECUTE highest")
 
     change(north, "ALTER TABLE t ADD extra int DEFAULT 5")
-    assert hub.sync_tables() == {"public.t": "altered"}
+    assert sync_tables() == {"public.t": "altered"}
     assert rows(alice, "SELECT historian, sum(extra) FROM t GROUP BY 1 ORDER BY 1") == [
         ("north", 10),
         ("south", None),
@@ -107,8 +127,8 @@ def test_no_value_is_misread_while_columns_drift(hub, alice, north, south):
 
     with alice.transaction():
         alice.execute("SELECT FROM t")
-        assert hub.sync_tables() == {"public.t": "busy"}
-    assert hub.sync_tables() == {"public.t": "replaced"}
+        assert sync_tables() == {"public.t": "busy"}
+    assert sync_tables() == {"public.t": "replaced"}
     assert columns(hub, "t") == ["historian text", "w numeric", "s character varying", "extra integer"]
     assert rows(alice, "SELECT sum(w)::text FROM t") == [("4.8",)]
     left_out = "left out, since none of the plants' types holds the values of all"
@@ -129,7 +149,7 @@ def test_text_is_ordered_alike_wherever_the_work_is_done(hub, alice, north, sout
             CREATE TABLE names (spoken text COLLATE "en-x-icu", bytes text, loose text COLLATE blind);
             INSERT INTO names VALUES ('a', 'é', 'x'), ('B', '€', 'X')""",
         )
-    hub.sync_tables()
+    hub.reload()
     # The euro sign comes before the letter in WIN1252, and after it in UTF-8.
     query = "SELECT min(spoken), min(bytes) FROM names WHERE historian = 'south'"
     assert rows(alice, query) == [("a", "é")]
@@ -146,7 +166,7 @@ def test_text_is_ordered_alike_wherever_the_work_is_done(hub, alice, north, sout
 def test_a_query_may_have_characters_that_a_plants_encoding_lacks(hub, alice, north, south):
     change(north, "CREATE TABLE units AS SELECT unnest('{Ω,°C,V}'::text[]) AS unit")
     change(south, "CREATE TABLE units AS SELECT unnest('{°C,V}'::text[]) AS unit")
-    hub.sync_tables()
+    hub.reload()
     assert rows(alice, "SELECT historian FROM units WHERE unit = 'Ω'") == [("north",)]
     join = "SELECT count(*) FROM units JOIN (VALUES ('{}'), ('°C')) v (unit) USING (unit)"
     assert rows(alice, join.format("Ω")) == [(3,)]
@@ -155,28 +175,29 @@ def test_a_query_may_have_characters_that_a_plants_encoding_lacks(hub, alice, no
         assert last_query(alice, "rows") == {"north": 1, "south": 1}
 
 
-def test_characters_are_not_counted_by_a_plant_in_sql_ascii(hub, alice, create_plant, monkeypatch):
+def test_characters_are_not_counted_by_a_plant_in_sql_ascii(hub, alice, north, create_plant, monkeypatch):
     monkeypatch.setenv("PGCLIENTENCODING", "UTF8")  # Or psycopg would give the lab bytes.
     old = create_plant(pg_bin=HUB_SERVERS[0], initdb_args=["--encoding=SQL_ASCII"])
     old.start()
     old.wait_until_ready()
     change(old, "CREATE TABLE raw AS SELECT '°C' AS unit")
-    hub.add_historian("old", old.historian)
-    try:
-        hub.sync_tables()
+    with hub.also(historian=[hub.entry("old", old.historian)]):
         for test in ("length(unit) = 2", "unit LIKE '_C'", "unit LIKE ANY ('{__}')", "left(unit, 1) = '°'"):
             assert rows(alice, f"SELECT unit FROM raw WHERE {test}") == [("°C",)], test
-    finally:
-        hub.sql("DROP SERVER old CASCADE")
-        hub.sync_tables()
-        old.stop()
+
+        # A catalog that cannot be read keeps no other plant from being followed.
+        change(old, r"DO $$ BEGIN EXECUTE E'CREATE TABLE \xff ()'; END $$")
+        change(north, "CREATE TABLE beside_old ()")
+        hub.reload()
+        assert rows(alice, "SELECT count(*) FROM beside_old") == [(0,)]
+        assert 'historian "old" is unanswered: invalid byte sequence' in str(hub.status()["warnings"])
+    old.stop()
 
 
 def test_each_cursor_warns_of_a_historian_that_it_leaves_out(hub, north):
     change(north, "CREATE TABLE fetched ()")
-    hub.sync_tables()
-    hub.add_person("carol")
-    hub.map_role("carol", "south", user="nobody")
+    mappings = [{"role": "nobody", "for": ["carol"], "historians": ["south"]}, {"role": "reader"}]
+    hub.reload({"person": [hub.person("carol")], "mapping": mappings})
     with hub.session("carol") as carol:
         warnings = warnings_of(carol)
         carol.execute("SET pgdiode.allow_partial = on")
@@ -186,11 +207,11 @@ def test_each_cursor_warns_of_a_historian_that_it_leaves_out(hub, north):
     assert warnings == ['historian "south" refuses this reader, and is left out'] * 2
 
 
-def test_an_enum_keeps_its_order_while_plants_add_labels(hub, alice, north, south):
+def test_an_enum_keeps_its_order_while_plants_add_labels(hub, alice, north, south, sync_tables):
     for lab in (north, south):
         change(lab, "CREATE TYPE level AS ENUM ('low', 'high')")
         change(lab, "CREATE TABLE alarms AS SELECT unnest('{low,high}'::level[]) AS level")
-    hub.sync_tables()
+    sync_tables()
     above = "SELECT level, count(*) FROM alarms WHERE level > 'low' GROUP BY 1 ORDER BY 1"
     assert rows(alice, above) == [("high", 2)]
     assert rows(alice, _DRIFT, "alarms") == []
@@ -199,20 +220,20 @@ def test_an_enum_keeps_its_order_while_plants_add_labels(hub, alice, north, sout
     change(south, "INSERT INTO alarms VALUES ('mi''d')")
     with fails("22P02", 'invalid input value for enum.*historian "south"'):
         alice.execute(above)
-    assert hub.sync_tables() == {"public.alarms": "replaced"}
+    assert sync_tables() == {"public.alarms": "replaced"}
     assert rows(alice, above) == [("mi'd", 1), ("high", 2)]
     assert rows(alice, "SELECT historian FROM alarms WHERE level = 'mi''d'") == [("south",)]
 
     change(north, "ALTER TYPE level ADD VALUE 'trip'")
-    hub.sync_tables()
+    sync_tables()
     assert {row[3] for row in rows(alice, _DRIFT, "alarms")} == {"read as text"}
     assert hub.sql("TABLE pg_enum") == []
 
 
-def test_no_field_is_misread_while_a_composite_type_changes(hub, alice, north, south):
+def test_no_field_is_misread_while_a_composite_type_changes(hub, alice, north, south, sync_tables):
     change(north, "CREATE TYPE span AS (low int, high int); CREATE TABLE spans AS SELECT (1, 2)::span AS s")
     change(south, "CREATE TABLE spans AS SELECT")
-    hub.sync_tables()
+    sync_tables()
     query = "SELECT (s).low FROM spans ORDER BY 1"
     assert rows(alice, query) == [(1,), (None,)]
     for alterations, low in (
@@ -223,53 +244,43 @@ def test_no_field_is_misread_while_a_composite_type_changes(hub, alice, north, s
         change(north, ";".join(f"ALTER TYPE span {each}" for each in alterations))
         with fails("HV021", 'historian "north" has changed.*field'):
             alice.execute(query)
-        assert hub.sync_tables() == {"public.spans": "replaced"}
+        assert sync_tables() == {"public.spans": "replaced"}
         assert rows(alice, query) == [(low,), (None,)]
 
     change(north, "ALTER TYPE span ADD ATTRIBUTE price money")
-    hub.sync_tables()
+    sync_tables()
     assert columns(hub, "spans") == ["historian text"]
     assert "the hub lacks a field's type" in rows(alice, _DRIFT, "spans")[0][3]
-    assert hub.sql("TABLE pgdiode.present_composites") == []
+    assert hub.admin.sql("TABLE pgdiode.present_composites") == []
 
 
 def test_names_from_the_plants_stay_text(hub, alice, north):
     odd = """a"b'; DROP SCHEMA pgdiode; -- \\ $$ %s {x,y}=é"""
     name = sql.Identifier(odd)
-    hub.sql("CREATE VIEW taken AS SELECT 1 AS mine")
+    (hub.sql_dir / "any.sql").write_text("CREATE TABLE mine ()")
     change(
         north,
         sql.SQL(
             """CREATE SCHEMA {0}; CREATE TYPE {0} AS ENUM ('on');
             CREATE TABLE {0}.{0} AS SELECT 'on'::{0} AS {0}, 7 AS historian, 8 AS "select";
-            CREATE TABLE taken (n int); CREATE SCHEMA pgdiode; CREATE TABLE pgdiode.extra ()"""
+            CREATE SCHEMA pgdiode; CREATE TABLE pgdiode.extra ()"""
         ).format(name),
     )
-    hub.add_historian(odd, north.historian)
     try:
-        outcomes = hub.sync_tables()
-        assert (outcomes.pop("public.taken"), outcomes.pop("pgdiode.extra"), *outcomes.values()) == (
-            "failed",
-            "failed",
-            "created",
-        )
-        cursor = alice.execute(sql.SQL("SELECT * FROM {0}.{0} WHERE {0} = 'on' ORDER BY 1").format(name))
+        hub.reload()
+        cursor = alice.execute(sql.SQL("SELECT * FROM {0}.{0} WHERE {0} = 'on'").format(name))
         assert [column.name for column in cursor.description] == [
             "historian",
             odd,
             "plant_historian",
             "select",
         ]
-        assert cursor.fetchall() == [(odd, "on", 7, 8), ("north", "on", 7, 8)]
-        assert hub.sql("TABLE taken") == [(1,)]
-        assert (None, "north", "present", 'not followed: relation "taken" already exists') in rows(
-            alice, _DRIFT, "taken"
-        )
+        assert cursor.fetchall() == [("north", "on", 7, 8)]
+        reason = "the schema pgdiode is the hub's own"
+        assert (None, "north", "present", f"not followed: {reason}") in rows(alice, _DRIFT, "extra")
+        assert f"table pgdiode.extra does not follow the plants': {reason}" in hub.status()["warnings"]
     finally:
-        hub.sql(sql.SQL("DROP SERVER {} CASCADE").format(name))
-        change(north, sql.SQL("DROP TABLE taken, pgdiode.extra, {0}.{0}").format(name))
-        hub.sync_tables()
-    assert rows(alice, "SELECT historian FROM pgdiode.historians") == [("north",), ("south",)]
+        change(north, sql.SQL("DROP TABLE pgdiode.extra, {0}.{0}").format(name))
 
 
 def test_a_person_reads_as_the_mapped_role_or_is_refused_by_name(hub, alice, north, south):
@@ -279,19 +290,20 @@ def test_a_person_reads_as_the_mapped_role_or_is_refused_by_name(hub, alice, nor
             "CREATE VIEW me AS SELECT current_user AS role, current_setting('application_name') AS person",
         )
     change(north, "CREATE USER crew PASSWORD 'crew' IN ROLE pgdiode_readers")
-    hub.sync_tables()
-    hub.add_person("bob")
-    hub.sql("CREATE ROLE fitters; CREATE VIEW shared AS TABLE me; GRANT SELECT ON shared TO PUBLIC")
-    hub.map_role("fitters", "north", user="crew")
+    (hub.sql_dir / "shared.sql").write_text(
+        "CREATE FUNCTION lend() RETURNS SETOF me SECURITY DEFINER BEGIN ATOMIC TABLE me; END;"
+        "CREATE VIEW shared AS SELECT * FROM lend()"
+    )
+    hub.reload({"person": [hub.person("alice"), hub.person("bob")]})
     everywhere = "SELECT role, person FROM shared ORDER BY historian"
     with hub.session("bob") as bob:
         assert rows(bob, everywhere) == [("reader", "bob")] * 2
-        hub.sql("GRANT fitters TO bob; ALTER VIEW shared OWNER TO bob")
+        hub.reload({"mapping": [{"role": "crew", "for": "bob", "historians": "north"}, {"role": "reader"}]})
         assert rows(bob, everywhere) == [("crew", "bob"), ("reader", "bob")]
         assert rows(alice, everywhere) == [("reader", "alice")] * 2
         assert rows(bob, "SELECT DISTINCT umoptions FROM pg_user_mappings") == [(None,)]
 
-        hub.map_role("bob", user="crew")
+        hub.reload({"mapping": [{"role": "crew", "for": "bob"}, {"role": "reader"}]})
         with fails("42501", 'historian "south" refuses this reader'):
             bob.execute(everywhere)
         assert ("south", "refused") in rows(bob, "SELECT historian, state FROM pgdiode.historians")
@@ -300,13 +312,6 @@ def test_a_person_reads_as_the_mapped_role_or_is_refused_by_name(hub, alice, nor
         assert rows(bob, everywhere) == [("crew", "bob")]
         assert 'historian "south" refuses this reader, and is left out' in warnings
         assert last_query(bob, "outcome")["south"] == "refused"
-
-    hub.sql("CREATE SERVER west FOREIGN DATA WRAPPER pgdiode")
-    try:
-        with fails("42501", 'historian "west" refuses this reader.*"alice" is mapped to no role'):
-            alice.execute(everywhere)
-    finally:
-        hub.sql("DROP SERVER west")
 
 
 def test_bad_options_and_a_readers_use_of_the_supervisors_interface_are_refused(hub, alice):
@@ -317,9 +322,9 @@ def test_bad_options_and_a_readers_use_of_the_supervisors_interface_are_refused(
         ("password 'x'", "HV00D", 'invalid option "password"'),
     ):
         with fails(sqlstate, words):
-            hub.sql(f"CREATE SERVER bad FOREIGN DATA WRAPPER pgdiode OPTIONS ({option})")
+            hub.admin.sql(f"CREATE SERVER bad FOREIGN DATA WRAPPER pgdiode OPTIONS ({option})")
     with fails("HV00D", 'invalid option "password"'):
-        hub.map_role("alice", user="crew", password="crew")
+        hub.admin.sql("CREATE USER MAPPING FOR alice SERVER north OPTIONS (user 'crew', password 'crew')")
     for statement in (
         "SELECT pgdiode.ask('SELECT 1', NULL)",
         "SELECT pgdiode.sync_tables()",

@@ -1,0 +1,41 @@
+#include <systemd/sd-daemon.h>
+
+#include "base/signals.h"
+#include "cli/commands.h"
+#include "hub/node/hub_node.h"
+#include "ops/node/control.h"
+#include "ops/node/node.h"
+
+namespace pgdiode {
+namespace {
+
+// Runs until SIGINT or SIGTERM.
+Result<> RunHub(const Path& file) {
+  const sigset_t signals = BlockEndingSignalsAndHangup();
+  const HubConfig config = TRY(LoadHubConfig(file));
+  const std::unique_ptr<HubNode> hub = TRY(StartHub(config));
+  ControlSocket control(config.data_dir);
+  for (bool ready = false;;) {
+    if (const std::optional<Error> fatal = hub->Fatal()) return Fail(*fatal);
+    if (!ready && TextAt(hub->Status(), "state") != StateName(State::kStarting)) {
+      ready = true;
+      sd_notify(0, "READY=1");
+    }
+    control.Serve([&](const std::string& command) -> Result<> {
+      if (command != kReloadCommand) return Fail("a hub takes no command but `pgdiode reload`");
+      return hub->Reload(LoadHubConfig(file));
+    });
+    const int signal = WaitForSignal(signals, 100ms);
+    if (signal == SIGINT || signal == SIGTERM) return {};
+    if (signal == SIGHUP)
+      std::ignore = hub->Reload(LoadHubConfig(file));  // The log and the status tell of a failure.
+  }
+}
+
+}  // namespace
+
+Action DeclareHub(CLI::App& app) {
+  return [path = AddConfigOption(app, "hub's")] { return RunHub(Value(path)); };
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,34 @@
+#include "hub/node/carried.h"
+
+#include "base/embed.h"
+
+EMBED(kInstallSql, HUB_SOURCE "/fdw/install.sql")
+EMBED(kSurveySql, HUB_SOURCE "/fdw/survey.sql")
+EMBED(kDefinitionsSql, HUB_SOURCE "/fdw/definitions.sql")
+EMBED(kSyncSql, HUB_SOURCE "/fdw/sync.sql")
+EMBED(kConfigureSql, HUB_SOURCE "/node/configure.sql")
+EMBED(kSqlFilesSql, HUB_SOURCE "/node/sql_files.sql")
+
+// The build writes wrappers.inc, with a CARRY(major, path) for each library.
+#define CARRY(major, path) EMBED(kWrapper##major, path)
+#include "wrappers.inc"
+#undef CARRY
+
+#define BYTES_OF(name) std::string_view(&(name)[0], &name##End[0])
+
+namespace pgdiode {
+
+std::map<int, std::string_view> WrapperLibraries() {
+  std::map<int, std::string_view> libraries;
+#define CARRY(major, path) libraries[major] = BYTES_OF(kWrapper##major);
+#include "wrappers.inc"
+#undef CARRY
+  return libraries;
+}
+
+std::vector<std::string_view> HubScripts() {
+  return {BYTES_OF(kInstallSql), BYTES_OF(kSurveySql),    BYTES_OF(kDefinitionsSql),
+          BYTES_OF(kSyncSql),    BYTES_OF(kConfigureSql), BYTES_OF(kSqlFilesSql)};
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,125 @@
+-- Brings the roles, servers and user mappings into line with the configuration. declarations.h has the arguments.
+-- Only differences are applied, so sessions keep their connections to mirrors.
+
+CREATE SCHEMA pgdiode_supervisor;  -- No reader may use it.
+
+-- A large object would be the only lasting thing that a reader could make.
+REVOKE ALL ON FUNCTION lo_creat, lo_create, lo_from_bytea FROM PUBLIC;
+
+CREATE TABLE pgdiode_supervisor.roles (name text PRIMARY KEY, login text, verifier text);
+-- People whose way of logging in has changed. `committed_by` is null until the change has committed.
+CREATE TABLE pgdiode_supervisor.changed_logins (name text, committed_by timestamptz);
+
+-- Returns whether the SQL files had given rights to a role that is now gone.
+CREATE FUNCTION pgdiode_supervisor.declare_roles(roles jsonb, memberships jsonb) RETURNS boolean
+LANGUAGE plpgsql SET enable_nestloop = off AS $$
+DECLARE
+  r record;
+  lost_grantee boolean := false;
+BEGIN
+  FOR r IN
+    SELECT name, w.login, w.verifier, w.name IS NOT NULL AS wanted, to_regrole(quote_ident(name))::oid AS role
+    FROM jsonb_populate_recordset(NULL::pgdiode_supervisor.roles, declare_roles.roles) w
+         FULL JOIN pgdiode_supervisor.roles p USING (name)
+    WHERE w IS DISTINCT FROM p
+  LOOP
+    DELETE FROM pgdiode_supervisor.roles WHERE name = r.name;
+    IF NOT r.wanted THEN
+      -- DROP ROLE would fail while a session has a temporary table. The hub's next start leaves the role out.
+      EXECUTE format('ALTER ROLE %1$I NOLOGIN PASSWORD NULL; ALTER ROLE %1$I RENAME TO pgdiode_removed_%2$s',
+                     r.name, r.role);
+      lost_grantee := lost_grantee OR EXISTS (
+        SELECT FROM pg_shdepend WHERE (refclassid, refobjid) = ('pg_authid'::regclass, r.role) AND deptype <> 'o');
+      CONTINUE;
+    END IF;
+    EXECUTE format('%s ROLE %I %s PASSWORD %L', CASE WHEN r.role IS NULL THEN 'CREATE' ELSE 'ALTER' END, r.name,
+                   CASE WHEN r.login IS NULL THEN 'NOLOGIN' ELSE 'LOGIN' END, r.verifier);
+    INSERT INTO pgdiode_supervisor.roles VALUES (r.name, r.login, r.verifier);
+    INSERT INTO pgdiode_supervisor.changed_logins SELECT r.name WHERE r.role IS NOT NULL;
+  END LOOP;
+
+  FOR r IN
+    SELECT DISTINCT role, member, w.role IS NOT NULL AS wanted
+    FROM jsonb_to_recordset(memberships) w (role name, member name) FULL JOIN (
+      SELECT pg_get_userbyid(roleid) AS role, pg_get_userbyid(member) AS member FROM pg_auth_members
+    ) p USING (role, member)
+    WHERE (w.role IS NULL OR p.role IS NULL) AND NOT starts_with(member, 'pg_') ORDER BY wanted
+  LOOP
+    EXECUTE format(CASE WHEN r.wanted THEN 'GRANT %I TO %I' ELSE 'REVOKE %I FROM %I' END, r.role, r.member);
+  END LOOP;
+  RETURN lost_grantee;
+END
+$$;
+
+CREATE PROCEDURE pgdiode_supervisor.declare_servers(servers jsonb, mappings jsonb) LANGUAGE plpgsql AS $$
+DECLARE
+  r record;
+BEGIN
+  FOR r IN
+    SELECT name, wanted, present
+    FROM (SELECT key AS name, ARRAY(SELECT o.key || '=' || o.value FROM jsonb_each_text(s.value) o) AS wanted
+          FROM jsonb_each(servers) s) w
+         FULL JOIN (SELECT srvname::text AS name, srvoptions AS present
+                    FROM pg_foreign_server JOIN pg_foreign_data_wrapper f ON f.oid = srvfdw
+                    WHERE fdwname = 'pgdiode' AND srvname <> 'all historians') p USING (name)
+    WHERE wanted IS DISTINCT FROM present
+  LOOP
+    EXECUTE format(CASE WHEN r.wanted IS NULL THEN 'DROP SERVER %I CASCADE'
+                        WHEN r.present IS NULL THEN 'CREATE SERVER %I FOREIGN DATA WRAPPER pgdiode %s'
+                        ELSE 'ALTER SERVER %I %3$s' END,
+                   r.name, pgdiode.options_sql(r.wanted, ''), pgdiode.options_sql(r.wanted, 'SET'));
+  END LOOP;
+
+  FOR r IN
+    SELECT DISTINCT role, server, plant_role, umoptions
+    FROM jsonb_to_recordset(mappings) w (role name, server name, plant_role text) FULL JOIN (
+      SELECT usename AS role, srvname AS server, umoptions FROM pg_user_mappings
+      WHERE srvname = 'all historians' OR servers ? srvname
+    ) p USING (role, server)
+    WHERE ARRAY['user=' || plant_role] IS DISTINCT FROM umoptions
+  LOOP
+    EXECUTE format(CASE WHEN r.plant_role IS NULL THEN 'DROP USER MAPPING FOR %I SERVER %I'
+                        WHEN r.umoptions IS NULL THEN 'CREATE USER MAPPING FOR %I SERVER %I OPTIONS (user %L)'
+                        ELSE 'ALTER USER MAPPING FOR %I SERVER %I OPTIONS (SET user %L)' END,
+                   r.role, r.server, r.plant_role);
+  END LOOP;
+END
+$$;
+
+-- Ends the sessions of people who were removed, and those that began before their login changed. Returns their
+-- processes. A login that is under way shows only later, so call this often, and never in the transaction of the change.
+CREATE FUNCTION pgdiode_supervisor.end_revoked_sessions() RETURNS SETOF int
+BEGIN ATOMIC
+  UPDATE pgdiode_supervisor.changed_logins SET committed_by = now() WHERE committed_by IS NULL;
+  WITH expired AS (  -- By then, authentication_timeout has ended every login that began before the change.
+    DELETE FROM pgdiode_supervisor.changed_logins WHERE committed_by NOT BETWEEN now() - interval '1 min' AND now()
+  ), revoked AS MATERIALIZED (
+    SELECT pid FROM pg_stat_activity JOIN pg_roles r ON r.oid = usesysid
+    WHERE NOT rolcanlogin OR EXISTS (
+      SELECT FROM pgdiode_supervisor.changed_logins WHERE name = rolname AND backend_start <= committed_by)
+  )
+  SELECT pid FROM revoked WHERE pg_terminate_backend(pid);
+END;
+
+-- Ends sessions whose locks keep `waiter` from changing the catalogs: any that holds a catalog's row, one that sits
+-- in a transaction of over 5 s, and with `running_too` every other.
+CREATE FUNCTION pgdiode_supervisor.end_blockers(waiter int, running_too boolean) RETURNS SETOF name
+BEGIN ATOMIC
+  WITH blockers AS MATERIALIZED (
+    SELECT b.pid, b.usename FROM pg_stat_activity w, pg_stat_activity b
+    WHERE w.pid = waiter AND b.pid IN (SELECT unnest(pg_blocking_pids(waiter)))
+      AND (running_too OR w.wait_event = 'transactionid' OR b.backend_type = 'autovacuum worker'
+           OR b.state LIKE 'idle%' AND coalesce(b.xact_start, b.state_change) < now() - interval '5 s')
+  )
+  SELECT usename FROM blockers WHERE pg_terminate_backend(pid);
+END;
+
+-- Each of those historians' state, and whether its tables differ from what the hub last read.
+CREATE FUNCTION pgdiode_supervisor.look(historians text[])
+RETURNS TABLE (historian text, state text, reason text, changed boolean)
+BEGIN ATOMIC
+  SELECT historian, said[1], coalesce(said[2], failure), said[3] <> coalesce(digest, '')
+  FROM pgdiode.ask(format($$SELECT ARRAY[current_setting('pgdiode.state'), current_setting('pgdiode.reason'), %s]::text
+                            FROM (%s) t$$, pgdiode.digest_sql(), pgdiode.tables_sql()), historians)
+       LEFT JOIN pgdiode.surveyed USING (historian), CAST(value AS text[]) said;
+END;

@@ -1,0 +1,108 @@
+#include "hub/node/declarations.h"
+
+#include <fmt/ranges.h>
+
+#include "base/text/quote.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr const char* kEverybody = "pgdiode_people";  // Unlike PUBLIC, it lacks the owner of the SQL files.
+constexpr const char* kAllHistorians = "all historians";
+
+// A name that has a [[person]] is taken from there alone.
+std::map<std::string, Person> AllPeople(const People& people, const DirectoryMembers& directory,
+                                        std::vector<std::string>& warnings) {
+  std::map<std::string, Person> all;
+  for (const PeopleGroup& group : people.groups) {
+    const auto members = directory.find(group.ldap_filter);
+    if (members == directory.end()) continue;
+    for (const std::string& name : members->second) {
+      Result<> usable = CheckRoleName(name);
+      if (std::ranges::count(people.groups, name, &PeopleGroup::name) > 0)
+        usable = Fail(Quoted(name) + " is a group's name");
+      if (usable) {
+        all.try_emplace(name, Person{name, group.login}).first->second.groups.push_back(group.name);
+      } else {
+        warnings.push_back(
+            fmt::format("a member of {} cannot log in: {}", Quoted(group.name), usable.error().message));
+      }
+    }
+  }
+  for (const Person& person : people.listed) all[person.name] = person;
+  return all;
+}
+
+// The wrapper's option `mirrors`. A mirror whose name has never had an address is left out.
+std::string MirrorsOption(const std::vector<Endpoint>& mirrors, const MirrorContacts& contacts) {
+  std::vector<std::string> items;
+  for (const Endpoint& mirror : mirrors) {
+    const auto contact = contacts.find(mirror.Text());
+    if (contact != contacts.end() && contact->second.address)
+      items.push_back(fmt::format("\"hostaddr={} port={}\"", contact->second.NumericHost(), mirror.port));
+  }
+  return fmt::format("{{{}}}", fmt::join(items, ","));
+}
+
+}  // namespace
+
+std::string LoginRole(LoginMethod method) { return fmt::format("pgdiode_login_{}", LoginMethodName(method)); }
+
+Declarations Declare(const HubConfig& config, const DirectoryMembers& directory,
+                     const MirrorContacts& contacts, const std::map<std::string, std::string>& key_files) {
+  Declarations declared;
+  const auto add_group = [&](const std::string& name) { declared.roles.push_back({{"name", name}}); };
+  std::set<std::string> shut_out;
+  const auto grant = [&](const std::string& role, const std::string& member) {
+    if (!shut_out.contains(member)) declared.memberships.push_back({{"role", role}, {"member", member}});
+  };
+  const auto map = [&](const std::string& role, const std::string& server, const std::string& plant_role) {
+    declared.mappings.push_back({{"role", role}, {"server", server}, {"plant_role", plant_role}});
+  };
+
+  add_group(kEverybody);
+  for (int i = 0; i < static_cast<int>(LoginMethod::kNone); ++i) {
+    const std::string role = LoginRole(static_cast<LoginMethod>(i));
+    add_group(role);
+    grant(kEverybody, role);
+  }
+  for (const PeopleGroup& group : config.people.groups) add_group(group.name);
+  for (const auto& [name, person] : AllPeople(config.people, directory, declared.warnings)) {
+    if (person.login == LoginMethod::kNone) {
+      add_group(name);  // A mapping or an SQL file may still name the role.
+      shut_out.insert(name);
+      continue;
+    }
+    ++declared.people;
+    declared.roles.push_back({{"name", name},
+                              {"login", LoginMethodName(person.login)},
+                              {"verifier", person.verifier.empty() ? Json() : Json(person.verifier)}});
+    grant(LoginRole(person.login), name);
+    for (const std::string& group : person.groups) grant(group, name);
+  }
+
+  // The wrapper tries a person's groups in the order of their names, so each mapping gets a numbered group.
+  // The name changes with the meaning. So a session that reads the catalogs just as a reload commits cannot
+  // combine an old membership with a new mapping.
+  for (size_t number = 0; const RoleMapping& mapping : config.people.mappings) {
+    const auto servers = mapping.historians.value_or(std::vector<std::string>{kAllHistorians});
+    const size_t meaning = std::hash<std::string>()(Dump({mapping.role, servers}));
+    const std::string group = fmt::format("pgdiode_mapping_{:06}_{:016x}", ++number, meaning);
+    add_group(group);
+    for (const std::string& reader : mapping.readers.value_or(std::vector<std::string>{kEverybody}))
+      grant(group, reader);
+    for (const std::string& server : servers) map(group, server, mapping.role);
+  }
+
+  for (const HubHistorian& historian : config.historians) {
+    declared.servers[historian.name] = {{"mirrors", MirrorsOption(historian.mirrors, contacts)},
+                                        {"audit_mirrors", MirrorsOption(historian.audit_mirrors, contacts)},
+                                        {"dbname", historian.database},
+                                        {"key_file", key_files.at(historian.name)}};
+    if (const std::string role = config.people.CatalogRole(historian.name); !role.empty())
+      map(kHubSuperuser, historian.name, role);
+  }
+  return declared;
+}
+
+}  // namespace pgdiode

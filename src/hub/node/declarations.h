@@ -1,0 +1,33 @@
+// Derives from a hub's configuration what its database must declare. It does no I/O.
+#pragma once
+
+#include "base/text/json.h"
+#include "hub/node/directory.h"
+#include "hub/node/hub_config.h"
+#include "hub/node/mirror_watch.h"
+
+namespace pgdiode {
+
+inline constexpr const char* kHubSuperuser = "pgdiode";
+
+// Everybody who logs in by `method` is a member of this role, which pg_hba.conf names.
+std::string LoginRole(LoginMethod method);
+
+// The arguments of the functions in configure.sql.
+struct Declarations {
+  Json roles = Json::array();           // {name, login, verifier}. A group's login is null.
+  Json memberships = Json::array();     // {role, member}
+  Json mappings = Json::array();        // {role, server, plant_role}
+  std::map<std::string, Json> servers;  // Each historian's options.
+
+  size_t people = 0;
+  std::vector<std::string> warnings;
+
+  bool operator==(const Declarations&) const = default;
+};
+
+// `key_files` has the server's path of each historian's key.
+Declarations Declare(const HubConfig& config, const DirectoryMembers& directory,
+                     const MirrorContacts& contacts, const std::map<std::string, std::string>& key_files);
+
+}  // namespace pgdiode

@@ -1,0 +1,187 @@
+#include "hub/node/hub_catalog.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/text/quote.h"
+
+namespace pgdiode {
+namespace {
+
+// For this long, a change of a table gives way to the queries that are running on it.
+constexpr Duration kRunningQueryGrace = 5min;
+
+constexpr const char* kNames = "ARRAY(SELECT jsonb_array_elements_text($1))";
+
+bool IsLockConflict(const Error& error) { return error.code == "55P03" || error.code == "40P01"; }
+
+}  // namespace
+
+Result<HistorianLooks> HubCatalog::Look(const std::vector<std::string>& historians) {
+  const std::string sql = fmt::format("SELECT * FROM pgdiode_supervisor.look({})", kNames);
+  // The wrapper would wait without end for one frozen process of a mirror, and a reload waits for this.
+  TRY(Query("SET statement_timeout = '15s'"));
+  HistorianLooks looks;
+  for (const Row& row : TRY(Query(sql, {Dump(historians)}))) looks[row[0]] = {row[1], row[2], row[3] == "t"};
+  TRY(Query("RESET statement_timeout"));
+  return looks;
+}
+
+Result<> HubCatalog::Update(const Declarations& declared, const std::vector<SqlFile>& files,
+                            const HistorianLooks& looks, OnFailingFile on_failing_file) {
+  std::set<std::string> unread;
+  for (const auto& [name, look] : looks) {
+    if (look.tables_changed) unread.insert(name);
+  }
+  if (unread.empty() && !blocked_since_ && declared == applied_.declared && files == applied_.files)
+    return {};
+
+  Applied next = applied_;
+  TRY(Query("BEGIN"));
+  Result<> outcome = Change(declared, files, unread, next);
+  if (outcome && on_failing_file == OnFailingFile::kRefuse) outcome = RefuseNewFailures(next);
+  if (!outcome) {
+    if (session_ && !session_->Query("ROLLBACK")) Disconnect();
+    if (!IsLockConflict(outcome.error())) return outcome;
+    if (on_failing_file == OnFailingFile::kWarn && !blocked_since_) blocked_since_ = Now();
+    return Fail({"a transaction is using a shared view or a local table that must be made again",
+                 "try again when it has ended", kCatalogBusy});
+  }
+  TRY(Query("COMMIT"));
+  applied_ = std::move(next);
+  const bool blocked = applied_.files_due || !applied_.busy_tables.empty();
+  blocked_since_ = blocked ? std::optional(blocked_since_.value_or(Now())) : std::nullopt;
+  return {};
+}
+
+Result<> HubCatalog::Change(const Declarations& declared, const std::vector<SqlFile>& files,
+                            std::set<std::string> unread, Applied& next) {
+  const Declarations& old = applied_.declared;
+  if (declared.roles != old.roles || declared.memberships != old.memberships) {
+    const Rows lost_grantee = TRY(Query("SELECT pgdiode_supervisor.declare_roles($1, $2)",
+                                        {Dump(declared.roles), Dump(declared.memberships)}));
+    next.files_due |= lost_grantee[0][0] == "t" || !next.failed_files.empty();
+  }
+  TRY(Query("CALL pgdiode_supervisor.declare_servers($1, $2)",
+            {Dump(declared.servers), Dump(declared.mappings)}));
+  for (const auto& [name, options] : declared.servers) {
+    if (!old.servers.contains(name) || old.servers.at(name) != options) unread.insert(name);
+  }
+  next.declared = declared;
+  next.files = files;
+
+  bool files_needed = files != applied_.files;
+  if (!unread.empty() || declared.servers != old.servers || !next.busy_tables.empty()) {
+    const std::string count = "SELECT pgdiode_supervisor.count_shared_objects()";
+    const Rows before = TRY(Query(count));
+    TRY(SyncTables(unread, next));
+    files_needed |= TRY(Query(count)) != before;  // Views have gone with a table.
+  }
+  if (files.empty() && !files_needed) next.files_due = false;
+  if (!files_needed && !next.files_due) return {};
+
+  // A long query of a local table must not hold up the rest, unless readers would meet a view that is
+  // missing.
+  TRY(Query("SAVEPOINT files"));
+  Applied with_files = next;
+  Result<> ran = RunSqlFiles(with_files);
+  if (ran) next = std::move(with_files);
+  if (ran || files_needed || !IsLockConflict(ran.error())) return ran;
+  TRY(Query("ROLLBACK TO files"));
+  return {};
+}
+
+Result<> HubCatalog::SyncTables(const std::set<std::string>& historians, Applied& next) {
+  next.busy_tables.clear();
+  const auto failed_before = std::exchange(next.failed_tables, {});
+  for (const Row& row :
+       TRY(Query(fmt::format("SELECT * FROM pgdiode.sync_tables({})", kNames), {Dump(historians)}))) {
+    const std::string& subject = row[0];
+    const std::string& outcome = row[1];
+    if (outcome == "unanswered") continue;  // A later look will find it changed.
+    if (outcome == "busy") {
+      next.busy_tables.insert(subject);
+    } else if (outcome == "failed") {
+      next.failed_tables[subject] = row[2];
+      next.files_due |= !failed_before.contains(subject);
+    } else {
+      next.files_due |= outcome != "created" || !next.failed_files.empty();
+    }
+  }
+  return {};
+}
+
+Result<> HubCatalog::RunSqlFiles(Applied& next) {
+  const std::string begin = "CALL pgdiode_supervisor.begin_sql_files()";
+  const std::string end = "CALL pgdiode_supervisor.end_sql_files()";
+  if (!next.failed_tables.empty()) {
+    // A plant's table takes a name that a file had, as it would on a hub that starts now.
+    TRY(Query(begin + ';' + end));
+    TRY(SyncTables({}, next));
+  }
+  TRY(Query(begin));
+  next.failed_files.clear();
+  for (const SqlFile& file : next.files) {
+    const Rows error = TRY(Query("SELECT pgdiode_supervisor.try_sql_file($1)", {file.text}));
+    if (!error[0][0].empty()) next.failed_files[file.path] = error[0][0];
+  }
+  TRY(Query(end));
+  next.files_due = false;
+  return {};
+}
+
+Result<> HubCatalog::RefuseNewFailures(const Applied& next) const {
+  for (const SqlFile& file : next.files) {
+    const bool failed_already =
+        applied_.failed_files.contains(file.path) && std::ranges::count(applied_.files, file) > 0;
+    if (next.failed_files.contains(file.path) && !failed_already)
+      return Fail(fmt::format("{}: {}", file.path.string(), next.failed_files.at(file.path)));
+  }
+  return {};
+}
+
+Result<int64_t> HubCatalog::EndRevokedSessions() {
+  for (const Row& row : TRY(Query("SELECT pgdiode_supervisor.end_revoked_sessions()")))
+    spdlog::info("ending the session in process {}: its person has been removed, or has another login",
+                 row[0]);
+  return ParseInteger(TRY(Query("SELECT count(client_addr) FROM pg_stat_activity"))[0][0]);
+}
+
+std::vector<std::string> HubCatalog::Warnings() const {
+  std::vector<std::string> warnings = applied_.declared.warnings;
+  for (const auto& [path, error] : applied_.failed_files)
+    warnings.push_back(fmt::format("{} is left out: {}", path.string(), error));
+  for (const auto& [table, reason] : applied_.failed_tables)
+    warnings.push_back(fmt::format("table {} does not follow the plants': {}", table, reason));
+  for (const std::string& table : applied_.busy_tables)
+    warnings.push_back(fmt::format("a change of table {} waits for a transaction that uses it", table));
+  if (applied_.files_due) warnings.emplace_back("the SQL files must run again, and wait for a transaction");
+  return warnings;
+}
+
+void HubCatalog::Disconnect() {
+  session_.reset();
+  second_session_.reset();
+}
+
+Result<Rows> HubCatalog::Query(const std::string& sql, const std::vector<std::string>& params) {
+  Result<Rows> rows = QueryOnce(sql, params);
+  if (!rows && !IsLockConflict(rows.error())) Disconnect();
+  return rows;
+}
+
+Result<Rows> HubCatalog::QueryOnce(const std::string& sql, const std::vector<std::string>& params) {
+  if (!session_) session_ = TRY(connect_());
+  if (!second_session_) second_session_ = TRY(connect_());
+  TRY(session_->Send(sql, params));
+  while (!TRY(session_->Answers(Now() + 150ms))) {
+    const bool running_too = blocked_since_ && Now() - *blocked_since_ > kRunningQueryGrace;
+    const Rows ended =
+        TRY(second_session_->Query("SELECT pgdiode_supervisor.end_blockers($1, $2)",
+                                   {std::to_string(session_->server_pid()), running_too ? "t" : "f"}));
+    for (const Row& row : ended)
+      spdlog::warn("ending a session of {}: its transaction holds up a change of the hub", Quoted(row[0]));
+  }
+  return session_->Finish();
+}
+
+}  // namespace pgdiode

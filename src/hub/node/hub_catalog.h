@@ -1,0 +1,70 @@
+#pragma once
+
+#include "hub/node/declarations.h"
+#include "postgres/client/connection.h"
+
+namespace pgdiode {
+
+// Error::code of an update that a reader's lock was in the way of.
+inline constexpr const char* kCatalogBusy = "catalog busy";
+
+// What a historian's mirror said when the hub last asked.
+struct HistorianLook {
+  std::string state;  // Empty if it did not answer.
+  std::string reason;
+  bool tables_changed = false;
+};
+using HistorianLooks = std::map<std::string, HistorianLook>;
+
+// Keeps what a hub's database declares in line with the configuration and with the plants' catalogs. For one
+// thread at a time.
+class HubCatalog {
+ public:
+  // `connect` opens a superuser's session on a server that has only HubScripts() so far.
+  explicit HubCatalog(std::function<Result<Connection>()> connect) : connect_(std::move(connect)) {}
+
+  Result<HistorianLooks> Look(const std::vector<std::string>& historians);
+
+  enum class OnFailingFile { kWarn, kRefuse };
+  // Makes all the changes in one transaction, or none. It reads the catalog of each historian that is new, or
+  // has changed by `looks`. With kRefuse, only a file that has failed already may fail.
+  Result<> Update(const Declarations& declared, const std::vector<SqlFile>& files,
+                  const HistorianLooks& looks, OnFailingFile on_failing_file);
+
+  // Ends the sessions of people who have been removed, or whose login has changed. Returns how many others
+  // there are.
+  Result<int64_t> EndRevokedSessions();
+
+  // Of tables that do not follow the plants', and of SQL files that are left out.
+  std::vector<std::string> Warnings() const;
+
+  void Disconnect();
+
+ private:
+  // What the database holds.
+  struct Applied {
+    Declarations declared;
+    std::vector<SqlFile> files;
+    std::map<std::string, std::string> failed_tables;  // These two have the reasons.
+    std::map<Path, std::string> failed_files;
+    std::set<std::string> busy_tables;
+    bool files_due = false;  // They must run again.
+  };
+
+  Result<> Change(const Declarations& declared, const std::vector<SqlFile>& files,
+                  std::set<std::string> unread, Applied& next);
+  Result<> SyncTables(const std::set<std::string>& historians, Applied& next);
+  Result<> RunSqlFiles(Applied& next);
+  Result<> RefuseNewFailures(const Applied& next) const;
+  // While the statement waits for a lock, this ends the sessions that have held it for too long.
+  Result<Rows> Query(const std::string& sql, const std::vector<std::string>& params = {});
+  Result<Rows> QueryOnce(const std::string& sql, const std::vector<std::string>& params);
+
+  std::function<Result<Connection>()> connect_;
+  std::optional<Connection> session_;
+  std::optional<Connection> second_session_;
+  Applied applied_;
+  std::optional<Instant> blocked_since_;
+};
+
+}  // namespace pgdiode

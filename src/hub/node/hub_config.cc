@@ -1,0 +1,136 @@
+#include "hub/node/hub_config.h"
+
+#include <boost/locale/encoding_utf.hpp>
+
+#include "base/text/printable.h"
+#include "base/text/quote.h"
+#include "hub/node/hub_settings.h"
+#include "ops/keys/key_file.h"
+#include "ops/node/config.h"
+
+namespace pgdiode {
+namespace {
+
+std::string ReadName(TomlFile& file, const ConfigValues& values, const std::string& key) {
+  std::string name = values.Text(key);
+  if (const Result<> valid = CheckSqlName(name); !valid)
+    file.Complain(key, "is wrong: " + valid.error().message);
+  return name;
+}
+
+std::vector<HubHistorian> ReadHistorians(TomlFile& file, const ConfigValues& hub) {
+  const size_t count = file.CountTables("historian");
+  if (count == 0 || count > HubConfig::kMaxHistorians) {
+    file.Complain("historian", fmt::format("must be given 1 to {} times", HubConfig::kMaxHistorians),
+                  "begin each historian with a line that says [[historian]]");
+  }
+  std::vector<HubHistorian> historians;
+  for (size_t i = 0; i < count; ++i) {
+    const std::string table = fmt::format("historian[{}].", i);
+    const ConfigValues values = ConfigValues::Read(file, HubHistorianSettingList(), table);
+    const std::string name = values.Text("name");
+    if (const Result<> valid = CheckHistorianName(name); !valid)
+      file.Complain(table + "name", "is wrong: " + valid.error().message, valid.error().hint);
+    if (std::ranges::count(historians, name, &HubHistorian::name) > 0)
+      file.Complain(table + "name", "is that of an earlier historian");
+    historians.push_back(
+        {name, values.Has("database") ? values.Text("database") : hub.Text("postgres.database"),
+         values.Has("key_file") ? values.File("key_file")
+                                : hub.File("key_dir") / KeyFile{Holder::kHub, name}.UsualName(),
+         values.Addresses("mirrors"), values.Addresses("audit_mirrors")});
+  }
+  return historians;
+}
+
+void CheckMappings(TomlFile& file, const HubConfig& config) {
+  for (size_t i = 0; i < config.people.mappings.size(); ++i) {
+    for (const std::string& name :
+         config.people.mappings[i].historians.value_or(std::vector<std::string>())) {
+      if (std::ranges::count(config.historians, name, &HubHistorian::name) == 0)
+        file.Complain(fmt::format("mapping[{}].historians", i),
+                      "lists " + Quoted(name) + ", which is no [[historian]]");
+    }
+  }
+  for (size_t i = 0; i < config.historians.size(); ++i) {
+    if (config.people.CatalogRole(config.historians[i].name).empty())
+      file.Complain(fmt::format("historian[{}].name", i),
+                    "is that of a historian to which no [[mapping]] applies",
+                    "add one with the plant's role that people read as");
+  }
+}
+
+Result<std::vector<SqlFile>> ReadSqlFiles(const Path& directory) {
+  std::vector<SqlFile> files;
+  if (directory.empty()) return files;
+  for (const std::string& name : TRY(RealDisk().List(directory))) {
+    if (!name.ends_with(".sql") || name.starts_with('.')) continue;
+    const SqlFile& file =
+        files.emplace_back(SqlFile{directory / name, TRY(RealDisk().ReadFile(directory / name))});
+    if (file.text.find('\0') != std::string::npos ||
+        boost::locale::conv::utf_to_utf<char>(file.text) != file.text)
+      return Fail(file.path.string() + " is not text in UTF-8");
+  }
+  return files;
+}
+
+}  // namespace
+
+std::vector<Endpoint> HubConfig::AllMirrors() const {
+  std::vector<Endpoint> all;
+  for (const HubHistorian& historian : historians) {
+    all.insert(all.end(), historian.mirrors.begin(), historian.mirrors.end());
+    all.insert(all.end(), historian.audit_mirrors.begin(), historian.audit_mirrors.end());
+  }
+  return all;
+}
+
+bool IsHubFile(const TomlFile& file) { return file.Has("key_dir") && file.Has("postgres.listen"); }
+
+Result<HubConfig> LoadHubConfig(const Path& path) {
+  TomlFile file = TRY(TomlFile::Load(path));
+  const ConfigValues values = ConfigValues::Read(file, HubSettingList());
+  HubConfig config{.data_dir = values.File("data_dir"),
+                   .status_listen = values.OptionalAddress("status_listen"),
+                   .listen = values.Address("postgres.listen"),
+                   .bin_dir = values.File("postgres.bin_dir"),
+                   .database = ReadName(file, values, "postgres.database"),
+                   .locale = values.Text("postgres.locale"),
+                   .max_connections = values.Whole("postgres.max_connections"),
+                   .shared_buffers_mb = values.Whole("postgres.shared_buffers_mb"),
+                   .reader_memory_mb = values.Whole("postgres.reader_memory_mb"),
+                   .name = ReadName(file, values, "name"),
+                   .tls = ReadTls(file, values),
+                   .historians = ReadHistorians(file, values),
+                   .people = ReadPeople(file),
+                   .timezone = values.Text("postgres.timezone"),
+                   .max_pull_mb = values.Whole("postgres.max_pull_mb"),
+                   .log_readers = values.Text("log.readers"),
+                   .settings = ReadOperatorSettings(file, values)};
+  CheckMappings(file, config);
+  TRY(file.Finish());
+  config.sql_files = TRY(ReadSqlFiles(values.File("sql_dir")));
+  return config;
+}
+
+Result<> CheckReloadable(const HubConfig& running, const HubConfig& next) {
+  const auto fixed = [](const HubConfig& config) {
+    return std::map<std::string, std::string>{
+        {"data_dir", config.data_dir},
+        {"status_listen", config.status_listen.value_or(Endpoint{}).Text()},
+        {"postgres.listen", config.listen.Text()},
+        {"postgres.bin_dir", config.bin_dir},
+        {"postgres.database", config.database},
+        {"postgres.locale", config.locale},
+        {"postgres.max_connections", std::to_string(config.max_connections)},
+        {"postgres.reader_memory_mb", std::to_string(config.reader_memory_mb)},
+        {"postgres.shared_buffers_mb", std::to_string(config.shared_buffers_mb)}};
+  };
+  const auto before = fixed(running);
+  for (const auto& [key, value] : fixed(next)) {
+    if (before.at(key) != value)
+      return Fail(key + " changes only at a start", "restart the hub, or put the old value back");
+  }
+  return {};
+}
+
+}  // namespace pgdiode

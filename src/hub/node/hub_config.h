@@ -1,0 +1,59 @@
+// docs/configuration.md describes each key.
+#pragma once
+
+#include "hub/node/people.h"
+#include "postgres/standby/process/tls.h"
+
+namespace pgdiode {
+
+struct HubHistorian {
+  std::string name;
+  std::string database;
+  Path key_file;
+  std::vector<Endpoint> mirrors;
+  std::vector<Endpoint> audit_mirrors;
+};
+
+struct SqlFile {
+  Path path;
+  std::string text;
+
+  bool operator==(const SqlFile&) const = default;
+};
+
+struct HubConfig {
+  static constexpr size_t kMaxHistorians = 1000;
+
+  // These change only at a start.
+  Path data_dir;
+  std::optional<Endpoint> status_listen;
+  Endpoint listen;
+  Path bin_dir;  // Empty: the newest version in the usual places.
+  std::string database;
+  std::string locale;
+  uint64_t max_connections = 0;
+  uint64_t shared_buffers_mb = 0;
+  uint64_t reader_memory_mb = 0;  // 0: the default.
+
+  // A reload changes these.
+  std::string name;
+  TlsFiles tls;
+  std::vector<HubHistorian> historians;
+  People people;
+  std::vector<SqlFile> sql_files;
+  std::string timezone;
+  uint64_t max_pull_mb = 0;
+  std::string log_readers;
+  std::map<std::string, std::string> settings;  // PostgreSQL's.
+
+  // Of every historian, audit mirrors included.
+  std::vector<Endpoint> AllMirrors() const;
+};
+
+bool IsHubFile(const TomlFile& file);
+Result<HubConfig> LoadHubConfig(const Path& path);
+
+// Fails if `next` differs from `running` in what changes only at a start.
+Result<> CheckReloadable(const HubConfig& running, const HubConfig& next);
+
+}  // namespace pgdiode

@@ -1,0 +1,91 @@
+#include "hub/node/hub_config.h"
+
+#include <gmock/gmock.h>
+
+#include "hub/node/declarations.h"
+#include "hub/node/hub_files.h"
+#include "hub/node/hub_settings.h"
+#include "tests/fixtures/hub_sample.h"
+#include "tests/fixtures/node_fixture.h"
+#include "tests/testing/manual.h"
+
+namespace pgdiode {
+namespace {
+
+using testing::HasSubstr;
+
+class HubConfigTest : public testing::Test {
+ protected:
+  Result<HubConfig> Load(const std::string& from = "alice", const std::string& to = "alice") const {
+    return LoadHubConfig(site_.Write("hub.toml", Replaced(kHubSample, from, to)));
+  }
+
+  const Site site_;
+};
+
+TEST_F(HubConfigTest, EachMistakeIsNamed) {
+  const std::vector<std::array<std::string, 3>> cases = {
+      {"for =", "fro =", "\"mapping[0].fro\" is not a key"},
+      {"for = ['crew']", "for = ['krew']", "lists \"krew\", which is no [[person]] or [[group]]"},
+      {"groups = ['crew']", "groups = ['bob']", "lists \"bob\", which is no [[group]]"},
+      {"historians = ['h1']", "historians = ['h2']", "lists \"h2\", which is no [[historian]]"},
+      {"historians = ['h1']", "historians = []", "to which no [[mapping]] applies"},
+      {"'bob'", "'crew'", "person[1].name is that of another person or group"},
+      {"'bob'", "'pgdiode'", "\"pgdiode\" is a reserved name"},
+      {"'bob'", "'pg_read_all_data'", "is a reserved name"},
+      {"'bob'", "'" + std::string(64, 'b') + "'", "is not printable text of 1 to 63 bytes"},
+      {"login = 'ldap'", "login = 'kerberos'", "needs the table [kerberos]"},
+      {"login = 'ldap'", "login = 'certificate'", "needs the table [client_certificates]"},
+      {"login = 'ldap'", "", "person[1].password must be a SCRAM verifier"},
+      {"$4096:", "$4096:A", "person[0].password must be a SCRAM verifier"},
+      {"'dc=example'", R"("dc=example\nhost all all all trust")", "ldap.base must hold one line"},
+      {"base =", "bind_dn = 'cn=hub'\nbase =", "ldap.bind_password_file is missing"},
+      {"base =", "bases = ''\nbase =", "\"ldap.bases\" is not a key"},
+      {":636'", ":636', '127.0.0.1:389'", "must all have the same port"},
+      {"[[group]]", "[[historian]]\nname = 'h1'\nmirrors = '127.0.0.1:1'\n[[group]]",
+       "is that of an earlier historian"},
+  };
+  ASSERT_TRUE(Load());
+  for (const auto& [from, to, words] : cases) {
+    const Result<HubConfig> config = Load(from, to);
+    EXPECT_THAT(config ? "accepted" : config.error().message, HasSubstr(words));
+  }
+}
+
+TEST_F(HubConfigTest, APlainPasswordIsRefusedAndNeverQuoted) {
+  EXPECT_THAT(Load("login = 'ldap'", "password = 'hunter2'").error().Text(),
+              testing::Not(HasSubstr("hunter2")));
+  EXPECT_TRUE(Load("login = 'ldap'", "password = '" + ScramVerifier("hunter2").value() + "'"));
+}
+
+TEST_F(HubConfigTest, AKeyUnderAnotherHistoriansNameIsRefused) {
+  HubConfig config = Load().value();
+  config.people.ldap.reset();
+  Path& file = config.historians[0].key_file;
+  ASSERT_TRUE(KeyFile::Read(site_.path() / "h1.mirror.key").value().For(Holder::kHub).Write(file));
+  EXPECT_TRUE(HubFiles::Render(config));
+  ASSERT_TRUE(RealDisk().Rename(file, site_.path() / "h2.hub.key"));
+  file = site_.path() / "h2.hub.key";
+  EXPECT_THAT(HubFiles::Render(config).error().message, HasSubstr("is the key of historian \"h1\""));
+}
+
+TEST_F(HubConfigTest, AHistorianWhoseMirrorsHaveNoAddressIsStillDeclared) {
+  const Declarations declared = Declare(Load().value(), {}, {{"127.0.0.1:5433", {}}}, {{"h1", "key"}});
+  EXPECT_EQ(TextAt(declared.servers.at("h1"), "mirrors"), "{}");
+}
+
+TEST(HubSettingsTest, TheManualHasEachTableAsItIsDeclared) {
+  for (const auto& [heading, settings] :
+       std::map<std::string, SettingList>{{"Hub", HubSettingList()},
+                                          {"`[[historian]]`", HubHistorianSettingList()},
+                                          {"`[[person]]`", PersonSettingList()},
+                                          {"`[[group]]`", GroupSettingList()},
+                                          {"`[[mapping]]`", MappingSettingList()},
+                                          {"`[ldap]`", LdapSettingList()},
+                                          {"`[kerberos]`", KerberosSettingList()},
+                                          {"`[client_certificates]`", ClientCertificateSettingList()}})
+    EXPECT_EQ(ManualFault("configuration.md", heading, settings), "");
+}
+
+}  // namespace
+}  // namespace pgdiode

@@ -1,0 +1,162 @@
+#include "hub/node/hub_files.h"
+
+#include <fmt/ranges.h>
+#include <openssl/pem.h>
+
+#include "base/crypto/sha256.h"
+#include "hub/node/declarations.h"
+#include "ops/keys/key_file.h"
+#include "postgres/standby/process/conf_files.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr const char* kIdentity = "identity.pem";
+constexpr const char* kClientCa = "client_ca.pem";
+constexpr const char* kClientCrl = "client_crl.pem";
+constexpr const char* kLdapCa = "ldap_ca.pem";
+constexpr const char* kLdapOptions = "ldap_options";
+constexpr const char* kKeytab = "keytab";
+constexpr uint64_t kOwnConnections = 2;
+constexpr uint64_t kLocks = 100'000;  // One transaction creates every table, and takes about five for each.
+
+std::string Settings(const HubConfig& config) {
+  std::string text = "# Written by pgdiode. Changes are lost.\n";
+  const auto set = [&](std::string_view name, const auto& value) {
+    text += fmt::format("{} = {}\n", name, QuoteForConf(fmt::to_string(value)));
+  };
+  set("port", config.listen.port);
+  set("unix_socket_directories", ".");
+  set("unix_socket_permissions", "0700");
+  // PostgreSQL keeps the reserved ones free however many the supervisor has already.
+  set("max_connections", config.max_connections + 2 * kOwnConnections);
+  set("superuser_reserved_connections", kOwnConnections);
+  set("authentication_timeout", "20s");  // configure.sql counts on less than a minute.
+  set("ssl", "on");
+  for (const char* name : {"ssl_cert_file", "ssl_key_file"}) set(name, kIdentity);
+  set("ssl_ca_file", config.people.client_ca.empty() ? "" : kClientCa);
+  set("ssl_crl_file", config.people.client_crl.empty() ? "" : kClientCrl);
+  set("krb_server_keyfile", fmt::format("FILE:{}", kKeytab));
+
+  set("dynamic_library_path", "/proc/self/cwd:$libdir");  // The data directory's own path may hold a colon.
+  set("shared_preload_libraries", "pgdiode_hub");
+  set("shared_buffers", fmt::format("{}MB", config.shared_buffers_mb));
+  set("max_files_per_process", 8 * HubConfig::kMaxHistorians);
+  set("max_locks_per_transaction", std::max<uint64_t>(64, kLocks / (config.max_connections + 20)));
+  set("dynamic_shared_memory_type", "mmap");  // A killed server then leaves nothing in /dev/shm.
+  // Every start makes a new cluster, so nothing has to outlive a power cut.
+  for (const char* name : {"fsync", "full_page_writes"}) set(name, "off");
+  set("wal_level", "minimal");
+  for (const char* name : {"max_wal_senders", "max_logical_replication_workers"}) set(name, 0);
+  set("jit", "off");  // The wrapper's estimates of cost would have short queries compiled.
+
+  set("timezone", config.timezone);
+  set("temp_file_limit", fmt::format("{}MB", 4096 + config.max_pull_mb));
+  set("client_connection_check_interval", "5s");
+  set("lc_messages", "C");
+  set("log_checkpoints", "off");
+  set("log_line_prefix", "[%p] %q%u@%d ");
+  set("log_min_error_statement", "panic");
+  set("pgdiode.node", config.name);
+  set("pgdiode.log_readers", config.log_readers);
+  set("pgdiode.reader_memory", ReaderMemoryMb(config.reader_memory_mb));
+  set("pgdiode.max_pull", fmt::format("{}MB", config.max_pull_mb));
+  for (const auto& [name, value] : config.settings) set(name, value);
+  return text + fmt::format("include '{}'\n", HubFiles::kRuntimeSettings);
+}
+
+std::string Logins(const HubConfig& config) {
+  std::string text = "local all all trust\n";
+  const auto admit = [&](const char* connection, const std::string& who, const std::string& method) {
+    text += fmt::format("{} {} {} all {}\n", connection, QuoteForHba(config.database), who, method);
+  };
+  const auto users_of = [](LoginMethod method) { return '+' + LoginRole(method); };
+  const People& people = config.people;
+  // PostgreSQL logs the line that a failed login matched, so the directory's password must not stand in it.
+  if (people.ldap) admit("hostssl", users_of(LoginMethod::kLdap), fmt::format("ldap @{}", kLdapOptions));
+  if (!people.client_ca.empty()) admit("hostssl", users_of(LoginMethod::kCertificate), "cert");
+  if (people.kerberos) {
+    for (const char* connection : {"hostssl", "hostgssenc"}) {
+      admit(connection, users_of(LoginMethod::kKerberos),
+            "gss include_realm=0 " + QuoteForHba("krb_realm=" + people.kerberos->realm));
+    }
+  }
+  // Only those who log in by password have one. An unknown name fails as a wrong password does.
+  admit("hostssl", "all", "scram-sha-256");
+  return text;
+}
+
+std::string LdapOptions(const LdapConfig& ldap) {
+  std::string text;
+  const auto set = [&](const char* name, const auto& value) {
+    text += QuoteForHba(fmt::format("{}={}", name, value)) + '\n';
+  };
+  set("ldapserver", fmt::to_string(fmt::join(ldap.hosts, " ")));
+  set("ldapport", ldap.port);
+  set("ldapscheme", ldap.starttls ? "ldap" : "ldaps");
+  set("ldaptls", ldap.starttls ? 1 : 0);
+  set("ldapbasedn", ldap.base);
+  set("ldapsearchattribute", ldap.attribute);
+  if (!ldap.bind_dn.empty()) {
+    set("ldapbinddn", ldap.bind_dn);
+    set("ldapbindpasswd", ldap.bind_password);
+  }
+  return text;
+}
+
+// The server would only log that it cannot use a file like these, and go on with the old one.
+Result<std::string> ReadAuthorities(const Path& path) {
+  if (TRY(LoadCertificates(path)).empty()) return Fail(path.string() + " holds no certificate in PEM form");
+  return RealDisk().ReadFile(path);
+}
+
+Result<std::string> ReadRevocationList(const Path& path) {
+  std::string text = TRY(RealDisk().ReadFile(path));
+  const Owned<BIO, BIO_free> buffer(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+  const Owned<X509_CRL, X509_CRL_free> list(PEM_read_bio_X509_CRL(buffer.get(), nullptr, nullptr, nullptr));
+  if (!list) return Fail(path.string() + " holds no revocation list in PEM form");
+  return text;
+}
+
+Result<std::string> ReadKey(const HubHistorian& historian) {
+  const KeyFile key =
+      TRY(WithHint(KeyFile::Read(historian.key_file), "copy it from where `pgdiode enrol` wrote it"));
+  if (key.holder != Holder::kHub)
+    return Fail(historian.key_file.string() + " is not a hub's key file",
+                "use the one that ends in .hub.key");
+  // Under a wrong name, one plant's rows would pass for another's.
+  if (historian.key_file.filename() != key.UsualName())
+    return Fail(fmt::format("{} is the key of historian \"{}\"", historian.key_file.string(), key.historian),
+                "keep the name that `pgdiode enrol` gave the file");
+  return key.ForWrapper();
+}
+
+}  // namespace
+
+Result<HubFiles> HubFiles::Render(const HubConfig& config) {
+  HubFiles files;
+  files.inert = {{"postgresql.conf", Settings(config)}, {"pg_hba.conf", Logins(config)}};
+  files.inert[kIdentity] = TRY(LoadIdentity(config.tls));
+  for (const HubHistorian& historian : config.historians) {
+    const std::string key = TRY(ReadKey(historian));
+    Sha256 hash;
+    hash.Add(AsBytes(key));
+    const Sha256::Value digest = hash.value();
+    const std::string name = fmt::format("{:02x}.key", fmt::join(std::span(digest).first(12), ""));
+    files.inert[name] = key;
+    files.key_files[historian.name] = name;
+  }
+  const People& people = config.people;
+  if (!people.client_ca.empty()) files.inert[kClientCa] = TRY(ReadAuthorities(people.client_ca));
+  if (!people.client_crl.empty()) files.inert[kClientCrl] = TRY(ReadRevocationList(people.client_crl));
+  if (people.kerberos) files.live[kKeytab] = TRY(RealDisk().ReadFile(people.kerberos->keytab));
+  if (people.ldap) {
+    files.inert[kLdapOptions] = LdapOptions(*people.ldap);
+    files.live[kLdapCa] = TRY(ReadAuthorities(people.ldap->ca));
+    files.live[kLdapSettings] = fmt::format(
+        "TLS_REQCERT demand\nTLS_CACERT {}\nREFERRALS off\nNETWORK_TIMEOUT 5\nTIMEOUT 5\n", kLdapCa);
+  }
+  return files;
+}
+
+}  // namespace pgdiode

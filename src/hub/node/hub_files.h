@@ -1,0 +1,24 @@
+#pragma once
+
+#include "hub/node/hub_config.h"
+
+namespace pgdiode {
+
+// The files that a configuration puts in the data directory of the hub's server. The sandbox hides the
+// operator's own files, so these include copies of the keys and certificates.
+struct HubFiles {
+  static constexpr const char* kRuntimeSettings = "runtime.conf";  // HubServer writes this one.
+  static constexpr const char* kLdapSettings = "ldap.conf";
+
+  // Reads and checks every file that `config` names. Writes nothing.
+  static Result<HubFiles> Render(const HubConfig& config);
+
+  // By name. Writing one of these changes nothing until the server reloads, or its catalogs name the file.
+  std::map<std::string, std::string> inert;
+  // The server reads these at each login.
+  std::map<std::string, std::string> live;
+  // By historian, the name of its key in `inert`. It changes with the key.
+  std::map<std::string, std::string> key_files;
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,258 @@
+#include "hub/node/hub_node.h"
+
+#include "base/troubles.h"
+#include "hub/node/hub_server.h"
+#include "hub/node/hub_status.h"
+#include "ops/node/data_dir.h"
+#include "ops/status/status.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kLookPause = 2s;         // A plant's DDL must show within 10 s.
+constexpr Duration kReloadPatience = 8s;    // More than configure.sql gives an idle transaction.
+constexpr Duration kServerPatience = 1min;  // A server that answers no look for this long is replaced.
+
+// A configuration, with all that was read for it.
+struct Setup {
+  static Result<Setup> Read(HubConfig config) {
+    if (config.tls.key.empty()) config.tls = TRY(KeepOwnIdentity(config.data_dir, config.name));
+    HubFiles files = TRY(HubFiles::Render(config));
+    std::string fingerprint = TRY(Fingerprint(config.tls));
+    return Setup{std::move(config), std::move(files), std::move(fingerprint)};
+  }
+
+  HubConfig config;
+  HubFiles files;
+  std::string fingerprint;
+  DirectoryMembers directory;
+};
+
+class RunningHub final : public HubNode {
+ public:
+  RunningHub(Fd lock, Setup setup) : lock_(std::move(lock)), setup_(std::move(setup)) {
+    Publish(std::nullopt);
+  }
+  ~RunningHub() override { stop_.request_stop(); }
+
+  Result<> Start() {
+    if (const auto& listen = setup_.config.status_listen)
+      http_ = TRY(ServeStatus(*listen, [this] { return Status(); }));
+    threads_.Start("hub", [this](const std::stop_token& stop) { Supervise(stop); });
+    threads_.Every("hub-directory", 250ms, [this] { RefreshDirectory(); });
+    return {};
+  }
+
+  Json Status() override {
+    Json status = status_.Get();
+    status["trouble"] = troubles_.Text();
+    return status;
+  }
+
+  Result<> Reload(const Result<HubConfig>& config) override {
+    Result<> outcome = config ? Adopt(*config) : Fail(config.error());
+    if (troubles_.Note("the last reload", outcome)) spdlog::info("the configuration has been reloaded");
+    return outcome;
+  }
+
+  std::optional<Error> Fatal() override { return fatal_.Get(); }
+
+ private:
+  // The server is started and stopped on this thread alone, since it does not outlive the one that starts it.
+  void Supervise(const std::stop_token& stop) {
+    Result<> running;
+    do {
+      const std::lock_guard lock(mutex_);
+      std::optional<std::string> ended = server_ ? server_->Ended() : std::nullopt;
+      if (failing_since_ && Now() - *failing_since_ > kServerPatience) ended = "PostgreSQL does not answer";
+      if (ended) spdlog::warn("{}, so the hub makes its database again", *ended);
+      if (!server_ || ended) running = Build();
+      if (running) Follow();
+    } while (running && Sleep(kLookPause, stop));
+    const std::lock_guard lock(mutex_);
+    catalog_.reset();
+    server_.reset();
+    if (!running) fatal_.Set(running.error());
+  }
+
+  Result<> Build() {
+    Publish(std::nullopt);
+    failing_since_.reset();
+    catalog_.reset();
+    server_.reset();
+    mirrors_.Watch(setup_.config.AllMirrors(), stop_.get_token());
+    TakeDirectory(SearchDirectory(setup_.config.people, stop_.get_token()));
+    auto server = TRY(HubServer::Create(setup_.config, setup_.files, stop_.get_token()));
+    auto catalog = std::make_unique<HubCatalog>([server = server.get()] { return server->Connect(); });
+    TRY(catalog->Update(DeclarationsOf(setup_), setup_.config.sql_files, {},
+                        HubCatalog::OnFailingFile::kWarn));
+    catalog->Disconnect();
+    TRY(server->Open());
+    server_ = std::move(server);
+    catalog_ = std::move(catalog);
+    spdlog::info("the hub listens on {}", setup_.config.listen.Text());
+    return {};
+  }
+
+  Declarations DeclarationsOf(const Setup& setup) const {
+    return Declare(setup.config, setup.directory, mirrors_.contacts(), setup.files.key_files);
+  }
+
+  Result<HistorianLooks> Look(const MirrorContacts& contacts) {
+    // A historian that is cut off would make all others wait for it at every look.
+    std::vector<std::string> reachable;
+    for (const HubHistorian& historian : setup_.config.historians) {
+      const auto answers = [&](const Endpoint& mirror) { return contacts.at(mirror.Text()).failure.empty(); };
+      if (std::ranges::any_of(historian.mirrors, answers)) reachable.push_back(historian.name);
+    }
+    return catalog_->Look(reachable);
+  }
+
+  // Takes up what has changed on the plants, among the mirrors and in the directory.
+  void Follow() {
+    HubObservation seen{.contacts = mirrors_.contacts()};
+    std::string unhealthy;
+    for (const auto& [name, contact] : seen.contacts) {
+      if (contact.address && !contact.failure.empty())
+        unhealthy += fmt::format("{}{}:{}", unhealthy.empty() ? "" : " ", contact.NumericHost(),
+                                 contact.address->port());
+    }
+    troubles_.Note("the server's files", server_->Use(setup_.files, unhealthy));
+
+    seen.looks = Look(seen.contacts);
+    const Declarations declared = DeclarationsOf(setup_);
+    const Result<> updated =
+        catalog_->Update(declared, setup_.config.sql_files, seen.looks.value_or(HistorianLooks()),
+                         HubCatalog::OnFailingFile::kWarn);
+    const Result<int64_t> sessions = catalog_->EndRevokedSessions();
+    if (stop_.stop_requested()) return;
+
+    troubles_.Note("following changes", updated);
+    failing_since_ = sessions ? std::nullopt : std::optional(failing_since_.value_or(Now()));
+    if (!sessions) seen.failure = sessions.error().message;
+    seen.people = declared.people;
+    seen.sessions = sessions.value_or(0);
+    seen.warnings = catalog_->Warnings();
+    Publish(seen);
+  }
+
+  void Publish(const std::optional<HubObservation>& seen) {
+    Json status = HubStatus(setup_.config, seen);
+    status["tls_fingerprint"] = setup_.fingerprint;
+    const Json before = At(status_.Get(), "warnings");
+    for (const Json& warning : At(status, "warnings")) {
+      if (std::find(before.begin(), before.end(), warning) == before.end())
+        spdlog::warn("{}", warning.get<std::string>());
+    }
+    health_log_.Note(HubHealth(seen));
+    status_.Set(std::move(status));
+  }
+
+  Result<> Adopt(const HubConfig& config) {
+    const std::lock_guard lock(mutex_);
+    TRY(CheckReloadable(setup_.config, config));
+    Setup next = TRY(Setup::Read(config));
+    if (!server_) {  // The first Build() has yet to begin.
+      setup_ = std::move(next);
+      return {};
+    }
+    next.directory = TRY(DirectoryFor(config.people));
+    Result<> outcome = Try(next);
+    if (outcome) {
+      setup_ = std::move(next);
+      ++reloads_;
+      directory_due_ = Now();
+      std::ignore =
+          catalog_->EndRevokedSessions();  // Follow() does it again, but first waits for the historians.
+    }
+    mirrors_.Watch(setup_.config.AllMirrors(), stop_.get_token());
+    Follow();
+    return outcome;
+  }
+
+  // Changes the database, or nothing. Either way, the server's files must then be put right by Follow().
+  Result<> Try(const Setup& next) {
+    const MirrorContacts known = mirrors_.contacts();
+    std::vector<Endpoint> both = setup_.config.AllMirrors();
+    std::ranges::copy(next.config.AllMirrors(), std::back_inserter(both));
+    mirrors_.Watch(both, stop_.get_token());
+    for (const auto& [name, contact] : mirrors_.contacts()) {
+      if (!contact.address && !known.contains(name)) return Fail(contact.failure, "check that mirror's name");
+    }
+    TRY(server_->Stage(next.files));
+    // A new file may use a table that a plant has only just made.
+    const HistorianLooks looks =
+        next.config.sql_files != setup_.config.sql_files ? TRY(Look(known)) : HistorianLooks();
+    for (const Instant deadline = Now() + kReloadPatience;;) {
+      Result<> outcome = catalog_->Update(DeclarationsOf(next), next.config.sql_files, looks,
+                                          HubCatalog::OnFailingFile::kRefuse);
+      if (outcome || outcome.error().code != kCatalogBusy || Now() > deadline ||
+          !Sleep(500ms, stop_.get_token()))
+        return outcome;
+    }
+  }
+
+  // A directory that is down must not keep a reload from shutting somebody out. So it is asked only what is
+  // new.
+  Result<DirectoryMembers> DirectoryFor(const People& people) const {
+    const People& old = setup_.config.people;
+    const auto is_old = [&](const PeopleGroup& group) {
+      return group.ldap_filter.empty() ||
+             std::ranges::count(old.groups, group.ldap_filter, &PeopleGroup::ldap_filter) > 0;
+    };
+    if (people.ldap == old.ldap && std::ranges::all_of(people.groups, is_old)) return setup_.directory;
+    return SearchDirectory(people, stop_.get_token());
+  }
+
+  void RefreshDirectory() {
+    std::unique_lock lock(mutex_);
+    if (!server_ || Now() < directory_due_) return;
+    const People people = setup_.config.people;
+    const uint64_t reloads = reloads_;
+    lock.unlock();
+    const Result<DirectoryMembers> members = SearchDirectory(people, stop_.get_token());
+    lock.lock();
+    if (reloads == reloads_) TakeDirectory(members);
+  }
+
+  void TakeDirectory(const Result<DirectoryMembers>& members) {
+    if (troubles_.Note("the directory", members)) setup_.directory = *members;
+    const std::optional<LdapConfig>& ldap = setup_.config.people.ldap;
+    directory_due_ =
+        !ldap ? Instant::max() : Now() + (members ? ldap->refresh : std::min<Duration>(ldap->refresh, 10s));
+  }
+
+  const Fd lock_;
+  std::stop_source stop_;
+  Troubles troubles_;
+  Guarded<Json> status_;
+  Guarded<std::optional<Error>> fatal_;
+  MirrorWatch mirrors_;
+
+  std::mutex mutex_;  // Held for a whole look or reload. It guards the members down to the blank line.
+  Setup setup_;
+  uint64_t reloads_ = 0;
+  Instant directory_due_;
+  std::optional<Instant> failing_since_;
+  HealthLog health_log_;
+  std::unique_ptr<HubServer> server_;
+  std::unique_ptr<HubCatalog> catalog_;
+
+  std::unique_ptr<HttpServer> http_;
+  Threads threads_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<HubNode>> StartHub(const HubConfig& config) {
+  if (geteuid() == 0)
+    return Fail("PostgreSQL does not run as root", "run the hub as the user that owns its data_dir");
+  AllowManyFiles();
+  Fd lock = TRY(WithHint(ClaimDataDir(config.data_dir, kHubOwner),
+                         "data_dir must be a directory in which this user can write"));
+  auto hub = std::make_unique<RunningHub>(std::move(lock), TRY(Setup::Read(config)));
+  TRY(hub->Start());
+  return hub;
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "base/text/json.h"
+#include "hub/node/hub_config.h"
+
+namespace pgdiode {
+
+inline constexpr const char* kHubOwner = "a hub";  // For ClaimDataDir().
+
+// A running hub. Its destructor stops it. Thread-safe.
+class HubNode {
+ public:
+  virtual ~HubNode() = default;
+  virtual Json Status() = 0;
+  // Returns once the change is in force, and the sessions that it revokes have been told to end. If it fails,
+  // nothing has changed. The status shows a failure, also one to read `config`, until a reload succeeds.
+  virtual Result<> Reload(const Result<HubConfig>& config) = 0;
+  // Set if it cannot go on.
+  virtual std::optional<Error> Fatal() = 0;
+};
+
+// Claims the data directory and serves the status. The database is made in the background.
+Result<std::unique_ptr<HubNode>> StartHub(const HubConfig& config);
+
+}  // namespace pgdiode

@@ -1,0 +1,22 @@
+// The keys of a hub's configuration file.
+#pragma once
+
+#include "base/text/settings.h"
+
+namespace pgdiode {
+
+// All but those of the tables below.
+const SettingList& HubSettingList();
+
+// [[historian]], [[person]], [[group]] and [[mapping]].
+const SettingList& HubHistorianSettingList();
+const SettingList& PersonSettingList();
+const SettingList& GroupSettingList();
+const SettingList& MappingSettingList();
+
+// [ldap], [kerberos] and [client_certificates], each of which may be left out.
+const SettingList& LdapSettingList();
+const SettingList& KerberosSettingList();
+const SettingList& ClientCertificateSettingList();
+
+}  // namespace pgdiode

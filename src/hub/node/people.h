@@ -1,0 +1,81 @@
+// Who may log in to a hub, and as which of the plants' roles they read.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/clock.h"
+#include "base/text/toml_file.h"
+
+namespace pgdiode {
+
+enum class LoginMethod { kPassword, kLdap, kKerberos, kCertificate, kNone };
+
+// As the configuration writes it.
+const char* LoginMethodName(LoginMethod method);
+
+struct Person {
+  std::string name;
+  LoginMethod login = LoginMethod::kNone;
+  std::string verifier;  // SCRAM's, for kPassword.
+  std::vector<std::string> groups;
+};
+
+struct PeopleGroup {
+  std::string name;
+  std::string ldap_filter;  // Unless it is empty, the directory's matching entries are members too.
+  LoginMethod login = LoginMethod::kLdap;  // Of those members.
+};
+
+struct RoleMapping {
+  std::string role;                                    // A plant's.
+  std::optional<std::vector<std::string>> readers;     // People and groups. Unset: everybody.
+  std::optional<std::vector<std::string>> historians;  // Unset: all.
+
+  bool Covers(const std::string& historian) const;
+};
+
+struct LdapConfig {
+  std::vector<std::string> hosts;  // As in a URL.
+  uint16_t port = 0;
+  bool starttls = false;  // Otherwise LDAPS.
+  Path ca;
+  std::string base;
+  std::string attribute;  // It holds a person's name.
+  std::string bind_dn;    // Empty: searches are anonymous.
+  std::string bind_password;
+  Duration refresh{};
+
+  bool operator==(const LdapConfig&) const = default;
+};
+
+struct KerberosConfig {
+  Path keytab;
+  std::string realm;
+};
+
+struct People {
+  std::vector<Person> listed;
+  std::vector<PeopleGroup> groups;
+  std::vector<RoleMapping> mappings;  // The first that fits decides.
+  std::optional<LdapConfig> ldap;
+  std::optional<KerberosConfig> kerberos;
+  Path client_ca;  // Both may be empty.
+  Path client_crl;
+
+  // The role as which the hub reads that historian's catalog: that of the last mapping there. Empty if none.
+  std::string CatalogRole(const std::string& historian) const;
+};
+
+// Reads [[person]], [[group]], [[mapping]], [ldap], [kerberos] and [client_certificates].
+People ReadPeople(TomlFile& file);
+
+// Fails unless PostgreSQL keeps the name whole, and it is printable.
+Result<> CheckSqlName(const std::string& name);
+// Fails unless a person or a group can have a role of that name.
+Result<> CheckRoleName(const std::string& name);
+
+// What a [[person]] has in place of that password. Each call gives another salt.
+Result<std::string> ScramVerifier(const std::string& password);
+
+}  // namespace pgdiode
