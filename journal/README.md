@@ -105,6 +105,10 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Sealed exports](sealed-exports.md)
 - [Telling a renewed account from a revoked one, ahead of replay](renewals-ahead-of-replay.md)
 
+## The past
+
+- [The vault](the-vault.md)
+
 ## Monitoring
 
 - [Silence on a dashboard](silence-on-a-dashboard.md)

@@ -1,0 +1,56 @@
+# The vault
+
+## The problem
+
+A mirror repeats a bad `DELETE` within milliseconds, and there was no way back. The corporate side already receives all that a backup needs, signed by the plant.
+The targets were 0.7 of pgBackRest's bytes, a year's catalogue that opens in 2 s and 100 MB, and a keeper whose p99 lag stays under 3 s.
+
+## Why not the spool
+
+On synthetic spools, each file cost 430 bytes of memory, and 12 µs at a start if cached or 126 µs if not. A year at 50 MB/s is 12 million files: 5 GB, and 2.5 to 26 minutes.
+Spools are not sealed, and their files change. The vault keeps one summary for each 1,000 files. A made-up year of 3.4 million files opened in 0.15 s and 33 MB, and in 0.56 s at a load average of 72.
+A lookup took 0.13 s and 0.49 s. The files were in memory.
+
+## Bytes
+
+`scripts/bench-past` fills a database to 2 GB, and then writes 2 GB of WAL, with one increment at 80%. Sizes are in MB.
+
+| | Base | WAL | Increment | In all | The vault's share of it |
+|---|---|---|---|---|---|
+| The vault | 394 | 372 | 212 | 978 | |
+| pgBackRest 2.45, zstd 3 | 436 | 792 | 453 | 1,681 | 0.58 |
+| The same, zstd 9 | 362 | 701 | 372 | 1,436 | 0.68 |
+
+| Change | Gain by itself |
+|---|---|
+| The signed copy is the first snapshot: lists point into its frames | A second base, which was 413 MB in the prototype |
+| Rows of one length are stored by columns, as differences | 70 MB of a table packed to 10.9 MB for 15.5, and 51 MB of its index to 6.4 for 9.9, at 400 to 570 MB/s. Level 9 of zstd gave only 13.9 and 8.8 |
+| Pages are compared under their mask | Not measured by itself. It matters for a mirror that did not grow from that copy, whose hints differ |
+
+The base is larger than pgBackRest's at level 9, and must stay so: the plant has signed those very bytes.
+
+Pages that changed after a snapshot's redo point could be left out, since the WAL has their images. That was not done. A plant without checksums logs no image
+when it marks a page all-visible, though the mirror moves its LSN, so the LSN does not prove that an image follows.
+
+## Which pages to read
+
+The page map's tags have 15 bits, so one change in 32,768 would be missed. Stamps alone read a whole gigabyte for one changed page. So a snapshot unpacks the vault's own WAL since the last,
+whenever that is less than the changed files, and reads only the MiBs that it names. That needs no state but the knowledge that the standby has not been restarted, since a repair changes files without WAL.
+
+## Time
+
+Frames' own times were rejected by the prototype: after a stop of the sender they pointed 82 MB too early. A list of all commits would cost about 5 bytes each, so the vault keeps the running maximum for each block, and unpacks one.
+
+The first rule for a clock that leaps ahead let the skipped times mean the moment of the leap, unless another stretch had them. Writing its test showed the fault: once the clock is put right,
+every future time lies in the leap, and would have been answered with old rows. Now a later step back takes those times away.
+
+Expiry could have asked the plant's clock, the mirror's, or both. It asks neither, and counts the time for which a mirror has run. That is one rule, and errs only towards keeping.
+
+## Pins
+
+A file that names a pinned snapshot would outlive a killed restore, and cannot be written to a read-only copy. A shared `flock` on the snapshot has neither fault.
+
+## What failed
+
+- With power cuts at random, one seed in 25 brought back an expired WAL file without its context. The scrub then assumed segments of 16 MB, and called expired files missing.
+- The test of damage first expected a missing snapshot to be named. Nothing refers to a snapshot, so that cannot be told from its expiry. It is a stated limit.
