@@ -32,3 +32,5 @@ These were chosen by argument and by PostgreSQL's source, and the losers were no
   A reload that changes an SQL file now looks at the plants first.
 - **Making 2,000 roles took 7 s of CPU**, which looked quadratic. It is linear: 500 took 1.8 s, and 1,500 more took 5.1 s. PostgreSQL tests each verifier against the empty password,
   at 4,096 rounds of SHA-256. Writing to `pg_authid` would avoid that, but so many people belong in a directory. Removing one of the 2,000 takes 0.2 s.
+- **People and tables were first changed in one transaction at each look.** Somebody whose long query held up a plant's change then also held up their own removal from a directory group,
+  for up to 5 minutes. People now go first, in a transaction of their own.

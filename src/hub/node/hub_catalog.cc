@@ -32,12 +32,12 @@ Result<> HubCatalog::Update(const Declarations& declared, const std::vector<SqlF
   for (const auto& [name, look] : looks) {
     if (look.tables_changed) unread.insert(name);
   }
-  if (unread.empty() && !blocked_since_ && declared == applied_.declared && files == applied_.files)
-    return {};
+  const bool retry = blocked_since_ && !looks.empty();
+  if (unread.empty() && !retry && declared == applied_.declared && files == applied_.files) return {};
 
   Applied next = applied_;
   TRY(Query("BEGIN"));
-  Result<> outcome = Change(declared, files, unread, next);
+  Result<> outcome = Change(declared, files, unread, retry, next);
   if (outcome && on_failing_file == OnFailingFile::kRefuse) outcome = RefuseNewFailures(next);
   if (!outcome) {
     if (session_ && !session_->Query("ROLLBACK")) Disconnect();
@@ -48,13 +48,13 @@ Result<> HubCatalog::Update(const Declarations& declared, const std::vector<SqlF
   }
   TRY(Query("COMMIT"));
   applied_ = std::move(next);
-  const bool blocked = applied_.files_due || !applied_.busy_tables.empty();
+  const bool blocked = applied_.files_due || !applied_.busy_tables.empty() || (blocked_since_ && !retry);
   blocked_since_ = blocked ? std::optional(blocked_since_.value_or(Now())) : std::nullopt;
   return {};
 }
 
 Result<> HubCatalog::Change(const Declarations& declared, const std::vector<SqlFile>& files,
-                            std::set<std::string> unread, Applied& next) {
+                            std::set<std::string> unread, bool retry, Applied& next) {
   const Declarations& old = applied_.declared;
   if (declared.roles != old.roles || declared.memberships != old.memberships) {
     const Rows lost_grantee = TRY(Query("SELECT pgdiode_supervisor.declare_roles($1, $2)",
@@ -64,13 +64,14 @@ Result<> HubCatalog::Change(const Declarations& declared, const std::vector<SqlF
   TRY(Query("CALL pgdiode_supervisor.declare_servers($1, $2)",
             {Dump(declared.servers), Dump(declared.mappings)}));
   for (const auto& [name, options] : declared.servers) {
-    if (!old.servers.contains(name) || old.servers.at(name) != options) unread.insert(name);
+    if (!old.servers.contains(name) || At(old.servers.at(name), "dbname") != At(options, "dbname"))
+      unread.insert(name);
   }
   next.declared = declared;
   next.files = files;
 
   bool files_needed = files != applied_.files;
-  if (!unread.empty() || declared.servers != old.servers || !next.busy_tables.empty()) {
+  if (!unread.empty() || declared.servers != old.servers || (retry && !next.busy_tables.empty())) {
     const std::string count = "SELECT pgdiode_supervisor.count_shared_objects()";
     const Rows before = TRY(Query(count));
     TRY(SyncTables(unread, next));

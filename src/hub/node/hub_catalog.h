@@ -28,6 +28,7 @@ class HubCatalog {
   enum class OnFailingFile { kWarn, kRefuse };
   // Makes all the changes in one transaction, or none. It reads the catalog of each historian that is new, or
   // has changed by `looks`. With kRefuse, only a file that has failed already may fail.
+  // Without `looks`, it does not try again a change of a table that had to wait.
   Result<> Update(const Declarations& declared, const std::vector<SqlFile>& files,
                   const HistorianLooks& looks, OnFailingFile on_failing_file);
 
@@ -52,7 +53,7 @@ class HubCatalog {
   };
 
   Result<> Change(const Declarations& declared, const std::vector<SqlFile>& files,
-                  std::set<std::string> unread, Applied& next);
+                  std::set<std::string> unread, bool retry, Applied& next);
   Result<> SyncTables(const std::set<std::string>& historians, Applied& next);
   Result<> RunSqlFiles(Applied& next);
   Result<> RefuseNewFailures(const Applied& next) const;

@@ -83,8 +83,10 @@ TEST(HubSettingsTest, TheManualHasEachTableAsItIsDeclared) {
                                           {"`[[mapping]]`", MappingSettingList()},
                                           {"`[ldap]`", LdapSettingList()},
                                           {"`[kerberos]`", KerberosSettingList()},
-                                          {"`[client_certificates]`", ClientCertificateSettingList()}})
-    EXPECT_EQ(ManualFault("configuration.md", heading, settings), "");
+                                          {"`[client_certificates]`", ClientCertificateSettingList()}}) {
+    const std::string fault = ManualFault("configuration.md", heading, settings);
+    EXPECT_TRUE(fault.empty()) << fault;
+  }
 }
 
 }  // namespace

@@ -11,7 +11,6 @@
 namespace pgdiode {
 namespace {
 
-constexpr const char* kIdentity = "identity.pem";
 constexpr const char* kClientCa = "client_ca.pem";
 constexpr const char* kClientCrl = "client_crl.pem";
 constexpr const char* kLdapCa = "ldap_ca.pem";
@@ -33,7 +32,7 @@ std::string Settings(const HubConfig& config) {
   set("superuser_reserved_connections", kOwnConnections);
   set("authentication_timeout", "20s");  // configure.sql counts on less than a minute.
   set("ssl", "on");
-  for (const char* name : {"ssl_cert_file", "ssl_key_file"}) set(name, kIdentity);
+  for (const char* name : {"ssl_cert_file", "ssl_key_file"}) set(name, HubFiles::kIdentity);
   set("ssl_ca_file", config.people.client_ca.empty() ? "" : kClientCa);
   set("ssl_crl_file", config.people.client_crl.empty() ? "" : kClientCrl);
   set("krb_server_keyfile", fmt::format("FILE:{}", kKeytab));
@@ -133,17 +132,31 @@ Result<std::string> ReadKey(const HubHistorian& historian) {
 
 }  // namespace
 
+HubFiles::Times HubFiles::SourceTimes(const HubConfig& config) {
+  Times times;
+  const auto add = [&](const Path& path) {
+    std::error_code missing;
+    times.push_back(last_write_time(path, missing));
+  };
+  const People& people = config.people;
+  for (const Path& path : {config.tls.certificate, config.tls.key, people.client_ca, people.client_crl})
+    add(path);
+  for (const HubHistorian& historian : config.historians) add(historian.key_file);
+  if (people.kerberos) add(people.kerberos->keytab);
+  if (people.ldap) add(people.ldap->ca);
+  return times;
+}
+
 Result<HubFiles> HubFiles::Render(const HubConfig& config) {
   HubFiles files;
   files.inert = {{"postgresql.conf", Settings(config)}, {"pg_hba.conf", Logins(config)}};
   files.inert[kIdentity] = TRY(LoadIdentity(config.tls));
   for (const HubHistorian& historian : config.historians) {
-    const std::string key = TRY(ReadKey(historian));
     Sha256 hash;
-    hash.Add(AsBytes(key));
+    hash.Add(AsBytes(historian.key_file.native()));
     const Sha256::Value digest = hash.value();
     const std::string name = fmt::format("{:02x}.key", fmt::join(std::span(digest).first(12), ""));
-    files.inert[name] = key;
+    files.inert[name] = TRY(ReadKey(historian));
     files.key_files[historian.name] = name;
   }
   const People& people = config.people;

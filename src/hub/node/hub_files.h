@@ -8,16 +8,20 @@ namespace pgdiode {
 // operator's own files, so these include copies of the keys and certificates.
 struct HubFiles {
   static constexpr const char* kRuntimeSettings = "runtime.conf";  // HubServer writes this one.
+  static constexpr const char* kIdentity = "identity.pem";
   static constexpr const char* kLdapSettings = "ldap.conf";
 
   // Reads and checks every file that `config` names. Writes nothing.
   static Result<HubFiles> Render(const HubConfig& config);
+  // When each of those files was last written.
+  using Times = std::vector<std::filesystem::file_time_type>;
+  static Times SourceTimes(const HubConfig& config);
 
   // By name. Writing one of these changes nothing until the server reloads, or its catalogs name the file.
   std::map<std::string, std::string> inert;
   // The server reads these at each login.
   std::map<std::string, std::string> live;
-  // By historian, the name of its key in `inert`. It changes with the key.
+  // By historian, the name of its key in `inert`. It changes only with the path of the key file.
   std::map<std::string, std::string> key_files;
 };
 

@@ -5,6 +5,7 @@
 #include "hub/node/hub_status.h"
 #include "ops/node/data_dir.h"
 #include "ops/status/status.h"
+#include "postgres/standby/process/certificate_fault.h"
 
 namespace pgdiode {
 namespace {
@@ -17,13 +18,15 @@ constexpr Duration kServerPatience = 1min;  // A server that answers no look for
 struct Setup {
   static Result<Setup> Read(HubConfig config) {
     if (config.tls.key.empty()) config.tls = TRY(KeepOwnIdentity(config.data_dir, config.name));
+    const auto times = HubFiles::SourceTimes(config);
     HubFiles files = TRY(HubFiles::Render(config));
     std::string fingerprint = TRY(Fingerprint(config.tls));
-    return Setup{std::move(config), std::move(files), std::move(fingerprint)};
+    return Setup{std::move(config), std::move(files), times, std::move(fingerprint)};
   }
 
   HubConfig config;
   HubFiles files;
+  HubFiles::Times source_times;
   std::string fingerprint;
   DirectoryMembers directory;
 };
@@ -108,6 +111,17 @@ class RunningHub final : public HubNode {
     return catalog_->Look(reachable);
   }
 
+  // If one is of no use, the server keeps all the old ones.
+  Result<> RereadKeys() {
+    if (HubFiles::SourceTimes(setup_.config) == setup_.source_times) return {};
+    Setup next = TRY(Setup::Read(setup_.config));
+    TRY(CheckRenewal(next.config.tls, next.files.inert.at(HubFiles::kIdentity),
+                     setup_.files.inert.at(HubFiles::kIdentity)));
+    next.directory = std::move(setup_.directory);
+    setup_ = std::move(next);
+    return {};
+  }
+
   // Takes up what has changed on the plants, among the mirrors and in the directory.
   void Follow() {
     HubObservation seen{.contacts = mirrors_.contacts()};
@@ -117,13 +131,17 @@ class RunningHub final : public HubNode {
         unhealthy += fmt::format("{}{}:{}", unhealthy.empty() ? "" : " ", contact.NumericHost(),
                                  contact.address->port());
     }
+    troubles_.Note("keys and certificates", RereadKeys());
     troubles_.Note("the server's files", server_->Use(setup_.files, unhealthy));
 
     seen.looks = Look(seen.contacts);
     const Declarations declared = DeclarationsOf(setup_);
-    const Result<> updated =
-        catalog_->Update(declared, setup_.config.sql_files, seen.looks.value_or(HistorianLooks()),
-                         HubCatalog::OnFailingFile::kWarn);
+    const auto update = [&](const HistorianLooks& looks) {
+      return catalog_->Update(declared, setup_.config.sql_files, looks, HubCatalog::OnFailingFile::kWarn);
+    };
+    // People and addresses go first and by themselves, since a change of a table may have to wait.
+    Result<> updated = update({});
+    if (updated && seen.looks) updated = update(*seen.looks);
     const Result<int64_t> sessions = catalog_->EndRevokedSessions();
     if (stop_.stop_requested()) return;
 

@@ -33,7 +33,7 @@ void Probe(MirrorContacts& contacts) {
     probed.push_back(&contact);
   }
 
-  const Instant deadline = Now() + kProbePatience;
+  Instant deadline = Now() + kProbePatience;
   for (size_t open = waiting.size(); open > 0;) {
     const auto left_ms = static_cast<int>(std::max<int64_t>((deadline - Now()) / 1ms, 0));
     if (poll(waiting.data(), waiting.size(), left_ms) == 0) return;
@@ -45,6 +45,7 @@ void Probe(MirrorContacts& contacts) {
       if (error == 0 && waiting[i].events == POLLOUT) {
         shutdown(waiting[i].fd, SHUT_WR);
         waiting[i].events = POLLIN;
+        deadline = Now() + kProbePatience;  // This process may itself have stood still.
         continue;
       }
       probed[i]->failure = error == 0 ? "" : "cannot connect: " + std::system_category().message(error);

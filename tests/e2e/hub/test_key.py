@@ -191,10 +191,11 @@ def test_the_key_is_rotated_with_the_channel_key_and_a_revocation_ends_its_sessi
         )
 
     old, key = key_copy(hub).read_text().split()
-    key_copy(hub).write_text(
-        f"00000001 {'1' * 64}\n{old} {key}\n"
-    )  # The hub has a newer key than the mirror.
-    with hub.session() as alice:
+    hubs_file = hub.home / h.key_file("hub").name
+    north.site.run(["cp", h.key_file("hub"), hubs_file])
+    with north_with(hub, key_file=str(hubs_file)), hub.session() as alice:
+        # The hub has a newer key than the mirror.
+        key_copy(hub).write_text(f"00000001 {'1' * 64}\n{old} {key}\n")
         ((pid,),) = rows(alice, "SELECT pid FROM me")
         keys("rotate")
         keys("revoke", old)
@@ -202,5 +203,9 @@ def test_the_key_is_rotated_with_the_channel_key_and_a_revocation_ends_its_sessi
         wait_for(lambda: h.mirrors[0].value(f"SELECT NOT EXISTS ({alive})"), "the session to end", 30)
         with fails("42501", re.escape(f"does not accept the hub's key {old}")):
             alice.execute(_ROLE)
-        hub.reload()
+        north.site.run(["cp", h.key_file("hub"), hubs_file])
+        wait_for(lambda: role_of(hub, "alice") == "reader", "the hub to take up the new key", 30, 0.2)
         assert rows(alice, _ROLE) == [("reader",)]
+        hubs_file.write_text("damaged")
+        hub.wait_until(lambda status: hubs_file.name in status["trouble"], "report the damage")
+        assert role_of(hub, "alice") == "reader"

@@ -7,22 +7,28 @@ import psycopg
 import pytest
 from certificates import issue
 from corporate_servers import REALM, SEARCH_PASSWORD, Directory, Kdc
-from hub_tools import fails, hub_over, refused_reload, rows, wait_until_ended
+from hub_tools import change, fails, hub_over, refused_reload, rows, wait_until_ended
 from steps import records
 
-from lab import Options
+from lab import Options, wait_for
+from lab.daemon import identify
 from lab.hub import verifier_of
 
 _ME = "SELECT role FROM me ORDER BY historian"
 
 
 @pytest.fixture(scope="module")
-def shared_hub(create_plant):
-    """On Debian's PostgreSQL, which has LDAP and Kerberos. One plant stands for two."""
+def lab(create_plant):
     lab = create_plant()
     lab.historian.primary.sql(
         "CREATE VIEW me AS SELECT current_user AS role; CREATE USER crew PASSWORD 'x' IN ROLE pgdiode_readers"
     )
+    return lab
+
+
+@pytest.fixture(scope="module")
+def shared_hub(lab):
+    """On Debian's PostgreSQL, which has LDAP and Kerberos. One plant stands for two."""
     with hub_over(
         {"north": lab, "south": lab}, Options.pg_bin, allow_stale=True, postgres={"reader_memory_mb": 200}
     ) as hub:
@@ -166,10 +172,12 @@ def test_kerberos_logs_in_only_the_person_whose_ticket_it_is(hub):
         assert 'GSSAPI authentication failed for user "kira"' in karl_asks("user=kira").stderr
 
 
-def test_a_directory_checks_passwords_and_says_who_is_in_a_group(hub, authority):
+def test_a_directory_checks_passwords_and_says_who_is_in_a_group(hub, lab, authority):
     departments = {"lena": "grid", "lars": "grid", "luke": "grid", "sam": "sales", "pg_odd": "grid"}
     departments |= {f"clerk{n}": "grid" for n in range(600)}  # More than the server gives at a time.
     with Directory.running_in(hub.site, authority, departments) as directory:
+        change(lab, "CREATE TABLE loads (mw int)")
+        (hub.sql_dir / "a.sql").write_text("CREATE TABLE held AS SELECT; CREATE VIEW seen AS TABLE loads")
         alice, luke = hub.person("alice"), {"name": "luke", "login": "none"}
         hub.reload(
             {
@@ -194,8 +202,14 @@ def test_a_directory_checks_passwords_and_says_who_is_in_a_group(hub, authority)
         hub.reload({"ldap": {"tls": "starttls", "servers": [f"{directory.host}:{directory.port + 1}"]}})
         with contextlib.closing(hub.session("lena", password="lenalena")) as lena:
             with contextlib.closing(hub.session("lars", password="larslars")) as lars:
+                # His query holds up a plant's change, which must not hold up his removal.
+                lars.pgconn.send_query(b"SELECT pg_sleep(600) FROM held")
+                his = "SELECT count(*) FROM pg_locks WHERE relation = 'held'::regclass"
+                wait_for(lambda: hub.value(his), "the query to run")
+                change(lab, "ALTER TABLE loads ALTER mw TYPE int8")
+                hub.wait_until(lambda status: "is using a shared view" in status["trouble"], "be held up")
                 directory.move("lars", "sales")
-                wait_until_ended(lars)
+                wait_for(lambda: not identify(lars.info.backend_pid), "the session to end", 30)
 
             # While the directory is down, sessions go on, and a reload can still end them.
             directory.kill()
