@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <span>
+#include <tuple>
 #include <utility>
 
 namespace pgdiode {
@@ -16,16 +17,24 @@ struct Transaction {
 Transaction* noted = nullptr;
 size_t noted_count = 0;
 size_t noted_room = 0;
+xl_standby_lock* logged = nullptr;
+size_t logged_count = 0;
+size_t logged_room = 0;
+
+template <typename T>
+void Push(T*& array, size_t& count, size_t& room, const T& value) {
+  if (count == room) {
+    room = 2 * room + 256;
+    void* const larger = realloc(array, room * sizeof value);
+    if (larger == nullptr) abort();
+    array = static_cast<T*>(larger);
+  }
+  array[count++] = value;
+}
 
 void Note(TransactionId xid, bool prepared) {
   if (xid == 0 || (!prepared && noted_count > 0 && noted[noted_count - 1].xid == xid)) return;
-  if (noted_count == noted_room) {
-    noted_room = 2 * noted_room + 256;
-    void* const larger = realloc(noted, noted_room * sizeof *noted);
-    if (larger == nullptr) abort();
-    noted = static_cast<Transaction*>(larger);
-  }
-  noted[noted_count++] = {xid, prepared};
+  Push(noted, noted_count, noted_room, {xid, prepared});
 }
 
 // Calls `is_over` once for each.
@@ -40,10 +49,14 @@ void ForgetIf(auto is_over) {
 
 }  // namespace
 
-void NoteLockHolders(const xl_standby_locks& record) {
-  for (const xl_standby_lock& lock : std::span(&record.locks[0], record.nlocks))
+void NoteLocks(std::span<const xl_standby_lock> locks) {
+  for (const xl_standby_lock& lock : locks) {
     Note(lock.xid, /*prepared=*/false);
+    Push(logged, logged_count, logged_room, lock);
+  }
 }
+
+std::span<const xl_standby_lock> LoggedLocks() { return {logged, logged_count}; }
 
 // A lock is held in the name of the subtransaction that took it.
 void NotePrepared(xl_xact_prepare& record) {
@@ -54,14 +67,21 @@ void NotePrepared(xl_xact_prepare& record) {
 }
 
 void ForgetEndedTransactions(const xl_running_xacts& record) {
-  ForgetIf([&](const Transaction& one) {
+  const auto has_ended = [&](const auto& one) {
     return TransactionIdPrecedes(one.xid, record.oldestRunningXid) || TransactionIdDidCommit(one.xid) ||
            TransactionIdDidAbort(one.xid);
-  });
+  };
+  ForgetIf(has_ended);
+  // The plant lists its locks again before each such record.
+  const auto key = [](const xl_standby_lock& lock) { return std::tuple(lock.xid, lock.dbOid, lock.relOid); };
+  std::ranges::sort(logged, logged + logged_count, {}, key);
+  xl_standby_lock* const end = std::ranges::unique(logged, logged + logged_count, {}, key).begin();
+  logged_count = std::remove_if(logged, end, has_ended) - logged;
 }
 
 // One that was prepared before replay began has a file, and its locks were taken in its own name.
 void ReleaseDeadLocks() {
+  logged_count = 0;
   ForgetIf([](const Transaction& one) {
     if (one.prepared || StandbyTransactionIdIsPrepared(one.xid)) return false;
     StandbyReleaseLockTree(one.xid, 0, nullptr);

@@ -5,16 +5,21 @@
 // It watches replay itself, which after a restart reads WAL that the mirror does not send again.
 #pragma once
 
+#include <span>
+
 #include "pgext/compat/server.h"
 
 namespace pgdiode {
 
 // Call each of these after its record is replayed, if replay takes locks.
-void NoteLockHolders(const xl_standby_locks& record);
+void NoteLocks(std::span<const xl_standby_lock> locks);
 void NotePrepared(xl_xact_prepare& record);
 void ForgetEndedTransactions(const xl_running_xacts& record);
 
 // Call after a shutdown checkpoint or the end of a recovery is replayed.
 void ReleaseDeadLocks();
+
+// The locks that were noted since the plant last started. Some of their transactions may have ended.
+std::span<const xl_standby_lock> LoggedLocks();
 
 }  // namespace pgdiode

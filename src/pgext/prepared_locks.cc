@@ -32,6 +32,8 @@ void TakeLocksOf(xl_xact_prepare* state) {
   }
 }
 
+}  // namespace
+
 // PostgreSQL has just read and checked each file, and removed those that are not of this checkpoint.
 void TakePreparedLocks() {
   constexpr const char* kDirectory = "pg_twophase";
@@ -50,8 +52,6 @@ void TakePreparedLocks() {
   }
   FreeDir(directory);
 }
-
-}  // namespace
 
 // Replay has applied no record yet, so only a shutdown checkpoint can have made it ready for snapshots.
 void TakePreparedLocksAtStart(pid_t signalled, int signal) {

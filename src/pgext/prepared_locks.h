@@ -7,6 +7,9 @@
 
 namespace pgdiode {
 
+// Takes the exclusive locks of each transaction that has a file in pg_twophase, unless replay has them.
+void TakePreparedLocks();
+
 // Call before any process sends a signal. Replay's first one to the postmaster says that recovery begins, and
 // no hook comes between its being able to take locks and that.
 void TakePreparedLocksAtStart(pid_t signalled, int signal);

@@ -16,11 +16,13 @@ extern "C" {
 #include <access/gist_private.h>
 #include <access/gistscan.h>
 #include <access/heapam_xlog.h>
+#include <access/multixact.h>
 #include <access/nbtree.h>
 #include <access/nbtxlog.h>
 #include <access/parallel.h>
 #include <access/relscan.h>
 #include <access/spgist.h>
+#include <access/subtrans.h>
 #include <access/table.h>
 #include <access/tableam.h>
 #include <access/transam.h>
@@ -42,6 +44,7 @@ extern "C" {
 #include <catalog/pg_subscription.h>
 #include <catalog/pg_user_mapping.h>
 #include <commands/dbcommands_xlog.h>
+#include <common/controldata_utils.h>
 #include <common/hashfn.h>
 #include <executor/executor.h>
 #include <executor/instrument.h>
@@ -59,6 +62,7 @@ extern "C" {
 #include <storage/proc.h>
 #include <storage/sinval.h>
 #include <storage/standby.h>
+#include <storage/sync.h>
 #include <tcop/tcopprot.h>
 #include <tcop/utility.h>
 #include <utils/acl.h>
@@ -113,6 +117,14 @@ inline bool HoldsLock(const LOCKTAG& tag, LOCKMODE mode) {
   return LockHeldByMe(&tag, mode, /*orstronger=*/false);
 #else
   return LockHeldByMe(&tag, mode);
+#endif
+}
+
+inline auto& TransactionCounters() {
+#if PG_VERSION_NUM >= 170000
+  return *TransamVariables;
+#else
+  return *ShmemVariableCache;
 #endif
 }
 

@@ -114,6 +114,7 @@ void* OpenStream(const char* path, const char* mode) {
 
 // PostgreSQL opens only a zone that it finds in the directory.
 DIR* opendir(const char* name) {
+  pgdiode::server_calls.before_opendir(name);
   DIR* const directory = reinterpret_cast<decltype(&opendir)>(dlsym(RTLD_NEXT, "opendir"))(name);
   if (directory == nullptr) return nullptr;
   if (directory == zones_listed) zones_listed = nullptr;

@@ -3,6 +3,7 @@
 #include "pgext/shim/storage_calls.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
@@ -15,6 +16,7 @@
 #include "pgext/shared/shim.h"
 #include "pgext/shim/inherited.h"
 #include "pgext/shim/verified_calls.h"
+#include "postgres/files/stand_in_header.h"
 
 namespace pgdiode {
 namespace {
@@ -33,9 +35,15 @@ int Open(const char* path, int flags, unsigned mode = 0) {
   return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, flags, mode));
 }
 
+// The mirror is the only reader of the server's log.
+bool MirrorHasDied() {
+  pollfd log{STDOUT_FILENO, 0, 0};
+  return poll(&log, 1, 0) > 0 && (log.revents & POLLERR);
+}
+
 // A frozen mirror must not hold up its readers. Its spool is on this file system, so we can do without it.
 bool SyncedWithoutMirror() {
-  if (board->failing || !MirrorIsSilent()) return false;
+  if (board->failing || !(MirrorIsSilent() || MirrorHasDied())) return false;
   const int here = Open(".", O_RDONLY | O_CLOEXEC);
   const bool synced = syncfs(here) == 0;
   close(here);
@@ -48,7 +56,7 @@ void Ask(bool only_to_sync) {
   for (int round = 0;; ++round) {
     const uint32_t answered = board->answered;
     if (static_cast<int32_t>(answered - ticket) >= 0) return;
-    if (only_to_sync && round > 2 && SyncedWithoutMirror()) return;
+    if (only_to_sync ? (round > 2 || MirrorHasDied()) && SyncedWithoutMirror() : MirrorHasDied()) return;
     AwaitChange(board->answered, answered, 100);
   }
 }
@@ -127,7 +135,8 @@ int OpenInStorage(const char* path, int flags, unsigned mode) {
       strspn(path + kWal.size(), "0123456789ABCDEF") == kNameLength) {
     return OpenSegment(path, flags, mode);
   }
-  if ((flags & O_ACCMODE) != O_RDONLY && name.ends_with("global/pg_control")) Ask(/*only_to_sync=*/true);
+  if ((flags & O_ACCMODE) != O_RDONLY && (name.ends_with("global/pg_control") || name == kStandInPath))
+    Ask(/*only_to_sync=*/true);
   return OpenVerified(path, flags, mode);
 }
 

@@ -40,6 +40,9 @@ class FileChecker {
               WitnessWal& wal);
 
   Result<> CatchUp(const std::stop_token& stop) { return TraceTo(wal_.Given(), stop); }
+  Result<> CatchUpTo(Lsn position, const std::stop_token& stop) {
+    return TraceTo(std::min(position, wal_.Given()), stop);
+  }
   // Whether the manifest has had the WAL up to there, and knows all that is unsettled. Before the redo point,
   // nothing is.
   bool HasTraced(Lsn position) const {

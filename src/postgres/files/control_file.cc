@@ -90,6 +90,7 @@ Result<ControlFile> ParseControlFile(ByteView bytes, std::optional<std::string_v
   ControlFile control{
       .system_id = data.system_identifier,
       .catalog_version = data.catalog_version_no,
+      .crc = LoadNative<uint32_t>(bytes, layout.crc),
       .redo = data.checkpoint_copy.redo,
       .reach = LoadNative<Lsn>(bytes, layout.min_recovery_point),
       .next_xid = LoadNative<uint64_t>(bytes, layout.next_xid),

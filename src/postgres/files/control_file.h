@@ -29,6 +29,7 @@ std::string ReadLabelField(const Path& pgdata, std::string_view name);
 struct ControlFile {
   uint64_t system_id = 0;
   uint32_t catalog_version = 0;
+  uint32_t crc = 0;
   Lsn redo = 0;           // Replay starts here. All that came before is in the files.
   Lsn reach = 0;          // Replay gets at least this far before anybody can read.
   uint64_t next_xid = 0;  // At its checkpoint, with the epoch.

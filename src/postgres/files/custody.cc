@@ -5,6 +5,7 @@
 #include "base/thread.h"
 #include "base/units.h"
 #include "postgres/files/control_file.h"
+#include "postgres/files/stand_in.h"
 #include "postgres/files/take_in.h"
 
 namespace pgdiode {
@@ -18,6 +19,9 @@ constexpr double kJobBytesPerSecond = 128e6;  // They were just written or read,
 constexpr size_t kMaxRottenNamed = 5;
 // Longer than a tick of the clock that stamps files, so that the next change gets another stamp.
 constexpr Duration kStampTick = 20ms;
+// After a kill, a start from a stand-in traces the WAL since the last save: 5 s of it at 50 MB/s.
+constexpr Lsn kMostUnsavedWal = 256 << 20;
+constexpr size_t kMostUndoSavedWhileRunning = 100'000;  // 1.4 MB.
 
 // Stands for a file that the manifest has and the disk lacks.
 constexpr FileStamp kAbsent;
@@ -41,7 +45,43 @@ Result<> Custody::Clear(const std::set<PageAlarm>& alarms, const OnProgress& pro
   if (!notes_.damage.empty()) return FailDamaged(notes_.damage);
   if (!manifest_) TRY(Load(progress, stop));
   if (!notes_.damage.empty()) return FailDamaged(notes_.damage);
-  return Remember(CheckStopped(alarms, progress, stop));
+  if (const Lsn stand_in = ChooseStandIn(alarms); stand_in != 0) {
+    Result<> checked = CheckStopped(stand_in, alarms, progress, stop);
+    if (checked || checked.error().code != kDamaged) return checked;
+    spdlog::warn("the standby replays from the plant's checkpoint, because {}", checked.error().message);
+  }
+  TRY(RealDisk().Remove(options_.pgdata / kStandInPath));
+  return Remember(CheckStopped(/*stand_in=*/0, alarms, progress, stop));
+}
+
+// 0 if the start must replay from the redo point. Any doubt about the files calls for that, since replay
+// writes them again.
+Lsn Custody::ChooseStandIn(const std::set<PageAlarm>& alarms) {
+  TakeRefusal();
+  if (!alarms.empty() || !refused_.empty() || restart_for_ || disputed_ ||
+      (options_.peers != nullptr && options_.peers->last_damage()))
+    return 0;
+  const Result<ControlFile> control = ReadControlFile(options_.pgdata);
+  const auto stand_in = control ? ReadStandIn(options_.pgdata, *control) : std::nullopt;
+  if (!stand_in || stand_in->position < manifest_->undo_from()) return 0;
+  // The standby streams whole segments, so a shorter way saves nothing.
+  return stand_in->last_record >= control->redo + options_.layout.segment_bytes ? stand_in->position : 0;
+}
+
+// Replay will not write again what came before the stand-in. So each page is verified as it is read, and
+// the files that have no such pages are checked now, whatever their stamps.
+Result<> Custody::PublishAtStandIn(const FileStamps& files, const ControlFile& control) {
+  const Lsn stand_in = manifest_->stand_in();
+  if (manifest_->position() < stand_in) return FailDamaged("the spool lacks WAL that it had replayed");
+  for (const auto& [path, stamp] : files) {
+    const Expectation* expected = manifest_->Find(path);
+    if (expected != nullptr && expected->written_at <= control.redo) continue;
+    if (!HasLengthAt(*manifest_, stand_in, path, stamp)) return FailDamaged(path + " has the wrong length");
+    if (expected != nullptr && (stamp == kAbsent || FileName::Of(path).kind != FileName::kPages))
+      notes_.stamps.erase(path);
+  }
+  TRY(SharePageMap(files, control));
+  return publisher_->Publish(*manifest_);
 }
 
 Result<> Custody::Load(const OnProgress& progress, const std::stop_token& stop) {
@@ -55,6 +95,7 @@ Result<> Custody::Load(const OnProgress& progress, const std::stop_token& stop) 
   saved_notes_ = notes_ = TRY(CustodyNotes::Load(RealDisk(), options_.pgdata));
   saved_withheld_ = withheld_ = TRY(LoadWithheld(options_.pgdata));
   manifest_ = TRY(file_.Load());
+  LoadTagUndo(options_.pgdata, *manifest_);
   saved_position_ = manifest_->position();
   return {};
 }
@@ -65,7 +106,7 @@ Result<FileStamps> Custody::ListFiles() const {
   return files;
 }
 
-Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgress& progress,
+Result<> Custody::CheckStopped(Lsn stand_in, const std::set<PageAlarm>& alarms, const OnProgress& progress,
                                const std::stop_token& stop) {
   const ControlFile control = TRY(ReadControlFile(options_.pgdata));
   if (control.system_id != manifest_->head().system_id)
@@ -75,6 +116,7 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
   if (control.redo < notes_.settled) return FailDamaged("global/pg_control is older than the other files");
   // Last of all, so that a crash while pages were getting theirs left a directory that any release can start.
   if (!control.has_checksums) TRY(DeclareChecksums(options_.pgdata));
+  manifest_->set_stand_in(stand_in);
   checker_.emplace(options_.pgdata, *manifest_,
                    WalTracer::Server{options_.layout, options_.version, control.catalog_version}, control,
                    wal_);
@@ -104,8 +146,14 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
   progress("it is looking for files that changed while it was down");
   // A restartpoint that we did not see may be one that these files never had.
   const bool redo_moved = control.redo != notes_.settled;
-  if (redo_moved) TRY(checker_->CatchUp(stop));
+  if (stand_in != 0) {
+    TRY(checker_->CatchUpTo(stand_in, stop));
+    manifest_->ForgetUndo(stand_in);
+  } else if (redo_moved) {
+    TRY(checker_->CatchUp(stop));
+  }
   const FileStamps files = TRY(ListFiles());
+  if (stand_in != 0) TRY(PublishAtStandIn(files, control));
   TRY(CheckLastDamage(control, files, stop));
   FileStamps suspects;
   uint64_t total = 0;
@@ -145,10 +193,13 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
   const Lsn switched_on = manifest_->head().commit_times_from.value_or(0);
   if (control.keeps_commit_times && switched_on > control.redo && switched_on <= control.reach)
     TRY(SuspendCommitTimes(options_.pgdata));
+  ControlFile start = control;
+  start.redo = std::max(control.redo, stand_in);
   TRY(WritePreparedFiles(RealDisk(), options_.pgdata,
-                         manifest_->prepared().Files(control, options_.version / 10000)));
+                         manifest_->prepared().Files(start, options_.version / 10000)));
   // Unsettled pages were not looked at, and may be wrong or too new until replay has written them.
-  if (redo_moved || !suspects.empty()) notes_.open_from = std::max(notes_.open_from, manifest_->position());
+  if (stand_in != 0 || redo_moved || !suspects.empty())
+    notes_.open_from = std::max(notes_.open_from, manifest_->position());
   open_from_ = notes_.open_from;
   if (!owed_.empty()) {
     open_from_ = std::numeric_limits<Lsn>::max();
@@ -185,6 +236,7 @@ Result<> Custody::CheckStopped(const std::set<PageAlarm>& alarms, const OnProgre
   next_review_ = {};
   refused_.clear();
   databases_ = {manifest_->position(), manifest_->DatabasesMade()};
+  if (stand_in != 0) return {};
   // Anew, since pages may have been mended beyond a file's end.
   TRY(SharePageMap(suspects.empty() ? files : TRY(ListFiles()), control));
   if (!too_early) TRY(PublishOnce());
@@ -370,6 +422,7 @@ void Custody::Unlearn(const FileFinding& finding) {
 Result<Instant> Custody::Work(Lsn replayed, const std::stop_token& stop) {
   return Remember([&]() -> Result<Instant> {
     if (!wrong_maps_.empty()) publisher_->shared().EvictMapsAgain();
+    manifest_->ForgetUndo(replayed);
     TRY(checker_->CatchUp(stop));
     // Before the review, which fails on a full disk.
     if (!disputed_) TRY(PublishForReaders(stop));
@@ -460,8 +513,21 @@ Result<> Custody::Review(const std::stop_token& stop) {
     for (const uint32_t page : UnguardedSlices(*manifest_, path)) jobs_.push_back({path, page});
   }
   scrub_.Tend(WallNow(), files);
-  if ((learned_ && Now() >= next_save_) || checker_->last_checkpoint() > saved_position_) TRY(SaveManifest());
+  const bool worth_saving = learned_ || manifest_->position() > saved_position_ + kMostUnsavedWal;
+  if ((worth_saving && Now() >= next_save_) || checker_->last_checkpoint() > saved_position_)
+    TRY(SaveManifest());
   return SaveNotes();
+}
+
+// The WAL that this start has skipped may put the file right. The next start replays it, and judges the file.
+// This always fails, though not with kDamaged.
+Result<> Custody::ReplayAgainFor(const std::string& path, const std::string& finding) {
+  publisher_->shared().withholds_all() = true;
+  refused_.insert(path);
+  NeedRestart(RestartCause::kImmediate,
+              finding + ", and a start from the plant's checkpoint may write it again");
+  if (notes_.stamps.erase(path) > 0) TRY(SaveNotes());
+  return Fail(finding);
 }
 
 // Only a start can clear a map's bit. Until then the map reads as empty and earns no stamp, so each review
@@ -469,8 +535,13 @@ Result<> Custody::Review(const std::stop_token& stop) {
 Result<FileChecker::Checked> Custody::CheckRunning(const std::string& path, uint32_t first_page,
                                                    FileChecker::Mode mode, bool touched,
                                                    const std::stop_token& stop) {
-  const FileChecker::Checked checked = TRY(touched ? checker_->Check(path, first_page, mode, stop)
-                                                   : CheckOwnWork(path, first_page, mode, stop));
+  const Expectation* expected = manifest_->Find(path);
+  const bool skipped =
+      expected != nullptr && std::min(expected->written_at, manifest_->stand_in()) > manifest_->settled();
+  Result<FileChecker::Checked> outcome = touched || skipped ? checker_->Check(path, first_page, mode, stop)
+                                                            : CheckOwnWork(path, first_page, mode, stop);
+  if (!outcome && skipped && checker_->finding()) TRY(ReplayAgainFor(path, outcome.error().message));
+  const FileChecker::Checked checked = TRY(std::move(outcome));
   publisher_->PublishSlru(path, checked.log);
   publisher_->PublishVisibilityMap(path, first_page, checked.map);
   if (checked.unsettled_map) changed_maps_.insert(path);
@@ -538,13 +609,17 @@ Result<> Custody::Rest(const std::stop_token& stop) {
   }
   Sleep(kStampTick, {});
   TRY(SaveManifest());
-  return SaveNotes();
+  TRY(SaveNotes());
+  return manifest_->undo_size() > kMostUndoSavedWhileRunning ? SaveTagUndo(options_.pgdata, *manifest_)
+                                                             : Result<>();
 }
 
 Result<> Custody::SaveManifest() {
   const Instant began = Now();
   TRY(wal_.Sync());
   TRY(file_.Save(*manifest_));
+  if (manifest_->undo_size() <= kMostUndoSavedWhileRunning)
+    std::ignore = SaveTagUndo(options_.pgdata, *manifest_);
   next_save_ = Now() + (Now() - began) * kRestPerWork;
   saved_position_ = manifest_->position();
   learned_ = false;

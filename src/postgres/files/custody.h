@@ -84,8 +84,11 @@ class Custody {
   };
 
   Result<> Load(const OnProgress& progress, const std::stop_token& stop);
-  Result<> CheckStopped(const std::set<PageAlarm>& alarms, const OnProgress& progress,
+  Lsn ChooseStandIn(const std::set<PageAlarm>& alarms);
+  Result<> CheckStopped(Lsn stand_in, const std::set<PageAlarm>& alarms, const OnProgress& progress,
                         const std::stop_token& stop);
+  Result<> PublishAtStandIn(const FileStamps& files, const ControlFile& control);
+  Result<> ReplayAgainFor(const std::string& path, const std::string& finding);
   Result<FileStamps> ListFiles() const;
   Result<> Review(const std::stop_token& stop);
   Result<> CheckLastDamage(const ControlFile& control, const FileStamps& files, const std::stop_token& stop);

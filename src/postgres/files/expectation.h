@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "postgres/files/page_tag.h"
 #include "postgres/files/paged_array.h"
+#include "postgres/files/tag_undo.h"
 #include "postgres/files/unsettled_pages.h"
 #include "postgres/wal/lsn.h"
 
@@ -59,6 +60,7 @@ struct Expectation {
   // Not stored, since the WAL after the redo point gives them again.
   UnsettledPages unsettled_pages;
   std::vector<Span> unsettled_spans;
+  TagUndo undo;  // Stored apart, by Manifest::EncodeUndo().
 
   enum class Encoding {
     kPaged,  // Has the places of its arrays' blocks.

@@ -3,12 +3,14 @@
 #include "postgres/files/control_file.h"
 #include "postgres/files/flat_manifest.h"
 #include "postgres/files/stamps.h"
+#include "postgres/files/stand_in.h"
 
 // Everything that is read from a standby's directory or its log.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace pgdiode;
   const ByteView bytes(data, size);
   std::ignore = ParseControlFile(bytes, AsText(bytes));
+  ParseStandIn(bytes, {});
   PageAlarm::Parse(AsText(bytes));
   FileName::Of(AsText(bytes));
   PreparedTransactions().Learn(bytes);
@@ -22,6 +24,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     return Bytes(piece.begin(), piece.end());
   };
   if (Manifest manifest; ImportFlat(in_pieces, manifest)) {
+    manifest.RestoreUndo(bytes.subspan(sizeof(uint64_t)));  // Both then begin with the position.
+    manifest.ForgetUndo(manifest.position() / 2);
     manifest.prepared().Files({.redo = 8}, 18);
     for (const std::string& path : manifest.Paths()) {
       const Slice slice{path, 0, kPageBytes, page};

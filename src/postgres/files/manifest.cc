@@ -7,6 +7,8 @@ namespace pgdiode {
 namespace {
 
 constexpr uint8_t kUnproven = 1, kNoFullPageWrites = 2, kKeepsCommitTimes = 4;  // Of a stored head.
+// 48 MB, for about 400 MB of a historian's WAL. The standby is sent up to 290 MB ahead of replay.
+constexpr size_t kMostUndoChanges = 3'000'000;
 
 }  // namespace
 
@@ -16,14 +18,14 @@ void Manifest::Rewind(Lsn redo) {
     file.unsettled_pages = {};
     file.unsettled_spans.clear();
   }
-  prepared_.NoteCheckpoint(redo);
+  prepared_.NoteCheckpoint(std::max(redo, stand_in_));
   settled_ = last_redo_ = setting_at_ = 0;
   images_from_ = head_.position;
   Settle(redo, /*within_copy=*/true);  // For all we know.
 }
 
 void Manifest::Apply(const Effect& effect, Lsn end) {
-  if (IsNew(end) || end > settled_) std::visit([&](const auto& one) { Do(one, end); }, effect);
+  if (IsNew(end) || end > flushed()) std::visit([&](const auto& one) { Do(one, end); }, effect);
 }
 
 void Manifest::Settle(Lsn redo, bool within_copy) {
@@ -68,8 +70,71 @@ void Manifest::SettleCommitTimes(bool within_copy) {
 // tell: a promoted server logs images by its own redo point, which may be older than the log's.
 bool Manifest::MayLackImage(const Expectation& file, const effect::Page& page) const {
   if (!head_.full_page_writes) return true;
-  return page.how != effect::Page::kMadeVisible &&
-         (restarted_ || file.unsettled_pages.WrittenAt(page.index) <= std::max(last_redo_, settled_));
+  if (page.how == effect::Page::kMadeVisible) return false;
+  if (restarted_) return true;
+  // The image is in the WAL that a start from a stand-in has skipped, which holds no promotion.
+  const Lsn redo = std::max(last_redo_, settled_);
+  if (redo < stand_in_ && file.steps.empty()) return false;
+  return file.unsettled_pages.WrittenAt(page.index) <= redo;
+}
+
+void Manifest::NoteUndo(std::string_view path, Expectation& file, const TagUndo::Change& change) {
+  if (undo_size_ >= kMostUndoChanges) ForgetUndo(head_.position);
+  if (file.undo.changes.empty()) undo_paths_.emplace(path);
+  file.undo.changes.push_back(change);
+  ++undo_size_;
+}
+
+void Manifest::ForgetUndo(Lsn replayed) {
+  replayed = std::min(replayed, head_.position);
+  if (replayed <= undo_from_) return;
+  undo_from_ = replayed;
+  prepared_.ForgetUpTo(replayed);
+  undo_size_ = 0;
+  std::erase_if(undo_paths_, [&](const std::string& path) {
+    Expectation* file = FindMutable(path);
+    if (file == nullptr) return true;
+    file->undo.ForgetUpTo(replayed);
+    undo_size_ += file->undo.changes.size();
+    return file->undo.changes.empty();
+  });
+}
+
+Bytes Manifest::EncodeUndo() const {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  out.U64(head_.position);
+  out.U64(undo_from_);
+  for (const std::string& path : undo_paths_) {
+    const Expectation* file = Find(path);
+    if (file == nullptr) continue;
+    out.Text(path);
+    out.U32(file->undo.changes.size());
+    for (const TagUndo::Change& change : file->undo.changes) {
+      out.U64(change.lsn);
+      out.U32(change.page);
+      out.U16(change.before);
+    }
+  }
+  return bytes;
+}
+
+void Manifest::RestoreUndo(ByteView encoded) {
+  ByteReader in(encoded);
+  if (in.U64() != head_.position || undo_size_ > 0) return;
+  const Lsn from = in.U64();
+  while (in.ok() && !in.rest().empty()) {
+    const std::string path = in.Text();
+    Expectation* file = FindMutable(path);
+    if (file == nullptr) return;
+    for (uint32_t left = in.U32(); left > 0; --left) {
+      const TagUndo::Change change{in.U64(), in.U32(), in.U16()};
+      const bool in_order = file->undo.changes.empty() || file->undo.changes.back().lsn <= change.lsn;
+      if (!in.ok() || !in_order || change.lsn > head_.position) return;
+      NoteUndo(path, *file, change);
+    }
+  }
+  if (in.ok()) undo_from_ = std::min(undo_from_, from);
 }
 
 // What the file may hold of a page that replay reads, until this record is settled.
@@ -101,7 +166,7 @@ void Manifest::Do(const effect::Page& page, Lsn end) {
   restarted_ &= !page.backed_up;
   Expectation* file = IsNew(end) ? &Edit(page) : FindMutable(page.path);
   if (file == nullptr) return;
-  if (page.clears_bit) file->unsettled_pages.NoteHidden(page.index, end);
+  if (page.clears_bit && end > flushed()) file->unsettled_pages.NoteHidden(page.index, end);
   if (IsNew(end)) {
     // Replay fills a relation with zeros up to the page that it writes.
     if (file->tags.empty()) {
@@ -113,6 +178,7 @@ void Manifest::Do(const effect::Page& page, Lsn end) {
     PageTag tag = file->tags[page.index];
     if (blocks_->failed()) return;
     NoteHistory(*file, page, end);
+    NoteUndo(page.path, *file, {end, page.index, static_cast<PageTag>(tag & ~kNotAllVisible)});
     const bool all_visible = page.all_visible.value_or(!(tag & kNotAllVisible));
     tag = page.how == effect::Page::kZeroed       ? kZeroTag
           : page.how == effect::Page::kUnforeseen ? kUnlearnedTag
@@ -121,7 +187,7 @@ void Manifest::Do(const effect::Page& page, Lsn end) {
     file->tags.Set(*blocks_, page.index, tag);
     file->written_at = end;
   }
-  if (end <= settled_) return;
+  if (end <= flushed()) return;
   if (page.how == effect::Page::kMadeVisible) {
     const auto mark = file->marked.find(page.index);
     if (mark != file->marked.end() && mark->second.first <= end) return;
@@ -205,7 +271,7 @@ void Manifest::Do(const effect::Cells& cells, Lsn end) {
       cells_[i] = (cells_[i] & ~cells.mask) | (cells.value.empty() ? 0 : cells.value[i] & cells.mask);
     file.image.Write(*blocks_, cells.offset, cells_);
   }
-  if (Expectation* file = FindMutable(cells.path); file && !file->image.empty() && end > settled_)
+  if (Expectation* file = FindMutable(cells.path); file && !file->image.empty() && end > flushed())
     file->unsettled_spans.push_back({end, cells.offset, static_cast<uint16_t>(cells.size), cells.mask});
 }
 
@@ -275,6 +341,7 @@ Expectation& Manifest::Edit(const effect::Page& page) {
 }
 
 void Manifest::Unlearn(const std::string& path, uint32_t file_pages) {
+  ForgetUndo(head_.position);
   const FileName::Kind kind = FileName::Of(path).kind;
   if (kind == FileName::kLog) {
     Edit(path) = {.form = Expectation::kUnlearned, .written_at = head_.position};
@@ -338,7 +405,7 @@ std::vector<std::string> Manifest::PathsIn(std::string_view directory) const {
 }
 
 void Manifest::NoteCut(std::string_view path, uint32_t block, Lsn end) {
-  if (end > settled_) cuts_[std::string(path)].push_back({end, block});
+  if (end > flushed()) cuts_[std::string(path)].push_back({end, block});
 }
 
 void Manifest::Erase(const std::string& path) {
@@ -364,7 +431,7 @@ std::optional<uint32_t> Manifest::UnsettledFrom(std::string_view path) const {
 
 bool Manifest::IsBusy(std::string_view path) const {
   const Expectation* file = Find(path);
-  return (file != nullptr && file->written_at > settled_) || UnsettledFrom(path);
+  return (file != nullptr && file->written_at > flushed()) || UnsettledFrom(path);
 }
 
 void Manifest::EncodeHead(ByteWriter& out) const {
@@ -399,6 +466,7 @@ Bytes Manifest::EncodeChanges() const { return Encode({changed_.begin(), changed
 
 bool Manifest::MergeHead(ByteReader& in) {
   head_ = {in.U64(), in.U64()};
+  undo_from_ = head_.position;
   const uint8_t flags = in.U8();
   head_.unproven = flags & kUnproven;
   head_.full_page_writes = !(flags & kNoFullPageWrites);

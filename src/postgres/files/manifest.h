@@ -15,7 +15,8 @@ namespace pgdiode {
 // base copy, and from then on follows the plant's signed WAL and not the files.
 //
 // What was written after the standby's redo point is *unsettled*: the files may not have it yet, and the next
-// start writes it again whatever they hold. All else is settled, and must be on the disk.
+// start writes it again whatever they hold. All else is settled, and must be on the disk. So is all that came
+// before the stand-in checkpoint from which the standby started, if any.
 //
 // What it has for each page lies in blocks(), which reports failed reads. A record that was applied during
 // one must be applied again, and nothing else that was asked may be believed.
@@ -31,12 +32,26 @@ class Manifest {
 
   Manifest() = default;
   explicit Manifest(const Head& head, BlockCache::Ptr blocks = BlockCache::Make())
-      : blocks_(std::move(blocks)), head_(head), settled_(head.position) {}
+      : blocks_(std::move(blocks)), head_(head), settled_(head.position), undo_from_(head.position) {}
 
   BlockCache& blocks() const { return *blocks_; }
   const Head& head() const { return head_; }
   Lsn position() const { return head_.position; }
   Lsn settled() const { return settled_; }
+
+  // The stand-in checkpoint from which the standby starts, or 0. Call Rewind() after setting it. The records
+  // between the redo point and the stand-in then need not follow again.
+  Lsn stand_in() const { return stand_in_; }
+  void set_stand_in(Lsn position) { stand_in_ = position; }
+
+  // Each file's TagUndo, and the prepared transactions, reach back to any position from this one on.
+  Lsn undo_from() const { return undo_from_; }
+  size_t undo_size() const { return undo_size_; }
+  // The standby will not stop before that position.
+  void ForgetUndo(Lsn replayed);
+  Bytes EncodeUndo() const;
+  // It does nothing if that is malformed, or was encoded at another position().
+  void RestoreUndo(ByteView encoded);
 
   // Begins again with nothing unsettled. The records after `redo` must follow, even those already applied.
   void Rewind(Lsn redo);
@@ -122,6 +137,9 @@ class Manifest {
   void NoteHistory(Expectation& file, const effect::Page& page, Lsn end);
   void SettleCommitTimes(bool within_copy);
 
+  // The files hold every change up to here.
+  Lsn flushed() const { return std::max(settled_, stand_in_); }
+  void NoteUndo(std::string_view path, Expectation& file, const TagUndo::Change& change);
   bool IsNew(Lsn end) const { return end > head_.position; }
   Expectation* FindMutable(std::string_view path);
   Expectation& Edit(const effect::Page& page);
@@ -134,6 +152,10 @@ class Manifest {
   BlockCache::Ptr blocks_ = BlockCache::Make();
   Head head_;
   Lsn settled_ = 0;
+  Lsn stand_in_ = 0;
+  Lsn undo_from_ = 0;
+  size_t undo_size_ = 0;
+  std::set<std::string, std::less<>> undo_paths_;
   std::map<Lsn, effect::Directory> file_copies_;
   // Not stored, since the WAL after the redo point gives them again.
   Lsn last_redo_ = 0;       // Of the plant's last checkpoint.

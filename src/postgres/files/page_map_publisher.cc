@@ -32,6 +32,12 @@ PageTag TagToPublish(const Expectation& file, uint32_t index, Lsn settled) {
   return or_unsettled(row.front().before, row.front().lsn);
 }
 
+// At a stand-in, each page is exactly as the WAL up to there left it, and replay may build on any of them.
+PageTag TagAtStandIn(const Expectation& file, uint32_t index, const std::map<uint32_t, PageTag>& earlier) {
+  if (const auto changed = earlier.find(index); changed != earlier.end()) return changed->second;
+  return file.tags[index] & ~kNotAllVisible;
+}
+
 using Withheld = PageLedger::Withheld;
 
 Withheld* AddWithheld(PageLedger& shared, const std::string& path, uint32_t first_page) {
@@ -135,13 +141,21 @@ std::vector<PageLedger::TagRun> PageMapPublisher::FindRuns(const Manifest& manif
   for (const auto& [page, steps] : file->steps) pages.push_back(page);
   file->unsettled_pages.ForEachWrittenAfter(manifest.settled(),
                                             [&](uint32_t page) { pages.push_back(page); });
+  const Lsn stand_in = manifest.stand_in();
+  const std::map<uint32_t, PageTag> earlier =
+      file->undo.TagsAt(stand_in != 0 ? stand_in : manifest.position());
+  for (const auto& [page, tag] : earlier) pages.push_back(page);
   std::ranges::sort(pages);
 
   std::vector<PageLedger::TagRun> runs;
   for (const uint32_t page : pages) {
     if (page >= known) break;
-    const PageTag tag =
-        manifest.IsSettled(*file, page) ? TagToPublish(*file, page, manifest.settled()) : kUnlearnedTag;
+    PageTag tag = kUnlearnedTag;
+    if (stand_in != 0 && !file->rotten.contains(page)) {
+      tag = TagAtStandIn(*file, page, earlier);
+    } else if (manifest.IsSettled(*file, page)) {
+      tag = TagToPublish(*file, page, manifest.settled());
+    }
     if (runs.empty() || runs.back().end_page < page || runs.back().tag != tag)
       runs.push_back({page, page, tag});
     runs.back().end_page = page + 1;

@@ -25,8 +25,13 @@ void PreparedTransactions::Finish(uint32_t xid, Lsn end) {
   const auto found = all_.find(xid);
   if (found == all_.end()) return;
   found->second.finished = end;
-  // A start replays at least as far as its checkpoint's record, so most are never needed.
-  if (found->second.prepared > last_checkpoint_) all_.erase(found);
+  // A start from a checkpoint replays at least as far as that checkpoint's record.
+  if (found->second.prepared > last_checkpoint_) short_lived_.emplace_back(end, xid);
+}
+
+void PreparedTransactions::ForgetUpTo(Lsn position) {
+  for (; !short_lived_.empty() && short_lived_.front().first <= position; short_lived_.pop_front())
+    all_.erase(short_lived_.front().second);
 }
 
 void PreparedTransactions::Settle(Lsn redo) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "postgres/files/control_file.h"
@@ -18,6 +19,8 @@ class PreparedTransactions {
   void NoteCheckpoint(Lsn end) { last_checkpoint_ = end; }
   // No start will begin before `redo`.
   void Settle(Lsn redo);
+  // No start from a stand-in will begin before `position`.
+  void ForgetUpTo(Lsn position);
   // From a file of pg_twophase. False if it fails its checksum.
   bool Learn(ByteView file);
 
@@ -38,6 +41,7 @@ class PreparedTransactions {
 
   std::map<uint32_t, Transaction> all_;
   Lsn last_checkpoint_ = 0;
+  std::deque<std::pair<Lsn, uint32_t>> short_lived_;  // Their ends and XIDs. Only a stand-in can need them.
 };
 
 // For a stopped standby. Leaves only `files` in pg_twophase.

@@ -9,7 +9,8 @@ WalTracer::WalTracer(Manifest& manifest, const Server& server, Lsn redo)
       visible_is_unforeseen_(server.version < 140007 ||
                              (server.version >= 150000 && server.version < 150002)),
       effects_(server.version / 10000, server.catalog_version),
-      scanner_(server.layout, server.layout.SegmentStart(std::min(redo, manifest.position()))) {
+      scanner_(server.layout, server.layout.SegmentStart(
+                                  std::min(std::max(redo, manifest.stand_in()), manifest.position()))) {
   scanner_.Gather(SIZE_MAX);
   manifest.Rewind(redo);
 }

@@ -60,6 +60,7 @@ Result<Pipe> MakePipe() {
 }
 
 // The child starts in `directory`, and gets SIGQUIT, PostgreSQL's immediate shutdown, when this thread ends.
+// A standby, which has `shared` memory, gets SIGINT instead: its extension bounds that fast shutdown.
 Result<Child> Spawn(std::vector<std::string> command, const Path& directory, const Sandbox* sandbox,
                     const std::vector<std::string_view>& libraries = {}, const std::vector<int>& shared = {},
                     int standard_output = -1) {
@@ -106,7 +107,7 @@ Result<Child> Spawn(std::vector<std::string> command, const Path& directory, con
   sigset_t signals;
   sigemptyset(&signals);
   pthread_sigmask(SIG_SETMASK, &signals, nullptr);
-  prctl(PR_SET_PDEATHSIG, SIGQUIT);
+  prctl(PR_SET_PDEATHSIG, shared.empty() ? SIGQUIT : SIGINT);
   dup2(standard_output >= 0 ? standard_output : output.theirs.get(), STDOUT_FILENO);
   dup2((errors.theirs ? errors : output).theirs.get(), STDERR_FILENO);
   dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);

@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "postgres/files/control_file.h"
+#include "postgres/files/stand_in_header.h"
 #include "postgres/standby/process/pgdata.h"
 #include "postgres/wal/native.h"
 #include "postgres/wal/record_scanner.h"
@@ -80,25 +83,34 @@ Storage::~Storage() {
 Result<> Storage::ProvideCheckpoint(const std::stop_token& stop) {
   const Lsn checkpoint = ParseLsn(ReadLabelField(pgdata_, "CHECKPOINT LOCATION"))
                              .value_or(ReadControlField(pgdata_, ControlField::kCheckpoint));
-  const Lsn segment = layout_.SegmentStart(checkpoint);
-  if (segment <= TRY(ReadControlFile(pgdata_)).redo) return {};
+  const Lsn redo = TRY(ReadControlFile(pgdata_)).redo;
+  const bool has_stand_in = RealDisk().Exists(pgdata_ / kStandInPath);
+  if (!has_stand_in && layout_.SegmentStart(checkpoint) <= redo) return {};
+  const Lsn after_checkpoint = TRY(ProvideRecord(checkpoint, stop));
+  // Replay skips to a stand-in at its first record, and must not have begun to stream by then.
+  if (has_stand_in) TRY(ProvideRecord(redo < checkpoint ? redo : after_checkpoint, stop));
+  return {};
+}
 
+// Returns where the next record starts. Either position may be that of a page's header.
+Result<Lsn> Storage::ProvideRecord(Lsn start, const std::stop_token& stop) {
+  if (start % layout_.page_bytes == 0) start += PageHeaderBytes(layout_, start);
   const auto fetch = [&](Lsn from, Lsn until) { return Fetch(from, until, Instant::max(), stop); };
-  const WalFeed::Chunk length = TRY(fetch(checkpoint, checkpoint + sizeof(uint32_t)));
-  const auto total_length = std::min(LoadNative<uint32_t>(length.bytes, 0), layout_.page_bytes);
-  Lsn end = checkpoint;
-  ForEachPart(layout_, {.start = checkpoint, .total_length = total_length},
-              [&](Lsn at, size_t size) { end = at + size; });
-
-  // It also checks the first page of each segment that it opens.
-  for (const Lsn page :
-       {segment, checkpoint - checkpoint % layout_.page_bytes, end - end % layout_.page_bytes}) {
-    if (page == end) continue;
+  const WalFeed::Chunk length = TRY(fetch(start, start + sizeof(uint32_t)));
+  const auto total_length = std::min(LoadNative<uint32_t>(length.bytes, 0), layout_.segment_bytes);
+  Lsn end = start;
+  // The server also checks the first page of each segment that it opens.
+  std::set<Lsn> pages = {layout_.SegmentStart(start)};
+  ForEachPart(layout_, {.start = start, .total_length = total_length}, [&](Lsn at, size_t size) {
+    pages.insert(at - at % layout_.page_bytes);
+    end = at + size;
+  });
+  for (const Lsn page : pages) {
     const Path path = pgdata_ / "pg_wal" / layout_.FileName(length.timeline, page);
     TRY(PutOnDisk(path, page, TRY(fetch(page, std::min(end, page + layout_.page_bytes))).bytes));
     provided_.With([&](std::vector<Path>& provided) { provided.push_back(path); });
   }
-  return {};
+  return (end + sizeof(Lsn) - 1) / sizeof(Lsn) * sizeof(Lsn);
 }
 
 // It has the timeline of its first byte.

@@ -41,6 +41,7 @@ class Storage {
   Storage(Path pgdata, const WalLayout& layout, WalFeed& feed, WalMemory memory);
 
   Result<> ProvideCheckpoint(const std::stop_token& stop);
+  Result<Lsn> ProvideRecord(Lsn start, const std::stop_token& stop);
   Result<> Restore(Timeline timeline, uint64_t number, const std::stop_token& stop);
   Result<WalFeed::Chunk> Fetch(Lsn from, Lsn until, Instant deadline, const std::stop_token& stop);
   Result<> PutOnDisk(const Path& path, Lsn at, ByteView bytes) const;

@@ -1,0 +1,214 @@
+#include "pgext/stand_in.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <string_view>
+#include <utility>
+
+#include "pgext/replay_state.h"
+#include "pgext/shared/shim.h"
+#include "postgres/files/stand_in_header.h"
+
+namespace pgdiode {
+namespace {
+
+// The startup process writes this with a header of version 0. The checkpointer, which outlives it, completes
+// the header once all is on the disk.
+struct StandInFile {
+  StandInHeader header;
+  XLogRecPtr least_redo;  // As `last_unskippable`.
+  ReplayState state;
+};
+static_assert(offsetof(StandInFile, state) + sizeof(ReplayState) == sizeof(StandInFile));
+
+// These are the startup process's.
+XLogReaderState* replay_reader = nullptr;  // Once this start has no more to skip.
+XLogRecPtr last_unskippable = 0;           // The start of the last record whose effect no stand-in holds.
+bool replay_failed = false;
+StandInFile* loaded = nullptr;  // Until replay has got there.
+
+ControlFileData& ReadPgControl() {
+  bool sound = false;
+  ControlFileData* const control = get_controlfile(DataDir, &sound);
+  if (!sound) ereport(FATAL, errmsg_internal("global/pg_control fails its checksum"));
+  return *control;
+}
+
+uint32 ChecksumOf(const StandInFile& file, size_t size) {
+  return InlineCrc32c(std::string_view(reinterpret_cast<const char*>(&file), size).substr(sizeof(uint32)));
+}
+
+// Null if there is none.
+StandInFile* ReadStandInFile(size_t& size) {
+  const int file = open(kStandInPath, O_RDONLY | O_CLOEXEC);
+  if (file < 0) return nullptr;
+  struct stat facts {};
+  size = fstat(file, &facts) == 0 ? facts.st_size : 0;
+  void* const bytes = MemoryContextAlloc(TopMemoryContext, size);
+  const bool whole = size >= sizeof(StandInFile) && read(file, bytes, size) == facts.st_size;
+  close(file);
+  return whole ? static_cast<StandInFile*>(bytes) : nullptr;
+}
+
+// The file is not synced. If it is lost or torn, the next start only replays more.
+void WriteStandInFile(int flags, const void* bytes, ssize_t size) {
+  const int file = open(kStandInPath, flags | O_WRONLY | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  if (file < 0 || write(file, bytes, size) != size) {
+    ereport(LOG, errmsg_internal("could not write \"%s\": %m", kStandInPath));
+    unlink(kStandInPath);
+  }
+  if (file >= 0) close(file);
+}
+
+// The reader holds the last record that was replayed, or else the next one.
+XLogRecPtr StartOfRecordBefore(XLogRecPtr position) {
+  return replay_reader->EndRecPtr == position ? replay_reader->ReadRecPtr : XLogRecGetPrev(replay_reader);
+}
+
+void DraftStandIn(int /*code*/, Datum /*argument*/) {
+  if (replay_failed || !reachedConsistency || standbyState != STANDBY_SNAPSHOT_READY) return;
+  const XLogRecPtr position = GetXLogReplayRecPtr(nullptr);
+  const StandInFile draft{.header = {.last_record = StartOfRecordBefore(position), .position = position},
+                          .least_redo = last_unskippable};
+  StringInfoData bytes;
+  initStringInfo(&bytes);
+  appendBinaryStringInfo(&bytes, reinterpret_cast<const char*>(&draft), offsetof(StandInFile, state));
+  if (AppendReplayState(&bytes)) WriteStandInFile(O_CREAT | O_TRUNC, bytes.data, bytes.len);
+}
+
+// The parts of CheckPointGuts() that write what replay has changed. The mirror writes pg_twophase, and each
+// start makes pg_subtrans anew.
+void FlushReplayedChanges() {
+  CheckPointRelationMap();
+  CheckPointReplicationOrigin();
+  CheckPointCLOG();
+  CheckPointCommitTs();
+  CheckPointMultiXact();
+  CheckPointBuffers(CHECKPOINT_IS_SHUTDOWN | kCheckpointFast);
+  ProcessSyncRequests();
+}
+
+void CompleteStandIn(int code, Datum /*argument*/) {
+  size_t size = 0;
+  StandInFile* const file = code == 0 ? ReadStandInFile(size) : nullptr;
+  if (file == nullptr || file->header.version != 0) return;
+  if (const ControlFileData& control = ReadPgControl();
+      control.state != DB_SHUTDOWNED_IN_RECOVERY || control.checkPointCopy.redo < file->least_redo)
+    return;
+  XLogFlush(file->header.position);  // In recovery, it advances minRecoveryPoint.
+  FlushReplayedChanges();
+  file->header.version = StandInHeader::kVersion;
+  file->header.control_crc = ReadPgControl().crc;
+  file->header.crc = ChecksumOf(*file, size);
+  WriteStandInFile(0, &file->header, sizeof file->header);
+}
+
+// Replay dirties more buffers meanwhile, so a long pass is followed by another.
+void FlushAheadOfStop() {
+  constexpr int kMostPasses = 3, kShortPassMs = 300;
+  for (int pass = 0; pass < kMostPasses; ++pass) {
+    const TimestampTz began = GetCurrentTimestamp();
+    FlushReplayedChanges();
+    if (!TimestampDifferenceExceeds(began, GetCurrentTimestamp(), kShortPassMs)) return;
+  }
+}
+
+// As XLogBeginRead(), which would also discard the current record while PostgreSQL still needs it.
+void ReadNextAt(XLogReaderState& reader, XLogRecPtr record) {
+#if PG_VERSION_NUM >= 150000
+  if (reader.record->next != nullptr || reader.errormsg_deferred)
+    ereport(FATAL, errmsg_internal("cannot skip to the stand-in checkpoint after reading ahead"));
+  reader.DecodeRecPtr = InvalidXLogRecPtr;
+  reader.NextRecPtr = record;
+#else
+  reader.ReadRecPtr = InvalidXLogRecPtr;
+  reader.EndRecPtr = record;
+#endif
+}
+
+}  // namespace
+
+bool TendStandIn() {
+  using State = FlushRequest::State;
+  if (MyBackendType != B_CHECKPOINTER || BoardOfMirror() == nullptr) return false;
+  FlushRequest& request = BoardOfMirror()->flush;
+  if (request.checkpointer.exchange(MyProcPid) != MyProcPid) before_shmem_exit(CompleteStandIn, 0);
+  if (request.state == State::kAsked) {
+    request.state = State::kHurried;
+    RequestCheckpoint(kCheckpointFast);  // A restartpoint that is under way then ends without pauses.
+    return true;
+  }
+  if (request.state != State::kHurried || *my_wait_event_info != WAIT_EVENT_CHECKPOINTER_MAIN) return false;
+  request.state = State::kBegun;
+  FlushAheadOfStop();
+  request.state = State::kDone;
+  return true;
+}
+
+void NoteServerRecord(XLogReaderState* reader) {
+  if (XLogRecGetRmid(reader) == RM_XLOG_ID) {
+    switch (KindOf(reader)) {
+      case XLOG_CHECKPOINT_ONLINE:
+      case XLOG_NOOP:
+      case XLOG_NEXTOID:
+      case XLOG_SWITCH:
+      case XLOG_BACKUP_END:
+      case XLOG_RESTORE_POINT:
+      case XLOG_FPI:
+      case XLOG_FPI_FOR_HINT:
+#ifdef XLOG_CHECKPOINT_REDO
+      case XLOG_CHECKPOINT_REDO:
+#endif
+#ifdef XLOG_ASSIGN_LSN
+      case XLOG_ASSIGN_LSN:
+#endif
+        return;
+      default:
+        break;
+    }
+  }
+  last_unskippable = reader->ReadRecPtr;
+}
+
+// The startup process has the same exit code after an error as after a request to stop.
+void NoteReplayFailure(const ErrorData& message) { replay_failed |= message.elevel >= ERROR; }
+
+void LoadStandInAtStart(const char* directory) {
+  static bool looked = false;
+  if (MyBackendType != B_STARTUP || BoardOfMirror() == nullptr ||
+      std::string_view(directory) != "pg_replslot" || std::exchange(looked, true))
+    return;
+  size_t size = 0;
+  loaded = ReadStandInFile(size);
+  if (unlink(kStandInPath) != 0 && errno == ENOENT) return;
+  // The mirror removes a file that this start must not use, and has made its page map for one that it leaves.
+  if (loaded == nullptr || loaded->header.crc != ChecksumOf(*loaded, size) ||
+      loaded->header.version != StandInHeader::kVersion || loaded->header.control_crc != ReadPgControl().crc)
+    ereport(FATAL, errmsg_internal("the stand-in checkpoint has changed since the mirror checked it"));
+  RestoreCounters(loaded->state);
+}
+
+// The first record sends the reader to the last one that was replayed. Passing over that one has PostgreSQL
+// itself publish the position, find the files consistent, and check the next record's link to it.
+bool SkipsRecord(XLogReaderState* reader) {
+  if (loaded != nullptr && reader->ReadRecPtr < loaded->header.last_record) {
+    ReadNextAt(*reader, loaded->header.last_record);
+    return true;
+  }
+  if (BoardOfMirror() != nullptr && std::exchange(replay_reader, reader) == nullptr)
+    before_shmem_exit(DraftStandIn, 0);
+  if (loaded == nullptr) return false;
+  if (reader->EndRecPtr != loaded->header.position)
+    ereport(FATAL, errmsg_internal("no record ends at the stand-in checkpoint"));
+  RestoreTransactions(loaded->state);
+  pfree(std::exchange(loaded, nullptr));
+  ereport(
+      LOG,
+      errmsg_internal("replay resumes at the stand-in checkpoint %X/%X",
+                      static_cast<uint32>(reader->EndRecPtr >> 32), static_cast<uint32>(reader->EndRecPtr)),
+      errhidecontext(true));
+  return true;
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,27 @@
+// A standby that stops cleanly writes all its buffers and leaves a stand-in checkpoint at the last record
+// that it replayed. Its next start skips the WAL up to there. pg_control never names a stand-in, so any other
+// start replays from the plant's own checkpoint. docs/internals/restarts.md has the argument.
+#pragma once
+
+#include "pgext/compat/server.h"
+
+namespace pgdiode {
+
+// Call before any process waits. The checkpointer also writes its buffers here, when the mirror asks for that
+// ahead of a stop. Returns whether it has waited in the caller's place.
+bool TendStandIn();
+
+// Call before each record of RM_XLOG_ID or RM_DBASE_ID is replayed.
+void NoteServerRecord(XLogReaderState* reader);
+// Call with each message that is logged.
+void NoteReplayFailure(const ErrorData& message);
+
+// Call before any directory is opened. StartupXLOG() lists the replication slots between taking its
+// checkpoint's counters and using them, and no hook comes there.
+void LoadStandInAtStart(const char* directory);
+
+// Offer it a start's first records, before they are replayed, until it returns false. A record for which it
+// returns true must not be replayed.
+bool SkipsRecord(XLogReaderState* reader);
+
+}  // namespace pgdiode

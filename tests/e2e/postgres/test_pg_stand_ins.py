@@ -1,0 +1,134 @@
+"""A mirror that stopped cleanly resumes where it was, and any other replays from the plant's checkpoint."""
+
+import re
+import signal
+
+import psycopg
+import pytest
+from files_tools import builds, file_of, kill, overwrite, pgdata, settle
+from plant_tools import PATIENCE, assert_mirrored, wait_for_answer
+from steps import ended, filler, lsn_number, replayed
+
+from lab import soak_restarts, wait_for
+from lab.daemon import end, identify
+
+STATE = """SELECT (SELECT array_agg(n ORDER BY n) FROM t), pg_snapshot_xmin(pg_current_snapshot())::text,
+    (SELECT max(pg_xact_commit_timestamp(xmin)) FROM t)"""
+
+
+@pytest.fixture
+def lab(start_lab):
+    return start_lab(
+        initdb_args=soak_restarts.INITDB_ARGS,
+        primary_settings={**soak_restarts.PRIMARY_SETTINGS, "checkpoint_timeout": "1h"},
+    )
+
+
+def stand_ins(mirror):
+    return [lsn_number(lsn) for lsn in re.findall("resumes at the stand-in checkpoint (.*)", mirror.log())]
+
+
+def move_on(historian):
+    """Far enough for a stand-in to be worth using."""
+    filler(historian, 3)
+    historian.sync()
+
+
+def start(mirror):
+    mirror.start()
+    mirror.wait_for_state("live", timeout=PATIENCE)
+
+
+@pytest.mark.every_version
+def test_open_transactions_and_their_locks_outlast_a_stop_and_a_kill(lab):
+    h = lab.historian
+    primary, mirror = h.primary, h.mirrors[0]
+    primary.sql("CREATE TABLE t AS SELECT 0 n; CREATE TABLE locked (); CREATE TABLE prepared ()")
+    primary.sql("BEGIN; SELECT FROM t FOR SHARE; SAVEPOINT multixact; UPDATE t SET n = 1; COMMIT")
+    primary.sql("BEGIN; SAVEPOINT s; LOCK prepared; INSERT INTO t VALUES (2); PREPARE TRANSACTION 'p'")
+    with primary.connect() as long:
+        long.execute("BEGIN; LOCK locked")
+        for n in range(3, 103):
+            long.execute(f"SAVEPOINT s; INSERT INTO t VALUES ({n})")
+        move_on(h)
+        for stop in (mirror.stop, mirror.kill):
+            reached = replayed(mirror)
+            stop()
+            start(mirror)
+            assert stand_ins(mirror)[-1] >= reached
+            assert mirror.sql(STATE) == primary.sql(STATE)
+            for table in ("locked", "prepared"):
+                with pytest.raises(psycopg.errors.LockNotAvailable):
+                    mirror.sql(f"BEGIN; LOCK {table} IN ACCESS SHARE MODE NOWAIT")
+        long.execute("COMMIT")
+    primary.restart()  # The standby now relies on its own list of prepared transactions.
+    h.sync()
+    assert mirror.value("SELECT count(*) FROM t") == 101
+    primary.sql("COMMIT PREPARED 'p'")
+    assert_mirrored(h)
+    assert len(stand_ins(mirror)) == 2 and builds(mirror) == 1
+
+
+def test_a_page_that_is_torn_or_old_is_written_again_from_the_plants_checkpoint(lab):
+    h = lab.historian
+    primary, mirror = h.primary, h.mirrors[0]
+    primary.sql("CREATE TABLE t AS SELECT 0 n")
+    settle(h)
+    file = file_of(h, mirror, "t")
+    old = file.read_bytes()
+    primary.sql("INSERT INTO t VALUES (1)")  # Only this record has the page's image.
+    move_on(h)
+    mirror.stop()
+    start(mirror)
+    primary.sql("INSERT INTO t VALUES (2)")
+    h.sync()
+
+    end(mirror.processes()[::-1])
+    overwrite(file, 4096, old[4096:])
+    start(mirror)
+    assert mirror.value("SELECT sum(n) FROM t") == 3
+
+    mirror.stop()
+    assert (pgdata(mirror) / "pg_wal/pgdiode.stand-in").exists()
+    overwrite(file, 0, old)
+    start(mirror)
+    assert mirror.value("SELECT sum(n) FROM t") == 3
+    assert len(stand_ins(mirror)) == 1
+
+    mirror.stop()
+    start(mirror)
+    overwrite(file, 0, old)
+    with pytest.raises(psycopg.Error):
+        mirror.value("SELECT sum(n) FROM t")
+    wait_for_answer(mirror, "SELECT sum(n) FROM t", 3)
+    assert len(stand_ins(mirror)) == 2 and builds(mirror) == 1
+
+
+def test_a_killed_mirrors_sessions_end_and_it_resumes_while_the_plant_is_silent(lab):
+    h = lab.historian
+    mirror = h.mirrors[0]
+    h.primary.restart()  # So the plant's checkpoint is that of a shutdown.
+    h.primary.sql("CREATE TABLE t AS SELECT 7 n")
+    move_on(h)
+    h.sender.stop()
+    with mirror.connect() as session:
+        kill(mirror)
+        assert ended(session)
+    mirror.start()
+    wait_for_answer(mirror, "SELECT n FROM t", 7)
+    assert len(stand_ins(mirror)) == 1
+
+
+@pytest.mark.long
+def test_a_killed_mirrors_standby_gives_up_a_shutdown_that_hangs(lab):
+    mirror = lab.historian.mirrors[0]
+    standby = mirror.processes()[1:]
+    mirror.process_titled("checkpointer").send_signal(signal.SIGSTOP)
+    mirror.kill()
+    wait_for(lambda: not any(identify(process.pid) for process in standby), "the standby to end", PATIENCE)
+
+
+def test_random_stops_kills_and_power_cuts_change_no_answer(lab):
+    outcome = soak_restarts.soak(lab, events_per_mirror=9, seconds_between_plant_events=8)
+    assert not outcome.wrong and not outcome.alarms
+    assert outcome.counts["answers"] > 0
