@@ -47,7 +47,7 @@ Result<> BlockFile::Commit(ByteView root) {
   Bytes block = WrapRecord(content);
   block.resize(BlockRef::kBytes);
 
-  for (Slot& slot : slots_) slot.committed |= slot.users > 0;
+  ProtectUsedBlocks();
   for (uint32_t written = 0; written < kRoots; ++written, sound_root_ ^= 1) {
     TRY(file_->Write((sound_root_ ^ 1) * BlockRef::kBytes, block));
     TRY(file_->Sync());
@@ -120,6 +120,10 @@ bool BlockFile::Retain(uint32_t number) {
   if (number < kRoots || number >= slots_.size()) return false;
   ++slots_[number].users;
   return true;
+}
+
+void BlockFile::ProtectUsedBlocks() {
+  for (Slot& slot : slots_) slot.committed |= slot.users > 0;
 }
 
 void BlockFile::Release(uint32_t number) {

@@ -34,6 +34,8 @@ class BlockFile {
 
   // False if the file has no such block.
   bool Retain(uint32_t number);
+  // A root on the disk can lead to the blocks that are now in use. None is reused before the next Commit().
+  void ProtectUsedBlocks();
   void Release(uint32_t number);
 
  private:

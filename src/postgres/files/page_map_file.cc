@@ -61,6 +61,7 @@ Result<Manifest> PageMapFile::Load(BlockCache::Ptr blocks) {
     at += sizeof(uint32_t) + batch->size();
   } while (at < catalog->size());
   catalog_ = std::move(*catalog);
+  cache.file()->ProtectUsedBlocks();
   is_draft_ = false;
   return manifest;
 }

@@ -86,6 +86,18 @@ TEST(PageMapFileTest, AfterFailuresAndAPowerCutItHasTheLastSaveOrALaterAttempt) 
   }
 }
 
+TEST(PageMapFileTest, TheSaveThatWasLoadedStaysWholeUntilTheNext) {
+  Rig rig(4);
+  rig.manifest.Edit("base/3/1").tags.Set(rig.manifest.blocks(), 100, 5);
+  ASSERT_TRUE(rig.file.Save(rig.manifest));
+  const Bytes saved = rig.Stored().value();
+  Manifest loaded = PageMapFile(rig.disk, kPgdata).Load().value();
+  for (uint32_t page = 100; page < kPagesPerSegment; page += 2048)
+    loaded.Edit("base/3/1").tags.Set(loaded.blocks(), page, 6);
+  ASSERT_TRUE(loaded.blocks().Flush());
+  EXPECT_EQ(rig.Stored().value_or(Bytes()), saved);
+}
+
 TEST(PageMapFileTest, AFailedReadChangesNothingAndIsDamageOnlyIfItLasts) {
   Rig rig(9);
   for (Manifest* each : {&rig.manifest, &rig.model}) each->Edit("base/3/1").tags.Set(each->blocks(), 100, 5);
