@@ -106,7 +106,8 @@ void CompleteStandIn(int code, Datum /*argument*/) {
 
 // Replay dirties more buffers meanwhile, so a long pass is followed by another.
 void FlushAheadOfStop() {
-  constexpr int kMostPasses = 3, kShortPassMs = 300;
+  constexpr int kMostPasses = 3;
+  constexpr int kShortPassMs = 300;
   for (int pass = 0; pass < kMostPasses; ++pass) {
     const TimestampTz began = GetCurrentTimestamp();
     FlushReplayedChanges();

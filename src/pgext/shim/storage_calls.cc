@@ -35,12 +35,6 @@ int Open(const char* path, int flags, unsigned mode = 0) {
   return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, flags, mode));
 }
 
-// The mirror is the only reader of the server's log.
-bool MirrorHasDied() {
-  pollfd log{STDOUT_FILENO, 0, 0};
-  return poll(&log, 1, 0) > 0 && (log.revents & POLLERR);
-}
-
 // A frozen mirror must not hold up its readers. Its spool is on this file system, so we can do without it.
 bool SyncedWithoutMirror() {
   if (board->failing || !(MirrorIsSilent() || MirrorHasDied())) return false;
@@ -127,6 +121,12 @@ bool HandOver(const char* path) {
 }  // namespace
 
 StandbyBoard* BoardOfMirror() { return board; }
+
+// The mirror is the only reader of the server's log.
+bool MirrorHasDied() {
+  pollfd log{STDOUT_FILENO, 0, 0};
+  return poll(&log, 1, 0) > 0 && (log.revents & POLLERR);
+}
 
 int OpenInStorage(const char* path, int flags, unsigned mode) {
   const std::string_view name = path;

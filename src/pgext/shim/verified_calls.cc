@@ -67,6 +67,9 @@ bool Passes(int fd, PageLedger::File file, off_t offset, char* bytes) {
     }
     shared->Expose(*piece);
   }
+  for (; shared->MustAwaitTag(file, page, blocks); usleep(5000)) {
+    if (MirrorHasDied()) return errno = EIO, false;
+  }
   if (shared->Fits(file, shared->Expected(file, page, blocks), bytes)) return true;
   // pg_prewarm can read a page while it is being written.
   const PageLedger::Mark expected = shared->Expected(file, page, blocks);

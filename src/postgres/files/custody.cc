@@ -22,6 +22,8 @@ constexpr Duration kStampTick = 20ms;
 // After a kill, a start from a stand-in traces the WAL since the last save: 5 s of it at 50 MB/s.
 constexpr Lsn kMostUnsavedWal = 256 << 20;
 constexpr size_t kMostUndoSavedWhileRunning = 100'000;  // 1.4 MB.
+// Tracing less WAL than this takes a fraction of a second, so the check may as well come first.
+constexpr Lsn kLeastSegmentsToDefer = 8;
 
 // Stands for a file that the manifest has and the disk lacks.
 constexpr FileStamp kAbsent;
@@ -45,7 +47,7 @@ Result<> Custody::Clear(const std::set<PageAlarm>& alarms, const OnProgress& pro
   if (!notes_.damage.empty()) return FailDamaged(notes_.damage);
   if (!manifest_) TRY(Load(progress, stop));
   if (!notes_.damage.empty()) return FailDamaged(notes_.damage);
-  if (const Lsn stand_in = ChooseStandIn(alarms); stand_in != 0) {
+  if (const Lsn stand_in = DoubtsFiles(alarms) ? 0 : ChooseStandIn(); stand_in != 0) {
     Result<> checked = CheckStopped(stand_in, alarms, progress, stop);
     if (checked || checked.error().code != kDamaged) return checked;
     spdlog::warn("the standby replays from the plant's checkpoint, because {}", checked.error().message);
@@ -54,13 +56,15 @@ Result<> Custody::Clear(const std::set<PageAlarm>& alarms, const OnProgress& pro
   return Remember(CheckStopped(/*stand_in=*/0, alarms, progress, stop));
 }
 
-// 0 if the start must replay from the redo point. Any doubt about the files calls for that, since replay
-// writes them again.
-Lsn Custody::ChooseStandIn(const std::set<PageAlarm>& alarms) {
-  TakeRefusal();
-  if (!alarms.empty() || !refused_.empty() || restart_for_ || disputed_ ||
-      (options_.peers != nullptr && options_.peers->last_damage()))
-    return 0;
+// A start then takes no shortcut: it checks the files first, and replays from the redo point.
+bool Custody::DoubtsFiles(const std::set<PageAlarm>& alarms) {
+  TakeRefusal();  // Replay does not outlive one.
+  return !alarms.empty() || !refused_.empty() || restart_for_ || disputed_ || deferred_ ||
+         (options_.peers != nullptr && options_.peers->last_damage());
+}
+
+// 0 if the start must replay from the redo point.
+Lsn Custody::ChooseStandIn() const {
   const Result<ControlFile> control = ReadControlFile(options_.pgdata);
   const auto stand_in = control ? ReadStandIn(options_.pgdata, *control) : std::nullopt;
   if (!stand_in || stand_in->position < manifest_->undo_from()) return 0;
@@ -116,12 +120,14 @@ Result<> Custody::CheckStopped(Lsn stand_in, const std::set<PageAlarm>& alarms, 
   if (control.redo < notes_.settled) return FailDamaged("global/pg_control is older than the other files");
   // Last of all, so that a crash while pages were getting theirs left a directory that any release can start.
   if (!control.has_checksums) TRY(DeclareChecksums(options_.pgdata));
+  const bool doubts = DoubtsFiles(alarms);
   manifest_->set_stand_in(stand_in);
   checker_.emplace(options_.pgdata, *manifest_,
                    WalTracer::Server{options_.layout, options_.version, control.catalog_version}, control,
                    wal_);
   jobs_.clear();
-  TakeRefusal();  // Replay does not outlive one.
+  const bool defers = stand_in == 0 && !doubts && MayDeferCheck(control);
+  deferred_.reset();
   publisher_.reset();
   // The standby reads the file, so a block that it could not use must not pass from the cache here.
   manifest_->blocks().DropUnchanged();
@@ -149,7 +155,7 @@ Result<> Custody::CheckStopped(Lsn stand_in, const std::set<PageAlarm>& alarms, 
   if (stand_in != 0) {
     TRY(checker_->CatchUpTo(stand_in, stop));
     manifest_->ForgetUndo(stand_in);
-  } else if (redo_moved) {
+  } else if (redo_moved && !defers) {
     TRY(checker_->CatchUp(stop));
   }
   const FileStamps files = TRY(ListFiles());
@@ -174,6 +180,7 @@ Result<> Custody::CheckStopped(Lsn stand_in, const std::set<PageAlarm>& alarms, 
     total += stamp.bytes;
   }
 
+  if (defers && (redo_moved || !suspects.empty())) deferred_ = std::exchange(suspects, {});
   const Instant began = Now();
   uint64_t done = 0;
   for (const auto& [path, stamp] : suspects) {
@@ -224,7 +231,7 @@ Result<> Custody::CheckStopped(Lsn stand_in, const std::set<PageAlarm>& alarms, 
   }
   if (redo_moved) TRY(SyncControlFile(options_.pgdata));
   notes_.settled = control.redo;
-  if (trusted == 0 && !too_early) {
+  if (trusted == 0 && !too_early && !deferred_) {
     notes_.scrub_after.clear();
     notes_.scrub_began = notes_.scrub_ended = WallNow();
   }
@@ -239,12 +246,49 @@ Result<> Custody::CheckStopped(Lsn stand_in, const std::set<PageAlarm>& alarms, 
   if (stand_in != 0) return {};
   // Anew, since pages may have been mended beyond a file's end.
   TRY(SharePageMap(suspects.empty() ? files : TRY(ListFiles()), control));
+  publisher_->shared().awaits_tags() = deferred_.has_value();
   if (!too_early) TRY(PublishOnce());
   if (!within_copy_) return {};
   // Nothing is compared while a base copy is replayed, and readers come in before a review has seen its end.
   // So the SLRU segments of a copy that was checked just now are held to what they are.
   for (const std::string& path : publisher_->unread_slrus())
     publisher_->PublishSlru(path, AsBytes(TRY(RealDisk().ReadFile(options_.pgdata / path))));
+  return {};
+}
+
+// Without tracing first, the manifest must already know the prepared transactions at the redo point, and whether
+// commit times were switched on after it.
+bool Custody::MayDeferCheck(const ControlFile& control) const {
+  return !control.within_copy && manifest_->position() >= control.redo &&
+         wal_.Given() >= control.redo + kLeastSegmentsToDefer * options_.layout.segment_bytes &&
+         (!control.keeps_commit_times || manifest_->position() >= control.reach);
+}
+
+// After a crash, the WAL is traced and the files are checked while replay runs. Replay needs few pages from
+// the disk, since the WAL has their images, and such a read waits for the page's tag. Pages cannot be mended
+// under a running standby, so anything that is found calls for a start that checks first.
+Result<> Custody::CheckDeferred(const std::stop_token& stop) {
+  TRY(PublishOnce());
+  if (!publisher_->has_published() || restart_for_) return {};
+  publisher_->shared().awaits_tags() = false;
+  if (manifest_->CopiesAgain()) {
+    NeedRestart(RestartCause::kImmediate, "its files must be checked before replay copies a database");
+    return {};
+  }
+  open_from_ = notes_.open_from = std::max(notes_.open_from, manifest_->position());
+  for (; !deferred_->empty(); deferred_->erase(deferred_->begin())) {
+    const auto& [path, stamp] = *deferred_->begin();
+    if (path.ends_with("_vm")) continue;  // The first review has every map checked.
+    for (uint32_t page = 0, more = 1; more; page += Slice::kPages) {
+      if (stop.stop_requested()) return Fail("stopping");
+      const Result<FileChecker::Checked> checked = checker_->Check(path, page, FileChecker::Mode::kChanged, stop);
+      if (!checked && checker_->finding()) return ReplayAgainFor(path, checked.error().message);
+      more = TRY(checked).more;
+    }
+    notes_.stamps[path] = stamp;
+  }
+  deferred_.reset();
+  spdlog::info("checked the files that had changed, beside replay");
   return {};
 }
 
@@ -424,6 +468,8 @@ Result<Instant> Custody::Work(Lsn replayed, const std::stop_token& stop) {
     if (!wrong_maps_.empty()) publisher_->shared().EvictMapsAgain();
     manifest_->ForgetUndo(replayed);
     TRY(checker_->CatchUp(stop));
+    if (deferred_) TRY(CheckDeferred(stop));
+    if (deferred_) return Now() + kTraceInterval;
     // Before the review, which fails on a full disk.
     if (!disputed_) TRY(PublishForReaders(stop));
     if (Now() >= next_review_) TRY(Review(stop));
@@ -596,7 +642,7 @@ Result<ByteSource> Custody::Export(const std::stop_token& stop) {
 void Custody::Condemn(const std::string& what) { std::ignore = Remember<void>(FailDamaged(what)); }
 
 Result<> Custody::Rest(const std::stop_token& stop) {
-  if (!notes_.damage.empty()) return {};
+  if (!notes_.damage.empty() || deferred_) return {};
   jobs_.clear();
   TRY(Remember(Review(stop)));
   // What is quick to check now saves the next start from reading the WAL before it can begin.
@@ -650,6 +696,7 @@ Custody::Summary Custody::summary() const {
           manifest_ ? manifest_->images_from() : 0,
           saved_withheld_,
           manifest_ ? manifest_->file_copies() : std::map<Lsn, effect::Directory>(),
+          deferred_.has_value(),
           scrub_.late()};
 }
 

@@ -47,6 +47,7 @@ class Custody {
     Lsn images_from = 0;                           // As in Manifest.
     WithheldPages withheld;                        // As they are saved.
     std::map<Lsn, effect::Directory> file_copies;  // As in Manifest.
+    bool check_deferred = false;  // The standby has started before its files were checked.
     bool scrub_late = false;                       // As in ScrubPlan.
   };
   using OnProgress = std::function<void(std::string)>;
@@ -84,10 +85,13 @@ class Custody {
   };
 
   Result<> Load(const OnProgress& progress, const std::stop_token& stop);
-  Lsn ChooseStandIn(const std::set<PageAlarm>& alarms);
+  bool DoubtsFiles(const std::set<PageAlarm>& alarms);
+  Lsn ChooseStandIn() const;
   Result<> CheckStopped(Lsn stand_in, const std::set<PageAlarm>& alarms, const OnProgress& progress,
                         const std::stop_token& stop);
   Result<> PublishAtStandIn(const FileStamps& files, const ControlFile& control);
+  bool MayDeferCheck(const ControlFile& control) const;
+  Result<> CheckDeferred(const std::stop_token& stop);
   Result<> ReplayAgainFor(const std::string& path, const std::string& finding);
   Result<FileStamps> ListFiles() const;
   Result<> Review(const std::stop_token& stop);
@@ -138,6 +142,7 @@ class Custody {
   std::string mistake_;
   // Files that a start could not check yet. Their stamps are kept out of the notes, so that the next does.
   FileStamps owed_;
+  std::optional<FileStamps> deferred_;  // Files that this start checks beside replay, and has yet to.
   std::set<std::string> wrong_maps_;
   // Those that have been so in this start. Replay does not clear a bit that it cannot see, so they stay
   // hidden.

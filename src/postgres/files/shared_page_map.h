@@ -250,6 +250,12 @@ class PageLedger {
   void NoteMapsJudged(uint64_t lsn) { maps_judged_to_ = lsn; }
   // For what every query may need.
   std::atomic<bool>& withholds_all() { return withholds_all_; }
+  // The standby has started on files that are yet to be checked. Until their tags are published, a read of a
+  // table's or an index's page waits, unless this start has written that page.
+  std::atomic<bool>& awaits_tags() { return awaits_tags_; }
+  bool MustAwaitTag(File file, uint32_t page, BlockReader& reader) {
+    return awaits_tags_ && !IsSlru(file) && !IsMap(file) && Expected(file, page, reader) == kUnknown;
+  }
 
   // The server has been refused a page. One that comes before the mirror has taken the last is dropped.
   struct Refusal {
@@ -409,6 +415,7 @@ class PageLedger {
   std::atomic<uint32_t> pieces_;
   std::atomic<uint64_t> alerts_;
   std::atomic<bool> withholds_all_;
+  std::atomic<bool> awaits_tags_;
   std::atomic<uint64_t> maps_judged_to_;
 };
 

@@ -194,6 +194,7 @@ void FileVerifier::Withhold(const WithheldPages& seen, const WithheldPages& page
 
 bool FileVerifier::WithholdCopy(Lsn record) {
   return shared_.With([&](Shared& shared) {
+    if (shared.summary.check_deferred) return false;
     const WithheldPages before = shared.withheld.value_or(shared.summary.withheld);
     if (before.empty()) return true;
     const auto traced = shared.summary.file_copies.upper_bound(record);
@@ -232,7 +233,7 @@ std::optional<RestartCause> FileVerifier::restart_cause(bool caught_up) const {
   return shared_.With([&](const Shared& shared) {
     const bool useful =
         shared.has_worked && shared.consistent && (caught_up || !shared.summary.restart_when_current);
-    return useful ? shared.summary.restart_for : std::nullopt;
+    return useful || shared.summary.check_deferred ? shared.summary.restart_for : std::nullopt;
   });
 }
 
@@ -240,7 +241,7 @@ void FileVerifier::Describe(StandbyStatus& status) const {
   shared_.With([&](const Shared& shared) {
     const Custody::Summary& summary = shared.summary;
     status.damage = shared.damage;
-    status.checked = shared.cleared && !shared.damage && !shared.trouble && !summary.unproven;
+    status.checked = shared.cleared && !shared.damage && !shared.trouble && !summary.unproven && !summary.check_deferred;
     status.checking = shared.checking;
     status.scrubbed_at = summary.scrubbed_at;
     status.backlog = shared.delay.HasBacklog(Now());
