@@ -119,6 +119,8 @@ def inflict(node: Daemon, step: Step, beside: Sequence[Proxy] = ()) -> str:
         node.stop(120)
     elif step.kind == "reboot" and isinstance(node, Mirror):
         node.reboot()
+    elif step.kind == "kill" and isinstance(node, Mirror):
+        node.kill_alone()
     else:
         node.kill()
     try:

@@ -28,7 +28,7 @@ def _cut_power(mirror: Mirror) -> None:
 
 _EVENTS: dict[str, Callable[[Mirror], None]] = {
     "stop": Mirror.stop,
-    "kill": Mirror.kill,
+    "kill": Mirror.kill_alone,
     "crash": lambda mirror: end([mirror.process_titled("startup")]),
     "power-cut": _cut_power,
 }

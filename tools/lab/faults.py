@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from lab.daemon import Daemon
 from lab.installation import Lab
-from lab.node import Proxy
+from lab.node import Mirror, Proxy
 from lab.waiting import LabError
 
 
@@ -42,6 +42,8 @@ class Fault:
                 node.cut()
             elif self.action == "freeze":
                 node.pause()
+            elif self.action == "kill" and isinstance(node, Mirror):
+                node.kill_alone()
             else:
                 node.kill()
                 if self.action == "wipe":

@@ -1,5 +1,6 @@
 """The processes that lab.json lists."""
 
+import contextlib
 import ctypes
 import hashlib
 import http.client
@@ -12,6 +13,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, Self
 
+import psutil
 import psycopg
 
 from lab import toml
@@ -132,6 +134,18 @@ class Replica(Daemon, Database):
 class Mirror(Node, Replica):
     def describe(self) -> Json:
         return {**super().describe(), "dsn": self.dsn}
+
+    def kill(self) -> None:
+        """kill -9, and an immediate shutdown of its standby, so that the next start follows a crash."""
+        self.send_signal(signal.SIGSTOP)
+        for process in self.processes()[1:]:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.send_signal(signal.SIGQUIT)
+        super().kill()
+
+    def kill_alone(self) -> None:
+        """kill -9 for pgdiode only. Its standby then shuts down cleanly, and this does not wait for that."""
+        super().kill()
 
     def reboot(self) -> None:
         """Kills it if it runs, and loses what its machine's memory knew of it. `start` brings it back."""

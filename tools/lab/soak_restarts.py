@@ -99,7 +99,7 @@ def _strike_mirror(mirror: Mirror, events: int, seed: int) -> Counter[str]:
             mirror.stop()
             disk.remember()
         elif event == "kills":
-            mirror.kill()
+            mirror.kill_alone()
         else:
             mirror.pause()
             end(mirror.processes() + _orphans(mirror))

@@ -5,8 +5,8 @@ import signal
 
 import psycopg
 import pytest
-from files_tools import builds, file_of, kill, overwrite, pgdata, settle
-from plant_tools import PATIENCE, assert_mirrored, wait_for_answer
+from files_tools import builds, file_of, overwrite, pgdata, settle
+from plant_tools import PATIENCE, answer, assert_mirrored, wait_for_answer
 from steps import ended, filler, lsn_number, replayed
 
 from lab import soak_restarts, wait_for
@@ -51,7 +51,7 @@ def test_open_transactions_and_their_locks_outlast_a_stop_and_a_kill(lab):
         for n in range(3, 103):
             long.execute(f"SAVEPOINT s; INSERT INTO t VALUES ({n})")
         move_on(h)
-        for stop in (mirror.stop, mirror.kill):
+        for stop in (mirror.stop, mirror.kill_alone):
             reached = replayed(mirror)
             stop()
             start(mirror)
@@ -104,6 +104,25 @@ def test_a_page_that_is_torn_or_old_is_written_again_from_the_plants_checkpoint(
     assert len(stand_ins(mirror)) == 2 and builds(mirror) == 1
 
 
+def test_replay_beside_the_check_does_not_build_on_an_old_page(start_lab):
+    settings = {"full_page_writes": "off", "checkpoint_timeout": "1h"}
+    h = start_lab(initdb_args=soak_restarts.INITDB_ARGS, primary_settings=settings).historian
+    primary, mirror = h.primary, h.mirrors[0]
+    primary.sql("CREATE TABLE t AS SELECT 0 n")
+    settle(h)
+    file = file_of(h, mirror, "t")
+    old = file.read_bytes()
+    primary.sql("INSERT INTO t VALUES (1)")
+    settle(h)
+    primary.sql("DELETE FROM t WHERE n = 0")  # It fits the old page too, and would give it the right LSN.
+    filler(h, 100)
+    h.sync()
+    end(mirror.processes()[::-1])
+    overwrite(file, 0, old)
+    mirror.start()
+    assert wait_for(lambda: answer(mirror, "SELECT count(*) || ' rows' FROM t"), "an answer", PATIENCE) == "1 rows"
+
+
 def test_a_killed_mirrors_sessions_end_and_it_resumes_while_the_plant_is_silent(lab):
     h = lab.historian
     mirror = h.mirrors[0]
@@ -112,8 +131,8 @@ def test_a_killed_mirrors_sessions_end_and_it_resumes_while_the_plant_is_silent(
     move_on(h)
     h.sender.stop()
     with mirror.connect() as session:
-        kill(mirror)
-        assert ended(session)
+        mirror.kill_alone()
+        wait_for(lambda: ended(session), "the session to end")
     mirror.start()
     wait_for_answer(mirror, "SELECT n FROM t", 7)
     assert len(stand_ins(mirror)) == 1
@@ -124,7 +143,7 @@ def test_a_killed_mirrors_standby_gives_up_a_shutdown_that_hangs(lab):
     mirror = lab.historian.mirrors[0]
     standby = mirror.processes()[1:]
     mirror.process_titled("checkpointer").send_signal(signal.SIGSTOP)
-    mirror.kill()
+    mirror.kill_alone()
     wait_for(lambda: not any(identify(process.pid) for process in standby), "the standby to end", PATIENCE)
 
 
