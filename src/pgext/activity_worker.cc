@@ -11,6 +11,7 @@
 #include "pgext/lock_table.h"
 #include "pgext/reader_log.h"
 #include "pgext/shared/shim.h"
+#include "pgext/stand_in.h"
 
 namespace pgdiode {
 namespace {
@@ -167,7 +168,7 @@ void EndRevokedHubSessions(const ActivityReport& report) {
 void WriteReport(ActivityReport& report) {
   const ActivityRequest request = report.request;
   ServerActivity& server = report.server;
-  server.commit_time = SinceUnixEpoch(GetLatestXTime());
+  server.commit_time = SinceUnixEpoch(LastReplayedCommitTime());
   if (server.commit_time == 0) server.commit_time = BulletinOfMirror()->earlier_commit;
   server.replayed = GetXLogReplayRecPtr(nullptr);
   server.in_recovery = GetRecoveryState() != RECOVERY_STATE_DONE;

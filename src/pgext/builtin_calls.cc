@@ -4,6 +4,7 @@
 
 #include "pgext/file_events.h"
 #include "pgext/shared/shim.h"
+#include "pgext/stand_in.h"
 
 namespace pgdiode {
 namespace {
@@ -29,6 +30,7 @@ Datum WithChangedSnapshot(FunctionCallInfo call, PGFunction stock, auto change) 
 }  // namespace
 
 Datum ReplayTime(FunctionCallInfo call, PGFunction stock) {
+  if (const TimestampTz known = LastReplayedCommitTime(); known != 0) return TimestampTzGetDatum(known);
   const Datum time = stock(call);
   const int64 earlier = BulletinOfMirror() != nullptr ? BulletinOfMirror()->earlier_commit.load() : 0;
   if (!call->isnull || earlier == 0) return time;

@@ -18,6 +18,7 @@ namespace {
 struct StandInFile {
   StandInHeader header;
   XLogRecPtr least_redo;  // As `last_unskippable`.
+  TimestampTz last_commit;
   ReplayState state;
 };
 static_assert(offsetof(StandInFile, state) + sizeof(ReplayState) == sizeof(StandInFile));
@@ -70,7 +71,8 @@ void DraftStandIn(int /*code*/, Datum /*argument*/) {
   if (replay_failed || !reachedConsistency || standbyState != STANDBY_SNAPSHOT_READY) return;
   const XLogRecPtr position = GetXLogReplayRecPtr(nullptr);
   const StandInFile draft{.header = {.last_record = StartOfRecordBefore(position), .position = position},
-                          .least_redo = last_unskippable};
+                          .least_redo = last_unskippable,
+                          .last_commit = LastReplayedCommitTime()};
   StringInfoData bytes;
   initStringInfo(&bytes);
   appendBinaryStringInfo(&bytes, reinterpret_cast<const char*>(&draft), offsetof(StandInFile, state));
@@ -130,6 +132,11 @@ void ReadNextAt(XLogReaderState& reader, XLogRecPtr record) {
 
 }  // namespace
 
+TimestampTz LastReplayedCommitTime() {
+  const TimestampTz time = GetLatestXTime();
+  return time == 0 && BoardOfMirror() != nullptr ? BoardOfMirror()->commit_before_stand_in.load() : time;
+}
+
 bool TendStandIn() {
   using State = FlushRequest::State;
   if (MyBackendType != B_CHECKPOINTER || BoardOfMirror() == nullptr) return false;
@@ -181,11 +188,12 @@ void LoadStandInAtStart(const char* directory) {
       std::string_view(directory) != "pg_replslot" || std::exchange(looked, true))
     return;
   size_t size = 0;
-  loaded = ReadStandInFile(size);
-  if (unlink(kStandInPath) != 0 && errno == ENOENT) return;
-  // The mirror removes a file that this start must not use, and has made its page map for one that it leaves.
+  const XLogRecPtr approved = LedgerOfMirror() != nullptr ? LedgerOfMirror()->stand_in() : 0;
+  if (approved != 0) loaded = ReadStandInFile(size);
+  unlink(kStandInPath);
+  if (approved == 0) return;
   if (loaded == nullptr || loaded->header.crc != ChecksumOf(*loaded, size) ||
-      loaded->header.version != StandInHeader::kVersion || loaded->header.control_crc != ReadPgControl().crc)
+      loaded->header.position != approved || loaded->header.control_crc != ReadPgControl().crc)
     ereport(FATAL, errmsg_internal("the stand-in checkpoint has changed since the mirror checked it"));
   RestoreCounters(loaded->state);
 }
@@ -203,6 +211,7 @@ bool SkipsRecord(XLogReaderState* reader) {
   if (reader->EndRecPtr != loaded->header.position)
     ereport(FATAL, errmsg_internal("no record ends at the stand-in checkpoint"));
   RestoreTransactions(loaded->state);
+  BoardOfMirror()->commit_before_stand_in = loaded->last_commit;
   pfree(std::exchange(loaded, nullptr));
   ereport(
       LOG,

@@ -7,6 +7,9 @@
 
 namespace pgdiode {
 
+// As GetLatestXTime(), but it knows the last commit before a stand-in too.
+TimestampTz LastReplayedCommitTime();
+
 // Call before any process waits. The checkpointer also writes its buffers here, when the mirror asks for that
 // ahead of a stop. Returns whether it has waited in the caller's place.
 bool TendStandIn();

@@ -31,7 +31,12 @@ PRIMARY_SETTINGS = {
 }
 
 _MIRROR_EVENTS = ["stops"] * 3 + ["kills"] * 3 + ["power cuts"] * 2 + ["crashes of PostgreSQL"]
-_PLANT_EVENTS = ["checkpoints", "silences"] * 3 + ["plant restarts", "plant crashes", "switchovers", "failovers"]
+_PLANT_EVENTS = ["checkpoints", "silences"] * 3 + [
+    "plant restarts",
+    "plant crashes",
+    "switchovers",
+    "failovers",
+]
 _SECTOR_BYTES = 4096
 _PATIENCE = 180
 

@@ -56,6 +56,8 @@ struct StandbyBoard {
 
   // How often replay has passed a shutdown checkpoint or the end of a recovery of the plant.
   std::atomic<uint64_t> plant_starts;
+  // The TimestampTz of the last commit before the stand-in checkpoint at which replay resumed, or 0.
+  std::atomic<int64_t> commit_before_stand_in;
 
   RebuildList rebuilds;
   LockLoan loan;

@@ -256,8 +256,8 @@ Result<> Custody::CheckStopped(Lsn stand_in, const std::set<PageAlarm>& alarms, 
   return {};
 }
 
-// Without tracing first, the manifest must already know the prepared transactions at the redo point, and whether
-// commit times were switched on after it.
+// Without tracing first, the manifest must already know the prepared transactions at the redo point, and
+// whether commit times were switched on after it.
 bool Custody::MayDeferCheck(const ControlFile& control) const {
   return !control.within_copy && manifest_->position() >= control.redo &&
          wal_.Given() >= control.redo + kLeastSegmentsToDefer * options_.layout.segment_bytes &&
@@ -281,7 +281,8 @@ Result<> Custody::CheckDeferred(const std::stop_token& stop) {
     if (path.ends_with("_vm")) continue;  // The first review has every map checked.
     for (uint32_t page = 0, more = 1; more; page += Slice::kPages) {
       if (stop.stop_requested()) return Fail("stopping");
-      const Result<FileChecker::Checked> checked = checker_->Check(path, page, FileChecker::Mode::kChanged, stop);
+      const Result<FileChecker::Checked> checked =
+          checker_->Check(path, page, FileChecker::Mode::kChanged, stop);
       if (!checked && checker_->finding()) return ReplayAgainFor(path, checked.error().message);
       more = TRY(checked).more;
     }

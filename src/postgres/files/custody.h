@@ -47,7 +47,7 @@ class Custody {
     Lsn images_from = 0;                           // As in Manifest.
     WithheldPages withheld;                        // As they are saved.
     std::map<Lsn, effect::Directory> file_copies;  // As in Manifest.
-    bool check_deferred = false;  // The standby has started before its files were checked.
+    bool check_deferred = false;                   // The standby has started before its files were checked.
     bool scrub_late = false;                       // As in ScrubPlan.
   };
   using OnProgress = std::function<void(std::string)>;

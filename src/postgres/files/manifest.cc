@@ -17,6 +17,8 @@ void Manifest::Rewind(Lsn redo) {
   for (auto& [path, file] : files_) {
     file.unsettled_pages = {};
     file.unsettled_spans.clear();
+    // The skipped WAL may follow a restart of the plant with full_page_writes off, which no record tells.
+    restarted_ |= stand_in_ > redo && !file.steps.empty();
   }
   prepared_.NoteCheckpoint(std::max(redo, stand_in_));
   settled_ = last_redo_ = setting_at_ = 0;

@@ -119,6 +119,7 @@ Result<> PageMapPublisher::Publish(const Manifest& manifest) {
   for (const auto& [path, start] : files_) runs.push_back(FindRuns(manifest, path));
   TRY(blocks_->Check());
   shared_->settled_ = manifest.settled();
+  shared_->stand_in_ = manifest.stand_in();
   for (size_t i = 0; i < files_.size(); ++i) {
     if (const Expectation* file = manifest.Find(files_[i].first))
       PublishFile(files_[i].second, *file, runs[i]);

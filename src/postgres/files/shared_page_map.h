@@ -250,6 +250,8 @@ class PageLedger {
   void NoteMapsJudged(uint64_t lsn) { maps_judged_to_ = lsn; }
   // For what every query may need.
   std::atomic<bool>& withholds_all() { return withholds_all_; }
+  // The position of the stand-in checkpoint for which the mirror has prepared this start, or 0.
+  uint64_t stand_in() const { return stand_in_; }
   // The standby has started on files that are yet to be checked. Until their tags are published, a read of a
   // table's or an index's page waits, unless this start has written that page.
   std::atomic<bool>& awaits_tags() { return awaits_tags_; }
@@ -414,6 +416,7 @@ class PageLedger {
   std::array<Withheld, 4096> withheld_;
   std::atomic<uint32_t> pieces_;
   std::atomic<uint64_t> alerts_;
+  std::atomic<uint64_t> stand_in_;
   std::atomic<bool> withholds_all_;
   std::atomic<bool> awaits_tags_;
   std::atomic<uint64_t> maps_judged_to_;

@@ -241,7 +241,8 @@ void FileVerifier::Describe(StandbyStatus& status) const {
   shared_.With([&](const Shared& shared) {
     const Custody::Summary& summary = shared.summary;
     status.damage = shared.damage;
-    status.checked = shared.cleared && !shared.damage && !shared.trouble && !summary.unproven && !summary.check_deferred;
+    status.checked =
+        shared.cleared && !shared.damage && !shared.trouble && !summary.unproven && !summary.check_deferred;
     status.checking = shared.checking;
     status.scrubbed_at = summary.scrubbed_at;
     status.backlog = shared.delay.HasBacklog(Now());

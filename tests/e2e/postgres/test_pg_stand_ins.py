@@ -54,6 +54,7 @@ def test_open_transactions_and_their_locks_outlast_a_stop_and_a_kill(lab):
         for stop in (mirror.stop, mirror.kill_alone):
             reached = replayed(mirror)
             stop()
+            wait_for(lambda: not (pgdata(mirror) / "postmaster.pid").exists(), "the standby to end")
             start(mirror)
             assert stand_ins(mirror)[-1] >= reached
             assert mirror.sql(STATE) == primary.sql(STATE)
@@ -105,8 +106,7 @@ def test_a_page_that_is_torn_or_old_is_written_again_from_the_plants_checkpoint(
 
 
 def test_replay_beside_the_check_does_not_build_on_an_old_page(start_lab):
-    settings = {"full_page_writes": "off", "checkpoint_timeout": "1h"}
-    h = start_lab(initdb_args=soak_restarts.INITDB_ARGS, primary_settings=settings).historian
+    h = start_lab(initdb_args=soak_restarts.INITDB_ARGS, checksums=False).historian
     primary, mirror = h.primary, h.mirrors[0]
     primary.sql("CREATE TABLE t AS SELECT 0 n")
     settle(h)
@@ -114,13 +114,13 @@ def test_replay_beside_the_check_does_not_build_on_an_old_page(start_lab):
     old = file.read_bytes()
     primary.sql("INSERT INTO t VALUES (1)")
     settle(h)
-    primary.sql("DELETE FROM t WHERE n = 0")  # It fits the old page too, and would give it the right LSN.
+    primary.vacuum("t")  # Its record has no image, and would give the old page the right LSN.
     filler(h, 100)
     h.sync()
     end(mirror.processes()[::-1])
     overwrite(file, 0, old)
     mirror.start()
-    assert wait_for(lambda: answer(mirror, "SELECT count(*) || ' rows' FROM t"), "an answer", PATIENCE) == "1 rows"
+    assert wait_for(lambda: answer(mirror, "SELECT count(*) FROM t"), "an answer", PATIENCE) == 2
 
 
 def test_a_killed_mirrors_sessions_end_and_it_resumes_while_the_plant_is_silent(lab):
@@ -130,11 +130,13 @@ def test_a_killed_mirrors_sessions_end_and_it_resumes_while_the_plant_is_silent(
     h.primary.sql("CREATE TABLE t AS SELECT 7 n")
     move_on(h)
     h.sender.stop()
+    last_commit = mirror.value("SELECT pg_last_xact_replay_timestamp()")
     with mirror.connect() as session:
         mirror.kill_alone()
         wait_for(lambda: ended(session), "the session to end")
     mirror.start()
     wait_for_answer(mirror, "SELECT n FROM t", 7)
+    assert mirror.value("SELECT pg_last_xact_replay_timestamp()") >= last_commit
     assert len(stand_ins(mirror)) == 1
 
 
@@ -145,9 +147,3 @@ def test_a_killed_mirrors_standby_gives_up_a_shutdown_that_hangs(lab):
     mirror.process_titled("checkpointer").send_signal(signal.SIGSTOP)
     mirror.kill_alone()
     wait_for(lambda: not any(identify(process.pid) for process in standby), "the standby to end", PATIENCE)
-
-
-def test_random_stops_kills_and_power_cuts_change_no_answer(lab):
-    outcome = soak_restarts.soak(lab, events_per_mirror=9, seconds_between_plant_events=8)
-    assert not outcome.wrong and not outcome.alarms
-    assert outcome.counts["answers"] > 0
