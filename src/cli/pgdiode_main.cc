@@ -45,6 +45,8 @@ constexpr std::initializer_list<Subcommand> kSubcommands = {
      "Accept that the plant's clock differs from ours, for all its mirrors"},
     {"name-plant", DeclareNamePlant, "Say which of two plants under one key is the real one"},
     {"past", DeclarePast, "List the times that a mirror's vault can restore, and its size"},
+    {"restore", DeclareRestore, "Serve the database as it was at a past moment, or write it out"},
+    {"drill", DeclareDrill, "Restore and check a random moment, and record that in the logbook"},
     {"verify", DeclareVerify, "Prove that spools, exports and vaults are the plant's signed, unbroken log"},
     {"disclose", DeclareDisclose, "Say exactly what leaves the plant (plant side)"},
     {"logbook", DeclareLogbook, "List a node's halts, reseeds, overrides and key changes"},

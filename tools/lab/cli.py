@@ -2,10 +2,12 @@
 
 import argparse
 import dataclasses
+import sys
 
 from lab import arguments
 from lab.installation import Lab
-from lab.node import Node
+from lab.node import Mirror, Node
+from lab.past import PastServer
 from lab.waiting import LabError
 
 
@@ -16,8 +18,9 @@ def main() -> int:
     create = commands.add_parser("create", help="make a lab that is down, to copy to several machines")
     start = commands.add_parser("start", help="start a node again")
     status = commands.add_parser("status", help="list the nodes and their states")
+    restore = commands.add_parser("restore", help="serve a moment from a mirror's vault, and print a DSN")
     down = commands.add_parser("down", help="end every process")
-    for command in (up, create, start, status, down):
+    for command in (up, create, start, status, restore, down):
         command.add_argument("--dir", required=True, help="the lab's directory")
     for command in (up, create):
         add = command.add_argument
@@ -44,6 +47,8 @@ def main() -> int:
         metavar="NODE",
         help="a name from lab.json, or one like h1-primary (all on this machine)",
     )
+    restore.add_argument("node", metavar="NODE", help="a mirror with past.keep_days")
+    restore.add_argument("--at", required=True, metavar="TIME", help="as for pgdiode restore")
     args = parser.parse_args()
 
     if args.command == "up":
@@ -60,6 +65,13 @@ def main() -> int:
         lab = Lab(args.dir)
         lab.start_primaries()
         lab.start()
+    elif args.command == "restore":
+        mirror = Lab(args.dir).node(args.node)
+        if not isinstance(mirror, Mirror):
+            raise LabError(f"{args.node} is no mirror")
+        server = PastServer.restore(mirror, args.at)
+        print(server.log(), end="", file=sys.stderr, flush=True)
+        print(server.dsn)
     elif args.command == "down":
         Lab(args.dir).down()
     else:

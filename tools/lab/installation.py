@@ -14,7 +14,7 @@ from typing import Self
 
 import psutil
 
-from lab import build, fleet, places, ports, sanitizers
+from lab import build, fleet, past, places, ports, sanitizers
 from lab.daemon import Daemon, end, with_descendants
 from lab.historian import Historian
 from lab.hub import Hub
@@ -222,16 +222,17 @@ class Lab:
 
     def stop(self, grace: float = 10) -> list[psutil.Process]:
         """Ends every process, by asking and after `grace` seconds by force, and returns them."""
-        processes = with_descendants(daemon.pid for daemon in self.processes)
+        daemons = [*past.servers(self.site), *self.processes]
+        processes = with_descendants(daemon.pid for daemon in daemons)
         for process in processes:
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.resume()
-        for daemon in self.processes:
+        for daemon in daemons:
             # An immediate shutdown spares PostgreSQL a checkpoint that nobody needs.
             daemon.send_signal(signal.SIGQUIT if isinstance(daemon, Postgres) else signal.SIGTERM)
         with contextlib.suppress(LabError):
-            wait_for(lambda: not any(daemon.running for daemon in self.processes), "the nodes to stop", grace)
-        processes += with_descendants(daemon.pid for daemon in self.processes)
+            wait_for(lambda: not any(daemon.running for daemon in daemons), "the nodes to stop", grace)
+        processes += with_descendants(daemon.pid for daemon in daemons)
         end(processes)
         while orphans := self._servers():
             end(orphans)

@@ -162,9 +162,13 @@ Result<> WriteRoles(Connection& session, const RoleDefinitions& roles) {
 
 Result<> WritePrivileges(Connection& session, const std::map<ObjectId, Privileges>& wanted) {
   const Oids roles = TRY(ReadRoleOids(session));
+  std::vector<Oid> built_ins;
+  for (const auto& [id, privileges] : wanted) {
+    if (id.kind == ObjectId::kFunction && id.IsBuiltIn()) built_ins.push_back(id.oid);
+  }
   // One query serves all that get the same, as thousands of partitions may.
   std::map<std::pair<ObjectId::Kind, Columns>, std::vector<Oid>> batches;
-  for (const auto& [id, object] : TRY(ReadObjects(session, BuiltIns::kAll))) {
+  for (const auto& [id, object] : TRY(ReadObjects(session, built_ins))) {
     const auto found = wanted.find(id);
     if (found == wanted.end() || found->second == object.privileges) continue;
     const Privileges& privileges = found->second;

@@ -19,7 +19,7 @@ constexpr const char* kRoleSettings = R"(
   SELECT rolname, datname, setconfig FROM pg_db_role_setting JOIN pg_authid r ON r.oid = setrole
     LEFT JOIN pg_database d ON d.oid = setdatabase)";
 
-// A row for each grant, or one without any. $1 is whether to list built-in functions with default privileges.
+// A row for each grant, or one without any. $1 lists further built-in functions.
 // Definitions are digests of stored trees, since pg_get_viewdef() would wait for the plant's locks.
 constexpr const char* kObjects = R"(
   WITH objects (kind, oid, name, schema, owner, acl, definition, flag, attnum, attname) AS (
@@ -38,7 +38,7 @@ constexpr const char* kObjects = R"(
     SELECT 'f', oid, oid::regprocedure::text, pronamespace, proowner, coalesce(proacl, acldefault('f', proowner)),
       CASE WHEN oid >= 16384 THEN (prosecdef, prosrc, probin, prosqlbody, proconfig)::text END,
       prosecdef OR prolang IN (SELECT l.oid FROM pg_language l WHERE lanispl AND NOT lanpltrusted), 0, ''
-    FROM pg_proc WHERE $1 OR oid >= 16384 OR proacl IS NOT NULL
+    FROM pg_proc WHERE oid = ANY ($1) OR oid >= 16384 OR proacl IS NOT NULL
     UNION ALL
     SELECT 'n', oid, nspname::text, 0, nspowner, coalesce(nspacl, acldefault('n', nspowner)), NULL, false, 0, ''
     FROM pg_namespace
@@ -105,9 +105,9 @@ Result<std::map<std::string, Oid>> ReadOpenDatabases(Connection& session) {
                   "SELECT datname, oid FROM pg_database WHERE datallowconn AND datconnlimit NOT IN (-2, 0)");
 }
 
-Result<CatalogObjects> ReadObjects(Connection& session, BuiltIns built_ins) {
+Result<CatalogObjects> ReadObjects(Connection& session, const std::vector<Oid>& built_ins) {
   CatalogObjects objects;
-  for (const Row& row : TRY(session.Query(kObjects, {built_ins == BuiltIns::kAll ? "t" : "f"}))) {
+  for (const Row& row : TRY(session.Query(kObjects, {fmt::format("{{{}}}", fmt::join(built_ins, ","))}))) {
     const ObjectId id = TRY(ParseId(row[0], row[1]));
     CatalogObject& object = objects[id];
     const auto column = static_cast<int>(TRY(ParseInteger(row[7])));

@@ -28,10 +28,9 @@ Result<RoleDefinitions> ReadRoleDefinitions(Connection& session);
 Result<std::map<std::string, Oid>> ReadRoleOids(Connection& session);
 Result<std::map<std::string, Oid>> ReadOpenDatabases(Connection& session);
 
-// The objects of the session's database, and that database itself. With `kOnlyChanged`, it leaves out the
-// 3,000 built-in functions that have default privileges.
-enum class BuiltIns { kAll, kOnlyChanged };
-Result<CatalogObjects> ReadObjects(Connection& session, BuiltIns built_ins);
+// The objects of the session's database, and that database itself. Of the 3,000 built-in functions with
+// default privileges, it lists only `built_ins`.
+Result<CatalogObjects> ReadObjects(Connection& session, const std::vector<Oid>& built_ins = {});
 Result<Dependents> ReadDependents(Connection& session);
 
 }  // namespace pgdiode

@@ -1,7 +1,5 @@
 #include "past/restore/drill.h"
 
-#include <random>
-
 #include "base/units.h"
 #include "past/restore/snapshot_files.h"
 #include "past/restore/target.h"
@@ -9,8 +7,6 @@
 
 namespace pgdiode {
 namespace {
-
-constexpr int kMostDraws = 1000;
 
 // The last column says whether a B-tree has an entry for every row.
 constexpr const char* kTables = R"(
@@ -67,25 +63,6 @@ Result<uint64_t> ReadSnapshot(RestoreSource& source, const OnRestoreProgress& pr
 }
 
 }  // namespace
-
-Result<RestorePlan> DrawMoment(Vault& vault, uint64_t seed) {
-  const std::vector<VaultSpan> spans = TRY(vault.Spans());
-  if (spans.empty()) return Fail("the vault holds no moment that can be restored", "see `pgdiode past`");
-  std::vector<int64_t> microseconds;
-  microseconds.reserve(spans.size());
-  for (const VaultSpan& span : spans) microseconds.push_back((span.to - span.from) / 1us + 1);
-  std::mt19937_64 random(seed);
-  std::discrete_distribution<size_t> which(microseconds.begin(), microseconds.end());
-  for (int draws = 1;; ++draws) {
-    const size_t at = which(random);
-    const WallTime time =
-        spans[at].from + std::uniform_int_distribution<int64_t>(0, microseconds[at] - 1)(random) * 1us;
-    const RestoreAnswer answer = TRY(vault.Find({time, spans[at].period}));
-    if (const auto* plan = std::get_if<RestorePlan>(&answer)) return *plan;
-    const auto& refusal = std::get<RestoreRefusal>(answer);
-    if (refusal.reason != RestoreRefusal::kAmbiguous || draws == kMostDraws) return Fail(refusal.error);
-  }
-}
 
 Result<std::string> CheckRestore(const RestorePlan& plan, RestoreSource& source, const PastServer& server,
                                  const OnRestoreProgress& progress, const std::stop_token& stop) {

@@ -61,7 +61,7 @@ Result<> PastRights::Write(const TodaysRights& today, Connection& session, const
     if (!today.databases.contains(database)) continue;
     Connection inside = TRY(connect(database));
     if (!originals_.contains(database)) {
-      Original original{TRY(ReadObjects(inside, BuiltIns::kAll))};
+      Original original{TRY(ReadObjects(inside))};
       original.dependents = TRY(ReadDependents(inside));
       originals_[database] = std::move(original);
     }

@@ -78,7 +78,8 @@ void PastServer::Tend() {
                                 restored ? "this is" : "it is replaying to reach",
                                 FormatExactTime(plan_.time), FormatLsn(plan_.stop)),
                     Now() + kStateLasts);
-  if (restored) standby_->Admit({.start = status.starts, .replay_to = plan_.stop});
+  const bool asking = rights_ && rights_->Latest() == nullptr;
+  if (restored && !asking) standby_->Admit({.start = status.starts, .replay_to = plan_.stop});
 }
 
 Result<> PastServer::AwaitRestored(const OnRestoreProgress& progress, const std::stop_token& stop) {
@@ -106,11 +107,12 @@ Result<> PastServer::AwaitRestored(const OnRestoreProgress& progress, const std:
 
 Result<> PastServer::CheckOpen() const {
   if (!rights_) return Fail("it has no address for readers", "give --listen");
-  TRY(rights_->Latest());
+  const Error opening{"the server is opening", "", kOpening};
+  if (!TRY(rights_->Latest())) return Fail(opening);
   const StandbyStatus status = standby_->Status();
   if (status.open) return {};
   if (const auto& fault = status.stuck ? status.stuck : status.unanswerable) return Fail(*fault);
-  return Fail(Error{"the server is opening", "", kOpening});
+  return Fail(opening);
 }
 
 std::optional<Error> PastServer::vault_failure() const {

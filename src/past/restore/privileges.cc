@@ -5,8 +5,6 @@
 namespace pgdiode {
 namespace {
 
-constexpr Oid kFirstNormalObjectId = 16384;
-
 // What stands for an object of the past in today's catalogs.
 struct Successors {
   std::vector<const CatalogObject*> objects;  // The one with its OID, the one with its name, or both.
@@ -75,8 +73,7 @@ PrivilegePlan PlanPrivileges(const CatalogObjects& then, const Dependents& depen
   PrivilegePlan plan;
   for (const auto& [id, object] : then) {
     const Successors successors = finder.Of(id, object);
-    const bool gone =
-        successors.objects.empty() && (id.oid >= kFirstNormalObjectId || id.kind == ObjectId::kLargeObject);
+    const bool gone = successors.objects.empty() && !id.IsBuiltIn();
     // A schema holds no rows, and any other function reads with its caller's rights.
     const bool shows_data =
         id.kind == ObjectId::kRelation || id.kind == ObjectId::kLargeObject || object.privileged;
@@ -93,6 +90,10 @@ PrivilegePlan PlanPrivileges(const CatalogObjects& then, const Dependents& depen
         privileges.grants, [&](const Grant& grant) { return grant.role != privileges.owner; });
     if (id.kind == ObjectId::kRelation && had_readers && !object.is_child) plan.closed.push_back(object.name);
     privileges.grants.clear();
+  }
+  // `then` leaves out the built-in functions that had default privileges.
+  for (const auto& [id, object] : today) {
+    if (id.kind == ObjectId::kFunction && id.IsBuiltIn()) plan.privileges.try_emplace(id, object.privileges);
   }
   return plan;
 }

@@ -17,6 +17,7 @@ struct ObjectId {
   Kind kind = kRelation;  // The letters are those of acldefault().
   Oid oid = 0;
 
+  bool IsBuiltIn() const { return oid < 16384 && kind != kLargeObject; }  // FirstNormalObjectId.
   auto operator<=>(const ObjectId&) const = default;  // NOLINT(modernize-use-nullptr): a false alarm
 };
 

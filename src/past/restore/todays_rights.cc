@@ -41,13 +41,13 @@ Result<TodaysRights> ReadLoginsAndRoles(Connection& session) {
 }  // namespace
 
 RightsPoller::RightsPoller(Path mirror_data_dir) : data_dir_(std::move(mirror_data_dir)) {
-  Poll();
   thread_.Every("past-rights", kPollInterval, [this] { Poll(); });
 }
 
 Result<std::shared_ptr<const TodaysRights>> RightsPoller::Latest() const {
   const Answer answer = answer_.Get();
   if (Now() < answer.valid_until) return answer.rights;
+  if (!answer.rights && answer.last_failure.message.empty()) return nullptr;
   return Fail("no running mirror can say what today's rights are: " +
                   (answer.last_failure.message.empty() ? "it does not answer" : answer.last_failure.message),
               "readers can log in once the mirror is open");
@@ -68,7 +68,7 @@ Result<> RightsPoller::Ask() {
     for (const auto& [role, database] : rights.logins) rights.databases[database];
     for (auto& [database, objects] : rights.databases) {
       Connection session = TRY(mirror_->connect(database));
-      objects = TRY(ReadObjects(session, BuiltIns::kOnlyChanged));
+      objects = TRY(ReadObjects(session));
     }
     // An old membership and a new grant could add up to a right that nobody ever had.
     const TodaysRights again = TRY(ReadLoginsAndRoles(mirror_->session));

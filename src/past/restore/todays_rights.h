@@ -22,10 +22,10 @@ class RightsPoller {
   // A mirror's restart takes less, so it ends no session in the past.
   static constexpr Duration kAnswerLasts = 10s;
 
-  // It has asked once by the time it returns.
   explicit RightsPoller(Path mirror_data_dir);
 
-  // The same object for as long as nothing changes. Fails if the mirror has not lately said what they are.
+  // The same object for as long as nothing changes, and null until the first question has ended. Fails if the
+  // mirror has not lately said what they are.
   Result<std::shared_ptr<const TodaysRights>> Latest() const;
 
  private:

@@ -1,0 +1,86 @@
+#include <spdlog/spdlog.h>
+
+#include "base/net/endpoint.h"
+#include "base/units.h"
+#include "cli/restore_options.h"
+#include "past/restore/plain_directory.h"
+#include "past/restore/target.h"
+
+namespace pgdiode {
+namespace {
+
+// Whoever reads these lines through a pipe is waiting for them.
+void Say(const std::string& line) {
+  fmt::print("{}\n", line);
+  std::ignore = std::fflush(stdout);
+}
+
+std::string Moment(const RestorePlan& plan) {
+  return fmt::format("{} (position {})", FormatExactTime(plan.time), FormatLsn(plan.stop));
+}
+
+Result<> Serve(const RestorePlan& plan, RestoreSource& source, const PastServer::Options& options,
+               const std::stop_token& stop) {
+  const Instant began = Now();
+  const auto server = TRY(PastServer::Restore(plan, source, options, ShowProgress("Replaying WAL"), stop));
+  Say(fmt::format("Restored {} in {}. Ctrl-C ends the server.", Moment(plan),
+                  FormatSeconds(Seconds(Now() - began))));
+  Say("The operator can connect with: " + server->private_conninfo());
+  spdlog::set_level(spdlog::level::info);  // For the records of readers' logins.
+  const Endpoint address{options.standby.host, options.standby.port};
+  for (std::optional<bool> was_open; Sleep(10ms, stop);) {
+    const Result<> open = server->CheckOpen();
+    if ((!open && open.error().code == PastServer::kOpening) ||
+        std::exchange(was_open, open.has_value()) == open.has_value())
+      continue;
+    Say(open ? "Readers can log in at " + address.Text() : "Readers cannot log in: " + open.error().Text());
+  }
+  return {};
+}
+
+}  // namespace
+
+Action DeclareRestore(CLI::App& app) {
+  const RestoreOptions options(app);
+  options.at->required();
+  auto* listen = app.add_option("--listen", "Let readers in there, by today's rights")
+                     ->type_name("HOST:PORT")
+                     ->needs(options.config);
+  auto* allow =
+      app.add_option(
+             "--allow",
+             "Open a table or view that was since dropped or redefined to those who could read it then")
+          ->type_name("SCHEMA.NAME")
+          ->take_all()
+          ->needs(listen);
+  auto* out = app.add_option("--out", "Write a plain data directory there, and serve nothing")
+                  ->type_name("DIR")
+                  ->excludes(listen);
+  return [=]() -> Result<> {
+    const std::stop_token stop = StopOnSignal();
+    RestoreSetup setup = TRY(options.Load());
+    std::string use = *out ? "into " + Value(out) : "for the operator";
+    if (*listen) {
+      const Endpoint address = TRY(Endpoint::Parse(Value(listen)));
+      setup.server.standby.host = address.host;
+      setup.server.standby.port = address.port;
+      setup.server.allowed = {allow->results().begin(), allow->results().end()};
+      use = "for readers at " + address.Text();
+      for (const std::string& name : setup.server.allowed) use += ", allowing " + name;
+    }
+    const PinnedMoment moment = TRY(options.Pin(setup));
+    const RestorePlan& plan = moment.plan;
+    if (setup.logbook) {
+      setup.logbook->Note("restore", fmt::format("restoring {} {}", Moment(plan), use));
+      TRY(setup.logbook->Flush());
+    }
+    if (!*out) return Serve(plan, *moment.source, setup.server, stop);
+    TRY(WritePlainDirectory(plan, *moment.source, Value(out), setup.server.standby.bin_dir,
+                            ShowProgress("Writing"), stop));
+    Say(fmt::format("Wrote {} to {}. It has every table and password hash of that time.", Moment(plan),
+                    Value(out)));
+    return {};
+  };
+}
+
+}  // namespace pgdiode

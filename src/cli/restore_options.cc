@@ -1,0 +1,90 @@
+#include "cli/restore_options.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/signals.h"
+#include "cli/progress.h"
+#include "ops/node/data_dir.h"
+#include "ops/node/past_settings.h"
+#include "past/restore/target.h"
+
+namespace pgdiode {
+
+RestoreOptions::RestoreOptions(CLI::App& app)
+    : config(AddConfigOption(app, "mirror's")->required(false)),
+      at(app.add_option("--at", "A time with its zone, such as \"2027-01-05 14:03:00-05\", or a WAL position")
+             ->type_name("MOMENT")),
+      period_(app.add_option("--period",
+                             "After a fork, the history that is meant, as `pgdiode past` numbers them")
+                  ->type_name("NUMBER")
+                  ->check(CLI::Range(1, INT32_MAX).description(""))),
+      vault_(app.add_option("--vault", "A copy of the vault, to use in place of the mirror's")
+                 ->type_name("DIR")),
+      key_(app.add_option("--keys", "The mirror's key file, where there is no configuration")
+               ->type_name("FILE")
+               ->excludes(config)
+               ->needs(vault_)),
+      bin_dir_(app.add_option("--bin-dir", "The programs of the PostgreSQL that the plant ran then")
+                   ->type_name("DIR")),
+      work_dir_(
+          app.add_option("--work-dir",
+                         "Where to put the pages that replay changes (the mirror's data_dir, or /var/tmp)")
+              ->type_name("DIR")) {
+  period_->needs(at);
+}
+
+Result<RestoreSetup> RestoreOptions::Load() const {
+  if (!*config && !*key_) return Fail("no vault was named", "give --config, or --vault and --keys");
+  MirrorConfig mirror =
+      *config ? TRY(LoadMirrorConfig(Value(config))) : MirrorConfig{{TRY(LoadKeys(Value(key_)))}};
+  if (mirror.keys.role != Role::kMirror)
+    return Fail("only a mirror's key may restore, since the result has every table and password hash");
+  const auto past = *vault_ ? std::nullopt : TRY(LoadPastConfig(Value(config)));
+  if (!*vault_ && !past)
+    return Fail("this mirror keeps no vault", "set past.keep_days in its configuration, or give --vault");
+  if (geteuid() == 0)
+    return Fail("PostgreSQL does not run as root", "run this as the user that runs the mirror");
+
+  // PostgreSQL's notes on starting from a backup speak of corruption, which would alarm for nothing.
+  spdlog::set_level(spdlog::level::warn);
+  RestoreSetup setup{
+      .vault_directory = *vault_ ? Path(Value(vault_)) : past->directory,
+      .keys = {mirror.keys.verifier, mirror.keys.exports},
+      .server = {.standby = mirror.standby, .work_dir = "/var/tmp", .mirror_data_dir = mirror.data_dir}};
+  setup.server.standby.port = 0;
+  if (*bin_dir_) setup.server.standby.bin_dir = Value(bin_dir_);
+  if (*config && VetDataDir(mirror.data_dir, DataDirOwner(mirror)).value_or(false)) {
+    setup.server.work_dir = mirror.data_dir;
+    setup.logbook = mirror.logbook;
+  }
+  if (*work_dir_) setup.server.work_dir = Value(work_dir_);
+  return setup;
+}
+
+Result<PinnedMoment> RestoreOptions::Pin(const RestoreSetup& setup) const {
+  std::optional<RestoreTarget> target;
+  if (*at) target = {TRY(ParseRestoreTarget(Value(at), WallNow())), *period_ ? period_->as<uint32_t>() : 0};
+  return PinMoment(setup.vault_directory, setup.keys, target);
+}
+
+std::stop_token StopOnSignal() {
+  std::stop_source stop;
+  std::thread([stop, signals = BlockEndingSignals()]() mutable {
+    int number = 0;
+    sigwait(&signals, &number);
+    stop.request_stop();
+    while (sigwait(&signals, &number) != 0 || number != SIGINT) continue;
+    _exit(1);
+  }).detach();
+  return stop.get_token();
+}
+
+OnRestoreProgress ShowProgress(std::string doing) {
+  return [doing = std::move(doing), shown = std::make_shared<std::optional<Progress>>()](uint64_t done,
+                                                                                         uint64_t total) {
+    if (!*shown) shown->emplace(doing, total);
+    (*shown)->Show(done);
+  };
+}
+
+}  // namespace pgdiode

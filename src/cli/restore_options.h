@@ -1,0 +1,44 @@
+// What `restore` and `drill` share.
+#pragma once
+
+#include "cli/commands.h"
+#include "ops/audit/logbook.h"
+#include "past/restore/moment.h"
+#include "past/restore/past_server.h"
+
+namespace pgdiode {
+
+struct RestoreSetup {
+  Path vault_directory;
+  VaultKeys keys;
+  PastServer::Options server;        // With no port.
+  std::shared_ptr<Logbook> logbook;  // The mirror's, unless its data directory is not on this machine.
+};
+
+class RestoreOptions {
+ public:
+  explicit RestoreOptions(CLI::App& app);
+
+  Result<RestoreSetup> Load() const;
+  // The moment of --at and --period, or a random one.
+  Result<PinnedMoment> Pin(const RestoreSetup& setup) const;
+
+  CLI::Option* config;
+  CLI::Option* at;
+
+ private:
+  CLI::Option* period_;
+  CLI::Option* vault_;
+  CLI::Option* key_;
+  CLI::Option* bin_dir_;
+  CLI::Option* work_dir_;
+};
+
+// From now on, SIGINT and SIGTERM only request this stop, and a further Ctrl-C ends the process. Call it
+// before any thread starts.
+std::stop_token StopOnSignal();
+
+// Shows how far the work has got, until the function is destroyed.
+OnRestoreProgress ShowProgress(std::string doing);
+
+}  // namespace pgdiode

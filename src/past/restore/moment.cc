@@ -1,0 +1,53 @@
+#include "past/restore/moment.h"
+
+#include <random>
+
+#include "base/thread.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr int kMostDraws = 1000;
+constexpr Duration kLongestWait = 5s;  // A commit reaches a mirror within 3 s, and its vault 1 s later.
+
+Result<RestorePlan> DrawMoment(Vault& vault) {
+  const std::vector<VaultSpan> spans = TRY(vault.Spans());
+  if (spans.empty()) return Fail("the vault holds no moment that can be restored", "see `pgdiode past`");
+  std::vector<int64_t> microseconds;
+  microseconds.reserve(spans.size());
+  for (const VaultSpan& span : spans) microseconds.push_back((span.to - span.from) / 1us + 1);
+  std::mt19937_64 random(RandomNumber());
+  std::discrete_distribution<size_t> which(microseconds.begin(), microseconds.end());
+  for (int draws = 1;; ++draws) {
+    const size_t at = which(random);
+    const WallTime time =
+        spans[at].from + std::uniform_int_distribution<int64_t>(0, microseconds[at] - 1)(random) * 1us;
+    const RestoreAnswer answer = TRY(vault.Find({time, spans[at].period}));
+    if (const auto* plan = std::get_if<RestorePlan>(&answer)) return *plan;
+    const auto& refusal = std::get<RestoreRefusal>(answer);
+    if (refusal.reason != RestoreRefusal::kAmbiguous || draws == kMostDraws) return Fail(refusal.error);
+  }
+}
+
+// The plant's clock may differ a little from ours.
+bool MayBeOnItsWay(const RestoreTarget& target) {
+  const WallTime* const time = std::get_if<WallTime>(&target.at);
+  return time == nullptr || (*time < WallNow() + 1s && *time > WallNow() - 1min);
+}
+
+}  // namespace
+
+Result<PinnedMoment> PinMoment(const Path& directory, const VaultKeys& keys,
+                               const std::optional<RestoreTarget>& target) {
+  const Instant deadline = Now() + (target && MayBeOnItsWay(*target) ? kLongestWait : 0s);
+  for (;; Sleep(250ms, {})) {
+    const auto vault = TRY(Vault::Open(RealDisk(), directory, keys));
+    const RestoreAnswer answer = target ? TRY(vault->Find(*target)) : TRY(DrawMoment(*vault));
+    if (const auto* plan = std::get_if<RestorePlan>(&answer))
+      return PinnedMoment{*plan, TRY(vault->Pin(*plan))};
+    const auto& refusal = std::get<RestoreRefusal>(answer);
+    if (refusal.reason != RestoreRefusal::kTooLate || Now() >= deadline) return Fail(refusal.error);
+  }
+}
+
+}  // namespace pgdiode

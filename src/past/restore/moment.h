@@ -1,0 +1,17 @@
+#pragma once
+
+#include "past/vault/vault.h"
+
+namespace pgdiode {
+
+struct PinnedMoment {
+  RestorePlan plan;
+  std::unique_ptr<RestoreSource> source;
+};
+
+// Finds `target` in a vault. A refusal is a failure. It waits a few seconds for a moment that is still on its
+// way there. With no target, each moment that has one meaning is equally likely.
+Result<PinnedMoment> PinMoment(const Path& directory, const VaultKeys& keys,
+                               const std::optional<RestoreTarget>& target);
+
+}  // namespace pgdiode
