@@ -43,6 +43,9 @@ Action DeclarePrepare(CLI::App& app) {
   app.add_option("--schema", substation->grants.schemas, "Each schema that they may read there")
       ->type_name("NAME")
       ->capture_default_str();
+  app.add_option("--hub-role", substation->grants.hub_roles,
+                 "Make this reader, for a hub's people to read as")
+      ->type_name("NAME");
   app.add_option("--out", substation->out, "Where to write the file to carry across")
       ->required()
       ->type_name("DIR");

@@ -19,7 +19,7 @@ Result<> Show(const SiteOptions& options) {
   const SitePlan plan = TRY(SitePlan::Load(options.file));
   for (const SiteHistorian& historian : plan.historians) fmt::print("{}", historian.ReaderAddresses());
   for (const SiteService& service : plan.shared)
-    fmt::print("{:<32}  {}\n", service.kind->name, service.Reached("listen").Text());
+    fmt::print("{:<32}  {}\n", service.kind->name, service.Reached(service.kind->ports.front().first).Text());
   return {};
 }
 

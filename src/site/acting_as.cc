@@ -2,19 +2,21 @@
 
 namespace pgdiode {
 
-// A file that exists keeps its owner and mode, and a symbolic link stays one.
-Result<> WriteConfigFile(const Path& path, std::string_view text) {
+// Otherwise a file that exists keeps its owner and mode, and a symbolic link stays one.
+Result<> WriteConfigFile(const Path& path, std::string_view text, const Path& private_like) {
   Disk& disk = RealDisk();
-  if (const auto old = disk.ReadFile(path); old && *old == text) return {};
+  if (const auto old = disk.ReadFile(path); old && *old == text && private_like.empty()) return {};
   std::error_code error;
   const Path target = weakly_canonical(absolute(path), error);
   if (error) return Fail(fmt::format("cannot write {}: {}", path.string(), error.message()));
   const Path draft = target.string() + ".draft";
   TRY(disk.ReplaceFile(draft, text));
-  struct stat old {};
-  const bool exists = stat(target.c_str(), &old) == 0;
-  if ((exists && chown(draft.c_str(), old.st_uid, old.st_gid) != 0) ||
-      chmod(draft.c_str(), exists ? old.st_mode & ACCESSPERMS : 0644) != 0) {
+  struct stat wanted {};
+  if (stat(target.c_str(), &wanted) != 0 && stat(draft.c_str(), &wanted) == 0) wanted.st_mode = 0644;
+  if (struct stat model{}; stat(private_like.c_str(), &model) == 0) wanted.st_gid = model.st_gid;
+  if (!private_like.empty()) wanted.st_mode = 0640;
+  if (chown(draft.c_str(), wanted.st_uid, wanted.st_gid) != 0 ||
+      chmod(draft.c_str(), wanted.st_mode & ACCESSPERMS) != 0) {
     return FailErrno("cannot keep the owner of " + path.string(), "run this as its owner, or as root");
   }
   TRY(disk.Rename(draft, target));

@@ -31,7 +31,8 @@ class ActingAs {
   const bool changed_;
 };
 
-// Replaces a configuration file in one step, with one that the nodes' user can read.
-Result<> WriteConfigFile(const Path& path, std::string_view text);
+// Replaces a configuration file in one step, with one that the nodes' user can read. With `private_like`,
+// only the file's owner and that directory's group can.
+Result<> WriteConfigFile(const Path& path, std::string_view text, const Path& private_like = {});
 
 }  // namespace pgdiode

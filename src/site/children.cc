@@ -30,14 +30,12 @@ void Children::Want(const SitePrograms& programs, Instant now) {
   }
   for (const auto& [name, program] : programs) {
     Child& child = children_[name];
-    if (child.wanted == program) continue;
-    if (child.pid != 0 && program.reloads && child.wanted && child.wanted->command == program.command) {
-      kill(child.pid, SIGHUP);
-    } else {
+    if (!child.wanted || child.wanted->command != program.command || child.wanted->fixed != program.fixed) {
       Stop(child, now);
+    } else if (child.pid != 0 && program.reloads) {
+      kill(child.pid, SIGHUP);
     }
-    child.wanted = program;
-    child.start_at = now;
+    if (std::exchange(child.wanted, program) != program) child.start_at = now;
   }
 }
 

@@ -14,7 +14,7 @@ class Children {
   Children& operator=(const Children&) = delete;
   ~Children();
 
-  // Their files must be in place. A program that is the same as before is left alone.
+  // Their files must be in place. A program is restarted only if SIGHUP would not do.
   void Want(const SitePrograms& programs, Instant now);
   // Starts what is due, and notes what has ended. Call it often.
   void Tend(Instant now);

@@ -14,6 +14,10 @@ namespace {
 
 constexpr const char* kUnreached = "unreached";  // An Error::code.
 
+Result<> StoreSiteFile(const SitePlan& plan) {
+  return WriteConfigFile(plan.path, plan.text, plan.has_people ? plan.key_dir : Path());
+}
+
 Result<> StoreKeys(const Delivery& delivery, const SitePlan& plan) {
   Disk& disk = RealDisk();
   const std::set<std::string> needed = KeyFilesOf(plan, delivery.machine);
@@ -77,7 +81,7 @@ Result<> AcceptDelivery(const Delivery& delivery, const SiteOptions& options) {
     TRY(TryServices(plan, delivery.machine, options.state_dir));
   }
   if (delivery.trial) return {};
-  TRY(WriteConfigFile(options.file, delivery.site_file));
+  TRY(StoreSiteFile(plan));
   const bool running = DataDirInUse(options.state_dir);
   if (running) TRY(ReloadSite(options));
   fmt::print("{} {}.\n", delivery.machine,
@@ -100,7 +104,7 @@ Result<> ApplySite(const SitePlan& plan, const SiteOptions& options) {
       return Fail(tried.error().message + ". No machine has taken up the file", tried.error().hint);
     tried ? reached.push_back(name) : behind.push_back(fmt::format("{} ({})", name, tried.error().message));
   }
-  TRY(WriteConfigFile(options.file, plan.text));  // This machine need not be one of the site's.
+  TRY(StoreSiteFile(plan));  // This machine need not be one of the site's.
   for (const std::string& name : reached) {
     if (const Result<> done = deliver(name, false); !done)
       behind.push_back(fmt::format("{} ({})", name, done.error().message));

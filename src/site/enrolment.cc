@@ -30,21 +30,27 @@ Result<> EnrolKeys(const Path& enrolment, const KeyFile& offered, const Path& ke
   return {};
 }
 
-void PrintNeeds(const Path& enrolment) {
+// What follows `prefix` in each comment of the enrolment that begins with it.
+std::vector<std::string> Comments(const Path& enrolment, const char* prefix) {
+  const std::string start = fmt::format("# {}", prefix);
+  std::vector<std::string> found;
   std::istringstream lines(RealDisk().ReadFile(enrolment).value_or(""));
   for (std::string line; std::getline(lines, line);) {
-    if (line.starts_with(fmt::format("# {}", kNeedsPrefix)))
-      fmt::print("{}\n", Printable(line.substr(2, line.find('\r') - 2)));
+    if (line.starts_with(start))
+      found.push_back(Printable(line.substr(0, line.find('\r')).substr(start.size())));
   }
+  return found;
 }
 
 // The number after the highest, since readers of a historian that was removed may still try its ports.
-Result<SitePlan> WithHistorian(SitePlan plan, const std::string& name) {
+Result<SitePlan> WithHistorian(SitePlan plan, const std::string& name,
+                               const std::vector<std::string>& databases) {
   if (std::ranges::count(plan.historians, name, &SiteHistorian::name) > 0) return plan;
   int number = 1;
   for (const SiteHistorian& historian : plan.historians) number = std::max(number, historian.number + 1);
-  Result<SitePlan> grown =
-      SitePlan::Parse(fmt::format("{}\n[historian.{}]\nnumber = {}\n", plan.text, name, number), plan.path);
+  std::string text = fmt::format("{}\n[historian.{}]\nnumber = {}\n", plan.text, name, number);
+  if (!databases.empty()) text += fmt::format("database = {}\n", TomlString(databases.front()));
+  Result<SitePlan> grown = SitePlan::Parse(text, plan.path);
   if (!grown) grown.error().message += fmt::format(", once [historian.{}] is added at its end", name);
   return grown;
 }
@@ -58,13 +64,14 @@ Result<> AddHistorian(const Path& enrolment, const SiteOptions& options) {
   TRY(EnrolKeys(enrolment, offered, TRY(SitePlan::Load(options.file)).key_dir));
   fmt::print("Historian \"{}\" has the fingerprint {}. Check that the plant side printed the same.\n",
              offered.historian, offered.plant.back().Fingerprint());
-  PrintNeeds(enrolment);
+  for (const std::string& need : Comments(enrolment, kNeedsPrefix)) fmt::print("{}{}\n", kNeedsPrefix, need);
 
   // Two operators must not give out one number, or lose each other's historian.
   const Fd lock(open(absolute(options.file).parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!lock || flock(lock.get(), LOCK_EX) != 0)
     return FailErrno("cannot lock the directory of " + options.file.string());
-  const SitePlan plan = TRY(WithHistorian(TRY(SitePlan::Load(options.file)), offered.historian));
+  const SitePlan plan = TRY(WithHistorian(TRY(SitePlan::Load(options.file)), offered.historian,
+                                          Comments(enrolment, kDatabasePrefix)));
   TRY(ApplySite(plan, options));
   fmt::print("{}",
              std::ranges::find(plan.historians, offered.historian, &SiteHistorian::name)->ReaderAddresses());

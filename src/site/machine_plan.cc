@@ -10,6 +10,7 @@
 
 #include "base/owned.h"
 #include "base/text/quote.h"
+#include "hub/node/hub_config.h"
 #include "ops/node/config.h"
 #include "site/acting_as.h"
 #include "site/balancer.h"
@@ -18,15 +19,18 @@
 namespace pgdiode {
 namespace {
 
-constexpr const char* kHeading = "# pgdiode wrote this from the site file. Make changes there.\n";
 constexpr const char* kScript = "balancer/cancel.lua";
 
 Path FileOf(const SiteService& service) {
-  return Path(service.kind->name) /
-         (service.historian + (service.kind == &Kinds().balancer ? ".cfg" : ".toml"));
+  const std::string& stem = service.historian.empty() ? service.kind->name : service.historian;
+  return Path(service.kind->name) / (stem + (service.kind == &Kinds().balancer ? ".cfg" : ".toml"));
 }
 
-std::string NodeFile(const SiteService& service) { return kHeading + service.values.Toml(); }
+std::string NodeFile(const SiteService& service) {
+  std::string text;
+  for (const ConfigLine& line : service.Lines()) text += line.text + "\n";
+  return text;
+}
 
 // Turns "`file`, line N" at the start of an error into the place in the site file that gave that line.
 Error Relocated(Error error, const Path& file, const SiteService& service) {
@@ -35,15 +39,19 @@ Error Relocated(Error error, const Path& file, const SiteService& service) {
   if (error.message.starts_with(prefix))
     std::from_chars(error.message.data() + prefix.size(), error.message.data() + error.message.size(), line);
   if (error.message.starts_with(file.string())) error.message.erase(0, error.message.find(": ") + 2);
-  std::string key;
-  for (size_t number = 2; const auto& entry : service.values.given()) {
-    if (number++ == line) key = entry.first;
-  }
-  error.message = fmt::format("{}: for {}, {}", service.Where(key), service.Title(), error.message);
+  const std::vector<ConfigLine> lines = service.Lines();
+  const std::string& where = line > 0 && line <= lines.size() ? lines[line - 1].where : service.placed_at;
+  error.message = fmt::format("{}: for {}, {}", where, service.Title(), error.message);
   return error;
 }
 
 Result<> LoadNode(const SiteService& service, const Path& file) {
+  if (service.kind == &Kinds().hub) {
+    TRY(LoadHubConfig(file));
+    for (const std::string& name : service.key_files)
+      TRY(KeyFile::Read(service.values.File("key_dir") / name));
+    return {};
+  }
   const Keys keys = service.kind == &Kinds().receiver ? TRY(LoadReceiverConfig(file)).keys
                                                       : TRY(LoadMirrorConfig(file)).keys;
   if (keys.verifier.historian() == service.historian) return {};
@@ -103,9 +111,11 @@ SitePrograms ProgramsOf(const SitePlan& plan, const std::string& machine, const 
         programs["receivers"].niceness = -15;  // One that waits behind readers' queries loses packets.
         programs["receivers"].files[file] = NodeFile(service);
       } else if (service.kind == &Kinds().balancer) {
+        const std::string config = fmt::format("{}\n{}", kWrittenFileHeading,
+                                               BalancerConfig(historian, service, state_dir / kScript));
         programs[name] = {{service.values.Text("program"), "-db", "-f", state_dir / file},
-                          {{file, kHeading + BalancerConfig(historian, service, state_dir / kScript)},
-                           {kScript, std::string(CancelScript())}},
+                          {{file, config}, {kScript, std::string(CancelScript())}},
+                          config,
                           false};
       } else {
         programs[name] = {pgdiode("mirror", file), {{file, NodeFile(service)}}};
@@ -113,10 +123,14 @@ SitePrograms ProgramsOf(const SitePlan& plan, const std::string& machine, const 
     }
   }
   for (const SiteService& service : plan.shared) {
-    if (service.machine->name != machine || plan.ToFleet().members.empty()) continue;
-    SiteProgram& fleet =
-        programs["fleet"] = {pgdiode("fleet", "fleet/site.toml"), {{"fleet/site.toml", plan.text}}};
-    fleet.command.push_back("--listen=" + service.values.Text("listen"));
+    if (service.machine->name != machine) continue;
+    const Path file = FileOf(service);
+    if (service.kind == &Kinds().hub) {
+      programs["hub"] = {pgdiode("hub", file), {{file, NodeFile(service)}}, service.values.Toml()};
+    } else if (!plan.ToFleet().members.empty()) {
+      programs["fleet"] = {pgdiode("fleet", file), {{file, plan.text}}};
+      programs["fleet"].command.push_back("--listen=" + service.values.Text("listen"));
+    }
   }
   return programs;
 }
@@ -137,8 +151,7 @@ Result<std::set<Path>> WriteProgramFiles(const SitePrograms& programs, const Pat
 std::set<std::string> KeyFilesOf(const SitePlan& plan, const std::string& machine) {
   std::set<std::string> names;
   for (const SiteService* service : plan.Services()) {
-    if (service->machine->name == machine && !service->kind->key_role.empty())
-      names.insert(service->values.File("key_file").filename());
+    if (service->machine->name == machine) names.insert(service->key_files.begin(), service->key_files.end());
   }
   return names;
 }

@@ -13,7 +13,8 @@ struct SiteProgram {
 
   std::vector<std::string> command;
   std::map<Path, std::string> files;  // By their paths within the state directory.
-  bool reloads = true;                // It takes up changed files on SIGHUP. Otherwise it must be restarted.
+  std::string fixed;                  // What of those only a restart takes up.
+  bool reloads = true;                // It takes up the rest on SIGHUP.
   int niceness = 0;  // Below 0, it gets the processor ahead of the others, if RLIMIT_NICE allows that.
 
   bool operator==(const SiteProgram&) const = default;

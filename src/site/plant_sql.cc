@@ -5,8 +5,9 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
+#include "base/crypto/secret.h"
 #include "base/owned.h"
-#include "base/text/quote.h"
+#include "hub/node/people.h"
 #include "postgres/client/plant_checks.h"
 
 namespace pgdiode {
@@ -27,6 +28,16 @@ GRANT CONNECT ON DATABASE postgres TO pgdiode;
 -- These two let the sender carry the plant's settings.
 GRANT pg_read_all_settings, pg_stat_scan_tables TO pgdiode;
 GRANT EXECUTE ON FUNCTION pg_show_all_file_settings() TO pgdiode;
+)";
+
+// A role that exists stays as it is, since it may have rights that the corporate side is not meant to use.
+constexpr const char* kHubRole = R"(SET setup.role_name = {};
+DO $$ BEGIN
+  IF to_regrole(quote_ident(current_setting('setup.role_name'))) IS NULL THEN
+    EXECUTE format('CREATE ROLE %I LOGIN PASSWORD %L IN ROLE pgdiode_readers', current_setting('setup.role_name'),
+                   '{}');
+  END IF;
+END $$;
 )";
 
 constexpr const char* kSchemaGrants = R"(GRANT USAGE ON SCHEMA {0} TO pgdiode_readers;
@@ -68,32 +79,19 @@ std::string ConninfoValue(const std::string& value) {
   return "'" + boost::replace_all_copy(boost::replace_all_copy(value, "\\", "\\\\"), "'", "\\'") + "'";
 }
 
-Result<> CheckName(const std::string& name) {
-  if (!name.empty() && name.size() <= 63 &&
-      std::ranges::none_of(name, [](unsigned char c) { return c < ' '; }))
-    return {};
-  return Fail(Quoted(name) + " cannot be used as the name of a database or schema",
-              "it must have 1 to 63 bytes, and no control character");
-}
-
-Result<std::string> ScramVerifier(const std::string& password) {
-  // libpq wants a connection only for its error message. This string is malformed, so it reaches no server.
-  const Owned<PGconn, PQfinish> unused(PQconnectStart("none"));
-  const Owned<char, PQfreemem> verifier(
-      PQencryptPasswordConn(unused.get(), password.c_str(), kSenderRole, "scram-sha-256"));
-  if (!verifier) return Fail("cannot hash the sender's password");
-  return std::string(verifier.get());
-}
-
 Result<std::vector<DatabaseSql>> PlantSql(const PlantGrants& grants, std::optional<int> slot_limit_gb) {
   std::vector<DatabaseSql> steps = {
       {"postgres", {kSession, fmt::format(kRoles, TRY(ScramVerifier(grants.password)))}}};
+  for (const std::string& role : grants.hub_roles) {
+    TRY(CheckSqlName(role));
+    steps[0].queries.push_back(fmt::format(kHubRole, Identifier(role), TRY(ScramVerifier(RandomPassword()))));
+  }
   for (const std::string& database : grants.databases) {
-    TRY(CheckName(database));
+    TRY(CheckSqlName(database));
     std::string sql =
         fmt::format("GRANT CONNECT ON DATABASE {} TO pgdiode, pgdiode_readers;\n", Identifier(database));
     for (const std::string& schema : grants.schemas) {
-      TRY(CheckName(schema));
+      TRY(CheckSqlName(schema));
       sql += fmt::format(kSchemaGrants, Identifier(schema));
     }
     steps.push_back({database, {kSession, sql}});
@@ -132,6 +130,8 @@ Result<std::optional<int>> ChooseSlotLimit(const PlantGrants& grants, const std:
 }
 
 }  // namespace
+
+std::string RandomPassword() { return fmt::format("{:016x}{:016x}", RandomNumber(), RandomNumber()); }
 
 Result<std::string> PlantScript(const PlantGrants& grants) {
   std::string script = "\\set ON_ERROR_STOP on\n";

@@ -14,8 +14,11 @@ struct PlantGrants {
   std::string password;                // For the sender's role, if that is new.
   std::vector<std::string> databases;  // Readers may read these schemas in each of these.
   std::vector<std::string> schemas;
-  std::optional<int> slot_limit_gb;  // Unset: 50 GB, if there is no limit and no slot that it could harm.
+  std::vector<std::string> hub_roles;  // Readers whose passwords nobody knows, for a hub to read as.
+  std::optional<int> slot_limit_gb;    // Unset: 50 GB, if there is no limit and no slot that it could harm.
 };
+
+std::string RandomPassword();
 
 // As a script for psql. It holds the password's hash, and not the password.
 Result<std::string> PlantScript(const PlantGrants& grants);

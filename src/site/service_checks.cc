@@ -68,8 +68,11 @@ Result<> CheckServices(const SitePlan& plan) {
       }
     }
     if (service->kind->key_role.empty()) continue;
-    const Path data_dir = (service->values.File("data_dir") / "").lexically_normal();
-    TRY(claims.Add(*service, "data_dir", machine, "the directory " + data_dir.string()));
+    for (const char* key : {"data_dir", "past.directory"}) {
+      if (!service->values.given().contains(key) || service->values.Text(key).empty()) continue;
+      const Path directory = (service->values.File(key) / "").lexically_normal();
+      TRY(claims.Add(*service, key, machine, "the directory " + directory.string()));
+    }
     if (service->kind->key_role == "mirror") TRY(CheckMirrorName(*service, claims));
   }
   return {};

@@ -2,6 +2,14 @@
 
 namespace pgdiode {
 
+std::vector<ConfigLine> SiteService::Lines() const {
+  std::vector<ConfigLine> lines = {{kWrittenFileHeading, placed_at}};
+  for (const auto& entry : values.given())
+    lines.push_back({values.TomlLine(entry.first), Where(entry.first)});
+  lines.insert(lines.end(), tables.begin(), tables.end());
+  return lines;
+}
+
 std::string SiteService::Title() const {
   return fmt::format("the {}{} on {}", kind->name, historian.empty() ? "" : " of \"" + historian + '"',
                      machine->name);

@@ -7,6 +7,9 @@
 
 namespace pgdiode {
 
+inline constexpr const char* kWrittenFileHeading =
+    "# pgdiode wrote this from the site file. Make changes there.";
+
 inline bool IsWildcard(const Endpoint& address) { return address.host == "0.0.0.0" || address.host == "::"; }
 
 struct SiteMachine {
@@ -17,6 +20,12 @@ struct SiteMachine {
   std::vector<std::string> remote_shell;
 };
 
+// A line of a node's own file, and the place in the site file that answers for it.
+struct ConfigLine {
+  std::string text;
+  std::string where;
+};
+
 struct SiteService {
   const ServiceKind* kind;
   std::string historian;  // Empty if it serves all.
@@ -24,7 +33,10 @@ struct SiteService {
   ConfigValues values;
   std::string placed_at;                        // "FILE, line N" of its historian, or else of its table.
   std::map<std::string, std::string> given_at;  // The same for each value that the site file gives.
+  std::vector<ConfigLine> tables;               // What follows `values` in a hub's file.
+  std::vector<std::string> key_files;           // Their names in key_dir.
 
+  std::vector<ConfigLine> Lines() const;
   // Such as: the mirror of "north" on corp-a.
   std::string Title() const;
   // The place in the site file that answers for a value.
@@ -36,6 +48,7 @@ struct SiteService {
 struct SiteHistorian {
   std::string name;
   int number = 0;
+  std::string database;
   std::vector<SiteService> services;  // By kind, and then by the machine's name.
 
   std::vector<const SiteService*> Of(const ServiceKind& kind) const;
@@ -54,6 +67,7 @@ struct SitePlan {
   Path path;
   std::string text;
   Path key_dir;
+  bool has_people = false;  // So the file may hold hashes of passwords.
   std::map<std::string, std::shared_ptr<const SiteMachine>> machines;
   std::vector<SiteHistorian> historians;  // By name, so that their order in the file changes nothing.
   std::vector<SiteService> shared;        // Those that serve all historians.

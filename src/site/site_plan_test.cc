@@ -79,6 +79,37 @@ TEST(SitePlanTest, TheNarrowerTableWinsAndAnAuditMirrorStartsFromALiveOne) {
   EXPECT_EQ(settings(Kinds().audit_mirror, 0), "1 3 few 26007 ");
 }
 
+TEST(SitePlanTest, ADirectoryForAllHistoriansHoldsOneForEach) {
+  const SitePlan plan =
+      Parse("mirror.on.b.data_dir = '/own'\n[machine.a.mirror]\ndata_dir = '/fast'\npast.directory = '/big'")
+          .value();
+  EXPECT_EQ(ValuesOf(plan, Kinds().mirror, 0).Text("data_dir"), "/fast/h1.mirror");
+  EXPECT_EQ(ValuesOf(plan, Kinds().mirror, 0).Text("past.directory"), "/big/h1.mirror");
+  EXPECT_EQ(ValuesOf(plan, Kinds().mirror, 1).Text("data_dir"), "/own");
+}
+
+TEST(SitePlanTest, AHubHasTheHistoriansThatRunAndEachMirrorAdmitsOnlyItsOwnRoles) {
+  const SitePlan plan = Parse(R"(database = "plant"
+      [historian.h2]
+      number = 8
+      retired = true
+      [hub]
+      machines = "c"
+      mapping = [{role = "secret", historians = ["h2"]}, {role = "all"}])")
+                            .value();
+  EXPECT_THAT(ValuesOf(plan, Kinds().audit_mirror, 0).Words("hub.roles"), ElementsAre("all"));
+  EXPECT_THAT(KeyFilesOf(plan, "c"), ElementsAre("h1.hub.key", "h1.mirror.key"));
+  EXPECT_THAT(ProgramsOf(plan, "c", "/state").at("hub").files.at("hub/hub.toml"), testing::EndsWith(R"(
+[[historian]]
+audit_mirrors = ["[fd00::3]:26007"]
+database = "plant"
+mirrors = ["10.1.0.1:23007", "b.example.com:23007"]
+name = "h1"
+[[mapping]]
+role = "all"
+)"));
+}
+
 TEST(SitePlanTest, AMistakeIsNamedWithItsLine) {
   for (
       const auto& [more, problem] : std::map<std::string, std::string>{
@@ -88,6 +119,9 @@ TEST(SitePlanTest, AMistakeIsNamedWithItsLine) {
           {"[miror]\nmachines = []",
            "21: \"miror.machines\" is not a key of this file. Hint: at its top it takes"},
           {"[machine.a.mirror]\nmachines = []", "21: \"machine.a.mirror.machines\" is not a key"},
+          {"[[hub.mapping]]", "20: [hub.mapping[0]] needs role"},
+          {"[[hub.person]]\nname = 'a'\nlogn = 'ldap'", "22: \"hub.person[0].logn\" is not a key"},
+          {"[[hub.mapping]]\nrole = 'r'\nhistorians = ['h9']", "22: hub.mapping[0].historians lists \"h9\""},
           {"[historian.h2]", "20: [historian.h2] needs number"},
           {"[historian.h2]\nnumber = 7", "21: historian.h2.number is that of \"h1\" too"},
           {"[historian.'../x']\nnumber = 8", "20: \"../x\" cannot be a name in [historian]"},
@@ -96,7 +130,7 @@ TEST(SitePlanTest, AMistakeIsNamedWithItsLine) {
           {"mirror.machines = ['a', 'a']", "20: historian.h1.mirror.machines lists \"a\" twice"},
           {"mirror.on.c.name = 'x'", "20: [historian.h1.mirror.on.c] is for a machine that runs no mirror"},
           {"receiver.machines = []", "18: [historian.h1] has no receiver"},
-          {"mirror.role = 'audit'", "20: historian.h1.mirror.role cannot be set in a site file"},
+          {"mirror.role = 'audit'", "20: historian.h1.mirror.role cannot be set here"},
           {"mirror.max_clock_skew_s = 0",
            "20: historian.h1.mirror.max_clock_skew_s must be a number from 1 to 60"},
           {"mirror.name = 'x'",

@@ -6,13 +6,13 @@
 
 #include "base/text/quote.h"
 #include "site/service_checks.h"
-#include "site/site_plan.h"
+#include "site/site_hub.h"
 
 namespace pgdiode {
 namespace {
 
 // With another historian's keys or the other role, a mirror would give readers what they did not ask for.
-constexpr std::array kFixedKeys = {"key_file", "role"};
+constexpr std::array kFixedKeys = {"key_dir", "key_file", "role"};
 
 // One table of a kind's settings.
 struct Layer {
@@ -45,6 +45,10 @@ void Derive(SiteService& service, const std::string& key, ConfigValues::Value va
   if (!service.values.Has(key)) service.values.Set(key, std::move(value));
 }
 
+std::string OwnDirectory(const Path& parent, const SiteService& service) {
+  return parent / fmt::format("{}.{}", service.historian, service.kind->name);
+}
+
 // The channel addresses of a historian's nodes of one role, but for `self`.
 std::vector<std::string> Channels(const SiteHistorian& historian, const std::string& role,
                                   const SiteService& self) {
@@ -60,7 +64,8 @@ std::vector<std::string> Channels(const SiteHistorian& historian, const std::str
 Layer ForAuditMirrors(const Layer& live) {
   Layer shared{live.table, ConfigValues(Kinds().audit_mirror.settings)};
   for (const auto& [key, value] : live.values.given()) {
-    if (key != "name" && key != "data_dir" && !key.ends_with("listen") && !key.starts_with("archive."))
+    if (key != "name" && key != "data_dir" && !key.ends_with("listen") && !key.starts_with("archive.") &&
+        !key.starts_with("past."))
       shared.values.Set(key, value);
   }
   return shared;
@@ -76,11 +81,12 @@ Layers ForAuditMirrors(const Layers& live) {
 
 class SiteReader {
  public:
-  SiteReader(TomlFile& file, SitePlan& plan) : file_(file), plan_(plan) {}
+  SiteReader(TomlFile& file, SitePlan& plan) : file_(file), plan_(plan), hub_tables_(file) {}
 
   void Read() {
     const ConfigValues top = ConfigValues::Read(file_, SiteSettingList());
     plan_.key_dir = top.File("key_dir");
+    plan_.has_people = file_.CountTables("hub.person") > 0;
     data_dir_ = top.File("data_dir");
     for (const char* key : {"key_dir", "data_dir"}) {
       if (top.Text(key).empty()) file_.Complain(key, "must not be empty");
@@ -96,6 +102,7 @@ class SiteReader {
       file_.Complain("fleet.machines", fmt::format("asks for a page of more than {} nodes", Fleet::kMaxNodes),
                      "split the site, or do without the page");
     }
+    PlaceHubs();
   }
 
  private:
@@ -106,7 +113,7 @@ class SiteReader {
 
   void ReadMachine(const std::string& name) {
     const std::string prefix = "machine." + name + ".";
-    const ConfigValues values = ReadTable(MachineSettingList(), "machine." + name, "address");
+    const ConfigValues values = ConfigValues::ReadTable(file_, MachineSettingList(), "machine." + name);
     SiteMachine machine{name, values.Text("address"), values.Text("listen"), !values.Flag("no_fibre"),
                         values.Words("remote_shell")};
     if (!values.Has("listen")) machine.listen = IsIpAddress(machine.address) ? machine.address : "0.0.0.0";
@@ -118,21 +125,14 @@ class SiteReader {
     plan_.machines[name] = std::make_shared<SiteMachine>(std::move(machine));
   }
 
-  // A key that is missing has no line, so the table's is given.
-  ConfigValues ReadTable(const SettingList& settings, const std::string& table, const std::string& required) {
-    if (std::ranges::count(file_.Names(table), required) == 0)
-      file_.ComplainOfTable(table, "needs " + required);
-    return ConfigValues::Read(file_, settings, table + ".");
-  }
-
   // Nothing if the table is missing or empty.
   std::optional<Layer> ReadLayer(const ServiceKind& kind, const std::string& table) {
     const std::vector<std::string> names = file_.Names(table);
     if (names.empty()) return std::nullopt;
     for (const char* key : kFixedKeys) {
       if (std::ranges::count(names, key) > 0) {
-        file_.Complain(fmt::format("{}.{}", table, key), "cannot be set in a site file",
-                       "key files are in key_dir, and audit mirrors are under [audit_mirror]");
+        file_.Complain(fmt::format("{}.{}", table, key), "cannot be set here",
+                       "key_dir at the file's top has the keys, and audit mirrors are under [audit_mirror]");
       }
     }
     Layer layer{table, ConfigValues::ReadPart(file_, kind.settings, table + ".")};
@@ -188,7 +188,10 @@ class SiteReader {
 
   void Apply(const Layer& layer, SiteService& service) const {
     for (const auto& [key, value] : layer.values.given()) {
-      service.values.Set(key, value);
+      // A directory that is given for all historians holds one for each.
+      const bool shared = !service.historian.empty() && !layer.table.starts_with("historian.") &&
+                          (key == "data_dir" || key == "past.directory") && !layer.values.Text(key).empty();
+      service.values.Set(key, shared ? OwnDirectory(layer.values.File(key), service) : value);
       service.given_at[key] = file_.Where(fmt::format("{}.{}", layer.table, key));
     }
   }
@@ -215,11 +218,24 @@ class SiteReader {
     }
   }
 
+  // A hub waits for its first historian.
+  void PlaceHubs() {
+    std::vector<SiteService> hubs;
+    Place(kinds_.hub, {&site_layers_[&kinds_.hub]}, {}, hubs);
+    for (SiteService& hub : hubs) {
+      Derive(hub, "name", "hub-" + hub.machine->name);
+      Derive(hub, "key_dir", plan_.key_dir.string());
+      Derive(hub, "data_dir", (data_dir_ / "hub").string());
+      hub_tables_.AddTo(hub, plan_.historians);
+      if (!hub.key_files.empty()) plan_.shared.push_back(std::move(hub));
+    }
+  }
+
   SiteHistorian ReadHistorian(const std::string& name) {
     const std::string table = "historian." + name;
     if (name.size() > 63) file_.ComplainOfTable(table, "has a name of more than 63 characters");
-    const ConfigValues values = ReadTable(HistorianSettingList(), table, "number");
-    SiteHistorian historian{name, static_cast<int>(values.Whole("number"))};
+    const ConfigValues values = ConfigValues::ReadTable(file_, HistorianSettingList(), table);
+    SiteHistorian historian{name, static_cast<int>(values.Whole("number")), values.Text("database")};
     if (const auto [first, added] = historian_by_number_.emplace(historian.number, name); !added) {
       file_.Complain(table + ".number", fmt::format("is that of \"{}\" too", first->second),
                      "give the new historian a number of its own");
@@ -256,9 +272,9 @@ class SiteReader {
       service.values.Unset("strict_listen");
       return;
     }
-    Derive(service, "key_file",
-           (plan_.key_dir / fmt::format("{}.{}.key", historian.name, kind->key_role)).string());
-    Derive(service, "data_dir", (data_dir_ / fmt::format("{}.{}", historian.name, kind->name)).string());
+    service.key_files = {fmt::format("{}.{}.key", historian.name, kind->key_role)};
+    Derive(service, "key_file", (plan_.key_dir / service.key_files[0]).string());
+    Derive(service, "data_dir", OwnDirectory(data_dir_, service));
     if (kind == &kinds_.receiver) {
       if (service.machine->has_fibre) Derive(service, "link.listen", "0.0.0.0:6181");
       Derive(service, "channel.peers", Channels(historian, "receiver", service));
@@ -268,6 +284,8 @@ class SiteReader {
     Derive(service, "name",
            fmt::format("{}-{}{}", historian.name, audit ? "audit-" : "", service.machine->name));
     Derive(service, "role", audit ? "audit" : "live");
+    if (auto roles = hub_tables_.RolesAt(historian.name); !roles.empty())
+      Derive(service, "hub.roles", std::move(roles));
     Derive(service, "channel.receivers", Channels(historian, "receiver", service));
     Derive(service, "channel.siblings", Channels(historian, "mirror", service));
   }
@@ -275,6 +293,7 @@ class SiteReader {
   const ServiceKinds& kinds_ = Kinds();
   TomlFile& file_;
   SitePlan& plan_;
+  const SiteHubTables hub_tables_;
   Path data_dir_;
   std::map<const ServiceKind*, Layers> site_layers_;
   Layers inherited_by_audits_;

@@ -24,16 +24,22 @@ class MachineService {
     const auto last_good = RealDisk().ReadFile(options_.state_dir / kLastGood);
     if (loaded || !last_good) return loaded;
     spdlog::error("{}. The last good site file stays in force", loaded.error().Text());
-    return Adopt(TRY(SitePlan::Parse(*last_good, options_.file)));
+    // Its services are not tried, so that one which has lost a key or a program keeps no other from starting.
+    const SitePlan plan = TRY(SitePlan::Parse(*last_good, options_.file));
+    return Adopt(plan, TRY(ThisMachine(plan, options_.machine)));
   }
 
-  Result<> Reload() { return Adopt(TRY(SitePlan::Load(options_.file))); }
+  Result<> Reload() {
+    const SitePlan plan = TRY(SitePlan::Load(options_.file));
+    const std::string machine = TRY(ThisMachine(plan, options_.machine));
+    TRY(TryServices(plan, machine, options_.state_dir));
+    return Adopt(plan, machine);
+  }
+
   void Tend() { children_.Tend(Now()); }
 
  private:
-  Result<> Adopt(const SitePlan& plan) {
-    const std::string machine = TRY(ThisMachine(plan, options_.machine));
-    TRY(TryServices(plan, machine, options_.state_dir));
+  Result<> Adopt(const SitePlan& plan, const std::string& machine) {
     const SitePrograms programs = ProgramsOf(plan, machine, options_.state_dir);
     TRY(WriteFiles(programs));
     TRY(WriteConfigFile(options_.state_dir / kLastGood, plan.text));

@@ -1,5 +1,6 @@
 #include "site/site_settings.h"
 
+#include "hub/node/hub_settings.h"
 #include "ops/node/node_settings.h"
 
 namespace pgdiode {
@@ -33,6 +34,7 @@ const SettingList& HistorianSettingList() {
   static const SettingList settings = {
       {"number", setting::Whole{1, 1000}, Required{},
        "Its own number, which gives its [ports](#ports). Never change it"},
+      {"database", Text{}, "historian", "The plant's database that [a hub](#a-hub) shows"},
       {"retired", setting::Flag{}, Unset{"`false`"},
        "Nothing runs for it, and no other historian gets its ports"},
   };
@@ -75,6 +77,7 @@ const ServiceKinds& Kinds() {
        {{"postgres.listen", 26000}, {"channel.listen", 27000}, {"status_listen", 28000}},
        "mirror"},
       {"balancer", balancer, {{"ordinary_listen", 20000}, {"strict_listen", 21000}, {"audit_listen", 22000}}},
+      {"hub", HubSettingList(), {{"postgres.listen", 5440}, {"status_listen", 6193}}, "hub"},
       {"fleet", fleet, {{"listen", 6170}}},
   };
   return kinds;

@@ -16,15 +16,15 @@ struct ServiceKind {
   // The keys on which it listens by TCP. Its port is this one plus its historian's number, if it has a
   // historian.
   std::vector<std::pair<std::string, int>> ports;
-  std::string key_role;  // It needs the key file HISTORIAN.ROLE.key, unless this is empty.
+  std::string key_role;  // A node's key files are named HISTORIAN.ROLE.key. Empty if it is no node.
 };
 
 struct ServiceKinds {
   ServiceKind receiver, mirror, audit_mirror, balancer;  // One for each historian.
-  ServiceKind fleet;                                     // One for all.
+  ServiceKind hub, fleet;                                // One for all.
 
   std::vector<const ServiceKind*> All() const {
-    return {&receiver, &mirror, &audit_mirror, &balancer, &fleet};
+    return {&receiver, &mirror, &audit_mirror, &balancer, &hub, &fleet};
   }
 };
 const ServiceKinds& Kinds();

@@ -8,6 +8,7 @@
 #include "base/text/printable.h"
 #include "ops/commission/check.h"
 #include "ops/keys/key_changes.h"
+#include "ops/node/data_dir.h"
 #include "ops/node/node_settings.h"
 #include "postgres/client/plant_checks.h"
 #include "postgres/client/plant_survey.h"
@@ -72,6 +73,7 @@ class Preparation {
 
   Result<> Run() {
     TRY(Configure());
+    if (substation_.start) TRY(CheckOthersService());
     substation_.grants.password = TRY(KeepPassword());
     if (substation_.sql == Substation::Sql::kPrint) {
       fmt::print("-- Run this in psql as a superuser. Then repeat the command with --sql=skip.\n{}",
@@ -121,6 +123,22 @@ class Preparation {
     return {};
   }
 
+  // A second process would take the whole fibre's rate again.
+  Result<> CheckOthersService() const {
+    const auto runs = [](const Path& path) {
+      Result<TomlFile> file = TomlFile::Load(path);
+      return file && DataDirInUse(file->FilePath("data_dir"));
+    };
+    const auto running = std::ranges::find_if(others_, runs);
+    if (running == others_.end() ||
+        TRY(RunCommand({"systemctl", "is-active", "--quiet", "pgdiode-send"})) == 0)
+      return {};
+    return Fail(
+        fmt::format("the sender of {} runs outside the service pgdiode-send, which is to run them all",
+                    running->string()),
+        "stop and disable its own service first. Nothing was changed");
+  }
+
   // The one that it has already, or else the first port after those of the other senders.
   Endpoint StatusAddress() const {
     const auto address_in = [](const Path& path) {
@@ -138,8 +156,7 @@ class Preparation {
     const ActingAs owner = ActingAs::OwnerOf(key_dir_);
     const std::string prefix = fmt::format("*:*:*:{}:", kSenderRole);
     if (!RealDisk().Exists(passfile_))
-      TRY(RealDisk().ReplaceFile(passfile_,
-                                 fmt::format("{}{:016x}{:016x}\n", prefix, RandomNumber(), RandomNumber())));
+      TRY(RealDisk().ReplaceFile(passfile_, prefix + RandomPassword() + "\n"));
     const std::string line = TRY(RealDisk().ReadFile(passfile_));
     if (!line.starts_with(prefix))
       return Fail(fmt::format("{} does not begin with {}", passfile_.string(), prefix));
@@ -174,7 +191,8 @@ class Preparation {
     const Path path = substation_.out / enrolment_.UsualName();
     TRY(enrolment_.Write(path));
     TRY(RealDisk().ReplaceFile(
-        path, fmt::format("{}\n# {}\n", TRY(RealDisk().ReadFile(path)), fmt::join(needs_, "\n# "))));
+        path, fmt::format("{}\n# {}{}\n# {}\n", TRY(RealDisk().ReadFile(path)), kDatabasePrefix,
+                          Printable(substation_.grants.databases.at(0)), fmt::join(needs_, "\n# "))));
     fmt::print("Historian \"{}\" has the fingerprint {}.\n{}\n", enrolment_.historian,
                enrolment_.plant.back().Fingerprint(), fmt::join(needs_, "\n"));
     fmt::print("Wrote {}, which is secret. Carry it across, and give it to `pgdiode site add`.\n",

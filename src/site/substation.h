@@ -8,6 +8,8 @@ namespace pgdiode {
 
 // It begins each line that says what mirrors need. The enrolment carries those lines as comments.
 inline constexpr const char* kNeedsPrefix = "Its mirrors need ";
+// Another comment there names the first database that readers may enter.
+inline constexpr const char* kDatabasePrefix = "Its database: ";
 
 struct Substation {
   enum class Sql { kApply, kPrint /* And do no more. */, kSkip };

@@ -124,6 +124,15 @@ ConfigValues ConfigValues::Read(TomlFile& file, const SettingList& settings, con
   return ReadValues(file, settings, prefix, true);
 }
 
+ConfigValues ConfigValues::ReadTable(TomlFile& file, const SettingList& settings, const std::string& table) {
+  file.Names(table);  // It complains of anything but a table.
+  for (const SettingSpec& spec : settings) {
+    if (std::holds_alternative<setting::Required>(spec.fallback) && !file.Has(table + "." + spec.key))
+      file.ComplainOfTable(table, "needs " + spec.key);
+  }
+  return Read(file, settings, table + ".");
+}
+
 ConfigValues ConfigValues::ReadPart(TomlFile& file, const SettingList& settings, const std::string& prefix) {
   return ReadValues(file, settings, prefix, false);
 }
@@ -172,8 +181,12 @@ void ConfigValues::Set(const std::string& key, Value value) {
 
 std::string ConfigValues::Toml() const {
   std::string text;
-  for (const auto& [key, value] : given_) text += fmt::format("{} = {}\n", key, std::visit(Writer(), value));
+  for (const auto& entry : given_) text += TomlLine(entry.first) + "\n";
   return text;
+}
+
+std::string ConfigValues::TomlLine(const std::string& key) const {
+  return fmt::format("{} = {}", key, std::visit(Writer(), given_.at(key)));
 }
 
 }  // namespace pgdiode

@@ -36,7 +36,9 @@ class ConfigValues {
   explicit ConfigValues(const SettingList& settings) : settings_(&settings) {}
   // Reads and checks each key after `prefix`, such as "link2.". Problems are noted in `file`.
   static ConfigValues Read(TomlFile& file, const SettingList& settings, const std::string& prefix = "");
-  // The same for one of several tables that are to be merged, so no key is required.
+  // The same for the keys under [table]. A key that is missing is reported at the table's line.
+  static ConfigValues ReadTable(TomlFile& file, const SettingList& settings, const std::string& table);
+  // As Read(), for one of several tables that are to be merged, so no key is required.
   static ConfigValues ReadPart(TomlFile& file, const SettingList& settings, const std::string& prefix);
 
   bool Has(const std::string& key) const;
@@ -55,8 +57,9 @@ class ConfigValues {
   // Replaces the value, except that a table keeps its other entries.
   void Set(const std::string& key, Value value);
   void Unset(const std::string& key) { given_.erase(key); }
-  // A file that reads as these values, with one line for each entry of given(), in that order.
+  // A file that reads as these values, and its line for one key that was given.
   std::string Toml() const;
+  std::string TomlLine(const std::string& key) const;
 
  private:
   const SettingSpec& Spec(const std::string& key) const;

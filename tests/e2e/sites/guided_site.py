@@ -1,5 +1,6 @@
 """A site that is set up by the commands of docs/setup.md and docs/add-a-substation.md."""
 
+import contextlib
 import json
 import re
 import shlex
@@ -27,6 +28,28 @@ def get(url):
         return json.load(answer)
 
 
+def session(where):
+    def attempt():
+        with contextlib.suppress(psycopg.OperationalError):
+            return psycopg.connect(where, user="alice", dbname="historian", autocommit=True)
+
+    return wait_for(attempt, f"a session at {where}", 180, interval=0.2)
+
+
+def wait_for_hub(hub, substations):
+    """Until that session reads just these. A mirror that is not live for a moment fails the query."""
+
+    def reads_them():
+        try:
+            found = hub.execute("SELECT historian, count(*) FROM readings GROUP BY 1").fetchall()
+        except psycopg.Error:
+            assert not hub.closed
+            return False
+        return {name for name, rows in found if rows >= 100000} == {each.name for each in substations}
+
+    wait_for(reads_them, "the hub to read every historian", 180, interval=0.2)
+
+
 class Substation:
     """A primary on the plant's machine, which knows nothing of pgdiode yet."""
 
@@ -48,18 +71,10 @@ class Substation:
 
     def connect(self):
         """Opens a session on the primary, and one through the balancer. Neither is ever opened again."""
-
-        def reader():
-            try:
-                where = f"host=10.1.0.11 port={20000 + self.number} dbname=historian"
-                return psycopg.connect(where, user="alice", password="alice-password", autocommit=True)
-            except psycopg.OperationalError:
-                return None
-
         self.writer = psycopg.connect(
             f"host=10.9.0.1 port={self.port} user=collector dbname=historian", autocommit=True
         )
-        self.reader = wait_for(reader, f"the balancer of {self.name}", 180, interval=0.2)
+        self.reader = session(f"host=10.1.0.11 port={20000 + self.number} password=alice-password")
         self._marks = 0
 
     def lag(self):
@@ -85,13 +100,22 @@ class GuidedSite:
         self.plant.run("rm -rf /etc/postgresql/15 /var/lib/postgresql/15")
         for language, text in code_blocks("setup.md"):
             if language == "toml":
-                self.home.write(SITE_FILE, text.replace("shared_buffers_mb = 1024", "shared_buffers_mb = 16"))
-                self.commands += 1
+                self._describe(text.replace("shared_buffers_mb = 1024", "shared_buffers_mb = 16"))
             else:
                 self.follow(text)
         self.prepare, self.add, self.person, self.trial = (
             text for _, text in code_blocks("add-a-substation.md")
         )
+
+    def _describe(self, text):
+        """With the manual's vaults and hub."""
+        more = "".join(block for _, block in code_blocks("site-file.md") if "[historian." not in block)
+        password = self.home.run("pgdiode password <<< hub-password")
+        self.home.write(SITE_FILE, text + re.sub("(?m)^password = .*", password, more))
+        self.commands += 2
+
+    def hub_session(self):
+        return session("host=10.1.0.12 port=5440 password=hub-password")
 
     def follow(self, block):
         """Runs a block where its first line says, and returns the last output."""
@@ -111,7 +135,7 @@ class GuidedSite:
             options += f" --primary port={substation.port}"
         # Repair uses whatever the link has to spare, which costs processor time.
         block = self.prepare.replace("north", substation.name).replace("--rate-mbit 800", "--rate-mbit 100")
-        return f"{block.rstrip()} {options}"
+        return f"{block.rstrip()} --hub-role engineering {options}"
 
     def join(self, substation, options=""):
         """The one command on each side. Returns what the two printed."""

@@ -54,6 +54,7 @@ start() {
 }
 case "${*:1:$#-1}" in
   enable) ;;
+  "is-active --quiet") running ;;
   start | "enable --now") running || start ;;
   reload) as_service ExecReload ;;
   reload-or-restart) if running; then as_service ExecReload; else start; fi ;;

@@ -8,7 +8,7 @@ import time
 
 import psycopg
 import pytest
-from guided_site import SITE_FILE, GuidedSite
+from guided_site import SITE_FILE, GuidedSite, wait_for_hub
 from machine import package_media
 from site_machines import site_machines
 from story import PROMISED
@@ -38,6 +38,9 @@ def join_with_printed_sql(site, substation):
     assert "no sender was set up" in refusal(site.plant, site.prepare_block(substation, "--sql=skip"))
     assert site.plant.run("ls -A /etc/pgdiode/sender") == "north.toml"
     substation.sql(script)
+    site.plant.run("mv /run/pgdiode-send.pid /run/pgdiode-send@north.pid")
+    assert "runs outside the service" in refusal(site.plant, site.prepare_block(substation, "--sql=skip"))
+    site.plant.run("mv /run/pgdiode-send@north.pid /run/pgdiode-send.pid")
     site.join(substation, "--sql=skip")
 
 
@@ -76,7 +79,7 @@ def test_substations_come_and_go_and_the_first_never_notices(site):
     assert re.search("fingerprint [0-9a-f ]{35}", on_the_plant)[0] in at_home
     assert "Its mirrors need PostgreSQL 15" in at_home and "10.1.0.11:22001" in at_home
     assert site.home.run("ls -A /media/usb") == ""
-    assert site.machines["corp-b"].run("ls /etc/pgdiode/keys").split() == [
+    assert site.machines["corp-c"].run("ls /etc/pgdiode/keys").split() == [
         "north.mirror.key",
         "north.receiver.key",
     ]
@@ -84,12 +87,17 @@ def test_substations_come_and_go_and_the_first_never_notices(site):
     site.wait_until_live(north)
     north.connect()
     north.lag()
+    hub = site.hub_session()
+    assert site.machines["corp-c"].run(f"stat -c %a:%G {SITE_FILE}") == "640:pgdiode"
 
     second = site.new_substation()
     join_with_printed_sql(site, second)
     site.wait_until_live(second)
     second.connect()
     second.lag()
+    wait_for_hub(hub, [north, second])
+    vaults = "ls /var/lib/pgdiode/vaults/{north,site2}.mirror/*"
+    wait_for(lambda: site.machines["corp-c"].attempt(vaults).returncode == 0, "both vaults", 180, 0.5)
 
     site.edit("number = 2", "number = 2\nretired = true")
     site.home.run("pgdiode site apply")
@@ -100,6 +108,7 @@ def test_substations_come_and_go_and_the_first_never_notices(site):
     rotate_keys(site)
     make_mistakes(site)
     north.lag()
+    wait_for_hub(hub, [north])
     assert site.starts("north") == ONE_START_EACH
 
     # corp-c still has the file with a mistake, and starts from the last good one.
@@ -117,6 +126,8 @@ def test_fourteen_historians_take_45_commands_and_a_fifteenth_disturbs_none(site
     for substation in first:
         site.wait_until_live(substation)
         substation.connect()
+    hub = site.hub_session()
+    wait_for_hub(hub, first)
     fifteenth = site.new_substation()
     lags, done = [], threading.Event()
 
@@ -143,5 +154,6 @@ def test_fourteen_historians_take_45_commands_and_a_fifteenth_disturbs_none(site
         print(f"FIGURE {name}: {len(chosen)} commits, median {median * 1000:.0f} ms, p99 {p99 * 1000:.0f} ms")
         assert p99 < PROMISED
     print(f"FIGURE {commands} commands, and {ended - began:.0f} s until the fifteenth was live")
+    wait_for_hub(hub, site.substations)
     assert commands <= 45
     assert [site.starts(substation.name) for substation in first] == [ONE_START_EACH] * 14

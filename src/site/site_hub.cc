@@ -1,0 +1,92 @@
+#include "site/site_hub.h"
+
+#include <set>
+
+#include "base/text/quote.h"
+#include "hub/node/hub_settings.h"
+
+namespace pgdiode {
+namespace {
+
+std::vector<std::string> ReaderAddresses(const std::vector<const SiteService*>& mirrors) {
+  std::vector<std::string> addresses;
+  addresses.reserve(mirrors.size());
+  for (const SiteService* mirror : mirrors) addresses.push_back(mirror->Reached("postgres.listen").Text());
+  return addresses;
+}
+
+}  // namespace
+
+SiteHubTables::SiteHubTables(TomlFile& file) : file_(file) {
+  const auto read = [&](const std::string& heading, const std::string& key, const SettingList& settings) {
+    return Table{heading, key, ConfigValues::ReadTable(file, settings, key)};
+  };
+  const auto read_each = [&](const char* name, const SettingList& settings, std::vector<Table>& tables) {
+    for (size_t i = 0, count = file.CountTables(fmt::format("hub.{}", name)); i < count; ++i)
+      tables.push_back(read(fmt::format("[[{}]]", name), fmt::format("hub.{}[{}]", name, i), settings));
+  };
+  const auto read_if_given = [&](const char* name, const SettingList& settings) {
+    const std::string key = fmt::format("hub.{}", name);
+    if (!file.Names(key).empty()) others_.push_back(read(fmt::format("[{}]", name), key, settings));
+  };
+  read_each("mapping", MappingSettingList(), mappings_);
+  read_each("person", PersonSettingList(), others_);
+  read_each("group", GroupSettingList(), others_);
+  read_if_given("ldap", LdapSettingList());
+  read_if_given("kerberos", KerberosSettingList());
+  read_if_given("client_certificates", ClientCertificateSettingList());
+
+  const std::vector<std::string> historians = file.Names("historian");
+  for (const Table& mapping : mappings_) {
+    for (const std::string& name : mapping.values.Words("historians")) {
+      if (!std::ranges::binary_search(historians, name))
+        file.Complain(mapping.key + ".historians", "lists " + Quoted(name) + ", which is not a historian");
+    }
+  }
+}
+
+std::vector<std::string> SiteHubTables::RolesAt(const std::string& historian) const {
+  std::set<std::string> roles;
+  for (const Table& mapping : mappings_) {
+    if (!mapping.values.Has("historians") ||
+        std::ranges::count(mapping.values.Words("historians"), historian) > 0)
+      roles.insert(mapping.values.Text("role"));
+  }
+  return {roles.begin(), roles.end()};
+}
+
+void SiteHubTables::AddTo(SiteService& hub, const std::vector<SiteHistorian>& historians) const {
+  if (mappings_.empty())
+    file_.ComplainOfTable("hub", "needs a [[hub.mapping]]", "name the plants' role that people read as");
+  std::set<std::string> served;
+  for (const SiteHistorian& historian : historians) {
+    const std::vector<const SiteService*> live = historian.Of(Kinds().mirror);
+    if (live.empty() || RolesAt(historian.name).empty()) continue;
+    Table table{"[[historian]]", "historian." + historian.name, ConfigValues(HubHistorianSettingList())};
+    table.values.Set("name", historian.name);
+    table.values.Set("database", historian.database);
+    table.values.Set("mirrors", ReaderAddresses(live));
+    table.values.Set("audit_mirrors", ReaderAddresses(historian.Of(Kinds().audit_mirror)));
+    Append(table, hub);
+    served.insert(historian.name);
+    hub.key_files.push_back(historian.name + ".hub.key");
+  }
+  for (Table mapping : mappings_) {
+    if (mapping.values.Has("historians")) {
+      std::vector<std::string> names = mapping.values.Words("historians");
+      std::erase_if(names, [&](const std::string& name) { return !served.contains(name); });
+      if (names.empty()) continue;
+      mapping.values.Set("historians", names);
+    }
+    Append(mapping, hub);
+  }
+  for (const Table& table : others_) Append(table, hub);
+}
+
+void SiteHubTables::Append(const Table& table, SiteService& hub) const {
+  hub.tables.push_back({table.heading, file_.Where(table.key)});
+  for (const auto& entry : table.values.given())
+    hub.tables.push_back({table.values.TomlLine(entry.first), file_.Where(table.key + "." + entry.first)});
+}
+
+}  // namespace pgdiode
