@@ -96,3 +96,12 @@ The machine was shared, and never idle. These are the wrapper's medians in milli
 | About 35 | 55; 80 | 55; 82 | 82; 1,120 |
 | About 55 | 58 | 61 | 120 |
 | About 60 | 61; 76 | 62; 90 | 126; 1,276 |
+
+## Why an aggregate of 200 misses 80 ms here
+
+With the machine's load at 50 to 180, its median ranged from 76 to 102 ms, and its best runs took 64. The hub spends 21 ms of CPU on it, and each mirror 1.05 ms. But here one
+machine does all 200 mirrors' work at once. In a median run of 78 ms, the hub's process waited 21 ms for a core, by `/proc/PID/schedstat`. Mirrors on machines of their own should
+therefore meet the target, but that has not been measured.
+
+Preparing the two fixed statements, for the state and the position, once for each connection saved 6% of a mirror's CPU. In two rounds of 40 runs in turn, the medians went
+from 87.8 to 85.1 and from 86.1 to 83.9. That is 0.07 ms on a mirror with its own machine, so it was not kept.

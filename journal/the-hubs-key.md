@@ -34,3 +34,15 @@ and a frozen mirror would have stopped all logins after about 250. Sessions now 
 
 At first, a session ended if the log refused its record. That shut readers out of a mirror whose log is a file on its own full disk, which had served them before.
 So records of logins now wait in memory. Only a mirror that records statements still refuses.
+
+## Speed
+
+A random key needs no stretching, so its SCRAM secret has one iteration in place of 4,096. That was most of the hub's work in a login. These are a session's first
+query of 200 historians, seven times each and in turn, on 32 cores at a load of about 70, in milliseconds:
+
+| Login | Best | Median | Worst | The hub's CPU |
+|---|---|---|---|---|
+| A password | 800 | 996 | 1,316 | 857 |
+| The key | 295 | 334 | 455 | 247 |
+
+That hub was conda-forge's PostgreSQL 18, with its own libpq and OpenSSL. Debian's 15 took 570 to 790 with the key.
