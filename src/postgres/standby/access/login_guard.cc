@@ -428,8 +428,8 @@ Result<> LoginGuard::EndOtherSessions() {
     for (const pid_t pid : refused) {
       if (told.insert(pid).second) Terminate({pid, "its rights or its database may have changed"});
     }
-    const std::set<pid_t> alive = TRY(listed ? ServerProcesses(directory_.path()) : listed);
-    std::erase_if(suspects, [&](pid_t pid) { return !alive.contains(pid) || !HasTcpSocket(pid); });
+    if (!listed) return Fail(listed.error());
+    std::erase_if(suspects, [&](pid_t pid) { return !HasTcpSocket(pid, directory_.path()); });
     std::erase_if(refused_since_, [&](const auto& entry) { return !refused.contains(entry.first); });
     for (const pid_t pid : refused) refused_since_.try_emplace(pid, Now());
     ignored_ = std::ranges::any_of(refused_since_, [&](const auto& entry) {

@@ -226,7 +226,8 @@ int64_t PrivateMemory(pid_t pid) {
   return resident - shared;
 }
 
-bool HasTcpSocket(pid_t pid) {
+bool HasTcpSocket(pid_t pid, const Path& pgdata) {
+  if (!AskIfServer(pid, pgdata).value_or(true)) return false;
   const Path descriptors = fmt::format("/proc/{}/fd", pid);
   const Result<std::vector<std::string>> names = RealDisk().List(descriptors);
   return !names || std::ranges::any_of(*names, [&](const std::string& name) {

@@ -37,8 +37,8 @@ bool IsAsleep(pid_t pid);
 bool HasLostSharedMemory(pid_t pid);
 // In pages. What it has touched of the buffers does not count.
 int64_t PrivateMemory(pid_t pid);
-// Whether it has a TCP socket, as a reader's process has from its fork on. True if that cannot be told.
-bool HasTcpSocket(pid_t pid);
+// Whether it is a server process with a TCP socket, as a reader's is from its fork on. True if in doubt.
+bool HasTcpSocket(pid_t pid, const Path& pgdata);
 
 // Tells a session to end, even if a signal has stopped it, and logs that.
 void Terminate(const Termination& session);
