@@ -18,6 +18,7 @@ struct RestartCause {
 
   Urgency urgency = kImmediate;
   std::string reason;
+  bool by_owner = false;  // The instance's owner stops the standby itself, and only needs the turn.
 
   // Whether a standby that admits readers may go on doing so until the restart.
   bool AllowsReaders(bool audit) const { return urgency >= (audit ? kAfterAudits : kDegraded); }

@@ -15,7 +15,7 @@ Duration BackOff(int failures) { return std::min<Duration>(50ms * (1 << std::min
 Supervisor::Actions Supervisor::Decide(const Observed& observed, Instant now) {
   Actions actions = std::visit([&](const auto& what) { return Handle(what, now); }, observed);
   const auto* running = std::get_if<Running>(&observed);
-  const bool answering = running != nullptr && running->answering && !actions.stop;
+  const bool answering = running != nullptr && running->answering && !actions.stop && !actions.owners_turn;
   answering_since_ = answering ? answering_since_.value_or(now) : std::optional<Instant>();
   actions.announcement = Announce(answering && running->faulty, now);
   return actions;
@@ -63,7 +63,7 @@ Supervisor::Actions Supervisor::Handle(const Running& running, Instant now) {
     if (cause.urgency == RestartCause::kAfterAudits) {
       if (!running.admitting || running.drained) return Restart(cause, now);
       after_audits = &cause;
-    } else if (!open || running.alone) {
+    } else if (!open || running.alone || std::holds_alternative<HandingOver>(stage_)) {
       return Restart(cause, now);
     } else if (in_turn == nullptr) {
       in_turn = &cause;
@@ -120,7 +120,8 @@ Supervisor::Actions Supervisor::AwaitTurn(const RestartCause& cause, const std::
 
 Supervisor::Actions Supervisor::Restart(const RestartCause& cause, Instant now) {
   if (cause.urgency == RestartCause::kStalled) next_stall_restart_ = now + kBetweenStallRestarts;
-  stage_ = Stopping{};
+  stage_ = cause.by_owner ? Stage(HandingOver{}) : Stage(Stopping{});
+  if (cause.by_owner) return {.owners_turn = true, .reason = cause.reason};
   return {.stop = cause.urgency == RestartCause::kImmediate ? Shutdown::kImmediate : Shutdown::kFast,
           .reason = cause.reason};
 }

@@ -45,9 +45,10 @@ class Supervisor {
     Duration sleep{};          // While it is down, before the next call.
     bool log_failure = false;  // Exited::failure is news.
     std::optional<Shutdown> stop;
-    bool drain = false;     // Bring about a moment in which no reader has a transaction open.
-    std::string reason;     // For the restart that is made or put off, if any.
-    std::string waits_for;  // The sibling for which it is put off, if any.
+    bool owners_turn = false;  // For a cause that is `by_owner`. It lasts as long as that cause.
+    bool drain = false;        // Bring about a moment in which no reader has a transaction open.
+    std::string reason;        // For the restart that is made or put off, if any.
+    std::string waits_for;     // The sibling for which it is put off, if any.
   };
 
   Supervisor(Presence::Role role, uint64_t rank) : role_(role), rank_(rank) {}
@@ -73,8 +74,9 @@ class Supervisor {
     TurnWait wait;
     Instant since;
   };
+  struct HandingOver {};
   struct Stopping {};
-  using Stage = std::variant<BackingOff, Starting, Replaying, Open, Queued, Claiming, Stopping>;
+  using Stage = std::variant<BackingOff, Starting, Replaying, Open, Queued, Claiming, HandingOver, Stopping>;
 
   Actions Handle(const Down& down, Instant now);
   Actions Handle(const Exited& exited, Instant now);

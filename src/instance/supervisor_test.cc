@@ -57,6 +57,21 @@ TEST_F(SupervisorTest, AClosedMirrorNeverWaits) {
   EXPECT_EQ(Delay(kPlanned), 1h);
 }
 
+TEST_F(SupervisorTest, AnOwnerKeepsItsTurnUntilItWithdrawsTheCause) {
+  AddSibling("b", Presence::kReturning);
+  running.causes = {{kPlanned, "a new database", /*by_owner=*/true}};
+  for (int round = 0; round < 10; ++round) EXPECT_FALSE(Step().owners_turn);
+  siblings.clear();
+  Step();
+  EXPECT_TRUE(Step().owners_turn);
+  AddSibling("b", Presence::kReturning);
+  for (int round = 0; round < 10; ++round) EXPECT_TRUE(Step().owners_turn && !actions.stop);
+  EXPECT_EQ(actions.announcement.presence.phase, Presence::kReturning);
+  running.causes.clear();
+  for (int round = 0; round < 10; ++round) EXPECT_FALSE(Step().owners_turn);
+  EXPECT_EQ(actions.announcement.presence.phase, Presence::kServing);
+}
+
 TEST_F(SupervisorTest, TheLastOpenMirrorWaitsLongestAndSaysForWhom) {
   AddSibling("b", Presence::kReturning);
   running.causes = {{kPlanned, "a cause"}};

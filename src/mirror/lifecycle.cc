@@ -136,8 +136,14 @@ void Lifecycle::Retire(std::derived_from<Running> auto& place) {
 }
 
 Duration Lifecycle::Step() {
+  std::unique_lock lock(mutex_);
+  const bool had_turn = current_.report.standby.owners_turn;
+  lock.unlock();
   const Result<> stepped = Advance();
-  const std::lock_guard lock(mutex_);
+  lock.lock();
+  // An unused turn is given back. A wait goes on while the new database falters, or it would have no bound.
+  if (current_.replica && (had_turn || !WantsAnother() || !(staged_.replica || patch_is_ready_)))
+    current_.replica->standby().AskForTurn(std::nullopt);
   obstacle_ = stepped ? std::nullopt : std::optional(stepped.error());
   return troubles_.Note("database", stepped) ? kTick : kPauseAfterFailure;
 }
@@ -273,11 +279,22 @@ Result<> Lifecycle::NoteReseeded(bool ordered) {
   return WriteNotes();
 }
 
+// Whether the database in service may close now. Otherwise it waits in the siblings' queue of restarts.
+bool Lifecycle::HasTurn() const {
+  Standby& standby = current_.replica->standby();
+  const bool sound = current_.report.health.state == State::kLive && standby.withheld().empty();
+  standby.AskForTurn(RestartCause{sound ? RestartCause::kPlanned : RestartCause::kDegraded,
+                                  "a new database is ready to replace this one", /*by_owner=*/true});
+  const StandbyStatus status = standby.Status();
+  return !status.admitting || status.damage || status.owners_turn;
+}
+
 // If the patch is refused after all, the database is started again. Otherwise none is left, and the next
 // build finds its files in the workshop. So does one after a crash.
 Result<> Lifecycle::Patch() {
   std::unique_lock lock(mutex_);
-  if (!current_.patient || !current_.patient->ready || !WantsAnother() || !notes_.MayPass(current_.ahead))
+  if (!current_.patient || !current_.patient->ready || !WantsAnother() || !notes_.MayPass(current_.ahead) ||
+      !HasTurn())
     return {};
   const bool ordered = notes_.order.has_value();
   const bool in_service = !notes_.replaceable();
@@ -290,8 +307,11 @@ Result<> Lifecycle::Patch() {
 
 // The reseed is forgotten only once the old database can no longer come back.
 Result<> Lifecycle::Switch(const Path& from, const Path& to) {
-  Retire(staged_);
   std::unique_lock lock(mutex_);
+  if (!HasTurn()) return {};
+  lock.unlock();
+  Retire(staged_);
+  lock.lock();
   if (!notes_.order && !notes_.replaceable()) return {};  // It has just opened after all.
   const bool ordered = notes_.order.has_value();
   const bool may_pass = notes_.MayPass(current_.ahead);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "instance/presence.h"
 #include "link/plants/roll_file.h"
 #include "mirror/replica.h"
 #include "mirror/seeder.h"
@@ -33,6 +34,13 @@ class Lifecycle {
     Outlook outlook;
     std::optional<Replica::Report> current;
     std::optional<Seeder::Progress> building;  // While there is no database, or a new one is wanted.
+
+    // What siblings are told in place of Presence::kServing. The Supervisor does not know of a halt at a gap
+    // or a fork, and a frozen standby can hold it up.
+    Presence::Phase phase() const {
+      if (health.state == State::kHalted) return Presence::kOut;
+      return current && current->standby.open ? Presence::kServing : Presence::kReturning;
+    }
   };
   // Call every kTick.
   Report Tick();
@@ -105,6 +113,7 @@ class Lifecycle {
   bool MaySwitch() const { return staged_.continues || notes_.MayPass(current_.ahead); }
   bool WantsAnother() const { return current_.replica && notes_.WantAnother(current_.report.health); }
   bool HasGivenUp() const { return WantsAnother() && current_.report.health.state == State::kHalted; }
+  bool HasTurn() const;
   bool AwaitsOrder() const;
   bool StagedAwaitsComparison() const;
 

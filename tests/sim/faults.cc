@@ -7,6 +7,8 @@ Storm::Storm(World& world, Site& site)
   TakeSnapshots();
   next_fault_ = world.now() + world.plan.calm + UpTo(dice_, 6s);
   if (world.plan.long_outage) Later(world.plan.calm + 3s, [this] { LongOutage(); });
+  if (world.plan.maintenance != Plan::Maintenance::kNone)
+    Later(world.plan.calm + world.plan.storm / 3, [this] { Maintain(); });
   if (world.plan.clone) {
     Later(world.plan.cloned_at, [this] {
       spdlog::info("FAULT the plant is cloned");
@@ -195,6 +197,15 @@ void Storm::OnHost(Fault fault, size_t index) {
   }
 }
 
+void Storm::Maintain() {
+  const bool update = world_.plan.maintenance == Plan::Maintenance::kUpdate;
+  spdlog::info("FAULT every mirror {}", update ? "gets an update of PostgreSQL" : "is to be rebuilt");
+  for (const auto& mirror : site_.mirrors) {
+    if (!mirror->current()) continue;
+    update ? mirror->current()->model.UpdatePostgres() : mirror->lifecycle()->Rebuild();
+  }
+}
+
 void Storm::OnStandby(Fault fault) {
   MirrorHost& mirror = *site_.mirrors[dice_.Below(site_.mirrors.size())];
   if (!mirror.current()) return;
@@ -204,7 +215,7 @@ void Storm::OnStandby(Fault fault) {
   }
   spdlog::info("FAULT {}: {}", mirror.name(),
                fault == Fault::kStandbyCrash ? "its standby crashes" : "replay is stuck");
-  if (fault == Fault::kStandbyCrash) return mirror.current()->model.Restart();
+  if (fault == Fault::kStandbyCrash) return mirror.current()->model.Crash();
   mirror.current()->model.stuck_until = world_.now() + UpTo(dice_, 3s);
 }
 

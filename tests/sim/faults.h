@@ -19,6 +19,7 @@ class Storm {
   Duration AWhile();
   void TakeSnapshots();
   void LongOutage();
+  void Maintain();
   void RestoreSite();
   void OnLink(Fault fault);
   void OnHost(Fault fault, size_t index);

@@ -35,11 +35,12 @@ class MirrorHost::Model final : public Machine {
   Lsn EndOfStandby(const Path& pgdata) override { return host_.databases_.at(pgdata).given; }
 
   Result<std::unique_ptr<Standby>> StartStandby(const Path& pgdata, const Branch& branch, WalFeed& feed,
-                                                bool /*for_readers*/) override {
+                                                bool for_readers) override {
     Database& database = host_.databases_.at(pgdata);
     if (const Lsn tip = branch.tip.point.lsn; tip < database.end() && !host_.disk_misreads)
       world_.Violation("the standby holds WAL that the branch has forgotten: from {}", FormatLsn(tip));
-    return std::make_unique<ModelStandby>(world_, host_.process(), database, feed);
+    return std::make_unique<ModelStandby>(world_, host_.process(), database, feed,
+                                          for_readers ? &host_.queue_ : nullptr);
   }
 
   Result<std::unique_ptr<Activity>> Attend(Replica& replica) override {
@@ -97,8 +98,7 @@ class MirrorHost::Model final : public Machine {
   }
 
   Result<Replica::Loan> Borrow(MirrorHost& other) const {
-    if (!other.up() || other.paused() || now() < std::max(host_.isolated_until, other.isolated_until))
-      return Fail("no answer");
+    if (!host_.Reaches(other)) return Fail("no answer");
     return other.lifecycle_->Lend(Lifecycle::Use::kSeed);
   }
 
@@ -144,6 +144,7 @@ MirrorHost::MirrorHost(World& world, size_t index, const Receivers& receivers, c
     : Host(world, fmt::format("mirror-{}", index + 1)),
       receivers_(receivers),
       all_(all),
+      queue_(world, index),
       machine_(std::make_unique<Model>(*this)) {}
 
 MirrorHost::~MirrorHost() = default;
@@ -157,9 +158,11 @@ Result<> MirrorHost::Boot() {
                           .quick_replay = uint64_t{4} * world().plan.layout.segment_bytes};
   for (const auto& receiver : receivers_) settings.receivers.push_back(receiver->name());
   siblings_.clear();
+  queue_.siblings.clear();
   for (const auto& mirror : all_) {
     if (mirror.get() == this || !world().plan.siblings) continue;
     siblings_.push_back(mirror.get());
+    queue_.siblings.push_back({&mirror->queue_, [this, &other = *mirror] { return Reaches(other); }});
     settings.siblings.push_back(mirror->name());
   }
   TRY(memory_.MakeDirectories("/memory"));
@@ -223,8 +226,13 @@ std::optional<Moment> MirrorHost::Visible() const {
   return serving_->model.replayed();
 }
 
+bool MirrorHost::Reaches(const MirrorHost& other) const {
+  return other.up() && !other.paused() && now() >= std::max(isolated_until, other.isolated_until);
+}
+
 void MirrorHost::Tick() {
   Lifecycle::Report report = lifecycle_->Tick();
+  queue_.Poll(report.phase());
   if (report.current) {
     serving_.emplace(Serving{std::move(*report.current), for_readers_->follower(),
                              dynamic_cast<ModelStandby&>(for_readers_->standby()), world().truth});

@@ -54,12 +54,14 @@ class MirrorHost final : public Host {
   void LoseUnsynced() override;
 
   void Tick();
+  bool Reaches(const MirrorHost& other) const;
   std::set<FileContent> Identities();
   bool Rotten(const std::string& part);
 
   const Receivers& receivers_;
   const Mirrors& all_;
   std::vector<MirrorHost*> siblings_;
+  ModelQueue queue_;
   MemoryDisk memory_;
   std::map<Path, Database> databases_;  // By their pgdata.
   std::set<FileContent> rotten_;

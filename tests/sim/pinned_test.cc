@@ -11,7 +11,8 @@ namespace pgdiode::sim {
 namespace {
 
 // If a change to the simulator's draws loses one of `events`, find another seed that has them all.
-void ExpectToPassThrough(const Plan& plan, std::initializer_list<std::string_view> events) {
+void ExpectToPassThrough(Plan plan, std::initializer_list<std::string_view> events) {
+  plan.maintenance = Plan::Maintenance::kNone;  // As when the seed failed.
   std::ostringstream stream;
   const auto usual = spdlog::default_logger();
   spdlog::set_default_logger(

@@ -71,6 +71,8 @@ Plan Plan::FromSeed(uint64_t seed, double clones_percent) {
     std::erase_if(plan.faults,
                   [](Fault fault) { return fault == Fault::kFailover || fault == Fault::kPlantRestored; });
   }
+  if (Dice more(seed, 19); more.Percent(40))
+    plan.maintenance = OneOf(more, {Maintenance::kUpdate, Maintenance::kRebuild});
   return plan;
 }
 

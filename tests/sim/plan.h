@@ -84,6 +84,9 @@ struct Plan {  // NOLINT(clang-analyzer-optin.performance.Padding): its fields a
   // Once, the plant writes more than the sender's spool holds while the fibre is cut, and a courier brings
   // it.
   bool long_outage = false;
+  // Once, every mirror is given cause to close at the same moment.
+  enum class Maintenance { kNone, kUpdate, kRebuild };
+  Maintenance maintenance = Maintenance::kNone;
   // A clone of the plant and its sender streams beside it, until after the last fault.
   bool clone = false;
   Duration cloned_at{};  // If early, empty mirrors have both plants' first copies to choose from.

@@ -48,6 +48,8 @@ enum class Rare {
   kStaleByClock,
   kTwoPlants,
   kHaltedBesideUnvouchedWal,
+  kRestartWaited,
+  kSwitchWaited,
   kCount,
 };
 
@@ -92,6 +94,8 @@ inline constexpr std::array<std::string_view, static_cast<size_t>(Rare::kCount)>
     "stale because of a clock or a delay",
     "two plants named",
     "halt beside WAL that nobody vouches for",
+    "restart that waited for a sibling",
+    "new database that waited for a sibling",
 };
 
 struct RareCounts {

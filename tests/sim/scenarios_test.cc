@@ -259,6 +259,33 @@ TEST_F(ScenarioTest, ADamagedDatabaseIsReplacedWithNoOperatorEvenInSilence) {
   EXPECT_TRUE(simulation->RunUntil([&] { return mirror.Visible().has_value(); }, 5s));
 }
 
+TEST_F(ScenarioTest, MirrorsThatAreReseededTogetherSwitchOneAtATime) {
+  Start({.mirrors = 3, .wal_bytes_per_second = 1000});
+  for (const auto& mirror : site().mirrors) mirror->lifecycle()->Reseed();
+  ptrdiff_t fewest_open = 3;
+  const auto all_switched = [&] {
+    const auto is_open = [](const auto& mirror) { return mirror->Visible().has_value(); };
+    fewest_open = std::min(fewest_open, std::ranges::count_if(site().mirrors, is_open));
+    return world().rare[Rare::kReseeded] == 3 && AllLive();
+  };
+  EXPECT_TRUE(simulation->RunUntil(all_switched, 30s));
+  EXPECT_EQ(fewest_open, 2);
+}
+
+TEST_F(ScenarioTest, AReseedThatIsCancelledWhileItWaitsForASiblingClosesNothing) {
+  Start({.wal_bytes_per_second = 1000});
+  MirrorHost& mirror = *site().mirrors[0];
+  site().mirrors[1]->Kill(20s);
+  mirror.lifecycle()->Reseed();
+  const auto closes = [&] { return !mirror.Visible(); };
+  EXPECT_FALSE(simulation->RunUntil(closes, 15s));
+  EXPECT_GT(world().rare[Rare::kSwitchWaited], 0);
+  mirror.lifecycle()->CancelReseed();
+  EXPECT_FALSE(simulation->RunUntil(closes, 15s));
+  site().mirrors[1]->lifecycle()->Reseed();
+  EXPECT_TRUE(simulation->RunUntil([&] { return world().rare[Rare::kReseeded] == 1; }, 10s));
+}
+
 TEST_F(ScenarioTest, ADamagedPageIsTakenFromASibling) {
   Start({});
   Write(50'000);

@@ -66,6 +66,12 @@ class SupervisedStandby final : public Standby {
     directory_.bulletin().PostState(state, reason, expiry);
   }
 
+  void AskForTurn(const std::optional<RestartCause>& cause) override {
+    owners_cause_.With([&](std::optional<RestartCause>& held) {
+      if (std::exchange(held, cause).has_value() != cause.has_value()) wake_.Notify();
+    });
+  }
+
   void Abandon() override { abandoned_ = true; }
 
   void SetInventory(const Inventory& inventory) override {
@@ -235,6 +241,7 @@ class SupervisedStandby final : public Standby {
                                 .drained = server.drained(),
                                 .causes = server.RestartCauses()};
     if (auto cause = verifier_.restart_cause(caught_up)) running.causes.push_back(std::move(*cause));
+    if (auto cause = owners_cause_.Get()) running.causes.push_back(std::move(*cause));
     if (config_.retire.stop_requested())
       running.causes.push_back({RestartCause::kPlanned, "pgdiode has been told to restart"});
     running.alone = config_.peers == nullptr;
@@ -263,6 +270,7 @@ class SupervisedStandby final : public Standby {
       if (const auto ended = server.Ended()) return Fail(*ended);
 
       actions = Decide(Observe(running, status, admission.caught_up));
+      status.owners_turn = actions.owners_turn;
       verifier_.NoteStatus(status);
       if (!actions.waits_for.empty()) {
         status.warnings.push_back(fmt::format("a restart of the standby waits for the sibling {}: {}",
@@ -315,6 +323,7 @@ class SupervisedStandby final : public Standby {
   FileVerifier verifier_;
   WalFeed& feed_ = verifier_.feed();
   Guarded<StandbyStatus> status_;
+  Guarded<std::optional<RestartCause>> owners_cause_;
   std::atomic<Instant> reported_{Now()};
   std::atomic<bool> abandoned_ = false;
   Signal wake_;

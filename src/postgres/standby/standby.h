@@ -44,6 +44,7 @@ struct StandbyStatus {
   bool adopting = false;      // It has yet to act on the last inventory.
   bool backlog = false;       // Replay is working through one, so other work should leave it the disk.
   bool admitting = false;     // Logins are allowed. It is `open` only while a trial login succeeds too.
+  bool owners_turn = false;   // The turn that AskForTurn() wants has come.
   std::vector<std::string> warnings;
   std::string slow_because;            // Why it replays at stock speed, if it does.
   int version = 0, plant_version = 0;  // As server_version_num, or 0 while unknown.
@@ -71,6 +72,8 @@ class Standby {
   // say `stale`, whatever has frozen or failed.
   virtual void Publish(std::string state, std::string reason, Instant expiry) = 0;
 
+  // Joins the siblings' queue of restarts on the owner's behalf, or with nothing, leaves it.
+  virtual void AskForTurn(const std::optional<RestartCause>& cause) = 0;
   // Its files are about to be removed, so its end need not wait for anything to be written.
   virtual void Abandon() {}
 

@@ -49,6 +49,23 @@ def test_an_update_of_postgresql_restarts_one_mirror_at_a_time(new_lab, size):
     assert sum("waits for the sibling" in mirror.log() for mirror in mirrors) >= len(mirrors) - 1
 
 
+def test_a_new_database_takes_over_only_once_a_sibling_serves(new_lab):
+    lab = new_lab(FOR_READERS, mirrors=2)
+    mirror, sibling = lab.historian.mirrors
+    bring_up(lab)
+    before = mirror.process_titled("checkpointer")
+
+    sibling.stop()
+    mirror.run("reseed")
+    mirror.wait_until(lambda s: "does not answer: a new database is ready" in str(s["warnings"]), "wait")
+    assert mirror.answers()
+
+    sibling.start()
+    wait_for(lambda: not before.is_running(), "the old database to stop", 120)
+    assert sibling.answers()
+    mirror.wait_until(lambda s: s["open"] and "building" not in s, "serve the new database")
+
+
 def test_the_last_open_mirror_waits_for_one_that_subtransactions_keep_closed(new_lab):
     lab = new_lab(FOR_READERS, mirrors=2)
     h = lab.historian
