@@ -36,7 +36,8 @@ LogView LogView::Of(const Holdings& holdings) {
           .proven = std::move(proven),
           .scouted = holdings.scout.position(),
           .passed_over = holdings.scout.PassedOver(),
-          .inventory = Crc32c(AsBytes(branch.inventory))};
+          .inventory = Crc32c(AsBytes(branch.inventory)),
+          .full = holdings.IsFull()};
 }
 
 bool LogView::CanUse(RunId other) const {

@@ -9,6 +9,8 @@ namespace pgdiode {
 
 // The WAL that one of a mirror's databases holds, and what it has found out about other runs.
 struct Holdings {
+  static constexpr uint64_t kMaxAhead = 1 << 30;  // Of the standby, in WAL bytes.
+
   Branch branch;            // Its last frames may not be durable yet.
   std::set<RunId> foreign;  // Runs that contradict the branch.
   std::set<RunId> rotten;   // Those of them that were signed from damaged WAL, and are no history at all.
@@ -23,6 +25,8 @@ struct Holdings {
   Scout scout;
 
   Lsn tip() const { return branch.tip.point.lsn; }
+  // Whether further WAL must wait at the receivers until the standby has read more.
+  bool IsFull() const { return tip() > read_to + std::min(kMaxAhead, room); }
   bool Refuses(RunId run) const { return foreign.contains(run) || unproven.contains(run); }
   bool MayContinue(const RunSummary& run) const {
     return !run.facts.is_copy && run.facts.system_id == branch.layout.system_id && !Refuses(run.run);
@@ -48,6 +52,7 @@ struct LogView {
   Lsn scouted = 0;              // These two are the Scout's.
   std::set<RunId> passed_over;
   uint32_t inventory = 0;  // Its CRC-32C.
+  bool full = false;
 
   static LogView Of(const Holdings& holdings);
 

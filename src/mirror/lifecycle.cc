@@ -49,11 +49,11 @@ bool Continues(const Replica::Report& staged, const Replica::Report& current, Ls
   if (current.standby.damage && last.Includes(next.run, next.tip.point.lsn) &&
       ReachFrom(offered, next.tip.point.lsn) >= last.tip.point.lsn)
     return true;
-  // They fetch side by side. And one whose replay stands still stops fetching, perhaps in an earlier run.
+  // They fetch side by side, so the current one comes to the same run by itself, and proves each joint on its
+  // way. Only one that is too far ahead of its replay to fetch is excused, unless it has met another history.
+  const bool cannot_follow = last.full && !last.pinned && last.foreign.empty() && last.unproven.empty();
   return staged.health.state == State::kLive &&
-         (next.run == last.run ||
-          (next.tip.point.lsn > last.tip.point.lsn && last.CanUse(next.legs.front().run) &&
-           last.CanUse(next.run) && last.unproven.empty()));
+         (next.run == last.run || (cannot_follow && next.tip.point.lsn > last.tip.point.lsn));
 }
 
 }  // namespace

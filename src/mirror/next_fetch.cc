@@ -5,7 +5,6 @@
 namespace pgdiode {
 namespace {
 
-constexpr uint64_t kMaxAhead = 1 << 30;  // Of the standby, in WAL bytes. The rest waits at the receivers.
 constexpr Duration kFetchWait = 100ms;
 
 bool CannotContinue(const Holdings& holdings, const Catalog& catalog, RunId run) {
@@ -27,7 +26,7 @@ std::optional<FetchRequest> NextFetch(Holdings& holdings, const Catalog& catalog
     if (!lost || *lost >= tip || !branch.LegAt(*lost)) continue;
     if (auto again = ChooseRun(*lost, branch, catalog, runs, usable); is_held(again)) return again;
   }
-  if (tip > holdings.read_to + std::min(kMaxAhead, holdings.room)) return std::nullopt;
+  if (holdings.IsFull()) return std::nullopt;
   const RunId own = branch.LegAt(tip)->first;
   const Lsn leg_end = branch.LegAt(tip)->second;
   FetchRequest request{own, tip, leg_end, kFetchWait};

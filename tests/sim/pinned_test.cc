@@ -11,8 +11,9 @@ namespace pgdiode::sim {
 namespace {
 
 // If a change to the simulator's draws loses one of `events`, find another seed that has them all.
-void ExpectToPassThrough(Plan plan, std::initializer_list<std::string_view> events) {
-  plan.maintenance = Plan::Maintenance::kNone;  // As when the seed failed.
+void ExpectToPassThrough(Plan plan, std::initializer_list<std::string_view> events,
+                         bool maintenance = false) {
+  if (!maintenance) plan.maintenance = Plan::Maintenance::kNone;  // As when the seed failed.
   std::ostringstream stream;
   const auto usual = spdlog::default_logger();
   spdlog::set_default_logger(
@@ -146,6 +147,15 @@ TEST(PinnedScenarioTest, ACloneIsNotTakenForTheSuccessorOfARunThatBeganAfterIt) 
   ExpectToPassThrough(Plan::FromSeed(46016743),
                       {"FAULT the plant is cloned", "FAULT sender: crash loop (0.54 s)",
                        "FAULT the fibre is cut for 0.29 s", "FAULT receiver-1: crash loop (3.43 s)"});
+}
+
+TEST(PinnedScenarioTest, ARebuildPassesNoForkThatStillLooksLikeAHole) {
+  for (const uint64_t seed : {71003686, 71003942, 71004451}) {
+    ExpectToPassThrough(Plan::FromSeed(seed),
+                        {"FAULT every mirror is to be rebuilt", "contradicts the WAL held",
+                         "is being repaired Meanwhile: a new database is ready, but is not proven"},
+                        /*maintenance=*/true);
+  }
 }
 
 // The known issues have these.

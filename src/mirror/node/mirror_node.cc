@@ -130,7 +130,6 @@ class MirrorNode final : public Node {
     return Fail("this is a mirror, not a receiver", "list it under channel.siblings");
   }
 
-  // The supervisor does not know of a halt at a gap or a fork, and a frozen standby can hold it up.
   Presence OwnPresence() const {
     Presence presence = machine_.siblings().presence();
     presence.name = config_.name;
@@ -154,14 +153,14 @@ class MirrorNode final : public Node {
 
   void Tick() {
     const Instant now = Now();
-    const auto [health, outlook, report, building] = lifecycle_->Tick();
+    const Lifecycle::Report told = lifecycle_->Tick();
+    const auto& [health, outlook, report, building] = told;
     health_log_.Note(health);
     const std::pair notes(lifecycle_->notes(), lifecycle_->context().sources.roll());
     if (std::exchange(last_notes_, notes) != notes) notes_changed_.Notify();
     const Prover::Report proof = prover_->Tick(report && report->standby.damage);
     const bool open = report && report->standby.open;
-    const Presence::Phase phase = open ? Presence::kServing : Presence::kReturning;
-    phase_by_status_ = health.state == State::kHalted ? Presence::kOut : phase;
+    phase_by_status_ = told.phase();
     // The process ends as at any stop, and its service manager starts it again.
     if (retire_.stop_requested() && !(report && report->standby.admitting)) kill(getpid(), SIGTERM);
 
