@@ -90,6 +90,26 @@ TEST_F(SharedPageMapTest, AWriteCountsAboveTheManifestWheneverThatVouches) {
     EXPECT_TRUE(Passes(table_, page, PageAt(2000)) && !Passes(table_, page, PageAt(500)));
 }
 
+TEST_F(SharedPageMapTest, BeforeADeferredCheckOnlyUnwrittenPagesAwaitTheirTags) {
+  shared().awaits_tags() = true;
+  Write(table_, 1, PageAt(2000));
+  EXPECT_TRUE(shared().MustAwaitTag(table_, 0, reader_));
+  EXPECT_FALSE(shared().MustAwaitTag(table_, 1, reader_));
+  ASSERT_TRUE(publisher_->Publish(manifest_));
+  EXPECT_FALSE(shared().MustAwaitTag(table_, 0, reader_));
+}
+
+TEST_F(SharedPageMapTest, AtAStandInAPageMustBeAsItWasThere) {
+  for (const Lsn end : {1100, 1200, 1300}) {
+    manifest_.Apply(effect::Page{.path = kTable, .index = 0, .whole = end == 1100}, end);
+    manifest_.Advance(end);
+  }
+  manifest_.set_stand_in(1200);
+  manifest_.Rewind(1000);
+  ASSERT_TRUE(publisher_->Publish(manifest_));
+  for (const uint32_t lsn : {500, 1100, 1200, 1300}) EXPECT_EQ(Passes(table_, 0, PageAt(lsn)), lsn == 1200);
+}
+
 TEST_F(SharedPageMapTest, TheManifestVouchesOnlyForWhatItIsCertainOf) {
   Expectation& file = manifest_.Edit(kTable);
   file.tags.Set(manifest_.blocks(), 0, kZeroTag);

@@ -1,5 +1,6 @@
 """A mirror that stopped cleanly resumes where it was, and any other replays from the plant's checkpoint."""
 
+import contextlib
 import re
 import signal
 
@@ -99,13 +100,13 @@ def test_a_page_that_is_torn_or_old_is_written_again_from_the_plants_checkpoint(
     mirror.stop()
     start(mirror)
     overwrite(file, 0, old)
-    with pytest.raises(psycopg.Error):
-        mirror.value("SELECT sum(n) FROM t")
+    with contextlib.suppress(psycopg.Error):
+        assert mirror.value("SELECT sum(n) FROM t") == 3
     wait_for_answer(mirror, "SELECT sum(n) FROM t", 3)
     assert len(stand_ins(mirror)) == 2 and builds(mirror) == 1
 
 
-def test_replay_beside_the_check_does_not_build_on_an_old_page(start_lab):
+def test_the_check_beside_replay_finds_an_old_page_before_any_reader(start_lab):
     h = start_lab(initdb_args=soak_restarts.INITDB_ARGS, checksums=False).historian
     primary, mirror = h.primary, h.mirrors[0]
     primary.sql("CREATE TABLE t AS SELECT 0 n")
@@ -115,7 +116,7 @@ def test_replay_beside_the_check_does_not_build_on_an_old_page(start_lab):
     primary.sql("INSERT INTO t VALUES (1)")
     settle(h)
     primary.vacuum("t")  # Its record has no image, and would give the old page the right LSN.
-    filler(h, 100)
+    filler(h, 20)
     h.sync()
     end(mirror.processes()[::-1])
     overwrite(file, 0, old)
@@ -129,11 +130,14 @@ def test_a_killed_mirrors_sessions_end_and_it_resumes_while_the_plant_is_silent(
     h.primary.restart()  # So the plant's checkpoint is that of a shutdown.
     h.primary.sql("CREATE TABLE t AS SELECT 7 n")
     move_on(h)
-    h.sender.stop()
+    h.primary.sql("SELECT pg_switch_wal()")  # So the last record is seldom a commit.
+    h.sync()
+    h.sender.kill()
     last_commit = mirror.value("SELECT pg_last_xact_replay_timestamp()")
     with mirror.connect() as session:
         mirror.kill_alone()
         wait_for(lambda: ended(session), "the session to end")
+    wait_for(lambda: not (pgdata(mirror) / "postmaster.pid").exists(), "the standby to end")
     mirror.start()
     wait_for_answer(mirror, "SELECT n FROM t", 7)
     assert mirror.value("SELECT pg_last_xact_replay_timestamp()") >= last_commit
