@@ -152,7 +152,7 @@ HeapTuple FetchRow(Relation catalog, const char* ctid) {
 }  // namespace
 
 Datum EditCatalog(FunctionCallInfo call, PGFunction stock) {
-  if (!IsServerOfThePast() || !IsOwnSession() || !superuser_arg(GetAuthenticatedUserId())) return stock(call);
+  if (StopOfThePast() == 0 || !IsOwnSession() || !superuser_arg(GetAuthenticatedUserId())) return stock(call);
   Relation catalog = table_open(DatumGetObjectId(call->args[0].value), RowExclusiveLock);
   const char* const ctid = OidOutputFunctionCall(F_TEXTOUT, call->args[1].value);
   const char* const assignments = OidOutputFunctionCall(F_TEXTOUT, call->args[2].value);

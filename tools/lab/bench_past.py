@@ -1,4 +1,4 @@
-"""scripts/bench-past: a vault's size beside pgBackRest's, a year's catalogue, and the keeper's lag."""
+"""scripts/bench-past: size and restores beside pgBackRest's, a year's catalogue, and the keeper's lag."""
 
 import argparse
 import contextlib
@@ -12,7 +12,7 @@ from pathlib import Path
 
 import psutil
 
-from lab import arguments, backrest, build, compare
+from lab import arguments, backrest, bench_restore, build, compare
 from lab.historian import Historian
 from lab.installation import Lab
 from lab.load import Load
@@ -68,18 +68,32 @@ def vault_sizes(keeper: Mirror) -> tuple[int, int]:
     return backrest.tree_bytes(vault) - wal, wal
 
 
+def back_up(lab: Lab, args: argparse.Namespace, levels: list[int]) -> list[backrest.Repository]:
+    """Fills the database, starts the lab, and returns once each tool has a whole backup."""
+    h = lab.historian
+    Load(h, fill_mb=args.megabytes, writers=4, seed=args.seed).wait()
+    h.primary.sql("VACUUM readings")
+    repositories = [backrest.Repository(h.primary, level) for level in levels]
+    backrest.begin_archiving(h.primary, repositories)
+    for repository in repositories:
+        repository.run("backup", "--type=full")
+    lab.start()
+    h.mirrors[0].wait_until(lambda status: status["past"]["signed_copy_lsn"], "store the copy", _PATIENCE)
+    return repositories
+
+
+def store_all_wal(keeper: Mirror, repositories: list[backrest.Repository]) -> None:
+    for repository in repositories:
+        repository.run("check")  # It waits for the last WAL segment.
+    end = time.time() * 1000
+    keeper.wait_until(lambda status: status["past"]["until_ms"] > end, "store all WAL", _PATIENCE)
+
+
 def measure_size(args: argparse.Namespace) -> None:
     """Both tools get a whole backup, as much WAL as the database is large, and increments on the way."""
     with plant(args, mirrors=1) as lab:
         h, keeper = lab.historian, lab.historian.mirrors[0]
-        Load(h, fill_mb=args.megabytes, writers=4, seed=args.seed).wait()
-        h.primary.sql("VACUUM readings")
-        repositories = [backrest.Repository(h.primary, level) for level in args.levels]
-        backrest.begin_archiving(h.primary, repositories)
-        for repository in repositories:
-            repository.run("backup", "--type=full")
-        lab.start()
-        keeper.wait_until(lambda status: status["past"]["signed_copy_lsn"], "store the copy", _PATIENCE)
+        repositories = back_up(lab, args, args.levels)
 
         def sizes() -> dict[str, tuple[int, int]]:
             return {"vault": vault_sizes(keeper)} | {each.name: each.sizes() for each in repositories}
@@ -91,10 +105,7 @@ def measure_size(args: argparse.Namespace) -> None:
                 repository.run("backup", "--type=incr")
             take_snapshot(h)
         write_wal(h, 0.2 * args.megabytes, args.seed + 1)
-        for repository in repositories:
-            repository.run("check")  # It waits for the last WAL segment.
-        end = time.time() * 1000
-        keeper.wait_until(lambda status: status["past"]["until_ms"] > end, "store all WAL", _PATIENCE)
+        store_all_wal(keeper, repositories)
 
         print(f"{'MB stored':22}{'base':>8}{'WAL':>8}{'increments':>12}{'in all':>8}{'vault / this':>14}")
         stored = sizes()
@@ -106,6 +117,28 @@ def measure_size(args: argparse.Namespace) -> None:
                 flush=True,
             )
         print("The target is 0.7.")
+
+
+def measure_restore(args: argparse.Namespace) -> None:
+    """One moment lies just before an increment, so it is restored from the whole backup."""
+    with plant(args, mirrors=1) as lab:
+        h, keeper = lab.historian, lab.historian.mirrors[0]
+        (repository,) = back_up(lab, args, args.levels[:1])
+        write_wal(h, 0.7 * args.megabytes, args.seed + 1)
+        moments = [
+            bench_restore.record(h, f"From the whole backup, over {0.7 * args.megabytes:.0f} MB of WAL")
+        ]
+        repository.run("backup", "--type=incr")
+        take_snapshot(h)
+        write_wal(h, args.replay_megabytes, args.seed + 2)
+        moments.append(bench_restore.record(h, f"From the increment, over {args.replay_megabytes} MB of WAL"))
+        store_all_wal(keeper, [repository])
+        print(
+            f"The database has {h.primary.value('SELECT pg_database_size(current_database())') / 1e6:.0f} MB."
+        )
+        h.primary.kill()
+        h.primary.wipe()
+        bench_restore.compare(lab, repository, moments, args.runs)
 
 
 def measure_catalogue(args: argparse.Namespace) -> None:
@@ -158,13 +191,20 @@ def measure_lag(args: argparse.Namespace) -> None:
 
 
 def main() -> int:
-    parts = {"size": measure_size, "catalogue": measure_catalogue, "lag": measure_lag}
+    parts = {
+        "size": measure_size,
+        "restore": measure_restore,
+        "catalogue": measure_catalogue,
+        "lag": measure_lag,
+    }
     parser = argparse.ArgumentParser(prog="scripts/bench-past", description=__doc__)
     parser.add_argument("--dir", required=True, help="for the labs, one at a time")
     parser.add_argument("--parts", nargs="+", choices=parts, default=list(parts))
     parser.add_argument("--megabytes", type=int, default=2000, help="of the database at first, and of WAL")
     parser.add_argument("--increments", type=int, default=1, help="incremental backups, and snapshots")
     parser.add_argument("--levels", type=int, nargs="+", default=[3, 9], help="of zstd, for pgBackRest")
+    parser.add_argument("--replay-megabytes", type=int, default=600, help="of WAL after the increment")
+    parser.add_argument("--runs", type=int, default=3, help="of each restore")
     parser.add_argument("--seconds", type=int, default=60, help="at peak, for the lag")
     parser.add_argument("--seed", type=int, default=1)
     args = parser.parse_args()

@@ -18,7 +18,7 @@ constexpr Duration kPatienceAtStop = 30s;
 
 std::string Obstacles(const StandbyStatus& status) {
   std::vector<std::string> all = status.warnings;
-  if (!status.awaiting.empty()) all.push_back(status.awaiting.substr(0, status.awaiting.find(". Hint: ")));
+  if (!status.awaiting.empty()) all.push_back(status.awaiting);
   return all.empty() ? "PostgreSQL accepts no connection" : fmt::to_string(fmt::join(all, "; "));
 }
 
@@ -39,7 +39,7 @@ Result<> PastServer::Start(Options options) {
     TRY(WithHint(Listen({config.host, config.port}),
                  "give --listen an address of this machine, and a free port"));
   directory_ = TRY(WorkDirectory::Make(options.work_dir));
-  files_.Set(TRY(SparseFiles::LayOut(source_, pgdata())));
+  files_.Set(TRY(SparseFiles::LayOut(source_, pgdata(), plan_.stop)));
 
   config.pgdata = pgdata();
   config.layout = plan_.layout;
@@ -61,7 +61,7 @@ Result<> PastServer::Start(Options options) {
 
 // A server that has crashed may have left pages with today's rights, on which no WAL can be replayed.
 Result<int> PastServer::LayOutFiles() {
-  if (std::exchange(files_used_, true)) files_.Set(TRY(SparseFiles::LayOut(source_, pgdata())));
+  if (std::exchange(files_used_, true)) files_.Set(TRY(SparseFiles::LayOut(source_, pgdata(), plan_.stop)));
   return files_.Get()->descriptor();
 }
 
@@ -100,7 +100,7 @@ Result<> PastServer::AwaitRestored(const OnRestoreProgress& progress, const std:
     if (at_stop.Over(kPatienceAtStop))
       return fail(
           {Obstacles(status), "choose a time a little earlier or later, or restore this one with --out"});
-    progress(std::max(status.replayed, start) - start, plan_.stop - start);
+    if (status.replayed < plan_.stop) progress(std::max(status.replayed, start) - start, plan_.stop - start);
   }
   return fail({"it was interrupted"});
 }

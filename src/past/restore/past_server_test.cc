@@ -46,6 +46,11 @@ class PastServerTest : public StandbyTest {
   PastServerTest() {
     for (const char* table : {"a", "b", "c", "d"})
       plant_.Sql(fmt::format("CREATE TABLE {} AS SELECT generate_series(1, 20000) n", table));
+    TakeSnapshot();
+  }
+
+  void TakeSnapshot() {
+    std::filesystem::remove_all(backup_);
     RunPostgresTool("pg_basebackup", {"-d", plant_.Conninfo(), "-D", backup_, "-Xnone", "-cfast", "-N"})
         .value();
     source_.emplace(backup_, *feed_);
@@ -107,6 +112,23 @@ TEST_F(PastServerTest, ATransactionThatWasOpenIsNotSeenAndItsLockGivesWay) {
   Connection open = Connection::Open(plant_.Conninfo()).value();
   open.Query("BEGIN; TRUNCATE a; INSERT INTO a VALUES (1)").value();
   EXPECT_EQ(AskPast(*Restore().value(), "SELECT count(*) FROM a"), "20000");
+}
+
+TEST_F(PastServerTest, ItOpensAmongTransactionsWithOver64Subtransactions) {
+  Connection commits = Connection::Open(plant_.Conninfo()).value();
+  Connection stays_open = Connection::Open(plant_.Conninfo()).value();
+  const auto insert = [&] {
+    for (int i = 0; i < 100; ++i) {
+      commits.Query("SAVEPOINT s; INSERT INTO t VALUES (1)").value();
+      stays_open.Query("SAVEPOINT s; INSERT INTO t VALUES (1000)").value();
+    }
+  };
+  ASSERT_TRUE(commits.Query("BEGIN") && stays_open.Query("BEGIN"));
+  insert();
+  TakeSnapshot();
+  insert();
+  ASSERT_TRUE(stays_open.Query("DELETE FROM a") && commits.Query("COMMIT"));
+  EXPECT_EQ(AskPast(*Restore().value(), "SELECT (sum(n), (SELECT count(*) FROM a)) FROM t"), "(200,20000)");
 }
 
 // PostgreSQL leaves out a child table whose row in pg_class it cannot see, with no error.

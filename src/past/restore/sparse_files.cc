@@ -22,7 +22,8 @@ bool IsReadByPage(const std::string& name, uint64_t size) {
 
 }  // namespace
 
-Result<std::unique_ptr<SparseFiles>> SparseFiles::LayOut(RestoreSource& source, const Path& pgdata) {
+Result<std::unique_ptr<SparseFiles>> SparseFiles::LayOut(RestoreSource& source, const Path& pgdata,
+                                                         Lsn stop) {
   Fd memory(memfd_create(SnapshotOverlay::kName, MFD_CLOEXEC));
   if (!memory || ftruncate(memory.get(), sizeof(SnapshotOverlay)) != 0)
     return FailErrno("cannot make a file in memory");
@@ -32,11 +33,12 @@ Result<std::unique_ptr<SparseFiles>> SparseFiles::LayOut(RestoreSource& source, 
   madvise(overlay, sizeof(SnapshotOverlay), MADV_DONTDUMP);  // A core dump would fill all that is unused.
   std::unique_ptr<SparseFiles> files(
       new SparseFiles(source, std::move(memory), *static_cast<SnapshotOverlay*>(overlay)));
+  files->overlay_.stop = stop;
   TRY(files->MakeFiles(pgdata));
   TRY(files->ShareEntries());
   for (Slot& slot : files->overlay_.slots) {
     files->threads_->Start(
-        "past-pages", [self = files.get(), &slot](const std::stop_token& stop) { self->Serve(slot, stop); });
+        "past-pages", [self = files.get(), &slot](const std::stop_token& end) { self->Serve(slot, end); });
   }
   return files;
 }

@@ -15,7 +15,7 @@ class SparseFiles {
  public:
   // Replaces all that is in `pgdata` but pgdiode's own subdirectory. `source` must outlive the result, and
   // the result must outlive the server.
-  static Result<std::unique_ptr<SparseFiles>> LayOut(RestoreSource& source, const Path& pgdata);
+  static Result<std::unique_ptr<SparseFiles>> LayOut(RestoreSource& source, const Path& pgdata, Lsn stop);
   ~SparseFiles();
 
   // Of the SnapshotOverlay, for the server to inherit.

@@ -60,6 +60,7 @@ struct SnapshotOverlay {
     }
   }
 
+  uint64_t stop;  // The end of the last record that the server will ever get.
   uint64_t device;
   size_t file_count;
   std::array<Slot, 16> slots;

@@ -102,7 +102,7 @@ ssize_t ReadWithinPage(int fd, void* data, size_t size, off_t offset) {
 
 }  // namespace
 
-bool IsServerOfThePast() { return overlay != nullptr; }
+uint64_t StopOfThePast() { return overlay != nullptr ? overlay->stop : 0; }
 
 void NoteOpenedInSnapshot(int fd, int flags) {
   if (overlay == nullptr || fd < 0) return;
