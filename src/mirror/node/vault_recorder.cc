@@ -3,6 +3,7 @@
 #include "mirror/node/receivers_copy.h"
 #include "mirror/seeder.h"
 #include "mirror/succession.h"
+#include "past/vault/period_wal.h"
 #include "postgres/standby/process/pgdata.h"
 
 namespace pgdiode {
@@ -37,11 +38,38 @@ bool VaultRecorder::GivesUp(const Outlook& outlook) {
 }
 
 Result<bool> VaultRecorder::Step(const Outlook& outlook, const vault::KeeperTime& now) {
+  if (writer_ && !RealDisk().Exists(writer_->period().PathOf("")))
+    TRY(Written(Fail("its last period has been removed")));
   if (!attached_) TRY(Attach(outlook, now));
   return attached_ ? Copy(outlook, now) : true;
 }
 
 // A run is one history, so the branch continues the period if both have its last byte from the same run.
+// Otherwise the digests must prove it, as they do when a mirror changes runs.
+Result<std::optional<bool>> VaultRecorder::ContinuesPeriod() {
+  const Lsn end = writer_->end();
+  const Branch branch = replica_.follower().branch();
+  const LogPoint& tip = branch.tip.point;
+  if (branch.LegAt(std::max(end - 1, branch.legs.front().from))->first == writer_->run())
+    return end <= tip.lsn ? std::optional(true) : std::nullopt;  // It may yet turn to another run.
+  if (tip.lsn < end) return false;
+
+  const auto wal = TRY(vault::PeriodWal::Open(writer_->period()));
+  if (TRY(wal->ContextAt(end - 1)).layout != branch.layout) return false;
+  const Lsn start = branch.layout.SegmentStart(end - 1);
+  LogHasher hasher(branch.layout, start, TRY(wal->FrameHolding(start))->header().digest.previous);
+  Timeline timeline = 0;
+  while (hasher.position() < end) {
+    const auto frame = TRY(wal->FrameHolding(hasher.position()));
+    if (Continue(hasher, timeline, frame->header(), TRY(frame->Open())) == Kinship::kDiffers) return false;
+    timeline = frame->header().timeline;
+  }
+  if (tip.lsn == end) return Compare(hasher.point(timeline), tip) == Kinship::kSame;
+  const std::optional<Frame> next = TRY(feed_.ReadFrame(end));
+  if (!next) return std::nullopt;
+  return Continue(hasher, timeline, next->header(), TRY(next->Open())) == Kinship::kSame;
+}
+
 Result<> VaultRecorder::Attach(const Outlook& outlook, const vault::KeeperTime& now) {
   if (!writer_) {
     const std::vector<vault::Period> periods = TRY(vault::Period::List(store_));
@@ -50,17 +78,12 @@ Result<> VaultRecorder::Attach(const Outlook& outlook, const vault::KeeperTime& 
     if (!writer_ && TRY(periods.back().RemoveIfEmpty())) return {};
     if (!writer_) return BeginPeriod(outlook, 0, now, "the end of the last one is damaged or missing");
   }
-  const Lsn last = writer_->end() - 1;
-  const Branch branch = replica_.follower().branch();
-  RunId run = branch.LegAt(std::max(last, branch.legs.front().from))->first;
-  if (run != writer_->run() && last < branch.legs.front().from) {
-    const Result<std::optional<Frame>> frame = feed_.ReadFrame(last);
-    if (!frame && !GivesUp(outlook)) return Fail(frame.error());
-    if (frame && *frame) run = (*frame)->header().place.segment.run;
-  }
-  if (run != writer_->run())
-    return BeginPeriod(outlook, 0, now, "the mirror has passed a gap or a fork since the last one");
-  attached_ = last < branch.tip.point.lsn;  // Until then, the branch may yet turn to another run.
+  const Result<std::optional<bool>> continues = ContinuesPeriod();
+  if (!continues && !GivesUp(outlook)) return Fail(continues.error());
+  if (!continues || *continues == false)
+    return BeginPeriod(outlook, 0, now, "a gap or a fork follows the last one");
+  attached_ = continues->has_value();
+  missing_since_.reset();
   return {};
 }
 
@@ -129,7 +152,8 @@ Result<bool> VaultRecorder::Copy(const Outlook& outlook, const vault::KeeperTime
   }
   if (beacon_ && beacon_->plant->committed <= writer_->end()) {
     const Beacon::Plant plant = *std::exchange(beacon_, std::nullopt)->plant;
-    writer_->NoteQuiet(plant.committed, plant.clock - plant.silence, now);
+    // An older word from the primary could pass for a step back of its clock.
+    if (plant.silence <= 1s) writer_->NoteQuiet(plant.committed, plant.clock - plant.silence, now);
   }
   TRY(Written(writer_->Sync(now)));
   return writer_->end() >= std::min(goal, replica_.follower().Secure(0));

@@ -21,6 +21,8 @@ class VaultRecorder {
   const vault::WalWriter* writer() const { return attached_ ? writer_.get() : nullptr; }
 
  private:
+  // Nothing until that can be told.
+  Result<std::optional<bool>> ContinuesPeriod();
   Result<> Attach(const Outlook& outlook, const vault::KeeperTime& now);
   Result<> BeginPeriod(const Outlook& outlook, Lsn after, const vault::KeeperTime& now, std::string_view why);
   Result<bool> Copy(const Outlook& outlook, const vault::KeeperTime& now);

@@ -161,11 +161,12 @@ class OpenVault final : public Vault {
     const std::vector<Cover> covers = Within(covers_, period);
     Meanings meanings;
     for (const Cover* cover : CoversOf(covers, at)) {
-      // Periods may overlap. Two that have one commit, to the microsecond, are one history up to there.
       const StopPoint stop = TRY(StopAt(*cover, at));
       const auto same = [&](const Meanings::value_type& other) {
-        return other.second.lsn == stop.lsn && (other.first->span.period == cover->span.period ||
-                                                (other.second == stop && stop.last_commit != WallTime()));
+        // Periods may overlap. Two that have one commit, to the microsecond, are one history up to there.
+        if (stop.last_commit != WallTime()) return other.second == stop;
+        // Nothing was committed between the two.
+        return other.first->span.period == cover->span.period && other.second.lsn == cover->clock.from;
       };
       if (std::ranges::none_of(meanings, same)) meanings.emplace_back(cover, stop);
     }

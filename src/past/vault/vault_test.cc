@@ -138,6 +138,16 @@ TEST_F(VaultTest, AClockThatIsSetBackWhileThePlantIsIdleIsNoticed) {
   EXPECT_EQ(Plan({kNoon + 20min}).stop, plant_.StopAfter(9));
 }
 
+TEST_F(VaultTest, ATimeThatOccurredTwiceWithNoCommitInBetweenHasOneMeaning) {
+  Idle(1h);
+  plant_.clock -= 30min;
+  Idle(1s);
+  plant_.wal.Append(WalHistory::kHeap, Noise(10, 1));
+  Work(0);
+  Idle(1h);
+  EXPECT_TRUE(plant_.Check(*Open(), Plan({kNoon + 45min})));
+}
+
 TEST_F(VaultTest, AClockThatLeaptAheadDoesNotSpoilTheTimesThatItSkipped) {
   plant_.clock += 1000h;
   Work(5);

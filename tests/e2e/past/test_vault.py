@@ -176,3 +176,13 @@ def test_the_scrub_and_verify_name_a_damaged_file(start_lab):
 
     file.write_bytes(sound)
     mirror.wait_until(lambda status: not status["past"]["damaged_files"], "find it sound again")
+
+
+def test_a_vault_that_is_removed_under_the_mirror_is_made_again(start_lab):
+    lab, h, mirror = start(start_lab)
+    first = wait_until_stored(h)
+    (mirror.data_dir / "vault").rename(mirror.data_dir / "lost")
+    wait_for(lambda: [*mirror.data_dir.glob("vault/*/snapshots/*.copy")], "a new vault")
+    last = wait_until_stored(h)
+    (span,) = spans(mirror)
+    assert first in span and last in span
