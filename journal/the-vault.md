@@ -54,3 +54,5 @@ A file that names a pinned snapshot would outlive a killed restore, and cannot b
 
 - With power cuts at random, one seed in 25 brought back an expired WAL file without its context. The scrub then assumed segments of 16 MB, and called expired files missing.
 - The test of damage first expected a missing snapshot to be named. Nothing refers to a snapshot, so that cannot be told from its expiry. It is a stated limit.
+- Snapshots first read the standby's files directly. After one lost write on the mirror's disk, a restore gave 100,001 rows for 99,901, with no error. They now read through the page map's check.
+- A period first went on only if the mirror had its last byte from the same run. A restarted sender's run overlaps the old one, so a rebuilt mirror sometimes stored the whole database again. The digests now decide.

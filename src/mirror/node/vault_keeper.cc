@@ -71,6 +71,7 @@ void VaultKeeper::RecordWal(Replica& replica, const Sources& sources, const std:
     if (!Sleep(50ms, stop)) return;
   }
   const std::lock_guard one_at_a_time(recorder_);
+  state_.With([](State& state) { ++state.databases; });
   VaultRecorder recorder(config_, store_, replica, stop);
   const WalLayout layout = replica.follower().branch().layout;
   const auto step = [&]() -> Result<bool> {
@@ -93,7 +94,8 @@ void VaultKeeper::RecordWal(Replica& replica, const Sources& sources, const std:
       if (writer == nullptr) return state.recording.reset();
       if (!state.recording) changed_.Notify();
       state.recording = {&replica, writer->period(), layout, writer->record_end(), writer->latest_time()};
-      if (caught_up.value_or(false)) state.caught_up_at = began;
+      state.caught_up = caught_up.value_or(false);
+      if (state.caught_up) state.caught_up_at = began;
     });
     if (!caught_up) Sleep(1s + (Now() - began) * kRestPerFailure, stop);
     if (caught_up.value_or(false)) Sleep(kBetweenSteps, stop);
@@ -132,8 +134,9 @@ void VaultKeeper::Maintain(Lifecycle& lifecycle, const std::stop_token& stop) {
       }
       copy_waits = !settled.value_or(true);
     }
-    // A first snapshot shares the copy's pages.
-    if ((!copy_waits || state.snapshot) && SnapshotIfDue(lifecycle, stop)) next_expiry = {};
+    // A first snapshot waits for a copy whose WAL is being stored, so as to share its pages.
+    const bool waits = copy_waits && !state.caught_up && !state.full && !state_.Get().snapshot;
+    if (!waits && SnapshotIfDue(lifecycle, stop)) next_expiry = {};
     if (Now() < next_expiry) changed_.Wait(seen, Now() + kBetweenSteps, stop);
   }
 }
@@ -159,8 +162,13 @@ Result<> VaultKeeper::Survey() {
     if (id.signed_copy) signed_copy = id;
   }
   // One that is damaged counts as old.
-  if (snapshot)
-    snapshot->age = vault::SnapshotSummary::Load(last, snapshot->id).value_or(vault::SnapshotSummary()).age;
+  if (snapshot) {
+    const vault::Snapshot newest = vault::Snapshot::Load(last, snapshot->id).value_or(vault::Snapshot());
+    snapshot->age = newest.summary.age;
+    uint64_t database_bytes = 0;
+    for (const auto& [path, file] : newest.index.files) database_bytes += file.stamp.bytes;
+    space_.LeaveRoom(config_.data_dir, database_bytes);  // For a rebuild.
+  }
   state_.With([&](State& state) {
     state.surveyed = last.name();
     state.snapshot = snapshot;
@@ -245,22 +253,29 @@ Result<std::string> VaultKeeper::TakeSnapshot(const Replica::Loan& loan, const S
   const vault::Period& period = state.recording->period;
   const SnapshotId last = state.snapshot && !state.healing ? state.snapshot->id : SnapshotId();
   const Lsn after = last.signed_copy ? last.consistent_at - 1 : last.start;
-  const vault::SnapshotWriter::Options options = WriterOptions();
-  const auto snapshot = TRY(SnapshotStandby(loan.replica, period, after, options, either.get_token()));
+  const std::pair start(state.databases, loan.replica.standby().Status().starts);
+  const SnapshotOrder order{period, after, WriterOptions(), taken_in_ == start ? taken_ : SnapshotId(),
+                            [&](Lsn end) { return AwaitWal(period, end, either.get_token()); }};
+  const auto snapshot = TRY(SnapshotStandby(loan.replica, order, either.get_token()));
   const bool repeats = snapshot && RealDisk().Exists(period.PathOf(vault::SnapshotName(snapshot->id)));
   state_.With([&](State& latest) { latest.healing &= latest.damage != state.damage; });
   if (!snapshot || repeats)
     return "The last snapshot is of the plant's latest checkpoint, so none is needed.";
-  for (;;) {
-    const std::optional<Recording> recording = state_.Get().recording;
-    if (!recording || recording->period.name() != period.name()) return Fail("its WAL could not be stored");
-    if (recording->end >= snapshot->id.consistent_at) break;
-    TRY(space_.Check(kLeastRoom));
-    if (!Sleep(50ms, either.get_token())) return Fail("stopping");
-  }
   TRY(Publish(*state.recording, *snapshot));
+  taken_ = snapshot->id;
+  taken_in_ = start;
   return fmt::format("The vault has a snapshot for the moments from {} on.",
                      FormatLsn(snapshot->id.consistent_at));
+}
+
+Result<> VaultKeeper::AwaitWal(const vault::Period& period, Lsn end, const std::stop_token& stop) const {
+  do {
+    const State state = state_.Get();
+    if (state.full) return Fail(*state.full);
+    if (!state.recording || state.recording->period.name() != period.name()) break;
+    if (state.recording->end >= end) return {};
+  } while (Sleep(50ms, stop));
+  return Fail("its WAL could not be stored");
 }
 
 Result<> VaultKeeper::Publish(const Recording& recording, const vault::NewSnapshot& snapshot) {

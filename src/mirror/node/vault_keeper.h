@@ -46,6 +46,8 @@ class VaultKeeper {
   };
   struct State {
     std::optional<Recording> recording;
+    uint64_t databases = 0;  // That have been recorded.
+    bool caught_up = false;
     Instant caught_up_at = Now();
     std::optional<Error> full;
     uint64_t room = 0;
@@ -73,6 +75,7 @@ class VaultKeeper {
   bool SnapshotIfDue(Lifecycle& lifecycle, const std::stop_token& stop);
   Result<std::string> TakeSnapshot(const Replica::Loan& loan, const State& state,
                                    const std::stop_token& stop);
+  Result<> AwaitWal(const vault::Period& period, Lsn end, const std::stop_token& stop) const;
   Result<> Publish(const Recording& recording, const vault::NewSnapshot& snapshot);
   void Answer(uint64_t requests, const Result<std::string>& outcome);
   Result<> ScrubOnce(const std::stop_token& stop);
@@ -95,6 +98,8 @@ class VaultKeeper {
   std::pair<std::string, RunId> judged_copy_;  // By the period's name.
   Instant next_copy_;
   Instant next_snapshot_;
+  SnapshotId taken_;
+  std::pair<uint64_t, uint64_t> taken_in_;  // Which database, and which start of its standby.
   bool snapshot_failed_ = false;
   uint64_t answered_ = 0;
 };

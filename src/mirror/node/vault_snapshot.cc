@@ -2,15 +2,18 @@
 
 #include <boost/range/adaptor/reversed.hpp>
 
+#include "base/units.h"
 #include "mirror/node/standby_backup.h"
 #include "mirror/seeder.h"
 #include "mirror/succession.h"
+#include "postgres/files/control_file.h"
 #include "postgres/files/slice_reader.h"
 
 namespace pgdiode {
 namespace {
 
 constexpr Duration kRestartpointPatience = 30min;
+constexpr int kLooks = 3;
 
 // The last snapshot of the standby, or else the last signed copy. A snapshot that built on every new copy
 // would keep them all from expiring.
@@ -25,6 +28,34 @@ Result<vault::NewSnapshot> LoadParent(const vault::Period& period) {
   return vault::NewSnapshot();
 }
 
+// A read can overlap the server's write, and the WAL has no image of a page that it only marks all-visible.
+bool HasInvalidPage(const CopyPiece& piece) {
+  uint32_t block = piece.first_block();
+  for (size_t at = 0; at + kPageBytes <= piece.bytes.size(); at += kPageBytes) {
+    if (StateOfPage(ByteView(piece.bytes).subspan(at, kPageBytes), block++) == PageState::kInvalid)
+      return true;
+  }
+  return false;
+}
+
+// A restore has no page map, so whatever a lost write could spoil is compared with the mirror's now.
+Result<bool> ReadPiece(Standby& standby, SliceReader& reader, Lsn redo, CopyPiece& piece,
+                       const std::stop_token& stop) {
+  const uint32_t first_page = piece.index * kPagesPerPiece;
+  const FileName::Kind kind = FileName::Of(piece.path).kind;
+  if (kind == FileName::kOther || kind == FileName::kFreeSpaceMap) {
+    const Slice slice = TRY(reader.Read(piece.path, first_page, SliceReader::From::kDisk));
+    piece.bytes.assign(slice.bytes.begin(), slice.bytes.end());
+    return slice.file_bytes.has_value();
+  }
+  for (int look = 1;; ++look) {
+    std::optional<Bytes> bytes = TRY(standby.ReadChecked(piece.path, first_page, redo, stop));
+    if (!bytes) return false;
+    piece.bytes = std::move(*bytes);
+    if (kind != FileName::kPages || look == kLooks || !HasInvalidPage(piece)) return true;
+  }
+}
+
 // A query of the past that needs such a page must fail, as one of the present does.
 void SpoilWithheld(const WithheldPages& withheld, CopyPiece& piece) {
   const auto pages = withheld.find(piece.path);
@@ -35,42 +66,71 @@ void SpoilWithheld(const WithheldPages& withheld, CopyPiece& piece) {
   }
 }
 
+// Nothing if it is quicker to read the changed files than the WAL, or if the WAL cannot be read.
+std::optional<vault::ChangedPieces> FindChanges(Replica& replica, const SnapshotOrder& order,
+                                                const vault::NewSnapshot& parent, const PassPlan& plan,
+                                                Lsn start, const std::stop_token& stop) {
+  uint64_t bytes = 0;
+  for (const auto& [path, old] : parent.snapshot.index.files) {
+    const auto file = plan.files.find(path);
+    if (file != plan.files.end() && (old.stamp.changed_ns == 0 || file->second.stamp != old.stamp))
+      bytes += old.stamp.bytes;
+  }
+  if (parent.id != order.same_start || start - parent.id.start >= bytes || !order.await_wal(start))
+    return std::nullopt;
+  auto changed = [&]() -> Result<vault::ChangedPieces> {
+    const int major_version = TRY(ParseInventory(replica.follower().inventory())).version / 10000;
+    EffectReader effects(major_version, TRY(ReadControlFile(PgdataOf(replica.directory()))).catalog_version);
+    const auto wal = TRY(vault::PeriodWal::Open(order.period));
+    return vault::ChangedPieces::Between(*wal, parent.id.start, start, effects, stop);
+  }();
+  return changed ? std::optional(std::move(*changed)) : std::nullopt;
+}
+
 }  // namespace
 
-Result<std::optional<vault::NewSnapshot>> SnapshotStandby(Replica& replica, const vault::Period& period,
-                                                          Lsn after,
-                                                          const vault::SnapshotWriter::Options& options,
+Result<std::optional<vault::NewSnapshot>> SnapshotStandby(Replica& replica, const SnapshotOrder& order,
                                                           const std::stop_token& stop) {
   const Path pgdata = PgdataOf(replica.directory());
   StandbyBackup backup = TRY(StandbyBackup::Start(replica, kRestartpointPatience, stop));
-  if (backup.start() <= after) {
+  if (backup.start() <= order.after) {
     TRY(backup.Stop());
     return std::nullopt;
   }
   PassPlan plan = TRY(PlanPass(pgdata, backup.start(), WallNow()));
+  // Without a stamp, a file is read in full now and the next time. A map can be found wrong without changing.
   const WithheldPages withheld = replica.standby().withheld();
   for (auto& [path, file] : plan.files) {
-    if (withheld.contains(path)) file.stamp.changed_ns = 0;
+    if (withheld.contains(path) || FileName::Of(path).kind == FileName::kVisibilityMap)
+      file.stamp = {.bytes = file.bytes};
   }
 
-  vault::NewSnapshot parent = TRY(LoadParent(period));
-  vault::SnapshotWriter writer(period, std::move(parent.snapshot), options);
+  vault::NewSnapshot parent = TRY(LoadParent(order.period));
+  const std::optional<vault::ChangedPieces> changed =
+      FindChanges(replica, order, parent, plan, backup.start(), stop);
+  vault::SnapshotWriter writer(order.period, std::move(parent.snapshot), order.options);
   SliceReader reader(pgdata);
+  uint64_t bytes_read = 0;
   const auto read = [&](CopyPiece& piece) -> Result<bool> {
-    if (stop.stop_requested()) return Fail("stopping");
-    const Slice slice = TRY(reader.Read(piece.path, piece.index * kPagesPerPiece, SliceReader::From::kDisk));
-    piece.bytes.assign(slice.bytes.begin(), slice.bytes.end());
+    const Instant began = Now();
+    const bool present = TRY(ReadPiece(replica.standby(), reader, backup.start(), piece, stop));
     SpoilWithheld(withheld, piece);
-    return slice.file_bytes.has_value();
+    bytes_read += piece.bytes.size();
+    if (replica.standby().Status().backlog) Sleep(Now() - began, stop);  // Replay needs the disk.
+    if (stop.stop_requested()) return Fail("stopping");
+    return present;
   };
-  CopyListing listing = TRY(vault::StorePass(plan, read, writer));
+  CopyListing listing = TRY(vault::StorePass(plan, changed ? &*changed : nullptr, read, writer));
   const StandbyBackup::End end = TRY(backup.Stop());
   for (const CopyPiece& file : end.files) {
     listing.files[file.path] = file.file_bytes;
     TRY(writer.Put(file, {.bytes = file.file_bytes}));
   }
-  const SnapshotId id{period.number(), std::max(end.lsn, parent.id.consistent_at), backup.start()};
-  return vault::NewSnapshot{id, TRY(writer.Finish(listing))};
+  const SnapshotId id{order.period.number(), std::max(end.lsn, parent.id.consistent_at), backup.start()};
+  vault::NewSnapshot made{id, TRY(writer.Finish(listing))};
+  TRY(order.await_wal(id.consistent_at));
+  spdlog::info("read {} of the database for a snapshot", FormatBytes(static_cast<double>(bytes_read)));
+  return made;
 }
 
 }  // namespace pgdiode

@@ -6,10 +6,18 @@
 
 namespace pgdiode {
 
-// The result has yet to be published. Nothing if the standby has no restartpoint after `after`.
-Result<std::optional<vault::NewSnapshot>> SnapshotStandby(Replica& replica, const vault::Period& period,
-                                                          Lsn after,
-                                                          const vault::SnapshotWriter::Options& options,
+struct SnapshotOrder {
+  vault::Period period;
+  Lsn after = 0;  // No snapshot is taken unless the standby has a later restartpoint.
+  vault::SnapshotWriter::Options options;
+  // The last snapshot of this start of the standby, if any. Since then, only the WAL has changed its files.
+  SnapshotId same_start;
+  // Returns once the period has the WAL up to a position.
+  std::function<Result<>(Lsn)> await_wal;
+};
+
+// The result is ready to be published.
+Result<std::optional<vault::NewSnapshot>> SnapshotStandby(Replica& replica, const SnapshotOrder& order,
                                                           const std::stop_token& stop);
 
 }  // namespace pgdiode

@@ -155,12 +155,16 @@ Result<std::shared_ptr<const Frame>> PeriodWal::FrameHolding(Lsn lsn) {
 
 Result<> PeriodWal::Scan(CommitScanner& scanner, Lsn end,
                          const std::function<void(const CommitScanner::Record&)>& visit) {
-  while (scanner.position() < end) {
-    const auto frame = TRY(FrameHolding(scanner.position()));
+  return Read(scanner.position(), end, [&](ByteView wal) { return scanner.Feed(wal, visit); });
+}
+
+Result<> PeriodWal::Read(Lsn from, Lsn end, const std::function<Result<>(ByteView)>& visit) {
+  while (from < end) {
+    const auto frame = TRY(FrameHolding(from));
     const Bytes wal = TRY(frame->Open()).content;
     const FrameHeader& header = frame->header();
-    const ByteView wanted = ByteView(wal).first(std::min(end, header.end) - header.start);
-    TRY(scanner.Feed(wanted.subspan(scanner.position() - header.start), visit));
+    TRY(visit(ByteView(wal).first(std::min(end, header.end) - header.start).subspan(from - header.start)));
+    from = header.end;
   }
   return {};
 }

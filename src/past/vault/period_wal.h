@@ -37,6 +37,8 @@ class PeriodWal {
   Result<WalContext> ContextAt(Lsn lsn) { return WalContext::Load(period_, TRY(BlockHolding(lsn)).context); }
   // The frame that holds the byte at `lsn`. Its signature has not been checked.
   Result<std::shared_ptr<const Frame>> FrameHolding(Lsn lsn);
+  // Gives that WAL in order, without checking its signatures.
+  Result<> Read(Lsn from, Lsn end, const std::function<Result<>(ByteView)>& visit);
   // Feeds the scanner up to `end`.
   Result<> Scan(CommitScanner& scanner, Lsn end,
                 const std::function<void(const CommitScanner::Record&)>& visit);

@@ -30,6 +30,23 @@ class SnapshotTest : public testing::Test {
       EXPECT_TRUE(reader.Read(path, file, 0, files[path] = Bytes(file.stamp.bytes)));
     return files;
   }
+  // Stores the files under this stamp, and checks the result.
+  Snapshot Pass(const Snapshot& parent, uint64_t inode, uint64_t changed_ns,
+                const ChangedPieces* changed = nullptr) {
+    PassPlan plan;
+    for (const auto& [path, bytes] : plant_.files)
+      plan.files[path] = {{inode, changed_ns, bytes.size()}, 0, bytes.size()};
+    pieces_read_.clear();
+    const auto read = [&](CopyPiece& piece) -> Result<bool> {
+      if (piece.path == kTestTable) pieces_read_.push_back(piece.index);
+      piece.bytes = Copy(ByteView(plant_.files[piece.path]).subspan(piece.offset(), piece.size()));
+      return true;
+    };
+    SnapshotWriter writer(period_, parent, {});
+    Snapshot snapshot = writer.Finish(StorePass(plan, changed, read, writer).value()).value();
+    EXPECT_TRUE(Read(snapshot) == plant_.files);
+    return snapshot;
+  }
   // The table's pages that are not in a signed frame.
   std::vector<size_t> StoredAgain(const Snapshot& snapshot) {
     DataReader reader(period_);
@@ -45,6 +62,7 @@ class SnapshotTest : public testing::Test {
   const Period period_ = Period::Create(TestStore(disk_)).value();
   TestPlant plant_;
   Bytes& table_ = plant_.files[kTestTable];
+  std::vector<uint32_t> pieces_read_;  // Of the table, by the last Pass().
 };
 
 TEST_F(SnapshotTest, OnlyPagesThatDifferFromTheSignedCopyAreStored) {
@@ -83,24 +101,34 @@ TEST_F(SnapshotTest, FilesMayGrowShrinkComeAndGo) {
 }
 
 TEST_F(SnapshotTest, AFileIsReadOnlyIfItsStampHasChanged) {
-  PassPlan plan;
-  for (const auto& [path, bytes] : plant_.files) plan.files[path] = {{1, 1, bytes.size()}, 0, bytes.size()};
-  plan.files["backup_label"].stamp.changed_ns = 0;
-  std::set<std::string> paths;
-  const auto store = [&](const Snapshot& parent) {
-    paths.clear();
-    const auto read = [&](CopyPiece& piece) -> Result<bool> {
-      paths.insert(piece.path);
-      piece.bytes = Copy(ByteView(plant_.files[piece.path]).subspan(piece.offset(), piece.size()));
-      return true;
-    };
-    SnapshotWriter writer(period_, parent, {});
-    return writer.Finish(StorePass(plan, read, writer).value()).value();
-  };
-  const Snapshot first = store({});
-  ++plan.files["global/pg_control"].stamp.changed_ns;
-  EXPECT_TRUE(Read(store(first)) == plant_.files);
-  EXPECT_THAT(paths, testing::ElementsAre("backup_label", "global/pg_control"));
+  const Snapshot first = Pass({}, 1, 1);
+  Pass(first, 1, 1);
+  EXPECT_THAT(pieces_read_, testing::IsEmpty());
+  Pass(first, 1, 2);
+  EXPECT_THAT(pieces_read_, testing::ElementsAre(0, 1, 2));
+  Pass(Pass({}, 1, 0), 1, 0);
+  EXPECT_THAT(pieces_read_, testing::ElementsAre(0, 1, 2));
+}
+
+TEST_F(SnapshotTest, OfAChangedFileOnlyThePiecesThatTheWalChangesAreRead) {
+  const Snapshot first = Pass({}, 1, 1);
+  ChangedPieces changed;
+  changed.Note(effect::Page{kTestTable, 130});
+  EditPage(130, [](MutableBytes page) { ++page[kRow + 24]; });
+  Pass(first, 1, 2, &changed);
+  EXPECT_THAT(pieces_read_, testing::ElementsAre(1));
+  table_.resize(table_.size() + kPageBytes);
+  Pass(first, 1, 2, &changed);
+  EXPECT_THAT(pieces_read_, testing::ElementsAre(1, 2));
+  Pass(first, 2, 2, &changed);
+  EXPECT_THAT(pieces_read_, testing::ElementsAre(0, 1, 2));
+  for (const Effect& effect : std::vector<Effect>{effect::Fork{kTestTable}, effect::Truncation{kTestTable},
+                                                  effect::Drop{kTestTable}, effect::Directory{"base/5"}}) {
+    ChangedPieces remade;
+    remade.Note(effect);
+    Pass(first, 1, 2, &remade);
+    EXPECT_THAT(pieces_read_, testing::ElementsAre(0, 1, 2));
+  }
 }
 
 TEST_F(SnapshotTest, LastingPagesMoveOutOfAFileThatIsMostlyUnused) {

@@ -77,11 +77,9 @@ Result<> SnapshotWriter::StorePages(DataWriter& writer, const CopyPiece& piece, 
   return {};
 }
 
-// Whatever cannot be read of the parent is stored afresh.
-Result<> SnapshotWriter::Put(const CopyPiece& piece, const FileStamp& stamp, const Locate& locate) {
-  CHECK(piece.left_out.none() && piece.bytes.size() == piece.size());
+Result<std::optional<PageList>> SnapshotWriter::BeginPiece(const CopyPiece& piece, const FileStamp& stamp) {
   const auto parent = parent_.index.files.find(piece.path);
-  if (piece.index == 0) {
+  if (piece.index == 0 && (piece.path != path_ || !pieces_.empty())) {
     TRY(EndFile());
     path_ = piece.path;
     file_ = {stamp};
@@ -96,6 +94,31 @@ Result<> SnapshotWriter::Put(const CopyPiece& piece, const FileStamp& stamp, con
   if (piece.index < parent_pieces_.size()) {
     if (const auto pages = reader_.Pages(parent->second, piece.index)) old = **pages;
   }
+  return old;
+}
+
+void SnapshotWriter::EndPiece(const BlockAddress& address, const PageList& list) {
+  pieces_.push_back(address);
+  ++file_.items[address.file];
+  for (const PageList::Page& page : list.pages) ++file_.items[page.address.block.file];
+}
+
+Result<bool> SnapshotWriter::KeepPiece(const CopyPiece& piece, const FileStamp& stamp) {
+  const std::optional<PageList> old = TRY(BeginPiece(piece, stamp));
+  if (!old || old->bytes != piece.size() || stamp.inode == 0 ||
+      parent_.index.files.at(piece.path).stamp.inode != stamp.inode ||
+      !MayShare(parent_pieces_[piece.index]) ||
+      !std::ranges::all_of(old->pages, [&](const auto& page) { return MayShare(page.address.block); })) {
+    return false;
+  }
+  EndPiece(parent_pieces_[piece.index], *old);
+  return true;
+}
+
+// Whatever cannot be read of the parent is stored afresh.
+Result<> SnapshotWriter::Put(const CopyPiece& piece, const FileStamp& stamp, const Locate& locate) {
+  CHECK(piece.left_out.none() && piece.bytes.size() == piece.size());
+  const std::optional<PageList> old = TRY(BeginPiece(piece, stamp));
   PageList list{static_cast<uint32_t>(piece.size())};
   std::vector<size_t> changed;
   std::vector<size_t> moved;
@@ -119,9 +142,7 @@ Result<> SnapshotWriter::Put(const CopyPiece& piece, const FileStamp& stamp, con
 
   const bool shared = old == list && MayShare(parent_pieces_[piece.index]);
   DataWriter& writer = changed.empty() && !moved.empty() ? moved_ : changed_;
-  pieces_.push_back(shared ? parent_pieces_[piece.index] : TRY(writer.Add(list.Encode(), 1)));
-  ++file_.items[pieces_.back().file];
-  for (const PageList::Page& page : list.pages) ++file_.items[page.address.block.file];
+  EndPiece(shared ? parent_pieces_[piece.index] : TRY(writer.Add(list.Encode(), 1)), list);
   return {};
 }
 
@@ -132,7 +153,7 @@ Result<> SnapshotWriter::EndFile() {
     while (pieces_.size() < parent_pieces_.size()) pieces_.push_back(parent_pieces_[pieces_.size()]);
   }
   const auto parent = parent_.index.files.find(path_);
-  const bool shared = pieces_ == parent_pieces_ && MayShare(parent->second.pieces);
+  const bool shared = !pieces_.empty() && pieces_ == parent_pieces_ && MayShare(parent->second.pieces);
   file_.pieces = shared ? parent->second.pieces : TRY(changed_.Add(EncodePieceList(pieces_), 1));
   ++file_.items[file_.pieces.file];
   index_.files[std::exchange(path_, {})] = std::exchange(file_, {});
@@ -188,19 +209,21 @@ Result<Bytes> SnapshotWriter::ReadParent(const CopyPiece& piece) {
   return bytes;
 }
 
-Result<CopyListing> StorePass(const PassPlan& plan, const PieceReader& read, SnapshotWriter& writer) {
-  PassPlan changed{.directories = plan.directories};
-  std::map<std::string, uint64_t> kept;
+Result<CopyListing> StorePass(const PassPlan& plan, const ChangedPieces* changed, const PieceReader& read,
+                              SnapshotWriter& writer) {
+  CopyListing listing{.directories = plan.directories};
   for (const auto& [path, file] : plan.files) {
-    if (writer.Keep(path, file.stamp)) {
-      kept[path] = file.bytes;
-    } else {
-      changed.files[path] = file;
+    bool present = true;
+    const uint64_t bytes = writer.Keep(path, file.stamp) ? 0 : std::max<uint64_t>(file.bytes, 1);
+    for (CopyPiece piece{path, file.bytes}; present && piece.offset() < bytes; ++piece.index) {
+      const bool same = changed != nullptr && !changed->MayHaveChanged(path, piece.index);
+      if (same && TRY(writer.KeepPiece(piece, file.stamp))) continue;
+      present = TRY(read(piece));
+      piece.bytes.resize(piece.size());  // The WAL cuts or extends the file again.
+      if (present) TRY(writer.Put(piece, file.stamp));
     }
+    if (present) listing.files[path] = file.bytes;
   }
-  const auto put = [&](const CopyPiece& piece) { return writer.Put(piece, plan.files.at(piece.path).stamp); };
-  CopyListing listing = TRY(SendPass(changed, {}, read, put));
-  listing.files.merge(kept);
   return listing;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "past/vault/changed_pieces.h"
 #include "past/vault/data_files.h"
 #include "postgres/files/sibling_pass.h"
 
@@ -23,6 +24,9 @@ class SnapshotWriter {
   using Locate = std::function<std::optional<PageAddress>(size_t offset, size_t size)>;
   // Takes a piece that leaves nothing out. A file's pieces come together, in order.
   Result<> Put(const CopyPiece& piece, const FileStamp& stamp, const Locate& locate = {});
+  // In place of Put(), for a piece that no WAL has changed since the parent's start. False if the parent's
+  // cannot be used.
+  Result<bool> KeepPiece(const CopyPiece& piece, const FileStamp& stamp);
 
   // Makes the data files durable. `frames` has written those that Locate pointed to.
   Result<Snapshot> Finish(const CopyListing& listing, const DataWriter* frames = nullptr);
@@ -37,6 +41,9 @@ class SnapshotWriter {
   bool MayShare(const BlockAddress& address) const { return !retired_.contains(address.file); }
   static Result<> StorePages(DataWriter& writer, const CopyPiece& piece, std::span<const size_t> pages,
                              PageList& list);
+  // Returns the parent's list for that piece, if it can be read.
+  Result<std::optional<PageList>> BeginPiece(const CopyPiece& piece, const FileStamp& stamp);
+  void EndPiece(const BlockAddress& address, const PageList& list);
   Result<> EndFile();
   Result<> FinishData();
 
@@ -58,6 +65,8 @@ class SnapshotWriter {
 };
 
 // Stores the planned files of a running standby. Add backup_label and global/pg_control afterwards.
-Result<CopyListing> StorePass(const PassPlan& plan, const PieceReader& read, SnapshotWriter& writer);
+// `changed` may be null. Otherwise it is of the WAL from the parent's start to this snapshot's.
+Result<CopyListing> StorePass(const PassPlan& plan, const ChangedPieces* changed, const PieceReader& read,
+                              SnapshotWriter& writer);
 
 }  // namespace pgdiode::vault

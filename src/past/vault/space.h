@@ -17,6 +17,9 @@ class Space {
   // Takes the size that has been measured.
   void Set(uint64_t bytes) { used_ = bytes; }
 
+  // Keeps so many more bytes free, if that directory is on the vault's disk.
+  void LeaveRoom(const Path& directory, uint64_t bytes);
+
   uint64_t used() const { return used_; }
   uint64_t room() const { return std::min(RoomUnderLimit(), RoomOnDisk()); }
 
@@ -26,6 +29,7 @@ class Space {
 
   const PastConfig config_;
   std::atomic<uint64_t> used_ = 0;
+  std::atomic<uint64_t> left_ = 0;
 };
 
 }  // namespace pgdiode::vault

@@ -77,6 +77,7 @@ Result<FileChecker::Checked> FileChecker::Check(std::string_view path, uint32_t 
       std::max<uint64_t>(slice.file_bytes.value_or(0) / kPageBytes, ExpectedPages(manifest_, path));
   Checked checked{slice.bytes.size(), name.has_pages() && first_page + Slice::kPages <
                                                               std::min<uint64_t>(pages, kPagesPerSegment)};
+  checked.slice = slice;
   if (name.kind == FileName::kLog) checked.log = slice.bytes;
   if (name.kind != FileName::kVisibilityMap) return checked;
   checked.map = slice.bytes;

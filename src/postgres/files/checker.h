@@ -69,6 +69,7 @@ class FileChecker {
     bool unsettled_map = false;  // Some of its bits can be judged only after a later restartpoint.
     ByteView log;                // What was read, if it is a log's segment. It lasts until the next check.
     ByteView map;                // The same, if it is a visibility map.
+    std::optional<Slice> slice;  // The same, for any file that is checked.
   };
   Result<Checked> Check(std::string_view path, uint32_t first_page, Mode mode, const std::stop_token& stop);
   // Also fails for a page that is unsettled, since the standby has tripped over it.

@@ -640,6 +640,18 @@ Result<ByteSource> Custody::Export(const std::stop_token& stop) {
   return ExportFlat(*manifest_, RealDisk(), options_.pgdata.parent_path());
 }
 
+Result<std::optional<Bytes>> Custody::ReadChecked(const std::string& path, uint32_t first_page, Lsn redo,
+                                                  const std::stop_token& stop) {
+  if (manifest_->settled() < redo) TRY(Remember(Review(stop)));
+  if (disputed_ || within_copy_) return Fail("its files cannot be checked now");
+  const FileChecker::Checked checked =
+      TRY(Remember(CheckRunning(path, first_page, FileChecker::Mode::kScrub, /*touched=*/false, stop)));
+  const Slice& slice = checked.slice.value();
+  if (!slice.file_bytes) return std::nullopt;
+  if (hidden_maps_.contains(path)) return Bytes(slice.bytes.size());
+  return Bytes(slice.bytes.begin(), slice.bytes.end());
+}
+
 void Custody::Condemn(const std::string& what) { std::ignore = Remember<void>(FailDamaged(what)); }
 
 Result<> Custody::Rest(const std::stop_token& stop) {

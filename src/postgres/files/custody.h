@@ -66,6 +66,9 @@ class Custody {
   Result<> Answer(const PageAlarm& alarm, const std::stop_token& stop);
   // The manifest, for a copy of the files that has just ended.
   Result<ByteSource> Export(const std::stop_token& stop);
+  // As in Standby.
+  Result<std::optional<Bytes>> ReadChecked(const std::string& path, uint32_t first_page, Lsn redo,
+                                           const std::stop_token& stop);
   // Records damage that was found by other means.
   void Condemn(const std::string& what);
   // No reader gets these pages, in this start or a later one, until a call leaves them out.

@@ -165,16 +165,28 @@ void FileVerifier::NoteRepeatedFailure(const std::string& complaint) {
   shared_.With([](Shared& shared) { shared.condemned = true; });
 }
 
-Result<ByteSource> FileVerifier::Export(const std::stop_token& stop) {
+template <typename Use>
+auto FileVerifier::IfChecked(Use use) {
   const auto fit = [&] {
     StandbyStatus status;
     Describe(status);
     return status.checked;
   };
   // Clear() can hold the custody for hours, and may have begun between these two looks.
-  const auto unfit = Fail("its files are not checked");
-  if (!fit()) return unfit;
-  return custody_.With([&](const auto& custody) { return fit() ? custody->Export(stop) : unfit; });
+  const auto unfit = [] { return std::invoke_result_t<Use, Custody&>(Fail("its files are not checked")); };
+  if (!fit()) return unfit();
+  return custody_.With([&](const auto& custody) { return fit() ? use(*custody) : unfit(); });
+}
+
+Result<ByteSource> FileVerifier::Export(const std::stop_token& stop) {
+  return IfChecked([&](Custody& custody) { return custody.Export(stop); });
+}
+
+Result<std::optional<Bytes>> FileVerifier::ReadChecked(const std::string& path, uint32_t first_page, Lsn redo,
+                                                       const std::stop_token& stop) {
+  auto bytes = IfChecked([&](Custody& custody) { return custody.ReadChecked(path, first_page, redo, stop); });
+  if (!bytes && bytes.error().code == kDamaged) NoteDamage(bytes.error().message);
+  return bytes;
 }
 
 void FileVerifier::Condemn(const std::string& what) {

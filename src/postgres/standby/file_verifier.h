@@ -33,6 +33,8 @@ class FileVerifier {
   // The standby keeps dying with these words. That counts as damage if only its files can explain them.
   void NoteRepeatedFailure(const std::string& complaint);
   Result<ByteSource> Export(const std::stop_token& stop);
+  Result<std::optional<Bytes>> ReadChecked(const std::string& path, uint32_t first_page, Lsn redo,
+                                           const std::stop_token& stop);
   void Condemn(const std::string& what);
   // These two are as in Standby.
   WithheldPages withheld() const;
@@ -69,6 +71,9 @@ class FileVerifier {
   void Run(const std::stop_token& stop);
   Result<Instant> Work(Custody& custody, const std::stop_token& stop);
   void LogWarnings(std::vector<std::string>& logged) const;
+  // Calls `use(custody)`, which returns a Result, or fails if the files are not checked.
+  template <typename Use>
+  auto IfChecked(Use use);
   void NoteDamage(const std::string& what);
 
   const Duration scrub_within_;

@@ -88,6 +88,10 @@ class SupervisedStandby final : public Standby {
   }
 
   Result<ByteSource> ExportManifest(const std::stop_token& stop) override { return verifier_.Export(stop); }
+  Result<std::optional<Bytes>> ReadChecked(const std::string& path, uint32_t first_page, Lsn redo,
+                                           const std::stop_token& stop) override {
+    return verifier_.ReadChecked(path, first_page, redo, stop);
+  }
   void Condemn(const std::string& what) override { verifier_.Condemn(what); }
   WithheldPages withheld() const override { return verifier_.withheld(); }
   void Withhold(const WithheldPages& seen, const WithheldPages& pages) override {

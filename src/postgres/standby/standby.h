@@ -86,6 +86,13 @@ class Standby {
   virtual Result<std::function<Result<Bytes>()>> ExportManifest(const std::stop_token& /*stop*/) {
     return Fail("it keeps no manifest");
   }
+  // A MiB of a file, for a base backup that starts at `redo`, once it has been compared with the page map.
+  // Nothing if the file is gone, and zeros for a visibility map with wrong bits. The file must be of a kind
+  // that is checked. It waits for the disk.
+  virtual Result<std::optional<Bytes>> ReadChecked(const std::string& /*path*/, uint32_t /*first_page*/,
+                                                   Lsn /*redo*/, const std::stop_token& /*stop*/) {
+    return Fail("it keeps no page map");
+  }
   // Others have shown that its files are wrong, which is damage like any other. It waits for the disk.
   virtual void Condemn(const std::string& /*what*/) {}
   // Queries that need these pages fail, even after a restart. When replay copies a database's files, the

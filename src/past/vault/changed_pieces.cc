@@ -1,0 +1,43 @@
+#include "past/vault/changed_pieces.h"
+
+#include "postgres/files/file_name.h"
+
+namespace pgdiode::vault {
+
+Result<ChangedPieces> ChangedPieces::Between(PeriodWal& wal, Lsn from, Lsn to, EffectReader& effects,
+                                             const std::stop_token& stop) {
+  const WalLayout layout = TRY(wal.ContextAt(from)).layout;
+  RecordScanner scanner(layout, from - from % layout.page_bytes);
+  scanner.Gather(SIZE_MAX);
+  ChangedPieces changed;
+  const EffectReader::Sink sink = std::bind_front(&ChangedPieces::Note, &changed);
+  bool sound = true;
+  TRY(wal.Read(scanner.position(), to, [&](ByteView bytes) -> Result<> {
+    if (stop.stop_requested()) return Fail("stopping");
+    return scanner.Feed(bytes,
+                        [&](const WalRecord&) { sound = sound && effects.Read(scanner.bytes(), sink); });
+  }));
+  if (!sound) return Fail("a WAL record is malformed");
+  return changed;
+}
+
+void ChangedPieces::Note(const Effect& effect) {
+  if (const auto* page = std::get_if<effect::Page>(&effect)) {
+    auto file = pieces_.find(page->path);
+    if (file == pieces_.end()) file = pieces_.emplace(page->path, 0).first;
+    file->second.set(page->index / kPagesPerPiece);
+  }
+  if (const auto* fork = std::get_if<effect::Fork>(&effect)) remade_.insert(fork->path);
+  if (const auto* truncation = std::get_if<effect::Truncation>(&effect)) remade_.insert(truncation->relation);
+  if (const auto* drop = std::get_if<effect::Drop>(&effect)) remade_.insert(drop->relation);
+  if (const auto* directory = std::get_if<effect::Directory>(&effect)) remade_.insert(directory->path);
+}
+
+bool ChangedPieces::MayHaveChanged(const std::string& path, uint32_t piece) const {
+  const FileName name = FileName::Of(path);
+  if (!IsMainFork(path) || remade_.contains(name.relation) || remade_.contains(name.directory)) return true;
+  const auto file = pieces_.find(path);
+  return file != pieces_.end() && (piece >= file->second.size() || file->second[piece]);
+}
+
+}  // namespace pgdiode::vault

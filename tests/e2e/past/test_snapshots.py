@@ -1,0 +1,88 @@
+"""A restore from a snapshot of changed pages has the plant's rows, whatever the mirror's disk has done."""
+
+import json
+import re
+
+import pytest
+from files_tools import PAGE, ask, file_of, fill, make_visible, overwrite, settle
+from restore_tools import KEEPS_PAST, restore, wait_until_kept
+from story import LOSSLESS, wait_for_copy
+from test_vault import take_snapshot
+
+from lab import Load, compare
+
+
+def start(start_lab, **options):
+    h = start_lab(fill, config=KEEPS_PAST, diode_args=LOSSLESS, **options).historian
+    wait_for_copy(h)
+    wait_until_kept(h)
+    return h, h.mirrors[0]
+
+
+def assert_restored(h):
+    with restore(h, wait_until_kept(h)) as past:
+        right = ask(h.primary)  # Only now, since its hints would put those pages in the WAL.
+        assert right and ask(past) == right
+
+
+def test_a_snapshot_reads_only_what_the_wal_has_changed(start_lab):
+    h, mirror = start(start_lab, checksums=False)
+    h.primary.sql("INSERT INTO samples SELECT n, 0.5 FROM generate_series(100001, 400000) n")
+    make_visible(h, "samples")
+    take_snapshot(h)
+    h.primary.sql("DELETE FROM samples WHERE id BETWEEN 70000 AND 70100")
+    take_snapshot(h)
+    assert float(re.findall(r"read ([\d.]+) MB of the database", mirror.log())[-1]) < 15
+    assert_restored(h)
+
+    h.primary.sql("DELETE FROM samples WHERE id > 300000")
+    h.primary.vacuum("samples")
+    h.primary.sql("INSERT INTO samples SELECT n, 0.25 FROM generate_series(500001, 550000) n")
+    take_snapshot(h)
+    assert_restored(h)
+
+
+@pytest.mark.parametrize("fork", ["", "_vm"], ids=["table", "visibility_map"])
+def test_a_write_that_the_mirrors_disk_has_lost_reaches_no_restore(start_lab, fork):
+    h, mirror = start(start_lab)
+    make_visible(h, "samples")
+    settle(h)
+    path = file_of(h, mirror, "samples")
+    path = path.with_name(path.name + fork)
+    old = path.read_bytes()[:PAGE]
+    h.primary.sql("DELETE FROM samples WHERE id <= 100")
+    settle(h)
+    # The mirror takes a change to a file that replay is writing for replay's own.
+    h.primary.sql("INSERT INTO samples VALUES (100001, 0)")
+    h.sync()
+    overwrite(path, 0, old)
+    h.primary.sql("CHECKPOINT")
+    h.sync()
+    mirror.run("past", "--snapshot", check=False)
+    assert_restored(h)
+
+
+@pytest.mark.long
+def test_snapshots_under_load_and_kills_restore_every_row(start_lab):
+    config = {"mirror": {"past.keep_days": 1, "past.snapshot_minutes": 0.02}}
+    h = start_lab(compare.install_amcheck, config=config, checksums=False, buffers_mb=16).historian
+    mirror, moments = h.mirrors[0], []
+    wait_until_kept(h)
+    query = "SELECT count(*) || ' ' || sum(hashtext(r::text)) FROM readings r"
+    for seed in range(6):
+        with Load(h, wal_mb_s=8, seed=seed) as load:
+            for _ in range(3):
+                h.primary.sql("DELETE FROM readings WHERE tag = %s", seed)
+                h.primary.sql("VACUUM readings")
+                h.primary.sql("CHECKPOINT; SELECT pg_sleep(1)")
+            if seed % 3 == 1:
+                mirror.kill()
+                mirror.start()
+            load.finish()
+        moments.append((h.primary.value(query), wait_until_kept(h)))
+    (period,) = json.loads(mirror.run("past", "--json").stdout)["periods"]
+    assert period["snapshots"] > 3
+    for rows, moment in moments:
+        with restore(h, moment) as past:
+            assert past.value(query) == rows
+            past.operator.sql("SELECT bt_index_check('readings_by_tag', true)")
