@@ -7,7 +7,7 @@ waited 50 ms, since ordered scans run one after another. It pulled whole tables 
 a word, and since it forces GMT, a policy showed a row that the mirror hides. PL/Proxy was fast, but needs a function for each query.
 
 A prototype wrapper of 516 lines took 58 ms. It held answers in memory, hung on a frozen mirror, trusted types, and took 530 ms for a join
-that took 10 ms with its tags listed. These are the decisions that made a product of it. [The hub](../docs/internals/hub.md#speed) has the figures.
+that took 10 ms with its tags listed. These are the decisions that made a product of it. [The hub](../docs/performance.md#the-hub) has the figures.
 An option without a figure was rejected by reasoning, and not built.
 
 ## Values cross in binary

@@ -210,6 +210,8 @@ def serve_crowd(hub: Hub, lab: Lab, people: int, seconds: float) -> None:
         people // 20
     ) as pool:
         sessions = [stack.enter_context(session) for session in door.map(arrive, range(people))]
+        rush = pool.map(lambda session: timed(session, _TOP.format("public"))[0], sessions[::20])
+        report("Their first fleet queries, at once", [], list(rush))
         deadline = time.monotonic() + seconds
         times = sorted(took for each in pool.map(ask, sessions[::20]) for took in each)
         most = max(
