@@ -10,8 +10,6 @@
 #include "ops/keys/key_changes.h"
 #include "ops/node/data_dir.h"
 #include "ops/node/node_settings.h"
-#include "postgres/client/plant_checks.h"
-#include "postgres/client/plant_survey.h"
 #include "sender/node/sender_node.h"
 #include "site/acting_as.h"
 #include "site/subprocess.h"
@@ -40,9 +38,7 @@ ActingAs AsPostgres(const std::string& conninfo) {
   return user != nullptr && local ? ActingAs(user->pw_uid, user->pw_gid) : ActingAs(0, 0);
 }
 
-Result<std::vector<std::string>> NeedsOfMirrors(const std::string& conninfo) {
-  Connection sql = TRY(Connection::Open(conninfo, PlantSession()));
-  const Inventory inventory = TRY(PlantSurvey(conninfo).Take(sql));
+std::vector<std::string> NeedsOfMirrors(const Inventory& inventory) {
   std::vector<std::string> needs = {
       fmt::format("PostgreSQL {} on {}", inventory.version / 10000, inventory.machine)};
   for (const Inventory::Collation& collation : inventory.collations) {
@@ -183,7 +179,7 @@ class Preparation {
               "mend that, and run this again. If the role {} was there before, put its password in {}",
               kSenderRole, passfile_.string()));
     }
-    needs_ = TRY(NeedsOfMirrors(values_.Text("primary.conninfo")));
+    needs_ = NeedsOfMirrors(checkup.inventory);
     return {};
   }
 

@@ -16,6 +16,7 @@ struct Checkup {
   bool running = false;
   std::optional<SpaceNeed> space;  // To judge together with others on this machine.
   std::set<std::string> claims;    // The ports and the directory that no other node can have as well.
+  Inventory inventory;             // Of a sender's primary, if that could be read.
 };
 
 Checkup CheckNode(const Path& config_file);

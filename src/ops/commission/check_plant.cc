@@ -53,7 +53,8 @@ Result<> CheckConfirming(Connection& sql, Checklist& found) {
 }
 
 // What the sender can work without, but should not.
-Result<> Advise(Connection& sql, const PrimaryConfig& config, Checklist& found) {
+Result<> Advise(Connection& sql, const PrimaryConfig& config, Checkup& checkup) {
+  Checklist& found = checkup.found;
   const std::string group = StandbyConfig().reader_group;
   const Row row = TRY(OnlyRow(
       TRY(sql.Query(
@@ -84,7 +85,7 @@ Result<> Advise(Connection& sql, const PrimaryConfig& config, Checklist& found) 
               {"no superuser may log in, and a mirror needs one to check its standby",
                "give one LOGIN. It needs no password, and pg_hba.conf can go on rejecting it"});
   }
-  const Inventory inventory = TRY(PlantSurvey(config.conninfo).Take(sql));
+  const Inventory& inventory = checkup.inventory = TRY(PlantSurvey(config.conninfo).Take(sql));
   if (const auto trouble = SettingsTrouble(inventory)) {
     found.Add(Finding::kFailure, "settings", *trouble);
   } else {
@@ -146,7 +147,7 @@ void CheckPrimary(PrimaryConfig config, Checkup& checkup) {
   if (!CheckVersion(sql->server_version())) return;
   found.Expect(CheckSlot(*sql, config.slot, checkup.running, found), "slot");
   found.Expect(CheckConfirming(*sql, found), "commits");
-  found.Expect(Advise(*sql, config, found), "primary");
+  found.Expect(Advise(*sql, config, checkup), "primary");
   if (const auto servers = ListServers(config.conninfo); servers && servers->size() > 1) {
     for (const ServerAddress& address : *servers)
       found.Expect(CheckStandby(config, address, found), "standby");
