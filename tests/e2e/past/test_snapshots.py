@@ -1,19 +1,19 @@
 """A restore from a snapshot of changed pages has the plant's rows, whatever the mirror's disk has done."""
 
-import json
 import re
 
 import pytest
 from files_tools import PAGE, ask, file_of, fill, make_visible, overwrite, settle
 from restore_tools import KEEPS_PAST, restore, wait_until_kept
 from story import LOSSLESS, wait_for_copy
-from test_vault import take_snapshot
+from test_resumed_copies import slow_first_copy
+from test_vault import periods, take_snapshot
 
-from lab import Load, compare
+from lab import Load, compare, copies
 
 
 def start(start_lab, **options):
-    h = start_lab(fill, config=KEEPS_PAST, diode_args=LOSSLESS, **options).historian
+    h = start_lab(fill, config=KEEPS_PAST, diode_args=LOSSLESS, receivers=1, **options).historian
     wait_for_copy(h)
     wait_until_kept(h)
     return h, h.mirrors[0]
@@ -22,7 +22,7 @@ def start(start_lab, **options):
 def assert_restored(h):
     with restore(h, wait_until_kept(h)) as past:
         right = ask(h.primary)  # Only now, since its hints would put those pages in the WAL.
-        assert right and ask(past) == right
+        assert right and ask(past.operator) == right  # Readers cannot log in while the mirror rebuilds.
 
 
 def test_a_snapshot_reads_only_what_the_wal_has_changed(start_lab):
@@ -80,9 +80,31 @@ def test_snapshots_under_load_and_kills_restore_every_row(start_lab):
                 mirror.start()
             load.finish()
         moments.append((h.primary.value(query), wait_until_kept(h)))
-    (period,) = json.loads(mirror.run("past", "--json").stdout)["periods"]
+    (period,) = periods(mirror)
     assert period["snapshots"] > 3
     for rows, moment in moments:
         with restore(h, moment) as past:
             assert past.value(query) == rows
             past.operator.sql("SELECT bt_index_check('readings_by_tag', true)")
+
+
+@pytest.mark.long
+def test_a_copy_that_was_resumed_and_a_database_that_was_patched_are_restored(create_lab):
+    sender = {"copy.max_mb_per_s": 12, "copy.patch_from_mb": 0}
+    h = slow_first_copy(create_lab, {"sender": sender, **KEEPS_PAST}, checksums=False)
+    mirror, query = h.mirrors[0], "SELECT count(*) || ' ' || sum(hashtext(h::text)) FROM history h"
+    copies.interrupt(h, "sender", 0.6)
+    h.primary.sql("UPDATE history SET value = -1 WHERE mod(n, 5000) = 0")
+    moments = [(wait_until_kept(h), h.primary.value(query))]
+    assert "goes on in another pass" in h.sender.log()
+
+    copies.stop_shipping(h)
+    h.primary.sql("DELETE FROM history WHERE mod(n, 7000) = 0")
+    copies.open_gap(h)
+    mirror.run("reseed")
+    mirror.wait_until(lambda status: status["past"]["signed_copy_lsn"] is None, "begin a period", 120)
+    moments.append((wait_until_kept(h), h.primary.value(query)))
+    assert [(period["signed_copies"], period["snapshots"]) for period in periods(mirror)] == [(1, 0), (0, 1)]
+    for moment, rows in moments:
+        with restore(h, moment) as past:
+            assert past.operator.value(query) == rows
