@@ -1,7 +1,9 @@
 """A reader's query fails before it can use up the mirror's memory."""
 
 import os
+import re
 from contextlib import closing
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -23,6 +25,8 @@ def test_a_query_that_passes_the_limit_fails_alone(new_lab):
             session.execute("SET pgdiode.reader_memory = '1TB'")
         with pytest.raises(psycopg.errors.OutOfMemory):
             session.execute("SELECT hoard(18000)")
+        status = Path(f"/proc/{session.info.backend_pid}/status").read_text()
+        assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) >> 10 < 128 + 64  # The rest is shared.
         session.execute(IN_A_WORKER)
         with pytest.raises(psycopg.errors.OutOfMemory, match="parallel worker"):
             session.execute("SELECT hoard(18000)")

@@ -69,11 +69,7 @@ def test_a_patch_that_leaves_the_page_out_shows_a_lone_mirror_that_it_is_wrong(n
     )
     wait_for(lambda: ask(mirror, ROWS)[0] == 1000, "the plant's answer", 120)
     # The new database comes from the same copy as the old, and takes over none of its doubts.
-    wait_for(
-        lambda: "pages are the same as in" in mirror.log() or settle(h, mirror),
-        "the new one to be proven",
-        120,
-    )
+    wait_for(lambda: "pages are the same as in" in mirror.log() or settle(h), "the new one to be proven", 120)
     assert mirror.value(ROWS) == 1000
     assert builds(mirror) == 2
 

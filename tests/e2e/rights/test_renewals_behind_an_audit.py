@@ -57,3 +57,4 @@ def test_only_a_renewal_is_spared(new_lab, compression):
                 plant.sql(change.format(role))
         within(60, lambda: all(ended(sessions[role]) for role in ENDED))
         assert {role for role in roles if ended(sessions[role])} == set(ENDED)
+        assert not within(10, lambda: [role for role in SPARED if ended(sessions[role])], 0.5)
