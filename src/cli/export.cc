@@ -1,9 +1,10 @@
 #include "cli/commands.h"
+#include "cli/export_draft.h"
+#include "cli/for_plant.h"
 #include "cli/lsn_ranges.h"
 #include "cli/media.h"
 #include "cli/media_history.h"
 #include "cli/progress.h"
-#include "link/spool/export_file.h"
 #include "ops/node/config.h"
 #include "sender/wal_files.h"
 
@@ -50,68 +51,49 @@ Result<> FromFiles(const NodeConfig& sender, const Path& wal_dir, const Interval
   }
 }
 
-// That of the plant key in use, as far as this side can tell.
-Result<Secret> SealingKey(const Path& key_file) {
-  const KeyFile keys = TRY(KeyFile::Read(key_file));
-  if (const PlantKey* signing = keys.Signing()) return *signing->ExportKey();
-  const auto newest = std::find_if(keys.plant.rbegin(), keys.plant.rend(),
-                                   [](const PlantKey& key) { return key.link.has_value(); });
-  if (newest != keys.plant.rend()) return *newest->ExportKey();
-  return Fail("every plant key is revoked, so there is none to seal an export with", "enrol a new one first");
-}
-
 }  // namespace
 
 Result<> Export(const Path& config, const Interval& range, const Path& wal_dir, const Path& out) {
   const bool on_plant = TRY(ConfiguredRole(config)) == Role::kSender || !wal_dir.empty();
   const auto receiver = on_plant ? std::nullopt : std::optional(TRY(LoadReceiverConfig(config)));
   const NodeConfig node = receiver ? NodeConfig(*receiver) : NodeConfig(TRY(LoadSenderConfig(config)));
-  const Secret key = TRY(SealingKey(node.keys.file));
-  Disk& disk = RealDisk();
-  if (disk.Exists(out)) return Fail(out.string() + " exists already", "choose another name");
-  const Path draft = out.string() + ".part";
-  TRY(disk.Remove(draft));
-  const auto file = TRY(disk.Open(draft, Disk::Mode::kWrite));
-  uint64_t size = 0;
-  const auto append = [&](ByteView bytes) {
-    return file->Write(std::exchange(size, size + bytes.size()), bytes);
+  const auto draft = TRY(ExportDraft::Begin(node.keys, out));
+  Progress progress("Exporting WAL", length(range));
+  uint64_t done = 0;
+  const Emit emit = [&](const Frame& frame) {
+    progress.Show(done += frame.header().end - frame.header().start);
+    return draft->Add(frame);
   };
-
-  const auto written = [&]() -> Result<> {
-    ExportWriter writer(node.keys.verifier.historian(), key);
-    TRY(append(writer.heading()));
-    Progress progress("Exporting WAL", length(range));
-    uint64_t done = 0;
-    const Emit emit = [&](const Frame& frame) {
-      progress.Show(done += frame.header().end - frame.header().start);
-      return append(writer.Add(frame));
-    };
-    TRY(wal_dir.empty()
-            ? FromSpool(TRY(receiver ? PlantLog::OfReceiver(*receiver) : PlantLog::OfSender(node)), range,
-                        emit)
-            : FromFiles(node, wal_dir, range, emit));
-    TRY(append(writer.End()));
-    TRY(file->Sync());
-    TRY(disk.Rename(draft, out));
-    return disk.SyncDirectory(std::filesystem::absolute(out).parent_path());
-  }();
-  if (!written) std::ignore = disk.Remove(draft);
-  TRY(written);
+  TRY(wal_dir.empty()
+          ? FromSpool(TRY(receiver ? PlantLog::OfReceiver(*receiver) : PlantLog::OfSender(node)), range, emit)
+          : FromFiles(node, wal_dir, range, emit));
+  TRY(draft->Finish());
+  progress.Erase();
   fmt::print(
       "Wrote WAL from {} to {} ({} bytes). It is signed and sealed, so keep it apart from the key files.\n",
-      FormatLsnRanges(Intervals(range)), out.string(), size);
+      FormatLsnRanges(Intervals(range)), out.string(), draft->size());
   return {};
 }
 
 Action DeclareExport(CLI::App& app) {
   const auto* config = AddConfigOption(app, "sender's or a receiver's");
   const RangeOptions range(app);
-  range.from->required();
-  const auto* wal_dir =
+  auto* wal_dir =
       app.add_option("--wal-dir", "Read PostgreSQL's WAL files here, and not the spool (plant side)")
           ->type_name("DIR");
   const auto* out = app.add_option("--out", "The file to write")->required()->type_name("FILE");
-  return [=]() -> Result<> { return Export(Value(config), TRY(range.Parse()), Value(wal_dir), Value(out)); };
+  auto* for_plant =
+      app.add_flag("--for-plant")
+          ->description("Gather all that a lost plant is rebuilt from, by a mirror's or a receiver's file")
+          ->excludes(range.from, wal_dir);
+  const auto* partial = app.add_flag("--partial")
+                            ->description("Go on without nodes that do not answer, and stop at a gap")
+                            ->needs(for_plant);
+  return [=]() -> Result<> {
+    if (*for_plant) return ExportForPlant(Value(config), Value(out), !partial->empty());
+    if (!*range.from) throw CLI::RequiredError("--from");
+    return Export(Value(config), TRY(range.Parse()), Value(wal_dir), Value(out));
+  };
 }
 
 }  // namespace pgdiode

@@ -2,6 +2,7 @@
 
 #include "base/net/endpoint.h"
 #include "base/units.h"
+#include "cli/for_plant.h"
 #include "cli/restore_options.h"
 #include "past/restore/plain_directory.h"
 #include "past/restore/target.h"
@@ -42,7 +43,6 @@ Result<> Serve(const RestorePlan& plan, RestoreSource& source, const PastServer:
 
 Action DeclareRestore(CLI::App& app) {
   const RestoreOptions options(app);
-  options.at->required();
   auto* listen = app.add_option("--listen", "Let readers in there, by today's rights")
                      ->type_name("HOST:PORT")
                      ->needs(options.config);
@@ -56,7 +56,11 @@ Action DeclareRestore(CLI::App& app) {
   auto* out = app.add_option("--out", "Write a plain data directory there, and serve nothing")
                   ->type_name("DIR")
                   ->excludes(listen);
+  auto* for_plant = app.add_flag("--for-plant")->description("Rebuild a lost primary in --out (plant side)");
+  const Action restore_for_plant = DeclareRestoreForPlant(app, for_plant);
   return [=]() -> Result<> {
+    if (*for_plant) return restore_for_plant();
+    if (!*options.at) throw CLI::RequiredError("--at");
     const std::stop_token stop = StopOnSignal();
     RestoreSetup setup = TRY(options.Load());
     std::string use = *out ? "into " + Value(out) : "for the operator";

@@ -20,10 +20,11 @@ RestoreOptions::RestoreOptions(CLI::App& app)
                   ->check(CLI::Range(1, INT32_MAX).description(""))),
       vault_(app.add_option("--vault", "A copy of the vault, to use in place of the mirror's")
                  ->type_name("DIR")),
-      key_(app.add_option("--keys", "The mirror's key file, where there is no configuration")
+      key_(app.add_option(
+                  "--keys",
+                  "With --vault, the mirror's key file. With --for-plant, the sender's or the auditor's")
                ->type_name("FILE")
-               ->excludes(config)
-               ->needs(vault_)),
+               ->excludes(config)),
       bin_dir_(app.add_option("--bin-dir", "The programs of the PostgreSQL that the plant ran then")
                    ->type_name("DIR")),
       work_dir_(

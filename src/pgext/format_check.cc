@@ -39,6 +39,8 @@ static_assert(offsetof(xl_multixact_create, members) == 2 * sizeof(MultiXactOffs
 static_assert(kFormat.control.version == PG_CONTROL_VERSION);
 static_assert(kFormat.control.next_xid == offsetof(ControlFileData, checkPointCopy.nextXid));
 static_assert(kFormat.control.min_recovery_point == offsetof(ControlFileData, minRecoveryPoint));
+static_assert(kFormat.control.min_recovery_point + sizeof(XLogRecPtr) ==
+              offsetof(ControlFileData, minRecoveryPointTLI));
 static_assert(kFormat.control.backup_start_point == offsetof(ControlFileData, backupStartPoint));
 static_assert(kFormat.control.backup_end_point == offsetof(ControlFileData, backupEndPoint));
 static_assert(kFormat.control.track_commit_timestamp == offsetof(ControlFileData, track_commit_timestamp));

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "sender/handover.h"
 #include "sender/spare_run.h"
 
 namespace pgdiode {
@@ -137,7 +138,7 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
   // Reading ahead for them takes about 20 MB, and many historians have threads enough of their own.
   constexpr size_t kMostWithPackers = 4;
   packers_ = yard_.transmitter.historians() <= kMostWithPackers ? packers : nullptr;
-  const Board board = yard_.board.Get();
+  Board board = yard_.board.Get();
   if (yard_.transmitter.Broken(board.log_run)) EndRun();
   const std::optional<Ledger::Log>& log = board.ledger.log;
   layout_ = source.layout();
@@ -182,6 +183,14 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
     return Break("the log has a gap: the size of the primary's WAL segments has changed", wall);
 
   const Slot slot = TRY(source.EnsureSlot());
+  // The restore made this slot before it promoted the primary, and no sender has moved it since.
+  const bool rebuilt = !IsPlaced(layout_, slot) && slot.restart_lsn < timelines_.spans.back().begin;
+  if (const auto handover = Handover::In(history);
+      handover && rebuilt && !log && board.ledger.last_break.empty()) {
+    spdlog::info("the primary was rebuilt from the mirrors' WAL, so they need no base copy");
+    yard_.board.With([&](Board& b) { handover->ApplyTo(b.ledger); });
+    board.ledger.log = handover->log;
+  }
   const Plan& plan = plan_ = MakePlan(log, slot, source.flushed());
   const std::optional<Interval> backfill = log ? board.ledger.backfill : plan.backfill;
   const Lsn read_from = backfill ? std::min(plan.from, backfill->lower() - layout_.segment_bytes) : plan.from;

@@ -1,13 +1,12 @@
 #include "past/restore/plain_directory.h"
 
-#include <fcntl.h>
 #include <fmt/ranges.h>
 #include <pwd.h>
-#include <sys/stat.h>
 
 #include "past/restore/snapshot_files.h"
 #include "past/restore/target.h"
 #include "postgres/files/control_file.h"
+#include "postgres/files/new_pgdata.h"
 #include "postgres/standby/feed/wal_filter.h"
 #include "postgres/standby/process/conf_files.h"
 #include "postgres/standby/process/process.h"
@@ -38,8 +37,7 @@ class PlainWriter {
       TRY(WriteSnapshotFile(source_, name, size, out_, std::bind_front(&PlainWriter::Count, this)));
     const Lsn last_record = TRY(WriteWal(inventory.version / 10000));
     TRY(WriteConfiguration(inventory, last_record));
-    const Fd directory(open(out_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (syncfs(directory.get()) != 0) return FailErrno("cannot sync " + out_.string());
+    TRY(wal_.Finish(plan_.histories));
     TRY(WriteSnapshotFile(source_, kControlFile, control.mapped(), out_));
     return Recover(bin_dir);
   }
@@ -50,41 +48,17 @@ class PlainWriter {
     return stop_.stop_requested() ? Fail("it was interrupted") : Result<>();
   }
 
-  Path Segment(Timeline timeline, Lsn lsn) const {
-    return out_ / "pg_wal" / plan_.layout.FileName(timeline, lsn);
-  }
-
-  Result<> PutWal(Timeline timeline, Lsn start, ByteView bytes) const {
-    const uint32_t segment_bytes = plan_.layout.segment_bytes;
-    while (!bytes.empty()) {
-      const Path path = Segment(timeline, start);
-      const ByteView part =
-          bytes.first(std::min<size_t>(bytes.size(), segment_bytes - start % segment_bytes));
-      TRY(TRY(RealDisk().Open(path, Disk::Mode::kWrite))->Write(start % segment_bytes, part));
-      if (truncate(path.c_str(), segment_bytes) != 0) return FailErrno("cannot write " + path.string());
-      start += part.size();
-      bytes = bytes.subspan(part.size());
-    }
-    return {};
-  }
-
   // Returns the start of the last record. The filter keeps new tablespaces within the data directory.
   Result<Lsn> WriteWal(int major_version) {
     const Lsn first = plan_.layout.SegmentStart(plan_.snapshot.start);
     WalFilter filter(plan_.layout, major_version, first, first);
     Lsn last_record = 0;
     const auto note = [&](const WalRecord& record, ByteView /*whole*/) { last_record = record.start; };
-    for (Timeline timeline = 0; const auto chunk = TRY(source_.ReadWal(filter.position()));) {
-      // A timeline's first segment begins with the last bytes of the one before.
-      const Path before = Segment(std::exchange(timeline, chunk->timeline), chunk->start);
-      if (before != Segment(timeline, chunk->start) && RealDisk().Exists(before))
-        TRY(RealDisk().Rename(before, Segment(timeline, chunk->start)));
+    while (const auto chunk = TRY(source_.ReadWal(filter.position()))) {
       for (const WalFilter::Piece& piece : TRY(filter.Feed(chunk->bytes, note)))
-        TRY(PutWal(timeline, piece.start, piece.bytes));
+        TRY(wal_.Put(chunk->timeline, piece.start, piece.bytes));
       TRY(Count(chunk->bytes.size()));
     }
-    for (const auto& [timeline, history] : plan_.histories)
-      TRY(PutFile(out_ / "pg_wal" / fmt::format("{:08X}.history", timeline), history));
     return last_record;
   }
 
@@ -136,6 +110,7 @@ class PlainWriter {
   const RestorePlan& plan_;
   RestoreSource& source_;
   const Path out_;
+  WalDirectory wal_{out_, plan_.layout};
   const OnRestoreProgress& progress_;
   const std::stop_token stop_;
   uint64_t done_bytes_ = 0;
@@ -150,20 +125,10 @@ Result<> WritePlainDirectory(const RestorePlan& plan, RestoreSource& source, con
   const Inventory inventory = TRY(ParseInventory(plan.inventory));
   const Path programs = TRY(FindPrograms(bin_dir, inventory.version / 10000));
   if (const auto objection = ObjectionOfSystem(inventory, inventory.version / 10000)) return Fail(*objection);
-  Disk& disk = RealDisk();
-  const Path directory = std::filesystem::absolute(out);
-  if (!disk.Exists(directory)) TRY(disk.MakeDirectories(directory));
-  if (!TRY(disk.List(directory)).empty())
-    return Fail(out.string() + " is not empty", "give --out a new or empty directory. Nothing was changed");
-  if (chmod(directory.c_str(), 0700) != 0)
-    return FailErrno("cannot close " + out.string() + " to other users");
-
-  Result<> written = PlainWriter(plan, source, directory, progress, stop).Write(inventory, programs);
-  if (!written) {
-    for (const std::string& name : disk.List(directory).value_or(std::vector<std::string>()))
-      std::ignore = disk.Remove(directory / name);
-  }
-  return written;
+  return FillNewPgdata(out, [&] {
+    return PlainWriter(plan, source, std::filesystem::absolute(out), progress, stop)
+        .Write(inventory, programs);
+  });
 }
 
 }  // namespace pgdiode

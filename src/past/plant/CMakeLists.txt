@@ -1,0 +1,1 @@
+pgdiode_library(past_plant USES mirror past_vault sender TEST_USES fakes)

@@ -1,0 +1,194 @@
+#include "past/plant/new_primary.h"
+
+#include <fmt/ranges.h>
+
+#include "postgres/files/control_file.h"
+#include "postgres/files/new_pgdata.h"
+#include "postgres/files/piece_writer.h"
+#include "postgres/standby/process/conf_files.h"
+#include "postgres/standby/process/process.h"
+#include "postgres/standby/process/programs.h"
+#include "postgres/standby/readers/fitness.h"
+#include "sender/handover.h"
+#include "sender/wal_stream.h"
+
+namespace pgdiode {
+namespace {
+
+// PostgreSQL does not start without this file, so it is written only once all the WAL is there.
+constexpr const char* kControlFile = "global/pg_control";
+
+class PrimaryBuilder {
+ public:
+  PrimaryBuilder(const NewPrimary& primary, const Verifier& verifier)
+      : primary_(primary), pgdata_(std::filesystem::absolute(primary.pgdata)), chain_(verifier) {}
+
+  Result<> Add(const Frame& frame) {
+    const FrameHeader& header = frame.header();
+    const Bytes bytes = TRY(chain_.Add(frame));
+    if (header.kind == FrameKind::kLog) return wal_->Put(header.timeline, header.end - bytes.size(), bytes);
+    if (header.start == 0) {
+      TRY(CheckMachine());
+      parser_ = {};
+      listing_.reset();
+    }
+    parser_.Add(bytes);
+    for (std::optional<CopyRecord> record; !listing_ && (record = TRY(parser_.Next()));) {
+      if (auto* listing = std::get_if<CopyListing>(&*record)) listing_ = std::move(*listing);
+      if (auto* piece = std::get_if<CopyPiece>(&*record)) TRY(Put(*piece));
+    }
+    if (!chain_.copy()) return {};
+    if (!listing_ || listing_->files.erase(kControlFile) == 0)
+      return Fail("the base copy lists no pg_control");
+    wal_.emplace(pgdata_, chain_.branch().layout);
+    return pieces_.Finish(*listing_);
+  }
+
+  Result<> Finish() {
+    if (!chain_.consistent()) return Fail("the frames end before the base copy is consistent");
+    TRY(CheckMachine());
+    TRY(wal_->Finish(chain_.branch().histories));
+    TRY(RealDisk().ReplaceFile(pgdata_ / kControlFile, AsText(control_)));
+    TRY(Recover());
+    TRY(Promote());
+    return WriteConfiguration();
+  }
+
+  const SignedChain& chain() const { return chain_; }
+
+ private:
+  Result<> CheckMachine() {
+    inventory_ = TRY(ParseInventory(chain_.branch().inventory));
+    inventory_.collation_users.clear();  // Every database will be written to.
+    programs_ = TRY(FindPrograms(primary_.bin_dir, inventory_.version / 10000));
+    const int version = TRY(VersionOfPrograms(programs_));
+    if (version < inventory_.version) {
+      return Fail(fmt::format("the plant ran PostgreSQL {}.{}, and {} is older", inventory_.version / 10000,
+                              inventory_.version % 10000, programs_.string()),
+                  "install that release or a later one");
+    }
+    const std::optional<Error> objection = ObjectionOfSystem(inventory_, version / 10000);
+    return objection
+               ? Fail(objection->message, "use the operating system release and locales that the plant had")
+               : Result<>();
+  }
+
+  Result<> Put(CopyPiece& piece) {
+    if (piece.path == kControlFile) {
+      control_ = piece.bytes;
+      return {};
+    }
+    // No digest covers the hint bits of a page from an earlier pass.
+    const auto has_no_hints = [](ByteView page) {
+      return HintsHold(page, [](uint32_t, bool) { return false; });
+    };
+    piece.Retouch(TRY(SettlePiece(piece, pgdata_, has_no_hints)));
+    return pieces_.Put(piece);
+  }
+
+  // In single-user mode nobody can connect, and no background job or subscription runs.
+  Result<> RunServer(const std::string& sql) const {
+    const uint64_t keep_mb = ((chain_.end() - proof_start()) >> 20) + kSpareWalMb;
+    TRY(PutFile(pgdata_ / "postgresql.conf", RequiredSettings()));
+    TRY(RealDisk().ReplaceFile(pgdata_ / "postgresql.auto.conf",
+                               fmt::format("wal_keep_size = '{}MB'\n", keep_mb)));
+    const Path log = pgdata_ / kRecoveryLog;
+    if (RunProgram({"/bin/sh", "-c", R"(sql=$1; shift; echo "$sql" | "$@" > "$0" 2>&1)", log, sql,
+                    programs_ / "postgres", "--single", "-D", pgdata_, "--exit_on_error=on",
+                    "--allow_in_place_tablespaces=on", "--restore_command=false", "--hot_standby=off",
+                    "template1"}))
+      return RealDisk().Remove(log);
+    return Fail("PostgreSQL did not complete the recovery:\n" + TRY(RealDisk().ReadFile(log)));
+  }
+
+  // Only crash recovery keeps an unfinished last record, of which mirrors hold a part. It follows the
+  // timelines as far as pg_control says. The slot then keeps the WAL until the sender starts.
+  Result<> Recover() {
+    TRY(SetRecoveryTimeline(pgdata_, chain_.branch().tip.point.timeline));
+    TRY(RunServer(
+        fmt::format("SELECT pg_catalog.pg_create_physical_replication_slot('{}', true)", primary_.slot)));
+    if (TRY(ReadControlFile(pgdata_)).redo < chain_.end())
+      return Fail(
+          fmt::format("PostgreSQL stopped before the end of the WAL, at {}", FormatLsn(chain_.end())));
+    return RealDisk().Remove(pgdata_ / "backup_label.old");
+  }
+
+  // The lost primary may have archived WAL beyond ours, so this one needs a timeline of its own.
+  Result<> Promote() const {
+    TRY(PutFile(pgdata_ / "recovery.signal", ""));
+    TRY(RunServer(""));
+    const Branch& branch = chain_.branch();
+    const FrameHeader& copy = *chain_.copy();
+    const Handover handover{.log = {.system_id = branch.layout.system_id,
+                                    .sent = chain_.end(),
+                                    .furthest = chain_.hasher().point(branch.tip.point.timeline),
+                                    .furthest_run = branch.legs.back().run,
+                                    .proof_from = proof_start()},
+                            .copy = branch.copy,
+                            .copy_time = copy.time,
+                            .copy_start = copy.mark,
+                            .copy_bytes = copy.end};
+    const Path history = wal_->HistoryFile(branch.tip.point.timeline + 1);
+    return RealDisk().ReplaceFile(history, TRY(RealDisk().ReadFile(history)) + handover.Comment());
+  }
+
+  Lsn proof_start() const {
+    const WalLayout& layout = chain_.branch().layout;
+    return std::max(ProofStart(layout, chain_.hasher()), layout.SegmentStart(chain_.copy()->mark));
+  }
+
+  std::string RequiredSettings() const {
+    std::string settings =
+        fmt::format("shared_preload_libraries = {}\n",
+                    QuoteForConf(fmt::to_string(fmt::join(inventory_.LibrariesToPreload(), ","))));
+    // A start without this would remove the times.
+    if (ParseControlFile(control_, std::nullopt).value_or(ControlFile()).keeps_commit_times)
+      settings += "track_commit_timestamp = on\n";
+    for (const auto& [name, value] : inventory_.limits) settings += fmt::format("{} = {}\n", name, value);
+    return settings;
+  }
+
+  Result<> WriteConfiguration() const {
+    std::string settings =
+        "# The plant's own file never crosses the link. These are the settings that do.\n" +
+        RequiredSettings();
+    for (const SettingValues* values : {&inventory_.settings, &inventory_.restricted_settings}) {
+      for (const auto& [name, value] : *values) {
+        if (inventory_.changed_settings.contains(name))
+          settings += fmt::format("{} = {}\n", name, QuoteForConf(value));
+      }
+    }
+    settings += "\n# The sender needs a limit.\nmax_slot_wal_keep_size = '50GB'\n";
+    TRY(RealDisk().ReplaceFile(pgdata_ / "pg_ident.conf", ""));
+    TRY(RealDisk().ReplaceFile(pgdata_ / "pg_hba.conf", "local all all peer\n"));
+    return RealDisk().ReplaceFile(pgdata_ / "postgresql.conf", settings);
+  }
+
+  // Beyond the slot, the sender reads back to the last commit, to prove that the history is the same.
+  static constexpr uint64_t kSpareWalMb = 4096;
+
+  const NewPrimary& primary_;
+  const Path pgdata_;
+  SignedChain chain_;
+  Inventory inventory_;
+  Path programs_;
+  CopyParser parser_;
+  PieceWriter pieces_{pgdata_};
+  std::optional<CopyListing> listing_;
+  Bytes control_;
+  std::optional<WalDirectory> wal_;
+};
+
+}  // namespace
+
+Result<SignedChain> BuildPrimary(const NewPrimary& primary, const Verifier& verifier,
+                                 const std::function<Result<std::optional<Frame>>()>& next) {
+  PrimaryBuilder builder(primary, verifier);
+  TRY(FillNewPgdata(primary.pgdata, [&]() -> Result<> {
+    while (const std::optional<Frame> frame = TRY(next())) TRY(builder.Add(*frame));
+    return builder.Finish();
+  }));
+  return builder.chain();
+}
+
+}  // namespace pgdiode

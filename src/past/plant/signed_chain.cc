@@ -1,0 +1,63 @@
+#include "past/plant/signed_chain.h"
+
+#include "link/wire/copy_basis.h"
+
+namespace pgdiode {
+
+Result<Bytes> SignedChain::Add(const Frame& frame) {
+  const std::string key = FormatKeyId(frame.key());
+  switch (frame.Judge(verifier_)) {
+    case Verifier::Verdict::kGood:
+      break;
+    case Verifier::Verdict::kUnknownKey:
+      return Fail(fmt::format("a frame is signed by key {}, which is not known to be the plant's", key),
+                  "if your own records have a fingerprint that begins so, give that too");
+    case Verifier::Verdict::kRevoked:
+      return Fail(fmt::format("a frame is signed by key {}, which has been revoked", key));
+    case Verifier::Verdict::kForged:
+      return Fail(fmt::format("a frame has a false signature of key {}", key));
+  }
+  Frame::Opened opened = TRY(frame.Open());
+  TRY(copy_ ? AddToWal(frame.header(), opened) : AddToCopy(frame.header(), opened.notes));
+  return std::move(opened.content);
+}
+
+// The last pass has a digest of each page that it takes from an earlier one, so those need no other proof.
+Result<> SignedChain::AddToCopy(const FrameHeader& header, const FrameNotes& notes) {
+  const RunId run = header.place.segment.run;
+  if (header.kind == FrameKind::kLog || (header.start != 0 && (run != pass_ || header.start != pass_bytes_)))
+    return Fail("a part of the base copy is missing");
+  if (const CopyBasis basis = CopyBasis::Of(header); !basis.pieces || basis.since != 0)
+    return Fail("the base copy is a patch, or is from a sender older than 0.3.0");
+  pass_ = run;
+  pass_bytes_ = header.end;
+  if (header.start == 0 || notes.log_run != 0) branch_ = Branch::OfCopy(header, notes);
+  if (header.kind != FrameKind::kCopyEnd) return {};
+  if (!std::has_single_bit(branch_.layout.segment_bytes) || !std::has_single_bit(branch_.layout.page_bytes))
+    return Fail("the base copy does not describe its WAL");
+  branch_ = branch_.Offshoot(header.timeline, header.mark, notes.consistent_at);
+  branch_.legs.front().from = end();
+  copy_ = header;
+  return {};
+}
+
+Result<> SignedChain::AddToWal(const FrameHeader& header, Frame::Opened& opened) {
+  if (header.kind != FrameKind::kLog || header.start > end() || header.end <= end())
+    return Fail(fmt::format("the WAL at {} is missing", FormatLsn(end())));
+  LogHasher hasher = hasher_ ? *hasher_ : LogHasher(branch_.layout, end(), header.digest.previous);
+  const Kinship kinship = Continue(hasher, branch_.tip.point.timeline, header, opened);
+  // One run is one history, and the copy names the run that makes it consistent.
+  const bool proven = !branch_.BeginsLeg(header) || (consistent() && kinship == Kinship::kSame);
+  if (!proven || kinship == Kinship::kDiffers || header.system_id != branch_.layout.system_id)
+    return Fail(fmt::format("the WAL at {} is not proven to continue what comes before", FormatLsn(end())));
+  opened.content.erase(opened.content.begin(),
+                       opened.content.end() - static_cast<ptrdiff_t>(header.end - end()));
+  WalProver prover = prover_;
+  TRY(prover.Add(header.timeline, end(), opened.content));
+  prover_ = std::move(prover);
+  hasher_ = std::move(hasher);
+  branch_.Advance(header, opened.notes);
+  return {};
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "mirror/branch.h"
+#include "postgres/wal/wal_prover.h"
+
+namespace pgdiode {
+
+// Proves that a sequence of frames is one whole base copy and the unbroken WAL after it, by the plant's
+// signatures and digests alone. So whoever chose the frames could only end the history early. It does no I/O.
+class SignedChain {
+ public:
+  explicit SignedChain(Verifier verifier) : verifier_(std::move(verifier)) {}
+
+  // Returns what the frame adds: all of a copy's frame, and the WAL beyond end(). The passes of a copy come
+  // oldest first, each from its start. A frame that is refused changes nothing.
+  Result<Bytes> Add(const Frame& frame);
+
+  // The header of the copy's last frame, once that has come. The methods below are only for then.
+  const std::optional<FrameHeader>& copy() const { return copy_; }
+  const Branch& branch() const { return branch_; }
+  Lsn end() const { return branch_.tip.point.lsn; }
+  bool consistent() const { return hasher_ && end() >= branch_.pinned_until; }
+  // Once it is consistent().
+  const LogHasher& hasher() const { return *hasher_; }
+
+ private:
+  Result<> AddToCopy(const FrameHeader& header, const FrameNotes& notes);
+  Result<> AddToWal(const FrameHeader& header, Frame::Opened& opened);
+
+  Verifier verifier_;
+  RunId pass_ = 0;
+  uint64_t pass_bytes_ = 0;
+  std::optional<FrameHeader> copy_;
+  Branch branch_;
+  std::optional<LogHasher> hasher_;
+  WalProver prover_;
+};
+
+}  // namespace pgdiode

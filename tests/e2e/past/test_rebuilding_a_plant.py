@@ -1,0 +1,119 @@
+"""What goes into a rebuilt plant, and what is kept out."""
+
+import pytest
+from burnt_plant import Fire, fingerprints
+from steps import add_readings, add_standby, pgdiode
+
+from lab import compare, copies, plant
+
+
+def refusal(result):
+    assert result.returncode == 1
+    return result.stderr
+
+
+def test_only_what_the_recorded_keys_signed_enters_the_plant(start_lab):
+    lab = start_lab(add_readings, receivers=1)
+    h = lab.historian
+    keys = h.key_file("sender")
+    (old,) = fingerprints(lab, keys)
+    pgdiode(lab, "keys", "rotate", keys)
+    pgdiode(lab, "enrol", keys.with_name("h1.enrolment"), "--out", keys.parent)
+    for node in (*h.receivers, *h.mirrors):
+        node.wait_until(lambda status: len(status["keys"]) == 3, "take the new key")
+    pgdiode(lab, "keys", "activate", keys)
+    h.sender.wait_until(lambda status: status["keys"][-1]["state"] == "signing", "sign with it")
+    h.primary.sql("DELETE FROM readings WHERE id > 7")
+    h.sync()
+    fire = Fire(lab)
+    fire.export()
+
+    assert f"signed by key {fire.fingerprint[:8]}, which is not known" in refusal(
+        fire.restore(fingerprint=old, check=False)
+    )
+    assert list(fire.pgdata.iterdir()) == []
+    said = refusal(fire.restore(fingerprint=old[:9] + "0" * 24, check=False))
+    assert "no key with the fingerprint" in said and old not in said
+    assert "32 digits" in refusal(fire.restore(fingerprint=old[:8], check=False))
+    whole = fire.media.read_bytes()
+    fire.media.write_bytes(whole[:-2000])
+    assert "cut short" in refusal(fire.restore("--fingerprint", old, check=False))
+    fire.media.write_bytes(whole)
+    fire.restore("--fingerprint", old.upper().replace(" ", "-"))
+    assert "is not empty" in refusal(fire.restore(check=False))
+    fire.start_primary()
+    assert h.primary.value("SELECT count(*) FROM readings") == 7
+
+    # The plant's keys have burnt too.
+    keys.unlink()
+    keys.with_name("h1.enrolment").unlink()
+    pgdiode(lab, "keygen", "--historian", "h1", "--out", keys.parent)
+    pgdiode(lab, "enrol", keys.with_name("h1.enrolment"), "--out", keys.parent)
+    h.sender.start()
+    h.primary.sql("DELETE FROM readings WHERE id > 3")
+    assert compare.differences(h) == []
+
+
+def test_the_export_has_a_vaults_copy_a_failover_and_wal_that_only_a_sibling_holds(create_lab):
+    settings = {"wal_keep_size": "256MB", "track_commit_timestamp": "on", "timezone": "Asia/Tokyo"}
+    lab = create_lab(
+        receivers=1, mirrors=2, primary_settings=settings, config={"h1-mirror-1": {"past.keep_days": 1}}
+    )
+    h = lab.historian
+    (keeper, sibling), (receiver,) = h.mirrors, h.receivers
+    add_readings(h)
+    standby = add_standby(lab)
+    lab.start()
+    h.sync()
+    keeper.wait_until(lambda status: status.get("past", {}).get("until_ms"), "keep a vault")
+    plant.fail_over(h, standby, crash=True)
+    h.sync()
+    keeper.stop()
+    h.primary.sql("DELETE FROM readings WHERE id > 7")
+    sibling.wait_for_lsn(h.primary.lsn())
+    times = "SELECT pg_xact_commit_timestamp(xmin), value FROM readings ORDER BY id"
+    expected = h.primary.sql(times)
+    fire = Fire(lab)
+    receiver.stop()
+    assert "may hold later WAL" in refusal(fire.export(check=False))
+    assert not fire.media.exists()
+    fire.export("--partial")
+    fire.restore()
+    assert "TimeZone = 'Asia/Tokyo'" in (fire.pgdata / "postgresql.conf").read_text()
+    lab.site.run([h.primary.bin_dir / "postgres", "-D", fire.pgdata, "-C", "timezone"])
+    fire.start_primary()
+    assert h.primary.sql(times) == expected
+    for node in (receiver, keeper, h.sender):
+        node.start()
+    assert compare.differences(h) == []
+
+
+def test_an_export_does_not_stop_at_a_gap_in_silence(start_lab):
+    lab = start_lab(add_readings, receivers=1, config={"sender": {"copy.patch_from_mb": 0}})
+    h = lab.historian
+    copies.wait_until_sent(h)
+    h.sender.stop()
+    plant.drop_slot(h.primary)
+    plant.recycle_wal(h.primary)
+    h.sender.start()
+    h.mirrors[0].wait_for_state("halted")
+    plant.recycle_wal(h.primary)
+    h.receivers[0].wait_until(lambda status: len(status["spool"]["wal"]) > 1, "get WAL beyond the gap")
+    fire = Fire(lab)
+    assert "does not lead on to the newer WAL" in refusal(fire.export(node=h.receivers[0], check=False))
+    assert list(fire.media.parent.glob("north.*")) == []
+
+
+@pytest.mark.parametrize("checksums", [False, pytest.param(True, marks=pytest.mark.long)])
+def test_a_plant_is_rebuilt_from_a_copy_of_several_passes(create_lab, checksums):
+    lab = create_lab(receivers=1, checksums=checksums, config={"sender": {"copy.max_mb_per_s": 10}})
+    h = lab.historian
+    h.primary.sql("CREATE TABLE history AS SELECT n, random() AS value FROM generate_series(1, 1000000) n")
+    lab.start()
+    copies.interrupt(h, "sender", 0.6)
+    h.primary.sql("UPDATE history SET value = -1 WHERE n % 5000 = 0")
+    h.sync(120)
+    assert "goes on in another pass" in h.sender.log()
+    expected = compare.contents(h.primary)
+    Fire(lab).rebuild()
+    assert compare.contents(h.primary) == expected

@@ -1,0 +1,64 @@
+"""Mirrors follow a plant that was rebuilt from their own WAL."""
+
+import time
+
+import pytest
+from burnt_plant import Fire
+from steps import lsn_number
+
+from lab import Load, compare, plant
+
+LONG_RECORD = """
+    SELECT pg_logical_emit_message(true, 'long', string_agg(uuid_send(gen_random_uuid()), ''))::text
+    FROM generate_series(1, 750000)"""
+
+
+def burn_inside_a_record(lab):
+    """The record spans segments, so the last that the mirror holds have no commit."""
+    h = lab.historian
+    h.sender.stop()
+    h.sender.configure({"link.rate_mbit": 24})
+    start = lsn_number(h.primary.lsn())
+    end = lsn_number(h.primary.value(LONG_RECORD))
+    h.sender.start()
+    h.mirrors[0].wait_until(
+        lambda status: lsn_number(status["received_lsn"]) > start + 3e6, "get a part", 120
+    )
+    h.sender.pause()
+    fire = Fire(lab)
+    assert lsn_number(h.mirrors[0].status()["received_lsn"]) < end
+    h.sender.configure({"link.rate_mbit": lab.options.link_mbit})
+    return fire
+
+
+def burn_under_load(lab):
+    h = lab.historian
+    with Load(h, wal_mb_s=2, writers=2):
+        goal = lsn_number(h.primary.lsn()) + 2e6
+        h.mirrors[0].wait_until(lambda status: lsn_number(status["replayed_lsn"]) > goal, "follow the load")
+        return Fire(lab)
+
+
+@pytest.mark.parametrize("fires", [2, pytest.param(20, marks=pytest.mark.long)])
+def test_mirrors_follow_a_rebuilt_plant_with_no_copy(start_lab, fires):
+    lab = start_lab(initdb_args=["--wal-segsize=1"])
+    h = lab.historian
+    (mirror,) = h.mirrors
+    with mirror.connect() as session:
+        for number in range(fires):
+            fire = (burn_under_load, burn_inside_a_record)[number % 2](lab)
+            shown = mirror.wait_until(lambda status: status["replayed_lsn"], "report")["replayed_lsn"]
+            fire.rebuild()
+            assert lsn_number(h.primary.lsn()) > lsn_number(shown)
+            h.primary.sql(f"CREATE TABLE after_fire_{number} AS SELECT 1 AS n")
+            plant.recycle_wal(h.primary)
+
+            logged, began = len(h.sender.log()), time.monotonic()
+            h.sender.start()
+            h.sync()
+            mirror.wait_for_state("live")
+            print(f"live after {time.monotonic() - began:.1f} s")
+            assert compare.differences(h) == []
+            assert session.execute(f"TABLE after_fire_{number}").fetchall() == [(1,)]
+            assert not h.sender.status()["plant"]["base_copy"]["owed"]
+            assert "sending base copy" not in h.sender.log()[logged:]
