@@ -107,7 +107,7 @@ def main() -> int:
     )
     parser.add_argument("--wal-mb-s", type=float, default=50)
     parser.add_argument(
-        "--retain-seconds", type=float, default=30, help="of readings, which bounds the database"
+        "--retain-seconds", type=int, default=30, help="of readings, which bounds the database"
     )
     parser.add_argument("--mirrors-on", metavar="DIR", help="a directory on another disk")
     parser.add_argument("--pg-bin", default=Options.pg_bin)

@@ -14,11 +14,13 @@
 #include "postgres/standby/file_verifier.h"
 #include "postgres/standby/past_standby.h"
 #include "postgres/standby/process/libraries.h"
+#include "postgres/standby/process/orphan.h"
 #include "postgres/standby/process/programs.h"
 #include "postgres/standby/process/running_standby.h"
 #include "postgres/standby/process/sandbox.h"
 #include "postgres/standby/readers/fitness.h"
 #include "postgres/standby/running_server.h"
+#include "postgres/standby/storage/flush_before_stop.h"
 
 namespace pgdiode {
 namespace {
@@ -156,6 +158,7 @@ class SupervisedStandby final : public Standby {
       return Fail(*objection);
     const std::string_view extension = TRY(ExtensionLibrary(directory_.major_version()));
     for (const auto& [name, value] : inventory.limits) limits_[name] = std::max(limits_[name], value);
+    AwaitOrphanedStandby(directory_.path(), stop);
     TRY(KillServerProcesses(directory_.path()));
     TRY(directory_.KeepPrivate());
     TRY(verifier_.Clear(stop));
@@ -258,6 +261,7 @@ class SupervisedStandby final : public Standby {
                      const std::stop_token& stop) {
     TRY(running.StartFeeding());
     Supervisor::Actions actions;
+    FlushBeforeStop flush(storage.board().flush);
     while (!stop.stop_requested()) {
       NoteFastReplay(directory_.bulletin().page());
       NoteCorruptions();
@@ -273,7 +277,8 @@ class SupervisedStandby final : public Standby {
       if (verifier_.damaged()) return SIGQUIT;  // EndServer() has sent it already.
       if (const auto ended = server.Ended()) return Fail(*ended);
 
-      actions = Decide(Observe(running, status, admission.caught_up));
+      const Supervisor::Running state = Observe(running, status, admission.caught_up);
+      if (!actions.stop) actions = Decide(state);
       status.owners_turn = actions.owners_turn;
       verifier_.NoteStatus(status);
       if (!actions.waits_for.empty()) {
@@ -293,12 +298,17 @@ class SupervisedStandby final : public Standby {
         if (!actions.stop) shared.adopted = running.inventory().checked();
       });
 
-      if (actions.stop) {
+      const auto is_planned = [](const RestartCause& cause) {
+        return cause.urgency == RestartCause::kPlanned;
+      };
+      const bool unhurried = status.open && std::ranges::all_of(state.causes, is_planned);
+      if (actions.stop && (!unhurried || flush.Done())) {
         spdlog::warn("restarting the standby: {}", actions.reason);
         return actions.stop == Supervisor::Shutdown::kImmediate ? SIGQUIT : SIGINT;
       }
       wake_.Wait(seen, Now() + running.interval(), stop);
     }
+    while (status_.Get().open && !abandoned_ && !server.Ended() && !flush.Done()) Sleep(2ms, {});
     return SIGINT;
   }
 

@@ -55,7 +55,6 @@ def test_open_transactions_and_their_locks_outlast_a_stop_and_a_kill(lab):
         for stop in (mirror.stop, mirror.kill_alone):
             reached = replayed(mirror)
             stop()
-            wait_for(lambda: not (pgdata(mirror) / "postmaster.pid").exists(), "the standby to end")
             start(mirror)
             assert stand_ins(mirror)[-1] >= reached
             assert mirror.sql(STATE) == primary.sql(STATE)
@@ -137,7 +136,6 @@ def test_a_killed_mirrors_sessions_end_and_it_resumes_while_the_plant_is_silent(
     with mirror.connect() as session:
         mirror.kill_alone()
         wait_for(lambda: ended(session), "the session to end")
-    wait_for(lambda: not (pgdata(mirror) / "postmaster.pid").exists(), "the standby to end")
     mirror.start()
     wait_for_answer(mirror, "SELECT n FROM t", 7)
     assert mirror.value("SELECT pg_last_xact_replay_timestamp()") >= last_commit
