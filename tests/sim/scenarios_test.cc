@@ -278,10 +278,10 @@ TEST_F(ScenarioTest, AReseedThatIsCancelledWhileItWaitsForASiblingClosesNothing)
   site().mirrors[1]->Kill(20s);
   mirror.lifecycle()->Reseed();
   const auto closes = [&] { return !mirror.Visible(); };
-  EXPECT_FALSE(simulation->RunUntil(closes, 15s));
+  ASSERT_FALSE(simulation->RunUntil(closes, 15s));
   EXPECT_GT(world().rare[Rare::kSwitchWaited], 0);
   mirror.lifecycle()->CancelReseed();
-  EXPECT_FALSE(simulation->RunUntil(closes, 15s));
+  ASSERT_FALSE(simulation->RunUntil(closes, 15s));
   site().mirrors[1]->lifecycle()->Reseed();
   EXPECT_TRUE(simulation->RunUntil([&] { return world().rare[Rare::kReseeded] == 1; }, 10s));
 }

@@ -92,6 +92,18 @@ TEST_P(CatalogLocksTest, NobodyKeepsASessionThroughAChangeOfRolesThatPassesWithN
   EXPECT_TRUE(Eventually([&] { return Ask("SELECT 1", "bob") == "1"; }));
 }
 
+TEST_P(CatalogLocksTest, AChangeOfRolesPassesThoughTheOneBeforeItCannotBeRead) {
+  ASSERT_TRUE(Opens());
+  Connection alice = Login("alice").value();
+  Connection other = Connection::Open(plant_.Conninfo()).value();
+  ASSERT_NO_FATAL_FAILURE(Lock("pg_auth_members"));
+  ASSERT_TRUE(other.Query("ALTER ROLE bob CONNECTION LIMIT 50"));
+  ASSERT_NO_FATAL_FAILURE(Commit("ALTER ROLE alice SUPERUSER"));
+  EXPECT_FALSE(alice.Query("SELECT 1"));
+  EXPECT_FALSE(Login("alice"));
+  EXPECT_TRUE(Eventually([&] { return Ask("SELECT 1", "bob") == "1"; }));
+}
+
 TEST_P(CatalogLocksTest, ANewRoleEndsNoSessionEvenThen) {
   ASSERT_TRUE(Opens());
   Connection alice = Login("alice").value();
