@@ -39,6 +39,7 @@ std::string Aligned(const std::vector<Row>& rows) {
   return boost::locale::conv::utf_to_utf<char>(text);
 }
 
+std::string Count(double number) { return fmt::format("{}", number); }
 std::string Percent(double ratio) { return fmt::format("{:.1f}%", 100 * ratio); }
 std::string Megabits(double bytes_per_second) {
   return fmt::format("{:.1f} Mbit/s", bytes_per_second * 8e-6);
@@ -134,7 +135,9 @@ std::string NodeTable(const Json& report) {
       {"Loss", Loss(summary)},
       {"Holes", Holes(summary)},
       {"Spool", PartOf(report, "spool.bytes", "spool.quota_bytes", FormatBytes)},
-      {"Plant", Plant(summary)},
+      {"Sessions", PartOf(report, "sessions", "max_sessions", Count)},
+      {"Mirrors that answer", PartOf(report, "mirrors_answering", "mirrors", Count)},
+      {"Plant", TextAt(report, "role") == "hub" ? "" : Plant(summary)},
       {"Plant's slot", PartOf(report, "plant.slot_bytes", "plant.slot_limit_bytes", FormatBytes)},
   };
   for (const Json& key : At(report, "keys"))

@@ -175,7 +175,7 @@ def test_a_hub_that_loses_everything_comes_back_and_is_never_short_of_a_historia
         hub.sql("TABLE sums")
     status, check = (hub.run(command, check=False) for command in ("status", "check"))
     assert (status.returncode, check.returncode) == (3, 1)
-    assert 'historian "south" is unanswered' in status.stdout
+    assert 'historian "south" is unanswered' in status.stdout and "answer  1 of 2" in status.stdout
     assert '0 of the 1 live mirrors of "south"' in check.stdout
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     metrics = direct.open(f"http://{hub.address(0)}/metrics").read()
