@@ -18,6 +18,23 @@ Only the chosen ones were built. The others were dropped for the reasons given, 
 | Reaching the other machines | `ssh`, with the file and the keys on standard input. Every machine tries the file before any stores it | A channel of our own, which would be a second way to become root on every machine |
 | Commands | A Unix socket | Files in `commands/`. They could be taken out of order, and an error had to fit in a file's name |
 
+## Figures
+
+`pgdiode site check` takes 0.19 to 0.21 s and 44 MB for 1,000 historians with 8,000 services.
+
+`pytest --long -s tests/e2e/sites -k fourteen` follows the guides for 14 historians, each with three receivers, four mirrors and a balancer, and then adds a
+fifteenth while the others commit. That takes 39 commands, or 40 with a hub. The count leaves out the link's own set-up, and making people on the plants.
+Its fibre has 100 Mbit/s and no loss. These runs were on 32 cores that other work had overloaded:
+
+| Run | Load average | The others' p99 before, while and after the fifteenth joined | Until it was live |
+|---|---|---|---|
+| No hub or vaults | 50 to 170 | 1,079, 390 and 645 ms | 44 s |
+| With both | 40, rising to 120 | 98, 804 and 1,240 ms | 89 s |
+| With both | 100, rising to 540 | Stopped after 500 s, some time after the fifteenth was added | Unknown |
+
+In the two runs that ended, none of the 14 had a node restarted or a session ended. The lag follows the machine's load, so these runs do not show whether the
+fifteenth changes it. That needs a machine to itself.
+
 ## What was not foreseen
 
 - Landlock keeps a mirror's PostgreSQL from writing in `commands/`, but not from connecting to a socket there. So the socket has a random name, in a directory
