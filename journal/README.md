@@ -110,6 +110,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 ## The past
 
 - [The vault](the-vault.md)
+- [A server of the past](a-server-of-the-past.md)
 
 ## Monitoring
 

@@ -31,7 +31,7 @@ constexpr const char* kObjects = R"(
         WHEN relrowsecurity THEN concat(relforcerowsecurity, ARRAY(
           SELECT concat(polpermissive, polroles::regrole[], polqual) COLLATE "C" FROM pg_policy
           WHERE polrelid = c.oid AND polcmd IN ('r', '*') ORDER BY 1)) END,
-      c.oid IN (SELECT inhrelid FROM pg_inherits), 0, ''
+      EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid), 0, ''
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relpersistence <> 't'
     UNION ALL

@@ -15,6 +15,7 @@ constexpr Duration kRound = 20ms;
 constexpr Duration kStateLasts = 1min;
 // With all its WAL, a server that still lets nobody in is waiting for a record that will never come.
 constexpr Duration kPatienceAtStop = 30s;
+constexpr uint64_t kMostStarts = 10;  // Each raised limit and each library that does not load takes one.
 
 std::string Obstacles(const StandbyStatus& status) {
   std::vector<std::string> all = status.warnings;
@@ -92,6 +93,8 @@ Result<> PastServer::AwaitRestored(const OnRestoreProgress& progress, const std:
     const StandbyStatus status = standby_->Status();
     if (const auto failure = vault_failure()) return fail(*failure);
     if (status.stuck) return fail(*status.stuck);
+    if (status.starts > kMostStarts)
+      return fail({"its server keeps restarting", "the warnings above say why"});
     if (IsRestored(status)) {
       Tend();
       return {};

@@ -47,7 +47,7 @@ RightsPoller::RightsPoller(Path mirror_data_dir) : data_dir_(std::move(mirror_da
 Result<std::shared_ptr<const TodaysRights>> RightsPoller::Latest() const {
   const Answer answer = answer_.Get();
   if (Now() < answer.valid_until) return answer.rights;
-  if (!answer.rights && answer.last_failure.message.empty()) return nullptr;
+  if (!answer.rights && (answer.last_failure.message.empty() || Now() < first_answer_due_)) return nullptr;
   return Fail("no running mirror can say what today's rights are: " +
                   (answer.last_failure.message.empty() ? "it does not answer" : answer.last_failure.message),
               "readers can log in once the mirror is open");

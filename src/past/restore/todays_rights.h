@@ -24,7 +24,7 @@ class RightsPoller {
 
   explicit RightsPoller(Path mirror_data_dir);
 
-  // The same object for as long as nothing changes, and null until the first question has ended. Fails if the
+  // The same object for as long as nothing changes, and null while the first answer is awaited. Fails if the
   // mirror has not lately said what they are.
   Result<std::shared_ptr<const TodaysRights>> Latest() const;
 
@@ -45,6 +45,7 @@ class RightsPoller {
   Result<Mirror> FindMirror() const;
 
   const Path data_dir_;
+  const Instant first_answer_due_ = Now() + 3s;  // One try may fail by chance.
   Guarded<Answer> answer_;
   std::optional<Mirror> mirror_;
   Instant objects_due_;

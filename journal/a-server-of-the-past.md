@@ -1,0 +1,48 @@
+# A server of the past
+
+## The problem
+
+An auditor wants last Tuesday within seconds, whatever the size of the database. A plain restore writes every file first. In a trial it also let in a user who had since been dropped,
+took an old password, refused a new auditor, and showed a table whose grant had been revoked. [The design](../docs/internals/restore.md) reuses the mirror's standby.
+
+## Reading on demand
+
+| Option | Outcome |
+|---|---|
+| Write the snapshot out | In a prototype at 3 GB, the first answer took 4.1 s, against 2.5 s on demand. It grows with the database |
+| Reflinks | 2.7 s, but the snapshot cannot be compressed or sealed |
+| The shim unpacks pages itself, as in the prototype | The vault's keys would be inside a process that runs readers' SQL |
+| Fill each hole as it is read | Not built. One scan would copy the whole database |
+| **pgdiode hands pages over in shared memory** | Chosen. A full scan takes three to four times as long as from plain files in memory |
+
+The prototype took a page of zeros for one that is still in the snapshot. PostgreSQL can write such a page, so there is now a bit for each page.
+With 3, 30 and 1,000 GB of made-up files that nobody reads, a server with no WAL to replay answered after 0.30, 0.31 and 0.35 s (medians of three).
+
+A test with a real server still passed when truncations were ignored, because PostgreSQL 15 writes every page by which it extends a file. A seeded test against a model of a plain file does fail.
+
+## Today's rights
+
+| Option | Outcome |
+|---|---|
+| Promote privately, alter the roles, and restart as a standby | 1.2 s in a prototype. Every later change of rights needs that again, which ends all sessions |
+| Decide in the extension's hooks | Not built. No hook lets in a role that `pg_authid` lacks, or covers schemas, large objects and `pg_stats` |
+| **Write the catalogs' rows in recovery, without WAL** | Chosen. PostgreSQL enforces them, and bystanders keep their sessions |
+
+Hiding the old row and adding a frozen one would have been simpler. But a reader could then see neither, and PostgreSQL silently leaves out a child table whose row it cannot see. So each edit takes a transaction ID.
+
+Objects are matched by OID and name together. After a fork or a dump, an OID can be another table's, and a name can be that of a table which was made again. With only one of the two, nobody gains a right.
+
+Listing all 3,300 built-in functions took 64 to 137 ms, four times in each start, against about 10 ms without them. Now only those with privileges of their own are listed.
+With 30,000 tables, of which half had been dropped since, readers were let in after 3.5 s, a `REVOKE` on the plant took effect after 2.0 s, and the command held 175 MB.
+
+## Wrong guesses
+
+- The first edits crashed 15.20 alone. That release marks a new tuple as a datum, in bits that `heap_insert` clears. Its inline `heap_getattr` also calls a new function, so the extension would not have loaded in an older minor release.
+- `'{}'` is no valid ACL, since it has no dimension.
+- A moment within, or up to 15 s after, a transaction with over 64 subtransactions was refused: PostgreSQL was waiting for a complete list of running transactions. At the stop that list does not matter, so the extension now opens the server.
+- Giving each start new files also forgot that the plant had raised `max_connections`, so the server restarted for ever. The limits now outlive the files, and ten starts end the restore.
+
+## Results
+
+[Performance](../docs/performance.md#restores) has the times. In 200 seeded moments across a new key, a clock that was set back, a gap, a fork, a failover and dropped partitions,
+159 had exactly the recorded rows. The 22 in the gap and the 19 that occurred twice were refused, and for the latter the positions in the message had the recorded rows.
