@@ -94,6 +94,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [The hub's key](the-hubs-key.md)
 - [A worker observes the standby](a-worker-observes-the-standby.md)
 - [One queue of restarts](one-queue-of-restarts.md)
+- [Stand-in checkpoints](stand-in-checkpoints.md)
 - [One policy of admission, and one choice among runs](one-policy-of-admission.md)
 - [Bounding a reader's memory](a-readers-memory.md)
 
