@@ -98,6 +98,8 @@ void RestoreCounters(const ReplayState& state) {
   SetTransactionIdLimit(counters.oldestXid, counters.oldestXidDB);
   MultiXactSetNextMXact(counters.nextMulti, counters.nextMultiOffset);
   MultiXactAdvanceOldest(counters.oldestMulti, counters.oldestMultiDB);
+  // From a shutdown checkpoint, PostgreSQL makes no page before that of nextXid or a prepared transaction.
+  StartupSUBTRANS(counters.oldestActiveXid);
 }
 
 void RestoreTransactions(ReplayState& state) {

@@ -65,8 +65,12 @@ const DecodedXLogRecord* SkipTo(XLogReaderState& reader, const TakenInsert& last
   const XLogRecPtr previous = reader.DecodeRecPtr;
   reader.NextRecPtr = last.lsn;
   reader.DecodeRecPtr = last.insert.previous;
-  const DecodedXLogRecord* record = XLogReadAhead(&reader, /*nonblocking=*/true);
-  if (record == nullptr) reader.NextRecPtr = next, reader.DecodeRecPtr = previous;  // Its queue is full.
+  DecodedXLogRecord* const record = XLogReadAhead(&reader, /*nonblocking=*/true);
+  if (record == nullptr) {  // Its queue is full.
+    reader.NextRecPtr = next, reader.DecodeRecPtr = previous;
+  } else {
+    record->header.xl_prev = previous;
+  }
   return record;
 }
 

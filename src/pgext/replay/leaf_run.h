@@ -46,6 +46,7 @@ inline bool IsCoveredBy(TransactionId transaction, TransactionId known) {
 }
 
 // Has the reader decode `last`, which a LeafScanner found, as its next record. If it cannot, nothing changes.
+// Its xl_prev names the record before the run, which is the last one replayed if the server stops there.
 const DecodedXLogRecord* SkipTo(XLogReaderState& reader, const TakenInsert& last);
 
 // A taken insert, as the reader would have decoded it.

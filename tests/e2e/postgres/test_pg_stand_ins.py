@@ -6,7 +6,7 @@ import signal
 
 import psycopg
 import pytest
-from files_tools import builds, file_of, overwrite, pgdata, settle
+from files_tools import as_superuser, builds, file_of, overwrite, pgdata, settle
 from plant_tools import PATIENCE, answer, assert_mirrored, wait_for_answer
 from steps import ended, filler, lsn_number, replayed
 
@@ -15,6 +15,12 @@ from lab.daemon import end, identify
 
 STATE = """SELECT (SELECT array_agg(n ORDER BY n) FROM t), pg_snapshot_xmin(pg_current_snapshot())::text,
     (SELECT max(pg_xact_commit_timestamp(xmin)) FROM t)"""
+PAUSE_AFTER = """DO $$ BEGIN
+    PERFORM pg_wal_replay_resume();
+    WHILE pg_last_wal_replay_lsn() <= {} LOOP END LOOP;
+    PERFORM pg_wal_replay_pause();
+    WHILE pg_get_wal_replay_pause_state() = 'pause requested' LOOP PERFORM pg_sleep(0.001); END LOOP;
+END $$"""
 
 
 @pytest.fixture
@@ -68,6 +74,46 @@ def test_open_transactions_and_their_locks_outlast_a_stop_and_a_kill(lab):
     primary.sql("COMMIT PREPARED 'p'")
     assert_mirrored(h)
     assert len(stand_ins(mirror)) == 2 and builds(mirror) == 1
+
+
+def test_overflowed_subtransactions_outlast_a_stop_after_a_restart_of_the_plant(lab):
+    h = lab.historian
+    primary, mirror = h.primary, h.mirrors[0]
+    primary.restart()
+    primary.sql("CREATE TABLE t (n int)")
+    with primary.connect() as long:
+        long.execute("BEGIN;" + "SAVEPOINT s; INSERT INTO t VALUES (0);" * 100)
+        # Each row has a reader look in pg_subtrans, of which they fill over two pages.
+        primary.sql(
+            """DO $$ BEGIN FOR n IN 1..5000 LOOP
+                SET LOCAL synchronous_commit = off; INSERT INTO t VALUES (n); COMMIT;
+            END LOOP; END $$"""
+        )
+        move_on(h)
+        mirror.stop()
+        start(mirror)
+        assert len(stand_ins(mirror)) == 1
+        assert mirror.sql(STATE) == primary.sql(STATE)
+
+
+def test_a_mirror_resumes_just_before_a_run_of_index_inserts(lab):
+    h = lab.historian
+    primary, mirror = h.primary, h.mirrors[0]
+    primary.sql("CREATE TABLE t (n int, begins pg_lsn); CREATE INDEX ON t (n); CREATE INDEX ON t (n)")
+    move_on(h)
+    as_superuser(h, mirror, PAUSE_AFTER.format("'0/0'"))
+    primary.sql("INSERT INTO t SELECT n, pg_current_wal_insert_lsn() FROM generate_series(1, 100000) n")
+    rows = [lsn_number(lsn) for (lsn,) in primary.sql("SELECT begins::text FROM t ORDER BY n")]
+    position = rows[1]
+    while position in rows:  # Otherwise the table has a row that its indexes lack.
+        as_superuser(h, mirror, PAUSE_AFTER.format(f"'0/0'::pg_lsn + {position}"))
+        position = replayed(mirror)
+    if position > rows[-1]:
+        pytest.skip("replay paused within no row")
+    mirror.stop()
+    start(mirror)
+    assert len(stand_ins(mirror)) == 1
+    assert_mirrored(h)
 
 
 def test_a_page_that_is_torn_or_old_is_written_again_from_the_plants_checkpoint(lab):
