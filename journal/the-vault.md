@@ -13,13 +13,7 @@ A lookup took 0.13 s and 0.49 s. The files were in memory.
 
 ## Bytes
 
-`scripts/bench-past` fills a database to 2 GB, and then writes 2 GB of WAL, with one increment at 80%. Sizes are in MB.
-
-| | Base | WAL | Increment | In all | The vault's share of it |
-|---|---|---|---|---|---|
-| The vault | 394 | 372 | 212 | 978 | |
-| pgBackRest 2.45, zstd 3 | 436 | 792 | 453 | 1,681 | 0.58 |
-| The same, zstd 9 | 362 | 701 | 372 | 1,436 | 0.68 |
+In [three runs](../docs/performance.md#the-vault), the vault took 0.58 to 0.59 of pgBackRest's bytes with zstd at level 3, and 0.68 at level 9.
 
 | Change | Gain by itself |
 |---|---|
