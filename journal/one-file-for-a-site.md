@@ -43,3 +43,5 @@ fifteenth changes it. That needs a machine to itself.
 - With one command on each side, the sender starts before any receiver has its keys, and the first copy comes through repair.
 - Debian resolves a machine's own name to 127.0.1.1. So a machine whose `address` is a name listens on every address.
 - Asking whether `[link2]` exists had counted as asking for all its keys, so a misspelt one was ignored. Declaring the settings showed that.
+- HAProxy first logged to the standard error that all children share, and set it to non-blocking. A mirror could then have lost records of its readers
+  whenever the journal fell behind. It now logs to `/dev/log`.

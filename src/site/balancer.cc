@@ -6,7 +6,8 @@ namespace pgdiode {
 namespace {
 
 constexpr const char* kFrontend = R"(global
-    log stderr format rfc3164 local0
+    # HAProxy would make stderr non-blocking, and the mirrors that share it would then lose records.
+    log /dev/log local0
     log-tag balancer-{historian}
     maxconn 4000
     nbthread 1

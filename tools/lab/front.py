@@ -47,6 +47,8 @@ class Balancer(Daemon):
         self.site.hand_over(self.home)
         where: Command = ["--config", self.home / "site.toml", "--machine", "front", "--out", self.home]
         self.site.run([self.site.program("pgdiode"), "site", "render", *where])
+        rendered = self.directory / "balancer/north.cfg"
+        rendered.write_text(rendered.read_text().replace("/dev/log", "stderr"))
 
     def command(self) -> Command:
         return ["/usr/sbin/haproxy", "-W", "-db", "-f", self.home / "balancer/north.cfg"]

@@ -1,6 +1,7 @@
 """A site of three corporate machines, from the package and the manual alone."""
 
 import concurrent.futures
+import os
 import re
 import statistics
 import threading
@@ -110,6 +111,10 @@ def test_substations_come_and_go_and_the_first_never_notices(site):
     north.lag()
     wait_for_hub(hub, [north])
     assert site.starts("north") == ONE_START_EACH
+
+    # All programs share one log. If one made it non-blocking, mirrors would lose records of their readers.
+    flags = site.home.run("awk '/^flags/ {print $2}' /proc/$(</run/pgdiode-site.pid)/fdinfo/2")
+    assert not int(flags, 8) & os.O_NONBLOCK
 
     # corp-c still has the file with a mistake, and starts from the last good one.
     site.machines["corp-c"].run("systemctl stop pgdiode-site; systemctl start pgdiode-site")
