@@ -47,14 +47,16 @@ Result<> PastServer::Start(Options options) {
   config.role = StandbyConfig::kAudit;
   config.hub_roles.clear();  // A hub asks for the present.
   config.node_name += " at " + FormatExactTime(plan_.time);
-  PastInstance past{FormatExactTime(plan_.time), [this] { return LayOutFiles(); }};
+  PastInstance past{FormatExactTime(plan_.time), [this] { return LayOutFiles(); },
+                    std::bind_front(&PastServer::NoteLimit, this)};
   if (config.port != 0) {
     rights_.emplace(options.mirror_data_dir);
     past.rights = [this, allowed = options.allowed] {
       return std::make_unique<PastRights>(*rights_, allowed);
     };
   }
-  standby_ = TRY(StartStandby(std::move(config), past, TRY(ParseInventory(plan_.inventory)), feed_));
+  inventory_.Set(TRY(ParseInventory(plan_.inventory)));
+  standby_ = TRY(StartStandby(std::move(config), past, inventory_.Get(), feed_));
   standby_->Abandon();  // No shutdown need write anything.
   thread_.Every("past-state", kRound, [this] { Tend(); });
   return {};
@@ -66,12 +68,18 @@ Result<int> PastServer::LayOutFiles() {
   return files_.Get()->descriptor();
 }
 
+void PastServer::NoteLimit(const std::string& name, int64_t value) {
+  inventory_.With(
+      [&](Inventory& inventory) { inventory.limits[name] = std::max(inventory.limits[name], value); });
+}
+
 bool PastServer::IsRestored(const StandbyStatus& status) const {
   return status.consistent && status.replayed == plan_.stop && !status.adopting;
 }
 
 void PastServer::Tend() {
   const std::lock_guard one_at_a_time(tend_mutex_);
+  inventory_.With([&](const Inventory& inventory) { standby_->SetInventory(inventory); });
   const StandbyStatus status = standby_->Status();
   const bool restored = IsRestored(status);
   standby_->Publish(restored ? "past" : "restoring",

@@ -43,6 +43,7 @@ class PastServer {
 
   Result<> Start(Options options);
   Result<int> LayOutFiles();
+  void NoteLimit(const std::string& name, int64_t value);
   bool IsRestored(const StandbyStatus& status) const;
   void Tend();
   Result<> AwaitRestored(const OnRestoreProgress& progress, const std::stop_token& stop);
@@ -52,10 +53,11 @@ class PastServer {
   VaultFeed feed_{plan_, source_};
   std::unique_ptr<WorkDirectory> directory_;
   Guarded<std::shared_ptr<SparseFiles>> files_;
+  Guarded<Inventory> inventory_;
   bool files_used_ = false;  // For the standby's thread.
   std::optional<RightsPoller> rights_;
-  std::unique_ptr<Standby> standby_;
   std::mutex tend_mutex_;
+  std::unique_ptr<Standby> standby_;
   Threads thread_;
 };
 

@@ -114,6 +114,13 @@ TEST_F(PastServerTest, ATransactionThatWasOpenIsNotSeenAndItsLockGivesWay) {
   EXPECT_EQ(AskPast(*Restore().value(), "SELECT count(*) FROM a"), "20000");
 }
 
+TEST_F(PastServerTest, ItAdoptsALimitThatThePlantRaisedAfterTheSnapshot) {
+  plant_.Sql("ALTER SYSTEM SET max_worker_processes = 50");
+  plant_.Stop();
+  plant_.Start();
+  EXPECT_EQ(AskPast(*Restore().value(), "SHOW max_worker_processes"), "50");
+}
+
 TEST_F(PastServerTest, ItOpensAmongTransactionsWithOver64Subtransactions) {
   Connection commits = Connection::Open(plant_.Conninfo()).value();
   Connection stays_open = Connection::Open(plant_.Conninfo()).value();

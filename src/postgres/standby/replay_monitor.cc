@@ -60,6 +60,7 @@ Result<> ReplayMonitor::HandlePause(bool paused, const Limits& limits, Connectio
   if (!paused) return {};
   // Replay pauses itself at a limit that is higher than ours, once it has put that in pg_control.
   for (const auto& [name, value] : TRY(directory_.RequiredLimits())) {
+    if (directory_.past()) directory_.past()->note_limit(name, value);
     if (value > limits.at(name)) raised_limit_ = fmt::format("the plant raised {} to {}", name, value);
   }
   if (!raised_limit_ && paused_.Over(kBeforeCure)) {

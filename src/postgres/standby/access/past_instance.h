@@ -30,6 +30,8 @@ struct PastInstance {
   // Readies the data directory for a start, in place of the checks of a mirror's files. Returns the
   // descriptor of that start's SnapshotOverlay.
   std::function<Result<int>()> lay_out_files;
+  // Told of each limit that the WAL has demanded, since the next start's new pg_control will not say.
+  std::function<void(const std::string& name, int64_t value)> note_limit;
   std::function<std::unique_ptr<RightsOverride>()> rights;  // For each start. Unset if it has no readers.
 };
 
