@@ -37,6 +37,9 @@ _PLANT_EVENTS = ["checkpoints", "silences"] * 3 + [
     "switchovers",
     "failovers",
 ]
+# The first connection of a sender that begins again may soon end.
+_STREAMING = """SELECT pid FROM pg_stat_replication JOIN pg_replication_slots ON active_pid = pid
+    WHERE slot_name = 'pgdiode' AND state = 'streaming' AND backend_start < now() - interval '0.5 s'"""
 _SECTOR_BYTES = 4096
 _PATIENCE = 180
 
@@ -142,7 +145,7 @@ def _strike_plant(lab: Lab, spares: list[plant.Spare], seconds: float, done: thr
                 spares.reverse()
                 spares[0].follow()
                 plant.fail_over(historian, spares[0], crash=event == "failovers")
-            plant.walsender(historian.primary)
+            wait_for(lambda: historian.primary.sql(_STREAMING), "the sender to stream", _PATIENCE)
 
 
 def _wrong_commit_times(lab: Lab, reader: Reader) -> list[str]:

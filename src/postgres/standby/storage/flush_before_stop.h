@@ -1,7 +1,6 @@
 #pragma once
 
 #include <csignal>
-#include <optional>
 
 #include "base/clock.h"
 #include "pgext/shared/stopping.h"
@@ -18,17 +17,17 @@ class FlushBeforeStop {
   // The first call asks for the flush. Call again until it returns true, which it does within kPatience.
   bool Done() {
     if (request_.checkpointer == 0) return true;
-    if (!deadline_) {
+    if (request_.state == FlushRequest::State::kNone) {
       deadline_ = Now() + kPatience;
       request_.state = FlushRequest::State::kAsked;
     }
     if (request_.state == FlushRequest::State::kAsked) kill(request_.checkpointer, SIGUSR1);
-    return request_.state == FlushRequest::State::kDone || Now() >= *deadline_;
+    return request_.state == FlushRequest::State::kDone || Now() >= deadline_;
   }
 
  private:
   FlushRequest& request_;
-  std::optional<Instant> deadline_;
+  Instant deadline_;
 };
 
 }  // namespace pgdiode
