@@ -93,12 +93,28 @@ class Survey {
   }
 
   Result<> AddVault(const Path& directory) {
-    const VaultKeys keys{keys_.verifier, keys_.exports};
-    const auto history = vault::SignedHistory::Open({&RealDisk(), directory, keys}, /*period=*/0);
-    if (history)
-      holders_.vault = {history->copy().start,
-                        std::bind_front(&vault::SignedHistory::ForEachFrame, *history)};
-    if (!history) fmt::print(stderr, "Warning: {}\n", history.error().message);
+    const vault::Store store{&RealDisk(), directory, {keys_.verifier, keys_.exports}};
+    if (const Result<> added = AddSignedCopy(store); !added)
+      fmt::print(stderr, "Warning: {}\n", added.error().message);
+    const Result<> added = AddLastPeriod(store);
+    return added ? added : Silent("the vault", added.error());
+  }
+
+  Result<> AddSignedCopy(const vault::Store& store) {
+    const vault::SignedHistory history = TRY(vault::SignedHistory::Open(store));
+    const Result<> read = history.ForEachFrame([&](const Frame& first) -> Result<> {
+      holders_.vault = {first.header(), std::bind_front(&vault::SignedHistory::ForEachFrame, history)};
+      return Fail("one frame is enough");
+    });
+    return holders_.vault ? Result<>() : read;
+  }
+
+  Result<> AddLastPeriod(const vault::Store& store) {
+    if (!RealDisk().Exists(store.directory)) return {};
+    const std::vector<vault::Period> periods = TRY(vault::Period::List(store));
+    if (periods.empty()) return {};
+    if (const auto wal = TRY(vault::PeriodWal::Open(periods.back())); wal->total())
+      holders_.last_period = {wal->held(), TRY(wal->FrameHolding(wal->total()->end - 1))->header()};
     return {};
   }
 

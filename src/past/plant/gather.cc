@@ -1,5 +1,7 @@
 #include "past/plant/gather.h"
 
+#include <spdlog/spdlog.h>
+
 namespace pgdiode {
 namespace {
 
@@ -24,9 +26,12 @@ class Gatherer {
     return {};
   }
 
-  Result<> Take(const Frame& frame) {
-    TRY(chain_.Add(frame));
-    return emit_(frame);
+  // Other nodes may have the WAL that is damaged in the vault.
+  Result<> TakeVault() {
+    Result<> taken = holders_.vault->for_each_frame(std::bind_front(&Gatherer::Take, this));
+    if (taken || !chain_.copy()) return taken;
+    spdlog::warn("{}", taken.error().Text());
+    return {};
   }
 
   // At a fork it stays in its run, or else goes the way that mirrors went. `wal_runs` come last.
@@ -43,9 +48,38 @@ class Gatherer {
     return Fail(fmt::format("no node has the WAL at {}, which the base copy needs", FormatLsn(chain_.end())));
   }
 
+  Result<Intervals> LeftBehind(const std::vector<RunSummary>& wal_runs) const {
+    Intervals left;
+    const WallTime taken_until = chain_.branch().tip.time;
+    if (holders_.last_period && holders_.last_period->last.time > taken_until)
+      left += NotTaken(*holders_.last_period);
+    for (const RunSummary& run : wal_runs) {
+      if (run.facts.time <= taken_until || run.held.empty()) continue;
+      const std::vector<Frame> last = TRY(FromReceivers({run.run, run.held.rbegin()->upper() - 1}));
+      left += last.empty() ? run.held : NotTaken({run.held, last.front().header()});
+    }
+    return left;
+  }
+
   const SignedChain& chain() const { return chain_; }
 
  private:
+  Result<> Take(const Frame& frame) {
+    TRY(chain_.Add(frame));
+    return Emit(frame);
+  }
+
+  Result<> Emit(const Frame& frame) {
+    if (frame.header().kind == FrameKind::kLog) segments_.insert(frame.header().digest.previous);
+    return emit_(frame);
+  }
+
+  // A plant that was restored from a backup writes other WAL at positions that the chain has passed.
+  Intervals NotTaken(const FrameHolders::Wal& wal) const {
+    const Intervals beyond = wal.held - Interval(0, chain_.end());
+    return !beyond.empty() || segments_.contains(wal.last.digest.previous) ? beyond : wal.held;
+  }
+
   Result<std::vector<Frame>> FromReceivers(const FetchRequest& request) const {
     for (const FrameHolders::Receiver& receiver : holders_.receivers) {
       const RunSummary* run = receiver.catalog.Find(request.run);
@@ -60,7 +94,7 @@ class Gatherer {
     const Lsn before = chain_.end();
     for (const Frame& frame : frames) {
       if (!chain_.Add(frame)) break;
-      TRY(emit_(frame));
+      TRY(Emit(frame));
     }
     return chain_.end() > before;
   }
@@ -69,6 +103,7 @@ class Gatherer {
   const std::vector<RunSummary>& runs_;
   const OnFrame& emit_;
   SignedChain chain_;
+  std::set<LogDigest::Hash> segments_;  // Of the chain's WAL.
 };
 
 // The newest first. Null stands for the vault's.
@@ -80,8 +115,9 @@ std::vector<const RunSummary*> WholeCopies(const FrameHolders& holders, const st
       copies.push_back(&run);
   }
   if (!holders.vault) return copies;
+  // Positions say nothing of age across a fork.
   const auto is_older = [&](const RunSummary* copy) {
-    return copy->facts.log_start <= holders.vault->copy_start;
+    return copy->facts.time <= holders.vault->copy.time || copy->run == holders.vault->copy.place.segment.run;
   };
   copies.insert(std::ranges::find_if(copies, is_older), nullptr);
   return copies;
@@ -104,27 +140,19 @@ Result<Gathered> Gather(const FrameHolders& holders, const Verifier& verifier,
   std::erase_if(wal_runs, [&](const RunSummary& run) { return run.facts.is_copy || !roll.Vouched(run.run); });
 
   Result<> written;
-  const OnFrame write = [&](const Frame& frame) { return written = emit(frame); };
+  const OnFrame write = [&](const Frame& frame) { return written = written ? emit(frame) : written; };
   std::optional<Error> first_failure;
   for (const RunSummary* copy : WholeCopies(holders, runs, roll)) {
     TRY(begin(copy != nullptr ? copy->facts.copy_size : 0));
     Gatherer gatherer(holders, runs, verifier, write);
-    Result<> taken = copy != nullptr
-                         ? gatherer.TakeCopy(*copy)
-                         : holders.vault->for_each_frame(std::bind_front(&Gatherer::Take, &gatherer));
+    Result<> taken = copy != nullptr ? gatherer.TakeCopy(*copy) : gatherer.TakeVault();
     if (taken) taken = gatherer.TakeWal(wal_runs);
     if (!written) return Fail(written.error());
     if (!taken) {
       first_failure = first_failure.value_or(taken.error());
       continue;
     }
-    Gathered gathered{gatherer.chain()};
-    const Branch& branch = gathered.chain.branch();
-    for (const RunSummary& run : wal_runs) {
-      const Lsn taken_to = run.facts.system_id == branch.layout.system_id ? gathered.chain.end() : 0;
-      if (run.facts.time > branch.tip.time) gathered.left_behind += run.held - Interval(0, taken_to);
-    }
-    return gathered;
+    return Gathered{gatherer.chain(), TRY(gatherer.LeftBehind(wal_runs))};
   }
   return Fail(first_failure.value_or(Error{"no receiver that answers holds a whole base copy",
                                            "give the file of a mirror that keeps a vault"}));

@@ -16,18 +16,24 @@ struct FrameHolders {
   };
   // A vault's signed copy, and the WAL that follows it there.
   struct Vault {
-    Lsn copy_start = 0;
+    FrameHeader copy;  // Of its first frame.
     std::function<Result<>(const OnFrame&)> for_each_frame;
+  };
+  // WAL of one history, which may have holes.
+  struct Wal {
+    Intervals held;
+    FrameHeader last;
   };
 
   std::vector<Receiver> receivers;
   std::vector<FrameReader> mirrors;  // Each gives the WAL of its own history, whichever run is asked for.
   std::optional<Vault> vault;
+  std::optional<Wal> last_period;  // Of the vault.
 };
 
 struct Gathered {
   SignedChain chain;
-  Intervals left_behind;  // Newer WAL that the receivers hold, beyond a gap or a fork.
+  Intervals left_behind;  // Newer WAL that the receivers or the vault hold, beyond a gap or a fork.
 };
 
 // Gives `emit` frames that a SignedChain accepts. It calls `begin` first, with the copy's size or 0, and

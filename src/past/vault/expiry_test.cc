@@ -87,9 +87,9 @@ TEST(ExpiryTest, TheSignedHistoryIsTheNewestCopyAndAllWalSince) {
   vault.Days(2);
   const WalHistory& wal = vault.plant.wal;
   ByteWriter(expected).Raw(wal.Read(wal.layout().SegmentStart(copy.start), wal.end()));
-  const SignedHistory history = SignedHistory::Open(vault.store, 0).value();
+  const SignedHistory history = SignedHistory::Open(vault.store).value();
   vault.Days(2);
-  vault.plant.SendCopy(vault.period()).value();
+  const SnapshotId next = vault.plant.SendCopy(vault.period()).value();
   ASSERT_TRUE(vault.Expire(0s));
   Bytes content;
   ASSERT_TRUE(history.ForEachFrame([&](const Frame& frame) -> Result<> {
@@ -100,9 +100,7 @@ TEST(ExpiryTest, TheSignedHistoryIsTheNewestCopyAndAllWalSince) {
 
   vault.writer = vault.plant.Begin(vault.store, wal.end());
   vault.Days(1);
-  EXPECT_EQ(SignedHistory::Open(vault.store, 0).error().message,
-            "period 2 of the vault has no signed base copy");
-  EXPECT_TRUE(SignedHistory::Open(vault.store, 1));
+  EXPECT_EQ(SignedHistory::Open(vault.store).value().copy(), next);
 }
 
 TEST(ExpiryTest, OneSignedCopyAWeekIsKept) {

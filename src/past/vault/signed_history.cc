@@ -4,18 +4,14 @@
 
 namespace pgdiode::vault {
 
-Result<SignedHistory> SignedHistory::Open(const Store& store, uint32_t period) {
+Result<SignedHistory> SignedHistory::Open(const Store& store) {
   std::vector<Period> periods = TRY(Period::List(store));
-  std::erase_if(periods, [&](const Period& each) { return period != 0 && each.number() != period; });
-  if (periods.empty()) {
-    return Fail(period == 0 ? store.directory.string() + " holds no vault"
-                            : fmt::format("the vault has no period {}", period));
-  }
-  std::vector<SnapshotId> copies = TRY(periods.back().Snapshots());
-  std::erase_if(copies, [](const SnapshotId& id) { return !id.signed_copy; });
-  if (copies.empty()) {
-    return Fail(fmt::format("period {} of the vault has no signed base copy", periods.back().number()),
-                "run `pgdiode resend --copy` on the plant, or choose an earlier period with --period");
+  std::vector<SnapshotId> copies;
+  for (;; periods.pop_back()) {
+    if (periods.empty()) return Fail(store.directory.string() + " holds no signed base copy");
+    copies = TRY(periods.back().Snapshots());
+    std::erase_if(copies, [](const SnapshotId& id) { return !id.signed_copy; });
+    if (!copies.empty()) break;
   }
   SignedHistory history;
   history.copy_ = copies.back();

@@ -8,8 +8,8 @@ namespace pgdiode::vault {
 // It pins its files.
 class SignedHistory {
  public:
-  // That of the period's newest signed copy. With a `period` of 0, it takes the last.
-  static Result<SignedHistory> Open(const Store& store, uint32_t period);
+  // That of the newest signed copy, which need not be in the last period.
+  static Result<SignedHistory> Open(const Store& store);
 
   const SnapshotId& copy() const { return copy_; }
   // From the first byte of the segment in which the copy starts, to the end of the period.

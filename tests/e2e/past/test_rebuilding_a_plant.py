@@ -2,9 +2,14 @@
 
 import pytest
 from burnt_plant import Fire, fingerprints
-from steps import add_readings, add_standby, pgdiode
+from restore_tools import KEEPS_PAST, wait_until_kept
+from steps import add_readings, add_standby, noise, pgdiode
+from story import wait_for_cause, wait_for_copy
 
 from lab import compare, copies, plant
+from lab.disk import Snapshot
+
+SMALL_WAL = {"initdb_args": ["--wal-segsize=1"]}
 
 
 def refusal(result):
@@ -102,6 +107,76 @@ def test_an_export_does_not_stop_at_a_gap_in_silence(start_lab):
     fire = Fire(lab)
     assert "does not lead on to the newer WAL" in refusal(fire.export(node=h.receivers[0], check=False))
     assert list(fire.media.parent.glob("north.*")) == []
+
+
+def test_the_history_that_a_plant_abandoned_is_not_exported_from_a_halted_mirrors_vault(create_lab):
+    lab = create_lab(receivers=1, mirrors=2, config={"h1-mirror-1": {"past.keep_days": 1}}, **SMALL_WAL)
+    h = lab.historian
+    keeper, sibling = h.mirrors
+    add_readings(h)
+    h.primary.stop()
+    backup = Snapshot(h.primary)
+    plant.start(h.primary)
+    for _ in range(4):
+        plant.recycle_wal(h.primary)
+    lab.start()
+    lab.wait_until_ready()
+    wait_until_kept(h)
+    h.primary.stop()
+    backup.restore()
+    plant.start(h.primary)
+    h.primary.sql("DELETE FROM readings WHERE id > 3")
+    wait_for_cause(sibling, "halted", "fork", 120)
+    wait_for_copy(h)
+    sibling.run("reseed")
+    sibling.wait_for_state("live", timeout=120)
+    keeper.stop()
+    Fire(lab).rebuild()
+    assert h.primary.value("SELECT count(*) FROM readings") == 3
+
+
+def test_a_vault_alone_rebuilds_what_precedes_its_gap_and_only_on_request(start_lab):
+    config = {**KEEPS_PAST, "sender": {"copy.patch_from_mb": 0}}
+    lab = start_lab(add_readings, receivers=1, config=config, **SMALL_WAL)
+    h = lab.historian
+    (keeper,), (receiver,) = h.mirrors, h.receivers
+    wait_until_kept(h)
+    copies.stop_shipping(h)
+    h.primary.sql("DELETE FROM readings")
+    copies.open_gap(h)
+    keeper.run("reseed")
+    keeper.wait_until(lambda status: status["past"]["signed_copy_lsn"] is None, "begin a period", 120)
+    wait_until_kept(h)
+    fire = Fire(lab)
+    keeper.stop()
+    receiver.stop()
+    receiver.wipe()
+    receiver.start()
+    receiver.wait_until(lambda status: "spool" in status, "answer")
+    assert "does not lead on to the newer WAL" in refusal(fire.export(check=False))
+    fire.export("--partial")
+    fire.restore()
+    fire.start_primary()
+    assert h.primary.value("SELECT count(*) FROM readings") == 100
+
+
+def test_wal_that_is_damaged_in_the_vault_comes_from_the_mirror(start_lab):
+    lab = start_lab(add_readings, receivers=1, config=KEEPS_PAST, **SMALL_WAL)
+    h = lab.historian
+    noise(h, 1)
+    h.primary.sql("DELETE FROM readings WHERE id > 3")
+    wait_until_kept(h)
+    fire = Fire(lab)
+    for node in (*h.mirrors, *h.receivers):
+        node.stop()
+    (file,) = (h.mirrors[0].data_dir / "vault").rglob("*.wal")
+    content = bytearray(file.read_bytes())
+    content[len(content) // 2] ^= 1
+    file.write_bytes(content)
+    assert file.name in fire.export("--partial").stderr
+    fire.restore()
+    fire.start_primary()
+    assert h.primary.value("SELECT count(*) FROM readings") == 3
 
 
 @pytest.mark.parametrize("checksums", [False, pytest.param(True, marks=pytest.mark.long)])
