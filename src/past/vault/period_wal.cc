@@ -75,6 +75,15 @@ Result<> PeriodWal::AddVolume(uint32_t volume, bool first) {
   return {};
 }
 
+Result<> PeriodWal::CheckUnbroken() {
+  for (const uint32_t volume : TRY(period_.Volumes())) {
+    if (period_.disk().Exists(period_.PathOf(CatalogueName(volume)))) continue;
+    for (const uint32_t number : TRY(period_.WalFiles(volume))) TRY(WalFile::Open(period_, number));
+  }
+  if (held_.iterative_size() > 1) TRY(FileHolding(held_.begin()->upper()));
+  return {};
+}
+
 WalSummary PeriodWal::KnownAt(Lsn end) const {
   const Lsn reach = ReachFrom(held_, end - 1);
   WalSummary known;

@@ -17,6 +17,8 @@ class PeriodWal {
   const Period& period() const { return period_; }
   // A file that is missing or damaged leaves a hole here only if no catalogue tells of it.
   const Intervals& held() const { return held_; }
+  // Names a file whose loss has taken WAL out of held(), if it can tell of one.
+  Result<> CheckUnbroken();
   // Nothing if there is no WAL.
   const std::optional<WalSummary>& total() const { return total_; }
   // The clocks, and the last record, at the end of the unbroken WAL that holds the byte before `end`.

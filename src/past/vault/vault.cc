@@ -150,6 +150,17 @@ class OpenVault final : public Vault {
     return covers;
   }
 
+  // Damage can make a moment look expired, or yet to come.
+  RestoreRefusal WithDamage(RestoreRefusal refusal) const {
+    for (const std::shared_ptr<PeriodWal>& wal : periods_) {
+      Result<> sound = wal->CheckUnbroken();
+      if (const auto context = WalContext::LoadAny(wal->period()); !context && wal->total())
+        sound = Fail(context.error());
+      if (!sound) refusal.error.hint += ". Some moments are lacking because " + sound.error().message;
+    }
+    return refusal;
+  }
+
   // Whether a cover would have it if all keys were in force.
   template <typename At>
   Result<bool> NeedsRevokedKey(At at, uint32_t period) const {
@@ -170,7 +181,7 @@ class OpenVault final : public Vault {
       };
       if (std::ranges::none_of(meanings, same)) meanings.emplace_back(cover, stop);
     }
-    if (meanings.empty()) return RefuseUncovered(covers, at, TRY(NeedsRevokedKey(at, period)));
+    if (meanings.empty()) return WithDamage(RefuseUncovered(covers, at, TRY(NeedsRevokedKey(at, period))));
     if (meanings.size() > 1) return RefuseAmbiguous(covers, at, meanings);
     const Cover& cover = *meanings.front().first;
     const StopPoint& stop = meanings.front().second;

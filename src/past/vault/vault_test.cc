@@ -270,6 +270,30 @@ TEST_F(VaultTest, AnEarlierSnapshotStandsInForADamagedOne) {
   EXPECT_TRUE(plant_.Check(*Open(), plan));
 }
 
+TEST_F(VaultTest, ALostContextCostsNoMomentAfterTheNextFileAndSnapshot) {
+  const std::string lost = ContextName(writer_->period().Contexts()->back());
+  ASSERT_TRUE(disk_.FlipBit(writer_->period().PathOf(lost), 70));
+  EXPECT_THAT(Refusal({kNoon + 10s}, RestoreRefusal::kEmpty).error.hint, HasSubstr(lost));
+  Work(1, 10min);
+  Work(1);
+  TakeSnapshot();
+  Work(2);
+  EXPECT_TRUE(plant_.Check(*Open(), Plan({plant_.commits.back().time})));
+}
+
+TEST_F(VaultTest, ARefusalNamesTheFileWhoseLossHasCutASpan) {
+  for (int file = 0; file < 3; ++file) {
+    Work(5);
+    ASSERT_TRUE(writer_->Close(plant_.keeper));
+  }
+  const Period& period = writer_->period();
+  const uint32_t last = period.WalFiles(0)->back();
+  ASSERT_TRUE(disk_.Remove(period.PathOf(WalName(last - 1))));
+  EXPECT_THAT(Refusal({kNoon + 25s}, RestoreRefusal::kTooLate).error.hint, HasSubstr(WalName(last - 1)));
+  ASSERT_TRUE(disk_.ReplaceFile(period.PathOf(WalName(last)), ""));
+  EXPECT_THAT(Refusal({kNoon + 25s}, RestoreRefusal::kTooLate).error.hint, HasSubstr(WalName(last)));
+}
+
 TEST_F(VaultTest, CataloguesSpareReadingTheFilesAndCanBeLost) {
   for (int round = 0; round < 21; ++round) {
     for (int file = 0; file < 100; ++file) {

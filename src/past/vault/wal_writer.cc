@@ -107,7 +107,8 @@ void WalWriter::BeginBlockAfter(const WalSummary& last) {
 Result<> WalWriter::UpdateContext(const Frame& frame, const FrameNotes& notes, const KeeperTime& now) {
   const FrameHeader& header = frame.header();
   const ContextId id{end(), header.place.segment.run, frame.key()};
-  bool changed = id.run != context_id_.run || id.key != context_id_.key;
+  bool changed =
+      std::exchange(context_lost_, false) || id.run != context_id_.run || id.key != context_id_.key;
   const auto update = [&](auto& field, const auto& value) {
     changed |= std::exchange(field, value) != value;
   };
@@ -177,6 +178,7 @@ Result<> WalWriter::FinishFile() {
   TRY(file_->Finish(EncodeEntries(std::exchange(file_blocks_, {}))));
   file_.reset();
   ++file_number_;
+  context_lost_ = !WalContext::Load(period_, context_id_);
   return {};
 }
 

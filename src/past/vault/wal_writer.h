@@ -52,6 +52,7 @@ class WalWriter {
   const Limits limits_;
   WalContext context_;
   ContextId context_id_;
+  bool context_lost_ = false;  // Its file cannot be read, so the next frame gets a new one.
   CommitScanner scanner_;
   Lsn last_commit_end_;  // Or later.
   Duration last_frame_age_{};
