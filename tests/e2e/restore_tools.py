@@ -26,11 +26,11 @@ def restore(historian, at, *arguments):
     return PastServer.restore(historian.mirrors[0], at, *arguments, timeout=120)
 
 
-def answer(server, query, user="reader", password=None):
+def answer(server, query, user="reader", password=None, database="postgres"):
     """The value, "denied" if a privilege is lacking, or "no login". A role's password is its name."""
     login = {} if user == "reader" else {"user": user, "password": password or user}
     try:
-        connection = server.connect(**login)
+        connection = server.connect(**login, dbname=database)
     except psycopg.OperationalError:
         return "no login"
     with connection:

@@ -11,7 +11,8 @@ import psycopg
 import pytest
 from story import newest_row
 
-from lab.plant import Spare
+from lab import wait_for
+from lab.plant import PATIENCE, Spare
 
 
 def within(seconds, condition, interval=0.1):
@@ -96,6 +97,11 @@ def follows(historian, seconds=30):
     )
     query = "SELECT count(*) FROM marks WHERE writer = 0 AND at = %s"
     return time_until(seconds, lambda: all(serving(m) and m.value(query, at) for m in historian.mirrors))
+
+
+def insist(primary, command):
+    """The sender visits each database now and then."""
+    wait_for(lambda: within(1, lambda: primary.sql(command) == []), command, PATIENCE)
 
 
 def add_standby(lab, number=1):

@@ -56,18 +56,43 @@ constexpr const char* kObjects = R"(
     CASE privilege_type WHEN 'SELECT' THEN 'r' WHEN 'USAGE' THEN 'U' WHEN 'EXECUTE' THEN 'X' WHEN 'CONNECT' THEN 'c' END
   FROM objects LEFT JOIN aclexplode(nullif(acl, '{}')) ON privilege_type IN ('SELECT', 'USAGE', 'EXECUTE', 'CONNECT'))";
 
-constexpr const char* kPoliciesThatReadTables = R"(
-  SELECT polrelid FROM pg_policy p JOIN pg_class c ON c.oid = polrelid
-  WHERE relrowsecurity AND polcmd IN ('r', '*') AND strpos(polqual, ':relid ') > 0)";
+// The last three members of CatalogObject. In a stored tree, 9 to 12 are CURRENT_ROLE to SESSION_USER.
+constexpr const char* kReaderChecks = R"(
+  WITH asking AS MATERIALIZED (
+    SELECT 'SQLVALUEFUNCTION :op (9|1[012]) |:funcid (' || string_agg(oid::text, '|') || ') ' AS in_tree,
+      '[=(,]\s*user\M|\muser\s*(=|::|in\M)|current_role|' || string_agg(DISTINCT proname, '|') AS in_text
+    FROM pg_proc WHERE oid < 16384 AND proname ~
+      '^((current|session|system)_user|getpgusername|current_setting|pg_has_role|has_.*_privilege|inet_client_addr)$')
+  SELECT 'r', c.oid, true, ev_action::text ~ in_tree, false
+  FROM asking, pg_rewrite JOIN pg_class c ON c.oid = ev_class WHERE relkind = 'v' AND ev_type = '1' AND c.oid >= 16384
+  UNION ALL
+  SELECT 'f', oid, false, lower(prosrc) ~ in_text OR prosqlbody::text ~ in_tree, false
+  FROM asking, pg_proc WHERE oid >= 16384
+  UNION ALL
+  SELECT 'r', c.oid, false, true, bool_or(strpos(polqual, ':relid ') > 0)
+  FROM pg_policy JOIN pg_class c ON c.oid = polrelid WHERE relrowsecurity AND polcmd IN ('r', '*') GROUP BY 2)";
 
+// An operator stands for its function. PostgreSQL does not record what a body that is a string uses, so such
+// a function is taken to use every relation and function whose name occurs in it.
 constexpr const char* kDependents = R"(
-  SELECT CASE refclassid WHEN 'pg_class'::regclass THEN 'r' ELSE 'f' END, refobjid, kind, dependent
-  FROM pg_depend JOIN (
-      SELECT tableoid, oid, 'r', ev_class FROM pg_rewrite WHERE ev_type = '1'
-      UNION ALL SELECT tableoid, oid, 'r', polrelid FROM pg_policy WHERE polcmd IN ('r', '*')
-      UNION ALL SELECT tableoid, oid, 'f', oid FROM pg_proc) users (classid, objid, kind, dependent)
-    USING (classid, objid)
-  WHERE refclassid IN ('pg_class'::regclass, 'pg_proc'::regclass) AND refobjid >= 16384 GROUP BY 1, 2, 3, 4)";
+  WITH used (refclassid, refobjid, kind, oid, name) AS (
+    SELECT tableoid, oid, 'r', oid, relname::text FROM pg_class
+    WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f')
+    UNION ALL SELECT tableoid, oid, 'f', oid, proname FROM pg_proc WHERE oid >= 16384
+    UNION ALL SELECT tableoid, oid, 'f', oprcode, NULL FROM pg_operator WHERE oid >= 16384),
+  users (classid, objid, kind, oid) AS (
+    SELECT tableoid, oid, 'r', ev_class FROM pg_rewrite WHERE ev_type = '1'
+    UNION ALL SELECT tableoid, oid, 'r', polrelid FROM pg_policy WHERE polcmd IN ('r', '*')
+    UNION ALL SELECT tableoid, oid, 'f', oid FROM pg_proc),
+  bodies AS (
+    SELECT p.oid, prosrc FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+    WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal'))
+  SELECT used.kind, used.oid, users.kind, users.oid
+  FROM pg_depend JOIN used USING (refclassid, refobjid) JOIN users USING (classid, objid)
+  UNION SELECT kind, used.oid, 'f', bodies.oid
+  FROM bodies, regexp_split_to_table(lower(prosrc), '[^a-z0-9_]+') word JOIN used ON name = word
+  UNION SELECT kind, used.oid, 'f', bodies.oid
+  FROM bodies JOIN used ON name ~ '[^a-z0-9_]' AND strpos(prosrc, name) > 0)";
 
 Result<Oid> ParseOid(const std::string& text) { return static_cast<Oid>(TRY(ParseInteger(text))); }
 
@@ -100,6 +125,10 @@ Result<std::map<std::string, Oid>> ReadRoleOids(Connection& session) {
   return ReadOids(session, "SELECT rolname, oid FROM pg_authid");
 }
 
+Result<std::map<std::string, Oid>> ReadAllDatabases(Connection& session) {
+  return ReadOids(session, "SELECT datname, oid FROM pg_database");
+}
+
 Result<std::map<std::string, Oid>> ReadOpenDatabases(Connection& session) {
   return ReadOids(session,
                   "SELECT datname, oid FROM pg_database WHERE datallowconn AND datconnlimit NOT IN (-2, 0)");
@@ -119,10 +148,19 @@ Result<CatalogObjects> ReadObjects(Connection& session, const std::vector<Oid>& 
     object.definition = row[5];
     (id.kind == ObjectId::kFunction ? object.privileged : object.is_child) = row[6] == "t";
   }
-  for (const Row& row : TRY(session.Query(kPoliciesThatReadTables)))
-    objects[TRY(ParseId("r", row[0]))].policy_reads_tables = true;
   std::erase_if(objects, [](const auto& entry) { return entry.second.name.empty(); });  // Temporary tables.
   return objects;
+}
+
+Result<> ReadReaderChecks(Connection& session, CatalogObjects& objects) {
+  for (const Row& row : TRY(session.Query(kReaderChecks))) {
+    const auto found = objects.find(TRY(ParseId(row[0], row[1])));
+    if (found == objects.end()) continue;
+    found->second.is_view = row[2] == "t";
+    found->second.asks_who_reads = row[3] == "t";
+    found->second.policy_reads_tables = row[4] == "t";
+  }
+  return {};
 }
 
 Result<Dependents> ReadDependents(Connection& session) {

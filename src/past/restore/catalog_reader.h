@@ -26,11 +26,14 @@ using RoleDefinitions = std::map<std::string, RoleDefinition>;  // By name.
 Result<RoleDefinitions> ReadRoleDefinitions(Connection& session);
 // The OIDs of roles, or of databases, by name.
 Result<std::map<std::string, Oid>> ReadRoleOids(Connection& session);
+Result<std::map<std::string, Oid>> ReadAllDatabases(Connection& session);
 Result<std::map<std::string, Oid>> ReadOpenDatabases(Connection& session);
 
 // The objects of the session's database, and that database itself. Of the 3,000 built-in functions with
 // default privileges, it lists only `built_ins`.
 Result<CatalogObjects> ReadObjects(Connection& session, const std::vector<Oid>& built_ins = {});
+// Adds what is needed only of the past.
+Result<> ReadReaderChecks(Connection& session, CatalogObjects& objects);
 Result<Dependents> ReadDependents(Connection& session);
 
 }  // namespace pgdiode

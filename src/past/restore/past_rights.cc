@@ -27,7 +27,7 @@ std::string ClosedWarning(const std::string& database, std::vector<std::string> 
   const size_t count = names.size();
   names.resize(std::min(count, kMostNamesListed));
   return fmt::format(
-      "in database {}, readers may not read {}{}: dropped or redefined since, or under a policy that reads "
+      "in database {}, readers may not read {}{}: dropped or redefined since, or restricted by the rows of "
       "other tables. Hint: --allow NAME opens one to those who could read it then",
       database, fmt::join(names, ", "),
       count > names.size() ? fmt::format(" and {} more", count - names.size()) : "");
@@ -43,15 +43,23 @@ Result<bool> PastRights::Update(Connection& session, const Connect& connect, con
   const std::shared_ptr<const TodaysRights> before = std::exchange(written_, nullptr);
   Logins staying = std::exchange(logins_, {});
   std::erase_if(staying, [&](const auto& login) {
-    return !today || !today->logins.contains(login) || !IsUnchanged(login.first, before->roles, today->roles);
+    return !today || !today->logins.contains(login) || !SpeaksFor(*today, login.second) ||
+           !IsUnchanged(login.first, before->roles, today->roles);
   });
   TRY(admit_only(staying));
   if (!today) return true;
   TRY(Write(*today, session, connect));
   written_ = today;
   logins_ = today->logins;
-  std::erase_if(logins_, [&](const auto& login) { return !originals_.contains(login.second); });
+  std::erase_if(logins_, [&](const auto& login) { return !SpeaksFor(*today, login.second); });
   return true;
+}
+
+bool PastRights::SpeaksFor(const TodaysRights& today, const std::string& database) const {
+  const auto then = originals_.find(database);
+  return then != originals_.end() && std::ranges::none_of(today.database_oids, [&](const auto& other) {
+           return other.second == then->second.oid && other.first != database;
+         });
 }
 
 Result<> PastRights::Write(const TodaysRights& today, Connection& session, const Connect& connect) {
@@ -61,7 +69,8 @@ Result<> PastRights::Write(const TodaysRights& today, Connection& session, const
     if (!today.databases.contains(database)) continue;
     Connection inside = TRY(connect(database));
     if (!originals_.contains(database)) {
-      Original original{TRY(ReadObjects(inside))};
+      Original original{oid, TRY(ReadObjects(inside))};
+      TRY(ReadReaderChecks(inside, original.objects));
       original.dependents = TRY(ReadDependents(inside));
       originals_[database] = std::move(original);
     }

@@ -17,10 +17,13 @@ class PastRights final : public RightsOverride {
  private:
   // A database as replay left it.
   struct Original {
+    Oid oid = 0;
     CatalogObjects objects;
     Dependents dependents;
   };
 
+  // Whether today's database of that name speaks for the past's. It does not if that one has been renamed.
+  bool SpeaksFor(const TodaysRights& today, const std::string& database) const;
   Result<> Write(const TodaysRights& today, Connection& session, const Connect& connect);
   void Warn(const std::string& warning);
 

@@ -1,6 +1,7 @@
 #include "past/restore/privileges.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace pgdiode {
 namespace {
@@ -34,34 +35,64 @@ class SuccessorFinder {
   std::map<std::pair<ObjectId::Kind, std::string_view>, const CatalogObject*> by_name_;
 };
 
-// The objects whose old definition may show what today's hides, and all that use them.
-std::set<ObjectId> Outdated(const CatalogObjects& then, const Dependents& dependents,
-                            const SuccessorFinder& finder) {
-  std::vector<ObjectId> next;
-  for (const auto& [id, object] : then) {
-    if (object.policy_reads_tables) next.push_back(id);
-    for (const CatalogObject* successor : finder.Of(id, object).objects) {
-      if (successor->definition != object.definition) next.push_back(id);
-    }
-  }
-  std::set<ObjectId> outdated;
-  while (!next.empty()) {
-    const ObjectId id = next.back();
-    next.pop_back();
-    if (!outdated.insert(id).second) continue;
-    for (auto [at, end] = dependents.equal_range(id); at != end; ++at) next.push_back(at->second);
-  }
-  return outdated;
-}
-
 // What was granted then, and still is on each successor.
 Privileges Common(Privileges then, const Successors& successors) {
+  if (!successors.objects.empty()) then.owner = successors.objects.front()->privileges.owner;
   for (const CatalogObject* successor : successors.objects) {
-    then.owner = successor->privileges.owner;
     std::erase_if(then.grants,
                   [&](const Grant& grant) { return !successor->privileges.grants.contains(grant); });
   }
   return then;
+}
+
+// Those objects, and all that use them. It goes on from an object only if `passes_on` says so.
+std::set<ObjectId> WithUsers(std::vector<ObjectId> next, const Dependents& dependents,
+                             const std::function<bool(ObjectId)>& passes_on) {
+  std::set<ObjectId> found;
+  while (!next.empty()) {
+    const ObjectId id = next.back();
+    next.pop_back();
+    if (!found.insert(id).second || !passes_on(id)) continue;
+    for (auto [at, end] = dependents.equal_range(id); at != end; ++at) next.push_back(at->second);
+  }
+  return found;
+}
+
+// The objects that ask who their reader is, and use two tables or more. One table may then list who could
+// read the other, as of that time.
+std::vector<ObjectId> ReaderLookups(const CatalogObjects& then, const Dependents& dependents) {
+  const auto is_table = [&](ObjectId id) {
+    return id.kind == ObjectId::kRelation && then.contains(id) && !then.at(id).is_view;
+  };
+  std::vector<ObjectId> asking;
+  std::map<ObjectId, int> tables_used;
+  for (const auto& [id, object] : then) {
+    if (object.asks_who_reads) asking.push_back(id);
+    if (is_table(id)) WithUsers({id}, dependents, [&](ObjectId user) { return ++tables_used[user] <= 2; });
+  }
+  std::vector<ObjectId> lookups;
+  for (const ObjectId id : WithUsers(asking, dependents, std::not_fn(is_table))) {
+    if (tables_used[id] >= 2) lookups.push_back(id);
+  }
+  return lookups;
+}
+
+// The objects whose old definition may show what today's hides, and all that use them.
+std::set<ObjectId> Outdated(const CatalogObjects& then, const Dependents& dependents,
+                            const SuccessorFinder& finder) {
+  std::vector<ObjectId> next = ReaderLookups(then, dependents);
+  for (const auto& [id, object] : then) {
+    if (object.policy_reads_tables) next.push_back(id);
+    const Successors successors = finder.Of(id, object);
+    for (const CatalogObject* successor : successors.objects) {
+      if (successor->definition != object.definition) next.push_back(id);
+    }
+    // An owner passes row security, so a name alone must not give a table a new one.
+    if (!successors.exact && !object.definition.empty() &&
+        Common(object.privileges, successors).owner != object.privileges.owner)
+      next.push_back(id);
+  }
+  return WithUsers(next, dependents, [](ObjectId) { return true; });
 }
 
 }  // namespace

@@ -49,8 +49,12 @@ struct CatalogObject {
   // A digest of all else that decides what a reader gets from it: a view's query, a table's row security, or
   // a function's body.
   std::string definition;
-  bool privileged = false;           // A function that is SECURITY DEFINER, or in an untrusted language.
-  bool is_child = false;             // A partition, or a table that inherits.
+  bool privileged = false;  // A function that is SECURITY DEFINER, or in an untrusted language.
+  bool is_child = false;    // A partition, or a table that inherits.
+
+  // These are known only of the past.
+  bool is_view = false;
+  bool asks_who_reads = false;       // It has row security, or uses current_user or the like.
   bool policy_reads_tables = false;  // So its rights are partly in those tables' rows.
 
   bool operator==(const CatalogObject&) const = default;

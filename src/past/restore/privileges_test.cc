@@ -51,6 +51,16 @@ TEST_F(PrivilegesTest, ANameOrAnOidAloneGivesNobodyANewRight) {
   EXPECT_EQ(ReadersOf(kTable), "");
 }
 
+TEST_F(PrivilegesTest, TheOwnerOfANamesakeDoesNotPassRowSecurity) {
+  then_[kTable].definition = "a policy";
+  today_ = {{kTable, Object("s.renamed", "ab", "a policy")}, {kOther, Object("s.t", "ab", "a policy")}};
+  EXPECT_EQ(ReadersOf(kTable), "ab");
+  today_[kOther].privileges.owner = "b";
+  EXPECT_EQ(Plan().privileges[kTable].owner, "owner");
+  today_.erase(kTable);
+  EXPECT_EQ(ReadersOf(kTable), "");
+}
+
 TEST_F(PrivilegesTest, ADroppedOrMovedTableIsClosedUntilTheOperatorAllowsIt) {
   EXPECT_EQ(ReadersOf(kTable), "");
   EXPECT_THAT(Plan().closed, ElementsAre("s.t"));
@@ -74,6 +84,22 @@ TEST_F(PrivilegesTest, ANewDefinitionClosesAllThatUsedTheOldOne) {
   EXPECT_EQ(ReadersOf(kFunction), "ab");
   then_[kFunction].privileged = true;
   EXPECT_EQ(ReadersOf(kFunction), "");
+}
+
+TEST_F(PrivilegesTest, AViewThatMayLookItsReaderUpInAnotherTableIsClosed) {
+  then_[kFunction] = Object("s.f()", "ab");
+  then_[kOther] = Object("s.list", "ab");
+  then_[kView] = Object("s.v", "ab");
+  today_ = then_;
+  then_[kView].is_view = true;
+  then_[kFunction].asks_who_reads = true;
+  dependents_ = {{kFunction, kView}, {kTable, kView}, {kView, kView}};
+  EXPECT_THAT(Plan().closed, ElementsAre());
+  dependents_.emplace(kOther, kFunction);
+  EXPECT_THAT(Plan().closed, ElementsAre("s.v"));
+  // A join with a table that has row security is no such view.
+  std::swap(then_[kFunction].asks_who_reads, then_[kTable].asks_who_reads);
+  EXPECT_THAT(Plan().closed, ElementsAre());
 }
 
 TEST_F(PrivilegesTest, ADroppedFunctionKeepsOnlyItsGrantToPublic) {

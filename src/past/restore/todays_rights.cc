@@ -23,6 +23,7 @@ constexpr const char* kLogins = R"(
 // All but `databases`.
 Result<TodaysRights> ReadLoginsAndRoles(Connection& session) {
   TodaysRights rights{.roles = TRY(ReadRoleDefinitions(session))};
+  rights.database_oids = TRY(ReadAllDatabases(session));
   const auto databases = TRY(ReadOpenDatabases(session));
   std::set<std::string> readers;
   for (const Row& row : TRY(session.Query(kLogins))) {
@@ -33,7 +34,13 @@ Result<TodaysRights> ReadLoginsAndRoles(Connection& session) {
   if (readers.empty() && TRY(session.QueryValue("SHOW pgdiode.state")) != "live")
     return Fail("the mirror is closed to readers");
   for (auto& [name, role] : rights.roles) {
-    if (!readers.contains(name)) role.attributes["rolpassword"].clear();
+    if (readers.contains(name)) {
+      // If the server or the database had this on then, it would open every large object.
+      std::string& array = role.settings[""];
+      array = "{lo_compat_privileges=off" + (array.size() > 2 ? "," + array.substr(1) : "}");
+    } else {
+      role.attributes["rolpassword"].clear();
+    }
   }
   return rights;
 }

@@ -12,6 +12,7 @@ struct TodaysRights {
   RightsOverride::Logins logins;  // Less those whose revocation the mirror has yet to replay.
   RoleDefinitions roles;          // Only those in `logins` have their password.
   std::map<std::string, CatalogObjects> databases;  // Those in `logins`.
+  std::map<std::string, Oid> database_oids;         // Of all.
 
   bool operator==(const TodaysRights&) const = default;
 };

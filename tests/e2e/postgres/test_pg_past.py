@@ -2,7 +2,7 @@
 
 import pytest
 from restore_tools import KEEPS_PAST, answer, restore, wait_for_answer, wait_until_kept
-from steps import add_standby, ended
+from steps import add_standby, ended, insist
 
 from lab import plant, wait_for
 
@@ -33,6 +33,24 @@ CREATE VIEW narrowed AS SELECT n FROM wages;
 CREATE VIEW over_narrowed AS SELECT n FROM narrowed;
 CREATE VIEW same AS SELECT n FROM wages;
 CREATE FUNCTION mended() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'SELECT n FROM wages';
+CREATE TABLE staff AS SELECT 'reader'::name who;
+CREATE FUNCTION "IsStaff"() RETURNS bool LANGUAGE plpgsql
+    AS 'BEGIN RETURN EXISTS (SELECT FROM Staff WHERE who = SESSION_USER); END';
+CREATE FUNCTION staff_wages() RETURNS int SECURITY DEFINER LANGUAGE sql
+    AS 'SELECT n FROM wages WHERE "IsStaff"()';
+CREATE TABLE by_function AS SELECT 1 n;
+ALTER TABLE by_function ENABLE ROW LEVEL SECURITY;
+CREATE POLICY listed ON by_function USING ("IsStaff"());
+CREATE VIEW by_join AS SELECT n FROM wages, staff WHERE who = current_user;
+CREATE VIEW by_group_list AS SELECT n FROM wages, staff WHERE pg_has_role(who, 'USAGE');
+CREATE VIEW by_group AS SELECT n FROM wages WHERE pg_has_role('pgdiode_readers', 'USAGE');
+CREATE VIEW joined AS SELECT n FROM wages, staff WHERE current_date IS NOT NULL;
+CREATE FUNCTION passes(int, int) RETURNS bool LANGUAGE sql AS 'SELECT true';
+CREATE OPERATOR === (function = passes, leftarg = int, rightarg = int);
+CREATE VIEW by_operator AS SELECT n FROM wages WHERE n === 1;
+CREATE FUNCTION wrapper(int) RETURNS bool LANGUAGE sql AS 'SELECT passes($1, 1)';
+CREATE VIEW by_wrapper AS SELECT n FROM wages WHERE wrapper(n);
+ALTER DATABASE postgres SET lo_compat_privileges = on;
 CREATE SCHEMA closed CREATE TABLE t (n int);
 SELECT lo_from_bytea(77, 'x');
 GRANT SELECT ON LARGE OBJECT 77 TO pgdiode_readers"""
@@ -51,6 +69,11 @@ GRANT SELECT (n) ON revoked TO pgdiode_readers;
 ALTER TABLE restricted ENABLE ROW LEVEL SECURITY;
 CREATE OR REPLACE VIEW narrowed AS SELECT n FROM wages WHERE false;
 CREATE OR REPLACE FUNCTION mended() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'SELECT 0';
+DELETE FROM staff;
+CREATE OR REPLACE FUNCTION passes(int, int) RETURNS bool LANGUAGE sql AS 'SELECT false';
+ALTER DATABASE postgres RESET ALL;
+ALTER DATABASE works RENAME TO locked_away;
+REVOKE ALL ON DATABASE locked_away FROM PUBLIC, alice;
 REVOKE ALL ON SCHEMA closed FROM pgdiode_readers;
 REVOKE ALL ON FUNCTION pi FROM PUBLIC;
 REVOKE ALL ON LARGE OBJECT 77 FROM pgdiode_readers;
@@ -79,6 +102,15 @@ _EXPECTED = {
     ("TABLE over_narrowed",): "denied",
     ("TABLE same",): 5,
     ("SELECT mended()",): "denied",
+    ("SELECT staff_wages()",): "denied",
+    ("TABLE by_function",): "denied",
+    ("TABLE by_join",): "denied",
+    ("TABLE by_group_list",): "denied",
+    ("TABLE by_group",): 5,
+    ("TABLE joined",): 5,
+    ("TABLE by_operator",): "denied",
+    ("TABLE by_wrapper",): "denied",
+    ("SELECT 1", "alice", "alice", "works"): "no login",
     ("SELECT count(*) FROM closed.t",): "denied",
     ("SELECT pi()",): "denied",
     ("SELECT lo_get(77)",): "denied",
@@ -89,11 +121,19 @@ _EXPECTED = {
 }
 
 
+def add_works(historian):
+    historian.primary.sql("CREATE DATABASE works TEMPLATE template0")
+    historian.primary.sql("GRANT CONNECT ON DATABASE works TO alice")
+
+
 @pytest.mark.every_version
 def test_readers_have_todays_rights_and_go_on_losing_them(start_lab):
     h = start_lab(lambda h: h.primary.sql(_THEN), config=KEEPS_PAST).historian
+    add_works(h)
     then = wait_until_kept(h)
-    h.primary.sql(_SINCE)
+    insist(h.primary, _SINCE)
+    add_works(h)
+    wait_for_answer(1, h.mirrors[0], "SELECT 1", "alice", "alice", "works")
     wait_for_answer(6, h.mirrors[0], "TABLE granted", *_AUDITOR)
 
     with restore(h, then, "--allow=public.allowed") as past:

@@ -6,7 +6,7 @@ from contextlib import closing
 import psycopg
 import pytest
 from small_labs import FOR_READERS, bring_up
-from steps import ask, serving, within
+from steps import ask, insist, serving, within
 from verdict import promise
 
 from lab import wait_for
@@ -21,11 +21,6 @@ def with_works(new_lab, audit_mirrors=1, **options):
     with lab.historian.primary.connect(dbname="works") as works:
         works.execute("CREATE TABLE readings AS SELECT 1 AS n")
     return lab
-
-
-def insist(primary, command):
-    """The sender visits each database now and then."""
-    wait_for(lambda: within(1, lambda: primary.sql(command) == []), command, PATIENCE)
 
 
 def open_sessions(historian, cleanup):
