@@ -20,7 +20,7 @@ groups:
         expr: pgdiode_state_cause and on (instance) pgdiode_state{state="halted"} == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} of {{ $labels.historian }} has halted ({{ $labels.cause }})."
+          summary: "{{ $labels.instance }}{{ with $labels.historian }} of {{ . }}{{ end }} has halted ({{ $labels.cause }})."
       - alert: PgdiodeTwoPlants
         expr: max by (historian) (pgdiode_two_plants) == 1
         labels: {severity: critical}
@@ -43,7 +43,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} of {{ $labels.historian }} does not answer."
+          summary: "{{ $labels.instance }}{{ with $labels.historian }} of {{ . }}{{ end }} does not answer."
       - alert: PgdiodeMirrorLagging
         expr: >
           pgdiode_lag_seconds > 3 and pgdiode_open == 1
@@ -114,4 +114,4 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} of {{ $labels.historian }} reports trouble. pgdiode status has its words."
+          summary: "{{ $labels.instance }}{{ with $labels.historian }} of {{ . }}{{ end }} reports trouble. pgdiode status has its words."

@@ -78,6 +78,10 @@ Fleet SitePlan::ToFleet() const {
       }
     }
   }
+  for (const SiteService& service : shared) {
+    if (service.kind == &Kinds().hub)
+      fleet.members.push_back({"", "hub", service.Reached("status_listen"), service.values.Text("name")});
+  }
   return fleet;
 }
 

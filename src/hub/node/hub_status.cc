@@ -28,6 +28,7 @@ Json HubStatus(const HubConfig& config, const std::optional<HubObservation>& see
   const Health health = HubHealth(seen);
   Json status = {{"role", "hub"},
                  {"name", config.name},
+                 {"listen", config.listen.Text()},
                  {"version", PGDIODE_VERSION},
                  {"state", StateName(health.state)},
                  {"cause", health.cause},

@@ -12,23 +12,25 @@ Result<Fleet> ReadFleet(TomlFile& file) {
     file.Complain("historian", "is missing", "begin each historian with a line that says [[historian]]");
   std::set<std::string> names;
   std::set<std::string> addresses;
+  const auto add_members = [&](const std::string& key, const std::string& historian, const char* role) {
+    for (const Endpoint& address : file.Addresses(key, 0)) {
+      if (!addresses.insert(address.Text()).second)
+        file.Complain(key, "lists " + address.Text() + ", which is listed earlier too");
+      fleet.members.push_back({historian, role, address});
+    }
+  };
   for (size_t i = 0; i < historians; ++i) {
     const std::string table = fmt::format("historian[{}]", i);
     const std::string name = file.Text(table + ".name");
     if (!names.insert(name).second) file.Complain(table + ".name", "is that of an earlier historian");
     const size_t before = fleet.members.size();
-    for (const char* role : {"sender", "receiver", "mirror"}) {
-      const std::string key = fmt::format("{}.{}s", table, role);
-      for (const Endpoint& address : file.Addresses(key, 0)) {
-        if (!addresses.insert(address.Text()).second)
-          file.Complain(key, "lists " + address.Text() + ", which is listed earlier too");
-        fleet.members.push_back({name, role, address});
-      }
-    }
+    for (const char* role : {"sender", "receiver", "mirror"})
+      add_members(fmt::format("{}.{}s", table, role), name, role);
     fleet.balancers[name] = file.Addresses(table + ".balancers", 0);
     if (fleet.members.size() == before)
       file.Complain(table, "has no nodes", "list the status_listen addresses of its receivers and mirrors");
   }
+  add_members("hubs", "", "hub");
   if (fleet.members.size() > Fleet::kMaxNodes)
     file.Complain("historian", fmt::format("lists more than {} nodes", Fleet::kMaxNodes), "split the fleet");
   TRY(file.Finish());

@@ -11,15 +11,16 @@ struct Fleet {
   static constexpr size_t kMaxNodes = 4000;
 
   struct Member {
-    std::string historian;  // Empty if any will do, and so is the role then.
-    std::string role;
+    std::string historian;  // Empty for a hub, or if any node will do.
+    std::string role;       // Empty if any node will do.
     Endpoint address;
     std::string name;  // For a node that gives none, or does not answer. It may be empty.
   };
 
   std::optional<Endpoint> listen;
-  std::vector<Member> members;  // A historian's are together: senders, then receivers, then mirrors.
-  bool of_one_node = false;     // It stands for a node's own file.
+  // A historian's are together: senders, then receivers, then mirrors. Hubs come after all historians.
+  std::vector<Member> members;
+  bool of_one_node = false;                                // It stands for a node's own file.
   std::map<std::string, std::vector<Endpoint>> balancers;  // Where each historian's readers should connect.
 };
 

@@ -193,6 +193,26 @@ TEST_F(MonitorTest, AReceiverAloneDoesNotMakeAHistorianLive) {
   EXPECT_EQ(Json::parse(partial.Answer("/status", start).body)["state"], "degraded");
 }
 
+TEST_F(MonitorTest, AHubIsNoHistorianAndADeadOneDegradesTheFleet) {
+  const Fleet::Member hub{"", "hub", {"b", 2}};
+  Monitor both({.members = {{"h1", "mirror", {"a", 1}}, hub}});
+  const auto status_after = [&](const Result<std::string>& answer) {
+    both.Note(0, Mirror("a", "live", 0.2), start);
+    both.Note(1, ReportOf(hub, answer), start);
+    both.Tick(start);
+    return Json::parse(both.Answer("/status", start).body);
+  };
+  Json status =
+      status_after(R"({"role": "hub", "name": "front", "state": "live", "listen": "0.0.0.0:5440"})");
+  EXPECT_EQ(status["state"], "live");
+  EXPECT_EQ(status["historians"].size(), 1);
+  status = status_after(Fail("refused"));
+  EXPECT_EQ(status["state"], "degraded");
+  EXPECT_THAT(FleetTable(status), HasSubstr("front  unreachable  b:5440\n"));
+  EXPECT_EQ(status_after(Dump(Node("mirror", "live")))["hubs"][0]["state"], "unreachable");
+  EXPECT_EQ(Json::parse(both.Answer("/targets", start).body)[1]["labels"]["role"], "hub");
+}
+
 TEST_F(MonitorTest, OldReportsAreNeverServedAsThePresent) {
   EXPECT_EQ(monitor.Answer("/status", start).status, 503);
   Hear("live", 0.2, 0s);

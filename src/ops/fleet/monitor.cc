@@ -35,6 +35,7 @@ Json ForOverview(Json summary) {
 Monitor::Monitor(Fleet fleet, const Monitor* before)
     : fleet_(std::move(fleet)), heard_(fleet_.members.size()) {
   for (const Fleet::Member& member : fleet_.members) {
+    if (member.role == "hub") continue;
     const auto [entry, is_new] = pasts_.try_emplace(member.historian);
     if (!is_new) continue;
     Past& past = entry->second;

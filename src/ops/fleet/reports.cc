@@ -58,9 +58,10 @@ Json ReportOf(const Fleet::Member& member, const Result<std::string>& answer) {
   const std::string historian = TextAt(status, "historian");
   if (role.empty() || TextAt(status, "state").empty())
     return Unreachable(member, "wrong_node", "something answers that is not a pgdiode node");
-  if (!member.historian.empty() && (historian != member.historian || role != member.role))
-    return Unreachable(member, "wrong_node",
-                       fmt::format("a {} of historian \"{}\" answers there", role, historian));
+  if (!member.role.empty() && (historian != member.historian || role != member.role)) {
+    const std::string whose = historian.empty() ? "" : fmt::format(" of historian \"{}\"", historian);
+    return Unreachable(member, "wrong_node", fmt::format("a {}{} answers there", role, whose));
+  }
   return Located(std::move(status), member);
 }
 

@@ -123,6 +123,21 @@ std::pair<size_t, int> PlaceOf(const Json& summary) {
   return {RankOf(summary), -std::ilogb(std::max(age, 1.0))};
 }
 
+// A hub warns of each historian that is unwell, so only the first problems are kept.
+Json SummarizeHub(const Report& report) {
+  constexpr size_t kMostProblems = 3;
+  const Json summary = Summarize({&report, 1});
+  std::vector<Json> problems = At(summary, "problems");
+  const size_t count = problems.size();
+  problems.resize(std::min(count, kMostProblems));
+  return {{"name", NameOf(*report)},
+          {"state", At(summary, "state")},
+          {"address", At(*report, "address")},
+          {"listen", At(*report, "listen")},
+          {"problems", problems},
+          {"more_problems", count - problems.size()}};
+}
+
 }  // namespace
 
 size_t RankOf(const Json& described) {
@@ -174,6 +189,10 @@ Json FleetSnapshot::Historian::InFull() const {
 
 FleetSnapshot::FleetSnapshot(Reports reports, const std::function<void(Json&)>& amend)
     : time_(FormatTime(WallNow())) {
+  // A hub that is asked alone is summed up like any other node.
+  for (; reports.size() > 1 && Is(*reports.back(), "role", "hub");
+       reports = reports.first(reports.size() - 1))
+    hubs_.insert(hubs_.begin(), SummarizeHub(reports.back()));
   for (auto first = reports.begin(); first != reports.end();) {
     const std::string name = TextAt(**first, "historian");
     const auto end =
@@ -189,10 +208,13 @@ FleetSnapshot::FleetSnapshot(Reports reports, const std::function<void(Json&)>& 
 Json FleetSnapshot::ToJson(const std::function<Json(const Historian&)>& view) const {
   Json all = Json::array();
   for (const Historian& historian : historians_) all.push_back(view(historian));
+  const std::string worst = TextAt(historians_.front().summary, "state");
+  const bool hubs_live = std::ranges::all_of(hubs_, [](const Json& hub) { return Is(hub, "state", "live"); });
   return {{"role", "fleet"},
           {"time", time_},
-          {"state", At(historians_.front().summary, "state")},
-          {"historians", std::move(all)}};
+          {"state", worst == "live" && !hubs_live ? "degraded" : worst},
+          {"historians", std::move(all)},
+          {"hubs", hubs_}};
 }
 
 }  // namespace pgdiode

@@ -41,18 +41,19 @@ class FleetSnapshot {
     Json InFull() const;
   };
 
-  // Each historian's reports must be together. `amend` may change each summary.
+  // Each historian's reports must be together, and hubs' come last. `amend` may change each summary.
   explicit FleetSnapshot(
       std::span<const Report> reports, const std::function<void(Json&)>& amend = [](Json&) {});
 
   // The worst state first, then the oldest data, and otherwise in the order given.
   const std::vector<Historian>& historians() const { return historians_; }
-  // The fleet's time and state, with `view` of each historian.
+  // The fleet's time and state, with `view` of each historian, and its hubs.
   Json ToJson(const std::function<Json(const Historian&)>& view = &Historian::InFull) const;
 
  private:
   std::string time_;
   std::vector<Historian> historians_;
+  Json hubs_ = Json::array();
 };
 
 }  // namespace pgdiode

@@ -113,7 +113,17 @@ std::string FleetTable(const Json& fleet) {
     for (const Json& problem : At(h, "problems")) notes.push_back({name, Who(problem), Explained(problem)});
     for (const Json& work : At(h, "work")) notes.push_back({name, TextAt(work, "node"), Progress(work)});
   }
-  return Aligned(rows) + (notes.empty() ? "" : "\n" + Aligned(notes));
+  std::vector<Row> hubs = {{"HUB", "STATE", "ADDRESS"}};
+  for (const Json& hub : At(fleet, "hubs")) {
+    const std::string name = TextAt(hub, "name");
+    hubs.push_back({name, TextAt(hub, "state"), TextAt(hub, "listen")});
+    std::ranges::replace(hubs.back(), "", "-");
+    for (const Json& problem : At(hub, "problems")) notes.push_back({name, "hub", Explained(problem)});
+    if (NumberAt(hub, "more_problems") > 0)
+      notes.push_back({name, "hub", fmt::format("and {} more", Shown(hub, "more_problems", Count))});
+  }
+  return Aligned(rows) + (hubs.size() == 1 ? "" : "\n" + Aligned(hubs)) +
+         (notes.empty() ? "" : "\n" + Aligned(notes));
 }
 
 std::string NodeTable(const Json& report) {

@@ -30,7 +30,7 @@ HOSTILE = "<img src=x onerror=document.title='owned'>\"'&amp;%41#?/\x1b[2J"
 
 
 @contextlib.contextmanager
-def watching(lab, names):
+def watching(lab, names, hubs=()):
     """Yields the mocks, a browser on the page, and its server."""
     real = lab.historian
     real.receivers[0].wait_until(lambda status: status["link"]["recent"], "measure its link")
@@ -38,6 +38,7 @@ def watching(lab, names):
     with MockFleet(real, names) as mocks, start_browser() as browser:
         historians = {real.name: fleet.corporate_side(real), **mocks.addresses()}
         fleet.write_file(lab.fleet_file, tomllib.loads(lab.fleet_file.read_text())["listen"], historians)
+        lab.fleet_file.write_text(f"hubs = {json.dumps(hubs)}\n{lab.fleet_file.read_text()}")
         with fleet.serve(lab.fleet_file) as (url, server):
             browser.driver.get(url)
             yield mocks, browser, server
@@ -159,7 +160,11 @@ def test_an_operator_learns_where_to_query_what_has_failed_and_what_to_do(start_
     historian = lab.historian
     mirror, audit = historian.mirrors
     receiver = historian.receivers[1]
-    with watching(lab, []) as (_, browser, _), behind_a_prefix(browser.driver.current_url) as url:
+    no_hub = historian.senders[0].address(0)
+    with watching(lab, [], [no_hub]) as (_, browser, _), behind_a_prefix(browser.driver.current_url) as url:
+        browser.wait_for(
+            ".hub .badge, .hub i", "unreachable", "What to do: correct its address in the fleet file"
+        )
         browser.driver.get(url + "#h1")
         browser.wait_for(".title .badge, .title .served", "live", "2 of 2 mirrors serve readers")
         browser.wait_until(".address", lambda addresses: len(addresses) == 2)

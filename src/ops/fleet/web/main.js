@@ -4,7 +4,7 @@ import { detail, heading } from "./detail.js";
 import { html, patch } from "./dom.js";
 import { STATES, clock, words } from "./format.js";
 import { chosenName, follow, show } from "./navigation.js";
-import { matches, overview } from "./overview.js";
+import { hubList, matches, overview } from "./overview.js";
 
 const INTERVAL_MS = 1000;
 const OLDEST_MS = 4000;
@@ -52,7 +52,12 @@ function viewOf(historians, lost) {
   const now = Date.parse(latest.fleet.time);
   const name = chosenName();
   const filter = $("#filter").value.trim().toLowerCase();
-  if (!name) return overview(historians.filter((historian) => matches(historian, filter)), now);
+  if (!name) {
+    const unknown = (hub) => ({ name: hub.name, state: "unknown", problems: [] });
+    const hubs = lost ? latest.fleet.hubs.map(unknown) : latest.fleet.hubs;
+    const matching = (all) => all.filter((each) => matches(each, filter));
+    return [...hubList(matching(hubs)), ...overview(matching(historians), now)];
+  }
   const listed = historians.find((historian) => historian.name === name);
   const chosen = lost ? listed : latest.chosen;
   if (listed && chosen && chosen.name === name) return detail(chosen, { end: now, length: latest.spanMs });

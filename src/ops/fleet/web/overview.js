@@ -94,9 +94,19 @@ export function overview(historians, now) {
   ];
 }
 
-// Whether anything that the overview can show of the historian has these words.
+export function hubList(hubs) {
+  const hub = ({ name, state, listen, problems, more_problems: more }) =>
+    html("li", { class: "hub" },
+      html("div", {}, "Hub ", html("b", {}, name), " ", badge(state), " ", html("code", {}, listen)),
+      problems.map((each) =>
+        html("div", {}, problem(each, 0), each.hint && html("i", {}, ` What to do: ${each.hint}`))),
+      more > 0 && html("div", { class: "faint" }, `and ${more} more`));
+  return hubs.length > 0 ? [html("ul", { class: "hubs" }, hubs.map(hub))] : [];
+}
+
+// Whether anything that the overview can show of the historian or hub has these words.
 export function matches(historian, filter) {
-  const { name, state, nodes, problems, versions = {} } = historian;
+  const { name, state, nodes = [], problems, versions = {} } = historian;
   const states = [state, ...nodes.map((node) => node.state).filter((each) => each !== "live")];
   const texts = [
     name, ...nodes.map((node) => node.name), ...problems.map((each) => each.text),
