@@ -61,6 +61,16 @@ BEGIN
 END $$;
 )";
 
+// ChooseSlotLimit(), for a script. It goes before any change.
+constexpr const char* kChooseSlotLimit = R"(DO $$ BEGIN
+  IF current_setting('max_slot_wal_keep_size') = '-1' AND EXISTS (SELECT FROM pg_replication_slots) THEN
+    RAISE 'the sender needs max_slot_wal_keep_size, and that would also bind the slots that exist'
+      USING HINT = 'Choose a limit that suits them all with --slot-limit-gb. Nothing was changed.';
+  END IF;
+END $$;
+SELECT current_setting('max_slot_wal_keep_size') = '-1' AS no_slot_limit \gset
+)";
+
 // A superuser must run none of the functions that other users can put in its usual search path.
 constexpr const char* kSession = "SET search_path = pg_catalog, pg_temp;\nSET lock_timeout = '5s';\n";
 
@@ -77,6 +87,20 @@ std::string Identifier(const std::string& name) {
 std::string ConninfoValue(const std::string& value) {
   if (!value.empty() && value.find_first_of(" \t\n\r\f\v'\\;=\"") == std::string::npos) return value;
   return "'" + boost::replace_all_copy(boost::replace_all_copy(value, "\\", "\\\\"), "'", "\\'") + "'";
+}
+
+DatabaseSql SlotLimitSql(int gigabytes) {
+  return {
+      "postgres",
+      {fmt::format("-- The most disk that a dead sender can cost. It destroys ANY slot that falls further "
+                   "behind.\nALTER SYSTEM SET max_slot_wal_keep_size = '{}GB';\n",
+                   gigabytes),
+       "SELECT pg_catalog.pg_reload_conf();\n"}};
+}
+
+std::string ForPsql(const DatabaseSql& step) {
+  return fmt::format("\n\\connect -reuse-previous=on {}\n{}",
+                     Identifier("dbname=" + ConninfoValue(step.database)), fmt::join(step.queries, ""));
 }
 
 Result<std::vector<DatabaseSql>> PlantSql(const PlantGrants& grants, std::optional<int> slot_limit_gb) {
@@ -96,14 +120,7 @@ Result<std::vector<DatabaseSql>> PlantSql(const PlantGrants& grants, std::option
     }
     steps.push_back({database, {kSession, sql}});
   }
-  if (slot_limit_gb) {
-    steps.push_back({"postgres",
-                     {fmt::format("-- The most disk that a dead sender can cost. It destroys ANY slot that "
-                                  "falls further behind.\n"
-                                  "ALTER SYSTEM SET max_slot_wal_keep_size = '{}GB';\n",
-                                  *slot_limit_gb),
-                      "SELECT pg_catalog.pg_reload_conf();\n"}});
-  }
+  if (slot_limit_gb) steps.push_back(SlotLimitSql(*slot_limit_gb));
   return steps;
 }
 
@@ -135,10 +152,10 @@ std::string RandomPassword() { return fmt::format("{:016x}{:016x}", RandomNumber
 
 Result<std::string> PlantScript(const PlantGrants& grants) {
   std::string script = "\\set ON_ERROR_STOP on\n";
-  for (const DatabaseSql& step : TRY(PlantSql(grants, grants.slot_limit_gb.value_or(kUsualSlotLimitGb)))) {
-    script += fmt::format("\n\\connect -reuse-previous=on {}\n{}",
-                          Identifier("dbname=" + ConninfoValue(step.database)), fmt::join(step.queries, ""));
-  }
+  if (!grants.slot_limit_gb) script += ForPsql({"postgres", {kSession, kChooseSlotLimit}});
+  for (const DatabaseSql& step : TRY(PlantSql(grants, grants.slot_limit_gb))) script += ForPsql(step);
+  if (!grants.slot_limit_gb)
+    script += fmt::format("\n\\if :no_slot_limit{}\\endif\n", ForPsql(SlotLimitSql(kUsualSlotLimitGb)));
   return script;
 }
 

@@ -1,0 +1,37 @@
+#include "site/plant_sql.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/testing/postgres_server.h"
+
+namespace pgdiode {
+namespace {
+
+TEST(PlantSqlTest, TheScriptSetsASlotLimitUnaskedOnlyIfThereIsNeitherALimitNorASlot) {
+  const PostgresServer plant({.settings = {{"max_slot_wal_keep_size", "-1"}}});
+  PlantGrants grants{"secret", {"postgres"}, {"public"}};
+  const auto run_script = [&] {
+    const Path file = plant.scratch_directory() / "script.sql";
+    CHECK(RealDisk().ReplaceFile(file, PlantScript(grants).value()));
+    return RunPostgresTool("psql", {"-X", "-f", file, plant.Conninfo()}).has_value();
+  };
+  const auto limit = [&] {
+    return plant.Sql(
+        "SELECT setting FROM pg_file_settings WHERE name = 'max_slot_wal_keep_size' AND applied");
+  };
+  plant.Sql("SELECT pg_create_physical_replication_slot('standby')");
+  EXPECT_FALSE(run_script());
+  EXPECT_EQ(limit(), "-1");
+  plant.Sql("SELECT pg_drop_replication_slot('standby')");
+  EXPECT_TRUE(run_script());
+  EXPECT_EQ(limit(), "50GB");
+  plant.Set("max_slot_wal_keep_size", "900GB");
+  EXPECT_TRUE(run_script());
+  EXPECT_EQ(limit(), "900GB");
+  grants.slot_limit_gb = 70;
+  EXPECT_TRUE(run_script());
+  EXPECT_EQ(limit(), "70GB");
+}
+
+}  // namespace
+}  // namespace pgdiode
