@@ -1,13 +1,28 @@
 #include "cli/commands.h"
 
+#include "base/text/toml_file.h"
 #include "cli/lsn_ranges.h"
 
 namespace pgdiode {
+namespace {
+
+// A pipe can be read only once, so it is left to the command.
+std::string RefuseSiteFile(const std::string& path) {
+  if (std::error_code unknown; !is_regular_file(Path(path), unknown)) return "";
+  const Result<TomlFile> file = TomlFile::Load(path);
+  if (!file || !file->HasTable("machine")) return "";
+  return path +
+         " is a site file, which is for `pgdiode site`. Give the node's own file, such as "
+         "/var/lib/pgdiode/site/mirror/HISTORIAN.toml or /var/lib/pgdiode/site/receiver/HISTORIAN.toml";
+}
+
+}  // namespace
 
 CLI::Option* AddConfigOption(CLI::App& app, std::string_view whose) {
   return app.add_option("-c,--config")
       ->description(fmt::format("The {} TOML file", whose))
       ->required()
+      ->check(RefuseSiteFile)
       ->type_name("FILE");
 }
 

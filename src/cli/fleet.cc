@@ -61,7 +61,8 @@ Result<> ServeFleet(const Path& path, const std::string& given_listen) {
 }  // namespace
 
 Action DeclareFleet(CLI::App& app) {
-  const auto* config = AddConfigOption(app, "fleet's or the site's");
+  const auto* config =
+      app.add_option("-c,--config", "The fleet's or the site's TOML file")->required()->type_name("FILE");
   const auto* listen =
       app.add_option("--listen", "In place of the fleet file's listen")->type_name("ADDRESS");
   return [=] { return ServeFleet(Value(config), Value(listen)); };

@@ -23,6 +23,11 @@ Result<> Show(const SiteOptions& options) {
   return {};
 }
 
+Result<> Apply(const SiteOptions& options) {
+  const Fd lock = TRY(LockSiteFile(options.file));
+  return ApplySite(TRY(SitePlan::Load(options.file)), options);
+}
+
 Result<> Render(const SiteOptions& options, const Path& out) {
   const SitePlan plan = TRY(SitePlan::Load(options.file));
   const std::string machine = TRY(ThisMachine(plan, options.machine));
@@ -59,6 +64,8 @@ Action DeclareSite(CLI::App& app) {
   CLI::App* run = add("run", "Run this machine's part of the site, as the service pgdiode-site does");
   CLI::App* reload =
       app.add_subcommand("reload", "Have this machine's service alone read its site file again");
+  CLI::App* restart = app.add_subcommand(
+      "restart", "Restart this machine's part of the site as an upgrade does, each mirror in its turn");
   CLI::App* render = add("render", "Write one machine's configuration files, HAProxy's among them");
   CLI::App* accept = add("accept", "Take a site file and keys from `pgdiode site apply`, which runs this");
   for (CLI::App* command : {apply, enrol, run, render}) {
@@ -67,7 +74,7 @@ Action DeclareSite(CLI::App& app) {
                      "Which machine this is. By default, its name or address tells")
         ->type_name("NAME");
   }
-  for (CLI::App* command : {apply, enrol, run, reload, accept}) {
+  for (CLI::App* command : {apply, enrol, run, reload, restart, accept}) {
     command->add_option("--state-dir", options->state_dir, "The service's own directory")
         ->type_name("DIR")
         ->capture_default_str();
@@ -80,10 +87,11 @@ Action DeclareSite(CLI::App& app) {
   return [=]() -> Result<> {
     if (*check) return Check(*options);
     if (*show) return Show(*options);
-    if (*apply) return ApplySite(TRY(SitePlan::Load(options->file)), *options);
+    if (*apply) return Apply(*options);
     if (*enrol) return AddHistorian(Value(enrolment), *options);
     if (*run) return RunSite(*options);
     if (*reload) return ReloadSite(*options);
+    if (*restart) return RestartSite(*options);
     if (*render) return Render(*options, Value(out));
     return Accept(*options);
   };

@@ -19,6 +19,12 @@ class Children {
   // Starts what is due, and notes what has ended. Call it often.
   void Tend(Instant now);
 
+  // Has this process become pgdiode with these arguments, and keep its children. Returns only if it fails.
+  Result<> HandOver(std::vector<std::string> arguments) const;
+  // Takes over from HandOver(), if that began this program, and stops each pgdiode but the mirrors. Call it
+  // before Want().
+  Result<> Inherit(Instant now);
+
  private:
   struct Child {
     std::optional<SiteProgram> wanted;

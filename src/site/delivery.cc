@@ -1,6 +1,8 @@
 #include "site/delivery.h"
 
+#include <fcntl.h>
 #include <fmt/ranges.h>
+#include <sys/file.h>
 
 #include "base/text/json.h"
 #include "base/text/quote.h"
@@ -18,15 +20,54 @@ Result<> StoreSiteFile(const SitePlan& plan) {
   return WriteConfigFile(plan.path, plan.text, plan.has_people ? plan.key_dir : Path());
 }
 
-Result<> StoreKeys(const Delivery& delivery, const SitePlan& plan) {
-  Disk& disk = RealDisk();
+// A machine may hold the last copy of a key that its spools and vaults need.
+Result<> CheckSuccessor(const KeyFile& held, const std::string& offered_text, const Path& path) {
+  const Fd memory = TRY(MemoryFile(offered_text));
+  if (fchmod(memory.get(), 0600) != 0) return FailErrno("cannot protect a file in memory");
+  const std::vector<KeyState> offered = TRY(KeyFile::Read(PathOf(memory))).States();
+  for (const KeyState& key : held.States()) {
+    const auto same = std::ranges::find(offered, key.Name(), &KeyState::Name);
+    if (same != offered.end() && (key.state != KeyState::kRevoked || same->state == key.state)) continue;
+    return Fail(
+        fmt::format("the file that would replace {} is an old copy, or of another installation. It does "
+                    "not say that {}",
+                    path.string(), key.Text()),
+        "copy that machine's file to the one where you make changes. If its keys are no longer "
+        "needed, move it away instead");
+  }
+  return {};
+}
+
+Result<> StoreKey(const Path& path, const std::string& text) {
+  if (RealDisk().ReadFile(path).value_or("") == text) return {};
+  TRY(RealDisk().MakeDirectories(path.parent_path()));
+  return RealDisk().ReplaceFile(path, text);
+}
+
+// The services need their keys for this, so it stores those that are missing or damaged. `added` lists the
+// former.
+Result<> TryDelivery(const Delivery& delivery, const SitePlan& plan, const SiteOptions& options,
+                     std::vector<Path>& added) {
   const std::set<std::string> needed = KeyFilesOf(plan, delivery.machine);
   for (const auto& file : delivery.key_files) {
     if (!needed.contains(file.first)) return Fail("this machine needs no key file " + Quoted(file.first));
-    if (disk.ReadFile(plan.key_dir / file.first).value_or("") == file.second) continue;
-    TRY(disk.MakeDirectories(plan.key_dir));
-    TRY(disk.ReplaceFile(plan.key_dir / file.first, file.second));
+    const Path path = plan.key_dir / file.first;
+    if (!RealDisk().Exists(path)) added.push_back(path);
+    const Result<KeyFile> held = KeyFile::Read(path);
+    TRY(held ? CheckSuccessor(*held, file.second, path) : StoreKey(path, file.second));
   }
+  return DataDirInUse(options.state_dir) ? TryInService(options, plan, delivery.machine)
+                                         : TryServices(plan, delivery.machine, options.state_dir);
+}
+
+Result<> TryAndStoreKeys(const Delivery& delivery, const SitePlan& plan, const SiteOptions& options) {
+  const ActingAs owner = ActingAs::OwnerOf(plan.key_dir);
+  std::vector<Path> added;
+  if (Result<> tried = TryDelivery(delivery, plan, options, added); !tried || delivery.trial) {
+    for (const Path& path : added) std::ignore = RealDisk().Remove(path);
+    return tried;
+  }
+  for (const auto& file : delivery.key_files) TRY(StoreKey(plan.key_dir / file.first, file.second));
   return {};
 }
 
@@ -36,7 +77,10 @@ Result<std::map<std::string, std::string>> ReadKeys(const SitePlan& plan, const 
   std::map<std::string, std::string> files;
   for (const std::string& name : KeyFilesOf(plan, machine)) {
     if (!RealDisk().Exists(plan.key_dir / name)) continue;
-    TRY(KeyFile::Read(plan.key_dir / name));
+    // Under a mirror's or a hub's name, a receiver's file would give that machine keys that it must not have.
+    if (const std::string usual = TRY(KeyFile::Read(plan.key_dir / name)).UsualName(); usual != name)
+      return Fail(fmt::format("{} is a copy of {}", (plan.key_dir / name).string(), usual),
+                  "put the right file back");
     files[name] = TRY(RealDisk().ReadFile(plan.key_dir / name));
   }
   return files;
@@ -75,11 +119,7 @@ Result<Delivery> Delivery::Decode(std::string_view text) {
 
 Result<> AcceptDelivery(const Delivery& delivery, const SiteOptions& options) {
   const SitePlan plan = TRY(SitePlan::Parse(delivery.site_file, options.file));
-  {
-    const ActingAs owner = ActingAs::OwnerOf(plan.key_dir);
-    TRY(StoreKeys(delivery, plan));
-    TRY(TryServices(plan, delivery.machine, options.state_dir));
-  }
+  TRY(TryAndStoreKeys(delivery, plan, options));
   if (delivery.trial) return {};
   TRY(StoreSiteFile(plan));
   const bool running = DataDirInUse(options.state_dir);
@@ -88,6 +128,13 @@ Result<> AcceptDelivery(const Delivery& delivery, const SiteOptions& options) {
              running ? "has reloaded"
                      : "has the file. Start its service with `systemctl enable --now pgdiode-site`");
   return {};
+}
+
+Result<Fd> LockSiteFile(const Path& file) {
+  Fd lock(open(absolute(file).parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock || flock(lock.get(), LOCK_EX) != 0)
+    return FailErrno("cannot lock the directory of " + file.string());
+  return lock;
 }
 
 Result<> ApplySite(const SitePlan& plan, const SiteOptions& options) {

@@ -15,7 +15,7 @@ struct Delivery {
   std::string machine;
   std::string site_file;
   std::map<std::string, std::string> key_files;  // Each one's name and text.
-  bool trial = false;  // Store the keys and try the site file, but do not store that.
+  bool trial = false;                            // Only say whether it would be accepted.
 
   std::string Encode() const;
   static Result<Delivery> Decode(std::string_view text);
@@ -23,6 +23,9 @@ struct Delivery {
 
 // Stores a delivery on this machine, and has its service reload if it is running. Prints what it has done.
 Result<> AcceptDelivery(const Delivery& delivery, const SiteOptions& options);
+
+// Hold this from loading the file until it is applied, or two operators could lose each other's historian.
+Result<Fd> LockSiteFile(const Path& file);
 
 // Tries the plan on every machine, and then puts it in force on each. If one refuses, none changes. One that
 // cannot be reached holds up no other, and is named in the error.

@@ -1,8 +1,5 @@
 #include "site/enrolment.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include <sstream>
 
 #include "base/text/printable.h"
@@ -66,10 +63,7 @@ Result<> AddHistorian(const Path& enrolment, const SiteOptions& options) {
              offered.historian, offered.plant.back().Fingerprint());
   for (const std::string& need : Comments(enrolment, kNeedsPrefix)) fmt::print("{}{}\n", kNeedsPrefix, need);
 
-  // Two operators must not give out one number, or lose each other's historian.
-  const Fd lock(open(absolute(options.file).parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock || flock(lock.get(), LOCK_EX) != 0)
-    return FailErrno("cannot lock the directory of " + options.file.string());
+  const Fd lock = TRY(LockSiteFile(options.file));
   const SitePlan plan = TRY(WithHistorian(TRY(SitePlan::Load(options.file)), offered.historian,
                                           Comments(enrolment, kDatabasePrefix)));
   TRY(ApplySite(plan, options));

@@ -59,15 +59,51 @@ Result<> LoadNode(const SiteService& service, const Path& file) {
               "name each historian as its plant does");
 }
 
-Result<> TryService(const SiteService& service, const Path& state_dir) {
-  if (service.kind == &Kinds().balancer && access(service.values.Text("program").c_str(), X_OK) != 0) {
-    return FailErrno(fmt::format("{}: {} cannot run {}", service.Where("program"), service.Title(),
-                                 service.values.Text("program")),
-                     "install haproxy on that machine");
+// The port is left out, since a program that is about to stop may still hold it.
+Result<> TryAddress(const Endpoint& listen) {
+  const Address address = TRY(Address::Resolve({listen.host, 0}));
+  return Bind(TRY(address.OpenSocket(SOCK_STREAM)), address, listen);
+}
+
+Result<> TryDirectory(Path directory) {
+  while (eaccess(directory.c_str(), W_OK | X_OK) != 0) {
+    if (errno != ENOENT || !directory.has_relative_path()) {
+      return FailErrno("cannot write in " + directory.string(),
+                       "give the directory to the user pgdiode. Outside /var/lib/pgdiode, also add "
+                       "ReadWritePaths= with `systemctl edit pgdiode-site`, and restart that");
+    }
+    directory = directory.parent_path();
   }
+  return {};
+}
+
+Result<> TryProgram(const Path& program) {
+  if (eaccess(program.c_str(), X_OK) == 0) return {};
+  return FailErrno("cannot run " + program.string(), "install it on that machine, or correct the path");
+}
+
+// Whether this machine has the address, directory or program that a setting names.
+Result<> TrySetting(const SiteService& service, const std::string& key) {
+  const ConfigValues& values = service.values;
+  if (std::ranges::any_of(service.kind->ports, [&](const auto& port) { return port.first == key; }))
+    return TryAddress(values.Address(key));
+  if ((key == "data_dir" || key == "past.directory") && !values.Text(key).empty())
+    return TryDirectory(values.File(key));
+  if (key == "postgres.bin_dir" && !values.Text(key).empty() && !values.given().contains("postgres.root"))
+    return TryProgram(values.File(key) / "postgres");
+  return {};
+}
+
+Result<> TryService(const SiteService& service, const std::string& text) {
+  const auto placed = [&](const std::string& key, Result<> tried) {
+    if (!tried)
+      tried.error().message.insert(0, fmt::format("{}: for {}, ", service.Where(key), service.Title()));
+    return tried;
+  };
+  if (service.kind == &Kinds().balancer) TRY(placed("program", TryProgram(service.values.Text("program"))));
+  for (const auto& setting : service.values.given())
+    TRY(placed(setting.first, TrySetting(service, setting.first)));
   if (service.kind->key_role.empty()) return {};
-  const std::string text = NodeFile(service);
-  if (RealDisk().ReadFile(state_dir / FileOf(service)).value_or("") == text) return {};
   const Fd memory = TRY(MemoryFile(text));
   const Path file = PathOf(memory);
   if (const Result<> loaded = LoadNode(service, file); !loaded)
@@ -157,8 +193,13 @@ std::set<std::string> KeyFilesOf(const SitePlan& plan, const std::string& machin
 }
 
 Result<> TryServices(const SitePlan& plan, const std::string& machine, const Path& state_dir) {
+  std::map<Path, std::string> files;
+  for (auto& program : ProgramsOf(plan, machine, state_dir)) files.merge(program.second.files);
   for (const SiteService* service : plan.Services()) {
-    if (service->machine->name == machine) TRY(TryService(*service, state_dir));
+    if (service->machine->name != machine) continue;
+    const Path file = FileOf(*service);
+    if (RealDisk().ReadFile(state_dir / file).value_or("") != files[file])
+      TRY(TryService(*service, files[file]));
   }
   return {};
 }

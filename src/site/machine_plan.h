@@ -27,9 +27,10 @@ Result<std::set<Path>> WriteProgramFiles(const SitePrograms& programs, const Pat
 // The names of the key files that it needs. It should hold no others.
 std::set<std::string> KeyFilesOf(const SitePlan& plan, const std::string& machine);
 
-// Has each service's configuration read as its program would, with the keys and certificates on this machine.
-// Those whose files are in `state_dir` already are passed over, so that one historian's trouble holds up no
-// change to another. Errors name the site file's line.
+// Has each service's configuration read as its program would, with the keys and certificates on this machine,
+// and looks for the addresses, directories and programs that it names. Those whose files are in `state_dir`
+// already are passed over, so that one historian's trouble holds up no change to another. Errors name the
+// site file's line.
 Result<> TryServices(const SitePlan& plan, const std::string& machine, const Path& state_dir);
 
 // The machine `named`, or if that is empty the one with this host's name, or else with one of its addresses.

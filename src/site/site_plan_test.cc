@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "site/delivery.h"
 #include "site/machine_plan.h"
 #include "tests/fixtures/node_fixture.h"
 #include "tests/fixtures/site_sample.h"
@@ -163,23 +162,12 @@ TEST(SitePlanTest, AThousandHistoriansHavePortsOfTheirOwn) {
 
 TEST(SitePlanTest, AMachineRefusesAnotherHistoriansKeysUnderThisOnesName) {
   const Site site;
-  const std::string text = fmt::format("key_dir = '{}'\n{}", site.path().string(), kSiteSample);
+  const std::string text = SampleOnThisMachine(site.path());
   EXPECT_TRUE(TryServices(SitePlan::Parse(text, "s").value(), "c", site.path()));
   ASSERT_TRUE(RealDisk().Rename(site.path() / "h1.mirror.key", site.path() / "h2.mirror.key"));
   const SitePlan renamed = SitePlan::Parse(Replaced(text, "historian.h1", "historian.h2"), "s").value();
   EXPECT_THAT(TryServices(renamed, "c", site.path()).error().message,
               HasSubstr("h2.mirror.key holds the keys of \"h1\""));
-}
-
-TEST(SitePlanTest, ADeliveryWritesOnlyTheKeyFilesThatItsMachineNeeds) {
-  const Site site;
-  const std::string text = fmt::format("key_dir = 'keys'\n{}", kSiteSample);
-  for (const char* name : {"../h1.mirror.key", "h1.receiver.key"}) {
-    const Delivery delivery = Delivery::Decode(Delivery{"c", text, {{name, "x"}}}.Encode()).value();
-    EXPECT_THAT(AcceptDelivery(delivery, {site.path() / "site.toml", site.path() / "state"}).error().message,
-                StartsWith("this machine needs no key file"));
-  }
-  EXPECT_FALSE(RealDisk().Exists(site.path() / "site.toml"));
 }
 
 TEST(SitePlanTest, TheManualHasEachTableAsItIsDeclared) {

@@ -13,6 +13,8 @@ namespace pgdiode {
 namespace {
 
 constexpr const char* kLastGood = "site.toml";
+constexpr const char* kCandidate = "candidate.toml";
+constexpr std::string_view kTryCommand = "try ";  // The machine's name follows.
 
 class MachineService {
  public:
@@ -20,6 +22,7 @@ class MachineService {
       : options_(std::move(options)), children_(pgdiode) {}
 
   Result<> Start() {
+    TRY(children_.Inherit(Now()));
     Result<> loaded = Reload();
     const auto last_good = RealDisk().ReadFile(options_.state_dir / kLastGood);
     if (loaded || !last_good) return loaded;
@@ -34,6 +37,22 @@ class MachineService {
     const std::string machine = TRY(ThisMachine(plan, options_.machine));
     TRY(TryServices(plan, machine, options_.state_dir));
     return Adopt(plan, machine);
+  }
+
+  Result<> Try(const std::string& meant) const {
+    const std::string text = TRY(RealDisk().ReadFile(options_.state_dir / kCandidate));
+    const SitePlan plan = TRY(SitePlan::Parse(text, options_.file));
+    if (const std::string machine = TRY(ThisMachine(plan, options_.machine)); machine != meant) {
+      return Fail(fmt::format("what was meant for machine {} has reached {}", meant, machine),
+                  "correct its address or remote_shell");
+    }
+    return TryServices(plan, meant, options_.state_dir);
+  }
+
+  // Returns only if it fails.
+  Result<> RunAgain() const {
+    return children_.HandOver({"site", "run", "--config", options_.file, "--state-dir", options_.state_dir,
+                               "--machine", options_.machine});
   }
 
   void Tend() { children_.Tend(Now()); }
@@ -70,6 +89,25 @@ Result<> ReloadSite(const SiteOptions& options) {
   return SendCommand(options.state_dir, kReloadCommand, kReloadPatience);
 }
 
+Result<> TryInService(const SiteOptions& options, const SitePlan& plan, const std::string& machine) {
+  TRY(WriteConfigFile(options.state_dir / kCandidate, plan.text));
+  Result<> tried = SendCommand(options.state_dir, std::string(kTryCommand) + machine, kReloadPatience);
+  std::ignore = RealDisk().Remove(options.state_dir / kCandidate);
+  return tried;
+}
+
+Result<> RestartSite(const SiteOptions& options) {
+  TRY(SendCommand(options.state_dir, kRestartCommand, kReloadPatience));
+  for (const ServiceKind* kind : {&Kinds().mirror, &Kinds().audit_mirror}) {
+    for (const Path& path : ListConfigFiles({options.state_dir / kind->name}).value_or(std::vector<Path>())) {
+      Result<TomlFile> file = TomlFile::Load(path);
+      if (file && DataDirInUse(file->FilePath("data_dir")))
+        TRY(SendCommand(file->FilePath("data_dir"), kRestartCommand));
+    }
+  }
+  return {};
+}
+
 Result<> RunSite(const SiteOptions& options) {
   if (geteuid() == 0) return Fail("the site's programs do not run as root", "run this as the user pgdiode");
   const sigset_t signals = BlockEndingSignalsAndHangup();
@@ -82,7 +120,13 @@ Result<> RunSite(const SiteOptions& options) {
   MachineService service({options.file, absolute(options.state_dir), options.machine}, pgdiode);
   TRY(service.Start());
   sd_notify(0, "READY=1");
+  bool restart = false;
   const auto act = [&](const std::string& command) -> Result<> {
+    if (command.starts_with(kTryCommand)) return service.Try(command.substr(kTryCommand.size()));
+    if (command == kRestartCommand) {
+      restart = true;
+      return {};
+    }
     if (command != kReloadCommand) return Fail("this is a site's service, and not a node");
     Result<> reloaded = service.Reload();
     if (!reloaded) spdlog::error("{}. The last good site file stays in force", reloaded.error().Text());
@@ -91,6 +135,7 @@ Result<> RunSite(const SiteOptions& options) {
   for (int signal = 0; signal != SIGINT && signal != SIGTERM; signal = WaitForSignal(signals, 100ms)) {
     if (signal == SIGHUP) std::ignore = act(kReloadCommand);
     control.Serve(act);
+    if (restart) return service.RunAgain();
     service.Tend();
   }
   spdlog::info("stopping");

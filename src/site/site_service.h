@@ -1,7 +1,7 @@
 // `pgdiode site run`: the one service of a corporate machine.
 #pragma once
 
-#include "base/disk.h"
+#include "site/site_plan.h"
 
 namespace pgdiode {
 
@@ -18,5 +18,11 @@ struct SiteOptions {
 Result<> RunSite(const SiteOptions& options);
 // Has the running service read the file again, and returns the outcome.
 Result<> ReloadSite(const SiteOptions& options);
+// Has the running service do TryServices(), since only it knows what its sandbox allows and which machine it
+// is.
+Result<> TryInService(const SiteOptions& options, const SitePlan& plan, const std::string& machine);
+// Has the running service and its programs go on with the pgdiode that is now installed. Mirrors restart in
+// their turn, and balancers keep running.
+Result<> RestartSite(const SiteOptions& options);
 
 }  // namespace pgdiode

@@ -11,7 +11,7 @@ import psycopg
 import pytest
 from guided_site import SITE_FILE, GuidedSite, wait_for_hub
 from machine import package_media
-from site_machines import site_machines
+from site_machines import CORPORATE, site_machines
 from story import PROMISED
 
 from lab import wait_for
@@ -58,6 +58,11 @@ def make_mistakes(site):
     assert line + 'for the mirror of "north" on corp-b, tls.certificate is of no use' in said
     assert site.machines["corp-b"].read(SITE_FILE) == site.machines["corp-c"].read(SITE_FILE) == good
     site.home.write(SITE_FILE, good)
+    site.edit("[machine.corp-b]", "[machine.corp-b]\nremote_shell = ['ssh', '10.1.0.13']")
+    assert "meant for machine corp-b has reached corp-c" in refusal(site.home, "pgdiode site apply")
+    assert "hub" not in site.machines["corp-c"].run("ls /etc/pgdiode/keys")
+    assert "site/mirror/HISTORIAN.toml" in site.home.attempt(f"pgdiode reseed --config {SITE_FILE}").stdout
+    site.home.write(SITE_FILE, good)
     site.machines["corp-c"].write(SITE_FILE, good + "[miror]\nmachines = []\n")
     assert line in refusal(site.machines["corp-c"], "systemctl reload pgdiode-site")
 
@@ -72,6 +77,19 @@ def rotate_keys(site):
     site.follow(site.add)
     site.wait_for_nodes("north", lambda status: len(status["keys"]) == 3, "list the new key")
     site.plant.run("sudo -u pgdiode pgdiode keys activate /etc/pgdiode/keys/north.sender.key")
+
+
+def restart_every_machine(site, name):
+    """As an upgrade does. The balancer runs on, and the mirrors take turns."""
+    before = site.starts(name)
+    for machine in CORPORATE:
+        site.machines[machine].run("pgdiode site restart")
+    wait_for(lambda: site.starts(name) >= before + 7, "each receiver and mirror to restart", 300, 0.5)
+    site.wait_for_nodes(name, lambda status: status["state"] == "live", "be live")
+    assert site.home.read("/var/log/pgdiode-site.log").count(f"balancer {name}: started") == 1
+    for machine in CORPORATE:
+        logbook = site.machines[machine].run(f"pgdiode logbook /var/lib/pgdiode/{name}.mirror")
+        assert 'asks for "restart"' in logbook
 
 
 def test_substations_come_and_go_and_the_first_never_notices(site):
@@ -97,6 +115,8 @@ def test_substations_come_and_go_and_the_first_never_notices(site):
     second.connect()
     second.lag()
     wait_for_hub(hub, [north, second])
+    shown = site.home.attempt(f"pgdiode status --timeout 60 --config {SITE_FILE}").stdout
+    assert re.search(r"hub-corp-b +\w+ +10.1.0.12:5440", shown)
     vaults = "ls /var/lib/pgdiode/vaults/{north,site2}.mirror/*"
     wait_for(lambda: site.machines["corp-c"].attempt(vaults).returncode == 0, "both vaults", 180, 0.5)
 
@@ -115,6 +135,8 @@ def test_substations_come_and_go_and_the_first_never_notices(site):
     # All programs share one log. If one made it non-blocking, mirrors would lose records of their readers.
     flags = site.home.run("awk '/^flags/ {print $2}' /proc/$(</run/pgdiode-site.pid)/fdinfo/2")
     assert not int(flags, 8) & os.O_NONBLOCK
+
+    restart_every_machine(site, "north")
 
     # corp-c still has the file with a mistake, and starts from the last good one.
     site.machines["corp-c"].run("systemctl stop pgdiode-site; systemctl start pgdiode-site")
