@@ -13,6 +13,7 @@
 #include <charconv>
 
 #include "base/thread.h"
+#include "base/turnstile.h"
 #include "postgres/client/waiting_logins.h"
 
 namespace pgdiode {
@@ -162,6 +163,14 @@ bool HasOneAddress(Keywords keywords) {
          (!keywords["hostaddr"].empty() || host.empty() || host.starts_with('/') || host.starts_with('@'));
 }
 
+// Proving a password takes milliseconds of CPU, and more when threads contend for OpenSSL's locks. Hundreds
+// of plants may need a login at the same moment, and must leave cores for their WAL.
+PostgresPollingStatusType Authenticate(PGconn* conn) {
+  // A login may outlive main().
+  static auto* const kProving = new Turnstile(std::max(2U, std::thread::hardware_concurrency() / 8), 100ms);
+  return kProving->Pass([conn] { return PQconnectPoll(conn); });
+}
+
 // Waits for a login to end, however long that takes. But one that has not even named its database by the
 // deadline waits for no lock: that is given up, with false.
 bool SeeThrough(PGconn* conn, Instant deadline) {
@@ -170,7 +179,7 @@ bool SeeThrough(PGconn* conn, Instant deadline) {
     pollfd socket{PQsocket(conn), static_cast<int16_t>(next == PGRES_POLLING_READING ? POLLIN : POLLOUT), 0};
     const ConnStatusType status = PQstatus(conn);
     if (poll(&socket, 1, kStopCheckInterval / 1ms) > 0) {
-      next = PQconnectPoll(conn);
+      next = status == CONNECTION_AWAITING_RESPONSE ? Authenticate(conn) : PQconnectPoll(conn);
     } else if (Now() >= deadline && (status == CONNECTION_STARTED || status == CONNECTION_SSL_STARTUP ||
                                      status == CONNECTION_GSS_STARTUP)) {
       return false;

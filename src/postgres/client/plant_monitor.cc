@@ -155,11 +155,12 @@ Result<> PlantMonitor::Survey(const std::function<void(Instant)>& unchanged) {
   if (!outdated_ && began < catalogs_quiet_from_) outdated_ = TRY(survey_.SettingsOutdated(sql_));
   const bool wanted = surveyed_at_ < catalogs_quiet_from_ || survey_.HasMoreToFind(catalogs_quiet_from_);
   if (!outdated_ && !(wanted && began >= survey_allowed_at_)) return {};
-  Result<Inventory> taken = survey_.Take(sql_, [&] {
+  const auto meanwhile = [&] {
     const Instant asked = Now();
     outdated_ = outdated_ || sql_.QueryValue("SELECT pg_conf_load_time()") != load_time_;
     if (!outdated_) unchanged(asked);
-  });
+  };
+  Result<Inventory> taken = survey_.Take(sql_, meanwhile, outdated_ ? Instant::max() : catalogs_quiet_from_);
   survey_allowed_at_ = (taken ? began : Now()) + kSurveyInterval - 100ms;  // Polls are not exactly on time.
   if (!taken) return Fail(taken.error());
   if (*taken != health_.inventory) ++health_.inventories;

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/thread.h"
+#include "postgres/client/plant_checks.h"
 #include "tests/testing/postgres_server.h"
 
 namespace pgdiode {
@@ -37,6 +38,23 @@ TEST(PlantMonitor, HeartbeatReachesStandbysAndWaitsForNone) {
   Poll(monitor);
   EXPECT_TRUE(Eventually(
       [&] { return standby.Sql("SELECT pg_last_xact_replay_timestamp() > '" + before + "'") == "t"; }));
+}
+
+TEST(PlantSurvey, EntersADatabaseOnlyIfItsCatalogsMayHaveChanged) {
+  const PostgresServer server;
+  Connection sql = Connection::Open(server.Conninfo("pgdiode"), PlantSession()).value();
+  PlantSurvey survey(server.Conninfo("pgdiode"));
+  const auto enters = [&](Instant quiet_from) {
+    bool entered = false;
+    EXPECT_TRUE(survey.Take(
+        sql, [&] { entered = true; }, quiet_from));
+    return entered;
+  };
+  const Instant start = Now();
+  EXPECT_TRUE(enters(start));
+  enters(start);  // On a slow machine, the second database waits for this pass.
+  EXPECT_FALSE(enters(start));
+  EXPECT_TRUE(enters(Now()));
 }
 
 TEST(PlantMonitor, SettingMadeUnsafeByAReloadIsNoticed) {

@@ -142,7 +142,8 @@ Result<> PlantSurvey::AddZones(Inventory& inventory, Connection& sql, const Loca
   return {};
 }
 
-Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>& meanwhile) {
+Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>& meanwhile,
+                                    Instant quiet_from) {
   Inventory inventory = TRY(ReadServerFacts(sql));
 
   std::map<int64_t, Database> current;
@@ -172,7 +173,7 @@ Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>
   const Instant began = Now();
   while (true) {
     const auto due = [&](const auto& entry) {
-      return locked.contains(entry.first) ? began : entry.second.due;
+      return locked.contains(entry.first) || entry.second.read_at >= quiet_from ? began : entry.second.due;
     };
     const auto next = std::ranges::min_element(databases_, {}, due);
     if (next == databases_.end() || due(*next) >= began) break;

@@ -24,9 +24,9 @@ class PlantSurvey {
 
   // The result is at most kMaxInventoryBytes long, unless it is longer even with no settings.
   // A large catalog takes seconds. So it calls `meanwhile`, which may use `sql`, before and while it looks
-  // into one.
+  // into one. A database that was read after `quiet_from` is known to be unchanged.
   Result<Inventory> Take(
-      Connection& sql, const std::function<void()>& meanwhile = [] {});
+      Connection& sql, const std::function<void()>& meanwhile = [] {}, Instant quiet_from = Instant::max());
   // Whether the settings in the last inventory may have changed since.
   Result<bool> SettingsOutdated(Connection& sql) const { return settings_.Outdated(sql); }
   // The same for the files of its dictionaries and time zones, as far as they can be seen. It needs no SQL.

@@ -25,9 +25,10 @@ constexpr std::array<std::string_view, 3> kBadEntry = {"58P01", "42501", "XX000"
 constexpr const char* kListable = R"(name !~ '^posix/|[:;,<\s]|[.]dpkg-')";
 
 // $1 has the zones' names, and the others are a ZoneGrid. Each zone is made the session's own, since AT TIME
-// ZONE would take a name such as CET for an abbreviation.
+// ZONE would take a name such as CET for an abbreviation. A zone's periods come as lines of one value, which
+// costs the sender far less than a row for each.
 constexpr const char* kPeriods = R"(
-    SELECT name, since, seconds, abbreviation FROM string_to_table($1, ':') name, LATERAL (
+    SELECT name, lines FROM string_to_table($1, ':') name, LATERAL (
         WITH RECURSIVE grid AS (
             SELECT s, date_part('timezone', to_timestamp(s)) was FROM generate_series(
                 $2::int8 + 0 * length(set_config('timezone', name, true)), $3::int8, $4::int8) s),
@@ -35,8 +36,8 @@ constexpr const char* kPeriods = R"(
             SELECT s, $4::int8, was FROM (SELECT *, lead(was) OVER () later FROM grid) steps WHERE was <> later
             UNION ALL SELECT s + width / 2 * (date_part('timezone', to_timestamp(s + width / 2)) = was)::int,
                 width / 2, was FROM search WHERE width > 1)
-        SELECT since, date_part('timezone', to_timestamp(since))::int seconds,
-            to_char(to_timestamp(since), 'TZ') abbreviation
+        SELECT string_agg(concat(since, ' ', date_part('timezone', to_timestamp(since))::int, ' ',
+            to_char(to_timestamp(since), 'TZ')), chr(10)) lines
         FROM unnest($2::int8 || ARRAY(SELECT s + 1 FROM search WHERE width = 1 ORDER BY s)) since OFFSET 0) periods)";
 
 // As MeaningAsFound(). The arguments are a ZoneGrid.
@@ -72,8 +73,18 @@ Result<std::map<std::string, ZoneRules>> AskZones(Connection& sql, const std::ve
   for (const Row& row :
        TRY(sql.Query(kPeriods, {fmt::to_string(fmt::join(names, ":")), std::to_string(grid.from),
                                 std::to_string(grid.to), std::to_string(grid.step)}))) {
-    zones[row.at(0)].push_back(
-        {TRY(ParseInteger(row.at(1))), static_cast<int32_t>(TRY(ParseInteger(row.at(2)))), row.at(3)});
+    ZoneRules& rules = zones[row.at(0)];
+    std::string_view rest = row.at(1);
+    const auto field = [&](char end) {
+      const std::string_view text = rest.substr(0, rest.find(end));
+      rest.remove_prefix(std::min(rest.size(), text.size() + 1));
+      return std::string(text);
+    };
+    while (!rest.empty()) {
+      const int64_t since = TRY(ParseInteger(field(' ')));
+      const int64_t seconds = TRY(ParseInteger(field(' ')));
+      rules.push_back({since, static_cast<int32_t>(seconds), field('\n')});
+    }
   }
   return zones;
 }
