@@ -56,16 +56,22 @@ inline void ReturnSpareMemory() {
 
 // Decides once each `period` what becomes of spare memory. A busy process would fault the same pages back in
 // at once, so it keeps them until a quiet period, or for kLongestKept. That raises its peak, so one that is
-// already large keeps nothing.
+// already large keeps nothing. Many historians make a process large by their own state, and a return then
+// stops all of them for up to 300 ms, so each counts towards what is large.
 class SpareMemorySchedule {
  public:
   static constexpr Duration kLongestKept = 60s;
-  static constexpr std::uint64_t kMostResident = 300'000'000;  // Of the 512 MB that a node may take.
+  static constexpr std::uint64_t kMostResident = 300'000'000;        // Of the 512 MB that a node may take.
+  static constexpr std::uint64_t kResidentPerHistorian = 2'000'000;  // After the first.
   enum class Verdict : std::uint8_t { kNotYet, kKeep, kReturn };
 
   // `cpu` is the CPU time that the process has used so far.
-  SpareMemorySchedule(Duration period, Instant now, Duration cpu)
-      : period_(period), looked_at_(now), returned_at_(now), cpu_(cpu) {}
+  SpareMemorySchedule(Duration period, Instant now, Duration cpu, size_t historians = 1)
+      : period_(period),
+        most_resident_(kMostResident + (historians - 1) * kResidentPerHistorian),
+        looked_at_(now),
+        returned_at_(now),
+        cpu_(cpu) {}
 
   Verdict Look(Instant now, Duration cpu, std::uint64_t resident_bytes) {
     const Duration elapsed = now - looked_at_;
@@ -73,13 +79,14 @@ class SpareMemorySchedule {
     const bool busy = cpu - cpu_ > elapsed / 4;
     looked_at_ = now;
     cpu_ = cpu;
-    if (busy && resident_bytes <= kMostResident && now - returned_at_ < kLongestKept) return Verdict::kKeep;
+    if (busy && resident_bytes <= most_resident_ && now - returned_at_ < kLongestKept) return Verdict::kKeep;
     returned_at_ = now;
     return Verdict::kReturn;
   }
 
  private:
   const Duration period_;
+  const std::uint64_t most_resident_;
   Instant looked_at_;
   Instant returned_at_;
   Duration cpu_;  // At `looked_at_`.

@@ -56,5 +56,11 @@ TEST_F(SpareMemoryScheduleTest, IsDueEachPeriodWhileABusyProcessIsLarge) {
   EXPECT_THAT(Work(4, 7s, 250), IsEmpty());
 }
 
+TEST(SpareMemoryScheduleOfManyTest, AllowsForTheHistoriansOwnState) {
+  SpareMemorySchedule schedule(3s, Instant(), 0s, 200);
+  EXPECT_EQ(schedule.Look(Instant(3s), 3s, 500'000'000), SpareMemorySchedule::Verdict::kKeep);
+  EXPECT_EQ(schedule.Look(Instant(6s), 6s, 800'000'000), SpareMemorySchedule::Verdict::kReturn);
+}
+
 }  // namespace
 }  // namespace pgdiode

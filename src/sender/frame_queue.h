@@ -31,6 +31,7 @@ class FrameQueue {
   // The next frame to read from the spool, if there is one and there is room for it.
   std::optional<SymbolRange> ToLoad() const;
   void Load(const SymbolRange& place, Bytes symbols);
+  size_t loaded_bytes() const { return memory_; }
   bool all_loaded() const { return loaded_ == waiting_.size(); }
 
   bool Ready() const { return loaded_ > 0; }

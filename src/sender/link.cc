@@ -7,16 +7,20 @@ namespace {
 
 constexpr Duration kTurn = 200us;  // Of the link's time. One packet at least.
 constexpr Duration kShareInterval = 50ms;
+// Among more historians than this, the busiest needs many equal shares in normal times. If the repair of all
+// the others could claim theirs, a backlog would never drain.
+constexpr double kMostWithFullGuarantee = 16;
 constexpr double kMissedSeconds = 0.5;  // Over which late waking is averaged.
 // A longer one is a pause of the process, and says nothing of what follows.
 constexpr Duration kLongestMiss = 20ms;
+constexpr double kMostMissed = 0.2;    // Of the link.
 constexpr Duration kPromptSend = 3ms;  // The planner's narrowest margin allows for this much.
 
 }  // namespace
 
 void Link::Attach(Transmitter& transmitter) {
   const std::lock_guard lock(mutex_);
-  transmitter.Join(work_, copy_repair_, waiting_log_);
+  transmitter.Join(work_, memory_, waiting_log_);
   members_.push_back({&transmitter});
   share_out_at_ = {};
   work_->Notify();
@@ -53,6 +57,7 @@ void Link::ShareOut(Instant now) {
   const auto storms =
       std::ranges::count_if(members_, [](const Member& member) { return member.wants.storm; });
   early_waves_ = RoomForEarlyWaves();
+  const double guaranteed = bytes_per_second_ / everybody * std::min(1.0, kMostWithFullGuarantee / everybody);
   for (const Member& member : members_) {
     const auto own = std::ranges::lower_bound(wants, member.wants.quick);
     double left = bytes_per_second_ - std::min(missed_, bytes_per_second_ / 2);
@@ -64,20 +69,18 @@ void Link::ShareOut(Instant now) {
     }
     member.transmitter->SetShare({.attainable = left / unsated,
                                   .equal = bytes_per_second_ / everybody,
-                                  .shared = everybody > 1,
+                                  .guaranteed = everybody > 1 ? guaranteed : 0,
                                   .beside_storm = storms > (member.wants.storm ? 1 : 0),
                                   .early_waves = early_waves_});
   }
 }
 
-// Most historians have nothing to send at any one moment, and are passed over without taking their locks.
+// Most historians have no news at any one moment, and are passed over without taking their locks.
 void Link::FindClaimants(Instant now) {
   claimants_.clear();
   for (Member& member : members_) {
-    if (member.need.claim != Claim::kNone || now >= std::min(member.need.idle_until, share_out_at_) ||
-        member.transmitter->changed_) {
-      member.need = member.transmitter->Ask(now, asked_at_);
-    }
+    if (now >= std::min(member.need.holds_until, share_out_at_) || member.transmitter->changed_)
+      member.need = member.transmitter->Ask(now, member.need.claim == Claim::kNone ? asked_at_ : Instant());
     if (member.need.claim != Claim::kNone) claimants_.push_back(&member);
   }
   asked_at_ = now;
@@ -123,7 +126,10 @@ Instant Link::Poll(Instant now, Datagrams& out) {
 void Link::NoteSent(Instant now) {
   const std::lock_guard lock(mutex_);
   if (now - asked_at_ <= kPromptSend) return;
-  for (const Member& member : members_) member.transmitter->NoteStall(now - asked_at_, asked_at_);
+  for (const Member& member : members_) {
+    member.transmitter->NoteStall(now - asked_at_,
+                                  member.served_at == asked_at_ ? std::optional(asked_at_) : std::nullopt);
+  }
   poll_due_ = std::max(poll_due_, now);
 }
 
@@ -131,6 +137,7 @@ Instant Link::Serve(Instant now, Datagrams& out) {
   Pacer& pacer = now < lease_until_.load() ? pacer_ : trickle_;
   const bool ready = pacer.Ready(now);
   NoteMissed(pacer.TakeMissed(), full_.exchange(true), now);
+  starved_ = missed_ > kMostMissed * bytes_per_second_;
   if (!ready) return pacer.NextReady(Needed());
   FindClaimants(now);
   if (now >= share_out_at_) {
@@ -149,6 +156,7 @@ Instant Link::Serve(Instant now, Datagrams& out) {
     const auto claim = static_cast<size_t>(member->need.claim);
     served_[claim] = member->served[claim];
     member->served[claim] += member->transmitter->Send(member->need.claim, turn, pacer, fresh_, now, out);
+    member->served_at = now;
     member->need = member->transmitter->Ask(now);
   }
   return pacer.NextReady(Needed());

@@ -12,9 +12,12 @@ class Link {
   // The part of its budget that a sender uses without a lease. Two senders each leave twice that unused.
   static constexpr double kTrickle = 0.01;
 
-  explicit Link(const LinkBudget& budget, Transmitter::Fresh fresh = FreshNumber)
+  // `memory` counts the frames and waves that its historians hold, for their MemoryBudget.
+  explicit Link(const LinkBudget& budget, Transmitter::Fresh fresh = FreshNumber,
+                Subtotal::Total memory = Subtotal::NewTotal())
       : bytes_per_second_(budget.bytes_per_second),
         fresh_(std::move(fresh)),
+        memory_(std::move(memory)),
         pacer_(budget.bytes_per_second),
         trickle_(kTrickle * budget.bytes_per_second) {}
 
@@ -33,12 +36,15 @@ class Link {
   const Signal& work() const { return *work_; }
   // Whether the last Poll() stopped at the link's rate. New work then cannot leave much sooner than it said.
   bool full() const { return full_; }
+  // Whether late calls of Poll() have lately wasted much of a link that was needed.
+  bool starved() const { return starved_; }
 
  private:
   struct Member {
     Transmitter* transmitter = nullptr;
     Transmitter::Need need;
     Transmitter::Wants wants;
+    Instant served_at;                       // The last Poll() in which it sent.
     std::array<uint64_t, kClaims> served{};  // Bytes, under each claim.
   };
 
@@ -52,10 +58,11 @@ class Link {
 
   const double bytes_per_second_;
   const Transmitter::Fresh fresh_;
-  const Subtotal::Total copy_repair_ = Subtotal::NewTotal();
+  const Subtotal::Total memory_;
   const Subtotal::Total waiting_log_ = Subtotal::NewTotal();
   const std::shared_ptr<Signal> work_ = std::make_shared<Signal>();
   std::atomic<bool> full_ = false;
+  std::atomic<bool> starved_ = false;
   std::atomic<Instant> lease_until_ = Instant::max();
 
   std::mutex mutex_;

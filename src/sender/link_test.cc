@@ -16,9 +16,12 @@ constexpr Duration kFrameEvery = 50ms;
 
 // A historian whose frames' source symbols would take `load` of the link.
 struct Site {
-  Site(uint8_t number, double load)
+  Site(uint8_t number, double load, size_t historians)
       : symbols(static_cast<uint32_t>(load * kBudget.bytes_per_second * Seconds(kFrameEvery) / kWireSymbol)),
-        transmitter(kBudget, 1 << 30, *spool, TestKey(number), {number}, kStart, kStart),
+        transmitter({.bytes_per_second = kBudget.bytes_per_second,
+                     .max_payload = kBudget.max_payload,
+                     .historians = historians},
+                    1 << 30, *spool, TestKey(number), {number}, kStart, kStart, WaveSpill(disk, "/waves")),
         opener(TestKey(number)) {}
 
   void Write(Instant now) {
@@ -51,12 +54,13 @@ struct Site {
   bool disk_stalled = false;
   std::map<SymbolRange, Instant> written;
   std::map<SymbolRange, std::vector<Instant>> left;
+  std::set<std::pair<uint32_t, Bytes>> repair;  // Each symbol's id and content.
 };
 
 class LinkTest : public ::testing::Test {
  protected:
-  Site& Add(double load) {
-    Site& site = sites.emplace_back(sites.size() + 1, load);
+  Site& Add(double load, size_t historians = 1) {
+    Site& site = sites.emplace_back(sites.size() + 1, load, historians);
     link.Attach(site.transmitter);
     return site;
   }
@@ -74,6 +78,8 @@ class LinkTest : public ::testing::Test {
         for (Site& site : sites) {
           const auto packet = site.opener.Open(datagram);
           if (packet && packet->type == PacketType::kFragment) site.left[packet->range].push_back(now);
+          if (packet && ClaimsToBeFountain(datagram))
+            site.repair.emplace(packet->id, Bytes(packet->payload.begin(), packet->payload.end()));
         }
       }
     }
@@ -86,7 +92,8 @@ class LinkTest : public ::testing::Test {
   Instant now = kStart;
   Duration next_send_takes{};
   std::list<Site> sites;
-  Link link{kBudget};
+  const Subtotal::Total memory = Subtotal::NewTotal();
+  Link link{kBudget, FreshNumber, memory};
 };
 
 TEST_F(LinkTest, AWaveThatLeavesLateIsStillABurstAwayFromTheNext) {
@@ -138,6 +145,58 @@ TEST_F(LinkTest, AStormAtOneSiteLeavesAnotherItsShareForRepair) {
   EXPECT_GT(ShareOfLink(quiet.transmitter.counters().repair_bytes), 0.12);
   EXPECT_GT(ShareOfLink(storm.transmitter.counters().wire_bytes), 0.49);
   EXPECT_LE(quiet.Slowest(1), 10ms);
+}
+
+TEST_F(LinkTest, AStormsWavesStopAtTheMemoryBudgetAndAQuietSitesDoNot) {
+  Site& storm = Add(1.2);
+  const Site& quiet = Add(0.01);
+  *memory += MemoryBudget::kBytes;  // Other historians hold it all.
+  Run(3s);
+  EXPECT_LT(ShareOfLink(storm.transmitter.counters().wire_bytes), 0.25);
+  EXPECT_EQ(storm.transmitter.counters().repair_bytes, 0);
+  EXPECT_EQ(quiet.left.size(), quiet.written.size());
+  EXPECT_LE(quiet.Slowest(1), 10ms);
+
+  *memory -= MemoryBudget::kBytes;
+  storm.symbols = 0;
+  Run(10s);
+  EXPECT_EQ(storm.left.size(), storm.written.size());
+  EXPECT_GT(storm.transmitter.counters().repair_bytes, 0);
+}
+
+TEST_F(LinkTest, RepairThatIsSpilledSendsTheSameSymbolsFromLessMemory) {
+  const auto run = [&](size_t held_by_others) {
+    *memory = held_by_others;
+    Site& site = Add(0.5, 2);
+    Run(kFrameEvery);
+    site.symbols = 0;
+    Run(900ms);  // The live waves have left.
+    size_t most = 0;
+    for (int i = 0; i < 1200; ++i) {
+      Run(1ms);
+      most = std::max(most, *memory - held_by_others);
+    }
+    auto outcome = std::pair(std::move(site.repair), most);
+    link.Detach(site.transmitter);
+    sites.clear();
+    return outcome;
+  };
+  const auto [usual_symbols, usual_bytes] = run(0);
+  const auto [spilled_symbols, spilled_bytes] = run(MemoryBudget::kBytes / 2);
+  EXPECT_GT(usual_symbols.size(), 150);
+  EXPECT_TRUE(spilled_symbols == usual_symbols);
+  EXPECT_LT(spilled_bytes, usual_bytes / 3);
+}
+
+TEST_F(LinkTest, TheRepairOfManyQuietSitesLeavesABacklogMostOfTheLink) {
+  const Site& busy = Add(1.2);
+  for (int i = 0; i < 60; ++i) Add(0).symbols = 3;
+  Run(500ms);
+  for (auto site = std::next(sites.begin()); site != sites.end(); ++site) site->symbols = 0;
+  Run(2500ms);
+  const uint64_t before = busy.transmitter.counters().live_bytes;
+  Run(1s);
+  EXPECT_GT(busy.transmitter.counters().live_bytes - before, 0.6 * kBudget.bytes_per_second);
 }
 
 TEST_F(LinkTest, ABusySiteBorrowsWhatTheOthersLeave) {

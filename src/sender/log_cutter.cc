@@ -11,9 +11,11 @@ constexpr size_t kLeastKeptBytes = 64 << 10;
 constexpr size_t kMaxAhead = 2 * kMaxPackers;
 constexpr size_t kSmallFrameBytes = 32 << 10;
 
-// Packing takes several times a frame's size in working space, so few large frames are packed at once.
+// Packing takes several times a frame's size in working space, so few large frames are packed at once. They
+// also leave half of the cores alone, since all frames then wait for the link's one thread.
 FrameBody Pack(const FrameNotes& notes, const WalLayout& layout, Lsn start, ByteView wal, Effort effort) {
-  static auto* const kPacking = new Turnstile(2 * kMaxPackers, 1s);  // Packers may outlive main().
+  static auto* const kPacking =  // Packers may outlive main().
+      new Turnstile(std::clamp<size_t>(std::thread::hardware_concurrency() / 2, 2, 2 * kMaxPackers), 1s);
   const auto pack = [&] { return FrameBody(notes, layout, start, wal, effort); };
   return wal.size() <= kSmallFrameBytes ? pack() : kPacking->Pass(pack);
 }

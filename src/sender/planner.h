@@ -76,6 +76,7 @@ class Planner {
   Waves Cheapest(uint32_t symbols_needed) const { return CheapestOf(symbols_needed, kMaxWaves); }
   // The same for a live frame, as far as the window allows.
   Waves CheapestLive(uint32_t source_symbols) const { return CheapestOf(source_symbols, MostLiveWaves()); }
+  Duration gap() const { return gap_; }  // Between waves.
   // Waves that span no more than this meet one burst at most.
   Duration one_burst_span() const { return (kMaxWaves - 1) * gap_ + gap_ / 3; }
   // The least time between frames, on average. Tiny frames are costly to protect, so it grows with the load.

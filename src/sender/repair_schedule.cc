@@ -30,6 +30,13 @@ double RepairSchedule::Unit::Urgency(Instant now) const {
   return expedited ? std::numeric_limits<double>::max() : Seconds(now - newest) / Seconds(Base());
 }
 
+void RepairSchedule::Unlist(Units::iterator unit) {
+  const auto level = by_due_.find(unit->second.Level());
+  if (level == by_due_.end()) return;
+  level->second.erase({unit->second.Due(), unit->first});
+  if (level->second.empty()) by_due_.erase(level);
+}
+
 void RepairSchedule::Add(const SymbolRange& range, Instant sent, std::optional<Instant> repaired) {
   if (range.first == 0 && range.segment.number >= 2)
     MergeUnvisited({range.segment.run, range.segment.number - 2}, sent);
@@ -117,16 +124,14 @@ bool RepairSchedule::MergeWithNext(Units::iterator unit, Instant now) {
 
 Instant RepairSchedule::due() const {
   Instant due = Instant::max();
-  for (const auto& [level, listed] : by_due_) {
-    if (!listed.empty()) due = std::min(due, listed.begin()->first);
-  }
+  for (const auto& [level, listed] : by_due_) due = std::min(due, listed.begin()->first);
   return due;
 }
 
 std::optional<SymbolRange> RepairSchedule::Begin(Instant now) {
   auto chosen = units_.end();
   for (const auto& [level, listed] : by_due_) {
-    if (listed.empty() || listed.begin()->first > now) continue;
+    if (listed.begin()->first > now) continue;
     const auto unit = units_.find(listed.begin()->second);
     if (chosen == units_.end() || unit->second.Urgency(now) > chosen->second.Urgency(now)) chosen = unit;
   }

@@ -58,9 +58,7 @@ class RepairSchedule {
   };
   using Units = std::map<Key, Unit>;
 
-  void Unlist(Units::iterator unit) {
-    by_due_[unit->second.Level()].erase({unit->second.Due(), unit->first});
-  }
+  void Unlist(Units::iterator unit);
   void List(Units::iterator unit) { by_due_[unit->second.Level()].emplace(unit->second.Due(), unit->first); }
   void MergeUnvisited(const SegmentId& id, Instant now);
   bool MergeWithNext(Units::iterator unit, Instant now);

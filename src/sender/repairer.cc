@@ -9,6 +9,10 @@ constexpr uint32_t kFountainMargin = 2;  // With two symbols more than its size,
 // The log's visits may take this part of the link: 3 MB/s of 800 Mbit/s, or about 0.01 core. A quiet
 // historian needs less, and the credit pays for every visit to a flood of some tens of megabytes.
 constexpr double kVisitShare = 0.03;
+// More historians than this divide as much among them. A busy one then earns visits to a part of its log as
+// well, which is about what a lone historian has at peak.
+constexpr size_t kMostWithFullShare = 4;
+constexpr double kEarnedVisits = 0.5;
 constexpr double kSpareVisitShare = 0.25;  // It lasts only until the spare's runs have been evicted.
 constexpr double kCreditBytes = 400e6;
 constexpr double kMostCreditSeconds = 16;  // Of the link.
@@ -50,7 +54,10 @@ Repairer::Repairer(Lane lane, Spool& spool, uint64_t spool_quota, const LinkBudg
       planner_(planner),
       clock_origin_(clock_origin),
       random_(seed),
-      visits_(lane == Lane::kLog ? kVisitShare : 1, budget, now),
+      visits_(lane == Lane::kLog
+                  ? kVisitShare * std::min(1.0, kMostWithFullShare / static_cast<double>(budget.historians))
+                  : 1,
+              budget, now),
       spare_visits_(kSpareVisitShare, budget, now) {
   std::vector<SentLog::Piece> pieces;
   for (const RunSummary& run : spool.Runs()) {
@@ -97,6 +104,9 @@ void Repairer::Add(const FrameSpot& frame, Instant now) {
   const std::lock_guard lock(mutex_);
   Of(frame.place.segment).schedule.Add(frame.place, now);
   last_added_ = frame.place;
+  if (blender_ && planner_.historians() > kMostWithFullShare)
+    visits_.paid_at -=
+        FromSeconds(kEarnedVisits * static_cast<double>(frame.place.bytes()) / visits_.allowance);
 }
 
 void Repairer::Forget(const SegmentId& id) {
@@ -190,6 +200,11 @@ void Repairer::Finish(const WaveBlock& block) {
   const auto began = schedule.End(block.range);
   if (began && schedule.RepairedAt(block.range.segment, 0s))
     spool_.Stamp(block.range.segment, {{}, *began - clock_origin_});
+}
+
+void Repairer::Abandon(const WaveBlock& block, Instant now) {
+  if (block.type == PacketType::kFountain)
+    Resume(block.range.segment, spool_.Index(block.range.segment), now);
 }
 
 bool Repairer::RepairedAt(const SegmentId& id, Duration age) const {

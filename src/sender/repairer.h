@@ -53,6 +53,8 @@ class Repairer {
   std::optional<WaveBlock> Encode(Instant now, bool copy_waits, bool starved);
   // All of its waves have left.
   void Finish(const WaveBlock& block);
+  // Some of its waves never will. A visit is then due again.
+  void Abandon(const WaveBlock& block, Instant now);
 
   // Whether every range of the segment has had a whole visit at `age` or later.
   bool RepairedAt(const SegmentId& id, Duration age) const;

@@ -12,6 +12,7 @@ namespace {
 constexpr const char* kLedgerName = "ledger";
 constexpr const char* kSentFilesName = "sent-files";
 constexpr const char* kOverflowName = "overflow";
+constexpr const char* kWavesName = "waves";
 // Last repairs begin this much of the link's time before eviction, so that new frames rarely wait for them.
 constexpr double kLastRepairSeconds = 4;
 // A link with this many times the log's rate can send all of it a second time, and still drain a backlog.
@@ -90,7 +91,7 @@ Sender::Sender(Disk& disk, SenderSettings settings, std::unique_ptr<Spool> spool
       oversize_(std::move(oversize)),
       board_(Board{.ledger = ledger, .patch_from_bytes = settings_.patch_from_bytes}),
       transmitter_(settings_.budget, settings_.quota, *spool_, link_key, DrawSession(random), clock_origin_,
-                   now),
+                   now, WaveSpill(disk_, settings_.data_dir / kWavesName)),
       yard_{board_,
             *spool_,
             transmitter_,

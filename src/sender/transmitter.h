@@ -3,11 +3,12 @@
 #include <array>
 
 #include "base/datagrams.h"
-#include "base/subtotal.h"
 #include "base/thread.h"
 #include "sender/frame_queue.h"
+#include "sender/memory_budget.h"
 #include "sender/pacer.h"
 #include "sender/repairer.h"
+#include "sender/wave_spill.h"
 
 namespace pgdiode {
 
@@ -29,7 +30,8 @@ class Transmitter {
 
   // The spool clock read zero at `clock_origin`. Ranges already in the spool are repaired as before.
   Transmitter(const LinkBudget& budget, uint64_t spool_quota, Spool& spool, const KeyRing& link_key,
-              const SessionId& session, Instant clock_origin, Instant now);
+              const SessionId& session, Instant clock_origin, Instant now,
+              std::optional<WaveSpill> spill = std::nullopt);
 
   // A frame that is in the spool. Each lane sends its frames in order, but a backfill's are only repaired.
   void Enqueue(const Frame& frame, Instant now);
@@ -80,8 +82,8 @@ class Transmitter {
 
   struct Need {
     Claim claim = Claim::kNone;
-    Instant due;         // With no claim, when to ask again.
-    Instant idle_until;  // With no claim, it gets none before then unless `changed_` is set.
+    Instant due;          // With no claim, when to ask again.
+    Instant holds_until;  // No further wave falls due before then, unless `changed_` is set.
   };
   struct Wants : Planner::Wants {
     bool more = false;   // Its log's repair or its base copy is short of link.
@@ -90,16 +92,17 @@ class Transmitter {
   struct Share {  // In bytes a second.
     double attainable = 0;
     double equal = 0;
-    bool shared = false;  // With other historians.
+    double guaranteed = 0;  // Up to this much, its repair ranks as live frames beside a storm.
     bool beside_storm = false;
     uint32_t early_waves = 0;  // That the link has room for.
   };
-  void Join(std::shared_ptr<Signal> work, Subtotal::Total copy_repair, Subtotal::Total waiting_log);
+  void Join(std::shared_ptr<Signal> work, Subtotal::Total memory, Subtotal::Total waiting_log);
   void SetShare(const Share& share);
   Wants wants(Instant now);
   // It is known to have had no claim from the last call until `idle_at`.
   Need Ask(Instant now, Instant idle_at = {});
-  void NoteWork();
+  // Releases `lock` first. The link's thread may take this thread's core at once, and would then wait for it.
+  void NoteWork(std::unique_lock<std::mutex>& lock);
   // The link's thread has stood still. It was holding the packets that were made at `holding`, if any.
   void NoteStall(Duration length, std::optional<Instant> holding);
   // Appends packets while `claim` holds and the pacer allows, until `bytes` are passed. Returns their bytes.
@@ -110,6 +113,7 @@ class Transmitter {
     double floor = 0;   // The part of the historian's share that it keeps while it has work.
     double weight = 0;  // Its part of what live frames leave.
     WaveQueue waves;
+    WaveQueue spilled;  // Blocks whose next wave must first be loaded.
     double credit = 0;  // Bytes that it is owed under `floor`.
     double served = 0;  // Bytes over `weight`.
     uint64_t wire_bytes = 0;
@@ -139,25 +143,30 @@ class Transmitter {
   void CoverStall(WaveBlock& block, Instant now) const;
   void BookEarlyWaves(const WaveBlock& block, Instant now);
   void LoadFrames(LaneState& lane);
+  Instant LoadWaves(LaneState& lane, Instant now);
   bool BookRepair(LaneState& lane, bool copy_waits, Instant now);
-  void CountCopyRepair();
+  size_t LiveBytes() const;
+  bool MayBook(const Flow& flow) const;
+  void CountMemory();
   void BreakLocked(LaneState& lane, RunId run);
 
   Spool& spool_;
   const Instant clock_origin_;
   const Duration repair_retry_;
+  const Duration longest_repair_retry_;
+  std::optional<WaveSpill> spill_;  // Only Prepare() uses it.
+  Instant booked_at_;               // When Prepare() last booked repair.
 
   std::atomic<bool> muted_ = false;
   std::atomic<bool> changed_ = true;  // Since the last Ask().
+  std::atomic<Duration> stalled_{};   // In all. Only the link's thread changes it.
 
   mutable std::mutex mutex_;
   std::shared_ptr<Signal> work_ = std::make_shared<Signal>();
-  Subtotal copy_repair_;  // Its bytes in memory, with those of the link's other historians.
-  size_t encoding_ = 0;   // About what a copy's visit that is being made will add.
+  MemoryBudget memory_;
   Planner planner_;
   PacketSealer sealer_;
   Instant asked_at_;
-  Duration stalled_{};  // In all.
   Bytes beacon_;
   std::array<LaneState, 2> lanes_;
   Flow second_waves_;
@@ -166,12 +175,12 @@ class Transmitter {
   uint32_t early_count_ = 0;
   std::set<RunId> broken_;
   Lsn passed_to_ = 0;
-  double floor_base_;       // The bytes a second that floors are a part of.
-  double equal_share_ = 0;  // In bytes a second, if the link is shared.
-  double unused_ = 0;       // Bytes of that, of late.
-  Instant starved_until_;   // Others leave the log's repair nothing, so it claims those as live frames do.
-  Instant drained_at_;      // When no new frame of the log waited.
-  double served_ = 0;       // That of the background flow served last.
+  double floor_base_;      // The bytes a second that floors are a part of.
+  double guaranteed_ = 0;  // As in Share. Zero if the link is not shared.
+  double unused_ = 0;      // Bytes of that, of late.
+  Instant starved_until_;  // Others leave the log's repair nothing, so it claims those as live frames do.
+  Instant drained_at_;     // When no new frame of the log waited.
+  double served_ = 0;      // That of the background flow served last.
   Counters counters_;
 };
 

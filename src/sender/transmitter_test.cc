@@ -169,8 +169,8 @@ struct Keeper {
 };
 
 TEST(TransmitterTest, HistoriansTakeTurnsToRepairTheirCopiesButNotTheirLogs) {
-  constexpr size_t kCopies = 70;  // Of 1.5 MB, so their visits would take over 120 MB.
-  const LinkBudget budget{.max_payload = kMinSymbolSize + kPacketOverhead, .historians = kCopies + 1};
+  constexpr size_t kCopies = 90;  // Of 1.5 MB, so their visits would take over 160 MB.
+  const LinkBudget budget{.max_payload = kMinSymbolSize + kPacketOverhead, .historians = 200};
   const auto copy =
       TestRun{.kind = FrameKind::kCopy}.Several(1'500'000 / kMinSymbolSize / kSymbols, kSymbols);
   Link link(budget);

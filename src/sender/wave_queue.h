@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "base/disk.h"
 #include "sender/planner.h"
 
 namespace pgdiode {
@@ -25,7 +26,16 @@ struct WaveBlock {
   Instant began;              // When a live frame's first wave was made,
   Duration stalled_before{};  // and how long the link had stood still until then.
   Instant last_wave;          // When the latest wave was made.
+  // In place of `later_waves`, and in the same order, if a WaveSpill has taken them.
+  struct Spilled {
+    std::shared_ptr<File> file;
+    uint64_t offset = 0;
+    std::vector<uint32_t> checksums;
+  } spilled;
 
+  bool AwaitsLoad() const { return symbols.empty(); }
+  size_t wave_bytes() const { return size_t{waves.size} * range.symbol_size; }
+  size_t spilled_bytes() const { return spilled.checksums.size() * wave_bytes(); }
   size_t bytes() const { return symbols.size() * (1 + later_waves.size()); }
   // Keeps the waves apart. `fill(first_id, out)` writes one.
   void MakeWaves(const auto& fill) {
@@ -44,11 +54,13 @@ class WaveQueue {
  public:
   void Add(WaveBlock block, Instant due) {
     bytes_ += block.bytes();
+    spilled_bytes_ += block.spilled_bytes();
     blocks_.emplace(due, std::move(block));
   }
 
   Instant due() const { return blocks_.empty() ? Instant::max() : blocks_.begin()->first; }
-  size_t bytes() const { return bytes_; }
+  size_t bytes() const { return bytes_; }  // In memory.
+  size_t spilled_bytes() const { return spilled_bytes_; }
 
   // The next packet. Only when due.
   Packet Peek() const {
@@ -73,6 +85,9 @@ class WaveQueue {
     if (!taken.later_waves.empty()) {
       taken.first_id += taken.waves.size;
       taken.TakeNextWave();
+    } else if (taken.spilled_bytes() > 0) {
+      taken.first_id += taken.waves.size;
+      taken.symbols = Bytes();
     }
     return taken;
   }
@@ -93,12 +108,14 @@ class WaveQueue {
   WaveBlock Take() {
     auto node = blocks_.extract(blocks_.begin());
     bytes_ -= node.mapped().bytes();
+    spilled_bytes_ -= node.mapped().spilled_bytes();
     return std::move(node.mapped());
   }
 
  private:
   std::multimap<Instant, WaveBlock> blocks_;
   size_t bytes_ = 0;
+  size_t spilled_bytes_ = 0;
 };
 
 }  // namespace pgdiode

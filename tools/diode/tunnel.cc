@@ -42,6 +42,8 @@ Result<> TunnelEntrance::Send(std::span<const ByteView> datagrams) {
     socket = TRY(exit_.OpenSocket(SOCK_STREAM));
     SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
     SetOption(socket, SOL_SOCKET, SO_SNDTIMEO, kSendPatience);
+    // BBR sizes its window by the least round trip, and so falls far below the rate where that varies.
+    SetOption(socket, IPPROTO_TCP, TCP_CONGESTION, "reno");
     if (connect(socket.get(), exit_.get(), exit_.size) != 0)
       return FailErrno("cannot reach the tunnel's exit");
   }

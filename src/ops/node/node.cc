@@ -270,7 +270,7 @@ Result<> RunNodes(const std::vector<Path>& paths, const Loader& load, const Host
   TuneAllocator(NodeArenas(files.size()));
   const sigset_t signals = BlockEndingSignalsAndHangup();
   Host host(paths, files, load, options);
-  SpareMemorySchedule spare_memory(options.spare_memory_kept, Now(), CpuTime());
+  SpareMemorySchedule spare_memory(options.spare_memory_kept, Now(), CpuTime(), files.size());
   for (int signal = 0; signal != SIGINT && signal != SIGTERM; signal = WaitForSignal(signals, kTick)) {
     if (signal == SIGHUP) std::ignore = host.Reload();
     TRY(host.Tend());

@@ -17,8 +17,8 @@ namespace pgdiode {
 // likes.
 class BackupBuffer {
  public:
-  BackupBuffer(uint64_t bytes_per_second, std::function<bool()> command_may_wait, std::stop_token stop)
-      : command_may_wait_(std::move(command_may_wait)), stop_(std::move(stop)), pace_(bytes_per_second) {}
+  BackupBuffer(const BackupPace& pace, std::function<bool()> command_may_wait, std::stop_token stop)
+      : command_may_wait_(std::move(command_may_wait)), stop_(std::move(stop)), pace_(pace) {}
 
   struct Chunk {
     std::optional<TarEntry> begins;  // The bytes of later chunks are this entry's.

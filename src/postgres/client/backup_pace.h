@@ -21,7 +21,7 @@ class BackupPace {
   static constexpr uint64_t kUsualBufferedBytes = 2 << 20;
   static constexpr uint64_t kMaxBufferedBytes = 128 << 20;
 
-  explicit BackupPace(uint64_t bytes_per_second);
+  explicit BackupPace(uint64_t bytes_per_second, uint64_t buffered_bytes = kUsualBufferedBytes);
 
   enum class Step { kRead, kWait, kAsk, kGiveUp };
   // Of the bytes `read` so far, some have been `passed_on`. After kAsk, call Answer().
@@ -30,6 +30,7 @@ class BackupPace {
 
  private:
   const uint64_t gulp_bytes_;
+  const uint64_t buffered_bytes_;
   uint64_t until_ = 0;      // The end of a gulp or a sip.
   uint64_t last_wait_ = 0;  // How much had been read then.
   std::optional<Instant> held_back_since_;

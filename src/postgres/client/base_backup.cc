@@ -271,7 +271,8 @@ Result<Lsn> ReadBaseBackup(const std::string& conninfo, const BackupOptions& opt
     Result<Connection> sql = server.Connect();
     return !sql || CommandMayWait(*sql).value_or(true);
   };
-  BackupBuffer buffer(options.max_bytes_per_second, command_may_wait, over.get_token());
+  BackupBuffer buffer(BackupPace(options.max_bytes_per_second, options.buffered_bytes), command_may_wait,
+                      over.get_token());
   Lsn end = 0;
   const std::jthread reader = StartThread("backup", [&](const std::stop_token& ended) {
     const std::stop_callback pass_on_end(ended, [&] { over.request_stop(); });

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "postgres/client/backup_pace.h"
 #include "postgres/client/connection.h"
 #include "postgres/client/tar.h"
 #include "postgres/wal/lsn.h"
@@ -19,7 +20,8 @@ struct BackupOptions {
   // A copy begins with a checkpoint. If that may have more than this to write, a primary spreads it over
   // minutes, as it does its own.
   uint64_t max_checkpoint_burst_bytes = uint64_t{2} << 30;
-  ServerLife server;  // If it is known, no other will do.
+  ServerLife server;                                          // If it is known, no other will do.
+  uint64_t buffered_bytes = BackupPace::kUsualBufferedBytes;  // How far it usually reads ahead of its caller.
 };
 
 struct BackupStart {

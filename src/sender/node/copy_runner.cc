@@ -8,6 +8,7 @@ namespace {
 
 // Few databases compress further. A higher rate would only make BackupPace's gulps larger.
 constexpr double kMostCompression = 8;
+constexpr uint64_t kAllBufferedBytes = 24 << 20;
 constexpr Duration kLastWaves =
     3s;  // The queue and the waves of a failed pass take about this long to leave.
 
@@ -48,6 +49,9 @@ void RunCopies(Sender& sender, const std::string& conninfo, const Guarded<Server
                BackupOptions options, const LinkBudget& link, const std::stop_token& stop) {
   options.max_bytes_per_second =
       std::min(options.max_bytes_per_second, static_cast<uint64_t>(kMostCompression * link.bytes_per_second));
+  // At their first start, all historians copy at once.
+  options.buffered_bytes =
+      std::clamp(kAllBufferedBytes / link.historians, BackupPace::kSipBytes, options.buffered_bytes);
   const auto requests = [&] {
     return sender.yard().board.With([](const Board& board) { return board.copy_requests; });
   };

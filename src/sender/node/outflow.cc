@@ -2,10 +2,13 @@
 
 #include <sys/prctl.h>
 
+#include "base/reserved_core.h"
+
 namespace pgdiode {
 namespace {
 
 constexpr Duration kFailureMemory = 1s;
+constexpr Duration kLongestSpin = 1ms;
 constexpr Duration kProbeInterval = 50ms;
 constexpr Duration kLongestRefusal = 500ms;
 constexpr Duration kRefusalMemory = 1min;
@@ -21,10 +24,16 @@ const char* Difference(const LinkBudget& a, const LinkBudget& b) {
   return a.max_payload != b.max_payload ? "link.max_payload_bytes" : nullptr;
 }
 
+// The fibres of a process share one MemoryBudget.
+Subtotal::Total ProcessMemory() {
+  static const Subtotal::Total kTotal = Subtotal::NewTotal();
+  return kTotal;
+}
+
 }  // namespace
 
 Outflow::Outflow(const LinkBudget& budget, std::vector<UdpOutlet> outlets)
-    : link_(budget),
+    : link_(budget, FreshNumber, ProcessMemory()),
       ports_(PortsOf(std::move(outlets))),
       thread_(StartThread("link", [this](const std::stop_token& stop) { Transmit(stop); })) {}
 
@@ -84,6 +93,7 @@ void Outflow::Note(Port& port, const Result<>& sent) {
 
 void Outflow::Transmit(const std::stop_token& stop) {
   prctl(PR_SET_TIMERSLACK, 10'000);  // The pacer's bucket fills in 600 us at 800 Mbit/s.
+  const bool has_own_core = UseReservedCore();
   Datagrams batch;
   while (!stop.stop_requested()) {
     const uint64_t seen = link_.work().count();
@@ -91,8 +101,12 @@ void Outflow::Transmit(const std::stop_token& stop) {
     Send(batch.Views(), stop);
     if (!batch.sizes.empty()) link_.NoteSent(Now());
     batch.Clear();
-    // Waking for each new frame would break a full link's batches into ever more, and smaller, ones.
-    if (link_.full()) {
+    if (link_.full() && link_.starved() && has_own_core && next - Now() < kLongestSpin) {
+      // The pacer lets 64 kB go at once, so a thread that a busy machine wakes 2 ms late sends 250 Mbit/s.
+      while (Now() < next) {
+      }
+    } else if (link_.full()) {
+      // Waking for each new frame would break a full link's batches into ever more, and smaller, ones.
       Sleep(next - Now(), stop);
     } else {
       link_.work().Wait(seen, std::min(next, Now() + 1s), stop);

@@ -2,6 +2,7 @@
 
 #include <sstream>
 
+#include "base/reserved_core.h"
 #include "base/units.h"
 #include "postgres/client/find_primary.h"
 #include "postgres/client/plant_checks.h"
@@ -15,6 +16,8 @@ namespace {
 constexpr Duration kRetry = 500ms;
 // At peak it frees tens of megabytes that it soon needs again, and each return of them costs page faults.
 constexpr Duration kSpareMemoryKept = 3s;
+// From this many on, their threads can crowd out the link's.
+constexpr size_t kManyHistorians = 16;
 
 class PrimarySource final : public LogSource {
  public:
@@ -248,6 +251,7 @@ Result<> RunSenders(const std::vector<Path>& paths, const ConnectLog& connect) {
   const std::vector<Path> first_files = TRY(ListConfigFiles(paths));
   TRY(CheckAgreement(first_files));
   std::atomic<size_t> historians = first_files.size();
+  if (historians >= kManyHistorians) ReserveCore();
   Outflows outflows;
   const Loader load = [&](const Path& file) -> Result<Launch> {
     SenderConfig config = TRY(LoadSenderConfig(file));
