@@ -49,3 +49,16 @@ does not read it. Files that the WAL does write are checked by that start as bef
 
 So the work is the same, but the check no longer follows the copy. On the capped disk that should turn 200 s into about 135, and 328 into about 240. Neither was measured, and both miss the target of 120.
 What is left is the 105 s in which the plant's copy arrives, replay, and for a sibling the comparison with the plant's copy, which still reads everything before the mirror opens.
+
+## The question for separate machines
+
+Do those estimates hold for 18.5 GB under 20 MB/s of WAL, on mirrors with 4 GB of memory and disks of 250 MiB/s and 3,000 IOPS? One machine cannot cap a disk, so this takes a plant and two mirrors.
+
+| Seconds from the mirror's start | Copied | Checked | `live` |
+|---|---|---|---|
+| From the plant | 80 | 85 | 94 |
+| From the same copy, which the receiver by then held | 75 | 80 | 102 |
+| From a sibling | 87, 103 | 92, 107 | 107, **206** |
+
+So the estimates were too high, and copying is near its limit of 71 s. We did not find why the last run took 99 s to catch up. To make a mirror choose its sibling, we deleted the copy from the receiver's spool,
+so those runs may leave out the comparison with the plant's copy. At the end, both mirrors' tables equalled the plant's.

@@ -86,3 +86,85 @@ mirrors on machines of their own, at which stage does a slow commit of 200 histo
 
 By the figures above, that takes about five machines of 8 cores for primaries, five for mirrors, and one each for the sender and the receiver.
 Two machines must first show whether the network between them can carry 2.5 Gbit/s in packets of 1,472 bytes, and at what cost in CPU.
+
+### The limits of those machines
+
+The largest have 8 cores. Their network carries 341 MB/s of TCP for 1.3 cores at each end, and lost 15% of 300 MB/s of UDP. So the test diode got a TCP tunnel.
+One sender at the target would take in 200 MB/s and send 312, which that network cannot carry. **So one sender was measured at a quarter to a half of the target, on 1,250 Mbit/s.**
+The hosts also withheld up to 3 of a machine's 8 cores, and each set of machines differed in speed. Figures from different sets are only a rough guide to what a change gains.
+
+Bursts alone give each frame that meets one 320 ms. A quiet historian makes about 90 commits in a run, so its p99 is its slowest commit.
+That leaves 180 ms for everything else, of which the benchmark's polling takes 20.
+
+| The sender's cores at 130 to 140 MB/s | Limit | Measured |
+|---|---|---|
+| Reading, packing, hashing and signing WAL | 0.43, with sending | 1.35 |
+| The link's thread | | 0.4 |
+| Repair, beacons and syncs | | 0.6 |
+| Inventories and rights of 200 remote plants | None is needed while nothing changes | 1.4, half of it in libpq's proofs of passwords. It was 2.1 |
+
+### Where a slow commit waited
+
+A temporary patch logged a frame's age at each stage: read from the plant, cut, first wave, second wave, opened by the receiver, fetched and stored by the mirror.
+`perf` then gave the stack at each switch of the link's thread. As a load of 10 MB/s began, frames waited up to 1.1 s for their first wave and 1.5 s for their second, on a machine that was 40% idle.
+At 200 MB/s the link sent only 123 Mbit/s. **So the unexplained 2.8 s was most likely the link's thread**, which waited for four things:
+
+| It waited for | Evidence | Change | Gain |
+|---|---|---|---|
+| `malloc_trim()`, every 3 s, since the process was always over 300 MB | Waits of 130 to 290 ms for the first wave came every 3.2 s. The thread spent 0.7 s of 3 on arenas' locks | Each historian adds 2 MB to what counts as large, so a busy process trims once a minute | With the next row, no frame waited 50 ms at 55 MB/s, nor 135 at 107 |
+| A core | It was runnable but not running for 1 s of 3. The pacer lets 62 kB go at once, so each late wake-up is link that is lost for good | The other threads keep off one core. Fewer threads pack or prove passwords at once | Not separated from the row above |
+| Historians' locks, whose holders it had just preempted by being woken | 1 s of 3 in `NoteStall()`, which took all 200 locks after each slow send | Notify after unlocking. Lock only those that have news or were just served | That wait is gone from the profile |
+| Its own sleep, on a full machine | It sent 250 to 400 Mbit/s with a backlog | It spins between batches while late waking has wasted a fifth of the link | See the next paragraph |
+
+One more cause made any overload permanent. Beside a backlog, each historian's repair ranks with live frames, up to an equal share. With 200 uneven historians,
+the busiest needs 34 equal shares, and we saw it get 132 kB/s, the same as the quietest. That guarantee now shrinks beyond 16 historians.
+Together with the spin, and on the same machines, **p99 at 60 MB/s fell from 52 s to 0.64, 0.51 and 0.45 s**.
+
+The surveys of remote plants also got cheaper. A zone's periods come as one value and not a row each, which took that step from 0.64 core to 0.17.
+A database whose catalogs have not changed is not entered, which in a run with no load took 0.41 core to nothing.
+
+### What failed
+
+| Tried | Result |
+|---|---|
+| jemalloc | p99 was 0.48 s at 17 MB/s, but the sender took 849 MB and the receiver 348. It also deadlocks under libfaketime, which the tests need |
+| tcmalloc | The link's thread hardly waited for it, but they took 750 and 447 MB |
+| A higher priority for the link's thread | It needs `RLIMIT_NICE`, which those machines did not allow. Not measured, and dropped |
+| A pacer that lets 186 kB go at once | Not measured. Real diodes' buffers may rely on 64 kB |
+| The tunnel under BBR, the machines' default | It carried about 1 Gbit/s, which spoiled three runs. It now asks for Reno |
+| One budget that simply limited repair | Repair fell to 44 MB/s, in equal parts, and the busiest historians' holes were still open after 160 s. Waves wait for up to 3 s, so memory limits the rate |
+| Live frames under the same reduced budget as repair | Waiting frames left their waves 60 MB. We suspected that of a collapse at 130 MB/s, but the next build collapsed too. Live frames keep the whole budget anyway |
+
+### One budget for memory
+
+A flow may grow while it holds less than a multiple of what is free, as in a switch's shared buffer, and less urgent uses stop at lower totals.
+Repair's later waves go to unnamed files once a quarter of the budget is used, so repair is again limited by the link alone. That costs 0.14 core.
+Encoding each wave afresh would need no file, but nine times the CPU.
+
+With 200 historians the sender's peak fell from 757 to 813 MB, on such machines, to 639, and was 751 after runs that overloaded it. **That still misses 512.** These are three runs each, side by side on machines of their own:
+
+| The sender's most MB | Before | After |
+|---|---|---|
+| 30 historians, each with a backlog of 32 MB | 664, 596, 626 | 465, 449, 487 |
+| 72 of them | 714, 728, 729 | 556, 562, 581 |
+| The first copies of 30 | 518, 507, 481 | 563, 551, 400 |
+| The first copies of 72 | 673, 756, 771 | 672, 764, 771 |
+
+So first copies gained nothing, though each now reads less far ahead. Nothing limits how many copies are packed at once, which is our next suspect.
+By a heap profile of 24 historians, each holds 1 MB outside the budget: 0.36 for time zones, 0.32 in libpq's buffers and 0.17 for rights. Stacks add 0.13.
+We take most of the rest for free memory that eight arenas keep. Sharing time zones among historians, and keeping waves in a pool outside `malloc`, were not tried.
+
+### What still misses
+
+[Performance](../docs/performance.md#200-historians) has the runs. All had the tracing patch. One sender had seeds 4341 to 4343, 4351 to 4353 for the disturbance (45 s), 4361 to 4363 for the stalls (22 s) and 4371 (45 s), in one lab.
+The 200 senders had 4421 to 4423 and 4431 to 4433, with a build that lacked only the spin and the smaller guarantee, which a lone historian does not use. 0.4.0 had 4421, and was not `live` again in time for a second run.
+
+In a disturbance, one sender read WAL up to 2.5 s late, and frames then waited as long again for the link's thread. So it lacks CPU, of which the surveys take a third. At 60 MB/s, the slowest commits met a burst together with a wait of 100 to 300 ms, at the sender or on a machine whose host withheld cores.
+
+With 200 senders, the receiver's machine can take in only 2.5 Gbit/s, so each sender had a fixed part of that, down to 5 Mbit/s. The slowest commits waited at their own sender,
+for up to 2.6 s, and did so every 30 s, when all 200 loads change partitions at once. WAL was also read up to 1 s late then, so the plants' machines were short of CPU. The receiver dropped nothing, and used under 3 cores.
+No other design was tried for that shape.
+
+A quiet historian still costs 0.047 core: 0.009 in the sender, 0.008 in the receiver and 0.031 in the mirror. The three wake 334 times a second, and a thread that
+wakes to do nearly nothing costs 45 to 65 µs on that machine. So wake-ups alone are over the target of 0.01, and cheaper ticks cannot reach it: each loop must wait for events.
+The mirror's largest items, in thousandths of a core, are listing its files (4.9), making its status 20 times a second (4.9), checking zone files (3.1) and listing its databases (1.8). None of this was changed.
