@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <boost/algorithm/string.hpp>
+
 namespace pgdiode {
 namespace {
 
@@ -72,27 +74,23 @@ constexpr const char* kReaderChecks = R"(
   SELECT 'r', c.oid, false, true, bool_or(strpos(polqual, ':relid ') > 0)
   FROM pg_policy JOIN pg_class c ON c.oid = polrelid WHERE relrowsecurity AND polcmd IN ('r', '*') GROUP BY 2)";
 
-// An operator stands for its function. PostgreSQL does not record what a body that is a string uses, so such
-// a function is taken to use every relation and function whose name occurs in it.
+// An operator stands for its function.
 constexpr const char* kDependents = R"(
-  WITH used (refclassid, refobjid, kind, oid, name) AS (
-    SELECT tableoid, oid, 'r', oid, relname::text FROM pg_class
-    WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f')
-    UNION ALL SELECT tableoid, oid, 'f', oid, proname FROM pg_proc WHERE oid >= 16384
-    UNION ALL SELECT tableoid, oid, 'f', oprcode, NULL FROM pg_operator WHERE oid >= 16384),
-  users (classid, objid, kind, oid) AS (
-    SELECT tableoid, oid, 'r', ev_class FROM pg_rewrite WHERE ev_type = '1'
-    UNION ALL SELECT tableoid, oid, 'r', polrelid FROM pg_policy WHERE polcmd IN ('r', '*')
-    UNION ALL SELECT tableoid, oid, 'f', oid FROM pg_proc),
-  bodies AS (
-    SELECT p.oid, prosrc FROM pg_proc p JOIN pg_language l ON l.oid = prolang
-    WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal'))
-  SELECT used.kind, used.oid, users.kind, users.oid
-  FROM pg_depend JOIN used USING (refclassid, refobjid) JOIN users USING (classid, objid)
-  UNION SELECT kind, used.oid, 'f', bodies.oid
-  FROM bodies, regexp_split_to_table(lower(prosrc), '[^a-z0-9_]+') word JOIN used ON name = word
-  UNION SELECT kind, used.oid, 'f', bodies.oid
-  FROM bodies JOIN used ON name ~ '[^a-z0-9_]' AND strpos(prosrc, name) > 0)";
+  SELECT CASE refclassid WHEN 'pg_class'::regclass THEN 'r' ELSE 'f' END, coalesce(oprcode::oid, refobjid), kind, dependent
+  FROM pg_depend JOIN (
+      SELECT tableoid, oid, 'r', ev_class FROM pg_rewrite WHERE ev_type = '1'
+      UNION ALL SELECT tableoid, oid, 'r', polrelid FROM pg_policy WHERE polcmd IN ('r', '*')
+      UNION ALL SELECT tableoid, oid, 'f', oid FROM pg_proc) users (classid, objid, kind, dependent)
+    USING (classid, objid) LEFT JOIN pg_operator o ON o.tableoid = refclassid AND o.oid = refobjid
+  WHERE refclassid = ANY ('{pg_class, pg_proc, pg_operator}'::regclass[]) AND refobjid >= 16384 GROUP BY 1, 2, 3, 4)";
+
+constexpr const char* kNames = R"(
+  SELECT 'r', oid, relname FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f')
+  UNION ALL SELECT 'f', oid, proname FROM pg_proc WHERE oid >= 16384)";
+
+constexpr const char* kBodies = R"(
+  SELECT p.oid, prosrc FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+  WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal'))";
 
 Result<Oid> ParseOid(const std::string& text) { return static_cast<Oid>(TRY(ParseInteger(text))); }
 
@@ -104,6 +102,32 @@ Result<std::map<std::string, Oid>> ReadOids(Connection& session, const char* que
   std::map<std::string, Oid> oids;
   for (const Row& row : TRY(session.Query(query))) oids[row[0]] = TRY(ParseOid(row[1]));
   return oids;
+}
+
+// Its words, as written and in lower case, and all that stands between two double quotes.
+std::set<std::string> PossibleNames(const std::string& body) {
+  const auto ends_word = [](unsigned char c) { return c < 0x80 && c != '_' && std::isalnum(c) == 0; };
+  std::set<std::string> names;
+  std::set<std::string> words;
+  boost::split(names, body, [](char c) { return c == '"' || c == '$'; });
+  for (const std::string& word : boost::split(words, body, ends_word))
+    names.insert({word, boost::to_lower_copy(word, std::locale::classic())});
+  return names;
+}
+
+// PostgreSQL does not record what a body that is a string uses, so it is taken to use all that it may name.
+Result<> AddUsesInBodies(Connection& session, Dependents& dependents) {
+  std::multimap<std::string, ObjectId> named;  // Up to where PossibleNames() would cut the name.
+  for (const Row& row : TRY(session.Query(kNames)))
+    named.emplace(row[2].substr(0, row[2].find_first_of("\"$")), TRY(ParseId(row[0], row[1])));
+  for (const Row& row : TRY(session.Query(kBodies))) {
+    const ObjectId function = TRY(ParseId("f", row[0]));
+    for (const std::string& name : PossibleNames(row[1])) {
+      for (auto [at, end] = named.equal_range(name); at != end; ++at)
+        dependents.emplace(at->second, function);
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -167,6 +191,7 @@ Result<Dependents> ReadDependents(Connection& session) {
   Dependents dependents;
   for (const Row& row : TRY(session.Query(kDependents)))
     dependents.emplace(TRY(ParseId(row[0], row[1])), TRY(ParseId(row[2], row[3])));
+  TRY(AddUsesInBodies(session, dependents));
   return dependents;
 }
 
