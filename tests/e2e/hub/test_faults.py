@@ -195,12 +195,23 @@ def test_sessions_avoid_a_mirror_that_the_hub_finds_frozen_or_no_longer_lists(hu
         alice.execute(_COUNT)
         assert last_query(alice, "mirror")["north"] == sibling.address(2)
         assert last_query(alice, "attempts")["north"] == 1
-    wait_until_live(used)
+        hub.pause(children=False)  # The supervisor will not learn that the mirror is back.
+    try:
+        wait_until_live(used)
+        with sibling.frozen():
+            assert rows(alice, _COUNT) == [(2000,)]
+        # An unhealthy mirror is asked last, and not left out.
+        assert last_query(alice, "mirror")["north"] == used.address(2)
+        assert last_query(alice, "attempts")["north"] == 2
+        assert rows(alice, "SHOW pgdiode.unhealthy_mirrors") == [(used.address(2),)]
+    finally:
+        hub.resume()
+    wait_until_live(sibling)
     north, south = hub.config()["historian"]
     try:
-        hub.reload({"historian": [{**north, "mirrors": [used.address(2)]}, south]})
+        hub.reload({"historian": [{**north, "mirrors": [sibling.address(2)]}, south]})
         alice.execute(_COUNT)
-        assert last_query(alice, "mirror")["north"] == used.address(2)
+        assert last_query(alice, "mirror")["north"] == sibling.address(2)
     finally:
         hub.reload({"historian": [north, south]})
 
