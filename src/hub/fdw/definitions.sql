@@ -71,7 +71,7 @@ CREATE VIEW pgdiode.present_composites AS
 
 -- A column is left out if its type or its column_name is null.
 CREATE VIEW pgdiode.wanted_columns AS
-  SELECT schema_name, table_name, plant_name, place, typmod, labels, absent_at, nondeterministic, collated, is_composite,
+  SELECT schema_name, table_name, plant_name, place, typmod, labels, absent_at, collated, is_composite,
          CASE WHEN NOT is_composite THEN coalesce(enum_type, type) WHEN is_array THEN array_type
               ELSE composite_type END AS type,
          CASE WHEN plant_name <> 'historian' THEN plant_name
@@ -80,14 +80,17 @@ CREATE VIEW pgdiode.wanted_columns AS
          CASE WHEN typcollation <> 0 AND enum_type IS NULL AND NOT is_composite THEN coalesce(collation_oid, typcollation)
               ELSE 0 END AS collation_oid,
          collation_oid IS NOT NULL AS has_plants_collation
-  FROM (SELECT schema_name, table_name, plant_name, max(place) AS place, pgdiode.widest_type(array_agg(type)) AS type,
-               CASE WHEN count(DISTINCT (type, typmod)) = 1 AND min(type) = pgdiode.widest_type(array_agg(type))
+  FROM (SELECT schema_name, table_name, plant_name, max(place) AS place,
+               pgdiode.widest_type(array_agg(known_type)) AS type,
+               CASE WHEN count(DISTINCT (type, typmod)) = 1 AND min(type) = pgdiode.widest_type(array_agg(known_type))
                     THEN min(typmod) ELSE -1 END AS typmod,
                CASE WHEN count(DISTINCT collated) = 1 THEN min(collated) END AS collated,
-               count(*) FILTER (WHERE collated LIKE '% nondeterministic') > 0 AS nondeterministic,
                count(composite) > 0 AS is_composite,
                pgdiode.all_but(pgdiode.array_cat_agg(historians)) AS absent_at
-        FROM pgdiode.plant_columns GROUP BY 1, 2, 3) c
+        FROM pgdiode.plant_columns,
+             -- The hub cannot tell which values such a collation finds equal.
+             CAST(CASE WHEN collated LIKE '% nondeterministic' THEN 0 ELSE type END AS oid) known_type
+        GROUP BY 1, 2, 3) c
        LEFT JOIN pg_type ON pg_type.oid = type LEFT JOIN pgdiode.collations ON description = collated
        LEFT JOIN (pgdiode.wanted_enums JOIN pgdiode.present_enums USING (enum_name))
          USING (schema_name, table_name, plant_name)
@@ -111,8 +114,7 @@ CREATE VIEW pgdiode.wanted_definitions AS
   FROM pgdiode.wanted_tables LEFT JOIN (
     SELECT schema_name, table_name,
            array_agg((column_name, type, typmod, collation_oid,
-                      ARRAY['column_name=' || plant_name, 'absent_at=' || absent_at::text,
-                            'nondeterministic=' || nondeterministic]
+                      ARRAY['column_name=' || plant_name, 'absent_at=' || absent_at::text]
                      )::pgdiode.column_definition ORDER BY place, plant_name) AS columns
     FROM pgdiode.wanted_columns WHERE type IS NOT NULL AND column_name IS NOT NULL GROUP BY 1, 2
   ) c USING (schema_name, table_name);

@@ -39,6 +39,12 @@ bool IsImmutableBuiltin(Oid function) {
 
 bool ComparesLabels(Oid op) { return get_opcode(op) == F_ENUM_EQ || get_opcode(op) == F_ENUM_NE; }
 
+// Whether it is a column that a mirror's statement has already cast to text.
+bool CrossesAsText(Node* node) {
+  const Oid type = exprType(node);
+  return IsA(node, Var) && !IsPortable(type) && (type_is_enum(type) || type == OpaqueType());
+}
+
 Node* Argument(const List* arguments, int place) { return As(list_nth(arguments, place)); }
 
 // The value of a text constant, and otherwise "".
@@ -154,6 +160,10 @@ const char* Deparser::Sql(Node* node) {
     }
     case T_RelabelType:
       return Compose("%s::%s", Sql(As(As<RelabelType>(node)->arg)), TypeSql(exprType(node)));
+    case T_CoerceViaIO: {
+      Node* const value = As(As<CoerceViaIO>(node)->arg);
+      return exprType(node) == TEXTOID && CrossesAsText(value) ? EquatedSql(value) : nullptr;
+    }
     case T_OpExpr:
       return OperationSql(*As<OpExpr>(node));
     case T_ScalarArrayOpExpr: {
@@ -203,13 +213,13 @@ const char* Deparser::Sql(Node* node) {
 }
 
 const char* Deparser::EquatedSql(Node* node) {
-  const Oid type = exprType(node);
-  if (!type_is_enum(type) && !type_is_enum(get_element_type(type))) return Sql(node);
-  if (IsA(node, Var)) {
+  if (CrossesAsText(node)) {
     auto* const label = As<Var>(copyObjectImpl(node));
     label->vartype = TEXTOID;
     return Sql(As(label));
   }
+  const Oid type = exprType(node);
+  if (!type_is_enum(type) && !type_is_enum(get_element_type(type))) return Sql(node);
   auto* const labels = makeNode(CoerceViaIO);
   labels->arg = As<Expr>(node);
   labels->resulttype = type_is_enum(type) ? TEXTOID : TEXTARRAYOID;

@@ -57,10 +57,10 @@ FleetTable::Column FleetTable::ColumnOf(Oid table, AttrNumber number) {
     }
     return column;
   }
-  type = HubType(type);  // An enum crosses as its label.
   column.described_sql = column.plant_name_sql;
-  column.conversion_sql = psprintf("::%s%s AS %s", TypeSql(type),
-                                   BoolOption(options, "nondeterministic") ? kByBytes : "", Quoted(hub_name));
+  // The plant's collation may be nondeterministic, which a database's own never is.
+  const char* const collate = IsPortable(type) ? "" : R"( COLLATE pg_catalog."default")";
+  column.conversion_sql = psprintf("::%s%s AS %s", TypeSql(HubType(type)), collate, Quoted(hub_name));
   expect({name, type, typmod});
   return column;
 }

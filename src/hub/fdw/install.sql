@@ -9,6 +9,35 @@ CREATE FUNCTION pgdiode.validator(text[], oid) RETURNS void LANGUAGE c STRICT AS
 CREATE FOREIGN DATA WRAPPER pgdiode HANDLER pgdiode.handler VALIDATOR pgdiode.validator;
 CREATE SERVER "all historians" FOREIGN DATA WRAPPER pgdiode;
 
+-- A value of a type that the hub lacks, as the plant writes it. It has no comparisons, since those of text would
+-- differ from the plant's. PostgreSQL offers || and to_json() for every type, so those two are made to fail.
+CREATE TYPE pgdiode.opaque;
+CREATE FUNCTION pgdiode.opaque_in(cstring) RETURNS pgdiode.opaque LANGUAGE internal IMMUTABLE STRICT AS 'textin';
+CREATE FUNCTION pgdiode.opaque_out(pgdiode.opaque) RETURNS cstring LANGUAGE internal IMMUTABLE STRICT AS 'textout';
+CREATE FUNCTION pgdiode.opaque_recv(internal) RETURNS pgdiode.opaque LANGUAGE internal STABLE STRICT AS 'textrecv';
+CREATE FUNCTION pgdiode.opaque_send(pgdiode.opaque) RETURNS bytea LANGUAGE internal STABLE STRICT AS 'textsend';
+CREATE TYPE pgdiode.opaque (
+  LIKE = text, COLLATABLE = true,
+  INPUT = pgdiode.opaque_in, OUTPUT = pgdiode.opaque_out, RECEIVE = pgdiode.opaque_recv, SEND = pgdiode.opaque_send
+);
+COMMENT ON TYPE pgdiode.opaque IS 'A value of a type that the hub lacks. Cast it to text to compare or sort it as text';
+
+CREATE FUNCTION pgdiode.refuse(pgdiode.opaque) RETURNS json LANGUAGE c AS 'pgdiode_hub', 'pgdiode_refuse_opaque';
+CREATE CAST (pgdiode.opaque AS json) WITH FUNCTION pgdiode.refuse(pgdiode.opaque);
+DO $$
+DECLARE
+  sides text[];
+BEGIN
+  FOREACH sides SLICE 1 IN ARRAY
+    '{{pgdiode.opaque, pgdiode.opaque}, {pgdiode.opaque, text}, {text, pgdiode.opaque}}'::text[]
+  LOOP
+    EXECUTE format($sql$
+      CREATE FUNCTION pgdiode.refuse(%1$s, %2$s) RETURNS text LANGUAGE c AS 'pgdiode_hub', 'pgdiode_refuse_opaque';
+      CREATE OPERATOR pg_catalog.|| (LEFTARG = %1$s, RIGHTARG = %2$s, FUNCTION = pgdiode.refuse)$sql$, VARIADIC sides);
+  END LOOP;
+END
+$$;
+
 CREATE TYPE pgdiode.answer AS (
   historian text, outcome text, state text, reason text, data_from timestamptz, lsn pg_lsn, mirror text,
   rows bigint, attempts int

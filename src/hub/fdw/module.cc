@@ -12,8 +12,8 @@
 
 extern "C" {
 #include <access/reloptions.h>
-#include <commands/user.h>
 #include <funcapi.h>
+#include <tcop/utility.h>
 }
 
 namespace pgdiode::hub {
@@ -97,7 +97,8 @@ Oid WidestType(ArrayType* plant_types) {
   deconstruct_array(plant_types, OIDOID, sizeof(Oid), true, TYPALIGN_INT, &items, nullptr, &count);
   const std::span<Datum> types(items, count);
   for (const Datum candidate : types) {
-    const Oid wide = HubType(DatumGetObjectId(candidate));
+    Oid wide = DatumGetObjectId(candidate);
+    if (!IsPortable(wide)) wide = wide == NAMEOID ? TEXTOID : OpaqueType();
     bool holds_all = true;
     for (const Datum other : types) holds_all &= CanHold(wide, DatumGetObjectId(other));
     if (holds_all) return wide;
@@ -105,13 +106,24 @@ Oid WidestType(ArrayType* plant_types) {
   return InvalidOid;
 }
 
-// A password that a person set would hold on this hub alone, and only until it restarts.
-void RefuseOwnPassword(const char* /*role*/, const char* /*password*/, PasswordType /*type*/,
-                       Datum /*valid_until*/, bool /*always_valid*/) {
-  if (superuser()) return;
-  ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-          errmsg("a hub takes passwords only from its configuration"),
-          errhint("Run \"pgdiode password\", and give its line to the hub's operator."));
+// PostgreSQL lets any role change its own password, and drop the user mappings, grants and policies of its
+// groups. On a hub, only the configuration decides those.
+void GuardConfiguration(PlannedStmt* statement, const char* text, bool read_only_tree,
+                        ProcessUtilityContext context, ParamListInfo parameters,
+                        QueryEnvironment* environment, DestReceiver* destination,
+                        QueryCompletion* completion) {
+  const Node* const command = statement->utilityStmt;
+  if (IsA(command, AlterRoleStmt) && !superuser()) {
+    ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+            errmsg("a hub takes roles and passwords only from its configuration"),
+            errhint("Run \"pgdiode password\", and give its line to the hub's operator."));
+  }
+  if ((IsA(command, DropOwnedStmt) || IsA(command, ReassignOwnedStmt)) && !superuser()) {
+    ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+            errmsg("a hub does not allow DROP OWNED or REASSIGN OWNED"));
+  }
+  standard_ProcessUtility(statement, text, read_only_tree, context, parameters, environment, destination,
+                          completion);
 }
 
 }  // namespace
@@ -128,7 +140,7 @@ void _PG_init() {  // NOLINT(bugprone-reserved-identifier)
   pgdiode::LimitReaderMemory();  // Every process inherits it from the postmaster.
   pgdiode::hub::DefineSettings();
   pgdiode::hub::InstallJoinPlanner();
-  check_password_hook = pgdiode::hub::RefuseOwnPassword;
+  ProcessUtility_hook = pgdiode::hub::GuardConfiguration;  // A hub loads no other library.
 }
 
 PG_FUNCTION_INFO_V1(pgdiode_handler);
@@ -155,6 +167,13 @@ Datum pgdiode_ask_states(PG_FUNCTION_ARGS) { return pgdiode::hub::AskStates(fcin
 
 PG_FUNCTION_INFO_V1(pgdiode_ask);
 Datum pgdiode_ask(PG_FUNCTION_ARGS) { return pgdiode::hub::Ask(fcinfo); }
+
+PG_FUNCTION_INFO_V1(pgdiode_refuse_opaque);
+Datum pgdiode_refuse_opaque(FunctionCallInfo /*fcinfo*/) {
+  ereport(ERROR, errcode(ERRCODE_UNDEFINED_FUNCTION),
+          errmsg("a value of type pgdiode.opaque can only be read, since the hub lacks the plant's type"),
+          errhint("Cast it to text to use it as text."));
+}
 
 PG_FUNCTION_INFO_V1(pgdiode_widest_type);
 Datum pgdiode_widest_type(PG_FUNCTION_ARGS) {

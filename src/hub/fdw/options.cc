@@ -43,7 +43,7 @@ bool IsAllowed(const char* name, Oid catalog) {
     case ForeignTableRelationId:
       return IsOneOf(name, {"schema_name", "table_name", "absent_at", "encodings"});
     case AttributeRelationId:
-      return IsOneOf(name, {"absent_at", "column_name", "nondeterministic"});
+      return IsOneOf(name, {"absent_at", "column_name"});
     default:
       return false;
   }
@@ -67,11 +67,6 @@ const char* TextOption(const List* options, const char* name) {
   return nullptr;
 }
 
-bool BoolOption(const List* options, const char* name) {
-  const char* const value = TextOption(options, name);
-  return value != nullptr && DatumGetBool(DirectFunctionCall1(boolin, CStringGetDatum(value)));
-}
-
 List* ListOption(const List* options, const char* name) {
   const char* const literal = TextOption(options, name);
   if (literal == nullptr) return NIL;
@@ -92,7 +87,6 @@ void ValidateOptions(const List* options, Oid catalog) {
       ereport(ERROR, errcode(ERRCODE_FDW_INVALID_OPTION_NAME), errmsg("invalid option \"%s\"", name));
     if (ListsMirrors(name)) MirrorsOption(options, name);
     if (IsOneOf(name, {"absent_at", "encodings"})) ListOption(options, name);
-    if (IsOneOf(name, {"nondeterministic"})) BoolOption(options, name);
   }
   const char* const user = TextOption(options, "user");
   if (catalog == UserMappingRelationId && (user == nullptr || *user == '\0'))

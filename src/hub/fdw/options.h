@@ -13,9 +13,8 @@ struct MirrorAddress {
 // The C strings of a text array, which must have no null.
 List* TextList(Datum array);
 
-// Each takes a list of DefElem. An option that is not there is null, false or empty.
+// Each takes a list of DefElem. An option that is not there is null or empty.
 const char* TextOption(const List* options, const char* name);
-bool BoolOption(const List* options, const char* name);
 List* ListOption(const List* options, const char* name);     // Of C strings, from an array's literal.
 List* MirrorsOption(const List* options, const char* name);  // Of MirrorAddress.
 

@@ -24,6 +24,7 @@ CREATE FUNCTION pgdiode.collations_sql() RETURNS text LANGUAGE sql IMMUTABLE RET
 $$;
 
 -- Gives each table and view as a row of pgdiode.plant_tables, in JSON. A domain counts as its base type.
+-- A type that is not built in has the OID 0, since its own may be that of another type on the hub.
 CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql IMMUTABLE RETURN $$
   WITH RECURSIVE domains (oid, base, typmod) AS (
     SELECT d.oid, d.typbasetype, d.typtypmod
@@ -54,11 +55,13 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql IMMUTABLE RETURN 
   SELECT jsonb_build_object(
     'schema_name', nspname, 'table_name', relname, 'encoding', getdatabaseencoding(),
     'columns', coalesce(jsonb_agg(jsonb_build_object(
-      'name', attname, 'type', type, 'typmod', typmod, 'type_name', format_type(type, typmod), 'collated', description,
+      'name', attname, 'type', CASE WHEN type < 10000 THEN type ELSE 0 END, 'typmod', typmod,
+      'type_name', format_type(type, typmod), 'collated', description,
       'labels', (SELECT jsonb_agg(enumlabel ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = type),
       'composite', (
         SELECT jsonb_build_object('is_array', is_array, 'fields', ARRAY(
-          SELECT jsonb_build_object('name', f.attname, 'type', f.type, 'typmod', f.typmod, 'collated', c.description)
+          SELECT jsonb_build_object('name', f.attname, 'type', CASE WHEN f.type < 10000 THEN f.type ELSE 0 END,
+                                    'typmod', f.typmod, 'collated', c.description)
           FROM fields f LEFT JOIN collations c ON c.oid = f.attcollation WHERE f.attrelid = relation ORDER BY f.attnum))
         FROM composites WHERE composites.type = columns.type)
     ) ORDER BY attnum) FILTER (WHERE attnum IS NOT NULL), '[]'))::text AS definition

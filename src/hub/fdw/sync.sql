@@ -72,8 +72,8 @@ BEGIN
     present := NULL;
   END IF;
 
-  IF schema_name = 'pgdiode' THEN
-    RAISE 'the schema pgdiode is the hub''s own';
+  IF schema_name IN ('pgdiode', 'pgdiode_supervisor') THEN
+    RAISE 'the schema % is the hub''s own', schema_name;
   ELSIF EXISTS (SELECT FROM unnest(ARRAY[schema_name, table_name] || ARRAY(SELECT name FROM unnest(wanted.columns))) n
                 WHERE n <> n::name::text) THEN
     RAISE 'a name is too long in the hub''s encoding';

@@ -1,6 +1,7 @@
 #include "hub/fdw/types.h"
 
 extern "C" {
+#include <catalog/namespace.h>
 #include <executor/executor.h>
 #include <mb/pg_wchar.h>
 #include <utils/timestamp.h>
@@ -117,6 +118,11 @@ bool IsPortable(Oid type) {
 
 Oid HubType(Oid plant_type) { return IsPortable(plant_type) ? plant_type : TEXTOID; }
 
+Oid OpaqueType() {
+  return GetSysCacheOid2(TYPENAMENSP, Anum_pg_type_oid, CStringGetDatum("opaque"),
+                         ObjectIdGetDatum(get_namespace_oid("pgdiode", false)));
+}
+
 Oid CompositeIn(Oid type) {
   const Oid element = type_is_array(type) ? get_element_type(type) : type;
   return type_is_rowtype(element) ? element : InvalidOid;
@@ -125,14 +131,14 @@ Oid CompositeIn(Oid type) {
 TupleDesc FieldsOf(Oid composite) { return lookup_rowtype_tupdesc_copy(composite, -1); }
 
 bool CanHold(Oid hub_type, Oid plant_type) {
-  const Oid narrow = HubType(plant_type);
+  if (!IsPortable(hub_type)) return !type_is_enum(hub_type) || plant_type >= FirstNormalObjectId;
   using Widening = std::initializer_list<Oid>;
   for (const Widening& types :
        {Widening{INT2OID, INT4OID, INT8OID, NUMERICOID}, Widening{INT2OID, FLOAT4OID, FLOAT8OID},
-        Widening{INT4OID, FLOAT8OID}, Widening{VARCHAROID, TEXTOID}}) {
-    if (PlaceIn(types, narrow) >= 0 && PlaceIn(types, narrow) < PlaceIn(types, hub_type)) return true;
+        Widening{INT4OID, FLOAT8OID}, Widening{VARCHAROID, TEXTOID}, Widening{NAMEOID, TEXTOID}}) {
+    if (PlaceIn(types, plant_type) >= 0 && PlaceIn(types, plant_type) < PlaceIn(types, hub_type)) return true;
   }
-  return narrow == hub_type;
+  return plant_type == hub_type;
 }
 
 const char* TypeSql(Oid type) {

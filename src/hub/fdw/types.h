@@ -14,6 +14,9 @@ bool IsPortable(Oid type);
 // The type that a base type's values cross as: itself if it is portable, and otherwise text.
 Oid HubType(Oid plant_type);
 
+// pgdiode.opaque, which stands for any type that the hub lacks.
+Oid OpaqueType();
+
 // The hub's composite type that `type` is, or is an array of, or else InvalidOid. Its values cross as they
 // are, since the plants' types have the same fields.
 Oid CompositeIn(Oid type);

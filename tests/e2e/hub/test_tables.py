@@ -11,6 +11,7 @@ pytestmark = needs_hub
 _COLUMNS = """SELECT attname || ' ' || format_type(atttypid, atttypmod) FROM pg_attribute
     WHERE attrelid = %s::regclass AND attnum > 0 ORDER BY attnum"""
 _DRIFT = "SELECT column_name, historian, on_plant, on_hub FROM pgdiode.drift WHERE table_name = %s"
+_OPAQUE = "read as pgdiode.opaque"
 
 
 @pytest.fixture(scope="module")
@@ -157,10 +158,48 @@ def test_text_is_ordered_alike_wherever_the_work_is_done(hub, alice, north, sout
         assert rows(alice, f"SELECT {column} FROM names WHERE historian = 'south' ORDER BY 1 LIMIT 1") == [
             (first,)
         ]
-    assert rows(alice, "SELECT count(*) FROM names WHERE loose = 'x'") == [(2,)]
-    assert {(row[0], row[3]) for row in rows(alice, _DRIFT, "names")} == {
-        ("loose", "compared by the hub's default collation")
-    }
+    with fails("42883", "pgdiode.opaque"):  # The plants would count 4, and the hub's collations 2.
+        alice.execute("SELECT count(*) FROM names WHERE loose = 'x'")
+    assert rows(alice, "SELECT count(*) FROM names WHERE loose::text = 'x'") == [(2,)]
+    assert {(row[0], row[3]) for row in rows(alice, _DRIFT, "names")} == {("loose", _OPAQUE)}
+
+
+def test_a_type_that_the_hub_lacks_can_be_read_but_does_not_pass_for_text(alice, north, sync_tables):
+    change(
+        north,
+        """CREATE EXTENSION citext; CREATE TYPE band AS RANGE (subtype = float8);
+        CREATE TYPE phase AS ENUM ('r', 'b'); CREATE DOMAIN volts AS int;
+        CREATE TABLE rare AS SELECT 9::money AS price, 'Pump'::citext AS tag, band(9, 10), '{r}'::phase[] AS phases,
+          '{9}'::volts[] AS taps, 'Fan' AS later, name 'Ann' AS owner;
+        INSERT INTO rare DEFAULT VALUES""",
+    )
+    sync_tables()
+    opaque = {"price": "$9.00", "tag": "Pump", "band": "[9,10)", "phases": "{r}", "taps": "{9}"}
+    for column, value in opaque.items():
+        assert rows(alice, f"SELECT {column} FROM rare") == [(value,), (None,)]
+        for condition in (f"{column}::text = '{value}'", f"{column} IS NOT NULL", "owner = 'Ann'"):
+            assert rows(alice, f"SELECT {column} FROM rare WHERE {condition}") == [(value,)]
+            assert last_query(alice, "rows")["north"] == 1
+        for use in (
+            "FROM rare WHERE {0} = '{1}'",
+            "FROM rare WHERE {0} < '{1}'",
+            "FROM rare WHERE {0} LIKE 'p_mp'",
+            "FROM rare ORDER BY {0}",
+            "FROM rare GROUP BY {0}",
+            "max({0}) FROM rare",
+            "{0} || '{1}' FROM rare",
+            "{0} || later FROM rare",
+            "later || {0} FROM rare",
+            "to_jsonb({0}) FROM rare",
+        ):
+            with fails("42883", "pgdiode.opaque"):
+                alice.execute("SELECT " + use.format(column, value))
+    drift = rows(alice, _DRIFT, "rare")
+    assert {row[0] for row in drift if row[3] == _OPAQUE} == set(opaque)
+
+    change(north, "ALTER TABLE rare ALTER later TYPE citext")
+    with fails("HV021", 'column "later" is no longer of type text'):
+        alice.execute("SELECT FROM rare WHERE later = 'fan'")
 
 
 def test_a_query_may_have_characters_that_a_plants_encoding_lacks(hub, alice, north, south):
@@ -226,7 +265,7 @@ def test_an_enum_keeps_its_order_while_plants_add_labels(hub, alice, north, sout
 
     change(north, "ALTER TYPE level ADD VALUE 'trip'")
     sync_tables()
-    assert {row[3] for row in rows(alice, _DRIFT, "alarms")} == {"read as text"}
+    assert {row[3] for row in rows(alice, _DRIFT, "alarms")} == {_OPAQUE}
     assert hub.sql("TABLE pg_enum") == []
 
 
@@ -263,7 +302,8 @@ def test_names_from_the_plants_stay_text(hub, alice, north):
         sql.SQL(
             """CREATE SCHEMA {0}; CREATE TYPE {0} AS ENUM ('on');
             CREATE TABLE {0}.{0} AS SELECT 'on'::{0} AS {0}, 7 AS historian, 8 AS "select";
-            CREATE SCHEMA pgdiode; CREATE TABLE pgdiode.extra ()"""
+            CREATE SCHEMA pgdiode; CREATE TABLE pgdiode.extra ();
+            CREATE SCHEMA pgdiode_supervisor CREATE TABLE more ()"""
         ).format(name),
     )
     try:
@@ -279,8 +319,9 @@ def test_names_from_the_plants_stay_text(hub, alice, north):
         reason = "the schema pgdiode is the hub's own"
         assert (None, "north", "present", f"not followed: {reason}") in rows(alice, _DRIFT, "extra")
         assert f"table pgdiode.extra does not follow the plants': {reason}" in hub.status()["warnings"]
+        assert not hub.value("SELECT has_schema_privilege('pgdiode_supervisor', 'USAGE')")
     finally:
-        change(north, sql.SQL("DROP TABLE pgdiode.extra, {0}.{0}").format(name))
+        change(north, sql.SQL("DROP TABLE pgdiode.extra, pgdiode_supervisor.more, {0}.{0}").format(name))
 
 
 def test_a_person_reads_as_the_mapped_role_or_is_refused_by_name(hub, alice, north, south):
