@@ -222,6 +222,11 @@ void RecordLogin(XactEvent event, void* /*argument*/) {
   SetConfigOption("log_parameter_max_length", "-1", PGC_SUSET, PGC_S_OVERRIDE);
 }
 
+// A hub's reload can ask for the statements of a session that is open already.
+bool LogsStatements() {
+  return reader_log.logs_statements || (reader_log.login_ended && reader_log.level == kLogStatements);
+}
+
 // Whether PostgreSQL sends it because of log_statement. A reader's RAISE cannot choose the function.
 bool AnnouncesStatement(const ErrorData& message) {
   const std::string_view function = message.funcname != nullptr ? message.funcname : "";
@@ -232,7 +237,7 @@ bool AnnouncesStatement(const ErrorData& message) {
 }
 
 void RecordMessage(ErrorData* message) {
-  if (reader_log.logs_statements && AnnouncesStatement(*message)) {
+  if (LogsStatements() && AnnouncesStatement(*message)) {
     // A call by the fast path has no text.
     WriteRecordOrEnd({"statement", debug_query_string != nullptr ? debug_query_string : message->message});
     const bool has_parameters =
@@ -253,9 +258,9 @@ void StartReaderLog(int descriptor) {
   static constexpr std::array<config_enum_entry, 4> kLevels = {
       {{"none", kLogNothing}, {"logins", kLogLogins}, {"statements", kLogStatements}, {}}};
   reader_log.sink = LogSink(descriptor);
-  DefineCustomEnumVariable("pgdiode.log_readers", "What is recorded of the sessions that begin from now on.",
-                           nullptr, &reader_log.level, kLogLogins, kLevels.data(), PGC_SIGHUP,
-                           GUC_NO_SHOW_ALL, nullptr, nullptr, nullptr);
+  DefineCustomEnumVariable("pgdiode.log_readers", "What is recorded of readers' sessions.", nullptr,
+                           &reader_log.level, kLogLogins, kLevels.data(), PGC_SIGHUP, GUC_NO_SHOW_ALL,
+                           nullptr, nullptr, nullptr);
   DefineCustomStringVariable("pgdiode.node", "The name of this node in those records.", nullptr,
                              &reader_log.node, "", PGC_SIGHUP, GUC_NO_SHOW_ALL, nullptr, nullptr, nullptr);
   RegisterXactCallback(RecordLogin, nullptr);
@@ -272,7 +277,7 @@ void NotePersonAtHub(const char* person, const char* address) {
 }
 
 void LogAnswer(const char* historian, const char* role, uint64_t position, const char* outcome) {
-  if (reader_log.logs_statements) WriteRecordOrEnd({"answer", outcome, historian, role, position});
+  if (LogsStatements()) WriteRecordOrEnd({"answer", outcome, historian, role, position});
 }
 
 }  // namespace pgdiode

@@ -7,7 +7,8 @@ CREATE SCHEMA pgdiode_supervisor;  -- No reader may use it.
 REVOKE ALL ON FUNCTION lo_creat, lo_create, lo_from_bytea FROM PUBLIC;
 
 CREATE TABLE pgdiode_supervisor.roles (name text PRIMARY KEY, login text, verifier text);
--- People whose way of logging in has changed. `committed_by` is null until the change has committed.
+-- People who have left a group, or whose way of logging in has changed.
+-- `committed_by` is null until the change has committed.
 CREATE TABLE pgdiode_supervisor.changed_logins (name text, committed_by timestamptz);
 
 -- Returns whether the SQL files had given rights to a role that is now gone.
@@ -46,6 +47,9 @@ BEGIN
     WHERE (w.role IS NULL OR p.role IS NULL) AND NOT starts_with(member, 'pg_') ORDER BY wanted
   LOOP
     EXECUTE format(CASE WHEN r.wanted THEN 'GRANT %I TO %I' ELSE 'REVOKE %I FROM %I' END, r.role, r.member);
+    -- A session that has used SET ROLE would keep the group's rights. Mappings go by the session's user alone.
+    INSERT INTO pgdiode_supervisor.changed_logins
+      SELECT r.member WHERE NOT r.wanted AND NOT starts_with(r.role, 'pgdiode_mapping_');
   END LOOP;
   RETURN lost_grantee;
 END

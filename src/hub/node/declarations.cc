@@ -2,6 +2,9 @@
 
 #include <fmt/ranges.h>
 
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/locale/encoding_utf.hpp>
+
 #include "base/text/quote.h"
 
 namespace pgdiode {
@@ -10,14 +13,35 @@ namespace {
 constexpr const char* kEverybody = "pgdiode_people";  // Unlike PUBLIC, it lacks the owner of the SQL files.
 constexpr const char* kAllHistorians = "all historians";
 
-// A name that has a [[person]] is taken from there alone.
+std::wstring InLowerCase(const std::string& name) {
+  static const std::locale unicode("C.UTF-8");
+  return boost::to_lower_copy(boost::locale::conv::utf_to_utf<wchar_t>(name), unicode);
+}
+
+// Somebody who has a [[person]] is taken from there alone, whichever of their names it has. A directory
+// ignores letter case, so `listed` is in lower case.
+std::set<std::string> UnlistedNames(const std::set<DirectoryEntry>& entries,
+                                    const std::set<std::wstring>& listed) {
+  const auto is_listed = [&](const std::string& name) { return listed.contains(InLowerCase(name)); };
+  std::set<std::string> names;
+  for (const DirectoryEntry& entry : entries) {
+    if (std::ranges::none_of(entry, is_listed)) names.insert(entry.begin(), entry.end());
+  }
+  return names;
+}
+
 std::map<std::string, Person> AllPeople(const People& people, const DirectoryMembers& directory,
                                         std::vector<std::string>& warnings) {
   std::map<std::string, Person> all;
+  std::set<std::wstring> listed;
+  for (const Person& person : people.listed) {
+    all[person.name] = person;
+    listed.insert(InLowerCase(person.name));
+  }
   for (const PeopleGroup& group : people.groups) {
     const auto members = directory.find(group.ldap_filter);
     if (members == directory.end()) continue;
-    for (const std::string& name : members->second) {
+    for (const std::string& name : UnlistedNames(members->second, listed)) {
       Result<> usable = CheckRoleName(name);
       if (std::ranges::count(people.groups, name, &PeopleGroup::name) > 0)
         usable = Fail(Quoted(name) + " is a group's name");
@@ -29,7 +53,6 @@ std::map<std::string, Person> AllPeople(const People& people, const DirectoryMem
       }
     }
   }
-  for (const Person& person : people.listed) all[person.name] = person;
   return all;
 }
 

@@ -51,9 +51,9 @@ Result<Session> Bind(const LdapConfig& config) {
   return session;
 }
 
-// Adds one page to `names`. Takes the cookie of the page before, and returns an empty one after the last.
+// Adds one page to `entries`. Takes the cookie of the page before, and returns an empty one after the last.
 Result<std::string> SearchPage(LDAP* handle, const LdapConfig& config, const std::string& filter,
-                               std::string cookie, std::set<std::string>& names) {
+                               std::string cookie, std::set<DirectoryEntry>& entries) {
   const std::string doing = "search the directory for " + Quoted(filter);
   berval place{cookie.size(), cookie.data()};
   std::array<LDAPControl*, 2> request{};
@@ -71,8 +71,10 @@ Result<std::string> SearchPage(LDAP* handle, const LdapConfig& config, const std
   for (LDAPMessage* entry = ldap_first_entry(handle, answer); entry != nullptr;
        entry = ldap_next_entry(handle, entry)) {
     const Owned<berval*, ldap_value_free_len> values(ldap_get_values_len(handle, entry, attribute.c_str()));
+    DirectoryEntry names;
     for (const berval* value : std::span(values.get(), ldap_count_values_len(values.get())))
       names.emplace(value->bv_val, value->bv_len);
+    if (!names.empty()) entries.insert(std::move(names));
   }
 
   LDAPControl** controls = nullptr;
@@ -86,14 +88,14 @@ Result<std::string> SearchPage(LDAP* handle, const LdapConfig& config, const std
   return next ? std::string(next.get(), place.bv_len) : "";
 }
 
-// Fills in the names for each filter of `members`.
+// Fills in the entries for each filter of `members`.
 Result<DirectoryMembers> Search(const LdapConfig& config, DirectoryMembers members) {
   const Session session = TRY(Bind(config));
-  for (auto& [filter, names] : members) {
+  for (auto& [filter, entries] : members) {
     std::string cookie;
     do {
-      cookie = TRY(SearchPage(session.get(), config, filter, cookie, names));
-      if (names.size() > kMaxMembers)
+      cookie = TRY(SearchPage(session.get(), config, filter, cookie, entries));
+      if (entries.size() > kMaxMembers)
         return Fail(fmt::format("{} matches more than {} people", Quoted(filter), kMaxMembers));
     } while (!cookie.empty());
   }

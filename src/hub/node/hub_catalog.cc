@@ -127,6 +127,17 @@ Result<> HubCatalog::RunSqlFiles(Applied& next) {
   }
   TRY(Query(end));
   next.files_due = false;
+
+  // Everybody may read what a file makes, so the others must not stand without a file that restricts that.
+  for (const SqlFile& file : next.files) {
+    if (!next.failed_files.contains(file.path)) continue;
+    if (TRY(Query("SELECT pgdiode_supervisor.restricts_rights($1)", {file.text}))[0][0] != "t") continue;
+    const std::string reason = fmt::format("{} restricts rights, and fails: {}",
+                                           file.path.filename().string(), next.failed_files.at(file.path));
+    for (const SqlFile& other : next.files) next.failed_files.try_emplace(other.path, reason);
+    TRY(Query(begin + ';' + end));
+    break;
+  }
   return {};
 }
 
@@ -142,8 +153,9 @@ Result<> HubCatalog::RefuseNewFailures(const Applied& next) const {
 
 Result<int64_t> HubCatalog::EndRevokedSessions() {
   for (const Row& row : TRY(Query("SELECT pgdiode_supervisor.end_revoked_sessions()")))
-    spdlog::info("ending the session in process {}: its person has been removed, or has another login",
-                 row[0]);
+    spdlog::info(
+        "ending the session in process {}: its person is gone, has left a group or has another login",
+        row[0]);
   return ParseInteger(TRY(Query("SELECT count(client_addr) FROM pg_stat_activity"))[0][0]);
 }
 

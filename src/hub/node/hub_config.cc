@@ -1,7 +1,9 @@
 #include "hub/node/hub_config.h"
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/locale/encoding_utf.hpp>
 
+#include "base/text/byte_order_mark.h"
 #include "base/text/printable.h"
 #include "base/text/quote.h"
 #include "hub/node/hub_settings.h"
@@ -63,9 +65,10 @@ Result<std::vector<SqlFile>> ReadSqlFiles(const Path& directory) {
   std::vector<SqlFile> files;
   if (directory.empty()) return files;
   for (const std::string& name : TRY(RealDisk().List(directory))) {
-    if (!name.ends_with(".sql") || name.starts_with('.')) continue;
+    if (!boost::iends_with(name, ".sql") || name.starts_with('.')) continue;
+    const std::string text = TRY(RealDisk().ReadFile(directory / name));
     const SqlFile& file =
-        files.emplace_back(SqlFile{directory / name, TRY(RealDisk().ReadFile(directory / name))});
+        files.emplace_back(SqlFile{directory / name, std::string(WithoutByteOrderMark(text))});
     if (file.text.find('\0') != std::string::npos ||
         boost::locale::conv::utf_to_utf<char>(file.text) != file.text)
       return Fail(file.path.string() + " is not text in UTF-8");

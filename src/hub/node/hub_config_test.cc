@@ -74,6 +74,30 @@ TEST_F(HubConfigTest, AHistorianWhoseMirrorsHaveNoAddressIsStillDeclared) {
   EXPECT_EQ(TextAt(declared.servers.at("h1"), "mirrors"), "{}");
 }
 
+TEST_F(HubConfigTest, APersonOverridesTheDirectorysEntryUnderAnyOfItsNames) {
+  HubConfig config = Load("login = 'ldap'", "login = 'none'").value();
+  config.people.groups[0].ldap_filter = "(ou=grid)";
+  config.people.listed.push_back({"émile", LoginMethod::kNone});
+  const std::set<DirectoryEntry> entries = {{"Bob", "robert"}, {"Émile"}, {"Cora"}};
+  const Declarations declared = Declare(config, {{"(ou=grid)", entries}}, {}, {{"h1", "key"}});
+  std::vector<std::string> admitted;
+  for (const Json& role : declared.roles) {
+    if (role.contains("login")) admitted.push_back(TextAt(role, "name"));
+  }
+  EXPECT_THAT(admitted, testing::UnorderedElementsAre("alice", "Cora"));
+}
+
+TEST_F(HubConfigTest, FilesMayBeSavedOnWindows) {
+  create_directory(site_.path() / "sql");
+  site_.Write("sql/VIEWS.SQL", "\uFEFFSELECT 1;\r\n");
+  site_.Write("password", "\uFEFFsecret\r\n");
+  const HubConfig config =
+      Load("[ldap]", "sql_dir = 'sql'\n[ldap]\nbind_dn = 'cn=hub'\nbind_password_file = 'password'").value();
+  EXPECT_EQ(config.people.ldap.value_or(LdapConfig{}).bind_password, "secret");
+  ASSERT_EQ(config.sql_files.size(), 1);
+  EXPECT_EQ(config.sql_files[0].text, "SELECT 1;\r\n");
+}
+
 TEST(HubSettingsTest, TheManualHasEachTableAsItIsDeclared) {
   for (const auto& [heading, settings] :
        std::map<std::string, SettingList>{{"Hub", HubSettingList()},

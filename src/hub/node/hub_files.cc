@@ -58,6 +58,7 @@ std::string Settings(const HubConfig& config) {
   set("log_min_error_statement", "panic");
   set("pgdiode.node", config.name);
   set("pgdiode.log_readers", config.log_readers);
+  if (config.log_readers == "statements") set("log_statement", "all");  // For sessions that are open already.
   set("pgdiode.reader_memory", ReaderMemoryMb(config.reader_memory_mb));
   set("pgdiode.max_pull", fmt::format("{}MB", config.max_pull_mb));
   for (const auto& [name, value] : config.settings) set(name, value);

@@ -115,6 +115,7 @@ Result<Connection> HubServer::Connect(const std::string& database) const {
                    {"lock_timeout", "500ms"},  // New queries of a table wait behind a change that waits.
                    {"idle_session_timeout", "0"},
                    {"idle_in_transaction_session_timeout", "0"},
+                   {"log_statement", "none"},
                    {"log_error_verbosity", "terse"}},  // An error's context could hold a verifier.
       .timeout = 130s};
   if (programs_.major >= 17) options.settings["transaction_timeout"] = "0";

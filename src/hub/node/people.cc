@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "base/owned.h"
+#include "base/text/byte_order_mark.h"
 #include "base/text/printable.h"
 #include "base/text/quote.h"
 #include "hub/node/hub_settings.h"
@@ -51,7 +52,7 @@ LdapConfig ReadLdap(TomlFile& file) {
     ldap.bind_dn = line("bind_dn");
     const Result<std::string> content = RealDisk().ReadFile(values.File("bind_password_file"));
     if (!content) file.Complain("ldap.bind_password_file", "is of no use: " + content.error().message);
-    const std::string text = content.value_or("");
+    const std::string text(WithoutByteOrderMark(content.value_or("")));
     ldap.bind_password =
         OneLine(file, "ldap.bind_password_file", text.substr(0, text.find_last_not_of("\r\n") + 1));
   }

@@ -50,6 +50,10 @@ EXCEPTION
 END
 $$;
 
+-- Whether a file may close something that another has made.
+CREATE FUNCTION pgdiode_supervisor.restricts_rights(content text) RETURNS boolean
+  RETURN content ~* '\m(revoke|policy|row\s+level\s+security)\M';
+
 CREATE PROCEDURE pgdiode_supervisor.end_sql_files() LANGUAGE plpgsql AS $$
 DECLARE
   r record;

@@ -8,6 +8,7 @@
 
 #include "base/crypto/sha256.h"
 #include "base/fd.h"
+#include "base/text/byte_order_mark.h"
 #include "base/text/json.h"
 #include "base/units.h"
 
@@ -17,11 +18,10 @@ namespace {
 constexpr size_t kMaxWaiting = 10'000;  // While the disk refuses them. Later ones are dropped.
 constexpr size_t kMaxText = 4096;
 constexpr size_t kTail = 64 << 10;  // Holds any line, however much of its text needs escaping.
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";  // An editor may have put one before a copy.
 
 // A copy may have been saved with other line ends.
 std::string HashOf(std::string_view line) {
-  if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+  line = WithoutByteOrderMark(line);
   if (line.ends_with('\r')) line.remove_suffix(1);
   Sha256 hash;
   hash.Add(AsBytes(line));

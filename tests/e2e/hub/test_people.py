@@ -88,13 +88,46 @@ def test_a_reload_shuts_a_person_out_and_ends_only_their_sessions(hub, change):
         assert len(rows(bob, _ME)) == 2
 
 
+def test_a_person_who_leaves_a_group_cannot_go_on_acting_as_it(hub):
+    (hub.sql_dir / "a.sql").write_text(
+        "CREATE TABLE prices (); REVOKE ALL ON prices FROM PUBLIC; GRANT SELECT ON prices TO buyers"
+    )
+    hub.reload({"group": [{"name": "buyers"}], "person": [hub.person("alice", groups=["buyers"])]})
+    with contextlib.closing(hub.session()) as alice:
+        alice.execute("SET ROLE buyers; TABLE prices")
+        hub.reload({"person": [hub.person("alice")]})
+        with pytest.raises(psycopg.Error):
+            alice.execute("TABLE prices")
+
+
+def test_a_file_that_is_left_out_opens_nothing_that_it_had_closed(hub, lab):
+    change(lab, "CREATE TABLE meters (kwh int)")
+    (hub.sql_dir / "1.sql").write_text("CREATE TABLE tariffs AS SELECT 9 AS price")
+    (hub.sql_dir / "2.sql").write_text(
+        "CREATE VIEW bills AS SELECT kwh * price FROM meters, tariffs; REVOKE ALL ON tariffs FROM PUBLIC"
+    )
+    hub.reload()
+    change(lab, "ALTER TABLE meters RENAME kwh TO mwh")
+    hub.reload()
+    with fails("42P01", '"tariffs" does not exist'):
+        hub.sql("TABLE tariffs")
+    assert "1.sql is left out: 2.sql restricts rights, and fails" in str(hub.status()["warnings"])
+    change(lab, "ALTER TABLE meters RENAME mwh TO kwh")
+    hub.reload()
+    with fails("42501", "permission denied for table tariffs"):
+        hub.sql("TABLE tariffs")
+
+
 def test_people_keep_nothing_on_a_hub_and_cannot_touch_each_other(hub):
     hub.reload({"person": [hub.person("alice"), hub.person("bob")]})
     with hub.session() as alice, hub.session("bob") as bob:
         bob.execute(_ME)
         seen = rows(alice, "SELECT query FROM pg_stat_activity WHERE pid = %s", bob.info.backend_pid)
         assert seen == [("<insufficient privilege>",)]
+        mapping = hub.value("SELECT usename FROM pg_user_mappings WHERE srvname = 'all historians'")
         for statement in (
+            f"DROP OWNED BY {mapping}",  # Everybody would then read by the next mapping that fits.
+            "ALTER ROLE alice PASSWORD NULL",
             f"SELECT pg_terminate_backend({bob.info.backend_pid})",
             "SET ROLE bob",
             "ALTER ROLE alice PASSWORD 'mine'",
@@ -120,15 +153,19 @@ def test_logins_are_logged_and_statements_if_asked(hub):
     hub.reload({"person": [hub.person("alice"), hub.person("dora")]})
     with hub.session("dora") as dora:
         dora.execute("SELECT 'unasked'")
-    hub.reload({"log.readers": "statements"})
+        hub.reload({"log.readers": "statements", "postgres.settings.work_mem": "9MB"})
+        wait_for(lambda: rows(dora, "SHOW work_mem") == [("9MB",)], "the open session to take the reload")
     with hub.session("dora") as dora:
         dora.execute("SELECT 'on request'")
     doras = [record for record in records(hub) if (record["person"], record["node"]) == ("dora", hub.name)]
     assert [record.get("text", record["event"]) for record in doras] == [
         "login",
+        "SHOW work_mem",
         "login",
         "SELECT 'on request'",
     ]
+    hub.reload({"person": [hub.person("alice")]})
+    assert "SCRAM-SHA-256$" not in hub.log()
 
 
 def test_a_certificate_logs_in_only_the_person_that_it_names(hub, authority):
