@@ -114,9 +114,10 @@ Result<> HubCatalog::SyncTables(const std::set<std::string>& historians, Applied
 Result<> HubCatalog::RunSqlFiles(Applied& next) {
   const std::string begin = "CALL pgdiode_supervisor.begin_sql_files()";
   const std::string end = "CALL pgdiode_supervisor.end_sql_files()";
+  const std::string drop_all = begin + ';' + end;
   if (!next.failed_tables.empty()) {
     // A plant's table takes a name that a file had, as it would on a hub that starts now.
-    TRY(Query(begin + ';' + end));
+    TRY(Query(drop_all));
     TRY(SyncTables({}, next));
   }
   TRY(Query(begin));
@@ -135,7 +136,7 @@ Result<> HubCatalog::RunSqlFiles(Applied& next) {
     const std::string reason = fmt::format("{} restricts rights, and fails: {}",
                                            file.path.filename().string(), next.failed_files.at(file.path));
     for (const SqlFile& other : next.files) next.failed_files.try_emplace(other.path, reason);
-    TRY(Query(begin + ';' + end));
+    TRY(Query(drop_all));
     break;
   }
   return {};

@@ -169,8 +169,8 @@ def test_a_type_that_the_hub_lacks_can_be_read_but_does_not_pass_for_text(alice,
         north,
         """CREATE EXTENSION citext; CREATE TYPE band AS RANGE (subtype = float8);
         CREATE TYPE phase AS ENUM ('r', 'b'); CREATE DOMAIN volts AS int;
-        CREATE TABLE rare AS SELECT 9::money AS price, 'Pump'::citext AS tag, band(9, 10), '{r}'::phase[] AS phases,
-          '{9}'::volts[] AS taps, 'Fan' AS later, name 'Ann' AS owner;
+        CREATE TABLE rare AS SELECT 9::money AS price, 'Pump'::citext AS tag, band(9, 10),
+          '{r}'::phase[] AS phases, '{9}'::volts[] AS taps, 'Fan' AS later, name 'Ann' AS owner;
         INSERT INTO rare DEFAULT VALUES""",
     )
     sync_tables()
