@@ -18,6 +18,12 @@ DECLARE
   r record;
   lost_grantee boolean := false;
 BEGIN
+  -- A session that has used SET ROLE would keep a group's rights. Mappings go by the session's user alone.
+  INSERT INTO pgdiode_supervisor.changed_logins
+    SELECT member FROM (SELECT pg_get_userbyid(roleid) AS role, pg_get_userbyid(member) AS member FROM pg_auth_members
+                        EXCEPT SELECT * FROM jsonb_to_recordset(memberships) w (role name, member name)) lost
+    WHERE role !~ '^(pg_|pgdiode)';
+
   FOR r IN
     SELECT name, w.login, w.verifier, w.name IS NOT NULL AS wanted, to_regrole(quote_ident(name))::oid AS role
     FROM jsonb_populate_recordset(NULL::pgdiode_supervisor.roles, declare_roles.roles) w
@@ -47,9 +53,6 @@ BEGIN
     WHERE (w.role IS NULL OR p.role IS NULL) AND NOT starts_with(member, 'pg_') ORDER BY wanted
   LOOP
     EXECUTE format(CASE WHEN r.wanted THEN 'GRANT %I TO %I' ELSE 'REVOKE %I FROM %I' END, r.role, r.member);
-    -- A session that has used SET ROLE would keep the group's rights. Mappings go by the session's user alone.
-    INSERT INTO pgdiode_supervisor.changed_logins
-      SELECT r.member WHERE NOT r.wanted AND NOT starts_with(r.role, 'pgdiode_mapping_');
   END LOOP;
   RETURN lost_grantee;
 END
