@@ -75,7 +75,8 @@ void ForgetEndedTransactions(const xl_running_xacts& record) {
   // The plant lists its locks again before each such record.
   const auto key = [](const xl_standby_lock& lock) { return std::tuple(lock.xid, lock.dbOid, lock.relOid); };
   std::ranges::sort(logged, logged + logged_count, {}, key);
-  xl_standby_lock* const end = std::ranges::unique(logged, logged + logged_count, {}, key).begin();
+  const auto same = [&](const xl_standby_lock& a, const xl_standby_lock& b) { return key(a) == key(b); };
+  xl_standby_lock* const end = std::unique(logged, logged + logged_count, same);
   logged_count = std::remove_if(logged, end, has_ended) - logged;
 }
 
