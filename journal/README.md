@@ -132,5 +132,6 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Reading the code against its sources](reading-against-the-sources.md)
 - [The manual's exceptions](the-manuals-exceptions.md)
 - [A whole site from one file](one-file-for-a-site.md)
+- [Plants on other systems](other-systems.md)
 - [Labs that start faster](fast-labs.md)
 - [Checks that fit in 15 minutes](fast-checks.md)

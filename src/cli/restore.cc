@@ -79,8 +79,8 @@ Action DeclareRestore(CLI::App& app) {
       TRY(setup.logbook->Flush());
     }
     if (!*out) return Serve(plan, *moment.source, setup.server, stop);
-    TRY(WritePlainDirectory(plan, *moment.source, Value(out), setup.server.standby.bin_dir,
-                            ShowProgress("Writing"), stop));
+    TRY(WritePlainDirectory(plan, *moment.source, Value(out), setup.server.standby, ShowProgress("Writing"),
+                            stop));
     Say(fmt::format("Wrote {} to {}. It has every table and password hash of that time.", Moment(plan),
                     Value(out)));
     return {};

@@ -88,7 +88,7 @@ Action DeclareRestoreForPlant(CLI::App& app, CLI::Option* for_plant) {
   auto* out = app.get_option("--out");
   const auto* bin_dir = app.get_option("--bin-dir");
   for_plant->needs(from, keys, out);
-  for (const char* other : {"--config", "--at", "--vault", "--work-dir"})
+  for (const char* other : {"--config", "--at", "--vault", "--root", "--work-dir"})
     for_plant->excludes(app.get_option(other));
   return [=] {
     return RestoreForPlant(Value(from), Value(keys), fingerprints->results(),

@@ -25,6 +25,8 @@ RestoreOptions::RestoreOptions(CLI::App& app)
                   "With --vault, the mirror's key file. With --for-plant, the sender's or the auditor's")
                ->type_name("FILE")
                ->excludes(config)),
+      root_(app.add_option("--root", "The root directory of the system that the plant ran then")
+                ->type_name("DIR")),
       bin_dir_(app.add_option("--bin-dir", "The programs of the PostgreSQL that the plant ran then")
                    ->type_name("DIR")),
       work_dir_(
@@ -53,6 +55,7 @@ Result<RestoreSetup> RestoreOptions::Load() const {
       .keys = {mirror.keys.verifier, mirror.keys.exports},
       .server = {.standby = mirror.standby, .work_dir = "/var/tmp", .mirror_data_dir = mirror.data_dir}};
   setup.server.standby.port = 0;
+  if (*root_) setup.server.standby.root = RootDirectory(Value(root_));
   if (*bin_dir_) setup.server.standby.bin_dir = Value(bin_dir_);
   if (*config && VetDataDir(mirror.data_dir, DataDirOwner(mirror)).value_or(false)) {
     setup.server.work_dir = mirror.data_dir;

@@ -30,6 +30,7 @@ class RestoreOptions {
   CLI::Option* period_;
   CLI::Option* vault_;
   CLI::Option* key_;
+  CLI::Option* root_;
   CLI::Option* bin_dir_;
   CLI::Option* work_dir_;
 };

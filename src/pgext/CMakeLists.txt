@@ -7,6 +7,13 @@ include_directories(${PROJECT_SOURCE_DIR}/src)
 set(CMAKE_SHARED_MODULE_PREFIX "")
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
+add_library(older_glibc OBJECT shared/older_glibc.cc)
+set_target_properties(older_glibc PROPERTIES POSITION_INDEPENDENT_CODE ON)
+foreach(symbol dlsym dladdr stat lstat fstat timer_create timer_settime _ZSt24__throw_out_of_range_fmtPKcz)
+  target_link_options(older_glibc INTERFACE LINKER:--wrap=${symbol})
+endforeach()
+link_libraries(older_glibc)
+
 file(GLOB shim CONFIGURE_DEPENDS shim/*.cc)
 add_library(pgdiode-shim MODULE ${shim})
 target_compile_options(pgdiode-shim PRIVATE -fno-builtin -U_FORTIFY_SOURCE)

@@ -73,7 +73,8 @@ void Children::Reap(const std::string& name, Child& child, Instant now) {
 void Children::Start(const std::string& name, Child& child, Instant now) const {
   std::vector<std::string> command = child.wanted->command;
   if (command.front() == SiteProgram::kPgdiode) command.front() = pgdiode_;
-  const Result<pid_t> pid = StartProgram(std::move(command), name, child.wanted->niceness);
+  const bool is_mirror = command.size() > 1 && command[1] == "mirror";
+  const Result<pid_t> pid = StartProgram(std::move(command), name, child.wanted->niceness, is_mirror);
   child.pid = pid.value_or(0);
   child.started_at = now;
   child.start_at = now + kFirstPause;

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "base/text/printable.h"
+#include "postgres/standby/process/sandbox.h"
 
 namespace pgdiode {
 namespace {
@@ -47,7 +48,8 @@ Result<int> RunCommand(std::vector<std::string> command, std::string_view input)
   return ExitStatus(status);
 }
 
-Result<pid_t> StartProgram(std::vector<std::string> command, const std::string& log_name, int niceness) {
+Result<pid_t> StartProgram(std::vector<std::string> command, const std::string& log_name, int niceness,
+                           bool is_mirror) {
   std::vector<std::string> environment = {fmt::format("{}={}", kLogNameVariable, log_name)};
   for (char** variable = environ; *variable != nullptr; ++variable) {
     // Only a service's main process may speak to systemd.
@@ -55,6 +57,7 @@ Result<pid_t> StartProgram(std::vector<std::string> command, const std::string& 
   }
   const std::vector<char*> arguments = NullTerminated(command);
   const std::vector<char*> variables = NullTerminated(environment);
+  const NamespaceBan ban;
   const pid_t parent = getpid();
   const pid_t pid = fork();
   if (pid < 0) return FailErrno("cannot start " + command[0]);
@@ -66,7 +69,8 @@ Result<pid_t> StartProgram(std::vector<std::string> command, const std::string& 
   pthread_sigmask(SIG_SETMASK, &hangup, nullptr);
   if (niceness != 0) setpriority(PRIO_PROCESS, 0, niceness);
   prctl(PR_SET_PDEATHSIG, SIGTERM);
-  if (getppid() == parent) execve(arguments[0], arguments.data(), variables.data());
+  if (getppid() == parent && (is_mirror || ban.Enter()))
+    execve(arguments[0], arguments.data(), variables.data());
   _exit(127);
 }
 

@@ -19,7 +19,9 @@ Result<int> RunCommand(std::vector<std::string> command, std::string_view input 
 
 // Starts a program, which gets SIGTERM if the calling thread ends. SIGHUP is blocked in it, so that one which
 // comes before the program is ready waits. If it is pgdiode, `log_name` begins each line of its log.
-Result<pid_t> StartProgram(std::vector<std::string> command, const std::string& log_name, int niceness);
+// Only a mirror may make namespaces.
+Result<pid_t> StartProgram(std::vector<std::string> command, const std::string& log_name, int niceness,
+                           bool is_mirror);
 
 // From a status of waitpid(), in the same form as RunCommand().
 int ExitStatus(int wait_status);

@@ -2,14 +2,17 @@
 
 import os
 import shlex
+from pathlib import Path
 
 import pytest
 from machine import PLANT_DATABASE, booted, code_blocks, package_media
+from other_systems import make_root
 
 from lab.waiting import wait_for
 
 UNITS = ["pgdiode-site", "pgdiode-send"]
 NODE_UNITS = ["pgdiode-receive@north", "pgdiode-send@north", "pgdiode-mirror@north"]
+STANDBY = "head -q -n 1 /var/lib/pgdiode/north.mirror/db-*/pgdata/postmaster.pid"
 
 THE_SITE = f"""
 ip address add 10.0.0.2/32 dev lo
@@ -72,15 +75,23 @@ def test_the_guide_leads_from_the_package_to_a_mirror(machine):
     # The services are confined, and the standby is as well as it is outside them.
     for unit in (*UNITS, *NODE_UNITS, "pgdiode-hub"):
         machine.run(f"systemd-analyze security --no-pager --threshold=20 {unit} | tail -n 1")
-    standby = machine.run("head -q -n 1 /var/lib/pgdiode/north.mirror/db-*/pgdata/postmaster.pid")
+    standby = machine.run(STANDBY)
     filters = "awk '/^Seccomp_filters/ {{ print $2 }}' /proc/{}/status"
     mirror = machine.run("systemctl show -P MainPID pgdiode-site")
     assert int(machine.run(filters.format(standby))) > int(machine.run(filters.format(mirror)))
+
+    # A mirror can enter another system's root, and the site's other programs get a filter against that.
+    follow(machine, code_blocks("other-systems.md"))
+    make_root(Path(f"/proc/{machine.init}/root/opt/plant"))
+    machine.run("""sed -i '/^.mirror.$/a postgres.root = "/opt/plant"' /etc/pgdiode/site.toml""")
+    receiver = machine.run("pgrep -u pgdiode -f 'pgdiode receive'")
+    assert int(machine.run(filters.format(receiver))) > int(machine.run(filters.format(mirror)))
 
     # They come back after a crash, and after an upgrade.
     machine.run(f"systemctl kill --kill-whom=main --signal=KILL {' '.join(UNITS)}")
     on_the_plant(machine, "UPDATE later SET n = 8")
     mirror_shows(machine, "SELECT n FROM later", "8")
+    machine.run(f"test /proc/$({STANDBY})/root/usr -ef /opt/plant/usr")
     pids = f"systemctl show -P MainPID {' '.join(UNITS)}"
     before = set(machine.run(pids).split())
     machine.run("dpkg --install pgdiode_*.deb")

@@ -25,7 +25,7 @@ struct Services final : Activity {
 
 Result<> RealMachine::CheckPostgres() const {
   const StandbyConfig& standby = config_.standby;
-  TRY(CheckBinDir(standby.bin_dir));
+  TRY(CheckBinDir(standby.bin_dir, standby.root));
   // The port may still be held by the standby of a mirror that was killed, which the new one will end.
   for (const auto& database : TRY(ListDatabases(RealDisk(), config_.data_dir))) {
     if (RealDisk().Exists(PgdataOf(database.second) / "postmaster.pid")) return {};

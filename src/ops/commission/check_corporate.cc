@@ -159,21 +159,24 @@ void CheckPrograms(const StandbyConfig& standby, std::optional<Inventory> plant,
     found.Add(Finding::kUnknown, "postgres",
               {"no receiver can say yet which version, locales and extensions the plant has",
                "check again once a base copy has begun to arrive"});
-    found.Expect(CheckBinDir(standby.bin_dir), "postgres");
+    found.Expect(CheckBinDir(standby.bin_dir, standby.root), "postgres");
     return;
   }
   const int major = plant->version / 10000;
   plant->collation_users.clear();  // One database that would be refused is worth a finding.
-  if (const auto programs = FindPrograms(standby.bin_dir, major); found.Expect(programs, "postgres")) {
-    found.Ok("postgres", fmt::format("{} has PostgreSQL {}, as the plant does", programs->string(), major));
-    if (const auto older = WarningOfOlderRelease(*plant, VersionOfPrograms(*programs).value_or(0)))
+  if (const auto programs = FindPrograms(standby.bin_dir, major, standby.root);
+      found.Expect(programs, "postgres")) {
+    found.Ok("postgres", fmt::format("{} has PostgreSQL {}, as the plant does",
+                                     standby.root.Locate(*programs).string(), major));
+    if (const auto older =
+            WarningOfOlderRelease(*plant, VersionOfPrograms(*programs, standby.root).value_or(0)))
       found.Add(Finding::kWarning, "postgres", *older);
   }
   found.Expect(ExtensionLibrary(major), "postgres");
-  if (const auto objection = ObjectionOfSystem(*plant, major)) {
+  if (const auto objection = ObjectionOfSystem(*plant, major, CLibrary(standby.root))) {
     found.Add(Finding::kFailure, "locales", *objection);
   } else {
-    found.Ok("locales", "this machine has the plant's C library locales");
+    found.Ok("locales", standby.root.Name() + " has the plant's C library locales");
   }
   std::vector<std::string> extensions;
   for (const Inventory::Extension& extension : plant->extensions) {

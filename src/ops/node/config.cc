@@ -168,6 +168,7 @@ Result<MirrorConfig> LoadMirrorConfig(const Path& path) {
   const Endpoint readers = values.Address("postgres.listen");
   standby.host = readers.host;
   standby.port = readers.port;
+  standby.root = RootDirectory(values.File("postgres.root"));
   standby.bin_dir = values.File("postgres.bin_dir");
   standby.role = values.Text("role") == "live" ? StandbyConfig::kLive : StandbyConfig::kAudit;
   standby.reader_group = values.Text("postgres.reader_group");

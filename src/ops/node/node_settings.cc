@@ -106,6 +106,9 @@ const SettingList& MirrorSettingList() {
        "base copy. An empty mirror also prefers them if the WAL since that copy exceeds both its size and 1 "
        "GiB"},
       {"postgres.listen", setting::Address{}, Required{}, "For readers"},
+      {"postgres.root", setting::File{}, Unset{"this machine's"},
+       "The root directory of [another system](other-systems.md), in which PostgreSQL runs. "
+       "`postgres.bin_dir` is then a path inside it"},
       {"postgres.bin_dir", setting::File{}, Unset{"searched"},
        "PostgreSQL's programs, of the plant's major version"},
       {"postgres.reader_group", Text{}, usual.reader_group, "The plant's role whose members may log in"},

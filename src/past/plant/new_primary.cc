@@ -61,7 +61,7 @@ class PrimaryBuilder {
     inventory_ = TRY(ParseInventory(chain_.branch().inventory));
     inventory_.collation_users.clear();  // Every database will be written to.
     programs_ = TRY(FindPrograms(primary_.bin_dir, inventory_.version / 10000));
-    const int version = TRY(VersionOfPrograms(programs_));
+    const int version = TRY(VersionOfPrograms(programs_, RootDirectory()));
     if (version < inventory_.version) {
       return Fail(fmt::format("the plant ran PostgreSQL {}.{}, and {} is older", inventory_.version / 10000,
                               inventory_.version % 10000, programs_.string()),

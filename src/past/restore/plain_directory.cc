@@ -27,7 +27,7 @@ class PlainWriter {
               std::stop_token stop)
       : plan_(plan), source_(source), out_(std::move(out)), progress_(progress), stop_(std::move(stop)) {}
 
-  Result<> Write(const Inventory& inventory, const Path& bin_dir) {
+  Result<> Write(const Inventory& inventory, const RootDirectory& root, const Path& bin_dir) {
     auto files = TRY(MakeSnapshotDirectories(source_, out_));
     const auto control = files.extract(kControlFile);
     if (!control) return Fail("the snapshot has no pg_control");
@@ -39,7 +39,7 @@ class PlainWriter {
     TRY(WriteConfiguration(inventory, last_record));
     TRY(wal_.Finish(plan_.histories));
     TRY(WriteSnapshotFile(source_, kControlFile, control.mapped(), out_));
-    return Recover(bin_dir);
+    return Recover(root, bin_dir);
   }
 
  private:
@@ -98,8 +98,9 @@ class PlainWriter {
 
   // In single-user mode no background job can change a row. The server recovers before it opens a database,
   // and shuts down cleanly even if the plant has dropped the one that is named.
-  Result<> Recover(const Path& bin_dir) const {
-    const Result<std::string> ran = RunProgram({bin_dir / "postgres", "--single", "-D", out_, "template1"});
+  Result<> Recover(const RootDirectory& root, const Path& bin_dir) const {
+    const Result<std::string> ran =
+        RunProgram({bin_dir / "postgres", "--single", "-D", out_, "template1"}, root, out_);
     const ControlFile control = TRY(ReadControlFile(out_));
     if (control.in_recovery || control.unstarted_copy || control.redo < plan_.stop)
       return Fail("PostgreSQL did not complete the recovery: " + (ran ? *ran : ran.error().message));
@@ -120,14 +121,15 @@ class PlainWriter {
 }  // namespace
 
 Result<> WritePlainDirectory(const RestorePlan& plan, RestoreSource& source, const Path& out,
-                             const Path& bin_dir, const OnRestoreProgress& progress,
+                             const StandbyConfig& standby, const OnRestoreProgress& progress,
                              const std::stop_token& stop) {
   const Inventory inventory = TRY(ParseInventory(plan.inventory));
-  const Path programs = TRY(FindPrograms(bin_dir, inventory.version / 10000));
-  if (const auto objection = ObjectionOfSystem(inventory, inventory.version / 10000)) return Fail(*objection);
+  const Path programs = TRY(FindPrograms(standby.bin_dir, inventory.version / 10000, standby.root));
+  if (const auto objection = ObjectionOfSystem(inventory, inventory.version / 10000, CLibrary(standby.root)))
+    return Fail(*objection);
   return FillNewPgdata(out, [&] {
     return PlainWriter(plan, source, std::filesystem::absolute(out), progress, stop)
-        .Write(inventory, programs);
+        .Write(inventory, standby.root, programs);
   });
 }
 

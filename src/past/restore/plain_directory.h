@@ -8,7 +8,7 @@ namespace pgdiode {
 // a data directory that was shut down cleanly, on a new timeline, and needs nothing of pgdiode's. After a
 // failure `out` is empty, and after a crash PostgreSQL refuses it or completes the same recovery.
 Result<> WritePlainDirectory(const RestorePlan& plan, RestoreSource& source, const Path& out,
-                             const Path& bin_dir, const OnRestoreProgress& progress,
+                             const StandbyConfig& standby, const OnRestoreProgress& progress,
                              const std::stop_token& stop);
 
 }  // namespace pgdiode

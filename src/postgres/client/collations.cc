@@ -1,7 +1,5 @@
 #include "postgres/client/collations.h"
 
-#include <gnu/libc-version.h>
-
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "postgres/client/plant_session.h"
@@ -101,13 +99,14 @@ Result<Collations> ReadCollators(Connection& plant) {
 }
 
 Result<std::optional<Inventory::Collation>> FindUnmatchedCollation(Connection& standby,
-                                                                   const Inventory& plant) {
+                                                                   const Inventory& plant,
+                                                                   const std::string& libc_version) {
   const char* version =
       standby.server_version() >= 150000 ? "pg_database_collation_actual_version(oid)" : "NULL";
   for (const std::string& query : {fmt::format(kOwnDefault, version), std::string(kCollationsInUse)}) {
     for (const Row& row : TRY(standby.Query(query))) {
       Inventory::Collation here = CollationIn(row);
-      if (here.provider == "libc") here.version = SortsByBytes(here.locale) ? "" : gnu_get_libc_version();
+      if (here.provider == "libc") here.version = SortsByBytes(here.locale) ? "" : libc_version;
       if (!here.version.empty() && !PlantSortsBy(plant, here, row.at(3))) return std::optional(here);
     }
   }

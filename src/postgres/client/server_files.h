@@ -9,7 +9,7 @@
 #include <string>
 
 #include "base/clock.h"
-#include "base/disk.h"
+#include "base/root_directory.h"
 
 namespace pgdiode {
 
@@ -23,7 +23,7 @@ size_t CountDigests(std::string_view packed);
 std::set<std::string> Unmatched(const Digests& own, std::string_view packed);
 
 // Where the server in `bin_dir` has its stop words and other dictionaries. Empty if that is not found.
-Path DictionaryDirectory(const Path& bin_dir);
+Path DictionaryDirectory(const Path& bin_dir, const RootDirectory& root = {});
 
 // Keeps digests of the files under a directory, and reads only those that have changed.
 class FileDigests {
@@ -35,6 +35,8 @@ class FileDigests {
       : essence_(std::move(essence)) {}
 
   // Names are relative to `directory`. Files that cannot be read are left out.
+  Digests Take(const Path& directory, const RootDirectory& root);
+  // On this machine, or in the root of a process if `directory` begins with /proc/PID/root.
   Digests Take(const Path& directory);
 
  private:

@@ -23,10 +23,12 @@ RunningServer::RunningServer(const Parts& parts, Limits limits, InventoryCheck::
       adopter_(
           directory_, [this] { return access_.guard().Reload(); },
           [this] { return admin_.ConnectTo(admin_.database()); }),
-      inventory_(directory_.major_version(), std::move(preloaded), adopter_),
+      inventory_(directory_.major_version(), directory_.root(), std::move(preloaded), adopter_),
       guards_(audit(), parts.storage.board(), parts.wake),
       replay_(parts.config.role, directory_, parts.server, parts.storage) {
-  installation_.Follow(directory_.bin_dir() / "postgres");
+  const RootDirectory& root = directory_.root();
+  installation_.Follow(root.Locate(directory_.bin_dir() / "postgres"));
+  if (!root.is_own()) installation_.Follow(root.Locate(CLibrary::kGetconf));
 }
 
 Result<> RunningServer::StartFeeding() {
@@ -100,7 +102,7 @@ Result<> RunningServer::ObserveCatalogs(const Orders& orders) {
     reserved_for_.reset();
     if (const auto path =
             admin_.get()->QueryValue("SELECT setting FROM pg_config() WHERE name = 'PKGLIBDIR'"))
-      installation_.Follow(Path(*path) / "plpgsql.so");
+      installation_.Follow(directory_.root().Locate(Path(*path) / "plpgsql.so"));
   }
   Connection& session = *admin_.get();
   TRY(KeepAWayIn());

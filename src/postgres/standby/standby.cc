@@ -154,7 +154,8 @@ class SupervisedStandby final : public Standby {
   Result<> RunOnce(const std::stop_token& stop) {
     const Shared shared = shared_.Get();
     const Inventory& inventory = *shared.orders.inventory;
-    if (const auto objection = ObjectionOfSystem(inventory, directory_.major_version()))
+    if (const auto objection =
+            ObjectionOfSystem(inventory, directory_.major_version(), CLibrary(config_.root)))
       return Fail(*objection);
     const std::string_view extension = TRY(ExtensionLibrary(directory_.major_version()));
     for (const auto& [name, value] : inventory.limits) limits_[name] = std::max(limits_[name], value);
@@ -172,8 +173,8 @@ class SupervisedStandby final : public Standby {
     directory_.bulletin().ExpectServer();
 
     const std::shared_ptr<Postmaster> server =
-        TRY(Postmaster::Start(directory_.bin_dir(), directory_.path(), extension, verifier_.page_map(),
-                              directory_.bulletin(), storage->descriptors()));
+        TRY(Postmaster::Start(config_.root, directory_.bin_dir(), directory_.path(), extension,
+                              verifier_.page_map(), directory_.bulletin(), storage->descriptors()));
     shared_.With([&](Shared& now) { now.server = server; });
     starts_ = admission_.With(std::mem_fn(&AdmissionPolicy::NoteStart));
     verifier_.Guard();
@@ -374,7 +375,7 @@ Result<std::unique_ptr<Standby>> StartStandby(StandbyConfig config, std::optiona
   if (WasTakenIn(config.pgdata) && RealDisk().ReadFile(config.pgdata / "PG_VERSION").value_or("") != major)
     TRY(RealDisk().ReplaceFile(config.pgdata / "PG_VERSION", major));
   DataDirectory directory = TRY(DataDirectory::Open(config, std::move(past)));
-  const int version = TRY(VersionOfPrograms(directory.bin_dir()));
+  const int version = TRY(VersionOfPrograms(directory.bin_dir(), config.root));
   directory.bulletin().PostState("starting", "", Now() + kFirstStateWithin);
   return std::make_unique<SupervisedStandby>(std::move(config), std::move(directory), version, inventory,
                                              feed);

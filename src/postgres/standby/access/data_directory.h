@@ -31,6 +31,7 @@ class DataDirectory {
   static Result<DataDirectory> Open(const StandbyConfig& config, std::optional<PastInstance> past = {});
 
   const Path& path() const { return config_.pgdata; }
+  const RootDirectory& root() const { return config_.root; }
   const Path& bin_dir() const { return config_.bin_dir; }
   int major_version() const { return major_version_; }
   const std::optional<PastInstance>& past() const { return past_; }

@@ -296,7 +296,7 @@ Result<> LoginProbe::InspectOne(Connection& session, const Orders& orders, Datab
   }
   // Without the collators, nothing is known of a version that is not in use yet.
   if (orders.plant->collators.empty()) return {};
-  const auto unmatched = FindUnmatchedCollation(session, *orders.plant);
+  const auto unmatched = FindUnmatchedCollation(session, *orders.plant, orders.libc_version);
   // The last verdict stands. A collation that this build cannot open fails readers' queries too.
   if (!unmatched)
     return database.inspection.failure ? Fail(Error{unmatched.error().message, "", kNoVerdict}) : Result<>();
@@ -305,7 +305,7 @@ Result<> LoginProbe::InspectOne(Connection& session, const Orders& orders, Datab
       fmt::format("this machine sorts its {} locale \"{}\" by version {}, and the plant does not, so text "
                   "indexes could give wrong rows",
                   (*unmatched)->provider, (*unmatched)->locale, (*unmatched)->version),
-      "run the mirror on the same operating system release as the plant");
+      kCureOfOtherOrder);
 }
 
 Result<Refusals> LoginProbe::Refuse(const Orders& orders, const std::stop_token& stop) {
@@ -429,8 +429,7 @@ void LoginProbe::TryOthers(const std::string& database, Trial& trial, const std:
   for (size_t tried = 0; tried < std::min(kOthersPerTrial, trial.others.size());
        ++tried, ++trial.next_other) {
     // From the newest, which is the least like the first.
-    const std::string& role =
-        trial.others.rbegin()[static_cast<ptrdiff_t>(trial.next_other % trial.others.size())];
+    const std::string& role = trial.others[trial.others.size() - 1 - trial.next_other % trial.others.size()];
     const Result<> outcome = AskAQuery(directory_.Conninfo(role, database), stop);
     const Setback setback = outcome ? Setback::kOther : SetbackIn(outcome.error());
     if (outcome || (role == last && !TellsOfServer(setback))) trial.stand_in = role;

@@ -26,6 +26,7 @@ class LoginProbe {
     std::set<std::string> unloaded;  // Extensions whose library the plant preloads and we could not.
     std::set<std::string> awaited;   // And those whose library the next start will try.
     std::map<int64_t, Error> unfit;  // Databases that this machine would sort wrongly, by OID.
+    std::string libc_version;        // The standby's.
     uint64_t changes = 0;            // Differs whenever catalogs or settings may have changed.
     bool nearly_full = false;        // Few of the connections are left.
     std::shared_ptr<const Inventory> plant = std::make_shared<Inventory>();

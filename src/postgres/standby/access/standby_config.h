@@ -10,7 +10,7 @@
 
 #include "base/clock.h"
 #include "base/crypto/key_ring.h"
-#include "base/disk.h"
+#include "base/root_directory.h"
 #include "postgres/standby/feed/wal_feed.h"
 #include "postgres/standby/process/tls.h"
 #include "postgres/wal/lsn.h"
@@ -25,8 +25,9 @@ struct StandbyConfig {
     kAudit,  // Long queries win, and replay waits for them.
   };
 
-  Path pgdata;   // An unpacked base copy, or what an earlier Standby left.
-  Path bin_dir;  // Empty: look for the plant's major version in the usual places.
+  Path pgdata;         // An unpacked base copy, or what an earlier Standby left.
+  RootDirectory root;  // The system that PostgreSQL runs in. `bin_dir` is a path inside it.
+  Path bin_dir;        // Empty: look for the plant's major version in the usual places.
   std::string host = "127.0.0.1";
   uint16_t port = 0;  // 0: no TCP, and so no readers.
   TlsFiles tls;

@@ -20,6 +20,7 @@
 #include "postgres/client/watchdog.h"
 #include "postgres/files/shared_page_map.h"
 #include "postgres/standby/process/libraries.h"
+#include "postgres/standby/process/root_mounts.h"
 #include "postgres/standby/process/sandbox.h"
 
 namespace pgdiode {
@@ -61,9 +62,9 @@ Result<Pipe> MakePipe() {
 
 // The child starts in `directory`, and gets SIGQUIT, PostgreSQL's immediate shutdown, when this thread ends.
 // A standby, which has `shared` memory, gets SIGINT instead: its extension bounds that fast shutdown.
-Result<Child> Spawn(std::vector<std::string> command, const Path& directory, const Sandbox* sandbox,
-                    const std::vector<std::string_view>& libraries = {}, const std::vector<int>& shared = {},
-                    int standard_output = -1) {
+Result<Child> Spawn(std::vector<std::string> command, const RootMounts& mounts, const Path& directory,
+                    const Sandbox* sandbox, const std::vector<std::string_view>& libraries = {},
+                    const std::vector<int>& shared = {}, int standard_output = -1) {
   std::vector<std::string> environment = {"LC_ALL=C"};  // No PG* variable of ours may reach it.
   for (const char* name : kLibraryVariables) {
     if (const char* value = secure_getenv(name)) environment.push_back(fmt::format("{}={}", name, value));
@@ -107,10 +108,11 @@ Result<Child> Spawn(std::vector<std::string> command, const Path& directory, con
   sigset_t signals;
   sigemptyset(&signals);
   pthread_sigmask(SIG_SETMASK, &signals, nullptr);
-  prctl(PR_SET_PDEATHSIG, shared.empty() ? SIGQUIT : SIGINT);
   dup2(standard_output >= 0 ? standard_output : output.theirs.get(), STDOUT_FILENO);
   dup2((errors.theirs ? errors : output).theirs.get(), STDERR_FILENO);
   dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
+  if (!mounts.Enter()) _exit(1);
+  prctl(PR_SET_PDEATHSIG, shared.empty() ? SIGQUIT : SIGINT);
   if (sandbox != nullptr && !sandbox->Enter()) {
     constexpr std::string_view kWhy = "[pgdiode] FATAL:  the kernel refuses its seccomp or Landlock rules\n";
     _exit(write(STDERR_FILENO, kWhy.data(), kWhy.size()) > 0 ? 1 : 127);
@@ -171,8 +173,10 @@ bool IsRoutine(std::string_view line) {
 
 }  // namespace
 
-Result<std::string> RunProgram(const std::vector<std::string>& command) {
-  const Child child = TRY(Spawn(command, "/", nullptr));
+Result<std::string> RunProgram(const std::vector<std::string>& command, const RootDirectory& root,
+                               const Path& pgdata) {
+  const RootMounts mounts = TRY(RootMounts::Plan(root, pgdata));
+  const Child child = TRY(Spawn(command, mounts, "/", nullptr));
   std::string output;
   while (ReadMore(child.output, output)) continue;
   int status = 0;
@@ -244,23 +248,24 @@ void Terminate(const Termination& session) {
   kill(session.pid, SIGCONT);
 }
 
-Result<std::shared_ptr<Postmaster>> Postmaster::Start(const Path& bin_dir, const Path& pgdata,
-                                                      std::string_view extension, int page_map,
-                                                      const Bulletin& bulletin,
+Result<std::shared_ptr<Postmaster>> Postmaster::Start(const RootDirectory& root, const Path& bin_dir,
+                                                      const Path& pgdata, std::string_view extension,
+                                                      int page_map, const Bulletin& bulletin,
                                                       const std::vector<int>& shared) {
-  const Sandbox sandbox(bin_dir, pgdata);
+  const RootMounts mounts = TRY(RootMounts::Plan(root, pgdata));
+  const Sandbox sandbox(bin_dir, pgdata, Sandbox::Network::kDenied, root);
   static_assert(BulletinPage::kFd == PageLedger::kFd + 1 && StandbyBoard::kFd == BulletinPage::kFd + 1);
   std::vector<int> descriptors = {page_map, bulletin.descriptor()};
   descriptors.insert(descriptors.end(), shared.begin(), shared.end());
-  Child child = TRY(
-      Spawn({bin_dir / "postgres", "-D", pgdata}, pgdata, &sandbox, {ShimLibrary(), extension}, descriptors));
+  Child child = TRY(Spawn({bin_dir / "postgres", "-D", pgdata}, mounts, pgdata, &sandbox,
+                          {ShimLibrary(), extension}, descriptors));
   return Adopt(child.pid, pgdata, &bulletin.page(), std::move(child.errors), std::move(child.output));
 }
 
 Result<std::shared_ptr<Postmaster>> Postmaster::StartPlain(const Path& bin_dir, const Path& pgdata,
                                                            const Sandbox& sandbox, std::string_view library) {
-  Child child =
-      TRY(Spawn({bin_dir / "postgres", "-D", pgdata}, pgdata, &sandbox, {"", library}, {}, STDERR_FILENO));
+  Child child = TRY(
+      Spawn({bin_dir / "postgres", "-D", pgdata}, {}, pgdata, &sandbox, {"", library}, {}, STDERR_FILENO));
   return Adopt(child.pid, pgdata, nullptr, std::move(child.errors), std::move(child.output));
 }
 

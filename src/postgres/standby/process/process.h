@@ -11,6 +11,7 @@
 
 #include "base/disk.h"
 #include "base/fd.h"
+#include "base/root_directory.h"
 #include "base/thread.h"
 #include "postgres/standby/process/bulletin.h"
 #include "postgres/standby/process/observation.h"
@@ -20,7 +21,9 @@ namespace pgdiode {
 class Sandbox;
 
 // Runs a program in the C locale and returns what it printed. Fails unless it exits with 0.
-Result<std::string> RunProgram(const std::vector<std::string>& command);
+// In another system's `root`, `pgdata` is the one directory of ours that it finds.
+Result<std::string> RunProgram(const std::vector<std::string>& command, const RootDirectory& root = {},
+                               const Path& pgdata = {});
 
 // The PostgreSQL processes of this user that work in `pgdata`, whoever started them.
 bool IsServerProcess(pid_t pid, const Path& pgdata);
@@ -48,9 +51,10 @@ class Postmaster {
  public:
   // `extension` is from ExtensionLibrary(), `page_map` from its Custody, and
   // `shared` from its Storage.
-  static Result<std::shared_ptr<Postmaster>> Start(const Path& bin_dir, const Path& pgdata,
-                                                   std::string_view extension, int page_map,
-                                                   const Bulletin& bulletin, const std::vector<int>& shared);
+  static Result<std::shared_ptr<Postmaster>> Start(const RootDirectory& root, const Path& bin_dir,
+                                                   const Path& pgdata, std::string_view extension,
+                                                   int page_map, const Bulletin& bulletin,
+                                                   const std::vector<int>& shared);
   // A server that is no standby, and has no shim. It finds `library` at kExtensionPath, and its standard
   // output is our standard error.
   static Result<std::shared_ptr<Postmaster>> StartPlain(const Path& bin_dir, const Path& pgdata,

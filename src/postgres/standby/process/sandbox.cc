@@ -5,6 +5,7 @@
 #include <linux/landlock.h>
 #include <linux/seccomp.h>
 #include <netdb.h>
+#include <sched.h>
 #include <seccomp.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -20,6 +21,7 @@
 #include "base/owned.h"
 #include "pgext/shim/named_files.h"
 #include "postgres/client/server_files.h"
+#include "postgres/standby/process/root_mounts.h"
 
 namespace pgdiode {
 namespace {
@@ -61,8 +63,10 @@ int64_t LandlockVersion() {
   return syscall(SYS_landlock_create_ruleset, nullptr, 0, LANDLOCK_CREATE_RULESET_VERSION);
 }
 
+enum class Denied { kNamespaces, kAllButTcp, kAll };
+
 // Empty if it cannot be made. Calls by another architecture's convention kill the process.
-std::vector<sock_filter> CompileFilter(bool filter_connect) {
+std::vector<sock_filter> CompileFilter(Denied denied) {
   const Owned<void, seccomp_release> filter(seccomp_init(SCMP_ACT_ALLOW));
   const auto on_argument = [&](uint32_t action, int call, uint32_t index, uint32_t value) {
     const scmp_arg_cmp is{.arg = index, .op = SCMP_CMP_MASKED_EQ, .datum_a = UINT32_MAX, .datum_b = value};
@@ -72,19 +76,34 @@ std::vector<sock_filter> CompileFilter(bool filter_connect) {
   const auto deny_connect = [&](uint32_t length) {
     return on_argument(SCMP_ACT_ERRNO(EACCES), SCMP_SYS(connect), 2, length);
   };
+  // Without privilege, every other namespace and every mount needs a user namespace. A filter cannot read the
+  // flags of clone3(), and the C library falls back to clone().
+  const auto deny_namespaces = [&] {
+    const scmp_arg_cmp asks{
+        .arg = 0, .op = SCMP_CMP_MASKED_EQ, .datum_a = CLONE_NEWUSER, .datum_b = CLONE_NEWUSER};
+    return seccomp_rule_add_array(filter.get(), SCMP_ACT_ERRNO(EPERM), SCMP_SYS(unshare), 1, &asks) == 0 &&
+           seccomp_rule_add_array(filter.get(), SCMP_ACT_ERRNO(EPERM), SCMP_SYS(clone), 1, &asks) == 0 &&
+           seccomp_rule_add_array(filter.get(), SCMP_ACT_ERRNO(EPERM), SCMP_SYS(setns), 0, nullptr) == 0 &&
+           seccomp_rule_add_array(filter.get(), SCMP_ACT_ERRNO(ENOSYS), SCMP_SYS(clone3), 0, nullptr) == 0;
+  };
+  const auto confine_server = [&] {
+    return
+        // The C library runs programs with execve().
+        seccomp_rule_add_array(filter.get(), SCMP_ACT_ERRNO(EPERM), SCMP_SYS(execve), 0, nullptr) == 0 &&
+        // libpq gives this length for a socket with a path, and less for an abstract one.
+        deny_connect(sizeof(sockaddr_un)) &&
+        (denied != Denied::kAll ||
+         (deny_connect(sizeof(sockaddr_in)) && deny_connect(sizeof(sockaddr_in6)))) &&
+        // Sessions must write the server's own files, so no rule about paths can protect those. But before it
+        // opens a file that SQL has named for writing, and at no other time, PostgreSQL sets this umask. It
+        // does not look at the result, so an error would not stop it.
+        on_argument(SCMP_ACT_KILL_PROCESS, SCMP_SYS(umask), 0, S_IWGRP | S_IWOTH);
+  };
   const Fd file(memfd_create("filter", MFD_CLOEXEC));
-  const bool written =
-      filter && file && seccomp_attr_set(filter.get(), SCMP_FLTATR_ACT_BADARCH, SCMP_ACT_KILL_PROCESS) == 0 &&
-      // The C library runs programs with execve().
-      seccomp_rule_add_array(filter.get(), SCMP_ACT_ERRNO(EPERM), SCMP_SYS(execve), 0, nullptr) == 0 &&
-      // libpq gives this length for a socket with a path, and less for an abstract one.
-      deny_connect(sizeof(sockaddr_un)) &&
-      (!filter_connect || (deny_connect(sizeof(sockaddr_in)) && deny_connect(sizeof(sockaddr_in6)))) &&
-      // Sessions must write the server's own files, so no rule about paths can protect those. But before it
-      // opens a file that SQL has named for writing, and at no other time, PostgreSQL sets this umask. It
-      // does not look at the result, so an error would not stop it.
-      on_argument(SCMP_ACT_KILL_PROCESS, SCMP_SYS(umask), 0, S_IWGRP | S_IWOTH) &&
-      seccomp_export_bpf(filter.get(), file.get()) == 0;
+  const bool written = filter && file &&
+                       seccomp_attr_set(filter.get(), SCMP_FLTATR_ACT_BADARCH, SCMP_ACT_KILL_PROCESS) == 0 &&
+                       deny_namespaces() && (denied == Denied::kNamespaces || confine_server()) &&
+                       seccomp_export_bpf(filter.get(), file.get()) == 0;
   std::vector<sock_filter> rules(BPF_MAXINSNS);
   const ssize_t size = written ? pread(file.get(), rules.data(), rules.size() * sizeof(sock_filter), 0) : 0;
   rules.resize(size > 0 ? size / sizeof(sock_filter) : 0);
@@ -101,6 +120,12 @@ bool LoadFilter(const std::vector<sock_filter>& rules) {
 }
 
 }  // namespace
+
+NamespaceBan::NamespaceBan() : filter_(CompileFilter(Denied::kNamespaces)) {}
+
+bool NamespaceBan::Enter() const {
+  return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 && LoadFilter(filter_);
+}
 
 bool Sandbox::FiltersConnect() { return LandlockVersion() < 4; }
 
@@ -119,8 +144,9 @@ std::string Sandbox::ListenAddresses(const std::string& host) {
   return fmt::to_string(fmt::join(addresses, ","));
 }
 
-Sandbox::Sandbox(const Path& bin_dir, const Path& pgdata, Network network)
-    : filter_(CompileFilter(network == Network::kDenied && FiltersConnect())) {
+Sandbox::Sandbox(const Path& bin_dir, const Path& pgdata, Network network, const RootDirectory& root)
+    : filter_(CompileFilter(network == Network::kDenied && FiltersConnect() ? Denied::kAll
+                                                                            : Denied::kAllButTcp)) {
   const int64_t version = LandlockVersion();
   const uint64_t everything = kRead | kWrite | kArrange | (version >= 2 ? kMove : 0);
   const std::array<uint64_t, 2> handled = {
@@ -130,39 +156,44 @@ Sandbox::Sandbox(const Path& bin_dir, const Path& pgdata, Network network)
   if (has_landlock_ && !ruleset_) return;  // For want of descriptors or memory. Enter() fails.
 
   if (!has_landlock_) variables_.push_back(fmt::format("{}=", kOpenableVariable));
-  // A path that does not exist needs no rule.
-  const auto allow = [&](const Path& path, uint64_t access) {
+  // A path that does not exist needs no rule. `real` is its canonical name in the server.
+  const auto add_rule = [&](const Path& path, const Path& real, uint64_t access) {
     if (has_landlock_) {
       const Fd place(open(path.c_str(), O_PATH | O_CLOEXEC));
       const landlock_path_beneath_attr rule{.allowed_access = access, .parent_fd = place.get()};
       if (place) syscall(SYS_landlock_add_rule, ruleset_.get(), LANDLOCK_RULE_PATH_BENEATH, &rule, 0);
-      return;
+    } else if (!real.empty()) {
+      variables_[0] += real.string() + '\n';
     }
-    std::error_code absent;
-    const Path real = std::filesystem::canonical(path, absent);
-    if (!absent) variables_[0] += real.string() + '\n';
   };
-  for (const char* path : kSystem) allow(path, kRead);
+  const auto allow_ours = [&](const Path& path, uint64_t access) {
+    add_rule(path, root.is_own() ? root.Canonical(path) : path.lexically_normal(), access);
+  };
+  const auto allow_reading = [&](const Path& path) {
+    if (RootMounts::IsOfThisMachine(path)) return allow_ours(path, kRead);
+    add_rule(root.Locate(path), root.Canonical(path), kRead);
+  };
+  for (const char* path : kSystem) allow_reading(path);
   if (network == Network::kAllowed) {
-    for (const char* path : kNetworkSettings) allow(path, kRead);
+    for (const char* path : kNetworkSettings) allow_reading(path);
   }
-  std::error_code error;
-  const Path programs = std::filesystem::canonical(bin_dir / "postgres", error).parent_path();
-  allow(programs.parent_path(), kRead);
-  const Path dictionaries = DictionaryDirectory(programs);
-  allow(dictionaries.parent_path(), kRead);  // Debian's share directory is outside the prefix.
-  allow(dictionaries, kRead);
+  const Path programs = root.Canonical(bin_dir / "postgres").parent_path();
+  allow_reading(programs.parent_path());
+  const Path dictionaries = DictionaryDirectory(programs, root);
+  allow_reading(dictionaries.parent_path());  // Debian's share directory is outside the prefix.
+  allow_reading(dictionaries);
   // A dictionary may be a link to anywhere.
-  for (const std::string& name : RealDisk().List(dictionaries).value_or(std::vector<std::string>()))
-    allow(dictionaries / name, kRead);
+  for (const std::string& name :
+       RealDisk().List(root.Locate(dictionaries)).value_or(std::vector<std::string>()))
+    allow_reading(dictionaries / name);
   for (const char* name : kLibraryVariables) {
     const char* value = secure_getenv(name);
     std::istringstream paths(value != nullptr ? value : "");
-    for (std::string path; std::getline(paths, path, ':');) allow(path, kRead);
+    for (std::string path; std::getline(paths, path, ':');) allow_reading(path);
   }
-  allow("/dev/null", kRead | kWrite);
+  allow_ours("/dev/null", kRead | kWrite);
   // An operator may have linked pg_wal to another disk.
-  for (const Path& path : {pgdata, pgdata / "pg_wal", Path("/dev/shm")}) allow(path, everything);
+  for (const Path& path : {pgdata, pgdata / "pg_wal", Path("/dev/shm")}) allow_ours(path, everything);
 }
 
 bool Sandbox::Enter() const {

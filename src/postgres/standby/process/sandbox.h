@@ -7,6 +7,7 @@
 
 #include "base/disk.h"
 #include "base/fd.h"
+#include "base/root_directory.h"
 
 namespace pgdiode {
 
@@ -14,7 +15,7 @@ namespace pgdiode {
 inline constexpr std::array kLibraryVariables = {"LD_LIBRARY_PATH", "LOCPATH"};
 
 // What the kernel denies a standby, so that even a superuser's SQL can do no harm in it:
-// - running programs;
+// - running programs, and making namespaces;
 // - COPY TO a file and lo_export(), which kill the process if they get past pgext/shim/named_files.cc;
 // - connecting by TCP, or to a socket with a path, such as the private one of a mirror of the same user;
 // - with Landlock, from Linux 5.13, files that are neither the system's, PostgreSQL's nor in its data
@@ -24,7 +25,9 @@ class Sandbox {
   // With kAllowed, the server may connect by TCP, and read the system's settings for LDAP and Kerberos.
   enum class Network { kDenied, kAllowed };
 
-  Sandbox(const Path& bin_dir, const Path& pgdata, Network network = Network::kDenied);
+  // `bin_dir` and the system's files are those inside `root`.
+  Sandbox(const Path& bin_dir, const Path& pgdata, Network network = Network::kDenied,
+          const RootDirectory& root = {});
 
   // `host` as a list that the server can listen on, even where it may not ask a name server.
   static std::string ListenAddresses(const std::string& host);
@@ -47,6 +50,18 @@ class Sandbox {
   bool has_landlock_ = false;
   Fd ruleset_;
   std::vector<std::string> variables_;
+};
+
+// Only the Sandbox's denial of namespaces, for programs that share a service with mirrors, which need them.
+class NamespaceBan {
+ public:
+  NamespaceBan();
+
+  // As Sandbox::Enter().
+  bool Enter() const;
+
+ private:
+  std::vector<sock_filter> filter_;
 };
 
 }  // namespace pgdiode

@@ -1,6 +1,7 @@
 #include "postgres/standby/process/sandbox.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -50,6 +51,21 @@ TEST(Sandbox, LetsAServerReadItsShareDirectoryOutsideItsPrefix) {
   CHECK(waitpid(child, &status, 0) == child);
   std::filesystem::remove_all(root);
   EXPECT_EQ(status, 0);
+}
+
+TEST(Sandbox, DeniesUserNamespacesAsTheBanAloneDoes) {
+  const auto can_unshare = [](const auto& enter) {
+    const pid_t child = fork();
+    if (child == 0) _exit(!enter() ? 2 : unshare(CLONE_NEWUSER) != 0);
+    int status = 0;
+    CHECK(waitpid(child, &status, 0) == child && WIFEXITED(status) && WEXITSTATUS(status) != 2);
+    return status == 0;
+  };
+  if (!can_unshare([] { return true; })) GTEST_SKIP() << "this machine allows no user namespace";
+  const Sandbox sandbox("/usr/bin", "/nonexistent");
+  const NamespaceBan ban;
+  EXPECT_FALSE(can_unshare([&] { return sandbox.Enter(); }));
+  EXPECT_FALSE(can_unshare([&] { return ban.Enter(); }));
 }
 
 #ifdef __x86_64__

@@ -126,7 +126,7 @@ std::optional<std::string> Adopter::warning() const {
 Result<> Adopter::Shade(Connection& session) {
   if (!shadows_) {
     const Row directories = TRY(OnlyRow(TRY(session.Query(kDirectories)), 2));
-    shadows_.emplace(directories[0], directories[1]);
+    shadows_.emplace(directories[0], directories[1], directory_.root());
   }
   Shadows::Choice choice = shadows_->Choose(*inventory_);
   choice.files[fmt::format("zone/{}", kProofZone)] = kProofZone;

@@ -1,31 +1,20 @@
 #include "postgres/standby/readers/fitness.h"
 
-#include <gnu/libc-version.h>
-
 #include <algorithm>
-#include <clocale>
 
 #include "postgres/client/collations.h"
 
 namespace pgdiode {
 namespace {
 
-bool HasLocale(const std::string& name) {
-  locale_t locale = newlocale(LC_COLLATE_MASK | LC_CTYPE_MASK, name.c_str(), nullptr);
-  if (locale == nullptr) return false;
-  freelocale(locale);
-  return true;
+Error WrongOrder(const Inventory::Collation& collation, const RootDirectory& root, const std::string& here) {
+  return {fmt::format("the plant sorts {} locale \"{}\" by version {}, but {} has {}, so text indexes "
+                      "could give wrong rows",
+                      collation.provider, collation.locale, collation.version, root.Name(), here),
+          kCureOfOtherOrder};
 }
 
-Error WrongOrder(const Inventory::Collation& collation, const std::string& here) {
-  return {
-      fmt::format("the plant sorts {} locale \"{}\" by version {}, but this machine has {}, so text indexes "
-                  "could give wrong rows",
-                  collation.provider, collation.locale, collation.version, here),
-      "run the mirror on the same operating system release as the plant"};
-}
-
-std::optional<Error> ObjectionToLibc(const Inventory::Collation& collation) {
+Result<std::optional<Error>> ObjectionToLibc(const Inventory::Collation& collation, const CLibrary& libc) {
   if (collation.provider != "libc") return std::nullopt;
   // musl has no version, and sorts "en_US" by bytes.
   if (collation.version.empty() && !SortsByBytes(collation.locale)) {
@@ -35,20 +24,22 @@ std::optional<Error> ObjectionToLibc(const Inventory::Collation& collation) {
                  "if its system has glibc, run SELECT pg_import_system_collations('pg_catalog') in the "
                  "sender's database. Otherwise, as on Alpine, its databases need the C locale"};
   }
-  if (!HasLocale(collation.locale)) {
-    return Error{fmt::format("the plant uses locale \"{}\", which this machine lacks", collation.locale),
-                 "install it (on Debian: apt install locales-all), then restart the mirror"};
-  }
-  if (!collation.version.empty() && collation.version != gnu_get_libc_version()) {
-    return WrongOrder(collation, gnu_get_libc_version());
+  // First, since installing the locale would be no cure then.
+  const std::string version = TRY(libc.Version());
+  if (!collation.version.empty() && collation.version != version)
+    return WrongOrder(collation, libc.root(), version);
+  if (!TRY(libc.HasLocale(collation.locale))) {
+    return Error{
+        fmt::format("the plant uses locale \"{}\", which {} lacks", collation.locale, libc.root().Name()),
+        "install it (on Debian: apt install locales-all), then restart the mirror"};
   }
   return std::nullopt;
 }
 
 // ICU has endless locale names, but few versions: one for the root order and one for all that adjust it.
 // `versions` keeps this machine's from one call to the next.
-Result<std::optional<Error>> ObjectionToIcu(const Inventory::Collation& collation, Connection& session,
-                                            Rows& versions) {
+Result<std::optional<Error>> ObjectionToIcu(const Inventory::Collation& collation, const RootDirectory& root,
+                                            Connection& session, Rows& versions) {
   if (collation.provider != "icu" || collation.version.empty()) return std::nullopt;
   if (versions.empty()) {
     const Result<Rows> found = session.Query(
@@ -57,12 +48,12 @@ Result<std::optional<Error>> ObjectionToIcu(const Inventory::Collation& collatio
     if (found || found.error().code != "0A000") versions = TRY(found);  // Else it was built without ICU.
   }
   if (std::ranges::count(versions, Row{collation.version}) > 0) return std::nullopt;
-  return std::optional(WrongOrder(collation, versions.empty() ? "none" : versions.back()[0]));
+  return std::optional(WrongOrder(collation, root, versions.empty() ? "none" : versions.back()[0]));
 }
 
 }  // namespace
 
-std::optional<Error> ObjectionOfSystem(const Inventory& inventory, int major_version) {
+std::optional<Error> ObjectionOfSystem(const Inventory& inventory, int major_version, const CLibrary& libc) {
   if (inventory.version / 10000 != major_version) {
     return Error{fmt::format("the plant runs PostgreSQL {}, but this copy is of {}",
                              inventory.version / 10000, major_version),
@@ -70,7 +61,9 @@ std::optional<Error> ObjectionOfSystem(const Inventory& inventory, int major_ver
   }
   for (const Inventory::Collation& collation : inventory.collations) {
     if (inventory.collation_users.contains(collation.Key())) continue;
-    if (auto objection = ObjectionToLibc(collation)) return objection;
+    const Result<std::optional<Error>> objection = ObjectionToLibc(collation, libc);
+    if (!objection) return objection.error();
+    if (*objection) return *objection;
   }
   return std::nullopt;
 }
@@ -83,7 +76,7 @@ std::optional<Error> WarningOfOlderRelease(const Inventory& inventory, int versi
                "update PostgreSQL here. Mirrors should be updated before the plant"};
 }
 
-Result<Objections> ObjectionsOfServer(const Inventory& inventory, Connection& session) {
+Result<Objections> ObjectionsOfServer(const Inventory& inventory, const CLibrary& libc, Connection& session) {
   const std::string built = TRY(session.QueryValue("SELECT version()"));
   if (built.find(" on " + inventory.machine) == std::string::npos) {
     return Objections{
@@ -93,8 +86,8 @@ Result<Objections> ObjectionsOfServer(const Inventory& inventory, Connection& se
   Objections objections;
   Rows icu;
   for (const Inventory::Collation& collation : inventory.collations) {
-    std::optional<Error> objection = ObjectionToLibc(collation);
-    if (!objection) objection = TRY(ObjectionToIcu(collation, session, icu));
+    std::optional<Error> objection = TRY(ObjectionToLibc(collation, libc));
+    if (!objection) objection = TRY(ObjectionToIcu(collation, libc.root(), session, icu));
     if (!objection) continue;
     const auto users = inventory.collation_users.find(collation.Key());
     if (users == inventory.collation_users.end()) return Objections{objection};

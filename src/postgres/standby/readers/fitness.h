@@ -5,12 +5,14 @@
 #include <string>
 
 #include "postgres/client/connection.h"
+#include "postgres/standby/process/c_library.h"
 #include "postgres/wal/inventory.h"
 
 namespace pgdiode {
 
 // Why it cannot in any database, judging by the operating system alone.
-std::optional<Error> ObjectionOfSystem(const Inventory& inventory, int major_version);
+std::optional<Error> ObjectionOfSystem(const Inventory& inventory, int major_version,
+                                       const CLibrary& libc = CLibrary());
 
 // A newer minor release can write WAL that an older one replays wrongly. `version` is that of this machine's
 // programs, as in server_version_num.
@@ -21,6 +23,6 @@ struct Objections {
   std::map<int64_t, Error> to_databases;  // By OID.
 };
 // Why it cannot, judging by the running standby too. Fails if the standby does not answer.
-Result<Objections> ObjectionsOfServer(const Inventory& inventory, Connection& session);
+Result<Objections> ObjectionsOfServer(const Inventory& inventory, const CLibrary& libc, Connection& session);
 
 }  // namespace pgdiode

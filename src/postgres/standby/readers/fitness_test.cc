@@ -7,7 +7,9 @@ namespace pgdiode {
 namespace {
 
 std::string Objection(const Inventory::Collation& collation) {
-  return ObjectionOfSystem({.version = 150020, .collations = {collation}}, 15).value_or(Error{}).message;
+  return ObjectionOfSystem({.version = 150020, .collations = {collation}}, 15, CLibrary())
+      .value_or(Error{})
+      .message;
 }
 
 TEST(FitnessTest, ALocaleWhoseOrderThePlantCannotTellIsRefused) {

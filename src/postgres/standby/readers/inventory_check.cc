@@ -9,9 +9,10 @@ Result<> InventoryCheck::Check(const std::shared_ptr<const Inventory>& inventory
   const bool lacking =
       objection_ || adopter_.objection() || !unfit_.empty() || !preloaded_.unloadable.empty();
   if (inventory == checked_ && (!lacking || Now() < next_check_)) return {};
-  std::optional<Error> objection = ObjectionOfSystem(*inventory, major_version_);
+  libc_version_ = TRY(libc_.Version());
+  std::optional<Error> objection = ObjectionOfSystem(*inventory, major_version_, libc_);
   if (!objection) {
-    Objections objections = TRY(ObjectionsOfServer(*inventory, session));
+    Objections objections = TRY(ObjectionsOfServer(*inventory, libc_, session));
     objection = std::move(objections.to_all);
     unfit_ = std::move(objections.to_databases);
   }
@@ -60,6 +61,7 @@ void InventoryCheck::Describe(LoginProbe::Orders& orders) const {
   orders.unloaded = preloaded_.unloadable;
   orders.awaited = awaited_;
   orders.unfit = unfit_;
+  orders.libc_version = libc_version_;
   orders.plant = checked_;
   orders.changes += inventories_;
 }

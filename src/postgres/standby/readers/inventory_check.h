@@ -2,6 +2,7 @@
 
 #include "instance/restart_cause.h"
 #include "postgres/standby/access/login_probe.h"
+#include "postgres/standby/process/c_library.h"
 #include "postgres/standby/readers/adopter.h"
 
 namespace pgdiode {
@@ -14,8 +15,8 @@ class InventoryCheck {
     std::set<std::string> unloadable;  // They stopped an earlier start.
   };
 
-  InventoryCheck(int major_version, Libraries preloaded, Adopter& adopter)
-      : major_version_(major_version), preloaded_(std::move(preloaded)), adopter_(adopter) {}
+  InventoryCheck(int major_version, const RootDirectory& root, Libraries preloaded, Adopter& adopter)
+      : major_version_(major_version), libc_(root), preloaded_(std::move(preloaded)), adopter_(adopter) {}
 
   // Call it often, with a new object for every change.
   Result<> Check(const std::shared_ptr<const Inventory>& inventory, Connection& session);
@@ -32,6 +33,8 @@ class InventoryCheck {
   Result<> CheckLibraries(const Inventory& inventory, Connection& session);
 
   const int major_version_;
+  const CLibrary libc_;
+  std::string libc_version_;
   Libraries preloaded_;
   Adopter& adopter_;
   std::set<std::string> absent_;   // Unloadable libraries that no start has tried.

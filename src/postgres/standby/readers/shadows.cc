@@ -23,7 +23,12 @@ std::optional<std::string> EssenceOfZone(const std::string& file, size_t grids) 
 
 }  // namespace
 
-Shadows::Shadows(Path zones, Path share) : zones_(std::move(zones)), share_(std::move(share)) {}
+Shadows::Shadows(Path zones, Path share, RootDirectory root)
+    : root_(std::move(root)), zones_(std::move(zones)), share_(std::move(share)) {}
+
+std::string Shadows::Read(const Path& file) const {
+  return RealDisk().ReadFile(root_.Locate(file)).value_or("");
+}
 
 Shadows::Choice Shadows::Choose(const Inventory& inventory) {
   if (!facts_ || facts_->plant.zone_grids != inventory.zone_grids) {
@@ -32,8 +37,8 @@ Shadows::Choice Shadows::Choose(const Inventory& inventory) {
       return EssenceOfZone(file, grids);
     });
   }
-  Facts facts{inventory, zone_digests_.Take(zones_), set_digests_.Take(share_ / "timezonesets"),
-              dictionary_digests_.Take(share_ / "tsearch_data")};
+  Facts facts{inventory, zone_digests_.Take(zones_, root_), set_digests_.Take(share_ / "timezonesets", root_),
+              dictionary_digests_.Take(share_ / "tsearch_data", root_)};
   if (facts == facts_) return choice_;
   facts_ = std::move(facts);
   choice_ = {};
@@ -63,9 +68,9 @@ void Shadows::ChooseZones() {
     ++carried;
     others.erase(name);
     std::error_code error;
-    if (!here && !is_symlink(zones_ / name, error)) absent.insert(name);
+    if (!here && !is_symlink(root_.Locate(zones_) / name, error)) absent.insert(name);
     // Even a file that agrees is copied, so that no update of this machine reaches a reader.
-    const std::string own = RealDisk().ReadFile(zones_ / name).value_or("");
+    const std::string own = Read(zones_ / name);
     const std::optional<ZoneRules> own_rules = ParseZoneFile(own);
     const bool same = own_rules && AsFound(*own_rules, kGridForRules) == *rules;
     choice_.files["zone/" + name] = same ? own : MakeZoneFile(*rules, footers_);
@@ -107,9 +112,8 @@ void Shadows::ChooseAbbreviations() {
   const Abbreviations base = ParseAbbreviations(sets.at(kDefaultSet), {});
   std::set<std::string> withheld;
   for (const auto& [name, text] : sets) {
-    Abbreviations own = ParseAbbreviationFile(name, [&](const std::string& file) {
-      return RealDisk().ReadFile(share_ / "timezonesets" / file).value_or("");
-    });
+    Abbreviations own = ParseAbbreviationFile(
+        name, [&](const std::string& file) { return Read(share_ / "timezonesets" / file); });
     Abbreviations given;
     std::string& file = choice_.files["abbreviations/" + name] = "# As on the plant.\n";
     for (const auto& [abbreviation, plants] : ParseAbbreviations(text, base)) {
@@ -132,8 +136,7 @@ std::optional<std::string> Shadows::Define(const std::string& abbreviation, cons
   if (zone != facts_->zones.end()) {
     const auto shadow = choice_.files.find("zone/" + zone->first);
     const std::optional<ZoneRules> rules =
-        ParseZoneFile(shadow != choice_.files.end() ? shadow->second
-                                                    : RealDisk().ReadFile(zones_ / zone->first).value_or(""));
+        ParseZoneFile(shadow != choice_.files.end() ? shadow->second : Read(zones_ / zone->first));
     // With no rules, the zone itself is withheld.
     if (!rules || MeaningAsFound(abbreviation, *rules) == plants.substr(0, plants.find(' '))) return own;
   }

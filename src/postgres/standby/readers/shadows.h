@@ -19,8 +19,8 @@ class Shadows {
     bool operator==(const Choice&) const = default;
   };
 
-  // `share` has the directories tsearch_data and timezonesets.
-  Shadows(Path zones, Path share);
+  // `share` has the directories tsearch_data and timezonesets. Both paths are those inside `root`.
+  Shadows(Path zones, Path share, RootDirectory root = {});
 
   // It takes a few milliseconds, unless the inventory or files have changed.
   Choice Choose(const Inventory& inventory);
@@ -39,7 +39,10 @@ class Shadows {
   std::optional<std::string> Define(const std::string& abbreviation, const std::string& plants,
                                     const std::string& own) const;
   void Withhold(const std::string& kind, const std::string& name);
+  // Empty if it cannot be read.
+  std::string Read(const Path& file) const;
 
+  const RootDirectory root_;
   const Path zones_;
   const Path share_;
   std::set<std::string> footers_;  // Of this machine's zones.

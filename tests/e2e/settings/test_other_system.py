@@ -1,0 +1,112 @@
+"""A plant on another operating system, and a mirror that runs PostgreSQL in a copy of that system."""
+
+import os
+import platform
+import re
+import subprocess
+import tempfile
+from pathlib import Path
+
+import psycopg
+import pytest
+from other_systems import LOCALE, make_it_differ, make_root, move_plant, programs_in
+from restore_tools import KEEPS_PAST, wait_until_kept
+
+from lab import Options, build, compare
+from lab.hub import major_of
+from lab.past import PastServer
+
+_TAGS = """
+CREATE TABLE tags AS SELECT chr(n) || ' relay' AS name FROM generate_series(33, 55000, 3) n;
+CREATE INDEX ON tags (name)"""
+_QUESTIONS = [
+    "SELECT md5(string_agg(name || upper(name), '' ORDER BY name)) FROM tags",
+    "SELECT 'a' < 'B', to_tsvector('english', 'the breaker tripped')::text",
+    "SELECT name, (to_timestamp(1751371200) AT TIME ZONE name)::text FROM pg_timezone_names ORDER BY 1",
+]
+
+
+@pytest.fixture(params=["made up", pytest.param("real", marks=pytest.mark.long)])
+def root(request, after_labs):
+    if request.param == "real":
+        if "PGDIODE_OTHER_ROOT" not in os.environ:
+            pytest.skip(f"PGDIODE_OTHER_ROOT names no system with another glibc, PostgreSQL and {LOCALE}")
+        return Path(os.environ["PGDIODE_OTHER_ROOT"])
+    root = Path(after_labs.enter_context(tempfile.TemporaryDirectory(dir="/var/tmp", prefix="other system ")))
+    root.chmod(0o755)
+    make_root(root)
+    make_it_differ(root)
+    return root
+
+
+def own_programs(major):
+    for bin_dir in [Options.pg_bin, *filter(None, os.environ.get("PGDIODE_PG_BINS", "").split(":"))]:
+        if major_of(bin_dir) == major:
+            return bin_dir
+    pytest.skip(f"PGDIODE_PG_BINS has no PostgreSQL {major}")
+
+
+@pytest.mark.cold
+def test_a_mirror_answers_as_a_plant_with_another_c_library_only_in_its_root(create_lab, root):
+    lab = create_lab(receivers=1, config=KEEPS_PAST, pg_bin=own_programs(programs_in(root)[0]))
+    h = lab.historian
+    mirror = h.mirrors[0]
+    move_plant(h.primary, root)
+    h.primary.sql(_TAGS)
+    lab.start()
+
+    refusal = f"but this machine has {platform.libc_ver()[1]}"
+    mirror.wait_until(lambda status: refusal in status.get("reason", ""), "a refusal")
+    assert not mirror.answers()
+    assert "postgres.root" in mirror.run("check", check=False).stdout
+
+    mirror.stop()
+    mirror.configure({"postgres.root": str(root), "postgres.bin_dir": None})
+    assert f"the system in {root} has the plant's C library locales" in mirror.run("check").stdout
+    mirror.start()
+    lab.wait_until_ready()
+    h.primary.sql("INSERT INTO tags SELECT upper(name) || '-2' FROM tags")
+    compare.install_amcheck(h)
+    assert compare.differences(h) == []
+    answers = [h.primary.sql(question) for question in _QUESTIONS]
+    assert [mirror.sql(question) for question in _QUESTIONS] == answers
+    assert compare.corruption(mirror) == []
+
+    then = wait_until_kept(h)
+    h.primary.sql("DELETE FROM tags")
+    wait_until_kept(h)
+    with PastServer.restore(mirror, then) as past:
+        assert [past.sql(question) for question in _QUESTIONS] == answers
+        # It has no privilege, and the sandbox holds.
+        status = past.operator.value("SELECT pg_read_file('/proc/self/status')")
+        assert "CapPrm:\t0000000000000000" in status and "Seccomp:\t2" in status
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            past.operator.sql("SELECT pg_read_file('/etc/shells')")
+        with pytest.raises(psycopg.errors.UndefinedFile):
+            past.operator.sql("SELECT pg_read_file(%s)", str(mirror.home / "pgdiode.toml"))
+
+    out = lab.site.home / "out"
+    assert (
+        LOCALE
+        in mirror.run(
+            "restore",
+            f"--at={then}",
+            f"--out={out}",
+            "--root=/",
+            f"--bin-dir={lab.options.pg_bin}",
+            check=False,
+        ).stderr
+    )
+    mirror.run("restore", f"--at={then}", f"--out={out}")
+    assert "shut down\n" in lab.site.run([Path(lab.options.pg_bin, "pg_controldata"), out]).stdout
+
+
+def test_the_libraries_for_a_standby_need_no_glibc_after_2_28():
+    built = build.program("pgdiode").parent
+    needs = subprocess.check_output(
+        ["objdump", "-p", built / "pgdiode-shim.so", *built.glob("pgdiode-pg*.so")], text=True
+    )
+    assert {name for name in re.findall(r"NEEDED +(\S+)", needs) if not name.startswith("ld-linux")} == {
+        "libc.so.6"
+    }
+    assert max(map(int, re.findall(r"GLIBC_2\.(\d+)", needs))) <= 28 and "GLIBC_ABI" not in needs
