@@ -1,4 +1,4 @@
-# What `cmake --install` puts in place beside the program, and the Debian package of the same.
+# What `cmake --install` puts in place beside the program, and the Debian package and RPM of the same.
 include(GNUInstallDirs)
 
 function(service name command config description)
@@ -49,6 +49,13 @@ install(DIRECTORY ../docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES ../README.md ../CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES ../LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright)
 
+# The linker lists the files that it has read, for bill_of_materials.py.
+function(pgdiode_record_inputs target)
+  target_link_options(${target} PRIVATE LINKER:--dependency-file=${PROJECT_BINARY_DIR}/${target}.inputs)
+endfunction()
+pgdiode_record_inputs(pgdiode)
+add_subdirectory(static)
+
 foreach(script postinst prerm)
   configure_file(${script}.sh ${script} COPYONLY)
   list(APPEND CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_BINARY_DIR}/${script})
@@ -63,8 +70,31 @@ set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "Ships a primary's write-ahead log over a o
 to ride out loss and heal outages, and replays it on stock hot standbys.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)
-set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "iproute2, systemd")
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "postgresql, haproxy, pgbouncer")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+
+set(CPACK_RPM_FILE_NAME RPM-DEFAULT)
+set(CPACK_RPM_PACKAGE_DESCRIPTION "${CPACK_DEBIAN_PACKAGE_DESCRIPTION}")
+set(CPACK_RPM_PACKAGE_LICENSE Apache-2.0)
+set(CPACK_RPM_PACKAGE_VENDOR "The pgdiode authors")
+set(CPACK_RPM_PACKAGE_REQUIRES "(iproute or iproute2), systemd")
+set(CPACK_RPM_PACKAGE_REQUIRES_POST "systemd, util-linux")
+set(CPACK_RPM_PACKAGE_REQUIRES_PREUN systemd)
+set(CPACK_RPM_POST_INSTALL_SCRIPT_FILE ${CMAKE_CURRENT_BINARY_DIR}/postinst)
+set(CPACK_RPM_PRE_UNINSTALL_SCRIPT_FILE ${CMAKE_CURRENT_BINARY_DIR}/prerm)
+set(CPACK_RPM_SPEC_MORE_DEFINE "%define _build_id_links none")
+# Other packages own these directories.
+set(CPACK_RPM_EXCLUDE_FROM_AUTO_FILELIST_ADDITION /usr/lib/sysctl.d /usr/lib/systemd /usr/lib/systemd/system
+  /usr/lib/sysusers.d /usr/lib/tmpfiles.d /usr/share/man /usr/share/man/man1 /usr/share/man/man5)
+set(CPACK_PACKAGE_RELOCATABLE OFF)
+
+if(PGDIODE_STATIC)
+  set(CPACK_PACKAGE_NAME pgdiode-static)
+  foreach(relation DEBIAN_PACKAGE_PROVIDES DEBIAN_PACKAGE_CONFLICTS RPM_PACKAGE_PROVIDES RPM_PACKAGE_CONFLICTS)
+    set(CPACK_${relation} pgdiode)
+  endforeach()
+else()
+  set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+endif()
 include(CPack)

@@ -1,11 +1,21 @@
 #!/bin/sh
 set -e
-[ "$1" = configure ] || exit 0
+# dpkg gives an action and the previous version. rpm gives the number of versions that are now installed.
+upgrade='' takes_turns=yes
+case $1 in
+  configure)
+    upgrade=$2
+    dpkg --compare-versions "$2" gt 0.4.0 || takes_turns=''
+    ;;
+  1) ;;
+  [2-9]) upgrade=yes ;;
+  *) exit 0 ;;
+esac
 
 # A mirror exits in its turn among its siblings, and systemd starts it again. Up to 0.4.0 it ignores the command.
 restart_in_turn() {
   name=${1#pgdiode-mirror@}
-  [ "$name" != "$1" ] && dpkg --compare-versions "$2" gt 0.4.0 &&
+  [ "$name" != "$1" ] && [ -n "$takes_turns" ] &&
     runuser -u pgdiode -- pgdiode restart --config "/etc/pgdiode/mirror/${name%.service}.toml" </dev/null
 }
 
@@ -16,8 +26,8 @@ if [ -d /run/systemd/system ]; then
   /lib/systemd/systemd-sysctl --prefix=/net/core/rmem_max || true
   systemctl daemon-reload
   # After an upgrade, whatever was running goes on with the new program.
-  [ -n "$2" ] || exit 0
+  [ -n "$upgrade" ] || exit 0
   systemctl list-units --state=active,activating --plain --no-legend --full 'pgdiode-*.service' | while read -r unit _; do
-    restart_in_turn "$unit" "$2" || systemctl --no-block try-restart "$unit"
+    restart_in_turn "$unit" || systemctl --no-block try-restart "$unit"
   done
 fi

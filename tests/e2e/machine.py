@@ -42,14 +42,15 @@ def code_blocks(page):
     return re.findall(r"^```(\w+)\n(.*?)^```", (CHECKOUT / "docs" / page).read_text(), re.M | re.S)
 
 
-def package_media(directory):
-    """Returns a new directory that holds the package."""
+def package_media(directory, kind="deb"):
+    """Returns a new directory that holds the package, and what comes with it."""
     media = directory / "media"
     media.mkdir(mode=0o755)
     with open(CHECKOUT / "scripts/package") as script:
         fcntl.flock(script, fcntl.LOCK_EX)  # Every test builds it in the same place.
-        built = subprocess.run([script.name], check=True, stdout=subprocess.PIPE, text=True)
-        shutil.copy(built.stdout.strip(), media)
+        built = subprocess.run([script.name, kind], check=True, stdout=subprocess.PIPE, text=True)
+        for suffix in ("", ".cdx.json", ".sha256"):
+            shutil.copy(built.stdout.strip() + suffix, media)
     return media
 
 

@@ -13,6 +13,8 @@
 namespace pgdiode {
 namespace {
 
+constexpr size_t kLongestKept = 200;  // Of a setting's value, in an inventory that is too long.
+
 // PostgreSQL does not say which settings are restricted, so we look as a role that may read none of those.
 // This predefined one can do nothing else without an extension.
 constexpr const char* kOrdinaryRole = "pg_stat_scan_tables";
@@ -101,7 +103,6 @@ void FitInFrame(Inventory& inventory) {
   inventory.settings_cure = fmt::format(
       "move large or many custom settings to ALTER DATABASE ... SET, which has no limit. The largest is {}",
       largest == all.end() ? "none" : largest->first);
-  static constexpr size_t kLongestKept = 200;
   std::erase_if(inventory.settings,
                 [](const auto& one) { return IsCustom(one.first) || one.second.size() > kLongestKept; });
 }
