@@ -79,6 +79,8 @@ TEST_F(DeliveryTest, AnAddressOrDirectoryThatTheMachineCannotUseIsRefused) {
               HasSubstr("line 22: for the audit_mirror of \"h1\" on c, cannot listen on 203.0.113.77:5"));
   EXPECT_THAT(Deliver(text + "audit_mirror.data_dir = '/usr/no/where'", first_key),
               HasSubstr("line 22: for the audit_mirror of \"h1\" on c, cannot write in /usr"));
+  EXPECT_THAT(Deliver(text + "receiver = {machines = 'c', link.listen = '203.0.113.77:5'}", first_key),
+              HasSubstr("cannot listen on 203.0.113.77:5"));
   EXPECT_FALSE(RealDisk().Exists(options.file));
 }
 

@@ -62,7 +62,7 @@ Result<> LoadNode(const SiteService& service, const Path& file) {
 // The port is left out, since a program that is about to stop may still hold it.
 Result<> TryAddress(const Endpoint& listen) {
   const Address address = TRY(Address::Resolve({listen.host, 0}));
-  return Bind(TRY(address.OpenSocket(SOCK_STREAM)), address, listen);
+  return Bind(TRY(address.OpenSocket(SOCK_DGRAM)), address, listen);
 }
 
 Result<> TryDirectory(Path directory) {
@@ -87,6 +87,8 @@ Result<> TrySetting(const SiteService& service, const std::string& key) {
   const ConfigValues& values = service.values;
   if (std::ranges::any_of(service.kind->ports, [&](const auto& port) { return port.first == key; }))
     return TryAddress(values.Address(key));
+  // Either of two fibres may be absent.
+  if (key == "link.listen" && !values.Has("link2.listen")) return TryAddress(values.Address(key));
   if ((key == "data_dir" || key == "past.directory") && !values.Text(key).empty())
     return TryDirectory(values.File(key));
   if (key == "postgres.bin_dir" && !values.Text(key).empty() && !values.given().contains("postgres.root"))

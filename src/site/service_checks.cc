@@ -54,6 +54,32 @@ Result<> CheckMirrorName(const SiteService& service, Claims& claims) {
   return claims.Add(service, "name", service.historian, "the name " + Quoted(name));
 }
 
+// A machine's receivers share one socket for each address. One for all addresses leaves its port to no other.
+Result<> CheckFibres(const SitePlan& plan) {
+  const auto covers = [](const std::string& host, const std::string& other) {
+    return host != other && (host == "::" || (host == "0.0.0.0" && other.find(':') == std::string::npos));
+  };
+  // By machine and port, each host and the place that sets it.
+  std::map<std::pair<std::string, uint16_t>, std::map<std::string, std::string>> sockets;
+  for (const SiteService* service : plan.Services()) {
+    if (service->kind != &Kinds().receiver) continue;
+    for (const char* key : {"link.listen", "link2.listen"}) {
+      const std::optional<Endpoint> listen = service->values.OptionalAddress(key);
+      if (!listen) continue;
+      auto& hosts = sockets[{service->machine->name, listen->port}];
+      for (const auto& [host, where] : hosts) {
+        if (!covers(host, listen->host) && !covers(listen->host, host)) continue;
+        return Fail(fmt::format("{}: the receivers on {} cannot listen on both {} and {}",
+                                IsWildcard(*listen) ? where : service->Where(key), service->machine->name,
+                                Endpoint{host, listen->port}.Text(), listen->Text()),
+                    "give them the same address, or different ports");
+      }
+      hosts.emplace(listen->host, service->Where(key));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> CheckServices(const SitePlan& plan) {
@@ -75,7 +101,7 @@ Result<> CheckServices(const SitePlan& plan) {
     }
     if (service->kind->key_role == "mirror") TRY(CheckMirrorName(*service, claims));
   }
-  return {};
+  return CheckFibres(plan);
 }
 
 }  // namespace pgdiode

@@ -132,6 +132,8 @@ TEST(SitePlanTest, AMistakeIsNamedWithItsLine) {
           {"mirror.role = 'audit'", "20: historian.h1.mirror.role cannot be set here"},
           {"mirror.max_clock_skew_s = 0",
            "20: historian.h1.mirror.max_clock_skew_s must be a number from 1 to 60"},
+          {"receiver.link.listen = '10.0.0.2:6181'\n[historian.h2]\nnumber = 2",
+           "20: the receivers on a cannot listen on both 10.0.0.2:6181 and 0.0.0.0:6181"},
           {"mirror.name = 'x'",
            R"(20: the mirror of "h1" on a and the mirror of "h1" on b would both have the name "x")"},
           {"receiver.status_listen = '0.0.0.0:25007'",

@@ -117,7 +117,8 @@ class SiteReader {
     SiteMachine machine{name, values.Text("address"), values.Text("listen"), !values.Flag("no_fibre"),
                         values.Words("remote_shell")};
     if (!values.Has("listen")) machine.listen = IsIpAddress(machine.address) ? machine.address : "0.0.0.0";
-    if (machine.remote_shell.empty()) machine.remote_shell = {"ssh", "-oConnectTimeout=10", machine.address};
+    if (machine.remote_shell.empty())
+      machine.remote_shell = {"ssh", "-oConnectTimeout=10", "-oServerAliveInterval=10", machine.address};
     CheckHost(prefix + "address", machine.address);
     CheckHost(prefix + "listen", machine.listen);
     if (const auto [first, added] = machine_by_address_.emplace(machine.address, name); !added)

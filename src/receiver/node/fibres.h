@@ -11,6 +11,7 @@ class Fibres {
  public:
   struct Inlet {
     Endpoint listen;
+    std::shared_ptr<Intake> intake;  // Its socket closes once no historian uses it.
     std::unique_ptr<Intake::Queue> queue;
   };
   Fibres(Receiver& receiver, std::vector<Inlet> inlets);

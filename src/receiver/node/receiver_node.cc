@@ -289,8 +289,8 @@ class ReceiverHost {
         config.link && config.link2 && (IntakeAt(*config.link, false) || IntakeAt(*config.link2, false));
     for (const std::optional<Endpoint>& listen : {config.link, config.link2}) {
       if (!listen) continue;
-      Intake& intake = *TRY(IntakeAt(*listen, one_is_there));
-      inlets.push_back({*listen, std::make_unique<Intake::Queue>(intake, config.keys.link->tags())});
+      const std::shared_ptr<Intake> intake = TRY(IntakeAt(*listen, one_is_there));
+      inlets.push_back({*listen, intake, std::make_unique<Intake::Queue>(*intake, config.keys.link->tags())});
     }
     auto receiver =
         TRY(Receiver::Open(RealDisk(), config.settings, *config.keys.link, config.keys.verifier, Now()));
@@ -300,17 +300,19 @@ class ReceiverHost {
   }
 
  private:
-  Result<Intake*> IntakeAt(const Endpoint& listen, bool may_be_absent) {
+  Result<std::shared_ptr<Intake>> IntakeAt(const Endpoint& listen, bool may_be_absent) {
     const std::lock_guard lock(mutex_);
-    if (const auto found = intakes_.find(listen.Text()); found != intakes_.end()) return &found->second;
+    if (std::shared_ptr<Intake> open = intakes_[listen.Text()].lock()) return open;
     UdpInlet inlet = TRY(UdpInlet::Open(listen, may_be_absent));
     if (const auto ample = UdpInlet::Suffices(inlet.buffer_bytes()); !ample)
       spdlog::warn("{}", ample.error().Text());
-    return &intakes_.try_emplace(listen.Text(), std::move(inlet)).first->second;
+    auto intake = std::make_shared<Intake>(std::move(inlet));
+    intakes_[listen.Text()] = intake;
+    return intake;
   }
 
   std::mutex mutex_;
-  std::map<std::string, Intake> intakes_;
+  std::map<std::string, std::weak_ptr<Intake>> intakes_;
   Turnstile solving_{kSolvers, kLongestSolve};
 };
 

@@ -1,5 +1,6 @@
 """A running process takes up new, changed and removed files, and its other historians do not notice."""
 
+import psutil
 from small_labs import FOR_COMMANDS, bring_up
 from story import commit, wait_for_row
 
@@ -53,6 +54,27 @@ def test_historians_join_and_leave_a_running_sender(new_lab):
     first.sender.wait_until(lambda status: status["plant"]["run"] != run, "restart")
     flows(first)
     assert len(first.sender.pids) == 1
+
+
+def test_a_receiver_lets_go_of_an_address_that_it_has_left(new_lab):
+    """Or else it could never move between one address and all of them, on the same port."""
+    lab = new_lab(FOR_COMMANDS)
+    receiver = lab.historian.receivers[0]
+    receiver.start()
+    first = receiver.config()["link.listen"]
+
+    def sockets():
+        return [
+            "%s:%d" % each.laddr for pid in receiver.pids for each in psutil.Process(pid).connections("udp")
+        ]
+
+    receiver.wait_until(lambda status: status.get("link"), "start")
+    assert sockets() == [first]
+    second = "127.0.0.99:" + first.split(":")[1]
+    receiver.configure({"link.listen": second})
+    receiver.run("reload")
+    wait_for(lambda: second in sockets(), "it to listen at the new address")
+    assert sockets() == [second]
 
 
 def test_a_mirror_exits_to_take_up_a_change_but_not_a_mistake(new_lab):
