@@ -93,12 +93,18 @@ class PrimaryBuilder {
     TRY(RealDisk().ReplaceFile(pgdata_ / "postgresql.auto.conf",
                                fmt::format("wal_keep_size = '{}MB'\n", keep_mb)));
     const Path log = pgdata_ / kRecoveryLog;
-    if (RunProgram({"/bin/sh", "-c", R"(sql=$1; shift; echo "$sql" | "$@" > "$0" 2>&1)", log, sql,
-                    programs_ / "postgres", "--single", "-D", pgdata_, "--exit_on_error=on",
-                    "--allow_in_place_tablespaces=on", "--restore_command=false", "--hot_standby=off",
-                    "template1"}))
-      return RealDisk().Remove(log);
-    return Fail("PostgreSQL did not complete the recovery:\n" + TRY(RealDisk().ReadFile(log)));
+    std::string said;
+    // The server recovers before it opens a database, and shuts down cleanly if the plant has dropped that.
+    for (const char* database : {"template1", "postgres", "template0"}) {
+      if (RunProgram({"/bin/sh", "-c", R"(sql=$1; shift; echo "$sql" | "$@" > "$0" 2>&1)", log, sql,
+                      programs_ / "postgres", "--single", "-D", pgdata_, "--exit_on_error=on",
+                      "--allow_in_place_tablespaces=on", "--restore_command=false", "--hot_standby=off",
+                      database}))
+        return RealDisk().Remove(log);
+      said = TRY(RealDisk().ReadFile(log));
+      if (said.find(fmt::format("database \"{}\" does not exist", database)) == std::string::npos) break;
+    }
+    return Fail("PostgreSQL did not complete the recovery:\n" + said);
   }
 
   // Only crash recovery keeps an unfinished last record, of which mirrors hold a part. It follows the

@@ -3,7 +3,7 @@
 import pytest
 from burnt_plant import Fire, fingerprints
 from restore_tools import KEEPS_PAST, wait_until_kept
-from steps import add_readings, add_standby, noise, pgdiode
+from steps import add_readings, add_standby, insist, noise, pgdiode
 from story import wait_for_cause, wait_for_copy
 
 from lab import compare, copies, plant
@@ -177,6 +177,17 @@ def test_wal_that_is_damaged_in_the_vault_comes_from_the_mirror(start_lab):
     fire.restore()
     fire.start_primary()
     assert h.primary.value("SELECT count(*) FROM readings") == 3
+
+
+def test_a_plant_without_template1_is_rebuilt(start_lab):
+    lab = start_lab(add_readings, receivers=1, **SMALL_WAL)
+    h = lab.historian
+    h.primary.sql("ALTER DATABASE template1 IS_TEMPLATE false")
+    insist(h.primary, "DROP DATABASE template1")
+    h.sync()
+    Fire(lab).rebuild()
+    assert h.primary.value("SELECT count(*) FROM readings") == 100
+    assert h.primary.value("SELECT slot_name FROM pg_replication_slots") == "pgdiode"
 
 
 @pytest.mark.parametrize("checksums", [False, pytest.param(True, marks=pytest.mark.long)])
