@@ -14,6 +14,10 @@ esac
 
 # A mirror exits in its turn among its siblings, and systemd starts it again. Up to 0.4.0 it ignores the command.
 restart_in_turn() {
+  if [ "$1" = pgdiode-site.service ]; then
+    runuser -u pgdiode -- pgdiode site restart </dev/null
+    return
+  fi
   name=${1#pgdiode-mirror@}
   [ "$name" != "$1" ] && [ -n "$takes_turns" ] &&
     runuser -u pgdiode -- pgdiode restart --config "/etc/pgdiode/mirror/${name%.service}.toml" </dev/null

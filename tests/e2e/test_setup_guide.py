@@ -92,10 +92,13 @@ def test_the_guide_leads_from_the_package_to_a_mirror(machine):
     on_the_plant(machine, "UPDATE later SET n = 8")
     mirror_shows(machine, "SELECT n FROM later", "8")
     machine.run(f"test /proc/$({STANDBY})/root/usr -ef /opt/plant/usr")
-    pids = f"systemctl show -P MainPID {' '.join(UNITS)}"
-    before = set(machine.run(pids).split())
+    balancer = machine.run("pgrep -u pgdiode -x haproxy")
     machine.run("dpkg --install pgdiode_*.deb")
-    wait_for(lambda: not (before | {"0"}) & set(machine.attempt(pids).stdout.split()), "new processes", 180)
+    # The site, its fleet page and three nodes. The old program's name would end in "(deleted)".
+    programs = "for pid in $(pgrep -u pgdiode -x pgdiode); do readlink /proc/$pid/exe; done"
+    wait_for(lambda: machine.attempt(programs).stdout == "/usr/bin/pgdiode\n" * 5, "the new program", 180)
+    assert machine.run("pgrep -u pgdiode -x haproxy") == balancer
+    assert 'asks for "restart"' in machine.run("pgdiode logbook /var/lib/pgdiode/north.mirror")
     on_the_plant(machine, "UPDATE later SET n = 9")
     mirror_shows(machine, "SELECT n FROM later", "9")
 

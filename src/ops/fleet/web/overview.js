@@ -55,7 +55,7 @@ const COLUMNS = [
   ["Historian", "name", (h) => html("a", { href: addressOf(h), title: h.name }, h.name)],
   ["State", "state", (h) => badge(h.state)],
   ["Lag", "lag", (h) => lag(h.data_age_seconds)],
-  ["Lag and state over time", "past", (h) => sparkline(h.history)],
+  ["Past lag and state", "past", (h) => sparkline(h.history)],
   ["Nodes", "nodes", dots],
   ["Loss against budget", "loss", loss],
   ["Link", "rate", (h) => rate(at(h, "link.bytes_per_second"))],
@@ -97,9 +97,10 @@ export function overview(historians, now) {
 export function hubList(hubs) {
   const hub = ({ name, state, listen, problems, more_problems: more }) =>
     html("li", { class: "hub" },
-      html("div", {}, "Hub ", html("b", {}, name), " ", badge(state), " ", html("code", {}, listen)),
+      html("div", {}, !name.startsWith("hub") && "Hub ",
+        html("b", {}, name), " ", badge(state), " ", html("code", {}, listen)),
       problems.map((each) =>
-        html("div", {}, problem(each, 0), each.hint && html("i", {}, ` What to do: ${each.hint}`))),
+        [html("div", {}, problem(each, 0)), each.hint && html("i", {}, `What to do: ${each.hint}`)]),
       more > 0 && html("div", { class: "faint" }, `and ${more} more`));
   return hubs.length > 0 ? [html("ul", { class: "hubs" }, hubs.map(hub))] : [];
 }
