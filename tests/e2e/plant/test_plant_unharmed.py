@@ -19,6 +19,13 @@ from lab import copies, plant
 TABLES = 8000
 
 
+def awaits_a_login(primary):
+    """A backend has the postmaster's title until its client has named a role."""
+    primary.connect().close()  # The postmaster has then accepted all who came before.
+    postmaster, *children = (title.strip() for title in primary.titles().values())
+    return any(title == postmaster or " authentication" in title for title in children)
+
+
 @pytest.mark.timed
 def test_a_sender_that_freezes_in_a_querys_result_holds_up_no_command(new_lab, cleanup):
     """The result is larger than the socket's buffers. The plant then builds an index, drops a database and
@@ -47,7 +54,7 @@ def test_a_sender_that_freezes_in_a_querys_result_holds_up_no_command(new_lab, c
         "SELECT pid, wait_event, backend_xmin::text, left(regexp_replace(query, '\\s+', ' ', 'g'), 50) FROM"
         " pg_stat_activity WHERE usename = 'pgdiode' AND backend_type = 'client backend' AND state = 'active'"
     )
-    for turn in range(6):  # The freeze can come too late.
+    for turn in range(12):
         h.sender.resume()
         c.execute(
             f"CREATE TABLE one_more_{turn} ()"
@@ -58,8 +65,12 @@ def test_a_sender_that_freezes_in_a_querys_result_holds_up_no_command(new_lab, c
             missed("the query was never seen to run")
         h.sender.pause(children=False)
         time.sleep(1)
-        if c.execute(busy).fetchone()[0]:
+        # A freeze can come too late, so six are tried. One that also catches a login does not count:
+        # bugs/test_sender_frozen_in_a_login.py has that case.
+        if (turn >= 5 or c.execute(busy).fetchone()[0]) and not awaits_a_login(h.primary):
             break
+    else:
+        pytest.fail("seven freezes in a row caught the sender in a login")
     time.sleep(1)
     print("frozen:", c.execute(stuck).fetchall())
     c.execute("SET statement_timeout = '30s'")
