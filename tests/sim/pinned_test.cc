@@ -162,6 +162,8 @@ TEST(PinnedScenarioTest, ARebuildPassesNoForkThatStillLooksLikeAHole) {
 TEST(PinnedScenarioTest, SeedsOfOpenBugsAreExpectedToFail) {
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(90001211), {}), "two plants were named");
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46029975), {}), "two plants were named");
+  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(91370520), {}, /*maintenance=*/true),
+                          "built from the clone's copy");
 }
 
 }  // namespace
