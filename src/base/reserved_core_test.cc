@@ -27,5 +27,14 @@ TEST(ReservedCoreTest, OnlyAThreadThatAsksMayRunOnIt) {
   }).join();
 }
 
+TEST(ReservedCoreTest, OneThreadSpinsAtATime) {
+  const auto spins = [] { return SpinOnReservedCore([] { return true; }); };
+  EXPECT_TRUE(SpinOnReservedCore([&] {
+    std::thread([&] { EXPECT_FALSE(spins()); }).join();
+    return true;
+  }));
+  EXPECT_TRUE(spins());
+}
+
 }  // namespace
 }  // namespace pgdiode

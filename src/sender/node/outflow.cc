@@ -101,11 +101,10 @@ void Outflow::Transmit(const std::stop_token& stop) {
     Send(batch.Views(), stop);
     if (!batch.sizes.empty()) link_.NoteSent(Now());
     batch.Clear();
-    if (link_.full() && link_.starved() && has_own_core && next - Now() < kLongestSpin) {
+    if (link_.full()) {
       // The pacer lets 64 kB go at once, so a thread that a busy machine wakes 2 ms late sends 250 Mbit/s.
-      while (Now() < next) {
-      }
-    } else if (link_.full()) {
+      const bool should_spin = link_.starved() && has_own_core && next - Now() < kLongestSpin;
+      if (should_spin && SpinOnReservedCore([next] { return Now() >= next; })) continue;
       // Waking for each new frame would break a full link's batches into ever more, and smaller, ones.
       Sleep(next - Now(), stop);
     } else {
