@@ -21,7 +21,8 @@ struct Site {
         transmitter({.bytes_per_second = kBudget.bytes_per_second,
                      .max_payload = kBudget.max_payload,
                      .historians = historians},
-                    1 << 30, *spool, TestKey(number), {number}, kStart, kStart, WaveSpill(disk, "/waves")),
+                    1 << 30, *spool, TestKey(number), {number}, kStart, kStart,
+                    WaveSpill(spill_disk, "/waves")),
         opener(TestKey(number)) {}
 
   void Write(Instant now) {
@@ -47,11 +48,13 @@ struct Site {
 
   uint32_t symbols;
   MemoryDisk disk;
+  MemoryDisk spill_disk;
   std::unique_ptr<Spool> spool = Spool::Open(disk, "/spool", PlantVerifier()).value();
   Transmitter transmitter;
   PacketOpener opener;
   TestRun run;
   bool disk_stalled = false;
+  bool visited = false;
   std::map<SymbolRange, Instant> written;
   std::map<SymbolRange, std::vector<Instant>> left;
   std::set<std::pair<uint32_t, Bytes>> repair;  // Each symbol's id and content.
@@ -78,6 +81,7 @@ class LinkTest : public ::testing::Test {
         for (Site& site : sites) {
           const auto packet = site.opener.Open(datagram);
           if (packet && packet->type == PacketType::kFragment) site.left[packet->range].push_back(now);
+          if (packet && packet->type == PacketType::kFountain) site.visited = true;
           if (packet && ClaimsToBeFountain(datagram))
             site.repair.emplace(packet->id, Bytes(packet->payload.begin(), packet->payload.end()));
         }
@@ -152,8 +156,7 @@ TEST_F(LinkTest, AStormsWavesStopAtTheMemoryBudgetAndAQuietSitesDoNot) {
   const Site& quiet = Add(0.01);
   *memory += MemoryBudget::kBytes;  // Other historians hold it all.
   Run(3s);
-  EXPECT_LT(ShareOfLink(storm.transmitter.counters().wire_bytes), 0.25);
-  EXPECT_EQ(storm.transmitter.counters().repair_bytes, 0);
+  EXPECT_LT(ShareOfLink(storm.transmitter.counters().live_bytes), 0.25);
   EXPECT_EQ(quiet.left.size(), quiet.written.size());
   EXPECT_LE(quiet.Slowest(1), 10ms);
 
@@ -164,10 +167,37 @@ TEST_F(LinkTest, AStormsWavesStopAtTheMemoryBudgetAndAQuietSitesDoNot) {
   EXPECT_GT(storm.transmitter.counters().repair_bytes, 0);
 }
 
+TEST_F(LinkTest, AQuietSiteIsRepairedAsUsualWhileOthersHoldAllTheMemory) {
+  const auto repair_bytes = [&](size_t held_by_others) {
+    *memory = held_by_others;
+    Site& site = Add(0.01, 30);
+    Run(8s);
+    const uint64_t bytes = site.transmitter.counters().repair_bytes;
+    link.Detach(site.transmitter);
+    sites.clear();
+    EXPECT_EQ(*memory, held_by_others);
+    return bytes;
+  };
+  const uint64_t usual = repair_bytes(0);
+  EXPECT_GT(repair_bytes(MemoryBudget::kBytes), usual * 9 / 10);
+}
+
+TEST(MemoryBudgetTest, WhenItIsFullALogsRepairAndABaseCopyKeepOnlyASmallPart) {
+  using enum MemoryBudget::Use;
+  MemoryBudget budget(200);
+  budget.Set(MemoryBudget::kBytes);
+  for (const auto use : {kLogRepair, kCopy}) {
+    EXPECT_TRUE(budget.Allows(use, 50'000));
+    EXPECT_FALSE(budget.Allows(use, 100'000));
+  }
+  for (const auto use : {kSpareWave, kCopyRepair}) EXPECT_FALSE(budget.Allows(use, 0));
+}
+
 TEST_F(LinkTest, RepairThatIsSpilledSendsTheSameSymbolsFromLessMemory) {
-  const auto run = [&](size_t held_by_others) {
+  const auto run = [&](size_t held_by_others, const MemoryDisk::Faults& faults = {}) {
     *memory = held_by_others;
     Site& site = Add(0.5, 2);
+    site.spill_disk.SetFaults(faults);
     Run(kFrameEvery);
     site.symbols = 0;
     Run(900ms);  // The live waves have left.
@@ -186,6 +216,21 @@ TEST_F(LinkTest, RepairThatIsSpilledSendsTheSameSymbolsFromLessMemory) {
   EXPECT_GT(usual_symbols.size(), 150);
   EXPECT_TRUE(spilled_symbols == usual_symbols);
   EXPECT_LT(spilled_bytes, usual_bytes / 3);
+  EXPECT_TRUE(run(MemoryBudget::kBytes / 2, {.capacity = 0}).first == usual_symbols);
+  EXPECT_TRUE(run(MemoryBudget::kBytes / 2, {.write = 0.3}).first == usual_symbols);
+}
+
+TEST_F(LinkTest, AVisitWhoseSpilledWavesCannotBeReadIsMadeAgain) {
+  *memory = MemoryBudget::kBytes / 2;
+  Site& site = Add(0.5, 2);
+  site.spill_disk.SetFaults({.read = 1});
+  Run(kFrameEvery);
+  site.symbols = 0;
+  Run(1100ms);
+  EXPECT_TRUE(std::exchange(site.visited, false));
+  EXPECT_EQ(site.spill_disk.open_files(), 1);
+  Run(500ms);
+  EXPECT_TRUE(site.visited);
 }
 
 TEST_F(LinkTest, TheRepairOfManyQuietSitesLeavesABacklogMostOfTheLink) {
