@@ -45,3 +45,8 @@ fifteenth changes it. That needs a machine to itself.
 - Asking whether `[link2]` exists had counted as asking for all its keys, so a misspelt one was ignored. Declaring the settings showed that.
 - HAProxy first logged to the standard error that all children share, and set it to non-blocking. A mirror could then have lost records of its readers
   whenever the journal fell behind. It now logs to `/dev/log`.
+- The trial at first only parsed each node's file. A wrong address, port, directory or `bin_dir` passed it, and then stopped the nodes. It also ran outside
+  systemd's sandbox, where a directory can be writable that is not so within. The running service now makes the trial.
+- The trial at first stored the keys, so a refused change left secrets on machines that never needed them, and an old file could replace the last copy of a key.
+- Restarting the service for an upgrade stopped all its mirrors at once. A mere reload would have left the old program reading the site file. So the service
+  now executes the new program in place, and keeps its children. The price is that a changed unit waits for the next full restart.

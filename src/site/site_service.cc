@@ -16,6 +16,24 @@ constexpr const char* kLastGood = "site.toml";
 constexpr const char* kCandidate = "candidate.toml";
 constexpr std::string_view kTryCommand = "try ";  // The machine's name follows.
 
+struct Listener {
+  Endpoint address;
+  std::string place;  // The start of an error about it.
+};
+
+std::vector<Listener> ListenersOf(const SitePlan& plan, const std::string& machine) {
+  std::vector<Listener> listeners;
+  for (const SiteService* service : plan.Services()) {
+    if (service->machine->name != machine) continue;
+    for (const auto& port : service->kind->ports) {
+      if (const auto address = service->values.OptionalAddress(port.first))
+        listeners.push_back(
+            {*address, fmt::format("{}: for {}, ", service->Where(port.first), service->Title())});
+    }
+  }
+  return listeners;
+}
+
 class MachineService {
  public:
   MachineService(SiteOptions options, const Path& pgdiode)
@@ -35,7 +53,7 @@ class MachineService {
   Result<> Reload() {
     const SitePlan plan = TRY(SitePlan::Load(options_.file));
     const std::string machine = TRY(ThisMachine(plan, options_.machine));
-    TRY(TryServices(plan, machine, options_.state_dir));
+    TRY(TryPlan(plan, machine));
     return Adopt(plan, machine);
   }
 
@@ -46,7 +64,7 @@ class MachineService {
       return Fail(fmt::format("what was meant for machine {} has reached {}", meant, machine),
                   "correct its address or remote_shell");
     }
-    return TryServices(plan, meant, options_.state_dir);
+    return TryPlan(plan, meant);
   }
 
   // Returns only if it fails.
@@ -58,11 +76,24 @@ class MachineService {
   void Tend() { children_.Tend(Now()); }
 
  private:
+  Result<> TryPlan(const SitePlan& plan, const std::string& machine) const {
+    TRY(TryServices(plan, machine, options_.state_dir));
+    if (!started_) return {};  // One port that is taken must not keep all programs from starting.
+    for (const Listener& listener : ListenersOf(plan, machine)) {
+      if (own_ports_.contains(listener.address.port)) continue;
+      if (const Result<Fd> socket = Listen(listener.address); !socket)
+        return Fail(listener.place + socket.error().message, socket.error().hint);
+    }
+    return {};
+  }
+
   Result<> Adopt(const SitePlan& plan, const std::string& machine) {
     const SitePrograms programs = ProgramsOf(plan, machine, options_.state_dir);
     TRY(WriteFiles(programs));
     TRY(WriteConfigFile(options_.state_dir / kLastGood, plan.text));
     children_.Want(programs, Now());
+    started_ = true;
+    for (const Listener& listener : ListenersOf(plan, machine)) own_ports_.insert(listener.address.port);
     spdlog::info("machine {} runs {} programs of the site", machine, programs.size());
     return {};
   }
@@ -81,6 +112,8 @@ class MachineService {
 
   const SiteOptions options_;
   Children children_;
+  bool started_ = false;
+  std::set<uint16_t> own_ports_;  // Also those of earlier plans, whose programs may not have stopped yet.
 };
 
 }  // namespace

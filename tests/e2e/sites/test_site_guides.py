@@ -46,7 +46,7 @@ def join_with_printed_sql(site, substation):
 
 
 def make_mistakes(site):
-    """One that any machine can see, one that only corp-b can, and one that reaches corp-c by hand."""
+    """One that any machine can see, some that only one can, and one that reaches corp-c by hand."""
     good = site.home.read(SITE_FILE)
     line = f"site.toml, line {len(good.splitlines()) + 2}: "
     site.home.write(SITE_FILE, good + "[historian.west]\nnumber = 1\n")
@@ -61,6 +61,9 @@ def make_mistakes(site):
     site.edit("[machine.corp-b]", "[machine.corp-b]\nremote_shell = ['ssh', '10.1.0.13']")
     assert "meant for machine corp-b has reached corp-c" in refusal(site.home, "pgdiode site apply")
     assert "hub" not in site.machines["corp-c"].run("ls /etc/pgdiode/keys")
+    site.home.write(SITE_FILE, good + "[historian.north.balancer]\nordinary_listen = '0.0.0.0:5499'\n")
+    holder = "import os, socket; held = socket.create_server(('', 5499)); os.system('pgdiode site apply')"
+    assert line + "for the balancer" in site.home.run(f'python3 -c "{holder}"')
     assert "site/mirror/HISTORIAN.toml" in site.home.attempt(f"pgdiode reseed --config {SITE_FILE}").stdout
     site.home.write(SITE_FILE, good)
     site.machines["corp-c"].write(SITE_FILE, good + "[miror]\nmachines = []\n")
