@@ -19,7 +19,7 @@ Only the last option was built. The others were rejected on reading, and have no
 What was not expected:
 
 - The shim and the extension needed glibc 2.34, for `dlsym`, `dladdr`, timers and three kinds of `stat`. That would have excluded RHEL 8, Debian 11 and
-  Ubuntu 20.04. The linker now wraps those, and a test holds the libraries to 2.28.
+  Ubuntu 20.04. Built on Debian 13 they needed 2.38, whose headers rename `strtoul` and `sscanf`. The linker now wraps all those, and a test holds the libraries to 2.28.
 - The mirror reads zones and dictionaries itself, to compare them with the plant's. Debian links dictionaries by absolute paths, so a prefix is not enough.
   `openat2(RESOLVE_IN_ROOT)` would follow such links rightly, but the service's `RestrictSUIDSGID` denies that call.
 - Allowing the namespaces in the packaged unit took its exposure by `systemd-analyze security` to 2.1, over our limit of 2.0. Few sites need another root, so

@@ -50,6 +50,7 @@ install(FILES ../README.md ../CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES ../LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright)
 
 # The linker lists the files that it has read, for bill_of_materials.py.
+set(CMAKE_LINK_DEPENDS_USE_LINKER OFF CACHE INTERNAL "From 3.27 on, CMake would take that list for itself")
 function(pgdiode_record_inputs target)
   target_link_options(${target} PRIVATE LINKER:--dependency-file=${PROJECT_BINARY_DIR}/${target}.inputs)
 endfunction()

@@ -9,7 +9,8 @@ set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 add_library(older_glibc OBJECT shared/older_glibc.cc)
 set_target_properties(older_glibc PROPERTIES POSITION_INDEPENDENT_CODE ON)
-foreach(symbol dlsym dladdr stat lstat fstat timer_create timer_settime _ZSt24__throw_out_of_range_fmtPKcz)
+foreach(symbol dlsym dladdr stat lstat fstat timer_create timer_settime strlcpy
+               __isoc23_sscanf __isoc23_strtoul __isoc23_strtoull _ZSt24__throw_out_of_range_fmtPKcz)
   target_link_options(older_glibc INTERFACE LINKER:--wrap=${symbol})
 endforeach()
 link_libraries(older_glibc)

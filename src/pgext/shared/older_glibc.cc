@@ -4,6 +4,10 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <cstdarg>
+#include <cstdint>
+#include <cstdio>
+
 // Up to 2.33 these two were in libdl, which PostgreSQL links, with the architecture's first version.
 #if defined(__x86_64__)
 asm(".symver OldDlsym, dlsym@GLIBC_2.2.5\n.symver OldDladdr, dladdr@GLIBC_2.2.5");
@@ -15,6 +19,9 @@ asm(".set OldDlsym, __real_dlsym\n.set OldDladdr, __real_dladdr");
 
 extern "C" void* OldDlsym(void* library, const char* name);
 extern "C" int OldDladdr(const void* address, void* info);
+// From 2.38 on, the headers rename these.
+extern "C" uint64_t OldStrtoul(const char* text, char** end, int base) asm("strtoul");
+extern "C" int OldVsscanf(const char* text, const char* format, va_list values) asm("__isoc99_vsscanf");
 
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp)
 #pragma GCC visibility push(hidden)
@@ -38,6 +45,22 @@ int __wrap_timer_create(int clock, void* event, void* timer) {
 }
 int __wrap_timer_settime(void* timer, int flags, const void* value, void* before) {
   return static_cast<int>(syscall(SYS_timer_settime, timer, flags, value, before));
+}
+
+// These came with 2.38.
+size_t __wrap_strlcpy(char* to, const char* from, size_t size) { return snprintf(to, size, "%s", from); }
+uint64_t __wrap___isoc23_strtoul(const char* text, char** end, int base) {
+  return OldStrtoul(text, end, base);
+}
+uint64_t __wrap___isoc23_strtoull(const char* text, char** end, int base) {
+  return OldStrtoul(text, end, base);
+}
+int __wrap___isoc23_sscanf(const char* text, const char* format, ...) {
+  va_list values;
+  va_start(values, format);
+  const int count = OldVsscanf(text, format, values);
+  va_end(values);
+  return count;
 }
 
 // A failed at() or substr() is all that would need libstdc++, and nothing here could catch it.

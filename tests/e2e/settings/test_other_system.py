@@ -61,6 +61,13 @@ def test_a_mirror_answers_as_a_plant_with_another_c_library_only_in_its_root(cre
     assert "postgres.root" in mirror.run("check", check=False).stdout
 
     mirror.stop()
+    (lab.site.home / "bare/proc").mkdir(parents=True)
+    for wrong, words in (
+        ("missing", "is not a system's root directory"),
+        ("bare", "must hold a whole system"),
+    ):
+        mirror.configure({"postgres.root": str(lab.site.home / wrong)})
+        assert words in mirror.run("mirror", check=False).stderr
     mirror.configure({"postgres.root": str(root), "postgres.bin_dir": None})
     assert f"the system in {root} has the plant's C library locales" in mirror.run("check").stdout
     mirror.start()

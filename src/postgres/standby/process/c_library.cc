@@ -1,15 +1,10 @@
 #include "postgres/standby/process/c_library.h"
 
-#include <gnu/libc-version.h>
-
-#include <clocale>
-
 #include "postgres/standby/process/process.h"
 
 namespace pgdiode {
 
 Result<std::string> CLibrary::Version() const {
-  if (root_.is_own()) return gnu_get_libc_version();
   if (version_.empty()) {
     constexpr std::string_view kName = "glibc ";
     const std::string text = TRY(RunProgram({kGetconf, "GNU_LIBC_VERSION"}, root_));
@@ -20,13 +15,7 @@ Result<std::string> CLibrary::Version() const {
 }
 
 Result<bool> CLibrary::HasLocale(const std::string& name) const {
-  if (root_.is_own()) {
-    locale_t locale = newlocale(LC_COLLATE_MASK | LC_CTYPE_MASK, name.c_str(), nullptr);
-    if (locale == nullptr) return false;
-    freelocale(locale);
-    return true;
-  }
-  if (locales_.contains(name)) return true;
+  if (name == "C" || locales_.contains(name)) return true;
   // It succeeds either way. Its complaint is in English, since it has no locale then.
   const std::string text =
       TRY(RunProgram({"/usr/bin/env", "LC_ALL=" + name, "/usr/bin/locale", "charmap"}, root_));

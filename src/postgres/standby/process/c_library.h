@@ -6,8 +6,9 @@
 
 namespace pgdiode {
 
-// The C library that PostgreSQL gets in a root directory. Another system's is asked through that system's own
-// programs. It remembers the version and the locales that it has found, so keep one for each postmaster.
+// The C library that PostgreSQL gets in a root directory. It is asked through that system's programs, since
+// ours may be static, or older than an update. It remembers the version and the locales that it has found, so
+// keep one for each postmaster.
 class CLibrary {
  public:
   // A program that is updated along with the library.
