@@ -40,6 +40,7 @@ def test_the_rpm_is_described_and_installs_upgrades_and_removes_the_services(tmp
         before = machine.run(pid)
         machine.run(f"rpm --reinstall --nodeps {package.name}")
         wait_for(lambda: machine.attempt(pid).stdout.strip() not in (before, "0"), "a new process", 120)
+        machine.run("systemctl start pgdiode-fleet")  # This waits for the restart to end.
         machine.run("rpm --erase pgdiode")
         assert machine.attempt("pgrep -u pgdiode").returncode == 1
         machine.run("test -e /etc/pgdiode/fleet.toml -a ! -e /usr/bin/pgdiode")
