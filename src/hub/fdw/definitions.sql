@@ -87,9 +87,12 @@ CREATE VIEW pgdiode.wanted_columns AS
                CASE WHEN count(DISTINCT collated) = 1 THEN min(collated) END AS collated,
                count(composite) > 0 AS is_composite,
                pgdiode.all_but(pgdiode.array_cat_agg(historians)) AS absent_at
-        FROM pgdiode.plant_columns,
-             -- The hub cannot tell which values such a collation finds equal.
-             CAST(CASE WHEN collated LIKE '% nondeterministic' THEN 0 ELSE type END AS oid) known_type
+        FROM (SELECT *, min(collated) OVER same = max(collated) OVER same AS plants_agree
+              FROM pgdiode.plant_columns WINDOW same AS (PARTITION BY schema_name, table_name, plant_name)) p,
+             -- The hub cannot tell which values such a collation finds equal, or how it orders them.
+             CAST(CASE WHEN collated LIKE '% nondeterministic'
+                         OR (plants_agree AND collated NOT IN (SELECT description FROM pgdiode.collations))
+                       THEN 0 ELSE type END AS oid) known_type
         GROUP BY 1, 2, 3) c
        LEFT JOIN pg_type ON pg_type.oid = type LEFT JOIN pgdiode.collations ON description = collated
        LEFT JOIN (pgdiode.wanted_enums JOIN pgdiode.present_enums USING (enum_name))

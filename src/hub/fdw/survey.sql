@@ -12,7 +12,9 @@ CREATE FUNCTION pgdiode.collations_sql() RETURNS text LANGUAGE sql IMMUTABLE RET
   SELECT c.oid, c.collname, c.collencoding,
          CASE WHEN locale IN ('C', 'POSIX') THEN 'C'
               ELSE concat_ws(' ', CASE provider WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END,
-                             replace(lower(locale COLLATE "C"), 'utf-8', 'utf8'), j ->> 'collicurules',
+                             CASE provider WHEN 'i' THEN replace(lower(locale COLLATE "C"), '_', '-')
+                                           ELSE replace(lower(locale COLLATE "C"), 'utf-8', 'utf8') END,
+                             j ->> 'collicurules',
                              j ->> 'daticurules', CASE WHEN NOT collisdeterministic THEN 'nondeterministic' END)
          END AS description
   FROM pg_collation c,
