@@ -24,6 +24,7 @@ from lab.disk import Snapshot
 pytestmark = pytest.mark.real_disk
 
 ROLES = ["sender", "receiver", "mirror"]
+KILLS = [*((role, "kill") for role in ROLES), ("mirror", "kill_alone")]
 
 
 @pytest.mark.parametrize("receivers", [1, 3])
@@ -32,9 +33,9 @@ def test_each_node_resumes_after_kill_9(start_lab, receivers):
     h = start_lab(receivers=receivers).historian
     copy = wait_for_copy(h)
     with under_load(h) as load:
-        for role in ROLES:
+        for role, kill in KILLS:
             node = first(h, role)
-            node.kill()
+            getattr(node, kill)()
             let_run(load, 2)
             node.start()
             wait_for_row(h.mirrors[0], commit(h))
@@ -43,13 +44,13 @@ def test_each_node_resumes_after_kill_9(start_lab, receivers):
     assert h.mirrors[0].log().count("built a database") == 1
 
 
-@pytest.mark.parametrize("role", ROLES)
-def test_a_crash_loop_leaves_no_gap(start_lab, role, size):
+@pytest.mark.parametrize("role, kill", KILLS)
+def test_a_crash_loop_leaves_no_gap(start_lab, role, kill, size):
     h = start_lab(receivers=1).historian
     node, draw = first(h, role), random.Random(1)
     with under_load(h):
         for _ in range(size(20, 200)):
-            node.kill()
+            getattr(node, kill)()
             node.start()
             time.sleep(draw.uniform(0, 0.7))
 

@@ -200,7 +200,7 @@ def test_keygen_never_overwrites_keys_and_commands_need_a_running_node(create_la
     h, site = lab.historian, lab.site
     keygen(site, "h2")
     keys = {path: path.read_bytes() for path in (site.home / "other").iterdir()}
-    assert len(keys) == 5 and all(path.stat().st_mode & 0o077 == 0 for path in keys)
+    assert len(keys) == 6 and all(path.stat().st_mode & 0o077 == 0 for path in keys)
     for refusal, words in (
         (keygen(site, "h2", check=False), "exists already"),
         (keygen(site, "../h3", check=False), "cannot be a historian's name"),

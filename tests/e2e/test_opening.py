@@ -57,10 +57,12 @@ def test_in_silence_its_receivers_let_it_reopen_after_a_reboot(site, disk):
         mirror.wait_for_state("stale")
 
 
-def test_in_silence_its_machines_memory_lets_it_reopen_with_no_receiver(site):
+@pytest.mark.parametrize("kill", ["kill", "kill_alone"])
+def test_in_silence_its_machines_memory_lets_it_reopen_with_no_receiver(site, kill):
     h, _ = site
     (mirror,) = h.mirrors
-    for node in (mirror, *h.receivers):
+    getattr(mirror, kill)()
+    for node in h.receivers:
         node.kill()
     mirror.start()
     assert wait_for(lambda: newest_row(mirror), "the mirror to open") == 2

@@ -84,7 +84,7 @@ def test_export_and_import_end_a_halt(halted):
         assert "does not hold WAL from" in refusal.stderr and "--wal-dir" in refusal.stderr
 
     # A halt outlasts a restart, and later WAL is never applied across the gap.
-    for go_down in (mirror.kill, mirror.reboot):
+    for go_down in (mirror.kill_alone, mirror.kill, mirror.reboot):
         go_down()
         mirror.start()
         commit(h)

@@ -139,7 +139,7 @@ def test_a_restart_or_a_crash_under_load_costs_no_rebuild_and_little_reading(pla
     h = plant(primary_settings={"max_wal_size": "32MB", "min_wal_size": "32MB"})
     (mirror,) = h.mirrors
     with under_load(h) as load:
-        for end in (mirror.kill, mirror.stop, mirror.reboot, mirror.kill):
+        for end in (mirror.kill, mirror.stop, mirror.reboot, mirror.kill, mirror.kill_alone):
             let_run(load, 2)
             as_superuser(h, mirror, "CHECKPOINT")
             with keeping(mirror, ask(h.primary)):

@@ -72,10 +72,16 @@ TEST_F(CloneWithMemoryScenarioTest, InItsSilenceItPassesForARestartAndTheChecker
   EXPECT_TRUE(simulation.world.excused) << simulation.world.violation;
 }
 
+// As these seeds were when they found their bugs.
+Plan WithoutMaintenance(Plan plan) {
+  plan.maintenance = Plan::Maintenance::kNone;
+  return plan;
+}
+
 // Here it begins a second run after 10 ms, whose first beacon the checker once took for the original's.
 TEST(PinnedScenarioTest, TheCheckerKnowsAClonesRunFromItsFirstBeacon) {
   spdlog::set_level(spdlog::level::off);
-  Simulation simulation(Plan::FromSeed(21029233));
+  Simulation simulation(WithoutMaintenance(Plan::FromSeed(21029233)));
   simulation.RunPlan();
   EXPECT_TRUE(simulation.world.plan.clone_has_memory);
   EXPECT_TRUE(simulation.world.excused) << simulation.world.violation;
@@ -84,7 +90,7 @@ TEST(PinnedScenarioTest, TheCheckerKnowsAClonesRunFromItsFirstBeacon) {
 // Every node loses its disk, hears the two for a second, and then only the clone.
 TEST(PinnedScenarioTest, ACloneThatPassedForAnEchoDoesNotBecomeThePlantByOutlastingIt) {
   spdlog::set_level(spdlog::level::off);
-  Simulation simulation(Plan::FromSeed(33001472, /*clones_percent=*/100));
+  Simulation simulation(WithoutMaintenance(Plan::FromSeed(33001472, /*clones_percent=*/100)));
   simulation.RunPlan();
   EXPECT_TRUE(simulation.world.plan.clone_has_memory);
   EXPECT_EQ(simulation.world.violation, "");
@@ -93,7 +99,7 @@ TEST(PinnedScenarioTest, ACloneThatPassedForAnEchoDoesNotBecomeThePlantByOutlast
 // Every beacon of the original that comes beside the clone's was made before the clone began.
 TEST(PinnedScenarioTest, ACloneThatStartsAfterTheOriginalsEndIsATakeoverHoweverLateThatIsHeard) {
   spdlog::set_level(spdlog::level::off);
-  Simulation simulation(Plan::FromSeed(23032411, /*clones_percent=*/100));
+  Simulation simulation(WithoutMaintenance(Plan::FromSeed(23032411, /*clones_percent=*/100)));
   simulation.RunPlan();
   EXPECT_TRUE(simulation.world.excused) << simulation.world.violation;
 }

@@ -39,6 +39,19 @@ TEST_F(ControlTest, EachCommandIsTakenOnceAndItsGiverGetsTheWholeOutcome) {
   EXPECT_THAT(taken, ElementsAre("open", "reseed"));
 }
 
+TEST_F(ControlTest, ACommandIsTakenOnceHoweverQuickTheNodeIs) {
+  constexpr int kCommands = 300;
+  ControlSocket control(directory);
+  {
+    const std::jthread node([&](const std::stop_token& stop) {
+      while (!stop.stop_requested())
+        control.Serve([&](const std::string& given) { return taken.push_back(given), Result<>(); });
+    });
+    for (int given = 0; given < kCommands; ++given) ASSERT_TRUE(SendCommand(directory, "open", 5min));
+  }
+  EXPECT_EQ(taken.size(), kCommands);
+}
+
 TEST_F(ControlTest, ACommandWhoseGiverHasGivenUpIsNeverTaken) {
   ControlSocket control(directory);
   EXPECT_THAT(SendCommand(directory, "reseed", 1ms).error().message, testing::EndsWith("did not answer"));

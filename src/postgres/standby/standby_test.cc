@@ -576,6 +576,8 @@ TEST_F(StandbyTest, RefusesAnInventoryThatWouldGiveWrongAnswers) {
 TEST_F(StandbyTest, JudgesACollationThatTheSurveyHasYetToFind) {
   Connection sql = Connection::Open(plant_.Conninfo(), {}, {}).value();
   inventory_.collators = ReadCollators(sql).value();
+  if (plant_.Sql("SELECT count(*) FROM pg_collation WHERE collname = 'da-x-icu'") == "0")
+    GTEST_SKIP() << "this PostgreSQL was built without ICU";
   ASSERT_EQ(inventory_.collators.size(), 3);
   Inventory other_icu = inventory_;
   other_icu.collators = {{"icu", "und", "2.2"}, {"libc", "C", gnu_get_libc_version()}};

@@ -230,7 +230,8 @@ def test_a_database_move_that_takes_over_ten_minutes_is_replayed(disks, new_lab,
 
 
 @pytest.mark.long
-def test_a_mirror_that_is_killed_again_and_again_still_opens(new_lab):
+@pytest.mark.parametrize("kill", ["kill", "kill_alone"])
+def test_a_mirror_that_is_killed_again_and_again_still_opens(new_lab, kill):
     """It is killed every 6 s, thirty times, under 6 MB/s of WAL."""
     lab = new_lab(FOR_RECORDER, spool_mb=512, buffers_mb=64)
     h = lab.historian
@@ -239,7 +240,7 @@ def test_a_mirror_that_is_killed_again_and_again_still_opens(new_lab):
         mirror, opened = h.mirrors[0], []
         for _ in range(30):
             began = time.monotonic()
-            mirror.kill()
+            getattr(mirror, kill)()
             mirror.start()
             opened.append(time_until(6, mirror.answers, 0.1))
             time.sleep(max(0, began + 6 - time.monotonic()))

@@ -19,10 +19,12 @@ def start(start_lab, **options):
     return h, h.mirrors[0]
 
 
-def assert_restored(h):
+def assert_restored(h, rebuilds=False):
     with restore(h, wait_until_kept(h)) as past:
         right = ask(h.primary)  # Only now, since its hints would put those pages in the WAL.
-        assert right and ask(past.operator) == right  # Readers cannot log in while the mirror rebuilds.
+        assert right and ask(past.operator) == right
+        # Readers cannot log in while the mirror rebuilds.
+        assert ask(past) in ((right, None) if rebuilds else (right,))
 
 
 def test_a_snapshot_reads_only_what_the_wal_has_changed(start_lab):
@@ -59,7 +61,7 @@ def test_a_write_that_the_mirrors_disk_has_lost_reaches_no_restore(start_lab, fo
     h.primary.sql("CHECKPOINT")
     h.sync()
     mirror.run("past", "--snapshot", check=False)
-    assert_restored(h)
+    assert_restored(h, rebuilds=True)
 
 
 @pytest.mark.long
