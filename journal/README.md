@@ -111,6 +111,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 ## The past
 
 - [The vault](the-vault.md)
+- [Rebuilding a plant](rebuilding-a-plant.md)
 - [A server of the past](a-server-of-the-past.md)
 
 ## Monitoring
