@@ -80,6 +80,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 
 - [The plant is the reference](the-plant-is-the-reference.md)
 - [One extension, built against PostgreSQL's headers](one-extension.md)
+- [Judging collations by the replayed catalogs](collations-by-the-replayed-catalogs.md)
 - [Files that change under a snapshot](files-that-change-under-a-snapshot.md)
 - [Readers against replay](readers-against-replay.md)
 - [Room for replay](room-for-replay.md)
@@ -117,6 +118,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 ## Monitoring
 
 - [Silence on a dashboard](silence-on-a-dashboard.md)
+- [The fleet page on a slow connection](the-fleet-page-on-a-slow-connection.md)
 
 ## Tests and reviews
 
