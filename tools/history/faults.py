@@ -67,6 +67,15 @@ def _kill_postgres(node: Daemon, draw: random.Random) -> str:
     return "none was running"
 
 
+def _kill(node: Daemon, step: Step, earlier_kills: int = 0) -> None:
+    """In a crash loop, a mirror's standby shuts down cleanly and crashes by turns."""
+    clean_turn = step.kind == "crash_loop" and (step.seed + earlier_kills) % 2 == 0
+    if isinstance(node, Mirror) and (step.kind == "kill" or clean_turn):
+        node.kill_alone()
+    else:
+        node.kill()
+
+
 def _while_down(node: Daemon, step: Step, draw: random.Random) -> str:
     if step.kind in ("empty_disk", "old_disk"):
         node.wipe()
@@ -78,8 +87,8 @@ def _while_down(node: Daemon, step: Step, draw: random.Random) -> str:
             node.start()
             time.sleep(draw.uniform(0, 1) ** 2)
             node.require_running()
-            node.kill()
             starts += 1
+            _kill(node, step, starts)
         return f"{starts} starts"
     time.sleep(step.seconds)
     return flip_bits(node, draw) if step.kind == "flipped_bits" else ""
@@ -119,10 +128,8 @@ def inflict(node: Daemon, step: Step, beside: Sequence[Proxy] = ()) -> str:
         node.stop(120)
     elif step.kind == "reboot" and isinstance(node, Mirror):
         node.reboot()
-    elif step.kind == "kill" and isinstance(node, Mirror):
-        node.kill_alone()
     else:
-        node.kill()
+        _kill(node, step)
     try:
         return _while_down(node, step, draw)
     finally:
