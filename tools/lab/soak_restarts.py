@@ -69,9 +69,11 @@ class _VolatileDisk:
         self._files = {path: (path.stat().st_ino, path.read_bytes()) for path in paths}
 
     def cut_power(self, chance: random.Random) -> int:
-        """Puts back half of the sectors that have changed, unless a restartpoint has synced them since."""
+        """Puts back half of the sectors that have changed, unless the standby has synced them since."""
+        if self._read_redo() != self._redo or self._has_stand_in():
+            return 0
         lost = 0
-        for path, (inode, before) in self._files.items() if self._read_redo() == self._redo else ():
+        for path, (inode, before) in self._files.items():
             if not path.exists() or path.stat().st_ino != inode or (now := path.read_bytes()) == before:
                 continue
             with path.open("r+b") as file:
@@ -82,6 +84,11 @@ class _VolatileDisk:
                         file.write(sector)
                         lost += 1
         return lost
+
+    def _has_stand_in(self) -> bool:
+        """The standby of a killed mirror syncs its files, and only then gives its stand-in a version."""
+        files = self._mirror.data_dir.glob("db-*/pgdata/pg_wal/pgdiode.stand-in")
+        return any(any(file.read_bytes()[4:8]) for file in files)
 
     def _read_redo(self) -> bytes:
         return max(self._mirror.data_dir.glob("db-*/pgdata/global/pg_control")).read_bytes()[40:48]
