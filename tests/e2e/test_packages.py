@@ -14,6 +14,42 @@ from lab.waiting import LabError, wait_for
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can boot a machine, or chroot")
 
+# Stands for a mirror's PostgreSQL, which needs a while to shut down once the mirror has been killed.
+WITH_A_SERVER = """
+(tail --pid=$$ --sleep-interval=0.1 -f /dev/null; sleep 1; touch /var/lib/pgdiode/shut-down) &
+exec pgdiode fleet --config /usr/share/pgdiode/examples/fleet.toml
+"""
+
+
+def check_stops(machine):
+    """A service can be stopped while it starts or reloads, and lets an orphan finish."""
+    machine.run("mkdir /etc/systemd/system/pgdiode-fleet.service.d")
+
+    def amend(settings):
+        machine.write("/etc/systemd/system/pgdiode-fleet.service.d/test.conf", f"[Service]\n{settings}\n")
+        machine.run("systemctl daemon-reload")
+
+    def show(name):
+        return machine.run(f"systemctl show -P {name} pgdiode-fleet")
+
+    for delay, commands, state in (
+        ("UnsetEnvironment=NOTIFY_SOCKET", ["start --no-block"], "start"),
+        ("ExecReload=\nExecReload=-sleep infinity", ["start", "reload --no-block"], "reload"),
+    ):
+        amend(delay)
+        for command in commands:
+            machine.run(f"systemctl {command} pgdiode-fleet")
+        wait_for(lambda state=state: show("SubState") == state, f"the state {state}")
+        machine.run("systemctl stop pgdiode-fleet")
+        assert show("Result") == "success"
+
+    machine.write("/opt/with-a-server", WITH_A_SERVER)
+    amend("ExecStart=\nExecStart=sh /opt/with-a-server\nRestart=no")
+    machine.run("systemctl start pgdiode-fleet; systemctl kill --kill-whom=main --signal=KILL pgdiode-fleet")
+    wait_for(lambda: show("SubState") == "failed", "the service to end")
+    machine.run("test -e /var/lib/pgdiode/shut-down")
+    amend("")
+
 
 @needs_root
 def test_the_rpm_is_described_and_installs_upgrades_and_removes_the_services(tmp_path):
@@ -35,12 +71,13 @@ def test_the_rpm_is_described_and_installs_upgrades_and_removes_the_services(tmp
         assert set(machine.run("cd /usr/lib/systemd/system; ls pgdiode-*").split()) == services
         assert all("pgdiode" in path for path in machine.run("rpm --query --list pgdiode").split())
         assert machine.run("stat -c '%U %a' /etc/pgdiode/keys") == "pgdiode 700"
-        machine.run("cp /usr/share/pgdiode/examples/fleet.toml /etc/pgdiode/; systemctl start pgdiode-fleet")
+        machine.run("cp /usr/share/pgdiode/examples/fleet.toml /etc/pgdiode/")
+        check_stops(machine)
+        machine.run("systemctl start pgdiode-fleet")
         pid = "systemctl show -P MainPID pgdiode-fleet"
         before = machine.run(pid)
         machine.run(f"rpm --reinstall --nodeps {package.name}")
         wait_for(lambda: machine.attempt(pid).stdout.strip() not in (before, "0"), "a new process", 120)
-        machine.run("systemctl start pgdiode-fleet")  # This waits for the restart to end.
         machine.run("rpm --erase pgdiode")
         assert machine.attempt("pgrep -u pgdiode").returncode == 1
         machine.run("test -e /etc/pgdiode/fleet.toml -a ! -e /usr/bin/pgdiode")
