@@ -25,6 +25,8 @@ What was not expected:
 - Allowing the namespaces in the packaged unit took its exposure by `systemd-analyze security` to 2.1, over our limit of 2.0. Few sites need another root, so
   the permission is a drop-in.
 - The mirror used to ask for a missing locale first, and to name the wrong glibc only once that was installed. It now names the version first.
+- A standby keeps the directories that were bound at its start. When a link to the root was moved, the mirror judged the new root's dictionaries, released them,
+  and the standby answered from the old ones, with no restart. So the mirror now reads through the postmaster's `/proc/PID/root`, and restarts once the two differ.
 
 ## The static sender
 

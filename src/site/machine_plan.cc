@@ -12,6 +12,8 @@
 #include "base/text/quote.h"
 #include "hub/node/hub_config.h"
 #include "ops/node/config.h"
+#include "postgres/standby/process/programs.h"
+#include "postgres/standby/process/root_mounts.h"
 #include "site/acting_as.h"
 #include "site/balancer.h"
 #include "site/subprocess.h"
@@ -82,6 +84,13 @@ Result<> TryProgram(const Path& program) {
   return FailErrno("cannot run " + program.string(), "install it on that machine, or correct the path");
 }
 
+Result<> TryRoot(const ConfigValues& values) {
+  const RootDirectory root(values.File("postgres.root"));
+  TRY(RootMounts::Plan(root, {}));
+  // A process that only acts as another user cannot set up a user namespace.
+  return getuid() == geteuid() ? CheckBinDir(values.File("postgres.bin_dir"), root) : Result<>();
+}
+
 // Whether this machine has the address, directory or program that a setting names.
 Result<> TrySetting(const SiteService& service, const std::string& key) {
   const ConfigValues& values = service.values;
@@ -91,6 +100,7 @@ Result<> TrySetting(const SiteService& service, const std::string& key) {
   if (key == "link.listen" && !values.Has("link2.listen")) return TryAddress(values.Address(key));
   if ((key == "data_dir" || key == "past.directory") && !values.Text(key).empty())
     return TryDirectory(values.File(key));
+  if (key == "postgres.root") return TryRoot(values);
   if (key == "postgres.bin_dir" && !values.Text(key).empty() && !values.given().contains("postgres.root"))
     return TryProgram(values.File(key) / "postgres");
   return {};

@@ -172,6 +172,19 @@ TEST(SitePlanTest, AMachineRefusesAnotherHistoriansKeysUnderThisOnesName) {
               HasSubstr("h2.mirror.key holds the keys of \"h1\""));
 }
 
+TEST(SitePlanTest, AMachineRefusesARootThatItsMirrorsCouldNotEnter) {
+  const Site site;
+  create_directories(site.path() / "bare/proc");
+  for (const auto& [root, problem] : std::map<std::string, std::string>{
+           {"missing", "is not a system's root directory"}, {"bare", "has no program /usr/bin/getconf"}}) {
+    const std::string text =
+        Replaced(SampleOnThisMachine(site.path()), "[mirror]",
+                 fmt::format("[mirror]\npostgres.root = '{}'", (site.path() / root).string()));
+    const Result<> tried = TryServices(SitePlan::Parse(text, "s").value(), "c", site.path());
+    EXPECT_THAT(tried ? "" : tried.error().message, HasSubstr(problem));
+  }
+}
+
 TEST(SitePlanTest, TheManualHasEachTableAsItIsDeclared) {
   for (const auto& [heading, settings] :
        std::map<std::string, SettingList>{{"At the top", SiteSettingList()},

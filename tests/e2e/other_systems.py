@@ -48,12 +48,19 @@ def make_root(root):
     subprocess.run(["cp", "-r", "--parents", *data, root], check=True)
 
 
+def rename_glibc(root, old, new):
+    """As a package manager would: running programs keep the old file."""
+    (libc,) = root.glob("**/libc.so.6")
+    (root / "unpacked").write_bytes(
+        re.sub(rb"(?<!_)%s\0" % re.escape(old.encode()), new.encode() + b"\0", libc.read_bytes())
+    )
+    (root / "unpacked").rename(libc)
+    (root / "usr/bin/getconf").touch()
+
+
 def make_it_differ(root):
     """Gives it a later glibc by name, and a locale, a time zone and stop words that this machine lacks."""
-    (libc,) = root.glob("**/libc.so.6")
-    libc.write_bytes(
-        re.sub(rb"(?<!_)%s\0" % re.escape(platform.libc_ver()[1].encode()), b"2.99\0", libc.read_bytes())
-    )
+    rename_glibc(root, platform.libc_ver()[1], "2.99")
     subprocess.run(
         ["localedef", "-i", "en_US", "-f", "UTF-8", root / "usr/lib/locale/en_US.utf8"], check=True
     )

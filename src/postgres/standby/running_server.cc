@@ -1,5 +1,6 @@
 #include "postgres/standby/running_server.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include "postgres/standby/access/setback.h"
@@ -9,8 +10,8 @@ namespace pgdiode {
 
 constexpr Duration kFrozenAfter = 500ms;  // A debugger may stop the postmaster for a moment.
 
-RunningServer::RunningServer(const Parts& parts, Limits limits, InventoryCheck::Libraries preloaded,
-                             std::stop_token stop)
+RunningServer::RunningServer(const Parts& parts, Limits limits, CLibrary libc,
+                             InventoryCheck::Libraries preloaded, std::stop_token stop)
     : parts_(parts),
       limits_(std::move(limits)),
       stop_(std::move(stop)),
@@ -21,14 +22,13 @@ RunningServer::RunningServer(const Parts& parts, Limits limits, InventoryCheck::
           parts.config, directory_, parts.server, admin_, parts.feed, [this] { return AskWorker(); },
           parts.wake),
       adopter_(
-          directory_, [this] { return access_.guard().Reload(); },
+          directory_, servers_root_, [this] { return access_.guard().Reload(); },
           [this] { return admin_.ConnectTo(admin_.database()); }),
-      inventory_(directory_.major_version(), directory_.root(), std::move(preloaded), adopter_),
+      inventory_(directory_.major_version(), std::move(libc), std::move(preloaded), adopter_),
       guards_(audit(), parts.storage.board(), parts.wake),
       replay_(parts.config.role, directory_, parts.server, parts.storage) {
-  const RootDirectory& root = directory_.root();
-  installation_.Follow(root.Locate(directory_.bin_dir() / "postgres"));
-  if (!root.is_own()) installation_.Follow(root.Locate(CLibrary::kGetconf));
+  installation_.Follow(directory_.bin_dir() / "postgres");
+  if (!directory_.root().is_own()) installation_.Follow(CLibrary::kGetconf);
 }
 
 Result<> RunningServer::StartFeeding() {
@@ -98,11 +98,14 @@ Result<> RunningServer::ObserveActivity(bool drain) {
 Result<> RunningServer::ObserveCatalogs(const Orders& orders) {
   if (!connected()) {
     if (!directory_.IsReady()) return {};
+    TRY(FindServersRoot());
     TRY(admin_.Open({orders.inventory->superuser, orders.superuser}));
     reserved_for_.reset();
     if (const auto path =
-            admin_.get()->QueryValue("SELECT setting FROM pg_config() WHERE name = 'PKGLIBDIR'"))
-      installation_.Follow(directory_.root().Locate(Path(*path) / "plpgsql.so"));
+            admin_.get()->QueryValue("SELECT setting FROM pg_config() WHERE name = 'PKGLIBDIR'")) {
+      const Path library = Path(*path) / "plpgsql.so";
+      installation_.Follow(library, servers_root_.Locate(library));
+    }
   }
   Connection& session = *admin_.get();
   TRY(KeepAWayIn());
@@ -128,11 +131,21 @@ Result<> RunningServer::ObserveCatalogs(const Orders& orders) {
   return {};
 }
 
+Result<> RunningServer::FindServersRoot() {
+  if (directory_.root().is_own() || servers_root_fd_) return {};
+  const std::string path = fmt::format("/proc/{}/root", parts_.server.pid());
+  servers_root_fd_ = Fd(open(path.c_str(), O_PATH | O_CLOEXEC));
+  if (!servers_root_fd_) return FailErrno("cannot open " + path);
+  servers_root_ = RootDirectory(fmt::format("/proc/self/fd/{}", servers_root_fd_.get()));
+  return {};
+}
+
 // Our own session outlives what keeps new ones out.
 Result<> RunningServer::KeepAWayIn() {
   if (Now() < next_way_in_ && !failing_.Over(0s)) return {};
   next_way_in_ = Now() + 1s;
   installation_.Look(Now());
+  inventory_.WatchCLibrary(servers_root_);
   CheckSharedMemory();
   admin_.FollowRoles(access_.guard().last_change(), failing_.Over(0s));
   return directory_.KeepPrivate();

@@ -35,7 +35,8 @@ class RunningServer {
   };
 
   // `limits` and `preloaded` are what the server was started with.
-  RunningServer(const Parts& parts, Limits limits, InventoryCheck::Libraries preloaded, std::stop_token stop);
+  RunningServer(const Parts& parts, Limits limits, CLibrary libc, InventoryCheck::Libraries preloaded,
+                std::stop_token stop);
   Result<> StartFeeding();
 
   // The two halves of a round. Begin the next after interval(), or when `wake` is notified.
@@ -58,6 +59,7 @@ class RunningServer {
   Result<Observation> AskWorker(const ActivityRequest& request = {}) const;
   Result<> ObserveActivity(bool drain);
   Result<> ObserveCatalogs(const Orders& orders);
+  Result<> FindServersRoot();
   Result<> KeepAWayIn();
   void CheckSharedMemory();
   void HandleFailure(bool admit);
@@ -69,6 +71,10 @@ class RunningServer {
   const DataDirectory& directory_ = parts_.directory;
   const Limits limits_;
   const std::stop_token stop_;
+  // What the server finds at "/", known once it is connected. It keeps the directories that it started with,
+  // even if postgres.root has since become another's name.
+  Fd servers_root_fd_;
+  RootDirectory servers_root_;
   AdminSession admin_;
   ReaderAccess access_;
   Adopter adopter_;
@@ -76,7 +82,7 @@ class RunningServer {
   ConflictGuards guards_;
   ReplayMonitor replay_;
   LastCommit last_commit_{directory_};
-  Installation installation_;
+  Installation installation_{directory_.root()};
   std::atomic<bool> quiet_ = false;        // Rounds are rare, so new WAL must wake us.
   std::unique_ptr<WalServer> wal_server_;  // Uses the guards above.
 

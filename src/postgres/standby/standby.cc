@@ -170,6 +170,8 @@ class SupervisedStandby final : public Standby {
     TRY(file_copies_.Begin());
     const std::unique_ptr<Storage> storage =
         TRY(Storage::Open(directory_.path(), config_.layout, own_feed_, stop));
+    const CLibrary libc(config_.root);
+    TRY(libc.Version());  // An update during a long recovery must not pass for the server's version.
     directory_.bulletin().ExpectServer();
 
     const std::shared_ptr<Postmaster> server =
@@ -178,7 +180,7 @@ class SupervisedStandby final : public Standby {
     shared_.With([&](Shared& now) { now.server = server; });
     starts_ = admission_.With(std::mem_fn(&AdmissionPolicy::NoteStart));
     verifier_.Guard();
-    RunningServer running({config_, directory_, *server, feed_, *storage, file_copies_, wake_}, limits_,
+    RunningServer running({config_, directory_, *server, feed_, *storage, file_copies_, wake_}, limits_, libc,
                           preload, stop);
     const Result<int> signal = Follow(*server, running, *storage, stop);
     const std::optional<std::string> ended = server->Ended();

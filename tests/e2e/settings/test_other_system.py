@@ -1,5 +1,6 @@
 """A plant on another operating system, and a mirror that runs PostgreSQL in a copy of that system."""
 
+import contextlib
 import os
 import platform
 import re
@@ -9,10 +10,10 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from other_systems import LOCALE, make_it_differ, make_root, move_plant, programs_in
+from other_systems import LOCALE, make_it_differ, make_root, move_plant, programs_in, rename_glibc
 from restore_tools import KEEPS_PAST, wait_until_kept
 
-from lab import Options, build, compare
+from lab import Options, build, compare, wait_for
 from lab.hub import major_of
 from lab.past import PastServer
 
@@ -106,6 +107,42 @@ def test_a_mirror_answers_as_a_plant_with_another_c_library_only_in_its_root(cre
     )
     mirror.run("restore", f"--at={then}", f"--out={out}")
     assert "shut down\n" in lab.site.run([Path(lab.options.pg_bin, "pg_controldata"), out]).stdout
+
+
+@pytest.mark.cold
+@pytest.mark.parametrize("root", ["made up"], indirect=True)
+@pytest.mark.parametrize("change", ["swapped", "upgraded"])
+def test_a_root_that_changes_under_a_mirror_is_judged_as_the_standby_sees_it(create_lab, root, change):
+    lab = create_lab(receivers=1, mirrors=1)
+    h = lab.historian
+    mirror = h.mirrors[0]
+    move_plant(h.primary, root)
+    copy, current = lab.site.home / "copy", lab.site.home / "current"
+    subprocess.run(["cp", "-a", root, copy], check=True)
+    (copy / "usr/share/stop-words").write_text("tripped\n")
+    current.symlink_to(copy)
+    mirror.configure({"postgres.root": str(current), "postgres.bin_dir": None})
+    lab.start()
+    lab.wait_until_ready()
+
+    def answer(question):
+        with contextlib.suppress(psycopg.Error):
+            return mirror.sql(question)
+        return None
+
+    question = _QUESTIONS[1]
+    assert answer("SELECT 'a' < 'B'") == [(True,)] and answer(question) is None
+    if change == "swapped":
+        subprocess.run(["ln", "-sfn", root, current], check=True)
+        assert wait_for(lambda: answer(question), "the plant's stop words") == h.primary.sql(question)
+    else:
+        locales = copy / "usr/lib/locale"
+        (locales / "C.utf8/LC_COLLATE").rename(locales / "en_US.utf8/LC_COLLATE")
+        rename_glibc(copy, "2.99", "2.98")
+        # At once, and not when the update seems over, which this one never does.
+        (copy / programs_in(copy)[1].relative_to("/").parent / "lib/plpgsql.so").unlink()
+        mirror.wait_until(lambda status: f"{current} has 2.98" in status.get("reason", ""), "a refusal")
+        assert not mirror.answers()
 
 
 def test_the_libraries_for_a_standby_need_no_glibc_after_2_28():

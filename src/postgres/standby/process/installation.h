@@ -4,15 +4,19 @@
 #include <optional>
 
 #include "base/clock.h"
-#include "base/disk.h"
+#include "base/root_directory.h"
 
 namespace pgdiode {
 
 // Notices that PostgreSQL is updated under a running server, which cannot load a newer release's libraries.
 class Installation {
  public:
-  // From now on, as it is now. Naming a file again changes nothing.
-  void Follow(const Path& file);
+  // Files are named by their paths inside `root`.
+  explicit Installation(RootDirectory root = {}) : root_(std::move(root)) {}
+
+  // From now on, as it is now. Naming a file again changes nothing. In another root, `in_server` may name the
+  // file that the server finds, and `file` has also changed once it is no longer that one.
+  void Follow(const Path& file, const Path& in_server = {});
   // Call it about once a second.
   void Look(Instant now);
 
@@ -22,14 +26,15 @@ class Installation {
   bool settled() const { return settled_; }
 
  private:
-  using Stamp = std::optional<std::array<int64_t, 3>>;
+  using Stamp = std::optional<std::array<int64_t, 4>>;
   struct File {
-    Path path;
+    Path path, in_server;
     Stamp first, last;
   };
 
-  static Stamp StampOf(const Path& file);
+  Stamp StampOf(const Path& file, const Path& in_server = {}) const;
 
+  RootDirectory root_;
   std::vector<File> files_;
   std::optional<Path> changed_;
   Instant last_change_;

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include "tests/testing/postgres_server.h"
+
 namespace pgdiode {
 namespace {
 
@@ -28,6 +30,21 @@ TEST(Installation, AnUpdateIsOverOnceItsFilesAreThereAndLeftAlone) {
   installation.Look(start + 71s);
   EXPECT_TRUE(installation.settled());
   EXPECT_TRUE(RealDisk().Remove(program));
+}
+
+TEST(Installation, ALinkInAnotherRootMayComeToLeadElsewhere) {
+  const ScratchDirectory top;
+  ASSERT_TRUE(RealDisk().ReplaceFile(top.path() / "old", "15.1"));
+  ASSERT_TRUE(RealDisk().ReplaceFile(top.path() / "new", "15.10"));
+  create_symlink("/old", top.path() / "program");
+  Installation installation{RootDirectory(top.path())};
+  installation.Follow("/program");
+  remove(top.path() / "program");
+  create_symlink("/new", top.path() / "program");
+  const Instant start = Now();
+  for (const Instant now : {start, start + 10s}) installation.Look(now);
+  EXPECT_EQ(installation.changed(), top.path() / "program");
+  EXPECT_TRUE(installation.settled());
 }
 
 }  // namespace

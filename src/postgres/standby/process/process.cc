@@ -176,6 +176,9 @@ bool IsRoutine(std::string_view line) {
 Result<std::string> RunProgram(const std::vector<std::string>& command, const RootDirectory& root,
                                const Path& pgdata) {
   const RootMounts mounts = TRY(RootMounts::Plan(root, pgdata));
+  if (root.Locate(command[0]).empty())
+    return Fail(fmt::format("{} has no program {}", root.Name(), command[0]),
+                "postgres.root must hold a whole system, with PostgreSQL");
   const Child child = TRY(Spawn(command, mounts, "/", nullptr));
   std::string output;
   while (ReadMore(child.output, output)) continue;

@@ -15,12 +15,14 @@ constexpr const char* kOldestGlibc = "2.28";
 
 std::string Within(const RootDirectory& root) { return root.is_own() ? "" : " of " + root.Name(); }
 
+std::string FirstLine(const Error& error) { return error.message.substr(0, error.message.find('\n')); }
+
 Result<> CheckRoot(const RootDirectory& root) {
   if (root.is_own()) return {};
   const Result<std::string> version = CLibrary(root).Version();
   if (!version && !version.error().hint.empty()) return Fail(version.error());
   if (!version) {
-    const std::string why = version.error().message.substr(0, version.error().message.find('\n'));
+    const std::string why = FirstLine(version.error());
     return Fail(fmt::format("cannot run the programs of {}: {}", root.Name(), why),
                 why.find("user namespace") != std::string::npos
                     ? "give the service the drop-in other-system.conf, and let ordinary users make user "
@@ -56,9 +58,12 @@ Result<Path> FindPrograms(const Path& configured, int major, const RootDirectory
   for (const Path& place : places) {
     std::error_code error;
     const Path bin_dir = std::filesystem::absolute(place, error);
-    const int found = VersionOfPrograms(bin_dir, root).value_or(0) / 10000;
+    const Result<int> version = VersionOfPrograms(bin_dir, root);
+    const int found = version.value_or(0) / 10000;
     if (found == major) return bin_dir;
     tried.push_back(place.string() + (found > 0 ? fmt::format(" (which has {})", found) : ""));
+    if (!version && RealDisk().Exists(root.Locate(bin_dir / "postgres")))
+      tried.back() += fmt::format(" (where {})", FirstLine(version.error()));
   }
   return Fail(fmt::format("the plant runs PostgreSQL {}, which is not in {}{}", major, fmt::join(tried, ", "),
                           Within(root)),

@@ -32,9 +32,9 @@ constexpr const char* kProofZone = "pgdiode";
 
 }  // namespace
 
-Adopter::Adopter(const DataDirectory& directory, std::function<Result<>()> reload,
+Adopter::Adopter(const DataDirectory& directory, const RootDirectory& root, std::function<Result<>()> reload,
                  std::function<Result<Connection>()> connect)
-    : directory_(directory), reload_(std::move(reload)), connect_(std::move(connect)) {}
+    : directory_(directory), root_(root), reload_(std::move(reload)), connect_(std::move(connect)) {}
 
 Result<> Adopter::Adopt(const Inventory& inventory, Connection& session) {
   std::map<std::string, SettingKind> known;
@@ -126,7 +126,7 @@ std::optional<std::string> Adopter::warning() const {
 Result<> Adopter::Shade(Connection& session) {
   if (!shadows_) {
     const Row directories = TRY(OnlyRow(TRY(session.Query(kDirectories)), 2));
-    shadows_.emplace(directories[0], directories[1], directory_.root());
+    shadows_.emplace(directories[0], directories[1], root_);
   }
   Shadows::Choice choice = shadows_->Choose(*inventory_);
   choice.files[fmt::format("zone/{}", kProofZone)] = kProofZone;

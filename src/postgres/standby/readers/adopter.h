@@ -12,8 +12,9 @@ namespace pgdiode {
 // them.
 class Adopter {
  public:
-  // `reload` returns once every new session would get what the files hold now.
-  Adopter(const DataDirectory& directory, std::function<Result<>()> reload,
+  // `reload` returns once every new session would get what the files hold now. `root` must be the
+  // server's own by the time that there is a session.
+  Adopter(const DataDirectory& directory, const RootDirectory& root, std::function<Result<>()> reload,
           std::function<Result<Connection>()> connect);
 
   // Afterwards new sessions have the inventory's settings, unless there is an objection.
@@ -37,6 +38,7 @@ class Adopter {
   Result<std::optional<Error>> ReadBack(const Shadows::Choice& choice, Connection& session);
 
   const DataDirectory& directory_;
+  const RootDirectory& root_;
   const std::function<Result<>()> reload_;
   const std::function<Result<Connection>()> connect_;
   std::optional<SettingValues> adopted_;  // If the server has taken all that it had to.

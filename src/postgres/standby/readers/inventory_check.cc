@@ -26,6 +26,16 @@ Result<> InventoryCheck::Check(const std::shared_ptr<const Inventory>& inventory
   return {};
 }
 
+void InventoryCheck::WatchCLibrary(const RootDirectory& servers_root) {
+  std::error_code error;
+  const auto time = last_write_time(servers_root.Locate(CLibrary::kGetconf), error);
+  if (time == getconf_time_) return;
+  const Result<std::string> installed = CLibrary(libc_.root()).Version();
+  if (!installed) return;  // An update is under way.
+  getconf_time_ = time;
+  libc_replaced_ |= *installed != libc_.Version().value_or(*installed);
+}
+
 Result<> InventoryCheck::CheckLibraries(const Inventory& inventory, Connection& session) {
   const std::vector<std::string> wanted = inventory.LibrariesToPreload();
   std::set<std::string> awaited;
@@ -50,6 +60,7 @@ Result<> InventoryCheck::CheckLibraries(const Inventory& inventory, Connection& 
 std::vector<RestartCause> InventoryCheck::RestartCauses() const {
   using enum RestartCause::Urgency;
   std::vector<RestartCause> causes;
+  if (libc_replaced_) causes.push_back({kPrompt, "another version of the C library has been installed"});
   if (adopter_.stale_zone()) causes.push_back({kPrompt, "the rules of the plant's time zone have changed"});
   if (!awaited_.empty()) causes.push_back({kAfterAudits, "the plant now preloads " + *awaited_.begin()});
   if (!adopter_.removed().empty())

@@ -15,11 +15,18 @@ class InventoryCheck {
     std::set<std::string> unloadable;  // They stopped an earlier start.
   };
 
-  InventoryCheck(int major_version, const RootDirectory& root, Libraries preloaded, Adopter& adopter)
-      : major_version_(major_version), libc_(root), preloaded_(std::move(preloaded)), adopter_(adopter) {}
+  // `libc` was asked for its version before the postmaster started.
+  InventoryCheck(int major_version, CLibrary libc, Libraries preloaded, Adopter& adopter)
+      : major_version_(major_version),
+        libc_(std::move(libc)),
+        preloaded_(std::move(preloaded)),
+        adopter_(adopter) {}
 
   // Call it often, with a new object for every change.
   Result<> Check(const std::shared_ptr<const Inventory>& inventory, Connection& session);
+  // Notices another version of the C library in the server's root, whose locales new sessions would load.
+  // Call it before Check(), and then about once a second.
+  void WatchCLibrary(const RootDirectory& servers_root);
 
   // The last inventory that it has acted on.
   const std::shared_ptr<const Inventory>& checked() const { return checked_; }
@@ -35,6 +42,8 @@ class InventoryCheck {
   const int major_version_;
   const CLibrary libc_;
   std::string libc_version_;
+  std::optional<std::filesystem::file_time_type> getconf_time_;  // When the version was last compared.
+  bool libc_replaced_ = false;
   Libraries preloaded_;
   Adopter& adopter_;
   std::set<std::string> absent_;   // Unloadable libraries that no start has tried.
