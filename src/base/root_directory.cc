@@ -6,7 +6,9 @@ namespace pgdiode {
 
 RootDirectory::RootDirectory(const Path& path) {
   std::error_code error;
-  if (!path.empty() && !equivalent(path, "/", error)) path_ = absolute(path, error);
+  // A process's root may be the same directory as ours, and yet have other mounts below it.
+  const bool of_process = path.native().starts_with("/proc/");
+  if (of_process || (!path.empty() && !equivalent(path, "/", error))) path_ = absolute(path, error);
 }
 
 std::string RootDirectory::Name() const {

@@ -24,6 +24,7 @@ TEST(RootDirectoryTest, NoLinkLeadsOutOfTheRoot) {
 TEST(RootDirectoryTest, AnyNameForSlashIsThisMachine) {
   for (const char* name : {"", "/", "/usr/.."}) EXPECT_TRUE(RootDirectory(name).is_own()) << name;
   EXPECT_FALSE(RootDirectory("/nonexistent").is_own());
+  EXPECT_FALSE(RootDirectory("/proc/self/root").is_own());
 }
 
 }  // namespace
