@@ -9,7 +9,6 @@
 | 46008094 | A halt at a gap whose WAL the sender still had | The receiver raised its floor above the mirror's position, and lowered it 14 ms later. Scratch files had left it under a third of its quota. The mirror's statement lay just under the floor, and probably a lower fetch hid its own, since `LogNeeds` keeps only the lowest of 2 s. To keep them all would change what every full receiver evicts, so it was not tried. The seed passes since [the window](../small-spools.md) changed its timing. Nothing changed `LogNeeds`, and no other seed is known that shows it |
 | 46026907 | A receiver was 2 kB over a quota of 1.5 MB | [Fixed](an-import-beside-a-repair-passed-the-quota.md) |
 
-Seed 91370520 was found later. A clone sends alone for 6 s, the original returns, and a receiver and an empty mirror come back with old disks. The mirror builds from the clone's base copy
-7 s after that return, and no node has said `two_plants`. It is not traced. With 0.4.0's timing, the mirror says `two_plants` first.
+Seed 91370520 was found later, and is [fixed](a-clones-last-beacons-came-in-a-lump.md).
 
 **Test.** `PinnedScenarioTest.SeedsOfOpenBugsAreExpectedToFail`.

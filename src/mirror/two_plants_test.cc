@@ -58,8 +58,10 @@ class TwoPlantsTest : public ::testing::Test {
         beacon.last_life = beacon.plant->life;
         beacon.shipped_run = shipped[run];
         if (waiting.contains(run)) beacon.plant.reset();
-        receiver.Offer(beacon.Sign(PlantSigner()), at, kNoon + (at - kStart));
+        const Instant arrives = std::max(at, queued_until);
+        receiver.Offer(beacon.Sign(PlantSigner()), arrives, kNoon + (arrives - kStart));
       }
+      if (now < queued_until) continue;
       Catalog catalog;
       catalog.TakeBeacons(receiver, now);
       for (const auto& [run, range] : held)
@@ -71,6 +73,11 @@ class TwoPlantsTest : public ::testing::Test {
       health = judge.Assess({outlook, log, {.consistent = true, .replayed = log.tip.point.lsn}, now});
       EXPECT_TRUE(may_halt || health.state != State::kHalted) << health.reason;
     }
+  }
+  // The same, but a queue holds all the beacons until the last has been sent.
+  void PassInALump(Duration time, const std::vector<RunId>& runs) {
+    queued_until = now + time - 200ms;
+    Pass(time, runs);
   }
   void Fetch() {
     const auto [catalog, runs] = sources->Latest(0);
@@ -106,6 +113,7 @@ class TwoPlantsTest : public ::testing::Test {
   MemoryDisk disk;
   std::unique_ptr<Follower> follower;
   Instant now = kStart;
+  Instant queued_until = Instant::min();
   std::map<RunId, uint64_t> sequences;
   std::map<RunId, Interval> held;
   std::map<RunId, WallTime> written;
@@ -237,6 +245,33 @@ TEST_F(TwoPlantsTest, ACloneThatPassesForAnEchoIsNotTakenAloneAndIsNamedOnceItCa
   Pass(5s, {2});
   EXPECT_EQ(health.cause, "two_plants");
   EXPECT_EQ(Tip(), At(1, 1000));
+}
+
+// The clone has stopped by the time that they come.
+TEST_F(TwoPlantsTest, BeaconsThatAQueueHasHeldBackStillShowTwoPlants) {
+  Has(2, 50'000, kEnd);
+  errors[2] = 8s;
+  Pass(3s, {2});
+  Has(3, 0, 1000);
+  Pass(200ms, {2, 3});
+  PassInALump(3s, {2, 3});
+  Pass(1s, {3});
+  EXPECT_EQ(health.cause, "two_plants");
+}
+
+TEST_F(TwoPlantsTest, ATakeoverIsOnePlantThoughAQueueHasHeldBackTheLastBeaconsBeforeIt) {
+  RunId old = 1;
+  for (const Duration spares_clock : {0ms, 300ms, -1500ms}) {
+    const RunId next = old + 2;
+    errors[next] = spares_clock;
+    lives[next] = 200 + next;
+    PassInALump(3s, {old});
+    Has(next, 0, next * 5000);
+    Pass(3s, {next});
+    EXPECT_EQ(Tip(), At(next, next * 5000));
+    EXPECT_EQ(health.state, State::kLive);
+    old = next;
+  }
 }
 
 TEST_F(TwoPlantsTest, ACloneThatIsBarredStopsNothingAndIsNotTakenEvenAlone) {

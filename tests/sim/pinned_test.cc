@@ -158,12 +158,18 @@ TEST(PinnedScenarioTest, ARebuildPassesNoForkThatStillLooksLikeAHole) {
   }
 }
 
+TEST(PinnedScenarioTest, ACloneIsNamedThoughItsLastBeaconsComeInALump) {
+  ExpectToPassThrough(Plan::FromSeed(91370520),
+                      {"FAULT the plant is cloned", "FAULT packets take 4.5 s for 5.80 s",
+                       "FAULT sender: crash loop (1.99 s)", "FAULT sender: old disk (1.85 s)",
+                       "two plants have sent under one key", "OPERATOR names the plant"},
+                      /*maintenance=*/true);
+}
+
 // The known issues have these.
 TEST(PinnedScenarioTest, SeedsOfOpenBugsAreExpectedToFail) {
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(90001211), {}), "two plants were named");
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46029975), {}), "two plants were named");
-  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(91370520), {}, /*maintenance=*/true),
-                          "built from the clone's copy");
 }
 
 }  // namespace

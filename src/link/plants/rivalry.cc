@@ -34,8 +34,12 @@ void MakeRoomFor(RunId run, Runs& runs) {
 
 bool Rivalry::Voice::Hear(const Beacon& beacon, Instant at, Duration held_up) {
   const bool steps = InStep(at - last_at, beacon.time - time);
-  if (steps) in_step.push_back(at - held_up);
-  if (in_step.size() > kBeaconsTogether) in_step.pop_front();
+  // A beacon that a queue has held back still shows when its run spoke, if the run's own clock confirms that
+  // date against an earlier one.
+  const DatedBeacon next{at - held_up, beacon.time};
+  if (steps || (!dated.empty() && InStep(next.at - dated.back().at, next.time - dated.back().time)))
+    dated.push_back(next);
+  if (dated.size() > kBeaconsTogether) dated.pop_front();
   if (!SameClock(clock_origin, beacon.clock_origin)) {
     clock_origin = beacon.clock_origin;
     first_time = beacon.time;
@@ -53,10 +57,10 @@ bool Rivalry::Voice::Overlaps(const Voice& other) const {
 }
 
 bool Rivalry::Voice::SpeaksOver(const Voice& other) const {
-  if (in_step.empty()) return false;
+  if (dated.empty()) return false;
   // No path is as slow as a primary's restart, so one timely beacon of another life is enough.
-  if (timely && in_step.back() > other.first_at + kJitter && !speaker.SharesLife(other.speaker)) return true;
-  return in_step.size() == kBeaconsTogether && in_step.front() > other.first_at;
+  if (timely && dated.back().at > other.first_at + kJitter && !speaker.SharesLife(other.speaker)) return true;
+  return dated.size() == kBeaconsTogether && dated.front().at > other.first_at;
 }
 
 // Whether one plant can have sent all of `old` before `next`, however late it comes. One clock proves that.
@@ -124,7 +128,7 @@ Rivalry::Voice Rivalry::NewVoice(const Beacon& beacon, Instant at, Duration held
   if (!last || !first_hand) return voice;
   Voice continued = *last;
   continued.Hear(beacon, at, held_up);
-  voice.in_step = std::move(continued.in_step);
+  voice.dated = std::move(continued.dated);
   if (beacon.time - last->time < kShortestTurn) voice.first_flushed = last->first_flushed;
   return voice;
 }

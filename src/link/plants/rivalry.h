@@ -29,6 +29,11 @@ class Rivalry {
   std::set<RunId> Opposed(Instant now) const;
 
  private:
+  struct DatedBeacon {
+    Instant at;     // When it would have come over the quickest path.
+    WallTime time;  // When it was made, by its sender's clock.
+  };
+
   // A run, as far as it has streamed.
   struct Voice {
     // Returns whether the beacon is in step: it comes as long after the last as it was made. Those that a
@@ -40,8 +45,8 @@ class Rivalry {
     Speaker speaker;
     Instant first_at;  // Over the quickest path, which a late echo of an earlier run has not taken.
     Instant last_at;
-    std::deque<Instant> in_step;  // When the last few would have come over that path.
-    int alone = 0;                // How many of those this node has heard itself since any other voice.
+    std::deque<DatedBeacon> dated;  // The last few beacons whose dates can be trusted.
+    int alone = 0;                  // Beacons in step that this node has heard itself since any other voice.
     Lsn first_flushed = 0;
     Lsn flushed = 0;
     bool timely = false;
