@@ -7,6 +7,9 @@ A new database counted as a continuation if it was live, was ahead, and used onl
 an old database that is too far ahead of its replay to fetch. But one that has refused the first run after a fork never tries the later runs,
 and it says `repairing`, not `halted`, for as long as the missing WAL might still come.
 
-The excuse now needs the old database to be full, and to have met no other history. Any other must reach the new database's run by itself, which proves each joint.
+We first narrowed the excuse to an old database that is full, and has met no other history. But a full database cannot compare WAL beyond its tip, so it still passed a fork
+if the sender was restored with the plant. `ScenarioTest.ARebuildPassesNoForkThatTheOldDatabaseIsTooFullToFind` shows that.
 
-A full database still cannot compare WAL beyond its tip. There, only a halt on the plant's word keeps a rebuild from passing a fork.
+The excuse is now gone. The old database must reach the new one's run by itself, which proves each joint, unless the new one holds the old one's tip in the same run.
+The price is an operator's order with no fork, if the old database stays full and the new one begins in a later run of the sender.
+The `Scout` could remove that price, since it proves joints by digests and stores nothing. It would have to read on from a full database's tip to the new database's run. That was not tried.

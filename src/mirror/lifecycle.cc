@@ -50,10 +50,8 @@ bool Continues(const Replica::Report& staged, const Replica::Report& current, Ls
       ReachFrom(offered, next.tip.point.lsn) >= last.tip.point.lsn)
     return true;
   // They fetch side by side, so the current one comes to the same run by itself, and proves each joint on its
-  // way. Only one that is too far ahead of its replay to fetch is excused, unless it has met another history.
-  const bool cannot_follow = last.full && !last.pinned && last.foreign.empty() && last.unproven.empty();
-  return staged.health.state == State::kLive &&
-         (next.run == last.run || (cannot_follow && next.tip.point.lsn > last.tip.point.lsn));
+  // way. One that is too full to fetch proves nothing, so the new one then waits for it, or for an order.
+  return staged.health.state == State::kLive && next.run == last.run;
 }
 
 }  // namespace
@@ -369,10 +367,11 @@ void Lifecycle::ReviewCurrent(const Outlook& outlook, Instant now) {
   if (standby.damage && !notes_.replaceable()) notes_.service = MirrorNotes::kDamaged;
   if (!standby.damage && current.cleared) notes_.service = MirrorNotes::kInService;
 
-  // With no word from the plant, or only its first, a fork does not show. Only damaged files are replaced in
-  // that state.
-  const bool blind = standby.damage && !AtGapOrFork(current) &&
-                     (current.undecided || Staleness(outlook.For(current.log.run).heard, now));
+  // A fork does not show with no word from the plant, with only its first, or with no room to fetch WAL. Only
+  // damaged files are replaced in that state.
+  const bool blind =
+      standby.damage && !AtGapOrFork(current) &&
+      (current.undecided || current.log.full || Staleness(outlook.For(current.log.run).heard, now));
   current_.ahead = HasMetFork(current) || blind ? Discontinuity::kFork : Discontinuity::kGap;
   ReviewOrder(outlook);
   if (WantsAnother()) {

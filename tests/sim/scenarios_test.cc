@@ -259,6 +259,44 @@ TEST_F(ScenarioTest, ADamagedDatabaseIsReplacedWithNoOperatorEvenInSilence) {
   EXPECT_TRUE(simulation->RunUntil([&] { return mirror.Visible().has_value(); }, 5s));
 }
 
+// The sender is restored with the plant, so only a comparison of the WAL could show the fork.
+TEST_F(ScenarioTest, ARebuildPassesNoForkThatTheOldDatabaseIsTooFullToFind) {
+  Start({.receivers = 1, .mirrors = 1});
+  const FakePlant::Image image = world().plant.Snapshot();
+  const auto restore_sender = site().sender.SnapshotDisk();
+  const Lsn tip = Write(100'000);
+  ASSERT_TRUE(CatchesUp(1min));
+
+  MirrorHost& mirror = *site().mirrors[0];
+  mirror.isolated_until = Instant::max();
+  mirror.current()->model.FindDamage();
+  // Its standby has stopped short of the tip, and there is no room for more WAL.
+  ASSERT_TRUE(mirror.current()->follower.Read(image.end, {}, {}));
+  mirror.on_step = [&mirror, check = mirror.on_step] {
+    if (mirror.current() && mirror.current()->standby.damage) mirror.current()->follower.LimitAhead(0);
+    check();
+  };
+
+  site().sender.Kill(1s);
+  restore_sender();
+  world().plant.Restore(image);
+  world().truth.upset = true;
+  Write(200'000);
+  simulation->RunFor(10s);
+  site().sender.sender()->RequestCopy();
+  simulation->RunFor(10s);
+
+  mirror.Mend();
+  ASSERT_FALSE(simulation->RunUntil([&] { return mirror.Visible().has_value(); }, 20s));
+  ASSERT_TRUE(mirror.lifecycle()->awaits_order());
+  EXPECT_EQ(mirror.current()->log.tip.point.lsn, tip);
+  EXPECT_TRUE(mirror.current()->log.foreign.empty());
+
+  mirror.lifecycle()->Reseed();
+  EXPECT_EQ(mirror.lifecycle()->notes().order->scope, ReseedOrder::kPastFork);
+  EXPECT_FALSE(mirror.lifecycle()->awaits_order());
+}
+
 TEST_F(ScenarioTest, MirrorsThatAreReseededTogetherSwitchOneAtATime) {
   Start({.mirrors = 3, .wal_bytes_per_second = 1000});
   for (const auto& mirror : site().mirrors) mirror->lifecycle()->Reseed();
