@@ -11,4 +11,7 @@
 
 Seed 91370520 was found later, and is [fixed](a-clones-last-beacons-came-in-a-lump.md).
 
+Seed 97200445, with `--clones 100`, fails with or without that fix. A clone starts just as the plant crashes, while over half the packets are lost, and a mirror takes the clone's WAL
+1.1 s later. The checker does not excuse that. Its beacons have not been traced.
+
 **Test.** `PinnedScenarioTest.SeedsOfOpenBugsAreExpectedToFail`.

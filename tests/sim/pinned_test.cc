@@ -170,6 +170,8 @@ TEST(PinnedScenarioTest, ACloneIsNamedThoughItsLastBeaconsComeInALump) {
 TEST(PinnedScenarioTest, SeedsOfOpenBugsAreExpectedToFail) {
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(90001211), {}), "two plants were named");
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46029975), {}), "two plants were named");
+  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(97200445, /*clones_percent=*/100), {}),
+                          "took the clone's WAL");
 }
 
 }  // namespace
