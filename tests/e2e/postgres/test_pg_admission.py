@@ -231,6 +231,26 @@ def test_no_revocation_waits_for_somebody_elses_audit(start_lab):
     assert_mirrored(h)
 
 
+def test_a_database_dropped_ahead_of_replay_is_closed_without_a_warning(start_lab):
+    def prepare(h):
+        add_readers(h, "auditor", "narrowed")
+        for name in ("doomed", "kept"):
+            h.primary.sql(f"CREATE DATABASE {name}")
+        h.primary.sql("GRANT CONNECT ON DATABASE kept TO reader, auditor, pgdiode")
+
+    h = start_lab(prepare, mirrors=0, audit_mirrors=1).historian
+    mirror = h.mirrors[0]
+    with begin_audit(mirror, "auditor"):
+        inside = mirror.connect(dbname="doomed")
+        h.primary.sql("TRUNCATE ticks")
+        h.primary.sql("DROP DATABASE doomed WITH (FORCE)")
+        wait_for_end(inside)
+        assert_refused(mirror, dbname="doomed")
+        h.primary.sql("REVOKE CONNECT ON DATABASE kept FROM PUBLIC")
+        wait_for_warning(mirror, "role narrowed is refused in some databases")
+        assert "role reader" not in str(mirror.status()["warnings"])
+
+
 def assert_shut_out(mirror, sessions, databases=None):
     """Names all who are still in, if any are. `databases` has those whose database is not postgres."""
     with contextlib.suppress(LabError):

@@ -231,6 +231,11 @@ Result<> LoginGuard::ChooseAnew(Connection& session, Lsn replayed, const Shared&
     roles_.revoked = RolesRevoked(roles_, change, directory_.major_version());
     roles_.dropped.clear();
     for (const auto& table : ahead_->dropped) roles_.dropped.insert(table.first);
+    roles_.closed_databases.clear();
+    for (const auto& [securable, holders] : ahead_->rights) {
+      if (securable.kind == Securable::kConnect && holders.rights.empty())
+        roles_.closed_databases.insert(securable.oid);
+    }
     roles_.losses =
         TRY(losses_.Find(session, connect_, roles_, ahead_->rights, std::min(replayed, seen.catalog_commit)));
     if (settings_tried_at_ < seen.settings_commit || !refused_for_settings_.Places().empty())

@@ -130,7 +130,12 @@ Readers ChooseReaders(const Roles& roles, const std::string& group) {
     const auto shut_out = [&, reader = oid](Oid database) {
       return everywhere || roles.losses.contains({reader, database});
     };
-    if (std::erase_if(databases, shut_out) > 0) {
+    // A database that the plant has dropped is worth a warning only if the reader has no other.
+    const bool lost_a_right = std::ranges::any_of(databases, [&](Oid database) {
+      return shut_out(database) && !roles.closed_databases.contains(database);
+    });
+    std::erase_if(databases, shut_out);
+    if (lost_a_right || databases.empty()) {
       readers.warnings.push_back(
           fmt::format("role {} is refused{} until replay reaches the plant's change to its rights", role.name,
                       databases.empty() ? "" : " in some databases"));

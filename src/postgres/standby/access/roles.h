@@ -41,6 +41,7 @@ struct Roles {
   std::set<Oid> revoked;  // Roles that a commit alters or drops which is not yet replayed.
   std::set<std::pair<uint32_t, uint32_t>> dropped;  // As in Revocations.
   Losses losses;                                    // Ahead of replay too.
+  std::set<Oid> closed_databases;  // Those that the plant has dropped or closed to all, ahead of replay.
 };
 
 // One reader may enter one database.
