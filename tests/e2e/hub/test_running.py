@@ -15,6 +15,7 @@ from psycopg.conninfo import conninfo_to_dict
 
 from lab import wait_for
 from lab.build import CHECKOUT
+from lab.daemon import end, identify
 
 pytestmark = needs_hub
 
@@ -156,6 +157,24 @@ def test_a_reload_with_a_mistake_changes_nothing(hub, labs):
     hub.reload()
     assert hub.status()["trouble"] == ""
     assert hub.value("SELECT to_regclass('kept')") is None
+
+
+def test_initdb_does_not_outlive_a_killed_hub(hub):
+    def initdbs():
+        return [process for process, title in hub.titles().items() if "/initdb --pgdata" in title]
+
+    hub.stop()
+    hub.start()
+    initdb = wait_for(initdbs, "initdb to run", interval=0.005)[0]
+    initdb.suspend()
+    hub.kill()
+    try:
+        wait_for(lambda: not identify(initdb.pid), "initdb to end", 20)
+    finally:
+        end([initdb])
+        hub.start()
+        hub.wait_for_historians()
+        wait_for(hub.answers, "a new server", interval=0.1)
 
 
 def test_a_hub_that_loses_everything_comes_back_and_is_never_short_of_a_historian(hub, labs):

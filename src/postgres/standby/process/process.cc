@@ -62,6 +62,7 @@ Result<Pipe> MakePipe() {
 
 // The child starts in `directory`, and gets SIGQUIT, PostgreSQL's immediate shutdown, when this thread ends.
 // A standby, which has `shared` memory, gets SIGINT instead: its extension bounds that fast shutdown.
+// A tool, which has no `sandbox`, gets SIGKILL, or initdb would remove the next hub's directory as it ends.
 Result<Child> Spawn(std::vector<std::string> command, const RootMounts& mounts, const Path& directory,
                     const Sandbox* sandbox, const std::vector<std::string_view>& libraries = {},
                     const std::vector<int>& shared = {}, int standard_output = -1) {
@@ -112,7 +113,7 @@ Result<Child> Spawn(std::vector<std::string> command, const RootMounts& mounts, 
   dup2((errors.theirs ? errors : output).theirs.get(), STDERR_FILENO);
   dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
   if (!mounts.Enter()) _exit(1);
-  prctl(PR_SET_PDEATHSIG, shared.empty() ? SIGQUIT : SIGINT);
+  prctl(PR_SET_PDEATHSIG, sandbox == nullptr ? SIGKILL : shared.empty() ? SIGQUIT : SIGINT);
   if (sandbox != nullptr && !sandbox->Enter()) {
     constexpr std::string_view kWhy = "[pgdiode] FATAL:  the kernel refuses its seccomp or Landlock rules\n";
     _exit(write(STDERR_FILENO, kWhy.data(), kWhy.size()) > 0 ? 1 : 127);
