@@ -82,7 +82,7 @@ bool WalReader::FetchOnce(Lsn from, Branch branch, const LiveRuns& runs) {
       if (!answer) receiver.catalog = {};
       if (Buffer(*request, std::move(answer))) return true;
     }
-    std::ranges::rotate(receivers_, receivers_.begin() + 1);
+    std::rotate(receivers_.begin(), receivers_.begin() + 1, receivers_.end());
   }
   return false;
 }

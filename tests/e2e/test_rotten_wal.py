@@ -26,6 +26,7 @@ def test_no_export_is_made_from_an_archive_that_has_rotted(start_lab):
     h.primary.sql("SELECT pg_switch_wal()")
     commit(h)
     end = h.primary.lsn()  # The copy may lack a heartbeat that comes later.
+    h.wait_for_lsn(end)  # The export is proven by the frame that holds `end`, so the copy needs all of that.
     archive = h.sender.site.home / "archive"
     shutil.copytree(path.parent, archive)
     h.sender.site.hand_over(archive)

@@ -33,7 +33,7 @@ Result<std::vector<Frame>> ReceiversCopy::Fetch(RunId run, uint64_t position, ui
           frames->front().SignedBy(verifier_))
         return frames;
     }
-    std::ranges::rotate(receivers_, receivers_.begin() + 1);
+    std::rotate(receivers_.begin(), receivers_.begin() + 1, receivers_.end());
   }
   return Fail(fmt::format("no receiver that answers has byte {} of base copy {}", position, FormatRun(run)));
 }

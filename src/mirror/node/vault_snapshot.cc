@@ -19,7 +19,7 @@ constexpr int kLooks = 3;
 // would keep them all from expiring.
 Result<vault::NewSnapshot> LoadParent(const vault::Period& period) {
   std::vector<SnapshotId> ids = TRY(period.Snapshots());
-  std::ranges::stable_partition(ids, &SnapshotId::signed_copy);
+  std::stable_partition(ids.begin(), ids.end(), std::mem_fn(&SnapshotId::signed_copy));
   for (const SnapshotId& id : boost::adaptors::reverse(ids)) {
     auto snapshot = vault::Snapshot::Load(period, id);
     if (snapshot || snapshot.error().code != kVaultDamaged)
