@@ -157,6 +157,7 @@ TEST_F(LinkTest, AStormsWavesStopAtTheMemoryBudgetAndAQuietSitesDoNot) {
   *memory += MemoryBudget::kBytes;  // Other historians hold it all.
   Run(3s);
   EXPECT_LT(ShareOfLink(storm.transmitter.counters().live_bytes), 0.25);
+  const uint64_t repair_from_reserve = storm.transmitter.counters().repair_bytes;
   EXPECT_EQ(quiet.left.size(), quiet.written.size());
   EXPECT_LE(quiet.Slowest(1), 10ms);
 
@@ -164,7 +165,7 @@ TEST_F(LinkTest, AStormsWavesStopAtTheMemoryBudgetAndAQuietSitesDoNot) {
   storm.symbols = 0;
   Run(10s);
   EXPECT_EQ(storm.left.size(), storm.written.size());
-  EXPECT_GT(storm.transmitter.counters().repair_bytes, 0);
+  EXPECT_GT(storm.transmitter.counters().repair_bytes, repair_from_reserve);
 }
 
 TEST_F(LinkTest, AQuietSiteIsRepairedAsUsualWhileOthersHoldAllTheMemory) {
