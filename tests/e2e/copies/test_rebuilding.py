@@ -3,11 +3,10 @@
 import contextlib
 import os
 import shutil
-import socket
-import threading
 import time
 
 import pytest
+from relay import Relay
 from small_labs import FOR_COPIES
 from steps import brief, repeating, within
 from story import during
@@ -57,46 +56,6 @@ def push_out_the_copy(h, then=""):
     raise LabError("the receiver keeps the first copy")
 
 
-class SlowLine:
-    """A TCP proxy on loopback that passes the server's bytes on at `rate` a second."""
-
-    def __init__(self, to, rate):
-        self.rate = rate
-        host, port = to.split(":")
-        self._to = (host, int(port))
-        self._listener = socket.create_server(("127.0.0.1", 0))
-        self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
-        threading.Thread(target=self._accept, daemon=True).start()
-
-    def close(self):
-        self._listener.shutdown(socket.SHUT_RDWR)
-        self._listener.close()
-
-    def _accept(self):
-        while True:
-            try:
-                client, _ = self._listener.accept()
-            except OSError:
-                return
-            server = socket.socket()
-            server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
-            if server.connect_ex(self._to):
-                client.close()
-                continue
-            for ends in ((client, server, False), (server, client, True)):
-                threading.Thread(target=self._pump, args=ends, daemon=True).start()
-
-    def _pump(self, source, sink, slow):
-        with contextlib.suppress(OSError):
-            while data := source.recv(65536):
-                sink.sendall(data)
-                if slow:
-                    time.sleep(len(data) / self.rate)
-        for end in (source, sink):
-            with contextlib.suppress(OSError):
-                end.shutdown(socket.SHUT_RDWR)
-
-
 @pytest.mark.long
 @pytest.mark.parametrize("multixacts", [False, True], ids=["commit_timestamps", "multixacts"])
 def test_a_sound_siblings_copy_is_not_called_damaged(disks, new_lab, cleanup, multixacts):
@@ -132,7 +91,7 @@ def test_a_sound_siblings_copy_is_not_called_damaged(disks, new_lab, cleanup, mu
     commits = f"DO $$ BEGIN FOR i IN 1..3000 LOOP PERFORM {work}; COMMIT; END LOOP; END $$"
     committing = cleanup.enter_context(contextlib.ExitStack())
     committing.enter_context(repeating(lambda: h.primary.sql(commits), 1))
-    line = cleanup.enter_context(contextlib.closing(SlowLine(sound.address(1), size / 90)))
+    line = cleanup.enter_context(Relay(sound.address(1), size / 90, buffer=65536))
     emptied.stop()
     emptied.wipe()
     emptied.configure({"channel.siblings": [line.address]})

@@ -7,6 +7,7 @@ import threading
 import time
 
 from psycopg.conninfo import make_conninfo
+from relay import connections
 from small_labs import FOR_PLANT, bring_up
 from steps import add_standby, brief, within
 from verdict import promise
@@ -40,10 +41,8 @@ class Relay(contextlib.ExitStack):
         threading.Thread(target=run, daemon=True).start()
 
     def _accept(self):
-        while True:
-            client = self._own(self._listener.accept()[0])
-            server = self._own(socket.create_connection((self._server.host, self._server.port)))
-            server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 256 << 10)
+        for ends in connections(self._listener, (self._server.host, self._server.port), 256 << 10):
+            client, server = map(self._own, ends)
             under_way = queue.SimpleQueue()
             self._spawn(self._take, client, under_way)
             self._spawn(self._deliver, under_way, server)

@@ -5,7 +5,7 @@ import subprocess
 
 import psutil
 import pytest
-from copy_tools import SlowRelay, add_ballast
+from copy_tools import add_ballast
 from plant_tools import (
     PATIENCE,
     answer,
@@ -15,6 +15,7 @@ from plant_tools import (
     wait_for_trouble,
     write_wal,
 )
+from relay import Relay
 
 from lab import wait_for
 
@@ -146,13 +147,13 @@ def test_a_siblings_copy_that_a_file_copy_falls_into_is_never_opened(add_tablesp
     h.primary.sql("CHECKPOINT")
     sibling.wait_for_lsn(h.primary.lsn(), PATIENCE)
 
-    with contextlib.closing(SlowRelay(*mirror.config()["channel.siblings"])) as relay:
+    with Relay(*mirror.config()["channel.siblings"], rate=2e6) as relay:
         mirror.configure({"channel.siblings": [relay.address]})
         mirror.start()
         mirror.wait_until(lambda status: status.get("building", {}).get("bytes"), "begin to copy its sibling")
         database = create_then_change_the_template(h.primary)
         sibling.wait_for_lsn(h.primary.lsn(), PATIENCE)
-        relay.hurry.set()
+        relay.hurry()
         assert_first_answer_is_right(mirror, database)
     assert "while this base copy was being taken" in mirror.log()
     assert_mirrored(h)

@@ -1,10 +1,9 @@
 """A sibling's copy outlives a restart of either mirror."""
 
-import contextlib
 import re
 
-from copy_tools import SlowRelay
 from plant_tools import assert_mirrored
+from relay import Relay
 
 from lab import compare
 
@@ -39,7 +38,7 @@ def test_a_siblings_copy_goes_on_after_either_side_is_killed(start_lab):
     heir.stop()
     heir.wipe()
     receiver.stop()  # It has the plant's copy.
-    with contextlib.closing(SlowRelay(*heir.config()["channel.siblings"])) as relay:
+    with Relay(*heir.config()["channel.siblings"], rate=2e6) as relay:
         heir.configure({"channel.siblings": [relay.address]})
         heir.start()
         advance()
@@ -53,7 +52,7 @@ def test_a_siblings_copy_goes_on_after_either_side_is_killed(start_lab):
         advance()
         heir.kill()
         change_the_plant("DELETE FROM t WHERE n % 7 = 0")
-        relay.hurry.set()
+        relay.hurry()
         heir.start()
         heir.wait_until(lambda _: (heir.data_dir / "db-1/inherited").exists(), "have the sibling's database")
         receiver.start()

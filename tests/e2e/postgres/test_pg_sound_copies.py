@@ -7,7 +7,7 @@ import subprocess
 
 import psutil
 import pytest
-from copy_tools import SlowRelay, add_ballast
+from copy_tools import add_ballast
 from files_tools import (
     DAMAGE,
     PAGE,
@@ -25,6 +25,7 @@ from files_tools import (
     wait_for_right_answer,
 )
 from plant_tools import PATIENCE, Background, assert_mirrored, wait_for_answer, write_wal
+from relay import Relay
 from story import position
 
 from lab import Load, wait_for
@@ -71,7 +72,7 @@ def halfway_through_replay(lab, add_tablespace):
     (mirror,) = h.mirrors
     fill(h)
     receivers = mirror.config()["channel.receivers"]
-    with contextlib.closing(SlowRelay(*receivers)) as relay:
+    with Relay(*receivers, rate=2e6) as relay:
         mirror.configure({"channel.receivers": [relay.address]})
         with before_the_copy_reaches_base(lab, add_tablespace):
             h.primary.sql("UPDATE samples SET value = 1 WHERE id = 1")
@@ -89,7 +90,7 @@ def halfway_through_replay(lab, add_tablespace):
         )
         assert "consistent recovery state reached" not in mirror.log()
         yield
-        relay.hurry.set()
+        relay.hurry()
         wait_for_right_answer(mirror, ask(h.primary))
         assert_mirrored(h)
         mirror.configure({"channel.receivers": receivers})

@@ -1,13 +1,12 @@
 """The sender finds the primary behind a host name, whatever another machine of that name does."""
 
-import contextlib
 import socket
-import threading
 import time
 
 import pytest
 from isolation import run_or_skip
 from psycopg.conninfo import make_conninfo
+from relay import Relay
 from small_labs import FOR_PLANT, bring_up
 from steps import add_standby, brief, follows
 from verdict import promise
@@ -30,28 +29,6 @@ def resolve(disks):
 
 def use_name(historian):
     historian.sender.configure({"primary.conninfo": make_conninfo(historian.primary.sender_dsn, host=NAME)})
-
-
-def forward(cleanup, address, port):
-    """The lab's servers share one address, so this gives the one on `port` another."""
-    listener = cleanup.enter_context(socket.create_server(address))
-    cleanup.callback(listener.shutdown, socket.SHUT_RDWR)
-
-    def copy(source, sink):
-        with contextlib.suppress(OSError), source:
-            while data := source.recv(1 << 16):
-                sink.sendall(data)
-            sink.shutdown(socket.SHUT_RDWR)
-
-    def accept():
-        with contextlib.suppress(OSError):
-            while True:
-                client, _ = listener.accept()
-                server = socket.create_connection(("127.0.0.1", port))
-                for pair in ((client, server), (server, client)):
-                    threading.Thread(target=copy, args=pair, daemon=True).start()
-
-    threading.Thread(target=accept, daemon=True).start()
 
 
 def test_the_sender_passes_over_a_hung_address_of_the_primarys_name(resolve, new_lab, cleanup):
@@ -83,7 +60,8 @@ def test_the_sender_follows_a_name_away_from_a_primary_that_hangs(resolve, new_l
     old.pause()
     time.sleep(20)
     standby.promote()
-    forward(cleanup, ("127.0.0.2", old.port), standby.port)
+    # The lab's servers share one address, so a relay gives the standby another.
+    cleanup.enter_context(Relay(f"127.0.0.1:{standby.port}", listen=("127.0.0.2", old.port)))
     resolve("127.0.0.2")
     took = follows(h, 35)
     promise(took, f"{f'live after {took} s' if took else 'not live after 35 s'}; sender {brief(h.sender)}")
