@@ -45,6 +45,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Replay first at the disk](replay-first-at-the-disk.md)
 - [Looking ahead in the WAL](looking-ahead.md)
 - [Measuring lag](measuring-lag.md)
+- [Earlier measurements](earlier-measurements.md)
 
 ## One history, and its age
 

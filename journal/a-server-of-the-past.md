@@ -44,5 +44,5 @@ With 30,000 tables, of which half had been dropped since, readers were let in af
 
 ## Results
 
-[Performance](../docs/performance.md#restores) has the times. In 200 seeded moments across a new key, a clock that was set back, a gap, a fork, a failover and dropped partitions,
+[Performance](../docs/performance.md#the-past) has the times. In 200 seeded moments across a new key, a clock that was set back, a gap, a fork, a failover and dropped partitions,
 159 had exactly the recorded rows. The 22 in the gap and the 19 that occurred twice were refused, and for the latter the positions in the message had the recorded rows.

@@ -75,7 +75,7 @@ and no journal. Runs of `6020584` and of this design alternated. Figures are p99
 
 In run 2103 the receiver waited 4 s for a repair. In 2107 one checkpoint of the plant's delayed all mirrors, the one in memory most.
 
-[The manual](../docs/performance.md#on-an-ordinary-disk) has later runs. For each part, nine mirrors of one plant ran side by side, and a
+[The manual](earlier-measurements.md#on-an-ordinary-disk) has later runs. For each part, nine mirrors of one plant ran side by side, and a
 patch that was not kept switched parts off on some. Disks gave 125 MiB/s and 3,000 IOPS. Each figure is one run. "Bytes" are written for each byte of WAL.
 
 | Without | p99, ms | With all parts, beside it | Bytes (0.9 with all) |

@@ -107,7 +107,7 @@ Each run was made once, beside other tests on one overloaded machine of 32 cores
 | 9070 | 15, `--faults 10 --upheavals lost_wal --set sender.copy.patch_from_mb=1 --set sender.copy.every_hours=` | 18 | 1,645 | 3,172 | 0.35 s | 29 s | **answers** |
 
 Both broken verdicts are one [known issue](../docs/known-issues.md): a mirror gave no answer for 3.0 or 3.1 s as it was reseeded, where 3 s are allowed.
-A mirror is closed while it switches databases or [applies a patch](../docs/base-copies.md#patches), so a busier machine misses that limit more often.
+A mirror is closed while it switches databases or [applies a patch](../docs/failures.md#skip-the-gap-with-a-reseed), so a busier machine misses that limit more often.
 
 ### An hour's soak
 

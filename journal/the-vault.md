@@ -13,7 +13,7 @@ A lookup took 0.13 s and 0.49 s. The files were in memory.
 
 ## Bytes
 
-In [three runs](../docs/performance.md#the-vault), the vault took 0.58 to 0.59 of pgBackRest's bytes with zstd at level 3, and 0.68 at level 9.
+In [three runs](../docs/performance.md#the-past), the vault took 0.58 to 0.59 of pgBackRest's bytes with zstd at level 3, and 0.68 at level 9.
 
 | Change | Gain by itself |
 |---|---|

@@ -13,7 +13,7 @@ A write of `pg_control` so has no spool to wait for, and a failing sync no longe
 
 **Cost.** Each commit waits for one or two syncs of the mirror's disk, and a disk that stalls now stalls replay at once. On disks of 125 MiB/s at peak,
 the earlier trial that synced on the live path had a p99 of 1,781 ms against 352. That one also stopped fetching during each sync. This one has not been measured on such disks.
-On [a fast disk](../../docs/performance.md#on-a-fast-disk), with the other fixes of 0.4.0, p99 did not move, the median rose by 1.3 ms, and a lab of two mirrors took 4,300 IOPS for 1,840.
+On [a fast disk](../../docs/performance.md#lag-at-peak), with the other fixes of 0.4.0, p99 did not move, the median rose by 1.3 ms, and a lab of two mirrors took 4,300 IOPS for 1,840.
 
 **Not built.** A durable bound, written ahead, would cost no lag. But it says only what *may* have been shown. If the power fails on both sides, the run's
 last frames are gone everywhere, and a plant that recovered looks the same as one that was restored to that second. The mirror would have to halt after both, or after neither.

@@ -17,7 +17,7 @@ So a false alarm would cost a restart and no rebuild. Whatever is doubtful count
 
 **Cost.** 256 MB of memory for each TB, and 512 MB for each TB written since the start. A hash of 16 bytes for each page read or written, and no further system call.
 
-**Left.** [The manual](../../docs/files.md#limits) lists what the ledger does not know. A wrong visibility bit in the plant's WAL is never read from the disk, so this cannot catch it.
+**Left.** [The manual](../../docs/limits.md#what-no-mirror-could-know) lists what the ledger does not know. A wrong visibility bit in the plant's WAL is never read from the disk, so this cannot catch it.
 The proof by the plant still takes only whole copies, but a lost write no longer needs it. For a page that is wrong under the right checksum and LSN that is still open, and
 `test_a_patch_that_holds_the_page_shows_a_lone_mirror_that_it_is_wrong` is expected to fail.
 

@@ -18,7 +18,7 @@ where the sender cannot tell how far back the histories parted.
 
 **Open: WAL that no sender read.** No export can tell. Take two plants. In one the drill commits a row at 12:00:05 and overwrites the file, and in the other the plant itself
 commits that row then. The archives are the same, byte for byte, since a record names the one before by its position alone. The senders were down, so their disks are the same too.
-The same command must therefore sign in both or in neither. Only the primary's data pages differ, and those can be compared only after replay, as [a whole base copy](../../docs/proof.md) is.
+The same command must therefore sign in both or in neither. Only the primary's data pages differ, and those can be compared only after replay, as [a whole base copy](../../docs/failures.md#pages-that-differ) is.
 
 | Weighed, and not built | Why |
 |---|---|

@@ -1,4 +1,4 @@
-// The record of readers' logins and statements, as JSON lines. docs/reader-log.md has the format.
+// The record of readers' logins and statements, as JSON lines. docs/audit.md has the format.
 //
 // Each session writes its own records straight to the log, and waits until that has taken them. The hub's
 // library has this file too, so it uses nothing else of the extension.

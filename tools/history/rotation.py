@@ -1,4 +1,4 @@
-"""An operator who rotates and revokes the plant key and the channel key in turn, as docs/keys.md says."""
+"""An operator who rotates and revokes the plant key and the channel key in turn, as docs/security.md says."""
 
 import itertools
 import re

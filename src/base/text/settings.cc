@@ -54,7 +54,8 @@ struct Writer {
 // With commas between the thousands.
 std::string Grouped(double number) {
   std::string text = fmt::format("{}", number);
-  for (size_t end = std::min(text.find('.'), text.size()); end > 3; end -= 3) text.insert(end - 3, 1, ',');
+  for (size_t end = std::min(text.find_first_of(".e"), text.size()); end > 3; end -= 3)
+    text.insert(end - 3, 1, ',');
   return text;
 }
 

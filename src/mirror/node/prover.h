@@ -7,7 +7,7 @@
 namespace pgdiode {
 
 // Proves the content of a mirror's pages by its siblings' and by the plant's base copies, and gives the
-// database up if it is outvoted. docs/proof.md has the rules. Thread-safe.
+// database up if it is outvoted. docs/internals/page-checks.md has the rules. Thread-safe.
 class Prover {
  public:
   // Both must outlive this.

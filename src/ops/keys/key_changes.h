@@ -1,5 +1,5 @@
-// How key files are made and changed. docs/keys.md has the order of the steps. Each returns the keys as they
-// now are. None replaces a key in use, and each may be run again after a crash.
+// How key files are made and changed. docs/security.md has the order of the steps. Each returns the keys as
+// they now are. None replaces a key in use, and each may be run again after a crash.
 #pragma once
 
 #include <map>

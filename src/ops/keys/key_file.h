@@ -1,4 +1,4 @@
-// What a key file holds. docs/keys.md has the format.
+// What a key file holds. docs/internals/spool-format.md has the format.
 #pragma once
 
 #include <optional>

@@ -11,7 +11,7 @@ using setting::Addresses, setting::Choice, setting::Number, setting::Required, s
 const SettingList& CommonSettingList() {
   static const SettingList settings = {
       {"key_file", setting::File{}, Required{},
-       "This role's [key file](keys.md). A change to that file takes effect at once"},
+       "This role's [key file](security.md#keys). A change to that file takes effect at once"},
       {"data_dir", setting::File{}, Required{},
        "Durable state. It is made if missing, and must not be shared"},
       {"status_listen", setting::Address{}, Unset{},
@@ -38,7 +38,7 @@ const SettingList& FibreSettingList() {
 const SettingList& SenderSettingList() {
   static const SettingList settings = {
       {"primary.conninfo", Text{}, Required{},
-       "A libpq connection string. Of several hosts, [the primary](plant.md#which-server) is used. One whose "
+       "A libpq connection string. Of several hosts, [the primary](plant.md) is used. One whose "
        "words run together, as after a semicolon, is refused and never quoted"},
       {"primary.slot", Text{}, "pgdiode", "The replication slot, which the sender makes"},
       // A spare takes over in 2 s when the sender's machine dies. It is off because it needs a second machine
@@ -54,16 +54,17 @@ const SettingList& SenderSettingList() {
       // Regular copies let fewer than three mirrors prove their pages, and keep receivers' spools small. They
       // are off because each reads the whole plant. Turn them on in either case. See
       // journal/copies-that-resume-and-patch.md.
-      {"copy.every_hours", Number{0, 1e5}, Unset{"[when needed](base-copies.md#when-one-is-sent)"},
+      {"copy.every_hours", Number{0, 1e5}, Unset{"[when needed](plant.md#base-copies)"},
        "Hours of running between base copies, or 0 for never. By default, a copy is sent once the WAL since "
        "the last one is larger than the database, and at least every 30 days"},
       {"copy.from_hour", Whole{0, 23}, 0.0, "The hour, in UTC, from which a regular copy may begin"},
       {"copy.until_hour", Whole{1, 24}, 24.0, "The hour until which it may begin. The two may span midnight"},
       {"copy.patch_from_mb", Number{0, 1e9}, 1000.0,
-       "After lost WAL, a database of this size or more is sent as [a patch](base-copies.md#patches). A "
+       "After lost WAL, a database of this size or more is sent as [a "
+       "patch](failures.md#skip-the-gap-with-a-reseed). A "
        "smaller one is sent whole"},
       {"copy.max_mb_per_s", Number{1, 1024}, 64.0,
-       "How fast the primary may read for a [base copy](base-copies.md#commands-on-the-plant). Eight times "
+       "How fast the primary may read for a [base copy](plant.md#base-copies). Eight times "
        "the link's rate is a limit too"},
   };
   return settings;
@@ -77,11 +78,12 @@ const SettingList& ReceiverSettingList() {
       {"channel.listen", setting::Address{}, Required{}, "For mirrors, peers and `pgdiode import`"},
       {"channel.peers", Addresses{}, Unset{},
        "All other receivers of this historian. It fills its holes from them, and its mirrors [read through "
-       "it](base-copies.md#what-a-receiver-keeps) what only they hold"},
+       "it](plant.md#base-copies) what only they hold"},
       {"spool.quota_mb", Number{16, 1e8}, Required{},
        "Disk for frames and for repair that is being collected"},
       {"max_clock_skew_s", Number{1, 60}, 2.0,
-       "A beacon further than this from our clock and [the accepted offset](clocks.md) may be a recording. "
+       "A beacon further than this from our clock and [the accepted offset](failures.md#stale-clock) may be "
+       "a recording. "
        "Raising it makes no mirror live"},
   };
   return settings;
@@ -102,7 +104,8 @@ const SettingList& MirrorSettingList() {
       {"channel.receivers", Addresses{}, Required{}, "All receivers of this historian"},
       {"channel.listen", setting::Address{}, Unset{}, "Where siblings may ask for a copy of this mirror"},
       {"channel.siblings", Addresses{}, Unset{},
-       "Other mirrors to [compare pages with](proof.md), and to build from when no receiver has a usable "
+       "Other mirrors to [compare pages with](failures.md#pages-that-differ), and to build from when no "
+       "receiver has a usable "
        "base copy. An empty mirror also prefers them if the WAL since that copy exceeds both its size and 1 "
        "GiB"},
       {"postgres.listen", setting::Address{}, Required{}, "For readers"},
@@ -115,18 +118,20 @@ const SettingList& MirrorSettingList() {
       {"postgres.shared_buffers_mb", Whole{16, 1e7}, static_cast<double>(usual.shared_buffers_mb),
        "Replay slows threefold if the active index pages do not fit"},
       {"postgres.reader_memory_mb", Whole{64, 1e7}, Unset{"an eighth of the machine's, and at least 512"},
-       "The most that each of a reader's processes [may take](standby.md#room). Set it if the mirror has "
+       "The most that each of a reader's processes [may take](readers.md#the-mirrors-postgresql). Set it if "
+       "the mirror has "
        "only part of the machine"},
       {"postgres.scrub_hours", Number{0.001, 720}, Seconds(usual.scrub_within) / 3600,
-       "[The scrub](files.md#when-they-are-checked) finds damage within this time. Less means more reading"},
+       "[The scrub](failures.md#halted-damage) finds damage within this time. Less means more reading"},
       {"postgres.max_connections", Whole{1, 10'000}, static_cast<double>(usual.max_connections),
        "For readers"},
       {"postgres.settings", setting::Table{}, Unset{},
-       "A table of [PostgreSQL's harmless settings](standby.md#your-own-settings), such as `work_mem`"},
+       "A table of [PostgreSQL's harmless settings](readers.md#the-mirrors-postgresql), such as `work_mem`"},
       {"hub.roles", setting::Words{}, Unset{},
-       "The plant's roles that [a hub may read as](standby.md#hubs). With none, no hub gets in"},
+       "The plant's roles that [a hub may read as](people.md#say-what-they-may-read). With none, no hub gets "
+       "in"},
       {"log.readers", Choice{{"logins", "statements", "none"}}, usual.log_readers,
-       "What the mirror [records of its readers](reader-log.md)"},
+       "What the mirror [records of its readers](audit.md#the-log-of-readers)"},
       {"tls.certificate", setting::File{}, Unset{"self-signed"},
        "What the mirror [shows to readers](readers.md#tls) and archivers. A change to the file takes effect "
        "at once"},
@@ -136,11 +141,11 @@ const SettingList& MirrorSettingList() {
       {"archive.clients", setting::File{}, Unset{"required with that"},
        "A file of the certificates that may archive. A change to it takes effect at once"},
       {"past.keep_days", setting::Number{0.00001, 36500}, Unset{},
-       "Keeps [a vault](vault.md), from which any moment of so many days can be restored"},
+       "Keeps [a vault](past.md#keep-a-vault), from which any moment of so many days can be restored"},
       {"past.directory", setting::File{}, Unset{"`vault` in `data_dir`"},
        "The vault's directory, which no other mirror may share"},
       {"past.max_gb", setting::Number{0.001, 1e9}, Unset{},
-       "The size at which the vault [counts as full](vault.md#room)"},
+       "The size at which the vault [counts as full](past.md#keep-a-vault)"},
       {"past.snapshot_minutes", setting::Number{0.01, 1440}, 15.0,
        "Between snapshots. Fewer of them take less room, and make a restore replay more"},
   };

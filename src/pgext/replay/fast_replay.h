@@ -1,4 +1,5 @@
-// Speeds up the replay of tables and indexes. docs/replay.md has the design. It needs PostgreSQL 15 or later.
+// Speeds up the replay of tables and indexes. docs/internals/extension.md has the design.
+// It needs PostgreSQL 15 or later.
 //
 // PostgreSQL's own functions still apply every record, in order. We write nothing to shared memory.
 #pragma once

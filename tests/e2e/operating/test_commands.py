@@ -31,7 +31,7 @@ def test_an_old_key_file_does_not_undo_a_revocation_of_everything(new_lab):
     wanted = ["--from", start, "--to", h.primary.lsn(), "--wal-dir", h.primary.home / "data/pg_wal"]
     h.sender.run("export", *wanted, "--out", "old.pgdiode")
 
-    # The four steps of docs/keys.md, and then --everything.
+    # The four steps of docs/security.md, and then --everything.
     pgdiode(lab, "keys", "rotate", h.key_file("sender"))
     pgdiode(lab, "enrol", file.parent / "h1.enrolment", "--out", file.parent)
     time.sleep(1.5)

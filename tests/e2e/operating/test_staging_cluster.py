@@ -1,4 +1,4 @@
-"""By docs/staging.md, nothing but the chosen tables reaches the corporate side."""
+"""By docs/plant.md, nothing but the chosen tables reaches the corporate side."""
 
 import re
 import secrets
@@ -8,7 +8,7 @@ from burnt_plant import Fire
 
 from lab import plant, wait_for
 
-PAGE = Path(__file__).parents[3] / "docs/staging.md"
+PAGE = Path(__file__).parents[3] / "docs/plant.md"
 PUBLISH, PASSFILE, SUBSCRIBE = re.findall(r"```\w+\n(.*?)```", PAGE.read_text(), re.S)
 TABLES = "CREATE TABLE readings (note text PRIMARY KEY); CREATE TABLE tags (name text PRIMARY KEY)"
 

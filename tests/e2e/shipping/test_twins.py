@@ -155,7 +155,7 @@ def test_a_takeover_is_not_called_a_fork(new_lab):
 
 
 def test_a_key_rotation_does_not_silently_strand_the_spare(new_lab):
-    """The four steps of docs/keys.md change only the working sender's file. Either the operator is warned, or
+    """The steps of docs/security.md change only the working sender's file. Either the operator is warned, or
     a takeover works."""
     lab = new_lab(FOR_COMMANDS, senders=2)
     h = lab.historian

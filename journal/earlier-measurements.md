@@ -1,0 +1,348 @@
+# Earlier measurements
+
+These runs stood in the manual until 0.5.0, which gives [only its own figures](../docs/performance.md). Each names the build that was measured.
+Mirrors of 0.3.0 and before showed WAL before they had synced it, so their figures leave out the wait for that sync. No answer was wrong in any run.
+
+- The *standard link* has 800 Mbit/s, 2% loss, and a 300 ms burst of total loss every 10 s on average. Every case uses it unless it says otherwise.
+- *Peak* is one historian with 20,000 uneven tags. It writes 50 MB/s of WAL, and up to 160 MB/s in the second after a checkpoint.
+- The machines are AMD EPYC virtual machines with PostgreSQL 15. [The method](#method) says how they were set up, and how each *limit* is computed.
+- A cell with several numbers lists one for each run, in the order of the seeds. **Bold figures miss their target.**
+
+## At peak, in memory
+
+    scripts/bench-lag --dir /dev/shm/lab --spool-mb 2048 --bursts 8 --seed 8601    # to 8603
+
+These figures are of 0.3.0 (`ab44736`). Three receivers and three mirrors ran on one otherwise idle machine of 32 cores, at 54 to 56 MB/s.
+Each figure is that of the worst node.
+
+| | Limit | Target | Measured |
+|---|---|---|---|
+| p50, ms | 4 | 6 | **9.3, 8.5, 8.9** |
+| p99, ms | 204 | 260 | **315, 326, 314** |
+| p99.9, ms | 294 | 315 | **408, 451, 402** |
+| Cores for the sender | 0.17 | 0.6 | **0.78, 0.72, 0.76** |
+| Cores for a receiver | 0.04 | | 0.37, 0.35, 0.37 |
+| Cores for a mirror, without its PostgreSQL | 0.10 | | 0.47, 0.44, 0.46 |
+| Cores for a mirror's PostgreSQL | 0.07 | | 0.47, 0.44, 0.46 |
+| Most memory, MB | | 512 | Sender 291, receiver 60, mirror 93 |
+
+All three runs meet the looser targets for lag that `--case peak` prints: 50, 500 and 1,000 ms. The slowest commits met a burst during a checkpoint.
+To keep lag low, the sender makes [a frame for each commit](no-timer-on-the-way.md) and [sends its redundant packets early](early-waves.md),
+which costs CPU and fills 730 Mbit/s of the link. With no CPU to spare, as on the 8-core plants below, frames grow and the median is several times as long.
+
+### With a synchronous standby
+
+With `--synchronous-standby --seconds 10` in place of `--bursts 8`, p50 was 10.6, 9.8 and 9.8 ms. That is about 1 ms more, and the target is 3.
+
+## On an ordinary disk
+
+    scripts/lab create --dir DIR --receivers 1 --mirrors 3 --spool-mb 2048 --buffers-mb 1024 --seed 8104 --host ...    # to 8109
+    scripts/bench-lag --running --dir DIR --seconds 160 --retain-seconds 40 --seed 8104    # --seconds 220 from seed 8107
+
+These figures are of 0.3.0 (`ab44736`), at 51 to 54 MB/s. Three mirrors ran side by side, each on its own machine, and both disks gave 3,000 IOPS.
+The receiver was on the plant's machine, so that the link had no other loss. The shorter runs had one whole restartpoint, and the longer ones had three.
+
+| | Mirror's disk | Limit | Target | Runs of 160 s | Runs of 220 s |
+|---|---|---|---|---|---|
+| p50, ms | In memory | 4 | | 23, 21, 23 | 18, 21, 23 |
+| | 250 MiB/s | | | 17, 20, 25 | 15, 19, 26 |
+| | 125 MiB/s | | | 24, 19, 25 | 22, 19, 23 |
+| p99, ms | In memory | 204 | 500 | 350, 343, 298 | 402, 325, 353 |
+| | 250 MiB/s | | 500 | **1,998**, 336, 320 | 317, 323, 374 |
+| | 125 MiB/s | | 500 | **4,223**, 338, 313 | 402, 321, 379 |
+| p99.9, ms | In memory | 294 | 1,000 | 495, 395, 341 | 615, 358, 499 |
+| | 250 MiB/s | | 1,000 | **3,235**, 395, 368 | 356, 430, 629 |
+| | 125 MiB/s | | 1,000 | **5,409**, 391, 371 | 571, 358, 659 |
+| Bytes written for each byte of WAL | Either disk | 0.89 | 1.2 | 0.84 to 0.91 | 0.96 to 0.97 |
+| Core-seconds of replay for each GB | 250 MiB/s | 1.35 | | 6.5, 5.4, 6.2 | |
+
+In the run that missed, both disks held replay up for some seconds, about 10 s after a checkpoint began. Besides replay, the background writer takes 0.7 to 1.9 core-seconds for each GB, on another core.
+
+With the receiver on a machine of its own (seeds 8101 to 8103), the network between the machines lost a further 0.7, 2.7 and 0.8% of packets, which is
+beyond the loss budget. On the slower disk, p99 was then **3,729, 4,273 and 661 ms**. The other mirrors were alike, because all waited for the same lost frames to be repaired.
+
+### Scattered writes
+
+`pgdiode-load --tags 120000 --fill-mb 2200` filled a table. Then `--tags 120000 --wal-mb-s 8 --seconds 130` on seeds 8501 to 8503 wrote 39,000 to 48,000 rows a second,
+with a checkpoint each minute. With 0.3.0 (`ab44736`), p50 was 11, 14 and 13 ms, and p99 was 266, 256 and 276 against a target of 1,000. The mirror had 4 cores
+and a disk of 250 MiB/s and 3,000 IOPS, and the database fitted in its memory.
+
+## After a failure
+
+These figures are of 0.3.0 (`ab44736`), in seconds, at peak, on disks of 250 MiB/s and 3,000 IOPS.
+
+| Time until | Limit | Target | Measured |
+|---|---|---|---|
+| A mirror that lost its disk is `live`, built from a sibling | | 90 | **Over 227, 130, 96** |
+| Commits show within a second again, after the fibre was cut for 20 s | [9](../docs/internals/repair.md#time-to-heal) | | 31, 31, 20 |
+| The same with the mirror's files in memory | 9 | 12 | **30, 24, 29** |
+
+The first row had `--mirrors 4 --spool-mb 4096 --link-mbit 400 --seconds 330` and seeds 8201 to 8203, with the receiver on its own machine.
+Each fault came about 90 s into the load, and the time counts from the mirror's new start. "Over" means that the load ended first.
+
+The cuts had `--mirrors 2 --seconds 140 --fault cut:h1-proxy@30+20` and seeds 8301 to 8303. Repair took about the first 7 s, and replay took the rest.
+
+## Redundancy
+
+    scripts/bench-lag --receivers 1 --mirrors 1 --spool-mb 2048 --retain-seconds 20 --seed 2458 OPTIONS    # also 2459 and 2461
+
+These figures for [a spare sender and a second fibre](../docs/redundancy.md) are of a build between 0.2.0 and 0.3.0 (`72c5b4d`). The whole lab was in memory
+on one machine of 8 cores, of which it kept 6.5 to 7.2 busy, and the plant wrote 39 to 52 MB/s.
+
+| Figure, in ms | `OPTIONS` | Limit | Target | Measured |
+|---|---|---|---|---|
+| The longest wait in four takeovers by a spare | `--case spare` | 1,500, for a freeze | 3,000 | 1,969, 1,899, 1,851 |
+| p99 on two fibres | `--case fibres --bursts 0 --seconds 120` | The lag with no bursts | 80 | **159, 648, 338** |
+| The same at 20 MB/s, with half the cores idle (`3782427`, seeds 2658, 2659 and 2758) | Also `--seconds 75 --wal-mb-s 20` | The same | 80 | 60, 20, 53. One fibre gave 280, on seed 2759 |
+| p99 with one of two fibres cut | `--case one-fibre --bursts 0 --seconds 120` | 200 | 500 | 362, 357, 337 |
+| The longest wait in three restarts of a sender with no spare | `--seconds 36 --diode-args=--burst-mean-gap-ms=1e9`, and `--fault kill:h1-sender@T+0` for T of 6, 20 and 30 | 300 to 500 | 300 | **1,134, 958, 960** |
+
+At peak on two fibres, the machine was short of CPU: the median was 30 ms, and most of the slowest commits came during checkpoints.
+A restart costs at least the 0.5 s for which receivers wait to be sure that the earlier sender has stopped, and is not a clone.
+
+## Base copies
+
+    scripts/bench-copies --dir /dev/shm/lab --plant-dir /var/tmp --megabytes 5000 --spool-mb 12000 --seed 7301
+
+These are single runs of builds between 0.2.0 and 0.3.0, on 8 cores, with under 1 MB/s of WAL and `copy.max_mb_per_s` lifted. Each ends by comparing every table and running `amcheck`.
+
+| What restarts at 90% of a first copy | Database | Extra bytes of the copy | The mirror is live after | With no restart |
+|---|---|---|---|---|
+| Sender | 5 GB | 6.6% | 40 s | 34 s |
+| Primary | 5 GB | 0.9% | 52 s | 37 s |
+| Receiver | 2 GB | None | 51 s | 31 s |
+| Mirror | 2 GB | None | 32 s | 31 s |
+
+The extra bytes leave out repair, which takes whatever the link has spare. The runs of 2 GB also shipped the WAL that had loaded the database.
+
+| A [patch](../docs/failures.md#skip-the-gap-with-a-reseed) after 1% has changed | Size, against a whole copy | The mirror checks it while open | The mirror is closed |
+|---|---|---|---|
+| 5 GB, with checksums | 1.0% | 7.7 s | 1.0 s |
+| 14 GB, without | 1.0% | 23 s | 1.4 s |
+
+A copy that fits in the sender's spool uses 93 to 97% of the link. With `--spool-mb 2000` it does not fit, and each part is repaired once before it is evicted,
+so the mirror is live after 49 s instead of 34. The sender used at most 315 MB of memory, and the mirror 116 MB.
+
+    scripts/bench-copies --dir /var/tmp/lab --plant-dir /dev/shm --megabytes 60 --builds 22 --spool-mb 2000 --seed 911
+
+That measures what an empty mirror spends until it is live, on 1.08 GB in tables of 45 MB that are kept out of the page cache. These are the ranges of three runs, for each GB:
+
+| Source | Written | Read | Read for the copy's check after its end | CPU seconds |
+|---|---|---|---|---|
+| The plant's copy | 1.0 GB | 1.0 GB | 0 to 0.03 GB | 3.7 to 4.3 |
+| A sibling | 1.0 GB | 2.0 GB | 0.01 to 0.10 GB | 8.8 to 9.8, and 2.7 to 3.5 on the sibling |
+
+The second reading of a sibling's database [compares it with the plant's copy](../docs/security.md#what-an-attacker-can-do).
+
+## Replay
+
+    scripts/bench-replay --dir /dev/shm/replay --fill-cache
+
+This records WAL once, and streams it to a stock standby and to one with [fast replay](../docs/failures.md#catching-up), side by side. It fails unless their files are
+equal byte for byte, except that free-space maps need only have the same size. The figures are of a build between 0.2.0 and 0.3.0, on 8 cores.
+
+| WAL | Stock, MB/s | Fast replay, MB/s | Times as fast |
+|---|---|---|---|
+| `readings`: `COPY` into a table with one index. The target is 3 times | 85, 89, 91 | 219, 295, 306 | **2.6**, 3.3, 3.4 |
+| The same on PostgreSQL 18, 2 GB | 66, 76 | 213, 274 | 3.2, 3.6 |
+| `scattered`: random updates and keys, 2 GB | 57, 59, 64 | 104, 100, 105 | 1.8, 1.7, 1.7 |
+| `upserts`: `INSERT` with two indexes, and an upsert, 2 GB | 113, 104, 109 | 148, 178, 137 | 1.3, 1.7, 1.3 |
+| `readings` at a steady rate, with `--wal-mb-s 150` | Falls 4 to 9 s behind | Is 51, 102 and 62 ms behind at p99 | |
+
+## Many historians
+
+    scripts/bench-fleet --dir /dev/shm/fleet --seed 3121    # to 3123. A run takes 5 minutes and 55 GB
+
+In this lab, 14 historians [share one fibre](../docs/add-a-substation.md#sharing-a-fibre). Each has 20,000 tags, three receivers and three mirrors. Together they write 50 MB/s,
+and about 10 more in checkpoints. The k-th busiest writes 1/k² as much as the busiest, and the order is reversed every minute. A run covers 30 bursts and a checkpoint of
+each historian, and the times include up to 5 ms of polling. The figures are of 0.1.0 (`cb9de97`), on an otherwise idle machine of 32 cores.
+
+| The worst mirror of the worst historian | Target | Measured |
+|---|---|---|
+| p50, ms | | 22, 20, 20 |
+| p99, ms | 500 | **621**, 347, 343 |
+| The slowest commit, ms | | 934, 570, 445 |
+
+In the first run, the other 13 historians had a p99 of 391 ms or less, and the machine's host withheld 1.08 cores, against 0.25 and 0.08 in the others.
+The sender used at most 1.28 cores and 296 MB, and a receiver 0.77 cores and 83 MB.
+
+### On seven machines
+
+The 14 historians also ran in [a lab on several machines](../docs/internals/lab.md#on-several-machines), made with `--buffers-mb 256 --spool-mb 512
+--primary-setting max_wal_size=1GB` and measured by `scripts/bench-fleet --running`. The plant had 8 cores. Three machines of 4 cores each ran a receiver, and
+three more each ran one mirror of every historian. Their network was tunnelled, with an MTU of 1,500, and was slower than a real one. Each row is one run of 0.1.0 (`f2be698`).
+
+| Link, Mbit/s | Failure at peak | p99 of the two busiest, ms | p99 of the other twelve | Slowest commit |
+|---|---|---|---|---|
+| 400 | None | 369, 384 | 333 to 343 | 999 |
+| 400 | None, but a flood of 180 MB/s | 379, 1,208 | At most 366 | 1,421 |
+| 400 | A receiver's machine is destroyed | 386, 462 | 334 to 341 | 766 |
+| 800 | The same. The tunnels lost a further 1% of packets, which is beyond the loss budget | 594, 603 | 337 to 412 | 1,150 |
+| 400 | The same, and later the mirrors on one machine are killed. The figures are of the other mirrors | 741, 561 | 334 to 342 | 1,672 |
+
+The killed mirrors were started again after 15 s, and no commit took more than 43 s to show on them.
+
+## With 400 readers
+
+    scripts/bench-readers --dir /dev/shm/lab --spool-mb 2048 --seed 101
+
+400 connections through HAProxy and TLS refresh at uneven rates, on three live mirrors. One query in 100 reads the whole
+table, which takes 0.4 s. The plant writes 50 MB/s across the standard link, vacuums every 10 s, drops a partition every
+15 s, and backfills 300,000 rows every 23 s. Two auditors run transactions of 10 to 60 s. Any error counts as cancelled,
+and a wrong answer fails the run. Each row is one run of 0.1.0, with everything on one machine of 32 cores.
+
+| Options | Queries/s | Cancelled | p99 lag | Audits cancelled |
+|---|---|---|---|---|
+| None: 180 s | 323 | 0.09% | 0.44 s | 0 of 9 |
+| `--seconds 120 --seed 102` | 324 | 0.02% | 0.35 s | 0 of 6 |
+| `--refresh-s 0.2` | 1,822 | 0.08% | 0.74 s | |
+| `--updates`: a table is rewritten 10 times a second | 349 | 1.20% | 0.47 s | |
+| `--updates --set sender.primary.keep_old_rows_s=5` | 348 | 0.05% | 0.35 s | |
+| `--scan-percent 10 --mirror-cores 4`: far more work than the mirrors can do | 277 | 9.6% | 13.8 s | |
+
+The last four also had `--seconds 60 --audit-mirrors 0 --auditors 0 --no-drills --seed 103`. The first two end with drills:
+
+| Drill | Result |
+|---|---|
+| A mirror is killed | At most 0.24 s without a new session. One or two tries fail |
+| A mirror is frozen | A connection that has just reached it waits for the client's own timeout, here 2 s. The next succeeds |
+| The fibre is cut | The strict port gives its last answer after 1.4 to 1.6 s, and the ordinary port goes on |
+
+## Beside others
+
+This comparison is of 0.1.0 (`599bfb7`), with files in memory. The programs ran one after another on each of three 8-core machines, with seeds 1001 to 1003. Times are in ms.
+
+| At peak | p50 | p99 | Worst |
+|---|---|---|---|
+| pgdiode | 16, 15, 17 | 341, 345, 362 | 692 |
+| hairgap behind `zstd -1`, with `-N 8800 -r 3.5 -b 90` | 628, 634, 638 | 1,564, 1,597, 1,641 | 2,637 |
+| Plain streaming replication, with no loss and no limit on rate (`--baseline`) | 3, 3, 3 | 55, 70, 65 | 127 |
+
+| Incompressible, Mbit/s | pgdiode p50 | p99 | hairgap p50 | p99 | hairgap's options |
+|---|---|---|---|---|---|
+| 1,200 | 11, 11, 10 | 335, 338, 335 | 634, 622, 562 | 969, 967, 928 | `-N 19000 -r 2.7 -b 135` |
+| 800 | 332, 332, 333 | 656, 656, 660 | 1,006, 992, 1,008 | 1,491, 1,495, 1,521 | `-N 27000 -r 1.8 -b 90` |
+| 650 | 974, 974, 975 | 1,942, 1,963, 1,966 | 1,731, 1,729, 1,698 | 2,425, 2,436, 2,432 | `-N 42000 -r 1.45 -b 73.5` |
+
+hairgap is cea-sec/hairgap at 50dfe29, built outside this project. It crossed the same test diode, with the queue of 16 MB that it
+needs. Its lag ends when the bytes leave its receiver, so it includes no disk, seal or replay.
+[The journal](measuring-lag.md#timing-a-peer) has its tuning for WAL. Only one setting was tried at 650 Mbit/s.
+
+## Other cases
+
+The journal has the latest runs of the benchmark's other cases, in which **these miss their targets**:
+
+- [Thin links](packing-for-thin-links.md#in-the-lab). The peak needs about 120 Mbit/s for a p99 under 3 s, where the target is 70.
+- [Incompressible WAL on 800 and 650 Mbit/s, and storms](early-waves.md#what-the-model-could-not-show), on 8 slow cores.
+- [A quiet historian's wake-ups, and the 400 MB/s of the headroom benchmark](no-timer-on-the-way.md), on 8 cores.
+
+With 52 MB/s of WAL on a shared 32-core EPYC, p99 lag was at most 0.38 s after each step of a key's rotation (`pytest --full -s tests/e2e/test_keys.py -k rotated`).
+There, `pgdiode verify` took 9.7 s for a spool in memory with 6.6 GB of WAL with `--threads 1`, and 2.4 s with four threads.
+
+## The status
+
+These are medians on a busy 32-core machine, with three receivers and one mirror for each historian:
+
+    scripts/lab up --dir /dev/shm/lab --historians 100 --shared-link --mirrors 1 --buffers-mb 16 --initdb-args=--wal-segsize=1
+    scripts/bench-status --dir /dev/shm/lab
+
+| | 1 historian | 100 historians |
+|---|---|---|
+| Any endpoint of a node, or a health check beside 500 stuck clients | under 1 ms | under 1 ms |
+| `pgdiode status` of one node | 12 ms | 10 ms |
+| `pgdiode status` of the fleet: table, JSON | 12 ms, 12 ms | 73 ms, 85 ms |
+| The fleet's `/status` | 1.0 ms | 11 ms |
+| `pgdiode fleet`: share of a core, memory | 0.2%, 15 MB | 4%, 31 MB |
+
+## Method
+
+A *limit* is the best figure that the link and the hardware allow. Bursts catch 3% of commits, and with a perfect code each would wait only until its burst ended: 200 ms at p99 and 290 at p99.9.
+One commit's own work adds 4 ms. Limits on CPU are today's formats at the best speeds measured for hashing, packing, sealing and sending on one core. A mirror must write
+0.76 bytes of tables and 0.13 of packed log for a byte of WAL, or less if readings are dropped before they reach the disk, as here.
+
+Runs of one build differ by a tenth or more, and machines by up to two times, so compare builds only in turn on one machine. No seed here was used for tuning.
+
+[On several machines](../docs/internals/lab.md#on-several-machines), each seed had its own set. A plant had 8 cores and its files in memory. A mirror had 4 cores, or 5 if it was in memory.
+Disks were capped from outside the machine, under ext4 with no journal, and no real disk was measured. The page cache was filled before each run, since a virtual machine is slow to get free memory back from its host.
+A mirror's bytes and CPU are those of its block device and its processes, read on its machine. The CPU of replay includes the walreceiver's. With `--place`, the benchmark reports both for a lab on one machine.
+
+# Details of runs before 0.5.0
+
+The manual gives only a summary of these.
+
+## A database of 10 TB
+
+`scripts/bench-page-map --seconds 80` adds 10,240 sparse files of 1 GB to a mirror of PostgreSQL 15. This is one run, with the files in memory, on a busy 32-core virtual machine.
+The memory is pgdiode's, with what it shares with the standby. The rows marked * time [the page map](../docs/internals/page-map.md) alone, with no pages moved.
+
+| Step | Seconds | Most memory, MB |
+|---|---|---|
+| A first copy's sums and tags * | 228 | 183 |
+| A start, until the mirror is live | 1.3 | 179 |
+| Under 3 MB/s of WAL, and scrubbing | | 197 |
+| A start after `kill -9` | 6.2 | 238 |
+| The standby writes every page * | 66 | 208 |
+| Saving after 6 GB of WAL that wrote pages in order * | 0.006 | 198 |
+| The same, with pages anywhere * | 0.17 | 259 |
+
+Verifying a read costs nothing measurable for pages in order. For pages anywhere in 1 TB on a disk (`--files 1024`), it adds 2 to 3 µs if all is cached, and otherwise up to 80% to the read.
+
+## Short queries
+
+    scripts/bench-queries --dir /dev/shm/queries
+
+This gives a mirror's CPU time for a query as a multiple of a stock standby's. The target is 1.10. The figures are of one run of `658e7ec` with PostgreSQL 17 and TimescaleDB,
+on a busy machine. The values below 1 show that its noise reached 15%.
+
+| Query | Planned each time | Prepared | In a transaction older than some DDL |
+|---|---|---|---|
+| A row by its key | 1.06 | 0.83 | 0.97 |
+| 100 look-ups in PL/pgSQL | 1.07 | 1.04 | 1.06 |
+| One of 4,000 partitions | 1.03 | 1.04 | 0.86 |
+| One of 4,000 chunks | 1.04 | 1.10 | 1.07 |
+
+## The cost of 200 historians
+
+At 60 MB/s the sender used 3.5 to 3.9 cores, the receiver 1.5 and the mirrors 7.6 in all, without PostgreSQL. From about 80 MB/s the sender's machine is short of CPU at times.
+
+With one sender of 0.4.0, no mirror was `live` after 180 s, and the sender took 913 MB. With 200 senders of 0.4.0, all were `live` after 50 and 45 s, but p99 was over 40 s and the receiver dropped 1.6 million packets.
+The new receiver dropped nothing, and used 2.7 to 3.1 cores.
+
+With all primaries and the sender on one such machine, and a backlog of 32 MB each, the sender took 449 to 487 MB for 30 historians and **556 to 581** for 72.
+Their first copies, all at once, took 400 to **563** and **672 to 771** MB. Each is the range of three runs.
+
+## A hub with many people
+
+These come from two more runs, at a load of about 100, with three trials of each case:
+
+| With 2,000 people who have passwords | 14 historians | 200 historians |
+|---|---|---|
+| 100 people's first query of all historians, at the same moment (one trial) | 391 (498) | Not run |
+| From a plant's `CREATE TABLE` until the hub has it | 2,089 (2,128) | 2,204 (2,241) |
+| A reload that changes nothing | 142 (143) | 272 (311) |
+| A start, of which the passwords take 6 to 8 s | 7,912 (7,978) | 9,022 (10,157) |
+| An idle hub's share of a core, over 20 s | 0.7% | 1.8% |
+
+## The vault
+
+`scripts/bench-past --parts size` gives [a vault](../docs/past.md#keep-a-vault) and pgBackRest 2.45 the same database of 2 GB, at least 2 GB of WAL, and one increment. pgBackRest bundles its files. These are three runs, in MB.
+
+| | Base | WAL | Increment | The vault's total against this |
+|---|---|---|---|---|
+| The vault | 394, 395, 401 | 372, 273, 367 | 212, 212, 212 | |
+| pgBackRest, zstd at its default level of 3 | 436, 435, 442 | 792, 617, 782 | 453, 450, 455 | 0.58, 0.59, 0.58 |
+| pgBackRest, zstd at level 9 | 362, 364, 370 | 701, 550, 693 | 372, 371, 375 | 0.68, 0.68, 0.68 |
+
+By default a vault takes a snapshot every 15 minutes, so it may store more than pgBackRest does with daily increments. Later releases of pgBackRest have increments by block, which were not tried.
+
+`--parts lag` runs the peak load for a minute with two checkpoints and two snapshots, which comes to 65 to 79 MB/s of WAL. The vault took 0.27 to 0.32 cores.
+The files were in memory, and other work overloaded the 32 cores:
+
+| Load average | p99 lag of the mirror with the vault | Of its sibling |
+|---|---|---|
+| 72 | 0.78 s | 0.75 s |
+| 103 | 0.40 s | 0.41 s |
+| 523 | 7.8 s | 5.9 s |
+
+`--parts catalogue` makes the catalogue of a year at peak, for 3.4 million files. In two runs from memory, it opened in 0.15 and 0.56 s with at most 35 MB, and a time was found within 0.13 and 0.49 s.
+
