@@ -35,6 +35,23 @@ Objects are matched by OID and name together. After a fork or a dump, an OID can
 Listing all 3,300 built-in functions took 64 to 137 ms, four times in each start, against about 10 ms without them. Now only those with privileges of their own are listed.
 With 30,000 tables, of which half had been dropped since, readers were let in after 3.5 s, a `REVOKE` on the plant took effect after 2.0 s, and the command held 175 MB.
 
+## Rights that lie in rows
+
+A view can restrict its readers by joining a list of permitted tags. The past has only the old list, so a tag that was since withdrawn showed there.
+
+| Rule | Outcome |
+|---|---|
+| Close what uses two tables and asks who the reader is | The first rule. It leaked through a view for each group, which never asks, and through dynamic SQL and C. It also closed views to readers who could read all their tables |
+| Close every view over two tables | Not built. It closes ordinary reports and continuous aggregates |
+| Close every view over a table that its reader may not read | Not built. It closes the common view that only leaves out columns |
+| **What reads tables more than once is open only to those who may read them all in full** | Chosen. No list hides anything from such a reader, so nothing need be guessed about what the list is |
+
+Reads are counted, and not tables, since one table can be its own list. Dynamic SQL and C count as several reads. In a view they run with the reader's rights, so they can only filter the known tables.
+In a privileged function or a materialized view they run with the owner's, so nobody is safe to admit. An extension's `IMMUTABLE` function in C is believed, or `time_bucket` and `citext` would close most views.
+A table with row security is never readable in full, which also closes a policy with a subquery, and replaced a rule of its own. A grant to a group is handed to those members that qualify.
+
+What remains is a row that carries its own mark, as in `WHERE public`. It shows as it was marked then, like its other columns.
+
 ## Wrong guesses
 
 - The first edits crashed 15.20 alone. That release marks a new tuple as a datum, in bits that `heap_insert` clears. Its inline `heap_getattr` also calls a new function, so the extension would not have loaded in an older minor release.

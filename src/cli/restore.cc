@@ -49,7 +49,7 @@ Action DeclareRestore(CLI::App& app) {
   auto* allow =
       app.add_option(
              "--allow",
-             "Open a table or view that was since dropped or redefined to those who could read it then")
+             "Open a table, view or function that is closed in the past to those who could use it then")
           ->type_name("SCHEMA.NAME")
           ->take_all()
           ->needs(listen);

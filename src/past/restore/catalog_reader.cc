@@ -39,8 +39,10 @@ constexpr const char* kObjects = R"(
     UNION ALL
     SELECT 'f', oid, oid::regprocedure::text, pronamespace, proowner, coalesce(proacl, acldefault('f', proowner)),
       CASE WHEN oid >= 16384 THEN (prosecdef, prosrc, probin, prosqlbody, proconfig)::text END,
-      prosecdef OR prolang IN (SELECT l.oid FROM pg_language l WHERE lanispl AND NOT lanpltrusted), 0, ''
-    FROM pg_proc WHERE oid = ANY ($1) OR oid >= 16384 OR proacl IS NOT NULL
+      prosecdef OR prolang IN (SELECT l.oid FROM pg_language l WHERE lanispl AND NOT lanpltrusted)
+        OR oid >= 16384 AND probin IS NOT NULL
+          AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e')), 0, ''
+    FROM pg_proc p WHERE oid = ANY ($1) OR oid >= 16384 OR proacl IS NOT NULL
     UNION ALL
     SELECT 'n', oid, nspname::text, 0, nspowner, coalesce(nspacl, acldefault('n', nspowner)), NULL, false, 0, ''
     FROM pg_namespace
@@ -58,31 +60,43 @@ constexpr const char* kObjects = R"(
     CASE privilege_type WHEN 'SELECT' THEN 'r' WHEN 'USAGE' THEN 'U' WHEN 'EXECUTE' THEN 'X' WHEN 'CONNECT' THEN 'c' END
   FROM objects LEFT JOIN aclexplode(nullif(acl, '{}')) ON privilege_type IN ('SELECT', 'USAGE', 'EXECUTE', 'CONNECT'))";
 
-// The last three members of CatalogObject. In a stored tree, 9 to 12 are CURRENT_ROLE to SESSION_USER.
-constexpr const char* kReaderChecks = R"(
-  WITH asking AS MATERIALIZED (
-    SELECT 'SQLVALUEFUNCTION :op (9|1[012]) |:funcid (' || string_agg(oid::text, '|') || ') ' AS in_tree,
-      '[=(,]\s*user\M|\muser\s*(=|::|in\M)|current_role|' || string_agg(DISTINCT proname, '|') AS in_text
-    FROM pg_proc WHERE oid < 16384 AND proname ~
-      '^((current|session|system)_user|getpgusername|current_setting|pg_has_role|has_.*_privilege|inet_client_addr)$')
-  SELECT 'r', c.oid, true, ev_action::text ~ in_tree, false
-  FROM asking, pg_rewrite JOIN pg_class c ON c.oid = ev_class WHERE relkind = 'v' AND ev_type = '1' AND c.oid >= 16384
+// CatalogObject's `view` and `opaque`. The built-in functions listed read a table that an argument names.
+// An extension's function in C is believed if it is declared IMMUTABLE, which says that it reads no table.
+constexpr const char* kQueryTraits = R"(
+  WITH dynamic AS MATERIALIZED (
+    SELECT ':funcid (' || string_agg(oid::text, '|') || ') ' AS in_tree,
+      '\m(execute|' || string_agg(DISTINCT proname, '|') || ')\M|u&"' AS in_text
+    FROM pg_proc WHERE oid < 16384 AND proname ~ '_to_xml|^(ts_stat|ts_rewrite|lo_get|lo_open)$')
+  SELECT 'r', c.oid,
+    CASE WHEN (SELECT option_value FROM pg_options_to_table(reloptions) WHERE option_name = 'security_invoker')::bool
+      THEN 'i' ELSE relkind END,
+    ev_action::text ~ in_tree
+  FROM dynamic, pg_rewrite JOIN pg_class c ON c.oid = ev_class WHERE ev_type = '1' AND c.oid >= 16384
   UNION ALL
-  SELECT 'f', oid, false, lower(prosrc) ~ in_text OR prosqlbody::text ~ in_tree, false
-  FROM asking, pg_proc WHERE oid >= 16384
-  UNION ALL
-  SELECT 'r', c.oid, false, true, bool_or(strpos(polqual, ':relid ') > 0)
-  FROM pg_policy JOIN pg_class c ON c.oid = polrelid WHERE relrowsecurity AND polcmd IN ('r', '*') GROUP BY 2)";
+  SELECT 'f', p.oid, '-',
+    CASE WHEN lanname IN ('sql', 'plpgsql', 'internal') THEN prosrc ~* in_text OR prosqlbody::text ~ in_tree
+      ELSE NOT (lanname = 'c' AND provolatile = 'i' AND
+        EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e'))) END
+  FROM dynamic, pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384)";
 
-// An operator stands for its function.
+// Relations come from the stored trees, since pg_depend shows neither a self-join nor a system catalog.
+// An operator stands for its function. Before version 16, each view's tree names the view itself.
 constexpr const char* kDependents = R"(
-  SELECT CASE refclassid WHEN 'pg_class'::regclass THEN 'r' ELSE 'f' END, coalesce(oprcode::oid, refobjid), kind, dependent
-  FROM pg_depend JOIN (
-      SELECT tableoid, oid, 'r', ev_class FROM pg_rewrite WHERE ev_type = '1'
-      UNION ALL SELECT tableoid, oid, 'r', polrelid FROM pg_policy WHERE polcmd IN ('r', '*')
-      UNION ALL SELECT tableoid, oid, 'f', oid FROM pg_proc) users (classid, objid, kind, dependent)
-    USING (classid, objid) LEFT JOIN pg_operator o ON o.tableoid = refclassid AND o.oid = refobjid
-  WHERE refclassid = ANY ('{pg_class, pg_proc, pg_operator}'::regclass[]) AND refobjid >= 16384 GROUP BY 1, 2, 3, 4)";
+  WITH users (classid, objid, kind, dependent, tree) AS (
+    SELECT tableoid, oid, 'r', ev_class, ev_action FROM pg_rewrite WHERE ev_type = '1' AND ev_class >= 16384
+    UNION ALL SELECT p.tableoid, p.oid, 'r', polrelid, polqual FROM pg_policy p JOIN pg_class c ON c.oid = polrelid
+      WHERE relrowsecurity AND polcmd IN ('r', '*')
+    UNION ALL SELECT tableoid, oid, 'f', oid, prosqlbody FROM pg_proc WHERE oid >= 16384)
+  SELECT 'r', relid[1]::oid, kind, dependent FROM users, regexp_matches(tree::text, ':rtekind 0 :relid (\d+)', 'g') relid
+  WHERE (classid, dependent) <> ('pg_rewrite'::regclass, relid[1]::oid)
+  UNION ALL
+  SELECT 'f', coalesce(oprcode::oid, refobjid), kind, dependent
+  FROM pg_depend JOIN users USING (classid, objid) LEFT JOIN pg_operator o ON o.tableoid = refclassid AND o.oid = refobjid
+  WHERE refclassid = ANY ('{pg_proc, pg_operator}'::regclass[]) AND refobjid >= 16384
+  UNION ALL
+  SELECT 'f', oprcode::oid, 'f', p.oid FROM pg_operator o JOIN pg_proc p ON strpos(prosrc, oprname) > 0
+  WHERE o.oid >= 16384 AND p.oid >= 16384
+    AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (o.tableoid, o.oid, 'e')))";
 
 constexpr const char* kNames = R"(
   SELECT 'r', oid, relname FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f')
@@ -104,14 +118,18 @@ Result<std::map<std::string, Oid>> ReadOids(Connection& session, const char* que
   return oids;
 }
 
-// Its words, as written and in lower case, and all that stands between two double quotes.
-std::set<std::string> PossibleNames(const std::string& body) {
+// Its words, as written and in lower case, and all that stands between two double quotes. Each is given as
+// often as it occurs.
+std::vector<std::string> PossibleNames(const std::string& body) {
   const auto ends_word = [](unsigned char c) { return c < 0x80 && c != '_' && std::isalnum(c) == 0; };
-  std::set<std::string> names;
-  std::set<std::string> words;
+  std::vector<std::string> names;
+  std::vector<std::string> words;
   boost::split(names, body, [](char c) { return c == '"' || c == '$'; });
-  for (const std::string& word : boost::split(words, body, ends_word))
-    names.insert({word, boost::to_lower_copy(word, std::locale::classic())});
+  std::erase_if(names, [&](const std::string& name) { return std::ranges::none_of(name, ends_word); });
+  for (const std::string& word : boost::split(words, body, ends_word, boost::token_compress_on)) {
+    names.push_back(boost::to_lower_copy(word, std::locale::classic()));
+    if (names.back() != word) names.push_back(word);
+  }
   return names;
 }
 
@@ -176,13 +194,12 @@ Result<CatalogObjects> ReadObjects(Connection& session, const std::vector<Oid>& 
   return objects;
 }
 
-Result<> ReadReaderChecks(Connection& session, CatalogObjects& objects) {
-  for (const Row& row : TRY(session.Query(kReaderChecks))) {
+Result<> ReadQueryTraits(Connection& session, CatalogObjects& objects) {
+  for (const Row& row : TRY(session.Query(kQueryTraits))) {
     const auto found = objects.find(TRY(ParseId(row[0], row[1])));
     if (found == objects.end()) continue;
-    found->second.is_view = row[2] == "t";
-    found->second.asks_who_reads = row[3] == "t";
-    found->second.policy_reads_tables = row[4] == "t";
+    found->second.view = static_cast<CatalogObject::View>(row[2].at(0));
+    found->second.opaque = row[3] == "t";
   }
   return {};
 }

@@ -6,23 +6,6 @@
 
 namespace pgdiode {
 
-struct RoleDefinition {
-  struct Membership {
-    bool inherit = true;
-    bool set = true;
-
-    bool operator==(const Membership&) const = default;
-  };
-
-  // Columns of pg_authid, as text. An empty one is NULL.
-  std::map<std::string, std::string> attributes;
-  std::map<std::string, Membership> member_of;
-  std::map<std::string, std::string> settings;  // An array of them for each database. "" stands for all.
-
-  bool operator==(const RoleDefinition&) const = default;
-};
-using RoleDefinitions = std::map<std::string, RoleDefinition>;  // By name.
-
 Result<RoleDefinitions> ReadRoleDefinitions(Connection& session);
 // The OIDs of roles, or of databases, by name.
 Result<std::map<std::string, Oid>> ReadRoleOids(Connection& session);
@@ -33,7 +16,7 @@ Result<std::map<std::string, Oid>> ReadOpenDatabases(Connection& session);
 // default privileges, it lists only `built_ins`.
 Result<CatalogObjects> ReadObjects(Connection& session, const std::vector<Oid>& built_ins = {});
 // Adds what is needed only of the past.
-Result<> ReadReaderChecks(Connection& session, CatalogObjects& objects);
+Result<> ReadQueryTraits(Connection& session, CatalogObjects& objects);
 Result<Dependents> ReadDependents(Connection& session);
 
 }  // namespace pgdiode

@@ -27,8 +27,8 @@ std::string ClosedWarning(const std::string& database, std::vector<std::string> 
   const size_t count = names.size();
   names.resize(std::min(count, kMostNamesListed));
   return fmt::format(
-      "in database {}, readers may not read {}{}: dropped or redefined since, or restricted by the rows of "
-      "other tables. Hint: --allow NAME opens one to those who could read it then",
+      "in database {}, some or all readers may not read {}{}: dropped or redefined since, or perhaps "
+      "restricted by rows that have changed. Hint: --allow NAME opens one to those who could read it then",
       database, fmt::join(names, ", "),
       count > names.size() ? fmt::format(" and {} more", count - names.size()) : "");
 }
@@ -70,22 +70,24 @@ Result<> PastRights::Write(const TodaysRights& today, Connection& session, const
     Connection inside = TRY(connect(database));
     if (!originals_.contains(database)) {
       Original original{oid, TRY(ReadObjects(inside))};
-      TRY(ReadReaderChecks(inside, original.objects));
+      TRY(ReadQueryTraits(inside, original.objects));
       original.dependents = TRY(ReadDependents(inside));
       originals_[database] = std::move(original);
     }
     const Original& then = originals_[database];
     const PrivilegePlan plan =
-        PlanPrivileges(then.objects, then.dependents, today.databases.at(database), allowed_);
+        PlanPrivileges(then.objects, then.dependents, today.databases.at(database), today.roles, allowed_);
     TRY(WritePrivileges(inside, plan.privileges));
     if (!plan.closed.empty()) Warn(ClosedWarning(database, plan.closed));
     for (const auto& [id, object] : then.objects) {
-      if (id.kind == ObjectId::kRelation) unknown.erase(object.name);
+      if (id.kind == ObjectId::kRelation || id.kind == ObjectId::kFunction) unknown.erase(object.name);
     }
   }
   for (const std::string& name : unknown)
-    Warn(fmt::format("--allow {} names no table or view of that time. Hint: give SCHEMA.NAME, without quotes",
-                     name));
+    Warn(
+        fmt::format("--allow {} names no table, view or function of that time. Hint: give SCHEMA.NAME, "
+                    "without quotes, or SCHEMA.NAME(TYPE,TYPE)",
+                    name));
   return {};
 }
 

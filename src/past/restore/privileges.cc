@@ -1,7 +1,8 @@
 #include "past/restore/privileges.h"
 
 #include <algorithm>
-#include <functional>
+
+#include "past/restore/rights_in_rows.h"
 
 namespace pgdiode {
 namespace {
@@ -45,44 +46,11 @@ Privileges Common(Privileges then, const Successors& successors) {
   return then;
 }
 
-// Those objects, and all that use them. It goes on from an object only if `passes_on` says so.
-std::set<ObjectId> WithUsers(std::vector<ObjectId> next, const Dependents& dependents,
-                             const std::function<bool(ObjectId)>& passes_on) {
-  std::set<ObjectId> found;
-  while (!next.empty()) {
-    const ObjectId id = next.back();
-    next.pop_back();
-    if (!found.insert(id).second || !passes_on(id)) continue;
-    for (auto [at, end] = dependents.equal_range(id); at != end; ++at) next.push_back(at->second);
-  }
-  return found;
-}
-
-// The objects that ask who their reader is, and use two tables or more. One table may then list who could
-// read the other, as of that time.
-std::vector<ObjectId> ReaderLookups(const CatalogObjects& then, const Dependents& dependents) {
-  const auto is_table = [&](ObjectId id) {
-    return id.kind == ObjectId::kRelation && then.contains(id) && !then.at(id).is_view;
-  };
-  std::vector<ObjectId> asking;
-  std::map<ObjectId, int> tables_used;
-  for (const auto& [id, object] : then) {
-    if (object.asks_who_reads) asking.push_back(id);
-    if (is_table(id)) WithUsers({id}, dependents, [&](ObjectId user) { return ++tables_used[user] <= 2; });
-  }
-  std::vector<ObjectId> lookups;
-  for (const ObjectId id : WithUsers(asking, dependents, std::not_fn(is_table))) {
-    if (tables_used[id] >= 2) lookups.push_back(id);
-  }
-  return lookups;
-}
-
 // The objects whose old definition may show what today's hides, and all that use them.
 std::set<ObjectId> Outdated(const CatalogObjects& then, const Dependents& dependents,
                             const SuccessorFinder& finder) {
-  std::vector<ObjectId> next = ReaderLookups(then, dependents);
+  std::vector<ObjectId> next;
   for (const auto& [id, object] : then) {
-    if (object.policy_reads_tables) next.push_back(id);
     const Successors successors = finder.Of(id, object);
     for (const CatalogObject* successor : successors.objects) {
       if (successor->definition != object.definition) next.push_back(id);
@@ -92,16 +60,30 @@ std::set<ObjectId> Outdated(const CatalogObjects& then, const Dependents& depend
         Common(object.privileges, successors).owner != object.privileges.owner)
       next.push_back(id);
   }
-  return WithUsers(next, dependents, [](ObjectId) { return true; });
+  return Reachable(next, dependents);
 }
 
 }  // namespace
 
 PrivilegePlan PlanPrivileges(const CatalogObjects& then, const Dependents& dependents,
-                             const CatalogObjects& today, const std::set<std::string>& allowed) {
+                             const CatalogObjects& today, const RoleDefinitions& roles,
+                             const std::set<std::string>& allowed) {
   const SuccessorFinder finder(today);
   const std::set<ObjectId> outdated = Outdated(then, dependents, finder);
   PrivilegePlan plan;
+  // Leaves an object with only `grants`, and with those of its time if the operator allows it.
+  const auto narrow = [&](ObjectId id, std::set<Grant> grants) {
+    const CatalogObject& object = then.at(id);
+    const bool is_allowed = id.kind != ObjectId::kLargeObject && allowed.contains(object.name);
+    Privileges& privileges = plan.privileges[id];
+    bool closed = false;
+    for (const Grant& grant : privileges.grants) {
+      if (is_allowed && object.privileges.grants.contains(grant)) grants.insert(grant);
+      closed |= !is_allowed && grant.role != privileges.owner && !grants.contains(grant);
+    }
+    if (closed && id.kind == ObjectId::kRelation && !object.is_child) plan.closed.push_back(object.name);
+    privileges.grants = std::move(grants);
+  };
   for (const auto& [id, object] : then) {
     const Successors successors = finder.Of(id, object);
     const bool gone = successors.objects.empty() && !id.IsBuiltIn();
@@ -114,14 +96,12 @@ PrivilegePlan PlanPrivileges(const CatalogObjects& then, const Dependents& depen
     privileges = successors.exact && !in_doubt ? successors.objects[0]->privileges
                                                : Common(object.privileges, successors);
     // A function that only some could call may have had power of its own, as one of an extension can.
-    if (gone && id.kind == ObjectId::kFunction)
+    if (gone && id.kind == ObjectId::kFunction && !allowed.contains(object.name))
       std::erase_if(privileges.grants, [](const Grant& grant) { return !grant.role.empty(); });
-    if (!in_doubt || (id.kind == ObjectId::kRelation && allowed.contains(object.name))) continue;
-    const bool had_readers = std::ranges::any_of(
-        privileges.grants, [&](const Grant& grant) { return grant.role != privileges.owner; });
-    if (id.kind == ObjectId::kRelation && had_readers && !object.is_child) plan.closed.push_back(object.name);
-    privileges.grants.clear();
+    if (in_doubt) narrow(id, {});
   }
+  for (auto& [id, grants] : GrantsThatNeedNoRows(then, dependents, plan.privileges, roles))
+    narrow(id, std::move(grants));
   // `then` leaves out the built-in functions that had default privileges.
   for (const auto& [id, object] : today) {
     if (id.kind == ObjectId::kFunction && id.IsBuiltIn()) plan.privileges.try_emplace(id, object.privileges);

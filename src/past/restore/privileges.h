@@ -11,6 +11,23 @@
 
 namespace pgdiode {
 
+struct RoleDefinition {
+  struct Membership {
+    bool inherit = true;
+    bool set = true;
+
+    bool operator==(const Membership&) const = default;
+  };
+
+  // Columns of pg_authid, as text. An empty one is NULL.
+  std::map<std::string, std::string> attributes;
+  std::map<std::string, Membership> member_of;
+  std::map<std::string, std::string> settings;  // An array of them for each database. "" stands for all.
+
+  bool operator==(const RoleDefinition&) const = default;
+};
+using RoleDefinitions = std::map<std::string, RoleDefinition>;  // By name.
+
 struct ObjectId {
   enum Kind : char { kDatabase = 'd', kSchema = 'n', kRelation = 'r', kFunction = 'f', kLargeObject = 'L' };
 
@@ -53,25 +70,26 @@ struct CatalogObject {
   bool is_child = false;    // A partition, or a table that inherits.
 
   // These are known only of the past.
-  bool is_view = false;
-  bool asks_who_reads = false;       // It has row security, or uses current_user or the like.
-  bool policy_reads_tables = false;  // So its rights are partly in those tables' rows.
+  enum View : char { kNoView = '-', kView = 'v', kSecurityInvoker = 'i', kMaterialized = 'm' };
+  View view = kNoView;
+  bool opaque = false;  // It may read tables that it does not name, as by dynamic SQL or in C.
 
   bool operator==(const CatalogObject&) const = default;
 };
 using CatalogObjects = std::map<ObjectId, CatalogObject>;
-// For each object, the views, functions and tables with policies that use it.
+// For each object, the views, functions and tables with policies that use it, once for each use.
 using Dependents = std::multimap<ObjectId, ObjectId>;
 
 struct PrivilegePlan {
   std::map<ObjectId, Privileges> privileges;  // For each object of the past.
-  // The relations that are closed because nothing today says who may read them, but for children.
+  // The relations that are closed to some who have a grant on them, but for children.
   std::vector<std::string> closed;
 };
 
 // The privileges that today's give to the objects of the past, by the rules of docs/past.md. `allowed` names
-// the relations that the operator has opened. No I/O.
+// the relations and functions that the operator has opened. No I/O.
 PrivilegePlan PlanPrivileges(const CatalogObjects& then, const Dependents& dependents,
-                             const CatalogObjects& today, const std::set<std::string>& allowed);
+                             const CatalogObjects& today, const RoleDefinitions& roles,
+                             const std::set<std::string>& allowed);
 
 }  // namespace pgdiode

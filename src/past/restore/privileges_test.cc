@@ -11,6 +11,7 @@ constexpr ObjectId kTable{ObjectId::kRelation, 20001};
 constexpr ObjectId kOther{ObjectId::kRelation, 20002};
 constexpr ObjectId kView{ObjectId::kRelation, 20003};
 constexpr ObjectId kFunction{ObjectId::kFunction, 20004};
+constexpr ObjectId kSchema{ObjectId::kSchema, 0};
 
 // Each letter of `readers` is a role.
 CatalogObject Object(std::string name, std::string_view readers, std::string definition = "") {
@@ -21,7 +22,7 @@ CatalogObject Object(std::string name, std::string_view readers, std::string def
 
 class PrivilegesTest : public testing::Test {
  protected:
-  PrivilegePlan Plan() const { return PlanPrivileges(then_, dependents_, today_, allowed_); }
+  PrivilegePlan Plan() const { return PlanPrivileges(then_, dependents_, today_, roles_, allowed_); }
   std::string ReadersOf(ObjectId id) const {
     std::string readers;
     const PrivilegePlan plan = Plan();
@@ -32,6 +33,7 @@ class PrivilegesTest : public testing::Test {
   CatalogObjects then_ = {{kTable, Object("s.t", "ab")}};
   CatalogObjects today_;
   Dependents dependents_;
+  RoleDefinitions roles_;
   std::set<std::string> allowed_;
 };
 
@@ -86,22 +88,6 @@ TEST_F(PrivilegesTest, ANewDefinitionClosesAllThatUsedTheOldOne) {
   EXPECT_EQ(ReadersOf(kFunction), "");
 }
 
-TEST_F(PrivilegesTest, AViewThatMayLookItsReaderUpInAnotherTableIsClosed) {
-  then_[kFunction] = Object("s.f()", "ab");
-  then_[kOther] = Object("s.list", "ab");
-  then_[kView] = Object("s.v", "ab");
-  today_ = then_;
-  then_[kView].is_view = true;
-  then_[kFunction].asks_who_reads = true;
-  dependents_ = {{kFunction, kView}, {kTable, kView}, {kView, kView}};
-  EXPECT_THAT(Plan().closed, ElementsAre());
-  dependents_.emplace(kOther, kFunction);
-  EXPECT_THAT(Plan().closed, ElementsAre("s.v"));
-  // A join with a table that has row security is no such view.
-  std::swap(then_[kFunction].asks_who_reads, then_[kTable].asks_who_reads);
-  EXPECT_THAT(Plan().closed, ElementsAre());
-}
-
 TEST_F(PrivilegesTest, ADroppedFunctionKeepsOnlyItsGrantToPublic) {
   then_[kFunction] = Object("s.f()", "a");
   then_[kFunction].privileges.grants.insert(Grant{});
@@ -112,6 +98,68 @@ TEST_F(PrivilegesTest, AnAllowedTableStillLosesWhatIsRevoked) {
   today_[kTable] = Object("s.t", "bc", "a policy");
   allowed_ = {"s.t"};
   EXPECT_EQ(ReadersOf(kTable), "b");
+}
+
+// A view for a, b and c joins a table that a and b may read with a list that all three may.
+class JoinTest : public PrivilegesTest {
+ protected:
+  JoinTest() {
+    then_[kSchema] = Object("s", "abc");
+    then_[kOther] = Object("s.list", "abc");
+    then_[kView] = Object("s.v", "abc");
+    then_[kFunction] = Object("s.f()", "abc");
+    today_ = then_;
+    then_[kView].view = CatalogObject::kView;
+    dependents_ = {{kTable, kView}, {kOther, kView}};
+  }
+};
+
+TEST_F(JoinTest, IsOpenToThoseWhoMayReadAllOfItsTablesInFull) {
+  EXPECT_EQ(ReadersOf(kView), "ab");
+  EXPECT_THAT(Plan().closed, ElementsAre("s.v"));
+  today_[kTable].privileges.grants.insert({1, "column", "c"});
+  EXPECT_EQ(ReadersOf(kView), "ab");
+  today_[kTable] = Object("s.t", "abcd");
+  EXPECT_EQ(ReadersOf(kView), "abc");
+  EXPECT_THAT(Plan().closed, ElementsAre());
+  today_[kSchema] = Object("s", "bc");
+  EXPECT_EQ(ReadersOf(kView), "bc");
+  then_[kTable].definition = today_[kTable].definition = "a policy";
+  EXPECT_EQ(ReadersOf(kView), "");
+  then_[kView].view = CatalogObject::kSecurityInvoker;
+  EXPECT_EQ(ReadersOf(kView), "abc");
+}
+
+TEST_F(JoinTest, AGroupsGrantGoesToTheMembersWhoInheritAllThatIsNeeded) {
+  today_[kView] = Object("s.v", "c");
+  roles_["w"].member_of = {{"a", {}}, {"c", {}}};
+  roles_["x"].member_of = {{"a", {.inherit = false}}, {"c", {}}};
+  roles_["y"].member_of = {{"a", {}}, {"c", {.inherit = false}}};
+  EXPECT_EQ(ReadersOf(kView), "w");
+  today_[kView].privileges.grants = {Grant{}};
+  EXPECT_EQ(ReadersOf(kView), "wy");
+  EXPECT_FALSE(Plan().privileges[kView].grants.contains(Grant{}));
+}
+
+TEST_F(JoinTest, OneTableCanBeItsOwnList) {
+  dependents_ = {{kTable, kView}, {kFunction, kView}};
+  EXPECT_EQ(ReadersOf(kView), "abc");
+  dependents_.emplace(kTable, kFunction);
+  EXPECT_EQ(ReadersOf(kView), "ab");
+}
+
+TEST_F(JoinTest, NobodyMayReadUnknownTablesWithAnOwnersRights) {
+  dependents_ = {{kTable, kView}, {kFunction, kView}};
+  then_[kFunction].opaque = true;
+  EXPECT_EQ(ReadersOf(kView), "ab");
+  EXPECT_EQ(ReadersOf(kFunction), "abc");
+  then_[kView].view = CatalogObject::kMaterialized;
+  then_[kFunction].privileged = true;
+  EXPECT_EQ(ReadersOf(kView), "");
+  EXPECT_EQ(ReadersOf(kFunction), "");
+  allowed_ = {"s.f()"};
+  today_[kFunction] = Object("s.f()", "bcd");
+  EXPECT_EQ(ReadersOf(kFunction), "bc");
 }
 
 }  // namespace

@@ -6,6 +6,7 @@ from contextlib import closing, suppress
 
 import psycopg
 import pytest
+from restore_tools import KEEPS_PAST, restore, wait_until_kept
 
 from lab.plant import has_extension
 
@@ -86,6 +87,18 @@ def test_timescaledb_with_compression_continuous_aggregates_and_retention(start_
     assert h.primary.value(f"SELECT min(ts) > {DAY(9)} FROM readings")
     for query in ANSWERS:
         assert rows(live, query) == rows(audit, query) == rows(h.primary, query), query
+
+
+def test_timescaledb_on_a_server_of_the_past(start_with):
+    h = start_with("timescaledb", HYPERTABLE, mirrors=1, config=KEEPS_PAST)
+    for day in range(3):
+        live_a_day(h.primary, day)
+    answers = [rows(h.primary, query) for query in ANSWERS]
+    then = wait_until_kept(h)
+    live_a_day(h.primary, 7)  # This drops the first two days.
+    h.sync()
+    with restore(h, then) as past:
+        assert [rows(past, query) for query in ANSWERS] == answers
 
 
 def test_citus_with_a_columnar_table(start_with):

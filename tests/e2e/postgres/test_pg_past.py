@@ -44,7 +44,24 @@ CREATE POLICY listed ON by_function USING ("IsStaff"());
 CREATE VIEW by_join AS SELECT n FROM wages, staff WHERE who = current_user;
 CREATE VIEW by_group_list AS SELECT n FROM wages, staff WHERE pg_has_role(who, 'USAGE');
 CREATE VIEW by_group AS SELECT n FROM wages WHERE pg_has_role('pgdiode_readers', 'USAGE');
-CREATE VIEW joined AS SELECT n FROM wages, staff WHERE current_date IS NOT NULL;
+CREATE VIEW joined AS SELECT n FROM wages, staff;
+CREATE VIEW joined_and_allowed AS TABLE joined;
+CREATE MATERIALIZED VIEW stored AS TABLE joined;
+CREATE VIEW self_joined AS SELECT n FROM wages JOIN wages list USING (n);
+CREATE FUNCTION listed() RETURNS bool LANGUAGE plpgsql
+    AS $$DECLARE yes bool; BEGIN EXECUTE 'SELECT true FROM st' || 'aff' INTO yes; RETURN yes; END$$;
+CREATE VIEW by_dynamic_sql AS SELECT n FROM wages WHERE listed();
+CREATE VIEW by_xml AS SELECT n FROM wages WHERE query_to_xml('TABLE staff', true, true, '')::text <> '';
+CREATE FUNCTION dynamic_wages() RETURNS SETOF int SECURITY DEFINER LANGUAGE plpgsql
+    AS $$BEGIN RETURN QUERY EXECUTE 'SELECT n FROM wa' || 'ges, st' || 'aff'; END$$;
+CREATE FUNCTION opened(int, text) RETURNS int SECURITY DEFINER RETURN (TABLE joined);
+CREATE FUNCTION in_c(text) RETURNS text LANGUAGE c STRICT AS '$libdir/fuzzystrmatch', 'soundex';
+CREATE EXTENSION fuzzystrmatch;
+ALTER FUNCTION dmetaphone STABLE;
+CREATE VIEW by_c AS SELECT n FROM wages WHERE dmetaphone('a') <> '';
+CREATE VIEW by_immutable_c AS SELECT n FROM wages WHERE soundex('a') <> '';
+CREATE VIEW report AS SELECT count(*) FROM readings, staff WHERE listed();
+CREATE VIEW audit AS SELECT n FROM granted, staff;
 CREATE FUNCTION passes(int, int) RETURNS bool LANGUAGE sql AS 'SELECT true';
 CREATE OPERATOR === (function = passes, leftarg = int, rightarg = int);
 CREATE VIEW by_operator AS SELECT n FROM wages WHERE n === 1;
@@ -107,7 +124,20 @@ _EXPECTED = {
     ("TABLE by_join",): "denied",
     ("TABLE by_group_list",): "denied",
     ("TABLE by_group",): 5,
-    ("TABLE joined",): 5,
+    ("TABLE joined",): "denied",
+    ("TABLE joined_and_allowed",): 5,
+    ("TABLE stored",): "denied",
+    ("TABLE self_joined",): "denied",
+    ("TABLE by_dynamic_sql",): "denied",
+    ("TABLE by_xml",): "denied",
+    ("SELECT dynamic_wages()",): "denied",
+    ("SELECT opened(1, '')",): 5,
+    ("SELECT in_c('a')",): "denied",
+    ("TABLE by_c",): "denied",
+    ("TABLE by_immutable_c",): 5,
+    ("TABLE report",): 100,
+    ("TABLE audit",): "denied",
+    ("TABLE audit", *_AUDITOR): 6,
     ("TABLE by_operator",): "denied",
     ("TABLE by_wrapper",): "denied",
     ("SELECT 1", "alice", "alice", "works"): "no login",
@@ -136,7 +166,8 @@ def test_readers_have_todays_rights_and_go_on_losing_them(start_lab):
     wait_for_answer(1, h.mirrors[0], "SELECT 1", "alice", "alice", "works")
     wait_for_answer(6, h.mirrors[0], "TABLE granted", *_AUDITOR)
 
-    with restore(h, then, "--allow=public.allowed") as past:
+    allowed = ["allowed", "joined_and_allowed", "opened(integer,text)"]
+    with restore(h, then, *(f"--allow=public.{name}" for name in allowed)) as past:
         assert {question: answer(past, *question) for question in _EXPECTED} == _EXPECTED, past.log()
         assert "public.dropped" in past.log()
         edit = "SELECT binary_upgrade_set_missing_value('pg_class'::regclass, '', '')"
