@@ -24,34 +24,15 @@
 #include "tests/fakes/memory_disk.h"
 #include "tests/fixtures/wire_fixture.h"
 #include "tests/formats/capture.h"
+#include "tests/formats/fixture_set.h"
 
 namespace pgdiode {
 namespace {
 
-namespace fs = std::filesystem;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 using ::testing::Pair;
-
-// Those that have this subdirectory.
-std::vector<std::string> Versions(const char* with = ".") {
-  std::vector<std::string> names = RealDisk().List(PGDIODE_FIXTURES).value();
-  std::erase_if(names,
-                [&](const std::string& name) { return !is_directory(Path(PGDIODE_FIXTURES) / name / with); });
-  return names;
-}
-
-// Nodes write to what they open, and refuse key files that all can read, as those of a checkout are. A
-// ScratchDirectory would make root's tests run as nobody, who may be unable to reach the checkout.
-Path PrivateCopy(const std::string& version) {
-  Path copy = Path(PGDIODE_COPIES) / ::testing::UnitTest::GetInstance()->current_test_info()->name();
-  fs::remove_all(copy);
-  fs::create_directories(copy);
-  fs::copy(Path(PGDIODE_FIXTURES) / version, copy, fs::copy_options::recursive);
-  for (const auto& entry : fs::recursive_directory_iterator(copy)) permissions(entry, fs::perms::owner_all);
-  return copy;
-}
 
 // What frames hold, which must follow one another from `from`.
 std::string Content(const std::vector<Frame>& frames, uint64_t from) {

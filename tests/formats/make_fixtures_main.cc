@@ -1,12 +1,14 @@
 // Makes one set of format fixtures with the real code. README.md says when, and what each file is.
 #include <fstream>
 
+#include "cli/export_draft.h"
 #include "cli/media.h"
 #include "codec/packing/pack_wal.h"
 #include "mirror/follower.h"
 #include "mirror/succession.h"
 #include "ops/node/data_dir.h"
 #include "ops/node/key_watch.h"
+#include "past/plant/gather.h"
 #include "postgres/files/page_map_file.h"
 #include "postgres/files/stamps.h"
 #include "postgres/wal/inventory.h"
@@ -91,7 +93,8 @@ class Diode {
   Result<> SendCopy(ByteView archive) {
     CopyShipper copy(sender_->yard(), wall());
     plant_.SwitchSegment();
-    TRY(copy.Begin({plant_.layout(), plant_.wal().timeline(), plant_.flushed(), archive.size()}));
+    TRY(copy.Begin({plant_.layout(), plant_.wal().timeline(), plant_.flushed(), archive.size()},
+                   {.pieces = true}));
     TRY(copy.Add(archive, now_));
     for (const Lsn end = plant_.Commit(); !TRY(copy.Finish(end, now_));) TRY(Run(10ms));
     return {};
@@ -219,6 +222,18 @@ Result<> Mirror(const Site& site, const MirrorConfig& config, Diode& diode, cons
   return {};
 }
 
+Result<> GatherForPlant(Diode& diode, const Keys& keys, const Path& out) {
+  const FrameReader fetch = [&](const FetchRequest& request) {
+    Spool::Cursor cursor;
+    return diode.receiver().Fetch(request, cursor);
+  };
+  const auto draft = TRY(ExportDraft::Begin(keys, out));
+  TRY(Gather(
+      {.receivers = {{diode.receiver().Describe({}, diode.now()), fetch}}}, keys.verifier,
+      [](uint64_t) { return Result<>(); }, [&](const Frame& frame) { return draft->Add(frame); }));
+  return draft->Finish();
+}
+
 // The fake plant's rows are too plain to need every kind of column.
 Result<> PackRealWal(const Site& site, Json& expected) {
   const PostgresServer server;
@@ -259,6 +274,7 @@ Result<> MakeFixtures(const Path& directory) {
   TRY(Mirror(site, mirroring, diode, expected));
   TRY(Export(senders_file, Interval(expected["from"].get<Lsn>(), expected["to"].get<Lsn>()), {},
              site.path() / "log.export"));
+  TRY(GatherForPlant(diode, mirroring.keys, site.path() / "for-plant.export"));
   TRY(WriteSamples(site.path() / "samples", sending, mirroring));
   TRY(PackRealWal(site, expected));
   site.Write("link.capture", AsText(EncodeCapture(Thinned(diode.capture(), *receiving.keys.link))));

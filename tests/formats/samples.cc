@@ -1,18 +1,33 @@
 #include "tests/formats/samples.h"
 
+#include <fmt/printf.h>
+
+#include "hub/node/hub_node.h"
+#include "instance/presence.h"
 #include "link/plants/beacon_tracker.h"
 #include "link/spool/digest_log.h"
 #include "link/spool/state_file.h"
 #include "mirror/disputes.h"
 #include "mirror/node/own_pages.h"
 #include "mirror/node/receivers_wal.h"
+#include "mirror/page_repair.h"
 #include "mirror/proof_notes.h"
 #include "mirror/succession.h"
 #include "mirror/workshop.h"
+#include "ops/node/data_dir.h"
+#include "pgext/shared/hub_login.h"
 #include "postgres/files/copy_sums.h"
+#include "postgres/files/flat_manifest.h"
+#include "postgres/files/page_map_file.h"
+#include "postgres/files/sibling_pass.h"
+#include "postgres/files/stand_in.h"
 #include "postgres/wal/inventory.h"
 #include "sender/copy_pass.h"
+#include "sender/handover.h"
 #include "sender/ledger.h"
+#include "site/delivery.h"
+#include "tests/fixtures/hub_sample.h"
+#include "tests/fixtures/site_sample.h"
 #include "tests/fixtures/wire_fixture.h"
 
 namespace pgdiode {
@@ -116,6 +131,76 @@ Result<> OfDatabase(const Path& directory, const MirrorConfig& config) {
   return {};
 }
 
+Result<> OfRebuiltPlant(const Path& directory) {
+  TRY(SaveState(RealDisk(), directory / "backfill.ledger", Ledger{.backfill = Interval(101, 102)}.Encode()));
+  const Handover handover{
+      {103, 105, {104, 105, {{1}, {2}}, {true, LogDigest::Hash{3}}}, 106, 107}, 108, kNoon, 109, 110};
+  TRY(RealDisk().ReplaceFile(directory / "00000002.history",
+                             "1\t0/69\tno recovery target\n" + handover.Comment()));
+  return RealDisk().ReplaceFile(
+      directory / "inventory",
+      EncodeInventory({.sender_version = "1.2.3", .collators = {{"icu", "de-DE", "153.120"}}}));
+}
+
+// The pass has got one piece into its second file.
+Result<> OfSiblingsCopy(const Path& directory) {
+  const Workshop workshop(RealDisk(), directory, Workshop::kForSibling);
+  TRY(workshop.Make());
+  TRY(workshop.NoteSibling("127.0.0.2:6183"));
+  TRY(RealDisk().ReplaceFile(UncomparedMarkOf(workshop.root()), ""));
+  PassRecord record(RealDisk(), workshop.root());
+  constexpr uint64_t kSize = 2 * CopyPiece::kBytes;
+  TRY(record.Begin({{"base/5/1259", {{111, 112, kPageBytes}, 113, kPageBytes}},
+                    {kTable, {{114, 115, kSize}, 113, kSize}}}));
+  return record.Advance({.path = kTable, .file_bytes = kSize});
+}
+
+// The page map has read one record further than the standby had replayed when it stopped.
+Result<> OfCleanStop(const Path& pgdata) {
+  TRY(RealDisk().MakeDirectories(pgdata / "pg_wal"));
+  Manifest manifest({121, 8});
+  PageMapFile file(RealDisk(), pgdata);
+  TRY(file.Create(manifest));
+  manifest.Apply(effect::Fork{kTable}, 16);
+  for (const Lsn end : {16, 24}) {
+    manifest.Apply(effect::Page{.path = kTable, .index = 0, .whole = true}, end);
+    manifest.Advance(end);
+  }
+  TRY(file.Save(manifest));
+  TRY(SaveTagUndo(pgdata, manifest));
+  const ByteSource flat = TRY(ExportFlat(manifest, RealDisk(), pgdata));
+  return RealDisk().ReplaceFile(pgdata.parent_path() / "manifest.reply", AsText(TRY(flat())));
+}
+
+Result<> OfChannel(const Path& directory) {
+  std::vector<Lsn> versions{139, 0, kInvalidPage};
+  versions.resize(kPagesPerPiece);
+  const std::map<std::string, Bytes> messages{
+      {"seed.request", EncodeRequest(SeedRequest{})},
+      {"presence.request", EncodeRequest(PresenceRequest{})},
+      {"presence.reply", Presence{Presence::kClaiming, Presence::kLive, 131, "south"}.Encode()},
+      {"forwarded.request", EncodeRequest(FetchRequest{.run = 132, .forwarded = true})},
+      {"import.request", EncodeRequest(ImportRequest{133, {{134, {}, Intervals(Interval(135, 136))}}})},
+      {"pages.request", PagesRequest{kTable, 137, 138, versions}.Encode()}};
+  for (const auto& message : messages)
+    TRY(RealDisk().ReplaceFile(directory / message.first, AsText(message.second)));
+  return {};
+}
+
+Result<> OfSiteAndHub(const Path& directory, const Path& key_dir) {
+  const Delivery delivery{"c", kSiteSample, {{"h1.mirror.key", "stands for a key"}}, true};
+  TRY(RealDisk().ReplaceFile(directory / "site.delivery", delivery.Encode()));
+  TRY(RealDisk().ReplaceFile(directory / "hub.toml",
+                             Replaced(kHubSample, "key_dir = '.'", "key_dir = '..'")));
+  TRY(ClaimDataDir(directory / "hub", kHubOwner));
+  TRY(RealDisk().ReplaceFile(directory / "hub.passwords",
+                             TRY(KeyFile::Read(key_dir / "h1.hub.key")).ForWrapper()));
+  return RealDisk().ReplaceFile(
+      directory / "hub.login",
+      fmt::format("{}\n{}", kHubUser,
+                  fmt::sprintf(kHubOptionsToPrint, 0x141, "61", "62", "63", "-c jit=off")));
+}
+
 }  // namespace
 
 Result<> WriteSamples(const Path& directory, const SenderConfig& sender, const MirrorConfig& mirror) {
@@ -124,6 +209,11 @@ Result<> WriteSamples(const Path& directory, const SenderConfig& sender, const M
   TRY(OfBeacons(directory, *sender.keys.signer, mirror.keys.verifier));
   TRY(OfWorkshop(directory));
   TRY(OfProof(directory));
+  TRY(OfRebuiltPlant(directory));
+  TRY(OfSiblingsCopy(directory));
+  TRY(OfCleanStop(directory / "stopped"));
+  TRY(OfChannel(directory));
+  TRY(OfSiteAndHub(directory, mirror.keys.file.parent_path()));
   TRY(OfDatabase(DatabaseDirectory(directory, 1), mirror));
   return MirrorNotes{.order = ReseedOrder{ReseedOrder::kOnlyForGap}, .reseeded_at = kNoon}.Save(RealDisk(),
                                                                                                 directory);

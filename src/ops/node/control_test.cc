@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "ops/node/node.h"
+#include "tests/fixtures/bare_control_socket.h"
 #include "tests/fixtures/node_fixture.h"
 
 namespace pgdiode {
@@ -37,6 +39,20 @@ TEST_F(ControlTest, EachCommandIsTakenOnceAndItsGiverGetsTheWholeOutcome) {
   EXPECT_TRUE(Give(control, "open"));
   EXPECT_EQ(Give(control, "reseed").error().Text(), long_message + ". Hint: make some room");
   EXPECT_THAT(taken, ElementsAre("open", "reseed"));
+}
+
+// An upgrade of the package gives `restart` to a node of the release before.
+TEST_F(ControlTest, TheMessagesKeepTheirFormat) {
+  ControlSocket control(directory);
+  const auto reply_to = [&](const char* command) {
+    const BareControlSocket giver = BareControlSocket::Connect(directory);
+    giver.Send(command);
+    control.Serve(
+        [](const std::string& given) { return given == kRestartCommand ? Result<>() : Fail("no", "wait"); });
+    return giver.Receive();
+  };
+  EXPECT_EQ(reply_to("restart"), "+");
+  EXPECT_EQ(reply_to("open"), std::string("-no") + '\0' + "wait");
 }
 
 TEST_F(ControlTest, ACommandIsTakenOnceHoweverQuickTheNodeIs) {
