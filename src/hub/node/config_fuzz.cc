@@ -4,10 +4,31 @@
 
 using namespace pgdiode;
 
+constexpr const char* kOtherLogins = R"toml(
+[kerberos]
+keytab = 'hub.keytab'
+realm = 'EXAMPLE'
+
+[client_certificates]
+ca = 'ca.pem'
+
+[[group]]
+name = 'staff'
+ldap_filter = '(ou=staff)'
+login = 'kerberos'
+
+[[person]]
+name = 'carol'
+login = 'certificate'
+groups = ['staff']
+)toml";
+
 // The input is edits to the sample. Whatever loads must grant only roles that it declares.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   static const Site site;
-  const auto config = LoadHubConfig(site.Write("hub.toml", Spliced(std::string(kHubSample), {data, size})));
+  static const std::string sample = fmt::format("{}{}", kHubSample, kOtherLogins);
+  const auto config = LoadHubConfig(site.Write("hub.toml", Spliced(sample, {data, size})));
+  CHECK(config || size > 0);
   if (!config) return 0;
   std::map<std::string, std::string> key_files;
   for (const HubHistorian& historian : config->historians) key_files[historian.name] = "key";

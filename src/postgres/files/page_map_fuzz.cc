@@ -1,3 +1,4 @@
+#include "link/spool/state_file.h"
 #include "postgres/files/comparison.h"
 #include "postgres/files/page_map_file.h"
 #include "tests/fakes/memory_disk.h"
@@ -7,7 +8,7 @@
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace pgdiode;
   ByteReader in({data, size});
-  const uint8_t part = in.U8() % 3;
+  const uint8_t part = in.U8() % 4;
   const ByteView bytes = in.Raw(std::min(in.rest().size(), BlockFile::kMaxRootBytes));
   const Path pgdata = "/pgdata";
   MemoryDisk disk;
@@ -23,7 +24,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   ByteWriter out(root);
   catalog.bytes().Encode(out);
   CHECK(blocks->file()->Commit(part == 1 ? bytes : root));
-  if (part == 2) CHECK(disk.ReplaceFile(pgdata / "pgdiode.manifest", AsText(bytes)));
+  Bytes records;  // Their checksums hold.
+  for (ByteReader contents(bytes); !contents.rest().empty();) {
+    const size_t length = contents.U16();
+    ByteWriter(records).Raw(WrapRecord(contents.Raw(std::min(length, contents.rest().size()))));
+  }
+  if (part >= 2) CHECK(disk.ReplaceFile(pgdata / "pgdiode.manifest", AsText(part == 2 ? bytes : records)));
 
   PageMapFile file(disk, pgdata);
   Result<Manifest> manifest = file.Load(BlockCache::Make(1));
