@@ -6,15 +6,20 @@ It needs that release's program, so it is not part of the suite:
 """
 
 import os
+import re
 import shutil
 
 import pytest
+from burnt_plant import Fire
 from plant_tools import PATIENCE, Reader, Writer, assert_mirrored, copy_run, rebuild, wait_for_answer
-from steps import serving
-from story import during
+from restore_tools import restore, wait_until_kept
+from site_services import move_to_a_site_file
+from steps import pgdiode, serving
+from story import during, let_run, send_a_copy, under_load
 from test_pg_admission import add_readers, begin_audit, has_ended, wait_for_end
 
 from lab import Node, compare
+from lab.hub import Hub
 from lab.site import Site
 from lab.waiting import wait_for
 
@@ -29,22 +34,27 @@ ALTER TABLE meters ENABLE ROW LEVEL SECURITY;
 {POLICY}"""
 
 
+def old_program(site):
+    old = site.home / "bin/pgdiode-old"
+    if not old.exists():
+        shutil.copy(os.environ["PGDIODE_OLD"], old)
+    return old
+
+
 @pytest.fixture
 def upgrade(monkeypatch):
-    """The old program makes the keys, and runs each node until `upgrade(nodes, how_they_end)`."""
+    """The old program makes the keys, and runs each node and its commands until `upgrade(nodes, end)`."""
     upgraded = set()
-    program, command = Site.program, Node.command
+    program, command = Site.program, Node._pgdiode
 
-    def old_program(site, name):
+    def for_operators(site, name):
         path = program(site, name)
-        old = path.with_name("pgdiode-old")
-        if not old.exists():
-            shutil.copy(os.environ["PGDIODE_OLD"], old)
-        return old if name == "pgdiode" else path
+        return old_program(site) if name == "pgdiode" and not upgraded else path
 
-    def old_or_new(node):
-        old, *arguments = command(node)
-        return [program(node.site, "pgdiode") if node.name in upgraded else old, *arguments]
+    def old_or_new(node, *what):
+        is_new = node.name in upgraded or node.role == "hub"
+        chosen = program(node.site, "pgdiode") if is_new else old_program(node.site)
+        return [chosen, *command(node, *what)[1:]]
 
     def restart_as_new(nodes, end):
         for node in nodes:
@@ -53,13 +63,14 @@ def upgrade(monkeypatch):
         for node in nodes:
             node.start()
 
-    monkeypatch.setattr(Site, "program", old_program)
-    monkeypatch.setattr(Node, "command", old_or_new)
+    monkeypatch.setattr(Site, "program", for_operators)
+    monkeypatch.setattr(Node, "_pgdiode", old_or_new)
     return restart_as_new
 
 
 def wait_until_well(h):
-    h.wait_for_spare()
+    if len(h.senders) > 1:
+        h.wait_for_spare()
     nodes = [*h.senders, *h.receivers, *h.mirrors]
 
     def complains(node):
@@ -127,4 +138,129 @@ def test_only_a_real_change_of_a_policy_ends_an_audit_that_holds_replay(upgrade,
         assert not mirror.has_replayed(h.primary.lsn())
         h.primary.sql("ALTER POLICY by_site ON meters USING (site IN (SELECT id FROM sites WHERE id > 5))")
         wait_for_end(audit)
+    assert_mirrored(h)
+
+
+@pytest.fixture
+def mixed_site(upgrade, start_lab):
+    """The corporate side has been upgraded under load, and the sender has not."""
+    lab = start_lab(receivers=2, mirrors=2)
+    h = lab.historian
+    with under_load(h) as load:
+        for node in [*h.receivers, *h.mirrors]:
+            upgrade([node], "stop")
+            wait_until_well(h)
+            let_run(load)
+    for mirror in h.mirrors:
+        assert mirror.status()["version"] != h.sender.status()["version"]
+        assert mirror.log().count("built a database") == 1
+    return lab
+
+
+def test_an_old_sender_is_followed_through_restarts_kills_and_a_cut(mixed_site):
+    h = mixed_site.historian
+    first_copy = copy_run(h)
+    ends = [(node, end) for end in ("stop", "kill") for node in (h.mirrors[0], h.receivers[0], h.sender)]
+    with under_load(h) as load:
+        for node, end in [*ends, (h.mirrors[1], "kill_alone"), (h.mirrors[1], "reboot")]:
+            getattr(node, end)()
+            node.start()
+            wait_until_well(h)
+            let_run(load)
+        h.proxy.cut()
+        h.mirrors[0].wait_for_state("stale")
+        let_run(load, 3)
+        h.proxy.mend()
+        wait_until_well(h)
+    assert copy_run(h) == first_copy
+    for mirror in h.mirrors:
+        assert "halted" not in mirror.log() and mirror.log().count("built a database") == 1
+
+
+def test_an_old_senders_copy_reseeds_a_mirror_and_fills_an_empty_corporate_side(mixed_site):
+    h = mixed_site.historian
+    corporate = [*h.receivers, *h.mirrors]
+    with Writer(h):
+        send_a_copy(h)
+        (old_database,) = h.mirrors[0].data_dir.glob("db-*")
+        h.mirrors[0].run("reseed")
+        wait_for(lambda: not old_database.exists(), "the reseed to end", PATIENCE)
+        wait_until_well(h)
+    assert_mirrored(h)
+
+    with Writer(h):
+        for node in corporate:
+            node.stop()
+            node.wipe()
+        for node in corporate:
+            node.start()
+        send_a_copy(h)
+        wait_until_well(h)
+    assert_mirrored(h)
+
+
+def test_an_old_sender_takes_a_new_key(mixed_site):
+    lab, h = mixed_site, mixed_site.historian
+    plants, corporate = h.key_file("sender"), h.key_file("receiver")
+
+    def wait_for_key(nodes, key, state):
+        for node in nodes:
+            node.wait_until(lambda s: (key, state) in [(k["id"], k["state"]) for k in s["keys"]], state)
+
+    with under_load(h):
+        lab.site.run([old_program(lab.site), "keys", "rotate", plants])
+        pgdiode(lab, "enrol", plants.with_name("h1.enrolment"), "--out", plants.parent)
+        former, new = re.findall(r"plant key (\w+)", pgdiode(lab, "keys", "show", corporate).stdout)
+        wait_for_key([*h.receivers, *h.mirrors], new, "accepted")
+        lab.site.run([old_program(lab.site), "keys", "activate", plants])
+        wait_for_key(h.senders, new, "signing")
+        revoke = ["keys", "revoke", corporate, former, "--receiver", h.receivers[0].address(1)]
+        wait_for(
+            lambda: pgdiode(lab, *revoke, check=False).returncode == 0, "the new key to be heard", PATIENCE
+        )
+        wait_for_key([*h.receivers, *h.mirrors], former, "revoked")
+    wait_until_well(h)
+
+
+def restart_with(mirror, settings):
+    mirror.stop()
+    mirror.configure(settings)
+    mirror.start()
+
+
+def test_a_hub_and_a_site_file_serve_an_old_senders_plant(mixed_site, pg_bin, cleanup):
+    lab, h = mixed_site, mixed_site.historian
+    pgdiode(lab, "keys", "reissue", h.key_file("receiver"))
+    for mirror in h.mirrors:
+        restart_with(mirror, {"hub.roles": ["reader"]})
+    totals = "SELECT tag, count(*), max(value), min(ts) FROM readings GROUP BY 1 ORDER BY 1"
+    with Hub.over(lab.site, {"h1": h}, pg_bin) as hub:
+        assert hub.sql(totals) == h.primary.sql(totals) != []
+
+    with Writer(h) as writer, Reader(h.mirrors[0]), Reader(h.mirrors[1]):
+        services = move_to_a_site_file(lab, cleanup)
+        writer.goes_on()
+    wait_until_well(h)
+    for mirror, service in zip(h.mirrors, services):
+        wait_for_answer(mirror, "SELECT max(id) FROM ticks", h.primary.value("SELECT max(id) FROM ticks"))
+        assert compare.contents(mirror) == compare.contents(h.primary)
+        assert "built a database" not in service.log()
+
+
+def test_a_vault_restores_and_rebuilds_an_old_senders_plant(mixed_site):
+    h = mixed_site.historian
+    restart_with(h.mirrors[0], {"past.keep_days": 1})
+    wait_until_kept(h)
+    with Writer(h) as writer:
+        writer.goes_on()
+    then, moment = compare.contents(h.primary), wait_until_kept(h)
+    h.primary.sql("DELETE FROM ticks WHERE id > 100")
+    wait_until_kept(h)
+    with restore(h, moment) as past:
+        assert compare.contents(past) == then
+
+    last = compare.contents(h.primary)
+    Fire(mixed_site).rebuild()
+    assert compare.contents(h.primary) == last
+    h.sender.start()
     assert_mirrored(h)
