@@ -33,6 +33,7 @@ function(write_page name markdown)
 endfunction()
 
 describe()
+execute_process(COMMAND ${PROGRAM} status --fields OUTPUT_VARIABLE status_fields COMMAND_ERROR_IS_FATAL ANY)
 file(READ ${SOURCE}/docs/status.md status)
 string(REGEX REPLACE ".*\n## Exit codes\n+" "" exit_codes "${status}")
 file(READ ${SOURCE}/packaging/pgdiode.1.md.in page)

@@ -4,6 +4,7 @@
 #include "ops/fleet/summary.h"
 #include "ops/fleet/table.h"
 #include "ops/keys/keys.h"
+#include "ops/status/fields.h"
 #include "site/site_plan.h"
 
 namespace pgdiode {
@@ -14,6 +15,7 @@ struct Options {
   std::string url;
   std::string historian;
   bool json = false;
+  bool fields = false;
   double timeout = Seconds(kStatusPatience);
 };
 
@@ -41,6 +43,10 @@ int ExitCode(const Json& status) {
 
 // Returns the exit code.
 Result<int> ShowStatus(const Options& options) {
+  if (options.fields) {
+    fmt::print("{}", StatusReference());
+    return 0;
+  }
   Fleet fleet = TRY(WhomToAsk(options));
   const bool one_address = fleet.of_one_node || fleet.members.front().historian.empty();
   if (!options.historian.empty()) {
@@ -79,6 +85,7 @@ Action DeclareStatus(CLI::App& app) {
       ->type_name("NAME")
       ->needs(config);
   app.add_flag("--json", options->json, "Print every field, as JSON");
+  app.add_flag("--fields", options->fields, "Describe every field and its metric, and ask no node");
   app.add_option("--timeout", options->timeout, "Seconds to wait for the nodes, all at once")
       ->check(CLI::Range(0.01, 600.0))
       ->capture_default_str();

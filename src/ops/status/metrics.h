@@ -4,7 +4,7 @@
 
 namespace pgdiode {
 
-// A node's status in Prometheus's text format. docs/monitoring.md lists the metrics.
+// A node's status in Prometheus's text format. fields.cc names the metrics.
 std::string Metrics(const Json& status);
 
 }  // namespace pgdiode

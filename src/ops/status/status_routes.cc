@@ -1,5 +1,6 @@
 #include "ops/status/status_routes.h"
 
+#include "ops/status/fields.h"
 #include "ops/status/freshest.h"
 #include "ops/status/metrics.h"
 
@@ -31,7 +32,7 @@ HttpResponse Freshest(bool ready, const Json& status, std::string_view relayed) 
 }  // namespace
 
 HttpResponse AnswerFromStatus(std::string_view path, const Json& status) {
-  if (path == "/status") return {.type = "application/json", .body = Dump(status, 2)};
+  if (path == "/status") return {.type = "application/json", .body = Dump(DeclaredFields(status), 2)};
   if (path == "/metrics") return {.type = "text/plain; version=0.0.4", .body = Metrics(status)};
   const std::string state = TextAt(status, "state");
   const bool ready = TextAt(status, "role") == "mirror"

@@ -1,7 +1,12 @@
 #include "ops/status/status.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <fstream>
+#include <set>
+
+#include "ops/status/fields.h"
 #include "ops/status/status_routes.h"
 
 namespace pgdiode {
@@ -14,6 +19,30 @@ TEST(StatusTest, AMirrorThatStopsCheckingItselfIsNoLongerFreshButStillAnswers) {
   EXPECT_EQ(AnswerFromStatus("/health/fresh", Aged(status, 750ms)).status, 503);
   EXPECT_EQ(AnswerFromStatus("/health/ready", Aged(status, 750ms)).status, 200);
   EXPECT_EQ(Aged(status, 750ms)["cause"], "stuck");
+}
+
+TEST(StatusTest, OnlyWhatIsDeclaredForTheRoleIsServed) {
+  const Json declared = {
+      {"role", "mirror"}, {"plant", nullptr}, {"past", {{"bytes", 1}}}, {"warnings", {"a"}}};
+  Json status = declared;
+  status.update({{"open", "yes"}, {"people", 2}, {"past", {{"bytes", 1}, {"colour", 3}}}});
+  EXPECT_EQ(Json::parse(AnswerFromStatus("/status", status).body), declared);
+}
+
+TEST(StatusTest, TheManualsFieldsAreAsDeclared) {
+  std::set<std::string> rows;
+  for (const StatusSection& section : StatusSections()) {
+    for (const StatusField& field : section.fields)
+      rows.insert(fmt::format("| `{}` | {} |", field.path, field.help));
+  }
+  std::ifstream page(PGDIODE_MANUAL "/status.md");
+  int tables = 0;
+  for (std::string line; std::getline(page, line);) {
+    if (line != "|---|---|") continue;
+    ++tables;
+    while (std::getline(page, line) && !line.empty()) EXPECT_TRUE(rows.contains(line)) << line;
+  }
+  EXPECT_GT(tables, 0);
 }
 
 }  // namespace
