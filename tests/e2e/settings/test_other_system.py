@@ -145,6 +145,36 @@ def test_a_root_that_changes_under_a_mirror_is_judged_as_the_standby_sees_it(cre
         assert not mirror.answers()
 
 
+def test_check_and_the_mirror_name_what_a_root_lacks(create_lab):
+    lab = create_lab(receivers=1, mirrors=1)
+    mirror, root = lab.historian.mirrors[0], lab.site.home / "root"
+    make_root(root)
+    mirror.configure({"postgres.root": str(root), "postgres.bin_dir": None})
+
+    def each_lack_is_named():
+        for pattern, words in (
+            ("usr/share/zoneinfo", "lacks files of time zones"),
+            ("usr/share/postgresql/*/timezonesets", "timezonesets"),
+            ("usr/lib/postgresql/*/bin/pg_controldata", "pg_controldata"),
+            ("usr/lib/postgresql/*/lib/libpqwalreceiver.so", "libpqwalreceiver.so"),
+            ("**/libpq.so.5", "needs libpq.so.5"),
+        ):
+            (part,) = root.glob(pattern)
+            part.rename(root / "away")
+            assert re.search(f"FAILED +postgres .*{words}", mirror.run("check", check=False).stdout)
+            if mirror.data_dir.exists():
+                assert words in mirror.run("mirror", check=False).stderr
+            (root / "away").rename(part)
+
+    lab.historian.receivers[0].start()
+    each_lack_is_named()  # The plant's version is not known yet.
+    lab.historian.receivers[0].stop()
+    lab.start()
+    lab.wait_until_ready()
+    mirror.stop()
+    each_lack_is_named()
+
+
 def test_the_libraries_for_a_standby_need_no_glibc_after_2_28():
     built = build.program("pgdiode").parent
     needs = subprocess.check_output(

@@ -2,10 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstring>
+#include <set>
 
 #include "postgres/standby/process/c_library.h"
 #include "postgres/standby/process/process.h"
+#include "postgres/wal/versions.h"
 
 namespace pgdiode {
 namespace {
@@ -34,6 +37,50 @@ Result<> CheckRoot(const RootDirectory& root) {
       fmt::format("{} has glibc {}, and a mirror needs {} or later", root.Name(), *version, kOldestGlibc));
 }
 
+Result<> CheckParts(const Path& bin_dir, const RootDirectory& root) {
+  TRY(RunProgram({bin_dir / "pg_controldata", "-V"}, root));
+  // PostgreSQL does not say where its modules are, so a layout that is not listed here passes.
+  const Path prefix = root.Canonical(bin_dir / "postgres").parent_path().parent_path();
+  for (const char* modules : {"lib", "lib64", "lib/postgresql", "lib64/pgsql"}) {
+    if (root.Canonical(prefix / modules / "plpgsql.so").empty()) continue;
+    const std::string library = prefix / modules / "libpqwalreceiver.so";
+    if (root.Canonical(library).empty()) return Fail("there is no " + library);
+    const std::string needs = TRY(RunProgram(
+        {"/usr/bin/env", "LD_TRACE_LOADED_OBJECTS=1", "LD_PRELOAD=" + library, bin_dir / "postgres"}, root));
+    const size_t end = needs.find(" => not found");
+    if (end == std::string::npos) break;
+    const size_t start = needs.rfind('\t', end) + 1;
+    return Fail(fmt::format("{} needs {}", library, needs.substr(start, end - start)));
+  }
+  return {};
+}
+
+// No package manager vouches for a root, which may be a trimmed image. A standby that lacks one of these
+// parts fails as if its database were at fault.
+Result<> CheckInstallation(const Path& bin_dir, const RootDirectory& root) {
+  if (root.is_own()) return {};
+  const auto lacks = [&](const char* what, const Error& error, const char* hint) {
+    return Fail(fmt::format("{} lacks {}: {}", root.Name(), what, FirstLine(error)), hint);
+  };
+  const auto zones = RunProgram({bin_dir / "postgres", "-C", "TimeZone", "-D", "/", "--config-file=/dev/null",
+                                 "--log_line_prefix=", "--log_min_messages=fatal", "--TimeZone=UTC"},
+                                root);
+  if (!zones)
+    return lacks("files of time zones", zones.error(),
+                 "install tzdata and PostgreSQL's whole server package in postgres.root");
+  const Result<> parts = CheckParts(bin_dir, root);
+  if (!parts)
+    return lacks("a part of PostgreSQL", parts.error(),
+                 "install its whole server package in postgres.root, with the libraries that it needs");
+  return {};
+}
+
+std::vector<Path> Places(const Path& configured, int major) {
+  if (!configured.empty()) return {configured};
+  return {fmt::format("/usr/lib/postgresql/{}/bin", major), fmt::format("/usr/pgsql-{}/bin", major),
+          "/usr/local/pgsql/bin", "/usr/local/bin", "/usr/bin"};
+}
+
 }  // namespace
 
 int64_t NumberAfter(const std::string& text, std::string_view label) {
@@ -49,18 +96,16 @@ Result<int> VersionOfPrograms(const Path& bin_dir, const RootDirectory& root) {
 
 Result<Path> FindPrograms(const Path& configured, int major, const RootDirectory& root) {
   TRY(CheckRoot(root));
-  std::vector<Path> places = {configured};
-  if (configured.empty()) {
-    places = {fmt::format("/usr/lib/postgresql/{}/bin", major), fmt::format("/usr/pgsql-{}/bin", major),
-              "/usr/local/pgsql/bin", "/usr/local/bin", "/usr/bin"};
-  }
   std::vector<std::string> tried;
-  for (const Path& place : places) {
+  for (const Path& place : Places(configured, major)) {
     std::error_code error;
     const Path bin_dir = std::filesystem::absolute(place, error);
     const Result<int> version = VersionOfPrograms(bin_dir, root);
     const int found = version.value_or(0) / 10000;
-    if (found == major) return bin_dir;
+    if (found == major) {
+      TRY(CheckInstallation(bin_dir, root));
+      return bin_dir;
+    }
     tried.push_back(place.string() + (found > 0 ? fmt::format(" (which has {})", found) : ""));
     if (!version && RealDisk().Exists(root.Locate(bin_dir / "postgres")))
       tried.back() += fmt::format(" (where {})", FirstLine(version.error()));
@@ -72,9 +117,18 @@ Result<Path> FindPrograms(const Path& configured, int major, const RootDirectory
 
 Result<> CheckBinDir(const Path& configured, const RootDirectory& root) {
   TRY(CheckRoot(root));
-  if (configured.empty() || RealDisk().Exists(root.Locate(configured / "postgres"))) return {};
-  return Fail(configured.string() + Within(root) + " has no program \"postgres\"",
-              "set postgres.bin_dir to PostgreSQL's bin directory");
+  if (configured.empty() && root.is_own()) return {};
+  std::set<Path> places;
+  for (int major = pg::kOldestMajor; major <= pg::kNewestMajor; ++major)
+    std::ranges::copy(Places(configured, major), std::inserter(places, places.end()));
+  Result<> usable = Fail((configured.empty() ? root.Name() : configured.string() + Within(root)) +
+                             " has no program \"postgres\"",
+                         "set postgres.bin_dir to PostgreSQL's bin directory");
+  for (const Path& place : places) {
+    if (!usable && RealDisk().Exists(root.Locate(place / "postgres")))
+      usable = CheckInstallation(place, root);
+  }
+  return usable;
 }
 
 }  // namespace pgdiode
