@@ -121,6 +121,7 @@ TEST(SitePlanTest, AMistakeIsNamedWithItsLine) {
           {"[[hub.mapping]]", "20: [hub.mapping[0]] needs role"},
           {"[[hub.person]]\nname = 'a'\nlogn = 'ldap'", "22: \"hub.person[0].logn\" is not a key"},
           {"[[hub.mapping]]\nrole = 'r'\nhistorians = ['h9']", "22: hub.mapping[0].historians lists \"h9\""},
+          {"database = ''", "20: historian.h1.database is empty"},
           {"[historian.h2]", "20: [historian.h2] needs number"},
           {"[historian.h2]\nnumber = 7", "21: historian.h2.number is that of \"h1\" too"},
           {"[historian.'../x']\nnumber = 8", "20: \"../x\" cannot be a name in [historian]"},

@@ -237,6 +237,8 @@ class SiteReader {
     if (name.size() > 63) file_.ComplainOfTable(table, "has a name of more than 63 characters");
     const ConfigValues values = ConfigValues::ReadTable(file_, HistorianSettingList(), table);
     SiteHistorian historian{name, static_cast<int>(values.Whole("number")), values.Text("database")};
+    if (historian.database.empty())
+      file_.Complain(table + ".database", "is empty", "name the plant's database, or leave this line out");
     if (const auto [first, added] = historian_by_number_.emplace(historian.number, name); !added) {
       file_.Complain(table + ".number", fmt::format("is that of \"{}\" too", first->second),
                      "give the new historian a number of its own");
