@@ -10,16 +10,21 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kBeaconWait = 5s;
-constexpr const char* kCopyFiles = "Copy these files to the nodes, which take them up within a second.";
+constexpr const char* kCopyFiles =
+    "Next, run `pgdiode site apply`, or without a site file, copy these files to the nodes. Nodes take them "
+    "up within a second, and nothing restarts.";
 
 Result<> Rotate(const Path& path) {
   if (TRY(KeyFile::Read(path)).holder == Holder::kSender) {
     PrintKeyChange(TRY(RotatePlantKey(path)),
-                   "Next, run `pgdiode enrol` on the corporate side, and then `pgdiode keys activate` here.");
+                   "Next, give the enrolment to `pgdiode site add` on the corporate side, or without a site "
+                   "file, to `pgdiode enrol`. Then run `pgdiode keys activate` here.");
   } else {
     PrintKeyChange(
         TRY(RotateChannelKey(path)),
-        fmt::format("{} Once every node's status lists the new key, revoke the old one.", kCopyFiles));
+        fmt::format(
+            "{}\nOnce every node's status lists the new key, run `pgdiode keys revoke` on the old one.",
+            kCopyFiles));
   }
   return {};
 }
@@ -69,7 +74,8 @@ struct Revocation {
     if (receiver.empty()) {
       return Fail(
           "a plant key goes on vouching for what it has signed, and a receiver must say how much that is",
-          "add --receiver with a receiver's channel.listen");
+          "add --receiver with a receiver's channel.listen. In a site, its usual port is 29000 plus the "
+          "historian's number");
     }
     const Keys keys = TRY(LoadKeys(path));
     ReceiverClient client(TRY(Endpoint::Parse(receiver)), *keys.channel, {});
@@ -145,7 +151,7 @@ Action DeclareKeys(CLI::App& app) {
     if (*show) {
       PrintKeys(TRY(KeyFile::Read(*file)));
     } else if (*reissue) {
-      PrintKeyChange(TRY(Reissue(*file)), "No key has changed.");
+      PrintKeyChange(TRY(Reissue(*file)), fmt::format("No key has changed. {}", kCopyFiles));
     } else if (*activate) {
       PrintKeyChange(
           TRY(ActivatePlantKey(*file)),

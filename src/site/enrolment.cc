@@ -69,6 +69,9 @@ Result<> AddHistorian(const Path& enrolment, const SiteOptions& options) {
   TRY(ApplySite(plan, options));
   fmt::print("{}",
              std::ranges::find(plan.historians, offered.historian, &SiteHistorian::name)->ReaderAddresses());
+  if (offered.plant.size() > 1)
+    fmt::print(
+        "Once every node's status lists the new key, run `pgdiode keys activate` on the plant side.\n");
   if (const Result<> removed = RealDisk().Remove(enrolment); !removed)
     fmt::print("The enrolment is secret, so destroy it yourself: {}.\n", removed.error().message);
   return {};

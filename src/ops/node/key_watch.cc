@@ -146,7 +146,8 @@ void KeyWatch::Poll(Instant now, const std::function<void()>& changed) {
       stranger_until_ = now + kStrangerMemory;
       troubles_.Set("keys",
                     fmt::format("something signed by key {} has come, which {} lacks. Hint: if the plant "
-                                "has a new key, run `pgdiode enrol` and copy the new file here",
+                                "has a new key, run `pgdiode site add`, or without a site file, run `pgdiode "
+                                "enrol` and copy the new file here",
                                 FormatKeyId(*stranger), config_.keys.file.string()));
     } else if (now >= stranger_until_) {
       troubles_.Set("keys", "");

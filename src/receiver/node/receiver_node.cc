@@ -128,9 +128,9 @@ class ReceiverNode final : public Node {
       const Receiver::Counters counters = fibres_.Counted();
       if (stale->cause == "silence" && counters.other_key > other_keys_when_heard_) {
         stale->reason +=
-            ". Packets come under another key. Hint: unless they are another historian's, run `pgdiode "
-            "enrol` on "
-            "the enrolment from the sender's `pgdiode keygen` or `pgdiode keys rotate`";
+            ". Packets come under another key. Hint: unless they are another historian's, run `pgdiode site "
+            "add` or `pgdiode enrol` on the enrolment from the sender's `pgdiode keygen` or `pgdiode keys "
+            "rotate`";
       }
       if (stale->cause == "silence" && counters.other_version > 0) {
         stale->reason +=

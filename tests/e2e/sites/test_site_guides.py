@@ -7,12 +7,13 @@ import statistics
 import threading
 import time
 
+import psutil
 import psycopg
 import pytest
 from guided_site import SITE_FILE, GuidedSite, wait_for_hub
-from machine import package_media
+from machine import PLANT_DATABASE, package_media
 from site_machines import CORPORATE, site_machines
-from story import PROMISED
+from story import LOSSLESS, PROMISED
 
 from lab import wait_for
 
@@ -71,15 +72,43 @@ def make_mistakes(site):
 
 
 def rotate_keys(site):
-    """corp-c cannot be reached at first."""
-    site.plant.run("sudo -u pgdiode pgdiode keys rotate /etc/pgdiode/keys/north.sender.key")
+    """Both kinds, and each command names the next. corp-c cannot be reached at first."""
+
+    def keys(machine, verb, options=""):
+        holder = "sender" if machine is site.plant else "receiver"
+        return machine.attempt(f"pgdiode keys {verb} /etc/pgdiode/keys/north.{holder}.key {options}").stdout
+
+    def wait_for_accepted(count):
+        site.wait_for_nodes(
+            "north",
+            lambda status: sum(key["state"] == "accepted" for key in status["keys"]) == count,
+            f"accept {count} keys",
+        )
+
+    old = dict(re.findall(r"(plant|channel) key (\w+)", keys(site.home, "show")))
+    assert "`pgdiode site add`" in keys(site.plant, "rotate")
     site.plant.run("mv /etc/pgdiode/keys/north.enrolment /media/usb")
     site.home.run("mv /run/machines/10.1.0.13 /run/machines/away")
     assert "has not reached corp-c" in refusal(site.home, site.add)
     site.home.run("mv /run/machines/away /run/machines/10.1.0.13")
-    site.follow(site.add)
-    site.wait_for_nodes("north", lambda status: len(status["keys"]) == 3, "list the new key")
-    site.plant.run("sudo -u pgdiode pgdiode keys activate /etc/pgdiode/keys/north.sender.key")
+    assert "`pgdiode keys activate`" in site.follow(site.add)
+    wait_for_accepted(3)
+    assert "`pgdiode keys revoke`" in keys(site.plant, "activate")
+    assert "`pgdiode site apply`" in keys(site.home, "rotate")
+    site.home.run("pgdiode site apply")
+    wait_for_accepted(4)
+
+    assert "29000 plus" in keys(site.home, "revoke", old["plant"])
+    wait_for(
+        lambda: "`pgdiode site apply`"
+        in keys(site.home, "revoke", old["plant"] + " --receiver 10.1.0.11:29001"),
+        "the plant to be heard under its new key",
+        180,
+    )
+    assert "`pgdiode site apply`" in keys(site.home, "revoke", old["channel"])
+    assert "`pgdiode site apply`" in keys(site.home, "reissue")
+    site.home.run("pgdiode site apply")
+    wait_for_accepted(2)
 
 
 def restart_every_machine(site, name):
@@ -148,7 +177,9 @@ def test_substations_come_and_go_and_the_first_never_notices(site):
 
 @pytest.mark.long
 @pytest.mark.timed
-def test_fourteen_historians_take_45_commands_and_a_fifteenth_disturbs_none(site):
+def test_fourteen_historians_take_45_commands_and_a_fifteenth_disturbs_none(site, create_lab):
+    """All machines share our cores. So as a control, a like historian starts in a lab that shares no
+    process and no fibre with the site. Only what "during" has beyond "control" is the site's doing."""
     for _ in range(14):
         site.join(site.new_substation())
     site.follow(site.trial)
@@ -159,31 +190,66 @@ def test_fourteen_historians_take_45_commands_and_a_fifteenth_disturbs_none(site
     hub = site.hub_session()
     wait_for_hub(hub, first)
     fifteenth = site.new_substation()
-    lags, done = [], threading.Event()
+    control = create_lab(mirrors=3, audit_mirrors=1, link_mbit=100, buffers_mb=16, diode_args=LOSSLESS)
+    control.historian.primary.sql("CREATE DATABASE like_the_fifteenth")
+    control.historian.primary.sql(PLANT_DATABASE.partition("SET ROLE collector;")[2])
+    lags, done, intervals = [], threading.Event(), {}
 
     def load(substation):
         while not done.wait(0.05):
             lags.append((time.monotonic(), substation.lag()))
 
+    def reload():
+        for _ in range(10):
+            site.plant.run("systemctl reload pgdiode-send")
+            site.home.run("pgdiode site apply")
+
+    def start_control():
+        control.start()
+        for mirror in control.historian.mirrors:
+            mirror.wait_for_state("live", timeout=300)
+
+    def add():
+        site.join(fifteenth)
+        site.wait_until_live(fifteenth)
+
+    def measure(name, action=lambda: None):
+        began = time.monotonic()
+        psutil.cpu_percent()
+        action()
+        took = time.monotonic() - began
+        time.sleep(max(0, 25 - took))
+        intervals[name] = began, time.monotonic(), took, psutil.cpu_percent() / 100 * psutil.cpu_count()
+
+    def lost_packets():
+        receivers = [node for each in first for node in site.nodes(each.name) if node["role"] == "receiver"]
+        return sum(
+            node["link"]["lost"] + node["drops"]["socket"] + node["drops"]["queue"] for node in receivers
+        )
+
+    lost_before = lost_packets()
     with concurrent.futures.ThreadPoolExecutor(len(first)) as pool:
         loads = [pool.submit(load, substation) for substation in first]
         try:
-            time.sleep(20)
-            began = time.monotonic()
-            site.join(fifteenth)
-            site.wait_until_live(fifteenth)
-            ended = time.monotonic()
-            time.sleep(20)
+            measure("before")
+            measure("ten reloads", reload)
+            measure("control", start_control)
+            control.stop()
+            measure("during", add)
+            measure("after")
         finally:
             done.set()
     for each in loads:
         each.result()  # It raises if a session was ended.
-    for name, start, end in (("before", 0, began), ("during", began, ended), ("after", ended, float("inf"))):
+    for name, (start, end, took, cores) in intervals.items():
         chosen = [lag for at, lag in lags if start <= at < end]
         median, p99 = (statistics.quantiles(chosen, n=100)[i] for i in (49, 98))
-        print(f"FIGURE {name}: {len(chosen)} commits, median {median * 1000:.0f} ms, p99 {p99 * 1000:.0f} ms")
+        print(
+            f"FIGURE {name}: {len(chosen)} commits, median {median * 1000:.0f} ms, p99 {p99 * 1000:.0f} ms, "
+            f"{cores:.1f} cores busy, done in {took:.0f} s"
+        )
         assert p99 < PROMISED
-    print(f"FIGURE {commands} commands, and {ended - began:.0f} s until the fifteenth was live")
+    print(f"FIGURE {commands} commands, and the others lost {lost_packets() - lost_before} packets")
     wait_for_hub(hub, site.substations)
     assert commands <= 45
     assert [site.starts(substation.name) for substation in first] == [ONE_START_EACH] * 14
