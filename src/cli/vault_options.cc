@@ -63,7 +63,10 @@ Result<Json> DescribeVault(const vault::Store& store) {
                                            {"bytes", bytes},
                                            {"snapshots", std::ssize(snapshots) - copies},
                                            {"signed_copies", copies},
+                                           {"missing_snapshots", Json::array()},
                                            {"spans", Json::array()}});
+    for (const SnapshotId& id : TRY(period.MissingSnapshots()))
+      json["missing_snapshots"].push_back(period.PathOf(vault::SnapshotName(id)).string());
     for (const VaultSpan& span : spans) {
       if (span.period == period.number()) json["spans"].push_back(ToJson(span));
     }
@@ -81,6 +84,8 @@ void PrintPeriods(const Json& description) {
       fmt::print("  {} to {}  ({} to {})\n", TextAt(span, "from"), TextAt(span, "to"),
                  TextAt(span, "from_lsn"), TextAt(span, "to_lsn"));
     }
+    for (const Json& path : period["missing_snapshots"])
+      fmt::print("  {} is missing.\n", path.get<std::string>());
     if (period["spans"].empty()) fmt::print("  No time in it can be restored.\n");
   }
 }

@@ -19,9 +19,10 @@ class BadDisk:
     A mirror's PostgreSQL is not affected, nor are other nodes in the same process.
     """
 
-    def __init__(self, node: Daemon) -> None:
+    def __init__(self, node: Daemon, directory: Path | None = None) -> None:
+        """With `directory`, only the files under it are on that disk."""
         self._node = node
-        self._orders = node.home / "bad-disk"
+        self._orders = (directory or node.home) / "bad-disk"
         self._orders.mkdir(exist_ok=True)
         node.preload(node.site.program("pgdiode-bad-disk"), PGDIODE_BAD_DISK=str(self._orders))
 

@@ -29,9 +29,9 @@ Json Milliseconds(const std::optional<WallTime>& time) {
 VaultKeeper::VaultKeeper(const MirrorConfig& config, PastConfig past)
     : config_(config),
       past_(std::move(past)),
-      space_(past_),
+      space_(past_, disk_),
       sums_(config.data_dir, *config.logbook),
-      store_{&RealDisk(),
+      store_{&disk_,
              past_.directory,
              {config.keys.verifier, config.keys.exports},
              std::bind_front(&vault::Space::Reserve, &space_),
@@ -42,27 +42,33 @@ VaultKeeper::VaultKeeper(const MirrorConfig& config, PastConfig past)
   std::ignore = RealDisk().Remove(config.data_dir / kOutcomeName);  // Nobody will answer an earlier request.
 }
 
+VaultKeeper::~VaultKeeper() {
+  std::stop_source stop;
+  stop.request_stop();
+  const vault::StoppableDisk::Deadline deadline(stop.get_token(), 1s);
+  lock_.reset();
+}
+
 Result<> VaultKeeper::Open() {
-  return lock_.With([&](std::shared_ptr<File>& held) -> Result<> {
-    if (held && RealDisk().Exists(past_.directory / vault::kLockName)) return {};
-    held.reset();
-    TRY(RealDisk().MakeDirectories(past_.directory));
-    const auto lock = TRY(RealDisk().Open(past_.directory / vault::kLockName, Disk::Mode::kWrite));
-    if (!TRY(lock->TryLock(File::Lock::kExclusive))) {
-      return Fail("another mirror keeps its vault in " + past_.directory.string(),
-                  "give each mirror a past.directory of its own");
-    }
-    Duration age{};
-    uint64_t bytes = 0;
-    for (const vault::Period& period : TRY(vault::Period::List(store_))) {
-      age = std::max(age, TRY(vault::PeriodWal::Open(period))->total().value_or(vault::WalSummary()).age);
-      bytes += TRY(vault::PeriodBytes(period));
-    }
-    born_ = Now() - age;
-    space_.Set(bytes);
-    held = lock;
-    return {};
-  });
+  const auto opening = TRY(disk_.Lock(opening_));
+  if (lock_ && disk_.Exists(past_.directory / vault::kLockName)) return {};
+  TRY(disk_.MakeDirectories(past_.directory));
+  lock_.reset();
+  const auto lock = TRY(disk_.Open(past_.directory / vault::kLockName, Disk::Mode::kWrite));
+  if (!TRY(lock->TryLock(File::Lock::kExclusive))) {
+    return Fail("another mirror keeps its vault in " + past_.directory.string(),
+                "give each mirror a past.directory of its own");
+  }
+  Duration age{};
+  uint64_t bytes = 0;
+  for (const vault::Period& period : TRY(vault::Period::List(store_))) {
+    age = std::max(age, TRY(vault::PeriodWal::Open(period))->total().value_or(vault::WalSummary()).age);
+    bytes += TRY(vault::PeriodBytes(period));
+  }
+  born_ = Now() - age;
+  space_.Set(bytes);
+  lock_ = lock;
+  return {};
 }
 
 void VaultKeeper::RecordWal(Replica& replica, const Sources& sources, const std::stop_token& stop) {
@@ -70,6 +76,7 @@ void VaultKeeper::RecordWal(Replica& replica, const Sources& sources, const std:
   while (!replica.admitting()) {
     if (!Sleep(50ms, stop)) return;
   }
+  const vault::StoppableDisk::Deadline deadline(stop);
   const std::lock_guard one_at_a_time(recorder_);
   state_.With([](State& state) { ++state.databases; });
   VaultRecorder recorder(config_, store_, replica, stop);
@@ -87,7 +94,7 @@ void VaultKeeper::RecordWal(Replica& replica, const Sources& sources, const std:
     const uint64_t room = space_.room();
     if (!stop.stop_requested()) troubles_.Note("no WAL is stored in the vault", caught_up);
     state_.With([&](State& state) {
-      state.room = room;
+      if (!stop.stop_requested()) state.room = room;
       state.full.reset();
       if (!caught_up && caught_up.error().code == kDiskFull) state.full = caught_up.error();
       const vault::WalWriter* writer = recorder.writer();
@@ -105,6 +112,7 @@ void VaultKeeper::RecordWal(Replica& replica, const Sources& sources, const std:
 }
 
 void VaultKeeper::Maintain(Lifecycle& lifecycle, const std::stop_token& stop) {
+  const vault::StoppableDisk::Deadline deadline(stop);
   Instant next_survey;
   Instant next_note;
   for (Instant next_expiry; !stop.stop_requested();) {
@@ -175,7 +183,7 @@ Result<> VaultKeeper::Survey() {
     state.signed_copy = signed_copy;
     if (!snapshot) state.until.reset();
   });
-  const auto spans = TRY(TRY(Vault::Open(RealDisk(), past_.directory, store_.keys))->Spans());
+  const auto spans = TRY(TRY(Vault::Open(disk_, past_.directory, store_.keys))->Spans());
   state_.With([&](State& state) {
     state.from = spans.empty() ? std::nullopt : std::optional(spans.front().from + 999us);
     const bool current = !spans.empty() && spans.back().period == last.number();
@@ -249,6 +257,7 @@ Result<std::string> VaultKeeper::TakeSnapshot(const Replica::Loan& loan, const S
   std::stop_source either;
   const std::stop_callback on_stop(stop, [&] { either.request_stop(); });
   const std::stop_callback on_recall(loan.recalled, [&] { either.request_stop(); });
+  const vault::StoppableDisk::Deadline deadline(either.get_token());
   TRY(space_.Check(kLeastRoom));
   const vault::Period& period = state.recording->period;
   const SnapshotId last = state.snapshot && !state.healing ? state.snapshot->id : SnapshotId();
@@ -257,7 +266,7 @@ Result<std::string> VaultKeeper::TakeSnapshot(const Replica::Loan& loan, const S
   const SnapshotOrder order{period, after, WriterOptions(), taken_in_ == start ? taken_ : SnapshotId(),
                             [&](Lsn end) { return AwaitWal(period, end, either.get_token()); }};
   const auto snapshot = TRY(SnapshotStandby(loan.replica, order, either.get_token()));
-  const bool repeats = snapshot && RealDisk().Exists(period.PathOf(vault::SnapshotName(snapshot->id)));
+  const bool repeats = snapshot && disk_.Exists(period.PathOf(vault::SnapshotName(snapshot->id)));
   state_.With([&](State& latest) { latest.healing &= latest.damage != state.damage; });
   if (!snapshot || repeats)
     return "The last snapshot is of the plant's latest checkpoint, so none is needed.";
@@ -310,6 +319,7 @@ void VaultKeeper::Answer(uint64_t requests, const Result<std::string>& outcome) 
 }
 
 void VaultKeeper::Scrub(const std::stop_token& stop) {
+  const vault::StoppableDisk::Deadline deadline(stop);
   while (Sleep(config_.standby.scrub_within, stop)) {
     const Result<> outcome = ScrubOnce(stop);
     if (!stop.stop_requested()) troubles_.Note("the vault is not scrubbed", outcome);
@@ -327,6 +337,7 @@ Result<> VaultKeeper::ScrubOnce(const std::stop_token& stop) {
     return due - Now() > 10ms ? Sleep(due - Now(), stop) : !stop.stop_requested();
   };
   options.found = [&](const Error& error, vault::DataId data) {
+    if (stop.stop_requested()) return;  // The read may have been abandoned.
     damage[error.Text()] = data;
     state_.With([&](State& state) {
       if (!state.damage.emplace(error.Text(), data).second) return;

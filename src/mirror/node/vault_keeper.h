@@ -20,8 +20,9 @@ class VaultKeeper {
   static constexpr const char* kOutcomeName = "snapshot-outcome";
 
   VaultKeeper(const MirrorConfig& config, PastConfig past);
+  ~VaultKeeper();
 
-  // Each needs a thread of its own, and returns on a stop request.
+  // Each needs a thread of its own, and returns on a stop request, even if the vault's disk hangs.
   void RecordWal(Replica& replica, const Sources& sources, const std::stop_token& stop);
   // Stores signed copies, takes snapshots, and expires.
   void Maintain(Lifecycle& lifecycle, const std::stop_token& stop);
@@ -82,13 +83,15 @@ class VaultKeeper {
 
   const MirrorConfig& config_;
   const PastConfig past_;
+  vault::StoppableDisk disk_{RealDisk()};
   vault::Space space_;
   VaultSums sums_;
   const vault::Store store_;
   Troubles troubles_;
-  Guarded<std::shared_ptr<File>> lock_;  // Keeps other mirrors out of the directory.
-  std::atomic<Instant> born_ = Now();    // When the vault's age was zero.
-  std::mutex recorder_;                  // Held by the one RecordWal() that writes.
+  std::mutex opening_;                 // Guards lock_.
+  std::shared_ptr<File> lock_;         // Keeps other mirrors out of the directory.
+  std::atomic<Instant> born_ = Now();  // When the vault's age was zero.
+  std::mutex recorder_;                // Held by the one RecordWal() that writes.
   Guarded<State> state_;
   Signal changed_;
   std::mutex outcome_;  // Held while that file is written.

@@ -38,7 +38,7 @@ bool VaultRecorder::GivesUp(const Outlook& outlook) {
 }
 
 Result<bool> VaultRecorder::Step(const Outlook& outlook, const vault::KeeperTime& now) {
-  if (writer_ && !RealDisk().Exists(writer_->period().PathOf("")))
+  if (writer_ && !store_.disk->Exists(writer_->period().PathOf("")))
     TRY(Written(Fail("its last period has been removed")));
   if (!attached_) TRY(Attach(outlook, now));
   return attached_ ? Copy(outlook, now) : true;

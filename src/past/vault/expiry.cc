@@ -62,7 +62,8 @@ Result<> Expiry::Count(const Period& period, Census& census) {
   const std::vector<SnapshotId> present = TRY(period.Snapshots());
   const auto is_gone = [&](const auto& entry) { return !std::ranges::binary_search(present, entry.first); };
   if (std::ranges::any_of(census.ages, is_gone)) census = {};
-  census.damaged.clear();
+  const std::vector<SnapshotId> missing = TRY(period.MissingSnapshots());
+  census.damaged = {missing.begin(), missing.end()};
   for (const SnapshotId& id : present) {
     if (census.ages.contains(id)) continue;
     auto loaded = SnapshotSummary::Load(period, id);
@@ -80,8 +81,15 @@ Result<> Expiry::Count(const Period& period, Census& census) {
 // A snapshot that a restore has pinned stays.
 Result<> Expiry::RemoveSnapshot(const Period& period, const SnapshotId& id, Census& census) {
   const Path path = period.PathOf(SnapshotName(id));
-  const std::shared_ptr<File> file = TRY(period.disk().Open(path, Disk::Mode::kWrite));  // As NFS needs.
-  if (!TRY(file->TryLock(File::Lock::kExclusive))) return {};
+  std::shared_ptr<File> file;
+  if (period.disk().Exists(path)) {
+    file = TRY(period.disk().Open(path, Disk::Mode::kWrite));  // As NFS needs.
+    if (!TRY(file->TryLock(File::Lock::kExclusive))) return {};
+  }
+  if (const Path receipt = period.PathOf(ReceiptName(id)); period.disk().Exists(receipt.parent_path())) {
+    TRY(period.disk().Remove(receipt));
+    TRY(period.disk().SyncDirectory(receipt.parent_path()));
+  }
   // If it has rotted since it was counted, its data files stay until the next start.
   const SnapshotSummary summary = SnapshotSummary::Load(period, id).value_or(SnapshotSummary());
   TRY(period.disk().Remove(path));
@@ -127,7 +135,8 @@ Result<> Expiry::Run(Duration since) {
     later_copy |= HasSignedCopy(census.ages);
 
     // Until a snapshot is old, earlier WAL stays for a signed copy that may yet be stored.
-    const std::vector<SnapshotId> left = TRY(period.Snapshots());
+    std::vector<SnapshotId> left = TRY(period.Snapshots());
+    if (!whole) left.insert(left.end(), census.damaged.begin(), census.damaged.end());
     if (whole && left.empty()) {
       TRY(period.disk().Remove(store_.directory / period.name()));
       censuses_.erase(period.name());

@@ -23,7 +23,7 @@ class Expiry {
   // Each snapshot is read once as it appears, and once as it is removed.
   struct Census {
     std::map<SnapshotId, Duration> ages;
-    std::set<SnapshotId> damaged;  // What these need is unknown, so no data file may be removed.
+    std::set<SnapshotId> damaged;  // Or missing. What these need is unknown, so no data file may be removed.
     std::map<DataId, uint32_t> users;
   };
 

@@ -121,6 +121,24 @@ TEST(ExpiryTest, NoJumpOfAClockExpiresAnything) {
   EXPECT_EQ(Why(vault.Restore(0)), "");
 }
 
+TEST(ExpiryTest, AMissingSnapshotIsNamedAndCanBePutBackUntilItWouldHaveExpired) {
+  KeptVault vault;
+  const Path path = vault.period().PathOf(SnapshotName(vault.period().Snapshots()->front()));
+  const std::string content = vault.disk.ReadFile(path).value();
+  vault.plant.Work(48, 30min);
+  ASSERT_TRUE(vault.plant.Record(*vault.writer) && vault.plant.SendCopy(vault.period()));
+  ASSERT_TRUE(vault.disk.Remove(path) && vault.Expire(48h));
+  EXPECT_THAT(vault.Damage(), ElementsAre(HasSubstr(path.string() + " is missing")));
+  EXPECT_THAT(vault.Restore(10).error().hint, HasSubstr(path.string()));
+  ASSERT_TRUE(vault.disk.ReplaceFile(path, content));
+  EXPECT_EQ(Why(vault.Restore(10)), "");
+
+  ASSERT_TRUE(vault.disk.Remove(path));
+  vault.Days(3);
+  ASSERT_TRUE(vault.Expire(48h));
+  EXPECT_THAT(vault.Damage(), IsEmpty());
+}
+
 TEST(ExpiryTest, ARunningRestorePinsItsFiles) {
   KeptVault vault;
   vault.Days(3);
@@ -208,7 +226,9 @@ TEST(VaultFaultTest, EachDamagedOrMissingFileIsNamedAndNeverServed) {
   vault.Days(2);
   ASSERT_TRUE(vault.writer->Close(vault.plant.keeper));
   const MemoryDisk::Image sound = vault.disk.Snapshot();
-  const std::vector<Path> files = FilesUnder(vault.disk, vault.store.directory);
+  std::vector<Path> files = FilesUnder(vault.disk, vault.store.directory);
+  std::erase_if(files,
+                [](const Path& file) { return file.parent_path().filename() == "receipts"; });  // Empty.
   std::mt19937_64 random(1);
   size_t failed = 0;
   for (size_t index = 0; index < files.size(); ++index) {
@@ -223,9 +243,7 @@ TEST(VaultFaultTest, EachDamagedOrMissingFileIsNamedAndNeverServed) {
                   : kind <= 2
                       ? vault.disk.ReplaceFile(file, kind == 1 ? other : content.substr(0, at)).has_value()
                       : vault.disk.FlipBit(file, at));
-      // Nothing depends on a snapshot's own file, so its absence cannot be told from its expiry.
-      const size_t reports = kind == 0 && file.parent_path().filename() == "snapshots" ? 0 : 1;
-      ASSERT_THAT(vault.Damage(), AllOf(testing::SizeIs(reports), Each(HasSubstr(file.string()))));
+      ASSERT_THAT(vault.Damage(), AllOf(testing::SizeIs(1), Each(HasSubstr(file.string()))));
       for (const size_t commit : {47, 95, 96}) {
         const std::string why = Why(vault.Restore(commit));
         failed += why.empty() ? 0 : 1;

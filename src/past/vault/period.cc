@@ -1,5 +1,6 @@
 #include "past/vault/period.h"
 
+#include <algorithm>
 #include <charconv>
 
 namespace pgdiode::vault {
@@ -36,6 +37,17 @@ Result<std::vector<Id>> ListIds(const Period& period, const Path& directory, Par
   return ids;
 }
 
+template <typename NameOf>
+Result<std::vector<SnapshotId>> ListSnapshotIds(const Period& period, const Path& directory, NameOf name_of) {
+  const auto parse = [&](std::string_view name) {
+    const bool signed_copy = name.ends_with(kCopySuffix);
+    return SnapshotId{period.number(), TakeNumber(name), TakeNumber(name), signed_copy};
+  };
+  std::vector<SnapshotId> ids = TRY(ListIds(period, directory, parse, name_of));
+  std::ranges::sort(ids);  // By name, a signed copy precedes a snapshot of the same positions.
+  return ids;
+}
+
 }  // namespace
 
 std::string VolumeName(uint32_t volume) { return fmt::format("wal/{:07}", volume); }
@@ -54,6 +66,8 @@ std::string SnapshotName(const SnapshotId& id) {
   return fmt::format("snapshots/{:016x}-{:016x}{}", id.consistent_at, id.start,
                      id.signed_copy ? kCopySuffix : ".snapshot");
 }
+
+std::string ReceiptName(const SnapshotId& id) { return "receipts" / Path(SnapshotName(id)).filename(); }
 
 std::string DataName(DataId id) { return fmt::format("data/{:016x}.data", id); }
 
@@ -106,11 +120,17 @@ Result<std::vector<ContextId>> Period::Contexts() const {
 }
 
 Result<std::vector<SnapshotId>> Period::Snapshots() const {
-  const auto parse = [&](std::string_view name) {
-    const bool signed_copy = name.ends_with(kCopySuffix);
-    return SnapshotId{number_, TakeNumber(name), TakeNumber(name), signed_copy};
-  };
-  return ListIds(*this, "snapshots", parse, SnapshotName);
+  return ListSnapshotIds(*this, "snapshots", SnapshotName);
+}
+
+Result<std::vector<SnapshotId>> Period::MissingSnapshots() const {
+  std::vector<SnapshotId> ids = TRY(ListSnapshotIds(*this, "receipts", ReceiptName));
+  const std::vector<SnapshotId> present = TRY(Snapshots());
+  // One may have expired between the two listings.
+  std::erase_if(ids, [&](const SnapshotId& id) {
+    return std::ranges::binary_search(present, id) || !disk().Exists(PathOf(ReceiptName(id)));
+  });
+  return ids;
 }
 
 Result<std::vector<DataId>> Period::DataFiles() const {

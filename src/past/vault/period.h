@@ -43,6 +43,8 @@ std::string CatalogueName(uint32_t volume);
 std::string WalName(uint32_t number);
 std::string ContextName(const ContextId& id);
 std::string SnapshotName(const SnapshotId& id);
+// An empty file that outlives its snapshot only if that is lost, since expiry removes the receipt first.
+std::string ReceiptName(const SnapshotId& id);
 std::string DataName(DataId id);
 
 // The directory of one period. Its listings are in ascending order, and pass over names that are not ours.
@@ -62,6 +64,7 @@ class Period {
   Result<std::vector<uint32_t>> WalFiles(uint32_t volume) const;  // Finished or not.
   Result<std::vector<ContextId>> Contexts() const;
   Result<std::vector<SnapshotId>> Snapshots() const;
+  Result<std::vector<SnapshotId>> MissingSnapshots() const;  // Only their receipts are left.
   Result<std::vector<DataId>> DataFiles() const;
 
   // Removes what an interrupted snapshot left. Only while none is being written.

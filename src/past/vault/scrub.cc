@@ -15,6 +15,8 @@ class PeriodScrub {
     layout_ = WalContext::LoadAny(period_).value_or(WalContext()).layout;
     const std::vector<SnapshotId> snapshots = TRY(period_.Snapshots());
     for (const SnapshotId& id : snapshots) TRY(Report(ReadSnapshot(id), [&] { return Exists(id); }));
+    for (const SnapshotId& id : TRY(period_.MissingSnapshots()))
+      options_.found(period_.Damaged(SnapshotName(id), "is missing").value(), 0);
     TRY(ReadAllWal(snapshots));
     for (const auto& [id, use] : data_)
       TRY(Report(

@@ -128,7 +128,11 @@ Result<Snapshot> Snapshot::Load(const Period& period, const SnapshotId& id) {
 Result<> Snapshot::Publish(const Period& period, const SnapshotId& id) const {
   SealedWriter file = TRY(SealedWriter::Create(period, SnapshotName(id)));
   TRY(file.Add(index.Encode()));
-  return file.Finish(summary.Encode());
+  TRY(file.Finish(summary.Encode()));
+  const Path receipt = period.PathOf(ReceiptName(id));
+  TRY(period.disk().MakeDirectories(receipt.parent_path()));
+  TRY(period.disk().Open(receipt, Disk::Mode::kWrite));
+  return period.disk().SyncDirectory(receipt.parent_path());
 }
 
 // Expiry holds the exclusive lock while it removes the file.

@@ -9,17 +9,23 @@ namespace pgdiode::vault {
 
 // The vault stops well before the mirror would, so that an operator has time to act on the warning.
 uint64_t Space::RoomOnDisk() const {
-  std::error_code error;  // What is unknown counts as plenty.
-  const std::filesystem::space_info disk = std::filesystem::space(config_.directory, error);
-  const uint64_t spared = left_ + std::max(3 * DiskReserve(disk.capacity), disk.capacity / 50);
-  return disk.available - std::min(disk.available, spared);
+  const auto measure = [directory = config_.directory, left = left_.load()]() -> Result<uint64_t> {
+    std::error_code error;  // What is unknown counts as plenty.
+    const std::filesystem::space_info disk = std::filesystem::space(directory, error);
+    const uint64_t spared = left + std::max(3 * DiskReserve(disk.capacity), disk.capacity / 50);
+    return disk.available - std::min(disk.available, spared);
+  };
+  return disk_.Call(measure).value_or(UINT64_MAX);
 }
 
 void Space::LeaveRoom(const Path& directory, uint64_t bytes) {
-  struct stat own {};
-  struct stat other {};
-  const bool known = stat(config_.directory.c_str(), &own) == 0 && stat(directory.c_str(), &other) == 0;
-  left_ = known && own.st_dev == other.st_dev ? bytes : 0;
+  const auto compare = [directory, vault = config_.directory]() -> Result<bool> {
+    struct stat own {};
+    struct stat other {};
+    return stat(vault.c_str(), &own) == 0 && stat(directory.c_str(), &other) == 0 &&
+           own.st_dev == other.st_dev;
+  };
+  if (const Result<bool> same_disk = disk_.Call(compare)) left_ = *same_disk ? bytes : 0;
 }
 
 Result<> Space::Check(uint64_t bytes) const {

@@ -3,13 +3,14 @@
 #include <atomic>
 
 #include "past/vault/past_config.h"
+#include "past/vault/stoppable_disk.h"
 
 namespace pgdiode::vault {
 
 // Holds a vault to its limit, and keeps it from filling a disk that the mirror may share. Thread-safe.
 class Space {
  public:
-  explicit Space(PastConfig config) : config_(std::move(config)) {}
+  Space(PastConfig config, const StoppableDisk& disk) : config_(std::move(config)), disk_(disk) {}
 
   // Both fail with kDiskFull. Only Reserve() counts the bytes as used.
   Result<> Check(uint64_t bytes) const;
@@ -28,6 +29,7 @@ class Space {
   uint64_t RoomOnDisk() const;
 
   const PastConfig config_;
+  const StoppableDisk& disk_;
   std::atomic<uint64_t> used_ = 0;
   std::atomic<uint64_t> left_ = 0;
 };

@@ -156,6 +156,8 @@ class OpenVault final : public Vault {
       Result<> sound = wal->CheckUnbroken();
       if (const auto context = WalContext::LoadAny(wal->period()); !context && wal->total())
         sound = Fail(context.error());
+      if (const auto missing = wal->period().MissingSnapshots(); sound && missing && !missing->empty())
+        sound = wal->period().Damaged(SnapshotName(missing->front()), "is missing");
       if (!sound) refusal.error.hint += ". Some moments are lacking because " + sound.error().message;
     }
     return refusal;

@@ -9,7 +9,7 @@ from steps import lsn_number, pgdiode
 from story import LOSSLESS, commit, send_a_copy, wait_for_cause, wait_for_row, write
 
 from lab import plant, wait_for
-from lab.disk import Snapshot, flip_bits
+from lab.disk import BadDisk, Snapshot, flip_bits
 
 
 def start(start_lab, settings=None):
@@ -114,19 +114,27 @@ def test_a_mirror_that_has_long_been_running_begins_a_vault(start_lab, copy_is_h
     assert verify(lab, mirror.home / "data/vault") == []
 
 
-def test_a_fork_begins_a_period_and_the_abandoned_history_stays(start_lab):
-    lab, h, mirror = start(start_lab)
+def store_wal_after_a_backup(h):
     h.primary.stop()
     backup = Snapshot(h.primary)
     plant.start(h.primary)
-    abandoned = wait_until_stored(h)
+    return wait_until_stored(h), backup
+
+
+def fork_and_reseed(h, backup):
     h.primary.stop()
     backup.restore()
     plant.start(h.primary)
     commit(h, 500)
-    wait_for_cause(mirror, "halted", "fork", 120)
-    mirror.run("reseed")
-    mirror.wait_for_state("live", timeout=120)
+    wait_for_cause(h.mirrors[0], "halted", "fork", 120)
+    h.mirrors[0].run("reseed")
+    h.mirrors[0].wait_for_state("live", timeout=120)
+
+
+def test_a_fork_begins_a_period_and_the_abandoned_history_stays(start_lab):
+    lab, h, mirror = start(start_lab)
+    abandoned, backup = store_wal_after_a_backup(h)
+    fork_and_reseed(h, backup)
     last = wait_until_stored(h)
     old, new = spans(mirror)
     assert abandoned in old and last in new
@@ -176,6 +184,30 @@ def test_the_scrub_and_verify_name_a_damaged_file(start_lab):
 
     file.write_bytes(sound)
     mirror.wait_until(lambda status: not status["past"]["damaged_files"], "find it sound again")
+
+    (copy,) = mirror.data_dir.glob("vault/*/snapshots/*.copy")
+    copy.unlink()
+    mirror.wait_until(lambda status: f"{copy.name} is missing" in " ".join(status["warnings"]), "miss it")
+    (fault,) = verify(lab, mirror.home / "data/vault")
+    assert f"{copy.name} is missing" in fault
+    assert f"{copy.name} is missing" in mirror.run("past").stdout
+
+
+def test_a_mirror_changes_its_database_and_stops_while_the_vaults_disk_hangs(start_lab):
+    lab, h, mirror = start(start_lab, {"postgres.scrub_hours": 0.001})
+    wait_until_stored(h)
+    disk = BadDisk(mirror, mirror.home / "data/vault")
+    restart(mirror, {})
+    abandoned, backup = store_wal_after_a_backup(h)
+    with disk.suffering("stall", then=lambda: commit(h)):
+        fork_and_reseed(h, backup)
+        wait_for_row(mirror, commit(h))
+    last = wait_until_stored(h)
+    with disk.suffering("stall", then=lambda: commit(h)):
+        mirror.stop()
+    old, new = spans(mirror)
+    assert abandoned in old and last in new
+    assert verify(lab, mirror.home / "data/vault") == []
 
 
 def test_a_vault_that_is_removed_under_the_mirror_is_made_again(start_lab):
