@@ -20,6 +20,23 @@ With 3, 30 and 1,000 GB of made-up files that nobody reads, a server with no WAL
 
 A test with a real server still passed when truncations were ignored, because PostgreSQL 15 writes every page by which it extends a file. A seeded test against a model of a plain file does fail.
 
+## Ten times the size
+
+The question was whether real files cost time that made-up ones did not. Two plants got the same load. One also had 15 old copies of the readings with their indexes, as `scripts/bench-past --old-tables 15` makes them.
+Restores took turns on one 32-core machine, with their files in memory. The time runs from the command to an ordinary reader's first right answer.
+To fit the machine, the plant's files of the old tables were emptied once its base copy had arrived, and pgBackRest was left out.
+
+| Restore | WAL, at 3.3 and 30.6 GB | Seconds at 3.3 GB | Seconds at 30.6 GB | Load average |
+|---|---|---|---|---|
+| Just after the signed copy, at 2.0 and 29.3 GB | None | 0.91, 0.94, 0.94 | 0.99, 0.93, 0.93 | 41 |
+| From the signed copy | 1.8 and 1.9 GB | 5.55, 6.54, 4.69 | 6.48, 6.19, 5.55 | 10 to 18 |
+| From a snapshot | 801 and 927 MB | 4.13, 3.42, 3.28 | 3.65, 3.90, 3.88 | 22 to 26 |
+
+Without replay the times are the same. With it, the larger database's medians are 12 and 13% longer, for 7 and 16% more WAL, and the ranges overlap. The command held 60 to 94 MB.
+A trend, a full scan and a trend in each old table were compared with what the plant had answered. In the first row there was no scan, and the first trend was compared with the mirror's.
+
+What does grow is the keeper's work. The first snapshot after a signed copy reads the whole database, and took 43 s against 9 s, with its checkpoint.
+
 ## Today's rights
 
 | Option | Outcome |

@@ -44,9 +44,33 @@ Expiry could have asked the plant's clock, the mirror's, or both. It asks neithe
 
 A file that names a pinned snapshot would outlive a killed restore, and cannot be written to a read-only copy. A shared `flock` on the snapshot has neither fault.
 
+## A missing snapshot
+
+Nobody named a lost snapshot, and the next expiry removed its data files, so putting it back would not have helped.
+Each snapshot could name the one before it, but that misses the newest, and the chain breaks when copies are thinned to one a week. A list of all would be a file that changes.
+So each has an empty receipt in another directory, which expiry removes first. Vaults without receipts still open.
+
+The existing tests caught two false alarms in the first attempt. A copy and a snapshot of the same positions sort differently by name and by value.
+And with failed syncs and power cuts a receipt came back, since the directory was synced only when the receipt was still there.
+
+## A disk that hangs
+
+The vault's threads were joined at each stop and each change of database. With the vault's disk stalled, a reseed after a fork was not live after 120 s.
+
+| Option | Outcome |
+|---|---|
+| Leave the hung thread behind | Not built. It would wake with references to a database that is gone |
+| A time limit on every call | Not built. A slow sync of 256 MB would fail each time, with no stop in sight |
+| **Each call on a thread that owns its arguments, with a deadline only after a stop request** | Chosen. It costs a thread and a copy for each block |
+
+`Exists` cannot fail, and a false answer would make a listing look empty. So once a thread has abandoned one call, all its later calls fail too.
+
+With that change, three minutes at 80 MB/s of WAL gave the keeper a p99 lag of 0.31, 0.31 and 0.28 s, and its sibling the same, at load averages of 24 to 31 on 32 cores.
+The vault took 0.42 to 0.44 cores, without its system calls. Earlier runs gave 0.78, 0.40 and 7.8 s at load averages of 72, 103 and 523, where the sibling had 0.75, 0.41 and 5.9 s.
+
 ## What failed
 
 - With power cuts at random, one seed in 25 brought back an expired WAL file without its context. The scrub then assumed segments of 16 MB, and called expired files missing.
-- The test of damage first expected a missing snapshot to be named. Nothing refers to a snapshot, so that cannot be told from its expiry. It is a stated limit.
+- The test of damage first expected a missing snapshot to be named. Nothing referred to a snapshot, so that could not be told from its expiry, until there were [receipts](#a-missing-snapshot).
 - Snapshots first read the standby's files directly. After one lost write on the mirror's disk, a restore gave 100,001 rows for 99,901, with no error. They now read through the page map's check.
 - A period first went on only if the mirror had its last byte from the same run. A restarted sender's run overlaps the old one, so a rebuilt mirror sometimes stored the whole database again. The digests now decide.

@@ -73,6 +73,11 @@ def back_up(lab: Lab, args: argparse.Namespace, levels: list[int]) -> list[backr
     h = lab.historian
     Load(h, fill_mb=args.megabytes, writers=4, seed=args.seed).wait()
     h.primary.sql("VACUUM readings")
+    for day in range(1, args.old_tables + 1):
+        columns = f"tag, ts - interval '{day} days' AS ts, value, quality"
+        h.primary.sql(f"CREATE TABLE old_{day} AS SELECT {columns} FROM readings")
+        h.primary.sql(f"VACUUM FREEZE old_{day}")
+        h.primary.sql(f"CREATE INDEX ON old_{day} (tag, ts)")
     repositories = [backrest.Repository(h.primary, level) for level in levels]
     backrest.begin_archiving(h.primary, repositories)
     for repository in repositories:
@@ -158,6 +163,7 @@ def measure_catalogue(args: argparse.Namespace) -> None:
 
 
 def vault_cpu_seconds(keeper: Mirror) -> float:
+    """Without the vault's system calls, whose threads have ended."""
     return sum(
         float(thread.user_time + thread.system_time)
         for thread in psutil.Process(keeper.pid).threads()
@@ -201,6 +207,7 @@ def main() -> int:
     parser.add_argument("--dir", required=True, help="for the labs, one at a time")
     parser.add_argument("--parts", nargs="+", choices=parts, default=list(parts))
     parser.add_argument("--megabytes", type=int, default=2000, help="of the database at first, and of WAL")
+    parser.add_argument("--old-tables", type=int, default=0, help="of that size too, which no WAL changes")
     parser.add_argument("--increments", type=int, default=1, help="incremental backups, and snapshots")
     parser.add_argument("--levels", type=int, nargs="+", default=[3, 9], help="of zstd, for pgBackRest")
     parser.add_argument("--replay-megabytes", type=int, default=600, help="of WAL after the increment")

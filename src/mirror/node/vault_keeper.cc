@@ -243,11 +243,13 @@ bool VaultKeeper::SnapshotIfDue(Lifecycle& lifecycle, const std::stop_token& sto
   const Result<std::string> outcome = TakeSnapshot(*loan, state, stop);
   if (requested) Answer(state.requests, outcome);
   // A restart of the standby ends a snapshot, and is no trouble of the vault's.
-  if (outcome || std::exchange(snapshot_failed_, true) || outcome.error().code == kDiskFull)
+  const bool first_failure = !outcome && !snapshot_failed_;
+  if (first_failure) spdlog::info("a snapshot for the vault has ended early: {}", outcome.error().message);
+  if (!first_failure || outcome.error().code == kDiskFull)
     troubles_.Note("no snapshot is stored in the vault", outcome);
   snapshot_failed_ = !outcome;
-  const Duration pause =
-      std::min(state.snapshot ? kRetry : 5s, std::min(past_.between_snapshots, past_.keep / 4));
+  const Duration pause = std::min(state.snapshot && !first_failure ? kRetry : 5s,
+                                  std::min(past_.between_snapshots, past_.keep / 4));
   next_snapshot_ = Now() + pause + (outcome ? 0s : (Now() - began) * kRestPerFailure);
   return !outcome;
 }
