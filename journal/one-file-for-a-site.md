@@ -33,7 +33,25 @@ Its fibre has 100 Mbit/s and no loss. These runs were on 32 cores that other wor
 | With both | 100, rising to 540 | Stopped after 500 s, some time after the fifteenth was added | Unknown |
 
 In the two runs that ended, none of the 14 had a node restarted or a session ended. The lag follows the machine's load, so these runs do not show whether the
-fifteenth changes it. That needs a machine to itself.
+fifteenth changes it. A calmer run gave 30, 48 and 30 ms.
+
+The test then gained two more intervals of 25 s. One has ten reloads of the sender and of every corporate machine, with no change. In the control, a like historian
+starts in a lab that shares only the processor. Each cell has the others' p99, and how many of the 32 cores were busy, with other work too:
+
+| Before | Ten reloads | Control | The fifteenth joins | After |
+|---|---|---|---|---|
+| 29 ms, 16 | 27 ms, 17 | 29 ms, 17 | 31 ms, 23 | 150 ms, 31 |
+| 27 ms, 15 | 23 ms, 13 | 25 ms, 12 | 30 ms, 13 | 30 ms, 13 |
+
+The others lost no packet. So a reload costs them nothing, and joining cost 2 to 5 ms beside the control, which is about what calm intervals differ by. The control is
+live in 4 s and the fifteenth in 20 s, so the control probably does less work. The reload's lock is on no commit's path, and the link's and the socket's are held only to add an entry.
+One effect is by design, and this lossless fibre cannot show it: while any base copy waits for the link, no historian gets early waves, so a commit in a burst waits up to 70 ms longer.
+
+## The status, declared once
+
+`src/ops/status/fields.cc` lists each field with its type, help and metric. Nodes still fill in their JSON by name, as they read settings by name, and `/status` serves only what
+is declared. A getter in each declaration would have saved that second mention, but every node would have needed a structure with a member for each field. That was not built.
+The list showed two fields that the manual had never described.
 
 ## What was not foreseen
 
