@@ -147,3 +147,14 @@ At `293e402`, none failed of 10,000 seeds from 81,000,001. [Two earlier seeds](b
 At `49b1f8f`, none failed of 10,000 with `--clones 100` from 48,000,001, or of 6,000 with `--twins` from 47,000,001.
 
 Of the 4,185 of those 10,000 that had a clone, a mirror that [could not know](../docs/limits.md#where-an-answer-can-be-wrong) took it in 106, and halted in 4.
+
+## The batches for 0.5.0
+
+At `d9bcd49c`, 4 of 50,000 seeds from 310,000,001 failed. Of the 3,173 that had a clone, a mirror that could not know took it in 121, and halted in 11.
+
+| Seed | How it showed | Cause | Outcome |
+|---|---|---|---|
+| 310031671 | A mirror took the clone's WAL | Every node got an old disk and forgot the two plants, and the clone was then heard alone. The checker looked every 10 ms, missed a restart of 1 ms, and believed that one receiver still knew | Fixed in the checker, which now counts restarts |
+| 310019013 | A needless halt at a gap | The mirror was pinned to a run, and judged by beacons that were 1.4 s late. Within that time the sender came back from a rotten disk to an old one that held the run. The checker probably judges by the wrong moment | Open |
+| 310037621 | `repairing` for ever | After two plants and crash loops, the only receiver had evicted the mirror's run up to its position. Not traced further | Open |
+| 310041683 | A reseed never ended | A failed sync lost the new database's first frames of a run. Both receivers held them, but the mirror said each second that it was fetching them again. Not traced further | Open |

@@ -67,8 +67,10 @@ void Earshot::Step() {
   for (size_t i = 0; i < memories_.size(); ++i) {
     Memory& memory = memories_[i];
     const Host& host = *memory.host;
-    if (!host.up() || host.paused() || now < host.isolated_until) memory.in_touch_since = now;
-    if (host.up()) {
+    // A host may restart between two steps.
+    const bool stayed_up = std::exchange(memory.kills, host.kills) == host.kills && host.up();
+    if (!stayed_up || host.paused() || now < host.isolated_until) memory.in_touch_since = now;
+    if (stayed_up) {
       memory.on_disk |=
           memory.knows_since && now - std::max(*memory.knows_since, memory.in_touch_since) > kTimeToSave;
       continue;

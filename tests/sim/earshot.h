@@ -26,6 +26,7 @@ class Earshot {
     Host* host = nullptr;
     std::optional<Instant> knows_since;  // That there are two plants.
     bool on_disk = false;
+    uint64_t kills = 0;
     uint64_t disk_losses = 0;
     Instant in_touch_since;
     std::map<RunId, uint64_t> sequences;  // A beacon that comes again is a replay, also after a restart.

@@ -31,6 +31,7 @@ Instant Host::Supervise() {
 
 void Host::Kill(Duration down_for) {
   if (std::exchange(up_, false)) Halt();
+  ++kills;
   process_.paused_until = {};
   start_at_ = now() + down_for;
   world_.scheduler.Wake(&start_at_);

@@ -29,7 +29,8 @@ class Host {
   void Mend();
 
   Duration clock_error{};
-  Instant isolated_until;    // From the corporate network, or one of two senders from the plant.
+  Instant isolated_until;  // From the corporate network, or one of two senders from the plant.
+  uint64_t kills = 0;
   uint64_t disk_losses = 0;  // How often its state has been lost, or swapped for an older one.
 
   bool disk_misreads = false;  // It has been known to return other than what was synced.

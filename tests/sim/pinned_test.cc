@@ -166,12 +166,25 @@ TEST(PinnedScenarioTest, ACloneIsNamedThoughItsLastBeaconsComeInALump) {
                       /*maintenance=*/true);
 }
 
+TEST(PinnedScenarioTest, AClonesBeaconThatAPeerPassesOnLateMakesNoTakeover) {
+  ExpectToPassThrough(Plan::FromSeed(97200445, /*clones_percent=*/100),
+                      {"FAULT 50% more loss for 4.36 s", "FAULT the plant is cloned",
+                       "FAULT the plant crashes inside a record", "OPERATOR names the plant"},
+                      /*maintenance=*/true);
+}
+
+// Every node gets an old disk, and one is back within a millisecond. The clone is then heard alone.
+TEST(PinnedScenarioTest, TheCheckerSeesAnOldDiskHoweverQuicklyItsNodeRestarts) {
+  Simulation simulation(Plan::FromSeed(310031671));
+  simulation.RunPlan();
+  EXPECT_THAT(simulation.world.violation, ::testing::HasSubstr("took the clone's WAL"));
+  EXPECT_TRUE(simulation.world.excused);
+}
+
 // The known issues have these.
 TEST(PinnedScenarioTest, SeedsOfOpenBugsAreExpectedToFail) {
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(90001211), {}), "two plants were named");
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46029975), {}), "two plants were named");
-  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(97200445, /*clones_percent=*/100), {}),
-                          "took the clone's WAL");
 }
 
 }  // namespace

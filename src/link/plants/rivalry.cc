@@ -109,7 +109,7 @@ bool Rivalry::SpeaksForThePlant(const Voice& voice, uint64_t sequence) const {
   });
   if (voice.alone >= kBeaconsAlone) return !echo;
   return roll_.KnowsLife(voice.speaker) && !voice.interrupted && !HasCompany(voice) &&
-         (sequence <= kFirstBeacons || voice.alone >= 2);
+         (sequence <= kFirstBeacons || (voice.alone >= 2 && voice.heard_first_hand >= kFirstBeacons));
 }
 
 // A sender whose runs are all short speaks over another all the same, so a run goes on with the last one's
@@ -118,6 +118,8 @@ Rivalry::Voice Rivalry::NewVoice(const Beacon& beacon, Instant at, Duration held
   Voice voice{.first_at = at - held_up, .last_at = at, .first_flushed = beacon.plant->flushed};
   const Voice* last = nullptr;
   for (const auto& [run, earlier] : voices_) {
+    // A beacon that a peer passes on may be older than one that has come from another run meanwhile.
+    voice.interrupted |= !first_hand && earlier.last_at > at && !Ignores(earlier);
     if (SameClock(earlier.clock_origin, beacon.clock_origin) &&
         earlier.speaker.SharesLife(Speaker::Of(beacon)) && !Ignores(earlier) &&
         (!last || earlier.last_at > last->last_at)) {
@@ -174,6 +176,7 @@ void Rivalry::Note(const Beacon& beacon, Instant at, Duration held_up, bool time
     idler.overtaken |= in_step && at - held_up > idler.first_at;
   }
   voice.alone += in_step && first_hand;
+  voice.heard_first_hand += first_hand;
   for (auto& [run, other] : voices_) {
     if (run == beacon.run || Ignores(other)) continue;
     other.alone = 0;

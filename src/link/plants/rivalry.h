@@ -47,6 +47,7 @@ class Rivalry {
     Instant last_at;
     std::deque<DatedBeacon> dated;  // The last few beacons whose dates can be trusted.
     int alone = 0;                  // Beacons in step that this node has heard itself since any other voice.
+    uint64_t heard_first_hand = 0;  // Beacons that this node has heard itself, in step or not.
     Lsn first_flushed = 0;
     Lsn flushed = 0;
     bool timely = false;
