@@ -218,17 +218,7 @@ Result<> Custody::CheckStopped(Lsn stand_in, const std::set<PageAlarm>& alarms, 
     NeedRestart(RestartCause::kPrompt,
                 "before it opens, it is checked for what was wrong with the last database");
   }
-  // Only a checkpoint after a file copy lets the next start begin beyond it.
-  const std::vector<std::string> copies = manifest_->UnverifiedCopies(checker_->last_checkpoint());
-  copies_unverified_ = !copies.empty();
-  for (const std::string& path : copies) {
-    notes_.stamps.erase(path);
-    owed_.emplace(path, kAbsent);
-  }
-  if (copies_unverified_) {
-    open_from_ = std::numeric_limits<Lsn>::max();
-    NeedRestart(RestartCause::kPrompt, "before it opens, a database that replay has copied must be checked");
-  }
+  OweUnverifiedCopies();
   if (redo_moved) TRY(SyncControlFile(options_.pgdata));
   notes_.settled = control.redo;
   if (trusted == 0 && !too_early && !deferred_) {
@@ -254,6 +244,20 @@ Result<> Custody::CheckStopped(Lsn stand_in, const std::set<PageAlarm>& alarms, 
   for (const std::string& path : publisher_->unread_slrus())
     publisher_->PublishSlru(path, AsBytes(TRY(RealDisk().ReadFile(options_.pgdata / path))));
   return {};
+}
+
+void Custody::OweUnverifiedCopies() {
+  // Only a checkpoint after a file copy lets the next start begin beyond it.
+  const std::vector<std::string> copies = manifest_->UnverifiedCopies(checker_->last_checkpoint());
+  copies_unverified_ = !copies.empty();
+  for (const std::string& path : copies) {
+    notes_.stamps.erase(path);
+    owed_.emplace(path, kAbsent);
+  }
+  if (copies_unverified_) {
+    open_from_ = std::numeric_limits<Lsn>::max();
+    NeedRestart(RestartCause::kPrompt, "before it opens, a database that replay has copied must be checked");
+  }
 }
 
 // Without tracing first, the manifest must already know the prepared transactions at the redo point, and
@@ -305,7 +309,11 @@ Result<> Custody::SharePageMap(const FileStamps& files, const ControlFile& contr
 
 // Readers wait for this.
 Result<> Custody::PublishForReaders(const std::stop_token& stop) {
-  if (!within_copy_) TRY(PublishOnce());
+  if (!within_copy_ && !publisher_->has_published()) {
+    TRY(PublishOnce());
+    // The tags leave out every page that the WAL traced since the start will write.
+    if (publisher_->has_published()) OweUnverifiedCopies();
+  }
   if (!publisher_->has_published()) return {};
   for (std::vector<std::string>& logs = publisher_->unread_slrus(); !within_copy_ && !logs.empty();
        logs.pop_back()) {
@@ -710,6 +718,8 @@ Custody::Summary Custody::summary() const {
           saved_withheld_,
           manifest_ ? manifest_->file_copies() : std::map<Lsn, effect::Directory>(),
           deferred_.has_value(),
+          // Lost WAL is traced only as the standby is given it again, so replay cannot wait for that.
+          publisher_ && !publisher_->has_published() && !within_copy_ && wal_.Given() >= reach_at_start_,
           scrub_.late()};
 }
 

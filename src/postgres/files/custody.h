@@ -48,6 +48,7 @@ class Custody {
     WithheldPages withheld;                        // As they are saved.
     std::map<Lsn, effect::Directory> file_copies;  // As in Manifest.
     bool check_deferred = false;                   // The standby has started before its files were checked.
+    bool awaits_tags = false;                      // Replay's reads are not verified yet.
     bool scrub_late = false;                       // As in ScrubPlan.
   };
   using OnProgress = std::function<void(std::string)>;
@@ -109,6 +110,8 @@ class Custody {
   Result<> SharePageMap(const FileStamps& files, const ControlFile& control);
   Result<> PublishOnce();
   Result<> SpillMarks();
+  // Keeps readers out until a restart has checked the databases that replay copies from unverified pages.
+  void OweUnverifiedCopies();
   Result<> PublishForReaders(const std::stop_token& stop);
   std::vector<std::string> TellWithheld();
   bool IsRefused(const FileFinding& finding) const;

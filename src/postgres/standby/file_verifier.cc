@@ -206,7 +206,7 @@ void FileVerifier::Withhold(const WithheldPages& seen, const WithheldPages& page
 
 bool FileVerifier::WithholdCopy(Lsn record) {
   return shared_.With([&](Shared& shared) {
-    if (shared.summary.check_deferred) return false;
+    if (shared.summary.check_deferred || shared.summary.awaits_tags) return false;
     const WithheldPages before = shared.withheld.value_or(shared.summary.withheld);
     if (before.empty()) return true;
     const auto traced = shared.summary.file_copies.upper_bound(record);

@@ -5,6 +5,7 @@ import ctypes
 import fcntl
 import os
 import signal
+import struct
 from pathlib import Path
 
 import psycopg
@@ -156,6 +157,55 @@ def test_a_start_serves_no_copy_of_a_damaged_page_that_later_wal_replaces(new_la
     mirror.wait_until(lambda status: lsn_number(status["received_lsn"]) >= end, "fetch that WAL")
     kill(mirror)
     overwrite(pgdata(mirror) / source, 7 * PAGE, bytes(PAGE))
+    mirror.start()
+    rows = answer_of(lambda: rows_in_the_copy(mirror))
+    promise(rows == 60000, f"{rows} rows for 60000: {brief(mirror)}")
+
+
+def stamp_of(path):
+    stat = path.stat()
+    return struct.pack(">3Q", stat.st_ino, stat.st_ctime_ns, stat.st_size)
+
+
+def crc32c(data):
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    return crc ^ 0xFFFFFFFF
+
+
+def rot(mirror, name, page):
+    """A bad disk keeps the change time. No system call can, so the stopped mirror's note gets the new one."""
+    path, notes = pgdata(mirror) / name, pgdata(mirror) / "pgdiode.stamps"
+    before, record = stamp_of(path), notes.read_bytes()[:-4]
+    assert before in record
+    overwrite(path, page * PAGE, bytes(PAGE))
+    record = record.replace(before, stamp_of(path))
+    notes.write_bytes(record + crc32c(record).to_bytes(4, "big"))
+
+
+def test_a_start_that_finds_no_file_changed_serves_no_copy_of_a_rotten_page(new_lab):
+    h, mirror, source = start(new_lab, make_a_template)
+    wait_for_reviews(h, mirror)
+    (replay,) = (process for process, title in mirror.titles().items() if "startup" in title)
+    replay.suspend()
+
+    def all_noted():
+        notes = (pgdata(mirror) / "pgdiode.stamps").read_bytes()
+        folders = ("base", "global", "pg_xact", "pg_multixact")
+        paths = (path for folder in folders for path in (pgdata(mirror) / folder).rglob("[0-9]*"))
+        return all(stamp_of(path) in notes for path in paths if path.is_file())
+
+    wait_for(all_noted, "the mirror to note every file", 120, interval=0.5)
+    copy_the_template(h)
+    with h.primary.connect(dbname="source") as connection:
+        connection.execute("DELETE FROM t WHERE ctid = '(7,1)'")
+    end = lsn_number(h.primary.lsn())
+    mirror.wait_until(lambda status: lsn_number(status["received_lsn"]) >= end, "fetch that WAL")
+    kill(mirror)
+    rot(mirror, source, 7)
     mirror.start()
     rows = answer_of(lambda: rows_in_the_copy(mirror))
     promise(rows == 60000, f"{rows} rows for 60000: {brief(mirror)}")
