@@ -35,6 +35,17 @@ struct Board {
   uint64_t catalog_commits = 0;          // Counts those changes.
   std::deque<Bytes> rights_pieces;       // Each waits for a WAL frame to carry it.
 
+  // The xid and database of the latest of those changes. COMMIT PREPARED has the xid 0.
+  std::deque<std::pair<uint32_t, uint32_t>> catalog_xids;
+  static constexpr size_t kMostXids = 10'000;
+
+  void NoteCatalogCommit(uint32_t xid, uint32_t database) {
+    changed_databases.insert(database);
+    ++catalog_commits;
+    catalog_xids.emplace_back(xid, database);
+    if (catalog_xids.size() > kMostXids) catalog_xids.pop_front();
+  }
+
   uint64_t copy_requests =
       0;              // Counts the reasons for a copy, so that one which comes during a copy stays owed.
   Beacon::Copy copy;  // The one being sent, if any.

@@ -341,8 +341,7 @@ Result<> LogShipper::TakeWal(LogSource& source, const StreamEvent& event, Instan
     Result<> added = cutter_->Add(timeline_, wal, [&](const WalRecord& record) {
       yard_.NoteRecord(record, RedoPoint(layout_, record, from, wal));
       if (const auto database = ChangedDatabase(layout_, record, from, wal))
-        yard_.board.With(
-            [&](Board& board) { board.changed_databases.insert(*database), ++board.catalog_commits; });
+        yard_.board.With([&](Board& board) { board.NoteCatalogCommit(record.xid, *database); });
     });
     if (!added && added.error().code == Overflow::kFailed) return DropCutter(), added;
     if (!added) return Fail(Error{added.error().message, added.error().hint, kWalDamaged});

@@ -23,6 +23,9 @@ constexpr const char* kDatabases = R"(
   WHERE datallowconn AND datconnlimit <> -2 AND oid IN (
     SELECT CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END FROM pg_shdepend))";
 
+// A transaction holds this lock until its commit is visible, also while it waits for a synchronous standby.
+constexpr const char* kInProgress = "SELECT transactionid FROM pg_locks WHERE locktype = 'transactionid'";
+
 // A wait in a reading that succeeds counts as the plant's work, and so puts off the next.
 ConnectOptions Impatient(ConnectOptions options) {
   options.settings["lock_timeout"] = "100ms";
@@ -78,6 +81,8 @@ Result<RightsReport> RightsSurvey::Read(const std::set<Oid>& changed) {
   const Lsn position = TRY(ParseLsn(first[0]));
   Sleep(kUntilVisible, stop_);
 
+  in_progress_.clear();
+  for (const Row& row : TRY(sql.Query(kInProgress))) in_progress_.insert(TRY(ParseInteger(row.at(0))));
   const std::set<int64_t> locked = TRY(LockedDatabases(sql));
   Duration waited = kUntilVisible;
   RightsReport found;

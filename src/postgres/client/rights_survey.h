@@ -19,6 +19,8 @@ class RightsSurvey {
   // Everything, each entry as of its last reading.
   const RightsReport& known() const { return known_; }
   Duration cost() const { return cost_; }  // How long the plant worked on the last reading.
+  // The transactions that were in progress as the last reading began, so that it may have missed them.
+  const std::set<int64_t>& in_progress() const { return in_progress_; }
   // Whether another reading is needed though nothing more has changed.
   bool due() const;
 
@@ -42,6 +44,7 @@ class RightsSurvey {
   std::map<Oid, Database> databases_;
   RightsReport known_;
   std::set<Securable> fresh_;  // To be given at their next reading, changed or not.
+  std::set<int64_t> in_progress_;
   bool repeating_ = false;
   Duration cost_{};
 };

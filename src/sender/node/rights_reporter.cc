@@ -23,6 +23,9 @@ class RightsReporter {
     const bool ready = board_.With([&](Board& board) {
       changed_.merge(board.changed_databases);
       board.changed_databases.clear();
+      commits_.insert(commits_.end(), board.catalog_xids.begin(), board.catalog_xids.end());
+      board.catalog_xids.clear();
+      while (commits_.size() > Board::kMostXids) commits_.pop_front();
       // A new run may follow a gap, or lose the last frames of the old one.
       if (std::exchange(run_, board.log_run) != board.log_run) repeat_at_ = {};
       return board.plant && board.rights_pieces.empty();
@@ -56,6 +59,10 @@ class RightsReporter {
     if (!news) return;
     // A commit may not have been visible yet, and no other need follow it.
     again_ = std::exchange(changed_, {});
+    // A commit that waits for a synchronous standby stays invisible for any length of time.
+    std::erase_if(commits_,
+                  [&](const auto& commit) { return !survey_.in_progress().contains(commit.first); });
+    for (const auto& [xid, database] : commits_) changed_.insert(database);
     for (std::optional from = kFirst; from;) from = SendPart(*news, *from);
     if (!everything) return;
     repeat_at_ = Now() + kRepeatInterval;
@@ -82,6 +89,7 @@ class RightsReporter {
   RunId run_ = 0;
   std::set<Oid> changed_;
   std::set<Oid> again_;
+  std::deque<std::pair<uint32_t, Oid>> commits_;  // As Board::catalog_xids.
   Instant rest_until_;
   Instant repeat_at_;
   Instant sound_at_ = Now();
