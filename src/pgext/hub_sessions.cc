@@ -66,9 +66,13 @@ void CheckRoleForHub(Port& port) {
             errmsg_internal("a hub may not read as \"%s\": %s", port.user_name, why));
   };
   if (!HubMayTake(port.user_name)) refuse("this mirror's hub.roles does not list that role");
+  // That says nothing of the role's rights, so it is no refusal.
+  if (strstr(port.hba->rawline, kClosedComment) != nullptr) {
+    ereport(FATAL, errcode(ERRCODE_CANNOT_CONNECT_NOW),
+            errmsg_internal("this mirror is closed to all readers"));
+  }
   hba_getauthmethod(&port);
-  if (port.hba->auth_method != uaSCRAM)
-    refuse("this mirror is closed, or does not admit that role to this database");
+  if (port.hba->auth_method != uaSCRAM) refuse("this mirror does not admit that role to this database");
   // It fails if the password has expired or has been removed.
   if (LogDetail why = nullptr; get_role_password(port.user_name, &why) == nullptr) refuse(why);
 }

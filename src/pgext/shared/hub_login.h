@@ -19,6 +19,9 @@ static_assert(std::string_view(kHubUser).size() == 63);
 inline constexpr const char* kHubOptionsToPrint = "hub %08x %s %s %s %s";
 inline constexpr const char* kHubOptionsToScan = "hub %8[0-9a-f] %126[0-9a-f] %126[0-9a-f] %126[0-9a-f] %n";
 
+// The comment on that user's line of pg_hba.conf while the file admits no reader.
+inline constexpr const char* kClosedComment = " # closed";
+
 // What a mirror lets hubs do. An entry that is all zeros is unused.
 struct HubAccess {
   static constexpr size_t kMostKeys = 16;

@@ -90,6 +90,28 @@ def test_a_hub_takes_only_roles_that_the_mirror_lists_and_admits(hub):
     assert "does not admit that role" in role_of(hub, person_as(hub, "postgres"))
 
 
+def test_a_closed_mirror_is_not_taken_for_one_that_refuses_the_reader(hub, north):
+    (mirror,) = north.historian.mirrors
+
+    def error_that_says_closed():
+        with pytest.raises(psycopg.Error) as raised:
+            session.execute(_ROLE)
+        return "this mirror is closed" in str(raised.value) and raised.value
+
+    with hub.session() as session:
+        session.execute(_ROLE)
+        try:
+            for node in (mirror, *north.historian.receivers):
+                node.stop()
+            mirror.reboot()
+            mirror.start()  # Nothing can tell it how much it has shown.
+            assert wait_for(error_that_says_closed, "the standby to start", interval=0.2).sqlstate == "HV00N"
+        finally:
+            north.start()
+            wait_for(mirror.answers, "the mirror to open")
+        assert rows(session, _ROLE) == [("reader",)]
+
+
 def test_each_way_of_shutting_a_role_out_holds_for_a_hub(hub, north):
     person = person_as(hub, "crew")
     for shut, reopen, reason in (
