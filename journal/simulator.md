@@ -157,4 +157,6 @@ At `d9bcd49c`, 4 of 50,000 seeds from 310,000,001 failed. Of the 3,173 that had 
 | 310031671 | A mirror took the clone's WAL | Every node got an old disk and forgot the two plants, and the clone was then heard alone. The checker looked every 10 ms, missed a restart of 1 ms, and believed that one receiver still knew | Fixed in the checker, which now counts restarts |
 | 310019013 | A needless halt at a gap | The mirror was pinned to a run, and judged by beacons that were 1.4 s late. Within that time the sender came back from a rotten disk to an old one that held the run. The checker probably judges by the wrong moment | Open |
 | 310037621 | `repairing` for ever | After two plants and crash loops, the only receiver had evicted the mirror's run up to its position. Not traced further | Open |
-| 310041683 | A reseed never ended | A failed sync lost the new database's first frames of a run. Both receivers held them, but the mirror said each second that it was fetching them again. Not traced further | Open |
+| 310041683 | A reseed never ended | Syncs failed on every node at once, and the new database lost the WAL before its tip. It never asked for that again, probably because the receivers had it only in another run than the one on record. Its status advises a reseed, which the model's operator does not order | Open |
+
+The last two take over a minute together, so they are not pinned. After [the fix for seed 97200445](bugs/a-passed-on-beacon-made-a-takeover.md), none failed of 3,000 with `--clones 100` from 311,000,001.

@@ -185,6 +185,8 @@ TEST(PinnedScenarioTest, TheCheckerSeesAnOldDiskHoweverQuicklyItsNodeRestarts) {
 TEST(PinnedScenarioTest, SeedsOfOpenBugsAreExpectedToFail) {
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(90001211), {}), "two plants were named");
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46029975), {}), "two plants were named");
+  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(310019013), {}, /*maintenance=*/true),
+                          "needless halt");
 }
 
 }  // namespace
