@@ -68,7 +68,7 @@ Of 48 end-to-end tests of the past, the hub and the site file with such a progra
 
 - In one, the sender hung at its start after an error from libfaketime.
 - In `test_only_what_the_recorded_keys_signed_enters_the_plant`, a restore with only the former key's fingerprint succeeded. The export's last frame was cut 17 ms before the sender logged its new key.
-  Either the status named that key before it was in use, or the export lacked the last commit. This is not settled.
+  The test waited until the sender's last key was `signing`, which also holds before the sender has seen the new key at all. It now waits until the first is `former`.
 
 ## Package and demo
 

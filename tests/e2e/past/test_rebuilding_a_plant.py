@@ -27,7 +27,7 @@ def test_only_what_the_recorded_keys_signed_enters_the_plant(start_lab):
     for node in (*h.receivers, *h.mirrors):
         node.wait_until(lambda status: len(status["keys"]) == 3, "take the new key")
     pgdiode(lab, "keys", "activate", keys)
-    h.sender.wait_until(lambda status: status["keys"][-1]["state"] == "signing", "sign with it")
+    h.sender.wait_until(lambda status: status["keys"][0]["state"] == "former", "sign with it")
     h.primary.sql("DELETE FROM readings WHERE id > 7")
     h.sync()
     fire = Fire(lab)
