@@ -3,6 +3,7 @@
 // do.
 #pragma once
 
+#include "mirror/node/early_digests.h"
 #include "mirror/node/own_pages.h"
 
 namespace pgdiode {
@@ -12,17 +13,11 @@ struct CopyFindings {
   std::map<Piece, Evidence> pieces;  // The plant's, of those that seemed to differ or were asked for.
 };
 
-// An Error::code: another try with this copy would do no better.
-inline constexpr const char* kCopyOfNoUse = "copy of no use";
-
-// As CannotFinish(), but with no need for the copy's earlier passes.
-bool CannotRead(RunId copy, uint64_t fetched, Outlook outlook);
-
 // Returns once the findings can be weighed: the copy has ended and is proven to be of this history, and, if
 // a digest seemed to differ or torn pages cannot be told by their checksums, the standby's files have passed
 // its end.
 Result<CopyFindings> CompareWithCopy(const MirrorContext& context, const OwnPages& own, RunId copy,
                                      const std::function<bool(const Piece&)>& asked_for,
-                                     const std::stop_token& stop);
+                                     std::optional<EarlyDigests> early, const std::stop_token& stop);
 
 }  // namespace pgdiode

@@ -49,7 +49,7 @@ class MirrorNode final : public Node {
     lifecycle_->context().troubles.Note("memory of this boot", memory);
     if (past) vault_ = std::make_unique<VaultKeeper>(config_, *past);
     machine_.Serve(lifecycle_->context(), vault_.get());
-    prover_.emplace(config_, *lifecycle_);
+    prover_.emplace(config_, *lifecycle_, machine_.early_digests());
     if (config_.channel) {
       server_ = TRY(ChannelServer::Start(*config_.channel, *config_.keys.channel,
                                          std::bind_front(&MirrorNode::Answer, this)));

@@ -66,10 +66,11 @@ class Prover::Pass {
   Instant next_save_ = Now() + kBetweenSaves;
 };
 
-Prover::Prover(const MirrorConfig& config, Lifecycle& lifecycle)
+Prover::Prover(const MirrorConfig& config, Lifecycle& lifecycle, EarlyDigestsSlot& early)
     : config_(config),
       lifecycle_(lifecycle),
       context_(lifecycle.context()),
+      early_(early),
       own_(lifecycle),
       state_({ProofNotes::Load(RealDisk(), config.data_dir).value_or(ProofNotes{})}) {
   state_.With([](State& state) {
@@ -233,7 +234,7 @@ void Prover::CompareWithCopies(const std::stop_token& stop) {
     if (copy == 0 || copy == last || done == std::pair(database->lineage, copy)) continue;
     // The plant has signed nothing that came from a sibling.
     if (copy == database->lineage.copy && !database->lineage.inherited) continue;
-    const Result<> compared = CompareWith(copy, *database, panel, stop);
+    const Result<> compared = CompareWith(copy, *database, panel, std::nullopt, stop);
     if (!compared && !stop.stop_requested())
       spdlog::info("its pages were not compared with base copy {}: {}", FormatRun(copy),
                    compared.error().message);
@@ -248,9 +249,10 @@ void Prover::CompareWithCopies(const std::stop_token& stop) {
 // The plant has signed nothing that came from a sibling.
 Result<> Prover::CompareBeforeOpening(const OwnPages::Database& database, SiblingPanel& panel,
                                       const std::stop_token& stop) {
+  std::optional<EarlyDigests> early = early_.Take();
   const RunId copy = NewestCopy(database, /*or_patch=*/false);
   if (copy != 0 && compared_early_ != database.lineage) {
-    Result<> compared = CompareWith(copy, database, panel, stop);
+    Result<> compared = CompareWith(copy, database, panel, std::move(early), stop);
     if (!compared && compared.error().code != kCopyOfNoUse && compared.error().code != kDamaged)
       return compared;
     compared_early_ = database.lineage;
@@ -275,9 +277,10 @@ void Prover::CompareStagedDatabases(const std::stop_token& stop) {
 Result<> Prover::CompareStaged(const std::stop_token& stop) const {
   const OwnPages staged(lifecycle_, /*staged=*/true);
   const OwnPages::Database database = TRY(staged.Describe());
+  std::optional<EarlyDigests> early = early_.Take();
   if (const RunId copy = NewestCopy(database, /*or_patch=*/false); copy != 0) {
     const CopyFindings findings = TRY(CompareWithCopy(
-        context_, staged, copy, [](const Piece&) { return false; }, stop));
+        context_, staged, copy, [](const Piece&) { return false; }, std::move(early), stop));
     for (const auto& [piece, plants] : findings.pieces) {
       if (const Intervals pages = Compare(TRY(staged.Read(piece)), plants).different; !pages.empty())
         return Fail("the plant's copy differs in " + FormatPages(piece, pages));
@@ -310,11 +313,11 @@ bool Prover::HasWholeCopy(const OwnPages::Database& database) const {
 }
 
 Result<> Prover::CompareWith(RunId copy, const OwnPages::Database& database, SiblingPanel& panel,
-                             const std::stop_token& stop) {
+                             std::optional<EarlyDigests> early, const std::stop_token& stop) {
   const auto disputed = [&](const Piece& piece) {
     return state_.With([&](const State& state) { return state.disputes.Has(piece); });
   };
-  CopyFindings findings = TRY(CompareWithCopy(context_, own_, copy, disputed, stop));
+  CopyFindings findings = TRY(CompareWithCopy(context_, own_, copy, disputed, std::move(early), stop));
   for (auto& [piece, plants] : findings.pieces)
     TRY(Hear(piece, panel, SiblingPanel::Whom::kAll, {.plant = std::move(plants)}));
   // Only after a restartpoint can a page that has been vacuumed be compared.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mirror/disputes.h"
+#include "mirror/node/early_digests.h"
 #include "mirror/node/sibling_panel.h"
 #include "mirror/proof_notes.h"
 
@@ -10,8 +11,8 @@ namespace pgdiode {
 // database up if it is outvoted. docs/internals/page-checks.md has the rules. Thread-safe.
 class Prover {
  public:
-  // Both must outlive this.
-  Prover(const MirrorConfig& config, Lifecycle& lifecycle);
+  // All must outlive this.
+  Prover(const MirrorConfig& config, Lifecycle& lifecycle, EarlyDigestsSlot& early);
 
   // Each needs a thread of its own, and returns on a stop request.
   void CompareWithSiblings(const std::stop_token& stop);
@@ -62,11 +63,12 @@ class Prover {
   RunId NewestCopy(const OwnPages::Database& database, bool or_patch) const;
   bool HasWholeCopy(const OwnPages::Database& database) const;
   Result<> CompareWith(RunId copy, const OwnPages::Database& database, SiblingPanel& panel,
-                       const std::stop_token& stop);
+                       std::optional<EarlyDigests> early, const std::stop_token& stop);
 
   const MirrorConfig& config_;
   Lifecycle& lifecycle_;
   const MirrorContext& context_;
+  EarlyDigestsSlot& early_;
   const OwnPages own_;
   std::atomic<bool> damaged_ = false;
   std::atomic<bool> pass_late_ = false;

@@ -107,7 +107,8 @@ std::unique_ptr<Transfer> RealMachine::UnpackCopy(CopyFetcher& fetcher, const Pa
 
 std::unique_ptr<Transfer> RealMachine::CopySibling(size_t sibling, const Workshop& workshop,
                                                    const Path& directory) {
-  return StartCopyingSibling(config_, config_.siblings[sibling], workshop, directory);
+  return StartCopyingSibling(config_, *context_, config_.siblings[sibling], workshop, directory,
+                             early_digests_);
 }
 
 std::unique_ptr<Transfer> RealMachine::Assemble(const Workshop& workshop, CopyFetcher& fetcher) {

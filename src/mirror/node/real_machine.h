@@ -2,6 +2,7 @@
 
 #include "mirror/lifecycle.h"
 #include "mirror/node/assembly.h"
+#include "mirror/node/early_digests.h"
 #include "mirror/node/siblings.h"
 #include "ops/node/config.h"
 
@@ -22,6 +23,7 @@ class RealMachine final : public Machine {
     vault_ = vault;
   }
   const Siblings& siblings() const { return siblings_; }
+  EarlyDigestsSlot& early_digests() { return early_digests_; }
 
   Instant now() const override { return Now(); }
   WallTime wall() const override { return WallNow(); }
@@ -52,6 +54,7 @@ class RealMachine final : public Machine {
   const MirrorContext* context_ = nullptr;
   VaultKeeper* vault_ = nullptr;
   Assembly assembly_;
+  EarlyDigestsSlot early_digests_;
 };
 
 }  // namespace pgdiode

@@ -95,13 +95,15 @@ Result<> ReceivePass(Channel& channel, const std::string& sibling, const Worksho
   return store.Finish(TRY(ReadPieces(transfer.Counting([&] { return channel.Receive(); }), put)));
 }
 
-Result<> CopySibling(const MirrorConfig& config, const Endpoint& sibling, const Workshop& workshop,
-                     const Path& directory, TransferThread& transfer, const std::stop_token& stop) {
+Result<> CopySibling(const MirrorConfig& config, const MirrorContext& context, const Endpoint& sibling,
+                     const Workshop& workshop, const Path& directory, EarlyDigestsSlot& early,
+                     TransferThread& transfer, const std::stop_token& stop) {
   auto channel = TRY(Channel::Connect(sibling, *config.keys.channel, stop));
   channel->SetPatience(kSiblingPatience);
   TRY(BorrowDatabase(*channel));
   TRY(channel->Send({}));
-  CopyCheck check(workshop.pgdata());
+  EarlyDigester digester(context, config.data_dir);
+  CopyCheck check(workshop.pgdata(), {}, std::bind_front(&EarlyDigester::NoteOwn, &digester));
   TRY(ReceivePass(*channel, sibling.Text(), workshop, check, transfer));
   TRY(TakeInFromSibling(workshop.pgdata(), [&] { return channel->Receive(); }));
   const auto branch = Branch::Parse(TRY(channel->Receive()));
@@ -117,7 +119,9 @@ Result<> CopySibling(const MirrorConfig& config, const Endpoint& sibling, const 
   TRY(Origin::Of(*branch).Save(RealDisk(), workshop.pgdata()));
   TRY(PassRecord(RealDisk(), workshop.root()).Remove());
   TRY(RealDisk().Remove(workshop.sums()));
-  return workshop.MoveTo(directory);
+  TRY(workshop.MoveTo(directory));
+  early.Put(digester.Finish());
+  return {};
 }
 
 }  // namespace
@@ -143,10 +147,12 @@ std::unique_ptr<Transfer> StartUnpackingCopy(CopyFetcher& fetcher, const Path& d
       });
 }
 
-std::unique_ptr<Transfer> StartCopyingSibling(const MirrorConfig& config, const Endpoint& sibling,
-                                              const Workshop& workshop, const Path& directory) {
-  return std::make_unique<TransferThread>(
-      std::bind_front(CopySibling, std::cref(config), sibling, std::cref(workshop), directory));
+std::unique_ptr<Transfer> StartCopyingSibling(const MirrorConfig& config, const MirrorContext& context,
+                                              const Endpoint& sibling, const Workshop& workshop,
+                                              const Path& directory, EarlyDigestsSlot& early) {
+  return std::make_unique<TransferThread>(std::bind_front(CopySibling, std::cref(config), std::cref(context),
+                                                          sibling, std::cref(workshop), directory,
+                                                          std::ref(early)));
 }
 
 Result<> SeedSibling(const Replica::Loan& loan, Prover& prover, Channel& channel,

@@ -10,8 +10,9 @@ namespace pgdiode {
 
 // Each runs on a thread of its own, and makes `directory` a database.
 std::unique_ptr<Transfer> StartUnpackingCopy(CopyFetcher& fetcher, const Path& directory);
-std::unique_ptr<Transfer> StartCopyingSibling(const MirrorConfig& config, const Endpoint& sibling,
-                                              const Workshop& workshop, const Path& directory);
+std::unique_ptr<Transfer> StartCopyingSibling(const MirrorConfig& config, const MirrorContext& context,
+                                              const Endpoint& sibling, const Workshop& workshop,
+                                              const Path& directory, EarlyDigestsSlot& early);
 
 // Sends a SeedRequest, and waits for consent. Then send an empty message for a whole copy, or PagesRequests.
 Result<> BorrowDatabase(Channel& channel);

@@ -35,8 +35,9 @@ Result<> TrimToListing(const Path& pgdata, const CopySums& sums) {
   return PieceWriter(pgdata).Finish(TRY(ListingOf(sums)));
 }
 
-CopyCheck::CopyCheck(Path pgdata, KnownTags known)
+CopyCheck::CopyCheck(Path pgdata, KnownTags known, OnRead on_read)
     : pgdata_(std::move(pgdata)),
+      on_read_(std::move(on_read)),
       known_(std::move(known)),
       thread_(StartThread("read-back", [this](const std::stop_token& stop) { Work(stop); })) {}
 
@@ -68,6 +69,7 @@ Result<uint32_t> CopyCheck::Read(CopyPiece& piece, const std::stop_token& stop) 
     return FailDamaged(fmt::format("MiB {} of {} has changed on this disk", piece.index, piece.path));
   piece.bytes.assign(bytes.begin(), bytes.end());
   bytes_read_ += bytes.size();
+  if (on_read_) on_read_(piece, readings_.at(piece.path).stamp);
   return Crc32c(bytes);
 }
 

@@ -19,8 +19,11 @@ Result<> TrimToListing(const Path& pgdata, const CopySums& sums);
 // cache, while later files arrive, so that little is left to read at the end.
 class CopyCheck {
  public:
+  // Gets each piece that is read, and the stamp that its file had before.
+  using OnRead = std::function<void(const CopyPiece&, const FileStamp&)>;
+
   // It does not read the pieces that are `known`.
-  explicit CopyCheck(Path pgdata, KnownTags known = {});
+  explicit CopyCheck(Path pgdata, KnownTags known = {}, OnRead on_read = {});
 
   // Has the file read back soon, unless that has been done since it last changed.
   void Queue(const std::string& path);
@@ -46,6 +49,7 @@ class CopyCheck {
   Result<uint32_t> Read(CopyPiece& piece, const std::stop_token& stop);
 
   const Path pgdata_;
+  const OnRead on_read_;
   Guarded<std::deque<std::string>> queue_;
   Signal queued_;
   std::atomic<uint64_t> bytes_read_ = 0;

@@ -1,5 +1,7 @@
 """A mirror that is built from a sibling inherits a page with the right LSN that lacks a row."""
 
+import re
+
 import pytest
 from files_tools import builds, make_visible, settle
 from small_labs import FOR_COPIES
@@ -27,7 +29,10 @@ def assert_no_wrong_answer(h):
     source, heir = h.mirrors
     lose_a_row(h, source)
     inherit(h, heir)
+    assert_page_is_withheld(heir)
 
+
+def assert_page_is_withheld(heir):
     def withholds():
         rows, error = ask(heir, ROWS)
         promise(rows is None, f"it counted {rows} rows, which is one too few")
@@ -40,6 +45,27 @@ def assert_no_wrong_answer(h):
 @pytest.mark.parametrize("checksums", [False, True])
 def test_a_database_from_a_sibling_gives_no_wrong_answer(new_lab, checksums):
     assert_no_wrong_answer(start(new_lab, mirrors=2, checksums=checksums))
+
+
+def test_the_comparison_reads_again_only_what_differs_or_has_changed(new_lab):
+    h = start(new_lab, mirrors=2)
+    source, heir = h.mirrors
+    for mirror in h.mirrors:  # The next pass is a day away.
+        mirror.wait_until(lambda status: status["files"]["proved_at"], "end its first pass")
+    heir.stop()
+    heir.wipe()
+    source.configure({"channel.siblings": None})  # Or it would find the page as it seeds.
+    lose_a_row(h, source)
+    # After 1 GiB of WAL, a mirror builds from its sibling though the receiver has a whole copy.
+    for _ in range(13):
+        h.primary.sql(
+            "SELECT pg_logical_emit_message(false, 'test', ''), pg_switch_wal() FROM generate_series(1, 5)"
+        )
+        source.wait_for_lsn(h.primary.lsn())
+    heir.start()
+    assert_page_is_withheld(heir)
+    compared, read_again = map(int, re.search(r"compared (\d+) pieces .* read (\d+) of", heir.log()).groups())
+    assert 0 < read_again < compared / 10
 
 
 def test_nor_does_it_if_a_vacuum_has_moved_the_pages_lsn_on_the_mirrors_alone(new_lab):
