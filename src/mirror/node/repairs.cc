@@ -23,40 +23,45 @@ constexpr double kFastestBuildBytesPerSecond = 1e9;
 constexpr Duration kLongestWaitForSibling = 10min;
 constexpr Duration kBetweenAttempts = 500ms;
 
+// A finding of the manifest's begins with the file's path.
+std::string PathOfFinding(const std::string& finding) { return finding.substr(0, finding.find(' ')); }
+
 // The repair of one file from one sibling. The record of the damage stays until all pages are durable, so no
 // standby starts on a file that is half repaired.
 class FileRepair {
  public:
-  FileRepair(const MirrorConfig& config, Replica& replica, std::string path,
-             std::optional<uint32_t> wrong_page, Lsn redo, const std::stop_token& stop)
+  FileRepair(const MirrorConfig& config, Replica& replica, Endpoint sibling, std::string damage, Lsn redo,
+             const std::stop_token& stop)
       : config_(config),
         replica_(replica),
-        path_(std::move(path)),
-        wrong_page_(wrong_page),
+        sibling_(std::move(sibling)),
+        damage_(std::move(damage)),
         redo_(redo),
         stop_(stop) {}
 
-  // Whether the sibling has answered a request for pages. One that is down, closed or behind has not.
+  const Endpoint& sibling() const { return sibling_; }
+  // Whether the sibling has answered the last request for pages. One that is down, closed or behind has not.
   bool answered() const { return answered_; }
+  // When it last finished a piece, or else when it was made.
+  Instant advanced_at() const { return advanced_at_; }
 
-  // Returns how many pages it has replaced.
-  Result<size_t> From(const Endpoint& sibling) {
-    const auto channel = TRY(Channel::Connect(sibling, *config_.keys.channel, stop_));
+  // Returns how many pages it has replaced. After a failure, another call goes on with the piece that failed.
+  Result<size_t> Run() {
+    answered_ = false;
+    const auto channel = TRY(Channel::Connect(sibling_, *config_.keys.channel, stop_));
     TRY(BorrowDatabase(*channel));
     channel->SetPatience(kRestartpointPatience);
     SliceReader reader(pgdata_);
     PieceWriter writer(pgdata_);
-    size_t pages = 0;
-    uint64_t file_bytes = 1;
-    for (Piece piece{path_};
-         piece.first_page < kPagesPerSegment && piece.first_page * kPageBytes < file_bytes;
-         piece.first_page += kPagesPerPiece) {
+    for (; next_page_ < kPagesPerSegment && next_page_ * kPageBytes < file_bytes_; Advance()) {
+      const Piece piece{path_, next_page_};
       const Slice own = TRY(reader.Read(path_, piece.first_page, SliceReader::From::kDisk));
       const std::vector<Lsn> versions = PageVersions(own.bytes, piece.first_block());
       PagesRequest request{path_, piece.first_page / kPagesPerPiece, redo_, versions};
       // The sibling cannot see that a page is stale once it has changed its own after our redo point.
       const uint32_t wrong = wrong_page_.value_or(UINT32_MAX) - piece.first_page;
       if (wrong < kPagesPerPiece) request.versions[wrong] = kInvalidPage;
+      answered_ = false;
       TRY(channel->Send(request.Encode()));
       CopyParser parser;
       parser.Add(TRY(channel->Receive()));
@@ -65,7 +70,7 @@ class FileRepair {
       if (given == nullptr || given->path != path_ || given->index != request.index)
         return Fail("it sent another piece than was asked for");
       answered_ = true;
-      file_bytes = given->file_bytes;
+      file_bytes_ = given->file_bytes;
       if (given->bytes.empty()) continue;
       const std::optional<Branch> theirs = Branch::Parse(TRY(channel->Receive()));
       if (!theirs) return Fail("its branch is malformed");
@@ -75,13 +80,21 @@ class FileRepair {
         continue;
       TRY(Prepare(*theirs));
       TRY(writer.Put(*given));
-      pages += given->bytes.size() / kPageBytes;
+      pages_ += given->bytes.size() / kPageBytes;
     }
     TRY(writer.Sync());
-    return pages;
+    // An earlier call, or an earlier process, may have written pages and not synced them.
+    TRY(TRY(RealDisk().Open(pgdata_ / path_, Disk::Mode::kRead))->Sync());
+    TRY(RealDisk().SyncDirectory((pgdata_ / path_).parent_path()));
+    return pages_;
   }
 
  private:
+  void Advance() {
+    next_page_ += kPagesPerPiece;
+    advanced_at_ = Now();
+  }
+
   // Makes durable all that a page of that sibling's needs, before one is written.
   Result<> Prepare(const Branch& theirs) {
     Follower& follower = replica_.follower();
@@ -98,7 +111,7 @@ class FileRepair {
     notes.stamps.erase(path_);
     TRY(notes.Save(RealDisk(), pgdata_));
     TRY(NoteInheritedPages(replica_.directory(), config_.name, tip.point.lsn));
-    TRY(RealDisk().ReplaceFile(UncomparedMarkOf(replica_.directory()), ""));
+    TRY(RealDisk().ReplaceFile(UncomparedMarkOf(replica_.directory()), damage_));
     prepared_to_ = tip.point.lsn;
     return {};
   }
@@ -106,12 +119,18 @@ class FileRepair {
   const MirrorConfig& config_;
   Replica& replica_;
   const Path pgdata_ = PgdataOf(replica_.directory());
-  const std::string path_;
-  const std::optional<uint32_t> wrong_page_;
+  const Endpoint sibling_;
+  const std::string damage_;
+  const std::string path_ = PathOfFinding(damage_);
+  const std::optional<uint32_t> wrong_page_ = PageOfFinding(damage_);
   const Lsn redo_;
   const std::stop_token& stop_;
   Lsn prepared_to_ = 0;
   bool answered_ = false;
+  uint32_t next_page_ = 0;
+  uint64_t file_bytes_ = 1;  // Of the sibling's file, once it has answered.
+  size_t pages_ = 0;
+  Instant advanced_at_ = Now();
 };
 
 Result<Duration> PatienceForSiblings(const Path& pgdata) {
@@ -122,32 +141,38 @@ Result<Duration> PatienceForSiblings(const Path& pgdata) {
 
 Result<> Repair(const MirrorConfig& config, Replica& replica, const std::stop_token& stop) {
   const Path pgdata = PgdataOf(replica.directory());
-  // A finding of the manifest's begins with the file's path.
   const std::string damage = TRY(CustodyNotes::Load(RealDisk(), pgdata)).damage;
-  const std::string path = damage.substr(0, damage.find(' '));
+  const std::string path = PathOfFinding(damage);
   if (!IsProvable(path)) return Fail("the damage is not a bad or missing page of a table or an index");
   TRY(KillServerProcesses(pgdata));
   const ControlFile control = TRY(ReadControlFile(pgdata));
   if (control.within_copy) return Fail("the damage came with its base copy");
-  const Instant deadline = Now() + TRY(PatienceForSiblings(pgdata));
+  const Duration patience = TRY(PatienceForSiblings(pgdata));
+  // The mark names the damage from before the first page is written until the repair has ended.
+  const Path mark = UncomparedMarkOf(replica.directory());
   std::string failures;
-  for (std::deque<Endpoint> siblings(config.siblings.begin(), config.siblings.end()); !siblings.empty();
-       siblings.pop_front()) {
-    const Endpoint sibling = siblings.front();
-    FileRepair repair(config, replica, path, PageOfFinding(damage), control.redo, stop);
-    const Result<size_t> pages = repair.From(sibling);
-    if (!repair.answered() && Now() + kBetweenAttempts < deadline && Sleep(kBetweenAttempts, stop)) {
-      siblings.push_back(sibling);
+  std::deque<FileRepair> repairs;
+  for (const Endpoint& sibling : config.siblings)
+    repairs.emplace_back(config, replica, sibling, damage, control.redo, stop);
+  for (; !repairs.empty(); repairs.pop_front()) {
+    FileRepair& repair = repairs.front();
+    const Endpoint& sibling = repair.sibling();
+    const Result<size_t> pages = repair.Run();
+    if (!pages && !repair.answered() && Now() + kBetweenAttempts < repair.advanced_at() + patience &&
+        Sleep(kBetweenAttempts, stop)) {
+      repairs.push_back(repair);
       continue;
     }
-    if (pages.value_or(0) == 0) {
+    if (!pages || RealDisk().ReadFile(mark).value_or("") != damage) {
       failures += fmt::format("{}sibling {}: {}", failures.empty() ? "" : "; ", sibling.Text(),
                               pages ? "it has no better pages" : pages.error().message);
       continue;
     }
     CustodyNotes notes = TRY(CustodyNotes::Load(RealDisk(), pgdata));
     notes.damage.clear();
+    notes.stamps.erase(path);
     TRY(notes.Save(RealDisk(), pgdata));
+    TRY(RealDisk().ReplaceFile(mark, ""));
     const std::string text =
         fmt::format("replaced {} pages of {} with those of sibling {}", *pages, path, sibling.Text());
     spdlog::info("{}", text);

@@ -1,7 +1,10 @@
 """Damage to a table or an index costs its pages, which a sibling gives."""
 
+import contextlib
 import os
 import random
+import socket
+import threading
 import time
 
 import pytest
@@ -21,9 +24,17 @@ from files_tools import (
     wait_for_right_answer,
 )
 from plant_tools import assert_mirrored
+from relay import Relay
 from steps import repeating
 
 from lab import compare, wait_for
+
+
+def lengthen_patience(mirror, table):
+    """The larger its database, the longer a mirror waits for a sibling. It reads no free space map."""
+    with table.with_name("999999_fsm").open("wb") as sparse:
+        sparse.truncate(200 << 30)
+    mirror.site.hand_over(table.parent)
 
 
 def test_bad_stale_and_missing_pages_are_replaced_without_a_rebuild(start_lab):
@@ -63,10 +74,7 @@ def test_a_lost_page_is_taken_from_a_sibling_that_has_changed_it_and_opens_later
     table = file_of(h, mirror, "samples")
     kill(mirror)
     overwrite(table, PAGE, bytes(PAGE))
-    # The larger its database, the longer a mirror waits. It reads no free space map.
-    with table.with_name("999999_fsm").open("wb") as sparse:
-        sparse.truncate(200 << 30)
-    mirror.site.hand_over(table.parent)
+    lengthen_patience(mirror, table)
 
     h.primary.sql("UPDATE samples SET value = 0 WHERE ctid = '(1,1)'")
     h.primary.sql("CHECKPOINT")
@@ -78,6 +86,51 @@ def test_a_lost_page_is_taken_from_a_sibling_that_has_changed_it_and_opens_later
     sibling.start()
     wait_for_right_answer(mirror, ask(h.primary))
     assert builds(mirror) == 1 and repairs(mirror) == [1]
+
+
+class Tripwire(Relay):
+    """Calls `on_bytes` before it passes on what a client has sent."""
+
+    def __init__(self, target, on_bytes):
+        self._on_bytes = on_bytes
+        super().__init__(target)
+
+    def _pump(self, source, sink, slow):
+        if slow:
+            return super()._pump(source, sink, slow)
+        with source, contextlib.suppress(OSError):
+            while request := source.recv(65536):
+                self._on_bytes()
+                sink.sendall(request)
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+@pytest.mark.parametrize("victim", ["sibling", "mirror"])
+def test_a_repair_goes_on_after_a_kill(start_lab, victim):
+    """The kill comes once the only bad page has been replaced, while the rest of its file is searched."""
+    h = start_lab(fill, mirrors=2).historian
+    sibling, mirror = h.mirrors
+    killed = sibling if victim == "sibling" else mirror
+    settle(h)
+    table = file_of(h, mirror, "samples")
+    kill(mirror)
+    flip(table, PAGE - 8)
+    bad_page = table.read_bytes()[:PAGE]
+    lengthen_patience(mirror, table)
+    struck = threading.Event()
+
+    def strike():
+        if not struck.is_set() and table.read_bytes()[:PAGE] != bad_page:
+            kill(killed)
+            struck.set()
+
+    with Tripwire(sibling.address(1), strike) as relay:
+        mirror.configure({"channel.siblings": [relay.address]})
+        mirror.start()
+        wait_for(struck.is_set, "the page to be replaced")
+        killed.start()
+        wait_for_right_answer(mirror, ask(h.primary))
+    assert builds(mirror) == 1 and repairs(mirror) == [int(victim == "sibling")]
 
 
 @pytest.mark.long
