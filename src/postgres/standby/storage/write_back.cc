@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "base/disk_watch.h"
 #include "base/fd.h"
 #include "postgres/files/stamps.h"
 
@@ -16,9 +17,26 @@ constexpr Duration kRest = 2s;
 constexpr Duration kShortestRest = 100ms;
 constexpr Duration kBusyPass = 100ms;
 constexpr Duration kStaysBusy = 1min;
-constexpr int kRestPerListing = 20;  // For a database of 100,000 files.
+constexpr int kRestPerListing = 20;     // For a database of 100,000 files.
+constexpr Duration kCleanPiece = 50us;  // A piece that takes less had nothing to write.
+
+// Cut short if the kernel may soon flush.
+void GiveWay(Duration pause, const std::stop_token& stop) {
+  const Instant until = Now() + pause;
+  while (Now() < until && !KernelMaySoonFlush(std::ifstream("/proc/vmstat")) &&
+         Sleep(std::min(kShortestRest, until - Now()), stop)) {
+  }
+}
 
 }  // namespace
+
+// A restartpoint's scattered pages would use up a disk's requests, and every mirror's syncs would wait.
+Duration PauseAfterPiece(uint64_t writes_before, uint64_t writes_after) {
+  constexpr Duration kForEachWrite = 2ms;
+  constexpr uint64_t kMostWrites = 250;  // The count is of the whole device, which others may keep busy.
+  const uint64_t writes = writes_after > writes_before ? writes_after - writes_before : 0;
+  return kForEachWrite * static_cast<int>(std::min(writes, kMostWrites));
+}
 
 bool KernelMaySoonFlush(std::istream&& vmstat) {
   constexpr uint64_t kMargin = 16;  // A vacuum dirties hundreds of MB in a second.
@@ -59,7 +77,9 @@ void WriteBack::WriteFile(const Path& path, uint64_t bytes, const std::stop_toke
   constexpr unsigned kWriteAndWait =
       SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
   const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  uint64_t writes = CompletedWrites(path);
   for (uint64_t at = 0; file && at < bytes && !stop.stop_requested(); at += kPieceBytes) {
+    const Instant began = Now();
     ++begun_;
     const bool failed = sync_file_range(file.get(), static_cast<off_t>(at), kPieceBytes, kWriteAndWait) != 0;
     // Some sandboxes lack the call.
@@ -67,6 +87,9 @@ void WriteBack::WriteFile(const Path& path, uint64_t bytes, const std::stop_toke
       outcome_.Set(FailErrno("cannot write " + path.string(), "free some space on that disk, or repair it"));
     ended_.Notify();
     if (failed) return;
+    if (Now() - began < kCleanPiece) continue;
+    GiveWay(PauseAfterPiece(writes, CompletedWrites(path)), stop);
+    writes = CompletedWrites(path);
   }
 }
 

@@ -12,13 +12,16 @@ namespace pgdiode {
 // kernel queues them all for writing. With 4 GB of memory that is about 250 MB.
 bool KernelMaySoonFlush(std::istream&& vmstat);
 
+// How long to leave the disk to others after a piece, by its counts of completed writes before and after.
+Duration PauseAfterPiece(uint64_t writes_before, uint64_t writes_after);
+
 // Writes a standby's changed files to the disk all the time, one short piece after another. Left alone, the
 // kernel and the restartpoint's fsync queue gigabytes at once, and whatever needs the disk next waits for
 // seconds. This makes nothing durable.
 class WriteBack {
  public:
   static constexpr uint64_t kPieceBytes =
-      2 << 20;  // 16 ms at 125 MiB/s, or 85 ms of single pages at 3,000 IOPS.
+      1 << 20;  // 8 ms at 125 MiB/s, or 43 ms of single pages at 3,000 IOPS.
 
   explicit WriteBack(Path pgdata);
 

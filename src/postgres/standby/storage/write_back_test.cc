@@ -18,5 +18,13 @@ TEST(WriteBack, HurriesWellBeforeTheKernelWouldFlush) {
   EXPECT_FALSE(KernelMaySoonFlush(std::istringstream()));  // Some sandboxes hide the file.
 }
 
+TEST(WriteBack, PausesForEachRequestThatTheDiskHasCompleted) {
+  EXPECT_EQ(PauseAfterPiece(1000, 1001), 2ms);    // Neighbouring pages.
+  EXPECT_EQ(PauseAfterPiece(1000, 1064), 128ms);  // Every other page.
+  EXPECT_EQ(PauseAfterPiece(0, 1'000'000), 500ms);
+  EXPECT_EQ(PauseAfterPiece(0, 0), 0ms);     // The file system names no device.
+  EXPECT_EQ(PauseAfterPiece(1000, 0), 0ms);  // The file has been dropped.
+}
+
 }  // namespace
 }  // namespace pgdiode
