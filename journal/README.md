@@ -43,6 +43,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [From a receiver's socket to the standby](the-corporate-path.md)
 - [The disk off the live path](disk-off-the-live-path.md)
 - [Replay first at the disk](replay-first-at-the-disk.md)
+- [A database beyond memory, side by side with 0.4.0](beyond-memory-side-by-side.md)
 - [Looking ahead in the WAL](looking-ahead.md)
 - [Measuring lag](measuring-lag.md)
 - [Earlier measurements](earlier-measurements.md)
