@@ -54,7 +54,6 @@ def test_the_comparison_reads_again_only_what_differs_or_has_changed(new_lab):
         mirror.wait_until(lambda status: status["files"]["proved_at"], "end its first pass")
     heir.stop()
     heir.wipe()
-    source.configure({"channel.siblings": None})  # Or it would find the page as it seeds.
     lose_a_row(h, source)
     # After 1 GiB of WAL, a mirror builds from its sibling though the receiver has a whole copy.
     for _ in range(13):
