@@ -46,7 +46,7 @@ Datum ZoneNames(FunctionCallInfo call, PGFunction stock) {
   return stock(call);
 }
 
-// PostgreSQL keeps such a setting as an empty string, until a restart.
+// PostgreSQL keeps a custom setting that was removed as an empty string, until a restart.
 Datum SettingOrNull(FunctionCallInfo call, PGFunction stock) {
   const Datum value = stock(call);
   if (!call->isnull)
@@ -54,8 +54,8 @@ Datum SettingOrNull(FunctionCallInfo call, PGFunction stock) {
   return value;
 }
 
-// A standby's snapshot has all running transactions in its list of subtransactions, which PostgreSQL leaves
-// out of the answer. Nothing tells the real subtransactions apart, so those are listed too.
+// A standby's snapshot has all running transactions in `subxip`, and pg_current_snapshot() reads only
+// `xip`. Nothing tells the real subtransactions apart, so those are listed too.
 Datum CurrentSnapshot(FunctionCallInfo call, PGFunction stock) {
   if (!ActiveSnapshotSet() || !GetActiveSnapshot()->takenDuringRecovery) return stock(call);
   return WithChangedSnapshot(call, stock, [](SnapshotData& copy) {
@@ -64,8 +64,8 @@ Datum CurrentSnapshot(FunctionCallInfo call, PGFunction stock) {
   });
 }
 
-// PostgreSQL exports an overflowed snapshot without that list, so an importer would see those transactions
-// commit. Here it goes as one that is not overflowed. An entry in the other list, which a standby neither
+// PostgreSQL exports an overflowed snapshot without `subxip`, so an importer would see the running
+// transactions commit. So this exports it as not overflowed. An entry in `xip`, which a standby neither
 // fills nor searches, marks it for RestoreImportedSnapshot().
 Datum ExportSnapshot(FunctionCallInfo call, PGFunction stock) {
   if (!GetActiveSnapshot()->takenDuringRecovery || !GetActiveSnapshot()->suboverflowed) return stock(call);

@@ -1,4 +1,4 @@
-// Functions of SQL that a stock standby would answer otherwise than the plant, or not at all. hooks.cc puts
+// Replacements for SQL functions whose result on a stock standby differs from the plant's. hooks.cc puts
 // each in PostgreSQL's table of built-in functions, and passes it the function that it replaces.
 #pragma once
 
@@ -10,18 +10,18 @@ namespace pgdiode {
 Datum ReplayTime(FunctionCallInfo call, PGFunction stock);
 // pg_timezone_names fails if this machine lacks some of the plant's zones.
 Datum ZoneNames(FunctionCallInfo call, PGFunction stock);
-// current_setting(name, missing_ok) gives NULL for a custom setting that the plant has no more.
+// current_setting(name, missing_ok) gives NULL for a custom setting that the plant has removed.
 Datum SettingOrNull(FunctionCallInfo call, PGFunction stock);
 // pg_current_snapshot() lists the running transactions.
 Datum CurrentSnapshot(FunctionCallInfo call, PGFunction stock);
 // pg_export_snapshot() keeps the running transactions of an overflowed snapshot.
 Datum ExportSnapshot(FunctionCallInfo call, PGFunction stock);
 
-// Call after each SET. It undoes what was done to an overflowed snapshot for its export.
+// Call after each SET. If that was SET TRANSACTION SNAPSHOT, this undoes ExportSnapshot()'s changes.
 void RestoreImportedSnapshot();
 
-// An expression that JIT has compiled bypasses the table. For these functions it must call PostgreSQL's
-// wrapper instead, which finds the replacement.
+// A JIT-compiled expression bypasses the table of built-in functions. Returns whether it must call `function`
+// through PostgreSQL's wrapper instead, which finds the replacement.
 bool IsKeptFromJit(Oid function);
 
 }  // namespace pgdiode

@@ -7,14 +7,15 @@
 namespace pgdiode {
 namespace {
 
-// Tries every offset at which a symbol of any size could begin, so it works with no index at all.
+// Finds the frames in `bytes`, which begin at `offset` in the file, by searching for the run's id in their
+// headers. So it needs neither an index nor the symbol size.
 void ScanBytes(ByteView bytes, uint64_t offset, const SegmentId& id, const FrameVisitor& take) {
-  Bytes name;
-  ByteWriter(name).U64(id.run);
-  // Holes read as zeros, so a search that began with one would stop at every byte.
-  const size_t zeros = std::min(AsText(name).find_first_not_of('\0'), name.size() - 1);
-  const std::string_view sought = AsText(name).substr(zeros);
-  const size_t sought_offset = 6 + zeros;  // In a frame.
+  Bytes run_id;
+  ByteWriter(run_id).U64(id.run);
+  // Skips the id's leading zero bytes. Holes read as zeros, so the search would stop at every byte of them.
+  const size_t zeros = std::min(AsText(run_id).find_first_not_of('\0'), run_id.size() - 1);
+  const std::string_view sought = AsText(run_id).substr(zeros);
+  const size_t sought_offset = 6 + zeros;  // The id begins at byte 6 of a frame.
   for (size_t at = 0; (at = AsText(bytes).find(sought, at + sought_offset)) != std::string_view::npos;) {
     at -= sought_offset;
     const auto frame = Frame::Parse(bytes.subspan(at));

@@ -18,15 +18,16 @@ inline uint64_t SymbolOffset(uint32_t symbol, uint32_t symbol_size) {
   return kSegmentHeaderSize + uint64_t{symbol} * symbol_size;
 }
 
-// Makes the file's folder again if somebody has removed it. But not the one above, which may be a disk that
-// is no longer mounted.
+// Opens a segment file, and makes its directory again if somebody has removed that. Fails if the directory's
+// parent is missing too, since that may be on a disk that is no longer mounted.
 Result<std::shared_ptr<File>> OpenToWrite(Disk& disk, const Path& path);
 
-// Nothing if the header is missing or damaged.
+// Returns nullopt if the header is missing or damaged.
 Result<std::optional<SegmentIndex>> ReadSegmentIndex(File& file, const Path& path);
 Result<> WriteSegmentIndex(File& file, const SegmentIndex& index);
 
-// The frame that begins `symbols`, the bytes of `range`, if it is whole and belongs there.
+// `symbols` holds the bytes of `range`. Returns the frame at their start, if it is whole and its header names
+// that place.
 std::optional<Frame> FrameAt(const SymbolRange& range, ByteView symbols);
 
 // Checks that `symbols`, the bytes of `range`, are whole frames from end to end, and zeroes their padding,
@@ -37,7 +38,7 @@ std::optional<Frame> FrameAt(const SymbolRange& range, ByteView symbols);
 // checksums are checked. The search goes on inside a frame that `take` turns down.
 using FrameVisitor = std::function<bool(const Frame&)>;
 Result<> FindFrames(File& file, const SegmentId& id, const SegmentIndex& known, const FrameVisitor& take);
-// Those of them that are signed.
+// As FindFrames(), but returns the headers of the frames whose signatures `verifier` accepts.
 Result<std::vector<FrameHeader>> ScanSegment(File& file, const SegmentId& id, const SegmentIndex& known,
                                              const Verifier& verifier);
 

@@ -23,7 +23,8 @@ Result<KeyFile> ReadAs(Holder holder, const Path& path) {
               "give it " + keys.For(holder).UsualName());
 }
 
-// The others can always be made again from the first.
+// Writes `keys` to `path`, and then a file for each of `others` beside it. That order is safe in a crash,
+// since the other files can be made again from the one at `path`.
 Result<KeyChange> Save(const KeyFile& keys, const Path& path, std::initializer_list<Holder> others) {
   TRY(keys.Write(path));
   KeyChange change{keys, {{keys.holder, path}}};
@@ -143,6 +144,7 @@ Result<KeyChange> Reissue(const Path& receiver_file) {
 Result<KeyChange> RevokeKey(const Path& receiver_file, KeyId id, const Extent& at) {
   return Change(Holder::kReceiver, receiver_file, kCorporate, [&](KeyFile& keys) -> Result<> {
     if (const auto key = std::ranges::find(keys.plant, id, &PlantKey::id); key != keys.plant.end()) {
+      // Keeps only the public key, and the secret that opens old exports.
       *key = {{key->key, at}, {}, {}, key->ExportKey()};
       return {};
     }

@@ -15,19 +15,20 @@ struct KeyChange {
 
 // On the plant side. These write an enrolment beside the sender's file, with the newest key.
 Result<KeyChange> GenerateKeys(const std::string& historian, const Path& directory);
-// Adds a key that waits its turn. One that waited already may have been stolen, and loses its secrets.
+// Adds a plant key, which signs nothing until ActivatePlantKey(). An earlier key that was never activated
+// may have been stolen, so its secrets are dropped.
 Result<KeyChange> RotatePlantKey(const Path& sender_file);
 
-// Moves on to the waiting key, and drops the secrets of the one before.
+// Makes the newest plant key the one that signs, and drops the secrets of all earlier keys.
 Result<KeyChange> ActivatePlantKey(const Path& sender_file);
 
 // On the corporate side. These write the mirrors', auditors' and hubs' files beside the receivers'.
-// Adds the enrolment's keys to those in `directory`. The first also makes a channel key.
+// Adds the enrolment's keys to those in `directory`. A historian's first enrolment also makes a channel key.
 Result<KeyChange> Enrol(const Path& enrolment, const Path& directory);
 Result<KeyChange> RotateChannelKey(const Path& receiver_file);
-// Changes no key.
+// Writes the files again, and changes no key.
 Result<KeyChange> Reissue(const Path& receiver_file);
-// A plant key goes on vouching for what it signed up to `at`.
+// Revokes a plant key or a channel key. What a plant key signed up to `at` stays valid.
 Result<KeyChange> RevokeKey(const Path& receiver_file, KeyId id, const Extent& at);
 
 }  // namespace pgdiode

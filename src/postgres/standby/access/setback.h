@@ -5,10 +5,10 @@
 
 namespace pgdiode {
 
-// What it means that one of our own logins or queries on the standby has failed.
+// Why one of the mirror's own logins or queries on its standby has failed.
 enum class Setback {
-  // Replay or a reader of that role cancelled it, or replay holds a lock that it needs. That says nothing
-  // about the server.
+  // The query was cancelled by replay or by a reader who has the same role, or replay holds a lock that it
+  // needs. That says nothing about the server's health.
   kInTheWay,
   kFull,     // No connection is left. Those who have one are being answered.
   kSlow,     // No answer came in time.
@@ -22,7 +22,7 @@ inline constexpr Duration kSlowestAnswer = 1min;
 // A failed login has no SQLSTATE, so this reads the server's words, which are always English on a mirror.
 Setback SetbackIn(const Error& error);
 
-// Whether it passes by itself in a sound server.
+// Whether the setback is transient: a healthy server gets over it without help.
 inline bool Passes(Setback setback) {
   return setback == Setback::kInTheWay || setback == Setback::kFull || setback == Setback::kSlow;
 }

@@ -31,10 +31,10 @@ constexpr uint64_t kWrite = LANDLOCK_ACCESS_FS_WRITE_FILE;
 constexpr uint64_t kArrange = LANDLOCK_ACCESS_FS_REMOVE_DIR | LANDLOCK_ACCESS_FS_REMOVE_FILE |
                               LANDLOCK_ACCESS_FS_MAKE_DIR | LANDLOCK_ACCESS_FS_MAKE_REG |
                               LANDLOCK_ACCESS_FS_MAKE_SOCK | LANDLOCK_ACCESS_FS_MAKE_SYM;
-// Debian 12's headers lack the latter.
+// kConnectTcp is LANDLOCK_ACCESS_NET_CONNECT_TCP, which Debian 12's headers lack.
 constexpr uint64_t kMove = LANDLOCK_ACCESS_FS_REFER, kConnectTcp = 2;
 
-// Not all of /etc, since key files are kept there.
+// The system's paths that the server may read. Most of /etc is left out, since key files are kept there.
 constexpr std::array kSystem = {"/usr",
                                 "/lib",
                                 "/lib64",
@@ -65,7 +65,8 @@ int64_t LandlockVersion() {
 
 enum class Denied { kNamespaces, kAllButTcp, kAll };
 
-// Empty if it cannot be made. Calls by another architecture's convention kill the process.
+// Returns a seccomp program, or an empty one on failure. The program kills a process that makes a system call
+// by another architecture's convention.
 std::vector<sock_filter> CompileFilter(Denied denied) {
   const Owned<void, seccomp_release> filter(seccomp_init(SCMP_ACT_ALLOW));
   const auto on_argument = [&](uint32_t action, int call, uint32_t index, uint32_t value) {
@@ -153,7 +154,7 @@ Sandbox::Sandbox(const Path& bin_dir, const Path& pgdata, Network network, const
       everything, network == Network::kAllowed || FiltersConnect() ? 0 : kConnectTcp};
   ruleset_ = Fd(static_cast<int>(syscall(SYS_landlock_create_ruleset, handled.data(), sizeof handled, 0)));
   has_landlock_ = version >= 1;
-  if (has_landlock_ && !ruleset_) return;  // For want of descriptors or memory. Enter() fails.
+  if (has_landlock_ && !ruleset_) return;  // Out of descriptors or memory. Enter() will fail.
 
   if (!has_landlock_) variables_.push_back(fmt::format("{}=", kOpenableVariable));
   // A path that does not exist needs no rule. `real` is its canonical name in the server.
@@ -166,6 +167,7 @@ Sandbox::Sandbox(const Path& bin_dir, const Path& pgdata, Network network, const
       variables_[0] += real.string() + '\n';
     }
   };
+  // For a path on this machine, as opposed to one inside `root`.
   const auto allow_ours = [&](const Path& path, uint64_t access) {
     add_rule(path, root.is_own() ? root.Canonical(path) : path.lexically_normal(), access);
   };

@@ -11,7 +11,7 @@
 
 namespace pgdiode {
 
-// The only variables of ours that PostgreSQL gets. It may read the directories that they list.
+// The only environment variables that PostgreSQL inherits. It may read the directories that they list.
 inline constexpr std::array kLibraryVariables = {"LD_LIBRARY_PATH", "LOCPATH"};
 
 // What the kernel denies a standby, so that even a superuser's SQL can do no harm in it:
@@ -29,14 +29,14 @@ class Sandbox {
   Sandbox(const Path& bin_dir, const Path& pgdata, Network network = Network::kDenied,
           const RootDirectory& root = {});
 
-  // `host` as a list that the server can listen on, even where it may not ask a name server.
+  // `host` as a value for listen_addresses. A name is resolved here if the sandbox would deny the lookup.
   static std::string ListenAddresses(const std::string& host);
 
-  // Binds the calling process and its children, which can then start a program only by execveat(). Returns
-  // false if the kernel refuses. Safe between fork and exec.
+  // Confines the calling process and its children, which can then start a program only by execveat().
+  // Returns false if the kernel refuses. Safe between fork and exec.
   bool Enter() const;
 
-  // What the server's environment must hold besides.
+  // Entries of the form NAME=VALUE that the caller must add to the server's environment.
   const std::vector<std::string>& variables() const { return variables_; }
   void AddVariable(const std::string& name, const std::string& value) {
     variables_.push_back(name + '=' + value);
@@ -52,7 +52,8 @@ class Sandbox {
   std::vector<std::string> variables_;
 };
 
-// Only the Sandbox's denial of namespaces, for programs that share a service with mirrors, which need them.
+// Denies a process new namespaces, and nothing else. Mirrors need namespaces, so systemd cannot deny them to
+// the other programs of the same service.
 class NamespaceBan {
  public:
   NamespaceBan();
