@@ -133,7 +133,7 @@ class History:
         except Refused as refusal:
             return str(refusal)
 
-    def check_time(self, state, stepped_at):
+    def check_time(self, state, repeated):
         inside = state.begin + _TICK * self.random.randint(0, (state.end - state.begin) // _TICK)
         at = self.random.choice([state.begin, inside, state.end])
         got = self.rows_at(at)
@@ -142,7 +142,7 @@ class History:
             assert "in a gap" in got and "nearest times" in got, seen
             return "refused in a gap"
         meanings = {other.rows for other in self.states if other.begin <= at <= other.end}
-        if len(meanings) > 1 or ("occurred twice" in got and stepped_at - _STEP <= at <= stepped_at):
+        if len(meanings) > 1 or ("occurred twice" in got and repeated[0] <= at <= repeated[1]):
             assert "occurred twice" in got and "nearest times" in got, seen
             positions = re.findall(r"(\w+/\w+) in period (\d+)", got)
             assert meanings <= {self.rows_at(lsn, f"--period={period}") for lsn, period in positions}, seen
@@ -175,8 +175,9 @@ def test_a_random_moment_has_the_rows_that_were_recorded_then(new_lab, after_lab
     history.new_key()
     history.work("under a new key", snapshot=True)
     history.work("before the step", at_least=_STEP * 1.25)
+    before_the_step = now(h)
     clock.set(-_STEP.seconds)
-    stepped_at = now(h) + _STEP
+    repeated = before_the_step - _STEP, now(h) + _STEP  # The step lies between those two readings.
     history.work("after the step", at_least=_STEP * 1.25)
     clock.set(0)
     history.gap()
@@ -196,5 +197,5 @@ def test_a_random_moment_has_the_rows_that_were_recorded_then(new_lab, after_lab
     for number in range(moments):
         state = history.random.choice([s for s in history.states if s.era == eras[number % len(eras)]])
         by_position = history.random.random() < 0.2
-        outcomes[history.check_position(state) if by_position else history.check_time(state, stepped_at)] += 1
+        outcomes[history.check_position(state) if by_position else history.check_time(state, repeated)] += 1
     print("MOMENTS", dict(outcomes))

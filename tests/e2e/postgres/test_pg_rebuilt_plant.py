@@ -39,14 +39,34 @@ def burn_under_load(lab):
         return Fire(lab)
 
 
-@pytest.mark.parametrize("fires", [2, pytest.param(20, marks=pytest.mark.long)])
+def burn_with_a_hole(lab):
+    """The receivers hold WAL beyond a frame that will never be whole."""
+    h = lab.historian
+    with Load(h, wal_mb_s=2, writers=2):
+        h.sync()
+        h.proxy.cut()
+        time.sleep(1)
+        h.proxy.mend()
+        time.sleep(0.15)  # New frames cross, but repair takes longer.
+        h.sender.pause()
+        return Fire(lab)
+
+
+@pytest.mark.parametrize(
+    "fires",
+    [
+        pytest.param([burn_under_load, burn_inside_a_record], id="2"),
+        pytest.param([burn_under_load, burn_inside_a_record] * 10, id="20", marks=pytest.mark.long),
+        pytest.param([burn_with_a_hole], id="hole", marks=pytest.mark.long),
+    ],
+)
 def test_mirrors_follow_a_rebuilt_plant_with_no_copy(start_lab, fires):
     lab = start_lab(initdb_args=["--wal-segsize=1"])
     h = lab.historian
     (mirror,) = h.mirrors
     with mirror.connect() as session:
-        for number in range(fires):
-            fire = (burn_under_load, burn_inside_a_record)[number % 2](lab)
+        for number, burn in enumerate(fires):
+            fire = burn(lab)
             shown = mirror.wait_until(lambda status: status["replayed_lsn"], "report")["replayed_lsn"]
             fire.rebuild()
             assert lsn_number(h.primary.lsn()) > lsn_number(shown)
