@@ -38,4 +38,5 @@ A page that cannot be withheld used to wait for a turn, and no longer does.
 ## Results
 
 The same swap, from 15.20 to 15.19, left no moment without an answering mirror. That was one run on an overloaded machine, with restarts 13 and 15 s apart.
+Three more runs at `d9bcd49c`, from 15.20 to 15.18, also left none, with restarts about 4 s apart.
 10,000 seeds of the simulation passed, with 55,341 restarts in turn and 48 planned ones that ran into the bound of an hour.
