@@ -29,9 +29,11 @@ Result<> Serve(const RestorePlan& plan, RestoreSource& source, const PastServer:
   Say("The operator can connect with: " + server->private_conninfo());
   spdlog::set_level(spdlog::level::info);  // For the records of readers' logins.
   const Endpoint address{options.standby.host, options.standby.port};
+  const Instant report_by = Now() + 30s;  // A lock that the plant held at that moment is never released.
   for (std::optional<bool> was_open; Sleep(10ms, stop);) {
     const Result<> open = server->CheckOpen();
-    if ((!open && open.error().code == PastServer::kOpening) ||
+    const bool overdue = !was_open && Now() > report_by;
+    if ((!open && open.error().code == PastServer::kOpening && !overdue) ||
         std::exchange(was_open, open.has_value()) == open.has_value())
       continue;
     Say(open ? "Readers can log in at " + address.Text() : "Readers cannot log in: " + open.error().Text());

@@ -16,6 +16,8 @@ constexpr Duration kStateLasts = 1min;
 // With all its WAL, a server that still lets nobody in is waiting for a record that will never come.
 constexpr Duration kPatienceAtStop = 30s;
 constexpr uint64_t kMostStarts = 10;  // Each raised limit and each library that does not load takes one.
+constexpr const char* kOtherTimeHint =
+    "choose a time a little earlier or later, or restore this one with --out";
 
 std::string Obstacles(const StandbyStatus& status) {
   std::vector<std::string> all = status.warnings;
@@ -108,9 +110,7 @@ Result<> PastServer::AwaitRestored(const OnRestoreProgress& progress, const std:
       return {};
     }
     at_stop.Set(feed_.exhausted() && std::exchange(replayed, status.replayed) == status.replayed);
-    if (at_stop.Over(kPatienceAtStop))
-      return fail(
-          {Obstacles(status), "choose a time a little earlier or later, or restore this one with --out"});
+    if (at_stop.Over(kPatienceAtStop)) return fail({Obstacles(status), kOtherTimeHint});
     if (status.replayed < plan_.stop) progress(std::max(status.replayed, start) - start, plan_.stop - start);
   }
   return fail({"it was interrupted"});
@@ -118,12 +118,11 @@ Result<> PastServer::AwaitRestored(const OnRestoreProgress& progress, const std:
 
 Result<> PastServer::CheckOpen() const {
   if (!rights_) return Fail("it has no address for readers", "give --listen");
-  const Error opening{"the server is opening", "", kOpening};
-  if (!TRY(rights_->Latest())) return Fail(opening);
+  if (!TRY(rights_->Latest())) return Fail(Error{"the mirror has yet to give today's rights", "", kOpening});
   const StandbyStatus status = standby_->Status();
   if (status.open) return {};
   if (const auto& fault = status.stuck ? status.stuck : status.unanswerable) return Fail(*fault);
-  return Fail(opening);
+  return Fail(Error{Obstacles(status), kOtherTimeHint, kOpening});
 }
 
 std::optional<Error> PastServer::vault_failure() const {

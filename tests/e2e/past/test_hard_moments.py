@@ -21,8 +21,10 @@ def test_a_moment_inside_a_transaction_that_has_locked_a_catalog(new_lab):
         session.execute("COMMIT")
     later = wait_until_kept(h)
 
-    with pytest.raises(Refused, match="a catalog"):
-        restore(h, then)
+    # The command ends, or it stays for the operator if its own session got in before replay took the lock.
+    with pytest.raises(Refused, match="(cannot restore|Readers cannot log in).*a catalog"):
+        with restore(h, then) as past:
+            raise Refused(past.log())
     with restore(h, later) as past:
         assert past.value("SELECT max(n) FROM t") == 2
     assert "Wrote" in mirror.run("restore", f"--at={then}", f"--out={lab.site.home / 'out'}").stdout
