@@ -5,7 +5,7 @@
 #include "cli/commands.h"
 #include "ops/audit/disclosure.h"
 #include "ops/node/config.h"
-#include "postgres/client/plant_settings.h"
+#include "primary/plant_settings.h"
 
 namespace pgdiode {
 namespace {

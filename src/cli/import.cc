@@ -6,7 +6,7 @@
 #include "link/channel/client.h"
 #include "link/spool/export_file.h"
 #include "ops/node/config.h"
-#include "postgres/wal/wal_prover.h"
+#include "pgformat/wal_prover.h"
 
 namespace pgdiode {
 namespace {

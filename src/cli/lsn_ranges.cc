@@ -1,6 +1,6 @@
 #include "cli/lsn_ranges.h"
 
-#include "postgres/wal/lsn.h"
+#include "pgformat/lsn.h"
 
 namespace pgdiode {
 

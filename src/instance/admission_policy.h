@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "instance/restart_cause.h"
-#include "postgres/wal/lsn.h"
+#include "pgformat/lsn.h"
 
 namespace pgdiode {
 

@@ -4,7 +4,7 @@
 
 #include "instance/restart_cause.h"
 #include "instance/turn_wait.h"
-#include "postgres/wal/lsn.h"
+#include "pgformat/lsn.h"
 
 namespace pgdiode {
 

@@ -4,7 +4,7 @@
 
 #include "base/thread.h"
 #include "mirror/holdings.h"
-#include "postgres/standby/feed/wal_feed.h"
+#include "standby/feed/wal_feed.h"
 
 namespace pgdiode {
 

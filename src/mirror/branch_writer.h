@@ -2,7 +2,7 @@
 
 #include "mirror/branch_keeper.h"
 #include "mirror/branch_reader.h"
-#include "postgres/wal/wal_prover.h"
+#include "pgformat/wal_prover.h"
 
 namespace pgdiode {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "mirror/verdict.h"
-#include "postgres/files/withheld.h"
+#include "pagestore/withheld.h"
 
 namespace pgdiode {
 

@@ -1,4 +1,4 @@
-#include "postgres/wal/first_snapshot.h"
+#include "pgformat/first_snapshot.h"
 #include "tests/fakes/wal_history.h"
 
 using namespace pgdiode;

@@ -1,8 +1,8 @@
-#include "postgres/wal/first_snapshot.h"
+#include "pgformat/first_snapshot.h"
 
 #include <gtest/gtest.h>
 
-#include "postgres/wal/native.h"
+#include "pgformat/native.h"
 #include "tests/fakes/wal_history.h"
 
 namespace pgdiode {

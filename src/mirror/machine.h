@@ -6,7 +6,7 @@
 #include "mirror/copy_fetcher.h"
 #include "mirror/seed_order.h"
 #include "mirror/workshop.h"
-#include "postgres/standby/standby.h"
+#include "standby/standby.h"
 
 namespace pgdiode {
 

@@ -2,7 +2,7 @@
 
 #include <charconv>
 
-#include "postgres/client/backup_files.h"
+#include "primary/backup_files.h"
 
 namespace pgdiode {
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "mirror/witness.h"
-#include "postgres/files/copy_piece.h"
+#include "pagestore/copy_piece.h"
 
 namespace pgdiode {
 

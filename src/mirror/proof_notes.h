@@ -1,7 +1,7 @@
 #pragma once
 
 #include "mirror/witness.h"
-#include "postgres/files/stamps.h"
+#include "pagestore/stamps.h"
 
 namespace pgdiode {
 

@@ -2,8 +2,8 @@
 
 #include "base/units.h"
 #include "mirror/succession.h"
-#include "postgres/files/control_file.h"
-#include "postgres/files/copy_piece.h"
+#include "pagestore/control_file.h"
+#include "pagestore/copy_piece.h"
 
 namespace pgdiode {
 namespace {

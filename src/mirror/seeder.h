@@ -5,7 +5,7 @@
 #include "link/plants/health.h"
 #include "mirror/follower.h"
 #include "mirror/machine.h"
-#include "postgres/wal/first_snapshot.h"
+#include "pgformat/first_snapshot.h"
 
 namespace pgdiode {
 

@@ -2,7 +2,7 @@
 
 #include "mirror/follower.h"
 #include "mirror/sources.h"
-#include "postgres/standby/standby.h"
+#include "standby/standby.h"
 
 namespace pgdiode {
 

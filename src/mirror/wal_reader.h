@@ -4,7 +4,7 @@
 
 #include "mirror/branch.h"
 #include "mirror/live_runs.h"
-#include "postgres/standby/feed/wal_feed.h"
+#include "standby/feed/wal_feed.h"
 
 namespace pgdiode {
 

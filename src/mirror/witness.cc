@@ -1,6 +1,6 @@
 #include "mirror/witness.h"
 
-#include "postgres/files/file_name.h"
+#include "pagestore/file_name.h"
 
 namespace pgdiode {
 namespace {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "mirror/branch.h"
-#include "postgres/files/page_proof.h"
+#include "pagestore/page_proof.h"
 
 namespace pgdiode {
 

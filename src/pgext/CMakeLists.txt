@@ -50,6 +50,6 @@ foreach(major IN LISTS PGDIODE_PG_MAJORS)
   endif()
 endforeach()
 
-# For postgres/standby/process/libraries.cc.
+# For standby/process/libraries.cc.
 file(CONFIGURE OUTPUT ${PROJECT_BINARY_DIR}/carried/extensions.inc CONTENT "${carried}")
 set_property(GLOBAL PROPERTY PGDIODE_STANDBY_LIBRARIES ${libraries})

@@ -1,8 +1,8 @@
-// Checks postgres/wal/format.h, and this major version's table in postgres/wal/versions.h, against the
+// Checks pgformat/format.h, and this major version's table in pgformat/versions.h, against the
 // server's headers. It adds no code to the extension.
 #include "pgext/compat/server.h"
-#include "postgres/wal/format.h"
-#include "postgres/wal/versions.h"
+#include "pgformat/format.h"
+#include "pgformat/versions.h"
 
 extern "C" {
 #include <access/brin_tuple.h>

@@ -8,7 +8,7 @@
 
 #include "pgext/compat/server.h"
 #include "pgext/self_test.h"
-#include "postgres/wal/format.h"
+#include "pgformat/format.h"
 
 namespace pgdiode {
 namespace {

@@ -6,9 +6,9 @@
 #include <string_view>
 #include <utility>
 
+#include "pagestore/stand_in_header.h"
 #include "pgext/replay_state.h"
 #include "pgext/shared/shim.h"
-#include "postgres/files/stand_in_header.h"
 
 namespace pgdiode {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "base/thread.h"
 #include "link/wire/beacon.h"
-#include "postgres/wal/commit_record.h"
+#include "pgformat/commit_record.h"
 #include "sender/inventory_lease.h"
 #include "sender/ledger.h"
 #include "sender/overflow.h"

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "link/spool/state_file.h"
-#include "postgres/files/file_name.h"
+#include "pagestore/file_name.h"
 
 namespace pgdiode {
 namespace {

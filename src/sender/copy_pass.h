@@ -1,7 +1,7 @@
 #pragma once
 
-#include "postgres/client/relation_files.h"
-#include "postgres/files/copy_piece.h"
+#include "pagestore/copy_piece.h"
+#include "primary/relation_files.h"
 #include "sender/copy_shipper.h"
 
 namespace pgdiode {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "link/wire/copy_basis.h"
-#include "postgres/client/base_backup.h"
+#include "primary/base_backup.h"
 #include "sender/board.h"
 
 namespace pgdiode {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "postgres/client/timeline_history.h"
+#include "primary/timeline_history.h"
 
 namespace pgdiode {
 namespace {

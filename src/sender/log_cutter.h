@@ -5,7 +5,7 @@
 
 #include "base/work_pool.h"
 #include "link/spool/run_writer.h"
-#include "postgres/wal/record_scanner.h"
+#include "pgformat/record_scanner.h"
 #include "sender/overflow.h"
 
 namespace pgdiode {

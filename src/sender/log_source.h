@@ -1,6 +1,6 @@
 #pragma once
 
-#include "postgres/client/primary.h"
+#include "primary/primary.h"
 
 namespace pgdiode {
 

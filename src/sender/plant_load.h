@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/clock.h"
-#include "postgres/wal/lsn.h"
+#include "pgformat/lsn.h"
 
 namespace pgdiode {
 

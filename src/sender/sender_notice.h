@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "link/wire/place.h"
-#include "postgres/wal/lsn.h"
+#include "pgformat/lsn.h"
 
 namespace pgdiode {
 

@@ -2,9 +2,9 @@
 
 #include <bit>
 
-#include "postgres/client/archived_file.h"
-#include "postgres/client/timeline_history.h"
-#include "postgres/wal/native.h"
+#include "pgformat/native.h"
+#include "primary/archived_file.h"
+#include "primary/timeline_history.h"
 #include "sender/log_cutter.h"
 
 namespace pgdiode {

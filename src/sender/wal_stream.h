@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "postgres/client/timeline_history.h"
+#include "primary/timeline_history.h"
 #include "sender/log_cutter.h"
 
 namespace pgdiode {

@@ -12,11 +12,11 @@
 #include "base/text/quote.h"
 #include "hub/node/hub_config.h"
 #include "ops/node/config.h"
-#include "postgres/standby/process/programs.h"
-#include "postgres/standby/process/root_mounts.h"
 #include "site/acting_as.h"
 #include "site/balancer.h"
 #include "site/subprocess.h"
+#include "standby/process/programs.h"
+#include "standby/process/root_mounts.h"
 
 namespace pgdiode {
 namespace {

@@ -8,7 +8,7 @@
 #include "base/crypto/secret.h"
 #include "base/owned.h"
 #include "hub/node/people.h"
-#include "postgres/client/plant_checks.h"
+#include "primary/plant_checks.h"
 
 namespace pgdiode {
 namespace {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "postgres/client/connection.h"
+#include "primary/connection.h"
 
 namespace pgdiode {
 

@@ -8,7 +8,7 @@
 #include <csignal>
 
 #include "base/text/printable.h"
-#include "postgres/standby/process/sandbox.h"
+#include "standby/process/sandbox.h"
 
 namespace pgdiode {
 namespace {

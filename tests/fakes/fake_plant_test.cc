@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "postgres/wal/record_scanner.h"
+#include "pgformat/record_scanner.h"
 
 namespace pgdiode {
 namespace {

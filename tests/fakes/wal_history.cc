@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "postgres/wal/versions.h"
+#include "pgformat/versions.h"
 
 namespace pgdiode {
 

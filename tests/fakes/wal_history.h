@@ -2,7 +2,7 @@
 
 #include "base/bytes.h"
 #include "link/wire/log_digest.h"
-#include "postgres/client/timeline_history.h"
+#include "primary/timeline_history.h"
 
 namespace pgdiode {
 

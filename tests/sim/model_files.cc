@@ -1,6 +1,6 @@
 #include "tests/sim/model_files.h"
 
-#include "postgres/wal/native.h"
+#include "pgformat/native.h"
 
 namespace pgdiode::sim {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "postgres/files/copy_piece.h"
+#include "pagestore/copy_piece.h"
 #include "tests/sim/truth.h"
 
 namespace pgdiode::sim {

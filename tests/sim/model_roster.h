@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "postgres/client/roster.h"
+#include "primary/roster.h"
 #include "tests/fakes/fake_plant.h"
 
 namespace pgdiode::sim {

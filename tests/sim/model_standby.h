@@ -1,7 +1,7 @@
 #pragma once
 
 #include "instance/supervisor.h"
-#include "postgres/standby/standby.h"
+#include "standby/standby.h"
 #include "tests/sim/model_queue.h"
 
 namespace pgdiode::sim {

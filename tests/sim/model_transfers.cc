@@ -2,8 +2,8 @@
 
 #include "link/spool/state_file.h"
 #include "mirror/page_repair.h"
-#include "postgres/files/control_file.h"
-#include "postgres/files/sibling_pass.h"
+#include "pagestore/control_file.h"
+#include "pagestore/sibling_pass.h"
 #include "tests/sim/model_files.h"
 
 namespace pgdiode::sim {

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "postgres/wal/lsn.h"
+#include "pgformat/lsn.h"
 #include "sender/planner.h"
 #include "tools/diode/mangler.h"
 

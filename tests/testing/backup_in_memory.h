@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "postgres/client/backup_archive.h"
-#include "postgres/client/base_backup.h"
+#include "primary/backup_archive.h"
+#include "primary/base_backup.h"
 
 namespace pgdiode {
 

@@ -14,7 +14,7 @@
 #include <stdexcept>
 #include <thread>
 
-#include "postgres/client/connection.h"
+#include "primary/connection.h"
 
 namespace pgdiode {
 namespace {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "base/disk.h"
-#include "postgres/wal/headers.h"
+#include "pgformat/headers.h"
 
 namespace pgdiode::headroom {
 

@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "postgres/wal/record_scanner.h"
+#include "pgformat/record_scanner.h"
 #include "tests/testing/postgres_server.h"
 
 namespace pgdiode::headroom {

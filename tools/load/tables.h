@@ -2,7 +2,7 @@
 // for each transaction.
 #pragma once
 
-#include "postgres/client/connection.h"
+#include "primary/connection.h"
 #include "tools/load/ledger.h"
 
 namespace pgdiode::load {

@@ -7,7 +7,7 @@
 #include <cstring>
 
 #include "base/bytes.h"
-#include "postgres/wal/headers.h"
+#include "pgformat/headers.h"
 
 namespace pgdiode::packing {
 

@@ -3,7 +3,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
-#include "postgres/wal/lsn.h"
+#include "pgformat/lsn.h"
 
 namespace pgdiode {
 

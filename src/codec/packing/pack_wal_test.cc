@@ -8,7 +8,7 @@
 #include <random>
 
 #include "codec/packing/flat_wal.h"
-#include "postgres/wal/record_scanner.h"
+#include "pgformat/record_scanner.h"
 #include "tests/fakes/wal_history.h"
 #include "tests/testing/postgres_server.h"
 

@@ -12,7 +12,7 @@
 
 #include "codec/packing/flat_wal.h"
 #include "codec/packing/pack_wal.h"
-#include "postgres/wal/record_scanner.h"
+#include "pgformat/record_scanner.h"
 
 namespace pgdiode {
 namespace {

@@ -1,7 +1,7 @@
 // Where a WAL record's page images and data lie.
 #pragma once
 
-#include "postgres/wal/decoded_record.h"
+#include "pgformat/decoded_record.h"
 
 namespace pgdiode::packing {
 

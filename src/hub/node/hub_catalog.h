@@ -1,7 +1,7 @@
 #pragma once
 
 #include "hub/node/declarations.h"
-#include "postgres/client/connection.h"
+#include "primary/connection.h"
 
 namespace pgdiode {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "hub/node/people.h"
-#include "postgres/standby/process/tls.h"
+#include "standby/process/tls.h"
 
 namespace pgdiode {
 

@@ -6,7 +6,7 @@
 #include "base/crypto/sha256.h"
 #include "hub/node/declarations.h"
 #include "ops/keys/key_file.h"
-#include "postgres/standby/process/conf_files.h"
+#include "standby/process/conf_files.h"
 
 namespace pgdiode {
 namespace {

@@ -5,7 +5,7 @@
 #include "hub/node/hub_status.h"
 #include "ops/node/data_dir.h"
 #include "ops/status/status.h"
-#include "postgres/standby/process/certificate_fault.h"
+#include "standby/process/certificate_fault.h"
 
 namespace pgdiode {
 namespace {

@@ -7,10 +7,10 @@
 
 #include "hub/node/carried.h"
 #include "hub/node/declarations.h"
-#include "postgres/standby/process/conf_files.h"
-#include "postgres/standby/process/libraries.h"
-#include "postgres/standby/process/programs.h"
-#include "postgres/standby/process/sandbox.h"
+#include "standby/process/conf_files.h"
+#include "standby/process/libraries.h"
+#include "standby/process/programs.h"
+#include "standby/process/sandbox.h"
 
 namespace pgdiode {
 namespace {

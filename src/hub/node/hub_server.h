@@ -1,9 +1,9 @@
 #pragma once
 
 #include "hub/node/hub_files.h"
-#include "postgres/client/connection.h"
-#include "postgres/standby/process/installation.h"
-#include "postgres/standby/process/process.h"
+#include "primary/connection.h"
+#include "standby/process/installation.h"
+#include "standby/process/process.h"
 
 namespace pgdiode {
 

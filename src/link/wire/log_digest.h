@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/crypto/sha256.h"
-#include "postgres/wal/record_scanner.h"
+#include "pgformat/record_scanner.h"
 
 namespace pgdiode {
 

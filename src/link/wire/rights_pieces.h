@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "base/bytes.h"
-#include "postgres/wal/rights.h"
+#include "pgformat/rights.h"
 
 namespace pgdiode {
 

@@ -1,11 +1,11 @@
 #include "mirror/node/assembly.h"
 
 #include "mirror/node/transfer_thread.h"
-#include "postgres/client/connection.h"
-#include "postgres/files/control_file.h"
-#include "postgres/files/patch.h"
-#include "postgres/files/piece_writer.h"
-#include "postgres/files/take_in.h"
+#include "pagestore/control_file.h"
+#include "pagestore/patch.h"
+#include "pagestore/piece_writer.h"
+#include "pagestore/take_in.h"
+#include "primary/connection.h"
 
 namespace pgdiode {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "mirror/machine.h"
-#include "postgres/files/copy_check.h"
+#include "pagestore/copy_check.h"
 
 namespace pgdiode {
 

@@ -4,8 +4,8 @@
 
 #include "mirror/copy_fetcher.h"
 #include "mirror/workshop.h"
-#include "postgres/files/piece_writer.h"
-#include "postgres/wal/native.h"
+#include "pagestore/piece_writer.h"
+#include "pgformat/native.h"
 #include "tests/fixtures/wire_fixture.h"
 #include "tests/testing/postgres_server.h"
 

@@ -1,8 +1,8 @@
 #include "mirror/node/copy_comparison.h"
 
 #include "mirror/disputes.h"
-#include "postgres/files/copy_piece.h"
-#include "postgres/files/scrub_plan.h"
+#include "pagestore/copy_piece.h"
+#include "pagestore/scrub_plan.h"
 
 namespace pgdiode {
 namespace {

@@ -1,9 +1,9 @@
 #include "mirror/node/copy_reader.h"
 
 #include "mirror/seed_order.h"
-#include "postgres/client/tar.h"
-#include "postgres/files/control_file.h"
-#include "postgres/files/copy_piece.h"
+#include "pagestore/control_file.h"
+#include "pagestore/copy_piece.h"
+#include "primary/tar.h"
 
 namespace pgdiode {
 namespace {

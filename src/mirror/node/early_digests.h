@@ -3,8 +3,8 @@
 #pragma once
 
 #include "mirror/node/copy_reader.h"
-#include "postgres/files/copy_piece.h"
-#include "postgres/files/saved_readings.h"
+#include "pagestore/copy_piece.h"
+#include "pagestore/saved_readings.h"
 
 namespace pgdiode {
 

@@ -4,10 +4,10 @@
 
 #include "link/spool/state_file.h"
 #include "mirror/succession.h"
-#include "postgres/client/backup_files.h"
-#include "postgres/files/control_file.h"
-#include "postgres/files/file_name.h"
-#include "postgres/files/slice_reader.h"
+#include "pagestore/control_file.h"
+#include "pagestore/file_name.h"
+#include "pagestore/slice_reader.h"
+#include "primary/backup_files.h"
 
 namespace pgdiode {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "mirror/lifecycle.h"
 #include "mirror/witness.h"
-#include "postgres/files/stamps.h"
+#include "pagestore/stamps.h"
 
 namespace pgdiode {
 

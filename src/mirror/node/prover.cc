@@ -1,8 +1,8 @@
 #include "mirror/node/prover.h"
 
 #include "mirror/node/copy_comparison.h"
-#include "postgres/files/control_file.h"
-#include "postgres/files/scrub_plan.h"
+#include "pagestore/control_file.h"
+#include "pagestore/scrub_plan.h"
 
 namespace pgdiode {
 namespace {

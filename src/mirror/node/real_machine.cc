@@ -8,10 +8,10 @@
 #include "mirror/node/transfers.h"
 #include "mirror/node/vault_keeper.h"
 #include "mirror/pull.h"
-#include "postgres/files/stamps.h"
-#include "postgres/standby/process/disk_reserve.h"
-#include "postgres/standby/process/pgdata.h"
-#include "postgres/standby/process/programs.h"
+#include "pagestore/stamps.h"
+#include "standby/process/disk_reserve.h"
+#include "standby/process/pgdata.h"
+#include "standby/process/programs.h"
 
 namespace pgdiode {
 namespace {

@@ -6,11 +6,11 @@
 #include "mirror/node/transfers.h"
 #include "mirror/page_repair.h"
 #include "mirror/succession.h"
-#include "postgres/client/connection.h"
-#include "postgres/files/control_file.h"
-#include "postgres/files/piece_writer.h"
-#include "postgres/files/slice_reader.h"
-#include "postgres/standby/process/process.h"
+#include "pagestore/control_file.h"
+#include "pagestore/piece_writer.h"
+#include "pagestore/slice_reader.h"
+#include "primary/connection.h"
+#include "standby/process/process.h"
 
 namespace pgdiode {
 namespace {

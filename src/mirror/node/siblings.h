@@ -5,7 +5,7 @@
 #include "base/thread.h"
 #include "link/channel/channel.h"
 #include "link/channel/messages.h"
-#include "postgres/files/peers.h"
+#include "pagestore/peers.h"
 
 namespace pgdiode {
 

@@ -4,8 +4,8 @@
 
 #include "mirror/seeder.h"
 #include "mirror/succession.h"
-#include "postgres/files/control_file.h"
-#include "postgres/standby/process/own_session.h"
+#include "pagestore/control_file.h"
+#include "standby/process/own_session.h"
 
 namespace pgdiode {
 namespace {

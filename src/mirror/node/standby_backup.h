@@ -1,8 +1,8 @@
 #pragma once
 
 #include "mirror/replica.h"
-#include "postgres/client/connection.h"
-#include "postgres/files/copy_piece.h"
+#include "pagestore/copy_piece.h"
+#include "primary/connection.h"
 
 namespace pgdiode {
 

@@ -5,10 +5,10 @@
 #include "mirror/node/transfer_thread.h"
 #include "mirror/seeder.h"
 #include "mirror/succession.h"
-#include "postgres/client/backup_archive.h"
-#include "postgres/files/control_file.h"
-#include "postgres/files/copy_check.h"
-#include "postgres/files/sibling_pass.h"
+#include "pagestore/control_file.h"
+#include "pagestore/copy_check.h"
+#include "pagestore/sibling_pass.h"
+#include "primary/backup_archive.h"
 
 namespace pgdiode {
 namespace {

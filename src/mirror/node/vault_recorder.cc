@@ -4,7 +4,7 @@
 #include "mirror/seeder.h"
 #include "mirror/succession.h"
 #include "past/vault/period_wal.h"
-#include "postgres/standby/process/pgdata.h"
+#include "standby/process/pgdata.h"
 
 namespace pgdiode {
 namespace {

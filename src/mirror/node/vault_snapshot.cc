@@ -6,8 +6,8 @@
 #include "mirror/node/standby_backup.h"
 #include "mirror/seeder.h"
 #include "mirror/succession.h"
-#include "postgres/files/control_file.h"
-#include "postgres/files/slice_reader.h"
+#include "pagestore/control_file.h"
+#include "pagestore/slice_reader.h"
 
 namespace pgdiode {
 namespace {

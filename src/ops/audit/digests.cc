@@ -3,7 +3,7 @@
 #include <list>
 
 #include "link/spool/export_file.h"
-#include "postgres/wal/wal_prover.h"
+#include "pgformat/wal_prover.h"
 
 namespace pgdiode {
 namespace {

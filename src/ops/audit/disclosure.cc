@@ -2,12 +2,12 @@
 
 #include <boost/algorithm/string/trim.hpp>
 
-#include "postgres/client/backup_files.h"
-#include "postgres/client/find_primary.h"
-#include "postgres/client/plant_checks.h"
-#include "postgres/client/plant_session.h"
-#include "postgres/client/plant_survey.h"
-#include "postgres/client/visit.h"
+#include "primary/backup_files.h"
+#include "primary/find_primary.h"
+#include "primary/plant_checks.h"
+#include "primary/plant_session.h"
+#include "primary/plant_survey.h"
+#include "primary/visit.h"
 
 namespace pgdiode {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/disk.h"
-#include "postgres/wal/inventory.h"
+#include "pgformat/inventory.h"
 
 namespace pgdiode {
 

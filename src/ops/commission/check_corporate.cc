@@ -11,9 +11,9 @@
 #include "link/plants/health.h"
 #include "ops/commission/check.h"
 #include "ops/commission/forecast.h"
-#include "postgres/standby/process/libraries.h"
-#include "postgres/standby/process/programs.h"
-#include "postgres/standby/readers/fitness.h"
+#include "standby/process/libraries.h"
+#include "standby/process/programs.h"
+#include "standby/readers/fitness.h"
 
 namespace pgdiode {
 namespace {

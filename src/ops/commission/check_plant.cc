@@ -1,11 +1,11 @@
 // The sender's checks.
 #include "base/units.h"
 #include "ops/commission/check.h"
-#include "postgres/client/confirmer.h"
-#include "postgres/client/find_primary.h"
-#include "postgres/client/plant_checks.h"
-#include "postgres/client/plant_survey.h"
-#include "postgres/client/primary.h"
+#include "primary/confirmer.h"
+#include "primary/find_primary.h"
+#include "primary/plant_checks.h"
+#include "primary/plant_survey.h"
+#include "primary/primary.h"
 
 namespace pgdiode {
 namespace {

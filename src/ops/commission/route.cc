@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "postgres/standby/process/process.h"
+#include "standby/process/process.h"
 
 namespace pgdiode {
 namespace {

@@ -9,8 +9,8 @@
 #include <charconv>
 
 #include "base/text/toml_file.h"
-#include "postgres/standby/access/hub_access.h"
-#include "postgres/wal/lsn.h"
+#include "pgformat/lsn.h"
+#include "standby/access/hub_access.h"
 
 namespace pgdiode {
 namespace {

@@ -1,12 +1,12 @@
 #include "ops/node/config.h"
 
 #include "ops/node/node_settings.h"
-#include "postgres/client/connection.h"
-#include "postgres/client/operator_settings.h"
-#include "postgres/client/plant_checks.h"
-#include "postgres/standby/access/hub_access.h"
+#include "primary/connection.h"
+#include "primary/operator_settings.h"
+#include "primary/plant_checks.h"
 #include "sender/link.h"
 #include "sender/link_limits.h"
+#include "standby/access/hub_access.h"
 
 namespace pgdiode {
 namespace {

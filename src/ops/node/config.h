@@ -5,11 +5,11 @@
 #include "base/text/settings.h"
 #include "ops/audit/logbook.h"
 #include "ops/keys/keys.h"
-#include "postgres/client/plant_config.h"
-#include "postgres/standby/feed/archive_server.h"
-#include "postgres/standby/standby.h"
+#include "primary/plant_config.h"
 #include "receiver/receiver.h"
 #include "sender/sender.h"
+#include "standby/feed/archive_server.h"
+#include "standby/standby.h"
 
 namespace pgdiode {
 

@@ -1,7 +1,7 @@
 #include "ops/node/node_settings.h"
 
-#include "postgres/standby/access/standby_config.h"
 #include "sender/link_limits.h"
+#include "standby/access/standby_config.h"
 
 namespace pgdiode {
 

@@ -11,7 +11,7 @@
 
 #include "base/clock.h"
 #include "base/text/json.h"
-#include "postgres/wal/lsn.h"
+#include "pgformat/lsn.h"
 
 namespace pgdiode {
 

@@ -4,7 +4,7 @@
 
 #include "link/plants/health.h"
 #include "ops/status/fields.h"
-#include "postgres/wal/lsn.h"
+#include "pgformat/lsn.h"
 
 namespace pgdiode {
 namespace {

@@ -2,15 +2,15 @@
 
 #include <fmt/ranges.h>
 
-#include "postgres/files/control_file.h"
-#include "postgres/files/new_pgdata.h"
-#include "postgres/files/piece_writer.h"
-#include "postgres/standby/process/conf_files.h"
-#include "postgres/standby/process/process.h"
-#include "postgres/standby/process/programs.h"
-#include "postgres/standby/readers/fitness.h"
+#include "pagestore/control_file.h"
+#include "pagestore/new_pgdata.h"
+#include "pagestore/piece_writer.h"
 #include "sender/handover.h"
 #include "sender/wal_stream.h"
+#include "standby/process/conf_files.h"
+#include "standby/process/process.h"
+#include "standby/process/programs.h"
+#include "standby/readers/fitness.h"
 
 namespace pgdiode {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "mirror/branch.h"
-#include "postgres/wal/wal_prover.h"
+#include "pgformat/wal_prover.h"
 
 namespace pgdiode {
 

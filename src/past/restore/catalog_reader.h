@@ -2,7 +2,7 @@
 #pragma once
 
 #include "past/restore/privileges.h"
-#include "postgres/client/connection.h"
+#include "primary/connection.h"
 
 namespace pgdiode {
 

@@ -3,7 +3,7 @@
 #include "base/units.h"
 #include "past/restore/snapshot_files.h"
 #include "past/restore/target.h"
-#include "postgres/standby/process/running_standby.h"
+#include "standby/process/running_standby.h"
 
 namespace pgdiode {
 namespace {

@@ -5,8 +5,8 @@
 #include "base/net/endpoint.h"
 #include "past/restore/past_rights.h"
 #include "past/restore/target.h"
-#include "postgres/standby/past_standby.h"
-#include "postgres/standby/process/spell.h"
+#include "standby/past_standby.h"
+#include "standby/process/spell.h"
 
 namespace pgdiode {
 namespace {

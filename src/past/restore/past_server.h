@@ -4,7 +4,7 @@
 #include "past/restore/todays_rights.h"
 #include "past/restore/vault_feed.h"
 #include "past/restore/work_directory.h"
-#include "postgres/standby/standby.h"
+#include "standby/standby.h"
 
 namespace pgdiode {
 

@@ -3,15 +3,15 @@
 #include <fmt/ranges.h>
 #include <pwd.h>
 
+#include "pagestore/control_file.h"
+#include "pagestore/new_pgdata.h"
 #include "past/restore/snapshot_files.h"
 #include "past/restore/target.h"
-#include "postgres/files/control_file.h"
-#include "postgres/files/new_pgdata.h"
-#include "postgres/standby/feed/wal_filter.h"
-#include "postgres/standby/process/conf_files.h"
-#include "postgres/standby/process/process.h"
-#include "postgres/standby/process/programs.h"
-#include "postgres/standby/readers/fitness.h"
+#include "standby/feed/wal_filter.h"
+#include "standby/process/conf_files.h"
+#include "standby/process/process.h"
+#include "standby/process/programs.h"
+#include "standby/readers/fitness.h"
 
 namespace pgdiode {
 namespace {

@@ -7,7 +7,7 @@
 #include <tuple>
 #include <vector>
 
-#include "postgres/wal/rights.h"
+#include "pgformat/rights.h"
 
 namespace pgdiode {
 

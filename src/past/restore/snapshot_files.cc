@@ -1,7 +1,7 @@
 #include "past/restore/snapshot_files.h"
 
-#include "postgres/client/backup_archive.h"
-#include "postgres/files/take_in.h"
+#include "pagestore/take_in.h"
+#include "primary/backup_archive.h"
 
 namespace pgdiode {
 

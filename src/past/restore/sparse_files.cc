@@ -5,9 +5,9 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include "pagestore/file_name.h"
 #include "past/restore/snapshot_files.h"
 #include "pgext/shared/board.h"
-#include "postgres/files/file_name.h"
 
 namespace pgdiode {
 namespace {

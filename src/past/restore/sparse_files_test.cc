@@ -6,7 +6,7 @@
 
 #include <random>
 
-#include "postgres/standby/process/libraries.h"
+#include "standby/process/libraries.h"
 #include "tests/testing/postgres_server.h"
 
 namespace pgdiode {

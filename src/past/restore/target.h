@@ -4,7 +4,7 @@
 #include <variant>
 
 #include "base/clock.h"
-#include "postgres/wal/lsn.h"
+#include "pgformat/lsn.h"
 
 namespace pgdiode {
 

@@ -1,7 +1,7 @@
 #include "past/restore/todays_rights.h"
 
 #include "mirror/succession.h"
-#include "postgres/standby/process/running_standby.h"
+#include "standby/process/running_standby.h"
 
 namespace pgdiode {
 namespace {

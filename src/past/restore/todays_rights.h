@@ -3,7 +3,7 @@
 #include "base/disk.h"
 #include "base/thread.h"
 #include "past/restore/catalog_reader.h"
-#include "postgres/standby/access/past_instance.h"
+#include "standby/access/past_instance.h"
 
 namespace pgdiode {
 

@@ -1,6 +1,6 @@
 #include "past/vault/changed_pieces.h"
 
-#include "postgres/files/file_name.h"
+#include "pagestore/file_name.h"
 
 namespace pgdiode::vault {
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "pagestore/effects.h"
 #include "past/vault/period_wal.h"
-#include "postgres/files/effects.h"
 
 namespace pgdiode::vault {
 

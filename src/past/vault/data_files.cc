@@ -1,7 +1,7 @@
 #include "past/vault/data_files.h"
 
+#include "pagestore/file_name.h"
 #include "past/vault/page_group.h"
-#include "postgres/files/file_name.h"
 
 namespace pgdiode::vault {
 namespace {

@@ -1,7 +1,7 @@
 #include "past/vault/page_group.h"
 
-#include "postgres/files/page.h"
-#include "postgres/wal/native.h"
+#include "pagestore/page.h"
+#include "pgformat/native.h"
 
 namespace pgdiode::vault {
 namespace {

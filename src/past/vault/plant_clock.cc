@@ -1,6 +1,6 @@
 #include "past/vault/plant_clock.h"
 
-#include "postgres/wal/decoded_record.h"
+#include "pgformat/decoded_record.h"
 
 namespace pgdiode::vault {
 namespace {

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/clock.h"
-#include "postgres/wal/record_scanner.h"
+#include "pgformat/record_scanner.h"
 
 namespace pgdiode::vault {
 

@@ -1,7 +1,7 @@
 #include "past/vault/signed_copy.h"
 
 #include "link/wire/copy_basis.h"
-#include "postgres/files/file_name.h"
+#include "pagestore/file_name.h"
 
 namespace pgdiode::vault {
 

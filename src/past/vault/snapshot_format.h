@@ -3,8 +3,8 @@
 // in data files, and a snapshot shares with earlier ones whatever has not changed.
 #pragma once
 
+#include "pagestore/stamps.h"
 #include "past/vault/sealed_file.h"
-#include "postgres/files/stamps.h"
 
 namespace pgdiode::vault {
 

@@ -1,7 +1,7 @@
 #include "past/vault/snapshot_writer.h"
 
+#include "pagestore/take_in.h"
 #include "past/vault/page_group.h"
-#include "postgres/files/take_in.h"
 
 namespace pgdiode::vault {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "pagestore/sibling_pass.h"
 #include "past/vault/changed_pieces.h"
 #include "past/vault/data_files.h"
-#include "postgres/files/sibling_pass.h"
 
 namespace pgdiode::vault {
 

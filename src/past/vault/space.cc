@@ -3,7 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/units.h"
-#include "postgres/standby/process/disk_reserve.h"
+#include "standby/process/disk_reserve.h"
 
 namespace pgdiode::vault {
 

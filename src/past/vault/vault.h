@@ -8,8 +8,8 @@
 #include "base/crypto/key_ring.h"
 #include "base/disk.h"
 #include "link/wire/frame.h"
-#include "postgres/files/copy_piece.h"
-#include "postgres/standby/feed/wal_feed.h"
+#include "pagestore/copy_piece.h"
+#include "standby/feed/wal_feed.h"
 
 namespace pgdiode {
 

@@ -10,7 +10,7 @@
 #include <span>
 
 #include "pgext/compat/server.h"
-#include "postgres/wal/leaf_insert.h"
+#include "pgformat/leaf_insert.h"
 
 namespace pgdiode::replay {
 

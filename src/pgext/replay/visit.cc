@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "postgres/wal/format.h"
+#include "pgformat/format.h"
 
 namespace pgdiode::replay {
 namespace {

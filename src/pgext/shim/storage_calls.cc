@@ -13,10 +13,10 @@
 #include <cstring>
 #include <string_view>
 
+#include "pagestore/stand_in_header.h"
 #include "pgext/shared/shim.h"
 #include "pgext/shim/inherited.h"
 #include "pgext/shim/verified_calls.h"
-#include "postgres/files/stand_in_header.h"
 
 namespace pgdiode {
 namespace {

@@ -1,7 +1,7 @@
 #include "sender/node/duty_runner.h"
 
-#include "postgres/client/confirmer.h"
-#include "postgres/client/plant_session.h"
+#include "primary/confirmer.h"
+#include "primary/plant_session.h"
 
 namespace pgdiode {
 namespace {

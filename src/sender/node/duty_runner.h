@@ -1,6 +1,6 @@
 #pragma once
 
-#include "postgres/client/plant_config.h"
+#include "primary/plant_config.h"
 #include "sender/duty.h"
 
 namespace pgdiode {

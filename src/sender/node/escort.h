@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/task.h"
-#include "postgres/client/plant_monitor.h"
+#include "primary/plant_monitor.h"
 #include "sender/duty.h"
 
 namespace pgdiode {

@@ -4,8 +4,8 @@
 
 #include "base/reserved_core.h"
 #include "base/units.h"
-#include "postgres/client/find_primary.h"
-#include "postgres/client/plant_checks.h"
+#include "primary/find_primary.h"
+#include "primary/plant_checks.h"
 #include "sender/node/copy_runner.h"
 #include "sender/node/escort.h"
 #include "sender/node/outflow.h"

@@ -1,0 +1,49 @@
+#include "pagestore/known_tags.h"
+
+#include "pagestore/comparison.h"
+
+namespace pgdiode {
+
+Result<> KnownTags::SpillTo(const Path& directory) {
+  return blocks_->file() != nullptr ? Result<>() : blocks_->AttachScratchFile(RealDisk(), directory);
+}
+
+void KnownTags::Note(const CopyPiece& piece, ByteView own) {
+  if (FileName::Of(piece.path).kind != FileName::kPages) return;
+  if (piece.file_bytes % kPageBytes != 0 || piece.file_bytes / kPageBytes > kPagesPerSegment)
+    return Forget(piece.path);
+  PagedArray<PageTag>& file = tags_[piece.path];
+  const size_t pages = piece.file_bytes / kPageBytes;
+  file.Resize(std::min(file.size(), pages));
+  file.Write(*blocks_, file.size(), std::vector(pages - std::min(file.size(), pages), kUnlearnedTag));
+  std::vector<PageTag> tags(piece.size() / kPageBytes);
+  const uint32_t first = piece.first_block();
+  ByteReader carried(piece.bytes);
+  for (uint32_t i = 0; i < tags.size(); ++i) {
+    const ByteView page =
+        piece.left_out[i] ? own.subspan(i * kPageBytes, kPageBytes) : carried.Raw(kPageBytes);
+    const PageState state = piece.left_out[i] ? PageState::kSound : StateOfPage(page, first + i);
+    if (state == PageState::kInvalid) {
+      std::ranges::fill(tags, kUnlearnedTag);
+      break;
+    }
+    tags[i] = TagOfCopiedPage(page, state);
+  }
+  file.Write(*blocks_, piece.offset() / kPageBytes, tags);
+}
+
+bool KnownTags::Has(const CopyPiece& piece) const {
+  const auto file = tags_.find(piece.path);
+  return file != tags_.end() && file->second.size() * kPageBytes == piece.file_bytes &&
+         file->second[piece.offset() / kPageBytes] != kUnlearnedTag;
+}
+
+Result<std::vector<PageTag>> KnownTags::Take(std::string_view path) {
+  std::vector<PageTag> tags;
+  if (const auto found = tags_.find(path); found != tags_.end())
+    tags = tags_.extract(found).mapped().ToVector();
+  TRY(blocks_->Check());
+  return tags;
+}
+
+}  // namespace pgdiode

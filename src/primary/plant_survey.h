@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "pgformat/inventory.h"
+#include "primary/connection.h"
+#include "primary/local_server.h"
+#include "primary/plant_settings.h"
+#include "primary/zone_survey.h"
+
+namespace pgdiode {
+
+// Takes a server's inventory again and again, at little cost. Each database needs a connection of its own, so
+// a pass looks only into new databases and into the known one whose turn it is.
+class PlantSurvey {
+ public:
+  // Even with no sign of change, nothing in an inventory should be relied on for longer.
+  static constexpr Duration kLongestLife = 10min;
+
+  // `names_file` is as for PlantSettings. The ZoneSurvey keeps its file beside that.
+  explicit PlantSurvey(const std::string& conninfo, const std::stop_token& stop = {},
+                       const Path& names_file = {});
+
+  // The result is at most kMaxInventoryBytes long, unless it is longer even with no settings.
+  // A large catalog takes seconds. So it calls `meanwhile`, which may use `sql`, before and while it looks
+  // into one. A database that was read after `quiet_from` is known to be unchanged.
+  Result<Inventory> Take(
+      Connection& sql, const std::function<void()>& meanwhile = [] {}, Instant quiet_from = Instant::max());
+  // Whether the settings in the last inventory may have changed since.
+  Result<bool> SettingsOutdated(Connection& sql) const { return settings_.Outdated(sql); }
+  // The same for the files of its dictionaries and time zones, as far as they can be seen. It needs no SQL.
+  bool FilesOutdated();
+  // Whether another pass could find more, if no catalog has changed since `quiet_from`, and no setting or
+  // file either. That is always so for a server whose time zones can be watched only through SQL.
+  bool HasMoreToFind(Instant quiet_from) const;
+
+ private:
+  struct Database {
+    std::string name;
+    bool seen = false;
+    Instant due;  // The epoch for a new one.
+    Instant read_at;
+    std::set<Inventory::Collation> collations;
+    std::set<Inventory::Extension> extensions;
+    std::set<std::string> settings_read;
+  };
+
+  static Result<> LookInto(Database& database, Connection& sql);
+  // Returns whether they have changed since the last call.
+  bool NoteAbbreviationFiles();
+  Result<> AddZones(Inventory& inventory, Connection& sql, const LocalServer& local,
+                    const std::function<void()>& meanwhile);
+
+  std::string conninfo_;
+  std::stop_token stop_;
+  PlantSettings settings_;
+  ZoneSurvey zones_;
+  Inventory last_zones_;  // Only what `zones_` gave.
+  // While the server's zone files are watched and unchanged, the ZoneSettings() for which that holds.
+  std::optional<Rows> zones_hold_for_;
+  Instant zones_expire_at_;
+  Instant zone_files_due_;
+  FileDigests abbreviation_files_;
+  Digests abbreviation_digests_;
+  Path dictionaries_;
+  FileDigests dictionary_files_;
+  Digests dictionary_digests_;                            // As in the last inventory.
+  std::map<int64_t, Database> databases_;                 // By OID.
+  std::optional<std::map<int64_t, Instant>> enter_from_;  // Nothing before the first pass.
+};
+
+}  // namespace pgdiode

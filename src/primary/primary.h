@@ -1,0 +1,130 @@
+#pragma once
+
+#include <future>
+#include <optional>
+#include <stop_token>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+#include "base/result.h"
+#include "pgformat/lsn.h"
+#include "primary/confirmer.h"
+#include "primary/connection.h"
+#include "primary/plant_config.h"
+#include "primary/replication.h"
+#include "primary/watchdog.h"
+
+namespace pgdiode {
+
+// Error::code for WAL that the server no longer has.
+inline constexpr const char* kWalRemoved = "58P01";
+// The same for WAL that it has, but cut short or invalid.
+inline constexpr const char* kWalDamaged = "XX001";
+
+struct Slot {
+  Lsn restart_lsn = 0;   // The slot keeps the WAL from the start of this position's segment.
+  bool created = false;  // It was missing or lost, so earlier WAL may be gone.
+};
+
+struct StreamEvent {
+  enum class Kind { kData, kIdle /* The deadline came. */ };
+
+  Kind kind = Kind::kIdle;
+  Lsn start = 0;   // Of `bytes`. Data is contiguous from where streaming started.
+  ByteView bytes;  // Valid until the next call.
+  // The end of the WAL that may be read. Every commit that had returned by heard() lies before it. Set for
+  // every kind.
+  Lsn server_end = 0;
+  bool shutting_down = false;  // The server is known to be waiting for its sessions to end.
+};
+
+// The plant's writable server, as the source of WAL. It gives none that a synchronous standby has yet to
+// confirm. For one thread at a time. After any error, connect anew.
+class Primary {
+ public:
+  // Fails with kUnsafe if the server's version, its settings or the role will not do.
+  static Result<Primary> Connect(const PrimaryConfig& config, const std::stop_token& stop);
+
+  // These three are as of connecting.
+  const WalLayout& layout() const { return identity_.layout; }
+  Timeline timeline() const { return identity_.timeline; }
+  Lsn flushed() const { return identity_.flushed; }
+  // When the server started, in microseconds. Every sender that it serves until it stops reads the same.
+  uint64_t life() const { return replication_.life(); }
+
+  // The server's clock less Now(), as the stream last showed it. The epoch before its first message.
+  WallTime clock_origin() const { return clock_origin_; }
+
+  // The date of the last event's `server_end`. It is renewed several times a second while all is well.
+  Instant heard() const { return std::min(word_.as_of, last_heard_); }
+
+  // Makes the slot if it is missing or lost: a temporary one, if the server has no limit. Not while
+  // streaming.
+  Result<Slot> EnsureSlot();
+  // A timeline's history file, for ParseTimelineHistory(). Empty for timeline 1. Not while streaming.
+  Result<std::string> History(Timeline timeline);
+
+  // Fails if its commits wait for a synchronous standby that does not confirm them.
+  Result<> ProveInService();
+
+  // Streams through the slot. If already streaming, it stops that first. This, or a later Read(), fails with
+  // kWalRemoved if the WAL is no longer there, and with kUnconfirmed if a synchronous standby is away.
+  // The caller must leave an old timeline by itself, since the server may send it beyond its true end.
+  //
+  // A new slot begins at the last checkpoint, which may be after WAL that is still needed. So one that has
+  // never been moved goes back to `start`, once the server has shown that it has that WAL.
+  Result<> StartStreaming(Timeline timeline, Lsn start);
+  // The same, but no slot goes back. So much WAL may lie between that the slot would pass its limit.
+  Result<> StreamBehindSlot(Timeline timeline, Lsn start);
+  // Returns the next event, by `deadline` at the latest. It also answers the server, so call it at least
+  // every few seconds: the server drops a client after 10 s of silence, lest it hold up a shutdown.
+  Result<StreamEvent> Read(Instant deadline);
+  // For a caller that can take no WAL for now. It stops streaming, since a stream that is not read would hold
+  // the server up, and gives an idle event at `deadline`. StartStreaming() goes on, in the same life.
+  Result<StreamEvent> Pause(Instant deadline);
+  // Lets the server recycle the WAL before `lsn`. It never moves the slot back, nor past what was read.
+  void Keep(Lsn lsn) { keep_ = std::max(keep_, lsn); }
+
+ private:
+  Primary(PrimaryConfig config, std::stop_token stop, Connection replication, const ServerIdentity& identity);
+
+  Result<Connection> OpenSql() const;
+  Result<Lsn> SlotPosition() const;
+  Result<> StopStreaming();
+  Result<> ArmWatchdog();
+  Error NoteRefusal(Error error);
+  Result<> SendStatus(Instant now);
+  Result<> YieldToShutdown(Instant now);
+  Result<> TakeMessage(ByteView message);
+  void NoteClock(WallTime sent, bool behind);
+  Result<> AwaitClearance(Instant deadline);
+  StreamEvent Release();
+  StreamEvent Event(StreamEvent::Kind kind) const;
+  Error TakeEndOfStream();
+
+  PrimaryConfig config_;
+  std::stop_token stop_;
+  Connection replication_;
+  ServerIdentity identity_;
+  bool temporary_ = false;  // The slot is.
+
+  bool streaming_ = false;
+  bool behind_slot_ = false;
+  std::unique_ptr<Watchdog> watchdog_;
+  std::unique_ptr<Confirmer> confirmer_;
+  Confirmer::Word word_;
+  Lsn received_ = 0;  // And given to the caller.
+  ByteView held_;     // The rest of the last message. What follows it waits in the socket and on the server.
+  Lsn server_end_ = 0;
+  Lsn keep_ = 0;  // Where the slot should be.
+  Lsn kept_ = 0;  // Where it is.
+  Instant status_due_;
+  Instant last_heard_;
+  WallTime clock_origin_;
+  Instant clock_read_at_;
+  Instant shutdown_check_due_;
+  std::future<bool> shutting_down_;
+};
+
+}  // namespace pgdiode

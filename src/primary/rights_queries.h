@@ -1,0 +1,20 @@
+// Asks a server who may read what. The plant and a standby are asked the same, and any role may ask.
+#pragma once
+
+#include "pgformat/rights.h"
+#include "primary/connection.h"
+
+namespace pgdiode {
+
+// What the shared catalogs hold, with an outline of each of `outlined`. No entry has a position.
+Result<RightsReport> ReadSharedRights(Connection& sql, const std::set<Oid>& outlined);
+
+// What the session's own database, which is `database`, holds. Without `only`, it leaves out built-in
+// objects on which nothing was ever granted or revoked, and such large objects if there are over 1,000 in
+// all.
+Result<RightsReport> ReadObjectRights(Connection& sql, Oid database, const std::set<Oid>& only = {});
+
+// Whether ReadObjectRights() gives such an entry.
+bool IsInOwnDatabase(Securable::Kind kind);
+
+}  // namespace pgdiode

@@ -1,0 +1,147 @@
+#include "primary/rights_survey.h"
+
+#include "base/thread.h"
+#include "pgformat/commit_record.h"
+#include "primary/plant_checks.h"
+#include "primary/plant_session.h"
+#include "primary/rights_queries.h"
+#include "primary/visit.h"
+
+namespace pgdiode {
+namespace {
+
+// A commit is in the WAL a moment before other sessions see it.
+constexpr Duration kUntilVisible = 50ms;
+// Each failure to read a database is a line in the plant's log. A refusal lasts, so it is tried seldom. Any
+// other trouble may end at any moment, so the wait is a small share of how long it has lasted.
+constexpr std::array<Duration, 3> kRetries = {2s, 1min, 10min};
+constexpr int kRetryShare = 20;
+
+// No reader can enter a database in which no role is named. A limit of -2 marks an interrupted DROP DATABASE.
+constexpr const char* kDatabases = R"(
+  SELECT oid, datname, has_database_privilege(oid, 'CONNECT') FROM pg_database
+  WHERE datallowconn AND datconnlimit <> -2 AND oid IN (
+    SELECT CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END FROM pg_shdepend))";
+
+// A transaction holds this lock until its commit is visible, also while it waits for a synchronous standby.
+constexpr const char* kInProgress = "SELECT transactionid FROM pg_locks WHERE locktype = 'transactionid'";
+
+// A wait in a reading that succeeds counts as the plant's work, and so puts off the next.
+ConnectOptions Impatient(ConnectOptions options) {
+  options.settings["lock_timeout"] = "100ms";
+  return options;
+}
+
+}  // namespace
+
+void RightsSurvey::Database::NoteFailure(const Error& error) {
+  if (failures == 0) failing_since = Now();
+  const bool refused = error.message.find("pg_hba.conf") != std::string::npos;  // In any language.
+  retry_at = Now() + (refused ? kRetries[std::min<size_t>(failures, kRetries.size() - 1)]
+                              : std::clamp((Now() - failing_since) / kRetryShare, kRetries[0], kRetries[1]));
+  ++failures;
+}
+
+RightsSurvey::RightsSurvey(std::string conninfo, ServerLife server, std::stop_token stop)
+    : conninfo_(std::move(conninfo)), server_(std::move(server)), stop_(std::move(stop)) {}
+
+bool RightsSurvey::due() const {
+  return repeating_ || std::ranges::any_of(databases_, [](const auto& database) {
+           return (database.second.failures > 0 || database.second.put_off) &&
+                  Now() >= database.second.retry_at;
+         });
+}
+
+Result<RightsReport> RightsSurvey::Enter(Oid oid, const std::string& name, Connection& peer) const {
+  RightsReport report;
+  const auto read = [&](Connection& sql) -> Result<> {
+    report = TRY(ReadObjectRights(sql, oid));
+    return {};
+  };
+  TRY(Visit(conninfo_, peer, oid, Impatient(VisitBeside(peer, name)), read, stop_));
+  return report;
+}
+
+// A mirror forgets an entry once it has replayed that far, but needs these to judge a new membership.
+void RightsSurvey::RepeatRestrictions() {
+  for (const auto& [securable, holders] : known_) {
+    if (!holders.RestrictsByName()) continue;
+    fresh_.insert(securable);
+    databases_[securable.database].changed = true;
+    repeating_ = true;
+  }
+}
+
+Result<RightsReport> RightsSurvey::Read(const std::set<Oid>& changed) {
+  for (auto& [oid, database] : databases_)
+    database.changed |= changed.contains(oid) || changed.contains(kAnyDatabase);
+  Connection sql = TRY(OpenPlantSession(conninfo_, Impatient(PlantSession(server_)), Need::kOptional, stop_));
+  const Instant began = Now();
+  const Row first = TRY(OnlyRow(TRY(sql.Query("SELECT pg_current_wal_insert_lsn(), current_database()")), 2));
+  const Lsn position = TRY(ParseLsn(first[0]));
+  Sleep(kUntilVisible, stop_);
+
+  in_progress_.clear();
+  for (const Row& row : TRY(sql.Query(kInProgress))) in_progress_.insert(TRY(ParseInteger(row.at(0))));
+  const std::set<int64_t> locked = TRY(LockedDatabases(sql));
+  Duration waited = kUntilVisible;
+  RightsReport found;
+  std::map<Oid, Database> current;
+  std::set<Oid> outlined;
+  std::set<Oid> unread;  // What was last found in these stands.
+  for (const Row& row : TRY(QueryInPieces(sql, kDatabases, 3))) {
+    const auto oid = static_cast<Oid>(TRY(ParseInteger(row.at(0))));
+    Database& database = current[oid];
+    if (row.at(2) != "t") {
+      outlined.insert(oid);
+      continue;
+    }
+    const bool is_new = !known_.empty() && !databases_.contains(oid);
+    database = databases_[oid];
+    if (database.changed && row[1] != first[1] && (is_new || locked.contains(oid))) {
+      database.put_off = true;
+      database.retry_at = std::max(database.retry_at, Now() + (is_new ? kLeaveNewDatabase : kRetries[0]));
+    } else if (database.changed && Now() >= database.retry_at) {
+      const Instant tried = Now();
+      Result<RightsReport> read = row[1] == first[1] ? ReadObjectRights(sql, oid) : Enter(oid, row[1], sql);
+      if (read) {
+        found.merge(*read);
+        database = {.changed = false};
+        continue;
+      }
+      database.NoteFailure(read.error());
+      if (read.error().code != "57014") waited += Now() - tried;  // Only a statement's timeout means work.
+    }
+    unread.insert(oid);
+    if (database.failures > 1) outlined.insert(oid);
+  }
+  found.merge(TRY(ReadSharedRights(sql, outlined)));
+  // Nobody may connect to a database that has been dropped. Its entry stays, for mirrors that are far behind.
+  for (const auto& entry : known_) {
+    if (entry.first.kind == Securable::kConnect) found.try_emplace(entry.first);
+  }
+  cost_ = Now() - began - waited;
+
+  RightsReport news;
+  bool regrouped = false;
+  for (auto& [securable, holders] : found) {
+    holders.at = position;
+    const auto before = known_.find(securable);
+    const bool differs = before == known_.end() || before->second.rights != holders.rights;
+    if (fresh_.erase(securable) > 0 || differs) news[securable] = holders;
+    if (differs) fresh_.insert(securable);
+    regrouped |= differs && securable.kind == Securable::kMemberships;
+  }
+  std::erase_if(known_, [&](const auto& entry) {
+    return !IsInOwnDatabase(entry.first.kind) || !unread.contains(entry.first.database);
+  });
+  known_.merge(found);
+  std::erase_if(fresh_, [&](const Securable& securable) { return !known_.contains(securable); });
+  databases_ = std::move(current);
+  repeating_ = false;
+  if (regrouped) RepeatRestrictions();
+  news[kEndOfReport].at = position;
+  return news;
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,233 @@
+#include "standby/access/lookout.h"
+
+#include <algorithm>
+
+#include "standby/process/spell.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kStillWithWal = 500ms;  // More than a conflict costs on a live mirror.
+constexpr Duration kStillWithout = 3s;     // The plant commits each second, so this mirror may have halted.
+constexpr Duration kPollInterval = 200ms;
+constexpr Duration kReplayDue = 3s;
+constexpr Duration kReportDue = 5s;
+constexpr Duration kRepairDue = 5s;
+// So much is read again on both sides of a hole, for the records that cross its ends.
+constexpr Lsn kOverlap = WalFilter::kMaxHeldBytes;
+constexpr size_t kMostUpdates = 100'000;
+
+size_t ForgetUpTo(auto& found, Lsn position) {
+  return std::erase_if(found, [&](const auto& entry) { return entry.second <= position; });
+}
+
+}  // namespace
+
+Lookout::Lookout(const WalLayout& layout, int major_version, WalFeed& replayable, OpenWalAhead open)
+    : layout_(layout), major_version_(major_version), replayable_(replayable) {
+  if (!open) {
+    shared_.With([](Shared& shared) { shared.changed = shared.found.looked = true; });
+    return;
+  }
+  thread_ = StartThread("standby-lookout",
+                        [this, open = std::move(open)](const std::stop_token& stop) { Run(open, stop); });
+}
+
+std::shared_ptr<const Revocations> Lookout::Tend(Lsn replayed) {
+  const Instant now = Now();
+  const bool moved = std::exchange(replayed_, replayed) != replayed;
+  if (moved) moved_at_ = now;
+  // The first round after a quiet time begins as new WAL is sent, so one sight of such WAL means nothing.
+  const bool behind = replayable_.end().lsn > replayed;
+  const bool stays_behind = std::exchange(behind_, behind) && behind;
+  const bool still = now - moved_at_ > (stays_behind ? kStillWithWal : kStillWithout);
+  shared_.With([&](Shared& shared) {
+    bool looking = shared.look_from.has_value();
+    if (still || now >= goal_due_) {
+      looking = still || (looking && replayed < goal_);
+      goal_ = shared.position;
+      goal_due_ = now + 1s;
+    }
+    looking |= !shared.found.looked;
+    if (looking && !shared.look_from) begun_.Notify();
+    shared.look_from = looking ? std::optional(replayed) : std::nullopt;
+
+    Revocations& found = shared.found;
+    std::erase_if(shared.alterations, [&](const auto& entry) {
+      const auto& [found_at, roles] = entry.second;
+      if (now < std::min(found_at, moved_at_) + kReplayDue) return false;
+      for (const uint32_t role : roles) found.roles[role] = std::max(found.roles[role], entry.first);
+      return shared.changed = true;
+    });
+    shared.awaited.erase(shared.awaited.begin(), shared.awaited.upper_bound(replayed));
+    const bool unreported = !shared.awaited.empty() && now > shared.awaited.begin()->second + kReportDue;
+    shared.changed |= std::exchange(found.unreported, unreported) != unreported;
+    if (!moved && !shared.changed) return;
+    found.role_updates.erase(found.role_updates.begin(), found.role_updates.upper_bound(replayed));
+    const size_t forgotten =
+        ForgetUpTo(found.dropped, replayed) + ForgetUpTo(found.roles, replayed) +
+        ForgetUpTo(found.memberships, replayed) +
+        std::erase_if(found.rights, [&](const auto& entry) { return entry.second.at <= replayed; });
+    if (std::exchange(shared.changed, false) || forgotten > 0) {
+      shared.unsaved = published_ = std::make_shared<Revocations>(found);
+      if (!looking) begun_.Notify();  // To save it.
+    }
+  });
+  return published_;
+}
+
+void Lookout::Run(const OpenWalAhead& open, const std::stop_token& stop) {
+  const std::unique_ptr<WalAhead> wal = open(stop);
+  Note(wal->TakeRights());
+  Spell holed;
+  Spell failing;
+  while (!stop.stop_requested()) {
+    const uint64_t seen = begun_.count();
+    const std::optional<Lsn> from = shared_.With([](const Shared& shared) { return shared.look_from; });
+    // With no receiver there is nothing to learn, and the mirror must open all the same.
+    const Intervals held = from ? wal->Survey().value_or(Intervals()) : Intervals();
+    const bool whole = !from || Read(*wal, held, *from, stop);
+    failing.Set(!whole);
+    // The mirror's own spool may have what no receiver has any more.
+    const Lsn beyond = std::max(from.value_or(0), replayable_.end().lsn);
+    holed.Set(from && NextAbove(read_, ReachFrom(read_, beyond)));
+    shared_.With([&](Shared& shared) {
+      const bool hole = holed.Over(kRepairDue);
+      shared.changed |= std::exchange(shared.found.hole, hole) != hole;
+      if (from && (whole || failing.Over(kRepairDue)))
+        shared.changed |= !std::exchange(shared.found.looked, true);
+    });
+    Save(*wal);
+    begun_.Wait(seen, Now() + (from ? kPollInterval : 1h), stop);
+  }
+  Save(*wal);
+}
+
+bool Lookout::Read(WalAhead& wal, const Intervals& held, Lsn from, const std::stop_token& stop) {
+  read_ += Interval(0, from);
+  bool whole = true;
+  for (const Interval& stretch : held - read_) {
+    const Interval around = *held.find(stretch.lower());
+    if (!filter_ || next_ != stretch.lower())
+      BeginAt(std::max(around.lower(), stretch.lower() - std::min(stretch.lower(), kOverlap)));
+    while (next_ < std::min(around.upper(), stretch.upper() + kOverlap) && !stop.stop_requested()) {
+      const auto replayed = shared_.With([](const Shared& shared) { return shared.look_from; });
+      if (!replayed) return whole;
+      if (*replayed > next_ + 2 * kOverlap) {
+        BeginAt(*replayed - kOverlap);
+        continue;
+      }
+      const std::optional<WalFeed::Chunk> chunk = wal.ReadFrom(next_);
+      whole &= chunk.has_value();
+      if (!chunk) break;
+      next_ += chunk->bytes.size();
+      Scan(*chunk);
+      Note(wal.TakeRights());
+      read_ += Interval(chunk->start, next_);
+    }
+  }
+  return whole;
+}
+
+void Lookout::Save(WalAhead& wal) {
+  const auto found = shared_.With([](Shared& shared) { return std::exchange(shared.unsaved, {}); });
+  if (!found) return;
+  RightsReport notes = found->rights;
+  for (const auto& [role, at] : found->roles) notes[{0, Securable::kAltered, role}].at = at;
+  wal.Remember(notes);
+}
+
+// Records can be found only from a page's header on.
+void Lookout::BeginAt(Lsn lsn) {
+  next_ = lsn;
+  updates_.clear();
+  const Lsn page = (lsn + layout_.page_bytes - 1) / layout_.page_bytes * layout_.page_bytes;
+  filter_.emplace(layout_, major_version_, page, page);
+}
+
+void Lookout::Scan(const WalFeed::Chunk& chunk) {
+  const Lsn end = chunk.start + chunk.bytes.size();
+  while (filter_->position() < end) {
+    const Lsn at = filter_->position();
+    const Lsn until = std::min(end, at - at % layout_.page_bytes + layout_.page_bytes);
+    const auto pieces = filter_->Feed(ByteView(chunk.bytes).subspan(at - chunk.start, until - at),
+                                      [&](const WalRecord& record, ByteView whole) { Note(record, whole); });
+    // As at a fork.
+    if (!pieces || filter_->dead_end()) {
+      BeginAt(until);
+      next_ = end;
+      continue;
+    }
+    for (const WalFilter::Piece& piece : *pieces) {
+      if (piece.commit) Note(*piece.commit);
+    }
+  }
+  shared_.With([&](Shared& shared) { shared.position = std::max(shared.position, end); });
+}
+
+void Lookout::Note(const WalRecord& record, ByteView whole) {
+  // If pg_authid moves to another file, an update of the old one must not stand for a later one.
+  if (record.rmid == pg::kRmRelmapId) updates_.clear();
+  if (record.rmid != pg::kRmHeapId) return;
+  if (auto update = ParseSharedRowUpdate(record.info, whole, major_version_))
+    updates_.emplace(record.end, std::move(*update));
+  if (updates_.size() > kMostUpdates) updates_.erase(updates_.begin());
+}
+
+// What is read late, or again, must not undo what is known.
+void Lookout::Note(const CatalogCommit& commit) {
+  const CatalogChange& change = commit.change;
+  std::vector<std::pair<uint32_t, uint32_t>> dropped;
+  // Only a table with a grant is in an outline, so most temporary ones need not be remembered.
+  if (change.drops_files && change.grants) {
+    for (const uint32_t table : change.others) {
+      if (CreatesOrDrops(change, table)) dropped.emplace_back(change.database, table);
+    }
+  }
+  std::vector<SharedRowUpdate> updates;
+  while (!change.roles.empty() && !updates_.empty() && updates_.begin()->first < commit.end)
+    updates.push_back(std::move(updates_.extract(updates_.begin()).mapped()));
+  shared_.With([&](Shared& shared) {
+    if (!updates.empty()) shared.found.role_updates.try_emplace(commit.end, std::move(updates));
+    const auto note = [&](const auto& keys, auto& found) {
+      for (const auto& key : keys) found[key] = std::max(found[key], commit.end);
+      shared.changed |= !keys.empty();
+    };
+    if (!shared.found.looked) {
+      note(change.roles, shared.found.roles);
+    } else if (!change.roles.empty()) {
+      shared.alterations.try_emplace(commit.end, Now(), change.roles);
+    }
+    note(dropped, shared.found.dropped);
+    if (commit.end <= shared.reported) return;
+    note(change.memberships, shared.found.memberships);
+    // Commits that are found together are awaited as one.
+    Instant found = Now();
+    if (!shared.awaited.empty() && shared.awaited.rbegin()->first >= commit.end) return;
+    if (!shared.awaited.empty() && found < shared.awaited.rbegin()->second + kPollInterval)
+      found = shared.awaited.extract(std::prev(shared.awaited.end())).mapped();
+    shared.awaited.emplace(commit.end, found);
+  });
+}
+
+void Lookout::Note(RightsReport report) {
+  if (report.empty()) return;
+  shared_.With([&](Shared& shared) {
+    if (const auto end = report.extract(kEndOfReport)) {
+      shared.reported = std::max(shared.reported, end.mapped().at);
+      ForgetUpTo(shared.found.memberships, end.mapped().at);
+      shared.awaited.erase(shared.awaited.begin(), shared.awaited.upper_bound(end.mapped().at));
+    }
+    for (auto& [securable, holders] : report) {
+      if (securable.kind == Securable::kAltered) {
+        shared.found.roles[securable.oid] = holders.at;
+        continue;
+      }
+      Holders& known = shared.found.rights[securable];
+      if (holders.at >= known.at) known = std::move(holders);
+    }
+    shared.changed = true;
+  });
+}
+
+}  // namespace pgdiode

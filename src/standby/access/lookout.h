@@ -1,0 +1,83 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "base/thread.h"
+#include "standby/access/role_updates.h"
+#include "standby/feed/wal_feed.h"
+#include "standby/feed/wal_filter.h"
+
+namespace pgdiode {
+
+// What is known of the log that has yet to be replayed. Each entry goes once replay has reached its position.
+struct Revocations {
+  RightsReport rights;  // The sender's latest word on each.
+  // As in CatalogChange, with the end of the last such commit. The sender cannot see a password change.
+  std::map<uint32_t, Lsn> roles;
+  UpdatesByCommit role_updates;         // They can show that such a commit took nothing away.
+  std::map<uint32_t, Lsn> memberships;  // Those changed since the last report.
+  // Tables that are dropped, or new, by database and HashOid(). A copy of a database has the same OIDs.
+  std::map<std::pair<uint32_t, uint32_t>, Lsn> dropped;
+  bool unreported = false;  // The catalogs have changed, and the report of it is overdue.
+  bool looked = false;      // All that was to be had when the standby started has been read.
+  bool hole = false;        // Some WAL has been missing for a while, with more beyond it.
+};
+
+// Reads on in the plant's WAL while replay stands still, so that no revocation has to wait for it, and once
+// at the start, so that none is forgotten. What it cannot have stays owed, and is read when it comes.
+class Lookout {
+ public:
+  // `replayable` is what the standby is fed from. `open` may be empty, and then nothing is ever found.
+  Lookout(const WalLayout& layout, int major_version, WalFeed& replayable, OpenWalAhead open);
+
+  // Call often. Returns a new object for every change.
+  std::shared_ptr<const Revocations> Tend(Lsn replayed);
+
+ private:
+  struct Shared {
+    std::optional<Lsn> look_from;  // Unset while replay keeps up.
+    Lsn position = 0;              // The furthest read.
+    Lsn reported = 0;              // The end of the latest whole report.
+    Revocations found;
+    bool changed = false;
+    std::shared_ptr<const Revocations> unsaved;
+    std::map<Lsn, Instant> awaited;  // Commits that no report covers yet, and when each was found.
+    // Those that alter roles, while replay may yet get there and tell whether that is harmless.
+    std::map<Lsn, std::pair<Instant, std::set<uint32_t>>> alterations;
+  };
+
+  void Run(const OpenWalAhead& open, const std::stop_token& stop);
+  // Returns false if some of `held` could not be had.
+  bool Read(WalAhead& wal, const Intervals& held, Lsn from, const std::stop_token& stop);
+  void Save(WalAhead& wal);
+  void BeginAt(Lsn lsn);
+  void Note(RightsReport report);
+  void Scan(const WalFeed::Chunk& chunk);
+  void Note(const WalRecord& record, ByteView whole);
+  void Note(const CatalogCommit& commit);
+
+  const WalLayout layout_;
+  const int major_version_;
+  WalFeed& replayable_;
+  Guarded<Shared> shared_;
+  Signal begun_;
+
+  // For Tend() alone.
+  Lsn replayed_ = 0;
+  bool behind_ = false;
+  Instant moved_at_ = Now();
+  Lsn goal_ = 0;  // Replay has caught up if it gets here by `goal_due_`.
+  Instant goal_due_;
+  std::shared_ptr<const Revocations> published_ = std::make_shared<Revocations>();
+
+  // For thread_ alone.
+  Intervals read_;  // Or replayed.
+  Lsn next_ = 0;    // After the last chunk. The filter may wait for a later page.
+  std::optional<WalFilter> filter_;
+  std::map<Lsn, SharedRowUpdate> updates_;  // Since the last commit that altered roles.
+  std::jthread thread_;
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "standby/access/catalog.h"
+#include "standby/process/spell.h"
+
+namespace pgdiode {
+
+// Who may read something by `standby` that it may not by `plant`. Only what both hold is compared, so neither
+// a new object nor a dropped one counts. No I/O.
+Losses FindLosses(const Roles& roles, const RightsReport& standby, const RightsReport& plant);
+
+// Compares a standby's catalogs with what the sender has reported from further on in the log.
+class LossFinder {
+ public:
+  // `catalogs` must differ whenever the standby's have changed since the last call.
+  Result<Losses> Find(Connection& session, const Connect& connect, const Roles& roles,
+                      const RightsReport& plant, Lsn catalogs);
+
+ private:
+  RightsReport standby_;
+  std::map<Securable, Lsn> asked_;  // With `catalogs` as it then was. The standby may have no such thing.
+  std::map<Oid, Spell> unread_;     // By database, or 0 for the shared catalogs.
+};
+
+}  // namespace pgdiode

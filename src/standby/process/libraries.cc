@@ -1,0 +1,29 @@
+#include "standby/process/libraries.h"
+
+#include <fmt/format.h>
+
+#include "base/embed.h"
+
+EMBED(kShim, SHIM_FILE)
+
+// The build writes extensions.inc, with a CARRY(major, path) for each extension.
+#define CARRY(major, path) EMBED(kExtension##major, path)
+#include "extensions.inc"
+#undef CARRY
+
+namespace pgdiode {
+
+std::string_view ShimLibrary() { return {&kShim[0], &kShimEnd[0]}; }
+
+Result<std::string_view> ExtensionLibrary(int major) {
+#define CARRY(carried, path) \
+  if (major == (carried)) return std::string_view(&kExtension##carried[0], &kExtension##carried##End[0]);
+#include "extensions.inc"
+#undef CARRY
+  return Fail(fmt::format("this pgdiode was built without its extension for PostgreSQL {}", major),
+              fmt::format("install postgresql-server-dev-{}, or list that server's bin directory in "
+                          "PGDIODE_PG_BINS, and build pgdiode again",
+                          major));
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+
+#include "primary/connection.h"
+#include "standby/access/data_directory.h"
+#include "standby/readers/shadows.h"
+
+namespace pgdiode {
+
+// Gives one postmaster the plant's settings and time zones, which it starts without, and sees that it keeps
+// them.
+class Adopter {
+ public:
+  // `reload` returns once every new session would get what the files hold now. `root` must be the
+  // server's own by the time that there is a session.
+  Adopter(const DataDirectory& directory, const RootDirectory& root, std::function<Result<>()> reload,
+          std::function<Result<Connection>()> connect);
+
+  // Afterwards new sessions have the inventory's settings, unless there is an objection.
+  Result<> Adopt(const Inventory& inventory, Connection& session);
+  // Follows changes to this machine's files. Call it often. Yields why the server can take no reload, if so:
+  // it then keeps old settings.
+  Result<std::optional<std::string>> Tend(Connection& session);
+
+  const std::optional<Error>& objection() const { return objection_; }
+  std::optional<std::string> warning() const;
+  // Whether the postmaster has cached a time zone's old rules, which only a restart cures.
+  bool stale_zone() const { return stale_zone_; }
+  // Custom settings that the plant has no more. A reload leaves them empty, so until a restart the library in
+  // the standby makes them NULL.
+  const std::set<std::string>& removed() const { return removed_; }
+
+ private:
+  // Returns whether the postmaster has taken every setting.
+  Result<bool> Reload();
+  Result<> Shade(Connection& session);
+  Result<std::optional<Error>> ReadBack(const Shadows::Choice& choice, Connection& session);
+
+  const DataDirectory& directory_;
+  const RootDirectory& root_;
+  const std::function<Result<>()> reload_;
+  const std::function<Result<Connection>()> connect_;
+  std::optional<SettingValues> adopted_;  // If the server has taken all that it had to.
+  std::set<std::string> custom_;
+  std::set<std::string> removed_;
+  std::optional<Inventory> inventory_;
+  std::optional<Shadows> shadows_;
+  std::optional<Shadows::Choice> shaded_;    // If the server has been seen to read them.
+  std::map<std::string, std::string> sets_;  // The files of abbreviations at the last reload.
+  std::optional<Error> unshaded_;            // Why it does not.
+  bool has_zones_ = false;                   // The postmaster may have cached some.
+  Instant due_;
+  Instant files_due_;       // When the server is next asked whether it can read its configuration.
+  uint64_t made_good_ = 0;  // How many of the postmaster's failures have been followed by a reload.
+  std::optional<Error> older_release_;
+  std::optional<Error> objection_;
+  bool stale_zone_ = false;
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,27 @@
+// What replay is waiting for, and the cure if that is a reader. No I/O.
+#pragma once
+
+#include <map>
+
+#include "standby/process/observation.h"
+#include "standby/process/stall_detector.h"
+
+namespace pgdiode {
+
+// Any wait counts as one for a reader, unless it is known to be for WAL, a disk or an operator.
+// `storage_awaited` is from Storage.
+StallDetector::Activity ReplayActivity(const Observation& seen, bool storage_awaited);
+
+// A session that waits for its client to read heeds no cancel, and nor does a login whose client is silent.
+class BlockedClients {
+ public:
+  // Call with each observation. While replay has waited for a reader `too_long`, this picks the likeliest of
+  // them, and twice as many each time.
+  Terminations Decide(const Observation& seen, bool too_long);
+
+ private:
+  size_t count_ = 1;
+  std::map<pid_t, Instant> logins_;  // When each was first seen.
+};
+
+}  // namespace pgdiode

@@ -1,0 +1,146 @@
+#include "standby/readers/shadows.h"
+
+#include <fmt/ranges.h>
+
+#include <boost/algorithm/string.hpp>
+
+namespace pgdiode {
+namespace {
+
+// PostgreSQL passes over a file that is no zone, as the plant's does over one that is not there.
+constexpr const char* kNoZone = "The plant has no such zone.\n";
+
+// One that we cannot parse counts too, since PostgreSQL might.
+std::optional<std::string> EssenceOfZone(const std::string& file, size_t grids) {
+  if (!file.starts_with("TZif")) return std::nullopt;
+  const std::optional<ZoneRules> rules = ParseZoneFile(file);
+  if (!rules) return file;
+  std::string text;
+  for (const ZoneGrid& grid : std::span(kGridsForDigests).first(std::min(grids, kGridsForDigests.size())))
+    text += EncodeZone(AsFound(*rules, grid));
+  return text;
+}
+
+}  // namespace
+
+Shadows::Shadows(Path zones, Path share, RootDirectory root)
+    : root_(std::move(root)), zones_(std::move(zones)), share_(std::move(share)) {}
+
+std::string Shadows::Read(const Path& file) const {
+  return RealDisk().ReadFile(root_.Locate(file)).value_or("");
+}
+
+Shadows::Choice Shadows::Choose(const Inventory& inventory) {
+  if (!facts_ || facts_->plant.zone_grids != inventory.zone_grids) {
+    zone_digests_ = FileDigests([this, grids = inventory.zone_grids](const std::string& file) {
+      if (file.starts_with("TZif")) footers_.insert(Footer(file));
+      return EssenceOfZone(file, grids);
+    });
+  }
+  Facts facts{inventory, zone_digests_.Take(zones_, root_), set_digests_.Take(share_ / "timezonesets", root_),
+              dictionary_digests_.Take(share_ / "tsearch_data", root_)};
+  if (facts == facts_) return choice_;
+  facts_ = std::move(facts);
+  choice_ = {};
+  for (const std::string& name : Unmatched(facts_->dictionaries, inventory.dictionary_digests))
+    Withhold("dictionary/", name);
+  ChooseZones();
+  ChooseAbbreviations();
+  return choice_;
+}
+
+void Shadows::Withhold(const std::string& kind, const std::string& name) {
+  choice_.files[kind + name] = "";
+  choice_.withheld.push_back(name);
+  choice_.differs = true;
+}
+
+void Shadows::ChooseZones() {
+  const Inventory& plant = facts_->plant;
+  Digests others = facts_->zones;
+  std::set<std::string> absent;  // Here, though they have a shadow.
+  size_t carried = 0;
+  for (const auto& [name, text] : plant.zones) {
+    const std::optional<ZoneRules> rules = ParseZone(text);
+    const bool here = facts_->zones.contains(name);
+    // The library adds no directories.
+    if (!rules || (!here && name.find('/') != std::string::npos)) continue;
+    ++carried;
+    others.erase(name);
+    std::error_code error;
+    if (!here && !is_symlink(root_.Locate(zones_) / name, error)) absent.insert(name);
+    // Even a file that agrees is copied, so that no update of this machine reaches a reader.
+    const std::string own = Read(zones_ / name);
+    const std::optional<ZoneRules> own_rules = ParseZoneFile(own);
+    const bool same = own_rules && AsFound(*own_rules, kGridForRules) == *rules;
+    choice_.files["zone/" + name] = same ? own : MakeZoneFile(*rules, footers_);
+    choice_.differs |= !same;
+  }
+
+  const std::set<std::string> unmatched = Unmatched(others, plant.zone_digests);
+  const size_t served = carried + others.size() - unmatched.size();
+  const size_t lacking = std::max(CountDigests(plant.zone_digests), served) - served;
+  const size_t withheld_before = choice_.withheld.size();
+  for (const std::string& name : unmatched) {
+    // Digests have no names, so only their number tells that the plant has none of these.
+    if (lacking == 0 || (IsAlsoRule(name) && !plant.rule_zones.empty() && !plant.rule_zones.contains(name))) {
+      choice_.files["zone/" + name] = kNoZone;
+      choice_.differs = true;
+    } else {
+      Withhold("zone/", name);
+    }
+  }
+  for (const std::string& name : plant.rule_zones) {
+    if (IsAlsoRule(name) && !facts_->zones.contains(name) && !plant.zones.contains(name) &&
+        absent.insert(name).second)
+      Withhold("zone/", name);
+  }
+  if (const size_t named = choice_.withheld.size() - withheld_before; lacking > named)
+    choice_.withheld.push_back(fmt::format("{} that this machine lacks", lacking - named));
+  if (lacking > 0) choice_.files["list/incomplete"] = "pg_timezone_names\n";
+  if (!absent.empty()) choice_.files["list/absent"] = fmt::format("{}\n", fmt::join(absent, "\n"));
+  choice_.differs |= lacking > 0;
+}
+
+void Shadows::ChooseAbbreviations() {
+  const std::map<std::string, std::string>& sets = facts_->plant.abbreviations;
+  if (!sets.contains(kDefaultSet)) return;
+  // No session can ask for a set by a name with other characters.
+  for (const auto& [name, digest] : facts_->sets) {
+    if (!sets.contains(name) && boost::all(name, boost::is_alpha())) Withhold("abbreviations/", name);
+  }
+  const Abbreviations base = ParseAbbreviations(sets.at(kDefaultSet), {});
+  std::set<std::string> withheld;
+  for (const auto& [name, text] : sets) {
+    Abbreviations own = ParseAbbreviationFile(
+        name, [&](const std::string& file) { return Read(share_ / "timezonesets" / file); });
+    Abbreviations given;
+    std::string& file = choice_.files["abbreviations/" + name] = "# As on the plant.\n";
+    for (const auto& [abbreviation, plants] : ParseAbbreviations(text, base)) {
+      const auto found = own.find(abbreviation);
+      const auto meaning = Define(abbreviation, plants, found == own.end() ? "" : found->second);
+      if (!meaning) withheld.insert(abbreviation);
+      // PostgreSQL looks for the zone only when the abbreviation is used.
+      given[abbreviation] = meaning.value_or("not_as_on_the_plant");
+      file += fmt::format("{} {}\n", abbreviation, given[abbreviation]);
+    }
+    choice_.differs |= given != own;
+  }
+  choice_.withheld.insert(choice_.withheld.end(), withheld.begin(), withheld.end());
+}
+
+std::optional<std::string> Shadows::Define(const std::string& abbreviation, const std::string& plants,
+                                           const std::string& own) const {
+  const auto zone =
+      std::ranges::find_if(facts_->zones, [&](const auto& one) { return boost::iequals(one.first, own); });
+  if (zone != facts_->zones.end()) {
+    const auto shadow = choice_.files.find("zone/" + zone->first);
+    const std::optional<ZoneRules> rules =
+        ParseZoneFile(shadow != choice_.files.end() ? shadow->second : Read(zones_ / zone->first));
+    // With no rules, the zone itself is withheld.
+    if (!rules || MeaningAsFound(abbreviation, *rules) == plants.substr(0, plants.find(' '))) return own;
+  }
+  return plants.starts_with('#') ? std::nullopt : std::optional(plants);
+}
+
+}  // namespace pgdiode
