@@ -163,8 +163,53 @@ In a disturbance, one sender read WAL up to 2.5 s late, and frames then waited a
 
 With 200 senders, the receiver's machine can take in only 2.5 Gbit/s, so each sender had a fixed part of that, down to 5 Mbit/s. The slowest commits waited at their own sender,
 for up to 2.6 s, and did so every 30 s, when all 200 loads change partitions at once. WAL was also read up to 1 s late then, so the plants' machines were short of CPU. The receiver dropped nothing, and used under 3 cores.
-No other design was tried for that shape.
+[Larger rates](#more-machines-for-the-plants) were tried later.
 
 A quiet historian still costs 0.047 core: 0.009 in the sender, 0.008 in the receiver and 0.031 in the mirror. The three wake 334 times a second, and a thread that
 wakes to do nearly nothing costs 45 to 65 µs on that machine. So wake-ups alone are over the target of 0.01, and cheaper ticks cannot reach it: each loop must wait for events.
 The mirror's largest items, in thousandths of a core, are listing its files (4.9), making its status 20 times a second (4.9), checking zone files (3.1) and listing its databases (1.8). None of this was changed.
+
+## More machines for the plants
+
+Do the misses remain when the plants have CPU to spare, and when senders need not divide one receiver's 2.5 Gbit/s? **They do.** These runs of `d9bcd49c` took 60 s each, on machines of 8 cores
+whose hosts withheld up to 4.1. The plants' machines were at most 5.3 cores busy on average, and 6.5 in a disturbance. 0.4.0 was not run again.
+
+They differ from the command under "Lag at 200" in `--bursts 0 --seconds 60 --swap-seconds 1000 --drain-seconds 60`, a `max_wal_size` of 1 GB, the tunnel, and the rates.
+The test diode still made its bursts. Every answer was right, but in run 5104 nine mirrors had not caught up in time to be compared.
+
+| Shape | Seeds | `--wal-mb-s` | WAL, MB/s | The worst historian's p99, ms | The median historian's |
+|---|---|---|---|---|---|
+| One sender, on 1,250 Mbit/s | 5101 to 5103 | 100 | 110, 111, 116 | 12,201, 15,141, 13,933 | 504, 721, 421 |
+| The same with no partitions (`--retain-seconds 0`) | 5121 to 5123 | 100 | 121, 142, 133 | 11,010, 25,321, 18,523 | 1,246, 1,223, 843 |
+| One sender, at the target | 5104 | 180 | 200 | Over 73,000 | 1,559 |
+| 200 senders into one receiver. The k-th busiest has 5 + 265/k Mbit/s | 5201 to 5203 | 170, 170, 180 | 203, 190, 220 | 5,128, 884, 1,637 | 637, 373, 702 |
+| 200 senders, with their own receivers on three machines. Each has 8 + 345/k, and every fourth 40 more | 5301 to 5303 | 180 | 216, 204, 209 | 1,653, 513, 1,322 | 293, 297, 325 |
+| The same, with a disturbance that hits every fourth | 5311 to 5313 | 200 | 319, 314, 310 | 4,474, 1,941, 1,290 where it hit, and 1,585, 567, 1,985 elsewhere | 408, 330, 331 |
+
+**Rates from `pgdiode plan` help.** For 450 ms after a checkpoint, it asks 352, 79, 23, 7 and 4 Mbit/s for the historians of rank 1, 5, 20, 100 and 200.
+The rates 8 + 345/k follow that, with more for the quiet ones. They left 36, 2 and 7 historians over 500 ms, where the smaller rates left 116, 19 and 109. The receivers changed too, so the gain is not separated.
+What remains is mostly one spell of 3 to 5 s in a run, which we did not trace. The single receiver's socket had dropped 89,970 packets by the end of run 5201, and dropped none later.
+
+**One sender's limit lies between 60 and 110 MB/s.** Its lag rose about every 30 s, so we blamed the change of partitions and the surveys that follow it. That guess was wrong: it is no better without partitions.
+Nor is its machine full on average. In 32 s of run 5101, these were the shares of `perf`'s samples:
+
+| Idle | Reading and packing WAL | Tasks: surveys, repair and beacons | The link's thread | Confirming | Visits to databases | The machine's network and the test diode |
+|---|---|---|---|---|---|---|
+| 32% | 24% | 15% | 7% | 3% | 2% | 14% |
+
+With a backlog, the sender used only 650 to 760 Mbit/s of its 1,250, and 477 at 200 MB/s. So we suspect the link's one thread again, and doubt that cheaper logins alone would help.
+The kernel's network workers ran on cores 6 and 7, and 7 is the core that the sender keeps for that thread. Neither lead was followed up.
+The sender took 692 and 726 MB for the first copies, and up to 793 under load.
+
+## Two tries at the quiet cost
+
+These are thousandths of a core for each of 8 idle historians on one link, from the scheduler's counts. Each pair of labs ran side by side on a busy machine, for three times 15 s.
+
+| Design | The mirror, before | After | All three, before | After |
+|---|---|---|---|---|
+| `962ed06e`: list files from their directory's descriptor, and list a settled mirror's databases once a second | 34.6, 35.5, 35.8 | 28.9, 28.8, 30.3 | 53.9, 55.8, 58.5 | 48.0, 48.7, 52.7 |
+| `0f6b1581`, on top of that: make the status and ask the receiver only twice a second, and read the certificate every 10 s | 27.1, 27.4, 26.5 | 18.3, 18.7, 19.1 | 44.8, 44.7, 44.1 | 34.3, 34.9, 37.6 |
+
+Neither is in the product. The first came too late for the release, and its "before" was `d9bcd49c`, which also lacks some unrelated commits. It lets only four base copies be packed at once too, whose effect on memory was not measured.
+The second weakens the bounds on a mirror's status, and only shows roughly what those loops could gain by waiting for events. It leaves over 220 wake-ups a second in about 30 kinds of thread.
+So the target of 10 needs nearly every loop of all three programs to change.
