@@ -29,7 +29,7 @@ The repair vouches for nothing itself. It takes away the file's stamp, so the ne
 A wrong choice of pages, or a mistake in the manifest, therefore ends in a rebuild, as it did before.
 
 **A kill** at any point leaves the record of the damage in place, because that is cleared last, after the pages are synced. The next process repairs again. If the kill came after the last page was written,
-it finds no page to take, and rebuilds.
+it finds no page to take. That at first cost a rebuild, [and now ends the repair](beyond-memory-side-by-side.md#the-record-under-faults).
 
 **A sibling's page may be wrong under the right checksum and LSN.** The same holds for a sibling's whole database, so the same three guards apply. The sibling first compares the piece with its other siblings.
 The repaired database counts as inherited, so that the two are one witness in a vote; that rule knows kin by their base copy, so a sibling of another base copy is refused.
