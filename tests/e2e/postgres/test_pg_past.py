@@ -48,6 +48,8 @@ CREATE VIEW joined AS SELECT n FROM wages, staff;
 CREATE VIEW joined_and_allowed AS TABLE joined;
 CREATE MATERIALIZED VIEW stored AS TABLE joined;
 CREATE VIEW self_joined AS SELECT n FROM wages JOIN wages list USING (n);
+CREATE VIEW with_once AS WITH w AS (TABLE wages) SELECT n FROM w;
+CREATE VIEW with_twice AS WITH "a w" AS (TABLE wages) SELECT n FROM "a w" JOIN "a w" list USING (n);
 CREATE FUNCTION listed() RETURNS bool LANGUAGE plpgsql
     AS $$DECLARE yes bool; BEGIN EXECUTE 'SELECT true FROM st' || 'aff' INTO yes; RETURN yes; END$$;
 CREATE VIEW by_dynamic_sql AS SELECT n FROM wages WHERE listed();
@@ -128,6 +130,8 @@ _EXPECTED = {
     ("TABLE joined_and_allowed",): 5,
     ("TABLE stored",): "denied",
     ("TABLE self_joined",): "denied",
+    ("TABLE with_once",): 5,
+    ("TABLE with_twice",): "denied",
     ("TABLE by_dynamic_sql",): "denied",
     ("TABLE by_xml",): "denied",
     ("SELECT dynamic_wages()",): "denied",
