@@ -81,7 +81,8 @@ constexpr const char* kQueryTraits = R"(
 
 // Relations come from the stored trees, since pg_depend shows neither a self-join nor a system catalog.
 // An operator stands for its function. Before version 16, each view's tree names the view itself.
-// A tree that reads a WITH query more than once is taken to read each of its relations twice.
+// A tree that has a window function, or reads a WITH query more than once, is taken to read each of its
+// relations twice, since one row can then hide another.
 constexpr const char* kDependents = R"(
   WITH users (classid, objid, kind, dependent, tree) AS (
     SELECT tableoid, oid, 'r', ev_class, ev_action FROM pg_rewrite WHERE ev_type = '1' AND ev_class >= 16384
@@ -89,8 +90,9 @@ constexpr const char* kDependents = R"(
       WHERE relrowsecurity AND polcmd IN ('r', '*')
     UNION ALL SELECT tableoid, oid, 'f', oid, prosqlbody FROM pg_proc WHERE oid >= 16384)
   SELECT 'r', relid[1]::oid, kind, dependent FROM users, regexp_matches(tree::text, ':rtekind 0 :relid (\d+)', 'g') relid,
-    generate_series(0, EXISTS (SELECT FROM regexp_matches(tree::text, ':ctename ((?:\\ |\S)+) :ctelevelsup ', 'g') cte
-      GROUP BY cte HAVING count(*) > 1)::int)
+    generate_series(0, (tree::text LIKE '%:hasWindowFuncs true%' OR EXISTS (
+      SELECT FROM regexp_matches(tree::text, ':ctename ((?:\\ |\S)+) :ctelevelsup ', 'g') cte
+      GROUP BY cte HAVING count(*) > 1))::int)
   WHERE (classid, dependent) <> ('pg_rewrite'::regclass, relid[1]::oid)
   UNION ALL
   SELECT 'f', coalesce(oprcode::oid, refobjid), kind, dependent

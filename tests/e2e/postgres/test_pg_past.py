@@ -49,6 +49,7 @@ CREATE VIEW joined_and_allowed AS TABLE joined;
 CREATE MATERIALIZED VIEW stored AS TABLE joined;
 CREATE VIEW self_joined AS SELECT n FROM wages JOIN wages list USING (n);
 CREATE VIEW with_once AS WITH w AS (TABLE wages) SELECT n FROM w;
+CREATE VIEW windowed AS SELECT n FROM (SELECT n, bool_or(n > 0) OVER () shown FROM wages) w WHERE shown;
 CREATE VIEW with_twice AS WITH "a w" AS (TABLE wages) SELECT n FROM "a w" JOIN "a w" list USING (n);
 CREATE FUNCTION listed() RETURNS bool LANGUAGE plpgsql
     AS $$DECLARE yes bool; BEGIN EXECUTE 'SELECT true FROM st' || 'aff' INTO yes; RETURN yes; END$$;
@@ -131,6 +132,7 @@ _EXPECTED = {
     ("TABLE stored",): "denied",
     ("TABLE self_joined",): "denied",
     ("TABLE with_once",): 5,
+    ("TABLE windowed",): "denied",
     ("TABLE with_twice",): "denied",
     ("TABLE by_dynamic_sql",): "denied",
     ("TABLE by_xml",): "denied",
