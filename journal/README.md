@@ -140,3 +140,4 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Plants on other systems](other-systems.md)
 - [Labs that start faster](fast-labs.md)
 - [Checks that fit in 15 minutes](fast-checks.md)
+- [Checking release 0.5.0](checking-release-0.5.0.md)

@@ -76,3 +76,17 @@ With the version at 0.5.0, the tests of the .deb, the RPM and the site's guides 
 
 `scripts/demo` worked as the only command in a fresh clone, with the packages installed and a warm compiler cache. Both queries and the fleet page answered.
 During a cut of 10 s the mirrors were `stale`, and the hub refused with a hint. They were live 4 s after it. An interrupt left no process and no directory.
+
+## The long cases, and rare failures
+
+`scripts/test --full` ran at 8168996f beside other labs, at a load of up to 295 on 32 cores. 5,591 tests passed and three failed, each on a limit of time or progress:
+the lag of 14 historians, the mirror that is killed again and again, and the count of snapshots under kills. **So it has not passed as a whole.**
+
+An earlier run of the long cases alone found three faults, which are fixed:
+
+- A sender that dies under load can leave a hole in its last frames, and `export --for-plant` took that for a gap. It now ends at a hole in the last 10 s of the same run, and warns.
+- At a moment with a locked catalog, a restore said nothing for minutes in 4 runs of 24. We believe that its own session had got in before replay took the lock, but did not trace it. After 30 s it now says why readers cannot log in.
+- The test of random moments read the clock only after its step, so it placed the repeated seconds too late.
+
+One CI run failed because a mirror started 5 ms before its receiver, which ended the thread of a test's relay. To find others of that kind, the 1,174 untimed cases on PostgreSQL 15 ran once
+with each node's start delayed by up to 0.5 s at random. None failed for that.
