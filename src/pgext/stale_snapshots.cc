@@ -6,6 +6,7 @@
 
 #include "pgext/class_rows.h"
 #include "pgext/outlived_sessions.h"
+#include "pgext/readers_lease.h"
 #include "pgext/shared/shim.h"
 #include "pgext/withheld_pages.h"
 
@@ -176,8 +177,10 @@ void CheckFunctionCall(Oid function) {
   constexpr std::array<Oid, 6> kReadLargeObjects = {F_LO_OPEN,    F_LOREAD,     F_LO_LSEEK,
                                                     F_LO_LSEEK64, F_LO_GET_OID, F_LO_GET_OID_INT8_INT4};
   const bool fast_path = debug_query_string == nullptr;  // The protocol's FunctionCall has no statement.
-  if (fast_path || std::ranges::count(kReadLargeObjects, function) > 0)
+  if (fast_path || std::ranges::count(kReadLargeObjects, function) > 0) {
+    EndIfLeaseIsOver();
     Check([](const Entry&) { return false; });
+  }
 }
 
 int DescribeRebuildConflict() {

@@ -65,6 +65,7 @@ class SupervisedStandby final : public Standby {
   }
 
   void Publish(std::string state, std::string reason, Instant expiry) override {
+    directory_.bulletin().RenewReadersLease();
     directory_.bulletin().PostState(state, reason, expiry);
   }
 

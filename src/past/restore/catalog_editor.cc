@@ -134,6 +134,57 @@ CatalogOfKind CatalogOf(ObjectId::Kind kind) {
   return catalogs.at(kind);
 }
 
+Result<> WriteGrants(Connection& session, const std::map<ObjectId, Privileges>& wanted) {
+  const Oids roles = TRY(ReadRoleOids(session));
+  std::vector<Oid> built_ins;
+  for (const auto& [id, privileges] : wanted) {
+    if (id.kind == ObjectId::kFunction && id.IsBuiltIn()) built_ins.push_back(id.oid);
+  }
+  // One query serves all that get the same, as thousands of partitions may.
+  std::map<std::pair<ObjectId::Kind, Columns>, std::vector<Oid>> batches;
+  for (const auto& [id, object] : TRY(ReadObjects(session, built_ins))) {
+    const auto found = wanted.find(id);
+    if (found == wanted.end() || found->second == object.privileges) continue;
+    const Privileges& privileges = found->second;
+    const CatalogOfKind catalog = CatalogOf(id.kind);
+    const Columns row = {{catalog.owner, TRY(OidOf(roles, privileges.owner))},
+                         {catalog.acl, Acl(privileges, 0)}};
+    batches[{id.kind, row}].push_back(id.oid);
+    TRY(WriteColumnGrants(session, id.oid, object.privileges, privileges));
+  }
+  for (const auto& [edit, oids] : batches)
+    TRY(Update(session, CatalogOf(edit.first).name, fmt::format("oid = ANY ('{{{}}}')", fmt::join(oids, ",")),
+               edit.second));
+  return {};
+}
+
+std::string ClosureOf(ObjectId id) {
+  return fmt::format("(objoid, classoid, objsubid) = ({}, 0, {})", id.oid, static_cast<int>(id.kind));
+}
+
+Result<> WriteClosure(Connection& session, ObjectId id, const std::string& owner,
+                      const std::set<std::string>& users, bool exists) {
+  Privileges privileges{owner};
+  for (const std::string& user : users) privileges.grants.insert({.role = user});
+  const Columns row = {{"objoid", std::to_string(id.oid)},
+                       {"classoid", "0"},
+                       {"objsubid", std::to_string(static_cast<int>(id.kind))},
+                       {"privtype", "i"},
+                       {"initprivs", Acl(privileges, 0)}};
+  // pg_stats and pg_stats_ext show samples of a table to all who have a grant on it.
+  if (id.kind == ObjectId::kRelation) {
+    TRY(Update(
+        session, "pg_statistic",
+        fmt::format("starelid IN (SELECT indexrelid FROM pg_index WHERE indrelid = {0} UNION SELECT {0})",
+                    id.oid),
+        {}));
+    TRY(Update(session, "pg_statistic_ext_data",
+               fmt::format("stxoid IN (SELECT oid FROM pg_statistic_ext WHERE stxrelid = {})", id.oid), {}));
+  }
+  return exists ? Update(session, "pg_init_privs", ClosureOf(id), row)
+                : Insert(session, "pg_init_privs", row);
+}
+
 }  // namespace
 
 Result<> WriteRoles(Connection& session, const RoleDefinitions& roles) {
@@ -160,27 +211,17 @@ Result<> WriteRoles(Connection& session, const RoleDefinitions& roles) {
   return {};
 }
 
-Result<> WritePrivileges(Connection& session, const std::map<ObjectId, Privileges>& wanted) {
-  const Oids roles = TRY(ReadRoleOids(session));
-  std::vector<Oid> built_ins;
-  for (const auto& [id, privileges] : wanted) {
-    if (id.kind == ObjectId::kFunction && id.IsBuiltIn()) built_ins.push_back(id.oid);
+Result<> WritePrivileges(Connection& session, const PrivilegePlan& plan) {
+  // Readers are at work meanwhile, so a grant never stands without its closure.
+  const Closures had = TRY(ReadClosures(session));
+  for (const auto& [id, users] : plan.closures) {
+    if (!had.contains(id) || had.at(id) != users)
+      TRY(WriteClosure(session, id, plan.privileges.at(id).owner, users, had.contains(id)));
   }
-  // One query serves all that get the same, as thousands of partitions may.
-  std::map<std::pair<ObjectId::Kind, Columns>, std::vector<Oid>> batches;
-  for (const auto& [id, object] : TRY(ReadObjects(session, built_ins))) {
-    const auto found = wanted.find(id);
-    if (found == wanted.end() || found->second == object.privileges) continue;
-    const Privileges& privileges = found->second;
-    const CatalogOfKind catalog = CatalogOf(id.kind);
-    const Columns row = {{catalog.owner, TRY(OidOf(roles, privileges.owner))},
-                         {catalog.acl, Acl(privileges, 0)}};
-    batches[{id.kind, row}].push_back(id.oid);
-    TRY(WriteColumnGrants(session, id.oid, object.privileges, privileges));
+  TRY(WriteGrants(session, plan.privileges));
+  for (const auto& [id, users] : had) {
+    if (!plan.closures.contains(id)) TRY(Update(session, "pg_init_privs", ClosureOf(id), {}));
   }
-  for (const auto& [edit, oids] : batches)
-    TRY(Update(session, CatalogOf(edit.first).name, fmt::format("oid = ANY ('{{{}}}')", fmt::join(oids, ",")),
-               edit.second));
   return {};
 }
 

@@ -9,7 +9,8 @@ namespace pgdiode {
 // Makes each of `roles` exist as it is defined there. It leaves other roles alone, and the session's own.
 Result<> WriteRoles(Connection& session, const RoleDefinitions& roles);
 
-// Gives each object in the session's database its `wanted` privileges, where it has others.
-Result<> WritePrivileges(Connection& session, const std::map<ObjectId, Privileges>& wanted);
+// Gives each object in the session's database the plan's privileges, where it has others, and closes only
+// those that the plan closes: see pgext/closed_objects.h.
+Result<> WritePrivileges(Connection& session, const PrivilegePlan& plan);
 
 }  // namespace pgdiode

@@ -2,8 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include <boost/algorithm/string.hpp>
-
 namespace pgdiode {
 namespace {
 
@@ -22,94 +20,107 @@ constexpr const char* kRoleSettings = R"(
     LEFT JOIN pg_database d ON d.oid = setdatabase)";
 
 // A row for each grant, or one without any. $1 lists further built-in functions.
-// Definitions are digests of stored trees, since pg_get_viewdef() would wait for the plant's locks.
+// Definitions are digests of stored trees, since pg_get_viewdef() would wait for the plant's locks. They
+// leave out what differs when one script runs twice: offsets into its text, the names of all columns of each
+// table and, before version 16, the view's own OID.
 constexpr const char* kObjects = R"(
-  WITH objects (kind, oid, name, schema, owner, acl, definition, flag, attnum, attname) AS (
+  WITH objects (kind, oid, name, schema, owner, acl, definition, attnum, attname) AS (
     SELECT 'r', c.oid, nspname || '.' || relname, relnamespace, relowner,
       coalesce(relacl, acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner)),
-      CASE WHEN c.oid < 16384 THEN NULL
-        WHEN relkind IN ('v', 'm') THEN (SELECT concat(ev_action, CASE relkind WHEN 'v' THEN reloptions END)
+      regexp_replace(CASE WHEN c.oid < 16384 THEN NULL
+        WHEN relkind IN ('v', 'm') THEN (
+          SELECT concat(replace(ev_action::text, ':relid ' || c.oid || ' ', ''),
+            CASE relkind WHEN 'v' THEN reloptions END)
           FROM pg_rewrite WHERE ev_class = c.oid AND ev_type = '1')
-        WHEN relrowsecurity THEN concat(relforcerowsecurity, ARRAY(
+        WHEN relrowsecurity THEN concat(relforcerowsecurity, array_to_string(ARRAY(
           SELECT concat(polpermissive, polroles::regrole[], polqual) COLLATE "C" FROM pg_policy
-          WHERE polrelid = c.oid AND polcmd IN ('r', '*') ORDER BY 1)) END,
-      EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid), 0, ''
+          WHERE polrelid = c.oid AND polcmd IN ('r', '*') ORDER BY 1), ',')) END,
+        ' :(\w*location|stmt_len|\w*list_start|\w*list_end) -?\d+| :colnames \((\\.|[^\\)])*\)', '', 'g'), 0, ''
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relpersistence <> 't'
     UNION ALL
     SELECT 'f', oid, oid::regprocedure::text, pronamespace, proowner, coalesce(proacl, acldefault('f', proowner)),
-      CASE WHEN oid >= 16384 THEN (prosecdef, prosrc, probin, prosqlbody, proconfig)::text END,
-      prosecdef OR prolang IN (SELECT l.oid FROM pg_language l WHERE lanispl AND NOT lanpltrusted)
-        OR oid >= 16384 AND probin IS NOT NULL
-          AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e')), 0, ''
-    FROM pg_proc p WHERE oid = ANY ($1) OR oid >= 16384 OR proacl IS NOT NULL
+      NULL, 0, ''
+    FROM pg_proc WHERE oid = ANY ($1) OR oid >= 16384 OR proacl IS NOT NULL OR prosecdef
     UNION ALL
-    SELECT 'n', oid, nspname::text, 0, nspowner, coalesce(nspacl, acldefault('n', nspowner)), NULL, false, 0, ''
+    SELECT 'n', oid, nspname::text, 0, nspowner, coalesce(nspacl, acldefault('n', nspowner)), NULL, 0, ''
     FROM pg_namespace
     UNION ALL
-    SELECT 'L', oid, oid::text, 0, lomowner, coalesce(lomacl, acldefault('L', lomowner)), NULL, false, 0, ''
+    SELECT 'L', oid, oid::text, 0, lomowner, coalesce(lomacl, acldefault('L', lomowner)), NULL, 0, ''
     FROM pg_largeobject_metadata
     UNION ALL
-    SELECT 'd', oid, datname::text, 0, datdba, coalesce(datacl, acldefault('d', datdba)), NULL, false, 0, ''
+    SELECT 'd', oid, datname::text, 0, datdba, coalesce(datacl, acldefault('d', datdba)), NULL, 0, ''
     FROM pg_database WHERE datname = current_database()
     UNION ALL
-    SELECT 'r', attrelid, '', 0, 0, attacl, NULL, false, attnum, attname::text
+    SELECT 'r', attrelid, '', 0, 0, attacl, NULL, attnum, attname::text
     FROM pg_attribute WHERE attacl IS NOT NULL AND NOT attisdropped)
-  SELECT kind, oid, name, schema, pg_get_userbyid(owner), sha256(textsend(definition)), flag, attnum, attname,
+  SELECT kind, oid, name, schema, pg_get_userbyid(owner), sha256(textsend(definition)), attnum, attname,
     CASE WHEN grantee <> 0 THEN pg_get_userbyid(grantee) END,
     CASE privilege_type WHEN 'SELECT' THEN 'r' WHEN 'USAGE' THEN 'U' WHEN 'EXECUTE' THEN 'X' WHEN 'CONNECT' THEN 'c' END
   FROM objects LEFT JOIN aclexplode(nullif(acl, '{}')) ON privilege_type IN ('SELECT', 'USAGE', 'EXECUTE', 'CONNECT'))";
 
-// CatalogObject's `view` and `opaque`. The built-in functions listed read a table that an argument names.
-// An extension's function in C is believed if it is declared IMMUTABLE, which says that it reads no table.
-constexpr const char* kQueryTraits = R"(
-  WITH dynamic AS MATERIALIZED (
-    SELECT ':funcid (' || string_agg(oid::text, '|') || ') ' AS in_tree,
-      '\m(execute|' || string_agg(DISTINCT proname, '|') || ')\M|u&"' AS in_text
-    FROM pg_proc WHERE oid < 16384 AND proname ~ '_to_xml|^(ts_stat|ts_rewrite|lo_get|lo_open)$')
+// The stored queries of views, and the conditions of row security.
+constexpr const char* kTrees = R"(
+  WITH trees (relation, is_view, tree) AS (
+    SELECT ev_class, true, ev_action::text FROM pg_rewrite WHERE ev_type = '1' AND ev_class >= 16384
+    UNION ALL SELECT polrelid, false, polqual::text FROM pg_policy JOIN pg_class c ON c.oid = polrelid
+      WHERE relrowsecurity AND polcmd IN ('r', '*') AND polqual IS NOT NULL))";
+
+// CatalogObject's `proof`, `relkind` and `parent`. Each list here is of what is known to be safe.
+//
+// `pure` has the functions that read no table and no setting of the plant's own. An extension is believed if
+// it says IMMUTABLE. A tree is `plain` if it passes on columns of one relation as they are, and if no value
+// of a row decides whether a row is shown. A function has only its caller's rights if its language is
+// trusted, or its extension. A child counts as a part of its parent if it has no column of its own.
+constexpr const char* kTraits = R"(,
+  members AS (
+    SELECT objid AS oid, extname IN (
+      SELECT name FROM pg_available_extension_versions GROUP BY 1 HAVING bool_and(trusted)) AS trusted
+    FROM pg_depend JOIN pg_extension e ON e.oid = refobjid WHERE classid = 'pg_proc'::regclass AND deptype = 'e'),
+  pure AS (
+    SELECT oid FROM pg_proc WHERE NOT prosecdef AND CASE WHEN oid >= 16384
+      THEN provolatile = 'i' AND oid IN (SELECT oid FROM members)
+      ELSE provolatile = 'i' OR proname = 'pg_has_role' AND 'oid'::regtype <> ALL (proargtypes)
+        OR proname ~ '^(concat|concat_ws|format|to_char|to_number|array_to_string|anytextcat|textanycat)$'
+        OR proname ~ '^(\w*to_jsonb?|jsonb?_build_\w+)$'
+        OR provolatile = 's' AND proargtypes::oid[] || prorettype &&
+          ARRAY(SELECT t.oid FROM pg_type t WHERE typcategory IN ('D', 'T')) END),
+  forms AS (
+    SELECT relation,
+      bool_and(NOT EXISTS (
+        SELECT FROM regexp_matches(tree, ' :(?:funcid|opfuncid|aggfnoid|winfnoid) (\d+)', 'g') called
+        WHERE called[1]::oid NOT IN (TABLE pure))) AS pure,
+      bool_and(replace(tree, '{TARGETENTRY :expr {VAR ', '') !~ (
+        '(?<!\\)\{(?!(QUERY|RTE|RANGETBLENTRY|RTEPERMISSIONINFO|ALIAS|COMMONTABLEEXPR|FROMEXPR|RANGETBLREF|'
+        'TARGETENTRY|CONST|SQLVALUEFUNCTION|FUNCEXPR|OPEXPR|BOOLEXPR|RELABELTYPE|SCALARARRAYOPEXPR|ARRAY|ARRAYEXPR) )'
+        '|\} \{RANGETBLREF | :limit(Offset|Count) \{')) AS plain
+    FROM trees GROUP BY 1)
   SELECT 'r', c.oid,
     CASE WHEN (SELECT option_value FROM pg_options_to_table(reloptions) WHERE option_name = 'security_invoker')::bool
-      THEN 'i' ELSE relkind END,
-    ev_action::text ~ in_tree
-  FROM dynamic, pg_rewrite JOIN pg_class c ON c.oid = ev_class WHERE ev_type = '1' AND c.oid >= 16384
+        THEN 'c'
+      WHEN relkind IN ('r', 'p', 'S', 'v') AND coalesce(pure AND plain, true) THEN 'p'
+      WHEN relkind = 'v' OR relkind = 'm' AND pure THEN 't' ELSE 'n' END,
+    relkind,
+    coalesce((SELECT inhparent FROM pg_inherits WHERE inhrelid = c.oid AND inhseqno = 1 AND NOT relrowsecurity
+      AND (relispartition OR NOT EXISTS (
+        SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND NOT attisdropped
+        EXCEPT SELECT attname FROM pg_attribute WHERE attrelid = inhparent))), 0)
+  FROM pg_class c LEFT JOIN forms ON relation = c.oid WHERE c.oid >= 16384 AND relkind NOT IN ('i', 'I', 't')
   UNION ALL
-  SELECT 'f', p.oid, '-',
-    CASE WHEN lanname IN ('sql', 'plpgsql', 'internal') THEN prosrc ~* in_text OR prosqlbody::text ~ in_tree
-      ELSE NOT (lanname = 'c' AND provolatile = 'i' AND
-        EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e'))) END
-  FROM dynamic, pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384)";
+  SELECT 'f', p.oid,
+    CASE WHEN NOT prosecdef AND (lanpltrusted OR prokind = 'a' OR trusted OR p.oid IN (TABLE pure)
+      OR lanname = 'internal' AND prosrc ~ '^(multi)?range_constructor\d$') THEN 'c' ELSE 'n' END, '-', 0
+  FROM pg_proc p JOIN pg_language l ON l.oid = prolang LEFT JOIN members m ON m.oid = p.oid
+  WHERE p.oid >= 16384 OR prosecdef)";
 
-// Relations come from the stored trees, since pg_depend shows neither a self-join nor a system catalog.
-// An operator stands for its function. Before version 16, each view's tree names the view itself.
-// A tree that has a window function, or reads a WITH query more than once, is taken to read each of its
-// relations twice, since one row can then hide another.
+// pg_depend would leave out the system catalogs. Before version 16, each view's tree names the view itself.
 constexpr const char* kDependents = R"(
-  WITH users (classid, objid, kind, dependent, tree) AS (
-    SELECT tableoid, oid, 'r', ev_class, ev_action FROM pg_rewrite WHERE ev_type = '1' AND ev_class >= 16384
-    UNION ALL SELECT p.tableoid, p.oid, 'r', polrelid, polqual FROM pg_policy p JOIN pg_class c ON c.oid = polrelid
-      WHERE relrowsecurity AND polcmd IN ('r', '*')
-    UNION ALL SELECT tableoid, oid, 'f', oid, prosqlbody FROM pg_proc WHERE oid >= 16384)
-  SELECT 'r', relid[1]::oid, kind, dependent FROM users, regexp_matches(tree::text, ':rtekind 0 :relid (\d+)', 'g') relid,
-    generate_series(0, (tree::text LIKE '%:hasWindowFuncs true%' OR EXISTS (
-      SELECT FROM regexp_matches(tree::text, ':ctename ((?:\\ |\S)+) :ctelevelsup ', 'g') cte
-      GROUP BY cte HAVING count(*) > 1))::int)
-  WHERE (classid, dependent) <> ('pg_rewrite'::regclass, relid[1]::oid)
-  UNION ALL
-  SELECT 'f', coalesce(oprcode::oid, refobjid), kind, dependent
-  FROM pg_depend JOIN users USING (classid, objid) LEFT JOIN pg_operator o ON o.tableoid = refclassid AND o.oid = refobjid
-  WHERE refclassid = ANY ('{pg_proc, pg_operator}'::regclass[]) AND refobjid >= 16384
-  UNION ALL
-  SELECT 'f', oprcode::oid, 'f', p.oid FROM pg_operator o JOIN pg_proc p ON strpos(prosrc, oprname) > 0
-  WHERE o.oid >= 16384 AND p.oid >= 16384
-    AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (o.tableoid, o.oid, 'e')))";
+  SELECT DISTINCT relid[1]::oid, relation FROM trees, regexp_matches(tree, ':rtekind 0 :relid (\d+)', 'g') relid
+  WHERE is_view AND relation <> relid[1]::oid)";
 
-constexpr const char* kNames = R"(
-  SELECT 'r', oid, relname FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f')
-  UNION ALL SELECT 'f', oid, proname FROM pg_proc WHERE oid >= 16384)";
-
-constexpr const char* kBodies = R"(
-  SELECT p.oid, prosrc FROM pg_proc p JOIN pg_language l ON l.oid = prolang
-  WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal'))";
+constexpr const char* kClosures = R"(
+  SELECT chr(objsubid), objoid, grantee, CASE WHEN grantee <> 0 THEN pg_get_userbyid(grantee) END
+  FROM pg_init_privs LEFT JOIN aclexplode(nullif(initprivs, '{}')) ON true WHERE classoid = 0)";
 
 Result<Oid> ParseOid(const std::string& text) { return static_cast<Oid>(TRY(ParseInteger(text))); }
 
@@ -121,36 +132,6 @@ Result<std::map<std::string, Oid>> ReadOids(Connection& session, const char* que
   std::map<std::string, Oid> oids;
   for (const Row& row : TRY(session.Query(query))) oids[row[0]] = TRY(ParseOid(row[1]));
   return oids;
-}
-
-// Its words, as written and in lower case, and all that stands between two double quotes. Each is given as
-// often as it occurs.
-std::vector<std::string> PossibleNames(const std::string& body) {
-  const auto ends_word = [](unsigned char c) { return c < 0x80 && c != '_' && std::isalnum(c) == 0; };
-  std::vector<std::string> names;
-  std::vector<std::string> words;
-  boost::split(names, body, [](char c) { return c == '"' || c == '$'; });
-  std::erase_if(names, [&](const std::string& name) { return std::ranges::none_of(name, ends_word); });
-  for (const std::string& word : boost::split(words, body, ends_word, boost::token_compress_on)) {
-    names.push_back(boost::to_lower_copy(word, std::locale::classic()));
-    if (names.back() != word) names.push_back(word);
-  }
-  return names;
-}
-
-// PostgreSQL does not record what a body that is a string uses, so it is taken to use all that it may name.
-Result<> AddUsesInBodies(Connection& session, Dependents& dependents) {
-  std::multimap<std::string, ObjectId> named;  // Up to where PossibleNames() would cut the name.
-  for (const Row& row : TRY(session.Query(kNames)))
-    named.emplace(row[2].substr(0, row[2].find_first_of("\"$")), TRY(ParseId(row[0], row[1])));
-  for (const Row& row : TRY(session.Query(kBodies))) {
-    const ObjectId function = TRY(ParseId("f", row[0]));
-    for (const std::string& name : PossibleNames(row[1])) {
-      for (auto [at, end] = named.equal_range(name); at != end; ++at)
-        dependents.emplace(at->second, function);
-    }
-  }
-  return {};
 }
 
 }  // namespace
@@ -186,35 +167,43 @@ Result<CatalogObjects> ReadObjects(Connection& session, const std::vector<Oid>& 
   for (const Row& row : TRY(session.Query(kObjects, {fmt::format("{{{}}}", fmt::join(built_ins, ","))}))) {
     const ObjectId id = TRY(ParseId(row[0], row[1]));
     CatalogObject& object = objects[id];
-    const auto column = static_cast<int>(TRY(ParseInteger(row[7])));
-    if (!row[10].empty()) object.privileges.grants.insert({column, row[8], row[9], row[10][0]});
+    const auto column = static_cast<int>(TRY(ParseInteger(row[6])));
+    if (!row[9].empty()) object.privileges.grants.insert({column, row[7], row[8], row[9][0]});
     if (column != 0) continue;
     object.name = row[2];
     object.schema = TRY(ParseOid(row[3]));
     object.privileges.owner = row[4];
     object.definition = row[5];
-    (id.kind == ObjectId::kFunction ? object.privileged : object.is_child) = row[6] == "t";
   }
   std::erase_if(objects, [](const auto& entry) { return entry.second.name.empty(); });  // Temporary tables.
   return objects;
 }
 
 Result<> ReadQueryTraits(Connection& session, CatalogObjects& objects) {
-  for (const Row& row : TRY(session.Query(kQueryTraits))) {
+  for (const Row& row : TRY(session.Query(std::string(kTrees) + kTraits))) {
     const auto found = objects.find(TRY(ParseId(row[0], row[1])));
     if (found == objects.end()) continue;
-    found->second.view = static_cast<CatalogObject::View>(row[2].at(0));
-    found->second.opaque = row[3] == "t";
+    found->second.proof = static_cast<CatalogObject::Proof>(row[2].at(0));
+    found->second.relkind = row[3].at(0);
+    found->second.parent = TRY(ParseOid(row[4]));
   }
   return {};
 }
 
 Result<Dependents> ReadDependents(Connection& session) {
   Dependents dependents;
-  for (const Row& row : TRY(session.Query(kDependents)))
-    dependents.emplace(TRY(ParseId(row[0], row[1])), TRY(ParseId(row[2], row[3])));
-  TRY(AddUsesInBodies(session, dependents));
+  for (const Row& row : TRY(session.Query(std::string(kTrees) + kDependents)))
+    dependents.emplace(TRY(ParseId("r", row[0])), TRY(ParseId("r", row[1])));
   return dependents;
+}
+
+Result<Closures> ReadClosures(Connection& session) {
+  Closures closures;
+  for (const Row& row : TRY(session.Query(kClosures))) {
+    std::set<std::string>& users = closures[TRY(ParseId(row[0], row[1]))];
+    if (!row[2].empty()) users.insert(row[3]);
+  }
+  return closures;
 }
 
 }  // namespace pgdiode

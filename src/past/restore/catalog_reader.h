@@ -18,5 +18,7 @@ Result<CatalogObjects> ReadObjects(Connection& session, const std::vector<Oid>& 
 // Adds what is needed only of the past.
 Result<> ReadQueryTraits(Connection& session, CatalogObjects& objects);
 Result<Dependents> ReadDependents(Connection& session);
+// What WriteClosures() has written.
+Result<Closures> ReadClosures(Connection& session);
 
 }  // namespace pgdiode

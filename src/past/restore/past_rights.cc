@@ -8,8 +8,6 @@
 namespace pgdiode {
 namespace {
 
-constexpr size_t kMostNamesListed = 10;
-
 // Whether a role and all of its groups are the same in all that bears on an open session.
 bool IsUnchanged(const std::string& name, const RoleDefinitions& before, const RoleDefinitions& after) {
   std::set<std::string> seen;
@@ -23,14 +21,11 @@ bool IsUnchanged(const std::string& name, const RoleDefinitions& before, const R
   return true;
 }
 
-std::string ClosedWarning(const std::string& database, std::vector<std::string> names) {
-  const size_t count = names.size();
-  names.resize(std::min(count, kMostNamesListed));
+std::string ClosedWarning(const std::string& database, const std::vector<std::string>& names) {
   return fmt::format(
-      "in database {}, some or all readers may not read {}{}: dropped or redefined since, or perhaps "
+      "in database {}, some or all readers may not read {}: dropped or redefined since, or perhaps "
       "restricted by rows that have changed. Hint: --allow NAME opens one to those who could read it then",
-      database, fmt::join(names, ", "),
-      count > names.size() ? fmt::format(" and {} more", count - names.size()) : "");
+      database, fmt::join(names, ", "));
 }
 
 }  // namespace
@@ -75,9 +70,11 @@ Result<> PastRights::Write(const TodaysRights& today, Connection& session, const
       originals_[database] = std::move(original);
     }
     const Original& then = originals_[database];
-    const PrivilegePlan plan =
+    PrivilegePlan plan =
         PlanPrivileges(then.objects, then.dependents, today.databases.at(database), today.roles, allowed_);
-    TRY(WritePrivileges(inside, plan.privileges));
+    TRY(WritePrivileges(inside, plan));
+    std::set<std::string>& named = named_[database];
+    std::erase_if(plan.closed, [&](const std::string& name) { return !named.insert(name).second; });
     if (!plan.closed.empty()) Warn(ClosedWarning(database, plan.closed));
     for (const auto& [id, object] : then.objects) {
       if (id.kind == ObjectId::kRelation || id.kind == ObjectId::kFunction) unknown.erase(object.name);

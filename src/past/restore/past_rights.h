@@ -33,6 +33,7 @@ class PastRights final : public RightsOverride {
   std::shared_ptr<const TodaysRights> written_;  // Null unless the catalogs have all of it.
   Logins logins_;
   std::set<std::string> warned_;
+  std::map<std::string, std::set<std::string>> named_;  // By database, what a warning has named as closed.
 };
 
 }  // namespace pgdiode

@@ -63,6 +63,12 @@ std::set<ObjectId> Outdated(const CatalogObjects& then, const Dependents& depend
   return Reachable(next, dependents);
 }
 
+std::set<std::string> Grantees(const Privileges& privileges) {
+  std::set<std::string> roles;
+  for (const Grant& grant : privileges.grants) roles.insert(grant.role);
+  return roles;
+}
+
 }  // namespace
 
 PrivilegePlan PlanPrivileges(const CatalogObjects& then, const Dependents& dependents,
@@ -70,38 +76,60 @@ PrivilegePlan PlanPrivileges(const CatalogObjects& then, const Dependents& depen
                              const std::set<std::string>& allowed) {
   const SuccessorFinder finder(today);
   const std::set<ObjectId> outdated = Outdated(then, dependents, finder);
+  const auto is_gone = [&](ObjectId id) {
+    return !id.IsBuiltIn() && finder.Of(id, then.at(id)).objects.empty();
+  };
+  const auto in_doubt = [&](ObjectId id) {
+    return (id.kind == ObjectId::kRelation || id.kind == ObjectId::kLargeObject) &&
+           (is_gone(id) || outdated.contains(id));
+  };
   PrivilegePlan plan;
-  // Leaves an object with only `grants`, and with those of its time if the operator allows it.
-  const auto narrow = [&](ObjectId id, std::set<Grant> grants) {
+  // Leaves an object to `users`, and to the grantees of its time if the operator allows it.
+  const auto close = [&](ObjectId id, std::set<std::string> users) {
     const CatalogObject& object = then.at(id);
     const bool is_allowed = id.kind != ObjectId::kLargeObject && allowed.contains(object.name);
-    Privileges& privileges = plan.privileges[id];
-    bool closed = false;
-    for (const Grant& grant : privileges.grants) {
-      if (is_allowed && object.privileges.grants.contains(grant)) grants.insert(grant);
-      closed |= !is_allowed && grant.role != privileges.owner && !grants.contains(grant);
+    if (is_allowed) users.merge(Grantees(object.privileges));
+    const auto is_refused = [&](const Grant& grant) { return !users.contains(grant.role); };
+    Privileges& privileges = plan.privileges.at(id);
+    if (!is_allowed && id.kind != ObjectId::kLargeObject &&
+        std::ranges::any_of(privileges.grants, [&](const Grant& grant) {
+          return is_refused(grant) && grant.role != privileges.owner;
+        }))
+      plan.closed.push_back(object.name);
+    // Functions read sequences and large objects, and no hook of PostgreSQL's sees that.
+    if (id.kind == ObjectId::kLargeObject || object.relkind == 'S') {
+      std::erase_if(privileges.grants, is_refused);
+    } else if (users.empty() || std::ranges::any_of(privileges.grants, is_refused)) {
+      plan.closures[id] = std::move(users);
     }
-    if (closed && id.kind == ObjectId::kRelation && !object.is_child) plan.closed.push_back(object.name);
-    privileges.grants = std::move(grants);
   };
+
+  std::vector<ObjectId> dropped_partitions;
   for (const auto& [id, object] : then) {
     const Successors successors = finder.Of(id, object);
-    const bool gone = successors.objects.empty() && !id.IsBuiltIn();
-    // A schema holds no rows, and any other function reads with its caller's rights.
-    const bool shows_data =
-        id.kind == ObjectId::kRelation || id.kind == ObjectId::kLargeObject || object.privileged;
-    const bool in_doubt = shows_data && (gone || outdated.contains(id));
-
     Privileges& privileges = plan.privileges[id];
-    privileges = successors.exact && !in_doubt ? successors.objects[0]->privileges
-                                               : Common(object.privileges, successors);
-    // A function that only some could call may have had power of its own, as one of an extension can.
-    if (gone && id.kind == ObjectId::kFunction && !allowed.contains(object.name))
-      std::erase_if(privileges.grants, [](const Grant& grant) { return !grant.role.empty(); });
-    if (in_doubt) narrow(id, {});
+    privileges = successors.exact ? successors.objects[0]->privileges : Common(object.privileges, successors);
+    if (id.kind == ObjectId::kFunction) {
+      // A function that only some could call may have had power of its own, as one of an extension can.
+      if (is_gone(id) && !allowed.contains(object.name))
+        std::erase_if(privileges.grants, [](const Grant& grant) { return !grant.role.empty(); });
+    } else if (object.parent != 0 && is_gone(id) && !today.contains(id) &&
+               object.proof == CatalogObject::kPlain) {
+      dropped_partitions.push_back(id);
+    } else if (in_doubt(id)) {
+      close(id, {});
+    }
   }
-  for (auto& [id, grants] : GrantsThatNeedNoRows(then, dependents, plan.privileges, roles))
-    narrow(id, std::move(grants));
+
+  const WholeReaders whole_readers(then, dependents, plan, roles);
+  for (const ObjectId id : MayGoByOldRows(then, dependents)) {
+    if (!in_doubt(id)) close(id, whole_readers.Of(id, Grantees(plan.privileges[id])));
+  }
+  for (const ObjectId id : dropped_partitions) {
+    ObjectId table = id;
+    while (std::ranges::binary_search(dropped_partitions, table)) table.oid = then.at(table).parent;
+    close(id, whole_readers.Of(table, Grantees(plan.privileges[id])));
+  }
   // `then` leaves out the built-in functions that had default privileges.
   for (const auto& [id, object] : today) {
     if (id.kind == ObjectId::kFunction && id.IsBuiltIn()) plan.privileges.try_emplace(id, object.privileges);

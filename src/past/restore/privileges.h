@@ -63,27 +63,35 @@ struct CatalogObject {
   std::string name;  // With its schema's.
   Oid schema = 0;
   Privileges privileges;
-  // A digest of all else that decides what a reader gets from it: a view's query, a table's row security, or
-  // a function's body.
-  std::string definition;
-  bool privileged = false;  // A function that is SECURITY DEFINER, or in an untrusted language.
-  bool is_child = false;    // A partition, or a table that inherits.
+  std::string definition;  // A digest of a view's query, or of a table's row security.
 
-  // These are known only of the past.
-  enum View : char { kNoView = '-', kView = 'v', kSecurityInvoker = 'i', kMaterialized = 'm' };
-  View view = kNoView;
-  bool opaque = false;  // It may read tables that it does not name, as by dynamic SQL or in C.
+  // The rest is known only of the past.
+  // What is proven of all that it can show.
+  enum Proof : char {
+    kCallersRights = 'c',  // Nothing that its user could not read without it.
+    kPlain = 'p',          // Columns of one table or view, and all of their rows or none.
+    kItsTables = 't',      // Nothing that is not in the tables which it names.
+    kNone = 'n',
+  };
+  Proof proof = kPlain;
+  char relkind = 'r';  // As in pg_class.
+  Oid parent = 0;      // The table of which it is a partition.
 
   bool operator==(const CatalogObject&) const = default;
 };
 using CatalogObjects = std::map<ObjectId, CatalogObject>;
-// For each object, the views, functions and tables with policies that use it, once for each use.
+// For each relation, the views that name it.
 using Dependents = std::multimap<ObjectId, ObjectId>;
 
+// For each closed object, the roles that may use it all the same, with their members. "" is PUBLIC.
+using Closures = std::map<ObjectId, std::set<std::string>>;
+
 struct PrivilegePlan {
-  std::map<ObjectId, Privileges> privileges;  // For each object of the past.
-  // The relations that are closed to some who have a grant on them, but for children.
-  std::vector<std::string> closed;
+  // For each object of the past. A closed one keeps its grants, or a report that lists the tables which its
+  // reader may read would leave it out in silence.
+  std::map<ObjectId, Privileges> privileges;
+  Closures closures;
+  std::vector<std::string> closed;  // The names of what is closed to somebody who has a grant on it.
 };
 
 // The privileges that today's give to the objects of the past, by the rules of docs/past.md. `allowed` names

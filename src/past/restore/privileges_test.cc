@@ -26,7 +26,9 @@ class PrivilegesTest : public testing::Test {
   std::string ReadersOf(ObjectId id) const {
     std::string readers;
     const PrivilegePlan plan = Plan();
-    for (const Grant& grant : plan.privileges.at(id).grants) readers += grant.role;
+    for (const Grant& grant : plan.privileges.at(id).grants) {
+      if (!plan.closures.contains(id) || plan.closures.at(id).contains(grant.role)) readers += grant.role;
+    }
     return readers;
   }
 
@@ -66,6 +68,7 @@ TEST_F(PrivilegesTest, TheOwnerOfANamesakeDoesNotPassRowSecurity) {
 TEST_F(PrivilegesTest, ADroppedOrMovedTableIsClosedUntilTheOperatorAllowsIt) {
   EXPECT_EQ(ReadersOf(kTable), "");
   EXPECT_THAT(Plan().closed, ElementsAre("s.t"));
+  EXPECT_EQ(Plan().privileges[kTable], then_[kTable].privileges);
   today_[kTable] = Object("hidden.t", "ab");
   today_[kTable].schema = 20100;
   EXPECT_EQ(ReadersOf(kTable), "");
@@ -75,17 +78,39 @@ TEST_F(PrivilegesTest, ADroppedOrMovedTableIsClosedUntilTheOperatorAllowsIt) {
 }
 
 TEST_F(PrivilegesTest, ANewDefinitionClosesAllThatUsedTheOldOne) {
-  then_[kFunction] = Object("s.f()", "ab", "old");
   then_[kView] = Object("s.v", "ab", "same");
   then_[kOther] = Object("s.other", "ab");
   today_ = then_;
-  today_[kFunction].definition = "new";
-  dependents_ = {{kFunction, kTable}, {kTable, kView}, {kView, kView}};
+  today_[kTable].definition = "a policy";
+  dependents_ = {{kTable, kView}, {kView, kView}};
   EXPECT_THAT(Plan().closed, ElementsAre("s.t", "s.v"));
   EXPECT_EQ(ReadersOf(kOther), "ab");
-  EXPECT_EQ(ReadersOf(kFunction), "ab");
-  then_[kFunction].privileged = true;
+}
+
+TEST_F(PrivilegesTest, AFunctionIsOpenOnlyIfItHasItsCallersRightsOrIsAllowed) {
+  today_[kFunction] = then_[kFunction] = Object("s.f()", "abc");
+  then_[kFunction].proof = CatalogObject::kCallersRights;
+  EXPECT_EQ(ReadersOf(kFunction), "abc");
+  then_[kFunction].proof = CatalogObject::kNone;
   EXPECT_EQ(ReadersOf(kFunction), "");
+  allowed_ = {"s.f()"};
+  today_[kFunction] = Object("s.f()", "bcd");
+  EXPECT_EQ(ReadersOf(kFunction), "bc");
+}
+
+TEST_F(PrivilegesTest, ADroppedPartitionIsOpenToThoseWhoMayReadItsTable) {
+  then_[kSchema] = Object("s", "abc");
+  today_ = then_;
+  then_[kOther] = Object("s.year", "abc");
+  then_[kOther].parent = kTable.oid;
+  then_[kView] = Object("s.month", "bc");
+  then_[kView].parent = kOther.oid;
+  EXPECT_EQ(ReadersOf(kView), "b");
+  today_[kView] = Object("hidden.month", "bc");
+  today_[kView].schema = 20100;
+  EXPECT_EQ(ReadersOf(kView), "");
+  today_.erase(kTable);
+  EXPECT_EQ(ReadersOf(kOther), "");
 }
 
 TEST_F(PrivilegesTest, ADroppedFunctionKeepsOnlyItsGrantToPublic) {
@@ -107,9 +132,9 @@ class JoinTest : public PrivilegesTest {
     then_[kSchema] = Object("s", "abc");
     then_[kOther] = Object("s.list", "abc");
     then_[kView] = Object("s.v", "abc");
-    then_[kFunction] = Object("s.f()", "abc");
     today_ = then_;
-    then_[kView].view = CatalogObject::kView;
+    then_[kView].relkind = 'v';
+    then_[kView].proof = CatalogObject::kItsTables;
     dependents_ = {{kTable, kView}, {kOther, kView}};
   }
 };
@@ -126,7 +151,7 @@ TEST_F(JoinTest, IsOpenToThoseWhoMayReadAllOfItsTablesInFull) {
   EXPECT_EQ(ReadersOf(kView), "bc");
   then_[kTable].definition = today_[kTable].definition = "a policy";
   EXPECT_EQ(ReadersOf(kView), "");
-  then_[kView].view = CatalogObject::kSecurityInvoker;
+  then_[kView].proof = CatalogObject::kCallersRights;
   EXPECT_EQ(ReadersOf(kView), "abc");
 }
 
@@ -135,31 +160,20 @@ TEST_F(JoinTest, AGroupsGrantGoesToTheMembersWhoInheritAllThatIsNeeded) {
   roles_["w"].member_of = {{"a", {}}, {"c", {}}};
   roles_["x"].member_of = {{"a", {.inherit = false}}, {"c", {}}};
   roles_["y"].member_of = {{"a", {}}, {"c", {.inherit = false}}};
-  EXPECT_EQ(ReadersOf(kView), "w");
+  EXPECT_THAT(Plan().closures[kView], ElementsAre("w"));
   today_[kView].privileges.grants = {Grant{}};
-  EXPECT_EQ(ReadersOf(kView), "wy");
-  EXPECT_FALSE(Plan().privileges[kView].grants.contains(Grant{}));
+  EXPECT_THAT(Plan().closures[kView], ElementsAre("w", "y"));
 }
 
-TEST_F(JoinTest, OneTableCanBeItsOwnList) {
-  dependents_ = {{kTable, kView}, {kFunction, kView}};
+TEST_F(JoinTest, APlainViewIsOnlyAsSafeAsWhatItShows) {
+  dependents_ = {{kTable, kOther}, {kOther, kView}};
+  then_[kOther].relkind = 'v';
+  then_[kView].proof = CatalogObject::kPlain;
   EXPECT_EQ(ReadersOf(kView), "abc");
-  dependents_.emplace(kTable, kFunction);
+  then_[kOther].proof = CatalogObject::kItsTables;
   EXPECT_EQ(ReadersOf(kView), "ab");
-}
-
-TEST_F(JoinTest, NobodyMayReadUnknownTablesWithAnOwnersRights) {
-  dependents_ = {{kTable, kView}, {kFunction, kView}};
-  then_[kFunction].opaque = true;
-  EXPECT_EQ(ReadersOf(kView), "ab");
-  EXPECT_EQ(ReadersOf(kFunction), "abc");
-  then_[kView].view = CatalogObject::kMaterialized;
-  then_[kFunction].privileged = true;
+  then_[kOther].proof = CatalogObject::kNone;
   EXPECT_EQ(ReadersOf(kView), "");
-  EXPECT_EQ(ReadersOf(kFunction), "");
-  allowed_ = {"s.f()"};
-  today_[kFunction] = Object("s.f()", "bcd");
-  EXPECT_EQ(ReadersOf(kFunction), "bc");
 }
 
 }  // namespace

@@ -1,117 +1,74 @@
 #include "past/restore/rights_in_rows.h"
 
 #include <algorithm>
-#include <optional>
 
 namespace pgdiode {
-namespace {
 
-bool IsTable(ObjectId id, const CatalogObject& object) {
-  return id.kind == ObjectId::kRelation && object.view == CatalogObject::kNoView;
+std::set<ObjectId> MayGoByOldRows(const CatalogObjects& objects, const Dependents& dependents) {
+  std::vector<ObjectId> unproven;
+  for (const auto& [id, object] : objects) {
+    if (object.proof != CatalogObject::kPlain && object.proof != CatalogObject::kCallersRights)
+      unproven.push_back(id);
+  }
+  std::set<ObjectId> found = Reachable(unproven, dependents);
+  std::erase_if(found, [&](ObjectId id) {
+    return !objects.contains(id) || objects.at(id).proof == CatalogObject::kCallersRights;
+  });
+  return found;
 }
 
-// The objects that read tables more than once, themselves or through others. A table counts as one read, and
-// an opaque object as two.
-std::set<ObjectId> WithSeveralReads(const CatalogObjects& objects, const Dependents& dependents) {
-  std::vector<ObjectId> next;
-  for (const auto& [id, object] : objects) {
-    if (IsTable(id, object)) next.push_back(id);
-    if (object.opaque) next.insert(next.end(), {id, id});
+WholeReaders::WholeReaders(const CatalogObjects& objects, const Dependents& dependents,
+                           const PrivilegePlan& plan, const RoleDefinitions& roles)
+    : objects_(objects), plan_(plan) {
+  for (const auto& [used, user] : dependents) uses_.emplace(user, used);
+  for (const auto& [name, role] : roles) {
+    groups_.emplace(name, "");
+    for (const auto& [group, membership] : role.member_of) {
+      if (membership.inherit) groups_.emplace(name, group);
+    }
   }
-  std::set<ObjectId> once;
-  std::set<ObjectId> twice;
-  while (!next.empty()) {
-    const ObjectId id = next.back();
-    next.pop_back();
-    if (!once.insert(id).second && !twice.insert(id).second) continue;
-    for (auto [at, end] = dependents.equal_range(id); at != end; ++at) next.push_back(at->second);
+  for (const auto& [member, group] : groups_) members_.emplace(group, member);
+}
+
+std::set<std::string> WholeReaders::Of(ObjectId id, const std::set<std::string>& grantees) const {
+  std::set<std::string> found;
+  const std::optional<std::set<ObjectId>> needed = NeededGrants(id);
+  if (!needed) return found;
+  for (const std::string& grantee : grantees) {
+    if (HasAll(grantee, *needed)) {
+      found.insert(grantee);
+      continue;
+    }
+    for (const std::string& member : Reachable({grantee}, members_)) {
+      if (HasAll(member, *needed)) found.insert(member);
+    }
   }
-  return twice;
+  return found;
 }
 
 // The tables and schemas on which a role needs a grant to read all that an object could show. No grants are
-// enough if a table has row security, or if unknown tables are read with the owner's rights.
-std::optional<std::set<ObjectId>> NeededGrants(ObjectId id, const CatalogObjects& objects,
-                                               const Dependents& uses) {
-  const bool calls_as_owner =
-      objects.at(id).privileged || objects.at(id).view == CatalogObject::kMaterialized;
+// enough if a table has row security, or if it is not known what the object reads.
+std::optional<std::set<ObjectId>> WholeReaders::NeededGrants(ObjectId id) const {
   std::set<ObjectId> needed;
-  for (const ObjectId used : Reachable({id}, uses)) {
-    const auto found = objects.find(used);
-    if (found == objects.end() || (found->second.opaque && calls_as_owner)) return std::nullopt;
-    if (!IsTable(used, found->second)) continue;
-    if (!found->second.definition.empty()) return std::nullopt;
-    needed.insert({used, {ObjectId::kSchema, found->second.schema}});
+  for (const ObjectId used : Reachable({id}, uses_)) {
+    const auto found = objects_.find(used);
+    if (found == objects_.end() || found->second.proof == CatalogObject::kNone) return std::nullopt;
+    const CatalogObject& object = found->second;
+    if (object.relkind == 'v' || object.relkind == 'm') continue;
+    if (!object.definition.empty()) return std::nullopt;
+    needed.insert({used, {ObjectId::kSchema, object.schema}});
   }
   return needed;
 }
 
-// Which roles have the privileges of which others. The role "" is PUBLIC.
-class Inheritance {
- public:
-  explicit Inheritance(const RoleDefinitions& roles) {
-    for (const auto& [name, role] : roles) {
-      Add(name, "");
-      for (const auto& [group, membership] : role.member_of) {
-        if (membership.inherit) Add(name, group);
-      }
-    }
-  }
-
-  // Both include the role itself.
-  std::set<std::string> GroupsOf(const std::string& role) const { return Reachable({role}, groups_); }
-  std::set<std::string> MembersOf(const std::string& role) const { return Reachable({role}, members_); }
-
- private:
-  void Add(const std::string& member, const std::string& group) {
-    groups_.emplace(member, group);
-    members_.emplace(group, member);
-  }
-
-  std::multimap<std::string, std::string> groups_;
-  std::multimap<std::string, std::string> members_;
-};
-
-// Whether it can show its user what that user could not read without it, or hides rows itself.
-bool MayRestrict(ObjectId id, const CatalogObject& object) {
-  return id.kind == ObjectId::kFunction ? object.privileged : object.view != CatalogObject::kSecurityInvoker;
-}
-
-}  // namespace
-
-std::map<ObjectId, std::set<Grant>> GrantsThatNeedNoRows(const CatalogObjects& objects,
-                                                         const Dependents& dependents,
-                                                         const std::map<ObjectId, Privileges>& privileges,
-                                                         const RoleDefinitions& roles) {
-  const Inheritance inheritance(roles);
-  const auto has_all = [&](const std::string& role, const std::set<ObjectId>& needed) {
-    const std::set<std::string> groups = inheritance.GroupsOf(role);
-    const auto applies = [&](const Grant& grant) { return grant.column == 0 && groups.contains(grant.role); };
-    return std::ranges::all_of(needed, [&](ObjectId id) {
-      return privileges.contains(id) && std::ranges::any_of(privileges.at(id).grants, applies);
-    });
-  };
-  Dependents uses;
-  for (const auto& [used, user] : dependents) uses.emplace(user, used);
-
-  std::map<ObjectId, std::set<Grant>> left;
-  for (const ObjectId id : WithSeveralReads(objects, dependents)) {
-    if (!objects.contains(id) || !MayRestrict(id, objects.at(id))) continue;
-    std::set<Grant>& grants = left[id];
-    const std::optional<std::set<ObjectId>> needed = NeededGrants(id, objects, uses);
-    if (!needed) continue;
-    for (const Grant& grant : privileges.at(id).grants) {
-      if (has_all(grant.role, *needed)) {
-        grants.insert(grant);
-        continue;
-      }
-      for (const std::string& member : inheritance.MembersOf(grant.role)) {
-        if (has_all(member, *needed))
-          grants.insert({grant.column, grant.column_name, member, grant.privilege});
-      }
-    }
-  }
-  return left;
+bool WholeReaders::HasAll(const std::string& role, const std::set<ObjectId>& needed) const {
+  const std::set<std::string> groups = Reachable({role}, groups_);
+  const auto is_ours = [&](const std::string& name) { return groups.contains(name); };
+  const auto applies = [&](const Grant& grant) { return grant.column == 0 && is_ours(grant.role); };
+  return std::ranges::all_of(needed, [&](ObjectId id) {
+    return plan_.privileges.contains(id) && std::ranges::any_of(plan_.privileges.at(id).grants, applies) &&
+           (!plan_.closures.contains(id) || std::ranges::any_of(plan_.closures.at(id), is_ours));
+  });
 }
 
 }  // namespace pgdiode

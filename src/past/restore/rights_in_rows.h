@@ -1,6 +1,8 @@
-// A view, a privileged function or a policy can restrict its readers by a list in a table. A server of the
-// past has only the old list, and cannot tell it from other data.
+// A view, a function or a policy can hide a row because of a value in that row, in another row or in another
+// table. A server of the past has only the old values, and cannot tell which of them were rights.
 #pragma once
+
+#include <optional>
 
 #include "past/restore/privileges.h"
 
@@ -18,12 +20,29 @@ std::set<Node> Reachable(std::vector<Node> next, const std::multimap<Node, Node>
   return found;
 }
 
-// For each such object that reads tables more than once, or reads unknown ones, what is left of its grants in
-// `privileges`: those of the roles that may read all of its tables in full, from which no list hides
-// anything.
-std::map<ObjectId, std::set<Grant>> GrantsThatNeedNoRows(const CatalogObjects& objects,
-                                                         const Dependents& dependents,
-                                                         const std::map<ObjectId, Privileges>& privileges,
-                                                         const RoleDefinitions& roles);
+// The objects that are not proven to show a reader only what today's grants alone allow.
+std::set<ObjectId> MayGoByOldRows(const CatalogObjects& objects, const Dependents& dependents);
+
+// Finds the roles from which no row can hide anything, since they may read all of an object's tables in full.
+class WholeReaders {
+ public:
+  // `objects` and `plan` must outlive this. It goes by what the plan says at each call.
+  WholeReaders(const CatalogObjects& objects, const Dependents& dependents, const PrivilegePlan& plan,
+               const RoleDefinitions& roles);
+
+  // Those among `grantees` and their members. The role "" is PUBLIC.
+  std::set<std::string> Of(ObjectId id, const std::set<std::string>& grantees) const;
+
+ private:
+  std::optional<std::set<ObjectId>> NeededGrants(ObjectId id) const;
+  bool HasAll(const std::string& role, const std::set<ObjectId>& needed) const;
+
+  const CatalogObjects& objects_;
+  const PrivilegePlan& plan_;
+  Dependents uses_;
+  // Only where the member inherits the group's privileges.
+  std::multimap<std::string, std::string> groups_;
+  std::multimap<std::string, std::string> members_;
+};
 
 }  // namespace pgdiode

@@ -1,6 +1,7 @@
 #include "past/restore/todays_rights.h"
 
 #include "mirror/succession.h"
+#include "pgext/shared/bulletin_page.h"
 #include "standby/process/running_standby.h"
 
 namespace pgdiode {
@@ -22,6 +23,8 @@ constexpr const char* kLogins = R"(
 
 // All but `databases`.
 Result<TodaysRights> ReadLoginsAndRoles(Connection& session) {
+  if (TRY(session.QueryValue("SHOW pgdiode.reason")) == BulletinPage::kSilence.reason.data())
+    return Fail("the mirror's pgdiode process does not respond");
   TodaysRights rights{.roles = TRY(ReadRoleDefinitions(session))};
   rights.database_oids = TRY(ReadAllDatabases(session));
   const auto databases = TRY(ReadOpenDatabases(session));

@@ -127,6 +127,8 @@ struct BulletinPage {
 
   // The time of a commit that was replayed before this server's start, in microseconds since 1970, or 0.
   std::atomic<int64_t> earlier_commit;
+  // Of UptimeNs(): see pgext/readers_lease.h. It is 0 until the mirror has first published its state.
+  std::atomic<int64_t> readers_until;
   Posted<Databases> closed;  // No reader may begin a transaction there.
   Posted<HubAccess> hub_access;
   Posted<State> state;

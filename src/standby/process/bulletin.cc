@@ -11,6 +11,7 @@ namespace {
 // After a suspend, the plant's last word seems as young as it was before. By then it counts no more.
 constexpr Duration kDoubtAfterSuspend = 2500ms;
 constexpr Duration kLeastSuspend = 50ms;
+constexpr Duration kReadersLease = 10s;
 
 template <size_t kSize>
 std::array<char, kSize> OneLine(std::string_view text) {
@@ -80,6 +81,8 @@ void Bulletin::PostState(std::string_view state, std::string_view reason, Instan
   state_.expiry = uptime(expiry);
   page_.state.Write([&](BulletinPage::State& posted) { posted = state_; });
 }
+
+void Bulletin::RenewReadersLease() { page_.readers_until = UptimeNs() + kReadersLease / 1ns; }
 
 void Bulletin::PostClosed(const std::set<uint32_t>& databases) {
   const std::lock_guard lock(mutex_);

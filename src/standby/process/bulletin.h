@@ -34,6 +34,8 @@ class Bulletin {
   // `suspended` is how long this machine has been so in all, which an Instant leaves out.
   void PostState(std::string_view state, std::string_view reason, Instant expiry,
                  Duration suspended = TimeSuspended());
+  // Readers are shut out 10 s after the latest call.
+  void RenewReadersLease();
   // What pg_last_xact_replay_timestamp() says until the server has replayed a commit. The epoch is NULL.
   void PostEarlierCommit(WallTime time) { page_.earlier_commit = time.time_since_epoch() / 1us; }
   // By OID. A reader's session there ends if it begins another transaction.

@@ -172,7 +172,7 @@ def test_readers_have_todays_rights_and_go_on_losing_them(start_lab):
     wait_for_answer(1, h.mirrors[0], "SELECT 1", "alice", "alice", "works")
     wait_for_answer(6, h.mirrors[0], "TABLE granted", *_AUDITOR)
 
-    allowed = ["allowed", "joined_and_allowed", "opened(integer,text)"]
+    allowed = ["allowed", "by_site", "joined_and_allowed", "opened(integer,text)"]
     with restore(h, then, *(f"--allow=public.{name}" for name in allowed)) as past:
         assert {question: answer(past, *question) for question in _EXPECTED} == _EXPECTED, past.log()
         assert "public.dropped" in past.log()

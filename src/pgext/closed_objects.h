@@ -1,0 +1,17 @@
+// A server of the past closes some tables, views and functions to roles that have a grant on them. The grants
+// stay, so that a report which lists what it may read fails, and does not come out short.
+//
+// Each such object has a row in pg_init_privs that PostgreSQL ignores, since its classoid is 0. Its objsubid
+// is the letter r for a relation or f for a function, and its ACL gives SELECT to those who may still use it.
+#pragma once
+
+#include "pgext/compat/server.h"
+
+namespace pgdiode {
+
+// These fail the statement. From version 16 on, ExecutorCheckPerms_hook has the second list too.
+void RefuseClosedRelations(List* range_table, bool report);
+void RefuseClosedRelations(List* range_table, List* permissions, bool report);
+void RefuseClosedFunction(Oid function);
+
+}  // namespace pgdiode
