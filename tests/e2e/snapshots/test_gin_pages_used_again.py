@@ -3,8 +3,9 @@
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
+import psutil
 import pytest
-from test_readers_the_guard_misses import BEGIN, count, start
+from test_readers_the_guard_misses import BEGIN, count, let_replay, start
 from verdict import promise
 
 from lab import wait_for
@@ -16,12 +17,32 @@ CREATE INDEX by_tag ON events USING gin (tags) WITH (fastupdate = off);
 CREATE EXTENSION pg_buffercache;
 GRANT pg_monitor TO reader"""
 BY_INDEX = "SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0"
-# Each entry of the index is held against every tag, so the scan takes seconds.
-SEARCH = "SELECT count(*) FROM events WHERE tags && (1 || ARRAY(SELECT generate_series(100, 30000)))"
+# Each entry of the index is held against every tag, so the scan is slow enough to be caught.
+SEARCH = "SELECT count(*) FROM events WHERE tags && (1 || ARRAY(SELECT generate_series(100, 2000)))"
 PINNED = """SELECT count(*) FROM pg_buffercache
     WHERE relfilenode = pg_relation_filenode('by_tag') AND pinning_backends > 0 AND relblocknumber > 10"""
 # A transaction must end before the plant uses the pages again. It need not commit.
 CASES = [(role, end) for role in ("live", "audit") for end in ("COMMIT", "ROLLBACK")] + [("live", None)]
+
+
+@contextlib.contextmanager
+def search_held_among_deleted_rows(mirror, report):
+    """The search's future, while its process is stopped with one of those leaves pinned."""
+    backend = psutil.Process(report.info.backend_pid)
+    with ThreadPoolExecutor() as pool, contextlib.closing(mirror.connect()) as watcher:
+        for _ in range(10):
+            search = pool.submit(count, report, SEARCH)
+            wait_for(lambda: search.done() or count(watcher, PINNED), "the scan to reach the deleted rows")
+            backend.suspend()
+            try:
+                wait_for(lambda: backend.status() == psutil.STATUS_STOPPED, "the scan to stop")
+                if count(watcher, PINNED):
+                    yield search
+                    return
+            finally:
+                backend.resume()
+            assert search.result() == 2000
+    pytest.fail("the scan was never caught")
 
 
 @pytest.mark.parametrize("role, end", CASES)
@@ -30,15 +51,15 @@ def test_a_search_keeps_its_rows_when_the_plant_uses_a_page_again(start_lab, rol
     h.primary.sql("DELETE FROM events WHERE id BETWEEN 1001 AND 599000")
     h.primary.wait_for_snapshots()
     h.sync()
-    with ThreadPoolExecutor() as pool, contextlib.closing(mirror.connect()) as report:
+    with contextlib.closing(mirror.connect()) as report:
         report.execute(BY_INDEX)
-        search = pool.submit(count, report, SEARCH)
-        wait_for(lambda: search.done() or mirror.value(PINNED), "the scan to reach the deleted rows")
-        h.primary.sql("VACUUM events")
-        if end:  # Only a later vacuum offers the deleted pages.
-            h.primary.sql(f"BEGIN; SELECT pg_current_xact_id(); {end}")
-            h.primary.vacuum("events")
-        h.primary.sql("INSERT INTO events SELECT -i, ARRAY[2 + i % 20] FROM generate_series(1, 200000) i")
+        with search_held_among_deleted_rows(mirror, report) as search:
+            h.primary.sql("VACUUM events")
+            if end:  # Only a later vacuum offers the deleted pages.
+                h.primary.sql(f"BEGIN; SELECT pg_current_xact_id(); {end}")
+                h.primary.vacuum("events")
+            h.primary.sql("INSERT INTO events SELECT -i, ARRAY[2 + i % 20] FROM generate_series(1, 200000) i")
+            let_replay(h)
         rows = search.result()
     h.sync()
     assert rows is not None or (role == "live" and end), "the search was cancelled"
